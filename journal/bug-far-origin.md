@@ -44,3 +44,22 @@ That test also showed the mirror fault: the search stopped at a relay whose own 
 **What cannot be known.** Time that was published before any receipt showed the lead stays as it was.
 
 On three real nodes, an HTTP sender was 3 s fast with frames as late, and wrote once to a prompt third process. Its pair was `clear` throughout in the third release, and is now `uncertain` from that message on.
+
+## An independent test
+
+The fix held on one shard: 12 of 12 predicates were `uncertain` once the first receiver was saved, and all were `clear` in the third release.
+On three shards it held only where the receiver happened to share the sender's shard. With a prompt receiver, 9 of 11 pairs stayed `clear`, because only the receiver's shard had the proof.
+
+| Option | Why not |
+|---|---|
+| Copy every receiver of an early message to its sender's shard | One fast clock would make its shard copy all that it talks to. |
+| Keep the proof with the receiver's summary of early messages | Built first. It misses a proof that comes through a chain. |
+
+**Chosen.** A receiver keeps the latest such receipt of each sender, or the timely one that followed (`track/sighting.go`). Shards pass those to the sender's home, and learn them from it, as they do contradicted offsets.
+Each store remembers the latest stamp that it has weighed, so old word begins no new doubt. All 11 pairs are now `uncertain`, also after all nodes are killed, and a timely message ends that within 0.5 s.
+
+**Cost.** A shard that copies an unmeasured process calls its home twice a second. A timely message counts only at a receiver that saw the lead, or in a shard that has the sender.
+A clock that is set right as its frames become prompt stays in doubt until such a message: one that leapt further and stepped back leaves the same events.
+
+`explain` blamed the states' distance, or an earlier fault. It now says that the evidence lies elsewhere, but does not find the receipt.
+[One case is left](bug-far-origin-across-shards.md).

@@ -15,3 +15,6 @@ There it contradicts its event, for which the contract already gives `uncertain`
 **Cost.** A pair that the named event alone would have ordered is `uncertain` too. That lasts only while the buffer is twice full.
 
 **Tests.** `TestARelayThatFindsNoRoomGivesAStampThatContradictsItsEvent`, and its like in Python.
+
+**An independent test.** On three real nodes, with one shard and with three, eight handovers went through a relay that was cut off with a full buffer. Go and Python relays passed stamps to Go, Python and HTTP receivers, also those of the third release.
+All were `uncertain` with reason `relay`, under a pair rule and an `all` rule, and handovers were `clear` again once the relay had caught up. A relay built with the third release's clients still gave 8 `possible` of 8.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -227,5 +228,37 @@ func TestAChainInATraceCountsWhicheverOfItsClocksIsSecondsOut(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// a is 3 s fast, and its frames take as long. Its receiver c is saved only in another shard.
+func TestALeadThatAnotherShardHasSeenIsDoubtedUntilATimelyMessage(t *testing.T) {
+	t.Parallel()
+	for _, answered := range []string{"c", "b"} {
+		forBoth(t, func(r *rig) {
+			other := newRig(t, strings.Replace(clash, "a, b", "y, z", 1))
+			confer := func() {
+				for _, s := range r.News(other.Hearsay().Sightings) {
+					r.Heed(s)
+				}
+			}
+			r.beginOn(arrived(1), "a", "b")
+			other.send("c", 100, heard(r.send("a", 3100, arrived(3101))), arrived(101))
+			for at := int64(4000); at <= 12_000; at += 1000 {
+				if confer(); at == 7000 {
+					map[string]*rig{"b": r, "c": other}[answered].send(answered, 7001, heard(r.send("a", 7000, arrived(7001))), arrived(7002))
+					confer()
+				}
+				r.beatOn(arrived(at+11), at+10, "a", "b")
+				r.pass(time.Second)
+			}
+			if news := r.News(other.Hearsay().Sightings); len(news) > 0 {
+				t.Errorf("%+v is still news", news)
+			}
+			r.finish()
+			r.expectAt(3300, verdict.Uncertain)
+			r.expectAt(6000, verdict.Uncertain)
+			r.expectAt(11_000, verdict.Clear)
+		})
 	}
 }

@@ -4,7 +4,7 @@ import "github.com/skewmon/skewmon/internal/judge/track"
 
 // What messages show of a clock concerns every shard that judges it. If History fails in any of these, Step reports it.
 
-// Hearsay returns what to tell and ask other shards about reported offsets.
+// Hearsay returns what to tell and ask other shards about clocks.
 func (d *Detector) Hearsay() track.Hearsay { return d.store.Hearsay() }
 
 // Check is track.Store.Check. It changes no later verdict.
@@ -16,6 +16,14 @@ func (d *Detector) Check(m track.Message) (contradicts, awaited bool) {
 // Belie takes word that a message has contradicted a process's offsets at an event.
 func (d *Detector) Belie(id track.EventID) {
 	_ = d.store.Guard(func() { d.store.Belie(id, d.distrustOffsets) })
+}
+
+// News is track.Store.News.
+func (d *Detector) News(sightings []track.Sighting) []track.Sighting { return d.store.News(sightings) }
+
+// Heed takes word of what a receipt in another shard shows of its sender's clock.
+func (d *Detector) Heed(s track.Sighting) {
+	_ = d.store.Guard(func() { d.store.Heed(s, d.doubtClock) })
 }
 
 // Bequeath is track.Track.Bequeath.

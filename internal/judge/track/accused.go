@@ -19,13 +19,27 @@ type accusation struct {
 	proved event.Stamp
 	lead   int64
 	from   uint64
+	// weighed is the latest stamp that has been compared or was timely, and latest the last that began, renewed or ended the doubt.
+	weighed event.Stamp
+	latest  Sighting
 }
 
 func (a *accusation) open() bool { return a.claimed.Full || a.proved.Full }
 
+// prefers reports whether a stamp can be compared sooner than the one that is claimed, if any.
+func (a *accusation) prefers(sent event.Stamp) bool {
+	return !a.claimed.Full || earlierStamp(sent, a.claimed)
+}
+
+func (a *accusation) noteWeighed(sent event.Stamp) {
+	if earlierStamp(a.weighed, sent) {
+		a.weighed = sent
+	}
+}
+
 // accuse takes in a stamp of the process that had left by a time of the cluster.
 func (t *Track) accuse(sent event.Stamp, by int64) {
-	if a := &t.accusation; !a.claimed.Full || earlierStamp(sent, a.claimed) {
+	if a := &t.accusation; a.prefers(sent) {
 		a.claimed, a.by = sent, by
 		t.store.listAccused(t)
 	}
@@ -45,20 +59,28 @@ func (s *Store) TryAccused(o *Offer, doubted func(from At)) {
 	}
 	s.accused = slices.DeleteFunc(s.accused, func(t *Track) bool {
 		a := &t.accusation
-		if a.claimed.Full && !t.Awaits(a.claimed) {
-			t.verifyClaim(doubted)
-		}
-		if a.proved.Full && (t.setRight(a.lead, a.from) || o.answers(a.proved)) {
+		t.weighClaim(doubted)
+		if a.proved.Full && t.setRight(a.lead, a.from) {
 			t.acquit()
+		}
+		if !a.proved.Full {
+			return !a.open()
+		}
+		if timely, ok := o.answerTo(a.proved); ok {
+			t.acquitBy(timely)
 		}
 		return !a.open()
 	})
 }
 
-// verifyClaim begins the doubt, unless the stamp is false or the clock's error was already known.
-func (t *Track) verifyClaim(doubted func(from At)) {
+// weighClaim begins the doubt once the stamp's event is saved, unless the stamp is false or the clock's error was already known.
+func (t *Track) weighClaim(doubted func(from At)) {
 	a := &t.accusation
+	if !a.claimed.Full || t.Awaits(a.claimed) {
+		return
+	}
 	claimed, sent := a.claimed, t.store.saved(a.claimed)
+	a.noteWeighed(claimed)
 	if a.claimed = (event.Stamp{}); !sent.OK() || sent.Point().Time != claimed.Time || sent.Clock().arrived == 0 || sent.Clock().Astray {
 		return
 	}
@@ -70,7 +92,7 @@ func (t *Track) verifyClaim(doubted func(from At)) {
 		t.markAhead(sent.Pos())
 		doubted(sent)
 	}
-	a.proved, a.lead, a.from = claimed, lead, sent.Pos()+1
+	a.proved, a.lead, a.from, a.latest = claimed, lead, sent.Pos()+1, sightingOf(claimed, a.by)
 }
 
 func (t *Track) markAhead(from uint64) {
@@ -84,21 +106,27 @@ func (t *Track) setRight(lead int64, from uint64) bool {
 	return last.OK() && (last.Clock().Measured() || lead+last.stepsFrom(from) <= farAhead)
 }
 
-// answers reports whether the frame received a later message than a stamp, from the same process, and not early.
-func (o *Offer) answers(sent event.Stamp) bool {
-	d := Dispute{Sent: sent}
-	for pos := o.Pos; pos < o.Pos+uint64(o.Frame.Count); pos++ {
+// answerTo returns a later message than a stamp that the frame received from the same process, if one was not early.
+func (o *Offer) answerTo(sent event.Stamp) (timely event.Stamp, ok bool) {
+	for pos := o.Pos; !ok && pos < o.Pos+uint64(o.Frame.Count); pos++ {
 		// A receiver whose own clock is in doubt may be as far ahead.
-		if e := o.Track.At(pos); e.Receives() && !e.Has(Bad) && d.answeredBy(e, e.Epsilon()) {
-			return true
+		if e := o.Track.At(pos); e.Receives() && !e.Has(Bad) {
+			timely, ok = e.answerTo(sent, e.Epsilon())
 		}
 	}
-	return false
+	return timely, ok
+}
+
+// acquitBy ends the doubt on the strength of a later message that was not early.
+func (t *Track) acquitBy(timely event.Stamp) {
+	t.acquit()
+	t.accusation.noteWeighed(timely)
+	t.accusation.latest = timelySighting(timely)
 }
 
 // acquit ends the doubt after the events that are saved.
 func (t *Track) acquit() {
-	t.accusation.proved = event.Stamp{}
+	t.accusation.proved, t.accusation.latest = event.Stamp{}, Sighting{}
 	for i := range t.marks {
 		if m := &t.marks[i]; m.bad && m.to == toTheEnd {
 			m.to = t.count
@@ -125,8 +153,10 @@ func (t *Track) inheritAccusation(from accusation) {
 }
 
 func (a *accusation) visit(c *serial.Codec) {
-	open := a.open()
-	if c.Bools(&open); open {
+	ever := *a != accusation{}
+	if c.Bools(&ever); ever {
+		a.latest.visit(c)
+		VisitStamp(c, &a.weighed)
 		VisitStamp(c, &a.claimed)
 		VisitStamp(c, &a.proved)
 		serial.Ints(c, &a.by, &a.lead)

@@ -99,6 +99,9 @@ func (t *Track) visit(c *serial.Codec) {
 	t.visitChains(c)
 	serial.Slice(c, &t.renewed, func(r *renewed) { r.visit(c) })
 	serial.Slice(c, &t.outruns, func(o *outrun) { o.visit(c) })
+	if c.Since(21) {
+		serial.Slice(c, &t.sightings, func(s *Sighting) { s.visit(c) })
+	}
 	serial.Slice(c, &t.steps, func(s *step) { s.visit(c) })
 	serial.Slice(c, &t.latent, func(d *Dispute) { d.Visit(c) })
 	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })

@@ -73,16 +73,22 @@ func earlierStamp(a, b event.Stamp) bool {
 
 // answeredBy reports whether e received a later message from the same process, and not early.
 func (d *Dispute) answeredBy(e At, epsilon int64) bool {
+	_, answered := e.answerTo(d.Sent, epsilon)
+	return answered
+}
+
+// answerTo returns such a message, for any stamp.
+func (e At) answerTo(sent event.Stamp, epsilon int64) (_ event.Stamp, ok bool) {
 	c := e.Chunk
 	for l := range c.table.LinksOf(e.Index) {
-		if c.table.Peers[l.Peer].Process != d.Sent.Process {
+		if c.table.Peers[l.Peer].Process != sent.Process {
 			continue
 		}
-		if s := c.table.Stamp(l); d.Before(s) && e.timely(s, epsilon) {
-			return true
+		if s := c.table.Stamp(l); earlierStamp(sent, s) && e.timely(s, epsilon) {
+			return s, true
 		}
 	}
-	return false
+	return event.Stamp{}, false
 }
 
 // timely reports whether a message that e received is known not to be early. The SDK leaves the time out of a stamp only then.

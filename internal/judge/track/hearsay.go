@@ -56,6 +56,9 @@ type Hearsay struct {
 	// Belied has the first such event that is kept of each process, and Trusted names the others that report offsets.
 	Belied  []EventID
 	Trusted []string
+	// Unmeasured names the processes whose clocks the Sightings of other stores may put in doubt.
+	Sightings  []Sighting
+	Unmeasured []string
 }
 
 // Hearsay reads no events.
@@ -65,6 +68,13 @@ func (s *Store) Hearsay() (h Hearsay) {
 			h.Belied = append(h.Belied, t.idAt(min(max(from, t.floor), t.count-1)))
 		} else if t.hasReported {
 			h.Trusted = append(h.Trusted, t.Name)
+		}
+		h.Sightings = append(h.Sightings, t.sightings...)
+		if own := t.accusation.latest; own.Sent.Seq != 0 {
+			h.Sightings = append(h.Sightings, own)
+		}
+		if clock := t.latestClock(); clock != nil && !clock.Measured() {
+			h.Unmeasured = append(h.Unmeasured, t.Name)
 		}
 		for i := range t.unchecked {
 			if m := t.unchecked[i].Message; m.Sent.Seq != 0 {

@@ -29,15 +29,23 @@ func (s *Store) NoteOutruns(o *Offer) {
 		}
 		e.EarlyStamps(e.Epsilon(), e.noteReached)
 	}
+	o.answerSightings()
 }
 
 // noteReached takes in a stamp that has reached e, directly or through others.
 func (e At) noteReached(sent event.Stamp) {
 	sender, lead := e.Track().store.byName[sent.Process], clampOffset(sent.Time-e.searchedBy())
-	if sender == nil || lead <= farAhead {
+	if lead <= farAhead {
 		return
 	}
-	if sender.noteOutrun(outrun{sent, lead}); sent.Time-farAhead > e.latest() {
+	proves := sent.Time-farAhead > e.latest()
+	if proves {
+		e.Track().noteSighting(sightingOf(sent, e.latest()))
+	}
+	if sender == nil {
+		return
+	}
+	if sender.noteOutrun(outrun{sent, lead}); proves {
 		sender.accuse(sent, e.latest())
 	}
 }

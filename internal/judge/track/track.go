@@ -62,6 +62,8 @@ type Track struct {
 	epsilons []epsilonFrom
 	renewed  []renewed
 	outruns  []outrun
+	// sightings holds what its receipts have shown of other clocks.
+	sightings []Sighting
 	// steps has the latest, oldest first.
 	steps []step
 	doubts
@@ -212,12 +214,19 @@ func (t *Track) IsReady(pos uint64) bool { return t.floor <= pos && pos < t.read
 // LatestBounds returns how far the process's clock was from label time at its
 // newest event, if that is in memory and has bounds.
 func (t *Track) LatestBounds() (event.Range, bool) {
-	tail := t.tail.Load()
-	if tail == nil {
+	clock := t.latestClock()
+	if clock == nil {
 		return event.Range{}, false
 	}
-	clock := &tail.clocks[len(tail.clocks)-1]
 	return clock.Spread, clock.Bounded()
+}
+
+// latestClock returns that of the newest event, if it is in memory.
+func (t *Track) latestClock() *Clock {
+	if tail := t.tail.Load(); tail != nil && len(tail.clocks) > 0 {
+		return &tail.clocks[len(tail.clocks)-1]
+	}
+	return nil
 }
 
 // Quiet reports whether the process is running, and has saved only heartbeats on

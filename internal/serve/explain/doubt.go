@@ -80,7 +80,8 @@ func (t *trace) whyError() string {
 
 func (t *trace) whySkew() string {
 	return cmp.Or(t.nearest(describeStep), t.nearest(t.describeEarly), t.nearest(describeUnbounded), t.describeSpread(),
-		"matching states lie further apart than that while their clock bounds allow an overlap, or a clock has not yet recovered from an earlier fault")
+		"of evidence that is not shown here: an earlier step, or an early message to or through any process, whose doubt nothing has ended. "+
+			"Or matching states lie further apart than epsilon while their clock bounds allow an overlap")
 }
 
 func describeStep(s sighting) string {

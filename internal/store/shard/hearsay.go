@@ -6,7 +6,7 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// Hearsay returns what to tell and ask other shards about reported offsets.
+// Hearsay returns what to tell and ask other shards about clocks.
 func (m *Machine) Hearsay() (h track.Hearsay) {
 	m.inspect(func(d *detect.Detector) { h = d.Hearsay() })
 	return h
@@ -31,6 +31,18 @@ func (m *Machine) Check(messages []track.Message) (contradicting, awaited []trac
 func (m *Machine) belie(b *entry.Belie) {
 	if m.detector != nil {
 		m.detector.Belie(track.EventID(*b))
+	}
+}
+
+// News returns those of other shards' sightings that are worth committing here.
+func (m *Machine) News(sightings []track.Sighting) (news []track.Sighting) {
+	m.inspect(func(d *detect.Detector) { news = d.News(sightings) })
+	return news
+}
+
+func (m *Machine) heed(s *entry.Sighting) {
+	if m.detector != nil {
+		m.detector.Heed(track.Sighting{Sent: track.EventID{Stream: s.Stream, Seq: s.Seq}, Time: s.Time, By: s.By, Timely: s.Timely})
 	}
 }
 

@@ -218,6 +218,8 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 			m.gathered(item)
 		case *entry.Belie:
 			m.belie(item)
+		case *entry.Sighting:
+			m.heed(item)
 		case *entry.Split:
 			m.split(item)
 		case *entry.Rejudge:

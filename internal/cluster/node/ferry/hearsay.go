@@ -2,6 +2,7 @@ package ferry
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -17,20 +18,23 @@ import (
 // A message that contradicts two processes' offsets concerns every shard that judges either. So a
 // shard has each sender's home check the messages that it cannot, and tells the home of any process
 // that it finds belied. It learns of the others from the homes of the processes that it copies.
-// All is worked out afresh from the logs each time, and nothing is sent unless offsets are reported.
+// Word of a receipt that shows its sender's clock to be far ahead, or right again, goes the same way.
+// All is worked out afresh from the logs each time, and nothing is sent while clocks are measured, agree and report no offsets.
 
 const conferEvery = 500 * time.Millisecond
 
-// Rumours is what a shard has for another: messages that its processes sent, and their events that are belied.
+// Rumours is what a shard has for another: messages that its processes sent, their events that are belied, and sightings of their clocks.
 type Rumours struct {
-	Messages []track.Message
-	Belied   []track.EventID
+	Messages  []track.Message
+	Belied    []track.EventID
+	Sightings []track.Sighting
 }
 
 // Findings is the answer. Awaited lists the messages whose sending is not saved yet.
 type Findings struct {
 	Contradicting, Awaited []track.Message
 	Belied                 []track.EventID
+	Sightings              []track.Sighting
 }
 
 // Examine is the home shard's side.
@@ -41,8 +45,21 @@ func Examine(ctx context.Context, home *host.Group, r Rumours) (found Findings, 
 		belied = append(belied, m.Sent)
 	}
 	here := home.Machine.Hearsay()
-	found.Belied = here.Belied
-	return found, belie(ctx, home, here.Trusted, belied)
+	found.Belied, found.Sightings = here.Belied, here.Sightings
+	return found, errors.Join(belie(ctx, home, here.Trusted, belied), heed(ctx, home, r.Sightings))
+}
+
+// heed commits those of the sightings that are news.
+func heed(ctx context.Context, g *host.Group, sightings []track.Sighting) error {
+	news := g.Machine.News(sightings)
+	if len(news) == 0 {
+		return nil
+	}
+	return g.Commit(ctx, g.Build(func(b *entry.Builder) {
+		for _, s := range news {
+			b.Sighting(entry.Sighting{Stream: s.Sent.Stream, Seq: s.Sent.Seq, Time: s.Time, By: s.By, Timely: s.Timely})
+		}
+	}), func(*shard.Outcome) {})
 }
 
 // belie commits those of the events whose processes are still trusted.
@@ -88,7 +105,7 @@ func (im *Importer) keepConferring(ctx context.Context) {
 				calls.Go(func() {
 					defer c.busy.Unlock()
 					if err := im.confer(ctx, home, c, *byHome[home], hearsay.Trusted); err != nil {
-						im.Log.Debug("no answer about offsets", "from", home, "error", err)
+						im.Log.Debug("no answer about clocks", "from", home, "error", err)
 					}
 				})
 			}
@@ -107,7 +124,7 @@ func (im *Importer) sortRumours(h track.Hearsay) map[int]*Rumours {
 		}
 		return byHome[home]
 	}
-	for _, process := range h.Trusted {
+	for _, process := range slices.Concat(h.Trusted, h.Unmeasured) {
 		about(process)
 	}
 	for _, m := range h.Unchecked {
@@ -117,6 +134,10 @@ func (im *Importer) sortRumours(h track.Hearsay) map[int]*Rumours {
 	for _, id := range h.Belied {
 		r := about(id.Process)
 		r.Belied = append(r.Belied, id)
+	}
+	for _, s := range h.Sightings {
+		r := about(s.Sent.Process)
+		r.Sightings = append(r.Sightings, s)
 	}
 	delete(byHome, im.Shard)
 	return byHome
@@ -143,5 +164,5 @@ func (im *Importer) confer(ctx context.Context, home int, c *conference, r Rumou
 	if err = belie(ctx, im.Group, trusted, found.Belied); err == nil {
 		c.checked = checked
 	}
-	return err
+	return errors.Join(err, heed(ctx, im.Group, found.Sightings))
 }

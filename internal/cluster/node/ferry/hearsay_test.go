@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -92,5 +93,73 @@ func TestARelayIsCopiedFromBeforeTheUndecidedTimeWhateverItsClockSays(t *testing
 		if b.pos >= undecided || b.pos < undecided/4 {
 			t.Errorf("a relay that is %d ms slow is copied from %d, and is needed from %d", slow, b.pos, undecided)
 		}
+	}
+}
+
+// speakers saves the events of unmeasured processes at their homes. A far clock has dragged all their HLCs.
+type speakers struct {
+	*crossing
+	seqs map[string]uint64
+	hlc  event.HLC
+}
+
+func newSpeakers(c *crossing) *speakers {
+	return &speakers{c, map[string]uint64{}, event.HLC{L: origin + 20_000*ms}}
+}
+
+// save takes a reading and a time of arrival in milliseconds, and returns the event's stamp.
+func (s *speakers) save(process string, time, arrived int64, received ...event.Stamp) event.Stamp {
+	s.seqs[process]++
+	s.hlc.C++
+	ev := &event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: s.seqs[process], Time: origin + time*ms, HLC: s.hlc, Received: received}
+	f := frameOf(ev)
+	f.Measured.Arrived = origin + arrived*ms
+	s.crossing.save([]*host.Group{s.home, s.importer.Group}[s.layout.Home(process)], f)
+	return event.Stamp{Stream: ev.Stream, Seq: ev.Seq, Full: true, Time: ev.Time, HLC: ev.HLC}
+}
+
+// The sender is 3 s fast, and its frames take as long. Only a receipt shows that, in a shard that may not judge it.
+func TestALeadThatOnlyAReceiptShowsIsDoubtedInEveryShardThatHasItsSender(t *testing.T) {
+	t.Parallel()
+	for _, receiverHome := range []int{0, 1} {
+		c := newCrossing(t, webPairs)
+		groups := []*host.Group{c.home, c.importer.Group}
+		// Only shard 1 judges the members, and it has no copy of the stranger.
+		sender, judging := c.named("stranger-", 0), groups[:1]
+		if receiverHome == 0 {
+			sender, judging = c.member(), groups
+		}
+		receiver, s := c.named("receiver-", receiverHome), newSpeakers(c)
+		all := func(want track.Sighting) func() bool {
+			return func() bool {
+				return !slices.ContainsFunc(judging, func(g *host.Group) bool { return !slices.Contains(g.Machine.Hearsay().Sightings, want) })
+			}
+		}
+		c.run()
+		early := s.save(sender, 3000, 3001)
+		s.save(receiver, 0, 1, early)
+		await.Until(t, "the lead to be known", all(track.Sighting{Sent: track.EventID{Stream: early.Stream, Seq: early.Seq}, Time: early.Time, By: origin + ms}))
+		timely := s.save(sender, 4000, 4001)
+		s.save(receiver, 4001, 4002, timely)
+		await.Until(t, "the doubt to end", all(track.Sighting{Sent: track.EventID{Stream: timely.Stream, Seq: timely.Seq}, Timely: true}))
+	}
+}
+
+// The first receiver's frames are as late as the origin's, so only the next relay's receipt proves the lead.
+func TestALeadCountsThatOnlyTwoRelaysInDifferentShardsShow(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Open(t, "far-origin-across-shards"), newCrossing(t, webPairs)
+	s := newSpeakers(c)
+	far, control, next := c.named("far-", 0), c.named("control-", 0), c.named("next-", 1)
+	first := s.save(c.named("first-", 0), 0, 3400, s.save(far, 3000, 3001))
+	s.save(next, 1, 2, first)
+	s.save(next, 2, 3, s.save(control, 3000, 3001))
+	c.run()
+	accused := func(process string) bool {
+		return slices.ContainsFunc(c.home.Machine.Hearsay().Sightings, func(s track.Sighting) bool { return s.Sent.Process == process })
+	}
+	await.Until(t, "a direct message to count", func() bool { return accused(control) })
+	if !accused(far) {
+		bug.Shows("the origin's home does not know that it is 3 s ahead")
 	}
 }

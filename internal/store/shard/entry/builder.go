@@ -171,6 +171,15 @@ func (b *Builder) Belie(at Belie) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagBelie), at.Process), at.Incarnation, at.Seq)
 }
 
+// Sighting adds word of a receipt in another shard.
+func (b *Builder) Sighting(s Sighting) {
+	var timely uint64
+	if s.Timely {
+		timely = 1
+	}
+	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagSighting), s.Process), s.Incarnation, s.Seq, uint64(s.Time), uint64(s.By), timely)
+}
+
 // Contest adds a contest for a name.
 func (b *Builder) Contest(c Contest) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagContest), c.Process), uint64(c.For))

@@ -38,7 +38,7 @@ func (d *Decoder) Open(data []byte) error {
 func (d *Decoder) Err() error { return d.r.Err() }
 
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, Release, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
-// *Belie, *Rejudge, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
+// *Belie, *Sighting, *Rejudge, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked uint64
 	d.tick = Tick{}
@@ -89,6 +89,8 @@ func (d *Decoder) Next() (item any) {
 			item = &Contest{r.Text(), time.Duration(r.Uint())}
 		case tagBelie:
 			item = &Belie{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint()}
+		case tagSighting:
+			item = &Sighting{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint(), int64(r.Uint()), int64(r.Uint()), r.Uint() != 0}
 		case tagUncopied:
 			d.tick.Uncopied = time.Duration(r.Uint())
 		case tagRoom:

@@ -67,6 +67,7 @@ const (
 	tagRelease
 	// tagRoom gives the Spare, Ceiling and Undelivered of the tick that follows.
 	tagRoom
+	tagSighting
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -190,6 +191,14 @@ type Answer struct {
 type Belie struct {
 	event.Stream
 	Seq uint64
+}
+
+// Sighting says that a message with a reading of Time had left By a time of the cluster, or else that it was Timely.
+type Sighting struct {
+	event.Stream
+	Seq      uint64
+	Time, By int64
+	Timely   bool
 }
 
 // Contest says that two live processes hold a name, for the given time from now.
