@@ -52,6 +52,8 @@ type backlog struct {
 	// last is where the copy ends without those frames. lapses was read after them.
 	last   Mark
 	lapses []detect.Lapse
+	// into is its entry of the reply, once it has one.
+	into *pastEntry
 }
 
 // pastFrame is a frame, and the position of its first event.

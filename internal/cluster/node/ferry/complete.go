@@ -46,14 +46,16 @@ func (im *Importer) uncopiedAtMost(home int) time.Duration {
 }
 
 // addLosses tells a session of what was forgotten before it could be read. One that reads nothing is sent every frame.
-func (h *pastEntry) addLosses(q Request) {
+func (h *pastEntries) addLosses(q Request) {
 	if q.Once || q.Round > 0 && len(q.Behind) == 0 {
 		return
 	}
 	for _, l := range h.machine.Losses(q.Uncopied) {
 		if h.tap.layout.Gathers(l.Rule, q.For, l.Home) {
-			h.Loss(l)
-			h.items++
+			// No frame may be committed without it.
+			e := h.first()
+			e.Loss(l)
+			e.items++
 		}
 	}
 }

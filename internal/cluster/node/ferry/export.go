@@ -35,6 +35,11 @@ const (
 	// historyBytes bounds what one reply reads from history. Rounds do not overlap,
 	// so it must cover what a home shard saves while a busy importer commits one.
 	historyBytes = 4 << 20
+	// entryBytes is the size at which history goes on in another entry. A replica saves nothing while it applies one,
+	// and if that takes long its clients and the shards that copy from it leave for another.
+	entryBytes = 256 << 10
+	// Each round has roundEntries numbers for its entries, which is more than it can fill.
+	roundEntries = 4 * tapBytes / entryBytes
 	// New frames share their entry with history while they take less than this fraction of its room.
 	sharedShare = 8
 	// readFor bounds the time that it takes, since a process with nothing to send takes no room.
@@ -256,12 +261,12 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 	t := e.taps[q.Session]
 	if q.Round == 0 || q.Once {
 		t = &tap{id: rand.Uint64(), importer: q.For, layout: layout, live: map[string]bool{}, awaited: map[string]bool{}, wake: make(chan struct{}, 1)}
-		t.next = entry.ID{Origin: q.Session, Number: 2 * q.Round}
+		t.next = entry.ID{Origin: q.Session, Number: roundEntries * q.Round}
 		t.builder.StartCopies(t.next)
 		if !q.Once {
 			e.taps[q.Session] = t
 		}
-	} else if t == nil || t.id != q.Tap || t.layout != layout || t.next.Number != 2*q.Round {
+	} else if t == nil || t.id != q.Tap || t.layout != layout || t.next.Number != roundEntries*q.Round {
 		return nil, ErrNoSession
 	}
 	t.asked = time.Now()
@@ -270,14 +275,14 @@ func (e *Exporter) find(layout *placement.Layout, q Request) (*tap, error) {
 
 // reply takes the tap's frames, and follows them with history. They share an entry
 // unless the first are many, since a second commit would hold up the next round.
-// Each round has two entry numbers.
 func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]Place) (reply Reply, err error) {
 	reply.Tap, reply.Rules = t.id, t.layout.Version
-	past := pastEntry{exporter: e, machine: m, tap: t, room: min(cmp.Or(q.Room, historyBytes), historyBytes), until: time.Now().Add(readFor)}
+	past := pastEntries{exporter: e, machine: m, tap: t, room: min(cmp.Or(q.Room, historyBytes), historyBytes), until: time.Now().Add(readFor)}
 	e.mu.Lock()
+	past.id = t.next
 	if len(behind) > 0 && t.builder.Len() < past.room/sharedShare {
-		past.Builder, past.items, t.builder = t.builder, t.frames, entry.Builder{}
-	} else if past.StartCopies(entry.ID{Origin: q.Session, Number: 2*q.Round + 1}); t.frames > 0 {
+		past.entries, t.builder = []*pastEntry{{t.builder, t.frames}}, entry.Builder{}
+	} else if t.frames > 0 {
 		reply.Entries = append(reply.Entries, t.builder.Bytes())
 	}
 	for process := range behind {
@@ -291,7 +296,7 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 			delete(t.awaited, process)
 		}
 	}
-	t.next.Number += 2
+	t.next.Number += roundEntries
 	t.builder.StartCopies(t.next)
 	t.frames = 0
 	select {
@@ -306,29 +311,72 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 		}
 	}
 	past.addLosses(q)
-	if reply.Behind = past.behind; past.items > 0 {
-		reply.Entries = append(reply.Entries, past.Bytes())
+	reply.Behind = past.behind
+	for _, built := range past.entries {
+		if built.items > 0 {
+			reply.Entries = append(reply.Entries, built.Bytes())
+		}
 	}
 	return reply, nil
 }
 
-// pastEntry builds the last entry of a reply.
 type pastEntry struct {
 	entry.Builder
+	items int
+}
+
+// pastEntries builds the entries of a reply that hold history. All that it says of one process is in one of them.
+type pastEntries struct {
 	exporter *Exporter
 	machine  *shard.Machine
 	tap      *tap
-	items    int
-	room     int
+	entries  []*pastEntry
+	// id is the newest that the round has used.
+	id   entry.ID
+	room int
 	// until is when the reading must stop.
 	until time.Time
 	// behind lists the processes that have more than fitted.
 	behind []string
 }
 
+func (h *pastEntries) size() (bytes int) {
+	for _, e := range h.entries {
+		bytes += e.Len()
+	}
+	return bytes
+}
+
+// open returns the last entry, or a new one if that is full.
+func (h *pastEntries) open() *pastEntry {
+	if n := len(h.entries); n > 0 && h.entries[n-1].Len() < entryBytes {
+		return h.entries[n-1]
+	}
+	e := new(pastEntry)
+	h.id.Number++
+	e.StartCopies(h.id)
+	h.entries = append(h.entries, e)
+	return e
+}
+
+func (h *pastEntries) first() *pastEntry {
+	if len(h.entries) == 0 {
+		return h.open()
+	}
+	return h.entries[0]
+}
+
+// entryOf returns the entry that a process goes into.
+func (h *pastEntries) entryOf(b *backlog) *pastEntry {
+	if b.into == nil {
+		b.into = h.open()
+	}
+	return b.into
+}
+
 // add copies what it has room for, and lets the processes that are complete go live.
-func (h *pastEntry) add(processes []string, from places, undecided Undecided) error {
-	room := h.room - h.Len()
+func (h *pastEntries) add(processes []string, from places, undecided Undecided) error {
+	room := h.room - h.size()
 	if room <= 0 || time.Now().After(h.until) {
 		h.behind = append(h.behind, processes...)
 		return nil
@@ -386,12 +434,14 @@ func readGroup(m *shard.Machine, processes []string, from places, undecided Unde
 }
 
 // take adds what the group has read, and returns those of it that have no more.
-func (h *pastEntry) take(group []*backlog, limit int) (complete []*backlog, _ error) {
+func (h *pastEntries) take(group []*backlog, limit int) (complete []*backlog, _ error) {
 	for _, b := range group {
 		if b.err != nil {
 			return nil, b.err
 		}
-		if h.items += b.pour(&h.Builder, limit); b.more {
+		e := h.entryOf(b)
+		e.items += b.pour(&e.Builder, limit-h.size()+e.Len())
+		if b.more {
 			h.behind = append(h.behind, b.process)
 		} else {
 			complete = append(complete, b)

@@ -123,7 +123,7 @@ func (b *backlog) mend(d doubt) {
 }
 
 // await has a process listed as Behind once it saves anything, in place of gathering that.
-func (h *pastEntry) await(b *backlog) {
+func (h *pastEntries) await(b *backlog) {
 	h.exporter.mu.Lock()
 	h.tap.awaited[b.process] = true
 	h.exporter.mu.Unlock()

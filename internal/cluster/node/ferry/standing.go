@@ -12,13 +12,16 @@ func beginCopy(process string, from Place, pos uint64) detect.Copy {
 
 // addStandings follows the group's frames with what they do not say of their processes.
 // Since they share an entry, nothing is judged in between.
-func (h *pastEntry) addStandings(group []*backlog, copies []detect.Copy) {
+func (h *pastEntries) addStandings(group []*backlog, copies []detect.Copy) {
+	of := map[string]*backlog{}
 	for i, b := range group {
+		of[b.process] = b
 		copies[i].To, copies[i].Whole = b.pos, copies[i].Whole && !b.more
 	}
 	for _, s := range h.machine.Standings(copies) {
-		h.Standing(&s)
-		h.items++
+		e := h.entryOf(of[s.Process])
+		e.Standing(&s)
+		e.items++
 	}
 }
 
