@@ -183,7 +183,7 @@ func agree(a, b *stretch, epsilon int64) track.Agreement {
 	agreement = track.Confirmed
 	for _, x := range a.clocks() {
 		for _, y := range b.clocks() {
-			agreement = max(agreement, track.AgreeAll(x, y, epsilon))
+			agreement = max(agreement, track.AgreeRuns(x, y, epsilon))
 		}
 	}
 	return agreement

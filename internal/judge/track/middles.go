@@ -42,8 +42,7 @@ func (m *middles) join(o *middles) {
 // agree reports whether the middles show that no two clocks are skewed. It says Confirmed
 // only if one reference confirms that of them all.
 func (m *middles) agree(o *middles, epsilon int64) (agreement Agreement, ok bool) {
-	near := func(a, b event.Range) bool { return a.Hi-b.Lo < epsilon && b.Hi-a.Lo < epsilon }
-	if !m.steady || !o.steady || !near(m.believed, o.believed) {
+	if !m.steady || !o.steady || !near(m.believed, o.believed, epsilon) {
 		return Declared, false
 	}
 	agreement = Declared
@@ -51,7 +50,7 @@ func (m *middles) agree(o *middles, epsilon int64) (agreement Agreement, ok bool
 		for j := range o.on[:o.n] {
 			switch a, b := &m.on[i], &o.on[j]; {
 			case a.ref != b.ref:
-			case !near(a.middle, b.middle):
+			case !near(a.middle, b.middle, epsilon):
 				return Declared, false
 			case uint64(a.widest)+uint64(b.widest) <= uint64(epsilon):
 				agreement, ok = Confirmed, true
