@@ -56,10 +56,11 @@ type backlog struct {
 	into *pastEntry
 }
 
-// pastFrame is a frame, and the position of its first event.
+// pastFrame is a frame with its memo, and the position of its first event.
 type pastFrame struct {
-	entry.Frame
-	pos uint64
+	*event.Frame
+	memo []byte
+	pos  uint64
 }
 
 func (b *backlog) seek(from Place, undecided Undecided) {
@@ -139,7 +140,8 @@ func (b *backlog) read(limit int, admit func(bytes int) bool) {
 // takeFrames takes a chunk's frames from pos on, and returns their size. The first bears the memo.
 func (b *backlog) takeFrames(chunk *history.Chunk, memo []byte) (size int) {
 	end := chunk.Pos
-	for _, f := range chunk.Frames {
+	for i := range chunk.Frames {
+		f := &chunk.Frames[i]
 		if end += uint64(f.Count); end <= b.pos {
 			continue
 		}
@@ -152,7 +154,7 @@ func (b *backlog) takeFrames(chunk *history.Chunk, memo []byte) (size int) {
 				break
 			}
 		}
-		b.frames, size = append(b.frames, pastFrame{entry.Frame{Frame: f, Memo: memo}, b.pos}), size+len(f.Body)+len(f.Process)+frameCost
+		b.frames, size = append(b.frames, pastFrame{f, memo, b.pos}), size+len(f.Body)+len(f.Process)+frameCost
 		b.pos, memo = end, nil
 	}
 	return size
@@ -161,7 +163,7 @@ func (b *backlog) takeFrames(chunk *history.Chunk, memo []byte) (size int) {
 // recut makes a key frame of one, or of the rest of one in which the copy ends. After a restore a copy can be
 // ahead of its home, to which the same events are then sent again in other frames. Only HTTP
 // senders do that, and all their frames are key frames, so the next does not depend on this one.
-func recut(chunk *history.Chunk, from, end uint64) (event.Frame, error) {
+func recut(chunk *history.Chunk, from, end uint64) (*event.Frame, error) {
 	var rest event.Encoder
 	var measured event.Measurement
 	err := chunk.Events(from, end, func(ev *event.Event) error {
@@ -171,16 +173,16 @@ func recut(chunk *history.Chunk, from, end uint64) (event.Frame, error) {
 	})
 	f := rest.Cut(nil)
 	f.Measured = measured
-	return f, err
+	return &f, err
 }
 
 // pour adds what was read to an entry, until that has the given size. It returns
 // how many frames fitted.
 func (b *backlog) pour(into *entry.Builder, limit int) (poured int) {
 	for ; poured < len(b.frames) && into.Len() < limit; poured++ {
-		f := &b.frames[poured].Frame
-		b.addLapse(into, b.frames[poured].pos)
-		into.Frame(&f.Frame, 0, f.Memo)
+		f := b.frames[poured]
+		b.addLapse(into, f.pos)
+		into.Frame(f.Frame, 0, f.memo)
 		b.last = Mark{f.Incarnation, f.Seq + uint64(f.Count) - 1}
 	}
 	b.frames, b.more = nil, b.more || poured < len(b.frames)

@@ -99,12 +99,12 @@ func doubtCopies(m *shard.Machine, group []*backlog, from places) map[*backlog]d
 // mend puts the gap before the first frame that was read. Only HTTP senders use a number twice,
 // and all their frames are key frames, so the next does not depend on this one.
 func (b *backlog) mend(d doubt) {
-	first, other := &b.frames[0].Frame.Frame, d.other
-	if first.Incarnation != b.last.Incarnation || !first.Key || track.IsRecut(b.frames[0].Memo) {
+	first, other := b.frames[0].Frame, d.other
+	if first.Incarnation != b.last.Incarnation || !first.Key || track.IsRecut(b.frames[0].memo) {
 		return
 	}
 	if d.later {
-		b.frames[0].Memo = track.Renumbering()
+		b.frames[0].memo = track.Renumbering()
 	}
 	var mended event.Encoder
 	alone := history.Chunk{Frames: []event.Frame{*first}}

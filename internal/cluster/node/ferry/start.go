@@ -6,7 +6,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
 
@@ -67,6 +66,6 @@ func (b *backlog) standIn(next *history.Chunk) {
 	}
 	if label, expired := b.machine.ExpiredStart(b.process, *b.need); expired {
 		f, memo := track.StandIn(stream, label)
-		b.frames = append(b.frames, pastFrame{entry.Frame{Frame: f, Memo: memo}, next.Pos - 1})
+		b.frames = append(b.frames, pastFrame{&f, memo, next.Pos - 1})
 	}
 }
