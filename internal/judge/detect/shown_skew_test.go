@@ -93,19 +93,20 @@ var skewedSpells = map[string]func() spell{
 	"both paths slow":               func() spell { return spell{a: slowing(3500, 1, 1), b: slowing(-3500, 1, 1)} },
 	"the bad clock's path slows":    func() spell { return spell{a: slowing(6000, 1, 1), b: slowing(0, 0, 0)} },
 	"the good clock's path slows":   func() spell { return spell{a: slowing(5800, 0, 0), b: slowing(0, 1, 1)} },
+	"a path slows one way":          func() spell { return spell{a: slowing(5800, 0, 0), b: slowing(0, 0, 1)} },
+	"it slows the other way":        func() spell { return spell{a: slowing(-5800, 0, 0), b: slowing(0, 1, 0)} },
 	"the nodes drift under jitter":  func() spell { return spell{a: jittering(8000), b: slowing(0, 0, 0), drift: 500} },
 	"the nodes drift the other way": func() spell { return spell{a: jittering(-8000), b: slowing(0, 0, 0), drift: -500} },
 }
 
-// These skews are too small, or too one-sided, for anything but the predicate itself to remember.
-var narrowlySkewedSpells = map[string]func() spell{
-	"a path slows one way":             func() spell { return spell{a: slowing(5800, 0, 0), b: slowing(0, 0, 1)} },
+// Only the predicate itself remembers these.
+var hiddenSpells = map[string]func() spell{
 	"the nodes drift to the bad clock": func() spell { return spell{a: jittering(0), b: slowing(-8000, 0, 0), drift: 500} },
 }
 
 func TestSkewIsEndedOnlyByEvidenceAsStrong(t *testing.T) {
 	t.Parallel()
-	for _, spells := range []map[string]func() spell{skewedSpells, narrowlySkewedSpells} {
+	for _, spells := range []map[string]func() spell{skewedSpells, hiddenSpells} {
 		for name, makeSpell := range spells {
 			t.Run(name, func(t *testing.T) {
 				forEachKind(t, func(t *testing.T, source string) {
@@ -161,7 +162,7 @@ func TestARuleThatBeginsLaterFindsSkewThatWasShownBefore(t *testing.T) {
 
 func TestARuleThatBeginsLaterDoubtsWhatARunningOneDoes(t *testing.T) {
 	t.Parallel()
-	for name, makeSpell := range narrowlySkewedSpells {
+	for name, makeSpell := range hiddenSpells {
 		t.Run(name, func(t *testing.T) {
 			forEachKind(t, func(t *testing.T, source string) {
 				t.Helper()
@@ -181,6 +182,8 @@ func TestARuleThatBeginsLaterTrustsClocksThatWereShownToAgree(t *testing.T) {
 		t.Helper()
 		// Both were always 8 ms from the cluster's time.
 		spell{a: jittering(8000), b: slowing(8000, 0, 0)}.beginLater(t, source, true).expectOnly(verdict.Clear, 12_300)
+		// They were 4.5 ms apart, and a path that slows one way moves neither.
+		spell{a: slowing(4500, 0, 0), b: slowing(0, 0, 1)}.beginLater(t, source, true).expectOnly(verdict.Clear, 12_300)
 		// The nodes had drifted as far before a's path slowed.
 		late := func(at int64) (int64, int64, int64) { return 0, until(11_500, 100, 20_000)(at), 100 }
 		spell{a: late, b: slowing(0, 0, 0), drift: 700}.beginLater(t, source, false).expectOnly(verdict.Clear, 12_300)

@@ -18,6 +18,8 @@ type belief struct {
 	knows bool
 	// fineAt is the label of the last fine measurement, or 0. nearest is the closest to label time that those have put it.
 	fineAt, nearest int64
+	// finest is where the narrowest fine measurements put the clock, counted from the middle of where.
+	finest event.Range
 	// inherited says that where is an earlier incarnation's. It can then accuse a clock, but not vouch for one.
 	inherited bool
 	// usual is the width of the narrowest measurement of the clock while it was not astray. worse counts
@@ -153,6 +155,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	b.dipped, b.besides = 0, 0
 	fine := width <= epsilon/2
 	if fine {
+		b.noteFinest(r, epsilon)
 		b.noteFine(r.Mid(), reading)
 	}
 	asUsual := asGood(width, b.usual, epsilon)
@@ -208,6 +211,21 @@ func (b *belief) noteFine(place, reading int64) {
 		b.nearest = place
 	}
 	b.fineAt, b.nearest = reading-place, min(max(b.nearest, min(place, 0)), max(place, 0))
+}
+
+// noteFinest takes in a fine measurement, before it replaces where. One that is wider than the finest
+// moves that no further than it demands. Otherwise a path that slowed one way would move the clock.
+func (b *belief) noteFinest(r event.Range, epsilon int64) {
+	place := narrowed(moved(b.finest, b.where.Mid()), r)
+	switch {
+	case b.fineAt == 0 || b.inherited || b.stepped != 0 || b.where.Width() > epsilon/2:
+		place = r
+	case r.Width() <= place.Width()+epsilon/10:
+		place = moved(place, r.Mid()-place.Mid())
+	default:
+		place = moved(place, max(r.Lo-place.Lo, 0)+min(r.Hi-place.Hi, 0))
+	}
+	b.finest = moved(place, -r.Mid())
 }
 
 // accountsFor reports whether a wider measurement says no more of the clock than is known.
@@ -299,6 +317,9 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 	blurred := c.sharp && c.Coarse(epsilon)
 	if b.stepped == 0 && (blurred || out(b.where, epsilon) && narrow(b.where, epsilon) && (c.sharp || b.away(epsilon))) {
 		c.known = event.Range{Lo: b.where.Mid(), Hi: b.where.Mid()}
+		if blurred {
+			c.finest = b.finest.Mid()
+		}
 	}
 	if blurred && out(c.known, epsilon) {
 		c.knownAt = b.fineAt
@@ -339,6 +360,7 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	if fine {
 		serial.Near(c, &b.fineAt, time)
 		serial.Near(c, &b.nearest, b.where.Lo)
+		visitRange(c, &b.finest, event.Range{})
 	}
 	if read {
 		serial.Near(c, &b.refRead, time)

@@ -49,6 +49,8 @@ type Clock struct {
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 	known  event.Range
+	// finest is how far from known its narrowest measurements put it, if it has blurred since. Either may show skew.
+	finest int64
 	// knownAt is the label of the measurement that known is from, if it is Outdated.
 	knownAt int64
 	// arrived is when its frame reached a node, or 0, unless its own bounds say more.
@@ -60,7 +62,7 @@ const trueTime = 0
 
 // Equal reports whether the same is known of two clocks.
 func (c *Clock) Equal(o *Clock) bool {
-	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.Astray == o.Astray && c.shows == o.shows &&
+	return c == o || c.bounds == o.bounds && c.Spread == o.Spread && c.known == o.known && c.finest == o.finest && c.Astray == o.Astray && c.shows == o.shows &&
 		c.lead == o.lead && c.denied == o.denied && c.overrun == o.overrun
 }
 
@@ -179,13 +181,19 @@ func (c *Clock) believed(epsilon int64) (high, low int64) {
 		high, low = c.Spread.Lo, c.Spread.Hi
 	}
 	if c.recalls {
-		high, low = max(high, c.known.Lo), min(low, c.known.Hi)
+		knownHigh, knownLow := c.recalled()
+		high, low = max(high, knownHigh), min(low, knownLow)
 	}
 	if c.Astray && c.sharp {
 		// Its step took away the benefit of the doubt.
 		high, low = max(high, c.place().Hi), min(low, c.place().Lo)
 	}
 	return high, low
+}
+
+// recalled is Extent by earlier evidence alone.
+func (c *Clock) recalled() (high, low int64) {
+	return c.known.Lo + max(c.finest, 0), c.known.Hi + min(c.finest, 0)
 }
 
 // place returns the best range that is known for the clock less label time.

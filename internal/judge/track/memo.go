@@ -149,7 +149,8 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
 	timed, shows, leads, slewed := c.Carried && c.arrived != 0, c.shows != 0, c.lead != Lead{}, c.slewed != 0
 	overruns, late, outdated, drifted := c.overrun != 0, c.late != 0, c.Outdated(), c.drifted != 0
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &c.live, &late, &outdated, &drifted, &slewed)
+	finer := c.finest != 0
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &c.live, &late, &outdated, &drifted, &slewed, &finer)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -182,6 +183,9 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	}
 	if late {
 		serial.Near(codec, &c.late, like.late)
+	}
+	if finer {
+		serial.Ints(codec, &c.finest)
 	}
 	if outdated {
 		serial.Near(codec, &c.knownAt, time)

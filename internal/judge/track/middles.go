@@ -20,7 +20,8 @@ type middles struct {
 func middlesOf(c *Clock) middles {
 	m := middles{steady: c.measured > 0 && !c.Carried && !c.Astray && c.shows == 0, n: c.measured, believed: event.Range{Lo: c.Shift, Hi: c.Shift}}
 	if c.recalls {
-		widen(&m.believed, c.known.Hi, c.known.Lo)
+		high, low := c.recalled()
+		widen(&m.believed, low, high)
 	}
 	for i, b := range c.bounds[:c.measured] {
 		on := &m.on[i]
