@@ -21,3 +21,16 @@ No row is now dropped but a header with exact headings. What is left of the heur
 
 **Cost.** Weighted lists with no header, titles, and headings such as `node1,node2` need a one-line change, which the message gives. A first edge with commas whose names never come again is refused too, since `von,nach` looks the same.
 With spaces such a line stays an edge, because `a b` on each line is the documented form. An unfamiliar header there makes a pair that never reports: `check` exits 2 and a cluster says that it waits, and no real edge is lost.
+
+## An independent test
+
+Of 100 variants of three files, as editors and spreadsheets save them, none was misread. A node of a cluster from ddd3f41 restarts with a warning if its file is now refused. `skewmon up` stops with the remedy, also on an existing folder.
+
+Two kinds of table were still read from the wrong columns, and are now refused:
+
+| File | Was read as |
+|---|---|
+| A row shorter than its header, where blanks part the values: `link name source target km` above `l1 t1 t2 3`, an empty cell, or tabs that line columns up | `t2` and `3` |
+| Joined tables whose headers differ in order | The second one's rows, by the first one's columns |
+
+Two files fit a plain form as they stand, and only a guess could refuse them. `t1 t2 0,5` on every line is an edge list with commas. In `t1,Mast # 2` the end is a comment. Each gives a process that never reports, and is waited for.

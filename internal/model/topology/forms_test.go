@@ -13,6 +13,9 @@ func TestAHeaderNamesTheColumnsOfTheEdge(t *testing.T) {
 		"source,name,target\nt1,link-1,t2\nt2,link-2,t3\n",
 		"from,to,source\nt1,t2,survey\nt2,t3,survey\n",
 		"tower,neighbour,site\nt1,t2,north\nt2,t3,north\n",
+		"source\ttarget\tnote\nt1\tt2\nt2\tt3\tx\n",
+		"id\tsource\ttarget\tnote\n1\tt1\tt2\t\n2\tt2\tt3\tx\n",
+		"source,target # the ends\nt1,t2 # north\nt2,t3\n",
 		"src dst km\nt1 t2 3\nt2 t3 4\n",
 		"source,target,role\nt1,t2,source\nt2,t3,relay\n",
 		"source,target\nt1,t2\nsource,target\nt2,t3\n",
@@ -56,6 +59,8 @@ func TestOtherFormsAreRefusedWithTheirLine(t *testing.T) {
 		"looks like a list":             {"cell,neighbour\nc1,\"c2,c3\"\n", "cell,neighbour\nc1,c2;c3\n", "cell,neighbour\nc1,c2 c3\nc2,c1\nc3,c1\n", "c1 c2,c3\nc2 c1\nc3 c1\n"},
 		"punctuation":                   {"t1: t2\nt2: t3\n", "(1, 2)\n(2, 3)\n", "- [a, b]\n- [a, c]\n", "a --\na b\n"},
 		"line 3: \"#101,t1,t3\" may be": {"note,source,target\nx,t1,t2\n#101,t1,t3"},
+		"values under":                  {"link name source target km\nl1 t1 t2 3\n", "site source target km\nnorth t1 t2 3\n      t2 t3 4\n", "source target km\nt1 3\n", "name\t\tsource\ttarget\tkm\nlong-name\tt1\tt2\t3\n"},
+		"line 3: this header differs":   {"id,source,target\n1,t1,t2\nsource,target,id\nt2,t3,2\n", "source,target\nt1,t2\nSource,Target\nt2,t3\n"},
 		"may be a row or a comment":     {"note,source,target\nx,t1,t2\n% of it,t1,t3", "note,source,target\nx,t1,t2\n//share/a,t1,t3", "id from to\n1 a b\n#2 a c\n", "note\tticket\tfrom\tto\nx\t1\ta\tb\n\t#2\ta\tc\n"},
 	} {
 		for _, text := range texts {

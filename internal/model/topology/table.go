@@ -11,6 +11,8 @@ import (
 type row struct {
 	line
 	cells []string
+	// written counts the cells with the empty ones at the end.
+	written int
 }
 
 var (
@@ -47,13 +49,19 @@ func readTable(lines, comments []line) ([][2]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Blanks also line columns up, so a short row does not show which value it lacks.
+	mayShift := sep == ' ' || sep == '\t' && columns[1] > 1
 	edges := make([][2]string, len(rows))
 	for i, r := range rows {
 		switch {
+		case r.isHeader():
+			return nil, r.errorf("this header differs from the first: give all the rows one order of columns, under one header")
 		case len(r.cells) <= columns[1]:
 			return nil, r.errorf("expected two process names, but found %q", r.text)
 		case len(r.cells) > width:
 			return nil, r.errorf("there are %d values under %d headings: quote a value that holds the separator", len(r.cells), width)
+		case mayShift && r.written < width:
+			return nil, r.errorf("there are %d values under %d headings: give each row all its values, and quote a heading that holds spaces", r.written, width)
 		}
 		if edges[i], err = r.edge(r.cells[columns[0]], r.cells[columns[1]]); err != nil {
 			return nil, err
@@ -102,11 +110,12 @@ func split(lines []line) ([]row, rune, error) {
 		for i := range cells {
 			cells[i] = strings.TrimSpace(cells[i])
 		}
+		written := len(cells)
 		for len(cells) > 0 && cells[len(cells)-1] == "" {
 			cells = cells[:len(cells)-1]
 		}
 		if len(cells) > 0 && !strings.HasPrefix(l.text, "sep=") {
-			rows = append(rows, row{l, cells})
+			rows = append(rows, row{l, cells, written})
 		}
 	}
 	return rows, sep, nil
