@@ -23,3 +23,16 @@ Progress was saved under a hash of the whole URL. A new password made a new rece
 
 Leaving the password out of the hash mends only that case: tokens also stand in the path and the query. Keying by host and position among the flags gives one receiver another's cursor when the first of two is removed, which can skip violations.
 So the keys stay as they were, and each kind and host has a list of those that it has had. A new one goes on from the newest that is no longer given. A secret that changes in the very restart that upgrades is still a new receiver, since the list starts then.
+
+# An independent test
+
+| On real nodes | Result |
+|---|---|
+| Two of three killed for 75 s, with a real Alertmanager and repeats of 15 s | Both violations went on firing. `no-quorum` fired 2 s after its wait, and resolved with the quorum. |
+| Six nodes, with the leader of shard 0 cut off from all of shard 1 | Shard 1's violations alerted in 1.6 s. The node said that they could not, so its summary now allows for the others. |
+| `Retry-After: 7`; a comma by flag, by variable and through `up`; a rolling restart | As documented |
+| A node started 42 s before `cluster add`, or left running after a drain | **It paged,** and the drained one would have without end. So would the first node of a new cluster, if the others were slow to start. |
+| A secret changed, and then changed back | **Two resolved violations fired again.** The old URL went on from its own old state. Leaders with either secret can also take turns in a rolling restart. |
+
+A node that is no member now reports nothing. The cost is that an emptied node whose peers are all dead is silent, as it would be if it were dead too.
+A predecessor now leaves its host's list once its state is copied, so a URL that returns is a successor like any other. If two URLs on one host change at once, each takes one of the two states, and not surely its own.

@@ -14,12 +14,16 @@ const lossAlertsFor = 10 * time.Minute
 
 // Troubles implements alert.Cluster.
 func (n *Node) Troubles(ctx context.Context) (troubles []alert.Trouble) {
+	// A node that has yet to join, or was drained, monitors nothing.
+	if n.view.Load().id == 0 {
+		return nil
+	}
 	add := func(name, format string, args ...any) {
 		troubles = append(troubles, alert.Trouble{Name: name, Summary: fmt.Sprintf(format, args...)})
 	}
 	status := n.Status(ctx, 1)
 	if len(status.Stale) > 0 {
-		add("no-quorum", "no up-to-date replica of the shards %v answers, so their violations cannot alert", status.Stale)
+		add("no-quorum", "it reaches no up-to-date replica of the shards %v; unless other nodes do, their violations cannot alert", status.Stale)
 	}
 	if status.TimeAhead != 0 {
 		add("time-differs", "%s", api.DescribeTimeAhead(time.Duration(status.TimeAhead)))

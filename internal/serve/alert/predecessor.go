@@ -19,18 +19,25 @@ func (r *receiver) hostKey() string {
 }
 
 // savedState returns the receiver's own, or else its predecessor's, and lists it for its successor.
+// A predecessor leaves the list, so that if its URL comes back, it goes on from its successor in turn.
 func (t *term) savedState(ctx context.Context) ([]byte, error) {
 	var saved []byte
 	saved, t.version = t.cluster.Get(t.to.key())
 	list, version := t.cluster.Get(t.to.hostKey())
 	keys := strings.Fields(string(list))
-	for _, key := range slices.Backward(keys) {
-		if len(saved) == 0 && !slices.ContainsFunc(t.receivers, func(r *receiver) bool { return r.key() == key }) {
-			saved, _ = t.cluster.Get(key)
-		}
-	}
 	if slices.Contains(keys, t.to.key()) {
 		return saved, nil
+	}
+	for i, key := range slices.Backward(keys) {
+		inherited, _ := t.cluster.Get(key)
+		if len(inherited) == 0 || slices.ContainsFunc(t.receivers, func(r *receiver) bool { return r.key() == key }) {
+			continue
+		}
+		if err := t.put(ctx, t.to.key(), inherited, t.version); err != nil {
+			return nil, err
+		}
+		saved, t.version, keys = inherited, t.version+1, slices.Delete(keys, i, i+1)
+		break
 	}
 	keys = append(keys[max(len(keys)+1-keysRemembered, 0):], t.to.key())
 	return saved, t.put(ctx, t.to.hostKey(), []byte(strings.Join(keys, " ")), version)

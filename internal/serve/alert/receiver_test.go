@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -94,6 +95,26 @@ func TestANewSecretInAURLAlertsNothingAgain(t *testing.T) {
 				t.Errorf("the receiver is next told of %+v", e)
 			}
 		})
+	}
+}
+
+// Leaders take turns while a new secret is rolled out, and it may be rolled back.
+func TestASecretThatComesBackAlertsNothingAgain(t *testing.T) {
+	p := newPager(t, takeAll)
+	c := &cluster{values: map[string][][]byte{}, rules: &rules.Set{Edges: [][2]string{{"t1", "t2"}}, Rules: []rules.Rule{{Name: "r"}}}}
+	for i, secret := range []string{"old", "new", "old", "new"} {
+		config := Config{Webhooks: []string{p.url + "/" + secret}, Repeat: time.Hour}
+		receivers, _ := config.receivers()
+		c.change(0, pair("r", verdict.Violated, 1), pair("r", verdict.Clear, 1))
+		stop := run(t, config, node{c, 0})
+		await.Until(t, "the resolution to be saved", func() bool {
+			saved, _ := node{c, 0}.Get(receivers[0].key())
+			return len(p.statuses()) == 2*i+2 && !strings.Contains(string(saved), firing)
+		})
+		stop()
+		if e := p.episodes()[2*i]; e.Cursor != strconv.Itoa(2*i+1) || e.Possible != 1 {
+			t.Fatalf("in turn %d the receiver is told of %+v", i, e)
+		}
 	}
 }
 
