@@ -17,3 +17,10 @@ Each had its own gap, under names that were guessed. A lost version's rules were
 
 It says more than may be true: a subscriber to an untouched rule gets it too. That is the safe side, and these faults need a restore or a full disk. The outlines left the log entries, and 80 lines of guessing went.
 The alert shares its kind with verdicts that expired unread, since both mean that a violation may never page.
+
+## An independent test
+
+On six nodes, shard 1 was restored from before a version of the rules of 2 MB. It published one gap, from that version's date to the next one's. Filters by rule and by process gave it on both shards' nodes, `watch` and the page showed it,
+and it alerted within a second of the start. `status` does not list it, since it has ended. The metrics count it under `rule="*"`, in a series that starts at 1, so `increase()` misses the first.
+
+Two readers took `*` for a process. `verify --audit` panicked, and now counts the gap as a doubt of every pair. `explain` drew an empty lane and said that events had expired.

@@ -85,8 +85,10 @@ func describeExplanation(out io.Writer, e *explain.Explanation) error {
 	if e.When != "" {
 		fmt.Fprintf(out, "The rule is `%s`, and epsilon is %v.\n", printable(e.When), e.Epsilon)
 	}
-	drawTimeline(out, e)
-	listEvents(out, e)
+	if len(e.Lanes) > 0 {
+		drawTimeline(out, e)
+		listEvents(out, e)
+	}
 	if e.Covered > 0 {
 		fmt.Fprintf(out, "\nIt covers %s:\n", counted(e.Covered, "violation"))
 	}

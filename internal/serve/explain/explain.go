@@ -91,6 +91,11 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	if v.To != 0 {
 		e.Until = Offset(v.To - v.From)
 	}
+	if verdict.IsLost(v.Rule, v.Processes) {
+		e.Why, e.Lanes = "Uncertain: this time was not judged, and that may concern any rule or process, because "+v.Message+".", []Lane{}
+		e.note("No process can be named, so there is no trace to check.")
+		return e, nil
+	}
 	if err := e.follow(ctx, source, &v); err != nil {
 		return nil, err
 	}

@@ -194,7 +194,7 @@ func TestLostTimeUnderLostRulesIsAGapAndTheUnchangedOnesAreJudged(t *testing.T) 
 	s.beat(4 * time.Second)
 	got := s.child.told(func(v *verdict.Verdict) bool { return v.Status != verdict.Clear })
 	slices.Sort(got)
-	if !slices.EqualFunc(got, []string{"*/via/lost-1-", "r/via/a[a b] violated"}, strings.HasPrefix) {
+	if !slices.EqualFunc(got, []string{"*/via/lost-1-", "r/via/a[a b] violated"}, strings.HasPrefix) || !strings.Contains(got[0], "[*] uncertain gap") {
 		t.Errorf("the verdicts are %q", got)
 	}
 }

@@ -61,7 +61,7 @@ func Run(ctx context.Context, c *client.Client, part, parts int) (*Result, error
 	work.SetLimit(runtime.NumCPU())
 	var published map[[2]string]verdicts
 	work.Go(func() (err error) {
-		published, err = readVerdicts(ctx, c, slices.Collect(maps.Keys(near)))
+		published, err = readVerdicts(ctx, c, chosen)
 		return err
 	})
 	for process := range towers {

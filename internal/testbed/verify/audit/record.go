@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -95,12 +96,20 @@ type verdicts struct {
 	uncertain []event.Range
 }
 
-func readVerdicts(ctx context.Context, c *client.Client, processes []string) (map[[2]string]verdicts, error) {
-	all := map[[2]string]verdicts{}
+func readVerdicts(ctx context.Context, c *client.Client, edges [][2]string) (map[[2]string]verdicts, error) {
+	all, processes := map[[2]string]verdicts{}, slices.Collect(maps.Keys(within(edges, edges, 0)))
 	return all, c.Verdicts(ctx, client.Query{Processes: processes}, func(line []byte) error {
 		v, _, err := jsonl.ParseVerdict(line)
 		if err != nil {
 			return err
+		}
+		if verdict.IsLost(v.Rule, v.Processes) {
+			for _, edge := range edges {
+				of := all[sorted(edge)]
+				of.uncertain = append(of.uncertain, event.Range{Lo: v.From, Hi: v.To})
+				all[sorted(edge)] = of
+			}
+			return nil
 		}
 		edge := sorted([2]string(v.Processes))
 		of := all[edge]
