@@ -17,3 +17,11 @@ converged in all 160 runs of a trial, sooner than the right one (1.64 ms against
 
 The last adds nothing to `channels` and `matching`, so their figures stand, and a test holds that. It is also what keeps it cheap: towers are asked again only if they or a neighbour changed, and not at all during a conflict.
 Resting is the default, since a forgotten `KeepsMoving` shows as "never converged", and a forgotten "must rest" would show as a good result.
+
+## An independent test
+
+From a module of its own, on a ring of 20, with six trials in each mode on each engine: a maximal independent set always converged, and its broken variant never. Dijkstra's token ring converged with `KeepsMoving`, and a panic in `Legitimate` named its line.
+Without `KeepsMoving` the ring still converged in 17 of 24 runs with a crash, about when that stopped its token: a tower beside one that is down stands as it did.
+
+Every folder from ddd3f41 failed `lab replay`, for one reworded phrase in the report. That phrase now appears only for a program with a goal, and `tidewell`, `recovery` and `hopping` replay byte for byte.
+`matching.yaml` does not: in 2 of 48 runs a mean recovery grows by under 0.01 ms. Its graph has two towers with no neighbour, whose wrong flag no edge can show, so "adds nothing" holds only where every tower has one.

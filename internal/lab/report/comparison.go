@@ -62,12 +62,16 @@ func (c *comparison) at() string {
 }
 
 func (c *comparison) terms() []Term {
+	goal := ""
+	if c.s.Program.HasGoal() {
+		goal = " and with the program's goal met"
+	}
 	return []Term{
 		{"A conflict", fmt.Sprintf("Each tower runs the program, and an edge joins two neighbours. They are in conflict while %s.", c.s.Rules.Rules[0].When)},
 		{"The modes", "Lock-free, a tower acts on whatever it last heard from its neighbours. Locking, it first gets a lock and their fresh states."},
 		{"A trial", "One run in each mode, from the same arbitrary states and through the same faults. Figures are means over the trials that have them, and less is better."},
 		{"Time in violation", "The share of a run, its start included, in which any two neighbours were in conflict."},
-		{"Convergence", fmt.Sprintf("The time from the start to the first legitimate state: one with no conflict that meets the program's goal, and lasts for %v or until the next fault.", c.s.Hold)},
+		{"Convergence", fmt.Sprintf("The time from the start to the first legitimate state: one with no conflict%s, which lasts for %v or until the next fault.", goal, c.s.Hold)},
 		{"Recovery", "The time from the end of a fault to the next legitimate state. It is 0 for a fault that did no harm."},
 		{"Faults", "A stale read has a tower act on an old view of its neighbours, and a perturbation throws it into an arbitrary state. " +
 			"A crash or a pause stops a whole process of towers, and those that crashed come back in arbitrary states."},

@@ -102,6 +102,12 @@ func (p *Program) Legitimate(all []lab.State) bool {
 	return !ok || specified.Legitimate(all)
 }
 
+// HasGoal reports whether the program has a Legitimate of its own.
+func (p *Program) HasGoal() bool {
+	_, ok := p.inner.(lab.Specified)
+	return ok
+}
+
 // KeepsMoving reports whether towers may be enabled in a legitimate state.
 func (p *Program) KeepsMoving() bool {
 	_, ok := p.inner.(lab.Perpetual)
