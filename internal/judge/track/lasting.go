@@ -74,9 +74,21 @@ func (t *Track) outlasting(d Dispute, answered, pos uint64, epsilon int64, yield
 		return
 	}
 	beside := sender.At(sender.LastBy(e.Label()))
-	if d.ends = max(answered, 1); d.lasts(e, beside, epsilon) && !d.SettledBy(e, beside, epsilon) {
+	d.ends = max(answered, 1)
+	// SettledBy takes in the events that it is given, so each look has its own copy.
+	atAnswer := d
+	if d.lasts(e, beside, epsilon) && !d.SettledBy(e, beside, epsilon) && !atAnswer.endedAt(t.At(answered), sender, epsilon) {
 		yield(d)
 	}
+}
+
+// endedAt reports whether the bounds at its answer ended the dispute. Later ones may be worse, and must not revive it.
+func (d *Dispute) endedAt(answer At, sender *Track, epsilon int64) bool {
+	if !answer.OK() || answer.Pos() != d.ends {
+		return false
+	}
+	beside := sender.At(sender.LastByFar(answer.Label()))
+	return beside.OK() && beside.Label() <= answer.Label() && d.SettledBy(answer, beside, epsilon)
 }
 
 // keepAnswered keeps a chain that was answered at a position, for the predicates and copies that will lack its events.
