@@ -178,3 +178,17 @@ func TestAMembersReturnReadsLittleOfItsPartnersPastAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// db-1 closes and returns within db-0's gap. Their pair does not exist in between, so that time is in no gap.
+func TestALongGapLeavesOutThePartnersAbsence(t *testing.T) {
+	f := newFlock(t, anyPairs, 2)
+	f.live(1, 4, 10)
+	f.offer(frameOf(f.draft("db-1", 10_500, ends)))
+	f.offer(frameOf(f.draft("db-1", 19_500, restarted, ch(1))))
+	f.live(1, 20, 30)
+	f.verdicts = nil
+	f.offer(frameOf(f.draft("db-0", 29_500, func(ev *event.Event) { ev.Gap = true }, ch(0))))
+	f.settle()
+	f.verdicts = slices.DeleteFunc(f.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear })
+	f.expect("clash uncertain gap 3000-10500", "clash uncertain gap 19500-29500")
+}

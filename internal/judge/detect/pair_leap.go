@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"math"
+
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -37,7 +39,7 @@ func (p *pair) leapGap(h *hand, c *cursor, s int, reason verdict.Reason, coverin
 	if end < e.Label()+shortestLeap {
 		return false
 	}
-	next := t.LastByFar(end)
+	next := min(t.LastByFar(end), max(p.leavesAt(h, s), 1)-1)
 	if next <= e.Pos() {
 		return false
 	}
@@ -57,6 +59,17 @@ func (p *pair) leapGap(h *hand, c *cursor, s int, reason verdict.Reason, coverin
 		p.coverInDoubt(h, verdict.Gap, to)
 	}
 	return true
+}
+
+// leavesAt returns the position at which side s next leaves the pair, if it has since returned. A leap stops short of that.
+func (p *pair) leavesAt(h *hand, s int) uint64 {
+	stop := uint64(math.MaxUint64)
+	for _, e := range h.watchers[p.track[s].Index].earlier {
+		if p.optional[s] && e.stop >= p.next[s] {
+			stop = min(stop, e.stop)
+		}
+	}
+	return stop
 }
 
 // noteSeek charges for finding a label among a process's events.
