@@ -192,3 +192,34 @@ func TestALongGapLeavesOutThePartnersAbsence(t *testing.T) {
 	f.verdicts = slices.DeleteFunc(f.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear })
 	f.expect("clash uncertain gap 3000-10500", "clash uncertain gap 19500-29500")
 }
+
+// Two live members match ten times a second, while the pairs of many dead ones are being ended.
+func TestManyDeadMembersDelayNoViolationOfTheLiving(t *testing.T) {
+	const size, dead, silence = 400, 100, 20
+	f := newFlock(t, anyPairs, size)
+	f.live(dead, 4, silence)
+	for member := range dead {
+		f.Retire(fmt.Sprint("db-", member))
+	}
+	for at := int64(1000*silence + 100); at <= 1000*(silence+10); at += 100 {
+		for member := int64(dead); member < size; member++ {
+			if name := fmt.Sprint("db-", member); member < dead+2 {
+				f.offer(frameOf(f.draft(name, at, ch(-at))))
+				_, _ = f.Step()
+			} else if (at/100+member)%10 == 0 {
+				f.offer(frameOf(f.draft(name, at)))
+			}
+		}
+		f.Tick(100 * time.Millisecond)
+		for range 5 {
+			_, _ = f.Step()
+		}
+		if found, due := f.count(verdict.Violated), int(at/100-10*silence); found < due-10 {
+			t.Fatalf("%d violations of %d are out", found, due)
+		}
+	}
+	f.live(dead, silence+11, silence+13)
+	if ended := len(f.ended()); ended != dead*(size-dead)+dead*(dead-1)/2 {
+		t.Errorf("%d pairs have ended", ended)
+	}
+}

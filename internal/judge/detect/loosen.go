@@ -47,6 +47,9 @@ func (d *Detector) loosenWaiting() {
 				if j.waiting, j.swept = j.waiting[1:], 0; g.pending {
 					d.loosen(g)
 				}
+			} else if g.track.Silenced() && len(r.queue) > 0 {
+				// Its pairs are old, and would each go ahead of the living ones in the queue.
+				break
 			} else if other := j.guests[j.swept]; other != g && j.owns(g, other) && quiet(g, other) {
 				j.swept, r.credit = j.swept+1, r.credit-workToRaise(g, other)
 				d.raise(g, other, math.MinInt64)
@@ -70,7 +73,16 @@ func (j *join) tidyWaiting() {
 	j.waiting, j.swept = slices.DeleteFunc(j.waiting, func(g *guest) bool { return !g.pending }), 0
 	if j.full() {
 		j.orderForRelief()
+		return
 	}
+	// The pairs of those that were given up on have little but a gap to publish.
+	rank := func(g *guest) int {
+		if g.track.Silenced() {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(j.waiting, func(a, b *guest) int { return rank(a) - rank(b) })
 }
 
 // loosen raises all of a guest's pairs.
