@@ -47,7 +47,7 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 	for _, v := range followed {
 		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
 		f.checkClocks(v)
-		f.checkLength(v, c.faults)
+		f.checkLength(v)
 		f.checkEnded(v)
 		if v.Status != "violated" {
 			continue
@@ -254,24 +254,36 @@ func (f *fleet) checkEnded(v *verdict) {
 }
 
 // checkLength requires a span for each second, give or take the wait for the next event.
-// When a tower returns, all its absence is decided at once. So is the backlog of a fault.
-func (f *fleet) checkLength(v *verdict, faults []span) {
-	// Events are sent again for a while after a fault.
-	const recovery = 2 * time.Second
-	heldUp := func(fault span) bool {
-		return v.From.UnixNano() < fault.to+int64(recovery) && fault.from < v.To.UnixNano()
-	}
-	if slices.ContainsFunc(faults, heldUp) {
-		return
-	}
+// When a tower returns, all its absence is decided at once. So is a backlog.
+func (f *fleet) checkLength(v *verdict) {
 	excess := v.To.Sub(v.From) - time.Second
 	paused := func(name string) bool {
 		t := f.byName[name]
 		return t.returns && t.longestPause(span{v.From.UnixNano(), v.To.UnixNano()}) >= int64(excess)
 	}
-	if v.Status != "violated" && excess > 500*time.Millisecond && !slices.ContainsFunc(v.Processes, paused) {
+	switch {
+	case v.Status == "violated" || excess <= 500*time.Millisecond || slices.ContainsFunc(v.Processes, paused):
+	case f.inBacklog(v):
+		count("long spans of a backlog", 1)
+	default:
 		fail("a span hides much over a second of progress", v)
 	}
+}
+
+// inBacklog reports whether a span's first second was past by the time that it was saved, and the span
+// ends where the present then was. The judge may go on for a second before it publishes.
+func (f *fleet) inBacklog(v *verdict) bool {
+	const presentLasts = 2 * time.Second
+	due, saved := v.From.Add(time.Second).UnixNano(), int64(0)
+	for _, t := range f.towers {
+		i := sort.Search(len(t.events), func(i int) bool { return t.events[i].truth > due })
+		// Any tower that was at work then may have been waited for, as a relay.
+		atWork := i < len(t.events) && t.events[i].truth < due+int64(time.Second)
+		if atWork || slices.Contains(v.Processes, t.name) {
+			saved = max(saved, t.savedAt(i+1).UnixNano())
+		}
+	}
+	return saved-due >= int64(presentLasts) && v.To.UnixNano()-saved <= int64(time.Second)
 }
 
 // longestPause returns the most time between two events, of those around a span.

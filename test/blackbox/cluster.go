@@ -26,8 +26,6 @@ type cluster struct {
 	nodes [3]*exec.Cmd
 	// outages are the times without a quorum.
 	outages []span
-	// faults are the times for which any node was broken.
-	faults []span
 	// dark is closed when all nodes are first down at once.
 	dark chan struct{}
 }
@@ -160,14 +158,9 @@ func (c *cluster) torment() error {
 			return c.start(0, 1, 2)
 		}},
 	}
-	inject := func(fault func(int) error, node int) error {
-		from := now()
-		defer func() { c.faults = append(c.faults, span{from, now()}) }()
-		return fault(node)
-	}
 	for i := range c.nodes {
 		pause()
-		if err := inject(down(os.Kill, backUp), i); err != nil {
+		if err := down(os.Kill, backUp)(i); err != nil {
 			return err
 		}
 	}
@@ -176,7 +169,7 @@ func (c *cluster) torment() error {
 			node := rng.IntN(3)
 			log.Println(faults[k].name, node)
 			count("faults", 1)
-			if err := inject(faults[k].inject, node); err != nil {
+			if err := faults[k].inject(node); err != nil {
 				return err
 			}
 			pause()
