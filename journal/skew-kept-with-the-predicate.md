@@ -62,3 +62,7 @@ New rules across the shards doubted the clocks whose paths had slowed both ways,
 So the rise in `skewed` was real, but kept skew is under a tenth of it. The rest is the exact accounting of early messages, whose disputes are larger and stay open longer.
 Each receipt copied all its process's open chains, which was 11% of the time, and unpacked its stamps again for each. Without those the rise is 14%.
 In three runs side by side, an interval took 9.8 to 11.3 µs in the release, 12.1 to 14.2 before and 10.2 to 12.0 after.
+
+**A doubt that came back.** In one run of `test/blackbox` (`-rate 500 -seed 3`), a rule's new version began while a partner's frames were carried, and two pairs were `uncertain` for 29 ms in all, on clocks that had been good for 32 s.
+No skew was kept. A dispute that a later message had answered was recalled without asking whether measurements had ended it before the backlog, as an unanswered one does. It now asks.
+`TestAPredicateThatBeginsInABacklogRevivesNoAnsweredDoubt` showed that for an `all` rule, and not for a pair, so it is only the likely cause of that run's doubt.

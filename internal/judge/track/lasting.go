@@ -77,7 +77,8 @@ func (t *Track) outlasting(d Dispute, answered, pos uint64, epsilon int64, yield
 	d.ends = max(answered, 1)
 	// SettledBy takes in the events that it is given, so each look has its own copy.
 	atAnswer := d
-	if d.lasts(e, beside, epsilon) && !d.SettledBy(e, beside, epsilon) && !atAnswer.endedAt(t.At(answered), sender, epsilon) {
+	if d.lasts(e, beside, epsilon) && !d.SettledBy(e, beside, epsilon) && !atAnswer.endedAt(t.At(answered), sender, epsilon) &&
+		!t.confirmedBeforeBacklog(sender, d.received, pos, epsilon) {
 		yield(d)
 	}
 }
