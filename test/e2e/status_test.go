@@ -58,8 +58,9 @@ func TestExplainFollowsAViolationToItsEnd(t *testing.T) {
 	explains("It has not been seen to end: the states still held at 2026-09-21T14:13:20.050000000Z, after 50ms.")
 	send(t, cluster.Client(), a.takes(9000, 1))
 	explains("It ended by 2026-09-21T14:13:29.000000000Z, after at least 60ms.")
-	send(t, cluster.Client(), strings.Replace((&tower{name: "b"}).takes(10_000, 2), `"seq"`, `"incarnation":2,"seq"`, 1))
-	explains("It ended at 2026-09-21T14:13:20.060000000Z, after 60ms.")
+	// b's state is unknown between its last event and its restart, so that is no end.
+	send(t, cluster.Client(), b.beats(70), strings.Replace((&tower{name: "b"}).takes(10_000, 2), `"seq"`, `"incarnation":2,"seq"`, 1))
+	explains("It ended by 2026-09-21T14:13:29.000000000Z, after at least 70ms.")
 }
 
 func TestAProcessThatHasSavedNothingIsNoGoodNews(t *testing.T) {
