@@ -82,7 +82,7 @@ That passed for skew, cancelled real skew, or explained an early message. The ju
 | The same: days with one that is not reported | 199 | 19, all `uncertain` | 0 |
 | The same: violations of the `all` rule, of about 117,000 | 33,625 | 29,335 | 117,414 |
 | Bad measured clocks: days with a wrong verdict | 25 | 0 | 0 |
-| Bad clocks of any kind: the same | 12 | [6](bug-step-in-a-slew.md) | 0 |
+| Bad clocks of any kind: the same | 12 | 6, and [now 0](bug-step-in-a-slew.md) | 0 |
 
 At `-days 400`, three of those five now pass. Seed 137 is still `uncertain` on a path of 80 ms, and 311 is so with no slew, in the third release too.
 Seeds 390 of `clocks` and 311 of `foul` are judged under skew, also with no slew and in the third release. They are not traced.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // The cluster's time never falls. It is the median of the references' wall clocks, or else the median of their
@@ -12,8 +13,6 @@ import (
 // So the time waits for wall clocks that were set back, and no one node can hold it up or push it on.
 
 const (
-	// A floor loses one part in slewParts on the steady clock, which is also the most that chrony slews.
-	slewParts = 12
 	// leastSlew is how far the wall clocks must be below the floor to be waited for. Less is the noise of probes.
 	leastSlew = int64(time.Millisecond)
 	// longestUnsaved is how far the cluster's time may have run past its last saved reading.
@@ -26,7 +25,7 @@ type floor struct {
 	known    bool
 }
 
-func (f floor) by(now int64) int64 { return f.wall - (now-f.at)/slewParts }
+func (f floor) by(now int64) int64 { return f.wall - (now-f.at)/event.SlewParts }
 
 // medianFloor counts a dead reference's too. Of two it takes the earlier, so that one bad steady clock moves nothing.
 func (c *Clock) medianFloor(now int64) floor {

@@ -3,6 +3,8 @@ package refclock
 import (
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 const second = int64(time.Second)
@@ -120,7 +122,7 @@ func TestAFrameThatWaitedIsDatedLikeThoseThatCameAtOnce(t *testing.T) {
 		t.Fatalf("only %d events were saved", len(s.seen))
 	}
 	for _, e := range s.seen {
-		truth, b := was+(e.at-began)*(slewParts-1)/slewParts, e.Bounds[0]
+		truth, b := was+(e.at-began)*(event.SlewParts-1)/event.SlewParts, e.Bounds[0]
 		if earliest, latest := e.wall-b.Hi+e.Wall, e.wall-b.Lo+e.Wall; truth < earliest-3*ms || truth > latest+3*ms {
 			t.Fatalf("an event at %d ms is dated %d to %d µs late", e.at/ms, (earliest-truth)/us, (latest-truth)/us)
 		}

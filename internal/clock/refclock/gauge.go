@@ -55,7 +55,7 @@ type bracket struct {
 
 // Measure bounds and estimates the clock of a frame in the path's newest batch.
 func (g *Gauge) Measure(v *View, e *Evidence, path *Path) event.Measurement {
-	unmeasured := event.Measurement{Acked: e.Acked, Arrived: path.arrival}
+	unmeasured := event.Measurement{Acked: e.Acked, Arrived: path.arrival, Slewing: v.SlewingBack()}
 	m, now := unmeasured, path.arrived
 	g.stalled = false
 	if e.Declined {

@@ -17,7 +17,7 @@ const (
 	// longestRun, and their clock keeps within widestRun of the steady one.
 	longestRun, widestRun = int64(100 * time.Millisecond), int64(50 * time.Microsecond)
 	// The cluster's time loses up to half a millisecond over longestSlewedRun.
-	longestSlewedRun = slewParts * int64(500*time.Microsecond)
+	longestSlewedRun = event.SlewParts * int64(500*time.Microsecond)
 )
 
 // ticket is all that the SDK and its node would remember of one another. An HTTP

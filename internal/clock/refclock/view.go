@@ -89,6 +89,9 @@ func (v *View) Slewing() bool {
 	return abs(v.slews.gained(v.at-int64(time.Second), v.at)) > 5*leastSlew
 }
 
+// SlewingBack returns event.Measurement.Slewing. It leaves out the brief slews that the noise of probes brings.
+func (v *View) SlewingBack() bool { return v.floored && v.Slewing() }
+
 // Drift returns the limit that the view's bounds rest on.
 func (v *View) Drift() Drift { return v.drift }
 

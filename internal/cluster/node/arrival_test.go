@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -49,4 +50,37 @@ func TestEveryEventKeepsItsArrivalByTheClustersTime(t *testing.T) {
 	if at := m.firstArrival("exported"); at != origin+7 {
 		t.Errorf("an export's arrival became %d", at)
 	}
+}
+
+func TestAnArrivalSaysWhetherTheClustersTimeWasSlewing(t *testing.T) {
+	t.Parallel()
+	members := plan(t, 1, 1, ring(4))
+	m, sent := members[0], 0
+	slews := func() (plain, unmeasured bool) {
+		sent++
+		m.send(line(fmt.Sprint("plain-", sent), 1, 1))
+		p, err := sdk.Connect([]string{m.config.Address}, fmt.Sprint("sdk-", sent), sdk.WithoutMeasurement())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := p.Close(); err != nil {
+			t.Fatal(err)
+		}
+		says := func(kind string) bool { return strings.Contains(m.events(fmt.Sprint(kind, sent)), `"slewing":true`) }
+		return says("plain-"), says("sdk-")
+	}
+	m.config.Clock = &refclock.Source{Offset: time.Hour}
+	startAll(members)
+	for began := time.Now(); time.Since(began) < 300*time.Millisecond; {
+		if plain, unmeasured := slews(); plain || unmeasured {
+			t.Fatal("a steady time is said to slew")
+		}
+	}
+	m.stop()
+	m.config.Clock = nil
+	startAll(members)
+	await.Until(t, "arrivals in a slew", func() bool {
+		plain, unmeasured := slews()
+		return plain && unmeasured
+	})
 }

@@ -14,6 +14,9 @@ import (
 type arrivals struct {
 	// last is when the newest frame arrived, or 0.
 	last int64
+	// slewingAt is when the newest frame of any kind arrived, if the cluster's time then slewed, or 0.
+	// That time is wrong meanwhile, so a lead of about nothing shows no clock to be right.
+	slewingAt int64
 	// lead is the greatest that the clock had while it was not astray.
 	lead int64
 	// punctual holds the frames of a clock that is astray, since they have shown no more.
@@ -151,6 +154,10 @@ func (a *arrivals) mended(reading, arrived, stepped, known int64, guessed bool, 
 		level = a.yardstick(lead, arrived, stepped, epsilon)
 	}
 	if stepped < 0 {
+		regains := func() bool { return followed && a.lead >= -least && a.regains(lead, arrived, level, epsilon) }
+		if a.slewingAt != 0 {
+			return regains()
+		}
 		if lead > epsilon {
 			// A lead that it had all along makes up for no step. With just that lead, it is back in its place.
 			if lead = clampOffset(lead - max(known, 0)); abs(lead) <= epsilon/2 {
@@ -165,7 +172,7 @@ func (a *arrivals) mended(reading, arrived, stepped, known int64, guessed bool, 
 		return abs(lead) <= epsilon && a.putRight(lead, -stepped, epsilon) ||
 			(disproved || a.supposed != 0 || a.brief != 0) && a.caughtUp(lead, -stepped, epsilon) ||
 			innocent && lead-max(a.lead, 0) > stepped/2 ||
-			followed && a.lead >= -least && a.regains(lead, arrived, level, epsilon) ||
+			regains() ||
 			guessed && (disproved || a.brief != 0) && a.resumes(lead, arrived, disproved, epsilon)
 	}
 	// Once a step has shown, a lead that falls again may only be a growing backlog.
@@ -254,7 +261,7 @@ func (a *arrivals) putRight(lead, back, within int64) bool {
 	if a.lead > within {
 		floor = a.ahead.floor(within)
 	}
-	return lead >= floor && max(lead, a.ahead.during(lead, within)) <= max(within, min(max(a.lead, back)/4, leastLeap(within)))
+	return a.slewingAt == 0 && lead >= floor && max(lead, a.ahead.during(lead, within)) <= max(within, min(max(a.lead, back)/4, leastLeap(within)))
 }
 
 // note takes in the last reading of a frame, less the steps forward that are known.
@@ -274,8 +281,11 @@ func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
 func (a *arrivals) forgetPath() { a.path.restart(clampOffset(a.lead), a.last-pathWindow) }
 
 func (a *arrivals) visit(c *serial.Codec, time int64) {
-	timed := a.last != 0
-	if c.Bools(&timed, &a.shown, &a.lone, &a.resumed); timed {
+	timed, slewing := a.last != 0, a.slewingAt != 0
+	if c.Bools(&timed, &a.shown, &a.lone, &a.resumed, &slewing); slewing {
+		serial.Near(c, &a.slewingAt, time)
+	}
+	if timed {
 		serial.Near(c, &a.last, time)
 		serial.Ints(c, &a.lead, &a.supposed, &a.brief, &a.slowed)
 		a.punctual.visit(c, a.last)

@@ -291,13 +291,14 @@ func (w *writer) weighArrival(arrived int64, clock *Clock, epsilon int64) {
 		w.trough = event.Range{}
 	}
 	reading := w.high - max(w.stepped, w.unowned, 0) - w.discounted(clock.Shift, w.where, epsilon)
-	a.note(reading, arrived, clock.Astray, epsilon)
+	astray := w.astray(epsilon) || w.unshown.counts(epsilon)
+	a.note(reading, arrived, astray, epsilon)
 	if first {
-		if a.forgetPath(); clock.Astray {
+		if a.forgetPath(); astray {
 			// Its best lead is taken to be nothing, and that was before the steps.
 			a.path.step(w.stepped)
 		}
-	} else if !clock.Astray {
+	} else if !astray {
 		a.path.level = min(a.path.level, a.lead)
 	}
 	if !first {
@@ -421,6 +422,9 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	}
 	w.shift, clock.denied = clock.Shift, reports && w.denies(offset)
 	w.describe(clock, epsilon)
+	if w.losesPlace(m) {
+		clock.Astray, clock.sharp = true, false
+	}
 	w.noteLateness(p, m, epsilon)
 	w.lateness.describe(clock)
 	clock.estimate(m, epsilon)

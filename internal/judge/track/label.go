@@ -58,6 +58,7 @@ func (w *writer) label(c *Chunk, f *event.Frame, batch *event.Batch, live bool) 
 	if w.measured = f.Measured.N > 0; w.measured {
 		arrived = 0
 	}
+	w.followArrival(&f.Measured)
 	w.frameLead = clampOffset(records[len(records)-1].Time - arrived)
 	stretchEnd := from
 	var clock *Clock

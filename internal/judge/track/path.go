@@ -43,10 +43,15 @@ const (
 
 // step allows for a reported step, which moves the lead and not the delay.
 func (p *path) step(by int64) {
+	p.move(by)
+	p.gains = by < 0
+}
+
+// move moves the leads that frames have had.
+func (p *path) move(by int64) {
 	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top, &p.low} {
 		*lead = clampOffset(*lead + by)
 	}
-	p.gains = by < 0
 }
 
 // restart begins again from a lead.

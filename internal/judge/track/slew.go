@@ -1,6 +1,10 @@
 package track
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // While the cluster's time slews, every clock moves against label time by about a twelfth. That is far quicker
 // than drift, so a place that is a few frames old would pass for skew, or hide it.
@@ -12,7 +16,7 @@ const (
 	slewGrain = 200_000
 )
 
-// followSlew moves all that is known of the clock by what label time has slewed since the last measurement, before r.
+// followSlew follows what label time has slewed since the last measurement, before r.
 func (w *writer) followSlew(m *event.Measurement, r event.Range, reading int64) {
 	by, while := w.wall-m.Wall, reading-w.wallAt
 	w.wallAt = reading
@@ -25,7 +29,12 @@ func (w *writer) followSlew(m *event.Measurement, r event.Range, reading int64) 
 		// It is the reference that has a wrong rate, which moves no clock.
 		return
 	}
-	w.wall, w.slewed, w.shift, w.anchor.Spread = m.Wall, clampOffset(w.slewed+by), clampOffset(w.shift+by), moved(w.anchor.Spread, by)
+	w.slew(by)
+}
+
+// slew moves all that is known of the clock's place by what label time has lost.
+func (w *writer) slew(by int64) {
+	w.wall, w.slewed, w.shift, w.anchor.Spread = w.wall-by, clampOffset(w.slewed+by), clampOffset(w.shift+by), moved(w.anchor.Spread, by)
 	w.where, w.home, w.set, w.measurement = moved(w.where, by), moved(w.home, by), moved(w.set, by), moved(w.measurement, by)
 	w.nearest, w.unshown.edge = clampOffset(w.nearest+by), clampOffset(w.unshown.edge+by)
 	if w.slower.learned {
@@ -34,6 +43,48 @@ func (w *writer) followSlew(m *event.Measurement, r event.Range, reading int64) 
 	if d := &w.drift; d.begun {
 		d.from, d.wall, d.pending, d.late = moved(d.from, by), d.wall-by, d.pending+by, d.late+by
 	}
+}
+
+// followArrival follows the slew since the last frame, if the cluster's time slewed as both arrived.
+// What it lost as a slew began or ended passes for a change of delay.
+func (w *writer) followArrival(m *event.Measurement) {
+	a, last := &w.arrivals, w.arrivals.slewingAt
+	if a.slewingAt = 0; m.Slewing {
+		a.slewingAt = m.Arrived
+	}
+	if last == 0 || a.slewingAt == 0 {
+		return
+	}
+	by := (m.Arrived - last) / (event.SlewParts - 1)
+	if a.last != 0 {
+		a.slew(by, w.stepped != 0)
+	}
+	if m.N == 0 && w.placed() && w.refRead != 0 {
+		w.slew(by)
+		w.wallAt += by * event.SlewParts
+	}
+}
+
+// losesPlace reports whether a frame has only an earlier place, which a slew makes too rough to compare with another.
+func (w *writer) losesPlace(m *event.Measurement) bool {
+	return m.Slewing && m.N == 0 && w.placed() && (w.refRead != 0 || !w.reports)
+}
+
+// slew raises the earlier leads by what the cluster's time has lost.
+func (a *arrivals) slew(by int64, stepped bool) {
+	a.path.move(by)
+	a.path.level = clampOffset(a.path.level + by)
+	if p := &a.punctual; p.frames != 0 {
+		p.level, p.top = clampOffset(p.level+by), clampOffset(p.top+by)
+	}
+	// A greater lead would allow for labels in the future.
+	most := leastLeap(0)
+	if !stepped {
+		// Its frames show the slew themselves, so no error in the rate adds up.
+		most = min(most, slices.Max(a.path.best[:]))
+		a.ahead.prove(most, a.lead)
+	}
+	a.lead = min(clampOffset(a.lead+by), max(a.lead, most))
 }
 
 // unslewed returns one of the clock's ranges against label time without the slews, to compare with those of its other frames.

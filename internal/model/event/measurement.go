@@ -16,6 +16,9 @@ const CarriedRef = 1 << 50
 // that it stores in one byte.
 const ArrivalGrain = 1 << 18
 
+// SlewParts is how slowly the cluster's time returns to wall clocks that were set back. Chrony slews no faster.
+const SlewParts = 12
+
 // Bound limits a process's clock minus a reference clock.
 type Bound struct {
 	// Ref names one node's steady clock in one boot. It is never 0.
@@ -45,6 +48,8 @@ type Measurement struct {
 	// that the quickest trips each way are alike, so it proves and refutes nothing.
 	Estimate  int64
 	Estimated bool
+	// Slewing says that the cluster's time was losing one part in SlewParts at Arrived.
+	Slewing bool
 }
 
 // Carried reports whether the first bound is on CarriedRef.
@@ -61,7 +66,7 @@ func (m *Measurement) Proper() []Bound {
 // Append appends the form that ReadMeasurement reads. It has no version, so it
 // suits only scratch files.
 func (m *Measurement) Append(b []byte) []byte {
-	b = varint.AppendInts(varint.AppendUints(b, uint64(m.N), m.Acked, uint64(varint.Bit(m.Estimated, 1))), m.Wall, m.Arrived, m.Estimate)
+	b = varint.AppendInts(varint.AppendUints(b, uint64(m.N), m.Acked, uint64(varint.Bit(m.Estimated, 1)), uint64(varint.Bit(m.Slewing, 1))), m.Wall, m.Arrived, m.Estimate)
 	for _, bound := range m.Bounds[:m.N] {
 		b = varint.AppendInts(varint.AppendUints(b, bound.Ref), bound.Lo, bound.Hi)
 	}
@@ -70,7 +75,7 @@ func (m *Measurement) Append(b []byte) []byte {
 
 // ReadMeasurement reads what Append wrote.
 func ReadMeasurement(r *varint.Reader) Measurement {
-	m := Measurement{N: int(min(r.Uint(), MaxBounds)), Acked: r.Uint(), Estimated: r.Uint() != 0, Wall: r.Int(), Arrived: r.Int(), Estimate: r.Int()}
+	m := Measurement{N: int(min(r.Uint(), MaxBounds)), Acked: r.Uint(), Estimated: r.Uint() != 0, Slewing: r.Uint() != 0, Wall: r.Int(), Arrived: r.Int(), Estimate: r.Int()}
 	for i := range m.N {
 		m.Bounds[i] = Bound{Ref: r.Uint(), Range: Range{Lo: r.Int(), Hi: r.Int()}}
 	}

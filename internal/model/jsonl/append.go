@@ -34,11 +34,14 @@ func AppendEvent(b []byte, ev *event.Event) []byte {
 	if ev.Step != 0 {
 		b = appendInt(b, `,"step":`, ev.Step)
 	}
-	if m := &ev.Measured; *m != (event.Measurement{Arrived: m.Arrived}) {
+	if m := &ev.Measured; *m != (event.Measurement{Arrived: m.Arrived, Slewing: m.Slewing}) {
 		b = appendMeasured(b, m)
 	}
 	if ev.Measured.Arrived != 0 {
 		b = appendTimeField(b, `,"arrived":"`, ev.Measured.Arrived)
+	}
+	if ev.Measured.Slewing {
+		b = append(b, `,"slewing":true`...)
 	}
 	if ev.Left != 0 {
 		b = appendTimeField(b, `,"left":"`, ev.Left)

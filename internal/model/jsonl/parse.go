@@ -77,7 +77,7 @@ func parseEvent(line []byte, ev *event.Event) (dated bool, err error) {
 }
 
 var (
-	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived steady left contested", 3)
+	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived slewing steady left contested", 3)
 	stampKeys    = newObject("a stamp", "process seq time hlc incarnation untimed", 2)
 	measuredKeys = newObject("measured", "wall acked bounds estimate", 0)
 	boundKeys    = newObject("a bound", "ref lo hi", 3)
@@ -145,6 +145,8 @@ func (p *parser) eventField(key string, ev *event.Event) {
 		ev.HasSteady, ev.Steady = true, p.steady()
 	case "arrived":
 		ev.Measured.Arrived = p.reading(key)
+	case "slewing":
+		ev.Measured.Slewing = p.bool()
 	case "left":
 		ev.Left = p.reading(key)
 	case "contested":

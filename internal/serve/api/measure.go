@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -102,7 +101,9 @@ func (m *meter) measure(parsed []jsonl.Frame, arrived int64) []event.Frame {
 			m.stalled = m.stalled || s.ends && s.run == run && m.request.Stalled()
 		}
 		// An export keeps its earlier arrival. A later one could hide a clock's leap.
-		f.Measured.Arrived = min(cmp.Or(f.Measured.Arrived, arrival), arrival)
+		if f.Measured.Arrived == 0 || f.Measured.Arrived > arrival {
+			f.Measured.Arrived, f.Measured.Slewing = arrival, view.SlewingBack()
+		}
 	}
 	return frames
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
@@ -38,19 +38,70 @@ func TestASlewLeavesNoDoubtOfAPairOnASlowPath(t *testing.T) {
 	}
 }
 
+// returning starts the nodes fast, and sets most of them right at once.
+func returning(w oracle.Weather, fast time.Duration) oracle.Weather {
+	w = slewing(w)
+	w.Shift, w.Mishaps[0].Size, w.Mishaps[1].Size = int64(fast), -int64(fast), -int64(fast)
+	return w
+}
+
 func TestASlewDoesNotExcuseAnUnmeasuredClocksStepBack(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "step-in-a-slew")
 	w := oracle.Weather{
 		Manners: []oracle.Manner{{Steps: true}, {Steps: true}},
 		Mishaps: []oracle.Mishap{{Kind: oracle.Step, At: int64(3 * time.Second), Size: -int64(50 * time.Millisecond)}},
 	}
-	if findings, _ := (watch{}).audited(w); len(findings) > 0 {
-		t.Fatalf("with no slew: %v", findings[0])
+	for name, w := range map[string]oracle.Weather{"no slew": w, "all day": slewing(w), "one that ends": returning(w, time.Second/2)} {
+		if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+			t.Errorf("%s: %v", name, findings[0])
+		}
 	}
-	if findings, _ := (watch{}).audited(slewing(w)); len(findings) > 0 {
-		bug.Shows("%v", findings[0])
+}
+
+func TestAStepInASlewThatSetsAClockRightIsExcusedWhenTheSlewEnds(t *testing.T) {
+	t.Parallel()
+	const lead = int64(400 * time.Millisecond)
+	_, published := watch{}.audited(returning(oracle.Weather{
+		Manners: []oracle.Manner{{Steps: true}, {Steps: true}},
+		Mishaps: []oracle.Mishap{{Kind: oracle.Offset, Size: lead}, {Kind: oracle.Step, At: int64(3 * time.Second), Size: -lead}},
+	}, time.Second/2))
+	for _, v := range published {
+		if v.Status == verdict.Uncertain && v.To > oracle.Origin+int64(8*time.Second) {
+			t.Fatal(oracle.Describe(v.Verdict))
+		}
 	}
+	if last := published[len(published)-1]; last.From < oracle.Origin+int64(15*time.Second) {
+		t.Fatal("the last verdict is ", oracle.Describe(last.Verdict))
+	}
+}
+
+func TestASlewMisleadsNothingThatIsKnownOfUnmeasuredClocks(t *testing.T) {
+	t.Parallel()
+	day := func(seed uint64) oracle.Weather {
+		w := oracle.Forecast(seed, climates["clocks"])
+		w.Bystanders = 0
+		return w
+	}
+	for name, w := range map[string]oracle.Weather{
+		"small steps back":                 slewing(day(126)),
+		"a step that sets a clock right":   slewing(day(557)),
+		"a step to the time of fast nodes": returning(day(146), time.Hour),
+		"a place kept over a restart":      returning(day(219), time.Hour),
+		"two such places":                  returning(day(38), time.Second/2),
+		"a place that an offset gave":      returning(day(414), time.Second/2),
+		"a lead as the slew ends":          returning(day(192), time.Second/2),
+	} {
+		if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+			t.Errorf("%s: %v", name, findings[0])
+		}
+	}
+}
+
+func TestRestoreChangesNoVerdictInASlew(t *testing.T) {
+	inAllWeathers(t, func(w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
+		w.Bystanders = 0
+		return restored(returning(w, time.Second/2))
+	}, "clocks")
 }
 
 func TestAMixedPairsTimeIsJudgedOnceWhenAMemberReturnsUnderFastNodes(t *testing.T) {

@@ -124,6 +124,7 @@ func (s *sender) request(events []*Event, leaves int64) {
 // Its events span the true times from and to.
 func (s *sender) dated(m event.Measurement, run int, from, to, arrives int64) event.Measurement {
 	m.Arrived = (s.ClusterTime(arrives) + event.ArrivalGrain - 1) &^ (event.ArrivalGrain - 1)
+	m.Slewing = s.slewed(arrives-second, arrives) > 5*ms && s.ClusterTime(arrives) > s.medianWall(arrives)
 	if m.N > 0 {
 		m.Wall = s.ClusterTime(arrives) - (arrives - boot) + s.slewed((from+to)/2, arrives)
 		blur := max(s.slewed(from, to), 0) / 2

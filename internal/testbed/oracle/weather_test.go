@@ -99,27 +99,28 @@ func TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair(t *testing.T) {
 	}
 }
 
-func TestRestoreChangesNoVerdictInAnyWeather(t *testing.T) {
-	inAllWeathers(t, func(w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
-		day := w.Run()
-		plain := watch{expires: w.Seed%2 == 0}
-		want, err := plain.follow(day)
-		if err != nil {
-			return failed(err), nil
+// restored requires that checkpoints and restores change no verdict.
+func restored(w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
+	day := w.Run()
+	plain := watch{expires: w.Seed%2 == 0}
+	want, err := plain.follow(day)
+	if err != nil {
+		return failed(err), nil
+	}
+	plain.restores = 60 / float64(len(day.Posts))
+	got, err := plain.follow(day)
+	if err != nil {
+		return failed(err), nil
+	}
+	for i := range max(len(want), len(got)) {
+		if i >= min(len(want), len(got)) || !reflect.DeepEqual(want[i], got[i]) {
+			return []oracle.Finding{{Kind: "restore matters", Detail: "from " + oracle.Describe(slices.Concat(want, got[min(len(want), len(got)):])[i].Verdict)}}, got
 		}
-		plain.restores = 60 / float64(len(day.Posts))
-		got, err := plain.follow(day)
-		if err != nil {
-			return failed(err), nil
-		}
-		for i := range max(len(want), len(got)) {
-			if i >= min(len(want), len(got)) || !reflect.DeepEqual(want[i], got[i]) {
-				return []oracle.Finding{{Kind: "restore matters", Detail: "from " + oracle.Describe(slices.Concat(want, got[min(len(want), len(got)):])[i].Verdict)}}, got
-			}
-		}
-		return nil, nil
-	}, "foul")
+	}
+	return nil, nil
 }
+
+func TestRestoreChangesNoVerdictInAnyWeather(t *testing.T) { inAllWeathers(t, restored, "foul") }
 
 // alike requires that a variant passes the audit, and that on good clocks it reports the same
 // pairs' violations, of those that lie between two true times.

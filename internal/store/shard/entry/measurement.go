@@ -14,6 +14,7 @@ const (
 	templateBounds    = 0x0f
 	templateArrived   = 0x10
 	templateEstimated = 0x20
+	templateSlewing   = 0x40
 )
 
 // Template is a measurement that later frames of an entry are coded against.
@@ -36,7 +37,7 @@ func (t *Template) suits(m *event.Measurement) bool {
 			return false
 		}
 	}
-	return t.N == m.N && t.Estimated == m.Estimated &&
+	return t.N == m.N && t.Estimated == m.Estimated && t.Slewing == m.Slewing &&
 		(t.Arrived == 0) == (m.Arrived == 0) && (m.Arrived-t.Arrived)%event.ArrivalGrain == 0
 }
 
@@ -52,7 +53,7 @@ func (t *Template) diff(m *event.Measurement) (move event.Range, rest residue) {
 }
 
 func (t *Template) append(b []byte) []byte {
-	parts := byte(t.N) | varint.Bit(t.Arrived != 0, templateArrived) | varint.Bit(t.Estimated, templateEstimated)
+	parts := byte(t.N) | varint.Bit(t.Arrived != 0, templateArrived) | varint.Bit(t.Estimated, templateEstimated) | varint.Bit(t.Slewing, templateSlewing)
 	b = varint.AppendInts(append(b, tagTemplate, parts), t.Wall)
 	if t.Arrived != 0 {
 		b = varint.AppendInts(b, t.Arrived)
@@ -66,8 +67,8 @@ func (t *Template) append(b []byte) []byte {
 // read reads a template after its tag.
 func (t *Template) read(r *varint.Reader) {
 	parts := r.Byte()
-	t.Measurement = event.Measurement{N: int(parts & templateBounds), Wall: r.Int(), Estimated: parts&templateEstimated != 0}
-	if t.N > event.MaxBounds || parts&^(templateBounds|templateArrived|templateEstimated) != 0 {
+	t.Measurement = event.Measurement{N: int(parts & templateBounds), Wall: r.Int(), Estimated: parts&templateEstimated != 0, Slewing: parts&templateSlewing != 0}
+	if t.N > event.MaxBounds || parts&^(templateBounds|templateArrived|templateEstimated|templateSlewing) != 0 {
 		t.N = 0
 		r.Fail()
 	}
