@@ -20,8 +20,8 @@ const (
 func (w *writer) followSlew(m *event.Measurement, r event.Range, reading int64) {
 	by, while := w.wall-m.Wall, reading-w.wallAt
 	w.wallAt = reading
-	// A new incarnation has forgotten its reference.
-	sameRef := w.ref == m.Bounds[0].Ref || w.restart
+	// A new incarnation has forgotten its reference, and a carried bound names none.
+	sameRef := w.ref == m.Bounds[0].Ref || w.restart || m.Slewing
 	if !w.knows || !sameRef || abs(by) < max(while/slowestSlew, slewGrain/2) || abs(by) > while/fastestSlew+slewGrain {
 		return
 	}

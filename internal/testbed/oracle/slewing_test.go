@@ -31,7 +31,7 @@ func TestASlewHidesNoSkewOrViolationOfMeasuredClocks(t *testing.T) {
 
 func TestASlewLeavesNoDoubtOfAPairOnASlowPath(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{83, 291, 391} {
+	for _, seed := range []uint64{83, 137, 291, 391} {
 		if findings, _ := (watch{}).audited(oracle.Forecast(seed, climates["nodes-measured"])); len(findings) > 0 {
 			t.Errorf("seed %d: %v", seed, findings[0])
 		}
