@@ -89,5 +89,37 @@ Sending 50 minutes of such history for 2,000 members, one silent, failed as over
 - While a sealed member is listed by name, or a live one stays in a gap or skew, each of its pairs has a span a second.
 - A member's backlog that comes after the others have gone on is swept once for each of its pairs, in paid turns.
 - A pattern's member that returns long after its seal, with events of that time, still starts its pairs at once. Each reads about three chunks.
-- While that history of 50 minutes is sent at full speed, the slowest `Flush` takes 1.6 s. I take it to be the backlog that waited for the silent member, but did not confirm that.
+- While that history of 50 minutes is sent at full speed, the slowest `Flush` takes 1.6 s. I took it to be the backlog that waited for the silent member, which the test below refutes.
 - The first 16 members of a pattern begin with all their pairs raised.
+
+## An independent test
+
+Nodes and load shared three cores, and each figure is one run.
+
+**No violation was lost or hidden.** 151 random traces had 20 to 120 members, listed or by pattern, with gaps, restarts, late starts and deaths. Each was checked in four orders: by time, by process, in slabs, and with some members up to 30 s behind.
+Every true overlap was reported and none lay in a clear span. Violations, their certainty and all clear time were those of the third release. 47 more traces had steps and wrong offsets, and gave the violations and clear time of a build with no leap and no merge.
+
+| Found | Cause | Change |
+|---|---|---|
+| Those traces had gaps that the third release had not | A leap passed over the time in which the partner had closed, and the pair did not exist. | It stops where the partner leaves. |
+| 300 of 10,000 members were sealed together, on three nodes with three shards. A live pair's violations stopped for the remaining 35 s, and a `Flush` took 4.5 s. | Their pairs were raised faster than they were run. A live pair that once missed its turn was then always behind older ones in the queue. | A sealed member's pairs are raised only while the queue is empty, and after those of live members. Violations were then at most 5 s late, and the slowest `Flush` took 1.1 s. |
+| The blackbox check found 39 ms of skew that `check` did not | The cluster was wrong, and needlessly in doubt. A version of a rule began while one clock had only carried bounds. Those explain no early message, so one that was answered 24 s before came back. A unit test of it passes on the third release. | A dispute that its answer ended stays ended. |
+
+The export alone did not show the last of these, even with a change of rules at that instant. It depends on where the new pair stands when it recalls disputes.
+
+A limit on the queue's length would not do for the second: while any older pair is queued, the live one waits. The price is that a dead member's gap comes late while its rule is behind for another reason.
+
+The blackbox check had excused any long span near a fault. It now requires that the span's first second was saved at least 2 s late, and that the span ends within a second of that saving. In one run of 158 long spans, the nearest were 2.065 s and 0.57 s.
+
+| Trial | Result |
+|---|---|
+| Three nodes with three shards are killed for 15 s, while 1,000 members make 10,000 changes a second | All 4,649 true violations, no false proof and no doubt. Current within 5 s. |
+| The same, with the rule reworded during the backlog | Twice all violations, and current within 10 s. **Once the change timed out, and 3M clear spans followed.** Violations were still 3 to 43 s late after 30 s, and could not be read back to be counted. |
+| A retired pattern member of 10,000 returns with ten minutes of events | Slowest `Flush` 18 ms |
+| A listed member of 10,000 stays retired | 10,000 gaps a second, and 0.39 cores where there were 0.32. Slowest `Flush` 37 ms. |
+| The history of 2,000 members, with and without a silent one | Slowest `Flush` 1.3 to 1.5 s, and 1.3 s. So the silent member is not the cause. The merge takes a fifth of the CPU, mostly to read chunks back. |
+| `check` on 120,000 events of 1,000 members, in two orders | 0.48 s and 0.44 s |
+
+The run that fell behind is unexplained. My guess is that backlogs came more than 3 s apart, so that all pairs were raised, as they always were before the merge.
+
+Skew inside a partner's long gap is still called `gap` when a leap passes it. Both reasons are true, and to tell them apart needs either the partner's events or a new summary of each clock.
