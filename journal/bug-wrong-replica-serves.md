@@ -31,3 +31,11 @@ It is also quicker. With 60 towers on four shared cores, in two alternating runs
 | `--network` | 53, 95; 58, 122 | 43, 92; 43, 97 |
 
 `TestNoVerdictIsReadUntilASecondReplicaHasReachedIt` shows it.
+
+## An independent test
+
+One node was dead while another was stopped and continued, with four followers, two shards and 10,000 changes a second. All got the same 46,653 verdicts, and all 8,452 true violations.
+The p99 was 2.2 s with that node stopped for 250 ms in each 300, and 0.3 s with 90 in each 100.
+
+`TestFollowersOfAReplicaThatIsCutOffAreToldOrServedFromAnother` is new. With one link cut, a plain follower goes on getting verdicts. With both, an answer with `progress` ends,
+a client moves on and gets each verdict once, and a plain follower gets nothing, as the manual says.

@@ -15,7 +15,7 @@ No entry is applied while a reader looks at the detector. [One such look read hi
 These still read history under the lock:
 
 - **Applying an entry.** A predicate that resumes reads its partners back, within its rule's account of work. Expiry searches each process once for each time that is needed.
-  An entry of copies is at most 4 MB, which took up to 0.8 s on crowded cores.
+  An entry of copies could hold 4 MB, which took up to 0.8 s on crowded cores. It now ends with the process that takes it past 256 KB.
 - **`Judged`,** once, when a restore has undone a split.
 - **A search that has not ended after 64 looks,** or whose chunk cannot be read.
 
