@@ -71,7 +71,7 @@ func TestASnapshotThatRanApartNeitherHoldsUpNorOverwritesTheNewerNodes(t *testin
 	m.config.TrustDisk = false
 	m.start()
 	theirs := startAll(newer)[0].fill(8, 4, 5)
-	m.staysOut("has saved events apart from")
+	m.staysOut("stop this node, delete " + path.Join(m.config.Dir, "shard-0"))
 	m.stop()
 	m.lose("shard-0")
 	startAll(pair[1:])[0].wantsHoldings(8, theirs)
@@ -168,6 +168,19 @@ func TestAMemberKeepsItsCopyOfAMovedShardIfThatHasSavedApart(t *testing.T) {
 	}
 }
 
+// The newer nodes have nothing of their own to lose, but the only copy of those events is no longer a holder's.
+func TestAShardIsNotGivenUpForACopyThatHasLeftIt(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 3, 2, ring(8)))
+	putBack := backUp(first)
+	all, left, stayed := evenOut(first)
+	stopAll(all)
+	saveApart(putBack, left, stayed)
+	stayed[0].wipe()
+	startTrusting(all)
+	left.wantsToKeepMovedCopy()
+}
+
 // The savers' term is the higher, unless the newer nodes have restarted more often.
 func TestSnapshotsThatRanApartKeepTheirCopiesThoughTheNewerLogsHaveExpired(t *testing.T) {
 	t.Parallel()
@@ -218,6 +231,19 @@ func TestANodeThatWasReplacedWhileItWasDownDeletesItsCopy(t *testing.T) {
 	away.wantsHoldings(8, away.fill(8, 1, 2))
 	away.stop()
 	replaceAll(first[1:], first[:1])
+	away.start()
+	away.awaitLog("a shard has moved away")
+}
+
+// It hears of that while it waits for a fellow's release, and so before its replica has started.
+func TestAReplacedNodeDeletesACopyThatItHasNotOpened(t *testing.T) {
+	t.Parallel()
+	first := startAll(plan(t, 3, 1, ring(8)))
+	away := first[0]
+	away.wantsHoldings(8, away.fill(8, 1, 2))
+	away.stop()
+	replaceAll(first[2:], first[:2])
+	away.lose("release")
 	away.start()
 	away.awaitLog("a shard has moved away")
 }

@@ -215,7 +215,11 @@ func (n *Node) arrange(v *view) error {
 			v.held[shard] = h
 			continue
 		case h != nil:
-			n.discard(h)
+			_ = h.close() // Nothing of it is needed any more.
+			n.discard(shard)
+		case v.id == 0 && n.seatedOnDisk(shard):
+			// It was dismissed before this replica had started. ruleOnLeaving has found that the others hold all of it.
+			n.discard(shard)
 		case !seated && n.leftOver(v, shard):
 			seated = true
 		case !seated && seats.Split != nil && v.roster != n.stored:
@@ -247,6 +251,11 @@ func (n *Node) arrange(v *view) error {
 	return err
 }
 
+// seatedOnDisk reports whether the stored roster gives a shard to the member that the node started as.
+func (n *Node) seatedOnDisk(shard int) bool {
+	return n.stored != nil && shard < len(n.stored.Shards) && slices.Contains(n.stored.Shards[shard].All(), n.first.ID(n.cfg.Address))
+}
+
 func (n *Node) publish(v *view) {
 	for shard, h := range v.held {
 		if h != nil {
@@ -256,11 +265,10 @@ func (n *Node) publish(v *view) {
 	n.view.Store(v)
 }
 
-// discard stops a replica whose shard has moved, and deletes it.
-func (n *Node) discard(h *held) {
-	n.cfg.Log.Info("a shard has moved away", "shard", h.shard)
-	_ = h.close() // Nothing of it is needed any more.
-	if err := os.RemoveAll(h.dir); err != nil {
+// discard deletes the folder of a shard that has moved.
+func (n *Node) discard(shard int) {
+	n.cfg.Log.Info("a shard has moved away", "shard", shard)
+	if err := os.RemoveAll(n.cfg.shardDir(shard)); err != nil {
 		n.cfg.Log.Warn("cannot delete a moved shard", "error", err)
 	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 )
 
@@ -138,6 +139,10 @@ func (c *Core) compare(r *report) (gaveWay bool) {
 // yieldsTo reports whether a forked peer has the better claim: data that this
 // copy lacks, later members, or a running group with most of this one's voters.
 func (c *Core) yieldsTo(r *report, own *Lineage) bool {
+	if !slices.Contains(c.target, r.id) {
+		// The group could not be refilled from one that is no longer wanted in it. That one keeps its copy.
+		return false
+	}
 	members := c.state.members
 	shared := slices.DeleteFunc(slices.Clone(members.voters), func(id uint64) bool { return !r.members.votes(id) })
 	return own.Find(&r.lineage) != Holds || r.members.index > members.index || r.fit && len(shared) >= members.quorum()
@@ -160,6 +165,6 @@ func (c *Core) missedMove() bool {
 }
 
 func (c *Core) whyApart(from []uint64) string {
-	return fmt.Sprintf("this copy has saved events apart from %s, and is kept as it is; to go on with theirs, empty this shard's folder here; "+
-		"to go on with this one, stop the shard's nodes, empty its folder there, and start them after `skewmon trust-disk`", c.names(from))
+	return fmt.Sprintf("this copy has saved events apart from %s, and is kept as it is; to give it up for theirs, stop this node, delete %s, and start it; "+
+		"to give up theirs, stop the shard's nodes, delete their %s, and start all after `skewmon trust-disk`", c.names(from), c.cfg.Dir, path.Base(c.cfg.Dir))
 }
