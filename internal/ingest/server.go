@@ -185,7 +185,7 @@ func (s *Server) Stats() Stats {
 func (s *Server) noteLoss(stream event.Stream, nextSeq uint64) {
 	s.losses.Add(1)
 	s.lostAt.Store(time.Now().UnixNano())
-	s.cfg.Log.Error("a sender was acknowledged for events that the cluster lacks; its disks have been put back to older copies",
+	s.cfg.Log.Error("a sender was acknowledged for events that the cluster lacks; its disks have been put back to older copies, or it has long forgotten the name",
 		"process", stream.Process, "incarnation", stream.Incarnation, "next_seq", nextSeq)
 }
 

@@ -10,7 +10,7 @@ import (
 // aside: it keeps the folder, runs no replica, stops nobody, and says why.
 
 const whyAside = "this node is not a member of the cluster, which has replaced it, and keeps its folder because that has events which the cluster lacks; " +
-	"to read them, restart it after `skewmon trust-disk` out of the cluster's reach; to rejoin, empty the folder and run `skewmon cluster add`"
+	"to read them, start it and its former fellows, empty if need be, out of the cluster's reach and after `skewmon trust-disk`; to rejoin, empty the folder and run `skewmon cluster add`"
 
 // standAside closes the node's replicas, unless it has meanwhile gone on from the roster that was ruled on.
 func (n *Node) standAside(own *placement.Roster) {
