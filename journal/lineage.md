@@ -55,3 +55,27 @@ A node that returns after the others went on by trust used to discard its copy, 
 
 - A crashed copy knows only the commit index that it last saved, up to 10 s earlier. If the others then go on by trust from the same epoch, what follows looks like a tail that was never acknowledged.
 - Two histories that an earlier release forked are taken for one, if either log had expired at that term before the upgrade.
+
+## An independent test
+
+All on real nodes, at about 1,000 to 5,000 changes a second, unless a Go test is named.
+
+| Tried | Seen |
+|---|---|
+| `skewmon verify`: three nodes; six with four shards; three growing to six | 121 faults. Every promise held, and no node was apart. |
+| The outside checker: one shard, four, and growth with drains | 19,655 of 19,655 true violations were reported. |
+| One kill, freeze, wipe or rollback at a time, or all killed, while nodes were added and drained. Rollbacks went to any earlier copy, also the third release's. | 150 faults across 67 changes of members. Nothing was lost, and no node was apart. |
+| The third release killed under load: on one shard, after a split and during one, with whole and with expired logs. Then a wipe, and rollbacks to its folders. | In 5 runs no event was missing, and a follower neither missed nor repeated a verdict. |
+| Three founders restored across a split or one to three replacements, in 40 start orders | No disk lost an event that no other had. Where all three had been replaced, nothing joins the two sides, and both ran. |
+| The restore tests, 14 times over with 8 threads on 2 cores | One hang, below. `TestSnapshotsThatStillRunApart…` passed 28 runs of 28. |
+
+It found three faults.
+
+- **Holders gave way to a copy that had left their shard.** `TestAMemberKeepsItsCopy…` had been given a save on the newer side. Without it, that side has nothing to lose, and discarded its copies.
+  An emptied third holder then handed the newer members back to them, so they no longer counted the one with the data. In 3 runs of 16 the shard stayed down, saying that every member had lost its data.
+  A copy now gives way only to a member that the shard is to have, and 36 runs of 36 came up. To ask also that the other's members be older failed in 4 of 12, probably because it too had taken the newer from the empty one.
+- **A dismissed node left its shards on disk** if it heard of that before its replicas had started. That hung `TestANodeThatWasReplacedWhileItWasDownDeletesItsCopy` once in 14 runs.
+- **A kept folder could not be read as its message said.** A trusted lone copy has no quorum. It needs its former fellows, which may be empty.
+
+The first limit is the usual case of a wrongly trusted disk. An absentee that was killed just after 320 events gave them all up. Stopped cleanly, or killed 12 s later, it kept them.
+It stays a limit: the operator has accepted that loss, and to keep every unconfirmed tail would leave a dead leader apart after a trusted start that lost nothing.
