@@ -115,11 +115,13 @@ The blackbox check had excused any long span near a fault. It now requires that 
 |---|---|
 | Three nodes with three shards are killed for 15 s, while 1,000 members make 10,000 changes a second | All 4,649 true violations, no false proof and no doubt. Current within 5 s. |
 | The same, with the rule reworded during the backlog | Twice all violations, and current within 10 s. **Once the change timed out, and 3M clear spans followed.** Violations were still 3 to 43 s late after 30 s, and could not be read back to be counted. |
+| One of 10,000 pattern members is sealed by `max_silence`, on three nodes with three shards | Slowest `Flush` 46 ms, and a live pair's violations within 270 ms |
+| Those 10,000 all join at once | Three times, slow for 5 to 10 s. **Once a `Flush` had not returned 35 s later,** with repeated elections and 3.3 GB a node. That began before any member died. |
 | A retired pattern member of 10,000 returns with ten minutes of events | Slowest `Flush` 18 ms |
 | A listed member of 10,000 stays retired | 10,000 gaps a second, and 0.39 cores where there were 0.32. Slowest `Flush` 37 ms. |
 | The history of 2,000 members, with and without a silent one | Slowest `Flush` 1.3 to 1.5 s, and 1.3 s. So the silent member is not the cause. The merge takes a fifth of the CPU, mostly to read chunks back. |
 | `check` on 120,000 events of 1,000 members, in two orders | 0.48 s and 0.44 s |
 
-The run that fell behind is unexplained. My guess is that backlogs came more than 3 s apart, so that all pairs were raised, as they always were before the merge.
+Both runs that fell behind are unexplained, and the third release was not tried under those loads. For the reworded rule, my guess is that backlogs came more than 3 s apart, so that all pairs were raised, as they always were before the merge.
 
 Skew inside a partner's long gap is still called `gap` when a leap passes it. Both reasons are true, and to tell them apart needs either the partner's events or a new summary of each clock.
