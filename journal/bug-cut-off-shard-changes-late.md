@@ -40,7 +40,7 @@ The shards are first asked whether they have a quorum, and the change is refused
 
 `TestAChangeIsRefusedWhileAShardCouldGoOnWithoutIt`, `TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed`, `TestOnlyTheReleaseOfTheNewestHoldEndsIt` and `TestAProposalIsVoidAfterAWriteThatHasLost` show it.
 
-**Not built:** [a hold that stops only the rules that change](bug-held-without-shard-0.md).
+Built later: [a hold that stops only the rules that change](bug-held-without-shard-0.md).
 
 ## An independent test
 

@@ -194,7 +194,7 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if err := cmp.Or(checkKinds(current, change.Wide, change.Forgotten), checkFits(next)); err != nil {
 			return api.RulesVersion{}, err
 		}
-		floor, err := h.n.holdShards(ctx, change.Held, next.Version)
+		floor, err := h.n.holdShards(ctx, change.Held, entry.Hold{Version: next.Version, Unchanged: unchanged(current, change.Source)})
 		if err == nil {
 			err = h.checkUnsplit(ctx, change.Shards)
 		}
@@ -206,6 +206,15 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 			return api.RulesVersion{}, err
 		}
 	}
+}
+
+// unchanged names the rules that a source has as they are. One that cannot be read is refused later.
+func unchanged(current shard.Rules, source []byte) []string {
+	next, err := rules.ParseSaved(source)
+	if err != nil || current.Set == nil {
+		return nil
+	}
+	return current.Set.Unchanged(next)
 }
 
 // date proposes when a version applies, given how far the other shards have decided.

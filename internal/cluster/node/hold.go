@@ -9,7 +9,6 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/serve/api"
-	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -35,12 +34,12 @@ func (h *held) fence() entry.Put {
 }
 
 // holdShards stops the judging of the shards, and returns the end of all that they have decided.
-func (n *Node) holdShards(ctx context.Context, shards []int, version uint64) (floor int64, _ error) {
+func (n *Node) holdShards(ctx context.Context, shards []int, hold entry.Hold) (floor int64, _ error) {
 	ctx, cancel := n.briefly(ctx, holdWait)
 	defer cancel()
 	failures := make([]error, len(shards))
 	floors := inParallel(len(shards), func(i int) (floor int64) {
-		floor, failures[i] = holdCall.insist(ctx, n, shards[i], entry.Hold(version))
+		floor, failures[i] = holdCall.insist(ctx, n, shards[i], hold)
 		return floor
 	})
 	if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
@@ -51,7 +50,10 @@ func (n *Node) holdShards(ctx context.Context, shards []int, version uint64) (fl
 
 // holdJudging returns the shard's floor once the hold is committed.
 func (h *held) holdJudging(ctx context.Context, until entry.Hold) (int64, error) {
-	err := h.Commit(ctx, h.Build(func(b *entry.Builder) { b.Hold(until) }), func(*shard.Outcome) {})
+	won, err := h.awaitControl(ctx, func(b *entry.Builder) { b.Hold(until) })
+	if err == nil && !won {
+		err = api.Errorf(api.CodeNoQuorum, "it has yet to learn what became of an earlier change of rules")
+	}
 	return h.Machine.Floor(), err
 }
 
@@ -67,7 +69,7 @@ func (h *held) watchHolds(ctx context.Context) {
 		}
 		if err := h.settleHold(ctx, seen); err != nil && !warned && !errors.Is(err, context.Canceled) {
 			warned = true
-			h.log.Warn("the shard judges nothing until shard 0 says what became of a change of rules", "error", err)
+			h.log.Warn("the rules that a change touches are not judged until shard 0 says what became of it", "error", err)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -95,7 +94,7 @@ func heldWithoutShard0(t *testing.T, change string) (first, second []*member, pa
 	mend()
 	second[0].send(tuned(pair, 2, 2, 0, 1, 0, 0))
 	await.Until(t, "the shard to ask in vain", func() bool {
-		return slices.ContainsFunc(second, func(m *member) bool { return strings.Contains(m.log.String(), "judges nothing until shard 0") })
+		return slices.ContainsFunc(second, func(m *member) bool { return strings.Contains(m.log.String(), "not judged until shard 0") })
 	})
 	return first, second, pair
 }
@@ -110,15 +109,8 @@ func TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed(t *testing.T) {
 
 func TestAHeldShardJudgesTheRulesThatDoNotChange(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "held-without-shard-0")
-	first, second, _ := heldWithoutShard0(t, strings.Replace(forbidding(1), "rules: [", "rules: [{name: added, over: neighbours, when: a.channel == 9}, ", 1))
-	judged := func() bool { return second[0].metric(`skewmon_verdicts_total{certainty="proven"`) > 0 }
-	prompt := judged()
-	startAll(first)
-	await.Until(t, "the violation", judged)
-	if !prompt {
-		bug.Shows("a violation of a rule that stays the same waited for shard 0")
-	}
+	_, second, _ := heldWithoutShard0(t, strings.Replace(forbidding(1), "rules: [", "rules: [{name: added, over: neighbours, when: a.channel == 9}, ", 1))
+	await.Until(t, "the violation", func() bool { return second[0].metric(`skewmon_verdicts_total{certainty="proven"`) > 0 })
 }
 
 // putRules asks for the change at once. The client's own call would first read the rules, and so wait out a fault.

@@ -66,7 +66,7 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, 
 	}
 	wide := h.addKinds(kept.Narrow).WideRules()
 	// The last verdict must stay the last until the split.
-	if _, err := h.holdJudging(ctx, entry.Hold(h.Machine.Rules().Version+1)); err != nil {
+	if _, err := h.holdJudging(ctx, entry.Hold{Version: h.Machine.Rules().Version + 1}); err != nil {
 		return nil, err
 	}
 	_, last := h.Machine.Verdicts().Bounds()

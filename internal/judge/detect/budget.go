@@ -86,13 +86,13 @@ func (d *Detector) pay(o *track.Offer) {
 func (d *Detector) paySpare(steps int) {
 	behind := 0
 	for _, r := range d.active {
-		if r.behind() {
+		if d.behind(r) {
 			behind++
 		}
 	}
 	work := steps * spareWork
 	for _, r := range d.active {
-		if r.behind() {
+		if d.behind(r) {
 			r.credit += (work*min(behind, mostSpared) + behind - 1) / behind
 		} else {
 			r.credit += min(work, spareWork)
@@ -155,16 +155,16 @@ func (d *Detector) closeAccounts() (behind bool) {
 	})
 	for _, r := range d.active {
 		r.credit = min(r.credit, spareWork)
-		if !r.behind() {
+		if !d.behind(r) {
 			r.behindSince = d.store.Now()
 		}
-		behind = behind || r.behind()
+		behind = behind || d.behind(r)
 	}
 	return behind
 }
 
 // behind reports whether the rule has work that waits for credit.
-func (r *rule) behind() bool { return len(r.queue) > 0 || r.join.behind() }
+func (d *Detector) behind(r *rule) bool { return (len(r.queue) > 0 || r.join.behind()) && !d.held(r) }
 
 // behind is the same for a join, which may be nil.
 func (j *join) behind() bool { return j.loosening() || j.merging() }
@@ -193,7 +193,7 @@ func (d *Detector) Full() (names []string) {
 }
 
 func (d *Detector) isSlow(r *rule) bool {
-	return r.behind() && d.store.Now()-r.behindSince >= slowAfter
+	return d.behind(r) && d.store.Now()-r.behindSince >= slowAfter
 }
 
 // Deciding reports whether there is work left that a reader should wait for. A slow rule's is
@@ -203,7 +203,7 @@ func (d *Detector) Deciding() bool {
 	if len(others) == 0 {
 		return len(d.active) > 0
 	}
-	return slices.ContainsFunc(others, (*rule).behind)
+	return slices.ContainsFunc(others, d.behind)
 }
 
 // goesOn reports whether a predicate that began its turn in one bucket may judge at a label.

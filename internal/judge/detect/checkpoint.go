@@ -85,6 +85,12 @@ func (d *Detector) visit(c *serial.Codec) {
 	c.Bools(&d.fed)
 	serial.Slice(c, &d.free, func(slot *int) { serial.Ints(c, slot) })
 	serial.Ints(c, &d.from, &d.retiredAt, &d.front, &d.owedUntil)
+	if c.Since(21) {
+		serial.Ints(c, &d.edgesSince)
+		serial.Optional(c, &d.hold, func(h *hold) { h.visit(c) })
+	} else {
+		d.edgesSince = d.from
+	}
 	d.patience.visit(c)
 	skipReleased[int64](c, 2)
 	serial.Ints(c, &d.heardUntil)

@@ -61,6 +61,10 @@ type Detector struct {
 	// from is when the rules apply from, and retiredAt the end of the time that
 	// retired predicates decided.
 	from, retiredAt int64
+	// edgesSince is when their topology applies from.
+	edgesSince int64
+	// hold is nil unless a change of rules is being dated.
+	hold *hold
 	// front is the furthest that the patrol has seen a predicate decide.
 	front   int64
 	queries map[*track.Track]query
@@ -125,7 +129,7 @@ func newDetector(config Config) *Detector {
 	hands := workerpool.New(config.Cores)
 	return &Detector{
 		config: config, patience: patience{[]silenceLimit{{math.MinInt64, config.Rules.MaxSilence}}}, vias: map[identity]*via{}, retiredAt: math.MinInt64,
-		front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
+		edgesSince: math.MinInt64, front: math.MinInt64, queries: map[*track.Track]query{}, givenUp: map[*track.Track]bool{},
 		takeovers: map[*track.Track]bool{}, searches: map[*wide]bool{},
 		store:   track.NewStore(config.History, config.Rules.Epsilon),
 		endings: endings{reached: map[uint64]int64{}}, tombstones: newTombstones(),

@@ -17,7 +17,7 @@ import (
 // Predicates that the change does not touch carry on undisturbed. An earlier
 // change that was to apply from a later time is withdrawn.
 func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
-	from = max(from, d.Floor())
+	from = max(from, d.floorFor(set))
 	d.change(set, from, from)
 	return from
 }
@@ -25,7 +25,7 @@ func (d *Detector) SetRules(set *rules.Set, from int64) (effective int64) {
 // SetMissedRules is SetRules for a change whose date may have been passed. A rule that it adds contradicts
 // no verdict, and so applies from that date, as far as the events were read under its epsilon.
 func (d *Detector) SetMissedRules(set *rules.Set, date int64) (effective int64) {
-	from := max(date, d.Floor())
+	from := max(date, d.floorFor(set))
 	if slices.ContainsFunc(d.rules, func(r *rule) bool { return r.epsilon != int64(set.Epsilon) }) {
 		date = from
 	}
@@ -46,8 +46,19 @@ func (d *Detector) change(set *rules.Set, from, added int64) {
 
 // Floor returns the time just after all that is decided.
 func (d *Detector) Floor() int64 {
-	floor := d.retiredAt
+	floor := d.floorOf(func(*rule) bool { return true }, d.retiredAt)
+	if d.hold != nil {
+		return max(floor, d.hold.floor)
+	}
+	return floor
+}
+
+// floorOf raises a floor to just after all that some rules' live predicates have decided.
+func (d *Detector) floorOf(counts func(*rule) bool, floor int64) int64 {
 	for p := range d.live {
+		if !counts(p.rule) {
+			continue
+		}
 		if p.hasDecided() {
 			floor = max(floor, p.at+1)
 		}
@@ -57,7 +68,9 @@ func (d *Detector) Floor() int64 {
 		}
 	}
 	for j := range d.joins {
-		floor = max(floor, j.decided+1)
+		if counts(j.rule) {
+			floor = max(floor, j.decided+1)
+		}
 	}
 	return floor
 }
@@ -118,7 +131,7 @@ type installation struct {
 	from int64
 	// old holds the newest version of each predicate that is not yet claimed.
 	old map[identity]*predicate
-	// kept holds the rules whose joins the change does not touch.
+	// kept holds the rules that the change leaves wholly alone: those whose joins it does not touch, and the exempt.
 	kept map[*rule]bool
 	// wideNet says that the rules over neighbours have so many edges that they need joins.
 	wideNet bool
@@ -179,6 +192,9 @@ func (d *Detector) install(set *rules.Set, from, added int64) {
 			d.closeTenure(r)
 			d.vacate(r)
 		}
+	}
+	if from < d.edgesSince || !slices.Equal(d.edges, set.Edges) {
+		d.edgesSince = from
 	}
 	d.edges = set.Edges
 	d.endPast(from, in.kept)

@@ -217,7 +217,7 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm int64) {
 	p.begin(published)
 	p.lastFrom, p.advanced, p.unended, p.recalled = max(p.lastFrom, published), true, true, true
 	p.reviewDrags(guests, published)
-	if calm > published && p.inquiries == nil && !a.pending && !b.pending && !a.clashes(b, published) {
+	if calm > published && !d.held(p.rule) && p.inquiries == nil && !a.pending && !b.pending && !a.clashes(b, published) {
 		d.outOfTurn(&p.predicate, func(h *hand) { p.coverSwept(h, calm, calm, agreementSince(a, b, published)) })
 	}
 	var last [2]int64

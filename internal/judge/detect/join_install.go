@@ -15,6 +15,10 @@ func (d *Detector) plan(set *rules.Set, from int64) installation {
 	for j := range d.joins {
 		in.kept[j.rule] = d.outlasts(j, set, from)
 	}
+	all, _ := d.allRules()
+	for _, r := range all {
+		in.kept[r] = in.kept[r] || d.exempt(r)
+	}
 	edges := 0
 	for i := range set.Rules {
 		if set.Rules[i].Over == rules.Neighbours {

@@ -21,8 +21,7 @@ func (g *tenure) sameGroup(spec *rules.Rule) bool {
 
 // outlasts reports whether a change of rules from a label on leaves a join as it is.
 func (d *Detector) outlasts(j *join, set *rules.Set, from int64) bool {
-	same := func(spec rules.Rule) bool { return termsOf(set, &spec) == j.rule.terms && j.rule.sameGroup(&spec) }
-	return j.until == forever && from >= j.changed && slices.ContainsFunc(set.Rules, same) && (j.graph == nil || slices.Equal(d.edges, set.Edges))
+	return j.until == forever && from >= j.changed && d.keeps(set, j.rule)
 }
 
 // carriesOn reports whether a rule in force also serves in a new set. If its group changes, each

@@ -36,11 +36,13 @@ func (d *Detector) loosensNow(j *join) bool { return j.graph != nil || d.store.F
 func (d *Detector) loosenWaiting() {
 	// A rule that has ended keeps its guests for as long as it has pairs.
 	for _, r := range d.active {
-		d.merge(r)
+		if !d.held(r) {
+			d.merge(r)
+		}
 	}
 	for j := range d.joins {
 		r := j.rule
-		for keep := max(r.credit/2, 0); j.loosening() && r.credit > keep; {
+		for keep := max(r.credit/2, 0); j.loosening() && r.credit > keep && !d.held(r); {
 			if g := j.waiting[0]; j.full() {
 				r.credit -= d.relieve(j)
 			} else if !g.pending || j.swept == len(j.guests) {

@@ -113,7 +113,7 @@ func (d *Detector) gather() bool {
 	}
 	moved := false
 	for _, r := range d.active {
-		if len(r.queue) > 0 && r.credit > 0 {
+		if len(r.queue) > 0 && r.credit > 0 && !d.held(r) {
 			d.dequeue(r)
 			moved = true
 		}
@@ -130,7 +130,7 @@ func (d *Detector) gatherWoken() {
 		for word := &d.runnable[i]; *word != 0; *word &= *word - 1 {
 			switch p := d.predicates[i*64+bits.TrailingZeros64(*word)]; {
 			case p == nil || p.queued || p.parked:
-			case p.rule.affords(leastTurn):
+			case p.rule.affords(leastTurn) && !d.held(p.rule):
 				d.addTurn(p, true)
 			default:
 				d.enqueue(p)

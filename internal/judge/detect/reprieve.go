@@ -16,7 +16,7 @@ import (
 func (d *Detector) reprieve(set *rules.Set, from int64) {
 	for p := range d.live {
 		r := p.rule
-		if _, searches := p.body.(*wide); !searches || p.belated() || p.term == forever || p.term < from || p.since > from {
+		if _, searches := p.body.(*wide); !searches || p.belated() || p.term == forever || p.term < from || p.since > from || d.exempt(r) {
 			continue
 		}
 		i := slices.IndexFunc(set.Rules, func(spec rules.Rule) bool { return termsOf(set, &spec) == r.terms })

@@ -171,8 +171,11 @@ func (d *Detector) closeRetrial(w *wide) {
 }
 
 // endRetrials keeps them from reaching beyond a change of rules.
-func (d *Detector) endRetrials(until int64) {
+func (d *Detector) endRetrials(until int64, kept map[*rule]bool) {
 	for _, x := range d.retrials {
+		if kept[x.rule] {
+			continue
+		}
 		x.term = min(x.term, until)
 		for i := range x.returns {
 			x.returns[i].until = min(x.returns[i].until, until)

@@ -20,7 +20,7 @@ const (
 // holdRounds gives a round to each join that is due one, or to all.
 func (d *Detector) holdRounds(all bool) {
 	for j := range d.joins {
-		if all || j.due <= d.store.Now() {
+		if (all || j.due <= d.store.Now()) && !d.held(j.rule) {
 			j.due = d.store.Now() + roundEvery
 			d.round(j)
 		}

@@ -60,6 +60,9 @@ type saga struct {
 	// givenUp lists the processes that were, and diary says what was done.
 	givenUp map[string]bool
 	diary   []string
+	// holds makes each change wait in a hold, which the rules that it leaves alone are exempt from. coming ends the one in force.
+	holds  bool
+	coming func()
 	// noted counts the verdicts in the diary.
 	noted int
 }
@@ -228,7 +231,11 @@ func (s *saga) change() {
 	} else if s.pending {
 		from = s.rng.Int64N(s.span)
 	}
-	s.enact(c, from-1)
+	if s.holds {
+		s.hold(c, from-1)
+	} else {
+		s.enact(c, from-1)
+	}
 }
 
 func (s *saga) enact(c charter, from int64) {
@@ -246,7 +253,7 @@ func (s *saga) wait(d time.Duration) {
 
 // step follows each thing that happens.
 func (s *saga) step() {
-	if s.settle(); s.expires {
+	if s.settle(); s.expires && s.coming == nil {
 		s.expire()
 		s.forget(0)
 	}
@@ -303,6 +310,8 @@ func (s *saga) play() {
 	for changes := 4; ; s.step() {
 		waiting := slices.DeleteFunc(slices.Clone(senders), func(process string) bool { return len(s.unsent[process]) == 0 })
 		switch n := s.rng.IntN(20); {
+		case s.coming != nil && (len(waiting) == 0 || n == 8 || n == 9):
+			s.coming()
 		case len(waiting) == 0:
 			s.close()
 			return

@@ -183,7 +183,7 @@ func (d *Detector) Tick(elapsed time.Duration) {
 		n := len(d.predicates)
 		for range min(n, int(float64(n)*elapsed.Seconds())+1) {
 			d.patrolled = (d.patrolled + 1) % n
-			if p := d.predicates[d.patrolled]; p != nil {
+			if p := d.predicates[d.patrolled]; p != nil && !d.held(p.rule) {
 				if (p.stalled || p.overdue()) && !p.parked {
 					// Let readers see what is decided while the predicate waits, or catches up.
 					d.publish(p)

@@ -84,9 +84,11 @@ func (d *Detector) closeTenure(r *rule) {
 
 // endPast lets nothing that older rules left behind reach beyond a change.
 func (d *Detector) endPast(until int64, kept map[*rule]bool) {
-	d.endRetrials(until)
+	d.endRetrials(until, kept)
 	for i := range d.tenures {
-		d.tenures[i].until = min(d.tenures[i].until, until)
+		if g := &d.tenures[i]; !kept[g.rule] {
+			g.until = min(g.until, until)
+		}
 	}
 	for i := range d.arrears {
 		if a := &d.arrears[i]; !kept[a.rule] {

@@ -4,37 +4,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
-
-// hold stops the judging while a change of rules is being dated. Frames are saved meanwhile.
-// Each has another number than the one before.
-type hold struct{ version, number uint64 }
-
-func (h *hold) append(b []byte) []byte { return varint.AppendUints(b, h.version, h.number) }
-
-func (h *hold) read(r *varint.Reader) { *h = hold{r.Uint(), r.Uint()} }
-
-func (m *Machine) held() bool { return m.hold.number > 0 && m.hold.version > m.Rules().Version }
-
-func (m *Machine) release(r entry.Release) {
-	if uint64(r) == m.hold.number {
-		m.hold.version = 0
-	}
-}
-
-func (m *Machine) showHold() {
-	if m.held() {
-		m.control.holding.Store(m.hold.number)
-	} else {
-		m.control.holding.Store(0)
-	}
-}
-
-// Holding returns what would end the hold that is in force, or 0.
-func (m *Machine) Holding() entry.Release { return entry.Release(m.control.holding.Load()) }
 
 // Floor returns the earliest time from which the shard could apply a change of rules.
 func (m *Machine) Floor() int64 {
@@ -72,6 +44,7 @@ func (m *Machine) setRules(item *entry.Rules) error {
 		return err
 	}
 	m.storeRules(next)
+	m.endHold()
 	return nil
 }
 

@@ -135,7 +135,7 @@ func (m *Machine) restore(state []byte) (err error) {
 	m.events, m.forgottenCopies = r.Uint(), r.Uint()
 	m.feeders.read(&r)
 	m.lineage.read(&r)
-	m.hold.read(&r)
+	m.hold.read(&r, version)
 	m.control.readValues(&r)
 	m.streams.Load(&r)
 	m.retention.read(&r, version)

@@ -196,7 +196,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		case *entry.Rules:
 			out.Err, out.Ordered = cmp.Or(out.Err, m.setRules(item)), true
 		case entry.Hold:
-			m.hold = hold{max(m.hold.version, uint64(item)), m.hold.number + 1}
+			out.Stale = !m.addHold(item) || out.Stale
 		case entry.Release:
 			m.release(item)
 		case *entry.Put:
@@ -232,9 +232,9 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 		err = m.addFrames()
 	}
 	out.Err = cmp.Or(out.Err, m.decoder.Err())
-	held := m.held()
+	stopped := m.stopped()
 	switch {
-	case held:
+	case stopped:
 	case awaitsShare:
 		out.Backlog = m.Backlog()
 	case err == nil && m.detector != nil:
@@ -243,7 +243,7 @@ func (m *Machine) apply(index uint64, data []byte) (err error) {
 	m.showGauges()
 	m.showHold()
 	m.pleas.age(m.retention.now, m.filled(steps))
-	m.awaitsShare.Store(awaitsShare || held)
+	m.awaitsShare.Store(awaitsShare || stopped)
 	return err
 }
 
@@ -298,10 +298,17 @@ func (m *Machine) tick(t *entry.Tick) error {
 	m.clusterTime = cmp.Or(t.Time, m.clusterTime)
 	m.noteLeader(m.outcome.ID.Origin)
 	if m.held() {
+		m.ageHold(t.Elapsed)
+	}
+	if m.stopped() {
 		return nil
 	}
 	m.excuseRefused(t.Elapsed)
 	m.detector.Tick(t.Elapsed)
+	if m.held() {
+		// The rules that are to come may need any history.
+		return nil
+	}
 	return m.retain(t)
 }
 

@@ -47,7 +47,7 @@ func (s *oldSplit) restore() {
 	s.parent.propose(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: storyBeat}) })
 	for range 2 {
 		s.child.propose(func(b *entry.Builder) {
-			b.Hold(entry.Hold(s.rulesVersion + 1))
+			b.Hold(entry.Hold{Version: s.rulesVersion + 1})
 			b.Rejudge(s.parent.Judged())
 		})
 		s.child.checkpoint()

@@ -39,10 +39,32 @@ func (r *Rules) Previous() uint64 { return r.Version - r.Leap - 1 }
 
 // Hold stops the judging until the given version of the rules has come, so that its date can
 // be later than all that the shard decides. Only that version or a Release ends it.
-type Hold uint64
+type Hold struct {
+	Version uint64
+	// Unchanged names the rules that it has as the version before does. They judge on if it is long in coming.
+	Unchanged []string
+}
 
 // Hold adds a hold.
-func (b *Builder) Hold(h Hold) { b.b = varint.AppendUints(append(b.b, tagHold), uint64(h)) }
+func (b *Builder) Hold(h Hold) { b.b = h.Append(append(b.b, tagHold)) }
+
+// Append appends the form that ReadHold reads.
+func (h Hold) Append(b []byte) []byte {
+	b = varint.AppendUints(b, h.Version, uint64(len(h.Unchanged)))
+	for _, name := range h.Unchanged {
+		b = varint.AppendBytes(b, name)
+	}
+	return b
+}
+
+// ReadHold reads what Hold.Append wrote.
+func ReadHold(r *varint.Reader) Hold {
+	h := Hold{Version: r.Uint()}
+	for range r.Count() {
+		h.Unchanged = append(h.Unchanged, r.Text())
+	}
+	return h
+}
 
 // Release ends the hold with the given number, if that is still the shard's newest.
 type Release uint64

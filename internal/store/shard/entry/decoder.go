@@ -63,8 +63,10 @@ func (d *Decoder) Next() (item any) {
 			item = readDeflatedRules(r)
 		case tagDecidedRules:
 			item = readDecidedRules(r)
+		case tagBareHold:
+			item = Hold{Version: r.Uint()}
 		case tagHold:
-			item = Hold(r.Uint())
+			item = ReadHold(r)
 		case tagRelease:
 			item = Release(r.Uint())
 		case tagReading:

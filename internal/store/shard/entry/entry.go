@@ -49,7 +49,8 @@ const (
 	tagSplit
 	tagAnswer
 	tagDecidedRules
-	tagHold
+	// tagBareHold is only in the third release's entries, and names no rules.
+	tagBareHold
 	tagStanding
 	tagGathered
 	tagBelie
@@ -68,6 +69,7 @@ const (
 	// tagRoom gives the Spare, Ceiling and Undelivered of the tick that follows.
 	tagRoom
 	tagSighting
+	tagHold
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others

@@ -1,0 +1,22 @@
+package rules
+
+import "slices"
+
+// Unchanged names the rules that another set has as they are, under the same settings.
+func (s *Set) Unchanged(in *Set) (names []string) {
+	if s.Epsilon != in.Epsilon || s.MaxDrift != in.MaxDrift || s.MaxSilence != in.MaxSilence || s.Refute != in.Refute || s.Fold != in.Fold {
+		return nil
+	}
+	sameEdges := slices.Equal(s.Edges, in.Edges)
+	for _, r := range s.Rules {
+		if slices.ContainsFunc(in.Rules, r.equal) && (r.Over != Neighbours || sameEdges) {
+			names = append(names, r.Name)
+		}
+	}
+	return names
+}
+
+func (r *Rule) equal(to Rule) bool {
+	return r.Name == to.Name && r.Over == to.Over && r.When == to.When && r.Size == to.Size &&
+		slices.Equal(r.Processes, to.Processes) && slices.Equal(r.Patterns, to.Patterns)
+}
