@@ -64,7 +64,7 @@ All on real nodes, at about 1,000 to 5,000 changes a second, unless a Go test is
 |---|---|
 | `skewmon verify`: three nodes; six with four shards; three growing to six | 121 faults. Every promise held, and no node was apart. |
 | The outside checker: one shard, four, and growth with drains | 19,655 of 19,655 true violations were reported. |
-| One kill, freeze, wipe or rollback at a time, or all killed, while nodes were added and drained. Rollbacks went to any earlier copy, also the third release's. | 150 faults across 67 changes of members. Nothing was lost, and no node was apart. |
+| One kill, freeze, wipe or rollback at a time, or all killed, while nodes were added and drained. Rollbacks went to any earlier copy, also the third release's. | 208 faults across 92 changes of members. Nothing was lost, and no node was apart. |
 | The third release killed under load: on one shard, after a split and during one, with whole and with expired logs. Then a wipe, and rollbacks to its folders. | In 5 runs no event was missing, and a follower neither missed nor repeated a verdict. |
 | Three founders restored across a split or one to three replacements, in 40 start orders | No disk lost an event that no other had. Where all three had been replaced, nothing joins the two sides, and both ran. |
 | The restore tests, 14 times over with 8 threads on 2 cores | One hang, below. `TestSnapshotsThatStillRunApart…` passed 28 runs of 28. |
@@ -79,3 +79,6 @@ It found three faults.
 
 The first limit is the usual case of a wrongly trusted disk. An absentee that was killed just after 320 events gave them all up. Stopped cleanly, or killed 12 s later, it kept them.
 It stays a limit: the operator has accepted that loss, and to keep every unconfirmed tail would leave a dead leader apart after a trusted start that lost nothing.
+
+Still open: `TestBackupsThatRanApartLoseNothingIfTheyStartInTurn` failed once in about 56 runs, with nothing lost. The founder that had taken the newer roster was never stopped, and it and the other two waited for absent members.
+Probably the newcomers stopped on an opinion before the roster was ruled on, which left no witness. To turn their fellows away in `tellOpinion` too might mend that, but 37 runs without it did not fail again, so it is untested.
