@@ -62,4 +62,8 @@ Each store remembers the latest stamp that it has weighed, so old word begins no
 A clock that is set right as its frames become prompt stays in doubt until such a message: one that leapt further and stepped back leaves the same events.
 
 `explain` blamed the states' distance, or an earlier fault. It now says that the evidence lies elsewhere, but does not find the receipt.
-[One case is left](bug-far-origin-across-shards.md).
+
+A second test repeated this on three shards: 24 of 24 predicates were `uncertain`. With good clocks, 27 HTTP and Go senders passed 1,000 messages a second across the shards.
+Every verdict was `clear` and no sighting was logged, also with HLCs dragged by an hour and some frames 2.5 s late.
+
+A proof that needs [relays in different shards](bug-far-origin-across-shards.md) was mended later. [One case is left](bug-far-origin-unsearched.md).

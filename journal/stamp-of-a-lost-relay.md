@@ -18,3 +18,6 @@ There it contradicts its event, for which the contract already gives `uncertain`
 
 **An independent test.** On three real nodes, with one shard and with three, eight handovers went through a relay that was cut off with a full buffer. Go and Python relays passed stamps to Go, Python and HTTP receivers, also those of the third release.
 All were `uncertain` with reason `relay`, under a pair rule and an `all` rule, and handovers were `clear` again once the relay had caught up. A relay built with the third release's clients still gave 8 `possible` of 8.
+
+**JSON between languages.** A Go program and a plain HTTP sender passed a lock back and forth, on three shards with an epsilon of 50 ms. All handovers were `clear` with JSON stamps, and `possible` without.
+Of 40 odd or malformed stamps, Go and the HTTP API took or refused 37 alike. Go also takes `null` and keys in another case, and refuses the `untimed` of exports.

@@ -60,15 +60,20 @@ func (r *rig) quietChain(origin, clock func(*event.Event), sent, received int64)
 // expectAt checks what is said of a and b at a moment.
 func (r *rig) expectAt(at int64, want verdict.Status) {
 	r.Helper()
+	if got := r.statusAt(at); got != want {
+		r.Fatalf("it is %v at %d, want %v", got, at, want)
+	}
+}
+
+func (r *rig) statusAt(at int64) verdict.Status {
+	r.Helper()
 	i := slices.IndexFunc(r.verdicts, func(v *verdict.Verdict) bool {
 		return slices.Contains(v.Processes, "a") && slices.Contains(v.Processes, "b") && v.From <= t0+at*ms && t0+at*ms < v.To
 	})
 	if i < 0 {
 		r.Fatalf("nothing covers %d", at)
 	}
-	if got := r.verdicts[i].Status; got != want {
-		r.Fatalf("it is %v at %d, want %v", got, at, want)
-	}
+	return r.verdicts[i].Status
 }
 
 // eachChain runs a scenario with a chain that is early by 8 ms, and with one that is not early.

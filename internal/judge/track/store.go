@@ -27,6 +27,8 @@ type Store struct {
 	awaited map[string][]*Track
 	// relayed lists, by a relay's name, the tracks whose chains wait for it.
 	relayed map[string][]*Track
+	// seekers has those of them that wait for a relay of a farDragged receipt.
+	seekers map[*Track]bool
 	// accused lists the tracks that have an accusation.
 	accused []*Track
 	// chainEnds is empty between calls of FollowChains.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -148,18 +147,58 @@ func TestALeadThatOnlyAReceiptShowsIsDoubtedInEveryShardThatHasItsSender(t *test
 // The first receiver's frames are as late as the origin's, so only the next relay's receipt proves the lead.
 func TestALeadCountsThatOnlyTwoRelaysInDifferentShardsShow(t *testing.T) {
 	t.Parallel()
-	bug, c := knownbug.Open(t, "far-origin-across-shards"), newCrossing(t, webPairs)
-	s := newSpeakers(c)
-	far, control, next := c.named("far-", 0), c.named("control-", 0), c.named("next-", 1)
-	first := s.save(c.named("first-", 0), 0, 3400, s.save(far, 3000, 3001))
-	s.save(next, 1, 2, first)
-	s.save(next, 2, 3, s.save(control, 3000, 3001))
-	c.run()
-	accused := func(process string) bool {
-		return slices.ContainsFunc(c.home.Machine.Hearsay().Sightings, func(s track.Sighting) bool { return s.Sent.Process == process })
+	for name, carry := range map[string]func(s *speakers, sent event.Stamp) []event.Stamp{
+		"one late relay": func(s *speakers, sent event.Stamp) []event.Stamp {
+			return []event.Stamp{s.save(s.named("first-", 0), 0, 3400, sent)}
+		},
+		"two late relays": func(s *speakers, sent event.Stamp) []event.Stamp {
+			return []event.Stamp{s.save(s.named("second-", 0), 0, 3400, s.save(s.named("first-", 0), 0, 3400, sent))}
+		},
+		"beside a relay that is never saved": func(s *speakers, sent event.Stamp) []event.Stamp {
+			first := s.save(s.named("first-", 0), 0, 3400, sent)
+			s.hlc.C++
+			return []event.Stamp{first, {Stream: event.Stream{Process: s.named("mute-", 0), Incarnation: 1}, Seq: 1, Full: true, Time: origin, HLC: s.hlc}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrossing(t, webPairs)
+			s := newSpeakers(c)
+			far, next := c.named("far-", 0), c.named("next-", 1)
+			// The drag is an old one, so the chain does not raise the HLC.
+			s.save(next, -1, 0)
+			s.save(next, 1, 2, carry(s, s.save(far, 3000, 3001))...)
+			c.run()
+			await.Until(t, "the origin's home to know that it is 3 s ahead", func() bool {
+				return slices.ContainsFunc(c.home.Machine.Hearsay().Sightings, func(s track.Sighting) bool { return s.Sent.Process == far })
+			})
+		})
 	}
-	await.Until(t, "a direct message to count", func() bool { return accused(control) })
-	if !accused(far) {
-		bug.Shows("the origin's home does not know that it is 3 s ahead")
+}
+
+func TestARelayIsSoughtOnlyForAReceiptAtHomeThatMayShowALead(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		drag   int64
+		home   int
+		sought bool
+	}{
+		"a far drag":             {20_000, 1, true},
+		"a drag within a second": {900, 1, false},
+		"a copy's receipt":       {20_000, 0, false},
+	} {
+		s := newSpeakers(newCrossing(t, webPairs))
+		s.hlc.L = origin + c.drag*ms
+		relay := s.named("relay-", 0)
+		sent := s.save(relay, 0, 1)
+		f := frameOf(&event.Event{
+			Stream: event.Stream{Process: s.named("receiver-", c.home), Incarnation: 1}, Seq: 1, Time: origin + ms,
+			HLC: event.HLC{L: s.hlc.L, C: s.hlc.C + 1}, Received: []event.Stamp{sent},
+		})
+		f.Measured.Arrived = origin + 2*ms
+		s.crossing.save(s.importer.Group, f)
+		if _, sought := s.importer.wanted(s.layout)[0][relay]; sought != c.sought {
+			t.Errorf("%s: the relay is sought: %v", name, sought)
+		}
 	}
 }
