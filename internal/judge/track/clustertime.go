@@ -34,9 +34,6 @@ func (t *Track) ClusterTime() int64 {
 
 // Trails returns by how much an unmeasured process's newest event is dated before it arrived, or 0 if that is under a second.
 func (t *Track) Trails() int64 {
-	if t.writer != nil && t.writer.measured {
-		return 0
-	}
 	if e := t.At(t.count - 1); e.OK() && !e.Clock().Measured() && e.Clock().arrived-rewindStep > max(e.Label(), 0) {
 		return e.Clock().arrived - e.Label()
 	}
