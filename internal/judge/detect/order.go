@@ -131,7 +131,7 @@ func (p *predicate) reached() int64 {
 		// Its spans are not published, and keepInOrder has noted the rest.
 		return math.MinInt64
 	}
-	if p.begun && p.mute == p.at && p.span.reason == verdict.Skew {
+	if p.begun && p.span.reason == verdict.Skew {
 		// doubtApart has covered this far, though an unmeasured member that returns is dated much earlier.
 		return max(p.lastFrom, p.at)
 	}
