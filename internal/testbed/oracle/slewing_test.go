@@ -38,6 +38,13 @@ func TestASlewLeavesNoDoubtOfAPairOnASlowPath(t *testing.T) {
 	}
 }
 
+// day is a climate's weather, without the bystanders that make it slow.
+func day(climate string, seed uint64) oracle.Weather {
+	w := oracle.Forecast(seed, climates[climate])
+	w.Bystanders = 0
+	return w
+}
+
 // returning starts the nodes fast, and sets most of them right at once.
 func returning(w oracle.Weather, fast time.Duration) oracle.Weather {
 	w = slewing(w)
@@ -77,19 +84,14 @@ func TestAStepInASlewThatSetsAClockRightIsExcusedWhenTheSlewEnds(t *testing.T) {
 
 func TestASlewMisleadsNothingThatIsKnownOfUnmeasuredClocks(t *testing.T) {
 	t.Parallel()
-	day := func(seed uint64) oracle.Weather {
-		w := oracle.Forecast(seed, climates["clocks"])
-		w.Bystanders = 0
-		return w
-	}
 	for name, w := range map[string]oracle.Weather{
-		"small steps back":                 slewing(day(126)),
-		"a step that sets a clock right":   slewing(day(557)),
-		"a step to the time of fast nodes": returning(day(146), time.Hour),
-		"a place kept over a restart":      returning(day(219), time.Hour),
-		"two such places":                  returning(day(38), time.Second/2),
-		"a place that an offset gave":      returning(day(414), time.Second/2),
-		"a lead as the slew ends":          returning(day(192), time.Second/2),
+		"small steps back":                 slewing(day("clocks", 126)),
+		"a step that sets a clock right":   slewing(day("clocks", 557)),
+		"a step to the time of fast nodes": returning(day("clocks", 146), time.Hour),
+		"a place kept over a restart":      returning(day("clocks", 219), time.Hour),
+		"two such places":                  returning(day("clocks", 38), time.Second/2),
+		"a place that an offset gave":      returning(day("clocks", 414), time.Second/2),
+		"a lead as the slew ends":          returning(day("clocks", 192), time.Second/2),
 	} {
 		if findings, _ := (watch{}).audited(w); len(findings) > 0 {
 			t.Errorf("%s: %v", name, findings[0])
@@ -112,5 +114,33 @@ func TestAMixedPairsTimeIsJudgedOnceWhenAMemberReturnsUnderFastNodes(t *testing.
 	}
 	if findings, _ := (watch{}).audited(w); len(findings) > 0 {
 		t.Fatal(findings[0])
+	}
+}
+
+func TestAMixedPairsFirstInstantIsJudgedOnceUnderFastNodes(t *testing.T) {
+	t.Parallel()
+	if findings, _ := (watch{}).audited(returning(day("fair", 355), time.Second/2)); len(findings) > 0 {
+		t.Fatal(findings[0])
+	}
+}
+
+func TestTheAuditAsksNoMoreThanTheEvidenceShows(t *testing.T) {
+	t.Parallel()
+	fast := func(w oracle.Weather) oracle.Weather {
+		w.Shift = int64(time.Hour)
+		return w
+	}
+	for name, w := range map[string]oracle.Weather{
+		"a false first offset after a step back":    day("clocks", 390),
+		"a first offset beside a false one":         fast(day("clocks", 256)),
+		"nodes that are out as far as an offset":    day("foul", 311),
+		"an unreported slew from a kept place":      fast(day("clocks", 277)),
+		"unmeasured bystanders under fast nodes":    fast(oracle.Forecast(362, climates["fair"])),
+		"a crash while a frame is held up":          day("nodes-measured", 311),
+		"a step from an hour behind, on slow nodes": slewing(day("clocks", 280)),
+	} {
+		if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+			t.Errorf("%s: %v", name, findings[0])
+		}
 	}
 }

@@ -34,7 +34,7 @@ type dayAudit struct {
 }
 
 // Audit lists what is wrong with the verdicts on the actors, whose rules applied from a true time on.
-// They must name and cite no bystanders.
+// They must name and cite no bystanders, except where a part of an `all` group is uncertain.
 func (d *Day) Audit(published []Published, since int64) (findings []Finding) {
 	for _, p := range d.predicates {
 		a := dayAudit{audit: audit{Execution: d.Execution, predicate: p, since: since, until: math.MaxInt64}, day: d}
@@ -48,7 +48,7 @@ func (d *Day) Audit(published []Published, since int64) (findings []Finding) {
 		a.checkViolations()
 		a.checkExposures()
 		a.checkTrueViolations()
-		a.checkProgress()
+		a.checkProgress(published)
 		findings = append(findings, a.findings...)
 	}
 	return findings
@@ -129,7 +129,7 @@ func (a *dayAudit) exposedIn(from, to int64) (exposure, bool) {
 
 func (a *dayAudit) checkExposures() {
 	for _, x := range a.exposed {
-		for t := x.Lo; t < x.Hi; t += 4 * Epsilon {
+		for t := x.Lo; t < x.misdated; t += 4 * Epsilon {
 			if a.isClear(t) {
 				a.failf("clear under skew", "%s is clear, though %s showed skew from %s to %s", show(t), x.by, show(x.Lo), show(x.Hi))
 				return
@@ -170,7 +170,7 @@ func (a *dayAudit) checkViolations() {
 		}
 		x, exposed := a.exposedIn(min(c.trueFrom, c.trueTo), max(c.trueFrom, c.trueTo)+2*Epsilon)
 		switch {
-		case v.Proven && !c.happened() && (exposed || !a.misleads(intervals)):
+		case v.Proven && !c.happened() && (exposed || !a.day.misleads(intervals)):
 			a.failf("proven but did not happen", "%s", Describe(v))
 		case exposed:
 			a.failf("violated under skew", "%s, though %s showed skew from %s to %s", Describe(v), x.by, show(x.Lo), show(x.Hi))
@@ -184,13 +184,14 @@ func (d *Day) amended() bool {
 
 // misleads reports whether a false claim, that bounds do not contradict, says that each interval
 // lasted until the starts which it truly missed. The claims are offsets and the declared epsilon.
-func (x *Execution) misleads(intervals []interval) bool {
+func (d *Day) misleads(intervals []interval) bool {
 	for _, v := range intervals {
 		for _, other := range intervals {
 			start := other.open()
 			if v.close().True < start.True && !slices.ContainsFunc(v, func(e *Event) bool {
 				_, measured := apart(e, start)
-				slow, _ := x.mayBeSlow(start, v.open())
+				slow, _ := d.mayBeSlow(start, v.open())
+				slow = max(slow-d.knownLag(start), 0)
 				return !measured && (e.Time-start.Time-slow > Epsilon || e.believedLie() || start.believedLie())
 			}) {
 				return false
@@ -198,6 +199,17 @@ func (x *Execution) misleads(intervals []interval) bool {
 		}
 	}
 	return true
+}
+
+// knownLag returns how far behind fast nodes an unmeasured event's clock was last measured. So much of its lateness is not held against it.
+func (d *Day) knownLag(e *Event) (lag int64) {
+	fast := d.ClusterTime(e.True) - e.True
+	for _, earlier := range d.lives[d.index(e)] {
+		if fast > Epsilon && !e.HasOffset && earlier.True < e.True && earlier.Measured.N > 0 {
+			lag = fast - earlier.skew()
+		}
+	}
+	return lag
 }
 
 // believedLie reports whether an event's offset is false, and its own measurement does not show that.
@@ -266,9 +278,9 @@ func (d *Day) Excused(t int64) bool {
 	}
 	for _, events := range d.lives {
 		for i, e := range events {
-			b, measured := e.proper()
+			_, measured := e.proper()
 			final := i+1 < len(events) && events[i+1].Seq == 1
-			if abs(e.True-t) < near && (!measured && d.ClusterTime(e.True) != e.True || final && measured && b.Width() > Epsilon) {
+			if abs(e.True-t) < near && (!measured && d.ClusterTime(e.True) != e.True || final && measured && heldUp(events[:i+1])) {
 				return true
 			}
 		}
@@ -276,15 +288,34 @@ func (d *Day) Excused(t int64) bool {
 	return false
 }
 
+// heldUp reports whether the last of a process's events, or one that it had yet to hear was saved, has bounds wider than epsilon.
+func heldUp(events []*Event) bool {
+	last := events[len(events)-1]
+	return slices.ContainsFunc(events, func(e *Event) bool {
+		b, measured := e.proper()
+		return e.Stream == last.Stream && e.Seq > last.Measured.Acked && measured && b.Width() > Epsilon
+	})
+}
+
 // checkProgress requires that every hold ends, so that verdicts go on after the mishaps. Only a clock that nothing
 // measures, and whose readings lag the cluster's time, may stop them: its frames are those of a backlog.
-func (a *dayAudit) checkProgress() {
+// That includes readings less a step forward, if the cluster's time is so slow that they seem to be in the future.
+func (a *dayAudit) checkProgress(all []Published) {
 	for _, p := range a.actors {
-		if e := a.day.newest(p, origin+dusk); e.Measured.N == 0 && e.Measured.Arrived-e.Time+e.Offset.Mid() > patience {
+		e := a.day.newest(p, origin+dusk)
+		lag := e.Measured.Arrived - e.Time + e.Offset.Mid()
+		if lag < -second && !e.HasOffset {
+			lag += e.skew() - a.day.lives[p][0].skew()
+		}
+		if e.Measured.N == 0 && lag > patience {
 			return
 		}
 	}
-	if !slices.ContainsFunc(a.published, func(v Published) bool { return v.At > origin+dusk-5*second }) {
+	// Fast nodes date measured members far later than the rest, so a pattern's group is doubted under those others' names.
+	apart := a.rule == "busy" && a.day.Pattern && a.day.ClusterTime(origin+dusk) > origin+dusk+second
+	recent := func(v Published) bool { return v.At > origin+dusk-5*second }
+	doubted := func(v Published) bool { return apart && v.Rule == a.rule && v.Status == verdict.Uncertain && recent(v) }
+	if !slices.ContainsFunc(a.published, recent) && !slices.ContainsFunc(all, doubted) {
 		a.failf("stalled", "no verdict comes after %s", show(origin+dusk-5*second))
 	}
 }

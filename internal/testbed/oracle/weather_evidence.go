@@ -12,6 +12,8 @@ import (
 type exposure struct {
 	event.Range
 	by string
+	// misdated is the first label that a later incarnation's false offset gives, if that is any earlier than Hi.
+	misdated int64
 }
 
 // evidence is one kind of constraint on how far e's clock is ahead of that of f, which was the other's newest event.
@@ -75,7 +77,7 @@ func byOffsets(_ *Day, e, f *Event) int64 {
 func byArrival(d *Day, e, f *Event) int64 {
 	if b, ok := f.proper(); ok {
 		// Both are against the cluster's time, which may have slewed in between.
-		return e.Time - e.Measured.Arrived - (b.Hi - f.Measured.Wall) - max(d.slewed(f.True, e.arrives), 0)
+		return e.Time - e.Measured.Arrived - (b.Hi - f.Measured.Wall) - d.slewed(f.True, e.arrives)
 	}
 	return nothing
 }
@@ -140,11 +142,34 @@ func (d *Day) exposures(a, b int) (list []exposure) {
 			until := d.steadyUntil(min(e.True, f.True), a, b, append([]MishapKind{Step, Slew, Freeze}, kind.upset...)...)
 			if until > now.True && kind.ahead(d, e, f) > 2*Epsilon {
 				reached = d.acquittal(kind, e, f, until)
-				list = append(list, exposure{event.Range{Lo: now.True, Hi: reached}, kind.name})
+				list = append(list, exposure{event.Range{Lo: now.True, Hi: reached}, kind.name, min(reached, d.misdated(e), d.misdated(f))})
 			}
 		}
 	}
 	return list
+}
+
+// misdated returns the reading with which the incarnation after e's begins, if that falsely claims to be right.
+func (d *Day) misdated(e *Event) int64 {
+	events := d.lives[d.index(e)]
+	if i := slices.IndexFunc(events, func(next *Event) bool { return next.True > e.True && next.Seq == 1 }); i >= 0 && events[i].believedLie() {
+		return events[i].Time
+	}
+	return math.MaxInt64
+}
+
+// placedBeside reports whether a clock that reports no offset is measured to be where another's offset puts that one.
+func placedBeside(e, other *Event) bool {
+	b, measured := e.proper()
+	middle := b.Mid() - e.Measured.Wall
+	return measured && b.Width() <= Epsilon && !e.HasOffset && other.HasOffset && max(other.Offset.Hi-middle, middle-other.Offset.Lo) <= Epsilon
+}
+
+// vouchesAnew reports whether a clock that gave no offset at the time of an event now gives one, beside a false one.
+// The lie dates the other's events, so it may still be in force after that one's restart.
+func (d *Day) vouchesAnew(then, now, other *Event) bool {
+	beside := d.newest(d.index(other), now.True-max(other.skew(), 0))
+	return !then.HasOffset && now.HasOffset && beside != nil && beside.believedLie()
 }
 
 // acquittal returns the true time, up to a limit, before the first later event that would end a doubt.
@@ -155,11 +180,14 @@ func (d *Day) acquittal(kind evidence, e, f *Event, until int64) int64 {
 		if now.True <= reached || now.Process != e.Process && now.Process != f.Process {
 			continue
 		}
-		r, measured := apart(d.newest(d.index(e), now.True), d.newest(d.index(f), now.True))
+		a, b := d.newest(d.index(e), now.True), d.newest(d.index(f), now.True)
+		r, measured := apart(a, b)
 		switch {
 		case now.True >= until, now.manner.Lies && now.Stream != e.Stream && now.Stream != f.Stream,
 			kind.name == "an arrival" && now.arrives > e.arrives+keepingPace,
 			kind.name == "bounds" && measured && r.Lo <= Epsilon && r.Width() <= 2*shown.Width(),
+			kind.name == "offsets" && (placedBeside(a, b) || placedBeside(b, a)),
+			kind.name == "a message" && (d.vouchesAnew(e, a, f) || d.vouchesAnew(f, b, e)),
 			kind.name == "a message" && slices.ContainsFunc(now.heard, func(sent *Event) bool { return sent.Time-now.Time <= Epsilon && now.Process == f.Process }):
 			return reached
 		}

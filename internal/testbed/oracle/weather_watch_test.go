@@ -107,6 +107,8 @@ func (r *watcher) start() {
 		kept.Predicate, kept.Intervals = &name, slices.DeleteFunc(kept.Intervals, func(i verdict.Interval) bool { return bystander(i.Process) })
 		if len(name.Processes) == len(v.Processes) || len(v.Processes) == len(actors)+r.day.Bystanders {
 			r.published = append(r.published, oracle.Published{Verdict: kept, At: r.now})
+		} else if v.Rule == "busy" && v.Status == verdict.Uncertain {
+			r.published = append(r.published, oracle.Published{Verdict: keep(v), At: r.now})
 		}
 	}
 	r.config = detect.Config{Rules: must(rules.Parse(r.day.Edition(0), "")), History: &r.history, Emit: emit, EmitGroup: func(g *verdict.GroupClear) {
