@@ -422,8 +422,8 @@ func (w *writer) appendClock(c *Chunk, p *Point, m *event.Measurement, epsilon i
 	}
 	w.shift, clock.denied = clock.Shift, reports && w.denies(offset)
 	w.describe(clock, epsilon)
-	if w.losesPlace(m) {
-		clock.Astray, clock.sharp = true, false
+	if m.Slewing {
+		w.describeInSlew(clock, m, epsilon)
 	}
 	w.noteLateness(p, m, epsilon)
 	w.lateness.describe(clock)

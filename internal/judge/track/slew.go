@@ -65,9 +65,20 @@ func (w *writer) followArrival(m *event.Measurement) {
 	}
 }
 
-// losesPlace reports whether a frame has only an earlier place, which a slew makes too rough to compare with another.
-func (w *writer) losesPlace(m *event.Measurement) bool {
-	return m.Slewing && m.N == 0 && w.placed() && (w.refRead != 0 || !w.reports)
+// describeInSlew withholds what a clock's place against label time would vouch for, while that time is known to be wrong.
+func (w *writer) describeInSlew(c *Clock, m *event.Measurement, epsilon int64) {
+	switch {
+	case m.N == 0 && w.placed() && (w.refRead != 0 || !w.reports):
+		// Arrivals carry an earlier place along too roughly to compare it with another.
+		c.Astray, c.sharp = true, false
+	case m.N == 0 || beyond(c.Spread, 2*epsilon):
+	case w.placed() && beyond(moved(c.Spread, -w.home.Mid()), epsilon):
+		// Label time passes every clock in turn, which does not show that one that has moved is right.
+		c.Astray, c.sharp = true, false
+	case c.shows == 0:
+		// Nor does it put any beside a clock with no bounds.
+		c.shows = event.MaxTime - 1
+	}
 }
 
 // slew raises the earlier leads by what the cluster's time has lost.

@@ -85,13 +85,14 @@ func TestAStepInASlewThatSetsAClockRightIsExcusedWhenTheSlewEnds(t *testing.T) {
 func TestASlewMisleadsNothingThatIsKnownOfUnmeasuredClocks(t *testing.T) {
 	t.Parallel()
 	for name, w := range map[string]oracle.Weather{
-		"small steps back":                 slewing(day("clocks", 126)),
-		"a step that sets a clock right":   slewing(day("clocks", 557)),
-		"a step to the time of fast nodes": returning(day("clocks", 146), time.Hour),
-		"a place kept over a restart":      returning(day("clocks", 219), time.Hour),
-		"two such places":                  returning(day("clocks", 38), time.Second/2),
-		"a place that an offset gave":      returning(day("clocks", 414), time.Second/2),
-		"a lead as the slew ends":          returning(day("clocks", 192), time.Second/2),
+		"small steps back":                      slewing(day("clocks", 126)),
+		"a step that sets a clock right":        slewing(day("clocks", 557)),
+		"a step to the time of fast nodes":      returning(day("clocks", 146), time.Hour),
+		"a place kept over a restart":           returning(day("clocks", 219), time.Hour),
+		"two such places":                       returning(day("clocks", 38), time.Second/2),
+		"a place that an offset gave":           returning(day("clocks", 414), time.Second/2),
+		"a measured clock that the time passes": returning(day("clocks", 1010), time.Second/2),
+		"a lead as the slew ends":               returning(day("clocks", 192), time.Second/2),
 	} {
 		if findings, _ := (watch{}).audited(w); len(findings) > 0 {
 			t.Errorf("%s: %v", name, findings[0])
