@@ -24,6 +24,7 @@ Only to withhold acquittal would not do: afterwards the old best lead is too low
 |---|---|---|
 | The place that a clock keeps when it restarts unmeasured | At 83 ms a second it passed through any real skew, for a false `proven`, even an hour from true time | It follows the slew, for labels and for afterwards. That is only as exact as delays are steady, so the clock is doubted meanwhile. |
 | A run of frames that keep pace | None did. A clock that was stepped right stayed dated an hour back, and its pairs waited. | It follows the slew. |
+| Label time, as the yardstick for a measured clock | It passes every clock in turn, and a skewed one agreed with unmeasured partners for 0.1 s. Fresh seeds found this. | Near label time, a measured clock agrees with none that has no bounds. If it is away from its usual place, only measurements acquit it. |
 | A lead just under nothing | It proved nothing, so skew was `clear` for a few frames as the slew ended | It counts once the slew has raised it. |
 
 | Days of 600 with bad clocks that have a wrong verdict, and that stall | Before | After |
@@ -32,9 +33,10 @@ Only to withhold acquittal would not do: afterwards the old best lead is too low
 | They are an hour fast, and are set right | 2, 1 | 1, 0 |
 | They are 0.5 s fast, and are set right | 9, 0 | 1, 0 |
 
-In the days that were left, [no monitor could know](oracle-weather.md#seeds-that-fail).
+In the days that were left, [no monitor could know](oracle-weather.md#days-with-wrong-nodes).
 
 **Left.** A slew is flagged from about 60 ms in, so that the noise of probes flags nothing. That, and the gap between two frames at either end, passes for a change of delay.
 A time daemon that slews the nodes' own clocks is not flagged, and counts as their drift.
+A measured clock that has always been out, and gives no offset, still passes for agreeing with a partner's `offset` as the time goes by it. So it does for good beside nodes that are as far out.
 
 See `TestASlewDoesNotExcuseAnUnmeasuredClocksStepBack` and `TestASlewMisleadsNothingThatIsKnownOfUnmeasuredClocks`.

@@ -84,14 +84,16 @@ That passed for skew, cancelled real skew, or explained an early message. The ju
 | Bad measured clocks: days with a wrong verdict | 25 | 0 | 0 |
 | Bad clocks of any kind: the same | 12 | 6, and [now 0](bug-step-in-a-slew.md) | 0 |
 
-At `-days 400`, three of those five now pass. Seed 137 is still `uncertain` on a path of 80 ms, and 311 is so with no slew, in the third release too.
-Seeds 390 of `clocks` and 311 of `foul` are judged under skew, also with no slew and in the third release. They are not traced.
+Seed 137 stayed `uncertain` on a path of 80 ms. Its sender restarted, and carried bounds name no reference, so its place missed 11 ms of the slew. It now follows those too.
+Seed 311, and seeds 390 of `clocks` and 311 of `foul`, were [the oracle's mistakes](oracle-weather.md#days-with-wrong-nodes).
 
 The first try followed any fall of `wall`. Noise would have pushed a clock's usual place one way, so it takes moves either way, at about a twelfth only.
 The oracle itself compared one sender's arrival with another's older bounds, and so saw evidence that the slew had made. It now allows for that.
+A second reading checked this against the true skew, in 77,231 comparisons: the old form claimed more than the truth in 5,979, and the new in 157. Those were by under 2 ms, but for a day whose two freezes overlap.
+It had left the slew out where the bounds were the newer, which gave away over 1 ms in a fifth of them. It now counts either way.
 
 **Under fast nodes,** a mixed pair's doubt was published twice when its unmeasured member closed and returned, on 36 of 600 days. The next pair now begins where that doubt ended.
-Left, and not traced: on 5 of those days a predicate had no verdict in the last 5 s, mostly an `all` rule over a pattern with both kinds of member. On one, a measured proof came while a message still showed skew.
+So does one whose member closed before the pair began, which had repeated 1 ns. The stalls and the proof under skew that were left are [traced](oracle-weather.md#days-with-wrong-nodes).
 
 **A step of years** is no longer followed by a running node. The limit is 30 days, since a virtual machine that is paused for a weekend must catch up by itself.
 A start on such a clock looks like a long outage, and is still followed. Setting the time back by hand would bring back all that this design deleted.

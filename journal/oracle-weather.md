@@ -61,6 +61,23 @@ In two later days the judge keeps to the manual, and the oracle is unchanged.
 | `clocks` 300273 | A clock that was measured 50 ms slow restarts unmeasured, with a false `offset`. One that was set right, on a path 50 ms slower, sends the same. The oracle allows for that from the first event's true time, but the lie dates that event 50 ms earlier. |
 | `clocks` 300329 | A clock is 15 ms fast while its partner is stepped back by 400 ms. Less the step, its last message is 0.4 ms early, which ends a doubt. The oracle goes by the raw readings. With a quicker last message it would have been [a bug](bug-message-half-explained.md). |
 
+## Days with wrong nodes
+
+Sweeps under fast and slewing nodes found [faults of the judge](bug-step-in-a-slew.md), and these of the oracle. Each correction is limited to its case, and `TestTheAuditAsksNoMoreThanTheEvidenceShows` plays them.
+
+| Seed | Why the judge is right | The oracle now |
+|---|---|---|
+| `clocks` 390 | A clock steps back 3 s, and restarts with its first offset, a false one. A clock that was as fast as its nodes, and was set right, sends the same. | Asks for no doubt of the labels which that lie gives |
+| `clocks` 256, fast nodes | A message showed skew beside a false offset, and then the partner gave its first. It may have been the slow one, and been set right. | Ends the exposure there |
+| `foul` 311 | A clock is 50 ms slow and says so, and the nodes are 50 ms fast. The manual already lists it. | Ends the exposure when the partner is measured where that offset is |
+| `clocks` 277, 456 and 502, fast nodes | A clock that was measured restarts unmeasured, and goes back unseen. The oracle held the nodes' whole hour against its proofs. | Takes off what the measurement showed |
+| `nodes-measured` 311 | A process dies before it hears that a held frame was saved, so that frame counts as bad. | Looks at all such frames, and not only the last |
+| `clocks` 280, slow nodes | A clock steps forward an hour, to over 1 s past the cluster's time. A right clock with an hour's backlog and a false step sends the same, so its pairs wait. | Allows that wait |
+| `fair` 4, 362 and 540, fast nodes | The `all` rule did not stall. It was `uncertain` under its unmeasured members' names, and the test dropped those verdicts. | Counts them as progress |
+
+`clocks` 1287 still fails if the nodes begin 0.5 s fast and are set right. Two clocks are 5.65 ms apart, one with bounds 40 ms wide, and a proof by epsilon misses by 0.25 ms.
+The other keeps its last place, which is taken off its lateness. The manual allows that: the clock is wrong by less than the bounds are wide.
+
 ## What it leaves out
 
 - Skew under two epsilons need not be doubted, and a time counts as clear only if every label that it could have is. No span is checked where the cluster's time passes twice.
