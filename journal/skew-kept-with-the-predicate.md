@@ -44,7 +44,7 @@ The hope was that the beliefs could then be simpler. Each part was switched off 
 
 The last two end doubt, which kept skew never does.
 
-**Left.** [A new rule can trust skew](bug-new-rule-trusts-skew.md) that a running one doubts.
+**Found later.** [A new rule could trust skew](bug-new-rule-trusts-skew.md) that a running one doubted.
 
 ## An independent test
 

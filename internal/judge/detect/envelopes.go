@@ -17,6 +17,8 @@ type envelopes struct {
 	list []track.Envelope
 	// open says that the last is this round's.
 	open bool
+	// blurs is kept only for a whole group, and does not age.
+	blurs track.Blurs
 }
 
 func (s *envelopes) current() *track.Envelope {
@@ -84,6 +86,9 @@ func (s *envelopes) visit(c *serial.Codec, near int64) {
 		like = v
 	})
 	s.open = s.open && len(s.list) > 0
+	if c.Since(21) {
+		s.blurs.Visit(c)
+	}
 }
 
 // envelopeTree finds the guests whose clocks clash with an envelope, in time that follows

@@ -269,12 +269,13 @@ func (g *guest) inherit(e track.At) {
 		g.noteReceipt(e)
 		disputed = disputed || !g.track.Calm(0)
 	}
-	if disputed || unheard || e.Clock().Outdated() || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
+	if disputed || unheard || g.rule.join.clocks.blurs.MayHideSkew(e.Clock()) || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
 		g.doubt(e.Label())
 	}
 }
 
 func (g *guest) noteClock(e track.At) {
+	g.rule.join.clocks.blurs.Include(e.Clock())
 	if !g.clocks.current().Include(e.Clock(), e.Label(), g.rule.epsilon) {
 		g.doubt(e.Label())
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -90,45 +89,42 @@ func forEachKind(t *testing.T, test func(t *testing.T, source string)) {
 }
 
 var skewedSpells = map[string]func() spell{
-	"both paths slow":               func() spell { return spell{a: slowing(3500, 1, 1), b: slowing(-3500, 1, 1)} },
-	"the bad clock's path slows":    func() spell { return spell{a: slowing(6000, 1, 1), b: slowing(0, 0, 0)} },
-	"the good clock's path slows":   func() spell { return spell{a: slowing(5800, 0, 0), b: slowing(0, 1, 1)} },
-	"a path slows one way":          func() spell { return spell{a: slowing(5800, 0, 0), b: slowing(0, 0, 1)} },
-	"it slows the other way":        func() spell { return spell{a: slowing(-5800, 0, 0), b: slowing(0, 1, 0)} },
-	"the nodes drift under jitter":  func() spell { return spell{a: jittering(8000), b: slowing(0, 0, 0), drift: 500} },
-	"the nodes drift the other way": func() spell { return spell{a: jittering(-8000), b: slowing(0, 0, 0), drift: -500} },
-}
-
-// Only the predicate itself remembers these.
-var hiddenSpells = map[string]func() spell{
+	"both paths slow":                  func() spell { return spell{a: slowing(3500, 1, 1), b: slowing(-3500, 1, 1)} },
+	"the bad clock's path slows":       func() spell { return spell{a: slowing(6000, 1, 1), b: slowing(0, 0, 0)} },
+	"the good clock's path slows":      func() spell { return spell{a: slowing(5800, 0, 0), b: slowing(0, 1, 1)} },
+	"a path slows one way":             func() spell { return spell{a: slowing(5800, 0, 0), b: slowing(0, 0, 1)} },
+	"it slows the other way":           func() spell { return spell{a: slowing(-5800, 0, 0), b: slowing(0, 1, 0)} },
+	"the nodes drift under jitter":     func() spell { return spell{a: jittering(8000), b: slowing(0, 0, 0), drift: 500} },
+	"the nodes drift the other way":    func() spell { return spell{a: jittering(-8000), b: slowing(0, 0, 0), drift: -500} },
 	"the nodes drift to the bad clock": func() spell { return spell{a: jittering(0), b: slowing(-8000, 0, 0), drift: 500} },
+	"they drift to a fast one":         func() spell { return spell{a: slowing(8000, 0, 0), b: jittering(0), drift: -500} },
+	"they drift past it":               func() spell { return spell{a: jittering(0), b: slowing(-6000, 0, 0), drift: 750} },
+	"they drift only a little":         func() spell { return spell{a: jittering(0), b: slowing(-5600, 0, 0), drift: 100} },
 }
 
 func TestSkewIsEndedOnlyByEvidenceAsStrong(t *testing.T) {
 	t.Parallel()
-	for _, spells := range []map[string]func() spell{skewedSpells, hiddenSpells} {
-		for name, makeSpell := range spells {
-			t.Run(name, func(t *testing.T) {
-				forEachKind(t, func(t *testing.T, source string) {
-					t.Helper()
-					r := newRig(t, source)
-					makeSpell().play(r)
-					r.expectOnly(verdict.Uncertain, 100)
-				})
+	for name, makeSpell := range skewedSpells {
+		t.Run(name, func(t *testing.T) {
+			forEachKind(t, func(t *testing.T, source string) {
+				t.Helper()
+				r := newRig(t, source)
+				makeSpell().play(r)
+				r.expectOnly(verdict.Uncertain, 100)
 			})
-			t.Run(name+", and the rule changes once that has expired", func(t *testing.T) {
-				forEachKind(t, func(t *testing.T, source string) {
-					t.Helper()
-					r, s := newRig(t, source), makeSpell()
-					s.at12 = func(r *rig) {
-						r.expire()
-						r.apply(strings.Replace(source, "5ms", "4900us", 1), 12_250)
-					}
-					s.play(r)
-					r.expectOnly(verdict.Uncertain, 100)
-				})
+		})
+		t.Run(name+", and the rule changes once that has expired", func(t *testing.T) {
+			forEachKind(t, func(t *testing.T, source string) {
+				t.Helper()
+				r, s := newRig(t, source), makeSpell()
+				s.at12 = func(r *rig) {
+					r.expire()
+					r.apply(strings.Replace(source, "5ms", "4900us", 1), 12_250)
+				}
+				s.play(r)
+				r.expectOnly(verdict.Uncertain, 100)
 			})
-		}
+		})
 	}
 }
 
@@ -157,22 +153,6 @@ func TestARuleThatBeginsLaterFindsSkewThatWasShownBefore(t *testing.T) {
 				})
 			})
 		}
-	}
-}
-
-func TestARuleThatBeginsLaterDoubtsWhatARunningOneDoes(t *testing.T) {
-	t.Parallel()
-	for name, makeSpell := range hiddenSpells {
-		t.Run(name, func(t *testing.T) {
-			forEachKind(t, func(t *testing.T, source string) {
-				t.Helper()
-				bug, r := knownbug.Open(t, "new-rule-trusts-skew"), makeSpell().beginLater(t, source, false)
-				if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear }) {
-					bug.Shows("skewed clocks are clear")
-				}
-				r.expectOnly(verdict.Uncertain, 12_300)
-			})
-		})
 	}
 }
 
@@ -213,6 +193,9 @@ func TestShownSkewEndsAtOnceWhenAClockIsPutRight(t *testing.T) {
 				makeSpell().play(r)
 				r.expectAt(2000, verdict.Uncertain)
 				r.expectOnly(verdict.Clear, 5020)
+				for _, expired := range []bool{false, true} {
+					makeSpell().beginLater(t, source, expired).expectOnly(verdict.Clear, 12_300)
+				}
 			})
 		})
 	}
@@ -249,4 +232,28 @@ func TestAGroupKeepsShownSkewUntilThatMemberLeaves(t *testing.T) {
 	r.finish()
 	r.expectAt(9900, verdict.Uncertain)
 	r.expectOnly(verdict.Clear, 10_100)
+}
+
+// The nodes drift towards b. By 12 s c and d lie to either side of it, and all three are within epsilon of where a was.
+func TestAGroupThatBeginsLaterFindsAClockThatIsNoLongerTheFurthest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, strings.Replace(clash, "[a, b]", "[x, y]", 1))
+	a := jittering(0)
+	for at := int64(0); at <= 14_000; at += 100 {
+		_, out, back := a(at)
+		events := []*event.Event{
+			r.draft("a", at, ch(2), measured(at/2-out, at/2+back)),
+			r.draft("b", at-8, ch(2), measured(at/2-8100, at/2-7900)),
+		}
+		if at >= 11_000 {
+			events = append(events,
+				r.draft("c", at-9, ch(2), measured(at/2-9100, at/2-8900)),
+				r.draft("d", at-7, ch(2), measured(at/2-7100, at/2-6900)))
+		}
+		if r.saveAll(events); at == 12_000 {
+			r.apply("epsilon: 5ms\nrules:\n  - {name: all, over: all, processes: [a, b, c, d], when: p.ch == 7}\n", 12_250)
+		}
+	}
+	r.finish()
+	r.expectOnly(verdict.Uncertain, 12_300)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -78,7 +79,11 @@ func (w *wide) look(h *hand, skewed bool) {
 			keep(shownPair{p.first, p.second, p.After(x, y, epsilon)})
 		}
 	}
-	for _, y := range furthest(measured) {
+	extremes := furthest(measured, func(c *track.Clock) event.Range { return c.Spread })
+	if !s.recalled {
+		extremes = append(extremes, furthest(measured, (*track.Clock).BeforeReturn)...)
+	}
+	for _, y := range extremes {
 		for _, x := range measured {
 			if x == y || first[x.Track().Name] {
 				continue
@@ -97,13 +102,13 @@ func (w *wide) look(h *hand, skewed bool) {
 }
 
 // furthest returns the events whose clocks are surely the furthest ahead and behind.
-func furthest(events []track.At) []track.At {
+func furthest(events []track.At, place func(*track.Clock) event.Range) []track.At {
 	if len(events) == 0 {
 		return nil
 	}
 	return []track.At{
-		slices.MaxFunc(events, func(x, y track.At) int { return cmp.Compare(x.Clock().Spread.Lo, y.Clock().Spread.Lo) }),
-		slices.MinFunc(events, func(x, y track.At) int { return cmp.Compare(x.Clock().Spread.Hi, y.Clock().Spread.Hi) }),
+		slices.MaxFunc(events, func(x, y track.At) int { return cmp.Compare(place(x.Clock()).Lo, place(y.Clock()).Lo) }),
+		slices.MinFunc(events, func(x, y track.At) int { return cmp.Compare(place(x.Clock()).Hi, place(y.Clock()).Hi) }),
 	}
 }
 

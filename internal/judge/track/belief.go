@@ -28,10 +28,11 @@ type belief struct {
 	worse uint64
 	// home is its usual place, as of label homeAt. The cluster's time may be wrong, so
 	// a clock that is back there is as right as one that agrees with that.
-	home   event.Range
-	homeAt int64
-	slower slower
-	drift  drift
+	home      event.Range
+	homeAt    int64
+	slower    slower
+	drift     drift
+	excursion excursion
 	// wall is the last measurement's Wall, and refRead about what its reference read. That is 0 once an offset has taken its place.
 	wall, refRead int64
 	// wallAt is the clock's reading at that measurement, and slewed sums what followSlew has followed.
@@ -157,6 +158,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	if fine {
 		b.noteFinest(r, epsilon)
 		b.noteFine(r.Mid(), reading)
+		b.excursion.note(r, b.fineAt, b.slewed, epsilon)
 	}
 	asUsual := asGood(width, b.usual, epsilon)
 	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, b.home, epsilon) {
@@ -309,6 +311,9 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 	if away := b.where.Mid() - b.nearest; c.sharp && b.fineAt != 0 && abs(away) > epsilon/4 {
 		c.drifted = grains(away)
 	}
+	if c.sharp && b.excursion.outAt != 0 {
+		b.excursion.describe(c, b.where.Mid(), epsilon)
+	}
 	if c.recalls = b.knows && (c.n == 0 || b.where != c.Spread); !c.recalls {
 		return
 	}
@@ -321,8 +326,8 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 			c.finest = b.finest.Mid()
 		}
 	}
-	if blurred && out(c.known, epsilon) {
-		c.knownAt = b.fineAt
+	if blurred {
+		c.knownAt, c.outdated = b.fineAt, b.fineAt != 0 && out(c.known, epsilon)
 	}
 }
 
@@ -343,7 +348,8 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
 	denies, set, fine, dated := b.refuted || b.unowned != 0, b.shows != 0, b.fineAt != 0, b.wallAt != 0 || b.slewed != 0
 	stepped, slowed, read, besides := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0, b.besides != 0
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine, &dated); dips {
+	wasOut := b.excursion.outAt != 0
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine, &wasOut, &dated); dips {
 		serial.Ints(c, &b.dipped)
 		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -361,6 +367,9 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		serial.Near(c, &b.fineAt, time)
 		serial.Near(c, &b.nearest, b.where.Lo)
 		visitRange(c, &b.finest, event.Range{})
+	}
+	if wasOut {
+		b.excursion.visit(c, b.where, time)
 	}
 	if read {
 		serial.Near(c, &b.refRead, time)

@@ -29,6 +29,8 @@ type Clock struct {
 	belied, denied bool
 	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
 	estimated bool
+	// outdated says that it has blurred far from label time.
+	outdated bool
 	// live and late are from the lateness of a clock that is not measured.
 	live   bool
 	late   int64
@@ -42,6 +44,8 @@ type Clock struct {
 	overrun int32
 	// drifted is how many grains it has moved away from label time without a step, if that is much.
 	drifted int32
+	// crept is how many grains of slow moves its excursion sums, and returned how many have brought it in from its furthest.
+	crept, returned int32
 	// slewed is how many grains of Spread are from slews of label time.
 	slewed int32
 	// promptest is its greatest reading less arrival of late, in grains, if it is not measured.
@@ -51,8 +55,8 @@ type Clock struct {
 	known  event.Range
 	// finest is how far from known its narrowest measurements put it, if it has blurred since. Either may show skew.
 	finest int64
-	// knownAt is the label of the measurement that known is from, if it is Outdated.
-	knownAt int64
+	// knownAt is the label of the measurement that known is from, if it has blurred since. outAt is set with returned.
+	knownAt, outAt int64
 	// arrived is when its frame reached a node, or 0, unless its own bounds say more.
 	arrived int64
 }

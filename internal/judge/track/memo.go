@@ -148,9 +148,9 @@ func (c *Chunk) visitOpening(codec *serial.Codec, h *head) {
 func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	serial.Ints(codec, &c.measured, &c.n)
 	timed, shows, leads, slewed := c.Carried && c.arrived != 0, c.shows != 0, c.lead != Lead{}, c.slewed != 0
-	overruns, late, outdated, drifted := c.overrun != 0, c.late != 0, c.Outdated(), c.drifted != 0
-	finer := c.finest != 0
-	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &c.live, &late, &outdated, &drifted, &slewed, &finer)
+	overruns, late, blurred, drifted := c.overrun != 0, c.late != 0, c.knownAt != 0, c.drifted != 0
+	finer, crept := c.finest != 0, c.crept != 0 || c.outAt != 0
+	codec.Bools(&c.Carried, &c.Astray, &c.sharp, &c.recalls, &timed, &c.estimated, &shows, &leads, &c.denied, &overruns, &c.live, &late, &blurred, &drifted, &slewed, &finer, &crept, &c.outdated)
 	if c.measured > event.MaxBounds || c.n-c.measured > 1 {
 		codec.Fail(errors.New("too many clock bounds"))
 		c.measured, c.n = 0, 0
@@ -187,7 +187,11 @@ func (c *Clock) visit(codec *serial.Codec, like *Clock, time int64) {
 	if finer {
 		serial.Ints(codec, &c.finest)
 	}
-	if outdated {
+	if crept {
+		serial.Ints(codec, &c.crept, &c.returned)
+		serial.Near(codec, &c.outAt, time)
+	}
+	if blurred {
 		serial.Near(codec, &c.knownAt, time)
 	}
 	if slewed {

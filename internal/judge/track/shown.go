@@ -31,8 +31,7 @@ func movesFrom(e At, epsilon int64) moves {
 }
 
 // take returns how far the clock has moved too quickly for drift. A place that has only blurred has not moved.
-func (m *moves) take(e At, epsilon int64) (quick int64) {
-	now := movesFrom(e, epsilon)
+func (m *moves) take(now moves, epsilon int64) (quick int64) {
 	by, most := shift(m.place, now.place), min(max(now.label-m.label, 0), rewindStep)/driftParts
 	slow := min(max(by, -most), most)
 	if abs(by-slow) > epsilon/10 {
@@ -103,7 +102,7 @@ func (s *Shown) follow(x, y At, r event.Range, measured bool, epsilon int64) boo
 	if ruledOut() && (s.moves[0].lost(a, epsilon) || s.moves[1].lost(b, epsilon)) {
 		return false
 	}
-	s.apart = moved(s.apart, s.moves[0].take(x, epsilon)-s.moves[1].take(y, epsilon))
+	s.apart = moved(s.apart, s.moves[0].take(movesFrom(x, epsilon), epsilon)-s.moves[1].take(movesFrom(y, epsilon), epsilon))
 	if ruledOut() {
 		return false
 	}
@@ -132,15 +131,20 @@ func (s *Shown) Reversed() *Shown {
 	return &Shown{event.Range{Lo: -s.apart.Hi, Hi: -s.apart.Lo}, s.width, [2]moves{s.moves[1], s.moves[0]}}
 }
 
-// Outdated reports whether the clock was finely measured far from label time, and has since been measured only coarsely.
-func (c *Clock) Outdated() bool { return c.knownAt != 0 }
+// hides reports whether the clock has blurred, and may have been skewed until then against another, which has the given outAt.
+func (c *Clock) hides(outAt int64) bool {
+	return c.outdated || c.knownAt != 0 && c.knownAt <= outAt
+}
 
 // ShownBefore returns what a predicate that begins at two events would have kept, had it seen the last fine
-// measurement of an outdated clock.
+// measurement of a clock that may hide skew.
 func ShownBefore(x, y At, epsilon int64) *Shown {
 	a, b := x.Clock(), y.Clock()
-	label := a.knownAt
-	if !a.Outdated() || b.Outdated() && b.knownAt < label {
+	var label int64
+	if a.hides(b.outAt) {
+		label = a.knownAt
+	}
+	if b.hides(a.outAt) && (label == 0 || b.knownAt < label) {
 		label = b.knownAt
 	}
 	if label == 0 {
@@ -154,12 +158,16 @@ func ShownBefore(x, y At, epsilon int64) *Shown {
 	if s == nil {
 		return nil
 	}
-	// How quickly the clocks have moved since is not known. One that came nearer to label time is taken to have been set.
+	// A clock that came nearer to label time is taken to have been set, but for the slow moves of its excursion.
+	old := [2]*Clock{oldX.Clock(), oldY.Clock()}
 	for i, e := range []At{x, y} {
 		before, now := s.moves[i], movesFrom(e, epsilon)
 		now.slow = shift(before.place, now.place)
 		if abs(now.place.Mid()) < abs(before.place.Mid()) || abs(now.slow) > (now.label-before.label)/driftParts {
-			s.apart, now.slow = moved(s.apart, int64(1-2*i)*now.slow), 0
+			crept := (int64(e.Clock().crept) - int64(old[i].crept)) * event.ArrivalGrain
+			if quick := now.slow - min(max(crept, min(now.slow, 0)), max(now.slow, 0)); crept == 0 || abs(quick) > epsilon/10 {
+				s.apart, now.slow = moved(s.apart, int64(1-2*i)*quick), now.slow-quick
+			}
 		}
 		s.moves[i] = now
 	}
@@ -170,19 +178,32 @@ func ShownBefore(x, y At, epsilon int64) *Shown {
 // been finely measured since may have done all its drifting since.
 func mayHaveShown(x, y At, label, epsilon int64) *Shown {
 	s := Shown{width: epsilon / 2, moves: [2]moves{movesFrom(x, epsilon), movesFrom(y, epsilon)}}
-	var then [2]int64
-	drifted := false
-	for i, c := range []*Clock{x.Clock(), y.Clock()} {
-		then[i] = c.place().Mid()
-		if c.knownAt != label && c.drifted != 0 {
-			then[i], drifted = then[i]-int64(c.drifted)*event.ArrivalGrain, true
+	a, b := x.Clock(), y.Clock()
+	now := a.place().Mid() - b.place().Mid()
+	then := now
+	for _, byA := range a.driftsSince(label) {
+		for _, byB := range b.driftsSince(label) {
+			if apart := now - byA + byB; abs(apart) > abs(then) {
+				then = apart
+			}
 		}
 	}
-	s.apart = moved(s.apart, then[0]-then[1])
-	if !drifted || !showsSkew(s.apart, epsilon) {
+	s.apart = moved(s.apart, then)
+	if then == now || !showsSkew(s.apart, epsilon) {
 		return nil
 	}
 	return s.After(x, y, epsilon)
+}
+
+// driftsSince returns how far the clock may have drifted since a label: away from label time, and towards it.
+func (c *Clock) driftsSince(label int64) (by [2]int64) {
+	if c.knownAt == label {
+		return by
+	}
+	if by[0] = int64(c.drifted) * event.ArrivalGrain; c.outAt >= label {
+		by[1] = int64(c.returned) * event.ArrivalGrain
+	}
+	return by
 }
 
 // Visit saves or restores it.
