@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -47,6 +48,39 @@ func TestASlowClockProvesNothingAndIsNamed(t *testing.T) {
 			expectText(t, run(t, command(t, nil, "check", "--rules", rules, "--json", writeFile(t, "export.jsonl", export.String())), 1), `"certainty":"possible"`)
 		})
 	}
+}
+
+// The same senders' first requests fill several frames, of which only db-1's last reaches the present.
+func TestALongFirstRequestIsNoHistory(t *testing.T) {
+	t.Parallel()
+	const slow, lasts = 20 * time.Second, 100 * time.Millisecond
+	cluster, rules := startSharded(t, clashRules("[[db-1, db-2]]"))
+	c, then := cluster.Client(), time.Now().Add(-slow-lasts)
+	var export strings.Builder
+	for i, process := range []string{"db-1", "db-2"} {
+		var events []string
+		takes := func(at time.Time, channel int) {
+			events = append(events, fmt.Sprintf(`{"process":%q,"seq":%d,"time":%d,"state":{"channel":%d}}`+"\n", process, len(events)+1, at.UnixNano(), channel))
+		}
+		takes(then, 7)
+		for range 2500 {
+			takes(then.Add(lasts), 1+i)
+		}
+		takes(time.Now().Add(-time.Duration(i)*slow), 1+i)
+		await.Until(t, "the request is saved", func() bool {
+			return call(t, cluster.Nodes[0], "POST /v1/events", strings.Join(events, "")).status == http.StatusOK
+		})
+		export.WriteString(call(t, cluster.Nodes[0], "GET /v1/events?process="+process, "").body)
+	}
+	var found []string
+	await.Until(t, "the violation is published", func() bool {
+		found = lines(t, c, client.Query{Status: "violated"})
+		return len(found) > 0
+	})
+	if v, _ := parse(t, found[0]); v.Proven {
+		t.Errorf("%s never happened", found[0])
+	}
+	expectText(t, run(t, command(t, nil, "check", "--rules", rules, "--json", writeFile(t, "export.jsonl", export.String())), 1), `"certainty":"possible"`)
 }
 
 func TestThePageNamesAClockThatMayBeSlow(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -18,10 +19,12 @@ type plainSender struct {
 	// Its clock is slow by so much, and its events take 1 ms and delay more to arrive.
 	slow, delay int64
 	clock       func(*event.Event)
+	// arrival, if set, gives each event's arrival instead.
+	arrival func(at int64) int64
 }
 
 // sendPlainly has each sender report every 50 ms for 3 s, and returns the violations' certainties.
-func (r *rig) sendPlainly(senders ...plainSender) (proven []bool) {
+func (r *rig) sendPlainly(senders ...plainSender) []bool {
 	for at := int64(0); at <= 3000; at += 50 {
 		var events []*event.Event
 		for i, s := range senders {
@@ -35,11 +38,21 @@ func (r *rig) sendPlainly(senders ...plainSender) (proven []bool) {
 			if s.clock != nil {
 				parts = append(parts, s.clock)
 			}
-			events = append(events, r.draft(s.name, at-s.slow, append(parts, arrived(at+1+s.delay))...))
+			if s.arrival == nil {
+				parts = append(parts, arrived(at+1+s.delay))
+			} else {
+				parts = append(parts, arrived(s.arrival(at)))
+			}
+			events = append(events, r.draft(s.name, at-s.slow, parts...))
 		}
 		r.saveAll(events)
 	}
 	r.finish()
+	return r.certainties()
+}
+
+// certainties says of each violation whether it is proven.
+func (r *rig) certainties() (proven []bool) {
 	for _, v := range r.verdicts {
 		if v.Status == verdict.Violated {
 			proven = append(proven, v.Proven)
@@ -113,8 +126,7 @@ func TestRecentHistoriesAreJudgedByEpsilonAlone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, clash)
-			later := func(ev *event.Event) { arrived(arrival((ev.Time - t0) / ms))(ev) }
-			got := r.sendPlainly(plainSender{name: "a", from: 2800, to: 2900, clock: later}, plainSender{name: "b", from: 2800, to: 2900, clock: later})
+			got := r.sendPlainly(plainSender{name: "a", from: 2800, to: 2900, arrival: arrival}, plainSender{name: "b", from: 2800, to: 2900, arrival: arrival})
 			if !slices.Equal(got, []bool{true}) {
 				t.Errorf("the violations are proven: %v, want one that is", got)
 			}
@@ -122,45 +134,84 @@ func TestRecentHistoriesAreJudgedByEpsilonAlone(t *testing.T) {
 	}
 }
 
-// a is 1.5 s slow and b 2 s, and their events take two minutes, so that neither is live. c is.
+// a is 1.5 s slow and b 2 s, and neither sends for long enough to show its pace. c is live, and outlasts them
+// however slow they are, so that only their own two states leave the violation unproven.
 func TestOneLiveMemberShowsThatSlowClocksSendNoHistory(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: all, over: all, processes: [a, b, c], when: p.ch == 1}\n")
-	got := r.sendPlainly(
-		plainSender{name: "a", from: 2000, to: 2100, slow: 1500, delay: 120_000},
-		plainSender{name: "b", from: 2500, to: 2600, slow: 2000, delay: 120_000},
-		plainSender{name: "c", to: -1})
-	if !slices.Equal(got, []bool{false}) {
+	r.send("c", 0, ch(1), arrived(1))
+	for i, name := range []string{"a", "b"} {
+		late := int64(1501 + 500*i)
+		r.send(name, 400, ch(2), arrived(400+late))
+		r.send(name, 500, ch(1), arrived(500+late))
+		r.send(name, 600, ch(2), arrived(600+late))
+	}
+	r.send("c", 3000, arrived(3001))
+	r.finish()
+	if got := r.certainties(); !slices.Equal(got, []bool{false}) {
 		t.Errorf("the violations are proven: %v, want one that is not", got)
 	}
 }
 
-// Two good clocks each send their first half second at once.
+// firstBatches has a and b each send all their events at once. Each begins at 0, holds channel 1 between the
+// first two readings, and last reports at the third. They arrive 1 ms after a's last.
+var firstBatches = map[string]struct {
+	readings [2][3]int64
+	proven   bool
+}{
+	"two good clocks":            {[2][3]int64{{10, 110, 500}, {10, 110, 500}}, true},
+	"their batches take seconds": {[2][3]int64{{10, 110, 3000}, {10, 110, 3000}}, true},
+	"b is 200 ms slow":           {[2][3]int64{{1000, 1100, 3000}, {1000, 1100, 2800}}, false},
+}
+
+// provesFirstBatch calls beforeLast between a process's state and its last report.
+func (r *rig) provesFirstBatch(readings [2][3]int64, beforeLast func(f *jsonl.Framer, process string, heartbeat func())) bool {
+	r.Helper()
+	var framer jsonl.Framer
+	for i, name := range []string{"a", "b"} {
+		add := func(at int64, parts ...func(*event.Event)) {
+			if err := framer.Add(r.draft(name, at, append(parts, arrived(readings[0][2]+1))...), 0); err != nil {
+				r.Fatal(err)
+			}
+		}
+		at, own := readings[i], ch(int64(2+i))
+		add(0, own)
+		add(at[0], ch(1))
+		add(at[1], own)
+		beforeLast(&framer, name, func() { add(at[1]) })
+		add(at[2])
+	}
+	for _, f := range framer.Flush() {
+		r.offer(f.Frame)
+	}
+	r.finish()
+	return slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Proven })
+}
+
+func TestCertaintyDoesNotDependOnHowManyFramesAnArrivalFills(t *testing.T) {
+	t.Parallel()
+	for name, c := range firstBatches {
+		for frames := range 3 {
+			got := newRig(t, clash).provesFirstBatch(c.readings, func(_ *jsonl.Framer, _ string, heartbeat func()) {
+				for range frames * event.MaxFrameEvents {
+					heartbeat()
+				}
+			})
+			if got != c.proven {
+				t.Errorf("%s, with %d full frames: proven is %v", name, frames, got)
+			}
+		}
+	}
+}
+
+// check frames each block of a file by itself.
 func TestCertaintyDoesNotDependOnHowAnArrivalIsCut(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Open(t, "first-batch-cut")
-	proven := func(eventsPerFrame int) bool {
-		r := newRig(t, clash)
-		for i, name := range []string{"a", "b"} {
-			events := []*event.Event{r.draft(name, 0, ch(1)), r.draft(name, 100, ch(int64(2+i))), r.draft(name, 500)}
-			for part := range slices.Chunk(events, eventsPerFrame) {
-				var encoder event.Encoder
-				for _, ev := range part {
-					encoder.Add(ev)
-				}
-				f := encoder.Cut(nil)
-				f.Measured.Arrived = t0 + 501*ms
-				r.offer(f)
-			}
+	for name, c := range firstBatches {
+		if newRig(t, clash).provesFirstBatch(c.readings, func(f *jsonl.Framer, process string, _ func()) { f.Cut(process) }) != c.proven {
+			bug.Shows("%s: certainty is right only if each arrival is framed at once", name)
 		}
-		r.finish()
-		return slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Proven })
-	}
-	if !proven(3) {
-		t.Fatal("the violation is not proven")
-	}
-	if !proven(2) {
-		bug.Shows("it is proven only if each arrival is one frame")
 	}
 }
 

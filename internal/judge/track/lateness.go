@@ -34,6 +34,8 @@ func (w *writer) noteLateness(p *Point, m *event.Measurement, epsilon int64) {
 	l, late := &w.lateness, -w.leadBeforeLeap
 	if m.N > 0 {
 		late = clampOffset(m.Arrived - p.Time)
+	} else if m.Sequel != 0 && m.Sequel-max(w.knownError(epsilon), 0) <= w.arrivals.ceiling(m.Arrived, 0) {
+		late = min(late, clampOffset(m.Arrived-m.Sequel))
 	}
 	if p.Flags&Stepped != 0 || w.high-p.Time > epsilon {
 		*l = lateness{paced: l.paced && m.Arrived != 0}

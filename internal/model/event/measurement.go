@@ -44,6 +44,8 @@ type Measurement struct {
 	// Arrived is the cluster's wall time when a node received the frame, or 0 if that
 	// is not known. It is given even if N is 0. No event of the frame happened later.
 	Arrived int64
+	// Sequel is the greatest reading in the rest of that arrival, if it was too long for this frame. Otherwise it is 0.
+	Sequel int64
 	// Estimate, if Estimated, is the likeliest value within Bounds[0]. It assumes
 	// that the quickest trips each way are alike, so it proves and refutes nothing.
 	Estimate  int64
@@ -66,7 +68,7 @@ func (m *Measurement) Proper() []Bound {
 // Append appends the form that ReadMeasurement reads. It has no version, so it
 // suits only scratch files.
 func (m *Measurement) Append(b []byte) []byte {
-	b = varint.AppendInts(varint.AppendUints(b, uint64(m.N), m.Acked, uint64(varint.Bit(m.Estimated, 1)), uint64(varint.Bit(m.Slewing, 1))), m.Wall, m.Arrived, m.Estimate)
+	b = varint.AppendInts(varint.AppendUints(b, uint64(m.N), m.Acked, uint64(varint.Bit(m.Estimated, 1)), uint64(varint.Bit(m.Slewing, 1))), m.Wall, m.Arrived, m.Sequel, m.Estimate)
 	for _, bound := range m.Bounds[:m.N] {
 		b = varint.AppendInts(varint.AppendUints(b, bound.Ref), bound.Lo, bound.Hi)
 	}
@@ -75,7 +77,7 @@ func (m *Measurement) Append(b []byte) []byte {
 
 // ReadMeasurement reads what Append wrote.
 func ReadMeasurement(r *varint.Reader) Measurement {
-	m := Measurement{N: int(min(r.Uint(), MaxBounds)), Acked: r.Uint(), Estimated: r.Uint() != 0, Slewing: r.Uint() != 0, Wall: r.Int(), Arrived: r.Int(), Estimate: r.Int()}
+	m := Measurement{N: int(min(r.Uint(), MaxBounds)), Acked: r.Uint(), Estimated: r.Uint() != 0, Slewing: r.Uint() != 0, Wall: r.Int(), Arrived: r.Int(), Sequel: r.Int(), Estimate: r.Int()}
 	for i := range m.N {
 		m.Bounds[i] = Bound{Ref: r.Uint(), Range: Range{Lo: r.Int(), Hi: r.Int()}}
 	}

@@ -34,7 +34,7 @@ func AppendEvent(b []byte, ev *event.Event) []byte {
 	if ev.Step != 0 {
 		b = appendInt(b, `,"step":`, ev.Step)
 	}
-	if m := &ev.Measured; *m != (event.Measurement{Arrived: m.Arrived, Slewing: m.Slewing}) {
+	if m := &ev.Measured; *m != (event.Measurement{Arrived: m.Arrived, Sequel: m.Sequel, Slewing: m.Slewing}) {
 		b = appendMeasured(b, m)
 	}
 	if ev.Measured.Arrived != 0 {

@@ -33,6 +33,15 @@ type framing struct {
 	hlc      event.HLC
 	measured event.Measurement
 	listed   bool
+	// top is the open frame's greatest reading. pieces lists the full frames that it continues.
+	top    int64
+	pieces []piece
+}
+
+// piece is a frame in Framer.done, with its greatest reading.
+type piece struct {
+	index int
+	top   int64
 }
 
 // draft is an open frame. Drafts are used again, since growing one costs more than filling it.
@@ -61,14 +70,18 @@ func (f *Framer) Add(ev *event.Event, line int) error {
 		s.stream, s.hlc = ev.Stream, event.HLC{}
 	case !ev.HLC.IsZero() && !s.hlc.Less(ev.HLC):
 		return &LineError{line, fmt.Errorf("hlc [%d,%d] must exceed [%d,%d], the previous one of %q", ev.HLC.L, ev.HLC.C, s.hlc.L, s.hlc.C, ev.Process)}
-	case s.draft != nil && (s.encoder.Full() || ev.Measured != s.measured):
+	case s.draft != nil && ev.Measured != s.measured:
 		f.cut(s)
+	case s.draft != nil && s.encoder.Full():
+		s.pieces = append(s.pieces, piece{len(f.done), s.top})
+		f.endFrame(s)
 	}
 	if s.draft == nil {
 		s.draft, _ = drafts.Get().(*draft)
-		s.measured = ev.Measured
+		s.measured, s.top = ev.Measured, ev.Time
 	}
 	s.encoder.Add(ev)
+	s.top = max(s.top, ev.Time)
 	s.next, s.lines = ev.Seq+1, append(s.lines, line)
 	if !ev.HLC.IsZero() {
 		s.hlc = ev.HLC
@@ -89,10 +102,23 @@ func (f *Framer) Cut(process string) {
 	}
 }
 
+// cut ends the open frame, and tells the full ones before it what followed them. Bounds say more than that.
 func (f *Framer) cut(s *framing) {
 	if s.draft == nil {
 		return
 	}
+	f.endFrame(s)
+	sequel := s.top
+	for _, p := range slices.Backward(s.pieces) {
+		if m := &f.done[p.index].Measured; m.N == 0 {
+			m.Sequel = sequel
+		}
+		sequel = max(sequel, p.top)
+	}
+	s.pieces = s.pieces[:0]
+}
+
+func (f *Framer) endFrame(s *framing) {
 	frame := Frame{s.encoder.Cut(s.spare), slices.Clone(s.lines)}
 	s.encoder.Rekey()
 	s.spare, s.lines = frame.Body, s.lines[:0]

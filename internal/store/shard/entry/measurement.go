@@ -15,6 +15,7 @@ const (
 	templateArrived   = 0x10
 	templateEstimated = 0x20
 	templateSlewing   = 0x40
+	templateSequel    = 0x80
 )
 
 // Template is a measurement that later frames of an entry are coded against.
@@ -37,7 +38,7 @@ func (t *Template) suits(m *event.Measurement) bool {
 			return false
 		}
 	}
-	return t.N == m.N && t.Estimated == m.Estimated && t.Slewing == m.Slewing &&
+	return t.N == m.N && t.Estimated == m.Estimated && t.Slewing == m.Slewing && t.Sequel == m.Sequel &&
 		(t.Arrived == 0) == (m.Arrived == 0) && (m.Arrived-t.Arrived)%event.ArrivalGrain == 0
 }
 
@@ -54,7 +55,10 @@ func (t *Template) diff(m *event.Measurement) (move event.Range, rest residue) {
 
 func (t *Template) append(b []byte) []byte {
 	parts := byte(t.N) | varint.Bit(t.Arrived != 0, templateArrived) | varint.Bit(t.Estimated, templateEstimated) | varint.Bit(t.Slewing, templateSlewing)
-	b = varint.AppendInts(append(b, tagTemplate, parts), t.Wall)
+	b = varint.AppendInts(append(b, tagTemplate, parts|varint.Bit(t.Sequel != 0, templateSequel)), t.Wall)
+	if t.Sequel != 0 {
+		b = varint.AppendInts(b, t.Sequel)
+	}
 	if t.Arrived != 0 {
 		b = varint.AppendInts(b, t.Arrived)
 	}
@@ -68,9 +72,12 @@ func (t *Template) append(b []byte) []byte {
 func (t *Template) read(r *varint.Reader) {
 	parts := r.Byte()
 	t.Measurement = event.Measurement{N: int(parts & templateBounds), Wall: r.Int(), Estimated: parts&templateEstimated != 0, Slewing: parts&templateSlewing != 0}
-	if t.N > event.MaxBounds || parts&^(templateBounds|templateArrived|templateEstimated|templateSlewing) != 0 {
+	if t.N > event.MaxBounds {
 		t.N = 0
 		r.Fail()
+	}
+	if parts&templateSequel != 0 {
+		t.Sequel = r.Int()
 	}
 	if parts&templateArrived != 0 {
 		t.Arrived = r.Int()
