@@ -13,7 +13,7 @@ The time stays `clear` or `violated` as before, and only the certainty changes. 
 | Doubt the clock? | Make its predicates `uncertain`, or only withhold proofs | Withhold. Every distant sender would be `uncertain` for good. |
 | The margin | Epsilon plus L; the greater of the two; or L less the partner's | Epsilon plus L. Two senders that are equally late may be one slow clock and one slow path. |
 | Which events count? | All that are saved when the verdict is due, or those up to the start's frame | Up to its frame. Later ones would make certainty depend on the order of saving, and `check` on an export would differ. The cost falls on a process's first state, if that frame is late. |
-| And within that frame? | Up to the start, or all of it | All. Otherwise a first batch that ends at the present is not live, or makes a good clock as slow as the batch is long. Certainty then turns on how one arrival is cut into frames, which is [a known issue](bug-first-batch-cut.md). |
+| And within that frame? | Up to the start, or all of it | All. Otherwise a first batch that ends at the present is not live, or makes a good clock as slow as the batch is long. Certainty then turns on how one arrival is cut into frames, which is [mended in part](bug-first-batch-cut.md). |
 | A restart | Keep L, or begin again | Begin again. The next incarnation may be on another machine. A copy on another shard gets L from the memo. |
 | A jump | Keep L, or begin again | Begin again. At first one reading that was an hour ahead made L nothing for good. The oracle found that, as a proof that turned on batching. |
 | It was measured before | Count L from the cluster's time, or from its last place | From that place. The first try lost every proof of a restarted sender while the nodes were an hour fast. |
@@ -50,3 +50,10 @@ Good plain senders kept all 216 of their proofs.
 It also called a proof wrong that went by a message one way and by epsilon the other.
 
 **The oracle's `TurnsOnFraming`** also left out proofs of senders that give offsets or are not live, whatever arrived with them. It now needs a later event of the same arrival that makes the difference.
+
+## A check of the checkers
+
+- `TestOneLiveMemberShowsThatSlowClocksSendNoHistory` had been given delays of two minutes, and then passed with its mechanism switched off: the live member's own state did not last that long. It now fails without it.
+- `TestRecentHistoriesAreJudgedByEpsilonAlone` never sent a history, since its helper overwrote the arrivals.
+- `test/blackbox` took L from the product's own arrivals, so a node that dated them late would have excused its lost proofs. Each must now lie between the event and its acknowledgement.
+- The audit now accepts epsilon for one order beside bounds or a message for the other, as the specification does. It is stricter otherwise. Neither it nor the oracle forbids a false proof between senders that are live only by their pace.

@@ -151,7 +151,11 @@ func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
 				fail("P1: an event changed", t.name, ev, r)
 			}
 			refs.narrow(t, i, ev.Measured.Bounds)
+			// Proofs are excused by the arrivals, so those must be true.
 			r.arrived = ev.Arrived.UnixNano()
+			if t.unbounded() && (r.arrived < r.truth-epsilon || ev.Arrived.Sub(t.savedAt(i+1)) > time.Duration(epsilon)) {
+				fail("an arrival is not between its event and the acknowledgement", t.name, ev, r)
+			}
 		}
 		t.findSoonest()
 	}
