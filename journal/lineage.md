@@ -80,5 +80,14 @@ It found three faults.
 The first limit is the usual case of a wrongly trusted disk. An absentee that was killed just after 320 events gave them all up. Stopped cleanly, or killed 12 s later, it kept them.
 It stays a limit: the operator has accepted that loss, and to keep every unconfirmed tail would leave a dead leader apart after a trusted start that lost nothing.
 
-Still open: `TestBackupsThatRanApartLoseNothingIfTheyStartInTurn` failed once in about 56 runs, with nothing lost. The founder that had taken the newer roster was never stopped, and it and the other two waited for absent members.
-Probably the newcomers stopped on an opinion before the roster was ruled on, which left no witness. To turn their fellows away in `tellOpinion` too might mend that, but 37 runs without it did not fail again, so it is untested.
+## A refusal removes its own witnesses
+
+`TestBackupsThatRanApartLoseNothingIfTheyStartInTurn` stalled once in about 56 runs, with nothing lost. The founder that had taken the newer roster was never stopped, and it and the other two waited for absent members.
+A roster was refused in two places. `settleDoubts` stopped all its members, but `tellOpinion` only the asker. Once the newcomers had stopped that way, no witness was left, and every later ruling was put off.
+The log fits that, though it does not record who stopped whom. Both places now stop all members.
+
+The first attempt to force it passed 8 runs of 8. Its founders were running, and so spent a second looking for a quorum before they gave an opinion, in which `settleDoubts` came first.
+`TestAnOpinionThatStopsANewcomerStopsTheFounderWithItsRosterToo` keeps them from running. It failed 8 runs of 8, and passed 32 of 32 with the fix.
+
+An opinion that rests only on the older side's quorum still stops only the asker. It compares no lineages, so it is no ground to stop nodes that are running.
+A founder that is down at the refusal [is still missed](bug-no-witness-left.md).

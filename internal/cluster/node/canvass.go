@@ -58,6 +58,10 @@ func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opi
 	// One that has been replaced does not speak for the cluster, even if it has a quorum.
 	if dismissed := v.dismissedBy(theirs); (!o.Superseded || dismissed) && len(v.roster.Members) > 1 && v.missed(theirs) {
 		o.Running, o.Superseded = o.Running && !dismissed, n.rule(ctx, v, theirs) == refuse
+		if o.Superseded {
+			// The asker will stop, and may be the last witness against the others that have its roster.
+			n.turnAway(ctx, v.lived(), theirs)
+		}
 	}
 	if v.roster.Version > theirs.Version {
 		o.Newer = v.roster
