@@ -33,13 +33,14 @@ The change then takes the floor of the hold, and leaves every version of an exem
 
 It found that the old hold leaked. Saving a frame can raise a large group's quiet pair, which then passed over its calm time without waiting for a step, and so beyond the floor. The change applied late, in 2 stories of 1,000. A held pair no longer does that.
 
-Of 30,000 stories, 46 still fail, in ways that the old code does too:
+Of 30,000 stories, 46 still fail. Each kind is a known issue:
 
-| Stories | Failure | Without exemption |
+| Stories | Failure | With a hold that only stops judging |
 |---|---|---|
-| 20 | The change applies after its date. A process that was given up on returns during the hold, and the floor rises to the end of the time that is judged again for it. That is by 1 ns in some, and in most follows the expiry of its history. Try seeds 3549 and 3738. | All fail under the old hold too. |
-| 24 | A pair's time is judged twice. In the one that was read, two gaps overlap by 1 ns. Try seed 3281. | So do 19 of 30,000 stories with no hold. |
-| 2 | Seed 843 loses a violation with a member that has returned twice, and seed 10311 judges an `all` rule's time twice. | Both fail under the old hold too. |
+| 20 | [The change applies after its date](bug-return-delays-change.md), by 1 ns in 11, and by up to 6 s in 9 whose history had expired. | All fail too. |
+| 23 | [Two verdicts overlap](bug-spans-overlap.md), by up to 81 ms. | 17 stories do, and so do 19 with no hold. |
+| 2 | [A violation is dated in a clear span](bug-pair-outlives-its-rule.md). | None does. |
+| 1 | [A possible violation is lost](bug-restart-in-a-hold.md). | 2 stories do. |
 
 `test/blackbox` ran twice for 40 s on three shards, with a build that exempts at once and draws each hold out to 1.5 s. One run kept every promise. The other had two findings, which seem to have other causes, but were not traced to the end:
 
@@ -47,3 +48,15 @@ Of 30,000 stories, 46 still fail, in ways that the old code does too:
 - A pair's member left at the very date of a change, during its partner's gap. The new version's empty last span was `clear`, since `follow` does not hand on the doubt.
 
 A run of the ordinary build found two `clear` spans of 3 s. They end where a change was made across an outage, so they are probably a hold's catching up, which that check does not excuse.
+
+## An independent test
+
+Six real nodes had two shards and 12 pairs. Shard 0's three were frozen for 6 s, from 2 to 12 ms after a change was sent, in 10 rounds. In three of them a node of shard 1 was also killed and restarted before the thaw.
+
+- Shard 1 was left held in 7 rounds. The unchanged rule stood still for 1.98 to 2.08 s, and the changing one throughout.
+- Over 18 versions, none of 9,972 violations was missed, wrong or repeated, and nothing was `uncertain`.
+- All 3,360 violations of the changing rule broke the version of their `from`. The 84 that a change brought about were dated exactly at its stated time.
+
+`test/blackbox -shards 3 -rate 300 -duration 45s` made 16 faults and 20 changes, on four cores that it shared. It broke one check, 9 times: a `clear` span was too long. The three that it printed lasted 2 to 3.3 s.
+They cover the last 2 to 3 s of an outage, and no new version came at that time, so a hold is unlikely to be the cause. `inBacklog` excuses time that was 2 s old when its home shard saved it. This was younger then,
+but leaders were still moving, and the shard that judged it probably had its copies later. The check cannot see that, and was left as it is.
