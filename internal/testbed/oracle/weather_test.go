@@ -175,6 +175,15 @@ func TestARuleThatIsAddedAfterExpiryJudgesAlike(t *testing.T) {
 	inAllWeathers(t, alike(added, false), "clocks")
 }
 
+func TestARuleThatJudgesOnInAHoldChangesNoViolation(t *testing.T) {
+	held := func(w oracle.Weather) (watch, oracle.Weather) {
+		w.Mishaps = append(slices.Clone(w.Mishaps), oracle.Mishap{Kind: oracle.Amend, At: int64(1+w.Seed%5) * int64(time.Second)})
+		return watch{alters: []string{"same", "busy"}[w.Seed%2], expires: w.Seed%3 == 0, restores: 0.005}, w
+	}
+	inAllWeathers(t, alike(held, true), "fair")
+	inAllWeathers(t, alike(held, false), "foul")
+}
+
 func TestDriftingNodesLeaveNoDoubtOnAPathThatHasSlowed(t *testing.T) {
 	for _, seed := range []uint64{1003, 50024, 51779} {
 		if findings, _ := (watch{}).audited(oracle.Forecast(seed, climates["nodes-measured"])); len(findings) > 0 {

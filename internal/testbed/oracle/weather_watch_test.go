@@ -31,6 +31,8 @@ type watch struct {
 	expires bool
 	// begins, if set, is the true time at which the rules are added.
 	begins int64
+	// alters, if set, is the one rule that amendments touch. Each waits in a hold, in which the other judges on.
+	alters string
 }
 
 // home spreads the actors over the shards, and leaves the bystanders with the first.
@@ -52,13 +54,15 @@ func (w watch) owns(rule string, processes []string) bool {
 type watcher struct {
 	watch
 	*detect.Detector
-	day       *oracle.Day
-	config    detect.Config
-	history   track.MemoryHistory
-	rng       *rand.Rand
-	now       int64
-	editions  int
-	published []oracle.Published
+	day      *oracle.Day
+	config   detect.Config
+	history  track.MemoryHistory
+	rng      *rand.Rand
+	now      int64
+	editions int
+	// date is that of the change that is held for, until the time comes.
+	date, comes int64
+	published   []oracle.Published
 }
 
 // follow returns the verdicts on the actors. It never tells the detector that the day is over.
@@ -129,6 +133,31 @@ func (r *watcher) enact(after int64) {
 	r.SetRules(r.config.Rules, r.day.ClusterTime(r.now)+after)
 }
 
+// amended returns the newest edition of the rule that is altered, and the first of the other.
+func (r *watcher) amended() *rules.Set {
+	set := must(rules.Parse(r.day.Edition(0), ""))
+	i := slices.IndexFunc(set.Rules, func(each rules.Rule) bool { return each.Name == r.alters })
+	set.Rules[i] = must(rules.Parse(r.day.Edition(r.editions), "")).Rules[i]
+	return set
+}
+
+func (r *watcher) hold(after int64) {
+	r.editions++
+	r.Hold()
+	r.date, r.comes = max(r.day.ClusterTime(r.now)+after, r.Floor()), r.now+int64(3*time.Second)
+	if r.Exempt(r.config.Rules.Unchanged(r.amended())); !r.Exempts() {
+		panic("no rule judges on")
+	}
+}
+
+func (r *watcher) endHold() {
+	r.config.Rules, r.comes = r.amended(), 0
+	if from := r.SetMissedRules(r.config.Rules, r.date); from != r.date {
+		panic(fmt.Sprint("the change is late by ", time.Duration(from-r.date)))
+	}
+	r.Release()
+}
+
 func (r *watcher) tick() {
 	r.now += tick
 	due := func(at int64) bool { return r.now-tick < at && at <= r.now }
@@ -136,13 +165,20 @@ func (r *watcher) tick() {
 		r.enact(0)
 	}
 	for _, m := range r.day.Mishaps {
-		if m.Kind == oracle.Amend && due(oracle.Origin+m.At) && r.now > r.begins {
+		switch {
+		case m.Kind != oracle.Amend || !due(oracle.Origin+m.At) || r.now <= r.begins:
+		case r.alters == "":
 			r.editions++
 			r.enact(m.Size)
+		case r.comes == 0:
+			r.hold(m.Size)
 		}
 	}
+	if due(r.comes) {
+		r.endHold()
+	}
 	r.Tick(time.Duration(tick))
-	if r.settle(); r.expires {
+	if r.settle(); r.expires && r.comes == 0 {
 		for process, pos := range r.Needs(func(uint32) uint64 { return math.MaxUint64 }) {
 			r.Expire(process, pos)
 		}
