@@ -67,7 +67,7 @@ Sweeps under fast and slewing nodes found [faults of the judge](bug-step-in-a-sl
 
 | Seed | Why the judge is right | The oracle now |
 |---|---|---|
-| `clocks` 390 | A clock steps back 3 s, and restarts with its first offset, a false one. A clock that was as fast as its nodes, and was set right, sends the same. | Asks for no doubt of the labels which that lie gives |
+| `clocks` 390 | A clock steps back 3 s, and restarts with its first offset, a false one. A clock that was as fast as its nodes, and was set right, sends the same. | Asks for no doubt of the labels which that lie gives, once it has arrived |
 | `clocks` 256, fast nodes | A message showed skew beside a false offset, and then the partner gave its first. It may have been the slow one, and been set right. | Ends the exposure there |
 | `foul` 311 | A clock is 50 ms slow and says so, and the nodes are 50 ms fast. The manual already lists it. | Ends the exposure when the partner is measured where that offset is |
 | `clocks` 277, 456 and 502, fast nodes | A clock that was measured restarts unmeasured, and goes back unseen. The oracle held the nodes' whole hour against its proofs. | Takes off what the measurement showed |
@@ -77,6 +77,24 @@ Sweeps under fast and slewing nodes found [faults of the judge](bug-step-in-a-sl
 
 `clocks` 1287 still fails if the nodes begin 0.5 s fast and are set right. Two clocks are 5.65 ms apart, one with bounds 40 ms wide, and a proof by epsilon misses by 0.25 ms.
 The other keeps its last place, which is taken off its lateness. The manual allows that: the clock is wrong by less than the bounds are wide.
+
+### How much that excuses
+
+An independent check audited 556 fresh days with each correction on and off. They were `clocks`, `foul`, `fair` and `nodes-measured`, and `clocks` under fast, slewing and returning nodes.
+
+| Correction | What it excused |
+|---|---|
+| A false offset's labels | 17 s of 8,329 s of shown skew, and no finding |
+| A first offset beside a false one; a partner measured where an offset is | No time |
+| Held frames | None of 2,158 times on good clocks |
+| A step forward on slow nodes | It waived the check of progress for 3 predicates, besides 245 that were waived already, and hid no stall |
+| A measured lag | One false proof, `clocks` 700078 under fast nodes. A process restarts unmeasured and is frozen for 1.2 s, which looks like a slower path under right nodes too. |
+| A part of a group in doubt | 6 of 191 other days, which had fast nodes, a pattern and bystanders |
+
+The first was too broad: it also excused spans that were published before the false offset came. It no longer does.
+The audit still fails with the arrivals' `slewing` flag left out (6 of the pinned days), and with a slew not followed through carried bounds (`nodes-measured` 137).
+
+One of those days failed, `foul` 700069, as 83029 does: a `possible` violation is dated before a step, beside an unmeasured clock that is 50 ms slow.
 
 ## What it leaves out
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -142,6 +143,37 @@ func TestTheAuditAsksNoMoreThanTheEvidenceShows(t *testing.T) {
 	} {
 		if findings, _ := (watch{}).audited(w); len(findings) > 0 {
 			t.Errorf("%s: %v", name, findings[0])
+		}
+	}
+}
+
+func TestAFalseOffsetExcusesNoSpanThatCameBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := day("clocks", 390)
+	_, published := watch{}.audited(w)
+	for i := range published {
+		published[i].At = oracle.Origin
+	}
+	if findings := w.Run().Audit(published, 0); !slices.ContainsFunc(findings, func(f oracle.Finding) bool { return f.Kind == "clear under skew" }) {
+		t.Errorf("the audit finds only %v", findings)
+	}
+}
+
+// The audit knows of no evidence that shows this skew, so the test reads the verdicts itself.
+func TestASlewThatPassesAMeasuredClockEndsNoDoubt(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "slew-passes-clock")
+	findings, published := watch{}.audited(returning(oracle.Weather{
+		Seed:    1,
+		Manners: []oracle.Manner{{Measured: true, Warm: true, Steps: true}, {Offsets: true}},
+		Mishaps: []oracle.Mishap{{Kind: oracle.Offset, Size: int64(300 * time.Millisecond)}},
+	}, time.Second/2))
+	if len(findings) > 0 {
+		t.Fatal(findings[0])
+	}
+	for _, v := range published {
+		if v.Status != verdict.Uncertain {
+			bug.Shows("the clocks are 300 ms apart: %s", oracle.Describe(v.Verdict))
 		}
 	}
 }

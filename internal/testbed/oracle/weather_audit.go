@@ -129,13 +129,25 @@ func (a *dayAudit) exposedIn(from, to int64) (exposure, bool) {
 
 func (a *dayAudit) checkExposures() {
 	for _, x := range a.exposed {
-		for t := x.Lo; t < x.misdated; t += 4 * Epsilon {
-			if a.isClear(t) {
+		for t := x.Lo; t < x.Hi; t += 4 * Epsilon {
+			if a.isClear(t) && !a.misdated(x, t) {
 				a.failf("clear under skew", "%s is clear, though %s showed skew from %s to %s", show(t), x.by, show(x.Lo), show(x.Hi))
 				return
 			}
 		}
 	}
+}
+
+// misdated reports whether a true time may be clear because a false offset gives its label to later events.
+// That explains no span which was published before the offset arrived.
+func (a *dayAudit) misdated(x exposure, t int64) bool {
+	labels := a.labels(t)
+	return slices.ContainsFunc(x.lies, func(lie *Event) bool {
+		return t >= lie.Time && slices.ContainsFunc(a.published, func(v Published) bool {
+			return v.Status == verdict.Clear && v.At >= lie.arrives &&
+				slices.ContainsFunc(labels, func(label int64) bool { return v.From <= label+a.blur(t) && label-a.blur(t) < v.To })
+		})
+	})
 }
 
 func (a *dayAudit) checkViolations() {

@@ -12,8 +12,8 @@ import (
 type exposure struct {
 	event.Range
 	by string
-	// misdated is the first label that a later incarnation's false offset gives, if that is any earlier than Hi.
-	misdated int64
+	// lies are the events with which either process next restarts, if they falsely claim to be right.
+	lies []*Event
 }
 
 // evidence is one kind of constraint on how far e's clock is ahead of that of f, which was the other's newest event.
@@ -142,20 +142,22 @@ func (d *Day) exposures(a, b int) (list []exposure) {
 			until := d.steadyUntil(min(e.True, f.True), a, b, append([]MishapKind{Step, Slew, Freeze}, kind.upset...)...)
 			if until > now.True && kind.ahead(d, e, f) > 2*Epsilon {
 				reached = d.acquittal(kind, e, f, until)
-				list = append(list, exposure{event.Range{Lo: now.True, Hi: reached}, kind.name, min(reached, d.misdated(e), d.misdated(f))})
+				list = append(list, exposure{event.Range{Lo: now.True, Hi: reached}, kind.name, d.nextLies(e, f)})
 			}
 		}
 	}
 	return list
 }
 
-// misdated returns the reading with which the incarnation after e's begins, if that falsely claims to be right.
-func (d *Day) misdated(e *Event) int64 {
-	events := d.lives[d.index(e)]
-	if i := slices.IndexFunc(events, func(next *Event) bool { return next.True > e.True && next.Seq == 1 }); i >= 0 && events[i].believedLie() {
-		return events[i].Time
+// nextLies returns the first event of the incarnation after each event's, if it has a false offset.
+func (d *Day) nextLies(events ...*Event) (lies []*Event) {
+	for _, e := range events {
+		life := d.lives[d.index(e)]
+		if i := slices.IndexFunc(life, func(next *Event) bool { return next.True > e.True && next.Seq == 1 }); i >= 0 && life[i].believedLie() {
+			lies = append(lies, life[i])
+		}
 	}
-	return math.MaxInt64
+	return lies
 }
 
 // placedBeside reports whether a clock that reports no offset is measured to be where another's offset puts that one.
