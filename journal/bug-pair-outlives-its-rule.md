@@ -11,3 +11,5 @@ In seed 20768 it happened at 36 ms, and is dated 46 ms. Its intervals are right,
 Giving the new rule another name keeps the two apart.
 
 With a hold that only stops judging, as ddd3f41's did, these two seeds pass, and so may be new. That is not certain, since holds that exempt rules change each story's course, and the old hold failed 1,067 stories earlier, by applying the change late.
+
+A cluster [refuses a change to or from `over: all`](bug-owner-changes.md) under one name, so no user reaches this today. The stories drive the judge directly.
