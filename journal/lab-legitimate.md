@@ -22,6 +22,8 @@ Resting is the default, since a forgotten `KeepsMoving` shows as "never converge
 
 From a module of its own, on a ring of 20, with six trials in each mode on each engine: a maximal independent set always converged, and its broken variant never. Dijkstra's token ring converged with `KeepsMoving`, and a panic in `Legitimate` named its line.
 Without `KeepsMoving` the ring still converged in 17 of 24 runs with a crash, about when that stopped its token: a tower beside one that is down stands as it did.
+So the token's last holder came to rest, and the next was never asked. Now towers at and beside a crash are asked too, on their last states, for as long as the time is unsettled. A crash can so prolong such time, but cannot begin it,
+and the programs that the monitor sees whole keep their figures.
 
 Every folder from ddd3f41 failed `lab replay`, for one reworded phrase in the report. That phrase now appears only for a program with a goal, and `tidewell`, `recovery` and `hopping` replay byte for byte.
 `matching.yaml` does not: in 2 of 48 runs a mean recovery grows by under 0.01 ms. Its graph has two towers with no neighbour, whose wrong flag no edge can show, so "adds nothing" holds only where every tower has one.

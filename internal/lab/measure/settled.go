@@ -63,7 +63,8 @@ func (x *settler) judge(at time.Duration, conflict bool) {
 	x.unsettled = unsettled
 }
 
-// canMove reports whether any tower that should rest is enabled. Beside one that is down, it stands as it did.
+// canMove reports whether any tower that should rest is enabled. Beside one that is down, it stands as
+// it did, like its edges. But a move that passes to such a tower is only held up, so unsettled time goes by the last states.
 func (x *settler) canMove() bool {
 	if x.s.Program.KeepsMoving() {
 		return false
@@ -72,7 +73,7 @@ func (x *settler) canMove() bool {
 		x.isStale[id] = false
 		t := &x.tower
 		t.ID, t.Neighbours, t.State, t.View = id, x.s.Graph.Neighbours[id], x.states[id], t.View[:0]
-		if !x.up[id] || slices.ContainsFunc(t.Neighbours, func(n int) bool { return !x.up[n] }) {
+		if !x.unsettled && (!x.up[id] || slices.ContainsFunc(t.Neighbours, func(n int) bool { return !x.up[n] })) {
 			continue
 		}
 		for _, n := range t.Neighbours {

@@ -50,6 +50,17 @@ func (counter) Arbitrary(*lab.Tower) lab.State { return lab.State{} }
 func (counter) Enabled(*lab.Tower) bool        { return true }
 func (counter) Step(t *lab.Tower) lab.State    { return lab.State{t.State[0] + 1} }
 
+// relay passes a token round a ring, so one tower is always enabled.
+type relay struct {
+	counter
+	towers int
+}
+
+func (p relay) Enabled(t *lab.Tower) bool {
+	before := t.View[slices.Index(t.Neighbours, (t.ID+p.towers-1)%p.towers)]
+	return (before == t.State) == (t.ID == 0)
+}
+
 type perpetual struct{ counter }
 
 func (perpetual) KeepsMoving() {}
@@ -61,6 +72,7 @@ func (panicking) Legitimate([]lab.State) bool { panic("no") }
 func init() {
 	lab.Register("independent", func(s lab.Setup) (lab.Program, error) { return independent{s.Neighbours, false}, nil })
 	lab.Register("never-joins", func(s lab.Setup) (lab.Program, error) { return independent{s.Neighbours, true}, nil })
+	lab.Register("relay", func(s lab.Setup) (lab.Program, error) { return relay{towers: s.Towers}, nil })
 	for name, p := range map[string]lab.Program{"counter": counter{}, "perpetual": perpetual{}, "panicking": panicking{}} {
 		lab.Register(name, func(lab.Setup) (lab.Program, error) { return p, nil })
 	}
@@ -83,6 +95,19 @@ func TestNoConflictIsNotEnoughToConverge(t *testing.T) {
 					t.Errorf("%s, %v: in view %d it converged in %v", program, mode, view, took)
 				}
 			}
+		}
+	}
+}
+
+func TestATokenThatACrashStopsIsNotAtRest(t *testing.T) {
+	s := labtest.Scenario(t, `
+topology: {kind: ring, towers: 20}
+towers_per_process: 5
+program: relay
+faults: [{kind: crash, at: [40ms], for: 200ms}]`)
+	for trial := range 6 {
+		if r, err := Run(schedule.New(s, 1, trial).At(0), world.LockFree); err != nil || !r.Convergence[measure.True].Censored {
+			t.Errorf("trial %d converged in %v; %v", trial, r.Convergence, err)
 		}
 	}
 }
