@@ -14,7 +14,7 @@ const stampVersion = 1
 const latestHLC = event.MaxTime - 1<<40
 
 // Stamp travels with a message, and names the sender's event at or after which
-// it left. It is a plain value: pass it in memory, as MarshalBinary's bytes, or in JSON.
+// it left. It is a plain value: pass it in memory, as MarshalBinary's bytes, as text or in JSON.
 // The zero Stamp names nothing, and Receive ignores it.
 type Stamp struct {
 	sender  sender

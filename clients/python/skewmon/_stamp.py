@@ -1,9 +1,11 @@
-"""Stamps, in the same bytes as the Go SDK's, so that the two can exchange them."""
+"""Stamps, in the same text and bytes as the Go SDK's, so that the two can exchange them."""
 
 from __future__ import annotations
 
 import io
+import re
 from dataclasses import dataclass
+from urllib.parse import quote, unquote
 
 from ._state import check_name
 
@@ -12,6 +14,9 @@ MAX_TIME = (1 << 62) - 1
 _VERSION = 1
 # Asks a Go receiver to record the time and HLC, and not only the seq.
 _RECORD_WHOLE = 2
+_TEXT = re.compile(
+    r"((?:[\w.~!*'()/-]|%[0-9A-Fa-f]{2}){1,256})" + r":(\d{1,20})" * 5, re.ASCII
+)
 
 
 @dataclass(frozen=True)
@@ -33,6 +38,24 @@ class Stamp:
             and all(0 <= n <= MAX_TIME for n in (self.time, *self.hlc))
         ):
             raise ValueError("a number in the stamp is out of range")
+
+    def to_text(self) -> str:
+        """Returns the form that is safe in a header, and that every client reads."""
+        numbers = self.incarnation, self.seq, self.time, *self.hlc
+        return ":".join([quote(self.process, safe=""), *map(str, numbers)])
+
+    @classmethod
+    def from_text(cls, text: str) -> Stamp:
+        """Raises ValueError unless text is exactly one stamp."""
+        match = _TEXT.fullmatch(text)
+        if not match:
+            raise ValueError(
+                "a stamp as text is PROCESS:INCARNATION:SEQ:TIME:L:C,"
+                " with the process percent-encoded"
+            )
+        incarnation, seq, time, logical, count = map(int, match.groups()[1:])
+        name = unquote(match[1], errors="strict")
+        return cls(name, incarnation, seq, time, (logical, count))
 
     def to_bytes(self) -> bytes:
         name = self.process.encode()

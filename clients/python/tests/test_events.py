@@ -123,6 +123,18 @@ class StampTest(unittest.TestCase):
     def test_bytes_give_the_stamp_back(self) -> None:
         self.assertEqual(Stamp.from_bytes(self.stamp.to_bytes()), self.stamp)
 
+    def test_text_is_the_form_that_every_client_has(self) -> None:
+        text = f"t%C3%BCr:{1 << 63}:300:{START}:{START + 5}:2"
+        self.assertEqual(self.stamp.to_text(), text)
+        self.assertEqual(Stamp.from_text(text), self.stamp)
+
+    def test_malformed_text_is_refused(self) -> None:
+        names = ["", " a", "a+b", "a%2", "%ff", "a:80", "a" * 257]
+        numbers = ["1:2:3:4", "0:2:3:4:5", "1:2:3:-4:5", "1:2:3:4:5\n", "1:2:3:4:٥"]
+        for bad in [f"{n}:1:2:3:4:5" for n in names] + [f"a:{n}" for n in numbers]:
+            with self.assertRaises(ValueError, msg=bad):
+                Stamp.from_text(bad)
+
     def test_part_of_a_stamp_or_more_is_refused(self) -> None:
         data = self.stamp.to_bytes()
         for bad in [data[:n] for n in range(len(data))] + [data + b"\0"]:

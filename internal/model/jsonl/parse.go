@@ -235,6 +235,14 @@ func (p *parser) stamps(stamps []event.Stamp) []event.Stamp {
 }
 
 func (p *parser) stamp(s *event.Stamp) {
+	if p.peek() == '"' {
+		read, err := event.ParseStampText(string(p.text("a stamp")))
+		if err != nil {
+			p.fail("%w", err)
+		}
+		*s = read
+		return
+	}
 	hasHLC, untimed := false, false
 	for e := (entries{object: stampKeys, order: &p.orders.stamp}); p.next(&e); {
 		switch e.key {
