@@ -2,6 +2,7 @@ package detect
 
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -133,5 +134,5 @@ func (e evidence) error() int64 {
 	if e.kept != nil {
 		return e.kept.error
 	}
-	return estimateError(e.cites[0].start) + estimateError(e.cites[len(e.cites)-1].start)
+	return track.EstimateError(e.cites[0].start) + track.EstimateError(e.cites[len(e.cites)-1].start)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/slab"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -110,24 +111,13 @@ func (p *pair) reconsider(h *hand) bool {
 }
 
 // firstChain returns the label of the slab's first new event to which an early chain may lead, or else limit.
-func (p *pair) firstChain(h *hand, s *slab, limit int64) int64 {
-	for side := range s.sides {
-		own, other := &s.sides[side], &s.sides[1-side]
-		if next, ok := p.track[side].NextDragged(p.next[side], p.rule.epsilon); !ok || !own.has(next) {
-			continue
+func (p *pair) firstChain(h *hand, s *slab.Slab, limit int64) int64 {
+	for side, t := range p.track {
+		if next, ok := t.NextDragged(p.next[side], p.rule.epsilon); ok && s.Has(side, next) {
+			first, work := s.FirstChain(side, limit, p.rule.epsilon)
+			limit = first
+			h.work += work
 		}
-		origin, i := track.OriginNear(other.at(other.next-1)), own.next
-		if s.agreement == track.Confirmed && s.sides[0].outline.Measured() {
-			// It can then begin only after the slab, where bounds may be wider.
-			origin, i = track.OriginNear(other.at(other.end-1)), own.seek(other.label(other.end-1)-p.rule.epsilon)
-		}
-		first := i
-		for ; i < own.end && own.label(i) < limit; i++ {
-			if origin.Advance(own.at(i), p.rule.epsilon) {
-				limit = own.label(i)
-			}
-		}
-		h.work += (i - first) / 16
 	}
 	return limit
 }

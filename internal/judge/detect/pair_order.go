@@ -2,6 +2,7 @@ package detect
 
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/slab"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -15,18 +16,9 @@ func (c *chains) visit(codec *serial.Codec) {
 	c[1].Visit(codec)
 }
 
-// plainlyBefore reports whether end, of side s, closes an interval, and it takes no
-// walk to see that it came before the other side's opening. With direct it also looks
-// for a message straight from the one to the other.
-func (p *pair) plainlyBefore(s int, end, opening track.At, direct bool) bool {
-	if !end.Has(track.Opens) {
-		return false
-	}
-	r := p.rule
-	if order := track.Compare(end, opening); order == track.After || order == track.Before && r.refute {
-		return order == track.Before
-	}
-	return p.chains != nil && p.chains[s].Orders(end, opening) || direct && track.Heard(end, opening)
+// filter is what the pair knows that sets intervals apart without a walk.
+func (p *pair) filter() slab.Filter {
+	return slab.Filter{Near: p.rule.near, Refute: p.rule.refute, Chains: (*[2]track.Chain)(p.chains)}
 }
 
 // settled reports whether y's interval is plainly over before x opens, so that the
@@ -37,7 +29,7 @@ func (p *pair) settled(x, y track.At) bool {
 	}
 	other, matcher, end := 1-int(p.last), &p.rule.matcher, y.Next()
 	return end.OK() && !end.Odd() && x.Class(matcher) != wild && y.Class(matcher) != wild &&
-		y.Opening().Pos() >= p.floor[other] && p.plainlyBefore(other, end, x, true)
+		y.Opening().Pos() >= p.floor[other] && p.filter().PlainlyBefore(other, end, x, true)
 }
 
 // remember keeps the chain that set two intervals apart.

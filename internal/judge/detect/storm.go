@@ -179,31 +179,16 @@ func (p *pair) absorbs(h *hand, x, y track.At) bool {
 		return false
 	}
 	end := y.Next()
-	return p.saturated(h) || p.ignoresUnlikely(h) && end.Has(track.Opens) && !end.Odd() && unlikelyToMeet(end, x)
+	return p.saturated(h) || p.ignoresUnlikely(h) && end.Has(track.Opens) && !end.Odd() && track.UnlikelyToMeet(end, x)
 }
 
 // A few unlikely violations are real, and those are nearly all near misses. They must not wait
 // a second to be published, so a fold ends within nearMissWait of one.
 const nearMissWait = int64(20 * time.Millisecond)
 
-// estimateError is about the most that the estimate of an event's time is out, on a real network.
-func estimateError(e track.At) int64 {
-	bound, _ := e.Clock().Primary()
-	return bound.Width() / 64
-}
-
 // hasten brings the end of the open fold forward, if its newest violation is a near miss.
 func (t *timeline) hasten(c *condition, from int64, cited evidence) {
 	if t.fold.Likelihood() == verdict.Unlikely && -c.overlap <= cited.error() {
 		t.fold.To = min(t.fold.To, max(from, t.at)+nearMissWait)
 	}
-}
-
-// unlikelyToMeet reports whether an interval that closes at end can be at most an unlikely
-// violation, and no near miss, with one that has the given opening.
-func unlikelyToMeet(end, opening track.At) bool {
-	last, known := end.Estimate()
-	first, alsoKnown := opening.Estimate()
-	return known && alsoKnown && last.Ref == first.Ref && first.OnRef-last.OnRef > estimateError(end)+estimateError(opening) &&
-		!track.MayPrecede(opening, end)
 }

@@ -1,9 +1,10 @@
-package detect
+package slab
 
 import (
 	"math"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	// and up to tilePairs pairs of them.
 	tileFiled, tileProbes = 64, 255
 	tilePairs             = 2048
+
+	never = uint16(rules.Never)
 )
 
 // classIndex finds the events of equal class and near time in a tile: a few of each side.
@@ -31,6 +34,7 @@ type classIndex struct {
 type candidate uint32
 
 func (c candidate) filed() uint8 { return uint8(c >> 8) }
+
 func (c candidate) probe() uint8 { return uint8(c) }
 
 func (x *classIndex) slot(k track.Key) *uint16 { return &x.last[k.Class()%uint16(len(x.last))] }

@@ -1,4 +1,4 @@
-package detect
+package slab
 
 import (
 	"cmp"
@@ -34,11 +34,11 @@ func (s *stops) next(label int64) int64 {
 		}
 	}
 	*s = (*s)[:0]
-	return forever
+	return math.MaxInt64
 }
 
-// partners returns the positions between which those of a side's openings at a label lie. It drops the earlier stops.
-func (s *slab) partners(side int, label int64) (oldest, newest uint64) {
+// Partners returns the positions between which those of a side's openings at a label lie. It drops the earlier stops.
+func (s *Slab) Partners(side int, label int64) (oldest, newest uint64) {
 	oldest = math.MaxUint64
 	for _, list := range [...]*stops{&s.stops, &s.unlikely} {
 		list.next(label)
@@ -49,4 +49,18 @@ func (s *slab) partners(side int, label int64) (oldest, newest uint64) {
 		}
 	}
 	return oldest, newest
+}
+
+// HasStops reports whether the join has left any opening that may match.
+func (s *Slab) HasStops() bool { return len(s.stops)+len(s.unlikely) > 0 }
+
+// NextStop returns the label of the next of those, or math.MaxInt64.
+func (s *Slab) NextStop(unlikelyToo bool) int64 {
+	a, b := &s.sides[0], &s.sides[1]
+	from := min(a.label(a.next), b.label(b.next))
+	next := s.stops.next(from)
+	if unlikelyToo {
+		next = min(next, s.unlikely.next(from))
+	}
+	return next
 }
