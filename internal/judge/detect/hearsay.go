@@ -1,6 +1,9 @@
 package detect
 
-import "github.com/skewmon/skewmon/internal/judge/track"
+import (
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // What messages show of a clock concerns every shard that judges it. If History fails in any of these, Step reports it.
 
@@ -25,6 +28,23 @@ func (d *Detector) News(sightings []track.Sighting) []track.Sighting { return d.
 func (d *Detector) Heed(s track.Sighting) {
 	_ = d.store.Guard(func() { d.store.Heed(s, d.doubtClock) })
 }
+
+// Undelivered is track.Store.Undelivered.
+func (d *Detector) Undelivered() []track.Deadline { return d.store.Undelivered() }
+
+// Heeds is track.Store.Heeds. It changes no later verdict.
+func (d *Detector) Heeds(deadline track.Deadline) (news bool) {
+	_ = d.store.Guard(func() { news = d.store.Heeds(deadline) })
+	return news
+}
+
+// Impose takes word of a time by which a message to another shard had left.
+func (d *Detector) Impose(deadline track.Deadline) {
+	_ = d.store.Guard(func() { d.store.Impose(deadline, d.doubtClock) })
+}
+
+// Delivered is track.Store.Delivered.
+func (d *Detector) Delivered(stream event.Stream, serial uint64) { d.store.Delivered(stream, serial) }
 
 // Bequeath is track.Track.Bequeath.
 func (d *Detector) Bequeath(process string, pos uint64, memo []byte) []byte {

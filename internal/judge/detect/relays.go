@@ -7,7 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Lack is what a predicate, or the search for a clock that is far ahead, lacks to go on.
+// Lack is what a predicate lacks to go on.
 type Lack struct {
 	// Stamps name unsaved events of relays: the one that it waits for, and others that its walk lacked too.
 	Stamps []event.Stamp
@@ -15,15 +15,13 @@ type Lack struct {
 	Questions []track.Question
 	// Late is how long ago the events that it is judging were saved, if there are questions.
 	Late time.Duration
-	// Receiver names the process whose receipts lack them, if no predicate does.
-	Receiver string
 }
 
-// Lacks lists all of them, in no order.
+// Lacks lists those of the predicates that wait for relays, in no order.
 func (d *Detector) Lacks() (lacks []Lack) {
 	add := func(w *relayWait) {
 		if w != nil {
-			lacks = append(lacks, Lack{Stamps: append([]event.Stamp{w.stamp}, w.others...), Questions: w.questions, Late: d.store.Now() + relayPatience - w.deadline})
+			lacks = append(lacks, Lack{append([]event.Stamp{w.stamp}, w.others...), w.questions, d.store.Now() + relayPatience - w.deadline})
 		}
 	}
 	for _, p := range d.relayWaits {
@@ -36,9 +34,6 @@ func (d *Detector) Lacks() (lacks []Lack) {
 		}
 	}
 	d.overdueRelays(func(s event.Stamp) { lacks = append(lacks, Lack{Stamps: []event.Stamp{s}}) })
-	for receiver, missing := range d.store.Sought {
-		lacks = append(lacks, Lack{Stamps: missing, Receiver: receiver})
-	}
 	return lacks
 }
 

@@ -73,18 +73,25 @@ func (s *Store) TryAccused(o *Offer, doubted func(from At)) {
 	})
 }
 
-// weighClaim begins the doubt once the stamp's event is saved, unless the stamp is false or the clock's error was already known.
+// weighClaim weighs the stamp that is claimed, once its event is saved.
 func (t *Track) weighClaim(doubted func(from At)) {
 	a := &t.accusation
 	if !a.claimed.Full || t.Awaits(a.claimed) {
 		return
 	}
-	claimed, sent := a.claimed, t.store.saved(a.claimed)
+	claimed := a.claimed
+	a.claimed = event.Stamp{}
+	t.weighStamp(claimed, a.by, doubted)
+}
+
+// weighStamp begins the doubt, unless the stamp is false or the clock's error was already known.
+func (t *Track) weighStamp(claimed event.Stamp, by int64, doubted func(from At)) {
+	a, sent := &t.accusation, t.store.saved(claimed)
 	a.noteWeighed(claimed)
-	if a.claimed = (event.Stamp{}); !sent.OK() || sent.Point().Time != claimed.Time || sent.Clock().arrived == 0 || sent.Clock().Astray {
+	if !sent.OK() || sent.Point().Time != claimed.Time || sent.Clock().arrived == 0 || sent.Clock().Astray {
 		return
 	}
-	lead := clampOffset(sent.Label() - a.by)
+	lead := clampOffset(sent.Label() - by)
 	if lead <= farAhead || t.setRight(lead, sent.Pos()+1) || a.proved.Full && earlierStamp(claimed, a.proved) {
 		return
 	}
@@ -92,7 +99,7 @@ func (t *Track) weighClaim(doubted func(from At)) {
 		t.markAhead(sent.Pos())
 		doubted(sent)
 	}
-	a.proved, a.lead, a.from, a.latest = claimed, lead, sent.Pos()+1, sightingOf(claimed, a.by)
+	a.proved, a.lead, a.from, a.latest = claimed, lead, sent.Pos()+1, sightingOf(claimed, by)
 }
 
 func (t *Track) markAhead(from uint64) {

@@ -16,6 +16,9 @@ func (s *Store) Visit(c *serial.Codec) {
 		c.Fail(errors.New("epsilon is missing"))
 	}
 	c.Bools(&s.finished)
+	if c.Since(21) {
+		s.deadlines.visit(c)
+	}
 	if n := c.Len(len(s.Tracks)); c.Reading() {
 		s.Tracks = make([]*Track, n)
 		for i := range s.Tracks {

@@ -24,6 +24,7 @@ func (s *Store) Forget(forgotten func(*Track) bool) {
 			t.dropTail()
 		}
 	}
+	s.deadlines.forget(gone)
 	s.Tracks = slices.DeleteFunc(s.Tracks, forgotten)
 	if len(s.Tracks) < cap(s.Tracks)/4 {
 		// Neither a slice nor a map gives memory back.

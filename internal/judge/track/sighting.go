@@ -53,35 +53,6 @@ func (o *Offer) answerSightings() {
 	}
 }
 
-// farDragged reports whether a chain to e may have begun at a reading over farAhead past its arrival, which would be a sighting.
-func (e At) farDragged() bool { return e.Has(Dragged) && e.Point().HLC.L-farAhead > e.latest() }
-
-// seekAbsent has e wait for every relay that is not being saved here, so that one which never comes hides no other. That casts no doubt.
-func (e At) seekAbsent(pursuit *Pursuit) {
-	t := e.Track()
-	for missing := range pursuit.Absent {
-		if len(t.unheard) < mostUnheard && !t.store.byName[missing.Process].Present() {
-			t.noteMissing(unheard{missing: missing, pos: e.Pos(), time: e.Point().Time, far: true})
-		}
-	}
-}
-
-// Sought yields, for each receiver, the missing events of relays that may hide a sighting.
-// No predicate here need wait for them, since the clock that they would accuse may be judged anywhere.
-func (s *Store) Sought(yield func(receiver string, missing []event.Stamp) bool) {
-	for t := range s.seekers {
-		var missing []event.Stamp
-		for i := range t.unheard {
-			if u := &t.unheard[i]; u.far && !u.over(s) {
-				missing = append(missing, u.missing)
-			}
-		}
-		if len(missing) > 0 && !yield(t.Name, missing) {
-			return
-		}
-	}
-}
-
 // News returns those of other stores' sightings that may begin or end a doubt here. It reads no events.
 func (s *Store) News(sightings []Sighting) (news []Sighting) {
 	for _, seen := range sightings {

@@ -46,6 +46,35 @@ func (m *Machine) heed(s *entry.Sighting) {
 	}
 }
 
+// UndeliveredDeadlines returns those that other shards are to be told, with each stream's together.
+func (m *Machine) UndeliveredDeadlines() (deadlines []track.Deadline) {
+	m.inspect(func(d *detect.Detector) { deadlines = d.Undelivered() })
+	return deadlines
+}
+
+// NewDeadlines returns those of another shard's that are worth committing here.
+func (m *Machine) NewDeadlines(deadlines []track.Deadline) (news []track.Deadline) {
+	// The sender drops them all, so one that could not be looked at counts as news.
+	for i, needless := range recallEach(m, deadlines, func(d *detect.Detector, deadline track.Deadline) bool { return !d.Heeds(deadline) && d.Err() == nil }) {
+		if !needless {
+			news = append(news, deadlines[i])
+		}
+	}
+	return news
+}
+
+func (m *Machine) impose(d *entry.Deadline) {
+	if m.detector != nil {
+		m.detector.Impose(track.Deadline{Sent: d.Sent, By: d.By, Until: d.Until, Lead: d.Lead})
+	}
+}
+
+func (m *Machine) dropDelivered(d *entry.Delivered) {
+	if m.detector != nil {
+		m.detector.Delivered(d.Stream, d.Serial)
+	}
+}
+
 // Bequeath adds to a chunk's memo, which may be nil, the doubt that a copy from its position on must inherit.
 func (m *Machine) Bequeath(process string, pos uint64, memo []byte) []byte {
 	bequest := memo

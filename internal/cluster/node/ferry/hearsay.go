@@ -19,15 +19,16 @@ import (
 // shard has each sender's home check the messages that it cannot, and tells the home of any process
 // that it finds belied. It learns of the others from the homes of the processes that it copies.
 // Word of a receipt that shows its sender's clock to be far ahead, or right again, goes the same way.
-// All is worked out afresh from the logs each time, and nothing is sent while clocks are measured, agree and report no offsets.
+// All is worked out afresh from the logs each time, and nothing is sent while clocks are measured, agree, report no offsets and have dragged no HLC far.
 
 const conferEvery = 500 * time.Millisecond
 
-// Rumours is what a shard has for another: messages that its processes sent, their events that are belied, and sightings of their clocks.
+// Rumours is what a shard has for another: messages that its processes sent, their events that are belied, sightings of their clocks, and deadlines.
 type Rumours struct {
 	Messages  []track.Message
 	Belied    []track.EventID
 	Sightings []track.Sighting
+	Deadlines []track.Deadline
 }
 
 // Findings is the answer. Awaited lists the messages whose sending is not saved yet.
@@ -46,7 +47,7 @@ func Examine(ctx context.Context, home *host.Group, r Rumours) (found Findings, 
 	}
 	here := home.Machine.Hearsay()
 	found.Belied, found.Sightings = here.Belied, here.Sightings
-	return found, errors.Join(belie(ctx, home, here.Trusted, belied), heed(ctx, home, r.Sightings))
+	return found, errors.Join(belie(ctx, home, here.Trusted, belied), heed(ctx, home, r.Sightings), impose(ctx, home, r.Deadlines))
 }
 
 // heed commits those of the sightings that are news.
@@ -95,8 +96,10 @@ func (im *Importer) keepConferring(ctx context.Context) {
 	defer calls.Wait()
 	conferences := map[int]*conference{}
 	for ctxtime.Sleep(ctx, conferEvery) {
+		// In this order, a receipt's deadline never overtakes its sighting, which is more exact.
+		deadlines := im.Group.Machine.UndeliveredDeadlines()
 		hearsay := im.Group.Machine.Hearsay()
-		byHome := im.sortRumours(hearsay)
+		byHome := im.sortRumours(hearsay, deadlines)
 		for _, home := range slices.Sorted(maps.Keys(byHome)) {
 			if conferences[home] == nil {
 				conferences[home] = &conference{}
@@ -114,7 +117,7 @@ func (im *Importer) keepConferring(ctx context.Context) {
 }
 
 // sortRumours has an entry, which may be empty, for each other shard whose findings matter.
-func (im *Importer) sortRumours(h track.Hearsay) map[int]*Rumours {
+func (im *Importer) sortRumours(h track.Hearsay, deadlines []track.Deadline) map[int]*Rumours {
 	layout, _ := im.Layout()
 	byHome := map[int]*Rumours{}
 	about := func(process string) *Rumours {
@@ -138,6 +141,9 @@ func (im *Importer) sortRumours(h track.Hearsay) map[int]*Rumours {
 	for _, s := range h.Sightings {
 		r := about(s.Sent.Process)
 		r.Sightings = append(r.Sightings, s)
+	}
+	for _, d := range deadlines {
+		about(d.Sent.Process).addDeadline(d)
 	}
 	delete(byHome, im.Shard)
 	return byHome
@@ -164,5 +170,5 @@ func (im *Importer) confer(ctx context.Context, home int, c *conference, r Rumou
 	if err = belie(ctx, im.Group, trusted, found.Belied); err == nil {
 		c.checked = checked
 	}
-	return errors.Join(err, heed(ctx, im.Group, found.Sightings))
+	return errors.Join(err, heed(ctx, im.Group, found.Sightings), noteDelivered(ctx, im.Group, r.Deadlines))
 }

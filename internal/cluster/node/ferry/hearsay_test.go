@@ -176,12 +176,12 @@ func TestALeadCountsThatOnlyTwoRelaysInDifferentShardsShow(t *testing.T) {
 	}
 }
 
-func TestARelayIsSoughtOnlyForAReceiptAtHomeThatMayShowALead(t *testing.T) {
+func TestARelaysHomeIsToldOnlyOfAReceiptAtHomeThatMayShowALead(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		drag   int64
-		home   int
-		sought bool
+		drag int64
+		home int
+		told bool
 	}{
 		"a far drag":             {20_000, 1, true},
 		"a drag within a second": {900, 1, false},
@@ -197,8 +197,11 @@ func TestARelayIsSoughtOnlyForAReceiptAtHomeThatMayShowALead(t *testing.T) {
 		})
 		f.Measured.Arrived = origin + 2*ms
 		s.crossing.save(s.importer.Group, f)
-		if _, sought := s.importer.wanted(s.layout)[0][relay]; sought != c.sought {
-			t.Errorf("%s: the relay is sought: %v", name, sought)
+		undelivered := s.importer.Group.Machine.UndeliveredDeadlines
+		if got := undelivered(); (len(got) > 0) != c.told || c.told && got[0].Sent != sent {
+			t.Errorf("%s: the home is to be told %+v", name, got)
 		}
+		s.run()
+		await.Until(t, "the deadline to be dropped", func() bool { return len(undelivered()) == 0 })
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
@@ -123,15 +122,10 @@ func (im *Importer) inherit(layout *placement.Layout, byHome map[int]places) {
 	}
 }
 
-// lacks leaves a copy's receipts to its home. Otherwise two relays that talk would keep each other copied.
-func (im *Importer) lacks(layout *placement.Layout) []detect.Lack {
-	return slices.DeleteFunc(im.Group.Machine.Lacks(), func(l detect.Lack) bool { return l.Receiver != "" && layout.Home(l.Receiver) != im.Shard })
-}
-
-// wanted lists, by home shard, the relays that are waited for.
+// wanted lists, by home shard, the relays that predicates wait for.
 func (im *Importer) wanted(layout *placement.Layout) map[int]places {
 	byHome := map[int]places{}
-	for _, lack := range im.lacks(layout) {
+	for _, lack := range im.Group.Machine.Lacks() {
 		want(byHome, layout, im.relaysAmong(layout, lack.Stamps))
 	}
 	return byHome
@@ -141,7 +135,7 @@ func (im *Importer) wanted(layout *placement.Layout) map[int]places {
 // predicate waits long, a new relay's copy would start where that stands, and cost more the longer the wait.
 func (im *Importer) sortLacks(layout *placement.Layout, asked *questions) (byHome map[int]places, batch []track.Question) {
 	byHome = map[int]places{}
-	lacks := im.lacks(layout)
+	lacks := im.Group.Machine.Lacks()
 	asks := im.Asks || len(lacks) > 0 && im.stuckFor() >= pinnedAfter
 	for _, lack := range lacks {
 		copied := im.relaysAmong(layout, lack.Stamps)

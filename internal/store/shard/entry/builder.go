@@ -180,6 +180,22 @@ func (b *Builder) Sighting(s Sighting) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagSighting), s.Process), s.Incarnation, s.Seq, uint64(s.Time), uint64(s.By), timely)
 }
 
+// Deadline adds word of a time by which a message had left.
+func (b *Builder) Deadline(d Deadline) {
+	var full uint64
+	if d.Sent.Full {
+		full = 1
+	}
+	s := &d.Sent
+	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagDeadline), s.Process), s.Incarnation, s.Seq, full, uint64(s.Time), uint64(s.HLC.L), s.HLC.C)
+	b.b = varint.AppendUints(b.b, uint64(d.By), uint64(d.Until), uint64(d.Lead))
+}
+
+// Delivered adds word that deadlines have reached their home.
+func (b *Builder) Delivered(d Delivered) {
+	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagDelivered), d.Process), d.Incarnation, d.Serial)
+}
+
 // Contest adds a contest for a name.
 func (b *Builder) Contest(c Contest) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagContest), c.Process), uint64(c.For))

@@ -38,7 +38,7 @@ func (d *Decoder) Open(data []byte) error {
 func (d *Decoder) Err() error { return d.r.Err() }
 
 // Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, Release, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
-// *Belie, *Sighting, *Rejudge, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
+// *Belie, *Sighting, *Deadline, *Delivered, *Rejudge, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked uint64
 	d.tick = Tick{}
@@ -93,6 +93,12 @@ func (d *Decoder) Next() (item any) {
 			item = &Belie{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint()}
 		case tagSighting:
 			item = &Sighting{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint(), int64(r.Uint()), int64(r.Uint()), r.Uint() != 0}
+		case tagDeadline:
+			sent := event.Stamp{Stream: event.Stream{Process: r.Text(), Incarnation: r.Uint()}, Seq: r.Uint(), Full: r.Uint() != 0}
+			sent.Time, sent.HLC = int64(r.Uint()), event.HLC{L: int64(r.Uint()), C: r.Uint()}
+			item = &Deadline{sent, int64(r.Uint()), int64(r.Uint()), int64(r.Uint())}
+		case tagDelivered:
+			item = &Delivered{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint()}
 		case tagUncopied:
 			d.tick.Uncopied = time.Duration(r.Uint())
 		case tagRoom:

@@ -70,6 +70,8 @@ const (
 	tagRoom
 	tagSighting
 	tagHold
+	tagDeadline
+	tagDelivered
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -201,6 +203,18 @@ type Sighting struct {
 	Seq      uint64
 	Time, By int64
 	Timely   bool
+}
+
+// Deadline is another shard's word of a time of the cluster by which a message had left. See track.Deadline.
+type Deadline struct {
+	Sent            event.Stamp
+	By, Until, Lead int64
+}
+
+// Delivered says that a stream's home has this shard's deadlines for it, up to a Serial.
+type Delivered struct {
+	event.Stream
+	Serial uint64
 }
 
 // Contest says that two live processes hold a name, for the given time from now.
