@@ -33,7 +33,7 @@ The change then takes the floor of the hold, and leaves every version of an exem
 
 It found that the old hold leaked. Saving a frame can raise a large group's quiet pair, which then passed over its calm time without waiting for a step, and so beyond the floor. The change applied late, in 2 stories of 1,000. A held pair no longer does that.
 
-Of 30,000 stories, 46 still fail. Each kind is a known issue:
+Of 30,000 stories, 46 still failed. Each kind has its own entry:
 
 | Stories | Failure | With a hold that only stops judging |
 |---|---|---|

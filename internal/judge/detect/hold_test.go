@@ -24,8 +24,8 @@ func (s *saga) hold(c charter, from int64) {
 }
 
 func TestAChangeKeepsItsDateWhateverHappensInItsHold(t *testing.T) {
-	// In these, a large group's pair is raised during the hold.
-	seeds := []uint64{628, 677}
+	// In two of these, a large group's pair is raised during the hold. In the rest, a process returns from silence.
+	seeds := []uint64{628, 677, 843, 3549, 3738}
 	for seed := range *sagaSeeds {
 		seeds = append(seeds, seed)
 	}

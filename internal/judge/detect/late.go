@@ -59,10 +59,11 @@ func (d *Detector) welcome(o *track.Offer, missed []arrear) {
 			lates[id] = append(lates[id], &l.predicate)
 		}
 	}
-	gaps, heads := d.gapsOfRetired(t, back), map[identity]*pair{}
+	gaps, heads := d.gapsOfRetired(t, back), map[identity]*predicate{}
 	for _, p := range running {
 		if body, two := p.body.(*pair); two {
-			if heads[p.identity()] = body; p.passedOver(back) {
+			heads[p.identity()] = p
+			if p.passedOver(back) {
 				gaps = append(gaps, d.timeOf(body, p.mute+1))
 			}
 		}
@@ -74,21 +75,82 @@ func (d *Detector) welcome(o *track.Offer, missed []arrear) {
 		gaps = append(gaps, gap)
 	}
 	for _, gap := range joinGaps(gaps) {
-		l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}}
-		l.first[slices.Index(gap.tracks, t)], gap.since = o.Pos, max(gap.since, back-1)
-		if head := heads[gap.identity()]; head != nil && gap.until >= head.mute {
-			if max(back, gap.since) >= head.mute && !head.passedOver(back) {
-				continue
+		gap.since = max(gap.since, back-1)
+		for part, next := range gap.leftBy(heads[gap.identity()], back) {
+			l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}}
+			l.first[slices.Index(gap.tracks, t)] = o.Pos
+			if next != nil && next.rule.terms == gap.rule.terms {
+				part.until, l.deadline = l.leaveTo(next.body.(*pair), gap.tracks), d.store.Now()+relayPatience
 			}
-			if gap.until = head.mute; gap.rule.terms == head.rule.terms {
-				gap.until, l.resumes, l.deadline = head.mute+1, true, d.store.Now()+relayPatience
-				for s, each := range gap.tracks {
-					l.unswept[s] = head.next[slices.Index(head.track[:], each)]
-				}
+			lates[gap.identity()] = d.judgeLate(l, t, part, lates[gap.identity()])
+		}
+	}
+}
+
+// leftBy yields the parts of a gap in which none of a pair's versions, from head on, will judge a return at label back.
+// With each comes the version that goes on where it ends, if any.
+func (a *arrear) leftBy(head *predicate, back int64) iter.Seq2[arrear, *predicate] {
+	return func(yield func(arrear, *predicate) bool) {
+		rest := *a
+		for p := head; p != nil && p.mute <= rest.until; p = p.successor {
+			before := arrear{a.rule, a.tracks, rest.since, p.mute}
+			if (max(back, rest.since) < p.mute || p.passedOver(back)) && !yield(before, p) {
+				return
+			}
+			rest.since = max(rest.since, p.mute, p.term)
+			if rest.since >= rest.until {
+				return
 			}
 		}
-		lates[gap.identity()] = d.judgeLate(l, t, gap, lates[gap.identity()])
+		yield(rest, nil)
 	}
+}
+
+// leaveTo makes l, which is over the given tracks, rely on a version of its pair from where that goes on. It returns l's end.
+func (l *late) leaveTo(p *pair, tracks []*track.Track) (until int64) {
+	l.resumes = true
+	for s, t := range tracks {
+		l.unswept[s] = p.next[slices.Index(p.track[:], t)]
+	}
+	return p.mute + 1
+}
+
+// resumesFrom reports whether p is a late predicate that relies on its pair at a label or later.
+func (p *predicate) resumesFrom(label int64) bool {
+	l, again := p.body.(*late)
+	return again && l.resumes && l.until > label
+}
+
+// refitLate follows a change of the rules that may have withdrawn the versions that late predicates relied on.
+// Each then ends where its pair's new version goes on, or at the change. None has begun, or the floor would be past it.
+func (d *Detector) refitLate(from int64, kept map[*rule]bool) {
+	var versions map[identity]*pair
+	for p := range d.live {
+		if kept[p.rule] || !p.resumesFrom(from) {
+			continue
+		}
+		if versions == nil {
+			versions = d.pairsAt(from)
+		}
+		l, until := p.body.(*late), from
+		l.resumes = false
+		next := versions[identify(l.rule.name, l.name.Processes)]
+		if next != nil && next.rule.terms == l.rule.terms && next.mute < l.until {
+			until, l.passed, l.lasting = l.leaveTo(next, l.tracks()), [2]bool{}, [2]opened{}
+		}
+		d.end(p, until)
+	}
+}
+
+// pairsAt returns the version of each pair whose term includes a label.
+func (d *Detector) pairsAt(label int64) map[identity]*pair {
+	versions := map[identity]*pair{}
+	for p := range d.live {
+		if body, two := p.body.(*pair); two && p.since <= label && label < p.term {
+			versions[p.identity()] = body
+		}
+	}
+	return versions
 }
 
 // passedOver reports whether p has gone by a label without a process that was given up on.

@@ -31,10 +31,6 @@ func playKnown(t *testing.T, bug *knownbug.Bug, seed uint64, holds bool, symptom
 	s.audit()
 }
 
-func TestMembersThatRestartInAHoldLoseNoViolation(t *testing.T) {
-	playKnown(t, knownbug.Open(t, "restart-in-a-hold"), 843, true, "a violation is lost: {b 2} 2 {c 3} 1")
-}
-
 func TestARestartAtTheEndOfAGapIsJudgedOnce(t *testing.T) {
 	playKnown(t, knownbug.Open(t, "spans-overlap"), 3281, false, "time is judged twice: r [a b] at 46.000000")
 }
@@ -45,14 +41,6 @@ func TestAReturnWithinAGapThatEndedItsPairIsJudgedOnce(t *testing.T) {
 
 func TestAnAllRuleWhoseMembersReturnIsJudgedOnce(t *testing.T) {
 	playKnown(t, knownbug.Open(t, "spans-overlap"), 10311, true, "time is judged twice: r [a b c d x0")
-}
-
-func TestAReturnInAHoldDoesNotDelayTheChange(t *testing.T) {
-	for _, seed := range []uint64{3549, 3738} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			playKnown(t, knownbug.Open(t, "return-delays-change"), seed, true, "the change applies from")
-		})
-	}
 }
 
 func TestAPairThatBecomesAnAllRuleDatesNoViolationInAClearSpan(t *testing.T) {
