@@ -29,7 +29,7 @@ func TestMalformedStampTextIsRefusedWithItsCause(t *testing.T) {
 		"a:1:2:3:4":              "PROCESS:INCARNATION",
 		"host:80:1:2:3:4:5":      "PROCESS:INCARNATION",
 		":1:2:3:4:5":             "empty",
-		" a:1:2:3:4:5":           "percent-encoded",
+		"a b:1:2:3:4:5":          "percent-encoded",
 		"a+b:1:2:3:4:5":          "percent-encoded",
 		"a%2:1:2:3:4:5":          "percent-encoded",
 		"%ff:1:2:3:4:5":          "UTF-8",
