@@ -1,0 +1,129 @@
+package poll
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
+	"cel.dev/cel-go/ext"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+)
+
+// maxCost stops an expression that a large answer makes slow, at about a tenth of a second.
+const maxCost = 1_000_000
+
+var errNotAMap = errors.New(`a state is a map with text for keys, as in {"leader": body.role == "leader"}`)
+
+// Expression makes a state from an answer.
+type Expression struct{ program cel.Program }
+
+// Compile reads CEL that gives a flat map. It may use an answer's JSON as body, and its HTTP status as status.
+func Compile(source string) (*Expression, error) {
+	env, err := cel.NewEnv(cel.Variable("body", cel.DynType), cel.Variable("status", cel.IntType),
+		cel.CrossTypeNumericComparisons(true), cel.OptionalTypes(), ext.Strings(), ext.Math())
+	if err != nil {
+		return nil, err
+	}
+	checked, issues := env.Compile(source)
+	if issues.Err() != nil {
+		return nil, issues.Err()
+	}
+	if kind := checked.OutputType().Kind(); kind != types.MapKind && kind != types.DynKind {
+		return nil, errNotAMap
+	}
+	program, err := env.Program(checked, cel.CostLimit(maxCost))
+	return &Expression{program}, err
+}
+
+// evaluate returns a state as JSON, whose text is the same whenever the state is.
+func (e *Expression) evaluate(status int, body []byte) (string, error) {
+	// The body is parsed only if it is used, so that the status of any page will do.
+	result, _, err := e.program.Eval(map[string]any{"status": status, "body": func() any { return parse(body) }})
+	if err != nil {
+		return "", err
+	}
+	entries, ok := result.(traits.Mapper)
+	if !ok {
+		return "", errNotAMap
+	}
+	var fields []event.Field
+	for keys := entries.Iterator(); keys.HasNext() == types.True; {
+		name, ok := keys.Next().(types.String)
+		if !ok {
+			return "", errNotAMap
+		}
+		value, err := flat(entries.Get(name))
+		if err != nil {
+			return "", fmt.Errorf("field %q: %w", string(name), err)
+		}
+		fields = append(fields, event.Field{Name: string(name), Value: value})
+	}
+	state, err := event.NewState(fields...)
+	if err != nil {
+		return "", err
+	}
+	return string(jsonl.AppendState(nil, state)), nil
+}
+
+func parse(body []byte) any {
+	var parsed any
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber()
+	if err := decoder.Decode(&parsed); err != nil {
+		return types.NewErr("the answer is not JSON: %v", err)
+	}
+	return exact(parsed)
+}
+
+// exact keeps whole numbers whole. As doubles, two members' 64-bit IDs could compare equal.
+func exact(value any) any {
+	switch v := value.(type) {
+	case map[string]any:
+		for key := range v {
+			v[key] = exact(v[key])
+		}
+	case []any:
+		for i := range v {
+			v[i] = exact(v[i])
+		}
+	case json.Number:
+		if n, err := v.Int64(); err == nil {
+			return n
+		}
+		if n, err := strconv.ParseUint(v.String(), 10, 64); err == nil {
+			return n
+		}
+		f, _ := v.Float64()
+		return f
+	}
+	return value
+}
+
+func flat(value ref.Val) (event.Value, error) {
+	switch v := value.(type) {
+	case types.Bool:
+		return event.Value{Kind: event.Bool, Bits: uint64(varint.Bit(bool(v), 1))}, nil
+	case types.Int:
+		return event.Value{Kind: event.Int, Bits: uint64(v)}, nil
+	case types.Double:
+		return event.Value{Kind: event.Float, Bits: math.Float64bits(float64(v))}, nil
+	case types.String:
+		return event.Value{Kind: event.String, Text: string(v)}, nil
+	case types.Null:
+		return event.Value{Kind: event.Null}, nil
+	case types.Uint:
+		return event.Value{}, errors.New("a state has no unsigned numbers: use int() or string()")
+	default:
+		return event.Value{}, fmt.Errorf("a state is flat, and cannot hold a %s", value.Type().TypeName())
+	}
+}
