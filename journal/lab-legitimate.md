@@ -27,3 +27,12 @@ and the programs that the monitor sees whole keep their figures.
 
 Every folder from ddd3f41 failed `lab replay`, for one reworded phrase in the report. That phrase now appears only for a program with a goal, and `tidewell`, `recovery` and `hopping` replay byte for byte.
 `matching.yaml` does not: in 2 of 48 runs a mean recovery grows by under 0.01 ms. Its graph has two towers with no neighbour, whose wrong flag no edge can show, so "adds nothing" holds only where every tower has one.
+
+## Three programs with a goal
+
+The token ring, the spanning tree and the independent set each have a broken variant in the tests, which comes to rest with no edge in conflict.
+
+The ring's showed a hole. If tower 0 never passes the token on, all counts become equal. That is exactly one token, so `Legitimate` holds for ever, and `KeepsMoving` only waived the test for rest.
+A dead ring would have converged sooner than a live one. So a program that keeps moving is now unsettled while no tower is enabled.
+
+The ring has twice as many counts as towers, since each tower acts on a copy. In the independent set only the higher of two members leaves, so that it needs no luck in timing.

@@ -70,7 +70,7 @@ type Specified interface {
 }
 
 // Perpetual is a Program whose towers go on stepping once it has converged, as in
-// a token ring. Any other has not converged while a tower is enabled.
+// a token ring. It has not converged while no tower is enabled, and any other has not while one is.
 type Perpetual interface {
 	Program
 	// KeepsMoving only marks the program, and is never called.

@@ -31,13 +31,14 @@ type labLiveFlags struct {
 	Cluster     []string `group:"Live engine" placeholder:"HOST:PORT" help:"Use this cluster, and REPLACE ITS RULES. The default is to start one."`
 	Hosts       []string `group:"Live engine" placeholder:"HOST:PORT" help:"Run the towers on these machines, where 'skewmon lab host' listens."`
 	Credentials string   `group:"Live engine" placeholder:"DIR" help:"The admin folder from 'skewmon secure', for the cluster and the hosts."`
+	Port        uint16   `group:"Live engine" placeholder:"N" help:"Use ports from this one up: three for the nodes, then one for each process of towers and for the locks. The default is any that are free."`
 }
 
 func (f labLiveFlags) run(ctx context.Context, e *experiment.Experiment, dir string) error {
-	if e.Engine != experiment.Live && len(f.Cluster)+len(f.Hosts) > 0 {
-		return errors.New("--cluster and --hosts are for --engine live")
+	if e.Engine != experiment.Live && len(f.Cluster)+len(f.Hosts)+int(f.Port) > 0 {
+		return errors.New("--port, --cluster and --hosts are for --engine live")
 	}
-	e.Live = live.Config{Cluster: f.Cluster, Hosts: f.Hosts, Credentials: f.Credentials}
+	e.Live = live.Config{Cluster: f.Cluster, Hosts: f.Hosts, Credentials: f.Credentials, Port: int(f.Port)}
 	start, shown := time.Now(), time.Now()
 	e.Progress = func(done, total int) {
 		if elapsed := time.Since(start); time.Since(shown) > min(time.Second+elapsed/5, 30*time.Second) {
@@ -113,11 +114,12 @@ type labHostCommand struct {
 	Listen          string `default:"127.0.0.1:7420" placeholder:"HOST:PORT" help:"Where to wait for 'skewmon lab run --hosts'."`
 	Credentials     string `placeholder:"DIR" help:"The node folder from 'skewmon secure'. Callers then need TLS and the admin token."`
 	SendCredentials string `placeholder:"DIR" help:"The send folder, with which the towers reach a secured cluster."`
+	TowerPort       uint16 `placeholder:"N" help:"Give the processes of towers UDP ports from this one up. The default is any that are free."`
 	Insecure        bool   `help:"Listen beyond loopback without credentials."`
 }
 
 func (c *labHostCommand) Run(ctx context.Context) (err error) {
-	host := live.HostConfig{Credentials: c.SendCredentials}
+	host := live.HostConfig{Credentials: c.SendCredentials, Port: int(c.TowerPort)}
 	if host.Binary, err = os.Executable(); err != nil {
 		return err
 	}

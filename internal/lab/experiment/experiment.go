@@ -81,7 +81,16 @@ func (e *Experiment) prepare(dir string) error {
 }
 
 func (e *Experiment) writeSchedule(w io.Writer) error {
-	s, trials := e.Scenario, e.Scenario.Trials
+	for _, row := range e.Scenario.Rows() {
+		if err := e.writeTrials(w, row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Experiment) writeTrials(w io.Writer, s *scenario.Scenario) error {
+	trials := s.Trials
 	if s.Skew != nil {
 		trials = 1 // the towers run once for each setting, all from this start
 	}
@@ -122,16 +131,20 @@ func (e *Experiment) find(ctx context.Context) (*report.Report, error) {
 		}
 		return report.Skew(e.Scenario, e.Seed, study), nil
 	}
-	results, err := e.compare(ctx, progress)
-	if err != nil {
-		return nil, err
+	rows := e.Scenario.Rows()
+	var results [][]measure.Result
+	for _, row := range rows {
+		found, err := e.compare(ctx, row, func(runs int) { progress(runs * len(rows)) })
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, found)
 	}
-	return report.Comparison(e.Scenario, e.Seed, e.Engine, results), nil
+	return report.Sweep(e.Scenario, e.Seed, e.Engine, results), nil
 }
 
 // compare plays every trial at every rate in both modes.
-func (e *Experiment) compare(ctx context.Context, progress func(total int)) ([]measure.Result, error) {
-	s := e.Scenario
+func (e *Experiment) compare(ctx context.Context, s *scenario.Scenario, progress func(total int)) ([]measure.Result, error) {
 	play := func(run *schedule.Trial, _ float64, mode world.Mode) (_ measure.Result, err error) {
 		defer scenario.CatchProgram(&err)
 		return sim.Run(run, mode)

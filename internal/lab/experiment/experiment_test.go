@@ -55,6 +55,7 @@ func TestReplayIsIdenticalOnAnyNumberOfCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	for _, text := range []string{
 		"trials: 3\nprogram: matching" + labtest.Storm,
+		"trials: 2\nduration: 30ms\ntopology: {kind: ring, towers: 9, sweep: [5]}\nfaults: [{kind: perturb, rate: 10, sweep: [50]}]",
 		"trials: 2\noptions: {channels: 3}\ntopology: {kind: hexagonal, towers: 30}",
 		"trials: 2\ntopology: {kind: ring, towers: 9}\nhop_rate: 500\nskew_study: {processes: 20, ticks: 5000, sends: 0.01, delays: [1ms]}",
 	} {

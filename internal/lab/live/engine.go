@@ -30,6 +30,9 @@ import (
 // time to measure their clocks.
 const lead = 300 * time.Millisecond
 
+// nodes is the size of the cluster that the engine starts.
+const nodes = 3
+
 // Config says where a live experiment runs. The zero value is all on this machine.
 type Config struct {
 	// Binary is the program for local nodes and towers. It defaults to the running one.
@@ -40,6 +43,8 @@ type Config struct {
 	Hosts []string
 	// Credentials is an admin folder, for the cluster and the hosts.
 	Credentials string
+	// Port, unless it is 0, is the first of those used on this machine: the nodes', and then the towers'.
+	Port int
 }
 
 // Engine is a cluster and its towers, ready for one run after another.
@@ -77,7 +82,7 @@ func (e *Engine) open(ctx context.Context, seed uint64, config Config) error {
 	}
 	given := len(config.Cluster) > 0
 	if !given {
-		if config.Cluster, err = e.startCluster(ctx, config.Binary); err != nil {
+		if config.Cluster, err = e.startCluster(ctx, config); err != nil {
 			return err
 		}
 	}
@@ -96,7 +101,7 @@ func (e *Engine) open(ctx context.Context, seed uint64, config Config) error {
 	return e.openHosts(Session{Version: version, Token: credentials.Token, Source: e.scenario.Source, Seed: seed, Cluster: config.Cluster})
 }
 
-func (e *Engine) startCluster(ctx context.Context, binary string) ([]string, error) {
+func (e *Engine) startCluster(ctx context.Context, config Config) ([]string, error) {
 	dir, err := os.MkdirTemp("", "skewmon-lab-")
 	if err != nil {
 		return nil, err
@@ -106,7 +111,7 @@ func (e *Engine) startCluster(ctx context.Context, binary string) ([]string, err
 	if err := os.WriteFile(rules, e.scenario.Rules.Marshal(), 0o600); err != nil {
 		return nil, err
 	}
-	cluster, err := local.Start(ctx, local.Config{Binary: binary, Dir: filepath.Join(dir, "cluster"), Rules: rules, Args: []string{"--shards=1"}})
+	cluster, err := local.Start(ctx, local.Config{Binary: config.Binary, Nodes: nodes, Port: config.Port, Dir: filepath.Join(dir, "cluster"), Rules: rules, Args: []string{"--shards=1"}})
 	if err != nil {
 		return nil, err
 	}
@@ -131,9 +136,11 @@ func (e *Engine) connect(ctx context.Context, config Config, credentials secure.
 	if len(config.Hosts) == 0 {
 		ours, theirs := net.Pipe()
 		var serving sync.WaitGroup
-		serving.Go(func() {
-			HostConfig{Binary: config.Binary, Credentials: config.Credentials}.serve(ctx, theirs, netip.MustParseAddr("127.0.0.1"))
-		})
+		host := HostConfig{Binary: config.Binary, Credentials: config.Credentials}
+		if config.Port != 0 {
+			host.Port = config.Port + nodes
+		}
+		serving.Go(func() { host.serve(ctx, theirs, netip.MustParseAddr("127.0.0.1")) })
 		e.undo = append(e.undo, serving.Wait)
 		add(ours)
 	}

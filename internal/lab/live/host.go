@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"net/rpc"
@@ -41,6 +42,8 @@ type HostConfig struct {
 	Guard *secure.Node
 	// Credentials is the folder with which towers reach the cluster, if it needs one.
 	Credentials string
+	// Port is the first worker's UDP port, and the others' follow it. If it is 0, they take any.
+	Port int
 }
 
 // Serve runs the towers of one engine after another, until ctx ends.
@@ -120,6 +123,8 @@ func (h *Host) Open(session Session, sockets *[]netip.AddrPort) error {
 		return fmt.Errorf("the host speaks version %d of the lab's protocol, not %d", version, session.Version)
 	case len(session.Processes) > maxWorkers || h.scenario != nil:
 		return fmt.Errorf("a host runs one scenario, in at most %d processes: raise towers_per_process, or add hosts", maxWorkers)
+	case h.config.Port+len(session.Processes)-1 > math.MaxUint16:
+		return fmt.Errorf("%d processes of towers do not fit in the ports from %d", len(session.Processes), h.config.Port)
 	}
 	s, err := scenario.Parse(session.Source)
 	if err != nil {
@@ -130,8 +135,12 @@ func (h *Host) Open(session Session, sockets *[]netip.AddrPort) error {
 	h.workers, *sockets = make([]*child, len(session.Processes)), make([]netip.AddrPort, len(session.Processes))
 	var starting errgroup.Group
 	for i, process := range session.Processes {
+		port := 0
+		if h.config.Port != 0 {
+			port = h.config.Port + i
+		}
 		starting.Go(func() (err error) {
-			if h.workers[i], err = h.spawn(process, netip.AddrPortFrom(h.ip, 0)); err == nil {
+			if h.workers[i], err = h.spawn(process, netip.AddrPortFrom(h.ip, uint16(port))); err == nil {
 				(*sockets)[i] = h.workers[i].address
 			}
 			return err

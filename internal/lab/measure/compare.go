@@ -132,16 +132,21 @@ func side(own, other []Reading) (s Side) {
 // Settled reports whether the interval supports calling the leader the winner.
 func (c *Comparison) Settled() bool { return c.Lead.Lo > 0 }
 
+// SettledAmong is Settled for one of so many comparisons. A search of many would often
+// find a winner by chance, so they share the risk of one interval between them.
+func (c *Comparison) SettledAmong(comparisons int) bool {
+	return c.lead(risk/float64(comparisons)).Lo > 0
+}
+
 // Crossover is a change of winner. It happens somewhere between the rates of two
 // settled comparisons: the trials say nothing of where.
 type Crossover struct{ Below, Above Comparison }
 
-// Crossovers finds them in comparisons at rising rates. A search of many rates would
-// often find a winner by chance, so they share the risk of one interval between them.
+// Crossovers finds them in comparisons at rising rates.
 func Crossovers(comparisons []Comparison) (found []Crossover) {
 	var last *Comparison
 	for _, c := range comparisons {
-		if c.lead(risk/float64(len(comparisons))).Lo <= 0 {
+		if !c.SettledAmong(len(comparisons)) {
 			continue
 		}
 		if last != nil && last.Leader != c.Leader {

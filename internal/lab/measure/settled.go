@@ -10,7 +10,7 @@ import (
 )
 
 // settler finds the time that the monitor cannot see: no edge is in conflict, and yet the program
-// calls the true states illegitimate, or a tower that should be at rest could move on them.
+// calls the true states illegitimate, or its towers could move on them and should not, or the reverse.
 type settler struct {
 	s      *scenario.Scenario
 	states []lab.State
@@ -53,7 +53,7 @@ func (x *settler) markStale(id int) {
 
 // judge is called once all the changes of an instant are taken.
 func (x *settler) judge(at time.Duration, conflict bool) {
-	unsettled := !conflict && (x.canMove() || !x.s.Program.Legitimate(x.states))
+	unsettled := !conflict && (x.canMove() != x.s.Program.KeepsMoving() || !x.s.Program.Legitimate(x.states))
 	switch {
 	case unsettled && !x.unsettled:
 		x.spans = append(x.spans, span{from: at, to: x.s.Duration, standing: proven})
@@ -63,17 +63,15 @@ func (x *settler) judge(at time.Duration, conflict bool) {
 	x.unsettled = unsettled
 }
 
-// canMove reports whether any tower that should rest is enabled. Beside one that is down, it stands as
-// it did, like its edges. But a move that passes to such a tower is only held up, so unsettled time goes by the last states.
+// canMove reports whether any tower is enabled. Beside one that is down, it stands as
+// it did, like its edges. But a move that passes to such a tower is only held up, so towers that are not at rest go by the last states.
 func (x *settler) canMove() bool {
-	if x.s.Program.KeepsMoving() {
-		return false
-	}
+	byLastStates := x.unsettled || x.s.Program.KeepsMoving()
 	for _, id := range x.stale {
 		x.isStale[id] = false
 		t := &x.tower
 		t.ID, t.Neighbours, t.State, t.View = id, x.s.Graph.Neighbours[id], x.states[id], t.View[:0]
-		if !x.unsettled && (!x.up[id] || slices.ContainsFunc(t.Neighbours, func(n int) bool { return !x.up[n] })) {
+		if !byLastStates && (!x.up[id] || slices.ContainsFunc(t.Neighbours, func(n int) bool { return !x.up[n] })) {
 			continue
 		}
 		for _, n := range t.Neighbours {

@@ -1,4 +1,3 @@
-// Package programs registers the lab's own programs: channels and matching.
 package programs
 
 import (

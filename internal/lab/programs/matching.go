@@ -10,14 +10,10 @@ func init() {
 // points at a partner, and a flag tells others whether that partner points back.
 type matching struct{}
 
-// The variables of a state. The ID never changes: it is there for the monitor.
 const (
-	id = iota
-	partner
+	partner = id + 1 + iota
 	married
 )
-
-const nobody = -1
 
 func (matching) Fields() []string { return []string{"id", "partner", "married"} }
 
@@ -27,11 +23,7 @@ func (matching) Conflict() string {
 }
 
 func (matching) Arbitrary(t *lab.Tower) lab.State {
-	s := lab.State{id: int32(t.ID), partner: nobody, married: t.Rand.Int32N(2)}
-	if i := t.Rand.IntN(len(t.Neighbours) + 1); i < len(t.Neighbours) {
-		s[partner] = int32(t.Neighbours[i])
-	}
-	return s
+	return lab.State{id: int32(t.ID), married: t.Rand.Int32N(2), partner: anyNeighbour(t)}
 }
 
 func (m matching) Enabled(t *lab.Tower) bool { return m.Step(t) != t.State }

@@ -15,7 +15,10 @@ func (c *comparison) unitOf(rate float64) string {
 	if c.s.Swept < 0 {
 		return "fault rate"
 	}
-	kind := c.s.Faults[c.s.Swept].Kind
+	return rateUnit(c.s.Faults[c.s.Swept].Kind, rate)
+}
+
+func rateUnit(kind scenario.Kind, rate float64) string {
 	noun := nouns[kind][1]
 	if rate == 1 {
 		noun = nouns[kind][0]
@@ -115,10 +118,14 @@ func (c *comparison) censored() (sentences []string) {
 		sentences = append(sentences, fmt.Sprintf("Of %d runs in each mode, %d lock-free and %d locking had not converged when they ended, after %v.",
 			c.s.Trials, runs[world.LockFree], runs[world.Locking], c.s.Duration))
 	}
+	moving := "a tower could still move"
+	if c.s.Program.KeepsMoving() {
+		moving = "no tower could move"
+	}
 	unsettled := func(r *measure.Result) bool { return r.Unsettled > 0 }
 	if free, locking := count(c.own.Runs[world.LockFree], unsettled), count(c.own.Runs[world.Locking], unsettled); free+locking > 0 {
 		sentences = append(sentences, fmt.Sprintf("In %d lock-free and %d locking runs there were times with no conflict that were not legitimate: "+
-			"the program said so, or a tower could still move. Those times come from the true states, and not from the monitor.", free, locking))
+			"the program said so, or %s. Convergence and recovery count those times, which come from the true states. Time in violation is the monitor's alone.", free, locking, moving))
 	}
 	if faults != [2]int{} {
 		sentences = append(sentences, fmt.Sprintf("Recoveries still unfinished when their runs ended: %d lock-free, %d locking.", faults[world.LockFree], faults[world.Locking]))

@@ -23,10 +23,15 @@ type comparison struct {
 	figures []*figure
 }
 
-// Comparison reports on the runs of both modes, which are in order of trial.
-func Comparison(s *scenario.Scenario, seed uint64, engine string, results []measure.Result) *Report {
+func newComparison(s *scenario.Scenario, results []measure.Result) *comparison {
 	c := &comparison{s: s, results: results, levels: measure.Levels(s.Rates, results)}
 	c.own, c.figures = &c.levels[slices.Index(s.Rates, s.OwnRate())], figures(s, c.levels)
+	return c
+}
+
+// Comparison reports on the runs of both modes, which are in order of trial.
+func Comparison(s *scenario.Scenario, seed uint64, engine string, results []measure.Result) *Report {
+	c := newComparison(s, results)
 	return &Report{
 		Title: s.Name, Source: s.Source.Text, Answer: c.answer(), Terms: c.terms(), rows: c.rows(seed, engine),
 		Setting: fmt.Sprintf("Program %s on %d towers and %d edges. %d runs of %v on the %s engine, seed %d.",

@@ -84,6 +84,9 @@ func (c *comparison) rows(seed uint64, engine string) (rows [][]string) {
 		}
 		took := r.Convergence
 		add("engine seed trial rate mode converged", engine, seed, r.Trial, r.Rate, r.Mode, !took[measure.Likely].Censored)
+		if c.s.Grid != nil {
+			add(c.s.Grid.Key(), c.s.RowValue())
+		}
 		add("converged_min_ms converged_max_ms true_ms", took[measure.Proven].X, upperEnd(took), took[measure.True].X)
 		for _, q := range quantities {
 			add(q.column, q.of(&r))

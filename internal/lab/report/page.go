@@ -37,6 +37,7 @@ type Term struct{ Name, Meaning string }
 type Section struct {
 	Title, Note string
 	Charts      []chart.Chart
+	HeatMaps    []HeatMap
 	Table       [][]string
 	// Prose says that the table's last column holds phrases.
 	Prose bool

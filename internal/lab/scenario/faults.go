@@ -52,7 +52,7 @@ func (p *parser) fault(n *node) Fault {
 		"for": p.time("for", &f.For, time.Microsecond), "share": p.Float("share", &f.Share, 0, 1),
 	}
 	keys := yamlfile.Keys{
-		"kind": p.Choice("kind", &kind, kindNames[:]...), "rate": rate(&f.Rate), "sweep": list(p, "sweep", &sweep, rate),
+		"kind": p.Choice("kind", &kind, kindNames[:]...), "rate": rate(&f.Rate), "sweep": p.sweep(&sweep, rate),
 		"from": moment("from", &f.From), "until": moment("until", &f.Until),
 		"at": list(p, "at", &f.At, func(to *time.Duration) func(*node) { return moment("at", to) }),
 	}
@@ -77,10 +77,10 @@ func (p *parser) fault(n *node) Fault {
 		p.Fail(n, "until is before from")
 	case f.Kind == Delay && f.By < 0:
 		p.Fail(found["by"], "a delay cannot be negative")
-	case sweep != nil && (p.Swept >= 0 || len(sweep) > maxSweep):
-		p.Fail(found["sweep"], "only one fault may have a sweep, of at most %d rates", maxSweep)
+	case sweep != nil && p.Swept >= 0:
+		f.Rate = p.sweepRows(found["sweep"], len(p.Faults), sweep, f.Rate)
 	case sweep != nil:
-		p.Swept, p.Rates = len(p.Faults), slices.Compact(slices.Sorted(slices.Values(append(sweep, f.Rate))))
+		p.Swept, p.Rates = len(p.Faults), sweepOf(sweep, f.Rate)
 	}
 	return f
 }

@@ -75,8 +75,12 @@ func parse(source Source, dir string) (*Scenario, error) {
 	if found["faults"] != nil {
 		p.faults(found["faults"])
 	}
-	if s.Trials*len(s.Rates) > maxComparisons {
-		p.Fail(cmp.Or(found["trials"], root), "%d trials at each of %d rates are too many: the limit is %d in all", s.Trials, len(s.Rates), maxComparisons)
+	points := len(s.Rates)
+	if s.Grid != nil {
+		points *= len(s.Grid.Values)
+	}
+	if s.Trials*points > maxComparisons {
+		p.Fail(cmp.Or(found["trials"], root), "%d trials at each of %d rates are too many: the limit is %d in all", s.Trials, points, maxComparisons)
 	}
 	if s.Hold >= s.Duration {
 		p.Fail(cmp.Or(found["hold"], root), "hold must be shorter than duration, which is %v", s.Duration)
@@ -89,6 +93,9 @@ func parse(source Source, dir string) (*Scenario, error) {
 	}
 	p.program(cmp.Or(found["program"], root), found["options"], found["hop_rate"])
 	if err := p.Err(); err != nil {
+		return nil, err
+	}
+	if err := s.parseRows(); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -132,7 +139,16 @@ func (p *parser) keys() yamlfile.Keys {
 func (p *parser) topology(n *node) {
 	var kind, file string
 	towers, degree, seed, hubs, hubDegree := 0, 6.0, 1, 0, 50
+	var sweep []float64
+	size := func(to *float64) func(*node) {
+		return func(n *node) {
+			var towers int
+			p.Int("towers", &towers, 2, maxTowers)(n)
+			*to = float64(towers)
+		}
+	}
 	found := p.Mapping(n, "topology", yamlfile.Keys{
+		"sweep":      p.sweep(&sweep, size),
 		"kind":       p.Choice("kind", &kind, "hexagonal", "geometric", "ring"),
 		"file":       p.String("file", &file),
 		"towers":     p.Int("towers", &towers, 2, maxTowers),
@@ -141,7 +157,13 @@ func (p *parser) topology(n *node) {
 		"hubs":       p.Int("hubs", &hubs, 0, 1000),
 		"hub_degree": p.Int("hub_degree", &hubDegree, 1, 1000),
 	})
+	if sweep != nil {
+		towers = int(p.sweepRows(found["sweep"], SweptTowers, sweep, float64(towers)))
+	}
 	switch generated := found["kind"] != nil; {
+	case !generated && sweep != nil:
+		p.Fail(found["sweep"], `a sweep of towers needs "kind" and "towers"`)
+		return
 	case generated == (found["file"] != nil) || generated != (found["towers"] != nil):
 		p.Fail(n, `topology needs either "kind" and "towers", or "file"`)
 		return
@@ -225,8 +247,8 @@ func (p *parser) skewStudy(n *node) {
 }
 
 func (p *parser) checkSkewStudy(n *node) {
-	if p.HopRate == 0 || len(p.Faults) > 0 {
-		p.Fail(n, "a skew study needs a hop_rate, and takes no faults")
+	if p.HopRate == 0 || len(p.Faults) > 0 || p.Grid != nil {
+		p.Fail(n, "a skew study needs a hop_rate, and takes no faults or sweep of towers")
 	}
 	s := p.Skew
 	if turns := float64(s.Processes) * float64(s.Ticks); turns*s.Truth > maxWork || turns*s.Sends*float64(s.Processes) > 10*maxWork {

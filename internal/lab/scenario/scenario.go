@@ -20,6 +20,8 @@ type Source struct {
 	Text string `json:"text"`
 	// Edges are those of the topology file, if Text names one.
 	Edges [][2]string `json:"edges,omitempty"`
+	// Row, unless it is 0, picks one row of its Grid, counted from 1.
+	Row int `json:"row,omitempty"`
 }
 
 // Scenario is a checked experiment. It never changes.
@@ -45,10 +47,12 @@ type Scenario struct {
 	Locking           Locking
 	Clocks            Clocks
 	Faults            []Fault
-	// Swept indexes the fault with a sweep, or else the first with a rate, or is -1.
+	// Swept indexes the first fault with a sweep, or else the first with a rate, or is -1.
 	// Rates are those that it takes, in rising order; with no such fault, just 0.
 	Swept int
 	Rates []float64
+	// Grid is set if it also sweeps the towers, or a second fault.
+	Grid *Grid
 	// Skew is set if this is a skew study.
 	Skew *SkewStudy
 }

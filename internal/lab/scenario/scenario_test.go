@@ -52,7 +52,8 @@ faults:
   - {kind: perturb} # needs "rate"
   - {kind: perturb, at: [1h]} # from 0s to 300ms
   - {kind: perturb, rate: 1, sweep: [2]}
-  - {kind: perturb, rate: 1, sweep: [2]} # only one fault
+  - {kind: perturb, rate: 1, sweep: [2]}
+  - {kind: perturb, rate: 1, sweep: [2]} # may sweep two things
 `
 
 func TestEveryMistakeIsListed(t *testing.T) {

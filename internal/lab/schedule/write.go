@@ -11,13 +11,17 @@ import (
 // fault. Times are nanoseconds from the start of a run.
 func (t *Trial) AppendLines(b []byte) []byte {
 	s, encode := t.Scenario, t.Scenario.Encoder()
+	head := fmt.Sprintf(`{"trial":%d`, t.Number)
+	if s.Source.Row != 0 {
+		head += fmt.Sprintf(`,%q:%g`, s.Grid.Key(), s.RowValue())
+	}
 	for tower, c := range t.Clocks {
-		b = jsonl.AppendString(fmt.Appendf(b, `{"trial":%d,"at":0,"kind":"start","tower":`, t.Number), s.Graph.Names[tower])
+		b = jsonl.AppendString(fmt.Appendf(b, `%s,"at":0,"kind":"start","tower":`, head), s.Graph.Names[tower])
 		b = jsonl.AppendState(append(b, `,"state":`...), encode(t.Initial[tower]))
 		b = fmt.Appendf(b, `,"clock_offset":%d,"clock_drift":%g}`+"\n", c.Offset, c.Drift)
 	}
 	for _, f := range t.Faults {
-		b = fmt.Appendf(b, `{"trial":%d,"at":%d,"kind":"%s"`, t.Number, f.Start, f.Kind)
+		b = fmt.Appendf(b, `%s,"at":%d,"kind":"%s"`, head, f.Start, f.Kind)
 		switch {
 		case f.Kind.Target() == "process":
 			b = fmt.Appendf(b, `,"process":%d`, f.Target)
