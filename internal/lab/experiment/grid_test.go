@@ -53,7 +53,7 @@ topology: {kind: hexagonal, towers: 25, sweep: [16]}`)})
 	if strings.Count(heat, "<span>locking ") != 2 || strings.Contains(heat, "--heat: 0%") {
 		t.Errorf("locking does not have both cells:\n%s", heat)
 	}
-	if want := "violation, over the whole sweep: </b>lock-free wins 0 of 2 points, and locking 2."; !strings.Contains(answerOn(page), want) {
+	if want := "violation, over the whole sweep: lock-free wins 0 of 2 points, and locking 2."; !strings.Contains(answerOn(page), want) {
 		t.Errorf("the answer lacks %q:\n%s", want, answerOn(page))
 	}
 }
