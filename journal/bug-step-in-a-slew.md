@@ -37,6 +37,6 @@ In the days that were left, [no monitor could know](oracle-weather.md#days-with-
 
 **Left.** A slew is flagged from about 60 ms in, so that the noise of probes flags nothing. That, and the gap between two frames at either end, passes for a change of delay.
 A time daemon that slews the nodes' own clocks is not flagged, and counts as their drift.
-A measured clock that has always been out, and gives no offset, still passes for agreeing with a partner's `offset` as the time goes by it: [an open bug](bug-slew-passes-clock.md). So it does for good beside nodes that are as far out.
+A measured clock that had always been out still passed for agreeing with a partner's `offset` as the time went by it, which [was fixed later](bug-slew-passes-clock.md). It still does beside nodes that are as far out.
 
 See `TestASlewDoesNotExcuseAnUnmeasuredClocksStepBack` and `TestASlewMisleadsNothingThatIsKnownOfUnmeasuredClocks`.

@@ -27,5 +27,5 @@ Those `--network` runs had no ramp, and the benchmark rejected nine of the twelv
 ## Wrong guesses
 
 - **That the judge would shrink.** Setbacks and the old checkpoints' readers went, but slow clocks, slews and holds came, and it is a little larger.
-- **That a time which never falls needs nothing of the judge.** A slew of 1/12 is a drift of 83,000 ppm against every clock. It gave false proofs in three ways, and [one is open](bug-slew-passes-clock.md). A slew within `max_drift` did no harm in the oracle, but takes 83 days to undo an hour.
+- **That a time which never falls needs nothing of the judge.** A slew of 1/12 is a drift of 83,000 ppm against every clock. It gave false proofs in three ways, and [one was found late](bug-slew-passes-clock.md). A slew within `max_drift` did no harm in the oracle, but takes 83 days to undo an hour.
 - **That a fix is done when its test passes.** Independent tests found a fault in nearly every group of fixes, several of them regressions. Most lay where the fix met several shards, an upgrade, or a real disk.

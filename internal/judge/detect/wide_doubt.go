@@ -125,7 +125,8 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 	adrift, adriftUntil := exceed(w.places.adrift, w.places.unplaced, t, -1)
 	skewed, until = skewed || outruns || adrift, min(until, outrunsUntil, adriftUntil)
 	claimed, claimedUntil := exceed(w.places.claimsAhead, w.places.claimsBehind, t, w.rule.epsilon)
-	skewed, until = skewed || claimed, min(until, claimedUntil)
+	slews, slewsUntil := exceed(w.places.slewing, w.places.unmeasured, t, -1)
+	skewed, until = skewed || claimed || slews, min(until, claimedUntil, slewsUntil)
 	intolerance, intolerantUntil := w.intolerance.at(t)
 	if intolerance != ground {
 		blur, blurUntil := w.blur.at(t)

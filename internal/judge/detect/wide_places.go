@@ -15,10 +15,12 @@ type places struct {
 	early, late skyline
 	// claimsAhead and claimsBehind are how far from true time the reported offsets reach.
 	claimsAhead, claimsBehind skyline
+	// slewing is raised where some clock is track.Clock.Slewing, and unmeasured where one is not measured.
+	slewing, unmeasured skyline
 }
 
 func (p *places) skylines() []*skyline {
-	return []*skyline{&p.adrift, &p.unplaced, &p.early, &p.late, &p.claimsAhead, &p.claimsBehind}
+	return []*skyline{&p.adrift, &p.unplaced, &p.early, &p.late, &p.claimsAhead, &p.claimsBehind, &p.slewing, &p.unmeasured}
 }
 
 func (p *places) note(c *track.Clock, from, to, epsilon int64) {
@@ -26,6 +28,12 @@ func (p *places) note(c *track.Clock, from, to, epsilon int64) {
 		p.adrift.raise(from, to, 0)
 	} else if c.Unplaced(epsilon) {
 		p.unplaced.raise(from, to, 0)
+	}
+	if c.Slewing {
+		p.slewing.raise(from, to, 0)
+	}
+	if !c.Measured() {
+		p.unmeasured.raise(from, to, 0)
 	}
 	for each := c; each != nil; each = each.Then() {
 		if claim, reports := each.Reported(); reports {
@@ -74,6 +82,8 @@ func (p *places) forget(t int64) {
 // visit follows the predicate's other skylines.
 func (p *places) visit(c *serial.Codec) {
 	for _, s := range p.skylines() {
-		s.visit(c)
+		if c.Since(21) || s != &p.slewing && s != &p.unmeasured {
+			s.visit(c)
+		}
 	}
 }

@@ -15,6 +15,8 @@ type Envelope struct {
 	// From and To are the labels of the first and last event that it covers.
 	From, To int64
 	filled   bool
+	// slewing and unmeasured say that some clock is.
+	slewing, unmeasured bool
 	// believed is against label time, shift holds readings minus labels, and on is by reference.
 	believed, shift extent
 	on              []extentOn
@@ -50,7 +52,7 @@ func (v *Envelope) Include(c *Clock, label, epsilon int64) bool {
 	believed, shift := counted(c.Spread, epsilon), extent{c.Shift, c.Shift}
 	high, low := c.Extent(epsilon)
 	believed.join(extent{high, low})
-	v.Join(&Envelope{From: label, To: label, filled: true, believed: believed, shift: shift, lead: c.Lead()})
+	v.Join(&Envelope{From: label, To: label, filled: true, slewing: c.Slewing, unmeasured: !c.Measured(), believed: believed, shift: shift, lead: c.Lead()})
 	for _, b := range c.Measurements() {
 		v.joinOn(extentOn{b.Ref, counted(b.Range, epsilon)})
 	}
@@ -69,6 +71,7 @@ func (v *Envelope) Join(o *Envelope) {
 		v.believed.join(o.believed)
 		v.shift.join(o.shift)
 	}
+	v.slewing, v.unmeasured = v.slewing || o.slewing, v.unmeasured || o.unmeasured
 	for _, x := range o.on {
 		v.joinOn(x)
 	}
@@ -104,6 +107,9 @@ func (v *Envelope) Clashes(o *Envelope, epsilon int64) bool {
 	if !v.filled || !o.filled || v.To < o.From || o.To < v.From {
 		return false
 	}
+	if v.slewing && o.unmeasured || o.slewing && v.unmeasured {
+		return true
+	}
 	for _, x := range v.on {
 		for _, y := range o.on {
 			if x.ref == y.ref && x.apart(y.extent, epsilon) {
@@ -116,7 +122,7 @@ func (v *Envelope) Clashes(o *Envelope, epsilon int64) bool {
 
 // Visit saves or restores the envelope, which is likely to lie near a label and to resemble another.
 func (v *Envelope) Visit(c *serial.Codec, near int64, like *Envelope) {
-	c.Bools(&v.filled)
+	c.Bools(&v.filled, &v.slewing, &v.unmeasured)
 	serial.Near(c, &v.From, near)
 	serial.Near(c, &v.To, v.From)
 	serial.Ints(c, &v.believed.high, &v.believed.low, &v.shift.high, &v.shift.low)

@@ -67,6 +67,7 @@ func (w *writer) followArrival(m *event.Measurement) {
 
 // describeInSlew withholds what a clock's place against label time would vouch for, while that time is known to be wrong.
 func (w *writer) describeInSlew(c *Clock, m *event.Measurement, epsilon int64) {
+	c.Slewing = m.N > 0
 	switch {
 	case m.N == 0 && w.placed() && (w.refRead != 0 || !w.reports):
 		// Arrivals carry an earlier place along too roughly to compare it with another.
@@ -75,9 +76,6 @@ func (w *writer) describeInSlew(c *Clock, m *event.Measurement, epsilon int64) {
 	case w.placed() && beyond(moved(c.Spread, -w.home.Mid()), epsilon):
 		// Label time passes every clock in turn, which does not show that one that has moved is right.
 		c.Astray, c.sharp = true, false
-	case c.shows == 0:
-		// Nor does it put any beside a clock with no bounds.
-		c.shows = event.MaxTime - 1
 	}
 }
 

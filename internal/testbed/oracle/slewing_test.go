@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -162,18 +161,47 @@ func TestAFalseOffsetExcusesNoSpanThatCameBeforeIt(t *testing.T) {
 // The audit knows of no evidence that shows this skew, so the test reads the verdicts itself.
 func TestASlewThatPassesAMeasuredClockEndsNoDoubt(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "slew-passes-clock")
+	measured, reports := oracle.Manner{Measured: true, Warm: true, Steps: true}, oracle.Manner{Offsets: true}
+	both, lies := oracle.Manner{Measured: true, Warm: true, Offsets: true}, oracle.Manner{Measured: true, Warm: true, Offsets: true, Lies: true}
+	slow := oracle.Mishap{Kind: oracle.Offset, Who: 1, Size: -int64(100 * time.Millisecond)}
+	far := oracle.Mishap{Kind: oracle.PathDown, Who: 1, Size: int64(time.Second / 2)}
+	for name, w := range map[string]oracle.Weather{
+		"a partner with an offset":     {Manners: []oracle.Manner{measured, reports}},
+		"one with nothing":             {Manners: []oracle.Manner{measured, {}}},
+		"one that owns to being slow":  {Manners: []oracle.Manner{measured, reports}, Mishaps: []oracle.Mishap{slow}},
+		"the same, measured from afar": {Manners: []oracle.Manner{measured, both}, Mishaps: []oracle.Mishap{slow, far}},
+		"a false offset of its own":    {Manners: []oracle.Manner{lies, reports}},
+		"a large group":                {Manners: []oracle.Manner{measured, reports}, Bystanders: 16},
+	} {
+		w.Seed, w.Mishaps = 1, append(w.Mishaps, oracle.Mishap{Kind: oracle.Offset, Size: int64(300 * time.Millisecond)})
+		findings, published := watch{restores: 0.02}.audited(returning(w, time.Second/2))
+		if len(findings) > 0 || len(published) == 0 {
+			t.Errorf("%s: %d verdicts, and the audit finds %v", name, len(published), findings)
+		}
+		for _, v := range published {
+			if v.Status != verdict.Uncertain {
+				t.Errorf("%s: the clocks are far apart: %s", name, oracle.Describe(v.Verdict))
+			}
+		}
+	}
+}
+
+func TestAMeasuredClockAgreesWithAnOffsetOnceTheSlewEnds(t *testing.T) {
+	t.Parallel()
 	findings, published := watch{}.audited(returning(oracle.Weather{
-		Seed:    1,
-		Manners: []oracle.Manner{{Measured: true, Warm: true, Steps: true}, {Offsets: true}},
-		Mishaps: []oracle.Mishap{{Kind: oracle.Offset, Size: int64(300 * time.Millisecond)}},
+		Manners: []oracle.Manner{{Measured: true, Warm: true}, {Offsets: true}},
 	}, time.Second/2))
 	if len(findings) > 0 {
 		t.Fatal(findings[0])
 	}
+	// The slew ends at 6.1 s.
+	const settled = oracle.Origin + int64(6200*time.Millisecond)
 	for _, v := range published {
-		if v.Status != verdict.Uncertain {
-			bug.Shows("the clocks are 300 ms apart: %s", oracle.Describe(v.Verdict))
+		if v.Reason == verdict.Skew && v.To > settled {
+			t.Fatal(oracle.Describe(v.Verdict))
 		}
+	}
+	if last := published[len(published)-1]; last.From < settled {
+		t.Fatal("the last verdict is ", oracle.Describe(last.Verdict))
 	}
 }
