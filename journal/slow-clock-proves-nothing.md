@@ -13,7 +13,7 @@ The time stays `clear` or `violated` as before, and only the certainty changes. 
 | Doubt the clock? | Make its predicates `uncertain`, or only withhold proofs | Withhold. Every distant sender would be `uncertain` for good. |
 | The margin | Epsilon plus L; the greater of the two; or L less the partner's | Epsilon plus L. Two senders that are equally late may be one slow clock and one slow path. |
 | Which events count? | All that are saved when the verdict is due, or those up to the start's frame | Up to its frame. Later ones would make certainty depend on the order of saving, and `check` on an export would differ. The cost falls on a process's first state, if that frame is late. |
-| And within that frame? | Up to the start, or all of it | All. Otherwise a first batch that ends at the present is not live, or makes a good clock as slow as the batch is long. Certainty then turns on how one arrival is cut into frames, which is [mended in part](bug-first-batch-cut.md). |
+| And within that frame? | Up to the start, or all of it | All. Otherwise a first batch that ends at the present is not live, or makes a good clock as slow as the batch is long. Certainty then turns on how one arrival is cut into frames, which is [mended](bug-first-batch-cut.md). |
 | A restart | Keep L, or begin again | Begin again. The next incarnation may be on another machine. A copy on another shard gets L from the memo. |
 | A jump | Keep L, or begin again | Begin again. At first one reading that was an hour ahead made L nothing for good. The oracle found that, as a proof that turned on batching. |
 | It was measured before | Count L from the cluster's time, or from its last place | From that place. The first try lost every proof of a restarted sender while the nodes were an hour fast. |
@@ -49,7 +49,7 @@ Good plain senders kept all 216 of their proofs.
 `verify` and the benchmark's referee go by true time and demand no proof, so they needed no change. The audit accepted a proof by epsilon alone, and now allows for L too.
 It also called a proof wrong that went by a message one way and by epsilon the other.
 
-**The oracle's `TurnsOnFraming`** also left out proofs of senders that give offsets or are not live, whatever arrived with them. It now needs a later event of the same arrival that makes the difference.
+**The oracle's `TurnsOnFraming`** also left out proofs of senders that give offsets or are not live, whatever arrived with them. It then needed a later event of the same arrival that made the difference, and has since [gone](bug-first-batch-cut.md).
 
 ## A check of the checkers
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -72,18 +73,19 @@ func (c *sendCommand) send(ctx context.Context, expired *int) (int, error) {
 		}
 		defer file.Close()
 	}
-	_, unseekable := file.Seek(0, io.SeekCurrent)
+	start, unseekable := file.Seek(0, io.SeekCurrent)
 	upload := client.Upload{Live: unseekable != nil, Timeout: c.Timeout, Expired: expired}
+	if c.Seal && upload.Live {
+		return 0, errors.New("--seal reads the events twice, so it needs a file")
+	}
+	ahead := func() io.Reader { return io.NewSectionReader(file, start, math.MaxInt64) }
 	if c.Seal {
-		if upload.Live {
-			return 0, errors.New("--seal reads the events twice, so it needs a file")
-		}
-		if upload.Seal, err = client.FinalLines(file); err != nil {
+		if upload.Seal, err = client.FinalLines(ahead()); err != nil {
 			return 0, err
 		}
-		if _, err := file.Seek(0, io.SeekStart); err != nil {
-			return 0, err
-		}
+	}
+	if !upload.Live {
+		upload.Sequels = client.ReadSequels(ahead())
 	}
 	// A cluster that is not there at all is reported at once, not after the timeout.
 	if err := cluster.Ready(ctx); errors.Is(err, syscall.ECONNREFUSED) {

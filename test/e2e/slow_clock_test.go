@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +82,48 @@ func TestALongFirstRequestIsNoHistory(t *testing.T) {
 		t.Errorf("%s never happened", found[0])
 	}
 	expectText(t, run(t, command(t, nil, "check", "--rules", rules, "--json", writeFile(t, "export.jsonl", export.String())), 1), `"certainty":"possible"`)
+}
+
+// The same again, as a file that takes several requests, and then as its export in other pieces.
+func TestAFileThatIsSentInPiecesIsNoHistory(t *testing.T) {
+	t.Parallel()
+	const slow, lasts = 20 * time.Second, 100 * time.Millisecond
+	first, second := start(t, "[[db-1, db-2]]"), start(t, "[[db-1, db-2]]")
+	expectPossible := func(c *client.Client, how string) {
+		var found []string
+		await.Until(t, "the violation is published", func() bool {
+			found = lines(t, c, client.Query{Status: "violated"})
+			return len(found) > 0
+		})
+		if v, _ := parse(t, found[0]); v.Proven {
+			t.Errorf("%s: %s never happened", how, found[0])
+		}
+	}
+	// It gives its arrival, so that the time that sending takes does not matter.
+	arrived := time.Now().Add(-time.Second)
+	then := arrived.Add(-slow - lasts)
+	var file strings.Builder
+	for i, process := range []string{"db-1", "db-2"} {
+		seq := 0
+		takes := func(at time.Time, channel int) {
+			seq++
+			fmt.Fprintf(&file, `{"process":%q,"seq":%d,"time":%d,"state":{"channel":%d},"arrived":%d}`+"\n", process, seq, at.UnixNano(), channel, arrived.UnixNano())
+		}
+		takes(then, 7)
+		for range 2500 {
+			takes(then.Add(lasts), 1+i)
+		}
+		takes(arrived.Add(-time.Duration(i)*slow), 1+i)
+	}
+	run(t, command(t, first, "send", writeFile(t, "events.jsonl", file.String())), 0)
+	expectPossible(first.Client(), "the file")
+
+	for _, process := range []string{"db-1", "db-2"} {
+		export := slices.Collect(strings.Lines(call(t, first.Nodes[0], "GET /v1/events?process="+process, "").body))
+		send(t, second.Client(), export[:2]...)
+		send(t, second.Client(), export[2:]...)
+	}
+	expectPossible(second.Client(), "its export")
 }
 
 func TestThePageNamesAClockThatMayBeSlow(t *testing.T) {

@@ -29,6 +29,8 @@ type Upload struct {
 	Live bool
 	// Seal lists the lines whose events are marked as last. See FinalLines.
 	Seal map[int]bool
+	// Sequels, if set, tell each request what follows it in the trace. See ReadSequels.
+	Sequels Sequels
 	// Timeout is how long one request is resent before the upload fails.
 	Timeout time.Duration
 	// Expired, if set, counts the events that were passed over because those saved under their numbers have expired.
@@ -72,7 +74,7 @@ func (c *Client) Upload(ctx context.Context, trace io.Reader, options Upload) (i
 	var batch []byte
 	var numbers []int
 	var failure error
-	saved, up := 0, uploader{client: c, timeout: options.Timeout, limit: firstRequest}
+	saved, up := 0, uploader{client: c, timeout: options.Timeout, sequels: options.Sequels, limit: firstRequest}
 	send := func() {
 		for rest := batch; failure == nil && len(numbers) > 0; {
 			var sent []byte
@@ -129,6 +131,7 @@ var newline = []byte("\n")
 type uploader struct {
 	client  *Client
 	timeout time.Duration
+	sequels Sequels
 	limit   int
 	// quickest is the least that a request has taken since the last failure, or 0. What
 	// every request takes, whatever its size, says nothing of the bandwidth.
@@ -142,8 +145,9 @@ func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (s
 	saved, err = u.client.save(ctx, func(node string) (io.ReadCloser, error) {
 		last := min(u.limit, len(lines)) - 1
 		sent = lines[:last+bytes.IndexByte(lines[last:], '\n')+1]
+		body := u.sequels.mark(sent, numbers)
 		began := time.Now()
-		answer, err := u.client.post(ctx, node, sent)
+		answer, err := u.client.post(ctx, node, body)
 		if refusal, answered := errors.AsType[*api.Error](err); err != nil && (!answered || refusal.Code == api.CodeIncomplete) {
 			u.limit, u.quickest = min(u.limit, max(len(sent)/8, leastRequest)), 0
 		} else if err == nil || refusal.Expired > 0 {

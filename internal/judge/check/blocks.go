@@ -25,19 +25,55 @@ type frame struct {
 	end int64
 }
 
+// timed reports whether anything but its own readings says when the frame's events happened.
+func (f *frame) timed() bool { return f.Measured.N > 0 || f.Measured.Arrived != 0 }
+
 // start is an event's time, and whether it was written as a date.
 type start struct {
 	time  int64
 	dated bool
 }
 
+// framer makes frames of the events of some lines.
+type framer struct {
+	events jsonl.Framer
+	// numbers and times hold each event's line in the file, and its time.
+	numbers   []int
+	times     []start
+	standings map[int]event.Standing
+}
+
+func (f *framer) add(ev *event.Event, line int, dated bool) error {
+	if err := f.events.Add(ev, line); err != nil {
+		return err
+	}
+	if ev.Standing != (event.Standing{}) {
+		if f.standings == nil {
+			f.standings = map[int]event.Standing{}
+		}
+		f.standings[line] = ev.Standing
+		f.events.Cut(ev.Process)
+	}
+	f.numbers, f.times = append(f.numbers, line), append(f.times, start{ev.Time, dated})
+	return nil
+}
+
+// flush appends the frames, and begins anew.
+func (f *framer) flush(frames []frame) []frame {
+	for _, made := range f.events.Flush() {
+		first, _ := slices.BinarySearch(f.numbers, made.Lines[0])
+		last, _ := slices.BinarySearch(f.numbers, made.Lines[made.Count-1])
+		frames = append(frames, frame{made, f.times[first], f.standings[f.numbers[last]], f.times[last].time})
+	}
+	*f = framer{numbers: f.numbers[:0], times: f.times[:0]}
+	return frames
+}
+
 // block is a run of lines on its way to being frames.
 type block struct {
-	room  []byte
-	lines *jsonl.Reader
-	// numbers and times hold each event's line in the file, and its time.
-	numbers []int
-	times   []start
+	room   []byte
+	lines  *jsonl.Reader
+	framer framer
 
 	// parsed is signalled once frames and err are set. The frames are those of
 	// the lines before the error.
@@ -47,29 +83,16 @@ type block struct {
 }
 
 func (b *block) parse() {
-	var framer jsonl.Framer
 	var ev event.Event
-	standings := map[int]event.Standing{}
-	b.numbers, b.times = b.numbers[:0], b.times[:0]
 	for b.err = b.lines.Next(&ev); b.err == nil; b.err = b.lines.Next(&ev) {
-		if b.err = framer.Add(&ev, b.lines.Line()); b.err != nil {
+		if b.err = b.framer.add(&ev, b.lines.Line(), b.lines.Dated()); b.err != nil {
 			break
 		}
-		if ev.Standing != (event.Standing{}) {
-			standings[b.lines.Line()] = ev.Standing
-			framer.Cut(ev.Process)
-		}
-		b.numbers, b.times = append(b.numbers, b.lines.Line()), append(b.times, start{ev.Time, b.lines.Dated()})
 	}
 	if errors.Is(b.err, io.EOF) {
 		b.err = nil
 	}
-	b.frames = b.frames[:0]
-	for _, f := range framer.Flush() {
-		i, _ := slices.BinarySearch(b.numbers, f.Lines[0])
-		last, _ := slices.BinarySearch(b.numbers, f.Lines[f.Count-1])
-		b.frames = append(b.frames, frame{f, b.times[i], standings[b.numbers[last]], b.times[last].time})
-	}
+	b.frames = b.framer.flush(b.frames[:0])
 	b.parsed <- struct{}{}
 }
 
@@ -77,7 +100,7 @@ func (b *block) parse() {
 func usefulCores() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // blocks parses a trace on several cores, and yields its frames in order, a
-// block at a time. The blocks depend only on the text, and so do the verdicts.
+// block at a time.
 func blocks(ctx context.Context, trace io.Reader) iter.Seq2[[]frame, error] {
 	return func(yield func([]frame, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)

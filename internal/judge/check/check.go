@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -69,11 +70,23 @@ func RunShowing(ctx context.Context, set *rules.Set, trace io.Reader, quiet func
 	c := newChecker(set, usefulCores(), emit)
 	c.quiet = quiet
 	defer c.history.store.close()
-	for b, parseErr := range inTimeOrder(blocks(ctx, trace)) {
+	overPairs := slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Pairs })
+	for b, parseErr := range inTimeOrder(rejoined(blocks(ctx, trace)), overPairs) {
 		c.detector.Expect(b.toCome)
-		if err := cmp.Or(ctx.Err(), c.take(b.frames), parseErr); err != nil {
+		if err := cmp.Or(ctx.Err(), c.save(b.frames), parseErr); err != nil {
 			return c.Summary, err
 		}
+		// A clock that goes back casts doubt on the lines above, so judging waits for the end of the trace. A large
+		// group waits only if there is such a clock, since each pair that matched once is then swept through all the rest.
+		if b.fall <= int64(set.Epsilon) && c.detector.HasLargeGroup() {
+			if err := c.decide(ctx); err != nil {
+				return c.Summary, err
+			}
+		}
+		c.detector.Trim()
+	}
+	if err := c.decide(ctx); err != nil {
+		return c.Summary, err
 	}
 	err := c.finish(set)
 	return c.Summary, err
@@ -106,7 +119,10 @@ func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) e
 	}
 	c := newChecker(set, 1, emit)
 	defer c.history.store.close()
-	if err := c.take(lined); err != nil {
+	if err := c.save(lined); err != nil {
+		return err
+	}
+	if err := c.decide(context.Background()); err != nil {
 		return err
 	}
 	return c.detector.Finish()
@@ -137,17 +153,14 @@ func (c *checker) publishGroup(g *verdict.GroupClear) {
 	})
 }
 
-// take saves the frames, and decides all that they allow. Time never passes in
+// decide judges all that the saved frames allow. Time never passes in
 // a check: whatever a predicate waits for may stand further down the file.
-func (c *checker) take(frames []frame) error {
-	if err := c.save(frames); err != nil {
-		return err
-	}
+func (c *checker) decide(ctx context.Context) error {
 	c.renewContests()
-	for {
+	for ctx.Err() == nil {
 		if more, err := c.detector.Step(); !more || err != nil {
-			c.detector.Trim()
 			return err
 		}
 	}
+	return ctx.Err()
 }

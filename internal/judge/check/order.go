@@ -23,6 +23,8 @@ const (
 type batch struct {
 	frames []frame
 	toCome int64
+	// fall is the most that a clock goes back in the sorted frames that have neither bounds nor an arrival.
+	fall int64
 }
 
 const noneBehind = math.MaxInt64
@@ -30,18 +32,19 @@ const noneBehind = math.MaxInt64
 // inTimeOrder passes blocks on while they move forward in time. Once one goes back,
 // as when files of single processes were joined, it sorts the rest on disk. The verdicts
 // are the same, but the detector need not read all history again for each process.
-func inTimeOrder(blocks iter.Seq2[[]frame, error]) iter.Seq2[batch, error] {
+// With readAhead it sorts any trace of several blocks, so that the first batch knows the fall of all.
+func inTimeOrder(blocks iter.Seq2[[]frame, error], readAhead bool) iter.Seq2[batch, error] {
 	return func(yield func(batch, error) bool) {
-		s := sorter{latest: map[string]int64{}}
+		s := sorter{latest: map[string]int64{}, highest: map[string]int64{}}
 		defer s.store.close()
 		// The first block is held until the second shows whether it must be sorted too.
 		var held []frame
 		front, first := int64(0), true
 		for frames, err := range blocks {
-			if len(s.pieces) > 0 || slices.ContainsFunc(frames, func(f frame) bool { return f.time < front-disorder }) {
+			if len(s.pieces) > 0 || readAhead && !first || slices.ContainsFunc(frames, func(f frame) bool { return f.time < front-disorder }) {
 				if err := cmp.Or(err, s.put(held), s.put(frames)); err != nil {
 					// A mistake in the first block comes first.
-					yield(batch{held, noneBehind}, err)
+					yield(batch{held, noneBehind, 0}, err)
 					return
 				}
 				held = nil
@@ -54,12 +57,12 @@ func inTimeOrder(blocks iter.Seq2[[]frame, error]) iter.Seq2[batch, error] {
 				held, first = slices.Clone(frames), false
 				continue
 			}
-			if held != nil && !yield(batch{held, noneBehind}, nil) || !yield(batch{frames, noneBehind}, err) {
+			if held != nil && !yield(batch{held, noneBehind, 0}, nil) || !yield(batch{frames, noneBehind, 0}, err) {
 				return
 			}
 			held = nil
 		}
-		if held == nil || yield(batch{held, noneBehind}, nil) {
+		if held == nil || yield(batch{held, noneBehind, 0}, nil) {
 			s.drain(yield)
 		}
 	}
@@ -71,6 +74,9 @@ type sorter struct {
 	pieces []piece
 	// latest holds the time of each process's newest piece.
 	latest map[string]int64
+	// highest holds the greatest reading with which each process has ended a frame that counts for fall.
+	highest map[string]int64
+	fall    int64
 }
 
 // piece is some consecutive frames of one process.
@@ -86,6 +92,7 @@ func (s *sorter) put(frames []frame) error {
 		first := frames[0]
 		b = varint.AppendBytes(b[:0], first.Process)
 		for events := 0; len(frames) > 0 && frames[0].Process == first.Process && events < event.KeyEvents; frames = frames[1:] {
+			s.noteFall(&frames[0])
 			events += frames[0].Count
 			b = appendLined(b, &frames[0])
 		}
@@ -97,6 +104,13 @@ func (s *sorter) put(frames []frame) error {
 		s.pieces = append(s.pieces, piece{s.latest[first.Process], at})
 	}
 	return nil
+}
+
+func (s *sorter) noteFall(f *frame) {
+	if !f.timed() {
+		s.fall = max(s.fall, f.Fall, s.highest[f.Process]-min(f.time, f.end))
+		s.highest[f.Process] = max(s.highest[f.Process], f.end)
+	}
 }
 
 func (s *sorter) drain(yield func(batch, error) bool) {
@@ -118,7 +132,7 @@ func (s *sorter) drain(yield func(batch, error) bool) {
 			if i+1 < len(s.pieces) {
 				toCome = s.pieces[i+1].time
 			}
-			if !yield(batch{frames, toCome}, nil) {
+			if !yield(batch{frames, toCome, s.fall}, nil) {
 				return
 			}
 			frames, events, size = frames[:0], 0, 0

@@ -169,6 +169,16 @@ func (d *Detector) Expect(label int64) {
 	}
 }
 
+// HasLargeGroup reports whether some rule over pairs has so many members that most of its pairs are quiet.
+func (d *Detector) HasLargeGroup() bool {
+	for j := range d.joins {
+		if j.registry != nil && len(j.guests) > fewGuests {
+			return true
+		}
+	}
+	return false
+}
+
 // mergeItem is a guest that may be read up to a label.
 type mergeItem struct {
 	*guest

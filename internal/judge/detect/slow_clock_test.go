@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
@@ -204,13 +203,39 @@ func TestCertaintyDoesNotDependOnHowManyFramesAnArrivalFills(t *testing.T) {
 	}
 }
 
-// check frames each block of a file by itself.
+// A node also cuts a request where a steady clock shows a jump, whether or not it can measure it.
 func TestCertaintyDoesNotDependOnHowAnArrivalIsCut(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "first-batch-cut")
 	for name, c := range firstBatches {
 		if newRig(t, clash).provesFirstBatch(c.readings, func(f *jsonl.Framer, process string, _ func()) { f.Cut(process) }) != c.proven {
-			bug.Shows("%s: certainty is right only if each arrival is framed at once", name)
+			t.Errorf("%s: certainty is right only if each arrival is framed at once", name)
+		}
+	}
+}
+
+// a's first request reaches the present and then leaps an hour. b is 2 s slow.
+func TestALeapInTheRestOfAnArrivalMakesNoHistoryOfIt(t *testing.T) {
+	t.Parallel()
+	for _, cut := range []bool{false, true} {
+		r := newRig(t, clash)
+		var framer jsonl.Framer
+		for i, readings := range [][]int64{{10, 110, 3000, 3_600_000}, {10, 110, 1000}} {
+			name := []string{"a", "b"}[i]
+			for n, at := range readings {
+				if err := framer.Add(r.draft(name, at, ch(int64(1+min(n, 1)*(1+i))), arrived(3001)), 0); err != nil {
+					t.Fatal(err)
+				}
+				if cut {
+					framer.Cut(name)
+				}
+			}
+		}
+		for _, f := range framer.Flush() {
+			r.offer(f.Frame)
+		}
+		r.finish()
+		if got := r.certainties(); !slices.Equal(got, []bool{false}) {
+			t.Errorf("with cut %v the violations are proven: %v, want one that is not", cut, got)
 		}
 	}
 }

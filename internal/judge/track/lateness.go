@@ -12,6 +12,9 @@ import (
 type lateness struct {
 	least int64
 	timed bool
+	// leaps says that a reading yet to come in the present arrival is far past it. That vouches for no clock, and may
+	// hide one that reached the present, so the arrival does not pass for a history. Each frame sets it anew.
+	leaps bool
 	// paced says that a frame was as late as one that arrived paceFor earlier, so that its readings advance as time does.
 	// Until then, frames are compared with one that arrived at since, and was late by then.
 	paced       bool
@@ -32,14 +35,16 @@ const (
 // before a jump do not vouch for later ones.
 func (w *writer) noteLateness(p *Point, m *event.Measurement, epsilon int64) {
 	l, late := &w.lateness, -w.leadBeforeLeap
+	leaps := m.N == 0 && w.reached-max(w.knownError(epsilon), 0) > w.arrivals.ceiling(m.Arrived, 0)
 	if m.N > 0 {
 		late = clampOffset(m.Arrived - p.Time)
-	} else if m.Sequel != 0 && m.Sequel-max(w.knownError(epsilon), 0) <= w.arrivals.ceiling(m.Arrived, 0) {
-		late = min(late, clampOffset(m.Arrived-m.Sequel))
+	} else if !leaps {
+		late = clampOffset(m.Arrived - w.reached)
 	}
 	if p.Flags&Stepped != 0 || w.high-p.Time > epsilon {
 		*l = lateness{paced: l.paced && m.Arrived != 0}
 	}
+	l.leaps = leaps
 	if m.Arrived == 0 {
 		return
 	}
@@ -49,6 +54,13 @@ func (w *writer) noteLateness(p *Point, m *event.Measurement, epsilon int64) {
 	if !l.timed || late < l.least {
 		l.least, l.timed = late, true
 	}
+}
+
+func greatestReading(records []event.Record, sequel int64) int64 {
+	for i := range records {
+		sequel = max(sequel, records[i].Time)
+	}
+	return sequel
 }
 
 func (l *lateness) notePace(late, arrived int64) {
@@ -70,7 +82,7 @@ func (l *lateness) describe(c *Clock) {
 		// It is compared with others from where it was last measured, which may be all the cluster's error.
 		late += c.Shift
 	}
-	c.late, c.live = max(late, 0), late <= liveWithin || l.paced && late <= pacedWithin
+	c.late, c.live = max(late, 0), late <= liveWithin || l.leaps || l.paced && late <= pacedWithin
 }
 
 // visit leaves timed to the caller's flags.

@@ -40,6 +40,9 @@ func AppendEvent(b []byte, ev *event.Event) []byte {
 	if ev.Measured.Arrived != 0 {
 		b = appendTimeField(b, `,"arrived":"`, ev.Measured.Arrived)
 	}
+	if ev.Measured.Sequel != 0 {
+		b = appendTimeField(b, `,"sequel":"`, ev.Measured.Sequel)
+	}
 	if ev.Measured.Slewing {
 		b = append(b, `,"slewing":true`...)
 	}

@@ -22,7 +22,7 @@ const (
 	typical = `{"process":"tower-7","seq":42,"time":1790000000001100000,"hlc":[1790000000001300000,1],"state":{"channel":11},` +
 		`"received":[{"process":"tower-8","seq":90,"time":1790000000001300000,"hlc":[1790000000001300000,0]}]}`
 	everything = `{"process":"t\u00f6wer \"7\"","incarnation":"18446744073709551615","seq":"42","time":"2026-09-21T16:13:20.0011+02:00",` +
-		`"hlc":["1790000000001300001",1],"offset":[-40000,"55000"],"left":9,"contested":[7,"1970-01-01T00:00:01Z"],"gap":true,"last":true,"step":-5,"slewing":true,` +
+		`"hlc":["1790000000001300001",1],"offset":[-40000,"55000"],"left":9,"contested":[7,"1970-01-01T00:00:01Z"],"gap":true,"last":true,"step":-5,"slewing":true,"sequel":8,` +
 		`"state":{"z":null,"big":-9223372036854775808,"on":true,"off":false,"f":2.0,"s":"é","inf":{ "double" : "-Inf" }},` +
 		`"received":[{"process":"b","incarnation":3,"seq":9},{"process":"c","seq":1,"time":7,"hlc":[7,0]}],` +
 		`"measured":{"wall":"1744817139545250561","acked":40,"bounds":[{"ref":5,"lo":-1,"hi":2}]}}`
@@ -53,7 +53,7 @@ func TestEveryFieldIsReadExactly(t *testing.T) {
 			{Stream: event.Stream{Process: "b", Incarnation: 3}, Seq: 9},
 			{Stream: event.Stream{Process: "c", Incarnation: 1}, Seq: 1, Full: true, Time: 7, HLC: event.HLC{L: 7}},
 		},
-		Measured: event.Measurement{Slewing: true, N: 1, Wall: 1744817139545250561, Acked: 40, Bounds: [4]event.Bound{{Ref: 5, Range: event.Range{Lo: -1, Hi: 2}}}},
+		Measured: event.Measurement{Slewing: true, Sequel: 8, N: 1, Wall: 1744817139545250561, Acked: 40, Bounds: [4]event.Bound{{Ref: 5, Range: event.Range{Lo: -1, Hi: 2}}}},
 	}
 	for _, line := range [][]byte{[]byte(everything), AppendEvent(nil, &want)} {
 		var got event.Event

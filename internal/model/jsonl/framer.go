@@ -12,6 +12,8 @@ import (
 type Frame struct {
 	event.Frame
 	Lines []int
+	// Fall is the most by which a reading is below an earlier one of the frame.
+	Fall int64
 }
 
 // Framer groups events into frames, keeping each process's order. A resend, a
@@ -33,8 +35,10 @@ type framing struct {
 	hlc      event.HLC
 	measured event.Measurement
 	listed   bool
-	// top is the open frame's greatest reading. pieces lists the full frames that it continues.
-	top    int64
+	// top is the open frame's greatest reading, and sequel the one that the newest event gave.
+	top, sequel int64
+	fall        int64
+	// pieces lists the finished frames of the present arrival.
 	pieces []piece
 }
 
@@ -66,22 +70,22 @@ func (f *Framer) Add(ev *event.Event, line int) error {
 	}
 	switch {
 	case ev.Incarnation != s.stream.Incarnation || ev.Seq != s.next:
-		f.cut(s)
+		f.endArrival(s)
 		s.stream, s.hlc = ev.Stream, event.HLC{}
 	case !ev.HLC.IsZero() && !s.hlc.Less(ev.HLC):
 		return &LineError{line, fmt.Errorf("hlc [%d,%d] must exceed [%d,%d], the previous one of %q", ev.HLC.L, ev.HLC.C, s.hlc.L, s.hlc.C, ev.Process)}
-	case s.draft != nil && ev.Measured != s.measured:
-		f.cut(s)
+	case ev.Measured.WithoutSequel() != s.measured:
+		f.endArrival(s)
 	case s.draft != nil && s.encoder.Full():
-		s.pieces = append(s.pieces, piece{len(f.done), s.top})
 		f.endFrame(s)
 	}
 	if s.draft == nil {
 		s.draft, _ = drafts.Get().(*draft)
-		s.measured, s.top = ev.Measured, ev.Time
+		s.measured, s.top, s.fall = ev.Measured.WithoutSequel(), ev.Time, 0
 	}
 	s.encoder.Add(ev)
-	s.top = max(s.top, ev.Time)
+	s.top, s.sequel = max(s.top, ev.Time), ev.Measured.Sequel
+	s.fall = max(s.fall, s.top-ev.Time)
 	s.next, s.lines = ev.Seq+1, append(s.lines, line)
 	if !ev.HLC.IsZero() {
 		s.hlc = ev.HLC
@@ -95,20 +99,17 @@ func (f *Framer) Add(ev *event.Event, line int) error {
 	return nil
 }
 
-// Cut ends the process's open frame, if it has one.
+// Cut ends the process's open frame, if it has one. Its arrival may go on.
 func (f *Framer) Cut(process string) {
 	if s := f.streams[process]; s != nil {
-		f.cut(s)
+		f.endFrame(s)
 	}
 }
 
-// cut ends the open frame, and tells the full ones before it what followed them. Bounds say more than that.
-func (f *Framer) cut(s *framing) {
-	if s.draft == nil {
-		return
-	}
+// endArrival ends the open frame, and tells each frame of its arrival what followed. Bounds say more than that.
+func (f *Framer) endArrival(s *framing) {
 	f.endFrame(s)
-	sequel := s.top
+	sequel := s.sequel
 	for _, p := range slices.Backward(s.pieces) {
 		if m := &f.done[p.index].Measured; m.N == 0 {
 			m.Sequel = sequel
@@ -119,7 +120,11 @@ func (f *Framer) cut(s *framing) {
 }
 
 func (f *Framer) endFrame(s *framing) {
-	frame := Frame{s.encoder.Cut(s.spare), slices.Clone(s.lines)}
+	if s.draft == nil {
+		return
+	}
+	s.pieces = append(s.pieces, piece{len(f.done), s.top})
+	frame := Frame{s.encoder.Cut(s.spare), slices.Clone(s.lines), s.fall}
 	s.encoder.Rekey()
 	s.spare, s.lines = frame.Body, s.lines[:0]
 	frame.Body, frame.Measured = slices.Clone(frame.Body), s.measured
@@ -132,7 +137,7 @@ func (f *Framer) endFrame(s *framing) {
 // up their memory.
 func (f *Framer) Flush() []Frame {
 	for _, s := range f.open {
-		f.cut(s)
+		f.endArrival(s)
 		s.listed = false
 	}
 	frames := f.done

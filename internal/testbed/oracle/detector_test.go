@@ -51,6 +51,7 @@ func (d delivery) frames(x *oracle.Execution) []event.Frame {
 		if o.Len() > 0 {
 			f := o.Cut(nil)
 			f.Measured = o.measured
+			f.Measured.Sequel = sequel(x, &f)
 			frames = append(frames, f)
 		}
 	}
@@ -79,6 +80,19 @@ func (d delivery) frames(x *oracle.Execution) []event.Frame {
 		return frames
 	}
 	return interleave(frames, d.burst, rng)
+}
+
+// sequel is what an export says of the rest of a frame's arrival.
+func sequel(x *oracle.Execution, f *event.Frame) (reading int64) {
+	if f.Measured.N > 0 || f.Measured.Arrived == 0 {
+		return 0
+	}
+	for _, e := range x.Events {
+		if e.Saved && e.Stream == f.Stream && e.Seq >= f.Seq+uint64(f.Count) && e.Measured == f.Measured {
+			reading = max(reading, e.Time)
+		}
+	}
+	return reading
 }
 
 // interleave reorders frames, keeping only the order within each process.

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // interval is the events from an opening event to its closing event.
@@ -209,32 +208,6 @@ func (x *Execution) lastJump(start *Event) (seq uint64) {
 		}
 	}
 	return seq
-}
-
-// TurnsOnFraming reports whether a violation's proof holds only if an opening event was framed with
-// later ones that arrived with it, and which show that its clock is less slow.
-func (x *Execution) TurnsOnFraming(v verdict.Verdict) bool {
-	var cited []interval
-	for _, c := range v.Intervals {
-		cited = append(cited, slices.DeleteFunc(x.intervals(c.Process), func(in interval) bool {
-			return in.open().Stream != c.Stream || in.open().Seq != c.Seq
-		})...)
-	}
-	for _, a := range cited {
-		for _, b := range cited {
-			start := b.open()
-			if start == a.open() || start.Measured.Arrived == 0 || start.Measured.N > 0 {
-				continue
-			}
-			since := x.lastJump(start)
-			alone := x.soonest(start, func(e *Event) bool { return since < e.Seq && e.Seq <= start.Seq })
-			together := x.soonest(start, func(e *Event) bool { return e.Seq > start.Seq && e.Measured.Arrived == start.Measured.Arrived })
-			if spare := a.close().Time - start.Time - int64(v.Epsilon); together < spare && spare <= alone {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // soonest returns the least time from a reading to its arrival, among some events of one incarnation.

@@ -301,12 +301,6 @@ func batchesAlike(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.
 	if err != nil {
 		return failed(err), nil
 	}
-	// A node frames together what arrives together. These deliveries need not.
-	for _, list := range [][]verdict.Verdict{plain, verdicts} {
-		for i, v := range list {
-			list[i].Proven = v.Proven && !x.TurnsOnFraming(v)
-		}
-	}
 	if want, got := pairViolations(plain), pairViolations(verdicts); !slices.Equal(want, got) {
 		detail := fmt.Sprintf("only one by one in true order: %q; only otherwise: %q", without(want, got), without(got, want))
 		return []oracle.Finding{{Kind: "delivery matters", Detail: detail}}, verdicts

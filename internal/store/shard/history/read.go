@@ -194,7 +194,7 @@ func (s Source) readMoved(c *Chunk, ref spool.Ref) error {
 }
 
 // Events passes to yield the chunk's events at positions from pos up to end.
-// Each is valid during the call.
+// Each is valid during the call, and has its own sequel, so that they can be cut anywhere.
 func (c *Chunk) Events(pos, end uint64, yield func(*event.Event) error) error {
 	var d event.Decoder
 	var ev event.Event
@@ -205,6 +205,7 @@ func (c *Chunk) Events(pos, end uint64, yield func(*event.Event) error) error {
 				continue
 			}
 			ev = d.Event()
+			ev.Measured.Sequel = d.Sequel()
 			if err := yield(&ev); err != nil {
 				return err
 			}

@@ -68,8 +68,8 @@ func read(ctx context.Context, c *client.Client, process string, towers map[stri
 		} else if err != nil || ev.Seq != uint64(len(t.points))+1 {
 			return errors.Join(fmt.Errorf("%s has no event %d", process, len(t.points)+1), err)
 		}
-		if ev.Measured != *measured {
-			measured = new(ev.Measured)
+		if ev.Measured.WithoutSequel() != *measured {
+			measured = new(ev.Measured.WithoutSequel())
 		}
 		p, here := point{time: ev.Time, hlc: ev.HLC, measured: measured}, name{t, len(t.points)}
 		for _, stamp := range ev.Received {

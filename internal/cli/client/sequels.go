@@ -1,0 +1,81 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+)
+
+// Sequels holds, for each process of a trace, the greatest reading that follows each of its lines in the same arrival.
+// Without it, the first requests of a trace that ends at the present would pass for a history, and be proven by epsilon alone.
+type Sequels map[string][]peak
+
+// peak is the reading of a line that no later one of its arrival reaches. That arrival began at line first.
+type peak struct {
+	first, line int
+	reading     int64
+}
+
+// ReadSequels reads a trace up to any error, which is left for the upload to meet. Events with no `arrived` count as one arrival.
+func ReadSequels(trace io.Reader) Sequels {
+	type arrival struct {
+		incarnation, next uint64
+		measured          event.Measurement
+		first             int
+	}
+	sequels, open := Sequels{}, map[string]*arrival{}
+	var ev event.Event
+	for lines := jsonl.NewReader(trace); lines.Next(&ev) == nil; {
+		if ev.Measured.N > 0 {
+			continue
+		}
+		a, measured := open[ev.Process], ev.Measured.WithoutSequel()
+		if a == nil || a.incarnation != ev.Incarnation || a.next != ev.Seq || a.measured != measured {
+			open[ev.Process] = &arrival{ev.Incarnation, ev.Seq + 1, measured, lines.Line()}
+			continue
+		}
+		a.next++
+		peaks := sequels[ev.Process]
+		for n := len(peaks) - 1; n >= 0 && peaks[n].first == a.first && peaks[n].reading <= ev.Time; n-- {
+			peaks = peaks[:n]
+		}
+		sequels[ev.Process] = append(peaks, peak{a.first, lines.Line(), ev.Time})
+	}
+	return sequels
+}
+
+// after returns the sequel of a process's line, or 0.
+func (s Sequels) after(process string, line int) int64 {
+	peaks := s[process]
+	i := sort.Search(len(peaks), func(i int) bool { return peaks[i].line > line })
+	if i == len(peaks) || peaks[i].first > line {
+		return 0
+	}
+	return peaks[i].reading
+}
+
+// mark gives its sequel to each process's last line in a request. The lines have the given numbers in their trace.
+func (s Sequels) mark(request []byte, numbers []int) []byte {
+	if len(s) == 0 {
+		return request
+	}
+	lines, seen := slices.Collect(bytes.Lines(request)), map[string]bool{}
+	var ev event.Event
+	for i := len(lines) - 1; i >= 0 && len(seen) < len(s); i-- {
+		err := jsonl.ParseEvent(bytes.TrimSpace(lines[i]), &ev)
+		if err != nil || seen[ev.Process] || s[ev.Process] == nil {
+			continue
+		}
+		seen[ev.Process] = true
+		if sequel := s.after(ev.Process, numbers[i]); sequel > ev.Time && ev.Measured.Sequel == 0 {
+			// Writing the event anew could more than double a request, and take it past a proxy's limit.
+			lines[i] = fmt.Appendf(nil, `%s,"sequel":%d}`+"\n", lines[i][:bytes.LastIndexByte(lines[i], '}')], sequel)
+		}
+	}
+	return bytes.Join(lines, nil)
+}
