@@ -62,5 +62,4 @@ So a trace with a `pairs` rule is now always sorted on disk, which shows whether
 ## What is left
 
 - A pipe cannot be read ahead, and a sender that cuts its own backlog need not give `sequel`. Their requests are separate arrivals.
-- In blocks of 5,000 bytes, 40 executions of each world gave the same violations of pair rules, but for one in `boasts`, where messages contradict a false `offset`. There 16 differed in some verdict, mostly in `basis`.
-  The cause was not traced. The suspect is `Clock.belied`, which covers all the events that share a clock with the contradicted one, and so reaches back further in a longer frame.
+- In blocks of 5,000 bytes, 40 executions of each world gave the same violations of pair rules, but for one in `boasts`, where messages contradict a false `offset`. That is [another bug](bug-false-offset-by-order.md).
