@@ -108,17 +108,19 @@ func TestExactlyTheClocksThatChainsShowFarAheadAreAccusedInAnyOrderOfSaving(t *t
 		}
 		shards := []*rig{newRig(t, clash), newRig(t, clash)}
 		for i, r := range shards {
-			r.config.Copied = func(process string) bool { return homes[process] != i }
+			r.config.Cores, r.config.Copied = 2, func(process string) bool { return homes[process] != i }
 			r.restore()
 		}
 		shards[0].dragAll(names...)
 		events, leads := chatter(shards[0], random, names, 4)
 		for slices.ContainsFunc(events, func(left []*event.Event) bool { return len(left) > 0 }) {
 			i := random.IntN(len(names))
-			home, n := homes[names[i]], min(random.IntN(10), len(events[i]))
+			home, n := homes[names[i]], min(random.IntN(24), len(events[i]))
+			var offers []track.Offer
 			for _, ev := range events[i][:n] {
-				shards[home].offer(frameOf(ev))
+				offers = append(offers, track.Offer{Frame: new(frameOf(ev))})
 			}
+			shards[home].offerAll(offers)
 			events[i] = events[i][n:]
 			shards[home].restore()
 			if random.IntN(3) == 0 {

@@ -1,8 +1,6 @@
 package track
 
 import (
-	"math"
-
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -43,7 +41,10 @@ func (d *Deadline) at(e At) int64 {
 func (e At) ownDeadline() int64 { return roundDeadline(e.latest()) }
 
 // farDragged reports whether a reading over farAhead past the newest frame, which begins at pos, may have reached it.
-func (t *Track) farDragged(pos uint64) bool { return t.writer.hlc.L-farAhead > t.At(pos).latest() }
+// A copy's receipts are left to its home.
+func (t *Track) farDragged(pos uint64) bool {
+	return t.writer.hlc.L-farAhead > t.At(pos).latest() && !t.store.copied(t.Name)
+}
 
 // FollowDeadlines passes back the deadlines of a frame that was just saved, and those that waited for it.
 // It calls doubted as TryAccused does.
@@ -57,25 +58,20 @@ func (s *Store) FollowDeadlines(o *Offer, doubted func(from At)) {
 			s.SweepDeadlines(doubted)
 		}
 	}
-	// A copy's receipts are left to its home.
-	if o.farDragged && !s.copied(o.Track.Name) {
-		s.queueOwn(o)
-		s.imposeQueued(doubted)
+	if !o.farDragged {
+		return
 	}
-}
-
-// queueOwn queues the deadlines that a frame gives to its senders, and to the earlier events of its stream.
-func (s *Store) queueOwn(o *Offer) {
-	q, by := &s.deadlines.queue, int64(math.MaxInt64)
-	e := o.Track.At(o.Pos + uint64(o.Frame.Count) - 1)
-	for ; e.OK() && e.Pos() >= o.Pos; e = e.Prev() {
-		by = min(by, e.ownDeadline())
-		q.gather(e, by)
+	if q := &s.deadlines.queue; o.gathered {
+		q.queued = append(q.queued, o.deadlines...)
+	} else {
+		q.gatherFrame(o)
 	}
-	q.flush()
-	if e.OK() && o.Frame.Seq > 1 && e.Chunk.incarnation == o.Frame.Incarnation && e.ownDeadline() > by {
-		s.passBack(new(deadlineOf(e.stamp(), by)), e)
+	// The stream's earlier frames may have been later than this one.
+	if o.overtakes {
+		e := o.Track.At(o.Pos - 1)
+		s.passBack(new(deadlineOf(e.stamp(), o.by)), e)
 	}
+	s.imposeQueued(doubted)
 }
 
 // Impose takes in a deadline from another store. It calls doubted as TryAccused does.
@@ -98,7 +94,8 @@ func (s *Store) impose(d *Deadline, doubted func(from At)) {
 		s.keepDeadline(*d)
 		return
 	}
-	if e := s.saved(d.Sent); e.OK() {
+	t := s.byName[d.Sent.Process]
+	if e := t.named(d.Sent); e.OK() {
 		// A false stamp must put nobody in doubt.
 		if !d.Sent.Full || d.Sent.Time == e.Point().Time {
 			e.weighDeadline(d.at(e), doubted)
@@ -106,7 +103,7 @@ func (s *Store) impose(d *Deadline, doubted func(from At)) {
 		}
 		return
 	}
-	t, awaited := s.byName[d.Sent.Process], s.Awaits(d.Sent)
+	awaited := t == nil || t.Awaits(d.Sent)
 	if awaited {
 		s.keepDeadline(*d)
 	}
@@ -126,8 +123,10 @@ func (s *Store) impose(d *Deadline, doubted func(from At)) {
 	}
 }
 
-// outruns reports whether e's clock is not measured, and read over farAhead past a deadline.
-func (e At) outruns(by int64) bool { return e.Point().Time-farAhead > by && !e.Clock().Measured() }
+// outruns reports whether e's clock read over farAhead past a deadline, and is neither measured nor known to be wrong.
+func (e At) outruns(by int64) bool {
+	return e.Point().Time-farAhead > by && !e.Clock().Measured() && !e.Clock().Astray
+}
 
 func (e At) weighDeadline(by int64, doubted func(from At)) {
 	if !e.outruns(by) {
@@ -171,49 +170,7 @@ func (s *Store) passBack(d *Deadline, e At) {
 // Heeds reports whether another store's deadline may show something new here.
 func (s *Store) Heeds(d Deadline) bool {
 	e := s.saved(d.Sent)
-	return !e.OK() || e.improves(d.By) || e.outruns(d.By) && !e.Clock().Astray
+	return !e.OK() || e.heeds(d.By)
 }
 
-// deadlineQueue turns receipts into deadlines: one for each sender of those that share a chunk and a deadline.
-type deadlineQueue struct {
-	queued []Deadline
-	chunk  *Chunk
-	by     int64
-	// newest is indexed by the chunk's peers.
-	newest []receipt
-}
-
-// receipt is a stamp, and the index of the event that received it.
-type receipt struct {
-	link  event.Link
-	index int
-}
-
-func (q *deadlineQueue) gather(e At, by int64) {
-	table := &e.Chunk.table
-	if e.Chunk != q.chunk || by != q.by {
-		q.flush()
-		q.chunk, q.by, q.newest = e.Chunk, by, append(q.newest, make([]receipt, len(table.Peers))...)
-	}
-	for l := range table.LinksOf(e.Index) {
-		if l.Seq > q.newest[l.Peer].link.Seq {
-			q.newest[l.Peer] = receipt{l, e.Index}
-		}
-	}
-}
-
-func (q *deadlineQueue) flush() {
-	for _, r := range q.newest {
-		if r.link.Seq == 0 {
-			continue
-		}
-		sent := q.chunk.table.Stamp(r.link)
-		if p := &q.chunk.Points[r.index]; !sent.Full {
-			sent.Time, sent.HLC = p.Time, p.HLC
-		}
-		if sent.HLC.L-farAhead > q.by {
-			q.queued = append(q.queued, deadlineOf(sent, q.by))
-		}
-	}
-	q.chunk, q.newest = nil, q.newest[:0]
-}
+func (e At) heeds(by int64) bool { return e.improves(by) || e.outruns(by) }

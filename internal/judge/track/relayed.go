@@ -8,8 +8,11 @@ import (
 )
 
 // saved returns the event that a stamp names, if it is kept.
-func (s *Store) saved(stamp event.Stamp) At {
-	if t := s.byName[stamp.Process]; t != nil {
+func (s *Store) saved(stamp event.Stamp) At { return s.byName[stamp.Process].named(stamp) }
+
+// named is saved for a stamp of this process. t may be nil.
+func (t *Track) named(stamp event.Stamp) At {
+	if t != nil {
 		if pos, saved := t.Position(stamp.Incarnation, stamp.Seq); saved {
 			return t.At(pos)
 		}
