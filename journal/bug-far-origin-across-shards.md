@@ -37,4 +37,4 @@ On three real nodes with three shards, 24 of 24 predicates are now `uncertain`, 
 
 So predicates already caused most of that copying. In the last row, the nodes' CPU time rose from 14 s to 19 s. The Go SDK's usual receipts start no search, and ask for nothing.
 
-**What is left.** The search itself can stop too soon, [on any number of shards](bug-far-origin-unsearched.md).
+**What that left.** The search itself could stop too soon, on any number of shards. [The fix for that](bug-far-origin-unsearched.md) built the first option after all, and removed this copying.

@@ -66,4 +66,4 @@ A clock that is set right as its frames become prompt stays in doubt until such 
 A second test repeated this on three shards: 24 of 24 predicates were `uncertain`. With good clocks, 27 HTTP and Go senders passed 1,000 messages a second across the shards.
 Every verdict was `clear` and no sighting was logged, also with HLCs dragged by an hour and some frames 2.5 s late.
 
-A proof that needs [relays in different shards](bug-far-origin-across-shards.md) was mended later. [One case is left](bug-far-origin-unsearched.md).
+A proof that needs [relays in different shards](bug-far-origin-across-shards.md) was mended later, and so was [one that the search stopped short of](bug-far-origin-unsearched.md).
