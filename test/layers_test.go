@@ -81,12 +81,13 @@ func TestTheSDKNeedsOnlyTheStandardLibrary(t *testing.T) {
 
 func TestTheDetectorDoesNoIO(t *testing.T) {
 	pure := []string{"cmp", "container/heap", "errors", "fmt", "hash/fnv", "hash/maphash", "iter", "maps", "math", "math/bits", "slices", "sort", "strings", "sync", "sync/atomic", "time"}
-	for _, name := range []string{"track", "detect"} {
-		for path, imports := range list(t, "Imports", "internal/judge/"+name) {
-			for _, imported := range imports {
-				if layerOf(imported) < 0 && !slices.Contains(pure, imported) {
-					t.Errorf("%s imports %s", path, imported)
-				}
+	for path, imports := range list(t, "Imports", "internal/judge/...") {
+		if within(path, "judge/check") {
+			continue
+		}
+		for _, imported := range imports {
+			if layerOf(imported) < 0 && !slices.Contains(pure, imported) {
+				t.Errorf("%s imports %s", path, imported)
 			}
 		}
 	}

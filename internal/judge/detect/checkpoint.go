@@ -461,7 +461,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	})
 	serial.Ints(c, &w.inherited)
 	serial.Optional(c, &w.suspects, func(s *suspects) { s.visit(c) })
-	w.sieve.visit(c)
+	w.sieve.Visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)
 	serial.Ints(c, &w.moment, &w.waivedTo)
 	serial.Slice(c, &w.deadEnds, func(mark *uint64) { serial.Ints(c, mark) })
@@ -481,9 +481,9 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 
 func (m *member) visit(d *Detector, c *serial.Codec) {
 	d.store.VisitTrack(c, &m.track)
-	c.Bools(&m.begun, &m.lapse.ongoing, &m.optional)
-	serial.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.oldFloor, &m.lapse.ref, &m.ended, &m.waived)
-	serial.Ints(c, &m.label, &m.began, &m.sought, &m.lapse.since.at, &m.lapse.since.label)
+	c.Bools(&m.begun, &m.lapse.Ongoing, &m.optional)
+	serial.Ints(c, &m.absorbed, &m.hint, &m.floor, &m.oldFloor, &m.lapse.Ref, &m.ended, &m.waived)
+	serial.Ints(c, &m.label, &m.began, &m.sought, &m.lapse.Since.At, &m.lapse.Since.Label)
 	if m.optional {
 		m.stint.visit(c)
 	}

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"github.com/skewmon/skewmon/internal/judge/sieve"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -19,7 +20,7 @@ type member struct {
 	hint, floor, oldFloor uint64
 	// sought is the label for which hint was found.
 	sought int64
-	lapse  lapse
+	lapse  sieve.Lapse
 	ear    ear
 	// ended is the position of the next incarnation, if the search may pass this
 	// one's end, or else 0.
@@ -80,10 +81,10 @@ func (m *member) absorbUpTo(stop uint64) {
 		}
 		if start < plain || !w.sifts() {
 			// Its end may be among the events that are passed over.
-			m.lapse = lapse{}
+			m.lapse = sieve.Lapse{}
 		}
 		if start = max(start, plain); start < e.Index && w.sifts() {
-			m.lapse.follow(&w.sieve, e.Chunk, keys, start, e.Index)
+			m.lapse.Follow(&w.sieve, e.Chunk, keys, holds, start, e.Index)
 		}
 		// A run that takes no label time can still cut an interval, and its last event may be the process's.
 		w.noteClock(prev, from, max(prev.Label(), from)+1)

@@ -80,16 +80,14 @@ type filed struct {
 
 // stayFrom returns the interval that e opens.
 func stayFrom(e track.At, class uint16) stay {
-	earliest, _ := span(e)
 	bound, _ := e.Clock().Primary()
-	return stay{start: e.Label(), earliest: earliest.at, ref: bound.Ref, track: int32(e.Track().Index), class: class, bounded: e.Clock().Sure()}
+	return stay{start: e.Label(), earliest: e.Point().Time - bound.Hi, ref: bound.Ref, track: int32(e.Track().Index), class: class, bounded: e.Clock().Sure()}
 }
 
 // closeAt ends the interval at e.
 func (s *stay) closeAt(e track.At) {
-	_, latest := span(e)
 	bound, _ := e.Clock().Primary()
-	s.closed, s.end, s.latest, s.bounded = true, e.Label(), latest.at, s.bounded && e.Clock().Sure() && s.ref == bound.Ref
+	s.closed, s.end, s.latest, s.bounded = true, e.Label(), e.Point().Time-bound.Lo, s.bounded && e.Clock().Sure() && s.ref == bound.Ref
 }
 
 // over reports whether s plainly ended before o began.

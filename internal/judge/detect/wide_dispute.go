@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/sieve"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -266,7 +267,7 @@ func (a *ear) visit(c *serial.Codec) {
 // prove false forget what they ruled out by them.
 func (d *Detector) distrustOffsets(from track.At) {
 	for _, m := range d.watchersOf(from.Track()).members {
-		m.wide.sieve, m.lapse = nil, lapse{}
+		m.wide.sieve, m.lapse = nil, sieve.Lapse{}
 		m.wide.slack.raise(from.Label(), m.label+1, m.wide.rule.reach())
 	}
 }
