@@ -120,7 +120,7 @@ func (d *Detector) visit(c *serial.Codec) {
 	serial.Slice(c, &d.active, func(r **rule) {
 		if visitRule(r); *r != nil {
 			(*r).listed = true
-			(*r).account.visit(c)
+			(*r).account.Visit(c)
 		}
 	})
 	serial.Slice(c, &d.tenures, func(g *pastTenure) {

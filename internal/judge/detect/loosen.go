@@ -42,21 +42,23 @@ func (d *Detector) loosenWaiting() {
 	}
 	for j := range d.joins {
 		r := j.rule
-		for keep := max(r.credit/2, 0); j.loosening() && r.credit > keep && !d.held(r); {
+		for keep := max(r.account.Credit()/2, 0); j.loosening() && r.account.Credit() > keep && !d.held(r); {
 			if g := j.waiting[0]; j.full() {
-				r.credit -= d.relieve(j)
+				r.account.Charge(d.relieve(j))
 			} else if !g.pending || j.swept == len(j.guests) {
 				if j.waiting, j.swept = j.waiting[1:], 0; g.pending {
 					d.loosen(g)
 				}
-			} else if g.track.Silenced() && len(r.queue) > 0 {
+			} else if g.track.Silenced() && r.account.Waiting() {
 				// Its pairs are old, and would each go ahead of the living ones in the queue.
 				break
 			} else if other := j.guests[j.swept]; other != g && j.owns(g, other) && quiet(g, other) {
-				j.swept, r.credit = j.swept+1, r.credit-workToRaise(g, other)
+				j.swept++
+				r.account.Charge(workToRaise(g, other))
 				d.raise(g, other, math.MinInt64)
 			} else {
-				j.swept, r.credit = j.swept+1, r.credit-1
+				j.swept++
+				r.account.Charge(1)
 			}
 		}
 	}

@@ -92,19 +92,19 @@ func (j *join) merging() bool {
 // merge reads the deferred guests' events, oldest first, for half of the rule's credit.
 func (d *Detector) merge(r *rule) {
 	j := r.join
-	if !j.merging() || r.credit <= 0 {
+	if !j.merging() || r.account.Credit() <= 0 {
 		return
 	}
 	j.registry.clear(d, j)
 	queue := d.mergeQueue(j)
-	for keep := r.credit - max(r.credit/2, len(j.guests)); len(queue) > 0 && r.credit > keep; {
+	for keep := r.account.Credit() - max(r.account.Credit()/2, len(j.guests)); len(queue) > 0 && r.account.Credit() > keep; {
 		g, to := queue[0].guest, queue[0].to
 		pos, label := g.absorbed, g.next
 		g.absorbUpTo(d, min(label+mergeStride, to))
-		r.credit -= readWork * int(g.absorbed-pos)
+		r.account.Charge(readWork * int(g.absorbed-pos))
 		if g.noteUnread(); g.next/event.KeyTime != label/event.KeyTime && g.track.Far(label) {
 			// It has come to another chunk, which is likely to be read from History.
-			r.credit -= jumpWork
+			r.account.Charge(jumpWork)
 		}
 		if g.deferred && g.next <= to {
 			heap.Fix(&queue, 0)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/budget"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -100,7 +101,7 @@ func (y *hearing) catchUp(x *inquiry, t *track.Track, pos uint64) bool {
 	}
 	// A relay that stays late would otherwise cause one with each frame.
 	const restFactor, leastRest = 100, 100 * time.Millisecond
-	x.pursuit, x.review, x.reviewAt = nil, nil, y.now+(restFactor*time.Duration(r.work)*workUnit).Truncate(leastRest)
+	x.pursuit, x.review, x.reviewAt = nil, nil, y.now+(restFactor*time.Duration(r.work)*budget.Unit).Truncate(leastRest)
 	return true
 }
 

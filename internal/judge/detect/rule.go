@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"github.com/skewmon/skewmon/internal/judge/budget"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -41,12 +42,12 @@ type rule struct {
 	// leastWork is about what a short turn costs, and listed says that the rule is in Detector.active.
 	leastWork int
 	listed    bool
-	account
+	account   budget.Account
 }
 
 func (r *rule) compile() {
 	r.matcher.Matcher = (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewSharedMatcher()
-	r.leastWork = leastTurn * workFor(r.matcher.Cost())
+	r.leastWork = budget.LeastTurn * budget.Units(r.matcher.Cost())
 	if r.near = r.matcher.Reach(); r.over == rules.All {
 		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}

@@ -155,7 +155,7 @@ func (t *tally) add(window int64) int64 {
 // counting reports whether this turn has yet to find its share of the tick's quota in the open fold.
 func (t *timeline) counting(h *hand) bool {
 	found := t.rule.meter.in(t.at / stormTick).against(t.fold.Likelihood() == verdict.Unlikely)
-	return int64(len(h.turn.folded)*t.rule.turns) < tickQuota-found
+	return int64(len(h.turn.folded)*t.rule.account.Turns()) < tickQuota-found
 }
 
 // saturated reports whether more violations could add nothing to the open fold.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/budget"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -122,7 +123,7 @@ func (v *via) unjudged() int64 {
 func (v *via) run(h *hand) bool {
 	for all := v.queue; len(v.queue) > 0; v.pop(h.shelf) {
 		item := &v.queue[0]
-		if !h.goesOn(bucketOf(all[0].label), item.label) {
+		if !h.goesOn(budget.BucketOf(all[0].label), item.label) {
 			return true
 		}
 		cites, ok := v.recall(h, item)
