@@ -291,7 +291,7 @@ func (j *join) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &j.recent)
 	serial.Ints(c, &j.due)
 	serial.Ints(c, &j.swept)
-	j.clocks.visit(c, 0)
+	j.clocks.Visit(c, 0)
 	for _, list := range [...]*[]*guest{&j.irregular, &j.waiting} {
 		serial.Slice(c, list, func(g **guest) { serial.Ref(c, g, j.guests, func(g *guest) int { return int(g.index) }) })
 	}

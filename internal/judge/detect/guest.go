@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/envelope"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -39,7 +40,7 @@ type guest struct {
 	closed   int64
 	// Up to label unsure, the join may not show all that matters.
 	unsure int64
-	clocks envelopes
+	clocks envelope.Recent
 	// draggedTo is the label of its last receipt whose HLC was dragged.
 	draggedTo int64
 	leeway    leeway
@@ -212,11 +213,11 @@ func (g *guest) read(d *Detector, to int64) (fresh bool) {
 		}
 		g.absorbed, g.label = e.Pos()+1, e.Label()
 	}
-	if prev.OK() && g.clocks.open {
+	if prev.OK() && g.clocks.Open {
 		g.noteLeeway(prev, g.label)
-		own := g.clocks.current()
+		own := g.clocks.Current()
 		if own.To = max(own.To, g.label); !g.loose {
-			g.rule.join.clocks.current().Join(own)
+			g.rule.join.clocks.Current().Join(own)
 		}
 	}
 	return fresh
@@ -237,7 +238,7 @@ func (g *guest) inspect(prev, e track.At, class uint16) {
 	if class == wild || e.Odd() && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(oddAtFirst) || prev.Class(&g.rule.matcher) == wild) {
 		g.doubt(max(g.label, e.Label()))
 	}
-	if !g.clocks.open && prev.OK() {
+	if !g.clocks.Open && prev.OK() {
 		g.noteClock(prev)
 	}
 	if !prev.OK() || e.Clock() != prev.Clock() {
@@ -269,14 +270,14 @@ func (g *guest) inherit(e track.At) {
 		g.noteReceipt(e)
 		disputed = disputed || !g.track.Calm(0)
 	}
-	if disputed || unheard || g.rule.join.clocks.blurs.MayHideSkew(e.Clock()) || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
+	if disputed || unheard || g.rule.join.clocks.Blurs.MayHideSkew(e.Clock()) || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
 		g.doubt(e.Label())
 	}
 }
 
 func (g *guest) noteClock(e track.At) {
-	g.rule.join.clocks.blurs.Include(e.Clock())
-	if !g.clocks.current().Include(e.Clock(), e.Label(), g.rule.epsilon) {
+	g.rule.join.clocks.Blurs.Include(e.Clock())
+	if !g.clocks.Current().Include(e.Clock(), e.Label(), g.rule.epsilon) {
 		g.doubt(e.Label())
 	}
 	switch ref, ok := e.Clock().Basis(g.rule.epsilon); {
@@ -289,7 +290,7 @@ func (g *guest) noteClock(e track.At) {
 
 // clashes reports whether two guests' clocks may be skewed at a label or later.
 func (g *guest) clashes(other *guest, label int64) bool {
-	return g.clocks.clash(&other.clocks, label, g.rule.epsilon)
+	return g.clocks.Clash(&other.clocks, label, g.rule.epsilon)
 }
 
 // reached returns how far the guest's pairs can be published.
@@ -388,7 +389,7 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 	for _, label := range [...]*int64{&g.closed, &g.mute, &g.Since, &g.To, &g.End, &g.Settled, &g.MeasuredFrom, &g.draggedTo} {
 		serial.Near(c, label, g.label)
 	}
-	g.clocks.visit(c, g.label)
+	g.clocks.Visit(c, g.label)
 	if c.Since(21) {
 		c.Bools(&g.deferred)
 		serial.Near(c, &g.next, g.label)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/envelope"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -37,7 +38,7 @@ type join struct {
 	// forgotten are no longer summed up.
 	decided, forgotten int64
 	// clocks sums up those of all the guests that are not loose.
-	clocks envelopes
+	clocks envelope.Recent
 	// coarseTo is the latest label at which a guest's clock left room for an early chain.
 	coarseTo int64
 	// recent is the label from which the guests' leeways hold.

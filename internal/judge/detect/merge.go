@@ -38,7 +38,7 @@ func (g *guest) defers(d *Detector) bool {
 		return true
 	}
 	first := g.track.Ready(g.absorbed)
-	if first.OK() && !g.clocks.open {
+	if first.OK() && !g.clocks.Open {
 		g.next = first.Label()
 	}
 	// Heartbeats file nothing, and are cheap to read only while they are in memory.

@@ -24,7 +24,7 @@ func (d *Detector) absorbAll(offers []track.Offer) {
 		case depth == 2:
 			prefetch.Object(w.guests[0])
 		default:
-			w.guests[0].clocks.prefetch(depth - 3)
+			w.guests[0].clocks.Prefetch(depth - 3)
 		}
 	}, func(i int) {
 		if t := offers[i].Track; t != nil {
@@ -46,7 +46,7 @@ func (j *join) eachGuest(fetch func(g *guest, depth int), visit func(*guest)) {
 	}, func(i int) { visit(guests[i]) })
 }
 
-func (g *guest) prefetchClocks(depth int) { g.clocks.prefetch(depth) }
+func (g *guest) prefetchClocks(depth int) { g.clocks.Prefetch(depth) }
 
 func (g *guest) prefetchName(depth int) {
 	if depth == 0 {

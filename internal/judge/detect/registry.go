@@ -132,7 +132,7 @@ func (g *registry) clear(d *Detector, j *join) {
 		}
 		running = append(running, each.position())
 		// However many have died, they do not hold the front back.
-		if each.deferred || each.clocks.open || !d.config.Trace && each.track.Silence() < longSilence {
+		if each.deferred || each.clocks.Open || !d.config.Trace && each.track.Silence() < longSilence {
 			live++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/envelope"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -82,7 +83,7 @@ func (d *Detector) review(g *guest) {
 	switch {
 	case g.pending && d.loosensNow(j):
 		d.loosen(g)
-	case !g.pending && !g.loose && !g.clocks.open && g.End == forever && g.To < j.until:
+	case !g.pending && !g.loose && !g.clocks.Open && g.End == forever && g.To < j.until:
 		if patience := d.maxSilence(t); !d.giveUp(t, patience) && j.until != forever {
 			// The newest rules may give no reason to copy it.
 			d.ask(t, patience)
@@ -113,21 +114,21 @@ func (j *join) admits(g *guest) bool {
 
 // compareClocks raises the quiet pairs whose clocks may have been skewed since the last round.
 func (d *Detector) compareClocks(j *join) {
-	if !j.clocks.open || !j.clocks.clashWith(j.clocks.current(), j.rule.epsilon) {
+	if !j.clocks.Open || !j.clocks.ClashWith(j.clocks.Current(), j.rule.epsilon) {
 		return
 	}
 	var suspects []*guest
 	var sum track.Envelope
 	epsilon := j.rule.epsilon
 	j.eachGuest((*guest).prefetchClocks, func(g *guest) {
-		if !g.loose && !g.pending && g.clocks.open && j.clocks.clashWith(g.clocks.current(), epsilon) {
+		if !g.loose && !g.pending && g.clocks.Open && j.clocks.ClashWith(g.clocks.Current(), epsilon) {
 			suspects = append(suspects, g)
-			sum.Join(g.clocks.current())
+			sum.Join(g.clocks.Current())
 		}
 	})
-	var tree envelopeTree
+	var tree envelope.Tree[*guest]
 	if j.graph == nil && len(suspects) > 0 {
-		tree.build(j, &sum, epsilon)
+		j.buildTree(&tree, &sum)
 	}
 	for _, g := range suspects {
 		suspect := func(other *guest) {
@@ -140,7 +141,7 @@ func (d *Detector) compareClocks(j *join) {
 		case j.graph != nil:
 			j.partners(g, suspect)
 		default:
-			tree.search(g.clocks.current(), epsilon, suspect)
+			tree.Search(g.clocks.Current(), epsilon, suspect)
 		}
 	}
 }
@@ -234,8 +235,8 @@ func (d *Detector) tidy(j *join) {
 	if since := min(slowest, j.newest()); since > math.MinInt64+clockMemory {
 		j.forgotten = max(j.forgotten, since-clockMemory)
 	}
-	j.clocks.age(j.forgotten)
-	j.eachGuest((*guest).prefetchClocks, func(g *guest) { g.clocks.age(j.forgotten) })
+	j.clocks.Age(j.forgotten)
+	j.eachGuest((*guest).prefetchClocks, func(g *guest) { g.clocks.Age(j.forgotten) })
 	j.irregular = j.irregular[:0]
 	j.guests = slices.DeleteFunc(j.guests, func(g *guest) bool {
 		if d.spent(g, slowest) {
@@ -267,4 +268,16 @@ func (d *Detector) spent(g *guest, slowest int64) bool {
 		return len(g.neighbours) == 0
 	}
 	return g.Rank == 0 && (w.left() || !j.rule.matches(g.track))
+}
+
+// buildTree takes in the envelopes that clash with the sum of those that will be searched for.
+func (j *join) buildTree(t *envelope.Tree[*guest], sum *track.Envelope) {
+	j.eachGuest((*guest).prefetchClocks, func(g *guest) {
+		for i := 0; i < len(g.clocks.List) && !g.loose; i++ {
+			if own := &g.clocks.List[i]; own.Clashes(sum, j.rule.epsilon) {
+				t.Add(own, g)
+			}
+		}
+	})
+	t.Build()
 }

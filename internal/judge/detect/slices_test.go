@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/envelope"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -53,7 +54,7 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 	random, r, g := rand.New(rand.NewPCG(1, 2)), &rule{terms: terms{epsilon: 5 * ms}}, newRegistry()
 	j := &join{rule: r}
 	for i := range guests + ended {
-		j.guests = append(j.guests, &guest{track: &track.Track{}, begun: true, clocks: envelopes{open: true}})
+		j.guests = append(j.guests, &guest{track: &track.Track{}, begun: true, clocks: envelope.Recent{Open: true}})
 		if i >= guests {
 			j.guests[i].track.Close()
 		}
