@@ -278,7 +278,7 @@ func (j *join) visit(d *Detector, c *serial.Codec) {
 		return
 	}
 	if j.registry != nil {
-		j.registry.visit(d, c)
+		j.registry.Visit(c, len(d.store.Tracks))
 	}
 	for i, g := range j.guests {
 		if g.index = int32(i); c.Reading() {

@@ -62,8 +62,8 @@ func (net *graph) leads(a, b *guest) bool {
 func (g *guest) tellNeighbours(d *Detector) {
 	r, quiets := g.rule, 0
 	r.join.partners(g, func(other *guest) {
-		if other.open.class != never && r.meets(g.open.class, other.open.class) || other.closed > g.open.start-r.reach() {
-			d.alert(g, other, max(g.open.start, other.open.start, other.closed), g.open.start)
+		if other.open.Class != never && r.meets(g.open.Class, other.open.Class) || other.closed > g.open.Start-r.reach() {
+			d.alert(g, other, max(g.open.Start, other.open.Start, other.closed), g.open.Start)
 		}
 		if quiet(g, other) {
 			quiets++

@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/envelope"
+	"github.com/skewmon/skewmon/internal/judge/registry"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -33,11 +34,11 @@ type guest struct {
 	irregular bool
 	// index is its place in the round's GroupClear.
 	index int32
-	// open is its open interval, unless the class is never. Between frames, it is on its
-	// shelf, which it shares with nextOpen. closed is the end of the one before.
-	open     stay
-	nextOpen *guest
-	closed   int64
+	// open is its open interval, unless the class is never. Between frames, it is in the
+	// registry, by node. closed is the end of the one before.
+	open   registry.Interval
+	node   registry.Node
+	closed int64
 	// Up to label unsure, the join may not show all that matters.
 	unsure int64
 	clocks envelope.Recent
@@ -80,7 +81,7 @@ func (d *Detector) guestOf(r *rule, t *track.Track) *guest {
 func newGuest(r *rule) *guest {
 	const early = math.MinInt64
 	return &guest{
-		rule: r, loose: true, label: early, closed: early, unsure: early, draggedTo: early, mute: early, open: stay{class: never},
+		rule: r, loose: true, label: early, closed: early, unsure: early, draggedTo: early, mute: early, open: registry.Interval{Class: never},
 		leeway: leeway{nowhere, nowhere, early},
 		Member: verdict.Member{Since: early, From: early, To: early, End: forever, Settled: forever, MeasuredFrom: forever},
 	}
@@ -127,26 +128,21 @@ func (g *guest) dropPair(other *guest) {
 }
 
 func (g *guest) shelveOpen() {
-	if g.open.class != never && g.rule.join.registry != nil {
-		on := g.rule.join.registry.shelf(g.open.class)
-		g.nextOpen, on.open = on.open, g
+	if g.open.Class != never && g.rule.join.registry != nil {
+		g.rule.join.registry.AddOpen(&g.node, &g.open)
 	}
 }
 
 func (g *guest) unshelveOpen() {
-	if g.open.class != never && g.rule.join.registry != nil {
-		at := &g.rule.join.registry.shelf(g.open.class).open
-		for *at != g {
-			at = &(*at).nextOpen
-		}
-		*at = g.nextOpen
+	if g.open.Class != never && g.rule.join.registry != nil {
+		g.rule.join.registry.RemoveOpen(&g.node)
 	}
 }
 
 // begin makes a loose guest see the events from a position on.
 func (g *guest) begin(pos uint64) {
 	if e := g.track.Ready(pos); e.OK() {
-		g.absorbed, g.begun, g.label, g.closed, g.open = pos, true, math.MinInt64, e.Label(), stay{class: never}
+		g.absorbed, g.begun, g.label, g.closed, g.open = pos, true, math.MinInt64, e.Label(), registry.Interval{Class: never}
 		g.MeasuredFrom = forever
 		g.doubt(e.Label())
 	}
@@ -208,7 +204,7 @@ func (g *guest) read(d *Detector, to int64) (fresh bool) {
 				g.closed = e.Label()
 			}
 			if fresh = class != never && class != wild; fresh {
-				g.open = stayFrom(e, class)
+				g.open = registry.OpenedBy(e, class)
 			}
 		}
 		g.absorbed, g.label = e.Pos()+1, e.Label()
@@ -310,44 +306,29 @@ func (g *guest) stir(d *Detector) {
 	}
 }
 
-// warm fetches what the events from e on will need of the shelves, and returns the position
-// up to which it did. It goes back along all their shelves at once.
+// warm fetches what the events from e on will need of the registry, and returns the position
+// up to which it did.
 func (g *guest) warm(e track.At) uint64 {
-	const batch = 32
-	registry, reach := g.rule.join.registry, g.rule.reach()
 	keys, _ := e.Chunk.Keys(&g.rule.matcher)
-	keys = keys[e.Index:min(e.Index+batch, len(keys))]
-	links, first := make([]link, 0, 4*batch), e.Label()
-	for _, k := range keys {
-		links = registry.heads(links, k.Class(), k.Label(first)-reach, k.Label(first)+reach)
-	}
-	for depth := 0; len(links) > 0 && depth < shelfRoom; depth++ {
-		n := 0
-		for _, to := range links {
-			if to.number >= registry.oldest && to.high >= first-reach {
-				links[n] = registry.at(to.number).before
-				n++
-			}
-		}
-		links = links[:n]
-	}
+	keys = keys[e.Index:min(e.Index+registry.PrefetchBatch, len(keys))]
+	g.rule.join.registry.Prefetch(keys, e.Label(), g.rule.reach())
 	return e.Pos() + uint64(len(keys))
 }
 
-// close ends the open interval at e. It is on its shelf unless it is fresh.
+// close ends the open interval at e. It is in the registry unless it is fresh.
 func (g *guest) close(d *Detector, e track.At, fresh bool) {
-	if g.open.class == never {
+	if g.open.Class == never {
 		return
 	}
-	if g.open.closeAt(e); fresh {
+	if g.open.CloseAt(e); fresh {
 		g.announce(d)
 	} else {
 		g.unshelveOpen()
 	}
-	if j := g.rule.join; j.registry != nil && !j.registry.add(d, j, &g.open) {
-		g.doubt(g.open.end)
+	if j := g.rule.join; j.registry != nil && !j.register(d, &g.open) {
+		g.doubt(g.open.End)
 	}
-	g.open = stay{class: never}
+	g.open = registry.Interval{Class: never}
 }
 
 // announce alerts the pairs that the guest's newest interval concerns.
@@ -358,20 +339,20 @@ func (g *guest) announce(d *Detector) {
 		return
 	}
 	met := j.met[:0]
-	unseen := j.registry.meet(g.rule, &g.open, func(found *stay) {
-		if found.track != nobody && found.track != g.open.track {
+	unseen := j.registry.Meet(&g.open, g.rule.near, g.rule.reach(), g.rule.refute, func(found *registry.Interval) {
+		if found.Track != nobody && found.Track != g.open.Track {
 			met = append(met, found)
 		}
 	})
-	// The order on a shelf is not the same after a restart.
-	slices.SortStableFunc(met, func(a, b *stay) int { return cmp.Compare(a.track, b.track) })
+	// The order in the registry is not the same after a restart.
+	slices.SortStableFunc(met, func(a, b *registry.Interval) int { return cmp.Compare(a.Track, b.Track) })
 	j.met = met
 	for _, found := range met {
-		if other := d.watchers[found.track].guestIn(g.rule); other != nil {
-			d.alert(g, other, max(g.open.start, found.start), g.open.start)
+		if other := d.watchers[found.Track].guestIn(g.rule); other != nil {
+			d.alert(g, other, max(g.open.Start, found.Start), g.open.Start)
 		}
 	}
-	if unseen >= g.open.start-g.rule.reach() {
+	if unseen >= g.open.Start-g.rule.reach() {
 		g.doubt(unseen)
 	}
 }
@@ -379,7 +360,7 @@ func (g *guest) announce(d *Detector) {
 func (g *guest) visit(d *Detector, c *serial.Codec) {
 	d.store.VisitTrack(c, &g.track)
 	serial.Ints(c, &g.absorbed)
-	g.open.visit(d, c, &stay{})
+	g.open.Visit(c, len(d.store.Tracks), &registry.Interval{})
 	serial.Ints(c, &g.label, &g.unsure)
 	c.Bools(&g.begun, &g.loose, &g.pending, &g.irregular)
 	serial.Ints(c, &g.first, &g.Reference)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/envelope"
+	"github.com/skewmon/skewmon/internal/judge/registry"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -27,7 +28,7 @@ type join struct {
 	// number orders a process's guests, in the same way after a restart.
 	number uint32
 	// A `pairs` rule has a registry, and one over neighbours a graph.
-	registry *registry
+	registry *registry.Registry
 	graph    *graph
 	// places has a name for each place that a guest has had, and owned is as in verdict.GroupClear.
 	places []string
@@ -62,13 +63,13 @@ type join struct {
 	irregular []*guest
 	// These are kept from round to round only to spare the collector.
 	clear verdict.GroupClear
-	met   []*stay
+	met   []*registry.Interval
 }
 
 func newJoin(r *rule, number uint32) *join {
 	j := &join{rule: r, number: number, room: rules.MaxRaisedPairs, changed: math.MinInt64, until: forever, decided: math.MinInt64, forgotten: math.MinInt64, coarseTo: math.MinInt64, recent: math.MinInt64 / 2}
 	if r.over == rules.Pairs {
-		j.registry = newRegistry()
+		j.registry = registry.New()
 	} else {
 		j.graph = &graph{}
 	}

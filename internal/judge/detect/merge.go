@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/registry"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -15,7 +16,7 @@ import (
 
 const (
 	// mergeStride is how much of one guest's time is read before the next has its turn.
-	mergeStride = shelfLife / 2
+	mergeStride = registry.StragglerWait / 2
 	// mergePatience is how long a backlog waits for those of the members that stopped when it began.
 	mergePatience = 3 * time.Second
 	// readWork is what merging an event counts for.
@@ -32,7 +33,7 @@ func (g *guest) defers(d *Detector) bool {
 		return false
 	}
 	if len(j.deferred) > 0 {
-		j.registry.news += mergeShare
+		j.registry.News += mergeShare
 	}
 	if g.deferred {
 		return true
@@ -58,8 +59,8 @@ func (g *guest) defers(d *Detector) bool {
 
 // outruns reports whether the guest's newest event is far past the front, or its events come far faster than time passes.
 func (g *guest) outruns() bool {
-	reached, registry := g.track.Reached(), g.rule.join.registry
-	return reached-farAhead > g.next || registry.front != math.MinInt64 && registry.farAhead(reached)
+	reached, index := g.track.Reached(), g.rule.join.registry
+	return reached-registry.MostAhead > g.next || index.Front() != math.MinInt64 && index.FarAhead(reached)
 }
 
 // noteUnread defers the guest if it has events left.
@@ -80,13 +81,13 @@ func (g *guest) position() int64 {
 
 func (j *join) mergeSoon() {
 	if len(j.deferred) > 0 {
-		j.registry.news = len(j.guests)
+		j.registry.News = len(j.guests)
 	}
 }
 
 // merging reports whether any deferred guest may wait only for credit. The join may be nil.
 func (j *join) merging() bool {
-	return j != nil && len(j.deferred) > 0 && j.registry.news >= len(j.guests)
+	return j != nil && len(j.deferred) > 0 && j.registry.News >= len(j.guests)
 }
 
 // merge reads the deferred guests' events, oldest first, for half of the rule's credit.
@@ -95,7 +96,7 @@ func (d *Detector) merge(r *rule) {
 	if !j.merging() || r.account.Credit() <= 0 {
 		return
 	}
-	j.registry.clear(d, j)
+	j.clearRegistry(d)
 	queue := d.mergeQueue(j)
 	for keep := r.account.Credit() - max(r.account.Credit()/2, len(j.guests)); len(queue) > 0 && r.account.Credit() > keep; {
 		g, to := queue[0].guest, queue[0].to
@@ -113,7 +114,7 @@ func (d *Detector) merge(r *rule) {
 		}
 	}
 	if len(queue) == 0 {
-		j.registry.news = 0
+		j.registry.News = 0
 	}
 	j.tidyDeferred()
 }
@@ -129,7 +130,7 @@ func (d *Detector) mergeQueue(j *join) (queue mergeQueue) {
 	for _, g := range j.deferred {
 		to := int64(forever)
 		if awaited != forever && g.outruns() {
-			to = awaited + farAhead/2
+			to = awaited + registry.MostAhead/2
 		}
 		if g.next <= to {
 			queue = append(queue, mergeItem{g, to})
@@ -143,7 +144,7 @@ func (d *Detector) mergeQueue(j *join) (queue mergeQueue) {
 // out those that the others have long passed. A small group has no quiet pairs.
 func (d *Detector) awaitedFrom(j *join) int64 {
 	if d.config.Trace {
-		return j.registry.toCome
+		return j.registry.ToCome
 	}
 	from := int64(forever)
 	// One that went on alone would leave the other backlogs behind.
@@ -152,7 +153,7 @@ func (d *Detector) awaitedFrom(j *join) int64 {
 		return from
 	}
 	for _, g := range j.guests {
-		if t := g.track; g.begun && !t.Closed() && t.Reached()+int64(longSilence) >= j.registry.front {
+		if t := g.track; g.begun && !t.Closed() && t.Reached()+int64(longSilence) >= j.registry.Front() {
 			from = min(from, t.Reached())
 		}
 	}
@@ -163,7 +164,7 @@ func (d *Detector) awaitedFrom(j *join) int64 {
 func (d *Detector) Expect(label int64) {
 	for j := range d.joins {
 		if j.registry != nil {
-			j.registry.toCome = label
+			j.registry.ToCome = label
 			j.mergeSoon()
 		}
 	}

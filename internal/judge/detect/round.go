@@ -32,7 +32,7 @@ func (d *Detector) holdRounds(all bool) {
 // round publishes a join's quiet pairs as far as its guests have come, and dissolves those that have become quiet.
 func (d *Detector) round(j *join) {
 	if j.registry != nil && len(j.guests) > 0 {
-		j.registry.clear(d, j)
+		j.clearRegistry(d)
 	}
 	held := d.heedDrags(j)
 	for _, g := range j.guests {

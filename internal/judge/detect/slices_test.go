@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/envelope"
+	"github.com/skewmon/skewmon/internal/judge/registry"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -15,7 +16,7 @@ import (
 func (d *Detector) SliceRegistries() {
 	for _, r := range d.rules {
 		if r.join != nil && r.join.registry != nil {
-			r.join.registry.slice()
+			r.join.registry.Slice()
 		}
 	}
 }
@@ -29,17 +30,19 @@ func (d *Detector) LimitRaisedPairs(most int) {
 
 // meetAll requires s to meet, without doubt, just those of its class's intervals that it may
 // overlap. It returns how many they are.
-func meetAll(t *testing.T, g *registry, r *rule, s *stay, class []stay) int {
-	var got, want []stay
-	if unseen := g.meet(r, s, func(o *stay) { got = append(got, *o) }); unseen >= s.start-r.reach() {
+func meetAll(t *testing.T, g *registry.Registry, r *rule, s *registry.Interval, class []registry.Interval) int {
+	var got, want []registry.Interval
+	if unseen := g.Meet(s, r.near, r.reach(), r.refute, func(o *registry.Interval) { got = append(got, *o) }); unseen >= s.Start-r.reach() {
 		t.Fatalf("%+v is in doubt up to %d", s, unseen)
 	}
 	for _, o := range class {
-		if !o.over(s, r) && !s.over(&o, r) {
+		if !o.Precedes(s, r.reach(), r.refute) && !s.Precedes(&o, r.reach(), r.refute) {
 			want = append(want, o)
 		}
 	}
-	byStart := func(a, b stay) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.track, b.track)) }
+	byStart := func(a, b registry.Interval) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Track, b.Track))
+	}
 	slices.SortFunc(got, byStart)
 	if slices.SortFunc(want, byStart); !slices.Equal(got, want) {
 		t.Fatalf("%+v met %+v, want %+v", s, got, want)
@@ -51,36 +54,37 @@ func meetAll(t *testing.T, g *registry, r *rule, s *stay, class []stay) int {
 func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 	t.Parallel()
 	const guests, ended, classes, ms = 150, 30, 30_000, int64(time.Millisecond)
-	random, r, g := rand.New(rand.NewPCG(1, 2)), &rule{terms: terms{epsilon: 5 * ms}}, newRegistry()
-	j := &join{rule: r}
+	random, r, g := rand.New(rand.NewPCG(1, 2)), &rule{terms: terms{epsilon: 5 * ms}}, registry.New()
+	j := &join{rule: r, registry: g}
 	for i := range guests + ended {
 		j.guests = append(j.guests, &guest{track: &track.Track{}, begun: true, clocks: envelope.Recent{Open: true}})
 		if i >= guests {
 			j.guests[i].track.Close()
 		}
 	}
-	history, met := map[uint16][]stay{}, 0
-	for g.front < 3200*ms {
+	history, met, added := map[uint16][]registry.Interval{}, 0, int32(0)
+	for g.Front() < 3200*ms {
 		each := slices.MinFunc(j.guests[:guests], func(a, b *guest) int { return cmp.Compare(a.label, b.label) })
 		for to := each.label + random.Int64N(1500*ms); each.label < to; {
-			s := stay{start: each.label, track: int32(g.next), class: holds + uint16(random.IntN(classes)), closed: random.IntN(20) > 0}
-			if s.end = s.start + 1 + random.Int64N(ms/2); random.IntN(50) == 0 {
-				s.end += random.Int64N(3 * briefStay)
+			added++
+			s := registry.Interval{Start: each.label, Track: added, Class: holds + uint16(random.IntN(classes)), Closed: random.IntN(20) > 0}
+			if s.End = s.Start + 1 + random.Int64N(ms/2); random.IntN(50) == 0 {
+				s.End += random.Int64N(3 * registry.Brief)
 			}
-			met += meetAll(t, g, r, &s, history[s.class])
-			if s.closed, each.label = true, s.end; !g.add(&Detector{}, j, &s) {
+			met += meetAll(t, g, r, &s, history[s.Class])
+			if s.Closed, each.label = true, s.End; !j.register(&Detector{}, &s) {
 				t.Fatalf("%+v was not kept", s)
 			}
-			history[s.class] = append(history[s.class], s)
+			history[s.Class] = append(history[s.Class], s)
 		}
-		if g.front > 2500*ms && g.dropped < g.front-1800*ms {
-			t.Fatalf("at %d, the guests that ended hold all since %d", g.front, g.dropped)
+		if g.Front() > 2500*ms && g.Dropped() < g.Front()-1800*ms {
+			t.Fatalf("at %d, the guests that ended hold all since %d", g.Front(), g.Dropped())
 		}
 	}
-	if g.add(&Detector{}, j, &stay{end: g.front + 2*farAhead, class: holds, closed: true}) {
+	if j.register(&Detector{}, &registry.Interval{End: g.Front() + 2*registry.MostAhead, Class: holds, Closed: true}) {
 		t.Error("an interval far ahead of all guests was kept")
 	}
-	if g.slices == nil || met < 10_000 {
-		t.Fatalf("sliced %t, and met %d", g.slices != nil, met)
+	if !g.Sliced() || met < 10_000 {
+		t.Fatalf("sliced %t, and met %d", g.Sliced(), met)
 	}
 }
