@@ -95,7 +95,7 @@ func (w *wide) doubtApart(h *hand) (began int64) {
 		if !w.begun || max(m.began, m.since) > w.moment {
 			if first := m.track.Ready(m.first); first.OK() && first.Clock().FarBehind() {
 				at = first.Label() - min(trails, -first.Clock().Spread.Lo)
-				w.doubts.raise(at, first.Label(), doubtSkew)
+				w.doubts.Raise(at, first.Label(), doubtSkew)
 			}
 		}
 		if !m.optional {

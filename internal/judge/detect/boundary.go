@@ -3,6 +3,7 @@ package detect
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -20,7 +21,7 @@ type leavings struct {
 }
 
 // noBoundary is before all time.
-var noBoundary = leavings{boundary{label: ground, reading: ground}, ground, ground}
+var noBoundary = leavings{boundary{label: skyline.Ground, reading: skyline.Ground}, skyline.Ground, skyline.Ground}
 
 // with adds a leaving.
 func (l leavings) with(o boundary) leavings {
@@ -74,7 +75,7 @@ func (w *wide) labelled(b boundary, cites []cite) (earliest, latest int64) {
 
 // margin is how far apart the labels of a boundary and of a member's event near the moment must be, to show their order.
 func (w *wide) margin(b boundary) int64 {
-	return w.marginFor(b.slack + max(w.slack.highest(w.moment, w.moment+w.rule.reach()), 0))
+	return w.marginFor(b.slack + max(w.slack.Highest(w.moment, w.moment+w.rule.reach()), 0))
 }
 
 // marginFor is that of two labels whose slacks add up to the given one.

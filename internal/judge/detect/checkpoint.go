@@ -472,7 +472,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	})
 	serial.Slice(c, &w.messages, c.String)
 	for _, s := range w.skylines() {
-		s.visit(c)
+		s.Visit(c)
 	}
 	w.references.visit(c)
 	w.places.visit(c)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -16,7 +17,7 @@ type references []reference
 // reference holds how far some clock is certainly ahead of it, and how far some clock is behind.
 type reference struct {
 	id            uint64
-	ahead, behind skyline
+	ahead, behind skyline.Skyline
 }
 
 // grainOf returns a mask for rounding outwards, which keeps the skylines of steady clocks flat.
@@ -29,8 +30,8 @@ func (rs *references) note(c *track.Clock, from, to, epsilon int64) {
 		if i < 0 {
 			i, *rs = len(*rs), append(*rs, reference{id: b.Ref})
 		}
-		(*rs)[i].ahead.raise(from, to, b.Lo&^grain)
-		(*rs)[i].behind.raise(from, to, -(b.Hi | grain))
+		(*rs)[i].ahead.Raise(from, to, b.Lo&^grain)
+		(*rs)[i].behind.Raise(from, to, -(b.Hi | grain))
 	}
 }
 
@@ -38,8 +39,8 @@ func (rs *references) note(c *track.Clock, from, to, epsilon int64) {
 func (rs references) skewedAt(t, epsilon int64) (skewed bool, until int64) {
 	until = math.MaxInt64
 	for _, r := range rs {
-		high, highUntil := r.ahead.at(t)
-		low, lowUntil := r.behind.at(t)
+		high, highUntil := r.ahead.At(t)
+		low, lowUntil := r.behind.At(t)
 		skewed, until = skewed || high+low > epsilon, min(until, highUntil, lowUntil)
 	}
 	return skewed, until
@@ -47,8 +48,8 @@ func (rs references) skewedAt(t, epsilon int64) (skewed bool, until int64) {
 
 func (rs *references) forget(t int64) {
 	for i := range *rs {
-		(*rs)[i].ahead.forget(t)
-		(*rs)[i].behind.forget(t)
+		(*rs)[i].ahead.Forget(t)
+		(*rs)[i].behind.Forget(t)
 	}
 	*rs = slices.DeleteFunc(*rs, func(r reference) bool { return len(r.ahead) <= 1 })
 }
@@ -56,7 +57,7 @@ func (rs *references) forget(t int64) {
 func (rs *references) visit(c *serial.Codec) {
 	serial.Slice(c, (*[]reference)(rs), func(r *reference) {
 		serial.Ints(c, &r.id)
-		r.ahead.visit(c)
-		r.behind.visit(c)
+		r.ahead.Visit(c)
+		r.behind.Visit(c)
 	})
 }

@@ -18,7 +18,7 @@ func (r *rule) reaches(end, e track.At) bool {
 // staggerFrom is stagger for an event at label t, and any that may yet be read at the same time.
 func (p *places) staggerFrom(t int64) int64 {
 	to := t + longestStagger
-	return min(max(p.early.highest(t, to)+p.late.highest(t, to), 0), longestStagger)
+	return min(max(p.early.Highest(t, to)+p.late.Highest(t, to), 0), longestStagger)
 }
 
 // staggered lists the members that left out of reach of the new one's first label, but not of its first reading.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -20,14 +21,14 @@ type unjoined struct {
 
 // unsureTo returns the label after which every member has surely joined.
 func (w *wide) unsureTo() int64 {
-	if w.joined == ground {
+	if w.joined == skyline.Ground {
 		return math.MinInt64
 	}
 	return w.joined + w.joiningTime()
 }
 
 func (w *wide) lastJoining() int64 {
-	last := int64(ground)
+	last := int64(skyline.Ground)
 	for _, m := range w.members {
 		if m.optional {
 			last = max(last, m.since)

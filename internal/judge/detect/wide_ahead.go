@@ -15,7 +15,7 @@ func (m *member) passEnd(label int64) {
 	if last := m.track.At(m.absorbed - 1); (m.ended == 0 || m.ended == m.absorbed) && last.OK() {
 		m.ended = m.absorbed
 		if m.wide.noteClock(last, m.label, label); last.Has(track.Bad) {
-			m.wide.doubts.raise(m.label, label, doubtSkew)
+			m.wide.doubts.Raise(m.label, label, doubtSkew)
 		}
 	}
 }
@@ -24,7 +24,7 @@ func (m *member) passEnd(label int64) {
 // The search may have passed its end before that, and left the time uncovered.
 func (m *member) waive(h *hand, known, covered int64) {
 	w := m.wide
-	w.doubts.raise(m.label, known, doubtGap)
+	w.doubts.Raise(m.label, known, doubtGap)
 	if m.label < known {
 		w.waivedTo = max(w.waivedTo, known)
 	}

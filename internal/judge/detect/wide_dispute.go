@@ -103,8 +103,8 @@ func (w *wide) comb(h *hand, known int64) int64 {
 		}
 		c.add(i, max(m.ear.combed, m.ear.next))
 	}
-	if slack := w.slack.highest(w.moment, forever); slack < w.rule.reach() && !w.reported {
-		c.ahead = w.places.early.highest(w.moment, forever) + slack + w.rule.labelError()
+	if slack := w.slack.Highest(w.moment, forever); slack < w.rule.reach() && !w.reported {
+		c.ahead = w.places.early.Highest(w.moment, forever) + slack + w.rule.labelError()
 	}
 	// The search for witnesses must get its turns too.
 	if w.combedTo(c.teeth, known) <= w.moment+longestFold {
@@ -203,7 +203,7 @@ func (m *member) listen(y *hearing, known int64) int64 {
 			to = min(max(e.Label(), from+1), known)
 		}
 		if len(y.disputes) > 0 {
-			w.doubts.raise(from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to), doubtSkew)
+			w.doubts.Raise(from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to), doubtSkew)
 		}
 		if e.OK() && !y.follow(&a.inquiry, e, m.mayEndChain(e)) {
 			return min(known, from)
@@ -213,7 +213,7 @@ func (m *member) listen(y *hearing, known int64) int64 {
 			e.EarlyStamps(y.epsilon, func(s event.Stamp) { disputed = disputed || y.sender(s.Process, e) != nil })
 		}
 		if disputed {
-			w.doubts.raise(from, to, doubtSkew)
+			w.doubts.Raise(from, to, doubtSkew)
 		}
 		if !e.OK() || e.Label() >= known {
 			return known
@@ -245,12 +245,12 @@ func (m *member) mayEndChain(e track.At) bool {
 	}
 	from, to := e.Label(), e.Label()+w.rule.epsilon
 	// A clock that was once known well has little blur, however wide its bounds are now.
-	slack := w.slack.highest(from, to)
+	slack := w.slack.Highest(from, to)
 	if w.reported || slack >= w.rule.reach() {
 		return true
 	}
-	return (slack > w.rule.epsilon/4 || w.blur.highest(from, to) > w.rule.epsilon/2) &&
-		w.rule.leavesRoom(event.Range{Hi: w.places.early.highest(from, to) + slack}, e.Clock().Spread)
+	return (slack > w.rule.epsilon/4 || w.blur.Highest(from, to) > w.rule.epsilon/2) &&
+		w.rule.leavesRoom(event.Range{Hi: w.places.early.Highest(from, to) + slack}, e.Clock().Spread)
 }
 
 func (a *ear) visit(c *serial.Codec) {
@@ -268,7 +268,7 @@ func (a *ear) visit(c *serial.Codec) {
 func (d *Detector) distrustOffsets(from track.At) {
 	for _, m := range d.watchersOf(from.Track()).members {
 		m.wide.sieve, m.lapse = nil, sieve.Lapse{}
-		m.wide.slack.raise(from.Label(), m.label+1, m.wide.rule.reach())
+		m.wide.slack.Raise(from.Label(), m.label+1, m.wide.rule.reach())
 	}
 }
 
@@ -276,7 +276,7 @@ func (d *Detector) distrustOffsets(from track.At) {
 func (d *Detector) doubtClock(from track.At) {
 	w := d.watchersOf(from.Track())
 	for _, m := range w.members {
-		m.wide.doubts.raise(from.Label(), m.label+1, doubtSkew)
+		m.wide.doubts.Raise(from.Label(), m.label+1, doubtSkew)
 	}
 	for _, g := range w.guests {
 		if g.begun {

@@ -3,6 +3,7 @@ package detect
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -22,27 +23,27 @@ const (
 func (w *wide) noteClock(e track.At, from, to int64) {
 	clock := e.Clock()
 	high, low := clock.ExtentBesideClaims(w.rule.epsilon)
-	w.ahead.raise(from, to, high)
-	w.behind.raise(from, to, -low)
+	w.ahead.Raise(from, to, high)
+	w.behind.Raise(from, to, -low)
 	if mid, ok := clock.Middle(w.rule.epsilon); ok {
-		w.midAhead.raise(from, to, mid)
-		w.midBehind.raise(from, to, -mid)
+		w.midAhead.Raise(from, to, mid)
+		w.midBehind.Raise(from, to, -mid)
 	}
 	w.references.note(clock, from, to, w.rule.epsilon)
 	w.places.note(clock, from, to, w.rule.epsilon)
 	lead := clock.Lead()
 	if lead.Shown() != 0 {
-		w.leading.raise(from, to, lead.Shown())
+		w.leading.Raise(from, to, lead.Shown())
 	}
-	w.trailing.raise(from, to, -lead.Allowed())
+	w.trailing.Raise(from, to, -lead.Allowed())
 	if most, limited := clock.Tolerates(w.rule.epsilon); limited {
-		w.intolerance.raise(from, to, -most)
+		w.intolerance.Raise(from, to, -most)
 	}
 	// A clock that is astray and sharp already counts by its worst ends.
 	if blur := clock.Blur(w.rule.epsilon); blur > w.rule.epsilon/2 {
-		w.blur.raise(from, to, blur|grainOf(w.rule.epsilon))
+		w.blur.Raise(from, to, blur|grainOf(w.rule.epsilon))
 	} else if !clock.Astray {
-		w.blur.raise(from, to, min(blur|grainOf(w.rule.epsilon), w.rule.epsilon/2))
+		w.blur.Raise(from, to, min(blur|grainOf(w.rule.epsilon), w.rule.epsilon/2))
 	}
 	if clock.Bounded() {
 		w.reported, w.measuring = w.reported || !clock.Measured(), w.measuring || clock.Measured()
@@ -66,11 +67,11 @@ func (w *wide) noteDoubts(prev, e track.At) {
 		if blames(prev, track.Bad) || blames(e, track.Bad|track.Stepped) {
 			doubt = doubtSkew
 		}
-		w.doubts.raise(from, max(to, from+1), doubt)
+		w.doubts.Raise(from, max(to, from+1), doubt)
 	case prev.Has(track.Unknown) || e.Has(track.Break):
-		w.doubts.raise(from, to, doubtGap)
+		w.doubts.Raise(from, to, doubtGap)
 	case prev.Class(&w.rule.matcher) == wild:
-		w.doubts.raise(from, to, doubtError+w.messageIndex(prev))
+		w.doubts.Raise(from, to, doubtError+w.messageIndex(prev))
 	}
 }
 
@@ -89,7 +90,7 @@ func (w *wide) messageIndex(e track.At) int64 {
 // doubtAt returns the condition that the skylines give the moment t, and until
 // when it lasts, which is at most limit.
 func (w *wide) doubtAt(t, limit int64) (condition, int64) {
-	doubt, until := w.doubts.at(t)
+	doubt, until := w.doubts.At(t)
 	limit = min(limit, until)
 	skewed, until := w.skewedAt(t)
 	for until < limit {
@@ -113,23 +114,23 @@ func (w *wide) doubtAt(t, limit int64) (condition, int64) {
 }
 
 func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
-	high, highUntil := w.ahead.at(t)
-	low, lowUntil := w.behind.at(t)
-	midHigh, midHighUntil := w.midAhead.at(t)
-	midLow, midLowUntil := w.midBehind.at(t)
+	high, highUntil := w.ahead.At(t)
+	low, lowUntil := w.behind.At(t)
+	midHigh, midHighUntil := w.midAhead.At(t)
+	midLow, midLowUntil := w.midBehind.At(t)
 	apart := max(high+low, midHigh+low, high+midLow)
 	skewed, until = apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
 	shown, shownUntil := w.references.skewedAt(t, w.rule.epsilon)
 	skewed, until = skewed || shown, min(until, shownUntil)
-	outruns, outrunsUntil := exceed(w.leading, w.trailing, t, w.rule.epsilon)
-	adrift, adriftUntil := exceed(w.places.adrift, w.places.unplaced, t, -1)
+	outruns, outrunsUntil := skyline.Exceed(w.leading, w.trailing, t, w.rule.epsilon)
+	adrift, adriftUntil := skyline.Exceed(w.places.adrift, w.places.unplaced, t, -1)
 	skewed, until = skewed || outruns || adrift, min(until, outrunsUntil, adriftUntil)
-	claimed, claimedUntil := exceed(w.places.claimsAhead, w.places.claimsBehind, t, w.rule.epsilon)
-	slews, slewsUntil := exceed(w.places.slewing, w.places.unmeasured, t, -1)
+	claimed, claimedUntil := skyline.Exceed(w.places.claimsAhead, w.places.claimsBehind, t, w.rule.epsilon)
+	slews, slewsUntil := skyline.Exceed(w.places.slewing, w.places.unmeasured, t, -1)
 	skewed, until = skewed || claimed || slews, min(until, claimedUntil, slewsUntil)
-	intolerance, intolerantUntil := w.intolerance.at(t)
-	if intolerance != ground {
-		blur, blurUntil := w.blur.at(t)
+	intolerance, intolerantUntil := w.intolerance.At(t)
+	if intolerance != skyline.Ground {
+		blur, blurUntil := w.blur.At(t)
 		// While one is astray, ranges must rule skew out.
 		astray := -intolerance <= w.rule.epsilon/2
 		skewed, until = skewed || blur > -intolerance || astray && apart+blur > w.rule.epsilon, min(until, blurUntil)

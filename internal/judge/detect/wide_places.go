@@ -4,56 +4,46 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
 // places sums up how a group's clocks stand against true time and against their labels.
 type places struct {
 	// adrift is raised where some clock is track.Clock.Adrift, and unplaced likewise.
-	adrift, unplaced skyline
+	adrift, unplaced skyline.Skyline
 	// early is the most that a reading is ahead of its label, and late the most that one is behind.
-	early, late skyline
+	early, late skyline.Skyline
 	// claimsAhead and claimsBehind are how far from true time the reported offsets reach.
-	claimsAhead, claimsBehind skyline
+	claimsAhead, claimsBehind skyline.Skyline
 	// slewing is raised where some clock is track.Clock.Slewing, and unmeasured where one is not measured.
-	slewing, unmeasured skyline
+	slewing, unmeasured skyline.Skyline
 }
 
-func (p *places) skylines() []*skyline {
-	return []*skyline{&p.adrift, &p.unplaced, &p.early, &p.late, &p.claimsAhead, &p.claimsBehind, &p.slewing, &p.unmeasured}
+func (p *places) skylines() []*skyline.Skyline {
+	return []*skyline.Skyline{&p.adrift, &p.unplaced, &p.early, &p.late, &p.claimsAhead, &p.claimsBehind, &p.slewing, &p.unmeasured}
 }
 
 func (p *places) note(c *track.Clock, from, to, epsilon int64) {
 	if c.Adrift(epsilon) {
-		p.adrift.raise(from, to, 0)
+		p.adrift.Raise(from, to, 0)
 	} else if c.Unplaced(epsilon) {
-		p.unplaced.raise(from, to, 0)
+		p.unplaced.Raise(from, to, 0)
 	}
 	if c.Slewing {
-		p.slewing.raise(from, to, 0)
+		p.slewing.Raise(from, to, 0)
 	}
 	if !c.Measured() {
-		p.unmeasured.raise(from, to, 0)
+		p.unmeasured.Raise(from, to, 0)
 	}
 	for each := c; each != nil; each = each.Then() {
 		if claim, reports := each.Reported(); reports {
-			p.claimsAhead.raise(from, to, claim.Hi)
-			p.claimsBehind.raise(from, to, -claim.Lo)
+			p.claimsAhead.Raise(from, to, claim.Hi)
+			p.claimsBehind.Raise(from, to, -claim.Lo)
 		}
 	}
-	p.early.raise(from, to+1, c.Shift|grainOf(epsilon))
-	p.late.raise(from, to+1, -c.Shift|grainOf(epsilon))
-}
-
-// exceed reports whether two skylines add up to over a limit at t, and until when that stays so at least.
-// The first is mostly at the ground.
-func exceed(rare, other skyline, t, limit int64) (over bool, until int64) {
-	height, until := rare.at(t)
-	if height == ground {
-		return false, until
-	}
-	more, moreUntil := other.at(t)
-	return height+more > limit, min(until, moreUntil)
+	p.early.Raise(from, to+1, c.Shift|grainOf(epsilon))
+	p.late.Raise(from, to+1, -c.Shift|grainOf(epsilon))
 }
 
 // longestStagger is the most history that is kept for labels that lie apart. Only a bad clock's are further.
@@ -62,20 +52,20 @@ const longestStagger = int64(5 * time.Second)
 // stagger returns how far apart the labels of equal readings may be around t. The labels of
 // distant senders are corrected by less than those of near ones, if the cluster's time is off.
 func (p *places) stagger(t int64) int64 {
-	early, _ := p.early.at(t)
-	late, _ := p.late.at(t)
+	early, _ := p.early.At(t)
+	late, _ := p.late.At(t)
 	return min(max(early+late, 0), longestStagger)
 }
 
 // since returns how long before an opening at label t the event was read, at least.
 func (p *places) since(e track.At, t int64) int64 {
-	late, _ := p.late.at(t)
+	late, _ := p.late.At(t)
 	return t - e.Label() - max(e.Clock().Shift+late, 0)
 }
 
 func (p *places) forget(t int64) {
 	for _, s := range p.skylines() {
-		s.forget(t)
+		s.Forget(t)
 	}
 }
 
@@ -83,7 +73,7 @@ func (p *places) forget(t int64) {
 func (p *places) visit(c *serial.Codec) {
 	for _, s := range p.skylines() {
 		if c.Since(21) || s != &p.slewing && s != &p.unmeasured {
-			s.visit(c)
+			s.Visit(c)
 		}
 	}
 }

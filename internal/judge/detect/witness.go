@@ -47,7 +47,7 @@ func (w *wide) openingSlack() int64 {
 	if !w.rule.refute {
 		return w.rule.reach()
 	}
-	return min(w.rule.reach(), w.slack.highest(w.moment, w.moment+w.rule.reach())+w.rule.labelError())
+	return min(w.rule.reach(), w.slack.Highest(w.moment, w.moment+w.rule.reach())+w.rule.labelError())
 }
 
 // nextCandidate returns the label, at most end, of the next opening after the moment
