@@ -75,7 +75,7 @@ func (w *wide) labelled(b boundary, cites []cite) (earliest, latest int64) {
 
 // margin is how far apart the labels of a boundary and of a member's event near the moment must be, to show their order.
 func (w *wide) margin(b boundary) int64 {
-	return w.marginFor(b.slack + max(w.slack.Highest(w.moment, w.moment+w.rule.reach()), 0))
+	return w.marginFor(b.slack + max(w.clocks.Slack(w.moment, w.moment+w.rule.reach()), 0))
 }
 
 // marginFor is that of two labels whose slacks add up to the given one.
@@ -130,7 +130,7 @@ func (w *wide) clearsBoundaries(h *hand, cites []cite) (clears bool, awaited *tr
 		return false, nil
 	}
 	for _, m := range w.roster.waiting {
-		if m.since > from+w.rule.reach()+max(w.places.staggerFrom(from), longestSpan) {
+		if m.since > from+w.rule.reach()+max(w.clocks.StaggerFrom(from), longestSpan) {
 			continue
 		}
 		joined := w.boundaryAt(m.track, m.first, m.since)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/groupskew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -42,7 +43,7 @@ func (w *wide) leavingSlack(last track.At) int64 {
 	case arrived != 0:
 		late = arrived - last.Label()
 	case !c.Sure():
-		late = max(late, longestStagger)
+		late = max(late, groupskew.LongestStagger)
 	}
 	return max(late, reach+1)
 }
@@ -63,7 +64,7 @@ func (w *wide) goneBy(cites []cite) int64 {
 			fast = max(fast, cites[i].from.Clock().Lead().Shown())
 		}
 	}
-	apart := min(fast, longestStagger)
+	apart := min(fast, groupskew.LongestStagger)
 	if doubted {
 		apart += left.slack + w.rule.epsilon
 	} else if apart > w.rule.reach() {
@@ -87,7 +88,7 @@ func (w *wide) mayHaveJoined(h *hand, cites []cite, from int64) bool {
 		latest = max(latest, left.label+left.slack)
 	}
 	return slices.ContainsFunc(w.roster.waiting, func(m *member) bool {
-		if m.since > from+w.rule.reach()+longestStagger || m.first < m.track.Oldest() {
+		if m.since > from+w.rule.reach()+groupskew.LongestStagger || m.first < m.track.Oldest() {
 			return false
 		}
 		first := m.track.At(m.first)

@@ -471,11 +471,8 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 		serial.Ints(c, &s.mark)
 	})
 	serial.Slice(c, &w.messages, c.String)
-	for _, s := range w.skylines() {
-		s.Visit(c)
-	}
-	w.references.visit(c)
-	w.places.visit(c)
+	w.doubts.Visit(c)
+	w.clocks.Visit(c)
 	w.shown.visit(c)
 }
 

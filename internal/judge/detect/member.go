@@ -88,7 +88,7 @@ func (m *member) absorbUpTo(stop uint64) {
 		}
 		// A run that takes no label time can still cut an interval, and its last event may be the process's.
 		w.noteClock(prev, from, max(prev.Label(), from)+1)
-		w.slack.Raise(from, prev.Label()+1, w.slackOf(clock)+min(lag, w.rule.reach()))
+		w.clocks.AddSlack(from, prev.Label()+1, w.slackOf(clock)+min(lag, w.rule.reach()))
 	}
 	if m.absorbed, m.label = prev.Pos()+1, prev.Label(); m.label < w.mute {
 		// The rule may not apply for days yet.

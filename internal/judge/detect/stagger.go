@@ -3,6 +3,7 @@ package detect
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/groupskew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -12,13 +13,7 @@ import (
 // reaches reports whether an opening at e may overlap an interval that ends its process.
 func (r *rule) reaches(end, e track.At) bool {
 	after := e.Label() - end.Label()
-	return after <= r.reach() || after <= longestStagger && e.Point().Time-end.Point().Time <= r.reach()
-}
-
-// staggerFrom is stagger for an event at label t, and any that may yet be read at the same time.
-func (p *places) staggerFrom(t int64) int64 {
-	to := t + longestStagger
-	return min(max(p.early.Highest(t, to)+p.late.Highest(t, to), 0), longestStagger)
+	return after <= r.reach() || after <= groupskew.LongestStagger && e.Point().Time-end.Point().Time <= r.reach()
 }
 
 // staggered lists the members that left out of reach of the new one's first label, but not of its first reading.

@@ -38,7 +38,7 @@ func (w *wide) lastJoining() int64 {
 }
 
 // joiningTime is how far past its label a joining may concern another member's event.
-func (w *wide) joiningTime() int64 { return w.rule.reach() + w.places.stagger(w.moment) }
+func (w *wide) joiningTime() int64 { return w.rule.reach() + w.clocks.Stagger(w.moment) }
 
 // isNew reports whether the member was absent until shortly before the moment.
 func (m *member) isNew(h *hand, within int64) bool {

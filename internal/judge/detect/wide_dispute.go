@@ -103,8 +103,8 @@ func (w *wide) comb(h *hand, known int64) int64 {
 		}
 		c.add(i, max(m.ear.combed, m.ear.next))
 	}
-	if slack := w.slack.Highest(w.moment, forever); slack < w.rule.reach() && !w.reported {
-		c.ahead = w.places.early.Highest(w.moment, forever) + slack + w.rule.labelError()
+	if slack := w.clocks.Slack(w.moment, forever); slack < w.rule.reach() && !w.reported {
+		c.ahead = w.clocks.MostAhead(w.moment, forever) + slack + w.rule.labelError()
 	}
 	// The search for witnesses must get its turns too.
 	if w.combedTo(c.teeth, known) <= w.moment+longestFold {
@@ -245,12 +245,12 @@ func (m *member) mayEndChain(e track.At) bool {
 	}
 	from, to := e.Label(), e.Label()+w.rule.epsilon
 	// A clock that was once known well has little blur, however wide its bounds are now.
-	slack := w.slack.Highest(from, to)
+	slack := w.clocks.Slack(from, to)
 	if w.reported || slack >= w.rule.reach() {
 		return true
 	}
-	return (slack > w.rule.epsilon/4 || w.blur.Highest(from, to) > w.rule.epsilon/2) &&
-		w.rule.leavesRoom(event.Range{Hi: w.places.early.Highest(from, to) + slack}, e.Clock().Spread)
+	return (slack > w.rule.epsilon/4 || w.clocks.Blur(from, to) > w.rule.epsilon/2) &&
+		w.rule.leavesRoom(event.Range{Hi: w.clocks.MostAhead(from, to) + slack}, e.Clock().Spread)
 }
 
 func (a *ear) visit(c *serial.Codec) {
@@ -268,7 +268,7 @@ func (a *ear) visit(c *serial.Codec) {
 func (d *Detector) distrustOffsets(from track.At) {
 	for _, m := range d.watchersOf(from.Track()).members {
 		m.wide.sieve, m.lapse = nil, sieve.Lapse{}
-		m.wide.slack.Raise(from.Label(), m.label+1, m.wide.rule.reach())
+		m.wide.clocks.AddSlack(from.Label(), m.label+1, m.wide.rule.reach())
 	}
 }
 

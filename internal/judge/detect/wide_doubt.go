@@ -3,7 +3,6 @@ package detect
 import (
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -22,29 +21,7 @@ const (
 // noteClock records that e's clock counts from one label up to another.
 func (w *wide) noteClock(e track.At, from, to int64) {
 	clock := e.Clock()
-	high, low := clock.ExtentBesideClaims(w.rule.epsilon)
-	w.ahead.Raise(from, to, high)
-	w.behind.Raise(from, to, -low)
-	if mid, ok := clock.Middle(w.rule.epsilon); ok {
-		w.midAhead.Raise(from, to, mid)
-		w.midBehind.Raise(from, to, -mid)
-	}
-	w.references.note(clock, from, to, w.rule.epsilon)
-	w.places.note(clock, from, to, w.rule.epsilon)
-	lead := clock.Lead()
-	if lead.Shown() != 0 {
-		w.leading.Raise(from, to, lead.Shown())
-	}
-	w.trailing.Raise(from, to, -lead.Allowed())
-	if most, limited := clock.Tolerates(w.rule.epsilon); limited {
-		w.intolerance.Raise(from, to, -most)
-	}
-	// A clock that is astray and sharp already counts by its worst ends.
-	if blur := clock.Blur(w.rule.epsilon); blur > w.rule.epsilon/2 {
-		w.blur.Raise(from, to, blur|grainOf(w.rule.epsilon))
-	} else if !clock.Astray {
-		w.blur.Raise(from, to, min(blur|grainOf(w.rule.epsilon), w.rule.epsilon/2))
-	}
+	w.clocks.Add(clock, from, to, w.rule.epsilon)
 	if clock.Bounded() {
 		w.reported, w.measuring = w.reported || !clock.Measured(), w.measuring || clock.Measured()
 	}
@@ -114,28 +91,8 @@ func (w *wide) doubtAt(t, limit int64) (condition, int64) {
 }
 
 func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
-	high, highUntil := w.ahead.At(t)
-	low, lowUntil := w.behind.At(t)
-	midHigh, midHighUntil := w.midAhead.At(t)
-	midLow, midLowUntil := w.midBehind.At(t)
-	apart := max(high+low, midHigh+low, high+midLow)
-	skewed, until = apart > w.rule.epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
-	shown, shownUntil := w.references.skewedAt(t, w.rule.epsilon)
-	skewed, until = skewed || shown, min(until, shownUntil)
-	outruns, outrunsUntil := skyline.Exceed(w.leading, w.trailing, t, w.rule.epsilon)
-	adrift, adriftUntil := skyline.Exceed(w.places.adrift, w.places.unplaced, t, -1)
-	skewed, until = skewed || outruns || adrift, min(until, outrunsUntil, adriftUntil)
-	claimed, claimedUntil := skyline.Exceed(w.places.claimsAhead, w.places.claimsBehind, t, w.rule.epsilon)
-	slews, slewsUntil := skyline.Exceed(w.places.slewing, w.places.unmeasured, t, -1)
-	skewed, until = skewed || claimed || slews, min(until, claimedUntil, slewsUntil)
-	intolerance, intolerantUntil := w.intolerance.At(t)
-	if intolerance != skyline.Ground {
-		blur, blurUntil := w.blur.At(t)
-		// While one is astray, ranges must rule skew out.
-		astray := -intolerance <= w.rule.epsilon/2
-		skewed, until = skewed || blur > -intolerance || astray && apart+blur > w.rule.epsilon, min(until, blurUntil)
-	}
-	return len(w.members) > 1 && skewed, min(until, intolerantUntil)
+	skewed, until = w.clocks.SkewedAt(t, w.rule.epsilon)
+	return len(w.members) > 1 && skewed, until
 }
 
 // clip moves the floors of the members whose clocks were bad in the window that

@@ -47,7 +47,7 @@ func (w *wide) openingSlack() int64 {
 	if !w.rule.refute {
 		return w.rule.reach()
 	}
-	return min(w.rule.reach(), w.slack.Highest(w.moment, w.moment+w.rule.reach())+w.rule.labelError())
+	return min(w.rule.reach(), w.clocks.Slack(w.moment, w.moment+w.rule.reach())+w.rule.labelError())
 }
 
 // nextCandidate returns the label, at most end, of the next opening after the moment
@@ -86,7 +86,7 @@ func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
 		}
 		// Labels rule it out only where bounds tie them down. Otherwise it takes readings.
 		near := slack + m.wide.slackOf(e.Clock()) + min(e.Overhang(), r.reach())
-		if near < r.reach() && t-e.Label() > near || m.wide.places.since(e, t) > r.reach() {
+		if near < r.reach() && t-e.Label() > near || m.wide.clocks.Since(e, t) > r.reach() {
 			break
 		}
 	}

@@ -1,8 +1,6 @@
-package detect
+package groupskew
 
 import (
-	"time"
-
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -46,30 +44,12 @@ func (p *places) note(c *track.Clock, from, to, epsilon int64) {
 	p.late.Raise(from, to+1, -c.Shift|grainOf(epsilon))
 }
 
-// longestStagger is the most history that is kept for labels that lie apart. Only a bad clock's are further.
-const longestStagger = int64(5 * time.Second)
-
-// stagger returns how far apart the labels of equal readings may be around t. The labels of
-// distant senders are corrected by less than those of near ones, if the cluster's time is off.
-func (p *places) stagger(t int64) int64 {
-	early, _ := p.early.At(t)
-	late, _ := p.late.At(t)
-	return min(max(early+late, 0), longestStagger)
-}
-
-// since returns how long before an opening at label t the event was read, at least.
-func (p *places) since(e track.At, t int64) int64 {
-	late, _ := p.late.At(t)
-	return t - e.Label() - max(e.Clock().Shift+late, 0)
-}
-
 func (p *places) forget(t int64) {
 	for _, s := range p.skylines() {
 		s.Forget(t)
 	}
 }
 
-// visit follows the predicate's other skylines.
 func (p *places) visit(c *serial.Codec) {
 	for _, s := range p.skylines() {
 		if c.Since(21) || s != &p.slewing && s != &p.unmeasured {
