@@ -49,7 +49,7 @@ The other five have not been tried on real processes, and these readings come fr
 |---|---|
 | `clocks` 83022 | Three steps of −4 ms are excused on an unmeasured clock, whose events wait up to 80 ms for their frames. It looks like the documented limit under jitter. |
 | `foul` 84064 | An unmeasured clock's step of 50 ms is excused, just after the nodes stepped as far. |
-| `foul` 83029 | A `possible` violation is dated before the evidence of skew. |
+| `foul` 83029 | A `possible` violation is dated before the evidence of skew. [The judge is right](#a-violation-that-a-slow-clock-dates-before-a-step). |
 | `nodes` 83184 and 84107 | The oracle seems to look at the wrong label. One violation is reported after a setback, and the other lies in `uncertain` time. |
 
 Two more failed in other tests: `slews` 2093 and `slews-slow` 2126 were [a bug](bug-message-doubt-lingers.md).
@@ -95,6 +95,21 @@ The first was too broad: it also excused spans that were published before the fa
 The audit still fails with the arrivals' `slewing` flag left out (6 of the pinned days), and with a slew not followed through carried bounds (`nodes-measured` 137).
 
 One of those days failed, `foul` 700069, as 83029 does: a `possible` violation is dated before a step, beside an unmeasured clock that is 50 ms slow.
+
+### A violation that a slow clock dates before a step
+
+In both days the audit asks too much, and is unchanged. One clock is 50 ms slow, with no measurement, offset, step or message to show it. Its partner then steps.
+
+| Seed | The slow clock's state opens | The partner's opens | The partner's stepped event |
+|---|---|---|---|
+| 700069 | At 1,001 ms by its reading, truly 1,052 | 1,026 | 1,044 |
+| 83029 | At 5,998 ms by its reading, truly 6,048 | 6,002 | 6,021 |
+
+The judge publishes `possible` at the partner's opening, and `skew` from the next nanosecond. `checkViolations` places the violation by true times, so after the step, and objects.
+But the evidence is of the partner's fault, and none dates the slow clock's event after it.
+
+To check that, the slow clock's true times were moved 50 ms earlier. That is a right clock on a slower path, and changes no saved byte. The verdicts were identical, and the audit passed both days.
+There the two states truly overlap before the step, on clocks that agree, so the report is owed. The audit should place an opening where its reading does, if nothing measures its clock.
 
 ## What it leaves out
 
