@@ -41,11 +41,11 @@ type late struct {
 
 type opened struct{ incarnation, seq uint64 }
 
-// welcome starts the late predicates of a process, if this frame is its return from silence.
+// welcome starts the late predicates of a process, if this frame is its return from silence, or another within that gap.
 // missed is the time that its admission was too late for.
 func (d *Detector) welcome(o *track.Offer, missed []arrear) {
 	t := o.Track
-	if o.Frame.Seq != 1 && o.Foreign == nil || !d.givenUp[t] {
+	if o.Frame.Seq != 1 && o.Foreign == nil || !d.givenUp[t] && len(missed) == 0 {
 		return
 	}
 	if delete(d.givenUp, t); o.Pos == 0 {

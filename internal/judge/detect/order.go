@@ -57,14 +57,14 @@ func (r *rule) sideBySide() bool { return r.over == rules.All || r.rivalled }
 
 // keepInOrder fits a verdict in after its name's newest, and reports whether anything is left of it.
 // It is for versions that run side by side, since they had different members at first.
-// A violation that is behind keeps its date, and is published as RULE/via/MEMBER, or if that name too has passed it, under a longer one.
+// A violation that is over 1 ns behind keeps its date, and is published as RULE/via/MEMBER, or if that name too has passed it, under a longer one.
 func (d *Detector) keepInOrder(p *predicate, v *verdict.Verdict) bool {
 	hash := hashOf(v.Predicate)
 	if d.endings.raise(hash, v.From); p.open() && p.rule.rivalled && p.term != forever {
 		d.endings.raise(hash, d.quietTo(p.rule, v.Predicate))
 	}
 	reached := d.endings.reached[hash]
-	if v.Status == verdict.Violated && reached-v.From > p.rule.leeway() {
+	if v.Status == verdict.Violated && reached-v.From > 1 {
 		v.Predicate = d.newName(p.rule, v.Rule+"/via/"+slices.Min(v.Processes), v.Processes)
 		return d.keepInOrder(p, v)
 	}
@@ -75,14 +75,6 @@ func (d *Detector) keepInOrder(p *predicate, v *verdict.Verdict) bool {
 		return ends || v.Folded
 	}
 	return true
-}
-
-// leeway is how far a violation may be moved to keep the order. A search may itself have dated it a reach after its intervals.
-func (r *rule) leeway() int64 {
-	if r.over == rules.All {
-		return 1
-	}
-	return r.reach()
 }
 
 // quietTo returns how far a rule's later versions have published two processes as a quiet pair.

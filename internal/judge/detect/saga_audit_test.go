@@ -135,6 +135,12 @@ func (s *saga) auditSequence(before, v *verdict.Verdict) {
 	if v.Status == verdict.Violated {
 		again = (before.Reason != verdict.Gap || v.From < before.To-1) && (!s.everWide() || !s.changesWithin(v.Processes, v.From, v.From))
 	}
+	// Verdicts that cite intervals mark only a moment, which several witnesses may share.
+	if len(before.Intervals) > 0 && len(v.Intervals) > 0 && v.From == before.From && before.To == before.From+1 {
+		earlier, _, _ := s.cited(before)
+		cited, _, _ := s.cited(v)
+		again = again && slices.Equal(earlier, cited)
+	}
 	if again && before.Status != verdict.Violated && v.From < before.To {
 		s.fail("time is judged twice: %s %v at %s", v.Rule, v.Processes, sagaTime(v.From))
 	}

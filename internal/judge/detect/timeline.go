@@ -44,7 +44,7 @@ type timeline struct {
 	advanced, stalled bool
 	// unended says that time has been decided under its name since the last verdict that marks an end.
 	unended bool
-	// lastFrom is the from of the newest verdict under its name.
+	// lastFrom is the from of the newest verdict under its name, or its to if it marks an end.
 	lastFrom int64
 	// current is the condition of the intervals that are open at time at.
 	current   condition
@@ -134,7 +134,7 @@ func (t *timeline) publish(h *hand) {
 	t.from = t.at
 }
 
-// end publishes what is left, in a span that says that no more follows.
+// end publishes what is left, in a span that says that no more follows. If more does, it begins after that span.
 func (t *timeline) end(h *hand) {
 	before := len(h.verdicts)
 	t.publish(h)
@@ -148,7 +148,8 @@ func (t *timeline) end(h *hand) {
 		v.To = v.From
 		h.emit(v)
 	}
-	h.verdicts[len(h.verdicts)-1].Ended, t.unended = true, false
+	last := &h.verdicts[len(h.verdicts)-1]
+	last.Ended, t.unended, t.lastFrom = true, false, max(t.lastFrom, last.To)
 }
 
 func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
