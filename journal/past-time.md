@@ -124,4 +124,4 @@ The blackbox check had excused any long span near a fault. It now requires that 
 
 Both runs that fell behind are unexplained, and the third release was not tried under those loads. For the reworded rule, my guess is that backlogs came more than 3 s apart, so that all pairs were raised, as they always were before the merge.
 
-Skew inside a partner's long gap is still called `gap` when a leap passes it. Both reasons are true, and to tell them apart needs either the partner's events or a new summary of each clock.
+Skew inside a partner's long gap was called `gap` only when a leap passed it. It [now always is](bug-reason-depends-on-leap.md).

@@ -24,6 +24,21 @@ func (p *pair) unknownUntil(h *hand, c *cursor, s int) (label int64, unknown boo
 	return p.until, p.waived(h.watchers, s)
 }
 
+// skewInGap is how far into a gap skew is still given as the reason. A leap cannot see the skew that it
+// passes, and a reason must not depend on whether the pair leapt, so the rest is always called a gap.
+const skewInGap = longestSpan
+
+// restOfGap returns the labels around the next cell at which a side has been unknown for over skewInGap.
+func (p *pair) restOfGap(h *hand, c *cursor) (from, to int64) {
+	from, to = forever, math.MinInt64
+	for s, last := range c.prev {
+		if end, unknown := p.unknownUntil(h, c, s); unknown && last.Label()+skewInGap < end {
+			from, to = min(from, last.Label()+skewInGap), max(to, end)
+		}
+	}
+	return from, to
+}
+
 // leapGap moves side s to near the end of the other's gap, and reports whether it did. The
 // reason and covering are those of the next cell, as in step.
 func (p *pair) leapGap(h *hand, c *cursor, s int, reason verdict.Reason, covering bool) bool {
@@ -36,7 +51,7 @@ func (p *pair) leapGap(h *hand, c *cursor, s int, reason verdict.Reason, coverin
 		return false
 	}
 	end = min(end, t.Reached()) - p.rule.reach() - leapMargin
-	if end < e.Label()+shortestLeap {
+	if e.Label() < c.prev[1-s].Label()+skewInGap || end < e.Label()+shortestLeap {
 		return false
 	}
 	next := min(t.LastByFar(end), max(p.leavesAt(h, s), 1)-1)
