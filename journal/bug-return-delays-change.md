@@ -31,5 +31,12 @@ Nothing in this asks whether there is a hold, so one that waits for credit, or b
 
 ## How it was checked
 
-With this fix and [the other](bug-restart-in-a-hold.md), the same 30,000 stories with holds went from 46 failures to 25 (`-run TestAChangeKeepsItsDate -sagas 30000`). The 20 late changes and the lost violation are gone.
-The 25 are the same seeds as before, of [two](bug-spans-overlap.md) [other](bug-pair-outlives-its-rule.md) faults.
+The stories that found it were played again with this fix and [the other](bug-restart-in-a-hold.md), by `-sagas 30000`.
+
+| 30,000 stories | Late changes | Lost violations | Time judged twice |
+|---|---|---|---|
+| With holds | 20, now 0 | 1, now 0 | 25, the same seeds |
+| With holds that exempt nothing | Now 0 | 2, now 0 | 20 |
+| With no hold | | 0 | 19, which failed alike before |
+
+The last column is of [two](bug-spans-overlap.md) [other](bug-pair-outlives-its-rule.md) faults, which were still open. The oracle's 120 weathers with a hold passed.

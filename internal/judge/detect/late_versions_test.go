@@ -107,3 +107,28 @@ func TestAReturnInAHoldIsJudgedByTheRulesOfEachTime(t *testing.T) {
 		}
 	}
 }
+
+// c's restart starts a pair, and b's then puts another version before it. In a hold, the first has matched nothing by then.
+func TestMembersThatRestartInAHoldLoseNoViolation(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		t.Run(fmt.Sprint(held), func(t *testing.T) {
+			s := scriptedSaga(t, charter{initials: "bc"})
+			s.tune("b", 2*ms, 1)
+			s.write("b", 3*ms, ends)
+			s.tune("c", 0, 0)
+			s.write("c", 5*ms, ends)
+			s.send("b", "c")
+			if held {
+				s.Hold()
+			}
+			s.tune("c", 5*ms, 0, restarted)
+			s.tune("c", 6*ms, 1)
+			s.write("c", s.end())
+			s.tune("b", 4*ms, 2, restarted)
+			s.write("b", s.end())
+			s.send("c", "b")
+			s.Release()
+			s.expectReports(1)
+		})
+	}
+}
