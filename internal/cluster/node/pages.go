@@ -35,7 +35,7 @@ type pageQuery struct {
 	Trail                 []uint32
 }
 
-// page holds the accepted verdicts up to After. Last is the newest that is confirmed.
+// page holds the accepted verdicts up to After. Last is the newest that is saved.
 type page struct {
 	Batch       []byte
 	After, Last int64
@@ -89,7 +89,7 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 		return page{Forgotten: true}, nil
 	}
 	if q.Latest || !h.reached(q.After) {
-		if _, err := h.confirmedEnd(ctx); err != nil {
+		if _, err := h.savedEnd(ctx); err != nil {
 			return page{}, err
 		}
 	}
@@ -129,7 +129,7 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 			}
 		}
 	}
-	return page{Batch: batch.Bytes(), After: reader.after, Last: max(reader.after, int64(h.Confirmed()))}, nil
+	return page{Batch: batch.Bytes(), After: reader.after, Last: max(reader.after, int64(h.Saved()))}, nil
 }
 
 // puller fetches one shard's pages, at most two ahead of its reader.

@@ -53,7 +53,7 @@ func (h *held) newest(ctx context.Context, q newestQuery) (reply newestReply, er
 	if h.misgated() {
 		return reply, errNotServing
 	}
-	upTo := h.Confirmed()
+	upTo := h.Saved()
 	if reply.Last = max(int64(upTo), q.After); q.After <= int64(upTo) {
 		reply.Eras = h.Machine.Eras()
 	}

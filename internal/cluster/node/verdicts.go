@@ -67,7 +67,7 @@ type feed struct {
 	open bool
 	// gate is the shard's Gate as of when the feed was placed.
 	gate   uint64
-	local  *confirmedReader
+	local  *savedReader
 	remote *puller
 }
 
@@ -291,9 +291,9 @@ func resolve(log *verdictlog.Log, after int64) int64 {
 }
 
 // feeds reports whether a reader at an ordinal should read this replica. One that has lost its
-// leader still gives what is confirmed, but another may have more.
+// leader still gives what is saved, but another may have more.
 func (h *held) feeds(after int64) bool {
-	return h.Serving() && !h.misgated() && !h.outpaced.Load() && h.reached(after) && (h.fresh() || after < int64(h.Confirmed()))
+	return h.Serving() && !h.misgated() && !h.outpaced.Load() && h.reached(after) && (h.fresh() || after < int64(h.Saved()))
 }
 
 // attach reads from this node's replica whenever that is serving and keeps up. A cursor that it
@@ -336,7 +336,7 @@ func (s *subscription) Bound() {
 	inParallel(len(s.feeds), func(shard int) none {
 		f := &s.feeds[shard]
 		if f.local != nil {
-			if end, err := f.local.host.confirmedEnd(s.n.life); err == nil && f.local.sound() {
+			if end, err := f.local.host.savedEnd(s.n.life); err == nil && f.local.sound() {
 				f.end = end
 				return false
 			}

@@ -56,6 +56,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	b = varint.AppendInts(append(b, stateVersion), m.clusterTime)
 	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies))))))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.Eras().append(m.retention.append(b))))
+	b = m.batches.append(b)
 	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
 		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
 	}
@@ -144,6 +145,7 @@ func (m *Machine) restore(state []byte) (err error) {
 	if err := m.verdicts.Open(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {
 		return err
 	}
+	m.batches.open(&r, version, &m.verdicts)
 	var stored []byte
 	if m.storedRules, stored, err = spool.OpenBlob(m.spools[rulesSpool], &r); err != nil {
 		return err
@@ -186,7 +188,7 @@ func (m *Machine) close() {
 		m.standIn.Close()
 	}
 	m.digests.forget()
-	m.verdicts.Close()
+	m.batches.close(&m.verdicts)
 	for _, s := range m.spools {
 		if s != nil {
 			s.Close()

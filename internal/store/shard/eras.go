@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"sort"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // A shard that is restored from a backup gives out again the ordinals of the verdicts that it has lost.
@@ -30,6 +32,28 @@ func (eras Eras) Of(ordinal uint64) uint32 {
 		return eras[i].ID
 	}
 	return 0
+}
+
+// end returns the last ordinal of a verdict's era.
+func (eras Eras) end(ordinal uint64) uint64 {
+	if next := eras.index(ordinal) + 1; next < len(eras) {
+		return eras[next].After
+	}
+	return math.MaxUint64
+}
+
+// cover reports whether all of a batch's verdicts are of the era that it names.
+func (eras Eras) cover(v *entry.Verdicts) bool {
+	return eras.Of(v.Last) == v.Era && eras.end(v.After+1) >= v.Last
+}
+
+// with puts a batch in the era that it names, and all later verdicts in the newest.
+func (eras Eras) with(v *entry.Verdicts) Eras {
+	if len(eras) == 0 {
+		return nil
+	}
+	all := append(slices.Clone(eras[:eras.index(v.After)+1]), Era{v.After, v.Era}, Era{v.Last, eras[len(eras)-1].ID})
+	return slices.CompactFunc(all, func(a, b Era) bool { return a.ID == b.ID })
 }
 
 // From leaves out those that end before a verdict.

@@ -48,6 +48,8 @@ type member struct {
 	index   uint64
 	saved   replica.Checkpoint
 	outcome Outcome
+	// batched says that only batches save its verdicts.
+	batched bool
 }
 
 func newMember(tb testing.TB) *member {
@@ -63,6 +65,15 @@ func (m *member) must(err error) {
 		m.Helper()
 		m.Fatal(err)
 	}
+}
+
+// Apply counts every verdict as saved at once, as if its batch had followed.
+func (m *member) Apply(index uint64, data []byte) error {
+	err := m.Machine.Apply(index, data)
+	if !m.batched {
+		m.batches.saved, m.batches.outputs = m.batches.lastBy(index), nil
+	}
+	return err
 }
 
 func (m *member) take(data []byte) {

@@ -130,6 +130,8 @@ func TestAFrameThatTheLedgerIsCertainOfIsSaved(t *testing.T) {
 					saved++
 				case sure[i]:
 					t.Fatalf("seed %d, entry %d: %v from seq %d was certain, and is %v: %v", seed, ahead.index, f.Stream, f.Seq, r.Status, r.Err)
+				case f.Process == "" && r.Status == track.Stale:
+					// The tick before it has expired its handle.
 				case rng.IntN(2) == 0:
 					processes[slices.IndexFunc(processes, func(p sloppy) bool { return p.last.Process == f.Process })].resume(ahead)
 				}

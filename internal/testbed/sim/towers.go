@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -100,6 +101,7 @@ func (t *Towers) Offer(n *Node) {
 		b.Steps(entry.Steps(now / tickEvery % 3))
 		_ = n.Propose(b.Bytes()) // the next tick will do as well
 		m.tickAt = now + tickEvery
+		m.proposeVerdicts()
 	}
 	if m.shard.Rules().Version > 0 {
 		for _, s := range t.senders {
@@ -109,11 +111,25 @@ func (t *Towers) Offer(n *Node) {
 	m.outbox.Step(m, now)
 }
 
+// proposeVerdicts does not wait for the last batch, so that some overlap, and must be passed over.
+func (m *monitor) proposeVerdicts() {
+	v, err := m.shard.Batch(m.shard.Verdicts().Released(), math.MaxUint64, 1<<10)
+	if err == nil && v.Last > v.After {
+		var b entry.Builder
+		b.Start(entry.ID{})
+		b.Verdicts(v)
+		_ = m.Propose(b.Bytes()) // the next will do as well
+	}
+}
+
 func (t *Towers) applied(m *monitor, o *shard.Outcome) {
 	w, log := t.world, m.shard.Verdicts()
 	w.history.applied = max(w.history.applied, o.Index)
 	if o.Err != nil {
 		w.Failf("node %d passed over entry %d: %v", m.ID, o.Index, o.Err)
+	}
+	if o.Overruled {
+		w.Failf("P4: node %d had other verdicts than the batch in entry %d", m.ID, o.Index)
 	}
 	count, sum := log.Digest()
 	if !agrees(t.digests, o.Index, digest{count, sum}) {
@@ -122,7 +138,7 @@ func (t *Towers) applied(m *monitor, o *shard.Outcome) {
 	if o.Index > t.newest {
 		t.follow(m.shard, o)
 	}
-	if count > uint64(len(t.verdicts)) {
+	if log.Released() > uint64(len(t.verdicts)) {
 		t.subscribe(m)
 	}
 	m.outbox.Applied(o.ID, func(frame int) wire.Outcome {
@@ -137,7 +153,7 @@ func (t *Towers) applied(m *monitor, o *shard.Outcome) {
 }
 
 func (t *Towers) subscribe(m *monitor) {
-	r := m.shard.Verdicts().NewReader(uint64(len(t.verdicts)), nil, nil)
+	r := m.shard.Verdicts().NewReleasedReader(uint64(len(t.verdicts)), nil, nil)
 	defer r.Close()
 	// After a failed read, a later entry or another node supplies the rest.
 	for more := true; more; {

@@ -72,6 +72,7 @@ const (
 	tagHold
 	tagDeadline
 	tagDelivered
+	tagVerdicts
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others

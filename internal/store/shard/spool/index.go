@@ -34,6 +34,30 @@ func (x *Index) Add(s *Spool, key uint64, ref Ref) {
 	}
 }
 
+// Truncate forgets the record with a key, which must be indexed, and all later ones.
+func (x *Index) Truncate(s *Spool, key uint64) error {
+	p := x.Locate(s, key)
+	page := x.levels[p.depth].page
+	// Of each page on the way down to it, the children before that way become the rightmost page.
+	for ; ; p.depth-- {
+		var kept level
+		for r := varint.NewReader(page); r.Len() > 0; {
+			if child, address, size := r.Uint(), r.Uint(), r.Uint(); child < p.key {
+				kept = level{kept.count + 1, varint.AppendUints(kept.page, child, address, size)}
+			}
+		}
+		x.levels[p.depth] = kept
+		if p.depth == 0 {
+			return nil
+		}
+		var err error
+		if page, err = s.Read(p.ref); err != nil {
+			return err
+		}
+		p.search(page)
+	}
+}
+
 // Path is the part of a search that is left to do on disk.
 type Path struct {
 	spool       *Spool

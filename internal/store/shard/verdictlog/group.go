@@ -3,6 +3,7 @@ package verdictlog
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -21,37 +22,48 @@ const (
 	groupWhole
 )
 
+// clearKind is that of their spans.
+const clearKind kind = 0
+
 // spansAtOnce is how many of them one Read looks at.
 const spansAtOnce = 4096
 
 // AppendGroup adds the spans of quiet pairs, and publishes them. They count as one clear verdict.
 func (l *Log) AppendGroup(g *verdict.GroupClear) {
+	l.body = appendGroup(varint.AppendUints(append(l.body[:0], groupMark...), g.Len()), g)
+	l.appendGroupBlock(bytes.Clone(l.body))
+}
+
+// groupHead reads what follows the groupMark.
+func groupHead(b []byte) (count uint64, rule string) {
+	r := varint.NewReader(b)
+	return r.Uint(), r.Text()
+}
+
+func (l *Log) appendGroupBlock(data []byte) {
 	l.seal()
-	count := g.Len()
-	l.body = appendGroup(varint.AppendUints(append(l.body[:0], groupMark...), count), g)
-	b := block{first: l.open.first, data: bytes.Clone(l.body)}
+	count, rule := groupHead(data[len(groupMark):])
+	b := block{first: l.open.first, data: data}
 	ref := l.spool.Append(b.data)
-	l.table.tally(g.Rule)[kindOf(&verdict.Verdict{})].Add(1)
+	l.table.tally(rule)[clearKind].Add(1)
+	l.appendedSum = varint.Sum(l.appendedSum, b.data)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.index.Add(l.spool, b.first, ref)
-	l.sum, l.tail[len(l.tail)-1] = varint.Sum(l.sum, b.data), b
+	l.sum, l.tail[len(l.tail)-1] = l.appendedSum, b
 	l.head.ordinal += count
 	l.startBlock()
-	asleep := l.sleepers[:0]
-	for _, r := range l.sleepers {
+	l.sleepers = slices.DeleteFunc(l.sleepers, func(r *Reader) bool {
 		switch {
-		case r.skipped.ordinal >= l.head.ordinal:
+		case r.awaited != 0 || r.skipped.ordinal >= l.head.ordinal:
 		case r.wantsClear():
-			r.wakeUp()
-			continue
+			return r.notice(b.first)
 		default:
 			r.skipped = l.head
 		}
-		asleep = append(asleep, r)
-	}
-	l.sleepers = asleep
+		return false
+	})
 }
 
 func appendGroup(b []byte, g *verdict.GroupClear) []byte {
@@ -112,7 +124,7 @@ type openGroup struct {
 	wanted []int32
 }
 
-func (r *Reader) wantsClear() bool { return r.kinds&(1<<kindOf(&verdict.Verdict{})) != 0 }
+func (r *Reader) wantsClear() bool { return r.kinds&(1<<clearKind) != 0 }
 
 // scanGroup is scan for a block of quiet pairs.
 func (r *Reader) scanGroup(b block, emit func(*verdict.Verdict)) error {

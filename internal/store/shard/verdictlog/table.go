@@ -2,6 +2,7 @@ package verdictlog
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 	"unique"
 
@@ -11,10 +12,12 @@ import (
 )
 
 // slot holds what many verdicts repeat: a predicate, and the incarnation and the
-// state's shape for each cited interval. It never changes.
+// state's shape for each cited interval. Those never change.
 type slot struct {
 	predicate *verdict.Predicate
 	parties   []party
+	// since is the ordinal of its first verdict after the newest Mark, or a later one.
+	since atomic.Uint64
 }
 
 type party struct {
@@ -23,7 +26,7 @@ type party struct {
 }
 
 func newSlot(v *verdict.Verdict) *slot {
-	s := &slot{v.Predicate, make([]party, len(v.Intervals))}
+	s := &slot{predicate: v.Predicate, parties: make([]party, len(v.Intervals))}
 	for i, in := range v.Intervals {
 		s.parties[i] = party{in.Incarnation, in.State.Shape}
 	}
@@ -48,6 +51,10 @@ func samePredicate(a, b *verdict.Predicate) bool {
 	return a == b || a.ID == b.ID && a.Rule == b.Rule && a.Epsilon == b.Epsilon && slices.Equal(a.Processes, b.Processes)
 }
 
+func (s *slot) equals(other *slot) bool {
+	return other != nil && samePredicate(s.predicate, other.predicate) && slices.Equal(s.parties, other.parties)
+}
+
 func (s *slot) append(b []byte) []byte {
 	p := s.predicate
 	b = varint.AppendUints(varint.AppendBytes(b, p.Rule), uint64(p.ID), uint64(p.Epsilon), uint64(len(p.Processes)))
@@ -68,7 +75,7 @@ func readSlot(r *varint.Reader) *slot {
 	for i := range p.Processes {
 		p.Processes[i] = shared()
 	}
-	s := &slot{p, make([]party, r.Count())}
+	s := &slot{predicate: p, parties: make([]party, r.Count())}
 	for i := range s.parties {
 		s.parties[i] = party{r.Uint(), shared()}
 	}
@@ -82,6 +89,8 @@ type table struct {
 	slots []*slot
 	// lastUsed is the ordinal of each slot's newest verdict.
 	lastUsed []uint64
+	// marked is the ordinal of the newest Mark, or a later one.
+	marked uint64
 	// free lists the numbers of the nil slots in rising order, if the table recycles them.
 	free     []int
 	recycles bool
@@ -102,18 +111,21 @@ type usage struct {
 }
 
 // use finds or makes the slot for a verdict, and counts the verdict.
-func (t *table) use(v *verdict.Verdict, ordinal uint64) (number int) {
+func (t *table) use(v *verdict.Verdict, ordinal uint64) (number int, isNew bool) {
 	u := t.current[v.ID]
-	if u == nil || !samePredicate(u.predicate, v.Predicate) ||
-		len(v.Intervals) > 0 && !t.slots[u.number].cites(v.Intervals) {
+	isNew = u == nil || !samePredicate(u.predicate, v.Predicate) || len(v.Intervals) > 0 && !t.slots[u.number].cites(v.Intervals)
+	if isNew {
 		t.add(t.takeNumber(), newSlot(v))
 		u = t.current[v.ID]
+	}
+	if isNew || t.lastUsed[u.number] <= t.marked {
+		t.slots[u.number].since.Store(ordinal)
 	}
 	if t.lastUsed[u.number] = ordinal; u.predicate != v.Predicate {
 		u.predicate = v.Predicate
 	}
 	u.counts[kindOf(v)].Add(1)
-	return u.number
+	return u.number, isNew
 }
 
 func (t *table) takeNumber() (number int) {
@@ -149,6 +161,9 @@ func (t *table) add(number int, s *slot) {
 }
 
 func (t *table) set(number int, s *slot) {
+	if old := t.slots[number]; old != nil {
+		delete(t.current, old.predicate.ID)
+	}
 	t.slots[number], t.current[s.predicate.ID] = s, &usage{s.predicate, t.tally(s.predicate.Rule), number}
 }
 
@@ -193,8 +208,10 @@ func (t *table) read(s *spool.Spool, r *varint.Reader, last uint64) (err error) 
 		if number >= uint64(n) || slots.Err() != nil {
 			return varint.ErrMalformed
 		}
+		s.since.Store(last)
 		t.set(int(number), s)
 	}
+	t.marked = last
 	t.findFree()
 	return err
 }

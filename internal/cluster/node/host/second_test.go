@@ -10,7 +10,7 @@ func digestOf(verdicts uint64) shard.Digest {
 	return shard.Digest{Judge: 1, Verdicts: verdicts, Sum: uint32(verdicts * 7919)}
 }
 
-func TestVerdictsAreConfirmedOnlyByTheSameDigestHereAndElsewhere(t *testing.T) {
+func TestVerdictsAreSecondedOnlyByTheSameDigestHereAndElsewhere(t *testing.T) {
 	t.Parallel()
 	own := func(n uint64) sighting { return sighting{digestOf(n), true} }
 	theirs := func(n uint64) sighting { return sighting{Digest: digestOf(n)} }
@@ -31,38 +31,38 @@ func TestVerdictsAreConfirmedOnlyByTheSameDigestHereAndElsewhere(t *testing.T) {
 		"another judge":          {[]sighting{own(5), otherJudge}, 0},
 		"one wrong and one same": {[]sighting{otherSum, own(5), theirs(5)}, 5},
 	} {
-		var v vouching
+		var v seconding
 		for _, s := range test.seen {
 			v.see(s)
 		}
-		if got := v.confirmed.Load(); got != test.want {
-			t.Errorf("%s: %d verdicts are confirmed, not %d", name, got, test.want)
+		if got := v.seconded.Load(); got != test.want {
+			t.Errorf("%s: %d verdicts are seconded, not %d", name, got, test.want)
 		}
 	}
 }
 
-func TestAReplicaThatIsFarBehindStillConfirms(t *testing.T) {
+func TestAReplicaThatIsFarBehindStillSeconds(t *testing.T) {
 	t.Parallel()
 	const behind = 5 * mostUnmatched
-	var v vouching
+	var v seconding
 	for n := uint64(1); n <= 4*behind; n++ {
 		if v.see(sighting{digestOf(n), true}); n > behind {
 			v.see(sighting{Digest: digestOf(n - behind)})
 		}
-		if confirmed := v.confirmed.Load(); len(v.unmatched) > mostUnmatched || confirmed+2*behind < n || confirmed > max(n, behind)-behind {
-			t.Fatalf("of %d verdicts, %d are confirmed, and %d digests are kept", n, confirmed, len(v.unmatched))
+		if seconded := v.seconded.Load(); len(v.unmatched) > mostUnmatched || seconded+2*behind < n || seconded > max(n, behind)-behind {
+			t.Fatalf("of %d verdicts, %d are seconded, and %d digests are kept", n, seconded, len(v.unmatched))
 		}
 	}
 }
 
-func TestAReplicaThatOpensAgainNeedsAnotherConfirmation(t *testing.T) {
+func TestAReplicaThatOpensAgainNeedsAnotherSecond(t *testing.T) {
 	t.Parallel()
-	var v vouching
+	var v seconding
 	v.see(sighting{digestOf(5), true})
 	v.see(sighting{Digest: digestOf(5)})
 	v.see(sighting{digestOf(9), true})
 	v.forget()
-	if v.see(sighting{Digest: digestOf(9)}); v.confirmed.Load() != 0 {
-		t.Errorf("%d verdicts are confirmed", v.confirmed.Load())
+	if v.see(sighting{Digest: digestOf(9)}); v.seconded.Load() != 0 {
+		t.Errorf("%d verdicts are seconded", v.seconded.Load())
 	}
 }

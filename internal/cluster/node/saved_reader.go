@@ -1,0 +1,40 @@
+package node
+
+import (
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
+)
+
+// savedReader reads a replica's verdicts as far as they are saved, for as long as it serves. It never waits.
+type savedReader struct {
+	host  *held
+	log   *verdictlog.Reader
+	epoch uint64
+	// after is the ordinal of the verdict being emitted, or else of the last that is both passed and saved.
+	after int64
+}
+
+// newReader returns one that sends a token when it has more to give.
+func (h *held) newReader(after int64, filter verdictlog.Filter, wake chan<- struct{}) *savedReader {
+	return &savedReader{host: h, epoch: h.Epoch(), log: h.Machine.Verdicts().NewReleasedReader(uint64(after), filter, wake), after: after}
+}
+
+// sound reports whether the replica has served throughout.
+func (r *savedReader) sound() bool { return r.host.Epoch() == r.epoch }
+
+// read is verdictlog.Reader.Read. After verdictlog.ErrClosed, a new reader must go on from after.
+func (r *savedReader) read(emit func(*verdict.Verdict)) (more bool, err error) {
+	more, err = r.log.Read(func(v *verdict.Verdict) {
+		if r.sound() {
+			r.after = int64(r.log.After())
+			emit(v)
+		}
+	})
+	if !r.sound() {
+		return false, verdictlog.ErrClosed
+	}
+	r.after = int64(r.log.Passed())
+	return more, err
+}
+
+func (r *savedReader) close() { r.log.Close() }
