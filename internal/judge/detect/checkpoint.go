@@ -491,5 +491,5 @@ func (m *member) visit(d *Detector, c *serial.Codec) {
 func (v *via) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &v.proofDeadline)
 	d.visitTracks(c, &v.of)
-	v.visitQueue(c)
+	v.queue.Visit(c)
 }

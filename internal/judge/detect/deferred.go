@@ -3,6 +3,7 @@ package detect
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/viaqueue"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -14,7 +15,7 @@ type act struct {
 	label    int64
 	// cited belongs to a citing, and postponed to a postponing, whose message names the relay.
 	cited     *description
-	postponed *postponed
+	postponed *viaqueue.Match
 }
 
 type actKind uint8
@@ -87,14 +88,14 @@ func (a *act) visit(c *serial.Codec) {
 	if c.Reading() && a.kind == citing {
 		a.cited = new(description)
 	} else if c.Reading() && a.kind == postponing {
-		a.postponed = new(postponed)
+		a.postponed = new(viaqueue.Match)
 	}
 	if a.cited != nil {
 		serial.Ints(c, &a.cited.error)
 		serial.Slice(c, &a.cited.intervals, func(i *verdict.Interval) { visitInterval(c, i) })
 	}
 	if a.postponed != nil {
-		a.postponed.visit(c)
+		a.postponed.Visit(c)
 	}
 }
 

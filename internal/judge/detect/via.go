@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/budget"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/viaqueue"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -16,29 +16,10 @@ import (
 // because C had not saved its events, to be judged again when it has.
 type via struct {
 	predicate
-	of []*track.Track
-	// queue has the first of the pairs, and later the rest.
-	queue []postponed
-	later []page
+	of    []*track.Track
+	queue viaqueue.Queue
 	// proofDeadline ends the wait of the first in the queue for a proof.
 	proofDeadline time.Duration
-}
-
-// postponed locates the intervals of one pair.
-type postponed struct {
-	from, start       []uint64
-	label             int64
-	measured, partial bool
-	deadline          time.Duration
-}
-
-func (item *postponed) visit(c *serial.Codec) {
-	for _, positions := range []*[]uint64{&item.from, &item.start} {
-		serial.Slice(c, positions, func(pos *uint64) { serial.Ints(c, pos) })
-	}
-	c.Bools(&item.measured, &item.partial)
-	serial.Ints(c, &item.label)
-	serial.Ints(c, &item.deadline)
 }
 
 // referral asks for a pair to be judged again when a relay has saved its events.
@@ -47,24 +28,24 @@ type referral struct {
 	parent *verdict.Predicate
 	tracks []*track.Track
 	relay  string
-	postponed
+	viaqueue.Match
 }
 
-func locate(f *finding, cites []cite, measured bool) postponed {
-	item := postponed{measured: measured, partial: f.partial}
+func locate(f *finding, cites []cite, measured bool) viaqueue.Match {
+	item := viaqueue.Match{Measured: measured, Partial: f.partial}
 	for i := range cites {
-		item.from, item.start = append(item.from, cites[i].from.Pos()), append(item.start, cites[i].start.Pos())
+		item.From, item.Start = append(item.From, cites[i].from.Pos()), append(item.Start, cites[i].start.Pos())
 	}
 	return item
 }
 
 // postpone refers the pair that parent has just cited.
-func (h *hand) postpone(parent *predicate, relay string, item postponed) {
+func (h *hand) postpone(parent *predicate, relay string, item viaqueue.Match) {
 	if parent.held != nil {
 		parent.putOff(act{kind: postponing, condition: condition{status: verdict.Uncertain, message: relay}, postponed: new(item)}, parent.at)
 		return
 	}
-	item.label = parent.lastFrom
+	item.Label = parent.lastFrom
 	h.turn.referrals = append(h.turn.referrals, referral{parent.rule, parent.name, parent.body.tracks(), relay, item})
 }
 
@@ -82,15 +63,15 @@ func (d *Detector) refer(r referral) {
 		}
 		d.enlist(&v.predicate)
 	}
-	if r.deadline == 0 {
-		r.deadline = d.store.Now() + d.patience.at(r.label)
+	if r.Deadline == 0 {
+		r.Deadline = d.store.Now() + d.patience.at(r.Label)
 	}
 	// One that another relay's predicate has passed on may be earlier than those that wait.
-	first := v.insert(r.postponed, d.config.Shelf)
+	first := v.queue.Insert(r.Match, pagesOn(d.config.Shelf))
 	if first {
 		v.proofDeadline = 0
 	}
-	if first || len(v.queue) == 2 {
+	if first || len(v.queue.Head()) == 2 {
 		d.schedule(&v.predicate)
 	}
 }
@@ -98,32 +79,32 @@ func (d *Detector) refer(r referral) {
 func (v *via) tracks() []*track.Track { return v.of }
 
 func (v *via) needs(n *needs) {
-	if len(v.queue) > 0 {
+	if len(v.queue.Head()) > 0 {
 		for i, t := range v.of {
-			n.label(t, v.queue[0].label-v.rule.reach())
-			n.position(t, v.queue[0].from[i], 0)
+			n.label(t, v.queue.Head()[0].Label-v.rule.reach())
+			n.position(t, v.queue.Head()[0].From[i], 0)
 		}
 	}
 }
 
 func (v *via) backlog() (events uint64) {
-	for i := 0; len(v.queue) > 0 && i < len(v.of); i++ {
-		events = max(events, v.of[i].After(v.queue[0].from[i]))
+	for i := 0; len(v.queue.Head()) > 0 && i < len(v.of); i++ {
+		events = max(events, v.of[i].After(v.queue.Head()[0].From[i]))
 	}
 	return events
 }
 
 func (v *via) unjudged() int64 {
-	if len(v.queue) == 0 {
+	if len(v.queue.Head()) == 0 {
 		return math.MaxInt64
 	}
-	return v.queue[0].label
+	return v.queue.Head()[0].Label
 }
 
 func (v *via) run(h *hand) bool {
-	for all := v.queue; len(v.queue) > 0; v.pop(h.shelf) {
-		item := &v.queue[0]
-		if !h.goesOn(budget.BucketOf(all[0].label), item.label) {
+	for all := v.queue.Head(); len(v.queue.Head()) > 0; v.pop(h.shelf) {
+		item := &v.queue.Head()[0]
+		if !h.goesOn(budget.BucketOf(all[0].Label), item.Label) {
 			return true
 		}
 		cites, ok := v.recall(h, item)
@@ -131,16 +112,16 @@ func (v *via) run(h *hand) bool {
 			continue
 		}
 		f := h.judgeAll(v.rule, cites, func(i int) track.At { return cites[(i+1)%len(cites)].from })
-		f.partial = item.partial
-		if len(v.queue) > 1 && v.passOn(h, &f, item) {
+		f.partial = item.Partial
+		if len(v.queue.Head()) > 1 && v.passOn(h, &f, item) {
 			continue
 		}
 		if v.mustWait(h, &f, item, cites) {
 			return false
 		}
 		if c := f.condition(); c.status == verdict.Violated {
-			found := v.draft(h, &c, item.label)
-			found.Measured, found.Intervals = item.measured && !f.declared, h.intervalsOf(cites)
+			found := v.draft(h, &c, item.Label)
+			found.Measured, found.Intervals = item.Measured && !f.declared, h.intervalsOf(cites)
 			h.emit(found)
 		}
 	}
@@ -150,9 +131,9 @@ func (v *via) run(h *hand) bool {
 
 // passOn refers a pair whose chain goes on to another relay to that one's predicate, where
 // it holds up none that lack only this relay. It reports whether it has.
-func (v *via) passOn(h *hand, f *finding, item *postponed) bool {
+func (v *via) passOn(h *hand, f *finding, item *viaqueue.Match) bool {
 	relay := f.lack.Stamp.Process
-	if f.outcome != relayPending || h.now >= item.deadline || strings.HasSuffix(v.name.Rule, "/via/"+relay) {
+	if f.outcome != relayPending || h.now >= item.Deadline || strings.HasSuffix(v.name.Rule, "/via/"+relay) {
 		return false
 	}
 	parent := &verdict.Predicate{Rule: v.rule.name, Processes: v.name.Processes}
@@ -160,32 +141,53 @@ func (v *via) passOn(h *hand, f *finding, item *postponed) bool {
 	return true
 }
 
-func (v *via) mustWait(h *hand, f *finding, item *postponed, cites []cite) bool {
+func (v *via) mustWait(h *hand, f *finding, item *viaqueue.Match, cites []cite) bool {
 	switch f.outcome {
 	case relayPending:
-		return h.awaitRelay(&v.predicate, f, item.deadline)
+		return h.awaitRelay(&v.predicate, f, item.Deadline)
 	case proofPending:
 		if v.proofDeadline == 0 {
 			v.proofDeadline = h.now + relayPatience
 		}
-		return h.awaitRelay(&v.predicate, f, min(v.proofDeadline, item.deadline))
+		return h.awaitRelay(&v.predicate, f, min(v.proofDeadline, item.Deadline))
 	default:
 		return h.awaits(&v.predicate, f, cites)
 	}
 }
 
 // recall reads a postponed pair's intervals again, unless they have expired.
-func (v *via) recall(h *hand, item *postponed) ([]cite, bool) {
+func (v *via) recall(h *hand, item *viaqueue.Match) ([]cite, bool) {
 	cites := make([]cite, len(v.of))
 	for i, t := range v.of {
-		if cites[i].from = t.At(item.from[i]); !cites[i].from.OK() {
+		if cites[i].from = t.At(item.From[i]); !cites[i].from.OK() {
 			return nil, false
 		}
-		cites[i].start = startOf(cites[i].from, item.start[i])
+		cites[i].start = startOf(cites[i].from, item.Start[i])
 	}
 	for i := range cites {
 		other := &cites[(i+1)%len(cites)]
 		cites[i].extend(h, v.rule.epsilon, other.start, other.from)
 	}
 	return cites, true
+}
+
+func (v *via) pop(shelf viaqueue.Shelf) {
+	v.proofDeadline = 0
+	v.queue.Pop(pagesOn(shelf))
+}
+
+// pagesOn gives pages the versions of the checkpoints that refer to them.
+func pagesOn(shelf viaqueue.Shelf) viaqueue.Storage {
+	return viaqueue.Storage{Shelf: shelf, OldestVersion: releasedVersion, Version: checkpointVersion}
+}
+
+// Reshelve puts anew on the Shelf whatever lies before an address, which may then be dropped.
+func (d *Detector) Reshelve(before uint64) error {
+	return d.store.Guard(func() {
+		for p := range d.live {
+			if v, ok := p.body.(*via); ok {
+				v.queue.Reshelve(before, pagesOn(d.config.Shelf))
+			}
+		}
+	})
 }
