@@ -251,7 +251,7 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&r.rivalled)
 	serial.Ints(c, &r.followed)
 	r.tenure.visit(d, c)
-	r.meter.visit(c)
+	r.meter.Visit(c)
 	if c.Reading() && r.when != "" {
 		r.compile()
 	}
@@ -325,8 +325,8 @@ func (j *join) visitEnded(c *serial.Codec) {
 
 func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&p.parked, &p.begun, &p.measured, &p.advanced, &p.stalled, &p.dozing, &p.lazy, &p.queued)
-	serial.Ints(c, &p.at, &p.witnesses.window, &p.witnesses.count)
-	serial.Ints(c, &p.recent, &p.recentLikely)
+	serial.Ints(c, &p.at)
+	p.gauge.Visit(c)
 	serial.Near(c, &p.from, p.at)
 	serial.Near(c, &p.lastFrom, p.at)
 	serial.Near(c, &p.mute, -1<<63)

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"github.com/skewmon/skewmon/internal/judge/budget"
+	"github.com/skewmon/skewmon/internal/judge/storm"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -29,7 +30,7 @@ type rule struct {
 	// join is set if the rule's pairs may be many. ranks is as in verdict.Member.
 	join  *join
 	ranks map[string]int32
-	meter rateMeter
+	meter storm.Meter
 	// rivalled says that another version of its name is of the other kind, over all or over two.
 	rivalled bool
 	// followed is the label from which this rule, or those that it replaced, have followed the chains between its processes.

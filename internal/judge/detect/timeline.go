@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/storm"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -49,9 +50,7 @@ type timeline struct {
 	// current is the condition of the intervals that are open at time at.
 	current   condition
 	contested *contest
-	// recent has its violations, and recentLikely those that are not unlikely. A crowd counts witnesses.
-	recent, recentLikely leakyBucket
-	witnesses            tally
+	gauge     storm.Gauge
 }
 
 func (t *timeline) begin(at int64) {
@@ -175,8 +174,8 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cited 
 			t.fold.Proven, t.fold.Measured, t.fold.Overlap, t.fold.Estimated = true, measured, c.overlap, c.estimated
 			t.fold.Intervals, t.lastFrom = detach(cited.intervals(h)), max(t.lastFrom, from)
 		}
-		t.busy(occurrence{from, unlikely})
-		h.noteFolded(occurrence{from, unlikely})
+		t.gauge.Busy(storm.Violation{From: from, Unlikely: unlikely}, t.rule.predicates)
+		h.noteFolded(storm.Violation{From: from, Unlikely: unlikely})
 		t.foldUpTo(from)
 		t.hasten(c, from, cited)
 		return
@@ -195,8 +194,8 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cited 
 	switch {
 	case !violated:
 		v.To = v.From + 1
-	case !overtaken && t.at < v.From+longestFold && t.storms(occurrence{v.From, unlikely}, cited.size()):
-		h.noteFolded(occurrence{v.From, unlikely})
+	case !overtaken && t.at < v.From+longestFold && t.storms(storm.Violation{From: v.From, Unlikely: unlikely}, cited.size()):
+		h.noteFolded(storm.Violation{From: v.From, Unlikely: unlikely})
 		fold := *v
 		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)
 		if unlikely && cited.size() > crowd {
