@@ -21,7 +21,7 @@ type Need struct {
 // pairs says that the pairs which it forms with a pattern's members can belong here.
 func (d *Detector) NeedOf(process string, pairs bool, nextChange int64) Need {
 	t := d.store.Lookup(process)
-	need := Need{From: math.MaxInt64, Named: t != nil, Left: d.tombstones.until(process)}
+	need := Need{From: math.MaxInt64, Named: t != nil, Left: d.tombstones.Until(process)}
 	if t != nil && !absent(t) {
 		need.Left = d.watchersOf(t).until
 	}
