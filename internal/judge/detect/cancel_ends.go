@@ -12,8 +12,8 @@ import (
 // gets a successor that carries on where it stops. The search of an `all` rule cannot be handed
 // over, so its end is taken back. If it is too late for that, a new one inherits its last witness.
 
-// reprieve lets the searches go on that an earlier change was to end, and that the new rules have as they were.
-func (d *Detector) reprieve(set *rules.Set, from int64) {
+// cancelEnds lets the searches go on that an earlier change was to end, and that the new rules have as they were.
+func (d *Detector) cancelEnds(set *rules.Set, from int64) {
 	for p := range d.live {
 		r := p.rule
 		if _, searches := p.body.(*wide); !searches || p.belated() || p.term == forever || p.term < from || p.since > from || d.exempt(r) {
