@@ -46,10 +46,10 @@ func (d *Detector) Impose(deadline track.Deadline) {
 // Delivered is track.Store.Delivered.
 func (d *Detector) Delivered(stream event.Stream, serial uint64) { d.store.Delivered(stream, serial) }
 
-// Bequeath is track.Track.Bequeath.
-func (d *Detector) Bequeath(process string, pos uint64, memo []byte) []byte {
+// Handoff is track.Track.Handoff.
+func (d *Detector) Handoff(process string, pos uint64, memo []byte) []byte {
 	if t := d.store.Lookup(process); t != nil {
-		_ = d.store.Guard(func() { memo = t.Bequeath(pos, memo) })
+		_ = d.store.Guard(func() { memo = t.Handoff(pos, memo) })
 	}
 	return memo
 }

@@ -141,8 +141,8 @@ func (t *Track) acquit() {
 	}
 }
 
-// bequeathAccusation returns how far ahead the clock is known to be before a position, and by which message.
-func (t *Track) bequeathAccusation(pos uint64) (a accusation) {
+// exportAccusation returns how far ahead the clock is known to be before a position, and by which message.
+func (t *Track) exportAccusation(pos uint64) (a accusation) {
 	if own := &t.accusation; own.proved.Full {
 		a.proved, a.lead = own.proved, own.lead
 		if e := t.At(pos - 1); e.OK() {

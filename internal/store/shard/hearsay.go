@@ -75,11 +75,11 @@ func (m *Machine) dropDelivered(d *entry.Delivered) {
 	}
 }
 
-// Bequeath adds to a chunk's memo, which may be nil, the doubt that a copy from its position on must inherit.
-func (m *Machine) Bequeath(process string, pos uint64, memo []byte) []byte {
-	bequest := memo
-	m.recall(func(d *detect.Detector) { bequest = d.Bequeath(process, pos, memo) })
-	return bequest
+// Handoff adds to a chunk's memo, which may be nil, the doubt that a copy from its position on must inherit.
+func (m *Machine) Handoff(process string, pos uint64, memo []byte) []byte {
+	handoff := memo
+	m.recall(func(d *detect.Detector) { handoff = d.Handoff(process, pos, memo) })
+	return handoff
 }
 
 // Preceding returns the position of a late event that certainly happened by a time, as verdicts give it,

@@ -129,7 +129,7 @@ func (b *backlog) read(limit int, admit func(bytes int) bool) {
 			}
 		}
 		if memo != nil || b.pos == 0 {
-			memo = b.machine.Bequeath(b.process, b.pos, memo)
+			memo = b.machine.Handoff(b.process, b.pos, memo)
 		}
 		if size += b.takeFrames(&chunk, memo); b.err != nil {
 			return

@@ -20,7 +20,7 @@ func copyProcessLater(home, r *rig, process string, at int64, parts ...func(*eve
 	for joined := false; !joined; {
 		f := frameOf(home.draft(process, at, parts...))
 		if result := home.offer(f); result.Memo != nil {
-			r.offerAll([]track.Offer{{Frame: &f, Foreign: home.Bequeath(process, result.Pos, result.Memo)}})
+			r.offerAll([]track.Offer{{Frame: &f, Foreign: home.Handoff(process, result.Pos, result.Memo)}})
 			joined = true
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 )
 
-// bequest is the doubt that messages have left on a process, for a store that copies it from a later position.
+// handoff is the doubt that messages have left on a process, for a store that copies it from a later position.
 // A memo lacks that, since it rests on other processes' events, which may be saved at any later time.
-type bequest struct {
+type handoff struct {
 	memo       string
 	belied     bool
 	disputes   []Dispute
@@ -19,10 +19,10 @@ type bequest struct {
 	accusation accusation
 }
 
-// These versions are no memo's. A bequest holds only what a checkpoint of its version does.
-const releasedBequest, bequestVersion = 20, 21
+// These versions are no memo's. A handoff holds only what a checkpoint of its version does.
+const releasedHandoff, handoffVersion = 20, 21
 
-func (b *bequest) visit(c *serial.Codec) {
+func (b *handoff) visit(c *serial.Codec) {
 	c.String(&b.memo)
 	c.Bools(&b.belied)
 	serial.Slice(c, &b.disputes, func(d *Dispute) { d.Visit(c) })
@@ -33,9 +33,9 @@ func (b *bequest) visit(c *serial.Codec) {
 	}
 }
 
-// Bequeath returns what a copy that joins at a position needs as Offer.Foreign, given the memo there, if any.
-func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
-	b := bequest{memo: string(memo), accusation: t.bequeathAccusation(pos)}
+// Handoff returns what a copy that joins at a position needs as Offer.Foreign, given the memo there, if any.
+func (t *Track) Handoff(pos uint64, memo []byte) []byte {
+	b := handoff{memo: string(memo), accusation: t.exportAccusation(pos)}
 	_, b.belied = t.beliedFrom()
 	t.Disputes(pos, 0, func(d Dispute) {
 		if d.relayed && d.ends >= pos || d.ends == 0 {
@@ -67,21 +67,21 @@ func (t *Track) Bequeath(pos uint64, memo []byte) []byte {
 	if !b.belied && b.disputes == nil && b.passedOver == nil && b.answered == nil && !b.accusation.open() {
 		return memo
 	}
-	c := serial.Writer(bequestVersion, nil)
+	c := serial.Writer(handoffVersion, nil)
 	b.visit(c)
 	return c.Bytes()
 }
 
-// inherit takes in any bequest, which concerns the events from the next on, and returns the memo.
+// inherit takes in any handoff, which concerns the events from the next on, and returns the memo.
 func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
-	if len(foreign) == 0 || foreign[0] < releasedBequest || foreign[0] > bequestVersion {
+	if len(foreign) == 0 || foreign[0] < releasedHandoff || foreign[0] > handoffVersion {
 		return foreign, nil
 	}
-	var b bequest
-	c := serial.Reader(releasedBequest, bequestVersion, foreign)
+	var b handoff
+	c := serial.Reader(releasedHandoff, handoffVersion, foreign)
 	b.visit(c)
 	if err := c.Close(); err != nil {
-		return nil, fmt.Errorf("bequest: %w", err)
+		return nil, fmt.Errorf("handoff: %w", err)
 	}
 	if _, belied := t.beliedFrom(); b.belied && !belied {
 		t.amend(mark{from: t.count, to: toTheEnd, belied: true})
