@@ -77,6 +77,8 @@ func TestAReplicaThatGoesWrongWhileItRunsGivesOutNoWrongVerdict(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			members := withRulesInCheckpoints(t, 3)
+			// The first address has the lowest ID, and wins an election among equals.
+			slices.SortFunc(members, func(a, b *member) int { return strings.Compare(a.config.Address, b.config.Address) })
 			odd := members[0]
 			odd.negateRule()
 			startAll(members)
