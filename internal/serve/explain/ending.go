@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sort"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -18,6 +20,8 @@ type Reach struct {
 	Process string `json:"process"`
 	// Until is the process's own reading. It is absent if the events have expired.
 	Until *api.Time `json:"until,omitempty"`
+	// At is Until on the timeline of the lanes.
+	At *Offset `json:"at,omitempty"`
 	// Open says that Until is only the process's newest event.
 	Open bool `json:"open,omitempty"`
 	// Unknown says that the state is unknown after Until: it may have held longer.
@@ -31,7 +35,9 @@ type Course struct {
 	// Lasted runs from the verdict's from. It is negative if the intervals missed each other.
 	Lasted api.Duration `json:"lasted"`
 	// AtLeast says that Lasted stops at the newest event of an interval that is still open, or whose end is unknown.
-	AtLeast bool   `json:"at_least,omitempty"`
+	AtLeast bool `json:"at_least,omitempty"`
+	// Dropped says that Lasted stops where the rule was dropped or changed.
+	Dropped bool   `json:"dropped,omitempty"`
 	Text    string `json:"text"`
 }
 
@@ -54,6 +60,9 @@ func (e *Explanation) follow(ctx context.Context, source Source, v *verdict.Verd
 		case end.Known:
 			reach.Until = new(api.Time(end.Time))
 		}
+		if end.Known {
+			reach.At = new(Offset(end.Label - v.From))
+		}
 		e.Reaches = append(e.Reaches, reach)
 		if known = known && end.Known; end.Label < held {
 			held, lost = end.Label, ""
@@ -70,6 +79,40 @@ func (e *Explanation) follow(ctx context.Context, source Source, v *verdict.Verd
 		e.Course = newCourse(v.From, held, ended, lost)
 	}
 	return nil
+}
+
+// stopWithRule cuts the course short where its rule, as it is in the first set, ceased to apply.
+func (e *Explanation) stopWithRule(ctx context.Context, source Source, cursor string, v *verdict.Verdict, first *rules.Set) (err error) {
+	rule := ruleOf(first, v)
+	if rule == nil || e.Course == nil || e.Course.Lasted <= 0 {
+		return nil
+	}
+	gone := func(after int) bool {
+		if err != nil {
+			return false
+		}
+		var set *rules.Set
+		set, err = source.RulesAt(ctx, cursor, v.From+int64(after))
+		later := ruleOf(set, v)
+		return set != nil && (later == nil || later.When != rule.When)
+	}
+	if !gone(int(e.Course.Lasted)) {
+		return err
+	}
+	lasted := int64(sort.Search(int(e.Course.Lasted), gone))
+	e.Course = &Course{
+		Lasted: api.Duration(lasted), AtLeast: true, Dropped: true,
+		Text: fmt.Sprintf("It still held at %v, after %v, when its rule was dropped or changed.", api.Time(v.From+lasted), shownLength(lasted)),
+	}
+	return err
+}
+
+func shownLength(nanoseconds int64) time.Duration {
+	length := rounded(nanoseconds)
+	if length > time.Second {
+		return length.Round(time.Millisecond)
+	}
+	return length
 }
 
 // breaksOff reports whether an interval stops at a gap, a crash or a seal, none of which shows that its state ended.
@@ -89,10 +132,7 @@ func newCourse(from, held, ended int64, lost string) *Course {
 	if ended < math.MaxInt64 {
 		c.Ended = new(api.Time(ended))
 	}
-	lasted := rounded(held - from)
-	if lasted > time.Second {
-		lasted = lasted.Round(time.Millisecond)
-	}
+	lasted := shownLength(held - from)
 	switch {
 	case c.Ended == nil && lost != "":
 		c.Text = fmt.Sprintf("It was last known to hold at %v, after %v. The state of %s is unknown from then on.", api.Time(held), max(lasted, 0), lost)

@@ -107,6 +107,9 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	if err != nil {
 		return nil, err
 	}
+	if err := e.stopWithRule(ctx, source, cursor, &v, all); err != nil {
+		return nil, err
+	}
 	set, partial := e.narrowRules(all, &v)
 	t, err := e.reproduce(ctx, source, &v, set)
 	if err != nil {
@@ -131,24 +134,30 @@ func (e *Explanation) note(format string, args ...any) {
 	e.Notes = append(e.Notes, fmt.Sprintf(format, args...))
 }
 
+// ruleOf returns the rule that a verdict names, or nil if the set is nil or lacks it.
+func ruleOf(set *rules.Set, v *verdict.Verdict) *rules.Rule {
+	name, _, _ := strings.Cut(v.Rule, "/via/")
+	for i := 0; set != nil && i < len(set.Rules); i++ {
+		if set.Rules[i].Name == name {
+			return &set.Rules[i]
+		}
+	}
+	return nil
+}
+
 // narrowRules returns rules that have only the verdict's predicate, or nil. partial says
 // that the group may have had members that had yet to report, which no trace shows.
 func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.Set, partial bool) {
-	name, _, _ := strings.Cut(v.Rule, "/via/")
-	i := -1
-	if all != nil {
-		i = slices.IndexFunc(all.Rules, func(r rules.Rule) bool { return r.Name == name })
-	}
-	if i < 0 || all.Rules[i].Over != rules.All && len(v.Processes) != 2 {
+	original := ruleOf(all, v)
+	if original == nil || original.Over != rules.All && len(v.Processes) != 2 {
 		e.note("The rule as it was then is no longer kept, so there is no trace to check.")
 		return nil, false
 	}
-	set, r := *all, rules.Rule{Name: name, Over: rules.All, When: all.Rules[i].When, Processes: v.Processes}
+	set, r := *all, rules.Rule{Name: original.Name, Over: rules.All, When: original.When, Processes: v.Processes}
 	set.Epsilon, set.Fold, set.Edges = v.Epsilon, false, nil
-	if all.Rules[i].Over != rules.All {
+	if original.Over != rules.All {
 		r.Over, r.Processes, set.Edges = rules.Neighbours, nil, [][2]string{{v.Processes[0], v.Processes[1]}}
 	}
-	original := &all.Rules[i]
 	partial = !v.Proven && original.Over == rules.All && len(original.Patterns) > 0 && (original.Size == 0 || len(v.Processes) < original.Size)
 	if partial {
 		r.Patterns, r.Size = []string{unreported}, max(original.Size, len(v.Processes)+1)
