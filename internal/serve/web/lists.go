@@ -111,10 +111,31 @@ func (m *monitor) search(ctx context.Context, search api.Search) (api.Found, err
 	return m.backend.Newest(ctx, search)
 }
 
+// newest finds a list's worth of verdicts. If uncertain spans helped to fill it, the violations
+// that they pushed out follow, since the page merges such spans into a few rows.
+func (m *monitor) newest(ctx context.Context, c choice, after string) (api.Found, error) {
+	search := api.Search{Filter: c.filter(), After: after, Limit: listedVerdicts}
+	found, err := m.search(ctx, search)
+	uncertain := func(v api.FoundVerdict) bool { return v.Status == verdict.Uncertain }
+	if err != nil || c.certainty != "" || len(found.Verdicts) < listedVerdicts || !slices.ContainsFunc(found.Verdicts, uncertain) {
+		return found, err
+	}
+	search.Filter = search.Filter.OnlyGrades(func(g api.Grade) bool { return g != api.GradeUncertain })
+	violations, err := m.search(ctx, search)
+	listed := func(v api.FoundVerdict) bool {
+		return slices.ContainsFunc(found.Verdicts, func(f api.FoundVerdict) bool {
+			return f.Status == v.Status && f.From == v.From && f.Rule == v.Rule && slices.Equal(f.Processes, v.Processes)
+		})
+	}
+	found.Verdicts = append(found.Verdicts, slices.DeleteFunc(violations.Verdicts, listed)...)
+	found.Cut = found.Cut || violations.Cut
+	return found, err
+}
+
 // serveVerdicts gives the newest chosen verdicts since the page last asked. They come
 // from the log, so a flood of other verdicts cannot push them out.
 func (m *monitor) serveVerdicts(w http.ResponseWriter, r *http.Request) error {
-	found, err := m.search(r.Context(), api.Search{Filter: readChoice(r).filter(), After: r.FormValue("after"), Limit: listedVerdicts})
+	found, err := m.newest(r.Context(), readChoice(r), r.FormValue("after"))
 	if err != nil {
 		return err
 	}

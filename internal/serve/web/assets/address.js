@@ -22,13 +22,14 @@ export function linkTo(change) {
 }
 
 /**
- * Changes the address. Only opening and closing evidence are steps in the history.
+ * Changes the address. Only opening evidence is a step in the history, and closing it takes that step back.
  * @param {Partial<Address>} change
  */
 export function go(change) {
   const link = linkTo(change);
   if (link === location.href) return;
-  if ("verdict" in change) history.pushState(null, "", link);
+  if (change.verdict) history.pushState("opened", "", link);
+  else if (change.verdict === "" && history.state === "opened") history.back();
   else history.replaceState(null, "", link);
   changes.dispatchEvent(new Event("change"));
 }

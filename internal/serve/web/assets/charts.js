@@ -55,7 +55,7 @@ export function drawVerdicts(target, chart) {
 
 /**
  * Draws each clock's bounds over a band one epsilon high, in which all clocks
- * should fit, and returns a summary in words.
+ * should fit, and returns a summary and a caption in words.
  * @param {SVGSVGElement} target
  * @param {Clock[]} clocks In order of offset.
  * @param {string[]} skewed Processes whose clocks may disagree, measured or not.
@@ -65,15 +65,15 @@ export function drawClocks(target, clocks, skewed, epsilon) {
   const { width, height } = target.getBoundingClientRect();
   const doubt = skewed.length > 0 ? `May disagree: ${skewed.join(", ")}` : "";
   if (clocks.length === 0) {
-    target.replaceChildren(svg("text", { x: 0, y: 16 }, "No clock is measured."), svg("text", { x: 0, y: 32 }, doubt || "Verdicts rest on the declared epsilon."));
-    return "";
+    target.replaceChildren();
+    return { summary: "No clock is measured.", caption: doubt || "Verdicts rest on the declared epsilon." };
   }
   const middle = (/** @type {Clock} */ c) => (Number(c.lo) + Number(c.hi)) / 2;
   const good = clocks.filter((c) => !c.exceeded).map(middle);
   const centre = good.length > 0 ? (good[0] + good[good.length - 1]) / 2 : 0;
   // A clock that is hours out is pinned to the edge, or it would flatten the others.
   const reach = Math.max(epsilon, 1) * 0.85;
-  const y = (/** @type {number} */ offset) => top + (height - bottom - top) * (0.5 - Math.min(Math.max((offset - centre) / reach, -1), 1) / 2);
+  const y = (/** @type {number} */ offset) => top + (height - 2 * top) * (0.5 - Math.min(Math.max((offset - centre) / reach, -1), 1) / 2);
   const step = (width - left) / clocks.length;
   const bar = Math.min(step * 0.7, 8);
   const marks = clocks.map((c, i) => {
@@ -86,8 +86,8 @@ export function drawClocks(target, clocks, skewed, epsilon) {
   target.replaceChildren(
     svg("rect", { class: "band good", x: left, width: width - left, y: y(ceiling), height: y(floor) - y(ceiling) }),
     ...gridLine(y(ceiling), width, "+ε/2"), ...gridLine(y(floor), width, "−ε/2"), ...marks,
-    svg("text", { x: left, y: height - 3 }, faulty.length > 0 ? `Out of bounds: ${faulty.slice(0, 3).join(", ")}` : doubt || "Slowest to fastest"),
   );
   const spread = clocks.length === 1 ? `${duration(middle(clocks[0]))} off` : `${duration(middle(clocks[clocks.length - 1]) - middle(clocks[0]))} apart`;
-  return `${spread} · ε ${duration(epsilon)}`;
+  const caption = faulty.length > 0 ? `Out of bounds: ${faulty.slice(0, 3).join(", ")}` : doubt || "Slowest to fastest";
+  return { summary: `${spread} · ε ${duration(epsilon)}`, caption };
 }

@@ -2,7 +2,7 @@
 
 import { address, follow, go, linkTo } from "./address.js";
 import { byId, count, html } from "./dom.js";
-import { get, reason } from "./request.js";
+import { get, reason, Refusal } from "./request.js";
 import { describeState, drawTimeline } from "./timeline.js";
 
 /** @typedef {{process: string, incarnation: number | bigint, seq: number | bigint, start: string, end: string | null, state: Record<string, unknown>}} Interval */
@@ -13,8 +13,7 @@ import { describeState, drawTimeline } from "./timeline.js";
  * @property {string} why
  * @property {string} [when]
  * @property {string} epsilon
- * @property {{until?: string, open?: boolean, unknown?: boolean}[]} [reaches]
- * @property {{text: string, ended?: string, at_least?: boolean}} [course]
+ * @property {{text: string, ended?: string, at_least?: boolean, dropped?: boolean}} [course]
  * @property {string[] | null} notes
  * @property {number} [covered]
  * @property {Verdict[]} [covers]
@@ -31,22 +30,38 @@ const evidence = byId("evidence", HTMLElement);
 
 /** Counts requests, so that a slow answer never replaces a later one. */
 let asked = 0;
+let zoom = 1;
+/** Draws the open timeline again, at the present zoom and width. */
+let redraw = () => {};
+
+/** Waits between requests, and for as long as the tab is hidden. */
+async function pause() {
+  await new Promise((resolve) => setTimeout(resolve, followMilliseconds));
+  await new Promise(requestAnimationFrame);
+}
 
 /**
- * Opens the dialog on what an answer shows, once it comes.
+ * Opens the dialog on what an answer shows, once it comes. It asks until the node answers or refuses.
  * @template T
- * @param {Promise<T>} answer
+ * @param {() => Promise<T>} ask
  * @param {(answer: T) => void} use
  */
-async function awaitInDialog(answer, use) {
+async function awaitInDialog(ask, use) {
   const turn = ++asked;
   evidence.replaceChildren(html("p", "quiet", "Reading the evidence…"));
   dialog.showModal();
-  try {
-    const value = await answer;
-    if (turn === asked) use(value);
-  } catch (error) {
-    if (turn === asked) evidence.replaceChildren(html("p", "", reason(error)));
+  while (turn === asked) {
+    try {
+      const value = await ask();
+      if (turn === asked) use(value);
+      return;
+    } catch (error) {
+      if (turn !== asked) return;
+      evidence.replaceChildren(html("p", "", reason(error)));
+      if (error instanceof Refusal) return;
+      evidence.append(html("p", "quiet", "Trying again…"));
+    }
+    await pause();
   }
 }
 
@@ -57,7 +72,7 @@ async function awaitInDialog(answer, use) {
  */
 export function explainAmong(processes, rule) {
   const query = [...processes.map((name) => ["process", name]), ...(rule ? [["rule", rule]] : [])];
-  return awaitInDialog(get("page/evidence", query), (answer) => go({ verdict: /** @type {{cursor: string}} */ (answer).cursor }));
+  return awaitInDialog(() => get("page/evidence", query), (answer) => go({ verdict: /** @type {{cursor: string}} */ (answer).cursor }));
 }
 
 /** @param {Verdict} verdict */
@@ -109,12 +124,12 @@ function nanoseconds(text) {
  */
 function timeline(e, kind) {
   const figure = html("div", "");
-  let zoom = 1;
+  redraw = () => figure.replaceChildren(drawTimeline(e, kind, nanoseconds(e.epsilon), zoom, evidence.clientWidth));
   const zoomBy = (/** @type {number} */ factor) => {
     zoom = Math.min(Math.max(zoom * factor, 1e-4), 1e7);
-    figure.replaceChildren(drawTimeline(e, kind, nanoseconds(e.epsilon), zoom));
+    redraw();
   };
-  zoomBy(1);
+  redraw();
   return [figure, html("p", "actions", button("Zoom in", () => zoomBy(2.5)), button("Zoom out", () => zoomBy(0.4)),
     html("span", "quiet", "Coloured bars are the cited intervals, pointed if they go on. Dots are events, brackets their clock bounds, and arrows messages."))];
 }
@@ -135,8 +150,8 @@ function button(label, action) {
  */
 function table(heads, rows) {
   const cut = rows.length > shownRows ? [[`and ${count(rows.length - shownRows)} more`]] : [];
-  return html("table", "", html("tr", "", ...heads.map((head) => html("th", "", head))),
-    ...[...rows.slice(0, shownRows), ...cut].map((row) => html("tr", "", ...row.map((cell) => html("td", "", cell)))));
+  return html("div", "scroll", html("table", "", html("tr", "", ...heads.map((head) => html("th", "", head))),
+    ...[...rows.slice(0, shownRows), ...cut].map((row) => html("tr", "", ...row.map((cell) => html("td", "", cell))))));
 }
 
 /**
@@ -165,6 +180,22 @@ dialog.addEventListener("close", () => {
   if (address().verdict !== "") go({ verdict: "" });
 });
 
+new ResizeObserver(() => requestAnimationFrame(() => dialog.open && redraw())).observe(evidence);
+
+/**
+ * Replaces the explanation, and keeps the focus and the table's scrolling.
+ * @param {Explanation} e
+ */
+function refresh(e) {
+  const controls = () => [...evidence.querySelectorAll("button, a")];
+  const focused = controls().findIndex((control) => control === document.activeElement);
+  const scrolled = evidence.querySelector(".scroll")?.scrollLeft ?? 0;
+  evidence.replaceChildren(...render(e));
+  evidence.querySelector(".scroll")?.scrollTo(scrolled, 0);
+  const control = controls()[focused];
+  if (control instanceof HTMLElement) control.focus({ preventScroll: true });
+}
+
 /**
  * Shows an explanation, and keeps it true until its violation's end is known.
  * @param {string} cursor
@@ -172,22 +203,22 @@ dialog.addEventListener("close", () => {
  */
 async function showToItsEnd(cursor, shown) {
   const turn = asked;
+  zoom = 1;
   evidence.replaceChildren(...render(shown));
-  while (shown.course?.at_least && shown.reaches?.some((reach) => reach.open)) {
-    await new Promise((resolve) => setTimeout(resolve, followMilliseconds));
-    await new Promise(requestAnimationFrame);
+  while (shown.course?.at_least && !shown.course.dropped && shown.reaches?.some((reach) => reach.open)) {
+    await pause();
     if (turn !== asked) return;
     // What is shown says when it was last known, so it stays true if this fails.
     const next = /** @type {Explanation} */ (await get("v1/explain", { cursor }).catch(() => shown));
     if (turn !== asked || !next.course) return;
-    // Drawing it all again would undo the zoom.
-    if (next.course.ended !== shown.course.ended || !next.course.at_least) evidence.replaceChildren(...render(next));
-    else evidence.querySelector(".course")?.replaceWith(html("p", "course", next.course.text));
+    // Drawing it again would undo a click or a selection that is under way.
+    if (evidence.matches(":active") || String(getSelection()) !== "") continue;
+    refresh(next);
     shown = next;
   }
 }
 
 follow("verdict", (cursor) => {
   if (cursor === "") dialog.close();
-  else awaitInDialog(get("v1/explain", { cursor }), (answer) => showToItsEnd(cursor, /** @type {Explanation} */ (answer)));
+  else awaitInDialog(() => get("v1/explain", { cursor }), (answer) => showToItsEnd(cursor, /** @type {Explanation} */ (answer)));
 });

@@ -5,7 +5,7 @@ import { byId, count, fill, grades, html, plural } from "./dom.js";
 import { explainAmong } from "./explain.js";
 import { get, reason } from "./request.js";
 
-/** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, from?: string, until?: string, note: string}} Row */
+/** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, from?: string, until?: string, note: string, shared?: string[]}} Row */
 /** @typedef {{process: string, for: string, predicates: number, never_seen?: boolean, ended?: boolean, clock_stuck?: boolean}} Wait */
 /**
  * @template T
@@ -36,7 +36,7 @@ function rowItem(row, control, when) {
   control.append(
     html("span", "badge", row.kind),
     html("span", "name", row.processes.join(" – ") + (row.others > 0 ? ` and ${count(row.others)} more` : "")),
-    html("span", "detail quiet", html("span", "name", [row.rule, row.note].filter(Boolean).join(" · ")), html("time", "", when)));
+    html("span", "detail quiet", html("span", "name", [row.rule, row.note, row.shared && `and earlier ones of ${row.shared.join(" – ")}`].filter(Boolean).join(" · ")), html("time", "", when)));
   return html("li", "", control);
 }
 
@@ -95,6 +95,28 @@ export function showStanding(now, last, waits, live) {
   showList("waiting", waits, waitItem, !live ? "Not known." : process ? `Not for ${process}.` : "Nobody.");
 }
 
+/**
+ * Keeps only the newest of the uncertain rows that share a reason and a process. One bad clock gives a row for each of its pairs each second.
+ * @param {Row[]} rows Newest first.
+ */
+function mergeDoubts(rows) {
+  /** @type {Row[]} */
+  const kept = [];
+  for (const row of rows) {
+    const common = (/** @type {Row} */ other) => (other.shared ?? other.processes).filter((name) => (row.shared ?? row.processes).includes(name));
+    const newer = row.kind === "uncertain" && kept.find((other) => other.kind === row.kind && other.note === row.note && common(other).length > 0);
+    if (newer) newer.shared = common(newer);
+    else kept.push({ ...row });
+  }
+  return kept;
+}
+
+/**
+ * Tells verdicts apart. One that comes in two answers may have two cursors.
+ * @param {Row} row
+ */
+const identity = (row) => JSON.stringify([row.kind, row.rule, row.processes, row.from]);
+
 /** The newest verdicts for one choice, and the cursor up to which they were sought. */
 let newest = { choice: "", rows: /** @type {Row[]} */ ([]), cursor: "", cut: false };
 
@@ -111,7 +133,10 @@ export async function updateVerdicts() {
     const found = /** @type {{rows: Row[], cursor: string, cut: boolean}} */ (await get("page/verdicts", { ...choice(), after: known.cursor }));
     if (known !== newest) return;
     // After a search that was cut short, the older rows would seem to follow on.
-    const rows = [...found.rows, ...(found.cut ? [] : known.rows)].slice(0, listedVerdicts);
+    const older = found.cut ? [] : known.rows;
+    const fresh = new Set(found.rows.map(identity));
+    const all = [...found.rows, ...older.filter((row) => !fresh.has(identity(row)))];
+    const rows = (choice().certainty === "" ? mergeDoubts(all) : all).slice(0, listedVerdicts);
     newest = { choice: chosen, rows, cursor: found.cursor, cut: found.cut || known.cut };
   } catch (error) {
     // The cursor may be that of a cluster which has since been replaced.

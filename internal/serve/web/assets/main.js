@@ -10,7 +10,7 @@ import { get, reason } from "./request.js";
 
 /** @typedef {{address: string, up: boolean, leads: number, version?: string, detail?: string}} Member */
 /** @typedef {{running: number, predicates: number, violated: number, proven: number, likely: number, uncertain: number, waiting: number, events: number}} Counts */
-/** @typedef {{node: string, ready: boolean, reason?: string, nodes: Member[], shards: number, stale_shards?: number[], slow_rules?: string[], contested?: string[], rules: {version: number}, counts: Counts}} Status */
+/** @typedef {{node: string, ready: boolean, reason?: string, nodes: Member[], shards: number, stale_shards?: number[], slow_rules?: string[], contested?: string[], rules: {version: number}, pending_rules?: {version: number, from: string}, counts: Counts}} Status */
 /**
  * @typedef {object} View
  * @property {Status} status
@@ -126,15 +126,19 @@ function showState() {
 /** @param {View} view */
 function show(view) {
   const { status } = view;
+  const next = status.pending_rules;
+  const pending = next ? ` (version ${next.version} applies from ${next.from.slice(0, 19).replace("T", " ")} UTC)` : "";
   const version = status.nodes.find((member) => member.address === status.node)?.version;
   element("summary").textContent = [
     plural(status.counts.running, "process", "processes"), plural(status.counts.predicates, "predicate"),
-    `epsilon ${duration(view.epsilon_ns)}`, `rules version ${status.rules.version}`, plural(status.shards, "shard"), ...(version ? [`build ${version}`] : []),
+    `epsilon ${duration(view.epsilon_ns)}`, `rules version ${status.rules.version}${pending}`, plural(status.shards, "shard"), ...(version ? [`build ${version}`] : []),
   ].join(" · ");
   if (view.network === map.network.version) map.setColours(view.edges, view.awaited);
   const since = view.counted_since && view.counted_since > view.chart.start ? ` · partial before ${view.counted_since.slice(11, 19)}` : "";
   element("chart-note").textContent = drawVerdicts(byId("chart", SVGSVGElement), view.chart) + since;
-  element("skew-note").textContent = drawClocks(byId("skew", SVGSVGElement), view.clocks, view.skewed, view.epsilon_ns);
+  const { summary, caption } = drawClocks(byId("skew", SVGSVGElement), view.clocks, view.skewed, view.epsilon_ns);
+  element("skew-note").textContent = summary;
+  element("skew-caption").textContent = visible(caption);
   showSlowClocks(view);
 }
 
@@ -196,18 +200,27 @@ async function poll(update) {
   }
 }
 
+function showFilterNote() {
+  element("filter-note").hidden = !Object.values(choice()).some(Boolean);
+}
+
 const tabs = element("tabs").querySelectorAll("button");
 for (const tab of tabs) tab.onclick = () => go({ certainty: tab.value });
 search.oninput = () => go({ process: search.value });
 follow("certainty", (certainty) => {
   for (const tab of tabs) tab.setAttribute("aria-pressed", String(tab.value === choice().certainty));
   element("certainty-note").hidden = certainty === choice().certainty;
+  showFilterNote();
 });
 follow("process", (process) => {
   search.value = process;
   map.find(process);
   showSearch();
+  showFilterNote();
 });
+// A caption that wraps takes room from its chart.
+const chartSizes = new ResizeObserver(() => requestAnimationFrame(() => view && show(view)));
+for (const id of ["chart", "skew"]) chartSizes.observe(byId(id, SVGSVGElement));
 setInterval(showState, pollMilliseconds / 2);
 document.addEventListener("visibilitychange", showState);
 await Promise.all([poll(updateView), poll(updateVerdicts)]);

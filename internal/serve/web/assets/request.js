@@ -6,6 +6,9 @@ import { byId } from "./dom.js";
 
 const timeout = 10_000;
 
+/** An answer that asking again would not change. */
+export class Refusal extends Error {}
+
 /**
  * Parses JSON, with a bigint for each integer that a number would round.
  * @param {string} text
@@ -56,7 +59,7 @@ async function getText(path, query = {}) {
   if (!response.ok) {
     // A proxy's own errors are not JSON.
     const refusal = await response.json().catch(() => ({ message: `${response.status} ${response.statusText}` }));
-    throw new Error(refusal.message);
+    throw response.status < 500 ? new Refusal(refusal.message) : new Error(refusal.message);
   }
   return response.text();
 }
