@@ -63,3 +63,17 @@ So a trace with a `pairs` rule is now always sorted on disk, which shows whether
 
 - A pipe cannot be read ahead, and a sender that cuts its own backlog need not give `sequel`. Their requests are separate arrivals.
 - In blocks of 5,000 bytes, 40 executions of each world gave the same violations of pair rules, but for one in `boasts`, where messages contradict a false `offset`. That is [another bug](bug-false-offset-by-order.md).
+- A step that the sender does not report leaves the events of a good clock.
+
+## A step forward within an arrival
+
+A later reading vouched for the clock before a reported `step`, which may have put a slow clock right. That was a false proof in all 8 framings of `TestAStepForwardDoesNotVouchForTheClockBeforeIt`, the whole frame too.
+Readings now count less the steps forward in between, in the judge and in every `sequel`. Ending the arrival at a step would be simpler, but the least step would then make a history of all before it.
+
+On three nodes, a file of 2.6 MB that ended at the present was sent, and its export was cut by `split -l 1777` and posted to a fresh cluster. Both gave:
+
+| Partner's clock | Before sequels | With sequels | Less steps |
+|---|---|---|---|
+| Good | `proven` | `proven` | `proven` |
+| 6 s slow | false `proven` | `possible` | `possible` |
+| 6 s slow, then put right | false `proven` | false `proven` | `possible` |

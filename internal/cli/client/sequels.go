@@ -15,10 +15,11 @@ import (
 // Without it, the first requests of a trace that ends at the present would pass for a history, and be proven by epsilon alone.
 type Sequels map[string][]peak
 
-// peak is the reading of a line that no later one of its arrival reaches. That arrival began at line first.
+// peak is a line that steps forward, or whose reading none reaches up to the next such step of its arrival.
+// That arrival began at line first. Once the trace is read, reading is the sequel of the lines before it.
 type peak struct {
-	first, line int
-	reading     int64
+	first, line   int
+	reading, step int64
 }
 
 // ReadSequels reads a trace up to any error, which is left for the upload to meet. Events with no `arrived` count as one arrival.
@@ -41,12 +42,24 @@ func ReadSequels(trace io.Reader) Sequels {
 		}
 		a.next++
 		peaks := sequels[ev.Process]
-		for n := len(peaks) - 1; n >= 0 && peaks[n].first == a.first && peaks[n].reading <= ev.Time; n-- {
+		for n := len(peaks) - 1; n >= 0 && max(ev.Step, peaks[n].step) <= 0 && peaks[n].first == a.first && peaks[n].reading <= ev.Time; n-- {
 			peaks = peaks[:n]
 		}
-		sequels[ev.Process] = append(peaks, peak{a.first, lines.Line(), ev.Time})
+		sequels[ev.Process] = append(peaks, peak{a.first, lines.Line(), ev.Time, ev.Step})
+	}
+	for _, peaks := range sequels {
+		discountSteps(peaks)
 	}
 	return sequels
+}
+
+func discountSteps(peaks []peak) {
+	for i, p := range slices.Backward(peaks) {
+		if i+1 < len(peaks) && peaks[i+1].first == p.first {
+			p.reading = max(p.reading, peaks[i+1].reading)
+		}
+		peaks[i].reading = event.BeforeStep(p.reading, p.step)
+	}
 }
 
 // after returns the sequel of a process's line, or 0.

@@ -22,6 +22,10 @@ func TestEachRequestIsToldTheRestOfItsArrival(t *testing.T) {
 {"process":"a","seq":6,"time":40}
 {"process":"a","incarnation":2,"seq":1,"time":60}
 {"process":"a","incarnation":2,"seq":2,"time":70}
+{"process":"c","seq":1,"time":10}
+{"process":"c","seq":2,"time":20}
+{"process":"c","seq":3,"time":130,"step":100}
+{"process":"c","seq":4,"time":140}
 `
 	sequels := ReadSequels(strings.NewReader(trace + "a bad line"))
 	var got []int64
@@ -32,7 +36,7 @@ func TestEachRequestIsToldTheRestOfItsArrival(t *testing.T) {
 		}
 		got = append(got, ev.Measured.Sequel)
 	}
-	if want := []int64{50, 20, 0, 0, 35, 0, 40, 45, 40, 0, 70, 0}; !slices.Equal(got, want) {
+	if want := []int64{50, 20, 0, 0, 35, 0, 40, 45, 40, 0, 70, 0, 40, 40, 140, 0}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

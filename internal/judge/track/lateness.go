@@ -56,13 +56,6 @@ func (w *writer) noteLateness(p *Point, m *event.Measurement, epsilon int64) {
 	}
 }
 
-func greatestReading(records []event.Record, sequel int64) int64 {
-	for i := range records {
-		sequel = max(sequel, records[i].Time)
-	}
-	return sequel
-}
-
 func (l *lateness) notePace(late, arrived int64) {
 	switch {
 	case l.paced:

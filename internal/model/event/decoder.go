@@ -18,8 +18,8 @@ type Decoder struct {
 	// read and noted count the batch's records and notes that are used up.
 	read, noted int
 	stamps      []Stamp
-	// top indexes the greatest reading after the current event, unless it is below read.
-	top int
+	// sequel is that of the current event, or 0 if it has yet to be worked out.
+	sequel int64
 }
 
 // Open starts on f, which must be a key frame or follow the previous frame.
@@ -32,7 +32,7 @@ func (d *Decoder) Open(f *Frame) {
 	t.Values = nil
 	d.err = d.unpacker.Unpack(f, t, &d.batch)
 	d.Head, d.measured = Event{Stream: f.Stream, Seq: f.Seq - 1}, f.Measured
-	d.read, d.noted, d.top = 0, 0, 0
+	d.read, d.noted, d.sequel = 0, 0, 0
 }
 
 // Err returns what stopped Next, or nil at the end of a good frame.
@@ -57,29 +57,26 @@ func (d *Decoder) Next() bool {
 		d.noted++
 	}
 	ev.Step, ev.HasOffset, ev.Offset = note.Step, note.HasOffset, note.Offset
+	if ev.Time >= d.sequel || ev.Step > 0 {
+		d.sequel = 0
+	}
 	return true
 }
 
 // Sequel returns the Measurement.Sequel of a frame that would end with the current event. One that
 // does not exceed the event's own reading adds nothing, and is given as 0.
 func (d *Decoder) Sequel() int64 {
-	records, sequel := d.batch.Records, d.measured.Sequel
 	if d.measured.N > 0 || d.measured.Arrived == 0 {
 		return 0
 	}
-	if d.top < d.read {
-		d.top = len(records) - 1
-		for i := d.top; i >= d.read; i-- {
-			if records[i].Time > records[d.top].Time {
-				d.top = i
-			}
-		}
+	// It stays the same until the reading that gave it, or a step forward, is passed.
+	if d.sequel == 0 {
+		d.sequel = SequelBefore(d.batch.Records[d.read:], d.batch.Notes[d.noted:], d.measured.Sequel)
 	}
-	sequel = max(sequel, records[d.top].Time)
-	if sequel <= d.Head.Time {
+	if d.sequel <= d.Head.Time {
 		return 0
 	}
-	return sequel
+	return d.sequel
 }
 
 // Event returns the whole current event. Its stamps are valid until the next call.

@@ -38,14 +38,15 @@ type framing struct {
 	// top is the open frame's greatest reading, and sequel the one that the newest event gave.
 	top, sequel int64
 	fall        int64
-	// pieces lists the finished frames of the present arrival.
+	// pieces lists the finished frames of the present arrival, and piece describes the open one.
 	pieces []piece
+	piece  piece
 }
 
-// piece is a frame in Framer.done, with its greatest reading.
+// piece is a frame in Framer.done, with the sequel that it gives the one before, and the sum of its steps forward.
 type piece struct {
-	index int
-	top   int64
+	index       int
+	reach, rise int64
 }
 
 // draft is an open frame. Drafts are used again, since growing one costs more than filling it.
@@ -82,9 +83,12 @@ func (f *Framer) Add(ev *event.Event, line int) error {
 	if s.draft == nil {
 		s.draft, _ = drafts.Get().(*draft)
 		s.measured, s.top, s.fall = ev.Measured.WithoutSequel(), ev.Time, 0
+		s.piece = piece{}
 	}
 	s.encoder.Add(ev)
 	s.top, s.sequel = max(s.top, ev.Time), ev.Measured.Sequel
+	s.piece.rise += min(max(ev.Step, 0), event.MaxTime-s.piece.rise)
+	s.piece.reach = max(s.piece.reach, event.BeforeStep(ev.Time, s.piece.rise))
 	s.fall = max(s.fall, s.top-ev.Time)
 	s.next, s.lines = ev.Seq+1, append(s.lines, line)
 	if !ev.HLC.IsZero() {
@@ -114,7 +118,7 @@ func (f *Framer) endArrival(s *framing) {
 		if m := &f.done[p.index].Measured; m.N == 0 {
 			m.Sequel = sequel
 		}
-		sequel = max(sequel, p.top)
+		sequel = max(event.BeforeStep(sequel, p.rise), p.reach)
 	}
 	s.pieces = s.pieces[:0]
 }
@@ -123,7 +127,8 @@ func (f *Framer) endFrame(s *framing) {
 	if s.draft == nil {
 		return
 	}
-	s.pieces = append(s.pieces, piece{len(f.done), s.top})
+	s.piece.index = len(f.done)
+	s.pieces = append(s.pieces, s.piece)
 	frame := Frame{s.encoder.Cut(s.spare), slices.Clone(s.lines), s.fall}
 	s.encoder.Rekey()
 	s.spare, s.lines = frame.Body, s.lines[:0]
