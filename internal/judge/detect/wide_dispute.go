@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -268,7 +269,8 @@ func (a *ear) visit(c *serial.Codec) {
 func (d *Detector) distrustOffsets(from track.At) {
 	for _, m := range d.watchersOf(from.Track()).members {
 		m.wide.sieve, m.lapse = nil, sieve.Lapse{}
-		m.wide.clocks.AddSlack(from.Label(), m.label+1, m.wide.rule.reach())
+		// As in absorbUpTo, a clock answers for the time since the event before.
+		m.wide.clocks.AddSlack(cmp.Or(from.Prev(), from).Label(), m.label+1, m.wide.rule.reach())
 	}
 }
 

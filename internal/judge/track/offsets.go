@@ -3,6 +3,7 @@ package track
 import (
 	"math"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -19,7 +20,7 @@ type unchecked struct {
 }
 
 // A stamp that comes without its time is checked at every checkEvery events. The SDK
-// sends millions of those, and a false offset lasts.
+// sends millions of those, and a false offset lasts. In a file all are checked.
 const checkEvery = 16
 
 // CheckOffsets checks the messages that a process's new events have received or sent.
@@ -81,7 +82,7 @@ func (e At) checkMessages(only *Track, belied func(At)) (done bool) {
 	for n := c.table.Start(e.Index).Links; reports && n < c.table.Ends[e.Index].Links; n++ {
 		l := c.table.Link(n)
 		sender, peer := c.sender(l), &c.table.Peers[l.Peer]
-		if l.Full == 0 && e.Seq()%checkEvery != 0 || only != nil && sender != only {
+		if l.Full == 0 && e.Seq()%checkEvery != 0 && !c.track.store.Offline || only != nil && sender != only {
 			continue
 		}
 		pos, saved := uint64(0), false
@@ -108,16 +109,39 @@ func (e At) checkMessages(only *Track, belied func(At)) (done bool) {
 
 // checkAgainst belies both ends' offsets if, by them, a message or a chain from sent reached e before it left.
 func (e At) checkAgainst(sent At, belied func(At)) {
+	if e.contradicts(sent) {
+		e.firstContradicted(sent).belie(belied)
+		e.belie(belied)
+	}
+}
+
+// contradicts reports whether, by their offsets, e came before an event that it follows.
+func (e At) contradicts(sent At) bool {
 	theirs, _ := sent.Clock().Reported()
 	own, _ := e.Clock().Reported()
 	if sent.Point().Time-e.Point().Time <= theirs.Hi-own.Lo || !reportsHold(sent.Clock(), e.Clock()) {
-		return
+		return false
 	}
 	// If other evidence already shows which clock is wrong, the message casts no doubt on the other.
-	if !blamed(sent, e, e.Epsilon()) {
-		sent.belie(belied)
-		e.belie(belied)
+	return !blamed(sent, e, e.Epsilon())
+}
+
+// firstContradicted goes back from sent, since e follows its earlier events too. Which of them a chain names
+// depends on the relays that are saved so far.
+func (e At) firstContradicted(sent At) At {
+	t, last := sent.Track(), sent.Pos()
+	if from, belied := t.beliedFrom(); belied {
+		last = min(last, from)
 	}
+	contradicted := func(pos uint64) bool {
+		x := t.At(pos)
+		return x.OK() && x.Chunk.incarnation == sent.Chunk.incarnation && e.contradicts(x)
+	}
+	if last <= t.floor || !contradicted(last-1) {
+		return sent
+	}
+	n := sort.Search(int(last-1-t.floor), func(i int) bool { return contradicted(t.floor + uint64(i)) })
+	return t.At(t.floor + uint64(n))
 }
 
 func (t *Track) await(u unchecked) {
@@ -156,6 +180,18 @@ func (e At) belie(belied func(At)) {
 	}
 	e.Track().amend(mark{from: e.Pos(), to: toTheEnd, belied: true})
 	belied(e)
+}
+
+// splitClock parts e's clock from that of the events before it, which share one only if they were framed together.
+func (e At) splitClock() {
+	c, shared := e.Chunk, e.Point().clock
+	if e.Index == 0 || c.Points[e.Index-1].clock != shared {
+		return
+	}
+	c.clocks = slices.Concat(c.clocks[:shared+1], c.clocks[shared:])
+	for i := e.Index; i < len(c.Points); i++ {
+		c.Points[i].clock++
+	}
 }
 
 // extendMarks applies the marks that have no end to a chunk's new events.
