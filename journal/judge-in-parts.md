@@ -29,7 +29,8 @@ Those also differ between two runs of the old build, because they feed their inp
 
 `BenchmarkTowers/tidewell` first seemed 35 to 70% slower, in three runs of three, with the two builds side by side on a busy machine.
 With both pinned to one core, so that they met the same noise, it gave 1,101, 1,230 and 1,153 ns an interval before, and 1,144, 1,306 and 984 after.
-Their profiles had 54.2 and 54.7 s of CPU. A change of under 5% could not have been seen.
+`small`, which is steadier, gave 765, 804 and 886 before, and 764, 813 and 904 after.
+Both those builds had `slab`. Across that move `pair.skip` took 5.8 and 5.9 s of CPU, and all of `StepOn` 11.3 and 10.9 s.
 
 ## What is left, in the best order
 
