@@ -107,7 +107,7 @@ func (t *Track) visit(c *serial.Codec) {
 	}
 	serial.Slice(c, &t.steps, func(s *step) { s.visit(c) })
 	serial.Slice(c, &t.latent, func(d *Dispute) { d.Visit(c) })
-	serial.Slice(c, &t.feuds, func(f *feud) { f.visit(c) })
+	serial.Slice(c, &t.disputeHistories, func(f *disputeHistory) { f.visit(c) })
 	serial.Slice(c, &t.unchecked, func(u *unchecked) {
 		c.String(&u.sender)
 		u.visit(c)

@@ -39,7 +39,7 @@ func (s *Store) Forget(forgotten func(*Track) bool) {
 		for j := range t.runs {
 			t.runs[j].id = s.runs.Add(1)
 		}
-		t.feuds = slices.DeleteFunc(t.feuds, func(f feud) bool { return gone[f.oldest.Sent.Process] })
+		t.disputeHistories = slices.DeleteFunc(t.disputeHistories, func(f disputeHistory) bool { return gone[f.oldest.Sent.Process] })
 		t.latent = slices.DeleteFunc(t.latent, func(d Dispute) bool { return gone[d.Sent.Process] })
 		t.chains = slices.DeleteFunc(t.chains, func(d Dispute) bool { return gone[d.Sent.Process] })
 		t.answeredChains = slices.DeleteFunc(t.answeredChains, func(d Dispute) bool { return gone[d.Sent.Process] })

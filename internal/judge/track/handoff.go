@@ -42,8 +42,8 @@ func (t *Track) Handoff(pos uint64, memo []byte) []byte {
 			b.disputes = append(b.disputes, d)
 		}
 	})
-	for i := range t.feuds {
-		if f := &t.feuds[i]; f.answeredBefore(pos) && f.measured {
+	for i := range t.disputeHistories {
+		if f := &t.disputeHistories[i]; f.answeredBefore(pos) && f.measured {
 			b.answered = append(b.answered, f.last)
 		}
 	}
@@ -97,12 +97,12 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 		if d.inheritAt(t.count); d.relayed {
 			d.ends = 0
 			t.answeredChains = append(slices.DeleteFunc(t.answeredChains, func(o Dispute) bool { return o.Sent.Process == d.Sent.Process }), d)
-		} else if !slices.ContainsFunc(t.feuds, func(f feud) bool { return f.last.Sent.Process == d.Sent.Process }) {
-			t.feuds = append(t.feuds, feud{oldest: d, newest: d, last: d, measured: true})
+		} else if !slices.ContainsFunc(t.disputeHistories, func(f disputeHistory) bool { return f.last.Sent.Process == d.Sent.Process }) {
+			t.disputeHistories = append(t.disputeHistories, disputeHistory{oldest: d, newest: d, last: d, measured: true})
 		}
 	}
 	for _, d := range b.disputes {
-		// A direct one becomes a feud as soon as it is read under an epsilon that it breaks.
+		// A direct one becomes a history as soon as it is read under an epsilon that it breaks.
 		list := &t.latent
 		d.inheritAt(t.count)
 		if d.ends = 0; d.relayed {
