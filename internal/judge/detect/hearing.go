@@ -138,8 +138,8 @@ func (y *hearing) suspect(e track.At) {
 
 // inquiry is what is kept of one receiver's chains from turn to turn. Mostly that is nothing.
 type inquiry struct {
-	// pursuit is set while a search is under way, and after one that is worth going on from.
-	pursuit *track.Pursuit
+	// chainSearch is set while a search is under way, and after one that is worth going on from.
+	chainSearch *track.ChainSearch
 	// told says that the receiver's summary has what that has found.
 	told bool
 	// missing lists the relays that were overdue, each with the first receipt that lacked it.
@@ -154,14 +154,14 @@ type missed struct {
 	pos uint64
 }
 
-// telling asks for a pursuit's findings to be kept with its receiver.
+// telling asks for a chain search's findings to be kept with its receiver.
 type telling struct {
-	receiver *track.Track
-	pos      uint64
-	pursuit  *track.Pursuit
+	receiver    *track.Track
+	pos         uint64
+	chainSearch *track.ChainSearch
 }
 
-func (x *inquiry) idle() bool { return x.pursuit == nil && len(x.missing) == 0 && x.review == nil }
+func (x *inquiry) idle() bool { return x.chainSearch == nil && len(x.missing) == 0 && x.review == nil }
 
 // follow takes in the chains that end at the receiver's next event. It seeks early ones only if dragged. It
 // reports false if the predicate must end its turn or wait, and then come back to the same event.
@@ -169,23 +169,23 @@ func (y *hearing) follow(x *inquiry, e track.At, dragged bool) bool {
 	if !e.Receives() {
 		return true
 	}
-	if y.seek(e, dragged); y.quarry.Empty() {
-		x.pursuit = nil
+	if y.seek(e, dragged); y.chainQuery.Empty() {
+		x.chainSearch = nil
 		return true
 	}
 	// The origin's next frame mostly shows that no search is needed.
-	if deadline := e.Track().SavedAt(e.Pos()) + originPatience; y.quarry.Unsaved.Seq > 0 && y.now < deadline {
-		y.wait = &relayWait{stamp: y.quarry.Unsaved, deadline: deadline}
+	if deadline := e.Track().SavedAt(e.Pos()) + originPatience; y.chainQuery.Unsaved.Seq > 0 && y.now < deadline {
+		y.wait = &relayWait{stamp: y.chainQuery.Unsaved, deadline: deadline}
 		return false
 	}
 	// A search of under shortSearch steps is cheaper to repeat than to keep.
 	const shortSearch = 256
-	u := cmp.Or(x.pursuit, &y.pursuit)
-	if x.pursuit == nil {
+	u := cmp.Or(x.chainSearch, &y.chainSearch)
+	if x.chainSearch == nil {
 		u.Reset()
 	}
 	x.told = x.told && u.At(e)
-	steps, done := u.Follow(e, &y.quarry, max((y.share-y.work)*walkSteps, shortSearch))
+	steps, done := u.Follow(e, &y.chainQuery, max((y.share-y.work)*walkSteps, shortSearch))
 	y.work += steps / walkSteps
 	y.turn.more = y.turn.more || !done
 	if done = done && !y.awaits(u, e) && !y.awaitsClock(u, e) && y.accept(x, u, e); !done || steps >= shortSearch {
@@ -194,28 +194,28 @@ func (y *hearing) follow(x *inquiry, e track.At, dragged bool) bool {
 	return done
 }
 
-// keep gives the inquiry the pursuit that was just used, and returns it.
-func (y *hearing) keep(x *inquiry) *track.Pursuit {
-	if x.pursuit == nil {
-		x.pursuit, y.pursuit = new(y.pursuit), track.Pursuit{}
+// keep gives the inquiry the chain search that was just used, and returns it.
+func (y *hearing) keep(x *inquiry) *track.ChainSearch {
+	if x.chainSearch == nil {
+		x.chainSearch, y.chainSearch = new(y.chainSearch), track.ChainSearch{}
 	}
-	return x.pursuit
+	return x.chainSearch
 }
 
 // seek works out which chains to e would begin or end a dispute.
 func (y *hearing) seek(e track.At, dragged bool) {
 	// The first few senders' events are mostly in the caches.
 	const originWork = 4
-	y.quarry.Reset()
+	y.chainQuery.Reset()
 	for i := 0; dragged && i < len(y.senders); i++ {
 		if s := &y.senders[i]; s.track != e.Track() {
-			y.quarry.Begin(e, s.beside(e), y.shown(s, e), y.epsilon)
+			y.chainQuery.Begin(e, s.beside(e), y.shown(s, e), y.epsilon)
 			y.work += min(i, originWork)
 		}
 	}
 	for _, d := range y.disputes {
 		if s := y.sender(d.Sent.Process, e); s != nil && d.Relayed() {
-			y.quarry.End(e, s.beside(e), d)
+			y.chainQuery.End(e, s.beside(e), d)
 		}
 	}
 }
@@ -231,8 +231,8 @@ func (y *hearing) shown(s *sender, e track.At) track.Dispute {
 	return d
 }
 
-// awaits reports whether the pursuit lacks a relay that is not yet overdue.
-func (y *hearing) awaits(u *track.Pursuit, e track.At) bool {
+// awaits reports whether the chain search lacks a relay that is not yet overdue.
+func (y *hearing) awaits(u *track.ChainSearch, e track.At) bool {
 	t := e.Track()
 	deadline := t.SavedAt(e.Pos()) + relayPatience
 	for s := range u.Absent {
@@ -249,7 +249,7 @@ func (y *hearing) awaits(u *track.Pursuit, e track.At) bool {
 
 // awaitsClock reports whether an early chain began at an event that is held. The measurement
 // that releases it may explain the chain.
-func (y *hearing) awaitsClock(u *track.Pursuit, e track.At) bool {
+func (y *hearing) awaitsClock(u *track.ChainSearch, e track.At) bool {
 	deadline := e.Track().SavedAt(e.Pos()) + originPatience
 	for _, stamp := range u.Stamps {
 		if s := y.sender(stamp.Process, e); s != nil && y.now < deadline && stamp.Time-e.Point().Time > y.epsilon {
@@ -261,9 +261,9 @@ func (y *hearing) awaitsClock(u *track.Pursuit, e track.At) bool {
 	return y.wait != nil
 }
 
-// accept takes in what a pursuit has found. If that is news to the receiver's summary, which
+// accept takes in what a chain search has found. If that is news to the receiver's summary, which
 // checks offsets and keeps track of missing relays, it reports false until that has been told.
-func (y *hearing) accept(x *inquiry, u *track.Pursuit, e track.At) bool {
+func (y *hearing) accept(x *inquiry, u *track.ChainSearch, e track.At) bool {
 	var changed []track.Dispute
 	news, lacks, known := u.Uncopied && e.Drag() > y.epsilon, false, len(x.missing)
 	for _, stamp := range u.Stamps {
@@ -301,7 +301,7 @@ func (y *hearing) accept(x *inquiry, u *track.Pursuit, e track.At) bool {
 }
 
 func (x *inquiry) visit(c *serial.Codec) {
-	serial.Optional(c, &x.pursuit, func(u *track.Pursuit) { u.Visit(c) })
+	serial.Optional(c, &x.chainSearch, func(u *track.ChainSearch) { u.Visit(c) })
 	c.Bools(&x.told)
 	serial.Slice(c, &x.missing, func(m *missed) {
 		track.VisitStamp(c, &m.Stamp)

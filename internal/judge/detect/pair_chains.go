@@ -99,7 +99,7 @@ func (p *pair) reconsider(h *hand) bool {
 				y.reopen(x, t)
 			}
 			if _, dragged := t.NextDragged(p.next[s], y.epsilon); !dragged && x.review == nil && len(y.disputes) == 0 {
-				x.pursuit = nil
+				x.chainSearch = nil
 			}
 			return y.catchUp(x, t, p.next[s])
 		})

@@ -46,7 +46,7 @@ func (y *hearing) lookBack(x *inquiry, t *track.Track, pos uint64, leads []lead)
 		}
 	}
 	if _, dragged := t.DraggedUntil(pos, y.epsilon); dragged && len(leads) > 0 || len(r.later) > 0 {
-		x.pursuit, x.review = nil, new(r)
+		x.chainSearch, x.review = nil, new(r)
 	}
 }
 
@@ -66,7 +66,7 @@ func (y *hearing) reopen(x *inquiry, t *track.Track) {
 	if from == math.MaxUint64 {
 		return
 	}
-	x.pursuit, x.review = nil, &review{next: from}
+	x.chainSearch, x.review = nil, &review{next: from}
 	y.disputes = slices.DeleteFunc(y.disputes, func(d track.Dispute) bool {
 		shown := d.Relayed() && !d.Suspected()
 		if shown {
@@ -101,7 +101,7 @@ func (y *hearing) catchUp(x *inquiry, t *track.Track, pos uint64) bool {
 	}
 	// A relay that stays late would otherwise cause one with each frame.
 	const restFactor, leastRest = 100, 100 * time.Millisecond
-	x.pursuit, x.review, x.reviewAt = nil, nil, y.now+(restFactor*time.Duration(r.work)*budget.Unit).Truncate(leastRest)
+	x.chainSearch, x.review, x.reviewAt = nil, nil, y.now+(restFactor*time.Duration(r.work)*budget.Unit).Truncate(leastRest)
 	return true
 }
 

@@ -187,7 +187,7 @@ func (m *member) listen(y *hearing, known int64) int64 {
 		a.disputes = y.disputes
 		next, heeds := m.nextToHeed()
 		if !heeds {
-			a.next, a.pursuit = max(a.next, m.absorbed), nil
+			a.next, a.chainSearch = max(a.next, m.absorbed), nil
 			return known
 		}
 		a.next = max(min(next, max(a.next, m.absorbed)), t.Oldest())

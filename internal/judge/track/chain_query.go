@@ -142,8 +142,8 @@ func (o *Origin) excludes(x At) bool {
 	return false
 }
 
-// Quarry is what a Pursuit looks for: the stamps from a reading on, of chains from any of its origins.
-type Quarry struct {
+// ChainQuery is what a ChainSearch looks for: the stamps from a reading on, of chains from any of its origins.
+type ChainQuery struct {
 	since   int64
 	origins []Origin
 	// Unsaved names the next event of a process that has yet to save its origin, if Seq is not 0.
@@ -151,16 +151,16 @@ type Quarry struct {
 }
 
 // Reset makes it look for nothing.
-func (q *Quarry) Reset() {
+func (q *ChainQuery) Reset() {
 	clear(q.origins)
-	*q = Quarry{since: noSearch, origins: q.origins[:0]}
+	*q = ChainQuery{since: noSearch, origins: q.origins[:0]}
 }
 
 // Empty reports whether it looks for nothing.
-func (q *Quarry) Empty() bool { return len(q.origins) == 0 }
+func (q *ChainQuery) Empty() bool { return len(q.origins) == 0 }
 
 // Begin includes the chains to e from the process of a nearby event that would begin a dispute, or add to d.
-func (q *Quarry) Begin(e, beside At, d Dispute, epsilon int64) {
+func (q *ChainQuery) Begin(e, beside At, d Dispute, epsilon int64) {
 	if r, measured := measuredBetween(beside, e, epsilon); measured && beyond(r, epsilon) && (d.Open() || r.Hi < 0) {
 		// No chain is early, or bounds keep this doubt open as well as another chain would.
 		return
@@ -174,7 +174,7 @@ func (q *Quarry) Begin(e, beside At, d Dispute, epsilon int64) {
 }
 
 // End includes those that would end d, which a chain began.
-func (q *Quarry) End(e, beside At, d Dispute) {
+func (q *ChainQuery) End(e, beside At, d Dispute) {
 	since := d.answersSince(e)
 	answer := Origin{e.Track().store.saved(d.Sent), d.Sent.HLC, math.MinInt64}
 	if beside.OK() && beside.Chunk.incarnation != d.Sent.Incarnation {
@@ -184,11 +184,11 @@ func (q *Quarry) End(e, beside At, d Dispute) {
 }
 
 // anySince looks for the readings of every process from one on.
-func (q *Quarry) anySince(since int64) {
+func (q *ChainQuery) anySince(since int64) {
 	q.since, q.origins = since, append(q.origins[:0], Origin{floor: event.HLC{L: since}, horizon: math.MinInt64})
 }
 
-func (q *Quarry) excludes(x At) bool {
+func (q *ChainQuery) excludes(x At) bool {
 	for i := range q.origins {
 		if !q.origins[i].excludes(x) {
 			return false
@@ -198,7 +198,7 @@ func (q *Quarry) excludes(x At) bool {
 }
 
 // excludesSkipped reports whether it excludes an event that was not copied, because it excludes a later one.
-func (q *Quarry) excludesSkipped(store *Store, s event.Stamp) bool {
+func (q *ChainQuery) excludesSkipped(store *Store, s event.Stamp) bool {
 	t := store.byName[s.Process]
 	if t == nil {
 		return false
@@ -207,6 +207,6 @@ func (q *Quarry) excludesSkipped(store *Store, s event.Stamp) bool {
 	return next.OK() && q.excludes(next)
 }
 
-func (q *Quarry) excludesStamp(s event.Stamp) bool {
+func (q *ChainQuery) excludesStamp(s event.Stamp) bool {
 	return s.Full && !slices.ContainsFunc(q.origins, func(o Origin) bool { return !s.HLC.Less(o.floor) })
 }

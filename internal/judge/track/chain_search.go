@@ -8,9 +8,9 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Pursuit follows the messages that one process received back through their senders. It can stop anywhere and
+// ChainSearch follows the messages that one process received back through their senders. It can stop anywhere and
 // go on later, and for the next receipt it reads only what it has not read yet. The zero value is ready.
-type Pursuit struct {
+type ChainSearch struct {
 	// Stamps holds the newest of each process that is new with the receipt.
 	Stamps []event.Stamp
 	// Cut says that it has come to events that are not kept, and Uncopied that some never were.
@@ -31,17 +31,17 @@ type passage struct {
 }
 
 // Reset forgets all.
-func (u *Pursuit) Reset() {
+func (u *ChainSearch) Reset() {
 	clear(u.named)
-	*u = Pursuit{Stamps: u.Stamps[:0], named: u.named, unread: u.unread[:0], absent: u.absent[:0]}
+	*u = ChainSearch{Stamps: u.Stamps[:0], named: u.named, unread: u.unread[:0], absent: u.absent[:0]}
 }
 
 // At reports whether e is the receipt that it followed last.
-func (u *Pursuit) At(e At) bool { return u.end == e.Pos()+1 }
+func (u *ChainSearch) At(e At) bool { return u.end == e.Pos()+1 }
 
 // Follow reads back from the receipt e, for about so many events and stamps. It returns how many it
 // read, and whether that was all that are saved. A later receipt must seek nothing older.
-func (u *Pursuit) Follow(e At, q *Quarry, limit int) (steps int, done bool) {
+func (u *ChainSearch) Follow(e At, q *ChainQuery, limit int) (steps int, done bool) {
 	if u.At(e) && u.misled(e.Track().store, q) {
 		u.Reset()
 	}
@@ -69,7 +69,7 @@ func (p *passage) standsIn(s event.Stamp) bool {
 }
 
 // misled reports whether an event that stood in is among the Stamps, and the one that has since come is not sought.
-func (u *Pursuit) misled(store *Store, q *Quarry) bool {
+func (u *ChainSearch) misled(store *Store, q *ChainQuery) bool {
 	return slices.ContainsFunc(u.absent, func(p passage) bool {
 		if !slices.ContainsFunc(u.Stamps, p.standsIn) {
 			return false
@@ -80,7 +80,7 @@ func (u *Pursuit) misled(store *Store, q *Quarry) bool {
 }
 
 // meet queues what one event's stamps add, and returns their number.
-func (u *Pursuit) meet(x At, receiver *Track, q *Quarry, relayed bool) (stamps int) {
+func (u *ChainSearch) meet(x At, receiver *Track, q *ChainQuery, relayed bool) (stamps int) {
 	for l := range x.Chunk.table.LinksOf(x.Index) {
 		stamps++
 		s := x.Chunk.table.Stamp(l)
@@ -100,7 +100,7 @@ func (u *Pursuit) meet(x At, receiver *Track, q *Quarry, relayed bool) (stamps i
 	return stamps
 }
 
-func (u *Pursuit) read(receiver *Track, q *Quarry, limit int) (steps int, done bool) {
+func (u *ChainSearch) read(receiver *Track, q *ChainQuery, limit int) (steps int, done bool) {
 	// Even with no steps, it learns which of those that are queued are absent.
 	i := 0
 	for queued := len(u.unread); i < len(u.unread) && (steps < limit || limit == 0 && i < queued); i++ {
@@ -122,7 +122,7 @@ func (u *Pursuit) read(receiver *Track, q *Quarry, limit int) (steps int, done b
 }
 
 // enter returns the newest event of a passage that is kept, and sets aside what is not saved.
-func (u *Pursuit) enter(p passage, store *Store, q *Quarry) At {
+func (u *ChainSearch) enter(p passage, store *Store, q *ChainQuery) At {
 	x := store.saved(p.Stamp)
 	if !x.OK() && (store.Awaits(p.Stamp) || store.lost(p.Stamp)) {
 		if sender := store.byName[p.Process]; sender != nil {
@@ -143,7 +143,7 @@ func (u *Pursuit) enter(p passage, store *Store, q *Quarry) At {
 	return x
 }
 
-func (u *Pursuit) note(s event.Stamp, q *Quarry) {
+func (u *ChainSearch) note(s event.Stamp, q *ChainQuery) {
 	if s.Time < q.since {
 		return
 	}
@@ -155,7 +155,7 @@ func (u *Pursuit) note(s event.Stamp, q *Quarry) {
 }
 
 // Absent yields the stamps that name events which are not saved, and which the receipt is the first to follow.
-func (u *Pursuit) Absent(yield func(event.Stamp) bool) {
+func (u *ChainSearch) Absent(yield func(event.Stamp) bool) {
 	for _, p := range u.absent {
 		if !yield(p.Stamp) {
 			return
@@ -164,7 +164,7 @@ func (u *Pursuit) Absent(yield func(event.Stamp) bool) {
 }
 
 // worstAbsent returns the one that may hide the earliest chain, of those that count.
-func (u *Pursuit) worstAbsent(counts func(event.Stamp) bool) (worst event.Stamp, ok bool) {
+func (u *ChainSearch) worstAbsent(counts func(event.Stamp) bool) (worst event.Stamp, ok bool) {
 	for s := range u.Absent {
 		if counts(s) && (!ok || worst.HLC.Less(s.HLC)) {
 			worst, ok = s, true
@@ -173,8 +173,8 @@ func (u *Pursuit) worstAbsent(counts func(event.Stamp) bool) (worst event.Stamp,
 	return worst, ok
 }
 
-// Visit saves or restores the pursuit.
-func (u *Pursuit) Visit(c *serial.Codec) {
+// Visit saves or restores the chain search.
+func (u *ChainSearch) Visit(c *serial.Codec) {
 	serial.Ints(c, &u.end)
 	serial.Ints(c, &u.time)
 	c.Bools(&u.Cut, &u.Uncopied)
