@@ -24,9 +24,8 @@ import (
 // unheard is a replica that has verdicts, in a roster with members 2 and 3. They tell it nothing.
 type unheard struct {
 	*held
-	// answers makes member 2 agree when it is asked. asked counts the questions.
-	answers atomic.Bool
-	asked   atomic.Int64
+	// asked counts its comparisons.
+	asked atomic.Int64
 }
 
 func startUnheard(t *testing.T) *unheard {
@@ -41,11 +40,9 @@ func startUnheard(t *testing.T) *unheard {
 		Replica: replica.Config{ID: 1, Members: []uint64{1}, FS: vfs.NewMem(1), Dir: "shard", Logger: slog.New(slog.DiscardHandler)},
 		Limits:  func() entry.Tick { return entry.Tick{} }, Stages: host.NewStages(time.Now().UnixNano),
 		Applied: func(*shard.Outcome) {}, Withdrawn: func() {}, Starting: func() bool { return false }, Alone: u.alone,
-		Ask: func(_ context.Context, q host.Question) map[uint64]host.Answer {
-			if u.asked.Add(1); !u.answers.Load() {
-				return nil
-			}
-			return map[uint64]host.Answer{2: u.Answer(q)}
+		Ask: func(context.Context, host.Question) map[uint64]host.Answer {
+			u.asked.Add(1)
+			return nil
 		},
 	})
 	if err != nil {
@@ -79,8 +76,7 @@ func (u *unheard) hear(from uint64, d shard.Digest) {
 func TestNoVerdictIsReadUntilASecondReplicaHasReachedIt(t *testing.T) {
 	t.Parallel()
 	for name, confirm := range map[string]func(*unheard){
-		"it tells":    func(u *unheard) { u.hear(3, u.digest()) },
-		"it is asked": func(u *unheard) { u.answers.Store(true) },
+		"it tells": func(u *unheard) { u.hear(3, u.digest()) },
 		"the others have left": func(u *unheard) {
 			u.n.view.Store(&view{id: 1, roster: &placement.Roster{Shards: []placement.Seats{{Holders: []uint64{1, 4}, Coming: []uint64{4}}}}})
 		},

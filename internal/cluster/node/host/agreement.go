@@ -71,7 +71,6 @@ func (c *comparison) disputed() bool { return len(c.rivals) >= 1+c.allies }
 func (g *Group) compare(ctx context.Context, since uint64) comparison {
 	c := comparison{own: g.Answer(Question{Index: math.MaxUint64})}
 	for _, theirs := range g.cfg.Ask(ctx, Question{Index: c.own.Index}) {
-		g.Told(theirs.Digest)
 		switch ours := g.Answer(Question{Index: theirs.Index}); {
 		case ours.Index == 0:
 		case ours != theirs:

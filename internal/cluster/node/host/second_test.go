@@ -12,7 +12,7 @@ func digestOf(verdicts uint64) shard.Digest {
 
 func TestVerdictsAreSecondedOnlyByTheSameDigestHereAndElsewhere(t *testing.T) {
 	t.Parallel()
-	own := func(n uint64) sighting { return sighting{digestOf(n), true} }
+	own := func(n uint64) sighting { return sighting{Digest: digestOf(n), own: true} }
 	theirs := func(n uint64) sighting { return sighting{Digest: digestOf(n)} }
 	otherSum, otherJudge := theirs(5), theirs(5)
 	otherSum.Sum++
@@ -46,7 +46,7 @@ func TestAReplicaThatIsFarBehindStillSeconds(t *testing.T) {
 	const behind = 5 * mostUnmatched
 	var v seconding
 	for n := uint64(1); n <= 4*behind; n++ {
-		if v.see(sighting{digestOf(n), true}); n > behind {
+		if v.see(sighting{Digest: digestOf(n), own: true}); n > behind {
 			v.see(sighting{Digest: digestOf(n - behind)})
 		}
 		if seconded := v.seconded.Load(); len(v.unmatched) > mostUnmatched || seconded+2*behind < n || seconded > max(n, behind)-behind {
@@ -58,9 +58,9 @@ func TestAReplicaThatIsFarBehindStillSeconds(t *testing.T) {
 func TestAReplicaThatOpensAgainNeedsAnotherSecond(t *testing.T) {
 	t.Parallel()
 	var v seconding
-	v.see(sighting{digestOf(5), true})
+	v.see(sighting{Digest: digestOf(5), own: true})
 	v.see(sighting{Digest: digestOf(5)})
-	v.see(sighting{digestOf(9), true})
+	v.see(sighting{Digest: digestOf(9), own: true})
 	v.forget()
 	if v.see(sighting{Digest: digestOf(9)}); v.seconded.Load() != 0 {
 		t.Errorf("%d verdicts are seconded", v.seconded.Load())
