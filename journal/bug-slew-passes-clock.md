@@ -36,5 +36,7 @@ Pairs, `all` rules and the envelopes of large groups each follow that, and the b
 **Cost.** A right measured clock's pair with an unmeasured one is `uncertain` until the slew ends. With fine bounds it already was, but for the last epsilon of the slew.
 `TestAMeasuredClockAgreesWithAnOffsetOnceTheSlewEnds` requires the doubt to end within 0.1 s. Measured clocks that give no offsets are judged against each other as before.
 
+**On real nodes** the fault did not show in four runs before the fix, and why was not traced. The nodes restarted 0.9 to 2 s back, under two Go senders. The pair was `uncertain` throughout, before and after.
+
 **Why the weathers miss it.** Their audit compares offsets only where each measured clock gives one. An arrival shows only an unmeasured clock that is ahead, and this one is behind.
 It also allows a false proof by epsilon where it knows of no evidence.

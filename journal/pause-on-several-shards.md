@@ -80,7 +80,7 @@ What is left is paid for each frame. Reading history is a fifth, at 2.5 µs a fr
 | Make outlines give coarse bounds the benefit of the doubt | More clear spans would be `declared`. |
 | Leave out a relay's heartbeats | Each has a number and clock bounds of its own, so copies would differ from their homes. |
 
-The 0.4 and 1.2 s of `uncertain: skew` that two earlier runs had on good clocks did not come again, in eight cuts of 30 s and twelve short ones, nor in seven on the last release. So its cause and age are unknown.
+The 0.4 and 1.2 s of `uncertain: skew` that two earlier runs had on good clocks did not come again, in eight cuts of 30 s and twelve short ones, nor in seven on the last release. So its cause and age are unknown, also after [a later search](bug-sealed-as-skewed.md).
 One span of no length appeared before a cut, which [the manual](../docs/clocks.md) allows.
 
 ### The pause holds

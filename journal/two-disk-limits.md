@@ -78,4 +78,4 @@ These held:
 | Two shards are parted for 20 s, with `--disk 4MiB` | All 3,505, with 14 MB |
 | The same with `--disk-limit 4MiB` | 3,386 of 3,602, and all nodes were ready 2 s after the cut. The rest lay in doubt. |
 
-In the last run 8 spans, of 18 s in all, gave `skew` for good clocks. That was not traced. A copy that catches up slowly at 14/16 of the limit would be moved past with that reason.
+In the last run 8 spans, of 18 s in all, gave `skew` for good clocks. That was not traced. A copy that catches up slowly at 14/16 of the limit would be moved past with that reason. A later search found [another cause](bug-sealed-as-skewed.md).

@@ -41,8 +41,10 @@ func (w *wide) noteDoubts(prev, e track.At) {
 	switch {
 	case prev.Has(track.Bad) || e.Has(track.Bad|track.Stepped):
 		doubt := int64(doubtUnjudged)
-		if blames(prev, track.Bad) || blames(e, track.Bad|track.Stepped) {
+		if blamesBetween(prev, e) {
 			doubt = doubtSkew
+		} else if endsUnconfirmed(prev, e) {
+			doubt = doubtGap
 		}
 		w.doubts.Raise(from, max(to, from+1), doubt)
 	case prev.Has(track.Unknown) || e.Has(track.Break):
