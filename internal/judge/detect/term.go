@@ -103,7 +103,8 @@ func (p *pair) follow(before *pair) {
 	if !p.begun {
 		p.from, p.at = before.at, before.at
 	}
-	p.unended = before.unended
+	// If it ends before it has decided anything, its last span repeats the doubt.
+	p.unended, p.span = before.unended, before.span
 	p.carryOn(before)
 	p.shown = before.shown
 	if p.track[0] != before.track[0] {
