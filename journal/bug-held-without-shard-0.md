@@ -42,7 +42,7 @@ Of 30,000 stories, 46 still failed. Each kind has its own entry:
 | 2 | [A violation is dated in a clear span](bug-pair-outlives-its-rule.md). | None does. |
 | 1 | [A possible violation is lost](bug-restart-in-a-hold.md). | 2 stories do. |
 
-`test/blackbox` ran twice for 40 s on three shards, with a build that exempts at once and draws each hold out to 1.5 s. One run kept every promise. The other had two findings, which seem to have other causes, but were not traced to the end:
+`test/blackbox` ran twice for 40 s on three shards, with a build that exempts at once and draws each hold out to 1.5 s. One run kept every promise. The other had two findings, which [have other causes](#what-those-findings-were):
 
 - A late sender's interval was cited from its first event with bounds, after all nodes had been killed. Changing and unchanged rules reported it alike.
 - A pair's member left at the very date of a change, during its partner's gap. The new version's empty last span was `clear`, since `follow` does not hand on the doubt.
@@ -59,4 +59,47 @@ Six real nodes had two shards and 12 pairs. Shard 0's three were frozen for 6 s,
 
 `test/blackbox -shards 3 -rate 300 -duration 45s` made 16 faults and 20 changes, on four cores that it shared. It broke one check, 9 times: a `clear` span was too long. The three that it printed lasted 2 to 3.3 s.
 They cover the last 2 to 3 s of an outage, and no new version came at that time, so a hold is unlikely to be the cause. `inBacklog` excuses time that was 2 s old when its home shard saved it. This was younger then,
-but leaders were still moving, and the shard that judged it probably had its copies later. The check cannot see that, and was left as it is.
+but leaders were still moving, and the shard that judged it probably had its copies later. The check could not see that.
+
+## What those findings were
+
+One was a fault of the judge, and two were faults of the checker. The last runs left [two findings open](#still-open).
+
+### A pair that ended in a gap ended as `clear` (fixed)
+
+An empty last span repeats the doubt before it. A version that took over and ended at one label had no span to repeat, and `clear` is what resolves an alert. `follow` now hands on the last span's condition.
+`TestAPredicateThatEndsInAGapEndsInDoubtWheneverItsRuleChanges` failed for a pair with the change at the leaving, and passed 1 ms to either side. An `all` rule passed at all three.
+
+### The long spans were backlogs
+
+Two more runs had 20 such spans, all of pairs in a large group. A build that logged each decision to let a span grow showed that in 19, the judge had both members' events to between 3.03 and 6.4 s past the span's start.
+That is a backlog, which is promised one span. The other lasted 3.6 s and had no such line, which fits a quiet pair's round: that too is one span only past 3 s.
+So the shard came to the events later than their homes saved them. Late copies, replay and the pair's turn were not told apart.
+
+| Check | Result |
+|---|---|
+| Excuse any span in an outage | Not built. An outage lasts until all nodes are ready, which may be 10 s after verdicts have resumed. |
+| Also require that the verdict before it was read 2 s after the span's start, and that the span ends within 2 s of that reading | It excused 27 spans and failed 2, whose verdicts before came after 1.7 and 1.9 s. The two limits disagreed: a judge that may come 2 s after that reading finds a backlog if the reading was 1 s late. |
+| Work out one latest time of judging from that reading, and ask of it what `inBacklog` asks of the saving | It excused 6 and failed 1, whose verdict before had come ahead of the stall. Its events arrived up to 1.6 s after it was due, and a pair's turn takes up to 1 s more. |
+| Let that time also be a second after the saving (chosen) | It applies only on several shards, and only to a span that falls due in an outage and ends within a second of it. |
+
+The check is also stricter than it was: no backlog's span may be read before its first second is 2 s old. Before, any tower that was saved late excused every predicate.
+
+### The interval was cut by a dispute
+
+The first run's files were gone, but a later run had the same symptom. A good clock's interval opened in an outage, and was cited from its first event with bounds, 62 ms later. A published `skew` span ended at just that event.
+Its partner had been 40 ms fast, had written to it, and had stepped back 1.2 s before. `check` on the two exports gave the same window and start. With the messages removed, the window ended at the step, and the interval was cited whole.
+
+An early message does not say whose clock is wrong, and here only real bounds ended that doubt. So the interval reached into a window, and was cut as [documented](../docs/verdicts.md#skew-windows).
+`TestOnlyADisputeCutsAnIntervalOfAnOutageAtItsFirstBounds` has both cases.
+
+The checker excused a later start only if the interval itself had received the message. I first added the case that the partner's last message was early, but in this run two timely ones had followed.
+It now also accepts exactly a tower's first event with bounds after an outage, if a partner's clock was really ahead in that outage, and a `skew` span touches the step to that event.
+
+### Still open
+
+Of two runs with these checks, seed 1 kept every promise. Seed 2 had two findings, and the checks were left as they are:
+
+- Three spans of 3.3 s fell due in the 0.8 s between two outages, and ended in the second. They were read over 5.5 s after their start, so they look like backlogs too.
+- A changing rule reported a pair's violation a second time, 25 ms after the first, and cited a good clock's interval from its next heartbeat, 10 ms after it opened. Both clocks had been right and measured for 1.4 s, and the time around was `clear`.
+  The checker did not dispute the violation itself, but no window explains that start. It is not traced.

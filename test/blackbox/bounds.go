@@ -26,6 +26,7 @@ func (refs references) narrow(t *tower, i int, bounds []bound) {
 	}
 	for _, b := range bounds {
 		if string(b.Ref) == strconv.Itoa(carried) {
+			t.events[i].carried = true
 			continue
 		}
 		lo, loErr := b.Lo.Int64()

@@ -47,7 +47,6 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 	for _, v := range followed {
 		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
 		f.checkClocks(v)
-		f.checkLength(v)
 		f.checkEnded(v)
 		if v.Status != "violated" {
 			continue
@@ -60,6 +59,9 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 	}
 	for _, timeline := range timelines {
 		checkOrder(timeline)
+		for i := range timeline {
+			f.checkLength(timeline[:i+1], c.outages)
+		}
 	}
 	f.checkChanges(followed)
 	waits := convert(f.predicates, func(p predicate) int64 {
@@ -257,9 +259,10 @@ func (f *fleet) checkEnded(v *verdict) {
 	}
 }
 
-// checkLength requires a span for each second, give or take the wait for the next event.
+// checkLength requires a timeline's last span to cover a second, give or take the wait for the next event.
 // When a tower returns, all its absence is decided at once. So is a backlog.
-func (f *fleet) checkLength(v *verdict) {
+func (f *fleet) checkLength(timeline []*verdict, outages []span) {
+	v := timeline[len(timeline)-1]
 	excess := v.To.Sub(v.From) - time.Second
 	paused := func(name string) bool {
 		t := f.byName[name]
@@ -267,18 +270,30 @@ func (f *fleet) checkLength(v *verdict) {
 	}
 	switch {
 	case v.Status == "violated" || excess <= 500*time.Millisecond || slices.ContainsFunc(v.Processes, paused):
+	case v.seen+epsilon < v.From.Add(time.Second+presentLasts).UnixNano():
+		fail("a long span was read before its first second was past", v)
 	case f.inBacklog(v):
 		count("long spans of a backlog", 1)
+	case *shards > 1 && len(timeline) > 1 && behindAfterOutage(v, f.firstSecondSaved(v), timeline[len(timeline)-2].seen, outages):
+		count("long spans of a shard that was catching up", 1)
 	default:
 		fail("a span hides much over a second of progress", v)
 	}
 }
 
+// presentLasts is the age from which time is past, and need not be cut into seconds.
+const presentLasts = 2 * time.Second
+
 // inBacklog reports whether a span's first second was past by the time that it was saved, and the span
 // ends where the present then was. The judge may go on for a second before it publishes.
 func (f *fleet) inBacklog(v *verdict) bool {
-	const presentLasts = 2 * time.Second
-	due, saved := v.From.Add(time.Second).UnixNano(), int64(0)
+	due, saved := v.From.Add(time.Second).UnixNano(), f.firstSecondSaved(v)
+	return saved-due >= int64(presentLasts) && v.To.UnixNano()-saved <= int64(time.Second)
+}
+
+// firstSecondSaved returns when all that a span's first second may need had been acknowledged.
+func (f *fleet) firstSecondSaved(v *verdict) (saved int64) {
+	due := v.From.Add(time.Second).UnixNano()
 	for _, t := range f.towers {
 		i := sort.Search(len(t.events), func(i int) bool { return t.events[i].truth > due })
 		// Any tower that was at work then may have been waited for, as a relay.
@@ -287,7 +302,17 @@ func (f *fleet) inBacklog(v *verdict) bool {
 			saved = max(saved, t.savedAt(i+1).UnixNano())
 		}
 	}
-	return saved-due >= int64(presentLasts) && v.To.UnixNano()-saved <= int64(time.Second)
+	return saved
+}
+
+// behindAfterOutage is inBacklog for a shard that judges events later than their homes saved them. A large group's pair waits up to
+// a second for its turn. Late copies show only in when the verdict before was read, after which the judge may go on for a second too.
+func behindAfterOutage(v *verdict, saved, seenBefore int64, outages []span) bool {
+	const second = int64(time.Second)
+	due, judged := v.From.UnixNano()+second, max(saved, seenBefore+second)+second
+	return judged-due >= int64(presentLasts) && slices.ContainsFunc(outages, func(outage span) bool {
+		return outage.from <= due && v.To.UnixNano() <= min(outage.to+second, judged)
+	})
 }
 
 // longestPause returns the most time between two events, of those around a span.
@@ -371,7 +396,9 @@ func (f *fleet) quoted(v *verdict, timeline []*verdict, t *tower, events []*reco
 		// Two clocks that are both fast agree with each other.
 		return len(f.badClocks(v.Processes)) > 1 || !events[first].ahead() && (end.IsZero() || !events[last].ahead())
 	}
-	return (first == 0 || f.delayedBySkew(v, timeline, events, first)) && (last == len(events)-1 || f.cutBySkew(v, timeline, events, last))
+	begins := first == 0 || f.delayedBySkew(v, timeline, events, first) ||
+		f.unmeasuredSinceSkew(v, t, events[first]) && touchesSkew(timeline, events[first-1], events[first])
+	return begins && (last == len(events)-1 || f.cutBySkew(v, timeline, events, last))
 }
 
 // delayedBySkew reports whether an interval's events before i received a partner's stamp that was really
@@ -383,6 +410,20 @@ func (f *fleet) delayedBySkew(v *verdict, timeline []*verdict, events []*record,
 	}
 	heard := func(r *record) bool { return slices.ContainsFunc(r.received, fromFuture) }
 	return slices.ContainsFunc(events[:i], heard) && touchesSkew(timeline, events[i-1], events[i])
+}
+
+// unmeasuredSinceSkew reports whether an event is a tower's first with bounds after an outage, in
+// which a partner's clock was really ahead. Nothing before it could show that the two agree again.
+func (f *fleet) unmeasuredSinceSkew(v *verdict, t *tower, event *record) bool {
+	if event.carried {
+		return false
+	}
+	for i := slices.Index(t.events, event) - 1; i >= 0 && t.events[i].carried; i-- {
+		if slices.ContainsFunc(f.badClocks(v.Processes), func(b *tower) bool { return b.skewed(t.events[i].truth) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // cutBySkew reports whether a partner's clock was really ahead in the rest of an interval, or when it

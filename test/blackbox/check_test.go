@@ -71,3 +71,51 @@ func TestOnlyAMessageFromTheFutureExcusesALaterStart(t *testing.T) {
 		}
 	}
 }
+
+func TestSkewInAnOutageExcusesALaterStartOnlyAtTheFirstBounds(t *testing.T) {
+	const ms = int64(time.Millisecond)
+	window := []*verdict{{Reason: "skew", From: time.UnixMilli(10), To: time.UnixMilli(410)}}
+	for name, c := range map[string]struct {
+		aheadUntil, start int64
+		timeline          []*verdict
+		want              bool
+	}{
+		"at the first bounds":    {60, 310, window, true},
+		"before them":            {60, 200, window, false},
+		"after them":             {60, 410, window, false},
+		"skew before the outage": {5, 310, window, false},
+		"with no window":         {60, 310, nil, false},
+	} {
+		good := &tower{}
+		for _, n := range []int64{0, 10, 100, 200, 310, 410} {
+			good.events = append(good.events, &record{truth: n * ms, reading: n * ms, carried: 0 < n && n < 310})
+		}
+		bad := &tower{skewed: func(at int64) bool { return at < c.aheadUntil*ms }}
+		f := &fleet{byName: map[string]*tower{"good": good, "bad": bad}}
+		v := &verdict{Processes: []string{"good", "bad"}}
+		if got := f.quoted(v, c.timeline, good, good.events[2:], time.UnixMilli(c.start), time.Time{}); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestAnOutageExcusesALongSpanOnlyWhileItsPredicateIsSeenToBeBehind(t *testing.T) {
+	const ms = int64(time.Millisecond)
+	outages := []span{{10_000 * ms, 20_000 * ms}}
+	for name, c := range map[string]struct {
+		from, to, saved, seenBefore int64
+		want                        bool
+	}{
+		"it catches up":            {12_000, 15_500, 13_010, 14_500, true},
+		"it waits for its turn":    {12_000, 15_100, 14_600, 12_010, true},
+		"it was in the present":    {12_000, 14_500, 13_900, 12_900, false},
+		"it goes on into that":     {12_000, 16_600, 14_500, 14_500, false},
+		"it was due before":        {8900, 12_000, 9910, 12_000, false},
+		"it outlasts the recovery": {18_000, 21_100, 19_010, 21_000, false},
+	} {
+		v := &verdict{From: time.UnixMilli(c.from), To: time.UnixMilli(c.to)}
+		if got := behindAfterOutage(v, c.saved*ms, c.seenBefore*ms, outages); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

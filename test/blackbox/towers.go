@@ -38,6 +38,8 @@ type record struct {
 	// arrived is the time that its export gives. soonest is the least time from a reading
 	// to its arrival, among its incarnation's events that had arrived by then.
 	arrived, soonest int64
+	// carried says that its export has only a measurement that was carried back over an outage.
+	carried bool
 }
 
 // ahead reports whether the event was read on a bad clock.
