@@ -63,3 +63,11 @@ That is mostly deadlines for senders whose frames of the same flush come a momen
 
 **What is left.** Time that is published before the whole chain is saved, and word of it has crossed the shards, stays as it was. A relay's events that have expired, or were never saved, show nothing.
 A stamp may name any process, so deadlines for a stream that is not running are dropped an hour after the last, and a shard takes them for no more than 65,536 streams.
+
+## An independent check of the tests that changed
+
+| Test | Finding |
+|---|---|
+| `TestALeadCountsBehindLateRelaysWhateverTheSearchOnSavingReads` | Stricter: all three cases must be `uncertain`. Its filler events are no longer restored one by one, but with deadlines switched off both hard cases are `clear` again. |
+| `TestARelayThatMayHideALeadIsLackedUntilItIsSaved`, deleted | It held that the request for a relay's copy outlasts a restore, and ends. There is no such request now. `TestExactlyTheClocksThatChainsShowFarAheadAreAccusedInAnyOrderOfSaving` demands the result instead, and fails if checkpoints leave out the deadlines. |
+| `TestARelaysHomeIsToldOnlyOfAReceiptAtHomeThatMayShowALead` | It has the same three cases, and now also checks the stamp, and that the deadline is dropped. It passes if the home ignores what it is told, but the unchanged `TestALeadCountsThatOnlyTwoRelaysInDifferentShardsShow` then fails. |
