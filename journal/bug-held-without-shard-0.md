@@ -101,5 +101,5 @@ It now also accepts exactly a tower's first event with bounds after an outage, i
 Of two runs with these checks, seed 1 kept every promise. Seed 2 had two findings, and the checks were left as they are:
 
 - Three spans of 3.3 s fell due in the 0.8 s between two outages, and ended in the second. They were read over 5.5 s after their start, so they look like backlogs too.
-- A changing rule reported a pair's violation a second time, 25 ms after the first, and cited a good clock's interval from its next heartbeat, 10 ms after it opened. Both clocks had been right and measured for 1.4 s, and the time around was `clear`.
-  The checker did not dispute the violation itself, but no window explains that start. It is not traced.
+- A changing rule reported a pair's violation a second time, at the very date of a change, and cited a good clock's interval from its next heartbeat, 10 ms after it opened. Both clocks had been right and measured for 1.4 s, and the time around was `clear`.
+  The checker did not dispute the violation itself, but no window explains that start, and the unchanged rules cited the interval whole. It is not traced. The new version may have recalled an old dispute, whose window ended unpublished before its date.
