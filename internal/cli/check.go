@@ -3,10 +3,14 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/skewmon/skewmon/internal/base/hugepage"
 	"github.com/skewmon/skewmon/internal/judge/check"
@@ -17,7 +21,7 @@ import (
 )
 
 func init() {
-	register("check", "Find the violations in a trace file, with no server. Exits 0 if clear, 1 if violated, 3 if only uncertain.", &checkCommand{})
+	register("check", "Find the violations in a trace file, with no server, or in a cluster's history. Exits 0 if clear, 1 if violated, 3 if only uncertain.", &checkCommand{})
 }
 
 // The statuses of a check that ran to its end, besides 0.
@@ -27,7 +31,7 @@ const (
 )
 
 type checkCommand struct {
-	Trace     *os.File `arg:"" help:"Events in JSON Lines, or - for standard input."`
+	Trace     *os.File `arg:"" optional:"" help:"Events in JSON Lines, or - for standard input. To judge a cluster's events, give --cluster, --from or --to instead."`
 	Rules     string   `required:"" placeholder:"FILE" help:"The rules file."`
 	JSON      bool     `help:"Print verdicts as JSON Lines, and no summary."`
 	Status    []string `placeholder:"STATUS" help:"Show these: violated, uncertain, clear or all. The default is violated,uncertain."`
@@ -35,6 +39,17 @@ type checkCommand struct {
 	Likely    bool     `help:"Do not show the violations that the estimate of the clocks makes unlikely."`
 	Rule      []string `sep:"none" placeholder:"NAME" help:"Show only this rule's verdicts. May be repeated."`
 	Process   []string `sep:"none" placeholder:"NAME" help:"Show only verdicts that involve this process. May be repeated."`
+	periodFlags
+	clusterFlags
+}
+
+// Validate is called by kong.
+func (c *checkCommand) Validate(parsed *kong.Context) error {
+	ofCluster := c.From.set || c.To.set || slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "cluster" })
+	if ofCluster == (c.Trace != nil) {
+		return errors.New("give either a trace file, or --cluster with any --from and --to")
+	}
+	return nil
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
@@ -43,7 +58,6 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "skewmon: interrupted")
 		os.Exit(exitError)
 	})()
-	defer c.Trace.Close()
 	filter, err := api.ParseFilter(url.Values{
 		"status": c.Status, "certainty": c.Certainty, "likely": {strconv.FormatBool(c.Likely)}, "rule": c.Rule, "process": c.Process,
 	})
@@ -59,7 +73,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	defer out.Flush()
 	var possible likelihoods
 	quiet := func(p *verdict.Predicate) bool { return filter.Accepts(&verdict.Verdict{Predicate: p}) }
-	found, err := check.RunShowing(context.WithoutCancel(ctx), set, c.Trace, quiet, func(v *verdict.Verdict) {
+	found, partial, err := c.judge(context.WithoutCancel(ctx), set, quiet, func(v *verdict.Verdict) {
 		possible.count(v)
 		switch {
 		case !filter.Accepts(v):
@@ -70,7 +84,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		}
 	})
 	if err != nil {
-		return fmt.Errorf("%s: %w", c.Trace.Name(), err)
+		return err
 	}
 	if !c.JSON {
 		fmt.Fprintf(out, "%s of %s: %s (%d proven, %d possible%s), %s.\n", counted(found.Events, "event"), counted(found.Processes, "process"),
@@ -81,9 +95,22 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		return err
 	case found.Proven+found.Possible > 0:
 		return exitViolated
-	case found.Uncertain > 0:
+	case found.Uncertain > 0 || partial:
 		return exitUncertain
 	default:
 		return nil
 	}
+}
+
+// judge reports whether it lacked some of the time that was asked for.
+func (c *checkCommand) judge(ctx context.Context, set *rules.Set, quiet func(*verdict.Predicate) bool, emit func(*verdict.Verdict)) (_ check.Summary, partial bool, _ error) {
+	if c.Trace == nil {
+		return c.backtest(ctx, check.Backtest{Rules: set, Quiet: quiet, Emit: emit})
+	}
+	defer c.Trace.Close()
+	found, err := check.RunShowing(ctx, set, c.Trace, quiet, emit)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", c.Trace.Name(), err)
+	}
+	return found, false, err
 }

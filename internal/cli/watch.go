@@ -25,8 +25,9 @@ const (
 
 type watchCommand struct {
 	clusterFlags
+	periodFlags
 	After     string   `placeholder:"CURSOR" help:"Start after this cursor, or 'now' for new verdicts only. The default is the oldest verdict kept."`
-	Follow    bool     `default:"true" negatable:"" help:"Wait for new verdicts."`
+	Follow    bool     `default:"true" negatable:"" help:"Wait for new verdicts, unless --to is given."`
 	Rule      []string `sep:"none" placeholder:"NAME" help:"Only this rule's verdicts. May be repeated."`
 	Process   []string `sep:"none" placeholder:"NAME" help:"Only verdicts about this process. May be repeated."`
 	Status    string   `placeholder:"LIST" help:"Any of violated, uncertain and clear, or all. The default is violated,uncertain."`
@@ -36,12 +37,17 @@ type watchCommand struct {
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {
+	period, err := c.period()
+	if err != nil {
+		return err
+	}
 	cluster, err := c.connect()
 	if err != nil {
 		return err
 	}
 	return c.advise(printVerdicts(ctx, cluster, c.JSON, client.Query{
-		After: c.After, Follow: c.Follow, Rules: c.Rule, Processes: c.Process, Status: c.Status, Certainty: c.Certainty, Likely: c.Likely,
+		Period: period, Noted: printNote, After: c.After, Follow: c.Follow && !c.To.set,
+		Rules: c.Rule, Processes: c.Process, Status: c.Status, Certainty: c.Certainty, Likely: c.Likely,
 	}))
 }
 

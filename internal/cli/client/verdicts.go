@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -42,6 +44,9 @@ var (
 type Query struct {
 	// After is a cursor, or api.Now.
 	After string
+	// Period, unless it is empty, selects the verdicts that cover any of it. Noted, if set, is given each note about it.
+	Period past.Period
+	Noted  func(line []byte)
 	// Follow waits for new verdicts until the context ends.
 	Follow           bool
 	Rules, Processes []string
@@ -68,7 +73,7 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 	}
 	s := subscriber{client: c, query: q, cursor: []byte(q.After), handle: handle}
 	patience := cmp.Or(q.Patience, defaultPatience)
-	if !q.Follow {
+	if !q.Follow || !q.Period.Empty() && q.Period != past.Always {
 		patience = answerTimeout
 	}
 	index, failures, setbacks := int(c.current.Load()), 0, 0
@@ -135,6 +140,7 @@ func (s *subscriber) path(patience time.Duration) string {
 	if string(s.cursor) == api.Now && !s.firstAsked.IsZero() {
 		q.Set("waited", time.Since(s.firstAsked).String())
 	}
+	SetPeriod(q, s.query.Period)
 	if s.query.Likely {
 		q.Set("likely", "true")
 	}
@@ -180,6 +186,12 @@ func (s *subscriber) take(line []byte) error {
 	if bytes.HasPrefix(line, errorPrefix) {
 		refusal := new(api.Error)
 		return cmp.Or(json.Unmarshal(line, refusal), error(refusal))
+	}
+	if jsonl.IsNote(line) {
+		if s.query.Noted != nil {
+			s.query.Noted(line)
+		}
+		return nil
 	}
 	_, rest, _ := bytes.Cut(line, cursorKey)
 	cursor, _, found := bytes.Cut(rest, []byte(`"`))

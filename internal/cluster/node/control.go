@@ -88,7 +88,7 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 	surveys := n.surveyShards(ctx, set)
 	change := rulesChange{
 		Source: set.Marshal(), From: from, IfVersion: ifVersion, Request: rand.Uint64() | 1, KeepFrom: math.MaxUint64,
-		Wide: kindsOf(shard.Rules{Set: set}), Shards: len(surveys), Floor: math.MinInt64,
+		Wide: (&shard.Rules{Set: set}).Wide(), Shards: len(surveys), Floor: math.MinInt64,
 	}
 	if slices.ContainsFunc(without, func(shard int) bool { return shard <= controlShard || shard >= len(surveys) }) {
 		return api.RulesVersion{}, api.Errorf(api.CodeBadInput, "only a shard above 0 and below %d can be left out", len(surveys))

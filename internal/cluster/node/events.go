@@ -8,14 +8,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/serve/export"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
-
-// maxSenders bounds the senders whose readings one export keeps at hand.
-const maxSenders = 512
 
 var chunkCall = shardCall[chunkQuery, chunkReply]{"chunk", slowWait}
 
@@ -29,8 +27,6 @@ type chunkQuery struct {
 	// ones repeat the answer, since they may reach a replica that lags.
 	Applied uint64
 	Shard   int
-	// Exact asks for nothing if the event with Seq is not saved. Otherwise the next one will do.
-	Exact bool
 	// Marks asks for those of the process too.
 	Marks bool
 }
@@ -42,7 +38,7 @@ type chunkReply struct {
 	Pos, End, Applied uint64
 	// Shard is the one whose log Applied counts in.
 	Shard int
-	Marks []detect.Mark
+	Marks []past.Mark
 }
 
 func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err error) {
@@ -66,14 +62,11 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 	}
 	if q.Seq != 0 || q.Incarnation != 0 {
 		stream, seq := event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)
-		switch pos, saved := h.Machine.Position(stream, seq); {
-		case saved:
-			reply.Pos = pos
-		case q.Exact:
-			return chunkReply{Applied: reply.Applied, Shard: h.shard}, nil
-		default:
-			reply.Pos = h.Machine.Beyond(stream, seq)
+		pos, saved := h.Machine.Position(stream, seq)
+		if !saved {
+			pos = h.Machine.Beyond(stream, seq)
 		}
+		reply.Pos = pos
 	}
 	if q.Retained {
 		reply.Pos = max(reply.Pos, oldest)
@@ -96,8 +89,8 @@ func (h *held) forgot(q api.EventQuery) bool {
 // Events implements api.Backend. It needs only the shards of the process and of
 // those that it heard from, and no Sync.
 func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*event.Event) error) error {
-	stamps := stampFiller{n: n, senders: map[event.Stream]*readings{}, applied: map[int]uint64{}}
-	var marks []detect.Mark
+	stamps := export.NewStampFiller(n)
+	var marks []past.Mark
 	for q, end := (chunkQuery{EventQuery: query, Marks: true}), uint64(math.MaxUint64); q.Pos < end; {
 		reply, err := chunkCall.insistHome(ctx, n, q.Process, q)
 		if err != nil || len(reply.Chunk.Frames) == 0 {
@@ -106,7 +99,7 @@ func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*eve
 		pos := reply.Pos
 		end, marks = min(end, reply.End), append(marks, reply.Marks...)
 		err = reply.Chunk.Events(reply.Pos, end, func(ev *event.Event) error {
-			if err := stamps.fill(ctx, ev); err != nil {
+			if err := stamps.Fill(ctx, ev); err != nil {
 				return err
 			}
 			marks, pos = markEvent(ev, pos, marks), pos+1
@@ -121,76 +114,11 @@ func (n *Node) Events(ctx context.Context, query api.EventQuery, yield func(*eve
 }
 
 // markEvent gives the event at a position the marks that are due, and returns those that are left.
-func markEvent(ev *event.Event, pos uint64, marks []detect.Mark) []detect.Mark {
-	return slices.DeleteFunc(marks, func(m detect.Mark) bool {
+func markEvent(ev *event.Event, pos uint64, marks []past.Mark) []past.Mark {
+	return slices.DeleteFunc(marks, func(m past.Mark) bool {
 		if m.First <= pos && pos <= m.Last {
 			ev.Include(m.Standing)
 		}
 		return m.First <= pos
 	})
-}
-
-// stampFiller gives compact stamps the readings of the events that they name.
-type stampFiller struct {
-	n       *Node
-	senders map[event.Stream]*readings
-	// applied holds each shard's chunkReply.Applied.
-	applied map[int]uint64
-}
-
-// readings are those of consecutive events of one sender.
-type readings struct {
-	seq  uint64
-	list []event.Reading
-	// unsaved is the lowest seq that was found not to be saved, or 0.
-	unsaved uint64
-}
-
-// fill leaves out a reading whose HLC is not below ev's, since no reader of the
-// export would accept it.
-func (f *stampFiller) fill(ctx context.Context, ev *event.Event) error {
-	for i := range ev.Received {
-		s := &ev.Received[i]
-		if s.Full {
-			continue
-		}
-		r := f.senders[s.Stream]
-		if r == nil || s.Seq-r.seq >= uint64(len(r.list)) && (r.unsaved == 0 || s.Seq < r.unsaved) {
-			var err error
-			if r, err = f.read(ctx, s); err != nil {
-				return err
-			}
-		}
-		if at := s.Seq - r.seq; at < uint64(len(r.list)) && r.list[at].HLC.Less(ev.HLC) {
-			s.Full, s.Time, s.HLC = true, r.list[at].Time, r.list[at].HLC
-		}
-	}
-	return nil
-}
-
-// read fetches the readings around the event that a stamp names.
-func (f *stampFiller) read(ctx context.Context, s *event.Stamp) (*readings, error) {
-	q := chunkQuery{EventQuery: api.EventQuery{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq}, Exact: true}
-	home := f.n.view.Load().layout.Home(s.Process)
-	q.Applied, q.Shard = f.applied[home], home
-	reply, err := chunkCall.insistHome(ctx, f.n, s.Process, q)
-	if reply.Shard == home {
-		f.applied[home] = max(q.Applied, reply.Applied)
-	}
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
-		return &readings{}, nil
-	}
-	r := &readings{unsaved: s.Seq}
-	if chunk := reply.Chunk; len(chunk.Frames) > 0 {
-		r = &readings{seq: chunk.Frames[0].Seq}
-		err = chunk.Events(chunk.Pos, chunk.End, func(ev *event.Event) error {
-			r.list = append(r.list, event.Reading{Time: ev.Time, HLC: ev.HLC})
-			return nil
-		})
-	}
-	if len(f.senders) >= maxSenders {
-		clear(f.senders)
-	}
-	f.senders[s.Stream] = r
-	return r, err
 }

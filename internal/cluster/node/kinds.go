@@ -3,7 +3,6 @@ package node
 import (
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard"
 )
@@ -11,20 +10,9 @@ import (
 // A pair belongs to a shard by its processes, and an `all` rule by its name. No reader could put the verdicts of a name
 // in order that changed between the two. One shard may split later, so that is refused on any number.
 
-// kindsOf says, for each name in the versions that are kept, whether its newest rule is over all.
-func kindsOf(kept shard.Rules) map[string]bool {
-	wide := map[string]bool{}
-	for _, set := range kept.Sets() {
-		for _, r := range set.Rules {
-			wide[r.Name] = r.Over == rules.All
-		}
-	}
-	return wide
-}
-
 // checkKinds is given the names that have verdicts in some shard, though no version that is kept has them.
 func checkKinds(current shard.Rules, next map[string]bool, forgotten []string) error {
-	before := kindsOf(current)
+	before := current.Wide()
 	for name, wide := range next {
 		if was, known := before[name]; known && was != wide {
 			return api.Errorf(api.CodeBadInput, "the name %q is or was that of a rule of another kind, and cannot change to or from `over: all`, "+
@@ -38,7 +26,7 @@ func checkKinds(current shard.Rules, next map[string]bool, forgotten []string) e
 
 // forgottenAmong lists the names whose verdicts have outlived all the versions that had them.
 func (h *held) forgottenAmong(names []string) (forgotten []string) {
-	known, log := kindsOf(h.Machine.Rules()), h.Machine.Verdicts()
+	known, log := new(h.Machine.Rules()).Wide(), h.Machine.Verdicts()
 	expired, _ := log.Bounds()
 	for _, count := range log.Counts() {
 		_, kept := known[count.Rule]

@@ -104,6 +104,7 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 	var batch verdictlog.Batch
 	wake, found := make(chan struct{}, 1), q.First
 	reader := h.newReader(h.resume(q.After, q.SkipsExpired), filter, wake)
+	reader.window = filter.Window
 	defer reader.close()
 	for len(batch.Bytes()) < pageBytes {
 		more, err := reader.read(func(v *verdict.Verdict) {

@@ -210,6 +210,7 @@ func (n *Node) handleCalls() {
 	syncCall.handle(n, (*held).sync)
 	positionCall.handle(n, (*held).position)
 	chunkCall.handle(n, (*held).chunk)
+	n.handlePast()
 	placeCall.handle(n, (*held).place)
 	endingCall.handle(n, (*held).ending)
 	newestCall.handle(n, (*held).newest)

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/bytime"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
@@ -12,6 +14,9 @@ type savedReader struct {
 	epoch uint64
 	// after is the ordinal of the verdict being emitted, or else of the last that is both passed and saved.
 	after int64
+	// runs lists those in which the window may select any, once they are known.
+	window past.Window
+	runs   []bytime.Run
 }
 
 // newReader returns one that sends a token when it has more to give.
@@ -24,8 +29,11 @@ func (r *savedReader) sound() bool { return r.host.Epoch() == r.epoch }
 
 // read is verdictlog.Reader.Read. After verdictlog.ErrClosed, a new reader must go on from after.
 func (r *savedReader) read(emit func(*verdict.Verdict)) (more bool, err error) {
+	if err := r.skipToWindow(); err != nil {
+		return false, err
+	}
 	more, err = r.log.Read(func(v *verdict.Verdict) {
-		if r.sound() {
+		if r.sound() && r.window.Covers(r.host.shard, r.log.After(), v) {
 			r.after = int64(r.log.After())
 			emit(v)
 		}
@@ -35,6 +43,24 @@ func (r *savedReader) read(emit func(*verdict.Verdict)) (more bool, err error) {
 	}
 	r.after = int64(r.log.Passed())
 	return more, err
+}
+
+// skipToWindow passes unread over the verdicts that the window cannot select.
+func (r *savedReader) skipToWindow() (err error) {
+	if r.window.Empty() {
+		return nil
+	}
+	if r.runs == nil {
+		r.runs, err = r.host.Machine.RunsIn(r.window.Period, r.window.LastingIn(r.host.shard))
+	}
+	if err != nil {
+		return err
+	}
+	for r.runs[0].Last <= r.log.After() {
+		r.runs = r.runs[1:]
+	}
+	r.log.SkipTo(r.runs[0].After)
+	return nil
 }
 
 func (r *savedReader) close() { r.log.Close() }

@@ -307,6 +307,7 @@ func (s *subscription) attach(f *feed) {
 		f.after, f.skipsExpired = h.resume(f.after, f.skipsExpired), false
 		f.eras = h.Machine.Eras()
 		f.local = h.newReader(f.after, s.filter, s.wake)
+		f.local.window = s.filter.Window
 	case !serving && f.remote == nil:
 		s.pull(f)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 )
 
 // history is a track.History that keeps each process's newest chunk in memory,
@@ -41,7 +42,7 @@ func (h *history) record(f *event.Frame, r track.Result) (err error) {
 		c.extents = append(c.extents, extent{pos: r.Pos})
 		c.open = varint.AppendBytes(c.open[:0], r.Memo)
 	}
-	c.open = appendFrame(c.open, f)
+	c.open = past.AppendFrame(c.open, f)
 	return err
 }
 
@@ -60,19 +61,7 @@ func (h *history) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, erro
 	memo := r.Bytes()
 	var frames []event.Frame
 	for r.Len() > 0 {
-		frames = append(frames, readFrame(&r, c.name))
+		frames = append(frames, past.ReadFrame(&r, c.name))
 	}
 	return memo, frames, r.Err()
-}
-
-// appendFrame leaves out Key, as a jsonl.Framer makes only key frames.
-func appendFrame(b []byte, f *event.Frame) []byte {
-	b = varint.AppendUints(b, f.Incarnation, f.Seq, uint64(f.Count))
-	return varint.AppendBytes(f.Measured.Append(b), f.Body)
-}
-
-func readFrame(r *varint.Reader, process string) event.Frame {
-	f := event.Frame{Stream: event.Stream{Process: process, Incarnation: r.Uint()}, Seq: r.Uint(), Count: int(r.Uint()), Key: true}
-	f.Measured, f.Body = event.ReadMeasurement(r), r.Bytes()
-	return f
 }

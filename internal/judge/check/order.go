@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/past"
 )
 
 const (
@@ -145,7 +146,7 @@ func appendLined(b []byte, f *frame) []byte {
 	if f.dated {
 		dated = 1
 	}
-	b = varint.AppendInts(appendFrame(b, &f.Frame.Frame), f.time, dated, f.Left, f.Contested.Lo, f.Contested.Hi)
+	b = varint.AppendInts(past.AppendFrame(b, &f.Frame.Frame), f.time, dated, f.Left, f.Contested.Lo, f.Contested.Hi)
 	previous := 0
 	for _, line := range f.Lines {
 		b, previous = varint.AppendUints(b, uint64(line-previous)), line
@@ -154,7 +155,7 @@ func appendLined(b []byte, f *frame) []byte {
 }
 
 func readLined(r *varint.Reader, process string) frame {
-	f := frame{jsonl.Frame{Frame: readFrame(r, process)}, start{r.Int(), r.Int() != 0}, event.Standing{Left: r.Int(), Contested: event.Range{Lo: r.Int(), Hi: r.Int()}}, 0}
+	f := frame{jsonl.Frame{Frame: past.ReadFrame(r, process)}, start{r.Int(), r.Int() != 0}, event.Standing{Left: r.Int(), Contested: event.Range{Lo: r.Int(), Hi: r.Int()}}, 0}
 	f.Lines = make([]int, f.Count)
 	line := 0
 	for i := range f.Lines {

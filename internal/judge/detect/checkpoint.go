@@ -415,6 +415,9 @@ func (k *condition) visit(c *serial.Codec) {
 		if k.estimated {
 			serial.Ints(c, &k.overlap)
 		}
+		if k.estimated && c.Since(21) {
+			serial.Ints(c, &k.margins.Below, &k.margins.Above)
+		}
 		c.String(&k.message)
 	}
 }

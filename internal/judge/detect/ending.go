@@ -21,14 +21,19 @@ type Ending struct {
 
 // Ending finds the end of the interval that an event opened. It reads few events
 // however long the interval is, and changes no later verdict.
-func (d *Detector) Ending(stream event.Stream, seq uint64) (end Ending, err error) {
+func (d *Detector) Ending(stream event.Stream, seq uint64) (Ending, error) {
+	return d.endingAfter(stream, seq, 0)
+}
+
+// endingAfter is Ending for an interval that is known to be in force after a position.
+func (d *Detector) endingAfter(stream event.Stream, seq, pos uint64) (end Ending, err error) {
 	opening, saved := d.Position(stream, seq)
 	if !saved {
 		return end, nil
 	}
 	t := d.store.Lookup(stream.Process)
 	err = d.store.Guard(func() {
-		after := t.At(firstAfter(t, max(opening+1, t.Oldest()), stream, seq))
+		after := t.At(firstAfter(t, max(opening+1, pos+1, t.Oldest()), stream, seq))
 		last := t.At(t.Oldest() + t.After(t.Oldest()) - 1)
 		if after.OK() {
 			last = after.Prev()

@@ -11,6 +11,7 @@ import (
 type estimate struct {
 	overlap   int64
 	estimated bool
+	margins   verdict.Margins
 }
 
 // likelihood is that of a verdict in this condition.
@@ -37,9 +38,9 @@ func estimateOverlap(cites []cite) estimate {
 	}
 	switch {
 	case shared:
-		return estimate{onRef.overlap(), true}
+		return estimate{onRef.overlap(), true, marginsOf(cites, onRef.overlap())}
 	case measured:
-		return estimate{onLabels.overlap(), true}
+		return estimate{overlap: onLabels.overlap(), estimated: true}
 	}
 	return estimate{}
 }

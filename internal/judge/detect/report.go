@@ -178,7 +178,7 @@ func (p *predicate) lastVersion() *predicate {
 func (p *predicate) standing() condition {
 	switch c := p.current; {
 	case p.fold != nil && (p.fold.Likelihood() != verdict.Unlikely || c.status != verdict.Violated):
-		return condition{status: verdict.Violated, proven: p.fold.Proven, estimate: estimate{p.fold.Overlap, p.fold.Estimated}}
+		return condition{status: verdict.Violated, proven: p.fold.Proven, estimate: estimate{overlap: p.fold.Overlap, estimated: p.fold.Estimated}}
 	case p.span.status == verdict.Uncertain && (c.status == verdict.Clear || slices.ContainsFunc(p.body.tracks(), (*track.Track).Silenced)):
 		return p.span
 	}

@@ -155,7 +155,7 @@ func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
 	t.lastFrom = max(t.lastFrom, from)
 	h.verdict = verdict.Verdict{
 		Predicate: t.name, Status: c.status, Reason: c.reason, Proven: c.proven, Message: c.message,
-		From: t.lastFrom, Overlap: c.overlap, Estimated: c.estimated,
+		From: t.lastFrom, Overlap: c.overlap, Estimated: c.estimated, Margins: c.margins,
 	}
 	return &h.verdict
 }
@@ -197,7 +197,7 @@ func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cited 
 	case !overtaken && t.at < v.From+longestFold && t.storms(storm.Violation{From: v.From, Unlikely: unlikely}, cited.size()):
 		h.noteFolded(storm.Violation{From: v.From, Unlikely: unlikely})
 		fold := *v
-		fold.Folded, fold.To, fold.Intervals = true, v.From+longestFold, detach(v.Intervals)
+		fold.Folded, fold.To, fold.Intervals, fold.Margins = true, v.From+longestFold, detach(v.Intervals), verdict.Margins{}
 		if unlikely && cited.size() > crowd {
 			// A crowd's other witnesses are not looked at, so nothing can be said of them.
 			fold.Overlap, fold.Estimated = 0, false

@@ -176,7 +176,7 @@ func (w *wide) reportUnjoined(h *hand, found *unjoined, measured bool) {
 	h.work += citeWork
 	h.turn.unjoined = append(h.turn.unjoined, verdict.Verdict{
 		Predicate: name, Status: verdict.Violated, From: w.moment, Measured: measured && !found.declared,
-		Overlap: c.overlap, Estimated: c.estimated, Intervals: h.intervalsOf(found.cites),
+		Overlap: c.overlap, Estimated: c.estimated, Margins: c.margins, Intervals: h.intervalsOf(found.cites),
 	})
 }
 

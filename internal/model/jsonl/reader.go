@@ -127,10 +127,13 @@ func (r *Reader) Split(room []byte) (part *Reader, more bool) {
 	return part, true
 }
 
-// Next reads the next event as ParseEvent does. It returns io.EOF at the end, a
+// Next reads the next event as ParseEvent does, and passes over the notes of an export. It returns io.EOF at the end, a
 // *LineError for bad input, and any error of the underlying reader as it is.
 func (r *Reader) Next(ev *event.Event) error {
 	line, err := r.Bytes()
+	for err == nil && IsNote(line) {
+		line, err = r.Bytes()
+	}
 	if err != nil {
 		return err
 	}

@@ -125,7 +125,7 @@ func TestUploadsPastTheBudgetAreRefusedUntilOthersEnd(t *testing.T) {
 func TestMistakenRequests(t *testing.T) {
 	h := api.New(new(apitest.Backend), api.Options{})
 	for request, status := range map[string]int{
-		"GET /v1/verdict": 404, "DELETE /v1/events": 405, "POST /v1/verdicts": 405, "GET /v1/events": 400,
+		"GET /v1/verdict": 404, "DELETE /v1/events": 405, "POST /v1/verdicts": 405, "GET /v1/events?process=": 400,
 		"GET /v1/verdicts?proces=a": 400, "GET /v1/verdicts?status=bad": 400, "GET /v1/verdicts?certainty=sure": 400,
 		"GET /v1/verdicts?follow=maybe": 400, "GET /v1/verdicts?after=junk": 400, "GET /v1/verdicts?rule=%zz": 400,
 		"GET /v1/status?limit=-1": 400, "PUT /v1/rules?from=yesterday": 400, "PUT /v1/rules": 400,

@@ -15,6 +15,8 @@ import (
 // Backend is what the HTTP interface needs from a node. It is safe for
 // concurrent use. Errors that a client can act on are of type *Error.
 type Backend interface {
+	History
+
 	// Ready returns nil while the node has caught up, is in touch with a quorum
 	// and can save events, and otherwise says why not. It is called many times
 	// a second, so it must not block.

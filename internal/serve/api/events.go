@@ -12,6 +12,7 @@ import (
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 const (
@@ -216,10 +217,13 @@ func (s *server) explainRefusal(ctx context.Context, e *Error, frames []jsonl.Fr
 }
 
 func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "process", "incarnation", "seq", "retained")
+	q := parseQuery(r, "process", "from", "to", "incarnation", "seq", "retained")
 	query := EventQuery{q.Get("process"), q.number("incarnation", 0), q.number("seq", 0), q.flag("retained")}
-	if len(q.Values["process"]) != 1 || query.Process == "" {
-		q.fail("name one process, as in /v1/events?process=NAME")
+	if q.Has("process") && query.Process == "" {
+		q.fail("the process is empty; leave it out to read all")
+	}
+	if q.ranged() || len(q.Values["process"]) != 1 || rules.IsPattern(query.Process) && query.Seq == 0 && query.Incarnation == 0 {
+		return s.exportEvents(w, r, q)
 	}
 	if query.Seq != 0 && query.Incarnation == 0 {
 		query.Incarnation = 1

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -17,6 +18,8 @@ type Filter struct {
 	Rules, Processes []string
 	// Hidden is a set of kinds.
 	Hidden kind
+	// Window is for the reader of a shard to apply, since it goes by ordinals too.
+	Window past.Window
 }
 
 // kind is a bit for each status, with violations split by certainty and likelihood.

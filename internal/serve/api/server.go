@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,7 @@ type server struct {
 	uploads *semaphore.Weighted
 	// streams counts the answers of events or verdicts in progress.
 	streams atomic.Int64
+	exports atomic.Int64
 	feeds   feeds
 
 	refusals                  *prometheus.CounterVec
@@ -81,7 +83,7 @@ func New(backend Backend, options Options) http.Handler {
 	s.feeds.backend, s.feeds.caughtUp = backend, map[place]*feed{}
 	s.registerMetrics(promauto.With(options.Registry))
 	metrics := promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{})
-	for _, route := range append([]Route{
+	for _, route := range slices.Concat([]Route{
 		{"POST /v1/events", secure.Send, s.postEvents},
 		{"GET /v1/events", secure.Read, s.getEvents},
 		{"GET /v1/verdicts", secure.Read, s.getVerdicts},
@@ -94,7 +96,7 @@ func New(backend Backend, options Options) http.Handler {
 			return nil
 		}},
 		{"/", secure.Public, s.noRoute},
-	}, options.Routes...) {
+	}, s.historyRoutes(), options.Routes) {
 		s.mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
 	}
 	return s.mux

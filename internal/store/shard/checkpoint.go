@@ -30,9 +30,10 @@ const (
 	verdictSpool
 	predicateSpool
 	rulesSpool
+	totalsSpool
 )
 
-var spoolNames = [...]string{"history", "verdicts", "predicates", "rules"}
+var spoolNames = [...]string{"history", "verdicts", "predicates", "rules", "totals"}
 
 // savedState describes the newest checkpoint.
 type savedState struct {
@@ -57,7 +58,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies))))))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.Eras().append(m.retention.append(b))))
 	b = m.batches.append(b)
-	if c.State = m.storedRules.Checkpoint(b); m.detector != nil {
+	if c.State = m.storedRules.Checkpoint(m.times.Checkpoint(b)); m.detector != nil {
 		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
 	}
 	for _, s := range m.spools {
@@ -146,6 +147,7 @@ func (m *Machine) restore(state []byte) (err error) {
 		return err
 	}
 	m.batches.open(&r, version, &m.verdicts)
+	m.openTimes(&r, version)
 	var stored []byte
 	if m.storedRules, stored, err = spool.OpenBlob(m.spools[rulesSpool], &r); err != nil {
 		return err
@@ -172,6 +174,7 @@ func (m *Machine) restore(state []byte) (err error) {
 	}
 	if err == nil && version < 8 {
 		m.clusterTime = max(newest.dateReached, m.detector.ClusterTime())
+		err = m.rebuildTimes()
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
@@ -152,7 +153,7 @@ func (m *Machine) locate(process string, pos uint64) (history.Lookup, error) {
 }
 
 // Marks lists what an export of a process's events must show beside them.
-func (m *Machine) Marks(process string) (marks []detect.Mark) {
+func (m *Machine) Marks(process string) (marks []past.Mark) {
 	m.recall(func(d *detect.Detector) { marks = d.Marks(process) })
 	return marks
 }

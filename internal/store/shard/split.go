@@ -89,6 +89,7 @@ func (m *Machine) part() {
 	m.storeRules(next)
 	child := m.share.Shard == m.lineage.child
 	m.detector.Divide(!child)
+	m.divideTimes(child)
 	if child {
 		m.lineage.inherited = m.verdicts.Mark()
 		// The parent goes on counting those. They are kept in case a restore takes them from it.

@@ -37,6 +37,9 @@ type State struct {
 
 // Backend implements api.Backend. The zero value is a ready, empty node.
 type Backend struct {
+	// History is nil: questions about the past are tested on real nodes.
+	api.History
+
 	mu      sync.Mutex
 	state   State
 	changed chan struct{}

@@ -97,6 +97,9 @@ func (b *Builder) Tick(t Tick) {
 	if t.Uncopied > 0 {
 		b.b = varint.AppendUints(append(b.b, tagUncopied), uint64(t.Uncopied))
 	}
+	if t.RetainTotals > 0 {
+		b.b = varint.AppendUints(append(b.b, tagTotals), uint64(t.RetainTotals))
+	}
 	if t.Time != 0 {
 		b.b = varint.AppendInts(append(b.b, tagTime), t.Time)
 	}

@@ -71,6 +71,8 @@ func (d *Decoder) Next() (item any) {
 			item = Release(r.Uint())
 		case tagReading:
 			_, _, _ = r.Uint(), r.Int(), r.Int()
+		case tagTotals:
+			d.tick.RetainTotals = time.Duration(r.Uint())
 		case tagTime:
 			d.tick.Time = r.Int()
 		case tagStanding:

@@ -73,6 +73,8 @@ const (
 	tagDeadline
 	tagDelivered
 	tagVerdicts
+	// tagTotals gives the RetainTotals of the tick that follows.
+	tagTotals
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -108,6 +110,8 @@ type Tick struct {
 	// Retain is how long decided history is kept, and Disk how many bytes of it. Zero means no limit.
 	Retain time.Duration
 	Disk   uint64
+	// RetainTotals is how long the totals of each minute are kept, or 0.
+	RetainTotals time.Duration
 	// Spare is how far what is still needed may grow past Disk, and Ceiling the most that every replica's disk can hold, or 0.
 	Spare, Ceiling uint64
 	// Undelivered is the ordinal of the first verdict that an alert's receiver has yet to get, or 0.

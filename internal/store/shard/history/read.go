@@ -9,6 +9,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -193,26 +194,7 @@ func (s Source) readMoved(c *Chunk, ref spool.Ref) error {
 	}
 }
 
-// Events passes to yield the chunk's events at positions from pos up to end.
-// Each is valid during the call, and has its own sequel, so that they can be cut anywhere.
+// Events is past.Chunk.Events.
 func (c *Chunk) Events(pos, end uint64, yield func(*event.Event) error) error {
-	var d event.Decoder
-	var ev event.Event
-	at := c.Pos
-	for i := range c.Frames {
-		for d.Open(&c.Frames[i]); at < end && d.Next(); at++ {
-			if at < pos {
-				continue
-			}
-			ev = d.Event()
-			ev.Measured.Sequel = d.Sequel()
-			if err := yield(&ev); err != nil {
-				return err
-			}
-		}
-		if at >= end || d.Err() != nil {
-			break
-		}
-	}
-	return d.Err()
+	return (&past.Chunk{Pos: c.Pos, Frames: c.Frames}).Events(new(event.Decoder), pos, end, yield)
 }

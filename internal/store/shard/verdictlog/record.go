@@ -62,6 +62,8 @@ const (
 	headMessage = 1 << 6
 	// headEstimated adds firstEstimated to the kind.
 	headEstimated = 1 << 7
+	// headMargins is a bit that those kinds leave free. It says that margins follow the estimate.
+	headMargins = 1 << 2
 )
 
 // These share a varint with the length of an interval's values.
@@ -79,7 +81,10 @@ type record struct {
 
 // kind may be past the end of kinds, if the record is malformed.
 func (rec record) kind() kind {
-	return kind(rec.head&headKind | varint.Bit(rec.head&headEstimated != 0, firstEstimated))
+	if rec.head&headEstimated != 0 {
+		return firstEstimated + kind(rec.head&headKind&^headMargins)
+	}
+	return kind(rec.head & headKind)
 }
 
 // appendBody returns the record's head too.
@@ -95,6 +100,10 @@ func appendBody(b []byte, v *verdict.Verdict, s *slot, base int64) ([]byte, byte
 	if k >= firstEstimated {
 		b = binary.AppendVarint(b, v.Overlap)
 	}
+	hasMargins := k >= firstEstimated && v.Margins != verdict.Margins{}
+	if hasMargins {
+		b = varint.AppendUints(b, uint64(v.Margins.Below), uint64(v.Margins.Above))
+	}
 	for i := range v.Intervals {
 		in := &v.Intervals[i]
 		flags := varint.Bit(in.Open, intervalOpen) | varint.Bit(in.State.Shape != s.parties[i].shape, intervalShape)
@@ -107,7 +116,7 @@ func appendBody(b []byte, v *verdict.Verdict, s *slot, base int64) ([]byte, byte
 			b = varint.AppendBytes(b, in.State.Shape)
 		}
 	}
-	return b, byte(k&headKind) | varint.Bit(k >= firstEstimated, headEstimated) |
+	return b, byte(k&headKind) | varint.Bit(k >= firstEstimated, headEstimated) | varint.Bit(hasMargins, headMargins) |
 		varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
 		varint.Bit(v.To != 0, headTo) | varint.Bit(v.Message != "", headMessage)
 }
@@ -139,6 +148,9 @@ func (rec record) decode(v *verdict.Verdict, s *slot, base int64) error {
 	}
 	if rec.head&headEstimated != 0 {
 		v.Estimated, v.Overlap = true, r.Int()
+	}
+	if v.Estimated && rec.head&headMargins != 0 {
+		v.Margins = verdict.Margins{Below: uint32(r.Uint()), Above: uint32(r.Uint())}
 	}
 	for i := 0; r.Len() > 0; i++ {
 		if i >= len(s.parties) || i >= len(v.Processes) {

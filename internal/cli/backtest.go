@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/skewmon/skewmon/internal/judge/check"
+)
+
+// backtest fills in the rest of b, and runs it. It reports whether some of the period has expired, or is yet to be saved.
+func (c *checkCommand) backtest(ctx context.Context, b check.Backtest) (found check.Summary, partial bool, err error) {
+	b.Period, err = c.period()
+	if err != nil {
+		return found, false, err
+	}
+	b.Source, err = c.connect()
+	if err != nil {
+		return found, false, err
+	}
+	plan, err := b.Plan(ctx)
+	if err != nil {
+		return found, false, c.advise(err)
+	}
+	printHoles(plan.Holes)
+	b.Progress = showProgress("judged", plan.Events())
+	found, err = b.Run(ctx, &plan)
+	return found, !plan.Holes.Expired.Empty() || !plan.Holes.Undecided.Empty(), err
+}

@@ -1,0 +1,184 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard/bytime"
+)
+
+// pastWait is how long a peer may take over a question about the past, which gives way to live events.
+const pastWait = transport.MaxCallTime
+
+var (
+	windowCall = shardCall[pastQuery, windowReply]{"window", pastWait}
+	totalsCall = shardCall[pastQuery, past.Report]{"totals", pastWait}
+)
+
+func (n *Node) handlePast() {
+	selectCall.handle(n, (*held).selectProcesses)
+	describeCall.handle(n, ofOwn((*held).describeProcesses))
+	statesCall.handle(n, ofOwn((*held).statesAt))
+	planCall.handle(n, ofOwn((*held).planExport))
+	chunksCall.handle(n, (*held).chunks)
+	windowCall.handle(n, (*held).window)
+	totalsCall.handle(n, (*held).totals)
+}
+
+// askAll asks every shard, given how many there are. After a failure it asks them all again, since one may have split.
+func askAll[Reply any](ctx context.Context, n *Node, ask func(shard, shards int) (Reply, error)) ([]Reply, error) {
+	if _, err := n.routable(ctx); err != nil {
+		return nil, err
+	}
+	return persist(ctx, func() ([]Reply, error) {
+		replies := make([]Reply, n.view.Load().layout.Shards)
+		return replies, cmp.Or(inParallel(len(replies), func(shard int) (err error) {
+			replies[shard], err = ask(shard, len(replies))
+			return err
+		})...)
+	})
+}
+
+// checkShards fails unless the replica has its part of just so many shards. The answers of all then add up to the whole.
+func (h *held) checkShards(shards int) error {
+	v, descent := h.n.view.Load(), h.Machine.Descent()
+	if v.layout == nil || v.layout.Shards != shards || descent.Shard != h.shard || descent.Shards > shards {
+		return errNotServing
+	}
+	for _, seats := range v.roster.Shards[descent.Parted:shards] {
+		if seats.Split != nil && seats.Split.Parent == h.shard {
+			return errNotServing
+		}
+	}
+	return nil
+}
+
+type pastQuery struct {
+	Filter      api.Filter
+	Period      past.Period
+	Top, Shards int
+}
+
+func (q *pastQuery) wants(rule string, processes []string) bool {
+	return rule == verdict.Anything || q.Filter.Predicate(&verdict.Predicate{Rule: rule, Processes: processes})
+}
+
+// byTime gives use a view of which all verdicts are saved, and another if expiry overtakes it.
+func (h *held) byTime(ctx context.Context, q *pastQuery, use func(*bytime.View) error) error {
+	for {
+		if err := h.catchUp(ctx); err != nil {
+			return err
+		}
+		before := h.checkShards(q.Shards)
+		view, err := h.Machine.ByTime(q.wants, h.n.Pace(ctx))
+		if err := cmp.Or(before, err, h.checkShards(q.Shards)); err != nil {
+			return err
+		}
+		if err := h.awaitVerdict(ctx, view.Last); err != nil {
+			return err
+		}
+		if err := view.Complete(); err != nil {
+			return err
+		}
+		if err := use(view); !errors.Is(err, bytime.ErrOvertaken) {
+			return err
+		}
+	}
+}
+
+func (h *held) awaitVerdict(ctx context.Context, ordinal uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	return h.AwaitSaved(ctx, ordinal)
+}
+
+// present is the cluster's time. Nothing after it is decided, even where no predicate waits.
+func (n *Node) present() int64 { return n.clock.View().Wall(socktime.Now()) }
+
+func (n *Node) future(p past.Period) past.Holes {
+	if p.To == past.Latest && p.From < n.present() {
+		return past.Holes{}
+	}
+	return past.Holes{Undecided: p.Clip(past.Between(n.present(), past.Latest))}
+}
+
+type windowReply struct {
+	Lasting []uint64
+	Last    uint64
+	Holes   past.Holes
+}
+
+func (h *held) window(ctx context.Context, q pastQuery) (reply windowReply, _ error) {
+	err := h.byTime(ctx, &q, func(view *bytime.View) (err error) {
+		reply.Last = view.Last
+		reply.Lasting, reply.Holes, err = view.Lasting(q.Period, q.Filter.Kind(verdict.Clear, false, verdict.Unrated))
+		return err
+	})
+	return reply, err
+}
+
+// Window implements api.History.
+func (n *Node) Window(ctx context.Context, filter api.Filter, p past.Period) (past.Window, past.Holes, error) {
+	replies, err := askAll(ctx, n, func(shard, shards int) (windowReply, error) {
+		return windowCall.ask(ctx, n, shard, pastQuery{Filter: filter, Period: p, Shards: shards})
+	})
+	w, holes, roster := past.Window{Period: p, Lasting: make([][]uint64, len(replies))}, n.future(p), n.view.Load().roster
+	for shard, reply := range replies {
+		w.Surveyed = append(w.Surveyed, reply.Last)
+		holes.Include(reply.Holes)
+		for _, ordinal := range reply.Lasting {
+			// What a shard has inherited is read from the ancestor that decided it.
+			from := shard
+			for roster.Shards[from].Split != nil && ordinal <= roster.Shards[from].Gate() {
+				from = roster.Shards[from].Split.Parent
+			}
+			w.Lasting[from] = append(w.Lasting[from], ordinal)
+		}
+	}
+	for _, ordinals := range w.Lasting {
+		slices.Sort(ordinals)
+	}
+	return w, holes, err
+}
+
+// totals answers only with the period, if that must be rounded.
+func (h *held) totals(ctx context.Context, q pastQuery) (report past.Report, _ error) {
+	err := h.byTime(ctx, &q, func(view *bytime.View) (err error) {
+		report = past.Report{Period: bytime.Round(q.Period, view.Expired)}
+		if report.Period == q.Period {
+			report, err = view.Report(q.Period, h.n.present())
+		}
+		return err
+	})
+	if q.Top > 0 {
+		report.Rank(q.Top)
+	}
+	return report, err
+}
+
+// Report implements api.History. If any shard must round the period, all do.
+func (n *Node) Report(ctx context.Context, filter api.Filter, p past.Period, top int) (past.Report, error) {
+	for {
+		parts, err := askAll(ctx, n, func(shard, shards int) (past.Report, error) {
+			return totalsCall.ask(ctx, n, shard, pastQuery{filter, p, top, shards})
+		})
+		whole := past.Report{Period: p, Holes: n.future(p)}
+		for _, part := range parts {
+			whole.Period, whole.Totals = whole.Period.Join(part.Period), append(whole.Totals, part.Totals...)
+			whole.Holes.Include(part.Holes)
+		}
+		if err != nil || whole.Period == p {
+			whole.Merge()
+			whole.Rank(top)
+			return whole, err
+		}
+		p = whole.Period
+	}
+}

@@ -1,0 +1,176 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+const (
+	// Beside a few epsilons, events are read from before a period for the relays of its first matches, and from
+	// after it for the measurements that confirm its last.
+	readBefore, readAfter = time.Second / 4, time.Second
+	// The detector runs once each process has had about a chunk, within these numbers of events.
+	leastTaken, mostTaken = 1 << 16, 1 << 20
+)
+
+// Backtest judges a period of a cluster's history by other rules. Its frames reach the detector as they were saved, and each
+// process's first comes with what the cluster knew of its clock, as when one shard begins to copy from another.
+type Backtest struct {
+	Rules  *rules.Set
+	Period past.Period
+	Source past.Source
+	// Quiet and Emit are as for RunShowing. Emit gets the verdicts that cover any of the period.
+	Quiet func(*verdict.Predicate) bool
+	Emit  func(*verdict.Verdict)
+	// Progress is told of events as they are read.
+	Progress func(events int)
+}
+
+// Plan finds the events to read. Its holes are those of the period itself.
+func (b *Backtest) Plan(ctx context.Context) (past.Plan, error) {
+	reach := 4 * b.Rules.Epsilon
+	wider := past.Between(b.Period.From-int64(reach+readBefore), b.Period.To+int64(reach+readAfter))
+	plan, err := b.Source.Plan(ctx, past.Selection{Period: wider, Bracketed: true})
+	plan.Holes = past.Holes{Expired: plan.Holes.Expired.Clip(b.Period), Undecided: plan.Holes.Undecided.Clip(b.Period)}
+	return plan, err
+}
+
+// Run judges a plan's events. The summary counts only the verdicts of the period.
+func (b *Backtest) Run(ctx context.Context, plan *past.Plan) (Summary, error) {
+	shown := window{Period: b.Period, emit: b.Emit, begun: map[string]*verdict.Verdict{}}
+	c := newChecker(b.Rules, usefulCores(), shown.take)
+	c.quiet = b.Quiet
+	defer c.history.store.close()
+	feed, taken := chunkFeed{checker: c, lines: make([]int, event.MaxFrameEvents)}, 0
+	for pieces, err := range plan.Read(ctx, b.Source) {
+		before := c.Events
+		if err := cmp.Or(err, feed.save(pieces)); err != nil {
+			return shown.Summary, err
+		}
+		b.Progress(c.Events - before)
+		if c.Events-taken < min(max(len(plan.Excerpts)*event.KeyEvents, leastTaken), mostTaken) {
+			continue
+		}
+		if err := c.decide(ctx); err != nil {
+			return shown.Summary, err
+		}
+		c.detector.Trim()
+		taken = c.Events
+	}
+	if err := c.decide(ctx); err != nil {
+		return shown.Summary, err
+	}
+	err := c.finish(b.Rules)
+	shown.finish(c)
+	shown.Events, shown.Processes = c.Events, c.Processes
+	return shown.Summary, err
+}
+
+// chunkFeed saves a cluster's chunks. Their events are on no lines.
+type chunkFeed struct {
+	*checker
+	lines   []int
+	pending []frame
+}
+
+func (c *chunkFeed) save(pieces []past.Piece) error {
+	for _, piece := range pieces {
+		pos := piece.Pos
+		for i, saved := range piece.Frames {
+			f := frame{Frame: jsonl.Frame{Frame: saved, Lines: c.lines}}
+			joins := i == 0 && pos <= piece.Of.First
+			for _, m := range piece.Of.Marks {
+				if pos <= m.Last && m.First < pos+uint64(f.Count) && (joins || pos <= m.First) {
+					f.Include(m.Standing)
+				}
+			}
+			var err error
+			switch {
+			case joins && pos > 0:
+				err = c.saveAlone(f, piece.Memo)
+			case f.Standing != event.Standing{}:
+				err = c.saveAlone(f, nil)
+			default:
+				c.pending = append(c.pending, f)
+			}
+			if err != nil {
+				return err
+			}
+			pos += uint64(f.Count)
+		}
+	}
+	return c.flush()
+}
+
+func (c *chunkFeed) saveAlone(f frame, memo []byte) error {
+	if memo != nil && f.Seq > 1 {
+		c.rotations.streams = append(c.rotations.streams, rotation{Stream: f.Stream, seq: f.Seq})
+	}
+	err := cmp.Or(c.flush(), c.offer([]frame{f}, memo))
+	c.stand(&f)
+	return err
+}
+
+func (c *chunkFeed) flush() error {
+	frames := c.pending
+	c.pending = c.pending[:0]
+	return c.offer(frames, nil)
+}
+
+// window passes on the verdicts that cover any of a period, and counts them.
+type window struct {
+	past.Period
+	Summary
+	emit func(*verdict.Verdict)
+	// begun holds each predicate's last violation before the period, until its next verdict shows how long it lasted.
+	begun map[string]*verdict.Verdict
+}
+
+func (w *window) take(v *verdict.Verdict) {
+	covers := past.Extent(v).Meets(w.Period)
+	if !past.Late(v) && (len(w.begun) > 0 || !covers) {
+		w.follow(v, covers)
+	}
+	if covers {
+		w.show(v)
+	}
+}
+
+func (w *window) follow(v *verdict.Verdict, covers bool) {
+	name := nameOf(v.Rule, v.Processes)
+	last := w.begun[name]
+	if last != nil && past.Ends(v, last.From) {
+		if v.From > w.From {
+			w.show(last)
+		}
+		last = nil
+		delete(w.begun, name)
+	}
+	if v.Status == verdict.Violated && !covers && v.From < w.From && (last == nil || past.ReachOf(v).Exceeds(past.ReachOf(last))) {
+		w.begun[name] = clone(v)
+	}
+}
+
+func (w *window) show(v *verdict.Verdict) {
+	w.count(v)
+	w.emit(v)
+}
+
+// finish takes the violations that nothing followed to last as long as all their processes do.
+func (w *window) finish(c *checker) {
+	for _, name := range slices.Sorted(maps.Keys(w.begun)) {
+		lives, _ := c.detector.Extents(w.begun[name].Processes) // The checker has met any failure already.
+		if !slices.ContainsFunc(lives, func(life event.Range) bool { return life.Hi <= w.From }) {
+			w.show(w.begun[name])
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package detect
+
+import (
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Frontier is how far a running predicate has come.
+type Frontier struct {
+	Rule      string
+	Processes []string
+	// Group says that it stands for all the quiet pairs of one process.
+	Group bool
+	// Undecided is the time that it has yet to judge. Unpublished adds a clear span that is still growing.
+	Undecided, Unpublished past.Period
+	// If its newest verdict is a violation, that lasts up to ViolatedTo. Ongoing says that it may go on.
+	ViolatedTo int64
+	Ongoing    bool
+}
+
+// Frontiers lists them. Its cost grows with the number of predicates.
+func (d *Detector) Frontiers() []Frontier {
+	all := make([]Frontier, 0, len(d.predicates)-len(d.free))
+	for p := range d.live {
+		if !p.belated() && !p.parked && !d.lingers(p) {
+			all = append(all, p.frontier())
+		}
+	}
+	for j := range d.joins {
+		all = j.appendFrontiers(all)
+	}
+	return all
+}
+
+func (p *predicate) frontier() Frontier {
+	shown := p.progress
+	if p.held != nil {
+		shown = p.held.published
+	}
+	published, decided := shown.from, shown.at
+	switch {
+	case !p.begun:
+		published, decided = p.since, p.since
+	case shown.fold != nil:
+		published, decided = shown.fold.From, shown.fold.From
+	case p.span.status == verdict.Violated:
+		published = decided
+	case p.span.status == verdict.Uncertain:
+		decided = published
+	}
+	until := p.lastVersion().until
+	return Frontier{
+		Rule: p.name.Rule, Processes: p.name.Processes, Undecided: past.Between(decided, until), Unpublished: past.Between(published, until),
+		ViolatedTo: published, Ongoing: published == shown.at && p.current.status == verdict.Violated,
+	}
+}
+
+// appendFrontiers adds those of the quiet pairs.
+func (j *join) appendFrontiers(all []Frontier) []Frontier {
+	add := func(from int64, processes ...string) {
+		rest := past.Between(from, j.until)
+		all = append(all, Frontier{Rule: j.rule.name, Processes: processes, Group: j.graph == nil, Undecided: rest, Unpublished: rest, ViolatedTo: past.Earliest})
+	}
+	if j.graph == nil {
+		for _, g := range j.guests {
+			if g.present() {
+				add(g.To, g.Name)
+			}
+		}
+		return all
+	}
+	for _, edge := range j.graph.edges {
+		a, b := j.graph.guests[edge[0]], j.graph.guests[edge[1]]
+		if _, raised := a.pairs[b]; !raised && a.present() && b.present() {
+			add(min(a.To, b.To), a.Name, b.Name)
+		}
+	}
+	return all
+}

@@ -1,0 +1,91 @@
+package past
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Late reports whether a verdict is of time that its rule's own predicate has left behind. Only RULE/via/C has a slash.
+func Late(v *verdict.Verdict) bool { return strings.IndexByte(v.Rule, '/') >= 0 }
+
+// Extent is the time that a verdict shows by itself. A violation lasts on until its predicate's
+// next verdict, unless it is late: nothing need follow that, so it lasts as long as it cites.
+func Extent(v *verdict.Verdict) Period {
+	length := int64(1)
+	if v.Status == verdict.Violated && Late(v) {
+		length = max(CitedOverlap(v), 1)
+	}
+	if v.Status == verdict.Violated && !v.Folded {
+		return Between(v.From, v.From+length)
+	}
+	return Between(v.From, max(v.To, v.From+length))
+}
+
+// Ends reports whether a verdict ends the violations that its predicate began at a time. A pair that a relay
+// leaves in doubt is a span of one nanosecond, and may share that with them.
+func Ends(v *verdict.Verdict, began int64) bool { return v.From > began || v.To > began+1 || v.Ended }
+
+// Reach tells which lasts longest of the violations that a predicate begins at one time.
+type Reach struct{ End, Overlap int64 }
+
+// ReachOf returns a violation's.
+func ReachOf(v *verdict.Verdict) Reach { return Reach{earliestEnd(v), v.Overlap} }
+
+// Exceeds reports whether r's violation lasts longer.
+func (r Reach) Exceeds(o Reach) bool { return r.End > o.End || r.End == o.End && r.Overlap > o.Overlap }
+
+// earliestEnd is the least reading at which a cited interval closed, or Latest.
+func earliestEnd(v *verdict.Verdict) int64 {
+	end := int64(Latest)
+	for i := range v.Intervals {
+		if in := &v.Intervals[i]; !in.Open {
+			end = min(end, in.End)
+		}
+	}
+	return end
+}
+
+// CitedOverlap is how long a violation had lasted when it was published, as well as that is known.
+func CitedOverlap(v *verdict.Verdict) int64 {
+	end, start := earliestEnd(v), int64(0)
+	if v.Estimated || end == Latest {
+		return max(v.Overlap, 0)
+	}
+	for i := range v.Intervals {
+		start = max(start, v.Intervals[i].Start)
+	}
+	return max(end-start, 0)
+}
+
+// Window selects the verdicts that cover any of a period. The zero value selects all.
+type Window struct {
+	Period
+	// Surveyed holds an ordinal for each shard, and Lasting, in rising order, those of its violations
+	// up to there that began before the period and last into it.
+	Surveyed []uint64
+	Lasting  [][]uint64
+}
+
+// LastingIn returns a shard's Lasting, if it was surveyed.
+func (w *Window) LastingIn(shard int) []uint64 {
+	if shard >= len(w.Lasting) {
+		return nil
+	}
+	return w.Lasting[shard]
+}
+
+// Covers reports whether a shard's verdict is selected.
+func (w *Window) Covers(shard int, ordinal uint64, v *verdict.Verdict) bool {
+	switch {
+	case w.Empty() || Extent(v).Meets(w.Period):
+		return true
+	case v.Status != verdict.Violated || v.From >= w.To || Late(v):
+		return false
+	case shard >= len(w.Surveyed) || ordinal > w.Surveyed[shard]:
+		return earliestEnd(v) == Latest || v.From+CitedOverlap(v) > w.From
+	}
+	_, lasts := slices.BinarySearch(w.Lasting[shard], ordinal)
+	return lasts
+}

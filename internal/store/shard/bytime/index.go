@@ -1,0 +1,214 @@
+// Package bytime finds a shard's verdicts by time, and keeps their totals for each minute.
+//
+// Its state is a pure function of the verdicts and of the calls to its methods, so it is the same on every replica.
+package bytime
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/spool"
+	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
+)
+
+const (
+	// A run has up to runVerdicts, which is about a block of the log.
+	runVerdicts = 2048
+	// listBytes of long stretches make a record.
+	listBytes = 8 << 10
+)
+
+// Index follows a verdict log. It is not safe for concurrent use.
+type Index struct {
+	log    *verdictlog.Log
+	reader *verdictlog.Reader
+	// spool is the log's, so that what is kept about verdicts expires with them. A view's copy has none, and writes nothing.
+	spool *spool.Spool
+	// runs says which time each run of verdicts covers. open is the newest, and has so many.
+	runs     tree
+	open     node
+	verdicts int
+	// long lists the long stretches. Those in list are not in the spool yet, and span listed.
+	long   tree
+	list   []byte
+	listed past.Period
+	// covered is the time of all verdicts so far. marks holds what it was at the ordinals up to which they can expire.
+	covered past.Period
+	marks   []node
+
+	// predicates holds those that have an open stretch, or totals that are not in the spool, oldest first.
+	predicates []*predicate
+	byKey      map[string]*predicate
+	key        []byte
+	// recent spares most verdicts the making of a key.
+	recent [1 << 12]struct {
+		name *verdict.Predicate
+		*predicate
+	}
+	totals totals
+}
+
+type predicate struct {
+	key  string
+	open stretch
+	rows rows
+}
+
+// Open starts from what Checkpoint wrote, or, if r is empty, from nothing. The totals need a spool to themselves.
+func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) *Index {
+	x := &Index{log: log, spool: verdicts, byKey: map[string]*predicate{}}
+	x.runs, x.open, x.verdicts = readTree(r), node{Period: readPeriod(r), Run: Run{r.Uint(), r.Uint()}}, int(r.Uint())
+	x.long, x.list, x.listed = readTree(r), slices.Clone(r.Bytes()), readPeriod(r)
+	x.covered, x.marks = readPeriod(r), readNodes(r)
+	for range r.Count() {
+		p := x.enter(r.Text())
+		p.open, p.rows = readStretch(r), readRows(r, 0, nil)
+		x.totals.unwritten += len(p.rows)
+	}
+	x.totals.read(totals, r)
+	x.reader = log.NewReader(x.open.Last, nil, nil)
+	return x
+}
+
+// Checkpoint appends the state that is not in the spools.
+func (x *Index) Checkpoint(b []byte) []byte {
+	b = varint.AppendUints(appendPeriod(x.runs.append(b), x.open.Period), x.open.After, x.open.Last, uint64(x.verdicts))
+	b = appendPeriod(varint.AppendBytes(x.long.append(b), x.list), x.listed)
+	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(len(x.predicates)))
+	for _, p := range x.predicates {
+		b = p.rows.append(p.open.append(varint.AppendBytes(b, p.key)), 0)
+	}
+	return x.totals.append(b)
+}
+
+func (x *Index) enter(key string) *predicate {
+	p := &predicate{key: key}
+	x.predicates, x.byKey[key] = append(x.predicates, p), p
+	return p
+}
+
+// Last is the ordinal up to which it has followed the log.
+func (x *Index) Last() uint64 { return x.open.Last }
+
+// Follow takes in the log's verdicts up to an ordinal.
+func (x *Index) Follow(upTo uint64) (err error) {
+	for more := true; more; {
+		more, err = x.reader.Replay(upTo, x.add, x.addGroup)
+		if x.spool != nil && x.totals.unwritten > 2*len(x.predicates)+spareRows {
+			x.write(past.Period{})
+		}
+	}
+	return err
+}
+
+func (x *Index) add(v *verdict.Verdict) {
+	x.extend(past.Extent(v), 1)
+	p := x.find(v)
+	if p == nil {
+		return
+	}
+	before, late := len(p.rows), past.Late(v)
+	if !late {
+		x.end(p, p.open.follow(v, x.open.Last))
+	}
+	count(&p.rows, v, late)
+	x.totals.unwritten += len(p.rows) - before
+}
+
+// find returns a verdict's predicate, or nil if the verdict is clear and nothing is remembered of it.
+func (x *Index) find(v *verdict.Verdict) *predicate {
+	recent := &x.recent[v.ID%uint32(len(x.recent))]
+	if recent.name == v.Predicate {
+		return recent.predicate
+	}
+	x.key = appendKey(x.key[:0], v.Rule, v.Processes)
+	p := x.byKey[string(x.key)]
+	if p == nil && v.Status == verdict.Clear {
+		return nil
+	}
+	if p == nil {
+		p = x.enter(string(x.key))
+	}
+	recent.name, recent.predicate = v.Predicate, p
+	return p
+}
+
+// end takes the stretch that a verdict has ended, if there is one.
+func (x *Index) end(p *predicate, s stretch) {
+	if s.ordinal == 0 {
+		return
+	}
+	s.count(&p.rows)
+	if s.long() {
+		x.list, x.listed = s.append(varint.AppendBytes(x.list, p.key)), x.listed.Join(s.Period)
+	}
+	if len(x.list) >= listBytes && x.spool != nil {
+		x.long.add(x.spool, node{Period: x.listed, record: x.spool.Append(x.list)}, nil)
+		// A view may share the old one.
+		x.list, x.listed = nil, past.Period{}
+	}
+}
+
+// addGroup takes the spans of quiet pairs. They follow only clear spans, and so end no stretch.
+func (x *Index) addGroup(g *verdict.GroupClear) {
+	var covered past.Period
+	for i := range g.Members {
+		if m := &g.Members[i]; m.To > m.From {
+			covered = covered.Join(past.Between(min(m.From, m.End), min(m.To, m.End, past.Latest)+1))
+		}
+	}
+	x.extend(covered, g.Len())
+}
+
+// extend adds a verdict, or a group that takes so many ordinals, to the open run.
+func (x *Index) extend(covered past.Period, ordinals uint64) {
+	x.open.Period, x.open.Last = x.open.Join(covered), x.open.Last+ordinals
+	x.covered, x.verdicts = x.covered.Join(covered), x.verdicts+int(min(ordinals, runVerdicts))
+	if x.verdicts >= runVerdicts && x.spool != nil {
+		x.runs.add(x.spool, x.open, nil)
+		x.open, x.verdicts = node{Run: Run{x.open.Last, x.open.Last}}, 0
+	}
+}
+
+// Mark notes that the verdicts so far can expire together.
+func (x *Index) Mark() {
+	expired, _ := x.log.Bounds()
+	x.marks = slices.DeleteFunc(x.marks, func(k node) bool { return k.Last < expired || k.Last == x.open.Last })
+	x.marks = append(x.marks, node{Period: x.covered, Run: Run{Last: x.open.Last}})
+}
+
+// Expired returns the time that the expired verdicts covered.
+func (x *Index) Expired() past.Period {
+	expired, _ := x.log.Bounds()
+	if expired == 0 {
+		return past.Period{}
+	}
+	for _, k := range x.marks {
+		if k.Last >= expired {
+			return k.Period
+		}
+	}
+	return x.covered
+}
+
+// Divide follows a split, after which the index is that of the given shard. The other half goes on with the predicates that leave, if any do.
+func (x *Index) Divide(shard int, leaves func(rule string, processes []string) bool) {
+	x.write(past.Period{})
+	x.totals.shard, x.totals.names = shard, spool.Ref{}
+	for _, p := range x.predicates {
+		if leaves != nil && leaves(parseKey(p.key)) {
+			p.open = stretch{}
+		}
+	}
+}
+
+// forgetIdle drops the predicates of which nothing need be remembered.
+func (x *Index) forgetIdle() {
+	idle := func(p *predicate) bool { return p.open.ordinal == 0 && len(p.rows) == 0 }
+	x.predicates = slices.DeleteFunc(x.predicates, idle)
+	clear(x.recent[:])
+	maps.DeleteFunc(x.byKey, func(_ string, p *predicate) bool { return idle(p) })
+}

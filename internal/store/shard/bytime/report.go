@@ -1,0 +1,125 @@
+package bytime
+
+import "github.com/skewmon/skewmon/internal/model/past"
+
+// Round widens a period to a whole minute at each end whose part of a minute lies among expired verdicts.
+func Round(p, expired past.Period) past.Period {
+	head, _, tail := cut(p)
+	if head.Meets(expired) {
+		p = p.Join(past.Period{From: Floor(head.From), To: Ceiling(head.To)})
+	}
+	if tail.Meets(expired) {
+		p = p.Join(past.Period{From: Floor(tail.From), To: Ceiling(tail.To)})
+	}
+	return p.Clip(past.Always)
+}
+
+// cut returns a period's whole minutes, and what comes before and after them.
+func cut(p past.Period) (head, whole, tail past.Period) {
+	from := min(Ceiling(p.From), p.To)
+	to := max(Floor(p.To), from)
+	return past.Period{From: p.From, To: from}, past.Period{From: from, To: to}, past.Period{From: to, To: p.To}
+}
+
+// Report sums up a period, in no order: its whole minutes from the totals, and the rest from the verdicts.
+// It lists each predicate that runs, or that was violated or uncertain.
+func (v *View) Report(p past.Period, present int64) (past.Report, error) {
+	r := reporter{View: v, lines: map[string]*past.Total{}}
+	head, whole, tail := cut(p)
+	if err := r.addMinutes(whole); err != nil {
+		return past.Report{}, err
+	}
+	report := past.Report{Period: p, Holes: past.Holes{Expired: v.index.totals.lost.Clip(whole)}}
+	for _, part := range []past.Period{head, tail} {
+		report.Holes.Expired = report.Holes.Expired.Join(part.Clip(v.Expired))
+		if err := r.addVerdicts(part); err != nil {
+			return past.Report{}, err
+		}
+	}
+	v.eachOpen(func(key string, s stretch, _ bool) { r.addStretch(key, s, p) })
+	running := map[*past.Total]bool{}
+	for _, f := range v.Frontiers {
+		if !v.Counts(f.Rule, f.Processes, false) {
+			continue
+		}
+		undecided := f.Undecided.Clip(p)
+		report.Holes.Await(undecided)
+		if !f.Group {
+			line := r.line(string(appendKey(nil, f.Rule, f.Processes)))
+			running[line], line.Undecided = true, max(line.Undecided, undecided.Clip(past.Period{To: present}).Length())
+		}
+	}
+	for _, line := range r.lines {
+		for _, c := range []past.Column{past.ViolatedMost, past.Violated, past.ViolatedLeast, past.Uncertain} {
+			line.Sums[c] = min(line.Sums[c], p.Length())
+		}
+		if running[line] || line.Sums != (past.Sums{}) {
+			report.Totals = append(report.Totals, *line)
+		}
+	}
+	return report, nil
+}
+
+type reporter struct {
+	*View
+	lines map[string]*past.Total
+}
+
+func (r *reporter) line(key string) *past.Total {
+	line := r.lines[key]
+	if line == nil {
+		line = new(past.Total)
+		line.Rule, line.Processes = parseKey(key)
+		r.lines[key] = line
+	}
+	return line
+}
+
+func (r *reporter) sumsOf(n name) *past.Sums {
+	if line := r.line(n.key); r.Counts(line.Rule, line.Processes, n.shard != r.index.totals.shard) {
+		return &line.Sums
+	}
+	return nil
+}
+
+func (r *reporter) addMinutes(p past.Period) error {
+	for _, each := range r.index.predicates {
+		if sums := r.sumsOf(name{each.key, r.index.totals.shard}); sums != nil {
+			each.rows.sum(p, sums)
+		}
+	}
+	pages := pageReader{spool: r.totals, sumsOf: r.sumsOf}
+	return walk(r.totals, r.pages, p, func(n *node) (deeper bool, _ error) {
+		switch err := r.Pace(); {
+		case err != nil:
+			return false, err
+		case n.leaf():
+			return false, pages.add(n.record, p)
+		case n.Within(p) && n.record.Size > 0:
+			return false, pages.add(n.record, allMinutes)
+		}
+		return true, nil
+	})
+}
+
+func (r *reporter) addVerdicts(p past.Period) error {
+	if p.Empty() {
+		return nil
+	}
+	replayed, err := r.replay(p, func(stretch) {})
+	if err != nil {
+		return err
+	}
+	for key, each := range replayed {
+		r.line(key).Add(&each.sums, 1)
+	}
+	return r.eachLong(p, func(key string, s stretch) { r.addStretch(key, s, p) })
+}
+
+func (r *reporter) addStretch(key string, s stretch, p past.Period) {
+	if r.counts(key, s.ordinal) {
+		part := replayed{within: p}
+		s.count(&part)
+		r.line(key).Add(&part.sums, 1)
+	}
+}

@@ -1,0 +1,151 @@
+package bytime
+
+import (
+	"strings"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// A violation is published as it begins, and has no end. But a predicate's verdicts leave no holes,
+// so it is violated from then until its next verdict begins. That time is a stretch.
+
+// longStretch is the length above which a stretch is listed. A shorter one is found by reading the verdicts around it.
+const longStretch = int64(time.Second / 4)
+
+// unlimited is the most of a stretch for which clock bounds set no limit.
+const unlimited = -1
+
+// stretch is the violated time that follows the violations which begin at one moment. Its To is unset while it is open.
+type stretch struct {
+	past.Period
+	// ordinal and reach are those of the one that lasts longest. Ordinal 0 means no stretch.
+	ordinal uint64
+	reach   past.Reach
+	// least and most are what their clock bounds allow.
+	least, most, epsilon int64
+	proven               bool
+}
+
+// follow takes the predicate's next verdict, and returns the stretch that this ends, if any.
+func (s *stretch) follow(v *verdict.Verdict, ordinal uint64) (ended stretch) {
+	if s.ordinal != 0 && past.Ends(v, s.From) {
+		ended, *s = s.until(v.From), stretch{}
+	}
+	if v.Status != verdict.Violated {
+		return ended
+	}
+	if v.Folded {
+		// The violation that it cites may outlast it.
+		*s = stretch{Period: past.Period{From: v.To}, ordinal: ordinal, most: unlimited, epsilon: int64(v.Epsilon), proven: v.Proven}
+		return ended
+	}
+	if reach := past.ReachOf(v); s.ordinal == 0 || reach.Exceeds(s.reach) {
+		s.From, s.ordinal, s.reach, s.epsilon, s.proven = v.From, ordinal, reach, int64(v.Epsilon), v.Proven
+	}
+	s.least += v.LeastOverlap()
+	if most, limited := v.MostOverlap(); limited && s.most != unlimited {
+		s.most += most
+	} else {
+		s.most = unlimited
+	}
+	return ended
+}
+
+// until returns the stretch, ended at a time. Intervals that do not overlap are given one nanosecond, which is no violated time.
+func (s stretch) until(end int64) stretch {
+	s.To = s.From
+	if end > s.From+1 {
+		s.To = end
+	}
+	return s
+}
+
+func (s *stretch) long() bool { return s.Length() > longStretch }
+
+// tally takes amounts at a time, and times that count by their length.
+type tally interface {
+	add(c past.Column, at, amount int64)
+	cover(c past.Column, p past.Period)
+}
+
+// count adds a stretch that has ended. Where the bounds say less, its ends are out by at most epsilon, as a clear span's are.
+func (s *stretch) count(t tally) {
+	length := s.Length()
+	least, most := min(s.least, length), length+s.epsilon
+	if s.proven {
+		least = max(least, length-s.epsilon)
+	}
+	if s.most >= length {
+		most = min(most, s.most)
+	}
+	middle := s.From + (length-least)/2
+	t.cover(past.Violated, s.Period)
+	t.cover(past.ViolatedLeast, past.Period{From: middle, To: middle + least})
+	t.cover(past.ViolatedMost, s.Period)
+	t.add(past.ViolatedMost, s.From, most-length)
+}
+
+// count adds what a verdict shows by itself.
+func count(t tally, v *verdict.Verdict, late bool) {
+	// A late span repeats doubt that its rule has published, unless its message says why decided time is in doubt after all.
+	if v.Status == verdict.Uncertain && (!late || v.Reason == verdict.Gap && v.Message != "") {
+		t.cover(past.Uncertain, past.Between(v.From, v.To))
+	}
+	if v.Status != verdict.Violated {
+		return
+	}
+	t.add(past.Violations, v.From, 1)
+	if v.Proven {
+		t.add(past.Proven, v.From, 1)
+	}
+	switch {
+	case v.Folded:
+		whole := past.Between(v.From, v.To)
+		t.cover(past.Violated, whole.Clip(past.Between(v.From, v.From+past.CitedOverlap(v))))
+		t.cover(past.ViolatedMost, whole)
+		t.cover(past.Folded, whole)
+	case late:
+		var alone stretch
+		alone.follow(v, 1)
+		alone = alone.until(past.Extent(v).To)
+		alone.count(t)
+	}
+}
+
+func (s *stretch) append(b []byte) []byte {
+	b = varint.AppendUints(b, s.ordinal)
+	if s.ordinal == 0 {
+		return b
+	}
+	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.least, s.most, s.epsilon, int64(varint.Bit(s.proven, 1)))
+}
+
+func readStretch(r *varint.Reader) stretch {
+	ordinal := r.Uint()
+	if ordinal == 0 {
+		return stretch{}
+	}
+	p := readPeriod(r)
+	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, r.Int(), r.Int(), r.Int(), r.Int() != 0}
+}
+
+// appendKey names a predicate across the versions of its rule. RULE/via/C has the key of RULE.
+func appendKey(b []byte, rule string, processes []string) []byte {
+	rule, _, _ = strings.Cut(rule, "/via/")
+	b = varint.AppendBytes(b, rule)
+	for _, name := range processes {
+		b = varint.AppendBytes(b, name)
+	}
+	return b
+}
+
+func parseKey(key string) (rule string, processes []string) {
+	r := varint.NewReader([]byte(key))
+	for rule = r.Text(); r.Len() > 0; {
+		processes = append(processes, r.Text())
+	}
+	return rule, processes
+}

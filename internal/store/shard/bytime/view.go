@@ -1,0 +1,252 @@
+package bytime
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/spool"
+)
+
+// Runs finds verdicts by the time that they show. It stays good while the index grows.
+type Runs struct {
+	spool *spool.Spool
+	roots []node
+	// Last is the ordinal of the newest verdict that it knows.
+	Last uint64
+}
+
+// Runs returns those so far.
+func (x *Index) Runs() Runs { return Runs{x.spool, append(x.runs.roots(), x.open), x.open.Last} }
+
+// In lists, in order, the runs in which a kept verdict's past.Extent may meet a period.
+func (r Runs) In(p past.Period) (runs []Run, _ error) {
+	err := walk(r.spool, r.roots, p, func(n *node) (deeper bool, _ error) {
+		switch last := len(runs) - 1; {
+		case !n.leaf() && !n.Within(p):
+			return true, nil
+		case last >= 0 && runs[last].Last == n.After:
+			runs[last].Last = n.Last
+		default:
+			runs = append(runs, n.Run)
+		}
+		return false, nil
+	})
+	return runs, err
+}
+
+// Scope is what a reader wants of a shard.
+type Scope struct {
+	// Counts selects predicates. Inherited says that the verdicts in question are an ancestor's.
+	Counts func(rule string, processes []string, inherited bool) bool
+	// Inherited is the last ordinal of those.
+	Inherited uint64
+	Frontiers []detect.Frontier
+	// Pace is called between short spells of work. Its error ends the work.
+	Pace func() error
+}
+
+// View is the index as it was at one entry. It may be used without the writer's lock.
+type View struct {
+	Runs
+	Scope
+	// Expired is the time of the verdicts up to ordinal expired.
+	Expired past.Period
+	expired uint64
+
+	// index is a copy of what is in memory, and long, pages and totals lead to the rest.
+	index       *Index
+	long, pages []node
+	totals      *spool.Spool
+}
+
+// View takes a time that grows with the predicates that were lately violated or uncertain.
+// Its Last is the log's newest verdict, as of which the frontiers must be.
+func (x *Index) View(scope Scope) *View {
+	v := &View{Runs: Runs{spool: x.spool, roots: x.runs.roots()}, Scope: scope, Expired: x.Expired()}
+	v.long, v.pages, v.totals = x.long.roots(), x.totals.pages.roots(), x.totals.spool
+	v.expired, v.Last = x.log.Bounds()
+	v.index = &Index{log: x.log, open: x.open, list: slices.Clip(x.list), totals: totals{shard: x.totals.shard, lost: x.totals.lost}}
+	predicates, copied := make([]predicate, len(x.predicates)), make(rows, 0, x.totals.unwritten)
+	for i, p := range x.predicates {
+		copied = append(copied, p.rows...)
+		predicates[i] = predicate{p.key, p.open, slices.Clip(copied[len(copied)-len(p.rows):])}
+		v.index.predicates = append(v.index.predicates, &predicates[i])
+	}
+	return v
+}
+
+// Complete takes in the verdicts up to Last that the index had yet to follow. It must precede any other use.
+func (v *View) Complete() error {
+	x := v.index
+	x.reader, x.byKey = x.log.NewReader(x.open.Last, nil, nil), make(map[string]*predicate, len(x.predicates))
+	for _, p := range x.predicates {
+		x.byKey[p.key] = p
+	}
+	err := x.Follow(v.Last)
+	v.roots = append(v.roots, x.open)
+	return err
+}
+
+// ErrOvertaken says that verdicts expired while they were read. A new view will tell.
+var ErrOvertaken = errors.New("the verdicts expired while they were read")
+
+func (v *View) counts(key string, ordinal uint64) bool {
+	rule, processes := parseKey(key)
+	return v.Counts(rule, processes, ordinal <= v.Inherited)
+}
+
+// eachOpen passes on the stretches that no verdict has ended, as far as they are decided.
+func (v *View) eachOpen(visit func(key string, s stretch, ongoing bool)) {
+	open := map[string]stretch{}
+	for _, p := range v.index.predicates {
+		if p.open.ordinal != 0 {
+			open[p.key] = p.open
+		}
+	}
+	var key []byte
+	for i := range v.Frontiers {
+		f := &v.Frontiers[i]
+		key = appendKey(key[:0], f.Rule, f.Processes)
+		if s, found := open[string(key)]; found {
+			delete(open, string(key))
+			visit(string(key), s.until(f.ViolatedTo), f.Ongoing)
+		}
+	}
+}
+
+// eachLong passes on the long stretches that have ended, and meet a period.
+func (v *View) eachLong(p past.Period, visit func(key string, s stretch)) error {
+	read := func(list []byte) {
+		for r := varint.NewReader(list); r.Len() > 0; {
+			if key, s := r.Bytes(), readStretch(&r); s.Meets(p) {
+				visit(string(key), s)
+			}
+		}
+	}
+	read(v.index.list)
+	return walk(v.spool, v.long, p, func(n *node) (deeper bool, _ error) {
+		if !n.leaf() {
+			return true, v.Pace()
+		}
+		list, err := v.spool.Read(n.record)
+		read(list)
+		return false, err
+	})
+}
+
+// replayed is a predicate whose verdicts are read again, and their sums in a period.
+type replayed struct {
+	key    string
+	open   stretch
+	within past.Period
+	sums   past.Sums
+	// own and inherited say whether such verdicts count.
+	own, inherited bool
+}
+
+func (r *replayed) add(c past.Column, at, amount int64) {
+	if past.Instant(at).Within(r.within) {
+		r.sums[c] += amount
+	}
+}
+
+func (r *replayed) cover(c past.Column, p past.Period) { r.sums[c] += p.Clip(r.within).Length() }
+
+// replay reads the verdicts around a period again. It sums up all in that period but the long and the open
+// stretches, and passes on the others.
+func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed, error) {
+	around := past.Between(p.From-longStretch, p.To+longStretch)
+	byKey, byAddress := map[string]*replayed{}, map[*verdict.Predicate]*replayed{}
+	find := func(of *verdict.Predicate) *replayed {
+		if known := byAddress[of]; known != nil {
+			return known
+		}
+		key := string(appendKey(nil, of.Rule, of.Processes))
+		if byKey[key] == nil {
+			byKey[key] = &replayed{key: key, within: p, own: v.counts(key, v.Inherited+1), inherited: v.counts(key, 0)}
+		}
+		byAddress[of] = byKey[key]
+		return byKey[key]
+	}
+	counts := func(r *replayed, ordinal uint64) bool { return r.own && ordinal > v.Inherited || r.inherited }
+	return byKey, v.read(around, func(next *verdict.Verdict, ordinal uint64) {
+		// A stretch whose next verdict is not read comes out long, and so is passed over.
+		if next.From >= around.To || next.From < around.From && !past.Extent(next).Meets(around) {
+			return
+		}
+		r, late := find(next.Predicate), past.Late(next)
+		if counts(r, ordinal) {
+			count(r, next, late)
+		}
+		if late {
+			return
+		}
+		ended := r.open.follow(next, ordinal)
+		if ended.ordinal != 0 && !ended.long() && counts(r, ended.ordinal) {
+			ended.count(r)
+			short(ended)
+		}
+	})
+}
+
+// read passes on the verdicts of the runs that meet a period, except for the spans of quiet pairs.
+func (v *View) read(p past.Period, emit func(_ *verdict.Verdict, ordinal uint64)) error {
+	runs, err := v.In(p)
+	for i := 0; i < len(runs) && err == nil; i++ {
+		r := v.index.log.NewReader(max(runs[i].After, v.expired), nil, nil)
+		for more := true; more && err == nil; {
+			more, err = r.Replay(runs[i].Last, func(next *verdict.Verdict) { emit(next, r.After()) }, nil)
+			err = cmp.Or(err, v.Pace())
+		}
+	}
+	if expired, _ := v.index.log.Bounds(); expired != v.expired && (len(runs) == 0 || runs[0].After <= expired) {
+		return ErrOvertaken
+	}
+	return err
+}
+
+// Lasting returns the ordinals of the kept violations that began before a period and last into it, or may yet,
+// and what the period lacks. WantsClear says that a clear span counts only once it is published.
+func (v *View) Lasting(p past.Period, wantsClear bool) (ordinals []uint64, holes past.Holes, err error) {
+	holes.Expired = v.Expired.Clip(p)
+	for i := range v.Frontiers {
+		switch f := &v.Frontiers[i]; {
+		case !f.Unpublished.Meets(p) || !v.Counts(f.Rule, f.Processes, false):
+		case wantsClear:
+			holes.Await(f.Unpublished.Clip(p))
+		default:
+			holes.Await(f.Undecided.Clip(p))
+		}
+	}
+	take := func(s stretch) {
+		switch {
+		case s.From > p.From || s.To <= p.From:
+			// Only a fold's stretch begins later than its verdict does.
+		case s.ordinal <= v.expired:
+			holes.Expired = holes.Expired.Join(s.Clip(p))
+		default:
+			ordinals = append(ordinals, s.ordinal)
+		}
+	}
+	takeIfCounted := func(key string, s stretch) {
+		if v.counts(key, s.ordinal) {
+			take(s)
+		}
+	}
+	v.eachOpen(func(key string, s stretch, ongoing bool) {
+		if ongoing {
+			s.To = past.Latest
+		}
+		takeIfCounted(key, s)
+	})
+	if err = v.eachLong(past.Instant(p.From), takeIfCounted); err == nil {
+		_, err = v.replay(past.Instant(p.From), take)
+	}
+	slices.Sort(ordinals)
+	return ordinals, holes, err
+}

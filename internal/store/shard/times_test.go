@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// totals sums up all predicates.
+func (m *member) totals(p past.Period) (sums past.Sums, _ past.Holes) {
+	view, err := m.ByTime(func(string, []string) bool { return true }, func() error { return nil })
+	m.must(err)
+	m.must(view.Complete())
+	report, err := view.Report(p, 0)
+	m.must(err)
+	for _, total := range report.Totals {
+		sums.Add(&total.Sums, 1)
+	}
+	return sums, report.Holes
+}
+
+func TestTheTrueTimeOfShortViolationsIsCloselyBounded(t *testing.T) {
+	m := newMember(t)
+	newNetwork(topology.FromEdges([][2]string{{"a", "b"}}), 8, m).run(5*time.Second, m)
+	// These clocks read true time, and are measured to within 60 µs either way.
+	var all []event.Event
+	for _, name := range m.Processes() {
+		m.must(m.Events(name, 0, func(ev *event.Event) error { all = append(all, ev.Clone()); return nil }))
+	}
+	slices.SortFunc(all, func(a, b event.Event) int { return int(a.Time - b.Time) })
+	truth, states := int64(0), map[string]string{}
+	for i, ev := range all[:len(all)-1] {
+		states[ev.Process] = string(ev.State.Values)
+		if states["a"] == states["b"] {
+			truth += all[i+1].Time - ev.Time
+		}
+	}
+	got, _ := m.totals(past.Always)
+	least, best, most := got[past.ViolatedLeast], got[past.Violated], got[past.ViolatedMost]
+	if !slices.IsSorted([]int64{truth * 3 / 4, least, truth * 99 / 100, best, truth * 101 / 100, most, truth * 2}) {
+		t.Errorf("the true time is %d, and is given as %d, from %d to %d", truth, best, least, most)
+	}
+}
+
+func TestAnUpgradeCountsTheVerdictsThatAreKept(t *testing.T) {
+	for _, name := range []string{"first/one-shard", "second/expiring", "third/one-shard", "third/expiring"} {
+		m := newMember(t)
+		for _, data := range releasedEntries(t, name) {
+			m.take(data)
+		}
+		m.propose(func(*entry.Builder) {})
+		kept, oldest := int64(0), int64(past.Latest)
+		m.read(func(v *verdict.Verdict) {
+			if v.Status == verdict.Violated {
+				kept, oldest = kept+1, min(oldest, v.From)
+			}
+		})
+		got, holes := m.totals(past.Always)
+		expired, _ := m.Verdicts().Bounds()
+		if got[past.Violations] != kept || kept == 0 || holes.Expired.Meets(past.Instant(oldest-1)) != (expired > 0) {
+			t.Errorf("%s: %d violations are kept after %d verdicts expired, and the totals are %v with %+v", name, kept, expired, got, holes)
+		}
+	}
+}
