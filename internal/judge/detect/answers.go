@@ -27,7 +27,7 @@ func (d *Detector) Answer(r track.Reply) {
 }
 
 // consult settles a walk that is pending, if it has been answered, and otherwise notes the question.
-func (h *hand) consult(e, f track.At, pending track.Cause) track.Cause {
+func (h *worker) consult(e, f track.At, pending track.Cause) track.Cause {
 	if cause, heard := track.Replied(e, f); heard {
 		return cause
 	}

@@ -33,7 +33,7 @@ func (d *Detector) ClusterTime() (reached int64) {
 
 // lastFarBehind follows a process's events from one label up to another, for as long as its clock
 // is far behind the cluster's time. It returns the last of them, if any.
-func lastFarBehind(h *hand, t *track.Track, from, to int64) (last track.At) {
+func lastFarBehind(h *worker, t *track.Track, from, to int64) (last track.At) {
 	for e := t.Ready(t.Seek(0, from+1)); e.OK() && e.Label() <= to && e.Clock().FarBehind() && (!last.OK() || h.work < h.share); e = e.Next() {
 		last = e
 		h.work++
@@ -42,7 +42,7 @@ func lastFarBehind(h *hand, t *track.Track, from, to int64) (last track.At) {
 }
 
 // doubtApart covers the time for which the pair would wait for an unmeasured side, while the other is far out.
-func (p *pair) doubtApart(h *hand) {
+func (p *pair) doubtApart(h *worker) {
 	if p.begun && !p.window && p.span.reason != verdict.Skew || h.turn.retires || p.task != none || p.held != nil || p.belated() {
 		return
 	}
@@ -75,7 +75,7 @@ func (p *pair) doubtApart(h *hand) {
 
 // doubtApart raises doubt before each member that is dated to begin later than the unmeasured
 // members' clocks would have it. It returns the label at which the last listed member began by those, if they differ.
-func (w *wide) doubtApart(h *hand) (began int64) {
+func (w *wide) doubtApart(h *worker) (began int64) {
 	var trails int64
 	var last *member
 	for _, m := range w.members {
@@ -106,7 +106,7 @@ func (w *wide) doubtApart(h *hand) (began int64) {
 }
 
 // coverApart goes on up to a label without a member whose own have fallen far behind, while another's clock is far out.
-func (w *wide) coverApart(h *hand, to int64) {
+func (w *wide) coverApart(h *worker, to int64) {
 	for _, m := range w.members {
 		if last := lastFarBehind(h, m.track, w.moment, min(to, w.nextChange())); last.OK() {
 			w.window, w.moment, w.current = true, last.Label(), condition{}

@@ -113,7 +113,7 @@ func (w *wide) precedesLeaving(label, reading, margin int64) bool {
 
 // clearsBoundaries reports whether a witness surely held while the group had no other member.
 // If only a member's next event can tell, it returns that member.
-func (w *wide) clearsBoundaries(h *hand, cites []cite) (clears bool, awaited *track.Track) {
+func (w *wide) clearsBoundaries(h *worker, cites []cite) (clears bool, awaited *track.Track) {
 	if w.roster == nil {
 		return true, nil
 	}

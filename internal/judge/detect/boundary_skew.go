@@ -74,7 +74,7 @@ func (w *wide) goneBy(cites []cite) int64 {
 }
 
 // mayHaveJoined reports whether skew may have put a member's first label after a witness that it preceded.
-func (w *wide) mayHaveJoined(h *hand, cites []cite, from int64) bool {
+func (w *wide) mayHaveJoined(h *worker, cites []cite, from int64) bool {
 	latest, allowed, left := int64(math.MinInt64), int64(forever), w.roster.left
 	live := anyLive(cites)
 	for i := range cites {

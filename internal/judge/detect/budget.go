@@ -150,7 +150,7 @@ func (d *Detector) Deciding() bool {
 }
 
 // goesOn reports whether a predicate that began its turn in one bucket may judge at a label.
-func (h *hand) goesOn(began, label int64) bool {
+func (h *worker) goesOn(began, label int64) bool {
 	const worthATurn = 64
 	return h.work < h.share && (h.work < worthATurn || budget.BucketOf(label) == began)
 }

@@ -9,7 +9,7 @@ import (
 // judgeAll judges any number of intervals, each of which was extended against only one start.
 // One that was cut short by lookAhead goes on first, until it is known to follow every start.
 // beside returns the event that interval i was extended beside.
-func (h *hand) judgeAll(r *rule, cites []cite, beside func(i int) track.At) finding {
+func (h *worker) judgeAll(r *rule, cites []cite, beside func(i int) track.At) finding {
 	var all starts
 	if len(cites) > crowd {
 		all = sumStarts(cites)

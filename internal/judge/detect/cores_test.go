@@ -43,15 +43,15 @@ func TestAnyNumberOfCoresGivesTheSameVerdictsAndState(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			batches, _ := f.frames(600 * ms)
 			batches = slices.Concat(batches[:100], straggle(batches[100:]))
-			alone, crew := newRig(t, f.rules()), newRig(t, f.rules())
-			crew.config.Cores = 4
+			alone, pool := newRig(t, f.rules()), newRig(t, f.rules())
+			pool.config.Cores = 4
 			for part := range slices.Chunk(batches, 3000) {
-				crew.restore()
+				pool.restore()
 				alone.play(part)
-				crew.play(part)
+				pool.play(part)
 			}
-			if !reflect.DeepEqual(alone.verdicts, crew.verdicts) || !bytes.Equal(alone.Checkpoint(nil), crew.Checkpoint(nil)) {
-				t.Fatalf("one core gave %d verdicts and four gave %d, or they differ", len(alone.verdicts), len(crew.verdicts))
+			if !reflect.DeepEqual(alone.verdicts, pool.verdicts) || !bytes.Equal(alone.Checkpoint(nil), pool.Checkpoint(nil)) {
+				t.Fatalf("one core gave %d verdicts and four gave %d, or they differ", len(alone.verdicts), len(pool.verdicts))
 			}
 			relayed := slices.ContainsFunc(alone.verdicts, func(v *verdict.Verdict) bool { return v.Reason == verdict.Relay })
 			if len(alone.verdicts) < 1000 || name == "loose" && !relayed {

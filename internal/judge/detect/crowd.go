@@ -69,7 +69,7 @@ func (s *starts) passedBy(c *cite, epsilon int64) proof {
 
 // thinCrowd marks the ends that follow every start, so that judge need not test
 // them. It returns an open interval that has yet to be so marked, or -1.
-func (h *hand) thinCrowd(cites []cite, r *rule) (growing int) {
+func (h *worker) thinCrowd(cites []cite, r *rule) (growing int) {
 	s := sumStarts(cites)
 	growing = -1
 	for i := range cites {
@@ -94,7 +94,7 @@ var inOrder = func() (indexes [crowd]int) {
 }()
 
 // rivals returns the intervals whose starts the end of number i must be tested against.
-func (h *hand) rivals(cites []cite, i int) []int {
+func (h *worker) rivals(cites []cite, i int) []int {
 	if len(cites) <= crowd {
 		return inOrder[:len(cites)]
 	}
@@ -103,7 +103,7 @@ func (h *hand) rivals(cites []cite, i int) []int {
 
 // rankStarts lists a crowd's intervals, the latest to start first, and counts for each
 // untested end those that bounds do not put before it.
-func (h *hand) rankStarts(cites []cite, s *starts, epsilon int64) {
+func (h *worker) rankStarts(cites []cite, s *starts, epsilon int64) {
 	earliest := int64(math.MaxInt64)
 	for i := range untested(cites) {
 		earliest = min(earliest, s.earliestEnd(&cites[i], epsilon))

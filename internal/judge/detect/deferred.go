@@ -63,7 +63,7 @@ func (t *timeline) asPublished(work func()) {
 }
 
 // perform makes the calls. current is what an undecided condition has come to.
-func (p *predicate) perform(h *hand, acts []act, current *condition) {
+func (p *predicate) perform(h *worker, acts []act, current *condition) {
 	h.work += len(acts)
 	for i := range acts {
 		switch a := &acts[i]; a.kind {
@@ -111,7 +111,7 @@ type description struct {
 	error     int64
 }
 
-func (e evidence) keep(h *hand) *description {
+func (e evidence) keep(h *worker) *description {
 	return &description{detach(e.intervals(h)), e.error()}
 }
 
@@ -123,7 +123,7 @@ func (e evidence) size() int {
 }
 
 // intervals last at least until the verdicts are out.
-func (e evidence) intervals(h *hand) []verdict.Interval {
+func (e evidence) intervals(h *worker) []verdict.Interval {
 	if e.kept != nil {
 		return e.kept.intervals
 	}

@@ -30,7 +30,7 @@ func (w *wide) choicesOfRuns(cites []cite) [][]cite {
 }
 
 // citeEarlierRuns reports false if it must wait.
-func (w *wide) citeEarlierRuns(h *hand, cites []cite, measured bool) bool {
+func (w *wide) citeEarlierRuns(h *worker, cites []cite, measured bool) bool {
 	for _, choice := range slices.Backward(w.choicesOfRuns(cites)) {
 		f := w.detour(h, choice)
 		if h.turn.more {

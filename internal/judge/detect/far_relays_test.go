@@ -48,7 +48,7 @@ func (r *rig) accuses(process string) bool {
 	return slices.ContainsFunc(r.Hearsay().Sightings, func(s track.Sighting) bool { return s.Sent.Process == process })
 }
 
-// deliver hands a store's deadlines to the other, and reports whether it had any.
+// deliver workers a store's deadlines to the other, and reports whether it had any.
 func (r *rig) deliver(home *rig) bool {
 	deadlines := r.Undelivered()
 	for _, d := range deadlines {

@@ -77,7 +77,7 @@ func (d *Detector) audience() audience {
 }
 
 // heardTo returns the label up to which no other shard can have had a member that the search lacks.
-func (w *wide) heardTo(h *hand) int64 {
+func (w *wide) heardTo(h *worker) int64 {
 	if !h.audience.divided {
 		return forever
 	}

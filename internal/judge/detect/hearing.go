@@ -18,7 +18,7 @@ const originPatience = 500 * time.Millisecond
 
 // hearing takes in, event by event, what one process of a predicate has received from the others.
 type hearing struct {
-	*hand
+	*worker
 	epsilon int64
 	// followed is the rule's.
 	followed int64

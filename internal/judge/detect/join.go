@@ -220,7 +220,7 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm int64) {
 	p.lastFrom, p.advanced, p.unended, p.recalled = max(p.lastFrom, published), true, true, true
 	p.reviewDrags(guests, published)
 	if calm > published && !d.held(p.rule) && p.inquiries == nil && !a.pending && !b.pending && !a.clashes(b, published) {
-		d.outOfTurn(&p.predicate, func(h *hand) { p.coverSwept(h, calm, calm, agreementSince(a, b, published)) })
+		d.outOfTurn(&p.predicate, func(h *worker) { p.coverSwept(h, calm, calm, agreementSince(a, b, published)) })
 	}
 	var last [2]int64
 	for s, t := range p.track {
@@ -302,7 +302,7 @@ func (d *Detector) dissolve(p *pair) bool {
 			return false
 		}
 	}
-	d.outOfTurn(&p.predicate, func(h *hand) {
+	d.outOfTurn(&p.predicate, func(h *worker) {
 		p.coverSwept(h, to, to, agreementSince(a, b, p.at))
 		p.publish(h)
 	})

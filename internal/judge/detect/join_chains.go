@@ -164,7 +164,7 @@ func (d *Detector) combGuests(j *join, origins event.Range) (held map[*guest]int
 	if d.store.Finished() {
 		limit = math.MaxInt / 2
 	}
-	c.run(&d.hands[0].comb, limit)
+	c.run(&d.workers[0].comb, limit)
 	held = map[*guest]int64{}
 	for _, t := range c.teeth {
 		// Doubt would begin with the event before.

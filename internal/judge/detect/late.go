@@ -247,7 +247,7 @@ func (l *late) stopAt(t *track.Track, pos uint64, label int64) {
 	}
 }
 
-func (l *late) run(h *hand) bool {
+func (l *late) run(h *worker) bool {
 	if l.next == [2]uint64{} && !l.begun {
 		// A return may start thousands at once, so each finds its place in a turn that is paid for.
 		l.seekStart()

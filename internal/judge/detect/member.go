@@ -100,7 +100,7 @@ func (m *member) absorbUpTo(stop uint64) {
 const longJump, jumpWork = event.KeyEvents / 2, 64
 
 // seek returns the member's last event at or before label t.
-func (m *member) seek(h *hand, t int64) track.At {
+func (m *member) seek(h *worker, t int64) track.At {
 	next := m.hint
 	if guess := m.guess(t); guess > next+longJump {
 		next = m.track.SeekNear(next, t, guess)
@@ -143,7 +143,7 @@ func (w *wanted) accepts(e track.At, class uint16, r *rule) bool {
 
 // nextOpening returns the label of the member's first wanted opening from label t
 // on. It returns limit, or some earlier label, if there is none before that.
-func (m *member) nextOpening(h *hand, t, limit int64, want wanted) int64 {
+func (m *member) nextOpening(h *worker, t, limit int64, want wanted) int64 {
 	m.seek(h, t-1)
 	e := m.track.Ready(m.hint)
 	if !e.OK() {

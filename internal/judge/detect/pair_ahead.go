@@ -39,7 +39,7 @@ func (p *pair) passEnd(ended int) {
 
 // comeBack goes back to the end of a process that has returned or was given up on, and
 // forgets what the sweep has passed again. No matching may be under way.
-func (p *pair) comeBack(h *hand, c *cursor) {
+func (p *pair) comeBack(h *worker, c *cursor) {
 	a := p.ahead
 	if a.from != nil && (c.next[a.ended].OK() || p.waived(h.watchers, int(a.ended))) {
 		other := 1 - a.ended

@@ -9,9 +9,9 @@ import (
 )
 
 // listen lets work hear for side s, and keeps the outcome. It passes on whether the pair may go on.
-func (p *pair) listen(h *hand, s int, work func(*hearing, *inquiry) bool) bool {
+func (p *pair) listen(h *worker, s int, work func(*hearing, *inquiry) bool) bool {
 	y, x := &h.hearing, &h.inquiry
-	*y = hearing{hand: h, epsilon: p.rule.epsilon, followed: p.rule.followed, senders: append(y.senders[:0], sender{p.track[1-s], p.next[1-s], true}), disputes: y.disputes[:0]}
+	*y = hearing{worker: h, epsilon: p.rule.epsilon, followed: p.rule.followed, senders: append(y.senders[:0], sender{p.track[1-s], p.next[1-s], true}), disputes: y.disputes[:0]}
 	if *x = (inquiry{}); p.inquiries != nil {
 		*x = p.inquiries[s]
 	}
@@ -35,7 +35,7 @@ func (p *pair) listen(h *hand, s int, work func(*hearing, *inquiry) bool) bool {
 
 // hearRelayed takes in what has reached side s's next event through others. It reports
 // false if the pair must end its turn or wait.
-func (p *pair) hearRelayed(h *hand, c *cursor, s int) bool {
+func (p *pair) hearRelayed(h *worker, c *cursor, s int) bool {
 	if !p.begun && !p.followed && !c.prev[1-s].OK() && c.next[1-s].OK() {
 		// Nothing is judged before the other process begins, and one review will then do for all.
 		p.recall(c)
@@ -60,7 +60,7 @@ func (p *pair) hearRelayed(h *hand, c *cursor, s int) bool {
 func (p *pair) owesLookBack() bool { return !p.recalled || !p.begun && !p.followed }
 
 // lookBack takes up what the events that the pair passed over have left.
-func (p *pair) lookBack(h *hand, c *cursor) bool {
+func (p *pair) lookBack(h *worker, c *cursor) bool {
 	for s, t := range p.track {
 		wait := h.awaitUnheard(t, p.next[s], p.rule.epsilon)
 		if e, beside := c.prev[s], cmp.Or(c.prev[1-s], c.next[1-s]); wait != nil && e.OK() && beside.OK() && track.Disputable(e, beside, p.rule.epsilon) {
@@ -92,7 +92,7 @@ func (p *pair) owesReview() bool {
 }
 
 // reconsider does the reviews that are due, and reports whether the pair may go on.
-func (p *pair) reconsider(h *hand) bool {
+func (p *pair) reconsider(h *worker) bool {
 	for s, t := range p.track {
 		goesOn := p.listen(h, s, func(y *hearing, x *inquiry) bool {
 			if !p.looksAhead() {
@@ -111,7 +111,7 @@ func (p *pair) reconsider(h *hand) bool {
 }
 
 // firstChain returns the label of the slab's first new event to which an early chain may lead, or else limit.
-func (p *pair) firstChain(h *hand, s *slab.Slab, limit int64) int64 {
+func (p *pair) firstChain(h *worker, s *slab.Slab, limit int64) int64 {
 	for side, t := range p.track {
 		if next, ok := t.NextDragged(p.next[side], p.rule.epsilon); ok && s.Has(side, next) {
 			first, work := s.FirstChain(side, limit, p.rule.epsilon)

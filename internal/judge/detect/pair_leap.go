@@ -14,7 +14,7 @@ import (
 const leapMargin, shortestLeap = longestSpan, 2 * longestSpan
 
 // unknownUntil returns the label up to which a side's state is unknown, if it is so after its last swept event.
-func (p *pair) unknownUntil(h *hand, c *cursor, s int) (label int64, unknown bool) {
+func (p *pair) unknownUntil(h *worker, c *cursor, s int) (label int64, unknown bool) {
 	switch prev, next := c.prev[s], c.next[s]; {
 	case !prev.OK():
 		return 0, false
@@ -29,7 +29,7 @@ func (p *pair) unknownUntil(h *hand, c *cursor, s int) (label int64, unknown boo
 const skewInGap = longestSpan
 
 // restOfGap returns the labels around the next cell at which a side has been unknown for over skewInGap.
-func (p *pair) restOfGap(h *hand, c *cursor) (from, to int64) {
+func (p *pair) restOfGap(h *worker, c *cursor) (from, to int64) {
 	from, to = forever, math.MinInt64
 	for s, last := range c.prev {
 		if end, unknown := p.unknownUntil(h, c, s); unknown && last.Label()+skewInGap < end {
@@ -41,7 +41,7 @@ func (p *pair) restOfGap(h *hand, c *cursor) (from, to int64) {
 
 // leapGap moves side s to near the end of the other's gap, and reports whether it did. The
 // reason and covering are those of the next cell, as in step.
-func (p *pair) leapGap(h *hand, c *cursor, s int, reason verdict.Reason, covering bool) bool {
+func (p *pair) leapGap(h *worker, c *cursor, s int, reason verdict.Reason, covering bool) bool {
 	if reason == verdict.None {
 		return false
 	}
@@ -77,7 +77,7 @@ func (p *pair) leapGap(h *hand, c *cursor, s int, reason verdict.Reason, coverin
 }
 
 // leavesAt returns the position at which side s next leaves the pair, if it has since returned. A leap stops short of that.
-func (p *pair) leavesAt(h *hand, s int) uint64 {
+func (p *pair) leavesAt(h *worker, s int) uint64 {
 	stop := uint64(math.MaxUint64)
 	for _, e := range h.watchers[p.track[s].Index].earlier {
 		if p.optional[s] && e.stop >= p.next[s] {
@@ -88,7 +88,7 @@ func (p *pair) leavesAt(h *hand, s int) uint64 {
 }
 
 // noteSeek charges for finding a label among a process's events.
-func (h *hand) noteSeek(t *track.Track, label int64) {
+func (h *worker) noteSeek(t *track.Track, label int64) {
 	if t.Far(label) {
 		h.work += farWork
 	}

@@ -12,7 +12,7 @@ const skipPatience = 4
 // skip sweeps, in bulk, the events that step would find nothing in, up to the next opening
 // that may match. It changes no verdict. It returns how many steps should go by before it is
 // tried again.
-func (p *pair) skip(h *hand, c *cursor) int {
+func (p *pair) skip(h *worker, c *cursor) int {
 	blind := p.saturated(h)
 	if !p.steady() || !blind && (p.redo != none || p.current.status != verdict.Clear) {
 		return 0
@@ -59,7 +59,7 @@ func (p *pair) steady() bool {
 
 // coverSwept decides the time up to the later of the two sides' last swept labels,
 // in which nothing happened.
-func (p *pair) coverSwept(h *hand, a, b int64, agreement track.Agreement) {
+func (p *pair) coverSwept(h *worker, a, b int64, agreement track.Agreement) {
 	if p.last = 1; a > b {
 		p.last = 0
 	}
@@ -71,7 +71,7 @@ func (p *pair) coverSwept(h *hand, a, b int64, agreement track.Agreement) {
 }
 
 // openSlab picks the next slab, and reports whether there is one.
-func (p *pair) openSlab(h *hand) bool {
+func (p *pair) openSlab(h *worker) bool {
 	r := p.rule
 	work, ok := h.slab.Open(p.track[0].Ready(p.next[0]), p.track[1].Ready(p.next[1]), &r.matcher, p.until, r.epsilon, r.refute)
 	h.work += work

@@ -20,26 +20,26 @@ type present struct {
 
 // inPresent reports whether a span that grows to a label is one of the present. It is
 // not if it began in the past, or all of p's running processes are well beyond the label.
-func (p *predicate) inPresent(h *hand, label int64) bool {
+func (p *predicate) inPresent(h *worker, label int64) bool {
 	return !p.overdue() && label+presentLasts >= p.present(h)
 }
 
 // notePast charges for going on to a label in the distant past. Each process then has a chunk
 // to be read from History for every KeyTime at least, however few events that holds.
-func (p *predicate) notePast(h *hand, label int64) {
+func (p *predicate) notePast(h *worker, label int64) {
 	if label/event.KeyTime != p.at/event.KeyTime && label+event.KeyTime < p.present(h) {
 		h.work += farWork
 	}
 }
 
-func (p *predicate) present(h *hand) int64 {
+func (p *predicate) present(h *worker) int64 {
 	if !h.present.known {
 		h.present = present{p.presentLabel(h), true}
 	}
 	return h.present.label
 }
 
-func (p *predicate) presentLabel(h *hand) int64 {
+func (p *predicate) presentLabel(h *worker) int64 {
 	slowest, furthest := int64(forever), int64(math.MinInt64)
 	if w, all := p.body.(*wide); all {
 		slowest = w.knownGroupTo(h)

@@ -8,7 +8,7 @@ import (
 )
 
 // awaitUnheard returns a wait, if chains that ended before a position lack a relay that is not yet overdue.
-func (h *hand) awaitUnheard(t *track.Track, pos uint64, epsilon int64) *relayWait {
+func (h *worker) awaitUnheard(t *track.Track, pos uint64, epsilon int64) *relayWait {
 	missing, from, ok := t.Unheard(pos, epsilon)
 	if deadline := t.SavedAt(from) + relayPatience; ok && h.now < deadline {
 		return &relayWait{stamp: missing, deadline: deadline}

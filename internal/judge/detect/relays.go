@@ -44,8 +44,8 @@ func (d *Detector) Present(process string) bool { return d.store.Lookup(process)
 // It differs between replicas, so no verdict may depend on it.
 func (d *Detector) Reached(process string) (mark uint64) {
 	if t := d.store.Lookup(process); t != nil {
-		for i := range d.hands {
-			mark += d.hands[i].walker.LastReached(t)
+		for i := range d.workers {
+			mark += d.workers[i].walker.LastReached(t)
 		}
 	}
 	return mark

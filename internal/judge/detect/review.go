@@ -88,7 +88,7 @@ func (y *hearing) catchUp(x *inquiry, t *track.Track, pos uint64) bool {
 	if r == nil {
 		return true
 	}
-	past := hearing{hand: y.hand, epsilon: y.epsilon, followed: y.followed, senders: slices.Clone(y.senders), disputes: r.disputes}
+	past := hearing{worker: y.worker, epsilon: y.epsilon, followed: y.followed, senders: slices.Clone(y.senders), disputes: r.disputes}
 	for i := range past.senders {
 		past.senders[i].exact = false
 	}

@@ -19,7 +19,7 @@ type weather struct {
 }
 
 // stormAt reports whether unlikely violations at a label may fold.
-func (h *hand) stormAt(r *rule, label int64) bool {
+func (h *worker) stormAt(r *rule, label int64) bool {
 	if w := &h.weather; w.rule != r || w.tick != label/storm.Tick {
 		*w = weather{r, label / storm.Tick, r.stormy(storm.Violation{From: label, Unlikely: true})}
 	}
@@ -35,28 +35,28 @@ func (t *timeline) storms(o storm.Violation, intervals int) bool {
 }
 
 // counting reports whether this turn has yet to find its share of the tick's quota in the open fold.
-func (t *timeline) counting(h *hand) bool {
+func (t *timeline) counting(h *worker) bool {
 	wanted := t.rule.meter.Wanted(t.at, t.fold.Likelihood() == verdict.Unlikely)
 	return int64(len(h.turn.folded)*t.rule.account.Turns()) < wanted
 }
 
 // saturated reports whether more violations could add nothing to the open fold.
-func (t *timeline) saturated(h *hand) bool { return t.fold != nil && t.fold.Proven && !t.counting(h) }
+func (t *timeline) saturated(h *worker) bool { return t.fold != nil && t.fold.Proven && !t.counting(h) }
 
 // ignoresUnlikely reports whether unlikely violations could add nothing to the open fold.
-func (t *timeline) ignoresUnlikely(h *hand) bool {
+func (t *timeline) ignoresUnlikely(h *worker) bool {
 	return t.fold != nil && (t.fold.Likelihood() != verdict.Unlikely || !t.counting(h))
 }
 
 // noteFolded counts a violation that is not published by itself.
-func (h *hand) noteFolded(o storm.Violation) {
+func (h *worker) noteFolded(o storm.Violation) {
 	h.folded = append(h.folded, o)
 	h.turn.folded = h.folded[len(h.folded)-len(h.turn.folded)-1:]
 }
 
 // absorbs reports whether the open fold already stands for whatever the interval that opens
 // at x makes with an earlier one of the other side, which is in force after y.
-func (p *pair) absorbs(h *hand, x, y track.At) bool {
+func (p *pair) absorbs(h *worker, x, y track.At) bool {
 	if p.fold == nil || p.task != opening || x.Label() >= p.fold.To || y.Pos()+1 == p.next[1-p.last] {
 		return false
 	}

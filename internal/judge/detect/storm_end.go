@@ -17,7 +17,7 @@ func (p *pair) latestStart(c *cursor) int64 {
 
 // citeSwallowed publishes the current witness, if a fold has swallowed it and it lasts to a label.
 // It reports false if the predicate must wait.
-func (w *wide) citeSwallowed(h *hand, to int64, measured bool) bool {
+func (w *wide) citeSwallowed(h *worker, to int64, measured bool) bool {
 	if w.fold != nil && to >= w.fold.To {
 		w.cover(h, &w.current, measured, w.fold.To)
 	}

@@ -46,7 +46,7 @@ type suspect struct {
 }
 
 // resume takes a crowd's search to where it was left, if it began with the same intervals.
-func (w *wide) resume(h *hand, cites []cite) *suspects {
+func (w *wide) resume(h *worker, cites []cite) *suspects {
 	if len(cites) <= crowd {
 		return &suspects{}
 	}
@@ -122,7 +122,7 @@ func (s *suspects) sum(cites []cite) {
 
 // retest looks among the suspects for an interval that closed before another began.
 // In a burst a search takes hundreds of steps back, too many to judge all pairs at each.
-func (w *wide) retest(h *hand, cites []cite, x int, s *suspects) finding {
+func (w *wide) retest(h *worker, cites []cite, x int, s *suspects) finding {
 	if len(s.ends) > 0 && len(cites) > crowd && s.latest == nil {
 		s.sum(cites)
 	}
@@ -142,7 +142,7 @@ func (w *wide) retest(h *hand, cites []cite, x int, s *suspects) finding {
 }
 
 // precededBy returns the next interval whose start follows the end of number i, or -1.
-func (w *wide) precededBy(h *hand, cites []cite, i int, s *suspects) int {
+func (w *wide) precededBy(h *worker, cites []cite, i int, s *suspects) int {
 	c, own := &cites[i], &s.each[i]
 	if own.end != c.end.Pos() {
 		*own = suspect{from: own.from, end: c.end.Pos()}
@@ -174,7 +174,7 @@ func (w *wide) precededBy(h *hand, cites []cite, i int, s *suspects) int {
 }
 
 // judgeSuspects judges extended intervals. It repeats no walks from the ends that certainly precede no start.
-func (w *wide) judgeSuspects(h *hand, cites []cite, s *suspects) finding {
+func (w *wide) judgeSuspects(h *worker, cites []cite, s *suspects) finding {
 	for i, own := range s.each {
 		c := &cites[i]
 		c.precedesNone = own.passed == len(cites) && !own.unsure && c.closed && !c.cut && own.end == c.end.Pos()

@@ -58,7 +58,7 @@ func (t *timeline) begin(at int64) {
 }
 
 // pause passes over the time up to a label, in which the predicate does not exist.
-func (t *timeline) pause(h *hand, to int64) {
+func (t *timeline) pause(h *worker, to int64) {
 	if to <= t.at {
 		return
 	}
@@ -69,7 +69,7 @@ func (t *timeline) pause(h *hand, to int64) {
 }
 
 // cover decides the time up to label to.
-func (p *predicate) cover(h *hand, c *condition, measured bool, to int64) {
+func (p *predicate) cover(h *worker, c *condition, measured bool, to int64) {
 	if p.held != nil {
 		p.putOff(act{kind: covering, condition: *c, measured: measured, label: to}, to)
 		return
@@ -85,7 +85,7 @@ func (p *predicate) cover(h *hand, c *condition, measured bool, to int64) {
 	p.extend(h, c, measured, to)
 }
 
-func (p *predicate) extend(h *hand, c *condition, measured bool, to int64) {
+func (p *predicate) extend(h *worker, c *condition, measured bool, to int64) {
 	if to <= p.at {
 		return
 	}
@@ -113,7 +113,7 @@ func (p *predicate) extend(h *hand, c *condition, measured bool, to int64) {
 }
 
 // publish emits the fold or span that has been growing.
-func (t *timeline) publish(h *hand) {
+func (t *timeline) publish(h *worker) {
 	if t.held != nil {
 		t.asPublished(func() { t.publish(h) })
 		return
@@ -134,7 +134,7 @@ func (t *timeline) publish(h *hand) {
 }
 
 // end publishes what is left, in a span that says that no more follows. If more does, it begins after that span.
-func (t *timeline) end(h *hand) {
+func (t *timeline) end(h *worker) {
 	before := len(h.verdicts)
 	t.publish(h)
 	if last := len(h.verdicts) - 1; last < before || h.verdicts[last].Status == verdict.Violated {
@@ -151,7 +151,7 @@ func (t *timeline) end(h *hand) {
 	last.Ended, t.unended, t.lastFrom = true, false, max(t.lastFrom, last.To)
 }
 
-func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
+func (t *timeline) draft(h *worker, c *condition, from int64) *verdict.Verdict {
 	t.lastFrom = max(t.lastFrom, from)
 	h.verdict = verdict.Verdict{
 		Predicate: t.name, Status: c.status, Reason: c.reason, Proven: c.proven, Message: c.message,
@@ -162,7 +162,7 @@ func (t *timeline) draft(h *hand, c *condition, from int64) *verdict.Verdict {
 
 // cite publishes a violation, or a pair that a relay leaves in doubt, at label
 // from. The moment itself is then never part of a clear span.
-func (t *timeline) cite(h *hand, c *condition, measured bool, from int64, cited evidence) {
+func (t *timeline) cite(h *worker, c *condition, measured bool, from int64, cited evidence) {
 	if t.held != nil {
 		t.putOff(act{kind: citing, condition: *c, measured: measured, label: from, cited: cited.keep(h)}, from+1)
 		return
@@ -218,7 +218,7 @@ func (t *timeline) foldUpTo(from int64) {
 }
 
 // intervalsOf describes cites in a buffer that lasts until the verdicts are out.
-func (h *hand) intervalsOf(cites []cite) []verdict.Interval {
+func (h *worker) intervalsOf(cites []cite) []verdict.Interval {
 	from := len(h.intervals)
 	for i := range cites {
 		c := &cites[i]

@@ -41,13 +41,13 @@ func (w *wide) lastJoining() int64 {
 func (w *wide) joiningTime() int64 { return w.rule.reach() + w.clocks.Stagger(w.moment) }
 
 // isNew reports whether the member was absent until shortly before the moment.
-func (m *member) isNew(h *hand, within int64) bool {
+func (m *member) isNew(h *worker, within int64) bool {
 	return m.optional && m.wide.moment-within <= m.since && m.first >= m.track.Oldest() &&
 		!slices.ContainsFunc(h.watchers[m.track.Index].earlier, func(s stint) bool { return s.stop == m.first && s.until >= m.since })
 }
 
 // examineAllSets is examine for the present members, and for the sets that may still lack the newest.
-func (w *wide) examineAllSets(h *hand, end int64, measured bool) (next int64, ok bool) {
+func (w *wide) examineAllSets(h *worker, end int64, measured bool) (next int64, ok bool) {
 	if w.moment > w.unsureTo() {
 		return w.examine(h, end, measured)
 	}
@@ -69,7 +69,7 @@ func (w *wide) examineAllSets(h *hand, end int64, measured bool) (next int64, ok
 
 // seekUnjoined leaves out the new members that stand in the way of a witness at the moment.
 // It also returns the next moment worth such a look.
-func (w *wide) seekUnjoined(h *hand, end int64) (found *unjoined, next int64) {
+func (w *wide) seekUnjoined(h *worker, end int64) (found *unjoined, next int64) {
 	slack, within := w.openingSlack(), w.joiningTime()
 	var present, absent []*member
 	var cites []cite
@@ -146,7 +146,7 @@ func (w *wide) joinedBeforeLeaving(absent []*member, cites []cite) bool {
 
 // begunAfter returns the index of a cite that surely began after one of these members joined, or -1.
 // Each absence is tested like an interval that ends with its member's first event.
-func (w *wide) begunAfter(h *hand, absent []*member, cites []cite) int {
+func (w *wide) begunAfter(h *worker, absent []*member, cites []cite) int {
 	for _, m := range absent {
 		first := m.track.At(m.first)
 		absence := cite{from: first, start: first, end: first, peak: first.Point().Time, closed: true}
@@ -162,7 +162,7 @@ func (w *wide) begunAfter(h *hand, absent []*member, cites []cite) int {
 }
 
 // reportUnjoined leaves a violation for the detector to name. A doubt goes to the present members' predicate.
-func (w *wide) reportUnjoined(h *hand, found *unjoined, measured bool) {
+func (w *wide) reportUnjoined(h *worker, found *unjoined, measured bool) {
 	w.noteAhead(h, found.cites)
 	c := found.condition()
 	if c.status != verdict.Violated {

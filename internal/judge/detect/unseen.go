@@ -28,7 +28,7 @@ func keptFrom(t *track.Track) int64 {
 
 // skipExpired moves one side past what expired while the other was unseen. As far as
 // the other had begun by then, that time is a gap.
-func (p *pair) skipExpired(h *hand) {
+func (p *pair) skipExpired(h *worker) {
 	for s, t := range p.track {
 		if p.next[s] >= t.Oldest() {
 			continue
@@ -51,7 +51,7 @@ func (p *pair) skipExpired(h *hand) {
 
 // doubtExpired makes a gap of the time before a side's oldest event, if the pair has yet to decide it.
 // A late member's pairs can be quiet, and then be raised, in time for which its partners' history is gone.
-func (p *pair) doubtExpired(h *hand) {
+func (p *pair) doubtExpired(h *worker) {
 	for s, t := range p.track {
 		if p.next[s] != t.Oldest()+1 || p.ahead != nil {
 			continue
@@ -64,7 +64,7 @@ func (p *pair) doubtExpired(h *hand) {
 }
 
 // skipExpired makes a gap of the time that was let go while a member was unseen.
-func (w *wide) skipExpired(h *hand) {
+func (w *wide) skipExpired(h *worker) {
 	for i := range w.members {
 		w.waivedTo = max(w.waivedTo, keptFrom(w.members[i].track))
 	}

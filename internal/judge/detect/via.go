@@ -40,7 +40,7 @@ func locate(f *finding, cites []cite, measured bool) viaqueue.Match {
 }
 
 // postpone refers the pair that parent has just cited.
-func (h *hand) postpone(parent *predicate, relay string, item viaqueue.Match) {
+func (h *worker) postpone(parent *predicate, relay string, item viaqueue.Match) {
 	if parent.held != nil {
 		parent.putOff(act{kind: postponing, condition: condition{status: verdict.Uncertain, message: relay}, postponed: new(item)}, parent.at)
 		return
@@ -101,7 +101,7 @@ func (v *via) unjudged() int64 {
 	return v.queue.Head()[0].Label
 }
 
-func (v *via) run(h *hand) bool {
+func (v *via) run(h *worker) bool {
 	for all := v.queue.Head(); len(v.queue.Head()) > 0; v.pop(h.shelf) {
 		item := &v.queue.Head()[0]
 		if !h.goesOn(budget.BucketOf(all[0].Label), item.Label) {
@@ -131,7 +131,7 @@ func (v *via) run(h *hand) bool {
 
 // passOn refers a pair whose chain goes on to another relay to that one's predicate, where
 // it holds up none that lack only this relay. It reports whether it has.
-func (v *via) passOn(h *hand, f *finding, item *viaqueue.Match) bool {
+func (v *via) passOn(h *worker, f *finding, item *viaqueue.Match) bool {
 	relay := f.lack.Stamp.Process
 	if f.outcome != relayPending || h.now >= item.Deadline || strings.HasSuffix(v.name.Rule, "/via/"+relay) {
 		return false
@@ -141,7 +141,7 @@ func (v *via) passOn(h *hand, f *finding, item *viaqueue.Match) bool {
 	return true
 }
 
-func (v *via) mustWait(h *hand, f *finding, item *viaqueue.Match, cites []cite) bool {
+func (v *via) mustWait(h *worker, f *finding, item *viaqueue.Match, cites []cite) bool {
 	switch f.outcome {
 	case relayPending:
 		return h.awaitRelay(&v.predicate, f, item.Deadline)
@@ -156,7 +156,7 @@ func (v *via) mustWait(h *hand, f *finding, item *viaqueue.Match, cites []cite) 
 }
 
 // recall reads a postponed pair's intervals again, unless they have expired.
-func (v *via) recall(h *hand, item *viaqueue.Match) ([]cite, bool) {
+func (v *via) recall(h *worker, item *viaqueue.Match) ([]cite, bool) {
 	cites := make([]cite, len(v.of))
 	for i, t := range v.of {
 		if cites[i].from = t.At(item.From[i]); !cites[i].from.OK() {

@@ -22,7 +22,7 @@ func (m *member) passEnd(label int64) {
 
 // waive makes a gap of the time up to label known, for a member that was given up on.
 // The search may have passed its end before that, and left the time uncovered.
-func (m *member) waive(h *hand, known, covered int64) {
+func (m *member) waive(h *worker, known, covered int64) {
 	w := m.wide
 	w.doubts.Raise(m.label, known, doubtGap)
 	if m.label < known {
@@ -35,7 +35,7 @@ func (m *member) waive(h *hand, known, covered int64) {
 
 // comeBack searches again from the end of a member that has returned. Time in which any
 // member was given up on stays a gap, and only a witness that outlasts it counts.
-func (w *wide) comeBack(h *hand) {
+func (w *wide) comeBack(h *worker) {
 	back, floor, outlasts := w.moment, max(w.mute, w.waivedTo), false
 	for _, m := range w.members {
 		if m.ended != 0 && m.absorbed > m.ended {
@@ -93,7 +93,7 @@ func (w *wide) foundBefore(cites []cite) bool {
 }
 
 // noteAhead is called before a witness is published, in case it lies past a member's end.
-func (w *wide) noteAhead(h *hand, cites []cite) {
+func (w *wide) noteAhead(h *worker, cites []cite) {
 	if slices.ContainsFunc(w.members, func(m *member) bool { return m.ended != 0 && m.label <= w.moment }) {
 		h.bridge(&w.predicate, w.moment)
 		w.sightings = append(w.sightings, w.sightingOf(cites))

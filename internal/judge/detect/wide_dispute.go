@@ -30,8 +30,8 @@ type ear struct {
 
 // listen records the doubt that disputes cast on the time before label known. It
 // returns how far it came in this turn, and the relay that stopped it there, if one did.
-func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
-	y, dragged := hearing{hand: h, epsilon: w.rule.epsilon, followed: w.rule.followed}, false
+func (w *wide) listen(h *worker, known int64) (_ int64, wait *relayWait) {
+	y, dragged := hearing{worker: h, epsilon: w.rule.epsilon, followed: w.rule.followed}, false
 	for _, m := range w.members {
 		if a := &m.ear; a.since != w.mute {
 			*a = ear{since: w.mute, inquiry: inquiry{missing: a.missing}, knows: a.knows && a.review == nil, known: a.known}
@@ -70,7 +70,7 @@ func (w *wide) listen(h *hand, known int64) (_ int64, wait *relayWait) {
 // boundedTo returns the label up to which the members' bounds are known for all events that may begin a chain
 // to a receipt. Such an event may be labelled after the receipt. If that is before a limit, it makes the
 // predicate wait for the member that sets it.
-func (w *wide) boundedTo(h *hand, to int64) int64 {
+func (w *wide) boundedTo(h *worker, to int64) int64 {
 	for _, m := range w.members {
 		if w.measuring && !h.finished && !m.left() && !h.ended(m.track) && m.label-w.rule.epsilon < to {
 			to, w.waits[0] = m.label-w.rule.epsilon, m.track
@@ -81,7 +81,7 @@ func (w *wide) boundedTo(h *hand, to int64) int64 {
 
 // comb rules out what chains it can to the receipts before label known, and to each member's
 // next event. It returns the label up to which the rest are left to the members' own searches.
-func (w *wide) comb(h *hand, known int64) int64 {
+func (w *wide) comb(h *worker, known int64) int64 {
 	const eventsPerWork = 16
 	c, passed := combing{epsilon: w.rule.epsilon, ahead: unknownLead}, 0
 	past := func(e track.At) bool { return !e.OK() || e.Label() >= known }

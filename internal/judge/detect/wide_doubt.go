@@ -99,7 +99,7 @@ func (w *wide) skewedAt(t int64) (skewed bool, until int64) {
 
 // clip moves the floors of the members whose clocks were bad in the window that
 // ends at the moment.
-func (w *wide) clip(h *hand) {
+func (w *wide) clip(h *worker) {
 	var recovered track.At
 	for i := range w.members {
 		e := w.members[i].seek(h, w.moment)
@@ -116,7 +116,7 @@ func (w *wide) clip(h *hand) {
 
 // recall moves the floors past the skew windows that the search has not seen, because
 // they came before it began or before it had these members.
-func (w *wide) recall(h *hand) {
+func (w *wide) recall(h *worker) {
 	for i, m := range w.members {
 		beside := w.members[(i+1)%len(w.members)].seek(h, w.moment)
 		if floor := trustedFrom(m.seek(h, w.moment), beside, m.floor, w.rule.epsilon); floor != m.floor {

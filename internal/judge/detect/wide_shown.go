@@ -32,7 +32,7 @@ type shownPair struct {
 }
 
 // doubtNow is doubtAt for the moment, with the skew that has been shown.
-func (w *wide) doubtNow(h *hand, limit int64) (condition, int64) {
+func (w *wide) doubtNow(h *worker, limit int64) (condition, int64) {
 	doubt, end := w.doubtAt(w.moment, limit)
 	s, skewed := &w.shown, doubt.reason == verdict.Skew
 	if !w.measuring && len(s.pairs) == 0 {
@@ -49,7 +49,7 @@ func (w *wide) doubtNow(h *hand, limit int64) (condition, int64) {
 }
 
 // look takes in the members' clocks at the moment. skewed is what the skylines say of it.
-func (w *wide) look(h *hand, skewed bool) {
+func (w *wide) look(h *worker, skewed bool) {
 	s, epsilon, next := &w.shown, w.rule.epsilon, int64(forever)
 	newest := make(map[string]track.At, len(w.members))
 	var measured []track.At

@@ -9,7 +9,7 @@ import (
 // examine looks for a witness whose latest start is the moment, and returns the
 // next moment worth a look, at most end. That is the same moment if the turn ran
 // out on the way to it. It reports false if it must wait.
-func (w *wide) examine(h *hand, end int64, measured bool) (next int64, ok bool) {
+func (w *wide) examine(h *worker, end int64, measured bool) (next int64, ok bool) {
 	t, n, slack := w.moment, len(w.members), w.openingSlack()
 	if cap(h.cites) < n {
 		h.cites = make([]cite, n)
@@ -53,7 +53,7 @@ func (w *wide) openingSlack() int64 {
 // nextCandidate returns the label, at most end, of the next opening after the moment
 // that might begin a witness. If some member has just stopped satisfying the rule,
 // that is only an opening too close to the stop, until the member satisfies it again.
-func (w *wide) nextCandidate(h *hand, end int64) int64 {
+func (w *wide) nextCandidate(h *worker, end int64) int64 {
 	var stop track.At
 	for i := range w.members {
 		m := w.members[i]
@@ -75,7 +75,7 @@ func (w *wide) nextCandidate(h *hand, end int64) int64 {
 // lastSatisfying returns the last event, up to label t, after which the member
 // satisfied the rule, unless that was too long ago to overlap an opening that is
 // within slack of t.
-func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
+func (m *member) lastSatisfying(h *worker, t, slack int64) track.At {
 	r := m.wide.rule
 	for e := m.seek(h, t); e.OK() && !e.Has(track.Bad); e = e.Prev() {
 		if e.Class(&r.matcher) == holds {
@@ -95,7 +95,7 @@ func (m *member) lastSatisfying(h *hand, t, slack int64) track.At {
 
 // settle publishes the witness that the members' latest satisfying intervals lead
 // to, if there is one. It reports false if it must wait.
-func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
+func (w *wide) settle(h *worker, cites []cite, measured bool) bool {
 	if !w.citeEarlierRuns(h, cites, measured) {
 		return false
 	}
@@ -110,7 +110,7 @@ func (w *wide) settle(h *hand, cites []cite, measured bool) bool {
 }
 
 // report publishes a witness from a label on. It reports false if it must wait.
-func (w *wide) report(h *hand, f *finding, cites []cite, measured bool, from int64) bool {
+func (w *wide) report(h *worker, f *finding, cites []cite, measured bool, from int64) bool {
 	if w.isInherited(cites) && f.outcome <= possible {
 		w.current, w.lastFrom = f.condition(), max(w.lastFrom, from)
 		return true
@@ -168,7 +168,7 @@ func (w *wide) outlasts(cites []cite) bool {
 // narrow replaces intervals until they are not apart. Where one ended before
 // another began, the first has no later one to offer, so the second must give way
 // to an earlier.
-func (w *wide) narrow(h *hand, cites []cite, s *suspects) finding {
+func (w *wide) narrow(h *worker, cites []cite, s *suspects) finding {
 	for {
 		x := w.latest(cites)
 		latest := cites[x].start
@@ -203,7 +203,7 @@ func (w *wide) narrow(h *hand, cites []cite, s *suspects) finding {
 // detour is narrow for intervals of which one is from an earlier incarnation. The number of
 // such tries can double with each restart within epsilon. So those that fail are
 // remembered, and the search can stop after any of them and go on in the next turn.
-func (w *wide) detour(h *hand, cites []cite) finding {
+func (w *wide) detour(h *worker, cites []cite) finding {
 	mark := w.sightingOf(cites).mark ^ uint64(w.moment)
 	_, known := slices.BinarySearch(w.deadEnds, mark)
 	if known {
@@ -229,7 +229,7 @@ func (w *wide) latest(cites []cite) int {
 
 // judgeAround judges intervals of which number x starts last. Most are ruled out
 // by an end that comes before that start, so it tries those first.
-func (w *wide) judgeAround(h *hand, cites []cite, x int, s *suspects) finding {
+func (w *wide) judgeAround(h *worker, cites []cite, x int, s *suspects) finding {
 	for i := range cites {
 		if o, _ := w.rule.byClocks(w.extendAround(h, cites, i, x), cites[x].start); i != x && o == apart {
 			return finding{outcome: apart, end: i, start: x}
@@ -245,7 +245,7 @@ func (w *wide) judgeAround(h *hand, cites []cite, x int, s *suspects) finding {
 }
 
 // extendAround extends interval i as far as the latest start, that of x, requires.
-func (w *wide) extendAround(h *hand, cites []cite, i, x int) *cite {
+func (w *wide) extendAround(h *worker, cites []cite, i, x int) *cite {
 	target := cites[x].start
 	if i == x {
 		target = cites[(x+1)%len(cites)].start
@@ -258,7 +258,7 @@ func (w *wide) extendAround(h *hand, cites []cite, i, x int) *cite {
 }
 
 // beside returns another member's event at the moment, against whose clock that of member i is checked.
-func (w *wide) beside(h *hand, i int) track.At {
+func (w *wide) beside(h *worker, i int) track.At {
 	return w.members[(i+1)%len(w.members)].seek(h, w.moment)
 }
 

@@ -17,14 +17,14 @@ type frameDeadlines struct {
 	deadlines []Deadline
 }
 
-// GatherDeadlines does the part of FollowDeadlines that several hands can share, for the frames that AddKnown has saved.
+// GatherDeadlines does the part of FollowDeadlines that several workers can share, for the frames that AddKnown has saved.
 // Among prompt senders that is most of it. The frames must be in History.
-func (s *Store) GatherDeadlines(offers []Offer, hands *workerpool.Pool) {
+func (s *Store) GatherDeadlines(offers []Offer, workers *workerpool.Pool) {
 	const framesAtOnce = 16
 	if !slices.ContainsFunc(offers, func(o Offer) bool { return o.farDragged }) {
 		return
 	}
-	hands.Each((len(offers)+framesAtOnce-1)/framesAtOnce, func(_, part int) {
+	workers.Each((len(offers)+framesAtOnce-1)/framesAtOnce, func(_, part int) {
 		var q deadlineQueue
 		// A failure of History is kept.
 		_ = s.Guard(func() {
@@ -39,7 +39,7 @@ func (s *Store) GatherDeadlines(offers []Offer, hands *workerpool.Pool) {
 	})
 }
 
-// dropNeedless drops the waiting deadlines that a frame shows to be no news. Only a process's newest does, so that no two hands share a list.
+// dropNeedless drops the waiting deadlines that a frame shows to be no news. Only a process's newest does, so that no two workers share a list.
 func (s *Store) dropNeedless(o *Offer) {
 	l := s.deadlines.of[o.Frame.Stream]
 	if l == nil || o.Pos+uint64(o.Frame.Count) != o.Track.count {

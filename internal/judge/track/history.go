@@ -21,7 +21,7 @@ import (
 type History interface {
 	// Chunk returns the chunk that holds position pos of a process: the memo
 	// given at its start, and its frames so far, in order and unchanged. They
-	// need only stay valid until the caller's next call. Each hand may be a caller.
+	// need only stay valid until the caller's next call. Each worker may be a caller.
 	Chunk(process uint32, pos uint64) (memo []byte, frames []event.Frame, err error)
 }
 
