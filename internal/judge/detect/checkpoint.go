@@ -131,7 +131,7 @@ func (d *Detector) visit(c *serial.Codec) {
 		serial.Slice(c, &g.group.Processes, c.String)
 		serial.Ints(c, &g.group.Size)
 	})
-	serial.Slice(c, &d.arrears, func(a *arrear) {
+	serial.Slice(c, &d.owedTimes, func(a *owedTime) {
 		visitRule(&a.rule)
 		d.visitTracks(c, &a.tracks)
 		serial.Ints(c, &a.since, &a.until)
@@ -185,7 +185,7 @@ func (d *Detector) allRules() (all []*rule, index map[*rule]int) {
 	for _, g := range d.tenures {
 		add(g.rule)
 	}
-	for _, a := range d.arrears {
+	for _, a := range d.owedTimes {
 		add(a.rule)
 	}
 	for _, x := range d.retrials {

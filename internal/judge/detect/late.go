@@ -43,7 +43,7 @@ type opened struct{ incarnation, seq uint64 }
 
 // welcome starts the late predicates of a process, if this frame is its return from silence, or another within that gap.
 // missed is the time that its admission was too late for.
-func (d *Detector) welcome(o *track.Offer, missed []arrear) {
+func (d *Detector) welcome(o *track.Offer, missed []owedTime) {
 	t := o.Track
 	if o.Frame.Seq != 1 && o.Foreign == nil || !d.givenUp[t] && len(missed) == 0 {
 		return
@@ -89,11 +89,11 @@ func (d *Detector) welcome(o *track.Offer, missed []arrear) {
 
 // leftBy yields the parts of a gap in which none of a pair's versions, from head on, will judge a return at label back.
 // With each comes the version that goes on where it ends, if any.
-func (a *arrear) leftBy(head *predicate, back int64) iter.Seq2[arrear, *predicate] {
-	return func(yield func(arrear, *predicate) bool) {
+func (a *owedTime) leftBy(head *predicate, back int64) iter.Seq2[owedTime, *predicate] {
+	return func(yield func(owedTime, *predicate) bool) {
 		rest := *a
 		for p := head; p != nil && p.mute <= rest.until; p = p.successor {
-			before := arrear{a.rule, a.tracks, rest.since, p.mute}
+			before := owedTime{a.rule, a.tracks, rest.since, p.mute}
 			if (max(back, rest.since) < p.mute || p.passedOver(back)) && !yield(before, p) {
 				return
 			}
@@ -156,11 +156,11 @@ func (d *Detector) pairsAt(label int64) map[identity]*pair {
 // passedOver reports whether p has gone by a label without a process that was given up on.
 func (p *predicate) passedOver(label int64) bool { return label <= p.mute && p.since < p.mute }
 
-func (a *arrear) identity() identity { return identify(a.rule.name, names(a.tracks)) }
+func (a *owedTime) identity() identity { return identify(a.rule.name, names(a.tracks)) }
 
 // joinGaps sorts gaps, and makes one of those that touch and have the same pair and terms.
-func joinGaps(gaps []arrear) (joined []arrear) {
-	slices.SortStableFunc(gaps, func(a, b arrear) int { return cmp.Compare(a.since, b.since) })
+func joinGaps(gaps []owedTime) (joined []owedTime) {
+	slices.SortStableFunc(gaps, func(a, b owedTime) int { return cmp.Compare(a.since, b.since) })
 	newest := map[identity]int{}
 	for _, gap := range gaps {
 		if i, ok := newest[gap.identity()]; ok && gap.since <= joined[i].until && gap.rule.terms == joined[i].rule.terms {
@@ -173,13 +173,13 @@ func joinGaps(gaps []arrear) (joined []arrear) {
 }
 
 // unrecorded returns the missed times that lie within none of the gaps.
-func unrecorded(missed, gaps []arrear) []arrear {
-	byPair := map[identity][]arrear{}
+func unrecorded(missed, gaps []owedTime) []owedTime {
+	byPair := map[identity][]owedTime{}
 	for _, gap := range gaps {
 		byPair[gap.identity()] = append(byPair[gap.identity()], gap)
 	}
-	return slices.DeleteFunc(missed, func(m arrear) bool {
-		return m.since >= m.until || slices.ContainsFunc(byPair[m.identity()], func(gap arrear) bool { return gap.since <= m.since && m.until <= gap.until })
+	return slices.DeleteFunc(missed, func(m owedTime) bool {
+		return m.since >= m.until || slices.ContainsFunc(byPair[m.identity()], func(gap owedTime) bool { return gap.since <= m.since && m.until <= gap.until })
 	})
 }
 
@@ -197,7 +197,7 @@ func latesAmong(running []*predicate) iter.Seq[*late] {
 }
 
 // judgeLate starts l on a gap as RULE/via/T, after any that has that name. It keeps the list of running predicates that it looks among.
-func (d *Detector) judgeLate(l *late, t *track.Track, gap arrear, running []*predicate) []*predicate {
+func (d *Detector) judgeLate(l *late, t *track.Track, gap owedTime, running []*predicate) []*predicate {
 	l.published = math.MinInt64
 	d.name(&l.predicate, l, gap.rule, gap.rule.name+"/via/"+t.Name, names(gap.tracks))
 	l.prepare(d, gap.since)
@@ -224,12 +224,12 @@ func (d *Detector) handOver(l *late) {
 	rest := &late{first: l.first, limit: l.limit, resumes: l.resumes, unswept: l.unswept, lasting: l.lasting, passed: l.passed, deadline: l.deadline, lost: l.lost}
 	rest.first[s] = partner.After(0)
 	end := partner.At(partner.After(0) - 1).Label()
-	d.judgeLate(rest, partner, arrear{l.rule, l.tracks(), max(l.since, end-1), l.until}, d.running(partner))
+	d.judgeLate(rest, partner, owedTime{l.rule, l.tracks(), max(l.since, end-1), l.until}, d.running(partner))
 }
 
 // gapsOfRetired lists the pairs that ended without t after a label.
-func (d *Detector) gapsOfRetired(t *track.Track, label int64) (gaps []arrear) {
-	for _, a := range d.arrears {
+func (d *Detector) gapsOfRetired(t *track.Track, label int64) (gaps []owedTime) {
+	for _, a := range d.owedTimes {
 		if label < a.until && a.rule.over != rules.All && slices.Contains(a.tracks, t) && !slices.ContainsFunc(a.tracks, absent) {
 			gaps = append(gaps, a)
 		}

@@ -108,10 +108,10 @@ func (d *Detector) finished(r *rule, two [2]*track.Track, label int64) bool {
 	away := func(t *track.Track) bool {
 		return absent(t) || t.Silenced() || max(d.watchersOf(t).since, keptFrom(t)) >= label
 	}
-	gap := func(a arrear) bool {
+	gap := func(a owedTime) bool {
 		return a.rule == r && a.until >= label && slices.Contains(a.tracks, two[0]) && slices.Contains(a.tracks, two[1])
 	}
-	return slices.ContainsFunc(two[:], away) || min(newestLabel(two[0]), newestLabel(two[1]))+r.reach() >= label || slices.ContainsFunc(d.arrears, gap)
+	return slices.ContainsFunc(two[:], away) || min(newestLabel(two[0]), newestLabel(two[1]))+r.reach() >= label || slices.ContainsFunc(d.owedTimes, gap)
 }
 
 // newestLabel returns that of the last event of a process that has any.

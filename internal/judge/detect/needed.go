@@ -62,7 +62,7 @@ func (d *Detector) judgedSince(t *track.Track, note func(r *rule, since int64)) 
 	if !absent(t) && !t.Silenced() {
 		return
 	}
-	for _, a := range d.arrears {
+	for _, a := range d.owedTimes {
 		for _, owed := range a.tracks {
 			if owed == t {
 				note(a.rule, a.since)

@@ -22,7 +22,7 @@ func (d *Detector) Owed() Owed {
 			list[name] = until
 		}
 	}
-	for _, a := range d.arrears {
+	for _, a := range d.owedTimes {
 		for _, t := range a.tracks {
 			if absent(t) && d.copied(t) {
 				note(owed.Names, t.Name, a.until)

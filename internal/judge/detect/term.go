@@ -75,13 +75,13 @@ func justBefore(since int64, g *tenure) int64 {
 }
 
 // timeOf returns a pair's time up to a label, as it would be judged again.
-func (d *Detector) timeOf(p *pair, until int64) arrear {
-	return arrear{p.rule, slices.Clone(p.tracks()), justBefore(p.since, d.tenureAt(p.rule, p.since)), until}
+func (d *Detector) timeOf(p *pair, until int64) owedTime {
+	return owedTime{p.rule, slices.Clone(p.tracks()), justBefore(p.since, d.tenureAt(p.rule, p.since)), until}
 }
 
 // owedBy returns the time that a retired pair leaves for a process that begins or returns late.
 // That reaches past a member's leaving, as far as an opening can overlap its last interval.
-func (d *Detector) owedBy(p *pair) arrear {
+func (d *Detector) owedBy(p *pair) owedTime {
 	left := int64(forever)
 	for s, t := range p.track {
 		if p.optional[s] {
