@@ -41,7 +41,8 @@ type Backend interface {
 func Routes(backend Backend) []api.Route {
 	m := &monitor{backend: backend, searching: semaphore.NewWeighted(searchesAtOnce)}
 	return []api.Route{
-		{Pattern: "GET /{$}", Role: secure.Public, Handle: serveAsset},
+		{Pattern: "GET /{$}", Role: secure.Public, Handle: servePage("index.html")},
+		{Pattern: "GET /history", Role: secure.Public, Handle: servePage("history.html")},
 		{Pattern: "GET /assets/{name}", Role: secure.Public, Handle: serveAsset},
 		{Pattern: "GET /page/view", Role: secure.Read, Handle: m.serveView},
 		{Pattern: "GET /page/network", Role: secure.Read, Handle: m.serveNetwork},
@@ -50,11 +51,15 @@ func Routes(backend Backend) []api.Route {
 	}
 }
 
-func serveAsset(w http.ResponseWriter, r *http.Request) error {
-	path := "assets/index.html"
-	if name := r.PathValue("name"); name != "" {
-		path = "assets/" + name
+func servePage(name string) func(http.ResponseWriter, *http.Request) error {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		r.SetPathValue("name", name)
+		return serveAsset(w, r)
 	}
+}
+
+func serveAsset(w http.ResponseWriter, r *http.Request) error {
+	path := "assets/" + r.PathValue("name")
 	if _, err := fs.Stat(assets, path); err != nil {
 		return api.Errorf(api.CodeNotFound, "there is nothing at %q", r.URL.Path)
 	}

@@ -1,14 +1,15 @@
-// The page's address holds its filter and its open evidence, so that a link, a
+// The page's address holds its filter, its range of time and its open evidence, so that a link, a
 // reload or the back button shows the same.
 
-/** @typedef {{process: string, certainty: string, verdict: string}} Address */
+/** @typedef {{process: string, certainty: string, verdict: string, from: string, to: string, predicate: string}} Address */
 
 const changes = new EventTarget();
 
 /** @returns {Address} */
 export function address() {
   const query = new URLSearchParams(location.search);
-  return { process: query.get("process") ?? "", certainty: query.get("certainty") ?? "", verdict: query.get("verdict") ?? "" };
+  const part = (/** @type {keyof Address} */ name) => query.get(name) ?? "";
+  return { process: part("process"), certainty: part("certainty"), from: part("from"), to: part("to"), predicate: part("predicate"), verdict: part("verdict") };
 }
 
 /**

@@ -6,7 +6,7 @@ import { get, reason, Refusal } from "./request.js";
 import { describeState, drawTimeline } from "./timeline.js";
 
 /** @typedef {{process: string, incarnation: number | bigint, seq: number | bigint, start: string, end: string | null, state: Record<string, unknown>}} Interval */
-/** @typedef {{rule: string, processes: string[], status: string, certainty?: string, likely?: boolean, from: string, to?: string, cursor?: string, intervals?: Interval[]}} Verdict */
+/** @typedef {{rule: string, processes: string[], status: string, certainty?: string, likely?: boolean, reason?: string, folded?: boolean, from: string, to?: string, cursor?: string, intervals?: Interval[]}} Verdict */
 /**
  * @typedef {object} Prose
  * @property {Verdict} verdict
@@ -76,7 +76,7 @@ export function explainAmong(processes, rule) {
 }
 
 /** @param {Verdict} verdict */
-const gradeOf = ({ status, certainty, likely }) => (certainty === "possible" && likely ? "likely" : (certainty ?? status));
+export const gradeOf = ({ status, certainty, likely }) => (certainty === "possible" && likely ? "likely" : (certainty ?? status));
 
 /** @param {Explanation} e */
 function render(e) {

@@ -27,6 +27,12 @@ const remark = (text) => html("li", "quiet", text);
 const clockTime = (time) => (time.startsWith(new Date().toISOString().slice(0, 10)) ? "" : `${time.slice(0, 10)} `) + time.slice(11, -1);
 
 /**
+ * @param {string[]} processes
+ * @param {number} others
+ */
+export const listNames = (processes, others) => processes.join(" – ") + (others > 0 ? ` and ${count(others)} more` : "");
+
+/**
  * @param {Row} row
  * @param {HTMLElement} control
  * @param {string} when
@@ -35,7 +41,7 @@ function rowItem(row, control, when) {
   control.className = `row ${row.kind}`;
   control.append(
     html("span", "badge", row.kind),
-    html("span", "name", row.processes.join(" – ") + (row.others > 0 ? ` and ${count(row.others)} more` : "")),
+    html("span", "name", listNames(row.processes, row.others)),
     html("span", "detail quiet", html("span", "name", [row.rule, row.note, row.shared && `and earlier ones of ${row.shared.join(" – ")}`].filter(Boolean).join(" · ")), html("time", "", when)));
   return html("li", "", control);
 }
@@ -49,7 +55,7 @@ function nowItem(row) {
 }
 
 /** @param {Row} row */
-function verdictItem(row) {
+export function verdictItem(row) {
   const link = html("a", "");
   link.href = linkTo({ verdict: row.cursor });
   link.onclick = (event) => {

@@ -41,34 +41,56 @@ function askForToken() {
 }
 
 /**
- * Returns an answer's text, or throws the node's reason.
+ * Returns an answer, or throws the node's reason.
  * @param {string} path
  * @param {Query} [query]
- * @returns {Promise<string>}
+ * @param {AbortSignal} [signal] Takes the place of the timeout.
+ * @returns {Promise<Response>}
  */
-async function getText(path, query = {}) {
+async function ask(path, query = {}, signal = undefined) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(timeout),
+    signal: signal ?? AbortSignal.timeout(timeout),
   });
   if (response.status === 401 || (response.status === 403 && token)) {
     await askForToken();
-    return getText(path, query);
+    return ask(path, query, signal);
   }
   if (!response.ok) {
     // A proxy's own errors are not JSON.
     const refusal = await response.json().catch(() => ({ message: `${response.status} ${response.statusText}` }));
     throw response.status < 500 ? new Refusal(refusal.message) : new Error(refusal.message);
   }
-  return response.text();
+  return response;
 }
 
 /**
  * @param {string} path
  * @param {Query} [query]
  */
-export const get = async (path, query) => parseExactly(await getText(path, query));
+export const get = async (path, query) => parseExactly(await (await ask(path, query)).text());
+
+/**
+ * Yields an answer's JSON Lines as they come. Leaving the loop ends the request.
+ * @param {string} path
+ * @param {Query} query
+ * @param {AbortSignal} signal
+ */
+export async function* getLines(path, query, signal) {
+  const { body } = await ask(path, query, signal);
+  if (!body) return;
+  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+  try {
+    for (let rest = "", piece = await reader.read(); !piece.done; piece = await reader.read()) {
+      const lines = (rest + piece.value).split("\n");
+      rest = lines.pop() ?? "";
+      for (const line of lines) yield parseExactly(line);
+    }
+  } finally {
+    await reader.cancel();
+  }
+}
 
 /** @param {unknown} error */
 export const reason = (error) => (error instanceof Error ? error.message : String(error));

@@ -1,0 +1,189 @@
+// The history page: who clashed most in a range of time, and one predicate's verdicts in it.
+
+import { address, go, linkTo } from "./address.js";
+import { byId, count, duration, fill, html, plural, visible } from "./dom.js";
+import { gradeOf } from "./explain.js";
+import { listNames, verdictItem } from "./lists.js";
+import { getLines, reason } from "./request.js";
+
+/** @typedef {number | bigint} Nanoseconds */
+/**
+ * @typedef {object} Total
+ * @property {string} rule
+ * @property {string[]} processes
+ * @property {number} violations
+ * @property {number} proven
+ * @property {Nanoseconds} violated_ns
+ * @property {Nanoseconds} violated_least_ns
+ * @property {Nanoseconds} violated_most_ns
+ * @property {Nanoseconds} uncertain_ns
+ * @property {Nanoseconds} [folded_ns]
+ */
+/** @typedef {{note: string, from?: string, to?: string, count?: number}} Note */
+/** @typedef {import("./explain.js").Verdict} Verdict */
+
+const shownPredicates = 100;
+const verdictsAtOnce = 100;
+const shownNames = 4;
+
+const element = (/** @type {string} */ id) => byId(id, HTMLElement);
+const inputs = { from: byId("from", HTMLInputElement), to: byId("to", HTMLInputElement), process: byId("process", HTMLInputElement) };
+
+/** @param {string} time */
+const forPeople = (time) => time.replace("T", " ").replace(/(\.0+)?Z$/, "");
+
+/**
+ * Completes a date, or a date and a time with no zone. The node refuses whatever else is not RFC 3339.
+ * @param {string} typed
+ */
+function inFull(typed) {
+  const parts = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d)(:[\d.]+)? ?(Z|[+-][\d:]+)?)?$/.exec(typed.trim());
+  return parts ? `${parts[1]}T${parts[2] ?? "00:00"}${parts[3] ?? ":00"}${parts[4] ?? "Z"}` : typed.trim();
+}
+
+/** @param {Record<string, string>} more */
+const queryWith = (more) => Object.entries({ from: address().from, to: address().to, ...more }).filter(([, value]) => value !== "");
+
+/**
+ * Names a predicate in the address. A wide one goes by its first members, as the link must stay short.
+ * @param {{rule: string, processes: string[]}} predicate
+ */
+const keyOf = ({ rule, processes }) => JSON.stringify([rule.split("/via/")[0], ...processes.slice(0, shownNames)]);
+
+/** @param {Note} note */
+function describe({ note, from, to, count: predicates = 0 }) {
+  const shown = (/** @type {string} */ time) => forPeople(time.slice(0, 19));
+  const range = [from && `from ${shown(from)}`, to && `to ${shown(to)}`].filter(Boolean).join(" ") || "in this range";
+  if (note === "expired") return `Some or all of the time ${range} has expired, and is not counted.`;
+  if (note === "rounded") return `Only totals are left of part of this range, so the figures are of the whole minutes ${range}.`;
+  return `${plural(predicates, "predicate has", "predicates have")} yet to decide some of the time ${range}.`;
+}
+
+/**
+ * Returns a function that runs a load in place of the one before, and shows its failure.
+ * @param {(text: string) => void} showFailure
+ */
+function oneAtATime(showFailure) {
+  let running = new AbortController();
+  return async (/** @type {(signal: AbortSignal) => Promise<void>} */ load) => {
+    running.abort();
+    running = new AbortController();
+    const { signal } = running;
+    try {
+      await load(signal);
+    } catch (error) {
+      if (!signal.aborted) showFailure(visible(reason(error)));
+    }
+  };
+}
+
+/** @param {string} text */
+function showTrouble(text) {
+  element("trouble").textContent = text;
+  element("trouble").hidden = text === "";
+  element("report-note").textContent = text === "" ? "Adding up…" : "";
+}
+
+const loadReport = oneAtATime(showTrouble);
+const loadVerdicts = oneAtATime((text) => (element("verdicts-note").textContent = text));
+
+/** @type {Total[]} */
+let totals = [];
+
+/** @param {Total} total */
+function reportRow(total) {
+  const time = (/** @type {Nanoseconds} */ ns) => duration(Number(ns));
+  const predicate = keyOf(total);
+  const link = html("a", "name", listNames(total.processes.slice(0, shownNames), total.processes.length - shownNames));
+  link.href = linkTo({ predicate, verdict: "" });
+  if (predicate === address().predicate) link.ariaCurrent = "true";
+  link.onclick = (event) => {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    go({ predicate });
+    for (const other of element("report").querySelectorAll("a")) other.ariaCurrent = other === link ? "true" : null;
+    element("verdicts-panel").scrollIntoView({ block: "nearest" });
+    showVerdicts("");
+  };
+  const bar = html("meter", "");
+  bar.value = Number(total.violated_ns) / Math.max(Number(totals[0].violated_ns), 1);
+  return html("tr", "",
+    html("td", "", link, html("div", "quiet name", total.rule)),
+    html("td", "", (total.folded_ns ? "over " : "") + time(total.violated_ns), bar),
+    html("td", "quiet", `${time(total.violated_least_ns)}, ${time(total.violated_most_ns)}`),
+    ...[count(total.violations), count(total.proven), time(total.uncertain_ns)].map((text) => html("td", "", text)));
+}
+
+function showReport() {
+  totals = [];
+  showTrouble("");
+  for (const id of ["notes", "report"]) element(id).replaceChildren();
+  return loadReport(async (signal) => {
+    for await (const line of getLines("v1/report", queryWith({ process: address().process, top: String(shownPredicates + 1) }), signal)) {
+      const read = /** @type {Total | Note} */ (line);
+      if ("note" in read) element("notes").append(html("li", "", describe(read)));
+      else totals.push(read);
+    }
+    fill("report", totals.slice(0, shownPredicates).map(reportRow));
+    element("report-note").textContent = totals.length > shownPredicates ? `the first ${shownPredicates}; skewmon report has all` : plural(totals.length, "predicate");
+  });
+}
+
+/**
+ * Lists the chosen predicate's next verdicts.
+ * @param {string} after The cursor of the last that is listed, or empty to begin again.
+ */
+function showVerdicts(after) {
+  const [list, note, more, { predicate }] = [element("verdicts"), element("verdicts-note"), element("more"), address()];
+  if (after === "") list.replaceChildren();
+  more.hidden = true;
+  return loadVerdicts(async (signal) => {
+    note.textContent = predicate === "" ? "Choose a predicate." : "Searching…";
+    if (predicate === "") return;
+    const [rule, process = ""] = /** @type {string[]} */ (JSON.parse(predicate));
+    let [listed, cursor] = [0, after];
+    // Lost time counts under "*", which is no rule.
+    for await (const line of getLines("v1/verdicts", queryWith({ rule: rule === "*" ? "" : rule, process, after }), signal)) {
+      const read = /** @type {Verdict | Note} */ (line);
+      if ("note" in read) {
+        if (read.note === "expired" && after === "") list.append(html("li", "quiet", "Some of this range's verdicts have expired. Their totals are kept for longer."));
+      } else if (keyOf(read) === predicate) {
+        if (listed++ === verdictsAtOnce) break;
+        cursor = read.cursor ?? "";
+        const names = { processes: read.processes.slice(0, shownNames), others: read.processes.length - shownNames };
+        list.append(verdictItem({ ...read, ...names, kind: gradeOf(read), note: read.reason ?? (read.folded ? "folded" : "") }));
+      }
+    }
+    note.textContent = cursor === "" ? "None is kept of this range." : "Oldest first. Click one for its evidence.";
+    more.hidden = listed <= verdictsAtOnce;
+    more.onclick = () => showVerdicts(cursor);
+  });
+}
+
+function show() {
+  const { from, to, process } = address();
+  [inputs.from.value, inputs.to.value, inputs.process.value] = [forPeople(from), forPeople(to), process];
+  return Promise.all([showReport(), showVerdicts("")]);
+}
+
+/**
+ * A preset is put in the address as two times, so that its link shows the same tomorrow.
+ * @param {number} minutes
+ */
+function lastMinutes(minutes) {
+  const now = Math.ceil(Date.now() / 1000) * 1000;
+  return { from: new Date(now - minutes * 60_000).toISOString(), to: new Date(now).toISOString() };
+}
+
+element("range").onsubmit = (event) => {
+  event.preventDefault();
+  go({ from: inFull(inputs.from.value), to: inFull(inputs.to.value), process: inputs.process.value });
+  show();
+};
+for (const preset of element("presets").querySelectorAll("button")) {
+  preset.onclick = () => {
+    go({ ...lastMinutes(Number(preset.value)), process: inputs.process.value });
+    show();
+  };
+}
+await show();
