@@ -103,3 +103,4 @@ Of two runs with these checks, seed 1 kept every promise. Seed 2 had two finding
 - Three spans of 3.3 s fell due in the 0.8 s between two outages, and ended in the second. They were read over 5.5 s after their start, so they look like backlogs too.
 - A changing rule reported a pair's violation a second time, at the very date of a change, and cited a good clock's interval from its next heartbeat, 10 ms after it opened. Both clocks had been right and measured for 1.4 s, and the time around was `clear`.
   The checker did not dispute the violation itself, but no window explains that start, and the unchanged rules cited the interval whole. It is not traced. The new version may have recalled an old dispute, whose window ended unpublished before its date.
+  That run's events were then replayed into one detector 60 times, with that change, a restore, and a random share of the relays late by 50 ms to for ever. Each cited the interval whole. So it seems to need copies between shards.

@@ -36,7 +36,7 @@ Both those builds had `slab`. Across that move `pair.skip` took 5.8 and 5.9 s of
 
 1. **The four tests** (`judge`, `cite*`, `crowd`, `likely`). They need only a walker, a count of work, epsilon and `refute`. This was tried, and was in the builds compared above.
    It touches 49 files, so it needs a moment at which nothing else in `detect` is changing.
-2. **Names,** which need the same: hand to worker (50 files), arrear to owed time (14).
+2. **Names,** which need the same. Hand has since become worker, and arrear owed time.
    Then guest, tenure, stint, comb and hearsay.
 3. **The timeline.** It needs from the worker only a buffer of verdicts and the present time. `held`, `contest` and `condition` must move with it, and it should be given its intervals ready made.
 4. **Clocks and belief, in `track`.** Moved as they are, they would export about 150 names, because `writer` sets the fields of `Clock`, `belief`, `arrivals` and `path` directly.
