@@ -19,7 +19,9 @@ type peer struct {
 	// trend follows its clock minus this node's, and direct is the newest estimate from that.
 	trend  trend
 	direct int64
-	probes int
+	// probes counts those that were probeEvery apart, of which the last left at countedAt.
+	probes    int
+	countedAt int64
 	// sights are its own direct estimates of the references.
 	sights [MaxReferences]sight
 	// wall is its wall clock minus this node's reference clock, and is somewhere in walls.
@@ -50,7 +52,10 @@ func (p *peer) reckon(a *answer, x exchange, drift Drift, fine int64) {
 	p.trend.add(trips{sample{x.left, x.arrived - x.left}, sample{x.returned, x.answered - x.returned}}, drift)
 	bounds := p.bounds(x.returned, drift)
 	p.direct, p.sights = clamp(p.trend.at(x.returned), bounds), a.Sights
-	p.probes, p.ignored = p.probes+1, a.Ignored
+	p.ignored = a.Ignored
+	if p.probes == 0 || x.left-p.countedAt >= int64(probeEvery) {
+		p.probes, p.countedAt = p.probes+1, x.left
+	}
 	if a.HasFloor {
 		// After a stall the estimate may be too high, and floors would then raise one another.
 		p.floor = floor{a.Floor + min(p.direct, bounds.Lo+fine), a.FloorAt - p.direct, true}

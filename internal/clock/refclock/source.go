@@ -20,12 +20,14 @@ type Source struct {
 	Step, StepAt time.Duration
 	// Freeze is how long both clocks stand still from FreezeAt on.
 	Freeze, FreezeAt time.Duration
+	// Nearest is the least distance at which any other node counts.
+	Nearest Distance
 
 	// base makes the reference clock read like wall time, so that offsets from it are small.
 	base int64
 }
 
-// ParseSource reads a list such as "offset=8h,drift=0.01,step=1s@5s,freeze=2s@10s".
+// ParseSource reads a list such as "offset=8h,drift=0.01,step=1s@5s,freeze=2s@10s,apart".
 func ParseSource(list string) (*Source, error) {
 	s := &Source{}
 	for item := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
@@ -41,8 +43,10 @@ func ParseSource(list string) (*Source, error) {
 			s.Step, s.StepAt, err = parseTimed(value)
 		case "freeze":
 			s.Freeze, s.FreezeAt, err = parseTimed(value)
+		case "apart":
+			s.Nearest = Elsewhere
 		default:
-			return nil, fmt.Errorf("clock fault %q is not offset, drift, step or freeze", item)
+			return nil, fmt.Errorf("clock fault %q is not offset, drift, step, freeze or apart", item)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("clock fault %q: %w", item, err)

@@ -74,9 +74,10 @@ func (n *nodes) start(ctx context.Context, dir string, cores *Cores) error {
 	return n.own.Start(ctx)
 }
 
-// separate makes the nodes dial each other through the network.
+// separate makes the nodes dial each other through the network, and take each other for other machines.
 func (n *nodes) separate() error {
 	for a, from := range n.own.Nodes {
+		from.Args = append(from.Args, "--clock", "apart")
 		for b, to := range n.own.Nodes {
 			if a == b {
 				continue
