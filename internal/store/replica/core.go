@@ -87,6 +87,8 @@ type Core struct {
 type peer struct {
 	boot    uint64
 	heardAt ticks
+	// toldCommit is the commit index of the newest append for it.
+	toldCommit uint64
 	// markedBoot is the boot that its last mark was from.
 	markedBoot uint64
 	// report is its newest answer to this boot, or nil.
@@ -287,7 +289,7 @@ func (c *Core) route(m *pb.Message) {
 	switch to := m.GetTo(); {
 	case to == c.cfg.ID:
 		_ = c.raft.Step(m) // only proposals can fail
-	case to == phantomID || c.repeatsAck(m):
+	case to == phantomID || c.repeatsAck(m) || c.repeatsCommit(m):
 	case m.GetType() == pb.MsgSnap:
 		c.send(to, raftMessage{m})
 		// If it was lost, the next probe is rejected and it is sent again.

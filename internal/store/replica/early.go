@@ -34,6 +34,17 @@ func (c *Core) announceSaved(end position) {
 	}
 }
 
+// repeatsCommit notes an outgoing append, and reports whether it only tells of a new commit which the follower
+// will infer. One with no news is a probe, and must go. If an announcement is lost, the next heartbeat makes up for it.
+func (c *Core) repeatsCommit(m *pb.Message) bool {
+	p, saved := c.peers[m.GetTo()], c.early.saved
+	if m.GetType() != pb.MsgApp || p == nil || m.GetCommit() == p.toldCommit {
+		return false
+	}
+	p.toldCommit = m.GetCommit()
+	return len(m.GetEntries()) == 0 && saved.term == m.GetTerm() && m.GetCommit() <= min(saved.index, m.GetIndex()) && c.state.members.votes(m.GetTo())
+}
+
 func (s leaderSaved) deliver(c *Core, from uint64) {
 	if c.raft != nil && from == c.leader && s.term == c.state.term && c.early.saved.before(position(s)) {
 		c.early.saved = position(s)
