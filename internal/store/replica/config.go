@@ -82,7 +82,7 @@ type Config struct {
 	Name   func(id uint64) string
 	Logger *slog.Logger
 
-	// ElectionTimeout is how long a leader may be silent. Default 120 ms.
+	// ElectionTimeout is how long a leader may be silent, or half that if it has been punctual. Default 120 ms.
 	ElectionTimeout time.Duration
 	// SegmentBytes is the size of a log file, the unit of dropping. Default 64 MiB.
 	SegmentBytes int64

@@ -179,6 +179,8 @@ func (c *Core) heard(id, boot uint64) {
 	}
 	if p.boot != boot {
 		c.ask(id)
+	} else {
+		c.noteSilence(id, c.now-p.heardAt)
 	}
 	p.boot, p.heardAt = boot, c.now
 }

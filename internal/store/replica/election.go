@@ -24,6 +24,7 @@ type election struct {
 	ackedAt ticks
 	// roundTrip is how far the other members are said to be.
 	roundTrip ticks
+	lapses    lapses
 }
 
 const maxDoublings = 4
@@ -50,7 +51,8 @@ func (c *Core) tickElection() {
 			c.raft.Tick()
 		}
 	case c.leader != 0:
-		if c.now-e.leaderAt >= c.timeout() {
+		if c.now-e.leaderAt >= c.patience() {
+			e.lapses.suspect = c.leader
 			c.suspectLeader()
 		}
 	case c.writer.savingState():
