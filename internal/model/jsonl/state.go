@@ -99,6 +99,17 @@ func ParseState(text []byte) (s event.State, err error) {
 type shapeColumns struct {
 	shape   string
 	columns []event.Column
+	// keys has the text that comes before each value.
+	keys []string
+}
+
+func newShapeColumns(shape string) *shapeColumns {
+	s, before := &shapeColumns{shape: shape}, ""
+	s.columns, _ = event.Columns(shape) // a State is well formed
+	for _, c := range s.columns {
+		s.keys, before = append(s.keys, string(AppendString([]byte(before), c.Name))+":"), ","
+	}
+	return s
 }
 
 // lastShape saves parsing the shape, as most states share one.
@@ -108,15 +119,14 @@ var lastShape atomic.Pointer[shapeColumns]
 func AppendState(b []byte, s event.State) []byte {
 	known := lastShape.Load()
 	if known == nil || known.shape != s.Shape {
-		columns, _ := event.Columns(s.Shape) // a State is well formed
-		known = &shapeColumns{s.Shape, columns}
+		known = newShapeColumns(s.Shape)
 		lastShape.Store(known)
 	}
 	b = append(b, '{')
 	values := s.Values
-	for _, c := range known.columns {
+	for i, c := range known.columns {
 		n := event.ValueSize(c.Kind, values)
-		b = append(AppendString(comma(b), c.Name), ':')
+		b = append(b, known.keys[i]...)
 		b, values = appendValue(b, event.ReadValue(c.Kind, values[:n])), values[n:]
 	}
 	return append(b, '}')

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strconv"
@@ -68,6 +69,17 @@ func eightDigits(n uint32) uint64 {
 	halves := uint64(n/1e4) | uint64(n%1e4)<<32
 	hundreds := halves * 10486 >> 20 & 0x0000007f0000007f
 	return splitTens(hundreds|(halves-hundreds*100)<<16, 0x000f000f000f000f) | zeros
+}
+
+// appendDigits is strconv.AppendUint, eight digits at a time.
+func appendDigits(b []byte, n uint64) []byte {
+	if n >= 1e8 {
+		return binary.LittleEndian.AppendUint64(appendDigits(b, n/1e8), eightDigits(uint32(n%1e8)))
+	}
+	digits := eightDigits(uint32(n))
+	leading := min(bits.TrailingZeros64(digits^zeros)/8, 7)
+	b = binary.LittleEndian.AppendUint64(b, digits>>(8*leading))
+	return b[:len(b)-leading]
 }
 
 // FormatTime is AppendTime as a string.

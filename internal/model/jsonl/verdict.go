@@ -80,8 +80,8 @@ func appendWord(b []byte, prefix, word string) []byte {
 
 func appendInterval(b []byte, in *verdict.Interval) []byte {
 	b = AppendString(append(b, `{"process":`...), in.Process)
-	b = strconv.AppendUint(append(b, `,"incarnation":`...), in.Incarnation, 10)
-	b = strconv.AppendUint(append(b, `,"seq":`...), in.Seq, 10)
+	b = appendDigits(append(b, `,"incarnation":`...), in.Incarnation)
+	b = appendDigits(append(b, `,"seq":`...), in.Seq)
 	if b = appendTimeField(b, `,"start":"`, in.Start); in.Open {
 		b = append(b, `,"end":null`...)
 	} else {

@@ -13,7 +13,7 @@ const batchVersion = 1
 // version byte, each has its ordinal, its record, and its slot if that is new.
 // The zero value is empty.
 type Batch struct {
-	b, body []byte
+	b       []byte
 	slots   []*slot
 	numbers map[*verdict.Predicate]int
 	// ordinal and from are the previous verdict's, which the next is coded against.
@@ -31,12 +31,11 @@ func (b *Batch) Add(ordinal uint64, v *verdict.Verdict) {
 		number = len(b.slots)
 		b.slots, b.numbers[v.Predicate] = append(b.slots, newSlot(v)), number
 	}
-	rec := record{slot: uint64(number)}
-	rec.body, rec.head = appendBody(b.body[:0], v, b.slots[number], b.from)
-	if b.b = rec.append(varint.AppendUints(b.Bytes(), ordinal-b.ordinal)); !known {
+	b.b = appendRecord(varint.AppendUints(b.Bytes(), ordinal-b.ordinal), v, kindOf(v), number, b.slots[number], b.from)
+	if !known {
 		b.b = b.slots[number].append(b.b)
 	}
-	b.body, b.ordinal, b.from = rec.body, ordinal, v.From
+	b.ordinal, b.from = ordinal, v.From
 }
 
 // Bytes returns the batch so far.

@@ -2,6 +2,8 @@ package verdictlog
 
 import (
 	"encoding/binary"
+	"math"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -87,42 +89,53 @@ func (rec record) kind() kind {
 	return kind(rec.head & headKind)
 }
 
-// appendBody returns the record's head too.
-func appendBody(b []byte, v *verdict.Verdict, s *slot, base int64) ([]byte, byte) {
-	b = binary.AppendVarint(b, v.From-base)
+// appendRecord writes a verdict of kind k, which uses the slot with that number.
+func appendRecord(b []byte, v *verdict.Verdict, k kind, number int, s *slot, base int64) []byte {
+	head := byte(k&headKind) | varint.Bit(k >= firstEstimated, headEstimated) | varint.Bit(hasMargins(v, k), headMargins) |
+		varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
+		varint.Bit(v.To != 0, headTo) | varint.Bit(v.Message != "", headMessage)
+	// One byte nearly always holds the body's length.
+	b = append(varint.Put(append(b, head), uint64(number)), 0)
+	start := len(b)
+	b = appendBody(b, v, k, s, base)
+	if size := len(b) - start; size > math.MaxInt8 {
+		return slices.Replace(b, start-1, start, binary.AppendUvarint(nil, uint64(size))...)
+	}
+	b[start-1] = byte(len(b) - start)
+	return b
+}
+
+func hasMargins(v *verdict.Verdict, k kind) bool {
+	return k >= firstEstimated && v.Margins != verdict.Margins{}
+}
+
+func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byte {
+	b = varint.PutInt(b, v.From-base)
 	if v.To != 0 {
-		b = binary.AppendVarint(b, v.To-v.From)
+		b = varint.PutInt(b, v.To-v.From)
 	}
 	if v.Message != "" {
 		b = varint.AppendBytes(b, v.Message)
 	}
-	k := kindOf(v)
 	if k >= firstEstimated {
-		b = binary.AppendVarint(b, v.Overlap)
+		b = varint.PutInt(b, v.Overlap)
 	}
-	hasMargins := k >= firstEstimated && v.Margins != verdict.Margins{}
-	if hasMargins {
-		b = varint.AppendUints(b, uint64(v.Margins.Below), uint64(v.Margins.Above))
+	if hasMargins(v, k) {
+		b = varint.Put(varint.Put(b, uint64(v.Margins.Below)), uint64(v.Margins.Above))
 	}
 	for i := range v.Intervals {
 		in := &v.Intervals[i]
 		flags := varint.Bit(in.Open, intervalOpen) | varint.Bit(in.State.Shape != s.parties[i].shape, intervalShape)
-		b = varint.AppendUints(b, uint64(len(in.State.Values))<<intervalBits|uint64(flags), in.Seq)
-		b = binary.AppendVarint(append(b, in.State.Values...), in.Start-v.From)
+		b = varint.Put(binary.AppendUvarint(b, uint64(len(in.State.Values))<<intervalBits|uint64(flags)), in.Seq)
+		b = varint.PutInt(append(b, in.State.Values...), in.Start-v.From)
 		if !in.Open {
-			b = binary.AppendVarint(b, in.End-in.Start)
+			b = varint.PutInt(b, in.End-in.Start)
 		}
 		if flags&intervalShape != 0 {
 			b = varint.AppendBytes(b, in.State.Shape)
 		}
 	}
-	return b, byte(k&headKind) | varint.Bit(k >= firstEstimated, headEstimated) | varint.Bit(hasMargins, headMargins) |
-		varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
-		varint.Bit(v.To != 0, headTo) | varint.Bit(v.Message != "", headMessage)
-}
-
-func (rec record) append(b []byte) []byte {
-	return varint.AppendBytes(binary.AppendUvarint(append(b, rec.head), rec.slot), rec.body)
+	return b
 }
 
 func readRecord(r *varint.Reader) record { return record{r.Byte(), r.Uint(), r.Bytes()} }

@@ -6,6 +6,7 @@ import (
 	"time"
 	"unique"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
@@ -18,6 +19,8 @@ type slot struct {
 	parties   []party
 	// since is the ordinal of its first verdict after the newest Mark, or a later one.
 	since atomic.Uint64
+	// pair holds the parties if they fit, so that a reader fetches the slot in one piece.
+	pair [2]party
 }
 
 type party struct {
@@ -25,8 +28,14 @@ type party struct {
 	shape       string
 }
 
+func emptySlot(p *verdict.Predicate, parties int) *slot {
+	s := &slot{predicate: p}
+	s.parties = append(s.pair[:0], make([]party, parties)...)
+	return s
+}
+
 func newSlot(v *verdict.Verdict) *slot {
-	s := &slot{predicate: v.Predicate, parties: make([]party, len(v.Intervals))}
+	s := emptySlot(v.Predicate, len(v.Intervals))
 	for i, in := range v.Intervals {
 		s.parties[i] = party{in.Incarnation, in.State.Shape}
 	}
@@ -75,7 +84,7 @@ func readSlot(r *varint.Reader) *slot {
 	for i := range p.Processes {
 		p.Processes[i] = shared()
 	}
-	s := &slot{predicate: p, parties: make([]party, r.Count())}
+	s := emptySlot(p, r.Count())
 	for i := range s.parties {
 		s.parties[i] = party{r.Uint(), shared()}
 	}
@@ -95,38 +104,50 @@ type table struct {
 	free     []int
 	recycles bool
 	// current is by predicate ID.
-	current map[uint32]*usage
+	current map[uint32]usage
+	// recent has copies of those, by the low bits of the ID. Verdicts come in about that order, so the processor fetches ahead.
+	recent []usage
 	// stored holds the number and form of every slot.
 	stored  *spool.Blob
 	encoded []byte
 	counters
 }
 
+// The length of table.recent follows that of the slots, between these.
+const leastRecent, mostRecent = 1 << 6, 1 << 16
+
 // usage is a predicate's newest slot.
 type usage struct {
 	// predicate is the detector's own pointer, which is quick to compare.
 	predicate *verdict.Predicate
+	slot      *slot
 	counts    *tally
 	number    int
 }
 
-// use finds or makes the slot for a verdict, and counts the verdict.
-func (t *table) use(v *verdict.Verdict, ordinal uint64) (number int, isNew bool) {
-	u := t.current[v.ID]
-	isNew = u == nil || !samePredicate(u.predicate, v.Predicate) || len(v.Intervals) > 0 && !t.slots[u.number].cites(v.Intervals)
-	if isNew {
-		t.add(t.takeNumber(), newSlot(v))
-		u = t.current[v.ID]
-	}
-	if isNew || t.lastUsed[u.number] <= t.marked {
-		t.slots[u.number].since.Store(ordinal)
-	}
-	if t.lastUsed[u.number] = ordinal; u.predicate != v.Predicate {
+// use finds or makes the slot for a verdict.
+func (t *table) use(v *verdict.Verdict, ordinal uint64) (u *usage, isNew bool) {
+	if u = t.recentAt(v.ID); u.predicate != v.Predicate {
+		*u = t.current[v.ID]
+		isNew = u.slot == nil || !samePredicate(u.predicate, v.Predicate)
 		u.predicate = v.Predicate
 	}
-	u.counts[kindOf(v)].Add(1)
-	return u.number, isNew
+	isNew = isNew || len(v.Intervals) > 0 && !u.slot.cites(v.Intervals)
+	if isNew {
+		t.add(t.takeNumber(), newSlot(v))
+		u = t.recentAt(v.ID)
+		*u = t.current[v.ID]
+	}
+	if isNew || t.lastUsed[u.number] <= t.marked {
+		u.slot.since.Store(ordinal)
+	}
+	// A violation mostly follows its predicate's clear span at once.
+	prefetch.Object(u.slot)
+	t.lastUsed[u.number] = ordinal
+	return u, isNew
 }
+
+func (t *table) recentAt(id uint32) *usage { return &t.recent[id&uint32(len(t.recent)-1)] }
 
 func (t *table) takeNumber() (number int) {
 	if len(t.free) > 0 {
@@ -163,8 +184,13 @@ func (t *table) add(number int, s *slot) {
 func (t *table) set(number int, s *slot) {
 	if old := t.slots[number]; old != nil {
 		delete(t.current, old.predicate.ID)
+		*t.recentAt(old.predicate.ID) = usage{}
 	}
-	t.slots[number], t.current[s.predicate.ID] = s, &usage{s.predicate, t.tally(s.predicate.Rule), number}
+	if len(t.recent) < min(len(t.slots), mostRecent) {
+		t.recent = make([]usage, 2*len(t.recent))
+	}
+	*t.recentAt(s.predicate.ID) = usage{}
+	t.slots[number], t.current[s.predicate.ID] = s, usage{s.predicate, s, t.tally(s.predicate.Rule), number}
 }
 
 // expire drops the slots that only verdicts up to that ordinal use.
@@ -176,8 +202,9 @@ func (t *table) expire(ordinal uint64) {
 	if !dead {
 		return
 	}
-	t.slots, t.current = make([]*slot, len(old)), map[uint32]*usage{}
+	t.slots, t.current = make([]*slot, len(old)), map[uint32]usage{}
 	t.stored.Reset()
+	clear(t.recent)
 	for number, s := range old {
 		if s != nil && t.lastUsed[number] > ordinal {
 			t.add(number, s)
@@ -196,7 +223,8 @@ func (t *table) append(b []byte, last uint64) []byte {
 
 func (t *table) read(s *spool.Spool, r *varint.Reader, last uint64) (err error) {
 	n := r.Count()
-	t.slots, t.lastUsed, t.current = make([]*slot, n), make([]uint64, n), map[uint32]*usage{}
+	t.slots, t.lastUsed, t.current = make([]*slot, n), make([]uint64, n), map[uint32]usage{}
+	t.recent = make([]usage, leastRecent)
 	for i := range n {
 		t.lastUsed[i] = last - r.Uint()
 	}
