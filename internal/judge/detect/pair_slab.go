@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"github.com/skewmon/skewmon/internal/judge/slab"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -25,9 +26,7 @@ func (p *pair) skip(h *worker, c *cursor) int {
 		}
 	}
 	if !blind && !s.Joined() {
-		f := p.filter()
-		f.Stormy = p.fold != nil || h.stormAt(p.rule, p.at)
-		h.work += s.Join(f)
+		p.joinSlab(h)
 	}
 	limit := p.from + longestSpan
 	if p.overdue() {
@@ -60,9 +59,7 @@ func (p *pair) steady() bool {
 // coverSwept decides the time up to the later of the two sides' last swept labels,
 // in which nothing happened.
 func (p *pair) coverSwept(h *worker, a, b int64, agreement track.Agreement) {
-	if p.last = 1; a > b {
-		p.last = 0
-	}
+	p.last = laterSide(a, b)
 	// Spans stay short, except across a long pause or a clock's leap.
 	for full, end := max(p.from+longestSpan, p.at), min(max(a, b), p.at+event.KeyTime); full < end; full += longestSpan {
 		p.cover(h, &p.current, agreement == track.Confirmed, full)
@@ -70,10 +67,27 @@ func (p *pair) coverSwept(h *worker, a, b int64, agreement track.Agreement) {
 	p.cover(h, &p.current, agreement == track.Confirmed, max(a, b))
 }
 
+// laterSide returns the side that is swept last, given a label of each.
+func laterSide(a, b int64) uint8 {
+	if a > b {
+		return 0
+	}
+	return 1
+}
+
 // openSlab picks the next slab, and reports whether there is one.
 func (p *pair) openSlab(h *worker) bool {
+	const unitEvents = 16
 	r := p.rule
-	work, ok := h.slab.Open(p.track[0].Ready(p.next[0]), p.track[1].Ready(p.next[1]), &r.matcher, p.until, r.epsilon, r.refute)
-	h.work += work
-	return ok
+	if !h.slab.Open(&p.track, &p.next, slab.Terms{By: &r.matcher, Epsilon: r.epsilon, Refute: r.refute}, p.until) {
+		return false
+	}
+	h.work += h.slab.Events() / unitEvents
+	return true
+}
+
+func (p *pair) joinSlab(h *worker) {
+	f := p.filter()
+	f.Stormy = p.mayFold(h)
+	h.work += h.slab.Join(f)
 }

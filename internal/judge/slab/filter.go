@@ -28,18 +28,20 @@ func (f Filter) PlainlyBefore(s int, end, opening track.At, direct bool) bool {
 	return f.Chains != nil && f.Chains[s].Orders(end, opening) || direct && track.Heard(end, opening)
 }
 
-// siftAll sifts a tile's candidates. Where bounds are wide, a direct message settles nine in ten.
-func (s *Slab) siftAll(t *tile, near []candidate) {
-	s.work += len(near) / 4
-	if len(near) > 0 && !s.opened {
-		s.openInboxes()
+// siftAll sifts what narrow has kept. Where bounds are wide, a direct message settles nine in ten.
+func (s *Slab) siftAll(near []link, filed, probes *stretch, shift, from int) {
+	if s.sifted == 0 {
+		s.measured = filed.outline.Measured() && probes.outline.Measured()
+		filed.opened, probes.opened = false, false
 	}
-	for _, c := range near {
-		at := [2]int{t.first[0] + int(c.filed()), t.first[1] + int(c.probe())}
+	s.sifted += len(near)
+	sides := [2]*stretch{filed, probes}
+	for _, hit := range near {
+		at := [2]int{hit.offset() - shift, hit.probe() + from}
 		// Which side comes first is random, and an index costs less than a branch.
-		first := uint64(int64(t.sides[1].side)-1+t.sides[1].keys[at[1]].Since(s.index.filed[c.filed()])) >> 63
-		earlier, y, later, opening := t.sides[first], at[first], t.sides[first^1], at[first^1]
-		if opening >= later.next && !later.hasHeard(opening, earlier, y+1) {
+		first := uint64(int64(probes.side)-1+probes.keys[at[1]].Since(filed.keys[at[0]])) >> 63
+		earlier, y, later, opening := sides[first], at[first], sides[first^1], at[first^1]
+		if opening >= later.next && (!s.measured || !later.hasHeard(opening, earlier, y+1)) {
 			s.sift(earlier, y, later, opening)
 		}
 	}
@@ -66,7 +68,7 @@ func (s *Slab) sift(earlier *stretch, y int, later *stretch, opening int) {
 		return
 	}
 	// Labels are only as good as the bounds, so the later one may really have come first.
-	if !earlier.opens(y) || !earlier.hasHeard(y, later, opening+1) {
+	if !s.measured || !earlier.opens(y) || !earlier.hasHeard(y, later, opening+1) {
 		s.stops = append(s.stops, stopAt(later, opening, earlier, y))
 	}
 }
@@ -78,19 +80,15 @@ func (s *stretch) sweptBefore(i int, other *stretch, j int) bool {
 
 func (s *stretch) opens(i int) bool { return i < len(s.keys) && s.keys[i].Opens() }
 
-// openInboxes leaves them empty unless the stamps can be taken on trust.
-func (s *Slab) openInboxes() {
-	a, b := &s.sides[0], &s.sides[1]
-	if s.opened, s.measured = true, a.outline.Measured() && b.outline.Measured(); s.measured {
-		a.inbox.Open(a.newest, b.newest, a.base)
-		b.inbox.Open(b.newest, a.newest, b.base)
-	} else {
-		a.inbox, b.inbox = track.Inbox{}, track.Inbox{}
-	}
-}
-
 // hasHeard reports whether the other side's event j opens an interval, and a message from then or after
-// came straight to this side by its event i. That orders them whatever the clocks say.
+// came straight to this side by its event i. That orders them whatever the clocks say. It takes stamps on trust.
 func (s *stretch) hasHeard(i int, other *stretch, j int) bool {
-	return other.opens(j) && s.inbox.Has(i, other.seq+uint64(j))
+	if !other.opens(j) {
+		return false
+	}
+	if !s.opened {
+		s.opened = true
+		s.inbox.Open(s.newest, other.newest, s.base)
+	}
+	return s.inbox.Has(i, track.At{Chunk: other.newest, Index: j - other.first}.Seq())
 }

@@ -1,66 +1,91 @@
 package slab
 
 import (
-	"math"
-
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 const (
-	// A tile has up to tileFiled and tileProbes events, so that a byte is an index that needs no check,
-	// and up to tilePairs pairs of them.
-	tileFiled, tileProbes = 64, 255
-	tilePairs             = 2048
+	// An index has room for indexRoom consecutive events, and takes up to mostProbes at once.
+	indexRoom, mostProbes = 1 << 12, 1<<8 - 1
+	// mostHits bounds the pairs of equal class that one pass may find.
+	mostHits = 2048
 
 	never = uint16(rules.Never)
 )
 
-// classIndex finds the events of equal class and near time in a tile: a few of each side.
-// Which those are comes at random, so each stage lists what is left without a branch.
+// classIndex chains some consecutive events of one process by class. It is only a cache: a join
+// finds the same whatever an earlier one has left in it.
+// Which probes hit comes at random, so each stage lists what is left without a branch.
 type classIndex struct {
-	// filed holds one side's keys, and one more, which is when the last is over.
-	filed [1 << 8]track.Key
-	// last and before chain a class's filed events, newest first. A link is an index plus
-	// base. Lower ones are left from earlier tiles, which spares clearing them.
-	last   [1 << 12]uint16
-	before [1 << 8]uint16
-	base   uint16
-	hits   [2 * tilePairs]candidate
-	near   [2 * tilePairs]candidate
+	of *track.Track
+	by *track.Classifier
+	// It holds the events at the offsets from up to to, which count from position origin.
+	origin   uint64
+	from, to int
+	// Links below base are left from earlier uses, which spares clearing them.
+	base   link
+	last   [1 << 11]link
+	before [indexRoom]link
 }
 
-// candidate is a link to a filed event, above the index of a probe.
-type candidate uint32
+// link is a base plus a multiple of linkStep, which is an offset. In a hit, the low byte is the index of a probe.
+type link uint32
 
-func (c candidate) filed() uint8 { return uint8(c >> 8) }
+const linkStep = 1 << 8
 
-func (c candidate) probe() uint8 { return uint8(c) }
+func (l link) offset() int { return int(l / linkStep % indexRoom) }
 
-func (x *classIndex) slot(k track.Key) *uint16 { return &x.last[k.Class()%uint16(len(x.last))] }
+func (l link) probe() int { return int(l % linkStep) }
 
-// file indexes the first n keys. A side's newest event stands for all that follows, and no other in a slab is later.
-func (x *classIndex) file(keys []track.Key, n int) {
-	const step = 1 << 8
-	if x.base > math.MaxUint16-2*step {
-		x.last, x.base = [len(x.last)]uint16{}, 0
+// hitList has room for the links that one pass may find, and for those that it finds before it gives up.
+type hitList [2 * mostHits]link
+
+func (x *classIndex) slot(k track.Key) *link { return &x.last[k.Class()%uint16(len(x.last))] }
+
+// carry is what a link in use must be added to, to reach 1<<32.
+func (x *classIndex) carry() uint64 { return 1<<32 - uint64(x.base) }
+
+// restart empties the index, and leaves room on both sides of the events of a stretch from i up to j.
+func (x *classIndex) restart(s *stretch, by *track.Classifier, i, j int) {
+	if x.base += indexRoom * linkStep; x.base == 0 {
+		x.last, x.base = [len(x.last)]link{}, indexRoom*linkStep
 	}
-	x.base += step
-	link := x.base
-	for _, k := range keys[:n] {
+	x.from = (indexRoom - (j - i)) >> 1
+	x.of, x.by, x.origin, x.to = s.track, by, s.base+uint64(i-x.from), x.from
+}
+
+// include makes the index hold at least the events of a stretch from i up to j.
+func (x *classIndex) include(s *stretch, by *track.Classifier, i, j int) {
+	shift := int(s.base - x.origin)
+	if from, to := i+shift, j+shift; x.of != s.track || x.by != by || from > x.to || to < x.from || from < 0 || to > indexRoom {
+		x.restart(s, by, i, j)
+		shift = x.from - i
+	} else if from < x.from {
+		x.file(s.keys[i:x.from-shift], from)
+		x.from = from
+	}
+	if to := j + shift; to > x.to {
+		x.file(s.keys[x.to-shift:j], x.to)
+		x.to = to
+	}
+}
+
+// file adds keys, of which the first has the given offset.
+func (x *classIndex) file(keys []track.Key, offset int) {
+	first := x.base + link(offset)*linkStep
+	next, before := first, x.before[offset:][:len(keys)]
+	for i, k := range keys {
 		slot := x.slot(k)
-		x.filed[uint8(link)] = k
-		x.before[uint8(link)] = *slot
-		*slot = link
-		link++
+		before[i], *slot = *slot, next
+		next += linkStep
 	}
-	x.filed[uint8(link)] = keys[min(n, len(keys)-1)]
 	// The states of class never can match nothing.
-	for link := &x.last[never]; *link >= x.base; {
-		if i := uint8(*link); x.filed[i].Class() == never {
-			*link = x.before[i]
+	for l := &x.last[never]; *l-first < next-first; {
+		if i := l.offset() - offset; keys[i].Class() == never {
+			*l = before[i]
 		} else {
-			link = &x.before[i]
+			l = &before[i]
 		}
 	}
 }
@@ -68,30 +93,27 @@ func (x *classIndex) file(keys []track.Key, n int) {
 // probe lists the keys for which an event is filed in the class aside from their own.
 //
 //go:noinline
-func (x *classIndex) probe(keys []track.Key, aside track.Key) (hits uint64) {
-	over := 1<<24 - uint64(x.base)<<8
+func (x *classIndex) probe(hits *hitList, keys []track.Key, aside track.Key, carry uint64) (n uint64) {
+	_, _ = x.last[0], hits[0]
 	for j, k := range keys {
-		c := uint64(*x.slot(k + aside))<<8 + uint64(j)
-		x.hits[uint8(hits)] = candidate(c)
-		hits += (c + over) >> 24
+		hit := *x.slot(k + aside) + link(j)
+		hits[uint8(n)] = hit
+		n += (uint64(hit) + carry) >> 32
 	}
-	return hits
+	return n
 }
 
-// narrow follows the hits' chains, and returns the pairs in which neither event begins more than its lead
-// after the other is over.
-func (x *classIndex) narrow(hits uint64, probes []track.Key, filedLead, probeLead int64) []candidate {
-	const room = uint64(len(x.hits))
-	var near uint64
-	below, a, b := uint64(x.base)-1, track.KeyAt(filedLead+1), track.KeyAt(probeLead+1)
-	for k := uint64(0); k < hits; k++ {
-		c := x.hits[k%room]
-		i, j := c.filed(), int(c.probe())
-		link := uint64(x.before[i])
-		x.hits[hits%room] = candidate(link<<8) | candidate(j)
-		hits += (below - link) >> 63
-		x.near[near%room] = c
-		near += uint64((x.filed[i]-probes[min(j+1, len(probes)-1)]-a)&(probes[j]-x.filed[i+1]-b)) >> 63
+// follow adds the rest of the chains of n hits. It gives up once it has over mostHits.
+//
+//go:noinline
+func (x *classIndex) follow(hits *hitList, n, carry uint64) uint64 {
+	const room = uint64(len(hits))
+	_, _ = x.last[0], hits[0]
+	for k := uint64(0); k < n && k < mostHits; k++ {
+		hit := hits[k]
+		next := x.before[hit.offset()] + hit%linkStep
+		hits[n%room] = next
+		n += (uint64(next) + carry) >> 32
 	}
-	return x.near[:near]
+	return n
 }

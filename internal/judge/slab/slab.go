@@ -15,9 +15,16 @@ const (
 	slabStops = 64
 )
 
+// Terms are what a slab needs to know of its rule.
+type Terms struct {
+	By      *track.Classifier
+	Epsilon int64
+	Refute  bool
+}
+
 // Slab is a stretch of each side in which the clocks are good and the states are known.
 type Slab struct {
-	sides     [2]stretch
+	terms     Terms
 	agreement track.Agreement
 	// Its new events are those before label horizon.
 	horizon int64
@@ -25,12 +32,17 @@ type Slab struct {
 	// those that can only be unlikely violations are listed apart.
 	joined          bool
 	stops, unlikely stops
-	// opened says that the sides' inboxes are, and measured that both come from the SDK.
-	opened, measured bool
-	// These belong to the join that is under way.
-	filter Filter
-	work   int
-	index  classIndex
+	// These belong to the join that is under way. measured says that both sides come from the SDK.
+	filter   Filter
+	sifted   int
+	measured bool
+	sides    [2]stretch
+
+	// These only make later joins quicker. dense says that the last long one had many hits.
+	dense bool
+	hubs  []*classIndex
+	index classIndex
+	hits  hitList
 }
 
 // endAt ends the slab before a label, if that leaves each side something to sweep.
@@ -45,8 +57,7 @@ func (s *Slab) endAt(label int64) bool {
 
 func (s *Slab) cut(label int64) {
 	s.horizon = label
-	s.sides[0].cut(label)
-	s.sides[1].cut(label)
+	s.sides[0].end, s.sides[1].end = s.sides[0].seek(label), s.sides[1].seek(label)
 }
 
 // Follow moves the slab on to each side's next event, and reports whether any of it is left.
@@ -70,58 +81,94 @@ func (s *Slab) Holds(positions *[2]uint64) bool {
 	return a.next <= i && i <= min(a.end, len(a.keys)-1) && b.next <= j && j <= min(b.end, len(b.keys)-1)
 }
 
-// Open makes s the slab that begins at events x and y, and ends by label until. It reports whether there is one.
-func (s *Slab) Open(x, y track.At, by *track.Classifier, until, epsilon int64, refute bool) (work int, ok bool) {
+// Open makes s the slab that begins at two processes' next events, and ends by label until. It reports whether there is one.
+func (s *Slab) Open(tracks *[2]*track.Track, next *[2]uint64, terms Terms, until int64) bool {
 	a, b := &s.sides[0], &s.sides[1]
-	a.side, b.side = 0, 1
-	if !a.open(x, y, by) || !b.open(y, x, by) || !a.outline.Keyed(b.outline) {
-		return work, false
+	s.terms, s.joined, b.side = terms, false, 1
+	if !a.open(tracks[0], next[0], terms.By) || !b.open(tracks[1], next[1], terms.By) {
+		return false
 	}
-	// The side that ends first is swept to its end, if the other has an event after that.
-	fromA, fromB, endA, endB := a.label(a.next), b.label(b.next), a.label(a.end-1), b.label(b.end-1)
-	horizon := min(min(endA, endB)+1, max(endA, endB), until)
-	if a.next+slabEvents < a.end && b.next+slabEvents < b.end {
-		horizon = min(horizon, max(a.label(a.next+slabEvents), b.label(b.next+slabEvents)))
+	if (a.plain|b.plain != 0 || a.next == 0 || b.next == 0) && (!a.findPlain(b, terms.By) || !b.findPlain(a, terms.By)) {
+		return false
 	}
-	if horizon <= min(fromA, fromB) {
-		return work, false
+	if !a.outline.Keyed(b.outline) || !s.findHorizon(until) {
+		return false
 	}
-	if s.cut(horizon); horizon > endA {
-		// The first side wins ties, and may have more events of that label to come.
-		b.cut(endA)
-	}
-	work = (a.end - a.next + b.end - b.next) / 16
-	// Each stretch is widened to the swept events that the other's new ones may overlap.
-	for {
-		a.lead = a.outline.Lead(b.outline, fromA, epsilon, refute)
-		b.lead = b.outline.Lead(a.outline, fromB, epsilon, refute)
-		short := a
-		if a.widen(fromB - b.lead) {
-			if short = b; b.widen(fromA - a.lead) {
-				break
-			}
-		}
-		if !short.reachBack(by) || !a.outline.Keyed(b.outline) {
-			return work, false
+	for short := s.widen(); short != nil; short = s.widen() {
+		if !short.reachBack(&s.sides[1-short.side], s.terms.By) || !a.outline.Keyed(b.outline) {
+			return false
 		}
 	}
-	s.joined, s.agreement = false, agree(a, b, epsilon)
-	return work, s.agreement != track.Skewed
+	agreement, ok := a.outline.Agree(b.outline, s.terms.Epsilon)
+	if !ok {
+		agreement = agreeSingly(a, b, s.terms.Epsilon)
+	}
+	s.agreement = agreement
+	return agreement != track.Skewed
 }
 
-// agree judges every clock of one stretch against every clock of the other.
-func agree(a, b *stretch, epsilon int64) track.Agreement {
-	agreement, ok := a.outline.Agree(b.outline, epsilon)
-	if ok {
-		return agreement
+// findHorizon ends the slab, and reports whether it has any new event.
+func (s *Slab) findHorizon(until int64) bool {
+	a, b := &s.sides[0], &s.sides[1]
+	endA, endB := a.label(len(a.keys)-1), b.label(len(b.keys)-1)
+	if a.next+slabEvents < a.end && b.next+slabEvents < b.end {
+		until = min(until, max(a.label(a.next+slabEvents), b.label(b.next+slabEvents)))
 	}
-	agreement = track.Confirmed
+	// The side that ends first is swept to its end, if the other has an event after that.
+	switch end := min(endA, endB); {
+	case until <= end || endA == endB:
+		s.cut(min(until, end))
+	case endA < endB:
+		// The first side wins ties, and may have more events of that label to come.
+		s.horizon, b.end = end+1, firstFrom(b.keys, b.next, track.KeyAt(end))
+	default:
+		s.horizon, a.end = end+1, firstFrom(a.keys, a.next, track.KeyAt(end+1))
+	}
+	return s.Events() > 0
+}
+
+// widen takes into each stretch the swept events that the other's new ones may overlap. It returns one that is too short for that, or nil.
+func (s *Slab) widen() *stretch {
+	a, b := &s.sides[0], &s.sides[1]
+	fromA, fromB := a.label(a.next), b.label(b.next)
+	leadA, leadB := a.outline.Leads(b.outline, fromA, fromB, s.terms.Epsilon, s.terms.Refute)
+	a.lead, b.lead = track.KeyAt(leadA+1), track.KeyAt(leadB+1)
+	switch {
+	case !a.widen(track.KeyAt(fromB - leadB)):
+		return a
+	case !b.widen(track.KeyAt(fromA - leadA)):
+		return b
+	}
+	return nil
+}
+
+// agreeSingly judges every clock of one stretch against every clock of the other.
+func agreeSingly(a, b *stretch, epsilon int64) track.Agreement {
+	agreement := track.Confirmed
 	for _, x := range a.clocks() {
 		for _, y := range b.clocks() {
 			agreement = max(agreement, track.AgreeRuns(x, y, epsilon))
 		}
 	}
 	return agreement
+}
+
+// Events counts the new ones.
+func (s *Slab) Events() int {
+	return s.sides[0].end - s.sides[0].next + s.sides[1].end - s.sides[1].next
+}
+
+// Horizon is a label above those of all the new events.
+func (s *Slab) Horizon() int64 { return s.horizon }
+
+// End returns where a side stands once all the new events are passed.
+func (s *Slab) End(side int) Progress {
+	x := &s.sides[side]
+	return x.progress(x.end)
+}
+
+func (s *stretch) progress(next int) Progress {
+	return Progress{s.base + uint64(next), s.label(next - 1)}
 }
 
 // Agreement is the worst of any two clocks in the slab, one from each side.
@@ -149,7 +196,7 @@ func (s *Slab) SweepTo(label int64) (_, _ Progress, moved bool) {
 			return Progress{}, Progress{}, false
 		}
 	}
-	return Progress{a.base + uint64(i), a.label(i - 1)}, Progress{b.base + uint64(j), b.label(j - 1)}, true
+	return a.progress(i), b.progress(j), true
 }
 
 // FirstChain returns the label of a side's first new event to which an early chain of messages may lead, or else limit.

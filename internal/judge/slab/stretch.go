@@ -2,7 +2,6 @@ package slab
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
@@ -10,22 +9,20 @@ import (
 // stretch is the part of one side that a slab looks at. The events from start to next
 // are swept, but may overlap new ones. Those up to end are new.
 type stretch struct {
+	track *track.Track
 	// keys has one for each event that is ready. Those from index first on are in chunk newest.
 	keys    []track.Key
 	newest  *track.Chunk
 	outline *track.Outline
-	// beside is the other side's newest chunk.
-	beside *track.Chunk
-	// near is any label of theirs.
-	near int64
-	// base and seq are the position and number of the first key, and plain the index from which no event is odd.
-	base, seq                            uint64
+	// base is the position of the first key, and plain the index from which no event is odd.
+	base                                 uint64
 	side, plain, first, start, next, end int
-	// lead is the most by which a start on this side can follow an end on the other.
-	lead int64
-	// inbox has the other side's stamps.
-	inbox track.Inbox
-	// If it reaches into older chunks, which come newest first, room and merged hold the keys and outline of all.
+	// lead is the least difference of keys by which a start on this side cannot follow an end on the other.
+	lead track.Key
+	// inbox has the other side's stamps, once it is opened.
+	opened bool
+	inbox  track.Inbox
+	// If it reaches into older chunks, which come newest first, the end of room holds the keys of all, and merged their outline.
 	older  []*track.Chunk
 	room   []track.Key
 	merged track.Outline
@@ -40,84 +37,87 @@ func (s *stretch) at(i int) track.At {
 	return track.At{Chunk: c, Index: int(pos - c.Base())}
 }
 
-func (s *stretch) label(i int) int64 { return s.keys[i].Label(s.near) }
+func (s *stretch) label(i int) int64 { return s.keys[i].Label(s.outline.Labels.Lo) }
 
 // has reports whether a position is that of one of its new events.
 func (s *stretch) has(pos uint64) bool {
 	return s.base+uint64(s.next) <= pos && pos < s.base+uint64(s.end)
 }
 
-// open makes the stretch the chunk of a side's next event, and reports whether that follows a plain one.
-func (s *stretch) open(next, other track.At, by *track.Classifier) bool {
-	c := next.Chunk
-	if c == nil || !other.OK() {
+// open makes the stretch the chunk of a side's next event, if that is ready.
+func (s *stretch) open(t *track.Track, next uint64, by *track.Classifier) bool {
+	c, keys, plain := t.ReadyKeys(next, by)
+	if c == nil {
 		return false
 	}
-	keys, plain := c.KeysBeside(by, other.Chunk)
-	s.keys = keys[:c.Ready()]
-	s.newest, s.beside = c, other.Chunk
-	s.outline = &c.Outline
-	s.near, s.base, s.seq = c.Outline.Labels.Lo, c.Base(), next.Seq()-uint64(next.Index)
-	s.plain, s.first, s.next, s.end = plain, 0, next.Index, len(s.keys)
-	return (s.next > 0 || s.reachBack(by)) && s.plain < s.next
+	s.track, s.keys, s.newest, s.outline = t, keys, c, &c.Outline
+	s.base, s.plain, s.first, s.next, s.end = c.Base(), plain, 0, int(next-c.Base()), len(keys)
+	return true
+}
+
+// findPlain is for a chunk that has odd events, or begins with the next. It reports whether that one follows a plain event.
+func (s *stretch) findPlain(other *stretch, by *track.Classifier) bool {
+	_, s.plain = s.newest.KeysBeside(by, other.newest)
+	return (s.next > 0 || s.reachBack(other, by)) && s.plain < s.next
 }
 
 // reachBack adds some events from before the first, and reports whether they continue
 // plainly into the stretch.
-func (s *stretch) reachBack(by *track.Classifier) bool {
+func (s *stretch) reachBack(other *stretch, by *track.Classifier) bool {
 	const least, mostChunks = 32, 7
 	last := s.at(0).Prev()
 	if s.plain > 0 || !last.OK() || s.first > 0 && len(s.older) == mostChunks {
 		return false
 	}
+	keys, plain := last.Chunk.KeysBeside(by, other.newest)
+	from := max(last.Index+1-max(2*s.next, least), 0)
+	added := last.Index + 1 - from
+	if s.first == 0 || len(s.room) < added+len(s.keys) {
+		s.room = slices.Grow(s.room[:0], added+len(s.keys))
+		s.room = s.room[:cap(s.room)]
+		copy(s.room[len(s.room)-len(s.keys):], s.keys)
+	}
 	if s.first == 0 {
-		s.older, s.room, s.merged, s.outline = s.older[:0], append(s.room[:0], s.keys...), *s.outline, &s.merged
+		s.merged = *s.outline
+		s.older, s.outline = s.older[:0], &s.merged
 	}
 	if !slices.Contains(s.older, last.Chunk) {
 		s.older = append(s.older, last.Chunk)
 		s.outline.Prepend(&last.Chunk.Outline)
 	}
-	keys, plain := last.Chunk.KeysBeside(by, s.beside)
-	from := max(last.Index+1-max(2*s.next, least), 0)
-	added := last.Index + 1 - from
-	s.room = slices.Insert(s.room, 0, keys[from:from+added]...)
-	s.keys, s.base, s.seq = s.room, s.base-uint64(added), s.seq-uint64(added)
-	s.plain = max(plain-from, int(max(last.Track().Oldest(), s.base)-s.base))
+	s.keys, s.base = s.room[len(s.room)-len(s.keys)-added:], s.base-uint64(added)
+	copy(s.keys, keys[from:from+added])
+	s.plain = max(plain-from, int(max(s.track.Oldest(), s.base)-s.base))
 	s.first, s.next, s.end = s.first+added, s.next+added, s.end+added
 	return s.plain < added
 }
 
 // seek returns the index of the first new event whose label is not below the given one, or end.
 func (s *stretch) seek(label int64) int {
-	keys, at, i := s.keys[:s.end], track.KeyAt(max(label, s.outline.Labels.Lo)), s.next
-	for i < len(keys) && keys[i].Before(at) {
+	return firstFrom(s.keys[:s.end], s.next, track.KeyAt(max(label, s.outline.Labels.Lo)))
+}
+
+// firstFrom returns the index of the first key from i on that is not before the given one.
+func firstFrom(keys []track.Key, i int, at track.Key) int {
+	const few = 8
+	for n := len(keys) - i; n > few; n -= n >> 1 {
+		i += n >> 1 & int(int64(keys[i+n>>1]-at)>>63)
+	}
+	for uint(i) < uint(len(keys)) && keys[i].Before(at) {
 		i++
 	}
 	return i
 }
 
-// cut moves end back to the first new event whose label is not below the given one.
-func (s *stretch) cut(label int64) {
-	const many = 16
-	keys, at, next, end := s.keys, track.KeyAt(label), s.next, s.end
-	if end > next+many && !keys[end-many].Before(at) {
-		end = next + sort.Search(end-next, func(i int) bool { return !keys[next+i].Before(at) })
-	}
-	for end > next && !keys[end-1].Before(at) {
-		end--
-	}
-	s.end = end
-}
-
-// widen moves start back to a swept event before a label, and reports whether all from there are plain.
-func (s *stretch) widen(label int64) bool {
+// widen moves start back to a swept event before a key, and reports whether all from there are plain.
+func (s *stretch) widen(at track.Key) bool {
 	// Going back too far costs less than testing every event on the way.
-	keys, at, start := s.keys, track.KeyAt(label), s.next-1
+	keys, start := s.keys, s.next-1
 	for !keys[start].Before(at) {
 		if start == s.plain {
 			return false
 		}
-		start = max(start-(s.next-start+3)>>2, s.plain)
+		start = max(start-(s.next-start+7)>>2, s.plain)
 	}
 	s.start = start
 	return true

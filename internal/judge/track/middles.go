@@ -48,16 +48,19 @@ func (m *middles) agree(o *middles, epsilon int64) (agreement Agreement, ok bool
 	}
 	agreement = Declared
 	for i := range m.on[:m.n] {
-		for j := range o.on[:o.n] {
-			switch a, b := &m.on[i], &o.on[j]; {
-			case a.ref != b.ref:
-			case !near(a.middle, b.middle, epsilon):
-				return Declared, false
-			case uint64(a.widest)+uint64(b.widest) <= uint64(epsilon):
-				agreement, ok = Confirmed, true
-			default:
-				ok = true
-			}
+		a, b := &m.on[i], &o.on[i]
+		// Nearly always both have the same references, in the same order.
+		for j := 0; b.ref != a.ref && j < len(o.on); j++ {
+			b = &o.on[j]
+		}
+		switch {
+		case a.ref != b.ref:
+		case !near(a.middle, b.middle, epsilon):
+			return Declared, false
+		case uint64(a.widest)+uint64(b.widest) <= uint64(epsilon):
+			agreement, ok = Confirmed, true
+		default:
+			ok = true
 		}
 	}
 	return agreement, ok

@@ -12,6 +12,12 @@ type Outline struct {
 	Hull
 	// Labels holds the labels that the events were given.
 	Labels event.Range
+	LabelError
+	middles middles
+}
+
+// LabelError says how far the labels of some events may be from their readings, and from when they happened.
+type LabelError struct {
 	// shift holds their readings minus their labels.
 	shift event.Range
 	// On the hull's reference, an event happened between its label less slack.Hi and
@@ -20,7 +26,6 @@ type Outline struct {
 	before int64
 	// narrowest is the least width of any measurement.
 	narrowest uint64
-	middles   middles
 }
 
 func widen(r *event.Range, lo, hi int64) { r.Lo, r.Hi = min(r.Lo, lo), max(r.Hi, hi) }
@@ -29,7 +34,7 @@ func widen(r *event.Range, lo, hi int64) { r.Lo, r.Hi = min(r.Lo, lo), max(r.Hi,
 func (o *Outline) addClock(c *Clock, first bool) {
 	if first {
 		empty := event.Range{Lo: math.MaxInt64, Hi: math.MinInt64}
-		*o = Outline{Hull: HullOf(c), Labels: empty, shift: empty, slack: empty, before: c.earlier, narrowest: math.MaxUint64}
+		*o = Outline{Hull: HullOf(c), Labels: empty, LabelError: LabelError{empty, empty, c.earlier, math.MaxUint64}}
 		o.middles = middlesOf(c)
 	} else {
 		o.Include(c)
@@ -57,6 +62,11 @@ func (o *Outline) Prepend(earlier *Outline) {
 	o.Join(&earlier.Hull)
 	o.middles.join(&earlier.middles)
 	widen(&o.Labels, earlier.Labels.Lo, earlier.Labels.Hi)
+	o.LabelError.Prepend(&earlier.LabelError)
+}
+
+// Prepend makes it hold for some earlier events too.
+func (o *LabelError) Prepend(earlier *LabelError) {
 	widen(&o.shift, earlier.shift.Lo, earlier.shift.Hi)
 	widen(&o.slack, earlier.slack.Lo, earlier.slack.Hi)
 	o.before, o.narrowest = earlier.before, min(o.narrowest, earlier.narrowest)
@@ -83,8 +93,19 @@ func (o *Outline) Keyed(other *Outline) bool {
 // in other, while the two intervals may still overlap or seem to. Bounds count only if
 // refute. The same then holds for all earlier ends, if the start is not before label from.
 func (o *Outline) Lead(other *Outline, from, epsilon int64, refute bool) int64 {
+	return o.LeadOver(&other.LabelError, from, epsilon, refute && o.comparable(&other.Hull))
+}
+
+// Leads is Lead both ways round.
+func (o *Outline) Leads(other *Outline, from, otherFrom, epsilon int64, refute bool) (lead, otherLead int64) {
+	bounded := refute && o.comparable(&other.Hull)
+	return o.LeadOver(&other.LabelError, from, epsilon, bounded), other.LeadOver(&o.LabelError, otherFrom, epsilon, bounded)
+}
+
+// LeadOver is Outline.Lead. With bounded, both have bounds on one reference, and those count.
+func (o *LabelError) LeadOver(other *LabelError, from, epsilon int64, bounded bool) int64 {
 	lead := widest(epsilon, o.narrowest <= uint64(epsilon)) + min(other.shift.Hi-o.shift.Lo, math.MaxInt64/2)
-	if refute && o.comparable(&other.Hull) && other.before < from-o.slack.Hi {
+	if bounded && other.before < from-o.slack.Hi {
 		lead = min(lead, o.slack.Hi-other.slack.Lo)
 	}
 	return max(min(lead, keyRange), 0)
