@@ -1,10 +1,6 @@
 package event
 
-import (
-	"math/bits"
-
-	"github.com/skewmon/skewmon/internal/base/varint"
-)
+import "github.com/skewmon/skewmon/internal/base/varint"
 
 // reader reads the rare parts of a body, from positions that its caller keeps.
 type reader struct {
@@ -46,13 +42,4 @@ func (r *reader) skipValue(k Kind) {
 	case Float:
 		r.Take(8)
 	}
-}
-
-// shortUvarint decodes the varint that starts a little-endian word. A length over
-// four says that it does not end there. Lengths are random, so a loop over the
-// bytes would mispredict a branch for most numbers.
-func shortUvarint(word uint32) (x uint64, n uintptr) {
-	ends := ^word & 0x80808080
-	word &= ends ^ (ends - 1)
-	return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)), uintptr(bits.TrailingZeros32(ends))>>3 + 1
 }

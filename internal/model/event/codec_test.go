@@ -3,10 +3,13 @@ package event_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -154,7 +157,7 @@ func TestBodyFormat(t *testing.T) {
 		{Stream: p, Seq: 1, Time: 100, HLC: event.HLC{L: event.HLCGrain}, HasState: true, State: state, Received: []event.Stamp{{Stream: q, Seq: 9}}},
 		{Stream: p, Seq: 2, Time: 101, HLC: event.HLC{L: event.HLCGrain, C: 1}, HasState: true, State: state, Received: []event.Stamp{{Stream: q, Seq: 12}}},
 	}, 2)[0].Body
-	if got, want := fmt.Sprintf("% x", body), "07 01 c8 01 01 03 02 01 63 16 f9 01 71 02 12 25 02 00 16 03"; got != want {
+	if got, want := fmt.Sprintf("% x", body), "06 a0 c8 01 0c 12 41 10 08 04 01 71 02 12 06 00 01 03 02 01 63 16 2e 00 02 16 16"; got != want {
 		t.Fatalf("got %s, want %s", got, want)
 	}
 }
@@ -174,18 +177,130 @@ func TestEventsThatBreakTheRulesAreRefused(t *testing.T) {
 	}
 }
 
-func FuzzDecoder(f *testing.F) {
-	for seed := range uint64(5) {
-		f.Add(encode(randomStream(seed, 4), 4)[0].Body, 4)
-		f.Add(encode(busyStream(seed, 20), 20)[0].Body, 20)
-	}
-	f.Fuzz(func(t *testing.T, body []byte, count int) {
-		events, err := decode([]event.Frame{{Stream: event.Stream{Process: "p"}, Seq: 1, Count: count, Key: true, Body: body}})
-		if err != nil {
-			return
+func TestARefusalNamesItsEvent(t *testing.T) {
+	for what, spoil := range map[string]func(before, ev *event.Event){
+		"a falling hlc":   func(before, ev *event.Event) { ev.HLC.L = before.HLC.L - 1 },
+		"a falling count": func(before, ev *event.Event) { before.HLC.C, ev.HLC = 1000, event.HLC{L: before.HLC.L, C: 999} },
+		"a late time":     func(_, ev *event.Event) { ev.Time = event.MaxTime + 1 },
+		"seq 0": func(_, ev *event.Event) {
+			ev.Received = []event.Stamp{{Stream: event.Stream{Process: "q0", Incarnation: 1}}}
+		},
+		"too many stamps": func(_, ev *event.Event) {
+			ev.Received = slices.Repeat([]event.Stamp{{Stream: ev.Stream, Seq: 1}}, event.MaxStamps+1)
+		},
+		"half a value": func(_, ev *event.Event) {
+			ev.HasState, ev.State = true, event.State{Shape: "\x02\x01n", Values: []byte{0x80}}
+		},
+		"a value too many": func(_, ev *event.Event) {
+			ev.HasState, ev.State = true, event.State{Shape: "\x01\x01b", Values: []byte{1, 1}}
+		},
+		"a bad shape":    func(_, ev *event.Event) { ev.HasState, ev.State = true, event.State{Shape: "\x09"} },
+		"a bad offset":   func(_, ev *event.Event) { ev.HasOffset, ev.Offset = true, event.Range{Lo: 1} },
+		"an earlier end": func(before, _ *event.Event) { before.Last = true },
+	} {
+		events := busyStream(0, 30)
+		spoil(&events[23], &events[24])
+		if _, err := decode(encode(events, 10)); err == nil || !strings.HasPrefix(err.Error(), "event 25 ") {
+			t.Errorf("%s gave: %v", what, err)
 		}
-		if again, err := decode(encode(events, count)); err != nil || !reflect.DeepEqual(again, events) {
-			t.Fatalf("accepted events do not survive encoding: %v", err)
+	}
+}
+
+// extremeStream has numbers of every width.
+func extremeStream(seed uint64, n int) []event.Event {
+	random := rand.New(rand.NewPCG(seed, 0))
+	most := 1 + random.IntN(64)
+	number := func() uint64 { return random.Uint64() >> (64 - most) >> random.IntN(3) }
+	events := make([]event.Event, n)
+	var hlc event.HLC
+	for i := range events {
+		hlc = event.HLC{L: hlc.L + 1 + int64(number()>>1)/int64(n), C: number()}
+		stamp := event.Stamp{Stream: event.Stream{Process: fmt.Sprint("q", random.IntN(2))}, Seq: 1 + number()%event.MaxTime}
+		events[i] = event.Event{Stream: event.Stream{Process: "p"}, Seq: uint64(i + 1), Time: int64(number() % event.MaxTime), HLC: hlc, Received: []event.Stamp{stamp}}
+	}
+	return events
+}
+
+func TestFramesKeepNumbersOfEveryWidth(t *testing.T) {
+	for seed := range uint64(2000) {
+		events := extremeStream(seed, 8)
+		if got, err := decode(encode(events, 1+int(seed%8))); err != nil || !reflect.DeepEqual(got, events) {
+			t.Fatalf("seed %d: the events differ, or %v", seed, err)
+		}
+	}
+}
+
+// The file has the third release's frames of these events, 50 to a frame: for each whether it is a key frame, and its body.
+func earlierFrames(tb testing.TB) (frames []event.Frame, events []event.Event) {
+	tb.Helper()
+	stored, err := os.ReadFile("testdata/third-release.frames")
+	if err != nil {
+		tb.Fatal(err)
+	}
+	events = slices.Concat(randomStream(1, 100), busyStream(0, 600), busyStream(1, 100))
+	r := varint.NewReader(stored)
+	for part := range slices.Chunk(events, 50) {
+		frames = append(frames, event.Frame{Stream: part[0].Stream, Seq: part[0].Seq, Count: len(part), Key: r.Byte() != 0, Body: r.Bytes()})
+	}
+	return frames, events
+}
+
+func TestFramesOfEarlierReleasesAreRead(t *testing.T) {
+	earlier, events := earlierFrames(t)
+	got, err := decode(slices.Concat(earlier, encode(events[:100], 7), earlier))
+	if err != nil || !reflect.DeepEqual(got, slices.Concat(events, events[:100], events)) {
+		t.Fatalf("the events differ, or %v", err)
+	}
+}
+
+func TestABodyOfAnotherLengthIsRefused(t *testing.T) {
+	frame := encode(randomStream(1, 20), 20)[0]
+	whole := append(slices.Clone(frame.Body), 0, 0)
+	for size := range whole {
+		changed := frame
+		changed.Body = whole[:size]
+		if _, err := decode([]event.Frame{changed}); (err == nil) != (size == len(frame.Body)) {
+			t.Fatalf("%d bytes of %d gave: %v", size, len(frame.Body), err)
+		}
+	}
+}
+
+// FuzzDecoder takes a key frame, and one that continues it.
+func FuzzDecoder(f *testing.F) {
+	earlier, _ := earlierFrames(f)
+	f.Add(earlier[2].Body, earlier[3].Body, 50)
+	for seed := range uint64(5) {
+		for _, events := range [][]event.Event{randomStream(seed, 8), busyStream(seed, 20), extremeStream(seed, 6)} {
+			frames := encode(events, len(events)/2)
+			f.Add(frames[0].Body, frames[1].Body, len(events)/2)
+		}
+	}
+	f.Fuzz(func(t *testing.T, key, next []byte, count int) {
+		p := event.Stream{Process: "p"}
+		frames := []event.Frame{{Stream: p, Seq: 1, Count: count, Key: true, Body: key}, {Stream: p, Seq: uint64(1 + count), Count: count, Body: next}}
+		for n := range frames {
+			events, err := decode(frames[:n+1])
+			if err != nil {
+				return
+			}
+			if again, err := decode(encode(events, count)); err != nil || !reflect.DeepEqual(again, events) {
+				t.Fatalf("accepted events do not survive encoding: %v", err)
+			}
+			if slices.ContainsFunc(events, func(ev event.Event) bool { return !wellFormed(ev.State) }) {
+				t.Fatal("a state's values do not fit its shape")
+			}
 		}
 	})
+}
+
+func wellFormed(s event.State) bool {
+	columns, err := event.Columns(s.Shape)
+	for _, c := range columns {
+		size := event.ValueSize(c.Kind, s.Values)
+		if size < 0 {
+			return false
+		}
+		s.Values = s.Values[size:]
+	}
+	return err == nil && len(s.Values) == 0
 }

@@ -2,6 +2,7 @@ package event
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 )
@@ -12,36 +13,43 @@ const scanPeers = 8
 // Encoder turns one stream's events into frames. The zero value is ready.
 // It does not judge the events: the Decoder does.
 type Encoder struct {
-	frame Frame
+	// stream, seq and key describe the open frame.
+	stream Stream
+	seq    uint64
+	key    bool
+	draft  draft
 	// events and frames count from the last key frame.
 	events, frames int
 	time, keyTime  int64
 	hlc            HLC
 	shape          string
+	hasShape       bool
 	peers          []Stream
 	peerSeq        []uint64
 	slots          map[Stream]int
 }
 
 // Len is the number of events in the open frame.
-func (e *Encoder) Len() int { return e.frame.Count }
+func (e *Encoder) Len() int { return len(e.draft.rows) }
 
-// Size is the length of the open frame's body.
-func (e *Encoder) Size() int { return len(e.frame.Body) }
+// Size is roughly the length that the open frame's body will have.
+func (e *Encoder) Size() int { return e.draft.size() }
 
 // Full reports whether the open frame must be cut before the next Add.
-func (e *Encoder) Full() bool {
-	return e.frame.Count >= MaxFrameEvents || len(e.frame.Body) >= MaxFrameBytes/16
-}
+func (e *Encoder) Full() bool { return e.Len() >= MaxFrameEvents || e.Size() >= MaxFrameBytes/20 }
 
-// Cut closes the open frame and returns it, without a measurement. The next
-// frame's body is appended to spare, which may be nil.
+// Cut closes the open frame and returns it, without a measurement. Its body is appended to spare, which may be nil.
 func (e *Encoder) Cut(spare []byte) Frame {
-	f := e.frame
-	e.frame = Frame{Body: spare[:0]}
-	e.events += f.Count
-	if e.frames++; e.events >= KeyEvents || e.frames >= KeyFrames || e.time-e.keyTime >= KeyTime {
+	f := Frame{Stream: e.stream, Seq: e.seq, Count: e.Len(), Key: e.key}
+	f.Body = e.draft.appendBody(slices.Grow(spare[:0], e.Size()+layoutBytes+padding), f.Key, len(e.peers))
+	e.draft.reset()
+	e.events, e.frames = e.events+f.Count, e.frames+1
+	if e.events >= KeyEvents || e.frames >= KeyFrames || e.time-e.keyTime >= KeyTime {
 		e.Rekey()
+		if cap(e.draft.rows) > 128+8*f.Count {
+			// A backlog is over, and its frames were far larger than these.
+			e.draft = draft{}
+		}
 	}
 	return f
 }
@@ -49,110 +57,85 @@ func (e *Encoder) Cut(spare []byte) Frame {
 // Rekey makes the next frame a key frame. The open frame must be empty.
 func (e *Encoder) Rekey() {
 	clear(e.slots)
-	*e = Encoder{frame: e.frame, peers: e.peers[:0], peerSeq: e.peerSeq[:0], slots: e.slots}
+	*e = Encoder{draft: e.draft, peers: e.peers[:0], peerSeq: e.peerSeq[:0], slots: e.slots}
 }
 
 // Add appends ev, which must follow the previous event, to the open frame.
 // It keeps no reference to ev's slices, and ignores ev.Measured.
 func (e *Encoder) Add(ev *Event) {
-	if e.frame.Count == 0 {
-		e.frame.Stream, e.frame.Seq, e.frame.Key = ev.Stream, ev.Seq, e.frames == 0
-	}
-	if e.frame.Count++; e.frame.Key && e.frame.Count == 1 {
-		e.keyTime = ev.Time
-	}
-	rare := e.rareFlags(ev)
-	head := byte(min(len(ev.Received), headSpill))<<headStampShift | byte(min(ev.HLC.C, headSpill))<<headCounterShift
-	if ev.HasState {
-		head |= headState
-	}
-	b := e.frame.Body
-	if rare == 0 {
-		b = append(b, head)
-	} else {
-		b = append(b, head|headRare, rare)
-	}
-	b = binary.AppendVarint(b, ev.Time-e.time)
-	e.time = ev.Time
-	if rare&rareNoHLC == 0 {
-		if rare&rareFineHLC != 0 {
-			b = binary.AppendVarint(b, ev.HLC.L-ev.Time)
-		} else {
-			b = binary.AppendUvarint(b, uint64(ev.HLC.L-e.hlc.L)/HLCGrain)
+	d := &e.draft
+	if len(d.rows) == 0 {
+		e.stream, e.seq, e.key = ev.Stream, ev.Seq, e.frames == 0
+		if e.key {
+			e.time, e.keyTime, d.originTime = ev.Time, ev.Time, ev.Time
 		}
-		if ev.HLC.C >= headSpill {
-			b = binary.AppendVarint(b, int64(ev.HLC.C-e.hlc.C))
-		}
-		e.hlc = ev.HLC
 	}
-	if rare&rareShape != 0 {
-		e.shape = ev.State.Shape
-		b = varint.AppendBytes(b, e.shape)
-	}
-	if rare&rareOffset != 0 {
-		b = binary.AppendVarint(binary.AppendVarint(b, ev.Offset.Lo), ev.Offset.Hi)
-	}
-	if rare&rareStep != 0 {
-		b = binary.AppendVarint(b, ev.Step)
+	e.note(ev)
+	d.rows = append(d.rows, row{})
+	r := &d.rows[len(d.rows)-1]
+	r.time, e.time = ev.Time-e.time, ev.Time
+	r.stamps, r.noHLC = uint16(min(len(ev.Received), mostInTag)), ev.HLC.IsZero()
+	if !r.noHLC {
+		r.rise, r.counter = e.advance(ev.HLC)
 	}
 	if ev.HasState {
-		b = append(b, ev.State.Values...)
-	}
-	if len(ev.Received) >= headSpill {
-		b = binary.AppendUvarint(b, uint64(len(ev.Received)))
+		r.state, d.values = uint16(min(len(ev.State.Values)+1, mostInTag)), append(d.values, ev.State.Values...)
 	}
 	for i := range ev.Received {
-		b = e.appendStamp(b, &ev.Received[i])
+		e.addStamp(&ev.Received[i])
 	}
-	e.frame.Body = b
 }
 
-func (e *Encoder) rareFlags(ev *Event) (rare byte) {
-	if ev.HasState && ev.State.Shape != e.shape {
-		rare |= rareShape
+// advance returns what a row says of the next HLC.
+func (e *Encoder) advance(to HLC) (rise, counter uint64) {
+	from := e.hlc
+	if from.IsZero() && e.key {
+		from.L = (max(to.L, 1) - 1) &^ (HLCGrain - 1)
+		e.draft.originL = from.L
 	}
-	if ev.Gap {
-		rare |= rareGap
+	e.hlc = to
+	if to.L == from.L {
+		return 0, to.C - from.C
 	}
-	if ev.Last {
-		rare |= rareLast
+	return uint64(to.L - from.L), to.C
+}
+
+// note writes the rare parts of the next event, if it has any.
+func (e *Encoder) note(ev *Event) {
+	reshapes := ev.HasState && (!e.hasShape || ev.State.Shape != e.shape)
+	if !reshapes && !ev.Gap && !ev.Last && !ev.HasOffset && ev.Step == 0 {
+		return
+	}
+	rare := varint.Bit(reshapes, rareShape) | varint.Bit(ev.Gap, rareGap) | varint.Bit(ev.Last, rareLast) |
+		varint.Bit(ev.HasOffset, rareOffset) | varint.Bit(ev.Step != 0, rareStep)
+	d := &e.draft
+	b := append(binary.AppendUvarint(d.notes, uint64(len(d.rows)-d.noted)), rare)
+	if reshapes {
+		e.shape, e.hasShape = ev.State.Shape, true
+		b = varint.AppendBytes(b, e.shape)
 	}
 	if ev.HasOffset {
-		rare |= rareOffset
+		b = varint.AppendInts(b, ev.Offset.Lo, ev.Offset.Hi)
 	}
 	if ev.Step != 0 {
-		rare |= rareStep
+		b = binary.AppendVarint(b, ev.Step)
 	}
-	if rise := ev.HLC.L - e.hlc.L; ev.HLC.IsZero() {
-		rare |= rareNoHLC
-	} else if rise < 0 || rise%HLCGrain != 0 {
-		rare |= rareFineHLC
-	}
-	return rare
+	d.notes, d.noted = b, len(d.rows)+1
 }
 
-func (e *Encoder) appendStamp(b []byte, s *Stamp) []byte {
+func (e *Encoder) addStamp(s *Stamp) {
+	d := &e.draft
 	slot, known := e.slot(s.Stream)
-	rise := s.Seq - e.peerSeq[slot]
+	if !known {
+		d.senders = binary.AppendVarint(binary.AppendUvarint(varint.AppendBytes(d.senders, s.Process), s.Incarnation), int64(s.Seq))
+		e.peerSeq[slot] = s.Seq - 1
+	}
+	if s.Full {
+		b := binary.AppendVarint(binary.AppendUvarint(d.fulls, uint64(len(d.cells)-d.filled)), s.Time-e.time)
+		d.fulls, d.filled = binary.AppendUvarint(binary.AppendVarint(b, s.HLC.L-s.Time), s.HLC.C), len(d.cells)+1
+	}
+	d.cells = append(d.cells, cell{slot, int64(s.Seq - e.peerSeq[slot])})
 	e.peerSeq[slot] = s.Seq
-	if known && !s.Full && slot < stampSpill && rise <= stampMaxRise {
-		return append(b, byte(slot)<<3|byte(rise))
-	}
-	lead := byte(stampSpill << 3)
-	if s.Full {
-		lead |= stampFull
-	}
-	if known {
-		b = binary.AppendUvarint(append(b, lead), uint64(slot))
-	} else {
-		b = binary.AppendUvarint(varint.AppendBytes(append(b, lead|stampNewPeer), s.Process), s.Incarnation)
-	}
-	b = binary.AppendVarint(b, int64(rise))
-	if s.Full {
-		b = binary.AppendVarint(b, s.Time-e.time)
-		b = binary.AppendUvarint(binary.AppendVarint(b, s.HLC.L-s.Time), s.HLC.C)
-	}
-	return b
 }
 
 // slot finds or adds a sender in the peer table.
