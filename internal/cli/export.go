@@ -4,16 +4,12 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/serve/export"
 )
 
 func init() { register("export", "Write out a cluster's saved events.", &exportCommand{}) }
-
-// mostExportWorkers can keep any disk or pipe busy.
-const mostExportWorkers = 8
 
 type exportCommand struct {
 	clusterFlags
@@ -40,7 +36,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if c.CSV {
 		fmt.Print(export.CSVHeader)
 	}
-	progress, options := showProgress("exported", plan.Events()), export.Options{CSV: c.CSV, Workers: min(runtime.GOMAXPROCS(0), mostExportWorkers)}
+	progress, options := showProgress("exported", plan.Events()), export.Options{CSV: c.CSV}
 	return export.Write(ctx, cluster, &plan, options, func(text []byte, events int) error {
 		progress(events)
 		_, err := os.Stdout.Write(text)

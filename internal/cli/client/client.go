@@ -58,6 +58,9 @@ type Client struct {
 	remote bool
 	// current indexes the node that is tried first.
 	current atomic.Int64
+	// Requests for frames go to the nodes by turns, which spreads their cost, until one has failed.
+	turn       atomic.Uint32
+	turnFailed atomic.Bool
 }
 
 // New returns a client of the nodes at the given HOST:PORT addresses or URLs,

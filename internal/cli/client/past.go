@@ -91,6 +91,12 @@ func (c *Client) askFrames(ctx context.Context, path string, request any, decode
 		}
 		return http.NoBody, decode(data)
 	}
+	if nodes := c.known(); len(nodes) > 1 && !c.turnFailed.Load() && c.cluster.ID() != 0 {
+		if _, err := ask(nodes[c.turn.Add(1)%uint32(len(nodes))]); err == nil {
+			return nil
+		}
+		c.turnFailed.Store(true)
+	}
 	for round := 1; ; round++ {
 		_, err := c.inTurn(ctx, ask)
 		if err == nil || Final(err) || c.cluster.ID() == 0 || round == pastRounds || !ctxtime.Sleep(ctx, longestPause) {

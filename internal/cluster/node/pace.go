@@ -9,45 +9,58 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 )
 
-// Questions about the past can keep any number of cores busy, and Go has no priorities. So they work in short
-// spells, and let other goroutines run after each. On a busy node they also rest, to keep to a share of the cores together.
+// Questions about the past can keep any number of cores busy, and Go has no priorities. So they work in short spells,
+// and rest after each, to keep together to the cores that live events can spare. See journal/history-beside-live-load.md.
 
 const (
-	// A node is busy while it saves busyEvents a second for each core.
-	busyEvents = 50_000
+	// A core can save about twice liveEvents a second. Delays grow once it is more than half busy.
+	liveEvents = 500_000
 	loadEvery  = 250 * time.Millisecond
-	// They then get one part in pastParts of the cores, and what they have left unused in the last pastCredit.
-	pastParts  = 8
-	pastCredit = time.Second
+	// Questions always get leastShare of the cores.
+	leastShare, briefShare = 0.03, 0.15
+	// Up to credit of work that they have left undone may be made up for at briefShare, so that a single question is quick.
+	credit = 200 * time.Millisecond
 	// A spell that took over longestSpell has waited for a disk or a reader.
 	longestSpell = 2 * time.Millisecond
 )
 
 // pacer is shared by all such questions. The zero value is ready.
 type pacer struct {
-	mu sync.Mutex
-	// paid is when the work so far has been rested for.
-	paid time.Time
-	// The node had saved so many events when its load was last looked at.
-	looked time.Time
-	events uint64
-	busy   bool
+	mu           sync.Mutex
+	steady, peak allowance
+	// live is how many cores the live events need.
+	live float64
 }
 
-// rest returns how long to rest after a spell of work. saved counts the node's events.
-func (p *pacer) rest(now time.Time, spell time.Duration, cores int, saved func() uint64) time.Duration {
+// allowance is a token bucket of work. It holds what has yet to be rested for, as of a time.
+type allowance struct {
+	owed    time.Duration
+	settled time.Time
+}
+
+// spend returns how long to rest, to use no more than so many cores.
+func (a *allowance) spend(now time.Time, work time.Duration, cores float64, credit time.Duration) time.Duration {
+	earned := time.Duration(float64(min(now.Sub(a.settled), time.Hour)) * cores)
+	a.owed, a.settled = max(a.owed-earned, -credit)+work, now
+	return time.Duration(float64(a.owed) / cores)
+}
+
+// rest returns how long to rest after a spell of work.
+func (p *pacer) rest(now time.Time, spell time.Duration, cores float64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if since := now.Sub(p.looked); since >= loadEvery {
-		events := saved()
-		p.busy = float64(events)-float64(p.events) > busyEvents*float64(cores)*since.Seconds()
-		p.looked, p.events = now, events
+	work, spare := min(spell, longestSpell), cores-p.live
+	return max(p.steady.spend(now, work, max(spare, cores*leastShare), credit), p.peak.spend(now, work, max(spare, cores*briefShare), longestSpell))
+}
+
+func (n *Node) watchLoad(ctx context.Context) {
+	for before, looked := n.savedEvents(), time.Now(); ctxtime.Sleep(ctx, loadEvery); looked = time.Now() {
+		events := n.savedEvents()
+		n.pacer.mu.Lock()
+		n.pacer.live = max(float64(events)-float64(before), 0) / time.Since(looked).Seconds() / liveEvents
+		n.pacer.mu.Unlock()
+		before = events
 	}
-	if !p.busy {
-		return 0
-	}
-	p.paid = now.Add(max(p.paid.Sub(now), -pastCredit) + min(spell, longestSpell)*pastParts/time.Duration(cores))
-	return p.paid.Sub(now)
 }
 
 func (n *Node) savedEvents() (events uint64) {
@@ -61,10 +74,10 @@ func (n *Node) savedEvents() (events uint64) {
 
 // Pace implements api.History.
 func (n *Node) Pace(ctx context.Context) func() error {
-	began, cores := time.Now(), runtime.GOMAXPROCS(0)
+	began, cores := time.Now(), float64(runtime.GOMAXPROCS(0))
 	return func() error {
 		now := time.Now()
-		if rest := n.pacer.rest(now, now.Sub(began), cores, n.savedEvents); rest > 0 {
+		if rest := n.pacer.rest(now, now.Sub(began), cores); rest > 0 {
 			ctxtime.Sleep(ctx, rest)
 		} else {
 			runtime.Gosched()

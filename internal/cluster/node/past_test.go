@@ -14,15 +14,17 @@ import (
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/serve/api"
-	"github.com/skewmon/skewmon/internal/store/shard/bytime"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-const midnight = (origin + nightEnd) / 2
+const (
+	midnight = (origin + nightEnd) / 2
+	minute   = int64(time.Minute)
+)
 
 var (
 	evening, morning = past.Between(origin, midnight), past.Between(midnight, past.Latest)
-	wholeMinutes     = past.Between(bytime.Ceiling(origin), bytime.Floor(nightEnd))
+	wholeMinutes     = past.Between((origin/minute+1)*minute, nightEnd/minute*minute)
 )
 
 func TestAnswersAboutThePastAreTrue(t *testing.T) {

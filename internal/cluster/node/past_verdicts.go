@@ -71,13 +71,13 @@ func (q *pastQuery) wants(rule string, processes []string) bool {
 }
 
 // byTime gives use a view of which all verdicts are saved, and another if expiry overtakes it.
-func (h *held) byTime(ctx context.Context, q *pastQuery, use func(*bytime.View) error) error {
+func (h *held) byTime(ctx context.Context, q *pastQuery, summed past.Period, use func(*bytime.View) error) error {
 	for {
 		if err := h.catchUp(ctx); err != nil {
 			return err
 		}
 		before := h.checkShards(q.Shards)
-		view, err := h.Machine.ByTime(q.wants, h.n.Pace(ctx))
+		view, err := h.Machine.ByTime(q.wants, summed, h.n.Pace(ctx))
 		if err := cmp.Or(before, err, h.checkShards(q.Shards)); err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ type windowReply struct {
 }
 
 func (h *held) window(ctx context.Context, q pastQuery) (reply windowReply, _ error) {
-	err := h.byTime(ctx, &q, func(view *bytime.View) (err error) {
+	err := h.byTime(ctx, &q, past.Period{}, func(view *bytime.View) (err error) {
 		reply.Last = view.Last
 		reply.Lasting, reply.Holes, err = view.Lasting(q.Period, q.Filter.Kind(verdict.Clear, false, verdict.Unrated))
 		return err
@@ -150,7 +150,7 @@ func (n *Node) Window(ctx context.Context, filter api.Filter, p past.Period) (pa
 
 // totals answers only with the period, if that must be rounded.
 func (h *held) totals(ctx context.Context, q pastQuery) (report past.Report, _ error) {
-	err := h.byTime(ctx, &q, func(view *bytime.View) (err error) {
+	err := h.byTime(ctx, &q, q.Period, func(view *bytime.View) (err error) {
 		report = past.Report{Period: bytime.Round(q.Period, view.Expired)}
 		if report.Period == q.Period {
 			report, err = view.Report(q.Period, h.n.present())

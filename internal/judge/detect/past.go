@@ -18,7 +18,7 @@ const mostNearby = 4096
 // lookAt runs look if the process has events. If History fails, Err reports it.
 func (d *Detector) lookAt(process string, look func(*track.Track)) {
 	if t := d.store.Lookup(process); t != nil && !absent(t) {
-		_ = d.store.Guard(func() { look(t) })
+		_ = d.store.Browse(func() { look(t) })
 	}
 }
 

@@ -29,3 +29,9 @@ func (e At) Misdated() bool {
 	perfect := Clock{sharp: true}
 	return e.Has(Bad) || Agree(e.Clock(), &perfect, e.Epsilon()) == Skewed
 }
+
+// Browse is Guard for a reader of the past. What it reads is no sign that predicates are behind, which would keep all chunks for longer.
+func (s *Store) Browse(work func()) error {
+	defer func(loads int) { s.loads = loads }(s.loads)
+	return s.Guard(work)
+}

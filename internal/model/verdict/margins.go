@@ -3,7 +3,8 @@ package verdict
 import "math"
 
 // Margins say how far the true overlap of a violation's intervals can lie below and above its estimate, by the
-// clock bounds. Each is one more than a number of marginGrains, or 0 if there is no limit.
+// clock bounds. Each is one more than a number of marginGrains, or 0 if there is no limit. Above has one only if the
+// interval that likeliest ends first is closed, so that the estimate is of the whole overlap.
 type Margins struct{ Below, Above uint32 }
 
 // marginGrain lets the margins of a local network be stored in one byte.

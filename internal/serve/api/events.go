@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -235,11 +236,11 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 		if err := s.awaitReadable(r.Context()); err != nil {
 			return err
 		}
-		empty := true
+		empty, pace := true, s.backend.Pace(r.Context())
 		err := s.backend.Events(r.Context(), query, func(ev *event.Event) error {
 			empty = false
 			if out.pending = jsonl.AppendEvent(out.pending, ev); out.full() {
-				return out.flush()
+				return cmp.Or(out.flush(), pace())
 			}
 			return nil
 		})

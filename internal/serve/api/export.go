@@ -51,7 +51,7 @@ func (s *server) exportEvents(w http.ResponseWriter, r *http.Request, q *query) 
 }
 
 func (s *server) writeEvents(ctx context.Context, plan *past.Plan, out *lineStream) error {
-	return export.Write(ctx, s.backend, plan, export.Options{Pace: s.backend.Pace(ctx)}, func(text []byte, _ int) error {
+	return export.Write(ctx, s.backend, plan, export.Options{Pace: s.backend.Pace}, func(text []byte, _ int) error {
 		out.pending = append(out.pending, text...)
 		if out.full() {
 			return out.flush()

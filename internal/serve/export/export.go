@@ -5,6 +5,7 @@ package export
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"strconv"
 	"strings"
 
@@ -14,7 +15,10 @@ import (
 )
 
 // Chunks are read ahead of the writing, up to these, so that the events which their stamps name have mostly been read too.
-const aheadEach, aheadBytes = 3, 64 << 20
+const leastAhead, aheadEach, aheadBytes = 384, 2, 32 << 20
+
+// mostCores can keep any disk or link busy.
+const mostCores = 8
 
 // CSVHeader is the first line of that form, which has no stamps and no clock bounds.
 const CSVHeader = "process,incarnation,seq,time,state,gap,last\n"
@@ -22,10 +26,8 @@ const CSVHeader = "process,incarnation,seq,time,state,gap,last\n"
 // Options say how to write.
 type Options struct {
 	CSV bool
-	// Workers is how many chunks are turned into text at once.
-	Workers int
-	// Pace, if set, is called between short spells of work. Its error ends the export.
-	Pace func() error
+	// Pace, if set, is called before each short spell of work, and what it returns after. An error ends the export.
+	Pace func(context.Context) func() error
 }
 
 // Write passes a plan's events to write, as whole lines with their number. Each process's are in order.
@@ -33,7 +35,7 @@ func Write(ctx context.Context, from past.Source, plan *past.Plan, o Options, wr
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if o.Pace == nil {
-		o.Pace = ctx.Err
+		o.Pace = func(ctx context.Context) func() error { return ctx.Err }
 	}
 	p := pipeline{Options: o, readings: newReadings(from), write: write}
 	var ahead []past.Piece
@@ -44,7 +46,7 @@ func Write(ctx context.Context, from past.Source, plan *past.Plan, o Options, wr
 			if !o.CSV && len(plan.Excerpts) > 1 {
 				p.readings.offer(pieces[i].Chunk)
 			}
-			for ; err == nil && (len(ahead) > aheadEach*len(plan.Excerpts) || size > aheadBytes); ahead = ahead[1:] {
+			for ; err == nil && (len(ahead) > max(leastAhead, aheadEach*len(plan.Excerpts)) || size > aheadBytes); ahead = ahead[1:] {
 				err, size = p.start(ctx, ahead[0]), size-ahead[0].Size()
 			}
 		}
@@ -83,7 +85,7 @@ type worker struct {
 
 func (p *pipeline) start(ctx context.Context, piece past.Piece) error {
 	var w *worker
-	if len(p.busy) < max(p.Workers, 1) {
+	if len(p.busy) < 2*min(runtime.GOMAXPROCS(0), mostCores) {
 		w = &worker{stamps: StampFiller{readings: p.readings}, done: make(chan error, 1)}
 	} else {
 		w, p.busy = p.busy[0], p.busy[1:]
@@ -92,12 +94,10 @@ func (p *pipeline) start(ctx context.Context, piece past.Piece) error {
 		}
 	}
 	p.busy = append(p.busy, w)
-	render := func() { w.done <- w.render(ctx, &piece, p.CSV) }
-	if p.Workers > 1 {
-		go render()
-	} else {
-		render()
-	}
+	go func() {
+		rest := p.Pace(ctx)
+		w.done <- cmp.Or(w.render(ctx, &piece, p.CSV), rest())
+	}()
 	return nil
 }
 
@@ -105,7 +105,7 @@ func (p *pipeline) finish(w *worker) error {
 	if err := <-w.done; err != nil {
 		return err
 	}
-	return cmp.Or(p.write(w.text, w.events), p.Pace())
+	return p.write(w.text, w.events)
 }
 
 func (w *worker) render(ctx context.Context, piece *past.Piece, asCSV bool) error {

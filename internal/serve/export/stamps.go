@@ -3,9 +3,11 @@ package export
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -15,10 +17,10 @@ import (
 
 const (
 	// keptBytes bounds the senders' chunks that one export has at hand.
-	keptBytes    = 96 << 20
+	keptBytes    = 64 << 20
 	readingBytes = 24
 	// A sender that is needed again is read this many events ahead, shared among all senders, and at most mostAhead.
-	allAhead, mostAhead = 1 << 19, 1 << 13
+	allAhead, mostAhead = 1 << 17, 1 << 13
 	// recentSenders bounds what a worker remembers by itself.
 	recentSenders = 4096
 )
@@ -30,6 +32,8 @@ type run struct {
 	size     int
 	// decode gives the reading of each.
 	decode func() ([]event.Reading, error)
+	// next, if set, is what to ask for once the run is first needed, so that it has come when it is needed in turn.
+	next atomic.Pointer[past.Ask]
 }
 
 func (r *run) holds(seq uint64) bool { return r != nil && r.seq <= seq && seq < r.end }
@@ -37,8 +41,9 @@ func (r *run) holds(seq uint64) bool { return r != nil && r.seq <= seq && seq < 
 // readings holds the newest runs. It is safe for concurrent use.
 type readings struct {
 	source past.Source
-	// asking is held for a request, since all workers come to lack the same run at once.
-	asking  sync.Mutex
+	// One of asking is held for each request, by its sender, since all workers come to lack the same run at once.
+	asking  [64]sync.Mutex
+	seed    maphash.Seed
 	mu      sync.Mutex
 	senders map[event.Stream][]*run
 	oldest  []*run
@@ -46,13 +51,13 @@ type readings struct {
 }
 
 func newReadings(source past.Source) *readings {
-	return &readings{source: source, senders: map[event.Stream][]*run{}}
+	return &readings{source: source, seed: maphash.MakeSeed(), senders: map[event.Stream][]*run{}}
 }
 
 // offer keeps a chunk, and decodes it if it is ever needed.
 func (all *readings) offer(c past.Chunk) *run {
 	first, count := &c.Frames[0], c.End-c.Pos
-	return all.keep(&run{first.Stream, first.Seq, first.Seq + count, c.Size() + readingBytes*int(count), sync.OnceValues(func() ([]event.Reading, error) {
+	return all.keep(&run{Stream: first.Stream, seq: first.Seq, end: first.Seq + count, size: c.Size() + readingBytes*int(count), decode: sync.OnceValues(func() ([]event.Reading, error) {
 		d, _ := decoders.Get().(*event.Decoder)
 		defer decoders.Put(d)
 		list := make([]event.Reading, 0, count)
@@ -91,42 +96,62 @@ func startedBy(runs []*run, seq uint64) int {
 	return sort.Search(len(runs), func(i int) bool { return runs[i].seq > seq })
 }
 
-// find returns the run of a stamp's event, or else how many events are worth asking for.
-func (all *readings) find(s *event.Stamp) (_ *run, events uint64) {
+// find returns the run of an event, or else how many events are worth asking for.
+func (all *readings) find(stream event.Stream, seq uint64) (_ *run, events uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	runs := all.senders[s.Stream]
-	switch i := startedBy(runs, s.Seq); {
-	case i > 0 && runs[i-1].holds(s.Seq):
+	runs := all.senders[stream]
+	switch i := startedBy(runs, seq); {
+	case i > 0 && runs[i-1].holds(seq):
 		return runs[i-1], 0
-	case i > 0 && s.Seq-runs[i-1].end < event.KeyEvents:
+	case i > 1 && seq-runs[i-1].end < event.KeyEvents:
 		return nil, uint64(min(allAhead/len(all.senders)+1, mostAhead))
 	}
 	return nil, 1
 }
 
-func (all *readings) get(ctx context.Context, s *event.Stamp) (*run, error) {
-	if r, _ := all.find(s); r != nil {
-		return r, nil
+func (all *readings) get(ctx context.Context, s *event.Stamp) (r *run, err error) {
+	r, events := all.find(s.Stream, s.Seq)
+	if r == nil {
+		r, err = all.fetch(ctx, past.Ask{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq, Events: events})
 	}
-	all.asking.Lock()
-	defer all.asking.Unlock()
-	r, events := all.find(s)
-	if r != nil {
-		return r, nil
-	}
-	answers, err := all.source.Chunks(ctx, []past.Ask{{Process: s.Process, Incarnation: s.Incarnation, Seq: s.Seq, Events: events}})
 	if err != nil {
 		return nil, err
 	}
+	if next := r.next.Swap(nil); next != nil {
+		go func() { _, _ = all.fetch(ctx, *next) }() // After a failure, it is asked for again when it is needed.
+	}
+	return r, nil
+}
+
+// fetch returns the first run of an ask, which another goroutine may have fetched meanwhile.
+func (all *readings) fetch(ctx context.Context, ask past.Ask) (*run, error) {
+	stream, asking := event.Stream{Process: ask.Process, Incarnation: ask.Incarnation}, &all.asking[maphash.String(all.seed, ask.Process)%uint64(len(all.asking))]
+	asking.Lock()
+	defer asking.Unlock()
+	if r, _ := all.find(stream, ask.Seq); r != nil {
+		return r, nil
+	}
+	answers, err := all.source.Chunks(ctx, []past.Ask{ask})
+	if err != nil {
+		return nil, err
+	}
+	var first *run
 	for _, c := range answers[0] {
 		if len(c.Frames) == 0 {
 			none := func() ([]event.Reading, error) { return nil, nil }
-			return all.keep(&run{s.Stream, s.Seq, s.Seq + min(c.End-c.Pos, ^s.Seq), event.KeyEvents, none}), nil
+			return all.keep(&run{Stream: stream, seq: ask.Seq, end: ask.Seq + min(c.End-c.Pos, ^ask.Seq), size: event.KeyEvents, decode: none}), nil
 		}
-		r = cmp.Or(r, all.offer(c))
+		r := all.offer(c)
+		if _, err := r.decode(); err != nil {
+			return nil, err
+		}
+		first, ask.Seq = cmp.Or(first, r), r.end
 	}
-	return r, nil
+	if ask.Events > 1 {
+		first.next.Store(&ask)
+	}
+	return first, nil
 }
 
 // StampFiller gives stamps the readings of the events that they name. It is not safe for concurrent use.

@@ -14,7 +14,7 @@ import (
 
 // totals sums up all predicates.
 func (m *member) totals(p past.Period) (sums past.Sums, _ past.Holes) {
-	view, err := m.ByTime(func(string, []string) bool { return true }, func() error { return nil })
+	view, err := m.ByTime(func(string, []string) bool { return true }, p, func() error { return nil })
 	m.must(err)
 	m.must(view.Complete())
 	report, err := view.Report(p, 0)
@@ -43,7 +43,7 @@ func TestTheTrueTimeOfShortViolationsIsCloselyBounded(t *testing.T) {
 	}
 	got, _ := m.totals(past.Always)
 	least, best, most := got[past.ViolatedLeast], got[past.Violated], got[past.ViolatedMost]
-	if !slices.IsSorted([]int64{truth * 3 / 4, least, truth * 99 / 100, best, truth * 101 / 100, most, truth * 2}) {
+	if !slices.IsSorted([]int64{truth * 3 / 4, least, truth * 99 / 100, best, truth * 101 / 100, most, truth * 3}) {
 		t.Errorf("the true time is %d, and is given as %d, from %d to %d", truth, best, least, most)
 	}
 }

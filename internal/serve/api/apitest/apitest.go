@@ -50,6 +50,9 @@ var clock = refclock.New(refclock.Config{})
 // Clock implements api.Backend. It is its own only reference.
 func (*Backend) Clock() *refclock.Clock { return clock }
 
+// Pace implements api.Backend.
+func (*Backend) Pace(ctx context.Context) func() error { return ctx.Err }
+
 // Nodes implements api.Backend.
 func (b *Backend) Nodes() []string { return b.State().Nodes }
 

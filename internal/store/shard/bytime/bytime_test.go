@@ -63,11 +63,11 @@ func (r *rig) catchUp() {
 }
 
 func (r *rig) reopen() {
-	r.Index = Open(&r.log, r.spool, r.totals.spool, new(varint.NewReader(r.Checkpoint(nil))))
+	r.Index = Open(&r.log, r.spool, r.totals[minutes].spool, new(varint.NewReader(r.Checkpoint(nil))))
 }
 
 func (r *rig) view() *View {
-	v := r.View(Scope{Counts: func(string, []string, bool) bool { return true }, Pace: func() error { r.spells++; return nil }})
+	v := r.View(Scope{Summed: past.Always, Counts: func(string, []string, bool) bool { return true }, Pace: func() error { r.spells++; return nil }})
 	r.must(v.Complete())
 	return v
 }
@@ -190,18 +190,19 @@ func TestAnyPeriodIsAnsweredAsByAllTheVerdicts(t *testing.T) {
 }
 
 // fill counts minutes in which each of so many pairs has some 1,200 short violations.
-func (r *rig) fill(pairs, minutes int, limits Limits) {
+func (r *rig) fill(pairs, count int, limits Limits) {
 	rng, keys := rand.New(rand.NewPCG(1, 2)), make([]string, pairs)
 	for i := range keys {
 		keys[i] = string(appendKey(nil, "shared-channel", pair(i, "").Processes))
 	}
-	for m := range int64(minutes) {
+	for m := range int64(count) {
 		for _, key := range keys {
 			if r.byKey[key] == nil {
 				r.enter(key)
 			}
 			violated := 280*ms + rng.Int64N(40*ms)
-			r.byKey[key].rows = append(r.byKey[key].rows, row{minuteOf(origin) + m, 1, past.Sums{1200, 900, violated, violated * 3 / 4, violated * 2}})
+			own := &r.byKey[key].rows[minutes]
+			own.list = append(own.list, row{own.slots(origin/minute+m, 1), past.Sums{1200, 900, violated, violated * 3 / 4, violated * 2}})
 		}
 		r.Tick(time.Duration(m+1)*time.Minute, origin+m*minute+minute/2, limits)
 	}

@@ -48,13 +48,29 @@ type Index struct {
 		name *verdict.Predicate
 		*predicate
 	}
-	totals totals
+	totals [tiers]totals
+	// shard is the one that counts from now on.
+	shard int
 }
 
 type predicate struct {
 	key  string
 	open stretch
-	rows rows
+	rows [tiers]rows
+}
+
+func (p *predicate) add(c past.Column, at, amount int64) {
+	if amount != 0 {
+		p.rows[minutes].add(c, at, amount)
+		p.rows[fine].add(c, at, amount)
+	}
+}
+
+func (p *predicate) cover(c past.Column, time past.Period) {
+	if !time.Empty() {
+		p.rows[minutes].cover(c, time)
+		p.rows[fine].cover(c, time)
+	}
 }
 
 // Open starts from what Checkpoint wrote, or, if r is empty, from nothing. The totals need a spool to themselves.
@@ -65,10 +81,15 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 	x.covered, x.marks = readPeriod(r), readNodes(r)
 	for range r.Count() {
 		p := x.enter(r.Text())
-		p.open, p.rows = readStretch(r), readRows(r, 0, nil)
-		x.totals.unwritten += len(p.rows)
+		p.open = readStretch(r)
+		for tier := range tiers {
+			p.rows[tier].read(r, 0)
+			x.totals[tier].unwritten += len(p.rows[tier].list)
+		}
 	}
-	x.totals.read(totals, r)
+	x.shard, x.totals[fine].tier = int(r.Uint()), fine
+	x.totals[minutes].read(totals, r)
+	x.totals[fine].read(verdicts, r)
 	x.reader = log.NewReader(x.open.Last, nil, nil)
 	return x
 }
@@ -79,13 +100,13 @@ func (x *Index) Checkpoint(b []byte) []byte {
 	b = appendPeriod(varint.AppendBytes(x.long.append(b), x.list), x.listed)
 	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(len(x.predicates)))
 	for _, p := range x.predicates {
-		b = p.rows.append(p.open.append(varint.AppendBytes(b, p.key)), 0)
+		b = p.rows[fine].append(p.rows[minutes].append(p.open.append(varint.AppendBytes(b, p.key)), 0), 0)
 	}
-	return x.totals.append(b)
+	return x.totals[fine].append(x.totals[minutes].append(varint.AppendUints(b, uint64(x.shard))))
 }
 
 func (x *Index) enter(key string) *predicate {
-	p := &predicate{key: key}
+	p := &predicate{key: key, rows: [tiers]rows{{grain: grains[minutes]}, {grain: grains[fine]}}}
 	x.predicates, x.byKey[key] = append(x.predicates, p), p
 	return p
 }
@@ -97,8 +118,10 @@ func (x *Index) Last() uint64 { return x.open.Last }
 func (x *Index) Follow(upTo uint64) (err error) {
 	for more := true; more; {
 		more, err = x.reader.Replay(upTo, x.add, x.addGroup)
-		if x.spool != nil && x.totals.unwritten > 2*len(x.predicates)+spareRows {
-			x.write(past.Period{})
+		for tier := range tiers {
+			if x.spool != nil && x.totals[tier].unwritten > rowsEach*len(x.predicates)+spareRows {
+				x.write(tier, past.Period{})
+			}
 		}
 	}
 	return err
@@ -110,12 +133,14 @@ func (x *Index) add(v *verdict.Verdict) {
 	if p == nil {
 		return
 	}
-	before, late := len(p.rows), past.Late(v)
+	before, late := [tiers]int{len(p.rows[minutes].list), len(p.rows[fine].list)}, past.Late(v)
 	if !late {
 		x.end(p, p.open.follow(v, x.open.Last))
 	}
-	count(&p.rows, v, late)
-	x.totals.unwritten += len(p.rows) - before
+	count(p, v, late)
+	for tier := range tiers {
+		x.totals[tier].unwritten += len(p.rows[tier].list) - before[tier]
+	}
 }
 
 // find returns a verdict's predicate, or nil if the verdict is clear and nothing is remembered of it.
@@ -141,7 +166,7 @@ func (x *Index) end(p *predicate, s stretch) {
 	if s.ordinal == 0 {
 		return
 	}
-	s.count(&p.rows)
+	s.count(p)
 	if s.long() {
 		x.list, x.listed = s.append(varint.AppendBytes(x.list, p.key)), x.listed.Join(s.Period)
 	}
@@ -196,8 +221,9 @@ func (x *Index) Expired() past.Period {
 
 // Divide follows a split, after which the index is that of the given shard. The other half goes on with the predicates that leave, if any do.
 func (x *Index) Divide(shard int, leaves func(rule string, processes []string) bool) {
-	x.write(past.Period{})
-	x.totals.shard, x.totals.names = shard, spool.Ref{}
+	x.write(minutes, past.Period{})
+	x.write(fine, past.Period{})
+	x.shard = shard
 	for _, p := range x.predicates {
 		if leaves != nil && leaves(parseKey(p.key)) {
 			p.open = stretch{}
@@ -207,7 +233,9 @@ func (x *Index) Divide(shard int, leaves func(rule string, processes []string) b
 
 // forgetIdle drops the predicates of which nothing need be remembered.
 func (x *Index) forgetIdle() {
-	idle := func(p *predicate) bool { return p.open.ordinal == 0 && len(p.rows) == 0 }
+	idle := func(p *predicate) bool {
+		return p.open.ordinal == 0 && len(p.rows[minutes].list)+len(p.rows[fine].list) == 0
+	}
 	x.predicates = slices.DeleteFunc(x.predicates, idle)
 	clear(x.recent[:])
 	maps.DeleteFunc(x.byKey, func(_ string, p *predicate) bool { return idle(p) })

@@ -20,7 +20,7 @@ func (x *Index) SkipExpired(upTo uint64, decided int64) error {
 		decided = x.covered.To
 	}
 	x.covered = past.Between(past.Earliest, decided)
-	x.totals.lost = x.covered
+	x.totals[minutes].lost = x.covered
 	x.Mark()
 	return err
 }

@@ -1,41 +1,32 @@
 package bytime
 
-import "github.com/skewmon/skewmon/internal/model/past"
+import (
+	"cmp"
+
+	"github.com/skewmon/skewmon/internal/model/past"
+)
 
 // Round widens a period to a whole minute at each end whose part of a minute lies among expired verdicts.
 func Round(p, expired past.Period) past.Period {
-	head, _, tail := cut(p)
-	if head.Meets(expired) {
-		p = p.Join(past.Period{From: Floor(head.From), To: Ceiling(head.To)})
-	}
-	if tail.Meets(expired) {
-		p = p.Join(past.Period{From: Floor(tail.From), To: Ceiling(tail.To)})
+	head, _, tail := cut(p, minute)
+	for _, part := range []past.Period{head, tail} {
+		if part.Meets(expired) {
+			p = p.Join(past.Period{From: floor(part.From, minute), To: ceiling(part.To, minute)})
+		}
 	}
 	return p.Clip(past.Always)
 }
 
-// cut returns a period's whole minutes, and what comes before and after them.
-func cut(p past.Period) (head, whole, tail past.Period) {
-	from := min(Ceiling(p.From), p.To)
-	to := max(Floor(p.To), from)
-	return past.Period{From: p.From, To: from}, past.Period{From: from, To: to}, past.Period{From: to, To: p.To}
-}
-
-// Report sums up a period, in no order: its whole minutes from the totals, and the rest from the verdicts.
+// Report sums up a period, in no order: its whole slots from the totals, and the rest from the verdicts.
 // It lists each predicate that runs, or that was violated or uncertain.
 func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 	r := reporter{View: v, lines: map[string]*past.Total{}}
-	head, whole, tail := cut(p)
-	if err := r.addMinutes(whole); err != nil {
+	head, whole, tail := cut(p, minute)
+	if err := cmp.Or(r.addSlots(minutes, whole), r.addPart(head), r.addPart(tail)); err != nil {
 		return past.Report{}, err
 	}
-	report := past.Report{Period: p, Holes: past.Holes{Expired: v.index.totals.lost.Clip(whole)}}
-	for _, part := range []past.Period{head, tail} {
-		report.Holes.Expired = report.Holes.Expired.Join(part.Clip(v.Expired))
-		if err := r.addVerdicts(part); err != nil {
-			return past.Report{}, err
-		}
-	}
+	expired := v.index.totals[minutes].lost.Clip(whole).Join(head.Clip(v.Expired)).Join(tail.Clip(v.Expired))
+	report := past.Report{Period: p, Holes: past.Holes{Expired: expired}}
 	v.eachOpen(func(key string, s stretch, _ bool) { r.addStretch(key, s, p) })
 	running := map[*past.Total]bool{}
 	for _, f := range v.Frontiers {
@@ -76,20 +67,29 @@ func (r *reporter) line(key string) *past.Total {
 }
 
 func (r *reporter) sumsOf(n name) *past.Sums {
-	if line := r.line(n.key); r.Counts(line.Rule, line.Processes, n.shard != r.index.totals.shard) {
+	if line := r.line(n.key); r.Counts(line.Rule, line.Processes, n.shard != r.index.shard) {
 		return &line.Sums
 	}
 	return nil
 }
 
-func (r *reporter) addMinutes(p past.Period) error {
+// addPart takes a part of a minute.
+func (r *reporter) addPart(p past.Period) error {
+	head, whole, tail := cut(p, grains[fine])
+	if whole.Empty() || whole.Meets(r.index.totals[fine].lost) {
+		return r.addVerdicts(p)
+	}
+	return cmp.Or(r.addSlots(fine, whole), r.addVerdicts(head), r.addVerdicts(tail), r.checkKept())
+}
+
+func (r *reporter) addSlots(tier int, p past.Period) error {
 	for _, each := range r.index.predicates {
-		if sums := r.sumsOf(name{each.key, r.index.totals.shard}); sums != nil {
-			each.rows.sum(p, sums)
+		if sums := r.sumsOf(name{each.key, r.index.shard}); sums != nil {
+			each.rows[tier].sum(p, sums)
 		}
 	}
-	pages := pageReader{spool: r.totals, sumsOf: r.sumsOf}
-	return walk(r.totals, r.pages, p, func(n *node) (deeper bool, _ error) {
+	pages := pageReader{spool: r.index.totals[tier].spool, grain: grains[tier], sumsOf: r.sumsOf}
+	return walk(pages.spool, r.pages[tier], p, func(n *node) (deeper bool, _ error) {
 		switch err := r.Pace(); {
 		case err != nil:
 			return false, err

@@ -1,112 +1,131 @@
 package bytime
 
 import (
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/past"
 )
 
+// Totals are kept by slots of time, in two tiers. Minutes outlive the verdicts. The fine slots expire with
+// them, and only spare a report from reading a minute of verdicts at each end.
+const (
+	minutes = iota
+	fine
+	tiers
+)
+
 const minute = int64(time.Minute)
 
-func minuteOf(time int64) int64 {
+// grains are the lengths of each tier's slots.
+var grains = [tiers]int64{minutes: minute, fine: int64(2 * time.Second)}
+
+func slotOf(time, grain int64) int64 {
 	if time < 0 {
-		time -= minute - 1
+		time -= grain - 1
 	}
-	return time / minute
+	return time / grain
 }
 
-// Floor returns the start of the minute that holds a time.
-func Floor(time int64) int64 { return minuteOf(time) * minute }
+func floor(time, grain int64) int64   { return slotOf(time, grain) * grain }
+func ceiling(time, grain int64) int64 { return floor(time+grain-1, grain) }
 
-// Ceiling returns the first start of a minute from a time on.
-func Ceiling(time int64) int64 { return Floor(time + minute - 1) }
-
-// row holds a predicate's sums in each of some consecutive minutes, so that a long span costs no more than a short one.
+// row holds a predicate's sums in each slot of a period, so that a long span costs no more than a short one.
 type row struct {
-	first, minutes int64
+	past.Period
 	past.Sums
 }
 
-func (r *row) period() past.Period {
-	return past.Period{From: r.first * minute, To: (r.first + r.minutes) * minute}
+// rows is a tally by slots of one length. Several rows may have the same slot.
+type rows struct {
+	grain int64
+	list  []row
 }
 
-// rows is a tally by the minute. Several may have the same minute.
-type rows []row
-
 func (all *rows) add(c past.Column, at, amount int64) {
-	// A stretch is counted column by column, so its first minute may be a few rows back.
+	// A stretch is counted column by column, so its first slot may be a few rows back.
 	const nearby = 8
 	if amount == 0 {
 		return
 	}
-	first := minuteOf(at)
-	for i := len(*all) - 1; i >= max(len(*all)-nearby, 0); i-- {
-		if r := &(*all)[i]; r.first == first && r.minutes == 1 {
+	for i := len(all.list) - 1; i >= max(len(all.list)-nearby, 0); i-- {
+		if r := &all.list[i]; r.From <= at && at < r.To && r.To-r.From == all.grain {
 			r.Sums[c] += amount
 			return
 		}
 	}
-	all.start(c, first, 1, amount)
+	from := floor(at, all.grain)
+	all.start(c, past.Period{From: from, To: from + all.grain}, amount)
 }
 
-func (all *rows) start(c past.Column, first, minutes, amount int64) {
-	r := row{first: first, minutes: minutes}
+func (all *rows) start(c past.Column, p past.Period, amount int64) {
+	r := row{Period: p}
 	r.Sums[c] = amount
-	*all = append(*all, r)
+	all.list = append(all.list, r)
 }
 
 func (all *rows) cover(c past.Column, p past.Period) {
-	if p.Empty() {
+	if last := len(all.list) - 1; last >= 0 && p.Within(all.list[last].Period) && all.list[last].Length() == all.grain {
+		all.list[last].Sums[c] += p.Length()
 		return
 	}
-	next := Floor(p.From) + minute
-	all.add(c, p.From, min(next, p.To)-p.From)
-	if p.To <= next {
-		return
+	head, whole, tail := cut(p, all.grain)
+	all.add(c, head.From, head.Length())
+	if whole.Length() > all.grain {
+		all.start(c, whole, all.grain)
+	} else {
+		all.add(c, whole.From, whole.Length())
 	}
-	last := Floor(p.To)
-	if last > next {
-		all.start(c, minuteOf(next), (last-next)/minute, minute)
-	}
-	all.add(c, last, p.To-last)
+	all.add(c, tail.From, tail.Length())
 }
 
-// sum adds what lies in a period of whole minutes.
-func (all rows) sum(p past.Period, to *past.Sums) {
-	for i := range all {
-		to.Add(&all[i].Sums, all[i].period().Clip(p).Length()/minute)
+// cut returns a period's whole slots, and what comes before and after them.
+func cut(p past.Period, grain int64) (head, whole, tail past.Period) {
+	if p.Empty() {
+		return head, whole, tail
+	}
+	from := min(ceiling(p.From, grain), p.To)
+	to := max(floor(p.To, grain), from)
+	return past.Period{From: p.From, To: from}, past.Period{From: from, To: to}, past.Period{From: to, To: p.To}
+}
+
+// sum adds what lies in a period of whole slots.
+func (all *rows) sum(p past.Period, to *past.Sums) {
+	for i := range all.list {
+		to.Add(&all.list[i].Sums, all.list[i].Clip(p).Length()/all.grain)
 	}
 }
 
 // A row is stored as a byte with a bit for each column that is not 0, and those. A predicate's only row
-// most often has just the base minute. Any other list begins with rowList and its length, and gives each row's minutes.
+// most often has just the base slot. Any other list begins with rowList and its length, and gives each row's slots.
 const rowList = 1 << 7
 
-func (all rows) append(b []byte, base int64) []byte {
-	if len(all) == 1 && all[0].first == base && all[0].minutes == 1 {
-		return appendSums(b, &all[0].Sums)
+func (all *rows) slots(first, count int64) past.Period {
+	return past.Period{From: first * all.grain, To: (first + count) * all.grain}
+}
+
+func (all *rows) append(b []byte, base int64) []byte {
+	if len(all.list) == 1 && all.list[0].Period == all.slots(base, 1) {
+		return appendSums(b, &all.list[0].Sums)
 	}
-	b = varint.AppendUints(append(b, rowList), uint64(len(all)))
-	for i := range all {
-		b = appendSums(varint.AppendInts(b, all[i].first-base, all[i].minutes), &all[i].Sums)
+	b = varint.AppendUints(append(b, rowList), uint64(len(all.list)))
+	for i := range all.list {
+		r := &all.list[i]
+		b = appendSums(varint.AppendInts(b, r.From/all.grain-base, r.To/all.grain-r.From/all.grain), &r.Sums)
 	}
 	return b
 }
 
-// readRows uses the memory of room.
-func readRows(r *varint.Reader, base int64, room rows) rows {
+// read replaces the rows.
+func (all *rows) read(r *varint.Reader, base int64) {
+	all.list = all.list[:0]
 	if head := r.Byte(); head != rowList {
-		return append(room[:0], row{base, 1, readSums(r, head)})
+		all.list = append(all.list, row{all.slots(base, 1), readSums(r, head)})
+		return
 	}
-	n := r.Count()
-	room = slices.Grow(room[:0], n)
-	for range n {
-		room = append(room, row{base + r.Int(), r.Int(), readSums(r, r.Byte())})
+	for range r.Count() {
+		all.list = append(all.list, row{all.slots(base+r.Int(), r.Int()), readSums(r, r.Byte())})
 	}
-	return room
 }
 
 func appendSums(b []byte, s *past.Sums) []byte {

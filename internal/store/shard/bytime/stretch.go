@@ -15,18 +15,15 @@ import (
 // longStretch is the length above which a stretch is listed. A shorter one is found by reading the verdicts around it.
 const longStretch = int64(time.Second / 4)
 
-// unlimited is the most of a stretch for which clock bounds set no limit.
-const unlimited = -1
-
 // stretch is the violated time that follows the violations which begin at one moment. Its To is unset while it is open.
 type stretch struct {
 	past.Period
 	// ordinal and reach are those of the one that lasts longest. Ordinal 0 means no stretch.
 	ordinal uint64
 	reach   past.Reach
-	// least and most are what their clock bounds allow.
-	least, most, epsilon int64
-	proven               bool
+	// least is what their clock bounds prove. best and most add up those whose whole overlap is known, and unknown says that there are others.
+	least, best, most, epsilon int64
+	proven, unknown            bool
 }
 
 // follow takes the predicate's next verdict, and returns the stretch that this ends, if any.
@@ -39,17 +36,18 @@ func (s *stretch) follow(v *verdict.Verdict, ordinal uint64) (ended stretch) {
 	}
 	if v.Folded {
 		// The violation that it cites may outlast it.
-		*s = stretch{Period: past.Period{From: v.To}, ordinal: ordinal, most: unlimited, epsilon: int64(v.Epsilon), proven: v.Proven}
+		*s = stretch{Period: past.Period{From: v.To}, ordinal: ordinal, unknown: true, epsilon: int64(v.Epsilon), proven: v.Proven}
 		return ended
 	}
 	if reach := past.ReachOf(v); s.ordinal == 0 || reach.Exceeds(s.reach) {
 		s.From, s.ordinal, s.reach, s.epsilon, s.proven = v.From, ordinal, reach, int64(v.Epsilon), v.Proven
 	}
 	s.least += v.LeastOverlap()
-	if most, limited := v.MostOverlap(); limited && s.most != unlimited {
-		s.most += most
+	// A wider rule does not cite all its violations.
+	if most, whole := v.MostOverlap(); whole && len(v.Processes) == 2 {
+		s.best, s.most = s.best+max(v.Overlap, 0), s.most+most
 	} else {
-		s.most = unlimited
+		s.unknown = true
 	}
 	return ended
 }
@@ -71,21 +69,31 @@ type tally interface {
 	cover(c past.Column, p past.Period)
 }
 
-// count adds a stretch that has ended. Where the bounds say less, its ends are out by at most epsilon, as a clear span's are.
+// count adds a stretch that has ended. Its length is out by at most epsilon, as a clear span's is, and the cited overlaps are far
+// closer. They differ from it by more only if it is a part of them, as at a change of rules.
 func (s *stretch) count(t tally) {
 	length := s.Length()
-	least, most := min(s.least, length), length+s.epsilon
+	least, best, most := s.least, s.best, s.most
+	switch {
+	case best > length+s.epsilon || !s.unknown && best < length-s.epsilon:
+		best, most = length, length+s.epsilon
+	case s.unknown:
+		best, most = best+length, most+length+s.epsilon
+	}
 	if s.proven {
 		least = max(least, length-s.epsilon)
 	}
-	if s.most >= length {
-		most = min(most, s.most)
-	}
-	middle := s.From + (length-least)/2
-	t.cover(past.Violated, s.Period)
-	t.cover(past.ViolatedLeast, past.Period{From: middle, To: middle + least})
-	t.cover(past.ViolatedMost, s.Period)
-	t.add(past.ViolatedMost, s.From, most-length)
+	s.spread(t, past.Violated, best)
+	s.spread(t, past.ViolatedLeast, min(least, best))
+	s.spread(t, past.ViolatedMost, most)
+}
+
+// spread counts some time in the middle of the stretch, and at its start what does not fit.
+func (s *stretch) spread(t tally, c past.Column, ns int64) {
+	fits := min(ns, s.Length())
+	from := s.From + (s.Length()-fits)/2
+	t.cover(c, past.Period{From: from, To: from + fits})
+	t.add(c, s.From, ns-fits)
 }
 
 // count adds what a verdict shows by itself.
@@ -120,7 +128,8 @@ func (s *stretch) append(b []byte) []byte {
 	if s.ordinal == 0 {
 		return b
 	}
-	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.least, s.most, s.epsilon, int64(varint.Bit(s.proven, 1)))
+	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.least, s.best, s.most, s.epsilon,
+		int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)))
 }
 
 func readStretch(r *varint.Reader) stretch {
@@ -129,7 +138,7 @@ func readStretch(r *varint.Reader) stretch {
 		return stretch{}
 	}
 	p := readPeriod(r)
-	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, r.Int(), r.Int(), r.Int(), r.Int() != 0}
+	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, r.Int(), r.Int(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0}
 }
 
 // appendKey names a predicate across the versions of its rule. RULE/via/C has the key of RULE.

@@ -11,16 +11,16 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 )
 
-// Totals are written in pages: the address of a list of names, a base minute, and the rows of each name. A name is
+// Totals are written in pages: the address of a list of names, a base slot, and the rows of each name. A name is
 // a predicate's key, and the shard that counted it. Under a steady load each page has the same list, which is stored once.
 // A parent's page has one row for each name, with the sums of all its children.
 
 const (
-	// writeEvery is how often rows go to the spool. Those of the present stay, which is from settling ago.
-	writeEvery = time.Minute
-	settling   = int64(3 * time.Second)
-	// spareRows more than two for each predicate are written at once, as when a long history is sent.
-	spareRows = 1 << 14
+	// Rows go to the spool this often. Those of the present stay, which is from settling ago.
+	writeMinutesEvery, writeFineEvery = time.Minute, 4 * time.Second
+	settling                          = int64(time.Second)
+	// spareRows more than rowsEach for each predicate are written at once, as when a long history is sent.
+	spareRows, rowsEach = 1 << 14, 6
 	// A page has up to pageNames, and a parent has no page if that would have over parentNames. That bounds the time to write it.
 	pageNames, parentNames = 1 << 14, 1 << 15
 	// The totals expire in steps of this fraction of either limit.
@@ -33,11 +33,11 @@ type Limits struct {
 	Bytes  uint64
 }
 
-// totals are the rows that are in the spool.
+// totals are those of a tier's rows that are in the spool.
 type totals struct {
+	tier  int
 	spool *spool.Spool
 	pages tree
-	shard int
 	// names is the newest list in the open file, and digest its hash.
 	names  spool.Ref
 	digest [sha256.Size]byte
@@ -59,11 +59,16 @@ type file struct {
 
 // Tick writes and expires totals. It takes the log's time, and the cluster's.
 func (x *Index) Tick(now time.Duration, present int64, limits Limits) {
-	t := &x.totals
-	if now-t.wrote >= min(writeEvery, cmp.Or(limits.Retain, writeEvery)) {
+	t, unsettled := &x.totals[minutes], past.Period{From: present - settling, To: present + minute}
+	if now-t.wrote >= min(writeMinutesEvery, cmp.Or(limits.Retain, writeMinutesEvery)) {
 		t.wrote = now
 		t.roll(limits)
-		x.write(past.Period{From: present - settling, To: present + minute})
+		x.write(minutes, unsettled)
+		x.forgetIdle()
+	}
+	if now-x.totals[fine].wrote >= writeFineEvery {
+		x.totals[fine].wrote = now
+		x.write(fine, unsettled)
 	}
 	for len(t.files) > 1 && (limits.Retain > 0 && now-t.files[0].wrote >= limits.Retain || limits.Bytes > 0 && x.Bytes() > limits.Bytes) {
 		t.lost, t.files = t.lost.Join(t.files[0].Period), t.files[1:]
@@ -72,7 +77,9 @@ func (x *Index) Tick(now time.Duration, present int64, limits Limits) {
 }
 
 // Bytes is the size of the totals on disk.
-func (x *Index) Bytes() uint64 { return x.totals.spool.End() - x.totals.files[0].address }
+func (x *Index) Bytes() uint64 {
+	return x.totals[minutes].spool.End() - x.totals[minutes].files[0].address
+}
 
 // roll starts a file if one is due.
 func (t *totals) roll(limits Limits) {
@@ -83,29 +90,30 @@ func (t *totals) roll(limits Limits) {
 	}
 }
 
-// write moves all rows to the spool, but for the single minutes that meet a period.
-func (x *Index) write(but past.Period) {
+// write moves a tier's rows to the spool, but for the single slots that meet a period.
+func (x *Index) write(tier int, but past.Period) {
 	var page page
-	x.totals.unwritten = 0
+	t := &x.totals[tier]
+	going := make([]row, 0, t.unwritten)
+	t.unwritten = 0
 	for _, p := range x.predicates {
-		var going rows
-		p.rows = slices.DeleteFunc(p.rows, func(r row) bool {
-			goes := r.minutes > 1 || !r.period().Meets(but)
+		own, before := &p.rows[tier], len(going)
+		own.list = slices.DeleteFunc(own.list, func(r row) bool {
+			goes := r.Length() != own.grain || !r.Meets(but)
 			if goes {
-				going, page.Period = append(going, r), page.Join(r.period())
+				going, page.Period = append(going, r), page.Join(r.Period)
 			}
 			return goes
 		})
-		x.totals.unwritten += len(p.rows)
-		if len(going) > 0 {
-			page.names, page.rows = append(page.names, name{p.key, x.totals.shard}), append(page.rows, going)
+		t.unwritten += len(own.list)
+		if len(going) > before {
+			page.names, page.rows = append(page.names, name{p.key, x.shard}), append(page.rows, rows{own.grain, going[before:]})
 		}
 		if len(page.names) == pageNames {
-			x.totals.add(&page)
+			t.add(&page)
 		}
 	}
-	x.totals.add(&page)
-	x.forgetIdle()
+	t.add(&page)
 }
 
 type name struct {
@@ -122,12 +130,19 @@ type page struct {
 
 // add makes a leaf of a page, and empties it.
 func (t *totals) add(p *page) {
-	if len(p.names) == 0 {
-		return
+	switch open := &t.files[len(t.files)-1]; {
+	case len(p.names) == 0:
+	case t.tier == minutes:
+		open.Period, open.wrote = open.Join(p.Period), t.wrote
+		t.pages.add(t.spool, node{Period: p.Period, record: t.store(p)}, t.sum)
+	case len(p.names) == pageNames:
+		// So many predicates have few verdicts each, and their rows would be no shorter.
+		t.lost = t.lost.Join(p.Period)
+	default:
+		// The last list of names may be in a file that expires sooner.
+		t.names = spool.Ref{}
+		t.pages.add(t.spool, node{Period: p.Period, record: t.store(p)}, nil)
 	}
-	open := &t.files[len(t.files)-1]
-	open.Period, open.wrote = open.Join(p.Period), t.wrote
-	t.pages.add(t.spool, node{Period: p.Period, record: t.store(p)}, t.sum)
 	*p = page{}
 }
 
@@ -139,7 +154,7 @@ func (t *totals) store(p *page) spool.Ref {
 	if digest := sha256.Sum256(b); t.names.Size == 0 || digest != t.digest {
 		t.names, t.digest = t.spool.Append(b), digest
 	}
-	base := minuteOf(p.From)
+	base := slotOf(p.From, grains[t.tier])
 	b = varint.AppendInts(varint.AppendUints(b[:0], t.names.Address, t.names.Size), base)
 	for _, each := range p.rows {
 		b = each.append(b, base)
@@ -151,12 +166,12 @@ func (t *totals) store(p *page) spool.Ref {
 func (t *totals) sum(children []node) spool.Ref {
 	var parent page
 	places := map[name]int{}
-	pages := pageReader{spool: t.spool, sumsOf: func(n name) *past.Sums {
+	pages := pageReader{spool: t.spool, grain: minute, sumsOf: func(n name) *past.Sums {
 		if _, known := places[n]; !known {
 			places[n] = len(parent.names)
-			parent.names, parent.rows = append(parent.names, n), append(parent.rows, rows{{minutes: 1}})
+			parent.names, parent.rows = append(parent.names, n), append(parent.rows, rows{minute, []row{{Period: past.Period{To: minute}}}})
 		}
-		return &parent.rows[places[n]][0].Sums
+		return &parent.rows[places[n]].list[0].Sums
 	}}
 	for _, child := range children {
 		if child.record.Size == 0 || pages.add(child.record, allMinutes) != nil || len(places) > parentNames {
@@ -166,11 +181,12 @@ func (t *totals) sum(children []node) spool.Ref {
 	return t.store(&parent)
 }
 
-var allMinutes = past.Period{From: Floor(past.Earliest), To: Ceiling(past.Latest)}
+var allMinutes = past.Period{From: ceiling(past.Earliest, minute), To: floor(past.Latest, minute)}
 
 // pageReader adds up pages. sumsOf says where a name's rows go, or gives nil to leave them out.
 type pageReader struct {
 	spool  *spool.Spool
+	grain  int64
 	sumsOf func(name) *past.Sums
 	// sums has those for the list of names that was read last.
 	names spool.Ref
@@ -187,9 +203,9 @@ func (p *pageReader) add(ref spool.Ref, within past.Period) error {
 	if err := p.useNames(readRef(&r)); err != nil {
 		return err
 	}
-	base, each := r.Int(), rows(nil)
+	base, each := r.Int(), rows{grain: p.grain}
 	for _, sums := range p.sums {
-		each = readRows(&r, base, each)
+		each.read(&r, base)
 		if sums != nil {
 			each.sum(within, sums)
 		}
@@ -213,7 +229,7 @@ func (p *pageReader) useNames(ref spool.Ref) error {
 }
 
 func (t *totals) append(b []byte) []byte {
-	b = varint.AppendUints(t.pages.append(b), uint64(t.shard), t.names.Address, t.names.Size, uint64(t.wrote))
+	b = varint.AppendUints(t.pages.append(b), t.names.Address, t.names.Size, uint64(t.wrote))
 	b = varint.AppendUints(appendPeriod(varint.AppendBytes(b, t.digest[:]), t.lost), uint64(len(t.files)))
 	for _, f := range t.files {
 		b = varint.AppendUints(appendPeriod(b, f.Period), f.address, uint64(f.started), uint64(f.wrote))
@@ -222,7 +238,7 @@ func (t *totals) append(b []byte) []byte {
 }
 
 func (t *totals) read(s *spool.Spool, r *varint.Reader) {
-	t.spool, t.pages, t.shard, t.names, t.wrote = s, readTree(r), int(r.Uint()), readRef(r), time.Duration(r.Uint())
+	t.spool, t.pages, t.names, t.wrote = s, readTree(r), readRef(r), time.Duration(r.Uint())
 	copy(t.digest[:], r.Bytes())
 	t.lost = readPeriod(r)
 	for range r.Count() {

@@ -46,6 +46,8 @@ type Scope struct {
 	// Inherited is the last ordinal of those.
 	Inherited uint64
 	Frontiers []detect.Frontier
+	// Summed holds any period that is to be reported.
+	Summed past.Period
 	// Pace is called between short spells of work. Its error ends the work.
 	Pace func() error
 }
@@ -58,24 +60,35 @@ type View struct {
 	Expired past.Period
 	expired uint64
 
-	// index is a copy of what is in memory, and long, pages and totals lead to the rest.
-	index       *Index
-	long, pages []node
-	totals      *spool.Spool
+	// index is a copy of what is in memory, and long and pages lead to the rest.
+	index *Index
+	long  []node
+	pages [tiers][]node
 }
 
 // View takes a time that grows with the predicates that were lately violated or uncertain.
 // Its Last is the log's newest verdict, as of which the frontiers must be.
 func (x *Index) View(scope Scope) *View {
 	v := &View{Runs: Runs{spool: x.spool, roots: x.runs.roots()}, Scope: scope, Expired: x.Expired()}
-	v.long, v.pages, v.totals = x.long.roots(), x.totals.pages.roots(), x.totals.spool
 	v.expired, v.Last = x.log.Bounds()
-	v.index = &Index{log: x.log, open: x.open, list: slices.Clip(x.list), totals: totals{shard: x.totals.shard, lost: x.totals.lost}}
-	predicates, copied := make([]predicate, len(x.predicates)), make(rows, 0, x.totals.unwritten)
+	v.long, v.index = x.long.roots(), &Index{log: x.log, open: x.open, list: slices.Clip(x.list), shard: x.shard}
+	predicates := make([]predicate, len(x.predicates))
 	for i, p := range x.predicates {
-		copied = append(copied, p.rows...)
-		predicates[i] = predicate{p.key, p.open, slices.Clip(copied[len(copied)-len(p.rows):])}
+		predicates[i] = *p
 		v.index.predicates = append(v.index.predicates, &predicates[i])
+	}
+	for tier, t := range x.totals {
+		v.pages[tier], v.index.totals[tier] = t.pages.roots(), totals{spool: t.spool, lost: t.lost}
+		var copied []row
+		for i := range predicates {
+			own, before := &predicates[i].rows[tier], len(copied)
+			for _, r := range own.list {
+				if r.Meets(scope.Summed) {
+					copied = append(slices.Grow(copied, t.unwritten-len(copied)), r)
+				}
+			}
+			own.list = slices.Clip(copied[before:])
+		}
 	}
 	return v
 }
@@ -204,10 +217,15 @@ func (v *View) read(p past.Period, emit func(_ *verdict.Verdict, ordinal uint64)
 			err = cmp.Or(err, v.Pace())
 		}
 	}
-	if expired, _ := v.index.log.Bounds(); expired != v.expired && (len(runs) == 0 || runs[0].After <= expired) {
+	return cmp.Or(v.checkKept(), err)
+}
+
+// checkKept fails if anything has expired since the view was taken, since a walk passes over what has.
+func (v *View) checkKept() error {
+	if expired, _ := v.index.log.Bounds(); expired != v.expired {
 		return ErrOvertaken
 	}
-	return err
+	return nil
 }
 
 // Lasting returns the ordinals of the kept violations that began before a period and last into it, or may yet,
