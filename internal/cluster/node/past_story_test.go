@@ -229,12 +229,13 @@ func (m *member) wantsWindow(n *night, p past.Period, all []verdict.Verdict) {
 }
 
 // backtest returns the violated and uncertain verdicts.
-func (m *member) backtest(source string, p past.Period) (found []string) {
+func (m *member) backtest(source string, p past.Period) (found []verdict.Verdict) {
 	m.t.Helper()
 	b := check.Backtest{Rules: parseRules(m.t, source), Period: p, Source: m.Client, Quiet: func(*verdict.Predicate) bool { return false }, Progress: func(int) {}}
 	b.Emit = func(v *verdict.Verdict) {
 		if v.Status != verdict.Clear {
-			found = append(found, describe(v))
+			found = append(found, *v)
+			found[len(found)-1].Intervals = slices.Clone(v.Intervals)
 		}
 	}
 	m.must(func(ctx context.Context) error {
@@ -244,7 +245,6 @@ func (m *member) backtest(source string, p past.Period) (found []string) {
 		}
 		return err
 	})
-	slices.Sort(found)
 	return found
 }
 
@@ -305,7 +305,7 @@ func (m *member) wantsPast(n *night, periods ...past.Period) {
 		m.wantsEvents(n, p)
 		m.wantsStates(n, p.From)
 		m.wantsStates(n, max(n.towers[0][n.inForce(0, p.To)].at, p.From))
-		if got, want := m.backtest(ring(len(n.towers)), p), n.covering(all, p, verdict.Violated); !slices.Equal(got, want) {
+		if got, want := n.covering(m.backtest(ring(len(n.towers)), p), past.Always, verdict.Violated, verdict.Uncertain), n.covering(all, p, verdict.Violated); !slices.Equal(got, want) {
 			m.t.Errorf("a backtest of %v has %d verdicts, want %d:\n%.900s\n%.900s", p, len(got), len(want), fmt.Sprint(got), fmt.Sprint(want))
 		}
 	}

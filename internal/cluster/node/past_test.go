@@ -38,6 +38,44 @@ func TestAnswersAboutThePastAreTrue(t *testing.T) {
 	}
 }
 
+// These have messages, relays, restarts, wide rules and every kind of bounds.
+func TestABacktestFindsWhatTheClusterDid(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		x := execution(seed)
+		m := startAll(plan(t, 1, 1+int(seed%3), string(x.Rules())))[0]
+		play(t, x, []*member{m})
+		for _, p := range []past.Period{past.Always, past.Between(x.Events[len(x.Events)/2].Time, x.Events[len(x.Events)*9/10].Time)} {
+			want, _ := m.verdicts(client.Query{Period: p})
+			if got := violations(m.backtest(string(x.Rules()), p)); !slices.Equal(got, violations(want)) {
+				t.Errorf("seed %d, in %v: got %d violations, want %d", seed, p, len(got), len(violations(want)))
+			}
+		}
+		m.stop()
+	}
+}
+
+func TestAWindowHasTheQuietPairsOfALargeGroup(t *testing.T) {
+	t.Parallel()
+	const members = 24
+	m := startAll(plan(t, 1, 1, "epsilon: 5ms\nrules: [{name: shared, over: pairs, processes: [t*], when: a.channel == b.channel}]"))[0]
+	p := past.Instant(second(15) + 1)
+	for _, first := range []int{1, 11, 21} {
+		var events string
+		for i := range members {
+			events += steadily(fmt.Sprint("t", i), first, first+9, max(i, 1))
+		}
+		m.send(events)
+		await.Until(t, "all to be published", func() bool { return m.ask("/v1/verdicts", past.Instant(second(first+8)), "status", "all").notes == nil })
+	}
+	if got := m.ask("/v1/verdicts", p, "status", "all"); len(got.lines) != members*(members-1)/2 {
+		t.Errorf("%d verdicts cover an instant", len(got.lines))
+	}
+	if got := decodeAll[total](m, m.ask("/v1/report", past.Between(second(5), second(25)), "top", "1")); got[0].Violated != 20e9 {
+		t.Errorf("the report is %+v", got)
+	}
+}
+
 func TestThePastSurvivesSplits(t *testing.T) {
 	t.Parallel()
 	n, first := newNight(4, 12), startAll(plan(t, 1, 0, ring(12)))
@@ -164,8 +202,9 @@ func TestDoubtFromBeforeARangeHoldsInIt(t *testing.T) {
 	}
 	var pairs []string
 	for _, v := range m.backtest(ring(8), past.Between(second(150), second(160))) {
-		pairs = append(pairs, v[:len("[t0 t1]")])
+		pairs = append(pairs, fmt.Sprint(v.Processes))
 	}
+	slices.Sort(pairs)
 	if want := []string{"[t0 t1]", "[t3 t4]", "[t5 t6]", "[t6 t7]", "[t7 t0]"}; !slices.Equal(slices.Compact(pairs), want) {
 		t.Errorf("a backtest doubts %q, want %q", pairs, want)
 	}

@@ -96,7 +96,10 @@ func appendTimeField(b []byte, prefix string, ns int64) []byte {
 }
 
 func appendInt(b []byte, prefix string, n int64) []byte {
-	if b = append(b, prefix...); -maxExact <= n && n <= maxExact {
+	if n >= 0 {
+		return appendUint(b, prefix, uint64(n))
+	}
+	if b = append(b, prefix...); -maxExact <= n {
 		return strconv.AppendInt(b, n, 10)
 	}
 	return append(strconv.AppendInt(append(b, '"'), n, 10), '"')
@@ -104,7 +107,7 @@ func appendInt(b []byte, prefix string, n int64) []byte {
 
 func appendUint(b []byte, prefix string, n uint64) []byte {
 	if b = append(b, prefix...); n <= maxExact {
-		return strconv.AppendUint(b, n, 10)
+		return appendDigits(b, n)
 	}
-	return append(strconv.AppendUint(append(b, '"'), n, 10), '"')
+	return append(appendDigits(append(b, '"'), n), '"')
 }

@@ -19,8 +19,8 @@ const (
 	BuildParameter = "build"
 )
 
-// maxExports bounds those that a node writes itself, each of which may hold much memory.
-const maxExports = 16
+// These bound the exports that a node writes itself, and its answers of chunks, since each may hold much memory.
+const maxExports, maxChunkAnswers = 16, 128
 
 func (s *server) plan(ctx context.Context, of past.Selection) (past.Plan, error) {
 	plan, err := s.backend.Plan(ctx, of)
@@ -95,6 +95,10 @@ func (s *server) postChunks(w http.ResponseWriter, r *http.Request) error {
 	}
 	if len(asks) > past.MostAsks {
 		return Errorf(CodeTooLarge, "a request may ask for %d processes' events", past.MostAsks)
+	}
+	defer s.chunkAnswers.Add(-1)
+	if s.chunkAnswers.Add(1) > maxChunkAnswers {
+		return Errorf(CodeOverloaded, "this node is answering %d requests for frames, which is its limit", maxChunkAnswers)
 	}
 	chunks, err := s.backend.Chunks(r.Context(), asks)
 	if err == nil {

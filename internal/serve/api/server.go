@@ -63,8 +63,9 @@ type server struct {
 	uploads *semaphore.Weighted
 	// streams counts the answers of events or verdicts in progress.
 	streams atomic.Int64
-	exports atomic.Int64
-	feeds   feeds
+
+	exports, chunkAnswers atomic.Int64
+	feeds                 feeds
 
 	refusals                  *prometheus.CounterVec
 	savedEvents, sentVerdicts prometheus.Counter

@@ -120,6 +120,24 @@ func TestFoldsNearMissesAndLateVerdictsCountOnce(t *testing.T) {
 	}
 }
 
+func TestVeryManyPredicatesKeepOnlyMinutes(t *testing.T) {
+	const pairs = pageNames + 500
+	r := newRig(t, vfs.NewMem(1), "d")
+	for i := range pairs {
+		r.publish(span(pair(i, "clash"), verdict.Gap, origin, origin+2*minute))
+	}
+	r.catchUp()
+	if len(r.predicates[pairs-1].rows[fine].list) > 0 {
+		t.Error("the last has fine rows")
+	}
+	r.Tick(time.Hour, 0, Limits{})
+	p := past.Between(origin+12_345*ms, origin+2*minute)
+	totals := r.report(p).Totals
+	if len(totals) != pairs || slices.ContainsFunc(totals, func(t past.Total) bool { return t.Sums[past.Uncertain] != p.Length() }) {
+		t.Errorf("there are %d totals, and the last is %+v", len(totals), totals[len(totals)-1])
+	}
+}
+
 // story is a verdict log in which some predicates lag, with the time that each verdict covers.
 func story(r *rig, rng *rand.Rand) (verdicts []verdict.Verdict, covered []past.Period) {
 	var names [6]*verdict.Predicate

@@ -134,10 +134,21 @@ func (x *Index) add(v *verdict.Verdict) {
 		return
 	}
 	before, late := [tiers]int{len(p.rows[minutes].list), len(p.rows[fine].list)}, past.Late(v)
+	var ended stretch
 	if !late {
-		x.end(p, p.open.follow(v, x.open.Last))
+		ended = p.open.follow(v, x.open.Last)
 	}
-	count(p, v, late)
+	var to tally = p
+	if len(x.predicates) > pageNames {
+		// So many predicates have few verdicts each, and fine rows would be no quicker to read.
+		to = &p.rows[minutes]
+		x.totals[fine].lost = x.totals[fine].lost.Join(past.Extent(v)).Join(ended.counted())
+	}
+	count(to, v, late)
+	if ended.ordinal != 0 {
+		ended.count(to)
+		x.listIfLong(p, &ended)
+	}
 	for tier := range tiers {
 		x.totals[tier].unwritten += len(p.rows[tier].list) - before[tier]
 	}
@@ -161,12 +172,7 @@ func (x *Index) find(v *verdict.Verdict) *predicate {
 	return p
 }
 
-// end takes the stretch that a verdict has ended, if there is one.
-func (x *Index) end(p *predicate, s stretch) {
-	if s.ordinal == 0 {
-		return
-	}
-	s.count(p)
+func (x *Index) listIfLong(p *predicate, s *stretch) {
 	if s.long() {
 		x.list, x.listed = s.append(varint.AppendBytes(x.list, p.key)), x.listed.Join(s.Period)
 	}

@@ -28,6 +28,8 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 	expired := v.index.totals[minutes].lost.Clip(whole).Join(head.Clip(v.Expired)).Join(tail.Clip(v.Expired))
 	report := past.Report{Period: p, Holes: past.Holes{Expired: expired}}
 	v.eachOpen(func(key string, s stretch, _ bool) { r.addStretch(key, s, p) })
+	// A predicate that has yet to begin is undecided for all time.
+	sinceFirst := past.Instant(present - 1).Join(v.index.covered).Clip(past.Period{To: present})
 	running := map[*past.Total]bool{}
 	for _, f := range v.Frontiers {
 		if !v.Counts(f.Rule, f.Processes, false) {
@@ -37,7 +39,7 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 		report.Holes.Await(undecided)
 		if !f.Group {
 			line := r.line(string(appendKey(nil, f.Rule, f.Processes)))
-			running[line], line.Undecided = true, max(line.Undecided, undecided.Clip(past.Period{To: present}).Length())
+			running[line], line.Undecided = true, max(line.Undecided, undecided.Clip(sinceFirst).Length())
 		}
 	}
 	for _, line := range r.lines {

@@ -66,7 +66,7 @@ func (x *Index) Tick(now time.Duration, present int64, limits Limits) {
 		x.write(minutes, unsettled)
 		x.forgetIdle()
 	}
-	if now-x.totals[fine].wrote >= writeFineEvery {
+	if now-x.totals[fine].wrote >= writeFineEvery && x.totals[fine].unwritten > 0 {
 		x.totals[fine].wrote = now
 		x.write(fine, unsettled)
 	}
@@ -135,9 +135,6 @@ func (t *totals) add(p *page) {
 	case t.tier == minutes:
 		open.Period, open.wrote = open.Join(p.Period), t.wrote
 		t.pages.add(t.spool, node{Period: p.Period, record: t.store(p)}, t.sum)
-	case len(p.names) == pageNames:
-		// So many predicates have few verdicts each, and their rows would be no shorter.
-		t.lost = t.lost.Join(p.Period)
 	default:
 		// The last list of names may be in a file that expires sooner.
 		t.names = spool.Ref{}

@@ -71,7 +71,7 @@ type View struct {
 func (x *Index) View(scope Scope) *View {
 	v := &View{Runs: Runs{spool: x.spool, roots: x.runs.roots()}, Scope: scope, Expired: x.Expired()}
 	v.expired, v.Last = x.log.Bounds()
-	v.long, v.index = x.long.roots(), &Index{log: x.log, open: x.open, list: slices.Clip(x.list), shard: x.shard}
+	v.long, v.index = x.long.roots(), &Index{log: x.log, open: x.open, list: slices.Clip(x.list), shard: x.shard, covered: x.covered}
 	predicates := make([]predicate, len(x.predicates))
 	for i, p := range x.predicates {
 		predicates[i] = *p
