@@ -90,7 +90,7 @@ func (c *client) send(lane uint64, process string, seqs ...uint64) {
 	for _, seq := range seqs {
 		w.Add(&wire.Item{Lane: lane, Opens: seq == 1, Frame: event.Frame{Stream: event.Stream{Process: process}, Seq: seq, Count: 1}})
 	}
-	_, _ = c.conn.Write(w.Finish(true, 0, 0, 0))
+	_, _ = c.conn.Write(w.Finish(true, 0, 0, 0, 0))
 }
 
 // begin opens a lane, and has its stream's first frame saved.

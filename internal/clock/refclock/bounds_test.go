@@ -340,7 +340,7 @@ func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
 	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1, 1), 0, 1, c.View().Drift())
 	e := floors.Begin(Glance{2, math.MaxInt64, 5}, 0)
 	var path Path
-	path.Note(c.View(), 10, 890, 1000)
+	path.Note(c.View(), 10, 890, 0, 1000)
 	if m := new(Gauge).Measure(c.View(), &e, &path); m.N != 0 {
 		t.Errorf("measured %+v", m)
 	}

@@ -49,6 +49,8 @@ type Reply struct {
 	Left int64
 	// Wall is the cluster's time then. Flushes fall on its multiples of FlushEvery.
 	Wall int64
+	// Cue, unless it is 0, asks for a flush now, and is its Batch.Flush. More will follow, one for each flush.
+	Cue uint32
 	// Clients is how many connections the node has. Few cannot be what fills a network.
 	Clients int64
 	// Nodes lists the cluster's members, in the first reply that can and whenever they have changed.
@@ -60,6 +62,7 @@ const (
 	replyWaiting
 	replyBehind
 	replyNodes
+	replyCue
 )
 
 // ackHolder is added to a refusal's code if a Holder follows.
@@ -77,7 +80,7 @@ const (
 func (m *Reply) Append(b []byte) []byte {
 	start := len(b)
 	flags := varint.Bit(m.Ready, replyReady) | varint.Bit(m.Waiting, replyWaiting) | varint.Bit(m.Behind, replyBehind)
-	b = append(begin(b, kindReply), flags|varint.Bit(len(m.Nodes) > 0, replyNodes))
+	b = append(begin(b, kindReply), flags|varint.Bit(len(m.Nodes) > 0, replyNodes)|varint.Bit(m.Cue != 0, replyCue))
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
 	b = binary.LittleEndian.AppendUint64(b, uint64(m.Cluster))
 	b = varint.AppendUints(varint.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo, m.Left, m.Wall, m.Clients), uint64(len(m.Acks)))
@@ -86,6 +89,9 @@ func (m *Reply) Append(b []byte) []byte {
 	}
 	if len(m.Nodes) > 0 {
 		b = appendNodes(b, m.Nodes)
+	}
+	if m.Cue != 0 {
+		b = varint.AppendUints(b, uint64(m.Cue))
 	}
 	for _, r := range m.Readings {
 		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, r.Ref), uint64(r.At))
@@ -168,6 +174,9 @@ func (r *Reader) Reply(m *Reply) error {
 	}
 	if flags&replyNodes != 0 {
 		m.Nodes = readNodes(&body)
+	}
+	if flags&replyCue != 0 {
+		m.Cue = uint32(body.Uint())
 	}
 	for body.Len() > 0 {
 		ref, at := fixed(&body), int64(fixed(&body))

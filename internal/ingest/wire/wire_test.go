@@ -37,7 +37,7 @@ func writeBatch(items []Item) []byte {
 	for i := range items {
 		w.Add(&items[i])
 	}
-	return w.Finish(true, 11, 12, 13)
+	return w.Finish(true, 11, 12, 14, 13)
 }
 
 func readBatch(b []byte) (items []Item, err error) {
@@ -57,9 +57,9 @@ func readReply(b []byte) (m Reply, err error) {
 // A change to these bytes needs a new Version.
 func TestFormat(t *testing.T) {
 	for want, b := range map[string][]byte{
-		"f753444b600500000108050174" + strings.Repeat("00", 1371):                                                                    Hello{Token: "t", Boot: 5}.Append(nil),
-		"3700000002010b000000000000000c000000000000000d000000010b01700203040104626f6479280aa001020c0107000000000000001414140104":     writeBatch(sampleItems),
-		"390000000303000000000000e03f09000000000000000a021214181602010600020007016d030401036e3a310700000000000000080000000000000005": sampleReply.Append(nil),
+		"f753444b600500000108050174" + strings.Repeat("00", 1371):                                                                                Hello{Token: "t", Boot: 5}.Append(nil),
+		"3f00000002030b000000000000000c000000000000000d0000000e00000000000000010b01700203040104626f6479280aa001020c0107000000000000001414140104": writeBatch(sampleItems),
+		"390000000303000000000000e03f09000000000000000a021214181602010600020007016d030401036e3a310700000000000000080000000000000005":             sampleReply.Append(nil),
 	} {
 		if got := hex.EncodeToString(b); got != want {
 			t.Errorf("got %s, want %s", got, want)
@@ -73,8 +73,21 @@ func TestFormat(t *testing.T) {
 	}
 }
 
-func TestAReplyCarriesAHolderAndTheNodes(t *testing.T) {
+func TestABatchOfVersion7HasNoEcho(t *testing.T) {
+	old, _ := hex.DecodeString("3700000002010b000000000000000c000000000000000d000000010b01700203040104626f6479280aa001020c0107000000000000001414140104")
+	for echo, b := range map[int64][]byte{0: old, 14: writeBatch(sampleItems)} {
+		if head, _ := NewReader(bytes.NewReader(b)).Batch(); !head.Prompt || head.Lead != 12 || head.Flush != 13 || head.Echo != echo {
+			t.Errorf("the head came back as %+v", head)
+		}
+		if got, err := readBatch(b); err != nil || !reflect.DeepEqual(got, sampleItems) {
+			t.Errorf("the batch came back as %+v, %v", got, err)
+		}
+	}
+}
+
+func TestAReplyCarriesAHolderTheNodesAndACue(t *testing.T) {
 	m := sampleReply
+	m.Cue = 1 << 31
 	m.Nodes, m.Acks = []string{"n:1", "n:2"}, []Ack{{Lane: 1, Outcome: Outcome{Code: Sealed, Holder: Holder{Since: 7, Ended: true, GivenUp: true, Asked: 3}}}, {Lane: 2}}
 	if got, err := readReply(m.Append(nil)); err != nil || !reflect.DeepEqual(got, m) {
 		t.Errorf("the reply came back as %+v, %v", got, err)
@@ -87,7 +100,7 @@ func TestBatchesReadTogetherShareTheLastDeparture(t *testing.T) {
 	for sent := range int64(3) {
 		w.Reset()
 		w.Add(&sampleItems[0])
-		b = append(b, w.Finish(false, sent, 0, 0)...)
+		b = append(b, w.Finish(false, sent, 0, 0, 0)...)
 	}
 	if batch, err := NewReader(bytes.NewReader(b[:len(b)-1])).Batch(); err != nil || batch.Sent != 2 {
 		t.Errorf("got %+v, %v", batch, err)

@@ -76,6 +76,9 @@ func appendStamps(b []byte, ev *event.Event) []byte {
 
 func appendMeasured(b []byte, m *event.Measurement) []byte {
 	b = appendUint(appendInt(b, `,"measured":{"wall":`, m.Wall), `,"acked":`, m.Acked)
+	if m.Checked != 0 {
+		b = appendTimeField(b, `,"checked":"`, m.Checked)
+	}
 	if m.Estimated {
 		b = appendInt(b, `,"estimate":`, m.Estimate)
 	}

@@ -79,7 +79,7 @@ func parseEvent(line []byte, ev *event.Event) (dated bool, err error) {
 var (
 	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived sequel slewing steady left contested", 3)
 	stampKeys    = newObject("a stamp", "process seq time hlc incarnation untimed", 2)
-	measuredKeys = newObject("measured", "wall acked bounds estimate", 0)
+	measuredKeys = newObject("measured", "wall acked bounds estimate checked", 0)
 	boundKeys    = newObject("a bound", "ref lo hi", 3)
 )
 
@@ -275,6 +275,8 @@ func (p *parser) measured(m *event.Measurement) {
 			m.Wall = p.int(key, -event.MaxTime, event.MaxTime)
 		case "estimate":
 			m.Estimated, m.Estimate = true, p.int(key, -event.MaxTime, event.MaxTime)
+		case "checked":
+			m.Checked = p.reading(key)
 		case "acked":
 			m.Acked = p.uint(key, 0, event.MaxTime)
 		case "bounds":
