@@ -44,7 +44,8 @@ func (m *member) saveAll(others ...*member) {
 
 // released spells out what a reader gets, with the parts of each cursor.
 func (m *member) released() (all []string) {
-	r := m.Verdicts().NewReleasedReader(0, nil, nil)
+	expired, _ := m.Verdicts().Bounds()
+	r := m.Verdicts().NewReleasedReader(expired, nil, nil)
 	for more := true; more; {
 		var err error
 		more, err = r.Read(func(v *verdict.Verdict) {
@@ -90,14 +91,17 @@ func TestACommittedBatchDoesNotWaitForTheEntriesBeforeIt(t *testing.T) {
 	}
 }
 
+// somePairs makes another judge of a member.
+func somePairs(*rules.Set, []byte) Share {
+	return Share{Owns: func(_ string, processes []string) bool { return processes[0] == topology.Ring(4).Names[0] }}
+}
+
 func TestSavedVerdictsAndTheirCursorsOutrankTheJudge(t *testing.T) {
 	t.Parallel()
 	for name, changed := range map[string]int{"it finds fewer": 1, "it finds more": 0} {
 		members := []*member{newBatchedMember(t), newBatchedMember(t), newBatchedMember(t)}
 		for _, m := range members[changed : 1+2*changed] {
-			m.config.Share = func(*rules.Set, []byte) Share {
-				return Share{Owns: func(_ string, processes []string) bool { return processes[0] == topology.Ring(4).Names[0] }}
-			}
+			m.config.Share = somePairs
 		}
 		leader, steady, flaky := members[0], members[1], members[2]
 		n := newNetwork(topology.Ring(4), 4, members...)
@@ -128,6 +132,34 @@ func TestSavedVerdictsAndTheirCursorsOutrankTheJudge(t *testing.T) {
 		}
 		if !bytes.Equal(steady.saved.State, flaky.saved.State) {
 			t.Errorf("%s: two replicas that were overruled alike now differ", name)
+		}
+	}
+}
+
+func TestAnotherJudgeKeepsTheSavedVerdictsThoughItExpiresAtOtherEntries(t *testing.T) {
+	t.Parallel()
+	for changed := range 2 {
+		members := []*member{newBatchedMember(t), newBatchedMember(t)}
+		members[changed].config.Share = somePairs
+		leader, other, n := members[0], members[1], newNetwork(topology.Ring(4), 4, members...)
+		n.limits = entry.Tick{Disk: 256 << 10}
+		for step := range uint64(200) {
+			for _, m := range members {
+				m.propose(func(b *entry.Builder) { b.Rules(n.rules(1 + step/20)) })
+			}
+			n.run(4*round, members...)
+			leader.saveAll(other)
+			if step%10 < 9 {
+				continue
+			}
+			other.restart()
+			got, want := other.released(), leader.released()
+			if kept := min(len(got), len(want)); kept < 100 || !slices.Equal(got[len(got)-kept:], want[len(want)-kept:]) {
+				t.Fatalf("at step %d, the last %d of %d and %d verdicts differ", step, kept, len(got), len(want))
+			}
+		}
+		if expired, _ := other.Verdicts().Bounds(); expired == 0 {
+			t.Error("nothing has expired")
 		}
 	}
 }
