@@ -39,3 +39,7 @@ The p99 was 2.2 s with that node stopped for 250 ms in each 300, and 0.3 s with 
 
 `TestFollowersOfAReplicaThatIsCutOffAreToldOrServedFromAnother` is new. With one link cut, a plain follower goes on getting verdicts. With both, an answer with `progress` ends,
 a client moves on and gets each verdict once, and a plain follower gets nothing, as the manual says.
+
+## Since then
+
+Readers no longer go by digests. Those only let a replica propose its verdicts to the log: see [saved-verdicts.md](saved-verdicts.md).
