@@ -67,6 +67,8 @@ type pace struct {
 	stretch time.Duration
 	// at is the instant for which the stretch holds.
 	at int64
+	// asked is the node's flush interval when the stretch was last raised.
+	asked time.Duration
 }
 
 // ease lets the stretch fall until the instant now.
@@ -76,9 +78,10 @@ func (p *pace) ease(now int64) {
 }
 
 // inForce is the stretch that the link keeps to. A slight one comes of a single hiccup. It would
-// put the link out of step with the others for seconds, and spare the network little.
+// put the link out of step with the others for seconds, and spare the network little. It stays slight if the
+// node, which met the same hiccup, then goes back to a shorter interval.
 func (p *pace) inForce(asked time.Duration) time.Duration {
-	if p.stretch > 2*asked {
+	if p.stretch > 2*max(asked, p.asked) {
 		return p.stretch
 	}
 	return 0
@@ -108,6 +111,6 @@ func (p *pace) unanswered(silence time.Duration, s share) {
 
 func (p *pace) raise(wanted, most time.Duration, s share) {
 	if wanted /= time.Duration(max(s.processes, 1)); wanted > s.asked {
-		p.stretch = max(p.stretch, min(wanted, most, longestStretch))
+		p.stretch, p.asked = max(p.stretch, min(wanted, most, longestStretch)), s.asked
 	}
 }

@@ -177,6 +177,14 @@ func TestOneHiccupLeavesALinkInStep(t *testing.T) {
 	}
 }
 
+func TestOneSilenceLeavesALinkInStepWhenTheNodeSpeedsUpAgain(t *testing.T) {
+	var p pace
+	p.unanswered(200*time.Millisecond, share{asked: 40 * time.Millisecond, processes: 1, clients: 200})
+	if stretch := p.inForce(asked); stretch != 0 {
+		t.Errorf("the link flushes every %v", stretch)
+	}
+}
+
 func TestWrongClocksFlushAtTheSameInstants(t *testing.T) {
 	const every, trip = 10 * time.Millisecond, int64(quickest)
 	for _, ahead := range []time.Duration{0, 3 * time.Millisecond, -4 * time.Millisecond, 8*time.Hour + 7*time.Millisecond} {
