@@ -144,3 +144,45 @@ func TestPacerHoldsStillOnANoisyMachine(t *testing.T) {
 		t.Errorf("the time was spent at %v", spent)
 	}
 }
+
+// working models a node whose flush costs so much, beside a share of its time for the events. What it cannot do queues.
+func working(flush time.Duration, events float64, backlog *time.Duration) cluster {
+	demand := func(interval time.Duration) float64 { return events + float64(flush)/float64(interval) }
+	return cluster{
+		clients: 200,
+		queued: func(interval, _ time.Duration) time.Duration {
+			*backlog = max(*backlog+time.Duration((demand(interval)-1)*float64(pollEvery)), 0)
+			return ms + *backlog
+		},
+		busy: func(interval time.Duration) float64 {
+			if *backlog > 0 {
+				return 1
+			}
+			return demand(interval)
+		},
+	}
+}
+
+func TestPacerFindsTheIntervalOfAHeavyLoadWithinHalfASecond(t *testing.T) {
+	p := newPaced()
+	p.run(cluster{clients: 3}, 3*time.Second)
+	// The clients connect a moment before they have much to say.
+	p.run(cluster{clients: 200}, 100*ms)
+	heavy := working(4*ms, 0.4, new(time.Duration))
+	if spent := p.run(heavy, 500*ms); spent[3*ms]+spent[4*ms] > 0 || p.interval() < 10*ms {
+		t.Errorf("the start was spent at %v, and ended at %v", spent, p.interval())
+	}
+	if spent := p.run(heavy, time.Minute); spent[15*ms] < 0.99 {
+		t.Errorf("the time was spent at %v", spent)
+	}
+}
+
+func TestPacerComesBackSoonAfterABacklog(t *testing.T) {
+	var backlog time.Duration
+	p, load := newPaced(), working(2*ms, 0.25, &backlog)
+	p.run(load, 20*time.Second)
+	backlog = 500 * ms
+	if spent := p.run(load, 3*time.Second); spent[40*ms] == 0 || p.interval() > 10*ms {
+		t.Errorf("the time was spent at %v, and ended at %v", spent, p.interval())
+	}
+}
