@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/testbed/punctual"
 )
 
 // A worker is given workerRate silent changes a second, or half as many that are
@@ -68,7 +69,7 @@ func (p *plan) workers() (count int, spin bool) {
 	if p.load.TopRate > 0 {
 		count += count / 2 // The busiest towers need a worker each.
 	}
-	available := runtime.GOMAXPROCS(0)
+	available := punctual.Cores()
 	if p.offered() > workerRate/10 {
 		first, end := p.load.Split.Range(len(p.load.Graph.Names))
 		count = max(count, min((end-first)/cachedTowers, 2*count))

@@ -10,15 +10,21 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/testbed/punctual"
 )
 
 // longestNap is under the least delay of the measured network, so a sleeping
 // courier need not be woken for a new packet.
 const longestNap = 300 * time.Microsecond
 
-// courier delivers for many pipes, on a thread of its own. The runtime's timers
+// shortestNap is about the CPU time that a nap costs on a virtual machine.
+const shortestNap = 10 * time.Microsecond
+
+// courier delivers for many pipes, on a processor of its own. The runtime's timers
 // would be up to a millisecond late, which is as long as the delays themselves.
 type courier struct {
+	inlets inlets
+
 	mu sync.Mutex
 	// calls has one item for each pipe that holds something, the soonest last.
 	calls    []call
@@ -56,18 +62,34 @@ func (c *courier) take(now int64) (*pipe, time.Duration) {
 	return soonest.pipe, 0
 }
 
-func (c *courier) run(ctx context.Context) {
-	nap := preciseNaps()
+// deliverOne serves a pipe that is due, or else says how long to wait. Any goroutine may call it.
+func (c *courier) deliverOne() (wait time.Duration) {
+	now := socktime.Now()
+	p, wait := c.take(now)
+	if p == nil {
+		return wait
+	}
+	next := p.deliver(now)
+	if next != none {
+		c.call(p, next)
+	}
+	return 0
+}
+
+// help delivers all that is due.
+func (c *courier) help() {
+	for wait := time.Duration(0); wait == 0; {
+		wait = c.deliverOne()
+	}
+}
+
+func (c *courier) run(ctx context.Context, sleeper *punctual.Sleeper) {
+	defer sleeper.Close()
 	for ctx.Err() == nil {
-		now := socktime.Now()
-		p, wait := c.take(now)
-		if p == nil {
-			nap(wait)
-			continue
+		wait := c.deliverOne()
+		if wait < shortestNap {
+			wait = 0
 		}
-		next := p.deliver(now)
-		if next != none {
-			c.call(p, next)
-		}
+		c.inlets.serve(sleeper, wait)
 	}
 }

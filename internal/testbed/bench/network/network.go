@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/skewmon/skewmon/internal/testbed/punctual"
 )
 
 // The measured network's least round trips, and the most by which the two
@@ -28,6 +30,9 @@ const clientJitter, nodeJitter = 130 * time.Microsecond, 83 * time.Microsecond
 // Clients flush together, and a write takes some microseconds. With at most
 // connectionsPerCourier, the last of a burst still leaves about on time.
 const connectionsPerCourier, mostCouriers = 100, 8
+
+// More than one courier in coresPerCourier would only take turns, and pay for more naps.
+const coresPerCourier = 3
 
 // Config describes a network. The zero value delays nothing.
 type Config struct {
@@ -61,10 +66,10 @@ func New(config Config) *Network {
 	if !config.Measured && config.Extra == 0 {
 		return n
 	}
-	for range 1 + min(1+(config.Connections-1)/connectionsPerCourier, mostCouriers) {
-		c := newCourier()
+	for range 1 + min(1+(config.Connections-1)/connectionsPerCourier, mostCouriers, max(punctual.Cores()/coresPerCourier, 1)) {
+		c, sleeper := newCourier(), punctual.NewSleeper(true)
 		n.couriers = append(n.couriers, c)
-		n.running.Go(func() { c.run(n.life) })
+		n.running.Go(func() { c.run(n.life, sleeper) })
 	}
 	return n
 }

@@ -2,7 +2,6 @@ package network
 
 import (
 	"context"
-	"io"
 	"math/rand/v2"
 	"net"
 	"time"
@@ -58,7 +57,12 @@ type conn struct {
 	arrived  int64
 }
 
-func (c *conn) Write(b []byte) (int, error) { return c.out.send(b, socktime.Now()) }
+// Write also passes on the packets that are due. On few cores, the clients would otherwise
+// flush faster than the couriers can follow, and the network would be slower than described.
+func (c *conn) Write(b []byte) (int, error) {
+	defer c.out.courier.help()
+	return c.out.send(b, socktime.Now())
+}
 
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
@@ -116,16 +120,35 @@ func (n *Network) forward(to, from net.Conn, delay Delay) {
 		out.fail(net.ErrClosed)
 		from.Close()
 	})()
-	in, received := socktime.Watch(from)
-	_, _ = io.CopyBuffer(stamped{out, received}, struct{ io.Reader }{in}, make([]byte, relayBuffer)) // Any failure ends the connection.
+	in := &inlet{socket: from, out: out, buffer: make([]byte, relayBuffer), ended: make(chan struct{})}
+	in.timed, in.received = socktime.Watch(from)
+	n.couriers[0].inlets.add(in)
+	select {
+	case <-in.ended:
+	case <-n.life.Done():
+	}
 	out.drain()
 	to.Close()
 }
 
-// stamped delays bytes from when they were received, so that the relay's own time is part of the delay.
-type stamped struct {
-	out      *pipe
-	received socktime.Timer
+// inlet is a socket whose bytes go into a pipe.
+type inlet struct {
+	socket, timed net.Conn
+	received      socktime.Timer
+	out           *pipe
+	buffer        []byte
+	ended         chan struct{}
 }
 
-func (s stamped) Write(b []byte) (int, error) { return s.out.send(b, s.received()) }
+// pass moves what one read gives, and reports whether more may come. The bytes are delayed
+// from when they were received, so that the relay's own time is part of the delay.
+func (in *inlet) pass() bool {
+	n, err := in.timed.Read(in.buffer)
+	if err == nil {
+		_, err = in.out.send(in.buffer[:n], in.received())
+	}
+	if err != nil {
+		close(in.ended)
+	}
+	return err == nil
+}

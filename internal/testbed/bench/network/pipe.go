@@ -46,7 +46,7 @@ func (p *pipe) send(b []byte, left int64) (int, error) {
 	due := left + int64(p.delay.Draw())
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.err == nil && len(p.bytes)-p.sent >= mostHeld {
+	for p.blocks() {
 		p.moved.Wait()
 	}
 	if p.err != nil {
@@ -58,6 +58,15 @@ func (p *pipe) send(b []byte, left int64) (int, error) {
 	p.bytes, p.packets = append(p.bytes, b...), append(p.packets, packet{due, len(b)})
 	return len(b), nil
 }
+
+// full reports whether send would wait.
+func (p *pipe) full() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.blocks()
+}
+
+func (p *pipe) blocks() bool { return p.err == nil && len(p.bytes)-p.sent >= mostHeld }
 
 // deliver writes what is due, and returns when to come again.
 func (p *pipe) deliver(now int64) (next int64) {

@@ -7,9 +7,21 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/testbed/punctual"
 )
 
-func preciseNaps() func(time.Duration) { return time.Sleep }
+// inlets has a goroutine read each socket.
+type inlets struct{}
+
+func (*inlets) add(in *inlet) {
+	go func() {
+		for in.pass() {
+		}
+	}()
+}
+
+func (*inlets) serve(sleeper *punctual.Sleeper, wait time.Duration) { sleeper.Sleep(wait) }
 
 // nonBlocking returns a write that soon gives up on a full socket.
 func nonBlocking(c net.Conn) func([]byte) (int, error) {

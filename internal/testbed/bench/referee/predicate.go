@@ -31,7 +31,7 @@ type predicate struct {
 	alarms int64
 	// clipped is the first verdict that cited less than a whole interval, which
 	// only a predicate that was skewed at some time may do.
-	clipped []byte
+	clipped string
 	skewed  bool
 	// pause is set if one of its towers is ever paused.
 	pause *pause
