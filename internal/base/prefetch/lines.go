@@ -2,9 +2,8 @@
 
 package prefetch
 
-import "unsafe"
-
 // lines fetches so many bytes from p on. It never faults.
-//
-//go:noescape
-func lines(p unsafe.Pointer, bytes uintptr)
+func lines(p Address, bytes uintptr)
+
+// Lines fetches the cache line of each address. One call for all costs much less than one for each.
+func Lines(a, b, c, d, e, f Address)

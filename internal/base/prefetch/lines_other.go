@@ -2,6 +2,7 @@
 
 package prefetch
 
-import "unsafe"
+func lines(Address, uintptr) {}
 
-func lines(unsafe.Pointer, uintptr) {}
+// Lines fetches the cache line of each address.
+func Lines(_, _, _, _, _, _ Address) {}

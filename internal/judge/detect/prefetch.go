@@ -1,36 +1,32 @@
 package detect
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
 // With tens of thousands of processes, nothing of one is still in the caches when its turn comes again.
 
-// absorbAll lets what depends on each offer's process take in its frame.
-func (d *Detector) absorbAll(offers []track.Offer) {
-	const levels, apart = 5, 2
-	prefetch.Pipeline(len(offers), levels, apart, func(i, depth int) {
-		t := offers[i].Track
-		if t == nil {
-			return
-		}
-		switch w := d.watchersOf(t); {
-		case depth == 0:
-			prefetch.Object(w)
-		case depth == 1:
-			prefetch.Slice(w.guests)
+// absorbAll lets what depends on each offer's process take in its frame. It overwrites the list.
+func (d *Detector) absorbAll(saved []*track.Offer) {
+	const levels, apart = 4, 2
+	saved = slices.DeleteFunc(saved, func(o *track.Offer) bool {
+		w := d.watchersOf(o.Track)
+		return len(w.members)+len(w.guests) == 0
+	})
+	prefetch.Pipeline(len(saved), levels, apart, func(i, depth int) {
+		switch w := d.watchersOf(saved[i].Track); {
 		case len(w.guests) == 0:
-		case depth == 2:
+		case depth == 0:
+			prefetch.Slice(w.guests)
+		case depth == 1:
 			prefetch.Object(w.guests[0])
 		default:
-			w.guests[0].clocks.Prefetch(depth - 3)
+			w.guests[0].clocks.Prefetch(depth - 2)
 		}
-	}, func(i int) {
-		if t := offers[i].Track; t != nil {
-			d.watchersOf(t).absorb(d)
-		}
-	})
+	}, func(i int) { d.watchersOf(saved[i].Track).absorb(d) })
 }
 
 // eachGuest visits the guests in order. It fetches each ahead of time, and two levels of what fetch asks for.

@@ -51,8 +51,8 @@ func (s *Store) listAccused(t *Track) {
 	}
 }
 
-// TryAccused weighs what is new with a frame that was just saved. It calls doubted with the first event of each clock that proves bad.
-func (s *Store) TryAccused(o *Offer, doubted func(from At)) {
+// tryAccused weighs what is new with a frame that was just saved. It calls doubted with the first event of each clock that proves bad.
+func (s *Store) tryAccused(o *Offer, doubted func(from At)) {
 	if o.Track.accusation.open() {
 		// It may be inherited.
 		s.listAccused(o.Track)

@@ -30,6 +30,9 @@ func (s *Store) Visit(c *serial.Codec) {
 		s.lately = s.now
 		for i, t := range s.Tracks {
 			t.Index, s.byName[t.Name] = i, t
+			if n := len(t.drags); n > 0 {
+				t.newestDrag = t.drags[n-1]
+			}
 		}
 	}
 	serial.Slice(c, &s.byID, func(t **Track) { s.VisitTrack(c, t) })

@@ -46,9 +46,9 @@ func (t *Track) farDragged(pos uint64) bool {
 	return t.writer.hlc.L-farAhead > t.At(pos).latest() && !t.store.copied(t.Name)
 }
 
-// FollowDeadlines passes back the deadlines of a frame that was just saved, and those that waited for it.
-// It calls doubted as TryAccused does.
-func (s *Store) FollowDeadlines(o *Offer, doubted func(from At)) {
+// followDeadlines passes back the deadlines of a frame that was just saved, and those that waited for it.
+// It calls doubted as FollowUp does.
+func (s *Store) followDeadlines(o *Offer, doubted func(from At)) {
 	if len(s.deadlines.of) > 0 {
 		if o.Frame.Seq == 1 && o.Pos > 0 {
 			s.releaseDeadlines(o.Track.idAt(o.Pos-1).Stream, doubted)
@@ -74,7 +74,7 @@ func (s *Store) FollowDeadlines(o *Offer, doubted func(from At)) {
 	s.imposeQueued(doubted)
 }
 
-// Impose takes in a deadline from another store. It calls doubted as TryAccused does.
+// Impose takes in a deadline from another store. It calls doubted as FollowUp does.
 func (s *Store) Impose(d Deadline, doubted func(from At)) {
 	s.impose(&d, doubted)
 	s.imposeQueued(doubted)

@@ -17,7 +17,7 @@ type frameDeadlines struct {
 	deadlines []Deadline
 }
 
-// GatherDeadlines does the part of FollowDeadlines that several workers can share, for the frames that AddKnown has saved.
+// GatherDeadlines does the part of followDeadlines that several workers can share, for the frames that AddKnown has saved.
 // Among prompt senders that is most of it. The frames must be in History.
 func (s *Store) GatherDeadlines(offers []Offer, workers *workerpool.Pool) {
 	const framesAtOnce = 16

@@ -135,7 +135,7 @@ func (s *Store) releaseDeadlines(stream event.Stream, doubted func(from At)) {
 	}
 }
 
-// SweepDeadlines imposes those of the streams that have ended or fallen silent, and drops old ones. It calls doubted as TryAccused does.
+// SweepDeadlines imposes those of the streams that have ended or fallen silent, and drops old ones. It calls doubted as FollowUp does.
 func (s *Store) SweepDeadlines(doubted func(from At)) {
 	var stopped []event.Stream
 	for stream, l := range s.deadlines.of {

@@ -118,7 +118,7 @@ func (s *Store) Check(m Message) (contradicts, awaited bool) {
 	return reports && sent.Point().Time-m.Time > d.Hi && !sent.Has(Bad) && !sent.Clock().denied && max(d.Hi, -d.Lo) <= sent.Epsilon(), false
 }
 
-// Belie distrusts a process's offsets from an event on, unless that has yet to be saved. It calls belied as CheckOffsets does.
+// Belie distrusts a process's offsets from an event on, unless that has yet to be saved. It calls belied as FollowUp does.
 func (s *Store) Belie(id EventID, belied func(from At)) {
 	t := s.byName[id.Process]
 	if t == nil || t.count == 0 {

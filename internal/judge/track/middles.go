@@ -17,17 +17,28 @@ type middles struct {
 	}
 }
 
-func middlesOf(c *Clock) middles {
-	m := middles{steady: c.measured > 0 && !c.Carried && !c.Astray && c.shows == 0, n: c.measured, believed: event.Range{Lo: c.Shift, Hi: c.Shift}}
+// reset makes m sum up no clock, and expect the references of c.
+func (m *middles) reset(c *Clock) {
+	*m = middles{steady: c.measured > 0, n: c.measured, believed: event.Range{Lo: c.Shift, Hi: c.Shift}}
+	for i, b := range c.bounds[:c.measured] {
+		m.on[i].ref, m.on[i].middle = b.Ref, event.Range{Lo: b.Mid(), Hi: b.Mid()}
+	}
+}
+
+func (m *middles) include(c *Clock) {
+	steady := m.steady && c.measured == m.n && !c.Carried && !c.Astray && c.shows == 0
+	widen(&m.believed, c.Shift, c.Shift)
 	if c.recalls {
 		high, low := c.recalled()
 		widen(&m.believed, low, high)
 	}
-	for i, b := range c.bounds[:c.measured] {
-		on := &m.on[i]
-		on.ref, on.middle, on.widest = b.Ref, event.Range{Lo: b.Mid(), Hi: b.Mid()}, b.Width()
+	for i := range m.on[:m.n] {
+		on, b := &m.on[i], &c.bounds[i]
+		steady, on.widest = steady && on.ref == b.Ref, max(on.widest, b.Width())
+		middle := b.Mid()
+		widen(&on.middle, middle, middle)
 	}
-	return m
+	m.steady = steady
 }
 
 func (m *middles) join(o *middles) {

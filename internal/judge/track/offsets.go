@@ -23,9 +23,9 @@ type unchecked struct {
 // sends millions of those, and a false offset lasts. In a file all are checked.
 const checkEvery = 16
 
-// CheckOffsets checks the messages that a process's new events have received or sent.
+// checkOffsets checks the messages that a process's new events have received or sent.
 // It calls belied for each process whose offsets it newly finds contradicted.
-func (s *Store) CheckOffsets(t *Track, belied func(from At)) {
+func (s *Store) checkOffsets(t *Track, belied func(from At)) {
 	if t.checked < t.count {
 		from := t.checked
 		t.checked = t.count

@@ -35,11 +35,11 @@ func (o *Outline) addClock(c *Clock, first bool) {
 	if first {
 		empty := event.Range{Lo: math.MaxInt64, Hi: math.MinInt64}
 		*o = Outline{Hull: HullOf(c), Labels: empty, LabelError: LabelError{empty, empty, c.earlier, math.MaxUint64}}
-		o.middles = middlesOf(c)
+		o.middles.reset(c)
 	} else {
 		o.Include(c)
-		o.middles.join(new(middlesOf(c)))
 	}
+	o.middles.include(c)
 	o.addShift(c, c.Shift)
 	for i := range c.bounds[:c.measured] {
 		o.narrowest = min(o.narrowest, uint64(c.bounds[i].Width()))

@@ -75,7 +75,7 @@ func (a *accusation) heeds(s Sighting) bool {
 	return earlierStamp(a.weighed, s.stamp()) && a.prefers(s.stamp())
 }
 
-// Heed takes in another store's sighting. It calls doubted as TryAccused does.
+// Heed takes in another store's sighting. It calls doubted as FollowUp does.
 func (s *Store) Heed(seen Sighting, doubted func(from At)) {
 	switch t := s.byName[seen.Sent.Process]; {
 	case t == nil || !t.accusation.heeds(seen):

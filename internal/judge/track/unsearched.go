@@ -2,7 +2,6 @@ package track
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 )
@@ -46,32 +45,39 @@ func (p *passedOver) add(u unsearched, epsilon int64) {
 	if u.lead <= 0 {
 		return
 	}
-	i := slices.IndexFunc(*p, func(o unsearched) bool {
-		return bits.Len64(uint64(o.lead)) == bits.Len64(uint64(u.lead)) && (o.lead > epsilon) == (u.lead > epsilon) && o.untraced == u.untraced
-	})
-	if i < 0 {
-		*p = append(*p, u)
-	} else {
-		(*p)[i].include(u)
+	for i := range *p {
+		o, first := &(*p)[i], &(*p)[0]
+		if bits.Len64(uint64(o.lead)) != bits.Len64(uint64(u.lead)) || (o.lead > epsilon) != (u.lead > epsilon) || o.untraced != u.untraced {
+			continue
+		}
+		o.include(&u)
+		if i > 0 {
+			// The next frame is likely to have the same lead.
+			*o, *first = *first, *o
+		}
+		return
 	}
+	*p = append(*p, u)
 }
 
 // beyond spans those at which a chain may have been over epsilon early.
 func (p passedOver) beyond(epsilon int64) (u unsearched) {
 	for _, o := range p {
 		if o.lead > epsilon {
-			u.include(o)
+			u.include(&o)
 		}
 	}
 	return u
 }
 
-func (u *unsearched) include(o unsearched) {
+func (u *unsearched) include(o *unsearched) {
 	if u.lead == 0 {
-		*u = o
-	} else {
-		*u = unsearched{max(u.lead, o.lead), min(u.from, o.from), max(u.to, o.to), min(u.first, o.first), max(u.last, o.last), u.inherited || o.inherited, u.untraced || o.untraced}
+		*u = *o
+		return
 	}
+	u.lead, u.from, u.to = max(u.lead, o.lead), min(u.from, o.from), max(u.to, o.to)
+	u.first, u.last = min(u.first, o.first), max(u.last, o.last)
+	u.inherited, u.untraced = u.inherited || o.inherited, u.untraced || o.untraced
 }
 
 // Unsearched reports whether the summary lacks the chains to some receipt before a label, which may break epsilon.

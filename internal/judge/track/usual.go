@@ -1,0 +1,75 @@
+package track
+
+import "github.com/skewmon/skewmon/internal/model/event"
+
+// A usual event only opens or continues a known interval, a little later than the last and on a clock in no doubt.
+// Its label is its reading less the clock's shift, so it needs none of the steps of labelAny.
+
+// steady reports whether the first event of a frame is no evidence about its clock, and no earlier doubt is left to weigh.
+func (w *writer) steady(first *event.Record) bool {
+	return w.measured && w.begun && w.bounded && !w.restart && !w.behind && !w.lost && !w.blameless &&
+		w.dipped|w.trough.Width() == 0 && first.Facts&^event.HasState == 0 && first.Time >= w.high
+}
+
+// labelUsual makes points of the records, from index i on, for as long as they are usual and their labels
+// do not pass ceiling. It returns how many it made.
+func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Clock, ceiling int64) int {
+	if len(records) == 0 || records[0].Time < w.high {
+		return 0
+	}
+	run := usualRun{
+		shift: clock.Shift, from: w.latestLabel + clock.Shift, to: min(ceiling, event.MaxTime) + clock.Shift,
+		first: uint64(i), open: uint64(w.open), clock: uint64(len(c.clocks)-1) << 16,
+	}
+	// A heartbeat without bounds may show that a step is undone.
+	if w.known && !w.torn && clock.Measured() {
+		run.optional = event.HasState
+	}
+	n, drag := run.fill(c.Points[i:], records)
+	if n == 0 {
+		return 0
+	}
+	last := &c.Points[i+n-1]
+	w.latestLabel, w.high, w.latest = last.Label, last.Time, max(w.latest, last.Time-clock.bounds[0].Lo)
+	w.open, w.known, w.torn, w.frameDrag = last.open, true, false, max(w.frameDrag, drag)
+	widen(&c.Outline.Labels, c.Points[i].Label, last.Label)
+	return n
+}
+
+// usualRun is what a run of usual events shares.
+type usualRun struct {
+	// Their readings rise from one time up to another.
+	shift, from, to int64
+	// first is the index of the first, and open that of the interval in force before it.
+	// clock is shifted to its place among a point's small fields.
+	first, open, clock uint64
+	// optional is HasState if an event may do without.
+	optional event.Facts
+}
+
+// fill returns how many of the records were usual, and their greatest Drag.
+func (r *usualRun) fill(points []Point, records []event.Record) (n int, drag int64) {
+	points = points[:len(records)]
+	from, open := r.from, r.open
+	for n := range records {
+		rec, p := &records[n], &points[n]
+		time, facts := rec.Time, rec.Facts
+		if facts|r.optional != event.HasState || time > r.to || uint64(time-from) > uint64(rewindStep) {
+			return n, drag
+		}
+		if index := r.first + uint64(n); facts != 0 {
+			open = index
+		}
+		from, drag = time, max(drag, rec.HLC.L-time)
+		p.Time = time
+		p.Label = time - r.shift
+		p.HLC = rec.HLC
+		// The compiler makes one store of these four.
+		small := open | r.clock | uint64(rec.Shape)<<32 | uint64(Flags(facts)*Opens)<<48
+		p.open = uint16(small)
+		p.clock = uint16(small >> 16)
+		p.shape = uint16(small >> 32)
+		p.Flags = Flags(small >> 48)
+	}
+	return len(records), drag
+}
