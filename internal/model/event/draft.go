@@ -10,9 +10,10 @@ import (
 
 // draft holds the sections of an open frame, whose widths are known only when it is cut.
 type draft struct {
-	rows                          []row
-	cells                         []cell
-	senders, notes, fulls, values []byte
+	rows                   []row
+	cells                  []cell
+	fulls                  []fullRow
+	senders, notes, values []byte
 	// noted and filled count the events up to the last note, and the stamps up to the last full one.
 	noted, filled int
 	// originTime and originL are what a key frame's first time and HLC are counted from.
@@ -43,7 +44,7 @@ func (d *draft) reset() {
 // size is about that of the body, and never under an eleventh of it.
 func (d *draft) size() int {
 	const rowBytes = 6
-	return rowBytes*len(d.rows) + len(d.cells) + len(d.senders) + len(d.notes) + len(d.fulls) + len(d.values)
+	return rowBytes*(len(d.rows)+len(d.fulls)) + len(d.cells) + len(d.senders) + len(d.notes) + len(d.values)
 }
 
 // fit returns the narrowest layout that holds the frame.
@@ -83,7 +84,10 @@ func (d *draft) appendBody(b []byte, key bool, senders int) []byte {
 	if l.flags&flagLeast != 0 {
 		b = varint.AppendInts(b, l.leastTime, l.leastSeq)
 	}
-	b = appendSection(appendSection(appendSection(b, d.senders), d.notes), d.fulls)
+	b = appendSection(appendSection(b, d.senders), d.notes)
+	if len(d.fulls) > 0 {
+		b = appendFulls(b, d.fulls)
+	}
 	b = d.appendCells(d.appendRows(b, &l), &l, slotWidth(senders))
 	return append(b, d.values...)
 }

@@ -132,3 +132,14 @@ func (s *senders) readStamps(r *reader, count uint64, t *Table, rec *Record) {
 		}
 	}
 }
+
+// readFull reads a full stamp's time and HLC, and returns its Link.Full.
+func readFull(r *reader, t *Table, rec *Record) uint32 {
+	sent := Reading{Time: rec.Time + r.Int()}
+	sent.HLC = HLC{sent.Time + r.Int(), r.Uint()}
+	if !rec.receive(&sent) {
+		r.Fail()
+	}
+	t.Fulls = append(t.Fulls, sent)
+	return uint32(len(t.Fulls))
+}

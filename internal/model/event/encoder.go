@@ -131,8 +131,10 @@ func (e *Encoder) addStamp(s *Stamp) {
 		e.peerSeq[slot] = s.Seq - 1
 	}
 	if s.Full {
-		b := binary.AppendVarint(binary.AppendUvarint(d.fulls, uint64(len(d.cells)-d.filled)), s.Time-e.time)
-		d.fulls, d.filled = binary.AppendUvarint(binary.AppendVarint(b, s.HLC.L-s.Time), s.HLC.C), len(d.cells)+1
+		d.fulls = append(d.fulls, fullRow{})
+		r := &d.fulls[len(d.fulls)-1]
+		r[0], r[1], r[2], r[3] = uint64(len(d.cells)-d.filled), zigzag(s.Time-e.time), zigzag(s.HLC.L-s.Time), s.HLC.C
+		d.filled = len(d.cells) + 1
 	}
 	d.cells = append(d.cells, cell{slot, int64(s.Seq - e.peerSeq[slot])})
 	e.peerSeq[slot] = s.Seq

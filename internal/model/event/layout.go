@@ -15,12 +15,12 @@ import (
 //	         with flagLeast, the least change of time and the least rise of a seq, which are otherwise 0 and 1
 //	senders  with flagSenders, each new one's name, incarnation and first seq. It takes the next slot.
 //	notes    with flagNotes, for each event with rare parts: how many events on, its rare flags, and those parts
-//	fulls    with flagFulls, for each full stamp: how many stamps on, its time less the event's, its L less its time, and its C
+//	fulls    with flagFulls, a byte for each width of a fullRow, and such a row for each full stamp
 //	events   a row of whole bytes for each
 //	stamps   a cell for each: its sender's slot, and how far its seq rose beyond the least
 //	values   those of each state
 //
-// Senders, notes and fulls are varints, behind their length. Rows and cells are bits, lowest first. A row has:
+// Senders, notes and fulls follow their length, and the first two are varints. Rows and cells are bits, lowest first. An event's row has:
 //
 //	state    one more than the size of the values, or 0 for no state
 //	stamps   their number

@@ -8,10 +8,11 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 )
 
-// sections are the parts of a body, as layout.go describes them. rest is the rows and all that follows.
+// sections are the parts of a body, as layout.go describes them. rest is the full stamps and all that follows.
 type sections struct {
 	layout
-	notes, fulls, rest []byte
+	notes, rest []byte
+	rowsAt      int
 }
 
 var errSections = errors.New("frame is malformed: its parts do not add up")
@@ -40,9 +41,9 @@ func (u *Unpacker) split(f *Frame, t *Table, s *sections) bool {
 		s.notes = r.Bytes()
 	}
 	if s.flags&flagFulls != 0 {
-		s.fulls = r.Bytes()
+		s.rowsAt = len(r.Bytes())
 	}
-	s.rest = f.Body[len(f.Body)-r.Len():]
+	s.rest = f.Body[len(f.Body)-r.Len()-s.rowsAt:]
 	return r.Err() == nil
 }
 
@@ -55,17 +56,17 @@ func (u *Unpacker) readSections(f *Frame, t *Table, b *Batch) error {
 	}
 	rows.set(&s.layout)
 	rows.unit, rows.leastTime, rows.lastTime, rows.lastHLC = s.hlcUnit(), s.leastTime, u.time, u.hlc
-	cellsAt := rows.size * f.Count
+	cellsAt := s.rowsAt + rows.size*f.Count
 	if cellsAt > len(s.rest) {
 		return errSections
 	}
 	padded, first := b.pad(s.rest), len(t.Ends)-f.Count
 	start, ends := t.Start(first), t.Ends[first:]
-	if good, err := rows.readClocks(unsafe.Pointer(&padded[0]), b.Records); err != nil {
+	if good, err := rows.readClocks(unsafe.Pointer(&padded[s.rowsAt]), b.Records); err != nil {
 		return f.fault(good, err)
 	}
 	u.time, u.hlc.L, u.hlc.C = rows.lastTime, rows.lastHLC.L, rows.lastHLC.C
-	if good := rows.readTags(unsafe.Pointer(&padded[0]), b.Records, ends, start); good < f.Count {
+	if good := rows.readTags(unsafe.Pointer(&padded[s.rowsAt]), b.Records, ends, start); good < f.Count {
 		return f.fault(good, errMalformed)
 	}
 
@@ -79,8 +80,10 @@ func (u *Unpacker) readSections(f *Frame, t *Table, b *Batch) error {
 	if stamps > 0 && !u.readCells(&cells, stamps, t) {
 		return f.fault(slices.IndexFunc(ends, func(e Ends) bool { return int(e.Links) > len(t.Links) }), errMalformed)
 	}
-	if good := readFulls(s.fulls, t, b.Records, start.Links); good < f.Count {
-		return f.fault(good, errMalformed)
+	if s.rowsAt > 0 {
+		if good := readFulls(padded[:s.rowsAt], t, b.Records, start.Links); good < f.Count {
+			return f.fault(good, errMalformed)
+		}
 	}
 	var left states
 	left.records, left.ends, left.values, left.base = b.Records, ends, padded[valuesAt:], start.Values
@@ -125,44 +128,6 @@ func (u *Unpacker) readNotes(notes []byte, t *Table, b *Batch, left *states) boo
 		}
 	}
 	return true
-}
-
-// readFulls gives full stamps their readings, from the frame's first link on. It returns how many records are good.
-func readFulls(fulls []byte, t *Table, records []Record, next uint32) int {
-	if len(fulls) == 0 {
-		return len(records)
-	}
-	t.extra = append(t.extra, make([]uint32, len(t.Links)-len(t.extra))...)
-	r, ends, i := &reader{varint.NewReader(fulls), fulls}, t.Ends[len(t.Ends)-len(records):], 0
-	for ; r.Len() > 0; next++ {
-		skipped := r.Uint()
-		if skipped >= uint64(len(t.Links))-uint64(next) {
-			return i
-		}
-		for next += uint32(skipped); ends[i].Links <= next; {
-			i++
-		}
-		if full := readFull(r, t, &records[i]); t.Links[next].Packed() {
-			t.extra[next] = full
-		} else {
-			t.unpacked[t.extra[next]-1].Full = full
-		}
-		if r.Err() != nil {
-			return i
-		}
-	}
-	return len(records)
-}
-
-// readFull reads a full stamp's time and HLC, and returns its Link.Full.
-func readFull(r *reader, t *Table, rec *Record) uint32 {
-	sent := Reading{Time: rec.Time + r.Int()}
-	sent.HLC = HLC{sent.Time + r.Int(), r.Uint()}
-	if uint64(sent.Time) > MaxTime || !sent.HLC.Less(rec.HLC) {
-		r.Fail()
-	}
-	t.Fulls, rec.Facts = append(t.Fulls, sent), rec.Facts|HasFull
-	return uint32(len(t.Fulls))
 }
 
 // readRare reads the parts that rare announces.
