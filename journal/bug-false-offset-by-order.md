@@ -18,7 +18,8 @@ Each cause was traced by printing the contradictions found in one block and in b
 | A chain whose readings are in order was found only while an answer to another was sought | In a file, search each receipt that has an offset, back by epsilon | 0 of 6,000 | 0 |
 
 Small executions hid one more. Searches within epsilon are rationed by the log's time, which never passes in a file. After 12,000 sound chains, 500 that contradicted an offset went unseen, for 500 false proofs.
-A file's processes that report offsets are no longer rationed. That costs up to 256 steps for each of their receipts, and was not timed.
+A file's processes that report offsets are no longer rationed. That costs up to 256 steps for each of their receipts, and was not timed then.
+It made `check` over twenty times as slow, so a [screen](check-speed.md) now picks the receipts that need it.
 
 **A wrong turn.** Counting stamps with no time in `hlcAhead` first raised the 3 of 3,000 to 74, since frames with no timed stamp skip that test. The last fix made it needless.
 

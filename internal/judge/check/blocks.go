@@ -23,6 +23,8 @@ type frame struct {
 	event.Standing
 	// end is the time of its last event, until it is sorted.
 	end int64
+	// offsets says that it may give one, and consistent that no chain to its events contradicts any.
+	offsets, consistent bool
 }
 
 // timed reports whether anything but its own readings says when the frame's events happened.
@@ -41,6 +43,7 @@ type framer struct {
 	numbers   []int
 	times     []start
 	standings map[int]event.Standing
+	offsets   bool
 }
 
 func (f *framer) add(ev *event.Event, line int, dated bool) error {
@@ -54,6 +57,7 @@ func (f *framer) add(ev *event.Event, line int, dated bool) error {
 		f.standings[line] = ev.Standing
 		f.events.Cut(ev.Process)
 	}
+	f.offsets = f.offsets || ev.HasOffset
 	f.numbers, f.times = append(f.numbers, line), append(f.times, start{ev.Time, dated})
 	return nil
 }
@@ -63,7 +67,7 @@ func (f *framer) flush(frames []frame) []frame {
 	for _, made := range f.events.Flush() {
 		first, _ := slices.BinarySearch(f.numbers, made.Lines[0])
 		last, _ := slices.BinarySearch(f.numbers, made.Lines[made.Count-1])
-		frames = append(frames, frame{made, f.times[first], f.standings[f.numbers[last]], f.times[last].time})
+		frames = append(frames, frame{Frame: made, start: f.times[first], Standing: f.standings[f.numbers[last]], end: f.times[last].time, offsets: f.offsets})
 	}
 	*f = framer{numbers: f.numbers[:0], times: f.times[:0]}
 	return frames

@@ -71,7 +71,9 @@ func RunShowing(ctx context.Context, set *rules.Set, trace io.Reader, quiet func
 	c.quiet = quiet
 	defer c.history.store.close()
 	overPairs := slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Pairs })
-	for b, parseErr := range inTimeOrder(rejoined(blocks(ctx, trace)), overPairs) {
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	for b, parseErr := range ahead(screened(inTimeOrder(rejoined(blocks(reading, trace)), overPairs), int64(set.Epsilon)), stop) {
 		c.detector.Expect(b.toCome)
 		if err := cmp.Or(ctx.Err(), c.save(b.frames), parseErr); err != nil {
 			return c.Summary, err
@@ -115,11 +117,14 @@ func (c *checker) finish(set *rules.Set) error {
 func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) error {
 	lined, lines := make([]frame, len(frames)), make([]int, event.MaxFrameEvents)
 	for i, f := range frames {
-		lined[i].Frame = jsonl.Frame{Frame: f, Lines: lines}
+		lined[i] = frame{Frame: jsonl.Frame{Frame: f, Lines: lines}, offsets: true}
 	}
 	c := newChecker(set, 1, emit)
 	defer c.history.store.close()
-	if err := c.save(lined); err != nil {
+	s := screen{order: newCausalOrder(int64(set.Epsilon))}
+	s.hold(batch{frames: lined})
+	s.order.ended = true
+	if err := c.save(s.release().frames); err != nil {
 		return err
 	}
 	if err := c.decide(context.Background()); err != nil {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -36,7 +37,7 @@ const noneBehind = math.MaxInt64
 // With readAhead it sorts any trace of several blocks, so that the first batch knows the fall of all.
 func inTimeOrder(blocks iter.Seq2[[]frame, error], readAhead bool) iter.Seq2[batch, error] {
 	return func(yield func(batch, error) bool) {
-		s := sorter{latest: map[string]int64{}, highest: map[string]int64{}}
+		s := newSorter()
 		defer s.store.close()
 		// The first block is held until the second shows whether it must be sorted too.
 		var held []frame
@@ -80,22 +81,24 @@ type sorter struct {
 	fall    int64
 }
 
+func newSorter() *sorter { return &sorter{latest: map[string]int64{}, highest: map[string]int64{}} }
+
 // piece is some consecutive frames of one process.
 type piece struct {
 	time int64
 	place
 }
 
-func (s *sorter) put(frames []frame) error {
-	slices.SortStableFunc(frames, func(a, b frame) int { return cmp.Compare(a.Process, b.Process) })
+func (s *sorter) put(block []frame) error {
+	frames := sortedByProcess(block)
 	var b []byte
 	for len(frames) > 0 {
 		first := frames[0]
 		b = varint.AppendBytes(b[:0], first.Process)
 		for events := 0; len(frames) > 0 && frames[0].Process == first.Process && events < event.KeyEvents; frames = frames[1:] {
-			s.noteFall(&frames[0])
+			s.noteFall(frames[0])
 			events += frames[0].Count
-			b = appendLined(b, &frames[0])
+			b = appendLined(b, frames[0])
 		}
 		at, err := s.store.put(b)
 		if err != nil {
@@ -105,6 +108,24 @@ func (s *sorter) put(frames []frame) error {
 		s.pieces = append(s.pieces, piece{s.latest[first.Process], at})
 	}
 	return nil
+}
+
+// sortedByProcess sorts without moving the frames, which are large.
+func sortedByProcess(frames []frame) []*frame {
+	type named struct {
+		process string
+		index   int
+	}
+	order := make([]named, len(frames))
+	for i := range frames {
+		order[i] = named{frames[i].Process, i}
+	}
+	slices.SortFunc(order, func(a, b named) int { return cmp.Or(strings.Compare(a.process, b.process), a.index-b.index) })
+	sorted := make([]*frame, len(frames))
+	for i := range order {
+		sorted[i] = &frames[order[i].index]
+	}
+	return sorted
 }
 
 func (s *sorter) noteFall(f *frame) {
@@ -142,11 +163,8 @@ func (s *sorter) drain(yield func(batch, error) bool) {
 }
 
 func appendLined(b []byte, f *frame) []byte {
-	var dated int64
-	if f.dated {
-		dated = 1
-	}
-	b = varint.AppendInts(past.AppendFrame(b, &f.Frame.Frame), f.time, dated, f.Left, f.Contested.Lo, f.Contested.Hi)
+	dated, offsets := int64(varint.Bit(f.dated, 1)), int64(varint.Bit(f.offsets, 1))
+	b = varint.AppendInts(past.AppendFrame(b, &f.Frame.Frame), f.time, dated, f.Left, f.Contested.Lo, f.Contested.Hi, offsets)
 	previous := 0
 	for _, line := range f.Lines {
 		b, previous = varint.AppendUints(b, uint64(line-previous)), line
@@ -155,7 +173,8 @@ func appendLined(b []byte, f *frame) []byte {
 }
 
 func readLined(r *varint.Reader, process string) frame {
-	f := frame{jsonl.Frame{Frame: past.ReadFrame(r, process)}, start{r.Int(), r.Int() != 0}, event.Standing{Left: r.Int(), Contested: event.Range{Lo: r.Int(), Hi: r.Int()}}, 0}
+	f := frame{Frame: jsonl.Frame{Frame: past.ReadFrame(r, process)}, start: start{r.Int(), r.Int() != 0}}
+	f.Standing, f.offsets = event.Standing{Left: r.Int(), Contested: event.Range{Lo: r.Int(), Hi: r.Int()}}, r.Int() != 0
 	f.Lines = make([]int, f.Count)
 	line := 0
 	for i := range f.Lines {

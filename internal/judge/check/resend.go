@@ -33,7 +33,7 @@ func (c *checker) resend(f *frame, r track.Result) error {
 		}
 	}
 	for _, unsaved := range rest.Flush() {
-		if err := c.add(&frame{unsaved, f.start, f.Standing, f.end}); err != nil {
+		if err := c.add(&frame{Frame: unsaved, start: f.start, Standing: f.Standing}); err != nil {
 			return err
 		}
 	}

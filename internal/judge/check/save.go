@@ -55,7 +55,7 @@ func (c *checker) add(f *frame) error {
 func (c *checker) offer(frames []frame, memo []byte) (err error) {
 	offers := c.offers[:0]
 	for i := range frames {
-		offers = append(offers, track.Offer{Frame: &frames[i].Frame.Frame, Foreign: memo})
+		offers = append(offers, track.Offer{Frame: &frames[i].Frame.Frame, Foreign: memo, Consistent: frames[i].consistent})
 	}
 	c.offers = offers
 	c.detector.AddAll(offers, func(i int) {

@@ -19,7 +19,7 @@ func (o *Offer) isRoutine() bool {
 	t := o.Track
 	return t.checked == t.count &&
 		o.Pos >= t.calm && len(t.sightings) == 0 &&
-		o.Pos >= t.ahead && !t.unrationed() && len(t.disputeHistories)+len(t.chains)+len(t.unheard) == 0 &&
+		o.Pos >= t.ahead && !o.isSuspect() && len(t.disputeHistories)+len(t.chains)+len(t.unheard) == 0 &&
 		!o.farDragged &&
 		!t.accusation.open()
 }
