@@ -79,6 +79,9 @@ func (t *Track) visit(c *serial.Codec) {
 		serial.Ints(c, &h.from, &h.lastSeq)
 		serial.Ints(c, &h.shift)
 		serial.Ints(c, &h.frozen)
+		if c.Since(21) {
+			c.Bools(&h.late)
+		}
 	})
 	serial.Ints(c, &t.delayed)
 	if !c.Since(21) {

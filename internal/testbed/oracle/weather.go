@@ -68,6 +68,8 @@ type Climate struct {
 	BadClocks, BadNodes bool
 	// Measured has every frame measured, and no offsets.
 	Measured bool
+	// Cued becomes that of the Weather.
+	Cued bool
 }
 
 // Weather describes an execution of some seconds. Unlike in a Script, every process and node draws
@@ -82,6 +84,8 @@ type Weather struct {
 	// Talk is the chance that an event follows a message.
 	Talk    float64
 	Pattern bool
+	// Cued has the actors send as the SDK does on a path with jitter, and not over HTTP. They must all be measured.
+	Cued    bool
 	Mishaps []Mishap
 	// Shift is added to every node's wall clock.
 	Shift int64
@@ -95,7 +99,7 @@ type forecaster struct {
 
 // Forecast draws the weather that a seed stands for.
 func Forecast(seed uint64, c Climate) Weather {
-	f := &forecaster{generator: generator{Rand: rand.New(rand.NewPCG(seed, 6))}, Climate: c, Weather: Weather{Seed: seed}}
+	f := &forecaster{generator: generator{Rand: rand.New(rand.NewPCG(seed, 6))}, Climate: c, Weather: Weather{Seed: seed, Cued: c.Cued}}
 	g := &f.generator
 	// A `pairs` group is large above 16, and an `all` group above 64.
 	actors := 2 + g.IntN(2)

@@ -80,13 +80,22 @@ func (s *sender) delay(way MishapKind, t int64) (delay int64) {
 	return delay + ms/20 + s.rng(int(t), 5).Int64N(ms/5)
 }
 
-func (s *sender) request(events []*Event, leaves int64) {
-	arrives, run := leaves+s.delay(PathUp, leaves), 0
+// stall returns how long the next events to be sent are held up.
+func (s *sender) stall(events []*Event) (by int64) {
 	for m := range s.of(s.who, Stall) {
 		if len(events) > 0 && s.posted < origin+m.At && origin+m.At <= events[len(events)-1].True {
-			arrives += m.Size
+			by += m.Size
 		}
 	}
+	return by
+}
+
+func (s *sender) glance(e *Event, by node) refclock.Glance {
+	return refclock.Glance{Before: s.steady(e.True), Reading: e.Time + by.base, After: s.steady(e.True)}
+}
+
+func (s *sender) request(events []*Event, leaves int64) {
+	arrives, run := leaves+s.delay(PathUp, leaves)+s.stall(events), 0
 	for m := range s.of(0, NewReference) {
 		if origin+m.At <= arrives {
 			run = 1
@@ -100,8 +109,7 @@ func (s *sender) request(events []*Event, leaves int64) {
 	for i, e := range events {
 		if e.manner.Measured {
 			request.Count(e.Process, uint64(i+1))
-			glance := refclock.Glance{Before: s.steady(e.True), Reading: e.Time + n.base, After: s.steady(e.True)}
-			share = request.Add(share, glance, e.Process, events[0].Seq-1)
+			share = request.Add(share, s.glance(e, n), e.Process, events[0].Seq-1)
 			shares[i] = share
 		}
 	}

@@ -50,7 +50,11 @@ func (w Weather) Run() *Day {
 		d.Events, d.lives[a.process] = append(d.Events, e), append(d.lives[a.process], e)
 	}
 	for p, events := range d.lives {
-		d.post(p, events)
+		if w.Cued {
+			d.stream(p, events)
+		} else {
+			d.post(p, events)
+		}
 	}
 	for p := actors; p < actors+w.Bystanders; p++ {
 		d.post(p, d.standBy(p))

@@ -25,6 +25,8 @@ var climates = map[string]oracle.Climate{
 	"nodes-measured": {BadNodes: true, Measured: true},
 	"clocks":         {BadClocks: true},
 	"measured":       {BadClocks: true, Measured: true},
+	"fair-cued":      {Measured: true, Cued: true},
+	"cued":           {BadClocks: true, Measured: true, Cued: true},
 	"foul":           {BadClocks: true, BadNodes: true},
 }
 

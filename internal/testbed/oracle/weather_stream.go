@@ -1,0 +1,87 @@
+package oracle
+
+import (
+	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+const (
+	cueEvery = 20 * ms
+	// A batch takes up to cuedJitter longer than its path does. A machine that wakes gets no packets for up to wakesSlowly.
+	cuedJitter, wakesSlowly = 4 * ms, 60 * ms
+)
+
+// streamer sends a process's events as the SDK does when its node cues each flush.
+type streamer struct {
+	sender
+	node
+	floors refclock.Floors
+	path   refclock.Path
+	gauge  refclock.Gauge
+	// unacked are the events under way, and acked is the last before them.
+	unacked []*Event
+	acked   *Event
+	// arrives is the true time at which the newest batch does.
+	arrives int64
+}
+
+func (d *Day) stream(who int, events []*Event) {
+	s := streamer{sender: sender{Day: d, who: who, free: boot}, node: runs()[0], acked: &Event{}}
+	for left := origin - 100*ms; len(events) > 0; left += cueEvery {
+		s.free = max(s.free+1, s.hears(left+s.delay(PathDown, left)))
+		n := 0
+		for n < len(events) && events[n].True < s.free {
+			n++
+		}
+		if n > 0 {
+			s.flush(events[:n], left)
+		}
+		events = events[n:]
+		s.floors = s.floors.Heard(s.AppendReadings(nil, left-boot, left-boot), 0, s.steady(s.free), s.Drift())
+		for len(s.unacked) > 0 && s.unacked[0].arrives+ms < left {
+			s.acked, s.unacked = s.unacked[0], s.unacked[1:]
+		}
+	}
+}
+
+// hears returns when the process gets a reply that reaches its machine at a true time.
+func (s *streamer) hears(t int64) int64 {
+	if woke := s.awake(t); woke > t {
+		return s.awake(woke + s.rng(int(woke), 6).Int64N(wakesSlowly))
+	}
+	return t
+}
+
+// flush sends a batch on hearing the cue that left at a true time.
+func (s *streamer) flush(events []*Event, left int64) {
+	sent := s.steady(s.free)
+	s.arrives = max(s.arrives+1, s.free+s.delay(PathUp, s.free)+s.rng(int(left), 7).Int64N(cuedJitter)+s.stall(events))
+	s.path.Note(s.View, sent, refclock.Lead(left-boot, sent), left-boot, s.arrives-boot)
+	for from, to := 0, 1; from < len(events); from, to = to, to+1 {
+		for to < len(events) && events[to].Seq > 1 && events[to].Step == 0 && abs(s.epoch(events[to])-s.epoch(events[from])) < ms/2 {
+			to++
+		}
+		s.sendFrame(events[from:to])
+	}
+	s.unacked = append(s.unacked, events...)
+}
+
+func (s *streamer) epoch(e *Event) int64 { return e.Time - s.steady(e.True) }
+
+func (s *streamer) sendFrame(events []*Event) {
+	first, acked := events[0], uint64(0)
+	if first.Seq == 1 {
+		s.gauge, s.encoder = refclock.Gauge{}, event.Encoder{}
+	} else if s.acked.Stream == first.Stream {
+		acked = s.acked.Seq
+	}
+	evidence := s.floors.Begin(s.glance(first, s.node), acked)
+	for _, e := range events {
+		evidence.Add(s.glance(e, s.node))
+	}
+	m := s.gauge.Measure(s.View, &evidence, &s.path)
+	if m.Checked != 0 {
+		m.Checked -= s.base
+	}
+	s.save(events, s.dated(m, 0, first.True, events[len(events)-1].True, s.arrives), s.arrives)
+}
