@@ -19,10 +19,10 @@ const (
 	burstGain   = 1 + (burstFactor-1)*float64(burstLength)/float64(burstPeriod)
 )
 
-// rates gives each tower's mean changes a second. With a TopRate they follow
+// Rates gives each tower's mean changes a second. With a TopRate they follow
 // Zipf's law, with the exponent that keeps the total. Tower 0 is the busiest,
 // so that the first hub is, and the other ranks are dealt at random.
-func (c *Config) rates() []float64 {
+func (c *Config) Rates() []float64 {
 	n := len(c.Graph.Names)
 	rates := make([]float64, n)
 	fill := func(top, exponent float64) (total float64) {
