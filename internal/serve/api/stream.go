@@ -20,6 +20,8 @@ const (
 type lineStream struct {
 	w       http.ResponseWriter
 	control *http.ResponseController
+	// conn is nil unless the server has a Listener.
+	conn *gatherer
 	// pending holds whole lines that are not written yet.
 	pending []byte
 	started bool
@@ -37,6 +39,7 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request, produce func(*li
 		return Errorf(CodeOverloaded, "this node is serving %d readers, which is its limit", maxStreams)
 	}
 	out := &lineStream{w: w, control: http.NewResponseController(w)}
+	out.conn, _ = r.Context().Value(connKey{}).(*gatherer)
 	if asked := r.Header.Get("Accept-Encoding"); compressors[asked] != nil {
 		out.coding = asked
 	}
