@@ -64,6 +64,7 @@ func (d *Detector) enqueue(p *predicate) {
 		label = p.at
 	}
 	p.stopWaiting()
+	d.screen.Wake(p.slot, nil)
 	d.noteWaits(p)
 	p.rule.account.Enqueue(p.slot, label)
 }

@@ -24,7 +24,7 @@ const (
 	kindLate
 )
 
-// Checkpoint appends the detector's state, which holds cursors and no events.
+// Checkpoint appends the detector's state, which holds cursors and the keys of a few recent events.
 func (d *Detector) Checkpoint(b []byte) []byte {
 	c := serial.Writer(checkpointVersion, b)
 	d.visit(c)
@@ -436,6 +436,9 @@ func (p *pair) visit(d *Detector, c *serial.Codec) {
 	})
 	if c.Bools(&p.known); p.known {
 		serial.Near(c, &p.alerted, -1<<63)
+	}
+	if c.Since(21) && p.rule != nil && !slices.Contains(p.track[:], nil) {
+		d.screen.Visit(c, p.slot, &p.track, &p.rule.slab)
 	}
 }
 

@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"github.com/skewmon/skewmon/internal/judge/slab"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -78,8 +77,7 @@ func laterSide(a, b int64) uint8 {
 // openSlab picks the next slab, and reports whether there is one.
 func (p *pair) openSlab(h *worker) bool {
 	const unitEvents = 16
-	r := p.rule
-	if !h.slab.Open(&p.track, &p.next, slab.Terms{By: &r.matcher, Epsilon: r.epsilon, Refute: r.refute}, p.until) {
+	if !h.slab.Open(&p.track, &p.next, &p.rule.slab, p.until) {
 		return false
 	}
 	h.work += h.slab.Events() / unitEvents

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"github.com/skewmon/skewmon/internal/judge/budget"
+	"github.com/skewmon/skewmon/internal/judge/slab"
 	"github.com/skewmon/skewmon/internal/judge/storm"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -44,6 +45,7 @@ type rule struct {
 	leastWork int
 	listed    bool
 	account   budget.Account
+	slab      slab.Rule
 }
 
 func (r *rule) compile() {
@@ -52,6 +54,7 @@ func (r *rule) compile() {
 	if r.near = r.matcher.Reach(); r.over == rules.All {
 		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}
+	r.slab = slab.Rule{By: &r.matcher, Epsilon: r.epsilon, Near: r.near, Refute: r.refute, Account: &r.account}
 }
 
 // meets reports whether states of two classes may match.

@@ -35,15 +35,18 @@ func (s *Slab) siftAll(near []link, filed, probes *stretch, shift, from int) {
 		filed.opened, probes.opened = false, false
 	}
 	s.sifted += len(near)
-	sides := [2]*stretch{filed, probes}
 	for _, hit := range near {
-		at := [2]int{hit.offset() - shift, hit.probe() + from}
-		// Which side comes first is random, and an index costs less than a branch.
-		first := uint64(int64(probes.side)-1+probes.keys[at[1]].Since(filed.keys[at[0]])) >> 63
-		earlier, y, later, opening := sides[first], at[first], sides[first^1], at[first^1]
-		if opening >= later.next && (!s.measured || !later.hasHeard(opening, earlier, y+1)) {
-			s.sift(earlier, y, later, opening)
-		}
+		s.siftTwo(filed, hit.offset()-shift, probes, hit.probe()+from)
+	}
+}
+
+func (s *Slab) siftTwo(a *stretch, i int, b *stretch, j int) {
+	// Which side comes first is random, and an index costs less than a branch.
+	sides, at := [2]*stretch{a, b}, [2]int{i, j}
+	first := uint64(int64(b.side)-1+b.keys[j].Since(a.keys[i])) >> 63
+	earlier, y, later, opening := sides[first], at[first], sides[first^1], at[first^1]
+	if opening >= later.next && (!s.measured || !later.hasHeard(opening, earlier, y+1)) {
+		s.sift(earlier, y, later, opening)
 	}
 }
 

@@ -46,11 +46,16 @@ func (x *classIndex) slot(k track.Key) *link { return &x.last[k.Class()%uint16(l
 // carry is what a link in use must be added to, to reach 1<<32.
 func (x *classIndex) carry() uint64 { return 1<<32 - uint64(x.base) }
 
-// restart empties the index, and leaves room on both sides of the events of a stretch from i up to j.
-func (x *classIndex) restart(s *stretch, by *track.Classifier, i, j int) {
-	if x.base += indexRoom * linkStep; x.base == 0 {
+func (x *classIndex) clear() {
+	x.of, x.base = nil, x.base+indexRoom*linkStep
+	if x.base == 0 {
 		x.last, x.base = [len(x.last)]link{}, indexRoom*linkStep
 	}
+}
+
+// restart empties the index, and leaves room on both sides of the events of a stretch from i up to j.
+func (x *classIndex) restart(s *stretch, by *track.Classifier, i, j int) {
+	x.clear()
 	x.from = (indexRoom - (j - i)) >> 1
 	x.of, x.by, x.origin, x.to = s.track, by, s.base+uint64(i-x.from), x.from
 }

@@ -6,7 +6,11 @@
 // what the exact tests would find nothing in. Work is returned in the units of package budget.
 package slab
 
-import "github.com/skewmon/skewmon/internal/judge/track"
+import (
+	"github.com/skewmon/skewmon/internal/judge/budget"
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
 
 const (
 	// slabEvents is how far ahead the slower side is joined at once.
@@ -15,16 +19,20 @@ const (
 	slabStops = 64
 )
 
-// Terms are what a slab needs to know of its rule.
-type Terms struct {
+// Rule is what a slab or the screen needs to know of one.
+type Rule struct {
 	By      *track.Classifier
 	Epsilon int64
-	Refute  bool
+	// Near and Refute are as in Filter.
+	Near   rules.Class
+	Refute bool
+	// Account pays for the screen's work.
+	Account *budget.Account
 }
 
 // Slab is a stretch of each side in which the clocks are good and the states are known.
 type Slab struct {
-	terms     Terms
+	rule      *Rule
 	agreement track.Agreement
 	// Its new events are those before label horizon.
 	horizon int64
@@ -32,6 +40,8 @@ type Slab struct {
 	// those that can only be unlikely violations are listed apart.
 	joined          bool
 	stops, unlikely stops
+	// screened says that they came from the screen, and hold for every slab of this turn.
+	screened bool
 	// These belong to the join that is under way. measured says that both sides come from the SDK.
 	filter   Filter
 	sifted   int
@@ -43,6 +53,11 @@ type Slab struct {
 	hubs  []*classIndex
 	index classIndex
 	hits  hitList
+	// These serve the screen. The index has a lane's events from label filedFrom on.
+	filedFrom int64
+	meeting   meeting
+	// touched keeps the compiler from dropping some loads.
+	touched uint64
 }
 
 // endAt ends the slab before a label, if that leaves each side something to sweep.
@@ -82,26 +97,30 @@ func (s *Slab) Holds(positions *[2]uint64) bool {
 }
 
 // Open makes s the slab that begins at two processes' next events, and ends by label until. It reports whether there is one.
-func (s *Slab) Open(tracks *[2]*track.Track, next *[2]uint64, terms Terms, until int64) bool {
+func (s *Slab) Open(tracks *[2]*track.Track, next *[2]uint64, r *Rule, until int64) bool {
 	a, b := &s.sides[0], &s.sides[1]
-	s.terms, s.joined, b.side = terms, false, 1
-	if !a.open(tracks[0], next[0], terms.By) || !b.open(tracks[1], next[1], terms.By) {
+	s.rule, s.joined, a.side, b.side = r, s.screened, 0, 1
+	if !a.open(tracks[0], next[0], r.By) || !b.open(tracks[1], next[1], r.By) {
 		return false
 	}
-	if (a.plain|b.plain != 0 || a.next == 0 || b.next == 0) && (!a.findPlain(b, terms.By) || !b.findPlain(a, terms.By)) {
+	if (a.plain|b.plain != 0 || a.next == 0 || b.next == 0) && (!a.findPlain(b, r.By) || !b.findPlain(a, r.By)) {
 		return false
 	}
 	if !a.outline.Keyed(b.outline) || !s.findHorizon(until) {
 		return false
 	}
-	for short := s.widen(); short != nil; short = s.widen() {
-		if !short.reachBack(&s.sides[1-short.side], s.terms.By) || !a.outline.Keyed(b.outline) {
+	for !s.screened {
+		short := s.widen()
+		if short == nil {
+			break
+		}
+		if !short.reachBack(&s.sides[1-short.side], s.rule.By) || !a.outline.Keyed(b.outline) {
 			return false
 		}
 	}
-	agreement, ok := a.outline.Agree(b.outline, s.terms.Epsilon)
+	agreement, ok := a.outline.Agree(b.outline, s.rule.Epsilon)
 	if !ok {
-		agreement = agreeSingly(a, b, s.terms.Epsilon)
+		agreement = agreeSingly(a, b, s.rule.Epsilon)
 	}
 	s.agreement = agreement
 	return agreement != track.Skewed
@@ -131,7 +150,7 @@ func (s *Slab) findHorizon(until int64) bool {
 func (s *Slab) widen() *stretch {
 	a, b := &s.sides[0], &s.sides[1]
 	fromA, fromB := a.label(a.next), b.label(b.next)
-	leadA, leadB := a.outline.Leads(b.outline, fromA, fromB, s.terms.Epsilon, s.terms.Refute)
+	leadA, leadB := a.outline.Leads(b.outline, fromA, fromB, s.rule.Epsilon, s.rule.Refute)
 	a.lead, b.lead = track.KeyAt(leadA+1), track.KeyAt(leadB+1)
 	switch {
 	case !a.widen(track.KeyAt(fromB - leadB)):
@@ -158,21 +177,15 @@ func (s *Slab) Events() int {
 	return s.sides[0].end - s.sides[0].next + s.sides[1].end - s.sides[1].next
 }
 
-// Horizon is a label above those of all the new events.
-func (s *Slab) Horizon() int64 { return s.horizon }
-
-// End returns where a side stands once all the new events are passed.
-func (s *Slab) End(side int) Progress {
-	x := &s.sides[side]
-	return x.progress(x.end)
-}
-
 func (s *stretch) progress(next int) Progress {
 	return Progress{s.base + uint64(next), s.label(next - 1)}
 }
 
 // Agreement is the worst of any two clocks in the slab, one from each side.
 func (s *Slab) Agreement() track.Agreement { return s.agreement }
+
+// Distrust drops what the screen has said of the last pair.
+func (s *Slab) Distrust() { s.screened = false }
 
 // Joined reports whether Join was called since Open.
 func (s *Slab) Joined() bool { return s.joined }

@@ -32,9 +32,7 @@ func (s *stretch) at(i int) track.At {
 	if i >= s.first {
 		return track.At{Chunk: s.newest, Index: i - s.first}
 	}
-	pos := s.base + uint64(i)
-	c := s.older[slices.IndexFunc(s.older, func(c *track.Chunk) bool { return c.Base() <= pos })]
-	return track.At{Chunk: c, Index: int(pos - c.Base())}
+	return s.track.At(s.base + uint64(i))
 }
 
 func (s *stretch) label(i int) int64 { return s.keys[i].Label(s.outline.Labels.Lo) }
@@ -65,7 +63,7 @@ func (s *stretch) findPlain(other *stretch, by *track.Classifier) bool {
 // plainly into the stretch.
 func (s *stretch) reachBack(other *stretch, by *track.Classifier) bool {
 	const least, mostChunks = 32, 7
-	last := s.at(0).Prev()
+	last := s.track.At(s.base - 1)
 	if s.plain > 0 || !last.OK() || s.first > 0 && len(s.older) == mostChunks {
 		return false
 	}

@@ -12,3 +12,6 @@ func (t *Track) ReadyKeys(pos uint64, by *Classifier) (c *Chunk, keys []Key, pla
 	keys, plain = c.Keys(by)
 	return c, keys[:min(uint64(len(keys)), t.ready-c.base)], plain
 }
+
+// ReadyEnd is the position after the last event that may be judged.
+func (t *Track) ReadyEnd() uint64 { return t.ready }

@@ -1,0 +1,15 @@
+package detect
+
+// KeepAwake stops pairs from sleeping, until the detector is restored.
+func (d *Detector) KeepAwake() { d.sleepless = true }
+
+// Sleepers counts the pairs that sleep, and all predicates.
+func (d *Detector) Sleepers() (asleep, all int) {
+	for p := range d.live {
+		all++
+		if d.screen.Asleep(p.slot) {
+			asleep++
+		}
+	}
+	return asleep, all
+}

@@ -1,0 +1,240 @@
+package detect_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+var sleepSeeds = flag.Uint64("sleep-seeds", 12, "how many fields the test of sleeping pairs plays")
+
+// troubledField is a small busy field, to whose towers things happen now and then.
+type troubledField struct {
+	field
+	random *rand.Rand
+	// grain rounds the readings, so that labels tie. beats ends each frame with a heartbeat.
+	grain int64
+	beats bool
+	// drift is how far each clock gains with an event, and a tower is quiet until its pause is over.
+	drift, pause []int64
+	batches      [][]event.Frame
+	// The rules change, and the shard splits, at these batches.
+	changeAt, splitAt int
+}
+
+const troubledLength = 1400 * ms
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func newTroubledField(seed uint64) *troubledField {
+	random := rand.New(rand.NewPCG(seed, 34))
+	f := &troubledField{random: random, grain: pick[int64](random, 1, 1, 250_000), beats: random.IntN(2) == 0, changeAt: random.IntN(2000), splitAt: random.IntN(3000)}
+	f.field = field{
+		graph: topology.Hexagonal(9), channels: pick(random, 24, 64, 512), talk: pick(random, 0, 0.2, 1), flush: pick(random, 3*ms, 3*ms, 10*ms, 60*ms),
+		slack: pick(random, 0, 0, 2*ms), rough: random.IntN(2) == 0, unbounded: f.grain > 1, rate: func(int) float64 { return 700 },
+	}
+	switch seed % 4 {
+	case 1:
+		f.lag = func(tower int) int64 { return int64(tower%3/2*tower) * 12 * ms }
+	case 2:
+		f.graph, f.talk, f.channels = topology.Ring(20).WithHubs(1, 19, seed), f.talk/10, 8*f.channels
+		f.rate = func(tower int) float64 { return 200 + 8000*float64(len(f.graph.Neighbours[tower])/16) }
+	}
+	f.makeFrames()
+	return f
+}
+
+func (f *troubledField) makeFrames() {
+	n := len(f.graph.Names)
+	towers, pending := make([]tower, n), make([]bool, n)
+	f.drift, f.pause, f.batches = make([]int64, n), make([]int64, n), make([][]event.Frame, troubledLength/ms+200)
+	for i := range towers {
+		towers[i].Stream = event.Stream{Process: f.graph.Names[i], Incarnation: 1}
+		towers[i].offset, towers[i].knows = f.random.Int64N(3*ms)/f.grain*f.grain, map[int]int{}
+	}
+	for _, m := range f.moments(f.random, troubledLength) {
+		t := &towers[m.tower]
+		if m.at < f.pause[m.tower] {
+			continue
+		}
+		if !m.flush || f.beats && t.Seq > 0 {
+			f.addEvent(towers, m)
+			pending[m.tower] = true
+		}
+		if m.flush && pending[m.tower] {
+			pending[m.tower] = false
+			f.cut(t, m)
+		}
+	}
+}
+
+func (f *troubledField) addEvent(towers []tower, m moment) {
+	t := &towers[m.tower]
+	t.offset += f.drift[m.tower]
+	t.advance(m.at / f.grain * f.grain)
+	channel := f.random.IntN(f.channels)
+	fields := []event.Field{
+		{Name: "band", Value: event.Value{Kind: event.String, Text: fmt.Sprint("band ", f.random.IntN(f.channels))}},
+		{Name: "ch", Value: event.Value{Kind: event.Int, Bits: uint64(channel)}},
+	}
+	if f.random.IntN(8000) == 0 {
+		fields = fields[:1]
+	}
+	t.State, _ = event.NewState(fields...)
+	t.HasState = !m.flush
+	t.encoder.Add(&t.Event)
+	t.Step = 0
+	for _, to := range f.graph.Neighbours[m.tower] {
+		if !m.flush && f.random.Float64() < f.talk {
+			stamp := event.Stamp{Stream: t.Stream, Seq: t.Seq, Full: f.unbounded || t.offset-towers[to].offset > 4*ms, Time: t.Time, HLC: t.HLC}
+			towers[to].inbox = append(towers[to].inbox, letter{m.at + int64(f.random.ExpFloat64()*200_000), m.tower, channel, stamp})
+		}
+	}
+}
+
+// cut sends a tower's frame, and may let something happen to it.
+func (f *troubledField) cut(t *tower, m moment) {
+	frame := t.encoder.Cut(nil)
+	f.measure(f.random, m.tower, t.offset, &frame)
+	switch f.random.Int64N(troubledLength / f.flush * int64(len(f.pause))) {
+	case 0:
+		t.Step = pick(f.random, 7*ms, -7*ms, ms)
+		if t.offset > 4*ms || t.offset < -ms {
+			t.Step = -t.offset
+		}
+		t.offset += t.Step
+	case 1:
+		t.Incarnation, t.Seq = t.Incarnation+1, 0
+		if frame.Seq > 1 {
+			return
+		}
+	case 2:
+		f.pause[m.tower] = m.at + f.random.Int64N(400*ms)
+	case 3:
+		frame.Measured = event.Measurement{}
+	case 4:
+		f.drift[m.tower] = int64(pick(f.random, 8e6, -8e6) / f.rate(m.tower))
+	}
+	t.arrived = max(t.arrived, m.at+f.delay(f.random, m.tower))
+	f.batches[t.arrived/ms] = append(f.batches[t.arrived/ms], frame)
+}
+
+func (f *troubledField) source(channelRule string) string {
+	return strings.Replace(f.rules(), "a.ch == b.ch", channelRule, 1) +
+		"  - {name: band, over: neighbours, when: a.band == b.band && a.ch > 3 && b.ch > 3}\n"
+}
+
+// play gives the field's log to a detector, and calls between after each entry.
+func (f *troubledField) play(t *testing.T, cores int, between func(*rig)) *rig {
+	r := newRig(t, f.source("a.ch == b.ch"))
+	split := false
+	r.config.Cores, r.config.Owns = cores, func(_ string, processes []string) bool { return !split || processes[0] < f.graph.Names[5] }
+	r.restore()
+	for i, batch := range f.batches {
+		entry := func(due bool, apply func()) {
+			if due {
+				between(r)
+				apply()
+			}
+		}
+		var offers []track.Offer
+		for j := range batch {
+			offers = append(offers, track.Offer{Frame: &batch[j]})
+		}
+		entry(len(offers) > 0, func() { r.offerAll(offers) })
+		entry(i == f.changeAt, func() { r.SetRules(r.changeTo(f.source("a.ch - b.ch < 2 && b.ch - a.ch < 2")), t0+int64(i+30)*ms) })
+		entry(i == f.splitAt, func() { split = true; r.Divide(true) })
+		entry(i%50 == 49, func() { r.Tick(50 * time.Millisecond) })
+		entry(i%7 != 0, r.settle)
+	}
+	between(r)
+	r.finish()
+	return r
+}
+
+func (r *rig) changeTo(source string) *rules.Set {
+	r.config.Rules = parse(r, source)
+	return r.config.Rules
+}
+
+// timelines renders each predicate's verdicts, but not where its spans were cut.
+func timelines(verdicts []*verdict.Verdict) map[string][]string {
+	lines, last := map[string][]string{}, map[string]verdict.Verdict{}
+	for _, each := range verdicts {
+		name, v := fmt.Sprint(each.Rule, each.Processes), *each
+		before, follows := last[name]
+		if follows && len(v.Intervals)+len(before.Intervals) == 0 && before.Status == v.Status && before.Reason == v.Reason && before.To == v.From {
+			v.From, lines[name] = before.From, lines[name][:len(lines[name])-1]
+		}
+		last[name] = v
+		lines[name] = append(lines[name], fmt.Sprint(v.Status, v.Reason, v.From-t0, max(v.To-t0, 0), v.Proven, v.Likelihood(), v.Intervals))
+	}
+	return lines
+}
+
+func TestSleepChangesNoVerdictAndReplicasSleepAlike(t *testing.T) {
+	t.Parallel()
+	var asleep, all atomic.Int64
+	t.Cleanup(func() {
+		if asleep.Load() < all.Load()/4 {
+			t.Errorf("pairs slept only %d times in %d", asleep.Load(), all.Load())
+		}
+	})
+	for seed := range *sleepSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newTroubledField(seed)
+			sleeping := f.play(t, 1, func(r *rig) {
+				some, of := r.Sleepers()
+				asleep.Add(int64(some))
+				all.Add(int64(of))
+			})
+			got, want := timelines(sleeping.verdicts), timelines(f.play(t, 1, func(r *rig) { r.KeepAwake() }).verdicts)
+			for _, name := range slices.Sorted(maps.Keys(want)) {
+				expectLines(t, name+" asleep and awake", got[name], want[name])
+			}
+			replica := f.play(t, 4, func(r *rig) {
+				if f.random.IntN(12) == 0 {
+					r.Report(1)
+					r.restore()
+				}
+			})
+			expectLines(t, "two replicas", renderAll(replica.verdicts), renderAll(sleeping.verdicts))
+			if !bytes.Equal(replica.Checkpoint(nil), sleeping.Checkpoint(nil)) {
+				t.Error("two replicas end in different states")
+			}
+		})
+	}
+}
+
+func renderAll(verdicts []*verdict.Verdict) (lines []string) {
+	for _, v := range verdicts {
+		lines = append(lines, fmt.Sprint(v.ID, v.Status, v.Reason, v.From-t0, v.To, v.Proven, v.Measured, v.Intervals))
+	}
+	return lines
+}
+
+func expectLines(t *testing.T, of string, got, want []string) {
+	t.Helper()
+	same := 0
+	for same < min(len(got), len(want)) && got[same] == want[same] {
+		same++
+	}
+	if same < max(len(got), len(want)) {
+		around := func(lines []string) string { return strings.Join(lines[max(same-1, 0):min(same+3, len(lines))], "\n") }
+		t.Fatalf("the verdicts of %s differ:\n%s\nand:\n%s", of, around(got), around(want))
+	}
+}
