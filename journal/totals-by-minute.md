@@ -1,0 +1,48 @@
+# Totals for each minute
+
+## The problem
+
+At the model load the default disk keeps seven minutes. Which pairs clashed most last night could not be asked at all, and for the seven minutes the sum of `overlap_ns`
+was 14% low on a radio history, since a violation is published while it is open. The aim was 30 days in 2 GB, any range in under a second, and violated time within 1% of the truth.
+
+## How long a violation lasted
+
+`benchmarks/history/run after` compares each of 1,800 pairs with the true clock, at 1.2M changes a second.
+
+| Estimate | Reported | Least to most | Worst pair |
+|---|---|---|---|
+| From a violation's `from` to its predicate's next verdict | −6.8% | −54% to +1,437% | 32% |
+| The cited `overlap_ns` if its earliest end is closed, and otherwise the above | −0.003% | −30% to +67% | 0.1 to 0.2% |
+
+I expected the first to be unbiased, and a test with silent towers agreed to 1%. But corrected times err by the middles of the bounds, and messages refute the overlaps that this error invents,
+while nothing restores those that it hides. That is the likely cause; only the cure was measured.
+
+The least and most need the clock bounds, which verdicts did not have. By epsilon alone a 0.3 ms violation is "0 to 5.3 ms". A violation now stores two margins, mostly a byte each.
+They are in its record, and not passed beside it, so that totals can be made again from the log. An open violation's end has no bounds yet, and falls back on epsilon. That is likely much of the +67%.
+
+A fold hides how much of it was violated. Its whole span would be some 50 times too much in a storm of short states, and a rate from the time before it would differ between the totals and a range that begins mid-storm.
+It counts as its cited violation, its span goes to the most, and `folded_ns` shows that.
+
+## Layout
+
+| Option | Why not, or why |
+|---|---|
+| Tables by minute, hour and day | A late verdict, or a file from last year, must rewrite them. Files here only grow. |
+| A number for each predicate | That table would have to live for 30 days under churn. |
+| **Pages in the order written, in a tree whose nodes have their children's range and sums** | Chosen. A late page only widens its ancestors. A page's list of names is stored once while it stays the same. A row can span many minutes, so a gap of years is three rows. |
+
+`BenchmarkReportOf30Days`: 1,800 pairs take 1,537 MB, and a report on most of it 27 ms from the page cache.
+
+A range's ends are exact while the verdicts are kept. Reading them took 230 ms for 5 s, so two ends of a minute would have taken 5 s.
+A second tier of 2 s slots lies beside the verdicts, and leaves at most 2 s at each end. Beyond 16,384 troubled predicates it is not kept, since each then has few verdicts.
+
+Counting took 288 ns a verdict, and 173 ns once a small cache by ID spared the making of its name (`BenchmarkFollow`, before the second tier). That is 1 to 2% of a core at the model load, after the verdicts have gone out.
+
+## Splits, restores and upgrades
+
+Totals are part of the state machine, so failover, a wiped node and a backup need nothing of their own.
+A child could start from zero, as the counters of metrics do. But a parent that is restored to before the split judges some of the child's pairs again, and they would count twice.
+So both halves keep all pages, and a shard reports the pairs that it owns now. Other predicates stay with the shard that counted them, which each name records.
+
+An upgraded folder could begin its totals at the upgrade. It counts the verdicts that are kept instead, which it must read anyway to learn which violations are open.
+Nothing says how far the expired ones reached, so the oldest step is noted as expired too.
