@@ -15,13 +15,14 @@ import (
 const (
 	// A core can save about twice liveEvents a second. Delays grow once it is more than half busy.
 	liveEvents = 500_000
+	loadFading = 0.9
 	loadEvery  = 250 * time.Millisecond
 	// Questions always get leastShare of the cores.
 	leastShare, briefShare = 0.03, 0.15
 	// Up to credit of work that they have left undone may be made up for at briefShare, so that a single question is quick.
 	credit = 200 * time.Millisecond
 	// A spell that took over longestSpell has waited for a disk or a reader.
-	longestSpell = 2 * time.Millisecond
+	longestSpell = 5 * time.Millisecond
 )
 
 // pacer is shared by all such questions. The zero value is ready.
@@ -50,14 +51,16 @@ func (p *pacer) rest(now time.Time, spell time.Duration, cores float64) time.Dur
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	work, spare := min(spell, longestSpell), cores-p.live
-	return max(p.steady.spend(now, work, max(spare, cores*leastShare), credit), p.peak.spend(now, work, max(spare, cores*briefShare), longestSpell))
+	return max(p.steady.spend(now, work, max(spare, cores*leastShare), credit), p.peak.spend(now, work, max(spare, cores*briefShare), time.Millisecond))
 }
 
 func (n *Node) watchLoad(ctx context.Context) {
 	for before, looked := n.savedEvents(), time.Now(); ctxtime.Sleep(ctx, loadEvery); looked = time.Now() {
 		events := n.savedEvents()
+		needed := (float64(events) - float64(before)) / time.Since(looked).Seconds() / liveEvents
 		n.pacer.mu.Lock()
-		n.pacer.live = max(float64(events)-float64(before), 0) / time.Since(looked).Seconds() / liveEvents
+		// A node that stalls saves few events, and has all the less to spare.
+		n.pacer.live = min(max(needed, n.pacer.live*loadFading), 2*float64(runtime.GOMAXPROCS(0)))
 		n.pacer.mu.Unlock()
 		before = events
 	}

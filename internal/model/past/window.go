@@ -30,8 +30,16 @@ func Ends(v *verdict.Verdict, began int64) bool { return v.From > began || v.To 
 // Reach tells which lasts longest of the violations that a predicate begins at one time.
 type Reach struct{ End, Overlap int64 }
 
-// ReachOf returns a violation's.
-func ReachOf(v *verdict.Verdict) Reach { return Reach{earliestEnd(v), v.Overlap} }
+// ReachOf returns a violation's. It needs no intervals beside an estimate.
+func ReachOf(v *verdict.Verdict) Reach {
+	switch {
+	case !v.Estimated:
+		return Reach{End: earliestEnd(v)}
+	case v.Overlap > 0:
+		return Reach{Latest, v.Overlap}
+	}
+	return Reach{0, v.Overlap}
+}
 
 // Exceeds reports whether r's violation lasts longer.
 func (r Reach) Exceeds(o Reach) bool { return r.End > o.End || r.End == o.End && r.Overlap > o.Overlap }

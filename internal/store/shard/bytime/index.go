@@ -48,7 +48,8 @@ type Index struct {
 		name *verdict.Predicate
 		*predicate
 	}
-	totals [tiers]totals
+	counter counter
+	totals  [tiers]totals
 	// shard is the one that counts from now on.
 	shard int
 }
@@ -56,20 +57,61 @@ type Index struct {
 type predicate struct {
 	key  string
 	open stretch
-	rows [tiers]rows
+	// newest is the fine slot that was last counted in, and is in neither tier yet. Most verdicts touch no other memory.
+	newest row
+	rows   [tiers]rows
 }
 
-func (p *predicate) add(c past.Column, at, amount int64) {
-	if amount != 0 {
-		p.rows[minutes].add(c, at, amount)
-		p.rows[fine].add(c, at, amount)
+// counter is the tally of one predicate.
+type counter struct {
+	*Index
+	*predicate
+}
+
+func (t *counter) add(c past.Column, at, amount int64) {
+	if amount == 0 {
+		return
 	}
+	if !past.Instant(at).Within(t.newest.Period) {
+		t.settle(t.predicate)
+		from := floor(at, grains[fine])
+		t.newest.Period = past.Period{From: from, To: from + grains[fine]}
+	}
+	t.newest.Sums[c] += amount
 }
 
-func (p *predicate) cover(c past.Column, time past.Period) {
-	if !time.Empty() {
-		p.rows[minutes].cover(c, time)
-		p.rows[fine].cover(c, time)
+func (t *counter) cover(c past.Column, p past.Period) {
+	if p.Within(t.newest.Period) {
+		t.newest.Sums[c] += p.Length()
+		return
+	}
+	head, whole, tail := cut(p, grains[fine])
+	t.add(c, head.From, head.Length())
+	t.inTiers(t.predicate, whole, func(all *rows) { all.cover(c, whole) })
+	t.add(c, tail.From, tail.Length())
+}
+
+// settle moves a predicate's newest slot to its rows.
+func (x *Index) settle(p *predicate) {
+	x.inTiers(p, p.newest.Period, func(all *rows) {
+		for c, amount := range p.newest.Sums {
+			all.add(past.Column(c), p.newest.From, amount)
+		}
+	})
+	p.newest = row{}
+}
+
+// inTiers counts something of a period in each tier that is kept.
+func (x *Index) inTiers(p *predicate, of past.Period, count func(*rows)) {
+	for tier := 0; tier < tiers && !of.Empty(); tier++ {
+		t, before := &x.totals[tier], len(p.rows[tier].list)
+		if tier == fine && len(x.predicates) > pageNames {
+			// So many predicates have few verdicts each, and fine rows would be no quicker to read.
+			t.lost = t.lost.Join(of)
+			continue
+		}
+		count(&p.rows[tier])
+		t.unwritten += len(p.rows[tier].list) - before
 	}
 }
 
@@ -81,7 +123,7 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 	x.covered, x.marks = readPeriod(r), readNodes(r)
 	for range r.Count() {
 		p := x.enter(r.Text())
-		p.open = readStretch(r)
+		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
 		for tier := range tiers {
 			p.rows[tier].read(r, 0)
 			x.totals[tier].unwritten += len(p.rows[tier].list)
@@ -100,7 +142,8 @@ func (x *Index) Checkpoint(b []byte) []byte {
 	b = appendPeriod(varint.AppendBytes(x.long.append(b), x.list), x.listed)
 	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(len(x.predicates)))
 	for _, p := range x.predicates {
-		b = p.rows[fine].append(p.rows[minutes].append(p.open.append(varint.AppendBytes(b, p.key)), 0), 0)
+		b = appendSums(appendPeriod(p.open.append(varint.AppendBytes(b, p.key)), p.newest.Period), &p.newest.Sums)
+		b = p.rows[fine].append(p.rows[minutes].append(b, 0), 0)
 	}
 	return x.totals[fine].append(x.totals[minutes].append(varint.AppendUints(b, uint64(x.shard))))
 }
@@ -133,24 +176,16 @@ func (x *Index) add(v *verdict.Verdict) {
 	if p == nil {
 		return
 	}
-	before, late := [tiers]int{len(p.rows[minutes].list), len(p.rows[fine].list)}, past.Late(v)
-	var ended stretch
-	if !late {
-		ended = p.open.follow(v, x.open.Last)
+	x.counter = counter{x, p}
+	late := past.Late(v)
+	count(&x.counter, v, late)
+	if late {
+		return
 	}
-	var to tally = p
-	if len(x.predicates) > pageNames {
-		// So many predicates have few verdicts each, and fine rows would be no quicker to read.
-		to = &p.rows[minutes]
-		x.totals[fine].lost = x.totals[fine].lost.Join(past.Extent(v)).Join(ended.counted())
-	}
-	count(to, v, late)
+	ended := p.open.follow(v, x.open.Last)
 	if ended.ordinal != 0 {
-		ended.count(to)
+		ended.count(&x.counter)
 		x.listIfLong(p, &ended)
-	}
-	for tier := range tiers {
-		x.totals[tier].unwritten += len(p.rows[tier].list) - before[tier]
 	}
 }
 
@@ -240,7 +275,7 @@ func (x *Index) Divide(shard int, leaves func(rule string, processes []string) b
 // forgetIdle drops the predicates of which nothing need be remembered.
 func (x *Index) forgetIdle() {
 	idle := func(p *predicate) bool {
-		return p.open.ordinal == 0 && len(p.rows[minutes].list)+len(p.rows[fine].list) == 0
+		return p.open.ordinal == 0 && p.newest.Empty() && len(p.rows[minutes].list)+len(p.rows[fine].list) == 0
 	}
 	x.predicates = slices.DeleteFunc(x.predicates, idle)
 	clear(x.recent[:])

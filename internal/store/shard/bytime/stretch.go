@@ -61,14 +61,6 @@ func (s stretch) until(end int64) stretch {
 	return s
 }
 
-// counted is the time in which it adds anything.
-func (s *stretch) counted() past.Period {
-	if s.ordinal == 0 {
-		return past.Period{}
-	}
-	return s.Join(past.Instant(s.From))
-}
-
 func (s *stretch) long() bool { return s.Length() > longStretch }
 
 // tally takes amounts at a time, and times that count by their length.

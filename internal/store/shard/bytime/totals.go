@@ -64,6 +64,7 @@ func (x *Index) Tick(now time.Duration, present int64, limits Limits) {
 		t.wrote = now
 		t.roll(limits)
 		x.write(minutes, unsettled)
+		x.write(fine, unsettled)
 		x.forgetIdle()
 	}
 	if now-x.totals[fine].wrote >= writeFineEvery && x.totals[fine].unwritten > 0 {
@@ -92,6 +93,11 @@ func (t *totals) roll(limits Limits) {
 
 // write moves a tier's rows to the spool, but for the single slots that meet a period.
 func (x *Index) write(tier int, but past.Period) {
+	for _, p := range x.predicates {
+		if !p.newest.Meets(but) {
+			x.settle(p)
+		}
+	}
 	var page page
 	t := &x.totals[tier]
 	going := make([]row, 0, t.unwritten)

@@ -101,6 +101,11 @@ func (v *View) Complete() error {
 		x.byKey[p.key] = p
 	}
 	err := x.Follow(v.Last)
+	for _, p := range x.predicates {
+		if p.newest.Meets(v.Summed) {
+			x.settle(p)
+		}
+	}
 	v.roots = append(v.roots, x.open)
 	return err
 }

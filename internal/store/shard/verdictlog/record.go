@@ -142,6 +142,11 @@ func readRecord(r *varint.Reader) record { return record{r.Byte(), r.Uint(), r.B
 
 // decode fills v, reusing its intervals. The states share the record's memory.
 func (rec record) decode(v *verdict.Verdict, s *slot, base int64) error {
+	return rec.decodeSome(v, s, base, false)
+}
+
+// decodeSome is decode, but if brief it gives no intervals beside an estimate.
+func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool) error {
 	if int(rec.kind()) >= len(kinds) {
 		return varint.ErrMalformed
 	}
@@ -164,6 +169,9 @@ func (rec record) decode(v *verdict.Verdict, s *slot, base int64) error {
 	}
 	if v.Estimated && rec.head&headMargins != 0 {
 		v.Margins = verdict.Margins{Below: uint32(r.Uint()), Above: uint32(r.Uint())}
+	}
+	if brief && v.Estimated {
+		return r.Err()
 	}
 	for i := 0; r.Len() > 0; i++ {
 		if i >= len(s.parties) || i >= len(v.Processes) {

@@ -9,6 +9,7 @@ import (
 
 // Replay passes on at most one block, as Append and AppendGroup were given it, and reports whether more
 // follow up to an ordinal. A group is passed on whole, unless emitGroup is nil. The reader must have no filter.
+// A violation that has an estimate comes without its intervals.
 func (r *Reader) Replay(upTo uint64, emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) (more bool, _ error) {
 	if r.at.ordinal >= upTo {
 		return false, nil
@@ -19,7 +20,7 @@ func (r *Reader) Replay(upTo uint64, emit func(*verdict.Verdict), emitGroup func
 	}
 	defer func() { r.passed = r.at.ordinal }()
 	if !bytes.HasPrefix(b.data, groupMark) {
-		r.limit = upTo
+		r.limit, r.brief = upTo, true
 		err = r.scan(b, slots, emit)
 		return err == nil && r.at.ordinal < upTo, err
 	}
