@@ -26,8 +26,7 @@ type Gatherer interface {
 	// Gather says that a burst of frames is being read, and that Gathered will
 	// mark its end within a few milliseconds. Bursts may overlap.
 	Gather()
-	// Gathered is given the burst's newest wire.Batch.Flush, or 0.
-	Gathered(flush uint32)
+	Gathered()
 }
 
 // Replicated is a Sink whose frames other nodes apply too. Short flushes cost them as
@@ -56,6 +55,8 @@ type Status struct {
 	Cluster clusterid.ID
 	// Nodes lists the addresses of its members. It is never changed.
 	Nodes []string
+	// Phase is when its clients flush.
+	Phase wire.Phase
 	// Ready says that the node has caught up and hears from a leader. Clients
 	// leave a node that is not ready as soon as they find one that is.
 	Ready bool

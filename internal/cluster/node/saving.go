@@ -51,10 +51,10 @@ func (s sink) Gather() {
 }
 
 // Gathered implements ingest.Gatherer.
-func (s sink) Gathered(flush uint32) {
+func (s sink) Gathered() {
 	for _, h := range s.n.view.Load().held {
 		if h != nil {
-			h.Gathered(flush)
+			h.Gathered()
 		}
 	}
 }
@@ -67,7 +67,7 @@ func (s sink) Status() ingest.Status {
 	}
 	limits := s.n.clockLimits(v.rules)
 	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil, Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}
-	status.Nodes = s.n.Nodes()
+	status.Nodes, status.Phase = s.n.Nodes(), v.phase()
 	var replicas time.Duration
 	for _, h := range v.held {
 		if h != nil {
@@ -81,6 +81,17 @@ func (s sink) Status() ingest.Status {
 	}
 	status.Busy /= max(replicas, 1)
 	return status
+}
+
+// phase has the holders of the node's first shard take turns with their clients' flushes.
+func (v *view) phase() wire.Phase {
+	for shard := range v.held {
+		holders := v.roster.Shards[shard].Holders
+		if i := slices.Index(holders, v.id); i >= 0 {
+			return wire.PhaseOf(i, len(holders))
+		}
+	}
+	return 0
 }
 
 var (

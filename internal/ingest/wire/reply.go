@@ -34,6 +34,7 @@ type Settings struct {
 	// every second batch, or about every 20 ms if that is rarer. Each acknowledges
 	// all that was saved meanwhile.
 	FlushEvery time.Duration
+	Phase      Phase
 }
 
 // Reply is the one message of a node that accepts a connection.
@@ -47,7 +48,7 @@ type Reply struct {
 	Echo int64
 	// Left is the node's instant at which the reply left, or an earlier one.
 	Left int64
-	// Wall is the cluster's time then. Flushes fall on its multiples of FlushEvery.
+	// Wall is the cluster's time then.
 	Wall int64
 	// Cue, unless it is 0, asks for a flush now, and is its Batch.Flush. More will follow, one for each flush.
 	Cue uint32
@@ -63,6 +64,7 @@ const (
 	replyBehind
 	replyNodes
 	replyCue
+	replyPhase
 )
 
 // ackHolder is added to a refusal's code if a Holder follows.
@@ -80,7 +82,7 @@ const (
 func (m *Reply) Append(b []byte) []byte {
 	start := len(b)
 	flags := varint.Bit(m.Ready, replyReady) | varint.Bit(m.Waiting, replyWaiting) | varint.Bit(m.Behind, replyBehind)
-	b = append(begin(b, kindReply), flags|varint.Bit(len(m.Nodes) > 0, replyNodes)|varint.Bit(m.Cue != 0, replyCue))
+	b = append(begin(b, kindReply), flags|varint.Bit(len(m.Nodes) > 0, replyNodes)|varint.Bit(m.Cue != 0, replyCue)|varint.Bit(m.Phase != 0, replyPhase))
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
 	b = binary.LittleEndian.AppendUint64(b, uint64(m.Cluster))
 	b = varint.AppendUints(varint.AppendInts(b, int64(m.Epsilon), int64(m.FlushEvery), m.Echo, m.Left, m.Wall, m.Clients), uint64(len(m.Acks)))
@@ -89,6 +91,9 @@ func (m *Reply) Append(b []byte) []byte {
 	}
 	if len(m.Nodes) > 0 {
 		b = appendNodes(b, m.Nodes)
+	}
+	if m.Phase != 0 {
+		b = append(b, byte(m.Phase))
 	}
 	if m.Cue != 0 {
 		b = varint.AppendUints(b, uint64(m.Cue))
@@ -174,6 +179,9 @@ func (r *Reader) Reply(m *Reply) error {
 	}
 	if flags&replyNodes != 0 {
 		m.Nodes = readNodes(&body)
+	}
+	if flags&replyPhase != 0 {
+		m.Phase = Phase(body.Byte())
 	}
 	if flags&replyCue != 0 {
 		m.Cue = uint32(body.Uint())

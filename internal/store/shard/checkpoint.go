@@ -55,7 +55,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 		b = make([]byte, 0, m.saved.size+m.saved.size/2)
 	}
 	b = varint.AppendInts(append(b, stateVersion), m.clusterTime)
-	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(m.feeders.append(varint.AppendUints(b, m.events, m.forgottenCopies))))))
+	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(varint.AppendUints(b, m.events, m.forgottenCopies)))))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.Eras().append(m.retention.append(b))))
 	b = m.batches.append(b)
 	if c.State = m.storedRules.Checkpoint(m.times.Checkpoint(b)); m.detector != nil {
@@ -135,7 +135,9 @@ func (m *Machine) restore(state []byte) (err error) {
 		m.clusterTime = r.Int()
 	}
 	m.events, m.forgottenCopies = r.Uint(), r.Uint()
-	m.feeders.read(&r)
+	if version < 8 {
+		skipFeeders(&r)
+	}
 	m.lineage.read(&r)
 	m.hold.read(&r, version)
 	m.control.readValues(&r)
@@ -177,6 +179,14 @@ func (m *Machine) restore(state []byte) (err error) {
 		err = m.rebuildTimes()
 	}
 	return err
+}
+
+// skipFeeders passes over the nodes whose shares of a flush an earlier release was waiting for.
+func skipFeeders(r *varint.Reader) {
+	r.Byte()
+	for range 2 * r.Count() {
+		r.Uint()
+	}
 }
 
 // Close implements replica.Machine.

@@ -176,3 +176,12 @@ func (m *Machine) Events(process string, pos uint64, yield func(*event.Event) er
 	}
 	return nil
 }
+
+// Judging reports whether a read should wait for the detector to finish with the entries that were applied.
+func (m *Machine) Judging() bool {
+	judging := m.halted.Load()
+	if !judging && m.Backlog() {
+		m.inspect(func(d *detect.Detector) { judging = d.Deciding() })
+	}
+	return judging
+}

@@ -109,9 +109,6 @@ func (b *Builder) Tick(t Tick) {
 // Stall adds a stall.
 func (b *Builder) Stall(s Stall) { b.b = varint.AppendUints(append(b.b, tagStall), uint64(s)) }
 
-// Flush adds the end of a share.
-func (b *Builder) Flush(n Flush) { b.b = varint.AppendUints(append(b.b, tagFlush), uint64(n)) }
-
 // Steps adds extra steps.
 func (b *Builder) Steps(n Steps) { b.b = varint.AppendUints(append(b.b, tagSteps), uint64(n)) }
 

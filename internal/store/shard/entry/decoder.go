@@ -37,7 +37,7 @@ func (d *Decoder) Open(data []byte) error {
 // Err says whether Next stopped at a malformed item.
 func (d *Decoder) Err() error { return d.r.Err() }
 
-// Next returns a *Frame, *Tick, Stall, Flush, Steps, Hold, Release, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
+// Next returns a *Frame, *Tick, Stall, Steps, Hold, Release, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
 // *Belie, *Sighting, *Deadline, *Delivered, *Rejudge, *Verdicts, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked uint64
@@ -54,7 +54,7 @@ func (d *Decoder) Next() (item any) {
 		case tagStall:
 			item = Stall(r.Uint())
 		case tagFlush:
-			item = Flush(r.Uint())
+			r.Uint() // Earlier releases numbered their flushes.
 		case tagSteps:
 			item = Steps(min(r.Uint(), MaxSteps))
 		case tagRules:

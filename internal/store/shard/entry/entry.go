@@ -125,9 +125,6 @@ type Tick struct {
 // Stall is time in which nothing could be saved. Waits run on, but it is nobody's silence.
 type Stall time.Duration
 
-// Flush ends a node's share of the frames that all senders cut at one instant, and numbers that instant.
-type Flush uint32
-
 // Steps lets a detector that is behind take so many more steps at the end of the entry.
 type Steps uint64
 
