@@ -140,10 +140,19 @@ func (e *Encoder) addStamp(s *Stamp) {
 	e.peerSeq[slot] = s.Seq
 }
 
+func lastByte(s string) byte {
+	if s == "" {
+		return 0
+	}
+	return s[len(s)-1]
+}
+
 // slot finds or adds a sender in the peer table.
 func (e *Encoder) slot(s Stream) (slot int, known bool) {
+	// Names mostly differ at their end, and to compare all of two takes a call.
+	last := lastByte(s.Process)
 	for i := range e.peers[:min(len(e.peers), scanPeers)] {
-		if p := &e.peers[i]; p.Incarnation == s.Incarnation && p.Process == s.Process {
+		if p := &e.peers[i]; lastByte(p.Process) == last && *p == s {
 			return i, true
 		}
 	}

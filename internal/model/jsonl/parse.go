@@ -17,6 +17,8 @@ type parser struct {
 	scanner
 	// names is a cache of strings that were seen lately, two for each hash.
 	names [4096][2]string
+	// processes has short names that were found good, by the bytes in which they were written.
+	processes [4096]writtenName
 	// fields is the state being read, and columns and shape are the last one's.
 	fields  []event.Field
 	columns []event.Column
@@ -91,7 +93,9 @@ func fromCluster(ev *event.Event) bool { return ev.Measured.WithoutSequel() != e
 
 func (p *parser) event(ev *event.Event) {
 	p.bare = false
-	for e := (entries{object: eventKeys, order: &p.orders.event}); p.next(&e); {
+	// As the loop's own variable it would be copied for every key.
+	e := entries{object: eventKeys, order: &p.orders.event}
+	for p.next(&e) {
 		p.eventField(e.key, ev)
 	}
 	// A sender that has its clock measured knows the unit, and that clock may well be in 1970.
@@ -167,14 +171,6 @@ func (p *parser) contested() (r event.Range) {
 	return r
 }
 
-func (p *parser) process() string {
-	name := p.intern(p.text("the process name, in double quotes,"))
-	if err := event.CheckName(name); err != nil {
-		p.fail("%w", err)
-	}
-	return name
-}
-
 func (p *parser) hlc() (h event.HLC) {
 	p.expect('[', "the hlc, written [l, c],")
 	h.L = p.reading("the hlc's l")
@@ -246,7 +242,8 @@ func (p *parser) stamp(s *event.Stamp) {
 		return
 	}
 	hasHLC, untimed := false, false
-	for e := (entries{object: stampKeys, order: &p.orders.stamp}); p.next(&e); {
+	e := entries{object: stampKeys, order: &p.orders.stamp}
+	for p.next(&e) {
 		switch e.key {
 		case "process":
 			s.Process = p.process()
@@ -269,7 +266,8 @@ func (p *parser) stamp(s *event.Stamp) {
 }
 
 func (p *parser) measured(m *event.Measurement) {
-	for e := (entries{object: measuredKeys, order: &p.orders.measured}); p.next(&e); {
+	e := entries{object: measuredKeys, order: &p.orders.measured}
+	for p.next(&e) {
 		switch key := e.key; key {
 		case "wall":
 			m.Wall = p.int(key, -event.MaxTime, event.MaxTime)
@@ -293,7 +291,8 @@ func (p *parser) measured(m *event.Measurement) {
 }
 
 func (p *parser) measuredBound() (b event.Bound) {
-	for e := (entries{object: boundKeys, order: &p.orders.bound}); p.next(&e); {
+	e := entries{object: boundKeys, order: &p.orders.bound}
+	for p.next(&e) {
 		switch key := e.key; key {
 		case "ref":
 			b.Ref = p.uint(key, 1, math.MaxUint64)
