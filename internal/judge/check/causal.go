@@ -261,7 +261,7 @@ func (s *progress) cause() *progress {
 func (o *causalOrder) giveUp(s *progress) {
 	p, sent := s.parts[0], s.awaited.newest()
 	if !o.ended || len(s.awaited.parts) > 0 || s.awaited.next < s.awaited.expected {
-		sent.unseen = max(sent.unseen, p.events[0].hlc)
+		sent.unseen, p.suspect = max(sent.unseen, p.events[0].hlc), true
 	}
 	p.receive(sent)
 	s.awaited.waiting = slices.DeleteFunc(s.awaited.waiting, func(w *progress) bool { return w == s })

@@ -6,7 +6,7 @@ func (s *Store) FollowUp(o *Offer, belied, doubted func(from At)) {
 	if o.routine && len(s.awaited)+len(s.relayed)+len(s.chainEnds)+len(s.deadlines.of)+len(s.accused) == 0 {
 		return
 	}
-	s.checkOffsets(o.Track, belied)
+	s.checkOffsets(o, belied)
 	s.noteOutruns(o)
 	s.followChains(o, belied)
 	s.followDeadlines(o, doubted)

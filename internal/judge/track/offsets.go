@@ -25,7 +25,11 @@ const checkEvery = 16
 
 // checkOffsets checks the messages that a process's new events have received or sent.
 // It calls belied for each process whose offsets it newly finds contradicted.
-func (s *Store) checkOffsets(t *Track, belied func(from At)) {
+func (s *Store) checkOffsets(o *Offer, belied func(from At)) {
+	t := o.Track
+	if o.Consistent && t.checked == o.Pos {
+		t.checked += uint64(o.Frame.Count)
+	}
 	if t.checked < t.count {
 		from := t.checked
 		t.checked = t.count
@@ -78,12 +82,15 @@ func (t *Track) checkMessages(from uint64, only *Track, belied func(At)) {
 // checkMessages checks one event's, and reports false if any must wait for its sender.
 func (e At) checkMessages(only *Track, belied func(At)) (done bool) {
 	c, done := e.Chunk, true
-	own, reports := e.Clock().Reported()
-	for n := c.table.Start(e.Index).Links; reports && n < c.table.Ends[e.Index].Links; n++ {
+	for n := c.table.Start(e.Index).Links; n < c.table.Ends[e.Index].Links; n++ {
 		l := c.table.Link(n)
 		sender, peer := c.sender(l), &c.table.Peers[l.Peer]
 		if l.Full == 0 && e.Seq()%checkEvery != 0 && !c.track.store.Offline || only != nil && sender != only {
 			continue
+		}
+		own, reports := e.Clock().Reported()
+		if !reports {
+			break
 		}
 		pos, saved := uint64(0), false
 		if sender != nil {
