@@ -26,7 +26,7 @@ type cuedSender struct {
 	unchecked []sighting
 }
 
-const replyJitter = 400 * us
+const leastTrip, replyJitter = 1300 * us, 400 * us
 
 func newCuedSender(seed uint64) *cuedSender {
 	clock := New(Config{})
@@ -39,7 +39,7 @@ func newCuedSender(seed uint64) *cuedSender {
 
 // flush plays the cue that leaves at a true time, and returns the measurement of the frame that it ends.
 func (s *cuedSender) flush(left int64) event.Measurement {
-	s.heard = max(s.heard, left+800*us+s.Int64N(replyJitter))
+	s.heard = max(s.heard, left+leastTrip+s.Int64N(replyJitter))
 	if s.heard >= s.stopAt {
 		s.heard = max(s.heard, s.reconnects)
 	}
@@ -56,7 +56,7 @@ func (s *cuedSender) flush(left int64) event.Measurement {
 	}
 	sent := s.read(s.heard)
 	s.floors = s.floors.Heard(s.view.AppendReadings(nil, left, left), 0, sent, s.view.drift)
-	s.arrived = max(s.arrived, s.heard+800*us+s.Int64N(ms<<s.IntN(4)))
+	s.arrived = max(s.arrived, s.heard+leastTrip+s.Int64N(ms<<s.IntN(4)))
 	s.path.Note(s.view, sent, Lead(left, sent), left, s.arrived)
 	return s.gauge.Measure(s.view, &evidence, &s.path)
 }
