@@ -120,15 +120,14 @@ func (t *timeline) publish(h *worker) {
 	}
 	if fold := t.fold; fold != nil {
 		fold.To, t.fold = t.at, nil
-		h.emit(fold)
+		h.verdicts = append(h.verdicts, *fold)
 	}
 	if t.from < t.at && (t.lastFrom < t.at || t.overtaken(t.at)) && t.span.status != verdict.Violated {
-		v := t.draft(h, &t.span, t.from)
+		v := t.emit(h, &t.span, t.from)
 		v.To, v.Measured = max(t.at, v.From+1), t.measured && t.span.status == verdict.Clear
 		if t.overtaken(t.at) {
 			t.lastFrom++
 		}
-		h.emit(v)
 	}
 	t.from = t.at
 }
@@ -143,21 +142,21 @@ func (t *timeline) end(h *worker) {
 		if t.span.status == verdict.Uncertain {
 			stays = t.span
 		}
-		v := t.draft(h, &stays, t.at)
+		v := t.emit(h, &stays, t.at)
 		v.To = v.From
-		h.emit(v)
 	}
 	last := &h.verdicts[len(h.verdicts)-1]
 	last.Ended, t.unended, t.lastFrom = true, false, max(t.lastFrom, last.To)
 }
 
-func (t *timeline) draft(h *worker, c *condition, from int64) *verdict.Verdict {
+// emit adds a verdict to the worker's, and returns it to be completed in place.
+func (t *timeline) emit(h *worker, c *condition, from int64) *verdict.Verdict {
 	t.lastFrom = max(t.lastFrom, from)
-	h.verdict = verdict.Verdict{
-		Predicate: t.name, Status: c.status, Reason: c.reason, Proven: c.proven, Message: c.message,
-		From: t.lastFrom, Overlap: c.overlap, Estimated: c.estimated, Margins: c.margins,
-	}
-	return &h.verdict
+	h.verdicts = append(h.verdicts, verdict.Verdict{})
+	v := &h.verdicts[len(h.verdicts)-1]
+	v.Predicate, v.Status, v.Reason, v.Proven, v.Message = t.name, c.status, c.reason, c.proven, c.message
+	v.From, v.Overlap, v.Estimated, v.Margins = t.lastFrom, c.overlap, c.estimated, c.margins
+	return v
 }
 
 // cite publishes a violation, or a pair that a relay leaves in doubt, at label
@@ -182,7 +181,7 @@ func (t *timeline) cite(h *worker, c *condition, measured bool, from int64, cite
 	}
 	t.publish(h)
 	h.work += citeWork
-	v := t.draft(h, c, from)
+	v := t.emit(h, c, from)
 	v.Measured, v.Intervals = measured && violated, cited.intervals(h)
 	overtaken := t.overtaken(max(t.at, from))
 	if overtaken {
@@ -197,6 +196,7 @@ func (t *timeline) cite(h *worker, c *condition, measured bool, from int64, cite
 	case !overtaken && t.at < v.From+longestFold && t.storms(storm.Violation{From: v.From, Unlikely: unlikely}, cited.size()):
 		h.noteFolded(storm.Violation{From: v.From, Unlikely: unlikely})
 		fold := *v
+		h.verdicts = h.verdicts[:len(h.verdicts)-1]
 		fold.Folded, fold.To, fold.Intervals, fold.Margins = true, v.From+longestFold, detach(v.Intervals), verdict.Margins{}
 		if unlikely && cited.size() > crowd {
 			// A crowd's other witnesses are not looked at, so nothing can be said of them.
@@ -206,9 +206,7 @@ func (t *timeline) cite(h *worker, c *condition, measured bool, from int64, cite
 		}
 		t.fold = &fold
 		t.hasten(c, from, cited)
-		return
 	}
-	h.emit(v)
 }
 
 // foldUpTo makes the open fold span the moment from, however soon it is published.
@@ -216,6 +214,9 @@ func (t *timeline) foldUpTo(from int64) {
 	t.at = max(t.at, from+1)
 	t.from = t.at
 }
+
+// Values of up to shortValues bytes are copied beside each other, so that the core which logs them need not fetch each from its chunk.
+const shortValues = 32
 
 // intervalsOf describes cites in a buffer that lasts until the verdicts are out.
 func (h *worker) intervalsOf(cites []cite) []verdict.Interval {
@@ -226,6 +227,10 @@ func (h *worker) intervalsOf(cites []cite) []verdict.Interval {
 		interval.Stream, interval.Seq = c.from.Opening().Name()
 		if !interval.Open {
 			interval.End = c.peak
+		}
+		if values := interval.State.Values; len(values) > 0 && len(values) <= shortValues {
+			h.values = append(h.values, values...)
+			interval.State.Values = slices.Clip(h.values[len(h.values)-len(values):])
 		}
 		h.intervals = append(h.intervals, interval)
 	}

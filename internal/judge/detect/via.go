@@ -120,9 +120,8 @@ func (v *via) run(h *worker) bool {
 			return false
 		}
 		if c := f.condition(); c.status == verdict.Violated {
-			found := v.draft(h, &c, item.Label)
+			found := v.emit(h, &c, item.Label)
 			found.Measured, found.Intervals = item.Measured && !f.declared, h.intervalsOf(cites)
-			h.emit(found)
 		}
 	}
 	h.turn.retires = true
