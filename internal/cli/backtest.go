@@ -21,7 +21,7 @@ func (c *checkCommand) backtest(ctx context.Context, b check.Backtest) (found ch
 		return found, false, c.advise(err)
 	}
 	printHoles(plan.Holes)
-	b.Progress = showProgress("judged", plan.Events())
+	b.Progress = showProgress("judged", plan.Events(), "events")
 	found, err = b.Run(ctx, &plan)
 	return found, !plan.Holes.Expired.Empty() || !plan.Holes.Undecided.Empty(), err
 }

@@ -36,7 +36,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if c.CSV {
 		fmt.Print(export.CSVHeader)
 	}
-	progress, options := showProgress("exported", plan.Events()), export.Options{CSV: c.CSV}
+	progress, options := showProgress("exported", plan.Events(), "events"), export.Options{CSV: c.CSV}
 	return export.Write(ctx, cluster, &plan, options, func(text []byte, events int) error {
 		progress(events)
 		_, err := os.Stdout.Write(text)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -42,6 +43,30 @@ func (c *Client) known() []string {
 	}
 	joined := slices.DeleteFunc(c.joined.List(), func(node string) bool { return slices.Contains(c.nodes, node) })
 	return slices.Concat(c.nodes, joined)
+}
+
+// Fill reads an answer of a known size, which any node can give and the member at an address gives most cheaply.
+func (c *Client) Fill(ctx context.Context, address, path string, into []byte) error {
+	fill := func(node string) (io.ReadCloser, error) {
+		// This covers the body too, which a frozen node never finishes.
+		ctx, cancel := context.WithTimeoutCause(ctx, answerTimeout+time.Duration(len(into))*slowestByte, errSilent)
+		defer cancel()
+		answer, err := c.exchange(ctx, node, http.MethodGet, path, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer answer.Close()
+		_, err = io.ReadFull(answer, into)
+		return http.NoBody, err
+	}
+	for _, node := range c.known() {
+		if strings.HasSuffix(node, "://"+address) {
+			_, err := fill(node)
+			return err
+		}
+	}
+	_, err := c.inTurn(ctx, fill)
+	return err
 }
 
 // hear takes a list of the members' addresses. If no list has had one that it knows, it reaches

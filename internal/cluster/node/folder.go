@@ -34,6 +34,9 @@ func openFolder(cfg *Config) (f folder, _ error) {
 	if err := cfg.useTrust(); err != nil {
 		return f, err
 	}
+	if _, err := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, restoringFile)); err == nil {
+		return f, restoreCutOff(cfg.Dir)
+	}
 	if _, err := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, supersededFile)); err == nil {
 		return f, errSuperseded
 	}
@@ -94,7 +97,7 @@ func (n *Node) storeInTime(roster *placement.Roster) bool {
 		return true
 	}
 	s := &storing{roster, make(chan error, 1)}
-	n.tasks.Go(func() { s.done <- n.storeRoster(roster) })
+	n.tasks.Go(func() { s.done <- n.cfg.storeRoster(roster) })
 	select {
 	case err := <-s.done:
 		n.noteStored(roster, err)
@@ -121,10 +124,10 @@ func (n *Node) noteStored(roster *placement.Roster, err error) {
 	}
 }
 
-func (n *Node) storeRoster(roster *placement.Roster) error {
-	data := vfs.Seal(append([]byte(n.cfg.Address+"\n"), roster.Marshal()...))
+func (c *Config) storeRoster(roster *placement.Roster) error {
+	data := vfs.Seal(append([]byte(c.Address+"\n"), roster.Marshal()...))
 	for _, name := range rosterFiles {
-		if err := vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, name), data); err != nil {
+		if err := vfs.WriteFile(c.FS, path.Join(c.Dir, name), data); err != nil {
 			return err
 		}
 	}

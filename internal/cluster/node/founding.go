@@ -100,7 +100,7 @@ func (n *Node) found() error {
 	roster := placement.Found(rand.Uint64()|1, n.cfg.Peers, shards)
 	roster.Fixed = n.cfg.Shards != 0
 	n.arranging.Lock()
-	err := n.storeRoster(roster)
+	err := n.cfg.storeRoster(roster)
 	n.noteStored(roster, err)
 	n.arranging.Unlock()
 	if err != nil {

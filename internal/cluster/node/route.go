@@ -46,6 +46,8 @@ type addressed[Request any] struct {
 	IfSound bool
 	// PassOn has the node ask the shard, for a caller that cannot reach it.
 	PassOn bool
+	// Mark is the caller's Node.mark, and in an answer the other node's.
+	Mark uint64
 }
 
 type answered[Reply any] struct {
@@ -53,12 +55,15 @@ type answered[Reply any] struct {
 	Refusal *api.Error
 	// Declined says that it did nothing, and Sound that it was sound when it refused.
 	Declined, Sound bool
+	Mark            uint64
 }
 
 var errNotServing = errors.New("its replica there is not ready")
 
 func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Context, Request) (Reply, error)) {
 	c.method.Handle(n.calls, func(ctx context.Context, q addressed[Request]) (out answered[Reply], err error) {
+		n.hearMark(q.Mark)
+		defer func() { out.Mark = n.mark() }()
 		if q.PassOn {
 			return c.passOn(ctx, n, q)
 		}
@@ -123,6 +128,7 @@ func persist[Reply any](ctx context.Context, ask func() (Reply, error)) (Reply, 
 
 // askAt asks a peer, or this node if there is none.
 func (c shardCall[Request, Reply]) askAt(ctx context.Context, n *Node, p *peer, q addressed[Request]) (answered[Reply], error) {
+	q.Mark = n.mark()
 	if p == nil {
 		return c.method.Call(ctx, n.calls, n.cfg.Address, q)
 	}
@@ -131,6 +137,7 @@ func (c shardCall[Request, Reply]) askAt(ctx context.Context, n *Node, p *peer, 
 	attempt, stop := p.link.WhileLively(attempt)
 	defer stop()
 	out, err := c.method.Call(attempt, n.calls, p.address, q)
+	n.hearMark(out.Mark)
 	if err != nil && ctx.Err() == nil && !errors.As(err, new(transport.RemoteError)) {
 		p.failed.Store(socktime.Now())
 	}

@@ -28,7 +28,12 @@ func (h *held) uncopied() time.Duration {
 	if len(h.n.view.Load().roster.Shards) == 1 {
 		return 0
 	}
-	return sinceOrEver(h.copied.Load())
+	copied := h.copied.Load()
+	if copied != 0 && h.owesMark() {
+		// What the others have copied since their marks will not be in the backup.
+		copied = 0
+	}
+	return sinceOrEver(copied)
 }
 
 // sinceOrEver takes the instant 0 for one that has never been.

@@ -276,7 +276,7 @@ func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Ve
 }
 
 // tag tells the cluster's cursors from another's.
-func (v *view) tag() string { return strconv.FormatUint(v.roster.Cluster>>44, 36) }
+func (v *view) tag() string { return strconv.FormatUint(v.cluster().Family(), 36) }
 
 // resolve turns a cursor's ordinal into the log's.
 func resolve(log *verdictlog.Log, after int64) int64 {

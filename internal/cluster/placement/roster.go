@@ -15,7 +15,9 @@ const rosterFormat = 2
 type Roster struct {
 	Format int `json:"format"`
 	// Cluster is the cluster's identity, drawn at random when it is founded.
-	Cluster uint64   `json:"cluster"`
+	Cluster uint64 `json:"cluster"`
+	// Alias, if not 0, is the identity that clients are given: that of the cluster which this one was restored to replace.
+	Alias   uint64   `json:"alias,omitempty"`
 	Version uint64   `json:"version"`
 	Members []Member `json:"members"`
 	Shards  []Seats  `json:"shards"`

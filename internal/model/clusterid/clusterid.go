@@ -13,11 +13,24 @@ type ID uint64
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
+// ownBits are those of an ID that a restore draws anew.
+const ownBits = 44
+
+// Family is the same for a cluster and all that are restored from its backups. They take each other's cursors, as far as their verdicts are the same.
+func (id ID) Family() uint64 { return uint64(id) >> ownBits }
+
+// Restored returns another ID of the family.
+func (id ID) Restored(random uint64) ID { return ID(id.Family()<<ownBits | random&(1<<ownBits-1) | 1) }
+
 // ErrOther means that a node is not of the client's cluster.
 var ErrOther = errors.New("the node belongs to another cluster")
 
 // Mismatch says that a client of one cluster has reached a node of another, and what to do.
 func Mismatch(client, node ID) error {
+	if client.Family() == node.Family() {
+		return fmt.Errorf("%w (%v) than the one that this client met first (%v): one was restored from a backup, so history may have gone back; "+
+			"if the cluster was replaced on purpose, restart the client", ErrOther, node, client)
+	}
 	return fmt.Errorf("%w (%v) than the one that this client met first (%v); if the cluster was replaced on purpose, restart the client", ErrOther, node, client)
 }
 

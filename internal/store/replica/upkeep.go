@@ -20,6 +20,9 @@ type upkeep struct {
 	// trash is shredded a little at each tick.
 	trash           vfs.Trash
 	dropAt, shredAt ticks
+	// No trash is shredded while there are snapshots. withheld is what there was when one last ended, until that is freed.
+	snapshots int
+	withheld  vfs.Trash
 	// onShelf says that a job is replacing the Machine's files.
 	onShelf bool
 	// mustMend says that nothing has been tried on the bad file since it was last found.
@@ -40,7 +43,7 @@ func (c *Core) nextUpkeep() *Job {
 		return job
 	}
 	switch {
-	case len(u.trash) > 0 && c.now >= u.shredAt:
+	case len(u.trash) > 0 && u.snapshots == 0 && c.now >= u.shredAt:
 		return c.shredJob()
 	case a.unsaved != nil:
 		return c.saveCheckpointJob()
@@ -90,8 +93,13 @@ func (c *Core) shredJob() *Job {
 	trash := u.trash
 	u.trash = nil
 	return &Job{
-		run:  func() error { trash = trash.Shred(); return nil },
-		done: func(error) { u.trash, u.shredAt = append(trash, u.trash...), c.now+1 },
+		run: func() error { trash = trash.Shred(); return nil },
+		done: func(error) {
+			u.trash, u.shredAt = append(trash, u.trash...), c.now+1
+			if len(u.trash) == 0 {
+				u.withheld = nil
+			}
+		},
 	}
 }
 

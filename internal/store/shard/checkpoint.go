@@ -140,7 +140,7 @@ func (m *Machine) restore(state []byte) (err error) {
 	}
 	m.lineage.read(&r)
 	m.hold.read(&r, version)
-	m.control.readValues(&r)
+	m.control.readValues(&r, version)
 	m.streams.Load(&r)
 	m.retention.read(&r, version)
 	m.gauges.eras.Store(new(readEras(&r)))

@@ -25,6 +25,8 @@ type control struct {
 type versioned struct {
 	value   []byte
 	version uint64
+	// index is the entry that wrote it, or 0 if an earlier release did.
+	index uint64
 }
 
 // Rules returns the newest rules. The caller must not change them.
@@ -37,10 +39,16 @@ func (m *Machine) Rules() Rules {
 // Get reads the replicated store. The version counts the successful writes to
 // the key. The caller must not change the value.
 func (m *Machine) Get(key string) (value []byte, version uint64) {
+	value, version, _ = m.Written(key)
+	return value, version
+}
+
+// Written is Get for the entry that wrote the value too.
+func (m *Machine) Written(key string) (value []byte, version, index uint64) {
 	m.control.mu.RLock()
 	defer m.control.mu.RUnlock()
 	v := m.control.values[key]
-	return v.value, v.version
+	return v.value, v.version, v.index
 }
 
 func (c *control) setRules(r Rules) {
@@ -50,13 +58,13 @@ func (c *control) setRules(r Rules) {
 	c.rules = r
 }
 
-func (c *control) put(p *entry.Put) bool {
+func (c *control) put(p *entry.Put, index uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.values[p.Key].version != p.IfVersion {
 		return false
 	}
-	c.values[p.Key] = versioned{slices.Clone(p.Value), p.IfVersion + 1}
+	c.values[p.Key] = versioned{slices.Clone(p.Value), p.IfVersion + 1, index}
 	return true
 }
 
@@ -74,16 +82,21 @@ func (c *control) hasPrefix(prefix string) bool {
 func (c *control) appendValues(b []byte) []byte {
 	b = varint.AppendUints(b, uint64(len(c.values)))
 	for _, key := range slices.Sorted(maps.Keys(c.values)) {
-		b = varint.AppendUints(varint.AppendBytes(varint.AppendBytes(b, key), c.values[key].value), c.values[key].version)
+		v := c.values[key]
+		b = varint.AppendUints(varint.AppendBytes(varint.AppendBytes(b, key), v.value), v.version, v.index)
 	}
 	return b
 }
 
-func (c *control) readValues(r *varint.Reader) {
+func (c *control) readValues(r *varint.Reader, version byte) {
 	values := map[string]versioned{}
 	for range r.Count() {
 		key := r.Text()
-		values[key] = versioned{slices.Clone(r.Bytes()), r.Uint()}
+		v := versioned{value: slices.Clone(r.Bytes()), version: r.Uint()}
+		if version >= 8 {
+			v.index = r.Uint()
+		}
+		values[key] = v
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"os"
+	"path"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/cluster/node/backup"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/model/clusterid"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+// restoringFile is in a node's folder from the start of a restore until it is whole.
+const restoringFile = "restoring"
+
+func restoreCutOff(dir string) error {
+	return fmt.Errorf("a restore into %s was cut off; empty it, and run `skewmon restore` again", dir)
+}
+
+// Restore describes one node of a cluster that is made from a backup. The nodes differ only in Address and Dir.
+type Restore struct {
+	From         *backup.Backup
+	Address, Dir string
+	Peers        []string
+	// Replaces has clients take the cluster for the one that was backed up. That one's nodes never do.
+	Replaces bool
+}
+
+// roster is the same on each node, though they cannot yet ask one another.
+func (r *Restore) roster() *placement.Roster {
+	old, peers, hash := r.From.Roster, slices.Compact(slices.Sorted(slices.Values(r.Peers))), fnv.New64a()
+	fmt.Fprintln(hash, r.From.ID, peers, r.Replaces)
+	roster := old.Restored(uint64(clusterid.ID(old.Cluster).Restored(hash.Sum64())), peers)
+	if r.Replaces {
+		roster.Alias = old.KnownAs()
+	}
+	return roster
+}
+
+// Shards lists those that the node is to hold.
+func (r *Restore) Shards() (shards []int) {
+	roster := r.roster()
+	for shard, seats := range roster.Shards {
+		if seats.Has(roster.ID(r.Address)) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// Run fills the folder, which must be empty and after a failure is so again. It tells progress of each run of bytes copied.
+func (r *Restore) Run(ctx context.Context, progress func(bytes int)) error {
+	cfg := &Config{Address: r.Address, Peers: r.Peers, FS: vfs.OS{}, Dir: r.Dir}
+	if err := cfg.Check(); err != nil {
+		return err
+	}
+	unlock, err := LockFolder(r.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if _, err := os.Stat(path.Join(r.Dir, restoringFile)); err == nil {
+		return restoreCutOff(r.Dir)
+	}
+	return backup.FillFolder(r.Dir, restoringFile, func() error {
+		if err := backup.CheckRoom(r.Dir, r.From.Bytes(r.Shards()...)); err != nil {
+			return err
+		}
+		return r.fill(ctx, cfg, progress)
+	})
+}
+
+func (r *Restore) fill(ctx context.Context, cfg *Config, progress func(int)) error {
+	roster := r.roster()
+	for _, shard := range r.Shards() {
+		if err := r.From.CopyShard(ctx, shard, cfg.shardDir(shard), progress); err != nil {
+			return err
+		}
+		if err := replica.AdoptCopy(cfg.FS, cfg.shardDir(shard), r.From.Shards[shard].Last, roster.Shards[shard].Holders); err != nil {
+			return err
+		}
+	}
+	// The folder is of the release that made the backup, and a later one upgrades it as it would any other.
+	return errors.Join(cfg.storeRoster(roster), vfs.WriteFile(cfg.FS, path.Join(r.Dir, releaseFile), fmt.Appendln(nil, r.From.Protocol)))
+}

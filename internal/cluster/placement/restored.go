@@ -1,0 +1,21 @@
+package placement
+
+import "cmp"
+
+// KnownAs returns the identity that clients are given.
+func (r *Roster) KnownAs() uint64 { return cmp.Or(r.Alias, r.Cluster) }
+
+// Restored returns the first roster of another cluster, which has the same shards on the given nodes. The control shard's
+// log still has r, so this must pass for its successor: the version is higher, and no member's number is used again.
+func (r *Roster) Restored(cluster uint64, addresses []string) *Roster {
+	next := r.next()
+	next.Cluster, next.Alias, next.Members, next.Wanted = cluster, 0, nil, 0
+	for _, address := range addresses {
+		next.admit(address)
+	}
+	for shard, holders := range next.spread() {
+		seats := &next.Shards[shard]
+		seats.Holders, seats.Coming, seats.Leaving, seats.Moved = holders, nil, nil, true
+	}
+	return next
+}
