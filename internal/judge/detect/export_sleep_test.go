@@ -1,7 +1,11 @@
 package detect
 
-// KeepAwake stops pairs from sleeping, until the detector is restored.
-func (d *Detector) KeepAwake() { d.sleepless = true }
+// KeepAwake makes the present rules stepwise, until the detector is restored.
+func (d *Detector) KeepAwake() {
+	for _, r := range d.rules {
+		r.stepwise = true
+	}
+}
 
 // Sleepers counts the pairs that sleep, and all predicates.
 func (d *Detector) Sleepers() (asleep, all int) {

@@ -209,7 +209,7 @@ func (y *hearing) seek(e track.At, dragged bool) {
 	y.chainQuery.Reset()
 	for i := 0; dragged && i < len(y.senders); i++ {
 		if s := &y.senders[i]; s.track != e.Track() {
-			y.chainQuery.Begin(e, s.beside(e), y.shown(s, e), y.epsilon)
+			y.chainQuery.Begin(e, s.beside(e), func() track.Dispute { return y.shown(s, e) }, y.epsilon)
 			y.work += min(i, originWork)
 		}
 	}

@@ -34,6 +34,9 @@ func (p *pair) passEnd(ended int) {
 	}
 	if p.ahead.from == nil {
 		p.ahead.from, p.ahead.ended = new(p.sweep), uint8(ended)
+		if p.disputes != nil {
+			p.ahead.from.disputes = new(*p.disputes)
+		}
 	}
 }
 

@@ -9,10 +9,16 @@ import (
 // skipPatience is how many steps go by after a skip that gained little.
 const skipPatience = 4
 
+// unitEvents that are skipped are a unit of work.
+const unitEvents = 16
+
 // skip sweeps, in bulk, the events that step would find nothing in, up to the next opening
 // that may match. It changes no verdict. It returns how many steps should go by before it is
 // tried again.
 func (p *pair) skip(h *worker, c *cursor) int {
+	if p.window {
+		return p.skipWindow(h, c)
+	}
 	blind := p.saturated(h)
 	if !p.steady() || !blind && (p.redo != none || p.current.status != verdict.Clear) {
 		return 0
@@ -76,7 +82,6 @@ func laterSide(a, b int64) uint8 {
 
 // openSlab picks the next slab, and reports whether there is one.
 func (p *pair) openSlab(h *worker) bool {
-	const unitEvents = 16
 	if !h.slab.Open(&p.track, &p.next, &p.rule.slab, p.until) {
 		return false
 	}

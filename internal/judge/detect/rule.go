@@ -46,6 +46,8 @@ type rule struct {
 	listed    bool
 	account   budget.Account
 	slab      slab.Rule
+	// stepwise keeps its pairs from sleeping, and from skipping in skew windows. Tests set it, to show that neither changes a verdict.
+	stepwise bool
 }
 
 func (r *rule) compile() {

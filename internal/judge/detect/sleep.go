@@ -51,7 +51,7 @@ func (d *Detector) endSleep(h *worker, p *predicate) {
 func (d *Detector) trySleep(h *worker, p *predicate) {
 	body, two := p.body.(*pair)
 	switch {
-	case !two || h.turn.more || h.turn.retires || d.sleepless || !body.drowsy():
+	case !two || h.turn.more || h.turn.retires || p.rule.stepwise || !body.drowsy():
 	case d.screen.Tied(p.slot):
 		d.screen.Sleep(p.slot, body.due(), body.mayFold(h))
 	default:

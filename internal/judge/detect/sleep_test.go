@@ -52,6 +52,8 @@ func newTroubledField(seed uint64) *troubledField {
 	case 2:
 		f.graph, f.talk, f.channels = topology.Ring(20).WithHubs(1, 19, seed), f.talk/10, 8*f.channels
 		f.rate = func(tower int) float64 { return 200 + 8000*float64(len(f.graph.Neighbours[tower])/16) }
+	case 3:
+		f.scatter = pick(random, 0, 11*ms, 11*ms)
 	}
 	f.makeFrames()
 	return f
@@ -63,7 +65,7 @@ func (f *troubledField) makeFrames() {
 	f.drift, f.pause, f.batches = make([]int64, n), make([]int64, n), make([][]event.Frame, troubledLength/ms+200)
 	for i := range towers {
 		towers[i].Stream = event.Stream{Process: f.graph.Names[i], Incarnation: 1}
-		towers[i].offset, towers[i].knows = f.random.Int64N(3*ms)/f.grain*f.grain, map[int]int{}
+		towers[i].offset, towers[i].knows = f.random.Int64N(3*ms+f.scatter)/f.grain*f.grain, map[int]int{}
 	}
 	for _, m := range f.moments(f.random, troubledLength) {
 		t := &towers[m.tower]
@@ -118,7 +120,9 @@ func (f *troubledField) cut(t *tower, m moment) {
 		t.offset += t.Step
 	case 1:
 		t.Incarnation, t.Seq = t.Incarnation+1, 0
-		if frame.Seq > 1 {
+		t.encoder.Rekey()
+		// The frame is lost. How long a skewed fleet then suspects a chain through it depends on the order of work.
+		if frame.Seq > 1 && f.scatter == 0 {
 			return
 		}
 	case 2:
@@ -155,6 +159,11 @@ func (f *troubledField) play(t *testing.T, cores int, between func(*rig)) *rig {
 			offers = append(offers, track.Offer{Frame: &batch[j]})
 		}
 		entry(len(offers) > 0, func() { r.offerAll(offers) })
+		for _, o := range offers {
+			if o.Status != track.Saved {
+				t.Fatalf("%v/%d: %v %v", o.Frame.Stream, o.Frame.Seq, o.Status, o.Err)
+			}
+		}
 		entry(i == f.changeAt, func() { r.SetRules(r.changeTo(f.source("a.ch - b.ch < 2 && b.ch - a.ch < 2")), t0+int64(i+30)*ms) })
 		entry(i == f.splitAt, func() { split = true; r.Divide(true) })
 		entry(i%50 == 49, func() { r.Tick(50 * time.Millisecond) })

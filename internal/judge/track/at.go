@@ -108,6 +108,16 @@ func (e At) EarlyStamps(epsilon int64, visit func(event.Stamp)) {
 	}
 }
 
+// EarlyStampsOf is EarlyStamps for those of one sender.
+func (e At) EarlyStampsOf(sender *Track, epsilon int64, visit func(event.Stamp)) {
+	c := e.Chunk
+	for n, end := c.table.Start(e.Index).Links, e.linksEnd(); n < end; n++ {
+		if l := c.table.Link(n); c.sender(l) == sender && l.Full > 0 && c.table.Fulls[l.Full-1].Time-e.Point().Time > epsilon {
+			visit(c.table.Stamp(l))
+		}
+	}
+}
+
 // linksEnd counts the stamps of e and the earlier events of its chunk.
 func (e At) linksEnd() uint32 { return e.Chunk.table.Ends[e.Index].Links }
 

@@ -159,13 +159,16 @@ func (q *ChainQuery) Reset() {
 // Empty reports whether it looks for nothing.
 func (q *ChainQuery) Empty() bool { return len(q.origins) == 0 }
 
-// Begin includes the chains to e from the process of a nearby event that would begin a dispute, or add to d.
-func (q *ChainQuery) Begin(e, beside At, d Dispute, epsilon int64) {
-	if r, measured := measuredBetween(beside, e, epsilon); measured && beyond(r, epsilon) && (d.Open() || r.Hi < 0) {
-		// No chain is early, or bounds keep this doubt open as well as another chain would.
+// Begin includes the chains to e from the process of a nearby event that would begin a dispute, or add to
+// the one that is known. That is dear to work out, so it is asked for last.
+func (q *ChainQuery) Begin(e, beside At, known func() Dispute, epsilon int64) {
+	r, measured := measuredBetween(beside, e, epsilon)
+	skewed, o := measured && beyond(r, epsilon), OriginNear(beside)
+	if skewed && r.Hi < 0 || !beside.OK() || !o.disputes(e, epsilon) {
 		return
 	}
-	if o := OriginNear(beside); beside.OK() && o.disputes(e, epsilon) && o.passDirect(e, d, epsilon) {
+	// Such bounds keep a doubt open as well as another chain would.
+	if d := known(); (!skewed || !d.Open()) && o.passDirect(e, d, epsilon) {
 		q.since, q.origins = min(q.since, e.Point().Time+epsilon+1), append(q.origins, o)
 		if o.unsaved(e, epsilon) {
 			q.Unsaved = event.Stamp{Stream: o.near.ID().Stream, Seq: o.near.Seq() + 1}
