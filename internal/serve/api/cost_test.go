@@ -74,6 +74,7 @@ func BenchmarkDelivery(b *testing.B) {
 	var text, packed []byte
 	next, other, times := flushes(), make([]byte, 4<<20), map[string][]time.Duration{}
 	decoder, encoder := log.NewReader(0, Filter{}.WithoutClear(), nil), log.NewReader(0, Filter{}.WithoutClear(), nil)
+	narrow := log.NewReader(0, Filter{Processes: topology.Hexagonal(600).Names[:3]}.WithoutClear(), nil)
 	timed := func(stage string, cold bool, work func()) {
 		for i := 0; cold && i < len(other); i += 64 {
 			other[i]++
@@ -96,6 +97,7 @@ func BenchmarkDelivery(b *testing.B) {
 			log.Publish()
 		})
 		timed("decode", true, func() { drain(decoder, func(*verdict.Verdict) {}) })
+		timed("pass-over", false, func() { drain(narrow, func(*verdict.Verdict) {}) })
 		text = text[:0]
 		timed("decode+json", true, func() {
 			drain(encoder, func(v *verdict.Verdict) { text = jsonl.AppendVerdict(text, v, "k3fz.1a2b3~9xk2") })

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -44,14 +45,19 @@ type Index struct {
 	byKey      map[string]*predicate
 	key        []byte
 	// recent spares most verdicts the making of a key.
-	recent [1 << 12]struct {
-		name *verdict.Predicate
-		*predicate
-	}
+	recent  []named
 	counter counter
 	totals  [tiers]totals
 	// shard is the one that counts from now on.
 	shard int
+}
+
+// The length of Index.recent follows the number of predicates, up to this.
+const mostRecent = 1 << 16
+
+type named struct {
+	name *verdict.Predicate
+	*predicate
 }
 
 type predicate struct {
@@ -133,6 +139,7 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 	x.totals[minutes].read(totals, r)
 	x.totals[fine].read(verdicts, r)
 	x.reader = log.NewReader(x.open.Last, nil, nil)
+	x.reader.Foresee = func(p *verdict.Predicate) { prefetch.Object(x.recentAt(p.ID).predicate) }
 	return x
 }
 
@@ -189,9 +196,16 @@ func (x *Index) add(v *verdict.Verdict) {
 	}
 }
 
+func (x *Index) recentAt(id uint32) *named {
+	if len(x.recent) <= min(2*len(x.predicates), mostRecent-1) {
+		x.recent = make([]named, max(2*len(x.recent), 1))
+	}
+	return &x.recent[id&uint32(len(x.recent)-1)]
+}
+
 // find returns a verdict's predicate, or nil if the verdict is clear and nothing is remembered of it.
 func (x *Index) find(v *verdict.Verdict) *predicate {
-	recent := &x.recent[v.ID%uint32(len(x.recent))]
+	recent := x.recentAt(v.ID)
 	if recent.name == v.Predicate {
 		return recent.predicate
 	}
@@ -278,6 +292,6 @@ func (x *Index) forgetIdle() {
 		return p.open.ordinal == 0 && p.newest.Empty() && len(p.rows[minutes].list)+len(p.rows[fine].list) == 0
 	}
 	x.predicates = slices.DeleteFunc(x.predicates, idle)
-	clear(x.recent[:])
+	clear(x.recent)
 	maps.DeleteFunc(x.byKey, func(_ string, p *predicate) bool { return idle(p) })
 }

@@ -19,8 +19,14 @@ type slot struct {
 	parties   []party
 	// since is the ordinal of its first verdict after the newest Mark, or a later one.
 	since atomic.Uint64
-	// pair holds the parties if they fit, so that a reader fetches the slot in one piece.
-	pair [2]party
+}
+
+// pairSlot is a slot that cites two intervals, with what it points to, so that a reader fetches it in one piece.
+type pairSlot struct {
+	slot
+	predicate verdict.Predicate
+	processes [2]string
+	parties   [2]party
 }
 
 type party struct {
@@ -29,9 +35,12 @@ type party struct {
 }
 
 func emptySlot(p *verdict.Predicate, parties int) *slot {
-	s := &slot{predicate: p}
-	s.parties = append(s.pair[:0], make([]party, parties)...)
-	return s
+	if parties != 2 || len(p.Processes) != 2 {
+		return &slot{predicate: p, parties: make([]party, parties)}
+	}
+	s := &pairSlot{predicate: *p, processes: [2]string(p.Processes)}
+	s.slot.predicate, s.slot.parties, s.predicate.Processes = &s.predicate, s.parties[:], s.processes[:]
+	return &s.slot
 }
 
 func newSlot(v *verdict.Verdict) *slot {
@@ -142,7 +151,7 @@ func (t *table) use(v *verdict.Verdict, ordinal uint64) (u *usage, isNew bool) {
 		u.slot.since.Store(ordinal)
 	}
 	// A violation mostly follows its predicate's clear span at once.
-	prefetch.Object(u.slot)
+	prefetch.Within[pairSlot](u.slot)
 	t.lastUsed[u.number] = ordinal
 	return u, isNew
 }
