@@ -77,5 +77,5 @@ func (p *plan) workers() (count int, spin bool) {
 	if count*3/2+3 <= available {
 		return count, true
 	}
-	return max(1, min(count, available*3/4)), false
+	return max(1, min(count, available*5/6)), false
 }
