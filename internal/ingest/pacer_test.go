@@ -11,7 +11,9 @@ const ms = time.Millisecond
 // cluster is a model of what a pacer's node and its clients do at some interval.
 type cluster struct {
 	clients float64
-	others  time.Duration
+	// rate is each client's events a second.
+	rate   float64
+	others time.Duration
 	// queued gives the wait at an interval and a time, and busy the detectors' share of the time.
 	queued func(interval, at time.Duration) time.Duration
 	busy   func(interval time.Duration) float64
@@ -36,6 +38,7 @@ func (p *paced) run(c cluster, length time.Duration) map[time.Duration]float64 {
 		interval, queued := p.interval(), time.Duration(0)
 		p.now, p.frames = p.now+pollEvery, p.frames+c.clients*float64(pollEvery)/float64(interval)
 		p.sum.batches, p.sum.frames = uint64(p.frames), uint64(p.frames)
+		p.sum.events += uint64(c.clients * c.rate * pollEvery.Seconds())
 		if !c.stuck {
 			p.sum.settled = p.sum.frames
 		}
@@ -149,7 +152,7 @@ func TestPacerHoldsStillOnANoisyMachine(t *testing.T) {
 func working(flush time.Duration, events float64, backlog *time.Duration) cluster {
 	demand := func(interval time.Duration) float64 { return events + float64(flush)/float64(interval) }
 	return cluster{
-		clients: 200,
+		clients: 200, rate: 2000,
 		queued: func(interval, _ time.Duration) time.Duration {
 			*backlog = max(*backlog+time.Duration((demand(interval)-1)*float64(pollEvery)), 0)
 			return ms + *backlog
@@ -184,5 +187,23 @@ func TestPacerComesBackSoonAfterABacklog(t *testing.T) {
 	backlog = 500 * ms
 	if spent := p.run(load, 3*time.Second); spent[40*ms] == 0 || p.interval() > 10*ms {
 		t.Errorf("the time was spent at %v, and ended at %v", spent, p.interval())
+	}
+}
+
+func TestPacerShortensAnIntervalWhoseWorkIsMostlyEvents(t *testing.T) {
+	p, load := newPaced(), working(1500*time.Microsecond, 0.5, new(300*ms))
+	if spent := p.run(load, 3*time.Second); spent[40*ms] == 0 || p.interval() > 15*ms {
+		t.Errorf("the time was spent at %v, and ended at %v", spent, p.interval())
+	}
+}
+
+func TestPacerLeavesRoomOnTheCoresBesideAnIdleDetector(t *testing.T) {
+	p := newPaced()
+	for range 2000 {
+		p.sum.used += pollEvery * 4 * ms / p.interval()
+		p.run(cluster{clients: 200}, pollEvery)
+	}
+	if p.interval() != 7*ms {
+		t.Errorf("flushes that take each core 4 ms come every %v", p.interval())
 	}
 }
