@@ -1,7 +1,6 @@
 package track
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -13,10 +12,12 @@ import (
 type ChainSearch struct {
 	// Stamps holds the newest of each process that is new with the receipt.
 	Stamps []event.Stamp
+	// hashes has that of each one's process.
+	hashes []uint64
 	// Cut says that it has come to events that are not kept, and Uncopied that some never were.
 	Cut, Uncopied bool
 	// named is the highest seq that it has met of each stream.
-	named map[event.Stream]uint64
+	named seqs
 	// unread is what it has yet to read, and absent what it cannot, since that is not saved.
 	unread, absent []passage
 	// end is the position after the receipt, and time its reading.
@@ -28,12 +29,14 @@ type ChainSearch struct {
 type passage struct {
 	event.Stamp
 	after uint64
+	// sender, if it is set, spares a search by name. It may since have been forgotten.
+	sender *Track
 }
 
 // Reset forgets all.
 func (u *ChainSearch) Reset() {
-	clear(u.named)
-	*u = ChainSearch{Stamps: u.Stamps[:0], named: u.named, unread: u.unread[:0], absent: u.absent[:0]}
+	u.named.reset()
+	*u = ChainSearch{Stamps: u.Stamps[:0], hashes: u.hashes[:0], named: u.named, unread: u.unread[:0], absent: u.absent[:0]}
 }
 
 // At reports whether e is the receipt that it followed last.
@@ -54,7 +57,7 @@ func (u *ChainSearch) Follow(e At, q *ChainQuery, limit int) (steps int, done bo
 	if e.Pos() < u.end || e.Point().Time < u.time || len(u.unread) > 0 {
 		u.Reset()
 	}
-	u.Cut, u.Uncopied = false, false
+	u.Cut, u.Uncopied, u.hashes = false, false, u.hashes[:0]
 	u.Stamps, u.absent, u.end, u.time = u.Stamps[:0], u.absent[:0], e.Pos()+1, e.Point().Time
 	// A message that has its time is no chain, and EarlyStamps gives it.
 	own := u.meet(e, e.Track(), q, false)
@@ -81,23 +84,37 @@ func (u *ChainSearch) misled(store *Store, q *ChainQuery) bool {
 
 // meet queues what one event's stamps add, and returns their number.
 func (u *ChainSearch) meet(x At, receiver *Track, q *ChainQuery, relayed bool) (stamps int) {
-	for l := range x.Chunk.table.LinksOf(x.Index) {
-		stamps++
-		s := x.Chunk.table.Stamp(l)
-		if q.excludesStamp(s) || x.Chunk.sender(l) == receiver {
+	table := &x.Chunk.table
+	start, end := table.Start(x.Index).Links, x.linksEnd()
+	for n := start; n < end; n++ {
+		l := table.Link(n)
+		sender, stream := x.Chunk.sender(l), table.Peers[l.Peer].Stream
+		if sender == receiver || l.Full > 0 && q.excludesStamp(event.Stamp{Full: true, HLC: table.Fulls[l.Full-1].HLC}) {
 			continue
 		}
-		if after := u.named[s.Stream]; s.Seq > after {
-			if u.named == nil {
-				u.named = map[event.Stream]uint64{}
-			}
-			u.named[s.Stream], u.unread = s.Seq, append(u.unread, passage{s, after})
-			if relayed && s.Full {
-				u.note(s, q)
-			}
+		var hash uint64
+		if sender != nil {
+			// Names that share their bytes compare at once.
+			stream.Process, hash = sender.Name, sender.hash
+		} else {
+			hash = hashName(stream.Process)
+		}
+		named := u.named.of(stream, hash)
+		if l.Seq <= *named {
+			continue
+		}
+		u.unread = append(u.unread, passage{after: *named, sender: sender})
+		s := &u.unread[len(u.unread)-1].Stamp
+		s.Stream, s.Seq, *named = stream, l.Seq, l.Seq
+		if l.Full == 0 {
+			continue
+		}
+		s.Full, s.Time, s.HLC = true, table.Fulls[l.Full-1].Time, table.Fulls[l.Full-1].HLC
+		if relayed && s.Time >= q.since {
+			u.note(s, hash)
 		}
 	}
-	return stamps
+	return int(end - start)
 }
 
 func (u *ChainSearch) read(receiver *Track, q *ChainQuery, limit int) (steps int, done bool) {
@@ -105,9 +122,9 @@ func (u *ChainSearch) read(receiver *Track, q *ChainQuery, limit int) (steps int
 	i := 0
 	for queued := len(u.unread); i < len(u.unread) && (steps < limit || limit == 0 && i < queued); i++ {
 		p := u.unread[i]
-		for x := u.enter(p, receiver.store, q); x.OK() && x.Chunk.incarnation == p.Incarnation && x.Seq() > p.after && !q.excludes(x); x = x.Prev() {
+		for x := u.enter(&p, receiver.store, q); x.OK() && x.Chunk.incarnation == p.Incarnation && x.Seq() > p.after && !q.excludes(x); x = x.Prev() {
 			if steps >= limit {
-				u.unread = append(u.unread, passage{event.Stamp{Stream: p.Stream, Seq: x.Seq()}, p.after})
+				u.unread = append(u.unread, passage{event.Stamp{Stream: p.Stream, Seq: x.Seq()}, p.after, p.sender})
 				break
 			}
 			if steps += 1 + u.meet(x, receiver, q, true); x.Seq() == p.after+1 {
@@ -122,36 +139,41 @@ func (u *ChainSearch) read(receiver *Track, q *ChainQuery, limit int) (steps int
 }
 
 // enter returns the newest event of a passage that is kept, and sets aside what is not saved.
-func (u *ChainSearch) enter(p passage, store *Store, q *ChainQuery) At {
-	x := store.saved(p.Stamp)
+func (u *ChainSearch) enter(p *passage, store *Store, q *ChainQuery) At {
+	x := p.sender.named(p.Stamp)
+	if !x.OK() {
+		x = store.saved(p.Stamp)
+	}
 	if !x.OK() && (store.Awaits(p.Stamp) || store.lost(p.Stamp)) {
 		if sender := store.byName[p.Process]; sender != nil {
 			if r, end := sender.locate(p.Incarnation, p.Seq); r != nil {
 				x = sender.At(end - 1)
 			}
 		}
+		absent := *p
 		if x.OK() {
-			p.after = max(p.after, x.Seq())
+			absent.after = max(p.after, x.Seq())
 		}
-		u.absent = append(u.absent, p)
+		u.absent = append(u.absent, absent)
 	} else if !x.OK() && !q.excludesSkipped(store, p.Stamp) {
 		u.Cut, u.Uncopied = true, u.Uncopied || store.precedesCopy(p.Stamp)
 	}
-	if x.OK() && !p.Full {
-		u.note(x.stamp(), q)
+	if x.OK() && !p.Full && x.Point().Time >= q.since {
+		u.note(new(x.stamp()), x.Track().hash)
 	}
 	return x
 }
 
-func (u *ChainSearch) note(s event.Stamp, q *ChainQuery) {
-	if s.Time < q.since {
-		return
+func (u *ChainSearch) note(s *event.Stamp, hash uint64) {
+	for i, known := range u.hashes {
+		if known == hash && u.Stamps[i].Process == s.Process {
+			if earlierStamp(u.Stamps[i], *s) {
+				u.Stamps[i] = *s
+			}
+			return
+		}
 	}
-	if i := slices.IndexFunc(u.Stamps, func(o event.Stamp) bool { return o.Process == s.Process }); i < 0 {
-		u.Stamps = append(u.Stamps, s)
-	} else if earlierStamp(u.Stamps[i], s) {
-		u.Stamps[i] = s
-	}
+	u.Stamps, u.hashes = append(u.Stamps, *s), append(u.hashes, hash)
 }
 
 // Absent yields the stamps that name events which are not saved, and which the receipt is the first to follow.
@@ -178,21 +200,25 @@ func (u *ChainSearch) Visit(c *serial.Codec) {
 	serial.Ints(c, &u.end)
 	serial.Ints(c, &u.time)
 	c.Bools(&u.Cut, &u.Uncopied)
-	serial.Slice(c, &u.Stamps, func(s *event.Stamp) { VisitStamp(c, s) })
+	serial.Slice(c, &u.Stamps, func(s *event.Stamp) {
+		VisitStamp(c, s)
+		if c.Reading() {
+			u.hashes = append(u.hashes, hashName(s.Process))
+		}
+	})
 	for _, list := range []*[]passage{&u.unread, &u.absent} {
 		serial.Slice(c, list, func(p *passage) {
 			VisitStamp(c, &p.Stamp)
 			serial.Ints(c, &p.after)
 		})
 	}
-	streams := slices.SortedFunc(maps.Keys(u.named), compareStreams)
-	if c.Reading() {
-		u.named = map[event.Stream]uint64{}
-	}
-	serial.Slice(c, &streams, func(stream *event.Stream) {
-		s := event.Stamp{Stream: *stream, Seq: u.named[*stream]}
+	named := slices.SortedFunc(slices.Values(u.named.entries), func(a, b streamSeq) int { return compareStreams(a.Stream, b.Stream) })
+	serial.Slice(c, &named, func(entry *streamSeq) {
+		s := event.Stamp{Stream: entry.Stream, Seq: entry.seq}
 		VisitStamp(c, &s)
-		u.named[s.Stream] = s.Seq
+		if c.Reading() {
+			*u.named.of(s.Stream, hashName(s.Process)) = s.Seq
+		}
 	})
 }
 

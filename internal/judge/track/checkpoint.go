@@ -29,7 +29,7 @@ func (s *Store) Visit(c *serial.Codec) {
 	if c.Reading() {
 		s.lately = s.now
 		for i, t := range s.Tracks {
-			t.Index, s.byName[t.Name] = i, t
+			t.Index, t.hash, s.byName[t.Name] = i, hashName(t.Name), t
 			if n := len(t.drags); n > 0 {
 				t.newestDrag = t.drags[n-1]
 			}

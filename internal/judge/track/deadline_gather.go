@@ -21,7 +21,10 @@ type frameDeadlines struct {
 // Among prompt senders that is most of it. The frames must be in History.
 func (s *Store) GatherDeadlines(offers []Offer, workers *workerpool.Pool) {
 	const framesAtOnce = 16
-	if !slices.ContainsFunc(offers, func(o Offer) bool { return o.farDragged }) {
+	for len(offers) > 0 && !offers[0].farDragged {
+		offers = offers[1:]
+	}
+	if len(offers) == 0 {
 		return
 	}
 	workers.Each((len(offers)+framesAtOnce-1)/framesAtOnce, func(_, part int) {

@@ -1,6 +1,11 @@
 package track
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"cmp"
+	"math"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // A usual event only opens or continues a known interval, a little later than the last and on a clock in no doubt.
 // Its label is its reading less the clock's shift, so it needs none of the steps of labelAny.
@@ -11,10 +16,27 @@ func (w *writer) steady(first *event.Record) bool {
 		w.dipped|w.trough.Width() == 0 && first.Facts&^event.HasState == 0 && first.Time >= w.high
 }
 
+// labelSteady labels at least the first event of a steady frame, e. It returns how many, and whether they were usual.
+func (w *writer) labelSteady(e At, f *event.Frame, records []event.Record, live bool) (done int, usual bool) {
+	t, p, first := e.Track(), e.Point(), &records[0]
+	epsilon, until := t.epsilonAt(e.Pos())
+	p.take(first)
+	p.Flags = Flags(first.Facts) * Opens
+	clock := w.changeClock(e, f, true, epsilon, live)
+	if p.Flags&Stepped == 0 && clock.Measured() && !clock.Astray && len(t.lifts) == 0 {
+		done = w.labelUsual(e.Chunk, e.Index, records[:min(uint64(len(records)), until-e.Pos())], clock, math.MaxInt64)
+	}
+	if done > 0 {
+		return done, true
+	}
+	w.labelAny(e, first.Facts, f.Measured.Arrived, epsilon, live)
+	return 1, false
+}
+
 // labelUsual makes points of the records, from index i on, for as long as they are usual and their labels
 // do not pass ceiling. It returns how many it made.
 func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Clock, ceiling int64) int {
-	if len(records) == 0 || records[0].Time < w.high {
+	if len(records) == 0 || records[0].Time < w.high || w.measured && c.track.store.longWay {
 		return 0
 	}
 	run := usualRun{
@@ -72,4 +94,36 @@ func (r *usualRun) fill(points []Point, records []event.Record) (n int, drag int
 		p.Flags = Flags(small >> 48)
 	}
 	return len(records), drag
+}
+
+// asUsual reports whether nothing speaks against the clock, and its measurement r is like the earlier ones.
+func (w *writer) asUsual(m *event.Measurement, r event.Range, epsilon int64) bool {
+	return w.knows && !w.inherited && !w.restart && !w.reports && !w.guessed && !w.refuted && !m.Slewing && !m.Carried() &&
+		w.stepped|w.shows|w.besides|w.dipped == 0 && w.unshown == unshown{} && w.ref == m.Bounds[0].Ref &&
+		abs(m.Wall-w.wall) < min(slewGrain/2, epsilon/4) && !out(w.where, epsilon) && !out(r, epsilon) &&
+		asGood(r.Width(), w.usual, epsilon) && w.shift >= r.Lo-epsilon && r.Width() <= max(epsilon/2, w.where.Width())
+}
+
+// appendUsualClock is appendClock for a measurement that is asUsual, without the steps that then do nothing.
+// A change to either must keep TestShortPathsChangeNothingOfAMeasuredFrame true.
+func (w *writer) appendUsualClock(c *Chunk, p *Point, m *event.Measurement, r event.Range, epsilon int64) *Clock {
+	c.clocks = append(c.clocks, Clock{})
+	clock := &c.clocks[len(c.clocks)-1]
+	clock.measured = uint8(copy(clock.bounds[:], m.Bounds[:m.N]))
+	clock.n, clock.Spread, clock.Shift = clock.measured, r, min(max(w.shift, r.Lo), r.Hi)
+	w.wallAt, w.wall, w.refRead, w.drift = p.Time, m.Wall, cmp.Or(m.Arrived, p.Time)-m.Wall, drift{}
+	w.slower, w.worse, w.usual = slower{}, 0, min(w.usual, r.Width())
+	if r.Width() <= epsilon/2 {
+		w.noteFinest(r, epsilon)
+		w.noteFine(r.Mid(), p.Time)
+		w.excursion.note(r, w.fineAt, w.slewed, epsilon)
+		w.usual, clock.Shift = r.Width(), r.Mid()
+	}
+	w.settle(r, p.Time-r.Mid(), true, epsilon)
+	w.arrivals.ahead.lower(r.Hi)
+	w.where, w.shift, clock.earlier = r, clock.Shift, w.latest
+	w.describe(clock, epsilon)
+	w.noteLateness(p, m, epsilon)
+	clock.estimate(m, epsilon)
+	return clock
 }
