@@ -107,3 +107,18 @@ func TestAClosingMeasurementChecksNoEventThatHidesAFreeze(t *testing.T) {
 		t.Error("too few were checked")
 	}
 }
+
+func TestAFreezeThatIsShorterThanARoundTripIsNotTakenForDelay(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(50) {
+		s := newCuedSender(seed)
+		s.stopOf, s.reconnects = 2*ms, s.stopAt+2*ms
+		for left := ms; left < 300*ms; left += 5 * ms {
+			r := s.flush(left).Bounds[0]
+			offset := s.read(s.at) + s.epoch - s.view.source.monotonic(s.at)
+			if left > s.reconnects+5*ms && r.Mid()-offset > s.stopOf/4 {
+				t.Fatalf("seed %d: at %d the range's middle is still %d above the clock", seed, left, r.Mid()-offset)
+			}
+		}
+	}
+}

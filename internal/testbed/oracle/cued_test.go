@@ -18,19 +18,30 @@ func TestNoWeatherBringsAWrongVerdictOnCuedSenders(t *testing.T) {
 	inAllWeathers(t, watch{restores: 0.003}.audited, "fair-cued", "cued")
 }
 
-// freezeOnSlowPaths has the first of two cued senders freeze, and stay behind.
-func freezeOnSlowPaths(seed uint64) (day *oracle.Day, woke *oracle.Event) {
+// freezeOnASlowPath has the first of two cued senders freeze just before one of its events, and stay behind.
+// It is 4 ms behind already, so that a freeze which passes for jitter is enough for skew.
+func freezeOnASlowPath(seed uint64) (day *oracle.Day, woke *oracle.Event) {
 	const ms = int64(time.Millisecond)
 	rng, manner := rand.New(rand.NewPCG(seed, 8)), oracle.Manner{Measured: true, Steps: true}
 	w := oracle.Weather{Seed: seed, Manners: []oracle.Manner{manner, manner}, Cued: true}
-	delay := []int64{3 * ms / 2, 6 * ms}[seed%2]
-	for who := range w.Manners {
-		w.Mishaps = append(w.Mishaps, oracle.Mishap{Kind: oracle.PathUp, Who: who, Size: delay}, oracle.Mishap{Kind: oracle.PathDown, Who: who, Size: delay})
+	after := func(process string, t int64) *oracle.Event {
+		return day.Events[slices.IndexFunc(day.Events, func(e *oracle.Event) bool { return e.Process == process && e.True > oracle.Origin+t })]
 	}
-	at := 2000*ms + rng.Int64N(100*ms)
-	w.Mishaps = append(w.Mishaps, oracle.Mishap{Kind: oracle.Freeze, At: at, Size: -2*delay - 3*oracle.Epsilon - rng.Int64N(ms<<rng.IntN(10))})
 	day = w.Run()
-	return day, day.Events[slices.IndexFunc(day.Events, func(e *oracle.Event) bool { return e.Process == "p0" && e.True > oracle.Origin+at })]
+	own, other := after("p0", 2000*ms), after("p1", 0)
+	freeze := 7 * ms / 2
+	if seed%4 == 0 {
+		freeze += rng.Int64N(ms << rng.IntN(10))
+	}
+	at := own.True - oracle.Origin - freeze - ms/10
+	w.Mishaps = []oracle.Mishap{
+		{Kind: oracle.PathUp, Size: 3 * ms / 2},
+		{Kind: oracle.PathDown, Size: 3 * ms / 2},
+		{Kind: oracle.Offset, Size: other.Time - other.True - (own.Time - own.True) - 4*ms},
+		{Kind: oracle.Freeze, At: at, Size: -freeze},
+	}
+	day = w.Run()
+	return day, after("p0", at)
 }
 
 // violationsAndSkew lists the violations of the pair, and when its skew began.
@@ -48,7 +59,7 @@ func violationsAndSkew(verdicts []verdict.Verdict) (violations []string, skewFro
 func TestNothingAfterACuedSendersFreezeIsJudgedLiveOrInAnExport(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*days; seed++ {
-		day, woke := freezeOnSlowPaths(seed)
+		day, woke := freezeOnASlowPath(seed)
 		published, err := watch{}.follow(day)
 		if err != nil {
 			t.Fatal(err)

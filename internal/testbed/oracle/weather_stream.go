@@ -55,7 +55,9 @@ func (s *streamer) hears(t int64) int64 {
 // flush sends a batch on hearing the cue that left at a true time.
 func (s *streamer) flush(events []*Event, left int64) {
 	sent := s.steady(s.free)
-	s.arrives = max(s.arrives+1, s.free+s.delay(PathUp, s.free)+s.rng(int(left), 7).Int64N(cuedJitter)+s.stall(events))
+	// Every second actor has none, so that its fine bounds can show a slight skew of the others.
+	jitter := s.rng(int(left), 7).Int64N(cuedJitter) * int64(1-s.who%2)
+	s.arrives = max(s.arrives+1, s.free+s.delay(PathUp, s.free)+jitter+s.stall(events))
 	s.path.Note(s.View, sent, refclock.Lead(left-boot, sent), left-boot, s.arrives-boot)
 	for from, to := 0, 1; from < len(events); from, to = to, to+1 {
 		for to < len(events) && events[to].Seq > 1 && events[to].Step == 0 && abs(s.epoch(events[to])-s.epoch(events[from])) < ms/2 {
