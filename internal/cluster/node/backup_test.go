@@ -339,11 +339,11 @@ func TestABackupOutlastsTheExpiryOfAllThatItCopies(t *testing.T) {
 		}
 	}
 	turnOver()
-	newest, total := next-1, m.metric("skewmon_shard_events_total")
+	newest := next - 1
 	dir := takeBackup(t, m.Client, backup.Options{Began: func(int64) { turnOver() }})
 	again := startAll(restored(t, dir, 1))[0]
 	got := strings.Join(again.ask("/v1/events", past.Period{From: second(newest - 1), To: second(2 * next)}, "process", "t0").lines, "")
-	if !strings.Contains(got, fmt.Sprintf(`"seq":%d,`, newest)) || again.metric("skewmon_shard_events_total") != total {
+	if !strings.Contains(got, fmt.Sprintf(`"seq":%d,`, newest)) || again.metric("skewmon_shard_events_total") != float64(3*newest) {
 		t.Errorf("the events do not end at %d", newest)
 	}
 }
