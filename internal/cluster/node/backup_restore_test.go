@@ -160,6 +160,26 @@ func TestARestoredClusterShunsAnOldNodeAndTellsItsClients(t *testing.T) {
 	}
 }
 
+func TestASurvivorOfOneRestoreDoesNotUndoTheNext(t *testing.T) {
+	t.Parallel()
+	dir := takeBackup(t, startAll(plan(t, 1, 1, ring(3)))[0].Client, backup.Options{})
+	members := startAll(restored(t, dir, 3))
+	members[0].send(lines("t0", 1, 3))
+	await.Until(t, "the survivor to note the others' progress", func() bool {
+		_, err := os.Stat(path.Join(members[0].config.Dir, "shard-0", "marks"))
+		return err == nil
+	})
+	stopAll(members[1:])
+	for _, m := range members[1:] {
+		m.config.Dir = t.TempDir()
+		if err := m.restore(dir, false); err != nil {
+			t.Fatal(err)
+		}
+		m.start()
+	}
+	members[1].awaitReason("put back to copies")
+}
+
 func TestAClusterThatIsRestoredFromAmidSplitsCanChangeLikeAnyOther(t *testing.T) {
 	t.Parallel()
 	n, first := newNight(5, 6), startAll(plan(t, 3, 0, ring(6)))
