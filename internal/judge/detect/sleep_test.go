@@ -171,6 +171,8 @@ func (f *troubledField) play(t *testing.T, cores int, between func(*rig)) *rig {
 	}
 	between(r)
 	r.finish()
+	// The other half goes on with its pairs, from wherever each had come to.
+	r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return !r.config.Owns(v.Rule, v.Processes) })
 	return r
 }
 

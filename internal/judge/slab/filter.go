@@ -32,7 +32,7 @@ func (f Filter) PlainlyBefore(s int, end, opening track.At, direct bool) bool {
 func (s *Slab) siftAll(near []link, filed, probes *stretch, shift, from int) {
 	if s.sifted == 0 {
 		s.measured = filed.outline.Measured() && probes.outline.Measured()
-		filed.opened, probes.opened = false, false
+		filed.opened, probes.opened, filed.known, probes.known = false, false, nil, nil
 	}
 	s.sifted += len(near)
 	for _, hit := range near {
@@ -73,6 +73,14 @@ func (s *Slab) sift(earlier *stretch, y int, later *stretch, opening int) {
 	// Labels are only as good as the bounds, so the later one may really have come first.
 	if !s.measured || !earlier.opens(y) || !earlier.hasHeard(y, later, opening+1) {
 		s.stops = append(s.stops, stopAt(later, opening, earlier, y))
+		earlier.prefetchState(y)
+		later.prefetchState(opening)
+	}
+}
+
+func (s *stretch) prefetchState(i int) {
+	if i >= s.first {
+		s.newest.PrefetchState(i - s.first)
 	}
 }
 
@@ -91,7 +99,7 @@ func (s *stretch) hasHeard(i int, other *stretch, j int) bool {
 	}
 	if !s.opened {
 		s.opened = true
-		s.inbox.Open(s.newest, other.newest, s.base)
+		s.inbox.Open(s.newest, other.newest, s.base, s.known)
 	}
 	return s.inbox.Has(i, track.At{Chunk: other.newest, Index: j - other.first}.Seq())
 }

@@ -37,8 +37,8 @@ type head struct {
 	keys []track.Key
 	// newest is its label, and screened what that was when the screen last ran.
 	newest, screened int64
-	// chunkFrom is the label at which its newest chunk begins.
-	chunkFrom int64
+	// oldest is the first key's label, and chunkFrom that at which its newest chunk begins.
+	oldest, chunkFrom int64
 	// index is set for a hub, and holds all the keys.
 	index  *classIndex
 	clocks laneClocks
@@ -51,6 +51,8 @@ type head struct {
 type tie struct {
 	other      *lane
 	slot, side int32
+	// hears is where the lane's chunk lists the other as a sender, and heard the reverse.
+	hears, heard track.KnownSender
 }
 
 // laneClocks sums up some clocks. They were all measured on ref, unless that is 0.
@@ -88,6 +90,7 @@ func newLane(t *track.Track, r *Rule, now time.Duration) *lane {
 	l := &lane{rule: r, lately: clocksOf(c), fedAt: now}
 	l.head = head{keys: make([]track.Key, 1, len(keys)-from+1), clocks: l.lately, track: t, base: c.Base() + uint64(from)}
 	l.push(c, keys[from:])
+	l.reindex(false)
 	l.finish()
 	return l
 }
@@ -115,7 +118,7 @@ func (l *lane) refresh(now time.Duration) bool {
 			return false
 		}
 		l.push(c, keys[from:])
-		if l.keys[l.size()].Since(l.keys[0]) >= laneSpan {
+		if l.newest-l.oldest >= laneSpan {
 			return false
 		}
 		l.fedAt = now
@@ -147,8 +150,8 @@ func (l *lane) finish() { l.screened, l.fresh, l.work = l.newest, l.size(), 0 }
 func (l *lane) makeRoom(more int) bool {
 	const most = indexRoom - 1
 	slowest := l.screened
-	for _, t := range l.ties {
-		slowest = min(slowest, t.other.screened)
+	for i := range l.ties {
+		slowest = min(slowest, l.ties[i].other.screened)
 	}
 	// No lead is longer while the clocks agree.
 	needed := max(slowest-min(3*l.rule.Epsilon, laneSpan), l.newest-laneSpan)
@@ -157,7 +160,7 @@ func (l *lane) makeRoom(more int) bool {
 		return false
 	}
 	kept := l.keys[drop:]
-	if room := min(2*(len(kept)+more), most); cap(l.keys) < room*3/4 || cap(l.keys) > 2*room {
+	if room := min(3*(len(kept)+more), most); cap(l.keys) < room*3/4 || cap(l.keys) > 2*room {
 		l.keys = make([]track.Key, 0, room)
 	}
 	l.keys, l.base, l.fresh = append(l.keys[:0], kept...), l.base+uint64(drop), l.fresh-drop
@@ -168,7 +171,9 @@ func (l *lane) makeRoom(more int) bool {
 	return true
 }
 
+// reindex follows a change of its first key.
 func (l *lane) reindex(hub bool) {
+	l.oldest = l.keys[0].Label(l.newest)
 	if !hub {
 		l.index = nil
 		return

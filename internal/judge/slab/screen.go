@@ -21,9 +21,10 @@ type Screen struct {
 	// lanes has each track's, by its index, and fed a bit for each track that may have news.
 	lanes [][]*lane
 	fed   []uint64
-	// due is the label at which each pair must wake. It is apart from pairs, since a quiet frame reads nothing else of them.
-	due   []int64
-	pairs []sleeper
+	// due is the label at which each pair must wake, and stormy is as in Filter. They are apart from pairs, since a quiet frame reads nothing else.
+	due    []int64
+	stormy []bool
+	pairs  []sleeper
 	// fresh lists the lanes of the run that is under way.
 	fresh []*lane
 }
@@ -33,8 +34,6 @@ const awake = math.MinInt64
 
 type sleeper struct {
 	lanes [2]*lane
-	// stormy is as in Filter.
-	stormy bool
 	// vouched says that the screen has just woken it, and that these are all its stops.
 	vouched         bool
 	stops, unlikely stops
@@ -79,14 +78,14 @@ func (s *Screen) laneOf(t *track.Track, r *Rule) *lane {
 
 func (s *Screen) tie(slot int, lanes [2]*lane) {
 	for len(s.pairs) <= slot {
-		s.pairs, s.due = append(s.pairs, sleeper{}), append(s.due, awake)
+		s.pairs, s.due, s.stormy = append(s.pairs, sleeper{}), append(s.due, awake), append(s.stormy, false)
 	}
 	s.pairs[slot].lanes = lanes
 	for side, l := range lanes {
 		if len(l.ties) == 0 {
 			s.list(l)
 		}
-		l.ties = slices.Insert(l.ties, l.findTie(slot), tie{lanes[1-side], int32(slot), int32(side)})
+		l.ties = slices.Insert(l.ties, l.findTie(slot), tie{other: lanes[1-side], slot: int32(slot), side: int32(side)})
 	}
 }
 
@@ -160,7 +159,7 @@ func (s *Screen) Renumber() {
 // Sleep leaves to the screen a Tied pair that has swept all that it can, until both processes reach label due.
 // Like Wake, it may be called for different pairs at once.
 func (s *Screen) Sleep(slot int, due int64, stormy bool) {
-	s.due[slot], s.pairs[slot].stormy = max(due, awake+1), stormy
+	s.due[slot], s.stormy[slot] = max(due, awake+1), stormy
 }
 
 // Wake ends any sleep of a pair. If the screen knows all its stops, it gives them to the slab, unless that is nil.
@@ -186,12 +185,23 @@ func (s *Screen) Refresh(now time.Duration, wake func(slot int)) int {
 	for _, l := range s.fresh {
 		prefetch.Object(l)
 	}
-	for _, l := range s.fresh {
+	for i, l := range s.fresh {
+		const apart = 4
+		if i+apart < len(s.fresh) {
+			s.fresh[i+apart].prefetch()
+		}
 		if !l.refresh(now) {
 			s.drop(l, wake)
 		}
 	}
 	return len(s.fresh)
+}
+
+// prefetch fetches what refresh writes, and what the lane's join will read.
+func (l *lane) prefetch() {
+	const recent = 16
+	prefetch.Slice(l.keys[max(len(l.keys)-recent, 0):min(len(l.keys)+recent, cap(l.keys))])
+	prefetch.Slice(l.ties)
 }
 
 // Finish ends a run, once all its lanes are joined.
@@ -219,7 +229,7 @@ func (s *Screen) Visit(c *serial.Codec, slot int, tracks *[2]*track.Track, r *Ru
 		s.tie(slot, lanes)
 	}
 	serial.Near(c, &s.due[slot], awake)
-	c.Bools(&s.pairs[slot].stormy)
+	c.Bools(&s.stormy[slot])
 	for _, l := range s.pairs[slot].lanes {
 		if int(l.ties[0].slot) != slot {
 			continue

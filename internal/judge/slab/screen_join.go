@@ -26,7 +26,8 @@ func (s *Screen) Join(from, to int, with *Slab, woken []int32) []int32 {
 func touchNeighbours(lanes []*lane) (sum uint64) {
 	const line = 8
 	for _, l := range lanes {
-		for _, t := range l.ties {
+		for i := range l.ties {
+			t := &l.ties[i]
 			keys := t.other.keys
 			sum += t.other.clocks.ref + t.other.base + uint64(keys[len(keys)-1]+keys[max(len(keys)-1-line, 0)])
 		}
@@ -76,29 +77,31 @@ func (s *Screen) joinTie(l *lane, t *tie, horizon int64, with *Slab) bool {
 	m.from, m.span = track.KeyAt(from), track.KeyAt(horizon-from+1)
 	bounded := r.Refute && l.clocks.ref == other.clocks.ref && l.clocks.ref != 0
 	lead, otherLead := l.clocks.QuickLeads(&other.clocks.LabelError, from, r.Epsilon, bounded)
-	m.filed, m.filedLead, m.probes, m.probeLead = l, track.KeyAt(lead+1), other, track.KeyAt(otherLead+1)
-	if other.newest-from >= laneSpan || !l.keys[0].Before(m.from-m.probeLead) || !other.keys[0].Before(m.from-m.filedLead) {
+	if other.newest-from >= laneSpan || l.oldest >= from-otherLead-1 || other.oldest >= from-lead-1 {
 		return false
 	}
-	switch m.index = l.index; {
-	case m.index != nil:
+	m.filedLead, m.probeLead = track.KeyAt(lead+1), track.KeyAt(otherLead+1)
+	index, filed, probes := l.index, l, other
+	switch {
+	case index != nil:
 	case other.index != nil:
-		m.index, m.filed, m.filedLead, m.probes, m.probeLead = other.index, other, m.probeLead, l, m.filedLead
+		index, filed, probes = other.index, other, l
+		m.filedLead, m.probeLead = m.probeLead, m.filedLead
 	case l.size()-l.fresh > longRun && other.size() > longRun:
 		return false
 	default:
-		m.index = &with.index
+		index = &with.index
 		if from-otherLead < with.filedFrom {
 			with.fileFrom(l, from-otherLead-otherLead>>2)
 		}
 	}
-	m.last = m.probes.size() - 1
-	if m.probes.newest > horizon {
-		m.last = lastBefore(m.probes.keys, m.from+m.span)
+	keys := probes.keys
+	if probes.newest > horizon {
+		keys = keys[:lastBefore(keys, m.from+m.span)+2]
 	}
 	// A rule on distance takes a round for each class that can meet an event's own.
 	for m.aside = -track.Key(r.Near); m.aside != track.Key(r.Near)+1; m.aside++ {
-		if !m.meet() || m.found > 0 && !with.siftLanes(l, t, s.pairs[t.slot].stormy) {
+		if !m.meet(index, filed, keys) || m.found > 0 && !with.siftLanes(l, t, filed == l, s.stormy[t.slot]) {
 			return false
 		}
 	}
@@ -128,10 +131,6 @@ func lastBefore(keys []track.Key, at track.Key) int {
 
 // meeting finds the events of two lanes that are equal in class and near in time.
 type meeting struct {
-	// index must chain the filed lane's later events first. The probes go back from index last.
-	index         *classIndex
-	filed, probes *lane
-	last          int
 	// The later of two must be within span of from. The leads are as in a stretch.
 	from, span                  track.Key
 	filedLead, probeLead, aside track.Key
@@ -140,21 +139,23 @@ type meeting struct {
 	near        [1 << 12]uint32
 }
 
-// meet lists what is near, unless there are too many hits.
-func (m *meeting) meet() bool {
-	x, probes, oldest := m.index, m.probes.keys[:m.last+2], m.from-m.filedLead
+// meet lists what is near, unless there are too many hits. The last probe only says when the one before is over.
+// The index must chain the filed lane's later events first.
+func (m *meeting) meet(x *classIndex, filed *lane, probes []track.Key) bool {
+	oldest := m.from - m.filedLead
 	m.hits, m.found = 0, 0
 	for j := len(probes) - 1; j > 0; {
 		j--
 		for l := *x.slot(probes[j] + m.aside); l >= x.base; {
 			i := l.offset()
-			if !probes[j].Before(m.filed.keys[i+1] + m.probeLead) {
+			end, start := filed.keys[i+1], filed.keys[i]
+			later := max(int64(start-m.from), int64(probes[j]-m.from))
+			if int64(probes[j]-end-m.probeLead)&^later >= 0 {
+				// It and all before it were over, or have met this probe before.
 				break
 			}
 			l, m.near[m.found%uint64(len(m.near))] = x.before[i], uint32(i<<16|j)
-			filed := m.filed.keys[i]
-			later := max(int64(filed-m.from), int64(probes[j]-m.from))
-			m.found += uint64((later-int64(m.span))&^later&int64(filed-probes[j+1]-m.filedLead)) >> 63
+			m.found += uint64((later-int64(m.span))&int64(start-probes[j+1]-m.filedLead)) >> 63
 			m.hits++
 			if m.hits == uint64(len(m.near)) {
 				return false
@@ -168,7 +169,7 @@ func (m *meeting) meet() bool {
 }
 
 // siftLanes sifts what the meeting has found, for a pair that waited for a lane. It reports false in a storm.
-func (s *Slab) siftLanes(l *lane, t *tie, stormy bool) bool {
+func (s *Slab) siftLanes(l *lane, t *tie, isFiled, stormy bool) bool {
 	filed, probes, m := &s.sides[0], &s.sides[1], &s.meeting
 	if l.expired() || t.other.expired() {
 		return false
@@ -177,12 +178,18 @@ func (s *Slab) siftLanes(l *lane, t *tie, stormy bool) bool {
 	probes.borrow(t.other, int(1-t.side))
 	// Its earlier openings were screened with all that they can meet.
 	filed.next = l.fresh
-	if m.filed != l {
+	filed.known, probes.known = &t.hears, &t.heard
+	if !isFiled {
 		filed, probes = probes, filed
 	}
 	s.filter = Filter{Near: l.rule.Near, Refute: l.rule.Refute, Stormy: stormy}
 	s.measured = filed.outline.Measured() && probes.outline.Measured()
 	s.sifted += int(m.found)
+	const several = 3
+	if first, last := m.near[m.found-1], m.near[0]; s.measured && m.found >= several {
+		filed.prefetchStamps(int(first>>16), int(last>>16))
+		probes.prefetchStamps(int(uint16(first)), int(uint16(last)))
+	}
 	for _, two := range m.near[:m.found] {
 		s.siftTwo(filed, int(two>>16), probes, int(uint16(two)))
 		if len(s.stops) >= slabStops {
@@ -193,6 +200,10 @@ func (s *Slab) siftLanes(l *lane, t *tie, stormy bool) bool {
 }
 
 func (l *lane) expired() bool { return l.base < l.track.Oldest() }
+
+func (s *stretch) prefetchStamps(i, j int) {
+	s.newest.PrefetchStamps(max(min(i, j)-s.first, 0), max(i, j, s.first)-s.first)
+}
 
 // borrow makes the stretch stand for a lane, as far as sifting needs.
 func (s *stretch) borrow(l *lane, side int) {

@@ -22,6 +22,7 @@ type stretch struct {
 	// inbox has the other side's stamps, once it is opened.
 	opened bool
 	inbox  track.Inbox
+	known  *track.KnownSender
 	// If it reaches into older chunks, which come newest first, the end of room holds the keys of all, and merged their outline.
 	older  []*track.Chunk
 	room   []track.Key
@@ -98,6 +99,10 @@ func (s *stretch) seek(label int64) int {
 // firstFrom returns the index of the first key from i on that is not before the given one.
 func firstFrom(keys []track.Key, i int, at track.Key) int {
 	const few = 8
+	// A pair that has slept wakes for one of the newest events, and the others have left the caches.
+	if recent := len(keys) - 2*few; recent > i && keys[recent].Before(at) {
+		i = recent
+	}
 	for n := len(keys) - i; n > few; n -= n >> 1 {
 		i += n >> 1 & int(int64(keys[i+n>>1]-at)>>63)
 	}

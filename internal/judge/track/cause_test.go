@@ -52,7 +52,7 @@ func TestADirectMessageIsFoundAcrossTheEdgesOfChunks(t *testing.T) {
 		newest := e.Seq()/every*every + lead
 		for seq := newest - every; seq <= newest+1; seq++ {
 			var in Inbox
-			in.Open(e.Chunk, from.At(seq-1).Chunk, 0)
+			in.Open(e.Chunk, from.At(seq-1).Chunk, 0, nil)
 			if has := in.Has(int(pos), seq); has != (seq <= newest) {
 				t.Fatalf("event %d has heard of %d, and Has says %v of %d", e.Seq(), newest, has, seq)
 			}
