@@ -207,3 +207,12 @@ func TestPacerLeavesRoomOnTheCoresBesideAnIdleDetector(t *testing.T) {
 		t.Errorf("flushes that take each core 4 ms come every %v", p.interval())
 	}
 }
+
+func TestPacerSitsOutABusySecondInWhichLittleQueues(t *testing.T) {
+	p, load := newPaced(), working(1500*time.Microsecond, 0.5, new(time.Duration))
+	p.run(load, 20*time.Second)
+	settled := p.interval()
+	if spent := p.run(working(1500*time.Microsecond, 0.75, new(time.Duration)), time.Second); len(spent) != 1 || p.interval() != settled {
+		t.Errorf("from %v, the time was spent at %v", settled, spent)
+	}
+}
