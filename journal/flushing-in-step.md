@@ -1,5 +1,7 @@
 # Flushing in step, and a steadier pacer
 
+Nodes now [take turns](taking-turns.md), and the [pacer](pacer.md) has changed again.
+
 ## The problem
 
 Over loopback the p99 was 35 to 47 ms, with a median under 21. Two things made the tail.

@@ -1,0 +1,20 @@
+# A pacer that finds its interval soon
+
+## The problem
+
+With a fixed flush of 12 ms, `tidewell` had a median of 19 to 22 ms. Left to itself, the pacer spent most of a `failover` run at 20 to 40 ms. We logged each of its windows.
+
+| Seen | Cause | Change |
+|---|---|---|
+| As the load began it went *down* to 3 ms, and fell 300 ms behind. | Quiet windows from before the load counted as room. | They are dropped, and a new load's first windows each count alone. |
+| It took five windows to get from there to 40 ms. | Only a backlog of 200 ms could double the interval. | Two windows with a queue and no spare time double it, or raise it to the queue's length. |
+| Each step back took 2 s, and one bad trial barred a step for a minute. | One rule for all steps | An interval that was only a guess is left after three windows, by up to half. A bar lasts 4 s, then 16, then 60. |
+| It stayed at 40 ms, with a queue of 4 ms. | It took half or all of the work to go with the frames. The detector was busy 0.45 of the time at 40 ms, and 0.50 at 20. | A frame counts as 16 events. Idle and loaded windows gave 10 to 20. |
+| At 10 ms the cores were 80% full. | It saw only the detector. | It also takes the program's CPU time. |
+| Half a second of slowness, with a queue of 8 ms, moved it from 20 to 30 ms for 4 s. | Being busy was enough. | The queue must also be longer than the interval, or the strain last 2 s. |
+
+## What failed
+
+- **Steps of 6, 8, 12 and 25 ms.** On the test's noisy machine it hunted among three of them. Near the best interval p99 is flat anyway: 10 and 15 ms gave [the same](taking-turns.md#how-it-was-measured).
+- **Quick single steps at any time.** A lull of 0.3 s then began a trial, and 18% of the time was spent on the other step.
+- **Starting a new load at an interval that is surely easy.** The gap between leaving and taking up a step then kept it there.

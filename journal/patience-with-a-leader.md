@@ -1,0 +1,26 @@
+# How long to wait for a silent leader
+
+## The problem
+
+The worst verdict around a frozen node took 255 ms, and the aim is 200. A frozen leader cost 120 ms before anything began. Then came the election, the clients' move and their resends.
+A killed leader is replaced in 10 ms, since its sockets close.
+
+| Option | Verdict |
+|---|---|
+| A timeout of 60 ms for all | A leader that stalls for 85 ms, as on a busy machine, would be deposed every time. |
+| Heartbeats more often than every 20 ms | Under load entries already come every few milliseconds. The limit is the leader's own stalls. |
+| No leader | [Built before](replication.md), and gives up too much. |
+| **Twice the longest silence of the last 30 s, from 60 to 120 ms** | Chosen |
+
+Only a silence that ended counts, and only one of up to 480 ms: after a longer one the election was not needless, and the next freeze should be met as quickly.
+The deposed leader's own return counts too, or a needless election would teach nothing. A member is fully patient for its first 2 s.
+
+In the simulation a frozen leader's successor commits within 95 ms. Twelve stalls of 85 ms cost one election at most, and none if they build up from 30 ms.
+
+## A second cause
+
+One freeze took 541 ms, and after a restart a dozen clients of a node flushed out of step for seconds. Reading the SDK gave a way to both. A silence gives a link a stretch of twice the flush interval,
+which is meant not to count. But the node had met the same trouble and asked for 40 ms. Once it went back to 10, the 80 ms did count, and added four times the difference to the link's patience with a frozen node.
+A stretch is now compared with the interval at which it arose. We did not show that this caused that one run.
+
+Ignoring all waits under 10 ms looked like another cure. The model of a crowded network then lost 14 to 16% of its packets, so that was dropped.
