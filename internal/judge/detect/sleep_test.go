@@ -141,7 +141,7 @@ func (f *troubledField) source(channelRule string) string {
 		"  - {name: band, over: neighbours, when: a.band == b.band && a.ch > 3 && b.ch > 3}\n"
 }
 
-// play gives the field's log to a detector, and calls between after each entry.
+// play gives the field's log to a detector, and calls between before each entry. Each violation notes when it was published.
 func (f *troubledField) play(t *testing.T, cores int, between func(*rig)) *rig {
 	r := newRig(t, f.source("a.ch == b.ch"))
 	split := false
@@ -167,7 +167,13 @@ func (f *troubledField) play(t *testing.T, cores int, between func(*rig)) *rig {
 		entry(i == f.changeAt, func() { r.SetRules(r.changeTo(f.source("a.ch - b.ch < 2 && b.ch - a.ch < 2")), t0+int64(i+30)*ms) })
 		entry(i == f.splitAt, func() { split = true; r.Divide(true) })
 		entry(i%50 == 49, func() { r.Tick(50 * time.Millisecond) })
+		before := len(r.verdicts)
 		entry(i%7 != 0, r.settle)
+		for _, v := range r.verdicts[before:] {
+			if v.Status == verdict.Violated {
+				v.Message = fmt.Sprint("after batch ", i)
+			}
+		}
 	}
 	between(r)
 	r.finish()
@@ -191,12 +197,12 @@ func timelines(verdicts []*verdict.Verdict) map[string][]string {
 			v.From, lines[name] = before.From, lines[name][:len(lines[name])-1]
 		}
 		last[name] = v
-		lines[name] = append(lines[name], fmt.Sprint(v.Status, v.Reason, v.From-t0, max(v.To-t0, 0), v.Proven, v.Likelihood(), v.Intervals))
+		lines[name] = append(lines[name], fmt.Sprint(v.Status, v.Reason, v.From-t0, max(v.To-t0, 0), v.Proven, v.Likelihood(), v.Message, v.Intervals))
 	}
 	return lines
 }
 
-func TestSleepChangesNoVerdictAndReplicasSleepAlike(t *testing.T) {
+func TestSleepChangesNoVerdictDelaysNoViolationAndReplicasSleepAlike(t *testing.T) {
 	t.Parallel()
 	var asleep, all atomic.Int64
 	t.Cleanup(func() {
@@ -247,5 +253,23 @@ func expectLines(t *testing.T, of string, got, want []string) {
 	if same < max(len(got), len(want)) {
 		around := func(lines []string) string { return strings.Join(lines[max(same-1, 0):min(same+3, len(lines))], "\n") }
 		t.Fatalf("the verdicts of %s differ:\n%s\nand:\n%s", of, around(got), around(want))
+	}
+}
+
+func TestPairsWithNoMatchesSleepUntilATowerFallsSilent(t *testing.T) {
+	t.Parallel()
+	f := field{graph: topology.Hexagonal(9), channels: 4096, talk: 1, flush: 3 * ms, rough: true}
+	batches, _ := f.frames(800 * ms)
+	r := newRig(t, f.rules())
+	r.play(batches[:400])
+	if asleep, all := r.Sleepers(); asleep < all {
+		t.Errorf("only %d of %d pairs sleep", asleep, all)
+	}
+	for i := range batches {
+		batches[i] = slices.DeleteFunc(batches[i], func(frame event.Frame) bool { return frame.Process == f.graph.Names[4] })
+	}
+	r.play(batches[400:750])
+	if waits := r.Report(10).Waits; len(waits) != 1 || waits[0].Process != f.graph.Names[4] || waits[0].Predicates != len(f.graph.Neighbours[4]) {
+		t.Errorf("the waits are %+v", waits)
 	}
 }

@@ -162,6 +162,13 @@ func (s *Screen) Sleep(slot int, due int64, stormy bool) {
 	s.due[slot], s.stormy[slot] = max(due, awake+1), stormy
 }
 
+// Prefetch fetches what Wake will read.
+func (s *Screen) Prefetch(slot int) {
+	if slot < len(s.pairs) {
+		prefetch.Object(&s.pairs[slot])
+	}
+}
+
 // Wake ends any sleep of a pair. If the screen knows all its stops, it gives them to the slab, unless that is nil.
 func (s *Screen) Wake(slot int, to *Slab) {
 	if !s.Tied(slot) {
