@@ -225,8 +225,20 @@ func (s *progress) newest() ancestry {
 	return s.passed[len(s.passed)-1]
 }
 
-func passed(parts []*part) bool {
-	return !slices.ContainsFunc(parts, func(p *part) bool { return len(p.events) > 0 })
+// waits reports whether a part follows an event that may yet come. It gives up on those that cannot.
+func (o *causalOrder) waits(p *part) bool {
+	for o.ended && len(p.events) > 0 {
+		s := p.stream.cause()
+		if !o.exhausted(s.awaited) {
+			break
+		}
+		o.giveUp(s)
+	}
+	return len(p.events) > 0
+}
+
+func (o *causalOrder) exhausted(s *progress) bool {
+	return o.ended && len(s.parts) == 0 && s.next >= s.expected
 }
 
 // clears reports whether a part is not suspect. It waits no longer for the events that are missing.
@@ -234,7 +246,6 @@ func (o *causalOrder) clears(p *part) bool {
 	s := p.stream
 	for len(p.events) > 0 {
 		o.giveUp(s.cause())
-		o.run()
 	}
 	const remembered = 256
 	if p.end > s.first+2*remembered {
@@ -245,7 +256,7 @@ func (o *causalOrder) clears(p *part) bool {
 
 // cause returns the stream that holds a waiting one up: one that waits for a missing event, or is in a cycle.
 func (s *progress) cause() *progress {
-	for slow, steps := s, 0; s.parts[0].receipts[0].seq < s.awaited.next; steps++ {
+	for slow, steps := s, 0; len(s.awaited.parts) > 0; steps++ {
 		s = s.awaited
 		if s == slow {
 			break
@@ -260,10 +271,11 @@ func (s *progress) cause() *progress {
 // giveUp lets a stream go on without the event that it waits for.
 func (o *causalOrder) giveUp(s *progress) {
 	p, sent := s.parts[0], s.awaited.newest()
-	if !o.ended || len(s.awaited.parts) > 0 || s.awaited.next < s.awaited.expected {
+	if !o.exhausted(s.awaited) {
 		sent.unseen, p.suspect = max(sent.unseen, p.events[0].hlc), true
 	}
 	p.receive(sent)
 	s.awaited.waiting = slices.DeleteFunc(s.awaited.waiting, func(w *progress) bool { return w == s })
 	s.awaited, o.ready = nil, append(o.ready, s)
+	o.run()
 }

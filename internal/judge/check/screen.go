@@ -38,7 +38,8 @@ func screened(batches iter.Seq2[batch, error], epsilon int64) iter.Seq2[batch, e
 		for b, err := range rest.drain {
 			b.fall, failure = fall, cmp.Or(err, failure)
 			s.hold(b)
-			if !s.passOn(heldEvents, yield) {
+			// Those that still wait do so for sorted frames, of which each process may have two in the way.
+			if !s.passOn(8*heldEvents, yield) {
 				return
 			}
 		}
@@ -79,7 +80,7 @@ func (s *screen) hold(b batch) {
 
 // passOn yields the batches that wait for nothing, and any more that leave too many events held. It returns what yield did.
 func (s *screen) passOn(most int, yield func(batch, error) bool) bool {
-	for len(s.held) > 0 && (s.events > most || passed(s.held[0].parts)) {
+	for len(s.held) > 0 && (s.events > most || !slices.ContainsFunc(s.held[0].parts, s.order.waits)) {
 		if !yield(s.release(), nil) {
 			return false
 		}

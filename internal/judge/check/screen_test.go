@@ -114,7 +114,7 @@ func TestTheScreenClearsNoContradictedReceipt(t *testing.T) {
 	found := 0
 	for seed := range uint64(1500) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		heldEvents = []int{0, 10, 1000}[seed%3]
+		heldEvents = []int{0, 2, 1000}[seed%3]
 		events := gossip(random, 0.3)
 		for i, consistent := range screenedLines(t, random, events, 1+random.IntN(60)) {
 			if !contradicted(events, i) {
@@ -132,7 +132,10 @@ func TestTheScreenClearsNoContradictedReceipt(t *testing.T) {
 }
 
 func TestTrueOffsetsNeedNoSearchInAnyOrder(t *testing.T) {
+	defer func(most int) { heldEvents = most }(heldEvents)
+	t.Setenv("TMPDIR", t.TempDir())
 	for seed := range uint64(200) {
+		heldEvents = []int{20, 1000}[seed%2]
 		random := rand.New(rand.NewPCG(seed, 0))
 		events := gossip(random, 0)
 		for i := range events {
@@ -140,6 +143,9 @@ func TestTrueOffsetsNeedNoSearchInAnyOrder(t *testing.T) {
 				e.HasOffset, e.Offset = true, event.Range{Hi: 400}
 			}
 		}
+		// One process's last events are missing.
+		kept := random.Uint64N(40)
+		events = slices.DeleteFunc(events, func(e told) bool { return e.Process == "p3" && e.Seq > kept })
 		if i := slices.Index(screenedLines(t, random, events, 200), false); i >= 0 {
 			t.Fatalf("seed %d: event %d is suspect", seed, i)
 		}
