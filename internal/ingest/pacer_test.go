@@ -200,7 +200,7 @@ func TestPacerShortensAnIntervalWhoseWorkIsMostlyEvents(t *testing.T) {
 func TestPacerLeavesRoomOnTheCoresBesideAnIdleDetector(t *testing.T) {
 	p := newPaced()
 	for range 2000 {
-		p.sum.used += pollEvery * 4 * ms / p.interval()
+		p.sum.used += time.Duration(float64(4*ms) * float64(pollEvery) / float64(p.interval()))
 		p.run(cluster{clients: 200}, pollEvery)
 	}
 	if p.interval() != 7*ms {
