@@ -113,12 +113,12 @@ func (d *draft) appendRows(b []byte, l *layout) []byte {
 		r := &d.rows[i]
 		tag := (uint64(varint.Bit(r.noHLC, 1))<<(l.stamps%64)|uint64(r.stamps))<<(l.state%64) | uint64(r.state)
 		rise, time := r.rise>>(unitBits%64), uint64(r.time-l.leastTime)
-		if format.size < 8 {
-			w = w.put(b, ((time<<(l.rise%64)|rise)<<(l.counter%64)|r.counter)<<(tagWidth%64)|tag, 8*uint(format.size))
-		} else {
-			w = w.put(b, tag, tagWidth).putField(b, r.counter, l.counter).putField(b, rise, l.rise).putField(b, time, l.time)
+		if format.size > 8 {
+			w = w.put(b, tag, tagWidth).putField(b, r.counter, l.counter).putField(b, rise, l.rise).putField(b, time, l.time).aligned()
+			continue
 		}
-		w = w.aligned()
+		binary.LittleEndian.PutUint64(b[w.size:], ((time<<(l.rise%64)|rise)<<(l.counter%64)|r.counter)<<(tagWidth%64)|tag)
+		w.size += uint(format.size)
 	}
 	return b[:w.size]
 }

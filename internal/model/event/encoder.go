@@ -18,6 +18,8 @@ type Encoder struct {
 	seq    uint64
 	key    bool
 	draft  draft
+	// size is the draft's, for which the SDK asks several times an event.
+	size int
 	// events and frames count from the last key frame.
 	events, frames int
 	time, keyTime  int64
@@ -33,7 +35,7 @@ type Encoder struct {
 func (e *Encoder) Len() int { return len(e.draft.rows) }
 
 // Size is roughly the length that the open frame's body will have.
-func (e *Encoder) Size() int { return e.draft.size() }
+func (e *Encoder) Size() int { return e.size }
 
 // Full reports whether the open frame must be cut before the next Add.
 func (e *Encoder) Full() bool { return e.Len() >= MaxFrameEvents || e.Size() >= MaxFrameBytes/20 }
@@ -43,6 +45,7 @@ func (e *Encoder) Cut(spare []byte) Frame {
 	f := Frame{Stream: e.stream, Seq: e.seq, Count: e.Len(), Key: e.key}
 	f.Body = e.draft.appendBody(slices.Grow(spare[:0], e.Size()+layoutBytes+padding), f.Key, len(e.peers))
 	e.draft.reset()
+	e.size = 0
 	e.events, e.frames = e.events+f.Count, e.frames+1
 	if e.events >= KeyEvents || e.frames >= KeyFrames || e.time-e.keyTime >= KeyTime {
 		e.Rekey()
@@ -84,6 +87,7 @@ func (e *Encoder) Add(ev *Event) {
 	for i := range ev.Received {
 		e.addStamp(&ev.Received[i])
 	}
+	e.size = d.size()
 }
 
 // advance returns what a row says of the next HLC.
