@@ -42,7 +42,7 @@ One HTTP sender saved an event every 10 ms to three nodes of two threads. Beside
 The ledger alone was expected to be enough. But the judge's workers held every thread, and Go preempts them only every 10 ms, so each hop of Raft waited. Taking a thread
 from the judge would halve it on two cores. Spare threads cost up to 5% near saturation ([latency.md](latency.md)), so they are added only after a second of backlog.
 
-The ledger takes 2.9% of a node's CPU on `tidewell`, half of it for bodies. It makes no verdict earlier.
+The ledger takes 2.9% of a node's CPU on `tidewell`, half of it for bodies. It makes no verdict earlier. [Fixed widths](frames-as-columns.md#the-ledger) later took the bodies to 0.8%.
 
 ## What still waits
 
