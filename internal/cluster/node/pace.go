@@ -13,12 +13,12 @@ import (
 // and rest after each, to keep together to the cores that live events can spare. See journal/history-beside-live-load.md.
 
 const (
-	// A core can save about twice liveEvents a second. Delays grow once it is more than half busy.
-	liveEvents = 500_000
+	// A core is left for each liveEvents a second. It could save four times as many, but only with longer flush intervals.
+	liveEvents = 250_000
 	loadFading = 0.9
 	loadEvery  = 250 * time.Millisecond
 	// Questions always get leastShare of the cores.
-	leastShare, briefShare = 0.03, 0.15
+	leastShare, briefShare = 0.03, 0.3
 	// Up to credit of work that they have left undone may be made up for at briefShare, so that a single question is quick.
 	credit = 200 * time.Millisecond
 	// A spell that took over longestSpell has waited for a disk or a reader.

@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
 
@@ -82,12 +82,12 @@ func askOfProcesses[Reply any](ctx context.Context, n *Node, call shardCall[past
 }
 
 // ofOwn answers about some processes, with all that was acknowledged of them.
-func ofOwn[Reply any](answer func(*held, past.Selection, func() error) (Reply, error)) func(*held, context.Context, past.Selection) (Reply, error) {
+func ofOwn[Reply any](answer func(*held, past.Selection, shard.Pace) (Reply, error)) func(*held, context.Context, past.Selection) (Reply, error) {
 	return func(h *held, ctx context.Context, of past.Selection) (reply Reply, err error) {
 		if err := h.catchUp(ctx); err != nil {
 			return reply, err
 		}
-		reply, err = answer(h, of, h.n.Pace(ctx))
+		reply, err = answer(h, of, func() func() error { return h.n.Pace(ctx) })
 		if !h.homes(of.Processes...) {
 			err = errNotServing
 		}
@@ -95,15 +95,15 @@ func ofOwn[Reply any](answer func(*held, past.Selection, func() error) (Reply, e
 	}
 }
 
-func (h *held) describeProcesses(of past.Selection, pace func() error) ([]past.Process, error) {
+func (h *held) describeProcesses(of past.Selection, pace shard.Pace) ([]past.Process, error) {
 	return h.Machine.Lives(of.Processes, pace)
 }
 
-func (h *held) statesAt(of past.Selection, pace func() error) ([]past.State, error) {
+func (h *held) statesAt(of past.Selection, pace shard.Pace) ([]past.State, error) {
 	return h.Machine.StatesAt(of.Processes, of.From, pace)
 }
 
-func (h *held) planExport(of past.Selection, pace func() error) (past.Plan, error) {
+func (h *held) planExport(of past.Selection, pace shard.Pace) (past.Plan, error) {
 	return h.Machine.Plan(of, pace)
 }
 
@@ -169,16 +169,18 @@ func (n *Node) Chunks(ctx context.Context, asks []past.Ask) ([][]past.Chunk, err
 }
 
 func (h *held) chunks(ctx context.Context, asks []past.Ask) ([][]past.Chunk, error) {
-	r := chunkReader{held: h, pace: h.n.Pace(ctx)}
-	if slices.ContainsFunc(asks, r.lacks) {
+	kept := h.Machine.Kept(asks)
+	if mayLack(kept, asks) {
 		if err := h.catchUp(ctx); err != nil {
 			return nil, err
 		}
+		kept = h.Machine.Kept(asks)
 	}
-	answers := make([][]past.Chunk, len(asks))
+	r, answers := chunkReader{held: h, pace: h.n.Pace(ctx)}, make([][]past.Chunk, len(asks))
+	var joining []shard.Joining
 	for i, ask := range asks {
 		var err error
-		answers[i], err = r.read(ask)
+		answers[i], err = r.read(ask, &kept[i])
 		switch {
 		case !h.homes(ask.Process):
 			return nil, errNotServing
@@ -188,9 +190,25 @@ func (h *held) chunks(ctx context.Context, asks []past.Ask) ([][]past.Chunk, err
 			return nil, api.Errorf(api.CodeExpired, "events of process %q expired while they were being read; start at a later time", ask.Process)
 		case err != nil:
 			return nil, err
+		case ask.Joins && len(answers[i]) > 0 && len(answers[i][0].Frames) > 0:
+			joining = append(joining, shard.Joining{Process: ask.Process, Chunk: &answers[i][0]})
 		}
 	}
-	return answers, r.pace()
+	for i, memo := range h.Machine.Handoffs(joining) {
+		joining[i].Memo = memo
+	}
+	return answers, nil
+}
+
+// mayLack reports whether the replica may be behind any of the asks.
+func mayLack(kept []shard.Kept, asks []past.Ask) bool {
+	for i, ask := range asks {
+		k := &kept[i]
+		if ask.Seq == 0 && ask.Pos+ask.Events > k.Events || ask.Incarnation > k.Incarnation || ask.Incarnation == k.Incarnation && ask.Seq >= k.NextSeq {
+			return true
+		}
+	}
+	return false
 }
 
 // chunkReader answers one call, and has read size bytes for it.
@@ -200,32 +218,24 @@ type chunkReader struct {
 	size int
 }
 
-// lacks reports whether the replica may be behind an ask.
-func (r *chunkReader) lacks(ask past.Ask) bool {
-	info, _ := r.Machine.Process(ask.Process)
-	if ask.Seq != 0 {
-		return ask.Incarnation > info.Incarnation || ask.Incarnation == info.Incarnation && ask.Seq >= info.NextSeq
-	}
-	return ask.Pos+ask.Events > info.Events
-}
-
-func (r *chunkReader) read(ask past.Ask) (chunks []past.Chunk, _ error) {
-	pos, saved := ask.Pos, true
-	if ask.Seq != 0 {
-		pos, saved = r.Machine.Position(event.Stream{Process: ask.Process, Incarnation: ask.Incarnation}, ask.Seq)
-	}
-	oldest, end := r.Machine.Extent(ask.Process)
-	switch {
-	case !saved:
+func (r *chunkReader) read(ask past.Ask, kept *shard.Kept) (chunks []past.Chunk, _ error) {
+	if !kept.Saved {
 		return []past.Chunk{{End: math.MaxUint64}}, nil
-	case ask.Seq != 0 && pos < oldest:
-		return []past.Chunk{{Pos: pos, End: oldest}}, nil
-	case pos >= end:
+	}
+	if kept.Snapshot == nil || kept.Pos >= kept.Events {
 		// The process has been forgotten.
 		return nil, history.ErrExpired
 	}
+	pos := kept.Pos
+	oldest, end := kept.Extent()
+	if ask.Seq != 0 && pos < oldest {
+		return []past.Chunk{{Pos: pos, End: oldest}}, nil
+	}
 	for end = pos + min(max(ask.Events, 1), end-pos); pos < end && r.size < chunkBytes; {
-		c, err := r.Machine.Chunk(ask.Process, pos)
+		c, err := kept.Locate(pos).Read()
+		if err != nil {
+			c, err = r.Machine.Chunk(ask.Process, pos)
+		}
 		if err := cmp.Or(err, r.pace()); err != nil {
 			return nil, err
 		}
@@ -234,7 +244,7 @@ func (r *chunkReader) read(ask past.Ask) (chunks []past.Chunk, _ error) {
 			chunk.After = label
 		}
 		if ask.Joins && chunks == nil {
-			chunk.Memo = r.Machine.Handoff(ask.Process, c.Pos, c.Memo)
+			chunk.Memo = c.Memo
 		}
 		chunks, pos, r.size = append(chunks, chunk), c.End, r.size+chunk.Size()
 	}

@@ -76,8 +76,8 @@ func (h *held) byTime(ctx context.Context, q *pastQuery, summed past.Period, use
 		if err := h.catchUp(ctx); err != nil {
 			return err
 		}
-		before := h.checkShards(q.Shards)
-		view, err := h.Machine.ByTime(q.wants, summed, h.n.Pace(ctx))
+		before, pace := h.checkShards(q.Shards), h.n.Pace(ctx)
+		view, err := h.Machine.ByTime(q.wants, summed, pace)
 		if err := cmp.Or(before, err, h.checkShards(q.Shards)); err != nil {
 			return err
 		}
@@ -88,7 +88,7 @@ func (h *held) byTime(ctx context.Context, q *pastQuery, summed past.Period, use
 			return err
 		}
 		if err := use(view); !errors.Is(err, bytime.ErrOvertaken) {
-			return err
+			return cmp.Or(err, pace())
 		}
 	}
 }
@@ -175,9 +175,10 @@ func (n *Node) Report(ctx context.Context, filter api.Filter, p past.Period, top
 			whole.Holes.Include(part.Holes)
 		}
 		if err != nil || whole.Period == p {
+			pace := n.Pace(ctx)
 			whole.Merge()
 			whole.Rank(top)
-			return whole, err
+			return whole, cmp.Or(err, pace())
 		}
 		p = whole.Period
 	}

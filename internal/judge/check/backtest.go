@@ -40,6 +40,7 @@ func (b *Backtest) Plan(ctx context.Context) (past.Plan, error) {
 	reach := 4 * b.Rules.Epsilon
 	wider := past.Between(b.Period.From-int64(reach+readBefore), b.Period.To+int64(reach+readAfter))
 	plan, err := b.Source.Plan(ctx, past.Selection{Period: wider, Bracketed: true})
+	plan.Joins = true
 	plan.Holes = past.Holes{Expired: plan.Holes.Expired.Clip(b.Period), Undecided: plan.Holes.Undecided.Clip(b.Period)}
 	return plan, err
 }

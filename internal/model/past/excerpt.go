@@ -38,6 +38,8 @@ type Mark struct {
 type Plan struct {
 	Excerpts []Excerpt
 	Holes    Holes
+	// Joins makes Read ask for the Memo of each excerpt's first chunk.
+	Joins bool
 }
 
 // Include adds another plan.
@@ -139,7 +141,7 @@ func (p *Plan) Read(ctx context.Context, from Source) iter.Seq2[[]Piece, error] 
 		var idle cursors
 		for i := range p.Excerpts {
 			if x := &p.Excerpts[i]; x.First < x.End {
-				heap.Push(&idle, &cursor{of: x, pos: x.First, time: x.Time, size: event.KeyEvents})
+				heap.Push(&idle, &cursor{of: x, pos: x.First, time: x.Time, size: event.KeyEvents, joins: p.Joins})
 			}
 		}
 		var underWay []*fetch
@@ -168,6 +170,7 @@ type cursor struct {
 	of        *Excerpt
 	pos, size uint64
 	time      int64
+	joins     bool
 }
 
 // cursors is a heap, with the earliest on top.
@@ -199,7 +202,7 @@ func (h *cursors) fetch(ctx context.Context, from Source, each uint64) *fetch {
 	var asks []Ask
 	for events := uint64(0); len(*h) > 0 && events < batchEvents && len(asks) < MostAsks && (*h)[0].time-f.time <= abreast; {
 		c := heap.Pop(h).(*cursor)
-		ask := Ask{Process: c.of.Process, Pos: c.pos, Events: min(each, c.of.End-c.pos), Joins: c.pos == c.of.First}
+		ask := Ask{Process: c.of.Process, Pos: c.pos, Events: min(each, c.of.End-c.pos), Joins: c.joins && c.pos == c.of.First}
 		f.cursors, asks, events = append(f.cursors, c), append(asks, ask), events+max(ask.Events, c.size)
 	}
 	go func() {

@@ -31,8 +31,10 @@ type recalled struct {
 
 // recall is inspect for a look that may need old events. Only its last call counts, so it must change
 // nothing but its results, and set those afresh. It must not share its work among goroutines.
-func (m *Machine) recall(look func(*detect.Detector)) {
-	r := &recollection{}
+func (m *Machine) recall(look func(*detect.Detector)) { m.recallWith(&recollection{}, look) }
+
+// recallWith is recall for a reader that has read some chunks already.
+func (m *Machine) recallWith(r *recollection, look func(*detect.Detector)) {
 	for range mostLooks - 1 {
 		m.inspect(func(d *detect.Detector) {
 			m.recalling = r
@@ -52,10 +54,14 @@ func (m *Machine) recall(look func(*detect.Detector)) {
 
 // recallEach is inspectEach for such looks. Entries may be applied in between.
 func recallEach[Item, Seen any](m *Machine, items []Item, look func(*detect.Detector, Item) Seen) []Seen {
+	return recallEachWith(m, &recollection{}, items, look)
+}
+
+func recallEachWith[Item, Seen any](m *Machine, r *recollection, items []Item, look func(*detect.Detector, Item) Seen) []Seen {
 	seen, done := make([]Seen, len(items)), make([]bool, len(items))
-	for from := 0; from < len(items); {
+	for from := 0; from < len(items); r = new(recollection) {
 		end := len(items)
-		m.recall(func(d *detect.Detector) {
+		m.recallWith(r, func(d *detect.Detector) {
 			for i := from; i < end; i++ {
 				if before := m.recalling.lacks(); before >= recalledAtOnce {
 					end = i

@@ -85,6 +85,9 @@ func (r *reporter) addPart(p past.Period) error {
 }
 
 func (r *reporter) addSlots(tier int, p past.Period) error {
+	if p.Empty() {
+		return nil
+	}
 	for _, each := range r.index.predicates {
 		if sums := r.sumsOf(name{each.key, r.index.shard}); sums != nil {
 			each.rows[tier].sum(p, sums)

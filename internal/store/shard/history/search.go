@@ -8,31 +8,32 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 )
 
-// Search finds a process's chunks by time. It reads their memos and no frames, and shares nothing with the index.
-type Search struct {
-	spool        *spool.Spool
-	closed       spool.Index
-	first, start uint64
-	// memo is that of the open chunk.
-	memo []byte
+// Snapshot is one process's part of the index, as it was. It shares nothing with the index, and so needs no lock.
+type Snapshot struct{ index Index }
+
+// Snapshot copies that of a process that has events.
+func (x *Index) Snapshot(id uint32) *Snapshot {
+	p := x.processes[id]
+	p.open, p.closed, p.births = slices.Clone(p.open), spool.ReadIndex(new(varint.NewReader(p.closed.Append(nil)))), nil
+	return &Snapshot{Index{source: x.source, processes: []process{p}}}
 }
 
-// Search prepares one for a process that has events.
-func (x *Index) Search(id uint32) Search {
-	p := &x.processes[id]
-	edge, open := varint.NewReader(p.closed.Append(nil)), varint.NewReader(p.open)
-	return Search{x.source.Spool, spool.ReadIndex(&edge), p.first, p.start, slices.Clone(open.Bytes())}
-}
+// Extent is Index.Extent.
+func (s *Snapshot) Extent() (first, end uint64) { return s.index.Extent(0) }
+
+// Locate is Index.Locate. The read fails if the chunk has since expired or moved.
+func (s *Snapshot) Locate(pos uint64) Lookup { return s.index.Locate(0, pos) }
 
 // Near returns a position in the last chunk that is dated no later than a time, or else in the oldest.
 // It is only a guess: a read that fails ends the search, and is met again by whoever reads the chunk.
-func (s *Search) Near(time int64, date func(memo []byte) (int64, bool)) uint64 {
-	highTime, dated := date(s.memo)
+func (s *Snapshot) Near(time int64, date func(memo []byte) (int64, bool)) uint64 {
+	p := &s.index.processes[0]
+	highTime, dated := date(new(varint.NewReader(p.open)).Bytes())
 	if !dated || highTime <= time {
-		return s.start
+		return p.start
 	}
 	// The chunk at low reaches at least to reached. That at high is too late.
-	low, reached, high := s.first, s.first, s.start
+	low, reached, high := p.first, p.first, p.start
 	lowTime, lowDated := int64(0), false
 	for probes := 0; reached+1 < high; probes++ {
 		probe := reached + (high-reached)/2
@@ -44,7 +45,7 @@ func (s *Search) Near(time int64, date func(memo []byte) (int64, bool)) uint64 {
 			probe = low + uint64(float64(high-low)*float64(time-lowTime)/float64(highTime-lowTime))
 		}
 		probe = min(max(probe, reached+event.KeyEvents+event.KeyEvents/4), high-1)
-		pos, record, err := s.closed.Locate(s.spool, probe).Read()
+		pos, record, err := p.closed.Locate(s.index.source.Spool, probe).Read()
 		if err != nil {
 			break
 		}
