@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
 )
 
 // Questions about the past can keep any number of cores busy, and Go has no priorities. So they work in short spells,
@@ -18,7 +19,7 @@ const (
 	loadFading = 0.9
 	loadEvery  = 250 * time.Millisecond
 	// Questions always get leastShare of the cores.
-	leastShare, briefShare = 0.03, 0.3
+	leastShare, briefShare = 0.03, 0.5
 	// Up to credit of work that they have left undone may be made up for at briefShare, so that a single question is quick.
 	credit = 200 * time.Millisecond
 	// A spell that took over longestSpell has waited for a disk or a reader.
@@ -60,7 +61,7 @@ func (n *Node) watchLoad(ctx context.Context) {
 		needed := (float64(events) - float64(before)) / time.Since(looked).Seconds() / liveEvents
 		n.pacer.mu.Lock()
 		// A node that stalls saves few events, and has all the less to spare.
-		n.pacer.live = min(max(needed, n.pacer.live*loadFading), 2*float64(runtime.GOMAXPROCS(0)))
+		n.pacer.live = min(max(needed, n.pacer.live*loadFading), 2*float64(workerpool.Cores()))
 		n.pacer.mu.Unlock()
 		before = events
 	}
@@ -77,7 +78,7 @@ func (n *Node) savedEvents() (events uint64) {
 
 // Pace implements api.History.
 func (n *Node) Pace(ctx context.Context) func() error {
-	began, cores := time.Now(), float64(runtime.GOMAXPROCS(0))
+	began, cores := time.Now(), float64(workerpool.Cores())
 	return func() error {
 		now := time.Now()
 		if rest := n.pacer.rest(now, now.Sub(began), cores); rest > 0 {

@@ -13,7 +13,7 @@ func TestQuestionsAboutThePastGetTheCoresThatAreSpare(t *testing.T) {
 	}{
 		{0, 2000 * ms, 2000 * ms, 2000 * ms},
 		{1.5, 2000 * ms, 3500 * ms, 4000 * ms},
-		{2.4, 80 * ms, 100 * ms, 200 * ms},
+		{2.4, 80 * ms, 80 * ms, 200 * ms},
 		{2.4, 2000 * ms, 25_000 * ms, 35_000 * ms},
 	} {
 		p, began := pacer{live: c.live}, time.Unix(1e9, 0)
