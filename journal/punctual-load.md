@@ -49,3 +49,6 @@ On another machine of 32 cores, with 24 for the load, in three alternating runs:
 
 The host was short of CPU in the first run of each. The one node, of eight cores, held neither load, so the SDK's buffers and the referee's truth grew throughout, which slows the generator.
 **It makes 10M a second, but too late to time a peak there, and it does not make 15M.**
+
+Reading mail was a seventh of the workers' time there, and at that size nearly half the towers have a neighbour on another core. So a trial had each sender set a bit at the towers that its message will reach.
+On five workers, a change went from 2.50 to 2.34 times the cost of its `Set` in `peak`, and from 2.56 to 2.68 in `tidewell`. That is within the noise, so it is kept only as an experiment. It was not tried on 24 cores.

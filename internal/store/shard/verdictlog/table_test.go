@@ -13,7 +13,7 @@ func TestPredicatesWhoseIDsEndAlikeKeepTheirOwnSlots(t *testing.T) {
 		list, spaced := generate(20_000), map[*verdict.Predicate]bool{}
 		for _, v := range list {
 			if !spaced[v.Predicate] {
-				spaced[v.Predicate], v.Predicate.ID = true, v.ID*spacing
+				spaced[v.Predicate], v.ID = true, v.ID*spacing
 			}
 		}
 		var l Log
