@@ -54,7 +54,8 @@ func (h *held) offerLead(ctx context.Context) {
 }
 
 func (h *held) fit(ctx context.Context, _ none) (fitness, error) {
-	return fitness{h.Ready() && h.keepsPace(), h.unreached(ctx)}, nil
+	// One that has just woken from a pause has yet to find that it is outpaced.
+	return fitness{h.Ready() && h.keepsPace() && !h.Replica.Drowsy(), h.unreached(ctx)}, nil
 }
 
 // unreached asks only the shards to some of whose nodes the link is in doubt.
