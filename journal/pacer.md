@@ -13,6 +13,9 @@ With a fixed flush of 12 ms, `tidewell` had a median of 19 to 22 ms. Left to its
 | At 10 ms the cores were 80% full. | It saw only the detector. | It also takes the program's CPU time. |
 | Half a second of slowness, with a queue of 8 ms, moved it from 20 to 30 ms for 4 s. | Being busy was enough. | The queue must also be longer than the interval, or the strain last 2 s. |
 
+With no ramp, `tidewell` now reached 15 ms about 2 s after the load began, and stayed there. The old pacer was still at 40 ms after 3 s. Each is one run, and the changes were not timed one by one.
+**`--network` with no ramp is not solved.** Its first backlog took 3 to 6 s to judge even at 40 ms, on a busy host.
+
 ## What failed
 
 - **Steps of 6, 8, 12 and 25 ms.** On the test's noisy machine it hunted among three of them. Near the best interval p99 is flat anyway: 10 and 15 ms gave [the same](taking-turns.md#how-it-was-measured).

@@ -24,3 +24,18 @@ which is meant not to count. But the node had met the same trouble and asked for
 A stretch is now compared with the interval at which it arose. We did not show that this caused that one run.
 
 Ignoring all waits under 10 ms looked like another cure. The model of a crowded network then lost 14 to 16% of its packets, so that was dropped.
+
+## What `failover` gave
+
+The worst verdict around each fault, in ms, on a shared machine. Each row is one run of 24 to 36 s. The last release had 135 and 255.
+
+| Build | Killed | Frozen |
+|---|---|---|
+| This patience alone | 142, 108, 110 | 541, 214, 167 |
+| With the stretch mended, [turns](taking-turns.md) and the [pacer](pacer.md) | 122, 115, 76 | 283, 138, 139 |
+| The same on a starved host, overloaded at 40 ms before the first fault | 5,890 to 9,642 | 4,133 to 8,397 |
+
+In all three freezes of the second row, entries were applied again after 59 to 79 ms, and verdicts were current by 150. What made the first take 283 was not found. A subscriber's own 120 ms is now the floor.
+After a kill, clients' frames are back in 25 to 75 ms. The aim of 100 needs a shorter flush than that run's 15 ms.
+
+The trace also showed the lead going twice to a replica that had just woken 2 s behind, and leaving it half a second later. Such a replica now declines. That has no test, as only a real pause causes it.

@@ -64,3 +64,13 @@ So with a connection for each tower, the floor at 5 ms is about 0.3 core for soc
 | Writing to a peer on the sender's goroutine, with a reader that blocks in the kernel, so that the runtime's monitor thread (5% of a lightly loaded node) backs off | 1.57 against 1.54 cores; a typical p99 of 38 against 27 ms | No |
 | Verdicts wait for the next entry of frames, and share its sync | 1.25 against 1.33 cores, and a median 1.2 ms worse, in one run each | No |
 | The detector on one of the two cores | 0.06 to 0.2 core less, but it falls behind sooner | No |
+
+| Tried on the bursts, switched within a run | Typical p99, ms | Kept |
+|---|---|---|
+| Two spare threads at a 20 ms flush, `--network` with 400 towers | 55 against 56. At full load, cues were 4 to 6 ms late at p99, not 10 to 12. | Yes |
+| The same at 30 ms, `peak` at 3.6M/s | 45 to 53 against 42 to 45 in the best three spells | No |
+| Ending a burst after 3 ms, `--network` | 54 against 55, for 0.07 core more | No |
+| Reading the sockets every 400 µs, not 100 | 56 against 55 | No |
+| Replies every 40 ms, not 30 | 33 against 28, at the same CPU | No |
+
+The detector is now half of a node's CPU over loopback, and two thirds on an overloaded `--network`. Sockets, replies, log and links are about a quarter over loopback.
