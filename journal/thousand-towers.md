@@ -124,7 +124,7 @@ With `--towers 400 --rate 1215 --channels 4096 --spread 14ms --network --per-con
 So this load is **still not held** on small nodes. What is left:
 
 - A pair in a skew window steps through every event. To skip them exactly, one must know which dispute is open afterwards, and that turns on the clocks at both ends of each message.
-  Within one frame's clocks it would save only about half of the steps, so it was not built.
+  Within one frame's clocks it seemed to save only about half of the steps, and was [built later](calm-path.md#skewed-fleets).
 - The slowest tower of a neighbourhood has only early stamps, all with their times. It is then not taken for an SDK, and its chains are followed while saving, on one core.
   Telling it apart halved that work. That was dropped, because it would also exempt other measured clients from a search.
 

@@ -3,7 +3,8 @@
 // Most events need no step of their own. A pair opens a Slab of both sides' plain events,
 // joins them by the hash of their states and by time, and steps only through the openings that
 // may match, which are its stops. The filter changes no verdict: it leaves out only
-// what the exact tests would find nothing in. Work is returned in the units of package budget.
+// what the exact tests would find nothing in. For busy processes a Screen finds the stops instead,
+// once for all of a process's pairs, which sleep meanwhile. Work is returned in the units of package budget.
 package slab
 
 import (
