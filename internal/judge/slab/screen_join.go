@@ -174,8 +174,8 @@ func (s *Slab) siftLanes(l *lane, t *tie, isFiled, stormy bool) bool {
 	if l.expired() || t.other.expired() {
 		return false
 	}
-	filed.borrow(l, int(t.side))
-	probes.borrow(t.other, int(1-t.side))
+	filed.borrow(l, int(t.side), m.from+m.span)
+	probes.borrow(t.other, int(1-t.side), m.from+m.span)
 	// Its earlier openings were screened with all that they can meet.
 	filed.next = l.fresh
 	filed.known, probes.known = &t.hears, &t.heard
@@ -205,9 +205,13 @@ func (s *stretch) prefetchStamps(i, j int) {
 	s.newest.PrefetchStamps(max(min(i, j)-s.first, 0), max(i, j, s.first)-s.first)
 }
 
-// borrow makes the stretch stand for a lane, as far as sifting needs.
-func (s *stretch) borrow(l *lane, side int) {
-	e := l.track.At(l.end() - 1)
+// borrow makes the stretch stand for a lane, as far as is needed to sift the events before a key. Beside a late process, those are in an older chunk.
+func (s *stretch) borrow(l *lane, side int, before track.Key) {
+	last := l.size() - 1
+	if !track.KeyAt(l.chunkFrom).Before(before) {
+		last = lastBefore(l.keys[:l.size()], before)
+	}
+	e := l.track.At(l.base + uint64(last))
 	s.track, s.keys, s.newest, s.outline = l.track, l.keys[:l.size()], e.Chunk, &e.Chunk.Outline
-	s.base, s.side, s.first, s.next, s.end, s.opened = l.base, side, l.size()-1-e.Index, 0, l.size(), false
+	s.base, s.side, s.first, s.next, s.end, s.opened = l.base, side, last-e.Index, 0, l.size(), false
 }

@@ -30,7 +30,7 @@ type stretch struct {
 }
 
 func (s *stretch) at(i int) track.At {
-	if i >= s.first {
+	if uint(i-s.first) < uint(len(s.newest.Points)) {
 		return track.At{Chunk: s.newest, Index: i - s.first}
 	}
 	return s.track.At(s.base + uint64(i))
