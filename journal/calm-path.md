@@ -5,7 +5,7 @@
 A low delay needs flushes of 2 to 5 ms, with 4 to 10 events in a frame. Each frame woke about five pairs, and each pair's turn took about 3,000 instructions,
 whether it found anything or not. So an event cost the judge twice as much with flushes of 3 ms as with 10 ms, and the nodes asked for long flushes.
 
-The aim was a judge three times as fast as the third release's, and 2.5 times on backlogs, hubs and wide skew. **That was missed, and only hubs came near it.**
+The aim was a judge three times as fast as the third release's, and 2.5 times on backlogs, hubs and wide skew. **That was missed, and only skew came near it in time, and hubs in instructions.**
 
 ## How it was measured
 
@@ -45,7 +45,18 @@ Later changes, by time:
 
 The whole judge, with the new frames and the cheaper adding of them, which have their own entries. Times are ns an interval, in three alternating runs on a busy machine.
 
-TABLE
+| | Instructions: third release, now | Time: third release | Now |
+|---|---|---|---|
+| `tidewell` | 2,003, 1,507 | 322, 312, 383 | 204, 267, 359 |
+| `network` | 3,015, 2,504 | 626, 674, 699 | 551, 536, 434 |
+| `prompt` | 4,283, 2,556 | 1,062, 741, 742 | 819, 586, 809 |
+| `brisk` | 5,280, 3,535 | 1,238, 1,633, 1,471 | 1,270, 1,110, 850 |
+| `peak` | 885, 591 | 191, 172, 213 | 144, 144, 190 |
+| `hubs` | 5,090, 2,096 | 989, 944, 965 | 699, 565, 460 |
+| `skewed` | 23,704, 11,985 | 6,365, 7,895, 5,494 | 3,207, 2,565, 2,316 |
+| `late` | 2,601, 2,483 | 951, 923, 875 | 828, 944, 890 |
+
+`late` was at first slower than before, with 692, 955 and 824 against 689, 586 and 619. The screen had sifted in a neighbour's newest chunk, and not in the one of that time.
 
 ## The design
 
@@ -72,7 +83,7 @@ The price is that drift into skew is found up to 250 ms later. The span is dated
 
 `TestSleepChangesNoVerdictDelaysNoViolationAndReplicasSleepAlike` plays random fields with steps, drift, pauses, restarts, lost frames and bounds, tied labels, hubs, late towers, a change of rules and a split.
 Asleep or awake, the verdicts are the same but for where spans are cut, and each violation comes after the same entry. A replica on four cores that is restored at random gives the same bytes.
-It does not compare which clear spans count as measured, and its fields are too small to fold.
+It does not compare which clear spans count as measured, and its fields are too small to fold. Few of the oracle's processes are busy, so it was also run once with a lane for any that has two events, and passed.
 
 ## Skewed fleets
 
