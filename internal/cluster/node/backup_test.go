@@ -315,12 +315,13 @@ func TestDamageOnOneReplicaIsNotBackedUp(t *testing.T) {
 	}
 }
 
-// churn sends each tower's next events, no faster than history expires, and returns the seq after them.
-func (m *member) churn(from int) (next int) {
+// turnOver sends the towers' events from a seq on, until the log has dropped each segment that it has now. It returns the next seq.
+func (m *member) turnOver(next int) int {
 	const each = 2000
-	m.send(lines("t0", from, from+each-1) + lines("t1", from, from+each-1) + lines("t2", from, from+each-1))
-	await.Until(m.t, "expiry", func() bool { return m.metric("skewmon_shard_history_bytes") <= float64(m.config.Disk) })
-	return from + each
+	for old := m.segments(); slices.ContainsFunc(m.segments(), func(name string) bool { return slices.Contains(old, name) }); next += each {
+		m.send(lines("t0", next, next+each-1) + lines("t1", next, next+each-1) + lines("t2", next, next+each-1))
+	}
+	return next
 }
 
 func (m *member) segments() []string {
@@ -330,17 +331,11 @@ func (m *member) segments() []string {
 func TestABackupOutlastsTheExpiryOfAllThatItCopies(t *testing.T) {
 	t.Parallel()
 	members := plan(t, 1, 1, ring(3))
-	m, next := members[0], 1
+	m := members[0]
 	m.config.Disk = 1 << 20
-	startAll(members)
-	turnOver := func() {
-		for old := m.segments(); slices.ContainsFunc(m.segments(), func(name string) bool { return slices.Contains(old, name) }); {
-			next = m.churn(next)
-		}
-	}
-	turnOver()
+	next := startAll(members)[0].turnOver(1)
 	newest := next - 1
-	dir := takeBackup(t, m.Client, backup.Options{Began: func(int64) { turnOver() }})
+	dir := takeBackup(t, m.Client, backup.Options{Began: func(int64) { next = m.turnOver(next) }})
 	again := startAll(restored(t, dir, 1))[0]
 	got := strings.Join(again.ask("/v1/events", past.Period{From: second(newest - 1), To: second(2 * next)}, "process", "t0").lines, "")
 	if !strings.Contains(got, fmt.Sprintf(`"seq":%d,`, newest)) || again.metric("skewmon_shard_events_total") != float64(3*newest) {
@@ -348,21 +343,32 @@ func TestABackupOutlastsTheExpiryOfAllThatItCopies(t *testing.T) {
 	}
 }
 
-func TestABackupGivesWayBeforeItFillsADisk(t *testing.T) {
+// crowdedDisk reports the free space that it is given. vfs.Mem takes a file that is deleted for freed, even if it is open.
+type crowdedDisk struct {
+	vfs.FS
+	free atomic.Int64
+}
+
+func (d *crowdedDisk) Space(string) (free, total int64, _ error) { return d.free.Load(), 1 << 30, nil }
+
+func TestABackupGivesWayOnceItHoldsHalfOfADisksRoom(t *testing.T) {
 	t.Parallel()
 	members := plan(t, 1, 1, ring(3))
-	m := members[0]
-	m.config.Disk = 1 << 20
-	m.disk().SetCapacity(6 << 20)
+	m, disk := members[0], &crowdedDisk{FS: members[0].config.FS}
+	m.config.Disk, m.config.FS = 1<<20, disk
+	disk.free.Store(1 << 30)
 	plan := startAll(members)[0].planBackup()
-	for next := 1; !strings.Contains(m.log.String(), "a backup loses this node's files"); {
-		next = m.churn(next)
-		if next > 1e6 || m.disk().Used() > 5<<20 {
-			t.Fatalf("%d bytes are used after %d events", m.disk().Used(), next)
-		}
-	}
+	m.config.FS = disk.FS
 	piece := backup.Piece{Backup: plan.ID, Node: m.config.Address, File: plan.Shards[0].Sources[0].Parts[0].Name, Size: 1}
-	if got := refusal(t, m.Fill(t.Context(), piece.Node, piece.Path(), make([]byte, 1))); got.Code != api.CodeExpired {
+	read := func() error { return m.Fill(t.Context(), piece.Node, piece.Path(), make([]byte, 1)) }
+	m.turnOver(1)
+	if err := read(); err != nil {
+		t.Fatalf("with room to spare, a read gives %v", err)
+	}
+	const smallestSegment = 64 << 10
+	disk.free.Store(smallestSegment - 1)
+	m.awaitLog("a backup loses this node's files")
+	if got := refusal(t, read()); got.Code != api.CodeExpired {
 		t.Errorf("a read gives %v", got)
 	}
 }
