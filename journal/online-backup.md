@@ -31,6 +31,7 @@ The command then asks for 1 MiB at a time, from the holder if it can reach it, a
 - **All three replicas lend,** so a lost node costs only its shard's copy so far. One stream from one node would need no lease, but any failure would begin the whole backup again.
 - **The command checks by the checksums of the first write,** not by ones taken as it reads. So it also finds damage on the node's disk, and turns to another replica.
 - **A backup could have emptied the history.** Held files lower the free space, a shard answers that by expiring more, and that frees nothing. So held bytes count as free, and a node drops its loans once they are half of its room.
+  The first test of that proved nothing: the disk in memory frees a deleted file at once, even if it is open.
 
 ## Restoring
 
@@ -75,4 +76,35 @@ A restore from `skewmon backup` needs none of the following. Nothing was deleted
 
 ## Figures
 
-`benchmarks/backup` times both commands, and runs the benchmark beside backups.
+These are from 12 cores of a machine whose other cores and disk were busy. The backups went over loopback to the nodes' own disk, and were read from its cache.
+
+| `benchmarks/backup after` | Size | `backup` | `restore` as one node | Its start |
+|---|---|---|---|---|
+| 3 nodes, 1 shard, 12 towers for 3 s | 1.4 MiB | 0.05 s | 0.02 s | 0.6 s |
+| 6 nodes, 4 shards, 400 towers for 55 s, `--rate 0` | 1.0 GiB | 1.1 s | 0.7 s | 1.1 s |
+
+So `--rate` sets the time: by default 32 s for each GiB that one node gives. A node spends about 1.4 ms of CPU on a MiB, mostly in writing to the socket. A buffer of 256 KiB in place of 32 gained nothing.
+
+The aim was a live p99 within 20%, at 600 towers. Separate runs of 7 s (`benchmarks/backup beside`) varied too much to show that. No verdict was missed, wrong or uncertain in any.
+
+| p99 ms, alternating | No backup | With backups |
+|---|---|---|
+| Loopback, 64 MiB/s | 43, 58, 42 | 115 (the load itself was 35 ms late), 58 |
+| The same, into memory | 43, 40 | 52, 38, 56 |
+| Loopback, 32 MiB/s | 29, 43 | 42, 43, 55 |
+| `--network`, 64 MiB/s | 61, 66, 77 | 89, 80 |
+| `--network`, 32 MiB/s | 90, 123 | 74, 65, 69 |
+
+So one run took turns of 2.5 s, nine for each rate, by stopping and continuing the commands. A follower on each node timed three towers' violations, about 38,000 for each rate.
+
+| ms | No backup | 32 MiB/s | 64 MiB/s |
+|---|---|---|---|
+| Loopback: p50 | 21.0 | 21.3 | 20.8 |
+| Loopback: the median turn's p99 | 43 | 44 | 52 |
+| Loopback: p99 of all turns | 47 | 55 | 52 |
+| `--network`: p50 | 42.9 | 44.1 | 44.4 |
+| `--network`: the median turn's p99 | 65 | 72 | 85 |
+| `--network`: p99 of all turns | 125 | 105 | 337 |
+
+The last row is probably the followers' own lag, since they shared a core with the command, and the benchmark's worst delay in that run was 137 ms.
+My first default, 64 MiB/s, costs 19 to 31% in the median turn. 32 MiB/s costs 2 to 10%, and is the default. Not measured: a cold cache, TLS, and a real network.

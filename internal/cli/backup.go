@@ -19,7 +19,7 @@ func init() {
 type backupCommand struct {
 	clusterFlags
 	Dir  string `arg:"" help:"A new or empty folder."`
-	Rate string `default:"64MiB" help:"The most to read from each node in a second; 0 for no limit, which delays verdicts."`
+	Rate string `default:"32MiB" help:"The most to read from each node in a second; 0 for no limit, which delays verdicts."`
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
