@@ -36,7 +36,8 @@ It counts as its cited violation, its span goes to the most, and `folded_ns` sho
 A range's ends are exact while the verdicts are kept. Reading them took 230 ms for 5 s, so two ends of a minute would have taken 5 s.
 A second tier of 2 s slots lies beside the verdicts, and leaves at most 2 s at each end. Beyond 16,384 troubled predicates it is not kept, since each then has few verdicts.
 
-Counting took 288 ns a verdict, and 173 ns once a small cache by ID spared the making of its name (`BenchmarkFollow`, before the second tier). That is 1 to 2% of a core at the model load, after the verdicts have gone out.
+Counting took 288 ns a verdict, and 173 ns once a small cache by ID spared the making of its name (`BenchmarkFollow`, before the second tier). I took that for 1 to 2% of a core, but in a node at full load it was 4 to 6% of all its time, mostly in decoding intervals and in cache misses.
+Leaving the intervals undecoded, and keeping the newest slot beside the open stretch, together gave 123 ns for 186, and 2.3 to 3.4% of a node. It runs after the verdicts have gone out. Its effect on p99 was not measured by itself.
 
 ## Splits, restores and upgrades
 

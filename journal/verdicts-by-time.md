@@ -29,7 +29,7 @@ After a split only the child learns when a violation ends, though readers get th
 ## Events and states
 
 `Machine.Place` bisects by decoded chunks: some 20 probes of 35 reads each, for each of 600 processes. A chunk's memo already has the time of the event before it, so the search now
-reads memos only, by interpolation, on a copy of the process's index and with no lock. Only the one chunk that it finds is decoded by the detector, eight processes between two entries.
+reads memos only, by interpolation, on a copy of the process's index and with no lock. Only the one chunk that it finds is decoded by the detector, 64 processes between two entries.
 The detector must do that, since later messages can mark an old event as bad. What a reader decodes does not count towards the cache's guess that predicates are behind.
 
 An early message shows that one of two unmeasured clocks is wrong, and neither track says so by itself. `state` therefore also reads the `skew` verdicts of its instant.
