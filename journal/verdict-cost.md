@@ -28,6 +28,18 @@ Followers rose from 6 to 7%, as the judge now ran three times a flush and woke t
 **The target is missed.** On loopback, the serving node still spends about 5 µs on an alarm, without its walks. About 3 of that is its 14 followers, and it is mostly by the
 wake-up, not by the verdict: about 15 µs for a write, and as much again around it. A longer rest for narrow readers would save that, but only by delaying them.
 
+## Where the delay is
+
+One traced run of `tidewell --network`, at a flush interval of about 50 ms, with the subscriber at the leader. Times are in ms from when the second replica logged a verdict, without its last simulated trip.
+
+| | Total | Seconded | Proposed | First released | Released at the leader | Written | Read |
+|---|---|---|---|---|---|---|---|
+| Mean | 9.7 | 2.1 | 0.3 | 3.9 | 1.6 | 1.5 | 0.4 |
+| Near p99 | 33 | 12.5 | 0.6 | 17.5 | 1.4 | 1.2 | 0.2 |
+
+So encoding and sending are a fifth of this stage, and none of its tail. In the tail the leader's own judge was 23 ms late.
+Two traced runs before it fell 10 s behind and missed verdicts, while both nodes and load got less CPU than usual. I suspect the host, but did not show it.
+
 ## Not kept
 
 | Option | Outcome |
