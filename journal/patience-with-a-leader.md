@@ -33,9 +33,11 @@ The worst verdict around each fault, in ms, on a shared machine. Each row is one
 |---|---|---|
 | This patience alone | 142, 108, 110 | 541, 214, 167 |
 | With the stretch mended, [turns](taking-turns.md) and the [pacer](pacer.md) | 122, 115, 76 | 283, 138, 139 |
+| The same on a busier host, mostly at a flush of 20 to 40 ms | 106, 130, 205 | 542, 211, 247 |
 | The same on a starved host, overloaded at 40 ms before the first fault | 5,890 to 9,642 | 4,133 to 8,397 |
 
-In all three freezes of the second row, entries were applied again after 59 to 79 ms, and verdicts were current by 150. What made the first take 283 was not found. A subscriber's own 120 ms is now the floor.
+In all three freezes of the second row, entries were applied again after 59 to 79 ms, and verdicts were current by 150. **The first freeze is the worst in every run, and the cause was not found.** The main subscriber left after its usual 120 ms. A subscriber's own 120 ms is now the floor.
 After a kill, clients' frames are back in 25 to 75 ms. The aim of 100 needs a shorter flush than that run's 15 ms.
 
 The trace also showed the lead going twice to a replica that had just woken 2 s behind, and leaving it half a second later. Such a replica now declines. That has no test, as only a real pause causes it.
+The third row still had four changes of leader beside its six faults. They look like handovers by outpaced leaders, but that was not confirmed.
