@@ -20,7 +20,8 @@ func TestANameThatMeansNothingIsRefused(t *testing.T) {
 			m.send(lines("cell-1", 1, 2) + lines("relay", 1, 2))
 			for path, want := range map[string]api.Code{
 				"events?process=cel-33":                  api.CodeNotFound,
-				"events?process=cell-*":                  api.CodeNotFound,
+				"events?process=cel-*":                   api.CodeNotFound,
+				"events?process=cell-*":                  "",
 				"verdicts?process=cell-1&process=cel-33": api.CodeNotFound,
 				"verdicts?process=cell-*":                api.CodeNotFound,
 				"verdicts?process=cell-*&follow=true":    api.CodeNotFound,
