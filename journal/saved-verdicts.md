@@ -49,7 +49,7 @@ So saving costs 2.2 ms in the mean, and 1.3 ms of p99 at this load. Overlapping 
 Releasing at the commit gains only 0.3 ms here. It is kept for a judge that is behind: the batch joins the log's end, so each verdict would wait out that lag twice.
 Making a batch and comparing it takes 8.5 ns a verdict (`BenchmarkExportAndCompare`). The patches are in [experiments/saved-verdicts](../experiments/saved-verdicts).
 
-**The limit of 3 ms is not shown at full load on the network, and is probably missed there.** One binary's p99 varied from 61 to 158 ms on this machine, so only `deliver` says anything:
+At full load on the network, one binary's p99 varied from 61 to 158 ms on this machine, so only `deliver` says anything:
 
 | `--network` | Digests alone | Saved |
 |---|---|---|
@@ -57,7 +57,16 @@ Making a batch and comparing it takes 8.5 ns a verdict (`BenchmarkExportAndCompa
 | 600 towers, with the simulated network itself 4 ms late at p99 | 2.0 | 7.8 |
 | 12 towers, all on four shared cores; p99 was 32 to 37 ms, and then 35 to 47 | 0.7 to 1.1 | 3.2 to 4.4 |
 
-A trace of the last showed where it goes: 0.37 ms for the second, 0.12 to propose, 3.0 for the commit to reach a follower or 3.5 the leader, and 0.08 to release.
+A quiet machine of 32 cores then compared the commit with its parent at 600 towers, in turns of 10 s. **The limit is missed.**
+
+| p99 ms | Digests alone | Saved |
+|---|---|---|
+| Loopback | 289 on a starved host, 38, 40 | 67, 40, 42 |
+| `--network --ramp` | 136, 104, 105 | 140, 134, 134 |
+
+That is more than the commit takes. Frames were then held for up to four flushes, so a longer flush interval would explain the rest, but the intervals were not recorded.
+
+A trace of the run with 12 towers showed where it goes: 0.37 ms for the second, 0.12 to propose, 3.0 for the commit to reach a follower or 3.5 the leader, and 0.08 to release.
 The least possible is a hop and a sync for a follower, about 1.05 ms there, and 1.7 ms for the leader. The log was taking 1,500 other entries a second, for 6,000 changes.
 So the cost is that of any commit, and falls only as that does.
 
