@@ -41,14 +41,14 @@ func (s *Screen) joinLane(l *lane, with *Slab, woken []int32) []int32 {
 	with.stops, with.unlikely = with.stops[:0], with.unlikely[:0]
 	for i := range l.ties {
 		t := &l.ties[i]
-		other, due := t.other, s.due[t.slot]
-		// The first side wins ties.
-		if other.screened-l.screened < int64(t.side) || due == awake {
+		other := t.other
+		// The first side wins ties. Only that lane may read the pair's due time, as another worker may be writing it.
+		if other.screened-l.screened < int64(t.side) || s.due[t.slot] == awake {
 			continue
 		}
 		horizon := min(l.newest, other.newest)
 		// A pair leaves a chunk while that is still in memory.
-		wakes := horizon >= due || l.begins(l.screened, horizon) || other.begins(l.screened, horizon)
+		wakes := horizon >= s.due[t.slot] || l.begins(l.screened, horizon) || other.begins(l.screened, horizon)
 		if vouched := s.joinTie(l, t, horizon, with); wakes || !vouched || with.HasStops() {
 			s.leaveStops(t.slot, with, vouched)
 			woken = append(woken, t.slot)

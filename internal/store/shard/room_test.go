@@ -198,7 +198,7 @@ func TestABacklogThatIsPassedOverIsAGapAndNoSkew(t *testing.T) {
 				s.retry(test.others, 500/len(test.others))
 				m.checkpoint()
 				m.restart()
-				for _, process := range append(test.others, "a") {
+				for _, process := range append(slices.Clip(test.others), "a") {
 					for end := s.seqs["a"] + 2000; s.seqs[process] < end; {
 						s.save(s.frame(process, 1))
 					}
