@@ -36,7 +36,7 @@ func (w *writer) labelSteady(e At, f *event.Frame, records []event.Record, live 
 // labelUsual makes points of the records, from index i on, for as long as they are usual and their labels
 // do not pass ceiling. It returns how many it made.
 func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Clock, ceiling int64) int {
-	if len(records) == 0 || records[0].Time < w.high || w.measured && c.track.store.longWay {
+	if len(records) == 0 || records[0].Time < w.high || c.track.store.longWay {
 		return 0
 	}
 	run := usualRun{
@@ -105,7 +105,7 @@ func (w *writer) asUsual(m *event.Measurement, r event.Range, epsilon int64) boo
 }
 
 // appendUsualClock is appendClock for a measurement that is asUsual, without the steps that then do nothing.
-// A change to either must keep TestShortPathsChangeNothingOfAMeasuredFrame true.
+// A change to either must keep TestShortPathsChangeNothing true.
 func (w *writer) appendUsualClock(c *Chunk, p *Point, m *event.Measurement, r event.Range, epsilon int64) *Clock {
 	c.clocks = append(c.clocks, Clock{})
 	clock := &c.clocks[len(c.clocks)-1]

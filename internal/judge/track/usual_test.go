@@ -76,7 +76,7 @@ func checkpointOf(s *Store) []byte {
 	return codec.Bytes()
 }
 
-func TestShortPathsChangeNothingOfAMeasuredFrame(t *testing.T) {
+func TestShortPathsChangeNothing(t *testing.T) {
 	t.Parallel()
 	const seeds, frames = 200, 400
 	steady := 0
