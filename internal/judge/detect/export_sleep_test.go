@@ -17,3 +17,17 @@ func (d *Detector) Sleepers() (asleep, all int) {
 	}
 	return asleep, all
 }
+
+// SleepersInFolds counts the pairs that sleep with a fold open, and all open folds.
+func (d *Detector) SleepersInFolds() (asleep, all int) {
+	for p := range d.live {
+		if p.fold == nil {
+			continue
+		}
+		all++
+		if d.screen.Asleep(p.slot) {
+			asleep++
+		}
+	}
+	return asleep, all
+}

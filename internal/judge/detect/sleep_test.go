@@ -2,6 +2,7 @@ package detect_test
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -33,7 +34,16 @@ type troubledField struct {
 	batches      [][]event.Frame
 	// The rules change, and the shard splits, at these batches.
 	changeAt, splitAt int
+	// vague has, for each tower, the true times of the events whose bounds cannot confirm epsilon. unsent has those since its last frame.
+	vague, unsent map[string][]int64
+	offsets       map[string][]trueOffset
+	// settings is added to the rules.
+	settings string
+	// lossy makes lost frames five times as frequent.
+	lossy bool
 }
+
+type trueOffset struct{ at, offset int64 }
 
 const troubledLength = 1400 * ms
 
@@ -55,7 +65,6 @@ func newTroubledField(seed uint64) *troubledField {
 	case 3:
 		f.scatter = pick(random, 0, 11*ms, 11*ms)
 	}
-	f.makeFrames()
 	return f
 }
 
@@ -63,6 +72,7 @@ func (f *troubledField) makeFrames() {
 	n := len(f.graph.Names)
 	towers, pending := make([]tower, n), make([]bool, n)
 	f.drift, f.pause, f.batches = make([]int64, n), make([]int64, n), make([][]event.Frame, troubledLength/ms+200)
+	f.vague, f.unsent, f.offsets = map[string][]int64{}, map[string][]int64{}, map[string][]trueOffset{}
 	for i := range towers {
 		towers[i].Stream = event.Stream{Process: f.graph.Names[i], Incarnation: 1}
 		towers[i].offset, towers[i].knows = f.random.Int64N(3*ms+f.scatter)/f.grain*f.grain, map[int]int{}
@@ -99,6 +109,8 @@ func (f *troubledField) addEvent(towers []tower, m moment) {
 	t.HasState = !m.flush
 	t.encoder.Add(&t.Event)
 	t.Step = 0
+	f.unsent[t.Process] = append(f.unsent[t.Process], t0+m.at)
+	f.offsets[t.Process] = append(f.offsets[t.Process], trueOffset{t0 + m.at, t.offset})
 	for _, to := range f.graph.Neighbours[m.tower] {
 		if !m.flush && f.random.Float64() < f.talk {
 			stamp := event.Stamp{Stream: t.Stream, Seq: t.Seq, Full: f.unbounded || t.offset-towers[to].offset > 4*ms, Time: t.Time, HLC: t.HLC}
@@ -109,9 +121,15 @@ func (f *troubledField) addEvent(towers []tower, m moment) {
 
 // cut sends a tower's frame, and may let something happen to it.
 func (f *troubledField) cut(t *tower, m moment) {
-	frame := t.encoder.Cut(nil)
+	frame, times := t.encoder.Cut(nil), f.unsent[t.Process]
+	delete(f.unsent, t.Process)
 	f.measure(f.random, m.tower, t.offset, &frame)
-	switch f.random.Int64N(troubledLength / f.flush * int64(len(f.pause))) {
+	// Bounds hold for the frame's first event too.
+	for i := range frame.Measured.N {
+		bound, gained := &frame.Measured.Bounds[i], f.drift[m.tower]*int64(len(times))
+		bound.Lo, bound.Hi = bound.Lo-max(gained, 0), bound.Hi-min(gained, 0)
+	}
+	switch f.trouble() {
 	case 0:
 		t.Step = pick(f.random, 7*ms, -7*ms, ms)
 		if t.offset > 4*ms || t.offset < -ms {
@@ -121,8 +139,8 @@ func (f *troubledField) cut(t *tower, m moment) {
 	case 1:
 		t.Incarnation, t.Seq = t.Incarnation+1, 0
 		t.encoder.Rekey()
-		// The frame is lost. How long a skewed fleet then suspects a chain through it depends on the order of work.
-		if frame.Seq > 1 && f.scatter == 0 {
+		// The frame is lost.
+		if frame.Seq > 1 {
 			return
 		}
 	case 2:
@@ -132,13 +150,25 @@ func (f *troubledField) cut(t *tower, m moment) {
 	case 4:
 		f.drift[m.tower] = int64(pick(f.random, 8e6, -8e6) / f.rate(m.tower))
 	}
+	if frame.Measured.N == 0 || frame.Measured.Bounds[0].Width() > 6*ms {
+		f.vague[t.Process] = append(f.vague[t.Process], times...)
+	}
 	t.arrived = max(t.arrived, m.at+f.delay(f.random, m.tower))
 	f.batches[t.arrived/ms] = append(f.batches[t.arrived/ms], frame)
 }
 
+// trouble draws a case of cut.
+func (f *troubledField) trouble() int64 {
+	n := f.random.Int64N(troubledLength / f.flush * int64(len(f.pause)))
+	if f.lossy && 4 < n && n < 9 {
+		return 1
+	}
+	return n
+}
+
 func (f *troubledField) source(channelRule string) string {
 	return strings.Replace(f.rules(), "a.ch == b.ch", channelRule, 1) +
-		"  - {name: band, over: neighbours, when: a.band == b.band && a.ch > 3 && b.ch > 3}\n"
+		"  - {name: band, over: neighbours, when: a.band == b.band && a.ch > 3 && b.ch > 3}\n" + f.settings
 }
 
 // play gives the field's log to a detector, and calls between before each entry. Each violation notes when it was published.
@@ -187,7 +217,7 @@ func (r *rig) changeTo(source string) *rules.Set {
 	return r.config.Rules
 }
 
-// timelines renders each predicate's verdicts, but not where its spans were cut.
+// timelines renders each predicate's verdicts, but not where its spans were cut, on which their basis depends.
 func timelines(verdicts []*verdict.Verdict) map[string][]string {
 	lines, last := map[string][]string{}, map[string]verdict.Verdict{}
 	for _, each := range verdicts {
@@ -197,7 +227,7 @@ func timelines(verdicts []*verdict.Verdict) map[string][]string {
 			v.From, lines[name] = before.From, lines[name][:len(lines[name])-1]
 		}
 		last[name] = v
-		lines[name] = append(lines[name], fmt.Sprint(v.Status, v.Reason, v.From-t0, max(v.To-t0, 0), v.Proven, v.Likelihood(), v.Message, v.Intervals))
+		lines[name] = append(lines[name], fmt.Sprint(v.Status, v.Reason, v.From-t0, max(v.To-t0, 0), v.Proven, v.Measured && v.Status != verdict.Clear, v.Likelihood(), v.Message, v.Intervals))
 	}
 	return lines
 }
@@ -214,27 +244,126 @@ func TestSleepChangesNoVerdictDelaysNoViolationAndReplicasSleepAlike(t *testing.
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newTroubledField(seed)
+			f.makeFrames()
 			sleeping := f.play(t, 1, func(r *rig) {
 				some, of := r.Sleepers()
 				asleep.Add(int64(some))
 				all.Add(int64(of))
 			})
-			got, want := timelines(sleeping.verdicts), timelines(f.play(t, 1, func(r *rig) { r.KeepAwake() }).verdicts)
+			awake := f.play(t, 1, (*rig).KeepAwake)
+			got, want := timelines(sleeping.verdicts), timelines(awake.verdicts)
 			for _, name := range slices.Sorted(maps.Keys(want)) {
 				expectLines(t, name+" asleep and awake", got[name], want[name])
 			}
-			replica := f.play(t, 4, func(r *rig) {
-				if f.random.IntN(12) == 0 {
-					r.Report(1)
-					r.restore()
-				}
-			})
-			expectLines(t, "two replicas", renderAll(replica.verdicts), renderAll(sleeping.verdicts))
-			if !bytes.Equal(replica.Checkpoint(nil), sleeping.Checkpoint(nil)) {
-				t.Error("two replicas end in different states")
+			if got, want := f.measuredTime(t, sleeping), f.measuredTime(t, awake); got < want*98/100 {
+				t.Errorf("%d ms are clear by measurement asleep, and %d awake", got/ms, want/ms)
 			}
+			f.expectReplicaAlike(t, sleeping)
 		})
 	}
+}
+
+// measuredTime sums the clear spans that count as measured, and checks that none holds an event without good bounds.
+func (f *troubledField) measuredTime(t *testing.T, r *rig) (sum int64) {
+	t.Helper()
+	for _, v := range r.verdicts {
+		if v.Status != verdict.Clear || !v.Measured {
+			continue
+		}
+		sum += v.To - v.From
+		for _, process := range v.Processes {
+			// Labels are a little off true time.
+			if slices.ContainsFunc(f.vague[process], func(at int64) bool { return v.From+ms < at && at < v.To-ms }) {
+				t.Fatalf("%v counts as measured, but %s is not", renderAll([]*verdict.Verdict{v}), process)
+			}
+		}
+	}
+	return sum
+}
+
+// expectReplicaAlike plays the field again on four cores, with restores at random.
+func (f *troubledField) expectReplicaAlike(t *testing.T, first *rig) {
+	t.Helper()
+	replica := f.play(t, 4, func(r *rig) {
+		if f.random.IntN(12) == 0 {
+			r.Report(1)
+			r.restore()
+		}
+	})
+	expectLines(t, "two replicas", renderAll(replica.verdicts), renderAll(first.verdicts))
+	if !bytes.Equal(replica.Checkpoint(nil), first.Checkpoint(nil)) {
+		t.Error("two replicas end in different states")
+	}
+}
+
+// Which violation begins a fold depends on the order of turns, so folds are compared with what they stand for.
+func TestPairsThatSleepInFoldsHideNothing(t *testing.T) {
+	t.Parallel()
+	for name, estimated := range map[string]bool{"unlikely": true, "possible": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newTroubledField(0)
+			f.field = field{graph: f.graph, channels: 4, flush: 3 * ms, slack: 2 * ms, estimated: estimated, unbounded: !estimated, rate: func(int) float64 { return 2500 }}
+			f.grain, f.changeAt, f.splitAt = 1, -1, -1
+			f.makeFrames()
+			f.batches = f.batches[:600]
+			var asleep, all int
+			sleeping := f.play(t, 1, func(r *rig) {
+				some, of := r.SleepersInFolds()
+				asleep, all = asleep+some, all+of
+			})
+			if asleep <= all/4 {
+				t.Errorf("pairs slept in only %d folds of %d", asleep, all)
+			}
+			f.expectReplicaAlike(t, sleeping)
+			f.settings = "fold: false\n"
+			single, folds := sortStorm(t, sleeping.verdicts)
+			expectCovered(t, f.play(t, 1, (*rig).KeepAwake).verdicts, single, folds)
+		})
+	}
+}
+
+// How long a chain through a lost frame is suspected depends on which receipts any pair has searched, and so on sleep.
+func TestSleepMovesTheDoubtOfALostRelayOnlyBetweenGoodClocks(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{615, 659} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newTroubledField(seed)
+			f.lossy, f.grain, f.scatter, f.talk = true, 1, 11*ms, max(f.talk, 0.05)
+			f.channels, f.unbounded, f.slack, f.rough = 24, false, 2*ms, true
+			f.makeFrames()
+			sleeping, awake := f.play(t, 1, func(*rig) {}), f.play(t, 1, (*rig).KeepAwake)
+			f.expectNoSkewWhereOnlyOneDoubts(t, sleeping, awake)
+			f.expectNoSkewWhereOnlyOneDoubts(t, awake, sleeping)
+			f.expectReplicaAlike(t, sleeping)
+		})
+	}
+}
+
+// expectNoSkewWhereOnlyOneDoubts checks the true clocks wherever one run decides what the other calls skewed.
+func (f *troubledField) expectNoSkewWhereOnlyOneDoubts(t *testing.T, decides, doubts *rig) {
+	t.Helper()
+	for _, doubt := range doubts.verdicts {
+		if doubt.Reason != verdict.Skew {
+			continue
+		}
+		for _, v := range decides.verdicts {
+			at := max(v.From, doubt.From)
+			if v.Status == verdict.Uncertain || v.ID != doubt.ID || at >= min(max(v.To, v.From+1), doubt.To) {
+				continue
+			}
+			if skew := f.offsetAt(v.Processes[0], at) - f.offsetAt(v.Processes[1], at); max(skew, -skew) > 5*ms {
+				t.Errorf("%v is decided, with clocks %d ns apart", renderAll([]*verdict.Verdict{v}), skew)
+			}
+		}
+	}
+}
+
+func (f *troubledField) offsetAt(process string, at int64) int64 {
+	offsets := f.offsets[process]
+	i, _ := slices.BinarySearchFunc(offsets, at, func(o trueOffset, at int64) int { return cmp.Compare(o.at, at) })
+	return offsets[max(i, 1)-1].offset
 }
 
 func renderAll(verdicts []*verdict.Verdict) (lines []string) {
