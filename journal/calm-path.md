@@ -83,7 +83,7 @@ The price is that drift into skew is found up to 250 ms later. The span is dated
 
 `TestSleepChangesNoVerdictDelaysNoViolationAndReplicasSleepAlike` plays random fields with steps, drift, pauses, restarts, lost frames and bounds, tied labels, hubs, late towers, a change of rules and a split.
 Asleep or awake, the verdicts are the same but for where spans are cut, and each violation comes after the same entry. A replica on four cores that is restored at random gives the same bytes.
-It does not compare which clear spans count as measured, and its fields are too small to fold. Few of the oracle's processes are busy, so it was also run once with a lane for any that has two events, and passed.
+Few of the oracle's processes are busy, so it was also run once with a lane for any that has two events, and passed.
 
 ## Skewed fleets
 
@@ -99,7 +99,22 @@ It gains nothing with short frames, but a loaded node asks for long ones. In sin
 | 1,000 towers | | **Still not held:** 540,000 of 1.2M a second, and 657 MB |
 
 One thing does depend on it. After a relay's events are lost, how long a pair suspects a chain through them depends on which receipts of that process any pair has searched. That already varied with the order of work.
-Two such doubts differed, by 0.5 to 10 ms, so the test loses no frames in its skewed fields.
+Two such doubts differed, by 0.5 to 10 ms, so that test loses no frames in its skewed fields. Another does.
+
+## An independent test
+
+**The basis.** In 50 fields, no clear span that counted as measured held an event without good bounds. A span is measured only if all of it is, so the cuts matter a little:
+asleep, the measured time was from 0.8% less to 0.8% more. The test now checks both, and each violation's basis.
+
+**Folds.** Which violation begins a fold depends on the order of turns, so three storms of six differed asleep and awake. `TestPairsThatSleepInFoldsHideNothing` therefore compares them with `fold: false`, and with a replica.
+A fault planted in each of these two places was caught.
+
+**Lost relays.** 300 fields had clocks up to 14 ms apart, bounds over 5 ms wide, and five times the lost frames. With and without sleep and skipping, 58 predicates in 18 fields differed, each way.
+In the time that only one run called clear, the true clocks were always within epsilon, the basis was `declared`, and no true violation was hidden.
+Of 263,000 proofs, the same 22 were false in both runs. Each was `declared`, between clocks that broke the declaration.
+Telling the receiver's summary of every receipt that lacks a relay, and not only a pair's first, removed some differences and made others, and was dropped. So the doubt's extent still depends on the order of work, which replicas share.
+
+A few `measured` proofs were false too at first, by up to 13 µs where they were read. That was the field's fault: it bounded a drifting clock only at a frame's end. They went once its bounds held for the whole frame.
 
 ## What failed, and wrong guesses
 

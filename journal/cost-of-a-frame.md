@@ -52,8 +52,13 @@ work remains. It repeats some logic, so a test compares both paths field by fiel
 
 ## A difference that the test found
 
-It is as old as the loop for usual events, and was left as it is. A frame **without** bounds may come from a clock that has stepped, and whose place is still known well. If that frame ends
-with a usual event, the loop skips `mended`, which weighs the frame's arrival. The belief then differs from the long way's. No wrong verdict is known to follow, and none was sought. The test compares only measured frames' paths.
+It is as old as the loop for usual events. A frame **without** bounds may come from a clock that has stepped, and whose place is still known well. If that frame ends
+with a usual event, the loop skips `mended`, which weighs the frame's arrival.
+
+An independent test showed that this gave lasting doubt. A clock lost its bounds, stepped 8 ms back, and gained 1 ms a second. With heartbeats its pair was clear again after 2.8 s. With a state at the end of every frame, the doubt never ended.
+A wrong `clear` was sought too, with a step forward that only the skipped frames showed, and did not appear.
+
+Such a frame's last event now takes the long way, which costs other frames one comparison. The test of both paths now covers frames without bounds. It failed at its sixth seed, and passes all 200.
 
 ## Where the whole judge stands
 
