@@ -13,6 +13,8 @@ type peer struct {
 	distance Distance
 	// It is not used until a probe that left after benchedUntil is answered.
 	benchedUntil, disagreedAt int64
+	// disagreements counts the newest probes that each contradicted those before.
+	disagreements int
 	// slip is the most that it has gained on this node's clock between two probes, while it keeps doing so.
 	slip int64
 

@@ -25,6 +25,7 @@ type View struct {
 	furthest Distance
 	// elsewhereAt is when the newest answered probe over that distance left, among
 	// the references that are usable or about to be. confirmedAt counts only the former.
+	// After a pause, and while the node's clock keeps losing, it waits for all that are live.
 	elsewhereAt, confirmedAt int64
 	// shakenUntil is a while after two nodes' clocks last disagreed.
 	shakenUntil int64
