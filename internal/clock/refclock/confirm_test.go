@@ -99,3 +99,26 @@ func TestAfterAPauseBatchesWaitForEveryLiveReference(t *testing.T) {
 		checkLabels(t, w, after(w.seen, n.stopAt+n.stopOf))
 	}
 }
+
+// A request whose ticket names no current reference is not measured, and is judged on the declared epsilon.
+func TestATicketThatIsGivenJustAfterAPauseCanBeUsed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1)
+	n := w.nodes[0]
+	n.stopAt, n.stopOf = 200*ms, 50*ms
+	var tickets [][]byte
+	for at := 250 * ms; at < 300*ms; at += 10 * us {
+		w.run(at)
+		if v := n.View(); v.awake(n.read(at)) {
+			tickets = append(tickets, new(Request).Ticket(v, n.read(at)))
+		}
+	}
+	if len(tickets) == 0 {
+		t.Fatal("the node never woke")
+	}
+	for i, ticket := range tickets {
+		if v := n.View(); !NewRequest(ticket, 1, 2, v.Drift()).Arrive(v, n.read(w.now)) {
+			t.Fatalf("ticket %d measures nothing", i)
+		}
+	}
+}

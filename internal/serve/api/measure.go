@@ -110,5 +110,5 @@ func (m *meter) measure(parsed []jsonl.Frame, arrived int64) []event.Frame {
 
 // answer gives the sender its next ticket.
 func (m *meter) answer(header http.Header) {
-	header.Set(ClockHeader, base64.RawURLEncoding.EncodeToString(m.request.Ticket(m.clock.View(), socktime.Now())))
+	header.Set(ClockHeader, base64.RawURLEncoding.EncodeToString(m.request.Ticket(m.clock.AwakeView(), socktime.Now())))
 }
