@@ -57,6 +57,10 @@ Three seeded simulations cover the node's rule, the judge's, and both with the d
 [a freeze that a reply shows in part](bug-half-shown-freeze.md), and [one that is shorter than a round trip](bug-freeze-taken-for-delay.md).
 On a real cluster with nine towers on simulated paths, `check` on the export gave the same 12,854 violations with the same certainty.
 
+An independent test ran three nodes on two busy cores, with round trips of about 0.5 and 4 ms. Senders of this Go SDK, the last release's and Python froze 364 times, for 1 to 500 ms, in one run through three node kills.
+Nothing false was proven, and `check` agreed with the cluster. Skew went unseen only in part of the freezes of up to 14 ms on the slow path, and in those that we read the pair's bounds were about as wide.
+Good clocks were doubted for up to 150 ms before a close, when their last frames were over epsilon late. A [pause together with the node](bug-pause-taken-for-a-slow-clock.md) showed older faults.
+
 ## Not built
 
 | Idea | Why not |
