@@ -28,3 +28,10 @@ Two traps came up in the design. Go's client follows redirects, and a standby of
 
 In one of three runs with that freeze, 11,907 of 970,988 uncertain spans had the reason `skew` and not `gap`, on a good clock. The three nodes, the poller and the members shared three cores, with 180,000 pairs.
 It was not traced. A request that is under way at the freeze looks like a clock that stood still, which may be the cause.
+
+## An independent test
+
+Two members changed leader every 2 s, and every third time the old one stayed for 0.9 s. A quarter of the answers were held for 350 ms after they were made. A node was killed, and the poller was frozen for 4 s.
+Each of the three overlaps outside the freeze was proven, the one inside it was `uncertain`, and no clean change gave an alarm.
+
+One kind of bad answer was mishandled: `{"leader":true} oops`, like two lines of JSON, gave the state of its first value. An answer that goes on after its value is now unknown.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"strconv"
 
@@ -81,6 +82,9 @@ func parse(body []byte) any {
 	decoder.UseNumber()
 	if err := decoder.Decode(&parsed); err != nil {
 		return types.NewErr("the answer is not JSON: %v", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return types.NewErr("the answer is not JSON: it goes on after its first value")
 	}
 	return exact(parsed)
 }

@@ -56,6 +56,8 @@ func TestWhatAnAnswerGives(t *testing.T) {
 			http.Redirect(w, r, "/", http.StatusTemporaryRedirect)
 		case "/dying":
 			panic(http.ErrAbortHandler)
+		case "/lines":
+			fmt.Fprint(w, `{"term": 1}`, "\n", r.URL.RawQuery)
 		case "/huge":
 			fmt.Fprint(w, strings.Repeat(" ", maxAnswerBytes), "{}")
 		default:
@@ -74,6 +76,9 @@ func TestWhatAnAnswerGives(t *testing.T) {
 		{server.URL, `body.term`, "", "map"},
 		{server.URL + "/follower", `{"status": status}`, `{"status":307}`, ""},
 		{server.URL + "/follower", `{"term": body.term}`, "", "not JSON"},
+		{server.URL + "/lines", `body`, `{"term":1}`, ""},
+		{server.URL + "/lines?{}", `body`, "", "not JSON"},
+		{server.URL + "/lines?failed", `body`, "", "not JSON"},
 		{server.URL + "/dying", `{}`, down, "no answer"},
 		{server.URL + "/huge", `{}`, "", "4 MiB"},
 		{untrusted.URL, `{}`, "", "certificate"},
