@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 // No client reads the record, so a replica that did not find it would lend it to others as sound. The upgrade itself reads the verdicts, for their totals.
 func TestDamageFromBeforeAnUpgradeIsFoundUnread(t *testing.T) {
 	t.Parallel()
-	for prefix, finding := range map[string]string{"history-": "fails its checksum", "verdicts-": "damaged"} {
+	for _, prefix := range []string{"history-", "verdicts-"} {
 		c := openKilled(t, "second/expiring")
 		m := c.members[0]
 		for _, name := range m.disk().Names() {
@@ -20,6 +21,7 @@ func TestDamageFromBeforeAnUpgradeIsFoundUnread(t *testing.T) {
 			}
 		}
 		startAll(c.members)
-		await.Until(t, "the damage to be found", func() bool { return strings.Contains(m.log.String(), finding) })
+		finding := regexp.MustCompile(prefix + "[0-9a-f]+( fails its checksum)?: damaged data")
+		await.Until(t, "the damaged file to be named", func() bool { return finding.MatchString(m.log.String()) })
 	}
 }
