@@ -108,3 +108,15 @@ So one run took turns of 2.5 s, nine for each rate, by stopping and continuing t
 
 The last row is probably the followers' own lag, since they shared a core with the command, and the benchmark's worst delay in that run was 137 ms.
 My first default, 64 MiB/s, costs 19 to 31% in the median turn. 32 MiB/s costs 2 to 10%, and is the default. Not measured: a cold cache, TLS, and a real network.
+
+## An independent test
+
+Three nodes with three shards and TLS took about 30,000 events a second. Nothing broke.
+
+| Trial | Result |
+|---|---|
+| A source is killed during the copy; a backup while it is down | Both finished. |
+| The command is killed; it gets SIGTERM | `restore` refused the folder; the folder was empty. |
+| A log cut by a byte, a changed byte, a missing checkpoint, a cut manifest, another backup's manifest | Each was refused with the file's name, and left no data. |
+| All nodes are killed, and restored with `--replace` from the backup that lost its source | An earlier range had the same report and verdicts. The running senders went on, and the lost 10.65 s was a `gap`. |
+| Cursors | One from before the backup worked. One from after it was refused, also once the cluster had passed it. |

@@ -22,3 +22,5 @@ The binary form has a hint that lets a receiver leave out the stamp's time. Text
 
 A lock goes from Go to Node to Python and back, 1,000 times, with an epsilon of 500 ms and `refute: false`, so that only stamps can order the holders. Python's release reaches Go only through Node, as a relay.
 The one verdict that is not clear is the planted double hold.
+
+In an independent test, `l:ä 1` passed a lock to `l,%2` through `httpstamp` 2,877 times, on three shards, with no violation. Without the request's stamp, the same program gave 1,224 possible ones in 40 s. Eight malformed headers each got 400.
