@@ -18,7 +18,7 @@ I expected the first to be unbiased, and a test with silent towers agreed to 1%.
 while nothing restores those that it hides. That is the likely cause; only the cure was measured.
 
 The least and most need the clock bounds, which verdicts did not have. By epsilon alone a 0.3 ms violation is "0 to 5.3 ms". A violation now stores two margins, mostly a byte each.
-They are in its record, and not passed beside it, so that totals can be made again from the log. An open violation's end has no bounds yet, and falls back on epsilon. That is likely much of the +67%.
+They are in its record, and not passed beside it, so that totals can be made again from the log. A violation whose intervals are both open has no bounds for its end, and falls back on epsilon. That is likely much of the +67%.
 
 A fold hides how much of it was violated. Its whole span would be some 50 times too much in a storm of short states, and a rate from the time before it would differ between the totals and a range that begins mid-storm.
 It counts as its cited violation, its span goes to the most, and `folded_ns` shows that.
@@ -47,3 +47,25 @@ So both halves keep all pages, and a shard reports the pairs that it owns now. O
 
 An upgraded folder could begin its totals at the upgrade. It counts the verdicts that are kept instead, which it must read anyway to learn which violations are open.
 Nothing says how far the expired ones reached, so the oldest step is noted as expired too.
+
+## An independent test
+
+Three nodes with three shards, TLS and a read token shared two cores with their load. Six processes logged the true time of each change, about every 20 ms, for 20 s.
+The first three rows were run twice, the second time with the change below and with a node killed. The figures are the worse run's.
+
+| Trial | Result |
+|---|---|
+| Reports on 161 ranges, from 1 ms to all, for 15 pairs | `violated_ns` was never out by over 83 µs, and the least was never too high. The counts were those of the verdicts, read by time and read whole. |
+| The most, in those 2,415 lines | **Too low in 22, by at most 29 µs,** all in ranges of 200 ms or less. A cut violation's slack counts at its start, and the range is in corrected time. The manual now says so. |
+| States at 300 instants, half of them within 0.2 ms of a change | None was wrong, and 97% were proven. |
+| An export of 696,439 events, with the first node killed after 1 MB | The same lines as without the kill, and as over HTTP |
+| A backtest across a restore | The cluster's counts of proven and possible violations for each rule, 11,963 in all |
+
+A backtest exits with 2 if one rule's pattern matches nobody in the range, as for a file, though the cluster runs those same rules.
+
+**The closer estimate had loosened the most.** One margin had come to say two things: that the estimate is of the whole overlap, and that the overlap has a limit.
+So a violation with one interval open fell back on epsilon, though it cannot outlast the other, which had closed. Its test's limit had gone from twice the true time to three times, and the figure was 2.17.
+A bit of its own now says that the estimate is whole, and the test's limit is 1.5. That costs a byte for a margin of 64 to 128 µs.
+
+It gains little with states of 20 ms, or with `--network`, where the bounds are wider than the states. In three alternating runs on a busy machine `BenchmarkTowers/tidewell` took 384, 448 and 365 ns before, and 326, 351 and 505 after.
+Four runs of 60 towers had nothing missed or wrong. Three of them were too crowded to compare delays.

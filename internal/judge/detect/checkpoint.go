@@ -417,6 +417,7 @@ func (k *condition) visit(c *serial.Codec) {
 		}
 		if k.estimated && c.Since(21) {
 			serial.Ints(c, &k.margins.Below, &k.margins.Above)
+			c.Bools(&k.margins.Whole)
 		}
 		c.String(&k.message)
 	}

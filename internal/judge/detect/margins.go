@@ -27,9 +27,5 @@ func marginsOf(cites []cite, overlap int64) verdict.Margins {
 			end.Hi = min(end.Hi, to-closing.Lo)
 		}
 	}
-	margins := verdict.Margins{Below: verdict.Margin(overlap - (end.Lo - start.Hi))}
-	if whole {
-		margins.Above = verdict.Margin(end.Hi - start.Lo - overlap)
-	}
-	return margins
+	return verdict.Margins{Below: verdict.Margin(overlap - (end.Lo - start.Hi)), Above: verdict.Margin(end.Hi - start.Lo - overlap), Whole: whole}
 }

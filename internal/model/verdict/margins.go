@@ -3,11 +3,14 @@ package verdict
 import "math"
 
 // Margins say how far the true overlap of a violation's intervals can lie below and above its estimate, by the
-// clock bounds. Each is one more than a number of marginGrains, or 0 if there is no limit. Above has one only if the
-// interval that likeliest ends first is closed, so that the estimate is of the whole overlap.
-type Margins struct{ Below, Above uint32 }
+// clock bounds. Each is one more than a number of marginGrains, or 0 if there is no limit.
+type Margins struct {
+	Below, Above uint32
+	// Whole says that the interval that likeliest ends first is closed, so that the estimate is of the whole overlap.
+	Whole bool
+}
 
-// marginGrain lets the margins of a local network be stored in one byte.
+// marginGrain lets the margins of a local network be stored in a byte or two.
 const marginGrain = 1 << 10
 
 // Margin returns the least that spans so many nanoseconds.

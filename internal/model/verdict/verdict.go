@@ -76,13 +76,13 @@ type Verdict struct {
 	// in nanoseconds. It is negative for a gap, and counts an open interval as far as it was saved.
 	Overlap   int64
 	Estimated bool
-	// Margins belong to an estimate, unless it is Folded. They are stored, for totals, and not shown.
-	Margins Margins
-	Folded  bool
+	Folded    bool
 	// Ended marks the last span of a predicate that ends, and is not replaced by another
 	// version. That span may be empty.
 	Ended  bool
 	Reason Reason
+	// Margins belong to an estimate, unless it is Folded. They are stored, for totals, and not shown.
+	Margins Margins
 	// Message is the evaluation error, or the relay's name.
 	Message string
 	// Intervals follow the order of Processes. Violations have them, and so do

@@ -43,7 +43,7 @@ func TestTheTrueTimeOfShortViolationsIsCloselyBounded(t *testing.T) {
 	}
 	got, _ := m.totals(past.Always)
 	least, best, most := got[past.ViolatedLeast], got[past.Violated], got[past.ViolatedMost]
-	if !slices.IsSorted([]int64{truth * 3 / 4, least, truth * 99 / 100, best, truth * 101 / 100, most, truth * 3}) {
+	if !slices.IsSorted([]int64{truth * 3 / 4, least, truth * 99 / 100, best, truth * 101 / 100, most, truth * 3 / 2}) {
 		t.Errorf("the true time is %d, and is given as %d, from %d to %d", truth, best, least, most)
 	}
 }

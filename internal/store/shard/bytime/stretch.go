@@ -15,6 +15,9 @@ import (
 // longStretch is the length above which a stretch is listed. A shorter one is found by reading the verdicts around it.
 const longStretch = int64(time.Second / 4)
 
+// unlimited stands for a time to which clock bounds set no limit.
+const unlimited = -1
+
 // stretch is the violated time that follows the violations which begin at one moment. Its To is unset while it is open.
 type stretch struct {
 	past.Period
@@ -24,6 +27,8 @@ type stretch struct {
 	// least is what their clock bounds prove. best and most add up those whose whole overlap is known, and unknown says that there are others.
 	least, best, most, epsilon int64
 	proven, unknown            bool
+	// othersMost is the most for those others: one that is still open ends no later than its partner that has closed.
+	othersMost int64
 }
 
 // follow takes the predicate's next verdict, and returns the stretch that this ends, if any.
@@ -36,18 +41,21 @@ func (s *stretch) follow(v *verdict.Verdict, ordinal uint64) (ended stretch) {
 	}
 	if v.Folded {
 		// The violation that it cites may outlast it.
-		*s = stretch{Period: past.Period{From: v.To}, ordinal: ordinal, unknown: true, epsilon: int64(v.Epsilon), proven: v.Proven}
+		*s = stretch{Period: past.Period{From: v.To}, ordinal: ordinal, unknown: true, othersMost: unlimited, epsilon: int64(v.Epsilon), proven: v.Proven}
 		return ended
 	}
 	if reach := past.ReachOf(v); s.ordinal == 0 || reach.Exceeds(s.reach) {
 		s.From, s.ordinal, s.reach, s.epsilon, s.proven = v.From, ordinal, reach, int64(v.Epsilon), v.Proven
 	}
 	s.least += v.LeastOverlap()
-	// A wider rule does not cite all its violations.
-	if most, whole := v.MostOverlap(); whole && len(v.Processes) == 2 {
+	most, limited := v.MostOverlap()
+	switch {
+	case !limited || len(v.Processes) != 2: // A wider rule does not cite all its violations.
+		s.unknown, s.othersMost = true, unlimited
+	case v.Margins.Whole:
 		s.best, s.most = s.best+max(v.Overlap, 0), s.most+most
-	} else {
-		s.unknown = true
+	case s.othersMost != unlimited:
+		s.unknown, s.othersMost = true, s.othersMost+most
 	}
 	return ended
 }
@@ -77,6 +85,8 @@ func (s *stretch) count(t tally) {
 	switch {
 	case best > length+s.epsilon || !s.unknown && best < length-s.epsilon:
 		best, most = length, length+s.epsilon
+	case s.unknown && s.othersMost >= length:
+		best, most = best+length, most+min(s.othersMost, length+s.epsilon)
 	case s.unknown:
 		best, most = best+length, most+length+s.epsilon
 	}
@@ -129,7 +139,7 @@ func (s *stretch) append(b []byte) []byte {
 		return b
 	}
 	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.least, s.best, s.most, s.epsilon,
-		int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)))
+		int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)), s.othersMost)
 }
 
 func readStretch(r *varint.Reader) stretch {
@@ -138,7 +148,7 @@ func readStretch(r *varint.Reader) stretch {
 		return stretch{}
 	}
 	p := readPeriod(r)
-	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, r.Int(), r.Int(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0}
+	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, r.Int(), r.Int(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0, r.Int()}
 }
 
 // appendKey names a predicate across the versions of its rule. RULE/via/C has the key of RULE.

@@ -121,7 +121,7 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 		b = varint.PutInt(b, v.Overlap)
 	}
 	if hasMargins(v, k) {
-		b = varint.Put(varint.Put(b, uint64(v.Margins.Below)), uint64(v.Margins.Above))
+		b = varint.Put(varint.Put(b, uint64(v.Margins.Below)), uint64(v.Margins.Above)<<1|uint64(varint.Bit(v.Margins.Whole, 1)))
 	}
 	for i := range v.Intervals {
 		in := &v.Intervals[i]
@@ -168,7 +168,8 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 		v.Estimated, v.Overlap = true, r.Int()
 	}
 	if v.Estimated && rec.head&headMargins != 0 {
-		v.Margins = verdict.Margins{Below: uint32(r.Uint()), Above: uint32(r.Uint())}
+		below, above := r.Uint(), r.Uint()
+		v.Margins = verdict.Margins{Below: uint32(below), Above: uint32(above >> 1), Whole: above&1 != 0}
 	}
 	if brief && v.Estimated {
 		return r.Err()
