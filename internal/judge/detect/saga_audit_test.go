@@ -98,7 +98,7 @@ func (s *saga) audit() {
 			s.fail("a process counts twice: %s", name)
 		}
 		if before := timelines[name]; before != nil {
-			s.auditSequence(before[len(before)-1], v)
+			s.auditSequence(before, v)
 		}
 		if v.Status == verdict.Violated {
 			cited, _, _ := s.cited(v)
@@ -125,8 +125,9 @@ func (s *saga) audit() {
 	}
 }
 
-// auditSequence checks two verdicts that follow each other under one name.
-func (s *saga) auditSequence(before, v *verdict.Verdict) {
+// auditSequence checks a verdict against those before it under its name.
+func (s *saga) auditSequence(timeline []*verdict.Verdict, v *verdict.Verdict) {
+	before := timeline[len(timeline)-1]
 	if v.From < before.From {
 		s.fail("verdicts go back: %s %v to %s", v.Rule, v.Processes, sagaTime(v.From))
 	}
@@ -137,9 +138,11 @@ func (s *saga) auditSequence(before, v *verdict.Verdict) {
 	}
 	// Verdicts that cite intervals mark only a moment, which several witnesses may share.
 	if len(before.Intervals) > 0 && len(v.Intervals) > 0 && v.From == before.From && before.To == before.From+1 {
-		earlier, _, _ := s.cited(before)
 		cited, _, _ := s.cited(v)
-		again = again && slices.Equal(earlier, cited)
+		again = again && slices.ContainsFunc(timeline, func(e *verdict.Verdict) bool {
+			earlier, _, _ := s.cited(e)
+			return e.From == v.From && slices.Equal(earlier, cited)
+		})
 	}
 	if again && before.Status != verdict.Violated && v.From < before.To {
 		s.fail("time is judged twice: %s %v at %s", v.Rule, v.Processes, sagaTime(v.From))
