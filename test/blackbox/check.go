@@ -284,11 +284,11 @@ func (f *fleet) checkLength(timeline []*verdict, outages []span) {
 // presentLasts is the age from which time is past, and need not be cut into seconds.
 const presentLasts = 2 * time.Second
 
-// inBacklog reports whether a span's first second was past by the time that it was saved, and the span
-// ends where the present then was. The judge may go on for a second before it publishes.
+// inBacklog reports whether a span's first second was past by the time that it was saved and had its turn,
+// and the span ends where the present then was. The judge may go on for a second before it publishes.
 func (f *fleet) inBacklog(v *verdict) bool {
 	due, saved := v.From.Add(time.Second).UnixNano(), f.firstSecondSaved(v)
-	return saved-due >= int64(presentLasts) && v.To.UnixNano()-saved <= int64(time.Second)
+	return saved-due >= int64(presentLasts-f.rules[v.rule()].turn) && v.To.UnixNano()-saved <= int64(time.Second)
 }
 
 // firstSecondSaved returns when all that a span's first second may need had been acknowledged.

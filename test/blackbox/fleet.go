@@ -31,6 +31,8 @@ type rule struct {
 	holds  func(channels []int64) bool
 	// A changing rule is worded anew in each version of the rules.
 	changing bool
+	// turn is how long a quiet pair's saved events may lie unjudged.
+	turn time.Duration
 }
 
 // reshuffled reports whether a change may alter which witnesses are cited.
@@ -114,11 +116,17 @@ func (f *fleet) addEdges(towers []*tower) {
 	}
 }
 
+// largeGroup is the size above which a group's quiet pairs are judged once a second.
+const largeGroup = 16
+
 // addPairs watches every two towers. Only a pattern names the late ones.
 func (f *fleet) addPairs(name string, named, late []*tower) *rule {
 	r := &rule{name: name, over: "pairs", when: "a.channel == b.channel", listed: append(names(named), "l-*"), holds: equal}
 	f.rules[r.name] = r
 	group := names(slices.Concat(named, late))
+	if len(group) > largeGroup {
+		r.turn = time.Second
+	}
 	for i, a := range group {
 		for _, b := range group[:i] {
 			f.predicates = append(f.predicates, predicate{r, []string{b, a}})
