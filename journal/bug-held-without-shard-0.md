@@ -63,7 +63,7 @@ but leaders were still moving, and the shard that judged it probably had its cop
 
 ## What those findings were
 
-One was a fault of the judge, and two were faults of the checker. The last runs left [two findings open](#still-open).
+One was a fault of the judge, and two were faults of the checker. The last runs had [two more](#two-more-findings).
 
 ### A pair that ended in a gap ended as `clear` (fixed)
 
@@ -96,11 +96,26 @@ An early message does not say whose clock is wrong, and here only real bounds en
 The checker excused a later start only if the interval itself had received the message. I first added the case that the partner's last message was early, but in this run two timely ones had followed.
 It now also accepts exactly a tower's first event with bounds after an outage, if a partner's clock was really ahead in that outage, and a `skew` span touches the step to that event.
 
-### Still open
+### Two more findings
 
 Of two runs with these checks, seed 1 kept every promise. Seed 2 had two findings, and the checks were left as they are:
 
 - Three spans of 3.3 s fell due in the 0.8 s between two outages, and ended in the second. They were read over 5.5 s after their start, so they look like backlogs too.
 - A changing rule reported a pair's violation a second time, at the very date of a change, and cited a good clock's interval from its next heartbeat, 10 ms after it opened. Both clocks had been right and measured for 1.4 s, and the time around was `clear`.
-  The checker did not dispute the violation itself, but no window explains that start, and the unchanged rules cited the interval whole. It is not traced. The new version may have recalled an old dispute, whose window ended unpublished before its date.
+  The checker did not dispute the violation itself, but no window explains that start, and the unchanged rules cited the interval whole. The new version may have recalled an old dispute, whose window ended unpublished before its date.
   That run's events were then replayed into one detector 60 times, with that change, a restore, and a random share of the relays late by 50 ms to for ever. Each cited the interval whole. So it seems to need copies between shards.
+
+An independent test traced both.
+
+**The late start was a fault of the judge, and could hide a violation (fixed).** The partner had been 40 ms fast until 1.4 s before the change. A new pair seeks each side to its date, but a side whose events lag stays at its newest.
+`recall` then held the other side's interval against that old, skewed clock, and raised its floor. The window lay before the pair's date, so nothing was published. No dispute or second shard is needed: late copies are only one way to lag.
+`TestALaggingPartnersOldSkewHidesNothingAtAChangeOfRules` had an interval cited 50 ms late. One that closed just before the date lost its `possible` violation, under a `clear` span. A new rule had the same fault.
+A pair that has not begun now seeks a lagging side on, as a parked one already did. Putting off only the floors was not built, since a storm's sweep could pass the moment at which they are due.
+The original run was not replayed with the fix.
+
+**The long spans were backlogs.** By that shard's order of verdicts, the pairs had a turn when it had reached 37.09 s, and it had come to 37.9 s just before the second outage. At their next turn it had reached 39.0 s, which is 3.3 s past their start.
+The checker does not excuse a turn that an outage puts off like that, so it may report this again.
+
+Two more runs, which shared five cores with `verify`, had three such spans of 2.5 to 3.3 s, all of quiet pairs in the large group. Two were on one shard, in an outage of 1.4 s.
+The other had no outage: its sender had waited 1.5 s at a frozen node, and the pair's turn came 0.6 s later. So the turn is no matter of shards or outages.
+`inBacklog` now counts it for any group of over 16. Such a span must still have been saved a second late, end within a second of that, and be read 3 s after its start.
