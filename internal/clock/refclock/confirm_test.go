@@ -106,6 +106,7 @@ func TestATicketThatIsGivenJustAfterAPauseCanBeUsed(t *testing.T) {
 	w := newWorld(1)
 	n := w.nodes[0]
 	n.stopAt, n.stopOf = 200*ms, 50*ms
+	w.at(250*ms-1, func() { w.least[[2]*machine{&n.machine, &w.nodes[2].machine}] = 5 * ms })
 	var tickets [][]byte
 	for at := 250 * ms; at < 300*ms; at += 10 * us {
 		w.run(at)
