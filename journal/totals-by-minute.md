@@ -56,7 +56,7 @@ The first three rows were run twice, the second time with the change below and w
 | Trial | Result |
 |---|---|
 | Reports on 161 ranges, from 1 ms to all, for 15 pairs | `violated_ns` was never out by over 83 µs, and the least was never too high. The counts were those of the verdicts, read by time and read whole. |
-| The most, in those 2,415 lines | **Too low in 22, by at most 29 µs,** all in ranges of 200 ms or less. A cut violation's slack counts at its start, and the range is in corrected time. The manual now says so. |
+| The most, in those 2,415 lines | **Too low in 22, by at most 29 µs,** all in ranges of 200 ms or less. A cut violation's slack counts at its start, and the range is in corrected time. It is [open](bug-bounds-at-a-cut.md). |
 | States at 300 instants, half of them within 0.2 ms of a change | None was wrong, and 97% were proven. |
 | An export of 696,439 events, with the first node killed after 1 MB | The same lines as without the kill, and as over HTTP |
 | A backtest across a restore | The cluster's counts of proven and possible violations for each rule, 11,963 in all |

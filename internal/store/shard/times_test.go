@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -25,8 +26,8 @@ func (m *member) totals(p past.Period) (sums past.Sums, _ past.Holes) {
 	return sums, report.Holes
 }
 
-func TestTheTrueTimeOfShortViolationsIsCloselyBounded(t *testing.T) {
-	m := newMember(t)
+// clashBriefly runs two towers, and returns when they truly shared a channel.
+func clashBriefly(m *member) (clashes []past.Period) {
 	newNetwork(topology.FromEdges([][2]string{{"a", "b"}}), 8, m).run(5*time.Second, m)
 	// These clocks read true time, and are measured to within 60 µs either way.
 	var all []event.Event
@@ -34,13 +35,41 @@ func TestTheTrueTimeOfShortViolationsIsCloselyBounded(t *testing.T) {
 		m.must(m.Events(name, 0, func(ev *event.Event) error { all = append(all, ev.Clone()); return nil }))
 	}
 	slices.SortFunc(all, func(a, b event.Event) int { return int(a.Time - b.Time) })
-	truth, states := int64(0), map[string]string{}
+	states := map[string]string{}
 	for i, ev := range all[:len(all)-1] {
 		states[ev.Process] = string(ev.State.Values)
 		if states["a"] == states["b"] {
-			truth += all[i+1].Time - ev.Time
+			clashes = append(clashes, past.Between(ev.Time, all[i+1].Time))
 		}
 	}
+	return clashes
+}
+
+func timeWithin(periods []past.Period, within past.Period) (sum int64) {
+	for _, p := range periods {
+		sum += p.Clip(within).Length()
+	}
+	return sum
+}
+
+func TestTheLeastAndMostHoldInARangeThatCutsAViolation(t *testing.T) {
+	bug := knownbug.Open(t, "bounds-at-a-cut")
+	m := newMember(t)
+	clashes := clashBriefly(m)
+	for _, clash := range clashes[:20] {
+		asked := past.Between(clash.From-500_000, clash.From-1000)
+		got, _ := m.totals(asked)
+		// The same events and bounds would come from two clocks that are both 40 µs fast.
+		truth := timeWithin(clashes, past.Between(asked.From+40_000, asked.To+40_000))
+		if truth < got[past.ViolatedLeast] || truth > got[past.ViolatedMost] {
+			bug.Shows("the true time may be %d, and is given as from %d to %d", truth, got[past.ViolatedLeast], got[past.ViolatedMost])
+		}
+	}
+}
+
+func TestTheTrueTimeOfShortViolationsIsCloselyBounded(t *testing.T) {
+	m := newMember(t)
+	truth := timeWithin(clashBriefly(m), past.Always)
 	got, _ := m.totals(past.Always)
 	least, best, most := got[past.ViolatedLeast], got[past.Violated], got[past.ViolatedMost]
 	if !slices.IsSorted([]int64{truth * 3 / 4, least, truth * 99 / 100, best, truth * 101 / 100, most, truth * 3 / 2}) {
