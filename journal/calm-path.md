@@ -116,6 +116,18 @@ Telling the receiver's summary of every receipt that lacks a relay, and not only
 
 A few `measured` proofs were false too at first, by up to 13 µs where they were read. That was the field's fault: it bounded a drifting clock only at a frame's end. They went once its bounds held for the whole frame.
 
+**Real nodes** shared three cores of a busy machine with their load. In each run, nodes were restarted after SIGTERM and after `kill -9`. No verdict was wrong, and no replica repaired itself.
+
+| Load, in towers × changes a second | Besides | Result | All verdicts, read from each node |
+|---|---|---|---|
+| 16 × 1,200 | New rules, a split, a paused tower | None missed, p99 565 ms | The same |
+| 49 × 2,000 | The same | Overloaded: 11,885 of 80,354 had no verdict within 10 s | The same |
+| `verify`, 16 × 800 | 8 pauses, and 8 drifts, of which 6 passed epsilon | No promise broke | The same |
+| 25 × 1,200, `--spread 14ms --network` | New rules | None missed, p99 54 ms, 48% uncertain | The same |
+| `storm`, 16 towers | New rules | None missed, p99 136 ms | The same |
+| That, twice | A new rule that every overlap passes by index and then fails | None missed, p99 3.1 s and 149 ms. A build from before sleep missed 4%. | The same |
+| `storm`, 36 towers | The same | Overloaded, and the referee gave up | Not comparable: the new rule was still being judged, and reads were cut at 40 s |
+
 ## What failed, and wrong guesses
 
 - **That a visit could be made cheap enough to need no sleep.** It was guessed at 400 instructions, and came out at about 1,800. Some 25 small calls, their bounds checks and their spills were most of it.
