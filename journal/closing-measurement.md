@@ -47,7 +47,7 @@ So few connections can be answered after every batch anyway, which leaves cues l
 | The same with nothing held | 20 | 86 | 164 | 8 |
 
 The nodes were near their limit in all of these. Five more runs with cues fell behind, with a p99 of 0.2 to 2.9 s. Two of those were at the pacer's own interval, which two runs without cues survived.
-The pacer does not count a cue as work, so it may choose too short an interval as load arrives. A fixed 10 ms fell behind with or without cues.
+The pacer did not count a cue as work then, but that was [not the main cause](falling-behind.md). A fixed 10 ms fell behind with or without cues.
 
 A cue costs a node 12 µs, nearly all in the kernel. That is 0.12 cores for 200 connections at 20 ms, of which regular replies had taken half. It would be 0.5 at 5 ms. Fine paths get no cues, and their frames no `checked`.
 
