@@ -119,3 +119,4 @@ The checker does not excuse a turn that an outage puts off like that, so it may 
 Two more runs, which shared five cores with `verify`, had three such spans of 2.5 to 3.3 s, all of quiet pairs in the large group. Two were on one shard, in an outage of 1.4 s.
 The other had no outage: its sender had waited 1.5 s at a frozen node, and the pair's turn came 0.6 s later. So the turn is no matter of shards or outages.
 `inBacklog` now counts it for any group of over 16. Such a span must still have been saved a second late, end within a second of that, and be read 3 s after its start.
+A run with that check had one more span of the kind that stays unexcused. It fell due 0.3 s before all nodes were killed, and lasted 2.9 s.

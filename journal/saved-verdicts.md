@@ -96,3 +96,19 @@ With 30 towers, the worst delay of `failover` was 152 and 207 ms before, and 160
 - Replicas that open different checkpoints with a changed judge have different digests, and stop as a tie. They must open one checkpoint.
 - A split takes its gate, and indexes by time, at the judge's count. Overruling verdicts from just before a split does not move those.
 - A bit that flips in the proposer's memory after the digest was taken reaches all replicas, as it would in an entry of events.
+
+## An independent test
+
+All runs shared five cores of a busy machine, mostly two at a time. `verify` made 6,000 changes a second, and every promise that it tested held.
+
+| Seed | Shards | Faults | Violations checked | Slowest |
+|---|---|---|---|---|
+| 9101 | 1 | 38, of nodes, disks, links and subscribers | 292,283 | 3.9 s |
+| 9103 | 3 | 40 of those | 269,731 | 1.9 s |
+| 9105 | 3 | 29, of any kind | 196,068 | 2.2 s |
+
+Three runs of `test/blackbox -rate 300` checked 1.9M violations under 32 faults. They found only [four long spans](bug-held-without-shard-0.md#two-more-findings).
+A fourth, seed 12 on one shard, did not finish: beside `verify`, a node with an old copy of its disk had applied only 97,291 of 131,122 entries after the 30 s allowed. In another run a wiped node took about 28 s.
+
+Four clusters of ddd3f41 were killed with `kill -9` under 600 changes a second, and upgraded. Two had one shard, and two had three. In one a node had been down for 6 s, in one a node came back empty, and one was killed again when first ready.
+Each then had a node wiped, and all killed once more. Three followers that resumed by cursor got just what every node gave at the end, as did reads after 36 old cursors. None of 17,506 violations was missed, wrong or repeated, and no event was lost.
