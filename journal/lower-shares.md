@@ -1,0 +1,25 @@
+# Why did the shares of real and proven alarms fall?
+
+This is open. On a quiet machine, `bench --profile tidewell --network --ramp --warmup 8s` gave shares of 0.837 real and 0.478 proven at 9201efca.
+At d407bb30 it gave 0.79 to 0.81, and 0.37 to 0.41, in three runs each. Over loopback they went from 0.888 and 0.735 to 0.870 and 0.70.
+
+We took that for wider clock bounds, and suspected [cues](closing-measurement.md) and [probes on demand](probes-on-demand.md). But on 12 cores of a busy machine, d8805ff1 had the higher shares in every pair of 2 s runs.
+Each cell has 9201efca first. Nothing was missed or wrong.
+
+| Towers × rate | Real | Proven | Median bound, µs | Generator's lag at p99, ms | True violations, thousands |
+|---|---|---|---|---|---|
+| 150 × 2,000 | 0.906, 0.931 | 0.798, 0.847 | 64, 67 | 20, 0.1 | 47, 43 |
+| 600 × 400 | 0.965, 0.979 | 0.925, 0.950 | 70, 82 | 1.8, 0.2 | 12, 10 |
+| 600 × 2,000 | 0.746, 0.812 | 0.377, 0.541 | 209, 147 | 64, 2.7 | 334, 253 |
+| 150 × 2,000, `--network` | 0.775, 0.835 | 0.354, 0.470 | 3,939, 3,457 | 2.1, 0.3 | 52, 43 |
+| 600 × 400, `--network` | 0.889, 0.943 | 0.605, 0.765 | 5,787, 3,799 | 6.2, 1.8 | 20, 14 |
+| The same again | 0.895, 0.947 | 0.620, 0.773 | 9,335, 3,607 | 7.9, 2.0 | 19, 13 |
+| 600 × 2,000, `--network` | 0.694, 0.767 | 0.201, 0.311 | 4,587, 3,819 | 72, 3.7 | 412, 317 |
+
+So the shares alone do not show that bounds widened. In the first two rows they rose while bounds did widen. In every row they move against the generator's lag, and against the number of true violations, which the monitor has no part in.
+The likely reason is that a late worker makes its changes in bunches, whose overlaps are too short to prove.
+
+Two causes are left to tell apart, on the quiet machine:
+
+- **The load changed.** There the four workers spin, which they cannot on 12 cores. 444777ae stopped locking them to their threads, and changed their passes. More `true_violations` and `generator_lag_p99_ms` would show this.
+- **Bounds widened.** They grow by `max_drift` with the flush interval, and cues send replies in a burst. A greater `bound_width_p50_us` with as many true violations would show this.
