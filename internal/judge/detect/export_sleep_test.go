@@ -31,3 +31,13 @@ func (d *Detector) SleepersInFolds() (asleep, all int) {
 	}
 	return asleep, all
 }
+
+// Tied counts the pairs that have lanes.
+func (d *Detector) Tied() (count int) {
+	for p := range d.live {
+		if d.screen.Tied(p.slot) {
+			count++
+		}
+	}
+	return count
+}

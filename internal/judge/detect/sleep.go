@@ -55,8 +55,13 @@ func (d *Detector) trySleep(h *worker, p *predicate) {
 	case d.screen.Tied(p.slot):
 		d.screen.Sleep(p.slot, body.due(), body.mayFold(h))
 	default:
-		h.turn.ties = slab.Busy(body.track[0], &p.rule.slab) && slab.Busy(body.track[1], &p.rule.slab)
+		h.turn.ties = body.worthLane(0) && body.worthLane(1)
 	}
+}
+
+// worthLane reports whether a side is busy, and sends so often that its lane would last until its next frame.
+func (p *pair) worthLane(s int) bool {
+	return p.track[s].LastSilence() <= idleAfter && slab.Busy(p.track[s], &p.rule.slab)
 }
 
 // due returns the label at which the pair will have something to publish.

@@ -58,6 +58,7 @@ func (t *Track) visit(c *serial.Codec) {
 	t.stride.visit(c)
 	if c.Since(21) {
 		t.lags.visit(c)
+		serial.Ints(c, &t.lastSilence)
 	}
 	serial.Slice(c, &t.runs, func(r *run) {
 		if r.visit(c); c.Reading() {
