@@ -71,7 +71,7 @@ In the first round the generator stalled under the first and fourth rows.
 The fix gained 13 to 27% in rounds 2 to 4, when the host was busy, and nothing in the two quiet ones. That is within the range of the unchanged build.
 Building and dropping fell from 10% and 16% of the applier in two profiles to 8% in one. Frames that come in twos probably still build lanes.
 Prompt senders get their lanes as before, for one more comparison a frame. `BenchmarkTowers/tidewell` was too noisy to confirm that: in 11 runs each,
-219 to 647 ns before with a median of 361, and 266 to 819 after with one of 407.
+219 to 647 ns before with a median of 361, and 266 to 819 after with one of 407. In 20 more each, the medians were 377 and 409, and the means 423 and 415.
 
 **Threads.** Our guess was that a sync holds one of the two threads, and so keeps the worker waiting. Spare threads raised the CPU used by 0.1 core, and not the rate.
 
