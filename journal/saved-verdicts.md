@@ -109,6 +109,7 @@ All runs shared five cores of a busy machine, mostly two at a time. `verify` mad
 
 Three runs of `test/blackbox -rate 300` checked 1.9M violations under 32 faults. They found only [four long spans](bug-held-without-shard-0.md#two-more-findings).
 A fourth, seed 12 on one shard, did not finish: beside `verify`, a node with an old copy of its disk had applied only 97,291 of 131,122 entries after the 30 s allowed. In another run a wiped node took about 28 s.
+Replay is no slower than before. Alone on those cores, the first 13 faults of that seed took 86 s on this build and on 9201efca. Both runs were stopped there.
 
 Four clusters of ddd3f41 were killed with `kill -9` under 600 changes a second, and upgraded. Two had one shard, and two had three. In one a node had been down for 6 s, in one a node came back empty, and one was killed again when first ready.
 Each then had a node wiped, and all killed once more. Three followers that resumed by cursor got just what every node gave at the end, as did reads after 36 old cursors. None of 17,506 violations was missed, wrong or repeated, and no event was lost.
