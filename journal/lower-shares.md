@@ -23,3 +23,27 @@ Two causes are left to tell apart, on the quiet machine:
 
 - **The load changed.** There the four workers spin, which they cannot on 12 cores. 444777ae stopped locking them to their threads, and changed their passes. More `true_violations` and `generator_lag_p99_ms` would show this.
 - **Bounds widened.** They grow by `max_drift` with the flush interval, and cues send replies in a burst. A greater `bound_width_p50_us` with as many true violations would show this.
+
+## On a quiet machine
+
+9201efca and b8ec056a then took turns on 32 cores, with `--network --ramp` for 10 s, each under its own load.
+
+| | 9201efca | b8ec056a |
+|---|---|---|
+| Proven | 0.478, 0.480, 0.480 | 0.399, 0.408, 0.418 |
+| Bounds at the median, µs | 3,859, 3,961, 4,073 | 3,857, 3,863, 3,763 |
+| Towers late at p99, ms | 0.25, 0.31, 0.22 | 3.7, 3.5, 3.2 |
+| True violations, thousands | 544, 544, 540 | 624, 617, 603 |
+| Mean time between flushes, ms | 20, 22, 22 | 41, 40, 40 |
+
+The bounds are no wider. The towers are later, clash 13% more often, and the share follows their lateness from run to run. So the load has changed, probably with the generator that keeps time on few cores, and must be made punctual on many again before the shares can be compared.
+The pacer also stays at its longest interval there, which is half of the p99 of 78 ms.
+
+Before the work on speed, the third release and commit 93c5c58 compared so, with the old generator:
+
+| `skewmon bench --profile tidewell --duration 15s` | Build | p50 ms | p99 ms | Worst ms | Proven | MB a node |
+|---|---|---|---|---|---|---|
+| Over loopback | Third release | 23.6, 17.4, 16.8 | 50, 38, 37 | 84, 57, 59 | 66, 77, 77% | 421, 426, 378 |
+| | With the fixes | 20.8, 16.1, 15.3 | 37, 33, 28 | 58, 46, 40 | 75, 77, 79% | 409, 419, 414 |
+| `--network --ramp --warmup 8s` | Third release | 61, 75, 48 | 111, 136, 97 | 155, 180, 138 | 48% | 385, 405, 404 |
+| | With the fixes | 67, 56, 53 | 127, 105, 100 | 176, 141, 131 | 48% | 424, 431, 392 |
