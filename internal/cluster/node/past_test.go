@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -120,7 +121,17 @@ func TestAReportOutlivesTheEvents(t *testing.T) {
 	all, _ := m.verdicts(client.Query{})
 	p := past.Between(wholeMinutes.From+5e9, wholeMinutes.From+100e9)
 	await.Until(t, "the night to expire", func() bool {
-		return len(m.ask("/v1/verdicts", p).lines) == 0 && m.states(p.From)[0].Reason == "expired"
+		q, kept := url.Values{}, false
+		client.SetPeriod(q, p)
+		err := m.Lines(t.Context(), "/v1/verdicts", q, func(line []byte) error {
+			kept = kept || !jsonl.IsNote(line)
+			return nil
+		})
+		// A read that expiry overtakes midway must say so, and may fail in no other way.
+		if err != nil && (!kept || refusal(t, err).Code != api.CodeExpired) {
+			t.Fatal(err)
+		}
+		return err == nil && !kept && m.states(p.From)[0].Reason == "expired"
 	})
 	m.wantsReport(n, wholeMinutes, all)
 	minutes := past.Between(wholeMinutes.From, wholeMinutes.From+120e9)
