@@ -1,6 +1,6 @@
 # Why did the shares of real and proven alarms fall?
 
-This is open. On a quiet machine, `bench --profile tidewell --network --ramp --warmup 8s` gave shares of 0.837 real and 0.478 proven at 9201efca.
+The load generator is the cause, and is not yet mended. On a quiet machine, `bench --profile tidewell --network --ramp --warmup 8s` gave shares of 0.837 real and 0.478 proven at 9201efca.
 At d407bb30 it gave 0.79 to 0.81, and 0.37 to 0.41, in three runs each. Over loopback they went from 0.888 and 0.735 to 0.870 and 0.70.
 
 We took that for wider clock bounds, and suspected [cues](closing-measurement.md) and [probes on demand](probes-on-demand.md). But on 12 cores of a busy machine, d8805ff1 had the higher shares in every pair of 2 s runs.
@@ -36,7 +36,9 @@ Two causes are left to tell apart, on the quiet machine:
 | True violations, thousands | 544, 544, 540 | 624, 617, 603 |
 | Mean time between flushes, ms | 20, 22, 22 | 41, 40, 40 |
 
-The bounds are no wider. The towers are later, clash 13% more often, and the share follows their lateness from run to run. So the load has changed, probably with the generator that keeps time on few cores, and must be made punctual on many again before the shares can be compared.
+The bounds are no wider. The towers are later, clash 13% more often, and the share follows their lateness from run to run. So the load has changed.
+444777ae, which made the generator keep time on few cores, accounts for it alone. Against its parent, the proven share went from 0.434 (a rejected run), 0.477 and 0.475 to 0.402, 0.408 and 0.413. The towers' lateness went from under 0.6 ms to about 3.
+It must be made punctual on many cores again before the shares can be compared.
 The pacer also stays at its longest interval there, which is half of the p99 of 78 ms.
 
 Before the work on speed, the third release and commit 93c5c58 compared so, with the old generator:

@@ -41,3 +41,6 @@ After a kill, clients' frames are back in 25 to 75 ms. The aim of 100 needs a sh
 
 The trace also showed the lead going twice to a replica that had just woken 2 s behind, and leaving it half a second later. Such a replica now declines. That has no test, as only a real pause causes it.
 The third row still had four changes of leader beside its six faults. They look like handovers by outpaced leaders, but that was not confirmed.
+
+`TestANodeThatOthersOutpaceIsNotGivenTheLead` then failed once in a full run of the tests: the node whose disk had been slow led a shard again 1 s after it recovered.
+It did not fail in about 200 more runs on a busy machine. The log does not tell an election from a handover. An election ignores fitness, and the shorter patience makes one likelier, but that is a guess.
