@@ -416,8 +416,8 @@ func (k *condition) visit(c *serial.Codec) {
 			serial.Ints(c, &k.overlap)
 		}
 		if k.estimated && c.Since(21) {
-			serial.Ints(c, &k.margins.Below, &k.margins.Above)
-			c.Bools(&k.margins.Whole)
+			serial.Ints(c, &k.timing.Start.Lo, &k.timing.Start.Hi, &k.timing.End.Lo, &k.timing.End.Hi)
+			c.Bools(&k.timing.Known, &k.timing.Whole)
 		}
 		c.String(&k.message)
 	}

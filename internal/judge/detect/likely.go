@@ -11,7 +11,7 @@ import (
 type estimate struct {
 	overlap   int64
 	estimated bool
-	margins   verdict.Margins
+	timing    verdict.Timing
 }
 
 // likelihood is that of a verdict in this condition.
@@ -38,9 +38,9 @@ func estimateOverlap(cites []cite) estimate {
 	}
 	switch {
 	case shared:
-		return estimate{onRef.overlap(), true, marginsOf(cites, onRef.overlap())}
+		return estimate{onRef.overlap(), true, timingOf(cites, onRef.ender)}
 	case measured:
-		return estimate{overlap: onLabels.overlap(), estimated: true}
+		return estimate{onLabels.overlap(), true, timingOf(cites, onLabels.ender)}
 	}
 	return estimate{}
 }

@@ -155,7 +155,8 @@ func (t *timeline) emit(h *worker, c *condition, from int64) *verdict.Verdict {
 	h.verdicts = append(h.verdicts, verdict.Verdict{})
 	v := &h.verdicts[len(h.verdicts)-1]
 	v.Predicate, v.Status, v.Reason, v.Proven, v.Message = t.name, c.status, c.reason, c.proven, c.message
-	v.From, v.Overlap, v.Estimated, v.Margins = t.lastFrom, c.overlap, c.estimated, c.margins
+	v.From, v.Overlap, v.Estimated = t.lastFrom, c.overlap, c.estimated
+	v.SetTiming(&c.timing)
 	return v
 }
 

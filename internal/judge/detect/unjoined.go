@@ -174,10 +174,12 @@ func (w *wide) reportUnjoined(h *worker, found *unjoined, measured bool) {
 		name.Processes = append(name.Processes, found.cites[i].from.Track().Name)
 	}
 	h.work += citeWork
-	h.turn.unjoined = append(h.turn.unjoined, verdict.Verdict{
+	v := verdict.Verdict{
 		Predicate: name, Status: verdict.Violated, From: w.moment, Measured: measured && !found.declared,
-		Overlap: c.overlap, Estimated: c.estimated, Margins: c.margins, Intervals: h.intervalsOf(found.cites),
-	})
+		Overlap: c.overlap, Estimated: c.estimated, Intervals: h.intervalsOf(found.cites),
+	}
+	v.SetTiming(&c.timing)
+	h.turn.unjoined = append(h.turn.unjoined, v)
 }
 
 // emitUnjoined names and emits what reportUnjoined has left.

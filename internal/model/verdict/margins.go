@@ -1,38 +1,51 @@
 package verdict
 
-import "math"
+import (
+	"math"
 
-// Margins say how far the true overlap of a violation's intervals can lie below and above its estimate, by the
-// clock bounds. Each is one more than a number of marginGrains, or 0 if there is no limit.
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Timing says when a violation's overlap can have begun and ended, in the cluster's time.
+type Timing struct {
+	// End.Hi is event.MaxTime if no interval had closed.
+	Start, End event.Range
+	// Known is false if there are no bounds. Whole says that the interval that likeliest ends
+	// first is closed, so that the estimate is of the whole overlap.
+	Known, Whole bool
+}
+
+// Margins is a Timing as it is stored: in grains from the verdict's From, and from the end of its estimate.
 type Margins struct {
-	Below, Above uint32
-	// Whole says that the interval that likeliest ends first is closed, so that the estimate is of the whole overlap.
-	Whole bool
+	Grains       [4]int32
+	Known, Whole bool
 }
 
-// marginGrain lets the margins of a local network be stored in a byte or two.
-const marginGrain = 1 << 10
+// marginShift makes a grain about a microsecond, which lets each margin of a local network be stored in a byte or two.
+const marginShift = 10
 
-// Margin returns the least that spans so many nanoseconds.
-func Margin(ns int64) uint32 {
-	if ns >= math.MaxInt32*marginGrain {
-		return 0
+// SetTiming rounds a timing outwards. From and Overlap must be set.
+func (v *Verdict) SetTiming(t *Timing) {
+	if !t.Known {
+		return
 	}
-	return uint32((max(ns, 0)+marginGrain-1)/marginGrain) + 1
+	down := func(ns int64) int32 { return int32(min(max(ns>>marginShift, -math.MaxInt32), math.MaxInt32)) }
+	end := v.From + v.Overlap
+	v.Margins = Margins{[4]int32{down(t.Start.Lo - v.From), down(v.From - t.Start.Hi), down(t.End.Lo - end), down(end - t.End.Hi)}, true, t.Whole}
 }
 
-// LeastOverlap is how long a violation's states certainly coexisted, by its margins.
-func (v *Verdict) LeastOverlap() int64 {
-	if v.Margins.Below == 0 || !v.Proven {
-		return 0
+// Timing returns what SetTiming kept.
+func (v *Verdict) Timing() Timing {
+	around := func(at int64, below, above int32) event.Range {
+		r := event.Range{Lo: at + int64(below)<<marginShift, Hi: at - int64(above)<<marginShift}
+		if below == -math.MaxInt32 {
+			r.Lo = -event.MaxTime
+		}
+		if above == -math.MaxInt32 {
+			r.Hi = event.MaxTime
+		}
+		return r
 	}
-	return max(v.Overlap-int64(v.Margins.Below-1)*marginGrain, 0)
-}
-
-// MostOverlap is the longest that they can have, if its margins set a limit.
-func (v *Verdict) MostOverlap() (ns int64, limited bool) {
-	if v.Margins.Above == 0 {
-		return 0, false
-	}
-	return max(v.Overlap+int64(v.Margins.Above-1)*marginGrain, 0), true
+	g := &v.Margins.Grains
+	return Timing{around(v.From, g[0], g[1]), around(v.From+v.Overlap, g[2], g[3]), v.Margins.Known, v.Margins.Whole}
 }

@@ -154,12 +154,14 @@ type tower struct {
 
 // network makes the entries of some towers.
 type network struct {
-	rng    *rand.Rand
-	graph  topology.Graph
-	towers []tower
-	states []event.State
-	now    int64
-	limits entry.Tick
+	// leastBound is how many grains a measurement leaves open either way, if not more.
+	leastBound int64
+	rng        *rand.Rand
+	graph      topology.Graph
+	towers     []tower
+	states     []event.State
+	now        int64
+	limits     entry.Tick
 	// perEntry is the most towers in one entry.
 	perEntry int
 	builder  entry.Builder
@@ -198,7 +200,8 @@ func (n *network) frame(t *tower) event.Frame {
 	}
 	f := t.encoder.Cut(nil)
 	f.Measured = event.Measurement{N: 1, Acked: f.Seq - 1}
-	f.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -n.rng.Int64N(60) * entry.Grain, Hi: n.rng.Int64N(60) * entry.Grain}}
+	bound := func() int64 { return max(n.rng.Int64N(60), n.leastBound) * entry.Grain }
+	f.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -bound(), Hi: bound()}}
 	return f
 }
 

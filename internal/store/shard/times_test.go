@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -27,8 +26,10 @@ func (m *member) totals(p past.Period) (sums past.Sums, _ past.Holes) {
 }
 
 // clashBriefly runs two towers, and returns when they truly shared a channel.
-func clashBriefly(m *member) (clashes []past.Period) {
-	newNetwork(topology.FromEdges([][2]string{{"a", "b"}}), 8, m).run(5*time.Second, m)
+func clashBriefly(m *member, leastBound int64) (clashes []past.Period) {
+	n := newNetwork(topology.FromEdges([][2]string{{"a", "b"}}), 8, m)
+	n.leastBound = leastBound
+	n.run(5*time.Second, m)
 	// These clocks read true time, and are measured to within 60 µs either way.
 	var all []event.Event
 	for _, name := range m.Processes() {
@@ -53,23 +54,27 @@ func timeWithin(periods []past.Period, within past.Period) (sum int64) {
 }
 
 func TestTheLeastAndMostHoldInARangeThatCutsAViolation(t *testing.T) {
-	bug := knownbug.Open(t, "bounds-at-a-cut")
 	m := newMember(t)
-	clashes := clashBriefly(m)
-	for _, clash := range clashes[:20] {
-		asked := past.Between(clash.From-500_000, clash.From-1000)
-		got, _ := m.totals(asked)
-		// The same events and bounds would come from two clocks that are both 40 µs fast.
-		truth := timeWithin(clashes, past.Between(asked.From+40_000, asked.To+40_000))
-		if truth < got[past.ViolatedLeast] || truth > got[past.ViolatedMost] {
-			bug.Shows("the true time may be %d, and is given as from %d to %d", truth, got[past.ViolatedLeast], got[past.ViolatedMost])
+	clashes := clashBriefly(m, 60)
+	for _, clash := range clashes[:10] {
+		for _, cut := range []int64{clash.From - 1000, clash.From + 70_000, clash.To - 70_000, clash.To + 1000} {
+			for _, asked := range []past.Period{past.Between(cut-500_000, cut), past.Between(cut, cut+500_000)} {
+				got, _ := m.totals(asked)
+				// The same events and bounds would come from two clocks that are both out by so much.
+				for _, out := range []int64{-55_000, 0, 40_000, 55_000} {
+					truth := timeWithin(clashes, past.Between(asked.From+out, asked.To+out))
+					if truth < got[past.ViolatedLeast] || truth > got[past.ViolatedMost] {
+						t.Errorf("the true time may be %d, and is given as from %d to %d", truth, got[past.ViolatedLeast], got[past.ViolatedMost])
+					}
+				}
+			}
 		}
 	}
 }
 
 func TestTheTrueTimeOfShortViolationsIsCloselyBounded(t *testing.T) {
 	m := newMember(t)
-	truth := timeWithin(clashBriefly(m), past.Always)
+	truth := timeWithin(clashBriefly(m, 0), past.Always)
 	got, _ := m.totals(past.Always)
 	least, best, most := got[past.ViolatedLeast], got[past.Violated], got[past.ViolatedMost]
 	if !slices.IsSorted([]int64{truth * 3 / 4, least, truth * 99 / 100, best, truth * 101 / 100, most, truth * 3 / 2}) {

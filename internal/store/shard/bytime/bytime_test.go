@@ -84,7 +84,7 @@ func pair(id int, rule string) *verdict.Predicate {
 }
 
 func violation(of *verdict.Predicate, from, overlap int64) verdict.Verdict {
-	margins := verdict.Margins{Below: verdict.Margin(51_200), Above: verdict.Margin(51_200)}
+	margins := verdict.Margins{Grains: [4]int32{-25, -25, -25, -25}, Known: true}
 	return verdict.Verdict{Predicate: of, Status: verdict.Violated, From: from, Proven: overlap > 51_200, Estimated: true, Overlap: overlap, Margins: margins}
 }
 
@@ -100,7 +100,7 @@ func TestFoldsNearMissesAndLateVerdictsCountOnce(t *testing.T) {
 	r, own, via := newRig(t, vfs.NewMem(1), "d"), pair(0, "clash"), pair(0, "clash/via/hub")
 	via.ID = 1
 	fold := violation(own, origin+100*ms, 2*ms)
-	fold.Folded, fold.To = true, origin+200*ms
+	fold.Folded, fold.To, fold.Margins = true, origin+200*ms, verdict.Margins{}
 	r.publish(
 		violation(own, origin, 10*ms), violation(own, origin, -20_000), span(own, verdict.Relay, origin, origin+1), span(own, verdict.None, origin+10*ms, fold.From),
 		fold, span(own, verdict.Gap, fold.To, origin+500*ms),
@@ -108,11 +108,11 @@ func TestFoldsNearMissesAndLateVerdictsCountOnce(t *testing.T) {
 	)
 	want := past.Sums{
 		past.Violations: 4, past.Proven: 3, past.Uncertain: 300*ms + 1, past.Folded: 100 * ms,
-		past.Violated: (10 + 2 + 30) * ms, past.ViolatedLeast: 40*ms - 2*51_200, past.ViolatedMost: (10+100+5+30)*ms + 3*51_200 - 20_000,
+		past.Violated: (10 + 2 + 30) * ms, past.ViolatedLeast: 40*ms - 2*51_200, past.ViolatedMost: (10+5+100+5+30)*ms + 2*51_200,
 	}
 	for _, step := range []func(){func() {}, r.catchUp, r.reopen, func() { r.Tick(time.Hour, 0, Limits{}) }} {
 		step()
-		for _, p := range []past.Period{past.Always, past.Between(origin, origin+900*ms)} {
+		for _, p := range []past.Period{past.Always, past.Between(origin-ms, origin+900*ms)} {
 			if got := r.report(p).Totals; len(got) != 1 || got[0].Sums != want || got[0].Rule != "clash" {
 				t.Errorf("in %v got %+v, want %v", p, got, want)
 			}

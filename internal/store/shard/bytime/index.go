@@ -87,7 +87,7 @@ func (t *counter) add(c past.Column, at, amount int64) {
 }
 
 func (t *counter) cover(c past.Column, p past.Period) {
-	if p.Within(t.newest.Period) {
+	if p.Within(t.newest.Period) || p.Empty() {
 		t.newest.Sums[c] += p.Length()
 		return
 	}
@@ -186,10 +186,7 @@ func (x *Index) add(v *verdict.Verdict) {
 	x.counter = counter{x, p}
 	late := past.Late(v)
 	count(&x.counter, v, late)
-	if late {
-		return
-	}
-	ended := p.open.follow(v, x.open.Last)
+	ended := p.open.follow(v, x.open.Last, late)
 	if ended.ordinal != 0 {
 		ended.count(&x.counter)
 		x.listIfLong(p, &ended)
@@ -223,7 +220,7 @@ func (x *Index) find(v *verdict.Verdict) *predicate {
 
 func (x *Index) listIfLong(p *predicate, s *stretch) {
 	if s.long() {
-		x.list, x.listed = s.append(varint.AppendBytes(x.list, p.key)), x.listed.Join(s.Period)
+		x.list, x.listed = s.append(varint.AppendBytes(x.list, p.key)), x.listed.Join(s.extent())
 	}
 	if len(x.list) >= listBytes && x.spool != nil {
 		x.long.add(x.spool, node{Period: x.listed, record: x.spool.Append(x.list)}, nil)

@@ -46,6 +46,8 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 		for _, c := range []past.Column{past.ViolatedMost, past.Violated, past.ViolatedLeast, past.Uncertain} {
 			line.Sums[c] = min(line.Sums[c], p.Length())
 		}
+		// The estimate is placed less exactly than the bounds are.
+		line.Sums[past.Violated] = min(max(line.Sums[past.Violated], line.Sums[past.ViolatedLeast]), line.Sums[past.ViolatedMost])
 		if running[line] || line.Sums != (past.Sums{}) {
 			report.Totals = append(report.Totals, *line)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -15,50 +16,69 @@ import (
 // longStretch is the length above which a stretch is listed. A shorter one is found by reading the verdicts around it.
 const longStretch = int64(time.Second / 4)
 
-// unlimited stands for a time to which clock bounds set no limit.
-const unlimited = -1
-
 // stretch is the violated time that follows the violations which begin at one moment. Its To is unset while it is open.
 type stretch struct {
 	past.Period
 	// ordinal and reach are those of the one that lasts longest. Ordinal 0 means no stretch.
 	ordinal uint64
 	reach   past.Reach
-	// least is what their clock bounds prove. best and most add up those whose whole overlap is known, and unknown says that there are others.
-	least, best, most, epsilon int64
-	proven, unknown            bool
-	// othersMost is the most for those others: one that is still open ends no later than its partner that has closed.
-	othersMost int64
+	// certain is the time that their clock bounds prove violated, and possible all that those allow to be.
+	// They are kept as periods, and not as lengths, so that the end of a report's range may cut them anywhere.
+	certain, possible past.Period
+	// best adds up those whose whole overlap is known, and unknown says that there are others.
+	best int64
+	// blur is how far its To may be out.
+	blur            int64
+	proven, unknown bool
 }
 
 // follow takes the predicate's next verdict, and returns the stretch that this ends, if any.
-func (s *stretch) follow(v *verdict.Verdict, ordinal uint64) (ended stretch) {
-	if s.ordinal != 0 && past.Ends(v, s.From) {
+func (s *stretch) follow(v *verdict.Verdict, ordinal uint64, late bool) (ended stretch) {
+	switch {
+	case late && v.Status == verdict.Violated:
+		ended.include(v, ordinal)
+		return ended.until(past.Extent(v).To)
+	case late:
+		return ended
+	case s.ordinal != 0 && past.Ends(v, s.From):
 		ended, *s = s.until(v.From), stretch{}
 	}
-	if v.Status != verdict.Violated {
-		return ended
-	}
-	if v.Folded {
-		// The violation that it cites may outlast it.
-		*s = stretch{Period: past.Period{From: v.To}, ordinal: ordinal, unknown: true, othersMost: unlimited, epsilon: int64(v.Epsilon), proven: v.Proven}
-		return ended
-	}
-	if reach := past.ReachOf(v); s.ordinal == 0 || reach.Exceeds(s.reach) {
-		s.From, s.ordinal, s.reach, s.epsilon, s.proven = v.From, ordinal, reach, int64(v.Epsilon), v.Proven
-	}
-	s.least += v.LeastOverlap()
-	most, limited := v.MostOverlap()
-	switch {
-	case !limited || len(v.Processes) != 2: // A wider rule does not cite all its violations.
-		s.unknown, s.othersMost = true, unlimited
-	case v.Margins.Whole:
-		s.best, s.most = s.best+max(v.Overlap, 0), s.most+most
-	case s.othersMost != unlimited:
-		s.unknown, s.othersMost = true, s.othersMost+most
+	if v.Status == verdict.Violated {
+		s.include(v, ordinal)
 	}
 	return ended
 }
+
+func (s *stretch) include(v *verdict.Verdict, ordinal uint64) {
+	epsilon := int64(v.Epsilon)
+	t := verdict.Timing{Start: event.Range{Lo: v.From - epsilon, Hi: v.From + epsilon}, End: event.Range{Lo: v.From, Hi: past.Latest}}
+	s.blur = max(s.blur, epsilon)
+	if v.Margins.Known {
+		t = v.Timing()
+		s.blur = max(s.blur, min(t.Start.Hi/2-t.Start.Lo/2, mostBlur))
+	}
+	if len(v.Processes) != 2 {
+		// A wider rule does not cite all its violations.
+		t.End.Hi, t.Whole = past.Latest, false
+	}
+	// Intervals that began before their rule did count only from then.
+	s.possible = s.possible.Join(past.Period{From: max(t.Start.Lo, v.From-2*s.blur), To: t.End.Hi})
+	if v.Folded {
+		// The violation that it cites may outlast it.
+		s.From, s.ordinal, s.certain.From, s.unknown, s.proven = v.To, ordinal, v.To+epsilon, true, v.Proven
+		return
+	}
+	if reach := past.ReachOf(v); s.ordinal == 0 || reach.Exceeds(s.reach) {
+		s.From, s.ordinal, s.reach, s.proven, s.certain = v.From, ordinal, reach, v.Proven, past.Period{From: t.Start.Hi, To: t.End.Lo}
+	}
+	if t.Whole {
+		s.best += max(v.Overlap, 0)
+	}
+	s.unknown = s.unknown || !t.Whole
+}
+
+// mostBlur is more than margins can hold, and keeps sums of times from overflowing.
+const mostBlur = int64(time.Hour)
 
 // until returns the stretch, ended at a time. Intervals that do not overlap are given one nanosecond, which is no violated time.
 func (s stretch) until(end int64) stretch {
@@ -69,7 +89,20 @@ func (s stretch) until(end int64) stretch {
 	return s
 }
 
-func (s *stretch) long() bool { return s.Length() > longStretch }
+// most returns the time that an ended stretch can have taken.
+func (s *stretch) most() past.Period {
+	most := s.possible
+	outlastsCited := s.unknown && most.To < s.To || most.To < s.To-s.blur
+	if outlastsCited || most.To > s.To+2*s.blur {
+		most.To = s.To + s.blur
+	}
+	return most
+}
+
+// extent holds all the time in which an ended stretch counts.
+func (s *stretch) extent() past.Period { return s.Join(s.most()) }
+
+func (s *stretch) long() bool { return s.extent().Length() > longStretch }
 
 // tally takes amounts at a time, and times that count by their length.
 type tally interface {
@@ -80,30 +113,22 @@ type tally interface {
 // count adds a stretch that has ended. Its length is out by at most epsilon, as a clear span's is, and the cited overlaps are far
 // closer. They differ from it by more only if it is a part of them, as at a change of rules.
 func (s *stretch) count(t tally) {
-	length := s.Length()
-	least, best, most := s.least, s.best, s.most
+	length, best := s.Length(), s.best
 	switch {
-	case best > length+s.epsilon || !s.unknown && best < length-s.epsilon:
-		best, most = length, length+s.epsilon
-	case s.unknown && s.othersMost >= length:
-		best, most = best+length, most+min(s.othersMost, length+s.epsilon)
+	case best > length+s.blur || !s.unknown && best < length-s.blur:
+		best = length
 	case s.unknown:
-		best, most = best+length, most+length+s.epsilon
+		best += length
 	}
+	// It counts in the middle of the stretch, and at the start what does not fit.
+	fits := min(best, length)
+	from := s.From + (length-fits)/2
+	t.cover(past.Violated, past.Period{From: from, To: from + fits})
+	t.add(past.Violated, s.From, best-fits)
+	t.cover(past.ViolatedMost, s.most())
 	if s.proven {
-		least = max(least, length-s.epsilon)
+		t.cover(past.ViolatedLeast, s.Clip(past.Period{From: s.certain.From, To: max(s.certain.To, s.To-s.blur)}))
 	}
-	s.spread(t, past.Violated, best)
-	s.spread(t, past.ViolatedLeast, min(least, best))
-	s.spread(t, past.ViolatedMost, most)
-}
-
-// spread counts some time in the middle of the stretch, and at its start what does not fit.
-func (s *stretch) spread(t tally, c past.Column, ns int64) {
-	fits := min(ns, s.Length())
-	from := s.From + (s.Length()-fits)/2
-	t.cover(c, past.Period{From: from, To: from + fits})
-	t.add(c, s.From, ns-fits)
 }
 
 // count adds what a verdict shows by itself.
@@ -119,17 +144,10 @@ func count(t tally, v *verdict.Verdict, late bool) {
 	if v.Proven {
 		t.add(past.Proven, v.From, 1)
 	}
-	switch {
-	case v.Folded:
+	if v.Folded {
 		whole := past.Between(v.From, v.To)
 		t.cover(past.Violated, whole.Clip(past.Between(v.From, v.From+past.CitedOverlap(v))))
-		t.cover(past.ViolatedMost, whole)
 		t.cover(past.Folded, whole)
-	case late:
-		var alone stretch
-		alone.follow(v, 1)
-		alone = alone.until(past.Extent(v).To)
-		alone.count(t)
 	}
 }
 
@@ -138,8 +156,8 @@ func (s *stretch) append(b []byte) []byte {
 	if s.ordinal == 0 {
 		return b
 	}
-	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.least, s.best, s.most, s.epsilon,
-		int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)), s.othersMost)
+	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.certain.From-s.From, s.certain.To-s.From,
+		s.possible.From-s.From, s.possible.To-s.From, s.best, s.blur, int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)))
 }
 
 func readStretch(r *varint.Reader) stretch {
@@ -148,7 +166,8 @@ func readStretch(r *varint.Reader) stretch {
 		return stretch{}
 	}
 	p := readPeriod(r)
-	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, r.Int(), r.Int(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0, r.Int()}
+	beside := func() past.Period { return past.Period{From: p.From + r.Int(), To: p.From + r.Int()} }
+	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, beside(), beside(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0}
 }
 
 // appendKey names a predicate across the versions of its rule. RULE/via/C has the key of RULE.

@@ -141,7 +141,7 @@ func (v *View) eachOpen(visit func(key string, s stretch, ongoing bool)) {
 func (v *View) eachLong(p past.Period, visit func(key string, s stretch)) error {
 	read := func(list []byte) {
 		for r := varint.NewReader(list); r.Len() > 0; {
-			if key, s := r.Bytes(), readStretch(&r); s.Meets(p) {
+			if key, s := r.Bytes(), readStretch(&r); s.extent().Meets(p) {
 				visit(string(key), s)
 			}
 		}
@@ -201,10 +201,7 @@ func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed,
 		if counts(r, ordinal) {
 			count(r, next, late)
 		}
-		if late {
-			return
-		}
-		ended := r.open.follow(next, ordinal)
+		ended := r.open.follow(next, ordinal, late)
 		if ended.ordinal != 0 && !ended.long() && counts(r, ended.ordinal) {
 			ended.count(r)
 			short(ended)

@@ -106,7 +106,7 @@ func appendRecord(b []byte, v *verdict.Verdict, k kind, number int, s *slot, bas
 }
 
 func hasMargins(v *verdict.Verdict, k kind) bool {
-	return k >= firstEstimated && v.Margins != verdict.Margins{}
+	return k >= firstEstimated && v.Margins.Known
 }
 
 func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byte {
@@ -121,7 +121,9 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 		b = varint.PutInt(b, v.Overlap)
 	}
 	if hasMargins(v, k) {
-		b = varint.Put(varint.Put(b, uint64(v.Margins.Below)), uint64(v.Margins.Above)<<1|uint64(varint.Bit(v.Margins.Whole, 1)))
+		g := &v.Margins.Grains
+		b = varint.PutInt(varint.PutInt(varint.PutInt(b, int64(g[0])), int64(g[1])), int64(g[2]))
+		b = varint.PutInt(b, int64(g[3])<<1|int64(varint.Bit(v.Margins.Whole, 1)))
 	}
 	for i := range v.Intervals {
 		in := &v.Intervals[i]
@@ -168,8 +170,8 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 		v.Estimated, v.Overlap = true, r.Int()
 	}
 	if v.Estimated && rec.head&headMargins != 0 {
-		below, above := r.Uint(), r.Uint()
-		v.Margins = verdict.Margins{Below: uint32(below), Above: uint32(above >> 1), Whole: above&1 != 0}
+		g := [4]int64{r.Int(), r.Int(), r.Int(), r.Int()}
+		v.Margins = verdict.Margins{Grains: [4]int32{int32(g[0]), int32(g[1]), int32(g[2]), int32(g[3] >> 1)}, Known: true, Whole: g[3]&1 != 0}
 	}
 	if brief && v.Estimated {
 		return r.Err()
