@@ -86,12 +86,6 @@ func (c *Core) wantsCopy() bool {
 	return (c.applier.damaged || c.applier.fault != nil || c.farBehind() || !c.applier.open && c.lacksCheckpoint()) && !c.writer.restarting() && c.logIsCurrent()
 }
 
-// farBehind reports whether a copy is likely to beat a replay, even if the peer's checkpoint is not new.
-func (c *Core) farBehind() bool {
-	a := &c.applier
-	return a.open && c.log.BytesFrom(a.applied+1) > c.copyCost(a.saved)+c.cfg.MaxBacklogBytes
-}
-
 // awaitsCopy reports whether the log is being refilled so far that a copy will follow. A
 // replay meanwhile would be thrown away, and would take the cores that the refill needs.
 func (c *Core) awaitsCopy() bool {
@@ -173,20 +167,9 @@ func (c *Core) completes(o *copyOffer) bool {
 	return i < 0 || a.damaged && !a.mustCopy && a.badFile != o.badFile && slices.Contains(a.saved.Files, o.manifest.Files[i])
 }
 
-// worthCopying weighs the entries that m would skip against the bytes to copy.
 func (c *Core) worthCopying(m manifest) bool {
 	a := &c.applier
-	return c.lacksCheckpoint() || a.damaged || a.passesFault(m) ||
-		c.log.BytesFrom(max(a.applied, a.saved.Index)+1)-c.log.BytesFrom(m.Index+1) > c.copyCost(m)
-}
-
-// copyCost is in bytes of log replayed, taking a copy to be four times as fast.
-func (c *Core) copyCost(m manifest) int64 {
-	cost := 2 * c.cfg.MaxBacklogBytes
-	for _, f := range m.Files {
-		cost += f.Size / 4
-	}
-	return cost
+	return c.lacksCheckpoint() || a.damaged || a.passesFault(m) || c.copyBeatsReplay(m)
 }
 
 func (k *copyChunk) deliver(c *Core, _ uint64) {
