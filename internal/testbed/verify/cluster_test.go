@@ -154,6 +154,10 @@ func TestShardsThatWereCutApartCatchUp(t *testing.T) {
 	mustHold(t, c)
 }
 
+func TestDeadMemberOfALargeGroupHoldsUpNobody(t *testing.T) {
+	mustHold(t, episodes([]verify.Fault{{Kind: "dead-member", Hold: second}}))
+}
+
 func TestOverloadIsRefusedAndPasses(t *testing.T) {
 	mustHold(t, episodes([]verify.Fault{{Kind: "overload", Hold: 2 * second}}), "P6")
 }

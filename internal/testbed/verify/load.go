@@ -75,9 +75,7 @@ func (r *run) startLoad(ctx context.Context) (err error) {
 	config.Options = func(tower int) []sdk.Option {
 		o := &l.outboxes[tower]
 		options := []sdk.Option{sdk.WithObserver(o.observe), sdk.WithOnSaved(o.acknowledge), sdk.WithDialer(r.network.clients[r.connectionOf(tower)].dial)}
-		if c.Credentials.TLS != nil {
-			options = append(options, sdk.WithTLS(c.Credentials.TLS), sdk.WithToken(c.Credentials.Token))
-		}
+		options = append(options, c.sdkCredentials()...)
 		if tower%smallBufferEvery == smallBufferEvery-1 {
 			options = append(options, sdk.WithBuffer(max(int(c.Rate)*bytesPerChange, smallestBuffer)))
 		}
@@ -88,6 +86,13 @@ func (r *run) startLoad(ctx context.Context) (err error) {
 	}
 	l.senders, r.load = r.startSenders(ctx, l.outboxes[c.Towers:]), l
 	return nil
+}
+
+func (c *Config) sdkCredentials() []sdk.Option {
+	if c.Credentials.TLS == nil {
+		return nil
+	}
+	return []sdk.Option{sdk.WithTLS(c.Credentials.TLS), sdk.WithToken(c.Credentials.Token)}
 }
 
 // connectionOf numbers the connections: the towers' first, then one for HTTP.

@@ -40,6 +40,7 @@ type run struct {
 	members int
 
 	feed      feed
+	groupFeed *groupFeed
 	followers []*follower
 	result    Result
 }
@@ -103,6 +104,14 @@ func (r *run) watch(ctx context.Context) *sync.WaitGroup {
 		defer c.Close()
 		r.feed.follow(ctx, c, r.findings)
 	})
+	if r.workload.memberPrefix != "" {
+		r.groupFeed = newGroupFeed()
+		all.Go(func() {
+			c := r.client(0)
+			defer c.Close()
+			r.groupFeed.follow(ctx, c, r.findings)
+		})
+	}
 	all.Go(func() { every(ctx, roundEvery, r.checkRound) })
 	for node := range r.addresses {
 		all.Go(func() { r.keepReading(ctx, node) })

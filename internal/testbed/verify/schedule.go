@@ -42,6 +42,7 @@ const (
 	onTower
 	onSenders
 	onSubscriber
+	onGroup
 )
 
 // kind describes one kind of fault.
@@ -102,6 +103,7 @@ var kinds = map[string]kind{
 	"one-channel":       {target: onTower, inject: (*injection).oneChannel},
 	"lose-acks":         {target: onSenders, inject: (*injection).loseAcks},
 	"slow-senders":      {target: onSenders, inject: (*injection).slowSenders, sizes: []time.Duration{3 * ms, 50 * ms}},
+	deadMemberKind:      {target: onGroup, inject: (*injection).deadMember},
 	"stall-subscriber":  {target: onSubscriber, inject: (*injection).stallSubscriber},
 	"move-subscriber":   {target: onSubscriber, inject: (*injection).moveSubscriber},
 }
@@ -127,6 +129,13 @@ func (c *Config) usable(name string) error {
 }
 
 func (c *Config) grows() bool { return c.Founders > 0 && c.Founders < c.Nodes }
+
+// schedules reports whether any episode has a fault of the kind.
+func (c *Config) schedules(name string) bool {
+	return slices.ContainsFunc(c.Schedule, func(e Episode) bool {
+		return slices.ContainsFunc(e.Faults, func(f Fault) bool { return f.Kind == name })
+	})
+}
 
 // deck deals kinds in a shuffled order, and shuffles again when it runs out, so
 // that even a short run has as many different ones as it can.

@@ -35,7 +35,7 @@ type feed struct {
 }
 
 func (f *feed) follow(ctx context.Context, c *client.Client, found *findings) {
-	err := c.Verdicts(ctx, client.Query{Follow: true, Status: "all", Patience: subscriberPatience}, func(line []byte) error {
+	err := c.Verdicts(ctx, client.Query{Follow: true, Rules: []string{pairRule, wideRule}, Status: "all", Patience: subscriberPatience}, func(line []byte) error {
 		if f.add(arrival{line: bytes.Clone(line), at: towers.Now()}) > maxUnchecked {
 			ctxtime.Sleep(ctx, roundEvery)
 		}

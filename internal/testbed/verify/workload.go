@@ -17,6 +17,8 @@ const (
 	wideRule    = "all-on-zero"
 	wideChannel = 0
 	groupSize   = 3
+	// groupRule holds when two members of the large group share a key.
+	groupRule = "shared-key"
 	// httpSenders is how many processes send JSON, beside the towers.
 	httpSenders = 6
 )
@@ -28,10 +30,15 @@ type workload struct {
 	names []string
 	edges [][2]int
 	group []int
+	// memberPrefix begins the names of the large group, if the run has one.
+	memberPrefix string
 }
 
 func newWorkload(c *Config, prefix string) *workload {
 	w := &workload{graph: topology.Hexagonal(c.Towers)}
+	if c.schedules(deadMemberKind) {
+		w.memberPrefix = prefix + "member-"
+	}
 	if c.Uneven {
 		w.graph = w.graph.WithHubs(c.Towers/300+1, min(c.Towers/2, 100), c.Seed)
 	}
@@ -70,8 +77,11 @@ func (w *workload) rules() []byte {
 rules:
   - {name: %s, over: neighbours, when: a.channel == b.channel}
   - {name: %s, over: all, processes: [%s], when: p.channel == %d}
-topology:
 `, epsilon, pairRule, wideRule, strings.Join(w.namesOf(w.group), ", "), wideChannel)
+	if w.memberPrefix != "" {
+		text = fmt.Appendf(text, "  - {name: %s, over: pairs, processes: [%s*], when: a.key == b.key}\n", groupRule, w.memberPrefix)
+	}
+	text = append(text, "topology:\n"...)
 	for _, e := range w.edges {
 		text = fmt.Appendf(text, "  - [%s, %s]\n", w.names[e[0]], w.names[e[1]])
 	}
