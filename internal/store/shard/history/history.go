@@ -43,7 +43,7 @@ type process struct {
 	// The events at positions from first up to end are kept. The open chunk
 	// holds those from start.
 	first, start, end uint64
-	// open is the memo, followed by three varints for each place: one more than
+	// open is a storedMemo, followed by three varints for each place: one more than
 	// the entry's distance from the last, and the frame's offset and size; or 0,
 	// and the address and size of a spool record that holds moved frames.
 	open      []byte
@@ -105,7 +105,7 @@ func (x *Index) startChunk(p *process, pos uint64, memo []byte) {
 	} else {
 		p.closed.Add(x.source.Spool, p.start, x.source.Spool.Append(p.open))
 	}
-	p.start, p.lastEntry, p.open = pos, 0, varint.AppendBytes(p.open[:0], memo)
+	p.start, p.lastEntry, p.open = pos, 0, x.beginRecord(p, memo)
 	if n := len(p.births); n == 0 || p.births[n-1].epoch != x.epoch {
 		p.births = append(p.births, birth{x.epoch, pos})
 	}
@@ -123,6 +123,6 @@ func (x *Index) Extent(id uint32) (first, end uint64) {
 // NewestBytes is the size of the process's open chunk, which it keeps whatever expires.
 func (x *Index) NewestBytes(id uint32) uint64 {
 	r := varint.NewReader(x.processes[id].open)
-	r.Bytes()
+	readStoredMemo(&r)
 	return uint64(sizeOf(readPlaces(&r, nil)))
 }

@@ -75,11 +75,12 @@ func (l Lookup) Read() (c Chunk, err error) {
 		return Chunk{}, err
 	}
 	r := varint.NewReader(record)
-	c.Memo = r.Bytes()
+	memo := readStoredMemo(&r)
 	places := readPlaces(&r, make([]place, 0, 2*event.KeyFrames))
 	if l.admit != nil && !l.admit(sizeOf(places)) {
 		return Chunk{}, ErrNoRoom
 	}
+	c.Memo, err = memo.load(l.source.Spool)
 	for c.Frames = make([]event.Frame, 0, len(places)); len(places) > 0 && err == nil; {
 		run := places[:together(places)]
 		if places = places[len(run):]; run[0].index == 0 {

@@ -28,7 +28,14 @@ func (s *Snapshot) Locate(pos uint64) Lookup { return s.index.Locate(0, pos) }
 // It is only a guess: a read that fails ends the search, and is met again by whoever reads the chunk.
 func (s *Snapshot) Near(time int64, date func(memo []byte) (int64, bool)) uint64 {
 	p := &s.index.processes[0]
-	highTime, dated := date(new(varint.NewReader(p.open)).Bytes())
+	dateOf := func(record []byte) (int64, bool) {
+		memo, err := readStoredMemo(new(varint.NewReader(record))).load(s.index.source.Spool)
+		if err != nil {
+			return 0, false
+		}
+		return date(memo)
+	}
+	highTime, dated := dateOf(p.open)
 	if !dated || highTime <= time {
 		return p.start
 	}
@@ -49,8 +56,7 @@ func (s *Snapshot) Near(time int64, date func(memo []byte) (int64, bool)) uint64
 		if err != nil {
 			break
 		}
-		r := varint.NewReader(record)
-		if found, dated := date(r.Bytes()); dated && found > time {
+		if found, dated := dateOf(record); dated && found > time {
 			high, highTime = pos, found
 		} else {
 			low, reached, lowTime, lowDated = pos, probe, found, dated
