@@ -16,7 +16,7 @@ import (
 // Field is one named value of a state.
 type Field struct {
 	name string
-	// A text is the bits bytes at data. For any other value, data points into kinds.
+	// A text is the bits bytes at data, and a list is as listField makes it. For any other value, data points into kinds.
 	// Four words travel in registers, and a fifth would slow Set by a tenth.
 	data *byte
 	bits uint64
@@ -43,6 +43,9 @@ func String(name, v string) Field { return Field{name, unsafe.StringData(v), uin
 func (f *Field) kind() event.Kind {
 	if f.data == &kinds[event.Int] || f.data == &kinds[event.Bool] || f.data == &kinds[event.Float] {
 		return event.Kind(*f.data)
+	}
+	if f.bits>>itemKindShift != 0 {
+		return event.List
 	}
 	return event.String
 }
@@ -72,6 +75,8 @@ type layout struct {
 	shape   string
 	// order lists the fields' positions by name.
 	order []int
+	// list is scratch space.
+	list event.ListBuilder
 }
 
 func newLayout(fields []Field) (layout, error) {
@@ -127,16 +132,27 @@ func (ls *layouts) encode(state *event.State, fields []Field) (err error) {
 			return err
 		}
 	}
-	l, values := &(*ls)[0], state.Values[:0]
+	l, values, lists := &(*ls)[0], state.Values[:0], 0
 	for _, i := range l.order {
-		if f := &fields[i]; f.data == &kinds[event.Int] {
+		switch f := &fields[i]; {
+		case f.data == &kinds[event.Int]:
 			values = binary.AppendVarint(values, int64(f.bits))
-		} else if values, err = f.appendValue(values); err != nil {
+		case f.kind() == event.List:
+			lists -= len(values)
+			values, err = f.appendList(values, &l.list)
+			lists += len(values)
+		default:
+			values, err = f.appendValue(values)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if size := len(l.shape) + len(values); size > event.MaxStateBytes {
+	if size := len(l.shape) + len(values) - lists; size > event.MaxStateBytes {
 		return tooLarge(size)
+	}
+	if lists > event.MaxListBytes {
+		return event.CheckSize(lists, lists)
 	}
 	state.Shape, state.Values = l.shape, values
 	return nil

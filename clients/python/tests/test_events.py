@@ -37,6 +37,13 @@ class RecorderTest(unittest.TestCase):
         want |= {"time": START, "steady": [0, 0], "hlc": [START, 0], "state": state}
         self.assertEqual(self.save(), [want])
 
+    def test_tuples_and_sets_are_sent_as_lists(self) -> None:
+        keys = [f"key-{n}" for n in range(10_000)]
+        self.recorder = Recorder("a", 1 << 20, self.time.clock)
+        self.recorder.set({"k": keys, "t": (1, 0.5), "s": {"b", "a"}, "e": []})
+        want = {"k": keys, "t": [1, 0.5], "s": ["a", "b"], "e": []}
+        self.assertEqual(self.save()[0]["state"], want)
+
     def test_an_empty_state_is_not_a_heartbeat(self) -> None:
         self.recorder.set({})
         self.recorder.beat()
@@ -107,7 +114,10 @@ class RecorderTest(unittest.TestCase):
         self.assertEqual(self.save()[0]["received"][0]["hlc"], [START, 1])
 
     def test_a_bad_state_ends_the_old_one(self) -> None:
-        bad: list[Any] = [{"x": [1]}, {1: 1}, {"x": 1 << 63}, {"x": float("nan")}]
+        bad: list[Any] = [{"x": {}}, {1: 1}, {"x": 1 << 63}, {"x": float("nan")}]
+        lists: list[Any] = [[1, "a"], [True], [[1]], [None], [1 << 63], {1, "a"}, b"a"]
+        lists += [[0.5, (1 << 53) + 1], [float("inf")], ["abc"] * 33_000, [64] * 66_000]
+        bad += [{"x": items} for items in lists]
         for state in [*bad, {"x": "\ud800"}, {"x": "x" * 16384}]:
             self.recorder.set({"x": 1})
             with self.assertRaises((TypeError, ValueError)):

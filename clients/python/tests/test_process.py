@@ -306,7 +306,7 @@ class ProcessTest(unittest.TestCase):
         return p.stamp().incarnation > incarnation
 
     def test_any_set_that_raises_ends_the_old_state(self) -> None:
-        wrong: list[Any] = [[object()], [0], [{}, {}], [{"n": []}]]
+        wrong: list[Any] = [[object()], [0], [{}, {}], [{"n": {}}]]
         for arguments in wrong:
             p, _ = self.started()
             with self.assertRaises(TypeError):

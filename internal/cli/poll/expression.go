@@ -125,9 +125,25 @@ func flat(value ref.Val) (event.Value, error) {
 		return event.Value{Kind: event.String, Text: string(v)}, nil
 	case types.Null:
 		return event.Value{Kind: event.Null}, nil
+	case traits.Lister:
+		return list(v)
 	case types.Uint:
 		return event.Value{}, errors.New("a state has no unsigned numbers: use int() or string()")
 	default:
 		return event.Value{}, fmt.Errorf("a state is flat, and cannot hold a %s", value.Type().TypeName())
 	}
+}
+
+func list(items traits.Lister) (event.Value, error) {
+	var list event.ListBuilder
+	for each := items.Iterator(); each.HasNext() == types.True; {
+		item, err := flat(each.Next())
+		if err != nil {
+			return event.Value{}, err
+		}
+		if err := list.Add(item); err != nil {
+			return event.Value{}, fmt.Errorf("it %w", err)
+		}
+	}
+	return list.Value(), nil
 }

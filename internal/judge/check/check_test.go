@@ -155,7 +155,7 @@ func TestExamples(t *testing.T) {
 
 func TestMistakesInExamples(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "test.yaml")
-	text := "tests:\n- name: x\n  events:\n  - {process: a, heard: [b]}\n  - {process: a, state: {x: [1]}}\n  expect: {other: fine}\n"
+	text := "tests:\n- name: x\n  events:\n  - {process: a, heard: [b]}\n  - {process: a, state: {x: [1, a]}}\n  expect: {other: fine}\n"
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}

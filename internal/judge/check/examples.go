@@ -151,34 +151,53 @@ func misread(number string) bool {
 func (p *exampleParser) state(n *yamlfile.Node) *event.State {
 	var fields []event.Field
 	p.Entries(n, "state", func(name, value *yamlfile.Node) {
-		f := event.Field{Name: name.Value}
-		var v any
-		err := value.Load(&v)
-		if _, quoted := v.(string); !quoted && misread(value.Value) {
-			p.Fail(value, "state field %q is %s: write a whole number within 64 bits and with no leading zero, or quote it as text", f.Name, value.Value)
-			return
+		read := p.scalar
+		if yamlfile.IsList(value) {
+			read = p.list
 		}
-		switch v := v.(type) {
-		case bool:
-			if f.Kind = event.Bool; v {
-				f.Bits = 1
-			}
-		case int:
-			f.Kind, f.Bits = event.Int, uint64(v)
-		case float64:
-			f.Kind, f.Bits = event.Float, math.Float64bits(v)
-		case string, time.Time:
-			f.Kind, f.Text = event.String, value.Value
-		default:
-			if v != nil || err != nil {
-				p.Fail(value, "state field %q must be a number of 64 bits, a string, true, false or null", f.Name)
-			}
-		}
-		fields = append(fields, f)
+		fields = append(fields, event.Field{Name: name.Value, Value: read(name.Value, value)})
 	})
 	s, err := event.NewState(fields...)
 	if err != nil {
 		p.Fail(n, "%v", err)
 	}
 	return &s
+}
+
+func (p *exampleParser) list(field string, n *yamlfile.Node) event.Value {
+	var list event.ListBuilder
+	for _, item := range p.List(n, "a state field") {
+		if err := list.Add(p.scalar(field, item)); err != nil {
+			p.Fail(item, "state field %q %v", field, err)
+			break
+		}
+	}
+	return list.Value()
+}
+
+func (p *exampleParser) scalar(field string, n *yamlfile.Node) (value event.Value) {
+	var v any
+	err := n.Load(&v)
+	if _, quoted := v.(string); !quoted && misread(n.Value) {
+		p.Fail(n, "state field %q is %s: write a whole number within 64 bits and with no leading zero, or quote it as text", field, n.Value)
+		return value
+	}
+	switch v := v.(type) {
+	case bool:
+		value.Kind = event.Bool
+		if v {
+			value.Bits = 1
+		}
+	case int:
+		value.Kind, value.Bits = event.Int, uint64(v)
+	case float64:
+		value.Kind, value.Bits = event.Float, math.Float64bits(v)
+	case string, time.Time:
+		value.Kind, value.Text = event.String, n.Value
+	default:
+		if v != nil || err != nil {
+			p.Fail(n, "state field %q must be a number of 64 bits, a string, true, false, null, or a list of numbers or strings", field)
+		}
+	}
+	return value
 }

@@ -37,6 +37,10 @@ func (r *reader) skipValue(k Kind) {
 		r.Uint()
 	case String:
 		r.text(MaxStateBytes)
+	case List:
+		if !validList(r.Bytes()) {
+			r.Fail()
+		}
 	case Bool:
 		r.Take(1)
 	case Float:

@@ -270,7 +270,7 @@ func FuzzDecoder(f *testing.F) {
 	earlier, _ := earlierFrames(f)
 	f.Add(earlier[2].Body, earlier[3].Body, 50)
 	for seed := range uint64(5) {
-		for _, events := range [][]event.Event{randomStream(seed, 8), busyStream(seed, 20), extremeStream(seed, 6)} {
+		for _, events := range [][]event.Event{randomStream(seed, 8), busyStream(seed, 20), extremeStream(seed, 6), listStream(seed, 8, 20)} {
 			frames := encode(events, len(events)/2)
 			f.Add(frames[0].Body, frames[1].Body, len(events)/2)
 		}

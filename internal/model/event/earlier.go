@@ -99,7 +99,7 @@ func (u *Unpacker) readHLC(r *reader, counter uint64, rare byte) HLC {
 func (u *Unpacker) readValues(r *reader, t *Table) {
 	from, named := r.at(), u.shape.enter(t)
 	u.shape.skipValues(r)
-	if r.at()-from > MaxStateBytes || !named {
+	if r.at()-from > MaxStateBytes || !named || u.shape.lists {
 		r.Fail()
 		return
 	}

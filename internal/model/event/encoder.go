@@ -29,6 +29,10 @@ type Encoder struct {
 	peers          []Stream
 	peerSeq        []uint64
 	slots          map[Stream]int
+	editor         editor
+	// longShape is that of the last state with over longestUnedited bytes, and lists says that it has a list.
+	longShape string
+	lists     bool
 }
 
 // Len is the number of events in the open frame.
@@ -38,7 +42,9 @@ func (e *Encoder) Len() int { return len(e.draft.rows) }
 func (e *Encoder) Size() int { return e.size }
 
 // Full reports whether the open frame must be cut before the next Add.
-func (e *Encoder) Full() bool { return e.Len() >= MaxFrameEvents || e.Size() >= MaxFrameBytes/20 }
+func (e *Encoder) Full() bool {
+	return e.Len() >= MaxFrameEvents || e.Size() >= MaxFrameBytes/20 || e.editor.made >= KeyBytes
+}
 
 // Cut closes the open frame and returns it, without a measurement. Its body is appended to spare, which may be nil.
 func (e *Encoder) Cut(spare []byte) Frame {
@@ -47,7 +53,7 @@ func (e *Encoder) Cut(spare []byte) Frame {
 	e.draft.reset()
 	e.size = 0
 	e.events, e.frames = e.events+f.Count, e.frames+1
-	if e.events >= KeyEvents || e.frames >= KeyFrames || e.time-e.keyTime >= KeyTime {
+	if e.events >= KeyEvents || e.frames >= KeyFrames || e.time-e.keyTime >= KeyTime || e.editor.made >= KeyBytes {
 		e.Rekey()
 		if cap(e.draft.rows) > 128+8*f.Count {
 			// A backlog is over, and its frames were far larger than these.
@@ -60,7 +66,8 @@ func (e *Encoder) Cut(spare []byte) Frame {
 // Rekey makes the next frame a key frame. The open frame must be empty.
 func (e *Encoder) Rekey() {
 	clear(e.slots)
-	*e = Encoder{draft: e.draft, peers: e.peers[:0], peerSeq: e.peerSeq[:0], slots: e.slots}
+	e.editor.rekey()
+	*e = Encoder{draft: e.draft, peers: e.peers[:0], peerSeq: e.peerSeq[:0], slots: e.slots, editor: e.editor, longShape: e.longShape, lists: e.lists}
 }
 
 // Add appends ev, which must follow the previous event, to the open frame.
@@ -73,7 +80,8 @@ func (e *Encoder) Add(ev *Event) {
 			e.time, e.keyTime, d.originTime = ev.Time, ev.Time, ev.Time
 		}
 	}
-	e.note(ev)
+	edits := ev.HasState && len(ev.State.Values) > longestUnedited && e.hasList(ev.State.Shape)
+	e.note(ev, edits)
 	d.rows = append(d.rows, row{})
 	r := &d.rows[len(d.rows)-1]
 	r.time, e.time = ev.Time-e.time, ev.Time
@@ -81,13 +89,21 @@ func (e *Encoder) Add(ev *Event) {
 	if !r.noHLC {
 		r.rise, r.counter = e.advance(ev.HLC)
 	}
-	if ev.HasState {
+	if ev.HasState && !edits {
 		r.state, d.values = uint16(min(len(ev.State.Values)+1, mostInTag)), append(d.values, ev.State.Values...)
 	}
 	for i := range ev.Received {
 		e.addStamp(&ev.Received[i])
 	}
 	e.size = d.size()
+}
+
+func (e *Encoder) hasList(shape string) bool {
+	if shape != e.longShape {
+		columns, _ := Columns(shape) // The decoder refuses a bad one.
+		e.longShape, e.lists = shape, hasList(columns)
+	}
+	return e.lists
 }
 
 // advance returns what a row says of the next HLC.
@@ -105,13 +121,13 @@ func (e *Encoder) advance(to HLC) (rise, counter uint64) {
 }
 
 // note writes the rare parts of the next event, if it has any.
-func (e *Encoder) note(ev *Event) {
+func (e *Encoder) note(ev *Event, edits bool) {
 	reshapes := ev.HasState && (!e.hasShape || ev.State.Shape != e.shape)
-	if !reshapes && !ev.Gap && !ev.Last && !ev.HasOffset && ev.Step == 0 {
+	if !reshapes && !edits && !ev.Gap && !ev.Last && !ev.HasOffset && ev.Step == 0 {
 		return
 	}
 	rare := varint.Bit(reshapes, rareShape) | varint.Bit(ev.Gap, rareGap) | varint.Bit(ev.Last, rareLast) |
-		varint.Bit(ev.HasOffset, rareOffset) | varint.Bit(ev.Step != 0, rareStep)
+		varint.Bit(ev.HasOffset, rareOffset) | varint.Bit(ev.Step != 0, rareStep) | varint.Bit(edits, rareEdit)
 	d := &e.draft
 	b := append(binary.AppendUvarint(d.notes, uint64(len(d.rows)-d.noted)), rare)
 	if reshapes {
@@ -123,6 +139,9 @@ func (e *Encoder) note(ev *Event) {
 	}
 	if ev.Step != 0 {
 		b = binary.AppendVarint(b, ev.Step)
+	}
+	if edits {
+		b = e.editor.append(b, ev.State.Values)
 	}
 	d.notes, d.noted = b, len(d.rows)+1
 }

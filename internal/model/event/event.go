@@ -13,8 +13,10 @@ import (
 
 // Limits on what one event or frame may hold. Input past them is refused.
 const (
-	MaxNameBytes   = 256
+	MaxNameBytes = 256
+	// MaxStateBytes leaves out the values of a state's lists, which may take MaxListBytes together.
 	MaxStateBytes  = 16 << 10
+	MaxListBytes   = 128 << 10
 	MaxStamps      = 4096
 	MaxFrameEvents = 1024
 	MaxFrameBytes  = 4 << 20

@@ -18,7 +18,7 @@ import (
 //	fulls    with flagFulls, a byte for each width of a fullRow, and such a row for each full stamp
 //	events   a row of whole bytes for each
 //	stamps   a cell for each: its sender's slot, and how far its seq rose beyond the least
-//	values   those of each state
+//	values   those of each state that is not an edit
 //
 // Senders, notes and fulls follow their length, and the first two are varints. Rows and cells are bits, lowest first. An event's row has:
 //
@@ -42,13 +42,14 @@ const (
 // keyMarker tells a key frame from those of earlier releases, to which it is an event with stamps but no HLC.
 const keyMarker = "\x06\xa0"
 
-// The rare flags. A shape holds until the next, an offset is two numbers, and a step one.
+// The rare flags. A shape holds until the next, an offset is two numbers, and a step one. edits.go describes an edit.
 const (
 	rareShape = 1 << iota
 	rareGap
 	rareLast
 	rareOffset
 	rareStep
+	rareEdit
 	rareInNotes = 1<<iota - 1
 )
 

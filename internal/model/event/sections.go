@@ -85,12 +85,17 @@ func (u *Unpacker) readSections(f *Frame, t *Table, b *Batch) error {
 			return f.fault(good, errMalformed)
 		}
 	}
+	b.edited.values, b.edited.states = b.edited.values[:0], b.edited.states[:0]
 	var left states
 	left.records, left.ends, left.values, left.base = b.Records, ends, padded[valuesAt:], start.Values
 	if len(s.notes) > 0 && !u.readNotes(s.notes, t, b, &left) || !u.shape.give(&left, f.Count) {
 		return f.fault(left.done, errMalformed)
 	}
-	t.Values = append(slices.Grow(t.Values, size+padding), s.rest[valuesAt:]...)
+	if len(b.edited.states) > 0 {
+		b.edited.merge(t, ends, s.rest[valuesAt:])
+	} else {
+		t.Values = append(slices.Grow(t.Values, size+padding), s.rest[valuesAt:]...)
+	}
 	if len(s.notes) == 0 {
 		return nil
 	}
@@ -122,7 +127,8 @@ func (u *Unpacker) readNotes(notes []byte, t *Table, b *Batch, left *states) boo
 			return false
 		}
 		u.readRare(r, &b.Records[next], b, rare)
-		if r.Err() != nil || rare&rareShape != 0 && !u.shape.enter(t) {
+		if r.Err() != nil || rare&rareShape != 0 && !u.shape.enter(t) ||
+			rare&rareEdit != 0 && (!u.shape.give(left, next+1) || !u.readEdit(r.Bytes(), b, next)) {
 			left.done = next
 			return false
 		}

@@ -18,6 +18,8 @@ type shape struct {
 	text    string
 	shared  unique.Handle[string]
 	columns []Column
+	// lists says that a column is one.
+	lists bool
 }
 
 func (s *shape) read(r *reader) {
@@ -32,7 +34,7 @@ func (s *shape) read(r *reader) {
 		r.Fail()
 		return
 	}
-	*s = shape{text: shared.Value(), shared: shared, columns: columns}
+	*s = shape{text: shared.Value(), shared: shared, columns: columns, lists: hasList(columns)}
 	if len(columns) <= 16 {
 		for i, c := range columns {
 			s.kinds |= (uint64(c.Kind) + 1) << (4 * i)
@@ -51,10 +53,16 @@ func (s *shape) enter(t *Table) bool {
 	return s.index < 1<<16
 }
 
-func (s *shape) skipValues(r *reader) {
+// skipValues returns how many of the bytes that it passed are those of lists.
+func (s *shape) skipValues(r *reader) (lists int) {
 	for i := range s.columns {
+		left := r.Len()
 		r.skipValue(s.columns[i].Kind)
+		if s.columns[i].Kind == List {
+			lists += left - r.Len()
+		}
 	}
+	return lists
 }
 
 // states are the records of a frame that have yet to be given their shape.
@@ -81,7 +89,7 @@ func (s *shape) give(to *states, end int) bool {
 			return true
 		}
 		rec, size := &to.records[to.done], to.ends[to.done].Values-to.base
-		if rec.Facts&HasState != 0 && !s.fits(to.values[to.size:size]) {
+		if rec.Facts&HasState != 0 && (!s.fits(to.values[to.size:size]) || s.lists && size-to.size > longestUnedited) {
 			return false
 		}
 		rec.Shape, to.done, to.size = uint16(s.index-1), to.done+1, size
@@ -90,8 +98,8 @@ func (s *shape) give(to *states, end int) bool {
 
 func (s *shape) fits(values []byte) bool {
 	r := reader{varint.NewReader(values), values}
-	s.skipValues(&r)
-	return s.index > 0 && r.Err() == nil && r.Len() == 0
+	lists := s.skipValues(&r)
+	return s.index > 0 && r.Err() == nil && r.Len() == 0 && CheckSize(len(values), lists) == nil
 }
 
 // varintBytes is the length of the varint that begins a word, or 9 if it is longer.
@@ -128,6 +136,7 @@ func (s *states) giveShort(shape uint16, kinds uint64, end int) {
 }
 
 func fillsShort(values unsafe.Pointer, at, end uint32, kinds uint64) bool {
+	short := end-at <= longestUnedited
 	for ; kinds != 0 && at <= end; kinds >>= 4 {
 		switch word := wordAt(values, uintptr(at)); Kind(kinds&15 - 1) {
 		case Int:
@@ -141,6 +150,12 @@ func fillsShort(values unsafe.Pointer, at, end uint32, kinds uint64) bool {
 				return false
 			}
 			at += 1 + uint32(byte(word))
+		case List:
+			size := shortIntList(word)
+			if size == 0 || !short {
+				return false
+			}
+			at += size
 		case Bool:
 			at++
 		case Float:

@@ -15,13 +15,14 @@ import (
 // Kind is the type of a state field.
 type Kind byte
 
-// The kinds of value that a flat state may hold.
+// The kinds of value that a state may hold.
 const (
 	Null Kind = iota
 	Bool
 	Int
 	Float
 	String
+	List
 )
 
 // Value is one field's value.
@@ -30,10 +31,11 @@ type Value struct {
 	// Bits holds a Bool as 0 or 1, an Int as its two's complement, and a Float
 	// as its IEEE 754 bits.
 	Bits uint64
+	// Text holds a String, or a List in the form that list.go describes.
 	Text string
 }
 
-// Any returns the value as nil, bool, int64, float64 or string.
+// Any returns the value as nil, bool, int64, float64, string, or a slice of one of the last three.
 func (v Value) Any() any {
 	switch v.Kind {
 	case Bool:
@@ -44,6 +46,8 @@ func (v Value) Any() any {
 		return math.Float64frombits(v.Bits)
 	case String:
 		return v.Text
+	case List:
+		return v.slice()
 	default:
 		return nil
 	}
@@ -68,15 +72,20 @@ type State struct {
 func NewState(fields ...Field) (State, error) {
 	slices.SortFunc(fields, func(a, b Field) int { return strings.Compare(a.Name, b.Name) })
 	var shape, values []byte
+	lists := 0
 	for i, f := range fields {
 		if i > 0 && f.Name == fields[i-1].Name {
 			return State{}, fmt.Errorf("state field %q is given twice", f.Name)
 		}
 		shape = varint.AppendBytes(append(shape, byte(f.Kind)), f.Name)
+		before := len(values)
 		values = AppendValue(values, f.Value)
+		if f.Kind == List {
+			lists += len(values) - before
+		}
 	}
-	if n := len(shape) + len(values); n > MaxStateBytes {
-		return State{}, fmt.Errorf("state takes %d bytes; the limit is %d", n, MaxStateBytes)
+	if err := CheckSize(len(shape)+len(values), lists); err != nil {
+		return State{}, err
 	}
 	return State{Shape: string(shape), Values: values}, nil
 }
@@ -90,7 +99,7 @@ func AppendValue(b []byte, v Value) []byte {
 		return binary.AppendVarint(b, int64(v.Bits))
 	case Float:
 		return binary.LittleEndian.AppendUint64(b, v.Bits)
-	case String:
+	case String, List:
 		return varint.AppendBytes(b, v.Text)
 	default:
 		return b
@@ -118,7 +127,7 @@ func ReadValue(k Kind, b []byte) Value {
 		v.Bits = uint64(x)
 	case Float:
 		v.Bits = binary.LittleEndian.Uint64(b)
-	case String:
+	case String, List:
 		_, n := binary.Uvarint(b)
 		v.Text = string(b[n:])
 	}
@@ -137,7 +146,7 @@ func Columns(shape string) ([]Column, error) {
 	for r := (reader{Reader: varint.NewReader([]byte(shape))}); r.Len() > 0; {
 		c := Column{Kind: Kind(r.Byte())}
 		c.Name = string(r.text(MaxStateBytes))
-		if r.Err() != nil || c.Kind > String || len(columns) > 0 && columns[len(columns)-1].Name >= c.Name {
+		if r.Err() != nil || c.Kind > List || len(columns) > 0 && columns[len(columns)-1].Name >= c.Name {
 			return nil, errors.New("malformed state shape")
 		}
 		columns = append(columns, c)

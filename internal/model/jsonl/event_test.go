@@ -87,7 +87,7 @@ func TestBadEventsNameTheirCause(t *testing.T) {
 		start + `,"offset":[2,1]}`:                    "may not exceed",
 		start + `,"contested":[2,1]}`:                 "ends before",
 		start + `,"offset":[0.001,1]}`:                "nanoseconds",
-		start + `,"state":{"x":[1]}}`:                 "flat",
+		start + `,"state":{"x":{}}}`:                  "flat",
 		start + `,"state":{"x":1,"x":2}}`:             "twice",
 		start + `,"state":{"x":01}}`:                  "expected a number",
 		start + `,"state":{"x":9223372036854775808}}`: "as a string",

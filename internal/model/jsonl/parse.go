@@ -23,6 +23,7 @@ type parser struct {
 	fields  []event.Field
 	columns []event.Column
 	shape   string
+	list    event.ListBuilder
 	orders  struct{ event, stamp, measured, bound keyOrder }
 	// dated says that the event's time was written as a date, which has no unit to mistake.
 	dated bool

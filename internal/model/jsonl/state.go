@@ -14,7 +14,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// state reads a flat object, and appends its values to values.
+// state reads an object, and appends its values to values.
 func (p *parser) state(values []byte) event.State {
 	p.fields = p.fields[:0]
 	for name := range p.members("the state, which is a JSON object,") {
@@ -43,7 +43,9 @@ func (p *parser) value(name []byte) event.Value {
 	switch c := p.peek(); {
 	case c == '"':
 		return event.Value{Kind: event.String, Text: p.intern(p.text(""))}
-	case c == '{' || c == '[':
+	case c == '[':
+		return p.listValue(name)
+	case c == '{':
 		return p.nonFinite(name)
 	case c < 'f':
 		return p.numberValue(name)
@@ -54,6 +56,25 @@ func (p *parser) value(name []byte) event.Value {
 	default:
 		return event.Value{Kind: event.Bool}
 	}
+}
+
+func (p *parser) listValue(name []byte) event.Value {
+	p.list.Reset()
+	for range p.items("a list") {
+		// The builder refuses a null, which stands for all that is no number or text.
+		var item event.Value
+		switch p.peek() {
+		case '"':
+			item = event.Value{Kind: event.String, Text: string(p.text(""))}
+		case '[', '{', 't', 'f', 'n':
+		default:
+			item = p.numberValue(name)
+		}
+		if err := p.list.Add(item); err != nil {
+			p.fail("state field %s %w", excerpt(name), err)
+		}
+	}
+	return p.list.Value()
 }
 
 func (p *parser) numberValue(name []byte) event.Value {
@@ -85,7 +106,7 @@ func (p *parser) nonFinite(name []byte) event.Value {
 			}
 		}
 	}
-	p.fail("state field %s holds an object or a list, but a state must be flat", excerpt(name))
+	p.fail("state field %s holds an object, but a state must be flat", excerpt(name))
 	return event.Value{}
 }
 
@@ -150,6 +171,12 @@ func appendValue(b []byte, v event.Value) []byte {
 		return appendFloat(b, math.Float64frombits(v.Bits))
 	case event.String:
 		return AppendString(b, v.Text)
+	case event.List:
+		b = append(b, '[')
+		for item := range v.Items {
+			b = appendValue(comma(b), item)
+		}
+		return append(b, ']')
 	default:
 		return append(b, "null"...)
 	}

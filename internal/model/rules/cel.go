@@ -22,7 +22,7 @@ var pairEnv, oneEnv = environment("a", "b"), environment("p")
 func environment(variables ...string) func() (*cel.Env, error) {
 	return sync.OnceValues(func() (*cel.Env, error) {
 		options := []cel.EnvOption{
-			cel.ParserExpressionSizeLimit(maxWhenRunes), cel.CrossTypeNumericComparisons(true), ext.Math(),
+			cel.ParserExpressionSizeLimit(maxWhenRunes), cel.CrossTypeNumericComparisons(true), ext.Math(), ext.Sets(),
 		}
 		for _, name := range variables {
 			options = append(options, cel.Variable(name, cel.MapType(cel.StringType, cel.DynType)))

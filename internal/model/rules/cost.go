@@ -34,7 +34,7 @@ const (
 )
 
 var (
-	errNotAList      = errors.New("a loop must be over a list that the condition writes out: a state holds no lists, and replicas would visit a map in different orders")
+	errNotAList      = errors.New("a loop must be over a list, since replicas would visit a map in different orders")
 	errCostly        = errors.New("the condition is past its cost limit: shorten its lists, nest fewer loops, or build smaller values")
 	errCostlyText    = errors.New("the condition is past its cost limit on a state with this much text")
 	errCostlyPattern = errors.New("a regular expression is past its cost limit: shorten it, its repeats or the text that it is given")
@@ -49,7 +49,7 @@ func (c costBound) at(text int) int { return c.fixed + c.perByte*text }
 // longestText is the most text that the condition can afford.
 func (c costBound) longestText() int { return (maxCost - c.fixed) / max(c.perByte, 1) }
 
-// boundCost relies on states being flat: every list is written in the
+// boundCost is for states without lists: every list is then written in the
 // condition, and the turns of every loop are known. CEL's own estimate and limit
 // miss work on untyped values, and charge an operation only once it is done.
 func boundCost(e ast.Expr) (costBound, error) {
@@ -73,7 +73,7 @@ func boundCost(e ast.Expr) (costBound, error) {
 type extent struct {
 	// size is the cost of visiting all of it.
 	size int
-	// list says that it is sure to be one, of up to length items.
+	// list says that it is no map, and has up to length items if it is a list.
 	list   bool
 	length int
 	// item bounds the items of a list, or the values of a map. It is nil if there are none.
@@ -106,11 +106,11 @@ func join(x, y extent, combine func(int, int) int) extent {
 	return joined
 }
 
-// estimator finds the worst case, for states whose texts are up to a length.
+// estimator finds the worst case, for states whose texts and lists are up to a length.
 type estimator struct {
-	text      int
-	variables scope[extent]
-	err       error
+	text, items int
+	variables   scope[extent]
+	err         error
 }
 
 func (s *estimator) estimate(e ast.Expr) (cost int, result extent) {
@@ -119,7 +119,7 @@ func (s *estimator) estimate(e ast.Expr) (cost int, result extent) {
 		if bound, ok := s.variables.find(e.AsIdent()); ok {
 			return stepCost, bound
 		}
-		return stepCost, extent{size: stepCost + stateByteCost*s.text, item: &extent{size: stepCost + s.text}}
+		return stepCost, extent{size: stepCost + stateByteCost*s.text, item: new(s.field())}
 	case ast.SelectKind:
 		cost, result = s.estimate(e.AsSelect().Operand())
 		return sum(cost, stepCost), result.element()
@@ -177,6 +177,8 @@ func (s *estimator) call(call ast.CallExpr) (cost int, result extent) {
 		// Lists are joined without copying, so each join slows the reading of every item.
 		all.size = sum(all.size, product(all.length, stepCost))
 		return sum(cost, all.size), all
+	case slices.Contains(setFunctions, name):
+		return sum(cost, setCost(args[0], args[1])), scalar
 	case slices.Contains(parsers, name):
 		return sum(cost, product(all.size, parseFactor)), scalar
 	default:

@@ -79,7 +79,7 @@ func TestTypesCannotGrow(t *testing.T) {
 func TestLoopsAreOnlyOverLists(t *testing.T) {
 	for over, allowed := range map[string]bool{
 		"[]": true, "[[1], []][0]": true, `{"k": [1]}.k`: true, "(a.x ? [1] : [2] + [a.x])": true, "[1].map(x, [x])[0]": true,
-		"a": false, "a.x": false, "{1: 2}": false, `([["k"]] + dyn([a]))[1]`: false, "(a.x ? dyn([1]) : a)": false,
+		"a": false, "a.x": true, "{1: 2}": false, `([["k"]] + dyn([a]))[1]`: false, "(a.x ? dyn([1]) : a)": false,
 	} {
 		if problems := (&Rule{When: over + ".all(x, x == 1)"}).Problems(); (problems == nil) != allowed {
 			t.Errorf("a loop over %s has problems %q", over, problems)

@@ -28,6 +28,9 @@ var replacements = map[string]functions.FunctionOp{
 	leastFunction:                  extreme(leastFunction, types.IntNegOne),
 	greatestFunction:               extreme(greatestFunction, types.IntOne),
 	overloads.TypeConvertTimestamp: toTimestamp,
+	intersectsFunction:             setFunction(intersectsFunction),
+	containsFunction:               setFunction(containsFunction),
+	equivalentFunction:             setFunction(equivalentFunction),
 }
 
 // These are what math.least and math.greatest expand to.

@@ -17,18 +17,24 @@ type column struct {
 	slot int
 }
 
+// layout describes a shape.
+type layout struct {
+	// columns go as far as the last field that is read, and lists says that any field is one.
+	columns []column
+	lists   bool
+}
+
 // operand holds the fields of one state that a condition reads.
 type operand struct {
 	slots []value
 	shape string
-	// columns is the layout of shape, as far as the last field that is read.
-	columns []column
+	layout
 }
 
 // layouts finds, once for each shape, where a condition's fields are.
 type layouts struct {
 	fields []string
-	cache  map[string][]column
+	cache  map[string]layout
 }
 
 func (l *layouts) newOperand(kind event.Kind) operand {
@@ -47,7 +53,12 @@ func (l *layouts) load(o *operand, s event.State) []value {
 			v.Kind, v.Bits, b = event.Int, uint64(varint.Unzigzag(uint64(b[0]))), b[1:]
 			continue
 		}
-		n := event.ValueSize(c.kind, b)
+		if c.kind == event.List && b[0] < 0x80 && c.slot >= 0 {
+			text := b[1:][:b[0]]
+			o.slots[c.slot], b = value{Kind: event.List, Text: unsafe.String(unsafe.SliceData(text), len(text))}, b[1+len(text):]
+			continue
+		}
+		n := valueSize(c.kind, b)
 		if c.slot >= 0 {
 			o.slots[c.slot] = borrow(c.kind, b[:n])
 		}
@@ -56,9 +67,19 @@ func (l *layouts) load(o *operand, s event.State) []value {
 	return o.slots
 }
 
+// valueSize is event.ValueSize without its check of a list's items.
+func valueSize(kind event.Kind, b []byte) int {
+	if kind != event.List {
+		return event.ValueSize(kind, b)
+	}
+	r := varint.NewReader(b)
+	r.Bytes()
+	return len(b) - r.Len()
+}
+
 // borrow is event.ReadValue without the copy of a string.
 func borrow(kind event.Kind, b []byte) value {
-	if kind != event.String {
+	if kind != event.String && kind != event.List {
 		return event.ReadValue(kind, b)
 	}
 	text := b[event.ValueSize(event.Int, b):]
@@ -66,11 +87,13 @@ func borrow(kind event.Kind, b []byte) value {
 }
 
 func (l *layouts) reshape(o *operand, shape string) {
-	columns, ok := l.cache[shape]
+	known, ok := l.cache[shape]
 	if !ok {
 		all, _ := event.Columns(shape) // the decoder has checked it
+		var columns []column
 		for _, c := range all {
 			columns = append(columns, column{c.Kind, slices.Index(l.fields, c.Name)})
+			known.lists = known.lists || c.Kind == event.List
 		}
 		for len(columns) > 0 && columns[len(columns)-1].slot < 0 {
 			columns = columns[:len(columns)-1]
@@ -78,9 +101,10 @@ func (l *layouts) reshape(o *operand, shape string) {
 		if len(l.cache) >= maxLayouts {
 			clear(l.cache)
 		}
-		l.cache[shape] = columns
+		known.columns = columns
+		l.cache[shape] = known
 	}
-	o.shape, o.columns = shape, columns
+	o.shape, o.layout = shape, known
 	for i := range o.slots {
 		o.slots[i] = value{Kind: absent}
 	}

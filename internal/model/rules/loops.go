@@ -1,6 +1,10 @@
 package rules
 
-import "cel.dev/cel-go/common/ast"
+import (
+	"cel.dev/cel-go/common/ast"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // list is a list that the condition spells out, lowered.
 type list struct {
@@ -57,21 +61,31 @@ func member(x term, items *list) term {
 // loop lowers exists, all and exists_one. It does not stop early, as their steps
 // pass over the remaining items once the result is known.
 func (l *lowering) loop(loop ast.ComprehensionExpr) term {
-	if loop.IterRange().Kind() != ast.ListKind || loop.AccuInit().Kind() != ast.LiteralKind {
+	if loop.AccuInit().Kind() != ast.LiteralKind {
 		return l.leave()
 	}
-	items, start := l.list(loop.IterRange()), literal(loop.AccuInit())
+	// The items are those that the condition spells out, or those of a state's list.
+	items, held, start := new(list), constant(value{Kind: event.List}), literal(loop.AccuInit())
+	if loop.IterRange().Kind() == ast.ListKind {
+		items = l.list(loop.IterRange())
+	} else {
+		held = l.lower(loop.IterRange())
+	}
 	var item, accumulator value
 	outer := l.variables
 	l.variables = outer.with(loop.AccuVar(), &accumulator).with(loop.IterVar(), &item)
 	step, result := l.lower(loop.LoopStep()), l.lower(loop.Result())
 	l.variables = outer
 	return func(a, b []value) value {
-		if !items.fill(a, b) {
+		list := held(a, b)
+		if list.Kind != event.List || !items.fill(a, b) {
 			return noValue
 		}
 		accumulator = start
 		for _, item = range items.values {
+			accumulator = step(a, b)
+		}
+		for item = range list.Items {
 			accumulator = step(a, b)
 		}
 		return result(a, b)

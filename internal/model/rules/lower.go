@@ -145,6 +145,9 @@ func (l *lowering) call(call ast.CallExpr) term {
 	if name == operators.In && args[1].Kind() == ast.ListKind {
 		return member(l.lower(args[0]), l.list(args[1]))
 	}
+	if t := l.listCall(name, args); t != nil {
+		return t
+	}
 	terms := make([]term, len(args))
 	for i, arg := range args {
 		terms[i] = l.lower(arg)

@@ -14,7 +14,7 @@ import (
 const (
 	// unsure stands for whatever only CEL can tell: an error, an operation that
 	// is not lowered, or a field of a state that is not at hand.
-	unsure event.Kind = event.String + 1 + iota
+	unsure event.Kind = event.List + 1 + iota
 	// absent is a field that the state does not have.
 	absent
 )
@@ -55,6 +55,8 @@ func equal(x, y value) value {
 	switch {
 	case x.Kind >= unsure || y.Kind >= unsure:
 		return noValue
+	case x.Kind == event.List && y.Kind == event.List:
+		return boolean(equalLists(x, y))
 	case x.Kind == y.Kind && x.Kind != event.Float:
 		return boolean(x.Bits == y.Bits && x.Text == y.Text)
 	case falseTie(x, y):
@@ -179,6 +181,12 @@ func hash(v value) uint64 {
 		return math.Float64bits(f) * mixer >> 32
 	case event.String:
 		return xxhash.Sum64String(v.Text)
+	case event.List:
+		var h uint64
+		for item := range v.Items {
+			h = (h + hash(item) + 1) * mixer
+		}
+		return h >> 32
 	default:
 		return v.Bits
 	}

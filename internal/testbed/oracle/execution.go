@@ -87,6 +87,9 @@ func (s Script) Run() *Execution {
 			p.last.Last = true
 		}
 		e := p.next(a)
+		if s.Lists {
+			addKeys(e, a.process)
+		}
 		for _, m := range a.heard {
 			if sent := byID[m.from]; sent != nil {
 				e.receive(sent, m.full && !s.Untimed || s.Untimed && sent.Time-e.Time > Epsilon)
@@ -103,7 +106,7 @@ func (s Script) Run() *Execution {
 		p.last, p.skew, byID[a.id] = e, a.skew, e
 		x.Events = append(x.Events, e)
 	}
-	x.predicates = x.listPredicates()
+	x.predicates = append(x.listPredicates(), x.predicatesOnLists()...)
 	return x
 }
 

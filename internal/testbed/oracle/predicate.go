@@ -51,6 +51,7 @@ topology: [%s]
 rules:
   - {name: same, over: neighbours, when: a.channel == b.channel}
 `, time.Duration(era.Epsilon), !x.NoRefute, strings.Join(edges, ", "))
+	text = x.appendListRules(text)
 	if x.Wide {
 		// The pattern keeps a detector from knowing that the twins are few.
 		text = fmt.Appendf(text, `  - {name: next, over: pairs, processes: [%[1]s], when: a.channel == 2 * b.channel}

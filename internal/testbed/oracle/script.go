@@ -42,6 +42,8 @@ type Features struct {
 	Hub bool
 	// Wide adds two `pairs` rules and an `all` rule to the `neighbours` rule.
 	Wide bool
+	// Lists adds a list to each state, and three rules on it.
+	Lists bool
 	// Silent processes exchange no stamps and give no HLC.
 	Silent bool
 	// Unsteady clocks repeat readings and step, always within epsilon.
