@@ -1,6 +1,6 @@
 # Why did the shares of real and proven alarms fall?
 
-The load generator is the cause, and is not yet mended. On a quiet machine, `bench --profile tidewell --network --ramp --warmup 8s` gave shares of 0.837 real and 0.478 proven at 9201efca.
+The load generator was the cause, and is [mended](#the-mend). On a quiet machine, `bench --profile tidewell --network --ramp --warmup 8s` gave shares of 0.837 real and 0.478 proven at 9201efca.
 At d407bb30 it gave 0.79 to 0.81, and 0.37 to 0.41, in three runs each. Over loopback they went from 0.888 and 0.735 to 0.870 and 0.70.
 
 We took that for wider clock bounds, and suspected [cues](closing-measurement.md) and [probes on demand](probes-on-demand.md). But on 12 cores of a busy machine, d8805ff1 had the higher shares in every pair of 2 s runs.
@@ -38,7 +38,6 @@ Two causes are left to tell apart, on the quiet machine:
 
 The bounds are no wider. The towers are later, clash 13% more often, and the share follows their lateness from run to run. So the load has changed.
 444777ae, which made the generator keep time on few cores, accounts for it alone. Against its parent, the proven share went from 0.434 (a rejected run), 0.477 and 0.475 to 0.402, 0.408 and 0.413. The towers' lateness went from under 0.6 ms to about 3.
-It must be made punctual on many cores again before the shares can be compared.
 The pacer also stays at its longest interval there, which is half of the p99 of 78 ms.
 
 Before the work on speed, the third release and commit 93c5c58 compared so, with the old generator:
@@ -49,3 +48,60 @@ Before the work on speed, the third release and commit 93c5c58 compared so, with
 | | With the fixes | 20.8, 16.1, 15.3 | 37, 33, 28 | 58, 46, 40 | 75, 77, 79% | 409, 419, 414 |
 | `--network --ramp --warmup 8s` | Third release | 61, 75, 48 | 111, 136, 97 | 155, 180, 138 | 48% | 385, 405, 404 |
 | | With the fixes | 67, 56, 53 | 127, 105, 100 | 176, 141, 131 | 48% | 424, 431, 392 |
+
+## The mend
+
+All runs here are `bench --network --ramp --warmup 2s --duration 4s` on a quiet AMD EPYC virtual machine of 32 cores, or on 12 of them.
+True violations include the warm-up's. The variants are in [experiments/delivery](../experiments/delivery).
+
+### Why the towers were late
+
+I guessed at the kernel. Sleepers had raised GOMAXPROCS above the number of cores, and 3 ms is about one time slice. That was wrong. Each row is one change, and one run on 32 cores.
+
+| Change | Towers late at p99, ms | Network, ms | Proven | True violations, thousands |
+|---|---|---|---|---|
+| None | 3.4 | 1.0 | 0.346 | 232 |
+| No processors added; none for the workers | 2.2; 2.1 | 0.4; 0.4 | 0.426; 0.432 | 206; 204 |
+| The kernel's usual time slices; short ones for all threads | 2.9; 3.3 | 0.7; 0.5 | 0.437; 0.424 | 200; 207 |
+| Workers nap, and do not spin | 1.4 | 0.3 | 0.387 | 231 |
+| **Workers are locked to their threads**; also with no processors added | 0.24; 0.28 | 0.3; 0.3 | 0.475; 0.480 | 189; 187 |
+| Each also has a core to itself; also with no processors added | 0.84; 0.08 | 0.3; 0.3 | 0.474; 0.482 | 189; 188 |
+
+The lock alone accounts for it. Go preempts a goroutine after 10 ms, and an unlocked worker then presumably moves to another thread and core. We did not trace where it waits.
+Cores of their own gained nothing in the shares, and on 12 cores they made the network 2.3 ms late.
+
+### Why lateness changed the load
+
+On 12 cores the lock left the towers 3.2 ms late, with 281,000 violations and 0.302 proven. So there the load had half as many violations again as it should.
+Spinning, fewer workers, locked couriers and exact naps all left them at least 2.3 ms late.
+
+A late worker makes up its changes in a rush, faster than their messages travel. Towers then chose without news that they would have had on time.
+Now a message between two towers of one worker arrives by the schedule, and a pass covers at most 50 µs of it, so that changes stay in order.
+A stamp is still received only after it was made, the truth is still the true clock's, and lateness still counts in every delay.
+Between workers, which are late at different times, the true clock still decides.
+
+| With that | Towers late at p99, ms | Network, ms | Proven | True violations, thousands |
+|---|---|---|---|---|
+| 32 cores, no lock | 3.2 | 0.5 | 0.486 | 184 |
+| 12 cores, no lock | 2.6 | 0.9 | 0.485 | 184 |
+| 12 cores, locked | 2.6, 2.3 | 0.8, 0.8 | 0.484, 0.486 | 185, 185 |
+
+Both changes are kept. Against b9406881, in turn on 32 cores, with nothing missed or wrong:
+
+| | Before | After |
+|---|---|---|
+| Towers late at p99, ms | 4.0, 5.9, 4.1 | 0.37, 0.95, 0.23 |
+| Network late at p99, ms | 0.9, 1.3, 1.1 | 0.35, 0.79, 0.36 |
+| True violations, thousands | 232, 243, 232 | 183, 184, 184 |
+| Real | 0.776, 0.778, 0.786 | 0.842, 0.843, 0.845 |
+| Proven | 0.352, 0.342, 0.360 | 0.490, 0.491, 0.492 |
+| p99, ms | 108, 110, 104 | 83, 92, 75 |
+
+The nodes are the same, so that p99 is no gain of the monitor's. Compare builds under one generator, with `--binary`.
+
+### When a run counts
+
+Three benchmarks at once overloaded the machine. On 12 of its cores the old towers were 26 to 276 ms late, and made 346,000 to 474,000 violations. Only the latest of those runs blamed the towers.
+The new ones were 17 to 316 ms late, and made 182,000 to 186,000, with 0.474 to 0.480 proven.
+So lateness now hardly moves the shares, but it still makes lumps, and adds to the delay. The limit went from 250 ms to 10, which is a third of the target for `--network`.
+The network's limit of 2 ms would refuse nearly every run on 12 cores, although their load is right.

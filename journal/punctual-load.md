@@ -30,6 +30,7 @@ The towers' changes take two cores all the while. So a flush needs over 5 ms of 
 - **Fresh memory.** The first touch of a huge page took 5.3 ms, against 0.06 for one that the host had already backed. The referee's heap grew throughout a short run.
   Nodes pay the same while their heaps grow, so short runs on such a machine have a worse tail than long ones.
 - **A mistake.** The first trial had a p99 of 535 ms. The couriers had raised GOMAXPROCS, so the benchmark took the cores to be plenty, and made its workers spin.
+- **Another.** The workers were no longer locked to their threads, which gained nothing here. On 32 cores that made them [3 ms late](lower-shares.md#the-mend).
 - **Waking readers by courier.** A client waits out a reply's trip on a Go timer, which can be a millisecond late, and that is not in `network_late_p99_ms`. With a courier's alarm instead,
   p99 was 102 and 105 ms, against 90 and 81, and no better with 12 towers. It is kept in [experiments/delivery](../experiments/delivery).
 

@@ -150,6 +150,16 @@ func TestARunDoesNotCountIfTheLoadWasNotOffered(t *testing.T) {
 	}
 }
 
+func TestARunDoesNotCountIfTheTowersWereLate(t *testing.T) {
+	for lag, counts := range map[float64]bool{3: true, 11: false} {
+		r := &Result{Offered: 1e6, IntervalsPerSecond: 1e6, Seconds: 10, LagP99: lag}
+		r.conclude()
+		if r.held() != counts {
+			t.Errorf("%v ms late, the failures are %q", lag, r.Failures)
+		}
+	}
+}
+
 func TestBadOptionsAreRefused(t *testing.T) {
 	for want, spoil := range map[string]func(*Options){
 		"must be positive":         func(o *Options) { o.Duration = 0 },

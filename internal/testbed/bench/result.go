@@ -13,12 +13,10 @@ import (
 
 const (
 	mostUncertain = 0.001
-	// The load counts as offered if this share of it was made, with at most this
-	// many milliseconds of lag at the 99th percentile.
+	// leastMade is the share of the load that late towers must still make.
 	leastMade = 0.98
-	mostLag   = 10
-	// Past these lags, in milliseconds, the load or the network is not the one described.
-	stalledLag, mostNetworkLag = 250, 2
+	// Past these lags at p99, in milliseconds, the load or the network is not the one described.
+	mostLag, mostNetworkLag = 10, 2
 )
 
 // Result is what one run measured. Delays run from the scheduled moment at which
@@ -192,7 +190,7 @@ func (r *Result) conclude() {
 	expected := r.Offered * r.Seconds
 	fail(r.LagP99 > mostLag && r.IntervalsPerSecond*r.Seconds+float64(r.Refused) < leastMade*expected-4*math.Sqrt(expected),
 		"the generator fell behind: it made %.0f of %.0f changes a second", r.IntervalsPerSecond, r.Offered)
-	fail(r.LagP99 > stalledLag && r.AllowedLate == 0, "the generator stalled: it ran %.0f ms late at p99, so the load came in lumps", r.LagP99)
+	fail(r.LagP99 > mostLag && r.AllowedLate == 0, "this machine is too busy to make the load: changes came %.1f ms late at p99", r.LagP99)
 	fail(r.NetworkLateP99 > mostNetworkLag, "this machine is too busy to simulate the network: packets left %.1f ms late at p99", r.NetworkLateP99)
 }
 
