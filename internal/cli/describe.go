@@ -88,13 +88,14 @@ func (l likelihoods) String() string {
 // describeSubjects lists the cited intervals, or else the processes.
 func describeSubjects(v *verdict.Verdict) string {
 	var names []string
-	for i, name := range v.Processes[:min(len(v.Processes), namesShown)] {
+	cited := v.Cited()
+	for i, name := range cited[:min(len(cited), namesShown)] {
 		if i < len(v.Intervals) {
 			name = fmt.Sprintf("%s #%d %s", name, v.Intervals[i].Seq, jsonl.AppendState(nil, v.Intervals[i].State))
 		}
 		names = append(names, printable(name))
 	}
-	if more := len(v.Processes) - namesShown; more > 0 {
+	if more := len(cited) - namesShown; more > 0 {
 		names = append(names, fmt.Sprintf("and %d more", more))
 	}
 	return strings.Join(names, ", ")

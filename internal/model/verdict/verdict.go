@@ -86,8 +86,20 @@ type Verdict struct {
 	// Message is the evaluation error, or the relay's name.
 	Message string
 	// Intervals follow the order of Processes. Violations have them, and so do
-	// spans that are uncertain because of a relay.
+	// spans that are uncertain because of a relay. A count's leave out the processes that it does not need.
 	Intervals []Interval
+}
+
+// Cited returns the processes that the verdict cites, or all of them if it cites none.
+func (v *Verdict) Cited() []string {
+	if len(v.Intervals) == 0 || len(v.Intervals) == len(v.Processes) {
+		return v.Processes
+	}
+	cited := make([]string, len(v.Intervals))
+	for i := range cited {
+		cited[i] = v.Intervals[i].Process
+	}
+	return cited
 }
 
 // Likelihood says whether a violation's states seem to have coexisted.

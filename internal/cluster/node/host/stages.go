@@ -141,8 +141,8 @@ func (s *sampler) published(g *Group) {
 		var err error
 		more, err = s.reader.Read(func(v *verdict.Verdict) {
 			later := &v.Intervals[0]
-			if v.Intervals[1].Start > later.Start {
-				later = &v.Intervals[1]
+			if last := &v.Intervals[len(v.Intervals)-1]; last.Start > later.Start {
+				later = last
 			}
 			if i := slices.Index(s.names[:], later.Process); i >= 0 {
 				if at, ok := s.arrivals[i].reached(later.Seq); ok {

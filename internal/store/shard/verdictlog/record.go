@@ -75,6 +75,10 @@ const (
 	intervalBits = iota
 )
 
+// ownerFollows takes the place of that varint, before each interval of a verdict that cites only some of its processes.
+// The process's index and incarnation come next. No state's values are that long.
+const ownerFollows = 1<<35 - 1
+
 type record struct {
 	head byte
 	slot uint64
@@ -125,8 +129,13 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 		b = varint.PutInt(varint.PutInt(varint.PutInt(b, int64(g[0])), int64(g[1])), int64(g[2]))
 		b = varint.PutInt(b, int64(g[3])<<1|int64(varint.Bit(v.Margins.Whole, 1)))
 	}
+	some, process := len(v.Intervals) < len(v.Processes), 0
 	for i := range v.Intervals {
 		in := &v.Intervals[i]
+		if some {
+			process += slices.Index(v.Processes[process:], in.Process)
+			b = varint.AppendUints(b, ownerFollows, uint64(process), in.Incarnation)
+		}
 		flags := varint.Bit(in.Open, intervalOpen) | varint.Bit(in.State.Shape != s.parties[i].shape, intervalShape)
 		b = varint.Put(binary.AppendUvarint(b, uint64(len(in.State.Values))<<intervalBits|uint64(flags)), in.Seq)
 		b = varint.PutInt(append(b, in.State.Values...), in.Start-v.From)
@@ -180,9 +189,16 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 		if i >= len(s.parties) || i >= len(v.Processes) {
 			return varint.ErrMalformed
 		}
-		flags := r.Uint()
+		flags, owner := r.Uint(), event.Stream{Process: v.Processes[i], Incarnation: s.parties[i].incarnation}
+		if flags == ownerFollows {
+			process := r.Uint()
+			if process >= uint64(len(v.Processes)) {
+				return varint.ErrMalformed
+			}
+			owner, flags = event.Stream{Process: v.Processes[process], Incarnation: r.Uint()}, r.Uint()
+		}
 		in := verdict.Interval{
-			Stream: event.Stream{Process: v.Processes[i], Incarnation: s.parties[i].incarnation},
+			Stream: owner,
 			Seq:    r.Uint(),
 			State:  event.State{Shape: s.parties[i].shape, Values: r.Take(flags >> intervalBits)},
 			Start:  v.From + r.Int(),

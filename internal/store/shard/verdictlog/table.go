@@ -57,6 +57,10 @@ func (s *slot) cites(intervals []verdict.Interval) bool {
 	if len(intervals) > len(s.parties) {
 		return false
 	}
+	if len(intervals) < len(s.predicate.Processes) {
+		// The record says whose they are.
+		return true
+	}
 	for i := range intervals {
 		if intervals[i].Incarnation != s.parties[i].incarnation {
 			return false
