@@ -21,7 +21,7 @@ func init() {
 }
 
 func describeRules(set *rules.Set) string {
-	return fmt.Sprintf("%s, %s, epsilon %v", counted(len(set.Rules), "rule"), counted(len(set.Edges), "edge"), set.Epsilon)
+	return fmt.Sprintf("%s, %s, epsilon %v", counted(len(set.Rules), "rule"), counted(len(set.AllEdges()), "edge"), set.Epsilon)
 }
 
 type rulesCheckCommand struct {

@@ -134,6 +134,9 @@ func resolve(n *Node) *Node {
 // IsList reports whether n is a list.
 func IsList(n *Node) bool { return resolve(n).Kind == yaml.SequenceNode }
 
+// IsMapping reports whether n has keys and values.
+func IsMapping(n *Node) bool { return resolve(n).Kind == yaml.MappingNode }
+
 // Keys says how to read each key of a mapping.
 type Keys map[string]func(*Node)
 

@@ -71,7 +71,7 @@ func (r *Roster) TooLarge(load []float64) (shard int, found bool) {
 
 // WorthSplitting reports whether a shard with so many processes would make two that do more than copy each other.
 func (l *Layout) WorthSplitting(processes int) bool {
-	return processes >= 2*max(processesPerShard, newGraph(l.set.Edges).aroundHubs())
+	return processes >= 2*max(processesPerShard, newGraph(l.set.AllEdges()).aroundHubs())
 }
 
 func (s Seats) exchange(leaving, coming uint64) Seats {

@@ -41,7 +41,7 @@ func NewLayout(plan *Plan, set *rules.Set) *Layout {
 		}
 	}
 	if slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Neighbours }) {
-		for _, edge := range set.Edges {
+		for _, edge := range set.AllEdges() {
 			owner := plan.edgeOwner(edge[0], edge[1])
 			l.copyTo(edge[0], owner)
 			l.copyTo(edge[1], owner)

@@ -40,7 +40,7 @@ func NewPlan(set *rules.Set, shards int) *Plan {
 	if shards == 1 {
 		return p
 	}
-	p.Homes, p.Hubs = partitionAroundHubs(set.Edges, shards)
+	p.Homes, p.Hubs = partitionAroundHubs(set.AllEdges(), shards)
 	p.Wide = map[string]int{}
 	load := make([]int, shards)
 	for _, home := range p.Homes {

@@ -30,14 +30,14 @@ func DefaultShards(nodes, cores int, set *rules.Set) int {
 	if cores <= fewCores {
 		least = processesPerTightShard
 	}
-	least = max(least, newGraph(set.Edges).aroundHubs())
+	least = max(least, newGraph(set.AllEdges()).aroundHubs())
 	perNode := max(1, min(cores/coresPerShard, mostPerNode, countProcesses(set)/trios/least))
 	return min(trios*perNode, MaxShards)
 }
 
 func countProcesses(set *rules.Set) int {
 	named := map[string]bool{}
-	for _, edge := range set.Edges {
+	for _, edge := range set.AllEdges() {
 		named[edge[0]], named[edge[1]] = true, true
 	}
 	for _, rule := range set.Rules {

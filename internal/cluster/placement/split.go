@@ -114,7 +114,7 @@ func (l *Layout) NextSplit(wanted int) *Split {
 func (l *Layout) Cut(parent int, share float64) *Split {
 	s, hubs := &Split{Parent: parent, Share: share, Except: map[string]bool{}}, l.Hubs
 	if l.Shards == 1 {
-		_, s.Hubs = partitionAroundHubs(l.set.Edges, 1)
+		_, s.Hubs = partitionAroundHubs(l.set.AllEdges(), 1)
 		hubs = s.Hubs
 	}
 	g := newGraph(slices.DeleteFunc(ties(l.set), func(e [2]string) bool {
@@ -131,7 +131,7 @@ func (l *Layout) Cut(parent int, share float64) *Split {
 
 // ties lists the edges, and a chain through each group's members that have none.
 func ties(set *rules.Set) [][2]string {
-	edges, placed := slices.Clone(set.Edges), map[string]bool{}
+	edges, placed := slices.Clone(set.AllEdges()), map[string]bool{}
 	for _, edge := range edges {
 		placed[edge[0]], placed[edge[1]] = true, true
 	}

@@ -72,13 +72,15 @@ func predicates(set *rules.Set, r *rules.Rule, lives map[string]*life, wanted fu
 	return func(yield func([]member) bool) {
 		switch r.Over {
 		case rules.Neighbours:
-			for _, e := range set.Edges {
+			for _, e := range set.GraphOf(r).Edges {
 				if !yield([]member{{life: lives[e[0]]}, {life: lives[e[1]]}}) {
 					return
 				}
 			}
 		case rules.Pairs:
-			pairs(group(r, lives), int64(set.Epsilon), wanted, yield)
+			pairs(group(r, lives), int64(set.Epsilon), wanted, func(two []member) bool {
+				return !r.Groups.Pairs(two[0].name, two[1].name) || yield(two)
+			})
 		case rules.All:
 			if members := group(r, lives); len(members) > 0 {
 				yield(members)

@@ -47,7 +47,7 @@ func (t tails) hidingPairs(set *rules.Set, r *rules.Rule, lives map[string]*life
 	matcher, hiding := r.NewMatcher(), map[[2]string]bool{}
 	partners := t.partnersByClass(r, matcher, lives)
 	if r.Over == rules.Neighbours {
-		partners = neighboursOf(set, lives)
+		partners = neighboursOf(set.GraphOf(r).Edges, lives)
 	}
 	for name, changes := range t {
 		if !r.Includes(name) {
@@ -58,8 +58,8 @@ func (t tails) hidingPairs(set *rules.Set, r *rules.Rule, lives map[string]*life
 				continue
 			}
 			for stopped := range partners(name, matcher.Class(entered.State)) {
-				if final, ok := t.final(stopped); ok && stopped.last < entered.Label {
-					if holds, err := matcher.Pair(final.State, entered.State); holds || err != nil {
+				if final, ok := t.final(stopped); ok && stopped.last < entered.Label && r.Groups.Pairs(stopped.name, name) {
+					if holds, _, err := matcher.EvaluateOn(r.LinkOf(stopped.name, name), final.State, entered.State); holds || err != nil {
 						hiding[inAnyOrder(name, stopped.name)] = true
 					}
 				}
@@ -74,9 +74,9 @@ func inAnyOrder(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} 
 // partners yields the processes that one could match with a state of some class.
 type partners func(process string, class rules.Class) iter.Seq[*life]
 
-func neighboursOf(set *rules.Set, lives map[string]*life) partners {
+func neighboursOf(edges [][2]string, lives map[string]*life) partners {
 	neighbours := map[string][]*life{}
-	for _, e := range set.Edges {
+	for _, e := range edges {
 		neighbours[e[0]], neighbours[e[1]] = append(neighbours[e[0]], lives[e[1]]), append(neighbours[e[1]], lives[e[0]])
 	}
 	return func(process string, _ rules.Class) iter.Seq[*life] { return slices.Values(neighbours[process]) }

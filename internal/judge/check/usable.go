@@ -42,7 +42,7 @@ func checkNamed(set *rules.Set, lives map[string]*life) error {
 	for i := range set.Rules {
 		named := set.Rules[i].Processes
 		if set.Rules[i].Over == rules.Neighbours {
-			named = topology.FromEdges(set.Edges).Names
+			named = topology.FromEdges(set.GraphOf(&set.Rules[i]).Edges).Names
 		}
 		for _, name := range named {
 			if lives[name] == nil {
@@ -65,6 +65,12 @@ func checkNamed(set *rules.Set, lives map[string]*life) error {
 func makesPredicates(set *rules.Set, r *rules.Rule, lives map[string]*life) error {
 	for range predicates(set, r, lives, func(member) bool { return true }) {
 		return nil
+	}
+	if r.Hops == 2 {
+		return fmt.Errorf("rule %q makes no predicate: no two processes have a neighbour in common", r.Name)
+	}
+	if r.Groups != nil {
+		return fmt.Errorf(`rule %q makes no predicate: no process of its group "a" lived at the same time as another of "b"`, r.Name)
 	}
 	if r.Over == rules.Neighbours {
 		return fmt.Errorf("rule %q makes no predicate: the topology has no edges", r.Name)

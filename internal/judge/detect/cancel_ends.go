@@ -19,7 +19,7 @@ func (d *Detector) cancelEnds(set *rules.Set, from int64) {
 		if _, searches := p.body.(*wide); !searches || p.belated() || p.term == forever || p.term < from || p.since > from || d.exempt(r) {
 			continue
 		}
-		i := slices.IndexFunc(set.Rules, func(spec rules.Rule) bool { return termsOf(set, &spec) == r.terms })
+		i := r.indexIn(set)
 		if i < 0 || slices.ContainsFunc(d.rules, func(newer *rule) bool { return newer != r && newer.terms == r.terms }) {
 			continue
 		}

@@ -45,9 +45,9 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	}
 	d.listed = listedBy(config.Rules)
 	for i, r := range d.rules {
-		r.group = config.Rules.Rules[i]
+		r.group, r.pairing.graph = config.Rules.Rules[i], config.Rules.GraphOf(&config.Rules.Rules[i])
 	}
-	d.restoreJoins(config.Rules)
+	d.restoreJoins()
 	for _, t := range d.store.Tracks {
 		if t.Silenced() {
 			d.givenUp[t] = true
@@ -248,6 +248,11 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &r.over)
 	serial.Ints(c, &r.epsilon)
 	c.Bools(&r.refute, &r.fold)
+	if c.Since(21) {
+		c.String(&r.sides)
+		r.greatest.visit(c)
+		r.pairing.visit(c)
+	}
 	c.Bools(&r.rivalled)
 	serial.Ints(c, &r.followed)
 	r.tenure.visit(d, c)

@@ -83,7 +83,7 @@ func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
 		}
 		for _, other := range d.departedSince(g, from) {
 			pair, was := r.inOrder(min(t.Name, other.Name), max(t.Name, other.Name)), d.watchersOf(other).stint
-			if other != t && !runs[identify(r.name, pair)] && d.owns(r.name, pair) {
+			if other != t && !runs[identify(r.name, pair)] && d.owns(r.name, pair) && r.pairing.groups.Pairs(t.Name, other.Name) {
 				doubt(r, pair, max(g.since, was.since), min(g.until, was.until))
 			}
 		}

@@ -64,8 +64,8 @@ func (d *Detector) floorFor(set *rules.Set) int64 {
 
 // keeps reports whether a set has a rule as it is.
 func (d *Detector) keeps(set *rules.Set, r *rule) bool {
-	same := func(spec rules.Rule) bool { return termsOf(set, &spec) == r.terms && r.sameGroup(&spec) }
-	return slices.ContainsFunc(set.Rules, same) && (r.over != rules.Neighbours || slices.Equal(d.edges, set.Edges))
+	i := r.indexIn(set)
+	return i >= 0 && r.sameGroup(&set.Rules[i]) && r.pairing.graph.Equal(set.GraphOf(&set.Rules[i]))
 }
 
 func (h *hold) visit(c *serial.Codec) {

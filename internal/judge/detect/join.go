@@ -101,10 +101,11 @@ func (d *Detector) versions(g *guest) []*guest {
 	return all
 }
 
-// placeOf returns the index of a process's place, which it adds if need be.
+// placeOf returns the index of a process's place, which it adds if need be. Those of one place have the same partners here.
 func (d *Detector) placeOf(j *join, process string) int32 {
 	same := func(other string) bool {
-		return d.config.Place == nil || d.config.Place(other) == d.config.Place(process)
+		groups := j.rule.pairing.groups
+		return groups.Role(other) == groups.Role(process) && (d.config.Place == nil || d.config.Place(other) == d.config.Place(process))
 	}
 	if i := slices.IndexFunc(j.places, same); i >= 0 {
 		return int32(i)
@@ -119,7 +120,7 @@ func (d *Detector) findOwned(j *join) {
 	j.owned = nil
 	for _, a := range j.places {
 		for _, b := range j.places {
-			j.owned = append(j.owned, j.graph != nil || d.owns("", []string{a, b}))
+			j.owned = append(j.owned, j.graph != nil || d.owns("", []string{a, b}) && j.rule.pairing.groups.Pairs(a, b))
 		}
 	}
 }

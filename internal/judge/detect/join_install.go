@@ -21,11 +21,9 @@ func (d *Detector) plan(set *rules.Set, from int64) installation {
 	}
 	edges := 0
 	for i := range set.Rules {
-		if set.Rules[i].Over == rules.Neighbours {
-			edges += len(set.Edges)
-		}
+		edges += len(set.GraphOf(&set.Rules[i]).Edges)
 	}
-	in.wideNet = edges > mostEdges || edges > dozeAbove && dense(set.Edges)
+	in.wideNet = edges > mostEdges || edges > dozeAbove && dense(set.AllEdges())
 	return in
 }
 
@@ -214,15 +212,14 @@ func (a *admission) loosenNamed(name string) {
 }
 
 // restoreJoins works out what a checkpoint leaves out.
-func (d *Detector) restoreJoins(set *rules.Set) {
-	d.edges = set.Edges
+func (d *Detector) restoreJoins() {
 	all, _ := d.allRules()
 	for _, r := range all {
 		if r.join == nil {
 			continue
 		}
 		if r.join.graph != nil && slices.Contains(d.rules, r) {
-			d.connectEdges(r.join, set.Edges)
+			d.connectEdges(r.join, r.pairing.graph.Edges)
 		}
 		if slices.Contains(d.rules, r) || slices.Contains(d.closing, r) {
 			r.rank()

@@ -79,7 +79,7 @@ func (d *Detector) welcome(o *track.Offer, missed []owedTime) {
 		for part, next := range gap.leftBy(heads[gap.identity()], back) {
 			l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}}
 			l.first[slices.Index(gap.tracks, t)] = o.Pos
-			if next != nil && next.rule.terms == gap.rule.terms {
+			if next != nil && next.rule.judgesLike(gap.rule, gap.tracks) {
 				part.until, l.deadline = l.leaveTo(next.body.(*pair), gap.tracks), d.store.Now()+relayPatience
 			}
 			lates[gap.identity()] = d.judgeLate(l, t, part, lates[gap.identity()])
@@ -135,7 +135,7 @@ func (d *Detector) refitLate(from int64, kept map[*rule]bool) {
 		l, until := p.body.(*late), from
 		l.resumes = false
 		next := versions[identify(l.rule.name, l.name.Processes)]
-		if next != nil && next.rule.terms == l.rule.terms && next.mute < l.until {
+		if next != nil && next.rule.judgesLike(l.rule, l.tracks()) && next.mute < l.until {
 			until, l.passed, l.lasting = l.leaveTo(next, l.tracks()), [2]bool{}, [2]opened{}
 		}
 		d.end(p, until)
@@ -163,7 +163,7 @@ func joinGaps(gaps []owedTime) (joined []owedTime) {
 	slices.SortStableFunc(gaps, func(a, b owedTime) int { return cmp.Compare(a.since, b.since) })
 	newest := map[identity]int{}
 	for _, gap := range gaps {
-		if i, ok := newest[gap.identity()]; ok && gap.since <= joined[i].until && gap.rule.terms == joined[i].rule.terms {
+		if i, ok := newest[gap.identity()]; ok && gap.since <= joined[i].until && gap.rule.judgesLike(joined[i].rule, gap.tracks) {
 			joined[i].until = max(joined[i].until, gap.until)
 			continue
 		}

@@ -21,8 +21,6 @@ func (d *Detector) SkipLostRules(shard int, from int64, next *rules.Set, until i
 	if from = max(from, d.Floor()); from >= until {
 		return
 	}
-	none := *next
-	none.Rules, none.Edges = nil, nil
-	d.SetRules(&none, from)
+	d.SetRules(next.Settings(), from)
 	d.PublishLost(shard, event.Range{Lo: from, Hi: until}, "the shard missed the rules of this time, and they are no longer kept")
 }

@@ -56,7 +56,7 @@ func (d *Detector) missingPairs() (missing []missingPair) {
 // eachLoudPair passes on the pairs of a tenure that may not be quiet, some of them twice.
 func (d *Detector) eachLoudPair(r *rule, g *tenure, look func(x, y *track.Track)) {
 	if r.over == rules.Neighbours {
-		for _, edge := range d.edges {
+		for _, edge := range r.pairing.graph.Edges {
 			if d.owns("", edge[:]) {
 				look(d.store.Track(edge[0]), d.store.Track(edge[1]))
 			}
@@ -71,7 +71,7 @@ func (d *Detector) eachLoudPair(r *rule, g *tenure, look func(x, y *track.Track)
 	}
 	for _, t := range g.members {
 		for _, other := range d.loudPartners(r, g, t) {
-			if other != t && present[other] {
+			if other != t && present[other] && r.pairing.groups.Pairs(t.Name, other.Name) {
 				two := r.inOrder(t.Name, other.Name)
 				look(d.store.Track(two[0]), d.store.Track(two[1]))
 			}

@@ -195,12 +195,13 @@ func (r *review) visit(c *serial.Codec) {
 
 // followedFrom returns, for each rule of a set that applies from a label on, since when chains between its processes have been followed.
 func (d *Detector) followedFrom(previous []*rule, set *rules.Set, from int64) []int64 {
-	followed, sameEdges := slices.Repeat([]int64{from}, len(set.Rules)), slices.Equal(d.edges, set.Edges)
+	followed := slices.Repeat([]int64{from}, len(set.Rules))
 	for i := range set.Rules {
-		spec := &set.Rules[i]
+		spec, sides := &set.Rules[i], set.Rules[i].Groups.String()
 		for _, r := range previous {
 			// Rules of different kinds may be judged in different shards.
-			if r.over == spec.Over && r.epsilon <= int64(set.Epsilon) && r.sameGroup(spec) && (r.over != rules.Neighbours || sameEdges) {
+			if r.followed < followed[i] && r.over == spec.Over && r.epsilon <= int64(set.Epsilon) && r.sameGroup(spec) && r.sides == sides &&
+				r.pairing.graph.SameEdges(set.GraphOf(spec)) {
 				followed[i] = min(followed[i], r.followed)
 			}
 		}

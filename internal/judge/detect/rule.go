@@ -22,12 +22,16 @@ type terms struct {
 	over         rules.Scope
 	epsilon      int64
 	refute, fold bool
+	// sides is the text of its two groups, if it has them. greatest is as in rules.Rule.
+	sides    string
+	greatest storedState
 }
 
 // rule is one version of a rule, shared by its predicates.
 type rule struct {
 	terms
 	tenure
+	pairing pairing
 	// join is set if the rule's pairs may be many. ranks is as in verdict.Member.
 	join  *join
 	ranks map[string]int32
@@ -51,12 +55,27 @@ type rule struct {
 }
 
 func (r *rule) compile() {
-	r.matcher.Matcher = (&rules.Rule{Name: r.name, Over: r.over, When: r.when}).NewSharedMatcher()
+	spec := rules.Rule{Name: r.name, Over: r.over, When: r.when, Greatest: r.greatest.state()}
+	r.matcher.Matcher = spec.NewSharedMatcher()
+	// The text was written by the same package, and a checkpoint has a checksum.
+	r.pairing.groups, _ = rules.ParseGroups(r.sides)
+	if groups := r.pairing.groups; groups != nil {
+		r.matcher.Instead = classifiersByRole(&spec, groups)
+	}
 	r.leastWork = budget.LeastTurn * budget.Units(r.matcher.Cost())
 	if r.near = r.matcher.Reach(); r.over == rules.All {
 		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}
 	r.slab = slab.Rule{By: &r.matcher, Epsilon: r.epsilon, Near: r.near, Refute: r.refute, Account: &r.account}
+}
+
+// classifiersByRole classifies a state only for the part that its process can play. It may lack the other's fields.
+func classifiersByRole(spec *rules.Rule, groups *rules.Groups) func(string) *track.Classifier {
+	byRole := map[rules.Role]*track.Classifier{}
+	for _, role := range []rules.Role{rules.RoleA, rules.RoleB} {
+		byRole[role] = &track.Classifier{Matcher: spec.NewSharedMatcherAs(role)}
+	}
+	return func(process string) *track.Classifier { return byRole[groups.Role(process)] }
 }
 
 // meets reports whether states of two classes may match.

@@ -115,7 +115,7 @@ func (p *pair) follow(before *pair) {
 // carryOn lets a version go on from where the one before it has ended, if their terms are the
 // same. A violation that lasts from the one into the other is then reported once.
 func (p *pair) carryOn(before *pair) {
-	if p.rule.terms != before.rule.terms || p.mute != before.until || !before.begun ||
+	if !p.rule.judgesLike(before.rule, p.tracks()) || p.mute != before.until || !before.begun ||
 		before.at < before.until || before.task != none || before.held != nil || before.looksAhead() {
 		return
 	}

@@ -16,3 +16,7 @@ func (f failing) One(event.State) (bool, error)       { return false, f.err }
 func (f failing) Evaluate(_, _ event.State) (holds bool, cost int, err error) {
 	return false, f.Cost(), f.err
 }
+
+func (f failing) EvaluateOn(_ Link, a, b event.State) (holds bool, cost int, err error) {
+	return f.Evaluate(a, b)
+}

@@ -2,9 +2,14 @@ package rules
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/topology"
 )
 
 // blockEdges is the size from which a topology is written as a block of text,
@@ -19,30 +24,95 @@ func (s *Set) Marshal() []byte {
 	b = appendKey(b, "rules", len(s.Rules))
 	for _, r := range s.Rules {
 		b = fmt.Appendf(b, "  - name: %q\n    over: %v\n", r.Name, r.Over)
-		if r.Over != Neighbours {
-			b = appendList(append(b, "    processes: "...), slices.Concat(r.Processes, r.Patterns))
-		}
+		b = r.appendMembers(b)
 		if r.Size > 0 {
 			b = fmt.Appendf(b, "    size: %d\n", r.Size)
 		}
 		b = fmt.Appendf(b, "    when: %q\n", r.When)
 	}
-	return s.appendTopology(b)
+	return s.appendTopologies(b)
 }
 
-func (s *Set) appendTopology(b []byte) []byte {
-	if len(s.Edges) >= blockEdges && !slices.ContainsFunc(s.Edges, func(e [2]string) bool { return !plain(e[0]) || !plain(e[1]) }) {
-		b = append(b, "topology: |\n  source target\n"...)
-		for _, e := range s.Edges {
-			b = fmt.Appendf(b, "  %s %s\n", e[0], e[1])
+func (r *Rule) appendMembers(b []byte) []byte {
+	switch {
+	case r.Groups != nil:
+		return r.Groups.append(b)
+	case r.Over != Neighbours:
+		return appendList(append(b, "    processes: "...), slices.Concat(r.Processes, r.Patterns))
+	case r.Topology != "":
+		b = fmt.Appendf(b, "    topology: %q\n", r.Topology)
+	}
+	if r.Hops > 0 {
+		b = fmt.Appendf(b, "    hops: %d\n", r.Hops)
+	}
+	return b
+}
+
+func (s *Set) appendTopologies(b []byte) []byte {
+	b = appendTopology(b, "topology", s.table(""), "  ")
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(s.Topologies)), func(name string) bool { return name == "" })
+	if len(names) > 0 {
+		b = append(b, "topologies:\n"...)
+	}
+	for _, name := range names {
+		b = appendTopology(b, "  "+strconv.Quote(name), s.Topologies[name], "    ")
+	}
+	return b
+}
+
+func appendTopology(b []byte, key string, t topology.Table, indent string) []byte {
+	if fitsBlock(t) {
+		b = fmt.Appendf(b, "%s: |\n%s%s\n", key, indent, strings.Join(slices.Concat([]string{"source", "target"}, t.Columns), " "))
+		for i, e := range t.Edges {
+			b = fmt.Appendf(b, "%s%s %s", indent, e[0], e[1])
+			for c := range t.Columns {
+				b = appendValue(append(b, ' '), t.Values[i][c])
+			}
+			b = append(b, '\n')
 		}
 		return b
 	}
-	b = appendKey(b, "topology", len(s.Edges))
-	for _, e := range s.Edges {
-		b = appendList(append(b, "  - "...), e[:])
+	b = appendKey(b, key, len(t.Edges))
+	for i, e := range t.Edges {
+		b = fmt.Appendf(b, "%s- [%q, %q", indent, e[0], e[1])
+		if len(t.Columns) > 0 {
+			b = append(b, ", {"...)
+			for c, name := range t.Columns {
+				b = append(appendValue(fmt.Appendf(b, "%q: ", name), t.Values[i][c]), ", "...)
+			}
+			b = append(b[:len(b)-len(", ")], '}')
+		}
+		b = append(b, "]\n"...)
 	}
 	return b
+}
+
+// fitsBlock reports whether a table is large, and has nothing that would need quotes.
+func fitsBlock(t topology.Table) bool {
+	if len(t.Edges) < blockEdges || slices.ContainsFunc(t.Edges, func(e [2]string) bool { return !plain(e[0]) || !plain(e[1]) }) {
+		return false
+	}
+	for c, name := range t.Columns {
+		if t.Values[0][c].Kind == event.String || !plain(name+"1") || topology.MayHeadEnds(name) {
+			return false
+		}
+	}
+	return true
+}
+
+func appendValue(b []byte, v event.Value) []byte {
+	switch v.Kind {
+	case event.String:
+		return strconv.AppendQuote(b, v.Text)
+	case event.Float:
+		text := strconv.FormatFloat(math.Float64frombits(v.Bits), 'g', -1, 64)
+		if !strings.ContainsAny(text, ".e") {
+			text += ".0"
+		}
+		return append(b, text...)
+	default:
+		return fmt.Append(b, v.Any())
+	}
 }
 
 // plain reports whether a name cannot be mistaken for anything else in an edge

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"path/filepath"
 	"slices"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/yamlfile"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/model/topology"
 )
 
 // Limits on a rules file.
@@ -53,19 +53,18 @@ func parse(src []byte, p parser) (*Set, error) {
 		return nil, err
 	}
 	set := &Set{MaxDrift: 0.001, MaxSilence: time.Hour, Refute: true, Fold: true}
-	p.set, p.names = set, map[string]int{}
-	found := p.Mapping(root, "a rules file", yamlfile.Keys{
+	p.set, p.names, p.topologies = set, map[string]int{}, map[string]*yamlfile.Node{}
+	p.Mapping(root, "a rules file", yamlfile.Keys{
 		"epsilon":     p.Duration("epsilon", &set.Epsilon, time.Nanosecond, time.Hour),
 		"max_drift":   p.Float("max_drift", &set.MaxDrift, 0, 0.5),
 		"max_silence": p.Duration("max_silence", &set.MaxSilence, time.Millisecond, 365*24*time.Hour),
 		"refute":      p.Bool("refute", &set.Refute),
 		"fold":        p.Bool("fold", &set.Fold),
-		"topology":    p.topology,
+		"topology":    func(n *yamlfile.Node) { p.topologies[""] = n },
+		"topologies":  p.namedTopologies,
 		"rules":       p.rules,
 	}, "epsilon", "rules")
-	if p.overNeighbours != nil && found["topology"] == nil {
-		p.Fail(p.overNeighbours, `a rule over neighbours needs a "topology" in the file`)
-	}
+	p.readTopologies()
 	if err := p.Err(); err != nil {
 		return nil, err
 	}
@@ -82,41 +81,10 @@ type parser struct {
 	// saved says that conditions are not checked.
 	saved bool
 	// names holds the line of each rule's name.
-	names          map[string]int
-	overNeighbours *yamlfile.Node
-}
-
-func (p *parser) topology(n *yamlfile.Node) {
-	if yamlfile.IsList(n) {
-		p.edgeList(n)
-		return
-	}
-	var err error
-	switch text, ok := p.Text(n, "topology"); {
-	case !ok:
-	case strings.Contains(text, "\n"):
-		p.set.Edges, err = topology.Read(strings.NewReader(text))
-	case p.dir == "":
-		p.Fail(n, "topology names the file %q, which cannot be read here: list the edges inline, or use skewmon rules apply", text)
-	default:
-		p.set.Edges, err = topology.Load(yamlfile.Beside(p.dir, text))
-	}
-	if err != nil {
-		p.Fail(n, "topology: %v", err)
-	}
-}
-
-func (p *parser) edgeList(n *yamlfile.Node) {
-	var edges [][2]string
-	for _, item := range p.List(n, "topology") {
-		if !yamlfile.IsList(item) || len(p.List(item, "an edge")) != 2 {
-			p.Fail(item, "an edge must be a list of two process names, such as [a, b]")
-			continue
-		}
-		ends := p.List(item, "an edge")
-		edges = append(edges, [2]string{p.process(ends[0]), p.process(ends[1])})
-	}
-	p.set.Edges = append(p.set.Edges, topology.Distinct(edges)...)
+	names map[string]int
+	// topologies has the default one under "".
+	topologies  map[string]*yamlfile.Node
+	neighbourly []neighbourly
 }
 
 func (p *parser) process(n *yamlfile.Node) string {
@@ -140,18 +108,25 @@ func (p *parser) rules(n *yamlfile.Node) {
 
 func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 	var over string
-	found := p.Mapping(n, "a rule", yamlfile.Keys{
+	keys := yamlfile.Keys{
 		"name":      func(n *yamlfile.Node) { r.Name = p.ruleName(n) },
 		"over":      func(n *yamlfile.Node) { over = p.scope(n) },
 		"when":      p.String("when", &r.When),
 		"processes": func(n *yamlfile.Node) { p.group(n, &r) },
 		"size":      p.Int("size", &r.Size, 1, math.MaxInt32),
-	}, "name", "over", "when")
+	}
+	maps.Copy(keys, p.topologyKeys(&r))
+	found := p.Mapping(n, "a rule", keys, "name", "over", "when")
 	if over == "" {
 		return r
 	}
 	r.Over = Scope(slices.Index(scopeNames, over))
-	p.checkGroup(&r, found["over"], found["processes"])
+	if r.Groups != nil {
+		p.joinGroups(&r, found)
+	} else {
+		p.checkGroup(&r, found["over"], found["processes"])
+	}
+	p.noteTopology(&r, found)
 	p.checkGroupSize(&r, found["size"])
 	if r.When != "" && !p.saved {
 		for _, problem := range r.Problems() {
@@ -209,7 +184,6 @@ func (p *parser) checkGroup(r *Rule, over, group *yamlfile.Node) {
 	case r.Over == Neighbours && group != nil:
 		p.Fail(group, `a rule over neighbours takes its processes from the topology: remove "processes", or use over: pairs`)
 	case r.Over == Neighbours:
-		p.overNeighbours = over
 	case group == nil:
 		p.Fail(over, `a rule over %s needs "processes"`, r.Over)
 	case yamlfile.IsList(group) && len(r.Patterns) == 0 && len(r.Processes) < least:

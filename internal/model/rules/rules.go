@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/topology"
 )
 
 // Scope says which sets of processes a rule applies to.
@@ -32,9 +33,13 @@ type Set struct {
 	MaxSilence time.Duration
 	Refute     bool
 	Fold       bool
-	// Edges holds each edge of the topology once, with no self-loops.
+	// Edges holds each edge of the default topology once, with no self-loops.
 	Edges [][2]string
-	Rules []Rule
+	// Topologies holds the named ones, and under "" the default one if a rule reads its values.
+	Topologies map[string]topology.Table
+	Rules      []Rule
+
+	allEdges [][2]string
 }
 
 // Rule is one named condition.
@@ -49,9 +54,18 @@ type Rule struct {
 	// Size is how many members the group of an `all` rule with patterns has when it
 	// is whole, listed names included. It is 0 if the rule does not say.
 	Size int
+	// Groups divides the group of a rule over pairs.
+	Groups *Groups
+	// Topology names that of a rule over neighbours. Hops is 2, or else 0.
+	Topology string
+	Hops     int
+	// Greatest holds the greatest number of each column that the condition reads.
+	Greatest event.State
 
 	// members indexes Processes, in a rule that was parsed.
 	members map[string]bool
+	// graph is nil if its pairs are just the default topology's edges.
+	graph *Graph
 }
 
 // Includes reports whether the rule's group names the process or has a pattern
@@ -108,4 +122,6 @@ type Matcher interface {
 	// taken, which grow with long text and costly patterns. The estimate depends
 	// only on the rule and the states.
 	Evaluate(a, b event.State) (holds bool, cost int, err error)
+	// EvaluateOn is Evaluate for the states of two processes that have a link.
+	EvaluateOn(link Link, first, second event.State) (holds bool, cost int, err error)
 }

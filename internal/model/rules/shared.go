@@ -7,7 +7,10 @@ import (
 )
 
 // NewSharedMatcher is like NewMatcher, but the result is safe for concurrent use.
-func (r *Rule) NewSharedMatcher() Matcher {
+func (r *Rule) NewSharedMatcher() Matcher { return r.NewSharedMatcherAs(RoleA | RoleB) }
+
+// NewSharedMatcherAs returns one whose classes are those of a process with the given role.
+func (r *Rule) NewSharedMatcherAs(Role) Matcher {
 	newMatcher := r.matcherMaker()
 	return &shared{sync.Pool{New: func() any { return newMatcher() }}}
 }
@@ -54,4 +57,10 @@ func (s *shared) Evaluate(a, b event.State) (holds bool, cost int, err error) {
 	m := s.borrow()
 	defer s.idle.Put(m)
 	return m.Evaluate(a, b)
+}
+
+func (s *shared) EvaluateOn(link Link, first, second event.State) (holds bool, cost int, err error) {
+	m := s.borrow()
+	defer s.idle.Put(m)
+	return m.EvaluateOn(link, first, second)
 }

@@ -9,6 +9,7 @@ const (
 	MaxPairGroup = 50_000
 	// MaxRaisedPairs is how many of its pairs may match or be in doubt at once. Only those take memory.
 	MaxRaisedPairs = 2_000_000
+	maxTwoHops     = 2_000_000
 	maxPredicates  = 8_000_000
 )
 
@@ -19,7 +20,7 @@ func (s *Set) CheckSize(processes []string) error {
 	for i := range s.Rules {
 		switch r := &s.Rules[i]; r.Over {
 		case Neighbours:
-			total += len(s.Edges)
+			total += len(s.GraphOf(r).Edges)
 		case Pairs:
 			n := r.GroupSize(processes)
 			if n > MaxPairGroup {

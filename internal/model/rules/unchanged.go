@@ -7,16 +7,16 @@ func (s *Set) Unchanged(in *Set) (names []string) {
 	if s.Epsilon != in.Epsilon || s.MaxDrift != in.MaxDrift || s.MaxSilence != in.MaxSilence || s.Refute != in.Refute || s.Fold != in.Fold {
 		return nil
 	}
-	sameEdges := slices.Equal(s.Edges, in.Edges)
 	for _, r := range s.Rules {
-		if slices.ContainsFunc(in.Rules, r.equal) && (r.Over != Neighbours || sameEdges) {
+		if i := slices.IndexFunc(in.Rules, r.equal); i >= 0 && s.GraphOf(&r).Equal(in.GraphOf(&in.Rules[i])) {
 			names = append(names, r.Name)
 		}
 	}
 	return names
 }
 
+// equal leaves out the pairs of rules over neighbours.
 func (r *Rule) equal(to Rule) bool {
 	return r.Name == to.Name && r.Over == to.Over && r.When == to.When && r.Size == to.Size &&
-		slices.Equal(r.Processes, to.Processes) && slices.Equal(r.Patterns, to.Patterns)
+		slices.Equal(r.Processes, to.Processes) && slices.Equal(r.Patterns, to.Patterns) && r.Groups.String() == to.Groups.String()
 }

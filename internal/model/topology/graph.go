@@ -3,6 +3,7 @@
 package topology
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -88,9 +89,35 @@ func Distinct(edges [][2]string) [][2]string {
 		}
 	}
 	return slices.DeleteFunc(edges, func(e [2]string) bool {
-		key := [2]string{min(e[0], e[1]), max(e[0], e[1])}
+		key := Key(e[0], e[1])
 		_, repeated := seen[key]
 		seen[key] = struct{}{}
 		return repeated || e[0] == e[1]
 	})
+}
+
+// TwoHops lists each two nodes that have a neighbour in common, unless there are over most.
+func (g Graph) TwoHops(most int) (pairs [][2]string, _ error) {
+	// A dense graph finds each pair many times over, so the work needs a limit of its own.
+	paths, mostPaths := 0, 100*most
+	for _, neighbours := range g.Neighbours {
+		paths += len(neighbours) * (len(neighbours) - 1) / 2
+	}
+	if paths > mostPaths {
+		return nil, fmt.Errorf("the topology has %d paths of two hops; the limit is %d", paths, mostPaths)
+	}
+	reachedFrom := slices.Repeat([]int{-1}, len(g.Names))
+	for i, neighbours := range g.Neighbours {
+		for _, between := range neighbours {
+			for _, j := range g.Neighbours[between] {
+				if j > i && reachedFrom[j] != i {
+					reachedFrom[j], pairs = i, append(pairs, [2]string{g.Names[i], g.Names[j]})
+				}
+			}
+		}
+		if len(pairs) > most {
+			return nil, fmt.Errorf("over %d pairs are two hops apart, which is the limit", most)
+		}
+	}
+	return pairs, nil
 }

@@ -47,6 +47,11 @@ func (r row) endColumns() ([2]int, error) {
 
 var headingWord = regexp.MustCompile(`(?i)^(source|target|src|dst|dest|destination|from|to|first|second|left|right|neighbou?r|peer|endpoint|node|vertex|tower|cell|site|host|process|name)([ _.-]?(id|name))?$`)
 
+// MayHeadEnds reports whether a heading could be taken for that of an edge's end.
+func MayHeadEnds(heading string) bool {
+	return headingWord.MatchString(strings.TrimRight(heading, "0123456789 _-"))
+}
+
 // mayHead reports whether a first row of two values may be a header of other words. As an edge
 // it would join two processes that never report. This only ever refuses a file, and drops no row.
 func (r row) mayHead(rest []row, sep rune) bool {

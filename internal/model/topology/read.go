@@ -32,39 +32,53 @@ func (l line) errorf(format string, args ...any) error {
 	return fmt.Errorf("line %d: %w", l.number, fmt.Errorf(format, args...))
 }
 
-// Load reads the topology file at path.
+// Load reads the edges of the topology file at path.
 func Load(path string) ([][2]string, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = f.Close() }()
-	edges, err := Read(f)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return edges, nil
+	t, err := LoadTable(path, nil)
+	return t.Edges, err
 }
 
-// Read reads an edge list, a CSV table or a DIMACS graph, telling them apart by
-// their content. It returns each edge once, without self-loops.
+// LoadTable is ReadTable for the file at path.
+func LoadTable(path string, columns []string) (Table, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return Table{}, err
+	}
+	defer func() { _ = f.Close() }()
+	t, err := ReadTable(f, columns)
+	if err != nil {
+		return Table{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return t, nil
+}
+
+// Read is ReadTable for only the edges.
 func Read(r io.Reader) ([][2]string, error) {
+	t, err := ReadTable(r, nil)
+	return t.Edges, err
+}
+
+// ReadTable reads an edge list, a CSV table or a DIMACS graph, telling them apart by
+// their content. It returns each edge once, without self-loops, and ignores other columns than the given ones.
+func ReadTable(r io.Reader, columns []string) (Table, error) {
 	lines, comments, err := readLines(r)
 	if err != nil {
-		return nil, err
+		return Table{}, err
 	}
-	read := func(lines []line) ([][2]string, error) { return readTable(lines, comments) }
-	if isDIMACS(lines) {
-		read = readDIMACS
+	var t Table
+	switch {
+	case !isDIMACS(lines):
+		t, err = readTable(lines, comments, columns)
+	case len(columns) > 0:
+		err = errNoHeader(columns[0])
+	default:
+		t.Edges, err = readDIMACS(lines)
+		t.Edges = Distinct(t.Edges)
 	}
-	edges, err := read(lines)
-	if err != nil {
-		return nil, err
+	if err == nil && len(t.Edges) == 0 {
+		err = errors.New(`it has no edges: write two process names on each line, such as "tower-1 tower-2"`)
 	}
-	if edges = Distinct(edges); len(edges) == 0 {
-		return nil, errors.New(`it has no edges: write two process names on each line, such as "tower-1 tower-2"`)
-	}
-	return edges, nil
+	return t, err
 }
 
 func readLines(r io.Reader) (lines, comments []line, _ error) {

@@ -25,14 +25,17 @@ var (
 const addHeader = `start the file with a header that names the edge's two columns "source" and "target"`
 
 // readTable reads two forms: two names on every line, or a header and any columns below it.
-func readTable(lines, comments []line) ([][2]string, error) {
+func readTable(lines, comments []line, wanted []string) (Table, error) {
 	rows, sep, err := split(lines)
 	if err != nil || len(rows) == 0 {
-		return nil, err
+		return Table{}, err
 	}
 	columns, width := [2]int{0, 1}, 2
 	header := slices.IndexFunc(rows, row.isHeader)
+	var places []int
 	switch {
+	case header < 0 && len(wanted) > 0:
+		err = errNoHeader(wanted[0])
 	case header < 0:
 		err = checkHeadless(rows)
 	case header > 0:
@@ -45,35 +48,50 @@ func readTable(lines, comments []line) ([][2]string, error) {
 		if columns, err = top.endColumns(); err == nil {
 			err = checkComments(comments, top, columns, sep)
 		}
+		if err == nil {
+			places, err = top.find(wanted)
+		}
 	}
 	if err != nil {
-		return nil, err
+		return Table{}, err
 	}
 	// Blanks also line columns up, so a short row does not show which value it lacks.
-	mayShift := sep == ' ' || sep == '\t' && columns[1] > 1
-	edges := make([][2]string, len(rows))
+	mayShift := sep == ' ' || sep == '\t' && (columns[1] > 1 || len(wanted) > 0)
+	edges := make([]Row, len(rows))
 	for i, r := range rows {
 		switch {
 		case r.isHeader():
-			return nil, r.errorf("this header differs from the first: give all the rows one order of columns, under one header")
+			return Table{}, r.errorf("this header differs from the first: give all the rows one order of columns, under one header")
 		case len(r.cells) <= columns[1]:
-			return nil, r.errorf("expected two process names, but found %q", r.text)
+			return Table{}, r.errorf("expected two process names, but found %q", r.text)
 		case len(r.cells) > width:
-			return nil, r.errorf("there are %d values under %d headings: quote a value that holds the separator", len(r.cells), width)
+			return Table{}, r.errorf("there are %d values under %d headings: quote a value that holds the separator", len(r.cells), width)
 		case mayShift && r.written < width:
-			return nil, r.errorf("there are %d values under %d headings: give each row all its values, and quote a heading that holds spaces", r.written, width)
+			return Table{}, r.errorf("there are %d values under %d headings: give each row all its values, and quote a heading that holds spaces", r.written, width)
 		}
-		if edges[i], err = r.edge(r.cells[columns[0]], r.cells[columns[1]]); err != nil {
-			return nil, err
+		if edges[i].Ends, err = r.edge(r.cells[columns[0]], r.cells[columns[1]]); err != nil {
+			return Table{}, err
 		}
+		edges[i].Line, edges[i].Cells = r.number, r.cellsAt(places)
 	}
 	if err := checkNames(rows, columns); err != nil {
-		return nil, err
+		return Table{}, err
 	}
 	if header < 0 && rows[0].mayHead(rows[1:], sep) {
-		return nil, rows[0].errorf(`%q may be a header or an edge: if it is an edge, put the row "source%ctarget" above it, and otherwise in its place`, rows[0].text, sep)
+		return Table{}, rows[0].errorf(`%q may be a header or an edge: if it is an edge, put the row "source%ctarget" above it, and otherwise in its place`, rows[0].text, sep)
 	}
-	return edges, nil
+	return NewTable(wanted, edges)
+}
+
+// cellsAt leaves empty those that the row lacks.
+func (r row) cellsAt(places []int) []Cell {
+	cells := make([]Cell, len(places))
+	for i, place := range places {
+		if place < len(r.cells) {
+			cells[i].Text = r.cells[place]
+		}
+	}
+	return cells
 }
 
 const separators = "\t;,|"

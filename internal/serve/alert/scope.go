@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/topology"
 )
 
 // scope says which subjects are watched by any of some versions of the rules. While
@@ -15,28 +16,32 @@ type scope []*version
 type version struct {
 	set   *rules.Set
 	named map[string]*rules.Rule
-	// edges has each edge both ways round, and ends each process of the topology.
-	edges map[[2]string]bool
+	// edges has those of each rule over neighbours, by their topology.Key, and ends each process of those.
+	edges map[string]map[[2]string]bool
 	ends  map[string]bool
 	// listed has the processes that a rule names, by its list or by the topology.
 	listed map[string]bool
 }
 
 func newVersion(set *rules.Set) *version {
-	v := &version{set, map[string]*rules.Rule{}, map[[2]string]bool{}, map[string]bool{}, map[string]bool{}}
+	v := &version{set, map[string]*rules.Rule{}, map[string]map[[2]string]bool{}, map[string]bool{}, map[string]bool{}}
 	for i := range set.Rules {
-		v.named[set.Rules[i].Name] = &set.Rules[i]
-		for _, name := range set.Rules[i].Processes {
+		r := &set.Rules[i]
+		v.named[r.Name] = r
+		for _, name := range r.Processes {
 			v.listed[name] = true
 		}
+		like := slices.IndexFunc(set.Rules, func(o rules.Rule) bool { return o.Over == r.Over && o.Topology == r.Topology && o.Hops == r.Hops })
+		if like < i {
+			v.edges[r.Name] = v.edges[set.Rules[like].Name]
+			continue
+		}
+		v.edges[r.Name] = map[[2]string]bool{}
+		for _, e := range set.GraphOf(r).Edges {
+			v.edges[r.Name][topology.Key(e[0], e[1])], v.ends[e[0]], v.ends[e[1]] = true, true, true
+		}
 	}
-	for _, e := range set.Edges {
-		v.edges[e], v.edges[[2]string{e[1], e[0]}] = true, true
-		v.ends[e[0]], v.ends[e[1]] = true, true
-	}
-	if slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Neighbours }) {
-		maps.Copy(v.listed, v.ends)
-	}
+	maps.Copy(v.listed, v.ends)
 	return v
 }
 
@@ -80,9 +85,9 @@ func (v *version) has(of subject) bool {
 	case len(of.Processes) != 2:
 		return false
 	case r.Over == rules.Neighbours:
-		return v.edges[[2]string(of.Processes)]
+		return v.edges[r.Name][topology.Key(of.Processes[0], of.Processes[1])]
 	default:
-		return r.Includes(of.Processes[0]) && r.Includes(of.Processes[1])
+		return r.Includes(of.Processes[0]) && r.Includes(of.Processes[1]) && r.Groups.Pairs(of.Processes[0], of.Processes[1])
 	}
 }
 

@@ -95,6 +95,6 @@ func (s *server) checkProcess(ctx context.Context, name string) error {
 }
 
 func expects(set *rules.Set, process string) bool {
-	return slices.ContainsFunc(set.Edges, func(edge [2]string) bool { return edge[0] == process || edge[1] == process }) ||
+	return slices.ContainsFunc(set.AllEdges(), func(edge [2]string) bool { return edge[0] == process || edge[1] == process }) ||
 		slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over != rules.Neighbours && r.Includes(process) })
 }

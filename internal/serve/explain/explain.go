@@ -153,17 +153,21 @@ func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.
 		e.note("The rule as it was then is no longer kept, so there is no trace to check.")
 		return nil, false
 	}
-	set, r := *all, rules.Rule{Name: original.Name, Over: rules.All, When: original.When, Processes: v.Processes}
-	set.Epsilon, set.Fold, set.Edges = v.Epsilon, false, nil
+	set := all.Settings()
+	set.Rules = []rules.Rule{{Name: original.Name, Over: rules.All, When: original.When, Processes: v.Processes}}
 	if original.Over != rules.All {
-		r.Over, r.Processes, set.Edges = rules.Neighbours, nil, [][2]string{{v.Processes[0], v.Processes[1]}}
+		set = all.OnePair(original, v.Processes[0], v.Processes[1])
+		for f := range original.LinkOf(v.Processes[0], v.Processes[1]).Edge.Fields() {
+			e.note("On this edge, edge.%s is %v.", f.Name, f.Any())
+		}
 	}
+	r := &set.Rules[0]
+	set.Epsilon, set.Fold, e.When = v.Epsilon, false, r.When
 	partial = !v.Proven && original.Over == rules.All && len(original.Patterns) > 0 && (original.Size == 0 || len(v.Processes) < original.Size)
 	if partial {
 		r.Patterns, r.Size = []string{unreported}, max(original.Size, len(v.Processes)+1)
 	}
-	set.Rules, e.When = []rules.Rule{r}, r.When
-	return &set, partial
+	return set, partial
 }
 
 // reproduce returns the smallest trace that gives the verdict, or else the first.

@@ -85,7 +85,7 @@ func newNetwork(p plan) *network {
 	if p.rules == nil {
 		return n
 	}
-	for _, e := range p.rules.Edges {
+	for _, e := range p.rules.AllEdges() {
 		n.edge(e[0], e[1])
 	}
 	for _, rule := range p.rules.Rules {
@@ -94,7 +94,9 @@ func newNetwork(p plan) *network {
 		if rule.Over == rules.Pairs && len(group) <= maxClique {
 			for i := range group {
 				for _, other := range group[:i] {
-					n.edge(group[i], other)
+					if rule.Groups.Pairs(group[i], other) {
+						n.edge(group[i], other)
+					}
 				}
 			}
 		}

@@ -102,7 +102,7 @@ func (r *Rules) lossesOf(parent *entry.Rejudge) (losses []detect.Loss, _ error) 
 			loss.Judged = parent.Judged
 		}
 		if loss.Unsure && !loss.Outline {
-			losses = append(losses, detect.Loss{Rules: unchanged(loss.Rules, later.Rules), Since: loss.Since, Until: loss.Until, Judged: loss.Judged})
+			losses = append(losses, detect.Loss{Rules: loss.Rules.SharedWith(later.Rules), Since: loss.Since, Until: loss.Until, Judged: loss.Judged})
 		}
 		losses, later = append(losses, loss), loss
 	}
@@ -110,19 +110,4 @@ func (r *Rules) lossesOf(parent *entry.Rejudge) (losses []detect.Loss, _ error) 
 	losses = append(losses, later)
 	slices.Reverse(losses)
 	return losses, nil
-}
-
-// unchanged returns the rules and edges that two versions share.
-func unchanged(before, after *rules.Set) *rules.Set {
-	both, edges := *before, map[[2]string]bool{}
-	for _, edge := range after.Edges {
-		edges[edge] = true
-	}
-	both.Edges = slices.DeleteFunc(slices.Clone(both.Edges), func(edge [2]string) bool { return !edges[edge] })
-	both.Rules = slices.DeleteFunc(slices.Clone(both.Rules), func(r rules.Rule) bool {
-		return before.Epsilon != after.Epsilon || before.Refute != after.Refute || !slices.ContainsFunc(after.Rules, func(o rules.Rule) bool {
-			return r.Name == o.Name && r.When == o.When && r.Over == o.Over && slices.Equal(r.Processes, o.Processes) && slices.Equal(r.Patterns, o.Patterns)
-		})
-	})
-	return &both
 }

@@ -53,16 +53,6 @@ func (p *Past) Terms() []byte {
 	return p.Source
 }
 
-func outline(set *rules.Set) []byte {
-	brief := *set
-	brief.Edges, brief.Rules = set.Edges[:min(len(set.Edges), 1)], slices.Clone(set.Rules)
-	for i := range brief.Rules {
-		r := &brief.Rules[i]
-		r.Processes = r.Processes[:min(len(r.Processes), 2)]
-	}
-	return brief.Marshal()
-}
-
 func (r *Rules) all() []Past {
 	return append(slices.Clone(r.Earlier), Past{Rules: r.Rules, Since: r.Since})
 }
@@ -182,7 +172,7 @@ func (r *Rules) Outgone() (Past, bool) {
 func (r *Rules) succeed(before *Rules) {
 	last := Past{Rules: before.Rules, Since: before.Since}
 	if last.Placement = nil; len(last.Source) >= outlineFrom {
-		last.Outline = outline(before.Set)
+		last.Outline = before.Set.Outline()
 	}
 	r.Earlier = append(slices.Clone(before.Earlier), last)
 	needed := r.KeepFrom

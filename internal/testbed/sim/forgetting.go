@@ -34,7 +34,7 @@ func (t *Towers) checkForgetting(s *sender) {
 	switch {
 	case err != nil:
 		w.Failf("cannot parse the rules: %v", err)
-	case slices.ContainsFunc(set.Edges, func(e [2]string) bool { return slices.Contains(e[:], name) }),
+	case slices.ContainsFunc(set.AllEdges(), func(e [2]string) bool { return slices.Contains(e[:], name) }),
 		slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return slices.Contains(r.Processes, name) }):
 		w.Failf("P1: %s is forgotten, though the rules list it", name)
 	case s.held != uint64(len(s.events)):

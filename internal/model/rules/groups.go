@@ -1,0 +1,98 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/yamlfile"
+)
+
+// Groups says which processes of a rule over pairs may be a, and which b. If it is nil, any may be either.
+type Groups struct{ a, b Rule }
+
+// Role returns what a process may be.
+func (g *Groups) Role(process string) (role Role) {
+	if g == nil || g.a.Includes(process) {
+		role |= RoleA
+	}
+	if g == nil || g.b.Includes(process) {
+		role |= RoleB
+	}
+	return role
+}
+
+// Ways returns what the first of two processes may be, while the second is the other. With 0 they are no pair.
+func (g *Groups) Ways(first, second string) Role {
+	other := Link{First: g.Role(second)}.Reversed()
+	return g.Role(first) & other.First
+}
+
+// Pairs reports whether two members of the rule make a predicate.
+func (g *Groups) Pairs(first, second string) bool { return g.Ways(first, second) != 0 }
+
+// String returns a text that is the same only for equal groups, and empty for none.
+func (g *Groups) String() string {
+	if g == nil {
+		return ""
+	}
+	return string(g.append(nil))
+}
+
+func (g *Groups) append(b []byte) []byte {
+	b = appendList(append(b, "    a: "...), slices.Concat(g.a.Processes, g.a.Patterns))
+	return appendList(append(b, "    b: "...), slices.Concat(g.b.Processes, g.b.Patterns))
+}
+
+// ParseGroups reads what String wrote.
+func ParseGroups(text string) (*Groups, error) {
+	if text == "" {
+		return nil, nil //nolint:nilnil // nil means that there are no groups
+	}
+	root, err := yamlfile.Root([]byte(text))
+	if err != nil {
+		return nil, err
+	}
+	var p parser
+	var r Rule
+	p.Mapping(root, "groups", p.groupKeys(&r))
+	return r.Groups, p.Err()
+}
+
+func newGroups() *Groups { return &Groups{Rule{Over: Pairs}, Rule{Over: Pairs}} }
+
+// groupKeys reads a rule's two groups.
+func (p *parser) groupKeys(r *Rule) yamlfile.Keys {
+	g := newGroups()
+	read := func(side *Rule) func(*yamlfile.Node) {
+		return func(n *yamlfile.Node) {
+			r.Groups = g
+			p.group(n, side)
+		}
+	}
+	return yamlfile.Keys{"a": read(&g.a), "b": read(&g.b)}
+}
+
+// joinGroups makes the rule's group of the members of both.
+func (p *parser) joinGroups(r *Rule, found map[string]*yamlfile.Node) {
+	a, b, over := &r.Groups.a, &r.Groups.b, found["over"]
+	switch {
+	case r.Over != Pairs:
+		p.Fail(over, `the groups "a" and "b" are only for a rule over pairs`)
+	case found["processes"] != nil:
+		p.Fail(found["processes"], `give either "processes", or "a" and "b"`)
+	case len(a.Processes)+len(a.Patterns) == 0 || len(b.Processes)+len(b.Patterns) == 0:
+		p.Fail(over, `a rule between two groups needs both "a" and "b", each with a process or a pattern`)
+	default:
+		r.setGroups(r.Groups)
+		p.checkGroup(r, over, found["a"])
+	}
+}
+
+func (r *Rule) setGroups(g *Groups) {
+	r.Groups, r.Processes, r.Patterns, r.members = g, nil, nil, map[string]bool{}
+	for _, name := range slices.Concat(g.a.Processes, g.b.Processes) {
+		if !r.members[name] {
+			r.Processes, r.members[name] = append(r.Processes, name), true
+		}
+	}
+	r.Patterns = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.a.Patterns, g.b.Patterns))))
+}
