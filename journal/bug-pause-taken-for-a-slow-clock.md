@@ -23,7 +23,7 @@ Each figure is one run. So the fault is older, but probes on demand seem to meet
 
 **Cost.** If a reference dies during a pause, batches wait up to 250 ms for it. If it dies while a running node's clock has stopped, every burst does.
 
-## What is left
+## Shorter pauses
 
-A node's pause of 1 to 2 ms, with probes whose bounds were about as wide, is not seen. That is a [stated limit](../docs/clocks.md#what-cannot-be-caught), and it is real:
+A node's pause of 1 to 2 ms, with probes whose bounds were about as wide, is not seen. We took that for a limit, and [mended it later](bug-short-pause-of-a-node.md):
 26 such pauses gave 9 false proofs among 6,377 before these fixes, and 5 among 6,129 after. In three like them that we read, the states were 0.1 ms apart.

@@ -11,7 +11,8 @@
 // and checks by the newest reply that it has not stood still.
 //
 // A Clock is the node's side. It probes the reference nodes, so that the node
-// can say what each of their clocks reads at least and at most.
+// can say what each of their clocks reads at least and at most. Those bounds allow
+// for a pause of any one node that is too short for its probes to show.
 //
 // Instants are readings of socktime.Now, and are passed in wherever the result
 // depends on them.

@@ -154,7 +154,8 @@ func TestAPairsUncertaintyIsNearItsQuickestTrips(t *testing.T) {
 		}
 		median := float64(quantile(ratios, 0.5)) / 1000
 		t.Logf("after a wait of %v: %.2f times the least round trips, and %.2f at p99", time.Duration(wait), median, float64(quantile(ratios, 0.99))/1000)
-		if median > 1.35 {
+		// About 0.07 of it allows for a pause of a node.
+		if median > 1.42 {
 			t.Error("that is too wide")
 		}
 	}

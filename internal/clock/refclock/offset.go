@@ -15,6 +15,9 @@ type offset struct {
 	hi, hiAt int64
 	// heardAt is when the newest answered probe left.
 	heardAt int64
+	// late is how much longer than hi allows that probe took to arrive.
+	late int64
+	past pastHighs
 }
 
 func newOffset(x exchange) offset {
@@ -46,9 +49,9 @@ func (o *offset) add(x exchange, drift Drift) lag {
 		o.lo, o.loAt = fresh.lo, fresh.loAt
 	}
 	if now.Hi <= old.Hi {
-		o.hi, o.hiAt = fresh.hi, fresh.hiAt
+		o.hi, o.hiAt, o.past = fresh.hi, fresh.hiAt, o.past.with(pastHigh{old.Hi, x.left})
 	}
-	o.heardAt = fresh.heardAt
+	o.heardAt, o.late = fresh.heardAt, max(now.Hi-old.Hi, 0)
 	return neitherLags
 }
 

@@ -71,7 +71,8 @@ func TestNodesBoundEachOtherOverTCP(t *testing.T) {
 		}
 		for j, r := range view.refs {
 			floor, ceiling, _ := r.at(c.source.monotonic(now), view.drift)
-			if truth := clocks[j].source.monotonic(now); !slices.Contains(clocks[j].View().refs, reference{ref: r.ref, own: true}) || truth < floor || truth > ceiling {
+			owns := func(o reference) bool { return o.own && o.ref == r.ref }
+			if truth := clocks[j].source.monotonic(now); !slices.ContainsFunc(clocks[j].View().refs, owns) || truth < floor || truth > ceiling {
 				t.Errorf("node %d puts node %d's clock in [%d, %d], and it reads %d", i, j, floor, ceiling, truth)
 			}
 		}

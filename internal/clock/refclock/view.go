@@ -37,6 +37,8 @@ type View struct {
 type reference struct {
 	ref uint64
 	own bool
+	// apart says that it may have run on while this node was paused.
+	apart bool
 	offset
 	// estimate is the likeliest value within those bounds. Until it has settled, it may be out by doubt.
 	estimate, doubt int64
@@ -100,11 +102,12 @@ func (v *View) Drift() Drift { return v.drift }
 // now, and the most that they read at the earlier instant arrived.
 func (v *View) AppendReadings(readings []Reading, arrived, now int64) []Reading {
 	arrived, now = v.source.monotonic(arrived), v.source.monotonic(now)
+	paused := v.unseenPause(arrived)
 	for i := range v.refs {
 		r := &v.refs[i]
 		if floor, _, ok := r.at(now, v.drift); ok {
 			_, ceiling, _ := r.at(arrived, v.drift)
-			readings = append(readings, Reading{r.ref, floor, ceiling + tick})
+			readings = append(readings, Reading{r.ref, floor, ceiling + paused + tick})
 		}
 	}
 	return readings
@@ -113,6 +116,7 @@ func (v *View) AppendReadings(readings []Reading, arrived, now int64) []Reading 
 // brackets appends the references that both the node and the evidence know.
 // The frame's first event was at least age old when it left, and it arrived at now.
 func (v *View) brackets(brackets []bracket, e *Evidence, age, now int64) []bracket {
+	paused := v.unseenPause(now)
 	for i := range v.refs {
 		r := &v.refs[i]
 		_, ceiling, ok := r.at(now, v.drift)
@@ -120,9 +124,13 @@ func (v *View) brackets(brackets []bracket, e *Evidence, age, now int64) []brack
 			if !ok || floor.Ref != r.ref {
 				continue
 			}
-			b := bracket{floor, ceiling + tick, v.drift.atLeast(age), r}
+			b := bracket{Floor: floor, ceiling: ceiling + paused + tick, age: v.drift.atLeast(age), on: r}
+			b.excess = floor.Tight + b.age - ceiling - tick
 			if capped := v.drift.atLeast(e.CappedAge); floor.Ceiling != 0 && floor.Ceiling-capped < b.ceiling-b.age {
 				b.ceiling, b.age = floor.Ceiling, capped
+			}
+			if r.apart {
+				b.ceiling += r.past.above(r.bounds(now, v.drift).Hi, floor.Tight, v.drift)
 			}
 			brackets = append(brackets, b)
 			break
