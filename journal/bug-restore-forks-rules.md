@@ -13,3 +13,14 @@ A test of the fix showed that a shard which is lost for good then blocked every 
 That allowed the fork again, with 33 false `proven` verdicts when the shard was only late. Such a change now leaves out 1,000 numbers, so it is newer than what the archives have (`TestAShardThatWasTakenForLostTakesTheRulesThatChangedWithoutIt`).
 
 Issuing the acknowledged rules again, once the fork is seen, would not have refused anything. But the shard would judge by the archived rules until then, and every comparison of versions would need to know of forks.
+
+## Ready before the answers had passed
+
+`TestRulesChangeWithoutAShardAfterShard0RestartsInTurn` failed now and then. It was first made to wait for the roll call, which hid the fault. Then a node of shard 0 was not ready until it had asked once, and the test still failed in CI.
+Having asked is not having heard. In that log, shard 1's leader took the first rules 150 ms after shard 0, so the one attempt found nobody serving. Shard 1's nodes said that they were ready and were stopped within some 50 ms, probably before the next attempt.
+An attempt just after a restart can be as empty, since it passes over a peer whose link has yet to come up.
+
+Now a node that has caught up compares with shard 0's nodes, and with those of any shard that it lacks, what each has and lacks. It is ready once nothing is left to pass in either direction. A node that is down holds up nobody, a silent one costs 0.5 s, and a link that works only one way costs 6 s.
+`TestAShardThatStartsAfterShard0IsNotReadyUntilItIsHeard` holds up shard 0's calls. Before the fix, its change was refused for the whole minute, as in CI.
+
+Two ways were not built. Waiting for every shard would keep shard 0 from being ready while another is lost. Having other shards' nodes keep the answers would let those outlast a restore of shard 0.

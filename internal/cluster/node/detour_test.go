@@ -34,6 +34,11 @@ func (l lossy) Write(p []byte) (int, error) {
 
 // dialUnless is dialUntil with a link that can also fall silent, which neither end notices at once.
 func dialUnless(ctx context.Context, muted *atomic.Bool, from, to *member) {
+	dialLater(ctx, muted, from, to)()
+}
+
+// dialLater is dialUnless with a proxy that keeps callers waiting until it is opened.
+func dialLater(ctx context.Context, muted *atomic.Bool, from, to *member) (open func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		from.t.Fatal(err)
@@ -48,7 +53,7 @@ func dialUnless(ctx context.Context, muted *atomic.Bool, from, to *member) {
 		_, _ = io.Copy(lossy{to, muted}, from)
 		to.Close()
 	}
-	go func() {
+	serve := func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
 			if far, err := net.Dial("tcp", to.config.Address); err == nil {
 				go pass(far, near)
@@ -57,7 +62,8 @@ func dialUnless(ctx context.Context, muted *atomic.Bool, from, to *member) {
 				near.Close()
 			}
 		}
-	}()
+	}
+	return func() { go serve() }
 }
 
 func TestProcessesOfOneClientAreAllSavedWithALinkBetweenTwoLeadersCut(t *testing.T) {

@@ -158,10 +158,17 @@ func (m *member) settle(request func(context.Context) error) (err error) {
 	// A client resends for as long as its context lasts.
 	ctx, cancel := context.WithTimeout(m.t.Context(), 2*time.Minute)
 	m.t.Cleanup(cancel)
+	final := false
+	defer func() {
+		if !final {
+			m.t.Logf("the last refusal from %s: %v", m.config.Address, err)
+		}
+	}()
 	await.Until(m.t, "a final answer", func() bool {
 		err = request(ctx)
 		refusal, ok := errors.AsType[*api.Error](err)
-		return !ok || !refusal.Code.Temporary()
+		final = !ok || !refusal.Code.Temporary()
+		return final
 	})
 	return err
 }

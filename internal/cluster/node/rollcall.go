@@ -37,8 +37,8 @@ func (fresh *news) versions() versions {
 type roll struct {
 	mu     sync.Mutex
 	shards []int
-	// called says that the node has asked once since its replica caught up.
-	called atomic.Bool
+	// shared says that shareRoll has ended.
+	shared atomic.Bool
 }
 
 func (r *roll) list() []int {
@@ -67,20 +67,10 @@ func (n *Node) unheard() (shards []int) {
 // keepRoll hears each shard as soon as it runs, so that the rules can change if it goes away later.
 func (n *Node) keepRoll(ctx context.Context) {
 	for ctxtime.Sleep(ctx, tendEvery) {
-		if h := n.view.Load().replica(controlShard); h != nil {
-			serving := h.Serving()
+		if n.view.Load().replica(controlShard) != nil {
 			n.callRoll(ctx, newsWait)
-			n.roll.called.Store(serving)
 		}
 	}
-}
-
-// owesRoll says why the next node of a rolling restart must not stop yet, or nothing. That one may be the last with the answers.
-func (n *Node) owesRoll(v *view) string {
-	if v.replica(controlShard) == nil || n.roll.called.Load() || len(n.unheard()) == 0 {
-		return ""
-	}
-	return "asking the other shards for newer rules and members"
 }
 
 // callRoll asks the unheard shards once, and the control shard's other nodes about them.

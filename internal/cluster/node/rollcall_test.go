@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,6 +60,45 @@ func TestRulesChangeWithoutAShardAfterShard0RestartsInTurn(t *testing.T) {
 	if made := control[0].changeRules(forbidding(2), 0, 1); made.Version != 2 || !slices.Equal(made.Unreached, []int{1}) {
 		t.Errorf("got %+v", made)
 	}
+}
+
+// delayRoll holds up calls from some nodes to others, until awaitReady finds a node that waits for the roll.
+func delayRoll(callers, called []*member) (awaitReady func(*member)) {
+	var shut []func()
+	for _, from := range callers {
+		for _, to := range called {
+			shut = append(shut, dialLater(from.t.Context(), new(atomic.Bool), from, to))
+		}
+	}
+	return func(m *member) {
+		await.Until(m.t, m.config.Address+" to be ready", func() bool {
+			err := m.Ready(m.t.Context())
+			if err != nil && strings.Contains(err.Error(), "newer rules and members") {
+				for _, open := range shut {
+					open()
+				}
+				shut = nil
+			}
+			return err == nil
+		})
+	}
+}
+
+func TestAShardThatStartsAfterShard0IsNotReadyUntilItIsHeard(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 6, 2, forbidding(1)))
+	control, late := holders(members, 0), holders(members, 1)
+	stopAll(members)
+	awaitReady := delayRoll(control, late)
+	startAll(control)
+	for _, m := range late {
+		m.start()
+	}
+	for _, m := range late {
+		awaitReady(m)
+	}
+	stopAll(late)
+	control[0].changeRules(forbidding(2), 0, 1)
 }
 
 func TestTrustedDisksChangeTheRulesWithoutAShardThatIsLostForGood(t *testing.T) {
