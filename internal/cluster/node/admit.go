@@ -102,6 +102,7 @@ func (h *held) watchPace(ctx context.Context) {
 		if h.outpaced.Store(h.Replica.Status().Applied < goal); h.outpaced.Load() {
 			h.outpacedAt.Store(socktime.Now())
 		}
+		h.Replica.SetReluctant(!h.keepsPace())
 		if goal = 0; !h.Replica.Lags() {
 			continue
 		}

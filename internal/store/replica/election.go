@@ -25,6 +25,9 @@ type election struct {
 	// roundTrip is how far the other members are said to be.
 	roundTrip ticks
 	lapses    lapses
+	// reluctant says that another member would lead better. It gets until yieldUntil to be elected.
+	reluctant  bool
+	yieldUntil ticks
 }
 
 const maxDoublings = 4
@@ -33,6 +36,9 @@ func (c *Core) timeout() ticks { return toTicks(c.cfg.ElectionTimeout) }
 
 // SetRoundTrip is Replica.SetRoundTrip.
 func (c *Core) SetRoundTrip(d time.Duration) { c.election.roundTrip = ticks(d / TickEvery) }
+
+// SetReluctant is Replica.SetReluctant.
+func (c *Core) SetReluctant(reluctant bool) { c.election.reluctant = reluctant }
 
 // handsOverFar reports whether the lead is being passed on, and that takes too long for the leader's usual patience.
 // If it gave up, it would take more entries, and its heir would lose the election that has already begun.
@@ -83,6 +89,7 @@ func (c *Core) PeerDown(id uint64) {
 
 func (c *Core) suspectLeader() {
 	_ = c.raft.ForgetLeader() // cannot fail
+	c.election.yieldUntil = c.now + c.timeout()/2 + 2*c.election.roundTrip
 	c.campaign()
 }
 
@@ -93,7 +100,7 @@ func (c *Core) mayCampaign() bool {
 // campaign asks for pre-votes, unless it is better to wait.
 func (c *Core) campaign() {
 	e := &c.election
-	givesWay := !c.fitToLead() && c.now-e.leaderAt < 2*c.timeout()
+	givesWay := !c.fitToLead() && c.now-e.leaderAt < 2*c.timeout() || e.reluctant && c.now < e.yieldUntil
 	if c.now >= e.ballotUntil && c.mayCampaign() && !givesWay && !c.writerIsFull() {
 		e.campaignAt = c.now + 2 + ticks(c.rand.IntN(4))
 		_ = c.raft.Campaign() // cannot fail
