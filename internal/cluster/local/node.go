@@ -30,6 +30,8 @@ type Node struct {
 	Address string
 	// Dir is its data folder, and Log the file that takes its output.
 	Dir, Log string
+	// Binary, if set, takes the place of the cluster's.
+	Binary string
 	// Args and Env are added to its command line and environment.
 	Args, Env []string
 	// Cores are those that it is pinned to, if any.
@@ -80,7 +82,7 @@ func (n *Node) CommandLine() []string {
 	if !slices.Contains(peers, n.Address) {
 		peers = append(peers, n.Address)
 	}
-	words := []string{config.Binary, cmp.Or(config.Command, "node"),
+	words := []string{cmp.Or(n.Binary, config.Binary), cmp.Or(config.Command, "node"),
 		"--listen", n.Address, "--peers", strings.Join(peers, ","), "--data", n.Dir}
 	if config.Rules != "" {
 		words = append(words, "--rules", config.Rules)

@@ -50,7 +50,7 @@ func openFolder(cfg *Config) (f folder, _ error) {
 	}
 	release, _ := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, releaseFile)) // Without it the node only waits.
 	f.upgraded = new(atomic.Bool)
-	f.upgraded.Store(string(release) == thisRelease)
+	f.upgraded.Store(rolls(release))
 	var copies [][]byte
 	for _, name := range rosterFiles {
 		switch data, err := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, name)); {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"strconv"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -15,7 +16,13 @@ const releaseFile = "release"
 
 var thisRelease = strconv.Itoa(transport.Version) + "\n"
 
-// awaitsUpgrade says why a node whose folder is from another release may not yet run its replicas, or
+// rolls reports whether the contents of a releaseFile are of a release whose nodes can be replaced one at a time.
+func rolls(release []byte) bool {
+	protocol, err := strconv.Atoi(strings.TrimSpace(string(release)))
+	return err == nil && protocol >= transport.Oldest
+}
+
+// awaitsUpgrade says why a node whose folder is from any other release may not yet run its replicas, or
 // nothing. Those of one shard would change its format while other shards still had the old one.
 func (n *Node) awaitsUpgrade(v *view) string {
 	if n.folder.upgraded.Load() {

@@ -51,11 +51,11 @@ func (h *held) timeToSave() int64 {
 	return h.n.clock.View().Reached(socktime.Now())
 }
 
-// watchTime resumes on a node that holds no replica, spreads a saved time that only
+// watchTime resumes on a node that judges no shard, spreads a saved time that only
 // this node knows, and logs when the cluster's time parts from the wall clocks.
 func (n *Node) watchTime(ctx context.Context) {
 	for apart := false; ctxtime.Sleep(ctx, 5*tendEvery); {
-		if !n.clock.View().Informed() && n.inStep() == nil && !slices.ContainsFunc(n.view.Load().held, func(h *held) bool { return h != nil }) {
+		if !n.clock.View().Informed() && n.inStep() == nil && !slices.ContainsFunc(n.view.Load().held, func(h *held) bool { return h != nil && !h.StandsBy() }) {
 			n.clock.Resume(0)
 		}
 		if reached := n.clock.Unreached(); reached != 0 {

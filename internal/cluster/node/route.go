@@ -206,6 +206,7 @@ func (n *Node) handleCalls() {
 	tellRoster.Handle(n.calls, n.hearRoster)
 	askHealth.Handle(n.calls, n.tellHealth)
 	askDigest.Handle(n.calls, n.tellDigest)
+	askStanding.Handle(n.calls, n.tellStanding)
 	tellBehind.Handle(n.calls, n.hearBehind)
 	soundCall.handle(n, func(*held, context.Context, none) (none, error) { return false, nil })
 	appliedCall.handle(n, (*held).applied)

@@ -32,7 +32,7 @@ func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 			h.offer(f, age, r)
 			return
 		}
-		if serving || !slices.Contains(holders, v.id) || h != nil && (h.joining || h.cutOff()) {
+		if serving || !slices.Contains(holders, v.id) || h != nil && (h.joining || h.StandsBy() || h.cutOff()) {
 			others := slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == v.id })
 			host.Refuse(f, r, wire.Outcome{Code: wire.Moved, Nodes: v.roster.Addresses(others)})
 			return
@@ -68,7 +68,7 @@ func (s sink) Status() ingest.Status {
 	limits := s.n.clockLimits(v.rules)
 	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil, Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}
 	status.Nodes, status.Phase = s.n.Nodes(), v.phase()
-	var replicas time.Duration
+	var replicas, standbys time.Duration
 	for _, h := range v.held {
 		if h != nil {
 			h.cutOff() // This keeps its answer current, for a probe of the node that comes only now and then.
@@ -77,8 +77,13 @@ func (s sink) Status() ingest.Status {
 			status.Backlog = status.Backlog || h.Machine.Backlog()
 			status.Queued = max(status.Queued, h.Queued())
 			status.Busy, replicas = status.Busy+h.Replica.Busy(), replicas+1
+			if h.StandsBy() {
+				standbys++
+			}
 		}
 	}
+	// It would only send them all on.
+	status.Ready = status.Ready && (standbys == 0 || standbys < replicas)
 	status.Busy /= max(replicas, 1)
 	return status
 }

@@ -87,7 +87,7 @@ func (v *view) lag(heard bool) (why string) {
 		case v.roster.Shards[shard].Young:
 		case h == nil:
 			why = cmp.Or(why, v.awaitsSplit(shard))
-		case !v.countsOn(shard) && !h.Serving():
+		case !v.countsOn(shard) && !h.Serving(), h.StandsBy():
 		case h.Ready():
 			inTouch = true
 		case h.Replaying():
@@ -115,6 +115,7 @@ func (v *view) shortfall() (why string) {
 		case v.roster.Shards[shard].Young:
 		case h == nil:
 			why = cmp.Or(why, v.awaitsSplit(shard))
+		case h.StandsBy():
 		case v.countsOn(shard) && (!h.Serving() || h.cutOff()):
 			why = cmp.Or(why, h.waiting())
 		}
@@ -130,7 +131,7 @@ func (v *view) awaitsSplit(shard int) (why string) {
 }
 
 func (h *held) waiting() string {
-	why := cmp.Or(h.Dispute(), h.Replica.Status().Waiting, "waiting for the rules")
+	why := cmp.Or(h.Dispute(), h.Replica.Status().Waiting, h.Rehearsal(), "waiting for the rules")
 	v := h.n.view.Load()
 	for _, id := range v.roster.Shards[h.shard].All() {
 		if p := v.peers[id]; p != nil && p.link.State().Refusal != "" {

@@ -12,8 +12,16 @@ import (
 	"time"
 )
 
-// Version numbers everything that peers say to each other, the log's entries included.
+// Version numbers everything that peers say to each other, the log's entries included. A node talks to any peer with which
+// it has a version in common, from Oldest on, so that nodes can be upgraded one at a time.
+//
+// A release that raises Version keeps Oldest at the last release's Version or below. It may add calls, and fields to calls, if it can do
+// without them. It must write a shard's entries in the old form until its judge is in charge there, and copies between shards, the roster
+// and the rules until every member's hello has the new Version.
 const Version = 7
+
+// Oldest is the earliest Version that this release speaks too.
+const Oldest = 7
 
 const (
 	// peerMark starts a peer's connection. A line of JSON follows each way.
@@ -30,7 +38,9 @@ const (
 var ErrRefused = errors.New("refused")
 
 type hello struct {
-	Version int    `json:"version"`
+	Version int `json:"version"`
+	// Oldest is missing up to version 6, which spoke no other.
+	Oldest  int    `json:"oldest"`
 	Cluster uint64 `json:"cluster"`
 	From    string `json:"from"`
 	To      string `json:"to"`
@@ -85,7 +95,7 @@ func (p *Port) Dial(ctx context.Context, addr, service string) (net.Conn, error)
 		conn = tls.Client(conn, config)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	err = greet(conn, hello{Version, p.identify(raw), p.cfg.Self, addr, service})
+	err = greet(conn, hello{Version, Oldest, p.identify(raw), p.cfg.Self, addr, service})
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -137,8 +147,8 @@ func (p *Port) judge(conn net.Conn, h hello) string {
 	}
 	p.noteCaller(h)
 	switch cluster := p.identify(conn); {
-	case h.Version != Version:
-		return fmt.Sprintf("this node speaks peer protocol %d, not %d: all nodes of a cluster must run the same release, so stop them all to upgrade", Version, h.Version)
+	case h.Version < Oldest || cmp.Or(h.Oldest, h.Version) > Version:
+		return fmt.Sprintf("this node speaks peer protocol %d, not %d: nodes with no protocol in common must run the same release, so stop them all to upgrade", Version, h.Version)
 	case cluster != 0 && h.Cluster != 0 && cluster != h.Cluster:
 		return fmt.Sprintf("this node belongs to cluster %016x, and the caller's data to cluster %016x", cluster, h.Cluster)
 	case h.To != p.cfg.Self:

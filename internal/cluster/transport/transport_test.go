@@ -78,16 +78,21 @@ func TestPeersAreTurnedAwayWithAReason(t *testing.T) {
 	}
 }
 
-// Peers of version 2 write log entries that this program stops at.
-func TestAPeerOfAnEarlierVersionIsTurnedAway(t *testing.T) {
-	self := startPort(t, Config{}).cfg.Self
-	conn, err := net.Dial("tcp", self)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	if err := greet(conn, hello{Version: 2, Cluster: 1, To: self, Service: "test"}); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "protocol") {
-		t.Errorf("its hello gave %v", err)
+func TestAPeerIsTurnedAwayUnlessItHasAProtocolInCommon(t *testing.T) {
+	port := startPort(t, Config{})
+	for _, c := range []struct {
+		oldest, newest int
+		welcome        bool
+	}{{0, 2, false}, {0, Oldest - 1, false}, {Oldest, Version, true}, {Version, Version + 3, true}, {Version + 1, Version + 3, false}} {
+		conn, err := net.Dial("tcp", port.cfg.Self)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = greet(conn, hello{Version: c.newest, Oldest: c.oldest, Cluster: 1, To: port.cfg.Self, Service: "test"})
+		conn.Close()
+		if refused := errors.Is(err, ErrRefused) && strings.Contains(err.Error(), "protocol"); refused == c.welcome {
+			t.Errorf("a hello of protocols %d to %d gave %v", c.oldest, c.newest, err)
+		}
 	}
 }
 

@@ -51,7 +51,7 @@ func (d *Detector) add(o *track.Offer) {
 		o.Result = result
 		return
 	}
-	if err := d.checkRoom(o.Frame.Process); err != nil {
+	if err := d.checkRoom(o.Frame.Process); err != nil && !d.lenient() {
 		o.Result = track.Result{Status: track.Malformed, Err: err, NextSeq: 1}
 		return
 	}

@@ -29,7 +29,7 @@ func (d *Detector) refuseForgotten(f *event.Frame) (_ track.Result, refused bool
 		return r, f.Incarnation <= last.Incarnation
 	}
 	until := d.judgedUntil(f.Process)
-	if until == math.MinInt64 || f.Seq != 1 {
+	if until == math.MinInt64 || f.Seq != 1 || d.lenient() {
 		return r, false
 	}
 	if label, ok := track.FirstLabel(f); !ok || label >= until {

@@ -27,9 +27,9 @@ func (s *server) checkFilter(ctx context.Context, filter Filter, follow bool) er
 		}
 	}
 	for _, name := range filter.Rules {
-		// RULE/via/* and RULE/via/shard-A-to-B name no process.
+		// RULE/via/*, RULE/via/shard-A-to-B and RULE/via/handover-N name no process.
 		_, relay, via := strings.Cut(name, "/via/")
-		if !via || relay == "*" || strings.HasPrefix(relay, "shard-") {
+		if !via || relay == "*" || strings.HasPrefix(relay, "shard-") || strings.Contains(relay, "handover-") {
 			continue
 		}
 		if err := check(relay, Search{Filter: Filter{Rules: []string{name}}, Limit: 1}); err != nil {

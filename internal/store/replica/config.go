@@ -69,6 +69,11 @@ type Config struct {
 	// Forked, if set, is called on the Machine's goroutine when an entry founds a group, and
 	// again if that is replayed. An error closes the Machine.
 	Forked func(Seed) error
+	// Founds, if set, reports whether an entry may found a group. A checkpoint is then saved before it is applied.
+	Founds func(data []byte) bool
+	// Provisional, if set, reports whether the Machine's state must not be saved. A peer's checkpoint that
+	// includes entry floor then takes its place, if this member's does not. It must not block or call the replica.
+	Provisional func() (floor uint64, is bool)
 	// Notify, if set, is called when the leader, term, members or readiness
 	// change. It must not block or call the replica.
 	Notify func()
@@ -107,6 +112,12 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Appraise == nil {
 		c.Appraise = func([]byte) Worth { return Data }
+	}
+	if c.Founds == nil {
+		c.Founds = func([]byte) bool { return false }
+	}
+	if c.Provisional == nil {
+		c.Provisional = func() (uint64, bool) { return 0, false }
 	}
 	if c.Notify == nil {
 		c.Notify = func() {}

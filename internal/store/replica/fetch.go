@@ -83,7 +83,7 @@ func (c *Core) tickFetch() {
 // wantsCopy waits for the log to catch up, since the newer the checkpoint, the
 // less there is to replay.
 func (c *Core) wantsCopy() bool {
-	return (c.applier.damaged || c.applier.fault != nil || c.farBehind() || !c.applier.open && c.lacksCheckpoint()) && !c.writer.restarting() && c.logIsCurrent()
+	return c.applier.outdated == nil && (c.belowFloor(c.applier.saved) || c.applier.damaged || c.applier.fault != nil || c.farBehind() || !c.applier.open && c.lacksCheckpoint()) && !c.writer.restarting() && c.logIsCurrent()
 }
 
 // awaitsCopy reports whether the log is being refilled so far that a copy will follow. A
@@ -169,7 +169,7 @@ func (c *Core) completes(o *copyOffer) bool {
 
 func (c *Core) worthCopying(m manifest) bool {
 	a := &c.applier
-	return c.lacksCheckpoint() || a.damaged || a.passesFault(m) || c.copyBeatsReplay(m)
+	return c.lacksCheckpoint() || a.damaged || a.passesFault(m) || c.reachesFloor(m) || c.copyBeatsReplay(m)
 }
 
 func (k *copyChunk) deliver(c *Core, _ uint64) {

@@ -18,6 +18,8 @@ type Status struct {
 	// Ready says that the member has caught up since it started, is in touch
 	// with a leader that holds a quorum, and can write.
 	Ready bool
+	// Stores is Ready but for the Machine, which may be closed or behind.
+	Stores bool
 	// Blank says that it has no data, and knows of no group.
 	Blank bool
 	// Waiting says in plain words why it is not ready.
@@ -45,7 +47,7 @@ func (c *Core) Status() Status {
 		Voters: c.state.members.voters, Learners: c.state.members.learners,
 		First: first, Last: last, Commit: c.commit, Applied: c.applier.applied,
 		LogBytes: c.log.BytesFrom(0), BacklogBytes: c.Backlog(),
-		Ready: c.ready(), Counts: c.counts,
+		Ready: c.ready(), Stores: c.takesPart() && c.logIsCurrent(), Counts: c.counts,
 		Blank: c.report(0).empty() && len(c.state.members.voters) == 0 && !c.repair.damaged,
 	}
 	if !c.writer.savingState() {
@@ -60,16 +62,21 @@ func (c *Core) Status() Status {
 // Leader is Replica.Leader.
 func (c *Core) Leader() (id, term uint64) { return c.leader, c.state.term }
 
+func (c *Core) takesPart() bool {
+	return c.leader != 0 && c.recovery.whole && c.writer.err == nil && !c.stalled()
+}
+
 func (c *Core) ready() bool {
 	a := &c.applier
-	return c.leader != 0 && c.recovery.whole && c.writer.err == nil && !c.stalled() &&
-		a.open && !a.mustClose && c.now-c.barriers.passed.askedAt < barrierFreshFor
+	return c.takesPart() && a.open && !a.mustClose && c.now-c.barriers.passed.askedAt < barrierFreshFor
 }
 
 func (c *Core) whyNotReady() string {
 	switch a := &c.applier; {
 	case c.writer.err != nil:
 		return fmt.Sprintf("cannot write the log: %v", c.writer.err)
+	case a.outdated != nil:
+		return a.outdated.Error()
 	case c.raft == nil:
 		return c.recovery.waiting
 	case c.leader == 0 && len(c.forks()) > 0:

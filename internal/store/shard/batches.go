@@ -31,6 +31,8 @@ type batchState struct {
 	// An earlier release's judge made the verdicts up to oldLast. There may be gigabytes
 	// of them, so the first batch has only their checksum, oldSum.
 	oldLast, oldSum uint64
+	// since is the newest handover's entry. A batch that was made before it saves nothing after it.
+	since uint64
 	// committed lists the batches that are not yet released. Those up to entry applied are done with.
 	committed []committedBatch
 	applied   uint64
@@ -39,6 +41,7 @@ type batchState struct {
 // output is the newest verdict after an entry.
 type output struct{ index, last uint64 }
 
+// committedBatch has no Verdicts if it stands for entries that may hold a handover.
 type committedBatch struct {
 	index uint64
 	*entry.Verdicts
@@ -52,9 +55,13 @@ func (m *Machine) Batch(after, upTo uint64, size int) (entry.Verdicts, error) {
 	if after < b.oldLast {
 		return b.oldBatch(), nil
 	}
+	if inherited := m.Descent().Inherited; after < inherited {
+		// A rehearsal rewrites a batch that it has only part of, and would count the parent's verdicts again.
+		upTo = min(upTo, inherited)
+	}
 	eras := m.Eras()
 	s, err := m.verdicts.Export(after, min(upTo, eras.end(after+1)), size)
-	v := entry.Verdicts{After: after, Last: s.Last, Era: eras.Of(after + 1), Data: s.Data}
+	v := entry.Verdicts{After: after, Last: s.Last, Era: eras.Of(after + 1), Since: b.since, Data: s.Data}
 	if whole := b.outputsUpTo(s.Last); whole > 0 {
 		v.Input = b.outputs[whole-1].index
 	} else if len(b.outputs) > 0 {
@@ -64,7 +71,7 @@ func (m *Machine) Batch(after, upTo uint64, size int) (entry.Verdicts, error) {
 }
 
 func (b *batchState) oldBatch() entry.Verdicts {
-	return entry.Verdicts{Last: b.oldLast, Data: varint.AppendUints(nil, b.oldSum)}
+	return entry.Verdicts{Last: b.oldLast, Since: b.since, Data: varint.AppendUints(nil, b.oldSum)}
 }
 
 // outputsUpTo counts those that end by an ordinal.
@@ -89,6 +96,7 @@ func (m *Machine) noteOutput(index uint64) {
 	if _, last := m.verdicts.Bounds(); last > b.lastBy(index) {
 		b.outputs = append(b.outputs, output{index, last})
 	}
+	b.applied = index
 	m.releaseCommitted()
 }
 
@@ -106,7 +114,10 @@ func (b *batchState) lastBy(index uint64) uint64 {
 func (m *Machine) releaseCommitted() {
 	for b := &m.batches; len(b.committed) > 0; b.committed = b.committed[1:] {
 		switch next, released := b.committed[0], m.verdicts.Released(); {
-		case next.index <= b.applied || next.After < released:
+		case next.index <= b.applied:
+		case next.Verdicts == nil:
+			return
+		case next.After < released || next.Since != b.since:
 		case next.After == released && m.holds(next.Verdicts):
 			m.verdicts.Release(next.Last)
 		default:
@@ -134,13 +145,14 @@ func (m *Machine) saveBatch(v *entry.Verdicts) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.applied = m.outcome.Index
-	if v.After != b.saved || v.Last <= v.After {
-		return nil // It was proposed twice, or one before it was lost.
+	if v.After != b.saved || v.Last <= v.After || v.Since != b.since {
+		return nil // It was proposed twice or too late, or one before it was lost.
 	}
 	if v.Last > m.verdicts.Released() && !m.holds(v) {
 		err := m.overrule(v)
 		if errors.Is(err, varint.ErrMalformed) {
 			m.outcome.Err = fmt.Errorf("verdicts %d to %d: %w", v.After+1, v.Last, err)
+			m.failRehearsal("it cannot read the saved verdicts")
 			return nil
 		} else if err != nil {
 			return err
@@ -171,6 +183,22 @@ func (m *Machine) overrule(v *entry.Verdicts) error {
 	m.gauges.eras.Store(new(m.Eras().with(v)))
 	m.outcome.Overruled = true
 	return nil
+}
+
+// disown has the first batch that differs from the judge's verdicts take the place of them all. It returns the ordinal before those.
+func (b *batches) disown() (after uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n := len(b.outputs); n > 0 {
+		b.outputs = []output{{last: b.outputs[n-1].last}}
+	}
+	return max(b.saved, b.oldLast)
+}
+
+func (b *batches) handOver(index uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.since = index
 }
 
 func (b *batchState) append(out []byte) []byte {

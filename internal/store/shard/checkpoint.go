@@ -57,7 +57,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	b = varint.AppendInts(append(b, stateVersion), m.clusterTime)
 	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(varint.AppendUints(b, m.events, m.forgottenCopies)))))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.Eras().append(m.retention.append(b))))
-	b = m.batches.append(b)
+	b = m.appendSuccession(m.batches.append(b))
 	if c.State = m.storedRules.Checkpoint(m.times.Checkpoint(b)); m.detector != nil {
 		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
 	}
@@ -119,7 +119,9 @@ func (m *Machine) open(from replica.Checkpoint) (err error) {
 	}
 	m.noteSaved(from.State)
 	m.showGauges()
-	m.noteDigest(from.Index)
+	if m.succession.Role == Judging {
+		m.noteDigest(from.Index)
+	}
 	m.upgrading.Store(false)
 	return nil
 }
@@ -129,7 +131,7 @@ func (m *Machine) restore(state []byte) (err error) {
 	r := varint.NewReader(state)
 	version := r.Byte()
 	if len(state) > 0 && (version < upgrade.FinalState || version > stateVersion) {
-		return fmt.Errorf("it has format %d, and this program writes format %d", version, stateVersion)
+		return m.outdated("it has format %d, and this program writes format %d", version, stateVersion)
 	}
 	if version >= 8 {
 		m.clusterTime = r.Int()
@@ -149,6 +151,9 @@ func (m *Machine) restore(state []byte) (err error) {
 		return err
 	}
 	m.batches.open(&r, version, &m.verdicts)
+	if err := m.readSuccession(&r, version); err != nil {
+		return err
+	}
 	m.openTimes(&r, version)
 	var stored []byte
 	if m.storedRules, stored, err = spool.OpenBlob(m.spools[rulesSpool], &r); err != nil {

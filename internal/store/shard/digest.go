@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-
-	"github.com/skewmon/skewmon/internal/judge/detect"
 )
 
 // keptDigests is the least number of changes that are remembered: some seconds of heavy load.
@@ -48,7 +46,7 @@ func (m *Machine) Digest(index uint64) (uint64, Digest) {
 }
 
 func (m *Machine) noteDigest(index uint64) {
-	now := Digest{Judge: detect.Version, Events: m.events}
+	now := Digest{Judge: m.config.Judge.Version, Events: m.events}
 	now.Verdicts, now.Sum = m.verdicts.Digest()
 	d := &m.digests
 	d.mu.Lock()

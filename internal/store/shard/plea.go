@@ -28,7 +28,7 @@ type pleas struct {
 
 // silence seals a process, or takes a plea for it.
 func (m *Machine) silence(s *entry.Silence) {
-	if m.detector == nil {
+	if m.detector == nil || m.rehearsal != nil && (m.share.Copied == nil || !m.share.Copied(s.Process)) {
 		return
 	}
 	m.detector.Seal(detect.Silence(*s))

@@ -57,6 +57,10 @@ func (m *Machine) split(s *entry.Split) {
 		m.outcome.Stale = true
 		return
 	}
+	if m.rehearsal != nil {
+		m.skipSplit()
+		return
+	}
 	m.lineage.parting, m.lineage.child = slices.Clone(s.Placement), s.Child
 	m.fork = &replica.Fork{Group: s.Child, Voters: s.Voters}
 	for _, s := range m.spools {

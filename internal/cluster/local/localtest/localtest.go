@@ -20,14 +20,17 @@ const startTimeout = time.Minute
 var (
 	// binaryDir is set by Main.
 	binaryDir string
-	build     = sync.OnceValues(func() (string, error) {
-		path := filepath.Join(binaryDir, "skewmon")
-		if out, err := exec.Command("go", "build", "-o", path, "github.com/skewmon/skewmon/cmd/skewmon").CombinedOutput(); err != nil {
-			return "", fmt.Errorf("building skewmon: %w\n%s", err, out)
-		}
-		return path, nil
-	})
+	build     = sync.OnceValues(func() (string, error) { return buildWith("") })
+	buildNext = sync.OnceValues(func() (string, error) { return buildWith("nextjudge") })
 )
+
+func buildWith(tag string) (string, error) {
+	path := filepath.Join(binaryDir, tag, "skewmon")
+	if out, err := exec.Command("go", "build", "-tags="+tag, "-o", path, "github.com/skewmon/skewmon/cmd/skewmon").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building skewmon: %w\n%s", err, out)
+	}
+	return path, nil
+}
 
 // Main runs a package's tests and then deletes the binary. Call it from TestMain.
 func Main(m *testing.M) {
@@ -41,6 +44,17 @@ func Main(m *testing.M) {
 
 // Binary builds skewmon, once for the package, and returns its path.
 func Binary(tb testing.TB) string {
+	tb.Helper()
+	return built(tb, build)
+}
+
+// NextBinary is Binary for a stand-in for the next release, whose judge gives other verdicts in another order.
+func NextBinary(tb testing.TB) string {
+	tb.Helper()
+	return built(tb, buildNext)
+}
+
+func built(tb testing.TB, build func() (string, error)) string {
 	tb.Helper()
 	if binaryDir == "" {
 		tb.Fatal("call localtest.Main from TestMain")

@@ -38,7 +38,7 @@ func (d *Decoder) Open(data []byte) error {
 func (d *Decoder) Err() error { return d.r.Err() }
 
 // Next returns a *Frame, *Tick, Stall, Steps, Hold, Release, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
-// *Belie, *Sighting, *Deadline, *Delivered, *Rejudge, *Verdicts, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
+// *Belie, *Sighting, *Deadline, *Delivered, *Rejudge, *Verdicts, *Handover, *Admitted, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked uint64
 	d.tick = Tick{}
@@ -116,6 +116,10 @@ func (d *Decoder) Next() (item any) {
 			item = readRejudge(r)
 		case tagVerdicts:
 			item = readVerdicts(r)
+		case tagHandover:
+			item = readHandover(r)
+		case tagAdmitted:
+			item = ReadAdmitted(r)
 		case tagSplit:
 			item = readSplit(r)
 		default:

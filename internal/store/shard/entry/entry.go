@@ -75,6 +75,8 @@ const (
 	tagVerdicts
 	// tagTotals gives the RetainTotals of the tick that follows.
 	tagTotals
+	tagHandover
+	tagAdmitted
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others

@@ -68,13 +68,17 @@ func (t *Streams) Issued(h Handle) bool {
 	return h <= t.last
 }
 
-// Add gives the stream a handle, unless it has one.
+// Skip uses up a handle.
+func (t *Streams) Skip() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.skipTo(t.last + 1)
+}
+
+// Add gives the stream the next handle. Any that it had still names it.
 func (t *Streams) Add(s event.Stream) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.handles[s] != 0 {
-		return
-	}
 	if t.handles == nil {
 		t.index()
 	}

@@ -10,16 +10,18 @@ type Verdicts struct {
 	Input uint64
 	// Era is the one that their cursors name.
 	Era uint32
+	// Since is the entry of the newest Handover that its proposer had applied, or 0.
+	Since uint64
 	// Data is that of a verdictlog.Stretch.
 	Data []byte
 }
 
 // Verdicts adds a batch, which must be the entry's only item.
 func (b *Builder) Verdicts(v Verdicts) {
-	b.b = varint.AppendBytes(varint.AppendUints(append(b.b, tagVerdicts), v.After, v.Last-v.After, v.Input, uint64(v.Era)), v.Data)
+	b.b = varint.AppendBytes(varint.AppendUints(append(b.b, tagVerdicts), v.After, v.Last-v.After, v.Input, uint64(v.Era), v.Since), v.Data)
 }
 
 func readVerdicts(r *varint.Reader) *Verdicts {
 	after := r.Uint()
-	return &Verdicts{after, after + r.Uint(), r.Uint(), uint32(r.Uint()), r.Bytes()}
+	return &Verdicts{after, after + r.Uint(), r.Uint(), uint32(r.Uint()), r.Uint(), r.Bytes()}
 }

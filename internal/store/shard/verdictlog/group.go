@@ -66,6 +66,14 @@ func (l *Log) appendGroupBlock(data []byte) {
 	})
 }
 
+// MarshalGroup returns the form that UnmarshalGroup reads.
+func MarshalGroup(g *verdict.GroupClear) []byte { return appendGroup(nil, g) }
+
+// UnmarshalGroup reads what MarshalGroup wrote.
+func UnmarshalGroup(b []byte) (*verdict.GroupClear, error) {
+	return readGroup(new(varint.NewReader(b)))
+}
+
 func appendGroup(b []byte, g *verdict.GroupClear) []byte {
 	b = varint.AppendUints(varint.AppendBytes(b, g.Rule), uint64(g.Epsilon), uint64(varint.Bit(g.AllBut, groupAllBut)|varint.Bit(g.Whole, groupWhole)), uint64(g.Places))
 	for _, owned := range g.Owned {

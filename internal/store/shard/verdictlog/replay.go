@@ -11,6 +11,23 @@ import (
 // follow up to an ordinal. A group is passed on whole, unless emitGroup is nil. The reader must have no filter.
 // A violation that has an estimate comes without its intervals.
 func (r *Reader) Replay(upTo uint64, emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) (more bool, _ error) {
+	r.brief = true
+	return r.replay(upTo, emit, emitGroup)
+}
+
+// Each passes on the verdicts after one ordinal and up to another, as Append and AppendGroup were given them.
+func (l *Log) Each(after, upTo uint64, emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) (err error) {
+	if after >= upTo {
+		return nil
+	}
+	r := l.NewReader(after, nil, nil)
+	for more := true; more; {
+		more, err = r.replay(upTo, emit, emitGroup)
+	}
+	return err
+}
+
+func (r *Reader) replay(upTo uint64, emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) (more bool, _ error) {
 	if r.at.ordinal >= upTo {
 		return false, nil
 	}
@@ -20,7 +37,7 @@ func (r *Reader) Replay(upTo uint64, emit func(*verdict.Verdict), emitGroup func
 	}
 	defer func() { r.passed = r.at.ordinal }()
 	if !bytes.HasPrefix(b.data, groupMark) {
-		r.limit, r.brief = upTo, true
+		r.limit = upTo
 		err = r.scan(b, slots, emit)
 		return err == nil && r.at.ordinal < upTo, err
 	}

@@ -1,0 +1,201 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// A replica of a new release rehearses the log while the old judge is in charge. Once most of the shard's
+// replicas are new, the one with the newest checkpoint proposes a handover. Any order of these is safe,
+// since the log decides: all that is chosen here is when, and who.
+
+const (
+	// surveyEvery is how often the replicas ask about each other, while their judges differ.
+	surveyEvery = 50 * time.Millisecond
+	// An heir waits for a second replica to rehearse from its checkpoint, so that they check each other and one
+	// may die. It waits up to twinWait while the old judge still serves, and up to urgentWait if none does.
+	twinWait, urgentWait = 5 * time.Second, 200 * time.Millisecond
+	// heirWait is how long a replica with a newer checkpoint is waited for.
+	heirWait = 30 * time.Second
+)
+
+var errLogOnly = errors.New("its replica there does not judge during the upgrade")
+
+// Standing is what a replica tells the others of its part in a change of judge.
+type Standing struct {
+	shard.Standing
+	// CaughtUp says that its machine is level with the log, and Serving that it also judges and answers.
+	CaughtUp, Serving bool
+}
+
+// Standing is for another replica.
+func (g *Group) Standing() Standing {
+	caughtUp := g.Replica.Status().Ready
+	return Standing{g.Machine.Succession(), caughtUp, g.Serving()}
+}
+
+// LogOnly reports whether the replica's judge is not the one in charge.
+func (g *Group) LogOnly() bool { return g.Machine.Succession().Role.LogOnly() }
+
+// StandsBy reports whether the replica is LogOnly, stores and votes, and has nothing more to do while another judges.
+func (g *Group) StandsBy() bool { return g.standsBy.Load() && g.LogOnly() }
+
+// Rehearsal says what a replica that rehearses is waiting for, or nothing.
+func (g *Group) Rehearsal() string {
+	switch s := g.Machine.Succession(); {
+	case s.Role != shard.Rehearsing:
+		return ""
+	case s.Failure != "":
+		return fmt.Sprintf("judge %d cannot take over from this checkpoint, and needs a newer one: %s", s.Own, s.Failure)
+	case s.InCharge == s.Own:
+		return "waiting to copy a checkpoint from after the handover"
+	case s.SkipsSplit:
+		return "waiting for a checkpoint from the time of the shard's split, or to hear from every replica that there is none"
+	default:
+		return fmt.Sprintf("judge %d is in charge, and hands over to this node's judge %d once most replicas have that", s.InCharge, s.Own)
+	}
+}
+
+// provisional is a replica.Config's.
+func (g *Group) provisional() (floor uint64, is bool) {
+	s := g.Machine.Succession()
+	return max(s.Floor, g.wantedFloor.Load()), s.Role == shard.Rehearsing
+}
+
+// survey is how a shard's replicas stand. others holds the voters that have answered.
+type survey struct {
+	own    Standing
+	others map[uint64]Standing
+	voters int
+}
+
+// find returns another replica of which something holds, or 0.
+func (s survey) find(holds func(Standing) bool) uint64 {
+	for id, other := range s.others {
+		if holds(other) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (s survey) serving() uint64 { return s.find(func(o Standing) bool { return o.Serving }) }
+
+// sole reports whether the replica must save verdicts that no other has reached, since the upgrade has left no other that could.
+func (s survey) sole() bool {
+	return s.own.Serving && s.serving() == 0 && s.find(func(o Standing) bool { return o.Role.LogOnly() }) != 0
+}
+
+// handoverDue reports whether the shard should go to some replica with this one's judge.
+func (s survey) handoverDue() bool {
+	if s.own.Role != shard.Rehearsing {
+		return false
+	}
+	if s.own.InCharge == s.own.Own {
+		// It is too late for the old judge, so this is due only if the heirs are gone.
+		return s.find(func(o Standing) bool { return o.Own == s.own.Own && (!o.Role.LogOnly() || o.Since < s.own.Since) }) == 0
+	}
+	alike := 1
+	for _, other := range s.others {
+		if other.Own == s.own.Own {
+			alike++
+		}
+	}
+	return alike > s.voters/2
+}
+
+// newest returns the latest entry from which a replica with this one's judge rehearses.
+func (s survey) newest() uint64 {
+	from := s.own.From
+	for _, other := range s.others {
+		if other.Own == s.own.Own && other.Role == shard.Rehearsing {
+			from = max(from, other.From)
+		}
+	}
+	return from
+}
+
+// inherits reports whether the replica should propose a handover that has been due for some time.
+func (s survey) inherits(waited time.Duration) bool {
+	own := s.own
+	isNewest := s.newest() == own.From
+	heardAll := len(s.others) == s.voters-1 && s.find(func(o Standing) bool { return o.Role == shard.Unopened }) == 0
+	switch {
+	case !own.CaughtUp || own.Failure != "":
+		return false
+	case own.SkipsSplit:
+		return heardAll && s.find(func(o Standing) bool { return o.From > own.From }) == 0
+	case !isNewest:
+		return waited >= heirWait
+	}
+	twin := s.find(func(o Standing) bool { return o.Own == own.Own && o.From == own.From && o.CaughtUp })
+	return s.voters == 1 || twin != 0 && own.InCharge < own.Own || waited >= twinWait || waited >= urgentWait && s.serving() == 0
+}
+
+func (g *Group) survey(ctx context.Context) survey {
+	s, voters := survey{others: map[uint64]Standing{}}, g.Replica.Status().Voters
+	if g.cfg.Survey != nil {
+		answers := g.cfg.Survey(ctx)
+		for _, id := range voters {
+			if answer, answered := answers[id]; answered {
+				s.others[id] = answer
+			}
+		}
+	}
+	s.own, s.voters = g.Standing(), len(voters)
+	return s
+}
+
+// succession is the state of watchSuccession.
+type succession struct {
+	// found is the newest verdict as of the last look.
+	found uint64
+	// notDueAt is when a handover was last seen not to be due, and proposedAt when one was last proposed.
+	notDueAt, proposedAt time.Duration
+	rehearsed            bool
+}
+
+// watchSuccession asks nothing of the others while the replica judges, and its verdicts are being saved.
+func (g *Group) watchSuccession(ctx context.Context) {
+	var w succession
+	for ctxtime.Sleep(ctx, surveyEvery) {
+		unsaved := g.Serving() && g.Saved() < w.found
+		_, w.found = g.Machine.Verdicts().Bounds()
+		if unsaved || g.sole.Load() || g.LogOnly() || w.rehearsed {
+			g.heedSurvey(g.survey(ctx), &w)
+		} else {
+			w.notDueAt = g.now()
+		}
+	}
+}
+
+func (g *Group) heedSurvey(s survey, w *succession) {
+	now, due, serving := g.now(), s.handoverDue(), s.serving()
+	if w.rehearsed && s.own.Role == shard.Judging {
+		g.cfg.Replica.Logger.Info("the shard has been handed over to this node's judge", "judge", s.own.Own, "entry", s.own.Since)
+	}
+	w.rehearsed = s.own.Role == shard.Rehearsing
+	g.sole.Store(s.sole())
+	g.standsBy.Store(s.own.Role.LogOnly() && serving != 0 && s.others[serving].Own != s.own.Own && !due && g.Replica.Status().Stores)
+	if s.own.Role.LogOnly() && serving != 0 {
+		g.Replica.TransferLeader(serving)
+	}
+	if !due {
+		w.notDueAt = now
+		g.wantedFloor.Store(s.own.Stale)
+		return
+	}
+	g.wantedFloor.Store(s.newest())
+	if s.inherits(now-w.notDueAt) && now-w.proposedAt >= commitRetry {
+		handover := entry.Handover{Judge: s.own.Own, From: s.own.From, Since: s.own.Since}
+		if g.Replica.Propose(g.Build(func(b *entry.Builder) { b.Handover(handover) })) == nil {
+			w.proposedAt = now
+		}
+	}
+}

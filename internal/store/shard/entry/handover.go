@@ -1,0 +1,79 @@
+package entry
+
+import "github.com/skewmon/skewmon/internal/base/varint"
+
+// firstHandedOver is the Version from which a shard changes its judge by a Handover.
+const firstHandedOver = 5
+
+// Handover gives the shard to the replicas that have rehearsed its log from one checkpoint, with one judge.
+// Those of an older judge must understand it, so its form never changes.
+type Handover struct {
+	Judge int
+	// From is the last entry that the checkpoint includes.
+	From uint64
+	// Since is the entry of the handover before, or 0. It applies only if that is still the newest.
+	Since uint64
+}
+
+// Admitted says what a judge has made of the frames that senders offered, so that a later judge
+// saves the same. It lists those that it refused, from the last such item up to an entry.
+type Admitted struct {
+	Judge   int
+	Through uint64
+	Refused []Refusal
+}
+
+// Refusal names a frame by its entry, and its place among that one's frames.
+type Refusal struct {
+	Index uint64
+	Frame int
+}
+
+// Handover adds one, which must be the entry's only item.
+func (b *Builder) Handover(h Handover) {
+	b.b = varint.AppendUints(append(b.b, tagHandover), uint64(h.Judge), h.From, h.Since)
+}
+
+func readHandover(r *varint.Reader) *Handover { return &Handover{int(r.Uint()), r.Uint(), r.Uint()} }
+
+// Admitted adds one, which must be the entry's first item.
+func (b *Builder) Admitted(a Admitted) { b.b = a.Append(append(b.b, tagAdmitted)) }
+
+// Append appends the form that ReadAdmitted reads.
+func (a Admitted) Append(b []byte) []byte {
+	b = varint.AppendUints(b, uint64(a.Judge), a.Through, uint64(len(a.Refused)))
+	for _, f := range a.Refused {
+		b = varint.AppendUints(b, a.Through-f.Index, uint64(f.Frame))
+	}
+	return b
+}
+
+// ReadAdmitted reads what Admitted.Append wrote.
+func ReadAdmitted(r *varint.Reader) *Admitted {
+	a := &Admitted{Judge: int(r.Uint()), Through: r.Uint()}
+	for range r.Count() {
+		a.Refused = append(a.Refused, Refusal{a.Through - r.Uint(), int(r.Uint())})
+	}
+	return a
+}
+
+// Peek returns an entry's first item if that is a *Handover, an *Admitted or a *Split, and otherwise nil.
+func Peek(data []byte) (item any) {
+	r := varint.NewReader(data)
+	if r.Byte() < firstHandedOver {
+		return nil
+	}
+	_, _ = r.Uint(), r.Uint()
+	switch r.Byte() {
+	case tagHandover:
+		item = readHandover(&r)
+	case tagAdmitted:
+		item = ReadAdmitted(&r)
+	case tagSplit:
+		item = readSplit(&r)
+	}
+	if r.Err() != nil {
+		return nil
+	}
+	return item
+}

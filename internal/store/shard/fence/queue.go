@@ -1,0 +1,84 @@
+package fence
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// leastSift is how many verdicts a queue takes between two sifts.
+const leastSift = 1024
+
+// Queue holds a new judge's verdicts while the old one's are still being saved. It
+// drops those that are covered meanwhile, so it grows only by what the two disagree on.
+type Queue struct {
+	waiting []queued
+	// sifted is how many the last sift left.
+	sifted int
+}
+
+// queued is a group if that is set, and otherwise a verdict.
+type queued struct {
+	verdict.Verdict
+	group *verdict.GroupClear
+}
+
+// Add copies a verdict.
+func (q *Queue) Add(v *verdict.Verdict) {
+	c := *v
+	c.Intervals = slices.Clone(v.Intervals)
+	for i := range c.Intervals {
+		c.Intervals[i].State = c.Intervals[i].State.Clone()
+	}
+	q.waiting = append(q.waiting, queued{Verdict: c})
+}
+
+// AddGroup copies a group. That may be large, so the next Sift is not put off.
+func (q *Queue) AddGroup(g *verdict.GroupClear) {
+	q.waiting, q.sifted = append(q.waiting, queued{group: clone(g)}), -leastSift
+}
+
+// Sift drops what a fence covers, if enough has been added to be worth it.
+func (q *Queue) Sift(f *Fence) {
+	if len(q.waiting) < 2*q.sifted+leastSift {
+		return
+	}
+	var left []queued
+	// behind holds the rules with verdicts left, which may yet need the saved groups.
+	behind := map[string]bool{}
+	keep := func(v verdict.Verdict) {
+		if !f.covers(&v) {
+			left, behind[v.Rule] = append(left, queued{Verdict: v}), true
+		}
+	}
+	for _, w := range q.waiting {
+		if w.group == nil {
+			keep(w.Verdict)
+			continue
+		}
+		rest, spans := f.trim(w.group)
+		if rest != nil {
+			left, behind[w.group.Rule] = append(left, w), true
+			continue
+		}
+		for _, v := range spans {
+			keep(v)
+		}
+		if !behind[w.group.Rule] {
+			f.overtake(w.group)
+		}
+	}
+	q.waiting, q.sifted = left, len(left)
+}
+
+// Drain passes on all that waits, in the order in which it came.
+func (q *Queue) Drain(emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) {
+	for _, w := range q.waiting {
+		if w.group == nil {
+			emit(&w.Verdict)
+		} else {
+			emitGroup(w.group)
+		}
+	}
+	*q = Queue{}
+}

@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/shard/fence"
+)
+
+// A rehearsal applies entries of which another judge is in charge, so as to be ready to take over. It publishes nothing, and
+// saves no checkpoint. Its verdict log takes the saved batches as they are, while its own verdicts wait behind a fence.
+// It saves the frames that the other judge saved: so it gives up on nobody, forgets nobody, and lets nothing expire.
+//
+// Rehearsals from different checkpoints end in different states. So a handover names one. A machine that
+// began elsewhere goes on rehearsing, in case the heir dies, until its replica has copied the heir's checkpoint.
+
+// staleAfter is how much of the log's time a rehearsal covers before it asks for a newer checkpoint. That lets old entries go.
+const staleAfter = 15 * time.Second
+
+type rehearsal struct {
+	// held lists the entries whose refusals are not yet recorded, and refused those that are.
+	held    []heldEntry
+	refused map[entry.Refusal]bool
+	// newest is the last entry that has been applied, and began the log's time before the first.
+	newest uint64
+	began  time.Duration
+	// fence has been shown the verdicts up to ordinal fenced.
+	fence  *fence.Fence
+	fenced uint64
+	found  fence.Queue
+}
+
+type heldEntry struct {
+	index uint64
+	data  []byte
+}
+
+func (m *Machine) beginRehearsal() error {
+	if m.rehearsal != nil {
+		return nil
+	}
+	m.succession.change(func() { m.succession.Role = Rehearsing })
+	m.digests.forget()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := &rehearsal{refused: map[entry.Refusal]bool{}, newest: m.succession.From, began: m.retention.now, fence: fence.New(m.isWide), fenced: m.batches.disown()}
+	m.rehearsal = r
+	m.routeVerdicts()
+	// The verdicts that are not yet saved are in the judge's past. If batches take their place, they must be found here.
+	_, last := m.verdicts.Bounds()
+	return m.verdicts.Each(r.fenced, last, r.found.Add, r.found.AddGroup)
+}
+
+// rehearse takes an entry, and what entry.Peek has made of it.
+func (m *Machine) rehearse(index uint64, data []byte, first any) error {
+	if err := m.beginRehearsal(); err != nil || m.succession.Failure != "" {
+		return err
+	}
+	r := m.rehearsal
+	r.held = append(r.held, heldEntry{index, data})
+	admitted, records := first.(*entry.Admitted)
+	if !records {
+		return nil
+	}
+	for _, refusal := range admitted.Refused {
+		if refusal.Index > r.newest {
+			r.refused[refusal] = true
+		}
+	}
+	return m.rehearseThrough(admitted.Through)
+}
+
+// allHeld stands for the entries before a handover, whose refusals nobody has been told of.
+const allHeld = math.MaxUint64
+
+func (m *Machine) rehearseThrough(through uint64) error {
+	s, r := &m.succession, m.rehearsal
+	for len(r.held) > 0 && r.held[0].index <= through && s.Failure == "" {
+		e := r.held[0]
+		r.held[0], r.held = heldEntry{}, r.held[1:]
+		if err := m.rehearseEntry(e); err != nil {
+			return err
+		}
+		if through != allHeld {
+			m.checkAdmission()
+		}
+		r.newest = e.index
+		if s.Stale == 0 && m.retention.now-r.began >= staleAfter {
+			s.change(func() { s.Stale = e.index })
+		}
+	}
+	return nil
+}
+
+func (m *Machine) rehearseEntry(e heldEntry) error {
+	if err := m.apply(e.index, e.data); err != nil {
+		return err
+	}
+	if err := m.fenceUpTo(m.batches.saved); err != nil {
+		return err
+	}
+	m.rehearsal.found.Sift(m.rehearsal.fence)
+	return m.indexSaved()
+}
+
+func (m *Machine) fenceUpTo(ordinal uint64) error {
+	r := m.rehearsal
+	after := r.fenced
+	r.fenced = max(after, ordinal)
+	return m.verdicts.Each(after, ordinal, r.fence.Saved, r.fence.SavedGroup)
+}
+
+// wasRefused reports whether the judge in charge refused a frame of the entry that is being rehearsed.
+func (m *Machine) wasRefused(frame int) bool {
+	return m.rehearsal != nil && m.rehearsal.refused[entry.Refusal{Index: m.outcome.Index, Frame: frame}]
+}
+
+// checkAdmission keeps a judge that would lose acknowledged events from taking over.
+func (m *Machine) checkAdmission() {
+	for frame, result := range m.outcome.Results {
+		if m.wasRefused(frame) {
+			delete(m.rehearsal.refused, entry.Refusal{Index: m.outcome.Index, Frame: frame})
+		} else if refuses(result) && !m.decoder.Copies {
+			m.failRehearsal(fmt.Sprintf("it refuses events of %s that were saved", m.outcome.Frames[frame].Process))
+		}
+	}
+}
+
+// failRehearsal stops any that is under way, until the replica has a checkpoint from after the present entry.
+func (m *Machine) failRehearsal(why string) {
+	if s, index := &m.succession, m.outcome.Index; m.rehearsal != nil {
+		s.change(func() { s.Floor, s.Failure = max(s.Floor, index), fmt.Sprintf("at entry %d %s", index, why) })
+	}
+}
+
+// skipSplit passes over one in the middle of a rehearsal, since its halves would not fit those of the judge in charge. A replica
+// saves a checkpoint before it applies a split. So either there is one to copy, or nobody has split and the leader will ask again.
+func (m *Machine) skipSplit() {
+	s := &m.succession
+	s.change(func() { s.Floor, s.SkipsSplit = max(s.Floor, m.rehearsal.newest), true })
+}
+
+// handOver takes an entry that puts a judge in charge, and reports whether this machine is an heir.
+func (m *Machine) handOver(index uint64, data []byte, h *entry.Handover) (inherits bool, err error) {
+	s := &m.succession
+	if err := m.putInCharge(h.Judge); err != nil {
+		return false, err
+	}
+	if err := m.beginRehearsal(); err != nil {
+		return false, err
+	}
+	if err := m.rehearseThrough(allHeld); err != nil {
+		return false, err
+	}
+	m.batches.handOver(index)
+	s.record(index)
+	if h.Judge != m.config.Judge.Version || h.From != s.From || s.Failure != "" {
+		m.rehearsal.newest = index
+		s.change(func() { s.Since, s.Floor = index, index })
+		return false, nil
+	}
+	if err := m.endRehearsal(index, data); err != nil {
+		return false, err
+	}
+	s.change(func() { s.Standing = Standing{Role: Judging, InCharge: h.Judge, Since: index, From: s.From} })
+	m.RequestCheckpoint()
+	return true, m.judge(index, data)
+}
+
+// endRehearsal publishes what the judge has found beyond the saved verdicts.
+func (m *Machine) endRehearsal(index uint64, handover []byte) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// Any that are left of the checkpoint's own keep their ordinals, on which a split's gate may rest.
+	_, last := m.verdicts.Bounds()
+	if err := cmp.Or(m.fenceUpTo(last), m.decoder.Open(handover)); err != nil {
+		return err
+	}
+	if m.detector != nil {
+		// After a restore, the old judge may have given out other verdicts under the ordinals that follow.
+		m.noteLeader(m.decoder.ID.Origin)
+	}
+	r := m.rehearsal
+	newest := &seam{fence: r.fence, index: index, last: last, at: m.retention.now}
+	m.rehearsal, m.seams = nil, append(m.seams, newest)
+	m.routeVerdicts()
+	r.found.Drain(newest.before(m.verdicts.Append, m.verdicts.AppendGroup))
+	return nil
+}

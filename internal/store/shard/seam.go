@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/fence"
+)
+
+const (
+	seamVersion = 1
+	// Some predicates never pass a fence, since they have ended. It is taken down once the
+	// verdicts before it have expired, and it has stood this long.
+	seamLasts = 10 * time.Minute
+)
+
+// seam is where a handover has joined two judges' verdicts.
+type seam struct {
+	fence *fence.Fence
+	// index is the handover's entry, last the verdict before it, and at the log's time then.
+	index, last uint64
+	at          time.Duration
+}
+
+type (
+	emitter      = func(*verdict.Verdict)
+	groupEmitter = func(*verdict.GroupClear)
+)
+
+// before puts the seam's fence in the way of verdicts.
+func (s *seam) before(emit emitter, emitGroup groupEmitter) (emitter, groupEmitter) {
+	via := fmt.Sprint("handover-", s.index)
+	return func(v *verdict.Verdict) { s.fence.Pass(v, via, emit) }, func(g *verdict.GroupClear) { s.fence.PassGroup(g, emit, emitGroup) }
+}
+
+// routeVerdicts follows any change of the seams or of the rehearsal. Verdicts pass the oldest fence first.
+func (m *Machine) routeVerdicts() {
+	m.emit, m.emitGroup = m.verdicts.Append, m.verdicts.AppendGroup
+	if r := m.rehearsal; r != nil {
+		m.emit, m.emitGroup = r.found.Add, r.found.AddGroup
+	}
+	for _, s := range slices.Backward(m.seams) {
+		m.emit, m.emitGroup = s.before(m.emit, m.emitGroup)
+	}
+}
+
+// dropSeams runs at every tick.
+func (m *Machine) dropSeams() {
+	if len(m.seams) == 0 {
+		return
+	}
+	expired, _ := m.verdicts.Bounds()
+	m.seams = slices.DeleteFunc(m.seams, func(s *seam) bool {
+		return s.fence.Passed() || expired >= s.last && m.retention.now-s.at >= seamLasts
+	})
+	m.routeVerdicts()
+}
+
+func (m *Machine) isWide(rule string) bool { return new(m.Rules()).Wide()[rule] }
+
+func (m *Machine) visitSeams(c *serial.Codec) {
+	serial.Slice(c, &m.seams, func(at **seam) {
+		if c.Reading() {
+			*at = &seam{fence: fence.New(m.isWide)}
+		}
+		s := *at
+		serial.Ints(c, &s.index, &s.last)
+		serial.Ints(c, &s.at)
+		s.fence.Visit(c)
+	})
+}
+
+func (m *Machine) appendSeams(b []byte) []byte {
+	c := serial.Writer(seamVersion, nil)
+	m.visitSeams(c)
+	return varint.AppendBytes(b, c.Bytes())
+}
+
+func (m *Machine) readSeams(r *varint.Reader) error {
+	defer m.routeVerdicts()
+	stored := r.Bytes()
+	if len(stored) == 0 {
+		return nil
+	}
+	c := serial.Reader(seamVersion, seamVersion, stored)
+	m.visitSeams(c)
+	return c.Close()
+}

@@ -1,0 +1,171 @@
+package shard
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// The log says which version of the judge is in charge of it: the first leader's, and then that of each
+// entry.Handover. A machine with that judge applies the entries. One with an older judge stops at once.
+// One with a newer judge rehearses them, which prepares it to take over. See rehearsal.go.
+
+// Judge lets a test stand in for another release's. The zero value is this build's.
+type Judge struct {
+	Version int
+	// Rests, if set, picks entries after which no predicate runs. That changes the verdicts' order and text.
+	Rests func(index uint64) bool
+}
+
+// NextJudge stands in for the next release's.
+var NextJudge = Judge{detect.Version + 1, func(index uint64) bool { return index%7 != 0 }}
+
+func (j Judge) rests(index uint64) bool { return j.Rests != nil && j.Rests(index) }
+
+// Role is what a machine does with the log.
+type Role uint8
+
+// The roles. A machine keeps its role while it is closed.
+const (
+	Unopened Role = iota
+	Judging
+	// Rehearsing is that of a machine which must be handed the shard, or copy the state of one that was.
+	Rehearsing
+	// Outdated is that of a machine whose log has gone on to a later release.
+	Outdated
+)
+
+// LogOnly reports whether the replica only stores entries and votes.
+func (r Role) LogOnly() bool { return r >= Rehearsing }
+
+// Standing is how a machine stands to the judge that is in charge.
+type Standing struct {
+	Role Role
+	// Own is the version of its judge, and InCharge that of the log's, or 0 before the first tick.
+	Own, InCharge int
+	// Since is the newest handover's entry, or 0. From is the last entry that the machine has applied without rehearsing.
+	Since, From uint64
+	// Floor, in a rehearsal, is an entry that a checkpoint should include, and Stale one that would spare it much replaying.
+	Floor, Stale uint64
+	// SkipsSplit says that the rehearsal has passed over a split, which is right only if no replica has applied that.
+	SkipsSplit bool
+	// Failure says why the rehearsal has stopped, or nothing.
+	Failure string
+}
+
+// succession has its own lock, so that reading it never waits for the detector. The applying goroutine reads without it.
+type succession struct {
+	mu sync.Mutex
+	Standing
+	// unrecorded lists the refusals after entry recorded. See admitted.go.
+	recorded   uint64
+	unrecorded []entry.Refusal
+}
+
+func (s *succession) change(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+// Succession describes the machine as of its newest entry.
+func (m *Machine) Succession() Standing {
+	s := &m.succession
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	standing := s.Standing
+	standing.Own = m.config.Judge.Version
+	return standing
+}
+
+// Founds is a replica.Config's.
+func Founds(data []byte) bool {
+	_, splits := entry.Peek(data).(*entry.Split)
+	return splits
+}
+
+// take does with an entry what the machine's role calls for, and reports whether it has judged it.
+func (m *Machine) take(index uint64, data []byte) (judged bool, err error) {
+	if len(data) > 0 && data[0] > entry.Version {
+		return false, m.outdated("the entry has format %d, and this program writes format %d", data[0], entry.Version)
+	}
+	s, first := &m.succession, entry.Peek(data)
+	switch first := first.(type) {
+	case *entry.Handover:
+		if first.Since == s.Since && first.Judge >= s.InCharge {
+			return m.handOver(index, data, first)
+		}
+	case *entry.Admitted:
+		if s.InCharge == 0 {
+			err = m.putInCharge(first.Judge)
+		}
+	}
+	_, splits := first.(*entry.Split)
+	switch {
+	case err != nil:
+		return false, err
+	case s.Role == Judging, splits && m.rehearsal == nil:
+		// A split runs no predicate, so straight after a checkpoint it is the same for any judge.
+		return s.Role == Judging, m.judge(index, data)
+	}
+	return false, m.rehearse(index, data, first)
+}
+
+func (m *Machine) judge(index uint64, data []byte) error {
+	err := m.apply(index, data)
+	if err == nil {
+		m.noteRefusals()
+	}
+	return err
+}
+
+// putInCharge fails for a later judge than the machine's.
+func (m *Machine) putInCharge(judge int) error {
+	s, own := &m.succession, m.config.Judge.Version
+	if judge > own {
+		return m.outdated("the shard has gone on to judge %d, and this program has judge %d", judge, own)
+	}
+	s.change(func() {
+		s.InCharge = judge
+		if judge != 0 && judge < own {
+			s.Role = Rehearsing
+		}
+	})
+	return nil
+}
+
+func (m *Machine) outdated(format string, args ...any) error {
+	m.succession.change(func() { m.succession.Role = Outdated })
+	return fmt.Errorf("%w: %s", replica.ErrOutdated, fmt.Sprintf(format, args...))
+}
+
+func (m *Machine) appendSuccession(b []byte) []byte {
+	s := &m.succession
+	b = entry.Admitted{Judge: s.InCharge, Through: s.From, Refused: s.unrecorded}.Append(b)
+	return m.appendSeams(varint.AppendUints(b, s.Since, s.recorded))
+}
+
+// readSuccession follows the opening of the batches.
+func (m *Machine) readSuccession(r *varint.Reader, version byte) error {
+	if version < 8 {
+		r = new(varint.Reader)
+	}
+	s, a := &m.succession, entry.ReadAdmitted(r)
+	role := Judging
+	if a.Judge != 0 && a.Judge != m.config.Judge.Version {
+		role = Rehearsing
+	}
+	s.change(func() {
+		s.Standing = Standing{Role: role, From: a.Through, Since: r.Uint()}
+		s.recorded, s.unrecorded = r.Uint(), a.Refused
+	})
+	m.batches.handOver(s.Since)
+	if err := m.putInCharge(a.Judge); err != nil {
+		return err
+	}
+	return m.readSeams(r)
+}
