@@ -29,18 +29,18 @@ rules:
   - {name: led, over: pairs, processes: [m0, m1, m2], when: a.leader && b.up && !b.leader}
 `
 
-// startEtcd returns the URLs of a cluster's three members.
-func startEtcd(t *testing.T) (urls []string) {
+// startEtcd returns the URLs of a cluster's three members, and their processes.
+func startEtcd(t *testing.T) (urls []string, servers []background) {
 	addresses, err := local.FreeAddresses(6)
 	must(t, err)
 	peers := fmt.Sprintf("m0=http://%s,m1=http://%s,m2=http://%s", addresses[3], addresses[4], addresses[5])
 	for i := range 3 {
 		url, peer := "http://"+addresses[i], "http://"+addresses[3+i]
-		launch(t, exec.CommandContext(t.Context(), "etcd", "--name", fmt.Sprint("m", i), "--data-dir", t.TempDir(), "--initial-cluster", peers,
+		server := launch(t, exec.CommandContext(t.Context(), "etcd", "--name", fmt.Sprint("m", i), "--data-dir", t.TempDir(), "--initial-cluster", peers,
 			"--listen-client-urls", url, "--advertise-client-urls", url, "--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer))
-		urls = append(urls, url)
+		urls, servers = append(urls, url), append(servers, server)
 	}
-	return urls
+	return urls, servers
 }
 
 type etcdStatus struct {
@@ -74,7 +74,7 @@ func awaitProof(t *testing.T, c *client.Client, rule string, after time.Time) {
 
 func TestPollingEtcdThroughCleanTransfersRaisesNoAlarm(t *testing.T) {
 	needs(t, "etcd")
-	members := startEtcd(t)
+	members, _ := startEtcd(t)
 	cluster := localtest.Start(t, local.Config{Rules: writeFile(t, "rules.yaml", leaderRules)})
 	args := []string{"poll", "--every=20ms", "--post={}", `--state={"up": true, "leader": body.header.member_id == body.leader}`}
 	for i, url := range members {

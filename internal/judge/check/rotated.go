@@ -32,7 +32,7 @@ func (c *checker) dateRotations(set *rules.Set) (err error) {
 	}
 	c.rotations.unsized = map[string]*rules.Rule{}
 	for i := range set.Rules {
-		if r := &set.Rules[i]; r.Over == rules.All && len(r.Patterns) > 0 && r.Size == 0 {
+		if r := &set.Rules[i]; r.Over == rules.All && len(r.Patterns) > 0 && r.Size == 0 && !r.Counts() {
 			c.rotations.unsized[r.Name] = r
 		}
 	}

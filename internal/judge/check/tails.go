@@ -28,7 +28,7 @@ func (c *checker) tails(lives map[string]*life) (all tails, err error) {
 	all = tails{}
 	for name, l := range lives {
 		// What goes on for longer after a stream's end is a gap anyway.
-		if all[name], err = c.detector.Changes(name, max(stop, l.last-raggedEnd)); err != nil {
+		if all[name], err = c.detector.Changes(name, max(stop, l.last-detect.RaggedEnd)); err != nil {
 			return nil, err
 		}
 	}

@@ -6,15 +6,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // The detector judges a predicate only while all its streams run. Silence must not
 // pass for clear, so what lies beyond that is reported here.
-
-// raggedEnd is how much earlier than another a stream may stop, as when a file is cut.
-const raggedEnd = int64(time.Second)
 
 // unjudged returns the span of a predicate that its streams leave unknown, if they do.
 func unjudged(members []member) (gap verdict.Verdict, found bool) {
@@ -31,7 +29,7 @@ func unjudged(members []member) (gap verdict.Verdict, found bool) {
 		}
 	}
 	gap = verdict.Verdict{Status: verdict.Uncertain, Reason: verdict.Gap, From: stop, To: end}
-	return gap, began >= stop || silent < end-raggedEnd
+	return gap, began >= stop || silent < end-detect.RaggedEnd
 }
 
 // cutShort selects the members whose streams may leave a pair of the group unjudged, so that the other pairs need no look.
@@ -45,7 +43,7 @@ func cutShort(members []member, hiding map[[2]string]bool) func(member) bool {
 		hides[pair[0]] = true
 	}
 	return func(m member) bool {
-		return !m.leaves && m.last <= began || !m.ended && m.last < end-raggedEnd || hides[m.name]
+		return !m.leaves && m.last <= began || !m.ended && m.last < end-detect.RaggedEnd || hides[m.name]
 	}
 }
 
@@ -53,6 +51,10 @@ func cutShort(members []member, hiding map[[2]string]bool) func(member) bool {
 func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails tails) {
 	for i := range set.Rules {
 		r := &set.Rules[i]
+		if r.Counts() {
+			// The detector goes on without the streams that stop.
+			continue
+		}
 		var hiding map[[2]string]bool
 		if r.Over != rules.All {
 			hiding = tails.hidingPairs(set, r, lives)

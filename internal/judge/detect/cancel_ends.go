@@ -86,6 +86,9 @@ func (w *wide) inherit(before *wide) bool {
 		return false
 	}
 	w.inherited, w.unended = len(members), before.unended
+	if w.count != nil {
+		w.count.standing = before.count.standing
+	}
 	return true
 }
 

@@ -255,6 +255,7 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	}
 	c.Bools(&r.rivalled)
 	serial.Ints(c, &r.followed)
+	visitCount(c, &r.count)
 	r.tenure.visit(d, c)
 	r.meter.Visit(c)
 	if c.Reading() && r.when != "" {
@@ -486,6 +487,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	w.doubts.Visit(c)
 	w.clocks.Visit(c)
 	w.shown.visit(c)
+	w.visitCount(c)
 }
 
 func (m *member) visit(d *Detector, c *serial.Codec) {

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"github.com/skewmon/skewmon/internal/judge/sieve"
+	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -27,6 +28,11 @@ type member struct {
 	ended uint64
 	// waived is like ended, for a member that was given up on. The search then never goes back.
 	waived uint64
+	// In a count, passed says that the search goes on without it, and disputed when messages put its clock in doubt.
+	passed   bool
+	disputed skyline.Skyline
+	// cutOff says that a trace stops with its end, or soon after. It holds for one turn.
+	cutOff bool
 	// An optional one is only named by a pattern, and is a member for one stint.
 	optional bool
 	stint
@@ -74,7 +80,7 @@ func (m *member) absorbUpTo(stop uint64) {
 			if e.Index <= plain {
 				w.noteDoubts(prev, e)
 			}
-			if p := e.Point(); keys[e.Index].Class() == holds {
+			if p := e.Point(); keys[e.Index].Class() >= holds {
 				lag = max(lag, p.Label-p.Time+clock.Shift)
 			}
 			prev = e

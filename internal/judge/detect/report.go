@@ -193,6 +193,9 @@ func (p *predicate) silence() (longest time.Duration, over bool) {
 			// The group goes on without it.
 			continue
 		}
+		if p.counts() && len(w.count.standing) > 0 && !w.count.cites(t) {
+			continue
+		}
 		if t.Standstill() >= longSilence {
 			longest = max(longest, t.Standstill())
 		}

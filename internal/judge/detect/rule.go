@@ -22,6 +22,7 @@ type terms struct {
 	over         rules.Scope
 	epsilon      int64
 	refute, fold bool
+	count        rules.Count
 	// sides is the text of its two groups, if it has them. greatest is as in rules.Rule.
 	sides    string
 	greatest storedState

@@ -72,7 +72,7 @@ func (w *wide) listen(h *worker, known int64) (_ int64, wait *relayWait) {
 // predicate wait for the member that sets it.
 func (w *wide) boundedTo(h *worker, to int64) int64 {
 	for _, m := range w.members {
-		if w.measuring && !h.finished && !m.left() && !h.ended(m.track) && m.label-w.rule.epsilon < to {
+		if w.measuring && !h.finished && !m.left() && !m.passed && !h.ended(m.track) && m.label-w.rule.epsilon < to {
 			to, w.waits[0] = m.label-w.rule.epsilon, m.track
 		}
 	}
@@ -183,6 +183,7 @@ func (m *member) lookBack(y *hearing) bool {
 func (m *member) listen(y *hearing, known int64) int64 {
 	w, t, a := m.wide, m.track, &m.ear
 	const leastPart = 256
+	var senders []string
 	for began, part := y.work, max(y.share/len(w.members), leastPart); ; y.work++ {
 		a.disputes = y.disputes
 		next, heeds := m.nextToHeed()
@@ -204,17 +205,21 @@ func (m *member) listen(y *hearing, known int64) int64 {
 			to = min(max(e.Label(), from+1), known)
 		}
 		if len(y.disputes) > 0 {
-			w.doubts.Raise(from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to), doubtSkew)
+			senders = sendersOf(senders[:0], y.disputes)
+			m.dispute(senders, from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to))
 		}
 		if e.OK() && !y.follow(&a.inquiry, e, m.mayEndChain(e)) {
 			return min(known, from)
 		}
-		disputed := len(y.disputes) > 0
-		if e.OK() {
-			e.EarlyStamps(y.epsilon, func(s event.Stamp) { disputed = disputed || y.sender(s.Process, e) != nil })
+		if senders = sendersOf(senders[:0], y.disputes); e.OK() {
+			e.EarlyStamps(y.epsilon, func(s event.Stamp) {
+				if y.sender(s.Process, e) != nil {
+					senders = append(senders, s.Process)
+				}
+			})
 		}
-		if disputed {
-			w.doubts.Raise(from, to, doubtSkew)
+		if len(senders) > 0 {
+			m.dispute(senders, from, to)
 		}
 		if !e.OK() || e.Label() >= known {
 			return known

@@ -11,6 +11,7 @@ import (
 // height also gives the index of its message.
 const (
 	maxMessages = 64
+	noDoubt     = -1
 	doubtError  = 0
 	doubtGap    = maxMessages
 	doubtSkew   = maxMessages + 1
@@ -37,21 +38,30 @@ func (w *wide) slackOf(c *track.Clock) int64 {
 
 // noteDoubts records what is wrong with the time between two events.
 func (w *wide) noteDoubts(prev, e track.At) {
-	from, to := prev.Label(), e.Label()
-	switch {
-	case prev.Has(track.Bad) || e.Has(track.Bad|track.Stepped):
-		doubt := int64(doubtUnjudged)
-		if blamesBetween(prev, e) {
-			doubt = doubtSkew
-		} else if endsUnconfirmed(prev, e) {
-			doubt = doubtGap
-		}
-		w.doubts.Raise(from, max(to, from+1), doubt)
-	case prev.Has(track.Unknown) || e.Has(track.Break):
-		w.doubts.Raise(from, to, doubtGap)
-	case prev.Class(&w.rule.matcher) == wild:
-		w.doubts.Raise(from, to, doubtError+w.messageIndex(prev))
+	switch doubt := w.doubtBetween(prev, e); {
+	case spoilsReadings(prev, e):
+		w.doubts.Raise(prev.Label(), max(e.Label(), prev.Label()+1), doubt)
+	case doubt != noDoubt:
+		w.doubts.Raise(prev.Label(), e.Label(), doubt)
 	}
+}
+
+func spoilsReadings(prev, e track.At) bool {
+	return prev.Has(track.Bad) || e.Has(track.Bad|track.Stepped)
+}
+
+func (w *wide) doubtBetween(prev, e track.At) int64 {
+	switch spoilt := spoilsReadings(prev, e); {
+	case spoilt && blamesBetween(prev, e):
+		return doubtSkew
+	case spoilt && !endsUnconfirmed(prev, e):
+		return doubtUnjudged
+	case spoilt || prev.Has(track.Unknown) || e.Has(track.Break):
+		return doubtGap
+	case prev.Class(&w.rule.matcher) == wild:
+		return doubtError + w.messageIndex(prev)
+	}
+	return noDoubt
 }
 
 func (w *wide) messageIndex(e track.At) int64 {
@@ -79,17 +89,24 @@ func (w *wide) doubtAt(t, limit int64) (condition, int64) {
 		}
 		until = next
 	}
-	switch {
-	case skewed || doubt == doubtSkew:
-		return uncertain(verdict.Skew), limit
-	case doubt == doubtUnjudged:
-		return unjudged, limit
-	case doubt == doubtGap:
-		return uncertain(verdict.Gap), limit
-	case doubt >= doubtError:
-		return condition{status: verdict.Uncertain, reason: verdict.Error, message: w.messages[doubt-doubtError]}, limit
+	if skewed {
+		doubt = doubtSkew
 	}
-	return condition{}, limit
+	return w.conditionOf(doubt), limit
+}
+
+func (w *wide) conditionOf(doubt int64) condition {
+	switch {
+	case doubt == doubtSkew:
+		return uncertain(verdict.Skew)
+	case doubt == doubtUnjudged:
+		return unjudged
+	case doubt == doubtGap:
+		return uncertain(verdict.Gap)
+	case doubt >= doubtError:
+		return condition{status: verdict.Uncertain, reason: verdict.Error, message: w.messages[doubt-doubtError]}
+	}
+	return condition{}
 }
 
 func (w *wide) skewedAt(t int64) (skewed bool, until int64) {

@@ -25,6 +25,7 @@ func (s *Set) Marshal() []byte {
 	for _, r := range s.Rules {
 		b = fmt.Appendf(b, "  - name: %q\n    over: %v\n", r.Name, r.Over)
 		b = r.appendMembers(b)
+		b = r.appendCount(b)
 		if r.Size > 0 {
 			b = fmt.Appendf(b, "    size: %d\n", r.Size)
 		}

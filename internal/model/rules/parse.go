@@ -113,6 +113,7 @@ func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 		"over":      func(n *yamlfile.Node) { over = p.scope(n) },
 		"when":      p.String("when", &r.When),
 		"processes": func(n *yamlfile.Node) { p.group(n, &r) },
+		"at_least":  p.Int("at_least", &r.AtLeast, 1, maxAtLeast),
 		"size":      p.Int("size", &r.Size, 1, math.MaxInt32),
 	}
 	maps.Copy(keys, p.topologyKeys(&r))
@@ -128,6 +129,7 @@ func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 	}
 	p.noteTopology(&r, found)
 	p.checkGroupSize(&r, found["size"])
+	p.checkCount(&r, found)
 	if r.When != "" && !p.saved {
 		for _, problem := range r.Problems() {
 			p.Fail(found["when"], "when: %s", problem)

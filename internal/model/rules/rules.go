@@ -54,6 +54,7 @@ type Rule struct {
 	// Size is how many members the group of an `all` rule with patterns has when it
 	// is whole, listed names included. It is 0 if the rule does not say.
 	Size int
+	Count
 	// Groups divides the group of a rule over pairs.
 	Groups *Groups
 	// Topology names that of a rule over neighbours. Hops is 2, or else 0.

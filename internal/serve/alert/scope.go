@@ -92,6 +92,7 @@ func (v *version) has(of subject) bool {
 }
 
 // isGroupOf reports whether the processes are all that a rule lists, and some that it matches.
+// A count's violation that waited for a relay names only those that it cites.
 func isGroupOf(r *rules.Rule, processes []string) bool {
 	present := make(map[string]bool, len(processes))
 	for _, name := range processes {
@@ -99,5 +100,5 @@ func isGroupOf(r *rules.Rule, processes []string) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(r.Processes, func(name string) bool { return !present[name] })
+	return r.Counts() || !slices.ContainsFunc(r.Processes, func(name string) bool { return !present[name] })
 }

@@ -94,7 +94,7 @@ func (e *Explanation) stopWithRule(ctx context.Context, source Source, cursor st
 		var set *rules.Set
 		set, err = source.RulesAt(ctx, cursor, v.From+int64(after))
 		later := ruleOf(set, v)
-		return set != nil && (later == nil || later.When != rule.When)
+		return set != nil && (later == nil || later.When != rule.When || later.Count != rule.Count)
 	}
 	if !gone(int(e.Course.Lasted)) {
 		return err

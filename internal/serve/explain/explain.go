@@ -110,6 +110,7 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	if err := e.stopWithRule(ctx, source, cursor, &v, all); err != nil {
 		return nil, err
 	}
+	e.narrowToWitness(&v)
 	set, partial := e.narrowRules(all, &v)
 	t, err := e.reproduce(ctx, source, &v, set)
 	if err != nil {
@@ -145,6 +146,15 @@ func ruleOf(set *rules.Set, v *verdict.Verdict) *rules.Rule {
 	return nil
 }
 
+// narrowToWitness leaves a count's verdict with only the members that it cites.
+func (e *Explanation) narrowToWitness(v *verdict.Verdict) {
+	if cited := v.Cited(); len(cited) < len(v.Processes) {
+		e.note("These %d of the group's %d members are enough to violate the rule. Others may keep it violated after one of these has stopped.", len(cited), len(v.Processes))
+		witness := *v.Predicate
+		v.Predicate, witness.Processes = &witness, cited
+	}
+}
+
 // narrowRules returns rules that have only the verdict's predicate, or nil. partial says
 // that the group may have had members that had yet to report, which no trace shows.
 func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.Set, partial bool) {
@@ -154,7 +164,7 @@ func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.
 		return nil, false
 	}
 	set := all.Settings()
-	set.Rules = []rules.Rule{{Name: original.Name, Over: rules.All, When: original.When, Processes: v.Processes}}
+	set.Rules = []rules.Rule{{Name: original.Name, Over: rules.All, When: original.When, Count: original.Count, Processes: v.Processes}}
 	if original.Over != rules.All {
 		set = all.OnePair(original, v.Processes[0], v.Processes[1])
 		for f := range original.LinkOf(v.Processes[0], v.Processes[1]).Edge.Fields() {
@@ -163,8 +173,10 @@ func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.
 	}
 	r := &set.Rules[0]
 	set.Epsilon, set.Fold, e.When = v.Epsilon, false, r.When
-	partial = !v.Proven && original.Over == rules.All && len(original.Patterns) > 0 && (original.Size == 0 || len(v.Processes) < original.Size)
-	if partial {
+	partial = !v.Proven && !r.Counts() && original.Over == rules.All && len(original.Patterns) > 0 && (original.Size == 0 || len(v.Processes) < original.Size)
+	if r.Counts() && len(original.Patterns) > 0 && len(v.Intervals) == 0 {
+		r.Patterns, r.Size = []string{unreported}, original.Size
+	} else if partial {
 		r.Patterns, r.Size = []string{unreported}, max(original.Size, len(v.Processes)+1)
 	}
 	return set, partial

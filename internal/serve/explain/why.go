@@ -164,7 +164,7 @@ func (l link) doubt() string {
 func (t *trace) whyProven() string {
 	switch links := t.weakestLinks(); {
 	case len(t.verdict.Intervals) == 1:
-		return "the rule has only one process"
+		return "the rule needs only one process"
 	case len(links) == 0 || links[0].proof == unproven:
 		return "each was shown to end after every other began"
 	case len(t.verdict.Intervals) > 2:

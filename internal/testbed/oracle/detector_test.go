@@ -32,6 +32,8 @@ type delivery struct {
 	impatience float64
 	// unexpected says that the processes are given up on before they begin.
 	unexpected bool
+	// count, if set, is the only rule.
+	count *oracle.Count
 }
 
 // late reports whether so much time may pass that a wait for a relay runs out.
@@ -128,7 +130,11 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 			err = fmt.Errorf("panic: %v", r)
 		}
 	}()
-	set, err := rules.Parse(x.Rules(), "")
+	rulesOf := x.RulesOf
+	if d.count != nil {
+		rulesOf = func(era oracle.Era) []byte { return d.count.RulesOf(x, era) }
+	}
+	set, err := rules.Parse(rulesOf(x.Eras[0]), "")
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +144,7 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 	}}
 	detector := detect.New(config)
 	for _, era := range x.Eras[1:] {
-		if config.Rules, err = rules.Parse(x.RulesOf(era), ""); err != nil {
+		if config.Rules, err = rules.Parse(rulesOf(era), ""); err != nil {
 			return nil, err
 		}
 		detector.SetRules(config.Rules, era.Since)

@@ -33,6 +33,8 @@ type watch struct {
 	begins int64
 	// alters, if set, is the one rule that amendments touch. Each waits in a hold, in which the other judges on.
 	alters string
+	// count, if set, is the only rule.
+	count *oracle.Count
 }
 
 // home spreads the actors over the shards, and leaves the bystanders with the first.
@@ -102,6 +104,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func (r *watcher) edition(n int) []byte {
+	if r.count != nil {
+		return r.count.Edition(n)
+	}
+	return r.day.Edition(n)
+}
+
 func (r *watcher) start() {
 	actors := r.day.Actors()
 	bystander := func(process string) bool { return !slices.Contains(actors, process) }
@@ -115,7 +124,7 @@ func (r *watcher) start() {
 			r.published = append(r.published, oracle.Published{Verdict: keep(v), At: r.now})
 		}
 	}
-	r.config = detect.Config{Rules: must(rules.Parse(r.day.Edition(0), "")), History: &r.history, Emit: emit, EmitGroup: func(g *verdict.GroupClear) {
+	r.config = detect.Config{Rules: must(rules.Parse(r.edition(0), "")), History: &r.history, Emit: emit, EmitGroup: func(g *verdict.GroupClear) {
 		g.Each(func(p *verdict.Predicate) bool { return !slices.ContainsFunc(p.Processes, bystander) }, emit)
 	}}
 	if r.begins != 0 {
@@ -129,15 +138,15 @@ func (r *watcher) start() {
 }
 
 func (r *watcher) enact(after int64) {
-	r.config.Rules = must(rules.Parse(r.day.Edition(r.editions), ""))
+	r.config.Rules = must(rules.Parse(r.edition(r.editions), ""))
 	r.SetRules(r.config.Rules, r.day.ClusterTime(r.now)+after)
 }
 
 // amended returns the newest edition of the rule that is altered, and the first of the other.
 func (r *watcher) amended() *rules.Set {
-	set := must(rules.Parse(r.day.Edition(0), ""))
+	set := must(rules.Parse(r.edition(0), ""))
 	i := slices.IndexFunc(set.Rules, func(each rules.Rule) bool { return each.Name == r.alters })
-	set.Rules[i] = must(rules.Parse(r.day.Edition(r.editions), "")).Rules[i]
+	set.Rules[i] = must(rules.Parse(r.edition(r.editions), "")).Rules[i]
 	return set
 }
 

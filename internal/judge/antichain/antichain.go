@@ -1,0 +1,146 @@
+// Package antichain chooses intervals that may all have been open at once, and whose weights reach a total.
+//
+// Where one interval ended before another began, only one of them can be chosen. If that order is
+// transitive, the heaviest choice is a heaviest antichain, which a maximum flow finds. Being unable to
+// prove an overlap is no such order, so a choice that must be proven takes a bounded search.
+//
+// A test of two intervals may be dear. Both searches therefore test only those of a choice that is heavy enough.
+package antichain
+
+import "slices"
+
+// Item is an interval.
+type Item struct {
+	// ID names it to Search.Precedes. No two items of one Owner are chosen together.
+	ID, Owner int
+	Weight    int64
+	// End is about when it ended, and Lasts says that it precedes no other owner's item.
+	End   int64
+	Lasts bool
+}
+
+// Search looks for items that weigh Need together. It takes and returns them in the
+// order of their starts, and of a choice that is heavier than need be it keeps the earliest.
+type Search struct {
+	Need int64
+	// Precedes reports whether one item's end keeps it from being chosen with another's start.
+	Precedes func(end, start int) bool
+	// Steps counts its work, apart from those tests.
+	Steps int
+}
+
+// Heaviest finds a choice, unless each has two items with a chain of Precedes between them.
+func (s *Search) Heaviest(items []Item) (choice []Item, found bool) {
+	if choice, found = earliest(s.bestOfEach(items), s.Need); !found || s.firstToEnd(choice) < 0 {
+		return choice, found
+	}
+	order, place := newNetwork(items), make(map[int]int, len(items))
+	for i, item := range items {
+		place[item.ID] = i
+	}
+	defer func() { s.Steps += order.steps }()
+	for ordered := true; ordered && found; {
+		choice, found = earliest(order.antichain(items), s.Need)
+		ordered = false
+		for _, end := range choice {
+			for j := 0; j < len(choice) && !end.Lasts; j++ {
+				if s.precedes(end, choice[j]) {
+					order.link(place[end.ID], place[choice[j].ID])
+					ordered = true
+				}
+			}
+		}
+	}
+	return choice, found
+}
+
+// spareTries is how many choices Pairwise tries, beyond one for each item. It covers all those of ten items.
+const spareTries = 1024
+
+// Pairwise finds a choice in which no item precedes another, whatever chains there are. It may give up among
+// many items, unless Precedes compares numbers: then one try for each item is enough.
+func (s *Search) Pairwise(items []Item) (choice []Item, found bool) {
+	tries := spareTries + 2*len(items)
+	choice, found = s.branch(items, s.Need, &tries)
+	chosen := make(map[int]bool, len(choice))
+	for _, item := range choice {
+		chosen[item.ID] = true
+	}
+	return without(items, func(item Item) bool { return !chosen[item.ID] }), found
+}
+
+// branch takes an item that is in the way of the best choice, and tries with it and without it.
+func (s *Search) branch(items []Item, need int64, tries *int) ([]Item, bool) {
+	for ; *tries > 0; *tries-- {
+		choice, found := earliest(s.bestOfEach(items), need)
+		i := s.firstToEnd(choice)
+		if i < 0 {
+			return choice, found
+		}
+		kept := choice[i]
+		if rest, found := s.branch(s.Beside(kept, items), need-kept.Weight, tries); found {
+			return append(rest, kept), true
+		}
+		items = without(items, func(item Item) bool { return item.ID == kept.ID })
+	}
+	return nil, false
+}
+
+// Beside returns the items that can be chosen with a given one.
+func (s *Search) Beside(kept Item, items []Item) []Item {
+	return without(items, func(item Item) bool {
+		return item.Owner == kept.Owner || s.precedes(item, kept) || s.precedes(kept, item)
+	})
+}
+
+// Reaches reports whether the items would weigh enough if none preceded another.
+func (s *Search) Reaches(items []Item) bool {
+	_, found := earliest(s.bestOfEach(items), s.Need)
+	return found
+}
+
+func without(items []Item, drop func(Item) bool) []Item {
+	return slices.DeleteFunc(slices.Clone(items), drop)
+}
+
+func (s *Search) precedes(end, start Item) bool {
+	return !end.Lasts && end.ID != start.ID && s.Precedes(end.ID, start.ID)
+}
+
+// bestOfEach keeps each owner's heaviest item, and of equals the latest.
+func (s *Search) bestOfEach(items []Item) []Item {
+	s.Steps += len(items)
+	best := make(map[int]*Item, len(items))
+	for i := range items {
+		if other := best[items[i].Owner]; other == nil || other.Weight <= items[i].Weight {
+			best[items[i].Owner] = &items[i]
+		}
+	}
+	return without(items, func(item Item) bool { return best[item.Owner].ID != item.ID })
+}
+
+// earliest returns as many of the items as it takes.
+func earliest(items []Item, need int64) ([]Item, bool) {
+	n := 0
+	for ; need > 0; n++ {
+		if n == len(items) {
+			return nil, false
+		}
+		need -= items[n].Weight
+	}
+	return items[:n], true
+}
+
+// firstToEnd returns the index of the earliest item to end that precedes another, or -1.
+func (s *Search) firstToEnd(choice []Item) int {
+	first := -1
+	for i, end := range choice {
+		if end.Lasts || first >= 0 && choice[first].End <= end.End {
+			continue
+		}
+		if slices.ContainsFunc(choice, func(start Item) bool { return s.precedes(end, start) }) {
+			first = i
+		}
+	}
+	return first
+}

@@ -1,0 +1,145 @@
+package detect
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// A count is an `all` rule that part of its group can violate. No one member then rules out any time, so
+// the search cannot leap. It sweeps a short time of all members, and examines the moments at which the total may suffice.
+
+// count is what such a search knows beyond any other over a group.
+type count struct {
+	// standing lists the published witnesses whose intervals were all open at the last moment, the weightiest last.
+	standing []standingWitness
+	// spansFrom is the label before which the members were still beginning, and only witnesses are published.
+	spansFrom int64
+}
+
+type standingWitness struct {
+	condition
+	intervals []intervalID
+	// folded says that a fold has swallowed it, so that it must be published if it outlasts that.
+	folded bool
+}
+
+// intervalID is the index of a track, and the position of an interval's start in it.
+type intervalID struct {
+	track int
+	start uint64
+}
+
+func idOf(start track.At) intervalID { return intervalID{start.Track().Index, start.Pos()} }
+
+// weigh returns what the state after e adds to the total.
+func (r *rule) weigh(e track.At) int64 {
+	if e.Class(&r.matcher) < holds {
+		return 0
+	}
+	return 1
+}
+
+// searchCount is search for a count.
+func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool {
+	defer w.notePassed()
+	if w.window && !doubt.isWindow() {
+		w.clip(h)
+	} else if w.afresh || w.resumed {
+		w.recall(h)
+	}
+	if w.window && w.span.status == verdict.Uncertain {
+		// A violation that outlasts a doubt is reported anew.
+		w.count.standing, w.current = nil, condition{}
+	}
+	w.window, w.afresh, w.resumed = false, false, false
+	if w.fold != nil && w.moment < w.fold.To {
+		end = min(end, w.fold.To)
+	}
+	s := &h.sweep
+	if !s.take(h, w, end, doubt.isWindow()) {
+		w.window = true
+		w.decide(h, doubt, false, s.to, covered)
+		s.moveFloors()
+		return true
+	}
+	defer s.moveFloors()
+	// A sweep is worth as much work again, or a short turn would spend all its time on sweeping.
+	stopAt := max(h.share, h.work+s.work)
+	for fold := w.fold; w.moment < s.to && h.work <= stopAt && w.fold == fold; {
+		next, c, ok := w.examineCount(h, covered)
+		if !ok {
+			return false
+		}
+		if w.fold != nil && w.moment < w.fold.To {
+			next = min(next, w.fold.To)
+		}
+		w.decide(h, &c, s.measured, next, covered)
+	}
+	return true
+}
+
+// decide moves the moment on to a label, and covers the time between as far as it is to have verdicts.
+func (w *wide) decide(h *worker, c *condition, measured bool, to, covered int64) {
+	if w.moment = to; c.status != verdict.Violated {
+		w.leaveOut(h, min(to, w.count.spansFrom))
+		to = min(to, covered)
+	}
+	w.cover(h, c, measured, to)
+}
+
+// leaveOut gives the time up to a label no verdict.
+func (w *wide) leaveOut(h *worker, to int64) {
+	if w.at < to {
+		w.publish(h)
+		w.from, w.at = to, to
+	}
+}
+
+// cites reports whether a process has a part in the weightiest standing witness.
+func (k *count) cites(t *track.Track) bool {
+	n := len(k.standing)
+	return n > 0 && slices.ContainsFunc(k.standing[n-1].intervals, func(id intervalID) bool { return id.track == t.Index })
+}
+
+func newCount(r *rule) *count {
+	if !r.count.Counts() {
+		return nil
+	}
+	return &count{spansFrom: math.MinInt64}
+}
+
+func visitCount(c *serial.Codec, count *rules.Count) {
+	if c.Since(21) {
+		serial.Ints(c, &count.AtLeast)
+	}
+}
+
+func (w *wide) visitCount(c *serial.Codec) {
+	if !c.Since(21) {
+		return
+	}
+	serial.Optional(c, &w.count, func(k *count) {
+		k.visit(c)
+		for m := range w.everyone {
+			c.Bools(&m.passed)
+			m.disputed.Visit(c)
+		}
+	})
+}
+
+func (k *count) visit(c *serial.Codec) {
+	serial.Ints(c, &k.spansFrom)
+	serial.Slice(c, &k.standing, func(s *standingWitness) {
+		s.visit(c)
+		c.Bools(&s.folded)
+		serial.Slice(c, &s.intervals, func(id *intervalID) {
+			serial.Ints(c, &id.track)
+			serial.Ints(c, &id.start)
+		})
+	})
+}

@@ -1,0 +1,74 @@
+package detect
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/skyline"
+	"github.com/skewmon/skewmon/internal/judge/track"
+)
+
+// A group's skylines say when some two clocks are skewed, but not whose. In such a window a count blames the
+// members whose clocks are far out or in dispute, and goes on with the rest if those agree with each other.
+
+// blames reports whether a member's clock is doubtful between e and its next event, if it has one. If not, it is one of the others.
+func (s *countSweep) blames(m *member, e, next track.At) bool {
+	next, epsilon := cmp.Or(next, e), s.wide.rule.epsilon
+	if s.farOut(e.Clock()) || s.farOut(next.Clock()) || m.disputed.Highest(e.Label(), max(e.Label(), next.Label()-1)) != skyline.Ground {
+		return true
+	}
+	for _, c := range [...]*track.Clock{e.Clock(), next.Clock()} {
+		if c != s.newestOther {
+			s.others.Add(c, 0, 1, epsilon)
+			s.newestOther = c
+		}
+	}
+	return false
+}
+
+func (s *countSweep) farOut(c *track.Clock) bool {
+	high, low := c.ExtentBesideClaims(s.wide.rule.epsilon)
+	return c.Astray || max(high, -low, c.Lead().Shown()) > s.tolerance
+}
+
+// explainsSkew reports whether no skew is left without the members that are blamed. It ends the sweep where one of those recovers.
+func (s *countSweep) explainsSkew() bool {
+	w, blamed := s.wide, map[string]bool{}
+	for i := range s.parts {
+		if p := &s.parts[i]; p.from <= s.from && s.from < p.end && (p.doubt >= doubtSkew || !p.event.OK()) {
+			blamed[w.members[p.member].track.Name], s.to = true, min(s.to, p.end)
+		}
+	}
+	skewed, _ := s.others.SkewedAt(0, w.rule.epsilon)
+	return s.skewed && !skewed && !slices.ContainsFunc(w.shown.pairs, func(p shownPair) bool { return !blamed[p.first] && !blamed[p.second] })
+}
+
+// moveFloors puts the bad readings that the search has passed out of its reach.
+func (s *countSweep) moveFloors() {
+	w := s.wide
+	for i := 0; s.skewed && i < len(s.parts); i++ {
+		if p := &s.parts[i]; p.doubt >= doubtSkew && p.from < w.moment && p.event.OK() {
+			m := w.members[p.member]
+			m.floor = max(m.floor, min(p.event.Pos(), m.track.Seek(m.hint, w.moment-1)))
+		}
+	}
+}
+
+// dispute records that messages from some senders to the member put the clocks in doubt between two labels.
+func (m *member) dispute(senders []string, from, to int64) {
+	w := m.wide
+	w.doubts.Raise(from, to, doubtSkew)
+	for i := 0; w.count != nil && i < len(w.members); i++ {
+		if party := w.members[i]; party == m || slices.Contains(senders, party.track.Name) {
+			party.disputed.Raise(from, to, doubtSkew)
+		}
+	}
+}
+
+// sendersOf appends the processes whose messages are in dispute.
+func sendersOf(senders []string, disputes []track.Dispute) []string {
+	for i := range disputes {
+		senders = append(senders, disputes[i].Sent.Process)
+	}
+	return senders
+}

@@ -1,0 +1,242 @@
+package detect
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/groupskew"
+	"github.com/skewmon/skewmon/internal/judge/skyline"
+	"github.com/skewmon/skewmon/internal/judge/tally"
+	"github.com/skewmon/skewmon/internal/judge/track"
+)
+
+// sweptEvents is how many events of its busiest member a sweep takes, and sweptPerWork how many are a unit of work.
+const sweptEvents, sweptPerWork = 48, 4
+
+// part is a time in which a member adds to the total, or is doubtful and so may.
+type part struct {
+	// event is the first one swept of an interval. For a doubt it is the one that ends it, if any does.
+	event track.At
+	// It is in force from one label up to end. It may overlap what begins by label reach.
+	from, end, reach int64
+	// most is no less than its weight.
+	most   float64
+	member int32
+	// doubt is as in wide.doubts, or noDoubt.
+	doubt int16
+	// clipped says that event stands for the interval's start, which was read on a bad clock.
+	clipped bool
+}
+
+// countSweep holds the parts of all a count's members, from its moment up to a label. It lasts for one turn.
+type countSweep struct {
+	wide     *wide
+	from, to int64
+	parts    []part
+	// known and doubted bound the total of each kind of part, and most is the greatest sum of both.
+	known, doubted tally.Tally
+	most           float64
+	// missing is the weight of the members that the group's size lacks, and lasting adds those in doubt throughout.
+	missing, lasting float64
+	// slack is how far from its label an opening may have happened, and stagger is as in groupskew.
+	slack, stagger int64
+	// live says that some member is, doubtful that some is in doubt, and skewed that its clock is.
+	measured, live, doubtful, skewed bool
+	work                             int
+	// tolerance is set in a skew window. A clock that is further out is doubtful, and others sums up the rest.
+	tolerance   int64
+	others      groupskew.Summary
+	newestOther *track.Clock
+}
+
+// take sweeps from the moment up to end at most. In a skew window it reports false
+// if the members that it can blame do not account for the skew, so that all are doubtful.
+func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
+	before, present, r := h.work, 0, w.rule
+	s.wide, s.from, s.to = w, w.moment, end
+	var slack int64
+	for _, m := range w.members {
+		m.seek(h, s.from)
+		if e := m.track.Ready(m.hint + sweptEvents); e.OK() && e.Label() > s.from {
+			s.to = min(s.to, e.Label())
+		}
+		if m.passed && m.begun && !h.finished {
+			// It may yet prove to have opened an interval.
+			slack = max(slack, w.slackOf(m.track.At(m.track.After(0)-1).Clock()))
+		}
+		if m.until > s.from {
+			present, s.to = present+1, min(s.to, m.until)
+		}
+	}
+	if s.missing = 0; w.roster != nil {
+		s.missing = float64(max(w.roster.size-present, 0)) * float64(r.count.Heaviest())
+	}
+	slack = max(slack, w.clocks.Slack(s.from, s.to+r.reach()))
+	s.measured, s.live = w.clocks.Slack(s.from, s.to) <= r.epsilon/2, w.hasLiveMember()
+	s.slack, s.stagger = r.reach(), w.clocks.StaggerFrom(s.from)
+	if r.refute {
+		s.slack = min(slack+r.labelError(), r.reach())
+	}
+	defer func() { s.work = h.work - before }()
+	if !window {
+		s.read(h, 0)
+		return true
+	}
+	// Two clocks within half of epsilon cannot be skewed, but one that is far out should not take the others with it.
+	return slices.ContainsFunc([]int64{r.epsilon, max(r.epsilon/2, 1)}, func(tolerance int64) bool {
+		s.read(h, tolerance)
+		return s.explainsSkew()
+	})
+}
+
+func (s *countSweep) read(h *worker, tolerance int64) {
+	s.parts, s.skewed, s.tolerance, s.others, s.newestOther = s.parts[:0], false, tolerance, groupskew.Summary{}, nil
+	for i, m := range s.wide.members {
+		h.work += s.readMember(h, int32(i), m) / sweptPerWork
+	}
+	s.known.Reset(s.from, s.to)
+	s.doubted.Reset(s.from, s.to)
+	s.lasting = s.missing
+	for i := range s.parts {
+		switch p := &s.parts[i]; {
+		case p.reach < s.from:
+		case p.doubt == noDoubt:
+			s.known.Add(int(p.member), p.from, p.reach, p.most)
+		default:
+			s.doubted.Add(int(p.member), p.from, p.reach, p.most)
+			if p.from <= s.from && p.end >= s.to {
+				s.lasting += p.most
+			}
+		}
+	}
+	doubted := s.doubted.Close() + s.missing
+	s.most, s.doubtful = s.known.Close()+doubted, doubted > 0
+}
+
+// reachOf returns the last label at which an opening may overlap the interval that e closes.
+func (s *countSweep) reachOf(e track.At) int64 {
+	r := s.wide.rule
+	// Labels rule it out only where bounds tie them down. Otherwise it takes readings.
+	if near := s.slack + s.wide.slackOf(e.Clock()) + min(e.Overhang(), r.reach()); near < r.reach() {
+		return e.Label() + near
+	}
+	if !s.wide.reported && !s.wide.measuring {
+		// Labels are then readings, and the opening's may have dipped by epsilon.
+		return e.Label() + 2*r.epsilon + s.stagger
+	}
+	return e.Label() + r.reach() + s.stagger
+}
+
+// firstToRead returns the member's earliest event that bears on the sweep.
+func (s *countSweep) firstToRead(m *member) track.At {
+	first := max(m.first, m.track.Oldest())
+	if first >= m.stop {
+		return track.At{}
+	}
+	e := m.track.Ready(max(min(m.hint, m.stop), first+1) - 1)
+	for e.OK() && e.Pos() > max(first, m.floor) && !e.Has(track.Bad|track.Stepped) && s.reachOf(e) >= s.from {
+		e = e.Prev()
+	}
+	return e
+}
+
+// readMember lists a member's parts, and returns how many events it read.
+func (s *countSweep) readMember(h *worker, i int32, m *member) (events int) {
+	r, e := s.wide.rule, s.firstToRead(m)
+	if !e.OK() || e.Label() > max(s.from, s.wide.count.spansFrom) {
+		s.doubt(i, doubtGap, skyline.Ground, e)
+	}
+	// open says that the newest part is an interval that has yet to end.
+	open, clipped := false, e.OK() && e.Has(track.Stepped)
+	for ; e.OK() && e.Label() < s.to; events++ {
+		next := e.Next()
+		if e.Pos()+1 == m.stop {
+			next = track.At{}
+		}
+		class := e.Class(&r.matcher)
+		doubt := s.doubtAfter(m, e, next, class)
+		if open && e.Has(track.Opens) {
+			s.end(e)
+			open = false
+		}
+		if !open && class >= holds && doubt < doubtSkew && !e.Has(track.Bad) {
+			p := part{event: e, from: e.Label(), end: forever, reach: forever, most: 1, member: i, doubt: noDoubt, clipped: clipped}
+			if !e.Has(track.Opens) {
+				p.from = s.startOf(&p).Label()
+			}
+			s.parts, open = append(s.parts, p), true
+		}
+		if open && doubt != noDoubt {
+			s.end(e)
+			open = false
+		}
+		clipped = doubt != noDoubt
+		if !next.OK() {
+			s.doubtEnd(h, i, m, e, doubt)
+		} else if doubt != noDoubt {
+			s.doubt(i, doubt, e.Label(), next)
+		}
+		e = next
+	}
+	return events
+}
+
+// end closes the newest part at e.
+func (s *countSweep) end(e track.At) {
+	p := &s.parts[len(s.parts)-1]
+	p.end, p.reach = e.Label(), s.reachOf(e)
+}
+
+func (s *countSweep) startOf(p *part) track.At {
+	if p.clipped {
+		return p.event
+	}
+	return startOf(p.event, s.wide.members[p.member].floor)
+}
+
+// doubtAfter returns what is wrong with a member between e, which is of that class, and its next event, if it has one.
+func (s *countSweep) doubtAfter(m *member, e, next track.At, class uint16) int64 {
+	doubt := int64(noDoubt)
+	switch {
+	case !next.OK() && blames(e, track.Bad):
+		doubt = doubtSkew
+	case !next.OK():
+		doubt = doubtGap
+	case class == wild || e.Odd() || next.Odd():
+		doubt = s.wide.doubtBetween(e, next)
+	}
+	if doubt < doubtSkew && (e.Pos() < m.floor || s.tolerance > 0 && s.blames(m, e, next)) {
+		return doubtSkew
+	}
+	return doubt
+}
+
+// doubt makes a member doubtful from a label up to an event, or for good.
+func (s *countSweep) doubt(member int32, doubt, from int64, until track.At) {
+	p := part{event: until, from: from, end: forever, reach: forever, most: float64(s.wide.rule.count.Heaviest()), member: member, doubt: int16(doubt)}
+	if until.OK() {
+		p.end, p.reach = until.Label(), s.reachOf(until)
+	}
+	if doubt >= doubtSkew {
+		p.end, p.reach, s.skewed = max(p.end, from+1), max(p.reach, from+1), true
+	}
+	if n := len(s.parts) - 1; n >= 0 && s.parts[n].member == member && s.parts[n].doubt == p.doubt && s.parts[n].end >= from {
+		p.from, p.end, p.reach = s.parts[n].from, max(p.end, s.parts[n].end), max(p.reach, s.parts[n].reach)
+		s.parts = s.parts[:n]
+	}
+	if p.from < p.end {
+		s.parts = append(s.parts, p)
+	}
+}
+
+// doubtEnd deals with the time after a member's last event. If a file is cut there, its state is taken to go on.
+func (s *countSweep) doubtEnd(h *worker, i int32, m *member, last track.At, doubt int64) {
+	known := !last.Has(track.Unknown) && last.Class(&s.wide.rule.matcher) != wild
+	switch {
+	case m.left() && !m.silent, m.cutOff && m.exited(h):
+	case !m.cutOff || !known:
+		s.doubt(i, doubt, last.Label(), track.At{})
+	case s.wide.rule.weigh(last) > 0:
+		s.doubt(i, doubt, last.Label(), track.At{})
+		s.parts[len(s.parts)-1].most = float64(s.wide.rule.weigh(last))
+	}
+}

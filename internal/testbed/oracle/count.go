@@ -1,0 +1,324 @@
+package oracle
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Count is a rule that part of a group can violate.
+type Count struct {
+	Group []string
+	// Need is how many members must be on an odd channel.
+	Need int
+	// With Pattern the members come and go, and Sized says how many there should be.
+	Pattern, Sized bool
+}
+
+// DrawCount returns the rule that a seed stands for.
+func DrawCount(seed uint64, processes int) *Count {
+	rng, c := rand.New(rand.NewPCG(seed, 8)), &Count{}
+	for p := range min(processes, 3+rng.IntN(3)) {
+		c.Group = append(c.Group, name(p))
+	}
+	c.Need, c.Pattern = 1+rng.IntN(len(c.Group)), rng.IntN(3) == 0
+	c.Sized = c.Pattern && rng.IntN(2) == 0
+	return c
+}
+
+func (c *Count) weight(channel int) int { return max(channel%2, 0) }
+
+// heaviest is what a doubtful member counts for.
+func (c *Count) heaviest() int { return 1 }
+
+// Edition returns a rules file with only this rule, which every second edition spells otherwise.
+func (c *Count) Edition(n int) []byte { return c.file(Epsilon, true, n) }
+
+// RulesOf returns the rules file of an execution's era.
+func (c *Count) RulesOf(x *Execution, era Era) []byte { return c.file(era.Epsilon, !x.NoRefute, 0) }
+
+func (c *Count) file(epsilon int64, refute bool, edition int) []byte {
+	group := "[" + strings.Join(c.Group, ", ") + "]"
+	if c.Pattern {
+		group = fmt.Sprintf("['p[0-%d]*']", len(c.Group)-1)
+	}
+	if c.Sized {
+		group += fmt.Sprint(", size: ", len(c.Group))
+	}
+	form := fmt.Sprintf("at_least: %d, when: p.channel %% 2 == 1", c.Need)
+	return fmt.Appendf(nil, "epsilon: %v\nfold: false\nrefute: %t\nrules:\n  - {name: busy, over: all, processes: %s, %s%s}\n",
+		time.Duration(epsilon), refute, group, form, strings.Repeat(" && true", edition%2))
+}
+
+func (c *Count) over(members []string) predicate {
+	p := busy(members)
+	p.allows = func(channel int) bool { return c.weight(channel) > 0 }
+	p.holds = func(channels []int) bool {
+		total := 0
+		for _, channel := range channels {
+			total += c.weight(channel)
+		}
+		return total >= c.Need
+	}
+	return p
+}
+
+// parts yields each set of members that a witness may have.
+func (c *Count) parts(yield func([]string) bool) {
+	for part := 1; part < 1<<len(c.Group); part++ {
+		var members []string
+		for i, member := range c.Group {
+			if part>>i&1 == 1 {
+				members = append(members, member)
+			}
+		}
+		if len(members) == c.Need && !yield(members) {
+			return
+		}
+	}
+}
+
+// witnesses tries every combination of the intervals of every part of the group.
+func (c *Count) witnesses(x *Execution) (all []*candidate) {
+	for members := range c.parts {
+		all = append(all, x.candidates(c.over(members))...)
+	}
+	return all
+}
+
+// countAudit checks a Count's verdicts, whichever members they name.
+type countAudit struct {
+	audit
+	count     *Count
+	witnesses []*candidate
+}
+
+// Audit is Execution.Audit for an execution that had only this rule.
+func (c *Count) Audit(x *Execution, verdicts []verdict.Verdict, late bool) []Finding {
+	// A span that only marks an end covers no time.
+	verdicts = slices.DeleteFunc(slices.Clone(verdicts), func(v verdict.Verdict) bool { return v.From == v.To })
+	return x.auditEras(verdicts, func(x *Execution, own []verdict.Verdict, since, until int64) []Finding {
+		a := countAudit{x.newAudit(c.over(c.Group), own, late, since, until), c, c.witnesses(x)}
+		a.run()
+		return a.findings
+	})
+}
+
+func (a *countAudit) run() {
+	a.checkOrderOfEach()
+	a.checkMembers()
+	a.checkRepeats()
+	byKey := map[string]*candidate{}
+	for _, c := range a.witnesses {
+		byKey[c.key()] = c
+	}
+	var proofs []*candidate
+	for _, v := range a.verdicts {
+		switch c := byKey[Cited(v)]; {
+		case v.Status != verdict.Violated:
+		case a.skewed:
+			a.checkSafe(v)
+		case c == nil || c.violation == no:
+			a.failf("not a violation", "%s", Describe(v))
+		default:
+			if a.checkCertainty(v, c); v.Proven {
+				proofs = append(proofs, c)
+			}
+		}
+	}
+	if a.late && a.count.Pattern && !a.count.Sized {
+		// Nothing tells of a member that has yet to report.
+		return
+	}
+	if a.Bounds == Mixed {
+		// A member that has never reported is expected to have as good a clock as the others. If not, it may date a witness just after their time.
+		a.verdicts = slices.DeleteFunc(a.verdicts, func(v verdict.Verdict) bool { return v.Rule != a.rule && !v.Proven })
+	}
+	// A witness that a chain rules out may be left out.
+	a.checkClearSpans(slices.DeleteFunc(slices.Clone(a.witnesses), a.chained))
+	if a.skewed {
+		return
+	}
+	a.checkProofs(proofs)
+	a.checkDoubts()
+	if !a.count.Pattern {
+		a.checkCoverage(a.witnesses)
+	}
+	// checkDoubts has held the time after a member's end to what a doubtful member allows.
+	a.findings = slices.DeleteFunc(a.findings, func(f Finding) bool { return a.late && f.Kind == "silence is clear" })
+}
+
+// checkOrderOfEach takes each set of members as a predicate of its own.
+func (a *audit) checkOrderOfEach() {
+	all, sets := a.verdicts, map[string][]verdict.Verdict{}
+	for _, v := range all {
+		key := predicateKey(v.Rule, v.Processes)
+		sets[key] = append(sets[key], v)
+	}
+	for _, a.verdicts = range sets {
+		a.checkOrder()
+	}
+	a.verdicts = all
+}
+
+// checkMembers requires that a verdict cites different members of its own, in their order.
+func (a *audit) checkMembers() {
+	for _, v := range a.verdicts {
+		rest := v.Processes
+		for _, cited := range v.Intervals {
+			i := slices.Index(rest, cited.Process)
+			if rest = rest[i+1:]; i < 0 {
+				a.failf("misquoted", "%s", Describe(v))
+			}
+		}
+	}
+}
+
+// checkRepeats lets a witness be reported anew only after a doubt, or for other members.
+// Time that is judged again publishes no spans, so its doubts do not show.
+func (a *audit) checkRepeats() {
+	reported := map[string]bool{}
+	for _, v := range a.verdicts {
+		if v.Status == verdict.Uncertain || v.Ended {
+			clear(reported)
+		}
+		// A bad clock's interval begins again where it was clipped.
+		var starts []int64
+		for _, cited := range v.Intervals {
+			starts = append(starts, cited.Start)
+		}
+		key := fmt.Sprint(v.Rule, v.Processes, Cited(v), starts)
+		if v.Status == verdict.Violated && reported[key] && v.Rule == a.rule {
+			a.failf("repeated", "%s", Describe(v))
+		}
+		reported[key] = true
+	}
+}
+
+// chained reports whether a chain of intervals, each of which is too early for the next, leads from one of a witness's to another.
+func (a *countAudit) chained(c *candidate) bool {
+	if c.happened() || c.violation == no {
+		return false
+	}
+	var near []interval
+	for _, process := range a.processes {
+		near = append(near, slices.DeleteFunc(a.intervals(process), func(v interval) bool {
+			return v.open().True < c.trueTo || v.open().True > c.trueFrom
+		})...)
+	}
+	for reached := slices.Clone(c.intervals); len(reached) > 0; reached = reached[1:] {
+		before, count := reached[0], len(reached)
+		near = slices.DeleteFunc(near, func(v interval) bool {
+			follows := v.open().Process == before.open().Process && v.open().True > before.open().True ||
+				v.open() != before.open() && (v.start()-before.end() > a.epsilon || v.open().whole.includes(before.close()) || !a.NoRefute && endedBefore(before, v.open()) != no)
+			if follows {
+				reached = append(reached, v)
+			}
+			return follows
+		})
+		if slices.ContainsFunc(reached[count:], func(v interval) bool {
+			return slices.ContainsFunc(c.intervals, func(own interval) bool { return own.open() == v.open() })
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkProofs requires a proven witness wherever one begins.
+func (a *countAudit) checkProofs(proofs []*candidate) {
+	for _, c := range a.witnesses {
+		if c.proven != yes || c.violation != yes || a.late || c.latestStart-a.slack < a.since || c.latestStart+a.slack >= a.until {
+			continue
+		}
+		if !slices.ContainsFunc(proofs, func(p *candidate) bool {
+			return p.latestStart-a.slack <= c.latestStart && c.latestStart <= max(p.latestStart, p.earliestEnd)+a.slack
+		}) {
+			a.failf("proof missed", "%s", c.key())
+		}
+	}
+}
+
+// totals returns the lowest and greatest total between two true times, where a doubtful member counts in full.
+func (a *countAudit) totals(from, to int64) (least, most int) {
+	for _, process := range a.processes {
+		events, low, high := a.saved(process), math.MaxInt, 0
+		weigh := func(r event.Range, lowest, highest int) {
+			if r.Lo <= to && from <= r.Hi {
+				low, high = min(low, lowest), max(high, highest)
+			}
+		}
+		full, absent := a.count.heaviest(), a.count.heaviest()
+		if a.count.Pattern && !a.count.Sized && a.Ends {
+			absent = 0
+		}
+		replaced := 0
+		if a.count.Sized && a.Ends {
+			replaced = full
+		}
+		weigh(event.Range{Lo: math.MinInt64, Hi: events[0].True}, 0, full)
+		weigh(event.Range{Lo: events[len(events)-1].True, Hi: math.MaxInt64}, 0, full)
+		for _, r := range a.unknown(process) {
+			// Another may take the place of one that has left, while its last interval still counts.
+			weigh(r, absent, full+replaced)
+		}
+		for _, v := range a.intervals(process) {
+			weight := a.count.weight(v.open().channel)
+			if v.open().channel == noChannel {
+				weight = full
+			}
+			weigh(event.Range{Lo: v.open().True, Hi: v.close().True}, weight, weight)
+		}
+		least, most = least+low, most+high
+	}
+	return least, most
+}
+
+// checkDoubts requires that no time is clear in which doubtful members may make a witness, and none uncertain in which they cannot.
+func (a *countAudit) checkDoubts() {
+	for _, v := range a.verdicts {
+		// Where a message orders two changes against their readings, no witness covers the time between those.
+		isClear := v.Status == verdict.Clear && v.To-v.From > a.epsilon
+		for at := v.From; at < v.To; at += Epsilon {
+			if least, _ := a.totals(at-a.epsilon, at+a.epsilon); isClear && least >= a.count.Need {
+				a.failf("unknown state is clear", "%s, at %s", Describe(v), show(at))
+			}
+			if _, most := a.totals(at-6*a.epsilon, at+a.epsilon); v.Status == verdict.Uncertain && most < a.count.Need && !a.late {
+				a.failf("needless uncertainty", "%s, at %s", Describe(v), show(at))
+			}
+		}
+	}
+}
+
+// AuditDay is Day.Audit for a day that had only this rule, over all its actors.
+func (c *Count) AuditDay(d *Day, published []Published, since int64) []Finding {
+	var verdicts []verdict.Verdict
+	for _, v := range published {
+		verdicts = append(verdicts, v.Verdict)
+	}
+	over := func(members []string) *dayAudit {
+		a := &dayAudit{audit: audit{Execution: d.Execution, predicate: c.over(members), verdicts: verdicts, since: since, until: math.MaxInt64}, day: d, published: published}
+		a.survey()
+		return a
+	}
+	whole := over(c.Group)
+	whole.checkOrderOfEach()
+	whole.checkMembers()
+	whole.checkProgress(published)
+	findings := whole.findings
+	// Each part of the group is held to what an `all` rule over it would be.
+	for members := range c.parts {
+		a := over(members)
+		a.checkTrueViolations()
+		a.verdicts = slices.DeleteFunc(slices.Clone(verdicts), func(v verdict.Verdict) bool { return len(v.Intervals) > 0 && !slices.Equal(v.Cited(), members) })
+		a.checkViolations()
+		findings = append(findings, slices.DeleteFunc(a.findings, func(f Finding) bool { return f.Kind == "repeated" })...)
+	}
+	return findings
+}
