@@ -1,7 +1,6 @@
 package referee
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 )
@@ -99,38 +98,4 @@ func (p *predicate) cite(seqs [2]uint64) bool {
 	}
 	p.cited = append(p.cited[max(0, len(p.cited)+1-remembered):], seqs)
 	return true
-}
-
-// wide follows the rule that holds while no tower is on a reserved channel.
-type wide struct {
-	predicate
-	nexts []int
-	// satisfied counts the towers that are on another.
-	satisfied int
-}
-
-func (w *wide) sweep(histories []history, through int64, reserved int32) {
-	type turn struct {
-		*change
-		by int
-	}
-	var turns []turn
-	satisfies := func(channel int32) bool { return channel >= reserved }
-	for t := range histories {
-		changes := &histories[t].changes
-		for i := &w.nexts[t]; coming(changes, *i) < through; *i++ {
-			switch before, after := satisfies(held(changes, *i)), satisfies(changes.at(*i).channel); {
-			case after && !before:
-				turns = append(turns, turn{changes.at(*i), +1})
-			case before && !after:
-				turns = append(turns, turn{changes.at(*i), -1})
-			}
-		}
-	}
-	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.at, b.at) })
-	for _, t := range turns {
-		if w.satisfied += t.by; w.satisfied == len(histories) {
-			w.awaited = append(w.awaited, violation{begin: t.at, due: t.due()})
-		}
-	}
 }

@@ -33,7 +33,7 @@ type scene struct {
 func newScene(adjust ...func(*Config)) *scene {
 	config := Config{
 		Names: []string{"a", "b", "c"}, PairRule: "pair", Pairs: [][2]int32{{a, b}}, End: 3,
-		WideRule: "wide", Reserved: 1, Channels: map[string]int32{}, Keep: time.Second, Patience: Deadline,
+		WideRule: "wide", Weights: []int{0, 1, 1, 1, 1, 1, 1, 1, 1, 1}, Need: 3, Channels: map[string]int32{}, Keep: time.Second, Patience: Deadline,
 	}
 	for _, f := range adjust {
 		f(&config)
