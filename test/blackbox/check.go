@@ -272,7 +272,7 @@ func (f *fleet) checkLength(timeline []*verdict, outages []span) {
 	case v.Status == "violated" || excess <= 500*time.Millisecond || slices.ContainsFunc(v.Processes, paused):
 	case v.seen+epsilon < v.From.Add(time.Second+presentLasts).UnixNano():
 		fail("a long span was read before its first second was past", v)
-	case f.inBacklog(v):
+	case f.inBacklog(timeline):
 		count("long spans of a backlog", 1)
 	case *shards > 1 && len(timeline) > 1 && behindAfterOutage(v, f.firstSecondSaved(v), timeline[len(timeline)-2].seen, outages):
 		count("long spans of a shard that was catching up", 1)
@@ -284,11 +284,17 @@ func (f *fleet) checkLength(timeline []*verdict, outages []span) {
 // presentLasts is the age from which time is past, and need not be cut into seconds.
 const presentLasts = 2 * time.Second
 
-// inBacklog reports whether a span's first second was past by the time that it was saved and had its turn,
+// inBacklog reports whether the last span's first second was past by the time that it was saved and had its turn,
 // and the span ends where the present then was. The judge may go on for a second before it publishes.
-func (f *fleet) inBacklog(v *verdict) bool {
+func (f *fleet) inBacklog(timeline []*verdict) bool {
+	v := timeline[len(timeline)-1]
+	turn := f.rules[v.rule()].turn
+	// A pair that stays skewed is not quiet, so it waits for no turn.
+	if len(timeline) > 1 && timeline[len(timeline)-2].Reason == "skew" && v.Reason == "skew" {
+		turn = 0
+	}
 	due, saved := v.From.Add(time.Second).UnixNano(), f.firstSecondSaved(v)
-	return saved-due >= int64(presentLasts-f.rules[v.rule()].turn) && v.To.UnixNano()-saved <= int64(time.Second)
+	return saved-due >= int64(presentLasts-turn) && v.To.UnixNano()-saved <= int64(time.Second)
 }
 
 // firstSecondSaved returns when all that a span's first second may need had been acknowledged.

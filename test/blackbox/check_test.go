@@ -125,16 +125,19 @@ func TestOnlyALargeGroupsTurnMakesABacklogOfAShortDelay(t *testing.T) {
 	for name, c := range map[string]struct {
 		turn      time.Duration
 		saved, to int64
+		reason    string
 		want      bool
 	}{
-		"a large group":          {time.Second, 2500, 3200, true},
-		"a small group":          {0, 2500, 3200, false},
-		"too short a delay":      {time.Second, 1900, 2800, false},
-		"it goes on past a turn": {time.Second, 2500, 3600, false},
+		"a pair that stays skewed": {time.Second, 2500, 3200, "skew", false},
+		"a large group":            {time.Second, 2500, 3200, "", true},
+		"a small group":            {0, 2500, 3200, "", false},
+		"too short a delay":        {time.Second, 1900, 2800, "", false},
+		"it goes on past a turn":   {time.Second, 2500, 3600, "", false},
 	} {
 		late := &tower{events: []*record{{truth: 0}, {truth: 1010 * ms}}, saves: []save{{2, c.saved * ms}}}
 		f := &fleet{towers: []*tower{late}, rules: map[string]*rule{"r": {turn: c.turn}}}
-		if got := f.inBacklog(&verdict{Rule: "r", From: time.UnixMilli(0), To: time.UnixMilli(c.to)}); got != c.want {
+		timeline := []*verdict{{Reason: c.reason}, {Rule: "r", Reason: c.reason, From: time.UnixMilli(0), To: time.UnixMilli(c.to)}}
+		if got := f.inBacklog(timeline); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
