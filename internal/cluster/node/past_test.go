@@ -123,9 +123,12 @@ func TestAReportOutlivesTheEvents(t *testing.T) {
 	await.Until(t, "the night to expire", func() bool {
 		q, kept := url.Values{}, false
 		client.SetPeriod(q, p)
-		err := m.Lines(t.Context(), "/v1/verdicts", q, func(line []byte) error {
-			kept = kept || !jsonl.IsNote(line)
-			return nil
+		err := m.settle(func(ctx context.Context) error {
+			kept = false
+			return m.Lines(ctx, "/v1/verdicts", q, func(line []byte) error {
+				kept = kept || !jsonl.IsNote(line)
+				return nil
+			})
 		})
 		// A read that expiry overtakes midway must say so, and may fail in no other way.
 		if err != nil && (!kept || refusal(t, err).Code != api.CodeExpired) {
