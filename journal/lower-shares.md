@@ -97,11 +97,21 @@ Both changes are kept. Against b9406881, in turn on 32 cores, with nothing misse
 | Proven | 0.352, 0.342, 0.360 | 0.490, 0.491, 0.492 |
 | p99, ms | 108, 110, 104 | 83, 92, 75 |
 
-The nodes are the same, so that p99 is no gain of the monitor's. Compare builds under one generator, with `--binary`.
+And against the change's parent, on 12 cores:
+
+| | Before | After |
+|---|---|---|
+| Towers late at p99, ms | 2.1, 2.2, 2.6 | 2.5, 1.5, 1.8 |
+| Network late at p99, ms | 0.66, 0.52, 0.58 | 0.60, 0.59, 0.54 |
+| True violations, thousands | 269, 252, 258 | 184, 184, 184 |
+| Proven | 0.329, 0.349, 0.338 | 0.487, 0.488, 0.487 |
+| p99, ms | 74, 73, 66 | 75, 57, 81 |
+
+The nodes differed only by unrelated fixes, so a lower p99 here is no gain of the monitor's. Compare builds under one generator, with `--binary`.
 
 ### When a run counts
 
-Three benchmarks at once overloaded the machine. On 12 of its cores the old towers were 26 to 276 ms late, and made 346,000 to 474,000 violations. Only the latest of those runs blamed the towers.
+Three benchmarks at once overloaded the machine. On 12 of its cores the old towers were 26 to 276 ms late, and made 346,000 to 474,000 violations. Only the worst of those runs blamed the towers.
 The new ones were 17 to 316 ms late, and made 182,000 to 186,000, with 0.474 to 0.480 proven.
 So lateness now hardly moves the shares, but it still makes lumps, and adds to the delay. The limit went from 250 ms to 10, which is a third of the target for `--network`.
-The network's limit of 2 ms would refuse nearly every run on 12 cores, although their load is right.
+The network's limit of 2 ms would refuse most runs on 12 cores, although their load is right.
