@@ -1,6 +1,4 @@
-# Two nodes that pause together vouch for each other
-
-**Open.** `TestAShortPauseOfTwoNodesMisordersNoEvents` shows it.
+# Two nodes that pause together vouched for each other
 
 A node [allows for its own pause](bug-short-pause-of-a-node.md) by the lateness of its promptest probe. If a second reference stood still with it, as two VMs on one host may, that probe is on time.
 The third node's floors on both are then too high until a probe contradicts them, which takes a pause of over a round trip. With trips of 0.6 ms and jitter, 9 of 28 runs misordered events, by up to 1.3 ms.
@@ -8,5 +6,21 @@ The third node's floors on both are then too high until a probe contradicts them
 Containers that share a kernel are known not to vouch for each other, and 1 run in 210 went wrong. We guess that only one of the two saw the pause, and took a new name.
 If all nodes share a machine, no probe is late, and only a sender's round trip limits the pause.
 
-The third reference's probes are late, so the case of two could be allowed for. Every batch would have to wait for the slower reference and take the greater lateness. One stalled node would then delay and widen every frame.
-That was not built or measured.
+## The fix
+
+The third reference's probes are late, so the case of two can be allowed for. We had expected that to be dear, and it is not: both probes leave together, so the slower answer comes only its jitter later.
+`TestNoPauseOfANodeMisordersEvents` now pauses two nodes too.
+
+| Step | Runs with events misordered |
+|---|---|
+| Before | 9 of 28 |
+| A batch waits for each near reference, and takes the greater lateness | 5 of 201 |
+| A node that sees its pause raises its ceilings on the others for 250 ms, since they may have paused unawares | 4 of 401 |
+| A reference that is no longer waited for still counts by its last probe | 0 of 401 |
+
+In the simulated network, a pair's bounds grow from about 1.40 to 1.41 times its least round trips. With the first step alone they grew to 1.45.
+
+Two limits keep one node's trouble from the others. A reference is not waited for once it is three probes behind, so its death holds batches for 30 to 40 ms, once, and not for 250.
+And any but the promptest counts for at most two of its round trips, or a link that is full with a copy would blur every frame. Taking the width of its bounds for that round trip failed, since a pause narrows those.
+
+What is left is a pause of every node that answers promptly. No node has then seen a clock that ran on.

@@ -156,7 +156,7 @@ func TestFramesFromALongCutGetTheNextMeasurement(t *testing.T) {
 			w.nodes[i].SetLimits(5*time.Millisecond, 0.01)
 		}
 		w.cutOff(100*ms, 2100*ms)
-		w.run(2110 * ms)
+		w.run(2110*ms + int64(probeEvery))
 		seen := slices.DeleteFunc(w.seen, func(s sighting) bool { return s.at < 200*ms || s.at > 2000*ms })
 		checkOffsets(t, seed, w, seen)
 		checkCarried(t, seed, w, seen)

@@ -12,7 +12,7 @@
 //
 // A Clock is the node's side. It probes the reference nodes, so that the node
 // can say what each of their clocks reads at least and at most. Those bounds allow
-// for a pause of any one node that is too short for its probes to show.
+// for a pause of one node or two that is too short for their probes to show.
 //
 // Instants are readings of socktime.Now, and are passed in wherever the result
 // depends on them.

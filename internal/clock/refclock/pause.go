@@ -11,14 +11,22 @@ import "slices"
 // nodes' bounds on each other already have that much to spare.
 //
 // The node's own ceiling is raised by it too, since others' floors take its clock to have run on.
-func (v *View) unseenPause(now int64) (least int64) {
-	heard := false
+//
+// The promptest reference may have paused with this node, so a later one counts too. That is only up to
+// two of its round trips: a longer pause contradicts its answer, and one congested link must not blur every frame.
+func (v *View) unseenPause(now int64) int64 {
+	least, most, heard := int64(0), int64(0), false
 	for i := range v.refs {
-		if r := &v.refs[i]; r.apart && r.heardAt >= min(now, v.confirmedAt) && now-r.heardAt < peerLife && (!heard || r.late < least) {
+		r := &v.refs[i]
+		if !r.apart || now-r.heardAt >= peerLife {
+			continue
+		}
+		most = max(most, min(r.late, 2*r.roundTrip))
+		if r.heardAt >= min(now, v.confirmedAt) && (!heard || r.late < least) {
 			least, heard = r.late, true
 		}
 	}
-	return least
+	return max(least, most)
 }
 
 // keptHighs limits the length of pastHighs.

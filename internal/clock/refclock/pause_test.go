@@ -1,10 +1,9 @@
 package refclock
 
 import (
+	"slices"
 	"testing"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 )
 
 // misordered returns the longest time by which an event truly followed one that some reference puts after it.
@@ -60,6 +59,11 @@ func TestNoPauseOfANodeMisordersEvents(t *testing.T) {
 				p.machine = n.machine
 			})
 		},
+		"with its sender and a second node, whose answers are on time": func(w *world, n *simNode, p *simProcess) {
+			p.machine = n.machine
+			second := w.nodes[(slices.Index(w.nodes, n)+1+w.IntN(2))%3]
+			second.stopAt, second.stopOf = n.stopAt, n.stopOf
+		},
 		"with its sender, while frames are resent": func(w *world, n *simNode, p *simProcess) {
 			p.machine, w.resendAfter = n.machine, 30*ms
 		},
@@ -84,22 +88,5 @@ func TestNoPauseOfANodeMisordersEvents(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-// The second node's prompt answers vouch for the first, though the third's are late.
-func TestAShortPauseOfTwoNodesMisordersNoEvents(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "two-nodes-pause")
-	w := newWorld(1)
-	w.ask = func() int64 { return 600 * us }
-	w.answer = w.ask
-	for _, n := range w.nodes[:2] {
-		n.stopAt, n.stopOf = 200*ms, ms
-	}
-	w.processes[0].machine = w.nodes[0].machine
-	w.run(600 * ms)
-	if gap := misordered(w.seen); gap > 0 {
-		bug.Shows("states that were %v apart are proven to overlap", time.Duration(gap))
 	}
 }

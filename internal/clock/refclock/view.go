@@ -24,7 +24,7 @@ type View struct {
 	// furthest is the greatest distance of any reference.
 	furthest Distance
 	// elsewhereAt is when the newest answered probe over that distance left, among
-	// the references that are usable or about to be. confirmedAt counts only the former.
+	// the references that are usable or about to be. confirmedAt counts only the former, and waits for each that is near.
 	// After a pause, and while the node's clock keeps losing, it waits for all that are live.
 	elsewhereAt, confirmedAt int64
 	// shakenUntil is a while after two nodes' clocks last disagreed.
