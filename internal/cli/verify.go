@@ -44,9 +44,10 @@ type verifyCommand struct {
 	Uneven        bool    `group:"Load" default:"true" negatable:"" help:"Add hubs, bursts and rates that follow Zipf's law."`
 	PerConnection int     `group:"Load" default:"1" help:"Towers that share a connection."`
 
-	Nodes    int      `group:"A new cluster" default:"3" help:"Nodes to start."`
-	Founders int      `group:"A new cluster" help:"Start with only this many, and add the rest under load while nodes fail."`
-	NodeArg  []string `group:"A new cluster" sep:"none" placeholder:"ARG" help:"Add this to each node's command line, as in --node-arg=--shards=4."`
+	Nodes     int      `group:"A new cluster" default:"3" help:"Nodes to start."`
+	Founders  int      `group:"A new cluster" help:"Start with only this many, and add the rest under load while nodes fail."`
+	UpgradeTo string   `group:"A new cluster" type:"existingfile" placeholder:"PROGRAM" help:"First replace the nodes with this build of skewmon, one at a time and under load."`
+	NodeArg   []string `group:"A new cluster" sep:"none" placeholder:"ARG" help:"Add this to each node's command line, as in --node-arg=--shards=4."`
 
 	Cluster      []string      `group:"An existing cluster" placeholder:"HOST:PORT" and:"existing" help:"Check these nodes, all of the cluster's. Their faults must come from outside."`
 	ReplaceRules bool          `group:"An existing cluster" and:"existing" help:"Agree that the cluster's rules are replaced, and are not put back."`
@@ -60,7 +61,7 @@ func (c *verifyCommand) config() (config verify.Config, err error) {
 	config = verify.Config{
 		Seed: c.Seed, Dir: c.Dir, Duration: c.Duration, Kinds: c.Faults, KeepGoing: c.KeepGoing,
 		Towers: c.Towers, Rate: c.Rate, Uneven: c.Uneven, PerConnection: c.PerConnection,
-		Nodes: c.Nodes, Founders: c.Founders, NodeArgs: c.NodeArg, Cluster: c.Cluster, Slack: c.Slack,
+		Nodes: c.Nodes, Founders: c.Founders, UpgradeTo: c.UpgradeTo, NodeArgs: c.NodeArg, Cluster: c.Cluster, Slack: c.Slack,
 		HistoryBytes: c.HistoryMB << 20, Progress: os.Stderr,
 	}
 	if config.Seed == 0 {

@@ -100,7 +100,7 @@ func (c *Core) mayCampaign() bool {
 // campaign asks for pre-votes, unless it is better to wait.
 func (c *Core) campaign() {
 	e := &c.election
-	givesWay := !c.fitToLead() && c.now-e.leaderAt < 2*c.timeout() || e.reluctant && c.now < e.yieldUntil
+	givesWay := !c.fitToLead() && c.now-e.leaderAt < 2*c.timeout() || (e.reluctant || c.cfg.provisional()) && c.now < e.yieldUntil
 	if c.now >= e.ballotUntil && c.mayCampaign() && !givesWay && !c.writerIsFull() {
 		e.campaignAt = c.now + 2 + ticks(c.rand.IntN(4))
 		_ = c.raft.Campaign() // cannot fail

@@ -80,6 +80,7 @@ func (m *Machine) change(before, next *Rules) error {
 		m.detector.Reach(next.Since)
 	}
 	next.succeed(before)
+	m.noteChange()
 	return nil
 }
 

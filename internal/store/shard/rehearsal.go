@@ -46,7 +46,7 @@ func (m *Machine) beginRehearsal() error {
 	m.digests.forget()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r := &rehearsal{refused: map[entry.Refusal]bool{}, newest: m.succession.From, began: m.retention.now, fence: fence.New(m.isWide), fenced: m.batches.disown()}
+	r := &rehearsal{refused: map[entry.Refusal]bool{}, newest: m.succession.From, began: m.retention.now, fence: m.newFence(), fenced: m.batches.disown()}
 	m.rehearsal = r
 	m.routeVerdicts()
 	// The verdicts that are not yet saved are in the judge's past. If batches take their place, they must be found here.
@@ -138,9 +138,18 @@ func (m *Machine) failRehearsal(why string) {
 
 // skipSplit passes over one in the middle of a rehearsal, since its halves would not fit those of the judge in charge. A replica
 // saves a checkpoint before it applies a split. So either there is one to copy, or nobody has split and the leader will ask again.
-func (m *Machine) skipSplit() {
-	s := &m.succession
-	s.change(func() { s.Floor, s.SkipsSplit = max(s.Floor, m.rehearsal.newest), true })
+func (m *Machine) skipSplit() { m.succession.doubt(m.rehearsal.newest) }
+
+// noteChange follows a change of rules. Its date depends on how far the judge had got, so a later judge should start after it.
+func (m *Machine) noteChange() {
+	if m.rehearsal != nil {
+		m.succession.doubt(m.outcome.Index)
+	}
+	m.RequestCheckpoint()
+}
+
+func (s *succession) doubt(floor uint64) {
+	s.change(func() { s.Floor, s.Unsure = max(s.Floor, floor), true })
 }
 
 // handOver takes an entry that puts a judge in charge, and reports whether this machine is an heir.

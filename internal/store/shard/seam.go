@@ -60,12 +60,23 @@ func (m *Machine) dropSeams() {
 	m.routeVerdicts()
 }
 
-func (m *Machine) isWide(rule string) bool { return new(m.Rules()).Wide()[rule] }
+func (m *Machine) newFence() *fence.Fence {
+	var (
+		version uint64
+		wide    map[string]bool
+	)
+	return fence.New(func(rule string) bool {
+		if kept := m.Rules(); kept.Version != version {
+			version, wide = kept.Version, kept.Wide()
+		}
+		return wide[rule]
+	})
+}
 
 func (m *Machine) visitSeams(c *serial.Codec) {
 	serial.Slice(c, &m.seams, func(at **seam) {
 		if c.Reading() {
-			*at = &seam{fence: fence.New(m.isWide)}
+			*at = &seam{fence: m.newFence()}
 		}
 		s := *at
 		serial.Ints(c, &s.index, &s.last)

@@ -51,8 +51,9 @@ type Standing struct {
 	Since, From uint64
 	// Floor, in a rehearsal, is an entry that a checkpoint should include, and Stale one that would spare it much replaying.
 	Floor, Stale uint64
-	// SkipsSplit says that the rehearsal has passed over a split, which is right only if no replica has applied that.
-	SkipsSplit bool
+	// Unsure says that the rehearsal has met a split or a change of rules, of which the judge in charge may have made something else.
+	// It may then take over only if no replica has a newer checkpoint.
+	Unsure bool
 	// Failure says why the rehearsal has stopped, or nothing.
 	Failure string
 }

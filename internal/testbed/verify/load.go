@@ -11,7 +11,8 @@ import (
 
 const (
 	// Every smallBufferEvery'th tower can hold only about a second of events, so
-	// that outages make the SDK refuse changes.
+	// that outages make the SDK refuse changes. In a burst it holds less than any failover takes,
+	// so a run with an upgrade, which must refuse nothing, has only the default buffers.
 	smallBufferEvery = 8
 	bytesPerChange   = 20
 	smallestBuffer   = 8 << 10
@@ -76,7 +77,7 @@ func (r *run) startLoad(ctx context.Context) (err error) {
 		o := &l.outboxes[tower]
 		options := []sdk.Option{sdk.WithObserver(o.observe), sdk.WithOnSaved(o.acknowledge), sdk.WithDialer(r.network.clients[r.connectionOf(tower)].dial)}
 		options = append(options, c.sdkCredentials()...)
-		if tower%smallBufferEvery == smallBufferEvery-1 {
+		if tower%smallBufferEvery == smallBufferEvery-1 && c.UpgradeTo == "" {
 			options = append(options, sdk.WithBuffer(max(int(c.Rate)*bytesPerChange, smallestBuffer)))
 		}
 		return options

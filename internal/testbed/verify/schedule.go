@@ -55,6 +55,8 @@ type kind struct {
 	threeNodes bool
 	// spareNode says that it needs a node that the cluster can do without.
 	spareNode bool
+	// upgrades says that it cannot be undone, so a run has it once.
+	upgrades bool
 }
 
 func signed(sizes ...time.Duration) []time.Duration {
@@ -67,45 +69,48 @@ func signed(sizes ...time.Duration) []time.Duration {
 const ms = time.Millisecond
 
 var kinds = map[string]kind{
-	"kill":              {inject: (*injection).kill},
-	"restart":           {inject: (*injection).restart},
-	"freeze":            {inject: (*injection).freeze},
-	"isolate":           {inject: (*injection).isolate},
-	"deafen":            {inject: (*injection).deafen},
-	"mute":              {inject: (*injection).mute},
-	"cut-link":          {inject: (*injection).cutLink},
-	"split-all":         {inject: (*injection).splitAll},
-	"split-shards":      {inject: (*injection).splitShards, spareNode: true},
-	"delay":             {inject: (*injection).delay, sizes: []time.Duration{5 * ms, 20 * ms, 80 * ms}},
-	"slow-disk":         {inject: (*injection).slowDisk, sizes: []time.Duration{20 * ms, 200 * ms, time.Second}},
-	"full-disk":         {inject: (*injection).fullDisk},
-	"two-full-disks":    {inject: (*injection).twoFullDisks, threeNodes: true},
-	"power-loss":        {inject: (*injection).powerLoss},
-	"blackout":          {inject: (*injection).blackout},
-	"wipe":              {inject: (*injection).wipe},
-	"old-disk":          {inject: (*injection).oldDisk},
-	"corrupt-disk":      {inject: (*injection).corruptDisk},
-	"wipe-while-lag":    {inject: (*injection).wipeWhileLagging, threeNodes: true},
-	"old-while-lag":     {inject: (*injection).oldWhileLagging, threeNodes: true},
-	"power-while-lag":   {inject: (*injection).powerLossWhileLagging, threeNodes: true},
-	"monitor-clock":     {inject: (*injection).monitorClock, sizes: signed(time.Second, 8*time.Hour)},
-	"overload":          {inject: (*injection).overload},
-	"move-shards":       {inject: (*injection).moveShards, spareNode: true},
-	"kill-while-moving": {inject: (*injection).killWhileMoving, spareNode: true},
-	growKind:            {inject: (*injection).grow, spareNode: true},
-	"pause":             {target: onTower, inject: (*injection).pause},
-	"cut-off":           {target: onTower, inject: (*injection).cutOff},
-	"sender-crash":      {target: onTower, inject: (*injection).senderCrash},
-	"clock-step":        {target: onTower, inject: (*injection).clockStep, sizes: signed(6*ms, 12*ms, 65*ms, time.Second, 8*time.Hour)},
-	"clock-drift":       {target: onTower, inject: (*injection).clockDrift, sizes: signed(900*time.Microsecond, 5*ms, 10*ms)},
-	"clock-freeze":      {target: onTower, inject: (*injection).clockFreeze},
-	"stale-wake":        {target: onTower, inject: (*injection).staleWake},
-	"one-channel":       {target: onTower, inject: (*injection).oneChannel},
-	"lose-acks":         {target: onSenders, inject: (*injection).loseAcks},
-	"slow-senders":      {target: onSenders, inject: (*injection).slowSenders, sizes: []time.Duration{3 * ms, 50 * ms}},
-	deadMemberKind:      {target: onGroup, inject: (*injection).deadMember},
-	"stall-subscriber":  {target: onSubscriber, inject: (*injection).stallSubscriber},
-	"move-subscriber":   {target: onSubscriber, inject: (*injection).moveSubscriber},
+	"kill":                 {inject: (*injection).kill},
+	"restart":              {inject: (*injection).restart},
+	"freeze":               {inject: (*injection).freeze},
+	"isolate":              {inject: (*injection).isolate},
+	"deafen":               {inject: (*injection).deafen},
+	"mute":                 {inject: (*injection).mute},
+	"cut-link":             {inject: (*injection).cutLink},
+	"split-all":            {inject: (*injection).splitAll},
+	"split-shards":         {inject: (*injection).splitShards, spareNode: true},
+	"delay":                {inject: (*injection).delay, sizes: []time.Duration{5 * ms, 20 * ms, 80 * ms}},
+	"slow-disk":            {inject: (*injection).slowDisk, sizes: []time.Duration{20 * ms, 200 * ms, time.Second}},
+	"full-disk":            {inject: (*injection).fullDisk},
+	"two-full-disks":       {inject: (*injection).twoFullDisks, threeNodes: true},
+	"power-loss":           {inject: (*injection).powerLoss},
+	"blackout":             {inject: (*injection).blackout},
+	"wipe":                 {inject: (*injection).wipe},
+	"old-disk":             {inject: (*injection).oldDisk},
+	"corrupt-disk":         {inject: (*injection).corruptDisk},
+	"wipe-while-lag":       {inject: (*injection).wipeWhileLagging, threeNodes: true},
+	"old-while-lag":        {inject: (*injection).oldWhileLagging, threeNodes: true},
+	"power-while-lag":      {inject: (*injection).powerLossWhileLagging, threeNodes: true},
+	"monitor-clock":        {inject: (*injection).monitorClock, sizes: signed(time.Second, 8*time.Hour)},
+	"overload":             {inject: (*injection).overload},
+	"move-shards":          {inject: (*injection).moveShards, spareNode: true},
+	"kill-while-moving":    {inject: (*injection).killWhileMoving, spareNode: true},
+	growKind:               {inject: (*injection).grow, spareNode: true},
+	upgradeKind:            {inject: (*injection).upgrade, upgrades: true},
+	"kill-while-upgrading": {inject: (*injection).killWhileUpgrading, upgrades: true},
+	"upgrade-all-at-once":  {inject: (*injection).upgradeAllAtOnce, upgrades: true},
+	"pause":                {target: onTower, inject: (*injection).pause},
+	"cut-off":              {target: onTower, inject: (*injection).cutOff},
+	"sender-crash":         {target: onTower, inject: (*injection).senderCrash},
+	"clock-step":           {target: onTower, inject: (*injection).clockStep, sizes: signed(6*ms, 12*ms, 65*ms, time.Second, 8*time.Hour)},
+	"clock-drift":          {target: onTower, inject: (*injection).clockDrift, sizes: signed(900*time.Microsecond, 5*ms, 10*ms)},
+	"clock-freeze":         {target: onTower, inject: (*injection).clockFreeze},
+	"stale-wake":           {target: onTower, inject: (*injection).staleWake},
+	"one-channel":          {target: onTower, inject: (*injection).oneChannel},
+	"lose-acks":            {target: onSenders, inject: (*injection).loseAcks},
+	"slow-senders":         {target: onSenders, inject: (*injection).slowSenders, sizes: []time.Duration{3 * ms, 50 * ms}},
+	deadMemberKind:         {target: onGroup, inject: (*injection).deadMember},
+	"stall-subscriber":     {target: onSubscriber, inject: (*injection).stallSubscriber},
+	"move-subscriber":      {target: onSubscriber, inject: (*injection).moveSubscriber},
 }
 
 // Kinds lists the names of the faults.
@@ -120,6 +125,8 @@ func (c *Config) usable(name string) error {
 		return fmt.Errorf("the fault %q needs nodes that this command started", name)
 	case name == growKind && !c.grows():
 		return fmt.Errorf("the fault %q needs fewer founders than nodes", name)
+	case k.upgrades && c.UpgradeTo == "":
+		return fmt.Errorf("the fault %q needs a program to upgrade to", name)
 	case k.threeNodes && c.Nodes != 3:
 		return fmt.Errorf("the fault %q needs a cluster of three nodes", name)
 	case k.spareNode && c.Nodes == 3:
@@ -160,7 +167,7 @@ func (c *Config) plan() []Episode {
 		names = slices.DeleteFunc(Kinds(), func(name string) bool { return c.usable(name) != nil })
 	}
 	for _, name := range names {
-		if name == growKind {
+		if name == growKind || kinds[name].upgrades {
 			continue
 		}
 		if main.all = append(main.all, name); kinds[name].target != onNodes {
@@ -171,6 +178,13 @@ func (c *Config) plan() []Episode {
 	var episodes []Episode
 	if c.grows() {
 		episodes = append(episodes, Episode{Rest: api.Duration(3 * time.Second), Faults: []Fault{{Kind: growKind}}})
+	}
+	if c.UpgradeTo != "" {
+		upgrade := upgradeKind
+		if i := slices.IndexFunc(c.Kinds, func(name string) bool { return kinds[name].upgrades }); i >= 0 {
+			upgrade = c.Kinds[i]
+		}
+		episodes = append(episodes, Episode{Rest: api.Duration(time.Duration(3+random.IntN(12)) * time.Second), Faults: []Fault{c.draw(random, upgrade)}})
 	}
 	for spent := time.Duration(0); spent < c.Duration && len(main.all) > 0; {
 		e := Episode{Rest: api.Duration(time.Duration(500+random.IntN(1500)) * ms), Faults: []Fault{c.draw(random, main.deal(random))}}

@@ -50,6 +50,8 @@ type Config struct {
 	Binary   string   `json:"-"`
 	Nodes    int      `json:"nodes"`
 	NodeArgs []string `json:"node_args,omitempty"`
+	// UpgradeTo, if set, is the program that the first episode replaces Binary with.
+	UpgradeTo string `json:"-"`
 	// Founders is how many of the nodes the cluster starts with. The first episode adds the rest.
 	Founders int `json:"founders,omitempty"`
 	// Cluster, if set, lists the nodes of a running cluster to check in place of
@@ -121,6 +123,8 @@ func (c *Config) complete() error {
 		return errors.New("the rate must be from 10 to 1,000,000 changes a second at each tower")
 	case c.Founders > c.Nodes:
 		return errors.New("a run cannot have more founders than nodes")
+	case c.UpgradeTo != "" && (c.grows() || len(c.Cluster) > 0):
+		return errors.New("a run can upgrade only a cluster that it starts whole")
 	case c.Founders < 3 || c.PerConnection < 1 || c.Slack < 0 || c.Duration < 0:
 		return errors.New("a run needs at least three nodes, and no count or time may be negative")
 	}

@@ -21,8 +21,8 @@ const (
 	// An heir waits for a second replica to rehearse from its checkpoint, so that they check each other and one
 	// may die. It waits up to twinWait while the old judge still serves, and up to urgentWait if none does.
 	twinWait, urgentWait = 5 * time.Second, 200 * time.Millisecond
-	// heirWait is how long a replica with a newer checkpoint is waited for.
-	heirWait = 30 * time.Second
+	// A rehearsal lasts restsPerCopy times as long as it took to catch up, or longestRest, before a newer checkpoint is copied only to shorten it.
+	restsPerCopy, longestRest = 10, 10 * time.Minute
 )
 
 var errLogOnly = errors.New("its replica there does not judge during the upgrade")
@@ -55,8 +55,8 @@ func (g *Group) Rehearsal() string {
 		return fmt.Sprintf("judge %d cannot take over from this checkpoint, and needs a newer one: %s", s.Own, s.Failure)
 	case s.InCharge == s.Own:
 		return "waiting to copy a checkpoint from after the handover"
-	case s.SkipsSplit:
-		return "waiting for a checkpoint from the time of the shard's split, or to hear from every replica that there is none"
+	case s.Unsure:
+		return "waiting for a checkpoint from after the last split or change of rules, or to hear from every replica that there is none"
 	default:
 		return fmt.Sprintf("judge %d is in charge, and hands over to this node's judge %d once most replicas have that", s.InCharge, s.Own)
 	}
@@ -124,18 +124,19 @@ func (s survey) newest() uint64 {
 // inherits reports whether the replica should propose a handover that has been due for some time.
 func (s survey) inherits(waited time.Duration) bool {
 	own := s.own
-	isNewest := s.newest() == own.From
 	heardAll := len(s.others) == s.voters-1 && s.find(func(o Standing) bool { return o.Role == shard.Unopened }) == 0
 	switch {
 	case !own.CaughtUp || own.Failure != "":
 		return false
-	case own.SkipsSplit:
+	case own.Unsure:
 		return heardAll && s.find(func(o Standing) bool { return o.From > own.From }) == 0
-	case !isNewest:
-		return waited >= heirWait
+	case waited >= twinWait || s.voters == 1:
+		return true
+	case s.newest() > own.From:
+		return false
 	}
 	twin := s.find(func(o Standing) bool { return o.Own == own.Own && o.From == own.From && o.CaughtUp })
-	return s.voters == 1 || twin != 0 && own.InCharge < own.Own || waited >= twinWait || waited >= urgentWait && s.serving() == 0
+	return twin != 0 && own.InCharge < own.Own || waited >= urgentWait && s.serving() == 0
 }
 
 func (g *Group) survey(ctx context.Context) survey {
@@ -158,7 +159,28 @@ type succession struct {
 	found uint64
 	// notDueAt is when a handover was last seen not to be due, and proposedAt when one was last proposed.
 	notDueAt, proposedAt time.Duration
-	rehearsed            bool
+	// rehearsed and behind are as of the last survey.
+	rehearsed, behind bool
+	// caughtUpAt is when the rehearsal last was, and restsUntil the earliest time for another copy that is not needed.
+	caughtUpAt, restsUntil time.Duration
+}
+
+// floor returns an entry that the replica should copy a checkpoint for, beside its machine's own Floor, or 0.
+func (w *succession) floor(s survey, due bool, now time.Duration) uint64 {
+	if s.own.CaughtUp && w.behind {
+		w.restsUntil = now + min(restsPerCopy*(now-w.caughtUpAt), longestRest)
+	}
+	w.behind = !s.own.CaughtUp
+	if s.own.CaughtUp {
+		w.caughtUpAt = now
+	}
+	switch {
+	case due && now-w.notDueAt < twinWait:
+		return s.newest()
+	case !due && now >= w.restsUntil:
+		return s.own.Stale
+	}
+	return 0
 }
 
 // watchSuccession asks nothing of the others while the replica judges, and its verdicts are being saved.
@@ -188,11 +210,9 @@ func (g *Group) heedSurvey(s survey, w *succession) {
 	}
 	if !due {
 		w.notDueAt = now
-		g.wantedFloor.Store(s.own.Stale)
-		return
 	}
-	g.wantedFloor.Store(s.newest())
-	if s.inherits(now-w.notDueAt) && now-w.proposedAt >= commitRetry {
+	g.wantedFloor.Store(w.floor(s, due, now))
+	if due && s.inherits(now-w.notDueAt) && now-w.proposedAt >= commitRetry {
 		handover := entry.Handover{Judge: s.own.Own, From: s.own.From, Since: s.own.Since}
 		if g.Replica.Propose(g.Build(func(b *entry.Builder) { b.Handover(handover) })) == nil {
 			w.proposedAt = now
