@@ -30,6 +30,7 @@ func TestOfflineCommandsExitAsDocumented(t *testing.T) {
 		{check("crash-gap"), 3, "uncertain (gap)"},
 		{"check --rules testdata/cases/all-three/rules.yaml testdata/cases/crash-gap/events.jsonl", 2, "no events in the trace"},
 		{examples, 0, "5 passed"},
+		{"rules test examples/radio/rules_test.yaml", 0, "3 passed"},
 		{"rules check examples/rules/rules.yaml", 0, "2 rules, 2 edges"},
 	} {
 		cmd := command(t, nil, strings.Fields(c.args)...)

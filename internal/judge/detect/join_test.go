@@ -1,14 +1,12 @@
 package detect_test
 
 import (
-	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -170,8 +168,14 @@ func groupLog(seed uint64, bounds, mishap string) []entry {
 }
 
 // rules writes the same predicates over pairs, over a pattern's pairs, or over the neighbours of a
-// small or a large topology.
+// small or a large topology. A form may go on with /groups or /values.
 func (c change) rules(form, when string) string {
+	switch base, variant, _ := strings.Cut(form, "/"); variant {
+	case "groups":
+		return inTwoGroups(c.rules(base, when))
+	case "values":
+		return c.withSeparations(c.rules(base, when))
+	}
 	var names, edges []string
 	for i := c.first; i < groupSize; i++ {
 		for _, name := range names {
@@ -333,10 +337,7 @@ func (a absences) check(t *testing.T, verdicts []*verdict.Verdict) {
 // on any replica.
 func compareForms(t *testing.T, log []entry, form, when string) {
 	t.Helper()
-	plain, filed, restless := replay(t, log, "neighbours", when, false), replay(t, log, form, when, false), replay(t, log, form, when, true)
-	if !reflect.DeepEqual(filed.verdicts, restless.verdicts) || !bytes.Equal(filed.Checkpoint(nil), restless.Checkpoint(nil)) {
-		t.Error("the replicas differ")
-	}
+	plain, filed := replay(t, log, "neighbours", when, false), replayOnReplicas(t, log, form, when)
 	plain.finishByName()
 	filed.finishByName()
 	if form == "pattern" {

@@ -15,17 +15,17 @@ import (
 type band struct {
 	*matcher
 	slot int
-	// distance is the constant, whose kind the field is expected to share.
+	// distance is the limit, whose kind the field is expected to share.
 	distance value
 }
 
 // findBand looks among a condition's parts for limits on both a.f - b.f and
 // b.f - a.f, or on math.abs of either.
-func findBand(l *lowering, parts []ast.Expr) (b band, found bool) {
+func findBand(l *lowering, parts []ast.Expr, greatest event.State) (b band, found bool) {
 	limited := map[int]sides{}
 	limits := map[int]value{}
 	for _, part := range parts {
-		slot, minuends, limit := limitedDifference(l, part)
+		slot, minuends, limit := limitedDifference(l, part, greatest)
 		if minuends == 0 {
 			continue
 		}
@@ -41,12 +41,16 @@ func findBand(l *lowering, parts []ast.Expr) (b band, found bool) {
 
 // limitedDifference recognises x.f - y.f < constant, and returns the side of x.
 // That is both sides under math.abs, and none if e is anything else.
-func limitedDifference(l *lowering, e ast.Expr) (slot int, minuends sides, limit value) {
+func limitedDifference(l *lowering, e ast.Expr, greatest event.State) (slot int, minuends sides, limit value) {
 	args := arguments(e, operators.Less)
 	if args == nil {
 		args = arguments(e, operators.LessEquals)
 	}
-	if args == nil || !numeric(literal(args[1])) || !(float(literal(args[1])) > 0) {
+	if args == nil {
+		return 0, 0, noValue
+	}
+	limit = upperLimit(args[1], greatest)
+	if !numeric(limit) || !(float(limit) > 0) {
 		return 0, 0, noValue
 	}
 	difference := args[0]
@@ -62,7 +66,18 @@ func limitedDifference(l *lowering, e ast.Expr) (slot int, minuends sides, limit
 	if !xOK || !yOK || x == y || slot != other {
 		return 0, 0, noValue
 	}
-	return slot, minuends | x, literal(args[1])
+	return slot, minuends | x, limit
+}
+
+// upperLimit returns the value of a constant, or the greatest of an edge's column.
+func upperLimit(e ast.Expr, greatest event.State) value {
+	of, name := selection(e)
+	for f := range greatest.Fields() {
+		if of != nil && isEdge(of) && f.Name == name {
+			return f.Value
+		}
+	}
+	return literal(e)
 }
 
 func (m *band) Reach() Class { return 1 }

@@ -17,7 +17,7 @@ import (
 
 const maxWhenRunes = 4096
 
-var pairEnv, oneEnv = environment("a", "b"), environment("p")
+var pairEnv, oneEnv = environment("a", "b", edgeName), environment("p")
 
 func environment(variables ...string) func() (*cel.Env, error) {
 	return sync.OnceValues(func() (*cel.Env, error) {
@@ -36,6 +36,8 @@ type condition struct {
 	tree    ast.Expr
 	program cel.Program
 	bound   costBound
+	// columns are those of an edge that it reads.
+	columns []string
 }
 
 // Problems lists what is wrong with the rule's condition, if anything.
@@ -70,6 +72,13 @@ func compile(when string, over Scope) (*condition, []string) {
 	undo()
 	if err := vet(checked); err != nil {
 		return nil, []string{err.Error()}
+	}
+	c.columns, err = edgeColumns(c.tree)
+	if err != nil {
+		return nil, []string{err.Error()}
+	}
+	if len(c.columns) > 0 && over != Neighbours {
+		return nil, []string{"only a rule over neighbours has an edge"}
 	}
 	if c.bound, err = boundCost(c.tree); err != nil {
 		return nil, []string{err.Error()}
@@ -120,8 +129,12 @@ func readsZoneFiles(e ast.NavigableExpr) bool {
 
 // eval runs CEL itself. The variable p is the same as a.
 func (c *condition) eval(a, b event.State, patterns *budget) (bool, error) {
+	return c.evalOn(event.State{}, a, b, patterns)
+}
+
+func (c *condition) evalOn(edge, a, b event.State, patterns *budget) (bool, error) {
 	first := object(a)
-	result, _, err := c.program.Eval(map[string]any{"a": first, "p": first, "b": object(b), budgetName: patterns})
+	result, _, err := c.program.Eval(map[string]any{"a": first, "p": first, "b": object(b), edgeName: object(edge), budgetName: patterns})
 	if err != nil {
 		return false, shorten(err)
 	}

@@ -69,10 +69,35 @@ func readsEdge(e ast.Expr) bool {
 }
 
 func (m *matcher) EvaluateOn(link Link, first, second event.State) (holds bool, cost int, err error) {
-	if !link.allows(RoleA) || !link.allows(RoleB) {
-		return false, 0, errors.ErrUnsupported
+	if link.First == 0 && len(m.columns) == 0 {
+		return m.Evaluate(first, second)
+	}
+	m.setLink(link)
+	defer m.setLink(Link{})
+	if m.text(link.Edge, m.edge.slots) > m.longest {
+		return false, m.loweredCost(0), errCostlyText
 	}
 	return m.Evaluate(first, second)
+}
+
+// setLink gives the condition an edge's values. Without any they are unknown, as they must be for a class.
+func (m *matcher) setLink(link Link) {
+	m.link, m.edgeValues = link, m.unknown
+	if link.Edge.Shape != "" {
+		m.edgeValues = m.load(&m.edge, link.Edge)
+	}
+}
+
+// edgeValue recognises edge.name and edge["name"], and gives the column a slot.
+func (l *lowering) edgeValue(e ast.Expr) (slot int, ok bool) {
+	of, name := selection(e)
+	if of == nil || !isEdge(of) || e.AsSelect().IsTestOnly() {
+		return 0, false
+	}
+	if _, hidden := l.variables.find(of.AsIdent()); hidden {
+		return 0, false
+	}
+	return l.slot(name), true
 }
 
 // selection recognises of.name and of["name"].

@@ -46,6 +46,8 @@ var (
 type lowering struct {
 	fields    []string
 	variables scope[*value]
+	// edge will hold the values of the edge, by slot.
+	edge *[]value
 	// partial says that something is always left to CEL.
 	partial bool
 }
@@ -64,6 +66,10 @@ func (l *lowering) lower(e ast.Expr) term {
 	}
 	if side, slot, ok := l.field(e); ok {
 		return readField(side, slot, e.Kind() == ast.SelectKind && e.AsSelect().IsTestOnly())
+	}
+	if slot, ok := l.edgeValue(e); ok {
+		values := l.edge
+		return func(_, _ []value) value { return (*values)[slot] }
 	}
 	switch e.Kind() {
 	case ast.LiteralKind:
@@ -96,24 +102,21 @@ func literal(e ast.Expr) value {
 
 // field recognises a.name, a["name"] and has(a.name).
 func (l *lowering) field(e ast.Expr) (side sides, slot int, ok bool) {
-	var state ast.Expr
-	var name string
-	switch args := arguments(e, operators.Index); {
-	case e.Kind() == ast.SelectKind:
-		state, name = e.AsSelect().Operand(), e.AsSelect().FieldName()
-	case args != nil && literal(args[1]).Kind == event.String:
-		state, name = args[0], literal(args[1]).Text
-	}
+	state, name := selection(e)
 	if state == nil || state.Kind() != ast.IdentKind || reads(state) == 0 {
 		return 0, 0, false
 	}
 	if _, hidden := l.variables.find(state.AsIdent()); hidden {
 		return 0, 0, false
 	}
-	if slot = slices.Index(l.fields, name); slot < 0 {
-		slot, l.fields = len(l.fields), append(l.fields, name)
+	return reads(state), l.slot(name), true
+}
+
+func (l *lowering) slot(name string) int {
+	if !slices.Contains(l.fields, name) {
+		l.fields = append(l.fields, name)
 	}
-	return reads(state), slot, true
+	return slices.Index(l.fields, name)
 }
 
 func readField(side sides, slot int, presence bool) term {

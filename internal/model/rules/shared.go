@@ -10,8 +10,8 @@ import (
 func (r *Rule) NewSharedMatcher() Matcher { return r.NewSharedMatcherAs(RoleA | RoleB) }
 
 // NewSharedMatcherAs returns one whose classes are those of a process with the given role.
-func (r *Rule) NewSharedMatcherAs(Role) Matcher {
-	newMatcher := r.matcherMaker()
+func (r *Rule) NewSharedMatcherAs(role Role) Matcher {
+	newMatcher := r.matcherMakerAs(role)
 	return &shared{sync.Pool{New: func() any { return newMatcher() }}}
 }
 

@@ -18,9 +18,11 @@ type neighbourly struct {
 	columns []string
 }
 
-// topologyKeys reads which pairs a rule over neighbours has.
+// topologyKeys reads which pairs a rule has.
 func (p *parser) topologyKeys(r *Rule) yamlfile.Keys {
-	return yamlfile.Keys{"topology": p.String("topology", &r.Topology), "hops": p.Int("hops", &r.Hops, 1, 2)}
+	keys := p.groupKeys(r)
+	keys["topology"], keys["hops"] = p.String("topology", &r.Topology), p.Int("hops", &r.Hops, 1, 2)
+	return keys
 }
 
 // noteTopology comes after a rule is read. Topologies are read last, when it is known which of their columns count.
@@ -28,7 +30,7 @@ func (p *parser) noteTopology(r *Rule, found map[string]*yamlfile.Node) {
 	var columns []string
 	if strings.Contains(r.When, edgeName) {
 		if c, _ := compile(r.When, r.Over); c != nil {
-			columns, _ = edgeColumns(c.tree)
+			columns = c.columns
 		}
 	}
 	if r.Hops == 1 {

@@ -3,6 +3,7 @@ package oracle
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -106,7 +107,7 @@ func (s Script) Run() *Execution {
 		p.last, p.skew, byID[a.id] = e, a.skew, e
 		x.Events = append(x.Events, e)
 	}
-	x.predicates = append(x.listPredicates(), x.predicatesOnLists()...)
+	x.predicates = slices.Concat(x.listPredicates(), x.predicatesOnLists(), x.predicatesOnLinks())
 	return x
 }
 

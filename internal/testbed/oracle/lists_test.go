@@ -10,8 +10,8 @@ import (
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
-// listWorlds are some of the others with lists, or all of them if more seeds than usual are asked for.
-func listWorlds() (worlds []world) {
+// worldsWith returns some of the others with a feature, or all of them if more seeds than usual are asked for.
+func worldsWith(add func(*oracle.Features)) (worlds []world) {
 	usual := []string{"everything", "ends-measured", "change-midway", "long-wide-measured", "bad-ends", "group"}
 	groups := []world{
 		{"group", oracle.Features{Processes: 18, Actions: 1100, Silent: true, Bounds: oracle.Offsets}},
@@ -21,27 +21,32 @@ func listWorlds() (worlds []world) {
 	}
 	for _, w := range slices.Concat(goodWorlds, badWorlds, groups) {
 		if slices.Contains(usual, w.name) || *seeds > 100 {
-			w.Lists, w.Wide = true, false
+			w.Wide = false
+			add(&w.Features)
 			worlds = append(worlds, w)
 		}
 	}
 	return worlds
 }
 
+func agreesAcrossRestores(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	findings, want := agrees(x, d)
+	d.restore = min(0.2, 10/float64(len(x.Events)))
+	if got, err := d.detect(x); err != nil || !reflect.DeepEqual(got, want) {
+		findings = append(findings, oracle.Finding{Kind: "restore matters"})
+	}
+	return findings, want
+}
+
+func agreesThoughLate(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	d.tick, d.burst = time.Second, 20
+	return agrees(x, d)
+}
+
 func TestListsAgreeWithOracleAcrossRestores(t *testing.T) {
-	forAll(t, listWorlds(), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
-		findings, want := agrees(x, d)
-		d.restore = min(0.2, 10/float64(len(x.Events)))
-		if got, err := d.detect(x); err != nil || !reflect.DeepEqual(got, want) {
-			findings = append(findings, oracle.Finding{Kind: "restore matters"})
-		}
-		return findings, want
-	})
+	forAll(t, worldsWith(func(f *oracle.Features) { f.Lists = true }), agreesAcrossRestores)
 }
 
 func TestLateRelaysLoseNoMatchOfLists(t *testing.T) {
-	forAll(t, []world{{"declared", oracle.Features{Lists: true}}}, func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
-		d.tick, d.burst = time.Second, 20
-		return agrees(x, d)
-	})
+	forAll(t, []world{{"declared", oracle.Features{Lists: true}}}, agreesThoughLate)
 }

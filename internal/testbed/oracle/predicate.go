@@ -59,7 +59,7 @@ rules:
   - {name: twins, over: pairs, processes: [%[1]s, 'spare-*'], when: a.channel == b.channel}
 `, strings.Join(x.group(), ", "))
 	}
-	return text
+	return x.appendLinkRules(text)
 }
 
 func (x *Execution) listPredicates() []predicate {

@@ -44,6 +44,8 @@ type Features struct {
 	Wide bool
 	// Lists adds a list to each state, and three rules on it.
 	Lists bool
+	// Links adds rules with values on edges, at two hops, and between two groups.
+	Links bool
 	// Silent processes exchange no stamps and give no HLC.
 	Silent bool
 	// Unsteady clocks repeat readings and step, always within epsilon.
