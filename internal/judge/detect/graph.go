@@ -62,7 +62,7 @@ func (net *graph) leads(a, b *guest) bool {
 func (g *guest) tellNeighbours(d *Detector) {
 	r, quiets := g.rule, 0
 	r.join.partners(g, func(other *guest) {
-		if other.open.Class != never && r.meets(g.open.Class, other.open.Class) || other.closed > g.open.Start-r.reach() {
+		if other.open.Class != never && r.meets(g.open.Class, other.open.Class) && g.shares(other) || other.closed > g.open.Start-r.reach() {
 			d.alert(g, other, max(g.open.Start, other.open.Start, other.closed), g.open.Start)
 		}
 		if quiet(g, other) {

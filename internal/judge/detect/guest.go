@@ -39,6 +39,8 @@ type guest struct {
 	open   registry.Interval
 	node   registry.Node
 	closed int64
+	// lists is set if the rule needs a shared item. The registry then has its holdings, and not its intervals.
+	lists *guestLists
 	// Up to label unsure, the join may not show all that matters.
 	unsure int64
 	clocks envelope.Recent
@@ -80,8 +82,12 @@ func (d *Detector) guestOf(r *rule, t *track.Track) *guest {
 
 func newGuest(r *rule) *guest {
 	const early = math.MinInt64
+	var lists *guestLists
+	if r.matcher.Sharing != nil {
+		lists = new(guestLists)
+	}
 	return &guest{
-		rule: r, loose: true, label: early, closed: early, unsure: early, draggedTo: early, mute: early, open: registry.Interval{Class: never},
+		rule: r, lists: lists, loose: true, label: early, closed: early, unsure: early, draggedTo: early, mute: early, open: registry.Interval{Class: never},
 		leeway: leeway{nowhere, nowhere, early},
 		Member: verdict.Member{Since: early, From: early, To: early, End: forever, Settled: forever, MeasuredFrom: forever},
 	}
@@ -105,6 +111,9 @@ func (d *Detector) seat(g *guest) {
 	slices.SortFunc(w.guests, func(a, b *guest) int { return cmp.Compare(a.rule.join.number, b.rule.join.number) })
 	w.countReader(g.track, g.rule, 1)
 	g.shelveOpen()
+	if index := g.rule.join.registry; index != nil && g.lists != nil {
+		index.AddHoldings(&g.lists.holdings, &g.open)
+	}
 	if j := g.rule.join; g.deferred {
 		j.deferred = append(j.deferred, g)
 	}
@@ -115,6 +124,9 @@ func (d *Detector) unseatGuest(g *guest) {
 	w.guests = slices.DeleteFunc(w.guests, func(each *guest) bool { return each == g })
 	w.countReader(g.track, g.rule, -1)
 	g.unshelveOpen()
+	if index := g.rule.join.registry; index != nil && g.lists != nil {
+		index.RemoveHoldings(&g.lists.holdings)
+	}
 	g.pending, g.deferred = false, false
 	for other := range g.pairs {
 		other.dropPair(g)
@@ -128,13 +140,13 @@ func (g *guest) dropPair(other *guest) {
 }
 
 func (g *guest) shelveOpen() {
-	if g.open.Class != never && g.rule.join.registry != nil {
+	if g.open.Class != never && g.rule.join.registry != nil && g.lists == nil {
 		g.rule.join.registry.AddOpen(&g.node, &g.open)
 	}
 }
 
 func (g *guest) unshelveOpen() {
-	if g.open.Class != never && g.rule.join.registry != nil {
+	if g.open.Class != never && g.rule.join.registry != nil && g.lists == nil {
 		g.rule.join.registry.RemoveOpen(&g.node)
 	}
 }
@@ -164,6 +176,9 @@ func (g *guest) absorbUpTo(d *Detector, label int64) {
 	before, fresh := g.label, g.read(d, label)
 	if is := &d.watchersOf(g.track).stint; g.Rank == 0 && j.registry != nil && !g.loose && g.End == forever && g.begun && g.absorbed == is.stop && !is.silent {
 		g.close(d, g.track.At(is.stop-1), fresh)
+		if g.lists != nil {
+			g.hold(d, track.At{})
+		}
 		g.End, g.Settled, fresh = g.label, g.label+g.rule.reach()+1, false
 	}
 	if fresh {
@@ -205,6 +220,9 @@ func (g *guest) read(d *Detector, to int64) (fresh bool) {
 			}
 			if fresh = class != never && class != wild; fresh {
 				g.open = registry.OpenedBy(e, class)
+			}
+			if g.lists != nil {
+				g.hold(d, e)
 			}
 		}
 		g.absorbed, g.label = e.Pos()+1, e.Label()
@@ -325,7 +343,9 @@ func (g *guest) close(d *Detector, e track.At, fresh bool) {
 	} else {
 		g.unshelveOpen()
 	}
-	if j := g.rule.join; j.registry != nil && !j.register(d, &g.open) {
+	if j := g.rule.join; g.lists != nil {
+		g.lists.holdings.Cover(&g.open)
+	} else if j.registry != nil && !j.register(d, &g.open, 0) {
 		g.doubt(g.open.End)
 	}
 	g.open = registry.Interval{Class: never}
@@ -339,11 +359,17 @@ func (g *guest) announce(d *Detector) {
 		return
 	}
 	met := j.met[:0]
-	unseen := j.registry.Meet(&g.open, g.rule.near, g.rule.reach(), g.rule.refute, func(found *registry.Interval) {
+	meet := func(found *registry.Interval) {
 		if found.Track != nobody && found.Track != g.open.Track {
 			met = append(met, found)
 		}
-	})
+	}
+	var unseen int64
+	if r := g.rule; g.lists != nil {
+		unseen = j.registry.MeetHolders(&g.lists.holdings, &g.open, r.matcher.Sharing.Flip, r.reach(), r.refute, meet)
+	} else {
+		unseen = j.registry.Meet(&g.open, r.near, r.reach(), r.refute, meet)
+	}
 	// The order in the registry is not the same after a restart.
 	slices.SortStableFunc(met, func(a, b *registry.Interval) int { return cmp.Compare(a.Track, b.Track) })
 	j.met = met
@@ -374,5 +400,8 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 	if c.Since(21) {
 		c.Bools(&g.deferred)
 		serial.Near(c, &g.next, g.label)
+		if g.lists != nil {
+			g.lists.visit(c)
+		}
 	}
 }

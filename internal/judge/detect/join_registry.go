@@ -1,13 +1,16 @@
 package detect
 
-import "github.com/skewmon/skewmon/internal/judge/registry"
+import (
+	"github.com/skewmon/skewmon/internal/judge/registry"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
 
 // register keeps a closed interval, and reports whether it could.
-func (j *join) register(d *Detector, s *registry.Interval) bool {
+func (j *join) register(d *Detector, s *registry.Interval, e rules.Element) bool {
 	if j.registry.NeedsClearing(s) {
 		j.clearRegistry(d)
 	}
-	return j.registry.Add(s)
+	return j.registry.Add(s, e)
 }
 
 // clearRegistry tells the registry how far the guests have come.

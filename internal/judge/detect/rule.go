@@ -57,7 +57,7 @@ type rule struct {
 
 func (r *rule) compile() {
 	spec := rules.Rule{Name: r.name, Over: r.over, When: r.when, Greatest: r.greatest.state()}
-	r.matcher.Matcher = spec.NewSharedMatcher()
+	r.matcher.Matcher, r.matcher.Sharing = spec.NewSharedMatcher(), spec.NewSharing(rules.RoleA|rules.RoleB)
 	// The text was written by the same package, and a checkpoint has a checksum.
 	r.pairing.groups, _ = rules.ParseGroups(r.sides)
 	if groups := r.pairing.groups; groups != nil {
@@ -74,7 +74,7 @@ func (r *rule) compile() {
 func classifiersByRole(spec *rules.Rule, groups *rules.Groups) func(string) *track.Classifier {
 	byRole := map[rules.Role]*track.Classifier{}
 	for _, role := range []rules.Role{rules.RoleA, rules.RoleB} {
-		byRole[role] = &track.Classifier{Matcher: spec.NewSharedMatcherAs(role)}
+		byRole[role] = &track.Classifier{Matcher: spec.NewSharedMatcherAs(role), Sharing: spec.NewSharing(role)}
 	}
 	return func(process string) *track.Classifier { return byRole[groups.Role(process)] }
 }

@@ -72,7 +72,7 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 				s.End += random.Int64N(3 * registry.Brief)
 			}
 			met += meetAll(t, g, r, &s, history[s.Class])
-			if s.Closed, each.label = true, s.End; !j.register(&Detector{}, &s) {
+			if s.Closed, each.label = true, s.End; !j.register(&Detector{}, &s, 0) {
 				t.Fatalf("%+v was not kept", s)
 			}
 			history[s.Class] = append(history[s.Class], s)
@@ -81,7 +81,7 @@ func TestGuestsFarApartMeetAllThatTheyMayOverlapWithoutDoubt(t *testing.T) {
 			t.Fatalf("at %d, the guests that ended hold all since %d", g.Front(), g.Dropped())
 		}
 	}
-	if j.register(&Detector{}, &registry.Interval{End: g.Front() + 2*registry.MostAhead, Class: holds, Closed: true}) {
+	if j.register(&Detector{}, &registry.Interval{End: g.Front() + 2*registry.MostAhead, Class: holds, Closed: true}, 0) {
 		t.Error("an interval far ahead of all guests was kept")
 	}
 	if !g.Sliced() || met < 10_000 {

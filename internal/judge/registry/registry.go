@@ -48,11 +48,14 @@ type Registry struct {
 	// buckets is indexed by the two bytes of a class.
 	buckets [256]*[256]bucket
 	slices  *sliceTable
+	// elements runs beside closed once an interval is filed by element, and shelves then takes the place of buckets.
+	elements []rules.Element
+	shelves  map[rules.Element]*shelf
 }
 
 // New returns an empty registry.
 func New() *Registry {
-	return &Registry{oldest: 1, next: 1, newest: math.MinInt64, dropped: math.MinInt64, front: math.MinInt64, ToCome: math.MaxInt64}
+	return &Registry{shelves: map[rules.Element]*shelf{}, oldest: 1, next: 1, newest: math.MinInt64, dropped: math.MinInt64, front: math.MinInt64, ToCome: math.MaxInt64}
 }
 
 // bucket holds the intervals of one class.
@@ -86,13 +89,13 @@ func (g *Registry) at(number uint64) *entry { return &g.closed[number&uint64(len
 // NeedsClearing reports whether Clear should be called before an interval is added.
 func (g *Registry) NeedsClearing(s *Interval) bool { return g.room <= 0 || g.FarAhead(s.End) }
 
-// Add keeps a closed interval, and reports whether it could.
-func (g *Registry) Add(s *Interval) bool {
+// Add keeps a closed interval under an element, or under its class if that is 0, and reports whether it could.
+func (g *Registry) Add(s *Interval, e rules.Element) bool {
 	if g.FarAhead(s.End) {
 		return false
 	}
 	g.room--
-	g.push(s)
+	g.push(s, e)
 	return true
 }
 
@@ -150,13 +153,16 @@ func (g *Registry) Clear(all, running []int64, live int, reach int64) {
 			break
 		}
 		g.dropped = max(g.dropped, end)
+		if e := g.elementAt(g.oldest); e != 0 {
+			g.tidyShelf(e, g.oldest+1)
+		}
 	}
 	if g.slices == nil && g.next-g.oldest > sliceAbove {
 		g.Slice()
 	}
 }
 
-func (g *Registry) push(s *Interval) {
+func (g *Registry) push(s *Interval, e rules.Element) {
 	if g.next-g.oldest == uint64(len(g.closed)) {
 		// A number's place in a ring of twice the size is in one half or the other.
 		g.closed = append(g.closed, g.closed...)
@@ -165,6 +171,9 @@ func (g *Registry) push(s *Interval) {
 		}
 	}
 	g.at(g.next).Interval, g.newest = *s, max(g.newest, s.End)
+	if e != 0 || g.elements != nil {
+		g.setElement(g.next, e)
+	}
 	g.chain(g.next)
 	g.next++
 }
@@ -185,26 +194,35 @@ func (g *Registry) Meet(s *Interval, near rules.Class, reach int64, refute bool,
 			}
 		}
 		for _, next := range g.heads(room[:0], class, from, to) {
-			for n := 0; next.number >= g.oldest && next.high >= from; n++ {
-				if n == longestChain {
-					unseen = max(unseen, next.high)
-					break
-				}
-				other := g.at(next.number)
-				if next = other.before; !other.Precedes(s, reach, refute) && !s.Precedes(&other.Interval, reach, refute) {
-					found(&other.Interval)
-				}
+			if next.high >= from {
+				unseen = max(unseen, g.meetChain(next, s, reach, refute, found))
 			}
 		}
 	}
 	return unseen
 }
 
+// meetChain is Meet for one chain of closed intervals.
+func (g *Registry) meetChain(next link, s *Interval, reach int64, refute bool, found func(*Interval)) (unseen int64) {
+	for n := 0; next.number >= g.oldest && next.high >= s.Start-reach; n++ {
+		if n == longestChain {
+			return next.high
+		}
+		other := g.at(next.number)
+		if next = other.before; !other.Precedes(s, reach, refute) && !s.Precedes(&other.Interval, reach, refute) {
+			found(&other.Interval)
+		}
+	}
+	return math.MinInt64
+}
+
 // Visit saves or restores the registry.
 func (g *Registry) Visit(c *serial.Codec, tracks int) {
 	serial.Ints(c, &g.newest, &g.dropped, &g.front)
 	serial.Ints(c, &g.room)
+	byElement := g.elements != nil
 	if c.Since(21) {
+		c.Bools(&byElement)
 		serial.Ints(c, &g.News)
 	}
 	serial.Optional(c, &g.slices, func(*sliceTable) {})
@@ -216,12 +234,16 @@ func (g *Registry) Visit(c *serial.Codec, tracks int) {
 	}
 	for i := range uint64(count) {
 		var s Interval
+		var e rules.Element
 		if !c.Reading() {
-			s = g.at(g.oldest + i).Interval
+			s, e = g.at(g.oldest+i).Interval, g.elementAt(g.oldest+i)
 		}
 		s.Visit(c, tracks, &last)
+		if byElement {
+			serial.Ints(c, (*uint32)(&e))
+		}
 		if c.Reading() {
-			g.push(&s)
+			g.push(&s, e)
 		}
 		last = s
 	}

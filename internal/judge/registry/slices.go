@@ -14,8 +14,11 @@ const (
 // sliceTable holds the heads of those chains, by class.
 type sliceTable [1 << 16][sliceCount]link
 
-// Slice files all the closed intervals again, by slices.
+// Slice files all the closed intervals again, by slices, unless they are filed by element.
 func (g *Registry) Slice() {
+	if g.elements != nil {
+		return
+	}
 	g.slices = new(sliceTable)
 	for n := g.oldest; n < g.next; n++ {
 		g.bucket(g.at(n).Class).closed = link{}
@@ -29,7 +32,9 @@ func (g *Registry) Slice() {
 func (g *Registry) chain(number uint64) {
 	f := g.at(number)
 	head, high := &g.bucket(f.Class).closed, f.End
-	if g.slices != nil && f.End-f.Start <= Brief {
+	if e := g.elementAt(number); e != 0 {
+		head = &g.shelfOf(e)[sideOf(e)].closed
+	} else if g.slices != nil && f.End-f.Start <= Brief {
 		head = &g.slices[f.Class][f.End>>sliceBits&(sliceCount-1)]
 	}
 	if head.number != 0 {

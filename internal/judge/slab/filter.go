@@ -13,6 +13,8 @@ type Filter struct {
 	Near rules.Class
 	// Refute says that clock bounds may set intervals apart, and Stormy that unlikely violations may fold.
 	Refute, Stormy bool
+	// sharing is as Rule.sharing gives it.
+	sharing *track.Classifier
 }
 
 // PlainlyBefore reports whether end, of side s, closes an interval, and it takes no
@@ -54,6 +56,9 @@ func (s *Slab) siftTwo(a *stretch, i int, b *stretch, j int) {
 // after event y did not overlap one that opens later.
 func (s *Slab) sift(earlier *stretch, y int, later *stretch, opening int) {
 	if !later.opens(opening) || !rules.Meet(rules.Class(earlier.keys[y].Class()), rules.Class(later.keys[opening].Class()), s.filter.Near) {
+		return
+	}
+	if s.filter.sharing != nil && !s.shares(later.at(opening), earlier.at(y)) {
 		return
 	}
 	switch end := y + 1; {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/elements"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -22,6 +23,8 @@ const (
 type lane struct {
 	head
 	ties []tie
+	// marks runs beside the keys if the rule needs a shared item, and is otherwise nil.
+	marks []elements.Mark
 	// lately is like clocks, for the keys from position latelyFrom on.
 	lately     laneClocks
 	latelyFrom uint64
@@ -130,6 +133,9 @@ func (l *lane) refresh(now time.Duration) bool {
 func (l *lane) push(c *track.Chunk, keys []track.Key) {
 	n, last, clocks := l.size(), keys[len(keys)-1], clocksOf(c)
 	l.keys = append(append(l.keys[:n], keys...), last)
+	if by := l.rule.sharing(); by != nil {
+		l.marks = append(l.marks, c.Elements(by).Marks[l.base+uint64(n)-c.Base():][:len(keys)]...)
+	}
 	l.chunkFrom = c.Outline.Labels.Lo
 	l.newest = last.Label(l.chunkFrom)
 	l.clocks.include(&clocks)
@@ -164,10 +170,13 @@ func (l *lane) makeRoom(more int) bool {
 		l.keys = make([]track.Key, 0, room)
 	}
 	l.keys, l.base, l.fresh = append(l.keys[:0], kept...), l.base+uint64(drop), l.fresh-drop
+	if l.marks != nil {
+		l.marks = append(l.marks[:0], l.marks[drop:]...)
+	}
 	if l.base >= l.latelyFrom {
 		l.clocks, l.latelyFrom = l.lately, l.end()
 	}
-	l.reindex(len(l.ties) >= hubTies && cap(l.keys) >= hubKeys)
+	l.reindex(l.marks == nil && len(l.ties) >= hubTies && cap(l.keys) >= hubKeys)
 	return true
 }
 
@@ -209,6 +218,7 @@ func (l *lane) visit(c *serial.Codec) {
 			*k = track.Key(key)
 		}
 	})
+	l.visitMarks(c)
 	if !c.Reading() {
 		return
 	}

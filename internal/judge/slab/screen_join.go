@@ -81,6 +81,9 @@ func (s *Screen) joinTie(l *lane, t *tie, horizon int64, with *Slab) bool {
 		return false
 	}
 	m.filedLead, m.probeLead = track.KeyAt(lead+1), track.KeyAt(otherLead+1)
+	if l.marks != nil {
+		return with.joinLists(l, t, from-otherLead, s.stormy[t.slot])
+	}
 	index, filed, probes := l.index, l, other
 	switch {
 	case index != nil:
@@ -182,7 +185,7 @@ func (s *Slab) siftLanes(l *lane, t *tie, isFiled, stormy bool) bool {
 	if !isFiled {
 		filed, probes = probes, filed
 	}
-	s.filter = Filter{Near: l.rule.Near, Refute: l.rule.Refute, Stormy: stormy}
+	s.filter = Filter{Near: l.rule.Near, Refute: l.rule.Refute, Stormy: stormy, sharing: l.rule.sharing()}
 	s.measured = filed.outline.Measured() && probes.outline.Measured()
 	s.sifted += int(m.found)
 	const several = 3

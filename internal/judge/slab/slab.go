@@ -57,6 +57,8 @@ type Slab struct {
 	// These serve the screen. The index has a lane's events from label filedFrom on.
 	filedFrom int64
 	meeting   meeting
+	// listScratch is nil until a rule needs a shared item.
+	listScratch *listScratch
 	// touched keeps the compiler from dropping some loads.
 	touched uint64
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Element is a hash of an item that a state may share with another, and of its class. Its upper half is never 0 or 1.
+// Element is a hash of an item that a state may share with another, and of its class. Of the eleven bits below OfB, some are set.
 type Element uint32
 
 // OfB is set in the elements that a state offers as b, unless the rule reads the same list of both sides.
@@ -27,13 +27,14 @@ type Sharing struct {
 }
 
 // NewSharing returns nil unless one of the parts that && joins is sets.intersects(a.f, b.g), a.f in b.g or a.f.exists(x, x in b.g).
-func (r *Rule) NewSharing() *Sharing {
+// It reads the states of processes with the given role.
+func (r *Rule) NewSharing(role Role) *Sharing {
 	newMatcher := r.matcherMaker()
-	first := newElementReader(newMatcher())
+	first := newElementReader(newMatcher(), role)
 	if first == nil {
 		return nil
 	}
-	return &Sharing{Flip: first.flip, idle: sync.Pool{New: func() any { return newElementReader(newMatcher()) }}}
+	return &Sharing{Flip: first.flip, idle: sync.Pool{New: func() any { return newElementReader(newMatcher(), role) }}}
 }
 
 // Borrow returns a reader for one goroutine, until Return.
@@ -85,19 +86,20 @@ func searchedLists(loop ast.ComprehensionExpr) []ast.Expr {
 // ElementReader finds the elements of states.
 type ElementReader struct {
 	m        *matcher
+	role     Role
 	flip     Element
 	elements []Element
 }
 
-func newElementReader(from Matcher) *ElementReader {
+func newElementReader(from Matcher, role Role) *ElementReader {
 	m, ok := from.(*matcher)
 	if !ok || m.overlap == nil {
 		return nil
 	}
 	if m.overlap[0] == m.overlap[1] {
-		return &ElementReader{m: m}
+		return &ElementReader{m: m, role: role}
 	}
-	return &ElementReader{m: m, flip: OfB}
+	return &ElementReader{m: m, role: role, flip: OfB}
 }
 
 // Read returns a state's class, which takes the place of the Matcher's, and its elements. Those
@@ -108,7 +110,13 @@ func (r *ElementReader) Read(s event.State) (Class, []Element) {
 	if m.tooLong(s) || m.listsTooLong(s) {
 		return Wild, nil
 	}
-	as := [2]Class{m.classAs(0, fields, m.unknown), m.classAs(1, m.unknown, fields)}
+	as := [2]Class{Never, Never}
+	if r.role&RoleA != 0 {
+		as[0] = m.classAs(0, fields, m.unknown)
+	}
+	if r.role&RoleB != 0 {
+		as[1] = m.classAs(1, m.unknown, fields)
+	}
 	for side, f := range m.overlap {
 		switch v := &fields[f.slot]; {
 		case as[side] == Never:
@@ -151,8 +159,12 @@ func elementOf(item value, class Class) Element {
 	case event.Float:
 		h = canonical(item).Bits
 	}
-	const least = firstHash << 16
-	return max(Element((h^h>>32+uint64(class)<<20)*mixer>>33), least)
+	const least = 1 << 20
+	e := Element((h ^ h>>32 + uint64(class)<<40) * mixer >> 33)
+	if e < least {
+		return e + least
+	}
+	return e
 }
 
 // Shared is the items that a field of one state and a field of another have in common.

@@ -69,7 +69,7 @@ func TestStatesThatShareNoElementDoNotMatch(t *testing.T) {
 	g := generator{Rand: rand.New(rand.NewPCG(4, 4))}
 	for _, when := range indexedConditions {
 		r := &Rule{Over: Pairs, When: when}
-		m, sharing, ruledOut := r.NewMatcher(), r.NewSharing(), 0
+		m, sharing, ruledOut := r.NewMatcher(), r.NewSharing(RoleA|RoleB), 0
 		first, second := sharing.Borrow(), sharing.Borrow()
 		for range 1000 {
 			a, b := g.listState(t), g.listState(t)
@@ -88,7 +88,7 @@ func TestStatesThatShareNoElementDoNotMatch(t *testing.T) {
 		}
 	}
 	for _, when := range []string{"!(a.h in b.f)", "a.h in a.f", "a.h in b.f || a.h == 1", "a.f.all(k, k in b.f)", "a.f.exists(k, 1 in b.f)", "has(a.h) in b.f", "("} {
-		if (&Rule{Over: Pairs, When: when}).NewSharing() != nil {
+		if (&Rule{Over: Pairs, When: when}).NewSharing(RoleA|RoleB) != nil {
 			t.Errorf("%s is taken to need a shared item", when)
 		}
 	}

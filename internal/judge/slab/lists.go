@@ -1,0 +1,134 @@
+package slab
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/elements"
+	"github.com/skewmon/skewmon/internal/judge/track"
+)
+
+// Under a rule that needs a shared item, most states have one class. Slabs and the screen then join them by their elements.
+
+// listScratch is what a Slab needs for that.
+type listScratch struct {
+	comparer elements.Comparer
+	// For the screen, the index has a lane's events from the one at filedAt on.
+	index   elements.Index
+	filedAt int
+}
+
+func (s *Slab) lists() *listScratch {
+	if s.listScratch == nil {
+		s.listScratch = new(listScratch)
+	}
+	return s.listScratch
+}
+
+// unitChanges to a long list make comparing it a unit of work.
+const unitChanges = 32
+
+// MayShare reports whether the states after two events, whose classes meet, have what the rule needs them to share, if anything.
+func (s *Slab) MayShare(by *track.Classifier, opening, other track.At) (may bool, work int) {
+	if by.Sharing == nil {
+		return true, 0
+	}
+	x, y := opening.Elements(by), other.Elements(by)
+	// A state that has none is Wild, or meets only one that is.
+	return x.Mark == 0 || y.Mark == 0 || s.lists().comparer.Share(x, y, by.Sharing.Flip), x.Changes() / unitChanges
+}
+
+// shares is MayShare for a sift, which it charges.
+func (s *Slab) shares(opening, other track.At) bool {
+	may, work := s.MayShare(s.filter.sharing, opening, other)
+	s.sifted += 4 * work
+	return may
+}
+
+// sharing returns the rule's classifier if that has Sharing, or else nil.
+func (r *Rule) sharing() *track.Classifier {
+	if r.By.Sharing == nil {
+		return nil
+	}
+	return r.By
+}
+
+// passLists is pass for one tile, whose filed events are those from first up to end.
+func (s *Slab) passLists(filed *stretch, first, end int, probes *stretch, from, to int) {
+	by, index := s.rule.By, &s.lists().index
+	var marks [tileFiled]elements.Mark
+	for i := first; i < end; i++ {
+		marks[i-first] = filed.at(i).Elements(by).Mark
+	}
+	index.File(marks[:end-first], by.Sharing.Flip)
+	hits := s.hits[:0]
+	for j := from; j < to; j++ {
+		for mask := index.Probe(probes.at(j).Elements(by).Mark); mask != 0; mask &= mask - 1 {
+			hits = append(hits, link(bits.TrailingZeros64(mask)*linkStep+j-from))
+		}
+	}
+	if near := narrow(hits, filed, probes, -first, from); len(near) > 0 {
+		s.siftAll(near, filed, probes, -first, from)
+	}
+}
+
+// joinLists ends joinTie, once the meeting is set. No event of the lane that was over before a label concerns it.
+func (s *Slab) joinLists(l *lane, t *tie, label int64, stormy bool) bool {
+	other, m, scratch := t.other, &s.meeting, s.lists()
+	if l.size()-l.fresh > longRun && other.size() > longRun {
+		return false
+	}
+	probes := other.keys
+	if horizon := m.from + m.span; !probes[len(probes)-1].Before(horizon) {
+		probes = probes[:lastBefore(probes, horizon)+2]
+	}
+	m.found = 0
+	if label >= s.filedFrom {
+		m.meetMarks(&scratch.index, l.keys, scratch.filedAt, probes, other.marks)
+	} else {
+		// A little more is filed, so that the index serves the lane's other ties too.
+		label -= (l.screened - label) >> 2
+		first := lastBefore(l.keys[:l.fresh], track.KeyAt(label))
+		for i := first; i < l.size(); i += elements.IndexRoom {
+			scratch.index.File(l.marks[i:min(i+elements.IndexRoom, l.size())], l.rule.By.Sharing.Flip)
+			m.meetMarks(&scratch.index, l.keys, i, probes, other.marks)
+		}
+		scratch.filedAt, s.filedFrom = first, label
+		if l.size()-first > elements.IndexRoom {
+			s.filedFrom = math.MaxInt64
+		}
+	}
+	return m.found == 0 || m.found < uint64(len(m.near)) && s.siftLanes(l, t, true, stormy)
+}
+
+// meetMarks is meet for an index of elements, which has the filed events from the one at first on.
+func (m *meeting) meetMarks(x *elements.Index, filed []track.Key, first int, probes []track.Key, marks []elements.Mark) {
+	oldest := m.from - m.filedLead
+	for j := len(probes) - 2; j >= 0; j-- {
+		for mask := x.Probe(marks[j]); mask != 0; mask &= mask - 1 {
+			i := first + bits.TrailingZeros64(mask)
+			end, start := filed[i+1], filed[i]
+			later := max(int64(start-m.from), int64(probes[j]-m.from))
+			m.near[m.found%uint64(len(m.near))] = uint32(i<<16 | j)
+			m.found += uint64(int64(probes[j]-end-m.probeLead)&^later&(later-int64(m.span))&int64(start-probes[j+1]-m.filedLead)) >> 63
+		}
+		if probes[j].Before(oldest) {
+			break
+		}
+	}
+}
+
+// visitMarks ends lane.visit.
+func (l *lane) visitMarks(c *serial.Codec) {
+	if l.rule.By.Sharing == nil {
+		return
+	}
+	if c.Reading() {
+		l.marks = slices.Repeat([]elements.Mark{elements.Long}, max(l.size(), 0))
+	}
+	for i := 0; i < len(l.marks) && c.Since(21); i++ {
+		serial.Ints(c, (*uint64)(&l.marks[i]))
+	}
+}
