@@ -91,7 +91,7 @@ func describeSubjects(v *verdict.Verdict) string {
 	cited := v.Cited()
 	for i, name := range cited[:min(len(cited), namesShown)] {
 		if i < len(v.Intervals) {
-			name = fmt.Sprintf("%s #%d %s", name, v.Intervals[i].Seq, jsonl.AppendState(nil, v.Intervals[i].State))
+			name = fmt.Sprintf("%s #%d %s", name, v.Intervals[i].Seq, jsonl.BriefState(v.Intervals[i].State))
 		}
 		names = append(names, printable(name))
 	}

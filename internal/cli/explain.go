@@ -141,7 +141,7 @@ func drawTimeline(out io.Writer, e *explain.Explanation) {
 		for _, b := range lane.Intervals {
 			fill := byte('-')
 			if b.Cited {
-				fill, state = '=', printable(string(b.State))
+				fill, state = '=', describeBar(b)
 			}
 			a.bar(row, lane.Events[b.Start].At, lane.Events[b.End].At, fill)
 		}
@@ -167,7 +167,7 @@ func listEvents(out io.Writer, e *explain.Explanation) {
 	for l, lane := range e.Lanes {
 		states := map[int]string{}
 		for _, b := range lane.Intervals {
-			states[b.Start] = printable(string(b.State))
+			states[b.Start] = describeBar(b)
 		}
 		for i, p := range lane.Events {
 			switch hidden := len(lane.Events) - eventsShown; {
@@ -179,6 +179,14 @@ func listEvents(out io.Writer, e *explain.Explanation) {
 			}
 		}
 	}
+}
+
+func describeBar(b explain.Bar) string {
+	state, err := jsonl.ParseState(b.State)
+	if err != nil {
+		return printable(string(b.State))
+	}
+	return printable(jsonl.BriefState(state))
 }
 
 func describeBounds(p explain.Point) string {

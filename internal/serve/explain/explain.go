@@ -118,6 +118,7 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	}
 	t.draw(e)
 	e.Why = t.why(partial)
+	e.nameShared(ruleOf(all, &v), &v)
 	if e.annotate(t); set != nil && t.complete() {
 		e.Rules, e.Trace = string(set.Marshal()), string(t.text)
 		if v.Folded {

@@ -18,6 +18,8 @@ type Explanation struct {
 	// Reaches has an entry for each cited interval, and Course is set for a violation.
 	Reaches []Reach `json:"reaches,omitempty"`
 	Course  *Course `json:"course,omitempty"`
+	// Shared has the items in common, for a violation of a rule that tests for any.
+	Shared []Shared `json:"shared,omitempty"`
 	// Notes say what limits the evidence.
 	Notes []string `json:"notes"`
 

@@ -32,11 +32,16 @@ function fit(text, room) {
 }
 
 /**
- * A string is quoted. A value that is an object stands for NaN or an infinity.
+ * A string is quoted, and a long list cut short. Any other object stands for NaN or an infinity.
  * @param {unknown} value
+ * @returns {string}
  */
 function describeValue(value) {
   if (typeof value === "string") return `"${value}"`;
+  if (Array.isArray(value)) {
+    const shown = value.slice(0, 5).map(describeValue);
+    return `[${shown.join(",")}${value.length > shown.length ? ` and ${value.length - shown.length} more` : ""}]`;
+  }
   return String(value instanceof Object && "double" in value ? value.double : value);
 }
 
