@@ -25,18 +25,23 @@ const (
 	fillPace = 3
 )
 
-// churnRun is one measurement with a group whose members come and go.
-type churnRun struct {
+// groupRun is one measurement of a rule over the pairs of a pattern, whose load has its own referee.
+type groupRun struct {
 	*plan
 	nodes      *nodes
-	referee    *churn.Referee
 	background sync.WaitGroup
 	fail       context.CancelCauseFunc
 }
 
-func (p *plan) writeChurnRules(dir string) (string, error) {
+// churnRun is one with a group whose members come and go.
+type churnRun struct {
+	groupRun
+	referee *churn.Referee
+}
+
+func writeGroupRules(dir, when, prefix string) (string, error) {
 	path := filepath.Join(dir, "rules.yaml")
-	text := fmt.Appendf(nil, "epsilon: %v\nrules:\n  - {name: %s, when: %q, over: pairs, processes: [%s*]}\n", towers.Epsilon, pairRule, p.rule.when, churn.Prefix)
+	text := fmt.Appendf(nil, "epsilon: %v\nrules:\n  - {name: %s, when: %q, over: pairs, processes: [%s*]}\n", towers.Epsilon, pairRule, when, prefix)
 	return path, os.WriteFile(path, text, 0o600)
 }
 
@@ -55,7 +60,7 @@ func measureChurn(ctx context.Context, p *plan, dir string, cores *Cores, result
 	if err != nil {
 		return err
 	}
-	r := &churnRun{plan: p, nodes: n, referee: churn.NewReferee(group)}
+	r := &churnRun{groupRun: groupRun{plan: p, nodes: n}, referee: churn.NewReferee(group)}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	err = cmp.Or(r.play(ctx, result), context.Cause(ctx))
 	r.fail(nil)
@@ -114,7 +119,7 @@ func (r *churnRun) play(ctx context.Context, result *Result) error {
 }
 
 // follow passes on each verdict from now on. It returns once it has its place in the stream.
-func (r *churnRun) follow(ctx context.Context, node int, query client.Query, take func(line []byte)) {
+func (r *groupRun) follow(ctx context.Context, node int, query client.Query, take func(line []byte)) {
 	placed, reads := make(chan struct{}), 0
 	query.Rules, query.Follow, query.After = []string{pairRule}, true, api.Now
 	query.Idle = func() {
