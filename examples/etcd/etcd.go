@@ -49,27 +49,35 @@ func (e etcd) call(ctx context.Context, path string, request fields, reply any) 
 	return json.Unmarshal(body, reply)
 }
 
-// lock waits for etcd's lock, under a lease that is renewed until ctx ends.
-// unlock returns errNotFound if the lease had run out.
-func (e etcd) lock(ctx context.Context, name string) (unlock func() error, err error) {
+// lease returns the ID of one that is renewed until ctx ends.
+func (e etcd) lease(ctx context.Context) (string, error) {
 	var lease struct{ ID string }
 	if err := e.call(ctx, "lease/grant", fields{"TTL": leaseSeconds}, &lease); err != nil {
-		return nil, err
+		return "", err
 	}
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(leaseSeconds * time.Second / 6) {
-			_ = e.call(ctx, "lease/keepalive", fields{"ID": lease.ID}, nil) // unlock reports a lease that is lost.
+			_ = e.call(ctx, "lease/keepalive", fields{"ID": lease.ID}, nil) // Its next use reports a lease that is lost.
 		}
 	}()
-	unlock = func() error { return e.call(ctx, "kv/lease/revoke", fields{"ID": lease.ID}, nil) }
-	return unlock, e.call(ctx, "lock/lock", fields{"name": []byte(name), "lease": lease.ID}, nil)
+	return lease.ID, nil
+}
+
+// lock waits for etcd's lock, under a lease of its own. unlock returns errNotFound if that had run out.
+func (e etcd) lock(ctx context.Context, name string) (unlock func() error, err error) {
+	lease, err := e.lease(ctx)
+	if err != nil {
+		return nil, err
+	}
+	unlock = func() error { return e.call(ctx, "kv/lease/revoke", fields{"ID": lease}, nil) }
+	return unlock, e.call(ctx, "lock/lock", fields{"name": []byte(name), "lease": lease}, nil)
 }
 
 func (e etcd) put(ctx context.Context, folder, key string, value []byte) error {
 	return e.call(ctx, "kv/put", fields{"key": []byte(folder + "/" + key), "value": value}, nil)
 }
 
-type entry struct{ Value []byte }
+type entry struct{ Key, Value []byte }
 
 func (e etcd) list(ctx context.Context, folder string) ([]entry, error) {
 	var reply struct{ KVs []entry }

@@ -24,6 +24,7 @@ var (
 	credentials = flag.String("credentials", os.Getenv("SKEWMON_CREDENTIALS"), "the send folder, if the cluster is secured")
 	handovers   = flag.Int("handovers", 12, "how many clean handovers come first")
 	freeze      = flag.Bool("freeze", true, "then freeze a holder past its lease")
+	locks       = flag.Int("locks", 1, "how many locks there are: 1, or at least 300 with the rules of many.yaml")
 	workerName  = flag.String("worker", "", "run only the worker of this name, which releases the lock on Enter")
 	etcdURL     = flag.String("etcd", "http://127.0.0.1:2379", "the etcd that -worker uses")
 )
@@ -31,6 +32,9 @@ var (
 func main() {
 	flag.Parse()
 	log.SetFlags(0)
+	if *locks != 1 && *locks < 3*takeEach {
+		log.Fatalf("-locks must be 1, or at least %d", 3*takeEach)
+	}
 	run := direct
 	if *workerName != "" {
 		run = work
@@ -49,7 +53,11 @@ func work() error {
 	if err != nil {
 		return err
 	}
-	return worker{*workerName, etcd(*etcdURL), monitor}.run(context.Background())
+	w := worker{*workerName, etcd(*etcdURL), monitor}
+	if *locks > 1 {
+		return (&owner{worker: w}).run(context.Background())
+	}
+	return w.run(context.Background())
 }
 
 func direct() error {
@@ -57,11 +65,10 @@ func direct() error {
 	defer stop()
 	s, err := newStage(ctx)
 	defer s.close()
-	for i := 0; i < *handovers && err == nil; i++ {
-		err = s.handOver()
-	}
-	if *freeze && err == nil {
-		err = s.freezeHolder()
+	if err == nil && *locks > 1 {
+		err = s.tradeLocks()
+	} else if err == nil {
+		err = s.passLock()
 	}
 	if err != nil {
 		return err

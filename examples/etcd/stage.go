@@ -8,7 +8,9 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/local"
@@ -32,6 +34,8 @@ type actor struct {
 	*local.Process
 	name  string
 	input io.WriteCloser
+	// With many locks, owns is how many it last said that it holds, and reports how often it has said so.
+	owns, reports atomic.Int64
 }
 
 // newStage returns a stage to close, even with an error.
@@ -75,7 +79,7 @@ func (s *stage) startWorker(name string, server etcd) error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(self, "-worker", name, "-etcd", string(server), "-cluster", *cluster, "-credentials", *credentials)
+	cmd := exec.Command(self, "-worker", name, "-etcd", string(server), "-locks", strconv.Itoa(*locks), "-cluster", *cluster, "-credentials", *credentials)
 	output, printed := io.Pipe()
 	cmd.Stdout, cmd.Stderr = printed, os.Stderr
 	w := &actor{name: name}
@@ -102,6 +106,9 @@ func (s *stage) listen(w *actor, output io.Reader) {
 			s.holders <- w
 		} else if strings.HasSuffix(lines.Text(), saysLost) {
 			fmt.Println(lines.Text())
+		} else if n, err := strconv.Atoi(strings.TrimPrefix(lines.Text(), w.name+" "+saysOwns+" ")); err == nil {
+			w.owns.Store(int64(n))
+			w.reports.Add(1)
 		}
 	}
 }
@@ -120,6 +127,17 @@ func (s *stage) nextHolder() (*actor, error) {
 
 func (w *actor) release() error {
 	_, err := fmt.Fprintln(w.input)
+	return err
+}
+
+// passLock hands one lock around, and may then freeze its holder.
+func (s *stage) passLock() (err error) {
+	for i := 0; i < *handovers && err == nil; i++ {
+		err = s.handOver()
+	}
+	if *freeze && err == nil {
+		err = s.freezeHolder()
+	}
 	return err
 }
 

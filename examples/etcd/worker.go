@@ -13,6 +13,7 @@ import (
 // What a worker prints after its name.
 const (
 	saysHolds    = "holds the lock"
+	saysOwns     = "owns"
 	saysReleased = "released it"
 	saysLost     = "had lost its lease, and never knew"
 )
