@@ -90,10 +90,10 @@ With 30 towers, the worst delay of `failover` was 152 and 207 ms before, and 160
 - **Expiry could take verdicts that nobody could yet read.** A step now waits until its verdicts are saved. That also keeps a batch's predicates from being renumbered under it.
 - **An earlier release's verdicts** may be gigabytes, and a damaged replica may have replayed them wrongly. The first batch after an upgrade has only their count and checksum.
 
-## What a change of judge still needs
+## What is left
 
-- The seam is by entry. A judge that finds a verdict at another entry than the old one did can repeat or lose it there. A fence by predicate belongs in `Machine.overrule`.
-- Replicas that open different checkpoints with a changed judge have different digests, and stop as a tie. They must open one checkpoint.
+A change of judge needs more than this: see [handover.md](handover.md).
+
 - A split takes its gate, and indexes by time, at the judge's count. Overruling verdicts from just before a split does not move those.
 - A bit that flips in the proposer's memory after the digest was taken reaches all replicas, as it would in an entry of events.
 

@@ -1,0 +1,71 @@
+# A new judge takes over through the log
+
+## The problem
+
+[Saved verdicts](saved-verdicts.md) put every published verdict in the log. But after a crash the entries since the last checkpoint must still be applied, and another judge does that differently:
+
+- It finds verdicts at other entries, so it repeats or loses some at the seam.
+- Replicas that open different checkpoints end in different states, and stop as a tie.
+- It gives up on a silent process at another moment, and so refuses frames that were acknowledged, or saves some that were refused.
+- Handles numbered streams in the order saved. One more first frame would give later frames to the wrong process.
+
+So each release carried a frozen copy of the last, of 20,000 to 30,000 lines, and an upgrade stopped every node.
+
+## The design
+
+1. The log says which judge is in charge. A build with an earlier one closes its machine for good. Its replica still stores and votes.
+2. A build with a later one **rehearses**. It applies the entries, writes the saved batches into its verdict log, and queues its own verdicts. A fence drops those that the saved ones cover. It saves no checkpoint, so the old binary can go back.
+3. Once most replicas are new, one proposes `Handover{Judge, From, Since}`. Those that rehearse from entry `From` publish what is left in the queue, and go on as usual, still behind the fence.
+4. Any other goes on rehearsing until it has copied a checkpoint from after the handover. If the heirs die first, it proposes another. So the log alone decides, and any timing is safe.
+
+The first plan had a new replica do nothing until the handover, and then replay. That pauses the shard for a copy and a replay, which took 2.6 s at 100,000 changes a second with a whole cluster on two cores.
+A rehearsal is the same code, run earlier. It costs 450 ns an event where judging costs 320 (`BenchmarkRehearsal`).
+
+## Admission: record the refusals
+
+| Option | Why not, or why |
+|---|---|
+| Seals, forgetting and a full group become items that the leader proposes | Each comes a commit later, in the code for full disks. And a new judge may be unable to obey "forget", since its predicates may still read that process. |
+| The new judge simply refuses nothing | It loses nothing, but saves events whose senders were told "sealed" and have sent them again under a new incarnation. |
+| **Each tick records the frames refused since the last** (chosen) | The judge decides as before. A sender hears of a refusal one commit later. A rehearsal stays a tick behind, passes over just those frames, and by itself gives up on nobody. It covers any future reason to refuse. |
+
+It costs about 6 bytes a tick. A rehearsal that refuses a frame which is not in the record stops, and cannot take over.
+
+Handles could not wait for that record, since they are used at once. So every frame that could be a stream's first now takes a number, saved or not.
+
+## What else depended on the judge
+
+- **A split.** Its gate is the judge's count of verdicts, and each half goes on from that judge's state. If the parent replayed it with another judge, it would not fit a child that had already run.
+  I first meant to checkpoint just after the split, but a crash between that and the fork then loses either the checkpoint or the child.
+  So a replica saves one just *before*, and the split's entry runs no predicate. Either some replica has that checkpoint, or none has split, and the entry can be passed over. Only hearing all replicas shows which.
+- **The date of a change of rules** is no earlier than what the judge has decided. I missed this at first. A checkpoint now follows each change, and a rehearsal that meets one asks for that. To wait for the save, as a split does, would stall verdicts at every change.
+- **A batch of the old judge that is committed after the handover** is void, so each batch names the newest handover. The ledger releases batches ahead of the machine, and must stop at one too.
+- **Eras.** After a restore, the old judge may have given the next ordinals to other verdicts. So a handover begins an era.
+- **The second opinion.** With one replica new, one old and one down, no two can reach the same verdict. The one that judges then saves alone. Otherwise each upgrade would stop verdicts while its second node restarts.
+
+## The fence
+
+A violation is known by its predicate, without any `/via/`, and the events that open its intervals. With the via left in, 1 of 100 of the oracle's executions had a repeat. As it is, 400 pass, with the judge changed about every 40 events.
+
+A group's quiet pairs cannot be spelt out, and raising each member's start is not enough: a pair goes by its slower member, which may be another for each judge.
+Those pairs, and the ones that either judge has published apart, are clipped one by one.
+
+## Figures
+
+`verify --upgrade-to`, with the nodes, the load and the checker on two cores. The next judge is the build tag `nextjudge`, which runs predicates after every seventh entry.
+
+| Fault | Shards | Changes a second | Slowest violation | Refused |
+|---|---|---|---|---|
+| `kill-while-upgrading` | 3 | 6,000 | 0.43 s, 0.53 s | 52, 0 |
+| `upgrade` | 2 | 6,000 | 0.41 s | 0 |
+| `kill-while-upgrading` | 1 | 100,000 | 0.80 s | 0 |
+| `kill` alone, seven times, at b9406881 | 3 | 6,000 | 0.35 s | 0 |
+
+The 52 were of two towers whose buffers `verify` makes tiny on purpose. They filled 0.2 s after a node was killed, before any handover. A run with an upgrade now gives all towers the default buffer, as in the second and third rows.
+
+## What is left
+
+- If all nodes die in the moment between a change of rules and its checkpoint, a new judge that gets further than the old applies the change that much later.
+- A fold of the new judge that straddles the seam is clipped, and may cite a violation that is saved already.
+- A copy fetches a grown file whole, and reads all the others for their checksums. A rehearsal therefore rests ten times as long as its last copy took. This has not been run with a large disk.
+- No real release has used it yet. The stand-in changes the judge's schedule, but no format.
