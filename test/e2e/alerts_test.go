@@ -297,11 +297,18 @@ scrape_configs: [{job_name: skewmon, static_configs: [{targets: ["%s"]}]}]`,
 		})
 	}
 	yields(`count(skewmon_verdicts_total{certainty="proven"} == 0) == 3`)
-	send(t, cluster.Client(), clashes(&tower{name: "a"}, &tower{name: "b"}, 0, 3))
+	a, b := &tower{name: "a"}, &tower{name: "b"}
+	// The dashboard needs a wait, which is not sampled in a process's first request, an uncertain span and a refusal.
+	send(t, cluster.Client(), clashes(a, b, 0, 1))
+	send(t, cluster.Client(), clashes(a, b, 1, 3), a.event(300, `,"state":{}`), a.takes(350, 1), a.beats(400), b.beats(400))
+	run(t, command(t, cluster, "state", "--at=now", "--process=nobody"), 2)
 	yields(`count(skewmon_verdicts_total{certainty="proven"} == 3) == 3 and absent(ALERTS)`)
 	yields(`increase(skewmon_verdicts_total{certainty="proven"}[5m]) > 0`)
 	broken.Store(true)
 	in.notified(t, "SkewmonAlertsUndelivered", "firing")
+	for _, query := range dashboardQueries(t) {
+		yields(query)
+	}
 	cluster.Nodes[0].Kill()
 	cluster.Nodes[1].Kill()
 	yields(`ALERTS{alertname="SkewmonNotReady"}`)
