@@ -100,7 +100,8 @@ func (c *checker) finish(set *rules.Set) error {
 	if err != nil {
 		return err
 	}
-	if err := usable(set, lives, c.counted); err != nil {
+	idle := idleRules(set, lives)
+	if err := usable(set, lives, idle, c.counted); err != nil {
 		return err
 	}
 	c.Processes = len(lives)
@@ -109,6 +110,9 @@ func (c *checker) finish(set *rules.Set) error {
 		return err
 	}
 	c.reportUnjudged(set, lives, tails)
+	if len(idle) > 0 {
+		return idle
+	}
 	return nil
 }
 

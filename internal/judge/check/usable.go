@@ -11,8 +11,22 @@ import (
 	"github.com/skewmon/skewmon/internal/model/topology"
 )
 
-// usable refuses a trace about which some rule could say nothing. counted says that its times are numbers.
-func usable(set *rules.Set, lives map[string]*life, counted bool) error {
+// IdleRulesError says why each of some rules had nothing to judge. The other rules have been judged in full.
+type IdleRulesError []error
+
+func (e IdleRulesError) Error() string { return errors.Join(e...).Error() }
+
+func idleRules(set *rules.Set, lives map[string]*life) (idle IdleRulesError) {
+	for i := range set.Rules {
+		if err := makesPredicates(set, &set.Rules[i], lives); err != nil {
+			idle = append(idle, err)
+		}
+	}
+	return idle
+}
+
+// usable refuses a trace that lacks a named process, or about which no rule can say anything. counted says that its times are numbers.
+func usable(set *rules.Set, lives map[string]*life, idle IdleRulesError, counted bool) error {
 	switch {
 	case len(lives) == 0:
 		return errors.New("the trace has no events")
@@ -22,10 +36,8 @@ func usable(set *rules.Set, lives map[string]*life, counted bool) error {
 	if err := checkNamed(set, lives); err != nil {
 		return err
 	}
-	for i := range set.Rules {
-		if err := makesPredicates(set, &set.Rules[i], lives); err != nil {
-			return err
-		}
+	if len(idle) == len(set.Rules) {
+		return errors.Join(idle...)
 	}
 	first, last := int64(math.MaxInt64), int64(math.MinInt64)
 	for _, l := range lives {
