@@ -72,7 +72,7 @@ func (q *query) processes() []string {
 	return list
 }
 
-// checkSelection refuses a name that the cluster does not know, and a pattern that matches none of those found.
+// checkSelection refuses a name that has saved nothing, even if a rule expects it, and a pattern that matches none of those found.
 func (s *server) checkSelection(ctx context.Context, selection, found []string) error {
 	for _, name := range selection {
 		switch matches, err := rules.Selector([]string{name}); {
@@ -82,7 +82,7 @@ func (s *server) checkSelection(ctx context.Context, selection, found []string) 
 		case rules.IsPattern(name):
 			return Errorf(CodeNotFound, "there is no process that matches %q; check its spelling", name)
 		default:
-			if err := s.checkProcess(ctx, name); err != nil {
+			if err := s.checkSaved(ctx, name); err != nil {
 				return err
 			}
 		}

@@ -79,19 +79,23 @@ func (s *server) checkCited(ctx context.Context, name string, search Search) err
 // checkProcess refuses a name that has saved nothing, and that the rules do not expect.
 func (s *server) checkProcess(ctx context.Context, name string) error {
 	// A pattern matches itself.
-	pattern := strings.Contains(name, "*")
-	if set, _ := s.backend.Rules(); set != nil && !pattern && expects(set, name) {
+	if set, _ := s.backend.Rules(); set != nil && !strings.Contains(name, "*") && expects(set, name) {
 		return nil
 	}
+	return s.checkSaved(ctx, name)
+}
+
+// checkSaved refuses a name that has saved nothing.
+func (s *server) checkSaved(ctx context.Context, name string) error {
 	switch known, current := s.backend.Positions(ctx, []string{name}, positionWait); {
 	case len(known) > 0:
 		return nil
 	case !current:
 		return Errorf(CodeNoQuorum, "the cluster cannot tell now whether there is a process %q", name)
-	case pattern:
+	case strings.Contains(name, "*"):
 		return Errorf(CodeNotFound, "there is no process %q; give each name in full, since patterns are not matched here", name)
 	}
-	return Errorf(CodeNotFound, "there is no process %q: it has saved no events, and is in no rule; check its spelling", name)
+	return Errorf(CodeNotFound, "there is no process %q: it has no saved events; check its spelling", name)
 }
 
 func expects(set *rules.Set, process string) bool {
