@@ -1,6 +1,7 @@
 package event
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -83,21 +84,40 @@ func (v Value) Items(yield func(Value) bool) {
 	}
 }
 
+// HasInts reports whether a List's items are whole numbers.
+func (v Value) HasInts() bool { return v.Text != "" && Kind(v.Text[0]) == Int }
+
+// Ints is a quicker Items for such a list.
+func (v Value) Ints(yield func(int64) bool) {
+	for at := 1; at < len(v.Text); {
+		var n uint64
+		n, at = varintAt(v.Text, at)
+		if !yield(varint.Unzigzag(n)) {
+			return
+		}
+	}
+}
+
+func varintAt(list string, at int) (n uint64, next int) {
+	n = uint64(list[at] & 0x7f)
+	for shift := 7; list[at] >= 0x80; shift += 7 {
+		at++
+		n |= uint64(list[at]&0x7f) << (shift & 63)
+	}
+	return n, at + 1
+}
+
 // itemAt reads the item at an offset of a well-formed list, and returns the offset of the next.
 func itemAt(list string, at int) (Value, int) {
 	kind := Kind(list[0])
 	if kind == Float {
 		return Value{Kind: Float, Bits: wordAt(unsafe.Pointer(unsafe.StringData(list[at:at+8])), 0)}, at + 8
 	}
-	n := uint64(list[at] & 0x7f)
-	for shift := 7; list[at] >= 0x80; shift += 7 {
-		at++
-		n |= uint64(list[at]&0x7f) << (shift & 63)
-	}
+	n, at := varintAt(list, at)
 	if kind == Int {
-		return Value{Kind: Int, Bits: uint64(varint.Unzigzag(n))}, at + 1
+		return Value{Kind: Int, Bits: uint64(varint.Unzigzag(n))}, at
 	}
-	return Value{Kind: String, Text: list[at+1:][:n]}, at + 1 + int(n)
+	return Value{Kind: String, Text: list[at:][:n]}, at + int(n)
 }
 
 // slice returns a List as a []int64, []float64 or []string.
@@ -141,6 +161,35 @@ func validList(list []byte) bool {
 		}
 	}
 	return r.Err() == nil
+}
+
+// giveLists is give for a shape that has a list. It is apart, since one more case would keep fillsShort from being inlined.
+func (s *shape) giveLists(to *states, end int) bool {
+	for ; to.done < end; to.done++ {
+		rec, size := &to.records[to.done], to.ends[to.done].Values-to.base-to.size
+		padded := to.values[to.size:]
+		if rec.Facts&HasState != 0 && (size > longestUnedited || !s.fitsShortLists(padded, int(size))) {
+			return false
+		}
+		rec.Shape, to.size = uint16(s.index-1), to.size+size
+	}
+	return true
+}
+
+// fitsShortLists is fits for the first of some padded bytes, which are too few to pass a limit.
+func (s *shape) fitsShortLists(padded []byte, end int) bool {
+	at := 0
+	for i := range s.columns {
+		size := int(shortIntList(binary.LittleEndian.Uint64(padded[at:])))
+		if kind := s.columns[i].Kind; kind != List || size == 0 {
+			size = ValueSize(kind, padded[at:end])
+		}
+		at += size
+		if size < 0 || at > end {
+			return false
+		}
+	}
+	return s.index > 0 && at == end
 }
 
 // shortIntList returns the size of the list value that begins a word, if that holds all of it and its items are whole numbers. Otherwise it returns 0.

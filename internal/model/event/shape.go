@@ -79,6 +79,9 @@ type states struct {
 
 // give gives the shape to the records up to an index, and reports whether their values all have it.
 func (s *shape) give(to *states, end int) bool {
+	if s.lists {
+		return s.giveLists(to, end)
+	}
 	for {
 		if s.kinds == uint64(Int)+1 && s.index > 0 {
 			to.giveInt(uint16(s.index-1), end)
@@ -89,7 +92,7 @@ func (s *shape) give(to *states, end int) bool {
 			return true
 		}
 		rec, size := &to.records[to.done], to.ends[to.done].Values-to.base
-		if rec.Facts&HasState != 0 && (!s.fits(to.values[to.size:size]) || s.lists && size-to.size > longestUnedited) {
+		if rec.Facts&HasState != 0 && !s.fits(to.values[to.size:size]) {
 			return false
 		}
 		rec.Shape, to.done, to.size = uint16(s.index-1), to.done+1, size
@@ -136,7 +139,6 @@ func (s *states) giveShort(shape uint16, kinds uint64, end int) {
 }
 
 func fillsShort(values unsafe.Pointer, at, end uint32, kinds uint64) bool {
-	short := end-at <= longestUnedited
 	for ; kinds != 0 && at <= end; kinds >>= 4 {
 		switch word := wordAt(values, uintptr(at)); Kind(kinds&15 - 1) {
 		case Int:
@@ -150,12 +152,6 @@ func fillsShort(values unsafe.Pointer, at, end uint32, kinds uint64) bool {
 				return false
 			}
 			at += 1 + uint32(byte(word))
-		case List:
-			size := shortIntList(word)
-			if size == 0 || !short {
-				return false
-			}
-			at += size
 		case Bool:
 			at++
 		case Float:
