@@ -87,13 +87,14 @@ func TestAnIndexOfElementsChangesNoVerdictOfBusyTowers(t *testing.T) {
 		"long":   {intersects, 30, field{graph: grid, channels: 200, flush: 10 * ms}},
 		"in":     {"a.ch in b.keys", 30, field{graph: grid, channels: 200, talk: 1, rough: true, flush: 3 * ms}},
 		"equal":  {"a.ch % 2 == b.ch % 2 && " + intersects, 1, field{graph: grid, channels: 100, slack: ms, flush: 40 * ms}},
+		"groups": {"a.ch in b.keys", 4, field{graph: topology.Ring(20), channels: 400, flush: 5 * ms, everyPair: true, rate: func(int) float64 { return 400 }}},
 		"uneven": {intersects, 0, field{graph: grid, channels: 400, talk: 0.1, flush: 10 * ms, rate: hub}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			batches, _ := c.listFrames(300*ms, c.others)
 			start := func(when string) *rig {
-				return newRig(t, strings.Replace(c.rules(), "a.ch == b.ch", "'"+when+"'", 1))
+				return newRig(t, strings.NewReplacer("a.ch == b.ch", "'"+when+"'", "processes: ['tower-*']", "a: ['tower-?'], b: ['tower-1*']").Replace(c.rules()))
 			}
 			plain, indexed, restless := start(c.when+" || false"), start(c.when), start(c.when)
 			restless.config.Cores = 3

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/elements"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -88,6 +89,9 @@ func (s *Slab) joinLists(l *lane, t *tie, label int64, stormy bool) bool {
 	if label >= s.filedFrom {
 		m.meetMarks(&scratch.index, l.keys, scratch.filedAt, probes, other.marks)
 	} else {
+		if s.filedFrom == math.MaxInt64 && len(l.ties) < hubTies {
+			l.prefetchMarks()
+		}
 		// A little more is filed, so that the index serves the lane's other ties too.
 		label -= (l.screened - label) >> 2
 		first := lastBefore(l.keys[:l.fresh], track.KeyAt(label))
@@ -101,6 +105,15 @@ func (s *Slab) joinLists(l *lane, t *tie, label int64, stormy bool) bool {
 		}
 	}
 	return m.found == 0 || m.found < uint64(len(m.near)) && s.siftLanes(l, t, true, stormy)
+}
+
+// prefetchMarks fetches the newest of the lane's neighbours.
+func (l *lane) prefetchMarks() {
+	const recent = 24
+	for i := range l.ties {
+		marks := l.ties[i].other.marks
+		prefetch.Slice(marks[max(len(marks)-recent, 0):])
+	}
 }
 
 // meetMarks is meet for an index of elements, which has the filed events from the one at first on.

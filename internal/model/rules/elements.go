@@ -89,6 +89,9 @@ type ElementReader struct {
 	role     Role
 	flip     Element
 	elements []Element
+	// bare says that one list is all that decides a class. No state of up to affordable bytes is too long.
+	bare       bool
+	affordable int
 }
 
 func newElementReader(from Matcher, role Role) *ElementReader {
@@ -96,10 +99,17 @@ func newElementReader(from Matcher, role Role) *ElementReader {
 	if !ok || m.overlap == nil {
 		return nil
 	}
+	// With less room, what two cores write for every state would share a cache line.
+	const room = 64
+	r := &ElementReader{m: m, role: role, flip: OfB, elements: make([]Element, 0, room)}
+	m.a.slots = slices.Grow(m.a.slots, room)
 	if m.overlap[0] == m.overlap[1] {
-		return &ElementReader{m: m, role: role}
+		r.flip, r.bare = 0, len(m.keys)+len(m.guards[0])+len(m.guards[1]) == 0
 	}
-	return &ElementReader{m: m, role: role, flip: OfB}
+	for size := ordinaryText; size <= min(m.longest, event.MaxStateBytes) && m.listCosts.affords(size); size *= 2 {
+		r.affordable = size
+	}
+	return r
 }
 
 // Read returns a state's class, which takes the place of the Matcher's, and its elements. Those
@@ -107,8 +117,13 @@ func newElementReader(from Matcher, role Role) *ElementReader {
 func (r *ElementReader) Read(s event.State) (Class, []Element) {
 	m := r.m
 	fields := m.load(&m.a, s)
-	if m.tooLong(s) || m.listsTooLong(s) {
+	if len(s.Shape)+len(s.Values) > r.affordable && (m.tooLong(s) || m.listsTooLong(s)) {
 		return Wild, nil
+	}
+	r.elements = r.elements[:0]
+	if v := &fields[m.overlap[0].slot]; r.bare && v.Kind == event.List && v.Text != "" {
+		r.add(*v, firstHash, 0)
+		return firstHash, r.elements
 	}
 	as := [2]Class{Never, Never}
 	if r.role&RoleA != 0 {
@@ -130,7 +145,6 @@ func (r *ElementReader) Read(s event.State) (Class, []Element) {
 	if class < firstHash {
 		return class, nil
 	}
-	r.elements = r.elements[:0]
 	if as[0] != Never {
 		r.add(fields[m.overlap[0].slot], class, 0)
 	}
@@ -145,12 +159,17 @@ func (r *ElementReader) add(v value, class Class, side Element) {
 		r.elements = append(r.elements, elementOf(v, class)|side)
 		return
 	}
+	if v.HasInts() {
+		for n := range v.Ints {
+			r.elements = append(r.elements, mixElement(uint64(n), class)|side)
+		}
+		return
+	}
 	for item := range v.Items {
 		r.elements = append(r.elements, elementOf(item, class)|side)
 	}
 }
 
-// elementOf spreads consecutive numbers evenly over the upper bits, so that channels do not collide.
 func elementOf(item value, class Class) Element {
 	h := item.Bits
 	switch item.Kind {
@@ -159,6 +178,11 @@ func elementOf(item value, class Class) Element {
 	case event.Float:
 		h = canonical(item).Bits
 	}
+	return mixElement(h, class)
+}
+
+// mixElement spreads consecutive numbers evenly over the upper bits, so that channels do not collide.
+func mixElement(h uint64, class Class) Element {
 	const least = 1 << 20
 	e := Element((h ^ h>>32 + uint64(class)<<40) * mixer >> 33)
 	if e < least {
