@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -45,7 +46,7 @@ func (t tails) final(l *life) (detect.Change, bool) {
 // A condition that cannot be evaluated counts.
 func (t tails) hidingPairs(set *rules.Set, r *rules.Rule, lives map[string]*life) map[[2]string]bool {
 	matcher, hiding := r.NewMatcher(), map[[2]string]bool{}
-	partners := t.partnersByClass(r, matcher, lives)
+	partners := t.partnersByClass(r, lives)
 	if r.Over == rules.Neighbours {
 		partners = neighboursOf(set.GraphOf(r).Edges, lives)
 	}
@@ -57,8 +58,8 @@ func (t tails) hidingPairs(set *rules.Set, r *rules.Rule, lives map[string]*life
 			if !entered.Known {
 				continue
 			}
-			for stopped := range partners(name, matcher.Class(entered.State)) {
-				if final, ok := t.final(stopped); ok && stopped.last < entered.Label && r.Groups.Pairs(stopped.name, name) {
+			for stopped := range partners(name, entered.State) {
+				if final, ok := t.final(stopped); ok && stopped.last < entered.Label {
 					if holds, _, err := matcher.EvaluateOn(r.LinkOf(stopped.name, name), final.State, entered.State); holds || err != nil {
 						hiding[inAnyOrder(name, stopped.name)] = true
 					}
@@ -71,40 +72,56 @@ func (t tails) hidingPairs(set *rules.Set, r *rules.Rule, lives map[string]*life
 
 func inAnyOrder(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
 
-// partners yields the processes that one could match with a state of some class.
-type partners func(process string, class rules.Class) iter.Seq[*life]
+// partners yields the processes that one could match in a state.
+type partners func(process string, state event.State) iter.Seq[*life]
 
 func neighboursOf(edges [][2]string, lives map[string]*life) partners {
 	neighbours := map[string][]*life{}
 	for _, e := range edges {
 		neighbours[e[0]], neighbours[e[1]] = append(neighbours[e[0]], lives[e[1]]), append(neighbours[e[1]], lives[e[0]])
 	}
-	return func(process string, _ rules.Class) iter.Seq[*life] { return slices.Values(neighbours[process]) }
+	return func(process string, _ event.State) iter.Seq[*life] { return slices.Values(neighbours[process]) }
 }
 
 // partnersByClass files a group's final states, since it may have too many pairs to try.
-func (t tails) partnersByClass(r *rules.Rule, matcher rules.Matcher, lives map[string]*life) partners {
-	filed := map[rules.Class][]*life{}
+func (t tails) partnersByClass(r *rules.Rule, lives map[string]*life) partners {
+	const both = rules.RoleA | rules.RoleB
+	var matchers [both + 1]rules.Matcher
+	var filed [both + 1]map[rules.Class][]*life
+	for role := rules.RoleA; role <= both; role++ {
+		matchers[role], filed[role] = r.NewSharedMatcherAs(role), map[rules.Class][]*life{}
+	}
 	for name, l := range lives {
 		if final, ok := t.final(l); ok && r.Includes(name) {
-			class := matcher.Class(final.State)
-			filed[class] = append(filed[class], l)
+			role := r.Groups.Role(name)
+			class := matchers[role].Class(final.State)
+			filed[role][class] = append(filed[role][class], l)
 		}
 	}
-	return func(_ string, class rules.Class) iter.Seq[*life] {
-		meeting := []rules.Class{rules.Wild}
-		if class == rules.Wild {
-			meeting = slices.Collect(maps.Keys(filed))
-		}
-		for aside := -int(matcher.Reach()); class != rules.Wild && class != rules.Never && aside <= int(matcher.Reach()); aside++ {
-			meeting = append(meeting, class.Aside(aside))
-		}
+	return func(process string, state event.State) iter.Seq[*life] {
+		own := r.Groups.Role(process)
 		var found []*life
-		for _, each := range meeting {
-			found = append(found, filed[each]...)
+		for other := rules.RoleA; other <= both; other++ {
+			if own|other == both {
+				found = appendMeeting(found, filed[other], matchers[own].Class(state), int(matchers[own].Reach()))
+			}
 		}
 		return slices.Values(found)
 	}
+}
+
+func appendMeeting(found []*life, filed map[rules.Class][]*life, class rules.Class, reach int) []*life {
+	meeting := []rules.Class{rules.Wild}
+	if class == rules.Wild {
+		meeting = slices.Collect(maps.Keys(filed))
+	}
+	for aside := -reach; class != rules.Wild && class != rules.Never && aside <= reach; aside++ {
+		meeting = append(meeting, class.Aside(aside))
+	}
+	for _, each := range meeting {
+		found = append(found, filed[each]...)
+	}
+	return found
 }
 
 // hidesFromAll reports whether a member enters a state after another's stream has stopped,

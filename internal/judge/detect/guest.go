@@ -9,6 +9,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/envelope"
 	"github.com/skewmon/skewmon/internal/judge/registry"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -53,6 +54,7 @@ type guest struct {
 	mute  int64
 	first uint64
 	verdict.Member
+	role rules.Role
 	// neighbours lists its edges in the join's graph.
 	neighbours []int32
 }
@@ -106,6 +108,7 @@ func (g *guest) startQuiet(from int64, first uint64) {
 }
 
 func (d *Detector) seat(g *guest) {
+	g.role = g.rule.pairing.groups.Role(g.track.Name)
 	w := d.watchersOf(g.track)
 	w.guests = append(w.guests, g)
 	slices.SortFunc(w.guests, func(a, b *guest) int { return cmp.Compare(a.rule.join.number, b.rule.join.number) })
@@ -219,7 +222,7 @@ func (g *guest) read(d *Detector, to int64) (fresh bool) {
 				g.closed = e.Label()
 			}
 			if fresh = class != never && class != wild; fresh {
-				g.open = registry.OpenedBy(e, class)
+				g.open = registry.OpenedBy(e, filedAs(g.role, class))
 			}
 			if g.lists != nil {
 				g.hold(d, e)
@@ -368,7 +371,7 @@ func (g *guest) announce(d *Detector) {
 	if r := g.rule; g.lists != nil {
 		unseen = j.registry.MeetHolders(&g.lists.holdings, &g.open, r.matcher.Sharing.Flip, r.reach(), r.refute, meet)
 	} else {
-		unseen = j.registry.Meet(&g.open, r.near, r.reach(), r.refute, meet)
+		unseen = g.meetPartners(meet)
 	}
 	// The order in the registry is not the same after a restart.
 	slices.SortStableFunc(met, func(a, b *registry.Interval) int { return cmp.Compare(a.Track, b.Track) })

@@ -31,3 +31,30 @@ func (j *join) clearRegistry(d *Detector) {
 	}
 	j.registry.Clear(all, running, live, j.rule.reach())
 }
+
+// filingShift moves each of two groups' classes apart in the registry. Otherwise ten thousand readers
+// in one state would all meet each other, only to find that they make no pair.
+var filingShift = [...]int{rules.RoleA: 10_007, rules.RoleB: 20_011, rules.RoleA | rules.RoleB: 0}
+
+func filedAs(role rules.Role, class uint16) uint16 {
+	if class == never || class == wild {
+		return class
+	}
+	return uint16(rules.Class(class).Aside(filingShift[role]))
+}
+
+// meetPartners is Registry.Meet for the guest's open interval, among the roles that it pairs with.
+func (g *guest) meetPartners(found func(*registry.Interval)) (unseen int64) {
+	r, own := g.rule, g.role
+	unseen = r.join.registry.Dropped()
+	for _, other := range [...]rules.Role{rules.RoleA, rules.RoleB, rules.RoleA | rules.RoleB} {
+		if own|other == rules.RoleA|rules.RoleB && (other == own || r.pairing.groups != nil) {
+			sought := g.open
+			if own != other {
+				sought.Class = uint16(rules.Class(sought.Class).Aside(filingShift[other] - filingShift[own]))
+			}
+			unseen = max(unseen, r.join.registry.Meet(&sought, r.near, r.reach(), r.refute, found))
+		}
+	}
+	return unseen
+}

@@ -62,7 +62,14 @@ func (p *pairing) linkOf(two []*track.Track) *rules.Link {
 
 // judgesLike reports whether two versions of a rule have the same condition for two processes.
 func (r *rule) judgesLike(o *rule, two []*track.Track) bool {
-	return r.terms == o.terms && (len(two) != 2 || r.pairing.linkOf(two).Edge.Equal(o.pairing.linkOf(two).Edge))
+	if len(two) != 2 {
+		return r.terms == o.terms
+	}
+	// What a change does to other pairs is nothing to this one.
+	theirs := o.terms
+	theirs.sides, theirs.greatest = r.sides, r.greatest
+	link, other := r.pairing.linkOf(two), o.pairing.linkOf(two)
+	return r.terms == theirs && link.First == other.First && link.Edge.Equal(other.Edge)
 }
 
 // linkFrom returns the pair's link, with one of its sides first.

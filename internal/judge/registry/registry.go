@@ -103,21 +103,25 @@ func (g *Registry) Add(s *Interval, e rules.Element) bool {
 type Node struct {
 	interval *Interval
 	next     *Node
+	// from is the pointer that leads to it, since a class may have thousands.
+	from **Node
 }
 
 // AddOpen lists an open interval by a node. Its class must not change until RemoveOpen.
 func (g *Registry) AddOpen(n *Node, s *Interval) {
 	b := g.bucket(s.Class)
-	*n, b.open = Node{s, b.open}, n
+	*n, b.open = Node{s, b.open, &b.open}, n
+	if n.next != nil {
+		n.next.from = &n.next
+	}
 }
 
 // RemoveOpen undoes AddOpen.
 func (g *Registry) RemoveOpen(n *Node) {
-	at := &g.bucket(n.interval.Class).open
-	for *at != n {
-		at = &(*at).next
+	*n.from = n.next
+	if n.next != nil {
+		n.next.from = n.from
 	}
-	*at = n.next
 }
 
 // Front is a label that several processes had reached at the last Clear.
