@@ -37,7 +37,8 @@ type Backtest struct {
 
 // Plan finds the events to read. Its holes are those of the period itself.
 func (b *Backtest) Plan(ctx context.Context) (past.Plan, error) {
-	reach := 4 * b.Rules.Epsilon
+	// A stretch that reaches into the period may have most of its length on either side.
+	reach := 4*b.Rules.Epsilon + b.Rules.LongestFor()
 	wider := past.Between(b.Period.From-int64(reach+readBefore), b.Period.To+int64(reach+readAfter))
 	plan, err := b.Source.Plan(ctx, past.Selection{Period: wider, Bracketed: true})
 	plan.Joins = true

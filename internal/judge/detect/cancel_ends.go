@@ -69,7 +69,7 @@ func (w *wide) inherit(before *wide) bool {
 	if !w.belated() && !w.begun {
 		w.shown.pairs = before.shown.pairs
 	}
-	if w.belated() || w.begun || w.rule.terms != before.rule.terms || w.since != at || before.at < at || before.current.status != verdict.Violated {
+	if w.belated() || w.begun || w.rule.duration.set || w.rule.terms != before.rule.terms || w.since != at || before.at < at || before.current.status != verdict.Violated {
 		return false
 	}
 	if w.open() != before.open() || w.open() && w.roster.size != before.roster.size {

@@ -253,6 +253,9 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 		r.greatest.visit(c)
 		r.pairing.visit(c)
 	}
+	if c.Since(21) {
+		r.duration.visit(c)
+	}
 	c.Bools(&r.rivalled)
 	serial.Ints(c, &r.followed)
 	visitCount(c, &r.count)
@@ -373,6 +376,10 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	}
 	p.visitFold(c, &p.fold)
 	serial.Optional(c, &p.held, func(k *held) { k.visit(p, c) })
+	if p.rule.duration.set {
+		serial.Ints(c, &p.surelyHeld.Lo, &p.surelyHeld.Hi)
+		serial.Optional(c, &p.stretches, func(s *stretches) { s.visit(d, p.rule, c) })
+	}
 }
 
 func (p *predicate) visitFold(c *serial.Codec, fold **verdict.Verdict) {

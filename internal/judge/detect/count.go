@@ -94,7 +94,9 @@ func (w *wide) decide(h *worker, c *condition, measured bool, to, covered int64)
 
 // leaveOut gives the time up to a label no verdict.
 func (w *wide) leaveOut(h *worker, to int64) {
-	if w.at < to {
+	if w.at < to && w.stretches != nil {
+		w.skipStretches(h, to)
+	} else if w.at < to {
 		w.publish(h)
 		w.from, w.at = to, to
 	}

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -16,6 +17,8 @@ type Frontier struct {
 	// If its newest verdict is a violation, that lasts up to ViolatedTo. Ongoing says that it may go on.
 	ViolatedTo int64
 	Ongoing    bool
+	// Held is what its next verdict's would be.
+	Held event.Range
 }
 
 // Frontiers lists them. Its cost grows with the number of predicates.
@@ -37,21 +40,25 @@ func (p *predicate) frontier() Frontier {
 	if p.held != nil {
 		shown = p.held.published
 	}
+	span, ongoing := p.span.status, p.current.status == verdict.Violated
+	if s := p.stretches; s != nil {
+		shown.at, span, ongoing = s.other.at, s.other.span.status, s.Ongoing() != nil
+	}
 	published, decided := shown.from, shown.at
 	switch {
 	case !p.begun:
 		published, decided = p.since, p.since
 	case shown.fold != nil:
 		published, decided = shown.fold.From, shown.fold.From
-	case p.span.status == verdict.Violated:
+	case span == verdict.Violated:
 		published = decided
-	case p.span.status == verdict.Uncertain:
+	case span == verdict.Uncertain:
 		decided = published
 	}
 	until := p.lastVersion().until
 	return Frontier{
 		Rule: p.name.Rule, Processes: p.name.Processes, Undecided: past.Between(decided, until), Unpublished: past.Between(published, until),
-		ViolatedTo: published, Ongoing: published == shown.at && p.current.status == verdict.Violated,
+		ViolatedTo: published, Ongoing: published == shown.at && ongoing, Held: p.surelyHeld,
 	}
 }
 

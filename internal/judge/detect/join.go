@@ -316,7 +316,7 @@ func (d *Detector) dissolve(p *pair) bool {
 // idle reports whether the pair has swept what it was alerted to, and carries nothing over from it.
 func (p *pair) idle() bool {
 	return p.steady() && p.alerted == math.MinInt64 && p.task == none && p.redo == none && p.current.status == verdict.Clear &&
-		p.fold == nil && p.contested == nil && !p.awaitsRelay() && !p.queued && p.until == forever && p.successor == nil && !p.owesReview()
+		p.fold == nil && p.stretches == nil && p.contested == nil && !p.awaitsRelay() && !p.queued && p.until == forever && p.successor == nil && !p.owesReview()
 }
 
 // rests reports whether the pair has swept all that it was alerted to, and then ends the alert.

@@ -261,6 +261,12 @@ func (l *late) run(h *worker) bool {
 	}
 	before := len(h.verdicts)
 	more := l.pair.run(h)
+	done := h.turn.retires || l.deserted() || l.spent()
+	l.yields = !done && l.inTheWay()
+	h.turn.retires = done || l.yields
+	if h.turn.retires {
+		l.settleStretches(h, true)
+	}
 	found := slices.DeleteFunc(h.verdicts[before:], func(v verdict.Verdict) bool { return !l.isNews(&v) })
 	for i := range found {
 		// The next return may begin just after this one's end, and its verdicts must not go back.
@@ -273,9 +279,6 @@ func (l *late) run(h *worker) bool {
 	if l.held != nil {
 		l.held.published.from = l.held.published.at
 	}
-	done := h.turn.retires || l.deserted() || l.spent()
-	l.yields = !done && l.inTheWay()
-	h.turn.retires = done || l.yields
 	return more
 }
 

@@ -20,7 +20,7 @@ func (p *pair) skip(h *worker, c *cursor) int {
 		return p.skipWindow(h, c)
 	}
 	blind := p.saturated(h)
-	if !p.steady() || !blind && (p.redo != none || p.current.status != verdict.Clear) {
+	if !p.steady() || p.following() || !blind && (p.redo != none || p.current.status != verdict.Clear) {
 		return 0
 	}
 	s := &h.slab

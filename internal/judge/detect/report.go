@@ -176,6 +176,9 @@ func (p *predicate) lastVersion() *predicate {
 
 // standing is p's condition at the end of its decided time.
 func (p *predicate) standing() condition {
+	if p.following() {
+		return p.stretches.standing()
+	}
 	switch c := p.current; {
 	case p.fold != nil && (p.fold.Likelihood() != verdict.Unlikely || c.status != verdict.Violated):
 		return condition{status: verdict.Violated, proven: p.fold.Proven, estimate: estimate{overlap: p.fold.Overlap, estimated: p.fold.Estimated}}

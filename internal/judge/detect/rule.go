@@ -26,6 +26,7 @@ type terms struct {
 	// sides is the text of its two groups, if it has them. greatest is as in rules.Rule.
 	sides    string
 	greatest storedState
+	duration duration
 }
 
 // rule is one version of a rule, shared by its predicates.

@@ -19,7 +19,7 @@ const (
 // calm reports whether nothing but new events can give the pair something to judge.
 func (p *pair) calm() bool {
 	return p.steady() && p.task == none && p.redo == none && p.current.status == verdict.Clear && (p.fold == nil || !p.fold.Proven) &&
-		!p.awaitsRelay() && p.inquiries == nil && p.contested == nil && !p.lazy
+		!p.awaitsRelay() && p.inquiries == nil && p.contested == nil && !p.lazy && !p.following()
 }
 
 // drowsy reports whether a pair that has had its turn only waits for more events.

@@ -7,7 +7,7 @@ import "math"
 
 // swallowed reports whether the current violation, which began at one label and lasts to another, is such a one.
 func (t *timeline) swallowed(start, to int64) bool {
-	return t.fold == nil && t.held == nil && start > t.lastFrom && to > t.at
+	return t.fold == nil && t.held == nil && !t.rule.duration.set && start > t.lastFrom && to > t.at
 }
 
 // latestStart returns the label from which the pair's open intervals have both been so.

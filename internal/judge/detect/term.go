@@ -97,7 +97,7 @@ func (d *Detector) owedBy(p *pair) owedTime {
 
 // follow makes a version take over from the one that ends where it begins.
 func (p *pair) follow(before *pair) {
-	if p.hasDecided() || p.task != none || p.held != nil {
+	if p.underWay() {
 		return
 	}
 	if !p.begun {
@@ -112,11 +112,18 @@ func (p *pair) follow(before *pair) {
 	}
 }
 
+func (p *pair) underWay() bool { return p.hasDecided() || p.task != none || p.held != nil }
+
+// mayCarryOn reports whether a version with the same terms has ended cleanly where p begins.
+func (p *pair) mayCarryOn(before *pair) bool {
+	return p.rule.judgesLike(before.rule, p.tracks()) && p.mute == before.until && before.begun && before.at >= before.until &&
+		before.task == none && before.held == nil && !before.looksAhead() && (p.track == before.track || !p.rule.duration.set)
+}
+
 // carryOn lets a version go on from where the one before it has ended, if their terms are the
 // same. A violation that lasts from the one into the other is then reported once.
 func (p *pair) carryOn(before *pair) {
-	if !p.rule.judgesLike(before.rule, p.tracks()) || p.mute != before.until || !before.begun ||
-		before.at < before.until || before.task != none || before.held != nil || before.looksAhead() {
+	if !p.mayCarryOn(before) {
 		return
 	}
 	side := func(s uint8) uint8 { return uint8(slices.Index(p.track[:], before.track[s])) }
@@ -125,6 +132,9 @@ func (p *pair) carryOn(before *pair) {
 	}
 	p.last, p.window, p.redo, p.hearsay = side(before.last), before.window, before.redo, hearsay{}
 	p.current = before.current
+	if before.stretches != nil {
+		p.stretches, p.progress, p.begun, p.measured = before.stretches, before.progress, true, before.measured
+	}
 	if p.ahead != nil {
 		p.ahead.from = nil
 	}

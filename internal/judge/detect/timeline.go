@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/storm"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -51,6 +52,9 @@ type timeline struct {
 	current   condition
 	contested *contest
 	gauge     storm.Gauge
+	// stretches is set while a rule's `for` holds time back. surelyHeld is the next verdict's Held.
+	stretches  *stretches
+	surelyHeld event.Range
 }
 
 func (t *timeline) begin(at int64) {
@@ -58,14 +62,15 @@ func (t *timeline) begin(at int64) {
 }
 
 // pause passes over the time up to a label, in which the predicate does not exist.
-func (t *timeline) pause(h *worker, to int64) {
-	if to <= t.at {
+func (p *predicate) pause(h *worker, to int64) {
+	if to <= p.at {
 		return
 	}
-	if t.unended {
-		t.end(h)
+	p.settleStretches(h, false)
+	if p.unended {
+		p.end(h)
 	}
-	t.from, t.at = to, to
+	p.from, p.at = to, to
 }
 
 // cover decides the time up to label to.
@@ -91,6 +96,10 @@ func (p *predicate) extend(h *worker, c *condition, measured bool, to int64) {
 	}
 	p.notePast(h, to)
 	p.advanced, p.stalled, p.unended = true, false, true
+	if p.tracked(c) {
+		p.trackSpan(h, c, measured, to)
+		return
+	}
 	if p.fold != nil {
 		if c.status != verdict.Uncertain {
 			p.at = min(to, p.fold.To)
@@ -116,6 +125,12 @@ func (p *predicate) extend(h *worker, c *condition, measured bool, to int64) {
 func (t *timeline) publish(h *worker) {
 	if t.held != nil {
 		t.asPublished(func() { t.publish(h) })
+		return
+	}
+	if s := t.stretches; s != nil && !s.showing {
+		s.swap(t)
+		t.publish(h)
+		s.swap(t)
 		return
 	}
 	if fold := t.fold; fold != nil {
@@ -156,6 +171,7 @@ func (t *timeline) emit(h *worker, c *condition, from int64) *verdict.Verdict {
 	v := &h.verdicts[len(h.verdicts)-1]
 	v.Predicate, v.Status, v.Reason, v.Proven, v.Message = t.name, c.status, c.reason, c.proven, c.message
 	v.From, v.Overlap, v.Estimated = t.lastFrom, c.overlap, c.estimated
+	v.Held, t.surelyHeld = t.surelyHeld, event.Range{}
 	v.SetTiming(&c.timing)
 	return v
 }

@@ -165,6 +165,13 @@ func (w *wide) begunAfter(h *worker, absent []*member, cites []cite) int {
 func (w *wide) reportUnjoined(h *worker, found *unjoined, measured bool) {
 	w.noteAhead(h, found.cites)
 	c := found.condition()
+	if w.rule.duration.length > w.joiningTime() {
+		return
+	}
+	if w.rule.duration.length > 0 {
+		// It lasted until the joining, which is dated too roughly to say how long.
+		c = uncertain(verdict.Gap)
+	}
 	if c.status != verdict.Violated {
 		w.cover(h, &c, false, w.moment+1)
 		return

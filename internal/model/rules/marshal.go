@@ -26,6 +26,9 @@ func (s *Set) Marshal() []byte {
 		b = fmt.Appendf(b, "  - name: %q\n    over: %v\n", r.Name, r.Over)
 		b = r.appendMembers(b)
 		b = r.appendCount(b)
+		if r.Lasts {
+			b = fmt.Appendf(b, "    for: %v\n", r.For)
+		}
 		if r.Size > 0 {
 			b = fmt.Appendf(b, "    size: %d\n", r.Size)
 		}

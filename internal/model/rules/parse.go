@@ -18,6 +18,7 @@ import (
 const (
 	MaxFileBytes = yamlfile.MaxBytes
 	maxRules     = 1000
+	maxFor       = 30 * 24 * time.Hour
 	maxRuleName  = 128
 )
 
@@ -114,6 +115,7 @@ func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 		"when":      p.String("when", &r.When),
 		"processes": func(n *yamlfile.Node) { p.group(n, &r) },
 		"at_least":  p.Int("at_least", &r.AtLeast, 1, maxAtLeast),
+		"for":       p.Duration("for", &r.For, 0, maxFor),
 		"size":      p.Int("size", &r.Size, 1, math.MaxInt32),
 	}
 	maps.Copy(keys, p.topologyKeys(&r))
@@ -128,6 +130,7 @@ func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 		p.checkGroup(&r, found["over"], found["processes"])
 	}
 	p.noteTopology(&r, found)
+	r.Lasts = found["for"] != nil
 	p.checkGroupSize(&r, found["size"])
 	p.checkCount(&r, found)
 	if r.When != "" && !p.saved {

@@ -2,6 +2,7 @@
 package rules
 
 import (
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -42,6 +43,19 @@ type Set struct {
 	allEdges [][2]string
 }
 
+// DriftIn returns by how much a clock may mistake a length of time.
+func (s *Set) DriftIn(d time.Duration) time.Duration {
+	return time.Duration(math.Ceil(float64(d) * s.MaxDrift))
+}
+
+// LongestFor returns the most time that clocks can show before any rule's `for` has surely passed.
+func (s *Set) LongestFor() (longest time.Duration) {
+	for i := range s.Rules {
+		longest = max(longest, s.Rules[i].For)
+	}
+	return longest + s.DriftIn(longest)
+}
+
 // Rule is one named condition.
 type Rule struct {
 	Name string
@@ -54,6 +68,9 @@ type Rule struct {
 	// Size is how many members the group of an `all` rule with patterns has when it
 	// is whole, listed names included. It is 0 if the rule does not say.
 	Size int
+	// For is how long the condition must hold unbroken, if the rule Lasts. It then has one verdict for each stretch.
+	For   time.Duration
+	Lasts bool
 	Count
 	// Groups divides the group of a rule over pairs.
 	Groups *Groups

@@ -17,6 +17,6 @@ func (s *Set) Unchanged(in *Set) (names []string) {
 
 // equal leaves out the pairs of rules over neighbours.
 func (r *Rule) equal(to Rule) bool {
-	return r.Name == to.Name && r.Over == to.Over && r.When == to.When && r.Size == to.Size && r.Count == to.Count &&
+	return r.Name == to.Name && r.Over == to.Over && r.When == to.When && r.Size == to.Size && r.For == to.For && r.Lasts == to.Lasts && r.Count == to.Count &&
 		slices.Equal(r.Processes, to.Processes) && slices.Equal(r.Patterns, to.Patterns) && r.Groups.String() == to.Groups.String()
 }

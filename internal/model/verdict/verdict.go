@@ -83,6 +83,9 @@ type Verdict struct {
 	Reason Reason
 	// Margins belong to an estimate, unless it is Folded. They are stored, for totals, and not shown.
 	Margins Margins
+	// Held is set on the verdict that follows a proven one of a rule with `for`, whose condition may have been broken
+	// at times. It is the longest time for which that surely held. It too is only for totals.
+	Held event.Range
 	// Message is the evaluation error, or the relay's name.
 	Message string
 	// Intervals follow the order of Processes. Violations have them, and so do

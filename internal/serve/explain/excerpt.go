@@ -26,6 +26,8 @@ type scope struct {
 	hops int
 	// tight keeps nothing of a cited process but its cited interval.
 	tight bool
+	// before and after are added to the margin, in nanoseconds.
+	before, after int64
 }
 
 // excerpt is some of a process's saved events, in order. It may leave out the
@@ -48,7 +50,7 @@ type gathering struct {
 // gather returns the excerpts of the verdict's processes, and then of relays.
 func gather(ctx context.Context, source Source, v *verdict.Verdict, s scope) ([]excerpt, error) {
 	margin := s.margin * int64(v.Epsilon)
-	g := gathering{source, v.From - margin, max(v.From, v.To) + margin, max(maxEvents/len(v.Processes), minEvents)}
+	g := gathering{source, v.From - margin - s.before, max(v.From, v.To) + margin + s.after, max(maxEvents/len(v.Processes), minEvents)}
 	var excerpts []excerpt
 	seen := map[string]bool{}
 	for i, process := range v.Processes {

@@ -37,11 +37,11 @@ const (
 // scopes are tried in order. foldScope has relays from the start, since without
 // them it would list pairs that a relay rules out.
 var (
-	scopes    = []scope{{3, 0, true}, {3, 0, false}, {3, 1, true}, {3, 3, false}, {100, 1, false}}
-	foldScope = scope{3, 3, false}
+	scopes    = []scope{{margin: 3, tight: true}, {margin: 3}, {margin: 3, hops: 1, tight: true}, {margin: 3, hops: 3}, {margin: 100, hops: 1}}
+	foldScope = scope{margin: 3, hops: 3}
 )
 
-// Source is what explaining needs from a node. Events is that of api.Backend.
+// Source is what explaining needs from a node. Events and Subscribe are those of api.Backend.
 type Source interface {
 	// Verdict passes to look the verdict that a cursor was given with.
 	Verdict(ctx context.Context, cursor string, look func(*verdict.Verdict)) error
@@ -50,6 +50,7 @@ type Source interface {
 	// Ending finds the end of the interval that an event opened.
 	Ending(ctx context.Context, stream event.Stream, seq uint64) (detect.Ending, error)
 	Events(ctx context.Context, q api.EventQuery, yield func(*event.Event) error) error
+	Subscribe(after string, filter api.Filter) (api.Subscription, error)
 	// RulesAt returns the rules that applied at a time where the cursor's verdict was decided,
 	// or nil if they are no longer kept. They may lack most names.
 	RulesAt(ctx context.Context, cursor string, time int64) (*rules.Set, error)
@@ -107,7 +108,14 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	if err != nil {
 		return nil, err
 	}
-	if err := e.stopWithRule(ctx, source, cursor, &v, all); err != nil {
+	rule := ruleOf(all, &v)
+	lasts := rule != nil && rule.Lasts
+	if lasts {
+		err = e.followStretch(ctx, source, cursor, &v)
+	} else {
+		err = e.stopWithRule(ctx, source, cursor, &v, all)
+	}
+	if err != nil {
 		return nil, err
 	}
 	e.narrowToWitness(&v)
@@ -118,6 +126,9 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	}
 	t.draw(e)
 	e.Why = t.why(partial)
+	if lasts {
+		e.Why = t.whyStretch(rule.For, partial)
+	}
 	e.nameShared(ruleOf(all, &v), &v)
 	if e.annotate(t); set != nil && t.complete() {
 		e.Rules, e.Trace = string(set.Marshal()), string(t.text)
@@ -173,6 +184,7 @@ func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.
 		}
 	}
 	r := &set.Rules[0]
+	r.For, r.Lasts = original.For, original.Lasts
 	set.Epsilon, set.Fold, e.When = v.Epsilon, false, r.When
 	partial = !v.Proven && !r.Counts() && original.Over == rules.All && len(original.Patterns) > 0 && (original.Size == 0 || len(v.Processes) < original.Size)
 	if r.Counts() && len(original.Patterns) > 0 && len(v.Intervals) == 0 {
@@ -186,6 +198,9 @@ func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.
 // reproduce returns the smallest trace that gives the verdict, or else the first.
 func (e *Explanation) reproduce(ctx context.Context, source Source, v *verdict.Verdict, set *rules.Set) (first *trace, err error) {
 	for _, s := range scopes {
+		if set != nil && set.Rules[0].Lasts {
+			s = s.forStretch(set, v)
+		}
 		t, err := read(ctx, source, v, s)
 		if err != nil || set == nil || !t.complete() {
 			return t, err

@@ -34,6 +34,8 @@ type delivery struct {
 	unexpected bool
 	// count, if set, is the only rule.
 	count *oracle.Count
+	// lasting, if set, gives every rule a `for`.
+	lasting *oracle.Lasting
 }
 
 // late reports whether so much time may pass that a wait for a relay runs out.
@@ -134,7 +136,7 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 	if d.count != nil {
 		rulesOf = func(era oracle.Era) []byte { return d.count.RulesOf(x, era) }
 	}
-	set, err := rules.Parse(rulesOf(x.Eras[0]), "")
+	set, err := rules.Parse(d.lasting.Rewrite(rulesOf(x.Eras[0])), "")
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +146,7 @@ func (d delivery) detect(x *oracle.Execution) (verdicts []verdict.Verdict, err e
 	}}
 	detector := detect.New(config)
 	for _, era := range x.Eras[1:] {
-		if config.Rules, err = rules.Parse(rulesOf(era), ""); err != nil {
+		if config.Rules, err = rules.Parse(d.lasting.Rewrite(rulesOf(era)), ""); err != nil {
 			return nil, err
 		}
 		detector.SetRules(config.Rules, era.Since)

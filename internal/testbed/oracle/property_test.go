@@ -170,6 +170,9 @@ func agrees(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdic
 		return failed(err), verdicts
 	}
 	x.Sealed = d.live
+	if d.lasting != nil {
+		return d.lasting.Audit(x, verdicts, d.late()), verdicts
+	}
 	return x.Audit(verdicts, d.late()), verdicts
 }
 
@@ -293,7 +296,7 @@ func TestBatchingAndArrivalOrderChangeNoViolation(t *testing.T) {
 func batchesAlike(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 	// A process that returns on a bad clock casts doubt back to its end, which may be too late.
 	d.live = d.live && !x.BadClock
-	plain, err := delivery{batch: 1}.detect(x)
+	plain, err := delivery{batch: 1, lasting: d.lasting}.detect(x)
 	if err != nil {
 		return failed(err), nil
 	}
@@ -309,29 +312,31 @@ func batchesAlike(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.
 }
 
 func TestRestoreChangesNoVerdict(t *testing.T) {
-	forAll(t, slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
-		d.tick = []time.Duration{0, 50 * time.Millisecond, time.Second}[d.seed%3]
-		if d.seed%4 == 3 {
-			d.impatience = 0.2
-		}
-		want, err := d.detect(x)
-		if err != nil {
-			return failed(err), nil
-		}
-		d.restore = min(0.2, 30/float64(len(x.Events)))
-		got, err := d.detect(x)
-		if err != nil {
-			return failed(err), nil
-		}
-		for i := range max(len(want), len(got)) {
-			if i >= min(len(want), len(got)) || !reflect.DeepEqual(want[i], got[i]) {
-				detail := fmt.Sprintf("verdict %d differs; without restores there are %d", i, len(want))
-				if i < len(want) {
-					detail += ", and it is " + oracle.Describe(want[i])
-				}
-				return []oracle.Finding{{Kind: "restore matters", Detail: detail}}, got
+	forAll(t, slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds), restoresAlike)
+}
+
+func restoresAlike(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	d.tick = []time.Duration{0, 50 * time.Millisecond, time.Second}[d.seed%3]
+	if d.seed%4 == 3 {
+		d.impatience = 0.2
+	}
+	want, err := d.detect(x)
+	if err != nil {
+		return failed(err), nil
+	}
+	d.restore = min(0.2, 30/float64(len(x.Events)))
+	got, err := d.detect(x)
+	if err != nil {
+		return failed(err), nil
+	}
+	for i := range max(len(want), len(got)) {
+		if i >= min(len(want), len(got)) || !reflect.DeepEqual(want[i], got[i]) {
+			detail := fmt.Sprintf("verdict %d differs; without restores there are %d", i, len(want))
+			if i < len(want) {
+				detail += ", and it is " + oracle.Describe(want[i])
 			}
+			return []oracle.Finding{{Kind: "restore matters", Detail: detail}}, got
 		}
-		return nil, nil
-	})
+	}
+	return nil, nil
 }

@@ -84,6 +84,9 @@ func (w watch) audited(weather oracle.Weather) ([]oracle.Finding, []oracle.Publi
 		}
 		published = append(published, own...)
 	}
+	if w.lasting != nil {
+		return w.lasting.AuditDay(day, published, w.begins+2*tick), published
+	}
 	return day.Audit(published, w.begins+2*tick), published
 }
 

@@ -35,6 +35,8 @@ type watch struct {
 	alters string
 	// count, if set, is the only rule.
 	count *oracle.Count
+	// lasting, if set, gives every rule a `for`.
+	lasting *oracle.Lasting
 }
 
 // home spreads the actors over the shards, and leaves the bystanders with the first.
@@ -106,9 +108,9 @@ func must[T any](value T, err error) T {
 
 func (r *watcher) edition(n int) []byte {
 	if r.count != nil {
-		return r.count.Edition(n)
+		return r.lasting.Rewrite(r.count.Edition(n))
 	}
-	return r.day.Edition(n)
+	return r.lasting.Rewrite(r.day.Edition(n))
 }
 
 func (r *watcher) start() {

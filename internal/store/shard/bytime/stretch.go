@@ -30,6 +30,8 @@ type stretch struct {
 	// blur is how far its To may be out.
 	blur            int64
 	proven, unknown bool
+	// broken says that only certain is proven, since the condition may have lapsed at other times.
+	broken bool
 }
 
 // follow takes the predicate's next verdict, and returns the stretch that this ends, if any.
@@ -41,7 +43,7 @@ func (s *stretch) follow(v *verdict.Verdict, ordinal uint64, late bool) (ended s
 	case late:
 		return ended
 	case s.ordinal != 0 && past.Ends(v, s.From):
-		ended, *s = s.until(v.From), stretch{}
+		ended, *s = s.until(v.From).heldFor(v.Held), stretch{}
 	}
 	if v.Status == verdict.Violated {
 		s.include(v, ordinal)
@@ -89,6 +91,14 @@ func (s stretch) until(end int64) stretch {
 	return s
 }
 
+// heldFor returns the stretch with a verdict.Verdict.Held, if that is set.
+func (s stretch) heldFor(held event.Range) stretch {
+	if held != (event.Range{}) {
+		s.certain, s.broken = past.Period{From: held.Lo, To: held.Hi}, true
+	}
+	return s
+}
+
 // most returns the time that an ended stretch can have taken.
 func (s *stretch) most() past.Period {
 	most := s.possible
@@ -126,7 +136,10 @@ func (s *stretch) count(t tally) {
 	t.cover(past.Violated, past.Period{From: from, To: from + fits})
 	t.add(past.Violated, s.From, best-fits)
 	t.cover(past.ViolatedMost, s.most())
-	if s.proven {
+	switch {
+	case s.broken:
+		t.cover(past.ViolatedLeast, s.Clip(s.certain))
+	case s.proven:
 		t.cover(past.ViolatedLeast, s.Clip(past.Period{From: s.certain.From, To: max(s.certain.To, s.To-s.blur)}))
 	}
 }
@@ -157,7 +170,7 @@ func (s *stretch) append(b []byte) []byte {
 		return b
 	}
 	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.certain.From-s.From, s.certain.To-s.From,
-		s.possible.From-s.From, s.possible.To-s.From, s.best, s.blur, int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)))
+		s.possible.From-s.From, s.possible.To-s.From, s.best, s.blur, int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)), int64(varint.Bit(s.broken, 1)))
 }
 
 func readStretch(r *varint.Reader) stretch {
@@ -167,7 +180,7 @@ func readStretch(r *varint.Reader) stretch {
 	}
 	p := readPeriod(r)
 	beside := func() past.Period { return past.Period{From: p.From + r.Int(), To: p.From + r.Int()} }
-	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, beside(), beside(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0}
+	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, beside(), beside(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0, r.Int() != 0}
 }
 
 // appendKey names a predicate across the versions of its rule. RULE/via/C has the key of RULE.

@@ -132,7 +132,7 @@ func (v *View) eachOpen(visit func(key string, s stretch, ongoing bool)) {
 		key = appendKey(key[:0], f.Rule, f.Processes)
 		if s, found := open[string(key)]; found {
 			delete(open, string(key))
-			visit(string(key), s.until(f.ViolatedTo), f.Ongoing)
+			visit(string(key), s.until(f.ViolatedTo).heldFor(f.Held), f.Ongoing)
 		}
 	}
 }

@@ -59,8 +59,9 @@ const (
 	headKind     = 7
 	headMeasured = 1 << 3
 	// headFolded belongs to violations. On a span it says that the predicate ended.
-	headFolded  = 1 << 4
-	headTo      = 1 << 5
+	headFolded = 1 << 4
+	headTo     = 1 << 5
+	// headMessage says that a message follows. An empty one comes before Held, and then the real one.
 	headMessage = 1 << 6
 	// headEstimated adds firstEstimated to the kind.
 	headEstimated = 1 << 7
@@ -97,7 +98,7 @@ func (rec record) kind() kind {
 func appendRecord(b []byte, v *verdict.Verdict, k kind, number int, s *slot, base int64) []byte {
 	head := byte(k&headKind) | varint.Bit(k >= firstEstimated, headEstimated) | varint.Bit(hasMargins(v, k), headMargins) |
 		varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
-		varint.Bit(v.To != 0, headTo) | varint.Bit(v.Message != "", headMessage)
+		varint.Bit(v.To != 0, headTo) | varint.Bit(hasMessage(v), headMessage)
 	// One byte nearly always holds the body's length.
 	b = append(varint.Put(append(b, head), uint64(number)), 0)
 	start := len(b)
@@ -109,6 +110,8 @@ func appendRecord(b []byte, v *verdict.Verdict, k kind, number int, s *slot, bas
 	return b
 }
 
+func hasMessage(v *verdict.Verdict) bool { return v.Message != "" || v.Held != event.Range{} }
+
 func hasMargins(v *verdict.Verdict, k kind) bool {
 	return k >= firstEstimated && v.Margins.Known
 }
@@ -118,7 +121,10 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 	if v.To != 0 {
 		b = varint.PutInt(b, v.To-v.From)
 	}
-	if v.Message != "" {
+	if v.Held != (event.Range{}) {
+		b = varint.AppendInts(varint.AppendBytes(b, ""), v.Held.Lo-v.From, v.Held.Hi-v.From)
+	}
+	if hasMessage(v) {
 		b = varint.AppendBytes(b, v.Message)
 	}
 	if k >= firstEstimated {
@@ -174,6 +180,9 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 	}
 	if rec.head&headMessage != 0 {
 		v.Message = r.Text()
+		if v.Message == "" {
+			v.Held, v.Message = event.Range{Lo: v.From + r.Int(), Hi: v.From + r.Int()}, r.Text()
+		}
 	}
 	if rec.head&headEstimated != 0 {
 		v.Estimated, v.Overlap = true, r.Int()

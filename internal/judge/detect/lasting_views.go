@@ -1,0 +1,136 @@
+package detect
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/budget"
+	"github.com/skewmon/skewmon/internal/judge/groupskew"
+	"github.com/skewmon/skewmon/internal/judge/skyline"
+	"github.com/skewmon/skewmon/internal/judge/stretch"
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Lead implements stretch.Messages. It follows no relay, or a verdict would depend on whether that was saved in time.
+// Without the chain, a stretch is only less certain.
+func (s *stretches) Lead(e, f track.At) bool {
+	if !track.Direct(e, f) {
+		return false
+	}
+	cause, steps := s.h.walker.HappenedBefore(e, f)
+	s.h.work += steps / walkSteps
+	return cause.Answer == track.Yes
+}
+
+// pairView is a pair as a stretch.Pair.
+type pairView struct{ *stretches }
+
+func (v pairView) pair() *pair {
+	if l, ok := v.p.body.(*late); ok {
+		return &l.pair
+	}
+	return v.p.body.(*pair)
+}
+
+func (v pairView) Track(side int) *track.Track { return v.pair().track[side] }
+
+func (v pairView) Holds(events [2]track.At) bool {
+	holds, cost, err := v.p.rule.matcher.EvaluateOn(v.pair().linkFrom(0), events[0].State(), events[1].State())
+	v.h.work += budget.Units(cost)
+	return holds && err == nil
+}
+
+// stepStretches shows the Tracker where the sweep stands. The reason and covering are those of the next cell, as in step.
+func (p *pair) stepStretches(h *worker, c *cursor, reason verdict.Reason, covering bool) {
+	if p.stretches == nil {
+		return
+	}
+	if p.window || !c.prev[0].OK() || !c.prev[1].OK() {
+		p.stopStretches(h)
+		return
+	}
+	s := p.tracker(h)
+	s.PairStep(pairView{s}, stretch.Step{Prev: &c.prev, Next: &c.next, Known: reason == verdict.None && covering, Holds: p.current.status == verdict.Violated})
+	s.show(false)
+}
+
+// groupView is an `all` rule's predicate as a stretch.Group.
+type groupView struct{ *stretches }
+
+func (v groupView) wide() *wide { return v.p.body.(*wide) }
+
+func (v groupView) Len() int { return len(v.wide().members) }
+
+func (v groupView) Track(i int) *track.Track { return v.wide().members[i].track }
+
+func (v groupView) Weight(e track.At) stretch.Weight { return v.p.rule.weigh(e) }
+
+func (v groupView) Need() stretch.Weight {
+	if v.Unanimous() {
+		return stretch.Weight(v.Len())
+	}
+	return v.p.rule.count.Need()
+}
+
+func (v groupView) Unanimous() bool { return v.wide().count == nil }
+
+// Trusts looks for the early messages that the search has not come to, or that a count goes on in spite of.
+// Any other doubt of a clock either ends the stretch, or comes from bounds that a proof allows for.
+func (v groupView) Trusts(i int, e, next track.At) bool {
+	w := v.wide()
+	if w.count != nil && (e.Clock().Astray || next.Clock().Astray || w.members[i].disputed.Highest(e.Label(), next.Label()) != skyline.Ground) {
+		return false
+	}
+	early := func(m *member) bool { return arrivesEarly(next, m.track, w.rule.epsilon) }
+	return e.Pos() >= w.members[i].floor && (!next.Has(track.Early) || !slices.ContainsFunc(w.members, early))
+}
+
+func (v groupView) Whole() (event.Range, bool) {
+	w, whole := v.wide(), event.Range{Lo: math.MinInt64, Hi: forever}
+	// Another member can only add to a count.
+	if w.roster == nil || w.count != nil {
+		return whole, true
+	}
+	margin := w.joiningTime()
+	whole.Lo, whole.Hi = max(w.roster.left.label+w.roster.left.slack, w.roster.unknownTo)+margin, max(w.knownGroupTo(v.h), w.at)
+	for _, m := range w.roster.waiting {
+		joined := m.since
+		if first := m.track.At(m.first); first.OK() && first.Has(track.Bad) {
+			joined -= groupskew.LongestStagger
+		} else if first.OK() {
+			joined -= max(soonerBy(first), first.Clock().Lead().Shown())
+		}
+		whole.Hi = min(whole.Hi, joined-margin)
+	}
+	return whole, w.complete(v.h)
+}
+
+// number gives each of a witness's intervals its member's index.
+func (w *wide) number(cites []stretch.Cite) {
+	next := 0
+	for i := range cites {
+		for w.members[next].track != cites[i].Last.Track() {
+			next = (next + 1) % len(w.members)
+		}
+		cites[i].Member = next
+	}
+}
+
+// goesOn reports whether the group still has members after the change at the moment.
+func (w *wide) goesOn() bool {
+	for m := range w.everyone {
+		if !m.optional || m.since <= w.moment && w.moment < m.leaves() {
+			return true
+		}
+	}
+	return false
+}
+
+// stopAtEnd ends the stretches once members have ended without which they cannot go on.
+func (w *wide) stopAtEnd(h *worker) {
+	if w.count == nil || !slices.ContainsFunc(w.members, func(m *member) bool { return !m.passed }) {
+		w.stopStretches(h)
+	}
+}

@@ -1,0 +1,257 @@
+package detect_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// lastingForms are rules that hold while a and b are on channels below 10.
+var lastingForms = map[string]string{
+	"neighbours":  "over: neighbours, when: a.ch < 10 && b.ch < 10",
+	"pattern":     "over: pairs, processes: ['?'], when: a.ch < 10 && b.ch < 10",
+	"all":         "over: all, processes: [a, b], when: p.ch < 10",
+	"sized group": "over: all, processes: ['?'], size: 2, when: p.ch < 10",
+	"count":       "over: all, processes: [a, b], at_least: 2, when: p.ch < 10",
+}
+
+func lastingRule(form, duration string) string {
+	return fmt.Sprintf("epsilon: 5ms\ntopology: [[a, b]]\nrules:\n  - {name: r, for: %s, %s}\n", duration, form)
+}
+
+func inEachForm(t *testing.T, duration string, story func(r *rig, form string)) {
+	t.Helper()
+	for name, form := range lastingForms {
+		t.Run(name, func(t *testing.T) { story(newRig(t, lastingRule(form, duration)), form) })
+	}
+}
+
+// within reports an offset of so many microseconds either way.
+func within(micros int64) func(*event.Event) {
+	return func(ev *event.Event) {
+		ev.HasOffset, ev.Offset = true, event.Range{Lo: -1000 * micros, Hi: 1000 * micros}
+	}
+}
+
+func TestAStretchIsJudgedByItsWholeLength(t *testing.T) {
+	for end, want := range map[int64][]string{
+		117: {"r clear 0-300"},
+		119: {"r clear 0-100", "r possible 100 a/1 b/2", "r clear 119-300"},
+		121: {"r clear 0-100", "r possible 100 a/1 b/2", "r clear 121-300"},
+		122: {"r clear 0-100", "r proven 100 a/1 b/2", "r clear 122-300"},
+	} {
+		inEachForm(t, "20ms", func(r *rig, _ string) {
+			r.send("a", 0, ch(1), within(1000))
+			r.send("b", 0, ch(10), within(1000))
+			r.send("b", 100, ch(1))
+			r.send("a", 105, ch(2))
+			r.send("b", 106, ch(3))
+			r.send("a", end, ch(10))
+			r.beat(300, "a", "b")
+			r.finish()
+			r.expect(want...)
+		})
+	}
+}
+
+func TestABreakFarShorterThanEpsilonPartsTwoStretches(t *testing.T) {
+	inEachForm(t, "20ms", func(r *rig, _ string) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(10))
+		r.send("b", 100, ch(1))
+		r.send("b", 114, ch(10))
+		r.send("b", 114, ch(1))
+		r.send("a", 115, ch(2))
+		r.send("b", 128, ch(10))
+		r.beat(300, "a", "b")
+		r.finish()
+		r.expect("r clear 0-300")
+	})
+}
+
+func TestTwoThatMoveTogetherMayHaveBrokenTheStretch(t *testing.T) {
+	for name, c := range map[string]struct {
+		micros, follows int64
+		told            bool
+		want            string
+	}{
+		"at once":             {100, 115, false, "possible"},
+		"at once, exactly":    {0, 115, false, "proven"},
+		"within the bounds":   {1000, 116, false, "possible"},
+		"one after the other": {100, 116, false, ""},
+		"when one is told so": {1000, 116, true, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, lastingRule("over: neighbours, when: a.ch == b.ch", "20ms"))
+			r.send("a", 0, ch(3), within(c.micros))
+			r.send("b", 0, ch(1), within(c.micros))
+			r.send("b", 100, ch(3))
+			if moved := r.send("a", 115, ch(4)); c.told {
+				r.send("b", c.follows, ch(4), heard(moved))
+			} else {
+				r.send("b", c.follows, ch(4))
+			}
+			r.send("b", 130, ch(1))
+			r.beat(300, "a", "b")
+			if r.finish(); c.want == "" {
+				r.expect("r clear 0-300")
+			} else {
+				r.expect("r clear 0-100", "r "+c.want+" 100 a/1 b/2", "r clear 130-300")
+			}
+		})
+	}
+}
+
+func TestAStretchThatCannotBeProvenIsPublishedInTime(t *testing.T) {
+	r := newRig(t, lastingRule("over: neighbours, when: a.ch == b.ch", "1s"))
+	for at := int64(0); at <= 7000; at += 500 {
+		r.send("a", at, ch(at))
+		r.send("b", at, ch(at))
+	}
+	r.expect("r possible 0 a/1 b/1")
+}
+
+func TestAMemberOfACountStandsInForAnother(t *testing.T) {
+	for takeover, want := range map[int64][]string{
+		112: {"r clear 0-100", "r proven 100 a/2", "r clear 130-300"},
+		114: {"r clear 0-100", "r possible 100 a/2", "r clear 130-300"},
+		116: {"r clear 0-100", "r possible 100 a/2", "r clear 130-300"},
+		118: {"r clear 0-300"},
+	} {
+		r := newRig(t, lastingRule("over: all, processes: [a, b], at_least: 1, when: p.ch < 10", "20ms"))
+		r.send("a", 0, ch(10), within(1000))
+		r.send("b", 0, ch(10), within(1000))
+		r.send("a", 100, ch(1))
+		r.send("a", 115, ch(10))
+		r.send("b", takeover, ch(1))
+		r.send("b", 130, ch(10))
+		r.beat(300, "a", "b")
+		r.finish()
+		r.expect(want...)
+	}
+}
+
+func TestAShortStretchIsUncertainOnlyIfAGapCanCompleteIt(t *testing.T) {
+	for back, want := range map[int64][]string{
+		130: {"r clear 0-120", "r uncertain gap 120-130", "r clear 130-300"},
+		170: {"r clear 0-100", "r uncertain gap 100-200", "r clear 200-300"},
+	} {
+		inEachForm(t, "100ms", func(r *rig, _ string) {
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(10))
+			r.send("b", 100, ch(1))
+			r.send("b", 120)
+			r.send("b", back, ch(1), func(ev *event.Event) { ev.Gap = true })
+			r.send("b", back+30, ch(10))
+			r.beat(300, "a", "b")
+			r.finish()
+			r.expect(want...)
+		})
+	}
+}
+
+func TestAStretchOfHoursKeepsNoHistoryAndIsReportedOnce(t *testing.T) {
+	const minute = 60_000
+	for duration, due := range map[string]int64{"0s": 1, "1h": 61} {
+		inEachForm(t, duration, func(r *rig, _ string) {
+			for n := range int64(130) {
+				r.send("a", n*minute, ch(n%7))
+				r.send("b", n*minute, ch(n%5))
+				for process, pos := range r.Needs(nothingIsEnough) {
+					if r.Expire(process, pos); int64(pos) < n-3 {
+						r.Fatalf("after %d events, those from %d are needed", n, pos)
+					}
+				}
+				if violated := r.Report(1).Violated == 1; violated != (n >= due) || len(r.verdicts) > 0 != violated {
+					r.Fatalf("after %d minutes it is violated: %t, with the verdicts\n%s", n, violated, r.transcript())
+				}
+			}
+			if f := r.Frontiers()[0]; !f.Ongoing || f.ViolatedTo < t0+128*minute*ms || f.Held.Width() < 127*minute*ms {
+				r.Errorf("the frontier is %+v", f)
+			}
+			r.send("a", 130*minute, ch(10))
+			r.beat(131*minute, "a", "b")
+			r.finish()
+			r.expect("r proven 0 a/1 b/1", fmt.Sprintf("r clear %d-%d", 130*minute, 131*minute))
+		})
+	}
+}
+
+func TestOnlyTheUnbrokenPartOfAStretchSurelyHeld(t *testing.T) {
+	r := newRig(t, lastingRule("over: neighbours, when: a.ch == b.ch", "20ms"))
+	for _, at := range []int64{0, 50, 150} {
+		r.send("a", at, ch(at), within(1000))
+		r.send("b", at, ch(at), within(1000))
+	}
+	r.send("a", 160, ch(1))
+	r.beat(300, "a", "b")
+	r.finish()
+	r.expect("r proven 0 a/1 b/1", "r clear 160-300")
+	if got, want := r.verdicts[1].Held, (event.Range{Lo: t0 + 51*ms, Hi: t0 + 149*ms}); got != want {
+		t.Errorf("it held for %v, want %v", got, want)
+	}
+}
+
+func TestAChangeOfRulesClearsNoStretchThatItCuts(t *testing.T) {
+	inEachForm(t, "100ms", func(r *rig, form string) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(10))
+		r.config.Rules = parse(r, lastingRule(form, "110ms"))
+		r.SetRules(r.config.Rules, t0+160*ms)
+		r.send("b", 100, ch(1))
+		r.send("b", 150, ch(2))
+		r.send("b", 170)
+		r.send("b", 220, ch(10))
+		r.beat(300, "a", "b")
+		r.finish()
+		slices.SortStableFunc(r.verdicts, func(a, b *verdict.Verdict) int { return int(a.From - b.From) })
+		r.expect("r clear 0-100", "r uncertain gap 100-160", "r uncertain gap 160-220", "r clear 220-300")
+	})
+}
+
+func TestAStretchGoesOnThroughAChangeOfTopology(t *testing.T) {
+	source := lastingRule(lastingForms["neighbours"], "100ms")
+	r := newRig(t, source)
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(10))
+	r.config.Rules = parse(r, strings.Replace(source, "[[a, b]]", "[[a, b], [c, d]]", 1))
+	r.SetRules(r.config.Rules, t0+160*ms)
+	r.send("b", 100, ch(1))
+	r.send("b", 150, ch(2))
+	r.send("b", 220, ch(10))
+	r.beat(300, "a", "b")
+	r.finish()
+	r.expect("r clear 0-100", "r proven 100 a/1 b/2", "r clear 220-300")
+}
+
+func TestMembersThatKeepJoiningHideNoStretch(t *testing.T) {
+	r := newRig(t, lastingRule("over: all, processes: ['?'], size: 1, when: p.ch < 10", "100ms"))
+	for i, process := range []string{"a", "b", "c"} {
+		r.send(process, int64(i)*40, ch(1))
+	}
+	r.send("a", 130, ch(10))
+	r.beat(300, "a", "b", "c")
+	r.finish()
+	r.expect("r uncertain gap 0-40", "r uncertain gap 40-80", "r possible 80 a/1 b/1 c/1", "r clear 130-300")
+}
+
+func TestAStretchThatHingesOnARelayIsPublishedWhenThatIsSaved(t *testing.T) {
+	r := newRig(t, lastingRule(lastingForms["neighbours"], "0s"))
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(10))
+	r.send("a", 100, ch(10))
+	relayed := r.draft("c", 101)
+	r.send("b", 102, ch(1), heard(relayed))
+	r.beat(300, "a", "b")
+	r.pass(6 * time.Second)
+	r.save(relayed)
+	r.finish()
+	if got := r.transcript(); !strings.Contains(got, "r uncertain relay 102-102 a/1 b/2") || !strings.Contains(got, "r/via/c possible 102 a/1 b/2") {
+		t.Error(got)
+	}
+}

@@ -1,0 +1,88 @@
+package stretch
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Visit saves or restores all but its Terms.
+func (t *Tracker) Visit(c *serial.Codec, interval func(*serial.Codec, *verdict.Interval)) {
+	serial.Ints(c, &t.shown, &t.at, &t.carried, &t.cutAt, &t.chain.from, &t.chain.to, &t.chain.doubtTo)
+	c.Bools(&t.chain.open, &t.chain.endless)
+	t.chain.visit(c)
+	serial.Slice(c, &t.spans, func(s *Span) {
+		serial.Ints(c, &s.Status)
+		s.visit(c)
+		c.Bools(&s.Measured)
+		serial.Ints(c, &s.To)
+	})
+	serial.Slice(c, &t.stretches, func(s **stretch) {
+		if c.Reading() {
+			*s = new(stretch)
+		}
+		(*s).visit(c)
+		serial.Slice(c, &(*s).Intervals, func(i *verdict.Interval) { interval(c, i) })
+	})
+	refer := func(s **stretch) {
+		serial.Ref(c, s, t.stretches, func(s *stretch) int { return slices.Index(t.stretches, s) })
+	}
+	t.pair.visit(c, refer)
+	t.group.visit(c, refer)
+}
+
+func (d *Doubt) visit(c *serial.Codec) {
+	serial.Ints(c, &d.Reason)
+	c.String(&d.Message)
+}
+
+func (s *stretch) visit(c *serial.Codec) {
+	serial.Ints(c, &s.Status)
+	serial.Ints(c, &s.Reason)
+	c.String(&s.Message)
+	serial.Ints(c, &s.From, &s.To, &s.Overlap, &s.began, &s.slack, &s.start.Lo, &s.start.Hi, &s.Held.Lo, &s.Held.Hi)
+	c.Bools(&s.Proven, &s.Measured, &s.Estimated, &s.live, &s.long, &s.linked, &s.published, &s.waiting)
+	s.doubt.visit(c)
+	for side := range 2 {
+		s.origin[side].Visit(c)
+		serial.Ints(c, &s.first[side], &s.last[side])
+	}
+	serial.Slice(c, &s.cited, func(pos *uint64) { serial.Ints(c, pos) })
+}
+
+func (p *pair) visit(c *serial.Codec, refer func(**stretch)) {
+	serial.Slice(c, &p.rows, func(r *row) {
+		serial.Ints(c, &r.first[0], &r.first[1], &r.last[0], &r.last[1])
+		refer(&r.of)
+		if r.of == nil {
+			c.Fail(errors.New("a stretch is missing"))
+		}
+	})
+	refer(&p.current)
+	serial.Ints(c, &p.seen[0], &p.seen[1])
+	c.Bools(&p.sure)
+	for side := 0; p.sure && side < 2; side++ {
+		p.since[side].Visit(c)
+		serial.Ints(c, &p.sinceAt[side], &p.tested[side])
+	}
+}
+
+func (g *group) visit(c *serial.Codec, refer func(**stretch)) {
+	serial.Ints(c, &g.endedAt)
+	serial.Ints(c, &g.ender)
+	serial.Ints(c, &g.last)
+	refer(&g.of)
+	if g.of == nil {
+		return
+	}
+	serial.Slice(c, &g.members, func(m *member) {
+		serial.Ints(c, &m.next)
+		serial.Ints(c, &m.weight, &m.sure)
+		c.Bools(&m.silent)
+	})
+	serial.Ints(c, &g.total, &g.sure)
+	g.since.Visit(c)
+	c.Bools(&g.unprovable)
+}

@@ -1,0 +1,92 @@
+package stretch
+
+import "github.com/skewmon/skewmon/internal/model/verdict"
+
+// Doubt says why some time is uncertain.
+type Doubt struct {
+	Reason  verdict.Reason
+	Message string
+}
+
+// unjudged is the doubt of the time beyond a predicate's ends.
+var unjudged = Doubt{verdict.Gap, "the condition may have held across a change of rules or members"}
+
+// mostHeld bounds the spans, and the stretches, that wait on a chain. Past it they are uncertain.
+const mostHeld = 256
+
+// chain is doubts and stretches that adjoin each other, so that the condition may have held through them all.
+type chain struct {
+	// endless says that its length is unknown, as that of a skew window is.
+	open, endless bool
+	// doubtTo is the end of its newest doubt.
+	from, to, doubtTo int64
+	Doubt
+}
+
+func (c *chain) adjoins(s *stretch) bool { return c.open && s.From-s.slack <= c.doubtTo }
+
+// link adds a doubt to the chain, or begins another.
+func (t *Tracker) link(d Doubt, from, to int64, endless bool) {
+	c := &t.chain
+	t.weighChain()
+	joins := c.open && from <= c.doubtTo+t.Epsilon
+	for _, s := range t.stretches {
+		joins = joins || s.linked && s.reaches(from)
+	}
+	if !joins {
+		t.closeChain()
+		*c = chain{open: true, from: from}
+	}
+	for _, s := range t.stretches {
+		s.linked = s.linked || s.reaches(from)
+	}
+	c.Doubt, c.to, c.doubtTo, c.endless = d, to, to, c.endless || endless
+	t.weighChain()
+}
+
+func (s *stretch) reaches(label int64) bool { return s.live || label <= s.To+s.slack }
+
+// weighChain casts its doubt on its stretches, once they may all together be long enough.
+func (t *Tracker) weighChain() {
+	c := &t.chain
+	if !c.open {
+		return
+	}
+	slack, live := int64(0), false
+	for _, s := range t.stretches {
+		if s.linked {
+			c.from, c.to, slack, live = min(c.from, s.From), max(c.to, s.To), max(slack, s.slack), live || s.live
+		}
+	}
+	long := c.endless || c.to-c.from+slack+t.Drift >= t.Length || len(t.stretches) > mostHeld
+	for _, s := range t.stretches {
+		if long && s.linked && s.doubt == (Doubt{}) {
+			s.doubt = c.Doubt
+		}
+	}
+	if !live && t.at > c.to+t.Reach {
+		t.closeChain()
+	}
+}
+
+func (t *Tracker) closeChain() {
+	t.chain.open = false
+	for _, s := range t.stretches {
+		s.linked = false
+	}
+}
+
+// Resume says that the predicate begins here, though its processes do not. The condition may have held before.
+func (t *Tracker) Resume() { t.link(unjudged, t.at, t.at, true) }
+
+// Interrupt says that the predicate ends here, though its processes do not. The condition
+// may hold beyond. If the Tracker is then given the next set of members, a stretch carries on.
+func (t *Tracker) Interrupt() {
+	for _, s := range t.stretches {
+		if s.To >= t.at-1 {
+			t.carried, t.cutAt = s.began, t.at
+		}
+	}
+	t.group.reset()
+	t.link(unjudged, t.at, t.at, true)
+}

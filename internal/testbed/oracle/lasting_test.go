@@ -1,0 +1,66 @@
+package oracle_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/oracle"
+)
+
+// withFor makes a property draw a `for`, from nothing to well over epsilon.
+func withFor(holds property) property {
+	return func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		d.lasting = &oracle.Lasting{For: []int64{0, 1, 3, 6, 9, 14, 25}[d.seed%7] * int64(time.Millisecond), Count: d.count}
+		return holds(x, d)
+	}
+}
+
+func TestStretchesAgreeWithTrueTime(t *testing.T) {
+	forAll(t, slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds), withFor(agrees))
+}
+
+func TestStretchesOfCountsAgreeWithTrueTime(t *testing.T) {
+	forAll(t, countWorlds(goodWorlds, badWorlds, unboundedBadWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		if d.seed%4 == 0 {
+			return withFor(restoresAlike)(x, asCount(x, d))
+		}
+		return withFor(agrees)(x, asCount(x, d))
+	})
+}
+
+func TestBatchingChangesNoStretch(t *testing.T) {
+	forAll(t, slices.Concat(goodWorlds, badWorlds), withFor(func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		// A live pair looks past the end of a process before it returns, and may then group the near misses there otherwise.
+		d.live = false
+		return batchesAlike(x, d)
+	}))
+}
+
+func TestRestoreChangesNoStretch(t *testing.T) {
+	forAll(t, slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds), withFor(restoresAlike))
+}
+
+func TestLateRelaysClearNoStretch(t *testing.T) {
+	forAll(t, []world{{"wide", oracle.Features{Wide: true}}}, withFor(func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		d.tick, d.burst = time.Second, 20
+		return agrees(x, d)
+	}))
+}
+
+func TestGivingUpOnAProcessClearsNoStretch(t *testing.T) {
+	forAll(t, slices.DeleteFunc(slices.Clone(goodWorlds), func(w world) bool { return !w.Ends }), withFor(survivesImpatience))
+}
+
+func TestNoWeatherBringsAWrongStretch(t *testing.T) {
+	inAllWeathers(t, func(w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
+		how := watch{expires: w.Seed%2 == 0, shards: []int{0, 0, 3}[w.Seed%3], restores: 0.002}
+		how.lasting = &oracle.Lasting{For: []int64{0, 20, 50, 120, 400}[w.Seed%5] * int64(time.Millisecond)}
+		if w.Seed%4 == 1 {
+			w.Bystanders, how.count = 0, oracle.DrawCount(w.Seed, len(w.Manners))
+			how.lasting.Count = how.count
+		}
+		return how.audited(w)
+	}, "fair", "measured", "foul")
+}
