@@ -24,6 +24,8 @@ type predicate struct {
 	next [2]int
 	// awaited holds the true violations not yet dealt with, oldest first.
 	awaited []violation
+	// pending is the stretch that has begun and has yet to last long enough, if its begin is set.
+	pending violation
 	// from is the newest verdict's, and cited holds the newest pairs reported.
 	from   int64
 	cited  [][2]uint64
