@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -182,16 +183,26 @@ func TestNodesAreUpgradedInTurnWhileOthersDie(t *testing.T) {
 		flows(when)
 		startAll([]*member{m})
 	}
+	addRule := func(m *member, name string) {
+		t.Helper()
+		source := strings.Replace(ring(count), "rules:\n", "rules:\n  - {name: "+name+", over: neighbours, when: a.channel == b.channel + 9}\n", 1)
+		m.must(func(ctx context.Context) error {
+			_, err := m.ApplyRules(ctx, []byte(source), 0, 0)
+			return err
+		})
+	}
 	a, b, c := members[0], members[1], members[2]
 	flows("at first")
 	a.replaceJudge(shard.NextJudge)
 	a.replaceJudge(shard.Judge{})
 	without(b, "after a node has gone back")
 	a.replaceJudge(shard.NextJudge)
+	addRule(a, "before")
 	without(c, "with one old node and one new")
 	b.replaceJudge(shard.NextJudge)
 	c.awaitLog("must be upgraded")
 	without(b, "when the heir has died")
+	addRule(c, "after")
 
 	c.stop()
 	before := c.checkpoints()
