@@ -21,6 +21,9 @@ type endings struct {
 	reached map[uint64]int64
 	// order lists the hashes, oldest first.
 	order []uint64
+	// newest is the name that was hashed last. To sort a large group's names for each verdict would cost more than finding it.
+	newest     *verdict.Predicate
+	newestHash uint64
 }
 
 func hashOf(name *verdict.Predicate) uint64 {
@@ -59,7 +62,10 @@ func (r *rule) sideBySide() bool { return r.over == rules.All || r.rivalled }
 // It is for versions that run side by side, since they had different members at first.
 // A violation that is over 1 ns behind keeps its date, and is published as RULE/via/MEMBER, or if that name too has passed it, under a longer one.
 func (d *Detector) keepInOrder(p *predicate, v *verdict.Verdict) bool {
-	hash := hashOf(v.Predicate)
+	if d.endings.newest != v.Predicate {
+		d.endings.newest, d.endings.newestHash = v.Predicate, hashOf(v.Predicate)
+	}
+	hash := d.endings.newestHash
 	if d.endings.raise(hash, v.From); p.open() && p.rule.rivalled && p.term != forever {
 		d.endings.raise(hash, d.quietTo(p.rule, v.Predicate))
 	}
