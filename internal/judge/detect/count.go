@@ -41,7 +41,12 @@ func (r *rule) weigh(e track.At) int64 {
 	if e.Class(&r.matcher) < holds {
 		return 0
 	}
-	return 1
+	if r.summer == nil {
+		return 1
+	}
+	// A state on which it fails has another class.
+	weight, _ := r.summer.Weight(e.State())
+	return weight
 }
 
 // searchCount is search for a count.
@@ -117,7 +122,11 @@ func newCount(r *rule) *count {
 
 func visitCount(c *serial.Codec, count *rules.Count) {
 	if c.Since(21) {
+		above := math.Float64bits(count.Above)
 		serial.Ints(c, &count.AtLeast)
+		c.String(&count.Sum)
+		serial.Ints(c, &above)
+		count.Above = math.Float64frombits(above)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/tally"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 // sweptEvents is how many events of its busiest member a sweep takes, and sweptPerWork how many are a unit of work.
@@ -35,6 +36,8 @@ type countSweep struct {
 	// known and doubted bound the total of each kind of part, and most is the greatest sum of both.
 	known, doubted tally.Tally
 	most           float64
+	// need and heaviest are the rule's.
+	need, heaviest float64
 	// missing is the weight of the members that the group's size lacks, and lasting adds those in doubt throughout.
 	missing, lasting float64
 	// slack is how far from its label an opening may have happened, and stagger is as in groupskew.
@@ -53,6 +56,7 @@ type countSweep struct {
 func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 	before, present, r := h.work, 0, w.rule
 	s.wide, s.from, s.to = w, w.moment, end
+	s.need, s.heaviest = float64(r.count.Need()), float64(r.count.Heaviest())
 	var slack int64
 	for _, m := range w.members {
 		m.seek(h, s.from)
@@ -68,7 +72,7 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 		}
 	}
 	if s.missing = 0; w.roster != nil {
-		s.missing = float64(max(w.roster.size-present, 0)) * float64(r.count.Heaviest())
+		s.missing = float64(max(w.roster.size-present, 0)) * s.heaviest
 	}
 	slack = max(slack, w.clocks.Slack(s.from, s.to+r.reach()))
 	s.measured, s.live = w.clocks.Slack(s.from, s.to) <= r.epsilon/2, w.hasLiveMember()
@@ -159,7 +163,7 @@ func (s *countSweep) readMember(h *worker, i int32, m *member) (events int) {
 			open = false
 		}
 		if !open && class >= holds && doubt < doubtSkew && !e.Has(track.Bad) {
-			p := part{event: e, from: e.Label(), end: forever, reach: forever, most: 1, member: i, doubt: noDoubt, clipped: clipped}
+			p := part{event: e, from: e.Label(), end: forever, reach: forever, most: float64(rules.Class(class).MostWeight()), member: i, doubt: noDoubt, clipped: clipped}
 			if !e.Has(track.Opens) {
 				p.from = s.startOf(&p).Label()
 			}
@@ -212,7 +216,7 @@ func (s *countSweep) doubtAfter(m *member, e, next track.At, class uint16) int64
 
 // doubt makes a member doubtful from a label up to an event, or for good.
 func (s *countSweep) doubt(member int32, doubt, from int64, until track.At) {
-	p := part{event: until, from: from, end: forever, reach: forever, most: float64(s.wide.rule.count.Heaviest()), member: member, doubt: int16(doubt)}
+	p := part{event: until, from: from, end: forever, reach: forever, most: s.heaviest, member: member, doubt: int16(doubt)}
 	if until.OK() {
 		p.end, p.reach = until.Label(), s.reachOf(until)
 	}

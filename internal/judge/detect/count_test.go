@@ -129,3 +129,20 @@ func TestASkewedMemberHidesNoViolationOfACount(t *testing.T) {
 	r.finish()
 	r.expect("some clear 0-100", "some uncertain skew 100-200", "some proven 200 a/2 b/2", "some uncertain skew 300-400", "some clear 400-900")
 }
+
+func TestASumTakesADoubtfulMemberAsUnbounded(t *testing.T) {
+	r := counting(t, "epsilon: 5ms\nrules:\n  - {name: much, over: all, processes: [a, b, c], sum: p.ch, above: 100}\n", "a", "b", "c")
+	r.send("a", 100, ch(98))
+	r.send("c", 200, ch(-1))
+	r.send("b", 300, ch(3))
+	r.send("b", 400, ch(2))
+	r.send("c", 500, ch(0))
+	// Its share is handed over by a message, so the two never count together.
+	r.send("c", 599, ch(48), heard(r.send("a", 600, ch(50))))
+	r.send("c", 700, ch(49))
+	r.send("a", 800, ch(0))
+	r.beat(900, "a", "b", "c")
+	r.finish()
+	r.expect("much clear 0-200", "much uncertain error 200-300", "much proven 300 a/2 b/2", "much uncertain error 400-500",
+		"much clear 500-700", "much proven 700 a/3 b/3 c/5", "much clear 800-900")
+}

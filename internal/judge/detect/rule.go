@@ -12,7 +12,7 @@ import (
 const (
 	never = uint16(rules.Never)
 	wild  = uint16(rules.Wild)
-	// holds is the class of a state that satisfies an `all` rule.
+	// holds is the class of a state that satisfies an `all` rule. A sum has higher ones too, by weight.
 	holds = wild + 1
 )
 
@@ -47,6 +47,8 @@ type rule struct {
 	near       rules.Class
 	matcher    track.Classifier
 	predicates int
+	// summer is the matcher of a sum.
+	summer *rules.Summer
 	// leastWork is about what a short turn costs, and listed says that the rule is in Detector.active.
 	leastWork int
 	listed    bool
@@ -57,15 +59,19 @@ type rule struct {
 }
 
 func (r *rule) compile() {
-	spec := rules.Rule{Name: r.name, Over: r.over, When: r.when, Greatest: r.greatest.state()}
+	spec := rules.Rule{Name: r.name, Over: r.over, When: r.when, Count: r.count, Greatest: r.greatest.state()}
 	r.matcher.Matcher, r.matcher.Sharing = spec.NewSharedMatcher(), spec.NewSharing(rules.RoleA|rules.RoleB)
 	// The text was written by the same package, and a checkpoint has a checksum.
 	r.pairing.groups, _ = rules.ParseGroups(r.sides)
 	if groups := r.pairing.groups; groups != nil {
 		r.matcher.Instead = classifiersByRole(&spec, groups)
 	}
+	if r.count.Sum != "" {
+		r.summer = spec.NewSummer()
+		r.matcher.Matcher = r.summer
+	}
 	r.leastWork = budget.LeastTurn * budget.Units(r.matcher.Cost())
-	if r.near = r.matcher.Reach(); r.over == rules.All {
+	if r.near = r.matcher.Reach(); r.over == rules.All && r.summer == nil {
 		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}
 	r.slab = slab.Rule{By: &r.matcher, Epsilon: r.epsilon, Near: r.near, Refute: r.refute, Account: &r.account}

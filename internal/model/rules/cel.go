@@ -10,6 +10,7 @@ import (
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/ext"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -38,6 +39,8 @@ type condition struct {
 	bound   costBound
 	// columns are those of an edge that it reads.
 	columns []string
+	// isTerm says that it gives a number, for a sum.
+	isTerm bool
 }
 
 // Problems lists what is wrong with the rule's condition, if anything.
@@ -47,7 +50,9 @@ func (r *Rule) Problems() []string {
 }
 
 // compile checks when, and returns either its condition or what is wrong.
-func compile(when string, over Scope) (*condition, []string) {
+func compile(when string, over Scope) (*condition, []string) { return compileAs(when, over, false) }
+
+func compileAs(when string, over Scope, isTerm bool) (*condition, []string) {
 	newEnv := pairEnv
 	if over == All {
 		newEnv = oneEnv
@@ -65,12 +70,12 @@ func compile(when string, over Scope) (*condition, []string) {
 	if issues.Err() != nil {
 		return nil, describe(issues, over)
 	}
-	c := &condition{tree: checked.NativeRep().Expr()}
+	c := &condition{tree: checked.NativeRep().Expr(), isTerm: isTerm}
 	if c.program, err = env.Program(checked, cel.CustomDecoratorV2(replaceFunctions())); err != nil {
 		return nil, []string{err.Error()}
 	}
 	undo()
-	if err := vet(checked); err != nil {
+	if err := vet(checked, isTerm); err != nil {
 		return nil, []string{err.Error()}
 	}
 	c.columns, err = edgeColumns(c.tree)
@@ -102,11 +107,13 @@ func describe(issues *cel.Issues, over Scope) (problems []string) {
 }
 
 // vet refuses what CEL allows and a cluster cannot.
-func vet(checked *cel.Ast) error {
+func vet(checked *cel.Ast, isTerm bool) error {
 	tree := ast.NavigateAST(checked.NativeRep())
 	all := func(kind ast.ExprKind) []ast.NavigableExpr { return ast.MatchDescendants(tree, ast.KindMatcher(kind)) }
 	switch t := checked.OutputType(); {
-	case t.Kind() != types.BoolKind && t.Kind() != types.DynKind:
+	case isTerm && !slices.Contains(termKinds, t.Kind()):
+		return fmt.Errorf("the term must be a number, but it is of type %s", t)
+	case !isTerm && t.Kind() != types.BoolKind && t.Kind() != types.DynKind:
 		return fmt.Errorf("the condition must be true or false, but it is of type %s", t)
 	case slices.ContainsFunc(all(ast.CallKind), readsZoneFiles):
 		return errors.New(`a time zone must be "UTC" or an offset such as "+02:00", since nodes may differ on what a name means`)
@@ -133,16 +140,24 @@ func (c *condition) eval(a, b event.State, patterns *budget) (bool, error) {
 }
 
 func (c *condition) evalOn(edge, a, b event.State, patterns *budget) (bool, error) {
-	first := object(a)
-	result, _, err := c.program.Eval(map[string]any{"a": first, "p": first, "b": object(b), edgeName: object(edge), budgetName: patterns})
+	result, err := c.run(edge, a, b, patterns)
 	if err != nil {
-		return false, shorten(err)
+		return false, err
 	}
 	holds, ok := result.(types.Bool)
 	if !ok {
 		return false, fmt.Errorf("the condition gave a value of type %s, not true or false", result.Type().TypeName())
 	}
 	return bool(holds), nil
+}
+
+func (c *condition) run(edge, a, b event.State, patterns *budget) (ref.Val, error) {
+	first := object(a)
+	result, _, err := c.program.Eval(map[string]any{"a": first, "p": first, "b": object(b), edgeName: object(edge), budgetName: patterns})
+	if err != nil {
+		return nil, shorten(err)
+	}
+	return result, nil
 }
 
 // shorten cuts a message that quotes a long value. Errors are remembered, and saved in verdicts.

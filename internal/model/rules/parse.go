@@ -114,12 +114,17 @@ func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 		"over":      func(n *yamlfile.Node) { over = p.scope(n) },
 		"when":      p.String("when", &r.When),
 		"processes": func(n *yamlfile.Node) { p.group(n, &r) },
-		"at_least":  p.Int("at_least", &r.AtLeast, 1, maxAtLeast),
 		"for":       p.Duration("for", &r.For, 0, maxFor),
 		"size":      p.Int("size", &r.Size, 1, math.MaxInt32),
 	}
 	maps.Copy(keys, p.topologyKeys(&r))
-	found := p.Mapping(n, "a rule", keys, "name", "over", "when")
+	maps.Copy(keys, p.countKeys(&r))
+	found := p.Mapping(n, "a rule", keys, "name", "over")
+	if found["when"] == nil && found["sum"] != nil {
+		r.When = always
+	} else if found["when"] == nil && yamlfile.IsMapping(n) {
+		p.Fail(n, `a rule needs "when"`)
+	}
 	if over == "" {
 		return r
 	}

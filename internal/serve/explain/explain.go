@@ -185,7 +185,7 @@ func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.
 	}
 	r := &set.Rules[0]
 	r.For, r.Lasts = original.For, original.Lasts
-	set.Epsilon, set.Fold, e.When = v.Epsilon, false, r.When
+	set.Epsilon, set.Fold, e.When = v.Epsilon, false, r.Describe(r.When)
 	partial = !v.Proven && !r.Counts() && original.Over == rules.All && len(original.Patterns) > 0 && (original.Size == 0 || len(v.Processes) < original.Size)
 	if r.Counts() && len(original.Patterns) > 0 && len(v.Intervals) == 0 {
 		r.Patterns, r.Size = []string{unreported}, original.Size

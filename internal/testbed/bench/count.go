@@ -15,6 +15,10 @@ type count struct {
 
 var atLeast = count{[]int{1}, func(need int) string { return fmt.Sprintf("at_least: %d, when: p.channel == 0", need) }}
 
+var sum = count{[]int{2, 1}, func(need int) string {
+	return fmt.Sprintf("sum: 2 - p.channel, above: %d, when: p.channel < 2", need-1)
+}}
+
 func (p *plan) weights() []int {
 	weights := make([]int, p.load.Channels)
 	copy(weights, p.rule.count.lowest)
@@ -29,5 +33,7 @@ func (p *plan) need() int {
 		mean, square = mean+float64(weight)/float64(p.load.Channels), square+float64(weight*weight)/float64(p.load.Channels)
 	}
 	towers := float64(len(p.load.Graph.Names))
-	return int(min(math.Round(towers*mean+deviations*math.Sqrt(towers*(square-mean*mean))), towers*float64(p.rule.count.lowest[0])))
+	// Neighbours avoid each other's channels, so in a small fleet few can share one.
+	most := math.Ceil(towers/4) * float64(p.rule.count.lowest[0])
+	return int(min(math.Round(towers*mean+deviations*math.Sqrt(towers*(square-mean*mean))), most))
 }

@@ -15,8 +15,9 @@ import (
 // Count is a rule that part of a group can violate.
 type Count struct {
 	Group []string
-	// Need is how many members must be on an odd channel.
+	// Need is how many members must be on an odd channel, or with Sum what their channels modulo 4 must add up to.
 	Need int
+	Sum  bool
 	// With Pattern the members come and go, and Sized says how many there should be.
 	Pattern, Sized bool
 }
@@ -29,13 +30,27 @@ func DrawCount(seed uint64, processes int) *Count {
 	}
 	c.Need, c.Pattern = 1+rng.IntN(len(c.Group)), rng.IntN(3) == 0
 	c.Sized = c.Pattern && rng.IntN(2) == 0
+	c.Sum = rng.IntN(2) == 0
+	if c.Sum {
+		c.Need = 1 + rng.IntN(2*len(c.Group)+1)
+	}
 	return c
 }
 
-func (c *Count) weight(channel int) int { return max(channel%2, 0) }
+func (c *Count) weight(channel int) int {
+	if c.Sum {
+		return max(channel%4, 0)
+	}
+	return max(channel%2, 0)
+}
 
 // heaviest is what a doubtful member counts for.
-func (c *Count) heaviest() int { return 1 }
+func (c *Count) heaviest() int {
+	if c.Sum {
+		return c.Need
+	}
+	return 1
+}
 
 // Edition returns a rules file with only this rule, which every second edition spells otherwise.
 func (c *Count) Edition(n int) []byte { return c.file(Epsilon, true, n) }
@@ -52,6 +67,9 @@ func (c *Count) file(epsilon int64, refute bool, edition int) []byte {
 		group += fmt.Sprint(", size: ", len(c.Group))
 	}
 	form := fmt.Sprintf("at_least: %d, when: p.channel %% 2 == 1", c.Need)
+	if c.Sum {
+		form = fmt.Sprintf("sum: p.channel %% 4, above: %d, when: p.channel > 0", c.Need-1)
+	}
 	return fmt.Appendf(nil, "epsilon: %v\nfold: false\nrefute: %t\nrules:\n  - {name: busy, over: all, processes: %s, %s%s}\n",
 		time.Duration(epsilon), refute, group, form, strings.Repeat(" && true", edition%2))
 }
@@ -78,7 +96,7 @@ func (c *Count) parts(yield func([]string) bool) {
 				members = append(members, member)
 			}
 		}
-		if len(members) == c.Need && !yield(members) {
+		if (len(members) == c.Need || c.Sum && 3*len(members) >= c.Need) && !yield(members) {
 			return
 		}
 	}

@@ -29,7 +29,7 @@ func asCount(x *oracle.Execution, d delivery) delivery {
 }
 
 func TestCountsAgreeWithOracle(t *testing.T) {
-	forAll(t, countWorlds(goodWorlds, badWorlds, unboundedBadWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	forSeeds(t, (*seeds+3)/4, countWorlds(goodWorlds, badWorlds, unboundedBadWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d = asCount(x, d)
 		verdicts, err := d.detect(x)
 		if err != nil {

@@ -98,10 +98,15 @@ type property func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict
 // forAll tries the property on many seeds, and shrinks the first that fails.
 func forAll(t *testing.T, worlds []world, holds property) {
 	t.Helper()
+	forSeeds(t, *seeds, worlds, holds)
+}
+
+func forSeeds(t *testing.T, seeds uint64, worlds []world, holds property) {
+	t.Helper()
 	for _, w := range worlds {
 		t.Run(w.name, func(t *testing.T) {
 			t.Parallel()
-			count := *seeds
+			count := seeds
 			if testing.Short() {
 				count = count/6 + 1
 			}
