@@ -14,6 +14,7 @@ type shelf struct{ list atomic.Pointer[[]shelved] }
 type shelved struct {
 	base, end uint64
 	chunk     *Chunk
+	weight    int
 	// used is the store's time when it was last read. It is atomic among readers.
 	used int64
 }
@@ -56,9 +57,9 @@ func (s *shelf) add(c *Chunk, used time.Duration) int {
 	old := s.all()
 	list := make([]shelved, len(old), len(old)+1)
 	for i := range old {
-		list[i] = shelved{old[i].base, old[i].end, old[i].chunk, atomic.LoadInt64(&old[i].used)}
+		list[i] = shelved{old[i].base, old[i].end, old[i].chunk, old[i].weight, atomic.LoadInt64(&old[i].used)}
 	}
-	list = slices.Insert(list, search(list, c.base), shelved{c.base, c.base + uint64(len(c.Points)), c, int64(used)})
+	list = slices.Insert(list, search(list, c.base), shelved{c.base, c.base + uint64(len(c.Points)), c, c.weight(), int64(used)})
 	s.list.Store(&list)
 	return len(list)
 }
