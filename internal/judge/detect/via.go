@@ -9,6 +9,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/budget"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/judge/viaqueue"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -32,7 +33,7 @@ type referral struct {
 }
 
 func locate(f *finding, cites []cite, measured bool) viaqueue.Match {
-	item := viaqueue.Match{Measured: measured, Partial: f.partial}
+	item := viaqueue.Match{Measured: measured, Partial: f.partial, Lacks: f.lack.Sole()}
 	for i := range cites {
 		item.From, item.Start = append(item.From, cites[i].from.Pos()), append(item.Start, cites[i].start.Pos())
 	}
@@ -111,6 +112,11 @@ func (v *via) run(h *worker) bool {
 		if !ok {
 			continue
 		}
+		if h.stillLacks(item.Lacks) && h.now < item.Deadline {
+			// A walk would read its neighbourhood back from disk, only to stop there again.
+			v.relay, h.turn.relays = &relayWait{stamp: item.Lacks, deadline: item.Deadline}, true
+			return false
+		}
 		f := h.judgeAll(v.rule, cites, func(i int) track.At { return cites[(i+1)%len(cites)].from })
 		f.partial = item.Partial
 		if len(v.queue.Head()) > 1 && v.passOn(h, &f, item) {
@@ -126,6 +132,11 @@ func (v *via) run(h *worker) bool {
 	}
 	h.turn.retires = true
 	return false
+}
+
+// stillLacks reports whether a stamp names an event that has yet to be saved. It leaves out another shard's, of which an answer may tell.
+func (h *worker) stillLacks(s event.Stamp) bool {
+	return s.Process != "" && h.store.Awaits(s) && (h.store.Copied == nil || !h.store.Copied(s.Process))
 }
 
 // passOn refers a pair whose chain goes on to another relay to that one's predicate, where

@@ -46,6 +46,17 @@ func (l *Lack) Add(other *Lack) {
 	}
 }
 
+// Sole returns the stamp, unless other processes were lacked too.
+func (l *Lack) Sole() event.Stamp {
+	if l.several {
+		return event.Stamp{}
+	}
+	return event.Stamp{Stream: l.Stamp.Stream, Seq: l.Stamp.Seq}
+}
+
+// SilentFor reports whether all who are lacked have saved events before, and none for so long.
+func (l *Lack) SilentFor(d time.Duration) bool { return d <= l.silence && l.silence < math.MaxInt64 }
+
 // Unrelieved reports whether it is certain that nothing has been saved which the walks would read.
 func (s *Store) Unrelieved(l *Lack) bool {
 	t := s.byName[l.Stamp.Process]

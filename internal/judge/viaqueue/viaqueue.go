@@ -12,6 +12,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Match locates the intervals of one match, by their positions in each process.
@@ -20,6 +21,8 @@ type Match struct {
 	Label             int64
 	Measured, Partial bool
 	Deadline          time.Duration
+	// Lacks, if it has a process, names an event without which another judgement would find nothing new.
+	Lacks event.Stamp
 }
 
 // Visit saves or restores the match.
@@ -30,6 +33,10 @@ func (item *Match) Visit(c *serial.Codec) {
 	c.Bools(&item.Measured, &item.Partial)
 	serial.Ints(c, &item.Label)
 	serial.Ints(c, &item.Deadline)
+	if c.Since(21) {
+		c.String(&item.Lacks.Process)
+		serial.Ints(c, &item.Lacks.Incarnation, &item.Lacks.Seq)
+	}
 }
 
 // Queue holds matches in order of label. The zero value is empty.
