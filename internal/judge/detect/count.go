@@ -90,11 +90,18 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 
 // decide moves the moment on to a label, and covers the time between as far as it is to have verdicts.
 func (w *wide) decide(h *worker, c *condition, measured bool, to, covered int64) {
-	if w.moment = to; c.status != verdict.Violated {
-		w.leaveOut(h, min(to, w.count.spansFrom))
-		to = min(to, covered)
+	w.moment = to
+	violated := c.status == verdict.Violated
+	if violated && !w.rule.duration.set {
+		w.cover(h, c, measured, to)
+		return
 	}
-	w.cover(h, c, measured, to)
+	// Under `for`, violated time may yet become a span.
+	w.leaveOut(h, min(to, w.count.spansFrom))
+	w.cover(h, c, measured, min(to, covered))
+	if violated {
+		w.leaveOut(h, to)
+	}
 }
 
 // leaveOut gives the time up to a label no verdict.

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,9 +57,11 @@ type stretches struct {
 	// final says that what it shows is the last, which may be after its last turn.
 	showing, final bool
 	// p is its predicate, and h the worker that runs that.
-	p     *predicate
-	h     *worker
+	p *predicate
+	h *worker
+	// cites and cited are buffers.
 	cites []stretch.Cite
+	cited description
 }
 
 // Most stretches are over in a moment, so few predicates have a Tracker at once.
@@ -109,7 +112,8 @@ func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from in
 	for i := range cites {
 		w.Cites, began = append(w.Cites, stretch.Cite{Member: i, Start: cites[i].start, Last: cites[i].from}), max(began, cites[i].start.Label())
 	}
-	if !s.Following() && (began < p.mute || from-p.rule.epsilon <= p.rule.since && p.rule.since <= from) {
+	alone := !s.Following()
+	if alone && (began < p.mute || from-p.rule.epsilon <= p.rule.since && p.rule.since <= from) {
 		s.Resume()
 	}
 	if all, ok := p.body.(*wide); ok {
@@ -126,14 +130,17 @@ func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from in
 	clear(w.Cites)
 	s.cites, h.intervals, h.values = w.Cites, h.intervals[:intervals], h.values[:values]
 	p.at, p.advanced, p.stalled, p.unended = s.Judged(), true, false, true
-	s.show(false)
+	// Otherwise this opening's next witness may yet join the two stretches.
+	if alone {
+		s.show(false)
+	}
 }
 
 // skipStretches passes over the time up to a label, which gets no verdict unless a stretch goes on through it.
 func (p *predicate) skipStretches(h *worker, to int64) {
 	s := p.tracker(h)
-	s.Skip(to)
-	p.at = to
+	s.GroupSkip(groupView{s}, to)
+	p.at, p.stalled = to, false
 	s.show(false)
 }
 
@@ -237,7 +244,9 @@ func (s *stretches) Cover(span *stretch.Span) {
 // Cite implements stretch.Reader.
 func (s *stretches) Cite(v *verdict.Verdict) {
 	c := conditionOf(v)
-	s.p.cite(s.h, &c, v.Measured, v.From, evidence{kept: &description{intervals: detach(v.Intervals)}})
+	s.cited.intervals = s.h.copyIntervals(v.Intervals)
+	s.p.cite(s.h, &c, v.Measured, v.From, evidence{kept: &s.cited})
+	s.cited.intervals = nil
 	if v.Proven {
 		s.p.surelyHeld = v.Held
 	}
@@ -253,6 +262,16 @@ func (s *stretches) Cite(v *verdict.Verdict) {
 	}
 	r.parent = &verdict.Predicate{Rule: s.p.name.Rule, Processes: names(r.tracks)}
 	s.h.turn.referrals = append(s.h.turn.referrals, r)
+}
+
+// copyIntervals puts them in the buffers of intervalsOf.
+func (h *worker) copyIntervals(intervals []verdict.Interval) []verdict.Interval {
+	for _, in := range intervals {
+		h.values = append(h.values, in.State.Values...)
+		in.State.Values = slices.Clip(h.values[len(h.values)-len(in.State.Values):])
+		h.intervals = append(h.intervals, in)
+	}
+	return h.intervals[len(h.intervals)-len(intervals):]
 }
 
 func conditionOf(v *verdict.Verdict) condition {

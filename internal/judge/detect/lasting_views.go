@@ -52,7 +52,7 @@ func (p *pair) stepStretches(h *worker, c *cursor, reason verdict.Reason, coveri
 		return
 	}
 	s := p.tracker(h)
-	s.PairStep(pairView{s}, stretch.Step{Prev: &c.prev, Next: &c.next, Known: reason == verdict.None && covering, Holds: p.current.status == verdict.Violated})
+	s.PairStep(pairView{s}, stretch.Step{Prev: &c.prev, Next: &c.next, Known: reason == verdict.None && covering, Status: p.current.status})
 	s.show(false)
 }
 

@@ -129,15 +129,20 @@ func (m *member) guess(t int64) uint64 {
 	return m.hint + uint64(float64(m.absorbed-m.hint)*float64(max(t-from, 0))/float64(max(m.label-from, 1)))
 }
 
-// wanted says which openings to look for: those that satisfy the rule, or fail it, or any, and
+// wanted says which openings to look for: those that satisfy the rule, or any, and
 // if near is an event only those that may overlap an interval which it closes.
 type wanted struct {
-	satisfying, failing bool
-	near                track.At
+	satisfying bool
+	// failing asks only for what ends a stretch, which a gap does too.
+	failing bool
+	near    track.At
 }
 
 func (w *wanted) accepts(e track.At, class uint16, r *rule) bool {
-	if !e.Has(track.Opens) || w.satisfying && class != holds || w.failing && class == holds {
+	if w.failing {
+		return e.Has(track.Break) || e.Has(track.Opens) && class != holds
+	}
+	if !e.Has(track.Opens) || w.satisfying && class != holds {
 		return false
 	}
 	if !w.near.OK() {

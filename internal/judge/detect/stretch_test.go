@@ -155,6 +155,33 @@ func TestAShortStretchIsUncertainOnlyIfAGapCanCompleteIt(t *testing.T) {
 	}
 }
 
+func TestAGapOfNoLengthClearsNeitherHalfOfAStretch(t *testing.T) {
+	inEachForm(t, "100ms", func(r *rig, _ string) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(10))
+		r.send("b", 100, ch(1))
+		r.send("b", 160)
+		r.send("b", 160, ch(1), func(ev *event.Event) { ev.Gap = true })
+		r.send("b", 220, ch(10))
+		r.beat(300, "a", "b")
+		r.finish()
+		r.expect("r clear 0-100", "r uncertain gap 100-220", "r clear 220-300")
+	})
+}
+
+func TestAMessageAgainstTheOrderOfClocksSpoilsNoProof(t *testing.T) {
+	inEachForm(t, "100ms", func(r *rig, _ string) {
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(10))
+		r.send("b", 100, ch(1))
+		r.send("a", 159, ch(2), heard(r.send("b", 160, ch(2))))
+		r.send("b", 220, ch(10))
+		r.beat(300, "a", "b")
+		r.finish()
+		r.expect("r clear 0-100", "r proven 100 a/1 b/2", "r clear 220-300")
+	})
+}
+
 func TestAStretchOfHoursKeepsNoHistoryAndIsReportedOnce(t *testing.T) {
 	const minute = 60_000
 	for duration, due := range map[string]int64{"0s": 1, "1h": 61} {

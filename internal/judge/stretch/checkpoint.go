@@ -43,12 +43,14 @@ func (s *stretch) visit(c *serial.Codec) {
 	serial.Ints(c, &s.Reason)
 	c.String(&s.Message)
 	serial.Ints(c, &s.From, &s.To, &s.Overlap, &s.began, &s.slack, &s.start.Lo, &s.start.Hi, &s.Held.Lo, &s.Held.Hi)
-	c.Bools(&s.Proven, &s.Measured, &s.Estimated, &s.live, &s.long, &s.linked, &s.published, &s.waiting)
+	c.Bools(&s.Proven, &s.Measured, &s.Estimated, &s.live, &s.long, &s.linked, &s.published, &s.waiting, &s.parted)
 	s.doubt.visit(c)
 	for side := range 2 {
 		s.origin[side].Visit(c)
 		serial.Ints(c, &s.first[side], &s.last[side])
 	}
+	s.starts.Visit(c)
+	serial.Ints(c, &s.witnessedTo)
 	serial.Slice(c, &s.cited, func(pos *uint64) { serial.Ints(c, pos) })
 }
 
@@ -71,8 +73,7 @@ func (p *pair) visit(c *serial.Codec, refer func(**stretch)) {
 
 func (g *group) visit(c *serial.Codec, refer func(**stretch)) {
 	serial.Ints(c, &g.endedAt)
-	serial.Ints(c, &g.ender)
-	serial.Ints(c, &g.last)
+	c.Bools(&g.proven)
 	refer(&g.of)
 	if g.of == nil {
 		return
@@ -82,7 +83,7 @@ func (g *group) visit(c *serial.Codec, refer func(**stretch)) {
 		serial.Ints(c, &m.weight, &m.sure)
 		c.Bools(&m.silent)
 	})
-	serial.Ints(c, &g.total, &g.sure)
+	serial.Ints(c, &g.total.exact, &g.total.rough, &g.sure.exact, &g.sure.rough)
 	g.since.Visit(c)
 	c.Bools(&g.unprovable)
 }

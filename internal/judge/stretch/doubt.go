@@ -1,6 +1,9 @@
 package stretch
 
-import "github.com/skewmon/skewmon/internal/model/verdict"
+import (
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
 
 // Doubt says why some time is uncertain.
 type Doubt struct {
@@ -44,7 +47,19 @@ func (t *Tracker) link(d Doubt, from, to int64, endless bool) {
 	t.weighChain()
 }
 
-func (s *stretch) reaches(label int64) bool { return s.live || label <= s.To+s.slack }
+// linkInstantGap links a gap that ends with a witness. One that took no label time has no span, and still parts two stretches.
+func (t *Tracker) linkInstantGap(w *Witness) {
+	for _, c := range w.Cites {
+		if c.Start.Label() != w.From {
+			continue
+		}
+		if before := c.Start.Prev(); before.OK() && before.Label() == w.From && (c.Start.Has(track.Break) || before.Has(track.Break)) {
+			t.link(Doubt{Reason: verdict.Gap}, t.at, t.at, false)
+		}
+	}
+}
+
+func (s *stretch) reaches(label int64) bool { return s.live || !s.parted && label <= s.To+s.slack }
 
 // weighChain casts its doubt on its stretches, once they may all together be long enough.
 func (t *Tracker) weighChain() {

@@ -21,17 +21,17 @@ func firmAfter(group Group, i int, e track.At) Weight {
 // keepSure takes in a member's event, which is still its next.
 func (t *Tracker) keepSure(group Group, own int, e track.At) {
 	g, m, need := &t.group, &t.group.members[own], group.Need()
-	if g.sure >= need {
+	if g.sure.reaches(need) {
 		firm := firmAfter(group, own, e)
-		if g.total >= need && g.sure-m.sure+firm < need && !group.Unanimous() {
+		if g.total.reaches(need) && !g.sure.with(firm, m.sure).reaches(need) && !group.Unanimous() {
 			t.takeOver(group, e)
 		}
-		if g.sure-m.sure+firm < need {
+		if !g.sure.with(firm, m.sure).reaches(need) {
 			t.noteHeld(group)
 		}
 		g.rely(m, min(m.sure, firm))
 	}
-	if g.sure >= need || g.total < need {
+	if g.sure.reaches(need) || !g.total.reaches(need) {
 		return
 	}
 	g.since.Set(e)
@@ -51,7 +51,7 @@ func (t *Tracker) keepSure(group Group, own int, e track.At) {
 // noteHeld tells the stretch how far the proof has come. No timing can break it before one of the next events.
 func (t *Tracker) noteHeld(group Group) {
 	g, to := &t.group, int64(event.MaxTime)
-	if g.sure < group.Need() || g.of.unproven() {
+	if !g.sure.reaches(group.Need()) || g.of.unproven() {
 		return
 	}
 	t.Work += len(g.members) / 4
@@ -63,7 +63,7 @@ func (t *Tracker) noteHeld(group Group) {
 	g.of.heldFor(g.since.By, to)
 }
 
-func (g *group) rely(m *member, weight Weight) { g.sure, m.sure = g.sure-m.sure+weight, weight }
+func (g *group) rely(m *member, weight Weight) { g.sure, m.sure = g.sure.with(weight, m.sure), weight }
 
 // takeOver relies on all the weight that has surely come, before an event or any other takes some away.
 func (t *Tracker) takeOver(group Group, at track.At) {
@@ -106,7 +106,7 @@ func (t *Tracker) precedesAll(m Messages, e track.At, later []track.At) bool {
 func (t *Tracker) seekGroupProof(group Group, whole event.Range) {
 	g := &t.group
 	length := t.Length + t.Drift
-	if g.sure < group.Need() || whole.Hi-length < max(whole.Lo, g.since.By) {
+	if !g.sure.reaches(group.Need()) || whole.Hi-length < max(whole.Lo, g.since.By) {
 		return
 	}
 	lasts, declared := g.sure, false
@@ -122,8 +122,8 @@ func (t *Tracker) seekGroupProof(group Group, whole event.Range) {
 			declared = declared || byEpsilon
 			continue
 		}
-		lasts -= m.sure
-		if lasts < group.Need() {
+		lasts = lasts.with(0, m.sure)
+		if !lasts.reaches(group.Need()) {
 			g.blocker = i
 			return
 		}

@@ -143,7 +143,7 @@ func (t *Tracker) unite(s, later *stretch) *stretch {
 
 // PairCover takes the time that a pair has judged.
 func (t *Tracker) PairCover(pair Pair, span Span) {
-	if s := t.pair.current; s != nil && (span.Status == verdict.Violated || span.Reason == verdict.Relay) {
+	if s := t.pair.current; s != nil && (span.Status == verdict.Violated || span.Reason == verdict.Relay || t.pair.sure && span.Status == verdict.Clear) {
 		s.To = span.To
 	} else if span.Status == verdict.Uncertain && span.To-t.at > t.Reach {
 		// The pair may leap over such time.
@@ -156,8 +156,9 @@ func (t *Tracker) PairCover(pair Pair, span Span) {
 // Every witness up to there has been given.
 type Step struct {
 	Prev, Next *[2]track.At
-	// Known says that nothing is in doubt there, and Holds that the open intervals are a violation.
-	Known, Holds bool
+	// Known says that no state or clock is in doubt there. Status is that of the open intervals.
+	Known  bool
+	Status verdict.Status
 }
 
 // PairStep follows the sweep. It must be called before each event is passed, while Following, and outside skew windows.
@@ -181,7 +182,7 @@ func (t *Tracker) PairStep(pair Pair, at Step) {
 	}
 	if len(kept) < len(p.rows) {
 		p.rows = kept
-		t.endUntouchable(pair)
+		t.endUntouchable(pair, at.Known && at.Status == verdict.Clear)
 	}
 }
 
@@ -206,17 +207,18 @@ func (r *row) follow(at Step, terms *Terms) bool {
 // PairStop ends every stretch, as far as it has been followed.
 func (t *Tracker) PairStop(pair Pair) {
 	t.pair.rows = t.pair.rows[:0]
-	t.endUntouchable(pair)
+	t.endUntouchable(pair, false)
 }
 
 // endUntouchable ends the stretches that have no row left.
-func (t *Tracker) endUntouchable(pair Pair) {
+func (t *Tracker) endUntouchable(pair Pair, parted bool) {
 	p := &t.pair
 	for _, s := range t.stretches {
 		if !s.live || slices.ContainsFunc(p.rows, func(r row) bool { return r.of == s }) {
 			continue
 		}
-		s.live, s.long = false, t.Length == 0 || s.Proven || s.published || t.mayOutlast(pair, s, 0) && t.mayOutlast(pair, s, 1)
+		s.live, s.parted = false, parted
+		s.long = t.Length == 0 || s.Proven || s.published || t.mayOutlast(pair, s, 0) && t.mayOutlast(pair, s, 1)
 		if p.current == s {
 			p.current, p.sure = nil, false
 		}
@@ -233,6 +235,11 @@ func (t *Tracker) mayOutlast(pair Pair, s *stretch, side int) bool {
 	if t.pair.seen[side] > end.Pos() {
 		end = closing(end)
 	}
+	return t.mayLastUntil(s, end)
+}
+
+// mayLastUntil reports whether a stretch that ends with an event may be long enough.
+func (t *Tracker) mayLastUntil(s *stretch, end track.At) bool {
 	return s.origin[0].MayHavePassed(end, &t.Duration) && s.origin[1].MayHavePassed(end, &t.Duration)
 }
 
@@ -245,12 +252,14 @@ func (t *Tracker) seekPairProof(pair Pair, at Step) {
 	}
 	for side, e := range at.Prev {
 		if p.sure && e.Has(track.Opens) && e.Pos() > p.tested[side] {
-			// Intervals that do not match are harmless if they cannot have coexisted.
-			p.sure = (at.Holds || t.surelyFollows(at.Next[1-side], e)) && t.matchesRivals(pair, *at.Prev, side)
+			// Intervals that are no violation may still match, and are harmless too if they cannot have coexisted.
+			next := at.Next[1-side]
+			harmless := at.Status == verdict.Violated || pair.Holds(*at.Prev) || next.Has(track.Opens) && (t.surelyFollows(next, e) || pair.Lead(next, e))
+			p.sure = harmless && t.matchesRivals(pair, *at.Prev, side)
 			p.tested[side] = e.Pos()
 		}
 	}
-	if !at.Holds {
+	if at.Status != verdict.Violated {
 		return
 	}
 	if !p.sure {

@@ -50,13 +50,13 @@ func (t *Tracker) push(next Span) {
 	}
 }
 
-// Skip passes over time that is to have no verdict of its own.
-func (t *Tracker) Skip(to int64) { t.push(Span{Status: verdict.Violated, To: to}) }
+// skip passes over time that is to have no verdict of its own.
+func (t *Tracker) skip(to int64) { t.push(Span{Status: verdict.Violated, To: to}) }
 
 // coverMoment takes in a witness's own, which becomes part of the next span. One that lies past the end of a process leaves the time between unjudged.
 func (t *Tracker) coverMoment(w *Witness, s *stretch) {
 	if w.From > t.at {
-		t.Skip(w.From)
+		t.skip(w.From)
 	}
 	t.at = max(t.at, w.From+1, s.To)
 }
@@ -72,7 +72,7 @@ func (t *Tracker) spanned() int64 {
 // Publish hands over all that is decided. With final, nothing more will come, and no stretch may be live.
 func (t *Tracker) Publish(to Reader, final bool) {
 	if final && t.spanned() < t.at {
-		t.Skip(t.at)
+		t.skip(t.at)
 	}
 	t.weighChain()
 	for {

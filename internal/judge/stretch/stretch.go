@@ -67,16 +67,21 @@ type stretch struct {
 	slack int64
 	// live says that it may grow, long that it may have lasted long enough, and linked that it is part of the chain.
 	live, long, linked, published bool
+	// parted says that it ended where the condition is known to have failed, so that no later doubt adjoins it.
+	parted bool
 	// waiting says that a group's sweep has yet to reach it, and may find it part of the one before.
 	waiting bool
 	// doubt is what could make it long enough, if anything.
 	doubt Doubt
 	// origin has a pair's first intervals, which start at the positions in first. Its newest are in force after last.
-	// A group's has one start, and then all.
+	// A group's has the latest start by bounds, and the latest by labels.
 	origin      [2]track.Moments
 	first, last [2]uint64
 	// cited has the position of Cite.Last for each member of a group, or uncited.
 	cited []uint64
+	// starts has all of that witness's, and witnessedTo is no later than the label of its end.
+	starts      track.Moments
+	witnessedTo int64
 }
 
 // Tracker holds what one predicate has judged and cannot publish yet.
@@ -129,6 +134,7 @@ func (t *Tracker) Ongoing() *verdict.Verdict {
 
 // open begins a stretch.
 func (t *Tracker) open(w *Witness) *stretch {
+	t.linkInstantGap(w)
 	if len(t.spare) == 0 {
 		t.spare = append(t.spare, new(stretch))
 	}

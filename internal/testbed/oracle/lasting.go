@@ -174,10 +174,11 @@ func (a *lastingAudit) checkStretches(believed func(v *verdict.Verdict, during e
 		if s < 0 || strings.Contains(v.Rule, "/") || len(v.Processes) < len(a.processes) {
 			continue
 		}
-		if reported[s] && !a.skewed {
+		// A proof that comes just after a group's stretch has ended is news.
+		if proven, again := reported[s]; again && !a.skewed && (proven || !v.Proven || a.For > 0 || !a.wide()) {
 			a.failf("repeated", "%s", Describe(v))
 		}
-		reported[s] = true
+		reported[s] = v.Proven
 	}
 }
 
@@ -195,8 +196,9 @@ func (a *lastingAudit) checkLongOnes() {
 			continue
 		}
 		for _, v := range a.verdicts {
-			// Between two skew windows, labels do not say where so short a span lies.
-			if v.Status != verdict.Clear || v.From == v.To || a.skewed && v.To-v.From < a.epsilon {
+			// A doubt ends a stretch, and labels do not say how soon after it the next begins.
+			_, afterDoubt := a.during(verdict.Uncertain, v.From-1, v.From-1)
+			if v.Status != verdict.Clear || v.From == v.To || afterDoubt && v.To-v.From < a.epsilon {
 				continue
 			}
 			if a.late && len(v.Processes) < len(a.processes) {

@@ -92,6 +92,12 @@ func (r *Referee) checkStretch(p *predicate, l *line, pair []interval, began int
 		}
 		lasted = true
 	}
+	if l.Likely != nil && *l.Likely {
+		r.score.Likely++
+		if lasted {
+			r.score.LikelyReal++
+		}
+	}
 	if !lasted && l.Certainty == "proven" {
 		return errors.New("it is proven, but did not last")
 	}
