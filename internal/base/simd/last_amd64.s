@@ -49,3 +49,49 @@ one:
 done:
 	MOVQ CX, ret+24(FP)
 	RET
+
+// func fruitless(items []uint32, searches []Search, tags []uint32) int
+TEXT ·fruitless(SB), NOSPLIT, $0-80
+	MOVQ    items_base+0(FP), SI
+	MOVQ    items_len+8(FP), R8
+	MOVQ    searches_base+24(FP), BX
+	MOVQ    searches_len+32(FP), R9
+	MOVQ    tags_base+48(FP), DI
+	XORL    AX, AX
+	PCMPEQL X7, X7
+	PSLLL   $31, X7
+	TESTQ   R9, R9
+	JZ      done
+
+search:
+	MOVL     12(BX), DX
+	MOVL     DX, (DI)(AX*4)
+	XORL     DX, DX
+	MOVL     (BX), CX
+	CMPQ     CX, R8
+	JA       count
+	SUBQ     $16, CX
+	JB       count
+	MOVOU    (BX), X2
+	PXOR     X7, X2
+	PSHUFD   $0x55, X2, X0
+	PSHUFD   $0xaa, X2, X1
+	IN(0, X3)
+	IN(16, X4)
+	IN(32, X5)
+	IN(48, X6)
+	POR      X4, X3
+	POR      X6, X5
+	POR      X5, X3
+	PMOVMSKB X3, DX
+
+count:
+	CMPL DX, $1
+	ADCQ $0, AX
+	ADDQ $16, BX
+	DECQ R9
+	JNZ  search
+
+done:
+	MOVQ AX, ret+72(FP)
+	RET

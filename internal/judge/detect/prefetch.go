@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/prefetch"
@@ -47,5 +48,61 @@ func (g *guest) prefetchClocks(depth int) { g.clocks.Prefetch(depth) }
 func (g *guest) prefetchName(depth int) {
 	if depth == 0 {
 		prefetch.Text(g.Name)
+	}
+}
+
+// prefetchWoken fetches what gatherWoken reads of the first predicates that it will find.
+func (d *Detector) prefetchWoken() {
+	left := 1024
+	for i := 0; i < len(d.runnable) && left > 0; i++ {
+		for word := d.runnable[i]; word != 0; word, left = word&(word-1), left-1 {
+			prefetch.Within[pair](d.predicates[i*64+bits.TrailingZeros64(word)])
+		}
+	}
+}
+
+// prefetchedTurns are fetched together.
+const prefetchedTurns = 8
+
+// prefetchTurns fetches what the coming turns of pairs will read. That is about a hundred cache lines for each, up to five
+// pointers away. It follows one pointer at a time for them all, so that the misses overlap.
+func (d *Detector) prefetchTurns(turns []turn) {
+	for i := range turns {
+		prefetch.Within[pair](d.predicates[turns[i].slot])
+		d.screen.Prefetch(turns[i].slot)
+	}
+	sides := make([]track.Fetch, 0, 2*prefetchedTurns)
+	for i := range turns {
+		p, ok := d.predicates[turns[i].slot].body.(*pair)
+		if !ok || p.dozing {
+			continue
+		}
+		match, matches := d.screen.Foresee(p.slot)
+		if p.task != none {
+			match[p.last], match[1-p.last], matches = p.next[p.last]-1, p.partner, true
+		}
+		for s, t := range &p.track {
+			sides = append(sides, track.Fetch{Track: t, Next: p.next[s], Match: match[s], Matches: matches})
+		}
+		prefetch.Object(p.chains)
+	}
+	track.FetchAll(sides)
+	for i := range sides {
+		prefetch.Object(&d.watchers[sides[i].Track.Index].dozing)
+	}
+}
+
+// prefetchOutcome does the same for carryOut, which works alone on what other cores have written.
+func (d *Detector) prefetchOutcome(turns []turn) {
+	const apart = 2
+	if len(turns) <= 2*apart {
+		return
+	}
+	prefetch.Object(d.predicates[turns[2*apart].slot])
+	prefetch.Slice(turns[2*apart].verdicts)
+	if verdicts := turns[apart].verdicts; len(verdicts) > 0 {
+		last := &verdicts[len(verdicts)-1]
+		prefetch.Object(last.Predicate)
+		prefetch.Slice(last.Intervals)
 	}
 }

@@ -1,6 +1,7 @@
 package slab
 
 import (
+	"github.com/skewmon/skewmon/internal/base/simd"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -61,7 +62,13 @@ func (s *Slab) sift(earlier *stretch, y int, later *stretch, opening int) {
 	if s.filter.sharing != nil && !s.shares(later.at(opening), earlier.at(y)) {
 		return
 	}
+	// Labels are only as good as the bounds, so the later one may really have come first.
+	if s.measured && earlier.opens(y) && earlier.hasHeard(y, later, opening+1) {
+		return
+	}
 	switch end := y + 1; {
+	case earlier.opens(end) && s.measured && !earlier.sweptBefore(end, later, opening):
+		// Their labels overlap, so it is not worth fetching their clocks.
 	case earlier.opens(end):
 		e, x := earlier.at(end), later.at(opening)
 		if s.filter.PlainlyBefore(earlier.side, e, x, !s.measured) {
@@ -75,18 +82,9 @@ func (s *Slab) sift(earlier *stretch, y int, later *stretch, opening int) {
 		// A later event of the same interval stands for it.
 		return
 	}
-	// Labels are only as good as the bounds, so the later one may really have come first.
-	if !s.measured || !earlier.opens(y) || !earlier.hasHeard(y, later, opening+1) {
-		s.stops = append(s.stops, stopAt(later, opening, earlier, y))
-		earlier.prefetchState(y)
-		later.prefetchState(opening)
-	}
-}
-
-func (s *stretch) prefetchState(i int) {
-	if i >= s.first {
-		s.newest.PrefetchState(i - s.first)
-	}
+	s.stops = append(s.stops, stopAt(later, opening, earlier, y))
+	earlier.newest.PrefetchEvent(y - earlier.first)
+	later.newest.PrefetchEvent(opening - later.first)
 }
 
 // sweptBefore reports whether the sweep passes event i before the other side's event j.
@@ -102,9 +100,21 @@ func (s *stretch) hasHeard(i int, other *stretch, j int) bool {
 	if !other.opens(j) {
 		return false
 	}
+	s.openInbox(other)
+	return s.inbox.Has(i, other.seq(j))
+}
+
+// unheard is Inbox.Unheard for this side's receipts.
+func (s *stretch) unheard(pairs []uint32, other *stretch, scratch []simd.Search) []uint32 {
+	s.openInbox(other)
+	return s.inbox.Unheard(pairs, s.keys, other.keys, other.seq(0), scratch)
+}
+
+func (s *stretch) openInbox(other *stretch) {
 	if !s.opened {
 		s.opened = true
 		s.inbox.Open(s.newest, other.newest, s.base, s.known)
 	}
-	return s.inbox.Has(i, track.At{Chunk: other.newest, Index: j - other.first}.Seq())
 }
+
+func (s *stretch) seq(i int) uint64 { return track.At{Chunk: s.newest, Index: i - s.first}.Seq() }

@@ -29,9 +29,9 @@ type lane struct {
 	lately     laneClocks
 	latelyFrom uint64
 	rule       *Rule
-	// fresh is the index of the first key that is not screened, and work what the last ones took.
-	fresh, work int
-	fedAt       time.Duration
+	// fresh is the index of the first key that is not screened, and steps what the last ones took.
+	fresh, steps int
+	fedAt        time.Duration
 }
 
 // head is the part of a lane that its neighbours read.
@@ -48,6 +48,8 @@ type head struct {
 	track  *track.Track
 	// base is the position of the first key.
 	base uint64
+	// added counts the keys that came last. It only guides prefetching, and is not saved.
+	added int
 }
 
 // tie is a lane's end of a pair.
@@ -124,7 +126,7 @@ func (l *lane) refresh(now time.Duration) bool {
 		if l.newest-l.oldest >= laneSpan {
 			return false
 		}
-		l.fedAt = now
+		l.fedAt, l.added = now, l.size()-l.fresh
 	}
 	return !t.Closed()
 }
@@ -149,7 +151,7 @@ func (l *lane) push(c *track.Chunk, keys []track.Key) {
 }
 
 // finish notes that all its keys are screened.
-func (l *lane) finish() { l.screened, l.fresh, l.work = l.newest, l.size(), 0 }
+func (l *lane) finish() { l.screened, l.fresh, l.steps = l.newest, l.size(), 0 }
 
 // makeRoom drops the keys that no neighbour's coming events can reach, and reports whether so many more will fit.
 // One that is too far behind must do without the screen.

@@ -76,7 +76,7 @@ func (s *Slab) passLists(filed *stretch, first, end int, probes *stretch, from, 
 }
 
 // joinLists ends joinTie, once the meeting is set. No event of the lane that was over before a label concerns it.
-func (s *Slab) joinLists(l *lane, t *tie, label int64, stormy bool) bool {
+func (s *Slab) joinLists(l *lane, t *tie, label int64) bool {
 	other, m, scratch := t.other, &s.meeting, s.lists()
 	if l.size()-l.fresh > longRun && other.size() > longRun {
 		return false
@@ -85,7 +85,6 @@ func (s *Slab) joinLists(l *lane, t *tie, label int64, stormy bool) bool {
 	if horizon := m.from + m.span; !probes[len(probes)-1].Before(horizon) {
 		probes = probes[:lastBefore(probes, horizon)+2]
 	}
-	m.found = 0
 	if label >= s.filedFrom {
 		m.meetMarks(&scratch.index, l.keys, scratch.filedAt, probes, other.marks)
 	} else {
@@ -104,7 +103,7 @@ func (s *Slab) joinLists(l *lane, t *tie, label int64, stormy bool) bool {
 			s.filedFrom = math.MaxInt64
 		}
 	}
-	return m.found == 0 || m.found < uint64(len(m.near)) && s.siftLanes(l, t, true, stormy)
+	return m.found < mostNear
 }
 
 // prefetchMarks fetches the newest of the lane's neighbours.
@@ -122,10 +121,9 @@ func (m *meeting) meetMarks(x *elements.Index, filed []track.Key, first int, pro
 	for j := len(probes) - 2; j >= 0; j-- {
 		for mask := x.Probe(marks[j]); mask != 0; mask &= mask - 1 {
 			i := first + bits.TrailingZeros64(mask)
-			end, start := filed[i+1], filed[i]
-			later := max(int64(start-m.from), int64(probes[j]-m.from))
-			m.near[m.found%uint64(len(m.near))] = uint32(i<<16 | j)
-			m.found += uint64(int64(probes[j]-end-m.probeLead)&^later&(later-int64(m.span))&int64(start-probes[j+1]-m.filedLead)) >> 63
+			_, near := m.compare(filed[i+1], filed[i], probes[j+1], probes[j])
+			m.near[m.found%mostNear] = uint32(i<<16 | j)
+			m.found += near
 		}
 		if probes[j].Before(oldest) {
 			break

@@ -27,6 +27,7 @@ type Screen struct {
 	pairs  []sleeper
 	// fresh lists the lanes of the run that is under way.
 	fresh []*lane
+	runs  uint64
 }
 
 // awake stands in Screen.due for a pair that does not sleep.
@@ -169,6 +170,25 @@ func (s *Screen) Prefetch(slot int) {
 	}
 }
 
+// Foresee returns the positions at which each side of a pair has its first stop, if it has any. It fetches the rest of what Wake will read.
+func (s *Screen) Foresee(slot int) (at [2]uint64, stops bool) {
+	if slot >= len(s.pairs) {
+		return at, false
+	}
+	p := &s.pairs[slot]
+	a, b := p.lanes[0], p.lanes[1]
+	if a == nil || b == nil {
+		return at, false
+	}
+	prefetch.Lines(prefetch.Of(&a.track), prefetch.Of(&a.base), prefetch.Of(&a.fresh), prefetch.Of(&b.track), prefetch.Of(&b.base), prefetch.Of(&b.fresh))
+	if len(p.stops) == 0 {
+		return at, false
+	}
+	first := &p.stops[len(p.stops)-1]
+	at[first.side], at[1-first.side] = first.opening, first.partner
+	return at, true
+}
+
 // Wake ends any sleep of a pair. If the screen knows all its stops, it gives them to the slab, unless that is nil.
 func (s *Screen) Wake(slot int, to *Slab) {
 	if !s.Tied(slot) {
@@ -178,12 +198,12 @@ func (s *Screen) Wake(slot int, to *Slab) {
 	if to != nil && (p.vouched || s.due[slot] != awake) && p.lanes[0].current() && p.lanes[1].current() {
 		to.screened, to.stops, to.unlikely = true, append(to.stops[:0], p.stops...), append(to.unlikely[:0], p.unlikely...)
 	}
-	s.due[slot], p.vouched, p.stops, p.unlikely = awake, false, p.stops[:0], p.unlikely[:0]
+	s.due[slot], p.vouched, p.stops, p.unlikely = awake, false, nil, nil
 }
 
 // Refresh begins a run. It takes in the events of the processes that were fed, and returns how many lanes are to be joined.
 func (s *Screen) Refresh(now time.Duration, wake func(slot int)) int {
-	s.fresh = s.fresh[:0]
+	s.fresh, s.runs = s.fresh[:0], s.runs+1
 	for i, word := range s.fed {
 		for s.fed[i] = 0; word != 0; word &= word - 1 {
 			s.fresh = append(s.fresh, s.lanes[i*64+bits.TrailingZeros64(word)]...)
@@ -214,7 +234,7 @@ func (l *lane) prefetch() {
 // Finish ends a run, once all its lanes are joined.
 func (s *Screen) Finish() {
 	for _, l := range s.fresh {
-		l.rule.Account.Charge(l.work)
+		l.rule.Account.Charge(l.steps / unitSteps)
 		l.finish()
 	}
 	clear(s.fresh)

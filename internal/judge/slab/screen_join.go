@@ -2,6 +2,7 @@ package slab
 
 import (
 	"math"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
@@ -9,36 +10,32 @@ import (
 // longRun is the number of events on both sides from which slabs are quicker than the screen.
 const longRun = 256
 
+// mostNear bounds the events of one class and time that the screen takes from a pair at once.
+const mostNear = 1 << 12
+
 // Join screens some of the run's lanes, with the slab as its scratch space, and appends the slots of the
 // pairs that must wake. Different slabs may join different lanes at once.
 func (s *Screen) Join(from, to int, with *Slab, woken []int32) []int32 {
-	lanes := s.fresh[from:to]
-	with.touched = touchNeighbours(lanes)
-	for _, l := range lanes {
-		if l.fresh < l.size() {
-			woken = s.joinLane(l, with, woken)
+	if with.run != s.runs {
+		with.run, with.kept = s.runs, with.kept[:0]
+	}
+	with.stops, with.unlikely = with.stops[:0], with.unlikely[:0]
+	with.unsifted, with.near = with.unsifted[:0], with.near[:0]
+	for lanes := range slices.Chunk(s.fresh[from:to], prefetchedLanes) {
+		prefetchNeighbours(lanes)
+		for _, l := range lanes {
+			if l.fresh < l.size() {
+				woken = s.joinLane(l, with, woken)
+			}
 		}
 	}
-	return woken
-}
-
-// touchNeighbours brings what the joins will read into the caches. In so short a loop the misses overlap.
-func touchNeighbours(lanes []*lane) (sum uint64) {
-	const line = 8
-	for _, l := range lanes {
-		for i := range l.ties {
-			t := &l.ties[i]
-			keys := t.other.keys
-			sum += t.other.clocks.ref + t.other.base + uint64(keys[len(keys)-1]+keys[max(len(keys)-1-line, 0)])
-		}
-	}
-	return sum
+	return s.siftAll(with, woken)
 }
 
 // joinLane screens the sleeping pairs that waited for a lane. Each has one such lane, which is the only one to write to it.
 func (s *Screen) joinLane(l *lane, with *Slab, woken []int32) []int32 {
-	with.filedFrom, with.sifted = math.MaxInt64, 0
-	with.stops, with.unlikely = with.stops[:0], with.unlikely[:0]
+	m := &with.meeting
+	with.filedFrom, l.steps = math.MaxInt64, unitSteps+len(l.ties)
 	for i := range l.ties {
 		t := &l.ties[i]
 		other := t.other
@@ -49,12 +46,18 @@ func (s *Screen) joinLane(l *lane, with *Slab, woken []int32) []int32 {
 		horizon := min(l.newest, other.newest)
 		// A pair leaves a chunk while that is still in memory.
 		wakes := horizon >= s.due[t.slot] || l.begins(l.screened, horizon) || other.begins(l.screened, horizon)
-		if vouched := s.joinTie(l, t, horizon, with); wakes || !vouched || with.HasStops() {
-			s.leaveStops(t.slot, with, vouched)
+		switch joined := with.joinTie(l, t, horizon); {
+		case joined && m.found > 0:
+			with.near = append(with.near, m.near[:m.found]...)
+			with.unsifted = append(with.unsifted, candidates{l, t, m.from + m.span, int(m.found), m.swapped, wakes})
+			if len(with.unsifted) == siftedTogether || len(with.near) >= mostNear {
+				woken = s.siftAll(with, woken)
+			}
+		case wakes || !joined:
+			s.leaveStops(t.slot, with, joined)
 			woken = append(woken, t.slot)
 		}
 	}
-	l.work = 1 + (len(l.ties)+with.sifted)>>2
 	return woken
 }
 
@@ -63,18 +66,24 @@ func (s *Screen) leaveStops(slot int32, from *Slab, vouched bool) {
 	s.due[slot] = awake
 	if p := &s.pairs[slot]; vouched {
 		from.sortStops()
-		p.vouched, p.stops, p.unlikely = true, append(p.stops, from.stops...), append(p.unlikely, from.unlikely...)
+		p.vouched, p.stops, p.unlikely = true, from.keep(from.stops), from.keep(from.unlikely)
 	}
 	from.stops, from.unlikely = from.stops[:0], from.unlikely[:0]
+}
+
+// keep copies stops to memory that lasts until the screen's next run. A list for each pair would cost a cache miss at both ends.
+func (s *Slab) keep(list stops) stops {
+	s.kept = append(s.kept, list...)
+	return s.kept[len(s.kept)-len(list):]
 }
 
 // begins reports whether the lane's newest chunk does so after one label, and by another.
 func (l *lane) begins(after, by int64) bool { return uint64(l.chunkFrom-after-1) < uint64(by-after) }
 
-// joinTie finds the stops of a pair from the label that a lane had reached up to a horizon. It reports whether it could.
-func (s *Screen) joinTie(l *lane, t *tie, horizon int64, with *Slab) bool {
-	other, r, from, m := t.other, l.rule, l.screened, &with.meeting
-	m.from, m.span = track.KeyAt(from), track.KeyAt(horizon-from+1)
+// joinTie leaves in the meeting a pair's candidates from the label that a lane had reached up to a horizon. It reports whether it could.
+func (s *Slab) joinTie(l *lane, t *tie, horizon int64) bool {
+	other, r, from, m := t.other, l.rule, l.screened, &s.meeting
+	m.from, m.span, m.found, m.swapped = track.KeyAt(from), track.KeyAt(horizon-from+1), 0, false
 	bounded := r.Refute && l.clocks.ref == other.clocks.ref && l.clocks.ref != 0
 	lead, otherLead := l.clocks.QuickLeads(&other.clocks.LabelError, from, r.Epsilon, bounded)
 	if other.newest-from >= laneSpan || l.oldest >= from-otherLead-1 || other.oldest >= from-lead-1 {
@@ -82,20 +91,20 @@ func (s *Screen) joinTie(l *lane, t *tie, horizon int64, with *Slab) bool {
 	}
 	m.filedLead, m.probeLead = track.KeyAt(lead+1), track.KeyAt(otherLead+1)
 	if l.marks != nil {
-		return with.joinLists(l, t, from-otherLead, s.stormy[t.slot])
+		return s.joinLists(l, t, from-otherLead)
 	}
 	index, filed, probes := l.index, l, other
 	switch {
 	case index != nil:
 	case other.index != nil:
 		index, filed, probes = other.index, other, l
-		m.filedLead, m.probeLead = m.probeLead, m.filedLead
+		m.filedLead, m.probeLead, m.swapped = m.probeLead, m.filedLead, true
 	case l.size()-l.fresh > longRun && other.size() > longRun:
 		return false
 	default:
-		index = &with.index
-		if from-otherLead < with.filedFrom {
-			with.fileFrom(l, from-otherLead-otherLead>>2)
+		index = &s.index
+		if from-otherLead < s.filedFrom {
+			s.fileFrom(l, from-otherLead-otherLead>>2)
 		}
 	}
 	keys := probes.keys
@@ -104,7 +113,7 @@ func (s *Screen) joinTie(l *lane, t *tie, horizon int64, with *Slab) bool {
 	}
 	// A rule on distance takes a round for each class that can meet an event's own.
 	for m.aside = -track.Key(r.Near); m.aside != track.Key(r.Near)+1; m.aside++ {
-		if !m.meet(index, filed, keys) || m.found > 0 && !with.siftLanes(l, t, filed == l, s.stormy[t.slot]) {
+		if !m.meet(index, &s.hits, filed.keys, keys) {
 			return false
 		}
 	}
@@ -121,15 +130,7 @@ func (s *Slab) fileFrom(l *lane, label int64) {
 
 // lastBefore returns the index of the last key before the given one, or 0. It is mostly one of the last few.
 func lastBefore(keys []track.Key, at track.Key) int {
-	const few = 12
-	i := len(keys) - 1
-	if i > few && !keys[i-few].Before(at) {
-		return firstFrom(keys[:i-few], 1, at) - 1
-	}
-	for i > 0 && !keys[i].Before(at) {
-		i--
-	}
-	return i
+	return firstFrom(keys, 1, at) - 1
 }
 
 // meeting finds the events of two lanes that are equal in class and near in time.
@@ -138,83 +139,52 @@ type meeting struct {
 	from, span                  track.Key
 	filedLead, probeLead, aside track.Key
 	// near has the indexes of a filed event and of a probe, 16 bits each, for those of the hits that were found.
-	hits, found uint64
-	near        [1 << 12]uint32
+	found uint64
+	near  [mostNear]uint32
+	// swapped says that the filed lane is not the one that the pair waited for.
+	swapped bool
 }
 
 // meet lists what is near, unless there are too many hits. The last probe only says when the one before is over.
 // The index must chain the filed lane's later events first.
-func (m *meeting) meet(x *classIndex, filed *lane, probes []track.Key) bool {
-	oldest := m.from - m.filedLead
-	m.hits, m.found = 0, 0
-	for j := len(probes) - 1; j > 0; {
-		j--
-		for l := *x.slot(probes[j] + m.aside); l >= x.base; {
-			i := l.offset()
-			end, start := filed.keys[i+1], filed.keys[i]
-			later := max(int64(start-m.from), int64(probes[j]-m.from))
-			if int64(probes[j]-end-m.probeLead)&^later >= 0 {
-				// It and all before it were over, or have met this probe before.
-				break
-			}
-			l, m.near[m.found%uint64(len(m.near))] = x.before[i], uint32(i<<16|j)
-			m.found += uint64((later-int64(m.span))&int64(start-probes[j+1]-m.filedLead)) >> 63
-			m.hits++
-			if m.hits == uint64(len(m.near)) {
-				return false
-			}
-		}
-		if probes[j].Before(oldest) {
-			break
-		}
+func (m *meeting) meet(x *classIndex, hits *hitList, filed, probes []track.Key) bool {
+	const stride, together = 4, 64
+	end := len(probes) - 1
+	first := end - 1
+	for oldest := m.from - m.filedLead; first > 0 && !probes[first].Before(oldest); {
+		first -= stride
 	}
-	return true
-}
-
-// siftLanes sifts what the meeting has found, for a pair that waited for a lane. It reports false in a storm.
-func (s *Slab) siftLanes(l *lane, t *tie, isFiled, stormy bool) bool {
-	filed, probes, m := &s.sides[0], &s.sides[1], &s.meeting
-	if l.expired() || t.other.expired() {
-		return false
-	}
-	filed.borrow(l, int(t.side), m.from+m.span)
-	probes.borrow(t.other, int(1-t.side), m.from+m.span)
-	// Its earlier openings were screened with all that they can meet.
-	filed.next = l.fresh
-	filed.known, probes.known = &t.hears, &t.heard
-	if !isFiled {
-		filed, probes = probes, filed
-	}
-	s.filter = Filter{Near: l.rule.Near, Refute: l.rule.Refute, Stormy: stormy, sharing: l.rule.sharing()}
-	s.measured = filed.outline.Measured() && probes.outline.Measured()
-	s.sifted += int(m.found)
-	const several = 3
-	if first, last := m.near[m.found-1], m.near[0]; s.measured && m.found >= several {
-		filed.prefetchStamps(int(first>>16), int(last>>16))
-		probes.prefetchStamps(int(uint16(first)), int(uint16(last)))
-	}
-	for _, two := range m.near[:m.found] {
-		s.siftTwo(filed, int(two>>16), probes, int(uint16(two)))
-		if len(s.stops) >= slabStops {
+	for j := max(first, 0); j < end; j += together {
+		n := x.probe(hits, probes[j:min(j+together, end)], m.aside, x.carry())
+		if n > 0 && (!m.follow(x, hits, n, filed, probes, j) || m.found >= mostNear) {
 			return false
 		}
 	}
 	return true
 }
 
-func (l *lane) expired() bool { return l.base < l.track.Oldest() }
-
-func (s *stretch) prefetchStamps(i, j int) {
-	s.newest.PrefetchStamps(max(min(i, j)-s.first, 0), max(i, j, s.first)-s.first)
+// follow adds what is near in the chains of n hits, unless they are too long. The probes count from index first.
+//
+//go:noinline
+func (m *meeting) follow(x *classIndex, hits *hitList, n uint64, filed, probes []track.Key, first int) bool {
+	found, carry := m.found, x.carry()
+	_ = hits[0]
+	for k := uint64(0); k < n && k < mostHits; k++ {
+		hit := hits[k]
+		i, j := uint(hit.offset()), uint(uint16(hit.probe()+first))
+		next := x.before[i] + hit%linkStep
+		hits[n%uint64(len(hits))], m.near[found%mostNear] = next, uint32(i<<16|j)
+		recent, near := m.compare(filed[i+1], filed[i], probes[j+1], probes[j])
+		n, found = n+(uint64(next)+carry)>>32&recent, found+near
+	}
+	m.found = found
+	return n <= mostHits
 }
 
-// borrow makes the stretch stand for a lane, as far as is needed to sift the events before a key. Beside a late process, those are in an older chunk.
-func (s *stretch) borrow(l *lane, side int, before track.Key) {
-	last := l.size() - 1
-	if !track.KeyAt(l.chunkFrom).Before(before) {
-		last = lastBefore(l.keys[:l.size()], before)
-	}
-	e := l.track.At(l.base + uint64(last))
-	s.track, s.keys, s.newest, s.outline = l.track, l.keys[:l.size()], e.Chunk, &e.Chunk.Outline
-	s.base, s.side, s.first, s.next, s.end, s.opened = l.base, side, last-e.Index, 0, l.size(), false
+// compare takes two intervals. It gives 1 for recent unless the filed one and all before it were over, or have met the probe before.
+// It gives 1 for near if the filed one does not begin too late either.
+func (m *meeting) compare(filedEnd, filed, probeEnd, probe track.Key) (recent, near uint64) {
+	later := track.Key(max(int64(filed-m.from), int64(probe-m.from)))
+	recent = uint64((probe-filedEnd-m.probeLead)&^later) >> 63
+	return recent, uint64((filed-probeEnd-m.filedLead)&(later-m.span)) >> 63 & recent
 }

@@ -8,6 +8,7 @@
 package slab
 
 import (
+	"github.com/skewmon/skewmon/internal/base/simd"
 	"github.com/skewmon/skewmon/internal/judge/budget"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -59,8 +60,13 @@ type Slab struct {
 	meeting   meeting
 	// listScratch is nil until a rule needs a shared item.
 	listScratch *listScratch
-	// touched keeps the compiler from dropping some loads.
-	touched uint64
+	// near has the candidates of the pairs in unsifted, in order.
+	unsifted []candidates
+	near     []uint32
+	searches [mostNear]simd.Search
+	// kept holds the stops of the pairs that it woke in the screen's run of this number.
+	run  uint64
+	kept stops
 }
 
 // endAt ends the slab before a label, if that leaves each side something to sweep.

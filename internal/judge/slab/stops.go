@@ -8,13 +8,13 @@ import (
 
 // stop is an opening of one side, and the position of an event of the other whose interval it may overlap.
 type stop struct {
-	label   int64
-	side    int
-	partner uint64
+	label            int64
+	side             int
+	opening, partner uint64
 }
 
 func stopAt(later *stretch, opening int, earlier *stretch, y int) stop {
-	return stop{later.label(opening), later.side, earlier.base + uint64(y)}
+	return stop{later.label(opening), later.side, later.base + uint64(opening), earlier.base + uint64(y)}
 }
 
 // stops come latest first.

@@ -100,8 +100,13 @@ func (s *stretch) seek(label int64) int {
 func firstFrom(keys []track.Key, i int, at track.Key) int {
 	const few = 8
 	// A pair that has slept wakes for one of the newest events, and the others have left the caches.
-	if recent := len(keys) - 2*few; recent > i && keys[recent].Before(at) {
-		i = recent
+	for back := few; len(keys)-back > i; back += back >> 1 {
+		recent := len(keys) - back
+		if keys[recent].Before(at) {
+			i = recent
+			break
+		}
+		keys = keys[:recent]
 	}
 	for n := len(keys) - i; n > few; n -= n >> 1 {
 		i += n >> 1 & int(int64(keys[i+n>>1]-at)>>63)

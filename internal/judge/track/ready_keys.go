@@ -1,7 +1,5 @@
 package track
 
-import "github.com/skewmon/skewmon/internal/base/prefetch"
-
 // ReadyKeys returns the chunk of the event at pos, if that may be judged. With it come the
 // keys of its ready events, and the index from which none is odd or Wild.
 func (t *Track) ReadyKeys(pos uint64, by *Classifier) (c *Chunk, keys []Key, plain int) {
@@ -17,16 +15,3 @@ func (t *Track) ReadyKeys(pos uint64, by *Classifier) (c *Chunk, keys []Key, pla
 
 // ReadyEnd is the position after the last event that may be judged.
 func (t *Track) ReadyEnd() uint64 { return t.ready }
-
-// PrefetchStamps fetches those that an Inbox searches for the events from index i to j, both included.
-func (c *Chunk) PrefetchStamps(i, j int) {
-	ends := c.table.Ends[i : j+1]
-	prefetch.Slice(ends)
-	prefetch.Slice(c.table.Links[max(ends[0].Links, recentLinks/2)-recentLinks/2 : ends[j-i].Links])
-}
-
-// PrefetchState fetches an event and its state.
-func (c *Chunk) PrefetchState(i int) {
-	prefetch.Object(&c.Points[i])
-	prefetch.Slice(c.table.ValuesOf(i))
-}
