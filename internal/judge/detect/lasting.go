@@ -130,6 +130,7 @@ func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from in
 	clear(w.Cites)
 	s.cites, h.intervals, h.values = w.Cites, h.intervals[:intervals], h.values[:values]
 	p.at, p.advanced, p.stalled, p.unended = s.Judged(), true, false, true
+	s.charge()
 	// Otherwise this opening's next witness may yet join the two stretches.
 	if alone {
 		s.show(false)
@@ -218,7 +219,7 @@ func (s *stretches) show(final bool) {
 	s.swap(&s.p.timeline)
 	s.final = final
 	s.Publish(s, final)
-	s.h.work, s.Work = s.h.work+s.Work, 0
+	s.charge()
 	if !s.Idle() {
 		s.swap(&s.p.timeline)
 		return
@@ -226,6 +227,9 @@ func (s *stretches) show(final bool) {
 	s.p.stretches, s.p, s.h, s.showing = nil, nil, nil, false
 	spareStretches.Put(s)
 }
+
+// charge must follow each use of the Tracker, since no checkpoint holds its work.
+func (s *stretches) charge() { s.h.work, s.Work = s.h.work+s.Work, 0 }
 
 // swap moves the timeline to where it stands for its readers, or back.
 func (s *stretches) swap(t *timeline) {
