@@ -10,7 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
-// worldsWith returns some of the others with a feature, or all of them if more seeds than usual are asked for.
+// worldsWith returns some of the others with a feature, or all of them if more or other seeds than usual are asked for.
 func worldsWith(add func(*oracle.Features)) (worlds []world) {
 	usual := []string{"everything", "ends-measured", "change-midway", "long-wide-measured", "bad-ends", "group"}
 	groups := []world{
@@ -20,7 +20,7 @@ func worldsWith(add func(*oracle.Features)) (worlds []world) {
 		{"group-change", oracle.Features{Processes: 18, Actions: 300, Bounds: oracle.Measured, Change: oracle.Midway}},
 	}
 	for _, w := range slices.Concat(goodWorlds, badWorlds, groups) {
-		if slices.Contains(usual, w.name) || *seeds > 100 {
+		if slices.Contains(usual, w.name) || *seeds > 100 || *firstSeed != 1 {
 			w.Wide = false
 			add(&w.Features)
 			worlds = append(worlds, w)
