@@ -108,9 +108,15 @@ func (u *usual) citation(before string) citation {
 	u.expect("{")
 	for more := true; more; more = u.take(",") {
 		u.text(`"`)
-		if strings.HasPrefix(u.rest, `:"`) {
+		switch {
+		case strings.HasPrefix(u.rest, `:"`):
 			u.text(`:"`)
-		} else {
+		case u.take(":["):
+			for u.number(""); u.take(","); {
+				u.number("")
+			}
+			u.expect("]")
+		default:
 			u.number(":")
 		}
 	}
