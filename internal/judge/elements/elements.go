@@ -7,7 +7,12 @@
 // Elements are hashes, so a yes is only a reason to evaluate the rule. No answer depends on what is remembered.
 package elements
 
-import "github.com/skewmon/skewmon/internal/model/rules"
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
 
 // Mark has the upper halves of a state's elements, and 0 for any that it lacks.
 type Mark uint64
@@ -46,12 +51,24 @@ type Column struct {
 	Marks []Mark
 	// sets runs beside Marks, as far as the last that is Long.
 	sets []*set
+	// held is the bytes of their elements.
+	held int
+	// newest has those of the last set, in the order in which they were given.
+	newest []rules.Element
 }
 
 // Reset empties the column and keeps its memory.
 func (c *Column) Reset() {
 	clear(c.sets)
-	c.Marks, c.sets = c.Marks[:0], c.sets[:0]
+	c.Marks, c.sets, c.held = c.Marks[:0], c.sets[:0], 0
+}
+
+// Footprint is about the bytes that the column takes. It may be nil.
+func (c *Column) Footprint() int {
+	if c == nil {
+		return 0
+	}
+	return event.BytesOf(c.Marks) + event.BytesOf(c.sets) + c.held
 }
 
 // At returns those after an event.
@@ -69,7 +86,8 @@ func (c *Column) Add(elements []rules.Element) {
 		if len(c.sets) > 0 {
 			last = c.sets[len(c.sets)-1]
 		}
-		c.append(Of{Long, newSet(elements, last)})
+		c.held += event.BytesOf(slices.Clip(elements))
+		c.append(Of{Long, newSet(c.sort(elements, last), last)})
 		return
 	}
 	var m Mark

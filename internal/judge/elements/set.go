@@ -25,8 +25,8 @@ type lineage struct {
 var lineages atomic.Uint64
 
 // newSet makes the one that follows last, which may be nil.
-func newSet(elements []rules.Element, last *set) *set {
-	s := &set{sorted: SortedSet(elements)}
+func newSet(sorted []rules.Element, last *set) *set {
+	s := &set{sorted: sorted}
 	if last != nil {
 		l := last.lineage
 		l.changed = appendDifference(l.changed, last.sorted, s.sorted)
@@ -43,6 +43,35 @@ func newSet(elements []rules.Element, last *set) *set {
 // changedSince returns the elements in which the set may differ from another version, earlier or later.
 func (s *set) changedSince(version int) []rules.Element {
 	return s.lineage.changed[min(version, s.version):max(version, s.version)]
+}
+
+// sort is SortedSet, but starts from the column's last set, if there is one and they differ in one place.
+func (c *Column) sort(elements []rules.Element, last *set) []rules.Element {
+	const mostChanged = 8
+	went, came := c.newest, elements
+	for len(went) > 0 && len(came) > 0 && went[0] == came[0] {
+		went, came = went[1:], came[1:]
+	}
+	for len(went) > 0 && len(came) > 0 && went[len(went)-1] == came[len(came)-1] {
+		went, came = went[:len(went)-1], came[:len(came)-1]
+	}
+	if last == nil || len(went)+len(came) > mostChanged {
+		c.newest = append(c.newest[:0], elements...)
+		return SortedSet(elements)
+	}
+	sorted := append(make([]rules.Element, 0, len(last.sorted)+len(came)), last.sorted...)
+	for _, e := range went {
+		if i, found := slices.BinarySearch(sorted, e); found && !slices.Contains(elements, e) {
+			sorted = slices.Delete(sorted, i, i+1)
+		}
+	}
+	for _, e := range came {
+		if i, found := slices.BinarySearch(sorted, e); !found {
+			sorted = slices.Insert(sorted, i, e)
+		}
+	}
+	c.newest = append(c.newest[:0], elements...)
+	return sorted
 }
 
 // SortedSet returns some elements in order and in new memory, each once. It may reorder those that it is given.

@@ -77,7 +77,7 @@ func finite(bits uint64) bool { return math.Abs(math.Float64frombits(bits)) <= m
 func (v Value) Items(yield func(Value) bool) {
 	for at := 1; at < len(v.Text); {
 		var item Value
-		item, at = itemAt(v.Text, at)
+		item, at = v.ItemAt(at)
 		if !yield(item) {
 			return
 		}
@@ -107,9 +107,9 @@ func varintAt(list string, at int) (n uint64, next int) {
 	return n, at + 1
 }
 
-// itemAt reads the item at an offset of a well-formed list, and returns the offset of the next.
-func itemAt(list string, at int) (Value, int) {
-	kind := Kind(list[0])
+// ItemAt reads the item at an offset of a List's Text, and returns the offset of the next. The first is at 1.
+func (v Value) ItemAt(at int) (Value, int) {
+	list, kind := v.Text, Kind(v.Text[0])
 	if kind == Float {
 		return Value{Kind: Float, Bits: wordAt(unsafe.Pointer(unsafe.StringData(list[at:at+8])), 0)}, at + 8
 	}
@@ -145,7 +145,15 @@ func validList(list []byte) bool {
 	if len(list) < 2 {
 		return len(list) == 0
 	}
-	r, kind := reader{Reader: varint.NewReader(list[1:])}, Kind(list[0])
+	at, kind := 1, Kind(list[0])
+	// Most texts are short enough for a length of one byte.
+	for kind == String && at < len(list) && list[at] < 0x80 {
+		at += 1 + int(list[at])
+	}
+	if at > len(list) {
+		return false
+	}
+	r := varint.NewReader(list[at:])
 	for r.Len() > 0 {
 		switch kind {
 		case Int:

@@ -89,6 +89,8 @@ type ElementReader struct {
 	role     Role
 	flip     Element
 	elements []Element
+	// last has the newest long list of each side.
+	last [2]lastList
 	// bare says that one list is all that decides a class. No state of up to affordable bytes is too long.
 	bare       bool
 	affordable int
@@ -157,6 +159,10 @@ func (r *ElementReader) Read(s event.State) (Class, []Element) {
 func (r *ElementReader) add(v value, class Class, side Element) {
 	if v.Kind != event.List {
 		r.elements = append(r.elements, elementOf(v, class)|side)
+		return
+	}
+	if len(v.Text) >= longList {
+		r.elements = append(r.elements, r.last[side/OfB].follow(v, class, side)...)
 		return
 	}
 	if v.HasInts() {

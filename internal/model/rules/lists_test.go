@@ -143,3 +143,22 @@ func TestSharedNamesTheCommonItems(t *testing.T) {
 		}
 	}
 }
+
+func TestAListHasTheSameElementsWhateverWasReadBefore(t *testing.T) {
+	g, r := generator{Rand: rand.New(rand.NewPCG(5, 5))}, &Rule{Over: Pairs, When: "a.t == b.t && sets.intersects(a.keys, b.keys)"}
+	reader, keys := r.NewSharing(RoleA|RoleB).Borrow(), []string{}
+	for n := range 2000 {
+		at := pick(g, 0, len(keys), g.IntN(len(keys)+1), g.IntN(len(keys)+1))
+		keys = slices.Delete(keys, max(at-g.IntN(len(keys)/16+1), 0), at)
+		for range pick(g, 0, 0, 1, 1, 2, 6) {
+			keys = slices.Insert(keys, min(at, len(keys)), fmt.Sprint(pick(g, 1, 7000, 7000+g.IntN(1<<30))))
+		}
+		quote := pick(g, `"`, []string{"", `"`}[n%200/100])
+		s := state(t, fmt.Sprintf(`{"t":%d,"keys":[%s]}`, n/70, quote+strings.Join(append(slices.Clip(keys), "0"), quote+","+quote)+quote))
+		class, got := reader.Read(s)
+		if !slices.EqualFunc(got, itemsOf(s, "keys"), func(e Element, item value) bool { return e == elementOf(item, class) }) {
+			t.Fatalf("state %d has other elements", n)
+		}
+		clear(got)
+	}
+}
