@@ -7,31 +7,37 @@
 // A test of two intervals may be dear. Both searches therefore test only those of a choice that is heavy enough.
 package antichain
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Item is an interval.
 type Item struct {
-	// ID names it to Search.Precedes. No two items of one Owner are chosen together.
+	// ID names it to Search.Precedes. No two items of one Owner, which is a small number, are chosen together.
 	ID, Owner int
 	Weight    int64
-	// End is about when it ended, and Lasts says that it precedes no other owner's item.
-	End   int64
-	Lasts bool
+	// End is about when it ended.
+	End int64
+	// Lasts says that it precedes no other owner's item, and Early that none precedes it.
+	Lasts, Early bool
 }
 
-// Search looks for items that weigh Need together. It takes and returns them in the
+// Search looks for items that weigh Need together. It takes them in the
 // order of their starts, and of a choice that is heavier than need be it keeps the earliest.
 type Search struct {
 	Need int64
 	// Precedes reports whether one item's end keeps it from being chosen with another's start.
 	Precedes func(end, start int) bool
+	// Recent makes it keep those that end last instead, which are the likeliest to overlap and the cheapest to test.
+	Recent bool
 	// Steps counts its work, apart from those tests.
 	Steps int
 }
 
 // Heaviest finds a choice, unless each has two items with a chain of Precedes between them.
 func (s *Search) Heaviest(items []Item) (choice []Item, found bool) {
-	if choice, found = earliest(s.bestOfEach(items), s.Need); !found || s.firstToEnd(choice) < 0 {
+	if choice, found = s.enough(s.bestOfEach(items), s.Need); !found || s.firstToEnd(choice) < 0 {
 		return choice, found
 	}
 	order, place := newNetwork(items), make(map[int]int, len(items))
@@ -40,12 +46,13 @@ func (s *Search) Heaviest(items []Item) (choice []Item, found bool) {
 	}
 	defer func() { s.Steps += order.steps }()
 	for ordered := true; ordered && found; {
-		choice, found = earliest(order.antichain(items), s.Need)
+		choice, found = s.enough(order.antichain(items), s.Need)
 		ordered = false
+		late := without(choice, isEarly)
 		for _, end := range choice {
-			for j := 0; j < len(choice) && !end.Lasts; j++ {
-				if s.precedes(end, choice[j]) {
-					order.link(place[end.ID], place[choice[j].ID])
+			for j := 0; j < len(late) && !end.Lasts; j++ {
+				if s.precedes(end, late[j]) {
+					order.link(place[end.ID], place[late[j].ID])
 					ordered = true
 				}
 			}
@@ -61,18 +68,13 @@ const spareTries = 1024
 // many items, unless Precedes compares numbers: then one try for each item is enough.
 func (s *Search) Pairwise(items []Item) (choice []Item, found bool) {
 	tries := spareTries + 2*len(items)
-	choice, found = s.branch(items, s.Need, &tries)
-	chosen := make(map[int]bool, len(choice))
-	for _, item := range choice {
-		chosen[item.ID] = true
-	}
-	return without(items, func(item Item) bool { return !chosen[item.ID] }), found
+	return s.branch(items, s.Need, &tries)
 }
 
 // branch takes an item that is in the way of the best choice, and tries with it and without it.
 func (s *Search) branch(items []Item, need int64, tries *int) ([]Item, bool) {
 	for ; *tries > 0; *tries-- {
-		choice, found := earliest(s.bestOfEach(items), need)
+		choice, found := s.enough(s.bestOfEach(items), need)
 		i := s.firstToEnd(choice)
 		if i < 0 {
 			return choice, found
@@ -88,39 +90,59 @@ func (s *Search) branch(items []Item, need int64, tries *int) ([]Item, bool) {
 
 // Beside returns the items that can be chosen with a given one.
 func (s *Search) Beside(kept Item, items []Item) []Item {
-	return without(items, func(item Item) bool {
-		return item.Owner == kept.Owner || s.precedes(item, kept) || s.precedes(kept, item)
-	})
+	return without(items, func(item Item) bool { return !s.Allows(item, kept) })
+}
+
+// Allows reports whether two items can be chosen together.
+func (s *Search) Allows(a, b Item) bool {
+	return a.Owner != b.Owner && !s.precedes(a, b) && !s.precedes(b, a)
 }
 
 // Reaches reports whether the items would weigh enough if none preceded another.
 func (s *Search) Reaches(items []Item) bool {
-	_, found := earliest(s.bestOfEach(items), s.Need)
+	_, found := s.enough(s.bestOfEach(items), s.Need)
 	return found
 }
+
+func isEarly(item Item) bool { return item.Early }
 
 func without(items []Item, drop func(Item) bool) []Item {
 	return slices.DeleteFunc(slices.Clone(items), drop)
 }
 
 func (s *Search) precedes(end, start Item) bool {
-	return !end.Lasts && end.ID != start.ID && s.Precedes(end.ID, start.ID)
+	return !end.Lasts && !start.Early && end.ID != start.ID && s.Precedes(end.ID, start.ID)
 }
 
 // bestOfEach keeps each owner's heaviest item, and of equals the latest.
 func (s *Search) bestOfEach(items []Item) []Item {
 	s.Steps += len(items)
-	best := make(map[int]*Item, len(items))
+	owners := 0
 	for i := range items {
-		if other := best[items[i].Owner]; other == nil || other.Weight <= items[i].Weight {
-			best[items[i].Owner] = &items[i]
+		owners = max(owners, items[i].Owner+1)
+	}
+	// best has one more than the index of each owner's.
+	best := make([]int32, owners)
+	for i := range items {
+		if other := best[items[i].Owner]; other == 0 || items[other-1].Weight <= items[i].Weight {
+			best[items[i].Owner] = int32(i + 1)
 		}
 	}
-	return without(items, func(item Item) bool { return best[item.Owner].ID != item.ID })
+	return without(items, func(item Item) bool { return items[best[item.Owner]-1].ID != item.ID })
 }
 
-// earliest returns as many of the items as it takes.
-func earliest(items []Item, need int64) ([]Item, bool) {
+// enough returns as many of the items as it takes. It may reorder them.
+func (s *Search) enough(items []Item, need int64) ([]Item, bool) {
+	if s.Recent {
+		lasting := 0
+		for i := range items {
+			if items[i].Lasts {
+				items[lasting], items[i] = items[i], items[lasting]
+				lasting++
+			}
+		}
+		slices.SortFunc(items[lasting:], func(a, b Item) int { return cmp.Or(cmp.Compare(b.End, a.End), a.ID-b.ID) })
+	}
 	n := 0
 	for ; need > 0; n++ {
 		if n == len(items) {
@@ -133,12 +155,12 @@ func earliest(items []Item, need int64) ([]Item, bool) {
 
 // firstToEnd returns the index of the earliest item to end that precedes another, or -1.
 func (s *Search) firstToEnd(choice []Item) int {
-	first := -1
+	first, late := -1, without(choice, isEarly)
 	for i, end := range choice {
 		if end.Lasts || first >= 0 && choice[first].End <= end.End {
 			continue
 		}
-		if slices.ContainsFunc(choice, func(start Item) bool { return s.precedes(end, start) }) {
+		if slices.ContainsFunc(late, func(start Item) bool { return s.precedes(end, start) }) {
 			first = i
 		}
 	}

@@ -62,7 +62,7 @@ func TestSearchesAgreeWithTryingEverySubset(t *testing.T) {
 				r[i][j] = rng.IntN(4) == 0
 			}
 		}
-		s := &Search{Precedes: func(end, start int) bool { return r[end][start] }}
+		s := &Search{Recent: seed%2 == 0, Precedes: func(end, start int) bool { return r[end][start] }}
 		check := func(name string, find func([]Item) ([]Item, bool), best int64) {
 			for _, s.Need = range []int64{1, best/2 + 1, best, best + 1} {
 				choice, found := find(items)

@@ -73,8 +73,9 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 		return true
 	}
 	defer s.moveFloors()
-	// A sweep is worth as much work again, or a short turn would spend all its time on sweeping.
-	stopAt := max(h.share, h.work+s.work)
+	// A short turn must not spend most of its time on sweeping.
+	const sweepsWorth = 8
+	stopAt := max(h.share, h.work+sweepsWorth*s.work)
 	for fold := w.fold; w.moment < s.to && h.work <= stopAt && w.fold == fold; {
 		next, c, ok := w.examineCount(h, covered)
 		if !ok {

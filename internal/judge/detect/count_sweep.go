@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/groupskew"
@@ -20,12 +21,15 @@ type part struct {
 	// It is in force from one label up to end. It may overlap what begins by label reach.
 	from, end, reach int64
 	// most is no less than its weight.
-	most   float64
-	member int32
+	most float64
+	// number is its place in the sweep.
+	member, number int32
 	// doubt is as in wide.doubts, or noDoubt.
 	doubt int16
 	// clipped says that event stands for the interval's start, which was read on a bad clock.
 	clipped bool
+	// cited is made when it is first a candidate.
+	cited *citedPart
 }
 
 // countSweep holds the parts of all a count's members, from its moment up to a label. It lasts for one turn.
@@ -33,6 +37,10 @@ type countSweep struct {
 	wide     *wide
 	from, to int64
 	parts    []part
+	// inOrder has them by their starts, unless the total never suffices.
+	inOrder []*part
+	// tested has the outcomes that took more than clocks.
+	tested map[question]outcome
 	// known and doubted bound the total of each kind of part, and most is the greatest sum of both.
 	known, doubted tally.Tally
 	most           float64
@@ -42,6 +50,8 @@ type countSweep struct {
 	missing, lasting float64
 	// slack is how far from its label an opening may have happened, and stagger is as in groupskew.
 	slack, stagger int64
+	// dip is how far below its label an opening may have been read, where no clock has bounds.
+	dip int64
 	// live says that some member is, doubtful that some is in doubt, and skewed that its clock is.
 	measured, live, doubtful, skewed bool
 	work                             int
@@ -57,7 +67,7 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 	before, present, r := h.work, 0, w.rule
 	s.wide, s.from, s.to = w, w.moment, end
 	s.need, s.heaviest = float64(r.count.Need()), float64(r.count.Heaviest())
-	var slack int64
+	slack, unheard := int64(0), false
 	for _, m := range w.members {
 		m.seek(h, s.from)
 		if e := m.track.Ready(m.hint + sweptEvents); e.OK() && e.Label() > s.from {
@@ -67,6 +77,7 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 			// It may yet prove to have opened an interval.
 			slack = max(slack, w.slackOf(m.track.At(m.track.After(0)-1).Clock()))
 		}
+		unheard = unheard || m.passed
 		if m.until > s.from {
 			present, s.to = present+1, min(s.to, m.until)
 		}
@@ -77,8 +88,16 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 	slack = max(slack, w.clocks.Slack(s.from, s.to+r.reach()))
 	s.measured, s.live = w.clocks.Slack(s.from, s.to) <= r.epsilon/2, w.hasLiveMember()
 	s.slack, s.stagger = r.reach(), w.clocks.StaggerFrom(s.from)
+	// Without bounds, the slack is a reach and the greatest dip so far.
+	s.dip = max(slack-r.reach(), 0)
+	if (unheard || s.missing > 0) && !h.finished {
+		s.dip = max(s.dip, r.epsilon)
+	}
+	if w.measuring {
+		slack += r.labelError()
+	}
 	if r.refute {
-		s.slack = min(slack+r.labelError(), r.reach())
+		s.slack = min(slack, r.reach())
 	}
 	defer func() { s.work = h.work - before }()
 	if !window {
@@ -94,6 +113,7 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 
 func (s *countSweep) read(h *worker, tolerance int64) {
 	s.parts, s.skewed, s.tolerance, s.others, s.newestOther = s.parts[:0], false, tolerance, groupskew.Summary{}, nil
+	s.tested = nil
 	for i, m := range s.wide.members {
 		h.work += s.readMember(h, int32(i), m) / sweptPerWork
 	}
@@ -101,6 +121,7 @@ func (s *countSweep) read(h *worker, tolerance int64) {
 	s.doubted.Reset(s.from, s.to)
 	s.lasting = s.missing
 	for i := range s.parts {
+		s.parts[i].number = int32(i)
 		switch p := &s.parts[i]; {
 		case p.reach < s.from:
 		case p.doubt == noDoubt:
@@ -114,18 +135,32 @@ func (s *countSweep) read(h *worker, tolerance int64) {
 	}
 	doubted := s.doubted.Close() + s.missing
 	s.most, s.doubtful = s.known.Close()+doubted, doubted > 0
+	s.inOrder = s.inOrder[:0]
+	for i := 0; i < len(s.parts) && s.suffices(s.most); i++ {
+		s.inOrder = append(s.inOrder, &s.parts[i])
+	}
+	slices.SortFunc(s.inOrder, byStart)
+}
+
+func byStart(a, b *part) int {
+	if a.from != b.from {
+		return cmp.Compare(a.from, b.from)
+	}
+	return int(a.number - b.number)
 }
 
 // reachOf returns the last label at which an opening may overlap the interval that e closes.
-func (s *countSweep) reachOf(e track.At) int64 {
+func (s *countSweep) reachOf(e track.At) int64 { return s.reachWith(e, 0) }
+
+// reachWith is reachOf for an end that may be later than e's bounds by overhang.
+func (s *countSweep) reachWith(e track.At, overhang int64) int64 {
 	r := s.wide.rule
 	// Labels rule it out only where bounds tie them down. Otherwise it takes readings.
-	if near := s.slack + s.wide.slackOf(e.Clock()) + min(e.Overhang(), r.reach()); near < r.reach() {
+	if near := s.slack + s.wide.slackOf(e.Clock()) + min(overhang, r.reach()); near < r.reach() {
 		return e.Label() + near
 	}
 	if !s.wide.reported && !s.wide.measuring {
-		// Labels are then readings, and the opening's may have dipped by epsilon.
-		return e.Label() + 2*r.epsilon + s.stagger
+		return e.Label() + r.epsilon + s.dip + s.stagger
 	}
 	return e.Label() + r.reach() + s.stagger
 }
@@ -137,7 +172,7 @@ func (s *countSweep) firstToRead(m *member) track.At {
 		return track.At{}
 	}
 	e := m.track.Ready(max(min(m.hint, m.stop), first+1) - 1)
-	for e.OK() && e.Pos() > max(first, m.floor) && !e.Has(track.Bad|track.Stepped) && s.reachOf(e) >= s.from {
+	for e.OK() && e.Pos() > max(first, m.floor) && !e.Has(track.Bad|track.Stepped) && s.reachWith(e, e.Overhang()) >= s.from {
 		e = e.Prev()
 	}
 	return e

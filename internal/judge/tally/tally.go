@@ -5,7 +5,7 @@ package tally
 
 import "math/bits"
 
-const bucketBits = 8
+const bucketBits = 9
 
 // Tally is the bound from one label up to another. Its memory is used again after Reset.
 type Tally struct {

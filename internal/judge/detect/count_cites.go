@@ -1,0 +1,183 @@
+package detect
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/antichain"
+	"github.com/skewmon/skewmon/internal/judge/track"
+)
+
+// A count's intervals go through the same tests as any others. One interval is a candidate at many
+// moments and in many choices, so a sweep remembers the outcomes, and makes only the tests that a choice needs.
+
+// citedPart is an interval of a sweep that has been extended.
+type citedPart struct {
+	cite
+	weight int64
+}
+
+// prepare lists the items, unless it has.
+func (k *choice) prepare() {
+	if k.items != nil {
+		return
+	}
+	h := k.worker
+	slices.SortFunc(k.near, func(a, b *part) int {
+		if (a.doubt == noDoubt) != (b.doubt == noDoubt) {
+			return int(a.doubt - b.doubt)
+		}
+		return byStart(a, b)
+	})
+	known := k.near
+	if doubts := slices.IndexFunc(known, func(p *part) bool { return p.doubt != noDoubt }); doubts >= 0 {
+		known = known[:doubts]
+	}
+	k.items, h.cites = make([]antichain.Item, len(known)), h.cites[:0]
+	for i, p := range known {
+		// Each is extended against the latest start but its own.
+		other := known[len(known)-1]
+		if p == other {
+			other = known[max(i-1, 0)]
+		}
+		k.extend(p, other)
+		k.items[i], h.cites = antichain.Item{ID: i, Owner: int(p.member), Weight: p.cited.weight, End: p.end}, append(h.cites, p.cited.cite)
+	}
+	h.work += len(known)
+	if len(known) > 0 {
+		k.thin(h.cites)
+	}
+}
+
+// extend finds an interval's end, unless that is known.
+func (k *choice) extend(p, other *part) {
+	w, s := k.wide, &k.worker.sweep
+	if p.cited == nil {
+		p.cited = &citedPart{cite{from: p.event, start: s.startOf(p), amongLive: s.live, passed: w.members[p.member].passed}, w.rule.weigh(p.event)}
+	} else if !p.cited.cut {
+		return
+	}
+	c := &p.cited.cite
+	for e := c.from.Next(); e.OK() && e.Label() <= w.moment && e.Label() < p.end; e = e.Next() {
+		c.from = e
+	}
+	// The group's clocks agree at the moment, though a pair's own range might not say so.
+	if p.end > c.from.Label() {
+		c.good = c.from.Pos() + 1
+	}
+	c.extend(k.worker, w.rule.epsilon, s.startOf(other), other.event)
+}
+
+// thin marks the items whose ends follow all starts, and those whose starts precede all ends. In a large group, few others are left to test.
+func (k *choice) thin(cites []cite) {
+	passes := func(all *starts, c *cite) bool {
+		how := all.passedBy(c, k.wide.rule.epsilon)
+		k.declared = k.declared || how == byDeclaration
+		return how != unproven
+	}
+	sum := func(cites []cite) *starts {
+		all := sumStarts(cites)
+		all.all.Live = all.all.Live || k.worker.sweep.live
+		return &all
+	}
+	all, early := sum(cites), len(cites)
+	for i := range cites {
+		if k.items[i].Lasts = passes(all, &cites[i]); !k.items[i].Lasts {
+			end := cites[i].end
+			before := end.Label() - (k.worker.sweep.reachOf(end) - end.Label())
+			early, _ = slices.BinarySearchFunc(k.near[:early], before, func(p *part, label int64) int { return cmp.Compare(p.from, label) })
+		}
+	}
+	if early == 0 {
+		return
+	}
+	all = sum(cites[:early])
+	for i := range cites {
+		if !k.items[i].Lasts && !passes(all, &cites[i]) {
+			return
+		}
+	}
+	for i := range early {
+		k.items[i].Early = true
+	}
+}
+
+// test is a part of what judge does. An outcome of proven says that it found nothing wrong.
+type test uint8
+
+const (
+	// testOrder looks for what parts two intervals, and testProof for what shows their overlap.
+	testOrder test = iota
+	testProof
+	// testHope says, with no walk, whether testProof may succeed.
+	testHope
+)
+
+// question is a test of one interval's end against another's start.
+type question struct {
+	test       test
+	end, start *part
+}
+
+func (k *choice) ask(q question) outcome {
+	h, r, s := k.worker, k.wide.rule, &k.worker.sweep
+	end := &q.end.cited.cite
+	h.work++
+	o, how := r.byClocks(end, q.start.cited.start)
+	switch {
+	case o == apart && !end.cut || o == proven && how == byBounds:
+		return o
+	case q.test == testHope && !end.cut && r.beyondProof(end, q.start.cited.start):
+		return possible
+	case q.test == testHope:
+		return proven
+	case q.test == testOrder && !end.cut && !track.MayPrecede(end.end, q.start.cited.start):
+		return o
+	}
+	if known, ok := s.tested[q]; ok {
+		return known
+	}
+	two := [2]cite{*end, q.start.cited.cite}
+	two[1].followsAll, two[1].cut = byBounds, false
+	f := finding{outcome: o}
+	if q.test == testProof || end.cut {
+		f = h.judgeAll(r, two[:], func(int) track.At { return two[1].from })
+	} else if o != open {
+		h.testCausality(r, two[:], &f)
+	}
+	if q.test == testOrder && f.outcome <= possible {
+		f.outcome = proven
+	}
+	if s.tested == nil {
+		s.tested = map[question]outcome{}
+	}
+	s.tested[q] = f.outcome
+	return f.outcome
+}
+
+// judge makes a witness of some items. consistent says that each two have passed testOrder.
+func (k *choice) judge(items []antichain.Item, consistent bool) *witness {
+	slices.SortFunc(items, func(a, b antichain.Item) int { return a.Owner - b.Owner })
+	found := &witness{cites: make([]cite, len(items)), inForce: true}
+	var contested []cite
+	for i, item := range items {
+		found.cites[i], found.inForce = k.near[item.ID].cited.cite, found.inForce && item.End > k.wide.moment
+		if len(items) <= crowd || !item.Lasts || !item.Early {
+			found.cites[i].precedesNone = consistent
+			contested = append(contested, found.cites[i])
+		}
+	}
+	if len(contested) > 0 {
+		found.finding = k.worker.judgeAll(k.wide.rule, contested, func(i int) track.At { return contested[(i+1)%len(contested)].from })
+	}
+	if found.outcome == apart {
+		// Each two have passed, so a clock that parts from another's has cut one short.
+		found.outcome = nearMiss
+	}
+	if len(contested) == len(items) {
+		found.cites = contested
+	} else if found.outcome <= possible {
+		found.estimate, found.declared = estimateOverlap(found.cites), found.declared || k.declared
+	}
+	return found
+}
