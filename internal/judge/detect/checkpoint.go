@@ -482,6 +482,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &w.inherited)
 	serial.Optional(c, &w.suspects, func(s *suspects) { s.visit(c) })
 	w.sieve.Visit(c)
+	w.shortcut.visit(c)
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)
 	serial.Ints(c, &w.moment, &w.waivedTo)
 	serial.Slice(c, &w.deadEnds, func(mark *uint64) { serial.Ints(c, mark) })

@@ -33,7 +33,12 @@ func (w *wide) examine(h *worker, end int64, measured bool) (next int64, ok bool
 		}
 		cites[i] = cite{from: e, start: startOf(e, m.floor)}
 	}
-	if !w.settle(h, cites, measured) {
+	before := h.work
+	settled := w.settle(h, cites, measured)
+	if w.current == (condition{}) {
+		w.noteWaste(h, h.work-before)
+	}
+	if !settled {
 		return 0, false
 	}
 	if w.suspects = nil; w.current != (condition{}) {
