@@ -54,7 +54,7 @@ type rule struct {
 	listed    bool
 	account   budget.Account
 	slab      slab.Rule
-	// stepwise keeps its pairs from sleeping, and from skipping in skew windows. Tests set it, to show that neither changes a verdict.
+	// stepwise turns off sleeping, skipping in skew windows, and cuts. Tests set it, to show that none changes a verdict.
 	stepwise bool
 }
 

@@ -73,7 +73,8 @@ func (w *wide) noteWaste(h *worker, work int) {
 		w.wasted, w.wastedFrom = 0, w.moment
 	}
 	w.wasted += work
-	if w.wasted < cutWork*len(w.members) || w.retrial != nil || w.cut != nil && w.cut.Reach(w.moment) > w.moment {
+	ahead := w.cut != nil && w.cut.Reach(w.moment) > w.moment
+	if ahead || w.wasted < cutWork*len(w.members) || w.retrial != nil || w.rule.stepwise {
 		return
 	}
 	since := w.moment - w.rule.reach() - w.clocks.Stagger(w.moment)
