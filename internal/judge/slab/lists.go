@@ -121,9 +121,8 @@ func (m *meeting) meetMarks(x *elements.Index, filed []track.Key, first int, pro
 	for j := len(probes) - 2; j >= 0; j-- {
 		for mask := x.Probe(marks[j]); mask != 0; mask &= mask - 1 {
 			i := first + bits.TrailingZeros64(mask)
-			_, near := m.compare(filed[i+1], filed[i], probes[j+1], probes[j])
 			m.near[m.found%mostNear] = uint32(i<<16 | j)
-			m.found += near
+			m.found += m.lasts(filed[i+1], probes[j]) & m.begins(filed[i], probes[j+1]) & m.isNew(filed[i], probes[j])
 		}
 		if probes[j].Before(oldest) {
 			break

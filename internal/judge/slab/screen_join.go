@@ -113,7 +113,7 @@ func (s *Slab) joinTie(l *lane, t *tie, horizon int64) bool {
 	}
 	// A rule on distance takes a round for each class that can meet an event's own.
 	for m.aside = -track.Key(r.Near); m.aside != track.Key(r.Near)+1; m.aside++ {
-		if !m.meet(index, &s.hits, filed.keys, keys) {
+		if !m.meet(index, filed.keys, keys) {
 			return false
 		}
 	}
@@ -143,11 +143,13 @@ type meeting struct {
 	near  [mostNear]uint32
 	// swapped says that the filed lane is not the one that the pair waited for.
 	swapped bool
+	hits    hitList
+	carry   uint64
 }
 
 // meet lists what is near, unless there are too many hits. The last probe only says when the one before is over.
 // The index must chain the filed lane's later events first.
-func (m *meeting) meet(x *classIndex, hits *hitList, filed, probes []track.Key) bool {
+func (m *meeting) meet(x *classIndex, filed, probes []track.Key) bool {
 	const stride, together = 4, 64
 	end := len(probes) - 1
 	first := end - 1
@@ -155,36 +157,50 @@ func (m *meeting) meet(x *classIndex, hits *hitList, filed, probes []track.Key) 
 		first -= stride
 	}
 	for j := max(first, 0); j < end; j += together {
-		n := x.probe(hits, probes[j:min(j+together, end)], m.aside, x.carry())
-		if n > 0 && (!m.follow(x, hits, n, filed, probes, j) || m.found >= mostNear) {
+		some := probes[j : min(j+together, end)+1]
+		n := x.probe(&m.hits, some[:len(some)-1], m.aside, x.carry())
+		if n == 0 {
+			continue
+		}
+		if n = m.follow(x, n, filed, some); n > mostHits || m.found+n > mostNear {
 			return false
+		}
+		for _, hit := range m.hits[:n] {
+			m.near[m.found%mostNear] = uint32(hit.offset()<<16 + hit.probe() + j)
+			m.found += m.isNew(filed[hit.offset()], some[hit.probe()])
 		}
 	}
 	return true
 }
 
-// follow adds what is near in the chains of n hits, unless they are too long. The probes count from index first.
+// follow replaces n hits with all in their chains that may overlap, and returns how many those are. That is over mostHits if it gave up.
+// It has just few enough variables for the registers.
 //
 //go:noinline
-func (m *meeting) follow(x *classIndex, hits *hitList, n uint64, filed, probes []track.Key, first int) bool {
-	found, carry := m.found, x.carry()
-	_ = hits[0]
-	for k := uint64(0); k < n && k < mostHits; k++ {
-		hit := hits[k]
-		i, j := uint(hit.offset()), uint(uint16(hit.probe()+first))
-		next := x.before[i] + hit%linkStep
-		hits[n%uint64(len(hits))], m.near[found%mostNear] = next, uint32(i<<16|j)
-		recent, near := m.compare(filed[i+1], filed[i], probes[j+1], probes[j])
-		n, found = n+(uint64(next)+carry)>>32&recent, found+near
+func (m *meeting) follow(x *classIndex, n uint64, filed, probes []track.Key) (kept uint64) {
+	const room = uint64(len(m.hits))
+	m.carry = x.carry()
+	for k := uint64(0); k < n; k++ {
+		if k == mostHits {
+			return mostHits + 1
+		}
+		hit := m.hits[k%room]
+		m.hits[kept%room], m.hits[n%room] = hit, x.before[hit.offset()]+hit%linkStep
+		lasts := m.lasts(filed[hit.offset()+1], probes[hit.probe()])
+		kept += lasts & m.begins(filed[hit.offset()], probes[hit.probe()+1])
+		n += lasts & ((uint64(m.hits[n%room]) + m.carry) >> 32)
 	}
-	m.found = found
-	return n <= mostHits
+	return kept
 }
 
-// compare takes two intervals. It gives 1 for recent unless the filed one and all before it were over, or have met the probe before.
-// It gives 1 for near if the filed one does not begin too late either.
-func (m *meeting) compare(filedEnd, filed, probeEnd, probe track.Key) (recent, near uint64) {
+// lasts gives 1 unless a filed interval, and so all before it, was over well before a probe.
+func (m *meeting) lasts(end, probe track.Key) uint64 { return uint64(probe-end-m.probeLead) >> 63 }
+
+// begins gives 1 unless a probe was over well before a filed event.
+func (m *meeting) begins(filed, end track.Key) uint64 { return uint64(filed-end-m.filedLead) >> 63 }
+
+// isNew gives 1 if the later of two events is in the span.
+func (m *meeting) isNew(filed, probe track.Key) uint64 {
 	later := track.Key(max(int64(filed-m.from), int64(probe-m.from)))
-	recent = uint64((probe-filedEnd-m.probeLead)&^later) >> 63
-	return recent, uint64((filed-probeEnd-m.filedLead)&(later-m.span)) >> 63 & recent
+	return uint64((later-m.span)&^later) >> 63
 }

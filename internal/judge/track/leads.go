@@ -120,17 +120,21 @@ func (w *Walker) addLead(c *Chunk, l event.PackedLink) bool {
 	if int(r.id) < len(w.covered) && w.covered[r.id].serial == w.serial && pos <= w.covered[r.id].to {
 		return true
 	}
-	var point *Point
-	if in := t.peek(pos); in != nil {
-		point = &in.Points[pos-in.base]
-		prefetch.Object(&point.HLC)
-	}
-	w.leads = append(w.leads, lead{t, pos, point})
+	t.prefetchPoints()
+	w.leads = append(w.leads, lead{track: t, pos: pos})
 	return true
 }
 
 // followLeads does the same whichever chunks are in memory, but sooner if they are.
 func (w *Walker) followLeads() {
+	for i := range w.leads {
+		l := &w.leads[i]
+		if c := l.track.peek(l.pos); c != nil {
+			n := int(l.pos - c.base)
+			l.point = &c.Points[n]
+			prefetch.Lines(prefetch.Item(c.Points, n), prefetch.Item(c.Points, n+1)-1, prefetch.Item(c.Points, n-1), prefetch.Item(c.table.Ends, n), prefetch.Item(c.table.Ends, n-2), prefetch.Of(&c.senders))
+		}
+	}
 	for _, l := range w.leads {
 		if l.point == nil {
 			if e := l.track.At(l.pos); e.OK() {
@@ -153,14 +157,21 @@ func (w *Walker) hlcAllows(p *Point) bool {
 	return w.hlc.L-int64(borrow) < p.HLC.L
 }
 
+// prefetchPoints fetches the parts of the newest chunk that say where its events are.
+func (t *Track) prefetchPoints() {
+	if c := t.tail.Load(); c != nil {
+		prefetch.Lines(prefetch.Of(&c.Points), prefetch.Of(&c.base), prefetch.Of(&c.clocks), prefetch.Of(&c.table.Ends), prefetch.Of(&c.table.Values), prefetch.Of(&c.table.Peers))
+	}
+}
+
 // prefetchEnds fetches what it takes to begin scanning the stretches.
 func prefetchEnds(stretches []stretch) {
 	for i := range stretches {
 		if c := stretches[i].track.peek(stretches[i].to); c != nil {
 			e := At{c, int(stretches[i].to - c.base)}
-			bounds, peers := e.Clock().bounds[:], c.table.Peers
-			prefetch.Lines(prefetch.First(bounds), prefetch.Last(bounds[:3]), prefetch.Last(c.table.Ends[:e.Index+1]),
-				prefetch.First(c.senders), prefetch.First(peers), prefetch.Last(peers))
+			bounds, end := e.Clock().bounds[:], int(e.linksEnd())
+			prefetch.Lines(prefetch.Of(&e.Clock().measured), prefetch.Item(bounds, 1), prefetch.Last(bounds[:3]), prefetch.Item(c.table.Links, end-1), prefetch.Item(c.table.Links, end-8), prefetch.Item(c.Points, e.Index-3))
+			c.prefetchSenders()
 		}
 	}
 }
