@@ -23,22 +23,23 @@ func (p *pair) skip(h *worker, c *cursor) int {
 	if !p.steady() || p.following() || !blind && (p.redo != none || p.current.status != verdict.Clear) {
 		return 0
 	}
-	s := &h.slab
-	if !c.inSlab || !s.Follow(&p.next) {
-		c.inSlab = p.openSlab(h)
-		if !c.inSlab {
-			return 1
-		}
-	}
-	if !blind && !s.Joined() {
-		p.joinSlab(h)
-	}
 	limit := p.from + longestSpan
 	if p.overdue() {
 		limit = p.at + event.KeyTime
 	}
 	if p.fold != nil {
 		limit = min(limit, p.fold.To)
+	}
+	s, leaps := &h.slab, false
+	if !c.inSlab || !s.Follow(&p.next) {
+		leaps = p.leapSlab(h, limit)
+		c.inSlab = leaps || p.openSlab(h)
+		if !c.inSlab {
+			return 1
+		}
+	}
+	if !blind && !s.Joined() {
+		p.joinSlab(h)
 	}
 	if !blind && s.HasStops() {
 		limit = min(limit, s.NextStop(!p.ignoresUnlikely(h)))
@@ -53,6 +54,10 @@ func (p *pair) skip(h *worker, c *cursor) int {
 		p.redo, p.current = quietly, condition{}
 	}
 	p.coverSwept(h, a.Label, b.Label, s.Agreement())
+	if leaps && s.Agreement() != track.Confirmed {
+		// The clocks that it has left behind must not count against the next span.
+		c.inSlab = p.openSlab(h)
+	}
 	return 0
 }
 
@@ -78,6 +83,16 @@ func laterSide(a, b int64) uint8 {
 		return 0
 	}
 	return 1
+}
+
+// leapSlab is openSlab for a pair that has slept, and will sweep up to a label.
+func (p *pair) leapSlab(h *worker, limit int64) bool {
+	// The events that it leaves out must end no early chain.
+	if !h.slab.Leap(&p.track, &p.next, &p.rule.slab, p.until, limit) || p.dragged(0) || p.dragged(1) {
+		return false
+	}
+	// Shorter slabs may confirm epsilon where this one does not, which matters while the span counts as measured.
+	return h.slab.Agreement() == track.Confirmed || !p.measured && p.from < p.at
 }
 
 // openSlab picks the next slab, and reports whether there is one.
