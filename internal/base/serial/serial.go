@@ -79,12 +79,17 @@ func Ints[T integer](c *Codec, values ...*T) {
 }
 
 // put is binary.AppendVarint. Nothing is judged while a checkpoint's millions of integers
-// are written, so it does not branch on their lengths, or store a pointer for the collector to note.
+// are written, so it does not loop over their bytes, or store a pointer for the collector to note.
 func (c *Codec) put(v int64) {
 	if cap(c.b)-len(c.b) < binary.MaxVarintLen64 {
 		c.Grow(binary.MaxVarintLen64)
 	}
 	u, n := uint64(v<<1^v>>63), len(c.b)
+	if u < 0x80 {
+		c.b = c.b[:n+1]
+		c.b[n] = byte(u)
+		return
+	}
 	room, size := c.b[n:n+binary.MaxVarintLen64], (bits.Len64(u|1)+6)/7
 	// Each seven of the low 56 bits get a byte.
 	low := u&0xfffffff | (u>>28&0xfffffff)<<32
@@ -97,28 +102,39 @@ func (c *Codec) put(v int64) {
 
 // Near visits an integer that is usually close to base.
 func Near(c *Codec, v *int64, base int64) {
-	d := *v - base
-	Ints(c, &d)
-	*v = base + d
+	if c.reading {
+		*v = base + c.in.Int()
+	} else {
+		c.put(*v - base)
+	}
 }
 
 // Bools visits up to 64 flags.
 func (c *Codec) Bools(values ...*bool) {
-	var set uint64
+	if c.reading {
+		set := c.in.Int()
+		for i, v := range values {
+			*v = set>>i&1 != 0
+		}
+		return
+	}
+	var set int64
 	for i, v := range values {
 		if *v {
 			set |= 1 << i
 		}
 	}
-	Ints(c, &set)
-	for i, v := range values {
-		*v = set>>i&1 != 0
-	}
+	c.put(set)
 }
 
 // Len visits the length of something whose items take a byte or more each.
 func (c *Codec) Len(n int) int {
-	if Ints(c, &n); c.reading && (n < 0 || n > c.in.Len()) {
+	if !c.reading {
+		c.put(int64(n))
+		return n
+	}
+	n = int(c.in.Int())
+	if n < 0 || n > c.in.Len() {
 		c.in.Fail()
 		return 0
 	}

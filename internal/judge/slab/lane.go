@@ -212,14 +212,7 @@ func (l *lane) visit(c *serial.Codec) {
 	serial.Ints(c, &l.fedAt)
 	l.clocks.Visit(c)
 	l.lately.Visit(c)
-	var before int64
-	serial.Slice(c, &l.keys, func(k *track.Key) {
-		key := int64(*k)
-		serial.Near(c, &key, before)
-		if before = key; c.Reading() {
-			*k = track.Key(key)
-		}
-	})
+	serial.Words(c, &l.keys)
 	l.visitMarks(c)
 	if !c.Reading() {
 		return

@@ -25,7 +25,7 @@ func (s *Store) Visit(c *serial.Codec) {
 			s.Tracks[i] = &Track{store: s}
 		}
 	}
-	s.Each(func(t *Track) { t.visit(c) })
+	eachTrack(s.Tracks, func(t *Track) { t.visit(c) })
 	if c.Reading() {
 		s.lately = s.now
 		for i, t := range s.Tracks {
@@ -68,10 +68,17 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Slice(c, &t.spent, func(r *run) { r.visit(c) })
 	serial.Ints(c, &t.peak)
 	serial.Ints(c, &t.asked, &t.risesFrom)
-	serial.Slice(c, &t.arrivals, func(a *arrival) {
-		serial.Ints(c, &a.pos)
-		serial.Ints(c, &a.at)
-	})
+	if c.Since(21) {
+		serial.Records(c, &t.arrivals, 2, func(r serial.Record, a *arrival) {
+			serial.Word(r, 0, &a.pos)
+			serial.Word(r, 1, &a.at)
+		})
+	} else {
+		serial.Slice(c, &t.arrivals, func(a *arrival) {
+			serial.Ints(c, &a.pos)
+			serial.Ints(c, &a.at)
+		})
+	}
 	serial.Slice(c, &t.epsilons, func(e *epsilonFrom) {
 		serial.Ints(c, &e.pos)
 		serial.Ints(c, &e.epsilon)
