@@ -75,15 +75,13 @@ func (p *pair) due() int64 {
 
 // screenNews joins the events that have come since it last did, and schedules the pairs that must wake.
 func (d *Detector) screenNews() {
-	n := d.screen.Refresh(d.store.Now(), d.scheduleSlot)
+	n := d.screen.Begin()
 	if n == 0 {
 		return
 	}
-	d.pool.Each((n+handful-1)/handful, func(worker, task int) {
-		h := &d.workers[worker]
-		// A failure of History is kept, and Step reports it.
-		_ = d.store.Guard(func() { h.woken = d.screen.Join(task*handful, min((task+1)*handful, n), &h.slab, h.woken) })
-	})
+	d.eachHandful(n, func(_ *worker, from, to int) { d.screen.Refresh(from, to, d.store.Now()) })
+	d.screen.DropBroken(d.scheduleSlot)
+	d.eachHandful(n, func(h *worker, from, to int) { h.woken = d.screen.Join(from, to, &h.slab, h.woken) })
 	d.screen.Finish()
 	for i := range d.workers {
 		h := &d.workers[i]
@@ -92,4 +90,12 @@ func (d *Detector) screenNews() {
 		}
 		h.woken = h.woken[:0]
 	}
+}
+
+// eachHandful shares n lanes among the workers.
+func (d *Detector) eachHandful(n int, do func(h *worker, from, to int)) {
+	d.pool.Each((n+handful-1)/handful, func(worker, task int) {
+		// A failure of History is kept, and Step reports it.
+		_ = d.store.Guard(func() { do(&d.workers[worker], task*handful, min((task+1)*handful, n)) })
+	})
 }

@@ -25,9 +25,10 @@ type Screen struct {
 	due    []int64
 	stormy []bool
 	pairs  []sleeper
-	// fresh lists the lanes of the run that is under way.
-	fresh []*lane
-	runs  uint64
+	// fresh lists the lanes of the run that is under way, and broken says which cannot go on.
+	fresh  []*lane
+	broken []bool
+	runs   uint64
 }
 
 // awake stands in Screen.due for a pair that does not sleep.
@@ -201,34 +202,55 @@ func (s *Screen) Wake(slot int, to *Slab) {
 	s.due[slot], p.vouched, p.stops, p.unlikely = awake, false, nil, nil
 }
 
-// Refresh begins a run. It takes in the events of the processes that were fed, and returns how many lanes are to be joined.
-func (s *Screen) Refresh(now time.Duration, wake func(slot int)) int {
+// Begin starts a run, and returns how many lanes were fed. All go through Refresh, and after DropBroken through Join.
+func (s *Screen) Begin() int {
 	s.fresh, s.runs = s.fresh[:0], s.runs+1
 	for i, word := range s.fed {
 		for s.fed[i] = 0; word != 0; word &= word - 1 {
 			s.fresh = append(s.fresh, s.lanes[i*64+bits.TrailingZeros64(word)]...)
 		}
 	}
-	for _, l := range s.fresh {
-		prefetch.Object(l)
-	}
-	for i, l := range s.fresh {
-		const apart = 4
-		if i+apart < len(s.fresh) {
-			s.fresh[i+apart].prefetch()
-		}
-		if !l.refresh(now) {
-			s.drop(l, wake)
-		}
-	}
+	s.broken = append(s.broken[:0], make([]bool, len(s.fresh))...)
 	return len(s.fresh)
 }
 
-// prefetch fetches what refresh writes, and what the lane's join will read.
-func (l *lane) prefetch() {
+// Refresh lets some of the run's lanes take in their events. It may be called for different lanes at once.
+func (s *Screen) Refresh(from, to int, now time.Duration) {
+	lanes := s.fresh[from:to]
+	for _, l := range lanes {
+		prefetch.Object(l)
+	}
+	const levels, apart = 3, 2
+	prefetch.Pipeline(len(lanes), levels, apart, func(i, depth int) { lanes[i].prefetch(depth) }, func(i int) {
+		if !lanes[i].refresh(now) {
+			s.broken[from+i] = true
+		}
+	})
+}
+
+// DropBroken wakes the pairs of the lanes that could not take in their events.
+func (s *Screen) DropBroken(wake func(slot int)) {
+	for i, broken := range s.broken {
+		if broken {
+			s.drop(s.fresh[i], wake)
+		}
+	}
+}
+
+// prefetch fetches what refresh reads and writes, a level of pointers at a time, and what the lane's join will read.
+func (l *lane) prefetch(depth int) {
 	const recent = 16
-	prefetch.Slice(l.keys[max(len(l.keys)-recent, 0):min(len(l.keys)+recent, cap(l.keys))])
-	prefetch.Slice(l.ties)
+	switch depth {
+	case 0:
+		l.track.PrefetchHead()
+		prefetch.Slice(l.ties)
+	case 1:
+		l.track.PrefetchTail()
+		coming := int(min(l.track.ReadyEnd()-l.end(), longRun))
+		prefetch.Slice(l.keys[max(len(l.keys)-recent, 0):min(len(l.keys)+coming, cap(l.keys))])
+	default:
+		l.track.PrefetchKeys(l.end(), longRun)
+	}
 }
 
 // Finish ends a run, once all its lanes are joined.
