@@ -63,6 +63,16 @@ Those pairs, and the ones that either judge has published apart, are clipped one
 
 The 52 were of two towers whose buffers `verify` makes tiny on purpose. They filled 0.2 s after a node was killed, before any handover. A run with an upgrade now gives all towers the default buffer, as in the second and third rows.
 
+## Senders that were sent away from the heir
+
+With an heir killed straight after the handover, 4 of 20 runs took just over 2 s, and the rest about 0.3 s. A few towers got no acknowledgement for that long.
+
+A node that answers `Moved` names the shard's other nodes, and the SDK then tries it again only after 2 s. The first new node had so named the one that died, and the one that was now outdated.
+Not answering `Moved` during the rehearsal left 2 of 16. I then blamed the queue of late frames, wrongly. In the 30 ms between the handover and serving, the replica counted as cut off, since it had long not been ready.
+With a rehearsal not counting towards that, the slowest of 32 runs took 0.9 s.
+
+In a cluster whose nodes hold different shards, a rehearsing node must still send clients on. There the 2 s can recur, if both other replicas then fail to answer.
+
 ## What is left
 
 - If all nodes die in the moment between a change of rules and its checkpoint, a new judge that gets further than the old applies the change that much later.

@@ -44,10 +44,11 @@ func (d *detour) open(find func() bool) bool {
 }
 
 // cutOff reports whether the replica is out of touch while another is not. It never blocks.
-// A shard that has no quorum anywhere must not have its clients passed from node to node.
+// A shard that has no quorum anywhere must not have its clients passed from node to node. Nor must a replica
+// that is about to be handed the shard send them away, since they would then try it only as a last resort.
 func (h *held) cutOff() bool {
 	d := &h.detour
-	if h.Ready() {
+	if h.Ready() || h.LogOnly() {
 		if d.lostAt.Load() != 0 {
 			d.lostAt.Store(0)
 		}

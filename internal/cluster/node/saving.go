@@ -32,13 +32,18 @@ func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 			h.offer(f, age, r)
 			return
 		}
-		if serving || !slices.Contains(holders, v.id) || h != nil && (h.joining || h.StandsBy() || h.cutOff()) {
+		if serving || !slices.Contains(holders, v.id) || h != nil && (h.joining || h.cutOff() || h.StandsBy() && !v.sitsOut()) {
 			others := slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == v.id })
 			host.Refuse(f, r, wire.Outcome{Code: wire.Moved, Nodes: v.roster.Addresses(others)})
 			return
 		}
 	}
 	host.Refuse(f, r, notCaughtUp)
+}
+
+// sitsOut reports whether an upgrade has left the node nothing to judge, and any other node will do for a client.
+func (v *view) sitsOut() bool {
+	return len(v.held) > 0 && !slices.ContainsFunc(v.held, func(h *held) bool { return h == nil || !h.LogOnly() })
 }
 
 // Gather implements ingest.Gatherer.
@@ -66,24 +71,19 @@ func (s sink) Status() ingest.Status {
 		return ingest.Status{Cluster: v.cluster()}
 	}
 	limits := s.n.clockLimits(v.rules)
-	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil, Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}
+	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil && !v.sitsOut(), Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}
 	status.Nodes, status.Phase = s.n.Nodes(), v.phase()
-	var replicas, standbys time.Duration
+	var replicas time.Duration
 	for _, h := range v.held {
 		if h != nil {
 			h.cutOff() // This keeps its answer current, for a probe of the node that comes only now and then.
 			status.Ready = status.Ready && (!h.Serving() || !h.outpaced.Load())
-			status.Lags = status.Lags || h.Serving() && h.Replica.Lags()
+			status.Lags = status.Lags || h.LogOnly() || h.Serving() && h.Replica.Lags()
 			status.Backlog = status.Backlog || h.Machine.Backlog()
 			status.Queued = max(status.Queued, h.Queued())
 			status.Busy, replicas = status.Busy+h.Replica.Busy(), replicas+1
-			if h.StandsBy() {
-				standbys++
-			}
 		}
 	}
-	// It would only send them all on.
-	status.Ready = status.Ready && (standbys == 0 || standbys < replicas)
 	status.Busy /= max(replicas, 1)
 	return status
 }
