@@ -137,6 +137,30 @@ func TestAReplicaThatLagsIsNotSentItsBacklogAgain(t *testing.T) {
 	}
 }
 
+func TestABatchThatIsCommittedIsNotProposedAgain(t *testing.T) {
+	r := newRig()
+	r.add(1, false)
+	r.step(0)
+	r.Committed(entry.ID{Origin: 1, Number: 1}, nil)
+	r.step(time.Second)
+	if len(r.proposed) != 1 {
+		t.Errorf("it was proposed %d times while it waited to be applied", len(r.proposed))
+	}
+}
+
+func TestALogThatIsSteadilySlowGetsEachBatchOnce(t *testing.T) {
+	r := newRig()
+	for _, takes := range []time.Duration{firstRetry * 3 / 4, firstRetry * 5 / 4, 2 * firstRetry, 2 * firstRetry} {
+		r.add(1, false)
+		r.step(0)
+		r.step(takes)
+		r.apply()
+	}
+	if r.Rewinds() > 0 {
+		t.Errorf("batches went again %d times", r.Rewinds())
+	}
+}
+
 func TestBatchesThatAreNotInTheLogGoAgainSoon(t *testing.T) {
 	r := newRig()
 	r.add(1, false)
