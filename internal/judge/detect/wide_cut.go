@@ -58,13 +58,15 @@ func (w *wide) ruledOutTo() int64 {
 	return max(sifted, w.cut.Reach(w.moment))
 }
 
-// advanceCut reports whether there was a cut that could move.
-func (w *wide) advanceCut(h *worker) bool {
-	moving := w.cut != nil && w.cut.Moving()
-	if moving {
+func (w *wide) cutMoves() bool { return w.cut != nil && w.cut.Moving() }
+
+// cutMayHelp reports whether the cut may yet rule out the moment.
+func (w *wide) cutMayHelp() bool { return w.cutMoves() && w.mayLeap() }
+
+func (w *wide) advanceCut(h *worker) {
+	if w.cutMoves() {
 		h.work += w.cut.Advance(w.group(), max(h.share-h.work, len(w.members)))
 	}
-	return moving
 }
 
 // noteWaste takes the work of a search that found no witness at the moment.

@@ -15,12 +15,13 @@ func TestACutHidesNoWitness(t *testing.T) {
 	t.Parallel()
 	const towers = 16
 	for _, f := range []field{
+		{channels: 5, talk: 1},
 		{channels: 7, talk: 1},
-		{channels: 6, talk: 0.5, timed: func(tower int) bool { return tower%3 == 0 }},
-		{channels: 8, talk: 1, lag: func(tower int) int64 { return int64(tower%4) * 30 * ms }},
+		{channels: 5, talk: 0.5, timed: func(tower int) bool { return tower%3 == 0 }},
+		{channels: 5, talk: 1, lag: func(tower int) int64 { return int64(tower%4) * 30 * ms }},
 	} {
 		f.graph, f.slack, f.flush = topology.Hexagonal(towers), 2*ms, 10*ms
-		batches, _ := f.frames(200 * ms)
+		batches, _ := f.frames(400 * ms)
 		source := ruleOverAll(f, "p.ch > 1")
 		exact, cutting := newRig(t, source), newRig(t, source)
 		exact.KeepAwake()
