@@ -93,18 +93,35 @@ func (v groupView) Whole() (event.Range, bool) {
 	if w.roster == nil || w.count != nil {
 		return whole, true
 	}
-	margin := w.joiningTime()
-	whole.Lo, whole.Hi = max(w.roster.left.label+w.roster.left.slack, w.roster.unknownTo)+margin, max(w.knownGroupTo(v.h), w.at)
-	for _, m := range w.roster.waiting {
-		joined := m.since
-		if first := m.track.At(m.first); first.OK() && first.Has(track.Bad) {
-			joined -= groupskew.LongestStagger
-		} else if first.OK() {
-			joined -= max(soonerBy(first), first.Clock().Lead().Shown())
+	// The members' clocks at the moment say where a boundary lies among their labels.
+	present := make([]cite, 0, len(w.members))
+	for _, m := range w.members {
+		if e := m.track.At(max(m.hint, m.track.Oldest()+1) - 1); e.OK() {
+			present = append(present, cite{from: e})
 		}
-		whole.Hi = min(whole.Hi, joined-margin)
+	}
+	left, margin := w.roster.left.boundary, w.joiningTime()
+	_, leftBy := w.labelled(left, present)
+	whole.Lo = max(left.label+left.slack+margin, leftBy+margin, w.goneBy(present), w.roster.unknownTo)
+	whole.Hi = max(w.knownGroupTo(v.h), w.at)
+	for _, m := range w.roster.waiting {
+		whole.Hi = min(whole.Hi, w.earliestJoining(m, present)-margin)
 	}
 	return whole, w.complete(v.h)
+}
+
+// earliestJoining returns the label of the present members at which another may have joined.
+func (w *wide) earliestJoining(m *member, present []cite) int64 {
+	joined, _ := w.labelled(w.boundaryAt(m.track, m.first, m.since), present)
+	first := m.track.At(m.first)
+	switch disputed := func(c cite) bool { return !c.from.Track().Undisputed() }; {
+	case !first.OK():
+		return joined
+	case first.Has(track.Bad) || slices.ContainsFunc(present, disputed):
+		// One of them may have heard of it before its label.
+		return joined - groupskew.LongestStagger
+	}
+	return min(joined, m.since-max(soonerBy(first), first.Clock().Lead().Shown()))
 }
 
 // number gives each of a witness's intervals its member's index.

@@ -282,3 +282,56 @@ func TestAStretchThatHingesOnARelayIsPublishedWhenThatIsSaved(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAStretchGoesWithItsPredicateWhenAShardSplits(t *testing.T) {
+	for keeps, want := range map[bool]int{true: 1, false: 0} {
+		inEachForm(t, "100ms", func(r *rig, _ string) {
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(1))
+			r.send("b", 50, ch(2))
+			r.beat(80, "a", "b")
+			r.config.Owns = func(string, []string) bool { return keeps }
+			r.restore()
+			r.Divide(keeps)
+			r.send("b", 120, ch(10))
+			r.beat(300, "a", "b")
+			r.finish()
+			if got := r.transcript(); strings.Count(got, "r proven 0 a/1 b/1\nr clear 120-300") != want || len(r.verdicts) != 2*want {
+				r.Errorf("the half that keeps it (%t) gives\n%s", keeps, got)
+			}
+		})
+	}
+}
+
+func TestNoStretchIsProvenWhileAMemberThatFailsTheRuleMayHaveBeenThere(t *testing.T) {
+	for name, c := range map[string]struct {
+		server               func(*event.Event)
+		joins, leaves, until int64
+	}{
+		"it is heard of before it joins":          {asItIs, 1220, 0, 1100},
+		"only its own offset makes it join late":  {offset(-300_010, -299_990), 900, 0, 1050},
+		"only its own offset makes it leave soon": {offset(299_990, 300_010), 0, 1150, 1050},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, lastingRule(lastingForms["sized group"], "3ms"))
+			r.send("a", 0, ch(10))
+			r.send("b", 0, ch(1))
+			closes := []func(*event.Event){ch(10)}
+			if joined := r.send("c", c.joins, ch(10), c.server); c.joins > c.until {
+				closes = append(closes, heard(joined))
+			}
+			if c.leaves > 0 {
+				r.send("c", c.leaves, ends)
+			} else {
+				r.beat(3000, "c")
+			}
+			r.send("a", 1000, ch(1))
+			r.send("a", 1040)
+			r.send("a", c.until, closes...)
+			r.beat(3000, "a", "b")
+			if r.pass(6 * time.Second); strings.Contains(r.transcript(), "proven") {
+				t.Error(r.transcript())
+			}
+		})
+	}
+}

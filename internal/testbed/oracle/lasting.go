@@ -196,9 +196,9 @@ func (a *lastingAudit) checkLongOnes() {
 			continue
 		}
 		for _, v := range a.verdicts {
-			// A doubt ends a stretch, and labels do not say how soon after it the next begins.
-			_, afterDoubt := a.during(verdict.Uncertain, v.From-1, v.From-1)
-			if v.Status != verdict.Clear || v.From == v.To || afterDoubt && v.To-v.From < a.epsilon {
+			// A doubt ends a stretch, and labels do not say how near to it one ends or the next begins.
+			_, besideDoubt := a.during(verdict.Uncertain, v.From-1, v.To)
+			if v.Status != verdict.Clear || v.From == v.To || besideDoubt && v.To-v.From < a.epsilon {
 				continue
 			}
 			if a.late && len(v.Processes) < len(a.processes) {
