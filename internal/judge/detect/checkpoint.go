@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -26,6 +27,7 @@ const (
 
 // Checkpoint appends the detector's state, which holds cursors and the keys of a few recent events.
 func (d *Detector) Checkpoint(b []byte) []byte {
+	defer d.pool.Dismiss()
 	c := serial.Writer(checkpointVersion, b)
 	d.visit(c)
 	return c.Bytes()
@@ -79,7 +81,7 @@ func skipReleased[T ~int64 | ~uint64](c *serial.Codec, count int) {
 }
 
 func (d *Detector) visit(c *serial.Codec) {
-	d.store.Visit(c)
+	d.store.Visit(c, d.pool)
 	serial.Ints(c, &d.nextID)
 	serial.Ints(c, &d.patrolled)
 	c.Bools(&d.fed)
@@ -106,7 +108,8 @@ func (d *Detector) visit(c *serial.Codec) {
 
 	all, index := d.allRules()
 	serial.Slice(c, &all, func(r **rule) { serial.Optional(c, r, func(r *rule) { r.visit(d, c) }) })
-	visitRule := func(r **rule) { serial.Ref(c, r, all, func(r *rule) int { return index[r] }) }
+	number := func(r *rule) int { return index[r] }
+	visitRule := func(r **rule) { serial.Ref(c, r, all, number) }
 	serial.Slice(c, &d.rules, visitRule)
 	serial.Slice(c, &d.closing, func(r **rule) {
 		if visitRule(r); *r == nil || (*r).join == nil {
@@ -139,13 +142,21 @@ func (d *Detector) visit(c *serial.Codec) {
 
 	// Predicates refer to each other, so all exist before any is filled in.
 	serial.Slice(c, &d.predicates, func(p **predicate) { visitKind(c, p) })
-	for slot, p := range d.predicates {
-		if p != nil {
+	for slot := 0; slot < len(d.predicates) && c.Reading(); slot++ {
+		if p := d.predicates[slot]; p != nil {
 			p.slot = slot
-			visitRule(&p.rule)
-			p.visit(d, c)
 		}
 	}
+	serial.Parts(c, d.pool, len(d.predicates), func(c *serial.Codec, from, to int) {
+		const apart = 2
+		part := d.predicates[from:to]
+		prefetch.Pipeline(len(part), 1, apart, func(i, _ int) { prefetch.Within[pair](part[i]) }, func(i int) {
+			if p := part[i]; p != nil {
+				serial.Ref(c, &p.rule, all, number)
+				p.visit(d, c)
+			}
+		})
+	})
 	for _, r := range d.rules {
 		d.visitPredicate(c, &r.whole)
 	}

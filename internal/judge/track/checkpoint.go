@@ -4,11 +4,12 @@ import (
 	"errors"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
 )
 
 // Visit saves the store, or restores it into an empty one. Events are not
 // included: they are read from History when they are needed.
-func (s *Store) Visit(c *serial.Codec) {
+func (s *Store) Visit(c *serial.Codec, workers *workerpool.Pool) {
 	serial.Ints(c, &s.now)
 	serial.Slice(c, &s.epsilons, func(e *epsilonSince) { serial.Ints(c, &e.label, &e.epsilon) })
 	s.replies.visit(c)
@@ -25,7 +26,9 @@ func (s *Store) Visit(c *serial.Codec) {
 			s.Tracks[i] = &Track{store: s}
 		}
 	}
-	eachTrack(s.Tracks, func(t *Track) { t.visit(c) })
+	serial.Parts(c, workers, len(s.Tracks), func(c *serial.Codec, from, to int) {
+		eachTrack(s.Tracks[from:to], func(t *Track) { t.visit(c) })
+	})
 	if c.Reading() {
 		s.lately = s.now
 		for i, t := range s.Tracks {

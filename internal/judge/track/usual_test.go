@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -72,7 +73,7 @@ func (p *fickle) frame() event.Frame {
 
 func checkpointOf(s *Store) []byte {
 	codec := serial.Writer(21, nil)
-	s.Visit(codec)
+	s.Visit(codec, workerpool.New(1))
 	return codec.Bytes()
 }
 
