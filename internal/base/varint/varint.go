@@ -49,7 +49,9 @@ func Bit(on bool, bit byte) byte {
 // Reader consumes bytes. After a bad read it yields zeros, so that a decoder
 // need check Err only once.
 type Reader struct {
-	b   []byte
+	b []byte
+	// at counts the bytes read. To shorten b instead would store a pointer at each read, which the collector must note.
+	at  int
 	bad bool
 }
 
@@ -57,10 +59,10 @@ type Reader struct {
 func NewReader(b []byte) Reader { return Reader{b: b} }
 
 // Len is the number of bytes left.
-func (r *Reader) Len() int { return len(r.b) }
+func (r *Reader) Len() int { return len(r.b) - r.at }
 
 // Fail marks the data as malformed.
-func (r *Reader) Fail() { r.b, r.bad = nil, true }
+func (r *Reader) Fail() { *r = Reader{bad: true} }
 
 // Err returns ErrMalformed if any read failed.
 func (r *Reader) Err() error {
@@ -72,34 +74,33 @@ func (r *Reader) Err() error {
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if len(r.b) == 0 {
+	if r.Len() == 0 {
 		r.bad = true
 		return 0
 	}
-	c := r.b[0]
-	r.b = r.b[1:]
-	return c
+	r.at++
+	return r.b[r.at-1]
 }
 
 // Uint reads a varint.
 func (r *Reader) Uint() uint64 {
 	// Lengths vary at random, so a loop over the bytes would mostly end on a mispredicted branch.
-	if len(r.b) >= 8 {
-		word := binary.LittleEndian.Uint64(r.b)
+	if at := r.at; at+8 <= len(r.b) {
+		word := binary.LittleEndian.Uint64(r.b[at : at+8])
 		if ends := ^word & 0x8080808080808080; ends != 0 {
-			r.b = r.b[bits.TrailingZeros64(ends)/8+1:]
+			r.at = at + bits.TrailingZeros64(ends)/8 + 1
 			x := word & (ends ^ (ends - 1)) & 0x7f7f7f7f7f7f7f7f
 			x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
 			x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
 			return x&0x000000000fffffff | x&0x0fffffff00000000>>4
 		}
 	}
-	x, n := binary.Uvarint(r.b)
+	x, n := binary.Uvarint(r.b[r.at:])
 	if n <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.b = r.b[n:]
+	r.at += n
 	return x
 }
 
@@ -113,7 +114,7 @@ func Unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
 // that bad data cannot cause a large allocation.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.b)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}
@@ -122,12 +123,12 @@ func (r *Reader) Count() int {
 
 // Take reads n bytes. The result shares the reader's memory.
 func (r *Reader) Take(n uint64) []byte {
-	if n > uint64(len(r.b)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return nil
 	}
-	s := r.b[:n:n]
-	r.b = r.b[n:]
+	s := r.b[r.at:][:n:n]
+	r.at += int(n)
 	return s
 }
 

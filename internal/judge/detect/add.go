@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -21,14 +20,12 @@ func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
 	d.saved = d.saved[:0]
 	for i := range offers {
 		if o := &offers[i]; o.Track != nil {
-			prefetch.Object(d.watchersOf(o.Track))
+			o.Track.PrefetchOutcome()
 			d.saved = append(d.saved, o)
 			record(i)
 		}
 	}
-	for _, o := range d.saved {
-		d.rouse(o.Track, o.Quiet)
-	}
+	d.rouseAll(d.saved)
 	d.store.GatherDeadlines(offers, d.pool)
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() {

@@ -10,6 +10,19 @@ import (
 
 // With tens of thousands of processes, nothing of one is still in the caches when its turn comes again.
 
+// rouseAll schedules the predicates that wait for each offer's process.
+func (d *Detector) rouseAll(saved []*track.Offer) {
+	const levels, apart = 2, 4
+	prefetch.Pipeline(len(saved), levels, apart, func(i, depth int) {
+		if w := d.watchersOf(saved[i].Track); depth == 0 {
+			prefetch.Object(w)
+		} else {
+			prefetch.Slice(w.slots)
+			prefetch.Slice(w.readers)
+		}
+	}, func(i int) { d.rouse(saved[i].Track, saved[i].Quiet) })
+}
+
 // absorbAll lets what depends on each offer's process take in its frame. It overwrites the list.
 func (d *Detector) absorbAll(saved []*track.Offer) {
 	const levels, apart = 4, 2

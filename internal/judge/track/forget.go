@@ -25,7 +25,7 @@ func (s *Store) Forget(forgotten func(*Track) bool) {
 		}
 	}
 	s.deadlines.forget(gone)
-	s.Tracks = slices.DeleteFunc(s.Tracks, forgotten)
+	s.Tracks, s.byHandle = slices.DeleteFunc(s.Tracks, forgotten), nil
 	if len(s.Tracks) < cap(s.Tracks)/4 {
 		// Neither a slice nor a map gives memory back.
 		s.Tracks, s.byID, s.byName = slices.Clone(s.Tracks), slices.Clone(s.byID), maps.Collect(maps.All(s.byName))
