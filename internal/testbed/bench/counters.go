@@ -13,14 +13,19 @@ type counters struct {
 	stages stageTotals
 	// applied holds each shard's events, by its most advanced replica.
 	applied map[string]float64
+	// flushInterval is the longest that a node asks for, in milliseconds.
+	flushInterval float64
 }
 
 func (n *nodes) count(ctx context.Context) counters {
-	c := counters{time.Now(), stageTotals{}, map[string]float64{}}
+	c := counters{at: time.Now(), stages: stageTotals{}, applied: map[string]float64{}}
 	for node := 0; n.plan.Host == 0 && node < len(n.addresses); node++ {
 		families, _ := n.scrape(ctx, node) // A node that does not answer is left out.
 		for _, m := range families["skewmon_stage_seconds"].GetMetric() {
 			c.stages.add(m)
+		}
+		for _, m := range families["skewmon_sdk_flush_interval_seconds"].GetMetric() {
+			c.flushInterval = max(c.flushInterval, round(1000*m.GetGauge().GetValue(), 0))
 		}
 		for _, m := range families["skewmon_shard_events_total"].GetMetric() {
 			shard := label(m, "shard")

@@ -58,6 +58,8 @@ type Result struct {
 	// Applied is the events a second that the shards saved, with the copies that they
 	// took from one another. A shard counts once, whatever its replicas.
 	Applied float64 `json:"applied_per_second"`
+	// FlushIntervals are those that the nodes asked for as the measured time began and ended.
+	FlushIntervals []float64 `json:"flush_intervals_ms,omitempty"`
 	// DiskBytes is the growth of one replica for each interval, verdicts included.
 	DiskBytes float64 `json:"disk_bytes_per_interval"`
 	BoundP50  int64   `json:"bound_width_p50_us"`
@@ -231,7 +233,7 @@ func (r *Result) add(o *Result) {
 	r.LagP99, r.LagMax, r.LoadCores = max(r.LagP99, o.LagP99), max(r.LagMax, o.LagMax), max(r.LoadCores, o.LoadCores)
 	r.BoundP50, r.BoundP99 = max(r.BoundP50, o.BoundP50), max(r.BoundP99, o.BoundP99)
 	r.OverlapErrorP50, r.OverlapErrorP99 = max(r.OverlapErrorP50, o.OverlapErrorP50), max(r.OverlapErrorP99, o.OverlapErrorP99)
-	r.Applied += o.Applied
+	r.Applied, r.FlushIntervals = r.Applied+o.Applied, append(r.FlushIntervals, o.FlushIntervals...)
 	r.NodeCores, r.Stages = append(r.NodeCores, o.NodeCores...), append(r.Stages, o.Stages...)
 	if len(r.Faults) == 0 {
 		r.Faults = o.Faults
