@@ -16,6 +16,15 @@ With a fixed flush of 12 ms, `tidewell` had a median of 19 to 22 ms. Left to its
 With no ramp, `tidewell` now reached 15 ms about 2 s after the load began, and stayed there. The old pacer was still at 40 ms after 3 s. Each is one run, and the changes were not timed one by one.
 **`--network` with no ramp is not solved.** Its first backlog took 3 to 6 s to judge even at 40 ms, on a busy host.
 
+## A mean in place of nineteen windows in twenty
+
+With `--network` it again stayed at 40 ms, for 9 s of a run of 14, with the cores 60% busy and a queue of 9 ms. A step down needed a good forecast from 19 windows of 20, on each of three nodes.
+A checkpoint comes every 1.5 s and a collection every 2.5, so some node nearly always had two busy windows. No interval spares those. The forecast is now made from the mean of the twenty.
+In a model with a busy fifth of each second, it ends at 20 ms where it stayed at 40. The test of a noisy machine still finds no hunting.
+
+We had also read "40 ms" off the `flush` stage in runs that were at 30. That stage includes the burst and the probe, about 12 ms. The benchmark now reports the interval itself.
+[Fixed intervals](waits-of-a-burst.md#is-the-interval-right) show that 30 ms was the right choice at that cost of judging.
+
 ## What failed
 
 - **Steps of 6, 8, 12 and 25 ms.** On the test's noisy machine it hunted among three of them. Near the best interval p99 is flat anyway: 10 and 15 ms gave [the same](taking-turns.md#how-it-was-measured).

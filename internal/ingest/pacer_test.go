@@ -229,3 +229,17 @@ func TestPacerForeseesWhatCuesCostAtAShorterInterval(t *testing.T) {
 		t.Errorf("the time was spent at %v", spent)
 	}
 }
+
+// A checkpoint or a collection fills a window now and then, at any interval.
+func TestPacerShortensAnIntervalDespiteRegularBusyMoments(t *testing.T) {
+	p, load := newPaced(), working(3*ms, 0.55, new(time.Duration))
+	p.run(cluster{clients: 200, rate: 2000, queued: always(time.Second), busy: load.busy}, 6*time.Second)
+	spent := map[time.Duration]float64{}
+	for range 20 {
+		p.run(working(3*ms, 0.8, new(time.Duration)), 200*ms)
+		spent = p.run(load, 800*ms)
+	}
+	if spent[20*ms] < 0.999 {
+		t.Errorf("the last second was spent at %v", spent)
+	}
+}
