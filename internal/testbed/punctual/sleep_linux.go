@@ -5,11 +5,9 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
 
-// shortestSlice is the least turn on a core that Linux grants. A thread that asks for shorter
-// turns than the running one gets no more time than it, but need not wait for it.
-const shortestSlice = 100 * time.Microsecond
+	"github.com/skewmon/skewmon/internal/base/timeslice"
+)
 
 // Sleep may return early.
 func (s *Sleeper) Sleep(d time.Duration) { s.Poll(nil, d) }
@@ -35,9 +33,5 @@ func (s *Sleeper) tuneThread() {
 		slack = 1
 	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, slack, 0, 0, 0)
-	attributes, err := unix.SchedGetAttr(0, 0)
-	if err == nil {
-		attributes.Runtime = uint64(shortestSlice)
-		_ = unix.SchedSetAttr(0, attributes, 0)
-	}
+	timeslice.Shorten(thread)
 }
