@@ -75,3 +75,17 @@ With `--shards 3 --cores 3 --network --spread 3ms --per-connection 50`, question
 | `uneven`, 600 towers at 400 | 4.1, 84 | 1.8, 56 |
 
 These are from before a waiting pair went on judging, so they do not show that the fault is gone: one machine may never have had it. The default stays until `tidewell` has been run again on nine machines at 2.4M/s.
+
+## Asking by default
+
+The flag is one that users can get wrong, so we tried again on the present judge. Three shards on three nodes of two cores took `tidewell --network` at 700 changes a second, and all nodes were stopped for 1.5 s. One run each:
+
+| Policy | Saved | p50 ms | p99 ms |
+|---|---|---|---|
+| Copy only | 2.11 | 35 | 1,849 |
+| The flag | 1.43 | 31 | 1,895 |
+| Questions alone | 1.27 | 30 | 1,754 |
+| The same, and a pair judges on after 50 ms in place of 1 s | 1.26 | 32 | 1,838 |
+
+So one machine does not show the fault, even after a stall. **The question for separate machines:** does asking still fall behind with dense messages at 2.4M a second on nine nodes, and which policy does not?
+That load needs more than 32 cores. Nine nodes of four cores and two load machines of eight are the fewest that repeat it.
