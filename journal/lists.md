@@ -59,7 +59,7 @@ p99 in ms at 1.2M/s, in runs of 6 or 7 s that took turns. No verdict of these ru
 | The last, with `--network` | 78, 88 | 245, 96 |
 
 The medians of the nine pairs over loopback are 48 and 68 ms, which is 1.4 times. But lists had runs of several hundred ms, with cores to spare, and the cause is not known.
-They write 21 bytes an interval against 13, on a disk that others shared. Two earlier pairs, in which the machine could not make either load, took 0.5 and 3.5 s against 10 and 9 s.
+Six more runs of the last build, made to catch one, took 46 to 60 ms. Lists write 21 bytes an interval against 13, on a disk that others shared. Two earlier pairs, in which the machine could not make either load, took 0.5 and 3.5 s against 10 and 9 s.
 
 `--profile locks` had a p99 of 13 and 14 ms, of 26 ms with `--network`, and of 15 ms with `--talk 0`. Without stamps nearly half the handovers are `possible` violations, and a state then costs 7 KB of disk.
 `check` took 456,000 events a second with lists and 757,000 without, on two cores.
