@@ -107,15 +107,20 @@ func (d *Detector) prefetchTurns(turns []turn) {
 
 // prefetchOutcome does the same for carryOut, which works alone on what other cores have written.
 func (d *Detector) prefetchOutcome(turns []turn) {
-	const apart = 2
-	if len(turns) <= 2*apart {
+	const apart = 3
+	if len(turns) > 3*apart {
+		prefetch.Object(d.predicates[turns[3*apart].slot])
+		prefetch.Slice(turns[3*apart].verdicts)
+	}
+	if len(turns) > 2*apart && len(turns[2*apart].verdicts) > 0 {
+		prefetch.Object(turns[2*apart].verdicts[0].Predicate)
+	}
+	if len(turns) <= apart || len(turns[apart].verdicts) == 0 {
 		return
 	}
-	prefetch.Object(d.predicates[turns[2*apart].slot])
-	prefetch.Slice(turns[2*apart].verdicts)
-	if verdicts := turns[apart].verdicts; len(verdicts) > 0 {
-		last := &verdicts[len(verdicts)-1]
-		prefetch.Object(last.Predicate)
-		prefetch.Slice(last.Intervals)
+	last := &turns[apart].verdicts[len(turns[apart].verdicts)-1]
+	prefetch.Slice(last.Intervals)
+	if d.config.Foresee != nil {
+		d.config.Foresee(last.Predicate)
 	}
 }
