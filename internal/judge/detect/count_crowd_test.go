@@ -29,10 +29,7 @@ func TestACountOfACrowdAgreesWithCountingByEpsilon(t *testing.T) {
 		r.finish()
 		var proofs []event.Range
 		for _, v := range r.verdicts {
-			overlap := event.Range{Hi: 400}
-			for _, cited := range v.Intervals {
-				overlap = event.Range{Lo: max(overlap.Lo, held[cited.Process].Lo), Hi: min(overlap.Hi, held[cited.Process].Hi)}
-			}
+			overlap := overlapOfCited(held, v)
 			if v.Status != verdict.Violated {
 				continue
 			}
@@ -67,4 +64,12 @@ func countReaching(held map[string]event.Range, at, beyond int64) (n int) {
 		}
 	}
 	return n
+}
+
+func overlapOfCited(held map[string]event.Range, v *verdict.Verdict) event.Range {
+	overlap := event.Range{Hi: event.MaxTime}
+	for _, cited := range v.Intervals {
+		overlap = event.Range{Lo: max(overlap.Lo, held[cited.Process].Lo), Hi: min(overlap.Hi, held[cited.Process].Hi)}
+	}
+	return overlap
 }
