@@ -154,8 +154,8 @@ func (a *countAudit) run() {
 		// Nothing tells of a member that has yet to report.
 		return
 	}
-	if a.Bounds == Mixed {
-		// A member that has never reported is expected to have as good a clock as the others. If not, it may date a witness just after their time.
+	if a.Bounds != NoBounds {
+		// A silent member is expected to have bounds as good as those seen so far. If not, it may date a witness just after the others' time.
 		a.verdicts = slices.DeleteFunc(a.verdicts, func(v verdict.Verdict) bool { return v.Rule != a.rule && !v.Proven })
 	}
 	// A witness that a chain rules out may be left out.
