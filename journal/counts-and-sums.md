@@ -43,8 +43,8 @@ It tries every subset of up to five members, in all the small worlds and in six 
 
 | `--rule` | p99 in ms, before the changes below | After |
 |---|---|---|
-| `at-least` | 58, and 473 and 1,313 in runs whose load generator was starved too | 26, 61 |
-| `sum` | 36 | 45, 57, both with the generator over 10 ms late |
+| `at-least` | 58, and 473 and 1,313 in runs whose load generator was starved too | 26, 61, and 82 with the generator 36 ms late |
+| `sum` | 36 | 45, 57 and 110, with the generator 19, 12 and 62 ms late |
 | `channel` | 107 | 31 |
 
 The sweep took about 0.1 µs an event. `BenchmarkTowers/small` gave 226, 253 and 305 ns an interval before counts, and 218, 259 and 263 with them.
@@ -72,6 +72,6 @@ Leaving out those loose bounds by itself took a sum of 600 towers, a fifth below
 ## What is still slow
 
 - With `--network`, bounds are wider than the states are long. Nearly every change that counts then makes a `possible` witness, of which 0.6% are real, and each takes several walks over 600 talking towers.
-  `at-least` fell 10 s behind, with 508 of 655 true violations overdue. Remembering walks, and choosing the intervals that ended last, made that 20 of 810. It still falls behind.
+  `at-least` fell 10 s behind, with 508 of 655 true violations overdue. Remembering walks, and choosing the intervals that ended last, made that 20 of 810. It still falls behind. At a quarter of the rate it keeps up, with a p99 of 161 ms.
 - A search costs at least its witness's size. 5,050 of 10,000 members near the limit ran at a quarter of real time, with 5,000 changes a second.
 - One moment's search is not split between turns.
