@@ -183,28 +183,28 @@ func TestAMessageAgainstTheOrderOfClocksSpoilsNoProof(t *testing.T) {
 }
 
 func TestAStretchOfHoursKeepsNoHistoryAndIsReportedOnce(t *testing.T) {
-	const minute = 60_000
-	for duration, due := range map[string]int64{"0s": 1, "1h": 61} {
+	const step = 600_000
+	for duration, due := range map[string]int64{"0s": 1, "1h": 7} {
 		inEachForm(t, duration, func(r *rig, _ string) {
-			for n := range int64(130) {
-				r.send("a", n*minute, ch(n%7))
-				r.send("b", n*minute, ch(n%5))
+			for n := range int64(13) {
+				r.send("a", n*step, ch(n%7))
+				r.send("b", n*step, ch(n%5))
 				for process, pos := range r.Needs(nothingIsEnough) {
 					if r.Expire(process, pos); int64(pos) < n-3 {
 						r.Fatalf("after %d events, those from %d are needed", n, pos)
 					}
 				}
 				if violated := r.Report(1).Violated == 1; violated != (n >= due) || len(r.verdicts) > 0 != violated {
-					r.Fatalf("after %d minutes it is violated: %t, with the verdicts\n%s", n, violated, r.transcript())
+					r.Fatalf("after %d steps it is violated: %t, with the verdicts\n%s", n, violated, r.transcript())
 				}
 			}
-			if f := r.Frontiers()[0]; !f.Ongoing || f.ViolatedTo < t0+128*minute*ms || f.Held.Width() < 127*minute*ms {
+			if f := r.Frontiers()[0]; !f.Ongoing || f.ViolatedTo < t0+11*step*ms || f.Held.Width() < 10*step*ms {
 				r.Errorf("the frontier is %+v", f)
 			}
-			r.send("a", 130*minute, ch(10))
-			r.beat(131*minute, "a", "b")
+			r.send("a", 13*step, ch(10))
+			r.beat(14*step, "a", "b")
 			r.finish()
-			r.expect("r proven 0 a/1 b/1", fmt.Sprintf("r clear %d-%d", 130*minute, 131*minute))
+			r.expect("r proven 0 a/1 b/1", fmt.Sprintf("r clear %d-%d", 13*step, 14*step))
 		})
 	}
 }

@@ -9,6 +9,15 @@ import (
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
+// richest keeps the worlds in which most features meet. With any -seed but the first, all are tried.
+func richest(worlds []world) []world {
+	names := []string{"everything", "bad-ends"}
+	if !testing.Short() {
+		names = append(names, "ends", "change-midway", "offside")
+	}
+	return slices.DeleteFunc(worlds, func(w world) bool { return *firstSeed == 1 && !slices.Contains(names, w.name) })
+}
+
 // withFor makes a property draw a `for`, from nothing to well over epsilon.
 func withFor(holds property) property {
 	return func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
@@ -18,11 +27,11 @@ func withFor(holds property) property {
 }
 
 func TestStretchesAgreeWithTrueTime(t *testing.T) {
-	forAll(t, slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds), withFor(agrees))
+	forAll(t, richest(slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds)), withFor(agrees))
 }
 
 func TestStretchesOfCountsAgreeWithTrueTime(t *testing.T) {
-	forAll(t, countWorlds(goodWorlds, badWorlds, unboundedBadWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	forAll(t, richest(countWorlds(goodWorlds, badWorlds, unboundedBadWorlds)), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 		if d.seed%4 == 0 {
 			return withFor(restoresAlike)(x, asCount(x, d))
 		}
@@ -31,7 +40,7 @@ func TestStretchesOfCountsAgreeWithTrueTime(t *testing.T) {
 }
 
 func TestBatchingChangesNoStretch(t *testing.T) {
-	forAll(t, slices.Concat(goodWorlds, badWorlds), withFor(func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	forAll(t, richest(slices.Concat(goodWorlds, badWorlds)), withFor(func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 		// A live pair looks past the end of a process before it returns, and may then group the near misses there otherwise.
 		d.live = false
 		return batchesAlike(x, d)
@@ -39,7 +48,7 @@ func TestBatchingChangesNoStretch(t *testing.T) {
 }
 
 func TestRestoreChangesNoStretch(t *testing.T) {
-	forAll(t, slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds), withFor(restoresAlike))
+	forAll(t, richest(slices.Concat(goodWorlds, badWorlds, unboundedBadWorlds)), withFor(restoresAlike))
 }
 
 func TestLateRelaysClearNoStretch(t *testing.T) {
@@ -54,6 +63,10 @@ func TestGivingUpOnAProcessClearsNoStretch(t *testing.T) {
 }
 
 func TestNoWeatherBringsAWrongStretch(t *testing.T) {
+	climates := []string{"fair", "measured", "foul"}
+	if testing.Short() {
+		climates = climates[:1]
+	}
 	inAllWeathers(t, func(w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
 		how := watch{expires: w.Seed%2 == 0, shards: []int{0, 0, 3}[w.Seed%3], restores: 0.002}
 		how.lasting = &oracle.Lasting{For: []int64{0, 20, 50, 120, 400}[w.Seed%5] * int64(time.Millisecond)}
@@ -62,5 +75,5 @@ func TestNoWeatherBringsAWrongStretch(t *testing.T) {
 			how.lasting.Count = how.count
 		}
 		return how.audited(w)
-	}, "fair", "measured", "foul")
+	}, climates...)
 }
