@@ -1,0 +1,85 @@
+# Conditions that last
+
+## The problem
+
+A rule could not say "for 20 ms". Filtering on `overlap_ns` had found 3,895 of 8,756 such violations, since it is reckoned when a violation begins.
+And five pairs with a standing clash gave 87,944 violations in 80 s, because another field kept changing.
+
+## Where the mechanism sits
+
+Only the last of these was built. The others were dropped on paper.
+
+| Option | Why not |
+|---|---|
+| Merge each process's equal states first | Equal for what? `a.ch == b.ch` holds across 3 to 4 only if both move, and a count's members take turns. |
+| Filter published verdicts | They lack clock bounds, and an `all` rule cites only some witnesses. Each short stretch would also leave two spans. |
+| Read the events back once D has passed | History would be held for D, which may be days. |
+| A tracker between a predicate and its timeline | Chosen |
+
+The predicate judges as ever. From its first witness or doubt, what it would publish goes to `stretch.Tracker`, until that holds nothing.
+The start of a stretch is kept as `track.Moments`, which is bounds and no events, so its history may expire.
+
+## Two lengths
+
+How long it **may** have held is taken from its ends. How long it **surely** held starts again at every possible break.
+
+The first idea was to join witnesses whose possible times overlap. That is wrong: a process that is false for 0.1 ms surely broke the condition, though epsilon is 5 ms.
+So a pair's witnesses are squares in the grid of both sides' intervals, and join by a side, or by a corner if both changes may be simultaneous.
+A bounding box around the squares would be simpler, but with four channels and no bounds a box hardly ever stops growing, though no path runs through it.
+
+A group has too many witnesses for that. The tracker sweeps its members' weights, of which `all` is the case that needs everyone.
+The stretch ends at an event where even the greatest weights that the others can have had are too few. That test is made for each event alone, so it can join what no one timing joins, which costs only a `possible`.
+The proof relies on weights that only fall, and looks for replacements only when too little is left. A test of all members at every fall would cost 600 times as much at the model load.
+
+## Waiting for a proof
+
+Two processes that hop together for ever are never proven, and their stretch never ends. It is published as `possible` 5 s after D, to meet the 10 s promise.
+A proof after that is lost, since a stretch has one verdict. A file has no such deadline.
+
+## Reports
+
+A violation lasts until the next verdict, and all of a proven one counted towards `violated_least_ns`. A stretch with hops may have lapsed at each, and that is not known when it is published.
+So the next verdict carries `Held`, the longest time that was surely unbroken. A sum would be tighter, but could not be cut by a report's range.
+
+## What the oracle found
+
+It merges true times, and shares nothing with the tracker. Some hundreds of seeds in each of about 50 worlds, with all kinds of rule, found these in the first version:
+
+| Fault | Cause |
+|---|---|
+| 17 ms that held was `clear` | An `all` rule passed over openings that keep it true. One was a restart at the same label, which ended the stretch and began no other. |
+| A stretch after a change of members was `clear` | A count's witness still stood, so none was reported |
+| Verdicts depended on batching, in 22 of 53 worlds | Chains through relays were used if they happened to be saved. Waiting would have to be possible in the middle of every step, so only direct messages count. |
+| A proof was missed in a standing clash | The open intervals matched, but a message refuted them, and that was taken for a break |
+| A doubt of 1 ns ended a violation | A near miss within a published stretch got its own verdict |
+| A count reported a stretch twice | A witness came later by its labels, though it was over by then |
+
+The fix for the missed proof first made **false proofs** in over 20 worlds, and was caught before it was committed. It took a heartbeat before the opening for the close of the partner's interval.
+
+The oracle missed one kind of false proof: an `all` rule's stretch kept clear of a change of members only by labels, and a joiner on a skewed clock could lie within it.
+That was found by running the detector's other tests with a `for` added to every rule, and reading those that failed.
+
+Two things were left. With over 1,000 seeds a world, the order of arrival still regrouped near misses in one story, and in several with live restarts.
+And beside a doubt, under epsilon of a true stretch can be `clear`, where the states that are in force by their labels are no violation. A rule without `for` covers that time alike.
+
+The benchmark's referee then called 76 of 272,384 verdicts wrong, as proven with intervals that had missed each other. They were the first intervals of stretches that did last. The contract asks for the first, so the referee was changed to test the stretch.
+
+## Cost
+
+All on a shared, busy machine.
+
+| | Without `for` | With |
+|---|---|---|
+| `bench --rule lasting`, p99 at 1.2M/s, in four alternating pairs of 12 s | 77, 93, 51, 75 ms | 71, 107, 57, 94 ms |
+| The same for the first version, once | 30 ms | 47 ms |
+| `BenchmarkTowers`, ns an interval: `lasting`, in which half the violations last | 278, 293, 299 | 406, 440, 363 |
+| `fleeting`, in which none does | The same | 381, 336, 350 |
+| `check` of five standing clashes among 600 towers: 60,000 events | 0.28 s, 998 violations | 0.20 s, 5 |
+| The same for 80 s: 4.8M events | 6.3 s, 80,762 violations | 4.0 s, 5 |
+
+Rules without `for` took 308, 328 and 280 ns an interval before the change, and 313, 284 and 332 after.
+
+After the first version, a short stretch that surely ended no longer waits epsilon for a doubt, and a verdict's intervals are no longer allocated. Their gain was lost in the noise.
+
+An `all` rule that stands over 600 busy towers (`lastingwide`) took 2,600 ns an interval, most of it to find another witness at the end of each chunk. Without that it takes 970,
+which is still a little behind 1.2M/s. A pair's standing clash is judged at every change, and cannot fold.
