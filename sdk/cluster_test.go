@@ -101,6 +101,8 @@ type node struct {
 	refuse  atomic.Pointer[func(*event.Frame) wire.Outcome]
 	members atomic.Pointer[[]string]
 	conns   sync.Map
+	// suggested, if set, is the best node for any process.
+	suggested atomic.Pointer[string]
 }
 
 func (n *node) Status() ingest.Status {

@@ -137,8 +137,8 @@ func (l *link) watch(ctx context.Context, s *session, homing time.Duration) *ses
 			if next := glance(search{addrs: append([]string{l.home}, l.others...), stagger: l.rescue(s).stagger}); next != nil {
 				return next
 			}
-		case s.addr != l.home && time.Now().After(homeAt):
-			if next := glance(search{addrs: []string{l.home}, picky: true}); next != nil {
+		case time.Now().After(homeAt):
+			if next := l.homeward(s, glance); next != nil {
 				return next
 			}
 			homeAt = time.Now().Add(homing + rand.N(homing))

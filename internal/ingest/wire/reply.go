@@ -56,6 +56,8 @@ type Reply struct {
 	Clients int64
 	// Nodes lists the cluster's members, in the first reply that can and whenever they have changed.
 	Nodes []string
+	// Suggested, in at most one reply, is the node that the neighbours of the client's process are to use.
+	Suggested string
 }
 
 const (
@@ -65,6 +67,7 @@ const (
 	replyNodes
 	replyCue
 	replyPhase
+	replySuggested
 )
 
 // ackHolder is added to a refusal's code if a Holder follows.
@@ -81,7 +84,7 @@ const (
 // Append appends the message.
 func (m *Reply) Append(b []byte) []byte {
 	start := len(b)
-	flags := varint.Bit(m.Ready, replyReady) | varint.Bit(m.Waiting, replyWaiting) | varint.Bit(m.Behind, replyBehind)
+	flags := varint.Bit(m.Ready, replyReady) | varint.Bit(m.Waiting, replyWaiting) | varint.Bit(m.Behind, replyBehind) | varint.Bit(m.Suggested != "", replySuggested)
 	b = append(begin(b, kindReply), flags|varint.Bit(len(m.Nodes) > 0, replyNodes)|varint.Bit(m.Cue != 0, replyCue)|varint.Bit(m.Phase != 0, replyPhase))
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
 	b = binary.LittleEndian.AppendUint64(b, uint64(m.Cluster))
@@ -97,6 +100,9 @@ func (m *Reply) Append(b []byte) []byte {
 	}
 	if m.Cue != 0 {
 		b = varint.AppendUints(b, uint64(m.Cue))
+	}
+	if m.Suggested != "" {
+		b = varint.AppendBytes(b, m.Suggested)
 	}
 	for _, r := range m.Readings {
 		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, r.Ref), uint64(r.At))
@@ -185,6 +191,9 @@ func (r *Reader) Reply(m *Reply) error {
 	}
 	if flags&replyCue != 0 {
 		m.Cue = uint32(body.Uint())
+	}
+	if flags&replySuggested != 0 {
+		m.Suggested = body.Text()
 	}
 	for body.Len() > 0 {
 		ref, at := fixed(&body), int64(fixed(&body))

@@ -87,7 +87,7 @@ func TestABatchOfVersion7HasNoEcho(t *testing.T) {
 
 func TestAReplyCarriesAHolderTheNodesAndACue(t *testing.T) {
 	m := sampleReply
-	m.Cue = 1 << 31
+	m.Cue, m.Suggested = 1<<31, "b:1"
 	m.Nodes, m.Acks = []string{"n:1", "n:2"}, []Ack{{Lane: 1, Outcome: Outcome{Code: Sealed, Holder: Holder{Since: 7, Ended: true, GivenUp: true, Asked: 3}}}, {Lane: 2}}
 	if got, err := readReply(m.Append(nil)); err != nil || !reflect.DeepEqual(got, m) {
 		t.Errorf("the reply came back as %+v, %v", got, err)
