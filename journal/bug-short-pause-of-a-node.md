@@ -55,4 +55,4 @@ Nodes on one address allow for nothing, so the last two rows differ by noise. A 
 
 ## What is left
 
-[Two nodes that pause together](bug-two-nodes-pause.md) were mended next. A path that becomes quicker just as a node pauses hides that much of the pause, since its probes read exactly as before. That is at most its earlier trip one way.
+[Two nodes that pause together](bug-two-nodes-pause.md) were mended next. At the full load, [both fixes cost](bug-two-nodes-pause.md#what-it-costs) about 5 ms of p99. A path that becomes quicker just as a node pauses hides that much of the pause, since its probes read exactly as before. That is at most its earlier trip one way.

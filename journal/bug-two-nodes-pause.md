@@ -24,3 +24,17 @@ Two limits keep one node's trouble from the others. A reference is not waited fo
 And any but the promptest counts for at most two of its round trips, or a link that is full with a copy would blur every frame. Taking the width of its bounds for that round trip failed, since a pause narrows those.
 
 What is left is a pause of every node that answers promptly. No node has then seen a clock that ran on.
+
+## What it costs
+
+This fix and [the one before](bug-short-pause-of-a-node.md) were timed together, against the nodes of 3033fc86 under the same load generator. Runs of 6 s stood side by side on a quiet machine of 32 cores.
+
+| `tidewell --network --ramp` | Before | After |
+|---|---|---|
+| p50, ms | 54.7, 56.0, 54.8 | 57.3, 59.6, 57.5 |
+| p99, ms | 75, 83, 76 | 80, 87, 84 |
+| Median bounds, ms | 3.8, 3.7, 3.7 | 4.1, 4.0, 3.8 |
+| Proven | 49.5% | 49.5% |
+
+So they cost 3 ms at the median, and about 5 at p99. The later nodes also ran the [trace](../experiments/latency-trace), so that is an upper limit.
+Over loopback, p99 was 33 and 34 ms before, and 34 and 39 after. We found [no sound way](waits-of-a-burst.md#not-built) to take the probe off a verdict's path.

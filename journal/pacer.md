@@ -25,8 +25,11 @@ In a model with a busy fifth of each second, it ends at 20 ms where it stayed at
 We had also read "40 ms" off the `flush` stage in runs that were at 30. That stage includes the burst and the probe, about 12 ms. The benchmark now reports the interval itself.
 [Fixed intervals](waits-of-a-burst.md#is-the-interval-right) show that 30 ms was the right choice at that cost of judging.
 
+The price is more trials. Three runs in eight on the network then took up 20 ms and left it, or reached it only while they were timed. Their p99 was 82 to 99 ms, against 85 to 93 for those that stayed at 30, and 75 for one that kept 20.
+
 ## What failed
 
+- **Taking a step only if the interval and the foreseen queue add up to less.** From 30 to 20 ms that allows 1.69 of two cores, and the limit on strain 1.72. So the pacer already came close to the least delay by its own model.
 - **Steps of 6, 8, 12 and 25 ms.** On the test's noisy machine it hunted among three of them. Near the best interval p99 is flat anyway: 10 and 15 ms gave [the same](taking-turns.md#how-it-was-measured).
 - **Quick single steps at any time.** A lull of 0.3 s then began a trial, and 18% of the time was spent on the other step.
 - **Starting a new load at an interval that is surely easy.** The gap between leaving and taking up a step then kept it there.

@@ -36,4 +36,4 @@ Each pair of runs shared a quiet machine of 32 cores, side by side, for 7 to 15 
 In one more pair the host starved the machine, and both sides fell over 10 s behind. The last two runs by hand were on a busy machine.
 
 At the same interval a node uses about 0.07 cores less, since a pair is joined once a flush. **The median gains more than p99:** the slowest verdicts are those whose event came just after a flush, and they still wait a whole interval.
-In `uneven` the pacer spent the saving on a step that it could not keep. It is now [more careful](pacer.md#a-step-must-pay).
+In `uneven` the pacer spent the saving on a step that it could not keep.
