@@ -179,6 +179,9 @@ func (a *audit) disputes(direct, timed bool) (times []event.Range) {
 			open[w] = dispute{sent, received.Time, relayed}
 		case early && d.relayed && !relayed:
 			open[w] = dispute{sent, d.since, false}
+		case early && relayed && !d.relayed && sent.Seq > d.sent.Seq && !a.answers(received, d.sent):
+			// A message that this chain has overtaken shows only that it was slow itself.
+			open[w] = dispute{sent, d.since, false}
 		case !disputed || sent.Seq <= d.sent.Seq || relayed && !d.relayed:
 		case early:
 			open[w] = dispute{sent, d.since, relayed}
@@ -192,6 +195,13 @@ func (a *audit) disputes(direct, timed bool) (times []event.Range) {
 	}
 	slices.SortFunc(times, func(x, y event.Range) int { return cmp.Compare(x.Lo, y.Lo) })
 	return times
+}
+
+// answers reports whether an event has a message that the same process sent after another, and that is not early.
+func (a *audit) answers(received, earlier *Event) bool {
+	return slices.ContainsFunc(received.heard, func(sent *Event) bool {
+		return sent.Process == earlier.Process && sent.Seq > earlier.Seq && sent.Time-received.Time <= a.epsilon
+	})
 }
 
 // inherits reports whether messages from the time of a wider epsilon leave this one in doubt.

@@ -13,6 +13,9 @@ import (
 // worldsWith returns some of the others with a feature, or all of them if more or other seeds than usual are asked for.
 func worldsWith(add func(*oracle.Features)) (worlds []world) {
 	usual := []string{"everything", "ends-measured", "change-midway", "long-wide-measured", "bad-ends", "group"}
+	if !testing.Short() {
+		usual = append(usual, "group-ends")
+	}
 	groups := []world{
 		{"group", oracle.Features{Processes: 18, Actions: 1100, Silent: true, Bounds: oracle.Offsets}},
 		{"group-ends", oracle.Features{Processes: 18, Actions: 300, Bounds: oracle.Mixed, Restarts: true, Ends: true}},
@@ -49,4 +52,14 @@ func TestListsAgreeWithOracleAcrossRestores(t *testing.T) {
 
 func TestLateRelaysLoseNoMatchOfLists(t *testing.T) {
 	forAll(t, []world{{"declared", oracle.Features{Lists: true}}}, agreesThoughLate)
+}
+
+// In these stories a partner's slow clock dates a match with a run that has ended, before the next run is saved.
+func TestAReturnIsDatedNoEarlierThanAMatchWithTheRunBefore(t *testing.T) {
+	for _, seed := range []uint64{1137, 3001} {
+		script, d := draw(seed, oracle.Features{Processes: 18, Actions: 300, Bounds: oracle.Mixed, Restarts: true, Ends: true, Lists: true})
+		if findings, _ := agrees(script.Run(), d); len(findings) > 0 {
+			t.Errorf("seed %d: %v", seed, findings)
+		}
+	}
 }
