@@ -23,6 +23,11 @@ func WriteRules(dir string, g topology.Graph, rules ...string) (string, error) {
 	for _, e := range g.Edges() {
 		edges = fmt.Appendln(edges, e[0], e[1])
 	}
+	return WriteRulesOver(dir, edges, rules...)
+}
+
+// WriteRulesOver is WriteRules for the text of a topology file.
+func WriteRulesOver(dir string, edges []byte, rules ...string) (string, error) {
 	file := fmt.Appendf(nil, "epsilon: %v\ntopology: towers.txt\nrules:\n", Epsilon)
 	for _, rule := range rules {
 		file = fmt.Appendf(file, "  - %s\n", rule)

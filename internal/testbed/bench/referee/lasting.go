@@ -13,7 +13,7 @@ type stretch struct {
 }
 
 // sweepStretches is sweep for a rule with `for`. It awaits one verdict for each stretch, from when that has lasted.
-func (p *predicate) sweepStretches(histories []history, through int64, reach int32, least int64) {
+func (p *predicate) sweepStretches(histories []history, through int64, least int64) {
 	a, b := &histories[p.towers[0]].changes, &histories[p.towers[1]].changes
 	for {
 		side := 0
@@ -28,9 +28,9 @@ func (p *predicate) sweepStretches(histories []history, through int64, reach int
 		if next >= through {
 			return
 		}
-		collided, later := conflict(held(a, p.next[0]), held(b, p.next[1]), reach), own.at(p.next[side])
+		collided, later := conflict(held(a, p.next[0]), held(b, p.next[1]), p.reach), own.at(p.next[side])
 		p.next[side]++
-		if !conflict(held(a, p.next[0]), held(b, p.next[1]), reach) {
+		if !conflict(held(a, p.next[0]), held(b, p.next[1]), p.reach) {
 			p.pending = violation{}
 		} else if !collided {
 			p.pending = violation{begin: later.at, due: later.due() + least, seqs: [2]uint64{a.at(p.next[0] - 1).seq, b.at(p.next[1] - 1).seq}}
@@ -39,7 +39,7 @@ func (p *predicate) sweepStretches(histories []history, through int64, reach int
 }
 
 // stretchesAround returns those that two intervals may be joined to, by colliding intervals that follow each other within epsilon.
-func (r *Referee) stretchesAround(pair []interval) (stretches []stretch) {
+func (r *Referee) stretchesAround(p *predicate, pair []interval) (stretches []stretch) {
 	a, b := &r.histories[pair[0].tower].changes, &r.histories[pair[1].tower].changes
 	overlap := func(i, j int) stretch {
 		return stretch{violation{begin: max(a.at(i).at, b.at(j).at), seqs: [2]uint64{a.at(i).seq, b.at(j).seq}}, min(coming(a, i+1), coming(b, j+1))}
@@ -55,7 +55,7 @@ func (r *Referee) stretchesAround(pair []interval) (stretches []stretch) {
 			if i < a.first || i >= a.end || j < b.first || j >= b.end || slices.Contains(reached, [2]int{i, j}) {
 				continue
 			}
-			if o := overlap(i, j); conflict(a.at(i).channel, b.at(j).channel, r.config.Reach) && o.begin-o.end <= 2*slack {
+			if o := overlap(i, j); conflict(a.at(i).channel, b.at(j).channel, p.reach) && o.begin-o.end <= 2*slack {
 				reached = append(reached, [2]int{i, j})
 			}
 		}
@@ -74,7 +74,7 @@ func (r *Referee) stretchesAround(pair []interval) (stretches []stretch) {
 // checkStretch counts and times a verdict of a rule with `for`, whose intervals had both begun at a true time.
 func (r *Referee) checkStretch(p *predicate, l *line, pair []interval, began int64) (err error) {
 	lasted := false
-	for _, s := range r.stretchesAround(pair) {
+	for _, s := range r.stretchesAround(p, pair) {
 		// checkPair notes a stretch's first intervals, if they are the cited ones.
 		if s.begin < began && began < s.end && !p.cite(s.seqs) {
 			err = errors.New("the stretch was reported before")

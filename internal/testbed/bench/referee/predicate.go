@@ -20,6 +20,8 @@ type violation struct {
 type predicate struct {
 	// towers are a pair's. They are unused for the rule over all towers.
 	towers [2]int32
+	// reach is how far apart their channels may be and still collide.
+	reach int32
 	// next is the first change of each that the sweep has not passed.
 	next [2]int
 	// awaited holds the true violations not yet dealt with, oldest first.
@@ -42,7 +44,7 @@ type predicate struct {
 
 // sweep merges a pair's changes up to a true time, and notes each moment at
 // which one tower took a channel within reach of the other's.
-func (p *predicate) sweep(histories []history, through int64, reach int32) {
+func (p *predicate) sweep(histories []history, through int64) {
 	a, b := histories[p.towers[0]].changes, histories[p.towers[1]].changes
 	i, j := p.next[0], p.next[1]
 	heldA, heldB := held(&a, i), held(&b, j)
@@ -57,7 +59,7 @@ func (p *predicate) sweep(histories []history, through int64, reach int32) {
 			j++
 			heldB, nextB = later.channel, coming(&b, j)
 		}
-		if conflict(heldA, heldB, reach) {
+		if conflict(heldA, heldB, p.reach) {
 			p.awaited = append(p.awaited, violation{begin: later.at, due: later.due(), seqs: [2]uint64{a.at(i - 1).seq, b.at(j - 1).seq}})
 		}
 	}
