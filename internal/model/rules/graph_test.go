@@ -35,6 +35,7 @@ func TestAMistakeInEdgesOrGroupsIsRefusedWithItsLine(t *testing.T) {
 		{header + "t1,t2,1\nt2,t3,n/a\n", tooClose, `line 3: the value of "sep" is "n/a"`},
 		{header + "t1,t2,99999999999999999999\n", tooClose, "does not fit"},
 		{"source;target;sep\nt1;t2;1,5\n", tooClose, "line 2: the value of \"sep\" is \"1,5\": write numbers with a decimal point"},
+		{"source;target;sep\nt1;t2;950\nt2;t3;1.200\nt3;t4;12.500\n", tooClose, `line 3: the value of "sep" is "1.200", whose point may mark thousands`},
 		{"source target km sep\nt1 t2 3\n", tooClose, "line 2: there are 3 values under 4 headings"},
 		{"source,target,Sep\nt1,t2,1\n", tooClose, "line 1: a rule reads edge.sep"},
 		{"t1 t2\n", tooClose, "must be a table with a header"},
@@ -52,6 +53,31 @@ func TestAMistakeInEdgesOrGroupsIsRefusedWithItsLine(t *testing.T) {
 		if _, err := withTable(t, c[0], c[1]); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%q with %q: got %v, want %q", c[0], c[1], err, c[2])
 		}
+	}
+}
+
+func TestThreeDecimalsAreReadWhereAnotherValueShowsWhatThePointMeans(t *testing.T) {
+	for _, other := range []string{"0.125", "1.2500", "2.5", "1200"} {
+		set, err := withTable(t, "source,target,sep\nt1,t2,1.125\nt2,t3,"+other+"\n", tooClose)
+		if err != nil {
+			t.Fatalf("beside %s: %v", other, err)
+		}
+		// An exported trace has that edge alone.
+		one, err := Parse(set.OnePair(&set.Rules[0], "t1", "t2").Marshal(), "")
+		if err != nil || !strings.Contains(string(one.Marshal()), `"sep": 1.125}`) {
+			t.Errorf("beside %s, the edge does not read back: %v", other, err)
+		}
+	}
+	table := "source,target,sep\nt0,t1,1.1250\n"
+	for i := range blockEdges {
+		table += fmt.Sprintf("t0,u%d,1.125\n", i)
+	}
+	set, err := withTable(t, table, tooClose)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if again, err := Parse(set.Marshal(), ""); err != nil || !reflect.DeepEqual(set, again) {
+		t.Errorf("a large table reads back otherwise: %v", err)
 	}
 }
 

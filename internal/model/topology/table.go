@@ -80,6 +80,10 @@ func readTable(lines, comments []line, wanted []string) (Table, error) {
 	if header < 0 && rows[0].mayHead(rows[1:], sep) {
 		return Table{}, rows[0].errorf(`%q may be a header or an edge: if it is an edge, put the row "source%ctarget" above it, and otherwise in its place`, rows[0].text, sep)
 	}
+	// No spreadsheet parts its values with spaces, and marshalled rules do.
+	if err := checkThousands(wanted, edges); err != nil && sep != ' ' {
+		return Table{}, err
+	}
 	return NewTable(wanted, edges)
 }
 

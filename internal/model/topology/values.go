@@ -79,6 +79,8 @@ var (
 	wholeNumber  = regexp.MustCompile(`^[-+]?(0|[1-9][0-9]*)$`)
 	fraction     = regexp.MustCompile(`^[-+]?((0|[1-9][0-9]*)(\.[0-9]*)?|\.[0-9]+)([eE][-+]?[0-9]+)?$`)
 	decimalComma = regexp.MustCompile(`^[-+]?[0-9]+,[0-9]+$`)
+	// grouped is a whole number as German and other locales write it. With three points it may be an address.
+	grouped = regexp.MustCompile(`^[-+]?(0|[1-9][0-9]{0,2}(\.[0-9]{3}){0,2})$`)
 )
 
 func (c Cell) value() (event.Value, error) {
@@ -134,6 +136,18 @@ func readColumn(rows []Row, c int, name string) ([]event.Value, error) {
 		}
 	}
 	return values, nil
+}
+
+// checkThousands refuses a column that reads as well with its points marking thousands as marking fractions.
+func checkThousands(columns []string, rows []Row) error {
+	for c, name := range columns {
+		i := slices.IndexFunc(rows, func(r Row) bool { return strings.Contains(r.Cells[c].Text, ".") })
+		if i >= 0 && !slices.ContainsFunc(rows, func(r Row) bool { return !grouped.MatchString(r.Cells[c].Text) }) {
+			return fmt.Errorf("line %d: the value of %q is %q, whose point may mark thousands: if so, leave out the column's points, and if not, add a 0 to this value",
+				rows[i].Line, name, rows[i].Cells[c].Text)
+		}
+	}
+	return nil
 }
 
 // find returns where a header has each of some columns.
