@@ -45,5 +45,31 @@ Our guess was the registry, where readers met each other. Samples of the stack t
 ## What the tests found
 
 - A change to a group's lists starts a new version, and that reported each standing violation again. Two versions now count as one for a pair whose link is the same.
-- The oracle agreed on 101 seeds of each world but one. In `change-midway-dragged`, seed 73 calls a pair's `skew` needless after epsilon is lowered. A relayed message between the two had come 6 ms early before the change.
-  The doubt is on the safe side, and seems to be about clocks and not groups. We did not trace it further.
+- The oracle agreed on 101 seeds of each world but one, in which it was wrong itself, as follows.
+
+## An independent test
+
+**The `skew` of `change-midway-dragged`, seed 73, is needed.** A process's first event reaches its partner 6 ms early, and so does its third, through a relay. Its second then comes directly, after 14 ms, and its fourth through a relay, both in time.
+The audit kept the two causes apart, and let the second event answer the first. But the third shows that the skew outlasted the second's sending, so that message was only slow. A chain never ends a direct message's doubt.
+The audit now knows this, and also demands the doubt where a clock is bad. The four `offside` and three `change-midway` worlds passed 1,500 seeds each.
+
+**On real nodes.** Four rules (an edge's value, two hops, two groups, and lists) ran on three nodes, with one shard and three, and groups of 6 and 24. Four changes altered values, edges and groups.
+One node was killed, then all, and then each was restarted in turn. Clocks were up to 4 ms apart, and the test knew true time.
+
+| Checked | Result |
+|---|---|
+| 36,530 true violations in six runs | All proven, and nothing else violated or uncertain |
+| A violation that stands across a change | 20 were reported again. In those that we looked at, the pair's value or ways round had changed, counting 2 to 2.0. |
+| Four backtests of other values | Exactly the 20,336 true violations |
+| `report`, alerts, the page, and `rules show` applied again | No fault seen |
+| 80 explanations, 50 of them nearest to a change | Each had the edge's value of its time, if any, and its exported trace gave the verdict |
+
+**Tables as spreadsheets save them.** Of 123 variants of two tables, one was misread. With points between thousands, a separation of `3.000` became 3, so violations would have been `clear`.
+
+| Option | Outcome |
+|---|---|
+| Refuse points where semicolons part the values | Not built. Such locales also save with tabs and commas, and `0.25` is not in doubt. |
+| Refuse every value such as `1.200` | Not built. Any long column of measurements has one. |
+| **Refuse a column that reads both ways throughout** (chosen) | Tables parted by spaces are exempt, since no spreadsheet saves them, and stored rules must read back. |
+
+A column in which every value has a unit, as in `3 MHz`, is accepted as text. Columns have no declared type when a condition is compiled, so `rules check` does not see the mistake.

@@ -75,4 +75,12 @@ Six more runs of the last build, made to catch one, took 46 to 60 ms. Lists writ
 
 - The earlier releases' judges share the matcher, so states without lists keep their classes and costs, and the index has its own entry point. One thing differs: a loop over a field now compiles.
   If the first release saved such a rule, a replay gives CEL's error for it, and not the refusal's.
-- With 18 processes that end and restart under a live detector, the oracle now and then finds a true violation dated over epsilon late (`group-ends`, seeds 1137 and 3001). The same conditions on integers do the same.
+
+## An independent test
+
+**`wrong from` in `group-ends`, seeds 1137 and 3001, was the audit's mistake.** In 1137, shrunk, a process ends at 0.43 ms and returns at 0.92 ms, by its own readings. Before the return is saved, its partner opens a state at 5.33 ms.
+That is within epsilon of the end, so the match is published. The partner's clock is known to be 1.06 ms slow, which dates it 6.39 ms. The new run's violation must follow it, and is 4.6 ms after its true start.
+The audit held that corrected time to a limit on readings. Allowing another epsilon everywhere would have been weaker. It now compares the two readings, and only where the first verdict cites an earlier run and is rightly dated itself.
+
+**Lists near the limit.** Six processes held 4,200 keys in 130 KB each, on three nodes with `--retain 10s`, for 100 s on one shard and on three. One never changed its state, and all nodes were killed twice.
+No violation was missed, false or uncertain. `state`, `explain` and its exported trace still had the idle list after its event had expired.
