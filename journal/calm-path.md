@@ -140,6 +140,7 @@ A few `measured` proofs were false too at first, by up to 13 µs where they were
 
 - **With wide bounds, candidates are the cost.** On a real node with `--network`, the screen took 19% of the time, and a third of that went to finding the direct message that settles nine candidates in ten, mostly in cache misses.
   A join that began at the last event that each opening had heard of would never find those. By estimate it would save 5% of a node. Leads from the last few frames, in place of a whole chunk's worst, would save 2%.
+  [Both were tried later](cost-of-a-candidate.md), and the first cost more than it saved.
 - **A violation's turn** takes about 4,500 instructions besides the four tests, spread over 30 functions.
 - **Backlogs gained nothing.** Their pairs wait for relays, stay awake, and already took long slabs.
 - **Large `pairs` groups and idle fleets** already had no visits, and are unchanged. A raised pair still joins all its events since its last alert, which is 7% of `clique`.
