@@ -1,9 +1,11 @@
 """Prints where the delay of a traced benchmark run goes. Usage: budget.py FOLDER..."""
 
+import os
 import struct
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean, median
 
@@ -18,8 +20,12 @@ STAGES = [
     "queue",
     "judge",
     "later",
+    "publish",
+    "second",
+    "save",
     "deliver",
 ]
+SPELL = 600 * 10**6
 ODD = ["out of step", "unchecked", "stalled", "uncued"]
 
 
@@ -34,6 +40,8 @@ class Trace:
         for notes in self.notes.values():
             notes.sort(key=lambda note: note[1])
         self.logged = {frozenset(note[1:3]): note[0] for note in self.notes["L"]}
+
+        self.ordinals = {frozenset(note[1:3]): note[3] for note in self.notes["L"]}
 
     def first(self, kind: str, key: int) -> Note:
         notes = self.notes[kind]
@@ -50,6 +58,73 @@ class Trace:
         ]
 
 
+def report_spells(
+    variants: list[str], spells: dict[int, list[list[int]]], nodes: list[Trace]
+) -> None:
+    """For each variant: p50, the median spell's p99, p99, cores, and the stages of the slowest 5% of the calmer spells."""
+    cores = defaultdict(list)
+    for node in nodes:
+        for a, b in pairwise(node.notes["U"]):
+            cores[a[0] // SPELL].append((b[1] - a[1]) / SPELL)
+    for i, variant in enumerate(variants):
+        own = {
+            n: sorted(rows)
+            for n, rows in spells.items()
+            if n % len(variants) == i and len(rows) > 100
+        }
+        whole = sorted(row[0] for rows in own.values() for row in rows)
+        ranked = sorted(own.values(), key=lambda rows: rows[len(rows) * 99 // 100])
+        tail = [
+            row
+            for rows in ranked[: len(ranked) * 2 // 3 + 1]
+            for row in rows[len(rows) * 95 // 100 :]
+        ]
+        usual = median(rows[len(rows) * 99 // 100][0] for rows in ranked)
+        print(
+            f"{variant} {median(whole) / 1e6:.0f} {usual / 1e6:.0f} {whole[len(whole) * 99 // 100] / 1e6:.0f}",
+            f"c{mean(c for n in own for c in cores[n]):.2f} |",
+            *(
+                f"{mean(stage) / 1e6:.1f}"
+                for stage in list(zip(*tail, strict=True))[1:]
+            ),
+        )
+    for kind in "WK":
+        took = sorted(note[1] / 1e6 for note in nodes[0].notes[kind]) or [0]
+        print(
+            f"{kind} n{len(took)} {median(took):.1f} {took[len(took) * 99 // 100]:.1f} {took[-1]:.0f}",
+            end="; ",
+        )
+    print("gc", nodes[0].notes["U"][-1][2] - nodes[0].notes["U"][8][2])
+
+
+def report_stalls(
+    spans: list[tuple[int, int]], bench: Trace, nodes: list[Trace]
+) -> None:
+    """The percentage of the slowest violations, and of all, that met each kind of stall, and p99 without those."""
+    spans.sort()
+    usual = spans[len(spans) * 9 // 10][0]
+    stalls = {
+        "checkpoint": [note[0] for node in nodes for note in node.notes["K"]],
+        "gc": [note[0] for node in nodes for note in node.notes["G"]],
+        "load gc": [note[0] for note in bench.notes["G"]],
+        "sync": [
+            note[0] for node in nodes for note in node.notes["W"] if note[1] > 7e6
+        ],
+    }
+    for name, ends in stalls.items():
+        ends.sort()
+        met = [
+            bisect_left(ends, due - usual) < bisect_left(ends, due + usual)
+            for _, due in spans
+        ]
+        rest = [span[0] for span, hit in zip(spans, met, strict=True) if not hit] or [0]
+        print(
+            f"{name} {mean(met[-len(met) // 100 :]):.0%} {mean(met):.0%} {rest[len(rest) * 99 // 100] / 1e6:.0f}",
+            end="; ",
+        )
+    print()
+
+
 def report(folder: Path) -> None:
     bench = Trace(next(folder.glob("bench-*")))
     nodes = [Trace(path) for path in folder.glob("node-*")]
@@ -58,7 +133,10 @@ def report(folder: Path) -> None:
         key=lambda frame: frame[0][1],
     )
     proposed = {note[1:3]: note[0] for node in nodes for note in node.notes["P"]}
+    leader = max(nodes, key=lambda node: len(node.notes["Y"]))
+    spans: list[tuple[int, int]] = []
     rows, kinds = [], Counter[str]()
+    spells: dict[int, list[list[int]]] = defaultdict(list)
     for _, key, other, due, arrived in bench.notes["V"]:
         if (key >> 32) % 7 != 1:
             continue
@@ -78,17 +156,35 @@ def report(folder: Path) -> None:
             ]
             times.append(proposed[nodes[0].first("E", index)[2:4]])
             replicas = [each.judging(index, frozenset((key, other))) for each in nodes]
+            ordinal = nodes[0].ordinals[frozenset((key, other))]
+            published, released = (
+                sorted(each.first(kind, ordinal)[0] for each in nodes)[1]
+                for kind in "HX"
+            )
+            seconded = leader.first("Y", ordinal)[0]
         except (KeyError, IndexError):
             continue
-        times += [sorted(each)[1] for each in zip(*replicas, strict=True)] + [arrived]
+        times += [sorted(each)[1] for each in zip(*replicas, strict=True)] + [
+            published,
+            seconded,
+            released,
+            arrived,
+        ]
         rows.append(
             [arrived - due] + [times[i + 1] - times[i] for i in range(len(STAGES))]
         )
+        spans.append((arrived - due, due))
+        if SPELL // 4 < due % SPELL < SPELL * 19 // 20:
+            spells[due // SPELL].append(rows[-1])
         kinds.update(
             [f"{interval // 10**6} ms"]
             + [name for bit, name in enumerate(ODD) if odd >> bit & 1]
         )
         kinds["later run"] += rows[-1][-2] > 0
+    report_stalls(spans, bench, nodes)
+    if variants := os.environ.get("STAGE_SPELLS", "").split():
+        report_spells(variants, spells, nodes)
+        return
     rows.sort()
     print(
         folder.name,
