@@ -27,6 +27,21 @@ func (p *Path) checked(v *View, e *Evidence, brackets []bracket) int64 {
 	return p.sent - age - tick
 }
 
+// checkedBefore is checked for a frame of a backlog, by the reply that gave it its floor. That closes only the
+// events of earlier frames, which would otherwise wait until the whole backlog had been sent.
+func (p *Path) checkedBefore(v *View, e *Evidence, brackets []bracket) int64 {
+	// The reply left at most this long before the first event.
+	var trip int64
+	for _, b := range brackets {
+		trip = max(trip, b.ceiling-b.age-b.Loose+tick)
+	}
+	age := trip + 2*v.drift.gain(trip)
+	if p.sent-e.Last() < floorLife || trip > floorLife || v.drift.atLeast(age) < trip || p.arrived <= v.shakenUntil {
+		return 0
+	}
+	return e.First - age - tick
+}
+
 // leastEpoch is the least that a stream's wall clock minus its steady clock has been at any event since an instant.
 type leastEpoch struct{ least, since int64 }
 

@@ -108,6 +108,52 @@ func TestAClosingMeasurementChecksNoEventThatHidesAFreeze(t *testing.T) {
 	}
 }
 
+func TestAFrameOfABacklogChecksTheEventsBeforeItsFloor(t *testing.T) {
+	t.Parallel()
+	type frame struct {
+		Evidence
+		// floorLeft is when the reply left that it began with.
+		floorLeft int64
+	}
+	frames, checking := 0, 0
+	for seed := range uint64(300) {
+		s := newCuedSender(seed)
+		var backlog []frame
+		for left := ms; left < 400*ms; left += 20 * ms {
+			s.at = s.awake(max(s.at, left+leastTrip+s.Int64N(replyJitter)))
+			s.floors = s.floors.Heard(s.view.AppendReadings(nil, left, left), s.read(left-leastTrip), s.read(s.at), s.view.drift)
+			for i := range backlog {
+				s.floors.Cap(&backlog[i].Evidence)
+			}
+			glance := func() Glance { return Glance{s.read(s.at), s.read(s.at) + s.epoch, s.read(s.at)} }
+			evidence := s.floors.Begin(glance(), 0)
+			for s.at < left+20*ms {
+				s.at = s.awake(s.at + 1 + s.Int64N(500*us))
+				evidence.Add(glance())
+				s.unchecked = append(s.unchecked, sighting{at: s.at, wall: glance().Reading})
+			}
+			backlog = append(backlog, frame{evidence, left})
+		}
+		const left = 5000 * ms
+		sent := s.read(left + leastTrip)
+		s.path.Note(s.view, sent, Lead(left, sent), left, left+2*leastTrip)
+		for _, f := range backlog {
+			m := s.gauge.Measure(s.view, &f.Evidence, &s.path)
+			frames++
+			newest, ok := s.release(&m)
+			if ok && newest.at > f.floorLeft {
+				t.Fatalf("seed %d: the reply that left at %d checks the event at %d", seed, f.floorLeft, newest.at)
+			}
+			if ok {
+				checking++
+			}
+		}
+	}
+	if checking < frames*7/10 {
+		t.Errorf("only %d of %d frames checked any event", checking, frames)
+	}
+}
+
 func TestAFreezeThatIsShorterThanARoundTripIsNotTakenForDelay(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(50) {

@@ -125,3 +125,33 @@ func TestNoEventIsReleasedUntilItsClockShowsAnyFreezeBeforeIt(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// Its clock has drifted a little since the outage began, and no frame began after an acknowledgement.
+func TestABacklogOnASlowNetworkIsReadyAsItIsSaved(t *testing.T) {
+	t.Parallel()
+	const perFrame, outage, catchingUp, frames = 50, 20, 60, 120
+	var events []cuedEvent
+	for n := range int64(frames) {
+		from := (1000 + n*perFrame) * millisecond
+		m := event.Measurement{N: 1, Acked: uint64(min(n, outage) * perFrame), Arrived: from + (perFrame+2)*millisecond}
+		m.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -cuedTrip, Hi: cuedTrip}}
+		if n >= outage {
+			m.Bounds[0] = event.Bound{Ref: event.CarriedRef, Range: moved(m.Bounds[0].Range, -millisecond)}
+			m.Arrived += 3000 * millisecond
+		}
+		if n >= catchingUp {
+			m.Bounds[0].Ref, m.Checked = 2, from-10*millisecond
+		}
+		if n%25 == 0 && n > 0 {
+			m.Bounds[0].Lo -= 2 * cuedEpsilon
+		}
+		for i := range int64(perFrame) {
+			events = append(events, cuedEvent{Event: event.Event{Stream: event.Stream{Process: "p"}, Seq: uint64(len(events) + 1), Time: from + i*millisecond, Measured: m}})
+		}
+	}
+	addCued(t, events, func() bool { return false }, func(track *Track) {
+		if held := track.count - track.ready; held > 8*perFrame {
+			t.Fatalf("%d of %d events are held", held, track.count)
+		}
+	})
+}
