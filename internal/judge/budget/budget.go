@@ -29,6 +29,9 @@ const (
 	bucketBits = 26
 	// A bucket does not wait for one that is over farBuckets earlier, since that may take minutes.
 	farBuckets = 128
+	// A level holds back levelBuckets from its own on, and lapses after levelSteps that follow no frames.
+	// Meanwhile the account saves up to levelSavings, since frames have paid for what waits.
+	levelBuckets, levelSteps, levelSavings = 16, 3, 32 * Spare
 )
 
 // BucketOf returns the number of the bucket of time that holds a label.
@@ -43,6 +46,9 @@ type Account struct {
 	// queue is in order of time, and has not been empty since behindSince.
 	queue       []bucket
 	behindSince time.Duration
+	// level is the first bucket whose events are still arriving, unless levelLasts is 0.
+	level      int64
+	levelLasts int
 	// turns counts its predicates in the wave that is being gathered.
 	turns int
 }
@@ -66,7 +72,29 @@ func (a *Account) Deposit(work int) { a.credit += work }
 func (a *Account) Charge(work int) { a.credit -= work }
 
 // Cap drops the credit above Spare, so that savings cannot make a later step long.
-func (a *Account) Cap() { a.credit = min(a.credit, Spare) }
+func (a *Account) Cap() {
+	most := Spare
+	if a.levelLasts > 0 {
+		most = levelSavings
+	}
+	a.credit = min(a.credit, most)
+}
+
+// Await says that a backlog has been saved up to a label, and that more is about to be.
+func (a *Account) Await(level int64) { a.level, a.levelLasts = BucketOf(level), levelSteps }
+
+// Idle notes a step that follows no frames.
+func (a *Account) Idle() { a.levelLasts = max(a.levelLasts-1, 0) }
+
+// InBacklog reports whether a predicate that has reached a label must take its turn in the queue.
+func (a *Account) InBacklog(label int64) bool {
+	return a.levelLasts > 0 && BucketOf(label) < a.level+levelBuckets
+}
+
+// AtLevel reports whether the queue waits for more of a backlog, and not for credit.
+func (a *Account) AtLevel() bool {
+	return a.levelLasts > 0 && a.Waiting() && a.level <= a.queue[0].number && a.queue[0].number < a.level+levelBuckets
+}
 
 // CaughtUp notes that no work waits.
 func (a *Account) CaughtUp(now time.Duration) { a.behindSince = now }
@@ -132,6 +160,10 @@ func (a *Account) Dequeue(wanted func() bool, take func(slot int)) {
 func (a *Account) Visit(c *serial.Codec) {
 	serial.Ints(c, &a.credit)
 	serial.Ints(c, &a.behindSince)
+	if c.Since(21) {
+		serial.Ints(c, &a.level)
+		serial.Ints(c, &a.levelLasts)
+	}
 	serial.Slice(c, &a.queue, func(b *bucket) {
 		serial.Ints(c, &b.number)
 		serial.Slice(c, &b.slots, func(slot *int32) { serial.Ints(c, slot) })

@@ -32,6 +32,7 @@ func (d *Detector) AddAll(offers []track.Offer, record func(i int)) {
 		for _, o := range d.saved {
 			d.noteSaved(o)
 		}
+		d.noteLevel(d.saved)
 		d.absorbAll(d.saved)
 	})
 	for i := range offers {

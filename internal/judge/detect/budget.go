@@ -47,6 +47,9 @@ func (d *Detector) paySpare(steps int) {
 	}
 	work := steps * budget.Spare
 	for _, r := range d.active {
+		if steps > 0 {
+			r.account.Idle()
+		}
 		if d.behind(r) {
 			r.account.Deposit((work*min(behind, mostSpared) + behind - 1) / behind)
 		} else {
@@ -97,7 +100,7 @@ func (d *Detector) closeAccounts() (behind bool) {
 	})
 	for _, r := range d.active {
 		r.account.Cap()
-		if !d.behind(r) {
+		if !d.behind(r) || r.account.AtLevel() {
 			r.account.CaughtUp(d.store.Now())
 		}
 		behind = behind || d.behind(r)
