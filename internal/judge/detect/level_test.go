@@ -13,7 +13,7 @@ import (
 func TestABacklogIsJudgedUpToItsLevelAndThenToItsEnd(t *testing.T) {
 	t.Parallel()
 	const flush, length = 400 * ms, 2000 * ms
-	f := field{graph: topology.Hexagonal(36), channels: 64, talk: 1, slack: 2 * ms, flush: flush}
+	f := field{graph: topology.Hexagonal(36), channels: 64, talk: 1, slack: ms / 2, flush: flush}
 	batches, _ := f.frames(length)
 	frames := slices.Concat(batches...)
 	for i := range frames {

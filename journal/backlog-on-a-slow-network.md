@@ -1,0 +1,23 @@
+# A backlog that waited for its own end
+
+After all nodes were down for 10 s under `recovery --network`, the cluster never caught up. It was 47 s behind 70 s later. Over loopback a longer outage took 12 s.
+
+We replayed the log, and printed how far each process was saved and how much of that was ready. Senders were level to 0.2 s. But over a quarter of them had 7 s of events held,
+so their pairs were judged at many different times, from disk: up to 20,000 chunks a second, for 2,000 saved.
+
+A frame that looks late is held until one that *began* after its acknowledgement. In a backlog that is the newest frame, which is saved last. Two kinds of frame were held so.
+
+| Frame | Why it was held | Now |
+|---|---|---|
+| One of the outage, with bounds carried back from its sending | Any such range over half of epsilon was in doubt, also on a path that had proved slow | It is released by a range as good as before the outage. That was measured after all its events, so a later one could say no more. |
+| One made while catching up | Its range lay 0.5 to 1 ms below the narrowest ever, and a closing measurement seconds later agrees with nothing | Each frame closes the events that came before the reply that gave it its floor |
+
+| `recovery --network --faults down --outage 10s`. One run each, on a busy host. | Latest verdict | Current after | Chunks read back a second, after the outage's own |
+|---|---|---|---|
+| With the first change, for ranges that had not fallen | Over 47 s | Never | 4,000 to 20,000 |
+| With both, and [the level](cheaper-backlogs.md#all-nodes-down) | 11.0 s | 41 s | Under 200 |
+
+| Not built | Why |
+|---|---|
+| Let the anchor follow the clock | Few of those frames were as narrow as the usual, so most would still be held. |
+| Carry back the best trip of the last second, and not the batch's own | A tenth of the towers still wait a frame or more for a good trip, which costs about 2,000 reads a second. It is the next thing to try. |
