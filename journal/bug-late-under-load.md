@@ -23,5 +23,8 @@ Two settings did not show here. Growing from three nodes to six at 60,000 a seco
 `TestVerdictsAreInTimeOnANodeWithNoTimeToSpare` shows the costly rule in log time, as an expected failure. The others need the full load.
 
 An independent test ran `test/blackbox` on 4 cores, and a wiped node was still replaying after 30 s, as on the second release. A rolled-back one did so on 16 shared cores.
-The likely cause, not confirmed, is that `copyCost` weighs a replay by its bytes alone. No fix has been tried, since nothing promises how soon such a node is ready, and the other two serve meanwhile.
+The cause was that a replay was weighed by its bytes alone, [which is fixed](copy-or-replay.md).
 On 8 cores of its own the check finishes, and every promise holds. The slowest return then took about 20 s.
+
+Later work showed that not all the rest was work that the verdicts need. [A least cut](least-cut.md) holds `paused --network` at 1.2M a second. On a slow network [a backlog waited for its own end](backlog-on-a-slow-network.md).
+[Outages and a hub's return](cheaper-backlogs.md) repeated walks and reads. Those two are still over 10 s late at that load.

@@ -18,6 +18,7 @@ The last row is one run of each. Two more of each, on a contended host, did not 
 
 The outbox also proposed a batch again after 150 ms with no answer, even if it was committed. In one overloaded log a fifth of the frames were there twice. It now goes by the last answer's time, and leaves a committed batch alone.
 That was not timed by itself. With it, the window and other work on the judge, 15 s down left verdicts 7.7 s late, against 9.5 s.
+With the level too, **30 s down left them 10.7 s late**, in 502 MB, and the cluster was current after 16 s.
 
 | Not built | Why |
 |---|---|
