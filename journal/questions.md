@@ -89,3 +89,16 @@ The flag is one that users can get wrong, so we tried again on the present judge
 
 So one machine does not show the fault, even after a stall. **The question for separate machines:** does asking still fall behind with dense messages at 2.4M a second on nine nodes, and which policy does not?
 That load needs more than 32 cores. Nine nodes of four cores and two load machines of eight are the fewest that repeat it.
+
+Those machines did not hold 2.4M a second under any policy, copying included. At 1.2M, with 1,200 towers on three shards, one run each:
+
+| Policy | Saved | p50 ms | p99 ms |
+|---|---|---|---|
+| Copy only | 2.90 | 44 to 56 | 156 |
+| Questions alone | 1.17 | 42 to 51 | 797 |
+
+So questions meet the aim of 1.3 with dense messages too, and their tail is five times as long. That fits a pair that waits for one answer at a time, and judges on only after 1 s.
+Once a shard was seconds behind, half of its walks' time went to reading chunks back from disk, and listing what pairs lack took half a core.
+
+The [two remedies](../experiments/asking/README.md) then fell 9 to 13 s behind. **Those runs show nothing.** So did copying, on the very build and load that had held ten minutes before: five nodes and a load machine had come to lose 28 to 44% of their time to their hosts.
+We should have repeated that control before trying the second remedy. The flag stays, and off, until they have been tried on steadier machines.
