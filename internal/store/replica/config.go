@@ -95,7 +95,7 @@ type Config struct {
 	// or not, beyond which proposals are refused. Default 32 MiB.
 	MaxBacklogBytes int64
 	// A checkpoint follows CheckpointBytes of entries (default 32 MiB), or
-	// CheckpointEvery if any were applied (default 10 s), or a tenth of that spent applying them.
+	// CheckpointEvery if any were applied (default 10 s), or a tenth of that spent applying them. Large ones are rarer.
 	CheckpointBytes int64
 	CheckpointEvery time.Duration
 }
