@@ -79,9 +79,9 @@ func (d *Detector) screenNews() {
 	if n == 0 {
 		return
 	}
-	d.eachHandful(n, func(_ *worker, from, to int) { d.screen.Refresh(from, to, d.store.Now()) })
+	d.shareLanes(n, func(_ *worker, from, to int) { d.screen.Refresh(from, to, d.store.Now()) })
 	d.screen.DropBroken(d.scheduleSlot)
-	d.eachHandful(n, func(h *worker, from, to int) { h.woken = d.screen.Join(from, to, &h.slab, h.woken) })
+	d.shareLanes(n, func(h *worker, from, to int) { h.woken = d.screen.Join(from, to, &h.slab, h.woken) })
 	d.screen.Finish()
 	for i := range d.workers {
 		h := &d.workers[i]
@@ -92,10 +92,14 @@ func (d *Detector) screenNews() {
 	}
 }
 
-// eachHandful shares n lanes among the workers.
-func (d *Detector) eachHandful(n int, do func(h *worker, from, to int)) {
-	d.pool.Each((n+handful-1)/handful, func(worker, task int) {
+// shareLanes shares n lanes among the workers.
+func (d *Detector) shareLanes(n int, do func(h *worker, from, to int)) {
+	size := handful
+	if n > handful {
+		size = min(max(n/leastTasks, handful/4), handful)
+	}
+	d.pool.Each((n+size-1)/size, func(worker, task int) {
 		// A failure of History is kept, and Step reports it.
-		_ = d.store.Guard(func() { do(&d.workers[worker], task*handful, min((task+1)*handful, n)) })
+		_ = d.store.Guard(func() { do(&d.workers[worker], task*size, min((task+1)*size, n)) })
 	})
 }
