@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 )
 
 // shelf lists a process's decoded chunks besides its tail, in order. Readers take no
@@ -69,4 +71,20 @@ func (s *shelf) drop(unwanted func(shelved) bool) int {
 	list := s.list.Load()
 	*list = slices.DeleteFunc(*list, unwanted)
 	return len(*list)
+}
+
+// prefetch fetches what it takes to drop a chunk that is unused since a time, a level of pointers at a time.
+func (s *shelf) prefetch(depth int, since time.Duration) {
+	switch depth {
+	case 0:
+		prefetch.Object(s)
+	case 1:
+		prefetch.Object(s.list.Load())
+	case 2:
+		prefetch.Slice(s.all())
+	default:
+		if list := s.all(); len(list) > 0 && list[0].used < int64(since) {
+			prefetch.Object(list[0].chunk)
+		}
+	}
 }
