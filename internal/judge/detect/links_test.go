@@ -69,7 +69,7 @@ func eachMishap(t *testing.T, usual []string, test func(t *testing.T, log []entr
 }
 
 func TestTwoGroupsGiveTheVerdictsOfThePairsBetweenThem(t *testing.T) {
-	eachMishap(t, []string{"leaves", "changes", "restart", "fast"}, func(t *testing.T, log []entry, mishap string, seed uint64) {
+	eachMishap(t, []string{"leaves", "edits", "changes", "restart", "fast"}, func(t *testing.T, log []entry, mishap string, seed uint64) {
 		t.Helper()
 		form := "pattern"
 		if mishap == "changes" || seed%2 == 1 {
