@@ -44,3 +44,18 @@ We guessed twice at the order of dropping. A histogram of the cached chunks' tim
 
 A live node took 694 MB for a cut of 30 s, where it had taken 1,638 MB for one of 15 s. **Its verdicts were still 15.9 s late.** Nearly every chunk of the cut is read once, mostly for one HLC,
 since a walk through the hub meets a stamp of each neighbour. That is over two fifths of the judge's time. Two bytes of HLC for each event, kept beside the index, would spare about half of those reads.
+
+## Where that leaves the faults
+
+Each is one run, and none had a missed, wrong or uncertain verdict.
+
+| Fault | Changes a second | Latest verdict | Current after | Most MB |
+|---|---|---|---|---|
+| All nodes down for 30 s | 1.2M | **10.7 s** | 16 s | 502 |
+| The same, uneven | 1.2M | **16.8 s** | 35 s | 528 |
+| The same, even, with `--network` | 600,000 | **13.2 s** | 20 s | 512 |
+| The hub cut off for 30 s | 1.2M | **15.9 s** | 27 s | 694 |
+| | 600,000 | 9.7 s | 13 s | 637 |
+| Five times the load for 10 s. The towers ran 6 s late, so this shows little. | 1.2M | 7.0 s | 14 s | 474 |
+
+A start at the full load with `--network` and no ramp had a p99 of 0.66 s in its first five measured seconds.

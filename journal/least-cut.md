@@ -9,7 +9,7 @@ The search goes backwards. It takes each member's newest satisfying interval, an
 |---|---|
 | Divide the rule's time among the cores | Not built. It is far more than two cores short. |
 | Vector clocks | Not built. They are 600 numbers for each event. |
-| Go forwards, by direct stamps alone (chosen) | A member's position only rises, so an event is read once. The replay made about one visit for every eight events. |
+| Go forwards, by direct stamps alone (chosen) | A member's position only rises, so an event is read once. The replay made one visit for every four to eight events. |
 
 A stamp that is overlooked only leaves the cut further back, so it needs no relays, and reads only the last 32 stamps at a visit. It never finds a witness: where it rests, the exact search takes over.
 We feared that it would often rest without one. In the replay a single cut lasted throughout.
