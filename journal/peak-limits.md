@@ -90,7 +90,7 @@ Another wrong guess was that entries were too small to share. Nearly all events 
 
 ## What is left, best first
 
-The gains are estimates from the budget.
+The gains were estimates from the budget. [The next study](peak-stalls.md) has what came of them.
 
 1. **Get the second worker running.** Keep it from one burst and entry to the next while committed entries wait. An even split takes 58 ns off the applier, and raises its cap to 5.6M.
    On two cores the whole 440 ns then caps it at 4.5M, so this counts most on larger nodes.
