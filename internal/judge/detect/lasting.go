@@ -18,7 +18,7 @@ import (
 // Under a rule with `for`, a predicate judges as any other. From its first witness or doubt on, what it
 // would publish goes to a stretch.Tracker, and the timeline is given that one's results.
 
-// proofPatience is how long a stretch that may be long enough waits for its proof. Its verdict is due within 10 s.
+// proofPatience is how long a stretch waits for its proof, once its time has surely passed. Its verdict is due within 10 s.
 const proofPatience = int64(5 * time.Second)
 
 // duration is a rule's `for`, if set, and by how much a clock may mistake it.
@@ -37,7 +37,7 @@ func (d *duration) visit(c *serial.Codec) {
 }
 
 func (r *rule) stretchTerms(trace bool) stretch.Terms {
-	terms := stretch.Terms{Reach: r.reach(), Patience: proofPatience}
+	terms := stretch.Terms{Reach: r.reach(), Patience: r.duration.drift + r.epsilon + proofPatience}
 	terms.Duration = track.Duration{Length: r.duration.length, Drift: r.duration.drift, Epsilon: r.epsilon, Refute: r.refute}
 	if trace {
 		terms.Patience = forever
@@ -194,6 +194,22 @@ func (d *Detector) settleStretches(p *predicate, goesOn bool) {
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() { d.outOfTurn(p, func(h *worker) { p.settleStretches(h, goesOn) }) })
 	p.stretches = nil
+}
+
+// hastenStretches publishes those that have waited long enough for a silent process to prove them.
+func (d *Detector) hastenStretches(p *predicate) {
+	if !p.following() || p.parked || p.queued || p.awaitsRelay() {
+		return
+	}
+	var silence time.Duration
+	for t := range p.awaited {
+		silence = max(silence, t.Silence())
+	}
+	d.outOfTurn(p, func(h *worker) {
+		s := p.tracker(h)
+		s.Silence(int64(silence))
+		s.show(false)
+	})
 }
 
 // inheritsStretches reports whether p goes on with those of the version before.

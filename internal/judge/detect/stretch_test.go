@@ -335,3 +335,66 @@ func TestNoStretchIsProvenWhileAMemberThatFailsTheRuleMayHaveBeenThere(t *testin
 		})
 	}
 }
+
+func TestAStretchThatHasLastedIsPublishedThoughAProcessFallsSilent(t *testing.T) {
+	for last, want := range map[int64]string{990: "", 1002: "r possible 0 a/1 b/1"} {
+		inEachForm(t, "1s", func(r *rig, _ string) {
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(1))
+			r.beat(last, "a", "b")
+			for n := range int64(9) {
+				r.beat(2000+n*1000, "a")
+				r.pass(time.Second)
+			}
+			if got := r.transcript(); !strings.HasPrefix(got, want) || want == "" && strings.Contains(got, "possible") {
+				r.Errorf("a silence from %d ms gives\n%s", last, got)
+			}
+		})
+	}
+}
+
+func TestAProofIsAwaitedForAsLongAsClocksMayMistakeTheTime(t *testing.T) {
+	const hours = 2 * 3_600_000
+	for name, form := range lastingForms {
+		for _, c := range []struct {
+			epsilon, duration string
+			due               int64
+		}{{"5ms", "2h", hours}, {"10s", "1m", 60_000}} {
+			t.Run(name+"/"+c.duration, func(t *testing.T) {
+				r := newRig(t, strings.Replace(lastingRule(form, c.duration), "5ms", c.epsilon, 1))
+				r.send("a", 0, ch(1))
+				r.send("b", 0, ch(1))
+				for at := c.due - 2000; at < c.due+90_000; at += 1000 {
+					r.beat(at, "a", "b")
+				}
+				r.expect("r proven 0 a/1 b/1")
+			})
+		}
+	}
+}
+
+func TestMembersThatKeepLeavingHideNoStretch(t *testing.T) {
+	r := newRig(t, lastingRule("over: all, processes: ['?'], size: 1, when: p.ch < 10", "1s"))
+	r.send("a", 0, ch(1))
+	for i, process := range []string{"b", "c", "d"} {
+		leaves := int64(i+1) * 300
+		r.send(process, leaves-150, ch(1))
+		r.send(process, leaves, ends)
+		r.send("a", leaves+50, ch(2))
+	}
+	r.send("a", 1200, ch(10))
+	r.send("a", 3000)
+	if r.finish(); !strings.Contains(r.transcript(), "r possible 900 a/3\nr clear 1200-3000") {
+		t.Error(r.transcript())
+	}
+}
+
+func TestNewMembersDoNotWaitForAProofThatWouldComeTooLate(t *testing.T) {
+	r := newRig(t, lastingRule("over: all, processes: ['?'], size: 1, when: p.ch < 10", "10s"))
+	r.send("a", 0, ch(1))
+	r.send("b", 11_000, ch(1))
+	r.beat(11_100, "a", "b")
+	if !strings.Contains(r.transcript(), "r possible 11000 a/1 b/1") {
+		t.Error(r.transcript())
+	}
+}

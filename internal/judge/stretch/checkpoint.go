@@ -10,7 +10,7 @@ import (
 
 // Visit saves or restores all but its Terms.
 func (t *Tracker) Visit(c *serial.Codec, interval func(*serial.Codec, *verdict.Interval)) {
-	serial.Ints(c, &t.shown, &t.at, &t.carried, &t.cutAt, &t.chain.from, &t.chain.to, &t.chain.doubtTo)
+	serial.Ints(c, &t.shown, &t.at, &t.newest.Lo, &t.newest.Hi, &t.cutAt, &t.chain.from, &t.chain.to, &t.chain.doubtTo)
 	c.Bools(&t.chain.open, &t.chain.endless)
 	t.chain.visit(c)
 	serial.Slice(c, &t.spans, func(s *Span) {
@@ -43,7 +43,7 @@ func (s *stretch) visit(c *serial.Codec) {
 	serial.Ints(c, &s.Reason)
 	c.String(&s.Message)
 	serial.Ints(c, &s.From, &s.To, &s.Overlap, &s.began, &s.slack, &s.start.Lo, &s.start.Hi, &s.Held.Lo, &s.Held.Hi)
-	c.Bools(&s.Proven, &s.Measured, &s.Estimated, &s.live, &s.long, &s.linked, &s.published, &s.waiting, &s.parted)
+	c.Bools(&s.Proven, &s.Measured, &s.Estimated, &s.live, &s.long, &s.linked, &s.published, &s.waiting, &s.parted, &s.overdue)
 	s.doubt.visit(c)
 	for side := range 2 {
 		s.origin[side].Visit(c)

@@ -2,6 +2,7 @@ package stretch
 
 import (
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -97,11 +98,19 @@ func (t *Tracker) Resume() { t.link(unjudged, t.at, t.at, true) }
 // Interrupt says that the predicate ends here, though its processes do not. The condition
 // may hold beyond. If the Tracker is then given the next set of members, a stretch carries on.
 func (t *Tracker) Interrupt() {
-	for _, s := range t.stretches {
-		if s.To >= t.at-1 {
-			t.carried, t.cutAt = s.began, t.at
-		}
+	t.noteNewest()
+	if t.newest.Hi >= t.at-1 {
+		t.cutAt = t.at
 	}
 	t.group.reset()
 	t.link(unjudged, t.at, t.at, true)
+}
+
+// noteNewest remembers a stretch that may be forgotten before it turns out that a member's leaving ended it.
+func (t *Tracker) noteNewest() {
+	for _, s := range t.stretches {
+		if s.To >= t.at-1 {
+			t.newest = event.Range{Lo: s.began, Hi: s.To}
+		}
+	}
 }

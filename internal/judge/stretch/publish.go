@@ -82,6 +82,7 @@ func (t *Tracker) Publish(to Reader, final bool) {
 		}
 		t.publishUpTo(to, limit, over)
 	}
+	t.noteNewest()
 	t.drop(func(s *stretch) bool { return !s.live && s.To <= t.shown && (s.published || !s.long) })
 	t.dropEnclosed()
 }
@@ -126,9 +127,23 @@ func (t *Tracker) decided(s *stretch, final bool) bool {
 	case final || !s.needsProof():
 		return true
 	case s.live:
-		return s.long && (s == t.group.of && t.group.unprovable || s.To-max(s.began+t.Length, s.From) >= t.Patience)
+		// A proof counts no time of an earlier set of members.
+		earliestProof := max(s.To, s.From+t.Length)
+		return s.long && (s.overdue || s == t.group.of && t.group.unprovable || t.tooLate(s, earliestProof))
 	}
 	return s.long || s.doubt != (Doubt{}) || !s.linked && !s.reaches(t.at)
+}
+
+// tooLate reports whether a stretch waits no longer for its proof, at a label.
+func (t *Tracker) tooLate(s *stretch, label int64) bool {
+	return label-max(s.began+t.Length, s.From) >= t.Patience
+}
+
+// Silence says for how long the next event has been awaited. A stretch that is long enough must not wait on a dead process for its proof.
+func (t *Tracker) Silence(length int64) {
+	for _, s := range t.stretches {
+		s.overdue = s.violates() && t.tooLate(s, s.To+length)
+	}
 }
 
 func (t *Tracker) publishStretch(to Reader, s *stretch) {

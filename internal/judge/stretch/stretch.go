@@ -26,7 +26,7 @@ type Terms struct {
 	track.Duration
 	// Reach is how far apart two intervals' labels can be, and still concern each other.
 	Reach int64
-	// Patience is how long a stretch that may be long enough waits for its proof.
+	// Patience is how long a stretch waits for its proof, once its labels show it to be long enough.
 	Patience int64
 }
 
@@ -71,6 +71,8 @@ type stretch struct {
 	parted bool
 	// waiting says that a group's sweep has yet to reach it, and may find it part of the one before.
 	waiting bool
+	// overdue says that a silence has used up its wait for a proof.
+	overdue bool
 	// doubt is what could make it long enough, if anything.
 	doubt Doubt
 	// origin has a pair's first intervals, which start at the positions in first. Its newest are in force after last.
@@ -93,17 +95,18 @@ type Tracker struct {
 	// stretches are in the order of From. spare ones are kept for their buffers.
 	stretches, spare []*stretch
 	chain            chain
-	// carried is when the stretch began that a change of members cut off at label cutAt.
-	carried, cutAt int64
-	pair           pair
-	group          group
+	// newest has the began and To of the last stretch that reached the present. If a change of members cut it off, that was at label cutAt.
+	newest event.Range
+	cutAt  int64
+	pair   pair
+	group  group
 	// Work counts the events and intervals looked at. The caller resets it.
 	Work int
 }
 
 // Start makes it empty, at a label.
 func (t *Tracker) Start(terms Terms, at int64) {
-	t.Terms, t.shown, t.at, t.carried, t.cutAt, t.chain = terms, at, at, 0, math.MinInt64, chain{}
+	t.Terms, t.shown, t.at, t.newest, t.cutAt, t.chain = terms, at, at, event.Range{Hi: math.MinInt64}, math.MinInt64, chain{}
 	t.spans, t.stretches = t.spans[:0], t.stretches[:0]
 	t.pair.reset()
 	t.group.reset()
@@ -151,7 +154,7 @@ func (t *Tracker) open(w *Witness) *stretch {
 	}
 	s.cite(w)
 	if s.From <= t.cutAt+1 {
-		s.began = t.carried
+		s.began = t.newest.Lo
 	}
 	for _, c := range w.Cites {
 		s.slack = max(s.slack, min(t.Epsilon+c.Start.Clock().Spread.Width(), t.Reach))
