@@ -18,6 +18,8 @@ type Lasting struct {
 	For int64
 	// Count, if set, is the only rule.
 	Count *Count
+	// Plain, if set, returns the verdicts that the same rules give without a `for`.
+	Plain func() []verdict.Verdict
 }
 
 // Rewrite adds it to a rules file. A nil Lasting adds nothing.
@@ -198,7 +200,7 @@ func (a *lastingAudit) checkLongOnes() {
 		for _, v := range a.verdicts {
 			// A doubt ends a stretch, and labels do not say how near to it one ends or the next begins.
 			_, besideDoubt := a.during(verdict.Uncertain, v.From-1, v.To)
-			if v.Status != verdict.Clear || v.From == v.To || besideDoubt && v.To-v.From < a.epsilon {
+			if v.Status != verdict.Clear || v.From == v.To || besideDoubt && v.To-v.From < a.epsilon && a.clearWithoutFor(&v) {
 				continue
 			}
 			if a.late && len(v.Processes) < len(a.processes) {
@@ -212,6 +214,20 @@ func (a *lastingAudit) checkLongOnes() {
 			}
 		}
 	}
+}
+
+// clearWithoutFor reports whether a span is clear under the plain rule too, as far as that is known.
+func (a *lastingAudit) clearWithoutFor(v *verdict.Verdict) bool {
+	if a.Plain == nil {
+		return true
+	}
+	reached := v.From
+	for _, p := range a.Plain() {
+		if p.Status == verdict.Clear && p.Rule == v.Rule && slices.Equal(p.Processes, v.Processes) && p.From <= reached+1 {
+			reached = max(reached, p.To)
+		}
+	}
+	return reached+1 >= v.To
 }
 
 // checkProofs requires one where the same channels satisfied the rule for well over its time.

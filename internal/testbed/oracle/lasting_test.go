@@ -2,6 +2,7 @@ package oracle_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +22,13 @@ func richest(worlds []world) []world {
 // withFor makes a property draw a `for`, from nothing to well over epsilon.
 func withFor(holds property) property {
 	return func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+		plain := d
 		d.lasting = &oracle.Lasting{For: []int64{0, 1, 3, 6, 9, 14, 25}[d.seed%7] * int64(time.Millisecond), Count: d.count}
+		d.lasting.Plain = sync.OnceValue(func() []verdict.Verdict {
+			// If it fails, the audit is only stricter.
+			verdicts, _ := plain.detect(x)
+			return verdicts
+		})
 		return holds(x, d)
 	}
 }
