@@ -103,7 +103,7 @@ func (p *exampleParser) example(n *yamlfile.Node) Example {
 	}, "name", "events", "expect")
 	for _, s := range e.steps {
 		if found["until"] == nil {
-			e.until = max(e.until, s.at+max(time.Second, 4*p.set.Epsilon))
+			e.until = max(e.until, s.at+p.set.LongestFor()+max(time.Second, 4*p.set.Epsilon))
 		} else if e.until < s.at {
 			p.Fail(found["until"], "until is before the event at %v", s.at)
 		}

@@ -74,9 +74,23 @@ func (p *predicate) tracker(h *worker) *stretches {
 		s.Start(p.rule.stretchTerms(h.trace), p.at)
 		s.other.at, s.other.span, s.other.measured = p.at, p.span, p.measured
 		p.stretches = s
+		atStart := p.lastFrom == math.MinInt64 && p.at-p.from <= p.rule.epsilon
+		if h.trace && atStart && slices.ContainsFunc(p.body.tracks(), p.joinsMidway) {
+			s.JoinMidway()
+		}
 	}
 	p.stretches.p, p.stretches.h = p, h
 	return p.stretches
+}
+
+// joinsMidway reports whether a trace begins about now, in the middle of a process's stream.
+func (p *predicate) joinsMidway(t *track.Track) bool {
+	first := t.At(0)
+	if !first.OK() {
+		return false
+	}
+	_, seq := first.Name()
+	return seq > 1 && first.Label() >= p.at-p.rule.epsilon
 }
 
 // following reports whether a stretch needs each next event.

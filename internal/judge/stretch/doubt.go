@@ -15,6 +15,12 @@ type Doubt struct {
 // unjudged is the doubt of the time beyond a predicate's ends.
 var unjudged = Doubt{verdict.Gap, "the condition may have held across a change of rules or members"}
 
+// unseen is that of the time beyond a trace's.
+var unseen = Doubt{verdict.Gap, "the condition may have held for longer than the trace shows"}
+
+// endsTrace reports whether a process went on after an event, unseen.
+func endsTrace(e track.At) bool { return e.Track().CutOff() && !e.Next().OK() }
+
 // mostHeld bounds the spans, and the stretches, that wait on a chain. Past it they are uncertain.
 const mostHeld = 256
 
@@ -94,6 +100,9 @@ func (t *Tracker) closeChain() {
 
 // Resume says that the predicate begins here, though its processes do not. The condition may have held before.
 func (t *Tracker) Resume() { t.link(unjudged, t.at, t.at, true) }
+
+// JoinMidway says the same of a trace.
+func (t *Tracker) JoinMidway() { t.link(unseen, t.at, t.at, true) }
 
 // Interrupt says that the predicate ends here, though its processes do not. The condition
 // may hold beyond. If the Tracker is then given the next set of members, a stretch carries on.

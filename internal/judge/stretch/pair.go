@@ -206,8 +206,20 @@ func (r *row) follow(at Step, terms *Terms) bool {
 
 // PairStop ends every stretch, as far as it has been followed.
 func (t *Tracker) PairStop(pair Pair) {
+	if s := t.pair.current; s != nil && (t.cutOff(pair, s, 0) || t.cutOff(pair, s, 1)) {
+		s.doubt = unseen
+	}
 	t.pair.rows = t.pair.rows[:0]
 	t.endUntouchable(pair, false)
+}
+
+// cutOff reports whether the sweep has come to the end of a trace in a side's newest interval.
+func (t *Tracker) cutOff(pair Pair, s *stretch, side int) bool {
+	last := pair.Track(side).At(s.last[side])
+	if last.OK() && !closing(last).Has(track.Opens) {
+		last = closing(last)
+	}
+	return last.OK() && last.Label() <= t.at && endsTrace(last)
 }
 
 // endUntouchable ends the stretches that have no row left.
