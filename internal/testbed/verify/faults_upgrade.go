@@ -44,7 +44,7 @@ func (in *injection) bringBack(node int) error {
 
 // roll replaces the nodes in turn, and calls between after each but the last.
 func (in *injection) roll(between func(replaced int) error) (string, error) {
-	first, refused := in.victim(), in.load.fleet.Stats().Refused
+	first, refused := in.victim(), in.load.overflows.Load()
 	in.checker.takeSlowest()
 	for node := first; node < first+in.members; node++ {
 		err := in.replace(node)
@@ -60,7 +60,7 @@ func (in *injection) roll(between func(replaced int) error) (string, error) {
 	if slowest > cmp.Or(time.Duration(in.By), upgradeDelay) {
 		in.findings.broken(P3, "a violation took %v during the upgrade", slowest)
 	}
-	if more := in.load.fleet.Stats().Refused - refused; more > 0 {
+	if more := in.load.overflows.Load() - refused; more > 0 {
 		in.findings.broken(P6, "%d changes were refused during the upgrade, with no overload", more)
 	}
 	return fmt.Sprintf("each node was replaced in turn, %s, and the slowest violation took %v", in.handovers(), slowest), nil

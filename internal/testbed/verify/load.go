@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/testbed/towers"
@@ -11,8 +12,7 @@ import (
 
 const (
 	// Every smallBufferEvery'th tower can hold only about a second of events, so
-	// that outages make the SDK refuse changes. In a burst it holds less than any failover takes,
-	// so a run with an upgrade, which must refuse nothing, has only the default buffers.
+	// that outages make the SDK refuse changes. In a burst it holds less than any failover takes.
 	smallBufferEvery = 8
 	bytesPerChange   = 20
 	smallestBuffer   = 8 << 10
@@ -20,6 +20,8 @@ const (
 	// clocks measure as skewed.
 	spread = 2 * time.Millisecond
 )
+
+func hasSmallBuffer(tower int) bool { return tower%smallBufferEvery == smallBufferEvery-1 }
 
 // outbox gathers what one process sends and is acknowledged, between two rounds.
 type outbox struct {
@@ -60,6 +62,8 @@ type load struct {
 	pending [][]fact
 	// newest holds the seq of each tower's newest state, as its last change saw it.
 	newest []uint64
+	// overflows counts the changes that towers with the default buffer have refused.
+	overflows atomic.Int64
 }
 
 func (r *run) startLoad(ctx context.Context) (err error) {
@@ -77,7 +81,7 @@ func (r *run) startLoad(ctx context.Context) (err error) {
 		o := &l.outboxes[tower]
 		options := []sdk.Option{sdk.WithObserver(o.observe), sdk.WithOnSaved(o.acknowledge), sdk.WithDialer(r.network.clients[r.connectionOf(tower)].dial)}
 		options = append(options, c.sdkCredentials()...)
-		if tower%smallBufferEvery == smallBufferEvery-1 && c.UpgradeTo == "" {
+		if hasSmallBuffer(tower) {
 			options = append(options, sdk.WithBuffer(max(int(c.Rate)*bytesPerChange, smallestBuffer)))
 		}
 		return options
@@ -102,6 +106,12 @@ func (r *run) connectionOf(process int) int {
 		return len(r.network.clients) - 1
 	}
 	return process / r.config.PerConnection
+}
+
+func (l *load) noteRefusal(tower int) {
+	if !hasSmallBuffer(tower) {
+		l.overflows.Add(1)
+	}
 }
 
 // drain moves into the record at least all that happened before now. The SDK
@@ -153,6 +163,7 @@ func (l *load) drain(r *record, h *history, now int64) {
 				advance(tower, func(f *fact) bool { return f.at <= c.At })
 				r.findings.checked(P6, 1)
 				r.processes[tower].refuse(ended, c.At)
+				l.noteRefusal(tower)
 				continue
 			}
 			f := advance(tower, func(f *fact) bool { return f.incarnation != c.Incarnation || f.seq != c.Seq })
