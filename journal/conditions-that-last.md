@@ -33,7 +33,7 @@ The proof relies on weights that only fall, and looks for replacements only when
 
 ## Waiting for a proof
 
-Two processes that hop together for ever are never proven, and their stretch never ends. It is published as `possible` 5 s after D, to meet the 10 s promise.
+Two processes that hop together for ever are never proven, and their stretch never ends. It is published as `possible` 5 s after D has surely passed, to meet the 10 s promise.
 A proof after that is lost, since a stretch has one verdict. A file has no such deadline.
 
 ## Reports
@@ -63,6 +63,25 @@ Two things were left. With over 1,000 seeds a world, the order of arrival still 
 And beside a doubt, under epsilon of a true stretch can be `clear`, where the states that are in force by their labels are no violation. A rule without `for` covers that time alike.
 
 The benchmark's referee then called 76 of 272,384 verdicts wrong, as proven with intervals that had missed each other. They were the first intervals of stretches that did last. The contract asks for the first, so the referee was changed to test the stretch.
+
+## An independent test
+
+On three real nodes, stretches of 30 and 45 s got one proof and one alert through a split, a change of the topology and of other rules, and a `--retain` of 3 s. So they did through [upgrades](handover.md#an-independent-test).
+Six faults were found, all beyond the oracle's longest `for` of 400 ms or outside what it asks for:
+
+| Fault | Cause | Now |
+|---|---|---|
+| A `for` of over 83 minutes was never proven without `offset`s, nor any without bounds under an epsilon of over 5 s | The proof needs D, drift and epsilon, but the wait ended at D and 5 s | The wait includes them. At 720 h that is 43 minutes, but the only verdict would otherwise be one that `--alert-proven-only` ignores. |
+| 7 s of a `for: 4s` got no verdict after one process died | The wait for a proof was counted in labels, which had stopped | The patrol adds the silence |
+| 38 s of a `for: 10s` was only `uncertain`, in a pattern whose members came and went | The stretch was forgotten at the leaver's last event, 1 ns before the change of members could carry it on | `possible` from 10 s on |
+| The same under a count made six alerts, with a hold of 2 s | Each set of members waited 5 s for a proof that needed 10 | One alert |
+| `check` passed an hour's log of a standing fault under `for: 2h` | The ends of the file were taken for the stretch's | A `gap` |
+| `rules test` called a standing fault `clear` | A test ended 1 s after its last event | It goes on for the longest `for` |
+
+The audit now excuses a clear span beside a doubt only if the rule without `for` has it too. 200 seeds of every world pass so.
+
+The story in which the order of arrival matters is `TestBatchingChangesNoStretch/leaps -seed 1087`. A `possible` stretch within time that is violated already is left out in one order and published in the other.
+With that pruning turned off, both agree. It stays, since the inner verdict would end the outer one.
 
 ## Cost
 

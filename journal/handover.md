@@ -61,7 +61,7 @@ Those pairs, and the ones that either judge has published apart, are clipped one
 | `kill-while-upgrading` | 1 | 100,000 | 0.80 s | 0 |
 | `kill` alone, seven times, at b9406881 | 3 | 6,000 | 0.35 s | 0 |
 
-The 52 were of two towers whose buffers `verify` makes tiny on purpose. They filled 0.2 s after a node was killed, before any handover. A run with an upgrade now gives all towers the default buffer, as in the second and third rows.
+The 52 were of two towers whose buffers `verify` makes tiny on purpose. They filled 0.2 s after a node was killed, before any handover. The second and third rows gave all towers the default buffer.
 
 ## Senders that were sent away from the heir
 
@@ -72,6 +72,22 @@ Not answering `Moved` during the rehearsal left 2 of 16. I then blamed the queue
 With a rehearsal not counting towards that, the slowest of 32 runs took 0.9 s.
 
 In a cluster whose nodes hold different shards, a rehearsing node must still send clients on. There the 2 s can recur, if both other replicas then fail to answer.
+
+## An independent test
+
+Twelve HTTP senders changed state on a fixed script for 42 s, under nine rules with edge values, lists, `at_least`, `sum` and `for`. Among their stretches were 66 that had to last 15 s.
+A follower resumed by cursor, and a webhook took the alerts. Each run had 21,000 events and about 10,500 violations, on one to three shards.
+
+| Upgrade | Runs | Slowest violation of the plain pair rule |
+|---|---|---|
+| One node forward, back and forward again, then the others, then one back too late | 1 | 0.35 s |
+| Each node killed and replaced as soon as the last was ready | 3 | 0.40 to 1.05 s |
+| All killed and replaced, then all killed twice more | 4 | 2.1 to 3.7 s |
+
+No violation of the script was missed, repeated or out of order. All three nodes then served what the follower had, and the alerts' counts were exact.
+
+The small buffers are back in `verify`'s upgrades, where only the other towers must refuse nothing. They are no test of an upgrade: two of six runs of 2 s with no fault at all refused 43 and 2 changes,
+and four runs of `kill-while-upgrading` refused none.
 
 ## What is left
 
