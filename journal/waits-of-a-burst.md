@@ -69,6 +69,16 @@ So p99 is the interval and about 40 ms, in eight parts of which none is large. W
 
 More and smaller bursts do overlap the stages: with four, gathering and judging took 5 ms in place of 12. But the cores are not idle between bursts, and each entry costs every node about 1 ms more.
 
+## All together
+
+b9f6c055 took turns with a copy that lacked the kept changes, the pacer's and regions. The host kept the machine's cores waiting for 50 to 230 s in each round of 43, and less as time went on.
+That favours the later build of a pair, so **these runs settle nothing.** Nothing was missed, wrong or uncertain.
+
+| ms | p50, without | With | p99, without | With |
+|---|---|---|---|---|
+| `--network --ramp` | 63, 86, 71 | 518, 73, 57 | 2,150, 205, 114 | 1,174, 151, 100 |
+| Loopback | 67, 39, 28 | 32, 29, 21 | 144, 90, 50 | 56, 49, 39 |
+
 ## Not built
 
 | Idea | Why not |
