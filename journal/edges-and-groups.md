@@ -73,3 +73,13 @@ One node was killed, then all, and then each was restarted in turn. Clocks were 
 | **Refuse a column that reads both ways throughout** (chosen) | Tables parted by spaces are exempt, since no spreadsheet saves them, and stored rules must read back. |
 
 A column in which every value has a unit, as in `3 MHz`, is accepted as text. Columns have no declared type when a condition is compiled, so `rules check` does not see the mistake.
+
+**`bench --rule edges`.** p99 in ms at 1.2M/s, on three nodes of two cores, in runs of 7 s that took turns on a busy machine. No verdict was wrong, missed or uncertain.
+
+| | `channel` | `edges` |
+|---|---|---|
+| Over loopback. The output of two more pairs was lost unread. | 46, 61, 28, 90, 52, 71, 62 | 119, 215, 47, 126, 71, 62, 82 |
+| With `--network`. Runs in brackets do not count, as the towers ran late. | (116), 121, 372 | (1,366), (7,148) |
+
+Over loopback the medians are 61 and 82 ms, which is 1.3 times, but three pairs were over 1.5. Evaluating the condition took 3.6% of the nodes' time, and loading the edge about 0.5%, so there is little to gain there.
+With `--network` the nodes used 1.6 to 1.7 cores against 1.2 to 1.5, and fell behind. Our guess is the index: bands of the greatest separation pass three times as many pairs as match. That is not confirmed.
