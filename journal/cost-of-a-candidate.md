@@ -66,6 +66,9 @@ The same two commits then took turns on a machine of 32 cores, which ran both cl
 
 **These show no gain in p99, and two runs of three were worse.** The disk took 13.5 to 14.2 bytes an interval.
 
+On 12 cores of a busy machine, one run of `--network` each, 20 minutes apart and with only the first three changes, gave 1.35 and 1.15 cores, and a p99 of 121 and 108 ms.
+Four alternating runs there gave 847 and 1,073 ms before, and 111 and 149 after. They do not count, since the towers were 38 to 181 ms late in three.
+
 ## What failed, and wrong guesses
 
 | Option | Outcome |
