@@ -55,7 +55,19 @@ So a leap must confirm epsilon, unless the span is already unmeasured, and the p
 
 ## Together
 
-With 2,700 towers, three nodes of two cores kept up with 5.4M a second, at a p99 of 128 ms and in 733 MB. While the host was taking time from the machine, they applied only 3.5M, before the last three changes and after.
+One build, with all these changes reverted and with them in, run alternately. No verdict was missed, wrong or uncertain. **A p99 under 100 ms is shown at 4M a second, and not at 4.8M.**
+
+| p99 in ms | Without | With |
+|---|---|---|
+| 2,000 towers | 134 | 69 |
+| 2,400 | 843, 1,148, 249 | 116, 1,126, 120 |
+| 2,700 | 2,185 | 1,482 |
+| 1,700 with `--network` | 133 | 132 |
+| `tidewell`, on 12 cores of a busy machine | 53, 85, 53 | 55, 60, 68 |
+
+At the peak a node took 12 to 122 MB more, and at the model load none. The cluster that is behind is no quicker than before, at 4.1 to 4.4M a second.
+Another sitting kept up with 2,700 towers, at 128 ms. While the host was taking time from that machine, nodes applied only 3.5M. A build without the last three changes then fell 10 s behind
+with 1,900 towers and `--network`, so that 11,406 violations counted as missed.
 
 ## What failed
 
