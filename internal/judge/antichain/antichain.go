@@ -80,7 +80,7 @@ func (s *Search) branch(items []Item, need int64, tries *int) ([]Item, bool) {
 			return choice, found
 		}
 		kept := choice[i]
-		if rest, found := s.branch(s.Beside(kept, items), need-kept.Weight, tries); found {
+		if rest, found := s.branch(s.Beside(kept, items, need-kept.Weight), need-kept.Weight, tries); found {
 			return append(rest, kept), true
 		}
 		items = without(items, func(item Item) bool { return item.ID == kept.ID })
@@ -88,9 +88,24 @@ func (s *Search) branch(items []Item, need int64, tries *int) ([]Item, bool) {
 	return nil, false
 }
 
-// Beside returns the items that can be chosen with a given one.
-func (s *Search) Beside(kept Item, items []Item) []Item {
-	return without(items, func(item Item) bool { return !s.Allows(item, kept) })
+// Beside returns the items that can be chosen with a given one, or none as soon as they cannot weigh need.
+func (s *Search) Beside(kept Item, items []Item, need int64) []Item {
+	// The sum may be too large to hold, and then nothing is given up early.
+	spare, beside := -need, make([]Item, 0, len(items))
+	for i := range items {
+		spare = min(spare+items[i].Weight, unlimited/2)
+	}
+	for _, item := range items {
+		switch {
+		case spare < 0:
+			return nil
+		case s.Allows(item, kept):
+			beside = append(beside, item)
+		case spare < unlimited/2:
+			spare -= item.Weight
+		}
+	}
+	return beside
 }
 
 // Allows reports whether two items can be chosen together.

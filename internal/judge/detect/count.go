@@ -3,8 +3,10 @@ package detect
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/storm"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -19,6 +21,11 @@ type count struct {
 	standing []standingWitness
 	// spansFrom is the label before which the members were still beginning, and only witnesses are published.
 	spansFrom int64
+	// busyTo is the label up to which sweeps are expected to follow messages.
+	busyTo  int64
+	subsets storm.Subsets
+	// teems says that those began the open fold, if there is one.
+	teems bool
 }
 
 type standingWitness struct {
@@ -74,7 +81,7 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 	}
 	defer s.moveFloors()
 	// A short turn must not spend most of its time on sweeping.
-	const sweepsWorth = 8
+	const sweepsWorth = 12
 	stopAt := max(h.share, h.work+sweepsWorth*s.work)
 	for fold := w.fold; w.moment < s.to && h.work <= stopAt && w.fold == fold; {
 		next, c, ok := w.examineCount(h, covered)
@@ -87,6 +94,17 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 		w.decide(h, &c, s.measured, next, covered)
 	}
 	return true
+}
+
+// inBatches lowers label known while sweeps are dear, and more events are about to come.
+// Each sweep reads back by a reach, so several short ones would read the same events again.
+func (w *wide) inBatches(h *worker, known int64) int64 {
+	const batch = int64(20 * time.Millisecond)
+	slowest := w.waits[0]
+	if w.moment >= w.count.busyTo || h.finished || slowest == nil || slowest.Standstill() >= idleAfter {
+		return known
+	}
+	return min(known, max(known-known%batch, w.moment))
 }
 
 // decide moves the moment on to a label, and covers the time between as far as it is to have verdicts.
@@ -125,7 +143,7 @@ func newCount(r *rule) *count {
 	if !r.count.Counts() {
 		return nil
 	}
-	return &count{spansFrom: math.MinInt64}
+	return &count{spansFrom: math.MinInt64, busyTo: math.MinInt64}
 }
 
 func visitCount(c *serial.Codec, count *rules.Count) {
@@ -152,7 +170,9 @@ func (w *wide) visitCount(c *serial.Codec) {
 }
 
 func (k *count) visit(c *serial.Codec) {
-	serial.Ints(c, &k.spansFrom)
+	serial.Ints(c, &k.spansFrom, &k.busyTo)
+	k.subsets.Visit(c)
+	c.Bools(&k.teems)
 	serial.Slice(c, &k.standing, func(s *standingWitness) {
 		s.visit(c)
 		c.Bools(&s.folded)

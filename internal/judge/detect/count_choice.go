@@ -13,6 +13,8 @@ type choice struct {
 	wide   *wide
 	worker *worker
 	near   []*part
+	// fold, if set, stands for the witnesses that are no weightier than its own.
+	fold *verdict.Verdict
 	// items has the intervals among them, in the order of their starts. An item's ID is its index there and in near.
 	items []antichain.Item
 	// declared says that epsilon showed some item to be Early or to Last, and met which outcomes tests have had.
@@ -39,6 +41,9 @@ type standard struct {
 var (
 	unrefuted   = standard{testOrder, func(o outcome) bool { return o != apart }, true}
 	undoubted   = standard{testOrder, func(o outcome) bool { return o == proven || o == open }, false}
+	certain     = standard{testOrder, func(o outcome) bool { return o == proven }, true}
+	likely      = standard{testLikely, certain.allows, true}
+	maybeLikely = standard{testLikely, unrefuted.allows, true}
 	provable    = standard{testHope, func(o outcome) bool { return o == proven }, false}
 	provenNow   = standard{testProof, func(o outcome) bool { return o == proven }, false}
 	provenLater = standard{testProof, func(o outcome) bool { return o <= proofPending || o == open }, false}
@@ -61,10 +66,15 @@ func (k *choice) find(by standard, opener *antichain.Item, items []antichain.Ite
 		return found
 	}
 	s.Need, s.Recent = need-opener.Weight, true
-	if by.test == testHope {
-		items = s.Beside(*opener, items)
+	switch by.test {
+	case testLikely:
+		items = k.beside(opener, items, s.Need, testEstimates)
+	case testProof:
+		items = s.Beside(*opener, k.beside(opener, items, s.Need, testHope), s.Need)
+	case testHope:
+		items = s.Beside(*opener, items, s.Need)
 	}
-	// Other tests may take walks, so only the chosen are tested with the opener.
+	// Most pass a test of order, which may take walks, so only the chosen are tested with the opener.
 	for {
 		found, ok := search(items)
 		if !ok {
@@ -78,13 +88,25 @@ func (k *choice) find(by standard, opener *antichain.Item, items []antichain.Ite
 	}
 }
 
+// beside is antichain.Search.Beside for a test that takes no walk.
+func (k *choice) beside(opener *antichain.Item, items []antichain.Item, need int64, by test) []antichain.Item {
+	s := antichain.Search{Precedes: func(end, start int) bool { return k.ask(question{by, k.near[end], k.near[start]}) != proven }}
+	return s.Beside(*opener, items, need)
+}
+
 // best returns the weightiest witness among some items, or nil. One that may yet be proven
 // comes before one that cannot, so that certainty does not depend on batching.
 func (k *choice) best(opener *antichain.Item, items []antichain.Item) *witness {
 	find := func(by standard) []antichain.Item { return k.find(by, opener, items, int64(k.worker.sweep.need)) }
 	var found, better []antichain.Item
-	// Beside a violation that stands, only a proof is news.
-	if k.wide.current.status != verdict.Violated {
+	switch {
+	case k.wide.current.status == verdict.Violated:
+		// Beside a violation that stands, only a proof is news.
+	case k.fold != nil:
+		if k.fold.Likelihood() == verdict.Unlikely {
+			found = find(maybeLikely)
+		}
+	default:
 		if found = find(unrefuted); found == nil {
 			return nil
 		}
@@ -109,13 +131,17 @@ func (k *choice) best(opener *antichain.Item, items []antichain.Item) *witness {
 // inForce returns the weightiest witness whose intervals are all open at the moment.
 func (k *choice) inForce() *witness {
 	k.prepare()
-	return k.best(nil, slices.DeleteFunc(slices.Clone(k.items), func(item antichain.Item) bool { return item.End <= k.wide.moment }))
+	return k.best(nil, k.itemsInForce())
+}
+
+func (k *choice) itemsInForce() []antichain.Item {
+	return slices.DeleteFunc(slices.Clone(k.items), func(item antichain.Item) bool { return item.End <= k.wide.moment })
 }
 
 // openers yields each of some items that begins at the moment, with those before it that clocks do not part from it, if they may weigh need.
 func (k *choice) openers(items []antichain.Item, need int64) func(func(*antichain.Item, []antichain.Item) bool) {
 	s := antichain.Search{Precedes: func(end, start int) bool {
-		c := &k.near[end].cited.cite
+		c := k.near[end].cited
 		o, _ := k.wide.rule.byClocks(c, k.near[start].cited.start)
 		return o == apart && !c.cut
 	}}
@@ -125,8 +151,8 @@ func (k *choice) openers(items []antichain.Item, need int64) func(func(*antichai
 				return
 			}
 			k.worker.work += i / sweptPerWork
-			rest := s.Beside(items[i], items[:i])
-			if s.Need -= items[i].Weight; s.Reaches(rest) && !yield(&items[i], rest) {
+			s.Need -= items[i].Weight
+			if rest := s.Beside(items[i], items[:i], s.Need); s.Reaches(rest) && !yield(&items[i], rest) {
 				return
 			}
 		}

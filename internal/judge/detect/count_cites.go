@@ -11,12 +11,6 @@ import (
 // A count's intervals go through the same tests as any others. One interval is a candidate at many
 // moments and in many choices, so a sweep remembers the outcomes, and makes only the tests that a choice needs.
 
-// citedPart is an interval of a sweep that has been extended.
-type citedPart struct {
-	cite
-	weight int64
-}
-
 // prepare lists the items, unless it has.
 func (k *choice) prepare() {
 	if k.items != nil {
@@ -41,7 +35,7 @@ func (k *choice) prepare() {
 			other = known[max(i-1, 0)]
 		}
 		k.extend(p, other)
-		k.items[i], h.cites = antichain.Item{ID: i, Owner: int(p.member), Weight: p.cited.weight, End: p.end}, append(h.cites, p.cited.cite)
+		k.items[i], h.cites = antichain.Item{ID: i, Owner: int(p.member), Weight: h.sweep.weightOf(p), End: p.end}, append(h.cites, *p.cited)
 	}
 	h.work += len(known)
 	if len(known) > 0 {
@@ -53,11 +47,11 @@ func (k *choice) prepare() {
 func (k *choice) extend(p, other *part) {
 	w, s := k.wide, &k.worker.sweep
 	if p.cited == nil {
-		p.cited = &citedPart{cite{from: p.event, start: s.startOf(p), amongLive: s.live, passed: w.members[p.member].passed}, w.rule.weigh(p.event)}
+		p.cited = &cite{from: p.event, start: s.startOf(p), amongLive: s.live, passed: w.members[p.member].passed}
 	} else if !p.cited.cut {
 		return
 	}
-	c := &p.cited.cite
+	c := p.cited
 	for e := c.from.Next(); e.OK() && e.Label() <= w.moment && e.Label() < p.end; e = e.Next() {
 		c.from = e
 	}
@@ -111,6 +105,9 @@ const (
 	testProof
 	// testHope says, with no walk, whether testProof may succeed.
 	testHope
+	// testEstimates says whether those part two intervals, and testLikely whether they or testOrder do.
+	testEstimates
+	testLikely
 )
 
 // question is a test of one interval's end against another's start.
@@ -121,13 +118,22 @@ type question struct {
 
 func (k *choice) ask(q question) outcome {
 	h, r, s := k.worker, k.wide.rule, &k.worker.sweep
-	end := &q.end.cited.cite
+	end := q.end.cited
 	h.work++
+	switch {
+	case q.test < testEstimates:
+	case !end.cut && end.closed && unlikelyToFollow(end.end, q.start.cited.start):
+		return apart
+	case q.test == testEstimates:
+		return proven
+	default:
+		q.test = testOrder
+	}
 	o, how := r.byClocks(end, q.start.cited.start)
 	switch {
 	case o == apart && !end.cut || o == proven && how == byBounds:
 		return o
-	case q.test == testHope && !end.cut && r.beyondProof(end, q.start.cited.start):
+	case q.test != testOrder && !end.cut && r.beyondProof(end, q.start.cited.start):
 		return possible
 	case q.test == testHope:
 		return proven
@@ -137,13 +143,13 @@ func (k *choice) ask(q question) outcome {
 	if known, ok := s.tested[q]; ok {
 		return known
 	}
-	two := [2]cite{*end, q.start.cited.cite}
+	two := [2]cite{*end, *q.start.cited}
 	two[1].followsAll, two[1].cut = byBounds, false
 	f := finding{outcome: o}
 	if q.test == testProof || end.cut {
 		f = h.judgeAll(r, two[:], func(int) track.At { return two[1].from })
 	} else if o != open {
-		h.testCausality(r, two[:], &f)
+		s.testCausality(h, two[:], &f)
 	}
 	if q.test == testOrder && f.outcome <= possible {
 		f.outcome = proven
@@ -155,13 +161,50 @@ func (k *choice) ask(q question) outcome {
 	return f.outcome
 }
 
+// testCausality tests the first interval's end against the second's start. Once walks have cost
+// a good part of what a sweep did, one pass over its messages is cheaper, and is used for the next second too.
+func (s *countSweep) testCausality(h *worker, two []cite, f *finding) {
+	w, end := s.wide, &two[0]
+	dear := len(w.members) > crowd && s.walked > s.work/8
+	if dear {
+		w.count.busyTo = s.to + longestSpan
+	}
+	if dear || !s.hasPasts && w.moment < w.count.busyTo {
+		s.aimPasts(end.end)
+	}
+	if s.pasts.Steps = 0; s.hasPasts && end.closed {
+		before, known := s.pasts.HappenedBefore(end.end, two[1].start)
+		if h.work += s.pasts.Steps; known && before {
+			f.outcome = apart
+		}
+		if known {
+			return
+		}
+	}
+	work := h.work
+	h.testCausality(w.rule, two, f)
+	s.walked += h.work - work
+}
+
+// aimPasts makes targets of an end, and of the next to be asked about.
+func (s *countSweep) aimPasts(end track.At) {
+	targets := []track.At{end}
+	for _, p := range slices.Concat(s.near, s.inOrder[s.begun:]) {
+		if p.closer.OK() && len(targets) < track.MostTargets {
+			targets = append(targets, p.closer)
+		}
+	}
+	s.pasts.Reset(targets)
+	s.walked, s.hasPasts = -s.work, true
+}
+
 // judge makes a witness of some items. consistent says that each two have passed testOrder.
 func (k *choice) judge(items []antichain.Item, consistent bool) *witness {
 	slices.SortFunc(items, func(a, b antichain.Item) int { return a.Owner - b.Owner })
 	found := &witness{cites: make([]cite, len(items)), inForce: true}
 	var contested []cite
 	for i, item := range items {
-		found.cites[i], found.inForce = k.near[item.ID].cited.cite, found.inForce && item.End > k.wide.moment
+		found.cites[i], found.inForce = *k.near[item.ID].cited, found.inForce && item.End > k.wide.moment
 		if len(items) <= crowd || !item.Lasts || !item.Early {
 			found.cites[i].precedesNone = consistent
 			contested = append(contested, found.cites[i])

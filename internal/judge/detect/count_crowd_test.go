@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -16,7 +17,7 @@ func TestACountOfACrowdAgreesWithCountingByEpsilon(t *testing.T) {
 	const members, least, epsilon = 100, 70, 5
 	certainties := map[bool]int{}
 	for seed := range uint64(6) {
-		rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, countOn2(least, "['w*']"))
+		rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, countOn2(least, "['w*']")+"fold: false\n")
 		held := map[string]event.Range{}
 		for i := range members {
 			name := fmt.Sprint("w", i)
@@ -72,4 +73,44 @@ func overlapOfCited(held map[string]event.Range, v *verdict.Verdict) event.Range
 		overlap = event.Range{Lo: max(overlap.Lo, held[cited.Process].Lo), Hi: min(overlap.Hi, held[cited.Process].Hi)}
 	}
 	return overlap
+}
+
+// A crowd's messages are followed for many intervals at once. A rule over all pairs walks from each.
+func TestACountOfTwoAmongACrowdThatTalksFindsWhatPairsDo(t *testing.T) {
+	t.Parallel()
+	f := field{graph: topology.Hexagonal(81), channels: 64, talk: 1, rough: true, flush: 10 * ms}
+	batches, _ := f.frames(150 * ms)
+	r := newRig(t, countOver(f.graph, "at_least: 2, when: p.ch == 0")+
+		"  - {name: each, over: pairs, processes: ['tower-*'], when: a.ch == 0 && b.ch == 0}\nfold: false\n")
+	r.play(batches[:70])
+	r.restore()
+	r.play(batches[70:])
+	r.finish()
+	pairs, witnesses := map[[2]event.Stamp]bool{}, 0
+	cited := func(v *verdict.Verdict, i int) event.Stamp {
+		return event.Stamp{Stream: v.Intervals[i].Stream, Seq: v.Intervals[i].Seq}
+	}
+	for _, v := range r.verdicts {
+		hides := func(c *verdict.Verdict) bool {
+			return c.Rule == "many" && c.Status == verdict.Clear && c.From <= v.From && v.From < c.To
+		}
+		if v.Rule != "each" || v.Status != verdict.Violated {
+			continue
+		}
+		pairs[[2]event.Stamp{cited(v, 0), cited(v, 1)}], pairs[[2]event.Stamp{cited(v, 1), cited(v, 0)}] = true, true
+		if slices.ContainsFunc(r.verdicts, hides) {
+			t.Fatalf("a violation lies in clear time: %+v", v)
+		}
+	}
+	for _, v := range r.verdicts {
+		if v.Rule != "many" || v.Status != verdict.Violated {
+			continue
+		}
+		if witnesses++; !pairs[[2]event.Stamp{cited(v, 0), cited(v, 1)}] {
+			t.Fatalf("a witness is no violation: %+v", v)
+		}
+	}
+	if witnesses < 100 {
+		t.Errorf("there are only %d witnesses", witnesses)
+	}
 }

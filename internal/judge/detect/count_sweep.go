@@ -18,10 +18,13 @@ const sweptEvents, sweptPerWork = 48, 4
 type part struct {
 	// event is the first one swept of an interval. For a doubt it is the one that ends it, if any does.
 	event track.At
+	// closer is the event that opens the next interval, if that is what ends this one.
+	closer track.At
 	// It is in force from one label up to end. It may overlap what begins by label reach.
 	from, end, reach int64
-	// most is no less than its weight.
-	most float64
+	// most is no less than its weight, which is 0 until it is needed.
+	most   float64
+	weight int64
 	// number is its place in the sweep.
 	member, number int32
 	// doubt is as in wide.doubts, or noDoubt.
@@ -29,7 +32,7 @@ type part struct {
 	// clipped says that event stands for the interval's start, which was read on a bad clock.
 	clipped bool
 	// cited is made when it is first a candidate.
-	cited *citedPart
+	cited *cite
 }
 
 // countSweep holds the parts of all a count's members, from its moment up to a label. It lasts for one turn.
@@ -38,9 +41,17 @@ type countSweep struct {
 	from, to int64
 	parts    []part
 	// inOrder has them by their starts, unless the total never suffices.
-	inOrder []*part
+	inOrder             []*part
+	byEstimates, byHLCs axis
+	// near has those of the last census, which had come as far as index begun of inOrder.
+	near  []*part
+	begun int
 	// tested has the outcomes that took more than clocks.
 	tested map[question]outcome
+	// walked is the work of those tests that counts towards making pasts, and hasPasts says that those are of this sweep.
+	walked   int
+	pasts    track.Pasts
+	hasPasts bool
 	// known and doubted bound the total of each kind of part, and most is the greatest sum of both.
 	known, doubted tally.Tally
 	most           float64
@@ -113,7 +124,8 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 
 func (s *countSweep) read(h *worker, tolerance int64) {
 	s.parts, s.skewed, s.tolerance, s.others, s.newestOther = s.parts[:0], false, tolerance, groupskew.Summary{}, nil
-	s.tested = nil
+	s.walked, s.hasPasts = 0, false
+	s.tested, s.byEstimates.spans, s.byHLCs.spans = nil, s.byEstimates.spans[:0], s.byHLCs.spans[:0]
 	for i, m := range s.wide.members {
 		h.work += s.readMember(h, int32(i), m) / sweptPerWork
 	}
@@ -135,7 +147,7 @@ func (s *countSweep) read(h *worker, tolerance int64) {
 	}
 	doubted := s.doubted.Close() + s.missing
 	s.most, s.doubtful = s.known.Close()+doubted, doubted > 0
-	s.inOrder = s.inOrder[:0]
+	s.inOrder, s.near, s.begun = s.inOrder[:0], s.near[:0], 0
 	for i := 0; i < len(s.parts) && s.suffices(s.most); i++ {
 		s.inOrder = append(s.inOrder, &s.parts[i])
 	}
@@ -187,6 +199,10 @@ func (s *countSweep) readMember(h *worker, i int32, m *member) (events int) {
 	// open says that the newest part is an interval that has yet to end.
 	open, clipped := false, e.OK() && e.Has(track.Stepped)
 	for ; e.OK() && e.Label() < s.to; events++ {
+		if !open && !clipped && s.tolerance == 0 && e.Pos() >= m.floor {
+			idle := s.idleFrom(m, e)
+			e.Index, events = e.Index+idle, events+idle
+		}
 		next := e.Next()
 		if e.Pos()+1 == m.stop {
 			next = track.At{}
@@ -195,7 +211,7 @@ func (s *countSweep) readMember(h *worker, i int32, m *member) (events int) {
 		doubt := s.doubtAfter(m, e, next, class)
 		if open && e.Has(track.Opens) {
 			s.end(e)
-			open = false
+			s.parts[len(s.parts)-1].closer, open = e, false
 		}
 		if !open && class >= holds && doubt < doubtSkew && !e.Has(track.Bad) {
 			p := part{event: e, from: e.Label(), end: forever, reach: forever, most: float64(rules.Class(class).MostWeight()), member: i, doubt: noDoubt, clipped: clipped}
@@ -217,6 +233,18 @@ func (s *countSweep) readMember(h *worker, i int32, m *member) (events int) {
 		e = next
 	}
 	return events
+}
+
+// idleFrom counts the events from e on, within its chunk and the sweep, that neither add to the total nor are in doubt. It leaves the last to be read.
+func (s *countSweep) idleFrom(m *member, e track.At) (idle int) {
+	keys, _ := e.Chunk.Keys(&s.wide.rule.matcher)
+	keys, points := keys[e.Index:], e.Chunk.Points[e.Index:e.Chunk.Ready()]
+	for most := int(min(uint64(len(points)), m.stop-e.Pos())) - 1; idle < most; idle++ {
+		if next := &points[idle+1]; keys[idle].Class() != never || (points[idle].Flags|next.Flags)&track.Odd != 0 || next.Label >= s.to {
+			break
+		}
+	}
+	return idle
 }
 
 // end closes the newest part at e.

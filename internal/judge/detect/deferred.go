@@ -103,6 +103,8 @@ func (a *act) visit(c *serial.Codec) {
 type evidence struct {
 	cites []cite
 	kept  *description
+	// teems is as in finding.
+	teems bool
 }
 
 // description is evidence that outlives the chunks that it was read from.

@@ -210,15 +210,18 @@ func (t *timeline) cite(h *worker, c *condition, measured bool, from int64, cite
 	switch {
 	case !violated:
 		v.To = v.From + 1
-	case !overtaken && t.at < v.From+longestFold && t.storms(storm.Violation{From: v.From, Unlikely: unlikely}, cited.size()):
+	case !overtaken && t.at < v.From+longestFold && (cited.teems || t.storms(storm.Violation{From: v.From, Unlikely: unlikely}, cited.size())):
 		h.noteFolded(storm.Violation{From: v.From, Unlikely: unlikely})
 		fold := *v
 		h.verdicts = h.verdicts[:len(h.verdicts)-1]
 		fold.Folded, fold.To, fold.Intervals, fold.Margins = true, v.From+longestFold, detach(v.Intervals), verdict.Margins{}
-		if unlikely && cited.size() > crowd {
+		switch {
+		case cited.teems:
+			// Its near misses are not looked for, so it must end soon anyway.
+		case unlikely && cited.size() > crowd:
 			// A crowd's other witnesses are not looked at, so nothing can be said of them.
 			fold.Overlap, fold.Estimated = 0, false
-		} else if unlikely {
+		case unlikely:
 			fold.To = v.From + longestUnlikelyFold
 		}
 		t.fold = &fold

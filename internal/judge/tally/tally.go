@@ -3,7 +3,10 @@
 // The time is cut into buckets. In each, a member counts with the heaviest of its intervals that reach into it.
 package tally
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 const bucketBits = 9
 
@@ -76,3 +79,8 @@ func (t *Tally) Close() (most float64) {
 
 // At returns the bound at a label.
 func (t *Tally) At(label int64) float64 { return t.totals[t.bucket(label)] }
+
+// Most returns the greatest bound between two labels, both included.
+func (t *Tally) Most(from, to int64) float64 {
+	return slices.Max(t.totals[t.bucket(from) : t.bucket(max(from, to))+1])
+}

@@ -1,5 +1,7 @@
 package track
 
+import "github.com/skewmon/skewmon/internal/model/event"
+
 // Source is the event that a stamp names, in its process's newest run. It may be yet to be saved.
 type Source struct {
 	Track *Track
@@ -20,19 +22,23 @@ func (c *Chunk) AppendSources(sources []Source, i, j int) []Source {
 	table := &c.table
 	start, end := table.Start(i).Links, table.Start(j).Links
 	for n := end - min(end-start, recentLinks); n < end; n++ {
-		l := table.Link(n)
-		t := c.sender(l)
-		if t == nil || len(t.runs) == 0 {
-			continue
-		}
-		r, from := &t.runs[len(t.runs)-1], &table.Peers[l.Peer]
-		if r.incarnation != from.Incarnation || r.seq > max(from.Base, 1) || l.Seq < r.seq {
-			continue
-		}
-		pos := r.pos + l.Seq - r.seq
-		if l.Full == 0 || t.IsReady(pos) && !contradicts(table.Fulls[l.Full-1], t.At(pos)) {
-			sources = append(sources, Source{t, pos})
+		if source, believed := c.sourceOf(table.Link(n)); believed {
+			sources = append(sources, source)
 		}
 	}
 	return sources
+}
+
+// sourceOf reports false for a stamp that a walk might not believe.
+func (c *Chunk) sourceOf(l event.Link) (Source, bool) {
+	t := c.sender(l)
+	if t == nil || len(t.runs) == 0 {
+		return Source{}, false
+	}
+	r, from := &t.runs[len(t.runs)-1], &c.table.Peers[l.Peer]
+	if r.incarnation != from.Incarnation || r.seq > max(from.Base, 1) || l.Seq < r.seq {
+		return Source{}, false
+	}
+	pos := r.pos + l.Seq - r.seq
+	return Source{t, pos}, l.Full == 0 || t.IsReady(pos) && !contradicts(c.table.Fulls[l.Full-1], t.At(pos))
 }
