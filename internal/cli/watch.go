@@ -177,5 +177,11 @@ func describeWait(wait api.Wait) string {
 	case wait.ClockStuck:
 		since = "clock stuck for " + length
 	}
-	return since + ", holding back " + counted(wait.Predicates, "predicate")
+	if wait.Predicates > 0 {
+		since += ", holding back " + counted(wait.Predicates, "predicate")
+	}
+	if wait.DoubtfulIn > 0 {
+		since += ", doubtful in " + counted(wait.DoubtfulIn, "predicate") + " going on without it"
+	}
+	return since
 }

@@ -241,7 +241,8 @@ func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ 
 	part.LastViolated = worstViolations(part.LastViolated, limit)
 	for _, wait := range report.Waits {
 		part.Waiting = append(part.Waiting, api.Wait{
-			Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, NeverSeen: wait.Unseen, Ended: wait.Closed, ClockStuck: wait.Stuck,
+			Process: wait.Process, For: api.Duration(wait.Silence), Predicates: wait.Predicates, DoubtfulIn: wait.Doubtful,
+			NeverSeen: wait.Unseen, Ended: wait.Closed, ClockStuck: wait.Stuck,
 		})
 	}
 	inForce, _ := h.n.RulesInForce()
@@ -353,6 +354,7 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		for _, wait := range part.Waiting {
 			if i, listed := waitOf[wait.Process]; listed {
 				status.Waiting[i].Predicates += wait.Predicates
+				status.Waiting[i].DoubtfulIn += wait.DoubtfulIn
 				status.Waiting[i].Shards = append(status.Waiting[i].Shards, shard)
 			} else {
 				wait.Shards = []int{shard}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/antichain"
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -136,6 +137,39 @@ func (k *choice) inForce() *witness {
 
 func (k *choice) itemsInForce() []antichain.Item {
 	return slices.DeleteFunc(slices.Clone(k.items), func(item antichain.Item) bool { return item.End <= k.wide.moment })
+}
+
+// heldThroughChanges reports whether the intervals in force, though they make no witness, weigh
+// enough when each that ended too soon or began too late counts for no more than the state that took its place.
+func (k *choice) heldThroughChanges() bool {
+	s, items := &k.worker.sweep, k.itemsInForce()
+	weigh := func(e track.At) int64 {
+		if !e.OK() {
+			return 0
+		}
+		return k.wide.rule.weigh(e)
+	}
+	after := func(item antichain.Item) int64 { return weigh(k.near[item.ID].closer) }
+	before := func(item antichain.Item) int64 { return weigh(k.near[item.ID].event.Prev()) }
+	if !slices.ContainsFunc(items, func(item antichain.Item) bool { return !item.Lasts && after(item) > 0 }) {
+		return false
+	}
+	weights := make([]int64, len(items))
+	for i, item := range items {
+		weights[i] = item.Weight
+	}
+	for i, end := range items {
+		for j := 0; j < len(items) && !end.Lasts; j++ {
+			if start := items[j]; i != j && !start.Early && k.ask(question{testOrder, k.near[end.ID], k.near[start.ID]}) == apart {
+				weights[i], weights[j] = min(weights[i], after(end)), min(weights[j], before(start))
+			}
+		}
+	}
+	lacking := int64(s.need)
+	for i := 0; i < len(weights) && lacking > 0; i++ {
+		lacking -= weights[i]
+	}
+	return lacking <= 0
 }
 
 // openers yields each of some items that begins at the moment, with those before it that clocks do not part from it, if they may weigh need.

@@ -146,3 +146,38 @@ func TestASumTakesADoubtfulMemberAsUnbounded(t *testing.T) {
 	r.expect("much clear 0-200", "much uncertain error 200-300", "much proven 300 a/2 b/2", "much uncertain error 400-500",
 		"much clear 500-700", "much proven 700 a/3 b/3 c/5", "much clear 800-900")
 }
+
+func TestACountIsNotClearBetweenChangesThatKeepItViolated(t *testing.T) {
+	r := counting(t, countOn2(2, "[a, b, c]"), "a", "b", "c")
+	r.send("a", 50, ch(2))
+	r.send("b", 50, ch(2))
+	r.send("b", 100, ch(2))
+	r.send("a", 99, ch(2), heard(r.send("b", 103, ch(2))))
+	r.send("a", 200, ch(1))
+	r.beat(900, "a", "b", "c")
+	r.finish()
+	r.expect("some clear 0-50", "some proven 50 a/2 b/2", "some uncertain skew 99-100", "some proven 100 a/2 b/3",
+		"some uncertain skew 100-103", "some proven 103 a/3 b/4", "some clear 200-900")
+}
+
+func TestAMemberThatACountGoesOnWithoutHoldsNothingBack(t *testing.T) {
+	r := counting(t, countOn2(3, "[a, b, c, d]"), "a", "b", "c")
+	for now := int64(1000); now <= 9000; now += 1000 {
+		r.pass(time.Second)
+		r.send("a", now, ch(1+now/8000))
+		r.beat(now, "b")
+	}
+	report := r.Report(10)
+	if report.Stalled != 0 || len(report.Waits) != 2 {
+		t.Fatalf("%d predicates wait, for %+v", report.Stalled, report.Waits)
+	}
+	for _, wait := range report.Waits {
+		if wait.Predicates != 0 || wait.Doubtful != 1 {
+			t.Errorf("the wait is %+v", wait)
+		}
+	}
+	// Alerts would date this second of doubt by the silence.
+	if len(report.Troubled) != 1 || report.Troubled[0].Silence != 0 {
+		t.Errorf("in trouble are %+v", report.Troubled)
+	}
+}

@@ -61,6 +61,8 @@ type Wait struct {
 	Process    string
 	Silence    time.Duration
 	Predicates int
+	// Doubtful is how many counts go on without it. They are not among Predicates.
+	Doubtful int
 	// Unseen says that the process has never saved an event, and Closed that its
 	// last incarnation has ended.
 	Unseen, Closed bool
@@ -85,7 +87,7 @@ type SlowClock struct {
 // Waits. Its cost grows with the number of predicates.
 func (d *Detector) Report(limit int) Report {
 	r := Report{Processes: len(d.store.Saving()), listed: map[Standing]int{}}
-	waiting := make([]int, len(d.store.Tracks))
+	waiting, doubtful := make([]int, len(d.store.Tracks)), map[*track.Track]int{}
 	for p := range d.live {
 		if d.lingers(p) {
 			continue
@@ -96,6 +98,11 @@ func (d *Detector) Report(limit int) Report {
 		}
 		if p.belated() || p.parked {
 			continue
+		}
+		for t := range p.passedMembers {
+			if d.misses(p, t) {
+				doubtful[t]++
+			}
 		}
 		if r.Predicates++; len(silent) > 0 {
 			r.Stalled++
@@ -109,8 +116,8 @@ func (d *Detector) Report(limit int) Report {
 	}
 	for i, t := range d.store.Tracks {
 		_, begun := t.Info()
-		if waiting[i] > 0 {
-			r.Waits = append(r.Waits, Wait{t.Name, t.Standstill(), waiting[i], !begun, t.Closed(), t.Stuck(), t.Silence() < noticeableWait})
+		if waiting[i]+doubtful[t] > 0 {
+			r.Waits = append(r.Waits, Wait{t.Name, t.Standstill(), waiting[i], doubtful[t], !begun, t.Closed(), t.Stuck(), t.Silence() < noticeableWait})
 		}
 		if !begun || t.Closed() {
 			continue
@@ -133,8 +140,7 @@ func (d *Detector) Report(limit int) Report {
 // silentAmong lists the processes whose silence holds p up. An `all` rule waits for its slowest member, and will then wait for the next.
 func (d *Detector) silentAmong(p *predicate) (silent []*track.Track) {
 	for t := range p.awaited {
-		// No gap takes the place of the wait for a process that has never begun.
-		if (!t.Silenced() || unseen(t) && !d.outlived(p)) && t.Standstill() >= noticeableWait && (!p.dozing || t.Standstill() >= quietWait) {
+		if d.misses(p, t) && !p.goesOnWithout(t) {
 			silent = append(silent, t)
 		}
 	}
@@ -143,11 +149,17 @@ func (d *Detector) silentAmong(p *predicate) (silent []*track.Track) {
 		return silent
 	}
 	for _, m := range w.members {
-		if t := m.track; !m.left() && !t.Silenced() && t.Standstill() >= quietWait && (!m.begun || m.label < p.until) && !p.waitsFor(t) {
+		if t := m.track; !m.left() && !m.passed && !t.Silenced() && t.Standstill() >= quietWait && (!m.begun || m.label < p.until) && !p.waitsFor(t) {
 			silent = append(silent, t)
 		}
 	}
 	return silent
+}
+
+// misses reports whether a process that p lacks has been silent for long enough to say so, and is not given up on.
+func (d *Detector) misses(p *predicate, t *track.Track) bool {
+	// No gap takes the place of the wait for a process that has never begun.
+	return (!t.Silenced() || unseen(t) && !d.outlived(p)) && t.Standstill() >= noticeableWait && (!p.dozing || t.Standstill() >= quietWait)
 }
 
 // lingers reports whether p's rule has ended, and it is kept only in case a process that has ended returns with events of its time.
@@ -196,7 +208,7 @@ func (p *predicate) silence() (longest time.Duration, over bool) {
 			// The group goes on without it.
 			continue
 		}
-		if p.counts() && len(w.count.standing) > 0 && !w.count.cites(t) {
+		if p.counts() && (len(w.count.standing) > 0 || w.members[i].passed && w.hearsSome()) && !w.count.cites(t) {
 			continue
 		}
 		if t.Standstill() >= longSilence {

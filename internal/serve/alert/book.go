@@ -138,7 +138,7 @@ func (b *book) episodeFor(key []byte, s subject, since int64, now time.Time) *ep
 	id := sha256.Sum256(append(fmt.Append(nil, b.kind, since), key...))
 	e := &episode{opened: now, Wide: wide, Episode: Episode{
 		ID: fmt.Sprintf("%x", id[:8]), Kind: b.kind, Rule: s.Rule, Since: api.Time(since), Storm: storm,
-		Processes: s.Processes[:min(len(s.Processes), namesShown)],
+		Processes: s.Processes[:min(len(s.Processes), namesShown)], Among: b.kind == Violated && b.scope.counts(s.Rule),
 	}}
 	if b.unlikely {
 		e.ID, e.Likely = fmt.Sprintf("%x", id[8:16]), new(false)

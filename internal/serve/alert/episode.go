@@ -35,6 +35,8 @@ type Episode struct {
 	// Rule is empty for a wait. Processes are those of the first predicate.
 	Rule      string   `json:"rule,omitempty"`
 	Processes []string `json:"processes"`
+	// Among says that the rule is a count or a sum, so that only some of Processes may be to blame.
+	Among bool `json:"among,omitempty"`
 	// Storm says that the episode gathers all that did not get one of their own.
 	// Subjects counts its predicates, or its silent processes.
 	Storm    bool `json:"storm"`
@@ -123,6 +125,9 @@ func (e *Episode) link(page string) string {
 
 func (e *Episode) summarise() string {
 	who := strings.Join(e.Processes, ", ")
+	if e.Among {
+		who = "some of the group of " + who
+	}
 	switch {
 	case e.Likely != nil:
 		return fmt.Sprintf("%s has violations that are possible but unlikely, such as by %s: %d so far", e.Rule, who, e.Possible)

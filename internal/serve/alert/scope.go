@@ -71,6 +71,11 @@ func (s scope) wide(of subject) bool {
 	return all
 }
 
+// counts reports whether part of a rule's group can violate it.
+func (s scope) counts(rule string) bool {
+	return slices.ContainsFunc(s, func(v *version) bool { return v.named[rule] != nil && v.named[rule].Counts() })
+}
+
 func (v *version) has(of subject) bool {
 	if of.Rule == "" {
 		return slices.ContainsFunc(v.set.Rules, func(r rules.Rule) bool {

@@ -136,6 +136,8 @@ type Wait struct {
 	For     Duration `json:"for"`
 	// Predicates is how many it holds back.
 	Predicates int `json:"predicates"`
+	// DoubtfulIn is how many counts and sums go on without it.
+	DoubtfulIn int `json:"doubtful_in,omitempty"`
 	// NeverSeen says that the process has saved no event at all.
 	NeverSeen bool `json:"never_seen,omitempty"`
 	// Ended says that its last incarnation is sealed, so only a new one can follow.

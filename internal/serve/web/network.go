@@ -200,8 +200,10 @@ func (n *network) paint(status *api.Status) []byte {
 		n.ring(p.Processes, func(e *edge) { now[e.ends] = max(now[e.ends], kindOf(p.Grade())) })
 	}
 	awaited := make([]bool, len(n.names))
-	for _, id := range n.awaited(status) {
-		awaited[id] = true
+	for _, wait := range status.Waiting {
+		if id, ok := n.ids[wait.Process]; ok {
+			awaited[id] = wait.Predicates > 0 || wait.DoubtfulIn == 0
+		}
 	}
 	colours, hottest := make([]byte, len(n.edges)), n.hottest()
 	for i := range n.edges {

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -150,16 +151,20 @@ func (a *countAudit) run() {
 			}
 		}
 	}
-	if a.late && a.count.Pattern && !a.count.Sized {
-		// Nothing tells of a member that has yet to report.
-		return
-	}
 	if a.Bounds != NoBounds {
-		// A silent member is expected to have bounds as good as those seen so far. If not, it may date a witness just after the others' time.
-		a.verdicts = slices.DeleteFunc(a.verdicts, func(v verdict.Verdict) bool { return v.Rule != a.rule && !v.Proven })
+		// A silent member is expected to have bounds as good as those seen so far. If not, it may date a witness that never happened just after the others' time.
+		a.verdicts = slices.DeleteFunc(a.verdicts, func(v verdict.Verdict) bool {
+			c := byKey[Cited(v)]
+			return v.Rule != a.rule && !v.Proven && (a.skewed || c == nil || !c.happened())
+		})
 	}
 	// A witness that a chain rules out may be left out.
-	a.checkClearSpans(slices.DeleteFunc(slices.Clone(a.witnesses), a.chained))
+	required := slices.DeleteFunc(slices.Clone(a.witnesses), a.chained)
+	if a.late && a.count.Pattern && !a.count.Sized {
+		a.checkClearOfNamed(required)
+		return
+	}
+	a.checkClearSpans(required)
 	if a.skewed {
 		return
 	}
@@ -170,6 +175,22 @@ func (a *countAudit) run() {
 	}
 	// checkDoubts has held the time after a member's end to what a doubtful member allows.
 	a.findings = slices.DeleteFunc(a.findings, func(f Finding) bool { return a.late && f.Kind == "silence is clear" })
+}
+
+// checkClearOfNamed holds each clear span to the witnesses of the members that it names. Nothing tells of one that has yet to report.
+func (a *countAudit) checkClearOfNamed(witnesses []*candidate) {
+	all, groups := a.verdicts, map[string][]verdict.Verdict{}
+	for _, v := range all {
+		if key := strings.Join(v.Processes, " "); v.Status == verdict.Clear {
+			groups[key] = append(groups[key], v)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		a.verdicts = groups[key]
+		unnamed := func(v interval) bool { return !slices.Contains(a.verdicts[0].Processes, v.open().Process) }
+		a.checkClearSpans(slices.DeleteFunc(slices.Clone(witnesses), func(c *candidate) bool { return slices.ContainsFunc(c.intervals, unnamed) }))
+	}
+	a.verdicts = all
 }
 
 // checkOrderOfEach takes each set of members as a predicate of its own.
@@ -301,10 +322,8 @@ func (a *countAudit) totals(from, to int64) (least, most int) {
 // checkDoubts requires that no time is clear in which doubtful members may make a witness, and none uncertain in which they cannot.
 func (a *countAudit) checkDoubts() {
 	for _, v := range a.verdicts {
-		// Where a message orders two changes against their readings, no witness covers the time between those.
-		isClear := v.Status == verdict.Clear && v.To-v.From > a.epsilon
 		for at := v.From; at < v.To; at += Epsilon {
-			if least, _ := a.totals(at-a.epsilon, at+a.epsilon); isClear && least >= a.count.Need {
+			if least, _ := a.totals(at-a.epsilon, at+a.epsilon); v.Status == verdict.Clear && least >= a.count.Need {
 				a.failf("unknown state is clear", "%s, at %s", Describe(v), show(at))
 			}
 			if _, most := a.totals(at-6*a.epsilon, at+a.epsilon); v.Status == verdict.Uncertain && most < a.count.Need && !a.late {

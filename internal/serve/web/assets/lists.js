@@ -6,7 +6,7 @@ import { explainAmong } from "./explain.js";
 import { get, reason } from "./request.js";
 
 /** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, from?: string, until?: string, note: string, shared?: string[]}} Row */
-/** @typedef {{process: string, for: string, predicates: number, never_seen?: boolean, ended?: boolean, clock_stuck?: boolean}} Wait */
+/** @typedef {{process: string, for: string, predicates: number, doubtful_in?: number, never_seen?: boolean, ended?: boolean, clock_stuck?: boolean}} Wait */
 /**
  * @template T
  * @typedef {{items: T[], more: number, partial: boolean}} List
@@ -70,7 +70,11 @@ export function verdictItem(row) {
 function waitItem(wait) {
   const length = wait.for.replace(/(\.\d)\d+/, "$1");
   const since = wait.never_seen ? "never seen" : wait.ended ? `ended ${length} ago` : `${wait.clock_stuck ? "clock stuck" : "silent"} for ${length}`;
-  return html("li", "", html("span", "name", wait.process), html("span", "quiet", `${since} · holds back ${plural(wait.predicates, "predicate")}`));
+  const effects = [
+    wait.predicates && `holds back ${plural(wait.predicates, "predicate")}`,
+    wait.doubtful_in && `doubtful in ${plural(wait.doubtful_in, "predicate")} going on without it`,
+  ];
+  return html("li", "", html("span", "name", wait.process), html("span", "quiet", [since, ...effects].filter(Boolean).join(" · ")));
 }
 
 /**
