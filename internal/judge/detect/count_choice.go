@@ -112,7 +112,8 @@ func (k *choice) best(opener *antichain.Item, items []antichain.Item) *witness {
 			return nil
 		}
 	}
-	if find(provable) != nil {
+	hopeless := find(provable) == nil
+	if !hopeless {
 		if better = find(provenNow); better == nil && (k.met[proofPending] || k.met[open]) {
 			better = find(provenLater)
 		}
@@ -122,9 +123,9 @@ func (k *choice) best(opener *antichain.Item, items []antichain.Item) *witness {
 	}
 	switch {
 	case better != nil:
-		return k.judge(better, false)
+		return k.judge(better, false, false)
 	case found != nil:
-		return k.judge(found, !slices.Contains(k.met[relayLost:apart], true))
+		return k.judge(found, !slices.Contains(k.met[relayLost:apart], true), hopeless)
 	}
 	return nil
 }

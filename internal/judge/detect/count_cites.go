@@ -198,17 +198,22 @@ func (s *countSweep) aimPasts(end track.At) {
 	s.walked, s.hasPasts = -s.work, true
 }
 
-// judge makes a witness of some items. consistent says that each two have passed testOrder.
-func (k *choice) judge(items []antichain.Item, consistent bool) *witness {
+// judge makes a witness of some items. consistent says that each two have passed testOrder, and hopeless that some two fail testHope.
+func (k *choice) judge(items []antichain.Item, consistent, hopeless bool) *witness {
 	slices.SortFunc(items, func(a, b antichain.Item) int { return a.Owner - b.Owner })
 	found := &witness{cites: make([]cite, len(items)), inForce: true}
 	var contested []cite
 	for i, item := range items {
 		found.cites[i], found.inForce = *k.near[item.ID].cited, found.inForce && item.End > k.wide.moment
+		hopeless = hopeless && (item.Lasts || found.cites[i].closed && !found.cites[i].cut)
 		if len(items) <= crowd || !item.Lasts || !item.Early {
 			found.cites[i].precedesNone = consistent
 			contested = append(contested, found.cites[i])
 		}
+	}
+	if consistent && hopeless {
+		found.finding = finding{outcome: possible, estimate: estimateOverlap(found.cites)}
+		return found
 	}
 	if len(contested) > 0 {
 		found.finding = k.worker.judgeAll(k.wide.rule, contested, func(i int) track.At { return contested[(i+1)%len(contested)].from })

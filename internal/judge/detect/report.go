@@ -99,11 +99,7 @@ func (d *Detector) Report(limit int) Report {
 		if p.belated() || p.parked {
 			continue
 		}
-		for t := range p.passedMembers {
-			if d.misses(p, t) {
-				doubtful[t]++
-			}
-		}
+		d.countDoubtful(p, doubtful)
 		if r.Predicates++; len(silent) > 0 {
 			r.Stalled++
 		}
@@ -154,6 +150,15 @@ func (d *Detector) silentAmong(p *predicate) (silent []*track.Track) {
 		}
 	}
 	return silent
+}
+
+// countDoubtful adds one for each process that a count goes on without.
+func (d *Detector) countDoubtful(p *predicate, doubtful map[*track.Track]int) {
+	for t := range p.passedMembers {
+		if d.misses(p, t) {
+			doubtful[t]++
+		}
+	}
 }
 
 // misses reports whether a process that p lacks has been silent for long enough to say so, and is not given up on.
