@@ -150,8 +150,13 @@ func (k *choice) heldThroughChanges() bool {
 		}
 		return k.wide.rule.weigh(e)
 	}
-	after := func(item antichain.Item) int64 { return weigh(k.near[item.ID].closer) }
-	before := func(item antichain.Item) int64 { return weigh(k.near[item.ID].event.Prev()) }
+	after := func(item antichain.Item) int64 {
+		if c := k.near[item.ID].cited; c.end != c.start && c.end.Has(track.Opens) {
+			return weigh(c.end)
+		}
+		return 0
+	}
+	before := func(item antichain.Item) int64 { return weigh(k.near[item.ID].cited.start.Prev()) }
 	if !slices.ContainsFunc(items, func(item antichain.Item) bool { return !item.Lasts && after(item) > 0 }) {
 		return false
 	}

@@ -89,8 +89,13 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 			slack = max(slack, w.slackOf(m.track.At(m.track.After(0)-1).Clock()))
 		}
 		unheard = unheard || m.passed
-		if m.until > s.from {
-			present, s.to = present+1, min(s.to, m.until)
+		until := m.until
+		if m.left() && !m.silent {
+			// Its last interval ends at its last event, of which it is still a member.
+			until--
+		}
+		if until > s.from {
+			present, s.to = present+1, min(s.to, until)
 		}
 	}
 	if s.missing = 0; w.roster != nil {

@@ -76,6 +76,12 @@ func (r *Referee) checkWide(l *line) error {
 		r.scoreEstimate(l, first.ended-last.truth.at)
 	}
 	end := max(last.truth.at, min(first.ended, l.arrived), int64(l.To)-r.labels.ahead)
-	r.cover(p, last.truth.at-slack, end, func(v *violation) { r.time(p, v.due, l.arrived) })
+	begin := last.truth.at - slack
+	if l.Folded {
+		// It may cite a proven witness that came after its first.
+		from, _ := r.labels.span(&l.verdict)
+		begin = min(begin, from)
+	}
+	r.cover(p, begin, end, func(v *violation) { r.time(p, v.due, l.arrived) })
 	return err
 }
