@@ -81,7 +81,7 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 	}
 	defer s.moveFloors()
 	// A short turn must not spend most of its time on sweeping.
-	const sweepsWorth = 12
+	const sweepsWorth = 16
 	stopAt := max(h.share, h.work+sweepsWorth*s.work)
 	for fold := w.fold; w.moment < s.to && h.work <= stopAt && w.fold == fold; {
 		next, c, ok := w.examineCount(h, covered)
@@ -99,7 +99,7 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 // inBatches lowers label known while sweeps are dear, and more events are about to come.
 // Each sweep reads back by a reach, so several short ones would read the same events again.
 func (w *wide) inBatches(h *worker, known int64) int64 {
-	const batch = int64(20 * time.Millisecond)
+	const batch = int64(30 * time.Millisecond)
 	slowest := w.waits[0]
 	if w.moment >= w.count.busyTo || h.finished || slowest == nil || slowest.Standstill() >= idleAfter {
 		return known

@@ -169,10 +169,10 @@ func (s *countSweep) testCausality(h *worker, two []cite, f *finding) {
 	if dear {
 		w.count.busyTo = s.to + longestSpan
 	}
-	if dear || !s.hasPasts && w.moment < w.count.busyTo {
+	if dear || s.aimedTo <= w.moment && w.moment < w.count.busyTo {
 		s.aimPasts(end.end)
 	}
-	if s.pasts.Steps = 0; s.hasPasts && end.closed {
+	if s.pasts.Steps = 0; w.moment < s.aimedTo && end.closed {
 		before, known := s.pasts.HappenedBefore(end.end, two[1].start)
 		if h.work += s.pasts.Steps; known && before {
 			f.outcome = apart
@@ -189,13 +189,18 @@ func (s *countSweep) testCausality(h *worker, two []cite, f *finding) {
 // aimPasts makes targets of an end, and of the next to be asked about.
 func (s *countSweep) aimPasts(end track.At) {
 	targets := []track.At{end}
+	s.walked, s.aimedTo = -s.work, s.to
 	for _, p := range slices.Concat(s.near, s.inOrder[s.begun:]) {
-		if p.closer.OK() && len(targets) < track.MostTargets {
+		if len(targets) == track.MostTargets {
+			// To aim again sooner would cost more than the walks that it saves.
+			s.aimedTo = max(p.from, s.wide.moment+s.wide.rule.reach())
+			break
+		}
+		if p.closer.OK() {
 			targets = append(targets, p.closer)
 		}
 	}
 	s.pasts.Reset(targets)
-	s.walked, s.hasPasts = -s.work, true
 }
 
 // judge makes a witness of some items. consistent says that each two have passed testOrder, and hopeless that some two fail testHope.

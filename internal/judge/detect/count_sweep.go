@@ -48,10 +48,10 @@ type countSweep struct {
 	begun int
 	// tested has the outcomes that took more than clocks.
 	tested map[question]outcome
-	// walked is the work of those tests that counts towards making pasts, and hasPasts says that those are of this sweep.
-	walked   int
-	pasts    track.Pasts
-	hasPasts bool
+	// walked is the work of those tests that counts towards making pasts, and aimedTo the label up to which those have all the ends.
+	walked  int
+	pasts   track.Pasts
+	aimedTo int64
 	// known and doubted bound the total of each kind of part, and most is the greatest sum of both.
 	known, doubted tally.Tally
 	most           float64
@@ -78,10 +78,14 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 	before, present, r := h.work, 0, w.rule
 	s.wide, s.from, s.to = w, w.moment, end
 	s.need, s.heaviest = float64(r.count.Need()), float64(r.count.Heaviest())
-	slack, unheard := int64(0), false
+	slack, unheard, events := int64(0), false, uint64(sweptEvents)
+	if w.moment < w.count.busyTo {
+		// It should hold a whole batch.
+		events *= 2
+	}
 	for _, m := range w.members {
 		m.seek(h, s.from)
-		if e := m.track.Ready(m.hint + sweptEvents); e.OK() && e.Label() > s.from {
+		if e := m.track.Ready(m.hint + events); e.OK() && e.Label() > s.from {
 			s.to = min(s.to, e.Label())
 		}
 		if m.passed && m.begun && !h.finished {
@@ -129,7 +133,7 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 
 func (s *countSweep) read(h *worker, tolerance int64) {
 	s.parts, s.skewed, s.tolerance, s.others, s.newestOther = s.parts[:0], false, tolerance, groupskew.Summary{}, nil
-	s.walked, s.hasPasts = 0, false
+	s.walked, s.aimedTo = 0, s.from
 	s.tested, s.byEstimates.spans, s.byHLCs.spans = nil, s.byEstimates.spans[:0], s.byHLCs.spans[:0]
 	for i, m := range s.wide.members {
 		h.work += s.readMember(h, int32(i), m) / sweptPerWork
