@@ -69,9 +69,31 @@ The machine was busier for the first column, which may explain all of the first 
 
 Leaving out those loose bounds by itself took a sum of 600 towers, a fifth below its limit, from over 5 s to 0.2 s for 100 ms of events. They had made every first 15 ms look violated.
 
-## What is still slow
+## What was slow at first
 
 - With `--network`, bounds are wider than the states are long. Nearly every change that counts then makes a `possible` witness, of which 0.6% are real, and each takes several walks over 600 talking towers.
   `at-least` fell 10 s behind, with 508 of 655 true violations overdue. Remembering walks, and choosing the intervals that ended last, made that 20 of 810. It still falls behind. At a quarter of the rate it keeps up, with a p99 of 161 ms.
 - A search costs at least its witness's size. 5,050 of 10,000 members near the limit ran at a quarter of real time, with 5,000 changes a second.
 - One moment's search is not split between turns.
+
+## An independent test
+
+The oracle had five exemptions. Each was switched off in turn, and its failures read against true time. None hid a false proof.
+
+| Exemption | Was a true violation clear? | Now |
+|---|---|---|
+| Under epsilon between two witnesses | Yes, in 10 worlds. Pairs and plain `all` rules have the same spans, and `for` bridges them. | It is `uncertain`, and the exemption is gone. It had also hidden a clear nanosecond as a member leaves a group with a `size`. |
+| A late `possible` witness in clear time | No: the one that failed never happened. | It covers only those that never happened, unless clocks are bad. |
+| Late members of a pattern with no `size` | Yes, and nothing could tell of them. But it skipped the known members too. | A clear span is held to the members that it names. |
+| Repeats under `/via/` | No. | Kept |
+| More doubt after a member leaves | No. | Kept |
+
+Five HTTP senders ran for 62 s on three nodes, under five rules. One held 16 s of events back and returned with bounds nine times as wide, one stepped by 50 ms, and one died for 8 s. Two nodes were killed in turn.
+Of about 400 truly violated periods for each rule, none was clear, each had a witness unless the bad clock had a part in it, and no proof was false. Four things were wrong around the verdicts:
+
+- The status said that a passed member held its predicates back.
+- One moment of doubt raised an alert on long uncertainty, since it was dated by that member's silence.
+- An alert blamed the whole group, even a member that had never been seen.
+- A report [counts some time twice](bug-count-reported-twice.md). The others are fixed.
+
+[Wide bounds](counts-under-wide-bounds.md) has the work on speed.
