@@ -9,6 +9,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/skewmon/skewmon/internal/testbed/bench/referee"
+	"github.com/skewmon/skewmon/internal/testbed/towers"
 )
 
 const (
@@ -106,7 +107,7 @@ type Result struct {
 	Failures []string `json:"failures,omitempty"`
 	Faults   []string `json:"faults,omitempty"`
 
-	// Spiked says that a clock was stepped on purpose, so some time should be uncertain.
+	// Spiked says that clocks were stepped or spread past epsilon on purpose, so some time should be uncertain.
 	Spiked bool `json:"spiked,omitempty"`
 }
 
@@ -125,7 +126,7 @@ type Phase struct {
 func (p *plan) newResult(cores *Cores) *Result {
 	r := &Result{
 		Profile: p.Profile, Seed: p.Seed, Towers: len(p.load.Graph.Names), Rule: p.Rule, Offered: p.offered(),
-		MachineCores: runtime.NumCPU(), CoresShared: cores.Shared, Hosts: max(1, len(p.Hosts)), Spiked: p.Spike, Network: p.Network,
+		MachineCores: runtime.NumCPU(), CoresShared: cores.Shared, Hosts: max(1, len(p.Hosts)), Spiked: p.Spike || p.load.Spread > towers.Epsilon, Network: p.Network,
 	}
 	if p.recovers() {
 		r.AllowedLate = p.allowedLate().Seconds()

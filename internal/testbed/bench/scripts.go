@@ -100,7 +100,14 @@ func failNodes(ctx context.Context, r *run) error {
 			end := time.Now().Add(turn)
 			r.begin(fmt.Sprintf("%s node %d%s", fault.name, i+1, role(ctx, node)))
 			// A violation that began just before the fault is held up by it too.
-			if err := errors.Join(ctxtime.Wait(ctx, turn/20), fault.do(node), ctxtime.Wait(ctx, min(longestOutage, turn/3)), fault.undo(node)); err != nil {
+			before := turn / 20
+			var spike errgroup.Group
+			if r.Spike {
+				spike.Go(func() error {
+					return errors.Join(ctxtime.Wait(ctx, max(before-spikeLength/2, 0)), r.spike(ctx, len(r.load.Graph.Names)/4))
+				})
+			}
+			if err := errors.Join(ctxtime.Wait(ctx, before), fault.do(node), ctxtime.Wait(ctx, min(longestOutage, turn/3)), fault.undo(node), spike.Wait()); err != nil {
 				return err
 			}
 			ready, cancel := context.WithTimeout(ctx, readyWithin)
