@@ -16,9 +16,6 @@ const unitEvents = 16
 // that may match. It changes no verdict. It returns how many steps should go by before it is
 // tried again.
 func (p *pair) skip(h *worker, c *cursor) int {
-	if p.window {
-		return p.skipWindow(h, c)
-	}
 	blind := p.saturated(h)
 	if !p.steady() || p.following() || !blind && (p.redo != none || p.current.status != verdict.Clear) {
 		return 0

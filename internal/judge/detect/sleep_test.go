@@ -41,6 +41,10 @@ type troubledField struct {
 	settings string
 	// lossy makes lost frames five times as frequent.
 	lossy bool
+	// restless makes clocks step and drift often, and loses no frames. Only early stamps then keep their times, unless with wholeStamps.
+	restless, wholeStamps bool
+	// latency is added to the mean delay of a message, and jitter is the mean by which either end of a bound is wider.
+	latency, jitter float64
 }
 
 type trueOffset struct{ at, offset int64 }
@@ -97,6 +101,9 @@ func (f *troubledField) addEvent(towers []tower, m moment) {
 	t := &towers[m.tower]
 	t.offset += f.drift[m.tower]
 	t.advance(m.at / f.grain * f.grain)
+	for i := 0; f.restless && i < len(t.Received); i++ {
+		t.Received[i].Full = f.wholeStamps || t.Received[i].Time > t.Time+5*ms
+	}
 	channel := f.random.IntN(f.channels)
 	fields := []event.Field{
 		{Name: "band", Value: event.Value{Kind: event.String, Text: fmt.Sprint("band ", f.random.IntN(f.channels))}},
@@ -114,7 +121,7 @@ func (f *troubledField) addEvent(towers []tower, m moment) {
 	for _, to := range f.graph.Neighbours[m.tower] {
 		if !m.flush && f.random.Float64() < f.talk {
 			stamp := event.Stamp{Stream: t.Stream, Seq: t.Seq, Full: f.unbounded || t.offset-towers[to].offset > 4*ms, Time: t.Time, HLC: t.HLC}
-			towers[to].inbox = append(towers[to].inbox, letter{m.at + int64(f.random.ExpFloat64()*200_000), m.tower, channel, stamp})
+			towers[to].inbox = append(towers[to].inbox, letter{m.at + int64(f.random.ExpFloat64()*(200_000+f.latency)), m.tower, channel, stamp})
 		}
 	}
 }
@@ -128,6 +135,9 @@ func (f *troubledField) cut(t *tower, m moment) {
 	for i := range frame.Measured.N {
 		bound, gained := &frame.Measured.Bounds[i], f.drift[m.tower]*int64(len(times))
 		bound.Lo, bound.Hi = bound.Lo-max(gained, 0), bound.Hi-min(gained, 0)
+		if f.jitter > 0 {
+			bound.Lo, bound.Hi = bound.Lo-int64(f.random.ExpFloat64()*f.jitter), bound.Hi+int64(f.random.ExpFloat64()*f.jitter)
+		}
 	}
 	switch f.trouble() {
 	case 0:
@@ -162,6 +172,9 @@ func (f *troubledField) trouble() int64 {
 	n := f.random.Int64N(troubledLength / f.flush * int64(len(f.pause)))
 	if f.lossy && 4 < n && n < 9 {
 		return 1
+	}
+	if f.restless && (n == 1 || 4 < n && n < 20) {
+		return 4 * (n % 2)
 	}
 	return n
 }

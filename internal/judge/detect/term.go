@@ -110,6 +110,12 @@ func (p *pair) follow(before *pair) {
 	if p.track[0] != before.track[0] {
 		p.shown = p.shown.Reversed()
 	}
+	// The receivers' summaries keep only a few of the messages, which may be easier to explain.
+	for s, t := range before.track {
+		if d := before.dispute(s); d.Shows(p.rule.epsilon) {
+			p.setDispute(slices.Index(p.track[:], t), d)
+		}
+	}
 }
 
 func (p *pair) underWay() bool { return p.hasDecided() || p.task != none || p.held != nil }

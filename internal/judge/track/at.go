@@ -102,7 +102,7 @@ func (e At) Peak(start uint64) int64 {
 func (e At) EarlyStamps(epsilon int64, visit func(event.Stamp)) {
 	c := e.Chunk
 	for l := range c.table.LinksOf(e.Index) {
-		if l.Full > 0 && c.table.Fulls[l.Full-1].Time-e.Point().Time > epsilon {
+		if e.early(l, epsilon) {
 			visit(c.table.Stamp(l))
 		}
 	}
@@ -112,10 +112,15 @@ func (e At) EarlyStamps(epsilon int64, visit func(event.Stamp)) {
 func (e At) EarlyStampsOf(sender *Track, epsilon int64, visit func(event.Stamp)) {
 	c := e.Chunk
 	for n, end := c.table.Start(e.Index).Links, e.linksEnd(); n < end; n++ {
-		if l := c.table.Link(n); c.sender(l) == sender && l.Full > 0 && c.table.Fulls[l.Full-1].Time-e.Point().Time > epsilon {
+		if l := c.table.Link(n); l.Full > 0 && c.sender(l) == sender && e.early(l, epsilon) {
 			visit(c.table.Stamp(l))
 		}
 	}
+}
+
+// early reports whether one of e's stamps shows that it came more than epsilon before it was sent.
+func (e At) early(l event.Link, epsilon int64) bool {
+	return l.Full > 0 && e.Chunk.table.Fulls[l.Full-1].Time-e.Point().Time > epsilon
 }
 
 // linksEnd counts the stamps of e and the earlier events of its chunk.

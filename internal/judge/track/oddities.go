@@ -7,6 +7,8 @@ type oddities struct {
 	sorted, sound int
 	// timely is, for each peer in the table, the index from which none of its messages is early.
 	timely []int32
+	// omitted says that the chunk before omitsTimes, and that every time given since was early.
+	omitted bool
 }
 
 func (c *Chunk) sortOddities() {
@@ -14,11 +16,12 @@ func (c *Chunk) sortOddities() {
 		e := At{c, o.sorted}
 		if e.Has(Odd &^ Early) {
 			o.sound = max(o.sound, e.Index+1)
-		} else if e.Has(Early) {
+		}
+		if e.Has(Early) {
 			o.timely = append(o.timely, make([]int32, len(c.table.Peers)-len(o.timely))...)
 			epsilon := e.Epsilon()
 			for l := range c.table.LinksOf(e.Index) {
-				if l.Full > 0 && c.table.Fulls[l.Full-1].Time-e.Point().Time > epsilon {
+				if e.early(l, epsilon) {
 					o.timely[l.Peer] = int32(e.Index + 1)
 				}
 			}
@@ -27,12 +30,14 @@ func (c *Chunk) sortOddities() {
 }
 
 // plainBeside returns the index from which no event is odd, but for early messages from others than a process.
-func (c *Chunk) plainBeside(process string) int {
-	plain := c.odd.sound
+func (c *Chunk) plainBeside(process string) int { return max(c.odd.sound, c.timelyFrom(process)) }
+
+// timelyFrom returns the index from which no message of a process is early.
+func (c *Chunk) timelyFrom(process string) (index int) {
 	for peer, from := range c.odd.timely {
-		if int(from) > plain && c.table.Peers[peer].Process == process {
-			plain = int(from)
+		if int(from) > index && c.table.Peers[peer].Process == process {
+			index = int(from)
 		}
 	}
-	return plain
+	return index
 }
