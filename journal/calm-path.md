@@ -87,6 +87,8 @@ Few of the oracle's processes are busy, so it was also run once with a lane for 
 
 ## Skewed fleets
 
+This was [replaced later](skew-windows.md).
+
 A pair in a skew window stepped through every event, at about 8,000 instructions each, mostly to follow its dispute. But between skewed clocks nearly every message is early, and replaces the one before.
 While neither clock is measured anew, no answer can end the doubt. So after one early message the pair goes to the last on the same two clocks, if its HLC shows that nothing newer had been heard.
 
