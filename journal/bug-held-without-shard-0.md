@@ -120,3 +120,15 @@ Two more runs, which shared five cores with `verify`, had three such spans of 2.
 The other had no outage: its sender had waited 1.5 s at a frozen node, and the pair's turn came 0.6 s later. So the turn is no matter of shards or outages.
 `inBacklog` now counts it for any group of over 16. Such a span must still have been saved a second late, end within a second of that, and be read 3 s after its start.
 A run with that check had one more span of the kind that stays unexcused. It fell due 0.3 s before all nodes were killed, and lasted 2.9 s.
+
+### The checker counted a turn in real time (fixed)
+
+Two runs of `-seed 3 -duration 60s -rate 500` had one such span each. Both were of past time, and the checker was wrong.
+
+| Span | Cause | The check now |
+|---|---|---|
+| `clear`, 3.28 s | It fell due 0.15 s before the quorum was lost for 1.36 s. Rounds go by the log's time, which stood still, so at its turn it had been due for 2.3 s. | A turn is a second in which the cluster acknowledges events. Any pause of 200 ms in all acknowledgements puts it off by that pause. |
+| `skew`, 2.03 s | The checker had come to allow no turn to a pair that stays skewed. A replay of the log showed that pair running three times, 1.02 and 1.04 s apart. Only a match wakes a large group's pair sooner. | Every pair of a large group has that turn again. |
+
+We first guessed that the second came from a skip within a skew window, or from held frames. Excusing the whole of a fault's time was not built, since that may be seconds longer than the pause.
+With the first change, `-seed 4 -shards 3 -duration 60s -rate 300` kept every promise. With both, seed 3 had no such span, but showed [a short clear span in a violation](bug-clear-between-crossed-changes.md).

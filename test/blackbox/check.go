@@ -18,6 +18,7 @@ import (
 
 func check(c *cluster, f *fleet, lines []timedLine) error {
 	f.findPasts()
+	f.findStalls()
 	export, err := checkEvents(c, f)
 	if err != nil {
 		return err
@@ -272,7 +273,7 @@ func (f *fleet) checkLength(timeline []*verdict, outages []span) {
 	case v.Status == "violated" || excess <= 500*time.Millisecond || slices.ContainsFunc(v.Processes, paused):
 	case v.seen+epsilon < v.From.Add(time.Second+presentLasts).UnixNano():
 		fail("a long span was read before its first second was past", v)
-	case f.inBacklog(timeline):
+	case f.inBacklog(v):
 		count("long spans of a backlog", 1)
 	case *shards > 1 && len(timeline) > 1 && behindAfterOutage(v, f.firstSecondSaved(v), timeline[len(timeline)-2].seen, outages):
 		count("long spans of a shard that was catching up", 1)
@@ -284,17 +285,40 @@ func (f *fleet) checkLength(timeline []*verdict, outages []span) {
 // presentLasts is the age from which time is past, and need not be cut into seconds.
 const presentLasts = 2 * time.Second
 
-// inBacklog reports whether the last span's first second was past by the time that it was saved and had its turn,
+// inBacklog reports whether a span's first second was past by the time that it was saved and had its turn,
 // and the span ends where the present then was. The judge may go on for a second before it publishes.
-func (f *fleet) inBacklog(timeline []*verdict) bool {
-	v := timeline[len(timeline)-1]
-	turn := f.rules[v.rule()].turn
-	// A pair that stays skewed is not quiet, so it waits for no turn.
-	if len(timeline) > 1 && timeline[len(timeline)-2].Reason == "skew" && v.Reason == "skew" {
-		turn = 0
-	}
+func (f *fleet) inBacklog(v *verdict) bool {
 	due, saved := v.From.Add(time.Second).UnixNano(), f.firstSecondSaved(v)
-	return saved-due >= int64(presentLasts-turn) && v.To.UnixNano()-saved <= int64(time.Second)
+	judged := f.afterWorking(saved, f.rules[v.rule()].turn)
+	return judged-due >= int64(presentLasts) && v.To.UnixNano() <= max(judged, saved+int64(time.Second))
+}
+
+// findStalls lists the times in which the cluster acknowledged nothing, though most towers send many times as often.
+func (f *fleet) findStalls() {
+	const shortest = int64(200 * time.Millisecond)
+	var acks []int64
+	for _, t := range f.towers {
+		for _, s := range t.saves {
+			acks = append(acks, s.at)
+		}
+	}
+	slices.Sort(acks)
+	for i := 1; i < len(acks); i++ {
+		if acks[i]-acks[i-1] >= shortest {
+			f.stalls = append(f.stalls, span{acks[i-1], acks[i]})
+		}
+	}
+}
+
+// afterWorking returns when the cluster had worked for so long since a time. It can decide nothing while it can save nothing.
+func (f *fleet) afterWorking(since int64, length time.Duration) int64 {
+	end := since + int64(length)
+	for _, stall := range f.stalls {
+		if since <= stall.from && stall.from < end {
+			end += stall.to - stall.from
+		}
+	}
+	return end
 }
 
 // firstSecondSaved returns when all that a span's first second may need had been acknowledged.

@@ -125,19 +125,44 @@ func TestOnlyALargeGroupsTurnMakesABacklogOfAShortDelay(t *testing.T) {
 	for name, c := range map[string]struct {
 		turn      time.Duration
 		saved, to int64
-		reason    string
 		want      bool
 	}{
-		"a pair that stays skewed": {time.Second, 2500, 3200, "skew", false},
-		"a large group":            {time.Second, 2500, 3200, "", true},
-		"a small group":            {0, 2500, 3200, "", false},
-		"too short a delay":        {time.Second, 1900, 2800, "", false},
-		"it goes on past a turn":   {time.Second, 2500, 3600, "", false},
+		"a large group":          {time.Second, 2500, 3200, true},
+		"a small group":          {0, 2500, 3200, false},
+		"too short a delay":      {time.Second, 1900, 2800, false},
+		"it goes on past a turn": {time.Second, 2500, 3600, false},
 	} {
 		late := &tower{events: []*record{{truth: 0}, {truth: 1010 * ms}}, saves: []save{{2, c.saved * ms}}}
 		f := &fleet{towers: []*tower{late}, rules: map[string]*rule{"r": {turn: c.turn}}}
-		timeline := []*verdict{{Reason: c.reason}, {Rule: "r", Reason: c.reason, From: time.UnixMilli(0), To: time.UnixMilli(c.to)}}
-		if got := f.inBacklog(timeline); got != c.want {
+		if got := f.inBacklog(&verdict{Rule: "r", From: time.UnixMilli(0), To: time.UnixMilli(c.to)}); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestAStallPutsOffALargeGroupsTurnByItsLength(t *testing.T) {
+	const ms = int64(time.Millisecond)
+	for name, c := range map[string]struct {
+		turn  time.Duration
+		stall span
+		to    int64
+		want  bool
+	}{
+		"it comes before the turn":  {time.Second, span{1150, 2500}, 3300, true},
+		"it comes after the turn":   {time.Second, span{2100, 3450}, 3500, false},
+		"it leaves the present":     {time.Second, span{1150, 1900}, 2700, false},
+		"the span passes that turn": {time.Second, span{1150, 2500}, 3500, false},
+		"a small group":             {0, span{1050, 3200}, 3300, false},
+	} {
+		prompt := &tower{events: []*record{{truth: 0}, {truth: 1010 * ms}}}
+		for at := int64(1050); at < 5000; at += 50 {
+			if at <= c.stall.from || at >= c.stall.to {
+				prompt.saves = append(prompt.saves, save{2, at * ms})
+			}
+		}
+		f := &fleet{towers: []*tower{prompt}, rules: map[string]*rule{"r": {turn: c.turn}}}
+		f.findStalls()
+		if got := f.inBacklog(&verdict{Rule: "r", From: time.UnixMilli(0), To: time.UnixMilli(c.to)}); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

@@ -31,7 +31,7 @@ type rule struct {
 	holds  func(channels []int64) bool
 	// A changing rule is worded anew in each version of the rules.
 	changing bool
-	// turn is how long a quiet pair's saved events may lie unjudged.
+	// turn is how long a pair's saved events may lie unjudged, if they do not match.
 	turn time.Duration
 }
 
@@ -51,6 +51,7 @@ type fleet struct {
 	rules      map[string]*rule
 	predicates []predicate
 	changes    []change
+	stalls     []span
 }
 
 func newFleet() *fleet {
