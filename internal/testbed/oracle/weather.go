@@ -42,6 +42,8 @@ const (
 	NodeStep   MishapKind = "node-step"
 	// NewReference is a restart of the node that measures.
 	NewReference MishapKind = "new-reference"
+	// Outage leaves all cued senders without a node for Size.
+	Outage MishapKind = "outage"
 	// Amend asks for rules that mean the same, to apply Size later.
 	Amend MishapKind = "amend"
 )

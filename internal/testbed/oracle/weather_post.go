@@ -94,13 +94,19 @@ func (s *sender) glance(e *Event, by node) refclock.Glance {
 	return refclock.Glance{Before: s.steady(e.True), Reading: e.Time + by.base, After: s.steady(e.True)}
 }
 
-func (s *sender) request(events []*Event, leaves int64) {
-	arrives, run := leaves+s.delay(PathUp, leaves)+s.stall(events), 0
-	for m := range s.of(0, NewReference) {
-		if origin+m.At <= arrives {
-			run = 1
+// runAt returns which run of the node measures at a true time.
+func (w *Weather) runAt(t int64) int {
+	for m := range w.of(0, NewReference) {
+		if origin+m.At <= t {
+			return 1
 		}
 	}
+	return 0
+}
+
+func (s *sender) request(events []*Event, leaves int64) {
+	arrives := leaves + s.delay(PathUp, leaves) + s.stall(events)
+	run := s.runAt(arrives)
 	n := runs()[run]
 	request := refclock.NewRequest(s.ticket, s.steady(s.free), s.steady(leaves), n.Drift())
 	request.Slewing = s.slewed(arrives-second, arrives) > 5*ms
