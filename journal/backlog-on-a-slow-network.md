@@ -21,3 +21,11 @@ A frame that looks late is held until one that *began* after its acknowledgement
 |---|---|
 | Let the anchor follow the clock | Few of those frames were as narrow as the usual, so most would still be held. |
 | Carry back the best trip of the last second, and not the batch's own | A tenth of the towers still wait a frame or more for a good trip, which costs about 2,000 reads a second. It is the next thing to try. |
+
+## An independent test
+
+No weather had an outage, so cued senders were given one. A clock froze or stepped by 3 ms to 1 s around it, on round trips of 2.5 to 4.5 ms. In 2,800 such days the audit found no false proof.
+No fault of 12 ms or more left any later time `clear`, which `TestNothingIsClearOnceAClockHasFailedAroundAnOutage` now demands.
+
+Near the limit of the bounds, a little more is judged on the declaration. Of 800 days, half of them with a skew of about 4 to 13 ms, 19 had more `clear` time after the fault than before these changes, and 4 had less.
+In the five that were read, the difference was at most 0.4 s. The frame that releases the others is now one of the backlog, whose bounds can be wider.

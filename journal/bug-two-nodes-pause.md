@@ -38,3 +38,15 @@ This fix and [the one before](bug-short-pause-of-a-node.md) were timed together,
 
 So they cost 3 ms at the median, and about 5 at p99. The later nodes also ran the [trace](../experiments/latency-trace), so that is an upper limit.
 Over loopback, p99 was 33 and 34 ms before, and 34 and 39 after. We found [no sound way](waits-of-a-burst.md#not-built) to take the probe off a verdict's path.
+
+## An independent test
+
+In the simulated network, one direction between two nodes became 20 ms slower, and `check` judged the frames of three good clocks. No bound was wrong.
+
+| 36 runs of 4 s | Before both fixes | After |
+|---|---|---|
+| Runs with any `uncertain` time, of at most 76 ms | 5 | 5 |
+| Median width of a pair's bounds | 6.0 ms | 8.3 ms |
+| The same with no slow link | 5.7 ms | 6.3 ms |
+
+If a node's probes to both peers are that slow, or its other peer is dead, a pair's bounds are 26 ms wide. One run of six then had 44 ms of doubt.

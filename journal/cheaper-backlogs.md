@@ -59,3 +59,8 @@ Each is one run, and none had a missed, wrong or uncertain verdict.
 | Five times the load for 10 s. The towers ran 6 s late, so this shows little. | 1.2M | 7.0 s | 14 s | 474 |
 
 A start at the full load with `--network` and no ramp had a p99 of 0.66 s in its first five measured seconds.
+
+## An independent test
+
+Sixteen prompt towers shared a rule with others, whose frames spanned 400 ms and came 300 ms late. One detector had a spare step every 5 ms.
+With none or two of those, the prompt pairs' p99 was 9 ms. With 9 or 36 it was 18 ms, and the worst 23. So a level does hold up unrelated pairs that are queued, but only for its three steps.

@@ -32,3 +32,8 @@ The pause was 5 s before, and 10 s after. A cut that pushes senders one event to
 
 - A cut starts four epsilons back, so it is of no use for that long after a witness. Nor is it used for as long after a member joins.
 - With few messages, wide bounds give real `possible` witnesses at most openings, and each is work. `TestVerdictsAreInTimeOnANodeWithNoTimeToSpare` still shows that.
+
+## An independent test
+
+Members closed or crashed and restarted at random, in groups of 2 to 16, some with late frames. In 3,293 runs the witnesses were the same with cuts as without.
+That says little: with both guards against a restart removed, nothing differed either. Few cuts were alive at a restart, only 55 in 1,586 runs that began one at every chance. Those guards were therefore checked only by reading.
