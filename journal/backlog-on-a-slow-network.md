@@ -28,4 +28,4 @@ No weather had an outage, so cued senders were given one. A clock froze or stepp
 No fault of 12 ms or more left any later time `clear`, which `TestNothingIsClearOnceAClockHasFailedAroundAnOutage` now demands.
 
 Near the limit of the bounds, a little more is judged on the declaration. Of 800 days, half of them with a skew of about 4 to 13 ms, 19 had more `clear` time after the fault than before these changes, and 4 had less.
-In the five that were read, the difference was at most 0.4 s. The frame that releases the others is now one of the backlog, whose bounds can be wider.
+In five such days that were read, the difference was at most 0.4 s. The frame that releases the others is now one of the backlog, whose bounds can be wider.

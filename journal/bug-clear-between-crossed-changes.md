@@ -5,7 +5,7 @@ Between those two times the sweep holds `a`'s old interval against `b`'s new one
 
 Every violating pair is still reported. The span is no longer than the error between the two corrected times, and an alert's hold outlasts it. ddd3f41 gives the same verdicts.
 
-`test/blackbox` allows for such a span of 0.5 ms on measured clocks. It found one of 0.56 ms, among 685,000 true violations. A frame that an outage held up had bounds from -0.09 to 1.51 ms, around a true offset of 1.39.
+`test/blackbox` allows for such a span of 0.5 ms on measured clocks. It found one of 0.56 ms, among 679,000 true violations. A frame that an outage held up had bounds from -0.09 to 1.51 ms, around a true offset of 1.39.
 The coarse frame after it kept that middle, and so was dated 0.68 ms late. The check was left as it is, and may report this again.
 
 | Option | Why it is not built yet |
