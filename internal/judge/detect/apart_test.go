@@ -42,6 +42,7 @@ func mixedPair(r *rig, from, to int64, fast func(int64) int64) {
 }
 
 func TestAMixedPairIsPromptlyUncertainWhileTheClustersTimeIsFast(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, fast := range map[string]func(int64) int64{
 		"by 20 s": always(20_000), "by an hour": always(hour), "slewing": slewedBack(hour), "from the start on": from(200, hour),
@@ -69,6 +70,7 @@ func TestAMixedPairIsPromptlyUncertainWhileTheClustersTimeIsFast(t *testing.T) {
 }
 
 func TestAMixedPairIsJudgedOnceTheClustersTimeHasSlewedBack(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for kind, source := range kindsOfRule {
 		t.Run(kind, func(t *testing.T) {
@@ -88,6 +90,7 @@ func TestAMixedPairIsJudgedOnceTheClustersTimeHasSlewedBack(t *testing.T) {
 
 // b keeps its last correction when it restarts unmeasured, until the slew has taken the time a second from that.
 func TestVerdictsGoOnWhenAClockLeavesItsPlaceUnderATimeThatSlews(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, second := range map[string]voice{"with offsets": {restart: 1000, claims: never, claimed: 100}, "with none": {restart: 1000}} {
 		for kind, source := range kindsOfRule {

@@ -258,6 +258,7 @@ func (s *story) audit() {
 }
 
 func TestChangesSealsAndExpiryTogetherHideNoViolation(t *testing.T) {
+	skipIfShort(t)
 	// These once failed.
 	seeds := []uint64{176, 1787, 3230, 4982, 4994, 5678, 5870, 5948, 23160}
 	for seed := range 60 * *groupSeeds {

@@ -57,6 +57,7 @@ func fallBehind(t *testing.T, length int64, from ...int) (moved []int) {
 }
 
 func TestPairsThatAreBehindGoOnOldestFirst(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	if moved := fallBehind(t, 30_000*ms, 29_000, 20_500, 20_501, 28_000); !slices.Equal(moved, []int{1, 2}) {
 		t.Fatalf("pairs %v went on first", moved)
@@ -64,6 +65,7 @@ func TestPairsThatAreBehindGoOnOldestFirst(t *testing.T) {
 }
 
 func TestAPairThatIsFarBehindHoldsUpNoneThatIsNot(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	if moved := fallBehind(t, 60_000*ms, 100, 8000, 40_000); !slices.Equal(moved, []int{0, 2}) {
 		t.Fatalf("pairs %v went on first", moved)
@@ -158,6 +160,7 @@ func TestFramesAreJudgedBeforeMoreAreTaken(t *testing.T) {
 }
 
 func TestACostlyRuleDelaysOnlyItselfAndIsNamed(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	f := field{graph: topology.Ring(40), channels: 400, flush: 10 * ms, rate: func(int) float64 { return 100 }}
 	batches, _ := f.frames(2500 * ms)

@@ -67,6 +67,7 @@ func (f flock) work(start func()) (reads, most int) {
 }
 
 func TestADeadMembersPairsCostTheSameAfterAnySilence(t *testing.T) {
+	skipIfShort(t)
 	const size = 400
 	for _, silence := range []int64{30, 300} {
 		f := newFlock(t, anyPairs, size)
@@ -150,6 +151,7 @@ func TestAGroupsBacklogRaisesOnlyThePairsThatMatch(t *testing.T) {
 }
 
 func TestAMembersReturnReadsLittleOfItsPartnersPastAtOnce(t *testing.T) {
+	skipIfShort(t)
 	const size, sealed, back = 400, 150, 300
 	for _, from := range []int64{4, back} {
 		f := newFlock(t, anyPairs, size)

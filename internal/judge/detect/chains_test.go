@@ -223,6 +223,7 @@ func TestALaterRuleOverALargeGroupFollowsTheChainsThatAreKept(t *testing.T) {
 }
 
 func TestASearchForAChainGoesOnOverStepsAndRestarts(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, later := range []bool{false, true} {
 		forBoth(t, func(r *rig) {
@@ -252,6 +253,7 @@ func TestASearchForAChainGoesOnOverStepsAndRestarts(t *testing.T) {
 }
 
 func TestAChainCountsInALargeGroup(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		stamps  func(*event.Event)
@@ -357,6 +359,7 @@ func TestAChainAfterAnEarlyMessageNeedsALaterAnswer(t *testing.T) {
 }
 
 func TestAChainToAnSDKCountsInAQuietPair(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	group, edges := []string{"a", "b"}, "[a, b]"
 	for i := range 20 {

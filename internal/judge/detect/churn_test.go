@@ -82,6 +82,7 @@ func (s *saga) churn() {
 }
 
 func TestAGroupOfAboutSixteenKeepsItsOrderThroughChurnAndChanges(t *testing.T) {
+	skipIfShort(t)
 	// These once failed.
 	seeds := []uint64{339, 1189, 1364, 2369}
 	for seed := range *churnSeeds {

@@ -29,6 +29,7 @@ func TestAStepThatUndoesADriftEndsDoubtOnAPathThatHasTurnedRound(t *testing.T) {
 
 // From 1 s on, both are measured by a node whose clock stands still, and b is 20 ms slow throughout.
 func TestAReferenceThatStandsStillEndsNoDoubt(t *testing.T) {
+	skipIfShort(t)
 	forBoth(t, func(r *rig) {
 		for at := int64(0); at <= 1600; at += 10 {
 			for i, name := range []string{"a", "b"} {

@@ -61,6 +61,7 @@ func gossip(r *rig, rng *rand.Rand, group []string, spread int64) (early map[[2]
 }
 
 func TestALargeGroupDoubtsExactlyThePairsThatAChainShowsSkewed(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for seed := range 8 * *groupSeeds {
 		for _, kind := range []string{"pairs", "all"} {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAContestCoversAPartnerWhoseFirstEventsComeAfterIt(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, rule := range map[string]string{"pairs": "over: pairs, when: a.ch == b.ch", "all": "over: all, size: 2, when: p.ch == 7"} {
 		for _, others := range []int{0, 40} {

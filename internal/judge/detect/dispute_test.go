@@ -231,6 +231,7 @@ func TestSkewThatAChainShowedHoldsForANewRule(t *testing.T) {
 }
 
 func TestSkewThatAWideEpsilonAllowedCountsUnderANarrowerOne(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		play func(r *rig)

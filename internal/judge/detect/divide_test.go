@@ -64,6 +64,7 @@ func tellDivided(t *testing.T, seed uint64, half int, changesAt []int64) (map[st
 }
 
 func TestTheHalvesOfADetectorReportWhatTheWholeWould(t *testing.T) {
+	skipIfShort(t)
 	total := 0
 	for seed := range 24 * *groupSeeds {
 		whole, changesAt := tellDivided(t, seed, 0, nil)

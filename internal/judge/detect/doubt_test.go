@@ -96,6 +96,7 @@ func TestANarrowerEpsilonProvesNothingOfStatesThatEndedBeforeIt(t *testing.T) {
 }
 
 func TestAReportedStepOfAnUnmeasuredClockLastsUntilItIsUndone(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, by := range []int64{2000, 20} {
 		forBoth(t, func(r *rig) {
@@ -369,6 +370,7 @@ func TestAnOffsetThatAMeasurementContradictsProvesNothing(t *testing.T) {
 }
 
 func TestABadClockStaysBadUntilItIsMeasuredGood(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	unmeasured := func(*event.Event) {}
 	for name, poor := range map[string][2]func(*event.Event){
@@ -508,6 +510,7 @@ func playBesideAWrongNode(r *rig, arrival func(at int64) int64, bounds func(*eve
 }
 
 func TestLateTracesAndAWrongNodeAreNotSkew(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const hours = 8 * 3_600_000
 	for name, c := range map[string]struct {

@@ -64,6 +64,7 @@ func (c forgottenChain) play(t *testing.T, early int64, before, after, judged st
 }
 
 func TestAChainThatHasExpiredCountsUnderEachEpsilonThatItBreaks(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, chain := range map[string]forgottenChain{
 		"short":                     {held: 1, clock: asItIs, stamp: asItIs},

@@ -14,11 +14,13 @@ import (
 // One clock stands still for 1.2 s, and is stepped right at 3 s. Until arrivals excuse that step it counts as bad.
 // In that time a message from a reaches b 50 ms early, because the other clock is wrong all along.
 func TestAStepThatArrivalsExcuseExplainsNoMessage(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	excusedStep(t, false)
 }
 
 func TestAStepThatArrivalsExcuseExplainsNoChain(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	excusedStep(t, true)
 }
@@ -99,11 +101,8 @@ func leadThenDelay(t *testing.T, kind string, others int, relayed bool, steps ma
 }
 
 func TestLaterFramesEndNoDoubtThatAMessageBegan(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
-	crowds := []int{0, 30}
-	if testing.Short() {
-		crowds = crowds[:1]
-	}
 	for name, c := range map[string]struct {
 		relayed bool
 		steps   map[int64]int64
@@ -116,7 +115,7 @@ func TestLaterFramesEndNoDoubtThatAMessageBegan(t *testing.T) {
 		"set right in two steps":           {steps: map[int64]int64{1200: -20, 1500: -30}, want: verdict.Clear},
 	} {
 		for _, kind := range []string{"pairs", "all"} {
-			for _, others := range crowds {
+			for _, others := range []int{0, 30} {
 				t.Run(fmt.Sprint(name, "/", kind, others), func(t *testing.T) {
 					t.Parallel()
 					leadThenDelay(t, kind, others, c.relayed, c.steps).expectAt(6500, c.want)
@@ -145,6 +144,7 @@ func TestAStepInsideABatchEndsTheDoubtOfAMessage(t *testing.T) {
 
 // One clock is 300 ms off from the start or from 0.5 s, as one message at 1 s shows. It is set right at 12 s.
 func TestAClockThatIsSetRightEndsTheDoubtOfAnOldMessage(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	type fault struct {
 		a, b             func(int64) int64

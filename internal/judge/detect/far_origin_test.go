@@ -95,6 +95,7 @@ func (r *rig) hideLead() {
 }
 
 func TestALeadThatOnlyMessagesShowIsDoubtedUntilEvidenceEndsIt(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		at7s func(r *rig)
@@ -164,6 +165,7 @@ func TestACopyThatJoinsLateInheritsTheDoubtOfAHiddenLead(t *testing.T) {
 }
 
 func TestALongChainFromAnOriginThatIsSecondsAheadOrdersAPair(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	r := newRig(t, clash)
 	r.send("a", 3000, ch(1), arrived(3001))
@@ -198,6 +200,7 @@ func TestALeadThatArrivalsShowLengthensNoGroupsSearch(t *testing.T) {
 
 // A trace has no arrivals, so nothing says which end of a message that is seconds early is wrong.
 func TestAChainInATraceCountsWhicheverOfItsClocksIsSecondsOut(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		a, c, e, b int64

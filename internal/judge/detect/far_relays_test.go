@@ -101,7 +101,8 @@ func chatter(r *rig, random *rand.Rand, names []string, origins int) (events [][
 func TestExactlyTheClocksThatChainsShowFarAheadAreAccusedInAnyOrderOfSaving(t *testing.T) {
 	t.Parallel()
 	names, shown := []string{"o0", "o1", "o2", "o3", "r0", "r1", "r2", "r3", "prompt"}, 0
-	for seed := range uint64(100) {
+	seeds := fewerIfShort(100)
+	for seed := range seeds {
 		random, homes := rand.New(rand.NewPCG(seed, 1)), map[string]int{}
 		for _, name := range names {
 			homes[name] = random.IntN(1 + int(seed%2))
@@ -139,7 +140,7 @@ func TestExactlyTheClocksThatChainsShowFarAheadAreAccusedInAnyOrderOfSaving(t *t
 			}
 		}
 	}
-	if shown < 50 {
+	if shown < int(seeds)/2 {
 		t.Errorf("only %d clocks were shown ahead", shown)
 	}
 }

@@ -137,6 +137,7 @@ func crowdOut(r *rig, at int64) {
 }
 
 func TestAProcessThatIsLongForgottenIsKnownByItsTime(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, copied := range []bool{false, true} {
 		r := newRig(t, anyPairs)

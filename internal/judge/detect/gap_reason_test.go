@@ -7,6 +7,7 @@ import (
 
 // A cluster may judge a gap as it passes, while `check` leaps over it. Both must give the same reasons.
 func TestALongGapHasTheSameReasonsWhenItIsJudgedLater(t *testing.T) {
+	skipIfShort(t)
 	const source = "epsilon: 5ms\nrules:\n  - {name: clash, over: pairs, processes: [a, b], when: a.ch == b.ch}\n"
 	for name, c := range map[string]struct {
 		fast func(at int64) bool

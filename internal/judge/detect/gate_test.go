@@ -13,6 +13,7 @@ func until(at, before, after int64) func(int64) int64 {
 }
 
 func TestAnOffsetThatIsContradictedProvesAndRefutesNothing(t *testing.T) {
+	skipIfShort(t)
 	near, slowed := always(100), until(1000, 100, 10_000)
 	honest, honestMeasured := voice{claims: never, claimed: 100}, voice{claims: never, claimed: 100, back: near}
 	liar := func(fast int64, out, back func(int64) int64, restart int64) voice {

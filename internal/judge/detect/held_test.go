@@ -10,6 +10,7 @@ import (
 
 // The pair has many chunks of events behind a candidate whose relay stays away.
 func TestAPairJudgesOnWhileACandidateWaits(t *testing.T) {
+	skipIfShort(t)
 	r := started(t, clash)
 	history := &countedHistory{History: &r.history}
 	r.config.History = history

@@ -24,6 +24,7 @@ func (s *saga) hold(c charter, from int64) {
 }
 
 func TestAChangeKeepsItsDateWhateverHappensInItsHold(t *testing.T) {
+	skipIfShort(t)
 	// In two of these, a large group's pair is raised during the hold. In the rest, a process returns from silence.
 	seeds := []uint64{628, 677, 843, 3549, 3738}
 	for seed := range *sagaSeeds {

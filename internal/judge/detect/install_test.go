@@ -137,6 +137,7 @@ func TestChangeReplacesOneThatHasYetToApply(t *testing.T) {
 }
 
 func TestChangeThatHasYetToApplyHoldsNothingBack(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const both = clash + "  - {name: every, over: all, processes: [a, b], when: p.ch == 1}\n"
 	r := started(t, both)

@@ -374,6 +374,9 @@ func TestAJoinChangesNoVerdict(t *testing.T) {
 			for range *groupSeeds {
 				logs++
 				seed := logs
+				if testing.Short() && seed%7 != 0 {
+					continue
+				}
 				t.Run(fmt.Sprint(mishap, "/", bounds, "/", seed), func(t *testing.T) {
 					t.Parallel()
 					form, when := []string{"pairs", "pattern", "network"}[(seed+seed/3)%3], "a.ch == b.ch"
@@ -425,6 +428,7 @@ func TestAFailedReadWhileAPairTakesOverIsAnError(t *testing.T) {
 }
 
 func TestALateGuestMeetsAnIntervalThatBeganAfterAllThatWasDropped(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	var names []string
 	for i := range 17 {

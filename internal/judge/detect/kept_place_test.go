@@ -33,6 +33,7 @@ func clashOfIncarnations(r *rig, first, second voice, fast func(int64) int64) bo
 func slewed(at int64) int64 { return max(2000-max(at-2000, 0)/2, 0) }
 
 func TestAPlaceThatWasTheNodesErrorEndsWithIt(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	silent, claiming := voice{back: always(100)}, voice{back: always(100), claims: never, claimed: 100}
 	for name, fast := range map[string]func(int64) int64{
@@ -53,6 +54,7 @@ func TestAPlaceThatWasTheNodesErrorEndsWithIt(t *testing.T) {
 }
 
 func TestAClockWithNoOffsetLeavesAPlaceThatWasTheNodesError(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, fast := range []func(int64) int64{slewed, until(3000, -3000, 0), until(3000, -hour, 0)} {
 		if r := newRig(t, clash); !clashOfIncarnations(r, voice{back: always(100)}, voice{restart: 1000}, fast) {

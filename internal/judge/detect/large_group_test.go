@@ -73,6 +73,7 @@ func expectCheap(t *testing.T, work func()) {
 }
 
 func TestAGroupCostsByItsMembersAndNotByItsPairs(t *testing.T) {
+	skipIfShort(t)
 	expectCheap(t, func() {
 		c := newThrong(t)
 		if n := c.Report(0).Predicates; n != throngSize*(throngSize-1)/2 {
@@ -101,6 +102,7 @@ func TestAGroupCostsByItsMembersAndNotByItsPairs(t *testing.T) {
 }
 
 func TestALargeGroupsRuleChangesAndEndsWithoutListingItsPairs(t *testing.T) {
+	skipIfShort(t)
 	expectCheap(t, func() {
 		c := newThrong(t)
 		change := func(source string, from int64) {
@@ -127,6 +129,7 @@ func TestALargeGroupsRuleChangesAndEndsWithoutListingItsPairs(t *testing.T) {
 
 // A member's gap is a verdict for each of its pairs. Many at once must take turns, and hold up no violation.
 func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
+	skipIfShort(t)
 	const doubted = 20
 	c := newThrong(t)
 	for i := range int64(doubted) {
@@ -163,6 +166,7 @@ func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
 }
 
 func TestManyMembersThatLeaveInDoubtEndAllTheirPairsPromptly(t *testing.T) {
+	skipIfShort(t)
 	const doubted = 20
 	c := newThrong(t)
 	for i := range doubted {
@@ -175,6 +179,7 @@ func TestManyMembersThatLeaveInDoubtEndAllTheirPairsPromptly(t *testing.T) {
 }
 
 func TestARuleWithNoRoomForMoreDoubtIsNamedUntilThatEnds(t *testing.T) {
+	skipIfShort(t)
 	c := newThrong(t)
 	c.LimitRaisedPairs(3 * throngSize / 2)
 	for i := range int64(3) {
@@ -193,6 +198,7 @@ func TestARuleWithNoRoomForMoreDoubtIsNamedUntilThatEnds(t *testing.T) {
 }
 
 func TestExpiryReadsNoHistoryOfMembersThatIdleOrHaveLeft(t *testing.T) {
+	skipIfShort(t)
 	c := newThrong(t)
 	history := &countedHistory{History: &c.history}
 	c.config.History = history
@@ -215,6 +221,7 @@ func TestExpiryReadsNoHistoryOfMembersThatIdleOrHaveLeft(t *testing.T) {
 
 // One clock is fast, and only the pairs that it is too far from are in doubt.
 func TestOnlyThePairsWhoseClocksDifferAreInDoubt(t *testing.T) {
+	skipIfShort(t)
 	expectCheap(t, func() {
 		r := newRig(t, anyPairs)
 		r.config.EmitGroup = func(*verdict.GroupClear) {}

@@ -46,6 +46,7 @@ func (s slowChain) play(r *rig, since, until int64, others []string) (sent []*ev
 }
 
 func TestANewRuleInheritsTheDoubtOfAnExpiredChainThatASlowOneAnswered(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, s := range []slowChain{{}, {mends: true}} {
 		for _, kind := range []string{"pairs", "all"} {

@@ -112,6 +112,7 @@ func TestSkewJustOverEpsilonStaysInDoubtAfterASlowMessage(t *testing.T) {
 }
 
 func TestARuleThatBeginsAfterASlowMessageInheritsTheDoubt(t *testing.T) {
+	skipIfShort(t)
 	forMarginals(t, func(t *testing.T, m marginal) {
 		for _, kind := range []string{"pairs", "all"} {
 			for _, others := range []int{0, 30} {
@@ -136,6 +137,7 @@ func TestARuleThatBeginsAfterASlowMessageInheritsTheDoubt(t *testing.T) {
 }
 
 func TestTheDoubtThatASlowMessageLeftOutlastsItsEvents(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	r := newRig(t, clash)
 	marginal{}.play(r, 0, 20_000)
@@ -172,6 +174,7 @@ func TestACopyThatJoinsAfterASlowMessageInheritsTheDoubt(t *testing.T) {
 }
 
 func TestALopsidedPathEndsNoDoubtOnceTheMessagesBoundsHaveExpired(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, addsRule := range []bool{false, true} {
 		r, m := newRig(t, clash), marginal{lopsided: -4000}

@@ -77,6 +77,7 @@ func TestStepsThatOnlyUndoDriftDoNotAddUpOnASlowPath(t *testing.T) {
 }
 
 func TestStepsThatOnlyUndoDriftKeepNoClockInDoubt(t *testing.T) {
+	skipIfShort(t)
 	jittery := func(at int64) int64 { return 10_000 + at/50%7*1500 }
 	for direction, gains := range map[string]int64{"back": 1, "forward": -1} {
 		for name, d := range map[string]duet{

@@ -28,6 +28,7 @@ func reports(lo, hi int64) func(*event.Event) {
 
 // By their readings, a holds a channel from 10 to 20 ms, and b from 21 to 30.
 func TestAViolationCarriesItsEstimatedOverlap(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	nothing := func(*event.Event) {}
 	for name, c := range map[string]struct {
@@ -109,6 +110,7 @@ func TestEstimatesChangeNoVerdict(t *testing.T) {
 
 // The towers' alarms pass the rate of a storm, and their likely ones do not.
 func TestUnlikelyViolationsFoldFirstAndHideNoOther(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	f := field{graph: topology.Hexagonal(49), channels: 8, slack: 2 * ms, flush: 10 * ms}
 	batches, _ := f.frames(600 * ms)

@@ -153,6 +153,7 @@ func TestAnUntimedMessageLeavesDoubtIfItsOwnEventIsLost(t *testing.T) {
 
 // b is 500 ms slow, which only an untimed stamp of a shows. Its receipt has expired at b's home when a rule makes this shard copy b.
 func TestAnUntimedMessageCountsWhoseReceiptWasNotCopied(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		// dated is the rule's date. late says that the event which the stamp names is saved after the copy has begun.

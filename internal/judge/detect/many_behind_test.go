@@ -34,6 +34,7 @@ func spareSteps(t *testing.T, count int) (total int, byRule map[string]int) {
 
 // A leader ticks at a fixed rate, so steps that grew with the rules would come to fill the log.
 func TestASpareStepIsNoLongerForManyRulesThanForAFew(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	few, _ := spareSteps(t, 4)
 	many, byRule := spareSteps(t, 24)

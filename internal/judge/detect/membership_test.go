@@ -176,6 +176,7 @@ func TestALateMemberMeetsOneThatHasLeft(t *testing.T) {
 }
 
 func TestOnlyPresentMembersFillAGroup(t *testing.T) {
+	skipIfShort(t)
 	const lives = rules.MaxPairGroup + 100
 	r := newRig(t, anyPairs)
 	r.send("db-stays", 0, ch(1))

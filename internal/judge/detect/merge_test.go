@@ -66,6 +66,7 @@ func deliver(t *testing.T, random *rand.Rand, streams [][]*event.Event, burst in
 }
 
 func TestBacklogsInAnyOrderChangeNoViolation(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for seed := range 3 * *groupSeeds {
 		random := rand.New(rand.NewPCG(seed, 7))

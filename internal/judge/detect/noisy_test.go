@@ -77,6 +77,7 @@ func playNoisily(r *rig, seed uint64, fault clockFault, clusterFast func(at int6
 }
 
 func TestDoubtEndsWithTheFaultWhateverTheClustersTime(t *testing.T) {
+	skipIfShort(t)
 	for world, clusterFast := range map[string]func(at int64) int64{
 		"right":              never,
 		"a little slow":      func(int64) int64 { return -3 },

@@ -28,6 +28,7 @@ func TestArrivalsShowThatAClockHasLeftThePlaceWhereItWasMeasured(t *testing.T) {
 
 // a was last measured while the nodes were 400 ms fast, or while it was that slow. All are right from 2.5 s on.
 func TestAClockThatArrivalsShowToBeRightIsTrustedAgain(t *testing.T) {
+	skipIfShort(t)
 	for name, slow := range map[string]func(at int64) int64{
 		"at once":    until(2000, 400, 0),
 		"bit by bit": func(at int64) int64 { return min(max(2500-at, 0), 1600) / 4 },

@@ -16,6 +16,7 @@ func liveBytes() int64 {
 
 // Each version is kept for c, which has yet to report. It is not parallel, since it weighs the whole heap.
 func TestARuleThatIsOnlyKeptTakesLittleMemory(t *testing.T) {
+	skipIfShort(t)
 	const versions, most = 50, 16 << 10
 	version := func(n int64) string {
 		return fmt.Sprintf("epsilon: 5ms\nrules: [{name: r, over: pairs, processes: [a, b, c], when: a.ch == b.ch && a.ch != %d}]", -n-1)

@@ -63,6 +63,7 @@ func TestAChangeReachesTheSearchInForceThoughAnOlderOneStillRuns(t *testing.T) {
 
 // These sagas change the group of an `all` rule at nearly every turn, faster than its searches end.
 func TestNoVersionOfARuleOutlivesItsTime(t *testing.T) {
+	skipIfShort(t)
 	for seed := range *sagaSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -115,6 +115,7 @@ func TestAMissingRelayCastsNoDoubtOnMeasuredClocks(t *testing.T) {
 }
 
 func TestALaterRuleKnowsWhatChainsShowed(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		play func(r *rig)

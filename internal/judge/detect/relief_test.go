@@ -39,6 +39,7 @@ func troubled(t *testing.T, room int, trouble func(member int64, ev *event.Event
 
 // Far more pairs are in doubt than the rule has room for. Its verdicts must be those of a rule with room.
 func TestAFullRuleResumesWhenItsMembersRecover(t *testing.T) {
+	skipIfShort(t)
 	troubles := map[string]func(member int64, ev *event.Event){
 		"gap":   func(_ int64, ev *event.Event) { ev.Gap = true },
 		"skew":  func(member int64, ev *event.Event) { measured(member%2*6000-3100, member%2*6000-2900)(ev) },
@@ -58,6 +59,7 @@ func TestAFullRuleResumesWhenItsMembersRecover(t *testing.T) {
 }
 
 func TestALackOfRoomChangesNoVerdict(t *testing.T) {
+	skipIfShort(t)
 	var logs uint64
 	for _, mishap := range slices.Sorted(maps.Keys(mishaps)) {
 		for range *groupSeeds {

@@ -11,6 +11,7 @@ import (
 
 // A violation lasts through the date of a change that was withdrawn, and another begins after it.
 func TestAWithdrawnChangeLeavesNoTrace(t *testing.T) {
+	skipIfShort(t)
 	kinds := map[string]string{
 		"neighbours":     "over: neighbours, when: a.ch == 1 && b.ch == 1",
 		"listed pairs":   "over: pairs, processes: [p0, p1], when: a.ch == 1 && b.ch == 1",

@@ -40,6 +40,7 @@ func TestAGapIsJudgedAgainPastATimeWithNoMembers(t *testing.T) {
 }
 
 func TestMembersThatReturnTogetherShareOneSearch(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const n = 80
 	r := newRig(t, everyOn2(fmt.Sprintf("['w*'], size: %d", n)))

@@ -356,6 +356,7 @@ func (s *saga) expectSame(replica *saga) {
 }
 
 func TestMembersThatOverlapAreJudgedOnceWhateverBefallsThem(t *testing.T) {
+	skipIfShort(t)
 	// These once failed.
 	seeds := []uint64{3572, 4144, 15468, 17217, 25557, 27144, 4185, 4186}
 	for seed := range *sagaSeeds {

@@ -103,6 +103,7 @@ var skewedSpells = map[string]func() spell{
 }
 
 func TestSkewIsEndedOnlyByEvidenceAsStrong(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, makeSpell := range skewedSpells {
 		t.Run(name, func(t *testing.T) {
@@ -143,6 +144,7 @@ func (s spell) beginLater(t *testing.T, source string, expired bool) *rig {
 }
 
 func TestARuleThatBeginsLaterFindsSkewThatWasShownBefore(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for name, makeSpell := range skewedSpells {
 		for suffix, expired := range map[string]bool{"": false, ", and that has expired": true} {
@@ -157,6 +159,7 @@ func TestARuleThatBeginsLaterFindsSkewThatWasShownBefore(t *testing.T) {
 }
 
 func TestARuleThatBeginsLaterTrustsClocksThatWereShownToAgree(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	forEachKind(t, func(t *testing.T, source string) {
 		t.Helper()
@@ -171,6 +174,7 @@ func TestARuleThatBeginsLaterTrustsClocksThatWereShownToAgree(t *testing.T) {
 }
 
 func TestShownSkewEndsAtOnceWhenAClockIsPutRight(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	// putRight is a clock whose error of 8 ms falls to nothing between two times.
 	putRight := func(path weather, from, to int64) weather {

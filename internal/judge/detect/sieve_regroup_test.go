@@ -9,6 +9,7 @@ import (
 
 // Only a crowd's events are sifted. w0 comes to satisfy the rule while the group is just too small to be one.
 func TestALapseThatEndsWhileTheGroupIsNoCrowdHidesNoOutage(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	r := newRig(t, "{epsilon: 5ms, rules: [{name: r, over: all, processes: [w*], size: 64, when: p.ch == 1}]}")
 	sure := offset(-1, 1)

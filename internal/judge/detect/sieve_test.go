@@ -130,9 +130,7 @@ func TestACrowdCatchesUpWithoutReadingItsHistoryAgain(t *testing.T) {
 }
 
 func TestACrowdThatCatchesUpReadsFewerChunksInAStepThanItHasMembers(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes many minutes under the race detector")
-	}
+	skipIfShort(t)
 	t.Parallel()
 	const towers = 600
 	r, history := pausedCrowd(t, field{graph: topology.Hexagonal(towers), channels: 64, flush: 10 * ms}, 1500*ms)

@@ -61,6 +61,7 @@ func (r *rig) certainties() (proven []bool) {
 }
 
 func TestASlowClockProvesNothing(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	var others []plainSender
 	for i := range 70 {

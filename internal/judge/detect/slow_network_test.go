@@ -61,6 +61,7 @@ func TestANetworkThatHasProvedSlowIsNotWaitedFor(t *testing.T) {
 }
 
 func TestANetworkThatIsSometimesQuickStaysProvedSlow(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for fine, want := range map[int]int{1: 1, 511: 1, 512: 0} {
 		forBoth(t, func(r *rig) {

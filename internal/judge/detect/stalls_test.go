@@ -200,6 +200,7 @@ func drawRun(seed uint64, clock sender) *stalledRun {
 }
 
 func TestStallsAcquitNoClock(t *testing.T) {
+	skipIfShort(t)
 	for name, clock := range lastingFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -227,6 +228,7 @@ var passingFaults = map[string]sender{
 }
 
 func TestStallsKeepNoGoodClockInDoubt(t *testing.T) {
+	skipIfShort(t)
 	for name, clock := range passingFaults {
 		clock.settled = 450
 		t.Run(name, func(t *testing.T) {

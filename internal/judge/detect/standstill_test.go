@@ -9,6 +9,7 @@ import (
 )
 
 func TestAProcessThatSendsOnAStuckClockIsReportedAsWaitedFor(t *testing.T) {
+	skipIfShort(t)
 	for name, source := range map[string]string{"pair": clash, "wide": everyone, "large": largeDuet} {
 		for clock, reading := range map[string]func(int64) int64{"frozen": always(100), "set back": func(at int64) int64 { return at - 3_600_000 }} {
 			t.Run(name+"/"+clock, func(t *testing.T) {

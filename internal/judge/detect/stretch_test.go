@@ -354,6 +354,7 @@ func TestAStretchThatHasLastedIsPublishedThoughAProcessFallsSilent(t *testing.T)
 }
 
 func TestAProofIsAwaitedForAsLongAsClocksMayMistakeTheTime(t *testing.T) {
+	skipIfShort(t)
 	const hours = 2 * 3_600_000
 	for name, form := range lastingForms {
 		for _, c := range []struct {

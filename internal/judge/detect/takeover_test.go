@@ -38,6 +38,7 @@ func TestATakeoverWaitsForAnOlderHolderThatPostsRarely(t *testing.T) {
 }
 
 func TestAnOlderHolderThatIsHeardLateMakesAGapBackToTheTakeover(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for rule, predicates := range map[string]int{"over: pairs, when: a.ch == b.ch": 40, "over: all, size: 41, when: p.ch == 7": 1} {
 		r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: clash, processes: ['w-*'], "+rule+"}\n")
@@ -81,6 +82,7 @@ func TestAnOlderHolderThatIsHeardLateMakesAGapBackToTheTakeover(t *testing.T) {
 }
 
 func TestAnOlderHolderThatIsHeardLateMakesAGapInPairsThatHaveEnded(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, size := range []int{4, 41} {
 		r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: clash, processes: ['w-*'], over: pairs, when: a.ch == b.ch}\n")

@@ -32,6 +32,7 @@ func (r *rig) passOnFromAfar(home *rig, sent *event.Event, head bool) (last *eve
 }
 
 func TestAChainIsNotAgreedWhereItsRelayWasNotCopied(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, c := range []struct {
 		kind   string
@@ -81,6 +82,7 @@ func TestARelayIsCopiedFromBeforeAnyChainThroughTheEventThatIsWanted(t *testing.
 
 // The relay is copied only once a narrower rule asks for it, and by then the receipts have expired.
 func TestAnExpiredChainCountsThoughItsRelayIsCopiedOnlyLater(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, whole := range []bool{false, true} {
 		for early, want := range map[int64]verdict.Status{50: verdict.Uncertain, 3: verdict.Clear} {
@@ -232,6 +234,7 @@ func TestADoubtOverARelayLastsIfItsCopyBeginsTooLate(t *testing.T) {
 
 // b is copied whole for a new rule, after a's events of the chain's time have expired. The relay never comes.
 func TestAChainCountsThoughItsOriginsEventsExpiredBeforeItsEndWasCopied(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for kind, source := range map[string]string{"pair": clash, "wide": everyone, "large": largeDuet} {
 		t.Run(kind, func(t *testing.T) {

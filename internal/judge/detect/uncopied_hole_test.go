@@ -27,6 +27,7 @@ func (r *rig) passOnAcrossAHole(home *rig, sent *event.Event, restarts bool) *ev
 }
 
 func TestAChainIsNotAgreedAcrossAHoleInItsRelaysCopy(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, kind := range []string{"pairs", "all"} {
 		for _, others := range []int{0, 100} {

@@ -47,6 +47,7 @@ func tellOnce(r *rig, a, b teller, relayed, trace bool) {
 
 // A message from a to b at 3.2 s is early, while a step has one of them in doubt.
 func TestAClockInDoubtExplainsAMessageOnlyIfItMovesAsFar(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	fine := func(fast int64) func(*event.Event) { return around(fast, 100) }
 	coarse := func(fast int64) func(*event.Event) { return around(fast, 20_000) }
@@ -93,6 +94,7 @@ func TestAClockInDoubtExplainsAMessageOnlyIfItMovesAsFar(t *testing.T) {
 
 // One clock is far out, and is set right by 4 s. A message at 3.2 s was earlier still, if the other is 15 ms out.
 func TestAClockExplainsNoMoreOfAMessageThanItsError(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	coarse := func(fast int64) func(*event.Event) { return around(fast, 20_000) }
 	honest := func(fast int64) func(*event.Event) { return offset(fast*1000-200, fast*1000+200) }
@@ -129,6 +131,7 @@ func TestAClockExplainsNoMoreOfAMessageThanItsError(t *testing.T) {
 }
 
 func TestAClockThatBeganSecondsAheadExplainsNoMoreOfAMessageThanItsStep(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for skew, want := range map[int64]verdict.Status{15: verdict.Uncertain, 3: verdict.Clear} {
 		for _, relayed := range []bool{false, true} {
@@ -142,6 +145,7 @@ func TestAClockThatBeganSecondsAheadExplainsNoMoreOfAMessageThanItsStep(t *testi
 
 // a is 400 ms fast, and is set right with no reported step. Only arrivals or coarse bounds show how far it moved.
 func TestARoughMoveExplainsNoMoreOfAMessageThanItsSize(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	coarse := func(fast int64) func(*event.Event) { return around(fast, 20_000) }
 	slews := func(at int64) int64 { return min(max((4000-at)/2, 0), 400) }

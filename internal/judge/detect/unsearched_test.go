@@ -89,6 +89,7 @@ func eachChain(t *testing.T, play func(t *testing.T, kind string, takes int64, w
 }
 
 func TestAChainCountsHoweverBusyTheRestOfALargeGroupIs(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	eachChain(t, func(t *testing.T, kind string, takes int64, want verdict.Status) {
 		const others, rounds = 30, 1200

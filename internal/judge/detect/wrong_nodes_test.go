@@ -13,6 +13,7 @@ var farRules = map[string]string{
 }
 
 func TestAnOverlapAtTheEndOfAProcessIsFoundThoughLabelsLieFarApart(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	near, far := voice{back: always(100)}, voice{out: always(40_000), back: always(40_000)}
 	for kind, source := range farRules {

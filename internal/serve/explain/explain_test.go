@@ -131,7 +131,7 @@ func TestEveryVerdictOfTheCasesIsReproduced(t *testing.T) {
 func TestEveryGeneratedViolationIsReproduced(t *testing.T) {
 	seeds, violations, relayed := uint64(200), 0, 0
 	if testing.Short() {
-		seeds = 30
+		seeds = 4
 	}
 	for seed := range seeds {
 		x := oracle.Generate(seed, oracle.Features{

@@ -130,6 +130,9 @@ func TestExtremeInputNeitherStopsNorPartsReplicas(t *testing.T) {
 		if seed >= uint64(*extremeSeeds) && seed != onceFailed {
 			continue
 		}
+		if testing.Short() && seed >= 3 {
+			break
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			steady, flaky := newMember(t), newMember(t)

@@ -108,7 +108,11 @@ func sloppyEntry(rng *rand.Rand, processes []sloppy, ahead *member) []byte {
 func TestAFrameThatTheLedgerIsCertainOfIsSaved(t *testing.T) {
 	t.Parallel()
 	saved, certain := 0, 0
-	for seed := range uint64(40) {
+	seeds := uint64(40)
+	if testing.Short() {
+		seeds = 5
+	}
+	for seed := range seeds {
 		rng, ahead, behind := rand.New(rand.NewPCG(seed, 1)), newMember(t), newMember(t)
 		ledger, processes := NewLedger(behind.Machine, 1), make([]sloppy, 3)
 		for i := range processes {

@@ -337,12 +337,16 @@ func TestReadersRunBesideExpiryAndRestarts(t *testing.T) {
 
 func TestExtraStepsShortenABacklogAndChangeNoViolation(t *testing.T) {
 	t.Parallel()
+	pause := 10 * time.Second
+	if testing.Short() {
+		pause = 3 * time.Second
+	}
 	catchUp := func(extra entry.Steps) (entries int, violations map[string]bool) {
 		m := newMember(t)
 		// Its events pay for less work than the pairs of its many neighbours need.
 		n := newNetwork(topology.Hexagonal(9).WithHubs(9, 8, 1), 1, m)
 		n.towers[0].paused = true
-		n.run(10*time.Second, m)
+		n.run(pause, m)
 		for behind := true; behind; entries++ {
 			behind = m.propose(func(b *entry.Builder) {
 				for _, f := range n.towers[0].unsent {

@@ -71,6 +71,13 @@ var wrongClocks = map[string]func(now int64) int64{
 	},
 }
 
+func wrongClocksToTry() map[string]func(now int64) int64 {
+	if testing.Short() {
+		return map[string]func(now int64) int64{"set back": wrongClocks["set back"]}
+	}
+	return wrongClocks
+}
+
 func rulesAround(rule string) string {
 	return "epsilon: 5ms\nmax_silence: 1h\nrules:\n  - {name: other, over: pairs, processes: [c, d], when: a.x == b.x}\n  - {name: clash, " + rule + "}\n"
 }
@@ -82,7 +89,7 @@ func TestALiveProcessOnAWrongClockFillsNoBudget(t *testing.T) {
 		"all":     `over: all, processes: ["a*", "b*"], when: p.x == 9`,
 		"group":   `over: pairs, processes: [a, b, ` + strings.Join(numbered("p", 18), ", ") + `], when: a.x == b.x`,
 	} {
-		for name, clock := range wrongClocks {
+		for name, clock := range wrongClocksToTry() {
 			t.Run(kind+", "+name, func(t *testing.T) {
 				t.Parallel()
 				m, twin := newMember(t), newMember(t)

@@ -108,7 +108,7 @@ func forSeeds(t *testing.T, seeds uint64, worlds []world, holds property) {
 			t.Parallel()
 			count := seeds
 			if testing.Short() {
-				count = count/6 + 1
+				count = count/20 + 1
 			}
 			if w.Actions > 1000 {
 				count = count/30 + 1

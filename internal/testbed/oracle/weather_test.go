@@ -38,7 +38,7 @@ func inAllWeathers(t *testing.T, holds outlook, names ...string) {
 	t.Helper()
 	count := *days
 	if testing.Short() {
-		count = count/8 + 1
+		count = count/30 + 1
 	}
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
