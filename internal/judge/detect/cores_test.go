@@ -31,6 +31,21 @@ func straggle(batches [][]event.Frame) (late [][]event.Frame) {
 	return append(append(late, make([][]event.Frame, 6000)...), held)
 }
 
+func playOnOneCoreAndFour(t *testing.T, source string, batches [][]event.Frame) *rig {
+	t.Helper()
+	alone, pool := newRig(t, source), newRig(t, source)
+	pool.config.Cores = 4
+	for part := range slices.Chunk(batches, 3000) {
+		pool.restore()
+		alone.play(part)
+		pool.play(part)
+	}
+	if !reflect.DeepEqual(alone.verdicts, pool.verdicts) || !bytes.Equal(alone.Checkpoint(nil), pool.Checkpoint(nil)) {
+		t.Fatalf("one core gave %d verdicts and four gave %d, or they differ", len(alone.verdicts), len(pool.verdicts))
+	}
+	return alone
+}
+
 func TestAnyNumberOfCoresGivesTheSameVerdictsAndState(t *testing.T) {
 	t.Parallel()
 	grid := topology.Hexagonal(64)
@@ -43,21 +58,28 @@ func TestAnyNumberOfCoresGivesTheSameVerdictsAndState(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			batches, _ := f.frames(600 * ms)
 			batches = slices.Concat(batches[:100], straggle(batches[100:]))
-			alone, pool := newRig(t, f.rules()), newRig(t, f.rules())
-			pool.config.Cores = 4
-			for part := range slices.Chunk(batches, 3000) {
-				pool.restore()
-				alone.play(part)
-				pool.play(part)
-			}
-			if !reflect.DeepEqual(alone.verdicts, pool.verdicts) || !bytes.Equal(alone.Checkpoint(nil), pool.Checkpoint(nil)) {
-				t.Fatalf("one core gave %d verdicts and four gave %d, or they differ", len(alone.verdicts), len(pool.verdicts))
-			}
+			alone := playOnOneCoreAndFour(t, f.rules(), batches)
 			relayed := slices.ContainsFunc(alone.verdicts, func(v *verdict.Verdict) bool { return v.Reason == verdict.Relay })
 			if len(alone.verdicts) < 1000 || name == "loose" && !relayed {
 				t.Fatalf("%d verdicts, and a relay: %t", len(alone.verdicts), relayed)
 			}
 		})
+	}
+}
+
+func TestCountsAndStretchesAreTheSameOnAnyNumberOfCores(t *testing.T) {
+	t.Parallel()
+	f := field{graph: topology.Hexagonal(36), channels: 64, talk: 0.3, flush: 10 * ms, lasts: "200us", wide: "p.ch >= 2"}
+	source := f.rules() + `  - {name: count, over: all, processes: ['tower-*'], at_least: 3, when: p.ch == 0}
+  - {name: sum, over: all, processes: ['tower-*'], sum: 2 - p.ch, above: 6, when: p.ch < 2}
+  - {name: lasting, over: all, processes: ['tower-*'], at_least: 2, when: p.ch == 1, for: 200us}
+`
+	batches, _ := f.frames(300 * ms)
+	r := playOnOneCoreAndFour(t, source, slices.Concat(batches[:200], straggle(batches[200:])))
+	for _, rule := range []string{"clash", "every", "count", "sum", "lasting"} {
+		if !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Rule == rule && v.Status == verdict.Violated }) {
+			t.Errorf("%s was never violated", rule)
+		}
 	}
 }
 
