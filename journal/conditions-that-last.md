@@ -83,6 +83,13 @@ The audit now excuses a clear span beside a doubt only if the rule without `for`
 The story in which the order of arrival matters is `TestBatchingChangesNoStretch/leaps -seed 1087`. A `possible` stretch within time that is violated already is left out in one order and published in the other.
 With that pruning turned off, both agree. It stays, since the inner verdict would end the outer one.
 
+## One stretch, two verdicts
+
+`TestStretchesOfCountsAgreeWithTrueTime/change-midway -seed 589` found two `possible` verdicts for one true stretch of a count. The change of rules was the first guess, and had no part in it. The audit was right.
+A witness is dropped if it was over when the last stretch ended. That end was taken from the last event swept, and only if a weight fell at it.
+But while another member may stand in, the sweep goes on past the falls, and may stop at a heartbeat or a rise. A witness that a fast clock dated later then began a second stretch.
+The sweep now remembers its last fall (`TestAStretchThatEndsAtARiseIsNotRepeated`).
+
 ## Cost
 
 All on a shared, busy machine.

@@ -83,7 +83,7 @@ func (g *group) visit(c *serial.Codec, refer func(**stretch)) {
 		serial.Ints(c, &m.weight, &m.sure)
 		c.Bools(&m.silent)
 	})
-	serial.Ints(c, &g.total.exact, &g.total.rough, &g.sure.exact, &g.sure.rough)
+	serial.Ints(c, &g.total.exact, &g.total.rough, &g.sure.exact, &g.sure.rough, &g.fellAt)
 	g.since.Visit(c)
 	c.Bools(&g.unprovable)
 }
