@@ -162,6 +162,14 @@ func TestScheduleFollowsFromTheSeedAndHasEveryFault(t *testing.T) {
 	}
 }
 
+func TestARunUpgradesHoweverShortItIs(t *testing.T) {
+	r := run{config: Config{Towers: 30, Nodes: 3, Duration: time.Second, UpgradeTo: "next"}, timed: true, members: 3}
+	plan := r.config.plan()
+	if !plan[0].upgrades() || r.tooLateFor(plan[0], time.Minute) || !r.tooLateFor(plan[1], time.Minute) {
+		t.Errorf("of %v, just the upgrade must run once the time is up", plan)
+	}
+}
+
 func TestViolationsFromBeforeTheCheckerStartedAreOwedOnlyOnceDecided(t *testing.T) {
 	c := scene()
 	c.predicates[0].progress = at(900)

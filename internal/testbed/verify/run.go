@@ -137,8 +137,7 @@ func (r *run) runSchedule(ctx context.Context, began time.Time) {
 	// Every process has made an event by the time that anything is decided.
 	r.settle(ctx, towers.Now()+int64(roundEvery))
 	for _, e := range r.config.Schedule {
-		over := r.timed && time.Since(began) > r.config.Duration && r.members == r.config.Nodes
-		if over || r.givenUp() || !ctxtime.Sleep(ctx, time.Duration(e.Rest)) {
+		if r.tooLateFor(e, time.Since(began)) || r.givenUp() || !ctxtime.Sleep(ctx, time.Duration(e.Rest)) {
 			return
 		}
 		injected := make([]Injected, len(e.Faults))
@@ -153,6 +152,11 @@ func (r *run) runSchedule(ctx context.Context, began time.Time) {
 		}
 		r.history.notef("all is decided; the slowest violation took %v", r.checker.takeSlowest().Round(ms))
 	}
+}
+
+// tooLateFor reports whether the run ends before an episode. However short it is, it first grows or upgrades as asked.
+func (r *run) tooLateFor(e Episode, elapsed time.Duration) bool {
+	return r.timed && elapsed > r.config.Duration && r.members == r.config.Nodes && !e.upgrades()
 }
 
 func (r *run) givenUp() bool { return !r.config.KeepGoing && r.findings.anyBroken() }

@@ -144,6 +144,10 @@ func (c *Config) schedules(name string) bool {
 	})
 }
 
+func (e Episode) upgrades() bool {
+	return slices.ContainsFunc(e.Faults, func(f Fault) bool { return kinds[f.Kind].upgrades })
+}
+
 // deck deals kinds in a shuffled order, and shuffles again when it runs out, so
 // that even a short run has as many different ones as it can.
 type deck struct{ all, left []string }

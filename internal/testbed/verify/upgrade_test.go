@@ -23,3 +23,12 @@ func TestUpgradeToAnotherJudgeUnderLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestAScheduleThatWouldUpgradeNothingIsRefused(t *testing.T) {
+	c := episodes([]verify.Fault{{Kind: "pause"}})
+	c.Towers, c.Rate, c.UpgradeTo = 12, 100, "next"
+	_, err := verify.Run(t.Context(), c)
+	if err == nil || !strings.Contains(err.Error(), "no upgrade") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -125,6 +125,8 @@ func (c *Config) complete() error {
 		return errors.New("a run cannot have more founders than nodes")
 	case c.UpgradeTo != "" && (c.grows() || len(c.Cluster) > 0):
 		return errors.New("a run can upgrade only a cluster that it starts whole")
+	case c.UpgradeTo != "" && c.Schedule != nil && !slices.ContainsFunc(c.Schedule, Episode.upgrades):
+		return errors.New("there is a program to upgrade to, but the schedule has no upgrade")
 	case c.Founders < 3 || c.PerConnection < 1 || c.Slack < 0 || c.Duration < 0:
 		return errors.New("a run needs at least three nodes, and no count or time may be negative")
 	}
