@@ -94,6 +94,6 @@ Of about 400 truly violated periods for each rule, none was clear, each had a wi
 - The status said that a passed member held its predicates back.
 - One moment of doubt raised an alert on long uncertainty, since it was dated by that member's silence.
 - An alert blamed the whole group, even a member that had never been seen.
-- A report [counts some time twice](bug-count-reported-twice.md). The others are fixed.
+- A report [counted some time twice](bug-count-reported-twice.md). All four are fixed.
 
 [Wide bounds](counts-under-wide-bounds.md) has the work on speed.

@@ -4,7 +4,6 @@
 package bytime
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/prefetch"
@@ -36,6 +35,8 @@ type Index struct {
 	long   tree
 	list   []byte
 	listed past.Period
+	// listedKey is that of the last in list. An empty key there repeats the one before, since a group's is long.
+	listedKey string
 	// covered is the time of all verdicts so far. marks holds what it was at the ordinals up to which they can expire.
 	covered past.Period
 	marks   []node
@@ -48,6 +49,8 @@ type Index struct {
 	recent  []named
 	counter counter
 	totals  [tiers]totals
+	// forgotten spans the coverages that were dropped.
+	forgotten past.Period
 	// shard is the one that counts from now on.
 	shard int
 }
@@ -65,7 +68,9 @@ type predicate struct {
 	open stretch
 	// newest is the fine slot that was last counted in, and is in neither tier yet. Most verdicts touch no other memory.
 	newest row
-	rows   [tiers]rows
+	// coverage is nil unless it is a group's.
+	coverage *coverage
+	rows     [tiers]rows
 }
 
 // counter is the tally of one predicate.
@@ -126,10 +131,12 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 	x := &Index{log: log, spool: verdicts, byKey: map[string]*predicate{}}
 	x.runs, x.open, x.verdicts = readTree(r), node{Period: readPeriod(r), Run: Run{r.Uint(), r.Uint()}}, int(r.Uint())
 	x.long, x.list, x.listed = readTree(r), slices.Clone(r.Bytes()), readPeriod(r)
+	x.listedKey, x.forgotten = r.Text(), readPeriod(r)
 	x.covered, x.marks = readPeriod(r), readNodes(r)
 	for range r.Count() {
 		p := x.enter(r.Text())
 		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
+		p.coverage = readCoverage(r)
 		for tier := range tiers {
 			p.rows[tier].read(r, 0)
 			x.totals[tier].unwritten += len(p.rows[tier].list)
@@ -147,10 +154,11 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 func (x *Index) Checkpoint(b []byte) []byte {
 	b = varint.AppendUints(appendPeriod(x.runs.append(b), x.open.Period), x.open.After, x.open.Last, uint64(x.verdicts))
 	b = appendPeriod(varint.AppendBytes(x.long.append(b), x.list), x.listed)
+	b = appendPeriod(varint.AppendBytes(b, x.listedKey), x.forgotten)
 	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(len(x.predicates)))
 	for _, p := range x.predicates {
 		b = appendSums(appendPeriod(p.open.append(varint.AppendBytes(b, p.key)), p.newest.Period), &p.newest.Sums)
-		b = p.rows[fine].append(p.rows[minutes].append(b, 0), 0)
+		b = p.rows[fine].append(p.rows[minutes].append(p.coverage.append(b), 0), 0)
 	}
 	return x.totals[fine].append(x.totals[minutes].append(varint.AppendUints(b, uint64(x.shard))))
 }
@@ -187,9 +195,25 @@ func (x *Index) add(v *verdict.Verdict) {
 	late := past.Late(v)
 	count(&x.counter, v, late)
 	ended := p.open.follow(v, x.open.Last, late)
-	if ended.ordinal != 0 {
+	if p.coverage == nil && ofGroup(v) {
+		p.coverage = &coverage{forgotten: x.forgotten}
+	}
+	if p.coverage != nil && !late {
+		p.coverage.follow(v, &ended)
+	}
+	switch {
+	case ended.ordinal == 0:
+	case late && ofGroup(v):
+		// Even a short part is listed, since the verdicts around it do not tell what is new.
+		for _, part := range p.coverage.addLate(v, &ended) {
+			part.count(&x.counter)
+			x.addToList(p, &part)
+		}
+	default:
 		ended.count(&x.counter)
-		x.listIfLong(p, &ended)
+		if ended.long() {
+			x.addToList(p, &ended)
+		}
 	}
 }
 
@@ -218,14 +242,16 @@ func (x *Index) find(v *verdict.Verdict) *predicate {
 	return p
 }
 
-func (x *Index) listIfLong(p *predicate, s *stretch) {
-	if s.long() {
-		x.list, x.listed = s.append(varint.AppendBytes(x.list, p.key)), x.listed.Join(s.extent())
+func (x *Index) addToList(p *predicate, s *stretch) {
+	key := p.key
+	if key == x.listedKey {
+		key = ""
 	}
-	if len(x.list) >= listBytes && x.spool != nil {
+	x.list, x.listed, x.listedKey = s.append(varint.AppendBytes(x.list, key)), x.listed.Join(s.extent()), p.key
+	if len(x.list) >= listBytes+len(p.key) && x.spool != nil {
 		x.long.add(x.spool, node{Period: x.listed, record: x.spool.Append(x.list)}, nil)
 		// A view may share the old one.
-		x.list, x.listed = nil, past.Period{}
+		x.list, x.listed, x.listedKey = nil, past.Period{}, ""
 	}
 }
 
@@ -285,10 +311,20 @@ func (x *Index) Divide(shard int, leaves func(rule string, processes []string) b
 
 // forgetIdle drops the predicates of which nothing need be remembered.
 func (x *Index) forgetIdle() {
-	idle := func(p *predicate) bool {
-		return p.open.ordinal == 0 && p.newest.Empty() && len(p.rows[minutes].list)+len(p.rows[fine].list) == 0
+	room := idleCoverageBytes
+	for _, p := range slices.Backward(x.predicates) {
+		if p.open.ordinal != 0 || !p.newest.Empty() || len(p.rows[minutes].list)+len(p.rows[fine].list) > 0 {
+			continue
+		}
+		if p.coverage != nil {
+			room -= len(p.key) + p.coverage.bytes()
+			if room >= 0 {
+				continue
+			}
+			x.forgotten = x.forgotten.Join(p.coverage.span())
+		}
+		delete(x.byKey, p.key)
 	}
-	x.predicates = slices.DeleteFunc(x.predicates, idle)
+	x.predicates = slices.DeleteFunc(x.predicates, func(p *predicate) bool { return x.byKey[p.key] == nil })
 	clear(x.recent)
-	maps.DeleteFunc(x.byKey, func(_ string, p *predicate) bool { return idle(p) })
 }

@@ -109,6 +109,17 @@ func (s *stretch) most() past.Period {
 	return most
 }
 
+// least returns the time that an ended stretch surely took.
+func (s *stretch) least() past.Period {
+	switch {
+	case s.broken:
+		return s.Clip(s.certain)
+	case s.proven:
+		return s.Clip(past.Period{From: s.certain.From, To: max(s.certain.To, s.To-s.blur)})
+	}
+	return past.Period{}
+}
+
 // extent holds all the time in which an ended stretch counts.
 func (s *stretch) extent() past.Period { return s.Join(s.most()) }
 
@@ -136,12 +147,12 @@ func (s *stretch) count(t tally) {
 	t.cover(past.Violated, past.Period{From: from, To: from + fits})
 	t.add(past.Violated, s.From, best-fits)
 	t.cover(past.ViolatedMost, s.most())
-	switch {
-	case s.broken:
-		t.cover(past.ViolatedLeast, s.Clip(s.certain))
-	case s.proven:
-		t.cover(past.ViolatedLeast, s.Clip(past.Period{From: s.certain.From, To: max(s.certain.To, s.To-s.blur)}))
-	}
+	t.cover(past.ViolatedLeast, s.least())
+}
+
+// citedByFold is the part of a fold that counts as violated.
+func citedByFold(v *verdict.Verdict) past.Period {
+	return past.Between(v.From, min(v.To, v.From+past.CitedOverlap(v)))
 }
 
 // count adds what a verdict shows by itself.
@@ -158,9 +169,10 @@ func count(t tally, v *verdict.Verdict, late bool) {
 		t.add(past.Proven, v.From, 1)
 	}
 	if v.Folded {
-		whole := past.Between(v.From, v.To)
-		t.cover(past.Violated, whole.Clip(past.Between(v.From, v.From+past.CitedOverlap(v))))
-		t.cover(past.Folded, whole)
+		t.cover(past.Folded, past.Between(v.From, v.To))
+		if !late || !ofGroup(v) {
+			t.cover(past.Violated, citedByFold(v))
+		}
 	}
 }
 

@@ -71,10 +71,11 @@ type View struct {
 func (x *Index) View(scope Scope) *View {
 	v := &View{Runs: Runs{spool: x.spool, roots: x.runs.roots()}, Scope: scope, Expired: x.Expired()}
 	v.expired, v.Last = x.log.Bounds()
-	v.long, v.index = x.long.roots(), &Index{log: x.log, open: x.open, list: slices.Clip(x.list), shard: x.shard, covered: x.covered}
+	v.long, v.index = x.long.roots(), &Index{log: x.log, open: x.open, list: slices.Clip(x.list), shard: x.shard, covered: x.covered, forgotten: x.forgotten}
 	predicates := make([]predicate, len(x.predicates))
 	for i, p := range x.predicates {
 		predicates[i] = *p
+		predicates[i].coverage = p.coverage.clone()
 		v.index.predicates = append(v.index.predicates, &predicates[i])
 	}
 	for tier, t := range x.totals {
@@ -140,8 +141,13 @@ func (v *View) eachOpen(visit func(key string, s stretch, ongoing bool)) {
 // eachLong passes on the long stretches that have ended, and meet a period.
 func (v *View) eachLong(p past.Period, visit func(key string, s stretch)) error {
 	read := func(list []byte) {
+		var key []byte
 		for r := varint.NewReader(list); r.Len() > 0; {
-			if key, s := r.Bytes(), readStretch(&r); s.extent().Meets(p) {
+			next, s := r.Bytes(), readStretch(&r)
+			if len(next) > 0 {
+				key = next
+			}
+			if s.extent().Meets(p) {
 				visit(string(key), s)
 			}
 		}
@@ -175,7 +181,7 @@ func (r *replayed) add(c past.Column, at, amount int64) {
 
 func (r *replayed) cover(c past.Column, p past.Period) { r.sums[c] += p.Clip(r.within).Length() }
 
-// replay reads the verdicts around a period again. It sums up all in that period but the long and the open
+// replay reads the verdicts around a period again. It sums up all in that period but the listed and the open
 // stretches, and passes on the others.
 func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed, error) {
 	around := past.Between(p.From-longStretch, p.To+longStretch)
@@ -202,7 +208,7 @@ func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed,
 			count(r, next, late)
 		}
 		ended := r.open.follow(next, ordinal, late)
-		if ended.ordinal != 0 && !ended.long() && counts(r, ended.ordinal) {
+		if ended.ordinal != 0 && !ended.long() && (!late || !ofGroup(next)) && counts(r, ended.ordinal) {
 			ended.count(r)
 			short(ended)
 		}

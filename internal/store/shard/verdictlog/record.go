@@ -157,12 +157,15 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 
 func readRecord(r *varint.Reader) record { return record{r.Byte(), r.Uint(), r.Bytes()} }
 
+// citesSome looks ahead at a record's intervals, and reports whether they leave out any process.
+func citesSome(r varint.Reader) bool { return r.Uint() == ownerFollows }
+
 // decode fills v, reusing its intervals. The states share the record's memory.
 func (rec record) decode(v *verdict.Verdict, s *slot, base int64) error {
 	return rec.decodeSome(v, s, base, false)
 }
 
-// decodeSome is decode, but if brief it gives no intervals beside an estimate.
+// decodeSome is decode, but if brief it gives no intervals beside an estimate, unless they are of one process of two.
 func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool) error {
 	if int(rec.kind()) >= len(kinds) {
 		return varint.ErrMalformed
@@ -191,7 +194,7 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 		g := [4]int64{r.Int(), r.Int(), r.Int(), r.Int()}
 		v.Margins = verdict.Margins{Grains: [4]int32{int32(g[0]), int32(g[1]), int32(g[2]), int32(g[3] >> 1)}, Known: true, Whole: g[3]&1 != 0}
 	}
-	if brief && v.Estimated {
+	if brief && v.Estimated && (len(v.Processes) != 2 || !citesSome(r)) {
 		return r.Err()
 	}
 	for i := 0; r.Len() > 0; i++ {

@@ -9,7 +9,7 @@ import (
 
 // Replay passes on at most one block, as Append and AppendGroup were given it, and reports whether more
 // follow up to an ordinal. A group is passed on whole, unless emitGroup is nil. The reader must have no filter.
-// A violation that has an estimate comes without its intervals.
+// A violation that has an estimate comes without its intervals, unless it cites one process of two.
 func (r *Reader) Replay(upTo uint64, emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) (more bool, _ error) {
 	r.brief = true
 	return r.replay(upTo, emit, emitGroup)
