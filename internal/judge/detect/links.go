@@ -72,15 +72,19 @@ func (r *rule) judgesLike(o *rule, two []*track.Track) bool {
 	return r.terms == theirs && link.First == other.First && link.Edge.Equal(other.Edge)
 }
 
-// linkFrom returns the pair's link, with one of its sides first.
-func (p *pair) linkFrom(side int) rules.Link {
+func (p *pair) ownLink() *rules.Link {
 	if p.link == nil {
 		p.link = p.rule.pairing.linkOf(p.track[:])
 	}
+	return p.link
+}
+
+// linkFrom returns the pair's link, with one of its sides first.
+func (p *pair) linkFrom(side int) rules.Link {
 	if side == 0 {
-		return *p.link
+		return *p.ownLink()
 	}
-	return p.link.Reversed()
+	return p.ownLink().Reversed()
 }
 
 // visit leaves out the graph, which follows from the rules.

@@ -18,7 +18,7 @@ func (c *chains) visit(codec *serial.Codec) {
 
 // filter is what the pair knows that sets intervals apart without a walk.
 func (p *pair) filter() slab.Filter {
-	return slab.Filter{Near: p.rule.near, Refute: p.rule.refute, Chains: (*[2]track.Chain)(p.chains)}
+	return slab.Filter{Near: p.rule.near, Refute: p.rule.refute, Chains: (*[2]track.Chain)(p.chains), Link: p.ownLink()}
 }
 
 // settled reports whether y's interval is plainly over before x opens, so that the

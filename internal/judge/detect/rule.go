@@ -75,6 +75,7 @@ func (r *rule) compile() {
 		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}
 	r.slab = slab.Rule{By: &r.matcher, Epsilon: r.epsilon, Near: r.near, Refute: r.refute, Account: &r.account}
+	r.slab.Distance, r.slab.LinkOf = rules.DistanceOf(r.matcher.Matcher), r.pairing.linkOf
 }
 
 // classifiersByRole classifies a state only for the part that its process can play. It may lack the other's fields.

@@ -14,8 +14,11 @@ type Filter struct {
 	Near rules.Class
 	// Refute says that clock bounds may set intervals apart, and Stormy that unlikely violations may fold.
 	Refute, Stormy bool
-	// sharing is as Rule.sharing gives it.
-	sharing *track.Classifier
+	// Link is the pair's, either way round. Only a rule with a Distance needs it.
+	Link *rules.Link
+	// These are the rule's.
+	sharing  *track.Classifier
+	distance *rules.Distance
 }
 
 // PlainlyBefore reports whether end, of side s, closes an interval, and it takes no
@@ -64,6 +67,9 @@ func (s *Slab) sift(earlier *stretch, y int, later *stretch, opening int) {
 	}
 	// Labels are only as good as the bounds, so the later one may really have come first.
 	if s.measured && earlier.opens(y) && earlier.hasHeard(y, later, opening+1) {
+		return
+	}
+	if d := s.filter.distance; d != nil && d.Exceeded(s.filter.Link, later.at(opening).State(), earlier.at(y).State()) {
 		return
 	}
 	switch end := y + 1; {

@@ -31,10 +31,7 @@ func (s *Slab) prefetchStamps() {
 	ranges, near := make([]track.Events, 0, 2*siftedTogether), s.near
 	for i := range s.unsifted {
 		c := &s.unsifted[i]
-		filed, probes := c.lane, c.tie.other
-		if c.swapped {
-			filed, probes = probes, filed
-		}
+		filed, probes := c.lanes()
 		first, last, firstProbe, lastProbe := uint32(math.MaxUint32), uint32(0), uint32(math.MaxUint32), uint32(0)
 		for _, two := range near[:c.count] {
 			first, last, firstProbe, lastProbe = min(first, two), max(last, two), min(firstProbe, two<<16), max(lastProbe, two<<16)
@@ -42,6 +39,29 @@ func (s *Slab) prefetchStamps() {
 		ranges, near = append(ranges, filed.events(first>>16, last>>16), probes.events(firstProbe>>16, lastProbe>>16)), near[c.count:]
 	}
 	track.PrefetchStamps(ranges)
+}
+
+// prefetchStates follows prefetchStamps, for the candidates whose distance will be tested.
+func (s *Slab) prefetchStates() {
+	near := s.near
+	for i := range s.unsifted {
+		c := &s.unsifted[i]
+		if c.lane.rule.Distance != nil {
+			filed, probes := c.lanes()
+			for _, two := range near[:c.count] {
+				filed.track.PrefetchState(filed.base + uint64(two>>16))
+				probes.track.PrefetchState(probes.base + uint64(uint16(two)))
+			}
+		}
+		near = near[c.count:]
+	}
+}
+
+func (c *candidates) lanes() (filed, probes *lane) {
+	if c.swapped {
+		return c.tie.other, c.lane
+	}
+	return c.lane, c.tie.other
 }
 
 func (l *lane) events(first, last uint32) track.Events {

@@ -9,6 +9,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 // Screen lets the pairs of busy processes sleep. It joins each process's new events once with those of all its
@@ -25,6 +26,8 @@ type Screen struct {
 	due    []int64
 	stormy []bool
 	pairs  []sleeper
+	// links has those that a sift has looked up.
+	links []*rules.Link
 	// fresh lists the lanes of the run that is under way, and broken says which cannot go on.
 	fresh  []*lane
 	broken []bool
@@ -80,7 +83,7 @@ func (s *Screen) laneOf(t *track.Track, r *Rule) *lane {
 
 func (s *Screen) tie(slot int, lanes [2]*lane) {
 	for len(s.pairs) <= slot {
-		s.pairs, s.due, s.stormy = append(s.pairs, sleeper{}), append(s.due, awake), append(s.stormy, false)
+		s.pairs, s.due, s.stormy, s.links = append(s.pairs, sleeper{}), append(s.due, awake), append(s.stormy, false), append(s.links, nil)
 	}
 	s.pairs[slot].lanes = lanes
 	for side, l := range lanes {
@@ -110,7 +113,7 @@ func (s *Screen) Untie(slot int) {
 			s.unlist(l)
 		}
 	}
-	s.pairs[slot], s.due[slot] = sleeper{}, awake
+	s.pairs[slot], s.due[slot], s.links[slot] = sleeper{}, awake, nil
 }
 
 func (s *Screen) unlist(l *lane) {

@@ -24,11 +24,12 @@ type candidates struct {
 // siftAll sifts the candidates that wait, and appends the slots of the pairs that must wake.
 func (s *Screen) siftAll(with *Slab, woken []int32) []int32 {
 	with.prefetchStamps()
+	with.prefetchStates()
 	near := with.near
 	for i := range with.unsifted {
 		c := &with.unsifted[i]
 		with.sifted = c.count
-		if vouched := with.siftLanes(c, near[:c.count], s.stormy[c.tie.slot]); c.wakes || !vouched || with.HasStops() {
+		if vouched := with.siftLanes(c, near[:c.count], s.filterFor(c)); c.wakes || !vouched || with.HasStops() {
 			s.leaveStops(c.tie.slot, with, vouched)
 			woken = append(woken, c.tie.slot)
 		}
@@ -39,8 +40,20 @@ func (s *Screen) siftAll(with *Slab, woken []int32) []int32 {
 	return woken
 }
 
+func (s *Screen) filterFor(c *candidates) Filter {
+	r, slot := c.lane.rule, c.tie.slot
+	f := Filter{Near: r.Near, Refute: r.Refute, Stormy: s.stormy[slot], sharing: r.sharing(), distance: r.Distance}
+	if r.Distance != nil {
+		if s.links[slot] == nil {
+			s.links[slot] = r.LinkOf([]*track.Track{c.lane.track, c.tie.other.track})
+		}
+		f.Link = s.links[slot]
+	}
+	return f
+}
+
 // siftLanes finds one pair's stops. It reports false in a storm.
-func (s *Slab) siftLanes(c *candidates, near []uint32, stormy bool) bool {
+func (s *Slab) siftLanes(c *candidates, near []uint32, f Filter) bool {
 	filed, probes, l, t := &s.sides[0], &s.sides[1], c.lane, c.tie
 	if l.expired() || t.other.expired() {
 		return false
@@ -53,7 +66,7 @@ func (s *Slab) siftLanes(c *candidates, near []uint32, stormy bool) bool {
 	if c.swapped {
 		filed, probes = probes, filed
 	}
-	s.filter = Filter{Near: l.rule.Near, Refute: l.rule.Refute, Stormy: stormy, sharing: l.rule.sharing()}
+	s.filter = f
 	s.measured = filed.outline.Measured() && probes.outline.Measured()
 	const several = 3
 	if s.measured && len(near) >= several {

@@ -28,6 +28,9 @@ type Rule struct {
 	// Near and Refute are as in Filter.
 	Near   rules.Class
 	Refute bool
+	// Distance is set if the classes are bands of numbers. LinkOf then gives the screen a pair's link.
+	Distance *rules.Distance
+	LinkOf   func(two []*track.Track) *rules.Link
 	// Account pays for the screen's work.
 	Account *budget.Account
 }
