@@ -19,6 +19,8 @@ type listScratch struct {
 	// For the screen, the index has a lane's events from the one at filedAt on.
 	index   elements.Index
 	filedAt int
+	// marks is for a tile that spans chunks.
+	marks [tileFiled]elements.Mark
 }
 
 func (s *Slab) lists() *listScratch {
@@ -59,20 +61,32 @@ func (r *Rule) sharing() *track.Classifier {
 // passLists is pass for one tile, whose filed events are those from first up to end.
 func (s *Slab) passLists(filed *stretch, first, end int, probes *stretch, from, to int) {
 	by, index := s.rule.By, &s.lists().index
-	var marks [tileFiled]elements.Mark
-	for i := first; i < end; i++ {
-		marks[i-first] = filed.at(i).Elements(by).Mark
-	}
-	index.File(marks[:end-first], by.Sharing.Flip)
+	room := s.lists().marks[:0]
+	index.File(filed.marks(by, first, end, room), by.Sharing.Flip)
 	hits := s.hits[:0]
-	for j := from; j < to; j++ {
-		for mask := index.Probe(probes.at(j).Elements(by).Mark); mask != 0; mask &= mask - 1 {
-			hits = append(hits, link(bits.TrailingZeros64(mask)*linkStep+j-from))
+	for j, mark := range probes.marks(by, from, to, room) {
+		for mask := index.Probe(mark); mask != 0; mask &= mask - 1 {
+			hits = append(hits, link(bits.TrailingZeros64(mask)*linkStep+j))
 		}
 	}
 	if near := narrow(hits, filed, probes, -first, from); len(near) > 0 {
 		s.siftAll(near, filed, probes, -first, from)
 	}
+}
+
+// marks returns those of the events from one index up to another. It appends them to room unless they lie in one chunk.
+func (s *stretch) marks(by *track.Classifier, from, to int, room []elements.Mark) []elements.Mark {
+	for from < to {
+		e := s.at(from)
+		some := e.Chunk.Elements(by).Marks[e.Index:]
+		some = some[:min(len(some), to-from)]
+		from += len(some)
+		if from == to && len(room) == 0 {
+			return some
+		}
+		room = append(room, some...)
+	}
+	return room
 }
 
 // joinLists ends joinTie, once the meeting is set. No event of the lane that was over before a label concerns it.
