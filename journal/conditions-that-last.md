@@ -90,6 +90,13 @@ A witness is dropped if it was over when the last stretch ended. That end was ta
 But while another member may stand in, the sweep goes on past the falls, and may stop at a heartbeat or a rise. A witness that a fast clock dated later then began a second stretch.
 The sweep now remembers its last fall (`TestAStretchThatEndsAtARiseIsNotRepeated`).
 
+Seeds 500 to 999 of every world, run to check that, showed two older faults of counts, in which a part of a true stretch was `clear`. All those seeds pass now.
+
+| Clear time | Cause | Now |
+|---|---|---|
+| The last 13 ms of 81, under `for: 25ms` | Members came late, and a retrial took the time before. The rule's own search asked whether its first witness had begun earlier, but in a count another may have held until then. | A `gap`, if the witness is within epsilon of where the search resumes |
+| Up to 3 ms just after a doubt, in three stories | Time between changes that a message orders against their readings was left to the stretch, but the doubt had ended that | `skew`, as without `for` |
+
 ## Cost
 
 All on a shared, busy machine.

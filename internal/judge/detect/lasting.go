@@ -131,8 +131,8 @@ func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from in
 		s.Resume()
 	}
 	if all, ok := p.body.(*wide); ok {
-		if all.count != nil && all.moment < all.count.spansFrom {
-			// Members that have yet to begin may make it longer.
+		if all.count != nil && (all.moment < all.count.spansFrom || all.moment-p.rule.epsilon <= p.mute) {
+			// Members that have yet to begin may make it longer, and so may those that the time before was judged without.
 			s.Resume()
 		}
 		w.From = all.moment
