@@ -34,4 +34,17 @@ Nothing was missed or wrong. In three runs our script cut off the p99, and their
 | `distance` | 142, 81, 133 | 77, 88, lost |
 | `lists`, whose path did not change | 160, 121, 228 | 123, 111, **796** |
 
+With all three changes, in runs of 6 s:
+
+| Rule | Before | After |
+|---|---|---|
+| `channel` | | 79, 66, 69 |
+| `edges` | 110, 103, 86 | 98, 80, 83 |
+| `distance` | | 81, 78, 79 |
+| `lists` | | 104, 97, 89 |
+| `lasting` | | 264 with late towers, 86, 75 |
+
+**`lasting` failed all three runs.** The referee found no verdict for 36, 59 and 42 of about 130,000 true violations. None was wrong, and no time uncertain.
+The build before these changes missed 1 of 7,845 with `--rule lasting --network --towers 36 --duration 10s`. Whether the judge or the referee is at fault is not known.
+
 **What is left.** `lists` is the nearest to a node's limit. Its judge took 1.5 times the plain rule's time: classifying the lists doubles the cost of adding a frame, and the screen's join by marks takes 2.7 times that by classes.
