@@ -26,6 +26,15 @@ It now skips under `-short`, and runs unchanged in the plain step. The rig's req
 Tests that share a race detector slow each other, however many cores are idle. With 12 at once on 32 cores, `cluster/node` took 574 s, and four of its tests had to run alone.
 With a process for each, three at a time on 8 cores, all 198 passed in about 8 minutes. `.ci/run` now races the six slowest packages in that way. No test's limits changed.
 
+## Racing only what can race
+
+The race step took 1,041 s of CI's 21 minutes. Only about 15 of the detector's 590 tests give it more than one core, yet nearly all ran under the race detector, at about ten times their cost.
+Wall times from a busy machine pointed at the wrong tests, so each was measured by its CPU time, in a process of its own. About 100 slow ones with one core now skip under `-short`.
+The slowest of the others play fewer seeds there, as do the oracle, the shard and `explain`. Under `-short` alone, those four packages fell from over 790 s of CPU to about 230 s. The plain step still runs all in full.
+
+Cutting seeds blindly loses paths. Coverage of the tests with several cores showed that `-short` missed 131 of their blocks, mostly for bad clocks.
+With all seeds of the test of sleep, and the join's clock in the future, it misses 54 of 8,212. It also turned out that no test of the detector gave counts or `for` several cores. One does now.
+
 ## Two cores
 
 On two cores, `go test ./...` ran the fault tests beside the simulator and the oracle, and two were over 10 s late. On fewer than 8 cores those packages now take turns (`base/turn`). No test's limits changed.

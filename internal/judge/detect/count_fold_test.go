@@ -9,6 +9,7 @@ import (
 )
 
 func TestACountsFoldsHideNothing(t *testing.T) {
+	skipIfShort(t)
 	grid := topology.Hexagonal(49)
 	slow := func(int) float64 { return 40 }
 	for name, c := range map[string]struct {

@@ -374,7 +374,8 @@ func TestAJoinChangesNoVerdict(t *testing.T) {
 			for range *groupSeeds {
 				logs++
 				seed := logs
-				if testing.Short() && seed%7 != 0 {
+				// A clock that is hours ahead reaches code that the other mishaps do not.
+				if testing.Short() && seed%7 != 0 && mishap != "future" {
 					continue
 				}
 				t.Run(fmt.Sprint(mishap, "/", bounds, "/", seed), func(t *testing.T) {

@@ -136,6 +136,7 @@ func TestAFoldOfUnlikelyViolationsSpansUpToASecond(t *testing.T) {
 }
 
 func TestNearMissesDoNotWaitASecondInAFold(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	if longest := longestFoldByTurns(t, 1); longest == 0 || longest > 25*time.Millisecond {
 		t.Errorf("the longest fold spans %v", longest)

@@ -19,7 +19,7 @@ func TestSkippingInSkewWindowsChangesNoVerdictAndDelaysNoViolation(t *testing.T)
 	t.Parallel()
 	// In this one, only the version before a change of rules knows of a chain.
 	seeds := []uint64{379}
-	for seed := range *windowSeeds {
+	for seed := range fewerIfShort(*windowSeeds) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

@@ -253,7 +253,7 @@ func TestSleepChangesNoVerdictDelaysNoViolationAndReplicasSleepAlike(t *testing.
 			t.Errorf("pairs slept only %d times in %d", asleep.Load(), all.Load())
 		}
 	})
-	for seed := range fewerIfShort(*sleepSeeds) {
+	for seed := range *sleepSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newTroubledField(seed)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestACutHidesNoWitness(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const towers = 16
 	for _, f := range []field{
