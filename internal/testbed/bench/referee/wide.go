@@ -68,6 +68,9 @@ func (r *Referee) checkWide(l *line) error {
 	if total < r.config.Need {
 		return errors.New("the total of the states does not satisfy the rule")
 	}
+	if l.foldsTooMuch() {
+		return errLongFold
+	}
 	last, first, err := r.overlap(l, intervals)
 	if alone {
 		if r.score.Judged++; last.truth.at <= first.ended {
