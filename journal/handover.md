@@ -89,8 +89,15 @@ No violation of the script was missed, repeated or out of order. All three nodes
 The small buffers are back in `verify`'s upgrades, where only the other towers must refuse nothing. They are no test of an upgrade: two of six runs of 2 s with no fault at all refused 43 and 2 changes,
 and four runs of `kill-while-upgrading` refused none.
 
+## An heir that did not wait for its twin
+
+`TestNodesAreUpgradedInTurnWhileOthersDie` once stalled for good under the race detector. By its log, a new replica was copying a checkpoint when the lender restarted for its own upgrade.
+A borrower gives up after 5 s of silence, and the heir waited just 5 s for a twin, so it took over alone. It then died, and the other had no checkpoint from after the last change of rules.
+The heir now waits 20 s while the old judge serves, which delays no verdict. With no judge serving, the waits are as before.
+
 ## What is left
 
+- If an heir takes over alone and dies, and the other new replica has no checkpoint from after the last split or change of rules, the shard waits for the heir.
 - If all nodes die in the moment between a change of rules and its checkpoint, a new judge that gets further than the old applies the change that much later.
 - A fold of the new judge that straddles the seam is clipped, and may cite a violation that is saved already.
 - A copy fetches a grown file whole, and reads all the others for their checksums. A rehearsal therefore rests ten times as long as its last copy took. This has not been run with a large disk.

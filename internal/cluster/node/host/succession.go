@@ -19,8 +19,9 @@ const (
 	// surveyEvery is how often the replicas ask about each other, while their judges differ.
 	surveyEvery = 50 * time.Millisecond
 	// An heir waits for a second replica to rehearse from its checkpoint, so that they check each other and one
-	// may die. It waits up to twinWait while the old judge still serves, and up to urgentWait if none does.
-	twinWait, urgentWait = 5 * time.Second, 200 * time.Millisecond
+	// may die. It waits up to twinWait while the old judge still serves, which outlasts a copy whose lender restarts, and
+	// the next. If none serves, the one with the newest checkpoint waits up to urgentWait, and any other up to deputyWait.
+	twinWait, urgentWait, deputyWait = 20 * time.Second, 200 * time.Millisecond, 5 * time.Second
 	// A rehearsal lasts restsPerCopy times as long as it took to catch up, or longestRest, before a newer checkpoint is copied only to shorten it.
 	restsPerCopy, longestRest = 10, 10 * time.Minute
 )
@@ -121,6 +122,14 @@ func (s survey) newest() uint64 {
 	return from
 }
 
+// patience is how long a handover may wait for the replicas to rehearse from one checkpoint.
+func (s survey) patience() time.Duration {
+	if s.serving() != 0 {
+		return twinWait
+	}
+	return deputyWait
+}
+
 // inherits reports whether the replica should propose a handover that has been due for some time.
 func (s survey) inherits(waited time.Duration) bool {
 	own := s.own
@@ -130,7 +139,7 @@ func (s survey) inherits(waited time.Duration) bool {
 		return false
 	case own.Unsure:
 		return heardAll && s.find(func(o Standing) bool { return o.From > own.From }) == 0
-	case waited >= twinWait || s.voters == 1:
+	case waited >= s.patience() || s.voters == 1:
 		return true
 	case s.newest() > own.From:
 		return false
@@ -175,7 +184,7 @@ func (w *succession) floor(s survey, due bool, now time.Duration) uint64 {
 		w.caughtUpAt = now
 	}
 	switch {
-	case due && now-w.notDueAt < twinWait:
+	case due && now-w.notDueAt < s.patience():
 		return s.newest()
 	case !due && now >= w.restsUntil:
 		return s.own.Stale

@@ -27,7 +27,8 @@ func TestWhoProposesAHandoverAndWhen(t *testing.T) {
 		"two from one checkpoint":           {rehearsing(10), []Standing{rehearsing(10), old}, 0},
 		"the other is to copy":              {rehearsing(20), []Standing{rehearsing(10), old}, twinWait},
 		"and the old one has died":          {rehearsing(20), []Standing{rehearsing(10)}, urgentWait},
-		"the other is newer":                {rehearsing(10), []Standing{rehearsing(20)}, twinWait},
+		"the other is newer":                {rehearsing(10), []Standing{rehearsing(20)}, deputyWait},
+		"and the old one serves":            {rehearsing(10), []Standing{rehearsing(20), old}, twinWait},
 		"a split that one may have applied": {unsure, []Standing{unsure}, never},
 		"a split that none has applied":     {unsure, []Standing{unsure, unsure}, 0},
 		"the heir lives":                    {passedOver, []Standing{heir, outdated}, never},
@@ -37,7 +38,7 @@ func TestWhoProposesAHandoverAndWhen(t *testing.T) {
 		for i, other := range c.others {
 			s.others[uint64(i+1)] = other
 		}
-		for _, waited := range []time.Duration{twinWait, urgentWait, 0} {
+		for _, waited := range []time.Duration{twinWait, deputyWait, urgentWait, 0} {
 			if s.handoverDue() && s.inherits(waited) {
 				got = waited
 			}
