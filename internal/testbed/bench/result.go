@@ -107,8 +107,10 @@ type Result struct {
 	Failures []string `json:"failures,omitempty"`
 	Faults   []string `json:"faults,omitempty"`
 
-	// Spiked says that clocks were stepped or spread past epsilon on purpose, so some time should be uncertain.
+	// Spiked says that a clock was stepped on purpose, so some time should be uncertain.
 	Spiked bool `json:"spiked,omitempty"`
+	// Skewed says that the clocks were spread past epsilon, which accounts only for time that is uncertain by skew.
+	Skewed bool `json:"skewed,omitempty"`
 }
 
 // Phase is one stretch of a run with faults.
@@ -126,7 +128,8 @@ type Phase struct {
 func (p *plan) newResult(cores *Cores) *Result {
 	r := &Result{
 		Profile: p.Profile, Seed: p.Seed, Towers: len(p.load.Graph.Names), Rule: p.Rule, Offered: p.offered(),
-		MachineCores: runtime.NumCPU(), CoresShared: cores.Shared, Hosts: max(1, len(p.Hosts)), Spiked: p.Spike || p.load.Spread > towers.Epsilon, Network: p.Network,
+		MachineCores: runtime.NumCPU(), CoresShared: cores.Shared, Hosts: max(1, len(p.Hosts)), Network: p.Network,
+		Spiked: p.Spike, Skewed: p.load.Spread > towers.Epsilon,
 	}
 	if p.recovers() {
 		r.AllowedLate = p.allowedLate().Seconds()
@@ -166,9 +169,12 @@ func (r *Result) takeDelays(d referee.Delays) {
 
 // conclude works out the shares, and whether the run counts.
 func (r *Result) conclude() {
-	var uncertain float64
-	for _, seconds := range r.UncertainSeconds {
+	var uncertain, needless float64
+	for reason, seconds := range r.UncertainSeconds {
 		uncertain += seconds
+		if !r.Skewed || reason != "skew" {
+			needless += seconds
+		}
 	}
 	r.RealShare = round(share(r.Real, r.Judged), 4)
 	r.LikelyRealShare, r.LikelyFoundShare = round(share(r.LikelyReal, r.Likely), 4), round(share(r.LikelyReal, r.Violations), 4)
@@ -187,7 +193,8 @@ func (r *Result) conclude() {
 	}
 	fail(r.Unsaved, "some events were not saved within %v of the end", referee.Deadline)
 	fail(r.Refused > 0, "%d changes were refused", r.Refused)
-	fail(r.UncertainShare > mostUncertain && !r.Spiked, "%.2f%% of the time was uncertain", 100*r.UncertainShare)
+	needlessShare := round(share(needless, float64(r.Predicates)*r.Seconds), 6)
+	fail(needlessShare > mostUncertain && !r.Spiked, "%.2f%% of the time was uncertain", 100*needlessShare)
 	fail(r.Folded > 0 && r.Profile != "storm" && r.AllowedLate == 0, "%d verdicts were folded", r.Folded)
 	// The count of a Poisson process strays by about its square root.
 	expected := r.Offered * r.Seconds
@@ -205,7 +212,7 @@ func Merge(results []*Result) (*Result, error) {
 	first := results[0]
 	sum := &Result{
 		Profile: first.Profile, Seed: first.Seed, Seconds: first.Seconds, Towers: first.Towers, Rule: first.Rule,
-		Nodes: first.Nodes, Shards: first.Shards, Hosts: first.Hosts, Spiked: first.Spiked, UncertainSeconds: map[string]float64{},
+		Nodes: first.Nodes, Shards: first.Shards, Hosts: first.Hosts, Spiked: first.Spiked, Skewed: first.Skewed, UncertainSeconds: map[string]float64{},
 	}
 	delays := referee.NewDelays()
 	for _, r := range results {
