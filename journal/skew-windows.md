@@ -23,7 +23,7 @@ Early stamps also keep their times, which must be decoded. By estimate that come
 `track.Window` scans the clocks ahead of a pair, and proves that the doubt lasts whatever the messages were. Either measurements show the skew throughout, or no dispute could be settled
 that has its ends on those clocks, with any lead that their bounds allow. The pair then lands at the last early message but one, and goes on from there.
 
-It also leaves the rest unswept for up to 50 ms, since the next frame mostly brings a later landing. That rest is known to be in doubt, so no violation waits for it, and there is no new state to save.
+It also leaves the rest unswept for up to 50 ms, since the next frame mostly brings a later landing. That rest is known to be in doubt, so it holds no violation, and there is no new state to save.
 
 | Change, each on top of the last | The replay | Otherwise |
 |---|---|---|
@@ -44,6 +44,17 @@ Every predicate's timeline is, in that log and in the first 5 s of one with 1,00
 - In 1 field of 400, 1.6 ms between two doubts is not called clear. That was not traced. The scan does not weigh a message that is both sent from the sender's next frame and answered before that begins.
 
 Some violations come sooner, since a receipt that is skipped waits for no relay.
+
+### An independent test
+
+Some 520 new fields had the same timelines with and without skipping. In three (1451, 1753 and 1827), violations came 3 to 50 ms **later**, which the test does not allow.
+Staying behind causes that in 1753, and not in 1827. The rest was not traced.
+
+Ten SDK towers then ran for 35 s on three real nodes, 2 or 4 ms away. Their clocks were up to 24 ms apart, were mended, went up to 35 ms apart, and were mended again, through five changes of the rules.
+Each of the two logs was replayed with the judges from just before and after this design. They agreed in every count of violations and every phase's doubt, and no proof was false.
+
+Both left the same 4 of 8,394 true violations in `clear` time. Those clocks were 6 or 7 ms apart, had never stepped, and exchanged no messages, which is [within their bounds' width](../docs/clocks.md#what-cannot-be-caught).
+Such pairs were in doubt most of the time, but it lapsed for up to a few tenths of a second at once.
 
 ## On real nodes
 
