@@ -44,7 +44,7 @@ With all three changes, in runs of 6 s:
 | `lists` | | 104, 97, 89 |
 | `lasting` | | 264 with late towers, 86, 75 |
 
-**`lasting` failed all three runs.** The referee found no verdict for 36, 59 and 42 of about 130,000 true violations. None was wrong, and no time uncertain.
+**`lasting` failed all three runs.** The referee found no verdict for 36, 59 and 42 of about 130,000 true violations. None was wrong, and no time uncertain. [The judge was at fault](bug-stretches-of-one-date.md), and is mended.
 The build before these changes missed 1 of 7,845 with `--rule lasting --network --towers 36 --duration 10s`. Whether the judge or the referee is at fault is not known.
 
 **What is left.** `lists` is the nearest to a node's limit. Its judge took 1.5 times the plain rule's time: classifying the lists doubles the cost of adding a frame, and the screen's join by marks takes 2.7 times that by classes.

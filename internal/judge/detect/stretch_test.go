@@ -399,3 +399,17 @@ func TestNewMembersDoNotWaitForAProofThatWouldComeTooLate(t *testing.T) {
 		t.Error(r.transcript())
 	}
 }
+
+// b's clock reads late, so both stretches are dated by its start. The first may be the one that happened.
+func TestTwoStretchesOfOneDateEachGetAVerdict(t *testing.T) {
+	r := newRig(t, lastingRule(lastingForms["neighbours"], "1ms"))
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(10))
+	r.send("a", 98, ch(10))
+	r.send("a", 99, ch(1))
+	r.send("b", 100, ch(1))
+	r.send("b", 103, ch(10))
+	r.beat(300, "a", "b")
+	r.finish()
+	r.expect("r clear 0-100", "r possible 100 a/3 b/2", "r possible 100 a/1 b/2", "r clear 103-300")
+}

@@ -98,8 +98,8 @@ func (t *Tracker) survey(to Reader, final bool) (limit int64, over *stretch) {
 		if !t.decided(s, final) {
 			return t.shown, nil
 		}
-		if over != nil && over.violates() && s.To <= over.To && !s.live && s.needsProof() {
-			// It is another way to read time that is violated, and its verdict would end that one's.
+		if over != nil && over.violates() && s.From > over.From && s.To <= over.To && !s.live && s.needsProof() {
+			// It is another way to read time that is violated, and its verdict would end that one's. One of the same date does not.
 			s.long = false
 		}
 		if s.long && !s.published {
