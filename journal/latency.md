@@ -168,3 +168,16 @@ These were the gaps at 34a8dd6. They are followed in [node.md](node.md), [many-c
 - **Towers fetch messages** from the sender's ring when they next act, in place of a queue for each receiver. The saved
   events are the same, since the SDK keeps only a sender's newest stamp, and a paused tower's mail cannot pile up. Of 7.2M
   messages a second, 3.5M are news when read. The model gives 34,000 true violations a second.
+
+## Two rounds of work, side by side
+
+Alternating runs of `tidewell` for 10 s on a quiet machine of 32 cores. Nothing was missed, wrong or uncertain. Each pair of rows is from one sitting, and sittings differ by a quarter.
+
+| Build | Loopback p99, ms | `--network --ramp` p99, ms | Proven there |
+|---|---|---|---|
+| 9201efc | 333, 39, 35 | 131, 136, 130 | 48% |
+| b8ec056, under its own [late towers](lower-shares.md) | 39, 42, 30 | 78, 78, 77 | 41% |
+| b940688, under the mended towers | 37, 29, 34 | 72, 77, 68 | 49% |
+| dfdbbc6, under the same | 25, 21, 24 | 60, 59, 58 | 49% |
+
+The last step has the bulk sifting, the shorter bursts, regions and the quicker checkpoints together. Nodes then use 1.5 to 1.6 cores, so the flush interval cannot fall further until the CPU does.
