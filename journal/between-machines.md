@@ -26,3 +26,8 @@ On the busiest node the pairs took 28% of the CPU, the screen's joins 21%, syste
 
 One more run of 68 s had a follower lose power, the other freeze, and the leader killed, each for 3 s. Nothing was lost, missed or wrong. **The worst verdict took 1.8 s,** against targets of 0.15 and 0.3.
 The election took 64 ms. Most of the delay came after the verdict was judged, and the node that served the main subscriber fell so far behind that it copied a checkpoint. So we infer that a reader stays too long with a replica that lags.
+
+## Asking again
+
+Bursts, regions and the bulk sifting of candidates came after that run. Do they show between machines, does the pacer still leave half of each node idle, and where do the 1.8 s of a failure go?
+The same four machines answer this, once to find what to mend and once on the final code.

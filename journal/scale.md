@@ -180,3 +180,7 @@ or a false `proven`. So an audit, now `skewmon verify --audit`, reads the saved 
 
 To see that it can fail, a copy of it falsified some verdicts of a 12-tower run as it read them: it dropped some, promoted some to `proven`, and invented
 some. It then reported 683 missed, 51 proven without evidence, and failures of each of tests 2, 3 and 4. On the untouched record it agreed with all 5,474 alarms.
+
+## Asking again, with the calm path
+
+Does capacity still grow with nodes? Nine nodes of eight cores and their load need over 100 cores, so one machine cannot say. Three and nine are compared on the same machines. Eighteen are tried only if nine reach 18M/s.

@@ -159,3 +159,8 @@ They were released before that was noticed, and there was no budget to start as 
 
 That run had 600 towers, the model user's number, and [held](../docs/towers.md#results). Its p99 was three times that of 300 machines, and its bounds 40% wider. The flush interval was mostly 30 ms,
 and 40 after the kill. The nodes used two of their eight cores, so we suspect their tunnels, which had twice the peers. The towers' own generators ran 84 ms late at p99. Neither was traced.
+
+## A thousand processes
+
+Do 1,000 separate tower processes hold 1.2M/s through a pause, a skew spike and a leader's crash? On one machine the towers are goroutines that share a scheduler, a clock and their mail.
+As processes they send about 7M messages a second by UDP, which 32 cores cannot carry beside three nodes. Three nodes and 22 machines of about 45 processes each should.
