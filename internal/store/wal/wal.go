@@ -3,7 +3,7 @@
 //
 // One goroutine at a time may change the log. Any number may read it
 // meanwhile, and they see only what is durable. A change that fails may be
-// tried again. docs/recovery.md describes the files.
+// tried again. format.go describes the files.
 package wal
 
 import (
