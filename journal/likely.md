@@ -44,7 +44,26 @@ a third to each of the others. A delay that is lopsided alike on all of one mach
 | `tidewell --network`, the same | 73% | 92.8% | 90.1% | 15 / 120 µs |
 
 Two more runs of `no-messages` on the busy machine gave 95.4 and 87.2%. Errors of 27 µs should cost three or four points and not ten. We think that the rest is the load generator's doing:
-when it is late it makes the overdue changes in a bunch, under a microsecond apart. That was seen in another run, but not measured here. [docs/likely.md](../docs/likely.md) has the table for lopsided paths.
+when it is late it makes the overdue changes in a bunch, under a microsecond apart. That was seen in another run, but not measured here.
+
+## Lopsided paths
+
+An estimate assumes that the quickest trips each way take equally long. It errs by half of their difference, which no probe can see.
+
+| A path's directions differ by up to | A pair's error: median | p99 | Likely alarms that are real, and true violations that are likely |
+|---|---|---|---|
+| 0 | 17 µs | 70 µs | 98% |
+| 50 µs | 24 µs | 92 µs | 97% |
+| 100 µs | 40 µs | 136 µs | 96% |
+| 200 µs | 72 µs | 234 µs | 92% |
+| 400 µs | 145 µs | 467 µs | 85% |
+| 800 µs | 281 µs | 926 µs | 71% |
+
+These come from a simulation that runs the real estimator: `go test ./internal/clock/refclock -run AsGoodAs -v -seeds 600`. It has the delays of
+`skewmon bench --network`, clocks whose rates differ by up to 60 ppm, each process of a pair on its own node, and connections 3 to 8 s old. The last column is worked out from the errors,
+for silent processes whose states last 0.5 ms on average. By bounds alone, about 15% of those alarms are real.
+
+An estimate is rough for the first second of a connection, as after a failover. Processes that change within microseconds of each other are told apart no better than by chance.
 
 ## In the judge
 

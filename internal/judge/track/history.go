@@ -1,11 +1,3 @@
-// Package track keeps each process's saved events in a form that is quick to
-// compare: numbered by position, labelled with a corrected time, and marked
-// where the state or the clock is in doubt. It answers what can be said of two
-// events on their own: how their clocks relate, and whether one happened before
-// the other.
-//
-// Only recent events stay in memory. Older ones are decoded again from a
-// History, and come out the same, so no answer depends on what was cached.
 package track
 
 import (
