@@ -429,7 +429,7 @@ Not checked this time: 1.2M changes a second, separate machines, more than three
 
 ## Between machines, with power cuts
 
-Three sets of machines ran `verify` at once, twice, with the faults that [the docs](../docs/verify.md#on-separate-machines) list. The second runs are the ones published there.
+Three sets of machines ran `verify` at once, twice, with the faults that [the published runs](runs-under-faults.md#on-separate-machines) list. The second runs are the ones published there.
 
 | First runs, at 1a59573 | Changes a second | Slowest | Broken |
 |---|---|---|---|
