@@ -5,6 +5,30 @@
 // came back. A checker compares the two as the run goes on, and forgets what has
 // been settled, so a run of any length needs the same memory. The checker uses
 // only the public interfaces, and shares no logic with the detector.
+//
+// A promise is broken if:
+//
+//   - P1: A node answers without the newest acknowledged events of a stream, or
+//     with other content. Streams are read in turn all the time, and all at the
+//     end.
+//   - P2: A violation cites events that are not saved, states that do not
+//     match, intervals over epsilon apart, or ones that a chain of messages
+//     orders; or it misquotes them; or it is proven and did not happen.
+//   - P3: A true violation among acknowledged events is neither reported nor in
+//     an uncertain or folded span. Or a predicate is over 10 s behind, counting
+//     from the end of any outage of its own processes or of the whole cluster.
+//     An overload is an outage until its backlog is saved. The loss of one node
+//     is not one.
+//   - P4: A verdict's from goes back, a violation falls in a span that was
+//     clear, one is repeated, a span is missing, or two subscribers get
+//     different verdicts.
+//   - P5: A verdict names another epsilon. Or time is decided while a clock is
+//     over twice epsilon out, healthy clocks are called skewed for over 100 ms,
+//     or a label is far from true time.
+//   - P6: A change is neither saved nor refused, an interval grows past a
+//     refused change, time with an unknown state is clear, or something
+//     acknowledged under overload is missing.
+//   - P8: As P1, for a node that has just returned.
 package verify
 
 import (
