@@ -69,6 +69,9 @@ The machine was busier for the first column, which may explain all of the first 
 
 Leaving out those loose bounds by itself took a sum of 600 towers, a fifth below its limit, from over 5 s to 0.2 s for 100 ms of events. They had made every first 15 ms look violated.
 
+With `--network`, the bounds are wider than the states are long, so most changes that count make a `possible` witness. Half the rate was held then, with one subscriber, at a p99 under 200 ms.
+While the total stayed near its limit, `BenchmarkCounts` judged 70,000 changes a second for a majority of 600, and 20,000 for a sum of 600.
+
 ## What was slow at first
 
 - With `--network`, bounds are wider than the states are long. Nearly every change that counts then makes a `possible` witness, of which 0.6% are real, and each takes several walks over 600 talking towers.

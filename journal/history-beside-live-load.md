@@ -33,3 +33,21 @@ At 300 towers the last but one gave 38 and 41 ms, against 21. No run had a misse
 
 The flush interval adapts until a node is about two thirds busy, at half load too. So any lasting extra work moves it a step, from 15 to 20 ms, which is a third more delay by itself.
 A trace of three seconds showed the readers' own spells to be short, but for one of 19 ms. Reading from a replica that does not lead, or a fourth that only serves history, has not been tried.
+
+## How long each question took
+
+These are from `benchmarks/history/run`: 600 towers at 2,000 changes a second, three nodes of 2 cores of a shared AMD EPYC machine, and under 30 s of history in the page cache.
+
+| Question | Idle nodes | Under that load |
+|---|---|---|
+| A report; `violated_ns` was within 0.01% of true time | 100 to 120 ms | 130 to 145 ms |
+| The state of all towers | 75 to 100 ms | 150 to 290 ms |
+| A range's first verdict | 40 to 60 ms | 60 to 75 ms |
+| All events of one second, through a pipe | 0.5 to 1.0M a second | 0.6M a second, by `export` |
+| One tower's events, whose stamps need its neighbours' too | 0.3M a second | |
+| A backtest of 20 s on 8 cores; under load, of 3 s | 4.8 to 5.9 s | 3.0 s |
+
+The totals of 30 days add 27 ms to a report (`BenchmarkReportOf30Days`).
+
+A node leaves a core to live events for each 250,000 that it saves a second. These questions share the rest, or at least 3% of its cores, and half of them for their first 200 ms of work.
+So on a busy node prefer `export` to HTTP: it costs the node about a tenth as much. Even so, on nodes of that size eight readers that never paused took the p99 of live verdicts from 41 ms to 57 and 66. A run with an export and a backtest had 80 ms.
