@@ -9,6 +9,12 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
+// The old holder of a name is noticed when it says that it was superseded, as the clients do once a heartbeat
+// is refused. The doubt then ends 2 s after it last says so. One that only keeps sending is noticed when a
+// node refuses an event of the last 30 s from over 0.1 s after the takeover, or two requests 0.5 to 30 s
+// apart, or when such an event conflicts within one incarnation. That doubt lasts twice the time between its
+// requests, and at least 2 s. Anything less looks like a process that crashed with events on their way.
+
 // contest is a time in which two live processes held one name. A trace, or a copy that
 // catches up, may bring several before any is judged, so each leads to the next.
 type contest struct {

@@ -8,6 +8,10 @@ import (
 
 // A count's witnesses are too dear to find 100,000 of in a second. It shows a storm by counting the
 // subsets of a choice that is heavier than need be. Within a fold it then looks only for what the fold does not stand for.
+//
+// Witnesses of ten or more intervals fold once about eight come within 100 ms, and over 10,000 subsets are
+// shown to begin then. A fold that is marked unlikely stands only for witnesses of which the estimates part
+// some two intervals.
 
 // mostSpare is the most intervals, beyond a witness's, that are looked for to count subsets.
 // With so many, a witness of fewer than leastCited still has too few subsets.

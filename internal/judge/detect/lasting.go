@@ -17,6 +17,11 @@ import (
 
 // Under a rule with `for`, a predicate judges as any other. From its first witness or doubt on, what it
 // would publish goes to a stretch.Tracker, and the timeline is given that one's results.
+//
+// A change of the rule cuts a stretch, and a part that is too short is a gap. So does a change of an `all`
+// rule's members, but there the earlier parts count towards a possible violation, and each later part is a
+// violation of its own. A count waits four epsilons for a member that may stand in. Messages count only
+// between the predicate's own processes.
 
 // proofPatience is how long a stretch waits for its proof, once its time has surely passed. Its verdict is due within 10 s.
 const proofPatience = int64(5 * time.Second)

@@ -14,6 +14,11 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
+// A violation that outlasts the gap of a returned process is the pair's own, and is dated at the gap's end.
+// One that ends within the gap is published here. To tell them apart, both processes are given 5 s to pass
+// the gap's end. If a pair had ended, and later rules list it by name, its violations from before the gap are
+// published here too, and the rest of that time gets no verdict.
+
 // late is the predicate RULE/via/P, where P is one of the pair. P was given up on, and has
 // returned with events from a time that is published as a gap. This judges that time
 // again, and publishes only what it finds.

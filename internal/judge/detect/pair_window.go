@@ -7,6 +7,13 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
+// A skew window runs from the bad clock's last good event to its first good one. An interval that reaches
+// into it is cut at those events, and cited with their readings. Where one of the pair is unknown, and has
+// had no event for over 1 s, the window is published as a gap.
+//
+// If a step back undoes an unreported leap of over a second, judging resumes at once. If a process's first
+// bounds show that its earlier readings were over a second ahead, those events are set aside as bad.
+
 // skipWindow is skip inside a skew window. It also reports whether the pair now waits for more events.
 func (p *pair) skipWindow(h *worker, c *cursor) (patience int, waits bool) {
 	if !p.begun || !p.recalled || p.at <= p.mute || p.ahead != nil || p.held != nil || p.rule.stepwise {

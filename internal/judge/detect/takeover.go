@@ -10,6 +10,10 @@ import (
 
 // An incarnation that takes a name from one that was just active is not judged at once. If the older
 // lives on, Contest then comes before any of their common time has been called clear.
+//
+// The wait is 0.5 s, if the old incarnation had not ended and had saved an event that lately. If it saved
+// more rarely, both times are one and a half of its longest recent pause, up to 4 s. To wait for an old
+// holder that is frozen or cut off would delay the verdicts after every restart.
 
 // noteTakeover lists a process whose new incarnation waits. A trace shows no second holder.
 func (d *Detector) noteTakeover(o *track.Offer) {

@@ -10,6 +10,10 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/world"
 )
 
+// A crash ends when its towers are back, and a stale read when the tower acts on it. A stale read that leads
+// to no step on an older view counts as a recovery of 0. So does a clock step, since only the monitor reads
+// that clock. Uncertain time is never legitimate, but is not time in violation.
+
 // FaultEnd is the end of a fault that was delivered, by the true clock.
 type FaultEnd struct {
 	world.FaultEnd

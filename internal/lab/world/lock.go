@@ -14,6 +14,9 @@ import (
 // uncontended step costs one round trip. Locks between the towers themselves
 // could not tell a crashed neighbour from a cut-off one, and so would have to
 // give up either exclusion or progress.
+//
+// No tower may pass a neighbour that has waited a whole lease. A wrong step is still possible under a lock if
+// a neighbour's change has arrived by no route: it was perturbed, or its release was lost for a whole lease.
 
 // trusted is the share of a lease that its holder relies on, counted from when
 // it asked. The rest covers a clock that runs slow.
