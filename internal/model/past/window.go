@@ -15,7 +15,7 @@ func Late(v *verdict.Verdict) bool { return strings.IndexByte(v.Rule, '/') >= 0 
 func Extent(v *verdict.Verdict) Period {
 	length := int64(1)
 	if v.Status == verdict.Violated && Late(v) {
-		length = max(CitedOverlap(v), 1)
+		length = max(CitedEnd(v)-v.From, 1)
 	}
 	if v.Status == verdict.Violated && !v.Folded {
 		return Between(v.From, v.From+length)
@@ -55,16 +55,32 @@ func earliestEnd(v *verdict.Verdict) int64 {
 	return end
 }
 
-// CitedOverlap is how long a violation had lasted when it was published, as well as that is known.
-func CitedOverlap(v *verdict.Verdict) int64 {
-	end, start := earliestEnd(v), int64(0)
-	if v.Estimated || end == Latest {
-		return max(v.Overlap, 0)
-	}
+func latestStart(v *verdict.Verdict) (start int64) {
 	for i := range v.Intervals {
 		start = max(start, v.Intervals[i].Start)
 	}
-	return max(end-start, 0)
+	return start
+}
+
+// Began is a violation's From, unless its intervals show that it was going on by then, as at a change of rules.
+func Began(v *verdict.Verdict) int64 {
+	switch {
+	case v.Margins.Known:
+		return min(v.From, v.Timing().Start.Hi)
+	case v.Estimated || len(v.Intervals) == 0:
+		// Readings tell nothing where all the clocks are corrected, since those may be out alike.
+		return v.From
+	}
+	return min(v.From, latestStart(v))
+}
+
+// CitedEnd is the time up to which a violation had lasted when it was published, as well as that is known.
+func CitedEnd(v *verdict.Verdict) int64 {
+	overlap := v.Overlap
+	if end := earliestEnd(v); !v.Estimated && end != Latest {
+		overlap = end - latestStart(v)
+	}
+	return max(Began(v)+overlap, v.From)
 }
 
 // Window selects the verdicts that cover any of a period. The zero value selects all.
@@ -92,7 +108,7 @@ func (w *Window) Covers(shard int, ordinal uint64, v *verdict.Verdict) bool {
 	case v.Status != verdict.Violated || v.From >= w.To || Late(v):
 		return false
 	case shard >= len(w.Surveyed) || ordinal > w.Surveyed[shard]:
-		return earliestEnd(v) == Latest || v.From+CitedOverlap(v) > w.From
+		return earliestEnd(v) == Latest || CitedEnd(v) > w.From
 	}
 	_, lasts := slices.BinarySearch(w.Lasting[shard], ordinal)
 	return lasts

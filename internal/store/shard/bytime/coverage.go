@@ -2,7 +2,6 @@ package bytime
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -12,12 +11,6 @@ import (
 // Two violations of a pair never held at the same moment, so their times add up. A group's witnesses may: a late one
 // can overlap those that its rule has published, and other late ones. It adds only the time that none of those covers.
 
-const (
-	// mostPeriods bounds a coverage, and idleCoverageBytes all those of predicates that have nothing else to remember.
-	mostPeriods       = 1 << 12
-	idleCoverageBytes = 1 << 20
-)
-
 // ofGroup reports whether a verdict is of a predicate whose witnesses may overlap.
 func ofGroup(v *verdict.Verdict) bool {
 	return len(v.Processes) > 2 || len(v.Processes) == 2 && len(v.Intervals) == 1
@@ -25,8 +18,7 @@ func ofGroup(v *verdict.Verdict) bool {
 
 // coverage is the time that a group's predicate has counted as violated.
 type coverage struct {
-	// periods are in order, and apart.
-	periods []past.Period
+	periods periods
 	// forgotten spans those that were dropped. A late witness adds that time only to the most.
 	forgotten past.Period
 	// pending is the time that the rule's own verdicts have yet to count. That too it adds only to the most.
@@ -45,21 +37,8 @@ func (c *coverage) follow(v *verdict.Verdict, ended *stretch) {
 	}
 }
 
-// touching returns the range of the periods that meet or adjoin p.
-func (c *coverage) touching(p past.Period) (first, end int) {
-	return sort.Search(len(c.periods), func(i int) bool { return c.periods[i].To >= p.From }),
-		sort.Search(len(c.periods), func(i int) bool { return c.periods[i].From > p.To })
-}
-
 func (c *coverage) add(p past.Period) {
-	if p.Empty() {
-		return
-	}
-	first, end := c.touching(p)
-	if first < end {
-		p = p.Join(c.periods[first]).Join(c.periods[end-1])
-	}
-	c.periods = slices.Replace(c.periods, first, end, p)
+	c.periods = c.periods.with(p)
 	if len(c.periods) > mostPeriods {
 		c.forgotten, c.periods = c.forgotten.Join(c.periods[0]), c.periods[1:]
 	}
@@ -72,7 +51,7 @@ func (c *coverage) addLate(v *verdict.Verdict, s *stretch) (parts []stretch) {
 		cited = cited.Join(citedByFold(v))
 	}
 	most := cited.Join(s.most())
-	for _, gap := range c.gapsAround(most) {
+	for _, gap := range c.periods.gapsAround(most) {
 		// The ends of what is covered may be out too.
 		possible := most.Clip(past.Period{From: gap.From - s.blur, To: gap.To + s.blur})
 		if possible.Empty() {
@@ -88,17 +67,6 @@ func (c *coverage) addLate(v *verdict.Verdict, s *stretch) (parts []stretch) {
 	}
 	c.add(cited)
 	return parts
-}
-
-// gapsAround returns the time before, between and after the periods that touch p.
-func (c *coverage) gapsAround(p past.Period) []past.Period {
-	first, end := c.touching(p)
-	gaps := []past.Period{past.Always}
-	for _, covered := range c.periods[first:end] {
-		gaps[len(gaps)-1].To = covered.From
-		gaps = append(gaps, past.Between(covered.To, past.Latest))
-	}
-	return gaps
 }
 
 // without returns the longest part of p that is not in o.
@@ -121,8 +89,6 @@ func (c *coverage) span() past.Period {
 	return c.forgotten.Join(c.periods[0]).Join(c.periods[len(c.periods)-1])
 }
 
-func (c *coverage) bytes() int { return 16 * (len(c.periods) + 2) }
-
 func (c *coverage) clone() *coverage {
 	if c == nil {
 		return nil
@@ -134,20 +100,12 @@ func (c *coverage) append(b []byte) []byte {
 	if c == nil {
 		return append(b, 0)
 	}
-	b = varint.AppendUints(appendPeriod(appendPeriod(append(b, 1), c.forgotten), c.pending), uint64(len(c.periods)))
-	for _, p := range c.periods {
-		b = appendPeriod(b, p)
-	}
-	return b
+	return c.periods.append(appendPeriod(appendPeriod(append(b, 1), c.forgotten), c.pending))
 }
 
 func readCoverage(r *varint.Reader) *coverage {
 	if r.Byte() == 0 {
 		return nil
 	}
-	c := &coverage{forgotten: readPeriod(r), pending: readPeriod(r)}
-	for range r.Count() {
-		c.periods = append(c.periods, readPeriod(r))
-	}
-	return c
+	return &coverage{forgotten: readPeriod(r), pending: readPeriod(r), periods: readPeriods(r)}
 }

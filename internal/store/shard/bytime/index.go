@@ -14,12 +14,8 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
-const (
-	// A run has up to runVerdicts, which is about a block of the log.
-	runVerdicts = 2048
-	// listBytes of long stretches make a record.
-	listBytes = 8 << 10
-)
+// A run has up to runVerdicts, which is about a block of the log.
+const runVerdicts = 2048
 
 // Index follows a verdict log. It is not safe for concurrent use.
 type Index struct {
@@ -31,12 +27,8 @@ type Index struct {
 	runs     tree
 	open     node
 	verdicts int
-	// long lists the long stretches. Those in list are not in the spool yet, and span listed.
-	long   tree
-	list   []byte
-	listed past.Period
-	// listedKey is that of the last in list. An empty key there repeats the one before, since a group's is long.
-	listedKey string
+	// long has the long stretches, and repeats the parts of spans that did not count.
+	long, repeats listing
 	// covered is the time of all verdicts so far. marks holds what it was at the ordinals up to which they can expire.
 	covered past.Period
 	marks   []node
@@ -70,7 +62,9 @@ type predicate struct {
 	newest row
 	// coverage is nil unless it is a group's.
 	coverage *coverage
-	rows     [tiers]rows
+	// spans is nil until it has counted time that may come again.
+	spans *spans
+	rows  [tiers]rows
 }
 
 // counter is the tally of one predicate.
@@ -130,13 +124,12 @@ func (x *Index) inTiers(p *predicate, of past.Period, count func(*rows)) {
 func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) *Index {
 	x := &Index{log: log, spool: verdicts, byKey: map[string]*predicate{}}
 	x.runs, x.open, x.verdicts = readTree(r), node{Period: readPeriod(r), Run: Run{r.Uint(), r.Uint()}}, int(r.Uint())
-	x.long, x.list, x.listed = readTree(r), slices.Clone(r.Bytes()), readPeriod(r)
-	x.listedKey, x.forgotten = r.Text(), readPeriod(r)
+	x.long, x.repeats, x.forgotten = readListing(r), readListing(r), readPeriod(r)
 	x.covered, x.marks = readPeriod(r), readNodes(r)
 	for range r.Count() {
 		p := x.enter(r.Text())
 		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
-		p.coverage = readCoverage(r)
+		p.coverage, p.spans = readCoverage(r), readSpans(r)
 		for tier := range tiers {
 			p.rows[tier].read(r, 0)
 			x.totals[tier].unwritten += len(p.rows[tier].list)
@@ -153,12 +146,11 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 // Checkpoint appends the state that is not in the spools.
 func (x *Index) Checkpoint(b []byte) []byte {
 	b = varint.AppendUints(appendPeriod(x.runs.append(b), x.open.Period), x.open.After, x.open.Last, uint64(x.verdicts))
-	b = appendPeriod(varint.AppendBytes(x.long.append(b), x.list), x.listed)
-	b = appendPeriod(varint.AppendBytes(b, x.listedKey), x.forgotten)
+	b = appendPeriod(x.repeats.append(x.long.append(b)), x.forgotten)
 	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(len(x.predicates)))
 	for _, p := range x.predicates {
 		b = appendSums(appendPeriod(p.open.append(varint.AppendBytes(b, p.key)), p.newest.Period), &p.newest.Sums)
-		b = p.rows[fine].append(p.rows[minutes].append(p.coverage.append(b), 0), 0)
+		b = p.rows[fine].append(p.rows[minutes].append(p.spans.append(p.coverage.append(b)), 0), 0)
 	}
 	return x.totals[fine].append(x.totals[minutes].append(varint.AppendUints(b, uint64(x.shard))))
 }
@@ -198,6 +190,7 @@ func (x *Index) add(v *verdict.Verdict) {
 	if p.coverage == nil && ofGroup(v) {
 		p.coverage = &coverage{forgotten: x.forgotten}
 	}
+	once{&x.counter}.cover(spanOf(v, late))
 	if p.coverage != nil && !late {
 		p.coverage.follow(v, &ended)
 	}
@@ -207,12 +200,16 @@ func (x *Index) add(v *verdict.Verdict) {
 		// Even a short part is listed, since the verdicts around it do not tell what is new.
 		for _, part := range p.coverage.addLate(v, &ended) {
 			part.count(&x.counter)
-			x.addToList(p, &part)
+			x.long.add(x.spool, p.key, part.extent(), part.append)
 		}
 	default:
-		ended.count(&x.counter)
+		if len(v.Processes) == 2 && (late || ended.resumed || ended.long()) {
+			ended.count(once{&x.counter})
+		} else {
+			ended.count(&x.counter)
+		}
 		if ended.long() {
-			x.addToList(p, &ended)
+			x.long.add(x.spool, p.key, ended.extent(), ended.append)
 		}
 	}
 }
@@ -240,19 +237,6 @@ func (x *Index) find(v *verdict.Verdict) *predicate {
 	}
 	recent.name, recent.predicate = v.Predicate, p
 	return p
-}
-
-func (x *Index) addToList(p *predicate, s *stretch) {
-	key := p.key
-	if key == x.listedKey {
-		key = ""
-	}
-	x.list, x.listed, x.listedKey = s.append(varint.AppendBytes(x.list, key)), x.listed.Join(s.extent()), p.key
-	if len(x.list) >= listBytes+len(p.key) && x.spool != nil {
-		x.long.add(x.spool, node{Period: x.listed, record: x.spool.Append(x.list)}, nil)
-		// A view may share the old one.
-		x.list, x.listed, x.listedKey = nil, past.Period{}, ""
-	}
 }
 
 // addGroup takes the spans of quiet pairs. They follow only clear spans, and so end no stretch.
@@ -309,19 +293,29 @@ func (x *Index) Divide(shard int, leaves func(rule string, processes []string) b
 	}
 }
 
+// Idle groups may take idleCoverageBytes to remember what they have counted, and idle pairs as much. Each takes about predicateBytes besides.
+const idleCoverageBytes, predicateBytes = 1 << 20, 512
+
 // forgetIdle drops the predicates of which nothing need be remembered.
 func (x *Index) forgetIdle() {
-	room := idleCoverageBytes
+	expired, _ := x.log.Bounds()
+	groupRoom, pairRoom := idleCoverageBytes, idleCoverageBytes
 	for _, p := range slices.Backward(x.predicates) {
 		if p.open.ordinal != 0 || !p.newest.Empty() || len(p.rows[minutes].list)+len(p.rows[fine].list) > 0 {
 			continue
 		}
-		if p.coverage != nil {
-			room -= len(p.key) + p.coverage.bytes()
-			if room >= 0 {
+		switch size := predicateBytes + len(p.key) + p.spans.bytes(); {
+		case p.coverage != nil:
+			groupRoom -= size + p.coverage.periods.bytes()
+			if groupRoom >= 0 {
 				continue
 			}
 			x.forgotten = x.forgotten.Join(p.coverage.span())
+		case p.spans != nil && p.spans.ordinal > expired:
+			pairRoom -= size
+			if pairRoom >= 0 {
+				continue
+			}
 		}
 		delete(x.byKey, p.key)
 	}

@@ -3,6 +3,7 @@ package bytime
 import (
 	"cmp"
 
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/past"
 )
 
@@ -27,7 +28,7 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 	}
 	expired := v.index.totals[minutes].lost.Clip(whole).Join(head.Clip(v.Expired)).Join(tail.Clip(v.Expired))
 	report := past.Report{Period: p, Holes: past.Holes{Expired: expired}}
-	v.eachOpen(func(key string, s stretch, _ bool) { r.addStretch(key, s, p) })
+	v.eachOpen(func(key string, s stretch, _ bool) { r.addStretch(key, s, p, v.index.byKey[key].spans) })
 	// A predicate that has yet to begin is undecided for all time.
 	sinceFirst := past.Instant(present - 1).Join(v.index.covered).Clip(past.Period{To: present})
 	running := map[*past.Total]bool{}
@@ -120,12 +121,23 @@ func (r *reporter) addVerdicts(p past.Period) error {
 	for key, each := range replayed {
 		r.line(key).Add(&each.sums, 1)
 	}
-	return r.eachLong(p, func(key string, s stretch) { r.addStretch(key, s, p) })
+	return cmp.Or(r.removeRepeats(p), r.eachLong(p, func(key string, s stretch) { r.addStretch(key, s, p, nil) }), r.checkKept())
 }
 
-func (r *reporter) addStretch(key string, s stretch, p past.Period) {
+// removeRepeats takes off the time that a replay of a period has counted twice.
+func (r *reporter) removeRepeats(p past.Period) error {
+	return r.index.repeats.each(r.spool, p, r.Pace, func(key []byte, item *varint.Reader) {
+		again := readRepeat(item)
+		if again.Meets(p) && again.ordinal > r.expired && r.counts(string(key), again.ordinal) {
+			r.line(string(key)).Sums[again.column] -= again.Clip(p).Length()
+		}
+	})
+}
+
+// addStretch needs the time that is counted already only for an open stretch, whose repeats are not listed yet.
+func (r *reporter) addStretch(key string, s stretch, p past.Period, counted *spans) {
 	if r.counts(key, s.ordinal) {
-		part := replayed{within: p}
+		part := replayed{within: p, counted: counted}
 		s.count(&part)
 		r.line(key).Add(&part.sums, 1)
 	}

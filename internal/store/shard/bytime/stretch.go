@@ -32,6 +32,8 @@ type stretch struct {
 	proven, unknown bool
 	// broken says that only certain is proven, since the condition may have lapsed at other times.
 	broken bool
+	// resumed says that it was going on before its From, so a late verdict may cite it too.
+	resumed bool
 }
 
 // follow takes the predicate's next verdict, and returns the stretch that this ends, if any.
@@ -76,7 +78,7 @@ func (s *stretch) include(v *verdict.Verdict, ordinal uint64) {
 	if t.Whole {
 		s.best += max(v.Overlap, 0)
 	}
-	s.unknown = s.unknown || !t.Whole
+	s.unknown, s.resumed = s.unknown || !t.Whole, s.resumed || past.Began(v) < v.From
 }
 
 // mostBlur is more than margins can hold, and keeps sums of times from overflowing.
@@ -152,15 +154,11 @@ func (s *stretch) count(t tally) {
 
 // citedByFold is the part of a fold that counts as violated.
 func citedByFold(v *verdict.Verdict) past.Period {
-	return past.Between(v.From, min(v.To, v.From+past.CitedOverlap(v)))
+	return past.Between(v.From, min(v.To, past.CitedEnd(v)))
 }
 
-// count adds what a verdict shows by itself.
+// count adds what a verdict shows by itself, but for its span.
 func count(t tally, v *verdict.Verdict, late bool) {
-	// A late span repeats doubt that its rule has published, unless its message says why decided time is in doubt after all.
-	if v.Status == verdict.Uncertain && (!late || v.Reason == verdict.Gap && v.Message != "") {
-		t.cover(past.Uncertain, past.Between(v.From, v.To))
-	}
 	if v.Status != verdict.Violated {
 		return
 	}
@@ -168,11 +166,8 @@ func count(t tally, v *verdict.Verdict, late bool) {
 	if v.Proven {
 		t.add(past.Proven, v.From, 1)
 	}
-	if v.Folded {
-		t.cover(past.Folded, past.Between(v.From, v.To))
-		if !late || !ofGroup(v) {
-			t.cover(past.Violated, citedByFold(v))
-		}
+	if v.Folded && (!late || !ofGroup(v)) {
+		t.cover(past.Violated, citedByFold(v))
 	}
 }
 
@@ -182,7 +177,8 @@ func (s *stretch) append(b []byte) []byte {
 		return b
 	}
 	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.certain.From-s.From, s.certain.To-s.From,
-		s.possible.From-s.From, s.possible.To-s.From, s.best, s.blur, int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)), int64(varint.Bit(s.broken, 1)))
+		s.possible.From-s.From, s.possible.To-s.From, s.best, s.blur, int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)), int64(varint.Bit(s.broken, 1)),
+		int64(varint.Bit(s.resumed, 1)))
 }
 
 func readStretch(r *varint.Reader) stretch {
@@ -192,7 +188,7 @@ func readStretch(r *varint.Reader) stretch {
 	}
 	p := readPeriod(r)
 	beside := func() past.Period { return past.Period{From: p.From + r.Int(), To: p.From + r.Int()} }
-	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, beside(), beside(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0, r.Int() != 0}
+	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, beside(), beside(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0, r.Int() != 0, r.Int() != 0}
 }
 
 // appendKey names a predicate across the versions of its rule. RULE/via/C has the key of RULE.

@@ -62,7 +62,6 @@ type View struct {
 
 	// index is a copy of what is in memory, and long and pages lead to the rest.
 	index *Index
-	long  []node
 	pages [tiers][]node
 }
 
@@ -71,11 +70,11 @@ type View struct {
 func (x *Index) View(scope Scope) *View {
 	v := &View{Runs: Runs{spool: x.spool, roots: x.runs.roots()}, Scope: scope, Expired: x.Expired()}
 	v.expired, v.Last = x.log.Bounds()
-	v.long, v.index = x.long.roots(), &Index{log: x.log, open: x.open, list: slices.Clip(x.list), shard: x.shard, covered: x.covered, forgotten: x.forgotten}
+	v.index = &Index{log: x.log, open: x.open, long: x.long.snapshot(), repeats: x.repeats.snapshot(), shard: x.shard, covered: x.covered, forgotten: x.forgotten}
 	predicates := make([]predicate, len(x.predicates))
 	for i, p := range x.predicates {
 		predicates[i] = *p
-		predicates[i].coverage = p.coverage.clone()
+		predicates[i].coverage, predicates[i].spans = p.coverage.clone(), p.spans.clone()
 		v.index.predicates = append(v.index.predicates, &predicates[i])
 	}
 	for tier, t := range x.totals {
@@ -140,26 +139,11 @@ func (v *View) eachOpen(visit func(key string, s stretch, ongoing bool)) {
 
 // eachLong passes on the long stretches that have ended, and meet a period.
 func (v *View) eachLong(p past.Period, visit func(key string, s stretch)) error {
-	read := func(list []byte) {
-		var key []byte
-		for r := varint.NewReader(list); r.Len() > 0; {
-			next, s := r.Bytes(), readStretch(&r)
-			if len(next) > 0 {
-				key = next
-			}
-			if s.extent().Meets(p) {
-				visit(string(key), s)
-			}
+	return v.index.long.each(v.spool, p, v.Pace, func(key []byte, r *varint.Reader) {
+		s := readStretch(r)
+		if s.extent().Meets(p) {
+			visit(string(key), s)
 		}
-	}
-	read(v.index.list)
-	return walk(v.spool, v.long, p, func(n *node) (deeper bool, _ error) {
-		if !n.leaf() {
-			return true, v.Pace()
-		}
-		list, err := v.spool.Read(n.record)
-		read(list)
-		return false, err
 	})
 }
 
@@ -169,6 +153,8 @@ type replayed struct {
 	open   stretch
 	within past.Period
 	sums   past.Sums
+	// counted, if set, is time to leave out.
+	counted *spans
 	// own and inherited say whether such verdicts count.
 	own, inherited bool
 }
@@ -179,10 +165,13 @@ func (r *replayed) add(c past.Column, at, amount int64) {
 	}
 }
 
-func (r *replayed) cover(c past.Column, p past.Period) { r.sums[c] += p.Clip(r.within).Length() }
+func (r *replayed) cover(c past.Column, p past.Period) {
+	p = p.Clip(r.within)
+	r.sums[c] += p.Length() - r.counted.within(c, p)
+}
 
 // replay reads the verdicts around a period again. It sums up all in that period but the listed and the open
-// stretches, and passes on the others.
+// stretches, and passes on the others. Spans count in full, even where they repeat others.
 func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed, error) {
 	around := past.Between(p.From-longStretch, p.To+longStretch)
 	byKey, byAddress := map[string]*replayed{}, map[*verdict.Predicate]*replayed{}
@@ -206,6 +195,7 @@ func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed,
 		r, late := find(next.Predicate), past.Late(next)
 		if counts(r, ordinal) {
 			count(r, next, late)
+			r.cover(spanOf(next, late))
 		}
 		ended := r.open.follow(next, ordinal, late)
 		if ended.ordinal != 0 && !ended.long() && (!late || !ofGroup(next)) && counts(r, ended.ordinal) {

@@ -1,0 +1,65 @@
+package bytime
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/past"
+)
+
+// mostPeriods bounds any one set of periods.
+const mostPeriods = 1 << 12
+
+// periods is a set of moments. Its periods are in order, and apart.
+type periods []past.Period
+
+// touching returns the range of those that meet or adjoin p.
+func (all periods) touching(p past.Period) (first, end int) {
+	return sort.Search(len(all), func(i int) bool { return all[i].To >= p.From }),
+		sort.Search(len(all), func(i int) bool { return all[i].From > p.To })
+}
+
+// with adds a period, in place as append does.
+func (all periods) with(p past.Period) periods {
+	if p.Empty() {
+		return all
+	}
+	first, end := all.touching(p)
+	if first < end {
+		p = p.Join(all[first]).Join(all[end-1])
+	}
+	return slices.Replace(all, first, end, p)
+}
+
+// gapsAround returns the time before, between and after those that touch p.
+func (all periods) gapsAround(p past.Period) []past.Period {
+	first, end := all.touching(p)
+	gaps := []past.Period{past.Always}
+	for _, covered := range all[first:end] {
+		gaps[len(gaps)-1].To = covered.From
+		gaps = append(gaps, past.Between(covered.To, past.Latest))
+	}
+	return gaps
+}
+
+func (all periods) bytes() int { return 16 * len(all) }
+
+func (all periods) append(b []byte) []byte {
+	b = varint.AppendUints(b, uint64(len(all)))
+	var last past.Period
+	for _, p := range all {
+		b, last = varint.AppendInts(b, p.From-last.To, p.To-p.From), p
+	}
+	return b
+}
+
+func readPeriods(r *varint.Reader) (all periods) {
+	var p past.Period
+	for range r.Count() {
+		p.From = p.To + r.Int()
+		p.To = p.From + r.Int()
+		all = append(all, p)
+	}
+	return all
+}

@@ -1,0 +1,151 @@
+package bytime
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// A fold or an uncertain span counts by its length. A late one may overlap its rule's own, which can come before or after it,
+// and other late ones. So each adds only the time that its predicate has not yet counted in that column.
+//
+// So does a pair's violation, if it may be one that is reported twice: late, and again from a change of rules or the end of a gap.
+// To remember all the others would cost too much. Long ones are rare enough, and may have resumed within their clocks' bounds.
+//
+// Time that is no longer remembered counts again. Most late time is new, and to leave it out would hide doubt.
+
+const (
+	// The predicates share sharedPeriods in each column, but each may have fewestPeriods.
+	sharedPeriods, fewestPeriods = 1 << 17, 8
+	// A violation's second report comes soon after its first, so violatedPeriods are enough.
+	violatedPeriods = 32
+)
+
+// spanOf returns the column in which all of a verdict's time counts, and that time. It is empty if there is none.
+func spanOf(v *verdict.Verdict, late bool) (past.Column, past.Period) {
+	switch {
+	case v.Folded:
+		return past.Folded, past.Between(v.From, v.To)
+	// A late span repeats doubt that its rule has published, unless its message says why decided time is in doubt after all.
+	case v.Status == verdict.Uncertain && (!late || v.Reason == verdict.Gap && v.Message != ""):
+		return past.Uncertain, past.Between(v.From, v.To)
+	}
+	return 0, past.Period{}
+}
+
+// spans is the newest such time that a predicate has counted.
+type spans struct {
+	columns [len(past.Sums{})]periods
+	// ordinal is that of the last verdict to add any.
+	ordinal uint64
+}
+
+// once is a predicate's tally that covers only new time, and lists the rest as repeats of the newest verdict.
+type once struct{ *counter }
+
+func (o once) cover(c past.Column, p past.Period) {
+	if !p.Empty() {
+		o.coverNew(c, p)
+	}
+}
+
+func (t *counter) coverNew(c past.Column, span past.Period) {
+	if t.spans == nil {
+		t.spans = new(spans)
+	}
+	counted, rest := t.spans.columns[c], span
+	first, end := counted.touching(span)
+	for _, old := range counted[first:end] {
+		if again := (repeat{old.Clip(span), c, t.Last()}); !again.Empty() {
+			t.cover(c, past.Period{From: rest.From, To: again.From})
+			t.repeats.add(t.spool, t.predicate.key, again.Period, again.append)
+			rest.From = again.To
+		}
+	}
+	t.cover(c, rest)
+	all := counted.with(span)
+	t.spans.columns[c], t.spans.ordinal = all[max(len(all)-t.periodsKept(c), 0):], t.Last()
+}
+
+func (t *counter) periodsKept(c past.Column) int {
+	share := max(sharedPeriods/len(t.predicates), fewestPeriods)
+	switch {
+	case c != past.Folded && c != past.Uncertain:
+		return min(share, violatedPeriods)
+	case t.coverage != nil:
+		// The whole of a member's absence may be judged again.
+		return mostPeriods
+	}
+	return min(share, mostPeriods)
+}
+
+// within returns how much of a period is counted in a column.
+func (s *spans) within(c past.Column, p past.Period) (length int64) {
+	if s == nil {
+		return 0
+	}
+	for _, counted := range s.columns[c] {
+		length += counted.Clip(p).Length()
+	}
+	return length
+}
+
+// repeat is a part of a verdict's time that was counted already. A report that reads the verdict again takes it off.
+type repeat struct {
+	past.Period
+	column  past.Column
+	ordinal uint64
+}
+
+func (p *repeat) append(b []byte) []byte {
+	return varint.AppendUints(appendPeriod(b, p.Period), uint64(p.column), p.ordinal)
+}
+
+func readRepeat(r *varint.Reader) repeat {
+	return repeat{readPeriod(r), past.Column(r.Uint()), r.Uint()}
+}
+
+func (s *spans) bytes() (n int) {
+	if s == nil {
+		return 0
+	}
+	for _, all := range s.columns {
+		n += all.bytes()
+	}
+	return n
+}
+
+func (s *spans) clone() *spans {
+	if s == nil {
+		return nil
+	}
+	copied := &spans{ordinal: s.ordinal}
+	for c, all := range s.columns {
+		copied.columns[c] = slices.Clone(all)
+	}
+	return copied
+}
+
+func (s *spans) append(b []byte) []byte {
+	if s == nil {
+		return append(b, 0)
+	}
+	b = varint.AppendUints(append(b, 1), s.ordinal)
+	for _, all := range s.columns {
+		b = all.append(b)
+	}
+	return b
+}
+
+func readSpans(r *varint.Reader) *spans {
+	if r.Byte() == 0 {
+		return nil
+	}
+	s := &spans{ordinal: r.Uint()}
+	for c := range s.columns {
+		s.columns[c] = readPeriods(r)
+	}
+	return s
+}
