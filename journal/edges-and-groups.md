@@ -72,7 +72,17 @@ One node was killed, then all, and then each was restarted in turn. Clocks were 
 | Refuse every value such as `1.200` | Not built. Any long column of measurements has one. |
 | **Refuse a column that reads both ways throughout** (chosen) | Tables parted by spaces are exempt, since no spreadsheet saves them, and stored rules must read back. |
 
-A column in which every value has a unit, as in `3 MHz`, is accepted as text. Columns have no declared type when a condition is compiled, so `rules check` does not see the mistake.
+**A column with units.** One in which every value is like `3 MHz` was accepted as text. Under `<` all time was then `uncertain`. Worse, `a.ch == edge.ch` was `clear` and `!=` a proven violation, since CEL holds a number and a text unequal.
+`3,5`, and one text among numbers, were refused already.
+
+| Option | Outcome |
+|---|---|
+| Read `3 MHz` as 3 | Not built. The next row may say `500 kHz`. |
+| Give CEL's checker each column's type | Not built. A state's fields have none, so neither has `a.ch - b.ch`, and that may equal a text. |
+| Demand `string(edge.x)` wherever text meets a field | Not built. It would refuse the plain `a.band == edge.band` on `n78`. |
+| **Work out from the operators what each use needs** (chosen) | It also refuses `yes` for a bool, a number compared with `"3"`, and text that `int()` cannot read. |
+
+Beside a bare field the operators show nothing. There, text that reads as a number with a unit is refused, until the file or `string(edge.x)` says which is meant. That includes a name such as `5G`.
 
 **`bench --rule edges`.** p99 in ms at 1.2M/s, on three nodes of two cores, in runs of 7 s that took turns on a busy machine. No verdict was wrong, missed or uncertain.
 

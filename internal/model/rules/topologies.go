@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"cel.dev/cel-go/common/ast"
+
 	"github.com/skewmon/skewmon/internal/base/yamlfile"
 	"github.com/skewmon/skewmon/internal/model/topology"
 )
@@ -16,6 +18,8 @@ type neighbourly struct {
 	index   int
 	node    *yamlfile.Node
 	columns []string
+	// when is the condition, if it may read an edge.
+	when ast.Expr
 }
 
 // topologyKeys reads which pairs a rule has.
@@ -28,9 +32,10 @@ func (p *parser) topologyKeys(r *Rule) yamlfile.Keys {
 // noteTopology comes after a rule is read. Topologies are read last, when it is known which of their columns count.
 func (p *parser) noteTopology(r *Rule, found map[string]*yamlfile.Node) {
 	var columns []string
+	var when ast.Expr
 	if strings.Contains(r.When, edgeName) {
 		if c, _ := compile(r.When, r.Over); c != nil {
-			columns = c.columns
+			columns, when = c.columns, c.tree
 		}
 	}
 	if r.Hops == 1 {
@@ -42,7 +47,7 @@ func (p *parser) noteTopology(r *Rule, found map[string]*yamlfile.Node) {
 	case r.Hops == 2 && len(columns) > 0:
 		p.Fail(found["when"], "when: processes that are two hops apart have no one edge, so edge.%s has no value", columns[0])
 	case r.Over == Neighbours:
-		p.neighbourly = append(p.neighbourly, neighbourly{len(p.set.Rules), found["over"], columns})
+		p.neighbourly = append(p.neighbourly, neighbourly{len(p.set.Rules), found["over"], columns, when})
 	}
 }
 
@@ -77,7 +82,7 @@ func (p *parser) readTopologies() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.topologies)) {
 		slices.Sort(columns[name])
-		t, err := p.topology(p.topologies[name], slices.Compact(columns[name]))
+		t, err := p.topology(p.topologies[name], slices.Compact(columns[name]), p.usesOf(name).check)
 		if err != nil {
 			p.Fail(p.topologies[name], "topology: %v", err)
 		}
@@ -86,6 +91,17 @@ func (p *parser) readTopologies() {
 	if p.Err() == nil {
 		p.makeGraphs()
 	}
+}
+
+// usesOf returns what the rules need of a topology's columns. Saved rules must be read whatever they need.
+func (p *parser) usesOf(name string) edgeUses {
+	uses := edgeUses{}
+	for _, use := range p.neighbourly {
+		if r := &p.set.Rules[use.index]; r.Topology == name && use.when != nil && !p.saved {
+			uses.collect(r.Name, use.when, nil, need{kinds: boolKind})
+		}
+	}
+	return uses
 }
 
 func (p *parser) makeGraphs() {
@@ -120,18 +136,18 @@ func (s *Set) setTopology(name string, t topology.Table) {
 	s.Topologies[name] = t
 }
 
-func (p *parser) topology(n *yamlfile.Node, columns []string) (topology.Table, error) {
+func (p *parser) topology(n *yamlfile.Node, columns []string, check topology.Check) (topology.Table, error) {
 	if yamlfile.IsList(n) {
-		return topology.NewTable(columns, p.edgeList(n, columns))
+		return topology.NewTable(columns, p.edgeList(n, columns), check)
 	}
 	switch text, ok := p.Text(n, "topology"); {
 	case !ok:
 	case strings.Contains(text, "\n"):
-		return topology.ReadTable(strings.NewReader(text), columns)
+		return topology.ReadTable(strings.NewReader(text), columns, check)
 	case p.dir == "":
 		p.Fail(n, "topology names the file %q, which cannot be read here: list the edges inline, or use skewmon rules apply", text)
 	default:
-		return topology.LoadTable(yamlfile.Beside(p.dir, text), columns)
+		return topology.LoadTable(yamlfile.Beside(p.dir, text), columns, check)
 	}
 	return topology.Table{}, nil
 }

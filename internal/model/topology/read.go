@@ -34,18 +34,18 @@ func (l line) errorf(format string, args ...any) error {
 
 // Load reads the edges of the topology file at path.
 func Load(path string) ([][2]string, error) {
-	t, err := LoadTable(path, nil)
+	t, err := LoadTable(path, nil, nil)
 	return t.Edges, err
 }
 
 // LoadTable is ReadTable for the file at path.
-func LoadTable(path string, columns []string) (Table, error) {
+func LoadTable(path string, columns []string, check Check) (Table, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return Table{}, err
 	}
 	defer func() { _ = f.Close() }()
-	t, err := ReadTable(f, columns)
+	t, err := ReadTable(f, columns, check)
 	if err != nil {
 		return Table{}, fmt.Errorf("%s: %w", path, err)
 	}
@@ -54,13 +54,13 @@ func LoadTable(path string, columns []string) (Table, error) {
 
 // Read is ReadTable for only the edges.
 func Read(r io.Reader) ([][2]string, error) {
-	t, err := ReadTable(r, nil)
+	t, err := ReadTable(r, nil, nil)
 	return t.Edges, err
 }
 
 // ReadTable reads an edge list, a CSV table or a DIMACS graph, telling them apart by
 // their content. It returns each edge once, without self-loops, and ignores other columns than the given ones.
-func ReadTable(r io.Reader, columns []string) (Table, error) {
+func ReadTable(r io.Reader, columns []string, check Check) (Table, error) {
 	lines, comments, err := readLines(r)
 	if err != nil {
 		return Table{}, err
@@ -68,7 +68,7 @@ func ReadTable(r io.Reader, columns []string) (Table, error) {
 	var t Table
 	switch {
 	case !isDIMACS(lines):
-		t, err = readTable(lines, comments, columns)
+		t, err = readTable(lines, comments, columns, check)
 	case len(columns) > 0:
 		err = errNoHeader(columns[0])
 	default:

@@ -25,7 +25,7 @@ var (
 const addHeader = `start the file with a header that names the edge's two columns "source" and "target"`
 
 // readTable reads two forms: two names on every line, or a header and any columns below it.
-func readTable(lines, comments []line, wanted []string) (Table, error) {
+func readTable(lines, comments []line, wanted []string, check Check) (Table, error) {
 	rows, sep, err := split(lines)
 	if err != nil || len(rows) == 0 {
 		return Table{}, err
@@ -84,7 +84,7 @@ func readTable(lines, comments []line, wanted []string) (Table, error) {
 	if err := checkThousands(wanted, edges); err != nil && sep != ' ' {
 		return Table{}, err
 	}
-	return NewTable(wanted, edges)
+	return NewTable(wanted, edges, check)
 }
 
 // cellsAt leaves empty those that the row lacks.

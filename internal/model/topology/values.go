@@ -36,11 +36,14 @@ type Cell struct {
 	IsText bool
 }
 
+// Check returns why a value of a column is of no use to whoever asked for it, if so.
+type Check func(column string, v event.Value) error
+
 // Key is the same for an edge either way round.
 func Key(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
 
 // NewTable gives each column one kind of value, and keeps each edge once, without self-loops.
-func NewTable(columns []string, rows []Row) (Table, error) {
+func NewTable(columns []string, rows []Row, check Check) (Table, error) {
 	t := Table{Edges: make([][2]string, len(rows))}
 	for i := range rows {
 		t.Edges[i] = rows[i].Ends
@@ -57,6 +60,9 @@ func NewTable(columns []string, rows []Row) (Table, error) {
 			return Table{}, err
 		}
 		for i, v := range column {
+			if err := check(name, v); err != nil {
+				return Table{}, fmt.Errorf("line %d: the value of %q is %q, but %w", rows[i].Line, name, rows[i].Cells[c].Text, err)
+			}
 			values[i] = append(values[i], v)
 		}
 	}
