@@ -55,12 +55,23 @@ func (s *stretch) visit(c *serial.Codec) {
 }
 
 func (p *pair) visit(c *serial.Codec, refer func(**stretch)) {
-	serial.Slice(c, &p.rows, func(r *row) {
-		serial.Ints(c, &r.first[0], &r.first[1], &r.last[0], &r.last[1])
-		refer(&r.of)
-		if r.of == nil {
+	require := func(s **stretch) {
+		refer(s)
+		if *s == nil {
 			c.Fail(errors.New("a stretch is missing"))
 		}
+	}
+	serial.Slice(c, &p.rows, func(r *row) {
+		serial.Ints(c, &r.first[0], &r.first[1], &r.last[0], &r.last[1])
+		require(&r.of)
+	})
+	serial.Slice(c, &p.entrances, func(e *entrance) {
+		for side := range 2 {
+			serial.Ints(c, &e.first[side])
+			e.origin[side].Visit(c)
+		}
+		c.Bools(&e.lasted)
+		require(&e.of)
 	})
 	refer(&p.current)
 	serial.Ints(c, &p.seen[0], &p.seen[1])

@@ -31,6 +31,8 @@ type row struct {
 type pair struct {
 	// rows are those that a later witness may still touch.
 	rows []row
+	// entrances are where the stretches of those can have begun.
+	entrances []entrance
 	// current is the stretch of the intervals that are open, if they have one.
 	current *stretch
 	// seen is the position of each side's newest event whose clock was accepted.
@@ -42,7 +44,9 @@ type pair struct {
 	sinceAt, tested [2]uint64
 }
 
-func (p *pair) reset() { p.rows, p.current, p.seen, p.sure = p.rows[:0], nil, [2]uint64{}, false }
+func (p *pair) reset() {
+	p.rows, p.entrances, p.current, p.seen, p.sure = p.rows[:0], p.entrances[:0], nil, [2]uint64{}, false
+}
 
 // PairWitness takes a witness. The sweep has passed each side's events before position next.
 func (t *Tracker) PairWitness(pair Pair, w *Witness, next [2]uint64) {
@@ -68,6 +72,7 @@ func (t *Tracker) PairWitness(pair Pair, w *Witness, next [2]uint64) {
 		s.last[side], p.seen[side] = max(s.last[side], square.last[side]), max(p.seen[side], next[side]-1)
 	}
 	t.add(s, w)
+	t.enter(&square, w)
 	s.To = max(s.To, min(w.From, closing(a.Last).Label(), closing(b.Last).Label()))
 	if square.last[0]+1 == next[0] && square.last[1]+1 == next[1] {
 		p.current = s
@@ -134,6 +139,11 @@ func (t *Tracker) unite(s, later *stretch) *stretch {
 			r.of = s
 		}
 	}
+	for i := range t.pair.entrances {
+		if e := &t.pair.entrances[i]; e.of == later {
+			e.of = s
+		}
+	}
 	if t.pair.current == later {
 		t.pair.current = s
 	}
@@ -178,11 +188,13 @@ func (t *Tracker) PairStep(pair Pair, at Step) {
 	for _, r := range p.rows {
 		if r.follow(at, &t.Terms) {
 			kept = append(kept, r)
+		} else {
+			t.leave(pair, &r)
 		}
 	}
 	if len(kept) < len(p.rows) {
 		p.rows = kept
-		t.endUntouchable(pair, at.Known && at.Status == verdict.Clear)
+		t.endUntouchable(at.Known && at.Status == verdict.Clear)
 	}
 }
 
@@ -209,8 +221,11 @@ func (t *Tracker) PairStop(pair Pair) {
 	if s := t.pair.current; s != nil && (t.cutOff(pair, s, 0) || t.cutOff(pair, s, 1)) {
 		s.doubt = unseen
 	}
+	for i := range t.pair.rows {
+		t.leave(pair, &t.pair.rows[i])
+	}
 	t.pair.rows = t.pair.rows[:0]
-	t.endUntouchable(pair, false)
+	t.endUntouchable(false)
 }
 
 // cutOff reports whether the sweep has come to the end of a trace in a side's newest interval.
@@ -223,31 +238,18 @@ func (t *Tracker) cutOff(pair Pair, s *stretch, side int) bool {
 }
 
 // endUntouchable ends the stretches that have no row left.
-func (t *Tracker) endUntouchable(pair Pair, parted bool) {
+func (t *Tracker) endUntouchable(parted bool) {
 	p := &t.pair
 	for _, s := range t.stretches {
 		if !s.live || slices.ContainsFunc(p.rows, func(r row) bool { return r.of == s }) {
 			continue
 		}
 		s.live, s.parted = false, parted
-		s.long = t.Length == 0 || s.Proven || s.published || t.mayOutlast(pair, s, 0) && t.mayOutlast(pair, s, 1)
+		s.long = p.forget(s) || t.Length == 0 || s.Proven || s.published
 		if p.current == s {
 			p.current, p.sure = nil, false
 		}
 	}
-}
-
-// mayOutlast reports whether one side's last interval may have ended long enough after both the first began.
-func (t *Tracker) mayOutlast(pair Pair, s *stretch, side int) bool {
-	end := pair.Track(side).At(s.last[side])
-	if !end.OK() {
-		// It has expired, while the pair leapt over the other side's gap.
-		return s.To-s.From+s.slack+t.Drift >= t.Length
-	}
-	if t.pair.seen[side] > end.Pos() {
-		end = closing(end)
-	}
-	return t.mayLastUntil(s, end)
 }
 
 // mayLastUntil reports whether a stretch that ends with an event may be long enough.

@@ -1,0 +1,35 @@
+package detect_test
+
+import "testing"
+
+const nearChannels = "over: neighbours, when: math.abs(a.ch - b.ch) < 3"
+
+// Each old state matches the other's new one, but the two old ones do not match.
+func TestAStretchThatEitherSideMayHaveBegunIsNotMeasuredFromTheirOldStates(t *testing.T) {
+	for end, want := range map[int64][]string{
+		220: {"r clear 0-600"},
+		320: {"r clear 0-200", "r proven 200 a/2 b/1", "r clear 320-600"},
+	} {
+		r := newRig(t, lastingRule(nearChannels, "100ms"))
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(4))
+		r.send("a", 200, ch(3))
+		r.send("b", 201, ch(2))
+		r.send("a", end, ch(9))
+		r.beat(600, "a", "b")
+		r.finish()
+		r.expect(want...)
+	}
+}
+
+func TestAStretchThatEitherSideMayHaveEndedIsNotMeasuredIntoTheirNewStates(t *testing.T) {
+	r := newRig(t, lastingRule(nearChannels, "100ms"))
+	r.send("a", 0, ch(9))
+	r.send("b", 0, ch(2))
+	r.send("a", 200, ch(3))
+	r.send("a", 220, ch(1))
+	r.send("b", 221, ch(4))
+	r.beat(600, "a", "b")
+	r.finish()
+	r.expect("r clear 0-600")
+}
