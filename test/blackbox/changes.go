@@ -24,13 +24,25 @@ func (f *fleet) keepChanging(ctx context.Context, c *cluster) {
 		case <-time.After(time.Duration(2000+rng.IntN(6000)) * time.Millisecond):
 		}
 		sent := now()
-		from, err := putRules(c.addrs[rng.IntN(3)], f.rulesFile(version))
+		from, err := f.reword(c, rng.IntN(3), version)
 		if err != nil {
 			count("changes of rules with no answer", 1)
 			continue
 		}
 		count("changes of rules", 1)
 		f.changes = append(f.changes, change{sent, from.UnixNano()})
+	}
+}
+
+// reword sends a version of those rules that the nodes' release knows.
+func (f *fleet) reword(c *cluster, node, version int) (from time.Time, err error) {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	select {
+	case <-c.modern:
+		return putRules(c.addrs[node], f.rulesFile(version, true))
+	default:
+		return putRules(c.addrs[node], f.rulesFile(version, false))
 	}
 }
 

@@ -5,18 +5,17 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"os"
-	"os/exec"
-	"reflect"
 	"slices"
 	"sort"
 	"strings"
 	"time"
 )
 
-func check(c *cluster, f *fleet, lines []timedLine) error {
+func check(c *cluster, f *fleet, lines []timedLine, past span) error {
 	f.findPasts()
 	f.findStalls()
 	export, err := checkEvents(c, f)
@@ -29,21 +28,10 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 		return v
 	})
 	timelines := byPredicate(followed)
-	var checked []byte
-	for _, addr := range c.addrs {
-		body, err := get(addr, "/v1/verdicts?status=all")
-		if err != nil {
-			return err
-		}
-		if checked != nil && bytes.Equal(body, checked) {
-			continue
-		}
-		checked = body
-		if err := os.WriteFile(c.path("verdicts.jsonl"), body, 0o600); err != nil {
-			return err
-		}
-		checkSame(timelines, byPredicate(convert(linesOf(body), f.parseVerdict)))
+	if err := errors.Join(f.checkNodes(c, timelines), f.backtest(c, past.widened(-past.length()/4))); err != nil {
+		return err
 	}
+	c.close()
 	reported := map[string]*verdict{}
 	for _, v := range followed {
 		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
@@ -65,11 +53,10 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 		}
 	}
 	f.checkChanges(followed)
+	f.checkHistory(followed)
+	verdicts := withLate(followed)
 	waits := convert(f.predicates, func(p predicate) int64 {
-		timeline := timelines[predicateName(p.name, p.group)]
-		f.checkCover(p, timeline)
-		f.checkExact(p, reported)
-		return f.checkFound(c, p, timeline, reported)
+		return f.checkPredicate(p, verdicts[p.String()], reported, c.outages)
 	})
 	count("ms for the slowest report", int(slices.Max(waits)/1e6))
 	for name := range f.rules {
@@ -77,11 +64,53 @@ func check(c *cluster, f *fleet, lines []timedLine) error {
 			fail("nothing tested a rule", name)
 		}
 	}
+	if *to != "" {
+		f.checkWentOn(c.rolled, followed)
+		err = c.checkHandovers()
+	}
+	if err := errors.Join(err, f.restore(c, 1, followed), f.restore(c, 3, followed)); err != nil {
+		return err
+	}
 	if impatient() {
 		// check gives up on nobody, so it finds more.
 		return nil
 	}
 	return f.checkOffline(c, export, followed, reported)
+}
+
+// checkPredicate takes all of a predicate's verdicts, late ones too. It returns the longest wait for a report.
+func (f *fleet) checkPredicate(p predicate, verdicts []*verdict, reported map[string]*verdict, outages []span) int64 {
+	timeline := slices.DeleteFunc(slices.Clone(verdicts), (*verdict).late)
+	f.checkCover(p, timeline)
+	if p.lasts > 0 {
+		f.checkLasting(p, verdicts, outages)
+		return 0
+	}
+	if p.partial {
+		f.checkCount(p, verdicts, outages)
+	}
+	f.checkExact(p, reported)
+	return f.checkFound(p, timeline, reported, outages)
+}
+
+// checkNodes compares each node's verdicts with the follower's.
+func (f *fleet) checkNodes(c *cluster, timelines map[string][]*verdict) error {
+	var checked []byte
+	for _, addr := range c.addrs {
+		body, err := get(addr, "/v1/verdicts?status=all")
+		if err != nil {
+			return err
+		}
+		if checked != nil && bytes.Equal(body, checked) {
+			continue
+		}
+		checked = body
+		if err := os.WriteFile(c.path("verdicts.jsonl"), body, 0o600); err != nil {
+			return err
+		}
+		checkSame(timelines, byPredicate(convert(linesOf(body), f.parseVerdict)))
+	}
+	return nil
 }
 
 // findPasts gives every event its vector clock.
@@ -123,12 +152,6 @@ func (t *tower) closing(i int) int {
 
 // checkEvents holds P1: every node gives back exactly what was sent.
 func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
-	type event struct {
-		Incarnation, Seq int
-		Time, Arrived    time.Time
-		State            *state
-		Measured         struct{ Bounds []bound }
-	}
 	refs := references{}
 	defer refs.report()
 	for _, t := range f.towers {
@@ -150,7 +173,7 @@ func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
 		}
 		for i, ev := range saved {
 			r := t.events[i]
-			if t.number(ev.Incarnation, ev.Seq) != i+1 || ev.Time.UnixNano() != r.reading || cmp.Or(ev.State, &state{noState}).Channel != r.channel {
+			if !t.gave(i+1, ev) {
 				fail("P1: an event changed", t.name, ev, r)
 			}
 			refs.narrow(t, i, ev.Measured.Bounds)
@@ -173,13 +196,21 @@ func byPredicate(verdicts []*verdict) map[string][]*verdict {
 	return timelines
 }
 
+// withLate is byPredicate, with those under RULE/via/NAME among their rule's.
+func withLate(verdicts []*verdict) map[string][]*verdict {
+	merged := map[string][]*verdict{}
+	for _, v := range verdicts {
+		name := v.predicate
+		if v.late() {
+			name = predicateName(v.rule(), v.Processes)
+		}
+		merged[name] = append(merged[name], v)
+	}
+	return merged
+}
+
 // checkSame holds P4: a node's final answer is what the follower was told.
 func checkSame(followed, final map[string][]*verdict) {
-	same := func(a, b *verdict) bool {
-		x, y := *a, *b
-		x.Cursor, x.seen, y.Cursor = "", 0, ""
-		return reflect.DeepEqual(x, y)
-	}
 	if len(followed) != len(final) {
 		fail("P4: predicates came or went", len(followed), len(final))
 	}
@@ -188,7 +219,7 @@ func checkSame(followed, final map[string][]*verdict) {
 		for impatient() && len(timeline) > len(followed[name]) && timeline[len(timeline)-1].Reason == "gap" {
 			timeline = timeline[:len(timeline)-1]
 		}
-		if !slices.EqualFunc(followed[name], timeline, same) {
+		if !slices.EqualFunc(followed[name], timeline, sameVerdict) {
 			fail("P4: a verdict was lost, repeated or changed", name, len(followed[name]), len(timeline))
 		}
 	}
@@ -219,28 +250,30 @@ func (f *fleet) mayRepeat(first, again *verdict, timeline []*verdict) bool {
 }
 
 // checkCover requires verdicts from when all of a group have begun until one has made its final event.
-// A violation covers the time up to its earliest end, which only the record knows.
+// A violation covers the time up to its earliest end, which only the record knows. A stretch lasts until the next verdict.
 func (f *fleet) checkCover(p predicate, timeline []*verdict) {
-	covered, final := int64(0), int64(math.MaxInt64)
-	for _, name := range p.group {
-		events := f.byName[name].events
-		covered, final = max(covered, events[0].truth), min(final, events[len(events)-1].truth)
-	}
-	for _, v := range timeline {
+	common := f.common(p.group)
+	covered, final := common.from, common.to
+	for i, v := range timeline {
 		if v.From.UnixNano() > covered+epsilon/2 {
 			fail("no verdict covers the time before one", time.Unix(0, covered).UTC(), v)
 		}
 		end := v.To.UnixNano()
-		if v.Status == "violated" {
+		if v.Status == "violated" && p.lasts > 0 {
+			end = final
+			if i+1 < len(timeline) {
+				end = timeline[i+1].From.UnixNano()
+			}
+		} else if v.Status == "violated" {
 			end = math.MaxInt64
 			for _, in := range v.Intervals {
-				t := f.byName[in.Process]
-				end = min(end, t.events[t.closing(in.Seq-1)].truth)
+				end = min(end, f.byName[in.Process].during(in.Seq).to)
 			}
 		}
 		covered = max(covered, v.From.UnixNano(), end)
 	}
-	if covered+epsilon/2 < final {
+	// Whether a last short stretch is clear depends on whether its tower returns.
+	if covered+epsilon/2+p.lasts < final {
 		fail("verdicts stop before the events do", p.name, p.group, time.Duration(final-covered))
 	}
 }
@@ -367,6 +400,12 @@ func (f *fleet) checkClocks(v *verdict) {
 		count("skew verdicts on good clocks", 1)
 		count("µs of skew on good clocks, in "+v.rule(), int(v.To.Sub(v.From).Microseconds()))
 	}
+	group := v.Processes
+	if f.rules[v.rule()].partial {
+		// A count goes on without a member that is in doubt.
+		group = convert(v.Intervals, func(in cited) string { return in.Process })
+		bad = f.badClocks(group)
+	}
 	if bad == nil || v.Status == "uncertain" {
 		return
 	}
@@ -374,7 +413,7 @@ func (f *fleet) checkClocks(v *verdict) {
 		// Two clocks that are both fast agree with each other.
 		ahead := func(b *tower) bool { return b.skewed(t-epsilon) && b.skewed(t+epsilon) }
 		right := func(name string) bool { return !f.byName[name].skewedDuring(span{t - epsilon, t + epsilon}) }
-		if slices.ContainsFunc(bad, ahead) && slices.ContainsFunc(v.Processes, right) {
+		if slices.ContainsFunc(bad, ahead) && slices.ContainsFunc(group, right) {
 			fail("P5: decided during skew", v)
 			return
 		}
@@ -383,12 +422,15 @@ func (f *fleet) checkClocks(v *verdict) {
 
 // checkViolation holds P2, and that a proven violation really happened.
 func (f *fleet) checkViolation(v *verdict, timeline []*verdict) {
-	var channels []int64
+	if !f.matches(v) {
+		fail("P2: the states do not match", v)
+	}
+	// What is proven of a stretch is its length, and not that its first intervals met.
+	proven := v.Certainty == "proven" && f.rules[v.rule()].lasts == 0
 	for _, a := range v.Intervals {
 		t := f.byName[a.Process]
-		open, end := t.events[a.Seq-1], t.closing(a.Seq-1)
-		channels = append(channels, open.channel)
-		if open.channel != a.State.Channel || !f.quoted(v, timeline, t, t.events[a.Seq-1:end+1], a.Start, a.End) {
+		end := t.closing(a.Seq - 1)
+		if !t.sent(a.Seq, &a.State) || !f.quoted(v, timeline, t, t.events[a.Seq-1:end+1], a.Start, a.End) {
 			fail("P2: it cites what was not sent", v)
 		}
 		for _, b := range v.Intervals {
@@ -399,14 +441,23 @@ func (f *fleet) checkViolation(v *verdict, timeline []*verdict) {
 				fail("P2: no overlap within epsilon", v)
 			case int(other.past[t.index]) > end:
 				fail("P2: not causally consistent", v)
-			case v.Certainty == "proven" && other.truth > t.events[end].truth:
+			case proven && other.truth > t.events[end].truth:
 				fail("a proven violation did not happen", v)
 			}
 		}
 	}
-	if len(channels) != len(v.Processes) || !f.rules[v.rule()].holds(channels) {
-		fail("P2: the states do not match", v)
+}
+
+// matches reports whether a violation cites at most one state of each member, and those that its rule needs.
+func (f *fleet) matches(v *verdict) bool {
+	p, known := f.named[predicateName(v.rule(), v.Processes)]
+	var channels []int64
+	for _, name := range p.group {
+		if i := slices.IndexFunc(v.Intervals, func(in cited) bool { return in.Process == name }); i >= 0 {
+			channels = append(channels, v.Intervals[i].State.Channel)
+		}
 	}
+	return known && len(channels) == len(v.Intervals) && (p.partial || len(channels) == len(p.group)) && p.holds(channels)
 }
 
 // quoted reports whether an interval is cited by its own readings. One of a good
@@ -495,30 +546,6 @@ func longClears(clears spans, sliver time.Duration) (joined spans) {
 	return slices.DeleteFunc(joined, func(v *verdict) bool { return v.To.Sub(v.From) <= sliver })
 }
 
-// overlaps calls found for each true violation of a predicate.
-func (f *fleet) overlaps(p predicate, found func(cites string, during span)) {
-	at := make([]int, len(p.group))
-	for {
-		during, first := span{0, math.MaxInt64}, 0
-		seqs, channels := map[string]int{}, []int64{}
-		for k, name := range p.group {
-			t := f.byName[name]
-			if at[k] >= len(t.events)-1 {
-				return
-			}
-			during.from = max(during.from, t.events[at[k]].truth)
-			if end := t.events[t.closing(at[k])].truth; end < during.to {
-				during.to, first = end, k
-			}
-			seqs[name], channels = at[k]+1, append(channels, t.events[at[k]].channel)
-		}
-		if during.from < during.to && slices.Min(channels) != noState && p.holds(channels) {
-			found(fmt.Sprint(p.name, seqs), during)
-		}
-		at[first] = f.byName[p.group[first]].closing(at[first])
-	}
-}
-
 // spans are some of a predicate's verdicts, in order.
 type spans []*verdict
 
@@ -551,19 +578,39 @@ func (f *fleet) checkAbsences(p predicate, clears spans) {
 	}
 }
 
-// checkFound holds P3, and returns the longest wait for a report.
-func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reported map[string]*verdict) (slowest int64) {
-	var clears, doubts spans
-	for _, v := range timeline {
+// split returns a predicate's clear spans, and the uncertain ones that may hide a violation.
+func split(verdicts []*verdict) (clears, doubts spans) {
+	for _, v := range verdicts {
 		switch {
+		case v.late():
 		case v.Status == "clear":
 			clears = append(clears, v)
 		case v.Status == "uncertain" && v.Reason != "gap":
-			// A gap excuses nothing, since both states of a true violation are known.
+			// A gap excuses nothing, since the states of a true violation are known.
 			doubts = append(doubts, v)
 		}
 	}
-	f.checkAbsences(p, clears)
+	return clears, doubts
+}
+
+const reportWithin = int64(10 * time.Second)
+
+// wait returns how long a verdict took to be read, from when it had happened and the cluster had a quorum.
+func wait(v *verdict, reachable int64, outages []span) int64 {
+	for _, outage := range outages {
+		if outage.from < v.seen && outage.from < reachable+reportWithin {
+			reachable = max(reachable, outage.to)
+		}
+	}
+	return v.seen - reachable
+}
+
+// checkFound holds P3, and returns the longest wait for a report.
+func (f *fleet) checkFound(p predicate, timeline []*verdict, reported map[string]*verdict, outages []span) (slowest int64) {
+	clears, doubts := split(timeline)
+	if !p.partial {
+		f.checkAbsences(p, clears)
+	}
 	sliver := f.sliver(p.group)
 	long := longClears(clears, sliver)
 	// held is how long the rule has held without a break. Corrected times are
@@ -580,13 +627,9 @@ func (f *fleet) checkFound(c *cluster, p predicate, timeline []*verdict, reporte
 		v := reported[cites]
 		switch {
 		case v != nil:
-			reachable := during.to
-			for _, outage := range c.outages {
-				if outage.from < v.seen && outage.from < reachable+10e9 {
-					reachable = max(reachable, outage.to)
-				}
-			}
-			if slowest = max(slowest, v.seen-reachable); v.seen-reachable > 10e9 {
+			waited := wait(v, during.to, outages)
+			slowest = max(slowest, waited)
+			if waited > reportWithin {
 				fail("P3: reported after more than 10 s", f.delays(v), v)
 			}
 		case len(p.group) > 2:
@@ -616,11 +659,9 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 	if err := os.WriteFile(c.path("events.jsonl"), export, 0o600); err != nil {
 		return err
 	}
-	cmd := exec.Command(*binary, "check", "--json", "--rules", c.path("rules.yaml"), c.path("events.jsonl"))
-	cmd.Stderr = os.Stderr
-	out, err := cmd.Output()
-	if cmd.ProcessState.ExitCode() != 1 {
-		return fmt.Errorf("check did not exit with 1: %w", err)
+	out, err := violations("--rules", c.path("rules.yaml"), c.path("events.jsonl"))
+	if err != nil {
+		return err
 	}
 	offline, cited := convert(linesOf(out), f.parseVerdict), map[string]bool{}
 	for _, v := range offline {
@@ -628,15 +669,18 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 			continue
 		}
 		cited[v.cites] = true
-		if live := reported[v.cites]; live == nil {
+		switch live := reported[v.cites]; {
+		case live == nil && f.hasStandIn(v, followed):
+			count("witnesses of a count for which the cluster cites others", 1)
+		case live == nil:
 			fail("check found a violation that the cluster did not", v)
-		} else if live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil {
+		case live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil:
 			fail("check and the cluster differ on certainty", v, live)
 		}
 	}
 	for cites, v := range reported {
 		switch {
-		case cited[cites], f.rules[v.rule()].reshuffled():
+		case cited[cites], f.rules[v.rule()].reshuffled(), f.hasStandIn(v, offline):
 		case len(v.Processes) > 2 && v.Certainty == "possible" && f.superseded(v):
 			count("witnesses that check leaves to a later incarnation", 1)
 		default:

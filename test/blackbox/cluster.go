@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -19,21 +20,44 @@ import (
 // span is a stretch of time, in Unix nanoseconds.
 type span struct{ from, to int64 }
 
-// cluster is three node processes.
+// cluster is some node processes.
 type cluster struct {
-	dir   string
-	addrs [3]string
-	nodes [3]*exec.Cmd
+	dir      string
+	addrs    []string
+	binaries []string
+	nodes    []*exec.Cmd
 	// outages are the times without a quorum.
 	outages []span
 	// dark is closed when all nodes are first down at once.
 	dark chan struct{}
+	// modern is closed once the nodes run this release, with all the rules.
+	modern chan struct{}
+	// changing is held during a change of the rules.
+	changing sync.Mutex
+	// upgraded is when an earlier release was stopped, and rolled when the nodes were replaced in turn.
+	upgraded int64
+	rolled   span
 }
 
-func newCluster(dir string, rules []byte) (*cluster, error) {
-	c := &cluster{dir: dir, dark: make(chan struct{})}
+// portsTaken counts the addresses given out, so that no two clusters share one.
+var portsTaken int
+
+func listen() (net.Listener, error) {
+	if *port == 0 {
+		return net.Listen("tcp", "127.0.0.1:0")
+	}
+	portsTaken++
+	return net.Listen("tcp", fmt.Sprint("127.0.0.1:", *port+portsTaken-1))
+}
+
+func newCluster(dir, binary string, size int, rules []byte) (*cluster, error) {
+	c := &cluster{dir: dir, dark: make(chan struct{}), modern: make(chan struct{})}
+	c.addrs, c.binaries, c.nodes = make([]string, size), slices.Repeat([]string{binary}, size), make([]*exec.Cmd, size)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
 	for i := range c.addrs {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := listen()
 		if err != nil {
 			return nil, err
 		}
@@ -46,15 +70,19 @@ func newCluster(dir string, rules []byte) (*cluster, error) {
 func (c *cluster) path(name string) string { return filepath.Join(c.dir, name) }
 func (c *cluster) data(node int) string    { return c.path(fmt.Sprint("node-", node)) }
 
-// start runs the nodes, and waits until all three are ready.
+// start runs the nodes, and waits until all are ready.
 func (c *cluster) start(nodes ...int) error {
 	for _, i := range nodes {
 		if err := c.launch(i); err != nil {
 			return err
 		}
 	}
+	return awaitReady(c.addrs...)
+}
+
+func awaitReady(addrs ...string) error {
 	deadline := time.Now().Add(30 * time.Second)
-	for _, addr := range c.addrs {
+	for _, addr := range addrs {
 		for _, err := get(addr, "/readyz"); err != nil; _, err = get(addr, "/readyz") {
 			if time.Now().After(deadline) {
 				return fmt.Errorf("%s is not ready after 30 s: %w", addr, err)
@@ -71,7 +99,7 @@ func (c *cluster) launch(i int) error {
 		return err
 	}
 	defer out.Close()
-	cmd := exec.Command(*binary, "node", "--listen", c.addrs[i], "--peers", strings.Join(c.addrs[:], ","),
+	cmd := exec.Command(c.binaries[i], "node", "--listen", c.addrs[i], "--peers", strings.Join(c.addrs, ","),
 		"--data", c.data(i), "--rules", c.path("rules.yaml"), "--shards", fmt.Sprint(*shards))
 	if cmd.Stderr = out; *unlike {
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1<<i))
@@ -108,7 +136,8 @@ func replace(to, from string) error {
 }
 
 // torment injects every kind of fault, in one shuffled round after another.
-func (c *cluster) torment() error {
+// A round comes before each upgrade, and the rules are for after the one from an earlier release.
+func (c *cluster) torment(rules []byte) error {
 	rng := random(0)
 	pause := func() { time.Sleep(time.Duration(300+rng.IntN(2000)) * time.Millisecond) }
 	down := func(signal os.Signal, meanwhile func(int) error) func(int) error {
@@ -164,7 +193,7 @@ func (c *cluster) torment() error {
 			return err
 		}
 	}
-	for end := time.Now().Add(*duration); time.Now().Before(end); {
+	round := func() error {
 		for _, k := range rng.Perm(len(faults)) {
 			node := rng.IntN(3)
 			log.Println(faults[k].name, node)
@@ -173,6 +202,24 @@ func (c *cluster) torment() error {
 				return err
 			}
 			pause()
+		}
+		return nil
+	}
+	var steps []func() error
+	if *from != "" {
+		steps = append(steps, round, func() error { return c.upgradeAll(rules) })
+	}
+	if *to != "" {
+		steps = append(steps, round, func() error { return c.upgradeInTurn(rng) })
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	for end := time.Now().Add(*duration); time.Now().Before(end); {
+		if err := round(); err != nil {
+			return err
 		}
 	}
 	return nil

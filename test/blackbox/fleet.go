@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -21,14 +20,23 @@ const (
 	lateTowers  = 3
 	crowdTowers = 70
 	backTowers  = 4 // they end, and come back as new incarnations
-	allTowers   = sdkTowers + httpTowers + lateTowers + crowdTowers + backTowers
+	formTowers  = 10
+	allTowers   = sdkTowers + httpTowers + lateTowers + crowdTowers + backTowers + formTowers
 )
 
 type rule struct {
 	name, over, when string
 	// listed is how the rules file names the group.
 	listed []string
-	holds  func(channels []int64) bool
+	// more has its other keys in that file.
+	more []string
+	// holds takes the channels in the order of the group. For a count or sum, which is partial, it takes any of them.
+	holds   func(channels []int64) bool
+	partial bool
+	// lasts is its `for`.
+	lasts int64
+	// The third release refuses a modern rule.
+	modern bool
 	// A changing rule is worded anew in each version of the rules.
 	changing bool
 	// turn is how long a pair's saved events may lie unjudged, if they do not match.
@@ -44,18 +52,25 @@ type predicate struct {
 	group []string
 }
 
+func (p predicate) String() string { return predicateName(p.name, p.group) }
+
 type fleet struct {
 	towers     []*tower
 	byName     map[string]*tower
 	edges      [][]string
 	rules      map[string]*rule
 	predicates []predicate
-	changes    []change
-	stalls     []span
+	named      map[string]predicate
+	// separations are the edges of a second topology, with their values.
+	separations []string
+	changes     []change
+	answers     []answer
+	backup      *backup
+	stalls      []span
 }
 
 func newFleet() *fleet {
-	f := &fleet{byName: map[string]*tower{}, rules: map[string]*rule{}}
+	f := &fleet{byName: map[string]*tower{}, rules: map[string]*rule{}, named: map[string]predicate{}}
 	busy := func(t *tower, i int) { t.rate = *rate / float64(1+i) }
 	early := f.addFamily("s", sdkTowers, busy)
 	posting := f.addFamily("h", httpTowers, func(t *tower, i int) { busy(t, i); t.http = true })
@@ -80,7 +95,13 @@ func newFleet() *fleet {
 	f.addAll("reworded-all", "p.channel > 1", []*tower{back[1], early[9], early[10]}, func(c []int64) bool { return slices.Min(c) > 1 }).changing = true
 	f.addAll("fast", "p.channel < 4", []*tower{early[7], early[11], back[2]}, func(c []int64) bool { return slices.Max(c) < 4 })
 	f.addAll("crowd", "p.channel != 0", crowd, func(c []int64) bool { return !slices.Contains(c, 0) })
+	f.addForms(early[7], back[0])
 	return f
+}
+
+func (f *fleet) addPredicate(r *rule, group ...string) {
+	p := predicate{r, group}
+	f.predicates, f.named[p.String()] = append(f.predicates, p), p
 }
 
 func (f *fleet) addFamily(prefix string, size int, shape func(t *tower, i int)) []*tower {
@@ -110,8 +131,8 @@ func (f *fleet) addEdges(towers []*tower) {
 	for i, a := range towers {
 		for j, b := range towers[:i] {
 			if j == 0 || j == i-1 || rng.IntN(8) == 0 {
-				edge := []string{b.name, a.name}
-				f.edges, f.predicates = append(f.edges, edge), append(f.predicates, predicate{r, edge})
+				f.edges = append(f.edges, []string{b.name, a.name})
+				f.addPredicate(r, b.name, a.name)
 			}
 		}
 	}
@@ -122,7 +143,10 @@ const largeGroup = 16
 
 // addPairs watches every two towers. Only a pattern names the late ones.
 func (f *fleet) addPairs(name string, named, late []*tower) *rule {
-	r := &rule{name: name, over: "pairs", when: "a.channel == b.channel", listed: append(names(named), "l-*"), holds: equal}
+	r := &rule{name: name, over: "pairs", when: "a.channel == b.channel", listed: names(named), holds: equal}
+	if late != nil {
+		r.listed = append(r.listed, "l-*")
+	}
 	f.rules[r.name] = r
 	group := names(slices.Concat(named, late))
 	if len(group) > largeGroup {
@@ -130,7 +154,7 @@ func (f *fleet) addPairs(name string, named, late []*tower) *rule {
 	}
 	for i, a := range group {
 		for _, b := range group[:i] {
-			f.predicates = append(f.predicates, predicate{r, []string{b, a}})
+			f.addPredicate(r, b, a)
 		}
 	}
 	return r
@@ -138,22 +162,33 @@ func (f *fleet) addPairs(name string, named, late []*tower) *rule {
 
 func (f *fleet) addAll(name, when string, towers []*tower, holds func([]int64) bool) *rule {
 	r := &rule{name: name, over: "all", when: when, listed: names(towers), holds: holds}
-	f.rules[name], f.predicates = r, append(f.predicates, predicate{r, r.listed})
+	f.rules[name] = r
+	f.addPredicate(r, r.listed...)
 	return r
 }
 
-func (f *fleet) rulesFile(version int) []byte {
+func (f *fleet) rulesFile(version int, modern bool) []byte {
 	edges, _ := json.Marshal(f.edges)
-	text := fmt.Appendf(nil, "epsilon: 5ms\nmax_silence: %s\ntopology: %s\nrules:\n", *silence, edges)
+	text := fmt.Appendf(nil, "epsilon: 5ms\nmax_silence: %s\ntopology: %s\n", *silence, edges)
+	if modern {
+		text = fmt.Appendf(text, "topologies: {radio: %s}\n", list(f.separations))
+	}
+	text = append(text, "rules:\n"...)
 	for _, name := range slices.Sorted(maps.Keys(f.rules)) {
 		r := f.rules[name]
+		if r.modern && !modern {
+			continue
+		}
 		when := r.when
 		if r.changing {
 			when += fmt.Sprintf(" && %c.channel != %d", when[0], 100+version)
 		}
 		text = fmt.Appendf(text, "  - name: %s\n    over: %s\n    when: %s\n", r.name, r.over, when)
 		if r.listed != nil {
-			text = fmt.Appendf(text, "    processes: [%s]\n", strings.Join(r.listed, ", "))
+			text = fmt.Appendf(text, "    processes: %s\n", list(r.listed))
+		}
+		for _, line := range r.more {
+			text = fmt.Appendf(text, "    %s\n", line)
 		}
 	}
 	return text

@@ -5,11 +5,13 @@
 //
 // It starts three nodes, breaks them in turn under uneven traffic, records what
 // every client sent and was told, and checks that record against the promises.
+// Meanwhile it asks about the past, takes a backup and, with -from or -to, upgrades the nodes.
 //
 //	go build ./cmd/skewmon && go run ./test/blackbox -binary ./skewmon -seed 1
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -24,6 +26,9 @@ import (
 
 var (
 	binary   = flag.String("binary", "skewmon", "the program to check")
+	from     = flag.String("from", "", "an earlier release to begin on, for one round of faults; see the script from-release")
+	to       = flag.String("to", "", "a program with another judge, to upgrade to node by node after one round of faults")
+	port     = flag.Int("port", 0, "the first of seven ports for the nodes, or 0 for any that are free")
 	seed     = flag.Uint64("seed", 1, "draws the faults and the traffic")
 	duration = flag.Duration("duration", time.Minute, "how long new faults are begun for")
 	shards   = flag.Int("shards", 1, "the cluster's shards")
@@ -41,6 +46,15 @@ var began = time.Now()
 func now() int64 { return began.UnixNano() + int64(time.Since(began)) }
 
 func random(stream int) *rand.Rand { return rand.New(rand.NewPCG(*seed, uint64(stream))) }
+
+// await reports whether a channel was closed while the context lasted.
+func await(ctx context.Context, closed <-chan struct{}) bool {
+	select {
+	case <-closed:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
 
 // tally counts what was seen and what was broken.
 var tally = struct {
@@ -87,13 +101,16 @@ func main() {
 
 func run(dir string) error {
 	f := newFleet()
-	c, err := newCluster(dir, f.rulesFile(0))
+	c, err := newCluster(dir, cmp.Or(*from, *binary), 3, f.rulesFile(0, *from == ""))
 	if err != nil {
 		return err
 	}
 	defer c.close()
 	if err := c.start(0, 1, 2); err != nil {
 		return err
+	}
+	if *from == "" {
+		close(c.modern)
 	}
 	reading, stopReading := context.WithCancel(context.Background())
 	defer stopReading()
@@ -110,13 +127,21 @@ func run(dir string) error {
 		senders.Go(func() { probe(sending, c.addrs[node], f.byName["h-0"]) })
 	}
 	senders.Go(func() { f.keepChanging(sending, c) })
-	if err := c.torment(); err != nil {
+	readers.Go(func() { f.keepAsking(sending, c) })
+	readers.Go(func() { f.backUp(sending, c) })
+	if err := c.torment(f.rulesFile(0, true)); err != nil {
 		return err
 	}
+	past := span{began.UnixNano(), now() - int64(time.Second)}
 	stopSending()
 	senders.Wait()
 	time.Sleep(10 * time.Second) // all that P3 allows
 	stopReading()
 	readers.Wait()
-	return check(c, f, followed)
+	log.Println("asking about the past")
+	if err := f.askAfterwards(c, past); err != nil {
+		return err
+	}
+	log.Println("checking")
+	return check(c, f, followed, past)
 }

@@ -17,7 +17,27 @@ import (
 	"time"
 )
 
-type state struct{ Channel int64 }
+type state struct {
+	Channel int64
+	Keys    []int64
+}
+
+type event struct {
+	Incarnation, Seq int
+	Time, Arrived    time.Time
+	State            *state
+	Measured         struct{ Bounds []bound }
+}
+
+// cited is an interval in an answer.
+type cited struct {
+	Process     string
+	Incarnation int
+	// In a verdict, Seq is made to count through all incarnations, as the towers' records do.
+	Seq        int
+	Start, End time.Time
+	State      state
+}
 
 type verdict struct {
 	Rule, Status, Certainty, Basis, Reason, Epsilon, Cursor, Code string
@@ -25,14 +45,7 @@ type verdict struct {
 	Processes []string
 	From, To  time.Time
 	Ended     bool
-	Intervals []struct {
-		Process     string
-		Incarnation int
-		// Seq is made to count through all incarnations, as the towers' records do.
-		Seq        int
-		Start, End time.Time
-		State      state
-	}
+	Intervals []cited
 	// seen is when a follower read it.
 	seen int64
 	// predicate and cites name its processes and its intervals, in no particular order.
@@ -48,6 +61,17 @@ func (v *verdict) rule() string {
 	name, _, _ := strings.Cut(v.Rule, "/")
 	return name
 }
+
+func (v *verdict) String() string {
+	text := fmt.Sprint(v.Rule, v.Processes, " ", v.Status, " ", v.Certainty, v.Reason, " from ", timeText(v.From.UnixNano()))
+	if !v.To.IsZero() {
+		text += " to " + timeText(v.To.UnixNano())
+	}
+	return fmt.Sprint(text, " ", v.cites, " cursor ", v.Cursor)
+}
+
+// late reports whether it is about time that was already published.
+func (v *verdict) late() bool { return v.Rule != v.rule() }
 
 // parseVerdict reads a line, and gives its intervals the numbers that the towers' records use.
 func (f *fleet) parseVerdict(line []byte) *verdict {

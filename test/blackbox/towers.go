@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -55,8 +56,10 @@ type tower struct {
 	http, late, quiet bool
 	// A tower that returns ends now and then, and exchanges no messages.
 	returns bool
-	peers   []*tower
-	mail    chan any
+	// A modern tower starts once the nodes run this release. One with lists has keys in its state.
+	modern, lists bool
+	peers         []*tower
+	mail          chan any
 
 	offset int64
 	// skewed, if set, says when the clock runs 40 ms ahead.
@@ -85,6 +88,23 @@ func (t *tower) returnings() []int { return t.ends[:max(len(t.ends)-1, 0)] }
 
 // unbounded reports whether the tower gives no bounds on its clock.
 func (t *tower) unbounded() bool { return t.http && t.index%2 == 1 }
+
+// exact reports whether the tower gives offsets, so that the record has all that is known of its clock.
+func (t *tower) exact() bool { return t.http && !t.unbounded() }
+
+// sent reports whether an event had a state, or had none if that is nil.
+func (t *tower) sent(seq int, s *state) bool {
+	channel := t.events[seq-1].channel
+	if s == nil {
+		return channel == noState
+	}
+	return s.Channel == channel && slices.Equal(s.Keys, t.keys(channel))
+}
+
+// gave reports whether an exported event is the tower's of that number.
+func (t *tower) gave(seq int, ev *event) bool {
+	return seq <= len(t.events) && t.number(ev.Incarnation, ev.Seq) == seq && ev.Time.UnixNano() == t.events[seq-1].reading && t.sent(seq, ev.State)
+}
 
 // skewedDuring reports whether the clock runs ahead at either end of a short span.
 func (t *tower) skewedDuring(s span) bool {
@@ -115,12 +135,8 @@ type sender interface {
 
 // run changes channel in bursts, and sends messages to its peers.
 func (t *tower) run(ctx context.Context, c *cluster) {
-	if t.late {
-		select {
-		case <-c.dark:
-		case <-ctx.Done():
-			return
-		}
+	if t.late && !await(ctx, c.dark) || t.modern && !await(ctx, c.modern) {
+		return
 	}
 	t.began = now()
 	rng := random(10 + t.index)
@@ -198,7 +214,7 @@ func (t *tower) overSDK(c *cluster) (sender, error) {
 
 func (s sdkSender) set(channel int64) {
 	s.t.wanted = channel
-	if err := s.p.Set(sdk.Int("channel", channel)); err != nil {
+	if err := s.p.Set(s.t.fields(channel)...); err != nil {
 		fail("Set failed at a light load", err)
 	}
 }
@@ -223,7 +239,11 @@ func (t *tower) overHTTP(c *cluster) (sender, error) {
 }
 
 func (s *httpSender) set(channel int64) {
-	s.emit(channel, "state", map[string]int64{"channel": channel})
+	fields := map[string]any{"channel": channel}
+	if s.t.lists {
+		fields["keys"] = s.t.keys(channel)
+	}
+	s.emit(channel, "state", fields)
 }
 func (s *httpSender) stamp() any    { return s.newest }
 func (s *httpSender) receive(m any) { s.received = append(s.received, m.(stamp)) }
