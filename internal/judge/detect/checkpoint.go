@@ -473,6 +473,9 @@ func (s *sweep) visit(c *serial.Codec) {
 	serial.Ints(c, &s.last)
 	serial.Ints(c, &s.task, &s.redo)
 	s.hearsay.visit(c)
+	if c.Since(21) {
+		c.Bools(&s.adjoins)
+	}
 }
 
 func (w *wide) visit(d *Detector, c *serial.Codec) {
@@ -494,6 +497,9 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	serial.Optional(c, &w.suspects, func(s *suspects) { s.visit(c) })
 	w.sieve.Visit(c)
 	w.shortcut.visit(c)
+	if c.Since(21) {
+		serial.Ints(c, &w.settledTo)
+	}
 	c.Bools(&w.window, &w.afresh, &w.resumed, &w.reported, &w.measuring)
 	serial.Ints(c, &w.moment, &w.waivedTo)
 	serial.Slice(c, &w.deadEnds, func(mark *uint64) { serial.Ints(c, mark) })

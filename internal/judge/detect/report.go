@@ -199,7 +199,10 @@ func (p *predicate) standing() condition {
 	switch c := p.current; {
 	case p.fold != nil && (p.fold.Likelihood() != verdict.Unlikely || c.status != verdict.Violated):
 		return condition{status: verdict.Violated, proven: p.fold.Proven, estimate: estimate{overlap: p.fold.Overlap, estimated: p.fold.Estimated}}
-	case p.span.status == verdict.Uncertain && (c.status == verdict.Clear || slices.ContainsFunc(p.body.tracks(), (*track.Track).Silenced)):
+	case c == crossed:
+		// The condition holds, and no clock is at fault.
+		return condition{status: verdict.Violated}
+	case p.span.status == verdict.Uncertain && p.span != crossed && (c.status == verdict.Clear || slices.ContainsFunc(p.body.tracks(), (*track.Track).Silenced)):
 		return p.span
 	}
 	return p.current

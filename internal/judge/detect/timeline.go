@@ -101,7 +101,8 @@ func (p *predicate) extend(h *worker, c *condition, measured bool, to int64) {
 		return
 	}
 	if p.fold != nil {
-		if c.status != verdict.Uncertain {
+		// A fold stands for the violations around a crossing, and so covers it.
+		if c.status != verdict.Uncertain || *c == crossed {
 			p.at = min(to, p.fold.To)
 			if p.from = p.at; to < p.fold.To {
 				return

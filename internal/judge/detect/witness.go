@@ -34,14 +34,19 @@ func (w *wide) examine(h *worker, end int64, measured bool) (next int64, ok bool
 		cites[i] = cite{from: e, start: startOf(e, m.floor)}
 	}
 	before := h.work
-	settled := w.settle(h, cites, measured)
+	settled := w.settledTo == t+1 || w.settle(h, cites, measured)
 	if w.current == (condition{}) {
 		w.noteWaste(h, h.work-before)
 	}
 	if !settled {
 		return 0, false
 	}
-	if w.suspects = nil; w.current != (condition{}) {
+	w.suspects, w.settledTo = nil, 0
+	if w.current == (condition{}) && !w.uncross(h) {
+		w.settledTo = t + 1
+		return 0, false
+	}
+	if w.current != (condition{}) {
 		return t + 1, true
 	}
 	return w.nextCandidate(h, end), true

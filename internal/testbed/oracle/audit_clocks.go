@@ -79,7 +79,7 @@ func (a *audit) checkBadWindow() {
 }
 
 // checkRecovery requires that doubt ends as soon as all the clocks are shown to be good again.
-func (a *audit) checkRecovery() {
+func (a *audit) checkRecovery(candidates []*candidate) {
 	if a.Fault == Steps || a.Fault == Offside {
 		return
 	}
@@ -114,7 +114,7 @@ func (a *audit) checkRecovery() {
 	})
 	for _, v := range a.verdicts {
 		// A span of a nanosecond is a near miss.
-		if v.Reason == verdict.Skew && v.To-v.From > 1 && v.To-2*Epsilon > shown {
+		if v.Reason == verdict.Skew && v.To-v.From > 1 && v.To-2*Epsilon > shown && !a.spansCrossing(v, candidates) {
 			a.failf("doubt outlasts its cause", "%s, but the clocks are shown to be good at %s", Describe(v), show(shown))
 		}
 	}

@@ -1,0 +1,108 @@
+package oracle
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// checkUnbroken lets no clear span begin at a date for which the condition held at every true time that it can stand for.
+// No one violation need be that long.
+func (a *audit) checkUnbroken() {
+	columns, most := a.columns(), Epsilon
+	for _, e := range a.Events {
+		most = max(most, abs(e.skew()))
+	}
+	for _, v := range a.verdicts {
+		if v.Status != verdict.Clear || v.From == v.To {
+			continue
+		}
+		from, to := v.From-most, v.From+most
+		if a.slack == 0 && !a.late {
+			if closed, opened, crossed := crossedAt(columns, v.From); crossed {
+				from, to = closed, opened
+			}
+		}
+		if a.heldThroughout(columns, from, to) {
+			a.failf("unbroken violation is clear", "%s, but the condition held from %s to %s", Describe(v), show(from), show(to))
+		}
+	}
+}
+
+func (a *audit) columns() (columns [][]interval) {
+	for _, process := range a.processes {
+		columns = append(columns, a.intervals(process))
+	}
+	return columns
+}
+
+// crossedAt reports whether saved messages set apart the intervals that are open at a reading.
+// It returns the true times of their first close and their last opening.
+func crossedAt(columns [][]interval, reading int64) (closed, opened int64, crossed bool) {
+	var open []interval
+	for _, column := range columns {
+		i := slices.IndexFunc(column, func(v interval) bool { return v.start() <= reading && reading < v.end() })
+		if i < 0 {
+			return 0, 0, false
+		}
+		open = append(open, column[i])
+	}
+	closed = math.MaxInt64
+	for _, x := range open {
+		closed, opened = min(closed, x.close().True), max(opened, x.open().True)
+		crossed = crossed || slices.ContainsFunc(open, func(y interval) bool { return y.open().known.includes(x.close()) })
+	}
+	return closed, opened, crossed
+}
+
+// heldThroughout reports whether all states are known from before one true time until after another,
+// and satisfy the condition in every order that saved messages allow.
+func (a *audit) heldThroughout(columns [][]interval, from, to int64) bool {
+	var during [][]interval
+	for _, column := range columns {
+		first := slices.IndexFunc(column, func(v interval) bool { return v.close().True >= from })
+		last := slices.IndexFunc(column, func(v interval) bool { return v.close().True > to })
+		if last < 0 || column[first].open().True >= from {
+			return false
+		}
+		own := column[first : last+1]
+		for i, v := range own {
+			if !a.allows(v.open().channel) || i > 0 && own[i-1].close() != v.open() {
+				return false
+			}
+		}
+		during = append(during, own)
+	}
+	return a.wide() || !slices.ContainsFunc(during[0], func(x interval) bool {
+		return slices.ContainsFunc(during[1], func(y interval) bool {
+			apart := x.open().known.includes(y.close()) || y.open().known.includes(x.close())
+			return !apart && !a.holds([]int{x.open().channel, y.open().channel})
+		})
+	})
+}
+
+// spansCrossing reports whether a span lies between the dates of changes that messages or bounds order the other way round,
+// and that each lead from one violation to another.
+func (a *audit) spansCrossing(v verdict.Verdict, candidates []*candidate) bool {
+	opens, closes := map[*Event]bool{}, map[*Event]bool{}
+	for _, c := range candidates {
+		for _, own := range c.intervals {
+			if c.violation != no || c.relayed {
+				opens[own.open()], closes[own.close()] = true, true
+			}
+		}
+	}
+	changes := slices.DeleteFunc(slices.Clone(a.Events), func(e *Event) bool { return !opens[e] || !closes[e] })
+	var crossings []event.Range
+	for i, first := range changes {
+		for _, second := range changes[i+1:] {
+			between := event.Range{Lo: second.Time - a.slack, Hi: first.Time + a.slack}
+			if between.Lo < between.Hi && first.Process != second.Process && (second.whole.includes(first) || endedBefore(interval{first}, second) != no) {
+				crossings = append(crossings, between)
+			}
+		}
+	}
+	return v.Message == verdict.Crossed && slices.ContainsFunc(union(crossings, 0), func(r event.Range) bool { return r.Lo <= v.From && v.To <= r.Hi })
+}
