@@ -88,12 +88,13 @@ func compares(function string) bool {
 	return orders || slices.Contains([]string{operators.Equals, operators.NotEquals, operators.In, intersectsFunction, containsFunction, equivalentFunction}, function)
 }
 
-// kindsOf returns what an expression can give. A list has the kinds of its items.
+// kindsOf returns what an expression can give. A list has the kinds of its items, and a map those of its keys.
 func kindsOf(e ast.Expr) kinds {
 	if args := arguments(e, operators.Add); args != nil {
 		return kindsOf(args[0]) & kindsOf(args[1])
 	}
-	choices := slices.Concat(e.AsList().Elements(), arguments(e, overloads.TypeConvertDyn))
+	keys, _ := keysAndValues(e.AsMap())
+	choices := slices.Concat(e.AsList().Elements(), keys, arguments(e, overloads.TypeConvertDyn))
 	if args := arguments(e, operators.Conditional); args != nil {
 		choices = args[1:]
 	}
@@ -113,6 +114,8 @@ type need struct {
 	kinds kinds
 	// conversion is the function, such as int, that it is given to.
 	conversion string
+	// sized says that only its size is taken, so that it may also be a list of anything.
+	sized bool
 }
 
 // ofOperand returns what a call's operand must be, if n is what the call must be.
@@ -120,11 +123,15 @@ func (n need) ofOperand(call ast.CallExpr, i int) need {
 	function := call.FunctionName()
 	switch {
 	case conversions[function] != nil || function == overloads.TypeConvertString:
-		return need{anyKind, function}
+		return need{kinds: anyKind, conversion: function}
+	case function == overloads.Size:
+		return need{kinds: textKind, sized: true}
 	case compares(function):
 		return need{kinds: kindsOf(call.Args()[1-i])}
+	case function == operators.Index && i == 1:
+		return need{kinds: kindsOfKey(call.Args()[0])}
 	case function == operators.Add:
-		return need{kinds: n.kinds & kindsOf(call.Args()[1-i])}
+		return need{kinds: n.kinds & kindsOf(call.Args()[1-i]), sized: n.sized}
 	case function == operators.Conditional && i == 0:
 		return need{kinds: boolKind}
 	case function == operators.Conditional || function == overloads.TypeConvertDyn:
@@ -132,6 +139,18 @@ func (n need) ofOperand(call ast.CallExpr, i int) need {
 	}
 	takes, _ := signature(function)
 	return need{kinds: takes}
+}
+
+// kindsOfKey returns what an expression can be indexed by.
+func kindsOfKey(e ast.Expr) kinds {
+	switch e.Kind() {
+	case ast.MapKind:
+		return kindsOf(e)
+	case ast.ListKind:
+		return numberKind
+	default:
+		return anyKind
+	}
 }
 
 func addNeeds(set []need, more ...need) []need {
@@ -176,8 +195,15 @@ func (all edgeUses) collect(rule string, e ast.Expr, loops scope[*[]need], needs
 			all.collect(rule, operand, loops, passed...)
 		}
 	case e.Kind() == ast.ListKind:
+		var ofItems []need
+		for _, n := range needs {
+			if n.sized {
+				n = anything
+			}
+			ofItems = addNeeds(ofItems, n)
+		}
 		for _, item := range e.AsList().Elements() {
-			all.collect(rule, item, loops, needs...)
+			all.collect(rule, item, loops, ofItems...)
 		}
 	case e.Kind() == ast.MapKind:
 		for _, part := range slices.Concat(keysAndValues(e.AsMap())) {

@@ -20,7 +20,7 @@ func TestAValueOfAnotherKindThanItsRuleNeedsIsRefused(t *testing.T) {
 			"a.ch + 1 == b.ch + edge.x", "a.ch == edge.x + 1", "edge.x in [1, 2]", "size(a.list) in [edge.x]", "a.ch < math.least(edge.x, a.y, b.y)",
 			"(a.on ? edge.x : a.y) < 3", "a.list.exists(c, c - b.ch < edge.x)", "[edge.x].exists(edge, a.ch - b.ch < edge)", "dyn(edge.x) == 1",
 		}},
-		{"3 MHz", "a number", []string{"math.abs(a.ch - b.ch) < edge.x"}},
+		{"3 MHz", "a number", []string{"math.abs(a.ch - b.ch) < edge.x", "edge.x in {3: 1}", "{3: 1}[edge.x] == a.ch"}},
 		{"03", "a number", []string{"a.ch - b.ch == edge.x"}},
 		{"TRUE", "a number", []string{"edge.x == 1"}},
 		{"3", "text", []string{`edge.x == "3"`, `edge.x in ["3"]`, "a.name.startsWith(edge.x)", `edge.x.matches("3")`, "string(a.ch) == edge.x"}},
@@ -63,7 +63,9 @@ func TestAValueThatItsRuleCanUseIsAccepted(t *testing.T) {
 		"5 GHz": {
 			"a.band == string(edge.x)", `edge.x == "5 GHz"`, `edge.x in ["5 GHz"]`, `edge.x.endsWith("GHz")`, "size(edge.x) > 2", `a.band == "n" + edge.x`,
 			"has(edge.x) && a.on", `(a.on ? edge.x : b.band) == "none"`, "[edge.x].exists(s, a.band.contains(s))",
+			`{"5 GHz": 3}[edge.x] > a.ch`, `edge.x in {"5 GHz": 3}`,
 		},
+		"4":              {"size([edge.x, a.ch]) > 1", "(a.list + [edge.x]).size() > 1", `{4: "n"}[edge.x] == a.name`, "[0, 1, 2, 3, 4][edge.x] == a.ch"},
 		"n78":            {"a.band == edge.x", "a.band < edge.x", "edge.x in a.bands", "a[edge.x] > 3", "a.name == b.name + edge.x", `edge.x in [1, "n78"]`, "edge.x != null"},
 		"007":            {"a.id == edge.x", "int(edge.x) == a.ch"},
 		"10.100.100.100": {"a.peer == edge.x"},
