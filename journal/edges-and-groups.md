@@ -84,6 +84,9 @@ One node was killed, then all, and then each was restarted in turn. Clocks were 
 
 Beside a bare field the operators show nothing. There, text that reads as a number with a unit is refused, until the file or `string(edge.x)` says which is meant. That includes a name such as `5G`.
 
+An independent test found no change for the examples, the manual's rules, or 56 respellings of the radio example's table. Of 39 further conditions, five were wrongly refused and now pass: `5G` as a key of a written map, and a number in a list under `size()`.
+The check still does not follow a guard, as in `edge.x != "none" && int(edge.x) > a.n`, nor learn from a loop's list that its variable is text.
+
 **`bench --rule edges`.** p99 in ms at 1.2M/s, on three nodes of two cores, in runs of 7 s that took turns on a busy machine. No verdict was wrong, missed or uncertain.
 
 | | `channel` | `edges` |

@@ -66,7 +66,10 @@ func latestStart(v *verdict.Verdict) (start int64) {
 func Began(v *verdict.Verdict) int64 {
 	switch {
 	case v.Margins.Known:
-		return min(v.From, v.Timing().Start.Hi)
+		if start := v.Timing().Start; start.Hi < v.From {
+			return start.Lo + (start.Hi-start.Lo)/2
+		}
+		return v.From
 	case v.Estimated || len(v.Intervals) == 0:
 		// Readings tell nothing where all the clocks are corrected, since those may be out alike.
 		return v.From

@@ -43,6 +43,8 @@ type Index struct {
 	totals  [tiers]totals
 	// forgotten spans the coverages that were dropped.
 	forgotten past.Period
+	// forgottenPairs says how far the violations reach of the pairs that were dropped.
+	forgottenPairs violatedEnds
 	// shard is the one that counts from now on.
 	shard int
 }
@@ -64,6 +66,7 @@ type predicate struct {
 	coverage *coverage
 	// spans is nil until it has counted time that may come again.
 	spans *spans
+	pair  pairMemory
 	rows  [tiers]rows
 }
 
@@ -125,11 +128,11 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 	x := &Index{log: log, spool: verdicts, byKey: map[string]*predicate{}}
 	x.runs, x.open, x.verdicts = readTree(r), node{Period: readPeriod(r), Run: Run{r.Uint(), r.Uint()}}, int(r.Uint())
 	x.long, x.repeats, x.forgotten = readListing(r), readListing(r), readPeriod(r)
-	x.covered, x.marks = readPeriod(r), readNodes(r)
+	x.forgottenPairs, x.covered, x.marks = readViolatedEnds(r), readPeriod(r), readNodes(r)
 	for range r.Count() {
 		p := x.enter(r.Text())
 		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
-		p.coverage, p.spans = readCoverage(r), readSpans(r)
+		p.coverage, p.spans, p.pair = readCoverage(r), readSpans(r), readPairMemory(r)
 		for tier := range tiers {
 			p.rows[tier].read(r, 0)
 			x.totals[tier].unwritten += len(p.rows[tier].list)
@@ -146,17 +149,19 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 // Checkpoint appends the state that is not in the spools.
 func (x *Index) Checkpoint(b []byte) []byte {
 	b = varint.AppendUints(appendPeriod(x.runs.append(b), x.open.Period), x.open.After, x.open.Last, uint64(x.verdicts))
-	b = appendPeriod(x.repeats.append(x.long.append(b)), x.forgotten)
+	b = x.forgottenPairs.append(appendPeriod(x.repeats.append(x.long.append(b)), x.forgotten))
 	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(len(x.predicates)))
 	for _, p := range x.predicates {
 		b = appendSums(appendPeriod(p.open.append(varint.AppendBytes(b, p.key)), p.newest.Period), &p.newest.Sums)
-		b = p.rows[fine].append(p.rows[minutes].append(p.spans.append(p.coverage.append(b)), 0), 0)
+		b = p.pair.append(p.spans.append(p.coverage.append(b)))
+		b = p.rows[fine].append(p.rows[minutes].append(b, 0), 0)
 	}
 	return x.totals[fine].append(x.totals[minutes].append(varint.AppendUints(b, uint64(x.shard))))
 }
 
 func (x *Index) enter(key string) *predicate {
 	p := &predicate{key: key, rows: [tiers]rows{{grain: grains[minutes]}, {grain: grains[fine]}}}
+	p.pair = pairMemory{unjudgedTo: past.Latest, forgotten: x.forgottenPairs}
 	x.predicates, x.byKey[key] = append(x.predicates, p), p
 	return p
 }
@@ -185,7 +190,6 @@ func (x *Index) add(v *verdict.Verdict) {
 	}
 	x.counter = counter{x, p}
 	late := past.Late(v)
-	count(&x.counter, v, late)
 	ended := p.open.follow(v, x.open.Last, late)
 	if p.coverage == nil && ofGroup(v) {
 		p.coverage = &coverage{forgotten: x.forgotten}
@@ -194,6 +198,7 @@ func (x *Index) add(v *verdict.Verdict) {
 	if p.coverage != nil && !late {
 		p.coverage.follow(v, &ended)
 	}
+	pair := len(v.Processes) == 2 && (!late || !ofGroup(v))
 	switch {
 	case ended.ordinal == 0:
 	case late && ofGroup(v):
@@ -203,14 +208,21 @@ func (x *Index) add(v *verdict.Verdict) {
 			x.long.add(x.spool, p.key, part.extent(), part.append)
 		}
 	default:
-		if len(v.Processes) == 2 && (late || ended.resumed || ended.long()) {
-			ended.count(once{&x.counter})
+		if pair {
+			ended.count(x.counter.tallyOf(&ended, late))
 		} else {
 			ended.count(&x.counter)
 		}
 		if ended.long() {
 			x.long.add(x.spool, p.key, ended.extent(), ended.append)
 		}
+	}
+	p.pair.follow(v, late)
+	if pair && v.Folded {
+		cited := citedByFold(v)
+		count(x.counter.tallyOf(&stretch{Period: cited, possible: cited, resumed: past.Began(v) < v.From}, late), v, late)
+	} else {
+		count(&x.counter, v, late)
 	}
 }
 
@@ -317,6 +329,7 @@ func (x *Index) forgetIdle() {
 				continue
 			}
 		}
+		x.forgottenPairs = x.forgottenPairs.join(p.pair.counted)
 		delete(x.byKey, p.key)
 	}
 	x.predicates = slices.DeleteFunc(x.predicates, func(p *predicate) bool { return x.byKey[p.key] == nil })

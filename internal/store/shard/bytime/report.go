@@ -28,7 +28,7 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 	}
 	expired := v.index.totals[minutes].lost.Clip(whole).Join(head.Clip(v.Expired)).Join(tail.Clip(v.Expired))
 	report := past.Report{Period: p, Holes: past.Holes{Expired: expired}}
-	v.eachOpen(func(key string, s stretch, _ bool) { r.addStretch(key, s, p, v.index.byKey[key].spans) })
+	v.eachOpen(func(key string, s stretch, _ bool) { r.addStretch(key, s, p, v.index.countedOf(key, &s)) })
 	// A predicate that has yet to begin is undecided for all time.
 	sinceFirst := past.Instant(present - 1).Join(v.index.covered).Clip(past.Period{To: present})
 	running := map[*past.Total]bool{}

@@ -10,11 +10,9 @@ import (
 
 // A fold or an uncertain span counts by its length. A late one may overlap its rule's own, which can come before or after it,
 // and other late ones. So each adds only the time that its predicate has not yet counted in that column.
+// So does a pair's violation, if it may be one that is reported twice: see pairMemory.
 //
-// So does a pair's violation, if it may be one that is reported twice: late, and again from a change of rules or the end of a gap.
-// To remember all the others would cost too much. Long ones are rare enough, and may have resumed within their clocks' bounds.
-//
-// Time that is no longer remembered counts again. Most late time is new, and to leave it out would hide doubt.
+// Doubt that is no longer remembered counts again. Most late time is new, and to leave it out would hide doubt.
 
 const (
 	// The predicates share sharedPeriods in each column, but each may have fewestPeriods.
@@ -52,10 +50,7 @@ func (o once) cover(c past.Column, p past.Period) {
 }
 
 func (t *counter) coverNew(c past.Column, span past.Period) {
-	if t.spans == nil {
-		t.spans = new(spans)
-	}
-	counted, rest := t.spans.columns[c], span
+	counted, rest := t.spans.in(c), span
 	first, end := counted.touching(span)
 	for _, old := range counted[first:end] {
 		if again := (repeat{old.Clip(span), c, t.Last()}); !again.Empty() {
@@ -65,8 +60,27 @@ func (t *counter) coverNew(c past.Column, span past.Period) {
 		}
 	}
 	t.cover(c, rest)
-	all := counted.with(span)
-	t.spans.columns[c], t.spans.ordinal = all[max(len(all)-t.periodsKept(c), 0):], t.Last()
+	t.remember(c, span)
+}
+
+func (t *counter) remember(c past.Column, span past.Period) {
+	if t.spans == nil {
+		t.spans = new(spans)
+	}
+	all := t.spans.columns[c].with(span)
+	kept := all[max(len(all)-t.periodsKept(c), 0):]
+	if c == past.Violated || c == past.ViolatedLeast {
+		// These must not count again, so the oldest takes in those that are dropped.
+		kept[0].From = all[0].From
+	}
+	t.spans.columns[c], t.spans.ordinal = kept, t.Last()
+}
+
+func (s *spans) in(c past.Column) periods {
+	if s == nil {
+		return nil
+	}
+	return s.columns[c]
 }
 
 func (t *counter) periodsKept(c past.Column) int {
@@ -83,10 +97,7 @@ func (t *counter) periodsKept(c past.Column) int {
 
 // within returns how much of a period is counted in a column.
 func (s *spans) within(c past.Column, p past.Period) (length int64) {
-	if s == nil {
-		return 0
-	}
-	for _, counted := range s.columns[c] {
+	for _, counted := range s.in(c) {
 		length += counted.Clip(p).Length()
 	}
 	return length

@@ -46,6 +46,10 @@ func (s *stretch) follow(v *verdict.Verdict, ordinal uint64, late bool) (ended s
 		return ended
 	case s.ordinal != 0 && past.Ends(v, s.From):
 		ended, *s = s.until(v.From).heldFor(v.Held), stretch{}
+		if v.Status == verdict.Violated && v.Overlap == ended.reach.Overlap {
+			// It is reported again, as at a change of rules, and the rest of its overlap counts there.
+			ended.best = min(ended.best, ended.Length())
+		}
 	}
 	if v.Status == verdict.Violated {
 		s.include(v, ordinal)

@@ -70,7 +70,8 @@ type View struct {
 func (x *Index) View(scope Scope) *View {
 	v := &View{Runs: Runs{spool: x.spool, roots: x.runs.roots()}, Scope: scope, Expired: x.Expired()}
 	v.expired, v.Last = x.log.Bounds()
-	v.index = &Index{log: x.log, open: x.open, long: x.long.snapshot(), repeats: x.repeats.snapshot(), shard: x.shard, covered: x.covered, forgotten: x.forgotten}
+	v.index = &Index{log: x.log, open: x.open, long: x.long.snapshot(), repeats: x.repeats.snapshot(), shard: x.shard, covered: x.covered}
+	v.index.forgotten, v.index.forgottenPairs = x.forgotten, x.forgottenPairs
 	predicates := make([]predicate, len(x.predicates))
 	for i, p := range x.predicates {
 		predicates[i] = *p
