@@ -6,7 +6,10 @@
 // If all of those satisfy the condition, that time is not clear under any timing, though no one violation covers it.
 package crossing
 
-import "github.com/skewmon/skewmon/internal/judge/track"
+import (
+	"github.com/skewmon/skewmon/internal/judge/skew"
+	"github.com/skewmon/skewmon/internal/judge/track"
+)
 
 // most bounds the intervals of each process that are looked at. A lapse beyond them is missed, which errs towards Held.
 const most = 16
@@ -85,7 +88,7 @@ func (t *Test) before(start track.At) track.At {
 
 func mayPrecede(e, f track.At) bool {
 	order := track.Compare(e, f)
-	return order == track.Before || order != track.After && track.MayPrecede(e, f)
+	return order == skew.Before || order != skew.After && track.MayPrecede(e, f)
 }
 
 // Run carries out the test.

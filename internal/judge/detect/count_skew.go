@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
@@ -17,7 +18,7 @@ func (s *countSweep) blames(m *member, e, next track.At) bool {
 	if s.farOut(e.Clock()) || s.farOut(next.Clock()) || m.disputed.Highest(e.Label(), max(e.Label(), next.Label()-1)) != skyline.Ground {
 		return true
 	}
-	for _, c := range [...]*track.Clock{e.Clock(), next.Clock()} {
+	for _, c := range [...]*skew.Clock{e.Clock(), next.Clock()} {
 		if c != s.newestOther {
 			s.others.Add(c, 0, 1, epsilon)
 			s.newestOther = c
@@ -26,7 +27,7 @@ func (s *countSweep) blames(m *member, e, next track.At) bool {
 	return false
 }
 
-func (s *countSweep) farOut(c *track.Clock) bool {
+func (s *countSweep) farOut(c *skew.Clock) bool {
 	high, low := c.ExtentBesideClaims(s.wide.rule.epsilon)
 	return c.Astray || max(high, -low, c.Lead().Shown()) > s.tolerance
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/groupskew"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/tally"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -69,7 +70,7 @@ type countSweep struct {
 	// tolerance is set in a skew window. A clock that is further out is doubtful, and others sums up the rest.
 	tolerance   int64
 	others      groupskew.Summary
-	newestOther *track.Clock
+	newestOther *skew.Clock
 }
 
 // take sweeps from the moment up to end at most. In a skew window it reports false

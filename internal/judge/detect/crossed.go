@@ -5,6 +5,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/budget"
 	"github.com/skewmon/skewmon/internal/judge/crossing"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -24,7 +25,7 @@ type crossingEvidence struct {
 func (k *crossingEvidence) Holds(first, second track.At) bool { return k.holds(first, second) }
 
 func (k *crossingEvidence) Precedes(e, f track.At) bool {
-	if k.refute && track.Compare(e, f) == track.Before {
+	if k.refute && track.Compare(e, f) == skew.Before {
 		return true
 	}
 	cause := k.h.happenedBefore(e, f)

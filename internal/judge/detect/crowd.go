@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -20,7 +21,7 @@ type starts struct {
 	time int64
 	hlc  event.HLC
 	// all stands for them in a proof by the declaration.
-	all track.Start
+	all skew.Start
 	// latest is the latest that any can have happened on ref, if all have bounds
 	// on it.
 	latest             int64

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -139,7 +140,7 @@ func (d *Detector) combGuests(j *join, origins event.Range) (held map[*guest]int
 				return false
 			}
 			// One fast clock reaches many receivers, and one slow clock is reached by many origins.
-			if origin.loose || origin.pending || blamed[origin] || track.Agree(x.Clock(), e.Clock(), r.epsilon) == track.Skewed {
+			if origin.loose || origin.pending || blamed[origin] || skew.Agree(x.Clock(), e.Clock(), r.epsilon) == skew.Skewed {
 				origin.doubt(e.Label() + min(x.Point().Time-e.Point().Time, leewayMemory))
 				return false
 			}

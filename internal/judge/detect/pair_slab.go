@@ -1,7 +1,7 @@
 package detect
 
 import (
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -51,7 +51,7 @@ func (p *pair) skip(h *worker, c *cursor) int {
 		p.redo, p.current = quietly, condition{}
 	}
 	p.coverSwept(h, a.Label, b.Label, s.Agreement())
-	if leaps && s.Agreement() != track.Confirmed {
+	if leaps && s.Agreement() != skew.Confirmed {
 		// The clocks that it has left behind must not count against the next span.
 		c.inSlab = p.openSlab(h)
 	}
@@ -65,13 +65,13 @@ func (p *pair) steady() bool {
 
 // coverSwept decides the time up to the later of the two sides' last swept labels,
 // in which nothing happened.
-func (p *pair) coverSwept(h *worker, a, b int64, agreement track.Agreement) {
+func (p *pair) coverSwept(h *worker, a, b int64, agreement skew.Agreement) {
 	p.last = laterSide(a, b)
 	// Spans stay short, except across a long pause or a clock's leap.
 	for full, end := max(p.from+longestSpan, p.at), min(max(a, b), p.at+event.KeyTime); full < end; full += longestSpan {
-		p.cover(h, &p.current, agreement == track.Confirmed, full)
+		p.cover(h, &p.current, agreement == skew.Confirmed, full)
 	}
-	p.cover(h, &p.current, agreement == track.Confirmed, max(a, b))
+	p.cover(h, &p.current, agreement == skew.Confirmed, max(a, b))
 }
 
 // laterSide returns the side that is swept last, given a label of each.
@@ -89,7 +89,7 @@ func (p *pair) leapSlab(h *worker, limit int64) bool {
 		return false
 	}
 	// Shorter slabs may confirm epsilon where this one does not, which matters while the span counts as measured.
-	return h.slab.Agreement() == track.Confirmed || !p.measured && p.from < p.at
+	return h.slab.Agreement() == skew.Confirmed || !p.measured && p.from < p.at
 }
 
 // openSlab picks the next slab, and reports whether there is one.

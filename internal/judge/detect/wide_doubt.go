@@ -3,6 +3,7 @@ package detect
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -29,7 +30,7 @@ func (w *wide) noteClock(e track.At, from, to int64) {
 }
 
 // slackOf is how far from its label an event on that clock may have happened.
-func (w *wide) slackOf(c *track.Clock) int64 {
+func (w *wide) slackOf(c *skew.Clock) int64 {
 	if !c.Sure() || w.reported && w.measuring {
 		return w.rule.reach()
 	}

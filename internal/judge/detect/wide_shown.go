@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -28,7 +29,7 @@ type shownSkew struct {
 // shownPair goes by names, which a later version of the rule shares. A process is first in at most one.
 type shownPair struct {
 	first, second string
-	*track.Shown
+	*skew.Shown
 }
 
 // doubtNow is doubtAt for the moment, with the skew that has been shown.
@@ -76,21 +77,21 @@ func (w *wide) look(h *worker, skewed bool) {
 	}
 	for _, p := range s.pairs {
 		if x, y := newest[p.first], newest[p.second]; x.OK() && y.OK() {
-			keep(shownPair{p.first, p.second, p.After(x, y, epsilon)})
+			keep(shownPair{p.first, p.second, p.After(x.Dated(), y.Dated(), epsilon)})
 		}
 	}
-	extremes := furthest(measured, func(c *track.Clock) event.Range { return c.Spread })
+	extremes := furthest(measured, func(c *skew.Clock) event.Range { return c.Spread })
 	if !s.recalled {
-		extremes = append(extremes, furthest(measured, (*track.Clock).BeforeReturn)...)
+		extremes = append(extremes, furthest(measured, (*skew.Clock).BeforeReturn)...)
 	}
 	for _, y := range extremes {
 		for _, x := range measured {
 			if x == y || first[x.Track().Name] {
 				continue
 			}
-			var shown *track.Shown
+			var shown *skew.Shown
 			if skewed {
-				shown = shown.After(x, y, epsilon)
+				shown = shown.After(x.Dated(), y.Dated(), epsilon)
 			}
 			if shown == nil && !s.recalled {
 				shown = track.ShownBefore(x, y, epsilon)
@@ -102,7 +103,7 @@ func (w *wide) look(h *worker, skewed bool) {
 }
 
 // furthest returns the events whose clocks are surely the furthest ahead and behind.
-func furthest(events []track.At, place func(*track.Clock) event.Range) []track.At {
+func furthest(events []track.At, place func(*skew.Clock) event.Range) []track.At {
 	if len(events) == 0 {
 		return nil
 	}
@@ -121,6 +122,6 @@ func (s *shownSkew) visit(c *serial.Codec) {
 	serial.Slice(c, &s.pairs, func(p *shownPair) {
 		c.String(&p.first)
 		c.String(&p.second)
-		serial.Optional(c, &p.Shown, func(shown *track.Shown) { shown.Visit(c) })
+		serial.Optional(c, &p.Shown, func(shown *skew.Shown) { shown.Visit(c) })
 	})
 }

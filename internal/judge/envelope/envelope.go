@@ -1,6 +1,6 @@
 // Package envelope finds which pairs of a large group may have skewed clocks, without comparing each two.
 //
-// Each process sums up its clocks of one round in a track.Envelope, and so does the whole group.
+// Each process sums up its clocks of one round in a skew.Envelope, and so does the whole group.
 // While the group's do not clash with themselves, no pair is skewed. Otherwise a Tree finds those that may be.
 package envelope
 
@@ -9,7 +9,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/serial"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 )
 
 // mostEnvelopes is how many rounds' clocks are kept apart. Older ones are summed up together.
@@ -17,17 +17,17 @@ const mostEnvelopes = 4
 
 // Recent sums up the clocks of the last few rounds, oldest first.
 type Recent struct {
-	List []track.Envelope
+	List []skew.Envelope
 	// Open says that the last is this round's.
 	Open bool
 	// Blurs is kept only for a whole group, and does not age.
-	Blurs track.Blurs
+	Blurs skew.Blurs
 }
 
 // Current returns this round's envelope, which it opens if need be.
-func (s *Recent) Current() *track.Envelope {
+func (s *Recent) Current() *skew.Envelope {
 	if s.List == nil {
-		s.List = track.Envelopes(mostEnvelopes)
+		s.List = skew.Envelopes(mostEnvelopes)
 	}
 	if !s.Open {
 		s.Open, s.List = true, slices.Grow(s.List, 1)[:len(s.List)+1]
@@ -62,7 +62,7 @@ func (s *Recent) Age(label int64) {
 }
 
 // ClashWith reports whether the clocks may be skewed against those in v.
-func (s *Recent) ClashWith(v *track.Envelope, epsilon int64) bool {
+func (s *Recent) ClashWith(v *skew.Envelope, epsilon int64) bool {
 	for i := range s.List {
 		if s.List[i].Clashes(v, epsilon) {
 			return true
@@ -86,8 +86,8 @@ func (s *Recent) Clash(o *Recent, label, epsilon int64) bool {
 // Visit saves or restores the recent.
 func (s *Recent) Visit(c *serial.Codec, near int64) {
 	c.Bools(&s.Open)
-	like := &track.Envelope{}
-	serial.Slice(c, &s.List, func(v *track.Envelope) {
+	like := &skew.Envelope{}
+	serial.Slice(c, &s.List, func(v *skew.Envelope) {
 		v.Visit(c, near, like)
 		like = v
 	})

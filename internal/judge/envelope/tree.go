@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 )
 
 // Tree finds the processes whose clocks clash with an envelope, in time that follows
@@ -12,15 +12,15 @@ import (
 type Tree[T any] struct {
 	leaves []leaf[T]
 	// Node i sums up nodes 2i and 2i+1. The nodes from len(leaves) on are the leaves.
-	nodes []track.Envelope
+	nodes []skew.Envelope
 }
 
 type leaf[T any] struct {
-	*track.Envelope
+	*skew.Envelope
 	owner T
 }
 
-func (t *Tree[T]) node(i int) *track.Envelope {
+func (t *Tree[T]) node(i int) *skew.Envelope {
 	if i >= len(t.leaves) {
 		return t.leaves[i-len(t.leaves)].Envelope
 	}
@@ -28,7 +28,7 @@ func (t *Tree[T]) node(i int) *track.Envelope {
 }
 
 // Add includes an owner's envelope, which must not change while the tree is in use.
-func (t *Tree[T]) Add(v *track.Envelope, owner T) {
+func (t *Tree[T]) Add(v *skew.Envelope, owner T) {
 	t.leaves = append(t.leaves, leaf[T]{v, owner})
 }
 
@@ -36,7 +36,7 @@ func (t *Tree[T]) Add(v *track.Envelope, owner T) {
 func (t *Tree[T]) Build() {
 	// Old envelopes are wide, since clocks drift. Side by side they are passed over by their time.
 	slices.SortFunc(t.leaves, func(a, b leaf[T]) int { return cmp.Compare(a.To, b.To) })
-	t.nodes = make([]track.Envelope, len(t.leaves))
+	t.nodes = make([]skew.Envelope, len(t.leaves))
 	for i := len(t.leaves) - 1; i > 0; i-- {
 		t.nodes[i].Join(t.node(2 * i))
 		t.nodes[i].Join(t.node(2*i + 1))
@@ -44,7 +44,7 @@ func (t *Tree[T]) Build() {
 }
 
 // Search calls found for the owner of each envelope that clashes with v.
-func (t *Tree[T]) Search(v *track.Envelope, epsilon int64, found func(T)) {
+func (t *Tree[T]) Search(v *skew.Envelope, epsilon int64, found func(T)) {
 	if len(t.leaves) == 0 {
 		return
 	}

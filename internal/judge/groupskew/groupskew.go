@@ -1,6 +1,6 @@
 // Package groupskew finds whether any two clocks of a large group are skewed, without comparing each two.
 //
-// track.Agree judges two clocks. A Summary keeps the extremes of each quantity that it looks at,
+// skew.Agree judges two clocks. A Summary keeps the extremes of each quantity that it looks at,
 // over time, and so answers for all the members of an `all` rule at once. A new test in Agree needs its like here.
 package groupskew
 
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
@@ -30,7 +31,7 @@ type Summary struct {
 }
 
 // Add records that a clock counts from one label up to another.
-func (s *Summary) Add(clock *track.Clock, from, to, epsilon int64) {
+func (s *Summary) Add(clock *skew.Clock, from, to, epsilon int64) {
 	high, low := clock.ExtentBesideClaims(epsilon)
 	s.ahead.Raise(from, to, high)
 	s.behind.Raise(from, to, -low)
@@ -88,7 +89,7 @@ func (s *Summary) AddSlack(from, to, slack int64) { s.slack.Raise(from, to, slac
 // Slack returns the greatest slack between two labels.
 func (s *Summary) Slack(from, to int64) int64 { return s.slack.Highest(from, to) }
 
-// Blur returns the greatest track.Clock.Blur between two labels.
+// Blur returns the greatest skew.Clock.Blur between two labels.
 func (s *Summary) Blur(from, to int64) int64 { return s.blur.Highest(from, to) }
 
 // MostAhead returns the most that a reading is ahead of its label, between two labels.

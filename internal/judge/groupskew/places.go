@@ -2,19 +2,19 @@ package groupskew
 
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/skyline"
-	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
 // places sums up how a group's clocks stand against true time and against their labels.
 type places struct {
-	// adrift is raised where some clock is track.Clock.Adrift, and unplaced likewise.
+	// adrift is raised where some clock is skew.Clock.Adrift, and unplaced likewise.
 	adrift, unplaced skyline.Skyline
 	// early is the most that a reading is ahead of its label, and late the most that one is behind.
 	early, late skyline.Skyline
 	// claimsAhead and claimsBehind are how far from true time the reported offsets reach.
 	claimsAhead, claimsBehind skyline.Skyline
-	// slewing is raised where some clock is track.Clock.Slewing, and unmeasured where one is not measured.
+	// slewing is raised where some clock is skew.Clock.Slewing, and unmeasured where one is not measured.
 	slewing, unmeasured skyline.Skyline
 }
 
@@ -22,7 +22,7 @@ func (p *places) skylines() []*skyline.Skyline {
 	return []*skyline.Skyline{&p.adrift, &p.unplaced, &p.early, &p.late, &p.claimsAhead, &p.claimsBehind, &p.slewing, &p.unmeasured}
 }
 
-func (p *places) note(c *track.Clock, from, to, epsilon int64) {
+func (p *places) note(c *skew.Clock, from, to, epsilon int64) {
 	if c.Adrift(epsilon) {
 		p.adrift.Raise(from, to, 0)
 	} else if c.Unplaced(epsilon) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/skyline"
-	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
 // references sums up a group's clocks on each reference that measured them. One of
@@ -23,7 +23,7 @@ type reference struct {
 // grainOf returns a mask for rounding outwards, which keeps the skylines of steady clocks flat.
 func grainOf(epsilon int64) int64 { return int64(1)<<bits.Len64(uint64(epsilon/32)) - 1 }
 
-func (rs *references) note(c *track.Clock, from, to, epsilon int64) {
+func (rs *references) note(c *skew.Clock, from, to, epsilon int64) {
 	grain := grainOf(epsilon)
 	for _, b := range c.Measurements() {
 		i := slices.IndexFunc(*rs, func(r reference) bool { return r.id == b.Ref })

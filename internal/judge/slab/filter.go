@@ -2,6 +2,7 @@ package slab
 
 import (
 	"github.com/skewmon/skewmon/internal/base/simd"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -28,8 +29,8 @@ func (f Filter) PlainlyBefore(s int, end, opening track.At, direct bool) bool {
 	if !end.Has(track.Opens) {
 		return false
 	}
-	if order := track.Compare(end, opening); order == track.After || order == track.Before && f.Refute {
-		return order == track.Before
+	if order := track.Compare(end, opening); order == skew.After || order == skew.Before && f.Refute {
+		return order == skew.Before
 	}
 	return f.Chains != nil && f.Chains[s].Orders(end, opening) || direct && track.Heard(end, opening)
 }

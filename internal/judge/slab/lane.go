@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/elements"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -63,7 +64,7 @@ type tie struct {
 // laneClocks sums up some clocks. They were all measured on ref, unless that is 0.
 type laneClocks struct {
 	ref uint64
-	track.LabelError
+	skew.LabelError
 }
 
 func clocksOf(c *track.Chunk) laneClocks {

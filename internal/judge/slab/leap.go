@@ -3,6 +3,7 @@ package slab
 import (
 	"math"
 
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -37,7 +38,7 @@ func (s *Slab) Leap(tracks *[2]*track.Track, next *[2]uint64, r *Rule, until, li
 	}
 	agreement, ok := a.outline.Agree(b.outline, r.Epsilon)
 	s.rule, s.joined, s.agreement = r, true, agreement
-	return ok && agreement != track.Skewed
+	return ok && agreement != skew.Skewed
 }
 
 // answerFrom makes the outline hold from a position on. It reports whether that is at most a chunk back, with only plain events since.

@@ -10,6 +10,7 @@ package slab
 import (
 	"github.com/skewmon/skewmon/internal/base/simd"
 	"github.com/skewmon/skewmon/internal/judge/budget"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -38,7 +39,7 @@ type Rule struct {
 // Slab is a stretch of each side in which the clocks are good and the states are known.
 type Slab struct {
 	rule      *Rule
-	agreement track.Agreement
+	agreement skew.Agreement
 	// Its new events are those before label horizon.
 	horizon int64
 	// Once it is joined, stops lists the openings that may match. In a storm,
@@ -135,7 +136,7 @@ func (s *Slab) Open(tracks *[2]*track.Track, next *[2]uint64, r *Rule, until int
 		agreement = agreeSingly(a, b, s.rule.Epsilon)
 	}
 	s.agreement = agreement
-	return agreement != track.Skewed
+	return agreement != skew.Skewed
 }
 
 // findHorizon ends the slab, and reports whether it has any new event.
@@ -174,11 +175,11 @@ func (s *Slab) widen() *stretch {
 }
 
 // agreeSingly judges every clock of one stretch against every clock of the other.
-func agreeSingly(a, b *stretch, epsilon int64) track.Agreement {
-	agreement := track.Confirmed
+func agreeSingly(a, b *stretch, epsilon int64) skew.Agreement {
+	agreement := skew.Confirmed
 	for _, x := range a.clocks() {
 		for _, y := range b.clocks() {
-			agreement = max(agreement, track.AgreeRuns(x, y, epsilon))
+			agreement = max(agreement, skew.AgreeRuns(x, y, epsilon))
 		}
 	}
 	return agreement
@@ -194,7 +195,7 @@ func (s *stretch) progress(next int) Progress {
 }
 
 // Agreement is the worst of any two clocks in the slab, one from each side.
-func (s *Slab) Agreement() track.Agreement { return s.agreement }
+func (s *Slab) Agreement() skew.Agreement { return s.agreement }
 
 // Distrust drops what the screen has said of the last pair.
 func (s *Slab) Distrust() { s.screened = false }
@@ -228,7 +229,7 @@ func (s *Slab) SweepTo(label int64) (_, _ Progress, moved bool) {
 func (s *Slab) FirstChain(side int, limit, epsilon int64) (label int64, work int) {
 	own, other := &s.sides[side], &s.sides[1-side]
 	origin, i := track.OriginNear(other.at(other.next-1)), own.next
-	if s.agreement == track.Confirmed && s.sides[0].outline.Measured() {
+	if s.agreement == skew.Confirmed && s.sides[0].outline.Measured() {
 		// It can then begin only after the slab, where bounds may be wider.
 		origin, i = track.OriginNear(other.at(other.end-1)), own.seek(other.label(other.end-1)-epsilon)
 	}

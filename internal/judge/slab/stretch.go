@@ -3,6 +3,7 @@ package slab
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 )
 
@@ -13,7 +14,7 @@ type stretch struct {
 	// keys has one for each event that is ready. Those from index first on are in chunk newest.
 	keys    []track.Key
 	newest  *track.Chunk
-	outline *track.Outline
+	outline *skew.Outline
 	// base is the position of the first key, and plain the index from which no event is odd.
 	base                                 uint64
 	side, plain, first, start, next, end int
@@ -26,7 +27,7 @@ type stretch struct {
 	// If it reaches into older chunks, which come newest first, the end of room holds the keys of all, and merged their outline.
 	older  []*track.Chunk
 	room   []track.Key
-	merged track.Outline
+	merged skew.Outline
 }
 
 func (s *stretch) at(i int) track.At {
@@ -132,7 +133,7 @@ func (s *stretch) widen(at track.Key) bool {
 }
 
 // clocks returns those from the last swept event to the first that stays unswept.
-func (s *stretch) clocks() (clocks [2][]track.Clock) {
+func (s *stretch) clocks() (clocks [2][]skew.Clock) {
 	first, last := s.at(s.next-1), s.at(min(s.end, len(s.keys)-1))
 	if first.Chunk != last.Chunk {
 		clocks[1], first = first.Chunk.Clocks(first.Index, first.Index), track.At{Chunk: last.Chunk}

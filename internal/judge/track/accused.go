@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -88,10 +89,10 @@ func (t *Track) weighClaim(doubted func(from At)) {
 func (t *Track) weighStamp(claimed event.Stamp, by int64, doubted func(from At)) {
 	a, sent := &t.accusation, t.store.saved(claimed)
 	a.noteWeighed(claimed)
-	if !sent.OK() || sent.Point().Time != claimed.Time || sent.Clock().arrived == 0 || sent.Clock().Astray {
+	if !sent.OK() || sent.Point().Time != claimed.Time || sent.Arrived() == 0 || sent.Clock().Astray {
 		return
 	}
-	lead := clampOffset(sent.Label() - by)
+	lead := bounds.Clamp(sent.Label() - by)
 	if lead <= farAhead || t.setRight(lead, sent.Pos()+1) || a.proved.Full && earlierStamp(claimed, a.proved) {
 		return
 	}
@@ -146,7 +147,7 @@ func (t *Track) exportAccusation(pos uint64) (a accusation) {
 	if own := &t.accusation; own.proved.Full {
 		a.proved, a.lead = own.proved, own.lead
 		if e := t.At(pos - 1); e.OK() {
-			a.lead = clampOffset(a.lead + e.stepsFrom(own.from))
+			a.lead = bounds.Clamp(a.lead + e.stepsFrom(own.from))
 		}
 	}
 	return a

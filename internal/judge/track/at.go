@@ -1,6 +1,9 @@
 package track
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"github.com/skewmon/skewmon/internal/judge/skew"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // At refers to one event. It is valid until the store's next Add, Tick or Release.
 // The zero At refers to nothing.
@@ -25,10 +28,10 @@ func (e At) Odd() bool { return e.Has(Odd) }
 func (e At) Label() int64 { return e.Point().Label }
 
 // Clock returns what is known about the clock at the event.
-func (e At) Clock() *Clock { return &e.Chunk.clocks[e.Point().clock] }
+func (e At) Clock() *skew.Clock { return &e.Chunk.clocks[e.Point().clock] }
 
 // Arrived returns when the event's frame reached a node, or 0 if that is unknown or its bounds say more.
-func (e At) Arrived() int64 { return e.Clock().arrived }
+func (e At) Arrived() int64 { return e.Clock().Arrived() }
 
 // Track returns the event's process.
 func (e At) Track() *Track { return e.Chunk.track }

@@ -1,33 +1,11 @@
 package track
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
-
-func TestOneReadingStandsForAllOfAFramesBounds(t *testing.T) {
-	t.Parallel()
-	rng := rand.New(rand.NewPCG(1, 1))
-	// Their references differ, and may contradict each other.
-	measured := func() At {
-		clock := Clock{measured: uint8(1 + rng.IntN(event.MaxBounds))}
-		clock.n = clock.measured
-		for i, ref := range rng.Perm(event.MaxBounds)[:clock.n] {
-			lo := rng.Int64N(20) - 10
-			clock.bounds[i] = event.Bound{Ref: uint64(ref + 1), Range: event.Range{Lo: lo, Hi: lo + rng.Int64N(10)}}
-		}
-		return At{Chunk: &Chunk{Points: []Point{{Time: rng.Int64N(40)}}, clocks: []Clock{clock}}}
-	}
-	for range 20_000 {
-		e, target := measured(), measured()
-		if before := e.Point().Time < e.Clock().certainlyBefore(target); before != (Compare(e, target) == Before) {
-			t.Fatalf("%d on %v against %d on %v: %v", e.Point().Time, e.Clock().bounds, target.Point().Time, target.Clock().bounds, before)
-		}
-	}
-}
 
 func TestADirectMessageIsFoundAcrossTheEdgesOfChunks(t *testing.T) {
 	t.Parallel()

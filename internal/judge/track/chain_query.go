@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -135,7 +136,7 @@ func (o *Origin) excludes(x At) bool {
 	// Offsets are left out, since a chain may contradict them.
 	theirs, gap := o.near.Clock(), p.Time-o.near.Point().Time
 	for i, b := range clock.Measurements() {
-		if j := theirs.find(b.Ref, i); j >= 0 && gap < b.Lo-theirs.bounds[j].Hi {
+		if other, shared := theirs.On(b.Ref, i); shared && gap < b.Lo-other.Hi {
 			return true
 		}
 	}
@@ -163,7 +164,7 @@ func (q *ChainQuery) Empty() bool { return len(q.origins) == 0 }
 // the one that is known. That is dear to work out, so it is asked for last.
 func (q *ChainQuery) Begin(e, beside At, known func() Dispute, epsilon int64) {
 	r, measured := measuredBetween(beside, e, epsilon)
-	skewed, o := measured && beyond(r, epsilon), OriginNear(beside)
+	skewed, o := measured && bounds.Beyond(r, epsilon), OriginNear(beside)
 	if skewed && r.Hi < 0 || !beside.OK() || !o.disputes(e, epsilon) {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/base/workerpool"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 )
 
 // Visit saves the store, or restores it into an empty one. Events are not
@@ -110,7 +111,7 @@ func (t *Track) visit(c *serial.Codec) {
 		serial.Ints(c, &m.from, &m.to)
 		serial.Ints(c, &m.label)
 		c.Bools(&m.bad, &m.flat, &m.belied, &m.undoes, &m.caps, &m.unconfirmed)
-		serial.Optional(c, &m.then, func(then *Clock) { then.visit(c, &Clock{}, 0) })
+		serial.Optional(c, &m.then, func(then *skew.Clock) { then.Visit(c, &skew.Clock{}, 0) })
 	})
 	serial.Ints(c, &t.calm, &t.checked, &t.takeover.from)
 	serial.Ints(c, &t.takeover.left)

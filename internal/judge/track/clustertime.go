@@ -1,18 +1,22 @@
 package track
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/skew"
+)
 
 // setsBack reports whether the labels fall just before e, to label raw, as its clock's last place no longer
 // corrects them. The events that lie after that in time are then all moved to it, and decide nothing more.
 func (w *writer) setsBack(e At, raw, epsilon int64, live bool) bool {
-	t, pos, fall := e.Track(), e.Pos(), w.latestLabel-raw
-	if fall <= min(epsilon, rewindStep) {
+	t, pos, fall := e.Track(), e.Pos(), w.LatestLabel-raw
+	if fall <= min(epsilon, skew.RewindStep) {
 		return false
 	}
 	if !live {
 		return slices.ContainsFunc(t.marks, func(m mark) bool { return m.caps && m.flat && m.to == pos })
 	}
-	if !w.leftPlace || fall <= rewindStep {
+	if !w.LeftPlace() || fall <= skew.RewindStep {
 		return false
 	}
 	t.amend(mark{to: pos, bad: true, flat: true, caps: true, label: raw})
@@ -28,17 +32,25 @@ func (t *Track) ClusterTime() int64 {
 	case e.Clock().Measured():
 		return e.Label()
 	default:
-		return min(e.Label(), e.Clock().arrived)
+		return min(e.Label(), e.Arrived())
 	}
 }
 
 // Trails returns by how much an unmeasured process's newest event is dated before it arrived, or 0 if that is under a second.
 func (t *Track) Trails() int64 {
-	if e := t.At(t.count - 1); e.OK() && !e.Clock().Measured() && e.Clock().arrived-rewindStep > max(e.Label(), 0) {
-		return e.Clock().arrived - e.Label()
+	if e := t.At(t.count - 1); e.OK() && !e.Clock().Measured() && e.Arrived()-skew.RewindStep > max(e.Label(), 0) {
+		return e.Arrived() - e.Label()
 	}
 	return 0
 }
 
-// FarBehind reports whether the clock is measured to be over a second behind the cluster's time.
-func (c *Clock) FarBehind() bool { return c.Measured() && c.Spread.Hi < -rewindStep }
+// MayBeSlow is that of the newest clock, if it is over epsilon and a frame was saved since the store was restored.
+func (t *Track) MayBeSlow() int64 {
+	if t.mayBeSlow == 0 {
+		return 0
+	}
+	if epsilon, _ := t.epsilonAt(t.count - 1); t.mayBeSlow <= epsilon {
+		return 0
+	}
+	return t.mayBeSlow
+}

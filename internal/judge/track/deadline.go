@@ -1,6 +1,7 @@
 package track
 
 import (
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -23,7 +24,7 @@ type Deadline struct {
 }
 
 func deadlineOf(sent event.Stamp, by int64) Deadline {
-	return Deadline{Sent: sent, By: by, Until: by, Lead: clampOffset(sent.Time - by)}
+	return Deadline{Sent: sent, By: by, Until: by, Lead: bounds.Clamp(sent.Time - by)}
 }
 
 func roundDeadline(time int64) int64 { return time &^ (deadlineGrain - 1) }
@@ -133,7 +134,7 @@ func (e At) weighDeadline(by int64, doubted func(from At)) {
 		return
 	}
 	t, sent := e.Track(), e.stamp()
-	t.noteOutrun(outrun{sent, clampOffset(sent.Time - by)})
+	t.noteOutrun(outrun{sent, bounds.Clamp(sent.Time - by)})
 	// An earlier message of the same frame may begin the doubt sooner.
 	t.weighClaim(doubted)
 	if earlierStamp(t.accusation.latest.stamp(), sent) {

@@ -1,8 +1,8 @@
 // Package track keeps each process's saved events in a form that is quick to
 // compare: numbered by position, labelled with a corrected time, and marked
-// where the state or the clock is in doubt. It answers what can be said of two
-// events on their own: how their clocks relate, and whether one happened before
-// the other.
+// where the state or the clock is in doubt. It answers whether one event happened
+// before another, and what messages show of their clocks. Package skew weighs the
+// rest of the evidence about a clock.
 //
 // Only recent events stay in memory. Older ones are decoded again from a
 // History, and come out the same, so no answer depends on what was cached.
@@ -105,50 +105,6 @@
 // reaches over epsilon from the cluster's time, the proof must hold wherever that allows it to be. A proof or
 // refutation that is withheld leaves the violation possible.
 //
-// # Slow clocks
-//
-// A sender that nothing measures, and whose events have never arrived sooner than L after their time, may be
-// slow by L. So may one whose offset is contradicted. A proof by epsilon must then hold with its states
-// beginning L later, or the violation is possible. L is as of the request that opens the state, counting its
-// sequel, and begins anew at a restart or a jump of the clock. A later reading counts less any forward step
-// in between. That applies while a process of the predicate is live: it is measured, or its own L is at most
-// 1 s. It is also live, up to an L of a minute, once two frames that arrived a second apart were equally late
-// to within 0.1 s. Files with no arrived, and histories that are all sent later, are judged by epsilon alone.
-//
-// # A clock's usual place
-//
-// Only the processes' clocks need agree, and the cluster's time may be far from them all. So each measured
-// clock has a usual place against that time, which begins with its first measurements. It follows the clock
-// by at most 100 ppm, which is enough for nodes that drift and too slow for a fault. It also follows a jump
-// of the cluster's time. A clock that drifts or freezes, and is then stepped back to that place, is trusted
-// at once. A step so large that measurements show it is left to those. A later step is then undone once the
-// clock is measured back where the large one put it.
-//
-// What finer measurements have shown follows the nodes' drift, as far as the coarse ones move with it. It
-// also follows a calm coarse range that creeps by over half of epsilon and keeps its width. A path counts as
-// slower for good after 64 poor measurements in a row, and a later fault ends once measurements are as they
-// were on that path. They do not replace what finer ones have shown of a clock that is far from the cluster's
-// time, since either may be the wrong one.
-//
-// # Arrival times
-//
-// A frame that arrives before its reading proves that its clock is ahead. A later frame that shows less may
-// only be late, so it takes nothing away. Only frames that keep pace do: each quarter second's quickest takes
-// as long as the first, to within epsilon, and no longer than the sender's frames used to. If that was never
-// seen, they may take a sixteenth of the clock's lead, up to 1 s. A stall or a draining backlog does not keep
-// pace.
-//
-// For a clock that nothing measures, a reading less its time of arrival is the clock's error less the delay.
-// Drift moves that gradually. So a move of over epsilon within half a second, which no reported step
-// explains, counts as a change of delay, and neither undoes a step nor keeps a good clock in doubt. Steps
-// that only bring frames back to where they were are excused, after 1 s if they were forward. A reported step
-// forward of up to 1 s that makes frames earlier than that is excused by later arrivals only if an offset
-// agrees with them.
-//
-// An unreported jump is measured against the frames just before it. So a leap that is undone, or readings
-// that are reported late, end after 1 s even if the path had slowed half a second before. Small dips do not
-// add up in a backlog of over 1 s, or while a sender's dips keep proving to be late reports.
-//
 // # Chains of messages
 //
 // A predicate follows each chain that could be early to its origin, however long it is, and whether or not
@@ -187,11 +143,4 @@
 // until 512 frames in a row are narrow. Then only a frame that reaches a tenth of epsilon below the last
 // narrow range (or else the narrowest), or epsilon above it, waits, and the next one that does not releases
 // it.
-//
-// # Measurements that are carried back
-//
-// An event from an outage has no floor, and is dated by a later measurement. Its clock is skewed if that
-// measurement or the last one before shows so. The clock may have been slewed meanwhile, so the carried
-// measurement proves nothing, and epsilon never shows that a state lasted until such an event. Against a
-// clock with no bounds, a state that opens there counts from its arrival.
 package track

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -136,7 +137,7 @@ func TestABacklogOnASlowNetworkIsReadyAsItIsSaved(t *testing.T) {
 		m := event.Measurement{N: 1, Acked: uint64(min(n, outage) * perFrame), Arrived: from + (perFrame+2)*millisecond}
 		m.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -cuedTrip, Hi: cuedTrip}}
 		if n >= outage {
-			m.Bounds[0] = event.Bound{Ref: event.CarriedRef, Range: moved(m.Bounds[0].Range, -millisecond)}
+			m.Bounds[0] = event.Bound{Ref: event.CarriedRef, Range: bounds.Moved(m.Bounds[0].Range, -millisecond)}
 			m.Arrived += 3000 * millisecond
 		}
 		if n >= catchingUp {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -46,27 +48,27 @@ func (t *Track) readUnder(epsilon int64, pos uint64) {
 // chooseEpsilons gives each new event the epsilon of its own time. Labels depend on
 // epsilon, so it goes by an estimate, which a step does not move.
 func (w *writer) chooseEpsilons(t *Track, m *event.Measurement, batch *event.Batch) {
-	s, label, shift, notes := t.store, int64(math.MinInt64), w.shift, batch.Notes
-	if w.begun {
-		label = w.latestLabel
+	s, label, shift, notes := t.store, int64(math.MinInt64), w.Shift(), batch.Notes
+	if w.Begun {
+		label = w.LatestLabel
 	}
 	if final := s.epsilons[len(s.epsilons)-1]; label >= final.label {
 		t.readUnder(final.epsilon, t.count)
 		return
 	}
-	bounds, latest := event.Range{Lo: -event.MaxTime / 2, Hi: event.MaxTime / 2}, w.arrivals.ceiling(m.Arrived, 0)
+	offset, latest := event.Range{Lo: -event.MaxTime / 2, Hi: event.MaxTime / 2}, w.Ceiling(m.Arrived, 0)
 	if m.N > 0 {
-		bounds = spreadOf(m)
+		offset = skew.SpreadOf(m)
 	}
 	for i := range batch.Records {
 		rec := &batch.Records[i]
 		if rec.Facts&event.HasNote != 0 {
-			if shift = clampOffset(shift + notes[0].Step); notes[0].HasOffset && m.N == 0 {
-				bounds = notes[0].Offset
+			if shift = bounds.Clamp(shift + notes[0].Step); notes[0].HasOffset && m.N == 0 {
+				offset = notes[0].Offset
 			}
 			notes = notes[1:]
 		}
-		shift = min(max(shift, bounds.Lo), bounds.Hi)
+		shift = min(max(shift, offset.Lo), offset.Hi)
 		if estimate := rec.Time - shift; estimate <= latest {
 			label = max(label, estimate)
 		}

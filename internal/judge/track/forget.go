@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -103,7 +104,7 @@ func FirstLabel(f *event.Frame) (label int64, ok bool) {
 	first := d.Event()
 	switch {
 	case f.Measured.N > 0:
-		return first.Time - spreadOf(&f.Measured).Mid(), true
+		return first.Time - skew.SpreadOf(&f.Measured).Mid(), true
 	case first.HasOffset:
 		return first.Time - first.Offset.Mid(), true
 	}

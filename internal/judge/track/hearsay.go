@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -34,9 +35,9 @@ func (s *sample) offer(e At, stamp event.Stamp) {
 	own, _ := e.Clock().Reported()
 	lead, now := int64(math.MinInt64), e.Track().store.now
 	if stamp.Full {
-		lead = clampOffset(stamp.Time-e.Point().Time) + clampOffset(own.Lo)
+		lead = bounds.Clamp(stamp.Time-e.Point().Time) + bounds.Clamp(own.Lo)
 	}
-	if !e.Has(Bad) && !e.Clock().denied && (s.Sent.Seq == 0 || lead > s.lead || now-s.taken >= sampleLife) {
+	if !e.Has(Bad) && !e.Clock().Denied() && (s.Sent.Seq == 0 || lead > s.lead || now-s.taken >= sampleLife) {
 		*s = sample{Message{EventID{stamp.Stream, stamp.Seq}, e.ID(), e.Point().Time, own}, lead, now}
 	}
 }
@@ -114,8 +115,8 @@ func (s *Store) Check(m Message) (contradicts, awaited bool) {
 	}
 	theirs, reports := sent.Clock().Reported()
 	// If other evidence already shows which clock is wrong, the message casts no doubt on the other.
-	d := difference(theirs, m.Offset)
-	return reports && sent.Point().Time-m.Time > d.Hi && !sent.Has(Bad) && !sent.Clock().denied && max(d.Hi, -d.Lo) <= sent.Epsilon(), false
+	d := bounds.Difference(theirs, m.Offset)
+	return reports && sent.Point().Time-m.Time > d.Hi && !sent.Has(Bad) && !sent.Clock().Denied() && max(d.Hi, -d.Lo) <= sent.Epsilon(), false
 }
 
 // Belie distrusts a process's offsets from an event on, unless that has yet to be saved. It calls belied as FollowUp does.

@@ -18,7 +18,11 @@ type hlcLead struct {
 // places reports whether bounds alone compare e's clock with that of each start.
 func (r *HLCReach) places(e At) bool {
 	c := e.Clock()
-	return c.onlyMeasured() && (len(r.leads) == 0 || c.find(r.leads[0].ref, 0) >= 0)
+	if len(r.leads) == 0 {
+		return c.OnlyMeasured()
+	}
+	_, shared := c.On(r.leads[0].ref, 0)
+	return shared && c.OnlyMeasured()
 }
 
 // Add takes a start, and returns its place, which is the least of all if it has none.
@@ -27,7 +31,7 @@ func (r *HLCReach) Add(start At) int64 {
 	if p.HLC.IsZero() || !r.places(start) {
 		return math.MinInt64
 	}
-	for _, b := range c.bounds[:c.measured] {
+	for _, b := range c.Measurements() {
 		by := p.HLC.L - (p.Time - b.Lo)
 		if i := r.find(b.Ref); i >= 0 {
 			r.leads[i].by = max(r.leads[i].by, by)
@@ -45,7 +49,7 @@ func (r *HLCReach) Of(end At) int64 {
 		return math.MaxInt64
 	}
 	reach := p.HLC.L
-	for _, b := range c.bounds[:c.measured] {
+	for _, b := range c.Measurements() {
 		if i := r.find(b.Ref); i >= 0 {
 			reach = max(reach, p.Time-b.Hi+r.leads[i].by)
 		}

@@ -1,5 +1,7 @@
 package track
 
+import "github.com/skewmon/skewmon/internal/judge/skew"
+
 // Horizon stands for an event, by the earliest that it can have happened.
 type Horizon struct {
 	time, earliest int64
@@ -12,7 +14,8 @@ type Horizon struct {
 // HorizonOf returns the horizon of one event. Its bounds count only if refute.
 func HorizonOf(x At, epsilon int64, refute bool) Horizon {
 	c, t := x.Clock(), x.Point().Time
-	return Horizon{t, t - c.bounds[0].Hi, c.bounds[0].Ref, refute && c.trusted(), c.Fine(epsilon), epsilon}
+	bound, trusted := c.Primary()
+	return Horizon{t, t - bound.Hi, bound.Ref, refute && trusted, c.Fine(epsilon), epsilon}
 }
 
 // Past reports whether e and every earlier event of its process are too early
@@ -22,25 +25,18 @@ func (h *Horizon) Past(e At) bool {
 	if p.Flags&Dips != 0 {
 		return false
 	}
-	if h.time-p.Time > widest(h.epsilon, h.fine) {
+	if h.time-p.Time > skew.Widest(h.epsilon, h.fine) {
 		return true
 	}
 	c := e.Clock()
-	return h.refutes && c.trusted() && c.bounds[0].Ref == h.ref && max(p.Time-c.bounds[0].Lo, c.earlier) < h.earliest
+	bound, trusted := c.Primary()
+	return h.refutes && trusted && bound.Ref == h.ref && max(p.Time-bound.Lo, c.Earlier()) < h.earliest
 }
 
 // Overhang is how much later than e, at its latest, an earlier event of its
 // process may have happened, because that one had looser bounds.
 func (e At) Overhang() int64 {
 	c := e.Clock()
-	return max(c.earlier-(e.Point().Time-c.bounds[0].Lo), 0)
-}
-
-// widest is the gap between readings beyond which nothing is in doubt. With fine bounds,
-// a range no wider than epsilon whose middle is within epsilon reaches further.
-func widest(epsilon int64, fine bool) int64 {
-	if fine {
-		return epsilon + epsilon/2
-	}
-	return epsilon
+	bound, _ := c.Primary()
+	return max(c.Earlier()-(e.Point().Time-bound.Lo), 0)
 }

@@ -1,12 +1,15 @@
 package track
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"github.com/skewmon/skewmon/internal/judge/skew"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // LabelBefore returns the label of the event before the chunk that a memo starts, if there is one.
 func LabelBefore(memo []byte) (label int64, ok bool) {
 	var w writer
 	err := w.readMemo(&Chunk{carry: &Chunk{}}, memo)
-	return w.latestLabel, err == nil && w.begun
+	return w.LatestLabel, err == nil && w.Begun
 }
 
 // Happened returns the earliest and latest label time at which e can have happened. Without bounds that
@@ -26,8 +29,7 @@ func (e At) Happened() (when event.Range, bounded bool) {
 
 // Misdated reports whether e's clock is in doubt against a perfect one.
 func (e At) Misdated() bool {
-	perfect := Clock{sharp: true}
-	return e.Has(Bad) || Agree(e.Clock(), &perfect, e.Epsilon()) == Skewed
+	return e.Has(Bad) || skew.Agree(e.Clock(), skew.Perfect(), e.Epsilon()) == skew.Skewed
 }
 
 // Browse is Guard for a reader of the past. What it reads is no sign that predicates are behind, which would keep all chunks for longer.

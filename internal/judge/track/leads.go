@@ -169,8 +169,9 @@ func prefetchEnds(stretches []stretch) {
 	for i := range stretches {
 		if c := stretches[i].track.peek(stretches[i].to); c != nil {
 			e := At{c, int(stretches[i].to - c.base)}
-			bounds, end := e.Clock().bounds[:], int(e.linksEnd())
-			prefetch.Lines(prefetch.Of(&e.Clock().measured), prefetch.Item(bounds, 1), prefetch.Last(bounds[:3]), prefetch.Item(c.table.Links, end-1), prefetch.Item(c.table.Links, end-8), prefetch.Item(c.Points, e.Index-3))
+			end := int(e.linksEnd())
+			counts, second, third := e.Clock().HotLines()
+			prefetch.Lines(counts, second, third, prefetch.Item(c.table.Links, end-1), prefetch.Item(c.table.Links, end-8), prefetch.Item(c.Points, e.Index-3))
 			c.prefetchSenders()
 		}
 	}

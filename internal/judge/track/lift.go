@@ -21,7 +21,7 @@ func (l *lift) visit(c *serial.Codec) {
 }
 
 // Arrived returns the cluster's time at which the newest frame reached a node, or 0 if its bounds say more.
-func (t *Track) Arrived() int64 { return t.At(t.count - 1).Clock().arrived }
+func (t *Track) Arrived() int64 { return t.At(t.count - 1).Arrived() }
 
 // Lift puts the events to come no earlier than a label. Until the clock has got that far
 // they count as read on a clock that went back, so nothing is decided by them.
@@ -38,15 +38,15 @@ func (t *Track) dropLift() {
 // takeLift applies the lift of the event at pos, if it has one and needs it.
 func (w *writer) takeLift(t *Track, pos uint64, raw int64) {
 	for _, l := range t.lifts {
-		if w.measured {
+		if w.FrameMeasured() {
 			// A label after the frame's arrival would seem to show that the cluster's time went back.
-			l.label = min(l.label, w.refRead+w.wall)
+			l.label = min(l.label, w.MeasuredAt())
 		}
 		if l.pos == pos && raw < l.label {
-			if !w.behind {
+			if !w.Behind {
 				w.blameless = l.blameless
 			}
-			w.latestLabel, w.behind = max(w.latestLabel, l.label), true
+			w.LatestLabel, w.Behind = max(w.LatestLabel, l.label), true
 		}
 	}
 }

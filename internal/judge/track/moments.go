@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -14,7 +15,7 @@ type Moments struct {
 	n     uint8
 	times [event.MaxBounds]event.Bound
 	// start stands for them in a proof by epsilon. latest is the latest label time that any one's bounds allow.
-	start  Start
+	start  skew.Start
 	latest int64
 	// reading and label are the least of theirs.
 	reading, label int64
@@ -32,18 +33,10 @@ type Duration struct {
 
 // driftOn is the allowance on a reference.
 func (d *Duration) driftOn(ref uint64) int64 {
-	if ref == trueTime {
+	if ref == skew.TrueTime {
 		return 0
 	}
 	return d.Drift
-}
-
-// firm returns the bounds that hold whatever clock they are compared with.
-func (c *Clock) firm() []event.Bound {
-	if c.measured == 0 && c.trusted() {
-		return c.bounds[:1]
-	}
-	return c.bounds[:c.measured]
 }
 
 // Set makes it stand for one event.
@@ -52,7 +45,7 @@ func (m *Moments) Set(e At) {
 	m.n, m.start, m.latest, m.reading, m.label = 0, StartAt(e), -event.MaxTime, time, e.Label()
 	when, _ := e.Happened()
 	m.By = when.Hi
-	for _, b := range c.firm() {
+	for _, b := range c.Firm() {
 		m.times[m.n], m.latest = event.Bound{Ref: b.Ref, Range: event.Range{Lo: time - b.Hi, Hi: time - b.Lo}}, time-c.Spread.Lo
 		m.n++
 	}
@@ -85,7 +78,7 @@ func (m *Moments) on(ref uint64) (event.Range, bool) {
 // Passed reports whether e surely came at least d after all the events, and whether that rests on epsilon.
 func (m *Moments) Passed(e At, d *Duration) (passed, declared bool) {
 	c, time, shared := e.Clock(), e.Point().Time, false
-	for _, b := range c.firm() {
+	for _, b := range c.Firm() {
 		since, ok := m.on(b.Ref)
 		if ok && time-b.Hi-since.Hi >= d.Length+d.driftOn(b.Ref) {
 			return true, false
@@ -94,7 +87,7 @@ func (m *Moments) Passed(e At, d *Duration) (passed, declared bool) {
 	}
 	time -= d.Length + d.Drift
 	// Bounds on different references prove nothing, but epsilon must not overrule them.
-	if shared || len(c.firm()) > 0 && time-c.Spread.Hi <= m.latest {
+	if shared || len(c.Firm()) > 0 && time-c.Spread.Hi <= m.latest {
 		return false, false
 	}
 	return m.start.Precedes(time, c, d.Epsilon), true
@@ -103,7 +96,7 @@ func (m *Moments) Passed(e At, d *Duration) (passed, declared bool) {
 // MayHavePassed reports whether e can have come at least d after one of the events.
 func (m *Moments) MayHavePassed(e At, d *Duration) bool {
 	c, time, fine := e.Clock(), e.Point().Time, false
-	for _, b := range c.firm() {
+	for _, b := range c.Firm() {
 		since, ok := m.on(b.Ref)
 		allows := time-b.Lo-since.Lo >= d.Length-d.driftOn(b.Ref)
 		if ok && !allows && d.Refute {
@@ -127,7 +120,7 @@ func (m *Moments) Visit(c *serial.Codec) {
 		serial.Ints(c, &m.times[i].Ref)
 		serial.Ints(c, &m.times[i].Lo, &m.times[i].Hi)
 	}
-	s := &m.start
-	serial.Ints(c, &s.latest, &s.ahead, &s.truly, &s.ifSlow, &m.latest, &m.reading, &m.label, &m.By)
-	c.Bools(&s.Live)
+	m.start.Visit(c)
+	serial.Ints(c, &m.latest, &m.reading, &m.label, &m.By)
+	c.Bools(&m.start.Live)
 }

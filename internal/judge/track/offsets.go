@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"github.com/skewmon/skewmon/internal/judge/skew"
 )
 
 // A reported offset is only a claim, so messages are checked against it. If two processes'
@@ -49,7 +51,7 @@ func (s *Store) checkOffsets(o *Offer, belied func(from At)) {
 	}
 }
 
-func (t *Track) noteReports(clocks []Clock) {
+func (t *Track) noteReports(clocks []skew.Clock) {
 	for i := range clocks {
 		if offset, ok := clocks[i].Reported(); ok && (!t.hasReported || offset.Hi < t.leastHi) {
 			t.hasReported, t.leastHi = true, offset.Hi
@@ -126,7 +128,7 @@ func (e At) checkAgainst(sent At, belied func(At)) {
 func (e At) contradicts(sent At) bool {
 	theirs, _ := sent.Clock().Reported()
 	own, _ := e.Clock().Reported()
-	if sent.Point().Time-e.Point().Time <= theirs.Hi-own.Lo || !reportsHold(sent.Clock(), e.Clock()) {
+	if sent.Point().Time-e.Point().Time <= theirs.Hi-own.Lo || !skew.ReportsHold(sent.Clock(), e.Clock()) {
 		return false
 	}
 	// If other evidence already shows which clock is wrong, the message casts no doubt on the other.

@@ -1,6 +1,10 @@
 package track
 
-import "math"
+import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/judge/skew"
+)
 
 // Preceding returns the position of a late event that cannot follow any of another store's from a label on, or else
 // that of the oldest. The event's own label shows nothing.
@@ -11,11 +15,11 @@ func (t *Track) preceding(label, by, reading int64) uint64 {
 	precedes := func(e At) bool {
 		c, p := e.Clock(), e.Point()
 		unraised := !p.HLC.IsZero() && p.HLC.L < reading
-		if latest := p.Time - c.Spread.Lo; c.measured > 0 && !c.Carried {
+		if latest := p.Time - c.Spread.Lo; c.Measured() && !c.Carried {
 			return latest <= by || latest <= label && unraised
 		}
 		// Unmeasured labels may be a little ahead of the cluster's time.
-		return unraised || c.arrived != 0 && c.arrived+leastLeap(e.Epsilon()) <= by
+		return unraised || c.Arrived() != 0 && c.Arrived()+skew.LeastLeap(e.Epsilon()) <= by
 	}
 	// It gallops back from the label, since old events are dear to read.
 	end := t.LastBy(label) + 1
@@ -32,7 +36,7 @@ func (t *Track) preceding(label, by, reading int64) uint64 {
 func (t *Track) RelayStart(wanted uint64, label, lag int64) uint64 {
 	if e := t.At(wanted); e.OK() {
 		// Its receiver's reading is unknown, so no HLC is low enough.
-		if happened := max(e.Label(), min(e.Point().HLC.L, e.Clock().arrived)); happened < label {
+		if happened := max(e.Label(), min(e.Point().HLC.L, e.Arrived())); happened < label {
 			return t.preceding(e.Label(), happened-farAhead, math.MinInt64)
 		}
 	}

@@ -27,6 +27,7 @@ func (t *Track) admitResumed(f *event.Frame) (r Result, memo []byte) {
 		// Reading the last event brings back the writer.
 		last := t.At(t.count - 1)
 		scratch := writer{head: t.writer.head}
+		scratch.State = t.writer.State
 		memo = scratch.carryOn(t.store.newChunk(t), last)
 	}); err != nil {
 		return Result{Status: Failed, Err: err}, nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 )
 
 // A process stands still once it has saved events for standsAfter, while its labels moved by less than leastMove.
@@ -16,7 +17,7 @@ type stride struct {
 }
 
 func (s *stride) note(now time.Duration, label int64) {
-	if abs(label-s.label) >= leastMove {
+	if bounds.Abs(label-s.label) >= leastMove {
 		*s = stride{now, label}
 	}
 }

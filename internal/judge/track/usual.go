@@ -1,9 +1,10 @@
 package track
 
 import (
-	"cmp"
 	"math"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -12,8 +13,7 @@ import (
 
 // steady reports whether the first event of a frame is no evidence about its clock, and no earlier doubt is left to weigh.
 func (w *writer) steady(first *event.Record) bool {
-	return w.measured && w.begun && w.bounded && !w.restart && !w.behind && !w.lost && !w.blameless &&
-		w.dipped|w.trough.Width() == 0 && first.Facts&^event.HasState == 0 && first.Time >= w.high
+	return w.Steady(first.Time) && w.bounded && !w.lost && !w.blameless && first.Facts&^event.HasState == 0
 }
 
 // labelSteady labels at least the first event of a steady frame, e. It returns how many, and whether they were usual.
@@ -35,12 +35,12 @@ func (w *writer) labelSteady(e At, f *event.Frame, records []event.Record, live 
 
 // labelUsual makes points of the records, from index i on, for as long as they are usual and their labels
 // do not pass ceiling. It returns how many it made.
-func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Clock, ceiling int64) int {
-	if len(records) == 0 || records[0].Time < w.high || c.track.store.longWay {
+func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *skew.Clock, ceiling int64) int {
+	if len(records) == 0 || records[0].Time < w.High || c.track.store.longWay {
 		return 0
 	}
 	run := usualRun{
-		shift: clock.Shift, from: w.latestLabel + clock.Shift, to: min(ceiling, event.MaxTime) + clock.Shift,
+		shift: clock.Shift, from: w.LatestLabel + clock.Shift, to: min(ceiling, event.MaxTime) + clock.Shift,
 		first: uint64(i), open: uint64(w.open), clock: uint64(len(c.clocks)-1) << 16,
 	}
 	// A heartbeat without bounds may show that a step is undone.
@@ -52,9 +52,10 @@ func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *Cloc
 		return 0
 	}
 	last := &c.Points[i+n-1]
-	w.latestLabel, w.high, w.latest = last.Label, last.Time, max(w.latest, last.Time-clock.bounds[0].Lo)
+	w.LatestLabel, w.High = last.Label, last.Time
+	w.NoteLabelled(last.Time, clock)
 	w.open, w.known, w.torn, w.frameDrag = last.open, true, false, max(w.frameDrag, drag)
-	widen(&c.Outline.Labels, c.Points[i].Label, last.Label)
+	bounds.Widen(&c.Outline.Labels, c.Points[i].Label, last.Label)
 	return n
 }
 
@@ -76,7 +77,7 @@ func (r *usualRun) fill(points []Point, records []event.Record) (n int, drag int
 	for n := range records {
 		rec, p := &records[n], &points[n]
 		time, facts := rec.Time, rec.Facts
-		if facts|r.optional != event.HasState || time > r.to || uint64(time-from) > uint64(rewindStep) {
+		if facts|r.optional != event.HasState || time > r.to || uint64(time-from) > uint64(skew.RewindStep) {
 			return n, drag
 		}
 		if index := r.first + uint64(n); facts != 0 {
@@ -94,36 +95,4 @@ func (r *usualRun) fill(points []Point, records []event.Record) (n int, drag int
 		p.Flags = Flags(small >> 48)
 	}
 	return len(records), drag
-}
-
-// asUsual reports whether nothing speaks against the clock, and its measurement r is like the earlier ones.
-func (w *writer) asUsual(m *event.Measurement, r event.Range, epsilon int64) bool {
-	return w.knows && !w.inherited && !w.restart && !w.reports && !w.guessed && !w.refuted && !m.Slewing && !m.Carried() &&
-		w.stepped|w.shows|w.besides|w.dipped == 0 && w.unshown == unshown{} && w.ref == m.Bounds[0].Ref &&
-		abs(m.Wall-w.wall) < min(slewGrain/2, epsilon/4) && !out(w.where, epsilon) && !out(r, epsilon) &&
-		asGood(r.Width(), w.usual, epsilon) && w.shift >= r.Lo-epsilon && r.Width() <= max(epsilon/2, w.where.Width())
-}
-
-// appendUsualClock is appendClock for a measurement that is asUsual, without the steps that then do nothing.
-// A change to either must keep TestShortPathsChangeNothing true.
-func (w *writer) appendUsualClock(c *Chunk, p *Point, m *event.Measurement, r event.Range, epsilon int64) *Clock {
-	c.clocks = append(c.clocks, Clock{})
-	clock := &c.clocks[len(c.clocks)-1]
-	clock.measured = uint8(copy(clock.bounds[:], m.Bounds[:m.N]))
-	clock.n, clock.Spread, clock.Shift = clock.measured, r, min(max(w.shift, r.Lo), r.Hi)
-	w.wallAt, w.wall, w.refRead, w.drift = p.Time, m.Wall, cmp.Or(m.Arrived, p.Time)-m.Wall, drift{}
-	w.slower, w.worse, w.usual = slower{}, 0, min(w.usual, r.Width())
-	if r.Width() <= epsilon/2 {
-		w.noteFinest(r, epsilon)
-		w.noteFine(r.Mid(), p.Time)
-		w.excursion.note(r, w.fineAt, w.slewed, epsilon)
-		w.usual, clock.Shift = r.Width(), r.Mid()
-	}
-	w.settle(r, p.Time-r.Mid(), true, epsilon)
-	w.arrivals.ahead.lower(r.Hi)
-	w.where, w.shift, clock.earlier = r, clock.Shift, w.latest
-	w.describe(clock, epsilon)
-	w.noteLateness(p, m, epsilon)
-	clock.estimate(m, epsilon)
-	return clock
 }

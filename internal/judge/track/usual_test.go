@@ -100,7 +100,7 @@ func TestShortPathsChangeNothing(t *testing.T) {
 				"events":     reflect.DeepEqual(a.Points[from:], b.Points[from:]),
 				"clocks":     reflect.DeepEqual(a.Clocks(from, last), b.Clocks(from, last)),
 				"outline":    a.Outline == b.Outline && a.plain == b.plain,
-				"beliefs":    got.Track.writer.head == want.Track.writer.head,
+				"beliefs":    got.Track.writer.head == want.Track.writer.head && got.Track.writer.State == want.Track.writer.State,
 				"checkpoint": bytes.Equal(checkpointOf(short), checkpointOf(long)),
 			} {
 				if !same {

@@ -3,6 +3,8 @@ package track
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -28,12 +30,12 @@ type Window struct {
 type segment struct {
 	first, last [2]At
 	// shown is as of first.
-	shown *Shown
+	shown *skew.Shown
 }
 
 // Scan looks ahead from each side's last swept event, and reports whether the doubt lasts for any events beyond them.
 // disputes holds each side's as a receiver, and may be nil.
-func (w *Window) Scan(from [2]At, shown *Shown, disputes *[2]Dispute, epsilon int64) bool {
+func (w *Window) Scan(from [2]At, shown *skew.Shown, disputes *[2]Dispute, epsilon int64) bool {
 	w.epsilon, w.segments, w.receiver, w.Exhausted = epsilon, w.segments[:0], -1, -1
 	for s, e := range from {
 		if disputes != nil && disputes[s].Open() {
@@ -67,7 +69,7 @@ func (w *Window) Scan(from [2]At, shown *Shown, disputes *[2]Dispute, epsilon in
 		shown = g.shownAt(last, epsilon)
 		first = last
 		first[side], ends[side] = next, next.lastOnClock()
-		shown = shown.After(first[0], first[1], epsilon)
+		shown = shown.After(first[0].Dated(), first[1].Dated(), epsilon)
 	}
 	return w.Events() > 0
 }
@@ -95,7 +97,7 @@ const oddButForMessages = Odd &^ (Early | Dragged)
 // steady reports whether e is odd only by its messages, and its own frame's bounds are all that is known of its clock.
 func (e At) steady() bool {
 	c := e.Clock()
-	return !e.Has(oddButForMessages) && c.measured > 0 && c.n == c.measured && !c.Carried
+	return !e.Has(oddButForMessages) && c.OnlyMeasured()
 }
 
 // lastOnClock returns the last ready event up to which all from e on have its clock, and are odd only by their messages.
@@ -136,7 +138,7 @@ func lastSwept(from, to At, side int, label int64) At {
 
 // holds reports whether the doubt lasts through a segment, and no dispute but the receiver's can begin in it.
 func (w *Window) holds(g *segment, disputed bool) bool {
-	if !disputed && g.shown == nil || g.shown != nil && !g.shown.steady(g.first[0], g.first[1], w.epsilon) {
+	if !disputed && g.shown == nil || g.shown != nil && !g.shown.Steady(g.first[0].Dated(), g.first[1].Dated(), w.epsilon) {
 		return false
 	}
 	for s, e := range g.first {
@@ -149,25 +151,25 @@ func (w *Window) holds(g *segment, disputed bool) bool {
 		return KnownSkewed(g.first[0], g.first[1], w.epsilon) && !Confirms(g.first[0], g.first[1], w.epsilon)
 	}
 	receiver, sender := w.receiver, 1-w.receiver
-	now, _ := between(g.first[sender].Clock(), g.first[receiver].Clock(), w.epsilon)
-	if now.Lo < -w.epsilon || g.shown == nil && showsSkew(now, w.epsilon) {
+	now, _ := skew.Between(g.first[sender].Clock(), g.first[receiver].Clock(), w.epsilon)
+	if now.Lo < -w.epsilon || g.shown == nil && bounds.ShowsSkew(now, w.epsilon) {
 		return false
 	}
 	return !disputed || w.rivals.outlast(g, receiver, now)
 }
 
 // shownAt returns what measurements have shown by a place in the segment.
-func (g *segment) shownAt(place [2]At, epsilon int64) *Shown {
+func (g *segment) shownAt(place [2]At, epsilon int64) *skew.Shown {
 	if g.shown == nil || place == g.first {
 		return g.shown
 	}
-	return g.shown.After(place[0], place[1], epsilon)
+	return g.shown.After(place[0].Dated(), place[1].Dated(), epsilon)
 }
 
 // Landing is a place in a window, and what a sweep must know there to go on as if it had followed every event.
 type Landing struct {
 	Swept [2]At
-	Shown *Shown
+	Shown *skew.Shown
 	// Dispute is that of side Receiver, if it is open.
 	Dispute  Dispute
 	Receiver int
@@ -219,18 +221,6 @@ func (e At) onlyEarlyStamp(by At, epsilon int64) (stamp event.Stamp, ok bool) {
 	return stamp, n == 1 && stamp.Incarnation == by.Chunk.incarnation && stamp.Seq <= by.Seq()
 }
 
-// steady reports whether it comes to the same if After is not given the later events that have the clocks of these two, but for the last.
-func (s *Shown) steady(x, y At, epsilon int64) bool {
-	if r, measured := between(x.Clock(), y.Clock(), epsilon); measured && s.replacedBy(r, epsilon) {
-		return showsSkew(r, epsilon)
-	}
-	return s.After(x, y, epsilon) == s && s.moves[0].rests(x, epsilon) && s.moves[1].rests(y, epsilon)
-}
-
-func (m *moves) rests(e At, epsilon int64) bool {
-	return shift(m.place, movesFrom(e, epsilon).place) == 0
-}
-
 // rivals stands for a dispute, and for all that early messages and chains may put in its place during a scan.
 type rivals struct {
 	epsilon int64
@@ -245,7 +235,7 @@ type rivals struct {
 
 // stillClocks are some of one process's, between which standing.explains sees no move.
 type stillClocks struct {
-	clocks []*Clock
+	clocks []*skew.Clock
 	// common is what their bounds share, and fine says that one is.
 	common event.Range
 	fine   bool
@@ -258,7 +248,7 @@ func (c *stillClocks) reset() {
 // add takes in an event's clock, and reports whether they are all still.
 func (c *stillClocks) add(e At) bool {
 	clock, fine := e.Clock(), e.fine()
-	at, twoFine := clock.unslewed(clock.Spread), c.fine && fine
+	at, twoFine := clock.Unslewed(clock.Spread), c.fine && fine
 	c.clocks, c.fine = append(c.clocks, clock), c.fine || fine
 	c.common = event.Range{Lo: max(c.common.Lo, at.Lo), Hi: min(c.common.Hi, at.Hi)}
 	return !twoFine && !clock.Astray && c.common.Lo <= c.common.Hi
@@ -307,7 +297,7 @@ func (r *rivals) include(end *stillClocks, e At) bool {
 	}
 	for _, a := range senders {
 		for _, b := range receivers {
-			then, _ := between(a, b, r.epsilon)
+			then, _ := skew.Between(a, b, r.epsilon)
 			r.most, r.widest = event.Range{Lo: max(r.most.Lo, then.Lo), Hi: max(r.most.Hi, then.Hi)}, max(r.widest, then.Width())
 		}
 	}
@@ -321,8 +311,8 @@ func (r *rivals) outlast(g *segment, receiver int, now event.Range) bool {
 	if !r.include(&r.receiver, g.first[receiver]) || !r.include(&r.sender, g.first[sender]) {
 		return false
 	}
-	tells := asGood(r.widest, now.Width(), epsilon) && r.widest/tellingLeads <= epsilon
-	if narrow(now, epsilon) || now.Hi <= max(epsilon, r.most.Hi/2) || fall(r.most, now) >= epsilon/2 || !tells && now.Mid() <= r.most.Hi/2 {
+	tells := bounds.AsGood(r.widest, now.Width(), epsilon) && r.widest/tellingLeads <= epsilon
+	if bounds.Narrow(now, epsilon) || now.Hi <= max(epsilon, r.most.Hi/2) || bounds.Fall(r.most, now) >= epsilon/2 || !tells && now.Mid() <= r.most.Hi/2 {
 		return false
 	}
 	// The sender's moves count only after the message.

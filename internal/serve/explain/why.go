@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -111,11 +112,11 @@ func (t *trace) weakestOf(starts, ends []track.At, live bool) (links []link) {
 
 func (t *trace) link(end, start track.At, live bool) link {
 	l, order := link{end: end, start: start, lead: rounded(end.Label() - start.Label())}, track.Compare(end, start)
-	if order == track.After {
+	if order == skew.After {
 		l.proof = byBounds
 	} else if cause, _ := new(track.Walker).HappenedBefore(start, end); cause.Answer == track.Yes {
 		l.proof = byMessages
-	} else if order == track.Incomparable {
+	} else if order == skew.Incomparable {
 		s, reading, epsilon, slow := track.StartAt(start), end.Point().Time, int64(t.verdict.Epsilon), start.Clock().MayBeSlow()
 		s.Live = live
 		switch {
@@ -154,7 +155,7 @@ func (l link) doubt() string {
 	switch {
 	case l.slow != 0:
 		doubt = fmt.Sprintf("nothing measures %s's clock, which may be slow by %v, as its events arrived no sooner than that after their time", l.start.Track().Name, l.slow)
-	case track.Compare(l.end, l.start) != track.Incomparable:
+	case track.Compare(l.end, l.start) != skew.Incomparable:
 		doubt = "their bounds leave the order in doubt"
 	case l.end.Clock().Bounded() || l.start.Clock().Bounded():
 		doubt += ", beyond what either's own bounds allow"

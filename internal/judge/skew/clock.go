@@ -1,6 +1,10 @@
-package track
+package skew
 
 import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/base/prefetch"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -15,7 +19,7 @@ type Clock struct {
 	// may say more than they do. Skew in it counts for the whole stretch.
 	then *Clock
 	// bounds[:measured] came from the traffic. If the process reported an
-	// offset, it follows them, with reference trueTime.
+	// offset, it follows them, with reference TrueTime.
 	measured, n uint8
 	// Carried says that Spread was measured later. See event.CarriedRef.
 	Carried bool
@@ -25,8 +29,8 @@ type Clock struct {
 	Astray, sharp bool
 	// recalls says that earlier evidence tells more than the bounds, and puts it in known.
 	recalls bool
-	// belied says that some of its events are Belied, and denied that a measurement or steps contradict its offset.
-	belied, denied bool
+	// Belied says that a message has contradicted its offset, and denied that a measurement or steps do.
+	Belied, denied bool
 	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
 	estimated bool
 	// outdated says that it has blurred far from label time.
@@ -64,8 +68,11 @@ type Clock struct {
 	arrived int64
 }
 
-// trueTime is the reference of a reported offset.
-const trueTime = 0
+// TrueTime is the reference of a reported offset.
+const TrueTime = 0
+
+// Perfect returns a clock that is known to keep label time.
+func Perfect() *Clock { return &Clock{sharp: true} }
 
 // Equal reports whether the same is known of two clocks.
 func (c *Clock) Equal(o *Clock) bool {
@@ -117,7 +124,7 @@ func (c *Clock) Sure() bool { return c.trusted() && !c.Carried }
 
 // trusted reports whether the clock has a primary bound that nothing contradicts.
 func (c *Clock) trusted() bool {
-	return c.measured > 0 || c.n > 0 && !c.belied && !c.denied && c.overrun == 0
+	return c.measured > 0 || c.n > 0 && !c.Belied && !c.denied && c.overrun == 0
 }
 
 // Primary returns the bound that other clocks are most likely to share, if any.
@@ -132,6 +139,26 @@ func (c *Clock) Measurements() []event.Bound { return c.bounds[:c.measured] }
 // Reported reports whether the process gave its own offset, and returns it.
 func (c *Clock) Reported() (event.Range, bool) { return c.bounds[c.measured].Range, c.n > c.measured }
 
+// Denied reports whether a measurement or steps contradict the clock's offset.
+func (c *Clock) Denied() bool { return c.denied }
+
+// Lost reports whether the clock is astray, and nothing shows by how much.
+func (c *Clock) Lost() bool { return c.Astray && !c.sharp }
+
+// Arrived returns when the clock's frame reached a node, or 0 if that is unknown or its bounds say more.
+func (c *Clock) Arrived() int64 { return c.arrived }
+
+// Earlier returns the latest that any event before the clock's run can have happened, on its primary reference.
+func (c *Clock) Earlier() int64 { return c.earlier }
+
+// Promptest returns an unmeasured clock's greatest reading less arrival of late, unless that is too great to keep.
+func (c *Clock) Promptest() (lead int64, ok bool) {
+	return int64(c.promptest) * event.ArrivalGrain, bounds.Abs(int64(c.promptest)) < math.MaxInt32
+}
+
+// ShownAhead returns how far arrivals have proved the clock to be ahead, or 0.
+func (c *Clock) ShownAhead() int64 { return c.lead.Shown() }
+
 // Then returns the later measurement that counts for this clock too, or nil.
 func (c *Clock) Then() *Clock { return c.then }
 
@@ -145,7 +172,7 @@ func (c *Clock) Vague(epsilon int64) bool { return c.Carried || c.Coarse(epsilon
 // then can a pair that fails the epsilon test leave its time in doubt.
 func (c *Clock) Fine(epsilon int64) bool {
 	for i := range c.bounds[:c.measured] {
-		if narrow(c.bounds[i].Range, epsilon) {
+		if bounds.Narrow(c.bounds[i].Range, epsilon) {
 			return true
 		}
 	}
@@ -214,39 +241,7 @@ func (c *Clock) place() event.Range {
 // Middle returns the middle of a range that is coarse, but no wider than epsilon.
 // Against a fine clock it counts as the measurement.
 func (c *Clock) Middle(epsilon int64) (int64, bool) {
-	return c.Spread.Mid(), c.Coarse(epsilon) && !c.Carried && narrow(c.Spread, epsilon)
-}
-
-func difference(a, b event.Range) event.Range { return event.Range{Lo: a.Lo - b.Hi, Hi: a.Hi - b.Lo} }
-
-// between returns a range for clock a minus clock b, from the references on which both were
-// measured. It is the narrowest, unless another shows skew. Without one it goes through label time.
-func between(a, b *Clock, epsilon int64) (r event.Range, shared bool) {
-	for i := range a.bounds[:a.measured] {
-		j := b.find(a.bounds[i].Ref, i)
-		if j < 0 {
-			continue
-		}
-		d := difference(a.bounds[i].Range, b.bounds[j].Range)
-		if beyond(d, epsilon) {
-			return d, true
-		}
-		if !shared || uint64(d.Width()) < uint64(r.Width()) {
-			r, shared = d, true
-		}
-	}
-	if !shared {
-		r = difference(a.againstLabels(epsilon), b.againstLabels(epsilon))
-	}
-	return r, shared
-}
-
-// againstLabels is Spread. A clock with no bounds is taken to keep label time, unless it is known not to.
-func (c *Clock) againstLabels(epsilon int64) event.Range {
-	if c.n == 0 && c.recalls && out(c.known, epsilon) {
-		return c.known
-	}
-	return c.Spread
+	return c.Spread.Mid(), c.Coarse(epsilon) && !c.Carried && bounds.Narrow(c.Spread, epsilon)
 }
 
 // Adrift reports whether the clock's own offset reaches more than epsilon from true time.
@@ -257,125 +252,20 @@ func (c *Clock) Adrift(epsilon int64) bool {
 
 // Unplaced reports whether the clock has no offset, and no measurement that could put it beside one that is adrift.
 func (c *Clock) Unplaced(epsilon int64) bool {
-	return c.n == c.measured && (c.n == 0 || c.Carried || c.Slewing || !narrow(c.Spread, epsilon))
+	return c.n == c.measured && (c.n == 0 || c.Carried || c.Slewing || !bounds.Narrow(c.Spread, epsilon))
 }
 
-// leaves reports whether c's offset allows it to be over epsilon from a clock that reports none.
-func (c *Clock) leaves(o *Clock, epsilon int64) bool {
-	r, _ := c.Reported()
-	return c.Adrift(epsilon) && o.n == o.measured && (o.Unplaced(epsilon) || max(r.Hi-o.Spread.Mid(), o.Spread.Mid()-r.Lo) > epsilon)
+// Hedged reports whether the clock has only a useless offset.
+func (c *Clock) Hedged(epsilon int64) bool {
+	return c.measured == 0 && c.n > 0 && bounds.Useless(c.bounds[0].Range, epsilon)
 }
 
-// beyond reports whether all of a range is further than epsilon from zero.
-func beyond(r event.Range, epsilon int64) bool { return r.Lo > epsilon || r.Hi < -epsilon }
-
-func narrow(r event.Range, epsilon int64) bool { return uint64(r.Width()) <= uint64(epsilon) }
-
-// hedged reports whether the clock has only a useless offset.
-func (c *Clock) hedged(epsilon int64) bool {
-	return c.measured == 0 && c.n > 0 && useless(c.bounds[0].Range, epsilon)
-}
-
-// useless reports whether a reported offset cannot put its clock within epsilon of any other.
-func useless(r event.Range, epsilon int64) bool {
-	return !narrow(r, epsilon) && (r.Hi > epsilon || r.Lo < -epsilon)
-}
-
-// confirms reports whether a range for two clocks' difference rules out skew.
-func confirms(r event.Range, epsilon int64) bool {
-	return -epsilon <= r.Lo && r.Hi <= epsilon && narrow(r, epsilon)
-}
-
-// Agreement says how two clocks stand against epsilon.
-type Agreement uint8
-
-const (
-	// Confirmed says that bounds show them to be within epsilon.
-	Confirmed Agreement = iota
-	// Declared says that nothing shows otherwise.
-	Declared
-	// Skewed says that they must be taken to differ by more.
-	Skewed
-)
-
-// Agree judges two clocks against epsilon.
-func Agree(a, b *Clock, epsilon int64) Agreement {
-	if a.measured > 0 && b.measured > 0 && a.n == a.measured && b.n == b.measured &&
-		a.bounds[0].Ref == b.bounds[0].Ref && a.then == nil && b.then == nil {
-		// The usual case: no reference can show skew if this one rules it out.
-		if confirms(difference(a.bounds[0].Range, b.bounds[0].Range), epsilon) {
-			return Confirmed
-		}
+// On returns the clock's bound on a reference, which is likely to have a given index.
+func (c *Clock) On(ref uint64, likely int) (event.Range, bool) {
+	if i := c.find(ref, likely); i >= 0 {
+		return c.bounds[i].Range, true
 	}
-	if a.then != nil && Agree(a.then, b, epsilon) == Skewed || b.then != nil && Agree(a, b.then, epsilon) == Skewed {
-		return Skewed
-	}
-	if offsetsAllowSkew(a, b, epsilon) {
-		return Skewed
-	}
-	if a.lead.shown|b.lead.shown != 0 && (a.Lead().outruns(b.Lead(), epsilon) || b.Lead().outruns(a.Lead(), epsilon)) {
-		return Skewed
-	}
-	r, shared := between(a, b, epsilon)
-	tells := narrow(r, epsilon) && !a.Carried && !b.Carried
-	// After a step, a range that still allows skew does not count by its middle.
-	settles := !a.Astray && !b.Astray || confirms(r, epsilon)
-	if tells && (shared || a.n == a.measured || b.n == b.measured) {
-		r.Lo, r.Hi = r.Mid(), r.Mid()
-	}
-	switch {
-	case beyond(r, epsilon):
-		return Skewed
-	case tells && shared && settles:
-		return Confirmed
-	case inDoubt(a, b, epsilon) || a.leaves(b, epsilon) || b.leaves(a, epsilon):
-		return Skewed
-	}
-	if d, counts := claimed(a, b); counts && max(d.Hi, -d.Lo) <= epsilon && !a.Carried && !b.Carried && !a.belied && !b.belied {
-		return Confirmed
-	}
-	return Declared
-}
-
-// offsetsAllowSkew reports whether reported offsets leave two clocks skewed, whatever is measured.
-func offsetsAllowSkew(a, b *Clock, epsilon int64) bool {
-	ra, aReports := a.Reported()
-	rb, bReports := b.Reported()
-	if aReports && (bReports || b.n == 0) || bReports && a.n == 0 {
-		if d := difference(ra, rb); d.Hi > epsilon || d.Lo < -epsilon {
-			return true
-		}
-	}
-	return a.hedged(epsilon) || b.hedged(epsilon)
-}
-
-// inDoubt reports whether two clocks must be taken as skewed until a measurement shows otherwise.
-func inDoubt(a, b *Clock, epsilon int64) bool {
-	if a.needsBetter(b, epsilon) || b.needsBetter(a, epsilon) || a.Slewing && !b.Measured() || b.Slewing && !a.Measured() {
-		return true
-	}
-	slewed := labelsApart(a, b)
-	if d := moved(difference(a.place(), b.place()), -slewed); (a.Astray || b.Astray) && (d.Hi > epsilon || d.Lo < -epsilon) {
-		return true
-	}
-	if !a.recalls && !b.recalls && !a.Carried && !b.Carried {
-		return false
-	}
-	aHigh, aLow := a.believed(epsilon)
-	bHigh, bLow := b.believed(epsilon)
-	// A slew only excuses, so that what summaries of these places rule out stays ruled out.
-	return aHigh-bLow-max(slewed, 0) > epsilon || bHigh-aLow+min(slewed, 0) > epsilon
-}
-
-// AgreeAll returns the worst that Agree says of any two clocks, one from each list.
-func AgreeAll(a, b []Clock, epsilon int64) Agreement {
-	agreement := Confirmed
-	for i := range a {
-		for j := range b {
-			agreement = max(agreement, Agree(&a[i], &b[j], epsilon))
-		}
-	}
-	return agreement
+	return event.Range{}, false
 }
 
 func (c *Clock) find(ref uint64, likely int) int {
@@ -388,4 +278,23 @@ func (c *Clock) find(ref uint64, likely int) int {
 		}
 	}
 	return -1
+}
+
+// FarBehind reports whether the clock is measured to be over a second behind the cluster's time.
+func (c *Clock) FarBehind() bool { return c.Measured() && c.Spread.Hi < -RewindStep }
+
+// Firm returns the bounds that hold whatever clock they are compared with.
+func (c *Clock) Firm() []event.Bound {
+	if c.measured == 0 && c.trusted() {
+		return c.bounds[:1]
+	}
+	return c.bounds[:c.measured]
+}
+
+// OnlyMeasured reports whether all that is known of the clock's events is their own bounds from the traffic.
+func (c *Clock) OnlyMeasured() bool { return c.measured > 0 && c.n == c.measured && !c.Carried }
+
+// HotLines returns where Compare reads, for prefetching.
+func (c *Clock) HotLines() (counts, second, third prefetch.Address) {
+	return prefetch.Of(&c.measured), prefetch.Of(&c.bounds[1]), prefetch.Of(&c.bounds[2])
 }

@@ -1,8 +1,10 @@
-package track
+package skew
 
 import (
 	"math"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -16,22 +18,8 @@ type Outline struct {
 	middles middles
 }
 
-// LabelError says how far the labels of some events may be from their readings, and from when they happened.
-type LabelError struct {
-	// shift holds their readings minus their labels.
-	shift event.Range
-	// On the hull's reference, an event happened between its label less slack.Hi and
-	// its label less slack.Lo, and those of earlier chunks no later than before.
-	slack  event.Range
-	before int64
-	// narrowest is the least width of any measurement.
-	narrowest uint64
-}
-
-func widen(r *event.Range, lo, hi int64) { r.Lo, r.Hi = min(r.Lo, lo), max(r.Hi, hi) }
-
-// addClock includes a clock, and events whose labels are their readings less its shift.
-func (o *Outline) addClock(c *Clock, first bool) {
+// AddClock includes a clock, and events whose labels are their readings less its shift.
+func (o *Outline) AddClock(c *Clock, first bool) {
 	if first {
 		empty := event.Range{Lo: math.MaxInt64, Hi: math.MinInt64}
 		*o = Outline{Hull: HullOf(c), Labels: empty, LabelError: LabelError{empty, empty, c.earlier, math.MaxUint64}}
@@ -47,29 +35,22 @@ func (o *Outline) addClock(c *Clock, first bool) {
 }
 
 func (o *Outline) addShift(c *Clock, shift int64) {
-	widen(&o.shift, shift, shift)
-	widen(&o.slack, c.bounds[0].Lo-shift, c.bounds[0].Hi-shift)
+	bounds.Widen(&o.shift, shift, shift)
+	bounds.Widen(&o.slack, c.bounds[0].Lo-shift, c.bounds[0].Hi-shift)
 }
 
-// addPoint includes an event whose label may have been raised.
-func (o *Outline) addPoint(p *Point, c *Clock) {
-	o.addShift(c, p.Time-p.Label)
-	widen(&o.Labels, p.Label, p.Label)
+// AddEvent includes an event whose label may have been raised.
+func (o *Outline) AddEvent(reading, label int64, c *Clock) {
+	o.addShift(c, reading-label)
+	bounds.Widen(&o.Labels, label, label)
 }
 
 // Prepend makes the outline sum up the chunk before too.
 func (o *Outline) Prepend(earlier *Outline) {
 	o.Join(&earlier.Hull)
 	o.middles.join(&earlier.middles)
-	widen(&o.Labels, earlier.Labels.Lo, earlier.Labels.Hi)
+	bounds.Widen(&o.Labels, earlier.Labels.Lo, earlier.Labels.Hi)
 	o.LabelError.Prepend(&earlier.LabelError)
-}
-
-// Prepend makes it hold for some earlier events too.
-func (o *LabelError) Prepend(earlier *LabelError) {
-	widen(&o.shift, earlier.shift.Lo, earlier.shift.Hi)
-	widen(&o.slack, earlier.slack.Lo, earlier.slack.Hi)
-	o.before, o.narrowest = earlier.before, min(o.narrowest, earlier.narrowest)
 }
 
 // Agree is like Hull.Agree, but may say Declared of clocks that some reference confirms.
@@ -84,9 +65,12 @@ func (o *Outline) Agree(other *Outline, epsilon int64) (Agreement, bool) {
 // events then come from a client whose stamps and bounds cannot contradict each other.
 func (o *Outline) Measured() bool { return o.plain && o.shared }
 
+// KeyRange is the greatest distance between two labels that events' keys are used for.
+const KeyRange = 1<<44 - 1
+
 // Keyed reports whether the keys of two chunks give the distances between their events.
 func (o *Outline) Keyed(other *Outline) bool {
-	return uint64(max(o.Labels.Hi, other.Labels.Hi)-min(o.Labels.Lo, other.Labels.Lo)) < keyRange
+	return uint64(max(o.Labels.Hi, other.Labels.Hi)-min(o.Labels.Lo, other.Labels.Lo)) < KeyRange
 }
 
 // Lead returns the most by which the label of a start in o can exceed that of an end
@@ -102,11 +86,28 @@ func (o *Outline) Leads(other *Outline, from, otherFrom, epsilon int64, refute b
 	return o.LeadOver(&other.LabelError, from, epsilon, bounded), other.LeadOver(&o.LabelError, otherFrom, epsilon, bounded)
 }
 
-// LeadOver is Outline.Lead. With bounded, both have bounds on one reference, and those count.
-func (o *LabelError) LeadOver(other *LabelError, from, epsilon int64, bounded bool) int64 {
-	lead := widest(epsilon, o.narrowest <= uint64(epsilon)) + min(other.shift.Hi-o.shift.Lo, math.MaxInt64/2)
-	if bounded && other.before < from-o.slack.Hi {
-		lead = min(lead, o.slack.Hi-other.slack.Lo)
+// MeasuredOn returns the reference on which all the clocks were first measured, or 0.
+func (o *Outline) MeasuredOn() uint64 {
+	if o.shared {
+		return o.ref
 	}
-	return max(min(lead, keyRange), 0)
+	return TrueTime
 }
+
+// Widest is the gap between readings beyond which nothing is in doubt. With fine bounds,
+// a range no wider than epsilon whose middle is within epsilon reaches further.
+func Widest(epsilon int64, fine bool) int64 {
+	if fine {
+		return epsilon + epsilon/2
+	}
+	return epsilon
+}
+
+// Belie notes that a message has contradicted the offset of one of the outline's clocks.
+func (o *Outline) Belie(c *Clock) { c.Belied, o.shared = true, o.shared && c.Measured() }
+
+// CountBack lets a later measurement count for one of the outline's clocks.
+func (o *Outline) CountBack(c, then *Clock) { c.then, o.plain = then, false }
+
+// HotLine returns where Measured reads, for prefetching.
+func (o *Outline) HotLine() prefetch.Address { return prefetch.Of(&o.plain) }

@@ -1,6 +1,9 @@
-package track
+package skew
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"github.com/skewmon/skewmon/internal/judge/bounds"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // middles sums up measured clocks by the middles of their bounds. On a real network a Hull is too
 // wide to confirm epsilon, but these still show that no two clocks are skewed.
@@ -27,27 +30,27 @@ func (m *middles) reset(c *Clock) {
 
 func (m *middles) include(c *Clock) {
 	steady := m.steady && c.measured == m.n && !c.Carried && !c.Astray && c.shows == 0
-	widen(&m.believed, c.Shift, c.Shift)
+	bounds.Widen(&m.believed, c.Shift, c.Shift)
 	if c.recalls {
 		high, low := c.recalled()
-		widen(&m.believed, low, high)
+		bounds.Widen(&m.believed, low, high)
 	}
 	for i := range m.on[:m.n] {
 		on, b := &m.on[i], &c.bounds[i]
 		steady, on.widest = steady && on.ref == b.Ref, max(on.widest, b.Width())
 		middle := b.Mid()
-		widen(&on.middle, middle, middle)
+		bounds.Widen(&on.middle, middle, middle)
 	}
 	m.steady = steady
 }
 
 func (m *middles) join(o *middles) {
 	m.steady = m.steady && o.steady && m.n == o.n
-	widen(&m.believed, o.believed.Lo, o.believed.Hi)
+	bounds.Widen(&m.believed, o.believed.Lo, o.believed.Hi)
 	for i := range m.on[:m.n] {
 		a, b := &m.on[i], &o.on[i]
 		m.steady, a.widest = m.steady && a.ref == b.ref, max(a.widest, b.widest)
-		widen(&a.middle, b.middle.Lo, b.middle.Hi)
+		bounds.Widen(&a.middle, b.middle.Lo, b.middle.Hi)
 	}
 }
 

@@ -1,8 +1,9 @@
-package track
+package skew
 
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -17,38 +18,38 @@ const (
 )
 
 // followSlew follows what label time has slewed since the last measurement, before r.
-func (w *writer) followSlew(m *event.Measurement, r event.Range, reading int64) {
-	by, while := w.wall-m.Wall, reading-w.wallAt
-	w.wallAt = reading
+func (e *Estimator) followSlew(m *event.Measurement, r event.Range, reading int64) {
+	by, while := e.wall-m.Wall, reading-e.wallAt
+	e.wallAt = reading
 	// A new incarnation has forgotten its reference, and a carried bound names none.
-	sameRef := w.ref == m.Bounds[0].Ref || w.restart || m.Slewing
-	if !w.knows || !sameRef || abs(by) < max(while/slowestSlew, slewGrain/2) || abs(by) > while/fastestSlew+slewGrain {
+	sameRef := e.ref == m.Bounds[0].Ref || e.Restart || m.Slewing
+	if !e.knows || !sameRef || bounds.Abs(by) < max(while/slowestSlew, slewGrain/2) || bounds.Abs(by) > while/fastestSlew+slewGrain {
 		return
 	}
-	if abs(shortfall(moved(w.where, by), r)) > abs(shortfall(w.where, r)) {
+	if bounds.Abs(bounds.Shortfall(bounds.Moved(e.where, by), r)) > bounds.Abs(bounds.Shortfall(e.where, r)) {
 		// It is the reference that has a wrong rate, which moves no clock.
 		return
 	}
-	w.slew(by)
+	e.slew(by)
 }
 
 // slew moves all that is known of the clock's place by what label time has lost.
-func (w *writer) slew(by int64) {
-	w.wall, w.slewed, w.shift, w.anchor.Spread = w.wall-by, clampOffset(w.slewed+by), clampOffset(w.shift+by), moved(w.anchor.Spread, by)
-	w.where, w.home, w.set, w.measurement = moved(w.where, by), moved(w.home, by), moved(w.set, by), moved(w.measurement, by)
-	w.nearest, w.unshown.edge = clampOffset(w.nearest+by), clampOffset(w.unshown.edge+by)
-	if w.slower.learned {
-		w.slower.usual = moved(w.slower.usual, by)
+func (e *Estimator) slew(by int64) {
+	e.wall, e.slewed, e.shift, e.anchor.Spread = e.wall-by, bounds.Clamp(e.slewed+by), bounds.Clamp(e.shift+by), bounds.Moved(e.anchor.Spread, by)
+	e.where, e.home, e.set, e.measurement = bounds.Moved(e.where, by), bounds.Moved(e.home, by), bounds.Moved(e.set, by), bounds.Moved(e.measurement, by)
+	e.nearest, e.unshown.edge = bounds.Clamp(e.nearest+by), bounds.Clamp(e.unshown.edge+by)
+	if e.slower.learned {
+		e.slower.usual = bounds.Moved(e.slower.usual, by)
 	}
-	if d := &w.drift; d.begun {
-		d.from, d.wall, d.pending, d.late = moved(d.from, by), d.wall-by, d.pending+by, d.late+by
+	if d := &e.drift; d.begun {
+		d.from, d.wall, d.pending, d.late = bounds.Moved(d.from, by), d.wall-by, d.pending+by, d.late+by
 	}
 }
 
 // followArrival follows the slew since the last frame, if the cluster's time slewed as both arrived.
 // What it lost as a slew began or ended passes for a change of delay.
-func (w *writer) followArrival(m *event.Measurement) {
-	a, last := &w.arrivals, w.arrivals.slewingAt
+func (e *Estimator) followArrival(m *event.Measurement) {
+	a, last := &e.arrivals, e.arrivals.slewingAt
 	if a.slewingAt = 0; m.Slewing {
 		a.slewingAt = m.Arrived
 	}
@@ -57,23 +58,23 @@ func (w *writer) followArrival(m *event.Measurement) {
 	}
 	by := (m.Arrived - last) / (event.SlewParts - 1)
 	if a.last != 0 {
-		a.slew(by, w.stepped != 0)
+		a.slew(by, e.stepped != 0)
 	}
-	if m.N == 0 && w.placed() && w.refRead != 0 {
-		w.slew(by)
-		w.wallAt += by * event.SlewParts
+	if m.N == 0 && e.placed() && e.refRead != 0 {
+		e.slew(by)
+		e.wallAt += by * event.SlewParts
 	}
 }
 
 // describeInSlew withholds what a clock's place against label time would vouch for, while that time is known to be wrong.
-func (w *writer) describeInSlew(c *Clock, m *event.Measurement, epsilon int64) {
+func (e *Estimator) describeInSlew(c *Clock, m *event.Measurement, epsilon int64) {
 	c.Slewing = m.N > 0
 	switch {
-	case m.N == 0 && w.placed() && (w.refRead != 0 || !w.reports):
+	case m.N == 0 && e.placed() && (e.refRead != 0 || !e.reports):
 		// Arrivals carry an earlier place along too roughly to compare it with another.
 		c.Astray, c.sharp = true, false
-	case m.N == 0 || beyond(c.Spread, 2*epsilon):
-	case w.placed() && beyond(moved(c.Spread, -w.home.Mid()), epsilon):
+	case m.N == 0 || bounds.Beyond(c.Spread, 2*epsilon):
+	case e.placed() && bounds.Beyond(bounds.Moved(c.Spread, -e.home.Mid()), epsilon):
 		// Label time passes every clock in turn, which does not show that one that has moved is right.
 		c.Astray, c.sharp = true, false
 	}
@@ -82,23 +83,23 @@ func (w *writer) describeInSlew(c *Clock, m *event.Measurement, epsilon int64) {
 // slew raises the earlier leads by what the cluster's time has lost.
 func (a *arrivals) slew(by int64, stepped bool) {
 	a.path.move(by)
-	a.path.level = clampOffset(a.path.level + by)
+	a.path.level = bounds.Clamp(a.path.level + by)
 	if p := &a.punctual; p.frames != 0 {
-		p.level, p.top = clampOffset(p.level+by), clampOffset(p.top+by)
+		p.level, p.top = bounds.Clamp(p.level+by), bounds.Clamp(p.top+by)
 	}
 	// A greater lead would allow for labels in the future.
-	most := leastLeap(0)
+	most := LeastLeap(0)
 	if !stepped {
 		// Its frames show the slew themselves, so no error in the rate adds up.
 		most = min(most, slices.Max(a.path.best[:]))
 		a.ahead.prove(most, a.lead)
 	}
-	a.lead = min(clampOffset(a.lead+by), max(a.lead, most))
+	a.lead = min(bounds.Clamp(a.lead+by), max(a.lead, most))
 }
 
-// unslewed returns one of the clock's ranges against label time without the slews, to compare with those of its other frames.
-func (c *Clock) unslewed(r event.Range) event.Range {
-	return moved(r, -int64(c.slewed)*event.ArrivalGrain)
+// Unslewed returns one of the clock's ranges against label time without the slews, to compare with those of its other frames.
+func (c *Clock) Unslewed(r event.Range) event.Range {
+	return bounds.Moved(r, -int64(c.slewed)*event.ArrivalGrain)
 }
 
 // labelsApart returns how much of the difference between two clocks' places is only label time's move from one's frame to the other's.

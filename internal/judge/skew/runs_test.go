@@ -1,9 +1,10 @@
-package track
+package skew
 
 import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -36,7 +37,7 @@ func randomRun(rng *rand.Rand) []Clock {
 		case 3:
 			c.lead.shown = 1
 		case 4:
-			c.bounds[0].Range = moved(c.bounds[0].Range, runEpsilon)
+			c.bounds[0].Range = bounds.Moved(c.bounds[0].Range, runEpsilon)
 		case 5:
 			c.then = &randomRun(rng)[0]
 		}

@@ -1,9 +1,11 @@
-package track
+package skew
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 )
 
 // path tells changes of delay from the drift of a clock that nothing measures. Both move its
@@ -50,7 +52,7 @@ func (p *path) step(by int64) {
 // move moves the leads that frames have had.
 func (p *path) move(by int64) {
 	for _, lead := range []*int64{&p.best[0], &p.best[1], &p.best[2], &p.recent, &p.top, &p.low} {
-		*lead = clampOffset(*lead + by)
+		*lead = bounds.Clamp(*lead + by)
 	}
 }
 
@@ -61,7 +63,7 @@ func (p *path) restart(lead, opened int64) {
 
 // note takes in a frame's lead. It returns how much of the earlier dips the leads have not borne out.
 func (p *path) note(lead, arrived, epsilon int64) (excused int64) {
-	if abs(arrived-p.opened) < pathWindow {
+	if bounds.Abs(arrived-p.opened) < pathWindow {
 		p.best[0] = max(p.best[0], lead)
 		return 0
 	}
@@ -72,7 +74,7 @@ func (p *path) note(lead, arrived, epsilon int64) (excused int64) {
 	}
 	p.settle(epsilon)
 	p.best, p.dips = [3]int64{lead, p.best[0], p.best[1]}, [2]int64{0, p.dips[0]}
-	p.opened, p.length = arrived, abs(arrived-p.opened)
+	p.opened, p.length = arrived, bounds.Abs(arrived-p.opened)
 	return excused
 }
 
@@ -91,12 +93,12 @@ func (p *path) quickening(rise, epsilon int64) int64 {
 // regain is quickening for a rise after a fall.
 func (p *path) regain(rise, epsilon int64) int64 {
 	quicker := p.quickening(rise, epsilon)
-	p.gained = clampOffset(p.gained + max(rise, 0) - quicker)
+	p.gained = bounds.Clamp(p.gained + max(rise, 0) - quicker)
 	return quicker
 }
 
 // raise allows for a delay that has become shorter.
-func (p *path) raise(by int64) { p.level, p.sunk = clampOffset(p.level+by), max(p.sunk-by, 0) }
+func (p *path) raise(by int64) { p.level, p.sunk = bounds.Clamp(p.level+by), max(p.sunk-by, 0) }
 
 // settle takes in the open window.
 func (p *path) settle(epsilon int64) {
@@ -110,7 +112,7 @@ func (p *path) settle(epsilon int64) {
 		if p.low = max(p.low, best); !p.sudden(p.fall, epsilon) {
 			p.fall, p.trial, p.gained = 0, 0, 0
 		} else if p.trial == 0 {
-			p.level, p.top, p.sunk, p.fall = clampOffset(p.level-p.fall), max(p.top-p.fall, p.low), clampOffset(p.sunk+p.fall), 0
+			p.level, p.top, p.sunk, p.fall = bounds.Clamp(p.level-p.fall), max(p.top-p.fall, p.low), bounds.Clamp(p.sunk+p.fall), 0
 		}
 	case p.sudden(p.recent-best, epsilon):
 		p.raise(min(p.gained, p.sunk))
@@ -129,7 +131,7 @@ func (p *path) settle(epsilon int64) {
 }
 
 // excuse allows for drift that has been found to have undone the steps.
-func (p *path) excuse(stepped int64) { p.top = clampOffset(p.top - max(stepped, 0)) }
+func (p *path) excuse(stepped int64) { p.top = bounds.Clamp(p.top - max(stepped, 0)) }
 
 // expected returns the level, allowing for a frame that has not been noted yet.
 func (p *path) expected(lead, arrived, epsilon int64) int64 {
@@ -139,7 +141,7 @@ func (p *path) expected(lead, arrived, epsilon int64) int64 {
 	if further := next.recent - next.best[0]; next.sudden(further, epsilon) {
 		next.fall += further
 	}
-	return clampOffset(next.level - next.fall)
+	return bounds.Clamp(next.level - next.fall)
 }
 
 func (p *path) visit(c *serial.Codec, lead, last int64) {
@@ -153,3 +155,6 @@ func (p *path) visit(c *serial.Codec, lead, last int64) {
 	serial.Near(c, &p.opened, last)
 	serial.Ints(c, &p.fall, &p.trial, &p.length, &p.dips[0], &p.dips[1], &p.habit)
 }
+
+// moved returns how far the clock seems to be from where it was when last right.
+func (p *path) moved() int64 { return bounds.Clamp(slices.Max(p.best[:]) - (p.level - p.fall)) }

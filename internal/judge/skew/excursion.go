@@ -1,7 +1,8 @@
-package track
+package skew
 
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -15,11 +16,11 @@ type excursion struct {
 
 // note takes in a fine measurement. slewed is how much of it is from slews of label time.
 func (x *excursion) note(r event.Range, label, slewed, epsilon int64) {
-	isOut := abs(r.Mid()) > epsilon/2
+	isOut := bounds.Abs(r.Mid()) > epsilon/2
 	if !isOut && x.outAt == 0 {
 		return
 	}
-	now := moves{place: moved(r, -slewed), label: label}
+	now := moves{place: bounds.Moved(r, -slewed), label: label}
 	if x.outAt == 0 {
 		x.moves = now
 	}
@@ -39,13 +40,13 @@ func (x *excursion) describe(c *Clock, place, epsilon int64) {
 	if fell := x.most - x.slow; place+fell > epsilon/2 && fell > returned {
 		returned = -fell
 	}
-	if c.crept = grains(x.slow); abs(returned) > epsilon/10 {
+	if c.crept = grains(x.slow); bounds.Abs(returned) > epsilon/10 {
 		c.returned, c.outAt = grains(returned), x.outAt
 	}
 }
 
 func (x *excursion) visit(c *serial.Codec, like event.Range, time int64) {
-	visitRange(c, &x.place, like)
+	bounds.Visit(c, &x.place, like)
 	serial.Near(c, &x.label, time)
 	serial.Near(c, &x.outAt, time)
 	serial.Ints(c, &x.slow, &x.least, &x.most)
@@ -53,7 +54,7 @@ func (x *excursion) visit(c *serial.Codec, like event.Range, time int64) {
 
 // BeforeReturn is Spread without the slow moves that have brought the clock nearer to label time.
 func (c *Clock) BeforeReturn() event.Range {
-	return moved(c.Spread, -int64(c.returned)*event.ArrivalGrain)
+	return bounds.Moved(c.Spread, -int64(c.returned)*event.ArrivalGrain)
 }
 
 // Blurs sums up a group's clocks, so that only a few members need be asked what ShownBefore says of their pairs.

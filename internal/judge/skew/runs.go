@@ -1,6 +1,9 @@
-package track
+package skew
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"github.com/skewmon/skewmon/internal/judge/bounds"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // A pair that is behind takes a hundred clocks of each side at once. Their outlines say nothing if one is
 // coarse, or if the two sides were cut apart and share no reference. Yet each need not meet each.
@@ -51,9 +54,9 @@ func (e *extremes) add(c *Clock, epsilon int64) bool {
 		return false
 	}
 	high, low := c.believed(epsilon)
-	widen(&e.believed, low, high)
+	bounds.Widen(&e.believed, low, high)
 	spread := countsAs(c.Spread, epsilon)
-	widen(&e.spread, spread.Lo, spread.Hi)
+	bounds.Widen(&e.spread, spread.Lo, spread.Hi)
 	for _, b := range c.Measurements() {
 		r, i := countsAs(b.Range, epsilon), e.find(b.Ref)
 		switch i {
@@ -62,7 +65,7 @@ func (e *extremes) add(c *Clock, epsilon int64) bool {
 		case e.n:
 			e.on[i], e.n = event.Bound{Ref: b.Ref, Range: r}, e.n+1
 		default:
-			widen(&e.on[i].Range, r.Lo, r.Hi)
+			bounds.Widen(&e.on[i].Range, r.Lo, r.Hi)
 		}
 	}
 	return true
@@ -70,7 +73,7 @@ func (e *extremes) add(c *Clock, epsilon int64) bool {
 
 // countsAs is the middle of a narrow range. A wide one has the benefit of the doubt, so its ends change places.
 func countsAs(r event.Range, epsilon int64) event.Range {
-	if narrow(r, epsilon) {
+	if bounds.Narrow(r, epsilon) {
 		return event.Range{Lo: r.Mid(), Hi: r.Mid()}
 	}
 	return event.Range{Lo: r.Hi, Hi: r.Lo}

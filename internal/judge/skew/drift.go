@@ -1,7 +1,8 @@
-package track
+package skew
 
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -30,13 +31,13 @@ func (d *drift) follow(r event.Range, wall, epsilon int64) (by int64) {
 	switch gained := d.wall - wall; {
 	case !d.begun:
 	case gained > 0:
-		by = min(gained, max(fall(r, d.from), 0))
+		by = min(gained, max(bounds.Fall(r, d.from), 0))
 	default:
-		by = -min(-gained, max(fall(d.from, r), 0))
+		by = -min(-gained, max(bounds.Fall(d.from, r), 0))
 	}
-	d.from, d.wall = moved(d.from, by), d.wall-by
+	d.from, d.wall = bounds.Moved(d.from, by), d.wall-by
 	by += d.creep(r, epsilon)
-	if d.unlike++; asGood(r.Width(), d.from.Width(), epsilon) && abs(d.shift(r)) <= epsilon/4 {
+	if d.unlike++; bounds.AsGood(r.Width(), d.from.Width(), epsilon) && bounds.Abs(d.shift(r)) <= epsilon/4 {
 		d.unlike = 0
 	}
 	if !d.begun || d.unlike > slowerRounds {
@@ -48,7 +49,9 @@ func (d *drift) follow(r event.Range, wall, epsilon int64) (by int64) {
 }
 
 // shift returns how far both ends of r lie above those of from, or below.
-func (d *drift) shift(r event.Range) int64 { return max(fall(r, d.from), 0) - max(fall(d.from, r), 0) }
+func (d *drift) shift(r event.Range) int64 {
+	return max(bounds.Fall(r, d.from), 0) - max(bounds.Fall(d.from, r), 0)
+}
 
 // calmRounds ranges in a row that are about the narrowest rule out jitter.
 const calmRounds = 4
@@ -60,27 +63,27 @@ func (d *drift) creep(r event.Range, epsilon int64) int64 {
 	if wider < -epsilon/4 {
 		d.crept = 0
 	}
-	if d.calm = min(d.calm+1, calmRounds); !d.begun || wider < -epsilon/4 || wider > epsilon/2 || abs(part) > epsilon/4 {
+	if d.calm = min(d.calm+1, calmRounds); !d.begun || wider < -epsilon/4 || wider > epsilon/2 || bounds.Abs(part) > epsilon/4 {
 		d.calm = 0
 	}
 	if d.calm < calmRounds {
 		return 0
 	}
 	before := d.followed(epsilon)
-	d.from, d.crept = moved(d.from, part), d.crept+part
+	d.from, d.crept = bounds.Moved(d.from, part), d.crept+part
 	return d.followed(epsilon) - before
 }
 
 // followed is crept, once that is more than jitter could add up to.
 func (d *drift) followed(epsilon int64) int64 {
-	if abs(d.crept) <= epsilon/2 {
+	if bounds.Abs(d.crept) <= epsilon/2 {
 		return 0
 	}
 	return d.crept
 }
 
 func (d *drift) visit(c *serial.Codec, like event.Range, wall int64) {
-	visitRange(c, &d.from, like)
+	bounds.Visit(c, &d.from, like)
 	serial.Near(c, &d.wall, wall)
 	serial.Ints(c, &d.unlike, &d.calm, &d.crept)
 	serial.Ints(c, &d.seq)
@@ -90,16 +93,16 @@ func (d *drift) visit(c *serial.Codec, like event.Range, wall int64) {
 }
 
 // followDrift moves what is known of the clock with label time, before a measurement r that will not replace it.
-func (w *writer) followDrift(m *event.Measurement, r event.Range, epsilon int64) {
-	steady := w.knows && !w.restart && w.ref == m.Bounds[0].Ref && abs(m.Wall-w.wall) <= epsilon/4
-	if !steady || m.Carried() || r.Width() <= max(epsilon/2, w.where.Width()) {
-		w.drift = drift{}
+func (e *Estimator) followDrift(m *event.Measurement, r event.Range, epsilon int64) {
+	steady := e.knows && !e.Restart && e.ref == m.Bounds[0].Ref && bounds.Abs(m.Wall-e.wall) <= epsilon/4
+	if !steady || m.Carried() || r.Width() <= max(epsilon/2, e.where.Width()) {
+		e.drift = drift{}
 		return
 	}
-	w.where = moved(w.where, w.drift.follow(r, m.Wall, epsilon))
-	if d := &w.drift; d.followed(epsilon) == 0 {
+	e.where = bounds.Moved(e.where, e.drift.follow(r, m.Wall, epsilon))
+	if d := &e.drift; d.followed(epsilon) == 0 {
 		// What r itself demands must not be followed again.
-		d.crept -= min(max(shortfall(w.where, r), min(d.crept, 0)), max(d.crept, 0))
+		d.crept -= min(max(bounds.Shortfall(e.where, r), min(d.crept, 0)), max(d.crept, 0))
 	}
 }
 

@@ -1,16 +1,17 @@
-package track
+package skew
 
 import (
 	"math"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // arrivals compares a clock that nothing measures with the times at which its frames reached
 // a node. The reading less that time is the clock's lead. A delay lowers it by any amount, and
-// the cluster's own clock may be a little wrong, so only a lead of over leastLeap accuses a clock by itself.
+// the cluster's own clock may be a little wrong, so only a lead of over LeastLeap accuses a clock by itself.
 type arrivals struct {
 	// last is when the newest frame arrived, or 0.
 	last int64
@@ -35,36 +36,6 @@ type arrivals struct {
 	path          path
 }
 
-// Lead says how clocks stand against the cluster's time, in units of event.ArrivalGrain. A frame that
-// arrives before one of its readings proves that its clock is ahead. So may all be, if that time is
-// slow. But then the others' frames show it too, unless their delay hides more than half of it.
-type Lead struct {
-	// shown is how far some clock has proved to be ahead, or 0.
-	// allowed is how far every clock may be ahead.
-	shown, allowed int32
-}
-
-func grains(ns int64) int32 {
-	return int32(min(max(ns/event.ArrivalGrain, -math.MaxInt32), math.MaxInt32))
-}
-
-// Shown returns how far a clock has proved to be ahead, or 0.
-func (l Lead) Shown() int64 { return int64(l.shown) * event.ArrivalGrain }
-
-// Allowed returns how far the clocks may be ahead.
-func (l Lead) Allowed() int64 { return (int64(l.allowed) + 1) * event.ArrivalGrain }
-
-func (l Lead) join(o Lead) Lead {
-	return Lead{max(l.shown, o.shown), min(l.allowed, o.allowed)}
-}
-
-// outruns reports whether a clock of l is more than epsilon ahead of one of o.
-func (l Lead) outruns(o Lead, epsilon int64) bool {
-	return l.shown != 0 && l.Shown()-o.Allowed() > epsilon
-}
-
-func (l *Lead) visit(c *serial.Codec) { serial.Ints(c, &l.shown, &l.allowed) }
-
 // describe gives a clock its Lead, by a frame that has not been noted yet.
 func (a *arrivals) describe(c *Clock, lead, arrived, epsilon int64) {
 	next := *a
@@ -76,30 +47,30 @@ func (a *arrivals) describe(c *Clock, lead, arrived, epsilon int64) {
 		standing = max(lead, shown)
 	}
 	if a.wentBack(arrived, epsilon) {
-		standing = max(standing, clampOffset(a.lead))
+		standing = max(standing, bounds.Clamp(a.lead))
 	}
 	own, _ := c.Reported()
-	beyond := max(standing-clampOffset(own.Hi), 0)
-	if c.lead = (Lead{grains(shown), grains(clampOffset(own.Hi) + 2*clampOffset(beyond))}); c.n > 0 {
+	beyond := max(standing-bounds.Clamp(own.Hi), 0)
+	if c.lead = (Lead{grains(shown), grains(bounds.Clamp(own.Hi) + 2*bounds.Clamp(beyond))}); c.n > 0 {
 		c.overrun = grains(beyond)
 	}
 }
 
 // prove takes a lead as proof that the clock is ahead, unless it may be all the cluster's doing.
 func (a *arrivals) prove(lead, arrived, epsilon int64) {
-	if lead <= leastLeap(epsilon) || !a.wentBack(arrived, epsilon) {
+	if lead <= LeastLeap(epsilon) || !a.wentBack(arrived, epsilon) {
 		a.ahead.prove(lead, a.lead)
 	}
 }
 
-// wentBack reports whether the cluster's time has been seen to go back by about leastLeap or more.
+// wentBack reports whether the cluster's time has been seen to go back by about LeastLeap or more.
 func (a *arrivals) wentBack(arrived, epsilon int64) bool {
-	return a.last-arrived > leastLeap(epsilon)/2 || a.lead > leastLeap(epsilon)
+	return a.last-arrived > LeastLeap(epsilon)/2 || a.lead > LeastLeap(epsilon)
 }
 
-// leastLeap is the rise that can be put down neither to nodes' disagreeing on the cluster's
+// LeastLeap is the rise that can be put down neither to nodes' disagreeing on the cluster's
 // wall time, nor to a change in which of them gives it.
-func leastLeap(epsilon int64) int64 { return max(int64(time.Second), min(2*epsilon, math.MaxInt64/8)) }
+func LeastLeap(epsilon int64) int64 { return max(int64(time.Second), min(2*epsilon, math.MaxInt64/8)) }
 
 // ceiling returns the latest label that an event can have without a leap. It allows for a
 // lead only if the cluster's time was seen to go back, so a clock cannot raise it bit by bit.
@@ -107,7 +78,7 @@ func (a *arrivals) ceiling(arrived, epsilon int64) int64 {
 	if arrived == 0 {
 		return math.MaxInt64
 	}
-	least := leastLeap(epsilon)
+	least := LeastLeap(epsilon)
 	if a.lead > least {
 		arrived += a.lead
 	}
@@ -116,7 +87,7 @@ func (a *arrivals) ceiling(arrived, epsilon int64) int64 {
 
 // leap returns how far the clock has leapt, or 0. gap is the time since its previous reading.
 func (a *arrivals) leap(reading, gap, arrived, epsilon int64) int64 {
-	ceiling, least := a.ceiling(arrived, epsilon), leastLeap(epsilon)
+	ceiling, least := a.ceiling(arrived, epsilon), LeastLeap(epsilon)
 	if reading <= ceiling {
 		return 0
 	}
@@ -137,7 +108,7 @@ func (a *arrivals) leap(reading, gap, arrived, epsilon int64) int64 {
 // A clock that began ahead has no earlier lead, and is left to the proof that it is ahead.
 func (a *arrivals) left(reading, arrived, epsilon int64) int64 {
 	if lead := reading - arrived; a.lead != 0 && (lead > max(a.lead, 0)+epsilon || lead < a.lead-epsilon) {
-		return clampOffset(lead - a.lead)
+		return bounds.Clamp(lead - a.lead)
 	}
 	return 0
 }
@@ -145,11 +116,11 @@ func (a *arrivals) left(reading, arrived, epsilon int64) int64 {
 // mended reports whether a frame's last reading shows that a clock which stepped is right again.
 // guessed says that the steps were not all reported. known is the error that was taken out of the leads before them.
 func (a *arrivals) mended(reading, arrived, stepped, known int64, guessed bool, epsilon int64) bool {
-	lead, least := clampOffset(reading-arrived), leastLeap(epsilon)
+	lead, least := bounds.Clamp(reading-arrived), LeastLeap(epsilon)
 	if arrived == 0 || a.last == 0 {
 		return false
 	}
-	level, followed := a.lead, !guessed && abs(stepped) <= least
+	level, followed := a.lead, !guessed && bounds.Abs(stepped) <= least
 	if followed {
 		level = a.yardstick(lead, arrived, stepped, epsilon)
 	}
@@ -160,7 +131,7 @@ func (a *arrivals) mended(reading, arrived, stepped, known int64, guessed bool, 
 		}
 		if lead > epsilon {
 			// A lead that it had all along makes up for no step. With just that lead, it is back in its place.
-			if lead = clampOffset(lead - max(known, 0)); abs(lead) <= epsilon/2 {
+			if lead = bounds.Clamp(lead - max(known, 0)); bounds.Abs(lead) <= epsilon/2 {
 				return true
 			}
 		}
@@ -169,7 +140,7 @@ func (a *arrivals) mended(reading, arrived, stepped, known int64, guessed bool, 
 		disproved := lead > stepped/2
 		// Where the step had an innocent explanation, that is enough, if the cluster's time being slow does not account for it.
 		innocent := a.supposed != 0 && arrived-a.supposed <= least || a.lone && arrived-a.brief <= least
-		return abs(lead) <= epsilon && a.putRight(lead, -stepped, epsilon) ||
+		return bounds.Abs(lead) <= epsilon && a.putRight(lead, -stepped, epsilon) ||
 			(disproved || a.supposed != 0 || a.brief != 0) && a.caughtUp(lead, -stepped, epsilon) ||
 			innocent && lead-max(a.lead, 0) > stepped/2 ||
 			regains() ||
@@ -203,7 +174,7 @@ func (a *arrivals) yardstick(lead, arrived, stepped, epsilon int64) int64 {
 
 // acquit allows for steps that a frame with the given lead has shown to be mended.
 func (a *arrivals) acquit(lead, stepped, epsilon int64) {
-	if a.punctual.lasted() > leastLeap(epsilon) {
+	if a.punctual.lasted() > LeastLeap(epsilon) {
 		if a.ahead.lower(a.punctual.top); a.resumed {
 			// The path is still the slower one.
 			a.path.restart(a.punctual.top, a.last)
@@ -239,19 +210,19 @@ func (a *arrivals) resumes(lead, arrived int64, disproved bool, epsilon int64) b
 // stays reports whether the best leads have been prompt for long. A change of delay can hide a
 // step, but hardly by just its size.
 func (a *arrivals) stays(lead, arrived int64, prompt event.Range, epsilon int64) bool {
-	prompt.Lo = max(prompt.Lo, max(a.lead, 0)-leastLeap(epsilon))
-	return a.punctual.keeps(lead, arrived, prompt, epsilon) && a.punctual.lasted() > leastLeap(epsilon)
+	prompt.Lo = max(prompt.Lo, max(a.lead, 0)-LeastLeap(epsilon))
+	return a.punctual.keeps(lead, arrived, prompt, epsilon) && a.punctual.lasted() > LeastLeap(epsilon)
 }
 
 // noteSlowing is called at an unreported jump, with the best lead since the last. Leads are not compared
 // across a jump, at which the delay is taken not to change.
 func (a *arrivals) noteSlowing(best int64) {
-	a.punctual, a.slowed = pace{}, clampOffset(a.slowed+max(clampOffset(best)-max(a.path.best[0], a.path.best[1]), 0))
+	a.punctual, a.slowed = pace{}, bounds.Clamp(a.slowed+max(bounds.Clamp(best)-max(a.path.best[0], a.path.best[1]), 0))
 }
 
 // caughtUp reports whether a lead is nearly the best so far, or shows that a fast clock was put right.
 func (a *arrivals) caughtUp(lead, back, within int64) bool {
-	return a.lead >= -leastLeap(within) && lead >= a.lead-within || a.putRight(lead, back, within)
+	return a.lead >= -LeastLeap(within) && lead >= a.lead-within || a.putRight(lead, back, within)
 }
 
 // putRight reports whether a lead is about nothing, and the steps back account for most of any that was proved.
@@ -261,14 +232,14 @@ func (a *arrivals) putRight(lead, back, within int64) bool {
 	if a.lead > within {
 		floor = a.ahead.floor(within)
 	}
-	return a.slewingAt == 0 && lead >= floor && max(lead, a.ahead.during(lead, within)) <= max(within, min(max(a.lead, back)/4, leastLeap(within)))
+	return a.slewingAt == 0 && lead >= floor && max(lead, a.ahead.during(lead, within)) <= max(within, min(max(a.lead, back)/4, LeastLeap(within)))
 }
 
 // note takes in the last reading of a frame, less the steps forward that are known.
 func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
-	lead, least := reading-arrived, leastLeap(epsilon)
+	lead, least := reading-arrived, LeastLeap(epsilon)
 	if !astray {
-		if a.last == 0 || lead > a.lead || a.lead > least && abs(lead) <= least {
+		if a.last == 0 || lead > a.lead || a.lead > least && bounds.Abs(lead) <= least {
 			a.lead = lead
 		}
 		a.punctual, a.supposed, a.brief, a.slowed = pace{}, 0, 0, 0
@@ -278,7 +249,7 @@ func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
 }
 
 // forgetPath takes the delay to be the least so far, for a clock whose moves are not all known.
-func (a *arrivals) forgetPath() { a.path.restart(clampOffset(a.lead), a.last-pathWindow) }
+func (a *arrivals) forgetPath() { a.path.restart(bounds.Clamp(a.lead), a.last-pathWindow) }
 
 func (a *arrivals) visit(c *serial.Codec, time int64) {
 	timed, slewing := a.last != 0, a.slewingAt != 0

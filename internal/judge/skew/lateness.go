@@ -1,9 +1,10 @@
-package track
+package skew
 
 import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -31,17 +32,17 @@ const (
 	paceSlack = paceFor / 10
 )
 
-// noteLateness takes in the frame, or the stretch of one, that begins at p. Readings from
+// noteLateness takes in the frame, or the stretch of one, that begins at r. Readings from
 // before a jump do not vouch for later ones.
-func (w *writer) noteLateness(p *Point, m *event.Measurement, epsilon int64) {
-	l, late := &w.lateness, -w.leadBeforeLeap
-	leaps := m.N == 0 && w.reached-max(w.knownError(epsilon), 0) > w.arrivals.ceiling(m.Arrived, 0)
+func (e *Estimator) noteLateness(r Reading, m *event.Measurement, epsilon int64) {
+	l, late := &e.lateness, -e.leadBeforeLeap
+	leaps := m.N == 0 && e.reached-max(e.knownError(epsilon), 0) > e.arrivals.ceiling(m.Arrived, 0)
 	if m.N > 0 {
-		late = clampOffset(m.Arrived - p.Time)
+		late = bounds.Clamp(m.Arrived - r.Time)
 	} else if !leaps {
-		late = clampOffset(m.Arrived - w.reached)
+		late = bounds.Clamp(m.Arrived - e.reached)
 	}
-	if p.Flags&Stepped != 0 || w.high-p.Time > epsilon {
+	if r.Stepped || e.High-r.Time > epsilon {
 		*l = lateness{paced: l.paced && m.Arrived != 0}
 	}
 	l.leaps = leaps
@@ -101,14 +102,3 @@ func (c *Clock) MayBeSlow() int64 {
 
 // Live reports whether the process sends its events as they happen.
 func (c *Clock) Live() bool { return c.live || c.measured > 0 || c.Carried }
-
-// MayBeSlow is that of the newest clock, if it is over epsilon and a frame was saved since the store was restored.
-func (t *Track) MayBeSlow() int64 {
-	if t.mayBeSlow == 0 {
-		return 0
-	}
-	if epsilon, _ := t.epsilonAt(t.count - 1); t.mayBeSlow <= epsilon {
-		return 0
-	}
-	return t.mayBeSlow
-}

@@ -1,9 +1,10 @@
-package track
+package skew
 
 import (
 	"math"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -30,7 +31,7 @@ type pace struct {
 	since, last, frames int64
 }
 
-// Jitter can be as great as a lead of under leastLeap, and can match it in a few frames by chance.
+// Jitter can be as great as a lead of under LeastLeap, and can match it in a few frames by chance.
 const (
 	pacedFrames = 8
 	pacedFor    = 3 * pathWindow
@@ -60,7 +61,7 @@ func (h *ahead) prove(lead, usual int64) {
 		return
 	}
 	if h.by == 0 && usual < 0 {
-		h.usual = max(usual, -leastLeap(0))
+		h.usual = max(usual, -LeastLeap(0))
 	}
 	h.by, h.most = lead, max(h.most, lead)
 }
@@ -69,7 +70,7 @@ func (h *ahead) prove(lead, usual int64) {
 func (h *ahead) floor(epsilon int64) int64 {
 	if h.usual == 0 {
 		// Its frames may take a while, but a delay that hid all of a great lead would hardly exceed it by so little.
-		return -max(min(h.most/16, leastLeap(0)), epsilon)
+		return -max(min(h.most/16, LeastLeap(0)), epsilon)
 	}
 	return h.usual - epsilon
 }
@@ -84,7 +85,7 @@ func (h *ahead) lower(to int64) {
 // step moves the proof with the clock. An unreported step back is greater than it seems, by the time between two readings.
 func (h *ahead) step(by int64, guessed bool) {
 	if h.by != 0 {
-		h.by, h.undone = clampOffset(h.by+by), h.undone || guessed
+		h.by, h.undone = bounds.Clamp(h.by+by), h.undone || guessed
 		h.lower(h.by)
 	}
 }

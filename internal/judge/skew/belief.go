@@ -1,9 +1,10 @@
-package track
+package skew
 
 import (
 	"cmp"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -68,77 +69,56 @@ const (
 	wanderParts = 10_000
 )
 
-// out reports whether a range puts a clock over half of epsilon from label time.
-// Of two clocks that are skewed, one is.
-func out(r event.Range, epsilon int64) bool { return r.Lo > epsilon/2 || r.Hi < -epsilon/2 }
-
-func moved(r event.Range, by int64) event.Range {
-	return event.Range{Lo: clampOffset(r.Lo + by), Hi: clampOffset(r.Hi + by)}
-}
-
-// asGood reports whether a measurement is about as narrow as a usual one.
-func asGood(width, usual, epsilon int64) bool {
-	return width <= max(epsilon, usual+max(epsilon/2, usual/4))
-}
-
 // wander returns as much of a move as the cluster's time can drift in a while.
 func wander(move, while int64) int64 {
-	most := min(max(while, 0), rewindStep) / wanderParts
+	most := min(max(while, 0), RewindStep) / wanderParts
 	return min(max(move, -most), most)
-}
-
-// narrowed returns a place with the width of r, if that is less.
-func narrowed(place, r event.Range) event.Range {
-	if r.Width() >= place.Width() {
-		return place
-	}
-	return moved(r, max(place.Lo-r.Lo, 0)+min(place.Hi-r.Hi, 0))
 }
 
 // placed reports whether the clock has a home, which one that restarted without fault must find again.
 func (b *belief) placed() bool { return b.knows && (!b.inherited || b.usual != 0) }
 
-// astray reports whether the clock has stepped by more than epsilon, and nothing has put that right.
-func (b *belief) astray(epsilon int64) bool { return abs(b.stepped) > epsilon }
+// Astray reports whether the clock has stepped by more than epsilon, and nothing has put that right.
+func (b *belief) Astray(epsilon int64) bool { return bounds.Abs(b.stepped) > epsilon }
 
 // faulty reports whether there is evidence against the clock, if the cluster's time is right.
 func (b *belief) faulty(epsilon int64) bool {
-	return b.astray(epsilon) || b.shows != 0 || out(b.where, epsilon)
+	return b.Astray(epsilon) || b.shows != 0 || bounds.Out(b.where, epsilon)
 }
 
 // away reports whether the clock is known to be neither at label time nor at home.
 func (b *belief) away(epsilon int64) bool { return b.awayAt(b.where, epsilon) }
 
 func (b *belief) awayAt(place event.Range, epsilon int64) bool {
-	return out(place, epsilon) && out(moved(place, -b.home.Mid()), epsilon)
+	return bounds.Out(place, epsilon) && bounds.Out(bounds.Moved(place, -b.home.Mid()), epsilon)
 }
 
 // step takes in a step. It reports whether that corrected a clock which had drifted or frozen.
 func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
-	wasAstray, wasAway, wasOut := b.astray(epsilon), b.away(epsilon), out(b.where, epsilon)
-	if !guessed && b.guessed && b.stepped > leastLeap(epsilon) {
-		b.besides = clampOffset(b.besides + by)
+	wasAstray, wasAway, wasOut := b.Astray(epsilon), b.away(epsilon), bounds.Out(b.where, epsilon)
+	if !guessed && b.guessed && b.stepped > LeastLeap(epsilon) {
+		b.besides = bounds.Clamp(b.besides + by)
 	}
-	b.stepped, b.guessed = clampOffset(b.stepped+by), wasAstray && b.guessed || guessed
-	b.measurement, b.drift, b.nearest = moved(b.measurement, by), drift{}, clampOffset(b.nearest+by)
-	switch to := moved(b.where, by); {
+	b.stepped, b.guessed = bounds.Clamp(b.stepped+by), wasAstray && b.guessed || guessed
+	b.measurement, b.drift, b.nearest = bounds.Moved(b.measurement, by), drift{}, bounds.Clamp(b.nearest+by)
+	switch to := bounds.Moved(b.where, by); {
 	case !b.knows:
-	case wasAstray || b.astray(epsilon):
+	case wasAstray || b.Astray(epsilon):
 		b.where = to
 	default:
 		// A small step may only have undone a drift that no measurement was narrow enough to show.
-		widen(&b.where, to.Lo, to.Hi)
+		bounds.Widen(&b.where, to.Lo, to.Hi)
 	}
-	corrected = !wasAstray && !guessed && (wasAway && !b.away(epsilon) || wasOut && !out(b.where, epsilon))
-	shown, left := b.shows != 0, clampOffset(b.where.Mid()-b.home.Mid())
+	corrected = !wasAstray && !guessed && (wasAway && !b.away(epsilon) || wasOut && !bounds.Out(b.where, epsilon))
+	shown, left := b.shows != 0, bounds.Clamp(b.where.Mid()-b.home.Mid())
 	if !corrected {
-		if shown && !b.guessed && epsilon < abs(left) && abs(left) < abs(b.stepped)/2 {
+		if shown && !b.guessed && epsilon < bounds.Abs(left) && bounds.Abs(left) < bounds.Abs(b.stepped)/2 {
 			// A partner that would show this step may not show what it leaves of the earlier ones.
 			b.stepped = left
 		}
 		return false
 	}
-	if b.acquit(); shown && !narrow(b.where, epsilon) && abs(left) > epsilon {
+	if b.acquit(); shown && !bounds.Narrow(b.where, epsilon) && bounds.Abs(left) > epsilon {
 		// The steps were left to the partners, and this one undoes only some of them.
 		b.stepped = left
 		return false
@@ -160,22 +140,22 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 		b.noteFine(r.Mid(), reading)
 		b.excursion.note(r, b.fineAt, b.slewed, epsilon)
 	}
-	asUsual := asGood(width, b.usual, epsilon)
-	if asUsual && b.astray(epsilon) && b.unshown.undoneBy(r, b.home, epsilon) {
+	asUsual := bounds.AsGood(width, b.usual, epsilon)
+	if asUsual && b.Astray(epsilon) && b.unshown.undoneBy(r, b.home, epsilon) {
 		// Its home had followed the small steps.
-		b.home, b.unshown = moved(b.home, r.Mid()-b.home.Mid()), unshown{}
+		b.home, b.unshown = bounds.Moved(b.home, r.Mid()-b.home.Mid()), unshown{}
 	}
-	switch margin := abs(b.stepped) - width - epsilon; {
-	case fine && abs(r.Mid()) <= epsilon, narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2,
-		asUsual && b.knows && abs(r.Mid()-b.home.Mid()) <= epsilon/2, asUsual && !out(r, epsilon) && margin > 0:
+	switch margin := bounds.Abs(b.stepped) - width - epsilon; {
+	case fine && bounds.Abs(r.Mid()) <= epsilon, bounds.Narrow(r, epsilon) && bounds.Abs(r.Mid()) <= epsilon/2,
+		asUsual && b.knows && bounds.Abs(r.Mid()-b.home.Mid()) <= epsilon/2, asUsual && !bounds.Out(r, epsilon) && margin > 0:
 		b.acquit()
 	case asUsual && margin > 2*epsilon:
 		b.stepped, b.guessed, b.shows = 0, false, min(cmp.Or(b.shows, margin), margin-epsilon)
 		b.set = r
-	case b.shows != 0 && !b.guessed && abs(b.stepped) > max(width, epsilon) && max(abs(r.Lo-b.set.Lo), abs(r.Hi-b.set.Hi)) <= epsilon/2:
+	case b.shows != 0 && !b.guessed && bounds.Abs(b.stepped) > max(width, epsilon) && max(bounds.Abs(r.Lo-b.set.Lo), bounds.Abs(r.Hi-b.set.Hi)) <= epsilon/2:
 		// The steps since then are undone.
 		b.stepped = 0
-	case fine && !b.astray(epsilon):
+	case fine && !b.Astray(epsilon):
 		b.stepped, b.guessed = 0, false
 	case fine:
 		b.guessed = false
@@ -183,7 +163,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 
 	if asUsual {
 		b.slower = slower{}
-	} else if out(b.home, epsilon) && b.shows == 0 {
+	} else if bounds.Out(b.home, epsilon) && b.shows == 0 {
 		b.followPath(r, reading-r.Mid(), epsilon)
 	}
 	if b.worse++; asUsual || faulty {
@@ -192,16 +172,16 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	switch {
 	case !b.placed():
 		b.begin(r, epsilon)
-	case !b.astray(epsilon) && (fine || width < b.usual || b.worse > slowerRounds):
+	case !b.Astray(epsilon) && (fine || width < b.usual || b.worse > slowerRounds):
 		b.usual = width
 	}
 	b.settle(r, reading-r.Mid(), asUsual, epsilon)
-	if !b.astray(epsilon) || b.unshown.counts(epsilon) {
+	if !b.Astray(epsilon) || b.unshown.counts(epsilon) {
 		// Otherwise a large step has moved the range, and that must not pass for a change of path.
 		b.unshown.measure(r, epsilon)
 	}
 
-	if !b.knows || fine || width <= b.where.Width() || (faulty || out(r, epsilon)) && asUsual && !b.accountsFor(r, epsilon) {
+	if !b.knows || fine || width <= b.where.Width() || (faulty || bounds.Out(r, epsilon)) && asUsual && !b.accountsFor(r, epsilon) {
 		b.where, b.knows, b.inherited = r, true, false
 	} else {
 		b.yield(r, epsilon)
@@ -218,50 +198,45 @@ func (b *belief) noteFine(place, reading int64) {
 // noteFinest takes in a fine measurement, before it replaces where. One that is wider than the finest
 // moves that no further than it demands. Otherwise a path that slowed one way would move the clock.
 func (b *belief) noteFinest(r event.Range, epsilon int64) {
-	place := narrowed(moved(b.finest, b.where.Mid()), r)
+	place := bounds.Narrowed(bounds.Moved(b.finest, b.where.Mid()), r)
 	switch {
 	case b.fineAt == 0 || b.inherited || b.stepped != 0 || b.where.Width() > epsilon/2:
 		place = r
 	case r.Width() <= place.Width()+epsilon/10:
-		place = moved(place, r.Mid()-place.Mid())
+		place = bounds.Moved(place, r.Mid()-place.Mid())
 	default:
-		place = moved(place, max(r.Lo-place.Lo, 0)+min(r.Hi-place.Hi, 0))
+		place = bounds.Moved(place, max(r.Lo-place.Lo, 0)+min(r.Hi-place.Hi, 0))
 	}
-	b.finest = moved(place, -r.Mid())
+	b.finest = bounds.Moved(place, -r.Mid())
 }
 
 // accountsFor reports whether a wider measurement says no more of the clock than is known.
 // That is so if the path has only slowed since the usual one, and the range has not moved at both ends.
 func (b *belief) accountsFor(r event.Range, epsilon int64) bool {
-	unmoved := b.stepped == 0 && !b.inherited && b.usual <= b.where.Width() && max(fall(r, b.where), fall(b.where, r)) <= epsilon/10
+	unmoved := b.stepped == 0 && !b.inherited && b.usual <= b.where.Width() && max(bounds.Fall(r, b.where), bounds.Fall(b.where, r)) <= epsilon/10
 	return unmoved || b.drift.followed(epsilon) != 0
 }
 
 // relabel allows for a jump of label time against the reference, before a measurement. That may
 // be the cluster's time or only one node's guess at it, so what r allows for stays possible.
 func (b *belief) relabel(jump int64, r event.Range) {
-	to := moved(b.where, -jump)
-	if !overlap(to, r) {
+	to := bounds.Moved(b.where, -jump)
+	if !bounds.Overlap(to, r) {
 		return
 	}
-	if overlap(b.where, r) {
-		widen(&to, b.where.Lo, b.where.Hi)
+	if bounds.Overlap(b.where, r) {
+		bounds.Widen(&to, b.where.Lo, b.where.Hi)
 	}
-	b.where, b.set, b.nearest = to, moved(b.set, -jump), clampOffset(b.nearest-jump)
-	if home := moved(b.home, -jump); abs(home.Mid()-r.Mid()) < abs(b.home.Mid()-r.Mid()) {
-		b.home, b.unshown.edge, b.slower.usual = home, clampOffset(b.unshown.edge-jump), moved(b.slower.usual, -jump)
+	b.where, b.set, b.nearest = to, bounds.Moved(b.set, -jump), bounds.Clamp(b.nearest-jump)
+	if home := bounds.Moved(b.home, -jump); bounds.Abs(home.Mid()-r.Mid()) < bounds.Abs(b.home.Mid()-r.Mid()) {
+		b.home, b.unshown.edge, b.slower.usual = home, bounds.Clamp(b.unshown.edge-jump), bounds.Moved(b.slower.usual, -jump)
 	}
 }
 
-// shortfall returns the least move that brings a place into r.
-func shortfall(place, r event.Range) int64 { return max(r.Lo-place.Hi, 0) + min(r.Hi-place.Lo, 0) }
-
-func overlap(a, b event.Range) bool { return a.Lo <= b.Hi && b.Lo <= a.Hi }
-
 // begin takes a first measurement as the usual one. After a step it is not where the clock was.
 func (b *belief) begin(r event.Range, epsilon int64) {
-	if b.usual, b.home = r.Width(), r; b.astray(epsilon) || b.shows != 0 {
-		b.home = moved(r, -r.Mid())
+	if b.usual, b.home = r.Width(), r; b.Astray(epsilon) || b.shows != 0 {
+		b.home = bounds.Moved(r, -r.Mid())
 	}
 }
 
@@ -271,24 +246,24 @@ func (b *belief) settle(r event.Range, label int64, asUsual bool, epsilon int64)
 	if b.shows != 0 && b.stepped == 0 && asUsual {
 		b.set = settled(b.set, r, while)
 	}
-	if b.homeAt = label; !asUsual || b.astray(epsilon) || b.shows != 0 {
+	if b.homeAt = label; !asUsual || b.Astray(epsilon) || b.shows != 0 {
 		return
 	}
 	b.home = settled(b.home, r, while)
 }
 
 func settled(place, r event.Range, while int64) event.Range {
-	place = narrowed(place, r)
-	return moved(place, wander(r.Mid()-place.Mid(), while))
+	place = bounds.Narrowed(place, r)
+	return bounds.Moved(place, wander(r.Mid()-place.Mid(), while))
 }
 
 // yield moves what is known no further than a poorer measurement demands, unless
 // that shows a jump, of which it then says all that is known.
 func (b *belief) yield(r event.Range, epsilon int64) {
-	by := shortfall(b.where, r)
-	pushed := moved(b.where, by)
-	mends := abs(pushed.Mid()) < abs(b.where.Mid()) && abs(by) <= r.Width()
-	if b.where = pushed; abs(by) > epsilon/2 && !mends {
+	by := bounds.Shortfall(b.where, r)
+	pushed := bounds.Moved(b.where, by)
+	mends := bounds.Abs(pushed.Mid()) < bounds.Abs(b.where.Mid()) && bounds.Abs(by) <= r.Width()
+	if b.where = pushed; bounds.Abs(by) > epsilon/2 && !mends {
 		b.where = r
 	}
 }
@@ -296,7 +271,7 @@ func (b *belief) yield(r event.Range, epsilon int64) {
 // suppose takes in a carried range. It may be untrue of the time before, so it can
 // accuse a clock but not acquit one.
 func (b *belief) suppose(r event.Range, epsilon int64) {
-	if out(r, epsilon) && !b.away(epsilon) && (!out(b.where, epsilon) || out(moved(r, -b.where.Mid()), epsilon)) {
+	if bounds.Out(r, epsilon) && !b.away(epsilon) && (!bounds.Out(b.where, epsilon) || bounds.Out(bounds.Moved(r, -b.where.Mid()), epsilon)) {
 		if !b.placed() {
 			b.begin(r, epsilon)
 		}
@@ -306,9 +281,9 @@ func (b *belief) suppose(r event.Range, epsilon int64) {
 
 // describe completes a clock that has its bounds.
 func (b *belief) describe(c *Clock, epsilon int64) {
-	c.Astray, c.shows, c.slewed = b.astray(epsilon) || b.unshown.counts(epsilon), b.shows, grains(b.slewed)
-	c.sharp = b.knows && !b.inherited && !b.guessed && (b.where.Width() <= epsilon/2 || !c.Measured() && narrow(b.where, epsilon))
-	if away := b.where.Mid() - b.nearest; c.sharp && b.fineAt != 0 && abs(away) > epsilon/4 {
+	c.Astray, c.shows, c.slewed = b.Astray(epsilon) || b.unshown.counts(epsilon), b.shows, grains(b.slewed)
+	c.sharp = b.knows && !b.inherited && !b.guessed && (b.where.Width() <= epsilon/2 || !c.Measured() && bounds.Narrow(b.where, epsilon))
+	if away := b.where.Mid() - b.nearest; c.sharp && b.fineAt != 0 && bounds.Abs(away) > epsilon/4 {
 		c.drifted = grains(away)
 	}
 	if c.sharp && b.excursion.outAt != 0 {
@@ -320,14 +295,14 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 	// A narrow measurement counts by its middle, but a step may have undone a drift since.
 	c.known = b.where
 	blurred := c.sharp && c.Coarse(epsilon)
-	if b.stepped == 0 && (blurred || out(b.where, epsilon) && narrow(b.where, epsilon) && (c.sharp || b.away(epsilon))) {
+	if b.stepped == 0 && (blurred || bounds.Out(b.where, epsilon) && bounds.Narrow(b.where, epsilon) && (c.sharp || b.away(epsilon))) {
 		c.known = event.Range{Lo: b.where.Mid(), Hi: b.where.Mid()}
 		if blurred {
 			c.finest = b.finest.Mid()
 		}
 	}
 	if blurred {
-		c.knownAt, c.outdated = b.fineAt, b.fineAt != 0 && out(c.known, epsilon)
+		c.knownAt, c.outdated = b.fineAt, b.fineAt != 0 && bounds.Out(c.known, epsilon)
 	}
 }
 
@@ -351,22 +326,22 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	wasOut := b.excursion.outAt != 0
 	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine, &wasOut, &dated); dips {
 		serial.Ints(c, &b.dipped)
-		visitRange(c, &b.trough, event.Range{Lo: time, Hi: time})
+		bounds.Visit(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
 	if b.knows {
-		visitRange(c, &b.where, like)
-		visitRange(c, &b.home, b.where)
+		bounds.Visit(c, &b.where, like)
+		bounds.Visit(c, &b.home, b.where)
 		serial.Near(c, &b.homeAt, time)
 		serial.Ints(c, &b.usual, &b.shows, &b.wall)
 		serial.Ints(c, &b.worse)
 	}
 	if set {
-		visitRange(c, &b.set, b.where)
+		bounds.Visit(c, &b.set, b.where)
 	}
 	if fine {
 		serial.Near(c, &b.fineAt, time)
 		serial.Near(c, &b.nearest, b.where.Lo)
-		visitRange(c, &b.finest, event.Range{})
+		bounds.Visit(c, &b.finest, event.Range{})
 	}
 	if wasOut {
 		b.excursion.visit(c, b.where, time)
@@ -397,9 +372,4 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		// Memos of the second release have no measurement but the belief's.
 		b.refuted, b.measurement = b.knows, b.where
 	}
-}
-
-func visitRange(c *serial.Codec, r *event.Range, like event.Range) {
-	serial.Near(c, &r.Lo, like.Lo)
-	serial.Near(c, &r.Hi, like.Hi)
 }

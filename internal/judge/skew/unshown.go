@@ -1,9 +1,10 @@
-package track
+package skew
 
 import (
 	"cmp"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -30,43 +31,43 @@ func (u *unshown) sign() int64 { return int64(cmp.Compare(u.sum, 0)) }
 
 func (u *unshown) add(by int64, home event.Range, usual int64) {
 	before := u.sign()
-	if u.sum = clampOffset(u.sum + by); u.sign() != before {
+	if u.sum = bounds.Clamp(u.sum + by); u.sign() != before {
 		*u = unshown{sum: u.sum, edge: home.Mid() + u.sign()*(usual/2)}
 	}
 }
 
-func (u *unshown) counts(epsilon int64) bool { return abs(u.sum) > epsilon }
+func (u *unshown) counts(epsilon int64) bool { return bounds.Abs(u.sum) > epsilon }
 
 // kept returns how much of the steps is taken to stand, once measurements can no longer be compared with the edge.
 func (u *unshown) kept(epsilon int64) int64 {
 	if u.counts(epsilon) {
-		return abs(u.sum)
+		return bounds.Abs(u.sum)
 	}
-	return max(abs(u.sum)-epsilon/jitterParts, 0)
+	return max(bounds.Abs(u.sum)-epsilon/jitterParts, 0)
 }
 
 // standing returns the most of the steps that a measurement allows to stand.
 func (u *unshown) standing(r event.Range) int64 {
 	if u.sum > 0 {
-		return clampOffset(r.Hi - u.edge)
+		return bounds.Clamp(r.Hi - u.edge)
 	}
-	return clampOffset(u.edge - r.Lo)
+	return bounds.Clamp(u.edge - r.Lo)
 }
 
 // undoneBy reports whether a measurement has the clock back where it was without the steps.
 // Its home can only have followed them, so that place lies no further their way.
 func (u *unshown) undoneBy(r, home event.Range, epsilon int64) bool {
-	advance := fall(moved(home, 0), moved(r, 0))
+	advance := bounds.Fall(bounds.Moved(home, 0), bounds.Moved(r, 0))
 	if u.sum > 0 {
-		advance = fall(moved(r, 0), moved(home, 0))
+		advance = bounds.Fall(bounds.Moved(r, 0), bounds.Moved(home, 0))
 	}
-	return u.sum != 0 && abs(u.standing(r)) <= epsilon/2 && advance <= epsilon/2
+	return u.sum != 0 && bounds.Abs(u.standing(r)) <= epsilon/2 && advance <= epsilon/2
 }
 
 // measure keeps as much of the steps as a measurement leaves standing and cannot show by itself.
 func (u *unshown) measure(r event.Range, epsilon int64) {
-	size, sign, standing, jitter := abs(u.sum), u.sign(), u.standing(r), epsilon/jitterParts
-	if size == 0 || size > epsilon && narrow(r, epsilon) && abs(r.Mid()) <= epsilon/2 {
+	size, sign, standing, jitter := bounds.Abs(u.sum), u.sign(), u.standing(r), epsilon/jitterParts
+	if size == 0 || size > epsilon && bounds.Narrow(r, epsilon) && bounds.Abs(r.Mid()) <= epsilon/2 {
 		*u = unshown{}
 		return
 	}

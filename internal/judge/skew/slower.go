@@ -1,7 +1,8 @@
-package track
+package skew
 
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -15,14 +16,14 @@ type slower struct {
 }
 
 func (s *slower) asGood(r event.Range, epsilon int64) bool {
-	return s.learned && asGood(r.Width(), s.usual.Width(), epsilon)
+	return s.learned && bounds.AsGood(r.Width(), s.usual.Width(), epsilon)
 }
 
 // learn takes in a measurement of a clock that is at home, and returns how far that has wandered.
 func (s *slower) learn(r event.Range, label, epsilon int64) (wandered int64) {
 	if s.unlike++; s.asGood(r, epsilon) {
 		s.unlike, wandered = 0, wander(r.Mid()-s.usual.Mid(), label-s.at)
-		s.usual = narrowed(moved(s.usual, wandered), r)
+		s.usual = bounds.Narrowed(bounds.Moved(s.usual, wandered), r)
 	} else if s.unlike > slowerRounds {
 		*s = slower{usual: r, learned: true}
 	}
@@ -32,12 +33,12 @@ func (s *slower) learn(r event.Range, label, epsilon int64) (wandered int64) {
 
 // returns reports whether a measurement is as they were before the fault.
 func (s *slower) returns(r event.Range, epsilon int64) bool {
-	return s.asGood(r, epsilon) && abs(r.Mid()-s.usual.Mid()) <= epsilon/2
+	return s.asGood(r, epsilon) && bounds.Abs(r.Mid()-s.usual.Mid()) <= epsilon/2
 }
 
 func (s *slower) visit(c *serial.Codec, like event.Range, time int64) {
 	c.Bools(&s.learned)
-	visitRange(c, &s.usual, like)
+	bounds.Visit(c, &s.usual, like)
 	serial.Near(c, &s.at, time)
 	serial.Ints(c, &s.unlike)
 }
@@ -45,8 +46,8 @@ func (s *slower) visit(c *serial.Codec, like event.Range, time int64) {
 // followPath takes in a measurement that is not as good as usual, of a clock whose home is out.
 func (b *belief) followPath(r event.Range, label, epsilon int64) {
 	switch {
-	case !b.astray(epsilon) && !b.away(epsilon):
-		b.home = moved(b.home, b.slower.learn(r, label, epsilon))
+	case !b.Astray(epsilon) && !b.away(epsilon):
+		b.home = bounds.Moved(b.home, b.slower.learn(r, label, epsilon))
 	case b.slower.returns(r, epsilon):
 		b.acquit()
 		b.where = b.home

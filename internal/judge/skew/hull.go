@@ -1,7 +1,8 @@
-package track
+package skew
 
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -52,7 +53,7 @@ func (h *Hull) comparable(o *Hull) bool { return h.shared && o.shared && h.ref =
 // the hulls show it.
 func (h *Hull) Agree(o *Hull, epsilon int64) (Agreement, bool) {
 	if h.none && o.none {
-		return Declared, !h.lead.outruns(o.lead, epsilon) && !o.lead.outruns(h.lead, epsilon)
+		return Declared, !h.lead.Outruns(o.lead, epsilon) && !o.lead.Outruns(h.lead, epsilon)
 	}
-	return Confirmed, h.plain && o.plain && h.comparable(o) && confirms(difference(h.Range, o.Range), epsilon)
+	return Confirmed, h.plain && o.plain && h.comparable(o) && bounds.Confirms(bounds.Difference(h.Range, o.Range), epsilon)
 }

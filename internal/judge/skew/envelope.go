@@ -1,10 +1,11 @@
-package track
+package skew
 
 import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -40,7 +41,7 @@ func (x extent) apart(o extent, limit int64) bool {
 
 // counted returns what Agree may take a range for. The middle of a difference rounds differently.
 func counted(r event.Range, epsilon int64) extent {
-	if narrow(r, epsilon) {
+	if bounds.Narrow(r, epsilon) {
 		return extent{min(r.Mid()+1, r.Hi), max(r.Mid()-1, r.Lo)}
 	}
 	return extent{r.Lo, r.Hi}
@@ -117,7 +118,7 @@ func (v *Envelope) Clashes(o *Envelope, epsilon int64) bool {
 			}
 		}
 	}
-	return v.believed.apart(o.believed, epsilon) || v.shift.apart(o.shift, 2*epsilon) || v.lead.outruns(o.lead, epsilon) || o.lead.outruns(v.lead, epsilon)
+	return v.believed.apart(o.believed, epsilon) || v.shift.apart(o.shift, 2*epsilon) || v.lead.Outruns(o.lead, epsilon) || o.lead.Outruns(v.lead, epsilon)
 }
 
 // Visit saves or restores the envelope, which is likely to lie near a label and to resemble another.
@@ -145,5 +146,5 @@ func (v *Envelope) Visit(c *serial.Codec, near int64, like *Envelope) {
 // same one and are not skewed.
 func (c *Clock) Basis(epsilon int64) (ref uint64, ok bool) {
 	first := c.bounds[0]
-	return first.Ref, c.Sure() && !c.Astray && (c.measured == 0 || narrow(first.Range, epsilon/2))
+	return first.Ref, c.Sure() && !c.Astray && (c.measured == 0 || bounds.Narrow(first.Range, epsilon/2))
 }

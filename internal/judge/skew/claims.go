@@ -1,6 +1,10 @@
-package track
+package skew
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // Measured bounds are facts, but reported offsets and the declared epsilon are claims. Every proof
 // and refutation that rests on a claim takes its range from here, and gives up as much as the
@@ -8,24 +12,24 @@ import "github.com/skewmon/skewmon/internal/model/event"
 
 // claimed returns the range that two clocks' offsets give for a minus b, and whether it counts.
 func claimed(a, b *Clock) (event.Range, bool) {
-	if a.denied || b.denied || !reportsHold(a, b) {
+	if a.denied || b.denied || !ReportsHold(a, b) {
 		return event.Range{}, false
 	}
 	ra, _ := a.Reported()
 	rb, _ := b.Reported()
 	// A slow cluster makes both overrun their offsets alike. Any more may be a false offset, half of it hidden by delay.
 	more := 2 * (int64(a.overrun) - int64(b.overrun)) * event.ArrivalGrain
-	d := difference(ra, rb)
+	d := bounds.Difference(ra, rb)
 	return event.Range{Lo: d.Lo + min(more, 0), Hi: d.Hi + max(more, 0)}, true
 }
 
-// reportsHold reports whether both clocks have reported offsets, and no measurement
+// ReportsHold reports whether both clocks have reported offsets, and no measurement
 // on a reference that they share contradicts those.
-func reportsHold(a, b *Clock) bool {
+func ReportsHold(a, b *Clock) bool {
 	ra, aReports := a.Reported()
 	rb, bReports := b.Reported()
 	for i := 0; aReports && bReports && i < int(a.measured); i++ {
-		if j := b.find(a.bounds[i].Ref, i); j >= 0 && !overlap(difference(a.bounds[i].Range, b.bounds[j].Range), difference(ra, rb)) {
+		if j := b.find(a.bounds[i].Ref, i); j >= 0 && !bounds.Overlap(bounds.Difference(a.bounds[i].Range, b.bounds[j].Range), bounds.Difference(ra, rb)) {
 			return false
 		}
 	}
@@ -45,9 +49,8 @@ type Start struct {
 	Live   bool
 }
 
-// StartAt describes one opening event.
-func StartAt(e At) Start {
-	c, reading := e.Clock(), e.Point().Time
+// Start describes one opening event.
+func (c *Clock) Start(reading int64) Start {
 	s := Start{reading, c.lead.Shown(), reading - c.ownWord().Lo, reading + c.MayBeSlow(), c.Live()}
 	if c.Carried {
 		// Its clock may have been slow and have caught up since.
@@ -100,3 +103,6 @@ func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
 	// A carried clock may have been fast and slewed back since.
 	return !c.Carried && reading-s.Latest(c) > epsilon
 }
+
+// Visit saves or restores all of it but Live.
+func (s *Start) Visit(c *serial.Codec) { serial.Ints(c, &s.latest, &s.ahead, &s.truly, &s.ifSlow) }

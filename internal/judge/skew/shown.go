@@ -1,7 +1,8 @@
-package track
+package skew
 
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -14,6 +15,12 @@ type Shown struct {
 	moves [2]moves
 }
 
+// Dated is a clock as of one of its events.
+type Dated struct {
+	Clock *Clock
+	Label int64
+}
+
 // moves parts a clock's quick moves from the slow ones, which may be the drift of label time.
 type moves struct {
 	// place is the clock's, as narrow as it has been. It last moved at label, and slow sums the slow moves.
@@ -21,24 +28,24 @@ type moves struct {
 	label, slow int64
 }
 
-func movesFrom(e At, epsilon int64) moves {
-	place := e.Clock().unslewed(e.Clock().place())
+func movesFrom(e Dated, epsilon int64) moves {
+	place := e.Clock.Unslewed(e.Clock.place())
 	if place.Width() == 0 {
 		// It is the middle of a fine range, which must not pass for a move.
 		place = event.Range{Lo: place.Lo - epsilon/4, Hi: place.Hi + epsilon/4}
 	}
-	return moves{place: place, label: e.Label()}
+	return moves{place: place, label: e.Label}
 }
 
 // take returns how far the clock has moved too quickly for drift. A place that has only blurred has not moved.
 func (m *moves) take(now moves, epsilon int64) (quick int64) {
-	by, most := shift(m.place, now.place), min(max(now.label-m.label, 0), rewindStep)/driftParts
+	by, most := shift(m.place, now.place), min(max(now.label-m.label, 0), RewindStep)/driftParts
 	slow := min(max(by, -most), most)
-	if abs(by-slow) > epsilon/10 {
+	if bounds.Abs(by-slow) > epsilon/10 {
 		quick, slow = by, 0
 	}
 	// What is neither is jitter, or adds up.
-	m.place, m.slow = narrowed(moved(m.place, quick+slow), now.place), m.slow+slow
+	m.place, m.slow = bounds.Narrowed(bounds.Moved(m.place, quick+slow), now.place), m.slow+slow
 	if by != 0 {
 		m.label = now.label
 	}
@@ -53,27 +60,22 @@ func (m *moves) lost(c *Clock, epsilon int64) bool {
 // shift returns how far both ends of a range have risen, or fallen.
 func shift(from, to event.Range) int64 {
 	lo, hi := to.Lo-from.Lo, to.Hi-from.Hi
-	return clampOffset(max(min(lo, hi), 0) + min(max(lo, hi), 0))
-}
-
-// showsSkew reports whether a range for two clocks' difference counts as more than epsilon.
-func showsSkew(r event.Range, epsilon int64) bool {
-	return beyond(r, epsilon) || narrow(r, epsilon) && abs(r.Mid()) > epsilon
+	return bounds.Clamp(max(min(lo, hi), 0) + min(max(lo, hi), 0))
 }
 
 // After takes in the newest events of the two processes.
-func (s *Shown) After(x, y At, epsilon int64) *Shown {
-	a, b := x.Clock(), y.Clock()
-	r, measured := between(a, b, epsilon)
+func (s *Shown) After(x, y Dated, epsilon int64) *Shown {
+	a, b := x.Clock, y.Clock
+	r, measured := Between(a, b, epsilon)
 	measured = measured && !a.Carried && !b.Carried
-	if s == nil && (!measured || !showsSkew(r, epsilon)) {
+	if s == nil && (!measured || !bounds.ShowsSkew(r, epsilon)) {
 		return nil
 	}
 	next := Shown{r, r.Width(), [2]moves{movesFrom(x, epsilon), movesFrom(y, epsilon)}}
 	switch {
 	case s == nil:
 	case measured && s.replacedBy(r, epsilon):
-		if !showsSkew(r, epsilon) {
+		if !bounds.ShowsSkew(r, epsilon) {
 			return nil
 		}
 		// Otherwise a path could slow a little at a time.
@@ -84,7 +86,7 @@ func (s *Shown) After(x, y At, epsilon int64) *Shown {
 			next = kept
 		}
 		agreement := Agree(a, b, epsilon)
-		if !measured && agreement == Confirmed || agreement != Skewed && !showsSkew(next.now(a, b), epsilon) {
+		if !measured && agreement == Confirmed || agreement != Skewed && !bounds.ShowsSkew(next.now(a, b), epsilon) {
 			return nil
 		}
 	}
@@ -101,18 +103,18 @@ func (s *Shown) replacedBy(r event.Range, epsilon int64) bool {
 
 // follow takes in the clocks' moves, and any range r that is too wide to replace what is kept.
 // It reports false if r shows a jump, and is all that is known of where to.
-func (s *Shown) follow(x, y At, r event.Range, measured bool, epsilon int64) bool {
-	a, b := x.Clock(), y.Clock()
-	ruledOut := func() bool { return measured && abs(shortfall(s.now(a, b), r)) > epsilon/2 }
+func (s *Shown) follow(x, y Dated, r event.Range, measured bool, epsilon int64) bool {
+	a, b := x.Clock, y.Clock
+	ruledOut := func() bool { return measured && bounds.Abs(bounds.Shortfall(s.now(a, b), r)) > epsilon/2 }
 	if ruledOut() && (s.moves[0].lost(a, epsilon) || s.moves[1].lost(b, epsilon)) {
 		return false
 	}
-	s.apart = moved(s.apart, s.moves[0].take(movesFrom(x, epsilon), epsilon)-s.moves[1].take(movesFrom(y, epsilon), epsilon))
+	s.apart = bounds.Moved(s.apart, s.moves[0].take(movesFrom(x, epsilon), epsilon)-s.moves[1].take(movesFrom(y, epsilon), epsilon))
 	if ruledOut() {
 		return false
 	}
 	if measured {
-		s.apart = moved(s.apart, shortfall(s.now(a, b), r))
+		s.apart = bounds.Moved(s.apart, bounds.Shortfall(s.now(a, b), r))
 	}
 	return true
 }
@@ -125,7 +127,7 @@ func (s *Shown) now(a, b *Clock) event.Range {
 		better = 1
 	}
 	slow[better] = min(max(slow[better], min(slow[1-better], 0)), max(slow[1-better], 0))
-	return moved(s.apart, slow[0]-slow[1])
+	return bounds.Moved(s.apart, slow[0]-slow[1])
 }
 
 // Reversed is the same for the clocks the other way round.
@@ -141,37 +143,32 @@ func (c *Clock) hides(outAt int64) bool {
 	return c.outdated || c.knownAt != 0 && c.knownAt <= outAt
 }
 
-// ShownBefore returns what a predicate that begins at two events would have kept, had it seen the last fine
-// measurement of a clock that may hide skew.
-func ShownBefore(x, y At, epsilon int64) *Shown {
-	a, b := x.Clock(), y.Clock()
-	var label int64
+// HiddenSince returns the label of the last fine measurement of a clock that may hide skew against the other, or 0.
+func HiddenSince(a, b *Clock) (label int64) {
 	if a.hides(b.outAt) {
 		label = a.knownAt
 	}
 	if b.hides(a.outAt) && (label == 0 || b.knownAt < label) {
 		label = b.knownAt
 	}
-	if label == 0 {
-		return nil
-	}
-	oldX, oldY := x.Track().At(x.Track().LastBy(label)), y.Track().At(y.Track().LastBy(label))
-	if !oldX.OK() || !oldY.OK() || max(oldX.Label(), oldY.Label()) > label {
-		return mayHaveShown(x, y, label, epsilon)
-	}
+	return label
+}
+
+// ShownSince returns what a predicate that begins at x and y would have kept, had it seen two earlier events.
+func ShownSince(oldX, oldY, x, y Dated, epsilon int64) *Shown {
 	s := (*Shown)(nil).After(oldX, oldY, epsilon)
 	if s == nil {
 		return nil
 	}
 	// A clock that came nearer to label time is taken to have been set, but for the slow moves of its excursion.
-	old := [2]*Clock{oldX.Clock(), oldY.Clock()}
-	for i, e := range []At{x, y} {
+	old := [2]*Clock{oldX.Clock, oldY.Clock}
+	for i, e := range []Dated{x, y} {
 		before, now := s.moves[i], movesFrom(e, epsilon)
 		now.slow = shift(before.place, now.place)
-		if abs(now.place.Mid()) < abs(before.place.Mid()) || abs(now.slow) > (now.label-before.label)/driftParts {
-			crept := (int64(e.Clock().crept) - int64(old[i].crept)) * event.ArrivalGrain
-			if quick := now.slow - min(max(crept, min(now.slow, 0)), max(now.slow, 0)); crept == 0 || abs(quick) > epsilon/10 {
-				s.apart, now.slow = moved(s.apart, int64(1-2*i)*quick), now.slow-quick
+		if bounds.Abs(now.place.Mid()) < bounds.Abs(before.place.Mid()) || bounds.Abs(now.slow) > (now.label-before.label)/driftParts {
+			crept := (int64(e.Clock.crept) - int64(old[i].crept)) * event.ArrivalGrain
+			if quick := now.slow - min(max(crept, min(now.slow, 0)), max(now.slow, 0)); crept == 0 || bounds.Abs(quick) > epsilon/10 {
+				s.apart, now.slow = bounds.Moved(s.apart, int64(1-2*i)*quick), now.slow-quick
 			}
 		}
 		s.moves[i] = now
@@ -179,22 +176,22 @@ func ShownBefore(x, y At, epsilon int64) *Shown {
 	return s.After(x, y, epsilon)
 }
 
-// mayHaveShown is ShownBefore where the events of that label are not kept. A clock that has
+// MayHaveShown is ShownSince where the events of a label are not kept. A clock that has
 // been finely measured since may have done all its drifting since.
-func mayHaveShown(x, y At, label, epsilon int64) *Shown {
+func MayHaveShown(x, y Dated, label, epsilon int64) *Shown {
 	s := Shown{width: epsilon / 2, moves: [2]moves{movesFrom(x, epsilon), movesFrom(y, epsilon)}}
-	a, b := x.Clock(), y.Clock()
+	a, b := x.Clock, y.Clock
 	now := a.place().Mid() - b.place().Mid()
 	then := now
 	for _, byA := range a.driftsSince(label) {
 		for _, byB := range b.driftsSince(label) {
-			if apart := now - byA + byB; abs(apart) > abs(then) {
+			if apart := now - byA + byB; bounds.Abs(apart) > bounds.Abs(then) {
 				then = apart
 			}
 		}
 	}
-	s.apart = moved(s.apart, then)
-	if then == now || !showsSkew(s.apart, epsilon) {
+	s.apart = bounds.Moved(s.apart, then)
+	if then == now || !bounds.ShowsSkew(s.apart, epsilon) {
 		return nil
 	}
 	return s.After(x, y, epsilon)
@@ -213,10 +210,22 @@ func (c *Clock) driftsSince(label int64) (by [2]int64) {
 
 // Visit saves or restores it.
 func (s *Shown) Visit(c *serial.Codec) {
-	visitRange(c, &s.apart, event.Range{})
+	bounds.Visit(c, &s.apart, event.Range{})
 	serial.Ints(c, &s.width)
 	for i := range s.moves {
-		visitRange(c, &s.moves[i].place, event.Range{})
+		bounds.Visit(c, &s.moves[i].place, event.Range{})
 		serial.Ints(c, &s.moves[i].label, &s.moves[i].slow)
 	}
+}
+
+// Steady reports whether it comes to the same if After is not given the later events that have the clocks of these two, but for the last.
+func (s *Shown) Steady(x, y Dated, epsilon int64) bool {
+	if r, measured := Between(x.Clock, y.Clock, epsilon); measured && s.replacedBy(r, epsilon) {
+		return bounds.ShowsSkew(r, epsilon)
+	}
+	return s.After(x, y, epsilon) == s && s.moves[0].rests(x, epsilon) && s.moves[1].rests(y, epsilon)
+}
+
+func (m *moves) rests(e Dated, epsilon int64) bool {
+	return shift(m.place, movesFrom(e, epsilon).place) == 0
 }
