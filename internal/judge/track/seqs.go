@@ -10,7 +10,7 @@ var nameSeed = maphash.MakeSeed()
 
 func hashName(process string) uint64 { return maphash.String(nameSeed, process) }
 
-// seqs maps streams to seqs. Unlike a Go map it is given the hash of a name, which took a third of a search
+// seqs maps streams to seqs. Unlike a Go map it is given the hash of a name, which is too costly
 // to work out for each stamp. The zero value is empty.
 type seqs struct {
 	entries []streamSeq
