@@ -44,6 +44,10 @@ type opinion struct {
 func (n *Node) tellOpinion(ctx context.Context, theirs *placement.Roster) (o opinion, _ error) {
 	v := n.view.Load()
 	if v.roster == nil {
+		// Any answer lets the asker start, so a node that is still opening its folder must speak for that.
+		if own := n.folder.opened; own != nil && own.Version > theirs.Version {
+			o.Newer = own
+		}
 		return o, nil
 	}
 	o.Running = v.confirmed && v.id != 0 && v.aside == nil

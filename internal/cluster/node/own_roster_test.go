@@ -24,6 +24,9 @@ func TestAStartingNodeTakesNoPeersRosterBeforeItsOwn(t *testing.T) {
 	if taken := n.view.Load().roster; taken != nil {
 		t.Fatalf("it goes by version %d", taken.Version)
 	}
+	if o, err := n.tellOpinion(t.Context(), older); err != nil || o.Newer != own {
+		t.Errorf("it lets a peer with an older roster start: %+v, %v", o, err)
+	}
 	n.learn(news{Roster: own})
 	if version := n.view.Load().rosterVersion(); version != own.Version {
 		t.Errorf("it goes by version %d", version)
