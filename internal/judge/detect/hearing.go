@@ -214,7 +214,7 @@ func (y *hearing) seek(e track.At, dragged bool) {
 		}
 	}
 	for _, d := range y.disputes {
-		if s := y.sender(d.Sent.Process, e); s != nil && d.AwaitsChain() {
+		if s := y.sender(d.Sent.Process, e); s != nil && d.AwaitsChain(e) {
 			y.chainQuery.End(e, s.beside(e), d)
 		}
 	}

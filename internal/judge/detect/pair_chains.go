@@ -51,7 +51,7 @@ func (p *pair) hearRelayed(h *worker, c *cursor, s int) bool {
 		return false
 	}
 	dragged := e.Drag() > p.rule.epsilon
-	if !dragged && (p.disputes == nil || !p.disputes[s].AwaitsChain()) {
+	if !dragged && (p.disputes == nil || !p.disputes[s].AwaitsChain(e)) {
 		return true
 	}
 	return p.listen(h, s, func(y *hearing, x *inquiry) bool { return y.follow(x, e, dragged) })

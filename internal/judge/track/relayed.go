@@ -80,9 +80,10 @@ func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 // Relayed reports whether the message came through other processes.
 func (d *Dispute) Relayed() bool { return d.relayed }
 
-// AwaitsChain reports whether a chain may yet answer d. One that outlasts its answer needs no other, and
+// AwaitsChain reports whether a chain to the receiver's event e may answer d. One that outlasts its answer needs no other, and
 // a search for that would read all that has reached the receiver since, from every process.
-func (d *Dispute) AwaitsChain() bool { return d.relayed && d.ends == 0 }
+// An answer that lies ahead comes from the summary, and need not be the first.
+func (d *Dispute) AwaitsChain(e At) bool { return d.relayed && (d.ends == 0 || e.Pos() < d.ends) }
 
 // answersSince returns the earliest reading of the sender that would end d if it had reached e.
 // Its later readings are greater, or recent if its clock was set right since.

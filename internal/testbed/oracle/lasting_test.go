@@ -47,11 +47,15 @@ func TestStretchesOfCountsAgreeWithTrueTime(t *testing.T) {
 }
 
 func TestBatchingChangesNoStretch(t *testing.T) {
-	forAll(t, richest(slices.Concat(goodWorlds, badWorlds)), withFor(func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	alike := withFor(func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 		// A live pair looks past the end of a process before it returns, and may then group the near misses there otherwise.
 		d.live = false
 		return batchesAlike(x, d)
-	}))
+	})
+	// In these a receiver's summary has a chain's dispute, and a later answer than its first.
+	replayStory(t, "offside", 2297, alike)
+	replayStory(t, "offside-dragged", 2769, alike)
+	forAll(t, richest(slices.Concat(goodWorlds, badWorlds)), alike)
 }
 
 func TestRestoreChangesNoStretch(t *testing.T) {
