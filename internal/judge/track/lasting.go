@@ -27,6 +27,10 @@ func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 	if d.misquotes(sent) {
 		return false
 	}
+	if earlierStamp(sender.stamp(), d.Sent) {
+		// By their labels, the answer has come before the message left. Bounds from before it show no fall since.
+		return true
+	}
 	then, compares := d.then, d.compares
 	if received := d.receipt(e.Track()); sent.OK() && received.OK() {
 		then, compares = measuredBetween(sent, received, epsilon)
