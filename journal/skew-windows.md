@@ -56,6 +56,22 @@ Each of the two logs was replayed with the judges from just before and after thi
 Both left the same 4 of 8,394 true violations in `clear` time. Those clocks were 6 or 7 ms apart, had never stepped, and exchanged no messages, which is [within their bounds' width](../docs/clocks.md#what-cannot-be-caught).
 Such pairs were in doubt most of the time, but it lapsed for up to a few tenths of a second at once.
 
+### The differences, traced
+
+Printing each turn of the pair in both plays explained them. Seed 155 had been noted for the 1.6 ms, but passes even in the commit that brought the skip. Seed 4387 has that symptom.
+
+| Seeds | Seen | Cause | Now |
+|---|---|---|---|
+| 833, 1827 | After a change of rules, 4 ms of doubt with skipping and 194 without, on clocks 3.8 ms apart. Or a violation came 25 ms later. | The new version rebuilt its disputes from the summaries, which revived one that the old version had settled. Its review also waited for relays. | Under the same epsilon it takes over the old one's place, disputes and missing relays, and does not look back |
+| 4387 | With skipping, 0.8 ms was `clear` between two doubts, on clocks 6.3 ms apart with ranges 13 ms wide | A message and its answer both arrived, by their labels, before the sender's frame began. The sender's *earlier* frame then passed for a fall of its bounds. Stepping escaped only because a chain had renewed the dispute. | Coarse bounds from before a message do not end its dispute |
+| 1451, 1753, and 3 of the first 1,000 | The same violations, up to 50 ms later | The pair that skips comes sooner to a receipt or a match, and waits for one named event of a late relay. The other comes when more is saved, and no longer needs that event. | The test was wrong. It allows a delay only while the pair stays in one such wait, to which it came first. |
+
+Waking a waiting pair at every frame would end the last kind. It was not tried, since each wait on the main path would pay for it.
+Inheriting only where no relay was missing failed: whether one is noted depends on whether the pair slept. An `all` rule's next version still looks back.
+
+The skip had also brought a needless doubt. A chain with an answer was no longer searched for another, but a summary's answer may lie ahead, and need not be the first.
+So in about 1 story of 1,000 with an unmeasured clock far out, a violation was `uncertain` in one order of arrival (`offside -seed 2297`). The search now goes on up to that answer.
+
 ## On real nodes
 
 Single runs of 6 s on 3 × 2 cores, with the flags above. The load had six more cores, and the machine's other twenty were full. No verdict was wrong in any.

@@ -1,5 +1,7 @@
 package detect
 
+import "fmt"
+
 // KeepAwake makes the present rules stepwise, until the detector is restored.
 func (d *Detector) KeepAwake() {
 	for _, r := range d.rules {
@@ -40,4 +42,21 @@ func (d *Detector) Tied() (count int) {
 		}
 	}
 	return count
+}
+
+// Stop is the label that a predicate has come to, and whether it waits there for a relay.
+type Stop struct {
+	At          int64
+	AwaitsRelay bool
+}
+
+// Stops returns that of each running predicate, by its rule and processes.
+func (d *Detector) Stops() map[string]Stop {
+	stops := map[string]Stop{}
+	for p := range d.live {
+		if !p.parked {
+			stops[fmt.Sprint(p.name.Rule, p.name.Processes)] = Stop{p.body.unjudged(), p.awaitsRelay()}
+		}
+	}
+	return stops
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -19,6 +21,14 @@ func TestSkippingInSkewWindowsChangesNoVerdictAndDelaysNoViolation(t *testing.T)
 	t.Parallel()
 	// In this one, only the version before a change of rules knows of a chain.
 	seeds := []uint64{379}
+	if !testing.Short() {
+		seeds = append(seeds,
+			833, 1827, // A next version that looked back would revive a dispute, or wait for a relay.
+			4387, // A message is answered before its sender's frame begins.
+			155,
+			1451, 1753, // The pair that skips is the first at a late relay.
+		)
+	}
 	for seed := range fewerIfShort(*windowSeeds) {
 		seeds = append(seeds, seed)
 	}
@@ -34,15 +44,45 @@ func TestSkippingInSkewWindowsChangesNoVerdictAndDelaysNoViolation(t *testing.T)
 			f.expectReplicaAlike(t, skipping)
 			gotBatches, wantBatches := takeBatches(skipping.verdicts), takeBatches(stepping.verdicts)
 			got, want := timelines(skipping.verdicts), timelines(stepping.verdicts)
+			routes := sync.OnceValues(func() (route, route) { return f.route(t, func(*rig) {}), f.route(t, (*rig).KeepAwake) })
 			for _, name := range slices.Sorted(maps.Keys(want)) {
 				expectLines(t, name+" with and without skipping", got[name], want[name])
 				// It may be sooner, since a receipt that is skipped waits for no relay.
-				if !slices.EqualFunc(gotBatches[name], wantBatches[name], func(a, b int) bool { return a <= b }) {
+				timely := func(got, want int) bool {
+					if got <= want {
+						return true
+					}
+					own, other := routes()
+					return own.waitsAheadOf(other, name, want, got)
+				}
+				if !slices.EqualFunc(gotBatches[name], wantBatches[name], timely) {
 					t.Errorf("the violations of %s come after batches %v, and without skipping %v", name, gotBatches[name], wantBatches[name])
 				}
 			}
 		})
 	}
+}
+
+// route has the predicates' stops after each batch, or nil if they did not run then.
+type route []map[string]detect.Stop
+
+func (f *troubledField) route(t *testing.T, between func(*rig)) route {
+	stops, again := make(route, len(f.batches)), *f
+	again.settled = func(r *rig, batch int) { stops[batch] = r.Stops() }
+	again.play(t, 1, between)
+	return stops
+}
+
+// waitsAheadOf reports whether a predicate spent the batches from one up to another in a wait for a relay, to which it
+// had come sooner than on the other route. A wait is for one named event, which a later look may find needless.
+func (r route) waitsAheadOf(other route, name string, from, to int) bool {
+	wait, began := detect.Stop{At: r[from][name].At, AwaitsRelay: true}, to
+	for batch := to - 1; batch >= 0 && (r[batch] == nil || r[batch][name] == wait); batch-- {
+		if r[batch] != nil {
+			began = batch
+		}
+	}
+	return began <= from && other[began][name].At < wait.At
 }
 
 // takeBatches removes from each predicate's violations, and returns, the batches after which they were published.

@@ -45,6 +45,8 @@ type troubledField struct {
 	restless, wholeStamps bool
 	// latency is added to the mean delay of a message, and jitter is the mean by which either end of a bound is wider.
 	latency, jitter float64
+	// settled, if set, is called whenever play has let the detector finish its work.
+	settled func(r *rig, batch int)
 }
 
 type trueOffset struct{ at, offset int64 }
@@ -211,7 +213,12 @@ func (f *troubledField) play(t *testing.T, cores int, between func(*rig)) *rig {
 		entry(i == f.splitAt, func() { split = true; r.Divide(true) })
 		entry(i%50 == 49, func() { r.Tick(50 * time.Millisecond) })
 		before := len(r.verdicts)
-		entry(i%7 != 0, r.settle)
+		entry(i%7 != 0, func() {
+			r.settle()
+			if f.settled != nil {
+				f.settled(r, i)
+			}
+		})
 		for _, v := range r.verdicts[before:] {
 			if v.Status == verdict.Violated {
 				v.Message = fmt.Sprint("after batch ", i)

@@ -106,13 +106,26 @@ func (p *pair) follow(before *pair) {
 	// If it ends before it has decided anything, its last span repeats the doubt.
 	p.unended, p.span = before.unended, before.span
 	p.carryOn(before)
+	p.inheritHearsay(before)
+}
+
+// inheritHearsay takes over what the version before knew of the clocks. Only if that may not be all does p look back
+// through the receivers' summaries. They keep a few of the messages, and may lose a dispute or revive one that is settled.
+func (p *pair) inheritHearsay(before *pair) {
+	whole := p.beginsAtEndOf(before) && p.rule.epsilon == before.rule.epsilon && before.recalled
+	if whole {
+		p.takePlaceOf(before)
+		p.recalled, p.followed = true, true
+	}
+	if x := before.inquiries; whole && x != nil {
+		p.inquiries = &[2]inquiry{x[before.sideOf(p, 0)], x[before.sideOf(p, 1)]}
+	}
 	p.shown = before.shown
 	if p.track[0] != before.track[0] {
 		p.shown = p.shown.Reversed()
 	}
-	// The receivers' summaries keep only a few of the messages, which may be easier to explain.
 	for s, t := range before.track {
-		if d := before.dispute(s); d.Shows(p.rule.epsilon) {
+		if d := before.dispute(s); whole || d.Shows(p.rule.epsilon) {
 			p.setDispute(slices.Index(p.track[:], t), d)
 		}
 	}
@@ -122,8 +135,28 @@ func (p *pair) underWay() bool { return p.hasDecided() || p.task != none || p.he
 
 // mayCarryOn reports whether a version with the same terms has ended cleanly where p begins.
 func (p *pair) mayCarryOn(before *pair) bool {
-	return p.rule.judgesLike(before.rule, p.tracks()) && p.mute == before.until && before.begun && before.at >= before.until &&
-		before.task == none && before.held == nil && !before.looksAhead() && (p.track == before.track || !p.rule.duration.set)
+	return p.rule.judgesLike(before.rule, p.tracks()) && p.beginsAtEndOf(before) && (p.track == before.track || !p.rule.duration.set)
+}
+
+func (p *pair) beginsAtEndOf(before *pair) bool {
+	return p.mute == before.until && before.begun && before.at >= before.until && before.task == none && before.held == nil && !before.looksAhead()
+}
+
+// sideOf returns p's side for one of another version's.
+func (p *pair) sideOf(other *pair, s uint8) uint8 {
+	return uint8(slices.Index(p.track[:], other.track[s]))
+}
+
+// takePlaceOf moves the sweep to where that of the version before has ended.
+func (p *pair) takePlaceOf(before *pair) {
+	for s := range uint8(len(p.track)) {
+		own := p.sideOf(before, s)
+		p.next[own], p.floor[own] = before.next[s], before.floor[s]
+	}
+	p.last, p.window, p.hearsay = p.sideOf(before, before.last), before.window, hearsay{}
+	if p.ahead != nil {
+		p.ahead.from = nil
+	}
 }
 
 // carryOn lets a version go on from where the one before it has ended, if their terms are the
@@ -132,20 +165,13 @@ func (p *pair) carryOn(before *pair) {
 	if !p.mayCarryOn(before) {
 		return
 	}
-	side := func(s uint8) uint8 { return uint8(slices.Index(p.track[:], before.track[s])) }
-	for s := range uint8(len(p.track)) {
-		p.next[side(s)], p.floor[side(s)] = before.next[s], before.floor[s]
-	}
-	p.last, p.window, p.redo, p.hearsay = side(before.last), before.window, before.redo, hearsay{}
-	p.current = before.current
+	p.takePlaceOf(before)
+	p.redo, p.current = before.redo, before.current
 	if before.stretches != nil {
 		p.stretches, p.progress, p.begun, p.measured = before.stretches, before.progress, true, before.measured
 	}
-	if p.ahead != nil {
-		p.ahead.from = nil
-	}
 	for i := 0; before.ahead != nil && i < len(before.ahead.judged); i++ {
 		done := before.ahead.judged[i]
-		p.passOver(judged{side(done.side), done.to, done.against})
+		p.passOver(judged{p.sideOf(before, done.side), done.to, done.against})
 	}
 }
