@@ -91,9 +91,31 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 		if w.fold != nil && w.moment < w.fold.To {
 			next = min(next, w.fold.To)
 		}
+		if c.status == verdict.Clear && w.rule.duration.set && w.moment >= covered {
+			c = s.doubtOfRunning(w.moment)
+		}
 		w.decide(h, &c, s.measured, next, covered)
 	}
 	return true
+}
+
+// doubtOfRunning returns the condition at the label of the last census, without the members whose traces have ended.
+func (s *countSweep) doubtOfRunning(t int64) condition {
+	total, doubt := 0.0, int64(noDoubt)
+	for _, p := range s.near {
+		if ended := p.doubt == doubtGap && !p.event.OK(); p.end > t && !ended {
+			total, doubt = total+p.most, max(doubt, int64(p.doubt))
+		}
+	}
+	if !s.suffices(total) {
+		return condition{}
+	}
+	return s.wide.conditionOf(doubt)
+}
+
+// doubtsAt reports whether some member is doubtful at the label of the last census.
+func (s *countSweep) doubtsAt(t int64) bool {
+	return s.missing > 0 || slices.ContainsFunc(s.near, func(p *part) bool { return p.doubt != noDoubt && p.end >= t })
 }
 
 // inBatches lowers label known while sweeps are dear, and more events are about to come.
@@ -109,6 +131,13 @@ func (w *wide) inBatches(h *worker, known int64) int64 {
 
 // decide moves the moment on to a label, and covers the time between as far as it is to have verdicts.
 func (w *wide) decide(h *worker, c *condition, measured bool, to, covered int64) {
+	if c.status == verdict.Uncertain && w.rule.duration.set && h.finished && to > covered {
+		// The members that outlast a trace's first end still make stretches, which a doubt may lengthen.
+		if w.moment > covered {
+			w.leaveOut(h, w.moment)
+		}
+		covered = to
+	}
 	w.moment = to
 	violated := c.status == verdict.Violated
 	if violated && !w.rule.duration.set {

@@ -140,7 +140,7 @@ func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from in
 			// Members that have yet to begin may make it longer, and so may those that the time before was judged without.
 			s.Resume()
 		}
-		w.From = all.moment
+		w.From, w.Doubtful = all.moment, all.count != nil && h.sweep.doubtsAt(all.moment)
 		all.number(w.Cites)
 		s.GroupWitness(groupView{s}, &w)
 	} else {

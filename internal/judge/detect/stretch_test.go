@@ -413,3 +413,22 @@ func TestTwoStretchesOfOneDateEachGetAVerdict(t *testing.T) {
 	r.finish()
 	r.expect("r clear 0-100", "r possible 100 a/3 b/2", "r possible 100 a/1 b/2", "r clear 103-300")
 }
+
+func TestASilentMemberMayBridgeAStateOfNoLength(t *testing.T) {
+	r := newRig(t, lastingRule("over: all, processes: [a, b, c], at_least: 2, when: p.ch < 10", "100ms"))
+	r.send("a", 0, ch(10))
+	r.send("b", 0, ch(10))
+	r.send("c", 0, ch(1))
+	r.send("a", 100, ch(1))
+	r.send("b", 100, ch(1))
+	r.send("b", 160, ch(10))
+	r.send("b", 160, ch(1))
+	r.send("a", 220, ch(10))
+	r.send("b", 220, ch(10))
+	for at := int64(1000); at <= 7000; at += 1000 {
+		r.beat(at, "a", "b")
+		r.pass(time.Second)
+	}
+	r.finish()
+	r.expect("r clear 0-100", "r uncertain gap 100-230", "r clear 230-7000")
+}

@@ -55,12 +55,14 @@ func (t *Tracker) link(d Doubt, from, to int64, endless bool) {
 }
 
 // linkInstantGap links a gap that ends with a witness. One that took no label time has no span, and still parts two stretches.
+// So does a state of no length, during which a doubtful member may have kept up a count.
 func (t *Tracker) linkInstantGap(w *Witness) {
 	for _, c := range w.Cites {
 		if c.Start.Label() != w.From {
 			continue
 		}
-		if before := c.Start.Prev(); before.OK() && before.Label() == w.From && (c.Start.Has(track.Break) || before.Has(track.Break)) {
+		before := c.Start.Prev()
+		if before.OK() && before.Label() == w.From && (c.Start.Has(track.Break) || before.Has(track.Break) || w.Doubtful && before.Has(track.Opens)) {
 			t.link(Doubt{Reason: verdict.Gap}, t.at, t.at, false)
 		}
 	}

@@ -51,6 +51,8 @@ type Witness struct {
 	Cites []Cite
 	// Start is when it can have begun, if that is Estimated.
 	Start event.Range
+	// Doubtful says that a member of a count is, and so may have stood in for these.
+	Doubtful bool
 }
 
 // stretch is a run of time in which the condition may have held. From and To are its labels,

@@ -176,12 +176,25 @@ func (a *lastingAudit) checkStretches(believed func(v *verdict.Verdict, during e
 		if s < 0 || strings.Contains(v.Rule, "/") || len(v.Processes) < len(a.processes) {
 			continue
 		}
+		if a.followsInstantDoubt(&v) {
+			clear(reported)
+		}
 		// A proof that comes just after a group's stretch has ended is news.
 		if proven, again := reported[s]; again && !a.skewed && (proven || !v.Proven || a.For > 0 || !a.wide()) {
 			a.failf("repeated", "%s", Describe(v))
 		}
 		reported[s] = v.Proven
 	}
+}
+
+// followsInstantDoubt reports whether a count's witness comes after a state that took no time on its clock, while
+// members may be late. If only those kept up the count then, that doubt is too short for a span.
+func (a *lastingAudit) followsInstantDoubt(v *verdict.Verdict) bool {
+	return a.Count != nil && a.late && slices.ContainsFunc(a.cited(v), func(cited interval) bool {
+		return slices.ContainsFunc(a.intervals(cited.open().Process), func(before interval) bool {
+			return len(before) > 1 && before.close() == cited.open() && before.open().Time >= cited.open().Time
+		})
+	})
 }
 
 // heldForAnInstant allows for an interval of one event, which makes no stretch.
@@ -198,9 +211,10 @@ func (a *lastingAudit) checkLongOnes() {
 			continue
 		}
 		for _, v := range a.verdicts {
-			// A doubt ends a stretch, and labels do not say how near to it one ends or the next begins.
+			// A doubt or a change of members ends a stretch, and labels do not say how near to it one ends or the next begins.
 			_, besideDoubt := a.during(verdict.Uncertain, v.From-1, v.To)
-			if v.Status != verdict.Clear || v.From == v.To || besideDoubt && v.To-v.From < a.epsilon && a.clearWithoutFor(&v) {
+			beforeJoining := v.Ended && len(v.Processes) < len(a.processes)
+			if v.Status != verdict.Clear || v.From == v.To || (besideDoubt || beforeJoining) && v.To-v.From < a.epsilon && a.clearWithoutFor(&v) {
 				continue
 			}
 			if a.late && len(v.Processes) < len(a.processes) {
