@@ -39,6 +39,8 @@ func TestCrossedChangesJustAfterADoubtClearNoStretch(t *testing.T) {
 	auditCountsStretches(t, "slews-slow", 745)
 	auditCountsStretches(t, "frozen-slow", 799)
 	auditCountsStretches(t, "denies", 890)
+	auditCountsStretches(t, "bad-slow", 3679)
+	auditCountsStretches(t, "reported-step", 3997)
 }
 
 func TestADoubtPastAMembersEndStillLengthensAStretch(t *testing.T) {
