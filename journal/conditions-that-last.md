@@ -97,6 +97,24 @@ Seeds 500 to 999 of every world, run to check that, showed two older faults of c
 | The last 13 ms of 81, under `for: 25ms` | Members came late, and a retrial took the time before. The rule's own search asked whether its first witness had begun earlier, but in a count another may have held until then. | A `gap`, if the witness is within epsilon of where the search resumes |
 | Up to 3 ms just after a doubt, in three stories | Time between changes that a message orders against their readings was left to the stretch, but the doubt had ended that | `skew`, as without `for` |
 
+## Thousands of seeds
+
+Counts and sums with seeds 1,000 to 3,999 failed in 9 of about 45 worlds, for five reasons.
+
+| Story | Seen | Cause | Now |
+|---|---|---|---|
+| `bad-restarts` 1839 | 15 ms under `for: 14ms` got no verdict | One member's trace had ended. The other's clock stepped after that, where no doubt was published, so none adjoined the stretch. | Under `for`, the doubts of members that run on are published |
+| `slow` 3346 | A stretch of 2 ms lay in `clear` time | The stretch before may have lasted until it, and so stood for its witness, but ended 6 ms sooner by its labels | A stretch covers the witnesses that it stands for |
+| `bad-slow` 3679, `reported-step` 3997 | Under 0.2 ms of crossed changes was `clear` | They were doubted only right after a doubt, and a short clear span lay between | They are doubted whenever no stretch is followed |
+| `unsteady` 3235 | Two verdicts for one stretch | A state took no time on a coarse clock, while the member that stood in was silent. That doubt has no span. | The audit allows it. But two *short* halves were `clear`, as a story made for that showed, and are now a `gap`. |
+| `slews-slow` 2042 | 0.2 ms was `clear` before a member joined | Its label was later than its true start. The verdict names only the others, and is the same without `for`. | The audit allows under epsilon there, as beside a doubt |
+
+`leaps -seed 1087` was not the pruning's fault. A direct message counts only once the event that sent it is saved, and that could come later. So the order of arrival could also cost a proof.
+Believing the stamp at once would let a false one prove. Counting only messages whose sending is surely saved would lose those that order events against their labels, which are the useful ones.
+So a pair that follows a stretch waits for that event before it steps. It needs the sender's next frame within epsilon anyway.
+
+`long-wide -seed 80` differed for another reason. An opening that a later chunk carries has no stamps, so its message counted only if no chunk had ended since.
+
 ## Cost
 
 All on a shared, busy machine.

@@ -42,6 +42,21 @@ func (v pairView) Holds(events [2]track.At) bool {
 	return holds && err == nil
 }
 
+// awaitsSending makes the pair wait if a message between its two sides, up to side s's next event, was sent by an event that
+// is not saved yet. Lead believes a stamp only once it can be checked, and the Tracker cannot wait in the middle of a step.
+func (p *pair) awaitsSending(h *worker, c *cursor, s int) bool {
+	receipts := c.prev
+	receipts[s] = c.next[s]
+	for side, e := range receipts {
+		sender := p.track[1-side]
+		if e.OK() && !sender.Silenced() && !p.gone(h.watchers, 1-side) && track.AwaitsDirect(sender, e, e.Label()+p.rule.reach()) {
+			p.waits[1-side] = sender
+			return true
+		}
+	}
+	return false
+}
+
 // stepStretches shows the Tracker where the sweep stands. The reason and covering are those of the next cell, as in step.
 func (p *pair) stepStretches(h *worker, c *cursor, reason verdict.Reason, covering bool) {
 	if p.stretches == nil {

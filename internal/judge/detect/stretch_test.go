@@ -414,6 +414,21 @@ func TestTwoStretchesOfOneDateEachGetAVerdict(t *testing.T) {
 	r.expect("r clear 0-100", "r possible 100 a/3 b/2", "r possible 100 a/1 b/2", "r clear 103-300")
 }
 
+// Only a's message shows that it left channel 1 before b took 3, so that they were never two apart.
+func TestAMessageProvesAStretchThoughItIsSavedBeforeItsSending(t *testing.T) {
+	r := newRig(t, lastingRule("over: neighbours, when: a.ch - b.ch < 2 && b.ch - a.ch < 2", "100ms"))
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(2))
+	r.send("a", 62, ch(2))
+	sent := r.draft("a", 63)
+	r.send("b", 60, ch(3), heard(sent))
+	r.send("b", 120, ch(10))
+	r.save(sent)
+	r.beat(300, "a", "b")
+	r.finish()
+	r.expect("r proven 0 a/1 b/1", "r clear 120-300")
+}
+
 func TestASilentMemberMayBridgeAStateOfNoLength(t *testing.T) {
 	r := newRig(t, lastingRule("over: all, processes: [a, b, c], at_least: 2, when: p.ch < 10", "100ms"))
 	r.send("a", 0, ch(10))

@@ -52,6 +52,10 @@ func TestBatchingChangesNoStretch(t *testing.T) {
 		d.live = false
 		return batchesAlike(x, d)
 	})
+	// Here a message is saved before the event that sent it.
+	replayStory(t, "leaps", 1087, alike)
+	// Here its receipt opens an interval that runs into the next chunk.
+	replayStory(t, "long-wide", 80, alike)
 	// In these a receiver's summary has a chain's dispute, and a later answer than its first.
 	replayStory(t, "offside", 2297, alike)
 	replayStory(t, "offside-dragged", 2769, alike)
