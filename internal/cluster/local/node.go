@@ -148,9 +148,7 @@ func (n *Node) Wipe() error {
 // Client returns a client of this node alone.
 func (n *Node) Client() *client.Client { return client.New([]string{n.Address}, n.cluster.credentials) }
 
-// WaitReady returns once the node is ready, or with its log if it has ended.
-func (n *Node) WaitReady(ctx context.Context) error { return waitReady(ctx, []*Node{n}) }
-
+// waitReady returns once the nodes are ready, or with the log of one that has ended.
 func waitReady(ctx context.Context, nodes []*Node) error {
 	for _, n := range nodes {
 		err := poll(ctx, nodes, func() error {

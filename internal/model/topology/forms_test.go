@@ -25,7 +25,7 @@ func TestAHeaderNamesTheColumnsOfTheEdge(t *testing.T) {
 		"source,target,note\nt1,t2,x\n#t1,t3,y\nt2,t3\n",
 		"id source target\n// north side\n% the north side\n7 t1 t2\n8 t2 t3\n",
 	} {
-		if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[t1 t2] [t2 t3]]" {
+		if edges, err := readEdges(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[t1 t2] [t2 t3]]" {
 			t.Errorf("%q: got %q, %v", text, edges, err)
 		}
 	}
@@ -37,7 +37,7 @@ func TestEveryLineOfAnEdgeListIsAnEdge(t *testing.T) {
 		"1.1 1.2\n1.2 1.3", "host-1 peer-1\ndb-1 cache-1", "site_a tower_a\nsite_b tower_b", "1,2\n3,4", "Main Hall,North Mast\nMain Hall,Tower A",
 		"[::1]:80 db(old)\n[::1]:80 web/1",
 	} {
-		if edges, err := Read(strings.NewReader(text)); err != nil || len(edges) != 2 {
+		if edges, err := readEdges(strings.NewReader(text)); err != nil || len(edges) != 2 {
 			t.Errorf("%q: got %q, %v", text, edges, err)
 		}
 	}
@@ -64,7 +64,7 @@ func TestOtherFormsAreRefusedWithTheirLine(t *testing.T) {
 		"may be a row or a comment":     {"note,source,target\nx,t1,t2\n% of it,t1,t3", "note,source,target\nx,t1,t2\n//share/a,t1,t3", "id from to\n1 a b\n#2 a c\n", "note\tticket\tfrom\tto\nx\t1\ta\tb\n\t#2\ta\tc\n"},
 	} {
 		for _, text := range texts {
-			if edges, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+			if edges, err := readEdges(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("%q: got %q, %v; want %q", text, edges, err, want)
 			}
 		}

@@ -52,12 +52,6 @@ func LoadTable(path string, columns []string, check Check) (Table, error) {
 	return t, nil
 }
 
-// Read is ReadTable for only the edges.
-func Read(r io.Reader) ([][2]string, error) {
-	t, err := ReadTable(r, nil, nil)
-	return t.Edges, err
-}
-
 // ReadTable reads an edge list, a CSV table or a DIMACS graph, telling them apart by
 // their content. It returns each edge once, without self-loops, and ignores other columns than the given ones.
 func ReadTable(r io.Reader, columns []string, check Check) (Table, error) {

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"io"
 	"reflect"
 	"strings"
 	"testing"
@@ -33,7 +34,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"DIMACS":                 "c a graph\nc\np edge 3 4 9\ne 1 2\ne 2 1\ne 2 2\nn 1 5\ne 2 3\n",
 		"a header with blanks":   "from to\n1 2\n2 3\n",
 	} {
-		if edges, err := Read(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[1 2] [2 3]]" {
+		if edges, err := readEdges(strings.NewReader(text)); err != nil || fmt.Sprint(edges) != "[[1 2] [2 3]]" {
 			t.Errorf("%s: got %q, %v", name, edges, err)
 		}
 	}
@@ -64,7 +65,7 @@ func TestDoubtfulFilesAreRefused(t *testing.T) {
 		"p edge 2 1\ne 1 3\n":                     "line 2: \"3\" is not one of the 2 nodes",
 		"p edge 2 1\ne 1 2\nwhat\n":               "line 3: expected a DIMACS edge",
 	} {
-		if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := readEdges(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
 	}
@@ -96,11 +97,17 @@ func FuzzRead(f *testing.F) {
 	f.Add("source,target\n\"a\",b\n")
 	f.Add("c x\np edge 2 1\ne 1 2\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		edges, _ := Read(strings.NewReader(text))
+		edges, _ := readEdges(strings.NewReader(text))
 		for _, e := range edges {
 			if e[0] == "" || e[1] == "" || e[0] == e[1] {
 				t.Fatalf("got the edge %q", e)
 			}
 		}
 	})
+}
+
+// readEdges is ReadTable for only the edges.
+func readEdges(r io.Reader) ([][2]string, error) {
+	t, err := ReadTable(r, nil, nil)
+	return t.Edges, err
 }

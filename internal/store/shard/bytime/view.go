@@ -150,7 +150,6 @@ func (v *View) eachLong(p past.Period, visit func(key string, s stretch)) error 
 
 // replayed is a predicate whose verdicts are read again, and their sums in a period.
 type replayed struct {
-	key    string
 	open   stretch
 	within past.Period
 	sums   past.Sums
@@ -182,7 +181,7 @@ func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed,
 		}
 		key := string(appendKey(nil, of.Rule, of.Processes))
 		if byKey[key] == nil {
-			byKey[key] = &replayed{key: key, within: p, own: v.counts(key, v.Inherited+1), inherited: v.counts(key, 0)}
+			byKey[key] = &replayed{within: p, own: v.counts(key, v.Inherited+1), inherited: v.counts(key, 0)}
 		}
 		byAddress[of] = byKey[key]
 		return byKey[key]

@@ -113,8 +113,3 @@ func (d *Detector) finished(r *rule, two [2]*track.Track, label int64) bool {
 	}
 	return slices.ContainsFunc(two[:], away) || min(newestLabel(two[0]), newestLabel(two[1]))+r.reach() >= label || slices.ContainsFunc(d.owedTimes, gap)
 }
-
-// newestLabel returns that of the last event of a process that has any.
-func newestEvent(t *track.Track) track.At { return t.At(t.After(0) - 1) }
-
-func newestLabel(t *track.Track) int64 { return newestEvent(t).Label() }
