@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/topology"
 )
 
 // A stream may stop a little before the others, as when a file is cut. That hides nothing,
@@ -61,7 +62,7 @@ func (t tails) hidingPairs(set *rules.Set, r *rules.Rule, lives map[string]*life
 			for stopped := range partners(name, entered.State) {
 				if final, ok := t.final(stopped); ok && stopped.last < entered.Label {
 					if holds, _, err := matcher.EvaluateOn(r.LinkOf(stopped.name, name), final.State, entered.State); holds || err != nil {
-						hiding[inAnyOrder(name, stopped.name)] = true
+						hiding[topology.Key(name, stopped.name)] = true
 					}
 				}
 			}
@@ -69,8 +70,6 @@ func (t tails) hidingPairs(set *rules.Set, r *rules.Rule, lives map[string]*life
 	}
 	return hiding
 }
-
-func inAnyOrder(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
 
 // partners yields the processes that one could match in a state.
 type partners func(process string, state event.State) iter.Seq[*life]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -65,7 +66,7 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 				found = found || tails.hidesFromAll(r, members)
 				members = slices.DeleteFunc(members, func(m member) bool { return m.leaves && m.last <= gap.From })
 			} else {
-				found = found || hiding[inAnyOrder(members[0].name, members[1].name)]
+				found = found || hiding[topology.Key(members[0].name, members[1].name)]
 			}
 			if found {
 				c.reportGap(gap, c.covered.find(r.Name, names(members), set.Epsilon))

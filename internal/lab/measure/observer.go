@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -38,13 +39,11 @@ type edge struct {
 
 const never = time.Duration(math.MinInt64 / 2)
 
-func key(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
-
 // NewObserver watches the run that starts at origin, in Unix nanoseconds.
 func NewObserver(s *scenario.Scenario, origin int64) *Observer {
 	o := &Observer{s: s, origin: origin, edges: map[[2]string]*edge{}, waiting: len(s.Rules.Edges)}
 	for number, e := range s.Rules.Edges {
-		o.edges[key(e[0], e[1])] = &edge{number: number, reached: never}
+		o.edges[topology.Key(e[0], e[1])] = &edge{number: number, reached: never}
 	}
 	return o
 }
@@ -68,7 +67,7 @@ func (o *Observer) Take(v *verdict.Verdict) {
 	if len(v.Processes) != 2 || strings.Contains(v.Rule, "/via/") {
 		return
 	}
-	e := o.edges[key(v.Processes[0], v.Processes[1])]
+	e := o.edges[topology.Key(v.Processes[0], v.Processes[1])]
 	if e == nil {
 		return
 	}

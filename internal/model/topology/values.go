@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -40,7 +41,7 @@ type Cell struct {
 type Check func(column string, v event.Value) error
 
 // Key is the same for an edge either way round.
-func Key(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
+func Key[T cmp.Ordered](a, b T) [2]T { return [2]T{min(a, b), max(a, b)} }
 
 // NewTable gives each column one kind of value, and keeps each edge once, without self-loops.
 func NewTable(columns []string, rows []Row, check Check) (Table, error) {

@@ -229,15 +229,9 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 	if query.Seq != 0 && query.Incarnation == 0 {
 		query.Incarnation = 1
 	}
-	if q.err != nil {
-		return q.err
-	}
-	return s.stream(w, r, func(out *lineStream) error {
-		if err := s.awaitReadable(r.Context()); err != nil {
-			return err
-		}
-		empty, pace := true, s.backend.Pace(r.Context())
-		err := s.backend.Events(r.Context(), query, func(ev *event.Event) error {
+	return s.streamReadable(w, r, q, func(ctx context.Context, out *lineStream) error {
+		empty, pace := true, s.backend.Pace(ctx)
+		err := s.backend.Events(ctx, query, func(ev *event.Event) error {
 			empty = false
 			if out.pending = jsonl.AppendEvent(out.pending, ev); out.full() {
 				return cmp.Or(out.flush(), pace())
@@ -245,7 +239,7 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 			return nil
 		})
 		if err == nil && empty {
-			return s.checkProcess(r.Context(), query.Process)
+			return s.checkProcess(ctx, query.Process)
 		}
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -157,7 +158,7 @@ func (n *network) edge(a, b string) *edge {
 		n.truncated = true
 		return nil
 	}
-	ends := ordered(n.id(a), n.id(b))
+	ends := topology.Key(n.id(a), n.id(b))
 	n.edgeIDs[ends] = len(n.edges)
 	n.edges = append(n.edges, edge{ends: ends})
 	return &n.edges[len(n.edges)-1]
@@ -166,13 +167,11 @@ func (n *network) edge(a, b string) *edge {
 func (n *network) find(a, b string) *edge {
 	i, knowsA := n.ids[a]
 	j, knowsB := n.ids[b]
-	if index, ok := n.edgeIDs[ordered(i, j)]; ok && knowsA && knowsB {
+	if index, ok := n.edgeIDs[topology.Key(i, j)]; ok && knowsA && knowsB {
 		return &n.edges[index]
 	}
 	return nil
 }
-
-func ordered(i, j int32) [2]int32 { return [2]int32{min(i, j), max(i, j)} }
 
 func (n *network) id(name string) int32 {
 	id, ok := n.ids[name]

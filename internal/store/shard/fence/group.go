@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
@@ -49,13 +50,11 @@ func (g *group) visit(c *serial.Codec) {
 	*g = indexed(read)
 }
 
-func ordered(a, b int32) [2]int32 { return [2]int32{min(a, b), max(a, b)} }
-
 // pairOf reports whether both processes are members.
 func (g group) pairOf(names [2]string) ([2]int32, bool) {
 	a, hasA := g.index[names[0]]
 	b, hasB := g.index[names[1]]
-	return ordered(a, b), hasA && hasB
+	return topology.Key(a, b), hasA && hasB
 }
 
 func (g group) namesOf(two [2]int32) [2]string {
@@ -190,7 +189,7 @@ func (f *Fence) suspects(g group, saved []int64) (pairs [][2]int32) {
 		}
 		for _, a := range ahead {
 			if g.Members[a].From > g.Members[b].From && saved[a] < saved[b] {
-				pairs = append(pairs, ordered(a, int32(b)))
+				pairs = append(pairs, topology.Key(a, int32(b)))
 			}
 		}
 	}
