@@ -44,17 +44,7 @@ func TestBackupsFromTheMiddleOfAMoveThatRanApartLoseNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			first, spares := movedSinceMidway(t, drained)
-			saved := startAll(first)[0].fill(8, 3, 6)
-			stopAll(first)
-			if drained == 2 {
-				turnsAway(first, spares)
-			} else {
-				for _, m := range slices.Concat(spares, first) {
-					m.start()
-				}
-				spares[0].awaitReady()
-			}
-			first[2].wantsHoldings(8, saved)
+			runsApartAndLosesNothing(first, spares, drained)
 		})
 	}
 }

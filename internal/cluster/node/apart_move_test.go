@@ -153,17 +153,7 @@ func TestBackupsThatRanApartAcrossADrainLoseNothing(t *testing.T) {
 			}
 			stopAll(staying)
 			putBack()
-			saved := startAll(first)[0].fill(8, 3, 6)
-			stopAll(first)
-			if drained == 2 {
-				turnsAway(first, spares)
-			} else {
-				for _, m := range slices.Concat(spares, first) {
-					m.start()
-				}
-				spares[0].awaitReady()
-			}
-			first[2].wantsHoldings(8, saved)
+			runsApartAndLosesNothing(first, spares, drained)
 		})
 	}
 }
@@ -258,4 +248,19 @@ func TestBackupsOfAnotherShardThatRanApartTakeNoMoveBeforeItsHolders(t *testing.
 	// The holders may now take the first move, and the others after them.
 	startAll(far[2:])
 	near[0].wantsHoldings(8, saved)
+}
+
+// runsApartAndLosesNothing saves events on the first members alone, and requires them after those meet the spares.
+func runsApartAndLosesNothing(first, spares []*member, drained int) {
+	saved := startAll(first)[0].fill(8, 3, 6)
+	stopAll(first)
+	if drained == 2 {
+		turnsAway(first, spares)
+	} else {
+		for _, m := range slices.Concat(spares, first) {
+			m.start()
+		}
+		spares[0].awaitReady()
+	}
+	first[2].wantsHoldings(8, saved)
 }

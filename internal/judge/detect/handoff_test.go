@@ -73,7 +73,7 @@ func TestACopyThatJoinsLateInheritsTheDistrustOfOffsets(t *testing.T) {
 // Both clocks are 20 ms slow, and say so once. b takes the channel 10 ms after a has left it, and later they do clash.
 func TestACopyThatJoinsLateKeepsItsOffset(t *testing.T) {
 	const source = "epsilon: 50ms\nrules: [{name: clash, over: pairs, processes: [a, b], when: a.ch == b.ch}]"
-	home, r, slow := newRig(t, source), newRig(t, source), reports(-20_001, -19_999)
+	home, r, slow := newRig(t, source), newRig(t, source), offset(-20_001, -19_999)
 	home.send("b", 0, ch(2), slow)
 	send := copyLater(home, r)
 	r.send("a", 300, ch(1), slow)

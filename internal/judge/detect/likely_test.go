@@ -22,10 +22,6 @@ func estimated(ref uint64, offset int64) func(*event.Event) {
 	}
 }
 
-func reports(lo, hi int64) func(*event.Event) {
-	return func(ev *event.Event) { ev.HasOffset, ev.Offset = true, event.Range{Lo: lo * 1000, Hi: hi * 1000} }
-}
-
 // By their readings, a holds a channel from 10 to 20 ms, and b from 21 to 30.
 func TestAViolationCarriesItsEstimatedOverlap(t *testing.T) {
 	skipIfShort(t)
@@ -41,10 +37,10 @@ func TestAViolationCarriesItsEstimatedOverlap(t *testing.T) {
 		"on two references":         {estimated(1, -700), estimated(2, 500), "200µs"},
 		"held within the bounds":    {estimated(1, -9000), estimated(1, 0), "1ms"},
 		"the middle of bounds":      {measured(-1500, 500), measured(0, 1500), "250µs"},
-		"the middle of offsets":     {reports(-1500, 500), reports(0, 1500), "250µs"},
+		"the middle of offsets":     {offset(-1500, 500), offset(0, 1500), "250µs"},
 		"bounds too wide to tell":   {measured(-9000, 500), measured(0, 1500), "none"},
 		"one clock with no bounds":  {estimated(1, -700), nothing, "none"},
-		"bounds against an offset":  {estimated(1, -700), reports(0, 1500), "none"},
+		"bounds against an offset":  {estimated(1, -700), offset(0, 1500), "none"},
 		"two clocks with no bounds": {nothing, nothing, "none"},
 	} {
 		t.Run(name, func(t *testing.T) {

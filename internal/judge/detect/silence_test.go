@@ -182,14 +182,7 @@ func TestACopiedProcessIsNotSealedByAMaxSilenceThatWasRaised(t *testing.T) {
 }
 
 func TestASecondReturnDoesNotEndTheFirstWhileThePartnerRestarts(t *testing.T) {
-	r := started(t, clash)
-	r.send("b", 10, ends)
-	r.GiveUp("a", 0)
-	r.GiveUp("b", 0)
-	r.apply(strings.Replace(clash, "5ms", "6ms", 1)+"  - {name: other, over: all, processes: [c], when: p.ch == 7}\n", 900)
-	r.send("c", 0, ch(1))
-	r.beat(1000, "c")
-	r.pass(3 * time.Second)
+	r := changedWhileBothWereAway(t)
 	r.send("b", 20, restarted, ch(2))
 	r.send("b", 30, ends)
 	r.comeBack(100)
@@ -230,14 +223,7 @@ func TestAStallEndsTheWaitForARelayAndSealsNobody(t *testing.T) {
 func TestAReturnMeetsAPartnerThatRestartsAfterASecondReturn(t *testing.T) {
 	t.Parallel()
 	for _, restart := range []int64{30, 31, 33, 35} {
-		r := started(t, clash)
-		r.send("b", 10, ends)
-		r.GiveUp("a", 0)
-		r.GiveUp("b", 0)
-		r.apply(strings.Replace(clash, "5ms", "6ms", 1)+"  - {name: other, over: all, processes: [c], when: p.ch == 7}\n", 900)
-		r.send("c", 0, ch(1))
-		r.beat(1000, "c")
-		r.pass(3 * time.Second)
+		r := changedWhileBothWereAway(t)
 		r.send("b", 20, restarted, ch(3))
 		r.send("b", 30, ends)
 		r.send("a", 28, restarted, ch(2))
@@ -259,4 +245,18 @@ func TestAReturnMeetsAPartnerThatRestartsAfterASecondReturn(t *testing.T) {
 			t.Errorf("after a restart at %d:\n%s", restart, r.transcript())
 		}
 	}
+}
+
+// changedWhileBothWereAway gives up on a and b, and then changes their rule from a later time.
+func changedWhileBothWereAway(t *testing.T) *rig {
+	t.Helper()
+	r := started(t, clash)
+	r.send("b", 10, ends)
+	r.GiveUp("a", 0)
+	r.GiveUp("b", 0)
+	r.apply(strings.Replace(clash, "5ms", "6ms", 1)+"  - {name: other, over: all, processes: [c], when: p.ch == 7}\n", 900)
+	r.send("c", 0, ch(1))
+	r.beat(1000, "c")
+	r.pass(3 * time.Second)
+	return r
 }

@@ -14,22 +14,7 @@ func TestAViolationThatLongOutlastsItsFoldIsReported(t *testing.T) {
 	for over, storm := range map[string][2]int64{"pairs, when: a.ch == b.ch": {25_000, 60 * ms}, "all, when: p.ch == 1": {5000, 280 * ms}} {
 		apart, length := storm[0], storm[1]
 		r := newRig(t, "epsilon: 1ms\nrules:\n  - {name: clash, processes: [a, b], over: "+over+"}\n")
-		var stuck []uint64
-		for i, process := range []string{"a", "b"} {
-			var frames event.Encoder
-			for n := range length / apart {
-				ev := r.draft(process, 0, ch(1), func(ev *event.Event) { ev.Time = t0 + n*apart + int64(i) })
-				// The last fold has an earlier proven violation to cite.
-				if n*apart > length-ms {
-					ev.Time += 3 * ms
-					ev.HLC, r.streams[process] = event.HLC{L: ev.Time}, stampOf(ev)
-				}
-				if frames.Add(ev); n%100 == 99 {
-					r.offer(frames.Cut(nil))
-				}
-			}
-			stuck = append(stuck, r.streams[process].Seq)
-		}
+		stuck := r.stormThenStick(apart, length)
 		for at := int64(300); at < 1000; at += 50 {
 			r.beat(at, "a", "b")
 		}
@@ -47,4 +32,24 @@ func TestAViolationThatLongOutlastsItsFoldIsReported(t *testing.T) {
 			t.Errorf("over %s: %d reports, and the last verdict is from %d", over, reports, last.From-t0)
 		}
 	}
+}
+
+// stormThenStick has a and b restate one channel in a storm, and returns the seqs of their last states.
+func (r *rig) stormThenStick(apart, length int64) (stuck []uint64) {
+	for i, process := range []string{"a", "b"} {
+		var frames event.Encoder
+		for n := range length / apart {
+			ev := r.draft(process, 0, ch(1), func(ev *event.Event) { ev.Time = t0 + n*apart + int64(i) })
+			// The last fold has an earlier proven violation to cite.
+			if n*apart > length-ms {
+				ev.Time += 3 * ms
+				ev.HLC, r.streams[process] = event.HLC{L: ev.Time}, stampOf(ev)
+			}
+			if frames.Add(ev); n%100 == 99 {
+				r.offer(frames.Cut(nil))
+			}
+		}
+		stuck = append(stuck, r.streams[process].Seq)
+	}
+	return stuck
 }

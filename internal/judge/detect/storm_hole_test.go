@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -14,19 +13,7 @@ func TestABriefViolationThatOutlastsItsFoldLeavesNoHole(t *testing.T) {
 	t.Parallel()
 	const apart, length = 25_000, 60 * ms
 	r := newRig(t, "epsilon: 1ms\nrules:\n  - {name: clash, processes: [a, b], over: pairs, when: a.ch == b.ch}\n")
-	for i, process := range []string{"a", "b"} {
-		var frames event.Encoder
-		for n := range length / apart {
-			ev := r.draft(process, 0, ch(1), func(ev *event.Event) { ev.Time = t0 + n*apart + int64(i) })
-			if n*apart > length-ms {
-				ev.Time += 3 * ms
-				ev.HLC, r.streams[process] = event.HLC{L: ev.Time}, stampOf(ev)
-			}
-			if frames.Add(ev); n%100 == 99 {
-				r.offer(frames.Cut(nil))
-			}
-		}
-	}
+	r.stormThenStick(apart, length)
 	r.send("a", 158, ch(2))
 	r.beat(1000, "a", "b")
 	r.pass(2 * time.Second)

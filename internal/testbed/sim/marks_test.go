@@ -55,12 +55,7 @@ func TestTwoBackupsThatLookLikeTheirFoldersMakeTheGroupWait(t *testing.T) {
 					own := p.b.Disk
 					putBack(p.a, oldA)
 					putBack(p.b, oldB)
-					p.Isolate(p.c.ID, false)
-					p.startAll()
-					p.waits("put back to copies", p.a, p.b, p.c)
-					p.b.Kill()
-					p.b.Disk = own
-					p.b.Start()
+					p.waitsForDisk(p.b, own)
 				})
 			})
 		}

@@ -32,12 +32,7 @@ func TestTwoUnpackedBackupsMakeTheGroupWait(t *testing.T) {
 		p.saveWithout(p.c)
 		own := unpack(p.a, oldA)
 		unpack(p.b, oldB)
-		p.Isolate(p.c.ID, false)
-		p.startAll()
-		p.waits("put back to copies", p.a, p.b, p.c)
-		p.a.Kill()
-		p.a.Disk = own
-		p.a.Start()
+		p.waitsForDisk(p.a, own)
 	})
 }
 
@@ -48,12 +43,7 @@ func TestAnUnpackedBackupAndAnEmptyDiskMakeTheGroupWait(t *testing.T) {
 		p.saveWithout(p.c)
 		own := unpack(p.a, old)
 		p.b.Wipe()
-		p.Isolate(p.c.ID, false)
-		p.startAll()
-		p.waits("put back to copies", p.a, p.b, p.c)
-		p.a.Kill()
-		p.a.Disk = own
-		p.a.Start()
+		p.waitsForDisk(p.a, own)
 	})
 }
 
@@ -72,4 +62,14 @@ func TestBackupsThatAreUnpackedOneAtATimeOrAllAtOnceNeedNoOperator(t *testing.T)
 			p.Run(100 * ms)
 		}
 	})
+}
+
+// waitsForDisk starts all, requires that they wait, and then gives a node its own disk back.
+func (p play) waitsForDisk(n *Node, own *vfs.Mem) {
+	p.Isolate(p.c.ID, false)
+	p.startAll()
+	p.waits("put back to copies", p.a, p.b, p.c)
+	n.Kill()
+	n.Disk = own
+	n.Start()
 }
