@@ -16,6 +16,7 @@ import (
 )
 
 func check(c *cluster, f *fleet, lines []timedLine, past span) error {
+	f.upgraded = c.upgraded
 	f.findPasts()
 	f.findStalls()
 	export, err := checkEvents(c, f)
@@ -47,7 +48,7 @@ func check(c *cluster, f *fleet, lines []timedLine, past span) error {
 		f.checkViolation(v, timelines[v.predicate])
 	}
 	for _, timeline := range timelines {
-		checkOrder(timeline)
+		f.checkOrder(timeline)
 		for i := range timeline {
 			f.checkLength(timeline[:i+1], c.outages)
 		}
@@ -225,7 +226,12 @@ func checkSame(followed, final map[string][]*verdict) {
 	}
 }
 
-func checkOrder(timeline []*verdict) {
+func (f *fleet) checkOrder(timeline []*verdict) {
+	// A count may speak before all its members have begun, but need not.
+	owed := int64(0)
+	if first := timeline[0]; f.rules[first.rule()].partial {
+		owed = f.common(first.Processes).from + epsilon/2
+	}
 	for i, v := range timeline[1:] {
 		before := timeline[i]
 		if v.From.Before(before.From) {
@@ -234,7 +240,7 @@ func checkOrder(timeline []*verdict) {
 		if before.Status == "clear" && v.From.Before(before.To) {
 			fail("a verdict begins inside a clear span", before, v)
 		}
-		if before.Status != "violated" && before.Reason != "relay" && v.From.After(before.To) {
+		if before.Status != "violated" && before.Reason != "relay" && v.From.After(before.To) && v.From.UnixNano() > owed {
 			fail("no verdict covers the time after a span", before, v)
 		}
 	}
@@ -303,7 +309,7 @@ func (f *fleet) checkLength(timeline []*verdict, outages []span) {
 		return t.returns && t.longestPause(span{v.From.UnixNano(), v.To.UnixNano()}) >= int64(excess)
 	}
 	switch {
-	case v.Status == "violated" || excess <= 500*time.Millisecond || slices.ContainsFunc(v.Processes, paused):
+	case v.Status == "violated" || f.byOldJudge(v) || excess <= 500*time.Millisecond || slices.ContainsFunc(v.Processes, paused):
 	case v.seen+epsilon < v.From.Add(time.Second+presentLasts).UnixNano():
 		fail("a long span was read before its first second was past", v)
 	case f.inBacklog(v):
@@ -674,7 +680,7 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 			count("witnesses of a count for which the cluster cites others", 1)
 		case live == nil:
 			fail("check found a violation that the cluster did not", v)
-		case live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil:
+		case live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil && !f.trustedSlowClock(live):
 			fail("check and the cluster differ on certainty", v, live)
 		}
 	}
@@ -687,7 +693,7 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 			fail("the cluster found a violation that check did not", v)
 		}
 	}
-	if a, b := skewTime(offline), skewTime(followed); a != b {
+	if a, b := f.skewTime(offline), f.skewTime(followed); a != b {
 		fail("check and the cluster found different skew", a, b)
 	}
 	return nil
@@ -704,9 +710,10 @@ func (f *fleet) superseded(v *verdict) bool {
 	return false
 }
 
-func skewTime(verdicts []*verdict) (total time.Duration) {
+// skewTime leaves out the time before a rule was added.
+func (f *fleet) skewTime(verdicts []*verdict) (total time.Duration) {
 	for _, v := range verdicts {
-		if v.Reason == "skew" {
+		if v.Reason == "skew" && (!f.byOldJudge(v) || !f.rules[v.rule()].modern) {
 			total += v.To.Sub(v.From)
 		}
 	}

@@ -97,13 +97,13 @@ func (f *fleet) checkExact(p predicate, reported map[string]*verdict) {
 				break
 			}
 			if p.holds([]int64{x.events[a.open].channel, y.events[b.open].channel}) {
-				checkPair(a, b, reported, fmt.Sprint(p.name, map[string]int{x.name: a.open + 1, y.name: b.open + 1}))
+				f.checkPair(a, b, reported, fmt.Sprint(p.name, map[string]int{x.name: a.open + 1, y.name: b.open + 1}))
 			}
 		}
 	}
 }
 
-func checkPair(a, b interval, reported map[string]*verdict, cites string) {
+func (f *fleet) checkPair(a, b interval, reported map[string]*verdict, cites string) {
 	count("matching pairs of HTTP towers that were judged exactly", 1)
 	v, violates := reported[cites], !a.ruledOut(b) && !b.ruledOut(a)
 	switch {
@@ -112,6 +112,7 @@ func checkPair(a, b interval, reported map[string]*verdict, cites string) {
 	case v == nil:
 	case !violates:
 		fail("P2: a pair that fails a test was reported", v)
+	case f.trustedSlowClock(v):
 	case (v.Certainty == "proven") != (a.provenAfter(b) && b.provenAfter(a)):
 		fail("certainty does not follow from the evidence", v)
 	}

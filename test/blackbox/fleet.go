@@ -66,7 +66,9 @@ type fleet struct {
 	changes     []change
 	answers     []answer
 	backup      *backup
-	stalls      []span
+	// upgraded is when an earlier release stopped, if the run began on one.
+	upgraded int64
+	stalls   []span
 }
 
 func newFleet() *fleet {

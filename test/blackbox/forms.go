@@ -30,7 +30,7 @@ func (f *fleet) addForms(skewed, returning *tower) {
 
 	f.addSeparations(towers)
 	f.addSides(towers[2:5], towers[5:8])
-	shared := f.addPairs("shared-key", towers[2:7], nil)
+	shared := f.addPairs("shared-key", slices.DeleteFunc(slices.Clone(towers[2:7]), func(t *tower) bool { return !t.lists }), nil)
 	shared.when, shared.modern = "sets.intersects(a.keys, b.keys)", true
 	shared.holds = func(c []int64) bool { return distance(c) <= 1 }
 

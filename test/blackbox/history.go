@@ -65,7 +65,7 @@ func (f *fleet) ask(c *cluster, rng *rand.Rand, past span, settled bool) error {
 	a.to = min(a.from+1e6<<rng.IntN(12), past.to)
 	query := "&process=" + a.process
 	if a.kind == "report" {
-		a.to, query = min(a.from+1e6<<rng.IntN(18), past.to), ""
+		a.to, a.process, query = min(a.from+1e6<<rng.IntN(18), past.to), "all", ""
 	}
 	query = "from=" + timeText(a.from) + "&to=" + timeText(a.to) + query
 	switch a.kind {
@@ -192,7 +192,7 @@ func (f *fleet) checkRange(a answer, followed []*verdict) {
 		// While the range is undecided, a violation's end may not be known yet.
 		case (perhaps || !a.whole() && v.Status == "violated") && len(rest) > 0 && sameVerdict(v, rest[0]):
 			got[v.predicate] = rest[1:]
-		case surely && (a.settled || a.whole() && !v.late()):
+		case surely && a.whole() && !f.mayFollow(a, v):
 			fail("a range lacks a verdict", a, v)
 		}
 	}
@@ -201,6 +201,14 @@ func (f *fleet) checkRange(a answer, followed []*verdict) {
 			fail("a range has a verdict that is not its own", a, rest[0])
 		}
 	}
+}
+
+// mayFollow reports whether a verdict on a decided range can have been published after the answer. A late one can.
+// So can a count's witness that takes over from another past the range's end, since it is dated by its own start.
+func (f *fleet) mayFollow(a answer, v *verdict) bool {
+	_, outlasts := f.reaches(v, a.to)
+	r := f.rules[v.rule()]
+	return !a.settled && (v.late() || r.partial && r.lasts == 0 && v.Status == "violated" && outlasts)
 }
 
 // reaches reports whether a verdict covers a time, or a later one. Only the record knows when a violation ended.
@@ -252,16 +260,16 @@ func (f *fleet) checkReport(a answer, verdicts map[string][]*verdict, truths [][
 		got, listed := totals[p.String()]
 		if a.whole() || listed && got.Undecided == 0 {
 			count("totals that were checked", 1)
-			checkCounted(a, p, got, verdicts[p.String()])
+			f.checkCounted(a, p, got, verdicts[p.String()])
 			f.checkTimed(a, p, got, truths[i])
 		}
 	}
 }
 
 // checkCounted compares a total with the verdicts.
-func checkCounted(a answer, p predicate, got total, verdicts []*verdict) {
+func (f *fleet) checkCounted(a answer, p predicate, got total, verdicts []*verdict) {
 	var want total
-	reached := a.from
+	reached, later := a.from, 0
 	for _, v := range verdicts {
 		switch from := v.From.UnixNano(); {
 		case from >= a.to:
@@ -269,9 +277,8 @@ func checkCounted(a answer, p predicate, got total, verdicts []*verdict) {
 			want.Uncertain += span{from, v.To.UnixNano()}.within(span{reached, a.to}).length()
 			reached = max(reached, v.To.UnixNano())
 		case v.Status != "violated" || from < a.from:
-		case v.late() && !a.settled:
-			// It may have been published since.
-			return
+		case f.mayFollow(a, v):
+			later++
 		case v.Certainty == "proven":
 			want.Proven++
 			fallthrough
@@ -279,7 +286,8 @@ func checkCounted(a answer, p predicate, got total, verdicts []*verdict) {
 			want.Violations++
 		}
 	}
-	if got.Violations != want.Violations || got.Proven != want.Proven {
+	more, moreProven := got.Violations-want.Violations, got.Proven-want.Proven
+	if moreProven < 0 || moreProven > more || more > later {
 		fail("a report's counts are not those of the verdicts", a, p, got, want)
 	}
 	if got.Uncertain != want.Uncertain {

@@ -320,14 +320,15 @@ func TestFaultsPlantedInARestoreAreCaught(t *testing.T) {
 func TestAHaltPlantedInAnUpgradeIsCaught(t *testing.T) {
 	plant(t, func() *story {
 		s := pairStory()
-		s.towers = s.towers[:1]
 		for i, v := range s.verdicts {
 			v.seen = int64(i) * 1.5e9
-			s.towers[0].saves = append(s.towers[0].saves, save{at: v.seen})
+		}
+		for _, t := range s.towers {
+			t.saves = []save{{1, 1e9}, {5, 2e9}}
 		}
 		return s
 	}, func(s *story) { s.checkWentOn(ms(1, 7000), s.verdicts) }, map[string]func(*story){
-		"an upgrade halted saving":   func(s *story) { s.towers[0].saves = s.towers[0].saves[:4] },
+		"an upgrade halted saving":   func(s *story) { s.towers[0].saves[1].at = 2.2e9 },
 		"an upgrade halted verdicts": func(s *story) { s.verdicts = slices.Delete(s.verdicts, 2, 3) },
 	})
 }

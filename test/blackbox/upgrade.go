@@ -38,6 +38,15 @@ func (c *cluster) upgradeAll(rules []byte) error {
 	return os.WriteFile(c.path("rules.yaml"), rules, 0o600)
 }
 
+// byOldJudge reports whether the earlier release may have made a verdict.
+func (f *fleet) byOldJudge(v *verdict) bool { return v.From.UnixNano() < f.upgraded }
+
+// trustedSlowClock reports whether a proof is the earlier release's, which did not allow for a slow clock. It must still be true.
+func (f *fleet) trustedSlowClock(v *verdict) bool {
+	unbounded := func(name string) bool { return f.byName[name].unbounded() }
+	return f.byOldJudge(v) && v.Certainty == "proven" && slices.ContainsFunc(v.Processes, unbounded)
+}
+
 // upgradeInTurn replaces one node after another, and waits only for that node, as the manual says.
 func (c *cluster) upgradeInTurn(rng *rand.Rand) error {
 	start := now()
@@ -74,20 +83,23 @@ func (c *cluster) checkHandovers() error {
 	return nil
 }
 
-// checkWentOn requires that each tower that never rests was acknowledged, and that verdicts were read, throughout a span.
+// checkWentOn requires that events were saved, and that verdicts were read, throughout a span.
 func (f *fleet) checkWentOn(s span, followed []*verdict) {
-	slowest := int64(0)
+	slowest := longestGap(s, convert(followed, func(v *verdict) int64 { return v.seen }))
+	if slowest > int64(longestHalt) {
+		fail("an upgrade halted verdicts", time.Duration(slowest))
+	}
 	for _, t := range f.towers {
-		if !t.returns && t.began < s.from {
-			slowest = max(slowest, longestGap(s, convert(t.saves, func(s save) int64 { return s.at })))
+		for i := t.before(s.from); i < t.before(s.to); i++ {
+			waited := t.savedAt(i+1).UnixNano() - t.events[i].truth
+			slowest = max(slowest, waited)
+			if waited > int64(longestHalt) {
+				fail("an upgrade halted saving", t.name, timeText(t.events[i].truth), time.Duration(waited))
+				break
+			}
 		}
 	}
-	for what, gap := range map[string]int64{"saving": slowest, "verdicts": longestGap(s, convert(followed, func(v *verdict) int64 { return v.seen }))} {
-		count("ms for the longest halt of "+what+" in the upgrade", int(gap/1e6))
-		if gap > int64(longestHalt) {
-			fail("an upgrade halted "+what, time.Duration(gap))
-		}
-	}
+	count("ms for the longest halt in the upgrade", int(slowest/1e6))
 }
 
 // longestGap returns the longest part of s that has none of the rising times.
