@@ -90,4 +90,4 @@ The first attempt to force it passed 8 runs of 8. Its founders were running, and
 `TestAnOpinionThatStopsANewcomerStopsTheFounderWithItsRosterToo` keeps them from running. It failed 8 runs of 8, and passed 32 of 32 with the fix.
 
 An opinion that rests only on the older side's quorum still stops only the asker. It compares no lineages, so it is no ground to stop nodes that are running.
-A founder that is down at the refusal [is still missed](bug-no-witness-left.md).
+A founder that is down at the refusal [is stopped by what the witnesses had said](bug-no-witness-left.md).

@@ -72,7 +72,7 @@ A restore from `skewmon backup` needs none of the following. Nothing was deleted
 | `node/rival.go`, `rollcall.go`, `placement/rival.go` | A shard 0 that is older than the others | Likewise |
 | `node/apart*.go`, `placement/apart.go` | Old folders that run while the newer are away | In part. Disk snapshots can still cause that, so it must be noticed, and the copy kept. Choosing a side by polls and witnesses, and stopping the other, could give way to an operator's choice. |
 
-[`no-witness-left`](bug-no-witness-left.md) is a stall in that choosing, and stays open. A restored cluster cannot meet it through its old nodes, since they never talk.
+[`no-witness-left`](bug-no-witness-left.md) was a stall in that choosing, and has its own fix. A restored cluster cannot meet it through its old nodes, since they never talk.
 
 ## Figures
 

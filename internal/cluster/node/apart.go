@@ -102,9 +102,26 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 }
 
 func (n *Node) ruleOnShard(ctx context.Context, v *view, own, newer *placement.Roster, shard int) ruling {
+	// The witnesses are asked last, so that they are no older than a copy that follows them.
+	copies := n.copiesOf(ctx, own, shard, own.Shards[shard].Holders)
+	w := n.witnessesSince(ctx, own, newer, shard)
+	ruleBy := func(w witnesses) ruling {
+		return n.weigh(ctx, v, own, newer, shard, n.poll(v, own, newer, shard, copies, w))
+	}
+	r := ruleBy(w)
+	switch {
+	case r == refuse:
+		n.saveTestimony(shard, newer, w)
+	case r == putOff && len(w.lineages) == 0 && ruleBy(n.testimony(shard, own, newer)) == refuse:
+		// Only a witness that answers can show that a copy may be given up.
+		return refuse
+	}
+	return r
+}
+
+func (n *Node) weigh(ctx context.Context, v *view, own, newer *placement.Roster, shard int, t headcount) ruling {
 	holders, isLeft := own.Shards[shard].Holders, slices.Contains(own.LeftBy(newer), shard)
 	holds, quorum := slices.Contains(holders, v.id), len(holders)/2+1
-	t := n.poll(ctx, v, own, newer, shard)
 	// A shard splits or moves only once most of its holders have that roster. If they have not, they are
 	// from backups, or were given up for lost.
 	wentOn := t.behind >= quorum && t.apart > 0
@@ -165,11 +182,8 @@ type headcount struct {
 
 func head(is bool) int { return int(varint.Bit(is, 1)) }
 
-func (n *Node) poll(ctx context.Context, v *view, own, newer *placement.Roster, shard int) (t headcount) {
+func (n *Node) poll(v *view, own, newer *placement.Roster, shard int, copies []*shardCopy, w witnesses) (t headcount) {
 	holders, moving := own.Shards[shard].Holders, len(v.roster.Shards[shard].Coming) > 0
-	// The witnesses are asked last, so that they are no older than a copy that follows them.
-	copies := n.copiesOf(ctx, own, shard, holders)
-	w := n.witnessesSince(ctx, own, newer, shard)
 	for i, address := range own.Addresses(holders) {
 		c, member := copies[i], newer.ID(address) != 0
 		switch {

@@ -1,15 +1,10 @@
 package node_test
 
 import (
-	"context"
-	"net"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // passRoster runs the newcomers until a founder has taken their roster.
@@ -50,10 +45,8 @@ func TestAnOpinionThatStopsANewcomerStopsTheFounderWithItsRosterToo(t *testing.T
 	startAll(first)[1].wantsHoldings(8, saved)
 }
 
-func TestAFounderWithTheNewerRosterStopsThoughItWasDownWhenTheNewcomersDid(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Sometimes(t, "no-witness-left")
-	first, later := movedSince(t, 2)
+// refuseWithoutThird has two founders stop the newcomers, while the third is down with the newcomers' roster.
+func refuseWithoutThird(first, later []*member) (saved string) {
 	third := first[2]
 	saved, others := saveWithout(third, first)
 	third.log.text.Reset()
@@ -63,27 +56,52 @@ func TestAFounderWithTheNewerRosterStopsThoughItWasDownWhenTheNewcomersDid(t *te
 	passRoster(later, third)
 	third.stop()
 	turnsAway(others, later)
+	return saved
+}
 
-	third.log.text.Reset()
-	listener, err := net.Listen("tcp", third.config.Address)
-	if err != nil {
-		t.Fatal(err)
+func TestAFounderWithTheNewerRosterStopsThoughItWasDownWhenTheNewcomersDid(t *testing.T) {
+	t.Parallel()
+	first, later := movedSince(t, 2)
+	saved := refuseWithoutThird(first, later)
+	for _, m := range first[:2] {
+		m.stop()
+		m.config.FS = m.disk().Crash()
+		m.start()
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	done := make(chan error, 1)
-	go func(config node.Config) { done <- node.Run(ctx, listener, config) }(third.config)
-	await.Until(t, "it to stop or wait", func() bool { return len(done) > 0 || strings.Contains(third.log.String(), "waiting to hear from") })
-	cancel()
-	err = <-done
-
-	third.wipe()
-	third.start()
+	turnsAway(nil, first[2:])
+	first[2].wipe()
+	first[2].start()
 	first[1].wantsHoldings(8, saved)
-	if err == nil {
-		bug.Shows("it waits for the newcomers, which have stopped for good")
+}
+
+func TestARefusalDoesNotOutliveTheCopiesThatWereApart(t *testing.T) {
+	t.Parallel()
+	first, later := movedSince(t, 2)
+	backups, refusals := map[*member]*vfs.Mem{}, 0
+	for _, m := range slices.Concat(first[:2], later) {
+		backups[m] = m.disk().Crash()
 	}
-	if !strings.Contains(err.Error(), "older backups") {
-		t.Error(err)
+	refuseWithoutThird(first, later)
+	stopAll(first[:2])
+	// The backups are unpacked over the folders, so what the newcomers said stays.
+	for m, backup := range backups {
+		name := m.config.Dir + "/refused-0"
+		if data, err := vfs.ReadFile(m.disk(), name); err == nil {
+			refusals++
+			if err := vfs.WriteFile(backup, name, data); err != nil {
+				t.Fatal(err)
+			}
+		}
+		m.config.FS = backup
 	}
+	if refusals == 0 {
+		t.Fatal("no founder has saved what the newcomers said")
+	}
+	first[2].log.text.Reset()
+	for _, m := range first {
+		m.start()
+	}
+	first[2].awaitLog("waiting to hear from")
+	startAll(later)
+	first[2].awaitReady()
 }

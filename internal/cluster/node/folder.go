@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,8 @@ type folder struct {
 	used bool
 	// upgraded says that its releaseFile names this release, or is being written.
 	upgraded *atomic.Bool
+	// testifying is held while a testimonyFile is written.
+	testifying *sync.Mutex
 }
 
 func openFolder(cfg *Config) (f folder, _ error) {
@@ -49,7 +52,7 @@ func openFolder(cfg *Config) (f folder, _ error) {
 		}
 	}
 	release, _ := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, releaseFile)) // Without it the node only waits.
-	f.upgraded = new(atomic.Bool)
+	f.upgraded, f.testifying = new(atomic.Bool), new(sync.Mutex)
 	f.upgraded.Store(rolls(release))
 	var copies [][]byte
 	for _, name := range rosterFiles {

@@ -8,6 +8,7 @@ package node
 //	trust                 an order of trust-disk that no start has used yet
 //	restoring             a restore has not finished, so the node will not start
 //	superseded            the cluster has gone on from older backups, so the node will not start
+//	refused-N             a roster that the node has refused, and the lineages of its copies of shard N
 //	shard-N/
 //	  log/                the entries, term, vote and members: see package wal
 //	  birth               when this folder was made, which tells it from a copy

@@ -66,6 +66,13 @@ func (r *Roster) LeftBy(newer *Roster) []int {
 	return append(r.SplitBy(newer), slices.DeleteFunc(r.MovedBy(newer), minor)...)
 }
 
+// ChangedAlikeBy reports whether two newer ones give a shard the same Strangers and the same children.
+func (r *Roster) ChangedAlikeBy(a, b *Roster, shard int) bool {
+	strangers := r.Strangers(a, shard)
+	return a.Cluster == b.Cluster && slices.Equal(r.ChildrenBy(a, shard), r.ChildrenBy(b, shard)) &&
+		slices.Equal(strangers, r.Strangers(b, shard)) && slices.Equal(a.Addresses(strangers), b.Addresses(strangers))
+}
+
 // Excludes reports whether a node with the other roster cannot join a cluster that has gone on with r.
 func (r *Roster) Excludes(other *Roster) bool {
 	return len(other.Shards) > len(r.Shards) || other.Version > r.Version && len(r.LeftBy(other)) > 0
