@@ -65,6 +65,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 		files, failure := s.Files()
 		c.Files, err = append(c.Files, files...), cmp.Or(err, failure)
 	}
+	c.State = m.config.Judge.stored(c.State)
 	m.noteSaved(c.State)
 	c.Oldest = m.saved.oldest
 	return c, err
@@ -114,7 +115,7 @@ func (m *Machine) open(from replica.Checkpoint) (err error) {
 			return err
 		}
 	}
-	if err := m.restore(from.State); err != nil {
+	if err := m.restore(m.config.Judge.loaded(from.State)); err != nil {
 		return fmt.Errorf("reading the checkpoint at entry %d: %w", from.Index, err)
 	}
 	m.noteSaved(from.State)

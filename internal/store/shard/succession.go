@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -13,18 +12,6 @@ import (
 // The log says which version of the judge is in charge of it: the first leader's, and then that of each
 // entry.Handover. A machine with that judge applies the entries. One with an older judge stops at once.
 // One with a newer judge rehearses them, which prepares it to take over. See rehearsal.go.
-
-// Judge lets a test stand in for another release's. The zero value is this build's.
-type Judge struct {
-	Version int
-	// Rests, if set, picks entries after which no predicate runs. That changes the verdicts' order and text.
-	Rests func(index uint64) bool
-}
-
-// NextJudge stands in for the next release's.
-var NextJudge = Judge{detect.Version + 1, func(index uint64) bool { return index%7 != 0 }}
-
-func (j Judge) rests(index uint64) bool { return j.Rests != nil && j.Rests(index) }
 
 // Role is what a machine does with the log.
 type Role uint8
