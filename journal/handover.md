@@ -15,7 +15,7 @@ So each release carried a frozen copy of the last, of 20,000 to 30,000 lines, an
 
 1. The log says which judge is in charge. A build with an earlier one closes its machine for good. Its replica still stores and votes.
 2. A build with a later one **rehearses**. It applies the entries, writes the saved batches into its verdict log, and queues its own verdicts. A fence drops those that the saved ones cover. It saves no checkpoint, so the old binary can go back.
-3. Once most replicas are new, one proposes `Handover{Judge, From, Since}`. Those that rehearse from entry `From` publish what is left in the queue, and go on as usual, still behind the fence.
+3. Once most replicas rehearse from one checkpoint, one proposes `Handover{Judge, From, Since}`. Those that rehearse from entry `From` publish what is left in the queue, and go on as usual, still behind the fence.
 4. Any other goes on rehearsing until it has copied a checkpoint from after the handover. If the heirs die first, it proposes another. So the log alone decides, and any timing is safe.
 
 The first plan had a new replica do nothing until the handover, and then replay. That pauses the shard for a copy and a replay, which took 2.6 s at 100,000 changes a second with a whole cluster on two cores.
@@ -93,12 +93,38 @@ and four runs of `kill-while-upgrading` refused none.
 
 `TestNodesAreUpgradedInTurnWhileOthersDie` once stalled for good under the race detector. By its log, a new replica was copying a checkpoint when the lender restarted for its own upgrade.
 A borrower gives up after 5 s of silence, and the heir waited just 5 s for a twin, so it took over alone. It then died, and the other had no checkpoint from after the last change of rules.
-The heir now waits 20 s while the old judge serves, which delays no verdict. With no judge serving, the waits are as before.
+I first raised that wait to 20 s while the old judge served. But with none serving an heir still went alone after 200 ms, so a restart of the old node at that moment did the same.
+`TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies` forces that, and stalled for good with two replicas running.
+
+| Option | Why not, or why |
+|---|---|
+| The old judge takes the shard back from its last checkpoint | It would have to rehearse a later release's log, and may be unable to save a frame that the new judge saved. The change of rules that stops the other heir would stop it too. |
+| A replica takes over though it has rehearsed a change of rules or a split | Its date, or its halves, may not be those that were published. |
+| **No handover until most replicas rehearse from one checkpoint, and have caught up** (chosen) | Until then the old judge can go on, and afterwards either heir can. All three time limits go. |
+
+With no time limit the replicas must really meet. They used to ask any lender, and so could pass each other with the old judge's ever newer checkpoints. Each now copies from the newest of the new replicas,
+even if that is below its own floor, and asks for the checkpoint on that one's disk: a split straight after it had put `From` one entry further, where no checkpoint was.
+
+## A judge without a second
+
+While the second of three nodes restarts, one replica of each release is left. So is it if an heir dies before the third is replaced.
+
+| Option | Why not, or why |
+|---|---|
+| Verdicts wait for a second replica | Every upgrade would stop them for a restart and a rehearsal, and a death midway for as long as it lasts. |
+| The rehearsal seconds the old judge | Not built. Releases may rightly differ in spans, folds and witnesses, and above all where one mends a false alarm. Ordinals are saved in order, so the first difference would stop the shard. Nor can an old replica second a new one. |
+| A second judge in the same process | Not built. It must first replay from a checkpoint, and doubles the work of the one node that has all the senders. |
+| **It saves alone only beside a running replica of another release, and `status` says so** (chosen) | It used to do so beside any that did not judge, so also when all were new and the others were still copying. |
+
+## Another format
+
+`nextjudge` now writes its checkpoints under the next format number, with every byte inverted, and reads both kinds. All the upgrade tests passed unchanged: a rehearsal saves nothing, so the old binary meets the new format only after a handover.
 
 ## What is left
 
-- If an heir takes over alone and dies, and the other new replica has no checkpoint from after the last split or change of rules, the shard waits for the heir.
+- If the last old replica dies before a new one has copied its checkpoint from after a split or a change of rules, the shard waits for it. Nothing is handed over yet, so a node can also go back.
+- By the code, a split or a change of rules that is committed in the tick before a handover is rehearsed by the heirs, though the old judge has applied it. No test has shown that.
 - If all nodes die in the moment between a change of rules and its checkpoint, a new judge that gets further than the old applies the change that much later.
 - A fold of the new judge that straddles the seam is clipped, and may cite a violation that is saved already.
 - A copy fetches a grown file whole, and reads all the others for their checksums. A rehearsal therefore rests ten times as long as its last copy took. This has not been run with a large disk.
-- No real release has used it yet. The stand-in changes the judge's schedule, but no format.
+- No real release has used it yet. The stand-in changes the judge's schedule and its checkpoint's format, but not that of entries or verdicts.

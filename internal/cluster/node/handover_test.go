@@ -159,40 +159,60 @@ func (m *member) checkpoints() map[string]string {
 	return files
 }
 
+// rollout is three nodes under the load of a ring of towers, with a subscriber.
+type rollout struct {
+	t        *testing.T
+	members  []*member
+	followed func() []verdict.Verdict
+	// end stops the load, and checks that each violation was read once.
+	end func()
+}
+
+const rolloutTowers = 6
+
+func startRollout(t *testing.T, shards int) rollout {
+	t.Helper()
+	members := startAll(plan(t, 3, shards, ring(rolloutTowers)))
+	stop, followed := towers(t, addresses(members), rolloutTowers), follow(t, addresses(members), client.Query{})
+	r := rollout{t, members, followed, func() { wantEachOnce(t, members, stop(), followed) }}
+	r.flows("at first")
+	return r
+}
+
+func (r rollout) flows(when string) {
+	r.t.Helper()
+	since := time.Now().UnixNano()
+	await.Until(r.t, "violations of every pair "+when, func() bool {
+		pairs := map[string]bool{}
+		for _, v := range r.followed() {
+			if v.From > since {
+				pairs[fmt.Sprint(v.Processes)] = true
+			}
+		}
+		return len(pairs) == rolloutTowers
+	})
+}
+
+// addRule puts one that is never violated beside a rollout's.
+func addRule(m *member, name string) {
+	m.t.Helper()
+	source := strings.Replace(ring(rolloutTowers), "rules:\n", "rules:\n  - {name: "+name+", over: neighbours, when: a.channel == b.channel + 9}\n", 1)
+	m.must(func(ctx context.Context) error {
+		_, err := m.ApplyRules(ctx, []byte(source), 0, 0)
+		return err
+	})
+}
+
 func TestNodesAreUpgradedInTurnWhileOthersDie(t *testing.T) {
 	t.Parallel()
-	const count = 6
-	members := startAll(plan(t, 3, 2, ring(count)))
-	stop, followed := towers(t, addresses(members), count), follow(t, addresses(members), client.Query{})
-	flows := func(when string) {
-		t.Helper()
-		since := time.Now().UnixNano()
-		await.Until(t, "violations of every pair "+when, func() bool {
-			pairs := map[string]bool{}
-			for _, v := range followed() {
-				if v.From > since {
-					pairs[fmt.Sprint(v.Processes)] = true
-				}
-			}
-			return len(pairs) == count
-		})
-	}
+	r := startRollout(t, 2)
 	without := func(m *member, when string) {
 		t.Helper()
 		m.stop()
-		flows(when)
+		r.flows(when)
 		startAll([]*member{m})
 	}
-	addRule := func(m *member, name string) {
-		t.Helper()
-		source := strings.Replace(ring(count), "rules:\n", "rules:\n  - {name: "+name+", over: neighbours, when: a.channel == b.channel + 9}\n", 1)
-		m.must(func(ctx context.Context) error {
-			_, err := m.ApplyRules(ctx, []byte(source), 0, 0)
-			return err
-		})
-	}
-	a, b, c := members[0], members[1], members[2]
-	flows("at first")
+	a, b, c := r.members[0], r.members[1], r.members[2]
 	a.replaceJudge(shard.NextJudge)
 	a.replaceJudge(shard.Judge{})
 	without(b, "after a node has gone back")
@@ -217,5 +237,5 @@ func TestNodesAreUpgradedInTurnWhileOthersDie(t *testing.T) {
 	a.config.FS = vfs.NewMem(2)
 	startAll([]*member{a})
 	without(b, "with a node that came back empty")
-	wantEachOnce(t, members, stop(), followed)
+	r.end()
 }

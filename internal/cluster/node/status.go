@@ -149,6 +149,7 @@ const askHealth = transport.Method[none, api.NodeStatus]("health")
 
 func (n *Node) tellHealth(context.Context, none) (api.NodeStatus, error) {
 	v, status := n.view.Load(), api.NodeStatus{Address: n.cfg.Address, Up: true, Version: build.Version()}
+	var unchecked []int
 	for _, h := range v.held {
 		if h != nil && h.Leads() {
 			status.Leads++
@@ -156,9 +157,14 @@ func (n *Node) tellHealth(context.Context, none) (api.NodeStatus, error) {
 		if h != nil && !h.Ready() {
 			status.Detail = h.waiting()
 		}
+		if h != nil && h.Unchecked() {
+			unchecked = append(unchecked, h.shard)
+		}
 	}
 	if err := n.Ready(); err != nil {
 		status.Detail = err.Error()
+	} else if len(unchecked) > 0 {
+		status.Detail = fmt.Sprintf("no second replica checks its verdicts of the shards %v, until another node of its release has caught up", unchecked)
 	}
 	return status, nil
 }

@@ -74,6 +74,8 @@ type Config struct {
 	// Provisional, if set, reports whether the Machine's state must not be saved. A peer's checkpoint that
 	// includes entry floor then takes its place, if this member's does not. It must not block or call the replica.
 	Provisional func() (floor uint64, is bool)
+	// Lender, if set, names the member that a checkpoint should be copied from, or 0 for any. It must not block or call the replica.
+	Lender func() uint64
 	// Notify, if set, is called when the leader, term, members or readiness
 	// change. It must not block or call the replica.
 	Notify func()
@@ -118,6 +120,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Provisional == nil {
 		c.Provisional = func() (uint64, bool) { return 0, false }
+	}
+	if c.Lender == nil {
+		c.Lender = func() uint64 { return 0 }
 	}
 	if c.Notify == nil {
 		c.Notify = func() {}

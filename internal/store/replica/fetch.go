@@ -94,6 +94,9 @@ func (c *Core) awaitsCopy() bool {
 
 func (c *Core) beginFetch() {
 	lenders := c.acquaintances()
+	if named := c.cfg.Lender(); slices.Contains(lenders, named) {
+		lenders = []uint64{named}
+	}
 	if len(lenders) == 0 {
 		return
 	}

@@ -26,6 +26,8 @@ type Status struct {
 	Waiting string
 	// First and Last bound the log on disk.
 	First, Last, Commit, Applied uint64
+	// Checkpoint is the last entry of the one that the member can lend, or 0.
+	Checkpoint uint64
 	// LogBytes is the log's size on disk, and BacklogBytes its unapplied part.
 	LogBytes, BacklogBytes int64
 	Counts
@@ -49,6 +51,9 @@ func (c *Core) Status() Status {
 		LogBytes: c.log.BytesFrom(0), BacklogBytes: c.Backlog(),
 		Ready: c.ready(), Stores: c.takesPart() && c.logIsCurrent(), Counts: c.counts,
 		Blank: c.report(0).empty() && len(c.state.members.voters) == 0 && !c.repair.damaged,
+	}
+	if a := &c.applier; a.open && !a.mustClose {
+		s.Checkpoint = a.saved.Index
 	}
 	if !c.writer.savingState() {
 		s.Vote = c.state.vote

@@ -11,17 +11,13 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// A replica of a new release rehearses the log while the old judge is in charge. Once most of the shard's
-// replicas are new, the one with the newest checkpoint proposes a handover. Any order of these is safe,
-// since the log decides: all that is chosen here is when, and who.
+// A replica of a new release rehearses the log while the old judge is in charge. Once most of the shard's replicas are
+// new, they copy the newest of their checkpoints. A handover cannot be undone, so it waits until most rehearse from
+// that one: they then check each other, and one may die. Any order of these is safe, since the log decides.
 
 const (
 	// surveyEvery is how often the replicas ask about each other, while their judges differ.
 	surveyEvery = 50 * time.Millisecond
-	// An heir waits for a second replica to rehearse from its checkpoint, so that they check each other and one
-	// may die. It waits up to twinWait while the old judge still serves, which outlasts a copy whose lender restarts, and
-	// the next. If none serves, the one with the newest checkpoint waits up to urgentWait, and any other up to deputyWait.
-	twinWait, urgentWait, deputyWait = 20 * time.Second, 200 * time.Millisecond, 5 * time.Second
 	// A rehearsal lasts restsPerCopy times as long as it took to catch up, or longestRest, before a newer checkpoint is copied only to shorten it.
 	restsPerCopy, longestRest = 10, 10 * time.Minute
 )
@@ -33,13 +29,23 @@ type Standing struct {
 	shard.Standing
 	// CaughtUp says that its machine is level with the log, and Serving that it also judges and answers.
 	CaughtUp, Serving bool
+	// Checkpoint is the last entry of the one that it can lend, or 0.
+	Checkpoint uint64
 }
 
 // Standing is for another replica.
 func (g *Group) Standing() Standing {
-	caughtUp := g.Replica.Status().Ready
-	return Standing{g.Machine.Succession(), caughtUp, g.Serving()}
+	status := g.Replica.Status()
+	return Standing{g.Machine.Succession(), status.Ready, g.Serving(), status.Checkpoint}
 }
+
+func (s Standing) rehearses() bool { return s.Role == shard.Rehearsing && s.Failure == "" }
+
+// couldInherit reports whether a handover to the replica's checkpoint would have it judge at once.
+func (s Standing) couldInherit() bool { return s.rehearses() && s.CaughtUp }
+
+// Unchecked reports whether the replica saves verdicts that no second has reached.
+func (g *Group) Unchecked() bool { return g.sole.Load() }
 
 // LogOnly reports whether the replica's judge is not the one in charge.
 func (g *Group) LogOnly() bool { return g.Machine.Succession().Role.LogOnly() }
@@ -59,14 +65,26 @@ func (g *Group) Rehearsal() string {
 	case s.Unsure:
 		return "waiting for a checkpoint from after the last split or change of rules, or to hear from every replica that there is none"
 	default:
-		return fmt.Sprintf("judge %d is in charge, and hands over to this node's judge %d once most replicas have that", s.InCharge, s.Own)
+		return fmt.Sprintf("judge %d is in charge, and hands over to this node's judge %d once most replicas rehearse with that", s.InCharge, s.Own)
 	}
 }
 
 // provisional is a replica.Config's.
 func (g *Group) provisional() (floor uint64, is bool) {
 	s := g.Machine.Succession()
-	return max(s.Floor, g.wantedFloor.Load()), s.Role == shard.Rehearsing
+	wanted := g.wanted.Load()
+	if wanted.suffices {
+		// There may be no checkpoint that reaches the machine's own floor.
+		return wanted.floor, s.Role == shard.Rehearsing
+	}
+	return max(s.Floor, wanted.floor), s.Role == shard.Rehearsing
+}
+
+// wantedCopy is a checkpoint that includes entry floor. Any is copied from lender, unless that is 0.
+type wantedCopy struct {
+	floor, lender uint64
+	// suffices says that a handover will name it.
+	suffices bool
 }
 
 // survey is how a shard's replicas stand. others holds the voters that have answered.
@@ -86,11 +104,27 @@ func (s survey) find(holds func(Standing) bool) uint64 {
 	return 0
 }
 
+// alike counts the replica itself, and the others with its judge of which something holds.
+func (s survey) alike(holds func(Standing) bool) int {
+	count := 1
+	for _, other := range s.others {
+		if other.Own == s.own.Own && holds(other) {
+			count++
+		}
+	}
+	return count
+}
+
+func always(Standing) bool { return true }
+
+func (s survey) quorum() int { return s.voters/2 + 1 }
+
 func (s survey) serving() uint64 { return s.find(func(o Standing) bool { return o.Serving }) }
 
-// sole reports whether the replica must save verdicts that no other has reached, since the upgrade has left no other that could.
+// sole reports whether the replica must save verdicts that no other has reached, because none serves, and one that
+// runs has another judge. One of each judge is all that is left while the second of three nodes is replaced.
 func (s survey) sole() bool {
-	return s.own.Serving && s.serving() == 0 && s.find(func(o Standing) bool { return o.Role.LogOnly() }) != 0
+	return s.own.Serving && s.serving() == 0 && s.find(func(o Standing) bool { return o.Role.LogOnly() && o.Own != s.own.Own }) != 0
 }
 
 // handoverDue reports whether the shard should go to some replica with this one's judge.
@@ -102,50 +136,34 @@ func (s survey) handoverDue() bool {
 		// It is too late for the old judge, so this is due only if the heirs are gone.
 		return s.find(func(o Standing) bool { return o.Own == s.own.Own && (!o.Role.LogOnly() || o.Since < s.own.Since) }) == 0
 	}
-	alike := 1
-	for _, other := range s.others {
-		if other.Own == s.own.Own {
-			alike++
-		}
-	}
-	return alike > s.voters/2
+	return s.alike(always) >= s.quorum()
 }
 
-// newest returns the latest entry from which a replica with this one's judge rehearses.
-func (s survey) newest() uint64 {
+// lender returns the replica that rehearses from the latest entry, or 0 if none is later than this one's.
+func (s survey) lender() (lender uint64) {
 	from := s.own.From
-	for _, other := range s.others {
-		if other.Own == s.own.Own && other.Role == shard.Rehearsing {
-			from = max(from, other.From)
+	for id, other := range s.others {
+		if other.Own == s.own.Own && other.rehearses() && other.Checkpoint != 0 && other.From > from {
+			lender, from = id, other.From
 		}
 	}
-	return from
+	return lender
 }
 
-// patience is how long a handover may wait for the replicas to rehearse from one checkpoint.
-func (s survey) patience() time.Duration {
-	if s.serving() != 0 {
-		return twinWait
-	}
-	return deputyWait
+// noneIsNewer reports whether every replica has said that it has judged no more of the log than this one.
+func (s survey) noneIsNewer() bool {
+	return len(s.others) == s.voters-1 && s.find(func(o Standing) bool { return o.Role == shard.Unopened || o.From > s.own.From }) == 0
 }
 
-// inherits reports whether the replica should propose a handover that has been due for some time.
-func (s survey) inherits(waited time.Duration) bool {
+// inherits reports whether the replica should propose a handover that is due.
+func (s survey) inherits() bool {
 	own := s.own
-	heardAll := len(s.others) == s.voters-1 && s.find(func(o Standing) bool { return o.Role == shard.Unopened }) == 0
-	switch {
-	case !own.CaughtUp || own.Failure != "":
-		return false
-	case own.Unsure:
-		return heardAll && s.find(func(o Standing) bool { return o.From > own.From }) == 0
-	case waited >= s.patience() || s.voters == 1:
-		return true
-	case s.newest() > own.From:
+	if !own.couldInherit() || s.lender() != 0 || own.Unsure && !s.noneIsNewer() {
 		return false
 	}
-	twin := s.find(func(o Standing) bool { return o.Own == own.Own && o.From == own.From && o.CaughtUp })
-	return twin != 0 && own.InCharge < own.Own || waited >= urgentWait && s.serving() == 0
+	heirs := s.alike(func(o Standing) bool { return o.couldInherit() && o.From == own.From && o.Unsure == own.Unsure })
+	// Fewer than a quorum have this judge only if earlier heirs are gone, and the old judge with them.
+	return heirs >= min(s.quorum(), s.alike(always))
 }
 
 func (g *Group) survey(ctx context.Context) survey {
@@ -166,16 +184,16 @@ func (g *Group) survey(ctx context.Context) survey {
 type succession struct {
 	// found is the newest verdict as of the last look.
 	found uint64
-	// notDueAt is when a handover was last seen not to be due, and proposedAt when one was last proposed.
-	notDueAt, proposedAt time.Duration
+	// proposedAt is when a handover last was.
+	proposedAt time.Duration
 	// rehearsed and behind are as of the last survey.
 	rehearsed, behind bool
 	// caughtUpAt is when the rehearsal last was, and restsUntil the earliest time for another copy that is not needed.
 	caughtUpAt, restsUntil time.Duration
 }
 
-// floor returns an entry that the replica should copy a checkpoint for, beside its machine's own Floor, or 0.
-func (w *succession) floor(s survey, due bool, now time.Duration) uint64 {
+// want returns the checkpoint that the replica should copy, if any.
+func (w *succession) want(s survey, due bool, now time.Duration) wantedCopy {
 	if s.own.CaughtUp && w.behind {
 		w.restsUntil = now + min(restsPerCopy*(now-w.caughtUpAt), longestRest)
 	}
@@ -183,13 +201,13 @@ func (w *succession) floor(s survey, due bool, now time.Duration) uint64 {
 	if s.own.CaughtUp {
 		w.caughtUpAt = now
 	}
-	switch {
-	case due && now-w.notDueAt < s.patience():
-		return s.newest()
-	case !due && now >= w.restsUntil:
-		return s.own.Stale
+	switch lender := s.lender(); {
+	case due:
+		return wantedCopy{s.others[lender].Checkpoint, lender, lender != 0}
+	case now >= w.restsUntil:
+		return wantedCopy{floor: s.own.Stale, lender: s.serving()}
 	}
-	return 0
+	return wantedCopy{lender: s.serving()}
 }
 
 // watchSuccession asks nothing of the others while the replica judges, and its verdicts are being saved.
@@ -200,8 +218,6 @@ func (g *Group) watchSuccession(ctx context.Context) {
 		_, w.found = g.Machine.Verdicts().Bounds()
 		if unsaved || g.sole.Load() || g.LogOnly() || w.rehearsed {
 			g.heedSurvey(g.survey(ctx), &w)
-		} else {
-			w.notDueAt = g.now()
 		}
 	}
 }
@@ -217,11 +233,8 @@ func (g *Group) heedSurvey(s survey, w *succession) {
 	if s.own.Role.LogOnly() && serving != 0 {
 		g.Replica.TransferLeader(serving)
 	}
-	if !due {
-		w.notDueAt = now
-	}
-	g.wantedFloor.Store(w.floor(s, due, now))
-	if due && s.inherits(now-w.notDueAt) && now-w.proposedAt >= commitRetry {
+	g.wanted.Store(new(w.want(s, due, now)))
+	if due && s.inherits() && now-w.proposedAt >= commitRetry {
 		handover := entry.Handover{Judge: s.own.Own, From: s.own.From, Since: s.own.Since}
 		if g.Replica.Propose(g.Build(func(b *entry.Builder) { b.Handover(handover) })) == nil {
 			w.proposedAt = now

@@ -2,50 +2,64 @@ package host
 
 import (
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
 	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
-func TestWhoProposesAHandoverAndWhen(t *testing.T) {
-	const never = time.Hour
-	rehearsing := func(from uint64) Standing {
-		return Standing{Standing: shard.Standing{Role: shard.Rehearsing, Own: 5, InCharge: 4, From: from}, CaughtUp: true}
+func surveyOf(own Standing, others ...Standing) survey {
+	s := survey{own, map[uint64]Standing{}, 3}
+	for i, other := range others {
+		s.others[uint64(i+1)] = other
 	}
-	old := Standing{shard.Standing{Role: shard.Judging, Own: 4, InCharge: 4, From: 90}, true, true}
-	heir := Standing{shard.Standing{Role: shard.Judging, Own: 5, InCharge: 5, Since: 80, From: 90}, true, true}
+	return s
+}
+
+func rehearsing(from uint64) Standing {
+	return Standing{Standing: shard.Standing{Role: shard.Rehearsing, Own: 5, InCharge: 4, From: from}, CaughtUp: true, Checkpoint: from}
+}
+
+func TestWhoProposesAHandoverAndWhoSavesAlone(t *testing.T) {
+	old := Standing{shard.Standing{Role: shard.Judging, Own: 4, InCharge: 4, From: 90}, true, true, 85}
+	heir := Standing{shard.Standing{Role: shard.Judging, Own: 5, InCharge: 5, Since: 80, From: 90}, true, true, 85}
 	outdated := Standing{Standing: shard.Standing{Role: shard.Outdated, Own: 4, InCharge: 4, From: 79}}
-	unsure, passedOver := rehearsing(10), rehearsing(10)
+	unsure, passedOver, behind, failed := rehearsing(10), rehearsing(10), rehearsing(10), rehearsing(20)
 	unsure.Unsure, passedOver.InCharge, passedOver.Since = true, 5, 80
+	behind.CaughtUp, failed.Failure = false, "it refuses events"
 	for name, c := range map[string]struct {
-		own    Standing
-		others []Standing
-		want   time.Duration
+		survey
+		proposes, alone bool
 	}{
-		"the only new one":                  {rehearsing(10), []Standing{old, old}, never},
-		"two from one checkpoint":           {rehearsing(10), []Standing{rehearsing(10), old}, 0},
-		"the other is to copy":              {rehearsing(20), []Standing{rehearsing(10), old}, twinWait},
-		"and the old one has died":          {rehearsing(20), []Standing{rehearsing(10)}, urgentWait},
-		"the other is newer":                {rehearsing(10), []Standing{rehearsing(20)}, deputyWait},
-		"and the old one serves":            {rehearsing(10), []Standing{rehearsing(20), old}, twinWait},
-		"a split that one may have applied": {unsure, []Standing{unsure}, never},
-		"a split that none has applied":     {unsure, []Standing{unsure, unsure}, 0},
-		"the heir lives":                    {passedOver, []Standing{heir, outdated}, never},
-		"the heir has died":                 {passedOver, []Standing{outdated}, urgentWait},
+		"the only new one":                  {survey: surveyOf(rehearsing(10), old, old)},
+		"two from one checkpoint":           {survey: surveyOf(rehearsing(10), rehearsing(10), old), proposes: true},
+		"the other is catching up":          {survey: surveyOf(rehearsing(10), behind, old)},
+		"the other has met a change":        {survey: surveyOf(rehearsing(10), unsure, old)},
+		"the other is to copy":              {survey: surveyOf(rehearsing(20), rehearsing(10), old)},
+		"and the old one has died":          {survey: surveyOf(rehearsing(20), rehearsing(10))},
+		"the other is newer":                {survey: surveyOf(rehearsing(10), rehearsing(20))},
+		"a third is newer":                  {survey: surveyOf(rehearsing(10), rehearsing(10), rehearsing(20))},
+		"but cannot take over":              {survey: surveyOf(rehearsing(10), rehearsing(10), failed), proposes: true},
+		"a split that one may have applied": {survey: surveyOf(unsure, unsure)},
+		"a split that none has applied":     {survey: surveyOf(unsure, unsure, unsure), proposes: true},
+		"the heir lives":                    {survey: surveyOf(passedOver, heir, outdated)},
+		"the heir has died":                 {survey: surveyOf(passedOver, outdated), proposes: true},
+		"the second is being replaced":      {survey: surveyOf(old, rehearsing(10)), alone: true},
+		"one of two heirs has died":         {survey: surveyOf(heir, outdated), alone: true},
+		"both live":                         {survey: surveyOf(heir, heir, outdated)},
+		"all that run are new":              {survey: surveyOf(heir, passedOver)},
 	} {
-		s, got := survey{c.own, map[uint64]Standing{}, 3}, never
-		for i, other := range c.others {
-			s.others[uint64(i+1)] = other
+		if proposes := c.handoverDue() && c.inherits(); proposes != c.proposes || c.sole() != c.alone {
+			t.Errorf("%s: it proposes: %v, and saves alone: %v", name, proposes, c.sole())
 		}
-		for _, waited := range []time.Duration{twinWait, deputyWait, urgentWait, 0} {
-			if s.handoverDue() && s.inherits(waited) {
-				got = waited
-			}
-		}
-		if got != c.want {
-			t.Errorf("%s: it proposes after %v, and not %v", name, got, c.want)
-		}
+	}
+}
+
+// A split straight after a checkpoint is judged, and not rehearsed.
+func TestAnHeirCopiesTheCheckpointThatTheNewestHasOnDisk(t *testing.T) {
+	split := rehearsing(21)
+	split.Checkpoint = 20
+	if got := new(succession).want(surveyOf(rehearsing(10), rehearsing(15), split), true, 0); got != (wantedCopy{floor: 20, lender: 2, suffices: true}) {
+		t.Errorf("it wants %+v", got)
 	}
 }
 

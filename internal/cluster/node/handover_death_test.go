@@ -1,0 +1,134 @@
+package node_test
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
+)
+
+const unchecked = "no second replica checks"
+
+// failCopies keeps the member from copying a checkpoint. The function returned waits
+// for two more attempts, which are a second apart, and so outlasts any handover that is due.
+func (m *member) failCopies() (awaitAttempts func()) {
+	var failures atomic.Int64
+	m.disk().SetFault(func(op, name string) error {
+		if op != "create" || !strings.HasSuffix(name, ".copy") {
+			return nil
+		}
+		failures.Add(1)
+		return syscall.ENOSPC
+	})
+	return func() {
+		before := failures.Load()
+		await.Until(m.t, "attempts to copy a checkpoint", func() bool { return failures.Load() >= before+2 })
+	}
+}
+
+func (m *member) statusSays(part string) bool {
+	status, err := m.Status(m.t.Context(), 1)
+	return err == nil && slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool {
+		return n.Address == m.config.Address && strings.Contains(n.Detail, part)
+	})
+}
+
+func (m *member) awaitStatus(part string) {
+	m.t.Helper()
+	await.Until(m.t, "the status "+part, func() bool { return m.statusSays(part) })
+}
+
+func TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies(t *testing.T) {
+	t.Parallel()
+	r := startRollout(t, 1)
+	a, b, c := r.members[0], r.members[1], r.members[2]
+	a.replaceJudge(shard.NextJudge)
+	b.stop()
+	addRule(c, "missed")
+	a.awaitLog("copying a checkpoint")
+	a.awaitStatus("once most replicas")
+	awaitAttempts := b.failCopies()
+	b.config.Judge = shard.NextJudge
+	b.start()
+	b.awaitLog("cannot store a copied checkpoint")
+	c.stop()
+	awaitAttempts()
+
+	c.start()
+	r.flows("with all three")
+	c.awaitReady()
+	a.stop()
+	b.disk().SetFault(nil)
+	r.flows("without the first new node")
+	a.start()
+	c.replaceJudge(shard.NextJudge)
+	r.end()
+}
+
+// The date of a change is no earlier than what the judge had decided, which another judge cannot tell.
+func TestAChangeOfRulesThatOnlyADeadJudgeHasAppliedIsNotGuessed(t *testing.T) {
+	t.Parallel()
+	r := startRollout(t, 1)
+	a, b, c := r.members[0], r.members[1], r.members[2]
+	a.replaceJudge(shard.NextJudge)
+	b.stop()
+	a.failCopies()
+	addRule(c, "missed")
+	a.awaitLog("cannot store a copied checkpoint")
+	b.failCopies()
+	b.config.Judge = shard.NextJudge
+	b.start()
+	b.awaitLog("cannot store a copied checkpoint")
+	c.stop()
+	for _, m := range []*member{a, b} {
+		m.disk().SetFault(nil)
+	}
+	for _, m := range []*member{a, b} {
+		m.awaitStatus("change of rules")
+	}
+	// Nothing has been handed over, so the old judge can apply the change again.
+	b.stop()
+	b.config.Judge, b.config.TrustDisk = shard.Judge{}, true
+	b.start()
+	r.flows("once a node has gone back")
+	c.start()
+	r.end()
+}
+
+func TestAJudgeGoesUncheckedOnlyBesideAnotherReleaseAndSaysSo(t *testing.T) {
+	t.Parallel()
+	r := startRollout(t, 1)
+	a, b, c := r.members[0], r.members[1], r.members[2]
+	addRule(a, "checkpointed")
+	a.replaceJudge(shard.NextJudge)
+	b.stop()
+	c.awaitStatus(unchecked)
+	r.flows("with one node of each release")
+	b.replaceJudge(shard.NextJudge)
+	c.awaitLog("must be upgraded")
+	await.Until(t, "the notice to end", func() bool { return !c.statusSays(unchecked) })
+
+	c.stop()
+	c.wipe()
+	awaitAttempts := c.failCopies()
+	c.config.Judge = shard.NextJudge
+	c.start()
+	c.awaitLog("cannot store a copied checkpoint")
+	b.stop()
+	since := time.Now().UnixNano()
+	awaitAttempts()
+	if slices.ContainsFunc(r.followed(), func(v verdict.Verdict) bool { return v.From > since+int64(100*time.Millisecond) }) {
+		t.Error("a verdict of one judge was saved, though the other node has the same release")
+	}
+	c.disk().SetFault(nil)
+	r.flows("once a second replica judges")
+	b.start()
+	r.end()
+}
