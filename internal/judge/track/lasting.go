@@ -3,6 +3,8 @@ package track
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -20,7 +22,7 @@ func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 		return !d.suspected && !sender.OK() && d.ends != 0 && d.ends < e.Pos()
 	}
 	now, current := measuredBetween(sender, e, epsilon)
-	if !current || narrow(now, epsilon) || now.Hi <= epsilon {
+	if !current || bounds.Narrow(now, epsilon) || now.Hi <= epsilon {
 		return !current
 	}
 	sent := e.Track().store.saved(d.Sent)
@@ -36,23 +38,20 @@ func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 		then, compares = measuredBetween(sent, received, epsilon)
 	}
 	left := d.left(e, sender)
-	if left <= epsilon || compares && fall(then, now) >= d.lead-left+left/2 {
+	if left <= epsilon || compares && bounds.Fall(then, now) >= d.lead-left+left/2 {
 		return false
 	}
 	// If those of its time were never seen, were held up, contradict it or are too wide to show a fall, the lead stands in for them.
-	tells := compares && then.Hi >= d.lead && asGood(then.Width(), now.Width(), epsilon) && then.Width()/tellingLeads <= left
+	tells := compares && then.Hi >= d.lead && bounds.AsGood(then.Width(), now.Width(), epsilon) && then.Width()/tellingLeads <= left
 	return tells || now.Mid() > left/2
 }
-
-// fall returns how far both ends of a range have fallen. A frame that was held up moves only one that way.
-func fall(from, to event.Range) int64 { return min(from.Lo-to.Lo, from.Hi-to.Hi) }
 
 // measuredBetween returns the range for one event's clock less another's, if both were measured at the time.
 func measuredBetween(a, b At, epsilon int64) (r event.Range, measured bool) {
 	if !bothMeasured(a, b) || a.Clock().Carried || b.Clock().Carried {
 		return r, false
 	}
-	r, _ = between(a.Clock(), b.Clock(), epsilon)
+	r, _ = skew.Between(a.Clock(), b.Clock(), epsilon)
 	return r, true
 }
 

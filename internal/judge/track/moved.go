@@ -1,9 +1,6 @@
 package track
 
-import (
-	"github.com/skewmon/skewmon/internal/judge/bounds"
-	"github.com/skewmon/skewmon/internal/judge/skew"
-)
+import "github.com/skewmon/skewmon/internal/judge/skew"
 
 // These names have moved. Each goes once its last user names the new package.
 
@@ -17,10 +14,4 @@ type (
 const (
 	Confirmed = skew.Confirmed
 	Declared  = skew.Declared
-	Skewed    = skew.Skewed
 )
-
-// Agree is skew.Agree.
-func Agree(a, b *skew.Clock, epsilon int64) Agreement { return skew.Agree(a, b, epsilon) }
-
-var between, asGood, narrow = skew.Between, bounds.AsGood, bounds.Narrow

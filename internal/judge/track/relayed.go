@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -97,13 +99,13 @@ func Disputable(e, beside At, epsilon int64) bool {
 	if !measuredWell(beside, e, epsilon) {
 		return true
 	}
-	agreement := Agree(e.Clock(), beside.Clock(), epsilon)
-	if e.Has(Bad) || agreement == Skewed {
+	agreement := skew.Agree(e.Clock(), beside.Clock(), epsilon)
+	if e.Has(Bad) || agreement == skew.Skewed {
 		return false
 	}
 	// Offsets are only claims.
-	r, shared := between(e.Clock(), beside.Clock(), epsilon)
-	return agreement == Declared || !shared || !narrow(r, epsilon)
+	r, shared := skew.Between(e.Clock(), beside.Clock(), epsilon)
+	return agreement == skew.Declared || !shared || !bounds.Narrow(r, epsilon)
 }
 
 // Confirms reports whether measurements end every dispute between the processes of two events.
