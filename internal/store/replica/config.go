@@ -10,11 +10,8 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// Sizes that callers and transports must respect.
-const (
-	MaxEntryBytes   = 16 << 20
-	MaxMessageBytes = MaxEntryBytes + 1<<20
-)
+// MaxEntryBytes limits what a caller may propose.
+const MaxEntryBytes = 16 << 20
 
 // Refusals. After any of them the proposal is certainly not in the log.
 var (
