@@ -11,7 +11,6 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cli/client"
-	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/testbed/bench/churn"
 	"github.com/skewmon/skewmon/internal/testbed/bench/referee"
 	"github.com/skewmon/skewmon/internal/testbed/towers"
@@ -120,23 +119,9 @@ func (r *churnRun) play(ctx context.Context, result *Result) error {
 
 // follow passes on each verdict from now on. It returns once it has its place in the stream.
 func (r *groupRun) follow(ctx context.Context, node int, query client.Query, take func(line []byte)) {
-	placed, reads := make(chan struct{}), 0
-	query.Rules, query.Follow, query.After = []string{pairRule}, true, api.Now
-	query.Idle = func() {
-		// A second wait means that the first line, with its cursor, has come.
-		if reads++; reads == 2 {
-			close(placed)
-		}
-	}
-	r.background.Go(func() {
-		c := r.nodes.client(node)
-		defer c.Close()
-		err := c.Verdicts(ctx, query, func(line []byte) error {
-			take(line)
-			return nil
-		})
-		r.fail(fmt.Errorf("a subscriber stopped: %w", err))
-	})
+	placed := make(chan struct{})
+	query.Rules = []string{pairRule}
+	r.background.Go(func() { r.fail(r.nodes.subscribe(ctx, node, query, placed, take)) })
 	select {
 	case <-placed:
 	case <-ctx.Done():
