@@ -136,11 +136,18 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 		older := w.guestIn(each.rule)
 		return each.rule.name == r.name && (older == nil || older.loose || each.rule == r)
 	}
-	if !a.joinOf(r, g) || len(g.members) <= fewGuests || len(a.gaps) > 0 || a.since < max(a.judged, j.forgotten) || slices.ContainsFunc(w.readers, raised) {
+	// A history may come member by member, so that each has left before the next is heard of.
+	if !a.joinOf(r, g) || len(g.members) <= fewGuests && len(j.guests) < outgrown {
+		return false
+	}
+	if len(a.gaps) > 0 || a.since < max(a.judged, j.forgotten) || slices.ContainsFunc(w.readers, raised) {
 		return false
 	}
 	if n := len(a.earlier); n > 0 && (a.earlier[n-1].silent || a.since < a.earlier[n-1].until+r.reach()) {
 		return false
+	}
+	if len(g.members) == outgrown && g == &r.tenure {
+		a.quietenFirst(r)
 	}
 	own, from := a.guestOf(r, a.track), g.since
 	if a.first > 0 {
@@ -157,6 +164,11 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 		}
 	}
 	own.startQuiet(from, a.first)
+	if j.decided != math.MinInt64 {
+		// Under churn, some first event is always yet to be ready. That must not keep all who have ever left.
+		own.Since = max(from, min(a.since, j.decided)-memberGrace)
+		own.From, own.To = own.Since, own.Since
+	}
 	for _, other := range partners {
 		a.pairWith(r, g, other)
 	}

@@ -26,7 +26,7 @@ func (d *Detector) NeedOf(process string, pairs bool, nextChange int64) Need {
 		need.Left = d.watchersOf(t).until
 	}
 	note := func(r *rule, since int64) {
-		need.From = min(need.From, max(min(since, nextChange), math.MinInt64/2)-r.reach()-clockMemory)
+		need.From = min(need.From, max(min(since, nextChange), math.MinInt64/2)-r.reach()-memberGrace)
 	}
 	for _, r := range d.rules {
 		note(r, nextChange)

@@ -14,8 +14,11 @@ import (
 const (
 	// roundEvery is how often quiet pairs are published.
 	roundEvery = time.Second
+	// memberGrace is how late a new member's first event usually is, at most.
+	memberGrace = int64(memberPatience)
 	// clockMemory is how much later than the slowest guest a new one may begin, and still be quiet.
-	clockMemory = int64(memberPatience)
+	// Thousands may be that late together, after an outage or as copies, and each that is later is paired with all.
+	clockMemory = int64(10 * time.Minute)
 )
 
 // holdRounds gives a round to each join that is due one, or to all.
