@@ -1,4 +1,4 @@
-# Open: members that close late together swamp their shards
+# Members that closed late together swamped their shards
 
 `skewmon verify --seed 880303 --duration 5m --towers 330 --rate 10 --node-arg=--shards=3` found it, with all nodes and the load on four busy cores.
 After its second `dead-member` fault, the other 6,599 members closed at once. Two minutes later no replica of any shard was up to date, and the judges were 26 to 79 s behind.
@@ -11,10 +11,47 @@ The doubt is right, but it is stored as about three spans for each of the member
 
 The rule for late closes is in ddd3f41 too. On one shard, with another seed, no close had been doubted after three such faults.
 
-| Option | Why it is not built yet |
-|---|---|
-| Store one member's doubt once for all its pairs, as a group's clear spans are | It removes the cause, and would serve gaps too. It changes the verdict log and its readers. |
-| Trust a last frame whose `Checked` follows the frame before | The clock may have frozen after that. |
-| Let the SDK close its members a few at a time | It helps only those that share a client, and not if the path is what is slow. |
+## The fix
 
-`TestMembersThatCloseLateTogetherCostByTheirNumber` shows it: 30 members get 1,305 such verdicts, and none if their closes are prompt.
+Every pair of such a member is skewed from its last good event to its end, whatever the partner does. So that is one more number in its guest, and its pairs stay [quiet](groups-as-joins.md).
+A reader works each pair's doubt out from the group's block, as it does the clear spans. Pairs that may match are raised as before.
+
+That alone would move the square to the readers: the default stream, the page and the totals would each go through 21 million spans. So the member also gets one ordinary verdict,
+which stands for all its pairs. A reader that gets it, and wants no clear spans, is spared the pairs'.
+
+| Question | Chosen | Others, and why not |
+|---|---|---|
+| Is the doubt due? | Yes | To trust a last frame whose `Checked` follows the frame before: the clock may have frozen after that. To let the SDK close a few at a time: it helps only those that share a client, and not if the path is slow. |
+| How does a reader of one partner learn of it? | From that pair's own span, out of the block | To send the member's verdict to every filter, as with lost time, would tell readers of other groups. |
+| What is the verdict's name? | `RULE/via/*/SHARD`, with one process | Under `RULE`, two shards would share a predicate with no order between them, and reports would add their times. If only the home published it, doubt would be lost when the home stores pairs and another shard does not. |
+| Which groups? | Those of over 256 guests | All with a join: it would change what readers of 20 members see, to save a few hundred verdicts. |
+| Where does it end? | Four epsilon after the member | At the member's end: a pair with one that joins just after has a moment of doubt, which would not be covered. |
+
+`TestADoubtThatIsSummedUpGivesEachPairTheSameVerdicts` compares both forms on random logs, with `for`, changes of rules and restores. All 600 agreed on the time in which both members were present.
+One in ten had more doubt between a leaving and the other's return, since the earlier pair was still running then.
+
+Three nodes and the load shared six cores of an overloaded host. 6,599 SDK members closed through a proxy that added 25 ms just then, and one stayed. Each figure is one run.
+
+| | Before, one shard | Before, three | After, one | After, three |
+|---|---|---|---|---|
+| `skew` verdicts in the default stream | 1.1M in 20 s, and rising | 1.6M in 20 s, and rising | 6,599 | 13,198 |
+| Pairs of the one that stayed, ended in doubt | 176 in 20 s | 257 in 20 s | All, in 0.4 s | All, in 1.3 s |
+| A node's peak memory | 1.1 GB | 2.1 GB | 0.27 GB | 0.39 GB |
+
+## What was not this
+
+I expected the same fix to make `verify`'s `dead-member` hold P3 with 6,600 members on three shards. It still took 12 to 20 s, and a count at each place that doubts a guest showed no late close at all.
+The cost was in joining.
+
+| Cause | Fix | 300 members store |
+|---|---|---|
+| The first 16 members were loose until their next heartbeat. Meanwhile each got a predicate with all the rest: 67,000 a shard. | At 32 members they begin again as quiet guests. To do so at 17 cut more spans in small groups. To begin all groups quiet would change every small one. | 13,992 verdicts, and now under 1,200 |
+| A member whose first event came over 5 s behind the others was paired with all, since older clocks were forgotten. Copies can be that late by the thousand. One shard made a million predicates, and stood still for over a minute. | Clocks are remembered for 10 minutes. Old envelopes were already joined, so that takes no memory. | 133,722, and now under 1,200 |
+| A backtest reads member by member, so the group never had 16 present. It failed at the 2,001st. | Guests that have left count too. | |
+
+Under `churn --network`, the guests of those that had left were never dropped. There was always a new member whose first event was not ready, and it counted as unpublished since the beginning of time.
+
+## What is left
+
+Gaps, steps, errors, seals and quick restarts still cost each of a member's pairs, and so does the late close of a member that the rule lists. Those doubts can be going on, so `status` would have to show them and a clear span to end their alerts.
+A step also clips the intervals around it, and a seal leaves a record for each pair, by which a return is judged late. A member that has left needs none of that.

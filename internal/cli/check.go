@@ -72,8 +72,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	out := bufio.NewWriterSize(os.Stdout, 1<<16)
 	defer out.Flush()
 	var possible likelihoods
-	quiet := func(p *verdict.Predicate) bool { return filter.Accepts(&verdict.Verdict{Predicate: p}) }
-	found, partial, err := c.judge(context.WithoutCancel(ctx), set, quiet, func(v *verdict.Verdict) {
+	found, partial, err := c.judge(context.WithoutCancel(ctx), set, filter.Accepts, func(v *verdict.Verdict) {
 		possible.count(v)
 		switch {
 		case !filter.Accepts(v):
@@ -103,7 +102,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 }
 
 // judge reports whether it lacked some of the time that was asked for.
-func (c *checkCommand) judge(ctx context.Context, set *rules.Set, quiet func(*verdict.Predicate) bool, emit func(*verdict.Verdict)) (_ check.Summary, partial bool, _ error) {
+func (c *checkCommand) judge(ctx context.Context, set *rules.Set, quiet func(*verdict.Verdict) bool, emit func(*verdict.Verdict)) (_ check.Summary, partial bool, _ error) {
 	if c.Trace == nil {
 		return c.backtest(ctx, check.Backtest{Rules: set, Quiet: quiet, Emit: emit})
 	}

@@ -231,7 +231,7 @@ func (m *member) wantsWindow(n *night, p past.Period, all []verdict.Verdict) {
 // backtest returns the violated and uncertain verdicts.
 func (m *member) backtest(source string, p past.Period) (found []verdict.Verdict) {
 	m.t.Helper()
-	b := check.Backtest{Rules: parseRules(m.t, source), Period: p, Source: m.Client, Quiet: func(*verdict.Predicate) bool { return false }, Progress: func(int) {}}
+	b := check.Backtest{Rules: parseRules(m.t, source), Period: p, Source: m.Client, Quiet: func(*verdict.Verdict) bool { return false }, Progress: func(int) {}}
 	b.Emit = func(v *verdict.Verdict) {
 		if v.Status != verdict.Clear {
 			found = append(found, *v)

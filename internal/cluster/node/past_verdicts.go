@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard/bytime"
@@ -66,8 +68,24 @@ type pastQuery struct {
 	Top, Shards int
 }
 
-func (q *pastQuery) wants(rule string, processes []string) bool {
-	return rule == verdict.Anything || q.Filter.Predicate(&verdict.Predicate{Rule: rule, Processes: processes})
+// wants selects predicates. A member's doubt concerns each other process of its group, or any if the rule is gone.
+func (q *pastQuery) wants(set *rules.Set) func(rule string, processes []string) bool {
+	partners := map[string][]string{}
+	for i := 0; set != nil && i < len(set.Rules); i++ {
+		r := &set.Rules[i]
+		partners[r.Name] = slices.DeleteFunc(slices.Clone(q.Filter.Processes), func(process string) bool { return !r.Includes(process) })
+	}
+	return func(rule string, processes []string) bool {
+		if verdict.IsMember(rule, processes) {
+			name, _, _ := strings.Cut(rule, "/via/")
+			others, inForce := partners[name]
+			if !inForce {
+				others = q.Filter.Processes
+			}
+			processes = slices.Concat(processes, others[:min(len(others), 1)])
+		}
+		return rule == verdict.Anything || q.Filter.Predicate(&verdict.Predicate{Rule: rule, Processes: processes})
+	}
 }
 
 // byTime gives use a view of which all verdicts are saved, and another if expiry overtakes it.
@@ -77,7 +95,7 @@ func (h *held) byTime(ctx context.Context, q *pastQuery, summed past.Period, use
 			return err
 		}
 		before, pace := h.checkShards(q.Shards), h.n.Pace(ctx)
-		view, err := h.Machine.ByTime(q.wants, summed, pace)
+		view, err := h.Machine.ByTime(q.wants(h.Machine.Rules().Set), summed, pace)
 		if err := cmp.Or(before, err, h.checkShards(q.Shards)); err != nil {
 			return err
 		}

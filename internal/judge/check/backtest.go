@@ -29,7 +29,7 @@ type Backtest struct {
 	Period past.Period
 	Source past.Source
 	// Quiet and Emit are as for RunShowing. Emit gets the verdicts that cover any of the period.
-	Quiet func(*verdict.Predicate) bool
+	Quiet func(*verdict.Verdict) bool
 	Emit  func(*verdict.Verdict)
 	// Progress is told of events as they are read.
 	Progress func(events int)

@@ -45,7 +45,7 @@ type checker struct {
 	recalled decoded
 	covered  covered
 	emit     func(*verdict.Verdict)
-	quiet    func(*verdict.Predicate) bool
+	quiet    func(*verdict.Verdict) bool
 	// next holds where each process goes on.
 	next      map[string]*position
 	offers    []track.Offer
@@ -59,14 +59,14 @@ type checker struct {
 // verdict to emit, which must not keep it. Nothing is folded. Bad input gives a
 // *jsonl.LineError.
 func Run(ctx context.Context, set *rules.Set, trace io.Reader, emit func(*verdict.Verdict)) (Summary, error) {
-	return RunShowing(ctx, set, trace, anyPair, emit)
+	return RunShowing(ctx, set, trace, anySpan, emit)
 }
 
-func anyPair(*verdict.Predicate) bool { return true }
+func anySpan(*verdict.Verdict) bool { return true }
 
-// RunShowing is Run, except that the clear spans of a large group's quiet pairs are worked
-// out only for those that a filter accepts. See verdict.GroupClear.
-func RunShowing(ctx context.Context, set *rules.Set, trace io.Reader, quiet func(*verdict.Predicate) bool, emit func(*verdict.Verdict)) (Summary, error) {
+// RunShowing is Run, except that the spans of a large group's quiet pairs are worked
+// out only for those that a filter accepts. See verdict.GroupClear.Select.
+func RunShowing(ctx context.Context, set *rules.Set, trace io.Reader, quiet func(*verdict.Verdict) bool, emit func(*verdict.Verdict)) (Summary, error) {
 	c := newChecker(set, usefulCores(), emit)
 	c.quiet = quiet
 	defer c.history.store.close()
@@ -138,7 +138,7 @@ func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) e
 }
 
 func newChecker(set *rules.Set, cores int, emit func(*verdict.Verdict)) *checker {
-	c, unfolded := &checker{emit: emit, quiet: anyPair, next: map[string]*position{}}, *set
+	c, unfolded := &checker{emit: emit, quiet: anySpan, next: map[string]*position{}}, *set
 	unfolded.Fold = false
 	c.detector = detect.New(detect.Config{Rules: &unfolded, History: &c.history, Cores: cores, Trace: true, Emit: c.publish, EmitGroup: c.publishGroup})
 	return c
@@ -156,10 +156,13 @@ func (c *checker) publish(v *verdict.Verdict) {
 
 // publishGroup need not note how far its spans reach, which is never past the end of a stream.
 func (c *checker) publishGroup(g *verdict.GroupClear) {
-	g.Each(c.quiet, func(v *verdict.Verdict) {
-		c.count(v)
-		c.emit(v)
-	})
+	selected := g.Select(c.quiet)
+	for _, v := range g.Spans(0, selected.Wanted) {
+		if selected.Shows(v) {
+			c.count(v)
+			c.emit(v)
+		}
+	}
 }
 
 // decide judges all that the saved frames allow. Time never passes in

@@ -30,7 +30,7 @@ func TestAGroupThatNeverMatchesCostsByItsEvents(t *testing.T) {
 	defer func(size int) { blockBytes = size }(blockBytes)
 	for _, blockBytes = range []int{blockBytes, 256 << 10} {
 		for order, trace := range map[string]string{"time": byTime.String(), "process": byProcess.String()} {
-			got, err := RunShowing(t.Context(), set, strings.NewReader(trace), func(*verdict.Predicate) bool { return false }, func(*verdict.Verdict) {})
+			got, err := RunShowing(t.Context(), set, strings.NewReader(trace), func(*verdict.Verdict) bool { return false }, func(*verdict.Verdict) {})
 			if err != nil || got.Uncertain != members-1 || got.Clear > 50*members {
 				t.Errorf("by %s, in blocks of %d bytes: %+v, %v", order, blockBytes, got, err)
 			}

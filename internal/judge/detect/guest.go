@@ -216,6 +216,9 @@ func (g *guest) read(d *Detector, to int64) (fresh bool) {
 			warm = g.warm(e)
 		}
 		class := e.Class(matcher)
+		if e.Has(track.Bad) {
+			g.noteLastDoubt(d, prev, e)
+		}
 		g.inspect(prev, e, class)
 		if !prev.OK() || e.Has(track.Opens|track.Break) {
 			if g.close(d, e, fresh); prev.OK() {
@@ -252,7 +255,7 @@ func (g *guest) inspect(prev, e track.At, class uint16) {
 		g.noteReceipt(e)
 	}
 	first := e.Pos() == g.first && !g.loose
-	if class == wild || e.Odd() && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(oddAtFirst) || prev.Class(&g.rule.matcher) == wild) {
+	if class == wild || e.Has(g.oddities(track.Odd)) && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(g.oddities(oddAtFirst)) || prev.Class(&g.rule.matcher) == wild) {
 		g.doubt(max(g.label, e.Label()))
 	}
 	if !g.clocks.Open && prev.OK() {
@@ -294,6 +297,10 @@ func (g *guest) inherit(e track.At) {
 
 func (g *guest) noteClock(e track.At) {
 	g.rule.join.clocks.Blurs.Include(e.Clock())
+	if g.Doubted && e.Has(track.Bad) {
+		// Its pairs are skewed, wherever this clock stands.
+		return
+	}
 	if !g.clocks.Current().Include(e.Clock(), e.Label(), g.rule.epsilon) {
 		g.doubt(e.Label())
 	}
@@ -401,7 +408,10 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 	}
 	g.clocks.Visit(c, g.label)
 	if c.Since(21) {
-		c.Bools(&g.deferred)
+		c.Bools(&g.deferred, &g.Doubted)
+		if g.Doubted {
+			serial.Near(c, &g.DoubtFrom, g.label)
+		}
 		serial.Near(c, &g.next, g.label)
 		if g.lists != nil {
 			g.lists.visit(c)

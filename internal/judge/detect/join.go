@@ -16,7 +16,7 @@ import (
 // A large group is a join of its members, and no list of pairs. A quiet pair has no state: it
 // is clear as far as both its guests are published. It is raised to a predicate when its
 // intervals may match or its clocks may be skewed, and dissolves again when that has passed.
-// A guest to which anything else happens is loosened: all its pairs are raised.
+// A guest to which anything else happens is loosened: all its pairs are raised. See guest_leaving.go for the exception.
 
 // fewGuests is the size of group up to which every pair may as well be a predicate.
 const fewGuests = 16
@@ -220,6 +220,11 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm int64) {
 	p.begin(published)
 	p.lastFrom, p.advanced, p.unended, p.recalled = max(p.lastFrom, published), true, true, true
 	p.reviewDrags(guests, published)
+	trusted := min(a.TrustedTo(), b.TrustedTo())
+	calm = min(calm, trusted)
+	if trusted < published {
+		p.span = uncertain(verdict.Skew)
+	}
 	if calm > published && !d.held(p.rule) && p.inquiries == nil && !a.pending && !b.pending && !a.clashes(b, published) {
 		d.outOfTurn(&p.predicate, func(h *worker) { p.coverSwept(h, calm, calm, agreementSince(a, b, published)) })
 	}

@@ -109,7 +109,7 @@ func (d *Detector) loosen(g *guest) {
 
 // abandon makes a guest loose that has no quiet pairs to raise.
 func (g *guest) abandon() {
-	g.loose, g.pending, g.unsure = true, false, max(g.unsure, g.label)
+	g.loose, g.pending, g.Doubted, g.unsure = true, false, false, max(g.unsure, g.label)
 	g.rule.join.noteIrregular(g)
 }
 

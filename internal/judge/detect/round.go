@@ -54,7 +54,7 @@ func (d *Detector) round(j *join) {
 		moved = moved || g.To > g.From
 	}
 	if moved && d.Err() == nil {
-		d.emitGroup(d.describe(j))
+		d.emitGroup(j.rule, d.describe(j))
 		d.front = max(d.front, j.decided)
 	}
 	d.dissolveAll(j)
@@ -203,7 +203,10 @@ func (d *Detector) describe(j *join) *verdict.GroupClear {
 	return c
 }
 
-func (d *Detector) emitGroup(c *verdict.GroupClear) {
+func (d *Detector) emitGroup(r *rule, c *verdict.GroupClear) {
+	if d.config.EmitGroup != nil {
+		d.emitDoubts(r, c)
+	}
 	switch {
 	case len(c.Members) < 2 || !c.AllBut && len(c.Pairs) == 0:
 	case d.config.EmitGroup != nil:

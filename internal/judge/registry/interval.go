@@ -24,10 +24,10 @@ func OpenedBy(e track.At, class uint16) Interval {
 	return Interval{Start: e.Label(), earliest: e.Point().Time - bound.Hi, ref: bound.Ref, Track: int32(e.Track().Index), Class: class, bounded: e.Clock().Sure()}
 }
 
-// CloseAt ends the interval at e.
+// CloseAt ends the interval at e. If that is read on a bad clock, its pairs go by another event's bounds.
 func (s *Interval) CloseAt(e track.At) {
 	bound, _ := e.Clock().Primary()
-	s.Closed, s.End, s.latest, s.bounded = true, e.Label(), e.Point().Time-bound.Lo, s.bounded && e.Clock().Sure() && s.ref == bound.Ref
+	s.Closed, s.End, s.latest, s.bounded = true, e.Label(), e.Point().Time-bound.Lo, s.bounded && e.Clock().Sure() && !e.Has(track.Bad) && s.ref == bound.Ref
 }
 
 // Precedes reports whether s plainly ended before o began: by more than reach in label time, or, if refute, by clock bounds.

@@ -3,12 +3,13 @@ package verdict
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 )
 
-// GroupClear stands for the clear spans of all the quiet pairs of one rule. A pair's span
-// follows from its two members, so the size of this follows the members and not the pairs.
+// GroupClear stands for the spans of all the quiet pairs of one rule, which are clear unless a member leaves in
+// doubt. A pair's span follows from its two members, so the size of this follows the members and not the pairs.
 type GroupClear struct {
 	Rule    string
 	Epsilon time.Duration
@@ -37,6 +38,22 @@ type Member struct {
 	// Its bounds on Reference have confirmed epsilon since MeasuredFrom.
 	Reference    uint64
 	MeasuredFrom int64
+	// Doubted says that its pairs are skewed from DoubtFrom to its End.
+	Doubted   bool
+	DoubtFrom int64
+}
+
+// TrustedTo returns the time at which the member's doubt begins, or else the end of time.
+func (m *Member) TrustedTo() int64 {
+	if m.Doubted {
+		return m.DoubtFrom
+	}
+	return math.MaxInt64
+}
+
+// mayOutlast reports whether the member left in doubt, so shortly before another joined that they may have overlapped.
+func (m *Member) mayOutlast(o *Member) bool {
+	return m.Doubted && o.Rank == 0 && m.Since < o.Since && m.End <= o.Since && o.Since < m.Settled
 }
 
 // Precedes reports whether the member comes first in the name of its pair with another.
@@ -65,17 +82,26 @@ func (g *GroupClear) piecesOf(from, to int64) int64 {
 	return min(seconds(from, to), mostPieces)
 }
 
-// pieces is how many numbers each pair takes.
+// HasDoubt reports whether any span may be uncertain.
+func (g *GroupClear) HasDoubt() bool {
+	return slices.ContainsFunc(g.Members, func(m Member) bool { return m.Doubted })
+}
+
+// pieces is how many numbers each pair takes. The last is for its doubt, if any pair may have one.
 func (g *GroupClear) pieces() uint64 {
 	most := int64(1)
 	for i := range g.Members {
 		m := &g.Members[i]
 		most = max(most, seconds(m.From, min(m.To, m.End)))
 	}
+	most = min(most, mostPieces)
 	if g.Whole {
-		return uint64(min(most, presentPieces))
+		most = min(most, presentPieces)
 	}
-	return uint64(min(most, mostPieces))
+	if g.HasDoubt() {
+		most++
+	}
+	return uint64(most)
 }
 
 // Len is how many numbers the spans take. Not every number has a span.
@@ -91,6 +117,9 @@ func (g *GroupClear) span(a, b *Member) (v Verdict, ok bool) {
 	since, end, settled := max(a.Since, b.Since), min(a.End, b.End), min(a.Settled, b.Settled)
 	before, now := min(a.From, b.From), min(a.To, b.To)
 	v.From, v.To, v.Ended = min(max(since, before), end), min(now, end), before < settled && settled <= now && (!a.GoesOn || !b.GoesOn)
+	if v.Ended && (a.mayOutlast(b) || b.mayOutlast(a)) {
+		v.From, v.To = since, since+1
+	}
 	v.Measured = a.MeasuredWith(b, v.From)
 	if v.From >= v.To && (!v.Ended || since >= end) || !g.Owned[int(a.Place)*g.Places+int(b.Place)] {
 		return v, false
@@ -109,13 +138,25 @@ func (g *GroupClear) Spans(from uint64, wanted []int32) iter.Seq2[uint64, *Verdi
 		each := g.pieces()
 		var piece Verdict
 		for index, two := range g.pairs(from/each, wanted) {
-			whole, ok := g.span(&g.Members[two[0]], &g.Members[two[1]])
-			n, length := g.piecesOf(whole.From, whole.To), whole.To-whole.From
-			for k := int64(0); ok && k < n; k++ {
+			a, b := &g.Members[two[0]], &g.Members[two[1]]
+			whole, ok := g.span(a, b)
+			if !ok {
+				continue
+			}
+			trusted := min(a.TrustedTo(), b.TrustedTo())
+			doubted, clearTo := trusted < whole.To, max(whole.From, min(trusted, whole.To))
+			n, length := g.piecesOf(whole.From, clearTo), clearTo-whole.From
+			for k := int64(0); k < n && (length > 0 || !doubted); k++ {
 				piece = whole
 				piece.From = whole.From + length/n*k + min(k, length%n)
-				piece.To, piece.Ended = whole.From+length/n*(k+1)+min(k+1, length%n), whole.Ended && k == n-1
+				piece.To, piece.Ended = whole.From+length/n*(k+1)+min(k+1, length%n), whole.Ended && k == n-1 && !doubted
 				if number := index*each + uint64(k); number >= from && !yield(number, &piece) {
+					return
+				}
+			}
+			if number := (index+1)*each - 1; doubted {
+				piece = Verdict{Predicate: whole.Predicate, Status: Uncertain, Reason: Skew, From: clearTo, To: whole.To, Ended: whole.Ended}
+				if !yield(number, &piece) {
 					return
 				}
 			}

@@ -46,7 +46,7 @@ type Predicate struct {
 	Rule      string
 	Processes []string
 	Epsilon   time.Duration
-	// Quiet says that it comes from a GroupClear, and has no ID. Such a span follows only a clear one.
+	// Quiet says that it comes from a GroupClear, and has no ID. Such a span follows only a clear one, or another that is quiet.
 	Quiet bool
 }
 

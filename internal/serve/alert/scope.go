@@ -87,6 +87,8 @@ func (v *version) has(of subject) bool {
 		return r != nil
 	case r.Over == rules.All:
 		return isGroupOf(r, of.Processes)
+	case r.Over == rules.Pairs && len(of.Processes) == 1:
+		return r.Includes(of.Processes[0])
 	case len(of.Processes) != 2:
 		return false
 	case r.Over == rules.Neighbours:

@@ -90,6 +90,11 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 		t.violated.clear(t.key, v.Ended, now)
 	}
 	switch {
+	case verdict.IsMember(v.Rule, v.Processes):
+		// The member has left, so no clear span will follow.
+		t.doubt(v, s, cursor, now)
+		delete(t.doubtSince, string(t.key))
+		t.uncertain.clear(t.key, true, now)
 	case late:
 		// It is about a time that the predicate itself has left behind.
 	case v.Status == verdict.Uncertain && !v.Ended:

@@ -134,6 +134,19 @@ func TestOnlyLongUncertaintyAlerts(t *testing.T) {
 	s.expect(time.Minute, "resolved: r is uncertain (skew) for t1, t2")
 }
 
+func TestAMemberThatLeavesInALongDoubtAlertsOnce(t *testing.T) {
+	s := newScene(t)
+	s.setRules(s.now, &rules.Set{Rules: []rules.Rule{{Name: "r", Over: rules.Pairs, Patterns: []string{"t*"}}}})
+	leave := func(member string, doubt time.Duration) {
+		name := &verdict.Predicate{Rule: verdict.MemberRule("r", 0), Processes: []string{member}}
+		s.see(verdict.Verdict{Predicate: name, Status: verdict.Uncertain, Reason: verdict.Skew, To: int64(doubt), Ended: true})
+	}
+	leave("t1", time.Second)
+	leave("t2", time.Hour)
+	s.expect(0, "firing: r is uncertain (skew) for t2")
+	s.expect(time.Minute, "resolved: r is uncertain (skew) for t2")
+}
+
 func TestOnlyLongWaitsAlert(t *testing.T) {
 	s := newScene(t)
 	s.setWaits([]api.Wait{{Process: "long", For: api.Duration(time.Hour)}, {Process: "short", For: api.Duration(time.Second)}}, true, s.now)

@@ -79,7 +79,7 @@ func (t *trace) whyError() string {
 }
 
 func (t *trace) whySkew() string {
-	return cmp.Or(t.nearest(describeStep), t.nearest(t.describeEarly), t.nearest(describeUnbounded), t.describeSpread(),
+	return cmp.Or(t.verdict.Message, t.nearest(describeStep), t.nearest(t.describeEarly), t.nearest(describeUnbounded), t.describeSpread(),
 		"of evidence that is not shown here: an earlier step, or an early message to or through any process, whose doubt nothing has ended. "+
 			"Or matching states lie further apart than epsilon while their clock bounds allow an overlap")
 }

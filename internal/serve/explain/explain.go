@@ -170,6 +170,10 @@ func (e *Explanation) narrowToWitness(v *verdict.Verdict) {
 // narrowRules returns rules that have only the verdict's predicate, or nil. partial says
 // that the group may have had members that had yet to report, which no trace shows.
 func (e *Explanation) narrowRules(all *rules.Set, v *verdict.Verdict) (_ *rules.Set, partial bool) {
+	if verdict.IsMember(v.Rule, v.Processes) {
+		e.note("This span stands for all the pairs of %s, so there is no trace to check. To see a pair's own, ask for the verdicts of its other process.", v.Processes[0])
+		return nil, false
+	}
 	original := ruleOf(all, v)
 	if original == nil || original.Over != rules.All && len(v.Processes) != 2 {
 		e.note("The rule as it was then is no longer kept, so there is no trace to check.")

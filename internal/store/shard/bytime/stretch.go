@@ -196,8 +196,11 @@ func readStretch(r *varint.Reader) stretch {
 }
 
 // appendKey names a predicate across the versions of its rule. RULE/via/C has the key of RULE.
+// A member's doubt keeps its shard's name, since another shard may count the same time.
 func appendKey(b []byte, rule string, processes []string) []byte {
-	rule, _, _ = strings.Cut(rule, "/via/")
+	if !verdict.IsMember(rule, processes) {
+		rule, _, _ = strings.Cut(rule, "/via/")
+	}
 	b = varint.AppendBytes(b, rule)
 	for _, name := range processes {
 		b = varint.AppendBytes(b, name)

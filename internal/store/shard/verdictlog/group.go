@@ -10,7 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// The clear spans of a group's quiet pairs are one block, which takes a range of ordinals.
+// The spans of a group's quiet pairs are one block, which takes a range of ordinals.
 // A reader that wants them works out each from its ordinal. The others pass over the range.
 
 // groupMark begins such a block. It is no base time, which is written in its shortest form.
@@ -20,10 +20,19 @@ var groupMark = []byte{0x80, 0}
 const (
 	groupAllBut = 1 << iota
 	groupWhole
+	groupDoubt
 )
 
-// clearKind is that of their spans.
+// So do these, for each member.
+const (
+	memberGoesOn = 1 << iota
+	memberDoubted
+)
+
+// clearKind is that of their spans, unless a member leaves in doubt.
 const clearKind kind = 0
+
+var skewKind = kindOf(&verdict.Verdict{Status: verdict.Uncertain, Reason: verdict.Skew})
 
 // spansAtOnce is how many of them one Read looks at.
 const spansAtOnce = 4096
@@ -40,10 +49,20 @@ func groupHead(b []byte) (count uint64, rule string) {
 	return r.Uint(), r.Text()
 }
 
+// groupKinds returns those that the spans of a block may have.
+func groupKinds(block []byte) kindSet {
+	r := varint.NewReader(block[len(groupMark):])
+	_, _, _, flags := r.Uint(), r.Text(), r.Uint(), r.Uint()
+	if flags&groupDoubt != 0 {
+		return 1<<clearKind | 1<<skewKind
+	}
+	return 1 << clearKind
+}
+
 func (l *Log) appendGroupBlock(data []byte) {
 	l.seal()
 	count, rule := groupHead(data[len(groupMark):])
-	b := block{first: l.open.first, data: data}
+	b, held := block{first: l.open.first, data: data}, groupKinds(data)
 	ref := l.spool.Append(b.data)
 	l.table.tally(rule)[clearKind].Add(1)
 	l.appendedSum = varint.Sum(l.appendedSum, b.data)
@@ -57,7 +76,7 @@ func (l *Log) appendGroupBlock(data []byte) {
 	l.sleepers = slices.DeleteFunc(l.sleepers, func(r *Reader) bool {
 		switch {
 		case r.awaited != 0 || r.skipped.ordinal >= l.head.ordinal:
-		case r.wantsClear():
+		case r.kinds&held != 0:
 			return r.notice(b.first)
 		default:
 			r.skipped = l.head
@@ -75,15 +94,19 @@ func UnmarshalGroup(b []byte) (*verdict.GroupClear, error) {
 }
 
 func appendGroup(b []byte, g *verdict.GroupClear) []byte {
-	b = varint.AppendUints(varint.AppendBytes(b, g.Rule), uint64(g.Epsilon), uint64(varint.Bit(g.AllBut, groupAllBut)|varint.Bit(g.Whole, groupWhole)), uint64(g.Places))
+	flags := varint.Bit(g.AllBut, groupAllBut) | varint.Bit(g.Whole, groupWhole) | varint.Bit(g.HasDoubt(), groupDoubt)
+	b = varint.AppendUints(varint.AppendBytes(b, g.Rule), uint64(g.Epsilon), uint64(flags), uint64(g.Places))
 	for _, owned := range g.Owned {
 		b = append(b, varint.Bit(owned, 1))
 	}
 	b = varint.AppendUints(b, uint64(len(g.Members)))
 	var like verdict.Member
 	for _, m := range g.Members {
-		b = varint.AppendUints(varint.AppendBytes(b, m.Name), uint64(m.Rank), uint64(varint.Bit(m.GoesOn, 1)), uint64(m.Place), m.Reference^like.Reference)
+		b = varint.AppendUints(varint.AppendBytes(b, m.Name), uint64(m.Rank), uint64(varint.Bit(m.GoesOn, memberGoesOn)|varint.Bit(m.Doubted, memberDoubted)), uint64(m.Place), m.Reference^like.Reference)
 		b = varint.AppendInts(b, m.From-like.From, m.To-m.From, m.Since-like.Since, m.MeasuredFrom-like.MeasuredFrom, m.End-like.End, m.Settled-m.End)
+		if m.Doubted {
+			b = varint.AppendInts(b, m.End-m.DoubtFrom)
+		}
 		like = m
 	}
 	b = varint.AppendUints(b, uint64(len(g.Pairs)))
@@ -105,10 +128,14 @@ func readGroup(r *varint.Reader) (*verdict.GroupClear, error) {
 	g.Members = make([]verdict.Member, r.Count())
 	var like verdict.Member
 	for i := range g.Members {
-		m := verdict.Member{Name: r.Text(), Rank: int32(r.Uint()), GoesOn: r.Uint() != 0, Place: int32(r.Uint()), Reference: r.Uint() ^ like.Reference}
+		m, is := verdict.Member{Name: r.Text(), Rank: int32(r.Uint())}, r.Uint()
+		m.GoesOn, m.Doubted, m.Place, m.Reference = is&memberGoesOn != 0, is&memberDoubted != 0, int32(r.Uint()), r.Uint()^like.Reference
 		m.From = like.From + r.Int()
 		m.To, m.Since, m.MeasuredFrom, m.End = m.From+r.Int(), like.Since+r.Int(), like.MeasuredFrom+r.Int(), like.End+r.Int()
 		m.Settled = m.End + r.Int()
+		if m.Doubted {
+			m.DoubtFrom = m.End - r.Int()
+		}
 		if m.Place < 0 || int(m.Place) >= g.Places {
 			r.Fail()
 		}
@@ -128,11 +155,13 @@ func readGroup(r *varint.Reader) (*verdict.GroupClear, error) {
 // openGroup is the block of quiet pairs that a reader is in.
 type openGroup struct {
 	*verdict.GroupClear
-	block  block
-	wanted []int32
+	verdict.Selection
+	block block
 }
 
-func (r *Reader) wantsClear() bool { return r.kinds&(1<<clearKind) != 0 }
+func (r *Reader) accepts(v *verdict.Verdict) bool {
+	return r.kinds&(1<<kindOf(v)) != 0 && (r.filter == nil || r.filter.Predicate(v.Predicate))
+}
 
 // scanGroup is scan for a block of quiet pairs.
 func (r *Reader) scanGroup(b block, emit func(*verdict.Verdict)) error {
@@ -141,21 +170,20 @@ func (r *Reader) scanGroup(b block, emit func(*verdict.Verdict)) error {
 	if r.passedGroup == 0 {
 		r.passedGroup = b.first
 	}
-	if !r.wantsClear() || r.skipsGroups {
+	if r.kinds&groupKinds(b.data) == 0 || r.skipsGroups {
 		r.at = end
 		return in.Err()
 	}
-	accepts := func(p *verdict.Predicate) bool { return r.filter == nil || r.filter.Predicate(p) }
 	if r.group == nil {
 		g, err := readGroup(&in)
 		if err != nil {
 			return err
 		}
-		r.group = &openGroup{g, b, g.Wanted(accepts)}
+		r.group = &openGroup{g, g.Select(r.accepts), b}
 	}
 	looked := 0
-	for number, v := range r.group.Spans(r.at.ordinal+1-b.first, r.group.wanted) {
-		wanted := accepts(v.Predicate)
+	for number, v := range r.group.Spans(r.at.ordinal+1-b.first, r.group.Selection.Wanted) {
+		wanted := r.group.Shows(v)
 		if r.stopped = wanted && b.first+number > r.limit; r.stopped {
 			return nil
 		}

@@ -46,9 +46,9 @@ type line struct {
 	Folded, Ended, Likely     bool
 }
 
-// read returns a verdict and its members, the earlier first, or else counts it as wrong.
+// read returns a verdict and its members, the earlier first, or else counts it as wrong. A member's own span has it twice.
 func (r *Referee) read(text []byte) (v line, pair [2]*member, ok bool) {
-	if json.Unmarshal(text, &v) != nil || len(v.Processes) != len(pair) {
+	if json.Unmarshal(text, &v) != nil || len(v.Processes) != len(pair) && (len(v.Processes) != 1 || v.Reason != "skew") {
 		r.wrong("it is no verdict on a pair", text)
 		return v, pair, false
 	}
@@ -58,7 +58,7 @@ func (r *Referee) read(text []byte) (v line, pair [2]*member, ok bool) {
 			r.wrong("it names no member", text)
 			return v, pair, false
 		}
-		pair[s] = r.members[number]
+		pair[s], pair[1] = r.members[number], r.members[number]
 	}
 	if pair[0].number > pair[1].number {
 		pair[0], pair[1] = pair[1], pair[0]
@@ -84,6 +84,13 @@ func (r *Referee) Alarm(text []byte, arrived int64) {
 	defer r.mu.Unlock()
 	v, pair, ok := r.read(text)
 	if !ok {
+		return
+	}
+	if pair[0] == pair[1] {
+		if v.To.UnixNano()+slack < pair[0].endsFrom.Load() {
+			r.wrong("it does not end with its member", text)
+		}
+		r.Uncertain[v.Reason] += v.To.Sub(v.From).Seconds() * float64(r.Present)
 		return
 	}
 	if v.Status != "violated" {

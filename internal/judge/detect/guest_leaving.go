@@ -1,0 +1,70 @@
+package detect
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// A last frame that is late looks like a freeze, and a busy host closes thousands of members so. Each pair of
+// such a member is skewed from its last good event on, whatever the partner does. So its pairs stay quiet, and
+// the guest says from when. Those that may match are raised as ever, and find the doubt for themselves.
+
+// manyGuests is the size of group up to which a doubt may as well be stored for each pair.
+const manyGuests = 256
+
+// sumsUpDoubts reports whether a join's members may leave in doubt with their pairs quiet. Without
+// EmitGroup, that changes nothing for a reader.
+func (d *Detector) sumsUpDoubts(j *join) bool {
+	return j.registry != nil && (len(j.guests) > manyGuests || d.config.EmitGroup == nil)
+}
+
+// noteLastDoubt marks the guest as Doubted, if its events from e on end its membership and have nothing odd but a bad clock.
+func (g *guest) noteLastDoubt(d *Detector, prev, e track.At) {
+	t := g.track
+	if g.loose || g.pending || g.Doubted || g.Rank > 0 || !t.Closed() || t.Silenced() || !prev.OK() || !d.sumsUpDoubts(g.rule.join) {
+		return
+	}
+	for ; e.OK() && e.Has(track.Bad) && !e.Has(track.Odd&^track.Bad|track.Unjudged); e = e.Next() {
+		// A doubt that takes no time is given some by the pairs.
+		if e.Pos() == t.After(0)-1 && e.Label() > prev.Label() {
+			g.Doubted, g.DoubtFrom, g.unsure = true, prev.Label(), max(g.unsure, e.Label()+g.rule.reach())
+			return
+		}
+	}
+}
+
+// oddities returns those of some flags that only the guest's pairs can judge.
+func (g *guest) oddities(flags track.Flags) track.Flags {
+	if g.Doubted {
+		return flags &^ track.Bad
+	}
+	return flags
+}
+
+// emitDoubts publishes the own span of each member whose doubt a round is the first to reach. That
+// goes on to where the member is settled, since one that joins by then may have overlapped it.
+func (d *Detector) emitDoubts(r *rule, c *verdict.GroupClear) {
+	for i := range c.Members {
+		m := &c.Members[i]
+		from := max(m.DoubtFrom, m.Since, m.From)
+		to := min(m.Settled, m.To)
+		if !m.Doubted || from >= to || m.Since >= m.End {
+			continue
+		}
+		name := d.newName(r, verdict.MemberRule(r.name, d.shard()), []string{m.Name})
+		hash := hashOf(name)
+		d.endings.raise(hash, from)
+		from = d.endings.reached[hash]
+		d.config.Emit(&verdict.Verdict{
+			Predicate: name, Status: verdict.Uncertain, Reason: verdict.Skew, From: from, To: max(to, from+1), Ended: to == m.Settled,
+			Message: "it left with its clock in doubt, which holds for each of its pairs",
+		})
+	}
+}
+
+func (d *Detector) shard() int {
+	if d.config.Shard == nil {
+		return 0
+	}
+	return d.config.Shard()
+}

@@ -1,0 +1,66 @@
+package verdict
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A member of a large group that leaves with its clock in doubt has that said once, in a span that names only
+// the member and stands for all its pairs. Several shards may judge those, and each says it under a name of
+// its own, so none can be out of order with another. The pairs' own spans follow from a GroupClear.
+
+const memberInfix = "/via/" + Anything + "/"
+
+// MemberRule is the name under which a shard publishes the doubts of a rule's members.
+func MemberRule(rule string, shard int) string { return rule + memberInfix + strconv.Itoa(shard) }
+
+// IsMember reports whether a predicate stands for all the pairs of one member.
+func IsMember(rule string, processes []string) bool {
+	return len(processes) == 1 && strings.Contains(rule, memberInfix)
+}
+
+// Selection is the spans of a GroupClear that one reader gets.
+type Selection struct {
+	// Wanted is for GroupClear.Spans.
+	Wanted  []int32
+	accepts func(*Verdict) bool
+	// told has the DoubtFrom of each member whose own span is enough for the reader.
+	told map[string]int64
+}
+
+// Select takes a filter that, if it accepts a pair, accepts one of the two members as a predicate by itself. A reader of
+// clear spans gets each pair's whole time. Any other gets a pair's doubt only if it misses that of the member.
+func (g *GroupClear) Select(accepts func(*Verdict) bool) Selection {
+	wanted := func(like Verdict) []int32 {
+		return g.Wanted(func(p *Predicate) bool {
+			like.Predicate = p
+			return accepts(&like)
+		})
+	}
+	s := Selection{Wanted: wanted(Verdict{Status: Clear}), accepts: accepts}
+	if len(s.Wanted) > 0 || !g.HasDoubt() {
+		return s
+	}
+	s.Wanted, s.told = wanted(Verdict{Status: Uncertain, Reason: Skew}), map[string]int64{}
+	for _, i := range s.Wanted {
+		if m := &g.Members[i]; m.Doubted {
+			s.told[m.Name] = m.DoubtFrom
+		}
+	}
+	if !slices.ContainsFunc(g.Members, func(m Member) bool { return m.Doubted && !s.knows(m.Name, m.DoubtFrom) }) {
+		s.Wanted = nil
+	}
+	return s
+}
+
+// knows reports whether a member's own span tells the reader of a doubt that begins at a time.
+func (s *Selection) knows(member string, time int64) bool {
+	from, told := s.told[member]
+	return told && from <= time
+}
+
+// Shows reports whether the reader gets one of the wanted members' spans.
+func (s *Selection) Shows(v *Verdict) bool {
+	return s.accepts(v) && !s.knows(v.Processes[0], v.From) && !s.knows(v.Processes[1], v.From)
+}
