@@ -18,7 +18,8 @@ func TestPageLeadsFromARangeOfTimeToItsEvidence(t *testing.T) {
 	}
 	const listed = `document.querySelectorAll("#verdicts a").length`
 
-	page.do(chromedp.EmulateViewport(1280, 800), chromedp.Navigate(cluster.URL()), chromedp.Click(chromedp.CSS("nav a")))
+	page.do(chromedp.EmulateViewport(1280, 800), chromedp.Navigate(cluster.URL()))
+	page.follow("nav a")
 	page.shows("#report tr:first-child", "a – b", "3 s", "150")
 	page.shows("#report tr:last-child", "<i>c – d", "60 ms")
 	page.shows("#notes", "2 predicates have yet to decide")

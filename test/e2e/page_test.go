@@ -27,6 +27,9 @@ type tab struct {
 	ctx context.Context
 }
 
+// unseenFeatures are mostly the browser's own controls, which cost more to start than a page does.
+const unseenFeatures = "Translate,InitialWebUI,PreloadTopChromeWebUI,WebUIReloadButton,WebUIOmniboxPopup,WebUIOmniboxAimPopup,WebUIOmniboxFullPopup,SpareRendererForSitePerProcess"
+
 // newTab fails the test on an uncaught exception, or on anything that the page's
 // content policy blocks, such as a request to another host.
 func newTab(tb testing.TB, more ...chromedp.ExecAllocatorOption) tab {
@@ -36,7 +39,7 @@ func newTab(tb testing.TB, more ...chromedp.ExecAllocatorOption) tab {
 		tb.Skip("chromium is not installed")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
-		chromedp.Flag("disable-component-update", true), chromedp.WindowSize(1440, 900))
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-features", unseenFeatures), chromedp.WindowSize(1440, 900))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
@@ -58,6 +61,13 @@ func newTab(tb testing.TB, more ...chromedp.ExecAllocatorOption) tab {
 func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
 	must(b.t, chromedp.Do(b.ctx, steps...))
+}
+
+// follow clicks a link to another page, and waits for that. Until then the old page may vanish under an expression.
+func (b tab) follow(selector string) {
+	b.t.Helper()
+	_, err := chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS(selector)))
+	must(b.t, err)
 }
 
 // eval returns an expression's value as text, once it has one.
@@ -106,9 +116,11 @@ func TestPage(t *testing.T) {
 	keepAlive(t, cluster.Client(), 50, c, d)
 	page.shows("#now-proven", "1")
 
-	// Searching centres the map on c, so a click there picks c's only edge.
+	// Searching centres the map on c, whatever becomes of its size, so a click there picks c's only edge.
 	page.shows("#verdicts", "c – d")
-	page.do(chromedp.SendKeys(chromedp.CSS("#find"), "c"), chromedp.Click(chromedp.CSS("#network")))
+	page.do(chromedp.SendKeys(chromedp.CSS("#find"), "c"), chromedp.EmulateViewport(1440, 1100))
+	page.eval("new Promise((drawn) => requestAnimationFrame(() => requestAnimationFrame(drawn)))")
+	page.do(chromedp.Click(chromedp.CSS("#network")))
 	page.shows("#evidence h2", "c – d")
 	page.shows("#summary", "build ")
 }

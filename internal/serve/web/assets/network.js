@@ -30,6 +30,8 @@ export class NetworkMap {
   colours = new Uint8Array();
   /** The view: a place p is drawn at p * scale + shift. */
   view = { scale: 1, x: 0, y: 0, moved: false };
+  /** The middle of the canvas, in pixels, at the size that the view was made for. */
+  middle = { x: 0, y: 0 };
   /** @type {string[]} */
   labels = [];
   /** @type {Set<number>} */
@@ -48,7 +50,7 @@ export class NetworkMap {
     this.canvas = canvas;
     this.tip = tip;
     this.onPick = onPick;
-    new ResizeObserver(() => (this.view.moved ? this.redraw() : this.fit())).observe(canvas);
+    new ResizeObserver(() => (this.view.moved ? this.keepCentre() : this.fit())).observe(canvas);
     this.listen();
   }
 
@@ -104,8 +106,15 @@ export class NetworkMap {
    * @param {boolean} moved Whether the user chose this view.
    */
   centre(x, y, scale, moved) {
-    this.view = { scale, moved, x: this.canvas.clientWidth / 2 - x * scale, y: this.canvas.clientHeight / 2 - y * scale };
+    this.middle = { x: this.canvas.clientWidth / 2, y: this.canvas.clientHeight / 2 };
+    this.view = { scale, moved, x: this.middle.x - x * scale, y: this.middle.y - y * scale };
     this.redraw();
+  }
+
+  /** Keeps the same place in the middle once the canvas has changed its size, as it does when a notice comes or goes. */
+  keepCentre() {
+    const { middle, view } = this;
+    this.centre((middle.x - view.x) / view.scale, (middle.y - view.y) / view.scale, view.scale, true);
   }
 
   listen() {
