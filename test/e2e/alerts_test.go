@@ -118,6 +118,7 @@ func alerting(t *testing.T, edges string, args ...string) *local.Cluster {
 }
 
 func TestAlertmanagerHearsOfAnEpisodeThroughFailovers(t *testing.T) {
+	t.Parallel()
 	in, a, b := newInbox(t), &tower{name: "a"}, &tower{name: "b"}
 	cluster := alerting(t, "[[a, b]]", "--alertmanager=http://"+alertmanager(t, in), "--webhook="+in.url, "--alert-hold=2s", "--alert-wait=1h")
 	send(t, cluster.Client(), clashes(a, b, 0, 3), a.takes(300, 7), b.takes(300, 7), a.beats(400), b.beats(400))

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/testload"
 	_ "github.com/skewmon/skewmon/internal/cli" // So that a change to the binary invalidates cached results.
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/local"
@@ -26,7 +27,10 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-func TestMain(m *testing.M) { localtest.Main(m) }
+func TestMain(m *testing.M) {
+	testload.AtOnce(4)
+	localtest.Main(m)
+}
 
 // origin is the time from which the tests' events count.
 const origin = 1790000000000000000

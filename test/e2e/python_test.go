@@ -52,6 +52,7 @@ func TestPythonUnitTests(t *testing.T) {
 
 // The client chooses its node, so every node is killed in turn, and then frozen.
 func TestPythonLosesNothingWhenNodesFail(t *testing.T) {
+	t.Parallel()
 	needs(t, "python3")
 	credentials := filepath.Join(t.TempDir(), "credentials")
 	must(t, secure.Create(credentials, nil))

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -261,7 +262,7 @@ func TestChangesSealsAndExpiryTogetherHideNoViolation(t *testing.T) {
 	skipIfShort(t)
 	// These once failed.
 	seeds := []uint64{176, 1787, 3230, 4982, 4994, 5678, 5870, 5948, 23160}
-	for seed := range 60 * *groupSeeds {
+	for seed := range testload.Seeds(60) * *groupSeeds {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

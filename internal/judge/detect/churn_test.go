@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-var churnSeeds = flag.Uint64("churns", 18, "stories of a group whose size wanders about that of a large one")
+var churnSeeds = flag.Uint64("churns", testload.Seeds(18), "stories of a group whose size wanders about that of a large one")
 
 // newChurn is a saga of many members that come and go.
 func newChurn(t *testing.T, seed uint64) *saga {

@@ -8,6 +8,8 @@ import (
 )
 
 func liveBytes() int64 {
+	// What a sync.Pool holds outlives one collection.
+	runtime.GC()
 	runtime.GC()
 	var m runtime.MemStats
 	runtime.ReadMemStats(&m)

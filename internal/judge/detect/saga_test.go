@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -21,7 +22,7 @@ import (
 // itself, so that every mixture of them comes up: closes, crashes, retirements, silence, tied times,
 // late arrivals, changes of rules that may be pending, and bystanders that make the group a large one.
 
-var sagaSeeds = flag.Uint64("sagas", 400, "stories of members that come and go")
+var sagaSeeds = flag.Uint64("sagas", testload.Seeds(400), "stories of members that come and go")
 
 const sagaEpsilon = 5 * ms
 

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -129,7 +130,7 @@ func TestEveryVerdictOfTheCasesIsReproduced(t *testing.T) {
 }
 
 func TestEveryGeneratedViolationIsReproduced(t *testing.T) {
-	seeds, violations, relayed := uint64(200), 0, 0
+	seeds, violations, relayed := testload.Seeds(200), 0, 0
 	if testing.Short() {
 		seeds = 4
 	}

@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-var extremeSeeds = flag.Int("seeds", 50, "how many logs of extreme input to apply")
+var extremeSeeds = flag.Uint64("seeds", testload.Seeds(50), "how many logs of extreme input to apply")
 
 // unruly makes entries whose numbers lie at the edges of what the formats allow.
 type unruly struct {
@@ -126,8 +127,8 @@ func TestExtremeInputNeitherStopsNorPartsReplicas(t *testing.T) {
 	t.Parallel()
 	// In this one, a step back was taken to undo a leap only when its chunk was read again.
 	const onceFailed = 370
-	for seed := range max(uint64(*extremeSeeds), onceFailed+1) {
-		if seed >= uint64(*extremeSeeds) && seed != onceFailed {
+	for seed := range max(*extremeSeeds, onceFailed+1) {
+		if seed >= *extremeSeeds && seed != onceFailed {
 			continue
 		}
 		if testing.Short() && seed >= 3 {

@@ -10,12 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 60, "executions to try for each property and world")
+	seeds     = flag.Uint64("seeds", testload.Seeds(60), "executions to try for each property and world")
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 )
 
@@ -92,6 +93,22 @@ var unboundedBadWorlds = []world{
 	{"boasts", oracle.Features{Fault: oracle.Boasts, Bounds: oracle.Offsets, Wide: true}},
 }
 
+// failedInWorld has the early seeds that once found a bug. Every property plays them, however few others it does.
+var failedInWorld = map[string][]uint64{"hub": {9}, "change-midway": {9}, "reported-step": {9}, "wide-restarts": {12}, "leaps": {25}, "bad-declared": {32}}
+
+// seedsToPlay returns count seeds from the first on. A run from seed 1 adds those that once failed.
+func seedsToPlay(count uint64, onceFailed []uint64) (list []uint64) {
+	for i := range count {
+		list = append(list, *firstSeed+i)
+	}
+	for _, seed := range onceFailed {
+		if *firstSeed == 1 && seed > count && !testing.Short() {
+			list = append(list, seed)
+		}
+	}
+	return list
+}
+
 // property returns what is wrong, and the verdicts that show it.
 type property func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict)
 
@@ -113,7 +130,7 @@ func forSeeds(t *testing.T, seeds uint64, worlds []world, holds property) {
 			if w.Actions > 1000 {
 				count = count/30 + 1
 			}
-			for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+			for _, seed := range seedsToPlay(count, failedInWorld[w.name]) {
 				script, d := draw(seed, w.Features)
 				if findings, _ := holds(script.Run(), d); len(findings) > 0 {
 					t.Fatalf("replay with: go test ./internal/testbed/oracle -run '%s$' -seed %d -seeds 1\n%v\nwhich shrinks to %s",

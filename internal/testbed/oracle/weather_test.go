@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
 var (
-	days  = flag.Uint64("days", 20, "weathers to try for each property and climate")
+	days  = flag.Uint64("days", testload.Seeds(20), "weathers to try for each property and climate")
 	diary = flag.Bool("diary", false, "list a failing day's events and verdicts")
 )
 
@@ -30,6 +31,9 @@ var climates = map[string]oracle.Climate{
 	"foul":           {BadClocks: true, BadNodes: true},
 }
 
+// failedInClimate is as failedInWorld.
+var failedInClimate = map[string][]uint64{"clocks": {19}, "nodes-measured": {7}, "foul": {13, 19}}
+
 // outlook returns what is wrong in some weather, and the verdicts that show it.
 type outlook func(w oracle.Weather) ([]oracle.Finding, []oracle.Published)
 
@@ -43,7 +47,7 @@ func inAllWeathers(t *testing.T, holds outlook, names ...string) {
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+			for _, seed := range seedsToPlay(count, failedInClimate[name]) {
 				w := oracle.Forecast(seed, climates[name])
 				if findings, _ := holds(w); len(findings) > 0 {
 					t.Errorf("replay with: go test ./internal/testbed/oracle -run '%s$' -seed %d -days 1 -diary\n%s", t.Name(), seed, shrunk(w, holds, findings[0].Kind))

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/turn"
+	"github.com/skewmon/skewmon/internal/base/testload"
 )
 
-func TestMain(m *testing.M) { turn.Run(m) }
+func TestMain(m *testing.M) { testload.RunInTurn(m) }

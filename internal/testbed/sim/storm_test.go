@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/skewmon/skewmon/internal/base/testload"
 )
 
 var (
@@ -36,9 +38,9 @@ func tracer() io.Writer {
 // detector, which is slow, has little to find in it.
 func howMany(seeds uint64) uint64 {
 	if testing.Short() || raceEnabled {
-		seeds = max(1, seeds/30)
+		return cmp.Or(*seedCount, max(1, seeds/30))
 	}
-	return cmp.Or(*seedCount, seeds)
+	return cmp.Or(*seedCount, testload.Seeds(seeds))
 }
 
 // storms runs a storm for each seed, and returns their summed statistics.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/turn"
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 )
 
@@ -39,7 +39,7 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDir)
-	turn.Run(m)
+	testload.RunInTurn(m)
 }
 
 // Binary builds skewmon, once for the package, and returns its path.

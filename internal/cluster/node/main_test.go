@@ -1,0 +1,12 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/testload"
+)
+
+func TestMain(m *testing.M) {
+	testload.AtOnce(5)
+	m.Run()
+}

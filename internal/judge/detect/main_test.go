@@ -1,0 +1,12 @@
+package detect_test
+
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/testload"
+)
+
+func TestMain(m *testing.M) {
+	testload.CollectSeldom()
+	m.Run()
+}
