@@ -8,6 +8,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/envelope"
 	"github.com/skewmon/skewmon/internal/judge/registry"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -240,11 +241,11 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm int64) {
 }
 
 // agreementSince is how two guests' clocks have stood since a label, given that they do not clash.
-func agreementSince(a, b *guest, label int64) track.Agreement {
+func agreementSince(a, b *guest, label int64) skew.Agreement {
 	if a.MeasuredWith(&b.Member, label) {
-		return track.Confirmed
+		return skew.Confirmed
 	}
-	return track.Declared
+	return skew.Declared
 }
 
 // sharedID returns the ID of a large group's pair.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/envelope"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -121,7 +121,7 @@ func (d *Detector) compareClocks(j *join) {
 		return
 	}
 	var suspects []*guest
-	var sum track.Envelope
+	var sum skew.Envelope
 	epsilon := j.rule.epsilon
 	j.eachGuest((*guest).prefetchClocks, func(g *guest) {
 		if !g.loose && !g.pending && g.clocks.Open && j.clocks.ClashWith(g.clocks.Current(), epsilon) {
@@ -277,7 +277,7 @@ func (d *Detector) spent(g *guest, slowest int64) bool {
 }
 
 // buildTree takes in the envelopes that clash with the sum of those that will be searched for.
-func (j *join) buildTree(t *envelope.Tree[*guest], sum *track.Envelope) {
+func (j *join) buildTree(t *envelope.Tree[*guest], sum *skew.Envelope) {
 	j.eachGuest((*guest).prefetchClocks, func(g *guest) {
 		for i := 0; i < len(g.clocks.List) && !g.loose; i++ {
 			if own := &g.clocks.List[i]; own.Clashes(sum, j.rule.epsilon) {
