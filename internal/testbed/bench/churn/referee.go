@@ -1,7 +1,6 @@
 package churn
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -23,7 +22,7 @@ type Referee struct {
 	Delays      referee.Delays
 	MeasureFrom int64
 	Uncertain   map[string]float64
-	Faults      []string
+	Faults      referee.Faults
 
 	reported, doubted map[[2]*member]bool
 	// timelines holds the newest verdict on each pair of member 0, by its partner.
@@ -68,14 +67,7 @@ func (r *Referee) read(text []byte) (v line, pair [2]*member, ok bool) {
 
 func (r *Referee) wrong(why string, text []byte) {
 	r.Wrong++
-	r.fault("%s: %s", why, text)
-}
-
-func (r *Referee) fault(format string, args ...any) {
-	const shown = 5
-	if len(r.Faults) < shown {
-		r.Faults = append(r.Faults, fmt.Sprintf(format, args...))
-	}
+	r.Faults.Addf("%s: %s", why, text)
 }
 
 // Alarm takes a line of the stream of all violated and uncertain verdicts, and the true time at which it arrived.
@@ -161,7 +153,7 @@ func (r *Referee) Conclude(final bool) (missing bool) {
 	r.Violations, r.Missed = 0, 0
 	miss := func(what string, a, b *member) {
 		if r.Missed++; final {
-			r.fault("%s of %s and %s has no verdict", what, Name(a.number), Name(b.number))
+			r.Faults.Addf("%s of %s and %s has no verdict", what, Name(a.number), Name(b.number))
 		}
 	}
 	for _, holders := range r.holders {

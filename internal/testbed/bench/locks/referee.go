@@ -1,7 +1,6 @@
 package locks
 
 import (
-	"fmt"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -36,7 +35,7 @@ type Referee struct {
 	referee.Counts
 	Delays    referee.Delays
 	Uncertain map[string]float64
-	Faults    []string
+	Faults    referee.Faults
 
 	// exact says that messages order all else, so that every alarm must be true.
 	exact       bool
@@ -100,7 +99,7 @@ func (r *Referee) Alarm(text []byte, arrived int64) {
 	}
 	if why != "" {
 		r.Wrong++
-		r.fault("%s: %.400s", why, text)
+		r.Faults.Addf("%s: %.400s", why, text)
 	}
 }
 
@@ -141,13 +140,6 @@ func (r *Referee) misquotes(c cited) bool {
 	return sum != 0 || !known
 }
 
-func (r *Referee) fault(format string, args ...any) {
-	const shown = 5
-	if len(r.Faults) < shown {
-		r.Faults = append(r.Faults, fmt.Sprintf(format, args...))
-	}
-}
-
 // Waiting reports whether a true violation has yet to be reported.
 func (r *Referee) Waiting() bool {
 	r.mu.Lock()
@@ -159,6 +151,6 @@ func (r *Referee) Waiting() bool {
 func (r *Referee) Conclude() {
 	for pair := range r.due {
 		r.Missed++
-		r.fault("the violation of %v has no verdict", pair)
+		r.Faults.Addf("the violation of %v has no verdict", pair)
 	}
 }

@@ -126,3 +126,13 @@ func (d Delays) Add(delay time.Duration) {
 func (d Delays) Millis(percent float64) float64 {
 	return float64(d.ValueAtPercentile(percent)) / 1000
 }
+
+// Faults describes the first few wrong or missed verdicts, of any kind.
+type Faults []string
+
+// Addf adds one, if there is room.
+func (f *Faults) Addf(format string, args ...any) {
+	if len(*f) < maxFaults {
+		*f = append(*f, fmt.Sprintf(format, args...))
+	}
+}
