@@ -32,6 +32,38 @@ With both pinned to one core, so that they met the same noise, it gave 1,101, 1,
 `small`, which is steadier, gave 765, 804 and 886 before, and 764, 813 and 904 after.
 Both those builds had `slab`. Across that move `pair.skip` took 5.8 and 5.9 s of CPU, and all of `StepOn` 11.3 and 10.9 s.
 
+## Clocks leave `track`
+
+`track` had grown to 14,300 lines. Its `writer` both labelled events and weighed clocks, and could set any field of the belief.
+It now has 10,600. `skew` (a `Clock`, its summaries, and the `Estimator` that makes it) has 4,100, and `bounds` (the arithmetic of ranges) 80.
+
+| Option | Outcome |
+|---|---|
+| Move the types as they were | Not built: it would export about 150 names. |
+| A package for each small leaf (`path`, `ahead`, `drift`, `unshown`) | Not built: each has about 100 lines, and the belief would still set their fields. |
+| The belief in one package, and `Clock` in another | Not built: the first sets nearly every field of the second. |
+| Both in one, with `writer`'s methods that weigh evidence | Chosen. No field of the belief is exported. |
+
+Those methods needed little of an event: its reading, whether it ends its frame, and the flag for a step. That is `Reading`. They also read five fields of the labeller, which are `Progress`.
+One asks the track whether a reading undoes a leap. That may amend earlier events, so it is passed as a function and asked only where it was before.
+The memo mixes the two types' fields, so `Estimator.Flags` and `Visit` are uglier than a new format would need.
+
+| Judge's instructions in `BenchmarkTowers`, millions (cachegrind, one core, one run) | Before | After |
+|---|---|---|
+| `tidewell` | 3,246 | 3,252 |
+| `network` | 5,786 | 5,772 |
+| `unbounded` | 9,238 | 9,158 |
+
+A build overlay logged a hash of each verdict given to `Emit`, each memo and each checkpoint, in the short tests of `detect` and `oracle`: 4.2 million in all. Only 94 checkpoints differed, all in one test.
+It also differed between two runs of the old build on one core, which looked like a judge that is not deterministic. That guess was wrong: the test hands `Undelivered`, which is in a map's order,
+straight to another detector, where a cluster passes it through the log. With that list sorted, both builds gave the same bytes.
+
+## Unused and repeated code
+
+Outside `internal/upgrade`, `deadcode -test` found no dead function in the product. Counting each name's reads, with types, found two exported methods, a field and a constant.
+Without `-test` it showed that `missingPairs` and `overruns` were built into the product and run only by tests.
+A search for runs of equal lines gave mostly imports and checks of errors. Comparing whole functions, with their local names replaced, found five copies of an edge's key.
+
 ## What is left, in the best order
 
 1. **The four tests** (`judge`, `cite*`, `crowd`, `likely`). They need only a walker, a count of work, epsilon and `refute`. This was tried, and was in the builds compared above.
@@ -39,8 +71,8 @@ Both those builds had `slab`. Across that move `pair.skip` took 5.8 and 5.9 s of
 2. **Names,** which need the same. Hand has since become worker, and arrear owed time.
    Then guest, tenure, stint, comb and hearsay.
 3. **The timeline.** It needs from the worker only a buffer of verdicts and the present time. `held`, `contest` and `condition` must move with it, and it should be given its intervals ready made.
-4. **Clocks and belief, in `track`.** Moved as they are, they would export about 150 names, because `writer` sets the fields of `Clock`, `belief`, `arrivals` and `path` directly.
-   First make the methods of `writer` in `evidence.go` those of one type that takes evidence and returns a `Clock`. `path` alone needs only two helper functions.
+4. **Messages, in `track`.** Walks, chains, disputes and deadlines all read `Chunk`'s table and `Track`'s runs directly.
+   In `skew`, `arrivals` could stand alone once the `Estimator` stops setting its fields.
 5. **The search for early chains** (`hearing`, `review`, `comb`), which reads eight fields of the worker.
 6. **Types in place of methods of `Detector`,** which still has over 300: rule versions and members, judging again, retention, the scheduler.
 
