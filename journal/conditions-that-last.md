@@ -115,6 +115,13 @@ So a pair that follows a stretch waits for that event before it steps. It needs 
 
 `long-wide -seed 80` differed for another reason. An opening that a later chunk carries has no stamps, so its message counted only if no chunk had ended since.
 
+5,000 seeds of each world showed two more differences, in doubt about clocks. The audits passed those stories.
+
+| Story | Cause | Now |
+|---|---|---|
+| `leaps` 2192, 3626 | A chain from a leap arrived after a later, timely message. A search that was kept from that receipt passed over the older stamp, and a fresh one found it. | None is kept while the origin is on a bad clock that has stepped since |
+| `hedges` 4804 | Offsets may end a dispute if a clock was only roughly known at the message. That was worked out when the origin was saved, by when the receiver had recovered. | It is taken from the receipt |
+
 ## Cost
 
 All on a shared, busy machine.

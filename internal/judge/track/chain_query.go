@@ -187,6 +187,14 @@ func (q *ChainQuery) End(e, beside At, d Dispute) {
 	q.since, q.origins = min(q.since, since), append(q.origins, answer)
 }
 
+// setBack reports whether an origin was read on a bad clock that has stepped since. A stamp that
+// an earlier search passed over, for a newer one of that process, may then be the early one.
+func (q *ChainQuery) setBack() bool {
+	return slices.ContainsFunc(q.origins, func(o Origin) bool {
+		return o.near.OK() && o.near.Has(Bad) && o.near.Track().stepsAfter(o.near.Pos())
+	})
+}
+
 // anySince looks for the readings of every process from one on.
 func (q *ChainQuery) anySince(since int64) {
 	q.since, q.origins = since, append(q.origins[:0], Origin{floor: event.HLC{L: since}, horizon: math.MinInt64})

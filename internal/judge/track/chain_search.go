@@ -54,7 +54,7 @@ func (u *ChainSearch) Follow(e At, q *ChainQuery, limit int) (steps int, done bo
 		}
 		return u.read(e.Track(), q, limit)
 	}
-	if e.Pos() < u.end || e.Point().Time < u.time || len(u.unread) > 0 {
+	if e.Pos() < u.end || e.Point().Time < u.time || len(u.unread) > 0 || q.setBack() {
 		u.Reset()
 	}
 	u.Cut, u.Uncopied, u.hashes = false, false, u.hashes[:0]

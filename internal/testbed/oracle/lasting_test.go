@@ -59,6 +59,10 @@ func TestBatchingChangesNoStretch(t *testing.T) {
 	// In these a receiver's summary has a chain's dispute, and a later answer than its first.
 	replayStory(t, "offside", 2297, alike)
 	replayStory(t, "offside-dragged", 2769, alike)
+	// Here a chain's receiver recovers before its origin is saved.
+	replayStory(t, "hedges", 4804, alike)
+	// Here a chain from a leap arrives after a message that was sent later.
+	replayStory(t, "leaps", 2192, alike)
 	forAll(t, richest(slices.Concat(goodWorlds, badWorlds)), alike)
 }
 
