@@ -99,11 +99,12 @@ Seeds 500 to 999 of every world, run to check that, showed two older faults of c
 
 ## Thousands of seeds
 
-Counts and sums with seeds 1,000 to 3,999 failed in 9 of about 45 worlds, for five reasons.
+Counts and sums with seeds 1,000 to 3,999 failed in 9 of about 45 worlds, for six reasons.
 
 | Story | Seen | Cause | Now |
 |---|---|---|---|
 | `bad-restarts` 1839 | 15 ms under `for: 14ms` got no verdict | One member's trace had ended. The other's clock stepped after that, where no doubt was published, so none adjoined the stretch. | Under `for`, the doubts of members that run on are published |
+| `slews-slow` 2897 | 4 ms of a stretch of 224 was `clear` | Once all members had ended, stretches were stopped at the end of a turn, even one that a search for chains had cut short. The next piece was too short. | They are stopped only at the members' end, under `all` too |
 | `slow` 3346 | A stretch of 2 ms lay in `clear` time | The stretch before may have lasted until it, and so stood for its witness, but ended 6 ms sooner by its labels | A stretch covers the witnesses that it stands for |
 | `bad-slow` 3679, `reported-step` 3997 | Under 0.2 ms of crossed changes was `clear` | They were doubted only right after a doubt, and a short clear span lay between | They are doubted whenever no stretch is followed |
 | `unsteady` 3235 | Two verdicts for one stretch | A state took no time on a coarse clock, while the member that stood in was silent. That doubt has no span. | The audit allows it. But two *short* halves were `clear`, as a story made for that showed, and are now a `gap`. |

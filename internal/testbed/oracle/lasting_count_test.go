@@ -58,3 +58,7 @@ func TestAStateOfNoLengthPartsAStretchWhileAMemberIsSilent(t *testing.T) {
 func TestAWitnessThatAStretchStandsForIsNotInClearTime(t *testing.T) {
 	auditCountsStretches(t, "slow", 3346)
 }
+
+func TestASearchForChainsCutsNoStretchAfterAllMembersHaveEnded(t *testing.T) {
+	auditCountsStretches(t, "slews-slow", 2897)
+}
