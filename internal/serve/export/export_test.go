@@ -90,6 +90,21 @@ func TestStampsGetTheirReadingsFromChunksThatAreReadAboutOnce(t *testing.T) {
 	}
 }
 
+// A worker that was held up needs a sender's early chunks after the others have read ahead from later ones.
+func TestReadingAheadStopsAtChunksThatAreAtHand(t *testing.T) {
+	var source ring
+	filler := NewStampFiller(&source)
+	for _, back := range []uint64{3, 2, 1, 6, 5, 4} {
+		ev := eventOf(0, (chunksEach-back)*event.KeyEvents+2)
+		if err := filler.Fill(t.Context(), &ev); err != nil || ev.Received[0].Time != timeOf(1, ev.Seq-1) {
+			t.Fatalf("event %d has the stamp %+v: %v", ev.Seq, ev.Received[0], err)
+		}
+	}
+	if read := source.read.Load(); read != 6 {
+		t.Errorf("it has read %d chunks for the last 6", read)
+	}
+}
+
 func TestCSVQuotesNamesAndStates(t *testing.T) {
 	rows, err := csv.NewReader(strings.NewReader(CSVHeader + new(ring).export(t, Options{CSV: true}, 1))).ReadAll()
 	want := []string{`p,"0`, "1", "8", jsonl.FormatTime(timeOf(0, 8)), `{"n":8}`, "false", "false"}

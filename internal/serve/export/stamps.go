@@ -110,6 +110,17 @@ func (all *readings) find(stream event.Stream, seq uint64) (_ *run, events uint6
 	return nil, 1
 }
 
+// lacking cuts an ask short at the next run that is at hand, since workers need runs out of order.
+func (all *readings) lacking(stream event.Stream, ask past.Ask) past.Ask {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	runs := all.senders[stream]
+	if i := startedBy(runs, ask.Seq); i < len(runs) {
+		ask.Events = min(ask.Events, runs[i].seq-ask.Seq)
+	}
+	return ask
+}
+
 func (all *readings) get(ctx context.Context, s *event.Stamp) (r *run, err error) {
 	r, events := all.find(s.Stream, s.Seq)
 	if r == nil {
@@ -132,7 +143,7 @@ func (all *readings) fetch(ctx context.Context, ask past.Ask) (*run, error) {
 	if r, _ := all.find(stream, ask.Seq); r != nil {
 		return r, nil
 	}
-	answers, err := all.source.Chunks(ctx, []past.Ask{ask})
+	answers, err := all.source.Chunks(ctx, []past.Ask{all.lacking(stream, ask)})
 	if err != nil {
 		return nil, err
 	}
