@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -14,7 +13,6 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testload.AtOnce(3)
 	// This process is the network of every cluster. With a thread for each of few cores, it would
 	// get less of them than the nodes together, and stall the links that the tests leave whole.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 8))
