@@ -54,6 +54,18 @@ Export and `check` through a pipe would be limited to that 1M a second, and woul
 A backtest offers the detector the stored frames, and each process's first with the memo and doubt that a shard gets when it begins to copy. So frames go over HTTP in an unversioned form, and the command must be the nodes' build.
 Under SDK load with hubs, a 50 ms step and a pause, four ranges, two of them beginning inside the skew, gave the cluster's violations exactly, and its uncertain time to the nanosecond.
 
+That doubt was too much once HTTP senders took part. `test/blackbox` (seed 3, 60 s, rate 500) found that a backtest left 10,699 of 28,323 true violations in `uncertain` time, on good clocks.
+A clock in no rule had run 40 ms fast for 3 s before the range. The receipts that it dragged were handed over as [unsearched](bug-k1-expired-chain.md), so a chain from any unmeasured sender might have been early, and nothing could end that doubt.
+Three ranges that began before or in those 3 s had no skew, and six later ones had 7 or 8 pairs in doubt throughout.
+
+| Option | Outcome |
+|---|---|
+| Drop the inherited doubt | A clock that a chain showed to be wrong would be trusted. |
+| Have the nodes search | The search depends on the new rules, and would take the live cores. |
+| Read from the first unsearched receipt, if it is kept | Chosen. None of the nine ranges has skew, and the one that failed lacks no violation that `check` finds in the whole export. |
+
+It reads back 16 million events at most, or one fast clock would make every backtest read all history. Beyond that the doubt stays.
+
 ## Notes in the answer
 
 A header is invisible to `curl`, and a 410 for a range that is partly expired withholds what is left. So an answer begins with note lines, only if it lacks something.

@@ -227,6 +227,39 @@ func TestDoubtFromBeforeARangeHoldsInIt(t *testing.T) {
 	}
 }
 
+// A message from a fast and busy clock might end an early chain from t1, and only the events around it show that it does not.
+func TestABacktestFollowsChainsFromBeforeItsRange(t *testing.T) {
+	t.Parallel()
+	const busy = 10_000
+	m := startAll(plan(t, 1, 1, "epsilon: 5ms\nrules: [{name: own, over: all, processes: [t0], when: p.channel < 0}]"))[0]
+	var events strings.Builder
+	write := func(process string, seq int, at, hlc int64, rest string) {
+		fmt.Fprintf(&events, `{"process":%q,"seq":%d,"time":%d,"hlc":[%d,%[2]d]%[5]s}`+"\n", process, seq, at, hlc, rest)
+	}
+	ahead := second(10) + 5e7
+	for seq := 1; seq <= busy; seq++ {
+		write("fast", seq, ahead, ahead, "")
+	}
+	received := fmt.Sprintf(`,"received":[{"process":"fast","seq":%d,"time":%d,"hlc":[%[2]d,%[1]d]}]`, busy, ahead)
+	for _, name := range []string{"t0", "t1"} {
+		for seq := 1; seq <= 3000; seq++ {
+			if name == "t0" && seq == 10 {
+				write(name, seq, second(seq), ahead+1, received)
+			} else {
+				write(name, seq, second(seq), second(seq), fmt.Sprintf(`,"state":{"channel":%d}`, seq))
+			}
+		}
+	}
+	m.send(events.String())
+	var got []string
+	for _, v := range m.backtest("epsilon: 5ms\nrules: [{name: same, over: pairs, processes: [t0, t1], when: a.channel == b.channel}]", past.Between(second(2900)+5e8, second(2901)+5e8)) {
+		got = append(got, fmt.Sprint(v.Status))
+	}
+	if want := []string{"violated", "violated"}; !slices.Equal(got, want) {
+		t.Errorf("the verdicts are %q, want %q", got, want)
+	}
+}
+
 func TestBadQuestionsAboutThePastAreRefused(t *testing.T) {
 	t.Parallel()
 	m := startAll(plan(t, 1, 1, ring(3)))[0]

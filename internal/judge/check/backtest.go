@@ -20,6 +20,8 @@ const (
 	readBefore, readAfter = time.Second / 4, time.Second
 	// The detector runs once each process has had about a chunk, within these numbers of events.
 	leastTaken, mostTaken = 1 << 16, 1 << 20
+	// mostReadBack is how many more events are read to follow chains from before a period: a few seconds' work.
+	mostReadBack = 1 << 24
 )
 
 // Backtest judges a period of a cluster's history by other rules. Its frames reach the detector as they were saved, and each
@@ -37,9 +39,23 @@ type Backtest struct {
 
 // Plan finds the events to read. Its holes are those of the period itself.
 func (b *Backtest) Plan(ctx context.Context) (past.Plan, error) {
+	plan, err := b.planFrom(ctx, b.Period.From)
+	first := plan.FirstUnsearched(b.Rules.Epsilon)
+	if err != nil || first >= b.Period.From {
+		return plan, err
+	}
+	// A chain that is not followed leaves doubt until a message or a measurement ends it, which may be never.
+	longer, err := b.planFrom(ctx, first)
+	if err == nil && longer.Events() > plan.Events()+mostReadBack {
+		return plan, nil
+	}
+	return longer, err
+}
+
+func (b *Backtest) planFrom(ctx context.Context, from int64) (past.Plan, error) {
 	// A stretch that reaches into the period may have most of its length on either side.
 	reach := 4*b.Rules.Epsilon + b.Rules.LongestFor()
-	wider := past.Between(b.Period.From-int64(reach+readBefore), b.Period.To+int64(reach+readAfter))
+	wider := past.Between(from-int64(reach+readBefore), b.Period.To+int64(reach+readAfter))
 	plan, err := b.Source.Plan(ctx, past.Selection{Period: wider, Bracketed: true})
 	plan.Joins = true
 	plan.Holes = past.Holes{Expired: plan.Holes.Expired.Clip(b.Period), Undecided: plan.Holes.Undecided.Clip(b.Period)}

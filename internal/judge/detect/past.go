@@ -63,6 +63,9 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 		if x.First < x.End {
 			x.Time, x.Marks = t.At(x.First).Label(), d.Marks(process)
 		}
+		for from, lead := range t.Examinable {
+			x.Unsearched = append(x.Unsearched, past.Unsearched{From: from, Lead: lead})
+		}
 	})
 	return x, holes
 }

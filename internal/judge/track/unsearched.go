@@ -89,8 +89,19 @@ func (t *Track) Unsearched(before, epsilon int64) bool {
 // Unexaminable reports whether some of those receipts are gone.
 func (t *Track) Unexaminable(before, epsilon int64) bool {
 	u := t.passedOver.beyond(epsilon)
-	return t.Unsearched(before, epsilon) && (u.inherited || u.first < t.floor)
+	return t.Unsearched(before, epsilon) && u.gone(t)
 }
+
+// Examinable yields the first label and the greatest lead of each span of unsearched receipts that is kept whole.
+func (t *Track) Examinable(yield func(from, lead int64) bool) {
+	for _, u := range t.passedOver {
+		if !u.gone(t) && !yield(u.from, u.lead) {
+			return
+		}
+	}
+}
+
+func (u *unsearched) gone(t *Track) bool { return u.inherited || u.first < t.floor }
 
 // ExaminableFrom returns the label from which a rule that is dated at another can follow chains: after receipts that have already expired unsearched.
 func (s *Store) ExaminableFrom(label int64) int64 {
