@@ -33,3 +33,22 @@ func TestAStretchThatEitherSideMayHaveEndedIsNotMeasuredIntoTheirNewStates(t *te
 	r.finish()
 	r.expect("r clear 0-600")
 }
+
+// Enough members may have held at each event, but not in the long time between two.
+func TestALongBreakWithNoEventInItPartsACountsStretches(t *testing.T) {
+	r := newRig(t, lastingRule("over: all, processes: [a, b, c], at_least: 2, when: p.ch < 10", "100ms"))
+	r.send("a", 0, ch(10))
+	r.send("b", 0, ch(1))
+	r.send("c", 0, ch(10))
+	r.send("a", 80, ch(1))
+	r.send("a", 100, ch(10))
+	r.send("c", 101, ch(1))
+	r.send("b", 102, ch(10))
+	r.send("a", 400, ch(1))
+	r.send("b", 401, ch(1))
+	r.send("a", 420, ch(10))
+	r.send("b", 420, ch(10))
+	r.beat(700, "a", "b", "c")
+	r.finish()
+	r.expect("r clear 0-700")
+}
