@@ -67,13 +67,19 @@ func (f *fleet) checkBacktest(s span, verdicts []*verdict) {
 		reported[v.cites] = true
 		f.checkViolation(v, nil)
 	}
+	timelines := byPredicate(verdicts)
 	for _, p := range f.predicates {
+		_, doubts := split(timelines[p.String()])
 		f.overlaps(p, func(cites string, during span) {
 			if !during.meets(s.widened(-epsilon)) {
 				return
 			}
 			count("true violations in a backtest", 1)
-			if !reported[cites] {
+			switch {
+			case reported[cites]:
+			case doubts.touch(during):
+				fail("a backtest doubted good clocks", cites, during)
+			default:
 				fail("a backtest missed a true violation", cites, during)
 			}
 		})

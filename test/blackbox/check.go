@@ -28,8 +28,8 @@ func check(c *cluster, f *fleet, lines []timedLine, past span) error {
 		v.seen = line.seen
 		return v
 	})
-	timelines := byPredicate(followed)
-	if err := errors.Join(f.checkNodes(c, timelines), f.backtest(c, past.widened(-past.length()/4))); err != nil {
+	timelines, beforeSkew := byPredicate(followed), span{past.from + 5e9, past.from + 25e9}
+	if err := errors.Join(f.checkNodes(c, timelines), f.backtest(c, beforeSkew), f.backtest(c, past.widened(-past.length()/4))); err != nil {
 		return err
 	}
 	c.close()
@@ -680,7 +680,7 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 			count("witnesses of a count for which the cluster cites others", 1)
 		case live == nil:
 			fail("check found a violation that the cluster did not", v)
-		case live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil && !f.trustedSlowClock(live):
+		case live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil && !f.trustedSlowClock(live) && !f.forgotDelay(live):
 			fail("check and the cluster differ on certainty", v, live)
 		}
 	}
@@ -710,10 +710,14 @@ func (f *fleet) superseded(v *verdict) bool {
 	return false
 }
 
-// skewTime leaves out the time before a rule was added.
+// skewTime leaves out the time before a rule was added, and a count's instants, which depend on the witnesses that it tried.
 func (f *fleet) skewTime(verdicts []*verdict) (total time.Duration) {
 	for _, v := range verdicts {
-		if v.Reason == "skew" && (!f.byOldJudge(v) || !f.rules[v.rule()].modern) {
+		r := f.rules[v.rule()]
+		if r.modern && f.byOldJudge(v) || r.partial && v.To.Sub(v.From) == 1 {
+			continue
+		}
+		if v.Reason == "skew" {
 			total += v.To.Sub(v.From)
 		}
 	}

@@ -113,7 +113,7 @@ func (f *fleet) checkPair(a, b interval, reported map[string]*verdict, cites str
 	case !violates:
 		fail("P2: a pair that fails a test was reported", v)
 	case f.trustedSlowClock(v):
-	case (v.Certainty == "proven") != (a.provenAfter(b) && b.provenAfter(a)):
+	case (v.Certainty == "proven") != (a.provenAfter(b) && b.provenAfter(a)) && !f.forgotDelay(v):
 		fail("certainty does not follow from the evidence", v)
 	}
 }

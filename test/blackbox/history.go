@@ -189,8 +189,8 @@ func (f *fleet) checkRange(a answer, followed []*verdict) {
 		surely, perhaps := f.reaches(v, a.from)
 		rest := got[v.predicate]
 		switch {
-		// While the range is undecided, a violation's end may not be known yet.
-		case (perhaps || !a.whole() && v.Status == "violated") && len(rest) > 0 && sameVerdict(v, rest[0]):
+		// While the range is undecided, a violation's end may not be known yet. A count's witnesses of one date end together.
+		case (perhaps || v.Status == "violated" && (!a.whole() || f.rules[v.rule()].partial)) && len(rest) > 0 && sameVerdict(v, rest[0]):
 			got[v.predicate] = rest[1:]
 		case surely && a.whole() && !f.mayFollow(a, v):
 			fail("a range lacks a verdict", a, v)
@@ -256,9 +256,9 @@ func (f *fleet) checkReport(a answer, verdicts map[string][]*verdict, truths [][
 		totals[name] = *line
 	}
 	for i, p := range f.predicates {
-		// A quiet pair of a large group has no line, which counts as a line of zeros.
+		// A quiet pair of a large group has no line, which counts as a line of zeros. Only the note says that it is undecided.
 		got, listed := totals[p.String()]
-		if a.whole() || listed && got.Undecided == 0 {
+		if a.whole() || listed && got.Undecided == 0 && p.turn == 0 {
 			count("totals that were checked", 1)
 			f.checkCounted(a, p, got, verdicts[p.String()])
 			f.checkTimed(a, p, got, truths[i])

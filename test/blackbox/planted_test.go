@@ -276,6 +276,10 @@ func TestFaultsPlantedInABacktestAreCaught(t *testing.T) {
 		s.verdicts = s.verdicts[2:]
 		return s
 	}, func(s *story) { s.checkBacktest(ms(150, 350), s.verdicts) }, map[string]func(*story){
+		"a backtest doubted good clocks": func(s *story) {
+			v := s.verdicts[1]
+			v.Status, v.Reason, v.To = "uncertain", "skew", time.UnixMilli(300)
+		},
 		"a backtest missed a true violation":                              func(s *story) { s.verdicts = nil },
 		"P2: the states do not match":                                     func(s *story) { s.verdicts[0] = s.violated(3) },
 		"a backtest's violation is repeated or outside its range":         func(s *story) { s.verdicts[0] = s.violated(2) },

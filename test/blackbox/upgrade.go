@@ -47,6 +47,15 @@ func (f *fleet) trustedSlowClock(v *verdict) bool {
 	return f.byOldJudge(v) && v.Certainty == "proven" && slices.ContainsFunc(v.Processes, unbounded)
 }
 
+// forgotDelay reports whether a violation may be unproven since the earlier release kept no tower's least delay, and none as short has been seen since.
+func (f *fleet) forgotDelay(v *verdict) bool {
+	return f.upgraded != 0 && v.Certainty == "possible" && slices.ContainsFunc(v.Intervals, func(in cited) bool {
+		t := f.byName[in.Process]
+		asPrompt := func(r *record) bool { return r.arrived > f.upgraded && r.arrived-r.reading <= r.soonest }
+		return t.unbounded() && v.seen > f.upgraded && !slices.ContainsFunc(t.events[:in.Seq], asPrompt)
+	})
+}
+
 // upgradeInTurn replaces one node after another, and waits only for that node, as the manual says.
 func (c *cluster) upgradeInTurn(rng *rand.Rand) error {
 	start := now()
