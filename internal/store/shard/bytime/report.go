@@ -31,12 +31,15 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 	v.eachOpen(func(key string, s stretch, _ bool) { r.addStretch(key, s, p, v.index.countedOf(key, &s)) })
 	// A predicate that has yet to begin is undecided for all time.
 	sinceFirst := past.Instant(present - 1).Join(v.index.covered).Clip(past.Period{To: present})
-	running := map[*past.Total]bool{}
+	running, members := map[*past.Total]bool{}, undecidedMembers{}
 	for _, f := range v.Frontiers {
+		undecided := f.Undecided.Clip(p)
+		if f.Group {
+			members[[2]string{f.Rule, f.Processes[0]}] = undecided.Clip(sinceFirst).Length()
+		}
 		if !v.Counts(f.Rule, f.Processes, false) {
 			continue
 		}
-		undecided := f.Undecided.Clip(p)
 		report.Holes.Await(undecided)
 		if !f.Group {
 			line := r.line(string(appendKey(nil, f.Rule, f.Processes)))
@@ -49,11 +52,30 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 		}
 		// The estimate is placed less exactly than the bounds are.
 		line.Sums[past.Violated] = min(max(line.Sums[past.Violated], line.Sums[past.ViolatedLeast]), line.Sums[past.ViolatedMost])
+		if !running[line] {
+			line.Undecided = members.ofPair(line)
+		}
 		if running[line] || line.Sums != (past.Sums{}) {
 			report.Totals = append(report.Totals, *line)
 		}
 	}
 	return report, nil
+}
+
+// undecidedMembers holds the nanoseconds that each member of a large group has yet to decide, by rule and process.
+type undecidedMembers map[[2]string]int64
+
+// ofPair stands in for the frontier that a quiet pair lacks.
+func (m undecidedMembers) ofPair(line *past.Total) int64 {
+	if len(line.Processes) != 2 {
+		return 0
+	}
+	a, hasA := m[[2]string{line.Rule, line.Processes[0]}]
+	b, hasB := m[[2]string{line.Rule, line.Processes[1]}]
+	if !hasA || !hasB {
+		return 0
+	}
+	return max(a, b)
 }
 
 type reporter struct {
