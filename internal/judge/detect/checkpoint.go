@@ -50,6 +50,9 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 		r.group, r.pairing.graph = config.Rules.Rules[i], config.Rules.GraphOf(&config.Rules.Rules[i])
 	}
 	d.restoreJoins()
+	for _, a := range d.owedTimes {
+		d.markOwed(a)
+	}
 	for _, t := range d.store.Tracks {
 		if t.Silenced() {
 			d.givenUp[t] = true

@@ -178,11 +178,12 @@ func (g *guest) absorbUpTo(d *Detector, label int64) {
 	j := g.rule.join
 	before, fresh := g.label, g.read(d, label)
 	if is := &d.watchersOf(g.track).stint; g.Rank == 0 && j.registry != nil && !g.loose && g.End == forever && g.begun && g.absorbed == is.stop && !is.silent {
+		g.End, g.Settled = g.label, g.label+g.rule.reach()+1
 		g.close(d, g.track.At(is.stop-1), fresh)
 		if g.lists != nil {
 			g.hold(d, track.At{})
 		}
-		g.End, g.Settled, fresh = g.label, g.label+g.rule.reach()+1, false
+		fresh = false
 	}
 	if fresh {
 		g.announce(d)
@@ -348,7 +349,10 @@ func (g *guest) close(d *Detector, e track.At, fresh bool) {
 	if g.open.Class == never {
 		return
 	}
-	if g.open.CloseAt(e); fresh {
+	if !g.open.Closed {
+		g.open.CloseAt(e)
+	}
+	if fresh {
 		g.announce(d)
 	} else {
 		g.unshelveOpen()
@@ -356,6 +360,11 @@ func (g *guest) close(d *Detector, e track.At, fresh bool) {
 	if j := g.rule.join; g.lists != nil {
 		g.lists.holdings.Cover(&g.open)
 	} else if j.registry != nil && !j.register(d, &g.open, 0) {
+		if !g.loose && g.End != forever {
+			// It is too far ahead, but has no successor. So it can wait among the open ones, for as long as its guest stays.
+			g.shelveOpen()
+			return
+		}
 		g.doubt(g.open.End)
 	}
 	g.open = registry.Interval{Class: never}

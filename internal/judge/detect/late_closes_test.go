@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,4 +144,37 @@ func (r *rig) whilePresent() map[string]string {
 		texts[name] += fmt.Sprint("\nended: ", ended[name])
 	}
 	return texts
+}
+
+// After a stall, the frames of those that closed come before the heartbeats of the rest.
+func TestMembersThatCloseFarAheadOfTheRestCostByTheirNumber(t *testing.T) {
+	t.Parallel()
+	const members, closing = 300, 10
+	r := newRig(t, anyPairs)
+	r.config.EmitGroup = func(*verdict.GroupClear) {}
+	r.restore()
+	send := func(first, end, at int64, parts ...func(*event.Event)) {
+		for i := first; i < end; i++ {
+			r.offer(frameOf(r.draft(fmt.Sprint("db-", i), at, parts...)))
+		}
+		r.pass(time.Second)
+		r.restore()
+	}
+	for i := range int64(members) {
+		r.offer(frameOf(r.draft(fmt.Sprint("db-", i), 0, ch(i))))
+	}
+	send(0, members, 1000)
+	send(0, closing, 6000, ends)
+	for at := range int64(5) {
+		send(closing, members, 1001+at)
+	}
+	send(99, 100, 2000, ch(0))
+	send(closing, members, 7000)
+	send(closing, members, 8000)
+	if len(r.verdicts) > 4*members {
+		t.Errorf("%d verdicts were stored one by one", len(r.verdicts))
+	}
+	if !strings.Contains(r.transcript(), "clash proven 2000 db-0/1 db-99/8") {
+		t.Error("the violation with one that had closed is missing")
+	}
 }
