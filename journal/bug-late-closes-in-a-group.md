@@ -48,8 +48,17 @@ The cost was in joining.
 | The first 16 members were loose until their next heartbeat. Meanwhile each got a predicate with all the rest: 67,000 a shard. | At 32 members they begin again as quiet guests. To do so at 17 cut more spans in small groups. To begin all groups quiet would change every small one. | 13,992 verdicts, and now under 1,200 |
 | A member whose first event came over 5 s behind the others was paired with all, since older clocks were forgotten. Copies can be that late by the thousand. One shard made a million predicates, and stood still for over a minute. | Clocks are remembered for 10 minutes. Old envelopes were already joined, so that takes no memory. | 133,722, and now under 1,200 |
 | A backtest reads member by member, so the group never had 16 present. It failed at the 2,001st. | Guests that have left count too. | |
+| Each new member searched the time owed to all the pairs of those that were retired. By the fifth fault that took a third of applying. | Only those that an `all` rule owes time search. | |
+| After a stall, last frames come over 2 s ahead of the others' heartbeats. The registry would not keep their intervals, so all their pairs were raised. | Such an interval stays among the open ones. In the ring it would keep all later ones from being dropped. | 9,169 for ten, and now under 1,200 |
 
-Under `churn --network`, the guests of those that had left were never dropped. There was always a new member whose first event was not ready, and it counted as unpublished since the beginning of time.
+With all of these, nine faults in a row held P3, and the slowest violation took 0.4 to 3.7 s. Before the last two, one run broke it at the sixth fault and another at the eighth.
+The slow ones come with changes of leader: copying then starts again, and compares the last event of every name that is kept, also of those that have left.
+
+`churn --network` was late closes, and then last frames that were far ahead. With 8,000 members it missed 11,250 verdicts at a p99 of 19 s, and now misses none at 1.8 s.
+With 14,000 and 20,000 it still fell behind on those six cores, though no guest was doubted. Packets were 4 ms late, and 30,000 to 50,000 pairs were raised at a time.
+On three shards, 4,000 members missed none, but 0.12% of the time was uncertain, which is over the bench's limit.
+
+Under that load, the guests of those that had left were never dropped. There was always a new member whose first event was not ready, and it counted as unpublished since the beginning of time.
 
 ## What is left
 
