@@ -81,3 +81,45 @@ func TestOnASlowPathEachFlushAnswersACue(t *testing.T) {
 		return events[len(events)-1].Measured.Checked > events[0].Time
 	})
 }
+
+// fitfulReader is a connection whose reads are late, but for one now and then.
+type fitfulReader struct {
+	net.Conn
+	quickAt time.Time
+}
+
+func (r *fitfulReader) Read(b []byte) (int, error) {
+	n, err := r.Conn.Read(b)
+	// A quick reply is remembered for a little less than this.
+	if time.Since(r.quickAt) > 280*time.Millisecond {
+		r.quickAt = time.Now()
+	} else {
+		time.Sleep(2 * time.Millisecond)
+	}
+	return n, err
+}
+
+func TestAQuickCueStillChecksTheEventsOfItsOwnBatch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	p := c.connect("a", sdk.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		path := &tappedPath{3 * time.Millisecond, make(chan wire.Reply, 1<<14), make(chan wire.Batch, 1<<14)}
+		conn, err := path.dial(ctx, addr)
+		return &fitfulReader{Conn: conn}, err
+	}))
+	eventually(t, "a batch with a second frame that checks the first", func() bool {
+		for i := range 50 {
+			must(t, p.Set(sdk.Int("n", int64(i))))
+			time.Sleep(time.Millisecond)
+		}
+		events := c.events("a")
+		for i := 1; i < len(events); i++ {
+			first, second := &events[i-1].Measured, &events[i].Measured
+			together := first.Arrived == second.Arrived && !events[i].HasState
+			if together && first.Checked == 0 && second.Checked != 0 && second.Bounds[0].Hi < first.Bounds[0].Hi {
+				return true
+			}
+		}
+		return false
+	})
+}

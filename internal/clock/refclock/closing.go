@@ -6,6 +6,9 @@ import "slices"
 // afterwards tells them apart, by arriving too early on that clock. The newest reply before a batch
 // is thus a closing measurement for all the events that came before it left.
 
+// A fall of under one part in fallShare of epsilon is the noise of replies.
+const fallShare = 10
+
 // checked returns the client's instant up to which its events surely came before its newest reply left.
 // It is 0 unless that reply agrees with the frame's floor: it shows no fall of a tenth of epsilon, and was not epsilon late.
 func (p *Path) checked(v *View, e *Evidence, brackets []bracket) int64 {
@@ -15,7 +18,7 @@ func (p *Path) checked(v *View, e *Evidence, brackets []bracket) int64 {
 		return 0
 	}
 	opening, closing := e.First-brackets[own].Tight, p.heard-p.replied
-	if closing-v.drift.gain(p.heard-e.First) < opening-v.epsilon/10 || closing > opening+v.epsilon {
+	if closing-v.drift.gain(p.heard-e.First) < opening-v.epsilon/fallShare || closing > opening+v.epsilon {
 		return 0
 	}
 	// Later events may follow a freeze that the reply sat out in a queue, and so does not show.

@@ -24,6 +24,10 @@ type cuedSender struct {
 	at, heard, arrived, reconnects int64
 	// unchecked has its events that no measurement has closed.
 	unchecked []sighting
+	// frames counts them, and stands for their seqs. evidence is the newest one's.
+	frames   uint64
+	evidence Evidence
+	jitter   int64
 }
 
 const leastTrip, replyJitter = 1300 * us, 400 * us
@@ -31,7 +35,7 @@ const leastTrip, replyJitter = 1300 * us, 400 * us
 func newCuedSender(seed uint64) *cuedSender {
 	clock := New(Config{})
 	clock.SetLimits(5*time.Millisecond, defaultDrift)
-	s := &cuedSender{Rand: rand.New(rand.NewPCG(seed, 1)), view: clock.View(), epoch: clock.source.base}
+	s := &cuedSender{Rand: rand.New(rand.NewPCG(seed, 1)), view: clock.View(), epoch: clock.source.base, jitter: replyJitter}
 	s.machine = machine{rate: 1 + (2*s.Float64()-1)*defaultDrift, stopAt: 100*ms + s.Int64N(10*ms), stopOf: 2*ms + s.Int64N(ms<<s.IntN(8))}
 	s.reconnects = s.stopAt + s.stopOf + s.Int64N(8*ms)
 	return s
@@ -39,7 +43,7 @@ func newCuedSender(seed uint64) *cuedSender {
 
 // flush plays the cue that leaves at a true time, and returns the measurement of the frame that it ends.
 func (s *cuedSender) flush(left int64) event.Measurement {
-	s.heard = max(s.heard, left+leastTrip+s.Int64N(replyJitter))
+	s.heard = max(s.heard, left+leastTrip+s.Int64N(s.jitter))
 	if s.heard >= s.stopAt {
 		s.heard = max(s.heard, s.reconnects)
 	}
@@ -58,7 +62,14 @@ func (s *cuedSender) flush(left int64) event.Measurement {
 	s.floors = s.floors.Heard(s.view.AppendReadings(nil, left, left), 0, sent, s.view.drift)
 	s.arrived = max(s.arrived, s.heard+leastTrip+s.Int64N(ms<<s.IntN(4)))
 	s.path.Note(s.view, sent, Lead(left, sent), left, s.arrived)
-	return s.gauge.Measure(s.view, &evidence, &s.path)
+	return s.measure(evidence)
+}
+
+func (s *cuedSender) measure(e Evidence) event.Measurement {
+	s.evidence = e
+	s.evidence.Follows = s.frames
+	s.frames++
+	return s.gauge.Measure(s.view, &s.evidence, &s.path)
 }
 
 // release returns the newest of the events that a measurement closes, and forgets them.
@@ -105,6 +116,57 @@ func TestAClosingMeasurementChecksNoEventThatHidesAFreeze(t *testing.T) {
 	t.Logf("%d of %d frames left only a round trip unchecked, and %d followed a freeze", prompt, frames, afterFreeze)
 	if prompt < frames*8/10 || afterFreeze == 0 {
 		t.Error("too few were checked")
+	}
+}
+
+func TestAClosingMeasurementStandsInForAnAcknowledgement(t *testing.T) {
+	t.Parallel()
+	frames, acked := 0, 0
+	for seed := range uint64(500) {
+		s := newCuedSender(seed)
+		for left := ms; left < 300*ms; left += 10 * ms {
+			arrived, ended := s.arrived, s.at
+			frames++
+			if s.flush(left).Acked == 0 {
+				continue
+			}
+			acked++
+			if arrived > left {
+				t.Fatalf("seed %d: the reply that left at %d answers a frame that came at %d", seed, left, arrived)
+			}
+			hidden := s.ceiling - (s.read(ended) - s.view.source.monotonic(ended)) - (s.heard - left)
+			if hidden > s.view.epsilon/10+2*s.view.drift.gain(s.heard-ended) {
+				t.Fatalf("seed %d: the frame that ended at %d is released by bounds that hide %d of its freeze", seed, ended, hidden)
+			}
+		}
+	}
+	if acked < frames*8/10 {
+		t.Errorf("only %d of %d frames released the one before", acked, frames)
+	}
+}
+
+func TestAReplyThatIsTooQuickForOneFrameChecksItByTheNext(t *testing.T) {
+	t.Parallel()
+	frames, cut := 0, 0
+	for seed := range uint64(100) {
+		s := newCuedSender(seed)
+		s.stopOf, s.reconnects, s.jitter = 0, 0, 4*ms
+		s.flush(ms)
+		for left := 21 * ms; left < 2000*ms; left += 20 * ms {
+			m := s.flush(left)
+			frames++
+			if s.floors.Outdate(&s.evidence, time.Duration(s.view.epsilon)) {
+				now := s.read(s.heard)
+				m = s.measure(s.floors.Begin(Glance{now, now + s.epoch, now}, 0))
+				cut++
+			}
+			if m.Checked == 0 {
+				t.Fatalf("seed %d: the reply that left at %d checks nothing", seed, left)
+			}
+		}
+	}
+	if cut == 0 || cut > frames/8 {
+		t.Errorf("%d of %d frames were cut short", cut, frames)
 	}
 }
 

@@ -108,6 +108,7 @@ func (s *streamer) sendFrame(c *cued, events []*Event) {
 		acked = c.acked.Seq
 	}
 	evidence := c.floors.Begin(s.glance(first, s.node), acked)
+	evidence.Follows = first.Seq - 1
 	for _, e := range events {
 		evidence.Add(s.glance(e, s.node))
 	}
