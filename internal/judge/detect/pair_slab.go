@@ -106,3 +106,8 @@ func (p *pair) joinSlab(h *worker) {
 	f.Stormy = p.mayFold(h)
 	h.work += h.slab.Join(f)
 }
+
+// amidSlab reports whether the pair has joined events that it has yet to sweep, and can pay for that. Its next turn would join them again.
+func (p *pair) amidSlab(h *worker, c *cursor) bool {
+	return h.work < h.share && c.inSlab && h.slab.Unswept(&p.next)
+}

@@ -74,7 +74,12 @@ func compareAny(a, b *Clock, gap int64, belied bool) Order {
 	return order
 }
 
-// CertainlyBefore returns the reading below which Compare says that an event on c, which is OnlyMeasured, is Before a time on another clock.
+// DatesAlike reports whether the clock's events have only their own bounds from the traffic, and, if those are of an outage, one arrival.
+func (c *Clock) DatesAlike() bool {
+	return c.measured > 0 && c.n == c.measured && (!c.Carried || c.arrived != 0)
+}
+
+// CertainlyBefore returns the reading below which Compare says that an event on c, which DatesAlike, is Before a time on another clock.
 func (c *Clock) CertainlyBefore(other *Clock, time int64) int64 {
 	before, after := -time, int64(math.MaxInt64)
 	for i := range c.bounds[:c.measured] {

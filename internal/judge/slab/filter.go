@@ -1,6 +1,8 @@
 package slab
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/base/simd"
 	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -42,9 +44,23 @@ func (s *Slab) siftAll(near []link, filed, probes *stretch, shift, from int) {
 		filed.opened, probes.opened, filed.known, probes.known = false, false, nil, nil
 	}
 	s.sifted += len(near)
-	for _, hit := range near {
-		s.siftTwo(filed, hit.offset()-shift, probes, hit.probe()+from)
+	pairs := slices.Grow(s.near[:0], len(near))[:len(near)]
+	for k, hit := range near {
+		pairs[k] = uint32((hit.offset()-shift)<<16 + hit.probe() + from)
 	}
+	s.near = pairs
+	for _, two := range s.unheard(pairs, filed, probes) {
+		s.siftTwo(filed, int(two>>16), probes, int(uint16(two)))
+	}
+}
+
+// unheard drops, in bulk, most of the candidates that a direct message settles. Each has the indexes of a filed event and of a probe, in 16 bits each.
+func (s *Slab) unheard(near []uint32, filed, probes *stretch) []uint32 {
+	const several = 3
+	if !s.measured || len(near) < several {
+		return near
+	}
+	return filed.unheard(probes.unheard(near, filed, s.searches[:]), probes, s.searches[:])
 }
 
 func (s *Slab) siftTwo(a *stretch, i int, b *stretch, j int) {

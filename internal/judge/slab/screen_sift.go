@@ -68,11 +68,7 @@ func (s *Slab) siftLanes(c *candidates, near []uint32, f Filter) bool {
 	}
 	s.filter = f
 	s.measured = filed.outline.Measured() && probes.outline.Measured()
-	const several = 3
-	if s.measured && len(near) >= several {
-		near = filed.unheard(probes.unheard(near, filed, s.searches[:]), probes, s.searches[:])
-	}
-	for _, two := range near {
+	for _, two := range s.unheard(near, filed, probes) {
 		s.siftTwo(filed, int(two>>16), probes, int(uint16(two)))
 		if len(s.stops) >= slabStops {
 			return false

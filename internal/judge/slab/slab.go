@@ -8,6 +8,7 @@
 package slab
 
 import (
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/simd"
 	"github.com/skewmon/skewmon/internal/judge/budget"
 	"github.com/skewmon/skewmon/internal/judge/skew"
@@ -18,6 +19,8 @@ import (
 const (
 	// slabEvents is how far ahead the slower side is joined at once.
 	slabEvents = 128
+	// The other side mostly has under likelyEvents in that time.
+	likelyEvents = 3 * slabEvents / 2
 	// A slab ends early after slabStops. In a storm the first few begin a fold, and the rest are not needed.
 	slabStops = 64
 )
@@ -109,6 +112,11 @@ func (s *Slab) Holds(positions *[2]uint64) bool {
 	return a.next <= i && i <= min(a.end, len(a.keys)-1) && b.next <= j && j <= min(b.end, len(b.keys)-1)
 }
 
+// Unswept reports whether the slab has joined any event from those positions on, without the screen.
+func (s *Slab) Unswept(positions *[2]uint64) bool {
+	return s.joined && !s.screened && (s.sides[0].has(positions[0]) || s.sides[1].has(positions[1]))
+}
+
 // Open makes s the slab that begins at two processes' next events, and ends by label until. It reports whether there is one.
 func (s *Slab) Open(tracks *[2]*track.Track, next *[2]uint64, r *Rule, until int64) bool {
 	a, b := &s.sides[0], &s.sides[1]
@@ -144,6 +152,8 @@ func (s *Slab) findHorizon(until int64) bool {
 	a, b := &s.sides[0], &s.sides[1]
 	endA, endB := a.label(len(a.keys)-1), b.label(len(b.keys)-1)
 	if a.next+slabEvents < a.end && b.next+slabEvents < b.end {
+		prefetch.Slice(a.keys[a.next:min(a.next+likelyEvents+1, a.end)])
+		prefetch.Slice(b.keys[b.next:min(b.next+likelyEvents+1, b.end)])
 		until = min(until, max(a.label(a.next+slabEvents), b.label(b.next+slabEvents)))
 	}
 	// The side that ends first is swept to its end, if the other has an event after that.

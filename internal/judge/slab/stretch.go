@@ -94,7 +94,12 @@ func (s *stretch) reachBack(other *stretch, by *track.Classifier) bool {
 
 // seek returns the index of the first new event whose label is not below the given one, or end.
 func (s *stretch) seek(label int64) int {
-	return firstFrom(s.keys[:s.end], s.next, track.KeyAt(max(label, s.outline.Labels.Lo)))
+	at, end := track.KeyAt(max(label, s.outline.Labels.Lo)), s.end
+	// In a backlog the chunk goes on far past the slab, and no cache holds the rest.
+	if near := s.next + likelyEvents; near < end && !s.keys[near].Before(at) {
+		end = near
+	}
+	return firstFrom(s.keys[:end], s.next, at)
 }
 
 // firstFrom returns the index of the first key from i on that is not before the given one.
