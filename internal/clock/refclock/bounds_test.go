@@ -163,6 +163,58 @@ func TestFramesFromALongCutGetTheNextMeasurement(t *testing.T) {
 	}
 }
 
+// backlogRig measures frames that have no floors, on a path whose client is offset ahead of its node.
+type backlogRig struct {
+	*world
+	gauge  Gauge
+	path   Path
+	offset int64
+}
+
+func newBacklogRig() *backlogRig {
+	r := &backlogRig{world: newWorld(1)}
+	r.run(500 * ms)
+	return r
+}
+
+// cut returns the evidence of a frame that ends now.
+func (r *backlogRig) cut() *Evidence { return &Evidence{First: r.nodes[0].read(r.now) + r.offset} }
+
+// send lets 100 ms pass, and returns the range that is carried back to a frame whose batch takes so long.
+func (r *backlogRig) send(e *Evidence, up int64) event.Range {
+	r.run(r.now + 100*ms)
+	n := r.nodes[0]
+	arrived := n.read(r.now)
+	r.path.Note(n.View(), arrived-up+r.offset, -r.offset-ms, 0, arrived)
+	return r.gauge.Measure(n.View(), e, &r.path).Bounds[0].Range
+}
+
+func TestABacklogGetsTheQuickestTripSinceItsFramesWereCut(t *testing.T) {
+	r := newBacklogRig()
+	old := r.cut()
+	r.send(old, 9*ms)
+	quick := r.send(old, ms)
+	if got := r.send(old, 9*ms); got.Width() > quick.Width()+100*us {
+		t.Errorf("after %+v, a slow batch gave %+v", quick, got)
+	}
+	// The clock may have stood still since the quick trip.
+	if got := r.send(r.cut(), 9*ms); got.Lo > quick.Lo-7*ms {
+		t.Errorf("a frame that was cut after %+v got %+v", quick, got)
+	}
+}
+
+func TestATripThatAMovedClockContradictsIsNotCarriedBack(t *testing.T) {
+	for _, move := range []int64{-20 * ms, 20 * ms} {
+		r := newBacklogRig()
+		old := r.cut()
+		quick := r.send(old, ms)
+		r.offset += move
+		if got, want := r.send(old, 9*ms), quick.Mid()+move; got.Lo > want || got.Hi < want {
+			t.Errorf("after %+v and a move of %d, a frame got %+v", quick, move, got)
+		}
+	}
+}
+
 func TestOneHeldUpBatchDoesNotWidenWaitingFrames(t *testing.T) {
 	w := newWorld(1)
 	w.resendAfter, w.up = 2000*ms, func() int64 { return 10*us + w.Int64N(2)*2*ms }
