@@ -13,7 +13,7 @@ import (
 
 // steady reports whether the first event of a frame is no evidence about its clock, and no earlier doubt is left to weigh.
 func (w *writer) steady(first *event.Record) bool {
-	return w.Steady(first.Time) && w.bounded && !w.lost && !w.blameless && first.Facts&^event.HasState == 0
+	return w.Steady(first.Time) && w.bounded && !w.lost && !w.blameless && first.Facts&^(event.HasState|event.HasFull) == 0
 }
 
 // labelSteady labels at least the first event of a steady frame, e. It returns how many, and whether they were usual.
@@ -21,10 +21,10 @@ func (w *writer) labelSteady(e At, f *event.Frame, records []event.Record, live 
 	t, p, first := e.Track(), e.Point(), &records[0]
 	epsilon, until := t.epsilonAt(e.Pos())
 	p.take(first)
-	p.Flags = Flags(first.Facts) * Opens
+	p.Flags = Flags(first.Facts&event.HasState) * Opens
 	clock := w.changeClock(e, f, true, epsilon, live)
 	if p.Flags&Stepped == 0 && clock.Measured() && !clock.Astray && len(t.lifts) == 0 {
-		done = w.labelUsual(e.Chunk, e.Index, records[:min(uint64(len(records)), until-e.Pos())], clock, math.MaxInt64)
+		done = w.labelUsual(e.Chunk, e.Index, records[:min(uint64(len(records)), until-e.Pos())], clock, math.MaxInt64, epsilon)
 	}
 	if done > 0 {
 		return done, true
@@ -35,7 +35,7 @@ func (w *writer) labelSteady(e At, f *event.Frame, records []event.Record, live 
 
 // labelUsual makes points of the records, from index i on, for as long as they are usual and their labels
 // do not pass ceiling. It returns how many it made.
-func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *skew.Clock, ceiling int64) int {
+func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *skew.Clock, ceiling, epsilon int64) int {
 	if len(records) == 0 || records[0].Time < w.High || c.track.store.longWay {
 		return 0
 	}
@@ -56,7 +56,22 @@ func (w *writer) labelUsual(c *Chunk, i int, records []event.Record, clock *skew
 	w.NoteLabelled(last.Time, clock)
 	w.open, w.known, w.torn, w.frameDrag = last.open, true, false, max(w.frameDrag, drag)
 	bounds.Widen(&c.Outline.Labels, c.Points[i].Label, last.Label)
+	if len(c.table.Fulls) > 0 {
+		c.flagReceipts(i, records[:n], epsilon)
+	}
 	return n
+}
+
+// flagReceipts is flagMessages for a run of usual events, from index i on. Beside a hub that is held up, most have a full stamp.
+func (c *Chunk) flagReceipts(i int, records []event.Record, epsilon int64) {
+	for n := range records {
+		if e := (At{c, i + n}); records[n].Facts&event.HasFull != 0 {
+			e.flagMessages(epsilon)
+			if e.Odd() {
+				c.plain = e.Index + 1
+			}
+		}
+	}
 }
 
 // usualRun is what a run of usual events shares.
@@ -76,7 +91,7 @@ func (r *usualRun) fill(points []Point, records []event.Record) (n int, drag int
 	from, open := r.from, r.open
 	for n := range records {
 		rec, p := &records[n], &points[n]
-		time, facts := rec.Time, rec.Facts
+		time, facts := rec.Time, rec.Facts&^event.HasFull
 		if facts|r.optional != event.HasState || time > r.to || uint64(time-from) > uint64(skew.RewindStep) {
 			return n, drag
 		}

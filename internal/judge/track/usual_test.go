@@ -39,6 +39,10 @@ func (p *fickle) addEvent() {
 	p.Seq, p.Time, p.Offset = p.Seq+1, p.now+p.ahead, event.Range{Lo: p.ahead - ms, Hi: p.ahead + ms}
 	p.HLC, p.HasState = event.HLC{L: max(p.HLC.L+1, p.Time+p.Int64N(8*ms))}, p.IntN(4) > 0
 	p.Received = []event.Stamp{{Stream: event.Stream{Process: "other", Incarnation: 1}, Seq: p.Seq}}
+	// Some stamps keep their times, and a few of those are early.
+	if stamp := &p.Received[0]; p.Seq%3 == 0 || p.Incarnation%2 == 0 {
+		stamp.Full, stamp.Time, stamp.HLC.L = true, p.Time+int64(p.Seq%7)*ms, p.HLC.L-1
+	}
 	p.encoder.Add(&p.Event)
 }
 
@@ -99,7 +103,7 @@ func TestShortPathsChangeNothing(t *testing.T) {
 			for part, same := range map[string]bool{
 				"events":     reflect.DeepEqual(a.Points[from:], b.Points[from:]),
 				"clocks":     reflect.DeepEqual(a.Clocks(from, last), b.Clocks(from, last)),
-				"outline":    a.Outline == b.Outline && a.plain == b.plain,
+				"outline":    a.Outline == b.Outline && a.plain == b.plain && a.odd.omitted == b.odd.omitted,
 				"beliefs":    got.Track.writer.head == want.Track.writer.head && got.Track.writer.State == want.Track.writer.State,
 				"checkpoint": bytes.Equal(checkpointOf(short), checkpointOf(long)),
 			} {
