@@ -8,51 +8,61 @@ import (
 // blocks that small reads have checked are kept, by their place on disk, which lets no neighbours compete.
 
 const (
+	// A page is some blocks of one entry. To read them together costs little more than to read one.
+	pageBlocks = 4
+	pageBytes  = pageBlocks * blockBytes
 	// smallRead is the most bytes that a read may have to use the cache.
-	smallRead = blockBytes / 2
+	smallRead = pageBytes / 2
 	// The cache spans cachedLines * lineBytes of the log, and holds about as much.
-	cachedLines = 1 << 15
+	cachedLines = 1 << 16
 	lineBytes   = 256
 )
 
 // blockCache takes no memory until it is used.
 type blockCache struct {
-	lines atomic.Pointer[[cachedLines]atomic.Pointer[cachedBlock]]
+	lines atomic.Pointer[[cachedLines]atomic.Pointer[cachedPage]]
 }
 
-// blockID has the term, since a truncated entry is replaced under its index.
-type blockID struct {
+// pageID has the term, since a truncated entry is replaced under its index.
+type pageID struct {
 	index, term uint64
 	number      int
 }
 
-type cachedBlock struct {
-	blockID
+type cachedPage struct {
+	pageID
 	data []byte
 }
 
-// read returns the data of a block of the span's first entry. It is empty beyond the entry's end.
-func (c *blockCache) read(at span, id blockID) ([]byte, error) {
+// read returns the data of a page of the span's first entry. It is empty beyond the entry's end.
+func (c *blockCache) read(at span, id pageID) ([]byte, error) {
 	if c.lines.Load() == nil {
-		c.lines.CompareAndSwap(nil, new([cachedLines]atomic.Pointer[cachedBlock]))
+		c.lines.CompareAndSwap(nil, new([cachedLines]atomic.Pointer[cachedPage]))
 	}
-	place := at.segment.base + int64(at.from) + int64(id.number)*storedBlock
-	line := &c.lines.Load()[uint64(place)/lineBytes%cachedLines]
-	if b := line.Load(); b != nil && b.blockID == id {
-		return b.data, nil
+	lines, first := c.lines.Load(), id.number*pageBlocks
+	line := uint64(at.segment.base+int64(at.from)+int64(first)*storedBlock) / lineBytes
+	if page := lines[line%cachedLines].Load(); page != nil && page.pageID == id {
+		return page.data, nil
 	}
-	data, err := at.readBlocks(new([]byte), id.index, id.number, id.number)
-	if err == nil {
-		line.Store(&cachedBlock{id, data})
+	data, err := at.readBlocks(new([]byte), id.index, first, first+pageBlocks-1)
+	if err != nil {
+		return nil, err
 	}
-	return data, err
+	lines[line%cachedLines].Store(&cachedPage{id, data})
+	// It takes the room of every line that it covers.
+	for covered := line + 1; covered < line+uint64(len(data))/lineBytes; covered++ {
+		if other := &lines[covered%cachedLines]; other.Load() != nil {
+			other.Store(nil)
+		}
+	}
+	return data, nil
 }
 
 // fill copies from byte off of the entry into p, as far as the entry goes, and returns how much that was.
 func (c *blockCache) fill(p []byte, at span, index, term uint64, off int) (n int, _ error) {
 	for n < len(p) {
-		data, err := c.read(at, blockID{index, term, (off + n) / blockBytes})
-		from := (off + n) % blockBytes
+		data, err := c.read(at, pageID{index, term, (off + n) / pageBytes})
+		from := (off + n) % pageBytes
 		if err != nil || from >= len(data) {
 			return n, err
 		}
