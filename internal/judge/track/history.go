@@ -17,6 +17,29 @@ type History interface {
 	Chunk(process uint32, pos uint64) (memo []byte, frames []event.Frame, err error)
 }
 
+// Lender is a History that can use one chunk's memory for the next. A store that is behind reads thousands a second.
+type Lender interface {
+	// Lend passes what Chunk would return to use, which keeps none of it.
+	Lend(process uint32, pos uint64, use func(memo []byte, frames []event.Frame) error) error
+}
+
+// LendCopy is Lend for any History.
+func LendCopy(h History, process uint32, pos uint64, use func(memo []byte, frames []event.Frame) error) error {
+	memo, frames, err := h.Chunk(process, pos)
+	if err != nil {
+		return err
+	}
+	return use(memo, frames)
+}
+
+// borrow is Lend from the store's History.
+func (t *Track) borrow(pos uint64, use func(memo []byte, frames []event.Frame) error) error {
+	if h, lends := t.store.history.(Lender); lends {
+		return h.Lend(t.id, pos, use)
+	}
+	return LendCopy(t.store.history, t.id, pos, use)
+}
+
 // ErrPutOff is for a History that has yet to read a chunk. It ends the work, which must have changed nothing, and is no failure.
 var ErrPutOff = errors.New("the chunk has yet to be read")
 

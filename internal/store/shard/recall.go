@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync"
+
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -118,4 +120,19 @@ func (h detectorHistory) Chunk(process uint32, pos uint64) (memo []byte, frames 
 		c, err = h.m.history.Locate(process, pos).Read()
 	}
 	return c.Memo, c.Frames, err
+}
+
+var lentChunks = sync.Pool{New: func() any { return new(history.Chunk) }}
+
+// Lend implements track.Lender.
+func (h detectorHistory) Lend(process uint32, pos uint64, use func(memo []byte, frames []event.Frame) error) error {
+	if h.m.recalling != nil {
+		return track.LendCopy(h, process, pos, use)
+	}
+	c, _ := lentChunks.Get().(*history.Chunk)
+	defer lentChunks.Put(c)
+	if err := h.m.history.Locate(process, pos).ReadInto(c); err != nil {
+		return err
+	}
+	return use(c.Memo, c.Frames)
 }

@@ -21,6 +21,9 @@ type Chunk struct {
 	Pos, End uint64
 	Memo     []byte
 	Frames   []event.Frame
+	// places and bytes are kept for the next ReadInto.
+	places []place
+	bytes  []byte
 }
 
 // Lookup is a read that has yet to be done. It shares nothing with the index, so
@@ -66,34 +69,44 @@ func (x *Index) Locate(id uint32, pos uint64) Lookup {
 
 // Read returns the chunk in new memory, or io.EOF if the position is not saved.
 func (l Lookup) Read() (c Chunk, err error) {
+	if err := l.ReadInto(&c); err != nil {
+		return Chunk{}, err
+	}
+	return c, nil
+}
+
+// ReadInto is Read, into the memory of an earlier chunk.
+func (l Lookup) ReadInto(c *Chunk) (err error) {
 	c.Pos, err = l.start, l.err
 	record := l.open
 	if err == nil && record == nil {
 		c.Pos, record, err = l.path.Read()
 	}
 	if err != nil {
-		return Chunk{}, err
+		return err
 	}
 	r := varint.NewReader(record)
 	memo := readStoredMemo(&r)
-	places := readPlaces(&r, make([]place, 0, 2*event.KeyFrames))
-	if l.admit != nil && !l.admit(sizeOf(places)) {
-		return Chunk{}, ErrNoRoom
+	c.places = readPlaces(&r, slices.Grow(c.places[:0], r.Len()/leastPlaceBytes))
+	size := sizeOf(c.places)
+	if l.admit != nil && !l.admit(size) {
+		return ErrNoRoom
 	}
 	c.Memo, err = memo.load(l.source.Spool)
-	for c.Frames = make([]event.Frame, 0, len(places)); len(places) > 0 && err == nil; {
+	c.Frames, c.bytes = slices.Grow(c.Frames[:0], len(c.places)), slices.Grow(c.bytes[:0], size)
+	for places := c.places; len(places) > 0 && err == nil; {
 		run := places[:together(places)]
 		if places = places[len(run):]; run[0].index == 0 {
-			err = l.source.readMoved(&c, spool.Ref{Address: uint64(run[0].offset), Size: uint64(run[0].size)})
+			err = l.source.readMoved(c, spool.Ref{Address: uint64(run[0].offset), Size: uint64(run[0].size)})
 		} else {
-			err = l.source.readLogged(&c, run)
+			err = l.source.readLogged(c, run)
 		}
 	}
 	c.End = c.Pos
 	for i := range c.Frames {
 		c.End += uint64(c.Frames[i].Count)
 	}
-	return c, err
+	return err
 }
 
 // place is where a frame is in an entry. With index 0, it is a record of the spool.
@@ -101,6 +114,8 @@ type place struct {
 	index        uint64
 	offset, size int
 }
+
+const leastPlaceBytes = 3
 
 func readPlaces(r *varint.Reader, places []place) []place {
 	for index := uint64(0); r.Len() > 0; {
@@ -135,7 +150,7 @@ func together(places []place) (n int) {
 
 func (s Source) readLogged(c *Chunk, run []place) error {
 	first, last := run[0], run[len(run)-1]
-	b := make([]byte, last.offset+last.size-first.offset)
+	b := c.take(last.offset + last.size - first.offset)
 	err := s.Log.ReadAt(b, first.index, first.offset)
 	for i := 0; i < len(run) && err == nil; i++ {
 		var f entry.Frame
@@ -150,6 +165,15 @@ func (s Source) readLogged(c *Chunk, run []place) error {
 		c.Frames = append(c.Frames, f.Frame)
 	}
 	return err
+}
+
+// take returns room for some frames. If the gaps between them have used up the chunk's, it begins more, and leaves the earlier frames where they are.
+func (c *Chunk) take(size int) []byte {
+	if len(c.bytes)+size > cap(c.bytes) {
+		c.bytes = make([]byte, 0, cap(c.bytes)+size)
+	}
+	c.bytes = c.bytes[:len(c.bytes)+size]
+	return slices.Clip(c.bytes[len(c.bytes)-size:])
 }
 
 // templateCache spares most frames a second read: processes that fall behind do
