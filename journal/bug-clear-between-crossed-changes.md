@@ -33,3 +33,20 @@ A pair asks only at an opening that ends or begins a violation, so the bulk join
   It now asks for one interval of the other process that matches on both sides of the close.
 - An `all` rule that waited in this test published its witness again. `settledTo` prevents that.
 - The oracle held clear spans only to single violations, and so saw none of this. It now looks at unbroken runs in true time, and accepts the new spans only between changes that really are out of order.
+
+## An independent test
+
+Three nodes with three shards judged nine pairs of HTTP senders for 14 s, through three changes of rules and a `kill -9`. Each pair had two `pairs` rules, an `all` rule and a count, with and without `for: 100ms`.
+Clocks were 2 ms apart, or drifted to 9 ms and back. Before the fix, one standing violation had 557 clear spans, and 10,371 when it changed every 1.3 ms. After it there were none, and a lock's handovers were clear throughout.
+The 8 [short stretches called long](bug-short-stretch-called-long.md) were gone too. That run, and the tests written from it, found six more faults.
+
+| Seen | Cause | Now |
+|---|---|---|
+| 1.8 ms was `clear` when the message that ended a skew window crossed | The test read no state from within the window, and under `for` no stretch was left to cover the time | A window's states count. Under `for` the test is made right after a doubt. |
+| The first crossing was `clear` if the event before gave no HLC | The walk stopped at that event | It goes on to the first that has one |
+| A count's stretch of 72 ms was `uncertain` under `for: 100ms`, and would be under `10m` | A crossing counted as a skew window, whose length is unknown | Only its own 1.8 ms are |
+| A pair whose changes kept crossing was `possible` after 5 s, and not `proven` after 100 ms | A proof was sought only while the open intervals were a witness | It is sought while the condition has surely held |
+| `status` left out a count during a crossing | A count's current condition has only witnesses | It is listed as violated |
+| A crossing alerted as skew, under a very short `--alert-uncertain` | Alerts read only the reason | It is no doubt to them |
+
+The 11 clear spans that still lay in a true violation were the same before and after those fixes. In the five that were traced, the evidence allows an order in which the condition lapses.

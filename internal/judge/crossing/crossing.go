@@ -26,8 +26,6 @@ type Evidence interface {
 type Test struct {
 	// First is an event of the one that may have closed first, and Second one of the other, which begins at Start.
 	First, Second, Start track.At
-	// Floor is the position before which Second's process is not to be trusted.
-	Floor uint64
 	// Reach is the most by which labels can be in the wrong order.
 	Reach int64
 	// Events counts those that were read.
@@ -61,7 +59,7 @@ func (t *Test) MayHold(holds func(first, second track.At) bool) bool {
 		return false
 	}
 	for start := t.Start; t.inReach(closing[0], start) && mayPrecede(closing[0], start); t.Events++ {
-		before := t.before(start)
+		before := lastBefore(start)
 		if !before.OK() {
 			return false
 		}
@@ -76,8 +74,9 @@ func (t *Test) MayHold(holds func(first, second track.At) bool) bool {
 func (t *Test) inReach(e, f track.At) bool { return e.Label()-f.Label() <= t.Reach }
 
 // before returns the last event of the second process's interval that ends at start, if that is known.
-func (t *Test) before(start track.At) track.At {
-	if start.Pos() <= t.Floor || start.Has(unsound) {
+// It may lie in a skew window, which casts doubt on times and not on states.
+func lastBefore(start track.At) track.At {
+	if start.Has(unsound) {
 		return track.At{}
 	}
 	if e := start.Prev(); e.OK() && !e.Has(track.Unknown|track.Bad) {
@@ -113,7 +112,7 @@ func (t *Test) Run(known Evidence) Result {
 		if !precedes(firsts[1], start) {
 			break
 		}
-		before := t.before(start)
+		before := lastBefore(start)
 		if !before.OK() {
 			return Lapsed
 		}
@@ -125,9 +124,28 @@ func (t *Test) Run(known Evidence) Result {
 // unsound marks an event across which a process's state or time is not known.
 const unsound = track.Unknown | track.Break | track.Bad | track.Stepped
 
+// precedesHLC reports whether e gives no HLC but the next event does, so that only the next can be ordered by messages.
+func precedesHLC(e track.At) bool {
+	return e.Point().HLC.IsZero() && e.Next().OK() && !e.Next().Point().HLC.IsZero()
+}
+
+// pastBareHeartbeats returns First, or the last of the heartbeats after it if they give no HLC and the next event does.
+func (t *Test) pastBareHeartbeats() track.At {
+	for e := t.First; e.Point().HLC.IsZero(); t.Events++ {
+		if precedesHLC(e) {
+			return e
+		}
+		e = e.Next()
+		if !e.OK() || e.Has(track.Opens|unsound) || !t.inReach(e, t.Start) {
+			break
+		}
+	}
+	return t.First
+}
+
 // later appends the openings after First that precede Start. The result is InOrder unless it could not read them all.
 func (t *Test) later(openings []track.At, limit int, precedes func(e, f track.At) bool) ([]track.At, Result) {
-	for e := t.First; len(openings) < limit && mayPrecede(e, t.Start); t.Events++ {
+	for e := t.pastBareHeartbeats(); len(openings) < limit && (mayPrecede(e, t.Start) || precedesHLC(e)); t.Events++ {
 		next := e.Next()
 		switch ends := !next.OK() || next.Has(track.Break); {
 		case !next.OK() && !e.Track().Closed():

@@ -11,8 +11,13 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// crossed is the condition of the time that package crossing describes. Under `for`, a stretch covers it instead.
+// crossed is the condition of the time that package crossing describes.
 var crossed = condition{status: verdict.Uncertain, reason: verdict.Skew, message: verdict.Crossed}
+
+// leavesCrossingsToStretch reports whether a stretch covers such time instead, as it does unless a doubt has just ended it.
+func (p *predicate) leavesCrossingsToStretch() bool {
+	return p.rule.duration.set && p.span.status != verdict.Uncertain
+}
 
 // crossingEvidence is a crossing.Evidence. Its finding notes the relays that an answer lacked.
 type crossingEvidence struct {
@@ -37,7 +42,7 @@ func (k *crossingEvidence) Precedes(e, f track.At) bool {
 }
 
 func (r *rule) crossingTest(first, second track.At, floor uint64) crossing.Test {
-	return crossing.Test{First: first, Second: second, Start: startOf(second, floor), Floor: floor, Reach: r.reach()}
+	return crossing.Test{First: first, Second: second, Start: startOf(second, floor), Reach: r.reach()}
 }
 
 // runCrossing returns crossing.Open if p must wait, for a process or a relay.
@@ -68,7 +73,7 @@ func (p *pair) holds(h *worker, s int, x, y track.At) bool {
 
 // mayHaveCrossed reports whether the open intervals need uncross.
 func (p *pair) mayHaveCrossed(h *worker, c *cursor) bool {
-	if !p.adjoins || p.current.status != verdict.Clear && p.current != undecided || p.rule.duration.set || p.looksAhead() || p.belated() ||
+	if !p.adjoins || p.current.status != verdict.Clear && p.current != undecided || p.leavesCrossingsToStretch() || p.looksAhead() || p.belated() ||
 		!c.prev[0].OK() || !c.prev[1].OK() || c.prev[0].Has(track.Unknown) || c.prev[1].Has(track.Unknown) {
 		return false
 	}
@@ -108,7 +113,7 @@ func (p *pair) uncross(h *worker, c *cursor) bool {
 // uncross is the same for the members' intervals at the moment, which are no witness.
 func (w *wide) uncross(h *worker) bool {
 	folded := w.fold != nil && len(w.members) > crowd && w.moment < w.fold.To
-	if folded || w.rule.duration.set || w.belated() || slices.ContainsFunc(w.members, func(m *member) bool { return !w.satisfied(m.lastSought()) }) {
+	if folded || w.leavesCrossingsToStretch() || w.belated() || slices.ContainsFunc(w.members, func(m *member) bool { return !w.satisfied(m.lastSought()) }) {
 		return true
 	}
 	// Only a recent opening can be dated before a close that it follows.

@@ -25,11 +25,11 @@ func crossingRig(t *testing.T, rule string) *rig {
 	return newRig(t, fmt.Sprintf("epsilon: 5ms\ntopology: [[a, b]]\nrules:\n  - {name: r, %s}\n", rule))
 }
 
-func (r *rig) expectNo(status verdict.Status) {
+func (r *rig) expectNoClear() {
 	r.Helper()
 	for _, v := range r.verdicts {
-		if v.Status == status && v.From < v.To {
-			r.Fatalf("some time is %v:\n%s", status, r.transcript())
+		if v.Status == verdict.Clear && v.From < v.To {
+			r.Fatalf("some time is clear:\n%s", r.transcript())
 		}
 	}
 }
@@ -67,7 +67,7 @@ func TestNoTimeIsClearWhileARuleHoldsThroughChangesThatSeemToCross(t *testing.T)
 					change(r)
 					r.beat(300, "a", "b")
 					r.finish()
-					r.expectNo(verdict.Clear)
+					r.expectNoClear()
 					if got := r.transcript(); lasting != "" && (!strings.HasPrefix(got, "r proven 100 a/1 b/1") || strings.Count(got, "a/") > 1 || strings.Contains(got, "skew")) {
 						t.Fatalf("want one unbroken stretch:\n%s", got)
 					}
@@ -86,7 +86,7 @@ func TestNoTimeIsClearInAHandoverThatKeepsARuleTrue(t *testing.T) {
 		r.send("b", 198, ch(1), heard(r.send("a", 200, ch(5))))
 		r.beat(300, "a", "b")
 		r.finish()
-		r.expectNo(verdict.Clear)
+		r.expectNoClear()
 	}
 }
 
@@ -133,5 +133,57 @@ func TestNoTimeIsClearWhileTwoMembersOfACrowdCross(t *testing.T) {
 	r.send("b", 998, ch(5), heard(r.send("a", 1000, ch(5))))
 	r.beat(2000, members...)
 	r.finish()
-	r.expectNo(verdict.Clear)
+	r.expectNoClear()
+}
+
+// The message that ends the doubt is the one that seems to cross.
+func TestNoTimeIsClearBetweenADoubtAndChangesThatSeemToCross(t *testing.T) {
+	for form, rule := range bothOn5 {
+		for _, lasting := range []string{"", ", for: 20ms", ", for: 10m"} {
+			t.Run(form+lasting, func(t *testing.T) {
+				r := crossingRig(t, rule+lasting)
+				r.send("a", 100, ch(5))
+				r.send("b", 100, ch(5))
+				r.send("b", 142, ch(5), heard(r.send("a", 150, ch(5))))
+				r.send("b", 198, ch(5), heard(r.send("a", 200, ch(5))))
+				r.beat(300, "a", "b")
+				r.finish()
+				r.expectNoClear()
+			})
+		}
+	}
+}
+
+func TestAShortStretchIsClearThoughItBeginsWithChangesThatSeemToCross(t *testing.T) {
+	for form, rule := range bothOn5 {
+		t.Run(form, func(t *testing.T) {
+			r := crossingRig(t, rule+", for: 10m")
+			r.send("a", 100, ch(5))
+			r.send("b", 100, ch(1))
+			r.send("b", 197, ch(5), heard(r.send("a", 199, ch(5))))
+			r.send("b", 198, ch(5), heard(r.send("a", 200, ch(5))))
+			r.send("a", 800, ch(1))
+			r.beat(900, "a", "b")
+			r.finish()
+			for _, v := range r.verdicts {
+				if v.Status != verdict.Clear && v.To-v.From > 2e6 {
+					t.Fatalf("needless doubt:\n%s", r.transcript())
+				}
+			}
+		})
+	}
+}
+
+func TestAStretchIsProvenWhileItsChangesKeepCrossing(t *testing.T) {
+	for form, rule := range bothOn5 {
+		t.Run(form, func(t *testing.T) {
+			r := crossingRig(t, rule+", for: 50ms")
+			r.send("a", 100, ch(5))
+			r.send("b", 100, ch(5))
+			for at := int64(110); at < 300; at += 2 {
+				r.send("b", at-3, ch(5), heard(r.send("a", at, ch(5))))
+			}
+			r.expect("r proven 100 a/1 b/1")
+		})
+	}
 }

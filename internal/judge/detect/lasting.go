@@ -243,7 +243,7 @@ func (s *stretches) standing() condition {
 	if v := s.Ongoing(); v != nil {
 		return conditionOf(v)
 	}
-	if s.other.span.status == verdict.Uncertain {
+	if s.other.span.status == verdict.Uncertain && s.other.span != crossed {
 		return s.other.span
 	}
 	return condition{}

@@ -196,9 +196,16 @@ func (p *predicate) standing() condition {
 	if p.following() {
 		return p.stretches.standing()
 	}
-	switch c := p.current; {
+	c := p.current
+	// A count keeps only its witnesses in current.
+	if w, ok := p.body.(*wide); ok && w.count != nil && c.status == verdict.Clear && p.span == crossed {
+		c = crossed
+	}
+	switch {
 	case p.fold != nil && (p.fold.Likelihood() != verdict.Unlikely || c.status != verdict.Violated):
 		return condition{status: verdict.Violated, proven: p.fold.Proven, estimate: estimate{overlap: p.fold.Overlap, estimated: p.fold.Estimated}}
+	case c == crossed && p.rule.duration.set:
+		return condition{}
 	case c == crossed:
 		// The condition holds, and no clock is at fault.
 		return condition{status: verdict.Violated}

@@ -50,7 +50,11 @@ func (t *Tracker) link(d Doubt, from, to int64, endless bool) {
 	for _, s := range t.stretches {
 		s.linked = s.linked || s.reaches(from)
 	}
-	c.Doubt, c.to, c.doubtTo, c.endless = d, to, to, c.endless || endless
+	// A crossing is brief, and must not hide what caused the doubt before it.
+	if !joins || d.Message != verdict.Crossed {
+		c.Doubt = d
+	}
+	c.to, c.doubtTo, c.endless = to, to, c.endless || endless
 	t.weighChain()
 }
 

@@ -273,7 +273,8 @@ func (t *Tracker) seekPairProof(pair Pair, at Step) {
 			p.tested[side] = e.Pos()
 		}
 	}
-	if at.Status != verdict.Violated {
+	// A proof goes on through intervals that only seem to be open together, as they may for a whole stretch.
+	if !p.sure && at.Status != verdict.Violated {
 		return
 	}
 	if !p.sure {

@@ -28,7 +28,7 @@ type Reader interface {
 // cover takes in the time that has been judged. Whether a witness was in force does not matter here.
 func (t *Tracker) cover(next Span) {
 	if next.Status == verdict.Uncertain && next.Reason != verdict.Relay {
-		t.link(next.Doubt, t.at, next.To, next.Reason == verdict.Skew)
+		t.link(next.Doubt, t.at, next.To, next.Reason == verdict.Skew && next.Message != verdict.Crossed)
 	} else {
 		next.Status, next.Doubt = verdict.Clear, Doubt{}
 	}

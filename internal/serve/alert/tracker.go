@@ -89,6 +89,8 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	case !late && (v.Status == verdict.Clear || v.Ended):
 		t.violated.clear(t.key, v.Ended, now)
 	}
+	// Between crossed changes the condition is known to hold.
+	doubts := v.Status == verdict.Uncertain && v.Message != verdict.Crossed
 	switch {
 	case verdict.IsMember(v.Rule, v.Processes):
 		// The member has left, so no clear span will follow.
@@ -97,9 +99,9 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 		t.uncertain.clear(t.key, true, now)
 	case late:
 		// It is about a time that the predicate itself has left behind.
-	case v.Status == verdict.Uncertain && !v.Ended:
+	case doubts && !v.Ended:
 		t.doubt(v, s, cursor, now)
-	case v.Status == verdict.Uncertain && t.scope.wide(s):
+	case doubts && t.scope.wide(s):
 		t.endedInDoubt[rule] = stretch{t.doubt(v, s, cursor, now), v.To}
 		fallthrough
 	case len(t.doubtSince)+len(t.uncertain.members) > 0:
