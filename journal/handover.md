@@ -105,6 +105,17 @@ I first raised that wait to 20 s while the old judge served. But with none servi
 With no time limit the replicas must really meet. They used to ask any lender, and so could pass each other with the old judge's ever newer checkpoints. Each now copies from the newest of the new replicas,
 even if that is below its own floor, and asks for the checkpoint on that one's disk: a split straight after it had put `From` one entry further, where no checkpoint was.
 
+To see what that costs, `verify` was patched to kill the last old node 0.5 s after the second new one starts. It ran 100,000 changes a second, all on four to six cores of an overloaded machine.
+
+| Slowest violation, s | That kill | `kill-while-upgrading` |
+|---|---|---|
+| With the time limits | 0.70, 1.09, 0.75 | 0.34, 0.43, 1.08 |
+| Without | 0.62, 0.58, **4.76** | 0.48, 0.88, 0.88 |
+| And a copy ends when its lender is away; not run in turn with those | 0.62, 1.39, 1.48, 1.32 | |
+
+The 4.76 s fits a borrower that waits out 5 s of silence from a dead lender, with its machine closed, though that run's logs were not kept. A later run's logs showed such a copy, given up 0.18 s after the kill.
+In two more runs of the last row the old node died before the new one had heard from it. The shard then waited for it, as after any restart.
+
 ## A judge without a second
 
 While the second of three nodes restarts, one replica of each release is left. So is it if an heir dies before the third is replaced.

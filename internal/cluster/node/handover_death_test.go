@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -130,5 +131,31 @@ func TestAJudgeGoesUncheckedOnlyBesideAnotherReleaseAndSaysSo(t *testing.T) {
 	c.disk().SetFault(nil)
 	r.flows("once a second replica judges")
 	b.start()
+	r.end()
+}
+
+func TestARehearsalDoesNotWaitOutALenderThatHasDied(t *testing.T) {
+	t.Parallel()
+	r := startRollout(t, 1)
+	a, lender := r.members[0], r.members[1]
+	a.replaceJudge(shard.NextJudge)
+	lives, die := context.WithCancel(t.Context())
+	defer die()
+	a.disk().SetFault(func(op, name string) error {
+		if op == "create" && strings.HasSuffix(name, ".copy") {
+			<-lives.Done()
+		}
+		return nil
+	})
+	addRule(lender, "to-copy")
+	a.awaitLog("copying a checkpoint")
+	if !strings.Contains(a.log.String(), "from="+lender.config.Address+" index=") {
+		lender = r.members[2]
+	}
+	lender.stop()
+	die()
+	a.awaitLog("its lender is away")
+	lender.start()
+	a.awaitStatus("once most replicas")
 	r.end()
 }

@@ -111,6 +111,23 @@ func (c *Core) endFetch(pause ticks) {
 	c.fetch = fetch{attempts: c.fetch.attempts, askAt: c.now + pause}
 }
 
+// LenderAway ends any copy from a member that the caller cannot reach, unless it still moves. The
+// Machine is closed during a copy, and silence alone takes seconds to show that it will not finish.
+func (r *Replica) LenderAway(id uint64) {
+	r.do(func(c *Core) { c.step(func() { c.lenderAway(id) }) })
+}
+
+func (c *Core) lenderAway(id uint64) {
+	f := &c.fetch
+	if f.id == 0 || f.lender != id || f.chunk != nil || f.storing || c.now-f.movedAt < 4*chunkTakes {
+		return
+	}
+	if f.offer != nil {
+		c.cfg.Logger.Info("giving up a copy, since its lender is away", "from", c.cfg.Name(id))
+	}
+	c.endFetch(0)
+}
+
 func (c *Core) smallestChunk() int { return c.batchBytes() / 16 }
 func (c *Core) largestChunk() int  { return c.batchBytes() * 2 }
 

@@ -87,11 +87,12 @@ type wantedCopy struct {
 	suffices bool
 }
 
-// survey is how a shard's replicas stand. others holds the voters that have answered.
+// survey is how a shard's replicas stand. others holds the voters that have answered, and silent the rest.
 type survey struct {
 	own    Standing
 	others map[uint64]Standing
 	voters int
+	silent []uint64
 }
 
 // find returns another replica of which something holds, or 0.
@@ -173,6 +174,8 @@ func (g *Group) survey(ctx context.Context) survey {
 		for _, id := range voters {
 			if answer, answered := answers[id]; answered {
 				s.others[id] = answer
+			} else if id != g.cfg.Replica.ID {
+				s.silent = append(s.silent, id)
 			}
 		}
 	}
@@ -234,6 +237,9 @@ func (g *Group) heedSurvey(s survey, w *succession) {
 		g.Replica.TransferLeader(serving)
 	}
 	g.wanted.Store(new(w.want(s, due, now)))
+	for _, id := range s.silent {
+		g.Replica.LenderAway(id)
+	}
 	if due && s.inherits() && now-w.proposedAt >= commitRetry {
 		handover := entry.Handover{Judge: s.own.Own, From: s.own.From, Since: s.own.Since}
 		if g.Replica.Propose(g.Build(func(b *entry.Builder) { b.Handover(handover) })) == nil {

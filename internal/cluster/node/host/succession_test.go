@@ -8,7 +8,7 @@ import (
 )
 
 func surveyOf(own Standing, others ...Standing) survey {
-	s := survey{own, map[uint64]Standing{}, 3}
+	s := survey{own: own, others: map[uint64]Standing{}, voters: 3}
 	for i, other := range others {
 		s.others[uint64(i+1)] = other
 	}
