@@ -184,3 +184,15 @@ some. It then reported 683 missed, 51 proven without evidence, and failures of e
 ## Asking again, with the calm path
 
 Does capacity still grow with nodes? Nine nodes of eight cores and their load need over 100 cores, so one machine cannot say. Three and nine are compared on the same machines. Eighteen are tried only if nine reach 18M/s.
+
+At 2b82dd9b, with six load machines, each row is one run of 10 s. None had a wrong or missed verdict. Three of the nine nodes lost 10 to 22% of their time to their hosts.
+
+| Nodes | Intervals/s | Shards | p50, p99 ms | Saved for each sent | Cores, MB of the busiest |
+|---|---|---|---|---|---|
+| 3 | 4M | 4, the default | 59, 149 | 1.8 | 4.6, 1,140 |
+| 3 | 4M | 1 | 49, 113 | 1.0 | 3.7, 630 |
+| 3 | 7M | 4 | Fell behind | | |
+| 9 | 9M | 12 | 116 to 149, 460, on the two load machines that we read. Three gave no result in time. | 2.1 | 4.8, 1,707 |
+| 9 | 15M | 12, with and without `--ask-relays` | Fell behind | | |
+
+**The default made too many shards.** Its 350 processes a shard dated from a judge that used one core. One shard now holds 2,000 towers on two, so every size of node now needs 1,500 for another shard, as small nodes already did.

@@ -164,3 +164,6 @@ and 40 after the kill. The nodes used two of their eight cores, so we suspect th
 
 Do 1,000 separate tower processes hold 1.2M/s through a pause, a skew spike and a leader's crash? On one machine the towers are goroutines that share a scheduler, a clock and their mail.
 As processes they send about 7M messages a second by UDP, which 32 cores cannot carry beside three nodes. Three nodes and 22 machines of about 45 processes each should.
+
+At 2b82dd9b they held it, in one run of 30 s with all three faults: p50 277 ms, p99 1,380, worst 3,640. The audit found none of 276,129 alarms wrong, and none missed outside an uncertain span.
+The towers themselves ran 164 ms late at p99, so the benchmark does not count the run. Bounds were 15 ms wide. The default gave two shards, which saved 1.6 events for each sent, and took up to 980 MB.
