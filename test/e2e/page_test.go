@@ -34,6 +34,9 @@ const unseenFeatures = "Translate,InitialWebUI,PreloadTopChromeWebUI,WebUIReload
 // content policy blocks, such as a request to another host.
 func newTab(tb testing.TB, more ...chromedp.ExecAllocatorOption) tab {
 	tb.Helper()
+	if testing.Short() {
+		tb.Skip("it starts a browser")
+	}
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		tb.Skip("chromium is not installed")
