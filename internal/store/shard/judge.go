@@ -1,7 +1,8 @@
-//go:build !nextjudge
-
 package shard
 
 import "github.com/skewmon/skewmon/internal/judge/detect"
 
-var builtJudge = Judge{Version: detect.Version}
+// release is set to "next" by the linker, in the build to which tests upgrade real processes.
+var release string
+
+var builtJudge = map[string]Judge{"": {Version: detect.Version}, "next": NextJudge}[release]

@@ -20,13 +20,15 @@ const startTimeout = time.Minute
 var (
 	// binaryDir is set by Main.
 	binaryDir string
-	build     = sync.OnceValues(func() (string, error) { return buildWith("") })
-	buildNext = sync.OnceValues(func() (string, error) { return buildWith("nextjudge") })
+	build     = sync.OnceValues(func() (string, error) { return buildRelease("") })
+	buildNext = sync.OnceValues(func() (string, error) { return buildRelease("next") })
 )
 
-func buildWith(tag string) (string, error) {
-	path := filepath.Join(binaryDir, tag, "skewmon")
-	if out, err := exec.Command("go", "build", "-tags="+tag, "-o", path, "github.com/skewmon/skewmon/cmd/skewmon").CombinedOutput(); err != nil {
+func buildRelease(release string) (string, error) {
+	path := filepath.Join(binaryDir, release, "skewmon")
+	// A debugger's tables would take much of the linker's time.
+	linking := "-ldflags=-w -X github.com/skewmon/skewmon/internal/store/shard.release=" + release
+	if out, err := exec.Command("go", "build", linking, "-o", path, "github.com/skewmon/skewmon/cmd/skewmon").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building skewmon: %w\n%s", err, out)
 	}
 	return path, nil
