@@ -714,12 +714,15 @@ func (f *fleet) superseded(v *verdict) bool {
 func (f *fleet) skewTime(verdicts []*verdict) (total time.Duration) {
 	for _, v := range verdicts {
 		r := f.rules[v.rule()]
-		if r.modern && f.byOldJudge(v) || r.partial && v.To.Sub(v.From) == 1 {
+		if v.Reason != "skew" || r.modern && f.byOldJudge(v) || r.partial && v.To.Sub(v.From) == 1 {
 			continue
 		}
-		if v.Reason == "skew" {
-			total += v.To.Sub(v.From)
+		s := span{v.From.UnixNano(), v.To.UnixNano()}
+		if r.partial {
+			// A cluster goes on without a member that has ended, and a file need not.
+			s = s.within(f.common(v.Processes).widened(-epsilon))
 		}
+		total += time.Duration(s.length())
 	}
 	return total
 }

@@ -261,7 +261,7 @@ func (f *fleet) checkReport(a answer, verdicts map[string][]*verdict, truths [][
 		if a.whole() || listed && got.Undecided == 0 && p.turn == 0 {
 			count("totals that were checked", 1)
 			f.checkCounted(a, p, got, verdicts[p.String()])
-			f.checkTimed(a, p, got, truths[i])
+			f.checkTimed(a, p, got, truths[i], verdicts[p.String()])
 		}
 	}
 }
@@ -296,7 +296,7 @@ func (f *fleet) checkCounted(a answer, p predicate, got total, verdicts []*verdi
 }
 
 // checkTimed compares a total with how long the condition truly held.
-func (f *fleet) checkTimed(a answer, p predicate, got total, stretches []span) {
+func (f *fleet) checkTimed(a answer, p predicate, got total, stretches []span, verdicts []*verdict) {
 	if p.partial && a.within(f.common(p.group)) != a.span {
 		return
 	}
@@ -306,6 +306,14 @@ func (f *fleet) checkTimed(a answer, p predicate, got total, stretches []span) {
 		if s.length() >= p.lasts {
 			lasted += a.within(s).length()
 		}
+	}
+	sliver := int64(f.sliver(p.group))
+	adjoins := func(v *verdict) bool {
+		return v.Status == "uncertain" && a.widened(sliver).meets(span{v.From.UnixNano(), v.To.UnixNano()})
+	}
+	if got.Most < lasted && slices.ContainsFunc(verdicts, adjoins) {
+		// An uncertain span ends at a corrected time, which is inexact.
+		lasted -= sliver
 	}
 	switch {
 	case got.Least > got.Violated || got.Violated > got.Most:
