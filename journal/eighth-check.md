@@ -82,7 +82,7 @@ Each was changed after it had failed. The manual now states those that a user ca
 | That the most and the uncertain time add up to the truth. They fell 50 and 231 µs short, beside a skew span. | To within the error of corrected times, where a span is uncertain |
 | That a decided range gain no witness | A count's may follow, if it outlasts the range |
 | That a count's witness leave a range when its own intervals end | It may be given beside a longer one |
-| That a large group's pair show its `undecided_ns` | The answer's note must, and did |
+| That a large group's pair show its `undecided_ns` | Only the answer's note did. The report has since been mended, and this is asked again. |
 | That ddd3f41's verdicts allow for slow clocks, and come each second | They must be true and unchanged |
 | Proofs by a least delay that only ddd3f41 had seen | Once the new judge has seen one as short |
 | An acknowledgement for each tower every 2 s of an upgrade. One pause was 2.2 s, while tests shared the cores. It was not traced. | Each event saved within 2 s. The next run's longest wait was 0.3 s. |

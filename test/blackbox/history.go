@@ -258,7 +258,7 @@ func (f *fleet) checkReport(a answer, verdicts map[string][]*verdict, truths [][
 	for i, p := range f.predicates {
 		// A quiet pair of a large group has no line, which counts as a line of zeros. Only the note says that it is undecided.
 		got, listed := totals[p.String()]
-		if a.whole() || listed && got.Undecided == 0 && p.turn == 0 {
+		if a.whole() || listed && got.Undecided == 0 {
 			count("totals that were checked", 1)
 			f.checkCounted(a, p, got, verdicts[p.String()])
 			f.checkTimed(a, p, got, truths[i], verdicts[p.String()])
