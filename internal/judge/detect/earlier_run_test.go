@@ -49,3 +49,26 @@ func TestTheWitnessesDoNotDependOnWhenARestartIsSaved(t *testing.T) {
 		}
 	}
 }
+
+// Past c's end the search finds no witness at a's opening, and waits there for a relay. c's next run then makes one.
+func TestAMomentAtWhichTheSearchWaitsIsSearchedAgainWhenAMemberReturns(t *testing.T) {
+	t.Parallel()
+	const form = "over: all, processes: [a, b, c], when: p.ch == 1"
+	for _, source := range []string{groupRule("a, b, c"), lastingRule(form, "20ms")} {
+		r := newRig(t, source)
+		r.send("a", 0, ch(0))
+		r.send("b", 0, ch(1))
+		r.send("c", 0, ch(1))
+		r.send("c", 98, ch(1))
+		r.send("c", 100, ends)
+		relay := r.draft("relay", 110, ch(0))
+		r.send("a", 114, ch(1), heard(relay))
+		r.send("a", 200, ch(0))
+		r.beat(300, "a", "b")
+		r.send("c", 106, restarted, ch(1))
+		r.beat(300, "c")
+		r.save(relay)
+		r.finish()
+		r.expect("r clear 0-100", "r uncertain gap 100-106", "r clear 106-114", "r proven 114 a/2 b/1 c/1", "r clear 200-300")
+	}
+}

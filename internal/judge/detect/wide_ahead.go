@@ -63,7 +63,8 @@ func (w *wide) comeBack(h *worker) {
 			}
 		}
 	}
-	w.moment, w.current, w.resumed = back, condition{}, outlasts || w.resumed && back == w.moment
+	w.moment, w.resumed = back, outlasts || w.resumed && back == w.moment
+	w.discardFindings()
 }
 
 // labelAt returns the label of an event, or of the oldest if that one has expired.
