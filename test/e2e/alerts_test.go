@@ -81,9 +81,9 @@ func receives[T any](t *testing.T, in *inbox, list *[]T, what string, wanted fun
 	return found
 }
 
-func (in *inbox) notified(t *testing.T, name, status string) notice {
+func (in *inbox) notified(t *testing.T, name, status string) {
 	t.Helper()
-	return receives(t, in, &in.notices, name+" is "+status, func(n notice) bool { return n.Labels["alertname"] == name && n.Status == status })
+	receives(t, in, &in.notices, name+" is "+status, func(n notice) bool { return n.Labels["alertname"] == name && n.Status == status })
 }
 
 // serve starts the first of the programs that is installed, and returns its address.

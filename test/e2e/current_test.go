@@ -66,7 +66,7 @@ func TestAViolationWhoseEndIsUnknownSaysWhenItWasLastKnown(t *testing.T) {
 	page.shows("#summary", "2 processes")
 	expectText(t, run(t, command(t, cluster, "status"), 0), "Violated now: 0", "when last known", "last known at 2026-09-21T14:13:22.000000000Z")
 
-	page.do(chromedp.Click(chromedp.CSS("#last button")))
+	page.click("#last button")
 	page.shows("#evidence", "has not been seen to end")
 	send(t, cluster.Client(), a.event(2500, `,"last":true`))
 	page.shows("#evidence", "It ended at 2026-09-21T14:13:22.500000000Z")
@@ -117,7 +117,7 @@ func TestThePageStaysTrueOnAQuietCluster(t *testing.T) {
 		t.Errorf("an incident of ten minutes ago is charted as %q", note)
 	}
 
-	page.do(chromedp.Click(chromedp.CSS("#verdicts a")))
+	page.click("#verdicts a")
 	page.shows("#evidence", "a – b")
 	page.do(chromedp.MouseEvent("mouseMoved", 1, 1), chromedp.KeyEvent(kb.Escape))
 	const focused = `document.activeElement.matches("#verdicts a") && document.activeElement.textContent.includes("a – b")`
@@ -133,7 +133,8 @@ func TestTheEvidenceShowsEachValueAsItIs(t *testing.T) {
 	const state = `,"state":{"channel":7,"text":"7","nan":{"double":"NaN"},"big":9007199254740993}`
 	a, b := &tower{name: "a"}, &tower{name: "b\u202ec"}
 	send(t, cluster.Client(), a.event(0, state), b.event(0, state), a.beats(50), b.beats(50))
-	page.do(chromedp.Navigate(cluster.URL()), chromedp.Click(chromedp.CSS("#verdicts a")))
+	page.do(chromedp.Navigate(cluster.URL()))
+	page.click("#verdicts a")
 	page.shows("#evidence table", "channel=7", `text="7"`, "nan=NaN", "big=9007199254740993", `b\u202ec`)
 	page.lacks("body", "\u202e")
 }

@@ -40,7 +40,7 @@ func TestLikelyViolationsAreShownAndAlertedApart(t *testing.T) {
 	page.shows("#now", "likely", "web-1 – web-2")
 	page.shows("#verdicts", "a – b")
 	page.lacks("#verdicts", "c – d")
-	page.do(chromedp.Click(chromedp.CSS("#tabs [value=possible]")))
+	page.click("#tabs [value=possible]")
 	page.shows("#verdicts", "c – d", "unlikely")
 	page.lacks("#verdicts", "a – b")
 	expectText(t, run(t, command(t, cluster, "status"), 0), "Violated now: 1 (0 proven, 1 possible, of which 1 likely)\n  likely  idle")

@@ -27,7 +27,7 @@ func TestPageGivesABadClockOneRow(t *testing.T) {
 	const doubts = `document.querySelectorAll("#verdicts .uncertain").length`
 	page.comesTo(doubts, "25")
 	page.comesTo(`document.querySelector("#filter-note").hidden`, "false")
-	page.do(chromedp.Click(chromedp.CSS(`#tabs [value=""]`)))
+	page.click(`#tabs [value=""]`)
 	page.shows("#verdicts", "proven", "and earlier ones of "+bad.name)
 	page.comesTo(doubts, "1")
 	page.comesTo(`document.querySelector("#filter-note").hidden`, "true")

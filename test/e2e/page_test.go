@@ -66,6 +66,20 @@ func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	must(b.t, chromedp.Do(b.ctx, steps...))
 }
 
+// click waits until an element can be seen, and clicks it in the same instant.
+// The mouse could miss one in the live lists, which may move between its aim and its press.
+func (b tab) click(selector string) {
+	b.t.Helper()
+	b.comesTo(fmt.Sprintf(`((e) => {
+		e?.scrollIntoView({block: "nearest"});
+		const box = e?.getClientRects()[0];
+		if (!box || !e.contains(document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2))) return false;
+		e.focus();
+		e.click();
+		return true;
+	})(document.querySelector(%q))`, selector), "true")
+}
+
 // follow clicks a link to another page, and waits for that. Until then the old page may vanish under an expression.
 func (b tab) follow(selector string) {
 	b.t.Helper()
@@ -208,7 +222,7 @@ func TestPageLeadsFromAnAlertToTheEvidence(t *testing.T) {
 	page.lacks("#verdicts", "c – d")
 	fallSilent := keepAlive(t, cluster.Client(), 300_000, a, b)
 	page.shows("#now", "proven", "a – b")
-	page.do(chromedp.Click(chromedp.CSS("#now button")))
+	page.click("#now button")
 	page.shows("#evidence", "proven", "clash: a – b")
 	page.eval("history.back()")
 	page.comesTo(`document.querySelector("#explanation").open`, "false")
@@ -222,7 +236,9 @@ func TestPageLeadsFromAnAlertToTheEvidence(t *testing.T) {
 	page.shows("#evidence", "clash: a – b", "It ended at 2026-09-21T14:18:21.000000000Z")
 	page.lacks("#evidence table", "2026-09-21T14:18:20")
 
-	page.do(chromedp.Navigate(cluster.URL()), chromedp.Click(chromedp.CSS("#tabs [value=possible]")), chromedp.Reload())
+	page.do(chromedp.Navigate(cluster.URL()))
+	page.click("#tabs [value=possible]")
+	page.do(chromedp.Reload())
 	page.shows("#tabs [aria-pressed=true]", "possible")
 	page.shows("#verdicts", "e – f")
 	page.lacks("#verdicts", "proven")
