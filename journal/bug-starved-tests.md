@@ -19,6 +19,8 @@ One `explain` also took over 8 s once. That did not recur in 192 runs, so its ca
 A run of CI hung for 30 minutes in the race step of `cluster/node`. Its log was cut, but showed that a serial test was stuck. Repeating those under load hung `TestRulesThatAShardRefusesAreReportedAndNotSpread`, 4 times in 4.
 It posts 50,001 processes in one request. That takes 2 s, but over 12 s under the race detector, which is when the client gives up and sends it all again.
 
+A profile shows nothing quadratic in it: a process costs about 40 µs, of which the judge takes under a third.
+
 It now skips under `-short`, and runs unchanged in the plain step. The rig's requests have a deadline, so that one such test cannot take a whole run.
 
 ## One process for each test
@@ -37,4 +39,43 @@ With all seeds of the test of sleep, and the join's clock in the future, it miss
 
 ## Two cores
 
-On two cores, `go test ./...` ran the fault tests beside the simulator and the oracle, and two were over 10 s late. On fewer than 8 cores those packages now take turns (`base/turn`). No test's limits changed.
+On two cores, `go test ./...` ran the fault tests beside the simulator and the oracle, and two were over 10 s late. On fewer than 8 cores those packages now take turns (`base/testload`). No test's limits changed.
+
+## From half an hour to 17 minutes
+
+On two cores `go test ./...` had grown to 29 min 38 s, with 2,990 s of CPU. `detect` ran into Go's limit of 10 minutes, and `node` took 592 s. The aim was 15 minutes.
+A fresh clone then took 17 min 25 s and 1,660 s of CPU, so **the aim is missed**. That run lacked the last change below, lost a minute to a flaky click, and had one test of 185 s that had taken 33 s.
+Each figure is of one run, on two cores of a busy machine. Packages often ran beside another, so the rows are rough.
+
+| Change | Before | After |
+|---|---|---|
+| GOGC 400, on four tests of `detect`, which restores after every event. 1600 gained no more, and 800 is used. | 3.0 s | 1.8 s |
+| That, and a tenth of the seeds under eight cores: `detect` | over 600 s | 238 s |
+| The same: `shard`, `explain` | 185 s, 50 s | 60 s, 4 s |
+| A tenth of the seeds: `oracle`, `sim` | 184 s, 68 s | 23 s, 14 s |
+| Five tests of `node` at once, since they mostly wait | 592 s | 337 s, 378 s |
+| Chromium without its own toolbar and omnibox, for a small test of the page | 17 s | 6 s |
+| The next release by a linker flag, not a build tag | the shard and its importers compiled again | one link |
+
+The oracle's early seeds that once found a bug are now listed, so that they still run. `.ci/run` plays all seeds on any machine.
+
+**What failed.** `verify`'s tests look as if they wait, but each cluster uses most of a core. Three at once, under the CPU profiler, stalled for good: the test process relays all their traffic,
+and had 617 runnable goroutines on its two threads. With eight threads the same three passed, and the slowest verdict took 0.45 s. Five at once missed the 10 s limit even so. It keeps the eight threads, and one test to a core.
+
+**Not done.** Compiling CEL again is 11% of the CPU of both `detect` and `oracle`. A cache in the product would save about 20 s of the whole. The oracle's profile is otherwise flat, and a quarter of `node`'s is system calls.
+
+## Flakes that two cores showed
+
+| Test | Cause | Mended in |
+|---|---|---|
+| `TestPageLeadsFromAnAlertToTheEvidence` | Probably that the map lost its centre when its size changed, which `TestPage` now shows | The page |
+| `TestStampsGetTheirReadingsFromChunksThatAreReadAboutOnce` | A worker that was held up read ahead over chunks that others had fetched | The export |
+| `TestPageLeadsFromARangeOfTimeToItsEvidence` | It read a page that was being left | The test |
+| `TestPageGivesABadClockOneRow` | Its click hit a verdict below the tab, as it does if a list moves between the aim and the press | The test |
+| `TestAlertmanagerHearsOfAnEpisodeThroughFailovers` | The first poll may tell of a violation from the status, with no cursor yet | The test |
+| `TestRecoveryTimesEveryFault` | It took the latest verdict to be one from early in the outage | The test |
+
+## What the race detector missed
+
+Coverage under `-short` reached 415 of the 447 lines that start a goroutine or take a lock, though the tests of `store`, `track` and `web` were not in that run. The commands were the large gap, since the end-to-end tests start
+an ordinary build. `.ci/run` now gives eight of them a racing one, and found no race. Still not raced are the demo, a backup's rate limit, and a node's word to its peers that it is behind with late frames.
