@@ -27,6 +27,19 @@ We had also read "40 ms" off the `flush` stage in runs that were at 30. That sta
 
 The price is more trials. Three runs in eight on the network then took up 20 ms and left it, or reached it only while they were timed. Their p99 was 82 to 99 ms, against 85 to 93 for those that stayed at 30, and 75 for one that kept 20.
 
+## A slow spell on one machine
+
+[Between machines](between-machines.md), a host slows one node for seconds at a time. We logged the windows there, and found two faults.
+
+| Seen | Change |
+|---|---|
+| One node's queue reached 35 ms, while the others had 8. All went from 15 to 40 ms, and took 4 s to come back. That spell made most of the run's slowest 2%. | A full node takes the interval at which its queue is no strain, and at least the next. Only a new load or a backlog of 200 ms doubles it. |
+| All stayed at 40 ms for 13 s, with two judges busy a third of the time, and the third about half. We infer a bar of 16 s, after several intervals had failed once each. | A bar grows only if the same interval fails again. |
+
+Both are shown on the tests' models. Such spells cannot be repeated on those machines, so neither was timed alone.
+
+**The slowest replica still sets the interval.** Two of three would do for verdicts, but the third would then fall behind for good, and with it its readers, and the cluster would lose its spare judge.
+
 ## What failed
 
 - **Taking a step only if the interval and the foreseen queue add up to less.** From 30 to 20 ms that allows 1.69 of two cores, and the limit on strain 1.72. So the pacer already came close to the least delay by its own model.

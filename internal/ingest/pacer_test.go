@@ -221,6 +221,31 @@ func TestPacerSitsOutABusySecondInWhichLittleQueues(t *testing.T) {
 	}
 }
 
+func TestPacerMeetsAShortQueueWithOneStep(t *testing.T) {
+	var backlog time.Duration
+	p, load := newPaced(), working(4*ms, 0.4, &backlog)
+	p.run(load, 20*time.Second)
+	slowed := p.run(working(4*ms, 0.8, &backlog), 700*ms)
+	if after := p.run(load, 5*time.Second); slowed[20*ms] == 0 || len(slowed) != 2 || len(after) != 2 || p.interval() != 15*ms {
+		t.Errorf("the slow spell was spent at %v, and the time after it at %v", slowed, after)
+	}
+}
+
+func TestPacerComesBackSoonAfterSeveralIntervalsHaveFailedOnce(t *testing.T) {
+	var backlog time.Duration
+	p := newPaced()
+	for _, flush := range []time.Duration{2 * ms, 4 * ms, 8 * ms} {
+		// The load grows, and a stall follows each time that the pacer has found its interval.
+		p.run(working(flush, 0.3, &backlog), 8*time.Second)
+		backlog = 300 * ms
+	}
+	load := working(8*ms, 0.3, &backlog)
+	settled := p.interval()
+	if spent := p.run(load, 9*time.Second); settled > 20*ms || p.interval() > settled {
+		t.Errorf("from %v, the time was spent at %v", settled, spent)
+	}
+}
+
 func TestPacerForeseesWhatCuesCostAtAShorterInterval(t *testing.T) {
 	p, load := newPaced(), working(12*ms, 0.27, new(300*ms))
 	load.cued = true
