@@ -31,3 +31,62 @@ The election took 64 ms. Most of the delay came after the verdict was judged, an
 
 Bursts, regions and the bulk sifting of candidates came after that run. Do they show between machines, does the pacer still leave half of each node idle, and where do the 1.8 s of a failure go?
 The same four machines answer this, once to find what to mend and once on the final code.
+
+## Where does the time go?
+
+That run gave a p50 of 75 ms and a p99 of 207, on nodes that used 1.2 to 1.6 of their four cores. A commit took 16 to 25 ms, against 4 on the simulated network. Profiles show no reason, since waits are not in them.
+Is it the bytes between nodes, TCP, the disk, the judge's queue or the pacer? A [trace](../experiments/latency-trace) of each stage and each message on the same four machines should tell.
+
+Three sets of machines answered that, then which rule holds frames and how many workers should judge, and then what each change gains alone. Their hosts took 0 to 19% of a machine's time, and that changed within seconds.
+So variants took turns every 600 ms within one run. A *usual p99* is that of the median spell, from one violation in 29.
+
+| Stage, mean ms at a flush of 20 | Near p50 | Near p90 | Slowest 2% |
+|---|---|---|---|
+| Until the flush | 10.4 | 10.6 | 13.7 |
+| Trip, and the rest of the burst | 3.8 | 4.8 | 8.5 |
+| Probe and proposing | 4.1 | 4.7 | 7.9 |
+| Commit | 5.1 | 5.7 | 6.8 |
+| Queueing and judging | 3.2 | 3.8 | 5.7 |
+| **Waiting for a later frame** | 9.1 | **32.9** | **70.5** |
+| A second replica, and the verdicts' commit | 6.3 | 9.0 | 7.4 |
+| Delivery | 3.4 | 4.7 | 5.9 |
+| In all | 45 | 76 | 127 |
+
+**We had suspected the links, and were wrong.** A small message took 0.8 to 1.4 ms, one of 75 KB 1.2 to 2.3, and a sync 0.5 to 0.8. TCP resent next to nothing, and its windows were wide.
+The `commit` metric misled us, since it runs until the node's own judge has applied the entry. Checkpoints mostly took 3 to 10 ms.
+
+### Frames that wait for a measurement
+
+The tail was frames that got no [closing measurement](closing-measurement.md), and so waited one to three more flushes. A verdict needs two or more frames. **The simulated network hides this,** since it has too little jitter:
+
+| Share of coarse frames | Between machines, three runs | `--network` |
+|---|---|---|
+| Over 0.5 ms late, and so held | 72 to 80% | 28% |
+| The cue was 0.5 ms quicker than the last few, which looks like a short freeze | 1.2 to 3.8% | 0.08% |
+| The cue was over epsilon late | 0.2 to 3.0% | 0.1% |
+| The frame was over epsilon late, and waited for its acknowledgement | 0.1 to 0.7% | 0.2% |
+
+[Two changes](closing-measurement.md#on-a-real-network) remove the second row's wait, and cut the last one's to a single flush.
+
+| Flush of 20 ms | p99 of each spell, ms | Usual p99 |
+|---|---|---|
+| Neither | 94 94 94 94 105 112 112 115 115 134 | 108 |
+| A frame of its own for the heartbeat | 59 70 70 72 89 106 108 111 134 135 157 | 106 |
+| A closing measurement as an acknowledgement | 55 67 71 74 78 86 88 88 97 126 | 82 |
+| **Both** | 58 58 60 60 62 75 99 113 125 225 | **68** |
+
+The host was slow for the last four spells of each. On another set, with all three rules switched off, which is unsafe, the usual p99 fell from 85 to 52 ms.
+
+### What did not pay
+
+| Change | Usual p99, without and with | Also |
+|---|---|---|
+| [The leader does not send a follower's entries back](../experiments/no-echo) | 74, 69. With `--network` 84, 89. | 19 MB/s from the leader, not 27. No stage was shorter. |
+| A late leader passes digests on after 5 ms, not 20 | 72, 69. With `--network` 87, 89. | A reader still waits for its own replica's judge. |
+| Three workers on four cores | 69, 72. On another set 60, 59. | An entry took 3 to 14% less. Two workers were as quick as four, and one took 1.4 times as long. |
+| `TCP_QUICKACK` on the links | Not timed | See below. |
+
+Every few seconds, one link from the leader fell up to 60 ms behind. We took that for BBR's probe of the round trip meeting a delayed acknowledgement, but it stayed with prompt ones.
+Messages kept coming meanwhile, so we now guess that it is the tunnel's own congestion control. Only one follower is late then.
+
+The first form of the change to the leader numbered proposals from a counter, which an election reset. The simulation at once found replicas with different logs. Hashes mended that, but 0.02 cores is not worth such a risk.

@@ -61,6 +61,23 @@ An independent test ran three nodes on two busy cores, with round trips of about
 Nothing false was proven, and `check` agreed with the cluster. Skew went unseen only in part of the freezes of up to 14 ms on the slow path, and in those that we read the pair's bounds were about as wide.
 Good clocks were doubted for up to 150 ms before a close, when their last frames were over epsilon late. A [pause together with the node](bug-pause-taken-for-a-slow-clock.md) showed older faults.
 
+## On a real network
+
+[Between machines](between-machines.md#frames-that-wait-for-a-measurement), 2 to 7% of frames were not released by their closing measurement, and those set the p99. Neither change below loosens the rule.
+
+**A quick reply looks like a short freeze.** The node then checks nothing, and the next frame's bounds are counted back. The SDK already ends each flush with a heartbeat. After such a cue it now gives that a frame of its own,
+which rests on the quick reply, and goes in the same batch. So the judge learns what it did before, a flush sooner.
+
+| Option, replayed on three recorded runs | Frames left unchecked by a quick reply, % |
+|---|---|
+| Before | 3.8, 2.7, 1.2 |
+| The floor is the best of a sliding 250 ms, and does not fall back to the newest reply | 1.7, 1.1, 0.3 |
+| The node compares with the lowest bound of the last second, plus drift, which loosens the rule | 0.8, 0.5, 0.2 |
+| **The heartbeat's frame** | None, for that many more frames |
+
+**A frame that is over epsilon late waited for its acknowledgement.** That follows the commit, often misses the next cue, and counts only from the frame after: two or three flushes. But all that it proves is that a reply left after the frame had come.
+The node knows as much of the next closing measurement. If that passes its usual test, the node now raises `acked` itself. The oracle found no wrong verdict in 400 weathers of each climate.
+
 ## Not built
 
 | Idea | Why not |
@@ -69,4 +86,5 @@ Good clocks were doubted for up to 150 ms before a close, when their last frames
 | The same, against the fastest clock of the shard | It leaves 2.2%, which still reaches p99. It also depends on the order of other processes' frames, so `check` could differ, and a partner that has yet to report could be faster. |
 | Answer only late frames, at once, and let the next flush close them | It needs a quarter of the replies, and costs a whole interval, or two if the reply misses the flush. It could pay at intervals near 5 ms on busy nodes. |
 | [Have a late frame's sender flush again](flushing-in-step.md#between-machines) | It showed no gain when it was tried. |
+| Let a cue that is over epsilon late check a frame | It would spare 0.2 to 3% of frames a flush between machines. But a machine that wakes gets its packets late, so such a reply shows least. |
 | Closing measurements over HTTP | A sender's newest answer is from before nearly all of its request's events. Only a second request for each flush would close them. |

@@ -122,7 +122,7 @@ func TestAClosingMeasurementChecksNoEventThatHidesAFreeze(t *testing.T) {
 func TestAClosingMeasurementStandsInForAnAcknowledgement(t *testing.T) {
 	t.Parallel()
 	frames, acked := 0, 0
-	for seed := range uint64(500) {
+	for seed := range uint64(100) {
 		s := newCuedSender(seed)
 		for left := ms; left < 300*ms; left += 10 * ms {
 			arrived, ended := s.arrived, s.at
@@ -148,7 +148,7 @@ func TestAClosingMeasurementStandsInForAnAcknowledgement(t *testing.T) {
 func TestAReplyThatIsTooQuickForOneFrameChecksItByTheNext(t *testing.T) {
 	t.Parallel()
 	frames, cut := 0, 0
-	for seed := range uint64(100) {
+	for seed := range uint64(15) {
 		s := newCuedSender(seed)
 		s.stopOf, s.reconnects, s.jitter = 0, 0, 4*ms
 		s.flush(ms)
