@@ -47,3 +47,23 @@ func TestAReplacedEntryIsNotReadFromTheCache(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCacheHoldsNoMoreThanItSpans(t *testing.T) {
+	const span = cachedLines * lineBytes
+	l, data := open(t, vfs.NewMem(1)), make([]byte, 100_000)
+	for index := uint64(1); index <= 3*span/uint64(len(data)); index++ {
+		must(t, l.Append([]Entry{{Index: index, Term: 1, Data: data}}))
+		for off := 0; off < len(data); off += pageBytes {
+			must(t, l.ReadAt(make([]byte, 1), index, off))
+		}
+	}
+	held, lines := 0, l.blocks.lines.Load()
+	for i := range lines {
+		if page := lines[i].Load(); page != nil {
+			held += len(page.data)
+		}
+	}
+	if held < span/2 || held > span*9/8 {
+		t.Errorf("a cache that spans %d bytes holds %d", span, held)
+	}
+}
