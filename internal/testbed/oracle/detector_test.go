@@ -80,6 +80,9 @@ func (d delivery) frames(x *oracle.Execution) []event.Frame {
 	for _, o := range all {
 		cut(o)
 	}
+	if x.Churn && d.live {
+		return delayReturns(frames, x.Events[x.Processes-1].Process, rng)
+	}
 	if d.burst == 0 {
 		return frames
 	}
@@ -113,6 +116,21 @@ func interleave(frames []event.Frame, burst int, rng *rand.Rand) []event.Frame {
 		})
 	}
 	return mixed
+}
+
+// delayReturns keeps the true order, but holds up each new incarnation and the relay. So the
+// detector goes past a process's end, and is often waiting there when the process returns.
+func delayReturns(frames []event.Frame, relay string, rng *rand.Rand) []event.Frame {
+	const most = 40
+	slots, due := make([][]event.Frame, len(frames)+most), map[string]int{}
+	for i, f := range frames {
+		if f.Seq == 1 || f.Process == relay {
+			i += rng.IntN(most)
+		}
+		i = max(i, due[f.Process])
+		slots[i], due[f.Process] = append(slots[i], f), i
+	}
+	return slices.Concat(slots...)
 }
 
 // keep copies a verdict that is valid only during a call.

@@ -217,7 +217,7 @@ func (a *lastingAudit) checkLongOnes() {
 			if v.Status != verdict.Clear || v.From == v.To || (besideDoubt || beforeJoining) && v.To-v.From < a.epsilon && a.clearWithoutFor(&v) {
 				continue
 			}
-			if a.late && len(v.Processes) < len(a.processes) {
+			if a.late && (len(v.Processes) < len(a.processes) || a.reportedOnReturn(&v, s)) {
 				// A pattern cannot know of a member that is yet to report.
 				continue
 			}
@@ -228,6 +228,21 @@ func (a *lastingAudit) checkLongOnes() {
 			}
 		}
 	}
+}
+
+// reportedOnReturn reports whether a span names a member that had left before a stretch reached the span, and whose
+// return brought the stretch's verdict. A count over a pattern names such a member for four epsilons more.
+func (a *lastingAudit) reportedOnReturn(v *verdict.Verdict, s event.Range) bool {
+	if a.Count == nil || !a.Count.Pattern || a.Count.Sized {
+		return false
+	}
+	from := max(v.From, s.Lo) + a.epsilon
+	left := slices.ContainsFunc(a.Events, func(e *Event) bool {
+		return e.Last && slices.Contains(v.Processes, e.Process) && e.True <= from && v.To <= e.True+5*a.epsilon
+	})
+	return left && slices.ContainsFunc(a.verdicts, func(o verdict.Verdict) bool {
+		return o.Status == verdict.Violated && o.Rule != v.Rule && s.Lo-a.epsilon <= o.From && o.From <= from
+	})
 }
 
 // clearWithoutFor reports whether a span is clear under the plain rule too, as far as that is known.

@@ -62,3 +62,7 @@ func TestAWitnessThatAStretchStandsForIsNotInClearTime(t *testing.T) {
 func TestASearchForChainsCutsNoStretchAfterAllMembersHaveEnded(t *testing.T) {
 	auditCountsStretches(t, "slews-slow", 2897)
 }
+
+func TestAStretchIsReportedWhenAMemberThatHadLeftReturnsLate(t *testing.T) {
+	auditCountsStretches(t, "ends-churn", 85)
+}

@@ -40,6 +40,7 @@ var goodWorlds = []world{
 	{"restarts", oracle.Features{Restarts: true}},
 	{"ends", oracle.Features{Restarts: true, Ends: true, Wide: true}},
 	{"ends-measured", oracle.Features{Restarts: true, Ends: true, Wide: true, Bounds: oracle.Measured}},
+	{"ends-churn", oracle.Features{Processes: 3, Actions: 200, Restarts: true, Ends: true, Churn: true, Wide: true}},
 	{"errors", oracle.Features{Errors: true, Wide: true}},
 	{"lost-relay", oracle.Features{Lost: true}},
 	{"lost-tails", oracle.Features{Lost: true, Restarts: true, Bounds: oracle.Offsets}},
@@ -94,7 +95,7 @@ var unboundedBadWorlds = []world{
 }
 
 // failedInWorld has the early seeds that once found a bug. Every property plays them, however few others it does.
-var failedInWorld = map[string][]uint64{"hub": {9}, "change-midway": {9}, "reported-step": {9}, "wide-restarts": {12}, "leaps": {25}, "bad-declared": {32}}
+var failedInWorld = map[string][]uint64{"hub": {9}, "change-midway": {9}, "reported-step": {9}, "wide-restarts": {12}, "leaps": {25}, "bad-declared": {32}, "ends-churn": {40}}
 
 // seedsToPlay returns count seeds from the first on. A run from seed 1 adds those that once failed.
 func seedsToPlay(count uint64, onceFailed []uint64) (list []uint64) {
@@ -151,7 +152,7 @@ func draw(seed uint64, f oracle.Features) (oracle.Script, delivery) {
 		batch: []int{1, 3, 40}[rng.IntN(3)],
 		burst: []int{0, 1, 10, 1000}[rng.IntN(4)],
 		tick:  []time.Duration{0, 100 * time.Microsecond}[rng.IntN(2)],
-		live:  f.Ends && seed%2 == 1,
+		live:  f.Ends && seed%2 == 1 || f.Churn,
 	}
 }
 

@@ -55,6 +55,8 @@ type Features struct {
 	Restarts, Errors bool
 	// Ends makes each incarnation that has a successor end with `last`.
 	Ends bool
+	// Churn makes restarts frequent, and gives states time to be judged between them.
+	Churn bool
 	// Lost ends some incarnations with events that are sent on but never saved.
 	Lost bool
 	// Coarse bounds are true, but often too wide to confirm epsilon.
@@ -175,6 +177,9 @@ func (g *generator) choose() {
 	if g.Busy {
 		g.pace /= 100
 	}
+	if g.Churn {
+		g.pace = 8 * ms / int64(n)
+	}
 	g.grain = 1
 	if g.Unsteady && g.Bounds < Measured {
 		g.grain = pick(g, 1, ms/2)
@@ -232,7 +237,7 @@ func (g *generator) act(id int, at int64) action {
 		a.channel = 1 + g.IntN(g.channels)
 	}
 	if g.started[p] {
-		a.restart = g.Restarts && g.chance(0.03)
+		a.restart = g.Restarts && g.chance(0.03) || g.Churn && g.chance(0.15)
 		a.gap = g.Restarts && g.chance(0.03)
 		a.lost = g.Lost && g.chance(4/float64(g.Actions)) && (g.Restarts || p == g.Processes-1)
 		if g.Errors && g.chance(0.03) {
