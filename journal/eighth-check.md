@@ -66,7 +66,7 @@ Only 8107 and 8110 passed as they ran. All the others but 8111 also failed [chec
 | A | A pair's short stretch was a `possible` violation of a far longer `for` | [Fixed](bug-short-stretch-called-long.md) |
 | B | A count's stretch went on through a break with no event in it | [Fixed](bug-short-stretch-called-long.md#counts-had-it-too), from four epsilons on |
 | C | A backtest that starts after a clock was fast left pairs of an SDK and an HTTP tower `uncertain`, though both clocks were good. It did not read the earlier messages that would clear them. | [Fixed](verdicts-by-time.md) |
-| D | A count's stretch stays `possible` beside a coarse clock | [Open](bug-coarse-member-spoils-proof.md) |
+| D | A count's stretch stays `possible` beside a coarse clock | [Fixed](bug-coarse-member-spoils-proof.md) |
 | E | **The first 1.85 ms of an `all` rule's violation were `clear`.** `check` on the export reports that witness, and the cluster only the next. A member had restarted 8 ms before, and its end and its first events arrived together, 50 ms after the others'. | [Fixed](bug-moment-skipped-after-return.md) |
 
 ## Where the new checks asked too much

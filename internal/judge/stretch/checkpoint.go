@@ -91,10 +91,17 @@ func (g *group) visit(c *serial.Codec, refer func(**stretch)) {
 	}
 	serial.Slice(c, &g.members, func(m *member) {
 		serial.Ints(c, &m.next)
-		serial.Ints(c, &m.weight, &m.sure)
+		serial.Ints(c, &m.weight)
 		c.Bools(&m.silent)
 	})
-	serial.Ints(c, &g.total.exact, &g.total.rough, &g.sure.exact, &g.sure.rough, &g.fellAt)
-	g.since.Visit(c)
+	serial.Ints(c, &g.total.exact, &g.total.rough, &g.fellAt)
+	serial.Slice(c, &g.proofs, func(p *groupProof) { p.visit(c) })
 	c.Bools(&g.unprovable)
+}
+
+func (p *groupProof) visit(c *serial.Codec) {
+	c.Bools(&p.fineOnly)
+	serial.Slice(c, &p.shares, func(s *share) { serial.Ints(c, &s.usable, &s.sure) })
+	serial.Ints(c, &p.usable.exact, &p.usable.rough, &p.sure.exact, &p.sure.rough)
+	p.since.Visit(c)
 }

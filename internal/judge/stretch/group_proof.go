@@ -9,80 +9,147 @@ import (
 
 // A proof relies on some weight of each member, which only falls. When too little is left, others may take
 // over, if their weight surely came before any of that went. Otherwise the proof starts again.
+//
+// One coarse clock among those that it relies on blurs its start, though the others may be enough by
+// themselves. So a count has a second proof, which differs only in relying on no coarse clock.
+
+// groupProof follows the time for which a group's condition has held under every timing.
+type groupProof struct {
+	fineOnly bool
+	// shares has one for each member, and usable and sure add them up.
+	shares       []share
+	usable, sure sum
+	// since is when the condition last began to hold under every timing. That is so while sure is enough.
+	since track.Moments
+	// blocker is the member that last stood in its way.
+	blocker int
+}
+
+// share has the part of a member's weight that a proof may rely on, and the part that it does.
+type share struct{ usable, sure Weight }
+
+// startProofs has the first rely on the stretch's witness. The second starts as the members' events are swept.
+func (g *group) startProofs(group Group) {
+	n := 2
+	if group.Unanimous() {
+		n = 1
+	}
+	g.proofs = slices.Grow(g.proofs[:0], n)[:n]
+	for i := range g.proofs {
+		p := &g.proofs[i]
+		*p = groupProof{fineOnly: i > 0, shares: append(p.shares[:0], make([]share, len(g.members))...)}
+	}
+	first := &g.proofs[0]
+	first.since = g.of.starts
+	for i, m := range g.members {
+		first.offer(i, m.weight)
+		if g.of.cited[i] != uncited {
+			first.rely(i, m.weight)
+		}
+	}
+}
+
+func (p *groupProof) offer(i int, weight Weight) {
+	p.usable, p.shares[i].usable = p.usable.with(weight, p.shares[i].usable), weight
+}
+
+func (p *groupProof) rely(i int, weight Weight) {
+	p.sure, p.shares[i].sure = p.sure.with(weight, p.shares[i].sure), weight
+}
+
+// leavesOut reports whether the proof has no use for the time from an event until its next.
+func (p *groupProof) leavesOut(e track.At) bool {
+	return p.fineOnly && (coarse(e) || !e.Next().OK() || coarse(e.Next()))
+}
+
+// coarse reports whether an event has bounds, and all of them are wider than epsilon.
+func coarse(e track.At) bool {
+	bounds := e.Clock().Firm()
+	return len(bounds) > 0 && !slices.ContainsFunc(bounds, func(b event.Bound) bool { return b.Width() <= e.Epsilon() })
+}
 
 // firmAfter returns the weight that a member is known to have kept from an event until its next.
-func firmAfter(group Group, i int, e track.At) Weight {
-	if !e.OK() || !goesOn(e.Next()) || !group.Trusts(i, e, e.Next()) {
+func (p *groupProof) firmAfter(group Group, i int, e track.At) Weight {
+	if !e.OK() || !goesOn(e.Next()) || p.leavesOut(e) || !group.Trusts(i, e, e.Next()) {
 		return 0
 	}
 	return weightAfter(group, e)
 }
 
 // keepSure takes in a member's event, which is still its next.
-func (t *Tracker) keepSure(group Group, own int, e track.At) {
-	g, m, need := &t.group, &t.group.members[own], group.Need()
-	if g.sure.reaches(need) {
-		firm := firmAfter(group, own, e)
-		if g.total.reaches(need) && !g.sure.with(firm, m.sure).reaches(need) && !group.Unanimous() {
-			t.takeOver(group, e)
-		}
-		if !g.sure.with(firm, m.sure).reaches(need) {
-			t.noteHeld(group)
-		}
-		g.rely(m, min(m.sure, firm))
+func (t *Tracker) keepSure(group Group, p *groupProof, own int, e track.At) {
+	g, m, need := &t.group, &p.shares[own], group.Need()
+	if p.leavesOut(e) {
+		p.offer(own, 0)
+	} else {
+		p.offer(own, g.members[own].weight)
 	}
-	if g.sure.reaches(need) || !g.total.reaches(need) {
+	if p.sure.reaches(need) {
+		firm := p.firmAfter(group, own, e)
+		if p.usable.reaches(need) && !p.sure.with(firm, m.sure).reaches(need) && !group.Unanimous() {
+			t.takeOver(group, p, e)
+		}
+		if !p.sure.with(firm, m.sure).reaches(need) {
+			t.noteHeldBy(group, p)
+		}
+		p.rely(own, min(m.sure, firm))
+	}
+	if p.sure.reaches(need) || !p.usable.reaches(need) {
 		return
 	}
-	g.since.Set(e)
+	p.since.Set(e)
 	t.Work += len(g.members)
 	for i := range g.members {
 		last := e
 		if i != own {
 			last = group.Track(i).At(g.members[i].next - 1)
 		}
-		g.rely(&g.members[i], min(g.members[i].weight, firmAfter(group, i, last)))
-		if g.members[i].sure > 0 {
-			g.since.Add(last)
+		p.rely(i, min(p.shares[i].usable, p.firmAfter(group, i, last)))
+		if p.shares[i].sure > 0 {
+			p.since.Add(last)
 		}
 	}
 }
 
-// noteHeld tells the stretch how far the proof has come. No timing can break it before one of the next events.
+// noteHeld tells the stretch how far the proofs have come.
 func (t *Tracker) noteHeld(group Group) {
+	for i := range t.group.proofs {
+		t.noteHeldBy(group, &t.group.proofs[i])
+	}
+}
+
+// noteHeldBy does so for one. No timing can break it before one of the next events.
+func (t *Tracker) noteHeldBy(group Group, p *groupProof) {
 	g, to := &t.group, int64(event.MaxTime)
-	if !g.sure.reaches(group.Need()) || g.of.unproven() {
+	if !p.sure.reaches(group.Need()) || g.of.unproven() {
 		return
 	}
 	t.Work += len(g.members) / 4
 	for i, m := range g.members {
-		if m.sure > 0 {
+		if p.shares[i].sure > 0 {
 			to = min(to, earliest(group.Track(i).At(m.next)))
 		}
 	}
-	g.of.heldFor(g.since.By, to)
+	g.of.heldFor(p.since.By, to)
 }
 
-func (g *group) rely(m *member, weight Weight) { g.sure, m.sure = g.sure.with(weight, m.sure), weight }
-
 // takeOver relies on all the weight that has surely come, before an event or any other takes some away.
-func (t *Tracker) takeOver(group Group, at track.At) {
+func (t *Tracker) takeOver(group Group, p *groupProof, at track.At) {
 	g := &t.group
 	g.threats = append(g.threats[:0], at)
-	for i, m := range g.members {
-		for e := group.Track(i).Ready(m.next); m.sure > 0 && e != at && !t.surelyFollows(at, e); e = e.Next() {
+	for i, m := range p.shares {
+		for e := group.Track(i).Ready(g.members[i].next); m.sure > 0 && e != at && !t.surelyFollows(at, e); e = e.Next() {
 			t.Work++
-			if e.Label() >= at.Label()+t.Reach || firmAfter(group, i, e) < m.sure {
+			if e.Label() >= at.Label()+t.Reach || p.firmAfter(group, i, e) < m.sure {
 				g.threats = append(g.threats, e)
 				break
 			}
 		}
 	}
-	for i := range g.members {
-		m := &g.members[i]
-		least := m.weight
-		for e := group.Track(i).At(m.next - 1); least > m.sure; e = e.Prev() {
-			least = min(least, firmAfter(group, i, e))
+	for i, m := range p.shares {
+		least := m.usable
+		for e := group.Track(i).At(g.members[i].next - 1); least > m.sure; e = e.Prev() {
+			least = min(least, p.firmAfter(group, i, e))
 			if least <= m.sure || t.precedesAll(group, e, g.threats) {
 				break
 			}
@@ -90,7 +157,7 @@ func (t *Tracker) takeOver(group Group, at track.At) {
 				least = 0
 			}
 		}
-		g.rely(m, max(m.sure, least))
+		p.rely(i, max(m.sure, least))
 	}
 	clear(g.threats)
 }
@@ -103,28 +170,28 @@ func (t *Tracker) precedesAll(m Messages, e track.At, later []track.At) bool {
 }
 
 // seekGroupProof looks for enough members whose next events are late enough.
-func (t *Tracker) seekGroupProof(group Group, whole event.Range) {
+func (t *Tracker) seekGroupProof(group Group, p *groupProof, whole event.Range) {
 	g := &t.group
 	length := t.Length + t.Drift
-	if !g.sure.reaches(group.Need()) || whole.Hi-length < max(whole.Lo, g.since.By) {
+	if !p.sure.reaches(group.Need()) || whole.Hi-length < max(whole.Lo, p.since.By) {
 		return
 	}
-	lasts, declared := g.sure, false
+	lasts, declared := p.sure, false
 	for n := range g.members {
-		i := (g.blocker + n) % len(g.members)
-		m := &g.members[i]
+		i := (p.blocker + n) % len(g.members)
+		m := &p.shares[i]
 		if m.sure == 0 {
 			continue
 		}
-		end := group.Track(i).At(m.next)
-		passed, byEpsilon := g.since.Passed(end, &t.Duration)
+		end := group.Track(i).At(g.members[i].next)
+		passed, byEpsilon := p.since.Passed(end, &t.Duration)
 		if passed && earliest(end)-length >= whole.Lo {
 			declared = declared || byEpsilon
 			continue
 		}
 		lasts = lasts.with(0, m.sure)
 		if !lasts.reaches(group.Need()) {
-			g.blocker = i
+			p.blocker = i
 			return
 		}
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
-// richest keeps the worlds in which most features meet. With any -seed but the first, all are tried.
-func richest(worlds []world) []world {
-	names := []string{"everything", "bad-ends"}
+// richest keeps the worlds in which most features meet, and any that are named. With any -seed but the first, all are tried.
+func richest(worlds []world, names ...string) []world {
+	names = append(names, "everything", "bad-ends")
 	if !testing.Short() {
 		names = append(names, "ends", "change-midway", "offside")
 	}
@@ -38,7 +38,7 @@ func TestStretchesAgreeWithTrueTime(t *testing.T) {
 }
 
 func TestStretchesOfCountsAgreeWithTrueTime(t *testing.T) {
-	forAll(t, richest(countWorlds(goodWorlds, badWorlds, unboundedBadWorlds)), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	forAll(t, richest(countWorlds(goodWorlds, badWorlds, unboundedBadWorlds), "coarse-measured"), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
 		if d.seed%4 == 0 {
 			return withFor(restoresAlike)(x, asCount(x, d))
 		}
