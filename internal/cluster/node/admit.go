@@ -13,12 +13,8 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-const (
-	// tellEvery is how often a replica that holds late frames says so to the others.
-	tellEvery = 20 * time.Millisecond
-	// A replica is outpaced if it has not applied what another had this long ago.
-	outpacedAfter = 300 * time.Millisecond
-)
+// tellEvery is how often a replica that holds late frames says so to the others.
+const tellEvery = 20 * time.Millisecond
 
 var notCaughtUp = wire.Outcome{Code: wire.Unavailable, Message: "the node has not caught up"}
 
@@ -29,10 +25,7 @@ type behind struct {
 	Age   time.Duration
 }
 
-var (
-	tellBehind  = transport.Method[behind, none]("behind")
-	appliedCall = shardCall[none, uint64]{"applied", outpacedAfter}
-)
+var tellBehind = transport.Method[behind, none]("behind")
 
 // offer takes a frame from the SDK.
 func (h *held) offer(f *event.Frame, age time.Duration, r ingest.Receipt) {
@@ -91,33 +84,4 @@ func (n *Node) hearBehind(_ context.Context, b behind) (none, error) {
 		h.late.Hear(b.Node, b.Age, socktime.Now())
 	}
 	return false, nil
-}
-
-// watchPace notes whether the replica is well behind another. It answers a frame
-// only once it has applied it, so its clients would fall behind too, and hold up
-// their neighbours' predicates. They are better off on the other, and its
-// subscribers are served from there.
-func (h *held) watchPace(ctx context.Context) {
-	for goal := uint64(0); ctxtime.Sleep(ctx, outpacedAfter); {
-		if h.outpaced.Store(h.Replica.Status().Applied < goal); h.outpaced.Load() {
-			h.outpacedAt.Store(socktime.Now())
-		}
-		h.Replica.SetReluctant(!h.keepsPace())
-		if goal = 0; !h.Replica.Lags() {
-			continue
-		}
-		for _, p := range h.n.replicasOf(h.shard) {
-			if p != nil && p.link.State().Lively {
-				out, _ := appliedCall.askAt(ctx, h.n, p, addressed[none]{Shard: h.shard}) // No answer counts as 0.
-				goal = max(goal, out.Reply)
-			}
-		}
-	}
-}
-
-func (h *held) applied(context.Context, none) (uint64, error) {
-	if !h.Ready() {
-		return 0, errNotServing
-	}
-	return h.Replica.Status().Applied, nil
 }

@@ -62,7 +62,7 @@ func (h *held) cutOff() bool {
 			if p == nil || !p.link.State().Lively {
 				return false
 			}
-			_, err := appliedCall.askAt(h.n.life, h.n, p, addressed[none]{Shard: h.shard})
+			_, err := progressCall.askAt(h.n.life, h.n, p, addressed[none]{Shard: h.shard})
 			return err == nil
 		})
 	})

@@ -68,7 +68,7 @@ func (h *held) unreached(ctx context.Context) (count int) {
 	}
 	for _, err := range inParallel(len(v.roster.Shards), func(shard int) (err error) {
 		if shard != h.shard && slices.ContainsFunc(v.roster.Shards[shard].Holders, doubted) {
-			_, err = appliedCall.ask(ctx, h.n, shard, false)
+			_, err = progressCall.ask(ctx, h.n, shard, false)
 		}
 		return err
 	}) {

@@ -81,7 +81,7 @@ func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 }
 
 func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
-	if !h.fresh() || h.misgated() || h.Machine.Descent().Shard != h.shard {
+	if !h.fresh() || h.trails.Load() || h.misgated() || h.Machine.Descent().Shard != h.shard {
 		return page{}, errNotServing
 	}
 	filter, known := h.n.filters.recall(q.Filter, time.Now())

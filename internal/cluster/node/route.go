@@ -209,7 +209,7 @@ func (n *Node) handleCalls() {
 	askStanding.Handle(n.calls, n.tellStanding)
 	tellBehind.Handle(n.calls, n.hearBehind)
 	soundCall.handle(n, func(*held, context.Context, none) (none, error) { return false, nil })
-	appliedCall.handle(n, (*held).applied)
+	progressCall.handle(n, (*held).progress)
 	wishCall.handle(n, (*held).wish)
 	saveCall.handle(n, (*held).save)
 	capacityCall.handle(n, (*held).tellCapacity)

@@ -113,6 +113,10 @@ func (c *Core) considerCandidate(m *pb.Message) bool {
 	if theirs.before(c.recovery.floor) {
 		return false
 	}
+	if theirs.before(c.end) {
+		// It cannot win without this member's vote, so its head start is of no use.
+		c.election.yieldUntil = 0
+	}
 	// Two followers notice a dead leader at the same moment. So that they do
 	// not split the vote, the better one asks again rather than answer.
 	better := theirs.before(c.end) || theirs == c.end && c.cfg.ID < m.GetFrom()

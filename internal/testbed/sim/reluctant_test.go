@@ -33,3 +33,15 @@ func TestReluctantMembersSoonReplaceADeadLeader(t *testing.T) {
 		p.a.Start()
 	})
 }
+
+func TestAReluctantMemberDoesNotWaitForOneThatCannotWin(t *testing.T) {
+	script(t, func(p play) {
+		p.b.Do(makeReluctant)
+		p.Cut(p.a.ID, p.c.ID, true)
+		p.commits(p.b, 40*ms)
+		p.Cut(p.a.ID, p.c.ID, false)
+		p.a.Kill()
+		p.commits(p.b, 40*ms)
+		p.a.Start()
+	})
+}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/node/lag"
+)
+
+// A replica may fall behind in its judge, its disk or its link, and only the others can show it all three.
+// Its readers are then served from another. If it falls further, its senders are turned away too:
+// they would hold up their neighbours' predicates. See journal/worst-verdict-at-a-fault.md.
+
+const (
+	// A replica trails if it has not released the verdicts that another had trailsAfter ago,
+	// and is outpaced if it has not applied the entries that another had outpacedAfter ago.
+	trailsAfter, outpacedAfter = 75 * time.Millisecond, 300 * time.Millisecond
+	// A busy replica asks the others how far they are every compareEvery. One with little
+	// load asks only when in doubt, and every doubtEvery, as its link may be what is slow.
+	compareEvery, doubtEvery = 40 * time.Millisecond, 150 * time.Millisecond
+)
+
+var progressCall = shardCall[none, progress]{"progress", outpacedAfter}
+
+// progress is how far a replica is.
+type progress struct {
+	Applied, Saved uint64
+	// Candidate says that it is a follower, and fit to lead.
+	Candidate bool
+}
+
+func (h *held) progress(context.Context, none) (progress, error) {
+	if !h.Ready() {
+		return progress{}, errNotServing
+	}
+	return progress{h.Replica.Status().Applied, h.Saved(), h.keepsPace() && !h.Leads()}, nil
+}
+
+// lagWatch is the state of watchLag.
+type lagWatch struct {
+	*held
+	entries, verdicts lag.Gauge
+	// Each peer is asked by itself, so that a frozen one hides nothing. asked has those that have yet to answer.
+	asked   map[*peer]bool
+	askedAt time.Time
+	answers chan peerProgress
+	// candidate counts as fit to take over until candidateUntil.
+	candidate      *peer
+	candidateUntil time.Time
+}
+
+type peerProgress struct {
+	from *peer
+	progress
+}
+
+// watchLag keeps trails and outpaced up to date.
+func (h *held) watchLag(ctx context.Context) {
+	w := lagWatch{
+		held: h, entries: lag.Gauge{Limit: outpacedAfter}, verdicts: lag.Gauge{Limit: trailsAfter},
+		asked: map[*peer]bool{}, answers: make(chan peerProgress),
+	}
+	for checks := time.Tick(compareEvery); ; {
+		select {
+		case answer := <-w.answers:
+			w.hear(answer, time.Now())
+		case <-checks:
+			w.compare(time.Now())
+			if w.due() {
+				w.ask(ctx)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *lagWatch) due() bool {
+	busy := w.ownWish.Load() != 0
+	return busy || time.Since(w.askedAt) >= doubtEvery && (w.Replica.Lags() || !w.keepsPace())
+}
+
+func (w *lagWatch) ask(ctx context.Context) {
+	w.askedAt = time.Now()
+	for _, p := range w.n.replicasOf(w.shard) {
+		if p == nil || w.asked[p] || !p.link.State().Lively {
+			continue
+		}
+		w.asked[p] = true
+		w.n.tasks.Go(func() {
+			out, _ := progressCall.askAt(ctx, w.n, p, addressed[none]{Shard: w.shard}) // No answer counts as no progress.
+			select {
+			case w.answers <- peerProgress{p, out.Reply}:
+			case <-ctx.Done():
+			}
+		})
+	}
+}
+
+func (w *lagWatch) hear(answer peerProgress, now time.Time) {
+	delete(w.asked, answer.from)
+	life := 2*outpacedAfter + w.roundTrip()
+	w.entries.Hear(answer.Applied, now, life)
+	w.verdicts.Hear(answer.Saved, now, life)
+	if answer.Candidate {
+		w.candidate, w.candidateUntil = answer.from, now.Add(life)
+	} else if answer.from == w.candidate {
+		w.candidateUntil = now
+	}
+}
+
+func (w *lagWatch) compare(now time.Time) {
+	outpaced := w.entries.Behind(w.Replica.Status().Applied, now)
+	if outpaced {
+		w.outpacedAt.Store(socktime.Now())
+	}
+	w.outpaced.Store(outpaced)
+	w.trails.Store(w.verdicts.Behind(w.Saved(), now))
+	// A head start that nobody takes only lengthens an election.
+	w.Replica.SetReluctant(outpaced || !w.keepsPace() && now.Before(w.candidateUntil))
+}
