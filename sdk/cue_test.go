@@ -3,6 +3,7 @@ package sdk_test
 import (
 	"context"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,6 +119,43 @@ func TestAQuickCueStillChecksTheEventsOfItsOwnBatch(t *testing.T) {
 			together := first.Arrived == second.Arrived && !events[i].HasState
 			if together && first.Checked == 0 && second.Checked != 0 && second.Bounds[0].Hi < first.Bounds[0].Hi {
 				return true
+			}
+		}
+		return false
+	})
+}
+
+func TestOnASlowPathAResendIsAnsweredWithACue(t *testing.T) {
+	t.Parallel()
+	type connection struct {
+		net.Conn
+		*tappedPath
+	}
+	dialled := make(chan connection, 1<<10)
+	p := newCluster(t, 1).connect("a", sdk.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		path := &tappedPath{3 * time.Millisecond, make(chan wire.Reply, 1<<12), make(chan wire.Batch, 1<<12)}
+		conn, err := path.dial(ctx, addr)
+		if err == nil {
+			dialled <- connection{conn, path}
+		}
+		return conn, err
+	}))
+	save(t, p, 1)
+	var all []connection
+	eventually(t, "a connection whose first batch is answered with a cue", func() bool {
+		for len(dialled) > 0 {
+			all = append(all, <-dialled)
+		}
+		for i, c := range all {
+			for len(c.replies) > 0 {
+				if m := <-c.replies; m.Echo != 0 {
+					// The next connection then has a little to resend, and no backlog.
+					save(t, p, 2)
+					must(t, p.Set(sdk.Int("n", 3)))
+					c.Close()
+					all = slices.Delete(all, i, i+1)
+					return m.Cue != 0
+				}
 			}
 		}
 		return false
