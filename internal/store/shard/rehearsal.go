@@ -88,6 +88,7 @@ func (m *Machine) rehearseThrough(through uint64) error {
 			m.checkAdmission()
 		}
 		r.newest = e.index
+		s.noteApplied(e.index)
 		if s.Stale == 0 && m.retention.now-r.began >= staleAfter {
 			s.change(func() { s.Stale = e.index })
 		}
@@ -174,7 +175,9 @@ func (m *Machine) handOver(index uint64, data []byte, h *entry.Handover) (inheri
 	if err := m.endRehearsal(index, data); err != nil {
 		return false, err
 	}
-	s.change(func() { s.Standing = Standing{Role: Judging, InCharge: h.Judge, Since: index, From: s.From} })
+	s.change(func() {
+		s.Standing = Standing{Role: Judging, InCharge: h.Judge, Since: index, From: s.From, Changed: s.Changed}
+	})
 	m.RequestCheckpoint()
 	return true, m.judge(index, data)
 }

@@ -36,6 +36,8 @@ type Standing struct {
 	Own, InCharge int
 	// Since is the newest handover's entry, or 0. From is the last entry that the machine has applied without rehearsing.
 	Since, From uint64
+	// Changed is the newest entry that proposed a split or a change of rules, or 0.
+	Changed uint64
 	// Floor, in a rehearsal, is an entry that a checkpoint should include, and Stale one that would spare it much replaying.
 	Floor, Stale uint64
 	// Unsure says that the rehearsal has met a split or a change of rules, of which the judge in charge may have made something else.
@@ -52,12 +54,20 @@ type succession struct {
 	// unrecorded lists the refusals after entry recorded. See admitted.go.
 	recorded   uint64
 	unrecorded []entry.Refusal
+	// awaitsChange says that entry Changed is yet to be applied, so that it may or may not be in vain.
+	awaitsChange bool
 }
 
 func (s *succession) change(change func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change()
+}
+
+func (s *succession) noteApplied(index uint64) {
+	if index == s.Changed {
+		s.change(func() { s.awaitsChange = false })
+	}
 }
 
 // Succession describes the machine as of its newest entry.
@@ -67,6 +77,7 @@ func (m *Machine) Succession() Standing {
 	defer s.mu.Unlock()
 	standing := s.Standing
 	standing.Own = m.config.Judge.Version
+	standing.Unsure = s.Unsure || s.Role == Rehearsing && s.awaitsChange
 	return standing
 }
 
@@ -82,9 +93,12 @@ func (m *Machine) take(index uint64, data []byte) (judged bool, err error) {
 		return false, m.outdated("the entry has format %d, and this program writes format %d", data[0], entry.Version)
 	}
 	s, first := &m.succession, entry.Peek(data)
+	if entry.Changes(data) {
+		s.change(func() { s.Changed, s.awaitsChange = index, true })
+	}
 	switch first := first.(type) {
 	case *entry.Handover:
-		if first.Since == s.Since && first.Judge >= s.InCharge {
+		if first.Since == s.Since && first.Changed == s.Changed && first.Judge >= s.InCharge {
 			return m.handOver(index, data, first)
 		}
 	case *entry.Admitted:
@@ -107,6 +121,7 @@ func (m *Machine) judge(index uint64, data []byte) error {
 	err := m.apply(index, data)
 	if err == nil {
 		m.noteRefusals()
+		m.succession.noteApplied(index)
 	}
 	return err
 }
@@ -134,7 +149,7 @@ func (m *Machine) outdated(format string, args ...any) error {
 func (m *Machine) appendSuccession(b []byte) []byte {
 	s := &m.succession
 	b = entry.Admitted{Judge: s.InCharge, Through: s.From, Refused: s.unrecorded}.Append(b)
-	return m.appendSeams(varint.AppendUints(b, s.Since, s.recorded))
+	return m.appendSeams(varint.AppendUints(b, s.Since, s.Changed, s.recorded))
 }
 
 // readSuccession follows the opening of the batches.
@@ -148,8 +163,8 @@ func (m *Machine) readSuccession(r *varint.Reader, version byte) error {
 		role = Rehearsing
 	}
 	s.change(func() {
-		s.Standing = Standing{Role: role, From: a.Through, Since: r.Uint()}
-		s.recorded, s.unrecorded = r.Uint(), a.Refused
+		s.Standing = Standing{Role: role, From: a.Through, Since: r.Uint(), Changed: r.Uint()}
+		s.recorded, s.unrecorded, s.awaitsChange = r.Uint(), a.Refused, false
 	})
 	m.batches.handOver(s.Since)
 	if err := m.putInCharge(a.Judge); err != nil {

@@ -241,7 +241,7 @@ func (g *Group) heedSurvey(s survey, w *succession) {
 		g.Replica.LenderAway(id)
 	}
 	if due && s.inherits() && now-w.proposedAt >= commitRetry {
-		handover := entry.Handover{Judge: s.own.Own, From: s.own.From, Since: s.own.Since}
+		handover := entry.Handover{Judge: s.own.Own, From: s.own.From, Since: s.own.Since, Changed: s.own.Changed}
 		if g.Replica.Propose(g.Build(func(b *entry.Builder) { b.Handover(handover) })) == nil {
 			w.proposedAt = now
 		}

@@ -102,7 +102,8 @@ package entry
 //	      as the verdicts- files have them.
 //	0xa1  Totals: for the tick that follows, --retain-totals.
 //	0xa2  Handover: a judge's version, the last entry of the checkpoint that it
-//	      takes over from, and the entry of the handover before.
+//	      takes over from, the entry of the handover before, and the newest
+//	      with Rules or a Split.
 //	0xa3  Admitted: the leader's judge, an entry, and the frames that were
 //	      refused up to there: how many entries earlier, and which of that one's
 //	      frames.

@@ -13,6 +13,8 @@ type Handover struct {
 	From uint64
 	// Since is the entry of the handover before, or 0. It applies only if that is still the newest.
 	Since uint64
+	// Changed is the newest entry that Changes the shard, of those that the proposer had seen, or 0. It must still be the newest too.
+	Changed uint64
 }
 
 // Admitted says what a judge has made of the frames that senders offered, so that a later judge
@@ -31,10 +33,12 @@ type Refusal struct {
 
 // Handover adds one, which must be the entry's only item.
 func (b *Builder) Handover(h Handover) {
-	b.b = varint.AppendUints(append(b.b, tagHandover), uint64(h.Judge), h.From, h.Since)
+	b.b = varint.AppendUints(append(b.b, tagHandover), uint64(h.Judge), h.From, h.Since, h.Changed)
 }
 
-func readHandover(r *varint.Reader) *Handover { return &Handover{int(r.Uint()), r.Uint(), r.Uint()} }
+func readHandover(r *varint.Reader) *Handover {
+	return &Handover{int(r.Uint()), r.Uint(), r.Uint(), r.Uint()}
+}
 
 // Admitted adds one, which must be the entry's first item.
 func (b *Builder) Admitted(a Admitted) { b.b = a.Append(append(b.b, tagAdmitted)) }
@@ -57,14 +61,44 @@ func ReadAdmitted(r *varint.Reader) *Admitted {
 	return a
 }
 
+// firstTag reads an entry up to its first item's body. It returns 0 for one from before handovers.
+func firstTag(r *varint.Reader) byte {
+	if r.Byte() < firstHandedOver {
+		return 0
+	}
+	_, _ = r.Uint(), r.Uint()
+	return r.Byte()
+}
+
+// Changes reports whether an entry proposes Rules or a Split, be it in vain. Only Puts may come before those.
+func Changes(data []byte) bool {
+	r := varint.NewReader(data)
+	switch firstTag(&r) {
+	case tagRules, tagDeflatedRules, tagDecidedRules, tagSplit:
+		return true
+	case tagPut:
+		return hasRules(data)
+	}
+	return false
+}
+
+func hasRules(data []byte) bool {
+	var d Decoder
+	if d.Open(data) != nil {
+		return false
+	}
+	for item := d.Next(); item != nil; item = d.Next() {
+		if _, is := item.(*Rules); is {
+			return true
+		}
+	}
+	return false
+}
+
 // Peek returns an entry's first item if that is a *Handover, an *Admitted or a *Split, and otherwise nil.
 func Peek(data []byte) (item any) {
 	r := varint.NewReader(data)
-	if r.Byte() < firstHandedOver {
-		return nil
-	}
-	_, _ = r.Uint(), r.Uint()
-	switch r.Byte() {
+	switch firstTag(&r) {
 	case tagHandover:
 		item = readHandover(&r)
 	case tagAdmitted:
