@@ -131,10 +131,15 @@ func (f *fleet) checkLasting(p predicate, verdicts []*verdict, outages []span) {
 			fail("a verdict begins in the middle of a stretch", p.name, p.group, s)
 		}
 	}
-	// No timing within epsilon bridges so long a break. A count bridges four epsilons by its clocks, if no event lies between.
+	// No timing within epsilon bridges so long a break.
+	longestBreak := 4 * epsilon
+	if p.partial {
+		// A count bridges as much by its clocks, if no event lies between.
+		longestBreak += epsilon
+	}
 	var breaks []span
 	for m := range f.moments(p) {
-		if !m.violated && m.length() > 5*epsilon {
+		if !m.violated && m.length() > longestBreak {
 			breaks = append(breaks, m.widened(-2*epsilon))
 		}
 	}

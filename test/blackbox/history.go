@@ -189,8 +189,8 @@ func (f *fleet) checkRange(a answer, followed []*verdict) {
 		surely, perhaps := f.reaches(v, a.from)
 		rest := got[v.predicate]
 		switch {
-		// While the range is undecided, a violation's end may not be known yet. A count's witnesses of one date end together.
-		case (perhaps || v.Status == "violated" && (!a.whole() || f.rules[v.rule()].partial)) && len(rest) > 0 && sameVerdict(v, rest[0]):
+		// While the range is undecided, a violation's end may not be known yet.
+		case len(rest) > 0 && sameVerdict(v, rest[0]) && (perhaps || v.Status == "violated" && (!a.whole() || f.besideLonger(v, rest, a.from))):
 			got[v.predicate] = rest[1:]
 		case surely && a.whole() && !f.mayFollow(a, v):
 			fail("a range lacks a verdict", a, v)
@@ -201,6 +201,14 @@ func (f *fleet) checkRange(a answer, followed []*verdict) {
 			fail("a range has a verdict that is not its own", a, rest[0])
 		}
 	}
+}
+
+// besideLonger reports whether a count's witness has the date of another that may reach a time. Those of one date end together.
+func (f *fleet) besideLonger(v *verdict, others []*verdict, at int64) bool {
+	return f.rules[v.rule()].partial && slices.ContainsFunc(others, func(w *verdict) bool {
+		_, perhaps := f.reaches(w, at)
+		return perhaps && w.Status == "violated" && w.From.Equal(v.From)
+	})
 }
 
 // mayFollow reports whether a verdict on a decided range can have been published after the answer. A late one can.

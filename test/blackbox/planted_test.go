@@ -270,6 +270,17 @@ func TestFaultsPlantedInARangeOfVerdictsAreCaught(t *testing.T) {
 	})
 }
 
+func TestACountsWitnessThatIsOverIsCaughtInARange(t *testing.T) {
+	s := newStory()
+	s.addCount("r", s.towers)
+	lines := convert(s.judged().verdicts, asLine)
+	plant(t, func() *answer {
+		return &answer{process: "a", span: ms(250, 350), lines: lines[3:]}
+	}, func(a *answer) { s.checkRange(*a, s.verdicts) }, map[string]func(*answer){
+		"a range has a verdict that is not its own": func(a *answer) { a.lines = slices.Concat(lines[1:2], lines[3:]) },
+	})
+}
+
 func TestFaultsPlantedInABacktestAreCaught(t *testing.T) {
 	plant(t, func() *story {
 		s := pairStory()
