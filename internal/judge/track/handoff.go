@@ -115,6 +115,7 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 			(*list)[i] = d
 		}
 	}
+	t.findMostLead()
 	return []byte(b.memo), nil
 }
 
