@@ -82,7 +82,7 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 			c.Fail(errors.New("a predicate is incomplete"))
 			return
 		}
-		p.name = &verdict.Predicate{Rule: p.rule.name + suffix, Processes: names(p.body.tracks()), Epsilon: time.Duration(p.rule.epsilon)}
+		p.setName(&verdict.Predicate{Rule: p.rule.name + suffix, Processes: names(p.body.tracks()), Epsilon: time.Duration(p.rule.epsilon)})
 	}
 	// Readers of published verdicts share the name, so it is not written to.
 	id := p.name.ID

@@ -9,7 +9,8 @@ import (
 )
 
 func (d *Detector) name(p *predicate, b body, r *rule, name string, processes []string) {
-	p.body, p.rule, p.name = b, r, d.newName(r, name, processes)
+	p.body, p.rule = b, r
+	p.setName(d.newName(r, name, processes))
 	p.since, p.mute, p.lastFrom, p.until, p.term = math.MinInt64, math.MinInt64, math.MinInt64, forever, forever
 	d.endings.recall(p)
 }

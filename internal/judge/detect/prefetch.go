@@ -69,7 +69,9 @@ func (d *Detector) prefetchWoken() {
 	left := 1024
 	for i := 0; i < len(d.runnable) && left > 0; i++ {
 		for word := d.runnable[i]; word != 0; word, left = word&(word-1), left-1 {
-			prefetch.Within[pair](d.predicates[i*64+bits.TrailingZeros64(word)])
+			if p := d.predicates[i*64+bits.TrailingZeros64(word)]; p != nil {
+				prefetch.Lines(prefetch.Of(&p.slot), prefetch.Of(&p.dozing), prefetch.Of(&p.queued), prefetch.Of(&p.parked), prefetch.Of(&p.rule), prefetch.Of(&p.at))
+			}
 		}
 	}
 }
@@ -109,7 +111,9 @@ func (d *Detector) prefetchTurns(turns []turn) {
 func (d *Detector) prefetchOutcome(turns []turn) {
 	const apart = 3
 	if len(turns) > 3*apart {
-		prefetch.Object(d.predicates[turns[3*apart].slot])
+		if p := d.predicates[turns[3*apart].slot]; p != nil {
+			prefetch.Lines(prefetch.Of(&p.slot), prefetch.Of(&p.body), prefetch.Of(&p.listed), prefetch.Of(&p.suffixed), prefetch.Of(&p.rule), prefetch.Of(&p.held))
+		}
 		prefetch.Slice(turns[3*apart].verdicts)
 	}
 	if len(turns) > 2*apart && len(turns[2*apart].verdicts) > 0 {

@@ -27,7 +27,7 @@ func (d *Detector) noteVacancy(r *rule, time event.Range) {
 // fill starts the search of a vacant tenure, for a process that may have been in it.
 func (a *admission) fill(r *rule, g *tenure) *predicate {
 	g.whole = a.createOpen(r, g, g.decided)
-	g.whole.name = a.newName(r, r.name+"/via/"+a.track.Name, nil)
+	g.whole.setName(a.newName(r, r.name+"/via/"+a.track.Name, nil))
 	g.whole.endBy(g.until)
 	return g.whole
 }

@@ -29,7 +29,8 @@ func (s *Screen) siftAll(with *Slab, woken []int32) []int32 {
 	for i := range with.unsifted {
 		c := &with.unsifted[i]
 		with.sifted = c.count
-		if vouched := with.siftLanes(c, near[:c.count], s.filterFor(c)); c.wakes || !vouched || with.HasStops() {
+		s.setFilter(&with.filter, c)
+		if vouched := with.siftLanes(c, near[:c.count]); c.wakes || !vouched || with.HasStops() {
 			s.leaveStops(c.tie.slot, with, vouched)
 			woken = append(woken, c.tie.slot)
 		}
@@ -40,20 +41,21 @@ func (s *Screen) siftAll(with *Slab, woken []int32) []int32 {
 	return woken
 }
 
-func (s *Screen) filterFor(c *candidates) Filter {
+// setFilter writes in place, since a copy of fields that were just stored must wait for them.
+func (s *Screen) setFilter(f *Filter, c *candidates) {
 	r, slot := c.lane.rule, c.tie.slot
-	f := Filter{Near: r.Near, Refute: r.Refute, Stormy: s.stormy[slot], sharing: r.sharing(), distance: r.Distance}
+	f.Near, f.Refute, f.Stormy = r.Near, r.Refute, s.stormy[slot]
+	f.Chains, f.Link, f.sharing, f.distance = nil, nil, r.sharing(), r.Distance
 	if r.Distance != nil {
 		if s.links[slot] == nil {
 			s.links[slot] = r.LinkOf([]*track.Track{c.lane.track, c.tie.other.track})
 		}
 		f.Link = s.links[slot]
 	}
-	return f
 }
 
 // siftLanes finds one pair's stops. It reports false in a storm.
-func (s *Slab) siftLanes(c *candidates, near []uint32, f Filter) bool {
+func (s *Slab) siftLanes(c *candidates, near []uint32) bool {
 	filed, probes, l, t := &s.sides[0], &s.sides[1], c.lane, c.tie
 	if l.expired() || t.other.expired() {
 		return false
@@ -66,7 +68,6 @@ func (s *Slab) siftLanes(c *candidates, near []uint32, f Filter) bool {
 	if c.swapped {
 		filed, probes = probes, filed
 	}
-	s.filter = f
 	s.measured = filed.outline.Measured() && probes.outline.Measured()
 	for _, two := range s.unheard(near, filed, probes) {
 		s.siftTwo(filed, int(two>>16), probes, int(uint16(two)))

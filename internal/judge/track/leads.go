@@ -62,7 +62,9 @@ func (w *Walker) gather(c *Chunk, i, j int) {
 	start, end := table.Start(i).Links, table.Start(j).Links
 	for e := (At{c, j - 1}); end > start && w.found.Answer != Yes; {
 		plain := table.PlainFrom(start, end)
-		for _, l := range w.gathered.pick(table.Links[plain:end]) {
+		news := w.gathered.pick(table.Links[plain:end])
+		c.prefetchTracks(news)
+		for _, l := range news {
 			if !w.addLead(c, l) && w.followPeer(e, l.Peer(), plain, end) {
 				return
 			}
@@ -155,6 +157,16 @@ func (w *Walker) tooOld(p *Point) bool { return !w.hlcAllows(p) && !p.HLC.IsZero
 func (w *Walker) hlcAllows(p *Point) bool {
 	_, borrow := bits.Sub64(w.hlc.C, p.HLC.C, 0)
 	return w.hlc.L-int64(borrow) < p.HLC.L
+}
+
+// prefetchTracks fetches what addLead reads for each of the links.
+func (c *Chunk) prefetchTracks(links []event.PackedLink) {
+	for _, l := range links {
+		if t := c.senders[l.Peer()].Load(); t != nil {
+			peer := prefetch.Of(&c.table.Peers[l.Peer()].Base)
+			prefetch.Lines(prefetch.Of(&t.count), prefetch.Of(&t.tail), prefetch.Of(&t.runs), prefetch.Of(&t.firstRun), prefetch.Of(&t.firstRun[0].id), peer)
+		}
+	}
 }
 
 // prefetchPoints fetches the parts of the newest chunk that say where its events are.

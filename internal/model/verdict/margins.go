@@ -30,8 +30,10 @@ func (v *Verdict) SetTiming(t *Timing) {
 		return
 	}
 	down := func(ns int64) int32 { return int32(min(max(ns>>marginShift, -math.MaxInt32), math.MaxInt32)) }
-	end := v.From + v.Overlap
-	v.Margins = Margins{[4]int32{down(t.Start.Lo - v.From), down(v.From - t.Start.Hi), down(t.End.Lo - end), down(end - t.End.Hi)}, true, t.Whole}
+	m, end := &v.Margins, v.From+v.Overlap
+	m.Grains[0], m.Grains[1] = down(t.Start.Lo-v.From), down(v.From-t.Start.Hi)
+	m.Grains[2], m.Grains[3] = down(t.End.Lo-end), down(end-t.End.Hi)
+	m.Known, m.Whole = true, t.Whole
 }
 
 // Timing returns what SetTiming kept.
