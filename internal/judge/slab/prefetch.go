@@ -10,9 +10,20 @@ import (
 // The neighbours of prefetchedLanes are fetched together.
 const prefetchedLanes = 16
 
-// prefetchNeighbours fetches the keys that the lanes will meet. In so short a loop the misses overlap.
+// prefetchNeighbours fetches the keys that the lanes will meet. It follows one pointer at a time for them all, so that the misses overlap.
 func prefetchNeighbours(lanes []*lane) {
 	const line = 8
+	for _, l := range lanes {
+		prefetch.Object(l)
+	}
+	for _, l := range lanes {
+		prefetch.Slice(l.ties)
+	}
+	for _, l := range lanes {
+		for i := range l.ties {
+			prefetch.Within[head](l.ties[i].other)
+		}
+	}
 	for _, l := range lanes {
 		for i := range l.ties {
 			other := l.ties[i].other
