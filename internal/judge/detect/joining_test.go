@@ -125,3 +125,18 @@ func TestMembersThatRestartTogetherCostByTheirNumber(t *testing.T) {
 		bug.Shows("%d members restarted, and %d verdicts were stored one by one", members, len(r.verdicts))
 	}
 }
+
+// A history comes faster than time passes. All members are in one state, but no two at once.
+func TestMembersThatComeOneAfterAnotherGetNoPredicates(t *testing.T) {
+	t.Parallel()
+	const members = 200
+	r := newRig(t, anyPairs)
+	for i := range int64(members) {
+		r.offer(frameOf(r.draft(fmt.Sprint("db-", i), 5000*i, ch(7))))
+		r.offer(frameOf(r.draft(fmt.Sprint("db-", i), 5000*i+1000, ends)))
+	}
+	r.pass(time.Second)
+	if created := r.Created(); created > members {
+		t.Errorf("%d members got %d predicates", members, created)
+	}
+}

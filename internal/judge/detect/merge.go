@@ -46,9 +46,9 @@ func (g *guest) defers(d *Detector) bool {
 	if !first.OK() || !g.outruns() || g.track.Quiet(g.absorbed) {
 		return false
 	}
-	if g.label == math.MinInt64 {
-		// It counts as present from its first event on.
-		g.absorbUpTo(d, first.Label())
+	if !g.begun {
+		// It counts as present from its first event on. That is not read yet, since an interval without its end meets all later ones.
+		g.arrive(first)
 	}
 	if g.noteUnread(); g.deferred {
 		j.deferred = append(j.deferred, g)

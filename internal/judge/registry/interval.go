@@ -35,6 +35,10 @@ func (s *Interval) Precedes(o *Interval, reach int64, refute bool) bool {
 	return s.Closed && (s.End < o.Start-reach || refute && s.bounded && o.bounded && s.ref == o.ref && s.latest < o.earliest)
 }
 
+func (s *Interval) mayOverlap(o *Interval, reach int64, refute bool) bool {
+	return !s.Precedes(o, reach, refute) && !o.Precedes(s, reach, refute)
+}
+
 // Visit saves or restores an interval, which is likely to resemble another.
 func (s *Interval) Visit(c *serial.Codec, tracks int, like *Interval) {
 	c.Bools(&s.Closed, &s.bounded)

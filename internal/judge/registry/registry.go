@@ -193,7 +193,7 @@ func (g *Registry) Meet(s *Interval, near rules.Class, reach int64, refute bool,
 	for aside := -int(near); aside <= int(near); aside++ {
 		class := uint16(rules.Class(s.Class).Aside(aside))
 		for each := g.bucket(class).open; each != nil; each = each.next {
-			if !s.Precedes(each.interval, reach, refute) {
+			if s.mayOverlap(each.interval, reach, refute) {
 				found(each.interval)
 			}
 		}
@@ -213,7 +213,7 @@ func (g *Registry) meetChain(next link, s *Interval, reach int64, refute bool, f
 			return next.high
 		}
 		other := g.at(next.number)
-		if next = other.before; !other.Precedes(s, reach, refute) && !s.Precedes(&other.Interval, reach, refute) {
+		if next = other.before; s.mayOverlap(&other.Interval, reach, refute) {
 			found(&other.Interval)
 		}
 	}
