@@ -62,5 +62,5 @@ Under that load, the guests of those that had left were never dropped. There was
 
 ## What is left
 
-Gaps, steps, errors, seals and quick restarts still cost each of a member's pairs, and so does the late close of a member that the rule lists. Those doubts can be going on, so `status` would have to show them and a clear span to end their alerts.
+Gaps, steps, errors and seals still cost each of a member's pairs, and so does the late close of a member that the rule lists. Those doubts can be going on, so `status` would have to show them and a clear span to end their alerts.
 A step also clips the intervals around it, and a seal leaves a record for each pair, by which a return is judged late. A member that has left needs none of that.

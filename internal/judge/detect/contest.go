@@ -75,24 +75,30 @@ func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
 			})
 		}
 	}
-	runs := map[identity]bool{}
+	running = slices.DeleteFunc(running, (*predicate).belated)
+	runs := map[identity]*predicate{}
 	for _, p := range running {
-		if !p.belated() {
-			runs[p.identity()] = true
-			doubt(p.rule, p.name.Processes, p.since, p.decidedTo())
-		}
+		runs[p.identity()] = p
 	}
-	// A pair ends when its partner leaves.
+	// A pair ends when its partner leaves, and the one that runs may have begun with a return.
 	for r, g := range d.openTenures {
 		if r.over != rules.Pairs || !g.group.Includes(t.Name) {
 			continue
 		}
-		for _, other := range d.departedSince(g, from) {
-			pair, was := r.inOrder(min(t.Name, other.Name), max(t.Name, other.Name)), d.watchersOf(other).stint
-			if other != t && !runs[identify(r.name, pair)] && d.owns(r.name, pair) && r.pairing.groups.Pairs(t.Name, other.Name) {
+		for _, gone := range d.departuresSince(from) {
+			other := gone.track
+			pair := r.inOrder(min(t.Name, other.Name), max(t.Name, other.Name))
+			was, known := d.watchersOf(other).endedAt(gone.until)
+			if p := runs[identify(r.name, pair)]; p != nil {
+				was.until = min(was.until, p.since)
+			}
+			if known && other != t && g.matches(other) && d.owns(r.name, pair) && r.pairing.groups.Pairs(t.Name, other.Name) {
 				doubt(r, pair, max(g.since, was.since), min(g.until, was.until))
 			}
 		}
+	}
+	for _, p := range running {
+		doubt(p.rule, p.name.Processes, p.since, p.decidedTo())
 	}
 }
 

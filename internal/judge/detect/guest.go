@@ -50,11 +50,12 @@ type guest struct {
 	leeway    leeway
 	// combed is the position of its first event at which an early chain may yet prove to end.
 	combed uint64
-	// Its quiet pairs judge the time from label mute on, and its events from position first.
-	mute  int64
-	first uint64
+	entrance
 	verdict.Member
-	role rules.Role
+	// entrances runs beside Member.Earlier. absences lists those that it has yet to read up to.
+	entrances []entrance
+	absences  []absence
+	role      rules.Role
 	// neighbours lists its edges in the join's graph.
 	neighbours []int32
 }
@@ -89,7 +90,7 @@ func newGuest(r *rule) *guest {
 		lists = new(guestLists)
 	}
 	return &guest{
-		rule: r, lists: lists, loose: true, label: early, closed: early, unsure: early, draggedTo: early, mute: early, open: registry.Interval{Class: never},
+		rule: r, lists: lists, loose: true, label: early, closed: early, unsure: early, draggedTo: early, entrance: entrance{mute: early}, open: registry.Interval{Class: never},
 		leeway: leeway{nowhere, nowhere, early},
 		Member: verdict.Member{Since: early, From: early, To: early, End: forever, Settled: forever, MeasuredFrom: forever},
 	}
@@ -97,12 +98,12 @@ func newGuest(r *rule) *guest {
 
 // startQuiet makes the pairs of a new guest quiet, from a label and a position on.
 func (g *guest) startQuiet(from int64, first uint64) {
-	g.loose, g.mute, g.first = false, from, first
+	g.loose, g.entrance = false, entrance{from, first, first}
 	g.Since, g.From, g.To = from, from, from
 	if g.absorbed = first; from != math.MinInt64 && !absent(g.track) {
 		g.absorbed = max(g.track.LastBy(from-g.rule.reach()), first)
 	}
-	if j := g.rule.join; first == 0 && g.irregular && j.irregular[len(j.irregular)-1] == g {
+	if j := g.rule.join; g.irregular && j.irregular[len(j.irregular)-1] == g {
 		g.irregular, j.irregular = false, j.irregular[:len(j.irregular)-1]
 	}
 }
@@ -176,18 +177,11 @@ func (g *guest) absorb(d *Detector) {
 // absorbUpTo takes in the events up to a label.
 func (g *guest) absorbUpTo(d *Detector, label int64) {
 	j := g.rule.join
-	before, fresh := g.label, g.read(d, label)
-	if is := &d.watchersOf(g.track).stint; g.Rank == 0 && j.registry != nil && !g.loose && g.End == forever && g.begun && g.absorbed == is.stop && !is.silent {
-		g.End, g.Settled = g.label, g.label+g.rule.reach()+1
-		g.close(d, g.track.At(is.stop-1), fresh)
-		if g.lists != nil {
-			g.hold(d, track.At{})
-		}
-		fresh = false
-	}
-	if fresh {
-		g.announce(d)
-		g.shelveOpen()
+	before := g.label
+	g.absorbStint(d, label)
+	for g.End != forever && len(g.absences) > 0 {
+		g.beginStint()
+		g.absorbStint(d, label)
 	}
 	if g.pending && d.loosensNow(j) {
 		d.loosen(g)
@@ -204,21 +198,37 @@ func (g *guest) absorbUpTo(d *Detector, label int64) {
 	}
 }
 
-// read goes through the new events up to a label, and reports whether the open interval has yet to be announced.
+// absorbStint takes in the events up to a label, or to the end of the guest's stint.
+func (g *guest) absorbStint(d *Detector, label int64) {
+	stop := g.stop(d)
+	fresh := g.read(d, label, stop)
+	if g.End == forever && g.begun && g.absorbed == stop {
+		g.End, g.Settled = g.label, g.label+g.rule.reach()+1
+		g.close(d, g.track.At(stop-1), fresh)
+		if g.lists != nil {
+			g.hold(d, track.At{})
+		}
+	} else if fresh {
+		g.announce(d)
+		g.shelveOpen()
+	}
+}
+
+// read goes through the new events up to a label and a position, and reports whether the open interval has yet to be announced.
 // That is done as late as possible, since its end spares most alerts.
-func (g *guest) read(d *Detector, to int64) (fresh bool) {
+func (g *guest) read(d *Detector, to int64, stop uint64) (fresh bool) {
 	var prev track.At
-	if g.label != math.MinInt64 {
+	if g.label != math.MinInt64 && g.absorbed != g.first {
 		prev = g.track.At(g.absorbed - 1)
 	}
 	matcher, warm := &g.rule.matcher, g.absorbed
-	for e := g.track.Ready(g.absorbed); e.OK() && e.Label() <= to; prev, e = e, e.Next() {
+	for e := g.track.Ready(g.absorbed); e.OK() && e.Label() <= to && e.Pos() < stop; prev, e = e, e.Next() {
 		if e.Pos() >= warm && g.rule.join.registry != nil {
 			warm = g.warm(e)
 		}
 		class := e.Class(matcher)
 		if e.Has(track.Bad) {
-			g.noteLastDoubt(d, prev, e)
+			g.noteLastDoubt(d, prev, e, stop)
 		}
 		g.inspect(prev, e, class)
 		if !prev.OK() || e.Has(track.Opens|track.Break) {
@@ -256,6 +266,9 @@ func (g *guest) inspect(prev, e track.At, class uint16) {
 		g.noteReceipt(e)
 	}
 	first := e.Pos() == g.first && !g.loose
+	if first {
+		g.dateStint(e.Label())
+	}
 	if class == wild || e.Has(g.oddities(track.Odd)) && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(g.oddities(oddAtFirst)) || prev.Class(&g.rule.matcher) == wild) {
 		g.doubt(max(g.label, e.Label()))
 	}
@@ -425,5 +438,8 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 		if g.lists != nil {
 			g.lists.visit(c)
 		}
+		g.visitStints(c)
+	} else {
+		g.floor = g.first
 	}
 }

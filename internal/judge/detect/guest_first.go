@@ -24,9 +24,11 @@ func (d *Detector) quietenFirst(r *rule) {
 		fresh := newGuest(r)
 		fresh.track, fresh.Name, fresh.Place, fresh.pairs, g.pairs = g.track, g.Name, g.Place, g.pairs, nil
 		d.unseatGuest(g)
+		j.tidyDeferred()
 		*g = *fresh
 		d.seat(g)
-		g.startQuiet(r.since, 0)
+		w := d.watchersOf(g.track)
+		g.startQuiet(w.pairedFrom(&r.tenure), w.first)
 		g.absorb(d)
 	}
 }
@@ -34,10 +36,10 @@ func (d *Detector) quietenFirst(r *rule) {
 // mayBeginAgain reports whether a guest has been loose all along, and only because its group was small.
 func (d *Detector) mayBeginAgain(g *guest) bool {
 	r, t, w := g.rule, g.track, d.watchersOf(g.track)
-	if !g.loose || g.deferred || g.Since != math.MinInt64 || g.Rank > 0 || !r.join.admits(g) {
+	if !g.loose || g.Since != math.MinInt64 || g.Rank > 0 || !r.join.admits(g) {
 		return false
 	}
-	if w.first > 0 || w.left() || w.contestedUntil > 0 || t.Closed() || t.Oldest() > 0 || t.After(0) > event.KeyEvents {
+	if !w.afresh(r) || w.left() || w.contestedUntil > 0 || t.Closed() || t.Oldest() > w.first || t.After(w.first) > event.KeyEvents {
 		return false
 	}
 	otherVersion := func(each reader) bool { return each.rule != r && each.rule.name == r.name }

@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"math"
+
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -18,15 +20,14 @@ func (d *Detector) sumsUpDoubts(j *join) bool {
 	return j.registry != nil && (len(j.guests) > manyGuests || d.config.EmitGroup == nil)
 }
 
-// noteLastDoubt marks the guest as Doubted, if its events from e on end its membership and have nothing odd but a bad clock.
-func (g *guest) noteLastDoubt(d *Detector, prev, e track.At) {
-	t := g.track
-	if g.loose || g.pending || g.Doubted || g.Rank > 0 || !t.Closed() || t.Silenced() || !prev.OK() || !d.sumsUpDoubts(g.rule.join) {
+// noteLastDoubt marks the guest as Doubted, if its events from e on end its stint, at position stop, and have nothing odd but a bad clock.
+func (g *guest) noteLastDoubt(d *Detector, prev, e track.At, stop uint64) {
+	if g.pending || g.Doubted || stop == math.MaxUint64 || g.track.Silenced() || !prev.OK() || !d.sumsUpDoubts(g.rule.join) {
 		return
 	}
 	for ; e.OK() && e.Has(track.Bad) && !e.Has(track.Odd&^track.Bad|track.Unjudged); e = e.Next() {
 		// A doubt that takes no time is given some by the pairs.
-		if e.Pos() == t.After(0)-1 && e.Label() > prev.Label() {
+		if e.Pos() == stop-1 && e.Label() > prev.Label() {
 			g.Doubted, g.DoubtFrom, g.unsure = true, prev.Label(), max(g.unsure, e.Label()+g.rule.reach())
 			return
 		}
@@ -45,21 +46,28 @@ func (g *guest) oddities(flags track.Flags) track.Flags {
 // goes on to where the member is settled, since one that joins by then may have overlapped it.
 func (d *Detector) emitDoubts(r *rule, c *verdict.GroupClear) {
 	for i := range c.Members {
-		m := &c.Members[i]
-		from := max(m.DoubtFrom, m.Since, m.From)
-		to := min(m.Settled, m.To)
-		if !m.Doubted || from >= to || m.Since >= m.End {
-			continue
+		for k := range c.Members[i].Stints() {
+			if c.Members[i].Stint(k).Doubted {
+				d.emitDoubt(r, c.Members[i].During(k))
+			}
 		}
-		name := d.newName(r, verdict.MemberRule(r.name, d.shard()), []string{m.Name})
-		hash := hashOf(name)
-		d.endings.raise(hash, from)
-		from = d.endings.reached[hash]
-		d.config.Emit(&verdict.Verdict{
-			Predicate: name, Status: verdict.Uncertain, Reason: verdict.Skew, From: from, To: max(to, from+1), Ended: to == m.Settled,
-			Message: "it left with its clock in doubt, which holds for each of its pairs",
-		})
 	}
+}
+
+func (d *Detector) emitDoubt(r *rule, m verdict.StintView) {
+	from := max(m.DoubtFrom, m.Since, m.From)
+	to := min(m.Settled, m.To)
+	if from >= to || m.Since >= m.End {
+		return
+	}
+	name := d.newName(r, verdict.MemberRule(r.name, d.shard()), []string{m.Name})
+	hash := hashOf(name)
+	d.endings.raise(hash, from)
+	from = d.endings.reached[hash]
+	d.config.Emit(&verdict.Verdict{
+		Predicate: name, Status: verdict.Uncertain, Reason: verdict.Skew, From: from, To: max(to, from+1), Ended: to == m.Settled,
+		Message: "it left with its clock in doubt, which holds for each of its pairs",
+	})
 }
 
 func (d *Detector) shard() int {

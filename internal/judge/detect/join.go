@@ -17,7 +17,7 @@ import (
 // A large group is a join of its members, and no list of pairs. A quiet pair has no state: it
 // is clear as far as both its guests are published. It is raised to a predicate when its
 // intervals may match or its clocks may be skewed, and dissolves again when that has passed.
-// A guest to which anything else happens is loosened: all its pairs are raised. See guest_leaving.go for the exception.
+// A guest to which anything else happens is loosened: all its pairs are raised. See guest_leaving.go and guest_return.go for the exceptions.
 
 // fewGuests is the size of group up to which every pair may as well be a predicate.
 const fewGuests = 16
@@ -170,7 +170,11 @@ func (j *join) full() bool { return j.graph == nil && j.rule.predicates >= j.roo
 // quiet reports whether two partners' pair has no predicate, and has not ended.
 func quiet(a, b *guest) bool {
 	_, raised := a.pairs[b]
-	return !raised && !a.loose && !b.loose && max(min(a.To, b.To), a.Since, b.Since) < min(a.Settled, b.Settled, a.rule.join.until)
+	if raised || a.loose || b.loose {
+		return false
+	}
+	_, found := unfinished(a, b)
+	return found
 }
 
 // raise makes a predicate of a quiet pair, in each version of its rule, so that they run
@@ -200,14 +204,18 @@ func (d *Detector) makePair(a, b *guest, calm int64) *pair {
 	if p.name.Processes[0] != a.Name {
 		a, b = b, a
 	}
-	from, published := max(a.mute, b.mute), min(a.To, b.To, a.End, b.End)
-	if published <= max(a.Since, b.Since) {
+	stints, _ := unfinished(a, b)
+	x, xAt := a.during(stints[0])
+	y, yAt := b.during(stints[1])
+	from, published := max(xAt.mute, yAt.mute), min(x.To, y.To, x.End, y.End)
+	p.floor = [2]uint64{xAt.floor, yAt.floor}
+	if published <= max(x.Since, y.Since) {
 		p.start(d, from)
-		p.floor[p.startAt(a.track, a.first)] = a.first
-		p.floor[p.startAt(b.track, b.first)] = b.first
+		p.startAt(a.track, xAt.first)
+		p.startAt(b.track, yAt.first)
 	} else {
 		p.since, p.mute, p.track = from, from, [2]*track.Track{a.track, b.track}
-		p.takeOver(d, [2]*guest{a, b}, published, min(calm, a.label, b.label))
+		p.takeOver(d, [2]*guest{a, b}, published, min(calm, a.label, b.label, x.End, y.End), min(x.TrustedTo(), y.TrustedTo()))
 	}
 	d.fit(p, &r.tenure)
 	p.endBy(r.join.until)
@@ -215,13 +223,12 @@ func (d *Detector) makePair(a, b *guest, calm int64) *pair {
 }
 
 // takeOver starts a pair where it was published. If the guests show that it would find
-// nothing, it passes over the events up to label calm without reading them.
-func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm int64) {
+// nothing, it passes over the events up to label calm without reading them. A doubt begins at label trusted.
+func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm, trusted int64) {
 	a, b := guests[0], guests[1]
 	p.begin(published)
 	p.lastFrom, p.advanced, p.unended, p.recalled = max(p.lastFrom, published), true, true, true
 	p.reviewDrags(guests, published)
-	trusted := min(a.TrustedTo(), b.TrustedTo())
 	calm = min(calm, trusted)
 	if trusted < published {
 		p.span = uncertain(verdict.Skew)
@@ -232,7 +239,7 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm int64) {
 	var last [2]int64
 	for s, t := range p.track {
 		before := t.At(t.LastByFar(p.at - 1))
-		p.next[s], p.floor[s], last[s] = before.Pos()+1, guests[s].first, before.Label()
+		p.next[s], last[s] = before.Pos()+1, before.Label()
 	}
 	if p.last = 1; last[0] > last[1] {
 		p.last = 0
@@ -305,7 +312,7 @@ func (d *Detector) dissolve(p *pair) bool {
 	}
 	for s, g := range [...]*guest{a, b} {
 		// The end of a skew window may still clip an interval that can match.
-		if floor := p.floor[s]; floor > g.first && floor >= g.track.Oldest() && g.track.At(g.track.LastBy(p.at-p.rule.reach())).Opening().Pos() < floor {
+		if floor := p.floor[s]; floor > g.floor && floor >= g.track.Oldest() && g.track.At(g.track.LastBy(p.at-p.rule.reach())).Opening().Pos() < floor {
 			return false
 		}
 	}

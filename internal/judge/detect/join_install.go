@@ -140,19 +140,13 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 	if !a.joinOf(r, g) || len(g.members) <= fewGuests && len(j.guests) < outgrown {
 		return false
 	}
-	if len(a.gaps) > 0 || a.since < max(a.judged, j.forgotten) || slices.ContainsFunc(w.readers, raised) {
-		return false
-	}
-	if n := len(a.earlier); n > 0 && (a.earlier[n-1].silent || a.since < a.earlier[n-1].until+r.reach()) {
+	if !a.afresh(r) || a.since < max(a.judged, j.forgotten) || slices.ContainsFunc(w.readers, raised) {
 		return false
 	}
 	if len(g.members) == outgrown && g == &r.tenure {
 		a.quietenFirst(r)
 	}
-	own, from := a.guestOf(r, a.track), g.since
-	if a.first > 0 {
-		from = max(from, a.since)
-	}
+	own, from := a.guestOf(r, a.track), a.pairedFrom(g)
 	if !j.paired(own) {
 		return true
 	}
@@ -169,6 +163,26 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 		own.Since = max(from, min(a.since, j.decided)-memberGrace)
 		own.From, own.To = own.Since, own.Since
 	}
+	a.pairWithAll(r, g, own, partners)
+	return true
+}
+
+// afresh reports whether nothing from before a process's latest stint concerns its pairs under a rule.
+func (p *presence) afresh(r *rule) bool {
+	n := len(p.earlier)
+	return len(p.gaps) == 0 && (n == 0 || !p.earlier[n-1].silent && p.since >= p.earlier[n-1].until+r.reach())
+}
+
+// pairedFrom returns the label from which a stint's pairs in a group judge.
+func (s *stint) pairedFrom(g *tenure) int64 {
+	if s.first > 0 {
+		return max(g.since, s.since)
+	}
+	return g.since
+}
+
+// pairWithAll gives a quiet member the predicates that it needs all the same.
+func (a *admission) pairWithAll(r *rule, g *tenure, own *guest, partners []*track.Track) {
 	for _, other := range partners {
 		a.pairWith(r, g, other)
 	}
@@ -180,7 +194,6 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 			}
 		}
 	}
-	return true
 }
 
 // irregularPartners lists those whose guests do not stand for all the time that they may share with the new member.
@@ -190,8 +203,10 @@ func (a *admission) irregularPartners(r *rule, g *tenure) (partners []*track.Tra
 		switch t := gone.track; {
 		case t == a.track || !g.matches(t):
 		case gone.until != a.watchersOf(t).until:
-			// It has returned since, and a guest knows only its newest stint.
-			partners = append(partners, t)
+			// It has returned since.
+			if other := a.watchersOf(t).guestIn(r); other == nil || !other.spans(gone.until) {
+				partners = append(partners, t)
+			}
 		case gone.until <= j.departed || j.until != forever:
 			// Its guest may have gone, or it may have begun after this version's end and had none.
 			a.guestOf(r, t)
@@ -201,11 +216,16 @@ func (a *admission) irregularPartners(r *rule, g *tenure) (partners []*track.Tra
 		if other.track == a.track || !other.loose && other.regularFrom() < since {
 			continue
 		}
-		if other.Rank > 0 || a.watchersOf(other.track).until >= since && g.matches(other.track) {
+		if a.mayMeet(r, g, other) {
 			partners = append(partners, other.track)
 		}
 	}
 	return withoutRepeats(append(partners, a.staggered(r, g)...))
+}
+
+// mayMeet reports whether a guest is a member at about the time of the new one's first event, or later.
+func (a *admission) mayMeet(r *rule, g *tenure, other *guest) bool {
+	return other.Rank > 0 || a.watchersOf(other.track).until >= a.since-r.reach() && g.matches(other.track)
 }
 
 // joinOf reports whether a group is the one whose quiet pairs its rule's join holds.
@@ -215,11 +235,9 @@ func (d *Detector) joinOf(r *rule, g *tenure) bool {
 
 // loosenNamed comes before the new process gets predicates under a name. Any that it has must run in turn with those.
 func (a *admission) loosenNamed(name string) {
-	for _, g := range a.watchersOf(a.track).guests {
-		if g.rule.name == name && !g.loose {
-			a.loosen(g)
-			a.heads = nil
-		}
+	if slices.ContainsFunc(a.watchersOf(a.track).guests, func(g *guest) bool { return g.rule.name == name && !g.loose }) {
+		a.Detector.loosenNamed(a.track, name)
+		a.heads = nil
 	}
 }
 

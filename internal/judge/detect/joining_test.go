@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -98,31 +97,6 @@ func TestMembersThatJoinTogetherGetTheVerdictsOfPlainPairs(t *testing.T) {
 			return r.transcripts()
 		}
 		expectSame(t, run("pairs, processes: ['p*']"), run("neighbours"))
-	}
-}
-
-func TestMembersThatRestartTogetherCostByTheirNumber(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "restarts-in-a-group")
-	const members = 60
-	r := newRig(t, anyPairs)
-	r.config.EmitGroup = func(*verdict.GroupClear) {}
-	r.restore()
-	each := func(at int64, parts ...func(*event.Event)) {
-		for i := range int64(members) {
-			r.offer(frameOf(r.draft(fmt.Sprint("db-", i), at, append(parts, ch(i))...)))
-		}
-	}
-	each(0)
-	each(1000)
-	r.pass(time.Second)
-	r.verdicts = nil
-	each(1100, ends)
-	each(1300, restarted)
-	each(2000)
-	r.pass(time.Second)
-	if len(r.verdicts) > 10*members {
-		bug.Shows("%d members restarted, and %d verdicts were stored one by one", members, len(r.verdicts))
 	}
 }
 

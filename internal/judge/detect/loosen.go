@@ -110,6 +110,7 @@ func (d *Detector) loosen(g *guest) {
 // abandon makes a guest loose that has no quiet pairs to raise.
 func (g *guest) abandon() {
 	g.loose, g.pending, g.Doubted, g.unsure = true, false, false, max(g.unsure, g.label)
+	g.Earlier, g.entrances, g.absences = nil, nil, nil
 	g.rule.join.noteIrregular(g)
 }
 
@@ -117,6 +118,15 @@ func (g *guest) abandon() {
 func (d *Detector) loosenProcess(t *track.Track) {
 	for _, g := range d.watchersOf(t).guests {
 		d.loosen(g)
+	}
+}
+
+// loosenNamed is loosenProcess for the rules of one name.
+func (d *Detector) loosenNamed(t *track.Track, name string) {
+	for _, g := range d.watchersOf(t).guests {
+		if g.rule.name == name {
+			d.loosen(g)
+		}
 	}
 }
 

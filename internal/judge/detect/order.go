@@ -91,7 +91,7 @@ func (d *Detector) quietTo(r *rule, name *verdict.Predicate) int64 {
 	}
 	for _, a := range d.watchersOf(d.store.Track(name.Processes[0])).guests {
 		b := d.watchersOf(d.store.Track(name.Processes[1])).guestIn(a.rule)
-		if b != nil && a.rule.name == name.Rule && a.rule.since > r.since && min(a.To, b.To, a.End, b.End) > max(a.Since, b.Since) {
+		if b != nil && a.rule.name == name.Rule && a.rule.since > r.since && min(a.To, b.To, a.End, b.End) > max(a.Stint(0).Since, b.Stint(0).Since) {
 			to = max(to, min(a.To, b.To, a.End, b.End))
 		}
 	}

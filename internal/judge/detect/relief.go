@@ -75,4 +75,4 @@ func (d *Detector) relieve(j *join) (work int) {
 }
 
 // regularFrom returns the label after which a guest that is not loose may have a quiet pair with a new member.
-func (g *guest) regularFrom() int64 { return max(g.Since, g.unsure) }
+func (g *guest) regularFrom() int64 { return max(g.Stint(0).Since, g.unsure) }

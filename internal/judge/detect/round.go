@@ -105,7 +105,7 @@ func (d *Detector) review(g *guest) {
 	}
 	if g.begun && g.label > max(g.unsure, j.changed+g.rule.reach()) {
 		// It counts as new from here on. Its pairs so far are raised, until they have passed this.
-		g.loose, g.mute, g.first = false, j.changed, 0
+		g.loose, g.entrance = false, entrance{mute: j.changed}
 		g.Since, g.To, g.End, g.Settled = g.label, g.label, forever, forever
 	}
 }
@@ -165,17 +165,19 @@ func (d *Detector) describe(j *join) *verdict.GroupClear {
 	var furthest [2]int64
 	furthest[0], furthest[1] = math.MinInt64, math.MinInt64
 	j.eachGuest((*guest).prefetchName, func(g *guest) {
+		m := g.Member
+		for len(m.Earlier) > 0 && min(m.Earlier[0].Settled, j.until) <= earliest {
+			m.Earlier = m.Earlier[1:]
+		}
 		// One that is behind all who moved, or that they had passed, has nothing new.
-		if g.index = nobody; g.loose || !g.begun || min(g.To, g.Settled, j.until) <= earliest {
+		if g.index = nobody; g.loose || !g.begun || min(g.To, g.Settled, j.until) <= earliest && len(m.Earlier) == 0 {
 			return
 		}
-		m := g.Member
 		if j.until != forever {
-			m.GoesOn = m.End > j.until && d.goesOn(g)
-			m.End, m.Settled = min(m.End, j.until), min(m.Settled, j.until)
+			m.EndBy(j.until, d.goesOn(g))
 		}
 		g.index, c.Members = int32(len(c.Members)), append(c.Members, m)
-		if to := min(m.To, m.End); to > m.Since {
+		if to := min(m.To, m.End); to > m.Stint(0).Since {
 			furthest = [2]int64{max(furthest[0], to), max(furthest[1], min(furthest[0], to))}
 		}
 	})
@@ -252,6 +254,7 @@ func (d *Detector) tidy(j *join) {
 			d.unseatGuest(g)
 			return true
 		}
+		g.forgetStints(slowest)
 		if g.irregular = g.irregular && (g.loose || g.regularFrom() >= j.forgotten); g.irregular {
 			j.irregular = append(j.irregular, g)
 		}
@@ -268,6 +271,9 @@ func (d *Detector) spent(g *guest, slowest int64) bool {
 	}
 	j, w := g.rule.join, d.watchersOf(g.track)
 	switch {
+	case !g.loose && !d.config.Trace && g.track.Silence() < memberPatience:
+		// It may be back at once, or others may prove to have joined before it left.
+		return false
 	case w.predicatesOf(g.rule) > 1:
 		return false
 	case j.graph != nil:

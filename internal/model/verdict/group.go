@@ -41,6 +41,8 @@ type Member struct {
 	// Doubted says that its pairs are skewed from DoubtFrom to its End.
 	Doubted   bool
 	DoubtFrom int64
+	// Earlier lists its stints before Since, oldest first. From and To may lie in any of them.
+	Earlier []Stint
 }
 
 // TrustedTo returns the time at which the member's doubt begins, or else the end of time.
@@ -52,8 +54,9 @@ func (m *Member) TrustedTo() int64 {
 }
 
 // mayOutlast reports whether the member left in doubt, so shortly before another joined that they may have overlapped.
-func (m *Member) mayOutlast(o *Member) bool {
-	return m.Doubted && o.Rank == 0 && m.Since < o.Since && m.End <= o.Since && o.Since < m.Settled
+// From the time when it is back, its next stint speaks for the pair.
+func (m *StintView) mayOutlast(o *StintView) bool {
+	return m.Doubted && o.Rank == 0 && m.Since < o.Since && m.End <= o.Since && o.Since < min(m.Settled, m.back)
 }
 
 // Precedes reports whether the member comes first in the name of its pair with another.
@@ -84,10 +87,23 @@ func (g *GroupClear) piecesOf(from, to int64) int64 {
 
 // HasDoubt reports whether any span may be uncertain.
 func (g *GroupClear) HasDoubt() bool {
-	return slices.ContainsFunc(g.Members, func(m Member) bool { return m.Doubted })
+	return slices.ContainsFunc(g.Members, func(m Member) bool { return m.hasDoubt() })
 }
 
-// pieces is how many numbers each pair takes. The last is for its doubt, if any pair may have one.
+func (m *Member) hasDoubt() bool {
+	return m.Doubted || slices.ContainsFunc(m.Earlier, func(s Stint) bool { return s.Doubted })
+}
+
+// mostStints is the most that any member has.
+func (g *GroupClear) mostStints() uint64 {
+	most := 1
+	for i := range g.Members {
+		most = max(most, g.Members[i].Stints())
+	}
+	return uint64(most)
+}
+
+// pieces is how many numbers two stints take. The last is for their doubt, if any pair may have one.
 func (g *GroupClear) pieces() uint64 {
 	most := int64(1)
 	for i := range g.Members {
@@ -106,25 +122,27 @@ func (g *GroupClear) pieces() uint64 {
 
 // Len is how many numbers the spans take. Not every number has a span.
 func (g *GroupClear) Len() uint64 {
+	stints := g.mostStints()
+	each := stints * stints * g.pieces()
 	if g.AllBut {
-		return uint64(len(g.Members)) * uint64(len(g.Members)) * g.pieces()
+		return uint64(len(g.Members)) * uint64(len(g.Members)) * each
 	}
-	return uint64(len(g.Pairs)) * g.pieces()
+	return uint64(len(g.Pairs)) * each
 }
 
-// span returns two members' time as one verdict, if they have any.
-func (g *GroupClear) span(a, b *Member) (v Verdict, ok bool) {
+// span returns two stints' time as one verdict, if they have any.
+func (g *GroupClear) span(a, b *StintView) (v Verdict, ok bool) {
 	since, end, settled := max(a.Since, b.Since), min(a.End, b.End), min(a.Settled, b.Settled)
 	before, now := min(a.From, b.From), min(a.To, b.To)
-	v.From, v.To, v.Ended = min(max(since, before), end), min(now, end), before < settled && settled <= now && (!a.GoesOn || !b.GoesOn)
+	v.From, v.To, v.Ended = min(max(since, before), end), min(now, end), before < min(a.wasSettled, b.wasSettled) && settled <= now && (!a.GoesOn || !b.GoesOn)
 	if v.Ended && (a.mayOutlast(b) || b.mayOutlast(a)) {
 		v.From, v.To = since, since+1
 	}
-	v.Measured = a.MeasuredWith(b, v.From)
+	v.Measured = a.MeasuredWith(&b.Member, v.From)
 	if v.From >= v.To && (!v.Ended || since >= end) || !g.Owned[int(a.Place)*g.Places+int(b.Place)] {
 		return v, false
 	}
-	if g.AllBut && b.Precedes(a) {
+	if g.AllBut && b.Precedes(&a.Member) {
 		a, b = b, a
 	}
 	v.Predicate = &Predicate{Rule: g.Rule, Processes: []string{a.Name, b.Name}, Epsilon: g.Epsilon, Quiet: true}
@@ -135,33 +153,45 @@ func (g *GroupClear) span(a, b *Member) (v Verdict, ok bool) {
 // members. Those are given by their indexes, in rising order.
 func (g *GroupClear) Spans(from uint64, wanted []int32) iter.Seq2[uint64, *Verdict] {
 	return func(yield func(uint64, *Verdict) bool) {
-		each := g.pieces()
+		pieces, stints := g.pieces(), g.mostStints()
 		var piece Verdict
-		for index, two := range g.pairs(from/each, wanted) {
+		var first uint64
+		give := func(k uint64) bool { return first+k < from || yield(first+k, &piece) }
+		for index, two := range g.pairs(from/(stints*stints*pieces), wanted) {
 			a, b := &g.Members[two[0]], &g.Members[two[1]]
-			whole, ok := g.span(a, b)
-			if !ok {
-				continue
-			}
-			trusted := min(a.TrustedTo(), b.TrustedTo())
-			doubted, clearTo := trusted < whole.To, max(whole.From, min(trusted, whole.To))
-			n, length := g.piecesOf(whole.From, clearTo), clearTo-whole.From
-			for k := int64(0); k < n && (length > 0 || !doubted); k++ {
-				piece = whole
-				piece.From = whole.From + length/n*k + min(k, length%n)
-				piece.To, piece.Ended = whole.From+length/n*(k+1)+min(k+1, length%n), whole.Ended && k == n-1 && !doubted
-				if number := index*each + uint64(k); number >= from && !yield(number, &piece) {
-					return
-				}
-			}
-			if number := (index+1)*each - 1; doubted {
-				piece = Verdict{Predicate: whole.Predicate, Status: Uncertain, Reason: Skew, From: clearTo, To: whole.To, Ended: whole.Ended}
-				if !yield(number, &piece) {
+			for k := range a.Stints() * b.Stints() {
+				first = (index*stints*stints + uint64(k)) * pieces
+				if !g.cut(a, b, [2]int{k / b.Stints(), k % b.Stints()}, pieces, &piece, give) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// cut puts each span of two members' stints in piece, and gives its place among so many pieces. It reports whether to go on.
+func (g *GroupClear) cut(a, b *Member, stints [2]int, pieces uint64, piece *Verdict, give func(uint64) bool) bool {
+	x, y := a.During(stints[0]), b.During(stints[1])
+	whole, ok := g.span(&x, &y)
+	if !ok {
+		return true
+	}
+	trusted := min(x.TrustedTo(), y.TrustedTo())
+	doubted, clearTo := trusted < whole.To, max(whole.From, min(trusted, whole.To))
+	n, length := g.piecesOf(whole.From, clearTo), clearTo-whole.From
+	for k := int64(0); k < n && (length > 0 || !doubted); k++ {
+		*piece = whole
+		piece.From = whole.From + length/n*k + min(k, length%n)
+		piece.To, piece.Ended = whole.From+length/n*(k+1)+min(k+1, length%n), whole.Ended && k == n-1 && !doubted
+		if !give(uint64(k)) {
+			return false
+		}
+	}
+	if !doubted {
+		return true
+	}
+	*piece = Verdict{Predicate: whole.Predicate, Status: Uncertain, Reason: Skew, From: clearTo, To: whole.To, Ended: whole.Ended}
+	return give(pieces - 1)
 }
 
 // pairs yields, from an index on, those that have a wanted member.

@@ -25,8 +25,8 @@ type Selection struct {
 	// Wanted is for GroupClear.Spans.
 	Wanted  []int32
 	accepts func(*Verdict) bool
-	// told has the DoubtFrom of each member whose own span is enough for the reader.
-	told map[string]int64
+	// told has the members whose own spans are enough for the reader.
+	told map[string]*Member
 }
 
 // Select takes a filter that, if it accepts a pair, accepts one of the two members as a predicate by itself. A reader of
@@ -42,13 +42,13 @@ func (g *GroupClear) Select(accepts func(*Verdict) bool) Selection {
 	if len(s.Wanted) > 0 || !g.HasDoubt() {
 		return s
 	}
-	s.Wanted, s.told = wanted(Verdict{Status: Uncertain, Reason: Skew}), map[string]int64{}
+	s.Wanted, s.told = wanted(Verdict{Status: Uncertain, Reason: Skew}), map[string]*Member{}
 	for _, i := range s.Wanted {
-		if m := &g.Members[i]; m.Doubted {
-			s.told[m.Name] = m.DoubtFrom
+		if m := &g.Members[i]; m.hasDoubt() {
+			s.told[m.Name] = m
 		}
 	}
-	if !slices.ContainsFunc(g.Members, func(m Member) bool { return m.Doubted && !s.knows(m.Name, m.DoubtFrom) }) {
+	if !slices.ContainsFunc(g.Members, func(m Member) bool { return m.hasDoubt() && s.told[m.Name] == nil }) {
 		s.Wanted = nil
 	}
 	return s
@@ -56,8 +56,13 @@ func (g *GroupClear) Select(accepts func(*Verdict) bool) Selection {
 
 // knows reports whether a member's own span tells the reader of a doubt that begins at a time.
 func (s *Selection) knows(member string, time int64) bool {
-	from, told := s.told[member]
-	return told && from <= time
+	m := s.told[member]
+	for i := 0; m != nil && i < m.Stints(); i++ {
+		if i == len(m.Earlier) || time < m.Stint(i+1).Since {
+			return m.Stint(i).Doubted && m.Stint(i).DoubtFrom <= time
+		}
+	}
+	return false
 }
 
 // Shows reports whether the reader gets one of the wanted members' spans.

@@ -256,7 +256,7 @@ func (x *Index) addGroup(g *verdict.GroupClear) {
 	var covered past.Period
 	for i := range g.Members {
 		if m := &g.Members[i]; m.To > m.From {
-			covered = covered.Join(past.Between(min(m.From, m.End), min(m.To, m.End, past.Latest)+1))
+			covered = covered.Join(past.Between(min(m.From, m.Stint(0).End), min(m.To, m.End, past.Latest)+1))
 		}
 	}
 	x.extend(covered, g.Len())

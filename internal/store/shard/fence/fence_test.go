@@ -164,3 +164,20 @@ func TestEachQuietPairsTimeIsPublishedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAMembersSavedEndHidesNothingOfItsReturn(t *testing.T) {
+	const forever = math.MaxInt64
+	group := func(a verdict.Member, to int64) *verdict.GroupClear {
+		b := verdict.Member{Name: "b", To: to, End: forever, Settled: forever}
+		return &verdict.GroupClear{Rule: "r", AllBut: true, Owned: []bool{true}, Places: 1, Members: []verdict.Member{a, b}}
+	}
+	f := New(func(string) bool { return false })
+	f.SavedGroup(group(verdict.Member{Name: "a", End: 10, Settled: 15, To: forever}, 20))
+	var got []string
+	emit := func(v *verdict.Verdict) { got = append(got, fmt.Sprint(v.From, v.To)) }
+	back := verdict.Member{Name: "a", Since: 30, To: 50, End: forever, Settled: forever, Earlier: []verdict.Stint{{End: 10, Settled: 15}}}
+	f.PassGroup(group(back, 40), emit, func(g *verdict.GroupClear) { g.Each(anyPredicate, emit) })
+	if !slices.Equal(got, []string{"30 40"}) || !f.Passed() {
+		t.Errorf("got %q, and passed is %v", got, f.Passed())
+	}
+}

@@ -31,6 +31,9 @@ func indexed(g *verdict.GroupClear) group {
 func clone(g *verdict.GroupClear) *verdict.GroupClear {
 	c := *g
 	c.Members, c.Pairs, c.Owned = slices.Clone(g.Members), slices.Clone(g.Pairs), slices.Clone(g.Owned)
+	for i := range c.Members {
+		c.Members[i].Earlier = slices.Clone(c.Members[i].Earlier)
+	}
 	return &c
 }
 
@@ -143,19 +146,29 @@ func (f *Fence) savedTo(g group) []int64 {
 	to := slices.Repeat([]int64{math.MinInt64}, len(g.Members))
 	for _, s := range f.groups {
 		for j := range s.Members {
-			if i, shared := g.stint(s, j); shared {
-				to[i] = max(to[i], s.Members[j].To)
+			if i, reached, shared := g.stint(s, j); shared {
+				to[i] = max(to[i], reached)
 			}
 		}
 	}
 	return to
 }
 
-// stint finds another group's member, if the two groups are about the same time of it.
-func (g group) stint(other group, member int) (int32, bool) {
+// stint finds another group's member, if the two groups are about the same time of it. It returns how far the other has taken it.
+func (g group) stint(other group, member int) (index int32, reached int64, shared bool) {
 	m := &other.Members[member]
-	i, found := g.index[m.Name]
-	return i, found && g.Rule == other.Rule && m.Since < g.Members[i].End && g.Members[i].Since < m.End
+	index, found := g.index[m.Name]
+	if !found || g.Rule != other.Rule {
+		return 0, 0, false
+	}
+	own, reached := &g.Members[index], m.To
+	for i := 1; i < own.Stints(); i++ {
+		// The other has not heard of that return.
+		if back := own.Stint(i).Since; back >= m.End {
+			reached = min(reached, back)
+		}
+	}
+	return index, reached, m.Stint(0).Since < own.End && own.Stint(0).Since < m.End
 }
 
 // suspects lists the pairs that may not be clipped rightly by their members.
@@ -235,7 +248,7 @@ func (f *Fence) overtake(newest *verdict.GroupClear) {
 	}
 	f.groups = slices.DeleteFunc(f.groups, func(s group) bool {
 		for j := range s.Members {
-			if i, shared := g.stint(s, j); !shared || g.Members[i].To < s.Members[j].To {
+			if i, reached, shared := g.stint(s, j); !shared || g.Members[i].To < reached {
 				return false
 			}
 		}

@@ -27,6 +27,7 @@ const (
 const (
 	memberGoesOn = 1 << iota
 	memberDoubted
+	memberReturned
 )
 
 // clearKind is that of their spans, unless a member leaves in doubt.
@@ -102,10 +103,14 @@ func appendGroup(b []byte, g *verdict.GroupClear) []byte {
 	b = varint.AppendUints(b, uint64(len(g.Members)))
 	var like verdict.Member
 	for _, m := range g.Members {
-		b = varint.AppendUints(varint.AppendBytes(b, m.Name), uint64(m.Rank), uint64(varint.Bit(m.GoesOn, memberGoesOn)|varint.Bit(m.Doubted, memberDoubted)), uint64(m.Place), m.Reference^like.Reference)
+		is := varint.Bit(m.GoesOn, memberGoesOn) | varint.Bit(m.Doubted, memberDoubted) | varint.Bit(len(m.Earlier) > 0, memberReturned)
+		b = varint.AppendUints(varint.AppendBytes(b, m.Name), uint64(m.Rank), uint64(is), uint64(m.Place), m.Reference^like.Reference)
 		b = varint.AppendInts(b, m.From-like.From, m.To-m.From, m.Since-like.Since, m.MeasuredFrom-like.MeasuredFrom, m.End-like.End, m.Settled-m.End)
 		if m.Doubted {
 			b = varint.AppendInts(b, m.End-m.DoubtFrom)
+		}
+		if len(m.Earlier) > 0 {
+			b = appendEarlier(b, &m)
 		}
 		like = m
 	}
@@ -136,6 +141,9 @@ func readGroup(r *varint.Reader) (*verdict.GroupClear, error) {
 		if m.Doubted {
 			m.DoubtFrom = m.End - r.Int()
 		}
+		if is&memberReturned != 0 {
+			readEarlier(r, &m)
+		}
 		if m.Place < 0 || int(m.Place) >= g.Places {
 			r.Fail()
 		}
@@ -150,6 +158,30 @@ func readGroup(r *varint.Reader) (*verdict.GroupClear, error) {
 		}
 	}
 	return g, r.Err()
+}
+
+func appendEarlier(b []byte, m *verdict.Member) []byte {
+	b = varint.AppendUints(b, uint64(len(m.Earlier)))
+	for _, s := range m.Earlier {
+		b = varint.AppendUints(b, uint64(varint.Bit(s.GoesOn, memberGoesOn)|varint.Bit(s.Doubted, memberDoubted)))
+		b = varint.AppendInts(b, m.Since-s.End, s.End-s.Since, s.Settled-s.End)
+		if s.Doubted {
+			b = varint.AppendInts(b, s.End-s.DoubtFrom)
+		}
+	}
+	return b
+}
+
+func readEarlier(r *varint.Reader, m *verdict.Member) {
+	m.Earlier = make([]verdict.Stint, r.Count())
+	for i := range m.Earlier {
+		is, s := r.Uint(), &m.Earlier[i]
+		s.GoesOn, s.Doubted, s.End = is&memberGoesOn != 0, is&memberDoubted != 0, m.Since-r.Int()
+		s.Since, s.Settled = s.End-r.Int(), s.End+r.Int()
+		if s.Doubted {
+			s.DoubtFrom = s.End - r.Int()
+		}
+	}
 }
 
 // openGroup is the block of quiet pairs that a reader is in.

@@ -106,3 +106,23 @@ func TestAQuietPairsPastIsOneSpanUnlessAnEarlierReleaseWroteIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStintsOfMembersThatReturnedAreReadFromAnyCursor(t *testing.T) {
+	var l Log
+	open(t, &l, vfs.NewMem(1), nil, nil)
+	g := quietSecond(4, 0)
+	g.Members, g.Pairs = g.Members[:2], nil
+	g.Members[0].Since, g.Members[0].Earlier = 4e8, []verdict.Stint{{End: 3e8, Settled: 5e8, Doubted: true, DoubtFrom: 2e8}}
+	g.Members[1].Since, g.Members[1].Earlier = 9e8, []verdict.Stint{{End: 6e8, Settled: 8e8}}
+	l.AppendGroup(g)
+	all, ordinals := lines(t, l.NewReader(0, nil, nil))
+	want := []string{"[m00000 m00001] 0 200 false", "[m00000 m00001] 200 300 true", "[m00000 m00001] 400 600 true", "[m00000 m00001] 900 1500 false"}
+	if !slices.Equal(all, want) {
+		t.Fatalf("got %q", all)
+	}
+	for i, ordinal := range ordinals {
+		if rest, _ := lines(t, l.NewReader(ordinal, nil, nil)); !slices.Equal(rest, all[i+1:]) {
+			t.Errorf("after verdict %d come %q", i, rest)
+		}
+	}
+}
