@@ -20,7 +20,7 @@ A frame that looks late is held until one that *began* after its acknowledgement
 | Not built | Why |
 |---|---|
 | Let the anchor follow the clock | Few of those frames were as narrow as the usual, so most would still be held. |
-| Carry back the best trip of the last second, and not the batch's own | A tenth of the towers still wait a frame or more for a good trip, which costs about 2,000 reads a second. It is the next thing to try. |
+| Carry back the best trip of the last second, and not the batch's own | A tenth of the towers still wait a frame or more for a good trip, which costs about 2,000 reads a second. [The quickest since the frame was cut](quicker-recovery.md) has since done better. |
 
 ## An independent test
 

@@ -27,4 +27,4 @@ The cause was that a replay was weighed by its bytes alone, [which is fixed](cop
 On 8 cores of its own the check finishes, and every promise holds. The slowest return then took about 20 s.
 
 Later work showed that not all the rest was work that the verdicts need. [A least cut](least-cut.md) holds `paused --network` at 1.2M a second. On a slow network [a backlog waited for its own end](backlog-on-a-slow-network.md).
-[Outages and a hub's return](cheaper-backlogs.md) repeated walks and reads. Those two are still over 10 s late at that load.
+[Outages and a hub's return](cheaper-backlogs.md) repeated walks and reads. Those two are still over 10 s late at that load, though [they now stay within 512 MB](quicker-recovery.md).
