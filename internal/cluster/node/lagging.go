@@ -116,7 +116,9 @@ func (w *lagWatch) compare(now time.Time) {
 		w.outpacedAt.Store(socktime.Now())
 	}
 	w.outpaced.Store(outpaced)
-	w.trails.Store(w.verdicts.Behind(w.Saved(), now))
+	trails := w.verdicts.Behind(w.Saved(), now)
+	w.trails.Store(trails)
+	w.late.SetTrailing(trails)
 	// A head start that nobody takes only lengthens an election.
 	w.Replica.SetReluctant(outpaced || !w.keepsPace() && now.Before(w.candidateUntil))
 }

@@ -157,6 +157,28 @@ func TestALateFramePassesPromptOnesWhileTheLogIsLong(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatTrailsHoldsOnlyLateFrames(t *testing.T) {
+	w := newWorld(t, 60_000*ms, 2*leastWindow/bodyBytes)
+	q := w.queues[0]
+	holds := func(age int64) bool {
+		q.Step(pressedAbove+1, w.now)
+		for _, s := range w.senders {
+			s.send(age)
+		}
+		return q.Step(pressedAbove+1, w.now)
+	}
+	if !holds(0) {
+		t.Fatal("a backlog of all the replicas held no frame")
+	}
+	q.SetTrailing(true)
+	if holds(0) || len(w.log) != 2*len(w.senders) {
+		t.Errorf("only %d prompt frames reached the log", len(w.log))
+	}
+	if !holds(w.now) {
+		t.Error("no late frame was held")
+	}
+}
+
 func TestAPeerThatFallsSilentHoldsNobodyBack(t *testing.T) {
 	w := newWorld(t, 60_000*ms, 1)
 	q := w.queues[0]
