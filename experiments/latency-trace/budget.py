@@ -32,11 +32,11 @@ ODD = ["out of step", "unchecked", "stalled", "uncued"]
 class Trace:
     """One process's notes by kind. Each is its time and four numbers, and they are sorted by the first of those."""
 
-    def __init__(self, path: Path) -> None:
-        data = path.read_bytes()
+    def __init__(self, path: Path, ahead: int = 0) -> None:
+        self.path, data = path, path.read_bytes()
         self.notes: dict[str, list[Note]] = defaultdict(list)
         for kind, *note in struct.iter_unpack("<6q", data[: len(data) // 48 * 48]):
-            self.notes[chr(kind)].append(tuple(note))
+            self.notes[chr(kind)].append((note[0] - ahead, *note[1:]))
         for notes in self.notes.values():
             notes.sort(key=lambda note: note[1])
         self.logged = {frozenset(note[1:3]): note[0] for note in self.notes["L"]}
@@ -56,6 +56,37 @@ class Trace:
             min(self.first("E", run[1])[0], logged),
             logged,
         ]
+
+
+def quick_trip(sender: Trace, receiver: Trace) -> int:
+    """A quick message's delay, plus the receiver's clock less the sender's."""
+    sent = {note[1:3]: note[0] for note in sender.notes["m"]}
+    copies = Counter(note[1:3] for note in receiver.notes["r"])
+    trips = sorted(
+        note[0] - sent[note[1:3]]
+        for note in receiver.notes["r"]
+        if note[1:3] in sent and copies[note[1:3]] == 1
+    )
+    return trips[len(trips) // 10]
+
+
+def on_one_clock(bench: Trace, nodes: list[Trace]) -> list[Trace]:
+    """Moves the notes of other machines to the benchmark's clock, taking the quickest frames to need 0.5 ms."""
+    leader = max(nodes, key=lambda node: len(node.notes["Y"]))
+    cut = {note[1]: note[0] for note in bench.notes["S"]}
+    trips = sorted(
+        note[0] - note[3] - cut[note[1]] for note in leader.notes["R"] if note[1] in cut
+    )
+    ahead = trips[len(trips) // 200] - 500_000
+    return [
+        Trace(node.path, ahead)
+        if node is leader
+        else Trace(
+            node.path,
+            ahead + (quick_trip(leader, node) - quick_trip(node, leader)) // 2,
+        )
+        for node in nodes
+    ]
 
 
 def report_spells(
@@ -128,6 +159,8 @@ def report_stalls(
 def report(folder: Path) -> None:
     bench = Trace(next(folder.glob("bench-*")))
     nodes = [Trace(path) for path in folder.glob("node-*")]
+    if os.environ.get("STAGE_APART"):
+        nodes = on_one_clock(bench, nodes)
     frames = sorted(
         ((note, node) for node in nodes for note in node.notes["R"]),
         key=lambda frame: frame[0][1],
@@ -138,7 +171,7 @@ def report(folder: Path) -> None:
     rows, kinds = [], Counter[str]()
     spells: dict[int, list[list[int]]] = defaultdict(list)
     for _, key, other, due, arrived in bench.notes["V"]:
-        if (key >> 32) % 7 != 1:
+        if (key >> 32) % 29 != 1:
             continue
         try:
             index = nodes[0].first("F", key)[3]
