@@ -50,7 +50,7 @@ A third such run fell seconds behind, and was lost.
 
 ## End to end
 
-These runs, on 12 cores, **settle nothing**: the machine was so busy that the towers were 30 to 180 ms late. Nothing was missed or wrong, and both builds flushed every 30 to 40 ms.
+These runs, on 12 cores, **settle nothing**: the machine was so busy that the towers were 15 to 180 ms late. Nothing was missed or wrong, and both builds flushed every 30 to 40 ms.
 
 | p99, ms | Before | After |
 |---|---|---|
