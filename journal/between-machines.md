@@ -37,7 +37,7 @@ The same four machines answer this, once to find what to mend and once on the fi
 That run gave a p50 of 75 ms and a p99 of 207, on nodes that used 1.2 to 1.6 of their four cores. A commit took 16 to 25 ms, against 4 on the simulated network. Profiles show no reason, since waits are not in them.
 Is it the bytes between nodes, TCP, the disk, the judge's queue or the pacer? A [trace](../experiments/latency-trace) of each stage and each message on the same four machines should tell.
 
-Three sets of machines answered that, then which rule holds frames and how many workers should judge, and then what each change gains alone. Their hosts took 0 to 19% of a machine's time, and that changed within seconds.
+Four sets of machines answered that in turn, then which rule holds frames and how many workers should judge, what each change gains alone, and whether a second cue pays. Their hosts took 0 to 19% of a machine's time, and that changed within seconds.
 So variants took turns every 600 ms within one run. A *usual p99* is that of the median spell, from one violation in 29.
 
 | Stage, mean ms at a flush of 20 | Near p50 | Near p90 | Slowest 2% |
@@ -77,6 +77,17 @@ The tail was frames that got no [closing measurement](closing-measurement.md), a
 
 The host was slow for the last four spells of each. On another set, with all three rules switched off, which is unsafe, the usual p99 fell from 85 to 52 ms.
 
+### One slow machine
+
+When a host took a tenth of one node's time, whole runs had a p99 of 0.1 to 0.6 s, though the other two kept up.
+
+| How it held up the others | Change |
+|---|---|
+| It kept [the pacer](pacer.md#a-slow-spell-on-one-machine) at 40 ms. | Shorter steps and bars |
+| Once 2 MB behind, which is 150 ms, it held its senders' frames, as if the whole log were full. That kept it just short of the 300 ms at which they leave. For 2.4 s it was 160 to 380 ms behind, and p99 was 300 to 700. | A replica that trails the others holds only late frames. With busy loops on one node's cores for 3 s, on one busy machine, the worst verdict took 672 and 717 ms without that, and 364 and 570 with it. |
+| Every node waits for its probe. That stage then took 10 ms, not 4. | None: it guards against [two nodes that pause together](bug-two-nodes-pause.md). |
+| Its readers wait for its judge, until it is so far behind that they are served from another. That was up to 23 ms of the slowest 2% in three runs, and 212 in a fourth. | None. The committed batch has the whole verdicts, so they could be read from there. |
+
 ### What did not pay
 
 | Change | Usual p99, without and with | Also |
@@ -84,9 +95,27 @@ The host was slow for the last four spells of each. On another set, with all thr
 | [The leader does not send a follower's entries back](../experiments/no-echo) | 74, 69. With `--network` 84, 89. | 19 MB/s from the leader, not 27. No stage was shorter. |
 | A late leader passes digests on after 5 ms, not 20 | 72, 69. With `--network` 87, 89. | A reader still waits for its own replica's judge. |
 | Three workers on four cores | 69, 72. On another set 60, 59. | An entry took 3 to 14% less. Two workers were as quick as four, and one took 1.4 times as long. |
+| A second cue at once, for a frame that is still unchecked | 71, 75. At a flush of 30, 89 and 93. | Its answer needs a burst and a probe of its own. |
 | `TCP_QUICKACK` on the links | Not timed | See below. |
 
 Every few seconds, one link from the leader fell up to 60 ms behind. We took that for BBR's probe of the round trip meeting a delayed acknowledgement, but it stayed with prompt ones.
 Messages kept coming meanwhile, so we now guess that it is the tunnel's own congestion control. Only one follower is late then.
 
 The first form of the change to the leader numbered proposals from a counter, which an election reset. The simulation at once found replicas with different logs. Hashes mended that, but 0.02 cores is not worth such a risk.
+
+### All together
+
+What do the changes gain in whole runs, by turns with the old code and NATS? Only those machines have the jitter that they address.
+Runs lasted 15 to 20 s. The later build also has the other changes of those hours. Nothing was missed, wrong or uncertain.
+
+| p99, ms | 2b82dd9b | With the changes made by then | NATS |
+|---|---|---|---|
+| Hosts took up to 19% of a node | 317, 106 | 133, 335 | 127 |
+| Hosts took up to 16%, and 35% under NATS | 145, 605 | 368, 140 | 90 |
+| All the changes. One node needed 1.7 times the others' CPU time. | 280, 539, 393 | 133, 126\*, 113 | 67, 68, 62 |
+
+\* Its last progress line. The nodes had started late, and the script ended it.
+
+**The target of 50 ms is still missed, and NATS is quicker.** The last set stayed at a flush of 40 ms for its slow node, which also served the main subscriber. At a flush of 20, three runs on other sets had 81 to 92 ms, and one 162.
+On a calm host p99 is the interval and about 30 ms: 5 for the closing measurement's trip, and 25 in eight stages of 1 to 5. So 50 ms needs a flush of 15, and three nodes that all bear it.
+The next step is to give a slow node fewer senders and readers, which are about a quarter of its work.
