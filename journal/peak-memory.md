@@ -21,7 +21,7 @@ The code that fetches ahead is itself 13% of a node, so the judge waits for memo
 the writer (1,592 bytes), track (1,136), chunk (744) and a clock (280). A core has 1 MB of cache, and 2,000 towers pass 15 MB through it at each flush.
 
 At 3.6M a second a node made 84 MB of garbage a second. Half was the log's own bytes, which Raft's leader copies once more, and a sixth was new chunks.
-A collection came every 1.2 to 3 s and lasted 46 to 125 ms under an execution trace. That is over 1% of the time, so it probably sets the p99.
+In 3 s of an execution trace each node had one or two collections, of 46 to 125 ms. That is over 1% of the time, so it probably sets the p99.
 
 ## Measuring one percent on a noisy machine
 

@@ -69,3 +69,42 @@ So detection stays on every replica. It is also the simpler of the two, as the n
 - A read without `follow` does not wait for verdicts that are found and not yet committed.
 - Tuning. Cursors are committed whole, and each batch spells out its predicates' names. Both inflate the bytes above.
 - Tests. It has been checked only by the benchmark's referee, and the repository's tests were not adapted to it.
+
+## A third or two thirds on each replica
+
+Unlike detection on the leader, this relieves every node. [A crude patch](../experiments/thirds/README.md) gives each replica the pairs of a third or two thirds of the towers.
+Each still saves, decodes and labels every event. Subscribers read from all three nodes, and take a pair's verdicts from its first owner.
+
+The patch also gives verdicts out without a second replica's agreement or a commit. To tell that gain apart, one variant does so while every replica judges everything.
+
+**The host was overloaded, and the benchmark rejected most of these runs because its own load ran late.** They are all the runs on 12 cores of one machine, with three nodes of two,
+in random order and 6 or 7 s long. None had a missed, wrong or uncertain verdict.
+
+| Load | Each judges | p50 ms | p99 ms | The generator's own p99 lag, ms | Cores a node | Flush, ms |
+|---|---|---|---|---|---|---|
+| `tidewell --network` | All, as the product does | 55 / 66 / 57 | 172 / 227 / 143 | 13 / 130 / 5 | 1.39 / 1.34 / 1.34 | 20 to 40 |
+| | All, uncommitted | 41 / 49 / 50 | 72 / 87 / 183 | 7 / 27 / 6 | 1.30 / 1.44 / 1.40 | 20 to 40 |
+| | Two thirds | 34 / 49 / 45 | 76 / 86 / 85 | 32 / 18 / 29 | 1.44 / 1.43 / 1.46 | 15 to 30 |
+| | A third | 34 / 39 / 43 | 68 / 84 / 160 | 16 / 30 / 108 | 1.36 / 1.49 / 1.34 | 10 to 20 |
+| `peak`, 1,800 towers | All, as the product does | 115 / 160 | 338 / 716 | 122 / 417 | 1.35 / 1.45 | 40 |
+| | All, uncommitted | 85 / 220 | 422 / 607 | 183 / 587 | 1.30 / 1.33 | 40 |
+| | Two thirds | 241 / 66 | 973 / 279 | 806 / 160 | 1.28 / 1.34 | 30 to 40 |
+| | A third | 108 / 60 | 554 / 406 | 526 / 325 | 1.27 / 1.31 | 20 to 40 |
+
+On a machine of 32 cores, whose host was busier still, only 8 of 24 runs with 2,000 or 2,600 towers ended in their time, and one was valid: **a third held 4M a second at a p99 of 69 ms, on 1.04 cores and 620 MB.**
+The product beside it fell 1.5 s behind on 1.60 cores, with its load 119 ms late. On a quiet host it needs 1.4 to 1.5 for that load. The other six runs fell over 10 s behind.
+Two of those, both with the patch on, counted 1 and 17,585 violations as missed. The referee waits only 10 s, so they were probably late, but we did not check.
+
+- **At the model load, about half of the gain comes from giving up the commit.** The medians of p50 are 57, 49, 45 and 39 ms, and the means 59, 47, 43 and 39. Delivery fell from 7 to 9 ms to 1 or less.
+  Judging less saves no CPU there, since the pacer spends it on shorter flushes.
+- **At the peak a third may save a quarter of a node,** by that one run. [The profile](peak-memory.md) allows less: the screen and the turns are 24% of a node, and two thirds of that is 16%. Neither reaches 10M a second.
+
+| What it would cost | A third | Two thirds |
+|---|---|---|
+| A replica that judges wrongly | Nothing notices, and its false alarm goes out | The other owner notices, but no third breaks the tie |
+| A node dies | A third of the pairs have no verdicts until another node has their state and has caught up. Only the dead node's checkpoint has that state, so it would have to be copied all the time. | The other owner is warm. Two thirds of the pairs then have one judge, and must wait or go unchecked. |
+| Spare room for that | Each survivor judges half as much again | None, unless the check is to be restored |
+| A slow node | Delays its third | Delays two thirds, if both owners must agree. Today the quicker two of three decide. |
+| Cursors, checkpoints, expiry and budgets | Replicas no longer have one state, so the order of verdicts and each decision to expire must be committed | The same |
+
+So every replica still judges everything. A third gains perhaps 10 ms and a fifth more load, and gives up the check against false alarms.
