@@ -86,10 +86,10 @@ in random order and 6 or 7 s long. None had a missed, wrong or uncertain verdict
 | | All, uncommitted | 41 / 49 / 50 | 72 / 87 / 183 | 7 / 27 / 6 | 1.30 / 1.44 / 1.40 | 20 to 40 |
 | | Two thirds | 34 / 49 / 45 | 76 / 86 / 85 | 32 / 18 / 29 | 1.44 / 1.43 / 1.46 | 15 to 30 |
 | | A third | 34 / 39 / 43 | 68 / 84 / 160 | 16 / 30 / 108 | 1.36 / 1.49 / 1.34 | 10 to 20 |
-| `peak`, 1,800 towers | All, as the product does | 115 / 160 | 338 / 716 | 122 / 417 | 1.35 / 1.45 | 40 |
-| | All, uncommitted | 85 / 220 | 422 / 607 | 183 / 587 | 1.30 / 1.33 | 40 |
-| | Two thirds | 241 / 66 | 973 / 279 | 806 / 160 | 1.28 / 1.34 | 30 to 40 |
-| | A third | 108 / 60 | 554 / 406 | 526 / 325 | 1.27 / 1.31 | 20 to 40 |
+| `peak`, 1,800 towers | All, as the product does | 115 / 160 / 152 | 338 / 716 / 462 | 122 / 417 / 372 | 1.35 / 1.45 / 1.36 | 40 |
+| | All, uncommitted | 85 / 220 / 99 | 422 / 607 / 335 | 183 / 587 / 152 | 1.30 / 1.33 / 1.36 | 40 |
+| | Two thirds | 241 / 66 / 61 | 973 / 279 / 280 | 806 / 160 / 202 | 1.28 / 1.34 / 1.30 | 30 to 40 |
+| | A third | 108 / 60 / 48 | 554 / 406 / 144 | 526 / 325 / 107 | 1.27 / 1.31 / 1.25 | 20 to 40 |
 
 On a machine of 32 cores, whose host was busier still, only 8 of 24 runs with 2,000 or 2,600 towers ended in their time, and one was valid: **a third held 4M a second at a p99 of 69 ms, on 1.04 cores and 620 MB.**
 The product beside it fell 1.5 s behind on 1.60 cores, with its load 119 ms late. On a quiet host it needs 1.4 to 1.5 for that load. The other six runs fell over 10 s behind.
