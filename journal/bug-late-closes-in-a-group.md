@@ -64,3 +64,15 @@ Under that load, the guests of those that had left were never dropped. There was
 
 Gaps, steps, errors and seals still cost each of a member's pairs, and so does the late close of a member that the rule lists. Those doubts can be going on, so `status` would have to show them and a clear span to end their alerts.
 A step also clips the intervals around it, and a seal leaves a record for each pair, by which a return is judged late. A member that has left needs none of that.
+
+## An independent test
+
+6,599 SDK members closed 25 ms late on three nodes, and one stayed. That ran on three shards with no fault, twice more with a node killed 10 or 60 ms into the closes and restarted, and once so on one shard.
+
+| Looked at | In all four runs |
+|---|---|
+| A reader of the one that stayed, on each node, with and without `clear` | It had the doubt of every member that had a span of its own: 6,599, and once 6,562. Every pair ended, in order and without holes. |
+| Reports, unfiltered, by rule and on the one that stayed | Each had every such member. |
+| A webhook, with `--alert-uncertain 1s` | `uncertain` episodes fired for the members. |
+| Another rule | All 73 violations came, the latest after 0.2 s. |
+| A node's peak memory | 0.42 GB at most |

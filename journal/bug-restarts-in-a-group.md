@@ -50,7 +50,7 @@ After the fix, every run found just those 14, and the pairs of the one that stay
 
 ## What is left
 
-A member that crashes leaves a gap, which is stored for each pair, at the cost of the rule's account. So is the silence of one that was given up on, and its return makes its pairs at once.
+A member that [crashes](bug-crashes-in-a-group.md) leaves a gap, which is stored for each pair, at the cost of the rule's account. So is the silence of one that was given up on, and its return makes its pairs at once.
 So does a 33rd restart while one partner stays silent.
 
 ## Members that come one after another

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -211,4 +212,29 @@ func TestAContestDoubtsTheTimeBeforeAPartnersRestart(t *testing.T) {
 	r.Contest("db-30", time.Second)
 	r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return !slices.Contains(v.Processes, "db-31") })
 	r.expect("clash/via/db-30 uncertain gap 2000-5000", "clash/via/db-30 uncertain gap 6000-9000")
+}
+
+func TestMembersThatCrashTogetherCostByTheirNumber(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	bug := knownbug.Open(t, "crashes-in-a-group")
+	const members = 300
+	r := newRig(t, anyPairs)
+	r.config.EmitGroup = func(*verdict.GroupClear) {}
+	r.restore()
+	each := func(at int64, parts ...func(*event.Event)) {
+		for i := range int64(members) {
+			r.offer(frameOf(r.draft(fmt.Sprint("db-", i), at, append(parts, ch(i))...)))
+		}
+		r.Tick(time.Second)
+		r.settle()
+	}
+	each(0)
+	each(1000)
+	each(2000, restarted)
+	each(3000)
+	each(4000)
+	if len(r.verdicts) > 20*members {
+		bug.Shows("%d members crashed, and %d verdicts were stored one by one", members, len(r.verdicts))
+	}
 }
