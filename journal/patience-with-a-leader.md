@@ -47,5 +47,5 @@ It did not fail in about 200 more runs on a busy machine. The log does not tell 
 
 Stopping the test's process for 50 to 200 ms about once a second did not bring it back either, in 96 runs. Forcing an election did: with another node stopped 1.5 s after the recovery, the test failed in the same way in 8 runs of 20.
 So a replica that has been outpaced in the last 10 s now gives the others a head start of 60 ms in an election. The same experiment then failed in 0 of 20, and `TestAReluctantMemberLeavesTheLeadToOneWithAsLongALog` shows it in the simulator.
-The cost is those 60 ms if both survivors were outpaced, or if that one has the longer log. Treating it like a stuck disk would have cost 240 ms, and most likely at peak load.
+That cost 60 ms if both survivors were outpaced, or if that one had the longer log, until [those cases were left out](worst-verdict-at-a-fault.md). Treating it like a stuck disk would have cost 240 ms, and most likely at peak load.
 It can still get the lead in those cases, or from a leader whose disk is stuck. It then passes it on within half a second, if another keeps pace.
