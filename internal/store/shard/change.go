@@ -11,7 +11,16 @@ import (
 // Floor returns the earliest time from which the shard could apply a change of rules.
 func (m *Machine) Floor() int64 {
 	floor := int64(math.MinInt64)
-	m.inspect(func(d *detect.Detector) { floor = d.Floor() })
+	m.inspect(func(*detect.Detector) { floor = m.floor() })
+	return floor
+}
+
+// floor allows for an earlier judge that had decided more than this one has.
+func (m *Machine) floor() int64 {
+	floor := m.detector.Floor()
+	for _, s := range m.seams {
+		floor = max(floor, s.fence.Reached())
+	}
 	return floor
 }
 
@@ -54,7 +63,7 @@ func (m *Machine) change(before, next *Rules) error {
 	next.Placement = before.Placement
 	if !next.Final {
 		// A shard that had decided the most may not have answered this time.
-		floor := max(m.detector.Floor(), before.Floor)
+		floor := max(m.floor(), before.Floor)
 		next.Pending, next.Replaces = next.Pending && floor <= next.From, next.Replaces && floor <= before.From
 		next.From, next.Floor = max(next.From, floor), max(next.Floor, floor)
 	}
