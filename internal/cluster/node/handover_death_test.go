@@ -2,8 +2,11 @@ package node_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/sdk"
 )
 
 const unchecked = "no second replica checks"
@@ -132,6 +136,41 @@ func TestAJudgeGoesUncheckedOnlyBesideAnotherReleaseAndSaysSo(t *testing.T) {
 	r.flows("once a second replica judges")
 	b.start()
 	r.end()
+}
+
+func TestSendersFindTheOldJudgeOfAShardThatIsHandedOverLast(t *testing.T) {
+	t.Parallel()
+	members := startAll(plan(t, 3, 2, ring(rolloutTowers)))
+	a, b, c := members[0], members[1], members[2]
+	a.replaceJudge(shard.NextJudge)
+	b.stop()
+	addRule(c, "missed")
+	b.disk().SetFault(func(op, name string) error {
+		if op == "create" && strings.Contains(name, "/shard-1/") && strings.HasSuffix(name, ".copy") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	b.config.Judge = shard.NextJudge
+	b.start()
+	a.awaitLog("has been handed over")
+
+	// Only the old node can save half of these, and most reach an heir first.
+	var saved sync.WaitGroup
+	for i := range 24 {
+		tower, err := sdk.Connect(addresses(members), fmt.Sprint("t", i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		saved.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if err := errors.Join(tower.Set(sdk.Int("channel", 0)), tower.Flush(ctx), tower.Close()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	saved.Wait()
 }
 
 func TestARehearsalDoesNotWaitOutALenderThatHasDied(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
 // sink takes the SDK's frames.
@@ -78,7 +79,8 @@ func (s sink) Status() ingest.Status {
 		if h != nil {
 			h.cutOff() // This keeps its answer current, for a probe of the node that comes only now and then.
 			status.Ready = status.Ready && (!h.Serving() || !h.outpaced.Load())
-			status.Lags = status.Lags || h.LogOnly() || h.Serving() && h.Replica.Lags()
+			// An outdated replica sends its clients on. If its node lagged too, those of a shard that it still judges would stay with an heir.
+			status.Lags = status.Lags || h.Machine.Succession().Role == shard.Rehearsing || h.Serving() && h.Replica.Lags()
 			status.Backlog = status.Backlog || h.Machine.Backlog()
 			status.Queued = max(status.Queued, h.Queued())
 			status.Busy, replicas = status.Busy+h.Replica.Busy(), replicas+1
