@@ -28,7 +28,7 @@ Three nodes are killed, restarted, frozen, wiped and put back to old copies, als
 | A backup is one moment | Taken among the faults, and restored at new addresses on one node and on three, it lacks what was acknowledged or read before it, or cites an event that it lacks |
 | A restore tells clients | An earlier cursor skips or repeats, a later one is taken, or a sender gets no 409 with `next_seq` |
 | An upgrade from ddd3f41 keeps everything | Any of the above fails across `kill -9` of that release, under towers built with its SDK. The new rules are added afterwards. |
-| A rolling upgrade goes on | The same, to a `nextjudge` build; or saving or verdicts halt for 2 s |
+| A rolling upgrade goes on | The same, to a build with [the next judge](handover.md#figures); or saving or verdicts halt for 2 s |
 
 `planted_test.go` gives the new checks a true record, and then one with each fault planted. It starts no node, and takes under a second.
 
@@ -57,9 +57,11 @@ Each had four cores of a busy machine, with `-rate` from 60 to 300. A seed fixes
 | 8109 | 2 | | c6974763 | 8 | 284,332 | 1.8 s | None |
 | 8110 | 1 | | c6974763 | 8 | 247,283 | 1.3 s | None |
 | 8111 | 3 | Rolling | c6974763 | 16 | 460,974 | 2.4 s | E |
+| 8201 | 1 | Rolling | 19bcfd2c | 16 | 666,316 | 1.8 s | None |
+| 8202 | 1 | Rolling | 184bd6af | 16 | 527,041 | 1.7 s | Before the upgrade, one `skew` span of 1.77 s was not cut at a second. It was not traced. |
 
 No event or verdict was lost, and no proof was false.
-Only 8107 and 8110 passed as they ran. All the others but 8111 also failed [checks that asked too much](#where-the-new-checks-asked-too-much).
+Only 8107, 8110 and 8201 passed as they ran. All the others but 8111 and 8202 also failed [checks that asked too much](#where-the-new-checks-asked-too-much).
 
 | | Fault | State |
 |---|---|---|
@@ -81,10 +83,12 @@ Each was changed after it had failed. The manual now states those that a user ca
 | That `check` find a count's skew after a member has ended | Only while all run |
 | That the most and the uncertain time add up to the truth. They fell 50 and 231 µs short, beside a skew span. | To within the error of corrected times, where a span is uncertain |
 | That a decided range gain no witness | A count's may follow, if it outlasts the range |
-| That a count's witness leave a range when its own intervals end | It may be given beside a longer one |
+| That a count's witness leave a range when its own intervals end | It may be given beside a longer one of its date |
 | That a large group's pair show its `undecided_ns` | Only the answer's note did. The report has since been mended, and this is asked again. |
 | That ddd3f41's verdicts allow for slow clocks, and come each second | They must be true and unchanged |
 | Proofs by a least delay that only ddd3f41 had seen | Once the new judge has seen one as short |
-| An acknowledgement for each tower every 2 s of an upgrade. One pause was 2.2 s, while tests shared the cores. It was not traced. | Each event saved within 2 s. The next run's longest wait was 0.3 s. |
+| An acknowledgement for each tower every 2 s of an upgrade. One pause was 2.2 s, while tests shared the cores. A like pause has since been [traced and mended](handover.md#an-independent-test-with-changing-rules). | Each event saved within 2 s. The next run's longest wait was 0.3 s. |
+
+An independent review narrowed two. A range could have had any ended witness of a count, and any rule could have joined a break of five epsilons, which only a count may.
 
 My own mistake cost two runs: a filter on the output hid the lines about fault C.

@@ -52,7 +52,7 @@ Those pairs, and the ones that either judge has published apart, are clipped one
 
 ## Figures
 
-`verify --upgrade-to`, with the nodes, the load and the checker on two cores. The next judge is the build tag `nextjudge`, which runs predicates after every seventh entry.
+`verify --upgrade-to`, with the nodes, the load and the checker on two cores. The next judge is linked with `-X github.com/skewmon/skewmon/internal/store/shard.release=next`, and runs predicates after every seventh entry.
 
 | Fault | Shards | Changes a second | Slowest violation | Refused |
 |---|---|---|---|---|
@@ -129,12 +129,33 @@ While the second of three nodes restarts, one replica of each release is left. S
 
 ## Another format
 
-`nextjudge` now writes its checkpoints under the next format number, with every byte inverted, and reads both kinds. All the upgrade tests passed unchanged: a rehearsal saves nothing, so the old binary meets the new format only after a handover.
+The stand-in now writes its checkpoints under the next format number, with every byte inverted, and reads both kinds. All the upgrade tests passed unchanged: a rehearsal saves nothing, so the old binary meets the new format only after a handover.
+
+## An independent test, with changing rules
+
+Three processes were killed and replaced in turn, while one rule was renamed about five times a second. Four HTTP senders clashed on a script, and each version's violations were compared with the date that its change was given.
+In 1 of 14 upgrades a change was dated 68 ms before a published violation of the rule that it replaced. There were two ways to that, and a test of the machine alone showed each.
+
+**A change just before the handover.** The heirs had not yet rehearsed it, so they took over and dated it themselves. They passed over a split, though the old judge had forked.
+
+| Option | Why not, or why |
+|---|---|
+| An heir that meets one declines to inherit | The old judge has stopped by then, perhaps with no checkpoint of the change. |
+| Every such entry is doubted for good as it arrives | Replicas repeat each other's proposals, and each repeat would cost a checkpoint and two copies. |
+| **A handover names the newest such entry, and is void if another has followed** (chosen) | Every judge can tell that from the log alone. An heir is unsure until it has rehearsed that entry. |
+
+**A change just after it.** I took the first fix for the whole, but 1 of the next 22 upgrades failed alike. An heir that was behind the old judge took its own progress for the floor. The floor now includes what the fence still holds.
+Then 65 upgrades of 65 were right. On an overloaded machine the changes kept the second node from being ready for up to 14 s.
+
+**A pause in saving.** Under `test/blackbox`'s towers, one event waited 1.85 s in 1 of 24 upgrades, and none over 0.91 s in the rest. The pause lasted from one shard's handover to another's, and grew to 2.95 s when the last was put off by 3 s.
+In that time each node has a replica that does not judge, so all said that they were behind, and the SDK stayed with an heir that turned it away. An outdated replica no longer counts for that.
+With one handover held up for good, senders were stuck in 5 runs of 6, and now in none of 24. Four more runs with the 3 s had 0.9 to 3.5 s, but at a load average of over 100, so they show nothing.
 
 ## What is left
 
 - If the last old replica dies before a new one has copied its checkpoint from after a split or a change of rules, the shard waits for it. Nothing is handed over yet, so a node can also go back.
-- By the code, a split or a change of rules that is committed in the tick before a handover is rehearsed by the heirs, though the old judge has applied it. No test has shown that.
+- Each change of rules puts a handover off until both heirs have copied it. The old judge serves meanwhile.
+- A sender that reaches an heir before its own shard is handed over leaves only after a second, and only for a node that is not behind.
 - If all nodes die in the moment between a change of rules and its checkpoint, a new judge that gets further than the old applies the change that much later.
 - A fold of the new judge that straddles the seam is clipped, and may cite a violation that is saved already.
 - A copy fetches a grown file whole, and reads all the others for their checksums. A rehearsal therefore rests ten times as long as its last copy took. This has not been run with a large disk.
