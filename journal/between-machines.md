@@ -84,7 +84,7 @@ When a host took a tenth of one node's time, whole runs had a p99 of 0.1 to 0.6 
 | How it held up the others | Change |
 |---|---|
 | It kept [the pacer](pacer.md#a-slow-spell-on-one-machine) at 40 ms. | Shorter steps and bars |
-| Once 2 MB behind, which is 150 ms, it held its senders' frames, as if the whole log were full. That kept it just short of the 300 ms at which they leave. For 2.4 s it was 160 to 380 ms behind, and p99 was 300 to 700. | A replica that trails the others holds only late frames. With busy loops on one node's cores for 3 s, on one busy machine, the worst verdict took 672 and 717 ms without that, and 364 and 570 with it. |
+| Once 2 MB behind, which is 150 ms, it held its senders' frames, as if the whole log were full. That kept it just short of the 300 ms at which they leave. For 2.4 s it was 160 to 380 ms behind, and p99 was 300 to 700. | A replica that trails the others holds only late frames. With busy loops on one node's cores for 3 s, on one busy machine, the worst verdict took 672, 717 and 693 ms without that, and 364, 570 and 256 with it. |
 | Every node waits for its probe. That stage then took 10 ms, not 4. | None: it guards against [two nodes that pause together](bug-two-nodes-pause.md). |
 | Its readers wait for its judge, until it is so far behind that they are served from another. That was up to 23 ms of the slowest 2% in three runs, and 212 in a fourth. | None. The committed batch has the whole verdicts, so they could be read from there. |
 
@@ -119,3 +119,16 @@ Runs lasted 15 to 20 s. The later build also has the other changes of those hour
 **The target of 50 ms is still missed, and NATS is quicker.** The last set stayed at a flush of 40 ms for its slow node, which also served the main subscriber. At a flush of 20, three runs on other sets had 81 to 92 ms, and one 162.
 On a calm host p99 is the interval and about 30 ms: 5 for the closing measurement's trip, and 25 in eight stages of 1 to 5. So 50 ms needs a flush of 15, and three nodes that all bear it.
 The next step is to give a slow node fewer senders and readers, which are about a quarter of its work.
+
+On one machine, with nodes of two cores, only these changes were switched off and on by turns. Any difference in p99 is within the noise.
+
+| p99, ms | Without | With |
+|---|---|---|
+| `--network`, quiet machine. The median fell from 49 to 54 ms, to 42 to 48. | 103, 77, 84 | 86, 99\*, 68 |
+| Loopback, quiet machine | 89, 36, 34 | 37, 72\*, 34 |
+| `--network`, a machine too busy to make the load on time | 147, 119, 134 | 129, 114, 143 |
+| Loopback, that machine | 70, 92, 96 | 297, 64, 78 |
+
+\* The towers ran 14 ms late at p99.
+
+The run of 297 ms was not traced. On the tests' model, a sudden overload leaves the same longest queue under both pacers.
