@@ -141,6 +141,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 		b.excursion.note(r, b.fineAt, b.slewed, epsilon)
 	}
 	asUsual := bounds.AsGood(width, b.usual, epsilon)
+	b.unshown.narrow(r, epsilon)
 	if asUsual && b.Astray(epsilon) && b.unshown.undoneBy(r, b.home, epsilon) {
 		// Its home had followed the small steps.
 		b.home, b.unshown = bounds.Moved(b.home, r.Mid()-b.home.Mid()), unshown{}
@@ -323,8 +324,8 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	dips := b.dipped != 0 || b.trough != event.Range{}
 	denies, set, fine, dated := b.refuted || b.unowned != 0, b.shows != 0, b.fineAt != 0, b.wallAt != 0 || b.slewed != 0
 	stepped, slowed, read, besides := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0, b.besides != 0
-	wasOut := b.excursion.outAt != 0
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine, &wasOut, &dated); dips {
+	wasOut, sized := b.excursion.outAt != 0, stepped && b.unshown.width != 0
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine, &wasOut, &dated, &sized); dips {
 		serial.Ints(c, &b.dipped)
 		bounds.Visit(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -356,6 +357,9 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	b.arrivals.visit(c, time)
 	if stepped {
 		b.unshown.visit(c)
+	}
+	if sized {
+		serial.Ints(c, &b.unshown.width)
 	}
 	if besides {
 		serial.Ints(c, &b.besides)

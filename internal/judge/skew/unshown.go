@@ -14,8 +14,8 @@ import (
 // It watches the end of the range to which they lead. A delay moves that outwards, and so cannot make them seem undone.
 type unshown struct {
 	sum int64
-	// edge is where that end would be without them.
-	edge int64
+	// edge is where that end would be without them, in a range of that width.
+	edge, width int64
 	// unlike counts the measurements in a row that lay further out than they explain, and least is the nearest of those.
 	unlike, least int64
 }
@@ -32,7 +32,7 @@ func (u *unshown) sign() int64 { return int64(cmp.Compare(u.sum, 0)) }
 func (u *unshown) add(by int64, home event.Range, usual int64) {
 	before := u.sign()
 	if u.sum = bounds.Clamp(u.sum + by); u.sign() != before {
-		*u = unshown{sum: u.sum, edge: home.Mid() + u.sign()*(usual/2)}
+		*u = unshown{sum: u.sum, edge: home.Mid() + u.sign()*(usual/2), width: usual}
 	}
 }
 
@@ -64,6 +64,16 @@ func (u *unshown) undoneBy(r, home event.Range, epsilon int64) bool {
 	return u.sum != 0 && bounds.Abs(u.standing(r)) <= epsilon/2 && advance <= epsilon/2
 }
 
+// narrow moves the edge back as far as a quicker path may have moved the end, which says nothing of the clock.
+func (u *unshown) narrow(r event.Range, epsilon int64) {
+	gained := u.width - r.Width()
+	if gained <= 0 {
+		return
+	}
+	fallen := max(u.kept(epsilon)-u.standing(r), 0)
+	u.edge, u.width = bounds.Clamp(u.edge-u.sign()*min(gained, fallen)), r.Width()
+}
+
 // measure keeps as much of the steps as a measurement leaves standing and cannot show by itself.
 func (u *unshown) measure(r event.Range, epsilon int64) {
 	size, sign, standing, jitter := bounds.Abs(u.sum), u.sign(), u.standing(r), epsilon/jitterParts
@@ -76,7 +86,7 @@ func (u *unshown) measure(r event.Range, epsilon int64) {
 			u.least = standing
 		}
 		if u.unlike > pathRounds {
-			u.edge, u.unlike = u.edge+sign*(u.least-u.kept(epsilon)), 0
+			u.edge, u.width, u.unlike = u.edge+sign*(u.least-u.kept(epsilon)), r.Width(), 0
 		}
 		return
 	}

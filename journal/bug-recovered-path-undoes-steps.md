@@ -1,0 +1,23 @@
+# A path that recovered undid small steps
+
+**Seen.** On starved cores, a client 10 ms away reported eleven steps of 0.9 ms, ten seconds apart. Its doubt ended with the clock 9 ms fast, and 6 of 20 true violations were `clear`.
+Four more runs did not show it. The third release has the same fault.
+
+**Cause.** [The sum of small steps](bug-small-steps-add-up.md) watches the outer end of the measured range, against an edge. When the path slows for 16 measurements, the edge moves out with it.
+When the path recovered, the edge stayed out, so the end's return was taken for the clock's. A delay of 6 ms was enough.
+
+**Fix.** The edge remembers the width of its range. A clock that moves leaves the width alone, so as far as the range has narrowed, a fall of its end moves the edge and not the sum.
+
+| Version | Wrong, of 72 slowings of 3 to 100 ms, either way or both, before, amid or after the steps |
+|---|---|
+| Before | 52 |
+| The width saved under `Since(21)` | 47. Memos have their own version, so a restore lost it. It now has a flag. |
+| The edge moved only when the sum is measured | 6. `undoneBy` looks at the edge before that. |
+| The edge moved first | 0 |
+
+A first test, with steps a second apart, passed without the fix: those add up before the clock's home can follow them.
+`TestAPathThatRecoversUndoesNoSmallSteps` shows the fault, and `TestStepsThatUndoDriftDoNotAddUpOnAPathThatKeepsChanging` guards the other side.
+
+**The cost.** What a clock drifts during those 16 measurements is taken for the path's change, and a recovery no longer wipes it out. So a good clock that undoes its drift by steps, on a path that is
+slower than epsilon and keeps changing, can come into doubt. At 50 ppm, with a slowing every 46 s, that took five minutes with frames 500 ms apart, and did not happen in that time with frames 100 ms apart.
+Giving back only what the edge had moved would be exact there, but would leave the fault for a path that was slow before the first step.
