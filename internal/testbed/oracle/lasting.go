@@ -237,11 +237,13 @@ func (a *lastingAudit) reportedOnReturn(v *verdict.Verdict, s event.Range) bool 
 		return false
 	}
 	from := max(v.From, s.Lo) + a.epsilon
-	left := slices.ContainsFunc(a.Events, func(e *Event) bool {
-		return e.Last && slices.Contains(v.Processes, e.Process) && e.True <= from && v.To <= e.True+5*a.epsilon
-	})
-	return left && slices.ContainsFunc(a.verdicts, func(o verdict.Verdict) bool {
-		return o.Status == verdict.Violated && o.Rule != v.Rule && s.Lo-a.epsilon <= o.From && o.From <= from
+	returned := func(cited verdict.Interval) bool {
+		return slices.Contains(v.Processes, cited.Process) && slices.ContainsFunc(a.Events, func(e *Event) bool {
+			return e.Last && e.Process == cited.Process && e.Incarnation < cited.Incarnation && e.True <= from && v.To <= e.True+5*a.epsilon
+		})
+	}
+	return slices.ContainsFunc(a.verdicts, func(o verdict.Verdict) bool {
+		return o.Status == verdict.Violated && o.Rule != v.Rule && s.Lo-a.epsilon <= o.From && o.From <= from && slices.ContainsFunc(o.Intervals, returned)
 	})
 }
 
