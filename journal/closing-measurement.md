@@ -78,6 +78,10 @@ which rests on the quick reply, and goes in the same batch. So the judge learns 
 **A frame that is over epsilon late waited for its acknowledgement.** That follows the commit, often misses the next cue, and counts only from the frame after: two or three flushes. But all that it proves is that a reply left after the frame had come.
 The node knows as much of the next closing measurement. If that passes its usual test, the node now raises `acked` itself. The oracle found no wrong verdict in 400 weathers of each climate.
 
+An independent test ran three nodes for 45 s, with all killed for 4 s. Six senders, half with ddd3f41's SDK, froze or stepped by 2 to 66 ms on slow paths with jitter and cuts. No bounds misordered any of 218,000 events, and none of 1,120 proofs was false.
+The largest skew in `clear` time was 8.7 ms, against 8.4 ms before these changes. Stopping the nodes' clocks showed [an older fault](bug-node-clock-stops.md).
+Seed 70310 of `TestNothingAfterACuedSendersFreezeIsJudgedLiveOrInAnExport` fails, also without the raised `acked`. The bounds after its freeze show only 4.9 ms of a skew of 7.5 ms.
+
 ## Not built
 
 | Idea | Why not |

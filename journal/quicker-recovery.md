@@ -17,6 +17,9 @@ Any batch that left after a frame was cut could have brought it, so any such tri
 
 The second row has the judge's changes below too. We did not take the best of each direction apart: a drifting clock could then get a range that no single trip supports.
 
+An independent test simulated 24,000 batches for each fault. A freeze in the outage stayed hidden in 1,695, against 2,756 by the batch's own trip, and a node's freeze did no more harm.
+If the sender froze while its backlog was sent, the range missed by over 1 ms in 14,740, against 12,534, and by at most 3 ms more. It proves nothing in either case.
+
 ## An outage's events
 
 No bounds order them, so nearly each has a candidate of its class within epsilon. Joining took 30% of the judge's time, walks 16%, and decoding 10%.
