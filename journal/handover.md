@@ -146,6 +146,8 @@ In 1 of 14 upgrades a change was dated 68 ms before a published violation of the
 
 **A change just after it.** I took the first fix for the whole, but 1 of the next 22 upgrades failed alike. An heir that was behind the old judge took its own progress for the floor. The floor now includes what the fence still holds.
 Then 65 upgrades of 65 were right. On an overloaded machine the changes kept the second node from being ready for up to 14 s.
+A reading of that fix found a fault in it. A member that has left a large group counts as published for all time, so two of them in a saved block that the heir had not passed put the floor at the end of time,
+and each change inherits the last one's floor. A member now counts only as far as it is settled. The stand-in judge passed such blocks at once in 13 tries, so only the fence's own test shows the fault.
 
 **A pause in saving.** Under `test/blackbox`'s towers, one event waited 1.85 s in 1 of 24 upgrades, and none over 0.91 s in the rest. The pause lasted from one shard's handover to another's, and grew to 2.95 s when the last was put off by 3 s.
 In that time each node has a replica that does not judge, so all said that they were behind, and the SDK stayed with an heir that turned it away. An outdated replica no longer counts for that.

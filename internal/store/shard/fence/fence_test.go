@@ -181,3 +181,17 @@ func TestAMembersSavedEndHidesNothingOfItsReturn(t *testing.T) {
 		t.Errorf("got %q, and passed is %v", got, f.Passed())
 	}
 }
+
+// No change of rules may apply from before what a fence has reached.
+func TestTwoMembersThatHaveLeftReachOnlyAsFarAsTheirEnds(t *testing.T) {
+	const forever = math.MaxInt64
+	f := New(func(string) bool { return false })
+	f.SavedGroup(&verdict.GroupClear{Rule: "r", AllBut: true, Owned: []bool{true}, Places: 1, Members: []verdict.Member{
+		{Name: "a", End: 10, Settled: 15, To: forever},
+		{Name: "b", End: 20, Settled: 25, To: forever},
+		{Name: "c", End: forever, Settled: forever, To: 100},
+	}})
+	if reached := f.Reached(); reached < 20 || reached > 25 {
+		t.Errorf("the last pair ended at 20, and the fence has reached %d", reached)
+	}
+}
