@@ -67,11 +67,15 @@ func (p *pair) steady() bool {
 // in which nothing happened.
 func (p *pair) coverSwept(h *worker, a, b int64, agreement skew.Agreement) {
 	p.last = laterSide(a, b)
-	// Spans stay short, except across a long pause or a clock's leap.
-	for full, end := max(p.from+longestSpan, p.at), min(max(a, b), p.at+event.KeyTime); full < end; full += longestSpan {
-		p.cover(h, &p.current, agreement == skew.Confirmed, full)
+	p.coverBySeconds(h, &p.current, agreement == skew.Confirmed, max(a, b))
+}
+
+// coverBySeconds is cover for time that was skipped. Spans stay short, except across a long pause or a clock's leap.
+func (p *pair) coverBySeconds(h *worker, c *condition, measured bool, to int64) {
+	for full, end := max(p.from+longestSpan, p.at), min(to, p.at+event.KeyTime); full < end; full += longestSpan {
+		p.cover(h, c, measured, full)
 	}
-	p.cover(h, &p.current, agreement == skew.Confirmed, max(a, b))
+	p.cover(h, c, measured, to)
 }
 
 // laterSide returns the side that is swept last, given a label of each.

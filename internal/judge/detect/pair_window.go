@@ -50,7 +50,7 @@ func (p *pair) land(h *worker, c *cursor, l *track.Landing) {
 	a, b := l.Swept[0].Label(), l.Swept[1].Label()
 	p.shown, p.last = l.Shown, laterSide(a, b)
 	p.setDispute(l.Receiver, l.Dispute)
-	p.coverInDoubt(h, verdict.Skew, max(a, b))
+	p.coverBySeconds(h, new(uncertain(verdict.Skew)), false, max(a, b))
 }
 
 // mayStayBehind reports whether the pair may leave the rest of a window unswept. That holds no violation, and the next

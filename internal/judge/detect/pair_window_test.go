@@ -162,3 +162,42 @@ func TestAnEarlyMessageInMeasuredSkewOutlastsTheMeasurement(t *testing.T) {
 		t.Errorf("not all the time is in doubt: %q", renderAll(own))
 	}
 }
+
+func TestSkippingInASkewWindowCutsThePresentIntoSeconds(t *testing.T) {
+	t.Parallel()
+	f := field{graph: topology.Ring(3)}
+	r := newRig(t, f.rules())
+	var towers [2]tower
+	for i := range towers {
+		towers[i].Stream, towers[i].knows = event.Stream{Process: f.graph.Names[i], Incarnation: 1}, map[int]int{}
+		towers[i].State, _ = event.NewState(event.Field{Name: "ch", Value: event.Value{Kind: event.Int, Bits: uint64(i)}})
+		towers[i].HasState = true
+	}
+	towers[0].offset = 40 * ms
+	// The frames from 200 ms to 2 s are judged together, as after a short outage.
+	for at := int64(0); at < 3000*ms; {
+		for end := at + 100*ms; at < end || at > 200*ms && at < 2000*ms; at += 10 * ms {
+			for i := range towers {
+				towers[i].advance(at)
+				towers[i].encoder.Add(&towers[i].Event)
+			}
+		}
+		for i := range towers {
+			frame, offset := towers[i].encoder.Cut(nil), towers[i].offset
+			frame.Measured.N, frame.Measured.Acked = 1, frame.Seq-1
+			frame.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: offset - ms, Hi: offset + ms}}
+			r.offerAll([]track.Offer{{Frame: &frame}})
+		}
+		r.settle()
+	}
+	skewed := int64(0)
+	for _, v := range r.verdicts {
+		if v.Reason != verdict.Skew || v.To-v.From > 1000*ms {
+			t.Fatalf("not all are skew spans of up to a second: %q", renderAll(r.verdicts))
+		}
+		skewed += v.To - v.From
+	}
+	if skewed < 1900*ms {
+		t.Errorf("over a second is unpublished: %q", renderAll(r.verdicts))
+	}
+}
