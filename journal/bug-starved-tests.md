@@ -72,7 +72,7 @@ and had 617 runnable goroutines on its two threads. With eight threads the same 
 | `TestStampsGetTheirReadingsFromChunksThatAreReadAboutOnce` | A worker that was held up read ahead over chunks that others had fetched | The export |
 | `TestPageLeadsFromARangeOfTimeToItsEvidence` | It read a page that was being left | The test |
 | `TestPageGivesABadClockOneRow` | Its click hit a verdict below the tab, as it does if a list moves between the aim and the press | The test |
-| `TestAlertmanagerHearsOfAnEpisodeThroughFailovers` | The first poll may tell of a violation from the status, with no cursor yet | The test |
+| `TestAlertmanagerHearsOfAnEpisodeThroughFailovers` | The first poll may tell of a violation from the status, with no cursor yet | [Alerting](bug-alert-without-cursor.md) |
 | `TestRecoveryTimesEveryFault` | It took the latest verdict to be one from early in the outage | The test |
 
 ## What the race detector missed

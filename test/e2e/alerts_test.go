@@ -81,9 +81,9 @@ func receives[T any](t *testing.T, in *inbox, list *[]T, what string, wanted fun
 	return found
 }
 
-func (in *inbox) notified(t *testing.T, name, status string) {
+func (in *inbox) notified(t *testing.T, name, status string) notice {
 	t.Helper()
-	receives(t, in, &in.notices, name+" is "+status, func(n notice) bool { return n.Labels["alertname"] == name && n.Status == status })
+	return receives(t, in, &in.notices, name+" is "+status, func(n notice) bool { return n.Labels["alertname"] == name && n.Status == status })
 }
 
 // serve starts the first of the programs that is installed, and returns its address.
@@ -120,17 +120,9 @@ func alerting(t *testing.T, edges string, args ...string) *local.Cluster {
 func TestAlertmanagerHearsOfAnEpisodeThroughFailovers(t *testing.T) {
 	t.Parallel()
 	in, a, b := newInbox(t), &tower{name: "a"}, &tower{name: "b"}
-	cluster := alerting(t, "[[a, b], [c, d]]", "--alertmanager=http://"+alertmanager(t, in), "--webhook="+in.url, "--alert-hold=2s", "--alert-wait=1h")
-	notified := func(processes, status string) notice {
-		return receives(t, in, &in.notices, processes+" is "+status, func(n notice) bool {
-			return n.Labels["alertname"] == "SkewmonViolated" && n.Labels["processes"] == processes && n.Status == status
-		})
-	}
-	// What holds as alerting begins may be told from the status, with no cursor yet. So first see that it has begun.
-	send(t, cluster.Client(), clashes(&tower{name: "c"}, &tower{name: "d"}, 0, 1))
-	notified("c,d", "firing")
+	cluster := alerting(t, "[[a, b]]", "--alertmanager=http://"+alertmanager(t, in), "--webhook="+in.url, "--alert-hold=2s", "--alert-wait=1h")
 	send(t, cluster.Client(), clashes(a, b, 0, 3), a.takes(300, 7), b.takes(300, 7), a.beats(400), b.beats(400))
-	firing := notified("a,b", "firing")
+	firing := in.notified(t, "SkewmonViolated", "firing")
 	expectText(t, run(t, command(t, cluster, "explain", firing.Annotations["cursor"]), 0), "Proven")
 	if want := "/?process=a&verdict=" + firing.Annotations["cursor"]; !strings.HasSuffix(firing.GeneratorURL, want) || firing.Annotations["url"] != firing.GeneratorURL {
 		t.Errorf("the alert links to %q", firing.GeneratorURL)
@@ -141,13 +133,12 @@ func TestAlertmanagerHearsOfAnEpisodeThroughFailovers(t *testing.T) {
 		must(t, cluster.WaitReady(patiently(t)))
 	}
 	send(t, cluster.Client(), a.takes(420, 1), b.takes(420, 2), clashes(a, b, 5, 6), a.beats(3000), b.beats(3000))
-	resolved := notified("a,b", "resolved")
-	if resolved.Labels["rule"] != "clash" || resolved.Annotations["proven"] != "5" {
+	resolved := in.notified(t, "SkewmonViolated", "resolved")
+	if resolved.Labels["rule"] != "clash" || resolved.Labels["processes"] != "a,b" || resolved.Annotations["proven"] != "5" {
 		t.Errorf("Alertmanager resolved %+v", resolved)
 	}
-	ofThePair := func(e alert.Episode) bool { return slices.Contains(e.Processes, "a") }
-	first := receives(t, in, &in.episodes, "an episode", ofThePair)
-	last := receives(t, in, &in.episodes, "its end", func(e alert.Episode) bool { return ofThePair(e) && e.Status == "resolved" })
+	first := receives(t, in, &in.episodes, "an episode", func(alert.Episode) bool { return true })
+	last := receives(t, in, &in.episodes, "its end", func(e alert.Episode) bool { return e.Status == "resolved" })
 	if first.ID != last.ID || last.Proven != 5 || last.Possible != 0 {
 		t.Errorf("the webhook's episode went from %+v to %+v", first, last)
 	}

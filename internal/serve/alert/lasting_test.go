@@ -190,6 +190,22 @@ func TestAfterVerdictsExpireTheStatusSaysWhatHolds(t *testing.T) {
 	s.expect(time.Minute, "resolved: r is violated by t3, t4: 0 proven, 1 possible", "resolved: r is violated by t4, t5: 1 proven, 0 possible")
 }
 
+func TestAViolationThatTheStatusShowsFirstWaitsBrieflyForItsCursor(t *testing.T) {
+	s := newScene(t)
+	s.resume(true)
+	s.poll(shown(holding(1, 2)), false, s.now)
+	s.expect(time.Second)
+	late := proven(pair("r", verdict.Violated, 1))
+	late.From = 7
+	s.see(late)
+	s.expect(0, "firing: r is violated by t1, t2: 1 proven, 0 possible")
+	if e := s.violated.episodes[0]; e.Cursor == "" {
+		t.Errorf("sent %+v", e.Episode)
+	}
+	// The other's verdict has expired.
+	s.expect(clusterTimeout-time.Second, "firing: r is violated by t2, t3: 1 proven, 0 possible")
+}
+
 func TestAStormFiresForThePredicatesThatAFailoverForgot(t *testing.T) {
 	const count = 900
 	s := newScene(t)

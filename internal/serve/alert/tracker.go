@@ -212,7 +212,7 @@ func (t *tracker) due(now time.Time) []*episode {
 			if e.over(now, t.config.Hold) {
 				e.Status = resolved
 			}
-			if (e.owed || e.urgent() || e.Status == resolved) && !b.gathers(e, now) {
+			if (e.owed || e.urgent() || e.Status == resolved) && !b.gathers(e, now) && !e.awaitsVerdict(now) {
 				e.Summary, episodes = e.summarise(), append(episodes, e)
 			}
 		}
