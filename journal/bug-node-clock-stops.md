@@ -14,4 +14,35 @@ That suits a pause, which is over by then. Here the clock goes on standing under
 
 `TestTheFirstMomentsOfANodesStoppedClockMisorderNoEvents` shows it. The older test beside it leaves out the first 40 ms of the stop.
 
-No fix has been tried. A node could give no readings, and measure nothing, until a probe shows that its clock runs again.
+## A fix that was tried, and not kept
+
+Reading the code gave four causes. They were changed together, so the share of each is not known.
+
+| Cause | Change |
+|---|---|
+| A probe that left at the reading at which a batch arrived confirms it. On a stopped clock it may have left first. | It must have left at a later reading, unless the stop is already known. |
+| A second probe that shows a loss is taken for the rest of one pause, so the clock keeps a name under which it stood. | That probe renames the clock too. |
+| Two nodes that first hear a new name at different moments of the stop disagree about its readings. | Probes get the new name only once the clock has advanced. |
+| Nothing marks the end of a stop, and a probe from within it makes a reference usable again. | A probe that takes no time marks a stop. The node treats both its start and its end as waking from a pause. |
+
+The simulation had stops of up to 140 ms, and trips between nodes of about 0, 0.6 and 3 ms. Senders were prompt, slow, cut off, resending, or all at the one node.
+
+| Simulated runs | Before | With the change |
+|---|---|---|
+| 1,350 stops of a running node's clock | 390 with a wrong order, by up to 16.9 ms | None |
+| 450 with no fault | None | None, with the same number of bounds and the same mean width |
+| 450 pauses | None | None, with up to 1% fewer bounds |
+
+So slow replies are not needed for the fault: with trips of 3 ms between nodes, prompt senders were misordered by up to 2.1 ms.
+
+It was dropped for two reasons.
+
+- **It misplaced events in wall time.** `TestANodeThatRunsOnWithAStoppedClockMisplacesNoFrame` failed: an event 18 ms before the end of the stop was placed 4.7 ms away, where 2.5 ms is allowed.
+  That [can hide a violation](bug-stopped-node-clock.md). It was not traced. The guess is that waking at the end of the stop clears `slip` while frames from within it are still arriving.
+- **It did more than widen or withhold.** Runs with a stop had up to 11% more bounds than before, probably because other nodes take up a new name at once, where they shun a lagging one for 0.5 s.
+  Those bounds were in order, but they need an argument of their own.
+
+## What no monitor could know
+
+This fault is not beyond knowing, since the other nodes' answers show it. Only a stop that [no probe shows](../docs/clocks.md#what-cannot-be-caught) is: that of a lone node, of all nodes together, or one that a quicker path makes up for.
+A clock that crawls can be known too, but a test for a probe that takes no time would miss it. That was not simulated.
