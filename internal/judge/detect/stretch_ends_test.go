@@ -52,3 +52,23 @@ func TestALongBreakWithNoEventInItPartsACountsStretches(t *testing.T) {
 	r.finish()
 	r.expect("r clear 0-700")
 }
+
+// Others may have stood in for b when it fell, but not for a, long before.
+func TestALongBreakThatEndsInAFallPartsACountsStretches(t *testing.T) {
+	r := newRig(t, lastingRule("over: all, processes: [a, b, c], at_least: 2, when: p.ch < 10", "100ms"))
+	r.send("a", 0, ch(10))
+	r.send("b", 0, ch(1))
+	r.send("c", 0, ch(10))
+	r.send("a", 80, ch(1))
+	r.send("a", 100, ch(10))
+	r.send("c", 99, ch(1))
+	r.send("c", 101, ch(10))
+	r.send("b", 400, ch(10))
+	r.send("a", 401, ch(1))
+	r.send("c", 401, ch(1))
+	r.send("a", 420, ch(10))
+	r.send("c", 420, ch(10))
+	r.beat(700, "a", "b", "c")
+	r.finish()
+	r.expect("r clear 0-700")
+}
