@@ -125,7 +125,7 @@ func TestSpreadIsEvenAndMovesLittle(t *testing.T) {
 
 func TestDefaultShards(t *testing.T) {
 	for _, c := range []struct{ nodes, cores, processes, want int }{
-		{1, 1, 0, 1}, {3, 2, 600, 1}, {3, 8, 2000, 1}, {3, 4, 2000, 1}, {3, 4, 5000, 2}, {3, 2, 50000, 1}, {3, 32, 50000, 8}, {9, 8, 9000, 6}, {3, 32, 3, 1}, {9, 2, 3, 3}, {18, 8, 20000, 12},
+		{1, 1, 0, 1}, {3, 2, 600, 1}, {3, 8, 2000, 1}, {3, 8, 2900, 4}, {9, 8, 4800, 12}, {3, 4, 2000, 1}, {3, 4, 5000, 2}, {3, 2, 50000, 1}, {3, 32, 5000, 8}, {9, 8, 2250, 6}, {3, 32, 3, 1}, {9, 2, 3, 3}, {18, 8, 20000, 24},
 	} {
 		group := rules.Rule{Over: rules.All}
 		for i := range c.processes {
@@ -138,9 +138,9 @@ func TestDefaultShards(t *testing.T) {
 }
 
 func TestANodeGetsOneReplicaWhereHubsReachMostProcesses(t *testing.T) {
-	plain, hubbed := DefaultShards(3, 8, hexagons(60, 75)), DefaultShards(3, 8, withHubs(hexagons(60, 75), 4500, 3))
-	if plain <= 1 || hubbed != 1 {
-		t.Errorf("three nodes get %d shards without hubs, and %d with them", plain, hubbed)
+	plain, hubbed := DefaultShards(9, 8, hexagons(60, 75)), DefaultShards(9, 8, withHubs(hexagons(60, 75), 4500, 3))
+	if plain <= 3 || hubbed != 3 {
+		t.Errorf("nine nodes get %d shards without hubs, and %d with them", plain, hubbed)
 	}
 }
 

@@ -14,9 +14,13 @@ const (
 	// A node gets a replica for every coresPerShard, up to mostPerNode.
 	coresPerShard = 2
 	mostPerNode   = 8
-	// processesPerShard is the fewest processes worth a shard of their own. One shard judges
-	// twice as many sooner than two do, which must copy from each other: see journal/scale.md.
-	processesPerShard = 1500
+	// processesPerShard is the fewest processes worth a shard of their own. A smaller
+	// shard spends most of its time on copies of its neighbours.
+	processesPerShard = 350
+	// A lone shard copies nothing, and judges up to processesAlone sooner than several do: see journal/scale.md.
+	processesAlone = 2000
+	// A node of up to fewCores has none to spare for those copies, so it needs more.
+	fewCores, processesPerTightShard = 4, 1500
 )
 
 // DefaultShards picks the shard count of a new cluster. Every node gets a
@@ -24,9 +28,16 @@ const (
 // if there are enough processes to keep them busy. Every shard may come to copy the
 // processes around the hubs, so it needs more of its own than those.
 func DefaultShards(nodes, cores int, set *rules.Set) int {
-	trios := (nodes + Replicas - 1) / Replicas
-	least := max(processesPerShard, newGraph(set.AllEdges()).aroundHubs())
-	perNode := max(1, min(cores/coresPerShard, mostPerNode, countProcesses(set)/trios/least))
+	trios, least := (nodes+Replicas-1)/Replicas, processesPerShard
+	processes := countProcesses(set)
+	if trios == 1 && processes <= processesAlone {
+		return 1
+	}
+	if cores <= fewCores {
+		least = processesPerTightShard
+	}
+	least = max(least, newGraph(set.AllEdges()).aroundHubs())
+	perNode := max(1, min(cores/coresPerShard, mostPerNode, processes/trios/least))
 	return min(trios*perNode, MaxShards)
 }
 
