@@ -196,3 +196,21 @@ At 2b82dd9b, with six load machines, each row is one run of 10 s. None had a wro
 | 9 | 15M | 12, with and without `--ask-relays` | Fell behind | | |
 
 **The default made too many shards.** Its 350 processes a shard dated from a judge that used one core. One shard now holds 2,000 towers on two, so every size of node now needs 1,500 for another shard, as small nodes already did.
+
+**That went too far.** We had compared only three nodes. At 5947345d nine nodes then got three shards, and fell over 10 s behind at 9.6M/s in three runs of three, while twelve shards [kept up](../docs/scale.md#the-curve) in all three.
+One shard applied at most 4.7M/s on eight cores, and with copies each of three must apply more. A second shard costs the copies, but further ones cost little. So the old rule is back, except that three nodes keep one shard up to 2,000 processes.
+Three nodes with four shards were not run at 5.8M/s. Growing under load, and a node at half speed, were not measured again.
+
+## Figures before the second release
+
+Published at 605195b, one run of 10 s each:
+
+| Nodes | Intervals/s | Shards | p99 ms | Events saved for each one sent | With `--ask-relays`: p99 ms | Events saved |
+|---|---|---|---|---|---|---|
+| 3 | 3M | 4 | 92 | 1.7 | 74 | 1.1 |
+| 3 | 4.5M | 4 | | | 2,103 | 1.6 |
+| 9 | 9M | 12 | 158 | 1.8 | 219 | 1.2 |
+| 9 | 12M | 12 | | | Fell seconds behind | 1.6 |
+| 18 | 18M | 24 | 287 | 1.8 | 293; 2,314 | 1.2; 1.5 |
+| 18, with a node killed for 3 s | 18M | 24 | | | 1,969 | 1.8 |
+| 18, with 20,000 towers at 1,000 a second | 20M | 24 | | | 304 | 1.1 |

@@ -167,3 +167,21 @@ As processes they send about 7M messages a second by UDP, which 32 cores cannot 
 
 At 2b82dd9b they held it, in one run of 30 s with all three faults: p50 277 ms, p99 1,380, worst 3,640. The audit found none of 276,129 alarms wrong, and none missed outside an uncertain span.
 The towers themselves ran 164 ms late at p99, so the benchmark does not count the run. Bounds were 15 ms wide. The default gave two shards, which saved 1.6 events for each sent, and took up to 980 MB.
+
+At 5947345d, with one shard, [three runs](../docs/towers.md#results) had a p99 of 454 to 811 ms in half the memory. They were on other machines, so the gain is not of the shards alone.
+
+## Figures before the second release
+
+These are the runs that the sections on 300 and 600 machines refer to.
+
+| 1.21M intervals/s on 4,096 channels | 600 towers, for 40 s | 300 towers, for 40 s | 300 with clocks spread over 14 ms, not 3, for 24 s |
+|---|---|---|---|
+| Commit | 35fca59 | 14f0e36 | 14f0e36 |
+| Delay, apart from the paused tower's pairs: p50, p99, worst | 69, 375, 729 ms | 39, 109, 250 ms | 52, 113, 202 ms |
+| Alarms, with those of the warm-up | 507,812 | 958,273 | 357,963 |
+| Wrong or missed, by an audit of the whole record | 0 | 0 | Not audited |
+| Proven | 0.12% | 0.04% | 0.04% |
+| Likely | 17% | 9.3% | |
+| Width of the bounds: p50, p99 | 8.0, 21 ms | 5.7, 14 ms | |
+| Time that was uncertain | 0.02% | 0.03% | 32% |
+| Cores busy on a node | 2.0 | 2.1 | 2.6 |
