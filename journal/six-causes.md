@@ -22,7 +22,7 @@ The third release listed 30 known issues: 3 lost acknowledged data, and 10 gave 
 | Pushed digests, slow clocks, the first refusals | 99, 35, 37 | 39, 36, 38 | 187, 172, 182 | 166, 168, 175 |
 | All six causes | 86, 66, 38 | 42, 44, 36 | 196, 173, 178 | 179, 176, 174 |
 
-Those `--network` runs had no ramp, and the benchmark rejected nine of the twelve, since its packets left over 2 ms late. With `--ramp --warmup 8s` all count, and p99 is about 60 ms lower for both builds. [Performance](../docs/performance.md#against-the-last-release) has those.
+Those `--network` runs had no ramp, and the benchmark rejected nine of the twelve, since its packets left over 2 ms late. With `--ramp --warmup 8s` all count, and p99 is about 60 ms lower for both builds. [The earlier figures](second-release-figures.md#against-the-last-release) have those.
 
 ## Wrong guesses
 
