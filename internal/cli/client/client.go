@@ -259,11 +259,13 @@ func decode(answer io.ReadCloser, result any) error {
 // resends until they are saved or refused for good; if ctx ends first, it
 // returns the last failure.
 func (c *Client) Send(ctx context.Context, events []byte) (int, error) {
-	return c.save(ctx, func(node string) (io.ReadCloser, error) { return c.post(ctx, node, events) })
+	return c.save(ctx, func(node string) (io.ReadCloser, error) { return c.post(ctx, node, eventsPath, events) })
 }
 
-func (c *Client) post(ctx context.Context, node string, events []byte) (io.ReadCloser, error) {
-	return c.ask(ctx, node, http.MethodPost, "/v1/events", events, answerTimeout)
+const eventsPath = "/v1/events"
+
+func (c *Client) post(ctx context.Context, node, path string, events []byte) (io.ReadCloser, error) {
+	return c.ask(ctx, node, http.MethodPost, path, events, answerTimeout)
 }
 
 // save is Send for events that may change from one attempt to the next.

@@ -25,7 +25,7 @@ const (
 
 // Upload says how to send a trace.
 type Upload struct {
-	// Live sends what has been read before each wait for more, as suits a pipe.
+	// Live sends what has been read before each wait for more, as suits a pipe. Otherwise the trace is sent as a history.
 	Live bool
 	// Seal lists the lines whose events are marked as last. See FinalLines.
 	Seal map[int]bool
@@ -74,7 +74,10 @@ func (c *Client) Upload(ctx context.Context, trace io.Reader, options Upload) (i
 	var batch []byte
 	var numbers []int
 	var failure error
-	saved, up := 0, uploader{client: c, timeout: options.Timeout, sequels: options.Sequels, limit: firstRequest}
+	saved, up := 0, uploader{client: c, timeout: options.Timeout, sequels: options.Sequels, limit: firstRequest, path: eventsPath}
+	if !options.Live {
+		up.path += "?" + api.HistoryParameter + "=true"
+	}
 	send := func() {
 		for rest := batch; failure == nil && len(numbers) > 0; {
 			var sent []byte
@@ -130,6 +133,7 @@ var newline = []byte("\n")
 // uploader fits its requests to the link.
 type uploader struct {
 	client  *Client
+	path    string
 	timeout time.Duration
 	sequels Sequels
 	limit   int
@@ -147,7 +151,7 @@ func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (s
 		sent = lines[:last+bytes.IndexByte(lines[last:], '\n')+1]
 		body := u.sequels.mark(sent, numbers)
 		began := time.Now()
-		answer, err := u.client.post(ctx, node, body)
+		answer, err := u.client.post(ctx, node, u.path, body)
 		if refusal, answered := errors.AsType[*api.Error](err); err != nil && (!answered || refusal.Code == api.CodeIncomplete) {
 			u.limit, u.quickest = min(u.limit, max(len(sent)/8, leastRequest)), 0
 		} else if err == nil || refusal.Expired > 0 {

@@ -116,40 +116,42 @@ func TestASlowClockProvesNothing(t *testing.T) {
 	}
 }
 
-// Each is sent 20 s later, in parts, and not at the pace at which it happened.
-func TestRecentHistoriesAreJudgedByEpsilonAlone(t *testing.T) {
+func fromFile(ev *event.Event) { ev.Measured.History = true }
+
+// Each is sent 20 s later, in parts. No pace tells that from the backlogs of slow clocks.
+func TestRecentEventsAreJudgedByEpsilonAloneOnlyFromAFile(t *testing.T) {
 	t.Parallel()
-	for name, arrival := range map[string]func(at int64) int64{
-		"faster": func(at int64) int64 { return 20_000 + at*3/4 },
-		"slower": func(at int64) int64 { return 20_000 + at*5/4 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, clash)
-			got := r.sendPlainly(plainSender{name: "a", from: 2800, to: 2900, arrival: arrival}, plainSender{name: "b", from: 2800, to: 2900, arrival: arrival})
-			if !slices.Equal(got, []bool{true}) {
-				t.Errorf("the violations are proven: %v, want one that is", got)
+	for _, quarters := range []int64{3, 4, 5} {
+		for _, source := range []func(*event.Event){nil, fromFile} {
+			a := plainSender{name: "a", from: 2800, to: 2900, clock: source, arrival: func(at int64) int64 { return 20_000 + at*quarters/4 }}
+			b := a
+			b.name = "b"
+			if got, want := newRig(t, clash).sendPlainly(a, b), source != nil; !slices.Equal(got, []bool{want}) {
+				t.Errorf("at a pace of %d/4 the violations are proven: %v, want one with %v", quarters, got, want)
 			}
-		})
+		}
 	}
 }
 
-// a is 1.5 s slow and b 2 s, and neither sends for long enough to show its pace. c is live, and outlasts them
+// a and b are two hours slow, and b by half a second more. c is live, and outlasts them
 // however slow they are, so that only their own two states leave the violation unproven.
 func TestOneLiveMemberShowsThatSlowClocksSendNoHistory(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: all, over: all, processes: [a, b, c], when: p.ch == 1}\n")
-	r.send("c", 0, ch(1), arrived(1))
-	for i, name := range []string{"a", "b"} {
-		late := int64(1501 + 500*i)
-		r.send(name, 400, ch(2), arrived(400+late))
-		r.send(name, 500, ch(1), arrived(500+late))
-		r.send(name, 600, ch(2), arrived(600+late))
-	}
-	r.send("c", 3000, arrived(3001))
-	r.finish()
-	if got := r.certainties(); !slices.Equal(got, []bool{false}) {
-		t.Errorf("the violations are proven: %v, want one that is not", got)
+	const slow = 7_200_000
+	for form, holds := range map[string]int64{"": 1, "for: 50ms, ": 1, "at_least: 2, ": 2, "at_least: 2, for: 50ms, ": 2} {
+		r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: all, over: all, processes: [a, b, c], "+form+"when: p.ch == 1}\n")
+		r.send("c", 0, ch(holds), arrived(1))
+		for i, name := range []string{"a", "b"} {
+			late := int64(slow + 500*i)
+			r.send(name, 400, ch(2), arrived(400+late))
+			r.send(name, 500, ch(1), arrived(500+late))
+			r.send(name, 600, ch(2), arrived(600+late))
+		}
+		r.send("c", slow+3000, arrived(slow+3001))
+		r.finish()
+		if got := r.certainties(); !slices.Equal(got, []bool{false}) {
+			t.Errorf("with %q the violations are proven: %v, want one that is not", form, got)
+		}
 	}
 }
 

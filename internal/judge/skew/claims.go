@@ -67,6 +67,15 @@ func (s Start) Join(o Start) Start {
 	return Start{max(s.latest, o.latest), min(s.ahead, o.ahead), max(s.truly, o.truly), max(s.ifSlow, o.ifSlow), s.Live || o.Live}
 }
 
+// Among takes in whether another process of the predicate is live.
+func (s Start) Among(live bool) Start {
+	s.Live = s.Live || live
+	return s
+}
+
+// Reading returns the latest reading of the events.
+func (s Start) Reading() int64 { return s.latest }
+
 // Latest returns the latest reading that any start may stand for, against an end on clock c.
 func (s Start) Latest(c *Clock) int64 {
 	if s.Live || c.Live() {

@@ -56,9 +56,8 @@
 // slow by L. So may one whose offset is contradicted. A proof by epsilon must then hold with its states
 // beginning L later, or the violation is possible. L is as of the request that opens the state, counting its
 // sequel, and begins anew at a restart or a jump of the clock. A later reading counts less any forward step
-// in between. That applies while a process of the predicate is live: it is measured, or its own L is at most
-// 1 s. It is also live, up to an L of a minute, once two frames that arrived a second apart were equally late
-// to within 0.1 s. Files with no arrived, and histories that are all sent later, are judged by epsilon alone.
+// in between. That applies unless all the predicate's processes are histories, which are judged by epsilon
+// alone. A history has no arrivals, or an L of over an hour, or says that it is one and has an L of over 1 s.
 //
 // # Measurements that are carried back
 //

@@ -16,20 +16,16 @@ type lateness struct {
 	// leaps says that a reading yet to come in the present arrival is far past it. That vouches for no clock, and may
 	// hide one that reached the present, so the arrival does not pass for a history. Each frame sets it anew.
 	leaps bool
-	// paced says that a frame was as late as one that arrived paceFor earlier, so that its readings advance as time does.
-	// Until then, frames are compared with one that arrived at since, and was late by then.
-	paced       bool
-	since, then int64
+	// history says that the present frame is part of a file. Each frame sets it anew.
+	history bool
 }
 
 const (
-	// A sender that is later than liveWithin is taken for a history that is sent later, unless it keeps pace.
-	// One that is later than pacedWithin is so in any case, since a history can be replayed at its own pace.
-	liveWithin  = int64(time.Second)
-	pacedWithin = int64(time.Minute)
-	// Frames keep pace if two that arrive paceFor apart are equally late, to within paceSlack.
-	paceFor   = int64(time.Second)
-	paceSlack = paceFor / 10
+	// Only a sender that is later than historyAfter passes for a history unasked. No pace or size of requests shows
+	// one, since a slow clock's backlog can have any.
+	historyAfter = int64(time.Hour)
+	// A file that comes within presentWithin of the present is a live sender's backlog.
+	presentWithin = int64(time.Second)
 )
 
 // noteLateness takes in the frame, or the stretch of one, that begins at r. Readings from
@@ -43,27 +39,14 @@ func (e *Estimator) noteLateness(r Reading, m *event.Measurement, epsilon int64)
 		late = bounds.Clamp(m.Arrived - e.reached)
 	}
 	if r.Stepped || e.High-r.Time > epsilon {
-		*l = lateness{paced: l.paced && m.Arrived != 0}
+		*l = lateness{}
 	}
-	l.leaps = leaps
+	l.leaps, l.history = leaps, m.History
 	if m.Arrived == 0 {
 		return
 	}
-	if m.N == 0 {
-		l.notePace(late, m.Arrived)
-	}
 	if !l.timed || late < l.least {
 		l.least, l.timed = late, true
-	}
-}
-
-func (l *lateness) notePace(late, arrived int64) {
-	switch {
-	case l.paced:
-	case l.since == 0 || late < l.then-paceSlack:
-		l.since, l.then = arrived, late
-	case late <= l.then+paceSlack && arrived-l.since >= paceFor:
-		l.paced, l.since, l.then = true, 0, 0
 	}
 }
 
@@ -76,7 +59,7 @@ func (l *lateness) describe(c *Clock) {
 		// It is compared with others from where it was last measured, which may be all the cluster's error.
 		late += c.Shift
 	}
-	c.late, c.live = max(late, 0), late <= liveWithin || l.leaps || l.paced && late <= pacedWithin
+	c.late, c.live = max(late, 0), late <= presentWithin || l.leaps || !l.history && late <= historyAfter
 }
 
 // visit leaves timed to the caller's flags.
@@ -84,11 +67,11 @@ func (l *lateness) visit(c *serial.Codec) {
 	if !l.timed {
 		return
 	}
-	compares := l.since != 0
-	c.Bools(&l.paced, &compares)
-	serial.Ints(c, &l.least)
-	if compares {
-		serial.Ints(c, &l.since, &l.then)
+	// The fourth release also kept the pace of the frames.
+	var paces bool
+	c.Bools(new(bool), &paces)
+	if serial.Ints(c, &l.least); paces {
+		serial.Ints(c, new(int64), new(int64))
 	}
 }
 
@@ -100,5 +83,5 @@ func (c *Clock) MayBeSlow() int64 {
 	return c.late
 }
 
-// Live reports whether the process sends its events as they happen.
+// Live reports whether the process may be sending its events as they happen. Otherwise they are a history.
 func (c *Clock) Live() bool { return c.live || c.measured > 0 || c.Carried }

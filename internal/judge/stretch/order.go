@@ -6,8 +6,18 @@ import "github.com/skewmon/skewmon/internal/judge/track"
 func (t *Terms) surelyFollows(e, f track.At) bool {
 	var since track.Moments
 	since.Set(e)
-	passed, _ := since.Passed(f, &track.Duration{Epsilon: t.Epsilon})
+	passed, _ := since.Passed(f, &track.Duration{Epsilon: t.Epsilon, AmongLive: t.AmongLive})
 	return passed
+}
+
+// anyLive reports whether some member of the group is no history, as far as the sweep has come.
+func (t *Tracker) anyLive(group Group) bool {
+	for i, m := range t.group.members {
+		if e := group.Track(i).At(max(m.next, 1) - 1); e.OK() && e.Clock().Live() {
+			return true
+		}
+	}
+	return false
 }
 
 // mayFollowByClocks reports whether they allow that f came no sooner than e.

@@ -2,6 +2,7 @@ package track
 
 import (
 	"errors"
+	"math"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/skew"
@@ -29,6 +30,8 @@ type Duration struct {
 	Length, Drift, Epsilon int64
 	// Refute says that bounds may show it not to have passed.
 	Refute bool
+	// AmongLive says that a third process of the predicate is live. See skew.Start.
+	AmongLive bool
 }
 
 // driftOn is the allowance on a reference.
@@ -75,13 +78,35 @@ func (m *Moments) on(ref uint64) (event.Range, bool) {
 	return event.Range{}, false
 }
 
+// elapsed returns the time from the events until e that some clock shows at least, and that which some clock
+// shows at most. If the first is the greater, one has a wrong rate, and neither may decide alone.
+// A node whose clock has a wrong rate shuns the others, so a lone reference is checked by the processes' own readings.
+func (m *Moments) elapsed(e At, d *Duration) (least, most int64) {
+	c, time, shared := e.Clock(), e.Point().Time, 0
+	least, most = math.MinInt64, math.MaxInt64
+	if d.Length == 0 {
+		// An order holds at any rate.
+		return least, most
+	}
+	for _, b := range c.Firm() {
+		if since, ok := m.on(b.Ref); ok {
+			least, most, shared = max(least, time-b.Hi-since.Hi), min(most, time-b.Lo-since.Lo), shared+1
+		}
+	}
+	if shared == 1 {
+		least, most = max(least, time-m.reading-d.Epsilon), min(most, time-m.start.Reading()+d.Epsilon)
+	}
+	return least, most
+}
+
 // Passed reports whether e surely came at least d after all the events, and whether that rests on epsilon.
 func (m *Moments) Passed(e At, d *Duration) (passed, declared bool) {
 	c, time, shared := e.Clock(), e.Point().Time, false
 	for _, b := range c.Firm() {
 		since, ok := m.on(b.Ref)
 		if ok && time-b.Hi-since.Hi >= d.Length+d.driftOn(b.Ref) {
-			return true, false
+			_, most := m.elapsed(e, d)
+			return most >= d.Length, false
 		}
 		shared = shared || ok
 	}
@@ -90,7 +115,7 @@ func (m *Moments) Passed(e At, d *Duration) (passed, declared bool) {
 	if shared || len(c.Firm()) > 0 && time-c.Spread.Hi <= m.latest {
 		return false, false
 	}
-	return m.start.Precedes(time, c, d.Epsilon), true
+	return m.start.Among(d.AmongLive).Precedes(time, c, d.Epsilon), true
 }
 
 // MayHavePassed reports whether e can have come at least d after one of the events.
@@ -100,7 +125,8 @@ func (m *Moments) MayHavePassed(e At, d *Duration) bool {
 		since, ok := m.on(b.Ref)
 		allows := time-b.Lo-since.Lo >= d.Length-d.driftOn(b.Ref)
 		if ok && !allows && d.Refute {
-			return false
+			least, _ := m.elapsed(e, d)
+			return least >= d.Length
 		}
 		fine = fine || ok && allows && max(b.Width(), since.Width()) <= d.Epsilon
 	}

@@ -34,7 +34,7 @@ func AppendEvent(b []byte, ev *event.Event) []byte {
 	if ev.Step != 0 {
 		b = appendInt(b, `,"step":`, ev.Step)
 	}
-	if m := &ev.Measured; *m != (event.Measurement{Arrived: m.Arrived, Sequel: m.Sequel, Slewing: m.Slewing}) {
+	if m := &ev.Measured; *m != (event.Measurement{Arrived: m.Arrived, Sequel: m.Sequel, Slewing: m.Slewing, History: m.History}) {
 		b = appendMeasured(b, m)
 	}
 	if ev.Measured.Arrived != 0 {
@@ -45,6 +45,9 @@ func AppendEvent(b []byte, ev *event.Event) []byte {
 	}
 	if ev.Measured.Slewing {
 		b = append(b, `,"slewing":true`...)
+	}
+	if ev.Measured.History {
+		b = append(b, `,"history":true`...)
 	}
 	if ev.Left != 0 {
 		b = appendTimeField(b, `,"left":"`, ev.Left)

@@ -80,7 +80,7 @@ func parseEvent(line []byte, ev *event.Event) (dated bool, err error) {
 }
 
 var (
-	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived sequel slewing steady left contested", 3)
+	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived sequel slewing history steady left contested", 3)
 	stampKeys    = newObject("a stamp", "process seq time hlc incarnation untimed", 2)
 	measuredKeys = newObject("measured", "wall acked bounds estimate checked", 0)
 	boundKeys    = newObject("a bound", "ref lo hi", 3)
@@ -90,7 +90,9 @@ const needsTime = `a stamp needs both "time" and "hlc", as the event that it nam
 
 // fromCluster reports whether an event has what a cluster adds. Only such an event may have a stamp with no time and
 // no mark. Any other could hide that its message was early, since the event that it names may never be saved.
-func fromCluster(ev *event.Event) bool { return ev.Measured.WithoutSequel() != event.Measurement{} }
+func fromCluster(ev *event.Event) bool {
+	return ev.Measured.WithoutSequel() != event.Measurement{History: ev.Measured.History}
+}
 
 func (p *parser) event(ev *event.Event) {
 	p.bare = false
@@ -154,6 +156,8 @@ func (p *parser) eventField(key string, ev *event.Event) {
 		ev.Measured.Sequel = p.reading(key)
 	case "slewing":
 		ev.Measured.Slewing = p.bool()
+	case "history":
+		ev.Measured.History = p.bool()
 	case "left":
 		ev.Left = p.reading(key)
 	case "contested":

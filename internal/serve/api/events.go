@@ -97,7 +97,7 @@ func badBody(err error) error {
 // postEvents parses the whole body before it saves any of it, so that a request
 // with a bad line has no effect.
 func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
-	meter, err := newMeter(s.backend.Clock(), r.Header)
+	meter, err := newMeter(s.backend.Clock(), r)
 	if err != nil {
 		return s.explainRefusal(r.Context(), classify(err), nil)
 	}

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
@@ -15,6 +17,9 @@ import (
 // ClockHeader holds a ticket in an answer to POST /v1/events. A sender that wants its clock
 // measured repeats it, followed by its steady clock when that answer came and as it sends.
 const ClockHeader = "Skewmon-Clock"
+
+// HistoryParameter, if true in a POST /v1/events, says that the events are from a file. See event.Measurement.History.
+const HistoryParameter = "history"
 
 // meter dates the events of one request, and measures their clock if the sender asks.
 type meter struct {
@@ -29,6 +34,8 @@ type meter struct {
 	runs map[int]*refclock.Run
 	// stalled says that the last events of some stream came unusually late.
 	stalled bool
+	// history is the request's HistoryParameter.
+	history bool
 }
 
 var errDelayed = Errorf(CodeDelayed, "the request ends a process, and took so long that its clock may have stood still; send it again with a new %s", ClockHeader)
@@ -41,9 +48,14 @@ type meteredStream struct {
 	ends bool
 }
 
-func newMeter(clock *refclock.Clock, header http.Header) (*meter, error) {
+func newMeter(clock *refclock.Clock, r *http.Request) (*meter, error) {
 	m := &meter{clock: clock, request: &refclock.Request{}, arrived: socktime.Now()}
-	text := header.Get(ClockHeader)
+	history, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get(HistoryParameter), "false"))
+	if err != nil {
+		return nil, Errorf(CodeBadInput, "%s should be true or false", HistoryParameter)
+	}
+	m.history = history
+	text := r.Header.Get(ClockHeader)
 	if text == "" {
 		return m, nil
 	}
@@ -103,6 +115,7 @@ func (m *meter) measure(parsed []jsonl.Frame, arrived int64) []event.Frame {
 		// An export keeps its earlier arrival. A later one could hide a clock's leap.
 		if f.Measured.Arrived == 0 || f.Measured.Arrived > arrival {
 			f.Measured.Arrived, f.Measured.Slewing = arrival, view.SlewingBack()
+			f.Measured.History = f.Measured.N == 0 && (f.Measured.History || m.history)
 		}
 	}
 	return frames

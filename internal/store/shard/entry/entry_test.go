@@ -40,7 +40,7 @@ func wild(rng *rand.Rand) event.Frame {
 		return []int64{0, -1, Grain, math.MinInt64, math.MaxInt64, int64(rng.Uint64())}[rng.IntN(6)]
 	}
 	f := event.Frame{Seq: uint64(number()), Count: int(number()), Key: rng.IntN(2) == 0, Body: make([]byte, rng.IntN(300))}
-	f.Measured = event.Measurement{N: rng.IntN(event.MaxBounds + 1), Wall: number(), Acked: uint64(number()), Arrived: number(), Sequel: number(), Checked: number(), Slewing: rng.IntN(2) == 0}
+	f.Measured = event.Measurement{N: rng.IntN(event.MaxBounds + 1), Wall: number(), Acked: uint64(number()), Arrived: number(), Sequel: number() & math.MaxInt64, History: rng.IntN(2) == 0, Checked: number(), Slewing: rng.IntN(2) == 0}
 	for i := range f.Measured.N {
 		f.Measured.Bounds[i] = event.Bound{Ref: rng.Uint64N(2), Range: event.Range{Lo: number(), Hi: number()}}
 	}
