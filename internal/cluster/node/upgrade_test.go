@@ -243,6 +243,7 @@ func TestAClusterKilledOnAnEarlierReleaseCarriesOn(t *testing.T) {
 	for _, name := range []string{
 		"first/one-shard", "first/three-shards", "first/expiring", "second/one-shard", "second/three-shards", "second/expiring", "second/splitting",
 		"third/one-shard", "third/three-shards", "third/expiring", "third/splitting",
+		"fourth/one-shard", "fourth/three-shards", "fourth/expiring", "fourth/splitting",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -255,7 +256,7 @@ func TestAClusterKilledOnAnEarlierReleaseCarriesOn(t *testing.T) {
 }
 
 func TestAnUpgradeSurvivesPowerCuts(t *testing.T) {
-	for _, name := range []string{"first/three-shards", "second/splitting", "third/splitting"} {
+	for _, name := range []string{"first/three-shards", "second/splitting", "third/splitting", "fourth/splitting"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			openKilled(t, name).upgradeAmidPowerCuts()

@@ -1,4 +1,4 @@
-"""Writes a release's archives: python3 make.py SKEWMON first|second|third, with that release's binary.
+"""Writes a release's archives: python3 make.py SKEWMON first|second|third|fourth, with that release's binary.
 
 Each holds the folders of the nodes that were killed under load, and:
 
@@ -51,6 +51,11 @@ RELEASE = sys.argv[2]
 if RELEASE != "first":
     RULES += """  - {name: down, over: all, processes: ["m*"], size: 3, when: p.channel == 0}
   - {name: both, over: pairs, processes: ["m*"], when: a.channel == b.channel}
+"""
+if RELEASE == "fourth":
+    RULES += """  - {name: long, over: neighbours, for: 150ms, when: a.channel < 4 && b.channel < 4}
+  - {name: many, over: all, processes: ["t*"], at_least: 3, when: p.channel < 3}
+  - {name: much, over: all, processes: [t1, t3, t5], sum: p.channel, above: 14, for: 50ms}
 """
 # A fourth node is added just before the kill, so that the split is in no checkpoint.
 SPLIT_ROUND = KILL_ROUND - 2
