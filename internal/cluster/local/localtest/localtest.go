@@ -2,6 +2,7 @@
 package localtest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -69,10 +70,10 @@ func built(tb testing.TB, build func() (string, error)) string {
 }
 
 // Start runs a cluster until the test ends, and shows the nodes' logs if it
-// fails. It fills in the config's Binary and Dir.
+// fails. It fills in the config's Dir, and its Binary if that is empty.
 func Start(tb testing.TB, config local.Config) *local.Cluster {
 	tb.Helper()
-	config.Binary, config.Dir = Binary(tb), tb.TempDir()
+	config.Binary, config.Dir = cmp.Or(config.Binary, Binary(tb)), tb.TempDir()
 	ctx, cancel := context.WithTimeout(tb.Context(), startTimeout)
 	defer cancel()
 	cluster, err := local.Start(ctx, config)
