@@ -139,7 +139,9 @@ func startTickers(t *testing.T, source string, cluster *local.Cluster) (finish f
 	built.Env = script.Env
 	tickers := map[string]background{"go": launch(t, built), "python": launch(t, script)}
 	for process := range tickers {
-		await.Until(t, process+" has begun", func() bool { return call(t, cluster.Nodes[0], "GET /v1/events?process="+process, "").refusal.Code == "" })
+		await.Until(t, process+" has begun", func() bool {
+			return call(t, cluster.Nodes[0], "GET /v1/events?process="+process, "").refusal.Code == ""
+		})
 	}
 	return func() {
 		for process, ticker := range tickers {
