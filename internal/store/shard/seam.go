@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	seamVersion = 1
+	seamVersion = 2
 	// Some predicates never pass a fence, since they have ended. It is taken down once the
 	// verdicts before it have expired, and it has stood this long.
 	seamLasts = 10 * time.Minute
@@ -24,6 +24,10 @@ type seam struct {
 	// index is the handover's entry, last the verdict before it, and at the log's time then.
 	index, last uint64
 	at          time.Duration
+	// settledAt is when the fence last saw how far the judge had come.
+	settledAt time.Duration
+	// emit takes what the fence lets through.
+	emit emitter
 }
 
 type (
@@ -33,6 +37,7 @@ type (
 
 // before puts the seam's fence in the way of verdicts.
 func (s *seam) before(emit emitter, emitGroup groupEmitter) (emitter, groupEmitter) {
+	s.emit = emit
 	via := fmt.Sprint("handover-", s.index)
 	return func(v *verdict.Verdict) { s.fence.Pass(v, via, emit) }, func(g *verdict.GroupClear) { s.fence.PassGroup(g, emit, emitGroup) }
 }
@@ -48,11 +53,24 @@ func (m *Machine) routeVerdicts() {
 	}
 }
 
+// settleSeams looks at every predicate, and so only once a second.
+func (m *Machine) settleSeams() {
+	for _, s := range m.seams {
+		if m.retention.now-s.settledAt < time.Second {
+			continue
+		}
+		if s.settledAt = m.retention.now; s.fence.Unsettled() {
+			s.fence.Settle(m.detector.Frontiers(), m.detectorConfig(nil).Owns, s.emit)
+		}
+	}
+}
+
 // dropSeams runs at every tick.
 func (m *Machine) dropSeams() {
 	if len(m.seams) == 0 {
 		return
 	}
+	m.settleSeams()
 	expired, _ := m.verdicts.Bounds()
 	m.seams = slices.DeleteFunc(m.seams, func(s *seam) bool {
 		return s.fence.Passed() || expired >= s.last && m.retention.now-s.at >= seamLasts
@@ -81,6 +99,9 @@ func (m *Machine) visitSeams(c *serial.Codec) {
 		s := *at
 		serial.Ints(c, &s.index, &s.last)
 		serial.Ints(c, &s.at)
+		if c.Since(2) {
+			serial.Ints(c, &s.settledAt)
+		}
 		s.fence.Visit(c)
 	})
 }
@@ -97,7 +118,7 @@ func (m *Machine) readSeams(r *varint.Reader) error {
 	if len(stored) == 0 {
 		return nil
 	}
-	c := serial.Reader(seamVersion, seamVersion, stored)
+	c := serial.Reader(1, seamVersion, stored)
 	m.visitSeams(c)
 	return c.Close()
 }

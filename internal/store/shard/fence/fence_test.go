@@ -39,9 +39,9 @@ func isWide(rule string) bool { return rule == "all" }
 
 func restored(t *testing.T, f *Fence) *Fence {
 	t.Helper()
-	w, again := serial.Writer(1, nil), New(isWide)
+	w, again := serial.Writer(2, nil), New(isWide)
 	f.Visit(w)
-	r := serial.Reader(1, 1, w.Bytes())
+	r := serial.Reader(2, 2, w.Bytes())
 	again.Visit(r)
 	if err := r.Close(); err != nil {
 		t.Fatal(err)
@@ -64,8 +64,15 @@ func TestOnlyNewsPassesTheFence(t *testing.T) {
 		"another witness": {
 			list{violation("all", 10, 1)}, list{violation("all", 11, 2), violation("all", 40, 3)}, list{violation("all", 40, 3)},
 		},
-		"a saved end": {list{ending(0, 20)}, list{span(0, 10), ending(10, 20)}, nil},
-		"a new end":   {list{span(0, 30)}, list{ending(0, 30)}, list{ending(30, 30)}},
+		"one that outlasts the saved verdicts": {
+			list{span(0, 30)}, list{violation("r", 10, 1), span(40, 50)}, list{violation("r/via/late", 10, 1), violation("r", 30, 1), span(40, 50)},
+		},
+		"one that the old judge ended too soon": {
+			list{violation("r", 10, 1), span(20, 30)}, list{violation("r", 10, 1), span(40, 50)}, list{violation("r", 30, 1), span(40, 50)},
+		},
+		"one that ends with them": {list{span(0, 30)}, list{violation("r", 10, 1), span(30, 50)}, list{violation("r/via/late", 10, 1), span(30, 50)}},
+		"a saved end":             {list{ending(0, 20)}, list{span(0, 10), ending(10, 20)}, nil},
+		"a new end":               {list{span(0, 30)}, list{ending(0, 30)}, list{ending(30, 30)}},
 	} {
 		f := New(isWide)
 		for _, v := range c.saved {

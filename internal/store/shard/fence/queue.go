@@ -24,13 +24,16 @@ type queued struct {
 }
 
 // Add copies a verdict.
-func (q *Queue) Add(v *verdict.Verdict) {
+func (q *Queue) Add(v *verdict.Verdict) { q.waiting = append(q.waiting, queued{Verdict: copyOf(v)}) }
+
+// copyOf lets a verdict outlive the call that it was given in.
+func copyOf(v *verdict.Verdict) verdict.Verdict {
 	c := *v
 	c.Intervals = slices.Clone(v.Intervals)
 	for i := range c.Intervals {
 		c.Intervals[i].State = c.Intervals[i].State.Clone()
 	}
-	q.waiting = append(q.waiting, queued{Verdict: c})
+	return c
 }
 
 // AddGroup copies a group. That may be large, so the next Sift is not put off.

@@ -1,0 +1,126 @@
+package fence
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
+)
+
+// Readers take a predicate to stay as its last verdict says, and a judge says nothing more of a violation that
+// stands. So where the two judges leave a predicate differently, the fence must publish the difference itself.
+
+// leaves is how the two judges leave a predicate where its saved verdicts end.
+type leaves struct {
+	// violated says that the last of the saved verdicts is a violation.
+	violated bool
+	// judged is the end of the new judge's last verdict that begins by then, and standing that verdict, if it is a violation.
+	judged   int64
+	standing *verdict.Verdict
+	// ending is set for a group that has not ended. The new judge may never have one of the same members.
+	ending *verdict.Verdict
+}
+
+func (l *leaves) unsaid() bool { return l.standing != nil && !l.violated }
+
+// noteEnding takes the next saved verdict of a post.
+func (f *Fence) noteEnding(p *post, v *verdict.Verdict) {
+	if v.Ended {
+		p.ending = nil
+	} else if p.ending == nil && f.wide(v.Rule) {
+		p.ending = &verdict.Verdict{Predicate: v.Predicate, Ended: true}
+	}
+}
+
+// follow takes one of the new judge's verdicts, whose predicate has a post. A queue may show it older ones again.
+func (f *Fence) follow(p post, v *verdict.Verdict) {
+	if v.From > p.reached || end(v) < p.judged || baseRule(v) != v.Rule {
+		return
+	}
+	name := f.nameOf(v.Rule, v.Processes)
+	stands := v.Status == verdict.Violated && !v.Folded && v.From < p.reached
+	if _, known := f.posts[name]; !known && !stands {
+		return
+	}
+	if p.judged, p.standing = end(v), nil; stands {
+		p.standing = new(copyOf(v))
+	}
+	f.posts[name] = p
+}
+
+// restate publishes a violation that has outlasted the saved verdicts, from where those end.
+func (f *Fence) restate(p *post, emit func(*verdict.Verdict)) {
+	v := *p.standing
+	// Margins are counted from a verdict's start.
+	v.Predicate, v.From, v.Margins = f.named(v.Rule, v.Predicate), p.reached, verdict.Margins{}
+	emit(&v)
+	p.extend(&v)
+}
+
+// Unsettled reports whether Settle may have something to publish.
+func (f *Fence) Unsettled() bool {
+	for _, p := range f.posts {
+		if p.unsaid() || p.ending != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Settle publishes what no verdict of the new judge will: that a violation goes on past the saved
+// verdicts, or that a group which only the old judge had is over. owns says which groups are the shard's.
+func (f *Fence) Settle(frontiers []detect.Frontier, owns func(rule string, processes []string) bool, emit func(*verdict.Verdict)) {
+	violatedTo, rulesReach := map[uint64]int64{}, map[string]int64{}
+	for _, at := range frontiers {
+		violatedTo[f.nameOf(at.Rule, at.Processes)] = at.ViolatedTo
+		if reach, known := rulesReach[at.Rule]; !known || at.Unpublished.From < reach {
+			rulesReach[at.Rule] = at.Unpublished.From
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(f.posts)) {
+		p := f.posts[name]
+		if p.standing != nil {
+			p = f.postOf(p.standing.Predicate)
+		}
+		to, runs := violatedTo[name]
+		reach, ruleRuns := rulesReach[p.rule]
+		switch {
+		case runs && p.unsaid() && to > p.reached:
+			f.restate(&p, emit)
+		case !runs && p.ending != nil && (!ruleRuns || reach > p.reached):
+			if owns(p.rule, p.ending.Processes) {
+				emit(&verdict.Verdict{Predicate: f.named(p.rule, p.ending.Predicate), From: p.reached, To: p.reached, Ended: true})
+			}
+			p.ended, p.leaves = true, leaves{judged: p.judged}
+		case runs && to > p.reached:
+			p.ending = nil
+		}
+		f.posts[name] = p
+	}
+}
+
+func (l *leaves) visit(c *serial.Codec) {
+	c.Bools(&l.violated)
+	serial.Ints(c, &l.judged)
+	for _, at := range []**verdict.Verdict{&l.standing, &l.ending} {
+		serial.Optional(c, at, func(v *verdict.Verdict) { visitVerdict(c, v) })
+	}
+}
+
+func visitVerdict(c *serial.Codec, v *verdict.Verdict) {
+	var stored string
+	if !c.Reading() {
+		var b verdictlog.Batch
+		b.Add(0, v)
+		stored = string(b.Bytes())
+	}
+	if c.String(&stored); !c.Reading() {
+		return
+	}
+	if err := verdictlog.ReadBatch([]byte(stored), func(_ uint64, read *verdict.Verdict) { *v = copyOf(read) }); err != nil {
+		c.Fail(err)
+	}
+}

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// idle has the processes keep their states.
+func (o *office) idle(beats int, processes ...string) {
+	for range beats {
+		for _, process := range processes {
+			ev := o.senders[process]
+			ev.Seq, ev.Time = ev.Seq+1, max(ev.Time+1, o.now)
+			var encoder event.Encoder
+			encoder.Add(&event.Event{Stream: ev.Stream, Seq: ev.Seq, Time: ev.Time})
+			o.write(func(b *entry.Builder) { b.Frame(new(encoder.Cut(nil)), o.members[0].Handle(ev.Stream), nil) })
+		}
+		o.tick()
+		o.save()
+	}
+}
+
+// resume starts a process's next incarnation, with a state that it took so many beats ago.
+func (o *office) resume(process string, channel uint64, ago int64) {
+	o.senders[process].Incarnation++
+	o.senders[process].Seq = 0
+	o.now -= ago * int64(storyBeat)
+	o.send(process, channel)
+	o.now += ago * int64(storyBeat)
+}
+
+// newest returns each predicate's last verdict.
+func (m *member) newest() map[string]verdict.Verdict {
+	newest := map[string]verdict.Verdict{}
+	m.read(func(v *verdict.Verdict) { newest[fmt.Sprint(v.Rule, v.Processes)] = *v })
+	return newest
+}
+
+// Seals for silence are not in the log, so in these tests only the old judge knows of one.
+
+func TestAViolationThatBeganInASavedGapStandsUnderItsOwnName(t *testing.T) {
+	t.Parallel()
+	m := newBatchedMember(t)
+	o := newOffice("{epsilon: 1ms, max_silence: 1s, rules: [{name: r, over: pairs, processes: [a, b], when: a.channel == b.channel}]}", 1, m)
+	o.send("a", 1)
+	o.send("b", 2)
+	o.idle(3, "a", "b")
+	m.checkpoint()
+	o.idle(60, "a")
+	o.resume("b", 1, 55)
+	m.upgradeJudge(1)
+	o.take(m.handover())
+	for range 5 {
+		m.checkpoint()
+		m.restart()
+		o.idle(10, "a", "b")
+	}
+	if v := m.newest()["r[a b]"]; v.Status != verdict.Violated || len(m.findings()) != 2 {
+		t.Errorf("the pair's last verdict is %v, and its violations are %v", v.Status, m.findings())
+	}
+}
+
+func TestAGroupThatOnlyTheOldJudgeHadIsEnded(t *testing.T) {
+	t.Parallel()
+	m := newBatchedMember(t)
+	o := newOffice("{epsilon: 1ms, max_silence: 1s, rules: [{name: r, over: all, processes: [p*], when: p.channel == 0}]}", 1, m)
+	o.send("p0", 1)
+	o.send("p1", 0)
+	o.send("p2", 0)
+	o.idle(3, "p0", "p1", "p2")
+	m.checkpoint()
+	o.idle(200, "p1", "p2")
+	if v := m.newest()["r[p1 p2]"]; v.Status != verdict.Violated {
+		t.Fatalf("without p0 the group is %v", v.Status)
+	}
+	o.resume("p0", 1, 0)
+	m.upgradeJudge(1)
+	o.take(m.handover())
+	m.checkpoint()
+	m.restart()
+	o.idle(200, "p0", "p1", "p2")
+	if newest := m.newest(); !newest["r[p1 p2]"].Ended || newest["r[p0 p1 p2]"].Ended {
+		t.Errorf("the last verdicts are %+v", newest)
+	}
+}
