@@ -60,6 +60,9 @@ type Status struct {
 	// Ready says that the node has caught up and hears from a leader. Clients
 	// leave a node that is not ready as soon as they find one that is.
 	Ready bool
+	// SitsOut says that it would send every client on to other nodes. A client that knows of those does better to
+	// keep all its addresses, so only one that waits for a while is told that the node is ready.
+	SitsOut bool
 	// Lags says that it has a backlog to apply. Clients come to it only for lack of a better one.
 	Lags bool
 	// Backlog says that a detector has work left over, which takes all spare time.

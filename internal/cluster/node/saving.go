@@ -33,7 +33,7 @@ func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 			h.offer(f, age, r)
 			return
 		}
-		if serving || !slices.Contains(holders, v.id) || h != nil && (h.joining || h.cutOff() || h.StandsBy() && !v.sitsOut()) {
+		if serving || !slices.Contains(holders, v.id) || h != nil && (h.joining || h.cutOff() || h.StandsBy()) {
 			others := slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == v.id })
 			host.Refuse(f, r, wire.Outcome{Code: wire.Moved, Nodes: v.roster.Addresses(others)})
 			return
@@ -42,9 +42,9 @@ func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 	host.Refuse(f, r, notCaughtUp)
 }
 
-// sitsOut reports whether an upgrade has left the node nothing to judge, and any other node will do for a client.
-func (v *view) sitsOut() bool {
-	return len(v.held) > 0 && !slices.ContainsFunc(v.held, func(h *held) bool { return h == nil || !h.LogOnly() })
+// holdsAll reports whether the node has a replica of every shard, and something is true of each.
+func (v *view) holdsAll(is func(*held) bool) bool {
+	return len(v.held) > 0 && !slices.ContainsFunc(v.held, func(h *held) bool { return h == nil || !is(h) })
 }
 
 // Gather implements ingest.Gatherer.
@@ -72,7 +72,9 @@ func (s sink) Status() ingest.Status {
 		return ingest.Status{Cluster: v.cluster()}
 	}
 	limits := s.n.clockLimits(v.rules)
-	status := ingest.Status{Cluster: v.cluster(), Ready: s.n.inStep() == nil && !v.sitsOut(), Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}
+	status := ingest.Status{Cluster: v.cluster(), Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}
+	// An upgrade may have left the node nothing to judge.
+	status.Ready, status.SitsOut = s.n.inStep() == nil && !v.holdsAll((*held).LogOnly), v.holdsAll((*held).StandsBy)
 	status.Nodes, status.Phase = s.n.Nodes(), v.phase()
 	var replicas time.Duration
 	for _, h := range v.held {
