@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -26,7 +27,9 @@ func ending(from, to int64) verdict.Verdict {
 }
 
 func violation(rule string, from int64, seq uint64) verdict.Verdict {
-	return verdict.Verdict{Predicate: predicate(rule), Status: verdict.Violated, From: from, Intervals: []verdict.Interval{{Seq: seq}, {Seq: 1}}}
+	return verdict.Verdict{Predicate: predicate(rule), Status: verdict.Violated, From: from, Intervals: []verdict.Interval{
+		{Stream: event.Stream{Process: "a"}, Seq: seq}, {Stream: event.Stream{Process: "b"}, Seq: 1},
+	}}
 }
 
 func fold(from, to int64, seq uint64) verdict.Verdict {
