@@ -3,4 +3,4 @@
 An independent test of the operator's tools ran two shards on four nodes, and two folders stayed at 1.12 times `--disk`. A shard's leader divided the budget by its own
 number of replicas, and its followers could hold more.
 
-It now divides by the most that any of the shard's nodes holds. `TestNoNodesShardsAreBudgetedMoreThanItsDisk` shows it. Nodes with fewer replicas leave part of their budget unused.
+It now gets [the least that any of its nodes can give](bug-adding-a-node-deletes-history.md). `TestNoNodesShardsKeepMoreThanItsDisk` shows it. Nodes with fewer replicas leave part of their budget unused.

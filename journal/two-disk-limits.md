@@ -79,3 +79,7 @@ These held:
 | The same with `--disk-limit 4MiB` | 3,386 of 3,602, and all nodes were ready 2 s after the cut. The rest lay in doubt. |
 
 In the last run 8 spans, of 18 s in all, gave `skew` for good clocks. That was not traced. A copy that catches up slowly at 14/16 of the limit would be moved past with that reason. A later search found [another cause](bug-sealed-as-skewed.md).
+
+## Free space no longer deletes
+
+The ceiling used to lower the budget too, so [other files deleted history](bug-other-files-delete-history.md). It now only refuses, and a replica that has been away for 5 s no longer counts towards it.

@@ -30,13 +30,21 @@ func TestAnAddedNodeIsNotReadyWhileItsReplicaIsDead(t *testing.T) {
 	})
 }
 
-func TestNoNodesShardsAreBudgetedMoreThanItsDisk(t *testing.T) {
+func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 	t.Parallel()
-	members := startAll(plan(t, 4, 2, ring(4)))
-	roster := members[0].roster()
+	const disk = 2 << 20
+	members := plan(t, 4, 2, ring(4))
 	for _, m := range members {
-		want := float64(m.config.Disk/10*9/2) * float64(roster.Held(roster.ID(m.config.Address)))
-		await.Until(t, "each shard to have half of the budget", func() bool { return m.metric("skewmon_shard_budget_bytes") == want })
+		m.config.Disk = disk
+	}
+	startAll(members)
+	for seq := 0; seq < 5000; seq += 500 {
+		for _, process := range []string{"p", "q", "r", "s", "u", "v", "w", "x"} {
+			members[0].send(bulky(process, seq+1, seq+500, 100))
+		}
+	}
+	for _, m := range members {
+		await.Until(t, "the node's shards to fit its budget", func() bool { return m.metric("skewmon_shard_history_bytes") <= disk/10*9 })
 	}
 }
 

@@ -3,10 +3,13 @@ package node_test
 import (
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -85,7 +88,7 @@ func TestOneFillingDiskDoesNotLowerTheBudget(t *testing.T) {
 	}
 }
 
-func TestTheBudgetFitsDisksWithLessRoomThanTheirReserve(t *testing.T) {
+func TestTheLimitFitsDisksWithLessRoomThanTheirReserve(t *testing.T) {
 	t.Parallel()
 	const free = 900 << 20
 	members := plan(t, 3, 1, oneEdge)
@@ -98,8 +101,30 @@ func TestTheBudgetFitsDisksWithLessRoomThanTheirReserve(t *testing.T) {
 		m.config.Disk = 10 << 30
 	}
 	m := startAll(members)[0]
-	await.Until(t, "a budget of a good part of the free space", func() bool {
-		budget := m.metric("skewmon_shard_budget_bytes")
-		return budget > free/3 && budget < free/2
+	await.Until(t, "a limit of a good part of the free space", func() bool {
+		limit := m.metric("skewmon_shard_limit_bytes")
+		return limit > free/3 && limit < free/2
 	})
+	if budget := m.metric("skewmon_shard_budget_bytes"); budget != 9<<30 {
+		t.Errorf("other files have made the budget %.0f bytes", budget)
+	}
+}
+
+func TestAddingANodeExpiresNothingThatFits(t *testing.T) {
+	t.Parallel()
+	const disk, events = 4 << 20, 1100
+	members := plan(t, 3, 0, "epsilon: 5ms\ntopology: [[a, b], [c, d]]\nrules: [{name: shared, over: neighbours, when: a.channel + b.channel > 0}]")
+	for _, m := range members {
+		m.config.Disk = disk
+	}
+	m := startAll(members)[0]
+	for seq := 0; seq < events; seq += 100 {
+		m.send(bulky("a", seq+1, seq+100, 1000) + bulky("b", seq+1, seq+100, 1000))
+	}
+	m.change(node.Change{Add: newcomers(t, members, 1)[0].config.Address})
+	// The sizes follow within two surveys.
+	time.Sleep(1500 * time.Millisecond)
+	if kept, shards := strings.Count(m.events("a"), "\n"), len(m.roster().Shards); kept != events || shards != 2 {
+		t.Errorf("%d events are kept, by %d shards", kept, shards)
+	}
 }

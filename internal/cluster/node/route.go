@@ -212,7 +212,7 @@ func (n *Node) handleCalls() {
 	progressCall.handle(n, (*held).progress)
 	wishCall.handle(n, (*held).wish)
 	saveCall.handle(n, (*held).save)
-	capacityCall.handle(n, (*held).tellCapacity)
+	diskCall.handle(n, (*held).tellDisk)
 	deliveredCall.handle(n, (*held).tellDelivered)
 	holdUpCall.handle(n, (*held).holdUp)
 	syncCall.handle(n, (*held).sync)

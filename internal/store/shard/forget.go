@@ -11,7 +11,7 @@ const mostForOthers = 1 << 18
 
 // keptForOthers is how long those that have left are kept, because another shard may have yet to copy them, or this one their partners.
 func (m *Machine) keptForOthers(t *entry.Tick) time.Duration {
-	if m.overflows(m.retention.limit) || m.history.Processes() > mostForOthers {
+	if m.overflows(m.retention.firmLimit()) || m.history.Processes() > mostForOthers {
 		return 0
 	}
 	return t.Uncopied
@@ -29,7 +29,7 @@ func (m *Machine) forget(age time.Duration, t *entry.Tick) {
 		}
 	}
 	m.history.Forget(gone.IDs)
-	m.retention.littered = m.retention.littered || len(gone.IDs) > 0 && m.overflows(m.retention.limit)
+	m.retention.littered = m.retention.littered || len(gone.IDs) > 0 && m.overflows(m.retention.firmLimit())
 	m.outcome.Forgotten = append(m.outcome.Forgotten, gone.Names...)
 }
 

@@ -1,16 +1,29 @@
 package shard
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // A shard has three sizes, all from the leader's ticks. Past its budget, history expires once nobody needs it.
 // What is undecided, uncopied or undelivered may grow to the limit. There the shard admits only those that it
 // waits for, and seals them if they stay silent. At the ceiling a disk is about to fill, so it goes on without them.
+//
+// Other programs' files can take the ceiling, and with it the limit, below the budget. The shard then only refuses.
 
 // room holds those sizes. Zero means none.
 type room struct{ budget, limit, ceiling uint64 }
+
+func roomOf(t *entry.Tick) room {
+	return room{t.Disk, min(t.Disk+t.Spare, cmp.Or(t.Ceiling, math.MaxUint64)/10*9), t.Ceiling}
+}
+
+// firmLimit is the limit for all that deletes, which no shortage of space takes below the budget.
+func (r room) firmLimit() uint64 { return max(r.limit, r.budget) }
 
 func (m *Machine) totalBytes() uint64 {
 	return m.retention.logged + m.spools[historySpool].End() + m.spools[verdictSpool].End()
@@ -54,8 +67,8 @@ func (m *Machine) outgrows(size uint64) bool {
 
 // needsRoom reports whether decided history must expire though another shard or an alert's receiver lacks it.
 func (m *Machine) needsRoom() bool {
-	limit := m.retention.limit
-	return m.outgrows(limit) || m.exhausted() && m.keptBytes()-m.spooledBytes() >= limit/steps
+	r, kept := m.retention.room, m.keptBytes()
+	return m.outgrows(r.firmLimit()) || m.exhausted() && BudgetFor(kept) >= r.budget && kept-m.spooledBytes() >= r.limit/steps
 }
 
 // Next names the event with which a process goes on.

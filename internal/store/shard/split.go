@@ -87,6 +87,7 @@ func (m *Machine) part() {
 	if m.fork = nil; m.lineage.parting == nil {
 		return
 	}
+	m.noteParting()
 	next := m.Rules()
 	next.Placement, m.lineage.parting = m.lineage.parting, nil
 	m.share = m.shareOf(next.Set, next.Placement)

@@ -3,7 +3,9 @@
 package vfs
 
 import (
+	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
@@ -12,4 +14,21 @@ func (OS) Space(dir string) (free, total int64, err error) {
 	var stat syscall.Statfs_t
 	err = os.NewSyscallError("statfs", syscall.Statfs(dir, &stat))
 	return int64(stat.Bavail * uint64(stat.Bsize)), int64(stat.Blocks * uint64(stat.Bsize)), err
+}
+
+// Linked returns the space that is saved under an operating system's folder, because files there have several names.
+func Linked(dir string) (saved uint64) {
+	seen := map[uint64]bool{}
+	// A file that is deleted during the walk saves nothing.
+	_ = filepath.Walk(dir+"/", func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			inode := info.Sys().(*syscall.Stat_t).Ino
+			if seen[inode] {
+				saved += uint64(info.Size())
+			}
+			seen[inode] = true
+		}
+		return nil
+	})
+	return saved
 }

@@ -25,7 +25,7 @@ const (
 	Done Progress = iota
 	// Partial says that another call will get further.
 	Partial
-	// Blocked says that undecided or uncopied history is in the way, and nothing changed.
+	// Blocked says that undecided or wanted history is in the way, and nothing changed.
 	Blocked
 )
 
@@ -39,8 +39,8 @@ func (x *Index) Mark() uint64 {
 type Expiry struct {
 	// Epoch is the newest whose chunks are to go.
 	Epoch uint64
-	// Uncopied, if not 0, is the oldest epoch of which nothing may go, even in a chunk that was started earlier.
-	Uncopied uint64
+	// Wanted, if not 0, is the oldest epoch of which nothing may go, even in a chunk that was started earlier.
+	Wanted uint64
 	// Gentle also keeps, where that is cheap, a chunk that was still open after the
 	// following epoch, since a slow process's chunk may hold recent events.
 	Gentle bool
@@ -88,7 +88,7 @@ func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 			if cut-need > most {
 				worst, most = tail{id, cut}, cut-need
 			}
-		case e.Uncopied > 0 && cut > first && cut == p.cut(e.Uncopied-1):
+		case e.Wanted > 0 && cut > first && cut == p.cut(e.Wanted-1):
 			if end-cut >= tailEvents {
 				return nil, false
 			}

@@ -89,6 +89,9 @@ func (s *Spool) name(start uint64) string { return fmt.Sprintf("%s%016x", s.pref
 // End is the address of the next record. Only the writer may call it.
 func (s *Spool) End() uint64 { return s.written + uint64(len(s.pending)) }
 
+// Size counts the bytes that are kept. Only the writer may call it.
+func (s *Spool) Size() uint64 { return s.End() - s.segments[0].start }
+
 // Append adds a record. Its checksum covers its address, so that a record in
 // the wrong place is caught too.
 func (s *Spool) Append(record []byte) Ref {

@@ -1,0 +1,142 @@
+// Package quota works out how much a shard may hold, from the flags and its replicas' disks.
+//
+// The budget and the limit delete history, so they rest only on the flags and on the volumes' sizes. Free space
+// comes and goes with other programs' files. It sets only the ceiling, at which the shard refuses events.
+package quota
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/store/shard"
+)
+
+const (
+	// The reserve is a part of the volume, up to mostReserve and to half of the room. It takes what is written before a tick can stop that.
+	reserveParts, mostReserve = 20, 1 << 30
+	// A replica with less than leastRoom has lost its disk to other files. The others go on as if it had failed.
+	leastRoom = 4 << 20
+	// unbounded is more than any disk, and can still be added to.
+	unbounded = 1 << 60
+)
+
+// Disk describes a node's volume.
+type Disk struct {
+	// Total is 0 if the system does not say.
+	Free, Total uint64
+	// Kept is the history of each replica on it, the reporting one's first.
+	Kept []uint64
+	// Shared is what Kept counts again since a split, and Linked the part of that which takes no room again.
+	Shared, Linked uint64
+	// Overhead is what the replicas store beside their history.
+	Overhead uint64
+}
+
+// Report is what a replica tells its shard's leader.
+type Report struct {
+	// Room is the most that the shard could hold there now. Fits is the largest budget that suits the volume, if it had no other files.
+	Room, Fits uint64
+	// Others and Shared are as in Disk, for the node's other replicas.
+	Others []uint64
+	Shared uint64
+}
+
+// Unknown stands for a replica that has never answered. It gives no reason to expire anything.
+var Unknown = Report{Room: unbounded, Fits: unbounded}
+
+// Report sums up the disk.
+func (d Disk) Report() Report {
+	r := Unknown
+	if r.Others, r.Shared = d.Kept[1:], d.Shared; d.Total == 0 {
+		return r
+	}
+	reserve := min(d.Total/reserveParts, mostReserve)
+	size := d.Total - reserve
+	r.Fits = share(usable(max(size-min(size, d.Overhead), leastRoom)), r.Others, d.Linked)
+
+	var stored uint64
+	for _, kept := range d.Kept {
+		stored += kept
+	}
+	// A large shard needs more of the free space than a small one, since it refuses at a part of its ceiling.
+	own := float64(d.Kept[0])
+	part := max(1/float64(len(d.Kept)), own/max(float64(stored)-float64(d.Linked), own, 1))
+	room := own + part*float64(d.Free)
+	r.Room = uint64(max(room-part*float64(reserve), room/2))
+	return r
+}
+
+// Lacks reports whether the disk would fill before history expires.
+func (r Report) Lacks(s Sizes) bool { return r.Room < max(leastRoom, s.Budget) }
+
+// Flags are --disk and --disk-limit. Zero means no bound.
+type Flags struct{ Disk, DiskLimit uint64 }
+
+// Sizes are a shard's. Package shard says what happens at each.
+type Sizes struct{ Budget, Limit, Ceiling uint64 }
+
+// Sizes heeds the flags on every node, but of the disks only a majority. To expire or refuse
+// what two replicas can keep would turn one node's fault into that of all three.
+func (f Flags) Sizes(reports []Report) Sizes {
+	var fits, rooms []uint64
+	budget, limit, fullest := uint64(unbounded), uint64(unbounded), uint64(0)
+	for _, r := range reports {
+		budget, limit = min(budget, r.allows(f.Disk)), min(limit, r.allows(f.DiskLimit))
+		fits, rooms = append(fits, r.Fits), append(rooms, r.Room)
+		if r.Room >= leastRoom {
+			fullest = min(cmp.Or(fullest, r.Room), r.Room)
+		}
+	}
+	limit = min(limit, ofMajority(fits))
+	budget = min(budget, limit)
+	// The fullest disk does bound the growth past the budget.
+	return Sizes{budget, limit, max(leastRoom, fullest, min(budget/9*10, ofMajority(rooms)))}
+}
+
+// Unmeasured returns the sizes before any disk has reported. They have no ceiling.
+func (f Flags) Unmeasured() Sizes {
+	s := f.Sizes([]Report{Unknown})
+	return Sizes{Budget: s.Budget, Limit: s.Limit}
+}
+
+func (r Report) allows(flag uint64) uint64 {
+	return share(usable(min(cmp.Or(flag, unbounded), unbounded)), r.Others, r.Shared)
+}
+
+// ofMajority returns the most that a majority reach.
+func ofMajority(sizes []uint64) uint64 {
+	slices.Sort(sizes)
+	return sizes[(len(sizes)-1)/2]
+}
+
+// usable leaves a tenth for checkpoints, and because the log frees only whole segments.
+func usable(size uint64) uint64 { return size / 10 * 9 }
+
+// share returns one replica's part of a node's budget: an equal one, and more where the others need less.
+func share(budget uint64, others []uint64, countedAgain uint64) uint64 {
+	budget += shard.BudgetFor(countedAgain)
+	takers := uint64(len(others) + 1)
+	for _, kept := range slices.Sorted(slices.Values(others)) {
+		if shard.BudgetFor(kept) < budget/takers {
+			budget, takers = budget-shard.BudgetFor(kept), takers-1
+		}
+	}
+	return budget / takers
+}
+
+// Extent is a replica's kept history, in bytes from the start of its log.
+type Extent struct{ From, To uint64 }
+
+// Shared returns how much of some replicas' history repeats another's, given the byte at which any two parted.
+func Shared(extents []Extent, partedAt func(i, j int) uint64) (shared uint64) {
+	for i, e := range extents {
+		repeatsTo := e.From
+		for j, older := range extents {
+			if cmp.Or(cmp.Compare(older.From, e.From), j-i) < 0 {
+				repeatsTo = max(repeatsTo, min(partedAt(i, j), older.To, e.To))
+			}
+		}
+		shared += repeatsTo - e.From
+	}
+	return shared
+}

@@ -1,0 +1,89 @@
+package quota
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+const mib = 1 << 20
+
+func thrice(d Disk) []Report { return slices.Repeat([]Report{d.Report()}, 3) }
+
+func expires(kept uint64, s Sizes) bool { return kept >= s.Budget/16*13 }
+
+func TestFreeSpaceSetsOnlyTheCeiling(t *testing.T) {
+	for _, flags := range []Flags{{}, {Disk: 100 * mib}, {Disk: 10 << 30}, {DiskLimit: 150 * mib}} {
+		roomy := Disk{Free: 150 * mib, Total: 200 * mib, Kept: []uint64{50 * mib}}
+		reports, full := thrice(roomy), roomy
+		want := flags.Sizes(reports)
+		full.Free = mib
+		for i := range reports {
+			reports[i] = full.Report()
+			got := flags.Sizes(reports)
+			if refuses := got.Ceiling <= 50*mib; got.Budget != want.Budget || got.Limit != want.Limit || refuses != (i > 0) {
+				t.Errorf("%+v: %d full disks turn %+v into %+v", flags, i+1, want, got)
+			}
+		}
+	}
+}
+
+func TestOnlyAMajorityOfSmallVolumesLowersTheBudget(t *testing.T) {
+	small := Disk{Free: 40 * mib, Total: 40 * mib, Kept: []uint64{0}}.Report()
+	flags := Flags{Disk: 100 * mib}
+	if got := flags.Sizes([]Report{small, Unknown, Unknown}); got.Budget != 90*mib || got.Ceiling != 100*mib {
+		t.Errorf("with one: %+v", got)
+	}
+	if got := flags.Sizes([]Report{small, Unknown, small}); got.Budget > 36*mib || got.Ceiling > 40*mib {
+		t.Errorf("with two: %+v", got)
+	}
+}
+
+func TestAReplicaThatIsGoneLeavesTheOthersTheirRoom(t *testing.T) {
+	reports := thrice(Disk{Free: 900 * mib, Total: 1000 * mib, Kept: []uint64{mib}})
+	reports[1].Room = 0
+	if got := (Flags{Disk: 10 * mib}).Sizes(reports); got.Ceiling < 800*mib {
+		t.Errorf("%+v", got)
+	}
+}
+
+// However a node's history is spread over its shards, none expires or refuses while all of it fits, and one expires once it does not.
+func TestShardsExpireOnlyWhatDoesNotFitTogether(t *testing.T) {
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		shards, common := 1+r.Uint64N(5), r.Uint64N(2)*r.Uint64N(80*mib)
+		d, flags, stored, fits := Disk{Shared: common * (shards - 1), Total: 1000 * mib}, Flags{Disk: 100 * mib}, common, uint64(73*mib)
+		for range shards {
+			own := r.Uint64N(80*mib) >> r.UintN(6)
+			d.Kept, stored = append(d.Kept, common+own), stored+own
+		}
+		if seed%2 == 0 {
+			flags, d.Total, d.Linked, fits = Flags{}, 100*mib, d.Shared, 69*mib
+		}
+		d.Free = d.Total - min(d.Total, stored)
+		expiring, refusing := false, false
+		for range shards {
+			d.Kept = append(d.Kept[1:], d.Kept[0])
+			sizes := flags.Sizes(thrice(d))
+			expiring, refusing = expiring || expires(d.Kept[0], sizes), refusing || d.Kept[0] >= usable(sizes.Ceiling)
+		}
+		if stored < fits && (expiring || refusing) || stored > fits+mib && !expiring {
+			t.Fatalf("seed %d: %+v under %+v expires: %t, refuses: %t", seed, d, flags, expiring, refusing)
+		}
+	}
+}
+
+func TestSharedHistoryCountsOnce(t *testing.T) {
+	// Shard 1 left shard 0 at byte 100, and shard 2 left shard 1 at 150.
+	partedAt := func(i, j int) uint64 { return 100 + 50*uint64(min(i, j)) }
+	for want, extents := range map[uint64][]Extent{
+		250: {{0, 200}, {0, 200}, {0, 200}},
+		130: {{90, 200}, {30, 200}, {10, 160}},
+		20:  {{0, 200}, {130, 200}, {120, 200}},
+		0:   {{100, 200}, {150, 200}, {0, 200}},
+	} {
+		if got := Shared(extents, partedAt); got != want {
+			t.Errorf("%v share %d bytes, not %d", extents, got, want)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// Footprint is what a replica takes of its disk.
+type Footprint struct {
+	// Expired counts the bytes of history before those that are Kept.
+	Expired, Kept uint64
+	// Overhead is what no expiry of history frees: checkpoints, rules, predicates and totals.
+	Overhead uint64
+}
+
+// Footprint describes the machine as of its newest entry.
+func (m *Machine) Footprint() Footprint {
+	g := &m.gauges
+	return Footprint{g.expired.Load(), g.bytes.Load(), g.overhead.Load()}
+}
+
+// overheadBytes counts two checkpoints, since the old one stays while the new is written.
+func (m *Machine) overheadBytes() uint64 {
+	return 2*uint64(m.saved.size) + m.spools[predicateSpool].Size() + m.spools[rulesSpool].Size() + m.spools[totalsSpool].Size()
+}
+
+// BudgetFor returns the least budget under which so many bytes of history do not expire.
+func BudgetFor(kept uint64) uint64 { return kept / expireAt * steps }
+
+func partingKey(child int) string { return fmt.Sprint("parted/", child) }
+
+// noteParting saves how much history the halves of a split have in common.
+func (m *Machine) noteParting() {
+	m.control.put(&entry.Put{Key: partingKey(m.lineage.child), Value: varint.AppendUints(nil, m.totalBytes())}, m.outcome.Index)
+}
+
+// PartedAt counts the bytes of history before the split that founded a shard. That is all of them
+// until the machine has reached it, and none if it has no record of the split.
+func (m *Machine) PartedAt(child int) uint64 {
+	if m.Descent().Parted <= child {
+		return math.MaxUint64
+	}
+	value, _ := m.Get(partingKey(child))
+	r := varint.NewReader(value)
+	return r.Uint()
+}
+
+// Ceiling returns the newest tick's, or 0.
+func (m *Machine) Ceiling() uint64 { return m.gauges.ceiling.Load() }
