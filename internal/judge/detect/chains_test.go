@@ -86,6 +86,17 @@ func TestALongChainFromAnotherProcessCastsNoDoubtOnALateReceiversPair(t *testing
 	})
 }
 
+// caughtUp raises any bounds by 8 ms. Without that, a chain that is not early would only have been slow.
+func caughtUp(clock func(*event.Event)) func(*event.Event) {
+	return func(ev *event.Event) {
+		clock(ev)
+		for i := range ev.Measured.N {
+			ev.Measured.Bounds[i].Lo += 8 * ms
+			ev.Measured.Bounds[i].Hi += 8 * ms
+		}
+	}
+}
+
 func TestAChainCountsWhoseStampsHaveNoTimes(t *testing.T) {
 	t.Parallel()
 	coarse := measured(-100_000, 100_000)
@@ -99,12 +110,13 @@ func TestAChainCountsWhoseStampsHaveNoTimes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			forBoth(t, func(r *rig) {
+				receiver := coarse
 				beat := func(at int64) {
 					r.send("a", at, c.origin)
-					r.send("b", at, coarse)
+					r.send("b", at, receiver)
 				}
 				chain := func(sent, relayed, received int64) {
-					r.send("b", received, coarse, heard(r.send("c", relayed, coarse, heard(r.send("a", sent, c.origin)), untimed)), untimed)
+					r.send("b", received, receiver, heard(r.send("c", relayed, coarse, heard(r.send("a", sent, c.origin)), untimed)), untimed)
 				}
 				r.send("a", 0, ch(1), c.origin)
 				r.send("b", 0, ch(2), coarse)
@@ -115,6 +127,7 @@ func TestAChainCountsWhoseStampsHaveNoTimes(t *testing.T) {
 				beat(200)
 				chain(300, 296, 292)
 				beat(400)
+				receiver = caughtUp(coarse)
 				chain(500, 501, 502)
 				beat(600)
 				beat(700)
@@ -321,13 +334,15 @@ func TestAChainWithNoTimesCountsInALargeAllRule(t *testing.T) {
 	for name, clock := range map[string]func(*event.Event){"unmeasured": plainly, "measured": measured(-100_000, 100_000)} {
 		t.Run(name, func(t *testing.T) {
 			r, beat := manyHold(t, 18, clock)
+			receiver := clock
 			chain := func(sent, relayed, received int64) {
-				r.send("b", received, clock, heard(r.send("c", relayed, clock, heard(r.send("a", sent, clock)), untimed)), untimed)
+				r.send("b", received, receiver, heard(r.send("c", relayed, clock, heard(r.send("a", sent, clock)), untimed)), untimed)
 			}
 			chain(100, 101, 102)
 			beat(200)
 			chain(300, 296, 292)
 			beat(400)
+			receiver = caughtUp(clock)
 			chain(500, 501, 502)
 			beat(600)
 			beat(700)

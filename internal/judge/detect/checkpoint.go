@@ -14,7 +14,7 @@ import (
 )
 
 // A checkpoint is written in checkpointVersion, and read from releasedVersion on.
-const releasedVersion, checkpointVersion = 20, 21
+const releasedVersion, checkpointVersion = 20, 22
 
 // The kinds of slot in a checkpoint.
 const (

@@ -24,10 +24,10 @@ type Summary struct {
 	intolerance, blur skyline.Skyline
 	// leading is the greatest lead over the cluster's time that arrivals show, and trailing negates the least allowed.
 	leading, trailing skyline.Skyline
-	// slack is how far from its label an event may have happened.
-	slack      skyline.Skyline
-	references references
-	places     places
+	// slack is how far from its label an event may have happened, by its bounds. misdated is how much more moves of label time allow.
+	slack, misdated skyline.Skyline
+	references      references
+	places          places
 }
 
 // Add records that a clock counts from one label up to another.
@@ -40,6 +40,10 @@ func (s *Summary) Add(clock *skew.Clock, from, to, epsilon int64) {
 		s.midBehind.Raise(from, to, -mid)
 	}
 	s.references.note(clock, from, to, epsilon)
+	// Less is the usual disagreement between nodes, for which every search allows. Labels that lie further apart show skew.
+	if apart := s.references.misdating(clock, from, to, epsilon); apart > grainOf(epsilon)+1 {
+		s.misdated.Raise(from, to, min(apart, 4*epsilon))
+	}
 	s.places.note(clock, from, to, epsilon)
 	lead := clock.Lead()
 	if lead.Shown() != 0 {
@@ -87,7 +91,9 @@ func (s *Summary) SkewedAt(t, epsilon int64) (skewed bool, until int64) {
 func (s *Summary) AddSlack(from, to, slack int64) { s.slack.Raise(from, to, slack) }
 
 // Slack returns the greatest slack between two labels.
-func (s *Summary) Slack(from, to int64) int64 { return s.slack.Highest(from, to) }
+func (s *Summary) Slack(from, to int64) int64 {
+	return s.slack.Highest(from, to) + max(s.misdated.Highest(from, to), 0)
+}
 
 // Blur returns the greatest skew.Clock.Blur between two labels.
 func (s *Summary) Blur(from, to int64) int64 { return s.blur.Highest(from, to) }
@@ -127,6 +133,7 @@ func (s *Summary) Forget(t int64) {
 	for _, each := range s.skylines() {
 		each.Forget(t)
 	}
+	s.misdated.Forget(t)
 	s.references.forget(t)
 	s.places.forget(t)
 }
@@ -137,5 +144,7 @@ func (s *Summary) Visit(c *serial.Codec) {
 		each.Visit(c)
 	}
 	s.references.visit(c)
-	s.places.visit(c)
+	if s.places.visit(c); c.Since(22) {
+		s.misdated.Visit(c)
+	}
 }

@@ -18,6 +18,8 @@ type references []reference
 type reference struct {
 	id            uint64
 	ahead, behind skyline.Skyline
+	// latest and earliest are how far label time is ahead of it and behind it, by any frame that it dates.
+	latest, earliest skyline.Skyline
 }
 
 // grainOf returns a mask for rounding outwards, which keeps the skylines of steady clocks flat.
@@ -35,6 +37,19 @@ func (rs *references) note(c *skew.Clock, from, to, epsilon int64) {
 	}
 }
 
+// misdating takes in how a clock that has been noted was dated. It returns how far from its labels those of
+// simultaneous events may lie, because the cluster's time moved between the arrivals of their frames.
+func (rs references) misdating(c *skew.Clock, from, to, epsilon int64) int64 {
+	if !c.Measured() || c.Carried || from >= to {
+		return 0
+	}
+	first := c.Measurements()[0]
+	r, wall := &rs[slices.IndexFunc(rs, func(r reference) bool { return r.id == first.Ref })], (first.Lo-c.Spread.Lo)&^grainOf(epsilon)
+	r.latest.Raise(from, to, wall)
+	r.earliest.Raise(from, to, -wall)
+	return max(r.latest.Highest(from, to-1)-wall, r.earliest.Highest(from, to-1)+wall)
+}
+
 // skewedAt reports whether any reference shows skew at t, and until when that stays so at least.
 func (rs references) skewedAt(t, epsilon int64) (skewed bool, until int64) {
 	until = math.MaxInt64
@@ -50,6 +65,8 @@ func (rs *references) forget(t int64) {
 	for i := range *rs {
 		(*rs)[i].ahead.Forget(t)
 		(*rs)[i].behind.Forget(t)
+		(*rs)[i].latest.Forget(t)
+		(*rs)[i].earliest.Forget(t)
 	}
 	*rs = slices.DeleteFunc(*rs, func(r reference) bool { return len(r.ahead) <= 1 })
 }
@@ -58,6 +75,9 @@ func (rs *references) visit(c *serial.Codec) {
 	serial.Slice(c, (*[]reference)(rs), func(r *reference) {
 		serial.Ints(c, &r.id)
 		r.ahead.Visit(c)
-		r.behind.Visit(c)
+		if r.behind.Visit(c); c.Since(22) {
+			r.latest.Visit(c)
+			r.earliest.Visit(c)
+		}
 	})
 }

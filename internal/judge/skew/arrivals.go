@@ -115,7 +115,7 @@ func (a *arrivals) left(reading, arrived, epsilon int64) int64 {
 
 // mended reports whether a frame's last reading shows that a clock which stepped is right again.
 // guessed says that the steps were not all reported. known is the error that was taken out of the leads before them.
-func (a *arrivals) mended(reading, arrived, stepped, known int64, guessed bool, epsilon int64) bool {
+func (a *arrivals) mended(reading, arrived, stepped, known int64, guessed, revised bool, epsilon int64) bool {
 	lead, least := bounds.Clamp(reading-arrived), LeastLeap(epsilon)
 	if arrived == 0 || a.last == 0 {
 		return false
@@ -156,6 +156,9 @@ func (a *arrivals) mended(reading, arrived, stepped, known int64, guessed bool, 
 	case level != a.lead:
 		// Drift around the change of delay was taken for part of it.
 		prompt.Hi = max(prompt.Hi, level+min(stepped/3, epsilon))
+	case stepped > least && stepped < historyAfter && !guessed && revised:
+		// A sender that lags and steps ahead looks just like a slow one that is set right.
+		prompt = event.Range{Lo: level - epsilon, Hi: level + epsilon}
 	case stepped > least:
 		// A lead that remains is no leap, and still counts against partners.
 		prompt = event.Range{Lo: min(level-epsilon, a.ahead.floor(epsilon)), Hi: max(level+epsilon, least)}

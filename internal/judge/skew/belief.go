@@ -94,7 +94,7 @@ func (b *belief) awayAt(place event.Range, epsilon int64) bool {
 }
 
 // step takes in a step. It reports whether that corrected a clock which had drifted or frozen.
-func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
+func (b *belief) step(by int64, guessed, revised bool, epsilon int64) (corrected bool) {
 	wasAstray, wasAway, wasOut := b.Astray(epsilon), b.away(epsilon), bounds.Out(b.where, epsilon)
 	if !guessed && b.guessed && b.stepped > LeastLeap(epsilon) {
 		b.besides = bounds.Clamp(b.besides + by)
@@ -109,7 +109,9 @@ func (b *belief) step(by int64, guessed bool, epsilon int64) (corrected bool) {
 		// A small step may only have undone a drift that no measurement was narrow enough to show.
 		bounds.Widen(&b.where, to.Lo, to.Hi)
 	}
-	corrected = !wasAstray && !guessed && (wasAway && !b.away(epsilon) || wasOut && !bounds.Out(b.where, epsilon))
+	// A clock that leaves its home for label time may leave its partners behind, which a wide range would not show.
+	setRight := wasOut && !bounds.Out(b.where, epsilon) && (bounds.Narrow(b.where, epsilon) || !revised)
+	corrected = !wasAstray && !guessed && (wasAway && !b.away(epsilon) || setRight)
 	shown, left := b.shows != 0, bounds.Clamp(b.where.Mid()-b.home.Mid())
 	if !corrected {
 		if shown && !b.guessed && epsilon < bounds.Abs(left) && bounds.Abs(left) < bounds.Abs(b.stepped)/2 {

@@ -110,7 +110,7 @@ func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
 		reading -= more
 	}
 	// A carried clock may have been fast and slewed back since.
-	return !c.Carried && reading-s.Latest(c) > epsilon
+	return !c.Carried && reading-c.MayBeFast()-s.Latest(c) > epsilon
 }
 
 // Visit saves or restores all of it but Live.

@@ -57,6 +57,8 @@ type Clock struct {
 	slewed int32
 	// promptest is its greatest reading less arrival of late, in grains, if it is not measured.
 	promptest int32
+	// gained is that of its lateness, in grains.
+	gained int32
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 	known  event.Range

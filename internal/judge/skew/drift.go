@@ -27,7 +27,7 @@ type drift struct {
 }
 
 // follow takes in a measurement on the same reference, and returns how far the clock has moved against label time.
-func (d *drift) follow(r event.Range, wall, epsilon int64) (by int64) {
+func (d *drift) follow(r event.Range, wall int64, fresh bool, epsilon int64) (by int64) {
 	switch gained := d.wall - wall; {
 	case !d.begun:
 	case gained > 0:
@@ -36,7 +36,9 @@ func (d *drift) follow(r event.Range, wall, epsilon int64) (by int64) {
 		by = -min(-gained, max(bounds.Fall(d.from, r), 0))
 	}
 	d.from, d.wall = bounds.Moved(d.from, by), d.wall-by
-	by += d.creep(r, epsilon)
+	if fresh {
+		by += d.creep(r, epsilon)
+	}
 	if d.unlike++; bounds.AsGood(r.Width(), d.from.Width(), epsilon) && bounds.Abs(d.shift(r)) <= epsilon/4 {
 		d.unlike = 0
 	}
@@ -99,7 +101,9 @@ func (e *Estimator) followDrift(m *event.Measurement, r event.Range, epsilon int
 		e.drift = drift{}
 		return
 	}
-	e.where = bounds.Moved(e.where, e.drift.follow(r, m.Wall, epsilon))
+	// The ranges of an outage rest on one old reply, and slide at max_drift with no move of any clock.
+	fresh := m.Acked >= e.drift.seq || !e.Revised
+	e.where = bounds.Moved(e.where, e.drift.follow(r, m.Wall, fresh, epsilon))
 	if d := &e.drift; d.followed(epsilon) == 0 {
 		// What r itself demands must not be followed again.
 		d.crept -= min(max(bounds.Shortfall(e.where, r), min(d.crept, 0)), max(d.crept, 0))

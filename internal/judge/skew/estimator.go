@@ -24,6 +24,9 @@ type Estimator struct {
 	leftPlace bool
 	// ownStep is the step that it reports.
 	ownStep int64
+	// Revised is false in a chunk that the fourth release or an earlier one began. Checkpoints rest on
+	// the labels that it was given, so whatever would move one must stay there as it was.
+	Revised bool
 	State
 }
 

@@ -27,6 +27,7 @@ func (e *Estimator) Weigh(r *Reading, n *event.Note, arrived, epsilon int64, rew
 		before := e.stepped
 		e.takeStep(r, n.Step, false, epsilon)
 		e.arrivals.path.step(bounds.Clamp(n.Step))
+		e.lateness.step(e.ownStep)
 		e.moveProof(bounds.Clamp(n.Step), before, arrived, epsilon)
 		changed = changed || e.Astray(epsilon) || r.Stepped
 	}

@@ -13,6 +13,9 @@ import (
 type lateness struct {
 	least int64
 	timed bool
+	// gained sums the reported steps since it was last measured. Arrivals may excuse them, but a path that
+	// slowed by as much would leave the same, so a proof must hold with the clock that fast.
+	gained int64
 	// leaps says that a reading yet to come in the present arrival is far past it. That vouches for no clock, and may
 	// hide one that reached the present, so the arrival does not pass for a history. Each frame sets it anew.
 	leaps bool
@@ -39,7 +42,10 @@ func (e *Estimator) noteLateness(r Reading, m *event.Measurement, epsilon int64)
 		late = bounds.Clamp(m.Arrived - e.reached)
 	}
 	if r.Stepped || e.High-r.Time > epsilon {
-		*l = lateness{}
+		*l = lateness{gained: l.gained}
+	}
+	if m.N > 0 || m.Arrived == 0 {
+		l.gained = 0
 	}
 	l.leaps, l.history = leaps, m.History
 	if m.Arrived == 0 {
@@ -48,6 +54,20 @@ func (e *Estimator) noteLateness(r Reading, m *event.Measurement, epsilon int64)
 	if !l.timed || late < l.least {
 		l.least, l.timed = late, true
 	}
+}
+
+func (l *lateness) step(by int64) {
+	if l.timed {
+		l.least, l.gained = bounds.Clamp(l.least-min(by, 0)), bounds.Clamp(l.gained+by)
+	}
+}
+
+// excuse takes in that arrivals have excused some steps. No path hides one of historyAfter.
+func (l *lateness) excuse(stepped int64) {
+	if stepped >= historyAfter {
+		l.gained -= stepped
+	}
+	l.gained = max(l.gained, 0)
 }
 
 func (l *lateness) describe(c *Clock) {
@@ -59,6 +79,7 @@ func (l *lateness) describe(c *Clock) {
 		// It is compared with others from where it was last measured, which may be all the cluster's error.
 		late += c.Shift
 	}
+	c.gained = grains(max(l.gained, 0) + event.ArrivalGrain - 1)
 	c.late, c.live = max(late, 0), late <= presentWithin || l.leaps || !l.history && late <= historyAfter
 }
 
@@ -67,12 +88,24 @@ func (l *lateness) visit(c *serial.Codec) {
 	if !l.timed {
 		return
 	}
-	// The fourth release also kept the pace of the frames.
-	var paces bool
-	c.Bools(new(bool), &paces)
-	if serial.Ints(c, &l.least); paces {
-		serial.Ints(c, new(int64), new(int64))
+	// The fourth release kept two numbers for the pace of the frames. It reads these memos in an upgrade, so gained has their place.
+	gains := l.gained != 0
+	more := gains
+	c.Bools(new(bool), &more, &gains)
+	if serial.Ints(c, &l.least); more {
+		serial.Ints(c, new(int64), &l.gained)
 	}
+	if !gains {
+		l.gained = 0
+	}
+}
+
+// MayBeFast returns how far its steps may have put the clock ahead, or 0 if it has bounds that count.
+func (c *Clock) MayBeFast() int64 {
+	if c.trusted() {
+		return 0
+	}
+	return int64(c.gained) * event.ArrivalGrain
 }
 
 // MayBeSlow returns how slow its arrivals allow the clock to be, or 0 if it has bounds that count.

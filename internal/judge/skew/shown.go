@@ -97,8 +97,10 @@ func (s *Shown) After(x, y Dated, epsilon int64) *Shown {
 }
 
 // replacedBy reports whether a measured range is about as narrow as those that showed the skew.
+// One that is just too wide to count by its middle must also have come in, or it says only that the path has slowed.
 func (s *Shown) replacedBy(r event.Range, epsilon int64) bool {
-	return r.Width() <= s.width+max(epsilon/10, s.width/4)
+	cameIn := bounds.Abs(r.Mid()) <= epsilon && max(r.Hi, -r.Lo) < max(s.apart.Hi, -s.apart.Lo)
+	return r.Width() <= s.width+max(epsilon/10, s.width/4) && (cameIn || bounds.Narrow(r, epsilon) || bounds.Beyond(r, epsilon))
 }
 
 // follow takes in the clocks' moves, and any range r that is too wide to replace what is kept.

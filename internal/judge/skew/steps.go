@@ -30,7 +30,7 @@ func (e *Estimator) takeStep(r *Reading, by int64, guessed bool, epsilon int64) 
 	if e.measured && e.placed() && !guessed && bounds.Abs(by) <= epsilon {
 		e.unshown.add(by, e.home, e.usual)
 	}
-	corrected := e.step(by, guessed, epsilon)
+	corrected := e.step(by, guessed, e.Revised, epsilon)
 	if corrected && !bounds.Out(e.where, epsilon) {
 		e.shift = 0
 	}
@@ -99,9 +99,10 @@ func (e *Estimator) inferStep(r *Reading, reported, arrived, epsilon int64, rewi
 	if e.inferLeap(r, gap, arrived, epsilon) {
 		return true
 	}
-	if r.EndsFrame && e.Astray(epsilon) && e.arrivals.mended(r.Time, arrived, e.stepped, e.knownError(epsilon), e.guessed, epsilon) {
+	if r.EndsFrame && e.Astray(epsilon) && e.arrivals.mended(r.Time, arrived, e.stepped, e.knownError(epsilon), e.guessed, e.Revised, epsilon) {
 		stepped, besides := e.stepped, e.besides
 		e.arrivals.path.excuse(stepped)
+		e.lateness.excuse(stepped)
 		e.forgetSteps(r.Time, arrived, epsilon)
 		e.arrivals.acquit(e.frameLead, stepped, epsilon)
 		if stepped > LeastLeap(epsilon) && besides != 0 && bounds.Abs(besides) <= LeastLeap(epsilon) {

@@ -11,9 +11,6 @@ import (
 // A message that is not early may only have been slow. Between clocks that nothing measures it is the best evidence
 // there is. Between measured ones it ends a dispute only if their bounds show that a clock has moved.
 
-// A range that is wider than tellingLeads times a message's lead varies by more than that lead.
-const tellingLeads = 8
-
 // lasts reports whether coarse bounds on the receiver's event e and the sender's last still allow skew, and have
 // not fallen by half of the message's lead. Where they are centred says little, since a path may be lopsided.
 func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
@@ -41,8 +38,8 @@ func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 	if left <= epsilon || compares && bounds.Fall(then, now) >= d.lead-left+left/2 {
 		return false
 	}
-	// If those of its time were never seen, were held up, contradict it or are too wide to show a fall, the lead stands in for them.
-	tells := compares && then.Hi >= d.lead && bounds.AsGood(then.Width(), now.Width(), epsilon) && then.Width()/tellingLeads <= left
+	// If those of its time were never seen, were held up or contradict it, the lead stands in for them.
+	tells := compares && then.Hi >= d.lead && bounds.AsGood(then.Width(), now.Width(), epsilon)
 	return tells || now.Mid() > left/2
 }
 

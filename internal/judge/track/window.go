@@ -311,7 +311,7 @@ func (r *rivals) outlast(g *segment, receiver int, now event.Range) bool {
 	if !r.include(&r.receiver, g.first[receiver]) || !r.include(&r.sender, g.first[sender]) {
 		return false
 	}
-	tells := bounds.AsGood(r.widest, now.Width(), epsilon) && r.widest/tellingLeads <= epsilon
+	tells := bounds.AsGood(r.widest, now.Width(), epsilon)
 	if bounds.Narrow(now, epsilon) || now.Hi <= max(epsilon, r.most.Hi/2) || bounds.Fall(r.most, now) >= epsilon/2 || !tells && now.Mid() <= r.most.Hi/2 {
 		return false
 	}
