@@ -28,7 +28,7 @@ func spoilIdleEvent(t *testing.T, offsets ...int) (m *member, note string) {
 func harmIdleEvent(t *testing.T, harm func(disk *vfs.Mem, name string, data []byte, at int)) (m *member, note string) {
 	t.Helper()
 	m = plan(t, 1, 1, ring(3))[0]
-	m.config.Retain, m.config.Disk, m.config.TrustDisk = 200*time.Millisecond, 1<<20, true
+	m.config.Retain, m.config.Disk = 200*time.Millisecond, 1<<20
 	startAll([]*member{m})
 	for i := 0; len(note) < 6000; i++ {
 		note += fmt.Sprint(i, " ")

@@ -120,20 +120,16 @@ func (s shelf) readFrom(name string) (manifest, error) {
 	return readManifest(&r)
 }
 
-func (c *Core) loadCheckpoint() error {
-	s := c.shelf()
+// load is read, for a member that is starting.
+func (s shelf) load() (manifest, error) {
 	if err := errors.Join(s.fs.MkdirAll(s.path("")), s.install()); err != nil {
-		return err
+		return manifest{}, err
 	}
 	m, err := s.read()
-	if errors.Is(err, vfs.ErrDamaged) {
-		c.noteMachineFailed(err)
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("read %s: %w", s.manifestPath(), err)
+	if err != nil {
+		return manifest{}, fmt.Errorf("read %s: %w", s.manifestPath(), err)
 	}
-	c.applier.saved = m.withoutState()
-	return nil
+	return m, nil
 }
 
 // prepare leaves the folder as the saved checkpoint describes it, and returns that.

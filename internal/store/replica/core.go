@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/skewmon/skewmon/internal/store/vfs"
 	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
@@ -71,6 +72,8 @@ type Core struct {
 	birth     birth
 	marker    marker
 	repair    repair
+	mending   mending
+	trust     trust
 	election  election
 	admission admission
 	writer    writer
@@ -103,19 +106,28 @@ func NewCore(cfg Config, seed uint64) (*Core, error) {
 		return nil, fmt.Errorf("%d is not a valid member number", cfg.ID)
 	}
 	c := &Core{cfg: cfg.withDefaults(), rand: rand.New(rand.NewPCG(seed, cfg.ID))}
-	var err error
-	opts := wal.Options{SegmentBytes: c.cfg.SegmentBytes, CacheBytes: int(c.cfg.MaxBacklogBytes / 4)}
+	saved, err := c.shelf().load()
+	if err != nil && !errors.Is(err, vfs.ErrDamaged) {
+		return nil, err
+	}
+	damage := err
+	opts := wal.Options{SegmentBytes: c.cfg.SegmentBytes, CacheBytes: int(c.cfg.MaxBacklogBytes / 4), Oldest: saved.Oldest, Relinked: func(name string) {
+		c.cfg.Logger.Warn("a file of the log was missing, and has been written again; see what deleted it", "file", name)
+	}}
 	if c.log, err = wal.Open(cfg.FS, path.Join(cfg.Dir, logDir), opts); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.loadState(), c.loadCheckpoint()); err != nil {
+	if err := c.loadState(); err != nil {
 		return nil, errors.Join(err, c.log.Close())
 	}
-	c.found = c.savedEnd()
+	if c.applier.saved = saved.withoutState(); damage != nil {
+		c.noteMachineFailed(damage)
+	}
+	c.found, c.end = c.savedEnd(), c.savedEnd()
 	c.cfg.Recovered(c.state.commit)
 	c.readBirth()
 	c.loadMarks()
-	c.recovery.trust = cfg.TrustDisk
+	c.trust = trust{toJoin: cfg.TrustDisk, toStartAfresh: cfg.TrustDisk}
 	c.leave()
 	c.traceAtStart()
 	if cfg.Fresh && !c.repair.damaged {
@@ -140,6 +152,8 @@ func (c *Core) Tick() {
 	c.step(func() {
 		c.now++
 		c.earnRefill(int64(c.batchBytes()))
+		c.tickMending()
+		c.tickTrust()
 		c.tickRecovery()
 		c.tickComparisons()
 		if c.raft != nil {

@@ -67,7 +67,7 @@ func (c *Core) noteDamage(err error) {
 		c.counts.Repairs++
 		a.badFile = ""
 	}
-	if first == 1 && last >= a.saved.Index && c.log.Damage() == nil {
+	if first == 1 && last >= a.saved.Index && c.log.Damage() == nil && !c.mending.overlooked {
 		c.discardMachine()
 	}
 	if bad, named := errors.AsType[*FileError](err); named {

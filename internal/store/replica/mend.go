@@ -143,7 +143,7 @@ func (c *Core) mendJob() *Job {
 			} else if mended {
 				c.cfg.Logger.Warn("a damaged block was mended from its file's parity; check the disk", "file", file.Name)
 				// Another file may be bad too, which the scrub will find.
-				a.damaged, a.openAt, u.files = false, 0, fileScrub{}
+				a.damaged, a.setbacks, a.openAt, u.files = false, 0, 0, fileScrub{}
 			}
 		})
 }

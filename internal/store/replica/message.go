@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
 // A message is the version, the sender's boot, a kind, the kind's fields as
@@ -27,6 +28,8 @@ const (
 	kindLeaderSaved
 	kindListening
 	kindSynced
+	kindEntriesRequest
+	kindEntriesCopy
 )
 
 type message interface {
@@ -79,6 +82,10 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 		m = listening{r.Uint()}
 	case kindSynced:
 		m = synced(r.Uint())
+	case kindEntriesRequest:
+		m = entriesRequest(r.Uint())
+	case kindEntriesCopy:
+		m = readEntriesCopy(&r)
 	default:
 		r.Fail()
 	}
@@ -97,6 +104,28 @@ func (r *report) encode(b []byte) [][]byte {
 
 func (s synced) encode(b []byte) [][]byte {
 	return [][]byte{varint.AppendUints(b, kindSynced, uint64(s))}
+}
+
+func (r entriesRequest) encode(b []byte) [][]byte {
+	return [][]byte{varint.AppendUints(b, kindEntriesRequest, uint64(r))}
+}
+
+func (e entriesCopy) encode(b []byte) [][]byte {
+	b = varint.AppendUints(b, kindEntriesCopy, uint64(len(e)))
+	for _, entry := range e {
+		b = varint.AppendBytes(append(varint.AppendUints(b, entry.Index, entry.Term), entry.Kind), entry.Data)
+	}
+	return [][]byte{b}
+}
+
+func readEntriesCopy(r *varint.Reader) (e entriesCopy) {
+	for i := range r.Count() {
+		if e = append(e, wal.Entry{Index: r.Uint(), Term: r.Uint(), Kind: r.Byte(), Data: r.Bytes()}); e[i].Index != e[0].Index+uint64(i) {
+			r.Fail()
+			break
+		}
+	}
+	return e
 }
 
 func (s leaderSaved) encode(b []byte) [][]byte {

@@ -19,6 +19,8 @@ func sampleMessages() []message {
 		listening{3},
 		&report{5, 3, position{3, 9}, unknownEnd, members, true, true, unpacked, marks{1: 8, 3: 7}, lineage, 0},
 		synced(9),
+		entriesRequest(7),
+		entriesCopy{{Index: 7, Term: 3, Data: []byte("one")}, {Index: 8, Term: 3, Kind: 1}},
 		refusal{ErrOverloaded},
 		&copyRequest{1, true, cursor{2, 3}, 4},
 		&copyOffer{1, manifest{Checkpoint: Checkpoint{Index: 9, Oldest: 4, Files: []File{{"a", 10, 5, "0123456789"}}}, term: 3, lineage: lineage}, 77, "a"},

@@ -20,8 +20,6 @@ type recovery struct {
 	// whole says that the log on disk has reached the floor, and that the disk
 	// no longer records a loss. Another member may then be wiped.
 	whole bool
-	// trust is TrustDisk, until it has been used.
-	trust bool
 	since ticks
 	askAt ticks
 	// reread says that the log's end has been read since the last write.
@@ -108,7 +106,7 @@ func (r *report) deliver(c *Core, from uint64) {
 func (c *Core) leave() {
 	c.raft, c.leader, c.boot = nil, 0, c.rand.Uint64()|1
 	c.peers = map[uint64]*peer{}
-	c.recovery = recovery{trust: c.recovery.trust, since: c.now, waiting: "starting"}
+	c.recovery = recovery{since: c.now, waiting: "starting"}
 	c.election, c.admission = election{}, admission{}
 	c.barriers.forget()
 	c.fetch = fetch{attempts: c.fetch.attempts}
@@ -121,9 +119,6 @@ func (c *Core) leave() {
 }
 
 func (c *Core) tickRecovery() {
-	if c.log.Damage() != nil && !c.repair.damaged {
-		c.leave()
-	}
 	behind := !c.recovery.whole
 	if c.now >= c.recovery.askAt && (behind || c.leads()) {
 		c.recovery.askAt = c.now + askSeldom
@@ -268,7 +263,7 @@ func (c *Core) isNewGroup(reports []*report) bool {
 
 func (c *Core) tryToJoin() {
 	r := &c.recovery
-	if c.busy[LogLane] || c.repair.mayCut || c.repair.wipe {
+	if c.busy[LogLane] || c.repair.mayCut || c.repair.wipe || c.applier.keepAside {
 		r.waiting = "repairing the log"
 		return
 	}
@@ -292,25 +287,41 @@ func (c *Core) tryToJoin() {
 	}
 	// Empty disks alone hold nothing to trust, and would outvote a silent member that has it all.
 	allEmpty := len(silent) > 0 && longestLog(reports) == position{}
-	trusted := r.trust && c.now-r.since >= trustAfter && len(c.state.members.voters) > 0 && !allEmpty
+	trusted := c.trust.toJoin && c.now-r.since >= trustAfter && len(c.state.members.voters) > 0 && !allEmpty
+	// To cut the log is no help if that leaves nobody a checkpoint.
+	doomed := why != "" && c.repair.damaged && !c.survivesCut(reports)
 	switch {
 	case trusted && c.stranded():
+		c.trust.overrode = true
 		c.regroup(reports, silent)
+		return
+	case doomed && trusted && c.sole():
+		c.startAfresh()
+		return
+	case doomed && len(silent) > 0:
+		c.waitBecause("waiting to hear from " + c.names(silent) + ", because the log is damaged before its checkpoint")
+		return
+	case doomed:
+		c.waitBecause(c.whyNoCut())
 		return
 	case why != "" && !trusted:
 		c.waitBecause(why)
 		return
 	case c.repair.damaged:
-		c.repair.mayCut = true
+		c.cutLog(why != "", longestLog(reports))
+		return
+	case c.checkpointIsOrphaned(reports):
+		c.discardMachine()
+		c.applier.keepAside = true
 		return
 	case why != "":
 		c.cfg.Logger.Warn("trusting this disk, as asked; saved events are lost if it is out of date")
-		c.state.lost = position{}
+		c.state.lost, c.trust.overrode = position{}, true
 	case c.isNewGroup(reports):
 		c.state.lost = position{}
 	}
-	if r.trust {
-		floor = longestLog(reports)
+	if c.trust.toJoin && floor != longestLog(reports) {
+		floor, c.trust.overrode = longestLog(reports), true
 	}
 	c.warnOfOldCopies(reports)
 	c.join(floor, reports)
@@ -328,7 +339,7 @@ func (c *Core) strangers() []uint64 {
 // awaitsStrangers gives them a moment to answer. One that starts with a later copy
 // at the same time would otherwise take part too, and undo what the older group has begun.
 func (c *Core) awaitsStrangers() string {
-	if _, silent := c.reportsOf(c.strangers()); len(silent) > 0 && !c.recovery.trust && c.now-c.recovery.since < excuseAfter {
+	if _, silent := c.reportsOf(c.strangers()); len(silent) > 0 && !c.trust.toJoin && c.now-c.recovery.since < excuseAfter {
 		return c.waitingFor(silent)
 	}
 	return ""
@@ -368,6 +379,9 @@ func (c *Core) join(floor position, reports []*report) {
 	for _, r := range reports {
 		c.state.raiseTerm(r.term)
 	}
+	if c.trust.overrode {
+		c.state.raiseTerm((c.state.term/overrideLeap + 1) * overrideLeap)
+	}
 	if c.state.term > 0 && c.state.vote == 0 {
 		c.state.vote = c.cfg.ID // which rules out any other vote in this term
 	}
@@ -377,6 +391,6 @@ func (c *Core) join(floor position, reports []*report) {
 		return
 	}
 	c.raft, c.writer.next.saveState = node, true
-	c.recovery.floor, c.recovery.trust = floor, false
+	c.recovery.floor, c.trust.toJoin, c.trust.overrode = floor, false, false
 	c.election.leaderAt = c.now
 }

@@ -96,12 +96,12 @@ func decodeState(b []byte) (durableState, error) {
 }
 
 func (c *Core) loadState() (err error) {
-	if saved := c.log.State(); saved == nil {
+	if saved := c.log.State(); len(saved) == 0 {
 		c.state = durableState{lost: unknownEnd, members: membership{voters: slices.Sorted(slices.Values(c.cfg.Members))}}
 	} else if c.state, err = decodeState(saved); err != nil {
 		return fmt.Errorf("read the state in %s: %w", c.cfg.Dir, err)
 	}
-	if _, last := c.log.Bounds(); c.state.commit > last || c.log.Damage() != nil {
+	if _, last := c.log.Bounds(); c.state.commit > last || c.log.Damage() != nil && !c.log.Mendable() {
 		c.state.lost = unknownEnd
 	}
 	return nil

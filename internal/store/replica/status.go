@@ -97,6 +97,8 @@ func (c *Core) whyNotReady() string {
 		return "nothing is being committed: most members cannot write"
 	case c.fetch.offer != nil:
 		return "copying a checkpoint from " + c.cfg.Name(c.fetch.lender)
+	case c.beyondRepair():
+		return "the checkpoint is damaged or missing, and is left as it is, since it is the only one; " + afreshAdvice
 	case a.damaged && !a.open:
 		return "the checkpoint is damaged, and is left as it is until another member has a good one"
 	case a.fault != nil:

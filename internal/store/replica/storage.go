@@ -57,7 +57,9 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 		return nil, raft.ErrCompacted
 	}
 	entries, err := s.log.Entries(lo, hi, int(min(maxSize, math.MaxInt32)))
-	if errors.Is(err, wal.ErrDropped) {
+	// A follower can wait for a bad entry to be mended. Raft itself reads only those that it has yet to apply.
+	s.withheld = lo <= s.state.commit && errors.As(err, new(*wal.DamageError))
+	if s.withheld || errors.Is(err, wal.ErrDropped) {
 		return nil, raft.ErrCompacted
 	} else if err != nil {
 		return nil, unreadable{err}

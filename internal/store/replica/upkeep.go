@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
 const (
@@ -27,6 +28,8 @@ type upkeep struct {
 	onShelf bool
 	// mustMend says that nothing has been tried on the bad file since it was last found.
 	mustMend bool
+	// mustRelink says that the scrub has missed a file of the log.
+	mustRelink bool
 	// loans are the checkpoints that peers are copying.
 	loans      map[uint64]*loan
 	scrubAt    ticks
@@ -79,12 +82,23 @@ func (c *Core) shelfJob(run func() error, done func(error)) *Job {
 
 func (c *Core) discardJob() *Job {
 	a := &c.applier
-	return c.shelfJob(c.shelf().discard, func(err error) {
+	discard := c.shelf().discard
+	if a.keepAside {
+		dir := c.asideDir()
+		discard = func() error {
+			if err := c.shelf().setAside(dir); err != nil {
+				return err
+			}
+			c.cfg.Logger.Warn("the shard goes on without its checkpoint, which is set aside", "folder", dir)
+			return c.shelf().discard()
+		}
+	}
+	return c.shelfJob(discard, func(err error) {
 		if err != nil {
 			a.err, a.openAt = err, c.now+reopenAfter
 			return
 		}
-		a.saved, a.mustDiscard, a.damaged = manifest{}, false, false
+		a.saved, a.mustDiscard, a.keepAside, a.damaged, a.setbacks = manifest{}, false, false, false, 0
 	})
 }
 
@@ -110,19 +124,28 @@ func (c *Core) scrubJob() *Job {
 	}
 	first, _ := c.log.Bounds()
 	from, to := max(u.scrubIndex, first), c.state.commit+1
-	if from+1 >= to || c.log.BytesFrom(from) < int64(c.batchBytes()) && u.scrubIndex > 0 {
+	if from >= to {
 		u.scrubAt, u.scrubIndex = c.now+scrubRest, 0
 		return nil
 	}
 	var read int
 	return &Job{
-		run: func() error {
-			entries, err := c.log.Entries(from, to, c.batchBytes())
-			read = len(entries)
+		run: func() (err error) {
+			read, err = c.log.Check(from, to, c.batchBytes())
 			return err
 		},
-		// The log itself records damage, for the next tick to find.
-		done: func(error) { u.scrubAt, u.scrubIndex = c.now+scrubEvery, from+uint64(read) },
+		done: func(err error) {
+			u.scrubAt, u.scrubIndex = c.now+scrubEvery, from+uint64(read)
+			// The log itself records damage, for the next tick to find.
+			if damage, bad := errors.AsType[*wal.DamageError](err); bad {
+				u.scrubAt, u.scrubIndex = c.now+mendWait, damage.Index+1
+			} else if errors.Is(err, wal.ErrUnlinked) {
+				u.scrubAt, u.mustRelink = c.now+second, true
+			}
+			if u.scrubIndex >= to {
+				u.scrubAt, u.scrubIndex = c.now+scrubRest, 0
+			}
+		},
 	}
 }
 

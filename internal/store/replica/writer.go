@@ -107,8 +107,14 @@ func (c *Core) nextWrite() *Job {
 		return nil
 	case c.repair.mayCut || c.repair.wipe:
 		return c.repairJob()
+	case c.mending.copies != nil:
+		return c.mendLogJob()
+	case c.repair.unsaved:
+		return c.saveDamageJob()
 	case c.raft == nil:
 		return nil
+	case c.upkeep.mustRelink && !w.restarting():
+		return c.relinkJob()
 	}
 	// Dropping goes first because it may make room, but must not starve writes.
 	if job := c.dropJob(); job != nil {
@@ -123,9 +129,14 @@ func (c *Core) nextWrite() *Job {
 func (c *Core) writeJob() *Job {
 	w := &c.writer
 	w.current, w.next, w.startedAt = w.next, batch{}, c.now
-	b, state, boot := w.current, c.state, c.boot
+	b, state, boot, keep := w.current, c.state, c.boot, c.keeperFor(&w.current)
 	return &Job{
-		run: func() error { return save(c.log, b, state) },
+		run: func() error {
+			if err := keep(); err != nil {
+				return err
+			}
+			return save(c.log, b, state)
+		},
 		done: func(err error) {
 			b, w.current = w.current, batch{}
 			switch c.noteWrite(err); {

@@ -44,7 +44,7 @@ type File interface {
 	Allocate(size int64) error
 }
 
-// ErrDamaged marks data that fails its checksum or is cut short.
+// ErrDamaged marks data that fails its checksum, is cut short or cannot be read.
 var ErrDamaged = errors.New("damaged data")
 
 // IsFull reports whether err means that the disk has no room.

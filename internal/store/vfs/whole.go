@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"syscall"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 )
@@ -24,7 +25,7 @@ func Unseal(b []byte) (data []byte, ok bool) {
 	return b[:n], true
 }
 
-// ReadFull fills p from offset off. A file that ends too soon is ErrDamaged.
+// ReadFull fills p from offset off. A file that ends too soon, or that the disk cannot read, is ErrDamaged.
 func ReadFull(f io.ReaderAt, p []byte, off int64) error {
 	n, err := f.ReadAt(p, off)
 	switch {
@@ -32,6 +33,8 @@ func ReadFull(f io.ReaderAt, p []byte, off int64) error {
 		return nil
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: the file ends before byte %d", ErrDamaged, off+int64(len(p)))
+	case errors.Is(err, syscall.EIO):
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
 }

@@ -51,7 +51,10 @@ func (d folder) checkSegment(first uint64, full bool) (next uint64, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	_, err = s.scan()
+	bad, _, err := s.scan()
+	if len(bad) > 0 {
+		s.cut(bad[0])
+	}
 	if err == nil && full {
 		err = d.writeIndex(s)
 	}

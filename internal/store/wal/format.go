@@ -19,4 +19,4 @@ package wal
 // term and the records' sizes, and a checksum.
 //
 // The meta file has two slots of 4 KiB. Each has "SKM1", a serial, the oldest
-// segment, the replica's state, and a checksum.
+// segment, the replica's state, an entry that was found bad or 0, and a checksum.

@@ -27,21 +27,29 @@ type meta struct {
 	// before it are left-overs.
 	keep  uint64
 	state []byte
+	// suspect is an entry that has been found bad, or 0.
+	suspect uint64
 }
 
 // openMeta reads the newest whole slot. found is false if there is none.
 func (d folder) openMeta() (m meta, found bool, err error) {
 	name := path.Join(d.dir, metaName)
-	b, err := vfs.ReadFile(d.fs, name)
+	f, err := d.fs.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = vfs.WriteFile(d.fs, name, make([]byte, 2*slotBytes))
+		if err = vfs.WriteFile(d.fs, name, make([]byte, 2*slotBytes)); err == nil {
+			f, err = d.fs.Open(name)
+		}
 	}
 	if err != nil {
 		return m, false, err
 	}
-	m.keep = 1
-	for ; len(b) >= slotBytes; b = b[slotBytes:] {
-		slot, ok := vfs.Unseal(b[:slotBytes])
+	m = meta{file: f, keep: 1}
+	for _, at := range []int64{0, slotBytes} {
+		b := make([]byte, slotBytes)
+		if err := vfs.ReadFull(f, b, at); err != nil && !errors.Is(err, vfs.ErrDamaged) {
+			return m, false, err
+		}
+		slot, ok := vfs.Unseal(b)
 		if !ok {
 			continue
 		}
@@ -49,12 +57,9 @@ func (d folder) openMeta() (m meta, found bool, err error) {
 			return m, false, fmt.Errorf("%s: %w", name, ErrVersion)
 		}
 		r := varint.NewReader(slot)
-		if read := (meta{serial: r.Uint(), keep: r.Uint(), state: r.Bytes()}); read.serial > m.serial {
+		if read := (meta{file: f, serial: r.Uint(), keep: r.Uint(), state: r.Bytes(), suspect: r.Uint()}); read.serial > m.serial {
 			m, found = read, true
 		}
-	}
-	if m.file, err = d.fs.Open(name); err != nil {
-		return m, false, err
 	}
 	if !found {
 		return m, false, nil
@@ -69,6 +74,7 @@ func slotOffset(serial uint64) int64 { return int64((serial-1)%2) * slotBytes }
 func (m *meta) save(keep uint64, state []byte) error {
 	const room = slotBytes - 4
 	slot := varint.AppendBytes(varint.AppendUints([]byte(metaMagic), m.serial+1, keep), state)
+	slot = varint.AppendUints(slot, m.suspect)
 	if len(slot) > room {
 		return fmt.Errorf("the log's state has %d bytes; the limit is %d", len(slot), room)
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"syscall"
 
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -50,10 +49,11 @@ func (l *Log) Damage() *DamageError {
 	return l.damage
 }
 
-// span is a run of records in one segment, or the same entries from the cache.
+// span is a run of records in one segment, and the same entries if the cache has them.
 type span struct {
 	cached   []Entry
 	segment  *segment
+	file     vfs.File
 	from, to uint32
 }
 
@@ -65,10 +65,11 @@ func (l *Log) locate(lo, hi uint64, limit int) (span, error) {
 	s := l.segments[l.find(lo)]
 	offsets := s.offsets[lo-s.first : min(hi, s.next())-s.first+1]
 	n := max(1, sort.Search(len(offsets)-1, func(i int) bool { return int(offsets[i+1]-offsets[0]) > limit }))
+	at := span{segment: s, file: s.file, from: offsets[0], to: offsets[n]}
 	if len(l.cache) > 0 && lo >= l.cache[0].Index {
-		return span{cached: l.cache[lo-l.cache[0].Index:][:n]}, nil
+		at.cached = l.cache[lo-l.cache[0].Index:][:n]
 	}
-	return span{segment: s, from: offsets[0], to: offsets[n]}, nil
+	return at, nil
 }
 
 // Entries returns entries from lo and before hi: at least one, and no more than
@@ -78,11 +79,17 @@ func (l *Log) Entries(lo, hi uint64, limit int) ([]Entry, error) {
 	at, err := l.locate(lo, hi, limit)
 	entries := slices.Clone(at.cached)
 	l.mu.RUnlock()
-	if at.segment == nil {
+	if err != nil || at.cached != nil {
 		return entries, err
 	}
+	return l.readSpan(at, lo)
+}
+
+// readSpan reads entries from the disk, of which lo is the first.
+func (l *Log) readSpan(at span, lo uint64) (entries []Entry, _ error) {
 	b := make([]byte, at.to-at.from)
-	if err := vfs.ReadFull(at.segment.file, b, int64(at.from)); err != nil {
+	// A read fills what lies before any damage, so the checksums tell which entry that is in.
+	if err := vfs.ReadFull(at.file, b, int64(at.from)); err != nil && !errors.Is(err, vfs.ErrDamaged) {
 		return nil, l.readFailed(lo, err)
 	}
 	for off := at.from; off < at.to; lo++ {
@@ -116,7 +123,7 @@ func (l *Log) ReadAt(p []byte, index uint64, off int) error {
 	n := 0
 	switch {
 	case off < 0:
-	case at.segment == nil:
+	case at.cached != nil:
 		n = copy(p, data[min(off, len(data)):])
 	case len(p) <= smallRead:
 		n, err = l.blocks.fill(p, at, index, term, off)
@@ -141,7 +148,7 @@ func (at span) readBlocks(buffer *[]byte, index uint64, first, last int) ([]byte
 	from := body + int64(first)*storedBlock
 	size := int(max(0, min(body+int64(last+1)*storedBlock, int64(at.to))-from))
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	if err := vfs.ReadFull(at.segment.file, *buffer, from); err != nil {
+	if err := vfs.ReadFull(at.file, *buffer, from); err != nil {
 		return nil, err
 	}
 	data, ok := unblock(*buffer, index, uint64(first))
@@ -158,7 +165,7 @@ func (l *Log) readFailed(index uint64, err error) error {
 	if index < l.segments[0].first || index >= l.tail().next() || errors.Is(err, fs.ErrClosed) {
 		return fmt.Errorf("entry %d: %w", index, ErrDropped)
 	}
-	if !errors.Is(err, vfs.ErrDamaged) && !errors.Is(err, syscall.EIO) {
+	if !errors.Is(err, vfs.ErrDamaged) {
 		return err
 	}
 	if l.damage == nil || index < l.damage.Index {

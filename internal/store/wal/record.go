@@ -35,6 +35,11 @@ type header struct {
 	kind   uint8
 }
 
+// fits reports whether b is long enough for the whole record.
+func (h header) fits(b []byte) bool {
+	return int64(h.size) <= int64(len(b)) && recordBytes(int(h.size)) <= len(b)
+}
+
 func seed(a, b uint64) uint32 { return uint32((a*0x9e3779b97f4a7c15 + b) * 0xd6e8feb86659fd93 >> 32) }
 
 // recordBytes is the size on disk of a record with size bytes of data.
@@ -83,7 +88,7 @@ func unblock(stored []byte, index, n uint64) (data []byte, ok bool) {
 // parseRecord decodes, in place, the record at the start of b. See parseHeader.
 func parseRecord(b []byte, first, index uint64, off uint32) (e Entry, ok bool) {
 	h, ok := parseHeader(b, first, off)
-	if !ok || int64(h.size) > int64(len(b)) || recordBytes(int(h.size)) > len(b) {
+	if !ok || !h.fits(b) {
 		return e, false
 	}
 	data, ok := unblock(b[headerBytes:recordBytes(int(h.size))], index, 0)

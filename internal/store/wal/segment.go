@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"path"
+	"slices"
 	"sort"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -34,6 +35,8 @@ type segment struct {
 	// base is the log's running total of bytes where the file starts.
 	base              int64
 	allocated, zeroed int64
+	// unlinked are the files that Relink has replaced, which a reader may still be using.
+	unlinked vfs.Trash
 }
 
 type termRun struct{ from, term uint64 }
@@ -45,11 +48,11 @@ func (s *segment) term(index uint64) uint64 {
 	return s.terms[sort.Search(len(s.terms), func(i int) bool { return s.terms[i].from > index })-1].term
 }
 
-func (s *segment) add(e Entry) {
-	if e.Term != s.terms[len(s.terms)-1].term {
-		s.terms = append(s.terms, termRun{e.Index, e.Term})
+func (s *segment) add(term uint64, size int) {
+	if term != s.terms[len(s.terms)-1].term {
+		s.terms = append(s.terms, termRun{s.next(), term})
 	}
-	s.offsets = append(s.offsets, s.end()+uint32(recordBytes(len(e.Data))))
+	s.offsets = append(s.offsets, s.end()+uint32(recordBytes(size)))
 }
 
 // cut forgets the entries from index on.
@@ -138,28 +141,37 @@ func readSegmentHeader(f vfs.File, first uint64) (priorTerm uint64, err error) {
 	}
 }
 
-// scan indexes the records up to the first bad one, and reports whether that
-// one is known to have been synced.
-func (s *segment) scan() (damaged bool, err error) {
+// scan indexes the records as far as they can be found, but for a torn last write. It lists those among
+// them whose data is bad, and reports whether something that was synced lies beyond them.
+func (s *segment) scan() (bad []uint64, damaged bool, err error) {
 	b, err := vfs.ReadAll(s.file)
-	if err != nil {
-		return false, err
+	if damaged = errors.Is(err, vfs.ErrDamaged); err != nil && !damaged {
+		return nil, false, err
 	}
 	b = b[:min(int64(len(b)), math.MaxUint32)]
+	var synced uint32
 	for {
-		e, ok := parseRecord(b[s.end():], s.first, s.next(), s.end())
-		if !ok {
+		h, ok := parseHeader(b[s.end():], s.first, s.end())
+		if !ok || !h.fits(b[s.end():]) {
 			break
 		}
-		s.add(e)
+		if _, ok := parseRecord(b[s.end():], s.first, s.next(), s.end()); !ok {
+			bad = append(bad, s.next())
+		}
+		synced = max(synced, h.synced)
+		s.add(h.term, int(h.size))
 	}
 	written := len(bytes.TrimRight(b, "\x00"))
-	for off := int(s.end()) + 1; off < written; off++ {
-		if h, ok := parseHeader(b[off:], s.first, uint32(off)); ok && h.synced > s.end() {
-			return true, nil
+	for off := int(s.end()); off < written && synced <= s.end(); off++ {
+		if h, ok := parseHeader(b[off:], s.first, uint32(off)); ok {
+			synced = max(synced, h.synced)
 		}
 	}
-	return false, nil
+	if torn := slices.IndexFunc(bad, func(index uint64) bool { return s.offsets[index-s.first] >= synced }); torn >= 0 {
+		s.cut(bad[torn])
+		bad = bad[:torn]
+	}
+	return bad, damaged || synced > s.end(), nil
 }
 
 // resyncLastWrite makes durable the records that no later one vouches for.

@@ -33,6 +33,10 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes of the newest entries are also kept in memory.
 	CacheBytes int
+	// Oldest, if not 0, is the oldest entry that the caller needs. Segments before it may be gone, whatever the meta file says.
+	Oldest uint64
+	// Relinked, if set, is told of each file that Relink has written.
+	Relinked func(name string)
 }
 
 // Log is an open log.
@@ -53,11 +57,13 @@ type Log struct {
 	cache      []Entry
 	cacheBytes int
 	damage     *DamageError
+	// cutShort says that opening stopped at damage.
+	cutShort bool
 }
 
 // Open opens or creates the log in dir. A torn last write is dropped. If synced
-// data is bad, the log ends before it and Damage says so; the files are left
-// as they are until Repair.
+// data is so bad that what follows cannot be found, the log ends before it and
+// Damage says so; the files are left as they are until Repair.
 func Open(fsys vfs.FS, dir string, opts Options) (*Log, error) {
 	opts.SegmentBytes = min(opts.SegmentBytes, 1<<30)
 	l := &Log{folder: folder{fsys, dir}, opts: opts, untidy: true}
@@ -83,7 +89,7 @@ func (l *Log) load() (err error) {
 		return l.Reset(0, 0)
 	}
 	firsts = firsts[max(0, slices.Index(firsts, l.meta.keep)):]
-	if len(firsts) > 0 && firsts[0] <= l.meta.keep {
+	if len(firsts) > 0 && firsts[0] <= max(l.meta.keep, l.opts.Oldest) {
 		l.meta.keep = firsts[0]
 		if err := l.loadSegments(firsts); err != nil {
 			return err
@@ -92,6 +98,9 @@ func (l *Log) load() (err error) {
 	if len(l.segments) == 0 {
 		l.segments, l.damage = []*segment{{first: 1, offsets: []uint32{0}, terms: []termRun{{}}}}, &DamageError{}
 		return nil
+	}
+	if l.cutShort = l.damage != nil; !l.cutShort {
+		_, _ = l.Check(l.meta.suspect, l.meta.suspect+1, 0) // It records what it finds.
 	}
 	// The last write may be only in the page cache, and must not pass for durable.
 	return errors.Join(l.tail().resyncLastWrite(), l.fs.SyncDir(l.dir))
@@ -125,7 +134,7 @@ func (l *Log) loadRecords(s *segment, last bool) error {
 			return err
 		}
 	}
-	damaged, err := s.scan()
+	_, damaged, err := s.scan()
 	if damaged {
 		l.damage = &DamageError{s.next()}
 	}
@@ -147,7 +156,12 @@ func (l *Log) push(s *segment) {
 func (l *Log) State() []byte { return l.meta.state }
 
 // SaveState durably saves up to 4,000 bytes beside the log, even on a full disk.
-func (l *Log) SaveState(state []byte) error { return l.meta.save(l.meta.keep, slices.Clone(state)) }
+func (l *Log) SaveState(state []byte) error {
+	if err := l.meta.save(l.meta.keep, slices.Clone(state)); err != nil {
+		return err
+	}
+	return l.relinkIfGone(l.meta.file)
+}
 
 // Close closes the files.
 func (l *Log) Close() error {
@@ -163,7 +177,7 @@ func (l *Log) Close() error {
 func closeSegments(segments []*segment) (err error) {
 	for _, s := range segments {
 		if s.file != nil {
-			err = errors.Join(err, s.file.Close())
+			err = errors.Join(err, s.file.Close(), s.unlinked.Close())
 		}
 	}
 	return err

@@ -43,7 +43,7 @@ func (l *Log) Append(entries []Entry) error {
 	}
 	l.untidy = false
 	l.publish(entries)
-	return nil
+	return l.relinkIfGone(l.tail().file)
 }
 
 func (l *Log) write(entries []Entry) error {
@@ -98,7 +98,7 @@ func (l *Log) publish(entries []Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range entries {
-		l.tail().add(e)
+		l.tail().add(e.Term, len(e.Data))
 		l.cacheBytes += cachedBytes(e)
 	}
 	l.cache = append(l.cache, entries...)
@@ -192,7 +192,7 @@ func (l *Log) Drop(index uint64) (trash vfs.Trash, err error) {
 	l.segments = slices.Clone(l.segments[n:])
 	l.mu.Unlock()
 	for _, s := range gone {
-		trash = append(trash, s.file)
+		trash = append(append(trash, s.file), s.unlinked...)
 		err = errors.Join(err, vfs.RemoveIfExists(l.fs, l.path(indexName, s.first)), vfs.RemoveIfExists(l.fs, l.path(segmentName, s.first)))
 	}
 	l.untidy = l.untidy || err != nil
@@ -221,7 +221,7 @@ func (l *Log) Reset(index, term uint64) error {
 	}
 	l.mu.Lock()
 	gone := l.segments
-	l.segments, l.cache, l.cacheBytes, l.damage = []*segment{s}, nil, 0, nil
+	l.segments, l.cache, l.cacheBytes, l.damage, l.cutShort = []*segment{s}, nil, 0, nil, false
 	l.mu.Unlock()
 	return errors.Join(closeSegments(gone), l.truncate(index+1))
 }
@@ -246,7 +246,7 @@ func (l *Log) Repair() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.damage.Index >= damage.Index {
+	if l.cutShort = false; l.damage.Index >= damage.Index {
 		l.damage = nil
 	}
 	return nil

@@ -286,25 +286,6 @@ func TestDamageInTheMiddleOfALogIsRepaired(t *testing.T) {
 	}
 }
 
-func TestTheOnlyCopyOfADamagedLogIsLeftAlone(t *testing.T) {
-	script(t, func(p play) {
-		p.SetMembers([]uint64{p.a.ID})
-		p.Await("a lone member", 3*time.Second, p.AllReady)
-		p.Run(2 * time.Second)
-		p.workload.(*Ledger).rate = 0
-		p.Run(100 * ms)
-		backup, last := p.a.Disk.Crash(), p.a.Status().Last
-		p.a.Disk.FlipBit(oldSegment(p.a), 4000)
-		p.Await("the damage to be found", 2*time.Minute, func() bool { return p.a.Status().Repairs > 0 })
-		if p.waits("the log is damaged", p.a); p.a.Status().Last != last {
-			p.Failf("the log was cut: %+v", p.a.Status())
-		}
-		p.a.Kill()
-		p.a.Disk, p.workload.(*Ledger).rate = backup, 0.2
-		p.a.Start()
-	})
-}
-
 func TestTwoFullDisksRefuseAndRecover(t *testing.T) {
 	script(t, func(p play) {
 		p.b.Disk.SetCapacity(1)
