@@ -70,10 +70,11 @@ func (c *Core) noteDamage(err error) {
 	if first == 1 && last >= a.saved.Index && c.log.Damage() == nil && !c.mending.overlooked {
 		c.discardMachine()
 	}
+	// Nothing is lent until the bad file is known, so the scrub then looks for it at once.
+	a.damaged, c.upkeep.files = true, fileScrub{at: c.now}
 	if bad, named := errors.AsType[*FileError](err); named {
-		a.badFile, c.upkeep.mustMend = bad.Name, true
+		a.badFile, c.upkeep.mustMend, c.upkeep.files.at = bad.Name, true, c.now+scrubRest
 	}
-	a.damaged, c.upkeep.files = true, fileScrub{at: c.now + scrubRest}
 }
 
 // fileScrub reads the checkpoint's files back, in the order of their names.

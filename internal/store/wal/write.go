@@ -113,6 +113,9 @@ func cachedBytes(e Entry) int { return len(e.Data) + 256 }
 
 func (l *Log) roll() error {
 	full := l.tail()
+	if err := l.relinkIfGone(full.file); err != nil {
+		return err
+	}
 	if err := l.writeIndex(full); err != nil {
 		return err
 	}

@@ -76,7 +76,11 @@ func TestACrashedAbsenteeSetsAsideWhatAnOverrideGaveUp(t *testing.T) {
 	for name, away := range map[string]time.Duration{"overwritten": 0, "expired": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(p play) {
+				// Just after a checkpoint, nothing saves the commit index for a while.
 				p.rest()
+				p.commits(p.a, time.Second)
+				p.Await("a checkpoint", 25*time.Second, func() bool { return p.a.Status().Checkpoint == p.a.Status().Last })
+				p.Run(20 * ms)
 				p.Isolate(p.c.ID, true)
 				_ = p.a.Propose([]byte("acknowledged"))
 				p.Run(20 * ms)
