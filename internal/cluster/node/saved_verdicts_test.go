@@ -60,10 +60,15 @@ func withRulesInCheckpoints(t *testing.T, nodes int) []*member {
 // negateRule gives a stopped member another judge, which agrees with the right one until there is something to judge.
 func (m *member) negateRule() {
 	m.t.Helper()
+	m.alterRule(otherChannel)
+}
+
+func (m *member) alterRule(when string) {
+	m.t.Helper()
 	saved, err := vfs.ReadSealed(m.config.FS, m.checkpointName())
 	if err == nil {
 		changed := path.Join(m.config.Dir, "shard-0", "changed")
-		err = vfs.WriteFile(m.config.FS, changed, vfs.Seal(bytes.ReplaceAll(saved, []byte(sameChannel), []byte(otherChannel))))
+		err = vfs.WriteFile(m.config.FS, changed, vfs.Seal(bytes.ReplaceAll(saved, []byte(sameChannel), []byte(when))))
 		err = errors.Join(err, m.config.FS.Rename(changed, m.checkpointName()))
 	}
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 )
 
 // keptDigests is the least number of changes that are remembered: some seconds of heavy load.
-const keptDigests = 8192
+const keptDigests = 16384
 
 // Digest sums up what a replica has made of its log, up to some entry. It is the same
 // on every sound replica.
@@ -17,6 +17,8 @@ type Digest struct {
 	// Events and Verdicts count all there ever were, and Sum is a checksum of the verdicts.
 	Events, Verdicts uint64
 	Sum              uint32
+	// Saved counts the verdicts in batches. It lags only on a replica that lacks one of which a batch has just the checksum.
+	Saved uint64
 }
 
 // digests remembers the digest at each recent entry, since replicas are seldom at the same one.
@@ -46,7 +48,7 @@ func (m *Machine) Digest(index uint64) (uint64, Digest) {
 }
 
 func (m *Machine) noteDigest(index uint64) {
-	now := Digest{Judge: m.config.Judge.Version, Events: m.events}
+	now := Digest{Judge: m.config.Judge.Version, Events: m.events, Saved: m.batches.saved}
 	now.Verdicts, now.Sum = m.verdicts.Digest()
 	d := &m.digests
 	d.mu.Lock()

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -17,6 +18,9 @@ import (
 // other verdicts under the same cursors. Replicas therefore compare their digests, and
 // one serves only while no other digest has as many replicas behind it as its own.
 // Being the leader counts for nothing.
+//
+// Nothing will ever show which is right in a tie of three. So one of them copies another's checkpoint,
+// and those two then outvote the third. The saved verdicts are in the log, and stand whichever is copied.
 
 const (
 	// compareEvery is the longest that a replica serves without comparing.
@@ -26,6 +30,8 @@ const (
 	// Before a repair, the others get time to save a checkpoint from after the difference.
 	// That pause doubles while repairs keep being needed, since each copies the whole shard's index.
 	firstRepairPause, longestRepairPause = 250 * time.Millisecond, time.Minute
+	// longestTiePause bounds it in a tie, during which the shard serves nothing.
+	longestTiePause = 2 * time.Second
 	// repairsLapse is how long a repair must last for the pause to start afresh.
 	repairsLapse = 10 * time.Minute
 )
@@ -61,10 +67,17 @@ type comparison struct {
 	// rivals is the largest group with another digest.
 	rivals []uint64
 	rival  shard.Digest
+	// present counts the others that have got there, and seniors those of them that keep their state in a tie.
+	present, seniors int
 }
 
 func (c *comparison) outvoted() bool { return len(c.rivals) > 1+c.allies }
 func (c *comparison) disputed() bool { return len(c.rivals) >= 1+c.allies }
+
+// yields reports whether the replica is the one to give way in a tie. Between two, a third can still decide.
+func (c *comparison) yields() bool {
+	return c.disputed() && !c.outvoted() && c.present >= 2 && c.seniors == c.present
+}
 
 // compare checks each other replica at the newest entry that both have applied, and
 // takes a vote if one differs. To agree only before entry since shows nothing.
@@ -85,26 +98,32 @@ func (g *Group) compare(ctx context.Context, since uint64) comparison {
 // vote compares all replicas at one entry. It waits a little for one that could break a tie.
 func (g *Group) vote(ctx context.Context, index uint64) comparison {
 	for began := g.now(); ; {
-		c := count(g.Answer(Question{Index: index}), g.cfg.Ask(ctx, Question{Index: index}))
+		c := count(g.cfg.Replica.ID, g.Answer(Question{Index: index}), g.cfg.Ask(ctx, Question{Index: index}))
 		if !c.disputed() || c.outvoted() || c.behind == 0 || g.now()-began > tieWait || !ctxtime.Sleep(ctx, commitCheck) {
 			return c
 		}
 	}
 }
 
-func count(own Answer, others map[uint64]Answer) comparison {
+func count(self uint64, own Answer, others map[uint64]Answer) comparison {
 	c, groups := comparison{own: own}, map[shard.Digest][]uint64{}
 	for _, id := range slices.Sorted(maps.Keys(others)) {
-		switch theirs := others[id]; {
-		case theirs.Index != own.Index:
+		theirs := others[id]
+		if theirs.Index != own.Index {
 			c.behind++
-		case theirs == own:
+			continue
+		}
+		c.present++
+		if theirs.Judge == own.Judge && cmp.Or(cmp.Compare(theirs.Saved, own.Saved), cmp.Compare(self, id)) > 0 {
+			c.seniors++
+		}
+		if theirs == own {
 			c.allies++
-		default:
-			groups[theirs.Digest] = append(groups[theirs.Digest], id)
-			if len(groups[theirs.Digest]) > len(c.rivals) {
-				c.rivals, c.rival = groups[theirs.Digest], theirs.Digest
-			}
+			continue
+		}
+		groups[theirs.Digest] = append(groups[theirs.Digest], id)
+		if len(groups[theirs.Digest]) > len(c.rivals) {
+			c.rivals, c.rival = groups[theirs.Digest], theirs.Digest
 		}
 	}
 	return c
@@ -121,6 +140,8 @@ func (g *Group) describe(c *comparison) string {
 		return fmt.Sprintf("this node judges by version %d, and %s by version %d: run the same release on all nodes", c.own.Judge, others, c.rival.Judge)
 	case c.outvoted():
 		return fmt.Sprintf("this replica's verdicts differ from those of %s, so it is copying theirs", others)
+	case c.yields():
+		return "this replica's verdicts differ from the others', and none have a majority, so it is copying another's to end the tie"
 	default:
 		return fmt.Sprintf("this replica's verdicts differ from those of %s, and no other replica has yet shown which are right", others)
 	}
@@ -172,21 +193,24 @@ func (g *Group) heed(ctx context.Context, c *comparison, a *agreement) {
 	if why != was {
 		log.Error(why, "entry", c.own.Index, "here", fmt.Sprintf("%+v", c.own.Digest), "there", fmt.Sprintf("%+v", c.rival))
 	}
-	if c.outvoted() {
+	if c.outvoted() || c.yields() {
 		g.Replica.TransferLeader(c.rivals[0])
 	}
-	if c.outvoted() && c.own.Judge == c.rival.Judge {
-		g.repair(ctx, a)
+	switch {
+	case c.yields():
+		g.repair(ctx, a, longestTiePause)
+	case c.outvoted() && c.own.Judge == c.rival.Judge:
+		g.repair(ctx, a, longestRepairPause)
 	}
 }
 
 // repair replaces the replica's state with another's. Replaying its own log could only
 // repeat the mistake.
-func (g *Group) repair(ctx context.Context, a *agreement) {
+func (g *Group) repair(ctx context.Context, a *agreement, longestPause time.Duration) {
 	if g.now()-a.repairedAt > repairsLapse {
 		a.pause = 0
 	}
-	a.pause = min(max(2*a.pause, firstRepairPause), longestRepairPause)
+	a.pause = min(max(2*a.pause, firstRepairPause), longestPause)
 	g.cfg.Ask(ctx, Question{Checkpoint: true})
 	if ctxtime.Sleep(ctx, a.pause) {
 		g.Replica.Rebuild()

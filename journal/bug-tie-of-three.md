@@ -1,0 +1,21 @@
+# A tie of three never ended
+
+**Found by** a tester, at 29ccf4dc, after [a fault of the judge](bug-replicas-differ.md) gave three results.
+
+**How it showed.** The shard answered 503 to writes and reads, through waits and restarts. The documented cure, to empty one folder, failed in 5 of 10 ties.
+
+**Cause.** Only an outvoted replica repaired itself. An emptied one replayed the log, and so reached a fourth result.
+
+**Fix.** Once three replicas with one judge have compared at one entry and none has a majority, one of them copies another's checkpoint. Those two outvote the third, which repairs itself as before.
+Saved verdicts are batches in the log, so they stand whichever state is copied. The one to give way is that which has saved the fewest, and then that with the highest ID.
+Saved counts differ only where a batch holds just a checksum, and then the replica that lacks the verdict is the one to go.
+
+**Tests.** `TestATieOfThreeEndsByItselfAndChangesNoSavedVerdict` gives three real nodes three judges. `TestOneReplicaAtMostGivesWayInATie`.
+
+**Cost.** If two machines are faulty at once, a faulty one's unsaved verdicts may be seconded by its own copy. A tie of two still waits for the third, which can tell them apart.
+
+**Options not taken.**
+
+- An operator's command that names the replica to keep. The operator has no evidence either, and the shard is down until someone wakes.
+- Both losers copying from a chosen winner. Replicas vote at different entries, so they might choose differently, and all three give up their state. With one giving way, a lender is always left.
+- Serving saved verdicts during the tie. A read that is not a follower's promises all that is decided, and a tie now lasts about as long as an election.
