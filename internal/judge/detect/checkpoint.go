@@ -3,6 +3,7 @@ package detect
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,12 +50,12 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 	for i, r := range d.rules {
 		r.group, r.pairing.graph = config.Rules.Rules[i], config.Rules.GraphOf(&config.Rules.Rules[i])
 	}
-	d.restoreJoins()
+	d.restoreJoins(c.Since(22))
 	for _, a := range d.owedTimes {
 		d.markOwed(a)
 	}
 	for _, t := range d.store.Tracks {
-		if t.Silenced() {
+		if t.Silenced() && !c.Since(22) {
 			d.givenUp[t] = true
 		}
 		if _, waits := t.Takeover(); waits {
@@ -102,6 +103,9 @@ func (d *Detector) visit(c *serial.Codec) {
 	skipReleased[time.Duration](c, 1)
 	serial.Ints(c, &d.searchesMade, &d.searchesHeard)
 	d.visitQueries(c)
+	if c.Since(22) {
+		d.visitGivenUp(c)
+	}
 	for _, t := range d.store.Saving() {
 		if t != nil {
 			d.watchersOf(t).visit(d, c)
@@ -180,6 +184,14 @@ func (d *Detector) visit(c *serial.Codec) {
 		visitRule(&(*x).rule)
 		(*x).visit(d, c)
 	})
+}
+
+func (d *Detector) visitGivenUp(c *serial.Codec) {
+	tracks := slices.SortedFunc(maps.Keys(d.givenUp), func(a, b *track.Track) int { return a.Index - b.Index })
+	d.visitTracks(c, &tracks)
+	for _, t := range tracks {
+		d.givenUp[t] = true
+	}
 }
 
 // allRules numbers the rules in force, and the older versions that anything still refers to.
@@ -275,6 +287,9 @@ func (j *join) visit(d *Detector, c *serial.Codec) {
 	serial.Slice(c, &j.places, c.String)
 	serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten, &j.coarseTo)
 	serial.Ints(c, &j.recent)
+	if c.Since(22) {
+		serial.Ints(c, &j.departed)
+	}
 	serial.Ints(c, &j.due)
 	serial.Ints(c, &j.swept)
 	j.clocks.Visit(c, 0)

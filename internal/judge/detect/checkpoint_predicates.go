@@ -91,8 +91,11 @@ func (p *predicate) visit(d *Detector, c *serial.Codec) {
 	}
 	p.visitFold(c, &p.fold)
 	serial.Optional(c, &p.held, func(k *held) { k.visit(p, c) })
-	if p.rule.duration.set {
+	// A version without `for` may have this from the one before.
+	if p.rule.duration.set || c.Since(22) {
 		serial.Ints(c, &p.surelyHeld.Lo, &p.surelyHeld.Hi)
+	}
+	if p.rule.duration.set {
 		serial.Optional(c, &p.stretches, func(s *stretches) { s.visit(d, p.rule, c) })
 	}
 }

@@ -242,7 +242,7 @@ func (a *admission) loosenNamed(name string) {
 }
 
 // restoreJoins works out what a checkpoint leaves out.
-func (d *Detector) restoreJoins() {
+func (d *Detector) restoreJoins(hasDeparted bool) {
 	all, _ := d.allRules()
 	for _, r := range all {
 		if r.join == nil {
@@ -255,7 +255,7 @@ func (d *Detector) restoreJoins() {
 			r.rank()
 		}
 		d.findOwned(r.join)
-		if r.join.departed = math.MinInt64; len(d.departures) > 0 {
+		if !hasDeparted && len(d.departures) > 0 {
 			r.join.departed = d.departures[len(d.departures)-1].latest
 		}
 	}

@@ -171,6 +171,10 @@ func (c *Cut) push(s track.Source) {
 // Visit saves or restores the cut.
 func (c *Cut) Visit(codec *serial.Codec) {
 	serial.Ints(codec, &c.from, &c.to)
+	if codec.Since(22) {
+		serial.Ints(codec, &c.furthest)
+		serial.Ints(codec, &c.furthestAt)
+	}
 	serial.Slice(codec, &c.places, func(p *place) {
 		serial.Ints(codec, &p.wanted, &p.read, &p.run)
 		codec.Bools(&p.listed)

@@ -57,8 +57,7 @@ type Slab struct {
 	measured bool
 	sides    [2]stretch
 
-	// These only make later joins quicker. dense says that the last long one had many hits.
-	dense bool
+	// These only make later joins quicker. They must change neither what one finds nor what it is charged.
 	hubs  []*classIndex
 	index classIndex
 	hits  hitList

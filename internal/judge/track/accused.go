@@ -1,6 +1,7 @@
 package track
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -46,9 +47,10 @@ func (t *Track) accuse(sent event.Stamp, by int64) {
 	}
 }
 
+// listAccused keeps them in the order of their names, which a restart does not change.
 func (s *Store) listAccused(t *Track) {
-	if !slices.Contains(s.accused, t) {
-		s.accused = append(s.accused, t)
+	if i, listed := slices.BinarySearchFunc(s.accused, t, func(a, b *Track) int { return cmp.Compare(a.Name, b.Name) }); !listed {
+		s.accused = slices.Insert(s.accused, i, t)
 	}
 }
 
