@@ -1,13 +1,9 @@
 package poll
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"strconv"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
@@ -76,43 +72,6 @@ func (e *Expression) evaluate(status int, body []byte) (string, error) {
 	return string(jsonl.AppendState(nil, state)), nil
 }
 
-func parse(body []byte) any {
-	var parsed any
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.UseNumber()
-	if err := decoder.Decode(&parsed); err != nil {
-		return types.NewErr("the answer is not JSON: %v", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return types.NewErr("the answer is not JSON: it goes on after its first value")
-	}
-	return exact(parsed)
-}
-
-// exact keeps whole numbers whole. As doubles, two members' 64-bit IDs could compare equal.
-func exact(value any) any {
-	switch v := value.(type) {
-	case map[string]any:
-		for key := range v {
-			v[key] = exact(v[key])
-		}
-	case []any:
-		for i := range v {
-			v[i] = exact(v[i])
-		}
-	case json.Number:
-		if n, err := v.Int64(); err == nil {
-			return n
-		}
-		if n, err := strconv.ParseUint(v.String(), 10, 64); err == nil {
-			return n
-		}
-		f, _ := v.Float64()
-		return f
-	}
-	return value
-}
-
 func flat(value ref.Val) (event.Value, error) {
 	switch v := value.(type) {
 	case types.Bool:
@@ -127,6 +86,8 @@ func flat(value ref.Val) (event.Value, error) {
 		return event.Value{Kind: event.Null}, nil
 	case traits.Lister:
 		return list(v)
+	case *types.Err:
+		return event.Value{}, v
 	case types.Uint:
 		return event.Value{}, errors.New("a state has no unsigned numbers: use int() or string()")
 	default:
