@@ -24,7 +24,7 @@ type pollCommand struct {
 	clusterFlags
 	State    string        `required:"" placeholder:"CEL" help:"Makes a state from an answer's JSON 'body' and its 'status', as in {\"leader\": body.role == \"leader\"}."`
 	NoAnswer string        `placeholder:"JSON" help:"The state of a target that does not answer. By default that is unknown."`
-	Every    time.Duration `default:"250ms" help:"The time between polls. A change that is undone within it can pass unseen."`
+	Every    time.Duration `default:"250ms" help:"The time between polls. A change that is undone within twice that can pass unseen."`
 	Timeout  time.Duration `default:"1s" help:"How long a target has to answer."`
 	Post     string        `placeholder:"BODY" help:"Ask by POST, with this body."`
 	Header   []string      `sep:"none" placeholder:"'NAME: VALUE'" help:"Add a header to each request. May be repeated."`
@@ -42,7 +42,7 @@ func (c *pollCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	probe, err := c.probe(len(targets))
+	probe, err := c.probe()
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (c *pollCommand) Run(ctx context.Context) error {
 	return c.advise(poll.Run(ctx, cluster, config))
 }
 
-func (c *pollCommand) probe(targets int) (p poll.Probe, err error) {
+func (c *pollCommand) probe() (p poll.Probe, err error) {
 	p = poll.Probe{Header: http.Header{}, Body: c.Post, Timeout: c.Timeout}
 	if p.State, err = poll.Compile(c.State); err != nil {
 		return p, fmt.Errorf("--state: %w", err)
@@ -74,7 +74,8 @@ func (c *pollCommand) probe(targets int) (p poll.Probe, err error) {
 		p.Header.Add(name, strings.TrimSpace(value))
 	}
 	settings, err := c.tls()
-	p.Transport = &http.Transport{TLSClientConfig: settings, MaxIdleConnsPerHost: targets}
+	// A connection that is kept may lead to a server which no longer has the address.
+	p.Transport = &http.Transport{TLSClientConfig: settings, DisableKeepAlives: true}
 	return p, err
 }
 

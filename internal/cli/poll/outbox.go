@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,8 +22,10 @@ const (
 	maxUnsaved = 1 << 20
 	// requestBytes keeps a request under the 1 MiB that nginx allows by default.
 	requestBytes = 512 << 10
-	// patience is how long a request is resent before the user hears of it.
-	patience = 5 * time.Second
+	// patience is how long a request is resent before the user hears of it. A node has by then said which part of it is saved.
+	patience = api.QuorumTimeout + 2*time.Second
+	// A stream that has held up a request for that long is left out of them for rest, so that the others catch up.
+	rest = 2 * time.Second
 	// gathering lets the answers to one round of polls share a request.
 	gathering = 5 * time.Millisecond
 )
@@ -31,10 +35,11 @@ const (
 type stream struct {
 	incarnation, saved uint64
 	unsaved            []report
-	// sent is how many of them the newest request had.
+	// sent is how many of them were in the newest request.
 	sent int
 	// dropped says that the report before the next was lost, and named that any was ever saved.
 	dropped, named bool
+	restsUntil     time.Time
 }
 
 // sender is the part of a client that saves events.
@@ -47,13 +52,18 @@ type outbox struct {
 	cluster sender
 	log     *log.Logger
 	added   chan struct{}
+	began   time.Time
+	// warned says that the user was last told of states that are not being saved.
+	warned bool
 
 	mu      sync.Mutex
 	streams map[string]*stream
+	// lines has the stream of each line of the newest request.
+	lines []*stream
 }
 
 func newOutbox(cluster sender, targets []Target, log *log.Logger) *outbox {
-	o := &outbox{cluster: cluster, log: log, added: make(chan struct{}, 1), streams: map[string]*stream{}}
+	o := &outbox{cluster: cluster, log: log, added: make(chan struct{}, 1), began: time.Now(), streams: map[string]*stream{}}
 	for _, t := range targets {
 		o.streams[t.Process] = &stream{incarnation: uint64(time.Now().UnixMicro())}
 	}
@@ -95,7 +105,8 @@ func (o *outbox) deliver(ctx context.Context) error {
 
 // close seals every stream.
 func (o *outbox) close(ctx context.Context) error {
-	for process := range o.streams {
+	for process, s := range o.streams {
+		s.restsUntil = time.Time{}
 		o.add(process, report{at: now(), last: true})
 	}
 	if err := o.flush(ctx, false); err != nil {
@@ -106,7 +117,7 @@ func (o *outbox) close(ctx context.Context) error {
 
 // flush sends until nothing is unsaved.
 func (o *outbox) flush(ctx context.Context, ticketed bool) error {
-	for warned := false; ; {
+	for {
 		events, err := o.request(ticketed)
 		if err != nil || ticketed && len(events) == 0 {
 			return err
@@ -118,8 +129,8 @@ func (o *outbox) flush(ctx context.Context, ticketed bool) error {
 		switch {
 		case err == nil:
 			o.acknowledge()
-			if warned {
-				warned = false
+			if o.warned && len(events) > 0 && o.caughtUp() {
+				o.warned = false
 				o.log.Print("The cluster is saving again.")
 			}
 		case ctx.Err() != nil:
@@ -128,9 +139,15 @@ func (o *outbox) flush(ctx context.Context, ticketed bool) error {
 			if err := o.resume(err); err != nil {
 				return err
 			}
-		case !warned:
-			warned = true
-			o.log.Printf("Keeping the states until the cluster saves them: %v", err)
+		default:
+			// The shards that work have saved their part.
+			if refusal, ok := errors.AsType[*api.Error](err); ok && o.advance(refusal.Processes) {
+				o.restUnsaved(time.Now().Add(rest))
+			}
+			if !o.warned {
+				o.warned = true
+				o.log.Printf("Keeping the states until the cluster saves them: %v", err)
+			}
 		}
 	}
 }
@@ -153,17 +170,25 @@ func (o *outbox) request(ticketed bool) ([]byte, error) {
 	defer o.mu.Unlock()
 	var events bytes.Buffer
 	encoder := json.NewEncoder(&events)
-	for process, s := range o.streams {
-		for s.sent = 0; ticketed && s.sent < len(s.unsaved) && events.Len() < requestBytes; s.sent++ {
-			r, seq := &s.unsaved[s.sent], s.saved+uint64(s.sent)+1
-			l := line{Process: process, Incarnation: s.incarnation, Seq: seq, Time: r.at.wall, Steady: r.at.steady, Last: r.last}
-			if !r.held || seq == 1 {
-				l.Gap, l.State = seq > 1, json.RawMessage(r.state)
-			}
-			if err := encoder.Encode(l); err != nil {
-				return nil, err
-			}
+	o.lines = o.lines[:0]
+	for _, s := range o.streams {
+		s.sent = 0
+	}
+	// The streams take turns, so that the backlog of one whose shard is down crowds out no other.
+	for turns := slices.Collect(maps.Keys(o.streams)); ticketed && len(turns) > 0 && events.Len() < requestBytes; turns = turns[1:] {
+		process, s := turns[0], o.streams[turns[0]]
+		if s.sent == len(s.unsaved) || time.Now().Before(s.restsUntil) {
+			continue
 		}
+		r, seq := &s.unsaved[s.sent], s.saved+uint64(s.sent)+1
+		l := line{Process: process, Incarnation: s.incarnation, Seq: seq, Time: r.at.wall, Steady: r.at.steady, Last: r.last}
+		if !r.held || seq == 1 {
+			l.Gap, l.State = seq > 1, json.RawMessage(r.state)
+		}
+		if err := encoder.Encode(l); err != nil {
+			return nil, err
+		}
+		s.sent, o.lines, turns = s.sent+1, append(o.lines, s), append(turns, process)
 	}
 	return events.Bytes(), nil
 }
@@ -178,42 +203,80 @@ func (o *outbox) acknowledge() {
 
 func (s *stream) release(n int) {
 	s.unsaved, s.saved, s.named = s.unsaved[n:], s.saved+uint64(n), s.named || n > 0
+	if s.sent = max(s.sent-n, 0); n > 0 {
+		s.restsUntil = time.Time{}
+	}
 }
 
-// resume moves the streams that the cluster has sealed or lost to new incarnations. It returns any other refusal.
+// caughtUp reports whether each stream that had to rest has been saved since.
+func (o *outbox) caughtUp() bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(o.streams)), func(s *stream) bool { return !s.restsUntil.IsZero() })
+}
+
+func (o *outbox) restUnsaved(until time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range o.streams {
+		if s.sent > 0 {
+			s.restsUntil = until
+		}
+	}
+}
+
+// advance releases the reports that the cluster says it has.
+func (o *outbox) advance(positions []api.Position) (released bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, at := range positions {
+		if s := o.streams[at.Process]; s != nil && at.Incarnation == s.incarnation && at.NextSeq > s.saved+1 && len(s.unsaved) > 0 {
+			s.release(min(int(at.NextSeq-1-s.saved), len(s.unsaved)))
+			released = true
+		}
+	}
+	return released
+}
+
+// resume goes on from where the cluster has each stream, in a new incarnation if that is sealed or lost. It returns any other refusal.
 func (o *outbox) resume(err error) error {
 	refusal, _ := errors.AsType[*api.Error](err)
-	if refusal.Code == api.CodeDelayed {
-		return nil
-	}
-	if refusal.Code != api.CodeSealed && refusal.Code != api.CodeSkipped {
+	if !slices.Contains([]api.Code{api.CodeDelayed, api.CodeSealed, api.CodeSkipped, api.CodeExpired, api.CodeTooOld}, refusal.Code) {
 		return err
 	}
-	if refusal.Outcome == api.Unknown {
+	if refusal.Code == api.CodeDelayed || refusal.Outcome == api.Unknown {
 		// Its positions may be old. Those of the next refusal will do.
 		return nil
 	}
+	if o.advance(refusal.Processes) {
+		err = nil
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	var atFault *stream
+	if refusal.Line > 0 && refusal.Line <= len(o.lines) {
+		atFault = o.lines[refusal.Line-1]
+	}
+	if s := atFault; s != nil && refusal.Code == api.CodeTooOld {
+		s.incarnation, s.saved, s.unsaved = s.incarnation+1, 0, s.unsaved[s.sent:]
+		o.log.Printf("Some states are too old to be saved, and leave a gap: %v", refusal)
+		return nil
+	}
 	for _, at := range refusal.Processes {
 		s := o.streams[at.Process]
-		if s == nil {
+		switch {
+		case s == nil:
+			continue
+		case at.Incarnation > s.incarnation && !s.named && !at.Sealed && s != atFault:
+			// A refusal gives the age of only one holder.
+			continue
+		case at.Incarnation > s.incarnation:
+			// The holder may be an earlier run whose clock was ahead, or the replacement of a poller that was cut off.
+			if s.named || !at.Sealed && time.Duration(refusal.HeldFor) <= time.Since(o.began) {
+				return fmt.Errorf("another process now reports as %q", at.Process)
+			}
+		case at.Incarnation == s.incarnation && !at.Sealed && at.NextSeq > s.saved, at.Incarnation < s.incarnation && s.saved == 0:
 			continue
 		}
-		if at.Incarnation > s.incarnation && s.named {
-			return fmt.Errorf("another process now reports as %q", at.Process)
-		}
-		kept := uint64(0)
-		if at.Incarnation == s.incarnation {
-			kept = at.NextSeq - 1
-		}
-		if kept > s.saved {
-			s.release(min(int(kept-s.saved), len(s.unsaved)))
-		}
-		ended := at.Incarnation > s.incarnation || at.Incarnation == s.incarnation && at.Sealed
-		if ended || kept < s.saved {
-			s.incarnation, s.saved, err = max(s.incarnation, at.Incarnation)+1, 0, nil
-		}
+		s.incarnation, s.saved, err = max(s.incarnation, at.Incarnation)+1, 0, nil
 	}
 	return err
 }

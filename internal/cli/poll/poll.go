@@ -1,12 +1,13 @@
 // Package poll reports for a system that cannot be changed, by asking its members over HTTP.
 //
 // An answer was true at some instant of its request, and nothing says which. So a state is
-// reported only between two polls that agree, from the end of the first to the start of the
-// second. All other time is a gap, and the delay of noticing a change never makes a proof.
+// reported as lasting only between two polls that agree and are close together, from the end of the first
+// to the start of the second. All other time is a gap, and the delay of noticing a change never makes a proof.
 package poll
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"net/url"
@@ -77,14 +78,14 @@ func Run(ctx context.Context, cluster *client.Client, config Config) error {
 func (c *Config) follow(ctx context.Context, target Target, out *outbox) {
 	ticker := time.NewTicker(c.Every)
 	defer ticker.Stop()
-	s, said := sampler{reach: c.Every + 2*c.Probe.Timeout}, ""
+	s, said := newSampler(c.Every, c.Probe.Timeout), ""
 	for {
 		began := now()
 		state, err := c.Probe.ask(ctx, target.URL)
 		if ctx.Err() != nil {
 			return
 		}
-		out.add(target.Process, s.take(sample{began, now(), state})...)
+		out.add(target.Process, s.take(sample{began, now(), state, errors.Is(err, errTimedOut)})...)
 		if news := describe(state, err); news != said {
 			said = news
 			c.Log.Printf("%s: %s", target.Process, news)

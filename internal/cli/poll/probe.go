@@ -16,6 +16,8 @@ import (
 
 const maxAnswerBytes = 4 << 20
 
+var errTimedOut = errors.New("no answer")
+
 // Probe asks a target for its state.
 type Probe struct {
 	// Transport follows no redirect, which could give a leader's answer for its follower.
@@ -40,7 +42,7 @@ func (p *Probe) ask(ctx context.Context, url string) (state string, err error) {
 	}
 	switch {
 	case err != nil && ctx.Err() != nil:
-		return p.NoAnswer, fmt.Errorf("no answer within %v", p.Timeout)
+		return p.NoAnswer, fmt.Errorf("%w within %v", errTimedOut, p.Timeout)
 	case unanswered(err):
 		return p.NoAnswer, fmt.Errorf("no answer: %w", err)
 	case err != nil:

@@ -27,6 +27,8 @@ func (r reading) since(earlier reading) time.Duration {
 type sample struct {
 	began, ended reading
 	state        string
+	// timedOut says that the state is that of a target which left the request unanswered.
+	timedOut bool
 }
 
 // report says what a target's state is at one time. It becomes one event.
@@ -37,25 +39,56 @@ type report struct {
 	held, last bool
 }
 
+// glimpseEvery spaces the instants at which slow targets' states are reported. All targets use the same ones, so that their states can meet.
+const glimpseEvery = int64(time.Second)
+
 // sampler turns one target's samples into reports.
 type sampler struct {
-	// reach is the most that two polls span unless the poller itself was held up. Past
-	// it, their agreeing says less of the time between them than the user asked for.
-	reach    time.Duration
-	previous sample
-	// open says that the previous sample's state has been reported.
-	open bool
+	// reach is the longest that a target may go unwatched. Past it, the agreeing
+	// of two polls says less of the time between them than the user asked for.
+	reach, timeout time.Duration
+	previous       sample
+	// agreed says that the previous sample did with the one before, and open that its state has been reported as lasting.
+	agreed, open bool
+}
+
+func newSampler(every, timeout time.Duration) sampler {
+	return sampler{reach: 2 * every, timeout: timeout}
 }
 
 func (s *sampler) take(next sample) (reports []report) {
-	previous, wasOpen := s.previous, s.open
-	s.previous = next
-	s.open = next.state != "" && next.state == previous.state && next.ended.since(previous.began) <= s.reach
+	previous, agreed, wasOpen := s.previous, s.agreed, s.open
+	s.previous, s.agreed = next, next.state != "" && next.state == previous.state
+	s.open = s.agreed && s.unwatched(previous, next) <= s.reach
 	if !s.open {
-		return []report{{at: next.began}}
+		if agreed && s.agreed && next.began.since(previous.began) <= s.reach+s.timeout {
+			reports = glimpses(previous.began, next.began, next.state)
+		}
+		return append(reports, report{at: next.began})
 	}
 	if !wasOpen {
 		reports = append(reports, report{at: previous.ended, state: next.state})
 	}
 	return append(reports, report{at: next.began, state: next.state, held: true})
+}
+
+// unwatched is the longest that another state can have lasted between two polls. An answer is of any
+// one instant of its request, but a request that times out could have been answered at each.
+func (s *sampler) unwatched(previous, next sample) time.Duration {
+	span := next.ended.since(previous.began)
+	for _, poll := range []sample{previous, next} {
+		if poll.timedOut {
+			span -= s.timeout
+		}
+	}
+	return span
+}
+
+// glimpses report a state that is known only to have held at some instant between two readings. Each has no length,
+// and its clock bounds take in all of that time. So it is proven to coexist only with a state that lasted throughout.
+func glimpses(from, to reading, state string) (reports []report) {
+	for at := from.wall - from.wall%glimpseEvery + glimpseEvery; at <= to.wall; at += glimpseEvery {
+		reports = append(reports, report{at: reading{at, [2]int64{from.steady[0], to.steady[1]}}, state: state})
+	}
+	return reports
 }
