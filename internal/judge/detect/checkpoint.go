@@ -179,7 +179,7 @@ func (d *Detector) visit(c *serial.Codec) {
 	})
 	serial.Slice(c, &d.retrials, func(x **retrial) {
 		if c.Reading() {
-			*x = &retrial{}
+			*x = &retrial{debts: debts{}}
 		}
 		visitRule(&(*x).rule)
 		(*x).visit(d, c)
@@ -250,6 +250,9 @@ func (r *rule) visit(d *Detector, c *serial.Codec) {
 	visitCount(c, &r.count)
 	r.tenure.visit(d, c)
 	r.meter.Visit(c)
+	if c.Since(22) {
+		r.published.visit(c)
+	}
 	if c.Reading() && r.when != "" {
 		r.compile()
 	}

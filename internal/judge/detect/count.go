@@ -58,7 +58,7 @@ func (r *rule) weigh(e track.At) int64 {
 
 // searchCount is search for a count.
 func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool {
-	defer w.notePassed()
+	defer w.notePassed(h, w.moment)
 	if w.window && !doubt.isWindow() {
 		w.clip(h)
 	} else if w.afresh || w.resumed {
@@ -191,6 +191,10 @@ func (w *wide) visitCount(c *serial.Codec) {
 	}
 	serial.Optional(c, &w.count, func(k *count) {
 		k.visit(c)
+		if !c.Since(22) && w.begun && w.lastFrom == math.MinInt64 {
+			// That judge kept them through a change of members, though it had published none for the new ones.
+			k.standing = nil
+		}
 		for m := range w.everyone {
 			c.Bools(&m.passed)
 			m.disputed.Visit(c)

@@ -4,13 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // History takes a violation to last until its predicate's next verdict.
 func TestASpanEndsACountsWitnessBeforeAllMembersHaveBegun(t *testing.T) {
-	bug := knownbug.Open(t, "early-witness-lasts")
 	r := newRig(t, "epsilon: 5ms\nrules: [{name: r, over: all, processes: [a, b, c], at_least: 2, when: p.ch < 10}]")
 	r.send("a", 0, ch(10))
 	r.send("b", 0, ch(1))
@@ -26,6 +24,6 @@ func TestASpanEndsACountsWitnessBeforeAllMembersHaveBegun(t *testing.T) {
 		t.Fatal("the two witnesses were not reported")
 	}
 	if r.verdicts[first+1].Status == verdict.Violated {
-		bug.Shows("no span covers the 300 ms between two witnesses")
+		t.Error("no span covers the 300 ms between two witnesses")
 	}
 }

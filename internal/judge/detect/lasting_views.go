@@ -162,7 +162,10 @@ func (w *wide) goesOn() bool {
 
 // stopAtEnd ends the stretches once members have ended without which they cannot go on.
 func (w *wide) stopAtEnd(h *worker) {
-	if w.count == nil || !slices.ContainsFunc(w.members, func(m *member) bool { return !m.passed }) {
+	if !slices.ContainsFunc(w.members, func(m *member) bool { return !m.track.Silenced() }) {
+		// Nothing more is waited for that could decide a short one.
+		w.settleStretches(h, true)
+	} else if w.count == nil || !slices.ContainsFunc(w.members, func(m *member) bool { return !m.passed }) {
 		w.stopStretches(h)
 	}
 }

@@ -41,6 +41,9 @@ func (d *Detector) Needs(enough func(process uint32) uint64) iter.Seq2[uint32, u
 	for j := range d.joins {
 		j.needs(&n)
 	}
+	for _, x := range d.retrials {
+		d.retrialNeeds(x, &n)
+	}
 	return func(yield func(uint32, uint64) bool) {
 		for id, t := range d.store.Saving() {
 			// If History fails, all is needed, and Step reports the failure.
@@ -142,6 +145,11 @@ func (d *Detector) Laggards(process uint32, pos uint64) (laggards []string, busy
 			case !listed[g.track] && g.To < j.decided:
 				listed[g.track], laggards = true, append(laggards, g.Name)
 			}
+		}
+	}
+	for _, process := range d.debtors(label) {
+		if t := d.store.Lookup(process); t != nil && !listed[t] && !t.Silenced() {
+			laggards = append(laggards, process)
 		}
 	}
 	return laggards, busy

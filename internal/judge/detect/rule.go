@@ -38,6 +38,8 @@ type rule struct {
 	join  *join
 	ranks map[string]int32
 	meter storm.Meter
+	// published has an `all` rule's newest witnesses.
+	published published
 	// rivalled says that another version of its name is of the other kind, over all or over two.
 	rivalled bool
 	// followed is the label from which this rule, or those that it replaced, have followed the chains between its processes.

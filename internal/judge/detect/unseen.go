@@ -65,6 +65,10 @@ func (p *pair) doubtExpired(h *worker) {
 
 // skipExpired makes a gap of the time that was let go while a member was unseen.
 func (w *wide) skipExpired(h *worker) {
+	if w.count != nil && w.retrial != nil {
+		// Such a member is doubtful, and the others may make a witness without it.
+		return
+	}
 	for i := range w.members {
 		w.waivedTo = max(w.waivedTo, keptFrom(w.members[i].track))
 	}

@@ -145,7 +145,6 @@ func (w *wide) report(h *worker, f *finding, cites []cite, measured bool, from i
 		return false
 	}
 	w.noteAhead(h, cites)
-	w.noteLasting(h, cites)
 	if found := h.conclude(&w.predicate, f, cites, measured, from); w.inForce(cites) {
 		w.current = found
 	}

@@ -30,7 +30,7 @@ func (t *Tracker) Visit(c *serial.Codec, interval func(*serial.Codec, *verdict.I
 		serial.Ref(c, s, t.stretches, func(s *stretch) int { return slices.Index(t.stretches, s) })
 	}
 	t.pair.visit(c, refer)
-	t.group.visit(c, refer)
+	t.group.visit(c, refer, t.Epsilon)
 }
 
 func (d *Doubt) visit(c *serial.Codec) {
@@ -82,9 +82,12 @@ func (p *pair) visit(c *serial.Codec, refer func(**stretch)) {
 	}
 }
 
-func (g *group) visit(c *serial.Codec, refer func(**stretch)) {
+func (g *group) visit(c *serial.Codec, refer func(**stretch), epsilon int64) {
 	serial.Ints(c, &g.endedAt)
 	c.Bools(&g.proven)
+	if c.Since(22) {
+		serial.Slice(c, &g.carried, func(p *carriedProof) { p.visit(c) })
+	}
 	refer(&g.of)
 	if g.of == nil {
 		return
@@ -95,12 +98,19 @@ func (g *group) visit(c *serial.Codec, refer func(**stretch)) {
 		c.Bools(&m.silent)
 	})
 	serial.Ints(c, &g.total.exact, &g.total.rough, &g.fellAt)
-	serial.Slice(c, &g.proofs, func(p *groupProof) { p.visit(c) })
+	serial.Slice(c, &g.proofs, func(p *groupProof) { p.visit(c, epsilon) })
 	c.Bools(&g.unprovable)
 }
 
-func (p *groupProof) visit(c *serial.Codec) {
-	c.Bools(&p.fineOnly)
+func (p *groupProof) visit(c *serial.Codec, epsilon int64) {
+	var fineOnly bool
+	if c.Since(22) {
+		serial.Ints(c, &p.widest)
+	} else if c.Bools(&fineOnly); fineOnly {
+		p.widest = epsilon
+	} else {
+		p.widest = anyWidth
+	}
 	serial.Slice(c, &p.shares, func(s *share) { serial.Ints(c, &s.usable, &s.sure) })
 	serial.Ints(c, &p.usable.exact, &p.usable.rough, &p.sure.exact, &p.sure.rough)
 	p.since.Visit(c)

@@ -1,6 +1,7 @@
 package stretch
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -11,11 +12,12 @@ import (
 // over, if their weight surely came before any of that went. Otherwise the proof starts again.
 //
 // One coarse clock among those that it relies on blurs its start, though the others may be enough by
-// themselves. So a count has a second proof, which differs only in relying on no coarse clock.
+// themselves. So a count has further proofs, which differ only in how coarse a clock they rely on.
 
 // groupProof follows the time for which a group's condition has held under every timing.
 type groupProof struct {
-	fineOnly bool
+	// widest is the greatest width of bounds that it has a use for.
+	widest int64
 	// shares has one for each member, and usable and sure add them up.
 	shares       []share
 	usable, sure sum
@@ -28,16 +30,35 @@ type groupProof struct {
 // share has the part of a member's weight that a proof may rely on, and the part that it does.
 type share struct{ usable, sure Weight }
 
-// startProofs has the first rely on the stretch's witness. The second starts as the members' events are swept.
-func (g *group) startProofs(group Group) {
-	n := 2
+const anyWidth = math.MaxInt64
+
+// grades returns the widest of each proof. Beside epsilon, which any clock may come to exceed, it has those powers of four
+// times epsilon that part some of the members' clocks from the next coarser.
+func (g *group) grades(group Group, epsilon int64) []int64 {
 	if group.Unanimous() {
-		n = 1
+		return []int64{anyWidth}
 	}
-	g.proofs = slices.Grow(g.proofs[:0], n)[:n]
+	ladder := [...]int64{epsilon / 16, epsilon / 4, epsilon, 4 * epsilon, 16 * epsilon, anyWidth}
+	var grades []int64
+	for i, m := range g.members {
+		if e := group.Track(i).Ready(m.next); e.OK() {
+			if rung, _ := slices.BinarySearch(ladder[:], narrowest(e)); !slices.Contains(grades, ladder[rung]) {
+				grades = append(grades, ladder[rung])
+			}
+		}
+	}
+	slices.Sort(grades)
+	finer := slices.DeleteFunc(grades[:max(len(grades)-1, 0)], func(grade int64) bool { return grade == epsilon })
+	return append([]int64{anyWidth, epsilon}, finer...)
+}
+
+// startProofs has the first rely on the stretch's witness. The others start as the members' events are swept.
+func (g *group) startProofs(group Group, epsilon int64) {
+	grades := g.grades(group, epsilon)
+	g.proofs = slices.Grow(g.proofs[:0], len(grades))[:len(grades)]
 	for i := range g.proofs {
 		p := &g.proofs[i]
-		*p = groupProof{fineOnly: i > 0, shares: append(p.shares[:0], make([]share, len(g.members))...)}
+		*p = groupProof{widest: grades[i], shares: append(p.shares[:0], make([]share, len(g.members))...)}
 	}
 	first := &g.proofs[0]
 	first.since = g.of.starts
@@ -59,13 +80,17 @@ func (p *groupProof) rely(i int, weight Weight) {
 
 // leavesOut reports whether the proof has no use for the time from an event until its next.
 func (p *groupProof) leavesOut(e track.At) bool {
-	return p.fineOnly && (coarse(e) || !e.Next().OK() || coarse(e.Next()))
+	return p.widest != anyWidth && (!e.Next().OK() || max(narrowest(e), narrowest(e.Next())) > p.widest)
 }
 
-// coarse reports whether an event has bounds, and all of them are wider than epsilon.
-func coarse(e track.At) bool {
-	bounds := e.Clock().Firm()
-	return len(bounds) > 0 && !slices.ContainsFunc(bounds, func(b event.Bound) bool { return b.Width() <= e.Epsilon() })
+// narrowest returns the least width of an event's bounds, or 0 if it has none.
+func narrowest(e track.At) (width int64) {
+	for i, b := range e.Clock().Firm() {
+		if i == 0 || b.Width() < width {
+			width = b.Width()
+		}
+	}
+	return width
 }
 
 // firmAfter returns the weight that a member is known to have kept from an event until its next.
@@ -130,7 +155,12 @@ func (t *Tracker) noteHeldBy(group Group, p *groupProof) {
 			to = min(to, earliest(group.Track(i).At(m.next)))
 		}
 	}
-	g.of.heldFor(p.since.By, to)
+	from := p.since.By
+	if g.of.began < g.of.From {
+		// The time before is an earlier set's.
+		from = max(from, g.of.From)
+	}
+	g.of.heldFor(from, to)
 }
 
 // takeOver relies on all the weight that has surely come, before an event or any other takes some away.
