@@ -26,7 +26,12 @@ type count struct {
 	subsets storm.Subsets
 	// teems says that those began the open fold, if there is one.
 	teems bool
+	// tried is how far the search of the moment has come, if a turn ended in it.
+	tried tried
 }
+
+// tried counts the openers that are done with, for witnesses and for doubts. fittest is the number, from 1, of the one with the best witness.
+type tried struct{ known, fittest, doubted int }
 
 type standingWitness struct {
 	condition
@@ -84,8 +89,13 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 	const sweepsWorth = 16
 	stopAt := max(h.share, h.work+sweepsWorth*s.work)
 	for fold := w.fold; w.moment < s.to && h.work <= stopAt && w.fold == fold; {
-		next, c, ok := w.examineCount(h, covered)
-		if !ok {
+		k := choice{wide: w, worker: h, stopAt: stopAt}
+		next, c, ok := w.examineCount(&k, covered)
+		if k.stopped {
+			h.turn.more = true
+			return false
+		}
+		if w.count.tried = (tried{}); !ok {
 			return false
 		}
 		if w.fold != nil && w.moment < w.fold.To {
@@ -200,12 +210,18 @@ func (w *wide) visitCount(c *serial.Codec) {
 			m.disputed.Visit(c)
 		}
 	})
+	if w.roster != nil && c.Since(22) {
+		serial.Optional(c, &w.bulky, func(b *bulky) { b.visit(c) })
+	}
 }
 
 func (k *count) visit(c *serial.Codec) {
 	serial.Ints(c, &k.spansFrom, &k.busyTo)
 	k.subsets.Visit(c)
 	c.Bools(&k.teems)
+	if c.Since(22) {
+		serial.Ints(c, &k.tried.known, &k.tried.fittest, &k.tried.doubted)
+	}
 	serial.Slice(c, &k.standing, func(s *standingWitness) {
 		s.visit(c)
 		c.Bools(&s.folded)

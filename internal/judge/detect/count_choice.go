@@ -21,6 +21,9 @@ type choice struct {
 	// declared says that epsilon showed some item to be Early or to Last, and met which outcomes tests have had.
 	declared bool
 	met      [apart + 1]bool
+	// stopped says that openers were left for the next turn, since the work had passed stopAt.
+	stopAt  int
+	stopped bool
 }
 
 // witness is some intervals in the order of the members, and what is known of them.
@@ -101,12 +104,9 @@ func (k *choice) best(opener *antichain.Item, items []antichain.Item) *witness {
 	find := func(by standard) []antichain.Item { return k.find(by, opener, items, int64(k.worker.sweep.need)) }
 	var found, better []antichain.Item
 	switch {
-	case k.wide.current.status == verdict.Violated:
-		// Beside a violation that stands, only a proof is news.
+	case k.wantsOnlyProof():
 	case k.fold != nil:
-		if k.fold.Likelihood() == verdict.Unlikely {
-			found = find(maybeLikely)
-		}
+		found = find(maybeLikely)
 	default:
 		if found = find(unrefuted); found == nil {
 			return nil
@@ -178,15 +178,26 @@ func (k *choice) heldThroughChanges() bool {
 	return lacking <= 0
 }
 
+// leastOpeners are tried in each turn, however much it cost to list them.
+const leastOpeners = 4
+
 // openers yields each of some items that begins at the moment, with those before it that clocks do not part from it, if they may weigh need.
-func (k *choice) openers(items []antichain.Item, need int64) func(func(*antichain.Item, []antichain.Item) bool) {
+// Any number may, so it stops with the turn. It counts them in done, and passes over those that were, except for number again.
+func (k *choice) openers(items []antichain.Item, need int64, done *int, again int) func(func(*antichain.Item, []antichain.Item) bool) {
 	s := antichain.Search{Precedes: func(end, start int) bool {
 		c := k.near[end].cited
 		o, _ := k.wide.rule.byClocks(c, k.near[start].cited.start)
 		return o == apart && !c.cut
 	}}
 	return func(yield func(*antichain.Item, []antichain.Item) bool) {
-		for i := len(items) - 1; i >= 0 && k.near[items[i].ID].from == k.wide.moment; i-- {
+		for i, before := len(items)-1, *done; i >= 0 && k.near[items[i].ID].from == k.wide.moment; i-- {
+			number := len(items) - i
+			if number <= before && number != again {
+				continue
+			}
+			if k.stopped = number > before+leastOpeners && k.worker.work > k.stopAt; k.stopped {
+				return
+			}
 			if s.Need = need; !s.Reaches(items[:i+1]) {
 				return
 			}
@@ -195,6 +206,7 @@ func (k *choice) openers(items []antichain.Item, need int64) func(func(*antichai
 			if rest := s.Beside(items[i], items[:i], s.Need); s.Reaches(rest) && !yield(&items[i], rest) {
 				return
 			}
+			*done = max(*done, number)
 		}
 	}
 }
@@ -205,16 +217,41 @@ func (k *choice) opening() (best *witness) {
 		return nil
 	}
 	k.prepare()
-	for opener, rest := range k.openers(k.items, int64(k.worker.sweep.need)) {
+	tried, hopeless := &k.wide.count.tried, k.tooBriefToProve()
+	for opener, rest := range k.openers(k.items, int64(k.worker.sweep.need), &tried.known, tried.fittest) {
 		found := k.best(opener, rest)
-		if found != nil && (found.outcome == proven || found.outcome == open) {
+		if found != nil && (found.outcome == proven || found.outcome == open || hopeless && found.outcome == possible) {
 			return found
 		}
-		if best == nil || found != nil && found.outcome < best.outcome {
-			best = found
+		if hopeless && k.wantsOnlyProof() {
+			return nil
+		}
+		if found != nil && (best == nil || found.outcome < best.outcome) {
+			best, tried.fittest = found, len(k.items)-opener.ID
 		}
 	}
 	return best
+}
+
+// wantsOnlyProof reports whether a violation stands, or a fold, beside which nothing else is news.
+func (k *choice) wantsOnlyProof() bool {
+	return k.wide.current.status == verdict.Violated || k.fold != nil && k.fold.Likelihood() != verdict.Unlikely
+}
+
+// tooBriefToProve reports whether each witness needs two intervals that took no time and in which no message came.
+// Nothing can show that each of those ended after the other began.
+func (k *choice) tooBriefToProve() bool {
+	var heaviest int64
+	rest := slices.DeleteFunc(slices.Clone(k.items), func(item antichain.Item) bool {
+		c := k.near[item.ID].cited
+		brief := c.closed && !c.cut && c.end.Pos() == c.start.Pos()+1 && c.end.Label() == c.start.Label() && c.peak == c.start.Point().Time && !c.end.Receives()
+		if brief {
+			heaviest = max(heaviest, item.Weight)
+		}
+		return brief
+	})
+	s := antichain.Search{Need: k.wide.rule.count.Need() - heaviest}
+	return heaviest > 0 && !s.Reaches(rest)
 }
 
 // doubtedOpening returns the gravest doubt of a witness that would begin at the moment if its doubtful
@@ -234,7 +271,7 @@ func (k *choice) doubtedOpening(cut bool) int64 {
 		items, gravest = append(items, antichain.Item{ID: i, Owner: int(p.member), Weight: int64(p.most), Lasts: true, Early: true}), max(gravest, int64(p.doubt))
 	}
 	slices.SortStableFunc(items, func(a, b antichain.Item) int { return cmp.Compare(k.near[a.ID].from, k.near[b.ID].from) })
-	for opener, rest := range k.openers(items, need) {
+	for opener, rest := range k.openers(items, need, &k.wide.count.tried.doubted, 0) {
 		if (!cut || opener.ID < len(k.items)) && k.find(unrefuted, opener, rest, need) != nil {
 			return gravest
 		}

@@ -55,6 +55,7 @@ type timeline struct {
 	// stretches is set while a rule's `for` holds time back. surelyHeld is the next verdict's Held.
 	stretches  *stretches
 	surelyHeld event.Range
+	bulky      *bulky
 }
 
 func (t *timeline) begin(at int64) {
@@ -99,6 +100,9 @@ func (p *predicate) extend(h *worker, c *condition, measured bool, to int64) {
 	if p.tracked(c) {
 		p.trackSpan(h, c, measured, to)
 		return
+	}
+	if c.status == verdict.Violated && p.bulky != nil && p.bulky.sparing {
+		c = &spared
 	}
 	if p.fold != nil {
 		// A fold stands for the violations around a crossing, and so covers it.
@@ -182,6 +186,13 @@ func (t *timeline) emit(h *worker, c *condition, from int64) *verdict.Verdict {
 func (t *timeline) cite(h *worker, c *condition, measured bool, from int64, cited evidence) {
 	if t.held != nil {
 		t.putOff(act{kind: citing, condition: *c, measured: measured, label: from, cited: cited.keep(h)}, from+1)
+		return
+	}
+	if t.bulky != nil && t.bulky.spares(c, from) {
+		if t.span != spared {
+			t.publish(h)
+		}
+		t.span, t.at, t.advanced, t.unended = spared, max(t.at, from+1), true, true
 		return
 	}
 	violated, unlikely := c.status == verdict.Violated, c.likelihood() == verdict.Unlikely
