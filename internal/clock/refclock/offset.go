@@ -1,12 +1,19 @@
 package refclock
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // exchange is one probe: when it left and came back by this node's clock, and
 // when it arrived and was answered by the peer's.
 type exchange struct {
 	left, arrived, answered, returned int64
 }
+
+// instant reports whether the probe took no time by this node's clock, though that is fine enough to time one.
+func (x exchange) instant() bool { return x.returned == x.left && tick < int64(time.Microsecond) }
 
 // offset bounds a peer's clock minus this node's, from the quickest recent trip
 // in each direction. All its times are on this node's clock.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	ticketVersion = 2
+	ticketVersion = 3
 	// keptAnswers is how many a ticket recalls besides its own.
 	keptAnswers = 2
 	// The events of a request share a measurement while they span no more than
@@ -42,7 +42,7 @@ func (t *ticket) visit(c *serial.Codec) {
 	})
 	g := &t.gauge
 	serial.Ints(c, &g.ref, &t.trendRef)
-	serial.Ints(c, &g.ceiling, &g.ceilingAt, &g.usual, &g.usualAt, &g.distrustUntil, &t.left, &t.trend.period, &t.trend.end)
+	serial.Ints(c, &g.ceiling, &g.ceilingAt, &g.usual, &g.usualAt, &g.distrustUntil, &g.quickened, &g.quickenedAt, &t.left, &t.trend.period, &t.trend.end)
 	var last sample
 	serial.Slice(c, &t.trend.periods, func(p *trips) {
 		for _, s := range []*sample{&p.out, &p.back} {

@@ -1,9 +1,8 @@
 package refclock
 
 import (
+	"slices"
 	"testing"
-
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 )
 
 // The node knows the cluster's time as of its last probe, and the frames are older than that.
@@ -14,29 +13,42 @@ func TestANodeThatRunsOnWithAStoppedClockMisplacesNoFrame(t *testing.T) {
 		stopped.stopAt, stopped.stopOf, stopped.runsOn = 200*ms, 2000*ms, true
 		w.resendAfter = 15 * ms
 		w.run(3000 * ms)
-		checkOrder(t, seed, after(w.seen, 240*ms))
+		checkOrder(t, seed, w.seen)
 		checkLabels(t, w, after(w.seen, 240*ms))
 	}
 }
 
-func TestTheFirstMomentsOfANodesStoppedClockMisorderNoEvents(t *testing.T) {
-	bug := knownbug.Open(t, "node-clock-stops")
-	play := func(runsOn bool) []sighting {
-		w := newWorld(0)
-		n := w.nodes[1]
-		n.stopAt, n.stopOf, n.runsOn = 100*ms, 10*ms+w.Int64N(30*ms), runsOn
-		w.least[[2]*machine{&n.machine, &w.processes[1].machine}] = 15 * ms
-		w.run(200 * ms)
-		return w.seen
-	}
-	checkOrder(t, 0, play(false))
-	passed := map[uint64]int64{}
-	for _, s := range play(true) {
-		for _, b := range s.Proper() {
-			if early := passed[b.Ref] - (s.wall - b.Lo); early > 0 {
-				bug.Shows("the event at %d is put %d ns before an earlier one", s.at, early)
+// The last of the loss is too small for some probes to show, and the sender's frames are too slow to.
+func TestTheLastMomentsOfANodesSlowClockMisorderNoEvents(t *testing.T) {
+	for seed := range max(*seeds, 30) {
+		w := newWorld(seed)
+		n := w.nodes[seed%3]
+		n.stopAt, n.stopOf, n.runsOn, n.crawl = 100*ms, 3*ms+w.Int64N(140*ms), true, 0.9
+		for _, a := range w.nodes {
+			for _, b := range w.nodes {
+				w.least[[2]*machine{&a.machine, &b.machine}] = 300 * us
 			}
-			passed[b.Ref] = max(passed[b.Ref], s.wall-b.Hi)
+		}
+		w.least[[2]*machine{&w.processes[seed%3].machine, &n.machine}] = 15 * ms
+		w.run(500 * ms)
+		checkOrder(t, seed, w.seen)
+	}
+}
+
+// Slow replies leave a sender's floors so much slack that none of them contradicts the stopped clock.
+func TestTheFirstMomentsOfANodesStoppedClockMisorderNoEvents(t *testing.T) {
+	for seed := range *seeds {
+		for _, fault := range []machine{{}, {runsOn: true}, {runsOn: true, crawl: 0.5}} {
+			w := newWorld(seed)
+			n := w.nodes[1]
+			n.stopAt, n.stopOf, n.runsOn, n.crawl = 100*ms, 10*ms+w.Int64N(30*ms), fault.runsOn, fault.crawl
+			w.least[[2]*machine{&n.machine, &w.processes[1].machine}] = 15 * ms
+			w.run(200 * ms)
+			checkOrder(t, seed, w.seen)
+			measured := func(s sighting) bool { return s.process.node == n && s.N > 0 }
+			if !slices.ContainsFunc(after(w.seen, 150*ms), measured) {
+				t.Errorf("seed %d: the node measures nothing after the stop", seed)
+			}
 		}
 	}
 }

@@ -29,6 +29,10 @@ type View struct {
 	elsewhereAt, confirmedAt int64
 	// shakenUntil is a while after two nodes' clocks last disagreed.
 	shakenUntil int64
+	// stoppedAt is the reading at which the node's clock is known to stand, or 0.
+	stoppedAt int64
+	// stopRef is the name that it had in a stop which has just ended, or 0.
+	stopRef uint64
 	// replaced is closed when there is a newer view.
 	replaced chan struct{}
 }
@@ -111,6 +115,13 @@ func (v *View) AppendReadings(readings []Reading, arrived, now int64) []Reading 
 		}
 	}
 	return readings
+}
+
+// ofStop returns the view with no reference but the node's clock as it was named in its last stop.
+func (v *View) ofStop() *View {
+	past := *v
+	past.refs = []reference{{ref: v.stopRef, own: true}}
+	return &past
 }
 
 // brackets appends the references that both the node and the evidence know.
