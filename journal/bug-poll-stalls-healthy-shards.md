@@ -4,7 +4,8 @@ A tester found it at 29ccf4dc. After a 503 nothing was released, so requests fil
 
 **Fix.** The poller releases what the refusal's positions show to be saved, and streams take turns within a request. That passed my test and not the real cluster, for two more reasons.
 The poller gave up on a request after 5 s, just as the node was about to answer it. And each request still waited those 5 s, which was too slow for large states.
-It now waits for that answer, which takes 6 s, and leaves the streams that held it up out of its requests for 2 s. A second request beside the first is not possible, since the clock's ticket goes from one to the next.
+It now waits for that answer, which takes 6 s, and leaves the streams that held it up out of its requests for 2 s. With a timer for each stream, two stuck ones took turns and every request still waited, so they share one.
+A second request beside the first is not possible, since the clock's ticket goes from one to the next.
 
 **Cost.** In such an outage the healthy targets are up to 7 s late, and the others resume up to 2 s after it ends.
 

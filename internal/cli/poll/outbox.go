@@ -39,7 +39,8 @@ type stream struct {
 	sent int
 	// dropped says that the report before the next was lost, and named that any was ever saved.
 	dropped, named bool
-	restsUntil     time.Time
+	// stuck says that nothing of it is saved since a request failed.
+	stuck bool
 }
 
 // sender is the part of a client that saves events.
@@ -55,6 +56,8 @@ type outbox struct {
 	began   time.Time
 	// warned says that the user was last told of states that are not being saved.
 	warned bool
+	// restUntil is when the stuck streams are tried again, all together.
+	restUntil time.Time
 
 	mu      sync.Mutex
 	streams map[string]*stream
@@ -105,8 +108,8 @@ func (o *outbox) deliver(ctx context.Context) error {
 
 // close seals every stream.
 func (o *outbox) close(ctx context.Context) error {
-	for process, s := range o.streams {
-		s.restsUntil = time.Time{}
+	o.restUntil = time.Time{}
+	for process := range o.streams {
 		o.add(process, report{at: now(), last: true})
 	}
 	if err := o.flush(ctx, false); err != nil {
@@ -141,8 +144,9 @@ func (o *outbox) flush(ctx context.Context, ticketed bool) error {
 			}
 		default:
 			// The shards that work have saved their part.
-			if refusal, ok := errors.AsType[*api.Error](err); ok && o.advance(refusal.Processes) {
-				o.restUnsaved(time.Now().Add(rest))
+			if refusal, ok := errors.AsType[*api.Error](err); ok {
+				o.advance(refusal.Processes)
+				o.restUnsaved()
 			}
 			if !o.warned {
 				o.warned = true
@@ -177,7 +181,7 @@ func (o *outbox) request(ticketed bool) ([]byte, error) {
 	// The streams take turns, so that the backlog of one whose shard is down crowds out no other.
 	for turns := slices.Collect(maps.Keys(o.streams)); ticketed && len(turns) > 0 && events.Len() < requestBytes; turns = turns[1:] {
 		process, s := turns[0], o.streams[turns[0]]
-		if s.sent == len(s.unsaved) || time.Now().Before(s.restsUntil) {
+		if s.sent == len(s.unsaved) || s.stuck && time.Now().Before(o.restUntil) {
 			continue
 		}
 		r, seq := &s.unsaved[s.sent], s.saved+uint64(s.sent)+1
@@ -203,23 +207,18 @@ func (o *outbox) acknowledge() {
 
 func (s *stream) release(n int) {
 	s.unsaved, s.saved, s.named = s.unsaved[n:], s.saved+uint64(n), s.named || n > 0
-	if s.sent = max(s.sent-n, 0); n > 0 {
-		s.restsUntil = time.Time{}
-	}
+	s.sent, s.stuck = max(s.sent-n, 0), s.stuck && n == 0
 }
 
 // caughtUp reports whether each stream that had to rest has been saved since.
 func (o *outbox) caughtUp() bool {
-	return !slices.ContainsFunc(slices.Collect(maps.Values(o.streams)), func(s *stream) bool { return !s.restsUntil.IsZero() })
+	return !slices.ContainsFunc(slices.Collect(maps.Values(o.streams)), func(s *stream) bool { return s.stuck })
 }
 
-func (o *outbox) restUnsaved(until time.Time) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
+func (o *outbox) restUnsaved() {
+	o.restUntil = time.Now().Add(rest)
 	for _, s := range o.streams {
-		if s.sent > 0 {
-			s.restsUntil = until
-		}
+		s.stuck = s.stuck || s.sent > 0
 	}
 }
 
