@@ -3,6 +3,8 @@ package node_test
 import (
 	"context"
 	"errors"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,4 +34,20 @@ func TestASenderThatKnowsOneNodeIsSavedAtEachStepOfAnUpgrade(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestVerdictsGoOnInAnUpgradeWhileOneDiskRefusesWrites(t *testing.T) {
+	t.Parallel()
+	r := startRollout(t, 1)
+	r.members[0].replaceJudge(shard.NextJudge)
+	r.members[1].disk().SetFault(func(op, name string) error {
+		if op == "write" && strings.Contains(name, "/log/") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	r.members[1].awaitReason("cannot write the log")
+	r.flows("with one sound node of each release")
+	r.members[1].disk().SetFault(nil)
+	r.end()
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,12 +121,17 @@ func always(Standing) bool { return true }
 
 func (s survey) quorum() int { return s.voters/2 + 1 }
 
-func (s survey) serving() uint64 { return s.find(func(o Standing) bool { return o.Serving }) }
+// seconds reports whether the replica reaches new verdicts. One that cannot write its log still serves the old ones.
+func (s Standing) seconds() bool { return s.Serving && s.CaughtUp }
 
-// sole reports whether the replica must save verdicts that no other has reached, because none serves, and one that
+func (s survey) serving() uint64 {
+	return cmp.Or(s.find(Standing.seconds), s.find(func(o Standing) bool { return o.Serving }))
+}
+
+// sole reports whether the replica must save verdicts that no other has reached, because none can, and one that
 // runs has another judge. One of each judge is all that is left while the second of three nodes is replaced.
 func (s survey) sole() bool {
-	return s.own.Serving && s.serving() == 0 && s.find(func(o Standing) bool { return o.Role.LogOnly() && o.Own != s.own.Own }) != 0
+	return s.own.Serving && s.find(Standing.seconds) == 0 && s.find(func(o Standing) bool { return o.Role.LogOnly() && o.Own != s.own.Own }) != 0
 }
 
 // handoverDue reports whether the shard should go to some replica with this one's judge.
