@@ -16,6 +16,9 @@ const (
 	// least minEvents.
 	maxEvents, minEvents = 20_000, 32
 	maxRelays            = 32
+	// maxBytes of states and stamps are shared likewise, and each relay gets relayBytes. A list that
+	// is stored once is spelt out in every event here, so the size on disk says little.
+	maxBytes, relayBytes = 16 << 20, 1 << 20
 )
 
 // scope says how much history to read around a verdict.
@@ -35,6 +38,7 @@ type scope struct {
 type excerpt struct {
 	process string
 	events  []event.Event
+	bytes   int
 	// cut says that it stopped at its limit, and restated that its first event
 	// was given the state of one that has expired.
 	cut, restated bool
@@ -44,13 +48,14 @@ type excerpt struct {
 type gathering struct {
 	source   Source
 	from, to int64
-	limit    int
+	// limit and room are the most events and bytes of an excerpt.
+	limit, room int
 }
 
 // gather returns the excerpts of the verdict's processes, and then of relays.
 func gather(ctx context.Context, source Source, v *verdict.Verdict, s scope) ([]excerpt, error) {
 	margin := s.margin * int64(v.Epsilon)
-	g := gathering{source, v.From - margin - s.before, max(v.From, v.To) + margin + s.after, max(maxEvents/len(v.Processes), minEvents)}
+	g := gathering{source, v.From - margin - s.before, max(v.From, v.To) + margin + s.after, max(maxEvents/len(v.Processes), minEvents), maxBytes / len(v.Processes)}
 	var excerpts []excerpt
 	seen := map[string]bool{}
 	for i, process := range v.Processes {
@@ -67,6 +72,7 @@ func gather(ctx context.Context, source Source, v *verdict.Verdict, s scope) ([]
 	if v.Reason == verdict.Relay {
 		seen[v.Message] = true // The verdict was reached without its events.
 	}
+	g.room = relayBytes
 	for range s.hops {
 		for _, process := range senders(excerpts, seen) {
 			if len(excerpts) >= len(v.Processes)+maxRelays {
@@ -143,7 +149,8 @@ func (g *gathering) take(ctx context.Context, x *excerpt, at detect.Place, seq u
 			ev.HasOffset, ev.Offset = at.HasOffset, at.Offset
 		}
 		x.events = append(x.events, ev)
-		if x.cut = len(x.events) >= g.limit; x.cut || final(&ev) {
+		x.bytes += len(ev.State.Shape) + len(ev.State.Values) + event.BytesOf(ev.Received)
+		if x.cut = len(x.events) >= g.limit || x.bytes >= g.room; x.cut || final(&ev) {
 			return errEnough
 		}
 		return nil

@@ -232,6 +232,8 @@ func (e *Explanation) annotate(t *trace) {
 	switch {
 	case !t.complete():
 		e.note("Some of the events have expired or were never saved, so there is no trace to check.")
+	case !e.Reproduced && t.cut():
+		e.note("The events are too many or too large to read at once, so the trace stops early.")
 	case !e.Reproduced && e.When != "":
 		e.note("The trace does not give this verdict by itself: some of the evidence lies outside it.")
 	}
@@ -245,13 +247,17 @@ func (e *Explanation) annotate(t *trace) {
 	}
 }
 
+func (t *trace) cut() bool {
+	return slices.ContainsFunc(t.excerpts, func(x excerpt) bool { return x.cut })
+}
+
 // unfold lists the violations that a folded verdict stands for.
 func (e *Explanation) unfold(ctx context.Context, source Source, v *verdict.Verdict, set *rules.Set) error {
 	t, err := read(ctx, source, v, foldScope)
 	if err != nil || !t.complete() {
 		return err
 	}
-	if slices.ContainsFunc(t.excerpts, func(x excerpt) bool { return x.cut }) {
+	if t.cut() {
 		e.note("The span has too many events to read at once, so it may cover more violations than are counted.")
 	}
 	if len(t.excerpts) >= len(v.Processes)+maxRelays {
