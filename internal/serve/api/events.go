@@ -30,7 +30,7 @@ const (
 	positionWait, briefPositionWait = 2 * time.Second, 250 * time.Millisecond
 )
 
-// upload gives use the request's body, within the limits on size and time. A
+// upload gives use the request's body, within the limits on size. A
 // body of unknown length is charged to the budget as it arrives.
 func (s *server) upload(w http.ResponseWriter, r *http.Request, use func(io.Reader) error) error {
 	if r.ContentLength > MaxBodyBytes {
@@ -44,7 +44,6 @@ func (s *server) upload(w http.ResponseWriter, r *http.Request, use func(io.Read
 	if err := body.charge(max(r.ContentLength, leastUpload)); err != nil {
 		return err
 	}
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout)) // Not every writer has deadlines.
 	return use(body)
 }
 

@@ -115,6 +115,9 @@ func (s *server) registerMetrics(auto promauto.Factory) {
 func (s *server) serve(route Route, w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
+	if r.ContentLength != 0 {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout)) // Not every writer has deadlines.
+	}
 	own := s.nameCluster(w)
 	err := s.guard(route.Role, r)
 	if err == nil {
