@@ -106,7 +106,7 @@ func (in *injection) checkFlood(node int, want *expectation) {
 	var err error
 	answered := want.last == 0 || waitFor(in.ctx, recoveryLimit, func() bool {
 		node++
-		err = want.fetch(in.ctx, in.nodeClients[node%len(in.addresses)])
+		err = in.fetch(in.ctx, node%len(in.addresses), want)
 		_, lost := errors.AsType[*missingError](err)
 		return err == nil || lost
 	})

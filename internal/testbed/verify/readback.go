@@ -43,8 +43,8 @@ type expectation struct {
 	first, acked, last uint32
 	// intervals are those that the events open, as far as the record has them.
 	intervals []interval
-	// at is about when the events happened.
-	at int64
+	// at is about when the events happened, and since is no later than the first.
+	at, since int64
 }
 
 // missingError says that a node answered, and did not show an event as it was sent.
@@ -64,16 +64,19 @@ func (c *checker) expect(id eventID) expectation {
 	want.first = max(want.last, readBackEvents) - readBackEvents + 1
 	from, to := p.search(eventID{id.process, id.stream, want.first - 1}), p.search(eventID{id.process, id.stream, want.last})
 	want.intervals = slices.Clone(p.intervals[from+1 : to+1])
+	if len(p.intervals) > 0 {
+		want.since = p.intervals[max(from, 0)].from
+	}
 	return want
 }
 
-// fetch asks for the expected events, and returns nil if the answer has them.
-func (want *expectation) fetch(ctx context.Context, c *client.Client) error {
+// fetch asks for the expected events, and returns nil if the answer has them, or they have rightly expired.
+func (r *run) fetch(ctx context.Context, node int, want *expectation) error {
 	ctx, cancel := context.WithTimeout(ctx, readBackTimeout)
 	defer cancel()
 	query := url.Values{"process": {want.Process}, "incarnation": {fmt.Sprint(want.Incarnation)}, "seq": {fmt.Sprint(want.first)}}
-	body, err := c.Open(ctx, http.MethodGet, "/v1/events?"+query.Encode(), nil)
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
+	body, err := r.nodeClients[node].Open(ctx, http.MethodGet, "/v1/events?"+query.Encode(), nil)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired && r.mayHaveExpired(ctx, want.since) {
 		return nil
 	} else if client.Final(err) {
 		return &missingError{want.first, "is refused: " + err.Error()}
@@ -115,7 +118,7 @@ func (r *run) readBack(ctx context.Context, node int, id eventID) bool {
 	if want.last == 0 {
 		return true
 	}
-	err := want.fetch(ctx, r.nodeClients[node])
+	err := r.fetch(ctx, node, &want)
 	missing, lost := errors.AsType[*missingError](err)
 	if err != nil && !lost {
 		return false

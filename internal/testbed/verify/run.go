@@ -22,14 +22,15 @@ type run struct {
 	// timed says that the schedule stops when the duration is over.
 	timed bool
 	// prefix keeps this run's processes apart from those that a cluster already has.
-	prefix   string
-	workload *workload
-	findings *findings
-	timeline timeline
-	history  *history
-	checker  *checker
-	network  *network
-	load     *load
+	prefix    string
+	workload  *workload
+	findings  *findings
+	timeline  timeline
+	history   *history
+	checker   *checker
+	network   *network
+	load      *load
+	retention *retention
 
 	// cluster is nil if the nodes are someone else's.
 	cluster     *local.Cluster
@@ -53,6 +54,9 @@ func (r *run) client(node int) *client.Client {
 
 func (r *run) carryOut(outer context.Context) (_ *Result, err error) {
 	c := &r.config
+	if r.retention, err = retentionOf(c.NodeArgs); err != nil {
+		return nil, err
+	}
 	if r.history, err = newHistory(filepath.Join(c.Dir, "history.jsonl"), c.HistoryBytes, c.Progress); err != nil {
 		return nil, err
 	}
@@ -120,6 +124,7 @@ func (r *run) watch(ctx context.Context) *sync.WaitGroup {
 		all.Go(func() { r.watchOutages(ctx) })
 	}
 	all.Go(func() { r.watchMemory(ctx) })
+	all.Go(func() { every(ctx, time.Second, func() { r.measureHistory(ctx) }) })
 	return &all
 }
 

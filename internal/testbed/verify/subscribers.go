@@ -91,6 +91,8 @@ func (l *ledger) length() int {
 // of each predicate lie before it.
 type bookmark struct {
 	cursor string
+	// from is that of the cursor's verdict.
+	from   int64
 	counts map[*ledger]int
 }
 
@@ -128,13 +130,13 @@ func (r *run) newFollower(processes ...int) *follower {
 	return f
 }
 
-func (b bookmark) clone() bookmark { return bookmark{b.cursor, maps.Clone(b.counts)} }
+func (b bookmark) clone() bookmark { return bookmark{b.cursor, b.from, maps.Clone(b.counts)} }
 
 func (f *follower) follow(ctx context.Context, node int) {
 	for ; ctx.Err() == nil; node++ {
 		err := f.readUntilMoved(ctx, f.run.client(node))
 		if refusal, ok := errors.AsType[*api.Error](err); ok {
-			if f.expired.Store(true); refusal.Code != api.CodeExpired {
+			if f.expired.Store(true); refusal.Code != api.CodeExpired || !f.run.mayHaveExpired(ctx, f.place.from) {
 				f.run.findings.broken(P4, "a subscriber could not resume after cursor %s: %v", f.place.cursor, err)
 			}
 			return
@@ -181,7 +183,7 @@ func (f *follower) take(line []byte) {
 			f.place.counts[p.ledger]++
 		}
 	}
-	if f.place.cursor = cursor; time.Since(f.marked) > bookmarkEvery {
+	if f.place.cursor, f.place.from = cursor, v.From; time.Since(f.marked) > bookmarkEvery {
 		f.older, f.newer, f.marked = f.newer, f.place.clone(), time.Now()
 	}
 }
