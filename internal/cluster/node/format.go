@@ -9,6 +9,7 @@ package node
 //	restoring             a restore has not finished, so the node will not start
 //	superseded            the cluster has gone on from older backups, so the node will not start
 //	refused-N             a roster that the node has refused, and the lineages of its copies of shard N
+//	ballast-1, ballast-2  room that is set aside while the volume is filling, and holds no data
 //	shard-N/
 //	  log/                the entries, term, vote and members: see package wal
 //	  birth               when this folder was made, which tells it from a copy

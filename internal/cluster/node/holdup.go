@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -20,12 +21,13 @@ func (n *Node) tellHeldUp(ctx context.Context, byHome [][]event.Frame) {
 	// A shard without a quorum may have used up the request's time.
 	ctx, cancel := n.briefly(context.WithoutCancel(ctx), quickWait)
 	defer cancel()
+	ends := map[string]shard.Next{}
+	for _, f := range slices.Concat(byHome...) {
+		ends[f.Process] = shard.Next{Incarnation: f.Incarnation, Seq: f.Seq + uint64(f.Count)}
+	}
 	inParallel(len(byHome), func(home int) (err error) {
-		ends := map[string]shard.Next{}
-		for _, f := range byHome[home] {
-			ends[f.Process] = shard.Next{Incarnation: f.Incarnation, Seq: f.Seq + uint64(f.Count)}
-		}
-		if len(ends) > 0 {
+		// A shard may be waiting for the copies of another's process.
+		if len(byHome[home]) > 0 {
 			_, err = holdUpCall.ask(ctx, n, home, ends)
 		}
 		return err
@@ -40,6 +42,7 @@ func codeOf(refusal error) api.Code {
 }
 
 func (h *held) holdUp(_ context.Context, ends map[string]shard.Next) (none, error) {
+	h.Machine.Pass(ends)
 	if knocks := h.Machine.Knocks(ends); len(knocks) > 0 {
 		// If this is lost, the resend knocks again.
 		_ = h.Replica.Propose(h.Build(func(b *entry.Builder) {

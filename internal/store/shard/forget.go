@@ -1,8 +1,12 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -11,7 +15,7 @@ const mostForOthers = 1 << 18
 
 // keptForOthers is how long those that have left are kept, because another shard may have yet to copy them, or this one their partners.
 func (m *Machine) keptForOthers(t *entry.Tick) time.Duration {
-	if m.overflows(m.retention.firmLimit()) || m.history.Processes() > mostForOthers {
+	if m.overflows(m.retention.limit) && m.pastBudget() || m.history.Processes() > mostForOthers {
 		return 0
 	}
 	return t.Uncopied
@@ -24,13 +28,32 @@ func (m *Machine) forget(age time.Duration, t *entry.Tick) {
 		if m.share.Copied != nil && m.share.Copied(name) {
 			_, events := m.history.Extent(gone.IDs[i])
 			m.forgottenCopies += events
-		} else if gone.Stays[i].Silence < t.Uncopied {
+			continue
+		}
+		m.noteForgotten(gone.Stays[i].Range)
+		if gone.Stays[i].Silence < t.Uncopied {
 			m.lose(name, gone.Stays[i])
 		}
 	}
 	m.history.Forget(gone.IDs)
-	m.retention.littered = m.retention.littered || len(gone.IDs) > 0 && m.overflows(m.retention.firmLimit())
+	m.retention.littered = m.retention.littered || len(gone.IDs) > 0 && m.overflows(m.retention.limit)
 	m.outcome.Forgotten = append(m.outcome.Forgotten, gone.Names...)
+}
+
+const forgottenKey = "forgotten"
+
+// forgottenTime spans the lives of the shard's own processes that it has forgotten.
+func (m *Machine) forgottenTime() (_ past.Period, version uint64) {
+	value, version := m.Get(forgottenKey)
+	r := varint.NewReader(value)
+	return past.Period{From: r.Int(), To: r.Int()}, version
+}
+
+// noteForgotten leaves out the future, or one fast clock would mark all of the present as expired.
+func (m *Machine) noteForgotten(life event.Range) {
+	p, version := m.forgottenTime()
+	p = p.Join(past.Between(life.Lo, min(life.Hi, cmp.Or(m.clusterTime, past.Latest))+1))
+	m.control.put(&entry.Put{Key: forgottenKey, Value: varint.AppendInts(nil, p.From, p.To), IfVersion: version}, m.outcome.Index)
 }
 
 // Copies counts the processes of other shards that are kept here, and all events that were ever copied.

@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"maps"
+	"sync"
+
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -27,4 +31,44 @@ func (m *Machine) knock(process string) {
 	if m.detector != nil {
 		m.detector.EndSilence(process)
 	}
+}
+
+// passes let some refused requests into a full shard. They decide only who is admitted, so no checkpoint holds them.
+type passes struct {
+	mu   sync.Mutex
+	upTo map[string]Next
+}
+
+// Pass admits the resend of a refused request, if the shard waits for the next events of any of its processes.
+// The client sends those only once all of this is saved, so to refuse it again would end in a seal.
+// A pass ends no silence: a dead process is sealed, however often its last events are repeated.
+func (m *Machine) Pass(ends map[string]Next) {
+	for process, end := range ends {
+		if next, awaited := m.awaits(process); awaited && next.Incarnation == end.Incarnation && next.Seq <= end.Seq {
+			m.passes.add(ends)
+			return
+		}
+	}
+}
+
+func (p *passes) add(ends map[string]Next) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.upTo == nil {
+		p.upTo = map[string]Next{}
+	}
+	maps.Copy(p.upTo, ends)
+}
+
+func (p *passes) cover(f *event.Frame) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	end := p.upTo[f.Process]
+	return f.Incarnation == end.Incarnation && f.Seq < end.Seq
+}
+
+func (p *passes) clear() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.upTo = nil
 }

@@ -19,11 +19,8 @@ import (
 type room struct{ budget, limit, ceiling uint64 }
 
 func roomOf(t *entry.Tick) room {
-	return room{t.Disk, min(t.Disk+t.Spare, cmp.Or(t.Ceiling, math.MaxUint64)/10*9), t.Ceiling}
+	return room{t.Disk, min(t.Disk+t.Spare, limitUnder(t.Ceiling)), t.Ceiling}
 }
-
-// firmLimit is the limit for all that deletes, which no shortage of space takes below the budget.
-func (r room) firmLimit() uint64 { return max(r.limit, r.budget) }
 
 func (m *Machine) totalBytes() uint64 {
 	return m.retention.logged + m.spools[historySpool].End() + m.spools[verdictSpool].End()
@@ -51,7 +48,17 @@ func (m *Machine) uses(size, n uint64) bool {
 }
 
 // filled reports whether so many steps of the limit are in use.
-func (m *Machine) filled(n uint64) bool { return m.uses(m.retention.limit, n) || m.exhausted() }
+func (m *Machine) filled(n uint64) bool {
+	return m.uses(m.retention.limit, n) || m.retention.nears(m.keptBytes(), n)
+}
+
+// nears reports whether some bytes are so many steps of the limit that the ceiling sets. What is left takes
+// the verdicts of the events that are saved, and the copies that an expiry makes.
+func (r room) nears(bytes, n uint64) bool {
+	return r.ceiling > 0 && bytes >= limitUnder(r.ceiling)/steps*n
+}
+
+func limitUnder(ceiling uint64) uint64 { return cmp.Or(ceiling, math.MaxUint64) / 10 * 9 }
 
 // exhausted reports whether the shard has reached its ceiling, against which every byte counts.
 func (m *Machine) exhausted() bool {
@@ -68,7 +75,16 @@ func (m *Machine) outgrows(size uint64) bool {
 // needsRoom reports whether decided history must expire though another shard or an alert's receiver lacks it.
 func (m *Machine) needsRoom() bool {
 	r, kept := m.retention.room, m.keptBytes()
-	return m.outgrows(r.firmLimit()) || m.exhausted() && BudgetFor(kept) >= r.budget && kept-m.spooledBytes() >= r.limit/steps
+	return m.pastBudget() && (m.outgrows(r.limit) || r.nears(kept, moveAt) && kept-m.spooledBytes() >= r.limit/steps)
+}
+
+// pastBudget reports whether the shard holds enough for any history to expire before --retain.
+func (m *Machine) pastBudget() bool { return m.keptBytes() >= m.retention.budget/steps*expireAt }
+
+// Headroom is how much may be on its way to the log before the shard can refuse any more.
+func (m *Machine) Headroom() uint64 {
+	ceiling := cmp.Or(m.Ceiling(), math.MaxUint64)
+	return ceiling - min(ceiling, m.gauges.bytes.Load())
 }
 
 // Next names the event with which a process goes on.
@@ -82,6 +98,8 @@ func (m *Machine) Takes(f *event.Frame) bool {
 	case !m.gauges.full.Load():
 		// It brings a crowded shard no new name, and its sender must learn that to retry is of no use.
 		return m.continuesSealed(f)
+	case !m.gauges.exhausted.Load() && m.passes.cover(f):
+		return true
 	}
 	// Even at the ceiling, one that is waited for may save its next frame, with which the shard moves past it.
 	next, awaited := m.awaits(f.Process)

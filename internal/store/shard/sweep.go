@@ -16,8 +16,7 @@ const sweepAfter = 5 * time.Second
 
 // crowded reports whether what is copied forward has taken the shard past its limit.
 func (m *Machine) crowded() bool {
-	limit := m.retention.firmLimit()
-	return m.overflows(limit) && m.keptBytes() > limit
+	return m.overflows(m.retention.limit) && m.keptBytes() > m.retention.limit && m.pastBudget()
 }
 
 func (r *retention) sweeping() bool {
@@ -53,7 +52,7 @@ func (m *Machine) pressForLeavers() {
 			staying += size
 		}
 	}
-	if limit := m.retention.firmLimit(); freed < limit/steps || staying+limit/steps > limit {
+	if limit := m.retention.limit; freed < limit/steps || staying+limit/steps > limit {
 		return
 	}
 	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)

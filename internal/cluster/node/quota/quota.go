@@ -20,6 +20,11 @@ const (
 	unbounded = 1 << 60
 )
 
+func reserveOf(total uint64) uint64 { return min(total/reserveParts, mostReserve) }
+
+// Ballast is the part of a volume's reserve that suffices to expire history.
+func Ballast(total uint64) uint64 { return reserveOf(total) / 5 }
+
 // Disk describes a node's volume.
 type Disk struct {
 	// Total is 0 if the system does not say.
@@ -50,7 +55,7 @@ func (d Disk) Report() Report {
 	if r.Others, r.Shared = d.Kept[1:], d.Shared; d.Total == 0 {
 		return r
 	}
-	reserve := min(d.Total/reserveParts, mostReserve)
+	reserve := reserveOf(d.Total)
 	size := d.Total - reserve
 	r.Fits = share(usable(max(size-min(size, d.Overhead), leastRoom)), r.Others, d.Linked)
 

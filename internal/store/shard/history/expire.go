@@ -46,6 +46,8 @@ type Expiry struct {
 	Gentle bool
 	// Sparing says that too many bytes have been moved already, so that more than a chunk of undecided events is much.
 	Sparing bool
+	// Room is how many bytes may be moved before the call ends.
+	Room uint64
 	// Yields is asked when much would have to be moved, because of a process's events
 	// before a position. It says whether to change nothing instead.
 	Yields func(id uint32, pos uint64) bool
@@ -113,9 +115,10 @@ func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 	if !ok {
 		return Blocked, 0, nil
 	}
+	began := x.source.Spool.End()
 	for _, t := range tails {
 		// Each call asks every process for its needs, which takes about as long as to read a frame for every fourth.
-		if moved >= max(minFramesMoved, len(x.processes)/4) {
+		if moved >= max(minFramesMoved, len(x.processes)/4) || x.source.Spool.End()-began >= e.Room {
 			return Partial, moved, nil
 		}
 		frames, err := x.move(t.id, t.from)
