@@ -42,7 +42,7 @@ func peerless(address string, cluster []string) error {
 // checkPeers keeps a node from running as one of several members, if its --peers name no other.
 func (c *Config) checkPeers(roster *placement.Roster) error {
 	if roster == nil || len(c.Peers) > 1 || len(roster.Members) == 1 || roster.ID(c.Address) == 0 {
-		return nil
+		return c.checkRestoredPeers(roster)
 	}
 	return peerless(c.Address, addressesIn(roster))
 }

@@ -151,9 +151,9 @@ func (n *Node) weigh(ctx context.Context, v *view, own, newer *placement.Roster,
 // answer, so it needs a reason to think that they will, and no word from a fellow that the newer is right.
 func (n *Node) awaited(ctx context.Context, v *view, newer *placement.Roster, t headcount, holds bool) int {
 	switch member := newer.ID(n.cfg.Address) != 0; {
-	case t.silent+t.gone == 0, n.cfg.TrustDisk && !t.suspect, !holds && !n.controlIsBehind(ctx, v):
+	case t.silent+t.gone == 0, n.trusts() && !t.suspect, !holds && !n.controlIsBehind(ctx, v):
 		return 0
-	case n.cfg.TrustDisk, member && t.ahead > 0, t.cutOff, !t.suspect && t.silent == 0:
+	case n.trusts(), member && t.ahead > 0, t.cutOff, !t.suspect && t.silent == 0:
 		return t.silent
 	}
 	return t.silent + t.gone
@@ -306,7 +306,7 @@ func (n *Node) hearApart(_ context.Context, theirs *placement.Roster) (none, err
 }
 
 func (n *Node) stopAlone() {
-	if !n.cfg.TrustDisk {
+	if !n.trusts() {
 		n.halt(aloneFile, errRanAlone)
 	}
 }

@@ -123,7 +123,7 @@ func (n *Node) witnessesSince(ctx context.Context, own, newer *placement.Roster,
 	}) {
 		child := shards[i] != parent
 		// A trusted start does without one of a child's holders, as that child's own replicas do.
-		excused := n.cfg.TrustDisk && 2*len(withoutSilent(copies)) > len(copies)
+		excused := n.trusts() && 2*len(withoutSilent(copies)) > len(copies)
 		for j, c := range copies {
 			switch {
 			case c == nil:

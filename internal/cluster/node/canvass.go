@@ -79,6 +79,8 @@ type canvass struct {
 	// answered has each address that has been tried, and says whether it has ever answered.
 	answered            map[string]bool
 	running, superseded bool
+	// twin is a node of another cluster, if this one was restored alone.
+	twin string
 }
 
 // confirmRoster returns once the node runs its replicas, or must never, or ctx ends.
@@ -99,12 +101,15 @@ func (n *Node) confirmRoster(ctx context.Context) {
 		}
 		c.mu.Lock()
 		running, superseded, triedAll := c.running, c.superseded, len(c.answered) == len(asked)-1
-		unknown := n.unaccounted(c.answered)
+		unknown, twin := n.unaccounted(c.answered), c.twin
 		c.mu.Unlock()
 		switch {
 		case superseded:
 			n.halt(supersededFile, errSuperseded)
 			return
+		case twin != "":
+			n.obstruct(slog.LevelError, fmt.Sprintf("this node was restored as a cluster of one, and %s, which --peers lists, is of another; "+
+				"restore all nodes again with the same --peers, or take it out of --peers", twin))
 		case running || listened && triedAll && len(unknown) == 0:
 			n.learn(news{confirmed: true})
 		case listened && triedAll:
@@ -127,6 +132,10 @@ func (n *Node) keepAsking(ctx context.Context, c *canvass, address string) {
 		}
 		c.mu.Lock()
 		c.answered[address] = c.answered[address] || err == nil || errors.Is(err, transport.ErrRefused)
+		// Nodes that were each restored alone may share their Alias, and no client could tell them apart.
+		if errors.Is(err, transport.ErrRefused) && len(roster.Members) == 1 && roster.Alias != 0 && slices.Contains(n.cfg.Peers, address) {
+			c.twin = address
+		}
 		c.running, c.superseded = c.running || o.Running, c.superseded || o.Superseded
 		c.mu.Unlock()
 	}

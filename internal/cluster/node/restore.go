@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"math/rand/v2"
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/cluster/node/backup"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
@@ -88,4 +90,22 @@ func (r *Restore) fill(ctx context.Context, cfg *Config, progress func(int)) err
 	}
 	// The folder is of the release that made the backup, and a later one upgrades it as it would any other.
 	return errors.Join(cfg.storeRoster(roster), vfs.WriteFile(cfg.FS, path.Join(r.Dir, releaseFile), fmt.Appendln(nil, r.From.Protocol)))
+}
+
+// checkRestoredPeers keeps a node from its first start, if that is among other nodes than it was restored with.
+func (c *Config) checkRestoredPeers(own *placement.Roster) error {
+	if own == nil || !own.Unstarted || !slices.ContainsFunc(c.Peers, func(address string) bool { return own.ID(address) == 0 }) || own.ID(c.Address) == 0 {
+		return nil
+	}
+	restored, given := strings.Join(addressesIn(own), ","), strings.Join(c.Peers, ",")
+	return fmt.Errorf("%s was restored as a cluster of only %s, which would run apart from the rest of --peers; "+
+		"empty it and restore again with --peers %s, or start it this once with --peers %[2]s", c.Dir, restored, given)
+}
+
+// nameRestored draws a restored cluster's identity. Its nodes were restored apart, so all that they
+// could agree on until now is the same for every restore of that backup.
+func (h *held) nameRestored(ctx context.Context) {
+	if v := h.n.view.Load(); v.roster.Unstarted && h.shard == controlShard && h.Leads() {
+		h.n.propose(ctx, v, v.roster.Started(uint64(clusterid.ID(v.roster.Cluster).Restored(rand.Uint64()))))
+	}
 }

@@ -120,9 +120,9 @@ func (h *held) tellRoll(ctx context.Context, has versions) (a answers, err error
 func (n *Node) checkRoll(ctx context.Context) (partial bool, _ error) {
 	n.callRoll(ctx, surveyWait)
 	unheard := n.unheard()
-	if partial = len(unheard) > 0; partial && !n.cfg.TrustDisk {
+	if partial = len(unheard) > 0; partial && !n.trusts() {
 		return true, api.Errorf(api.CodeNoQuorum, "shard %d may have newer rules or members, and has not answered since the nodes of shard 0 all started; "+
-			"start its nodes, or if it is lost for good, restart those of shard 0 after `skewmon trust-disk`", unheard[0])
+			"start its nodes, or if it is lost for good, restart those of shard 0 after `skewmon trust-disk`, and ask again within %.0f minutes", unheard[0], TrustLasts.Minutes())
 	}
 	return partial, nil
 }

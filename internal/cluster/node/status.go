@@ -76,6 +76,9 @@ func (v *view) countsOn(shard int) bool {
 	return slices.Contains(seats.All(), v.id) && !slices.Contains(seats.Coming, v.id)
 }
 
+// votes reports whether the replica is in its shard's quorum, which it is before the roster says so.
+func (h *held) votes() bool { return slices.Contains(h.Replica.Status().Voters, h.id) }
+
 // lag says why a node with this view is not in step, or nothing.
 func (v *view) lag(heard bool) (why string) {
 	if v.id == 0 {
@@ -87,7 +90,7 @@ func (v *view) lag(heard bool) (why string) {
 		case v.roster.Shards[shard].Young:
 		case h == nil:
 			why = cmp.Or(why, v.awaitsSplit(shard))
-		case !v.countsOn(shard) && !h.Serving(), h.StandsBy():
+		case !v.countsOn(shard) && !h.Serving() && !h.votes(), h.StandsBy():
 		case h.Ready():
 			inTouch = true
 		case h.Replaying():

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/refclock"
+	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -16,8 +17,8 @@ import (
 
 const (
 	trustFile = "trust"
-	// TrustLasts is how soon the node must start.
-	TrustLasts = 5 * time.Minute
+	// TrustLasts is how soon the node must start, and for how long the order then holds.
+	TrustLasts = replica.TrustLasts
 )
 
 // TrustOnce has the next start on a folder run with Config.TrustDisk.
@@ -31,6 +32,9 @@ func TrustOnce(fsys vfs.FS, dir string) error {
 	_, err = f.WriteAt(fmt.Appendln(nil, vfs.Birth(fsys, name), refclock.Boot(), time.Now().UnixNano()), 0)
 	return errors.Join(err, f.Close())
 }
+
+// trusts reports whether an order of this start still holds. The operator knew nothing of later faults.
+func (n *Node) trusts() bool { return n.cfg.TrustDisk && time.Since(n.began) < TrustLasts }
 
 // useTrust deletes the order of TrustOnce, and sets TrustDisk if that was in force.
 func (c *Config) useTrust() error {

@@ -2,14 +2,26 @@ package placement
 
 import "cmp"
 
-// KnownAs returns the identity that clients are given.
-func (r *Roster) KnownAs() uint64 { return cmp.Or(r.Alias, r.Cluster) }
+// KnownAs returns the identity that clients are given, or 0 if a restored cluster has yet to draw one.
+func (r *Roster) KnownAs() uint64 {
+	if r.Unstarted {
+		return r.Alias
+	}
+	return cmp.Or(r.Alias, r.Cluster)
+}
+
+// Started returns the successor of an Unstarted roster, with the given identity unless it has one.
+func (r *Roster) Started(identity uint64) *Roster {
+	next := r.next()
+	next.Alias, next.Unstarted = cmp.Or(r.Alias, identity), false
+	return next
+}
 
 // Restored returns the first roster of another cluster, which has the same shards on the given nodes. The control shard's
 // log still has r, so this must pass for its successor: the version is higher, and no member's number is used again.
 func (r *Roster) Restored(cluster uint64, addresses []string) *Roster {
 	next := r.next()
-	next.Cluster, next.Alias, next.Members, next.Wanted = cluster, 0, nil, 0
+	next.Cluster, next.Alias, next.Members, next.Wanted, next.Unstarted = cluster, 0, nil, 0, true
 	for _, address := range addresses {
 		next.admit(address)
 	}

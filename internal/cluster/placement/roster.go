@@ -16,7 +16,7 @@ type Roster struct {
 	Format int `json:"format"`
 	// Cluster is the cluster's identity, drawn at random when it is founded.
 	Cluster uint64 `json:"cluster"`
-	// Alias, if not 0, is the identity that clients are given: that of the cluster which this one was restored to replace.
+	// Alias, if not 0, is the identity that a restored cluster gives its clients: its own, or that of the cluster which it replaces.
 	Alias   uint64   `json:"alias,omitempty"`
 	Version uint64   `json:"version"`
 	Members []Member `json:"members"`
@@ -33,6 +33,8 @@ type Roster struct {
 	// Founding says that some shard may have yet to form. The cluster gets its first rules once
 	// all have, and each node then clears this in its own copy, which keeps its version.
 	Founding bool `json:"founding,omitempty"`
+	// Unstarted says that this version is as a restore wrote it, and so the cluster may never have run.
+	Unstarted bool `json:"unstarted,omitempty"`
 }
 
 // Member is one node.

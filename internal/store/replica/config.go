@@ -57,6 +57,8 @@ type Config struct {
 	TrustDisk bool
 	// Fresh takes part at once, which is safe only the first time that the folder of a fresh Seed is opened.
 	Fresh bool
+	// SplitOff says that the group was founded by a Fork. It goes on from its parent's state, and so never starts afresh.
+	SplitOff bool
 	// Age, if set, says how old the group is by now. It must not block or call the replica.
 	Age func() Age
 	// Seated, if set, lists the members that run a replica by now. It must not block or call the replica.

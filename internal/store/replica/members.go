@@ -33,6 +33,12 @@ func (c *Core) isFit(id uint64) bool {
 	return p != nil && p.report != nil && p.report.fit && c.now-p.reportedAt < 2*askSeldom && c.now-p.heardAt < c.timeout()
 }
 
+// isSilent reports whether another member has stopped answering its leader.
+func (c *Core) isSilent(id uint64) bool {
+	p := c.peers[id]
+	return id != c.cfg.ID && (p == nil || c.now-p.heardAt >= c.timeout())
+}
+
 // handOver passes the lead to whichever fit candidate holds all that is committed.
 func (c *Core) handOver(candidates []uint64) {
 	if !c.leads() || c.raft.BasicStatus().LeadTransferee != 0 {
@@ -82,7 +88,8 @@ func (c *Core) moveTowardsTarget() {
 		c.proposeChange(pb.ConfChangeRemoveNode, strays[0])
 	case len(missing) > 0:
 		c.proposeChange(pb.ConfChangeAddLearnerNode, missing[0])
-	case len(m.voters) > len(c.target):
+	// A silent leaver goes before its successor is promoted. A voter that restarts waits to hear from all the others.
+	case len(m.voters) > len(c.target), readyLearner >= 0 && len(m.voters) > 2 && slices.ContainsFunc(leavers, c.isSilent):
 		c.removeOneOf(leavers)
 	case readyLearner >= 0:
 		c.proposeChange(pb.ConfChangeAddNode, m.learners[readyLearner])

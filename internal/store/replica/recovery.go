@@ -226,6 +226,8 @@ func (c *Core) safeFloor() (floor position, why string) {
 	case c.cfg.Age() == Young && len(silent) == 0 && floor != position{}:
 		// Those that skipped the entry which founded it never had anything to lose.
 		return floor, ""
+	case len(silent) == 0 && floor == position{} && c.cfg.SplitOff:
+		return floor, allLost
 	case len(silent) == 0 && floor == position{} && c.cfg.Age() == Established:
 		return floor, allLost + ", or start it afresh with `skewmon trust-disk`"
 	case blank+len(silent) >= quorum:
@@ -254,6 +256,19 @@ func (c *Core) whyNoVoters() string {
 	return notAMember
 }
 
+// recallVoters takes the voters from outside, if no member has a record of them any more. The member then waits
+// as any that has lost its data. An empty one that was split off stays Blank, for a restored parent to found it again.
+func (c *Core) recallVoters() {
+	if len(c.state.members.voters) > 0 || c.cfg.Age() != Established || !slices.Contains(c.target, c.cfg.ID) {
+		return
+	}
+	reports, silent := c.reportsOf(slices.Concat(c.target, c.strangers()))
+	if len(silent) == 0 && !slices.ContainsFunc(reports, func(r *report) bool { return len(r.members.voters) > 0 && !r.empty() }) &&
+		(c.end.index > 0 || !c.cfg.SplitOff) {
+		c.state.members = membership{index: c.end.index, voters: c.target}
+	}
+}
+
 // isNewGroup reports whether every first member is empty, and names the same first members.
 func (c *Core) isNewGroup(reports []*report) bool {
 	voters := c.state.members.voters
@@ -271,7 +286,7 @@ func (c *Core) tryToJoin() {
 		c.readLogEnd()
 		r.reread = true
 	}
-	if c.giveWayIfSupplanted() {
+	if c.recallVoters(); c.giveWayIfSupplanted() {
 		return
 	}
 	floor, why := c.safeFloor()
@@ -286,7 +301,7 @@ func (c *Core) tryToJoin() {
 		why = "the log is damaged, and no other member has all that it held; restore a disk, or give up the rest with `skewmon trust-disk`"
 	}
 	// Empty disks alone hold nothing to trust, and would outvote a silent member that has it all.
-	allEmpty := len(silent) > 0 && longestLog(reports) == position{}
+	allEmpty := (len(silent) > 0 || c.cfg.SplitOff) && longestLog(reports) == position{}
 	trusted := c.trust.toJoin && c.now-r.since >= trustAfter && len(c.state.members.voters) > 0 && !allEmpty
 	// To cut the log is no help if that leaves nobody a checkpoint.
 	doomed := why != "" && c.repair.damaged && !c.survivesCut(reports)
@@ -295,7 +310,7 @@ func (c *Core) tryToJoin() {
 		c.trust.overrode = true
 		c.regroup(reports, silent)
 		return
-	case doomed && trusted && c.sole():
+	case doomed && trusted && c.sole() && !c.cfg.SplitOff:
 		c.startAfresh()
 		return
 	case doomed && len(silent) > 0:

@@ -98,7 +98,7 @@ func (c *Core) whyNotReady() string {
 	case c.fetch.offer != nil:
 		return "copying a checkpoint from " + c.cfg.Name(c.fetch.lender)
 	case c.beyondRepair():
-		return "the checkpoint is damaged or missing, and is left as it is, since it is the only one; " + afreshAdvice
+		return "the checkpoint is damaged or missing, and is left as it is, since it is the only one; " + c.afreshAdvice()
 	case a.damaged && !a.open:
 		return "the checkpoint is damaged, and is left as it is until another member has a good one"
 	case a.fault != nil:

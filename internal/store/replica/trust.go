@@ -34,7 +34,7 @@ func (c *Core) tickTrust() {
 	} else if c.now >= toTicks(TrustLasts) {
 		t.toJoin, t.toStartAfresh = false, false
 	}
-	if t.toStartAfresh && c.raft != nil && c.now >= excuseAfter && c.beyondRepair() {
+	if t.toStartAfresh && c.raft != nil && c.now >= excuseAfter && c.beyondRepair() && !c.cfg.SplitOff {
 		c.startAfresh()
 	}
 }
@@ -46,7 +46,12 @@ func (c *Core) beyondRepair() bool {
 	return c.sole() && c.fetch.offer == nil && !a.mustDiscard && a.outdated == nil && (a.setbacks >= hopelessAfter || !a.saved.suits(first))
 }
 
-const afreshAdvice = "restore a backup, or set all of this shard's data aside and start it afresh with `skewmon trust-disk`"
+func (c *Core) afreshAdvice() string {
+	if c.cfg.SplitOff {
+		return "restore a backup"
+	}
+	return "restore a backup, or set all of this shard's data aside and start it afresh with `skewmon trust-disk`"
+}
 
 // startAfresh has a sole voter set its checkpoint and its log aside, and take part with nothing.
 func (c *Core) startAfresh() {
@@ -59,7 +64,8 @@ func (c *Core) startAfresh() {
 // survivesCut reports whether the group would have a Machine, if the log were cut at its damage.
 func (c *Core) survivesCut(reports []*report) bool {
 	first, _ := c.log.Bounds()
-	if saved := c.applier.saved; first == 1 || saved.suits(first) && saved.Index <= c.end.index {
+	replays := first == 1 && (c.end.index > 0 || !c.cfg.SplitOff)
+	if saved := c.applier.saved; replays || first > 1 && saved.suits(first) && saved.Index <= c.end.index {
 		return true
 	}
 	// A peer that this log no longer reaches back to would give up its own checkpoint to follow it.
@@ -71,10 +77,13 @@ func (c *Core) survivesCut(reports []*report) bool {
 // whyNoCut explains the wait of a member whose damaged log no override would cut.
 func (c *Core) whyNoCut() string {
 	if c.sole() {
-		return "the log is damaged before the only checkpoint; " + afreshAdvice
+		return "the log is damaged before the only checkpoint; " + c.afreshAdvice()
 	}
-	return "the log is damaged, no other member has all that it held, and no checkpoint would outlast a cut; restore a disk or a backup, " +
-		"or move " + c.cfg.Dir + " away on each of the shard's nodes to start it afresh"
+	why := "the log is damaged, no other member has all that it held, and no checkpoint would outlast a cut; restore a disk or a backup"
+	if !c.cfg.SplitOff {
+		why += ", or move " + c.cfg.Dir + " away on each of the shard's nodes to start it afresh"
+	}
+	return why
 }
 
 // checkpointIsOrphaned reports whether the checkpoint is of entries that no member's log has. Others

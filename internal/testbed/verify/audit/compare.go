@@ -48,6 +48,8 @@ func judge(x, y interval, epsilon int64, overlaps, reported, proven, doubted boo
 		return "rightly not reported: within epsilon, but fails test 3 or 4"
 	case !reported && doubted:
 		return "not reported, in or beside an uncertain span"
+	case !reported && (x.unfinished || y.unfinished):
+		return "not yet reported: an interval is still open"
 	case !reported:
 		return "MISSED: passes all four tests"
 	case !overlaps:

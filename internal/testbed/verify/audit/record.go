@@ -33,11 +33,13 @@ type name struct {
 
 func (n name) point() *point { return &n.tower.points[n.index] }
 
-// interval is a closed one. end is its greatest reading.
+// interval is a state of one tower. end is its greatest reading.
 type interval struct {
 	open, close name
 	state       []byte
 	end         int64
+	// unfinished says that the stream stops in it, so that close is only its newest event.
+	unfinished bool
 }
 
 type tower struct {
@@ -64,6 +66,9 @@ func read(ctx context.Context, c *client.Client, process string, towers map[stri
 	var open interval
 	for ev := new(event.Event); ; {
 		if err := lines.Next(ev); errors.Is(err, io.EOF) {
+			if open.unfinished = open.state != nil; open.unfinished {
+				t.intervals = append(t.intervals, open)
+			}
 			return nil
 		} else if err != nil || ev.Seq != uint64(len(t.points))+1 {
 			return errors.Join(fmt.Errorf("%s has no event %d", process, len(t.points)+1), err)
@@ -80,7 +85,7 @@ func read(ctx context.Context, c *client.Client, process string, towers map[stri
 		t.add(p)
 		t.bounded = t.bounded || ev.Measured.N > 0 || ev.HasOffset
 		if open.close, open.end = here, max(open.end, ev.Time); (ev.HasState || ev.Last) && open.state != nil {
-			t.intervals = append(t.intervals, open)
+			t.intervals, open.state = append(t.intervals, open), nil
 		}
 		if ev.HasState {
 			open = interval{open: here, state: bytes.Clone(ev.State.Values), end: ev.Time}
