@@ -405,9 +405,10 @@ func (g *guest) announce(d *Detector) {
 	// The order in the registry is not the same after a restart.
 	slices.SortStableFunc(met, func(a, b *registry.Interval) int { return cmp.Compare(a.Track, b.Track) })
 	j.met = met
+	crowded := j.crowds(met)
 	for _, found := range met {
 		if other := d.watchers[found.Track].guestIn(g.rule); other != nil {
-			d.alert(g, other, max(g.open.Start, found.Start), g.open.Start)
+			d.alertPair(g, other, max(g.open.Start, found.Start), g.open.Start, crowded)
 		}
 	}
 	if unseen >= g.open.Start-g.rule.reach() {

@@ -267,18 +267,38 @@ func sharedID(r *rule, name *verdict.Predicate) uint32 {
 
 // alert makes two guests' pair judge the openings up to a label. None before label calm can match.
 func (d *Detector) alert(g, other *guest, label, calm int64) {
+	d.alertPair(g, other, label, calm, false)
+}
+
+// crowds reports whether to raise the pairs that an interval has met, in the order of their tracks, costs not much less than to loosen its guest.
+func (j *join) crowds(met []*registry.Interval) bool {
+	const share = 4
+	partners := 0
+	for i := range met {
+		if i == 0 || met[i].Track != met[i-1].Track {
+			partners++
+		}
+	}
+	return len(j.guests) > manyGuests && partners > len(j.guests)/share
+}
+
+// alertPair is alert, and makes a crowded guest pay for the pairs that it raises. Once the rule
+// has no credit, they wait for the guest's turn, as they do when it has no room.
+func (d *Detector) alertPair(g, other *guest, label, calm int64, crowded bool) {
 	p, j := g.pairs[other], g.rule.join
 	switch {
 	case p != nil:
 	case !quiet(g, other) || !j.owns(g, other):
 		return
-	case j.full() && !d.store.Finished():
+	case (j.full() || crowded && g.rule.listed && g.rule.account.Credit() <= 0) && !d.store.Finished():
 		if !other.answersFor(g) {
 			g.doubt(label)
 		}
 		return
 	default:
-		d.raise(g, other, calm)
+		if d.raise(g, other, calm); crowded {
+			g.rule.account.Charge(raiseWork)
+		}
 		if p = g.pairs[other]; p == nil {
 			return
 		}

@@ -61,12 +61,12 @@ type rule struct {
 }
 
 func (r *rule) compile() {
-	spec := rules.Rule{Name: r.name, Over: r.over, When: r.when, Count: r.count, Greatest: r.greatest.state()}
+	spec := (&rules.Rule{Name: r.name, Over: r.over, When: r.when, Count: r.count, Greatest: r.greatest.state()}).Compiled()
 	r.matcher.Matcher, r.matcher.Sharing = spec.NewSharedMatcher(), spec.NewSharing(rules.RoleA|rules.RoleB)
 	// The text was written by the same package, and a checkpoint has a checksum.
 	r.pairing.groups, _ = rules.ParseGroups(r.sides)
 	if groups := r.pairing.groups; groups != nil {
-		r.matcher.Instead = classifiersByRole(&spec, groups)
+		r.matcher.Instead = classifiersByRole(spec, groups)
 	}
 	if r.count.Sum != "" {
 		r.summer = spec.NewSummer()

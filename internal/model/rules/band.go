@@ -87,14 +87,32 @@ func upperLimit(e ast.Expr, greatest event.State) value {
 func (m *band) Reach() Class { return 1 }
 
 func (m *band) Class(s event.State) Class {
-	if class := m.matcher.Class(s); class == Never || class == Wild {
-		return class
+	ofKeys := m.matcher.Class(s)
+	if ofKeys == Never || ofKeys == Wild {
+		return ofKeys
 	}
-	v := m.load(&m.a, s)[m.slot]
-	// The margins keep rounding and overflow from parting two near numbers.
-	number := float(v) / (float(m.distance) * 1.001)
-	if v.Kind != m.distance.Kind || !(math.Abs(number) < 1<<30 && math.Abs(float(v)) < 1<<50) {
+	number, ok := m.bandOf(m.load(&m.a, s)[m.slot])
+	if !ok {
 		return Wild
 	}
-	return hashClass(uint64(int64(math.Floor(number))))
+	// The bands of equal keys begin at the same class, and so stay neighbours.
+	return hashClass(uint64(ofKeys-firstHash) + uint64(number))
+}
+
+// bandOf has margins that keep rounding and overflow from parting two near numbers.
+// Beside an equality they leave room for timestamps, which would otherwise lose that index too.
+func (m *band) bandOf(v value) (_ int64, ok bool) {
+	number := float(v) / (float(m.distance) * 1.001)
+	switch {
+	case v.Kind != m.distance.Kind:
+		return 0, false
+	case len(m.keys) == 0:
+		ok = math.Abs(number) < 1<<30 && math.Abs(float(v)) < 1<<50
+	case v.Kind == event.Int:
+		positive := v.Bits + 1<<62
+		return int64(positive / m.distance.Bits), positive < 1<<63
+	default:
+		ok = math.Abs(number) < 1<<40
+	}
+	return int64(math.Floor(number)), ok
 }

@@ -41,6 +41,8 @@ type condition struct {
 	columns []string
 	// isTerm says that it gives a number, for a sum.
 	isTerm bool
+	// bandsKeys says that states with equal keys are still parted by any distance.
+	bandsKeys bool
 }
 
 // Problems lists what is wrong with the rule's condition, if anything.

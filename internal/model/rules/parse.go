@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/skewmon/skewmon/internal/base/yamlfile"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -20,6 +21,8 @@ const (
 	maxRules     = 1000
 	maxFor       = 30 * 24 * time.Hour
 	maxRuleName  = 128
+	// A replica compiles all conditions and sums within one entry. So many characters take it about a second.
+	maxTotalRunes = 1 << 18
 )
 
 // Load reads the rules file at path.
@@ -81,6 +84,8 @@ type parser struct {
 	dir string
 	// saved says that conditions are not checked.
 	saved bool
+	// runes counts those of the conditions and sums so far.
+	runes int
 	// names holds the line of each rule's name.
 	names map[string]int
 	// topologies has the default one under "".
@@ -103,7 +108,12 @@ func (p *parser) rules(n *yamlfile.Node) {
 		return
 	}
 	for _, item := range items {
-		p.set.Rules = append(p.set.Rules, p.rule(item))
+		r := p.rule(item)
+		p.set.Rules, p.runes = append(p.set.Rules, r), p.runes+utf8.RuneCountInString(r.When+r.Sum)
+		if p.runes > maxTotalRunes && !p.saved {
+			p.Fail(item, "the conditions and sums up to this rule are over the limit of %d characters in all", maxTotalRunes)
+			return
+		}
 	}
 }
 

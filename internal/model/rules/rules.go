@@ -84,6 +84,8 @@ type Rule struct {
 	members map[string]bool
 	// graph is nil if its pairs are just the default topology's edges.
 	graph *Graph
+	// compiled is set by Compiled, unless the condition has problems.
+	compiled *condition
 }
 
 // Includes reports whether the rule's group names the process or has a pattern
