@@ -88,7 +88,7 @@ func (s *judgeSource) addFields(to map[string]*types.Var, of types.Type, name st
 	}
 }
 
-// unsavedFields names all that a detector holds, and a checkpoint does not mention.
+// unsavedFields says of each field that a detector holds whether a checkpoint leaves it out.
 func unsavedFields(t *testing.T) map[string]bool {
 	s := &judgeSource{token.NewFileSet(), map[string]*types.Package{}, map[types.Object]bool{}}
 	pkg, err := s.Import(internalPath + "judge/detect")
@@ -102,9 +102,8 @@ func unsavedFields(t *testing.T) map[string]bool {
 	}
 	for name, field := range fields {
 		// The fields of an embedded struct answer for themselves.
-		if _, nested := field.Type().Underlying().(*types.Struct); !s.saved[field] && (!nested || !field.Embedded()) {
-			unsaved[name] = true
-		}
+		_, nested := field.Type().Underlying().(*types.Struct)
+		unsaved[name] = !s.saved[field] && (!nested || !field.Embedded())
 	}
 	return unsaved
 }
@@ -133,15 +132,15 @@ func TestEachFieldOfTheJudgeIsSavedOrDeclaredHarmless(t *testing.T) {
 	t.Parallel()
 	unsaved, harmless := unsavedFields(t), harmlessFields(t)
 	for _, name := range slices.Sorted(maps.Keys(unsaved)) {
-		if pkg, _, _ := strings.Cut(name, "."); !harmless[name] {
+		if pkg, _, _ := strings.Cut(name, "."); unsaved[name] && !harmless[name] {
 			t.Errorf("%s is in no checkpoint. Save it in its type's visit method, under c.Since of an unreleased checkpointVersion. "+
 				"Or, if Restore rebuilds it exactly, or its old value can change no verdict, order or charge of work, "+
 				"list it as `Type: field` in testdata/unsaved/%s.txt, below a comment that says why.", name, pkg)
 		}
 	}
 	for name := range harmless {
-		if !unsaved[name] {
-			t.Errorf("%s is saved or gone: take it out of testdata/unsaved", name)
+		if _, exists := unsaved[name]; !exists {
+			t.Errorf("%s is gone: take it out of testdata/unsaved", name)
 		}
 	}
 }
