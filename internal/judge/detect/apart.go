@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -20,12 +21,19 @@ func (t *timeline) overtaken(label int64) bool {
 	return t.lastFrom != math.MinInt64 && t.lastFrom-leastSetback > label
 }
 
-// ClusterTime returns a time that the saved events show the cluster to have reached.
+// ClusterTime returns a time that the saved events show the cluster to have reached. The third release let that
+// fall when the nodes' clocks were set right, so only the processes that were heard in the last second of saving count.
 func (d *Detector) ClusterTime() (reached int64) {
 	// A failure of History is kept, and Step reports it.
 	_ = d.store.Guard(func() {
+		quiet := d.store.Now()
 		for _, t := range d.store.Saving() {
-			reached = max(reached, t.ClusterTime())
+			quiet = min(quiet, t.Silence())
+		}
+		for _, t := range d.store.Saving() {
+			if t.Silence() <= quiet+time.Second {
+				reached = max(reached, t.ClusterTime())
+			}
 		}
 	})
 	return reached
