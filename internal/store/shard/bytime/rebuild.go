@@ -1,6 +1,9 @@
 package bytime
 
-import "github.com/skewmon/skewmon/internal/model/past"
+import (
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/past"
+)
 
 // An earlier release had no index, so a new one follows the verdicts that it has kept.
 
@@ -23,4 +26,29 @@ func (x *Index) SkipExpired(upTo uint64, decided int64) error {
 	x.totals[minutes].lost = x.covered
 	x.Mark()
 	return err
+}
+
+// Reconcile makes the open stretches those of the judge, once an earlier release's verdicts have been followed.
+//
+// A violation may have outlived its verdict. And the first release ended a predicate at a change of rules with no last
+// span. That was in the period changed. The verdicts up to ordinal inherited are an ancestor's, which ends their stretches.
+func (x *Index) Reconcile(frontiers []detect.Frontier, changed past.Period, inherited uint64) {
+	expired, _ := x.log.Bounds()
+	running := map[string]bool{}
+	for _, f := range frontiers {
+		key := string(appendKey(nil, f.Rule, f.Processes))
+		if running[key] = true; f.Ongoing && expired > 0 && x.byKey[key] == nil {
+			rest := past.Between(min(x.Expired().To, f.ViolatedTo), past.Latest)
+			x.enter(key).open = stretch{Period: past.Period{From: rest.From}, ordinal: expired, possible: rest, unknown: true}
+		}
+	}
+	for _, p := range x.predicates {
+		if running[p.key] || p.open.ordinal <= inherited || p.open.From >= changed.To {
+			continue
+		}
+		ended := p.open.until(changed.To)
+		ended.proven, p.open = ended.proven && changed.Empty(), stretch{}
+		ended.count(&counter{x, p})
+		x.long.add(x.spool, p.key, ended.extent(), ended.append)
+	}
 }

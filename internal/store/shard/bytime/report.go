@@ -94,7 +94,8 @@ func (r *reporter) line(key string) *past.Total {
 }
 
 func (r *reporter) sumsOf(n name) *past.Sums {
-	if line := r.line(n.key); r.Counts(line.Rule, line.Processes, n.shard != r.index.shard) {
+	// Each founding shard labels its totals as shard 0's until it first splits, but has inherited none.
+	if line := r.line(n.key); r.Counts(line.Rule, line.Processes, r.Inherited > 0 && n.shard != r.index.shard) {
 		return &line.Sums
 	}
 	return nil
