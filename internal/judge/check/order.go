@@ -165,6 +165,11 @@ func (s *sorter) drain(yield func(batch, error) bool) {
 func appendLined(b []byte, f *frame) []byte {
 	dated, offsets := int64(varint.Bit(f.dated, 1)), int64(varint.Bit(f.offsets, 1))
 	b = varint.AppendInts(past.AppendFrame(b, &f.Frame.Frame), f.time, dated, f.Left, f.Contested.Lo, f.Contested.Hi, offsets)
+	var doubt []byte
+	if f.Doubt != nil {
+		doubt = f.Doubt.AppendJSON(nil)
+	}
+	b = varint.AppendBytes(b, doubt)
 	previous := 0
 	for _, line := range f.Lines {
 		b, previous = varint.AppendUints(b, uint64(line-previous)), line
@@ -175,6 +180,12 @@ func appendLined(b []byte, f *frame) []byte {
 func readLined(r *varint.Reader, process string) frame {
 	f := frame{Frame: jsonl.Frame{Frame: past.ReadFrame(r, process)}, start: start{r.Int(), r.Int() != 0}}
 	f.Standing, f.offsets = event.Standing{Left: r.Int(), Contested: event.Range{Lo: r.Int(), Hi: r.Int()}}, r.Int() != 0
+	if doubt := r.Bytes(); len(doubt) > 0 {
+		var err error
+		if f.Doubt, _, err = event.ReadDoubt(doubt); err != nil {
+			r.Fail()
+		}
+	}
 	f.Lines = make([]int, f.Count)
 	line := 0
 	for i := range f.Lines {

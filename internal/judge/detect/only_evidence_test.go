@@ -117,3 +117,23 @@ func TestASmallStepOfTheNodesHidesNoGroupsViolation(t *testing.T) {
 		}
 	}
 }
+
+// The nodes were an hour slow, and the cluster's time is set right during a clash of 2 s.
+func TestAJumpOfTheClustersTimeIsNoTimeInViolation(t *testing.T) {
+	t.Parallel()
+	const hour = 3_600_000
+	for _, form := range []string{"pairs, when: a.ch == b.ch", "all, when: p.ch == 1"} {
+		for lasting, violated := range map[string]bool{"": true, "for: 30m, ": false} {
+			r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: long, "+lasting+"processes: [a, b], over: "+form+"}\n")
+			for at := int64(0); at <= 4000; at += 100 {
+				dated := func(ev *event.Event) { ev.Measured.Wall = from(2000, hour)(at) * ms }
+				r.send("a", at, ch(1), around(0, 100), dated)
+				r.send("b", at, ch(between(1000, 3000, 1)(at)), around(0, 100), dated)
+			}
+			if r.finish(); len(r.certainties()) > 0 != violated {
+				t.Errorf("over %s%s:\n%s", lasting, form, r.transcript())
+			}
+			r.expectAt(hour/2, verdict.Uncertain)
+		}
+	}
+}

@@ -62,6 +62,9 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 		}
 		if x.First < x.End {
 			x.Time, x.Marks = t.At(x.First).Label(), d.Marks(process)
+			if doubt := t.At(x.First).DoubtBefore(); doubt != nil {
+				x.Marks = append(x.Marks, past.Mark{First: x.First, Last: x.First, Standing: event.Standing{Doubt: doubt}})
+			}
 		}
 		for from, lead := range t.Examinable {
 			x.Unsearched = append(x.Unsearched, past.Unsearched{From: from, Lead: lead})

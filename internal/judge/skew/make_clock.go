@@ -170,7 +170,8 @@ func (e *Estimator) MoveAnchor(clock *Clock, epsilon int64) (jumped bool) {
 	if clock.n > 0 && e.anchor.n > 0 && bounds.Beyond(bounds.Difference(clock.Spread, e.anchor.Spread), epsilon) {
 		// If only the cluster's wall time moved, the references do not show it.
 		r, _ := Between(clock, &e.anchor, epsilon)
-		jumped = bounds.Beyond(r, epsilon)
+		// A long jump of that time is no time that passed, so no state may be taken to last across it.
+		jumped = bounds.Beyond(r, epsilon) || e.Revised && clock.Spread.Hi < e.anchor.Spread.Lo-LeastLeap(epsilon)
 	}
 	if jumped || e.anchor.n == 0 || !clock.Coarse(epsilon) || !clock.recalls || clock.Spread.Width() < e.anchor.Spread.Width() {
 		e.anchor = *clock

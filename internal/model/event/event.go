@@ -103,11 +103,16 @@ type Standing struct {
 	Left int64
 	// Contested is a time in which two live processes held its name, unless it is zero.
 	Contested Range
+	// Doubt may be set on its first event in an export.
+	Doubt *Doubt
 }
 
 // Include adds what o says.
 func (s *Standing) Include(o Standing) {
 	s.Left = max(s.Left, o.Left)
+	if o.Doubt != nil {
+		s.Doubt = o.Doubt
+	}
 	if s.Contested == (Range{}) {
 		s.Contested = o.Contested
 	} else if o.Contested != (Range{}) {

@@ -80,7 +80,7 @@ func parseEvent(line []byte, ev *event.Event) (dated bool, err error) {
 }
 
 var (
-	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived sequel slewing history steady left contested", 3)
+	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived sequel slewing history steady left contested doubt", 3)
 	stampKeys    = newObject("a stamp", "process seq time hlc incarnation untimed", 2)
 	measuredKeys = newObject("measured", "wall acked bounds estimate checked", 0)
 	boundKeys    = newObject("a bound", "ref lo hi", 3)
@@ -162,7 +162,17 @@ func (p *parser) eventField(key string, ev *event.Event) {
 		ev.Left = p.reading(key)
 	case "contested":
 		ev.Contested = p.contested()
+	case "doubt":
+		ev.Doubt = p.doubt()
 	}
+}
+
+func (p *parser) doubt() *event.Doubt {
+	doubt, n, err := event.ReadDoubt(p.b[p.at:])
+	if p.at += n; err != nil {
+		p.fail(`"doubt" should be as an export has it: %w`, err)
+	}
+	return doubt
 }
 
 func (p *parser) contested() (r event.Range) {
