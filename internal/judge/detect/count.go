@@ -26,6 +26,8 @@ type count struct {
 	subsets storm.Subsets
 	// teems says that those began the open fold, if there is one.
 	teems bool
+	// relievedTo is the label up to which messages show a handover to have had no break, though labels do.
+	relievedTo int64
 	// tried is how far the search of the moment has come, if a turn ended in it.
 	tried tried
 }
@@ -211,6 +213,7 @@ func (w *wide) visitCount(c *serial.Codec) {
 		}
 	})
 	if w.roster != nil && c.Since(22) {
+		c.Bools(&w.roster.deserted)
 		serial.Optional(c, &w.bulky, func(b *bulky) { b.visit(c) })
 	}
 }
@@ -221,6 +224,7 @@ func (k *count) visit(c *serial.Codec) {
 	c.Bools(&k.teems)
 	if c.Since(22) {
 		serial.Ints(c, &k.tried.known, &k.tried.fittest, &k.tried.doubted)
+		serial.Ints(c, &k.relievedTo)
 	}
 	serial.Slice(c, &k.standing, func(s *standingWitness) {
 		s.visit(c)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -29,7 +30,26 @@ func (s *countSweep) blames(m *member, e, next track.At) bool {
 
 func (s *countSweep) farOut(c *skew.Clock) bool {
 	high, low := c.ExtentBesideClaims(s.wide.rule.epsilon)
-	return c.Astray || max(high, -low, c.Lead().Shown()) > s.tolerance
+	return c.Astray || high > s.tolerance.Hi || low < s.tolerance.Lo || c.Lead().Shown() > s.tolerance.Width()/2
+}
+
+// usualOffset returns where most members' clocks stand at the moment, or 0 if there is no such place. The cluster's own time may be off.
+func (w *wide) usualOffset() int64 {
+	var offsets []int64
+	for _, m := range w.members {
+		if e := m.lastSought(); e.OK() && !m.passed {
+			high, low := e.Clock().ExtentBesideClaims(w.rule.epsilon)
+			offsets = append(offsets, high/2+low/2)
+		}
+	}
+	slices.Sort(offsets)
+	half := len(offsets) / 2
+	for i := 0; i+half < len(offsets); i++ {
+		if low, high := offsets[i], offsets[i+half]; high-low <= w.rule.epsilon && bounds.Abs(offsets[half]) > w.rule.epsilon/2 {
+			return low/2 + high/2
+		}
+	}
+	return 0
 }
 
 // explainsSkew reports whether no skew is left without the members that are blamed. It ends the sweep where one of those recovers.
@@ -59,11 +79,29 @@ func (s *countSweep) moveFloors() {
 func (m *member) dispute(senders []string, from, to int64) {
 	w := m.wide
 	w.doubts.Raise(from, to, doubtSkew)
-	for i := 0; w.count != nil && i < len(w.members); i++ {
-		if party := w.members[i]; party == m || slices.Contains(senders, party.track.Name) {
+	if w.count == nil {
+		return
+	}
+	unexplained := slices.Clone(senders)
+	for _, party := range w.members {
+		switch {
+		case !slices.Contains(senders, party.track.Name):
+		case m.knownApart(party, from) && m.knownApart(party, to):
+			unexplained = slices.DeleteFunc(unexplained, func(sender string) bool { return sender == party.track.Name })
+		default:
 			party.disputed.Raise(from, to, doubtSkew)
 		}
 	}
+	if len(unexplained) > 0 {
+		m.disputed.Raise(from, to, doubtSkew)
+	}
+}
+
+// knownApart reports whether two members' clocks are skewed at a label even without their messages. An
+// early one then adds nothing, and the clocks themselves show which is to blame.
+func (m *member) knownApart(other *member, label int64) bool {
+	x, y := m.track.Ready(m.track.LastBy(label)), other.track.Ready(other.track.LastBy(label))
+	return x.OK() && y.OK() && skew.Agree(x.Clock(), y.Clock(), m.wide.rule.epsilon) == skew.Skewed
 }
 
 // sendersOf appends the processes whose messages are in dispute.

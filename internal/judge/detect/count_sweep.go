@@ -9,6 +9,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/tally"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -67,8 +68,8 @@ type countSweep struct {
 	// live says that some member is, doubtful that some is in doubt, and skewed that its clock is.
 	measured, live, doubtful, skewed bool
 	work                             int
-	// tolerance is set in a skew window. A clock that is further out is doubtful, and others sums up the rest.
-	tolerance   int64
+	// tolerance is set in a skew window. A clock that is outside it is doubtful, and others sums up the rest.
+	tolerance   event.Range
 	others      groupskew.Summary
 	newestOther *skew.Clock
 }
@@ -89,10 +90,6 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 		if e := m.track.Ready(m.hint + events); e.OK() && e.Label() > s.from {
 			s.to = min(s.to, e.Label())
 		}
-		if m.passed && m.begun && !h.finished {
-			// It may yet prove to have opened an interval.
-			slack = max(slack, w.slackOf(m.track.At(m.track.After(0)-1).Clock()))
-		}
 		unheard = unheard || m.passed
 		until := m.until
 		if m.left() && !m.silent {
@@ -112,7 +109,8 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 	// Without bounds, the slack is a reach and the greatest dip so far.
 	s.dip = max(slack-r.reach(), 0)
 	if (unheard || s.missing > 0) && !h.finished {
-		s.dip = max(s.dip, r.epsilon)
+		// It may yet prove to have opened an interval, on a clock of any quality.
+		s.dip, slack = max(s.dip, r.epsilon), r.reach()
 	}
 	if w.measuring {
 		slack += r.labelError()
@@ -122,17 +120,18 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 	}
 	defer func() { s.work = h.work - before }()
 	if !window {
-		s.read(h, 0)
+		s.read(h, event.Range{})
 		return true
 	}
+	centre := w.usualOffset()
 	// Two clocks within half of epsilon cannot be skewed, but one that is far out should not take the others with it.
 	return slices.ContainsFunc([]int64{r.epsilon, max(r.epsilon/2, 1)}, func(tolerance int64) bool {
-		s.read(h, tolerance)
+		s.read(h, event.Range{Lo: centre - tolerance, Hi: centre + tolerance})
 		return s.explainsSkew()
 	})
 }
 
-func (s *countSweep) read(h *worker, tolerance int64) {
+func (s *countSweep) read(h *worker, tolerance event.Range) {
 	s.parts, s.skewed, s.tolerance, s.others, s.newestOther = s.parts[:0], false, tolerance, groupskew.Summary{}, nil
 	s.walked, s.aimedTo = 0, s.from
 	s.tested, s.byEstimates.spans, s.byHLCs.spans = nil, s.byEstimates.spans[:0], s.byHLCs.spans[:0]
@@ -209,7 +208,7 @@ func (s *countSweep) readMember(h *worker, i int32, m *member) (events int) {
 	// open says that the newest part is an interval that has yet to end.
 	open, clipped := false, e.OK() && e.Has(track.Stepped)
 	for ; e.OK() && e.Label() < s.to; events++ {
-		if !open && !clipped && s.tolerance == 0 && e.Pos() >= m.floor {
+		if !open && !clipped && s.tolerance.Width() == 0 && e.Pos() >= m.floor {
 			idle := s.idleFrom(m, e)
 			e.Index, events = e.Index+idle, events+idle
 		}
@@ -281,7 +280,7 @@ func (s *countSweep) doubtAfter(m *member, e, next track.At, class uint16) int64
 	case class == wild || e.Odd() || next.Odd():
 		doubt = s.wide.doubtBetween(e, next)
 	}
-	if doubt < doubtSkew && (e.Pos() < m.floor || s.tolerance > 0 && s.blames(m, e, next)) {
+	if doubt < doubtSkew && (e.Pos() < m.floor || s.tolerance.Width() > 0 && s.blames(m, e, next)) {
 		return doubtSkew
 	}
 	return doubt

@@ -15,12 +15,15 @@ import (
 
 // Lead implements stretch.Messages. It follows no relay, or a verdict would depend on whether that was saved in time.
 // Without the chain, a stretch is only less certain.
-func (s *stretches) Lead(e, f track.At) bool {
+func (s *stretches) Lead(e, f track.At) bool { return s.h.leads(e, f) }
+
+// leads reports whether a message leads straight from one event to another.
+func (h *worker) leads(e, f track.At) bool {
 	if !track.Direct(e, f) {
 		return false
 	}
-	cause, steps := s.h.walker.HappenedBefore(e, f)
-	s.h.work += steps / walkSteps
+	cause, steps := h.walker.HappenedBefore(e, f)
+	h.work += steps / walkSteps
 	return cause.Answer == track.Yes
 }
 
@@ -98,7 +101,9 @@ func (v groupView) Trusts(i int, e, next track.At) bool {
 	if w.count != nil && (e.Clock().Astray || next.Clock().Astray || w.members[i].disputed.Highest(e.Label(), next.Label()) != skyline.Ground) {
 		return false
 	}
-	early := func(m *member) bool { return arrivesEarly(next, m.track, w.rule.epsilon) }
+	early := func(m *member) bool {
+		return arrivesEarly(next, m.track, w.rule.epsilon) && (w.count == nil || !m.knownApart(w.members[i], next.Label()))
+	}
 	return e.Pos() >= w.members[i].floor && (!next.Has(track.Early) || !slices.ContainsFunc(w.members, early))
 }
 

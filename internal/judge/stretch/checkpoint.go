@@ -30,7 +30,7 @@ func (t *Tracker) Visit(c *serial.Codec, interval func(*serial.Codec, *verdict.I
 		serial.Ref(c, s, t.stretches, func(s *stretch) int { return slices.Index(t.stretches, s) })
 	}
 	t.pair.visit(c, refer)
-	t.group.visit(c, refer, t.Epsilon)
+	t.group.visit(c, refer, t.fineWidth())
 }
 
 func (d *Doubt) visit(c *serial.Codec) {
@@ -82,7 +82,7 @@ func (p *pair) visit(c *serial.Codec, refer func(**stretch)) {
 	}
 }
 
-func (g *group) visit(c *serial.Codec, refer func(**stretch), epsilon int64) {
+func (g *group) visit(c *serial.Codec, refer func(**stretch), fine int64) {
 	serial.Ints(c, &g.endedAt)
 	c.Bools(&g.proven)
 	if c.Since(22) {
@@ -98,16 +98,16 @@ func (g *group) visit(c *serial.Codec, refer func(**stretch), epsilon int64) {
 		c.Bools(&m.silent)
 	})
 	serial.Ints(c, &g.total.exact, &g.total.rough, &g.fellAt)
-	serial.Slice(c, &g.proofs, func(p *groupProof) { p.visit(c, epsilon) })
+	serial.Slice(c, &g.proofs, func(p *groupProof) { p.visit(c, fine) })
 	c.Bools(&g.unprovable)
 }
 
-func (p *groupProof) visit(c *serial.Codec, epsilon int64) {
+func (p *groupProof) visit(c *serial.Codec, fine int64) {
 	var fineOnly bool
 	if c.Since(22) {
 		serial.Ints(c, &p.widest)
 	} else if c.Bools(&fineOnly); fineOnly {
-		p.widest = epsilon
+		p.widest = fine
 	} else {
 		p.widest = anyWidth
 	}

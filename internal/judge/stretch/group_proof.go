@@ -32,6 +32,9 @@ type share struct{ usable, sure Weight }
 
 const anyWidth = math.MaxInt64
 
+// fineWidth is the greatest of bounds that are not coarse.
+func (t *Terms) fineWidth() int64 { return t.Epsilon }
+
 // grades returns the widest of each proof. Beside epsilon, which any clock may come to exceed, it has those powers of four
 // times epsilon that part some of the members' clocks from the next coarser.
 func (g *group) grades(group Group, epsilon int64) []int64 {
