@@ -162,6 +162,7 @@ func (c *Core) Tick() {
 			c.tickMembers()
 			c.tickFetch()
 			c.tickMarks()
+			c.tickFull()
 		}
 	})
 }

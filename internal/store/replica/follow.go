@@ -48,7 +48,7 @@ func (c *Core) admit(m *pb.Message) bool {
 		return true
 	}
 	// Every answer but a heartbeat's waits in the writer's queue.
-	return !c.writerIsFull() || m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= c.state.term
+	return !c.writerIsFull() || c.makesRoom(m) || m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= c.state.term
 }
 
 // repeatsAck notes an outgoing acknowledgement, and reports whether it was just

@@ -30,6 +30,7 @@ const (
 	kindSynced
 	kindEntriesRequest
 	kindEntriesCopy
+	kindDiskFull
 )
 
 type message interface {
@@ -80,6 +81,8 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 		m = leaderSaved(readPosition(&r))
 	case kindListening:
 		m = listening{r.Uint()}
+	case kindDiskFull:
+		m = diskFull(r.Uint())
 	case kindSynced:
 		m = synced(r.Uint())
 	case kindEntriesRequest:
@@ -100,6 +103,10 @@ func (r *report) encode(b []byte) [][]byte {
 	b = r.lost.append(r.end.append(varint.AppendUints(b, kindReport, r.boot, r.term)))
 	b = r.marks.append(append(r.members.append(b), varint.Bit(r.fit, 1), varint.Bit(r.joined, 1), byte(r.origin)))
 	return [][]byte{r.lineage.append(b)}
+}
+
+func (end diskFull) encode(b []byte) [][]byte {
+	return [][]byte{varint.AppendUints(b, kindDiskFull, uint64(end))}
 }
 
 func (s synced) encode(b []byte) [][]byte {

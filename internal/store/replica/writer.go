@@ -158,7 +158,7 @@ func save(log *wal.Log, b batch, state durableState) error {
 		}
 	}
 	if b.restart != nil {
-		if err := log.Reset(b.restart.index, b.restart.term); err != nil {
+		if err := restartLog(log, *b.restart, state.commit); err != nil {
 			return err
 		}
 	}
@@ -174,6 +174,9 @@ func (c *Core) noteWrite(err error) {
 	}
 	if w.err = err; err != nil {
 		w.retryAt = c.now + retryWriteAfter
+	}
+	if vfs.IsFull(err) {
+		c.shedCheckpoint()
 	}
 }
 
