@@ -61,6 +61,8 @@ type stretches struct {
 	}
 	// final says that what it shows is the last, which may be after its last turn.
 	showing, final bool
+	// givesUp says that what it shows becomes a gap, for want of room.
+	givesUp bool
 	// p is its predicate, and h the worker that runs that.
 	p *predicate
 	h *worker
@@ -251,6 +253,11 @@ func (s *stretches) standing() condition {
 
 // show gives the timeline what the Tracker has decided.
 func (s *stretches) show(final bool) {
+	// A stretch that goes on until the present must be reported, so only those that are over are given up.
+	if s.givesUp = !final && s.p.backlog(s.h, NoRoom, s.p.at) > 0; s.givesUp && s.Live() {
+		s.charge()
+		return
+	}
 	s.swap(&s.p.timeline)
 	s.final = final
 	s.Publish(s, final)
@@ -274,6 +281,10 @@ func (s *stretches) swap(t *timeline) {
 
 // Cover implements stretch.Reader.
 func (s *stretches) Cover(span *stretch.Span) {
+	if s.givesUp {
+		s.p.extend(s.h, &noRoom, false, span.To)
+		return
+	}
 	s.p.extend(s.h, &condition{status: span.Status, reason: span.Reason, message: span.Message}, span.Measured, span.To)
 	if span.Held != (event.Range{}) {
 		s.p.surelyHeld = span.Held
@@ -282,6 +293,10 @@ func (s *stretches) Cover(span *stretch.Span) {
 
 // Cite implements stretch.Reader.
 func (s *stretches) Cite(v *verdict.Verdict) {
+	if s.givesUp {
+		s.p.extend(s.h, &noRoom, false, v.From+1)
+		return
+	}
 	c := conditionOf(v)
 	s.cited.intervals = s.h.copyIntervals(v.Intervals)
 	s.p.cite(s.h, &c, v.Measured, v.From, evidence{kept: &s.cited})

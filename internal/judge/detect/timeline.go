@@ -104,6 +104,9 @@ func (p *predicate) extend(h *worker, c *condition, measured bool, to int64) {
 	if c.status == verdict.Violated && p.bulky != nil && p.bulky.sparing {
 		c = &spared
 	}
+	if h.shortage == NoRoom && p.span == noRoom && c.status == verdict.Clear && p.backlog(h, NoRoom, to) > 0 {
+		c = &noRoom
+	}
 	if p.fold != nil {
 		// A fold stands for the violations around a crossing, and so covers it.
 		if c.status != verdict.Uncertain || *c == crossed {
@@ -183,46 +186,47 @@ func (t *timeline) emit(h *worker, c *condition, from int64) *verdict.Verdict {
 
 // cite publishes a violation, or a pair that a relay leaves in doubt, at label
 // from. The moment itself is then never part of a clear span.
-func (t *timeline) cite(h *worker, c *condition, measured bool, from int64, cited evidence) {
-	if t.held != nil {
-		t.putOff(act{kind: citing, condition: *c, measured: measured, label: from, cited: cited.keep(h)}, from+1)
+func (p *predicate) cite(h *worker, c *condition, measured bool, from int64, cited evidence) {
+	if p.held != nil {
+		p.putOff(act{kind: citing, condition: *c, measured: measured, label: from, cited: cited.keep(h)}, from+1)
 		return
 	}
-	if t.bulky != nil && t.bulky.spares(c, from) {
-		if t.span != spared {
-			t.publish(h)
+	if p.bulky != nil && p.bulky.spares(c, from) {
+		if p.span != spared {
+			p.publish(h)
 		}
-		t.span, t.at, t.advanced, t.unended = spared, max(t.at, from+1), true, true
+		p.span, p.at, p.advanced, p.unended = spared, max(p.at, from+1), true, true
 		return
 	}
 	violated, unlikely := c.status == verdict.Violated, c.likelihood() == verdict.Unlikely
 	// A fold of unlikely violations must hide no other from those who leave them out.
-	if t.fold != nil && violated && from < t.fold.To && (unlikely || t.fold.Likelihood() != verdict.Unlikely) {
-		if c.proven && !t.fold.Proven {
-			t.fold.Proven, t.fold.Measured, t.fold.Overlap, t.fold.Estimated = true, measured, c.overlap, c.estimated
-			t.fold.Intervals, t.lastFrom = detach(cited.intervals(h)), max(t.lastFrom, from)
+	if p.fold != nil && violated && from < p.fold.To && (unlikely || p.fold.Likelihood() != verdict.Unlikely) {
+		if c.proven && !p.fold.Proven {
+			p.fold.Proven, p.fold.Measured, p.fold.Overlap, p.fold.Estimated = true, measured, c.overlap, c.estimated
+			p.fold.Intervals, p.lastFrom = detach(cited.intervals(h)), max(p.lastFrom, from)
 		}
-		t.gauge.Busy(storm.Violation{From: from, Unlikely: unlikely}, t.rule.predicates)
+		p.gauge.Busy(storm.Violation{From: from, Unlikely: unlikely}, p.rule.predicates)
 		h.noteFolded(storm.Violation{From: from, Unlikely: unlikely})
-		t.foldUpTo(from)
-		t.hasten(c, from, cited)
+		p.foldUpTo(from)
+		p.hasten(c, from, cited)
 		return
 	}
-	t.publish(h)
-	h.work += citeWork
-	v := t.emit(h, c, from)
+	p.publish(h)
+	v := p.emit(h, c, from)
 	v.Measured, v.Intervals = measured && violated, cited.intervals(h)
-	overtaken := t.overtaken(max(t.at, from))
+	h.work += citeWork + h.citingWork(v.Intervals)
+	squeezed := p.foldsBacklog(h, v.From)
+	overtaken := p.overtaken(max(p.at, from))
 	if overtaken {
-		t.at, t.lastFrom = max(t.at, from+1), t.lastFrom+1
+		p.at, p.lastFrom = max(p.at, from+1), p.lastFrom+1
 	} else {
-		t.at = max(t.at, v.From+1)
+		p.at = max(p.at, v.From+1)
 	}
-	t.from, t.advanced, t.stalled, t.unended = t.at, true, false, true
+	p.from, p.advanced, p.stalled, p.unended = p.at, true, false, true
 	switch {
 	case !violated:
 		v.To = v.From + 1
-	case !overtaken && t.at < v.From+longestFold && (cited.teems || t.storms(storm.Violation{From: v.From, Unlikely: unlikely}, cited.size())):
+	case !overtaken && p.at < v.From+longestFold && (cited.teems || p.storms(storm.Violation{From: v.From, Unlikely: unlikely}, cited.size()) || squeezed > 0):
 		h.noteFolded(storm.Violation{From: v.From, Unlikely: unlikely})
 		fold := *v
 		h.verdicts = h.verdicts[:len(h.verdicts)-1]
@@ -236,8 +240,8 @@ func (t *timeline) cite(h *worker, c *condition, measured bool, from int64, cite
 		case unlikely:
 			fold.To = v.From + longestUnlikelyFold
 		}
-		t.fold = &fold
-		t.hasten(c, from, cited)
+		fold.To, p.fold = max(fold.To, v.From+squeezed), &fold
+		p.hasten(c, from, cited)
 	}
 }
 

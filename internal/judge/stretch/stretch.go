@@ -127,6 +127,11 @@ func (t *Tracker) Following() bool {
 	return slices.ContainsFunc(t.stretches, func(s *stretch) bool { return s.live || s.long && !s.published })
 }
 
+// Live reports whether any stretch has yet to end.
+func (t *Tracker) Live() bool {
+	return slices.ContainsFunc(t.stretches, func(s *stretch) bool { return s.live })
+}
+
 // Ongoing returns the published violation that still goes on, or nil.
 func (t *Tracker) Ongoing() *verdict.Verdict {
 	for _, s := range t.stretches {

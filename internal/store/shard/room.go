@@ -81,6 +81,41 @@ func (m *Machine) needsRoom() bool {
 // pastBudget reports whether the shard holds enough for any history to expire before --retain.
 func (m *Machine) pastBudget() bool { return m.keptBytes() >= m.retention.budget/steps*expireAt }
 
+// One step of the judge may cite one of stepParts of the limit, and mostStepBytes.
+const stepParts, mostStepBytes = 32, 16 << 20
+
+// rationVerdicts tells the judge how little room it has, and returns how many extra steps it may take.
+// The verdicts that are not yet saved will take as much room again in the log.
+func (m *Machine) rationVerdicts() entry.Steps {
+	r, bytes, shortage := &m.retention, m.keptBytes()+m.unsavedBytes(), detect.Room
+	switch {
+	case m.detector == nil:
+		return 0
+	case r.nears(bytes, overdrawnAt):
+		shortage = detect.NoRoom
+	case r.nears(bytes, sealAt):
+		shortage = detect.LittleRoom
+	}
+	limit := limitUnder(r.ceiling)
+	stepBytes := min(limit/stepParts+1, mostStepBytes)
+	m.detector.Ration(shortage, int(stepBytes))
+	return entry.Steps((limit - min(limit, bytes)) / (2 * stepBytes))
+}
+
+// unsavedBytes is the size of the verdicts since the last mark that has only saved ones before it, if any are unsaved.
+func (m *Machine) unsavedBytes() uint64 {
+	if _, last := m.verdicts.Bounds(); last <= m.batches.saved {
+		return 0
+	}
+	savedEnd := m.retention.expired.verdictEnd
+	for _, k := range m.retention.marks {
+		if k.verdict <= m.batches.saved {
+			savedEnd = k.verdictEnd
+		}
+	}
+	return m.spools[verdictSpool].End() - savedEnd
+}
+
 // Headroom is how much may be on its way to the log before the shard can refuse any more.
 func (m *Machine) Headroom() uint64 {
 	ceiling := cmp.Or(m.Ceiling(), math.MaxUint64)

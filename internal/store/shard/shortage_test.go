@@ -1,11 +1,16 @@
 package shard
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -57,5 +62,89 @@ func TestABurstAfterAPauseIsKeptForAllOfRetain(t *testing.T) {
 	n.run(5*time.Second, m)
 	if first, _ := m.Extent("paused"); first < 2000 {
 		t.Errorf("after --retain, its events are kept from %d", first)
+	}
+}
+
+// clashesAt is the truth of the test below, by the millisecond. The last clash goes on until the present.
+func clashesAt(ms int64) bool { return ms%20 < 12 || ms >= 37_000 }
+
+// b pauses in a large state, which each of a's many changes cites. The verdicts would take far more room than is left.
+func TestTheVerdictsOfABacklogStayUnderTheCeiling(t *testing.T) {
+	const ceiling, end = 24 << 20, 40_000
+	for _, rule := range []string{
+		bothHold, bothHold + ", for: 2ms", `over: all, processes: [a, b], when: p.x == 1`,
+		`over: all, processes: [a, b], at_least: 2, when: p.x == 1`, `over: all, processes: [a, b], for: 2ms, when: p.x == 1`,
+	} {
+		t.Run(rule, func(t *testing.T) {
+			t.Parallel()
+			m, twin := newBatchedMember(t), newBatchedMember(t)
+			s := newStory(t, entry.Version, "epsilon: 1ms\nrules: [{name: clash, "+rule+"}]", m, twin)
+			send := func(process string, from, to int64, note string) {
+				var encoder event.Encoder
+				for ms := from; ms < to; ms++ {
+					s.seqs[process]++
+					ev := event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: s.seqs[process], Time: storyStart + ms*1e6, HasState: note != ""}
+					ev.State, _ = event.NewState(
+						event.Field{Name: "note", Value: event.Value{Kind: event.String, Text: fmt.Sprint(note, ms)}},
+						event.Field{Name: "x", Value: event.Value{Kind: event.Int, Bits: uint64(varint.Bit(clashesAt(ms), 1))}})
+					encoder.Add(&ev)
+				}
+				s.write(func(b *entry.Builder) { b.Frame(new(encoder.Cut(nil)), 0, nil) })
+			}
+			most := uint64(0)
+			tick := func() {
+				s.write(func(b *entry.Builder) {
+					b.Tick(entry.Tick{Elapsed: time.Second / 20, Disk: 1 << 30, Ceiling: ceiling})
+					b.Steps(entry.MaxSteps)
+				})
+				m.saveAll(twin)
+				most = max(most, m.Usage().Bytes)
+			}
+			send("b", 0, 1, strings.Repeat("b", 15_000))
+			for ms := int64(0); ms < end; ms += 100 {
+				send("a", ms, ms+100, strings.Repeat("a", 200))
+				tick()
+			}
+			send("b", end, end+1, "")
+			for i := 0; (i < 200 || m.Backlog()) && most <= ceiling; i++ {
+				if tick(); i < 20 {
+					twin.checkpoint()
+					twin.restart()
+				}
+			}
+			if most > ceiling || most < ceiling/2 {
+				t.Fatalf("it kept up to %d KiB", most>>10)
+			}
+			wantClashesCovered(m, end)
+			if got, want := twin.told(anyVerdict), m.told(anyVerdict); !slices.Equal(got, want) || twin.Usage() != m.Usage() {
+				t.Errorf("a replica that restarted has %d verdicts, and the other %d", len(got), len(want))
+			}
+		})
+	}
+}
+
+// wantClashesCovered demands that no clash lies in clear time or a hole, and that the last is reported.
+func wantClashesCovered(m *member, end int64) {
+	var told []verdict.Verdict
+	reported := false
+	m.read(func(v *verdict.Verdict) {
+		// A count has gone on without b, and reports that time late, under another name.
+		if reported = reported || v.Status == verdict.Violated && v.From >= storyStart+36_990e6; v.Rule == "clash" {
+			told = append(told, verdict.Verdict{Status: v.Status, Folded: v.Folded, From: v.From, To: v.To})
+		}
+	})
+	if !reported {
+		m.Error("the last clash is not reported")
+	}
+	for ms := int64(6); ms < end-1000; ms += 20 {
+		at := storyStart + ms*1e6
+		for len(told) > 1 && told[1].From <= at {
+			told = told[1:]
+		}
+		v := told[0]
+		stands := v.Status == verdict.Violated && !v.Folded
+		if !stands && (v.Status == verdict.Clear || v.To <= at) {
+			m.Fatalf("the clash at %d ms follows %v from %d to %d", ms, v.Status, v.From-storyStart, v.To-storyStart)
+		}
 	}
 }
