@@ -132,3 +132,53 @@ func TestWideningAGroupOfAbsentMembersRaisesFewPairs(t *testing.T) {
 	c.change(0)
 	c.expectClash(1000)
 }
+
+func TestACostlyConditionOverAllDelaysOnlyItsRule(t *testing.T) {
+	t.Parallel()
+	const twice = "p.k.exists(x, p.k.filter(y, y == x).size() > 1)"
+	keys := func(step uint64) func(*event.Event) {
+		var list event.ListBuilder
+		for i := range uint64(20) {
+			_ = list.Add(event.Value{Kind: event.Int, Bits: i * step})
+		}
+		state, _ := event.NewState(event.Field{Name: "k", Value: list.Value()})
+		return func(ev *event.Event) { ev.HasState, ev.State = true, state }
+	}
+	for _, form := range []string{"when: '%s'", "at_least: 2, when: '%s'", "above: 1, sum: '%s ? 1 : 0'"} {
+		all := newTwins(t, clash+fmt.Sprintf("  - {name: costly, over: all, processes: [v, w], "+form+"}\n", twice))
+		r, evaluated := all[0], all[0].CountEvaluations()
+		var found []string
+		note := func() {
+			for _, v := range r.verdicts {
+				if v.Status == verdict.Violated {
+					found = append(found, fmt.Sprint(v.Rule, " ", (v.From-t0)/ms))
+				}
+			}
+		}
+		for at := int64(0); at < 3000; at += 300 {
+			var frames []event.Frame
+			for _, process := range []string{"v", "w"} {
+				frames = append(frames, r.burst(process, 200, event.Range{Lo: at * ms, Hi: (at + 200) * ms}, func() func(*event.Event) { return keys(1) })...)
+				if at == 2400 {
+					frames = append(frames, frameOf(r.draft(process, at+250, keys(0))))
+				}
+			}
+			all.save(append(frames, frameOf(r.draft("a", at, ch(2400))), frameOf(r.draft("b", at+100, ch(at)))))
+			note()
+			all.apply(func(r *rig) { r.Tick(300 * time.Millisecond) })
+			note()
+			all[2].restore()
+		}
+		if *evaluated > 1000 || !slices.Contains(found, "clash 2500") || !slices.Equal(r.Slow(), []string{"costly"}) {
+			t.Errorf("%s: %d of 4000 states are evaluated, %v are slow, and the violations are %v", form, *evaluated, r.Slow(), found)
+		}
+		for len(r.Slow()) > 0 {
+			all.apply(func(r *rig) { _, _ = r.StepOn(100) })
+			note()
+			all[2].restore()
+		}
+		if found = slices.DeleteFunc(found, func(v string) bool { return strings.HasPrefix(v, "clash") }); !slices.Equal(found, []string{"costly 2650"}) {
+			t.Errorf("%s: it has caught up with %v", form, found)
+		}
+	}
+}

@@ -195,6 +195,9 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	serial.Optional(c, &w.suspects, func(s *suspects) { s.visit(c) })
 	w.sieve.Visit(c)
 	w.shortcut.visit(c)
+	if c.Since(22) {
+		serial.Ints(c, &w.unpaid)
+	}
 	if c.Since(21) {
 		serial.Ints(c, &w.settledTo)
 	}
@@ -222,6 +225,10 @@ func (m *member) visit(d *Detector, c *serial.Codec) {
 		m.stint.visit(c)
 	}
 	m.ear.visit(c)
+	if c.Since(22) {
+		serial.Ints(c, &m.evaluated)
+		serial.Ints(c, &m.eventWork)
+	}
 	skipReleased[uint64](c, 1)
 }
 

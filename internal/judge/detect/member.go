@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"github.com/skewmon/skewmon/internal/judge/budget"
 	"github.com/skewmon/skewmon/internal/judge/sieve"
 	"github.com/skewmon/skewmon/internal/judge/skyline"
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -19,6 +20,9 @@ type member struct {
 	// hint is at or before the first event after the predicate's moment. Events
 	// before floor are on the far side of a skew window, and oldFloor is for the window before.
 	hint, floor, oldFloor uint64
+	// A priced rule has paid for the states before position evaluated, and about eventWork for each of the last.
+	evaluated uint64
+	eventWork int
 	// sought is the label for which hint was found.
 	sought int64
 	lapse  sieve.Lapse
@@ -41,7 +45,7 @@ type member struct {
 // absorb sums up the member's new events as soon as they are saved. The search
 // for witnesses can then pass over most events without reading them again.
 func (m *member) absorb() {
-	if m.wide.retrial == nil {
+	if m.wide.retrial == nil && m.evaluate(m.stop, budget.Spare) {
 		m.absorbUpTo(m.stop)
 	}
 }
@@ -113,7 +117,7 @@ func (m *member) seek(h *worker, t int64) track.At {
 	} else if e := m.track.Ready(next); !e.OK() || e.Label() <= t {
 		next = m.track.Seek(next, t)
 	}
-	if h.work++; next-m.hint > longJump {
+	if h.work += 1 + m.rereadWork(next); next-m.hint > longJump {
 		h.work += jumpWork
 	}
 	m.hint, m.sought = next, t

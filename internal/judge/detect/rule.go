@@ -73,6 +73,9 @@ func (r *rule) compile() {
 		r.matcher.Matcher = r.summer
 	}
 	r.leastWork = budget.LeastTurn * budget.Units(r.matcher.Cost())
+	if r.over == rules.All {
+		r.matcher.Pricer = rules.PricerOf(r.matcher.Matcher)
+	}
 	if r.near = r.matcher.Reach(); r.over == rules.All && r.summer == nil {
 		r.matcher.Matcher = exact{r.matcher.Matcher}
 	}

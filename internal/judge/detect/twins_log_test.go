@@ -76,7 +76,7 @@ func (l *twinLog) drawRule() string {
 		"math.abs(a.ch - b.ch) < 2", "math.abs(a.ch - b.ch) < 2 && a.on == b.on", "sets.intersects(a.keys, b.keys)", "a.ch + b.ch == 1") + "'"
 	return oneOf(l.Rand, "over: pairs, "+group+ofTwo, "over: pairs, "+group+ofTwo, "over: neighbours, "+ofTwo, "over: neighbours, "+ofTwo,
 		"over: all, "+group+oneOf(l.Rand, "when: p.ch != 1", "when: 'p.keys.all(k, k != 0)'"),
-		"over: all, "+group+oneOf(l.Rand, "at_least: 2, when: p.ch < 2", "at_least: 2, when: p.on", "sum: p.ch % 3, above: 3, when: p.on"),
+		"over: all, "+group+oneOf(l.Rand, "at_least: 2, when: p.ch < 2", "at_least: 2, when: 'p.keys.exists(k, k % 3 == 0)'", "sum: p.ch % 3, above: 3, when: p.on"),
 	) + l.drawLength()
 }
 

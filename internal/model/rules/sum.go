@@ -72,6 +72,7 @@ func (m *matcher) number(p event.State) (float64, error) {
 		return math.Float64frombits(lowered.Bits), nil
 	}
 	known := m.recall(p, event.State{})
+	m.spent += known.cost
 	return known.number, known.err
 }
 
@@ -85,12 +86,24 @@ const decimalError = 0x1p-51
 
 // Weight returns what a state adds to the total. Digits that it cannot hold are dropped, so rounding never makes a violation.
 func (s *Summer) Weight(p event.State) (int64, error) {
-	if holds, err := s.Matcher.One(p); !holds || s.problem != nil {
-		return 0, errors.Join(s.problem, err)
+	weight, _, err := s.weigh(p)
+	return weight, err
+}
+
+func (s *Summer) weigh(p event.State) (weight int64, cost int, _ error) {
+	holds, cost, err := s.Matcher.Evaluate(p, event.State{})
+	if !holds || s.problem != nil {
+		return 0, cost, errors.Join(s.problem, err)
 	}
 	m, _ := s.terms.Get().(*matcher)
 	defer s.terms.Put(m)
-	switch term, err := m.number(p); {
+	m.spent = 0
+	weight, err = s.scaled(m.number(p))
+	return weight, cost + m.costOf(p, event.State{}, 0, err), err
+}
+
+func (s *Summer) scaled(term float64, err error) (int64, error) {
+	switch {
 	case err != nil:
 		return 0, err
 	case math.IsNaN(term):
@@ -117,8 +130,15 @@ func (s *Summer) Cost() int { return s.Matcher.Cost() + s.cost }
 const weightBits = 10
 
 // Class returns Never, Wild for an error, or a class for MostWeight.
-func (s *Summer) Class(p event.State) Class {
-	switch weight, err := s.Weight(p); {
+func (s *Summer) Class(p event.State) Class { return classOfWeight(s.Weight(p)) }
+
+func (s *Summer) price(p event.State) (Class, int) {
+	weight, cost, err := s.weigh(p)
+	return classOfWeight(weight, err), cost
+}
+
+func classOfWeight(weight int64, err error) Class {
+	switch {
 	case err != nil:
 		return Wild
 	case weight == 0:
