@@ -12,7 +12,7 @@ import (
 const offsetWidth = 5e5
 
 // liveWithin is how soon an event must have arrived, for its sender to count as live.
-const liveWithin = 1e9
+const liveWithin = 3600e9
 
 // findSoonest works out how slow the arrivals allow the tower's clock to be.
 func (t *tower) findSoonest() {

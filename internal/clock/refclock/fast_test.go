@@ -83,3 +83,26 @@ func TestAFastSteadyClockCarriesNothingBackOverAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// The sender is 12 ms slow, and makes no event near either end of the time between two requests.
+func TestAFastSteadyClockHidesNoSkew(t *testing.T) {
+	sender, c := machine{rate: fastRate}, New(Config{Self: "a"})
+	c.SetReferences([]string{"a"})
+	c.SetLimits(5*time.Millisecond, defaultDrift)
+	ticket := new(Request).Ticket(c.View(), second)
+	for now := second; now < 3*second; now += 400 * ms {
+		r := NewRequest(ticket, sender.read(now+50*us), sender.read(now+400*ms-50*us), c.View().Drift())
+		var runs []*Run
+		for at := now + 50*ms; at < now+90*ms; at += 10 * ms {
+			runs = append(runs, r.Add(nil, Glance{sender.read(at), c.View().Wall(at) - 12*ms, sender.read(at)}, "p", 0))
+		}
+		r.Arrive(c.View(), now+400*ms)
+		for _, run := range runs {
+			m := r.Measure(c.View(), run)
+			if expectNear(t, &m, now, -12*ms); now > second && m.Bounds[0].Hi-m.Wall > -5*ms {
+				t.Fatalf("at %d ms the clock may be %d µs out, which is no skew", now/ms, (m.Bounds[0].Hi-m.Wall)/us)
+			}
+		}
+		ticket = r.Ticket(c.View(), now+400*ms)
+	}
+}

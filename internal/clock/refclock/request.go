@@ -43,6 +43,8 @@ func (t *ticket) visit(c *serial.Codec) {
 	g := &t.gauge
 	serial.Ints(c, &g.ref, &t.trendRef)
 	serial.Ints(c, &g.ceiling, &g.ceilingAt, &g.usual, &g.usualAt, &g.distrustUntil, &g.quickened, &g.quickenedAt, &t.left, &t.trend.period, &t.trend.end)
+	serial.Ints(c, &g.rate.epoch, &g.rate.at, &g.rate.ppm)
+	c.Bools(&g.rate.even)
 	var last sample
 	serial.Slice(c, &t.trend.periods, func(p *trips) {
 		for _, s := range []*sample{&p.out, &p.back} {
@@ -156,7 +158,9 @@ func (r *Request) Arrive(v *View, arrived int64) bool {
 // Measure returns the measurement of a run.
 func (r *Request) Measure(v *View, run *Run) event.Measurement {
 	// The runs of several streams overlap, so each is compared with earlier requests.
+	rate := r.next.rate
 	r.next = r.gauge
+	r.next.rate = rate
 	return r.next.Measure(v, &run.evidence, &r.path)
 }
 

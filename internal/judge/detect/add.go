@@ -67,5 +67,6 @@ func (d *Detector) noteSaved(o *track.Offer) {
 	d.welcome(o, d.noteMembership(o))
 	d.prolongContest(o)
 	d.noteTakeover(o)
+	d.doubtRepeated(o)
 	d.pay(o)
 }

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -47,6 +48,10 @@ func contestedFrom(t *track.Track, newest int64) int64 {
 	if from, waits := t.Takeover(); waits {
 		first = from
 	}
+	if earlier, ok := t.Ousted(); ok {
+		// Nothing says which incarnation was heard.
+		first = min(cmp.Or(first, earlier), earlier)
+	}
 	if first == 0 {
 		return newest
 	}
@@ -62,20 +67,8 @@ func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
 	if from >= to {
 		return
 	}
-	running, via := d.running(t), "/via/"+t.Name
-	if slices.ContainsFunc(running, (*predicate).belated) {
-		// One that has the name may have earlier verdicts yet to come.
-		via += via
-	}
-	doubt := func(r *rule, processes []string, since, until int64) {
-		if since, until = max(from, since), min(to, until); since < until {
-			d.config.Emit(&verdict.Verdict{
-				Predicate: d.newName(r, r.name+via, processes),
-				Status:    verdict.Uncertain, Reason: verdict.Gap, From: since, To: until, Ended: true, Message: twoNamed(t.Name),
-			})
-		}
-	}
-	running = slices.DeleteFunc(running, (*predicate).belated)
+	times := d.formerTimes(t.Name)
+	running := slices.DeleteFunc(d.running(t), (*predicate).belated)
 	runs := map[identity]*predicate{}
 	for _, p := range running {
 		runs[p.identity()] = p
@@ -93,12 +86,32 @@ func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
 				was.until = min(was.until, p.since)
 			}
 			if known && other != t && g.matches(other) && d.owns(r.name, pair) && r.pairing.groups.Pairs(t.Name, other.Name) {
-				doubt(r, pair, max(g.since, was.since), min(g.until, was.until))
+				times = append(times, r.judged(pair, max(g.since, was.since), min(g.until, was.until)))
 			}
 		}
 	}
 	for _, p := range running {
-		doubt(p.rule, p.name.Processes, p.since, p.decidedTo())
+		times = append(times, p.rule.judged(p.name.Processes, p.since, p.decidedTo()))
+	}
+	d.doubtAgain(t, times, verdict.Verdict{Reason: verdict.Gap, From: from, To: to, Message: twoNamed(t.Name)})
+}
+
+// doubtAgain publishes under RULE/via/T the parts of some times that a doubt covers.
+func (d *Detector) doubtAgain(t *track.Track, times []judgedTime, doubt verdict.Verdict) {
+	via := "/via/" + t.Name
+	if slices.ContainsFunc(d.running(t), (*predicate).belated) {
+		// One that has the name may have earlier verdicts yet to come.
+		via += via
+	}
+	slices.SortStableFunc(times, func(a, b judgedTime) int { return cmp.Compare(max(a.since, doubt.From), max(b.since, doubt.From)) })
+	reached := map[identity]int64{}
+	for _, j := range times {
+		v, id := doubt, identify(j.rule, j.processes)
+		v.Status, v.Ended, v.From, v.To = verdict.Uncertain, true, max(v.From, j.since, reached[id]), min(v.To, j.until)
+		if v.From < v.To {
+			v.Predicate, reached[id] = d.nameUnder(j.epsilon, j.rule+via, j.processes), v.To
+			d.config.Emit(&v)
+		}
 	}
 }
 

@@ -16,8 +16,12 @@ func (d *Detector) name(p *predicate, b body, r *rule, name string, processes []
 }
 
 func (d *Detector) newName(r *rule, name string, processes []string) *verdict.Predicate {
+	return d.nameUnder(r.epsilon, name, processes)
+}
+
+func (d *Detector) nameUnder(epsilon int64, name string, processes []string) *verdict.Predicate {
 	d.nextID++
-	return &verdict.Predicate{ID: (d.nextID - 1) % verdict.SharedIDs, Rule: name, Processes: processes, Epsilon: time.Duration(r.epsilon)}
+	return &verdict.Predicate{ID: (d.nextID - 1) % verdict.SharedIDs, Rule: name, Processes: processes, Epsilon: time.Duration(epsilon)}
 }
 
 // create starts a predicate of a group, which judges the time from the given label on.

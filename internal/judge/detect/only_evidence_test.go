@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -135,5 +136,43 @@ func TestAJumpOfTheClustersTimeIsNoTimeInViolation(t *testing.T) {
 			}
 			r.expectAt(hour/2, verdict.Uncertain)
 		}
+	}
+}
+
+// b gains 300 ppm, and steps back whenever it is 0.6 ms fast. Its path takes 6 ms or 16 ms each way.
+func TestSmallStepsDuringAChangeOfPathDoNotAddUp(t *testing.T) {
+	t.Parallel()
+	forBoth(t, func(r *rig) {
+		for at := int64(0); at <= 121_360; at += 410 {
+			fast, trip := at%2000*3/10, 6000+from(3000, 10_000)(at%12_000)
+			r.offer(frameOf(r.draft("a", at, ch(1), around(0, 100))))
+			r.offer(frameOf(r.draft("b", at, ch(2), measured(fast-trip, fast+trip), func(ev *event.Event) {
+				if ev.Time += fast * us; at > 0 && at%2000 < 410 {
+					ev.Step = -600 * us
+				}
+			})))
+		}
+		r.finish()
+		r.expect("clash clear 0-121360")
+	})
+}
+
+// a and b share a clock that is 0.8 s fast, and is set right at 2 s. They clash in the time that it then passes again.
+func TestTimeThatASharedClockPassesAgainIsNotLeftClear(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{clash, everyone, largeDuet} {
+		r, shared := newRig(t, source), teller{until(2000, 800, 0), never, nil}
+		for at := int64(0); at <= 5000; at += 100 {
+			clashes := between(2200, 2400, 1)(at)
+			r.saveAll([]*event.Event{shared.draft(r, "a", at, ch(7)), shared.draft(r, "b", at, ch(7*clashes))})
+			r.pass(100 * time.Millisecond)
+		}
+		r.finish()
+		if !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
+			return v.Status == verdict.Uncertain && v.From <= t0+2200*ms && v.To >= t0+2400*ms
+		}) {
+			t.Errorf("the clash lies only in clear time:\n%s", r.transcript())
+		}
+		r.expectAt(4000, verdict.Clear)
 	}
 }

@@ -24,6 +24,7 @@ type endings struct {
 	// newest is the name that was hashed last. To sort a large group's names for each verdict would cost more than finding it.
 	newest     *verdict.Predicate
 	newestHash uint64
+	formers    formers
 }
 
 func hashOf(name *verdict.Predicate) uint64 {
@@ -151,4 +152,7 @@ func (e *endings) visit(c *serial.Codec) {
 		serial.Ints(c, &reached)
 		e.reached[*hash] = reached
 	})
+	if c.Since(22) {
+		e.formers.visit(c)
+	}
 }

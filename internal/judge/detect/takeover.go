@@ -32,6 +32,7 @@ func (d *Detector) endTakeover(t *track.Track) {
 }
 
 func (d *Detector) awaitRivals(elapsed time.Duration) {
+	d.endings.formers.expire(d.store.Now())
 	for _, t := range slices.SortedFunc(maps.Keys(d.takeovers), func(a, b *track.Track) int { return a.Index - b.Index }) {
 		if _, waits := t.Takeover(); !waits {
 			delete(d.takeovers, t)

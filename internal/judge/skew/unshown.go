@@ -18,6 +18,8 @@ type unshown struct {
 	edge, width int64
 	// unlike counts the measurements in a row that lay further out than they explain, and least is the nearest of those.
 	unlike, least int64
+	// meanwhile is how much of the sum came after the first of those. If it stood, they would have moved out with it.
+	meanwhile int64
 }
 
 const (
@@ -29,10 +31,12 @@ const (
 
 func (u *unshown) sign() int64 { return int64(cmp.Compare(u.sum, 0)) }
 
-func (u *unshown) add(by int64, home event.Range, usual int64) {
+func (u *unshown) add(by int64, home event.Range, usual int64, revised bool) {
 	before := u.sign()
 	if u.sum = bounds.Clamp(u.sum + by); u.sign() != before {
 		*u = unshown{sum: u.sum, edge: home.Mid() + u.sign()*(usual/2), width: usual}
+	} else if u.unlike > 0 && revised {
+		u.meanwhile = min(max(u.meanwhile+before*by, 0), RewindStep)
 	}
 }
 
@@ -86,15 +90,22 @@ func (u *unshown) measure(r event.Range, epsilon int64) {
 			u.least = standing
 		}
 		if u.unlike > pathRounds {
-			u.edge, u.width, u.unlike = u.edge+sign*(u.least-u.kept(epsilon)), r.Width(), 0
+			before := unshown{sum: size - min(u.meanwhile, size, epsilon)}
+			u.edge, u.width, u.unlike, u.meanwhile = u.edge+sign*(u.least-before.kept(epsilon)), r.Width(), 0, 0
 		}
 		return
 	}
-	u.edge, u.unlike, standing = u.edge+sign*min(standing, 0), 0, max(standing, 0)
+	u.edge, u.unlike, u.meanwhile, standing = u.edge+sign*min(standing, 0), 0, 0, max(standing, 0)
 	if size <= epsilon {
 		standing += jitter
 	}
 	u.sum = sign * min(size, standing)
 }
 
-func (u *unshown) visit(c *serial.Codec) { serial.Ints(c, &u.sum, &u.edge, &u.unlike, &u.least) }
+// visit packs meanwhile with the count, since the fourth release reads these memos in an upgrade.
+func (u *unshown) visit(c *serial.Codec) {
+	const counts = pathRounds + 1
+	both := u.meanwhile*counts + u.unlike
+	serial.Ints(c, &u.sum, &u.edge, &both, &u.least)
+	u.meanwhile, u.unlike = both/counts, both%counts
+}

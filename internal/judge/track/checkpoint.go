@@ -114,7 +114,12 @@ func (t *Track) visit(c *serial.Codec) {
 		serial.Optional(c, &m.then, func(then *skew.Clock) { then.Visit(c, &skew.Clock{}, 0) })
 	})
 	serial.Ints(c, &t.calm, &t.checked, &t.takeover.from)
-	serial.Ints(c, &t.takeover.left)
+	if serial.Ints(c, &t.takeover.left); c.Since(22) {
+		serial.Slice(c, &t.takeover.ousts, func(a *arrival) {
+			serial.Ints(c, &a.pos)
+			serial.Ints(c, &a.at)
+		})
+	}
 	serial.Ints(c, &t.leastHi)
 	c.Bools(&t.hasReported)
 	t.visitChains(c)

@@ -192,7 +192,7 @@ func (x *Execution) mayBeSlow(start, beside *Event) (least, most int64) {
 	// Those from before a jump of the clock may count, or not.
 	since := x.lastJump(start)
 	most = x.soonest(start, func(e *Event) bool { return since < e.Seq && e.Seq <= start.Seq })
-	live := beside.Measured.N > 0 || x.soonest(beside, func(e *Event) bool { return e.Seq <= beside.Seq }) <= second
+	live := beside.Measured.N > 0 || x.soonest(beside, func(e *Event) bool { return e.Seq <= beside.Seq }) <= 3600*second
 	vouched := slices.ContainsFunc(x.Events, func(e *Event) bool { return e.Stream == start.Stream && e.HasOffset })
 	if live && !vouched {
 		least = x.soonest(start, func(e *Event) bool { return e.Seq <= start.Seq || e.Measured.Arrived == start.Measured.Arrived })

@@ -8,8 +8,10 @@ import (
 // farthest is more than any clock of a run steps, so intervals further apart need not be compared.
 const farthest = int64(time.Second)
 
-// liveWithin is how soon an event must have arrived, for its sender to be surely live.
-const liveWithin = int64(time.Second)
+// isHistory reports whether the tower's events so far are so late that epsilon alone judges them.
+func (p *point) isHistory() bool {
+	return p.soonest > int64(time.Hour) || p.measured.History && p.soonest > int64(time.Second)
+}
 
 // compare counts the findings about one pair.
 func compare(a, b *tower, published verdicts, epsilon int64) map[string]int {
@@ -84,7 +86,7 @@ func (in interval) outlasts(start name) bool {
 // they must do so even if it is as slow as its arrivals allow, unless both towers sent histories.
 func (in interval) outlastsByEpsilon(start name, epsilon int64) bool {
 	spare, points := in.end-start.point().time-epsilon, start.tower.points
-	if start.tower.bounded || min(start.point().soonest, in.open.point().soonest) > liveWithin {
+	if start.tower.bounded || start.point().isHistory() && in.open.point().isHistory() {
 		return spare > 0
 	}
 	last := start.index

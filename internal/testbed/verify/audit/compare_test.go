@@ -28,7 +28,8 @@ func TestAProofMustAllowForASlowClock(t *testing.T) {
 		"it may be 94 ms slow":        {held(1, 101), held(94, 194), "right"},
 		"it may be 95 ms slow":        {held(1, 101), held(95, 195), "WRONG"},
 		"it came with a prompt event": {held(1, 101), held(101, 101), "right"},
-		"both are histories":          {held(5000, 5000), held(9000, 9000), "right"},
+		"both are seconds late":       {held(5000, 5000), held(9000, 9000), "WRONG"},
+		"both are histories":          {held(5e6, 5e6), held(9e6, 9e6), "right"},
 	} {
 		if got := judge(c.x, c.y, 5*ms, true, true, true, false); !strings.HasPrefix(got, c.want) {
 			t.Errorf("%s: %s", name, got)
