@@ -1,4 +1,4 @@
-# Damage to a shard's only copy can stop it for good (open for more than one block)
+# Damage to a shard's only copy could stop it for good
 
 An independent test of the operator's tools flipped one byte in the copied-forward event of an idle process. At the next expiry every replica that had the byte stopped at the same entry, and `--trust-disk` did not help.
 The test reached three replicas through [damage from before an upgrade](bug-old-damage-spreads.md), which is fixed. What remained needs a shard with one copy, or the same record damaged in all.
@@ -24,4 +24,17 @@ An independent check accepted this for a repair that loses nothing. It does not 
 It cannot be an entry, because the tick that fails is before it in the log. It would have to rewrite the checkpoint offline, and the replay would then give other verdicts under cursors that readers hold.
 Automatic skipping is the attempt above. A restore of the folder remains the way to go on, and it tells such readers that their cursors are lost.
 
-What is left is a limit. The only copy has lost bytes that nothing can give back, and to stop with the files kept is the safe answer. The test now asserts that.
+The only copy has lost bytes that nothing can give back, and to stop with the files kept is the safe answer. The test now asserts that.
+
+## A way to go on
+
+A tester showed at 29ccf4dc that one bit in the log or the checkpoint also stopped a lone node for good, and that `trust-disk` then only deleted its log.
+
+- **A bad entry that has been applied no longer stops it.** Most of the disk is such entries, and nothing but a read of history needs them. The node warns, and those reads fail until the entry expires.
+  `TestALoneMemberGoesOnWithADamagedEntryThatItHasApplied` replaces a test that demanded the stop, and still requires that nothing is cut.
+- **If the judge needs what is lost, the node stops as before, and says what to do.** `trust-disk` sets the shard's files aside, and starts it afresh. That needs no rewriting of a checkpoint, and readers' cursors are
+  refused as after a restore. `TestALoneMemberStartsAfreshOnlyOnAnOrderAndKeepsItsData` and `TestALoneNodeThatCannotMendAFileStartsAfreshOnAnOrder` show it.
+
+Bad blocks show only once the replica has joined and replays. So this part of the order lasts until the replica has been ready.
+
+The cost is all of the shard's history, and any changes of rules if it is the only shard. A shard that was split off cannot start afresh. It has one copy only after a restore, which can be repeated.

@@ -97,7 +97,7 @@ Once the newer logs have expired at that entry, only the runs tell. An unlisted 
 unless it is still a member, is unlisted too, and had an early clock. Keeping that one would leave a dead copy outside the disk budget of every healthy member that was long away during a move.
 This is the known issue [`saved-apart-overruled`](bug-saved-apart-overruled.md).
 
-If both sides are running when a partition heals, the staying saver can be overwritten in the moment before it hears of the roster. This was read from the code, and not seen.
+If both sides are running when a partition heals, the staying saver can be overwritten in the moment before it hears of the roster. This was read from the code, and [later seen and fixed](bug-healed-fork-overwritten.md).
 
 At first the guard also kept out a healthy replica that had lost its `meta` file. With no record of the voters, it took every peer for one that had moved on. `TestASplitShardThatLosesItsMetaFileKeepsItsLog` failed in about 4 runs of 10, and showed it.
 

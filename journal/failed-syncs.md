@@ -13,7 +13,7 @@ a restart changed the log at 11 of the script's syncs.
 | Record the failure in a file | That needs a sync which works. |
 | Write the doubtful bytes again, then sync | Chosen. Each record already says how much was synced before it, so that is one batch and one 4 KiB slot. A torn rewrite leaves the same bytes. |
 
-A checkpoint had the same hole for one error. "No space" from a sync was taken for a full disk and simply tried again. Any failed sync now sends the machine back to its last checkpoint. That path has no test of its own.
+A checkpoint had the same hole for one error. "No space" from a sync was taken for a full disk and simply tried again. Any failed sync now sends the machine back to its last checkpoint. `TestACheckpointWhoseSyncFailedIsWrittenAgain` shows it.
 
 ## Two lost disks
 

@@ -53,7 +53,7 @@ A node that returns after the others went on by trust used to discard its copy, 
 
 ## Limits
 
-- A crashed copy knows only the commit index that it last saved, up to 10 s earlier. If the others then go on by trust from the same epoch, what follows looks like a tail that was never acknowledged.
+- A crashed copy knows only the commit index that it last saved, up to 10 s earlier. If the others then go on by trust from the same epoch, what follows looks like a tail that was never acknowledged. It is [now set aside](bug-crashed-absentee-drops-events.md).
 - Two histories that an earlier release forked are taken for one, if either log had expired at that term before the upgrade.
 
 ## An independent test
@@ -78,7 +78,7 @@ It found three faults.
 - **A kept folder could not be read as its message said.** A trusted lone copy has no quorum. It needs its former fellows, which may be empty.
 
 The first limit is the usual case of a wrongly trusted disk. An absentee that was killed just after 320 events gave them all up. Stopped cleanly, or killed 12 s later, it kept them.
-It stays a limit: the operator has accepted that loss, and to keep every unconfirmed tail would leave a dead leader apart after a trusted start that lost nothing.
+It was left as a limit then: the operator has accepted that loss, and to keep every unconfirmed tail would leave a dead leader apart after a trusted start that lost nothing.
 
 ## A refusal removes its own witnesses
 

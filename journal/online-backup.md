@@ -47,7 +47,7 @@ The cluster's identity serves three ends, which a restore has to part:
 
 I tried to infer `--replace` from the addresses being the old ones. But the old cluster may have moved since, and be alive, and its clients still try those addresses.
 
-The identity is a hash, since the nodes are restored apart. So a second restore of one backup on the same nodes has the identity of the first.
+The identity is a hash, since the nodes are restored apart. So a second restore of one backup on the same nodes has the identity of the first among nodes. For clients it [no longer does](bug-second-restore-same-identity.md).
 Its folders are marked as put back, so two of them wait beside a survivor of the first, as archives would. To refuse it outright, the nodes would have to exchange random numbers at their first start.
 
 ## What the next release needs

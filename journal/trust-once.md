@@ -15,7 +15,7 @@ What is left is a snapshot that is both taken and put back within those 5 minute
 
 The flag is still accepted, so that a node which has it left on starts, and is ignored with a warning.
 
-Trust was also renewed whenever that run found damage in its log, even months later. It now covers only the entries that were on the disk at the start.
+Trust was also renewed whenever that run found damage in its log, even months later. To renew it only for the entries that were on the disk at the start [was not enough](bug-old-trust-order.md).
 
 An independent test, on real nodes beside a dead one: the order worked once, and not at the next start, after `cp -a`, or from a `tar` unpacked in an empty folder or over the old one.
 An order that root gave stops another user's node with the reason, and giving it again as that user mends that. With all three disks rolled back, the nodes logged the loss for each of 60 Go senders.

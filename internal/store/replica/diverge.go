@@ -102,6 +102,13 @@ func (c *Core) sharesHistory(id uint64) bool {
 	return p != nil && p.comparison.boot == p.boot && !p.forked
 }
 
+// comparedUpTo reports whether a peer's history had reached an entry when it was last compared. One that has
+// not restarted may yet have forked since, by following a member that did.
+func (c *Core) comparedUpTo(id uint64, at position) bool {
+	r := c.peers[id].report
+	return r != nil && !r.end.before(at)
+}
+
 // holdsOurData reports whether this copy could be given up for a peer's.
 func (c *Core) holdsOurData(id uint64) bool {
 	p := c.peers[id]

@@ -150,7 +150,7 @@ func (o *copyOffer) deliver(c *Core, from uint64) {
 		o = o.knowing(a.saved.Files)
 	}
 	first, _ := c.log.Bounds()
-	if !c.sharesHistory(from) || !o.manifest.suits(first) || !c.worthCopying(o.manifest) || !c.completes(o) {
+	if !c.sharesHistory(from) || c.Lineage().forked(&o.manifest.lineage) || !o.manifest.suits(first) || !c.worthCopying(o.manifest) || !c.completes(o) {
 		c.endFetch(repeatRequestAfter)
 		return
 	}

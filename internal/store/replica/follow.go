@@ -30,6 +30,11 @@ func (c *Core) admit(m *pb.Message) bool {
 		m.Commit = new(min(m.GetCommit(), c.election.acked))
 	case pb.MsgApp, pb.MsgSnap:
 		c.noteLeaderSpoke(m)
+		// A snapshot replaces the whole log, and has no entries that could contradict it.
+		if m.GetType() == pb.MsgSnap && !c.comparedUpTo(m.GetFrom(), snapshotPosition(m.GetSnapshot())) {
+			c.ask(m.GetFrom())
+			return false
+		}
 		if m.GetType() == pb.MsgApp && c.contradictsCommitted(m) {
 			// Its next report shows the fork, if that is in a proposal.
 			c.peers[m.GetFrom()].final = false

@@ -285,6 +285,8 @@ func (c *Core) tryToJoin() {
 	if !r.reread && !c.repair.damaged {
 		c.readLogEnd()
 		r.reread = true
+	} else if damage := c.log.Damage(); damage != nil && c.repair.damaged {
+		c.end = c.endBefore(damage) // Some may have been mended since, or more found.
 	}
 	if c.recallVoters(); c.giveWayIfSupplanted() {
 		return

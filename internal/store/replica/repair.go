@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/skewmon/skewmon/internal/store/wal"
+
 // repair is what must be done to the log before the member may join again.
 type repair struct {
 	// damaged says that the log has a bad entry. It is cut there only once
@@ -27,11 +29,15 @@ func (c *Core) beginRepair() {
 		c.counts.Repairs++
 	}
 	c.state.lost = later(c.state.lost, c.end)
-	c.end = position{}
-	if term, ok := c.log.Term(damage.Index - 1); ok && damage.Index > 0 {
-		c.end = position{term, damage.Index - 1}
-	}
+	c.end = c.endBefore(damage)
 	c.repair.damaged, c.repair.unsaved, c.applier.mustClose = true, c.log.Mendable(), true
+}
+
+func (c *Core) endBefore(damage *wal.DamageError) position {
+	if term, ok := c.log.Term(damage.Index - 1); ok && damage.Index > 0 {
+		return position{term, damage.Index - 1}
+	}
+	return position{}
 }
 
 // saveDamageJob lets a start with TrustDisk know of the damage before it uses up that order.

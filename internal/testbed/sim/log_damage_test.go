@@ -12,7 +12,8 @@ import (
 // logIsSound reports whether a node would find all its entries after a power cut.
 func logIsSound(n *Node) bool {
 	log, err := wal.Open(n.Disk.Crash(), "data/log", wal.Options{})
-	for s, read := n.Status(), 0; s.First <= s.Last && err == nil; s.First += uint64(read) {
+	var read int
+	for s := n.Status(); s.First <= s.Last && err == nil; s.First += uint64(read) {
 		read, err = log.Check(s.First, s.Last+1, 1<<20)
 	}
 	return err == nil
@@ -26,10 +27,16 @@ func TestLogsThatAreDamagedInDifferentEntriesMendEachOther(t *testing.T) {
 	script(t, func(p play) {
 		p.rest()
 		for i, n := range p.Nodes[:3] {
-			n.Kill()
-			n.Disk.FlipBit(segmentsOf(n)[2+2*i], 4000)
+			p.Isolate(n.ID, true)
+			n.Disk.FlipBit(oldSegment(n), int64(500+3000*i))
 		}
-		p.startAll()
+		for _, n := range p.Nodes[:3] {
+			p.Await("the damage to be found", 2*time.Minute, func() bool { return n.Status().Repairs > 0 })
+		}
+		p.Run(time.Second)
+		for _, n := range p.Nodes[:3] {
+			p.Isolate(n.ID, false)
+		}
 		for _, n := range p.Nodes[:3] {
 			p.Await("the repair", 2*time.Minute, func() bool { return logIsSound(n) })
 		}
