@@ -119,7 +119,7 @@ func (v *view) shortfall() (why string) {
 		case h == nil:
 			why = cmp.Or(why, v.awaitsSplit(shard))
 		case h.StandsBy():
-		case v.countsOn(shard) && (!h.Serving() || h.cutOff()):
+		case v.countsOn(shard) && (!h.Serving() || h.cutOff() || h.BatchFailure() != ""):
 			why = cmp.Or(why, h.waiting())
 		}
 	}
@@ -134,7 +134,7 @@ func (v *view) awaitsSplit(shard int) (why string) {
 }
 
 func (h *held) waiting() string {
-	why := cmp.Or(h.Dispute(), h.Replica.Status().Waiting, h.Rehearsal(), "waiting for the rules")
+	why := cmp.Or(h.Dispute(), h.BatchFailure(), h.Replica.Status().Waiting, h.Rehearsal(), "waiting for the rules")
 	v := h.n.view.Load()
 	for _, id := range v.roster.Shards[h.shard].All() {
 		if p := v.peers[id]; p != nil && p.link.State().Refusal != "" {

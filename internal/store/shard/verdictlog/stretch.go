@@ -10,6 +10,9 @@ import (
 // largestStretch is the most bytes that an entry of the replicated log has room for.
 const largestStretch = 15 << 20
 
+// pieceHead is the most bytes that a piece takes besides its records.
+const pieceHead = 32
+
 // The forms of a stretch's Data.
 const (
 	// spelt is followed by the newest expired ordinal, the slots that earlier stretches lack, and the pieces.
@@ -116,7 +119,7 @@ func (l *Log) Export(after, upTo uint64, size int) (Stretch, error) {
 				named[v.slot], names = true, s.append(varint.AppendUints(names, uint64(v.slot)))
 			}
 		}
-		pieces, total = append(pieces, *p), total+len(p.records)
+		pieces, total = append(pieces, *p), total+pieceHead+len(p.records)
 		return total+len(names) < size
 	})
 	total += len(names)
@@ -124,7 +127,7 @@ func (l *Log) Export(after, upTo uint64, size int) (Stretch, error) {
 		return Stretch{after, last, sumUp(pieces)}, err
 	}
 	expired, _ := l.Bounds()
-	data := varint.AppendBytes(varint.AppendUints(make([]byte, 0, total+32*len(pieces)+32), spelt, expired), names)
+	data := varint.AppendBytes(varint.AppendUints(make([]byte, 0, total+pieceHead), spelt, expired), names)
 	for _, p := range pieces {
 		data = p.append(data)
 	}
