@@ -17,6 +17,8 @@ type OffsetSource func(ctx context.Context) (lo, hi time.Duration, err error)
 const (
 	readOffsetEvery   = time.Second
 	readOffsetTimeout = 5 * time.Second
+	// offsetExpires is the age at which a reading is void, since its source hangs and ignores its context.
+	offsetExpires = int64(readOffsetEvery + readOffsetTimeout)
 	// vouchFor is how long the offset in one event is made to hold.
 	vouchFor = int64(250 * time.Millisecond)
 	// wanderPerMillion is how fast a disciplined clock is taken to wander between readings.
@@ -90,4 +92,7 @@ func (v *voucher) vouch(ev *event.Event, mono int64, offsets *offsetReader) {
 	}
 	slack := v.stepped + leastStep + (now-reading.at+vouchFor)/(1e6/wanderPerMillion)
 	ev.Offset, v.until = event.Range{Lo: clampOffset(reading.Lo - slack), Hi: clampOffset(reading.Hi + slack)}, mono+vouchFor
+	if now-reading.at > offsetExpires {
+		ev.Offset = event.Range{Lo: -unbounded, Hi: unbounded}
+	}
 }

@@ -80,6 +80,10 @@ func (p *Process) Stamp() Stamp {
 func (p *Process) Receive(s Stamp) {
 	p.mu.Lock()
 	if s.seq != 0 && s.sender != p.self && p.closed == nil {
+		if s.hlc.L > latestHLC {
+			// It then contradicts its event, so the monitor does not rely on it.
+			s.hlc, s.outlook = event.HLC{L: latestHLC}, unconfirmed
+		}
 		p.hlc.Observe(s.hlc)
 		p.losses.report(p.ev.Seq+1, p.saved)
 		if p.inbox.add(&s); p.inbox.full() && p.hasRoom() {
@@ -91,7 +95,7 @@ func (p *Process) Receive(s Stamp) {
 
 // Flush waits until everything reported so far is saved, or ctx ends.
 //
-// If a seal has lost some of that, it waits for the rest and returns ErrSealed. So
+// If a seal or a restore has lost some of that, it waits for the rest and returns ErrSealed. So
 // does every call that begins before one has returned, and the next call of each
 // goroutine whose own Set or Receive was lost.
 func (p *Process) Flush(ctx context.Context) error {
@@ -225,7 +229,7 @@ type Status struct {
 	Refusals uint64
 	// Node is the address in use, or empty.
 	Node string
-	// Err is why events are not being saved, or nil.
+	// Err is why events are not being saved, or ErrSealed for a loss that no Flush has returned yet.
 	Err error
 }
 
@@ -234,9 +238,13 @@ func (p *Process) Status() Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	node, _ := p.link.status()
+	err := p.trouble()
+	if p.losses.count > p.losses.told {
+		err = errors.Join(err, ErrSealed)
+	}
 	return Status{
 		Incarnation: p.ev.Incarnation, Seq: p.ev.Seq, Time: p.ev.Time, StateSeq: p.stateSeq, StateTime: p.stateTime,
-		Saved: p.saved, Buffered: p.buffered, Refusals: p.refusals, Node: node, Err: p.trouble(),
+		Saved: p.saved, Buffered: p.buffered, Refusals: p.refusals, Node: node, Err: err,
 	}
 }
 

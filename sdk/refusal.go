@@ -67,7 +67,20 @@ func (p *Process) replace(o *wire.Outcome, cause error) {
 	}
 	sealed := o.Code == wire.Sealed && o.Incarnation == p.ev.Incarnation
 	if resent := sealed && p.resend(o.NextSeq); !resent {
+		p.noteForgotten(o)
 		p.beginAgain(p.ev.Incarnation + 1)
+	}
+}
+
+// noteForgotten counts it as a loss if the cluster lacks reports that it acknowledged.
+func (p *Process) noteForgotten(o *wire.Outcome) {
+	var kept uint64
+	if o.Incarnation == p.ev.Incarnation {
+		kept = max(o.NextSeq, 1) - 1
+	}
+	// A first event may repeat the state of the incarnation before.
+	if kept < min(p.saved, max(p.reportSeq, 1)) {
+		p.losses.lose(kept)
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 
 const stampVersion = 1
 
-// latestHLC leaves a receiver's HLC room to rise above a stamp's.
+// latestHLC leaves a receiver's HLC room to rise above a stamp's. Receive lowers a later one. To refuse it
+// would let one stamp at the limit make all its receiver's own unreadable.
 const latestHLC = event.MaxTime - 1<<40
 
 // Stamp travels with a message, and names the sender's event at or after which
@@ -92,7 +93,7 @@ var errStampRange = errors.New("skewmon: malformed stamp: its name or a number i
 
 // accept sets s to a stamp that was read, and to its sender, unless either is out of range.
 func (s *Stamp) accept(stream event.Stream, next Stamp) error {
-	inRange := max(next.seq, next.hlc.C, uint64(next.time)) <= event.MaxTime && uint64(next.hlc.L) <= latestHLC
+	inRange := max(next.seq, next.hlc.C, uint64(next.time), uint64(next.hlc.L)) <= event.MaxTime
 	if !inRange || next.seq > 0 && (stream.Incarnation == 0 || event.CheckName(stream.Process) != nil) {
 		return errStampRange
 	}

@@ -25,7 +25,10 @@ const heldFor = 1.5
 
 // Offset runs `chronyc tracking` and returns what Parse makes of it.
 func Offset(ctx context.Context) (lo, hi time.Duration, err error) {
-	out, err := exec.CommandContext(ctx, "chronyc", "-n", "tracking").CombinedOutput()
+	chronyc := exec.CommandContext(ctx, "chronyc", "-n", "tracking")
+	// The child of a wrapper outlives it, and keeps the pipe open.
+	chronyc.WaitDelay = time.Second
+	out, err := chronyc.CombinedOutput()
 	if err != nil {
 		return 0, 0, fmt.Errorf("chronyc tracking: %w: %q", err, strings.TrimSpace(string(out)))
 	}

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -28,10 +29,14 @@ type Process interface {
 
 // receive records all of a message's stamps, or none.
 func receive(p Process, header http.Header) error {
-	values := header.Values(Header)
+	var values []string
+	for _, line := range header.Values(Header) {
+		// Any proxy may join a header's lines with commas.
+		values = append(values, strings.Split(line, ",")...)
+	}
 	stamps := make([]sdk.Stamp, len(values))
 	for i, value := range values {
-		if err := stamps[i].UnmarshalText([]byte(value)); err != nil {
+		if err := stamps[i].UnmarshalText([]byte(strings.TrimSpace(value))); err != nil {
 			return fmt.Errorf("%s: %w", Header, err)
 		}
 	}

@@ -90,8 +90,18 @@ func TestAResponseTellsOfTheStateSetBeforeItHoweverItIsWritten(t *testing.T) {
 	}
 }
 
+func TestStampsThatAProxyJoinedAreAllReceived(t *testing.T) {
+	p := &process{name: "p"}
+	if err := call(t, p, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header()[httpstamp.Header] = []string{"a:1:1:5:5:0, b%2Cc:1:2:5:5:0", "d:1:3:5:5:0"}
+	})); err != nil {
+		t.Fatal(err)
+	}
+	p.expect(t, "a/1", "b,c/2", "d/3")
+}
+
 func TestAMalformedStampIsAnErrorAndAMissingOneIsNot(t *testing.T) {
-	for _, stamps := range [][]string{nil, {""}, {"a:1:1:5:5"}, {"a:1:1:5:5:0", "b"}, {"a:1:1:5:5:0, b:1:1:5:5:0"}} {
+	for _, stamps := range [][]string{nil, {""}, {"a:1:1:5:5"}, {"a:1:1:5:5:0", "b"}, {"a:1:1:5:5:0, b"}} {
 		p, served := &process{name: "p"}, false
 		request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.Header[httpstamp.Header] = stamps

@@ -23,6 +23,8 @@ LEAST_STEP = 20_000 + round(
 _REREADS = 3
 _WANDER_PER_MILLION = 50
 _READ_OFFSET_EVERY = 1.0
+# A source that has not answered for so many ns hangs, and its last word is void.
+_OFFSET_EXPIRES = 6_000_000_000
 
 _log = logging.getLogger("skewmon")
 
@@ -72,12 +74,18 @@ class Offsets:
     def __init__(self, source: OffsetSource, clock: Clock) -> None:
         self._source, self._clock = source, clock
         # A source that fails at once is a mistake in the set-up, and raises.
-        self._newest = clock.read(), source()
+        self._newest = clock.read(), self._read()
+
+    def _read(self) -> tuple[int, int] | None:
+        if (bounds := self._source()) is None:
+            return None
+        lo, hi = bounds
+        return (_clamp(lo), _clamp(hi)) if lo <= hi else None
 
     def refresh(self) -> None:
         taken = self._clock.read()
         try:
-            self._newest = taken, self._source()
+            self._newest = taken, self._read()
         except Exception as error:  # noqa: BLE001 - any failure means no bounds
             if self._newest[1] is not None:
                 _log.warning("skewmon: the clock's bounds are unknown: %s", error)
@@ -90,7 +98,7 @@ class Offsets:
     def at(self, now: Reading) -> tuple[int, int]:
         """The bounds, widened by what the clock may have done since they were read."""
         taken, bounds = self._newest
-        if bounds is None or bounds[0] > bounds[1]:
+        if bounds is None or now.after - taken.before > _OFFSET_EXPIRES:
             return -UNBOUNDED, UNBOUNDED
         wander = abs(now.after - taken.before) * _WANDER_PER_MILLION // 1_000_000
         slack = LEAST_STEP + wander + abs(now.step_since(taken))
@@ -98,4 +106,4 @@ class Offsets:
 
 
 def _clamp(offset: int) -> int:
-    return min(max(int(offset), -UNBOUNDED), UNBOUNDED)
+    return int(min(max(offset, -UNBOUNDED), UNBOUNDED))

@@ -42,6 +42,8 @@ class Failure:
     """Whether the newest incarnation has ended by itself, or is forgotten."""
     held_for: int = 0
     """The nanoseconds for which it has been running, at least."""
+    line: int = 0
+    """The request's line that is at fault, from 1."""
 
 
 class _Response(http.client.HTTPResponse):
@@ -261,6 +263,7 @@ class Link:
                 min(int(wait), _MAX_RETRY_AFTER),
                 bool(position.get("sealed")) and not answer.get("given_up"),
                 int(answer.get("held_for_ns", 0)),
+                int(answer.get("line", 0)),
             )
         except (ValueError, LookupError, TypeError, AttributeError):
             return Failure(f"{self.node} answered {response.status}: {text[:200]!r}")

@@ -19,6 +19,11 @@ class Losses:
         self._states: WeakKeyDictionary[Thread, int] = WeakKeyDictionary()
         self._losers: WeakSet[Thread] = WeakSet()
 
+    @property
+    def untold(self) -> str | None:
+        """The cause of a loss that no flush has raised yet."""
+        return f"events were lost: {self._why}" if self._count > self.told else None
+
     def note_state(self, seq: int) -> None:
         self._states[current_thread()] = seq
 

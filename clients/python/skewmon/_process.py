@@ -40,7 +40,7 @@ class Status:
     """The bytes of unsaved events."""
     node: str
     trouble: str | None
-    """Why events are not being saved."""
+    """Why events are not being saved, or a loss that no flush has raised yet."""
 
 
 class Process:
@@ -171,7 +171,7 @@ class Process:
     def status(self) -> Status:
         with self._lock():
             e = self._events
-            node, trouble = self._link.node, self._trouble
+            node, trouble = self._link.node, self._trouble or self._losses.untold
             return Status(e.incarnation, e.seq, e.saved, e.buffered, node, trouble)
 
     def __enter__(self) -> Process:  # noqa: PYI034 - Self needs Python 3.11
@@ -209,7 +209,11 @@ class Process:
         self._rest()
         while not self._stopped.is_set():
             self._hurry.clear()
-            failure, more = self._send()
+            try:
+                failure, more = self._send()
+            except Exception as error:  # noqa: BLE001 - the program's clock may raise
+                failure, more = None, False
+                self._note_exception(error)
             if failure:
                 pause = self._link.pause(failure)
                 # The run that has the name must be looked at often.
@@ -222,6 +226,13 @@ class Process:
             self._link.remind(self._events.name)
             self._released.wait(_REMIND_EVERY)
         self._link.close()
+
+    def _note_exception(self, error: Exception) -> None:
+        trouble = f"retrying after {error!r}"
+        with self._changed:
+            known, self._trouble = self._trouble, trouble
+        if trouble != known:
+            self._warn(trouble)
 
     def _rest(self) -> None:
         """Waits for the next heartbeat. A node may be replaced meanwhile."""
@@ -255,6 +266,9 @@ class Process:
                 # The rest of the batch is saved.
                 warning, failure = failure.message, None
             if failure:
+                if failure.code == "sealed" and 1 < failure.line <= len(batch):
+                    # The seal came in mid-request, so this run did have the name.
+                    events.acknowledge(failure.line - 1)
                 warning = self._refused(failure)
             else:
                 events.acknowledge(len(batch))
@@ -326,11 +340,19 @@ class Process:
             return self._give_way(failure)
         sealed = failure.code == "sealed" and failure.incarnation == events.incarnation
         if not (sealed and events.saved < failure.next_seq <= events.seq):
+            ours = failure.incarnation == events.incarnation
+            self._note_forgotten(failure.next_seq - 1 if ours else 0, failure.message)
             return self._begin_again(failure, events.incarnation + 1)
         events.acknowledge(failure.next_seq - 1 - events.saved)
         self._losses.renumber(events.saved)
         events.resend()
         return f"resending in a new incarnation: {failure.message}"
+
+    def _note_forgotten(self, kept: int, why: str) -> None:
+        """Counts it as a loss if the cluster lacks reports that it acknowledged."""
+        # A first event may repeat the state of the incarnation before.
+        if kept < min(self._events.saved, max(self._events.report_seq, 1)):
+            self._losses.note_loss(kept, why)
 
     def _begin_again(self, failure: Failure, incarnation: int) -> str | None:
         """Gives up the unsaved events, and goes on in a new incarnation."""

@@ -4,13 +4,18 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Mapping
+from dataclasses import replace
 
 from ._clock import Clock, Offsets
 from ._errors import OverloadedError
-from ._stamp import Stamp
+from ._stamp import MAX_TIME, Stamp
 from ._state import Value, encode_state, to_json
 
 MAX_SENDERS = 1024
+# The HLC's counter carries here, so that it stays in range whatever was received.
+_MAX_COUNTER = 1 << 32
+# This leaves a receiver's HLC room to rise above a stamp's.
+_LATEST_HLC = MAX_TIME - (1 << 40)
 
 
 class Recorder:
@@ -84,6 +89,9 @@ class Recorder:
         sender = stamp.process, stamp.incarnation
         if sender == (self.name, self.incarnation):
             return
+        if stamp.hlc[0] > _LATEST_HLC:
+            # It then contradicts its event, so the monitor does not rely on it.
+            stamp = replace(stamp, hlc=(_LATEST_HLC, 0))
         if len(self._inbox) >= MAX_SENDERS and self.has_room:
             self.beat()
         known = self._inbox.get(sender)
@@ -100,7 +108,9 @@ class Recorder:
 
     def _next_hlc(self, wall: int) -> tuple[int, int]:
         greatest, count = max([self._hlc, *(s.hlc for s in self._inbox.values())])
-        return (wall, 0) if wall > greatest else (greatest, count + 1)
+        if wall > greatest or count >= _MAX_COUNTER:
+            return max(wall, greatest + 1), 0
+        return greatest, count + 1
 
     def _record(self, state: bytes | None, gap: bool, last: bool = False) -> None:
         now = self._clock.read()
@@ -162,4 +172,6 @@ class Recorder:
         self._in_force = None
         self.incarnation, self._heard = incarnation, False
         self.saved = self.report_seq = self.buffered = 0
+        # If the clock raises, the next heartbeat has to give the state.
+        self._gap = True
         self._record(self._state, gap=False)

@@ -32,6 +32,11 @@ class Stamp:
     def __post_init__(self) -> None:
         # A stamp out of range would make the receiver's own events unacceptable.
         check_name(self.process)
+        # JSON has no tuples.
+        object.__setattr__(self, "hlc", tuple(self.hlc))
+        numbers = self.incarnation, self.seq, self.time, *self.hlc
+        if [type(n) for n in numbers] != [int] * 5:
+            raise ValueError("a stamp's numbers are ints, and its hlc has two")
         if not (
             1 <= self.incarnation < 1 << 64
             and 1 <= self.seq <= MAX_TIME

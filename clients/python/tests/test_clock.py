@@ -69,7 +69,7 @@ class OffsetsTest(unittest.TestCase):
         return parse(recorder.oldest()[0])[0]["offset"]
 
     def test_bounds_widen_with_age_and_steps_until_read_again(self) -> None:
-        self.time.elapsed, self.time.stepped = 20_000 * MS, -7 * MS
+        self.time.elapsed, self.time.stepped = 5_000 * MS, -7_750_000
         self.assertEqual(self.reported(), [-9 * MS - LEAST_STEP, 10 * MS + LEAST_STEP])
         self.offsets.refresh()
         self.assertEqual(self.reported(), [-MS - LEAST_STEP, 2 * MS + LEAST_STEP])

@@ -104,6 +104,9 @@ class ProcessTest(unittest.TestCase):
             p, first = self.started()
             self.end(first, refusal(409, code, first))
             until(lambda: self.node.saved[-1]["incarnation"] == first + 1)  # noqa: B023
+            if code != "too_old":
+                # The cluster has said that it lacks the state which it acknowledged.
+                self.assertRaises(skewmon.SealedError, p.flush)
             p.close()
             opening = next(e for e in self.node.saved if e["incarnation"] == first + 1)
             self.assertEqual((opening["seq"], opening["state"]), (1, {"n": 1}))
@@ -257,6 +260,7 @@ class ProcessTest(unittest.TestCase):
         p, first = self.started()
         self.end(first, refusal(409, "skipped_seq", first - 1, 10**6))
         until(lambda: self.node.saved[-1]["incarnation"] == first + 1)
+        self.assertRaises(skewmon.SealedError, p.flush)
         p.flush()
         self.assertEqual(self.node.states(), [{"n": 1}, {"n": 1}])
 
