@@ -17,3 +17,9 @@ If only the node's clock is fast, a carried measurement cannot tell that from a 
 
 **chrony.** A client of a `local` server was given 6 µs of true time. `chronyc tracking` shows only the stratum, which is 11 by default, so over 8 is refused.
 `chronyc ntpdata` shows the server's reference, but needs chrony's private socket.
+
+## Skew behind it
+
+A tester showed at 29ccf4dc that 18 of 20 true overlaps were then `clear`, under 12 ms of skew. The events' own readings give the rate at which the wall clock loses on the steady one.
+If that repeats to an eighth, the batch's trip is carried back at that rate, widened by an eighth of the correction. That shows skew and proves nothing. See `TestAFastSteadyClockHidesNoSkew`.
+Doubting every distrusted sender was not tried, since it would hide a right clock's violations. A steady clock that is unevenly fast still leaves only wide bounds.

@@ -40,3 +40,10 @@ An older run whose clock is ahead can also take a name from the newer, since its
 A partner that left between the takeover and the news had ended its pair, so that time stayed `clear`, in groups of 4 and of 41. Short-lived partners are the usual case under a pattern.
 The list of departures, which late members already use, now gives those pairs their `gap`. `TestAnOlderHolderThatIsHeardLateMakesAGapInPairsThatHaveEnded` shows it.
 Nothing lists the ended versions of a changed rule, or the former sets of an `all` rule's members, so those still get none.
+
+## Ended predicates, and later restarts
+
+A tester showed both at 29ccf4dc: 4 s stayed `clear` if the rule was reworded, a member joined, or the newer holder restarted before the older was heard.
+The detector now remembers for an hour what the predicates that a change ended had judged, up to 65,536 names. A contest goes back to the first takeover of that hour from an incarnation that had not ended.
+Naming the incarnation in the log would be exact, but the last release could not read the entry. So after several crashes in an hour the gap may reach further back than it need.
+See `TestAnOlderHoldersGapReachesBackPastAnyChange`.

@@ -1,4 +1,4 @@
-# Open: bounds miss when a running node's clock has just stopped
+# Bounds missed when a running node's clock had just stopped
 
 An independent test gave three nodes `--clock apart,freeze=...`, for 3, 12 and 40 ms at different times. That stops a node's clocks while it goes on answering.
 Of 220,000 events, some then had bounds that put them in the wrong order, by up to 1.9 ms. None of 804 proofs was false, but the states were only about 2 ms apart at the closest.
@@ -12,9 +12,9 @@ That suits a pause, which is over by then. Here the clock goes on standing under
 | The node runs on, and senders are cut off meanwhile | 0 | 5 |
 | The node pauses, and senders are cut off meanwhile | 0 | 0 |
 
-`TestTheFirstMomentsOfANodesStoppedClockMisorderNoEvents` shows it. The older test beside it leaves out the first 40 ms of the stop.
+`TestTheFirstMomentsOfANodesStoppedClockMisorderNoEvents` shows it. The older test beside it left out the first 40 ms of the stop.
 
-## A fix that was tried, and not kept
+## A fix that was dropped at first
 
 Reading the code gave four causes. They were changed together, so the share of each is not known.
 
@@ -46,3 +46,13 @@ It was dropped for two reasons.
 
 This fault is not beyond knowing, since the other nodes' answers show it. Only a stop that [no probe shows](../docs/clocks.md#what-cannot-be-caught) is: that of a lone node, of all nodes together, or one that a quicker path makes up for.
 A clock that crawls can be known too, but a test for a probe that takes no time would miss it. That was not simulated.
+
+## The fix
+
+The change above is now in, and the older test checks the order from the start of the stop.
+
+- **The guess about the misplaced event was wrong.** Keeping `slip` past the end of the stop changed nothing. A trace showed that the frame had no bounds at all: its floors had the name of the stop, which the node had just dropped.
+  For 0.5 s that name still serves a distrusted sender's frames, whose bounds use only the order of replies and arrivals.
+- **A clock that crawls** was simulated too: 1,800 runs, at 0, 10, 50 and 90% of its rate. Five still had a wrong order, by up to 0.66 ms, because a peer took up a new name while the clock was still losing.
+  A name is now told only once the clock keeps pace, which left none. See `TestTheLastMomentsOfANodesSlowClockMisorderNoEvents`.
+- **The extra bounds** are on a name that is told only after the loss, so no node has a guess at it from before.

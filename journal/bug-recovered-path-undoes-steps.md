@@ -21,3 +21,11 @@ A first test, with steps a second apart, passed without the fix: those add up be
 **The cost.** What a clock drifts during those 16 measurements is taken for the path's change, and a recovery no longer wipes it out. So a good clock that undoes its drift by steps, on a path that is
 slower than epsilon and keeps changing, can come into doubt. At 50 ppm, with a slowing every 46 s, that took five minutes with frames 500 ms apart, and did not happen in that time with frames 100 ms apart.
 Giving back only what the edge had moved would be exact there, but would leave the fault for a path that was slow before the first step.
+
+## Most of that cost is gone
+
+A tester showed at 29ccf4dc that a clock which was never 0.6 ms out came into lasting doubt within a minute, and hid 24 of 24 violations. The change of path was taken from the nearest of the 16 measurements,
+but set against the sum at the last. Steps that stand move the later measurements out, so the nearest is an early one either way. It is now set against the sum at the first, up to epsilon less.
+See `TestSmallStepsDuringAChangeOfPathDoNotAddUp`.
+
+Each change of path can still misjudge the sum by one step. With a hundred such slowings in 20 minutes, that clock was in doubt four times for 3 s. Its evidence then fits steps that stood, on a path that changed by a little less.

@@ -29,3 +29,6 @@ The answer is kept, so the doubt ends with the fall even if no message follows. 
 **Chains.** A review of that fix noted that a receiver forgot an early chain once a slow one had answered it. A rule that was added after its events had expired called the skewed time `clear`, and so did a shard that began to copy the receiver.
 A measured receiver now keeps each origin's answered chain as it does a direct message. A dispute that has outlasted its answer also no longer ends at an event beside which the sender's have expired.
 `TestANewRuleInheritsTheDoubtOfAnExpiredChainThatASlowOneAnswered` and `TestACopyThatJoinsAfterASlowChainInheritsTheDoubt` show it. It costs up to two records in the checkpoint for each origin and receiver that a chain has shown skewed.
+
+**Very wide bounds.** A tester showed at 29ccf4dc that a path of 50 ms out and 80 ms back did fake it: 19 of 20 true overlaps were `clear`. The width of the bounds no longer matters, and they must fall.
+See `TestASlowMessageEndsNoDoubtUnderVeryWideBounds`. Two tests of chains without times demanded `clear` after a slow chain under bounds of 200 ms that had not moved. Their receiver's bounds now move by the lead.

@@ -34,7 +34,8 @@ func TestAProofByEpsilonMustAllowForASlowClock(t *testing.T) {
 		"that was an earlier incarnation": {live, restarted, false},
 		"it came with a prompt event":     {live, sent(1, 100, 401, 400, 401), true},
 		"it gives an offset":              {live, sent(2, 100, 300, 400, 600), true},
-		"both are histories":              {sent(3, 0, 5000, 200, 5000), sent(1, 100, 9000, 400, 9000), true},
+		"both are seconds late":           {sent(3, 0, 5000, 200, 5000), sent(1, 100, 9000, 400, 9000), false},
+		"both are histories":              {sent(3, 0, 5e6, 200, 5e6), sent(1, 100, 9e6, 400, 9e6), true},
 	} {
 		if got := c.a.provenAfter(c.b); got != c.want {
 			t.Errorf("%s: got %v", name, got)

@@ -44,7 +44,8 @@
 // explains, counts as a change of delay, and neither undoes a step nor keeps a good clock in doubt. Steps
 // that only bring frames back to where they were are excused, after 1 s if they were forward. A reported step
 // forward of up to 1 s that makes frames earlier than that is excused by later arrivals only if an offset
-// agrees with them.
+// agrees with them. A greater one, of under an hour, is excused once frames are back where they were.
+// A proof by epsilon must hold even if the steps that were excused all stand.
 //
 // An unreported jump is measured against the frames just before it. So a leap that is undone, or readings
 // that are reported late, end after 1 s even if the path had slowed half a second before. Small dips do not

@@ -1,0 +1,21 @@
+# A lone node's pause gave false proofs
+
+**Found by** a tester, at 29ccf4dc.
+
+**How it showed.** A lone node stood still for 15 ms. A sender whose requests took 25 ms then proved states that lay 6 ms apart.
+
+**Cause.** Its floor took the node's clock to have run on. Its request seemed 15 ms quicker, which contradicts nothing. The docs called this unknowable, but that quickening is the evidence.
+
+**Fix.** With no other reference, a frame that comes sooner than usual is widened by as much at both ends, as is each one whose floor may be that old.
+
+| Tried or weighed | Outcome |
+|---|---|
+| Rename the clock when any sender outruns it | Not tried: one sender with a fast steady clock would end everybody's measurement. |
+| Widen before the closing measurement | Three tests failed, since too few late frames were released. It now comes last. |
+| Widen for 250 ms of the sender's time | An order was still wrong by 4 ms: a stale floor lasts until the next reply. It now goes by the floor's own age. |
+| Widen by the quickening less drift | Bounds missed by 15 µs. Drift and jitter are now added. |
+
+**Test.** `TestALoneNodesPauseMisordersNoEvents`, which held for 500 seeds.
+
+**Cost.** At a lone node, bounds are wider for 250 ms after a path quickens. Tickets have a new version, so in an upgrade an HTTP request that changes releases is not measured.
+A pause in a sender's first exchange, or one that a slower trip makes up for, leaves no evidence.
