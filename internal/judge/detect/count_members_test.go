@@ -237,3 +237,35 @@ func TestEventsThatWereHeldWhileACountPassedThemAreJudged(t *testing.T) {
 	r.pass(7 * time.Second)
 	r.expectAmong("r/via/b proven 600 a/2 b/2")
 }
+
+func TestAStretchIsNoOlderThanALeavingBeforeAChangeOfRules(t *testing.T) {
+	const form = "processes: ['*'], size: 2, for: 4s"
+	r := groupRig(t, form)
+	r.post("a", 0, ch(1))
+	r.post("b", 0, ch(1))
+	r.send("c", 0, ch(0))
+	r.send("c", 9000, ends)
+	r.beat(9100, "a", "b")
+	r.config.Rules = parse(t, "epsilon: 6ms\nrules: [{name: r, over: all, "+form+", when: p.ch == 1}]")
+	r.SetRules(r.config.Rules, t0+9500*ms)
+	r.send("a", 10_000, ch(0))
+	r.beat(11_000, "a", "b")
+	r.finish()
+	if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Violated }) {
+		t.Errorf("the condition held for 1 s:\n%s", r.transcript())
+	}
+}
+
+func TestAStretchAfterADoubtAtAChangeOfRulesIsNotClear(t *testing.T) {
+	r := groupRig(t, "processes: [a, b], for: 4s")
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(1))
+	r.beat(3000, "a", "b")
+	r.config.Rules = parse(t, "epsilon: 6ms\nrules: [{name: r, over: all, processes: [a, b], for: 4s, when: p.ch == 1}]")
+	r.SetRules(r.config.Rules, t0+3500*ms)
+	r.send("a", 3600, restarted, ch(1))
+	r.send("a", 5000, ch(0))
+	r.beat(6000, "a", "b")
+	r.finish()
+	r.expectNotClearAt(4500)
+}

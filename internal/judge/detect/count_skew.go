@@ -37,7 +37,7 @@ func (s *countSweep) farOut(c *skew.Clock) bool {
 func (w *wide) usualOffset() int64 {
 	var offsets []int64
 	for _, m := range w.members {
-		if e := m.lastSought(); e.OK() && !m.passed {
+		if e := m.lastSought(); e.OK() && m.label >= w.moment {
 			high, low := e.Clock().ExtentBesideClaims(w.rule.epsilon)
 			offsets = append(offsets, high/2+low/2)
 		}

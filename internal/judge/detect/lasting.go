@@ -114,6 +114,10 @@ func (t *timeline) tracked(c *condition) bool {
 // trackSpan is extend under `for`.
 func (p *predicate) trackSpan(h *worker, c *condition, measured bool, to int64) {
 	s, span := p.tracker(h), stretch.Span{Status: c.status, Doubt: stretch.Doubt{Reason: c.reason, Message: c.message}, Measured: measured, To: to}
+	if c.status == verdict.Uncertain && p.rule.beginsAt(p.at) {
+		// The condition may have held through the doubt, from before the rule applied.
+		s.Resume()
+	}
 	if _, all := p.body.(*wide); all {
 		s.GroupCover(groupView{s}, span)
 	} else {
@@ -122,6 +126,9 @@ func (p *predicate) trackSpan(h *worker, c *condition, measured bool, to int64) 
 	p.at, p.span, p.measured = to, *c, measured
 	s.show(false)
 }
+
+// beginsAt reports whether this version of the rule has only just come to apply at a label.
+func (r *rule) beginsAt(label int64) bool { return label-r.epsilon <= r.since && r.since <= label }
 
 // trackWitness is cite under `for`.
 func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from int64, cites []cite) {
@@ -134,7 +141,7 @@ func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from in
 		w.Cites, began = append(w.Cites, stretch.Cite{Member: i, Start: cites[i].start, Last: cites[i].from}), max(began, cites[i].start.Label())
 	}
 	alone := !s.Following()
-	if alone && (began < p.mute || from-p.rule.epsilon <= p.rule.since && p.rule.since <= from) {
+	if alone && (began < p.mute || p.rule.beginsAt(from)) {
 		s.Resume()
 	}
 	if all, ok := p.body.(*wide); ok {
@@ -292,7 +299,10 @@ func (s *stretches) Cover(span *stretch.Span) {
 }
 
 // Cite implements stretch.Reader.
-func (s *stretches) Cite(v *verdict.Verdict) {
+func (s *stretches) Cite(v *verdict.Verdict, began int64) {
+	if !s.p.isNewStretch(began) {
+		return
+	}
 	if s.givesUp {
 		s.p.extend(s.h, &noRoom, false, v.From+1)
 		return
@@ -317,6 +327,18 @@ func (s *stretches) Cite(v *verdict.Verdict) {
 	r.parent = &verdict.Predicate{Rule: s.p.name.Rule, Processes: names(r.tracks)}
 	s.h.turn.referrals = append(s.h.turn.referrals, r)
 }
+
+// Confirm implements stretch.Reader. The predicate's own verdict stands, so this one is left for emit to name.
+func (s *stretches) Confirm(v *verdict.Verdict) {
+	if !s.p.belated() {
+		proof := *v
+		proof.Predicate, proof.To, proof.Intervals = unnamedProof, 0, s.h.copyIntervals(v.Intervals)
+		s.h.verdicts = append(s.h.verdicts, proof)
+	}
+}
+
+// unnamedProof stands for RULE/via/proof within a turn, which cannot give out IDs.
+var unnamedProof = new(verdict.Predicate)
 
 // copyIntervals puts them in the buffers of intervalsOf.
 func (h *worker) copyIntervals(intervals []verdict.Interval) []verdict.Interval {

@@ -122,7 +122,8 @@ func (v groupView) Whole() (event.Range, bool) {
 	}
 	left, margin := w.roster.left.boundary, w.joiningTime()
 	_, leftBy := w.labelled(left, present)
-	whole.Lo = max(left.label+left.slack+margin, leftBy+margin, w.goneBy(present), w.roster.unknownTo)
+	// The search knows of no leaving that came well before it began.
+	whole.Lo = max(left.label+left.slack+margin, leftBy+margin, w.goneBy(present), w.roster.unknownTo, w.since)
 	whole.Hi = max(w.knownGroupTo(v.h), w.at)
 	for _, m := range w.roster.waiting {
 		whole.Hi = min(whole.Hi, w.earliestJoining(m, present)-margin)

@@ -18,7 +18,12 @@ const mostPublished = 1024
 // The rule's own search may cite them again, after a doubt or for other members: its timeline must have no hole.
 func (p *predicate) recordWitness(v *verdict.Verdict) bool {
 	mark, known := markOf(v), &p.rule.published
-	if p.retries() && (!p.body.(*wide).retrial.concerns(v) || slices.Contains(*known, mark)) {
+	// A proof is news beside a witness that was only possible.
+	proof := ^mark
+	if v.Proven {
+		mark = proof
+	}
+	if p.retries() && (slices.Contains(*known, mark) || slices.Contains(*known, proof)) {
 		return false
 	}
 	*known = newest(append(*known, mark), mostPublished)

@@ -1,6 +1,8 @@
 package detect_test
 
 import (
+	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -16,7 +18,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// These stories are several times as long as the judge's waits, and their clocks are perfect.
+// These stories are several times as long as the judge's waits, and the clocks of those who take part are perfect.
 // So the verdicts are held to what happened, and to nothing that the judge might make of it.
 
 var (
@@ -29,6 +31,7 @@ const (
 	playBeat, playSlot = 200, 50
 	playBeats          = 150
 	playFor            = 2125
+	playWhen           = "p.ch > 0"
 	// retireBeat is when all are retired, so that nothing is left undecided.
 	retireBeat = playBeats + 75
 )
@@ -58,6 +61,13 @@ type play struct {
 	sum, pattern, sized bool
 	// restless players repeat their states, and with expires little more history is kept than one `for` and what the judge asks for.
 	restless, expires bool
+	// With bounded they report offsets. A bystander adds nothing to a count, and says that its clock is 50 ms slow.
+	bounded, bystander bool
+	// With talks, some events receive the one before, which is newest.
+	talks  bool
+	newest *event.Event
+	// reworded is the time from which another version of the rule applies, or 0.
+	reworded int64
 }
 
 func drawPlay(seed uint64) *play {
@@ -66,6 +76,11 @@ func drawPlay(seed uint64) *play {
 	p.restless, p.expires = p.IntN(2) == 0, p.IntN(3) == 0
 	for i := range 3 + p.IntN(2) {
 		p.players = append(p.players, p.drawPlayer(i))
+	}
+	p.bounded, p.talks = p.IntN(2) == 0, p.IntN(2) == 0
+	p.bystander = p.bounded && p.need > 0 && p.IntN(3) == 0
+	if p.IntN(4) == 0 {
+		p.reworded = (10 + p.Int64N(100)) * playBeat
 	}
 	return p
 }
@@ -111,13 +126,19 @@ func (a *player) end() int { return a.runs[len(a.runs)-1].last }
 
 // silence is the gap after a crash. It is as long as the player was not heard from.
 func (a *player) silence() beats {
-	return beats{a.end(), a.end() + a.retired - max(a.end(), a.stall.last+1) - 1}
+	if a.stall.has(a.end()) {
+		return beats{a.end(), a.end() + a.retired - a.stall.last - 2}
+	}
+	return beats{a.end(), a.retired - 1}
 }
 
-func (p *play) rules() string {
+func (p *play) rules(when string) string {
 	var names []string
 	for _, a := range p.players {
 		names = append(names, a.name)
+	}
+	if p.bystander {
+		names = append(names, "wrong")
 	}
 	form := fmt.Sprintf("processes: [%s]", strings.Join(names, ", "))
 	if p.pattern {
@@ -134,25 +155,70 @@ func (p *play) rules() string {
 	if p.lasts > 0 {
 		form += fmt.Sprintf(", for: %dms", p.lasts)
 	}
-	return fmt.Sprintf("epsilon: 5ms\nrules: [{name: r, over: all, %s, when: p.ch > 0}]", form)
+	return fmt.Sprintf("epsilon: 5ms\nrules: [{name: r, over: all, %s, when: %s}]", form, when)
 }
 
-func (p *play) perform(r *rig) {
+func (p *play) perform(r *rig) error {
 	for beat := range retireBeat + 75 {
 		for i, a := range p.players {
 			p.act(r, a, beat, int64(beat*playBeat+i*playSlot))
+		}
+		p.standBy(r, beat)
+		if int64(beat+2)*playBeat == p.reworded {
+			r.config.Rules = parse(r, p.rules(playWhen+" && true"))
+			r.SetRules(r.config.Rules, t0+p.reworded*ms)
 		}
 		r.settle()
 		r.Tick(playBeat * time.Millisecond)
 		r.settle()
 		if p.IntN(20) == 0 {
 			r.restore()
+			if err := faultOfStatus(r); err != nil {
+				return fmt.Errorf("%w at %d", err, beat*playBeat)
+			}
 		}
 		if p.expires {
 			for process, pos := range r.Needs(nothingIsEnough) {
 				r.Expire(process, pos-min(pos, uint64(p.lasts*5/4/playBeat)))
 			}
 		}
+	}
+	return nil
+}
+
+// faultOfStatus requires the verdicts to show each violation that the status does.
+func faultOfStatus(r *rig) error {
+	for _, now := range r.Report(10).Troubled {
+		var shown bool
+		for _, v := range r.verdicts {
+			if v.ID == now.ID {
+				shown = v.Status == verdict.Violated && v.From == now.Since
+			}
+		}
+		if now.Status == verdict.Violated && !shown {
+			return errors.New("only the status is violated")
+		}
+	}
+	return nil
+}
+
+// draft makes an event on a clock that is so far ahead.
+func (p *play) draft(r *rig, process string, at, ahead int64, parts ...func(*event.Event)) *event.Event {
+	if p.talks && p.newest != nil && p.newest.Process != process && p.IntN(4) == 0 {
+		parts = append(parts, heard(p.newest))
+	}
+	p.newest = r.draft(process, at+ahead, parts...)
+	if p.bounded {
+		p.newest.HasOffset, p.newest.Offset = true, event.Range{Lo: ahead*ms - 1000, Hi: ahead*ms + 1000}
+	}
+	return p.newest
+}
+
+func (p *play) standBy(r *rig, beat int) {
+	if p.bystander && beat < retireBeat {
+		r.offer(frameOf(p.draft(r, "wrong", int64(beat+1)*playBeat-playSlot/2, -50, ch(0))))
+	} else {
+		r.Retire("wrong")
 	}
 }
 
@@ -168,7 +234,7 @@ func (p *play) act(r *rig, a *player, beat int, at int64) {
 		case beat == run.first || a.weight[beat] != a.weight[beat-1] || p.restless && p.IntN(5) == 0:
 			parts = append(parts, ch(a.weight[beat]))
 		}
-		a.unsent = append(a.unsent, r.draft(a.name, at, parts...))
+		a.unsent = append(a.unsent, p.draft(r, a.name, at, 0, parts...))
 	}
 	for ; len(a.unsent) > 0 && !a.stall.has(beat); a.unsent = a.unsent[1:] {
 		if result := r.offer(frameOf(a.unsent[0])); result.Status != track.Saved {
@@ -195,7 +261,7 @@ func (p *play) at(slot int64) (now instant) {
 		now.lacking = now.lacking || a.stall.first > 0 && beats{a.stall.first - 1, a.stall.last + 1}.has(beat)
 		if !slices.ContainsFunc(a.runs, func(run beats) bool { return run.has(beat) && beat < run.last }) {
 			awaited := !p.pattern || a.crashes && a.silence().has(beat)
-			all, now.lacking = all && !awaited, now.lacking || awaited || p.sized
+			all, now.lacking = all && !awaited, now.lacking || awaited || p.sized || a.crashes && beats{a.end(), a.retired - 1}.has(beat)
 			continue
 		}
 		weight := a.weight[beat]
@@ -222,10 +288,10 @@ func (p *play) violations() (held []event.Range) {
 	return slices.DeleteFunc(held, func(r event.Range) bool { return r.Width() < p.lasts })
 }
 
-// inDoubt reports whether a slot lacks evidence. Under `for`, so does one near such a slot, or near a change of members.
+// inDoubt reports whether a slot lacks evidence. Under `for`, so does one near such a slot, or near a change of members or rules.
 func (p *play) inDoubt(slot int64) bool {
 	for near := slot - (p.lasts+playSlot-1)/playSlot*playSlot; near < slot+p.lasts+playSlot; near += playSlot {
-		if now := p.at(near); now.lacking || now.members != p.at(slot).members {
+		if now := p.at(near); now.lacking || p.bystander || now.members != p.at(slot).members || near == p.reworded && near*p.lasts > 0 {
 			return true
 		}
 	}
@@ -252,26 +318,30 @@ func extents(verdicts []*verdict.Verdict) []event.Range {
 
 // faultOfWitnesses holds the violations that were reported to those that happened.
 func (p *play) faultOfWitnesses(verdicts []*verdict.Verdict) error {
-	truth, cited := p.violations(), map[string]bool{}
+	truth, proofs := p.violations(), map[string]bool{}
 	reports := make([][]*verdict.Verdict, len(truth))
 	for _, v := range verdicts {
 		if v.Status != verdict.Violated {
 			continue
 		}
-		at, key := (v.From-t0)/ms, ""
+		at, key := (v.From-t0)/ms, fmt.Sprint(v.From < t0+p.reworded*ms)
 		for _, in := range v.Intervals {
 			key += fmt.Sprint(in.Stream, in.Seq)
 		}
 		i := slices.IndexFunc(truth, func(r event.Range) bool { return r.Lo <= at && at <= r.Hi })
-		switch {
+		switch proven, cited := proofs[key]; {
 		case i < 0:
 			return fmt.Errorf("false alarm at %d", at)
-		case cited[key] && past.Late(v):
+		case cited && past.Late(v) && (proven || !v.Proven):
 			return fmt.Errorf("late repeat at %d", at)
 		}
-		cited[key], reports[i] = true, append(reports[i], v)
+		proofs[key], reports[i] = v.Proven, append(reports[i], v)
 	}
 	for i, r := range truth {
+		if r.Lo < p.reworded && p.reworded < r.Hi && max(p.reworded-r.Lo, r.Hi-p.reworded) < p.lasts {
+			// It was long enough under neither version.
+			continue
+		}
 		if len(reports[i]) == 0 {
 			return fmt.Errorf("never reported at %d to %d", r.Lo, r.Hi)
 		}
@@ -293,7 +363,7 @@ func (p *play) faultOfTimeline(verdicts []*verdict.Verdict) error {
 			}
 		}
 		now, violated := p.at(slot), slices.ContainsFunc(truth, func(r event.Range) bool { return r.Lo <= slot && slot < r.Hi })
-		begun = begun || len(said) > 0 || p.pattern || now.members == 1<<len(p.players)-1
+		begun = begun || len(said) > 0 || p.pattern || now.members == 1<<len(p.players)-1 && slot >= playBeat
 		exists := now.members != 0 || p.sized && slot < int64(p.players[0].end())*playBeat
 		switch {
 		case violated && said[verdict.Clear]:
@@ -312,13 +382,9 @@ func (p *play) faultOfTimeline(verdicts []*verdict.Verdict) error {
 func TestAGroupsVerdictsAgreeWithTrueTime(t *testing.T) {
 	for seed := *firstPlay; seed < *firstPlay+fewerIfShort(*playSeeds); seed++ {
 		p := drawPlay(seed)
-		r := newRig(t, p.rules())
-		p.perform(r)
-		err := p.faultOfWitnesses(r.verdicts)
-		if err == nil {
-			err = p.faultOfTimeline(r.verdicts)
-		}
-		if err == nil {
+		r := newRig(t, p.rules(playWhen))
+		err := p.perform(r)
+		if err = cmp.Or(err, p.faultOfWitnesses(r.verdicts), p.faultOfTimeline(r.verdicts)); err == nil {
 			continue
 		}
 		t.Errorf("seed %d: %v", seed, err)
@@ -326,7 +392,8 @@ func TestAGroupsVerdictsAgreeWithTrueTime(t *testing.T) {
 			for _, a := range p.players {
 				t.Log(a.name, "runs", a.runs, "stalls", a.stall, "crashes", a.crashes, "is retired at", a.retired)
 			}
-			t.Logf("%s\nexpires: %t, violated: %v\n%s", p.rules(), p.expires, p.violations(), r.transcript())
+			t.Logf("%s\nexpires: %t, bounded: %t, bystander: %t, talks: %t, reworded: %d, violated: %v\n%s",
+				p.rules(playWhen), p.expires, p.bounded, p.bystander, p.talks, p.reworded, p.violations(), r.transcript())
 		}
 	}
 }

@@ -45,6 +45,9 @@ func (s *stretch) visit(c *serial.Codec) {
 	serial.Ints(c, &s.From, &s.To, &s.Overlap, &s.began, &s.slack, &s.start.Lo, &s.start.Hi, &s.Held.Lo, &s.Held.Hi)
 	c.Bools(&s.Proven, &s.Measured, &s.Estimated, &s.live, &s.long, &s.linked, &s.published, &s.waiting, &s.parted, &s.overdue)
 	s.doubt.visit(c)
+	if c.Since(22) {
+		serial.Ints(c, &s.lateProof)
+	}
 	for side := range 2 {
 		s.origin[side].Visit(c)
 		serial.Ints(c, &s.first[side], &s.last[side])

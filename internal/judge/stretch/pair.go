@@ -260,7 +260,7 @@ func (t *Tracker) mayLastUntil(s *stretch, end track.At) bool {
 // seekPairProof keeps up the time for which the condition has surely held. No timing can break it before one of the next events.
 func (t *Tracker) seekPairProof(pair Pair, at Step) {
 	p := &t.pair
-	if !at.Known || p.current == nil || p.current.unproven() {
+	if !at.Known || p.current == nil || p.current.settled() {
 		p.sure = false
 		return
 	}
@@ -281,7 +281,7 @@ func (t *Tracker) seekPairProof(pair Pair, at Step) {
 		p.restart(at)
 	}
 	p.current.heldFor(max(p.since[0].By, p.since[1].By), min(earliest(at.Next[0]), earliest(at.Next[1])))
-	if !p.current.needsProof() {
+	if !p.current.seeksProof() {
 		return
 	}
 	declared := false

@@ -21,8 +21,10 @@ type Span struct {
 type Reader interface {
 	// Cover takes a span.
 	Cover(*Span)
-	// Cite takes the verdict on a stretch, whose intervals last only for the call.
-	Cite(*verdict.Verdict)
+	// Cite takes the verdict on a stretch, whose intervals last only for the call. It began at a label, perhaps under an earlier set of members.
+	Cite(v *verdict.Verdict, began int64)
+	// Confirm takes that verdict again, if it was only possible and has since been proven.
+	Confirm(*verdict.Verdict)
 }
 
 // cover takes in the time that has been judged. Whether a witness was in force does not matter here.
@@ -73,6 +75,11 @@ func (t *Tracker) spanned() int64 {
 func (t *Tracker) Publish(to Reader, final bool) {
 	if final && t.spanned() < t.at {
 		t.skip(t.at)
+	}
+	for _, s := range t.stretches {
+		if s.lateProof == found {
+			t.confirm(to, s)
+		}
 	}
 	t.weighChain()
 	for {
@@ -148,6 +155,20 @@ func (t *Tracker) Silence(length int64) {
 
 func (t *Tracker) publishStretch(to Reader, s *stretch) {
 	s.published = true
+	t.estimate(s)
+	to.Cite(&s.Verdict, s.began)
+}
+
+// confirm hands over a late proof. The stretch itself stays as it was published.
+func (t *Tracker) confirm(to Reader, s *stretch) {
+	proven := *s
+	proven.Proven, s.lateProof = true, told
+	t.estimate(&proven)
+	to.Confirm(&proven.Verdict)
+}
+
+// estimate completes a stretch's verdict.
+func (t *Tracker) estimate(s *stretch) {
 	if s.Estimated && s.To > s.From+1 {
 		s.Overlap = max(s.Overlap, s.To-s.From)
 	}
@@ -155,7 +176,6 @@ func (t *Tracker) publishStretch(to Reader, s *stretch) {
 		s.Overlap = max(s.Overlap, t.Length)
 	}
 	s.SetTiming(&verdict.Timing{Start: s.start, End: event.Range{Lo: s.From, Hi: event.MaxTime}, Known: s.Estimated})
-	to.Cite(&s.Verdict)
 }
 
 // publishUpTo hands over the spans up to a label, or in their place the time of a stretch.

@@ -74,7 +74,8 @@ type stretch struct {
 	// waiting says that a group's sweep has yet to reach it, and may find it part of the one before.
 	waiting bool
 	// overdue says that a silence has used up its wait for a proof.
-	overdue bool
+	overdue   bool
+	lateProof lateProof
 	// doubt is what could make it long enough, if anything.
 	doubt Doubt
 	// origin has a pair's first intervals, which start at the positions in first. Its newest are in force after last.
@@ -87,6 +88,15 @@ type stretch struct {
 	starts      track.Moments
 	witnessedTo int64
 }
+
+// lateProof is how far a stretch that was published as possible has come with its proof.
+type lateProof uint8
+
+const (
+	sought lateProof = iota
+	found
+	told
+)
 
 // Tracker holds what one predicate has judged and cannot publish yet.
 type Tracker struct {
@@ -121,6 +131,20 @@ func (t *Tracker) Idle() bool {
 
 // Judged returns the label up to which it has been given the time.
 func (t *Tracker) Judged() int64 { return t.at }
+
+// UndecidedFrom returns the label before which no stretch has begun that may yet get a verdict.
+func (t *Tracker) UndecidedFrom() int64 {
+	from := t.shown
+	if t.at <= t.cutAt+1 {
+		from = min(from, t.newest.Lo)
+	}
+	for _, s := range t.stretches {
+		if !s.published {
+			from = min(from, s.began)
+		}
+	}
+	return from
+}
 
 // Following reports whether a stretch needs the next events as soon as they come.
 func (t *Tracker) Following() bool {
@@ -196,13 +220,21 @@ func (t *Tracker) add(s *stretch, w *Witness) {
 	}
 }
 
-// prove is too late for a stretch that is published.
+// prove leaves the proof of a stretch that is published for a verdict of its own.
 func (s *stretch) prove(declared bool) {
-	if s.needsProof() && s.Status == verdict.Violated {
-		s.Proven, s.long, s.Measured = true, true, s.Measured && !declared
+	if !s.seeksProof() || s.Status != verdict.Violated {
+		return
+	}
+	if s.Measured = s.Measured && !declared; s.published {
+		s.lateProof = found
+	} else {
+		s.Proven, s.long = true, true
 	}
 }
 
+func (s *stretch) seeksProof() bool { return !s.Proven && s.lateProof == sought }
+
+// needsProof reports whether its verdict waits for one.
 func (s *stretch) needsProof() bool { return !s.Proven && !s.published }
 
 // heldFor notes a time in which the condition surely held.
@@ -212,8 +244,8 @@ func (s *stretch) heldFor(from, to int64) {
 	}
 }
 
-// unproven reports whether it no longer matters when the condition surely held.
-func (s *stretch) unproven() bool { return s.published && !s.Proven }
+// settled reports whether it no longer matters when the condition surely held.
+func (s *stretch) settled() bool { return s.lateProof == told }
 
 // absorb makes a later stretch part of an earlier one.
 func (t *Tracker) absorb(s, later *stretch) {

@@ -128,3 +128,6 @@ func LikelihoodOf(proven, estimated bool, overlap int64) Likelihood {
 	}
 	return Unrated
 }
+
+// LateProof follows RULE/via/ in the name of a stretch's proof, if that came after its verdict was due.
+const LateProof = "proof"

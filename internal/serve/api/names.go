@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // A misspelt name selects nothing, which would pass for good news. So a name that means nothing to the cluster is refused.
@@ -27,9 +28,9 @@ func (s *server) checkFilter(ctx context.Context, filter Filter, follow bool) er
 		}
 	}
 	for _, name := range filter.Rules {
-		// RULE/via/*, RULE/via/shard-A-to-B and RULE/via/handover-N name no process.
+		// RULE/via/*, RULE/via/proof, RULE/via/shard-A-to-B and RULE/via/handover-N name no process.
 		_, relay, via := strings.Cut(name, "/via/")
-		if !via || relay == "*" || strings.HasPrefix(relay, "shard-") || strings.Contains(relay, "handover-") {
+		if !via || relay == "*" || relay == verdict.LateProof || strings.HasPrefix(relay, "shard-") || strings.Contains(relay, "handover-") {
 			continue
 		}
 		if err := check(relay, Search{Filter: Filter{Rules: []string{name}}, Limit: 1}); err != nil {
