@@ -194,7 +194,9 @@ func (r *Reader) Entries(n *Node, what string, visit func(key, value *Node)) boo
 	return read(n)
 }
 
-// distinct yields a mapping's own entries, and refuses a key that is repeated.
+var digitFirst = regexp.MustCompile(`^[0-9]`)
+
+// distinct yields a mapping's own entries. It refuses a key that is repeated, or is the rest of a number such as 1,500.
 func (r *Reader) distinct(n *Node) iter.Seq2[*Node, *Node] {
 	return func(yield func(key, value *Node) bool) {
 		seen := map[string]int{}
@@ -202,6 +204,10 @@ func (r *Reader) distinct(n *Node) iter.Seq2[*Node, *Node] {
 			key := resolve(pair[0])
 			if line, repeated := seen[key.Value]; repeated {
 				r.Fail(key, "%q was already given on line %d", key.Value, line)
+				continue
+			}
+			if value := pair[1]; n.Style&yaml.FlowStyle != 0 && value.ShortTag() == "!!null" && value.Value == "" && digitFirst.MatchString(key.Value) {
+				r.Fail(key, "YAML takes the %s after a comma for a key: write numbers with a decimal point, and no commas", key.Value)
 				continue
 			}
 			seen[key.Value] = key.Line

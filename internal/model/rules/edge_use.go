@@ -233,11 +233,13 @@ func (all edgeUses) add(rule, column string, needs []need) {
 var dressedNumber = regexp.MustCompile(`^[^\pL\d]*(0|[1-9]\d*)(([,'’]\d{3})*(\.\d+)?|(\.\d{3}){0,2}(,\d+)?)(\pZ.*|\D*)$`)
 
 // check returns why a rule cannot use a column's value, if so.
-func (all edgeUses) check(column string, v event.Value) error {
+func (all edgeUses) check(column, written string, v event.Value) error {
 	for _, u := range all[column] {
 		switch to := conversions[u.conversion]; {
 		case to != nil && types.IsError(types.DefaultTypeAdapter.NativeToValue(v.Any()).ConvertToType(to)):
 			return fmt.Errorf("the rule %q needs something that %s() can read", u.rule, u.conversion)
+		case u.conversion == overloads.TypeConvertString && types.DefaultTypeAdapter.NativeToValue(v.Any()).ConvertToType(types.StringType) != types.String(written):
+			return fmt.Errorf("that is read as %v, which string() in the rule %q would write otherwise: list the edges in the rules file, with such text in quotes", kindsOfValue(v), u.rule)
 		case u.kinds != 0 && u.kinds&kindsOfValue(v) == 0:
 			return fmt.Errorf("the rule %q needs %v, and that is %v", u.rule, u.kinds, kindsOfValue(v))
 		case v.Kind == event.String && u.conversion == "" && u.kinds&numberKind != 0 && dressedNumber.MatchString(v.Text):

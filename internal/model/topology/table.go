@@ -33,6 +33,7 @@ func readTable(lines, comments []line, wanted []string, check Check) (Table, err
 	columns, width := [2]int{0, 1}, 2
 	header := slices.IndexFunc(rows, row.isHeader)
 	var places []int
+	headed := 0
 	switch {
 	case header < 0 && len(wanted) > 0:
 		err = errNoHeader(wanted[0])
@@ -44,7 +45,7 @@ func readTable(lines, comments []line, wanted []string, check Check) (Table, err
 		top := rows[0]
 		// Files that were joined repeat their header.
 		rows = slices.DeleteFunc(rows, func(r row) bool { return slices.Equal(r.cells, top.cells) })
-		width = len(top.cells)
+		width, headed = len(top.cells), top.written
 		if columns, err = top.endColumns(); err == nil {
 			err = checkComments(comments, top, columns, sep)
 		}
@@ -66,6 +67,8 @@ func readTable(lines, comments []line, wanted []string, check Check) (Table, err
 			return Table{}, r.errorf("expected two process names, but found %q", r.text)
 		case len(r.cells) > width:
 			return Table{}, r.errorf("there are %d values under %d headings: quote a value that holds the separator", len(r.cells), width)
+		case sep == ',' && r.written > headed && slices.ContainsFunc(places, r.splitsNumber):
+			return Table{}, r.errorf("there are %d values under %d headings: write numbers with a decimal point, and no commas", r.written, headed)
 		case mayShift && r.written < width:
 			return Table{}, r.errorf("there are %d values under %d headings: give each row all its values, and quote a heading that holds spaces", r.written, width)
 		}
@@ -85,6 +88,11 @@ func readTable(lines, comments []line, wanted []string, check Check) (Table, err
 		return Table{}, err
 	}
 	return NewTable(wanted, edges, check)
+}
+
+// splitsNumber reports whether a cell and the next may be one number with a comma in it.
+func (r row) splitsNumber(place int) bool {
+	return place+1 < len(r.cells) && wholeNumber.MatchString(r.cells[place]) && coordinate.MatchString(r.cells[place+1])
 }
 
 // cellsAt leaves empty those that the row lacks.

@@ -38,7 +38,7 @@ type Cell struct {
 }
 
 // Check returns why a value of a column is of no use to whoever asked for it, if so.
-type Check func(column string, v event.Value) error
+type Check func(column, written string, v event.Value) error
 
 // Key is the same for an edge either way round.
 func Key[T cmp.Ordered](a, b T) [2]T { return [2]T{min(a, b), max(a, b)} }
@@ -61,7 +61,7 @@ func NewTable(columns []string, rows []Row, check Check) (Table, error) {
 			return Table{}, err
 		}
 		for i, v := range column {
-			if err := check(name, v); err != nil {
+			if err := check(name, rows[i].Cells[c].Text, v); err != nil {
 				return Table{}, fmt.Errorf("line %d: the value of %q is %q, but %w", rows[i].Line, name, rows[i].Cells[c].Text, err)
 			}
 			values[i] = append(values[i], v)

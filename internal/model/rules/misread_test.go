@@ -1,0 +1,31 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestANumberThatACommaSplitsIsRefused(t *testing.T) {
+	_, inline := Parse([]byte("epsilon: 5ms\ntopology: [[a, b, {sep: 1,500}]]\nrules: [{name: r, "+tooClose+"}]"), "")
+	_, table := withTable(t, "source,target,sep,note\nt1,t2,1,500,\n", tooClose)
+	for _, err := range []error{inline, table} {
+		if !strings.Contains(fmt.Sprint(err), "line 2: ") {
+			t.Errorf("1,500 gives %v", err)
+		}
+	}
+	if _, err := withTable(t, "source,target,sep,note\nt1,t2,1,far,\nt2,t3,1,500\nt3,t4,2,,\n", tooClose); err != nil {
+		t.Errorf("a stray comma that splits no number gives %v", err)
+	}
+}
+
+func TestTextThatWouldNotComeBackAsItIsWrittenIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		first, second string
+		refused       bool
+	}{{`"1.10"`, "1.9", true}, {"+44", "7", true}, {"TRUE", "false", true}, {"1e3", "2.5", true}, {"1.11", "2", false}, {"v1.10", "v2", false}} {
+		if _, err := withColumn(t, c.first, c.second, "a.v == string(edge.x)"); (err != nil) != c.refused {
+			t.Errorf("%s and %s give %v", c.first, c.second, err)
+		}
+	}
+}
