@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/refclock"
@@ -212,6 +213,8 @@ func (t Time) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *Time) UnmarshalText(text []byte) error {
 	parsed, err := time.Parse(time.RFC3339Nano, string(text))
-	*t = Time(parsed.UnixNano())
+	if *t = Time(parsed.UnixNano()); err == nil && !time.Unix(0, int64(*t)).Equal(parsed) {
+		return fmt.Errorf("%s is not between the years 1678 and 2262", text)
+	}
 	return err
 }
