@@ -13,6 +13,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/serve/export"
 )
 
 // listingFlags are those of a command that prints an answer in JSON Lines.
@@ -23,6 +24,7 @@ type listingFlags struct {
 }
 
 // listed is one line of such an answer. Either method is told whether it writes for CSV, and not for people.
+// Only the first field of a row may begin with a user's text.
 type listed interface {
 	header(exact bool) []string
 	rows(exact bool) [][]string
@@ -54,6 +56,9 @@ func printListing[Line listed](ctx context.Context, f *listingFlags, path string
 	switch {
 	case err != nil || f.JSON:
 	case f.CSV:
+		for _, record := range records {
+			record[0] = export.AsText(record[0])
+		}
 		err = csv.NewWriter(out).WriteAll(records)
 	default:
 		table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)

@@ -131,12 +131,20 @@ func (w *worker) render(ctx context.Context, piece *past.Piece, asCSV bool) erro
 }
 
 func appendCSV(b []byte, ev *event.Event) []byte {
-	b = strconv.AppendUint(append(appendField(b, ev.Process), ','), ev.Incarnation, 10)
+	b = strconv.AppendUint(append(appendField(b, AsText(ev.Process)), ','), ev.Incarnation, 10)
 	b = append(jsonl.AppendTime(append(strconv.AppendUint(append(b, ','), ev.Seq, 10), ','), ev.Time), ',')
 	if ev.HasState {
 		b = appendField(b, string(jsonl.AppendState(b, ev.State)[len(b):]))
 	}
 	return append(strconv.AppendBool(append(strconv.AppendBool(append(b, ','), ev.Gap), ','), ev.Last), '\n')
+}
+
+// AsText keeps a spreadsheet from taking a name for a formula. A name that begins with the mark gets one too, so that it can be undone.
+func AsText(name string) string {
+	if strings.IndexAny(name, "=+-@\t\r'") == 0 {
+		return "'" + name
+	}
+	return name
 }
 
 func appendField(b []byte, text string) []byte {
