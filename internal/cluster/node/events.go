@@ -82,8 +82,8 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 
 // forgot reports whether the query insists on events of a process that is known to be forgotten.
 func (h *held) forgot(q api.EventQuery) bool {
-	last, kept := h.Machine.Process(q.Process)
-	return !kept && last.Sealed && !q.Retained && q.Incarnation <= last.Incarnation
+	_, kept := h.Machine.Process(q.Process)
+	return !q.Retained && (!kept || q.Incarnation != 0) && h.Machine.Forgot(event.Stream{Process: q.Process, Incarnation: q.Incarnation})
 }
 
 // Events implements api.Backend. It needs only the shards of the process and of

@@ -49,6 +49,7 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 		case !before.OK() && t.Oldest() > 0:
 			holes.Expired = s.Clip(past.Between(past.Earliest, t.At(t.Oldest()).Label()))
 		case !before.OK():
+			holes.Expired = s.Clip(d.forgottenTime(t))
 		case s.Bracketed && !before.Has(track.Unknown) || inForceAfter(before):
 			x.First = min(x.First, before.Pos(), startOf(before, t.Oldest()).Pos())
 			if opening := before.Opening(); opening.Pos() < t.Oldest() && !s.Bracketed {
@@ -71,6 +72,20 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 		}
 	})
 	return x, holes
+}
+
+// forgottenTime is that in which a process may have had events, before its name was forgotten and came back.
+func (d *Detector) forgottenTime(t *track.Track) past.Period {
+	if left := d.tombstones.Until(t.Name); left > past.Earliest {
+		return past.Between(past.Earliest, min(left, t.At(t.Oldest()).Label()-1)+1)
+	}
+	return past.Period{}
+}
+
+// Forgot reports whether a stream is one of a process that was forgotten lately, even if its name is in use again.
+func (d *Detector) Forgot(s event.Stream) bool {
+	stone, buried := d.tombstones.Find(s.Process)
+	return buried && s.Incarnation <= stone.Incarnation && !d.Keeps(s)
 }
 
 // inForceAfter reports whether a state may go on after an event.
@@ -101,6 +116,9 @@ func (d *Detector) StateAt(process string, at int64, near uint64) past.State {
 			if doubt == "" && (e.Misdated() || i > 0 && e.Has(track.Stepped)) {
 				s.Doubt = past.Skew
 			}
+		}
+		if s.Doubt == past.Absent && d.forgottenTime(t).Meets(past.Instant(at)) {
+			s.Doubt = past.Expired
 		}
 		if s.Doubt == "" && slices.ContainsFunc(d.watchersOf(t).contests, func(k event.Range) bool { return k.Lo <= at && at < k.Hi }) {
 			s.Doubt = past.Gap

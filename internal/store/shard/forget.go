@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -54,6 +55,12 @@ func (m *Machine) noteForgotten(life event.Range) {
 	p, version := m.forgottenTime()
 	p = p.Join(past.Between(life.Lo, min(life.Hi, cmp.Or(m.clusterTime, past.Latest))+1))
 	m.control.put(&entry.Put{Key: forgottenKey, Value: varint.AppendInts(nil, p.From, p.To), IfVersion: version}, m.outcome.Index)
+}
+
+// Forgot reports whether a stream is one of a process that was forgotten lately.
+func (m *Machine) Forgot(s event.Stream) (forgot bool) {
+	m.inspect(func(d *detect.Detector) { forgot = d.Forgot(s) })
+	return forgot
 }
 
 // Copies counts the processes of other shards that are kept here, and all events that were ever copied.

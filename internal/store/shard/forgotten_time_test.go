@@ -23,5 +23,14 @@ func TestTheTimeOfAForgottenProcessIsExpiredThoughItHadNoVerdict(t *testing.T) {
 		if expired := m.Expired(); len(m.Processes()) > 0 || !life.Within(expired) || expired.Length() > 2*life.Length() {
 			t.Errorf("%s lived for %v, but %v has expired, and %q are kept", name, life, expired, m.Processes())
 		}
+
+		m.save(event.Event{Stream: event.Stream{Process: name, Incarnation: 2}, Seq: 1, Time: s.now, HasState: true})
+		_, holes := m.detector.Excerpt(name, past.Selection{Period: life}, 0, 0)
+		if state := m.detector.StateAt(name, life.From, 0); holes.Expired != life || state.Doubt != past.Expired || !m.Forgot(stream) {
+			t.Errorf("once %s is back, its first run has the holes %+v and the state %+v", name, holes, state)
+		}
+		if state := m.detector.StateAt(name, life.To+1e9, 0); state.Doubt != past.Absent {
+			t.Errorf("between its runs, %s is %+v", name, state)
+		}
 	}
 }
