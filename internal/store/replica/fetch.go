@@ -218,6 +218,7 @@ func (c *Core) storeChunkJob() *Job {
 				if bad, named := errors.AsType[*FileError](err); named && bad.Name == offer.badFile {
 					c.noteDamage(err) // It was copied only because this member's is bad too.
 				}
+				c.noteFull(err)
 				c.endFetch(second)
 			case stock.complete():
 				a.mustCopy, a.damaged, a.err, a.fault, a.openAt = false, false, nil, nil, 0

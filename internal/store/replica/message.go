@@ -31,6 +31,7 @@ const (
 	kindEntriesRequest
 	kindEntriesCopy
 	kindDiskFull
+	kindExpiredTo
 )
 
 type message interface {
@@ -83,6 +84,8 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 		m = listening{r.Uint()}
 	case kindDiskFull:
 		m = diskFull(r.Uint())
+	case kindExpiredTo:
+		m = expiredTo(r.Uint())
 	case kindSynced:
 		m = synced(r.Uint())
 	case kindEntriesRequest:
@@ -107,6 +110,10 @@ func (r *report) encode(b []byte) [][]byte {
 
 func (end diskFull) encode(b []byte) [][]byte {
 	return [][]byte{varint.AppendUints(b, kindDiskFull, uint64(end))}
+}
+
+func (index expiredTo) encode(b []byte) [][]byte {
+	return [][]byte{varint.AppendUints(b, kindExpiredTo, uint64(index))}
 }
 
 func (s synced) encode(b []byte) [][]byte {

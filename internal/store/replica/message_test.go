@@ -19,6 +19,7 @@ func sampleMessages() []message {
 		listening{3},
 		&report{5, 3, position{3, 9}, unknownEnd, members, true, true, unpacked, marks{1: 8, 3: 7}, lineage, 0},
 		synced(9),
+		expiredTo(7),
 		diskFull(9),
 		entriesRequest(7),
 		entriesCopy{{Index: 7, Term: 3, Data: []byte("one")}, {Index: 8, Term: 3, Kind: 1}},

@@ -50,8 +50,9 @@ type writer struct {
 	current, next batch
 	startedAt     ticks
 	// err is why the last write failed. It is tried again until it works.
-	err     error
-	retryAt ticks
+	err      error
+	retryAt  ticks
+	shortage shortage
 }
 
 func (w *writer) unsavedBytes() int64 { return w.current.bytes + w.next.bytes }
@@ -120,7 +121,9 @@ func (c *Core) nextWrite() *Job {
 	if job := c.dropJob(); job != nil {
 		return job
 	}
-	if w.next.hasWork() {
+	if c.roomIsTheMachines() {
+		c.noteWrite(w.shortage.cause)
+	} else if w.next.hasWork() {
 		return c.writeJob()
 	}
 	return nil
@@ -197,11 +200,15 @@ func (c *Core) noteSaved(b batch) {
 // dropJob drops the segments that nobody needs any more.
 func (c *Core) dropJob() *Job {
 	u := &c.upkeep
-	if c.now < u.dropAt || !c.applier.open || c.writer.restarting() {
+	if c.now < u.dropAt || c.writer.restarting() {
 		return nil
 	}
 	u.dropAt = c.now + second/10
-	keep := c.oldestWanted()
+	keep := c.forsaken()
+	forsakes := keep > 0
+	if !forsakes && (c.applier.open || vfs.IsFull(c.applier.err)) {
+		keep = c.oldestWanted()
+	}
 	if !c.log.CanDrop(keep) {
 		return nil
 	}
@@ -216,6 +223,9 @@ func (c *Core) dropJob() *Job {
 			return err
 		},
 		done: func(err error) {
+			if forsakes {
+				c.shedCheckpoint()
+			}
 			if u.trash = append(u.trash, trash...); err != nil {
 				c.cfg.Logger.Warn("cannot drop old history", "error", err)
 				u.dropAt = c.now + second

@@ -78,6 +78,18 @@ func (m *Machine) needsRoom() bool {
 	return m.pastBudget() && (m.outgrows(r.limit) || r.nears(kept, moveAt) && kept-m.spooledBytes() >= r.limit/steps)
 }
 
+// roomToMove is how much an expiry may copy forward, or 0 for any amount. It may
+// borrow some of the disks' reserve, and always what the nodes set aside for that.
+func (m *Machine) roomToMove() uint64 {
+	const borrowedParts, mostBorrowed, asideParts = 32, 512 << 20, 128
+	r, kept := m.retention.room, m.keptBytes()
+	if !r.nears(kept, moveAt) {
+		return 0
+	}
+	most := r.ceiling + min(r.ceiling/borrowedParts, mostBorrowed)
+	return max(most-min(most, kept), r.ceiling/asideParts, leastMoved)
+}
+
 // pastBudget reports whether the shard holds enough for any history to expire before --retain.
 func (m *Machine) pastBudget() bool { return m.keptBytes() >= m.retention.budget/steps*expireAt }
 

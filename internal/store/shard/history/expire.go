@@ -25,7 +25,7 @@ const (
 	Done Progress = iota
 	// Partial says that another call will get further.
 	Partial
-	// Blocked says that undecided or wanted history is in the way, and nothing changed.
+	// Blocked says that undecided or wanted history is in the way, or too much to move, and nothing changed.
 	Blocked
 )
 
@@ -46,8 +46,8 @@ type Expiry struct {
 	Gentle bool
 	// Sparing says that too many bytes have been moved already, so that more than a chunk of undecided events is much.
 	Sparing bool
-	// Room is how many bytes may be moved before the call ends.
-	Room uint64
+	// Stint is how many bytes may be moved before the call ends. Room, if not 0, is how many fit on the disk.
+	Stint, Room uint64
 	// Yields is asked when much would have to be moved, because of a process's events
 	// before a position. It says whether to change nothing instead.
 	Yields func(id uint32, pos uint64) bool
@@ -105,6 +105,14 @@ func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 	return tails, true
 }
 
+// leastBytes returns a lower bound of what it takes to move some tails.
+func (x *Index) leastBytes(tails []tail) (bytes uint64) {
+	for _, t := range tails {
+		bytes += x.NewestBytes(t.id)
+	}
+	return bytes
+}
+
 // Expire drops the chunks that were started in an epoch or before it.
 //
 // A process that is not forgotten always needs its last few events. They are copied to
@@ -112,13 +120,13 @@ func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 // returns how many frames it moved.
 func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 	tails, ok := x.tails(e)
-	if !ok {
+	if !ok || e.Room > 0 && x.leastBytes(tails) > e.Room {
 		return Blocked, 0, nil
 	}
 	began := x.source.Spool.End()
 	for _, t := range tails {
 		// Each call asks every process for its needs, which takes about as long as to read a frame for every fourth.
-		if moved >= max(minFramesMoved, len(x.processes)/4) || x.source.Spool.End()-began >= e.Room {
+		if moved >= max(minFramesMoved, len(x.processes)/4) || x.source.Spool.End()-began >= e.Stint {
 			return Partial, moved, nil
 		}
 		frames, err := x.move(t.id, t.from)
