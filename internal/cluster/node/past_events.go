@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -19,6 +20,7 @@ const (
 	// processesAtOnce bounds the work of one call about many processes, and chunkBytes the answer to one for chunks.
 	processesAtOnce = 2048
 	chunkBytes      = 8 << 20
+	heartbeatsLag   = 2 * time.Second
 )
 
 var (
@@ -138,6 +140,10 @@ func (n *Node) Plan(ctx context.Context, of past.Selection) (past.Plan, error) {
 	plan := past.Plan{Holes: past.Holes{Expired: expired}}
 	for _, part := range parts {
 		plan.Include(part)
+	}
+	// A range with no end stops where the running processes have got to, unless any is further behind than its heartbeats explain.
+	if of.To == past.Latest && plan.Holes.Undecided.From > max(of.From, n.present()-int64(heartbeatsLag)) {
+		plan.Holes = past.Holes{Expired: plan.Holes.Expired}
 	}
 	return plan, err
 }

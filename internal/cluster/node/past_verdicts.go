@@ -160,8 +160,15 @@ func (n *Node) Window(ctx context.Context, filter api.Filter, p past.Period) (pa
 			w.Lasting[from] = append(w.Lasting[from], ordinal)
 		}
 	}
-	for _, ordinals := range w.Lasting {
-		slices.Sort(ordinals)
+	if err != nil {
+		return w, holes, err
+	}
+	// Once a child has expired anything, a reader skips what its parent keeps from before the split.
+	starts, err := n.startingPoints("")
+	for shard, ordinals := range w.Lasting {
+		if slices.Sort(ordinals); len(ordinals) > 0 && shard < len(starts) && int64(ordinals[0]) <= starts[shard].after {
+			holes.Expired = holes.Expired.Join(p.Clip(past.Between(past.Earliest, n.present())))
+		}
 	}
 	return w, holes, err
 }

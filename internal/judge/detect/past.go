@@ -41,7 +41,7 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 		if s.To < past.Latest {
 			x.End = t.SeekNear(x.First, s.To-1, nearTo)
 		}
-		if !t.IsReady(x.End) && !t.Closed() && s.To < past.Latest {
+		if !t.IsReady(x.End) && !t.Closed() {
 			holes.Await(s.Clip(past.Between(t.At(max(x.End, t.Oldest()+1)-1).Label(), past.Latest)))
 		}
 		before := t.At(t.SeekNear(x.First, s.From, x.First) - 1)

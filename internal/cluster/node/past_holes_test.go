@@ -1,0 +1,59 @@
+package node_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/past"
+)
+
+func TestARangeWithNoEndNamesTheTimeOfWhichNothingIsSaved(t *testing.T) {
+	t.Parallel()
+	m := startAll(plan(t, 1, 1, ring(3)))[0]
+	m.send(steadily("t0", 1, 5, 1))
+	for _, from := range []int{2, 9} {
+		if a := m.ask("/v1/events", past.Between(second(from), past.Latest)); !a.noted(jsonl.NoteUndecided) {
+			t.Errorf("from second %d on, the notes are %q", from, a.notes)
+		}
+	}
+}
+
+func TestAfterASplitAStandingViolationIsGivenOrCalledExpired(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills a disk budget, which is slow under the race detector")
+	}
+	t.Parallel()
+	first := plan(t, 3, 0, "{epsilon: 5ms, topology: [[a0, b0], [a1, b1], [a2, b2], [a3, b3]], rules: [{name: r, over: neighbours, when: a.channel == b.channel}]}")
+	later := newcomers(t, startAll(first), 3)
+	for _, m := range slices.Concat(first, later) {
+		m.stop()
+		m.config.Disk = 16 << 20
+		m.start()
+	}
+	for i := range 4 {
+		first[0].send(steadily(fmt.Sprint("a", i), 1, 100, 7) + steadily(fmt.Sprint("b", i), 1, 100, 7))
+	}
+	first[0].beginAdding(later)
+	first[0].awaitShards(2)
+	p, seq := past.Between(second(50), second(51)), 0
+	// This process lives in the new half, which alone runs out of room.
+	await.Until(t, "one half's history to expire", func() bool {
+		var pad strings.Builder
+		for range 600 {
+			pad.WriteString(rand.Text())
+		}
+		seq++
+		first[0].send(fmt.Sprintf(`{"process":"noisy","seq":%d,"time":%d,"state":{"pad":%q}}`, seq, second(1), pad.String()))
+		return first[0].ask("/v1/verdicts", p).noted(jsonl.NoteExpired)
+	})
+	for i := range 4 {
+		if a := first[0].ask("/v1/verdicts", p, "process", fmt.Sprint("a", i)); len(a.lines) == 0 && !a.noted(jsonl.NoteExpired) {
+			t.Errorf("pair %d has no verdict, and the notes %q", i, a.notes)
+		}
+	}
+}
