@@ -97,6 +97,15 @@ func TestARuleWithNoIndexRaisesPairsOnlyAsItCanPay(t *testing.T) {
 	c.expectClash(3200)
 }
 
+func TestARuleWithNoIndexOverThousandsGoesOnlySoFarIntoDebt(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	c := newCrowd(t, 5000, clash)
+	if c.SetRules(parse(t, crowdAndBystanders("'p*'", "a.ch + b.ch < -1")), t0+2500*ms); c.Running() > 300_000 {
+		t.Errorf("%d pairs were raised at once", c.Running())
+	}
+}
+
 func TestADistanceBesideAnEqualityStillSparesTheWork(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, crowdAndBystanders("p0, p1", "math.abs(a.ch - b.ch) <= 2 && a.ch % 2 == b.ch % 2"))

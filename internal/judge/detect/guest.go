@@ -402,13 +402,17 @@ func (g *guest) announce(d *Detector) {
 	} else {
 		unseen = g.meetPartners(meet)
 	}
+	if open, latest := countOpen(met); g.lists == nil && j.cannotPay(open) {
+		// Even to sort them would cost too much. They count as not seen, so its pairs will look for themselves.
+		met, unseen = met[:0], max(unseen, latest, g.open.Start)
+	}
 	// The order in the registry is not the same after a restart.
 	slices.SortStableFunc(met, func(a, b *registry.Interval) int { return cmp.Compare(a.Track, b.Track) })
 	j.met = met
-	crowded := j.crowds(met)
+	partners := countPartners(met)
 	for _, found := range met {
 		if other := d.watchers[found.Track].guestIn(g.rule); other != nil {
-			d.alertPair(g, other, max(g.open.Start, found.Start), g.open.Start, crowded)
+			d.alertAmong(g, other, max(g.open.Start, found.Start), g.open.Start, partners)
 		}
 	}
 	if unseen >= g.open.Start-g.rule.reach() {

@@ -267,36 +267,58 @@ func sharedID(r *rule, name *verdict.Predicate) uint32 {
 
 // alert makes two guests' pair judge the openings up to a label. None before label calm can match.
 func (d *Detector) alert(g, other *guest, label, calm int64) {
-	d.alertPair(g, other, label, calm, false)
+	d.alertAmong(g, other, label, calm, 1)
 }
 
-// crowds reports whether to raise the pairs that an interval has met, in the order of their tracks, costs not much less than to loosen its guest.
-func (j *join) crowds(met []*registry.Interval) bool {
-	const share = 4
-	partners := 0
+// An interval that meets over manyPartners pays for the pairs that it raises. A rule may owe for mostOwedPairs, which take a second or two.
+const manyPartners, mostOwedPairs = 64, 1 << 18
+
+// countPartners takes intervals in the order of their tracks.
+func countPartners(met []*registry.Interval) (partners int) {
 	for i := range met {
 		if i == 0 || met[i].Track != met[i-1].Track {
 			partners++
 		}
 	}
-	return len(j.guests) > manyGuests && partners > len(j.guests)/share
+	return partners
 }
 
-// alertPair is alert, and makes a crowded guest pay for the pairs that it raises. Once the rule
-// has no credit, they wait for the guest's turn, as they do when it has no room.
-func (d *Detector) alertPair(g, other *guest, label, calm int64, crowded bool) {
+// countOpen also returns the latest start of any interval.
+func countOpen(met []*registry.Interval) (open int, latest int64) {
+	latest = math.MinInt64
+	for _, each := range met {
+		if latest = max(latest, each.Start); !each.Closed {
+			open++
+		}
+	}
+	return open, latest
+}
+
+// cannotPay reports whether the pairs of an interval with so many partners must wait for its guest's turn.
+// That raises all the guest's pairs, so the rule first goes into debt, unless those are not many more.
+func (j *join) cannotPay(partners int) bool {
+	const share = 4
+	if partners <= manyPartners || !j.rule.listed {
+		return false
+	}
+	credit := j.rule.account.Credit()
+	return credit <= 0 && partners > len(j.guests)/share || credit <= -mostOwedPairs*raiseWork
+}
+
+// alertAmong is alert for one of an interval's partners.
+func (d *Detector) alertAmong(g, other *guest, label, calm int64, partners int) {
 	p, j := g.pairs[other], g.rule.join
 	switch {
 	case p != nil:
 	case !quiet(g, other) || !j.owns(g, other):
 		return
-	case (j.full() || crowded && g.rule.listed && g.rule.account.Credit() <= 0) && !d.store.Finished():
+	case (j.full() || j.cannotPay(partners)) && !d.store.Finished():
 		if !other.answersFor(g) {
 			g.doubt(label)
 		}
 		return
 	default:
-		if d.raise(g, other, calm); crowded {
+		if d.raise(g, other, calm); partners > manyPartners {
 			g.rule.account.Charge(raiseWork)
 		}
 		if p = g.pairs[other]; p == nil {

@@ -67,7 +67,7 @@ func (all twins) save(frames []event.Frame) {
 // drawOrder returns one of the entries that hold no frames.
 func (l *twinLog) drawOrder(t *testing.T) func(*rig) {
 	name, now, steps := oneOf(l.Rand, l.senders...).last.Process, l.now, l.IntN(3)
-	switch l.IntN(16) {
+	switch l.IntN(18) {
 	case 0, 1, 2:
 		l.changeRules()
 		set, from := parse(t, l.source()), now+oneOf[int64](l.Rand, -5, 0, 5)*l.tick
@@ -84,13 +84,27 @@ func (l *twinLog) drawOrder(t *testing.T) func(*rig) {
 		return func(r *rig) { r.PublishLost(0, event.Range{Lo: t0, Hi: now}, "lost") }
 	case 6:
 		return func(r *rig) { r.Stall(time.Second) }
-	case 7, 8, 9:
+	case 7:
+		return func(r *rig) { r.Hold() }
+	case 8:
+		return func(r *rig) {
+			for process, pos := range r.Needs(nothingIsEnough) {
+				if laggards, _ := r.Laggards(process, pos+1); len(laggards) > 0 {
+					r.MovePast(laggards[0], process, pos+1, steps == 0)
+					return
+				}
+			}
+		}
+	case 9, 10, 11:
 		return func(r *rig) {
 			r.expire()
 			r.forget(0)
 		}
 	default:
-		return func(r *rig) { _, _ = r.StepOn(steps) } // The next Step repeats any error.
+		return func(r *rig) {
+			r.Release()
+			_, _ = r.StepOn(steps) // The next Step repeats any error.
+		}
 	}
 }
 
