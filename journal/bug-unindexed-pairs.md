@@ -12,3 +12,4 @@ That raises all its pairs. So unless it meets a quarter of the group, the rule m
 **Cost.** A member that waits raises more pairs than it needs. One entry can still take a second or two. Smaller alerts stay unpaid.
 
 **What failed.** Charging only the intervals that meet a quarter of the group. That cured 1,500 members. But members are filed one by one, so among 10,000 the first 2,500 still raised two million pairs, in 50 s.
+With those bounded, sorting what each interval had met still took 1.3 ms an event. An interval that cannot be paid for now skips that, and the change takes 1.5 s.

@@ -33,7 +33,7 @@ func mayBeDear(of any) (dear bool) {
 	case *shared:
 		return mayBeDear(m.borrow())
 	case *matcher:
-		ast.PreOrderVisit(m.condition.tree, ast.NewExprVisitor(func(e ast.Expr) { dear = dear || e.Kind() == ast.ComprehensionKind }))
+		ast.PreOrderVisit(m.tree, ast.NewExprVisitor(func(e ast.Expr) { dear = dear || e.Kind() == ast.ComprehensionKind }))
 		return dear || m.Cost() >= startCost
 	}
 	return false

@@ -91,7 +91,7 @@ func (s *Summer) Weight(p event.State) (int64, error) {
 }
 
 func (s *Summer) weigh(p event.State) (weight int64, cost int, _ error) {
-	holds, cost, err := s.Matcher.Evaluate(p, event.State{})
+	holds, cost, err := s.Evaluate(p, event.State{})
 	if !holds || s.problem != nil {
 		return 0, cost, errors.Join(s.problem, err)
 	}
