@@ -74,3 +74,8 @@ A full shard also seals a process that is held up by another shard's lack of a q
 
 An independent test posted two backlogs in each request, one of which fell ever further behind. Under `--disk-limit 2MiB` the slow one's part was saved and the other's refused, and after ten refusals the slow one got 409 `sealed`, though every request named it.
 The third release saved such a request whole. The seal is kept: the process has nothing new to save, all others are refused for it, and nothing acknowledged is lost. It now takes a nearly full disk.
+
+**Fixed for a process that every request names.** Its seal was not needed: the node can see that its next events wait for this very request. On two shards it was worse. The process's home took each refusal for a sign of life, so nobody was sealed and nothing was saved.
+A refused request that names a process which the shard waits for now gets a pass, and its resend is admitted up to the ceiling. A pass ends no silence, so a dead process whose events are repeated is still sealed.
+The shard moves past its laggards just short of the ceiling, while it can still admit the request with which that takes effect.
+`TestAFullShardSealsNoProcessThatEveryRequestNames` shows it. The cost is that such requests can pass `--disk-limit`, as the awaited process's own events already could.

@@ -103,15 +103,23 @@ func (m *Machine) rationVerdicts() entry.Steps {
 	switch {
 	case m.detector == nil:
 		return 0
-	case r.nears(bytes, overdrawnAt):
+	case m.verdictsReach(bytes, overdrawnAt):
 		shortage = detect.NoRoom
-	case r.nears(bytes, sealAt):
+	case m.verdictsReach(bytes, sealAt):
 		shortage = detect.LittleRoom
 	}
-	limit := limitUnder(r.ceiling)
+	limit := cmp.Or(r.limit, limitUnder(r.ceiling))
 	stepBytes := min(limit/stepParts+1, mostStepBytes)
 	m.detector.Ration(shortage, int(stepBytes))
 	return entry.Steps((limit - min(limit, bytes)) / (2 * stepBytes))
+}
+
+// verdictsReach reports whether some bytes are so many steps of the limit. A backlog of events
+// may pass one that is far below the ceiling, so that counts only if much of it is verdicts.
+func (m *Machine) verdictsReach(bytes, n uint64) bool {
+	r := &m.retention
+	verdicts := 2 * (m.spools[verdictSpool].End() - r.expired.verdictEnd)
+	return r.nears(bytes, n) || r.limit > 0 && bytes >= r.limit/steps*n && verdicts >= r.limit/4
 }
 
 // unsavedBytes is the size of the verdicts since the last mark that has only saved ones before it, if any are unsaved.

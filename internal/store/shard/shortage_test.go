@@ -71,8 +71,8 @@ func clashesAt(ms int64) bool { return ms%20 < 12 || ms >= 37_000 }
 // b pauses in a large state, which each of a's many changes cites. The verdicts would take far more room than is left.
 func TestTheVerdictsOfABacklogStayUnderTheCeiling(t *testing.T) {
 	const ceiling, end = 24 << 20, 40_000
-	for _, rule := range []string{
-		bothHold, bothHold + ", for: 2ms", `over: all, processes: [a, b], when: p.x == 1`,
+	for i, rule := range []string{
+		bothHold, bothHold, bothHold + ", for: 2ms", `over: all, processes: [a, b], when: p.x == 1`,
 		`over: all, processes: [a, b], at_least: 2, when: p.x == 1`, `over: all, processes: [a, b], for: 2ms, when: p.x == 1`,
 	} {
 		t.Run(rule, func(t *testing.T) {
@@ -91,10 +91,14 @@ func TestTheVerdictsOfABacklogStayUnderTheCeiling(t *testing.T) {
 				}
 				s.write(func(b *entry.Builder) { b.Frame(new(encoder.Cut(nil)), 0, nil) })
 			}
-			most := uint64(0)
+			most, limits := uint64(0), entry.Tick{Elapsed: time.Second / 20, Disk: 1 << 30, Ceiling: ceiling}
+			if i == 0 {
+				// This is --disk-limit, on a large volume.
+				limits.Disk, limits.Ceiling = ceiling/10*9, 1<<30
+			}
 			tick := func() {
 				s.write(func(b *entry.Builder) {
-					b.Tick(entry.Tick{Elapsed: time.Second / 20, Disk: 1 << 30, Ceiling: ceiling})
+					b.Tick(limits)
 					b.Steps(entry.MaxSteps)
 				})
 				m.saveAll(twin)
