@@ -90,7 +90,18 @@ func TestNoOneNodesClockTimesAStretch(t *testing.T) {
 	}
 }
 
-// The cluster's time steps while b holds its events, so that theirs are dated later than a's.
+// aroundAStep drafts an event. The cluster's time steps at 2 s, while b holds its events, so that those are dated unlike a's.
+func (r *rig) aroundAStep(name string, at, step int64) *event.Event {
+	ev := r.draft(name, at, around(0, 100))
+	if at == 0 || name != "c" && (at == 1000 || at == 1030) {
+		ch(between(1000, 1030, 1)(at))(ev)
+	}
+	if at >= 2000 || name == "b" && at >= 500 {
+		ev.Measured.Wall = step * ms
+	}
+	return ev
+}
+
 func TestASmallStepOfTheNodesHidesNoGroupsViolation(t *testing.T) {
 	t.Parallel()
 	for _, form := range []string{"processes: [a, b]", "processes: [a, b, c], at_least: 2"} {
@@ -98,18 +109,7 @@ func TestASmallStepOfTheNodesHidesNoGroupsViolation(t *testing.T) {
 			t.Run(fmt.Sprint(form, step), func(t *testing.T) {
 				r := newRig(t, "epsilon: 100ms\nrules:\n  - {name: both, over: all, when: p.ch == 1, "+form+"}\n")
 				for at := int64(0); at <= 3000; at += 10 {
-					var events []*event.Event
-					for _, name := range []string{"a", "b", "c"} {
-						ev := r.draft(name, at, around(0, 100))
-						if at == 0 || name != "c" && (at == 1000 || at == 1030) {
-							ch(between(1000, 1030, 1)(at))(ev)
-						}
-						if at >= 2000 || name == "b" && at >= 500 {
-							ev.Measured.Wall = step * ms
-						}
-						events = append(events, ev)
-					}
-					r.saveAll(events)
+					r.saveAll([]*event.Event{r.aroundAStep("a", at, step), r.aroundAStep("b", at, step), r.aroundAStep("c", at, step)})
 				}
 				if r.finish(); !slices.Equal(r.certainties(), []bool{true}) {
 					t.Errorf("want one proof:\n%s", r.transcript())
@@ -124,8 +124,8 @@ func TestAJumpOfTheClustersTimeIsNoTimeInViolation(t *testing.T) {
 	t.Parallel()
 	const hour = 3_600_000
 	for _, form := range []string{"pairs, when: a.ch == b.ch", "all, when: p.ch == 1"} {
-		for lasting, violated := range map[string]bool{"": true, "for: 30m, ": false} {
-			r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: long, "+lasting+"processes: [a, b], over: "+form+"}\n")
+		for lasting, violated := range map[string]bool{"": true, "for: 30m,": false} {
+			r := newRig(t, "epsilon: 5ms\nrules:\n  - {name: long, "+lasting+" processes: [a, b], over: "+form+"}\n")
 			for at := int64(0); at <= 4000; at += 100 {
 				dated := func(ev *event.Event) { ev.Measured.Wall = from(2000, hour)(at) * ms }
 				r.send("a", at, ch(1), around(0, 100), dated)

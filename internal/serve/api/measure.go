@@ -18,7 +18,7 @@ import (
 // measured repeats it, followed by its steady clock when that answer came and as it sends.
 const ClockHeader = "Skewmon-Clock"
 
-// HistoryParameter, if true in a POST /v1/events, says that the events are from a file. See event.Measurement.History.
+// HistoryParameter is true in a POST /v1/events whose events are from a file. See event.Measurement.History.
 const HistoryParameter = "history"
 
 // meter dates the events of one request, and measures their clock if the sender asks.
