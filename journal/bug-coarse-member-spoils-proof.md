@@ -13,7 +13,7 @@ If one of those events has very wide bounds, as one made while all nodes were do
 | Run the same proof twice, the second time without the events whose bounds are all wider than epsilon | Chosen |
 
 The second proof needs no new argument: the first already does without a member whose clock it does not trust. The first is unchanged, so no proof is lost.
-Bounds up to epsilon wide still blur a start by that much. A proof that needs one coarse member and is spoiled by another is still missed.
+Bounds up to epsilon wide still blurred a start, and a proof that needs one coarse member was spoiled by another, until [there were more proofs](bug-bystanders-spoil-proof.md).
 
 Proven stretches in 1,000 seeds of each of the oracle's worlds, which found none false:
 

@@ -1,6 +1,5 @@
-# Open: history stretches a count's early witness
+# Fixed: history stretched a count's early witness
 
-[The ninth check](ninth-check.md) found it, as its fault G, and has the options. A count reports witnesses before all its members have begun, and other spans only from then.
-History takes a violation to last until the next verdict, so it counts the hole after such a witness as violated. That a report does so too is read from the code.
+[The ninth check](ninth-check.md) found it, as its fault G. A count reports witnesses before all its members have begun, and gave other spans only from then. History takes a violation to last until the next verdict, so one of 0.5 s was reported as at least 4.5.
 
-`TestASpanEndsACountsWitnessBeforeAllMembersHaveBegun` shows the hole.
+Spans now begin with the first witness at the latest. The time after it is then a `gap` if the missing members could make up the count. `TestASpanEndsACountsWitnessBeforeAllMembersHaveBegun` shows it.

@@ -10,6 +10,14 @@ func (r *Roster) KnownAs() uint64 {
 	return cmp.Or(r.Alias, r.Cluster)
 }
 
+// RestoredAs returns the cluster's own identity if it was made from a backup, or else 0.
+func (r *Roster) RestoredAs() uint64 {
+	if r.Unstarted || r.Alias != 0 {
+		return r.Cluster
+	}
+	return 0
+}
+
 // Started returns the successor of an Unstarted roster, with the given identity unless it has one.
 func (r *Roster) Started(identity uint64) *Roster {
 	next := r.next()

@@ -21,6 +21,8 @@ type Item struct {
 	End int64
 	// Lasts says that it precedes no other owner's item, and Early that none precedes it.
 	Lasts, Early bool
+	// Unparted is Lasts for one Search. It has no say in which items are preferred.
+	Unparted bool
 }
 
 // Search looks for items that weigh Need together. It takes them in the
@@ -172,7 +174,7 @@ func (s *Search) enough(items []Item, need int64) ([]Item, bool) {
 func (s *Search) firstToEnd(choice []Item) int {
 	first, late := -1, without(choice, isEarly)
 	for i, end := range choice {
-		if end.Lasts || first >= 0 && choice[first].End <= end.End {
+		if end.Lasts || end.Unparted || first >= 0 && choice[first].End <= end.End {
 			continue
 		}
 		if slices.ContainsFunc(late, func(start Item) bool { return s.precedes(end, start) }) {

@@ -171,6 +171,7 @@ func (d *Detector) visit(c *serial.Codec) {
 		d.visitPredicate(c, &d.tenures[i].whole)
 	}
 	d.endings.visit(c)
+	d.restore.visit(c)
 	d.tombstones.Visit(c)
 	serial.Slice(c, &d.departures, func(gone *departure) {
 		d.store.VisitTrack(c, &gone.track)

@@ -158,7 +158,7 @@ func (w *wide) decide(h *worker, c *condition, measured bool, to, covered int64)
 	}
 	// Under `for`, violated time may yet become a span.
 	w.leaveOut(h, min(to, w.count.spansFrom))
-	w.cover(h, c, measured, min(to, covered))
+	w.coverCount(h, c, measured, min(to, covered))
 	if violated {
 		w.leaveOut(h, to)
 	}

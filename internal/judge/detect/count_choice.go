@@ -108,7 +108,7 @@ func (k *choice) best(opener *antichain.Item, items []antichain.Item) *witness {
 	case k.fold != nil:
 		found = find(maybeLikely)
 	default:
-		if found = find(unrefuted); found == nil {
+		if found = k.find(unrefuted, opener, k.markUnparted(items), int64(k.worker.sweep.need)); found == nil {
 			return nil
 		}
 	}

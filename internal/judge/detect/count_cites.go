@@ -2,10 +2,13 @@ package detect
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/antichain"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // A count's intervals go through the same tests as any others. One interval is a candidate at many
@@ -94,6 +97,45 @@ func (k *choice) thin(cites []cite) {
 	for i := range early {
 		k.items[i].Early = true
 	}
+}
+
+// markUnparted returns the items with a mark on each whose end nothing can put before any of their starts.
+// Otherwise a witness of many brief states would test each two of them, in one turn.
+func (k *choice) markUnparted(items []antichain.Item) []antichain.Item {
+	if len(items) <= crowd {
+		return items
+	}
+	// These are the latest of the starts: by reading, on each reference, and by HLC. One with no HLC may follow any.
+	reading, onRef, hlc := int64(math.MinInt64), map[uint64]int64{}, event.HLC{}
+	for _, item := range items {
+		start := k.near[item.ID].cited.start
+		at := start.Point()
+		for _, b := range boundsOf(start) {
+			onRef[b.Ref] = max(onRef[b.Ref], at.Time-b.Hi)
+		}
+		if own := cmp.Or(at.HLC, event.HLC{L: forever}); hlc.Less(own) {
+			hlc = own
+		}
+		reading = max(reading, at.Time)
+	}
+	items = slices.Clone(items)
+	for i, item := range items {
+		c := k.near[item.ID].cited
+		at := c.end.Point()
+		before := func(b event.Bound) bool { return at.Time-b.Lo < onRef[b.Ref] }
+		items[i].Unparted = c.closed && !c.cut && reading-c.peak <= k.wide.rule.epsilon && (at.HLC.IsZero() || !at.HLC.Less(hlc)) &&
+			!slices.ContainsFunc(boundsOf(c.end), before)
+	}
+	return items
+}
+
+// boundsOf lists all those by which an event may be ordered.
+func boundsOf(e track.At) []event.Bound {
+	all := slices.Clip(e.Clock().Firm())
+	if offset, reported := e.Clock().Reported(); reported {
+		all = append(all, event.Bound{Ref: skew.TrueTime, Range: offset})
+	}
+	return all
 }
 
 // test is a part of what judge does. An outcome of proven says that it found nothing wrong.

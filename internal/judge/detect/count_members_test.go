@@ -81,6 +81,18 @@ func TestAHandoverThatAMessageShowsUnbrokenIsNotClear(t *testing.T) {
 	r.expect("r proven 0 a/1 b/1", "r uncertain skew 100-104", "r proven 104 a/1 c/2")
 }
 
+func TestSuchAHandoverMayGoThroughALateRelay(t *testing.T) {
+	r := groupRig(t, anyTwoOfThree)
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(1))
+	r.send("c", 0, ch(0))
+	relayed := r.draft("relay", 102, heard(r.send("c", 104, ch(1))))
+	r.send("b", 100, ch(0), heard(relayed))
+	r.beat(200, "a", "b", "c")
+	r.save(relayed)
+	r.expect("r proven 0 a/1 b/1", "r uncertain skew 100-104", "r proven 104 a/1 c/2")
+}
+
 func TestADeadMemberBreaksNoStretchAtAHandover(t *testing.T) {
 	for _, told := range []bool{true, false} {
 		r := groupRig(t, "processes: [a, b, c], at_least: 1, for: 3s")
@@ -268,4 +280,19 @@ func TestAStretchAfterADoubtAtAChangeOfRulesIsNotClear(t *testing.T) {
 	r.beat(6000, "a", "b")
 	r.finish()
 	r.expectNotClearAt(4500)
+}
+
+func TestACountOverAPatternIsNotClearInTimeThatARestoreLost(t *testing.T) {
+	for _, form := range []string{"", ", for: 2s"} {
+		r := groupRig(t, "processes: ['*'], at_least: 2"+form)
+		r.post("a", 0, ch(1))
+		r.post("b", 0, ch(0))
+		r.NoteRestore(7, t0+10_000*ms, 0)
+		r.restore()
+		r.NoteRestore(7, t0+10_000*ms, t0+20_000*ms)
+		r.NoteRestore(7, t0+20_000*ms, t0+21_000*ms)
+		r.beat(30_000, "a", "b")
+		r.pass(8 * time.Second)
+		r.expect("r clear 0-5000", "r uncertain gap 5000-25000", "r clear 25000-30000")
+	}
 }

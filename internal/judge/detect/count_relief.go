@@ -23,7 +23,8 @@ func (w *wide) noteRelief(h *worker, c *census) bool {
 	if !closer.OK() {
 		return true
 	}
-	to := w.moment
+	to, order := w.moment, crossingEvidence{h: h}
+	h.questions = h.questions[:0]
 	for _, m := range w.members {
 		if m.track == closer.Track() {
 			continue
@@ -32,19 +33,20 @@ func (w *wide) noteRelief(h *worker, c *census) bool {
 			w.waits[0] = m.track
 			return false
 		}
-		gain, at := m.gainBefore(h, closer)
+		gain, at := m.gainBefore(&order, closer)
 		lacking, to = lacking-gain, max(to, at)
 	}
 	if h.work += len(w.members) / sweptPerWork; lacking <= 0 {
 		w.count.relievedTo = to
+		return true
 	}
-	return true
+	return !h.awaits(&w.predicate, &order.finding, []cite{{from: closer, end: closer}})
 }
 
 // gainBefore returns by how much the member's weight grew after the moment, by its labels, and yet before another's event.
 // It also returns the label at which it last changed.
-func (m *member) gainBefore(h *worker, closer track.At) (gain, at int64) {
-	w := m.wide
+func (m *member) gainBefore(order *crossingEvidence, closer track.At) (gain, at int64) {
+	w, h := m.wide, order.h
 	for e := m.track.Ready(m.track.Seek(m.hint, w.moment)); e.OK() && e.Label() <= w.moment+w.rule.reach() && track.MayPrecede(e, closer); e = e.Next() {
 		change := w.rule.weigh(e)
 		if before := e.Prev(); before.OK() && !e.Has(track.Break) {
@@ -53,7 +55,7 @@ func (m *member) gainBefore(h *worker, closer track.At) (gain, at int64) {
 		if h.work++; change == 0 {
 			continue
 		}
-		if !h.leads(e, closer) {
+		if !order.Precedes(e, closer) {
 			break
 		}
 		gain, at = gain+change, e.Label()

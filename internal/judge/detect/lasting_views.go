@@ -15,15 +15,12 @@ import (
 
 // Lead implements stretch.Messages. It follows no relay, or a verdict would depend on whether that was saved in time.
 // Without the chain, a stretch is only less certain.
-func (s *stretches) Lead(e, f track.At) bool { return s.h.leads(e, f) }
-
-// leads reports whether a message leads straight from one event to another.
-func (h *worker) leads(e, f track.At) bool {
+func (s *stretches) Lead(e, f track.At) bool {
 	if !track.Direct(e, f) {
 		return false
 	}
-	cause, steps := h.walker.HappenedBefore(e, f)
-	h.work += steps / walkSteps
+	cause, steps := s.h.walker.HappenedBefore(e, f)
+	s.h.work += steps / walkSteps
 	return cause.Answer == track.Yes
 }
 

@@ -1,12 +1,21 @@
 package shard
 
-import "github.com/skewmon/skewmon/internal/base/varint"
+import (
+	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/judge/detect"
+)
 
 // ClusterTime returns the cluster's time at the newest tick that gave it, or 0.
 func (m *Machine) ClusterTime() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.clusterTime
+}
+
+// KnowsRestore reports whether ticks have told it that a cluster was made from a backup, and when.
+func (m *Machine) KnowsRestore(cluster uint64) (knows bool) {
+	m.inspect(func(d *detect.Detector) { knows = d.KnowsRestore(cluster) })
+	return knows
 }
 
 // readCalendar reads what the third release stored after the rules: the latest date of a change that

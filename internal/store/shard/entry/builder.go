@@ -100,6 +100,9 @@ func (b *Builder) Tick(t Tick) {
 	if t.RetainTotals > 0 {
 		b.b = varint.AppendUints(append(b.b, tagTotals), uint64(t.RetainTotals))
 	}
+	if t.Restored != 0 {
+		b.b = varint.AppendUints(append(b.b, tagRestored), t.Restored)
+	}
 	if t.Time != 0 {
 		b.b = varint.AppendInts(append(b.b, tagTime), t.Time)
 	}

@@ -73,6 +73,8 @@ func (d *Decoder) Next() (item any) {
 			_, _, _ = r.Uint(), r.Int(), r.Int()
 		case tagTotals:
 			d.tick.RetainTotals = time.Duration(r.Uint())
+		case tagRestored:
+			d.tick.Restored = r.Uint()
 		case tagTime:
 			d.tick.Time = r.Int()
 		case tagStanding:

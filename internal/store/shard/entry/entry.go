@@ -77,6 +77,8 @@ const (
 	tagTotals
 	tagHandover
 	tagAdmitted
+	// tagRestored gives the Restored of the tick that follows.
+	tagRestored
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -122,6 +124,8 @@ type Tick struct {
 	Uncopied time.Duration
 	// Time is the cluster's, or 0 if the leader is not sure of it.
 	Time int64
+	// Restored is the identity of a cluster that was made from a backup, until the shard has taken note of that, or 0.
+	Restored uint64
 }
 
 // Stall is time in which nothing could be saved. Waits run on, but it is nobody's silence.

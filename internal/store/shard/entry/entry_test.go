@@ -181,7 +181,7 @@ func FuzzDecoder(f *testing.F) {
 func TestATickKeepsWhatPrecedesIt(t *testing.T) {
 	var b Builder
 	var d Decoder
-	want := Tick{Elapsed: time.Millisecond, Uncopied: time.Hour, Spare: 1, Ceiling: 2, Undelivered: 3}
+	want := Tick{Elapsed: time.Millisecond, Uncopied: time.Hour, Spare: 1, Ceiling: 2, Undelivered: 3, Restored: 4}
 	b.Start(ID{})
 	b.Tick(want)
 	if err := d.Open(b.Bytes()); err != nil {
