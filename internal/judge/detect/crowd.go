@@ -69,14 +69,15 @@ func (s *starts) passedBy(c *cite, epsilon int64) proof {
 }
 
 // thinCrowd marks the ends that follow every start, so that judge need not test
-// them. It returns an open interval that has yet to be so marked, or -1.
+// them. It returns an open interval that may yet be so marked in time, or -1.
 func (h *worker) thinCrowd(cites []cite, r *rule) (growing int) {
 	s := sumStarts(cites)
 	growing = -1
+	patient := h.mayGrow(cites)
 	for i := range cites {
 		c := &cites[i]
 		c.followsAll = s.passedBy(c, r.epsilon)
-		if c.followsAll == unproven && !c.closed && c.end.Point().Time-s.all.Latest(c.end.Clock()) <= r.reach() {
+		if patient && c.followsAll == unproven && !c.closed && c.end.Point().Time-s.all.Latest(c.end.Clock()) <= r.reach() {
 			growing = i
 		}
 	}

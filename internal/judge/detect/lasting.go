@@ -234,6 +234,10 @@ func (d *Detector) hastenStretches(p *predicate) {
 		silence = max(silence, t.Silence())
 	}
 	d.outOfTurn(p, func(h *worker) {
+		if w, all := p.body.(*wide); all && w.roster != nil && w.awaitsUnknown(h) {
+			// Its search is that far behind what is saved, which leaves time only for a proof that comes at once.
+			silence = max(silence, memberPatience-time.Duration(2*p.rule.reach()))
+		}
 		s := p.tracker(h)
 		s.Silence(int64(silence))
 		s.show(false)

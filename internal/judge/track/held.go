@@ -124,6 +124,21 @@ func (t *Track) release() {
 	t.EndTakeover()
 }
 
+// ReleaseSavedBy gives up on a fresh measurement for the held frames that were saved by a time, and reports whether there were any.
+// It stops at one that looks like a freeze, since to give up on that would leave its violations unreported for good.
+func (t *Track) ReleaseSavedBy(at time.Duration) bool {
+	done := 0
+	for done < len(t.held) && t.held[done].frozen <= t.delayed && t.SavedAt(t.held[done].from) <= at {
+		done++
+	}
+	if done == 0 {
+		return false
+	}
+	t.held = slices.Delete(t.held, 0, done)
+	t.makeReady()
+	return true
+}
+
 // makeReady lets all events be judged that wait for nothing.
 func (t *Track) makeReady() {
 	if t.ready = t.count; len(t.held) > 0 {

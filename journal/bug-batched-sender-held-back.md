@@ -1,0 +1,12 @@
+# A saved violation waited for its sender's next request
+
+A tester found it at 29ccf4dc. A Python client with `heartbeat=20`, 2 ms away, closed a clash and flushed. The verdict came 20 s later.
+
+A frame with coarse bounds is held until the next measurement, which may show that its clock had frozen. That wait had no limit.
+It now ends after 2 to 3 s, and the frame is judged by its own bounds, as when its sender ends. `TestASavedViolationIsReportedInTime` shows it, with its `far` senders.
+A limit of 4.5 s was tried first. A count that had gone on without the sender then took 9.7 s, since its retrial waits too.
+
+**Cost.** A later measurement no longer corrects those events' dates, and a step that is reported after that time no longer puts them in doubt.
+
+**A limit.** A frame whose bounds allow for a freeze of over epsilon still waits. Take one sender whose request was delayed by 50 ms, and another whose machine stood still for 50 ms before the frame.
+Both leave the same evidence. The first one's violation is true, and the second one's states never coexisted. To give up would make the time `skew` for good, so waiting for the next request loses less.
