@@ -12,3 +12,6 @@ The frozen judges share this package, and keep the old classes.
 **Cost.** Beside an equality too, a state whose number is missing, or is not of the bound's type, now meets every other state. It used to meet only those of its key.
 
 **Option not taken.** Banding ints and doubles alike would avoid that. It would call time `clear` in which the condition cannot be evaluated.
+
+**Still open.** That cost is a new way to be late, for a rule that was not. The fix stays, since the old fault had no way round it, and this one ends with `3.0` for `3`.
+`TestABoundOfAnotherTypeLeavesTheEqualitysIndex` is expected to fail. A cure needs a class that meets all the bands of one key.
