@@ -65,6 +65,7 @@ func (d *Detector) noteSaved(o *track.Offer) {
 	d.store.FollowUp(o, d.distrustOffsets, d.doubtClock)
 	d.noteComeback(o)
 	d.welcome(o, d.noteMembership(o))
+	d.contestOverlap(o)
 	d.prolongContest(o)
 	d.noteTakeover(o)
 	d.doubtRepeated(o)

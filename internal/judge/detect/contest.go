@@ -58,12 +58,33 @@ func contestedFrom(t *track.Track, newest int64) int64 {
 	return t.At(max(first, t.Oldest())).Label()
 }
 
-// doubtDecided publishes the part of a contest that is news, and that t's predicates have already passed.
+// contestOverlap covers the time that a new incarnation's first event reaches back into its predecessor's. A process
+// has one timeline, so those events are not judged, though either run may have ended without hearing of the other.
+func (d *Detector) contestOverlap(o *track.Offer) {
+	t := o.Track
+	if o.Frame.Seq != 1 || o.Pos <= t.Oldest() {
+		return
+	}
+	first, last := t.At(o.Pos), t.At(o.Pos-1)
+	// A label never goes back, and that of an end may be its arrival.
+	dated := func(e track.At) int64 { return min(e.Label(), e.Point().Time-e.Clock().Shift) }
+	if from, to := dated(first), min(dated(last), first.Label()); to-from > first.Epsilon() {
+		d.contest(t, from, to)
+	}
+}
+
+// doubtNews publishes the parts of a contest that no earlier one covers.
+func (d *Detector) doubtNews(t *track.Track, from, to int64) {
+	for _, known := range d.watchersOf(t).contests {
+		d.doubtDecided(t, from, min(to, known.Lo))
+		from = max(from, known.Hi)
+	}
+	d.doubtDecided(t, from, to)
+}
+
+// doubtDecided publishes the part of a contest that t's predicates have already passed.
 // Their verdicts are never taken back, so it is a gap of RULE/via/T.
 func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
-	if known := d.watchersOf(t).contests; len(known) > 0 {
-		from = max(from, known[len(known)-1].Hi)
-	}
 	if from >= to {
 		return
 	}
@@ -73,20 +94,29 @@ func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
 	for _, p := range running {
 		runs[p.identity()] = p
 	}
-	// A pair ends when its partner leaves, and the one that runs may have begun with a return.
+	// A pair ends when either member leaves, and the one that runs may have begun with a return.
 	for r, g := range d.openTenures {
 		if r.over != rules.Pairs || !g.group.Includes(t.Name) {
 			continue
 		}
-		for _, gone := range d.departuresSince(from) {
-			other := gone.track
+		ended := func(other *track.Track, was stint) {
 			pair := r.inOrder(min(t.Name, other.Name), max(t.Name, other.Name))
-			was, known := d.watchersOf(other).endedAt(gone.until)
 			if p := runs[identify(r.name, pair)]; p != nil {
 				was.until = min(was.until, p.since)
 			}
-			if known && other != t && g.matches(other) && d.owns(r.name, pair) && r.pairing.groups.Pairs(t.Name, other.Name) {
+			if other != t && g.matches(other) && d.owns(r.name, pair) && r.pairing.groups.Pairs(t.Name, other.Name) {
 				times = append(times, r.judged(pair, max(g.since, was.since), min(g.until, was.until)))
+			}
+		}
+		for _, gone := range d.departuresSince(from) {
+			was, known := d.watchersOf(gone.track).endedAt(gone.until)
+			if known && gone.track != t {
+				ended(gone.track, was)
+			} else if known {
+				for _, other := range d.store.Saving() {
+					is := d.watchersOf(other).stint
+					ended(other, stint{since: max(was.since, is.since), until: min(was.until, is.until)})
+				}
 			}
 		}
 	}

@@ -170,7 +170,8 @@ func TestAClockThatWentBackAcrossARestartIsInDoubtUntilItsFramesArePrompt(t *tes
 		r.send("a", 4000, arrived(4001))
 		r.beat(4100, "a", "b")
 		r.finish()
-		r.expect("clash clear 0-1000", "clash uncertain skew 1000-4000", "clash clear 4000-4100")
+		// The new run may as well have a true clock and a slow link, and have begun beside the old one.
+		r.expect("clash clear 0-600", "clash uncertain gap 600-1000", "clash uncertain skew 1000-4000", "clash clear 4000-4100")
 	})
 }
 

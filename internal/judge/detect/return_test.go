@@ -199,7 +199,9 @@ func TestAWithdrawnVersionEndsNothingBeforeAnEarlierOneHasPublished(t *testing.T
 	apply(strings.Replace(anyPairs, "==", "<", 1))
 	r.beat(4000, "db-1")
 	r.pass(2 * time.Second)
-	if len(r.verdicts) == 0 || !slices.IsSortedFunc(r.verdicts, func(a, b *verdict.Verdict) int { return int(a.From - b.From) }) {
+	// The time that both its runs report is doubted under another name, which has its own order.
+	own := slices.DeleteFunc(slices.Clone(r.verdicts), func(v *verdict.Verdict) bool { return v.Rule == "clash/via/db-1" })
+	if len(own) == 0 || !slices.IsSortedFunc(own, func(a, b *verdict.Verdict) int { return int(a.From - b.From) }) {
 		t.Errorf("the verdicts are out of order:\n%s", r.transcript())
 	}
 }
