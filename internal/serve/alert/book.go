@@ -17,8 +17,6 @@ const (
 	ownEpisodes, maxOwnEpisodes = 10, 100
 	// Beyond crowdedBook open episodes, a rule has only one of its own, since they are all saved in one entry of the log.
 	crowdedBook = 3000
-	// savedMembers bounds the uncleared subjects of a book that outlive a failover.
-	savedMembers = 500
 )
 
 // subject is a predicate, a process that is waited for, or, with no processes, a whole rule.
@@ -35,8 +33,14 @@ func (s subject) appendKey(b []byte) []byte {
 		slices.Sort(names)
 	}
 	b = varint.AppendBytes(b, s.Rule)
+	from := len(b)
 	for _, name := range names {
 		b = varint.AppendBytes(b, name)
+	}
+	if len(names) > namesShown {
+		// The key of a large group must be small enough to save.
+		sum := sha256.Sum256(b[from:])
+		return append(b[:from], sum[:]...)
 	}
 	return b
 }
@@ -49,6 +53,8 @@ type member struct {
 	active, gone bool
 	// polled says that verdicts may not tell whether it is active, so the status does.
 	polled bool
+	// nameless says that only its rule and its key have outlived a failover.
+	nameless bool
 	// presumed is the start of a violation that was counted without its verdict.
 	presumed api.Time
 	// raised is when it was last in trouble.
@@ -72,15 +78,17 @@ type book struct {
 	scope    scope
 	episodes []*episode
 	members  map[string]*member
+	// others has the storms of the active subjects of which a failover has left only a fingerprint.
+	others map[uint32]*episode
 }
 
 func newBook(kind Kind, config *Config) *book {
-	return &book{kind: kind, config: config, members: map[string]*member{}}
+	return &book{kind: kind, config: config, members: map[string]*member{}, others: map[uint32]*episode{}}
 }
 
 // raise notes trouble with a subject. Trouble that is not lasting keeps its episode open only for Config.Hold.
 func (b *book) raise(key []byte, s subject, since int64, lasting bool, now time.Time) *member {
-	m := b.members[string(key)]
+	m := b.recall(key, s, now)
 	if m == nil || m.leftStorm(now, b.config.Hold) || m.episode.lingers(now, b.config.Hold) {
 		m = b.join(key, s, b.episodeFor(key, s, since, now))
 	}
@@ -192,6 +200,9 @@ func (m *member) awaitSuccessor(now time.Time) {
 func (b *book) clear(key []byte, ended bool, now time.Time) {
 	m := b.members[string(key)]
 	if m == nil {
+		if e := b.takeOther(key); e != nil {
+			e.lively = now
+		}
 		return
 	}
 	if ended {
@@ -213,46 +224,5 @@ func (b *book) forget() {
 	before := len(b.episodes)
 	if b.episodes = slices.DeleteFunc(b.episodes, func(e *episode) bool { return e.closed }); len(b.episodes) < before {
 		maps.DeleteFunc(b.members, func(_ string, m *member) bool { return m.episode.closed })
-	}
-}
-
-// savedEpisode is an episode as the next leader finds it.
-type savedEpisode struct {
-	State           *episode
-	Active, Cleared []subject `json:",omitempty"`
-	// Idle is how long it had had no news.
-	Idle time.Duration `json:",omitempty"`
-}
-
-// save keeps every episode's own subject, but only some of a storm's.
-func (b *book) save(now time.Time) []savedEpisode {
-	saved, room := make([]savedEpisode, len(b.episodes)), savedMembers
-	byEpisode := map[*episode]*savedEpisode{}
-	for i, e := range b.episodes {
-		saved[i].State, saved[i].Idle, byEpisode[e] = e, now.Sub(e.lively), &saved[i]
-	}
-	for _, m := range b.members {
-		switch s := byEpisode[m.episode]; {
-		case m.active && (room > 0 || !m.episode.Storm || len(s.Active) == 0 && !m.gone):
-			s.Active, room = append(s.Active, m.subject), room-1
-		case !m.episode.Storm:
-			s.Cleared = append(s.Cleared, m.subject)
-		}
-	}
-	return saved
-}
-
-func (b *book) restore(saved savedEpisode, now time.Time) {
-	e := saved.State
-	e.lively, e.heard, b.episodes = now.Add(-saved.Idle), now, append(b.episodes, e)
-	// Earlier releases saved an `all` rule as one subject, with no processes.
-	e.Wide = e.Wide || !b.unlikely && slices.ContainsFunc(slices.Concat(saved.Active, saved.Cleared), func(s subject) bool { return len(s.Processes) == 0 })
-	for _, s := range saved.Active {
-		m := b.join(s.appendKey(nil), s, e)
-		m.set(true, m.gone)
-		m.raised = now
-	}
-	for _, s := range saved.Cleared {
-		b.join(s.appendKey(nil), s, e)
 	}
 }

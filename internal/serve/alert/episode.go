@@ -85,8 +85,9 @@ type episode struct {
 	failures, refusals int
 	// owed says that a repeat is yet to be delivered, and closed that its resolution has been.
 	owed, closed bool
-	// partial says that it is a storm of which a failover may have forgotten active subjects.
-	partial bool
+	// partial says that it is a storm of which a failover may have forgotten active subjects,
+	// and whole that the last leader saved them all.
+	partial, whole bool
 }
 
 // over reports whether the episode may be resolved. One that the receiver has

@@ -14,13 +14,13 @@ import (
 func (t *tracker) resume(lost bool) {
 	t.resumed, t.lost = true, t.lost || lost
 	for _, e := range t.violated.episodes {
-		e.partial = e.Storm && e.members < e.Subjects
+		e.partial = e.Storm && !e.whole && e.members < e.Subjects
 	}
 }
 
 // wantsMore reports whether a status with short lists leaves out something that poll needs.
 func (t *tracker) wantsMore(status *api.Status) bool {
-	violations := t.resumed || t.lost || t.violated.polls()
+	violations := t.resumed || t.lost || t.violated.polls() || len(t.violated.others) > 0
 	return len(status.Waiting) >= listed || len(status.Uncertain) >= listed ||
 		violations && max(len(status.Violated), len(status.LastViolated)) >= listed
 }
@@ -37,12 +37,17 @@ func (t *tracker) poll(status *api.Status, behind bool, now time.Time) {
 		t.uncertain.pollAll(now)
 	}
 	t.pollDeparted(status.Waiting)
-	if t.resumed {
-		t.findViolations(violated, now)
-	}
-	t.findSilentDoubts(status.Uncertain, now)
 	allViolated := current && len(violated) >= status.Counts.Violated+status.Counts.LastViolated
 	allUncertain := current && len(status.Uncertain) >= status.Counts.Uncertain
+	if t.resumed || len(t.violated.others)+len(t.uncertain.others) > 0 {
+		t.violated.recallAll(slices.Concat(violated, status.Uncertain), allViolated && allUncertain, now)
+		t.uncertain.recallAll(status.Uncertain, allUncertain, now)
+	}
+	if t.resumed {
+		t.findViolations(violated, now)
+		t.holdForDoubts(status.Uncertain, now)
+	}
+	t.findSilentDoubts(status.Uncertain, now)
 	t.violated.poll(violated, allViolated && allUncertain, status.Uncertain, now)
 	t.uncertain.poll(status.Uncertain, allUncertain, nil, now)
 	if allViolated {
@@ -113,6 +118,25 @@ func (t *tracker) findViolations(violated []api.PredicateStatus, now time.Time) 
 			m := b.raise(key, s, int64(p.Since), true, now)
 			m.polled, m.presumed = true, p.Since
 			m.episode.count(proven, func() string { return m.episode.Cursor })
+		}
+	}
+}
+
+// holdForDoubts keeps a storm that was not saved whole open for its rule's uncertain predicates. Any may be one that it forgot.
+func (t *tracker) holdForDoubts(uncertain []api.PredicateStatus, now time.Time) {
+	b, storms := t.violated, map[string]*episode{}
+	for _, e := range b.episodes {
+		if e.partial {
+			storms[e.Rule] = e
+		}
+	}
+	for _, p := range uncertain {
+		s := subject{p.Rule, p.Processes}
+		if e, key := storms[p.Rule], s.appendKey(nil); e != nil && b.members[string(key)] == nil {
+			// It is not counted among the subjects.
+			m := &member{subject: s, episode: e, polled: true, raised: now}
+			m.set(true, !b.scope.has(s))
+			b.members[string(key)] = m
 		}
 	}
 }

@@ -139,7 +139,10 @@ func (c *Config) receivers() ([]*receiver, error) {
 			return nil, fmt.Errorf("each --%s must be a URL that starts with http:// or https://", r.name)
 		}
 		r.name += " " + host
-		list = append(list, r)
+		// Two with one URL would overwrite each other's progress.
+		if !slices.ContainsFunc(list, func(other *receiver) bool { return other.url == r.url }) {
+			list = append(list, r)
+		}
 	}
 	return list, nil
 }
