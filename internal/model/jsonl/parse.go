@@ -29,6 +29,8 @@ type parser struct {
 	dated bool
 	// bare says that one of the event's stamps has no time, and is not marked as saved so.
 	bare bool
+	// wild describes a value of the event that no sender may write, but that the SDK's port saves and an export may have.
+	wild string
 }
 
 var (
@@ -95,7 +97,7 @@ func fromCluster(ev *event.Event) bool {
 }
 
 func (p *parser) event(ev *event.Event) {
-	p.bare = false
+	p.bare, p.wild = false, ""
 	// As the loop's own variable it would be copied for every key.
 	e := entries{object: eventKeys, order: &p.orders.event}
 	for p.next(&e) {
@@ -109,6 +111,9 @@ func (p *parser) event(ev *event.Event) {
 	}
 	if len(ev.Received) > 0 && ev.HLC.IsZero() {
 		p.fail(`an event with "received" needs an "hlc"`)
+	}
+	if p.wild != "" && !fromCluster(ev) {
+		p.fail("%s", p.wild)
 	}
 	if p.bare && !fromCluster(ev) {
 		p.fail(needsTime)
@@ -145,7 +150,9 @@ func (p *parser) eventField(key string, ev *event.Event) {
 	case "last":
 		ev.Last = p.bool()
 	case "step":
-		ev.Step = p.int(key, -event.MaxTime, event.MaxTime)
+		if ev.Step = p.int(key, math.MinInt64, math.MaxInt64); ev.Step < -event.MaxTime || ev.Step > event.MaxTime {
+			p.wild = "step must be less than 146 years"
+		}
 	case "measured":
 		p.measured(&ev.Measured)
 	case "steady":
@@ -188,7 +195,9 @@ func (p *parser) contested() (r event.Range) {
 
 func (p *parser) hlc() (h event.HLC) {
 	p.expect('[', "the hlc, written [l, c],")
-	h.L = p.reading("the hlc's l")
+	if h.L = p.time("the hlc's l"); uint64(h.L) > event.MaxTime {
+		p.wild = "the hlc's l must lie between the years 1970 and 2116"
+	}
 	p.expect(',', "the second half of [l, c]")
 	h.C = p.uint("the hlc's c", 0, math.MaxUint64)
 	p.expect(']', "the end of [l, c]")
