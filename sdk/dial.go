@@ -61,7 +61,7 @@ func (s *session) greet(picky bool, notReady func()) error {
 		if err := s.link.cfg.cluster.Meet(s.reply.Cluster); err != nil {
 			return err
 		}
-		s.link.cfg.newcomers.Hear(s.reply.Nodes)
+		s.link.cfg.newcomers.Hear(s.reply.Nodes, s.link.seeds)
 		s.roundTrip.CompareAndSwap(0, socktime.Now()-began)
 		if s.reply.Ready && (!picky || !s.reply.Behind) {
 			return nil

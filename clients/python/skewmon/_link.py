@@ -227,18 +227,16 @@ class Link:
         self._meet(response.getheader(_NODES, "").replace(",", " ").split())
 
     def _meet(self, members: list[str]) -> None:
-        """Takes up the nodes that have joined, which the program could not have named.
+        """Takes up the members that the program has not named.
 
         If no list has had the node in use, that is a proxy, and the members' own
         addresses may be out of reach.
         """
         if self.node not in self._members.union(members):
             return
-        if self._members:
-            known = self._members.union(node.address for node in self._nodes)
-            for address in set(members) - known:
-                with contextlib.suppress(ValueError):
-                    self._nodes.append(_Connection(address, self._tls))
+        for address in set(members).difference(node.address for node in self._nodes):
+            with contextlib.suppress(ValueError):
+                self._nodes.append(_Connection(address, self._tls))
         self._members.update(members)
 
     def _judge(

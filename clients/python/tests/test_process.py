@@ -347,9 +347,9 @@ class ProcessTest(unittest.TestCase):
         saved = {e["seq"] for e in self.node.saved if "state" in e}
         self.assertEqual(len(saved), 301)
 
-    def test_it_finds_a_node_that_joined_later_and_no_other(self) -> None:
-        left_out, joined = Node(self), Node(self)
-        self.node.members = [self.node.address, left_out.address]
+    def test_it_finds_a_node_that_joined_later(self) -> None:
+        joined = Node(self)
+        self.node.members = [self.node.address]
         p, _ = self.started()
         self.node.members.append(joined.address)
         p.set(n=2)
@@ -357,7 +357,7 @@ class ProcessTest(unittest.TestCase):
         self.node.refuse = lambda _: refusal(503, "no_quorum")
         p.set(n=3)
         p.flush()
-        self.assertEqual((joined.states(), left_out.requests), ([{"n": 3}], []))
+        self.assertEqual(joined.states(), [{"n": 3}])
 
     def test_it_hears_between_rare_heartbeats_that_its_node_is_replaced(self) -> None:
         joined = Node(self)

@@ -6,16 +6,16 @@ import (
 	"sync"
 )
 
-// Set holds the nodes that have joined the cluster since a client first heard of its members.
-// The program could not have named them. Those that it could, and did not, are left alone: it may
-// have meant them to be, or reach them by other addresses.
+// Set holds the nodes that a client may use besides those that it was given.
 type Set struct {
 	mu           sync.Mutex
 	first, since []string
 }
 
-// Hear takes a node's list of the members, if it gave one.
-func (n *Set) Hear(members []string) {
+// Hear takes a node's list of the members, if it gave one. If that has any of the given addresses, the client
+// reaches members directly, and may use all. Otherwise it may be meant to go through proxies, and
+// takes up only those that join later, which the program could not have named.
+func (n *Set) Hear(members, given []string) {
 	if len(members) == 0 {
 		return
 	}
@@ -24,16 +24,17 @@ func (n *Set) Hear(members []string) {
 	if n.first == nil {
 		n.first = members
 	}
+	direct := slices.ContainsFunc(given, func(addr string) bool { return slices.Contains(members, addr) })
 	// A node's list may be old, so none is dropped for missing from it.
 	for _, addr := range members {
-		if !slices.Contains(n.first, addr) && !slices.Contains(n.since, addr) {
+		if (direct || !slices.Contains(n.first, addr)) && !slices.Contains(n.since, addr) {
 			n.since = append(n.since, addr)
 		}
 	}
-	n.since = n.since[max(len(n.since)-maxNewcomers, 0):]
+	n.since = n.since[max(len(n.since)-len(members)-maxNewcomers, 0):]
 }
 
-// maxNewcomers is how many of the latest are remembered.
+// maxNewcomers is how many are remembered beyond the number of members.
 const maxNewcomers = 16
 
 // List returns their addresses, oldest first.

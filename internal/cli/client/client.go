@@ -156,7 +156,7 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 	}
 	if response.StatusCode == http.StatusOK {
 		if members := response.Header.Get(api.NodesHeader); members != "" {
-			c.hear(strings.Split(members, ","))
+			c.hear(strings.Split(members, ","), strings.HasPrefix(path, eventsPath))
 		}
 		return decompress(response), nil
 	}
@@ -308,7 +308,7 @@ func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
 		for _, node := range status.Nodes {
 			members = append(members, node.Address)
 		}
-		c.hear(members)
+		c.hear(members, false)
 		return status, err
 	}
 	status, err := ask(c)

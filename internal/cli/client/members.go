@@ -71,7 +71,8 @@ func (c *Client) Fill(ctx context.Context, address, path string, into []byte) er
 
 // hear takes a list of the members' addresses. If no list has had one that it knows, it reaches
 // them through a proxy, and their own addresses may be out of its reach.
-func (c *Client) hear(addresses []string) {
+// A sender takes up all members. Any other client may want the view of the nodes that it was given.
+func (c *Client) hear(addresses []string, sends bool) {
 	if c.joined == nil {
 		return
 	}
@@ -85,6 +86,10 @@ func (c *Client) hear(addresses []string) {
 		for i, address := range addresses {
 			members[i] = *scheme + "://" + address
 		}
-		c.joined.Hear(members)
+		var given []string
+		if sends {
+			given = c.nodes
+		}
+		c.joined.Hear(members, given)
 	}
 }

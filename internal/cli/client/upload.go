@@ -14,15 +14,6 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-const (
-	// batchBytes keeps a request under the 1 MiB that nginx allows by default.
-	batchBytes = 512 << 10
-	// A request is as large as the link carries well within answerTimeout. Its size
-	// doubles after one that took less than quickRequest more than the quickest, and falls after one with no answer.
-	firstRequest, leastRequest = 64 << 10, 2 << 10
-	quickRequest               = 2 * time.Second
-)
-
 // Upload says how to send a trace.
 type Upload struct {
 	// Live sends what has been read before each wait for more, as suits a pipe. Otherwise the trace is sent as a history.
@@ -74,7 +65,7 @@ func (c *Client) Upload(ctx context.Context, trace io.Reader, options Upload) (i
 	var batch []byte
 	var numbers []int
 	var failure error
-	saved, up := 0, uploader{client: c, timeout: options.Timeout, sequels: options.Sequels, limit: firstRequest, path: eventsPath}
+	saved, up := 0, uploader{client: c, timeout: options.Timeout, sequels: options.Sequels, size: RequestSize{Limit: firstRequest}, path: eventsPath}
 	if !options.Live {
 		up.path += "?" + api.HistoryParameter + "=true"
 	}
@@ -111,7 +102,7 @@ func (c *Client) Upload(ctx context.Context, trace io.Reader, options Upload) (i
 		} else if err != nil {
 			return saved, err
 		}
-		if numbers = append(numbers, lines.Line()); len(batch) >= batchBytes {
+		if numbers = append(numbers, lines.Line()); len(batch) >= LargestRequest {
 			send()
 		}
 	}
@@ -136,10 +127,7 @@ type uploader struct {
 	path    string
 	timeout time.Duration
 	sequels Sequels
-	limit   int
-	// quickest is the least that a request has taken since the last failure, or 0. What
-	// every request takes, whatever its size, says nothing of the bandwidth.
-	quickest time.Duration
+	size    RequestSize
 }
 
 // sendSome sends the first of some lines, which have the given numbers in their trace.
@@ -147,16 +135,12 @@ func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (s
 	ctx, cancel := context.WithTimeout(ctx, u.timeout)
 	defer cancel()
 	saved, err = u.client.save(ctx, func(node string) (io.ReadCloser, error) {
-		last := min(u.limit, len(lines)) - 1
+		last := min(u.size.Limit, len(lines)) - 1
 		sent = lines[:last+bytes.IndexByte(lines[last:], '\n')+1]
 		body := u.sequels.mark(sent, numbers)
 		began := time.Now()
 		answer, err := u.client.post(ctx, node, u.path, body)
-		if refusal, answered := errors.AsType[*api.Error](err); err != nil && (!answered || refusal.Code == api.CodeIncomplete) {
-			u.limit, u.quickest = min(u.limit, max(len(sent)/8, leastRequest)), 0
-		} else if err == nil || refusal.Expired > 0 {
-			u.adapt(len(sent), time.Since(began))
-		}
+		u.size.Adapt(len(sent), time.Since(began), err)
 		return answer, err
 	})
 	count := max(bytes.Count(sent, newline), 1)
@@ -166,13 +150,6 @@ func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (s
 		err = fmt.Errorf("lines %d to %d: %w", numbers[0], numbers[count-1], err)
 	}
 	return sent, saved, err
-}
-
-// adapt learns from a request that was saved.
-func (u *uploader) adapt(size int, took time.Duration) {
-	if u.quickest = min(cmp.Or(u.quickest, took), took); took-u.quickest < quickRequest {
-		u.limit = min(max(u.limit, 2*size), batchBytes)
-	}
 }
 
 type readerFunc func([]byte) (int, error)

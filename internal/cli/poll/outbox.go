@@ -20,8 +20,6 @@ import (
 const (
 	// maxUnsaved bounds the reports of all targets together.
 	maxUnsaved = 1 << 20
-	// requestBytes keeps a request under the 1 MiB that nginx allows by default.
-	requestBytes = 512 << 10
 	// patience is how long a request is resent before the user hears of it. A node has by then said which part of it is saved.
 	patience = api.QuorumTimeout + 2*time.Second
 	// A stream that has held up a request for that long is left out of them for rest, so that the others catch up.
@@ -54,6 +52,7 @@ type outbox struct {
 	log     *log.Logger
 	added   chan struct{}
 	began   time.Time
+	size    client.RequestSize
 	// warned says that the user was last told of states that are not being saved.
 	warned bool
 	// restUntil is when the stuck streams are tried again, all together.
@@ -67,6 +66,7 @@ type outbox struct {
 
 func newOutbox(cluster sender, targets []Target, log *log.Logger) *outbox {
 	o := &outbox{cluster: cluster, log: log, added: make(chan struct{}, 1), began: time.Now(), streams: map[string]*stream{}}
+	o.size.Limit = client.LargestRequest
 	for _, t := range targets {
 		o.streams[t.Process] = &stream{incarnation: uint64(time.Now().UnixMicro())}
 	}
@@ -126,8 +126,11 @@ func (o *outbox) flush(ctx context.Context, ticketed bool) error {
 			return err
 		}
 		attempt, cancel := context.WithTimeout(ctx, patience)
+		began := time.Now()
 		_, err = o.cluster.Send(attempt, events)
-		cancel()
+		if cancel(); len(events) > 0 {
+			o.size.Adapt(len(events), time.Since(began), err)
+		}
 		ticketed = err == nil
 		switch {
 		case err == nil:
@@ -179,7 +182,7 @@ func (o *outbox) request(ticketed bool) ([]byte, error) {
 		s.sent = 0
 	}
 	// The streams take turns, so that the backlog of one whose shard is down crowds out no other.
-	for turns := slices.Collect(maps.Keys(o.streams)); ticketed && len(turns) > 0 && events.Len() < requestBytes; turns = turns[1:] {
+	for turns := slices.Collect(maps.Keys(o.streams)); ticketed && len(turns) > 0 && events.Len() < o.size.Limit; turns = turns[1:] {
 		process, s := turns[0], o.streams[turns[0]]
 		if s.sent == len(s.unsaved) || s.stuck && time.Now().Before(o.restUntil) {
 			continue
@@ -274,6 +277,8 @@ func (o *outbox) resume(err error) error {
 			}
 		case at.Incarnation == s.incarnation && !at.Sealed && at.NextSeq > s.saved, at.Incarnation < s.incarnation && s.saved == 0:
 			continue
+		case at.Incarnation < s.incarnation || at.NextSeq <= s.saved:
+			o.log.Printf("The cluster lacks states of %s that it had saved, as after a restore. They leave a gap.", at.Process)
 		}
 		s.incarnation, s.saved, err = max(s.incarnation, at.Incarnation)+1, 0, nil
 	}

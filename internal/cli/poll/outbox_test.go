@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -70,7 +71,7 @@ func TestOneShardsOutageHoldsUpNoOtherTargetAndIsNotCalledOver(t *testing.T) {
 	to := &halfDown{requests: 10, end: end}
 	out := newOutbox(to, []Target{{Process: "up"}, {Process: "down"}}, log.New(&said, "", 0))
 	out.streams["up"].incarnation = 7
-	large := slices.Repeat([]report{{state: `{"v":"` + strings.Repeat("x", requestBytes/50) + `"}`}}, 200)
+	large := slices.Repeat([]report{{state: `{"v":"` + strings.Repeat("x", client.LargestRequest/50) + `"}`}}, 200)
 	out.add("up", large...)
 	out.add("down", large...)
 	if err := out.flush(ctx, true); to.saved != 200 || strings.Contains(said.String(), "saving again") {

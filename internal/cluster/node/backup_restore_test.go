@@ -149,7 +149,9 @@ func TestARestoredClusterShunsAnOldNodeAndTellsItsClients(t *testing.T) {
 				}
 				return
 			}
-			sender.must(tune(103))
+			if err := sender.settle(tune(103)); !errors.Is(err, sdk.ErrSealed) {
+				t.Errorf("after the loss of channel 102, Flush gives %v", err)
+			}
 			if saved := sender.events("t1"); got.Code != api.CodeSkipped || !strings.Contains(saved, `"channel":103`) {
 				t.Errorf("one sender gets %v, and the other has saved %s", got, saved)
 			}

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/serve/api"
+)
+
+const (
+	// LargestRequest keeps a request under the 1 MiB that nginx allows by default.
+	LargestRequest             = 512 << 10
+	firstRequest, leastRequest = 64 << 10, 2 << 10
+	quickRequest               = 2 * time.Second
+)
+
+// RequestSize keeps requests as large as the link carries well within a timeout. It doubles
+// after one that took less than quickRequest more than the quickest, and falls after one with no answer.
+type RequestSize struct {
+	// Limit is the bytes at which to end the next.
+	Limit int
+	// quickest is the least that a request has taken since the last failure, or 0. What
+	// every request takes, whatever its size, says nothing of the bandwidth.
+	quickest time.Duration
+}
+
+// Adapt learns from the outcome of a request with events.
+func (r *RequestSize) Adapt(size int, took time.Duration, err error) {
+	if refusal, answered := errors.AsType[*api.Error](err); err != nil && (!answered || refusal.Code == api.CodeIncomplete) {
+		r.Limit, r.quickest = min(r.Limit, max(size/8, leastRequest)), 0
+	} else if err == nil || refusal.Expired > 0 {
+		if r.quickest = min(cmp.Or(r.quickest, took), took); took-r.quickest < quickRequest {
+			r.Limit = min(max(r.Limit, 2*size), LargestRequest)
+		}
+	}
+}
