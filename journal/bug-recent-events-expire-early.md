@@ -9,3 +9,6 @@ A tester found it, at 29ccf4dc. Under `--retain 40s`, two processes were quiet f
 **Cost.** The shard's other history waits too, for at most another `--retain`. `--disk` still bounds it.
 
 To copy only the one chunk would avoid that wait, but a process's index only grows at its end. All of it would be written again within one entry.
+
+**The fix uncovered a crash.** A full shard asks who is behind the event in expiry's way. When expiry waited for such a chunk there was no such event, and every replica failed on an expired one.
+`TestOnSmallDisksTheFlagsJustifyEveryExpiry` met it in 2 of 64 stories, and the test above now has it too.

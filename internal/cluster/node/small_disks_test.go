@@ -5,14 +5,17 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 var diskSeeds = flag.Uint64("disk-seeds", 2, "how many stories to play on small disks")
@@ -69,6 +72,7 @@ func (s *diskStory) ofB(channel int) string {
 func (s *diskStory) load(percent int) {
 	for range s.allowed / 100 * percent / (100 * noteBytes) {
 		s.members[0].send(s.ofA() + s.ofB(2))
+		time.Sleep(10 * time.Millisecond) // All that comes between two ticks expires together.
 	}
 }
 
@@ -79,8 +83,26 @@ func (s *diskStory) pause() {
 		s.members[0].send(s.ofA())
 	}
 	s.members[0].send(s.ofB(2))
-	s.members[0].must(s.members[0].request("GET", "/v1/report", ""))
+	after := "/v1/verdicts?status=clear&from=" + time.Unix(0, origin+int64(20*s.seq()+500)*1e6).UTC().Format(time.RFC3339Nano)
+	s.members[0].send(s.ofA() + s.ofB(2))
+	await.Until(s.T, "the backlog to be judged", func() bool { return strings.Contains(s.read(after), `"status":"clear"`) })
 	s.taken[s.seq()] += s.allowed
+}
+
+func (s *diskStory) read(path string) (text string) {
+	m := s.members[0]
+	m.must(func(ctx context.Context) error {
+		body, err := m.Open(ctx, "GET", path, nil)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		// The rest may expire during the read.
+		first, _ := io.ReadAll(io.LimitReader(body, 4<<10))
+		text = string(first)
+		return nil
+	})
+	return text
 }
 
 // crowd has another file take most of what is free on some volumes, again and again.
@@ -111,14 +133,9 @@ func (s *diskStory) check(after string) {
 	}
 	m, was := s.members[0], s.oldest
 	var first struct{ Seq int }
-	m.must(func(ctx context.Context) error {
-		body, err := m.Open(ctx, "GET", "/v1/events?process=a&retained=true", nil)
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		return json.NewDecoder(body).Decode(&first)
-	})
+	if err := json.NewDecoder(strings.NewReader(s.read("/v1/events?process=a&retained=true"))).Decode(&first); err != nil || first.Seq == 0 {
+		s.Fatalf("after %s, none of a's events can be read: %v", after, err)
+	}
 	s.oldest = first.Seq
 	all := s.taken[s.seq()]
 	// A chunk expires with its first event.
@@ -209,4 +226,38 @@ func TestNodesWithNoRoomLeftCanStillDelete(t *testing.T) {
 		m.config.Disk = smallVolumeBytes / 4
 	}
 	startAll(s.members)[0].send(request)
+}
+
+// boundless hides a volume's size, so that a node fills it as earlier releases could.
+type boundless struct{ vfs.FS }
+
+func (boundless) Space(string) (free, total int64, _ error) { return 1 << 50, 1 << 50, nil }
+
+func TestVolumesThatABacklogHasAlreadyFilledClearByThemselves(t *testing.T) {
+	bug, s := knownbug.Sometimes(t, "full-before-upgrade"), newDiskStory(t, 10<<30)
+	for _, m := range s.members {
+		m.config.FS = boundless{m.config.FS}
+	}
+	m := startAll(s.members)[0]
+	m.send(s.ofB(1))
+	for s.taken[s.seq()] < s.allowed/2 {
+		m.send(s.ofA())
+	}
+	m.send(s.ofB(2))
+	m.awaitLog("no space left")
+	for _, m := range s.members {
+		m.stop()
+		m.config.FS = m.config.FS.(boundless).FS
+	}
+	for _, m := range s.members {
+		m.start()
+	}
+	time.Sleep(5 * time.Second)
+	stuck := m.Ready(t.Context())
+	for _, m := range s.members {
+		m.disk().SetCapacity(2 * smallVolumeBytes)
+	}
+	if s.load(1); stuck != nil {
+		bug.Shows("until the volumes were made larger: %v", stuck)
+	}
 }

@@ -40,7 +40,7 @@ func TestABurstAfterAPauseIsKeptForAllOfRetain(t *testing.T) {
 	const retain = 16 * time.Second
 	m := newMember(t)
 	n := newNetwork(topology.Ring(3), 16, m)
-	n.limits = entry.Tick{Retain: retain}
+	n.limits = entry.Tick{Retain: retain, Disk: 1 << 30}
 	var encoder event.Encoder
 	seq := uint64(0)
 	send := func(events int) {
@@ -50,12 +50,18 @@ func TestABurstAfterAPauseIsKeptForAllOfRetain(t *testing.T) {
 		}
 		m.propose(func(b *entry.Builder) { b.Frame(new(encoder.Cut(nil)), 0, nil) })
 	}
+	n.run(2*retain, m)
 	send(1)
 	n.run(retain-time.Second, m)
 	for range 30 {
 		send(100)
 	}
-	n.run(retain-time.Second, m)
+	n.run(retain-3*time.Second, m)
+	// The shard is full for a while, and no process is in the way.
+	n.limits.Ceiling = 1
+	n.run(time.Second, m)
+	n.limits.Ceiling = 0
+	n.run(time.Second, m)
 	if first, _ := m.Extent("paused"); first > 1 {
 		t.Errorf("its events are gone up to %d", first)
 	}

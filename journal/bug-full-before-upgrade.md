@@ -1,0 +1,19 @@
+# Volumes that an earlier release filled may need more room once
+
+It was found while fixing [the paused sender](bug-paused-sender-fills-all-disks.md), by starting this code on folders that 29ccf4dc had filled to the last byte.
+
+| What filled them | Result |
+|---|---|
+| Its own history, on one node | It came back, in 1 run of 1. |
+| Last events, on all three | They saved events and answered reads again, in 1 of 1. |
+| A backlog's verdicts, on all three | They recovered in 2 runs of 4. In the others events still got 503 after 30 s. |
+
+**Cause.** The old judge had gone past what fits. Its log has batches that a replay must also write to a spool, or its checkpoint has verdicts that must still be saved in the log. Nothing can expire before that, and expiry frees room only through a checkpoint.
+
+**The cure** is more room on two of the nodes. Nothing is lost. `TestVolumesThatABacklogHasAlreadyFilledClearByThemselves` shows both, as an expected failure.
+
+| Considered | Why not |
+|---|---|
+| Hold the spools in memory while the disk is full | The checkpoint that frees the log still needs them on disk. |
+| Delete expired files before that checkpoint | All three replicas would do so at once, and a power cut in between would leave none that opens. |
+| Delete the log's index files, which can be rebuilt | They were only 0.6 of 128 MiB. |
