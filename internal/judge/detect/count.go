@@ -90,7 +90,7 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 	// A short turn must not spend most of its time on sweeping.
 	const sweepsWorth = 16
 	stopAt := max(h.share, h.work+sweepsWorth*s.work)
-	for fold := w.fold; w.moment < s.to && h.work <= stopAt && w.fold == fold; {
+	for fold, spansFrom := w.fold, w.count.spansFrom; w.moment < s.to && h.work <= stopAt && w.fold == fold && w.count.spansFrom == spansFrom; {
 		k := choice{wide: w, worker: h, stopAt: stopAt}
 		next, c, ok := w.examineCount(&k, covered)
 		if k.stopped {
@@ -102,6 +102,10 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 		}
 		if w.fold != nil && w.moment < w.fold.To {
 			next = min(next, w.fold.To)
+		}
+		if w.count.spansFrom != spansFrom {
+			// The sweep lacks the doubts of the members that have yet to begin.
+			next = w.moment + 1
 		}
 		if c.status == verdict.Clear && w.rule.duration.set && w.moment >= covered {
 			c = s.doubtOfRunning(w.moment)

@@ -120,8 +120,6 @@ type countAudit struct {
 
 // Audit is Execution.Audit for an execution that had only this rule.
 func (c *Count) Audit(x *Execution, verdicts []verdict.Verdict, late bool) []Finding {
-	// A span that only marks an end covers no time.
-	verdicts = slices.DeleteFunc(slices.Clone(verdicts), func(v verdict.Verdict) bool { return v.From == v.To })
 	return x.auditEras(verdicts, func(x *Execution, own []verdict.Verdict, since, until int64) []Finding {
 		a := countAudit{x.newAudit(c.over(c.Group), own, late, since, until), c, c.witnesses(x)}
 		a.run()
@@ -130,9 +128,11 @@ func (c *Count) Audit(x *Execution, verdicts []verdict.Verdict, late bool) []Fin
 }
 
 func (a *countAudit) run() {
+	a.checkRepeats()
+	// A span that only marks an end covers no time.
+	a.verdicts = slices.DeleteFunc(slices.Clone(a.verdicts), func(v verdict.Verdict) bool { return v.From == v.To })
 	a.checkOrderOfEach()
 	a.checkMembers()
-	a.checkRepeats()
 	byKey := map[string]*candidate{}
 	for _, c := range a.witnesses {
 		byKey[c.key()] = c
@@ -151,13 +151,6 @@ func (a *countAudit) run() {
 			}
 		}
 	}
-	if a.Bounds != NoBounds {
-		// A silent member is expected to have bounds as good as those seen so far. If not, it may date a witness that never happened just after the others' time.
-		a.verdicts = slices.DeleteFunc(a.verdicts, func(v verdict.Verdict) bool {
-			c := byKey[Cited(v)]
-			return v.Rule != a.rule && !v.Proven && (a.skewed || c == nil || !c.happened())
-		})
-	}
 	// A witness that a chain rules out may be left out.
 	required := slices.DeleteFunc(slices.Clone(a.witnesses), a.chained)
 	if a.late && a.count.Pattern && !a.count.Sized {
@@ -171,10 +164,45 @@ func (a *countAudit) run() {
 	a.checkProofs(proofs)
 	a.checkDoubts()
 	if !a.count.Pattern {
+		a.checkBeginning()
 		a.checkCoverage(a.witnesses)
 	}
 	// checkDoubts has held the time after a member's end to what a doubtful member allows.
 	a.findings = slices.DeleteFunc(a.findings, func(f Finding) bool { return a.late && f.Kind == "silence is clear" })
+}
+
+// checkBeginning takes the clear time before all members have begun out of the verdicts. There must be none, except to end
+// a witness. Even then it must stay clear with each member that has yet to begin counted in full.
+func (a *countAudit) checkBeginning() {
+	begin, witnessed := int64(0), false
+	for _, process := range a.processes {
+		begin = max(begin, a.saved(process)[0].Time-a.slack)
+	}
+	for i, v := range a.verdicts {
+		if witnessed = witnessed || len(v.Intervals) > 0; v.Status != verdict.Clear || v.From >= begin {
+			continue
+		}
+		if !witnessed || a.totalBeforeAllBegin(v.From) >= a.count.Need {
+			a.failf("silence is clear", "%s, before all have begun", Describe(v))
+		}
+		a.verdicts[i].From = min(begin, v.To)
+	}
+	a.verdicts = slices.DeleteFunc(a.verdicts, func(v verdict.Verdict) bool { return v.From == v.To })
+}
+
+// totalBeforeAllBegin adds up what the members' readings show of a label.
+func (a *countAudit) totalBeforeAllBegin(at int64) (total int) {
+	for _, process := range a.processes {
+		if at+a.slack < a.saved(process)[0].Time {
+			total += a.count.heaviest()
+		}
+		for _, v := range a.intervals(process) {
+			if v.start() <= at-a.slack && at+a.slack < v.end() {
+				total += a.count.weight(v.open().channel)
+			}
+		}
+	}
+	return total
 }
 
 // checkClearOfNamed holds each clear span to the witnesses of the members that it names. Nothing tells of one that has yet to report.
