@@ -114,7 +114,7 @@ func (d *Detector) behind(r *rule) bool {
 }
 
 // behind is the same for a join, which may be nil.
-func (j *join) behind() bool { return j.loosening() || j.merging() }
+func (j *join) behind() bool { return j.loosening() || j.merging() || j.catchingUp() }
 
 // slowAfter is how long a rule must have been behind to be named.
 const slowAfter = 2 * time.Second

@@ -44,7 +44,9 @@ type guest struct {
 	lists *guestLists
 	// Up to label unsure, the join may not show all that matters.
 	unsure int64
-	clocks envelope.Recent
+	// arrears is set while it is in join.lagging.
+	arrears *arrears
+	clocks  envelope.Recent
 	// draggedTo is the label of its last receipt whose HLC was dragged.
 	draggedTo int64
 	leeway    leeway
@@ -121,6 +123,9 @@ func (d *Detector) seat(g *guest) {
 	if j := g.rule.join; g.deferred {
 		j.deferred = append(j.deferred, g)
 	}
+	if j := g.rule.join; g.arrears != nil {
+		j.lagging = append(j.lagging, g)
+	}
 }
 
 func (d *Detector) unseatGuest(g *guest) {
@@ -131,7 +136,7 @@ func (d *Detector) unseatGuest(g *guest) {
 	if index := g.rule.join.registry; index != nil && g.lists != nil {
 		index.RemoveHoldings(&g.lists.holdings)
 	}
-	g.pending, g.deferred = false, false
+	g.pending, g.deferred, g.arrears = false, false, nil
 	for other := range g.pairs {
 		other.dropPair(g)
 	}
@@ -333,6 +338,9 @@ func (g *guest) clashes(other *guest, label int64) bool {
 
 // reached returns how far the guest's pairs can be published.
 func (g *guest) reached() int64 {
+	if g.owes() {
+		return max(g.To, g.arrears.from-g.rule.reach()-1)
+	}
 	if g.End != forever {
 		return forever
 	}
@@ -390,21 +398,32 @@ func (g *guest) announce(d *Detector) {
 		g.tellNeighbours(d)
 		return
 	}
+	switch unseen := g.alertPartners(d, j.registry, &g.open); {
+	case unseen < g.open.Start-g.rule.reach():
+	case unseen == j.registry.Dropped() && g.lists == nil && !g.loose && !g.pending && !d.loosensNow(j):
+		g.fallBehind(unseen)
+	default:
+		g.doubt(unseen)
+	}
+}
+
+// alertPartners looks up one of the guest's intervals. It returns the latest end of those that it may have missed.
+func (g *guest) alertPartners(d *Detector, index *registry.Registry, own *registry.Interval) (unseen int64) {
+	j := g.rule.join
 	met := j.met[:0]
 	meet := func(found *registry.Interval) {
-		if found.Track != nobody && found.Track != g.open.Track {
+		if found.Track != nobody && found.Track != own.Track {
 			met = append(met, found)
 		}
 	}
-	var unseen int64
 	if r := g.rule; g.lists != nil {
-		unseen = j.registry.MeetHolders(&g.lists.holdings, &g.open, r.matcher.Sharing.Flip, r.reach(), r.refute, meet)
+		unseen = index.MeetHolders(&g.lists.holdings, own, r.matcher.Sharing.Flip, r.reach(), r.refute, meet)
 	} else {
-		unseen = g.meetPartners(meet)
+		unseen = g.meetPartners(index, own, meet)
 	}
 	if open, latest := countOpen(met); g.lists == nil && j.cannotPay(open) {
 		// Even to sort them would cost too much. They count as not seen, so its pairs will look for themselves.
-		met, unseen = met[:0], max(unseen, latest, g.open.Start)
+		met, unseen = met[:0], max(unseen, latest, own.Start)
 	}
 	// The order in the registry is not the same after a restart.
 	slices.SortStableFunc(met, func(a, b *registry.Interval) int { return cmp.Compare(a.Track, b.Track) })
@@ -412,12 +431,10 @@ func (g *guest) announce(d *Detector) {
 	partners := countPartners(met)
 	for _, found := range met {
 		if other := d.watchers[found.Track].guestIn(g.rule); other != nil {
-			d.alertAmong(g, other, max(g.open.Start, found.Start), g.open.Start, partners)
+			d.alertAmong(g, other, max(own.Start, found.Start), own.Start, partners)
 		}
 	}
-	if unseen >= g.open.Start-g.rule.reach() {
-		g.doubt(unseen)
-	}
+	return unseen
 }
 
 func (g *guest) visit(d *Detector, c *serial.Codec) {
@@ -446,5 +463,8 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 		g.visitStints(c)
 	} else {
 		g.floor = g.first
+	}
+	if c.Since(22) {
+		serial.Optional(c, &g.arrears, func(a *arrears) { serial.Ints(c, &a.from, &a.to) })
 	}
 }

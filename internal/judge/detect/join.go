@@ -55,6 +55,8 @@ type join struct {
 	swept   int
 	// deferred lists the guests that are, in no order.
 	deferred []*guest
+	// lagging lists those in arrears, in no order.
+	lagging []*guest
 
 	// slots has a bit for each running pair, and for some that no longer are.
 	slots []uint64
@@ -65,6 +67,7 @@ type join struct {
 	// These are kept from round to round only to spare the collector.
 	clear verdict.GroupClear
 	met   []*registry.Interval
+	past  *registry.Registry
 }
 
 func newJoin(r *rule, number uint32) *join {
@@ -233,7 +236,7 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm, trusted 
 	if trusted < published {
 		p.span = uncertain(verdict.Skew)
 	}
-	if calm > published && !d.held(p.rule) && p.inquiries == nil && !a.pending && !b.pending && !a.clashes(b, published) {
+	if calm > published && !d.held(p.rule) && p.inquiries == nil && !a.pending && !b.pending && a.arrears == nil && b.arrears == nil && !a.clashes(b, published) {
 		d.outOfTurn(&p.predicate, func(h *worker) { p.coverSwept(h, calm, calm, agreementSince(a, b, published)) })
 	}
 	var last [2]int64

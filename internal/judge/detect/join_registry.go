@@ -43,17 +43,17 @@ func filedAs(role rules.Role, class uint16) uint16 {
 	return uint16(rules.Class(class).Aside(filingShift[role]))
 }
 
-// meetPartners is Registry.Meet for the guest's open interval, among the roles that it pairs with.
-func (g *guest) meetPartners(found func(*registry.Interval)) (unseen int64) {
+// meetPartners is Registry.Meet for one of the guest's intervals, among the roles that it pairs with.
+func (g *guest) meetPartners(index *registry.Registry, s *registry.Interval, found func(*registry.Interval)) (unseen int64) {
 	r, own := g.rule, g.role
-	unseen = r.join.registry.Dropped()
+	unseen = index.Dropped()
 	for _, other := range [...]rules.Role{rules.RoleA, rules.RoleB, rules.RoleA | rules.RoleB} {
 		if own|other == rules.RoleA|rules.RoleB && (other == own || r.pairing.groups != nil) {
-			sought := g.open
+			sought := *s
 			if own != other {
 				sought.Class = uint16(rules.Class(sought.Class).Aside(filingShift[other] - filingShift[own]))
 			}
-			unseen = max(unseen, r.join.registry.Meet(&sought, r.near, r.reach(), r.refute, found))
+			unseen = max(unseen, index.Meet(&sought, r.near, r.reach(), r.refute, found))
 		}
 	}
 	return unseen

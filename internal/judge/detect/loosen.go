@@ -32,12 +32,13 @@ func (g *guest) doubt(label int64) {
 // loosensNow reports whether a pending guest need not wait for its rule's credit.
 func (d *Detector) loosensNow(j *join) bool { return j.graph != nil || d.store.Finished() }
 
-// loosenWaiting spends up to half of each rule's credit on its deferred guests, and half of what is left on the pending. The rest is for running their pairs.
+// loosenWaiting spends up to half of each rule's credit on its deferred guests or their arrears, and half of what is left on the pending. The rest is for running their pairs.
 func (d *Detector) loosenWaiting() {
 	// A rule that has ended keeps its guests for as long as it has pairs.
 	for _, r := range d.active {
 		if !d.held(r) {
 			d.merge(r)
+			d.catchUp(r)
 		}
 	}
 	for j := range d.joins {
@@ -69,8 +70,8 @@ func (j *join) loosening() bool {
 	return j != nil && len(j.waiting) > 0 && j.graph == nil && (!j.full() || j.relieves())
 }
 
-// holdsBack reports whether any guest may be pending or deferred. The join may be nil.
-func (j *join) holdsBack() bool { return j != nil && len(j.waiting)+len(j.deferred) > 0 }
+// holdsBack reports whether any guest may be pending, deferred or in arrears. The join may be nil.
+func (j *join) holdsBack() bool { return j != nil && len(j.waiting)+len(j.deferred)+len(j.lagging) > 0 }
 
 // tidyWaiting follows a change of the list of guests.
 func (j *join) tidyWaiting() {

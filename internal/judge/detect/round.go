@@ -83,6 +83,9 @@ func (d *Detector) dissolveAll(j *join) {
 // review does for a guest what waits for time or room.
 func (d *Detector) review(g *guest) {
 	j, t := g.rule.join, g.track
+	if g.owes() && d.loosensNow(j) {
+		g.doubt(g.arrears.to)
+	}
 	switch {
 	case g.pending && d.loosensNow(j):
 		d.loosen(g)
@@ -262,6 +265,7 @@ func (d *Detector) tidy(j *join) {
 	})
 	j.tidyWaiting()
 	j.tidyDeferred()
+	j.tidyLagging()
 }
 
 // spent reports whether a guest has no pair left, and will get none unless it returns.

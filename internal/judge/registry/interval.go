@@ -30,6 +30,13 @@ func (s *Interval) CloseAt(e track.At) {
 	s.Closed, s.End, s.latest, s.bounded = true, e.Label(), e.Point().Time-bound.Lo, s.bounded && e.Clock().Sure() && !e.Has(track.Bad) && s.ref == bound.Ref
 }
 
+// CutAt ends the interval at a label, if it is open. Nothing bounds that end.
+func (s *Interval) CutAt(label int64) {
+	if !s.Closed {
+		s.Closed, s.End, s.bounded = true, max(label, s.Start), false
+	}
+}
+
 // Precedes reports whether s plainly ended before o began: by more than reach in label time, or, if refute, by clock bounds.
 func (s *Interval) Precedes(o *Interval, reach int64, refute bool) bool {
 	return s.Closed && (s.End < o.Start-reach || refute && s.bounded && o.bounded && s.ref == o.ref && s.latest < o.earliest)

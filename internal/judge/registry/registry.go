@@ -99,6 +99,17 @@ func (g *Registry) Add(s *Interval, e rules.Element) bool {
 	return true
 }
 
+// File keeps a closed interval under its class, however far ahead it is.
+func (g *Registry) File(s *Interval) { g.push(s, 0) }
+
+// Empty undoes each File.
+func (g *Registry) Empty() {
+	for ; g.oldest < g.next; g.oldest++ {
+		g.bucket(g.at(g.oldest).Class).closed = link{}
+	}
+	g.newest = math.MinInt64
+}
+
 // Node lists an open interval, whose memory stays the caller's.
 type Node struct {
 	interval *Interval
