@@ -21,6 +21,8 @@ func (d *Detector) Marks(process string) (marks []past.Mark) {
 	// If History fails, Step reports it.
 	_ = d.store.Guard(func() {
 		for _, k := range w.contests {
+			// No reader takes a later time.
+			k.Lo, k.Hi = min(k.Lo, event.MaxTime), min(k.Hi, event.MaxTime)
 			marks = append(marks, past.Mark{First: t.LastBy(k.Lo), Last: t.LastBy(k.Hi), Standing: event.Standing{Contested: k}})
 		}
 	})

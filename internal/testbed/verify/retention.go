@@ -63,7 +63,8 @@ func (r *run) mayHaveExpired(ctx context.Context, since int64) bool {
 
 func (r *run) measureHistory(ctx context.Context) {
 	for node := 0; node < len(r.addresses) && !r.retention.filled.Load(); node++ {
-		held, most := 0.0, r.retention.disk
+		var held float64
+		most := r.retention.disk
 		if r.cluster == nil {
 			held = reportedHistory(ctx, r.nodeClients[node])
 		} else {
