@@ -26,3 +26,11 @@ See also `TestOneLiveMemberShowsThatSlowClocksSendNoHistory` and `TestARecentFil
 `TestRecentHistoriesAreJudgedByEpsilonAlone` and the audit's case "both are histories" demanded a proof from events that a slow clock leaves too. Their successors demand it of a file, and forbid it otherwise.
 
 **Cost.** Events that are posted or piped up to an hour late prove only an overlap longer than that lateness.
+With all the fixes to clocks that came with this one, measured senders lose next to nothing. These are single runs of `bench --towers 100 --duration 20s` on four cores, and none missed a violation or gave a wrong one.
+
+| `tidewell` | Proven | Possible | Time uncertain |
+|---|---|---|---|
+| 29ccf4dc | 72.7% | 27.3% | 0 |
+| Now | 72.1% | 27.9% | 0 |
+| 29ccf4dc, `--network` | 48.7% | 51.3% | 0 |
+| Now, `--network` | 48.8% | 51.2% | 0 |
