@@ -85,7 +85,13 @@ func (s Sequels) mark(request []byte, numbers []int) []byte {
 			continue
 		}
 		seen[ev.Process] = true
-		if sequel := s.after(ev.Process, numbers[i]); sequel > ev.Time && ev.Measured.Sequel == 0 {
+		switch sequel := s.after(ev.Process, numbers[i]); {
+		case sequel <= ev.Time || ev.Measured.Sequel != 0:
+		case bytes.Contains(lines[i], []byte(`"sequel"`)):
+			// It may have an empty one, and no key may come twice.
+			ev.Measured.Sequel = sequel
+			lines[i] = jsonl.AppendEvent(nil, &ev)
+		default:
 			// Writing the event anew could more than double a request, and take it past a proxy's limit.
 			lines[i] = fmt.Appendf(nil, `%s,"sequel":%d}`+"\n", lines[i][:bytes.LastIndexByte(lines[i], '}')], sequel)
 		}
