@@ -272,7 +272,9 @@ func (p *parser) stamp(s *event.Stamp) {
 		case "process":
 			s.Process = p.process()
 		case "incarnation":
-			s.Incarnation = p.uint("a stamp's incarnation", 1, math.MaxUint64)
+			if s.Incarnation = p.uint("a stamp's incarnation", 0, math.MaxUint64); s.Incarnation == 0 {
+				p.wild = "a stamp's incarnation must be at least 1"
+			}
 		case "seq":
 			s.Seq = p.uint("a stamp's seq", 1, event.MaxTime)
 		case "time":

@@ -13,6 +13,7 @@ func TestOnlyAnExportMayHaveTheExtremesThatAFrameCanHold(t *testing.T) {
 	for _, ev := range []event.Event{
 		{Step: math.MinInt64},
 		{Step: math.MaxInt64},
+		{HLC: event.HLC{L: now}, Received: []event.Stamp{{Stream: event.Stream{Process: "b"}, Seq: 1, Full: true}}},
 		{HLC: event.HLC{L: math.MaxInt64}},
 		{HLC: event.HLC{L: now}, Received: []event.Stamp{{Stream: event.Stream{Process: "b", Incarnation: 1}, Seq: 1, Full: true, HLC: event.HLC{L: math.MinInt64}}}},
 	} {
