@@ -6,7 +6,7 @@
 
 **Cause.** A process has one timeline, so the late run's labels were raised to its predecessor's last. A contest began only when a loser of the name was heard, and reached back only to that raised label.
 
-**Fix.** When an incarnation's first event is dated over epsilon before its predecessor's last, the time between them is contested. The judge sees that in the events, so it holds for every sender. A contest that reaches back past known ones now publishes the earlier part too, also for pairs that ended when the name itself left its group.
+**Fix.** When an incarnation's first event is dated over epsilon before its predecessor's last, the time between them is contested. The judge sees that in the events, so it holds for every sender. Time that was decided is published again under `RULE/via/NAME/run/INCARNATION`, also for pairs that ended when the name itself left its group. `RULE/via/NAME` was used first, but an overlap can reach back past that name's earlier doubts, and the test of extreme input found its verdicts out of order.
 
 To judge the late events would need two timelines for one name. To refuse them in the clients would lose them, and leave the time `clear`.
 

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -68,23 +69,15 @@ func (d *Detector) contestOverlap(o *track.Offer) {
 	first, last := t.At(o.Pos), t.At(o.Pos-1)
 	// A label never goes back, and that of an end may be its arrival.
 	dated := func(e track.At) int64 { return min(e.Label(), e.Point().Time-e.Clock().Shift) }
-	if from, to := dated(first), min(dated(last), first.Label()); to-from > first.Epsilon() {
-		d.contest(t, from, to)
+	if from, to := max(dated(first), 0), min(dated(last), first.Label()); to-from > first.Epsilon() {
+		// Each name's verdicts are in order, and this may reach back past earlier doubts.
+		d.contestUnder(fmt.Sprintf("/run/%d", o.Frame.Incarnation), t, from, from, to)
 	}
-}
-
-// doubtNews publishes the parts of a contest that no earlier one covers.
-func (d *Detector) doubtNews(t *track.Track, from, to int64) {
-	for _, known := range d.watchersOf(t).contests {
-		d.doubtDecided(t, from, min(to, known.Lo))
-		from = max(from, known.Hi)
-	}
-	d.doubtDecided(t, from, to)
 }
 
 // doubtDecided publishes the part of a contest that t's predicates have already passed.
-// Their verdicts are never taken back, so it is a gap of RULE/via/T.
-func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
+// Their verdicts are never taken back, so it is a gap of RULE/via/T and a suffix.
+func (d *Detector) doubtDecided(suffix string, t *track.Track, from, to int64) {
 	if from >= to {
 		return
 	}
@@ -123,11 +116,11 @@ func (d *Detector) doubtDecided(t *track.Track, from, to int64) {
 	for _, p := range running {
 		times = append(times, p.rule.judged(p.name.Processes, p.since, p.decidedTo()))
 	}
-	d.doubtAgain(t, times, verdict.Verdict{Reason: verdict.Gap, From: from, To: to, Message: twoNamed(t.Name)})
+	d.doubtAgain(suffix, t, times, verdict.Verdict{Reason: verdict.Gap, From: from, To: to, Message: twoNamed(t.Name)})
 }
 
 // doubtAgain publishes under RULE/via/T the parts of some times that a doubt covers.
-func (d *Detector) doubtAgain(t *track.Track, times []judgedTime, doubt verdict.Verdict) {
+func (d *Detector) doubtAgain(suffix string, t *track.Track, times []judgedTime, doubt verdict.Verdict) {
 	via := "/via/" + t.Name
 	if slices.ContainsFunc(d.running(t), (*predicate).belated) {
 		// One that has the name may have earlier verdicts yet to come.
@@ -139,7 +132,7 @@ func (d *Detector) doubtAgain(t *track.Track, times []judgedTime, doubt verdict.
 		v, id := doubt, identify(j.rule, j.processes)
 		v.Status, v.Ended, v.From, v.To = verdict.Uncertain, true, max(v.From, j.since, reached[id]), min(v.To, j.until)
 		if v.From < v.To {
-			v.Predicate, reached[id] = d.nameUnder(j.epsilon, j.rule+via, j.processes), v.To
+			v.Predicate, reached[id] = d.nameUnder(j.epsilon, j.rule+via+suffix, j.processes), v.To
 			d.config.Emit(&v)
 		}
 	}

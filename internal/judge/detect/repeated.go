@@ -27,5 +27,5 @@ func (d *Detector) doubtRepeated(o *track.Offer) {
 			times = append(times, p.rule.judged(p.name.Processes, p.since, p.until))
 		}
 	}
-	d.doubtAgain(t, times, verdict.Verdict{Reason: verdict.Skew, From: labels.Lo, To: labels.Hi})
+	d.doubtAgain("", t, times, verdict.Verdict{Reason: verdict.Skew, From: labels.Lo, To: labels.Hi})
 }

@@ -200,7 +200,7 @@ func TestAWithdrawnVersionEndsNothingBeforeAnEarlierOneHasPublished(t *testing.T
 	r.beat(4000, "db-1")
 	r.pass(2 * time.Second)
 	// The time that both its runs report is doubted under another name, which has its own order.
-	own := slices.DeleteFunc(slices.Clone(r.verdicts), func(v *verdict.Verdict) bool { return v.Rule == "clash/via/db-1" })
+	own := slices.DeleteFunc(slices.Clone(r.verdicts), func(v *verdict.Verdict) bool { return v.Rule == "clash/via/db-1/run/2" })
 	if len(own) == 0 || !slices.IsSortedFunc(own, func(a, b *verdict.Verdict) int { return int(a.From - b.From) }) {
 		t.Errorf("the verdicts are out of order:\n%s", r.transcript())
 	}
