@@ -25,10 +25,13 @@ func outgoneOf(newest shard.Rules) func() (*rules.Set, api.RulesVersion) {
 	})
 }
 
+// pending reports whether the view's newest rules have yet to apply.
+func (n *Node) pending(v *view) bool { return v.rules.Pending && n.now() < v.rules.From }
+
 // RulesInForce implements web.Backend.
 func (n *Node) RulesInForce() (*rules.Set, api.RulesVersion) {
 	v := n.view.Load()
-	if v.rules.Pending && n.now() < v.rules.From {
+	if n.pending(v) {
 		return v.outgone()
 	}
 	return v.rules.Set, versionOf(v.rules.Rules)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -24,8 +25,15 @@ func padded(process string, seq, channel int) string {
 }
 
 // crowdOut keeps an edge busy and clear until its violation at a seq has expired, and returns its next seq.
+// It retires the other edge, for whose undecided time every shard would keep its history.
 func (m *member) crowdOut(edge string, violation, seq int) int {
 	m.t.Helper()
+	other := map[string]string{"0": "1", "1": "0"}[edge]
+	for _, process := range []string{"a" + other, "b" + other} {
+		m.must(func(ctx context.Context) error {
+			return m.Call(ctx, http.MethodPost, "/v1/retire", fmt.Appendf(nil, `{"process":%q}`, process), new(json.RawMessage))
+		})
+	}
 	await.Until(m.t, "a violation to expire", func() bool {
 		var body strings.Builder
 		for range 40 {

@@ -240,6 +240,7 @@ func (n *Node) handleCalls() {
 	countCall.handle(n, (*held).count)
 	fitCall.handle(n, (*held).fit)
 	uncopiedCall.handle(n, (*held).tellUncopied)
+	horizonCall.handle(n, (*held).tellHorizon)
 	copyCall.handle(n, (*held).export)
 	traceCall.handle(n, (*held).trace)
 	silenceCall.handle(n, (*held).answerSilence)

@@ -14,6 +14,8 @@ import (
 // A shard keeps what another has yet to copy for as long as it has room, or that one might never know what it has
 // missed. So a leader keeps asking the others how far they are, and says so in its ticks. It also keeps its own for as long
 // as it has yet to copy another's, or a process that has left would be forgotten before its partners came.
+//
+// All the others are asked, whatever the rules. Any may come to need a relay, or a member under older rules, for time that it has yet to decide.
 
 // The others are asked at each step of expiry, within these bounds.
 const quickestSurvey, slowestSurvey = 250 * time.Millisecond, 5 * time.Second
@@ -21,7 +23,10 @@ const quickestSurvey, slowestSurvey = 250 * time.Millisecond, 5 * time.Second
 // partnerPatience is how much later than a process's last event its partners' may be saved, and still find it.
 const partnerPatience = 5 * time.Second
 
-var uncopiedCall = shardCall[int, time.Duration]{"uncopied", quickWait}
+var (
+	uncopiedCall = shardCall[int, time.Duration]{"uncopied", quickWait}
+	horizonCall  = shardCall[none, int64]{"horizon", quickWait}
+)
 
 // uncopied is for entry.Tick.
 func (h *held) uncopied() time.Duration {
@@ -45,9 +50,12 @@ func sinceOrEver(at int64) time.Duration {
 }
 
 // partnersUpTo returns an instant such that the partners of all that was saved before it have been copied, or 0.
-func (h *held) partnersUpTo(sources []int) int64 {
+func (h *held) partnersUpTo(shards int) int64 {
 	upTo, patience := socktime.Now(), min(cmp.Or(h.n.cfg.Retain, partnerPatience), partnerPatience)
-	for _, home := range sources {
+	for home := range shards {
+		if home == h.shard {
+			continue
+		}
 		ago, ever := h.importer.Uncopied(home)
 		if !ever {
 			return 0
@@ -62,21 +70,32 @@ func (h *held) surveyCopies(ctx context.Context) {
 	known, age, warned := map[int]int64{}, time.Duration(0), false
 	for again := true; again; again = ctxtime.Sleep(ctx, every) {
 		layout, began := h.n.view.Load().layout, socktime.Now()
+		horizons := slices.Repeat([]int64{math.MaxInt64}, layout.Shards)
 		upTo := inParallel(layout.Shards, func(shard int) int64 {
-			if shard == h.shard || !slices.Contains(layout.Sources(shard), h.shard) {
+			if shard == h.shard {
 				return began
 			}
 			ago, err := uncopiedCall.through(h)(ctx, shard, h.shard)
 			if err != nil {
 				return known[shard]
 			}
+			// This comes second, so that it allows for what those copies have left undecided.
+			horizon, err := horizonCall.through(h)(ctx, shard, false)
+			if err != nil {
+				return known[shard]
+			}
+			horizons[shard] = horizon
 			// The replica that it copied from may have been a little behind.
 			return began - int64(ago+2*outpacedAfter)
 		})
-		for shard, at := range upTo {
-			known[shard] = at
+		undecided := max(began-int64(h.savedFor(slices.Min(horizons))+2*outpacedAfter), 0)
+		for shard := range upTo {
+			if horizons[shard] != math.MaxInt64 {
+				upTo[shard] = min(upTo[shard], undecided)
+			}
+			known[shard] = upTo[shard]
 		}
-		h.copied.Store(min(slices.Min(upTo), h.partnersUpTo(layout.Sources(h.shard))))
+		h.copied.Store(min(slices.Min(upTo), h.partnersUpTo(layout.Shards)))
 		was, behind := age, sinceOrEver(slices.Min(upTo))
 		if age = h.Machine.Usage().Age; age < was && behind > max(age, slowestSurvey) && !warned {
 			h.log.Warn("a nearly full disk has expired history that another shard may have yet to copy; violations across the two in that time may get no verdict",
@@ -85,6 +104,23 @@ func (h *held) surveyCopies(ctx context.Context) {
 		}
 		warned = warned && behind > age
 	}
+}
+
+// savedFor returns for how long the shard has been saving events from a time or later.
+func (h *held) savedFor(from int64) time.Duration {
+	age := h.Machine.SavedFor(from)
+	if now := h.n.now(); 0 < from && from < now {
+		// One clock that is far ahead would otherwise keep everything.
+		age = min(age, time.Duration(now-from))
+	}
+	return age
+}
+
+func (h *held) tellHorizon(context.Context, none) (int64, error) {
+	if !h.Leads() {
+		return 0, errNotServing
+	}
+	return h.importer.Horizon(), nil
 }
 
 // tellUncopied is answered only by the leader, since no other copies.

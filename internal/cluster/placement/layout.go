@@ -19,11 +19,13 @@ type Layout struct {
 	acrossEdges map[string][]int
 	// groupHomes lists, for each rule with a group, the shards that may hold members.
 	groupHomes map[string][]int
+	// InForce is the layout of the rules that apply while these are pending, or nil. Shards copy for both.
+	InForce *Layout
 }
 
 // NewLayout works out who owns what under the rules.
 func NewLayout(plan *Plan, set *rules.Set) *Layout {
-	l := &Layout{plan, 0, set, map[string]int{}, map[string][]int{}, map[string][]int{}}
+	l := &Layout{plan, 0, set, map[string]int{}, map[string][]int{}, map[string][]int{}, nil}
 	if plan.Shards == 1 {
 		return l
 	}
@@ -121,12 +123,15 @@ func (p *Plan) edgeOwner(a, b string) int {
 
 // MayPair reports whether a shard would own any pair of one of its own processes with one from elsewhere.
 func (p *Plan) MayPair(shard int, process string) bool {
-	return p.Hubs[process] || p.borderOwner(p.Home(process), shard) == shard
+	return p.Hubs[process] || p.OwnsBorder(shard, p.Home(process))
 }
+
+// OwnsBorder reports whether a shard decides the pairs between its processes and another's.
+func (p *Plan) OwnsBorder(shard, other int) bool { return p.borderOwner(other, shard) == shard }
 
 // Open reports whether a process that no rule names can bring new predicates.
 func (l *Layout) Open() bool {
-	return slices.ContainsFunc(l.set.Rules, func(r rules.Rule) bool { return len(r.Patterns) > 0 })
+	return slices.ContainsFunc(l.set.Rules, func(r rules.Rule) bool { return len(r.Patterns) > 0 }) || l.InForce != nil && l.InForce.Open()
 }
 
 // Owner returns the shard that decides a predicate.
@@ -139,6 +144,9 @@ func (l *Layout) Owner(rule string, processes []string) int {
 
 // Sources lists the other shards from which a shard may need copies.
 func (l *Layout) Sources(shard int) (sources []int) {
+	if l.InForce != nil {
+		sources = l.InForce.Sources(shard)
+	}
 	for process, owners := range l.acrossEdges {
 		if slices.Contains(owners, shard) {
 			sources = with(sources, l.Home(process))
@@ -146,7 +154,7 @@ func (l *Layout) Sources(shard int) (sources []int) {
 	}
 	for rule, homes := range l.groupHomes {
 		for _, home := range homes {
-			if home != shard && l.Gathers(rule, shard, home) {
+			if home != shard && l.gathers(rule, shard, home) {
 				sources = with(sources, home)
 			}
 		}
@@ -157,10 +165,14 @@ func (l *Layout) Sources(shard int) (sources []int) {
 // Gathers reports whether a shard decides some of a group rule's predicates
 // over members that live in home.
 func (l *Layout) Gathers(rule string, shard, home int) bool {
+	return l.gathers(rule, shard, home) || l.InForce != nil && l.InForce.Gathers(rule, shard, home)
+}
+
+func (l *Layout) gathers(rule string, shard, home int) bool {
 	if owner, wide := l.wide[rule]; wide {
 		return owner == shard
 	}
-	return l.borderOwner(home, shard) == shard && slices.Contains(l.groupHomes[rule], shard)
+	return l.OwnsBorder(shard, home) && slices.Contains(l.groupHomes[rule], shard)
 }
 
 // Copies reports whether a shard's predicates need a copy of the events of a
@@ -174,9 +186,9 @@ func (l *Layout) Copies(shard int, process string) bool {
 		return true
 	}
 	for i := range l.set.Rules {
-		if rule := &l.set.Rules[i]; l.Gathers(rule.Name, shard, home) && rule.Includes(process) {
+		if rule := &l.set.Rules[i]; l.gathers(rule.Name, shard, home) && rule.Includes(process) {
 			return true
 		}
 	}
-	return false
+	return l.InForce != nil && l.InForce.Copies(shard, process)
 }

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -12,37 +13,45 @@ type Owed struct {
 	Pairs, All map[string]int64
 	// Left holds the copied processes that left before the newest rules, and may return before them too.
 	Left map[string]int64
+	// PairRules and AllRules name the rules that have those patterns.
+	PairRules, AllRules map[string]bool
 }
 
-// Owed lists what older rules want of other shards. Only the newest bring copies unasked.
+// Owed lists what older rules want of other shards. Those that have ended bring no copies unasked.
 func (d *Detector) Owed() Owed {
-	owed := Owed{map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string]int64{}}
+	owed := Owed{map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string]bool{}, map[string]bool{}}
 	note := func(list map[string]int64, name string, until int64) {
 		if before, listed := list[name]; !listed || before < until {
 			list[name] = until
 		}
 	}
-	for _, a := range d.owedTimes {
-		for _, t := range a.tracks {
+	noteAbsent := func(tracks []*track.Track, until int64) {
+		for _, t := range tracks {
 			if absent(t) && d.copied(t) {
-				note(owed.Names, t.Name, a.until)
+				note(owed.Names, t.Name, until)
 			}
 		}
 	}
-	for _, g := range d.tenures {
-		patterns := owed.Pairs
-		if g.rule.over == rules.All {
-			patterns = owed.All
+	for _, a := range d.owedTimes {
+		noteAbsent(a.tracks, a.until)
+	}
+	for p := range d.live {
+		// A count goes on without them, and so owes them nothing until it retires.
+		if p.term != forever && p.counts() {
+			noteAbsent(p.body.tracks(), p.term)
 		}
+	}
+	for _, g := range d.tenures {
+		patterns, ruleNames := owed.Pairs, owed.PairRules
+		if g.rule.over == rules.All {
+			patterns, ruleNames = owed.All, owed.AllRules
+		}
+		ruleNames[g.rule.name] = true
 		for _, pattern := range g.group.Patterns {
 			note(patterns, pattern, g.until)
 		}
 		// One that is named forms pairs with those that a pattern may yet bring.
-		for _, t := range g.members {
-			if absent(t) && d.copied(t) {
-				note(owed.Names, t.Name, g.until)
-			}
-		}
+		noteAbsent(g.members, g.until)
 	}
 	for _, gone := range d.departures {
 		if w := d.watchersOf(gone.track); w.left() && w.until-int64(w.waited) <= d.from && d.copied(gone.track) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -24,7 +25,7 @@ func (m *Machine) keptForOthers(t *entry.Tick) time.Duration {
 
 // forget removes the processes that left over the given time ago, and that nothing needs.
 func (m *Machine) forget(age time.Duration, t *entry.Tick) {
-	gone := m.detector.Forget(age)
+	gone, terms := m.detector.Forget(age), sync.OnceValue(m.terms)
 	for i, name := range gone.Names {
 		if m.share.Copied != nil && m.share.Copied(name) {
 			_, events := m.history.Extent(gone.IDs[i])
@@ -33,7 +34,7 @@ func (m *Machine) forget(age time.Duration, t *entry.Tick) {
 		}
 		m.noteForgotten(gone.Stays[i].Range)
 		if gone.Stays[i].Silence < t.Uncopied {
-			m.lose(name, gone.Stays[i])
+			m.lose(name, gone.Stays[i], terms())
 		}
 	}
 	m.history.Forget(gone.IDs)
@@ -61,6 +62,16 @@ func (m *Machine) noteForgotten(life event.Range) {
 func (m *Machine) Forgot(s event.Stream) (forgot bool) {
 	m.inspect(func(d *detect.Detector) { forgot = d.Forgot(s) })
 	return forgot
+}
+
+// disownForgotten leaves it to a child's parent to count the events of the processes that were forgotten before the split.
+func (m *Machine) disownForgotten() {
+	m.forgottenCopies = m.events
+	for _, name := range m.streams.Processes() {
+		if info, kept := m.detector.Process(name); kept {
+			m.forgottenCopies -= min(info.Events, m.forgottenCopies)
+		}
+	}
 }
 
 // Copies counts the processes of other shards that are kept here, and all events that were ever copied.

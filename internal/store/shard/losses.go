@@ -2,11 +2,14 @@ package shard
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -30,10 +33,47 @@ func (r *retention) lossLike(l entry.Loss) *loss {
 	return nil
 }
 
+// term is the time in which a version of the rules applies. Those are parsed only if asked for.
+type term struct {
+	from, until int64
+	rules       func() []rules.Rule
+}
+
+// terms lists those of the versions that are kept, newest first.
+func (m *Machine) terms() []term {
+	newest := m.Rules()
+	terms := []term{{math.MinInt64, math.MaxInt64, func() []rules.Rule { return newest.Set.Rules }}}
+	for until := newest.From; newest.Version > 1; {
+		p, kept := newest.At(until - 1)
+		if !kept {
+			break
+		}
+		terms = append(terms, term{p.From, until, sync.OnceValue(func() []rules.Rule {
+			set, err := rules.ParseSaved(p.Terms())
+			if err != nil {
+				return nil // It is then as good as lost.
+			}
+			return set.Rules
+		})})
+		if until = p.From; p.Version == 1 {
+			break
+		}
+	}
+	return terms
+}
+
 // lose notes that one of the shard's own processes was forgotten too soon.
-func (m *Machine) lose(process string, stay detect.Stay) {
+func (m *Machine) lose(process string, stay detect.Stay, terms []term) {
+	for _, t := range terms {
+		if t.from <= stay.Hi && stay.Lo < t.until {
+			m.loseUnder(t.rules(), process, stay)
+		}
+	}
+}
+
+func (m *Machine) loseUnder(applied []rules.Rule, process string, stay detect.Stay) {
 	r := &m.retention
-	for _, rule := range m.Rules().Set.Rules {
+	for _, rule := range applied {
 		if len(rule.Patterns) == 0 || !rule.Includes(process) {
 			continue
 		}

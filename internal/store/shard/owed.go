@@ -2,9 +2,12 @@ package shard
 
 import (
 	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Owed lists the processes of other shards that older rules would still judge.
@@ -22,4 +25,20 @@ func (m *Machine) BeganBefore(times map[string]int64) (began []string) {
 		}
 	}
 	return began
+}
+
+// Streams lists those that have events here, oldest first.
+func (m *Machine) Streams() []event.Stream { return m.streams.List() }
+
+// Horizon returns the earliest time at which an event of any process may still matter as a relay, or math.MaxInt64.
+func (m *Machine) Horizon() int64 {
+	horizon := int64(math.MaxInt64)
+	m.inspect(func(d *detect.Detector) { horizon = d.Horizon() })
+	return horizon
+}
+
+// SavedFor returns for how long the shard's own processes have been saving events from a time or later.
+func (m *Machine) SavedFor(from int64) (age time.Duration) {
+	m.recall(func(d *detect.Detector) { age = d.SavedFor(from) })
+	return age
 }

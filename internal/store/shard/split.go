@@ -99,6 +99,7 @@ func (m *Machine) part() {
 		m.lineage.inherited = m.verdicts.Mark()
 		// The parent goes on counting those. They are kept in case a restore takes them from it.
 		m.verdicts.ResetCounts()
+		m.disownForgotten()
 	}
 }
 

@@ -2,6 +2,7 @@ package ferry
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -18,6 +19,10 @@ func (c *completions) note(home int, q *Request, began time.Time) {
 			return
 		}
 	}
+	c.set(home, began)
+}
+
+func (c *completions) set(home int, began time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.at == nil {
@@ -28,7 +33,15 @@ func (c *completions) note(home int, q *Request, began time.Time) {
 
 // Uncopied returns how long ago this replica last had all that it needs of a home's, and whether it ever has.
 func (im *Importer) Uncopied(home int) (time.Duration, bool) {
-	c := &im.complete
+	ago, ever := im.repaid.ago(home)
+	if layout, _ := im.Layout(); ever && slices.Contains(layout.Sources(im.Shard), home) {
+		followed, has := im.complete.ago(home)
+		return max(ago, followed), has
+	}
+	return ago, ever
+}
+
+func (c *completions) ago(home int) (time.Duration, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	at, ever := c.at[home]
@@ -38,8 +51,8 @@ func (im *Importer) Uncopied(home int) (time.Duration, bool) {
 // staleBy allows for a home's replica that was behind, and for a request's time under way.
 const staleBy = 2 * time.Second
 
-func (im *Importer) uncopiedAtMost(home int) time.Duration {
-	if ago, ever := im.Uncopied(home); ever {
+func (c *completions) atMost(home int) time.Duration {
+	if ago, ever := c.ago(home); ever {
 		return ago + staleBy
 	}
 	return math.MaxInt64

@@ -102,7 +102,7 @@ type Place struct {
 	Sealed bool
 	// Recut says that Last came in a track.Recut.
 	Recut bool
-	// Relay says that no predicate of the newest rules names the process, so that
+	// Relay says that no present or pending rule names the process, so that
 	// the copy may skip ahead: to shortly before Wanted, or before the end.
 	Relay  bool
 	Wanted Mark

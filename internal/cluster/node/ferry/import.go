@@ -55,7 +55,8 @@ type Importer struct {
 	searched bookmarks
 	heard    hearings
 	pace     pace
-	complete completions
+	// complete is of the sessions, and repaid of the searches for older rules.
+	complete, repaid completions
 }
 
 // places maps processes to where each should be copied from.
@@ -217,7 +218,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, 
 			asked.note(&q)
 			im.awaitRoom(ctx)
 			im.heard.put(&q)
-			q.Uncopied = im.uncopiedAtMost(home)
+			q.Uncopied = im.complete.atMost(home)
 			if err := im.round(ctx, home, &q); err != nil {
 				im.Log.Debug("copying starts again", "from", home, "error", err)
 				break

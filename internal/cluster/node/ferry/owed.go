@@ -5,17 +5,20 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// Sessions bring the processes that the newest rules need. One that only older rules
+// Sessions bring the processes that the present and pending rules need. One that only older rules
 // need may be saved at any later time, so the importer keeps asking the homes for such.
 // Once it is copied, its predicates make it overdue whenever they lack more. When it has left
 // it has none, and is asked for again.
@@ -28,12 +31,15 @@ type Search struct {
 	detect.Owed
 	// After is where the last search with these patterns ended.
 	After Bookmark
+	// Uncopied is how long ago the last search that succeeded began.
+	Uncopied time.Duration
 }
 
-// Bookmark is a place in a shard's list of processes: how many come before it, and the last of them.
+// Bookmark is a place in a shard's list of streams: how many come before it, and the last of them.
+// A process that was passed over is thus found again when it restarts.
 type Bookmark struct {
-	Count int
-	Last  string
+	Streams int
+	Newest  event.Stream
 }
 
 // Found answers a Search.
@@ -43,6 +49,8 @@ type Found struct {
 	Incarnations []uint64
 	Left         []int64
 	End          Bookmark
+	// Losses are of the members that were forgotten before they could be found.
+	Losses []entry.Loss
 }
 
 // keep drops the processes that are not wanted.
@@ -58,11 +66,11 @@ func (f *Found) keep(wanted func(process string) bool) {
 
 // Find is the home shard's side. The replica must be up to date.
 func Find(home *shard.Machine, homeShard int, layout *placement.Layout, q Search) (found Found) {
-	all := home.Processes()
+	all := home.Streams()
 	if len(all) > 0 {
 		found.End = Bookmark{len(all), all[len(all)-1]}
 	}
-	if n := q.After.Count; n > 0 && n <= len(all) && all[n-1] == q.After.Last {
+	if n := q.After.Streams; n > 0 && n <= len(all) && all[n-1] == q.After.Newest {
 		all = all[n:]
 	}
 	times := map[string]int64{}
@@ -75,7 +83,8 @@ func Find(home *shard.Machine, homeShard int, layout *placement.Layout, q Search
 			}
 		}
 	}
-	for _, process := range all {
+	for _, stream := range all {
+		process := stream.Process
 		if layout.Home(process) != homeShard {
 			continue
 		}
@@ -88,7 +97,7 @@ func Find(home *shard.Machine, homeShard int, layout *placement.Layout, q Search
 	for _, info := range home.Describe(found.Processes) {
 		found.Incarnations = append(found.Incarnations, info.Incarnation)
 	}
-	found.Left = home.LeftAt(found.Processes...)
+	found.Left, found.Losses = home.LeftAt(found.Processes...), home.Losses(q.Uncopied)
 	return found
 }
 
@@ -128,8 +137,8 @@ func (im *Importer) keepSearching(ctx context.Context) {
 
 // copyOwed copies the processes that older rules need, and that the shard has never seen or saw leave.
 func (im *Importer) copyOwed(ctx context.Context) error {
-	layout, _ := im.Layout()
-	version := im.Group.Machine.Rules().Version
+	layout, newest := im.Layout()
+	version, began := im.Group.Machine.Rules().Version, time.Now()
 	owed := im.Group.Machine.Owed()
 	for process, until := range owed.Left {
 		if !layout.Copies(im.Shard, process) {
@@ -140,20 +149,29 @@ func (im *Importer) copyOwed(ctx context.Context) error {
 	failures := make([]error, layout.Shards)
 	var searches sync.WaitGroup
 	for home := range layout.Shards {
-		q := Search{im.Shard, owed, im.searched.get(version, home)}
+		q := Search{im.Shard, owed, im.searched.get(version, home), im.repaid.atMost(home)}
 		q.Names = maps.Clone(owed.Names)
 		maps.DeleteFunc(q.Names, func(process string, _ int64) bool { return layout.Home(process) != home })
-		if home != im.Shard && len(q.Names)+len(q.Pairs)+len(q.All) > 0 {
-			searches.Go(func() { failures[home] = im.search(ctx, version, home, q) })
-		}
+		searches.Go(func() {
+			// A shard that has yet to take the newest rules does not know all that they leave behind.
+			if failures[home] = im.search(ctx, version, home, q); failures[home] == nil && version >= newest {
+				im.repaid.set(home, began)
+			}
+		})
 	}
 	searches.Wait()
 	return errors.Join(failures...)
 }
 
 func (im *Importer) search(ctx context.Context, version uint64, home int, q Search) error {
+	if home == im.Shard || len(q.Names)+len(q.Pairs)+len(q.All) == 0 {
+		return nil
+	}
 	found, err := im.Search(ctx, home, q)
 	if err != nil {
+		return err
+	}
+	if err := im.commitLosses(ctx, q.Owed, found.Losses); err != nil {
 		return err
 	}
 	if err := im.meet(ctx, home, found); err != nil {
@@ -161,6 +179,23 @@ func (im *Importer) search(ctx context.Context, version uint64, home int, q Sear
 	}
 	im.searched.set(version, home, found.End)
 	return nil
+}
+
+// commitLosses publishes those that concern older rules here. Sessions bring the rest.
+func (im *Importer) commitLosses(ctx context.Context, owed detect.Owed, losses []entry.Loss) error {
+	layout, _ := im.Layout()
+	losses = slices.DeleteFunc(losses, func(l entry.Loss) bool {
+		judged := owed.AllRules[l.Rule] || owed.PairRules[l.Rule] && layout.OwnsBorder(im.Shard, l.Home)
+		return !judged || layout.Gathers(l.Rule, im.Shard, l.Home)
+	})
+	if len(losses) == 0 {
+		return nil
+	}
+	return im.Group.Commit(ctx, im.Group.Build(func(b *entry.Builder) {
+		for _, l := range losses {
+			b.Loss(l)
+		}
+	}), func(*shard.Outcome) {})
 }
 
 // meet copies those of the processes that are unseen. It does not wait for room, since history

@@ -19,6 +19,7 @@ const (
 type progress struct {
 	mu sync.Mutex
 	Undecided
+	horizon int64
 	// rules is the version that the shard then had.
 	rules          uint64
 	moved, expires time.Time
@@ -37,11 +38,20 @@ func (im *Importer) undecided() Undecided {
 			p.moved = began
 		}
 		p.Undecided, p.rules = Undecided{from, im.Group.Machine.Lag(from), sure}, version
+		p.horizon = im.Group.Machine.Horizon()
 		p.expires = began.Add(min(lookReuse*time.Since(began), stuckAfter))
 	}
 	layout, newest := im.Layout()
 	// The patterns of older rules may bring new predicates too.
 	return Undecided{p.From, p.Lag, p.Sure && version == newest && !layout.Open() && (version == 1 || p.From > taken.Since)}
+}
+
+// Horizon returns the earliest time from which the other shards must keep their events, since any may have relayed a message.
+func (im *Importer) Horizon() int64 {
+	im.undecided()
+	im.progress.mu.Lock()
+	defer im.progress.mu.Unlock()
+	return im.progress.horizon
 }
 
 // stuckFor is how long the undecided time has stood still.

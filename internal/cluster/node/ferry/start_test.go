@@ -17,12 +17,12 @@ func (c *crossing) change(source string, from int64) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	next := entry.Rules{Version: 2, Source: set.Marshal(), From: from, Decision: entry.Decision{Floor: from, Final: true}}
+	next := entry.Rules{Version: c.layout.Version + 1, Source: set.Marshal(), From: from, Decision: entry.Decision{Floor: from, Final: true}}
 	c.commit(c.home, func(b *entry.Builder) { b.Rules(next) })
 	c.commit(c.importer.Group, func(b *entry.Builder) { b.Rules(next) })
 	c.layout = placement.NewLayout(c.layout.Plan, set)
-	c.layout.Version = 2
-	c.importer.Layout = func() (*placement.Layout, uint64) { return c.layout, 2 }
+	c.layout.Version = next.Version
+	c.importer.Layout = func() (*placement.Layout, uint64) { return c.layout, next.Version }
 }
 
 // saveSeconds saves a stream's events at home, a thousand a second, as they would arrive.

@@ -187,3 +187,15 @@ func (t *Streams) Processes() []string {
 	}
 	return names
 }
+
+// List returns the streams, oldest first.
+func (t *Streams) List() []event.Stream {
+	t.mu.RLock()
+	list := t.list
+	t.mu.RUnlock()
+	streams := make([]event.Stream, len(list))
+	for i, s := range list {
+		streams[i] = s.Stream
+	}
+	return streams
+}
