@@ -16,8 +16,8 @@ import (
 
 // A violation that outlasts the gap of a returned process is the pair's own, and is dated at the gap's end.
 // One that ends within the gap is published here. To tell them apart, both processes are given 5 s to pass
-// the gap's end. If a pair had ended, and later rules list it by name, its violations from before the gap are
-// published here too, and the rest of that time gets no verdict.
+// the gap's end. If a pair had ended, and later rules list it by name, no gap covers the time between. Its
+// violations and its doubts are both published here.
 
 // late is the predicate RULE/via/P, where P is one of the pair. P was given up on, and has
 // returned with events from a time that is published as a gap. This judges that time
@@ -42,6 +42,8 @@ type late struct {
 	yields bool
 	// lost is set if the pair's own verdicts on that time are gone, so that its doubts are news too.
 	lost *lostTime
+	// untold spans the time on which the pair has published nothing, not even a gap.
+	untold event.Range
 }
 
 type opened struct{ incarnation, seq uint64 }
@@ -68,12 +70,13 @@ func (d *Detector) welcome(o *track.Offer, missed []owedTime) {
 	for _, p := range running {
 		if body, two := p.body.(*pair); two {
 			heads[p.identity()] = p
-			if p.passedOver(back) {
+			if p.passedOver(back) || body.beganWithout(t, back) {
 				gaps = append(gaps, d.timeOf(body, p.mute+1))
 			}
 		}
 	}
 	gaps = joinGaps(gaps)
+	untold := d.untoldOf(t, back, missed)
 	for _, gap := range unrecorded(missed, gaps) {
 		// The partner may bring events from that time too.
 		d.owe(gap)
@@ -82,7 +85,7 @@ func (d *Detector) welcome(o *track.Offer, missed []owedTime) {
 	for _, gap := range joinGaps(gaps) {
 		gap.since = max(gap.since, back-1)
 		for part, next := range gap.leftBy(heads[gap.identity()], back) {
-			l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}}
+			l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}, untold: untold[gap.identity()]}
 			l.first[slices.Index(gap.tracks, t)] = o.Pos
 			if next != nil && next.rule.judgesLike(gap.rule, gap.tracks) {
 				part.until, l.deadline = l.leaveTo(next.body.(*pair), gap.tracks), d.store.Now()+relayPatience
@@ -90,6 +93,25 @@ func (d *Detector) welcome(o *track.Offer, missed []owedTime) {
 			lates[gap.identity()] = d.judgeLate(l, t, part, lates[gap.identity()])
 		}
 	}
+}
+
+// untoldOf spans, for each pair, the part of the missed time in which the returned process was taken for no member.
+func (d *Detector) untoldOf(t *track.Track, back int64, missed []owedTime) map[identity]event.Range {
+	untold, gapsWith := map[identity]event.Range{}, d.watchersOf(t).gapsByPartner()
+	for _, m := range missed {
+		from := max(m.since, back)
+		for _, g := range gapsWith[m.tracks[1-slices.Index(m.tracks, t)]] {
+			// The gap of a version that lists it by name begins only with that version.
+			if g.rule == m.rule.name && (g.until <= m.until || d.tenureAt(m.rule, g.until-1).matches(t)) {
+				from = max(from, g.until)
+			}
+		}
+		if from < m.until {
+			before := untold[m.identity()]
+			untold[m.identity()] = event.Range{Lo: min(from, cmp.Or(before.Lo, from)), Hi: max(m.until, before.Hi)}
+		}
+	}
+	return untold
 }
 
 // leftBy yields the parts of a gap in which none of a pair's versions, from head on, will judge a return at label back.
@@ -161,6 +183,17 @@ func (d *Detector) pairsAt(label int64) map[identity]*pair {
 // passedOver reports whether p has gone by a label without a process that was given up on.
 func (p *predicate) passedOver(label int64) bool { return label <= p.mute && p.since < p.mute }
 
+// beganWithout reports whether p has swept only its first moment without t, which is back from a label.
+// A partner that joined there may overlap intervals of t that end just before.
+func (p *pair) beganWithout(t *track.Track, back int64) bool {
+	s := 1 - slices.Index(p.track[:], t)
+	if p.since != p.mute || back > p.mute || !p.optional[s] {
+		return false
+	}
+	swept := p.track[s].At(p.next[s] - 1)
+	return swept.OK() && swept.Label() == p.since
+}
+
 func (a *owedTime) identity() identity { return identify(a.rule.name, names(a.tracks)) }
 
 // joinGaps sorts gaps, and makes one of those that touch and have the same pair and terms.
@@ -226,7 +259,7 @@ func (d *Detector) handOver(l *late) {
 	if !l.yields || partner.After(0) >= l.limit[s] {
 		return
 	}
-	rest := &late{first: l.first, limit: l.limit, resumes: l.resumes, unswept: l.unswept, lasting: l.lasting, passed: l.passed, deadline: l.deadline, lost: l.lost}
+	rest := &late{first: l.first, limit: l.limit, resumes: l.resumes, unswept: l.unswept, lasting: l.lasting, passed: l.passed, deadline: l.deadline, lost: l.lost, untold: l.untold}
 	rest.first[s] = partner.After(0)
 	end := partner.At(partner.After(0) - 1).Label()
 	d.judgeLate(rest, partner, owedTime{l.rule, l.tracks(), max(l.since, end-1), l.until}, d.running(partner))
@@ -272,8 +305,17 @@ func (l *late) run(h *worker) bool {
 	if h.turn.retires {
 		l.settleStretches(h, true)
 	}
+	if l.span.status == verdict.Uncertain && l.fold == nil && l.owesDoubt(l.from, l.at) {
+		// What is unpublished is dropped below.
+		l.publish(h)
+	}
 	found := slices.DeleteFunc(h.verdicts[before:], func(v verdict.Verdict) bool { return !l.isNews(&v) })
 	for i := range found {
+		if v := &found[i]; l.lost == nil && !v.Folded && len(v.Intervals) == 0 {
+			v.From, v.To = max(v.From, l.untold.Lo), min(v.To, l.untold.Hi)
+			// Reports count a late doubt only if it says why it is new.
+			v.Message = cmp.Or(v.Message, "a member that was taken to have left has returned with events from this time")
+		}
 		// The next return may begin just after this one's end, and its verdicts must not go back.
 		l.published = max(l.published, min(found[i].From, l.lastOfReturn()))
 		if found[i].From = l.published; found[i].Status != verdict.Violated {
@@ -329,13 +371,18 @@ func (l *late) findLasting(s int) bool {
 	return l.passed[s]
 }
 
+// owesDoubt reports whether the pair's own verdicts leave out some of a time.
+func (l *late) owesDoubt(from, to int64) bool {
+	return l.lost != nil || max(from, l.untold.Lo) < min(to, l.untold.Hi)
+}
+
 // isNews reports whether a verdict cites intervals that the pair itself does not judge.
 func (l *late) isNews(v *verdict.Verdict) bool {
 	if l.lost != nil && max(v.From, v.To-1) <= l.lost.told {
 		return false
 	}
 	if v.Folded || len(v.Intervals) == 0 {
-		return v.Folded || l.lost != nil && v.Status == verdict.Uncertain
+		return v.Folded || v.Status == verdict.Uncertain && l.owesDoubt(v.From, v.To)
 	}
 	var cited [2]opened
 	for s, i := range v.Intervals {
@@ -362,4 +409,7 @@ func (l *late) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &l.published)
 	c.Bools(&l.resumes, &l.passed[0], &l.passed[1])
 	serial.Optional(c, &l.lost, func(lost *lostTime) { lost.visit(c) })
+	if c.Since(22) {
+		serial.Ints(c, &l.untold.Lo, &l.untold.Hi)
+	}
 }

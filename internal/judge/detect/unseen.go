@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
@@ -29,6 +30,7 @@ func keptFrom(t *track.Track) int64 {
 // skipExpired moves one side past what expired while the other was unseen. As far as
 // the other had begun by then, that time is a gap.
 func (p *pair) skipExpired(h *worker) {
+	p.doubtExpiredStart(h)
 	for s, t := range p.track {
 		if p.next[s] >= t.Oldest() {
 			continue
@@ -46,6 +48,29 @@ func (p *pair) skipExpired(h *worker) {
 			p.coverInDoubt(h, verdict.Gap, kept+1)
 			p.mute, p.redo = kept, afresh
 		}
+	}
+}
+
+// doubtExpiredStart makes a gap of the time that seekStart passed over, as far as both processes had begun by then.
+func (p *pair) doubtExpiredStart(h *worker) {
+	from, to := max(p.since, p.lastFrom), min(p.mute, p.until)
+	if from >= to || slices.ContainsFunc(p.track[:], absent) {
+		return
+	}
+	for s, t := range p.track {
+		w := &h.watchers[t.Index]
+		stints := w.stints()
+		i := slices.IndexFunc(stints, func(each stint) bool { return each.until > p.since })
+		if i < 0 {
+			return
+		}
+		if from = max(from, stints[i].since); p.gone(h.watchers, s) {
+			to = min(to, w.until)
+		}
+	}
+	if from < to && p.mute <= max(keptFrom(p.track[0]), keptFrom(p.track[1])) {
+		p.begin(from)
+		p.coverInDoubt(h, verdict.Gap, to)
 	}
 }
 

@@ -58,7 +58,7 @@ func TestALateProcessMeetsAnIntervalWhoseOpeningHasExpired(t *testing.T) {
 	r.send("b", 10, ch(7))
 	r.beat(300, "a", "b")
 	r.finish()
-	r.expect("clash proven 100 a/1 b/1")
+	r.expect("clash uncertain gap 10-100", "clash proven 100 a/1 b/1")
 }
 
 func TestWhatExpiredWhileOneWasUnseenAndAnotherHadNotBegunIsNotClear(t *testing.T) {

@@ -26,8 +26,8 @@ func spanOf(v *verdict.Verdict, late bool) (past.Column, past.Period) {
 	switch {
 	case v.Folded:
 		return past.Folded, past.Between(v.From, v.To)
-	// A late span repeats doubt that its rule has published, unless its message says why decided time is in doubt after all.
-	case v.Status == verdict.Uncertain && (!late || v.Reason == verdict.Gap && v.Message != "" || verdict.IsMember(v.Rule, v.Processes)):
+	// A late span repeats doubt that its rule has published, unless its message says why this is new.
+	case v.Status == verdict.Uncertain && (!late || v.Reason != verdict.Relay && v.Message != "" || verdict.IsMember(v.Rule, v.Processes)):
 		return past.Uncertain, past.Between(v.From, v.To)
 	}
 	return 0, past.Period{}
