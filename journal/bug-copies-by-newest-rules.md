@@ -17,3 +17,6 @@ Every shard asks every other how far it has copied, and the answer allows for th
 **Tests.** `TestShardsCopyForTheRulesInForceWhileOthersArePending`, `TestAShardKeepsWhatAnotherHasYetToCopyForARuleThatEnds`, and `ferry/ended_test.go`.
 
 **Cost.** A shard without a quorum now holds back expiry in all the others, until they near their limits. Before, only in those that it copied from.
+
+**A wrong turn.** At first every shard also waited for its partners in every other, and asked each 5 s. Shards with nothing in common then kept about 12 s more, and a quick load took a folder to 1.03 times `--disk`.
+A shard now waits only for homes that some rules need, and asks as often as its history expires.

@@ -53,7 +53,7 @@ func sinceOrEver(at int64) time.Duration {
 func (h *held) partnersUpTo(shards int) int64 {
 	upTo, patience := socktime.Now(), min(cmp.Or(h.n.cfg.Retain, partnerPatience), partnerPatience)
 	for home := range shards {
-		if home == h.shard {
+		if home == h.shard || !h.importer.Needs(home) {
 			continue
 		}
 		ago, ever := h.importer.Uncopied(home)
@@ -65,10 +65,15 @@ func (h *held) partnersUpTo(shards int) int64 {
 	return upTo
 }
 
+// surveyEvery allows for a budget that keeps less than --retain would.
+func (h *held) surveyEvery() time.Duration {
+	kept := min(cmp.Or(h.n.cfg.Retain, math.MaxInt64), h.Machine.Usage().Age)
+	return min(max(kept/16, quickestSurvey), slowestSurvey)
+}
+
 func (h *held) surveyCopies(ctx context.Context) {
-	every := min(max(cmp.Or(h.n.cfg.Retain, math.MaxInt64)/16, quickestSurvey), slowestSurvey)
 	known, age, warned := map[int]int64{}, time.Duration(0), false
-	for again := true; again; again = ctxtime.Sleep(ctx, every) {
+	for again := true; again; again = ctxtime.Sleep(ctx, h.surveyEvery()) {
 		layout, began := h.n.view.Load().layout, socktime.Now()
 		horizons := slices.Repeat([]int64{math.MaxInt64}, layout.Shards)
 		upTo := inParallel(layout.Shards, func(shard int) int64 {

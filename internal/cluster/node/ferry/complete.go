@@ -31,8 +31,18 @@ func (c *completions) set(home int, began time.Time) {
 	c.at[home] = began
 }
 
+// Needs reports whether any rules, new or old, may need a home's processes here.
+func (im *Importer) Needs(home int) bool {
+	layout, newest := im.Layout()
+	version, _ := im.owesNothing.Load(home)
+	return version != newest || slices.Contains(layout.Sources(im.Shard), home)
+}
+
 // Uncopied returns how long ago this replica last had all that it needs of a home's, and whether it ever has.
 func (im *Importer) Uncopied(home int) (time.Duration, bool) {
+	if !im.Needs(home) {
+		return 0, true
+	}
 	ago, ever := im.repaid.ago(home)
 	if layout, _ := im.Layout(); ever && slices.Contains(layout.Sources(im.Shard), home) {
 		followed, has := im.complete.ago(home)

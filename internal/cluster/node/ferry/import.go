@@ -57,6 +57,8 @@ type Importer struct {
 	pace     pace
 	// complete is of the sessions, and repaid of the searches for older rules.
 	complete, repaid completions
+	// owesNothing maps a home to the version of the rules under which there was nothing to search it for.
+	owesNothing sync.Map
 }
 
 // places maps processes to where each should be copied from.

@@ -165,8 +165,10 @@ func (im *Importer) copyOwed(ctx context.Context) error {
 
 func (im *Importer) search(ctx context.Context, version uint64, home int, q Search) error {
 	if home == im.Shard || len(q.Names)+len(q.Pairs)+len(q.All) == 0 {
+		im.owesNothing.Store(home, version)
 		return nil
 	}
+	im.owesNothing.Delete(home)
 	found, err := im.Search(ctx, home, q)
 	if err != nil {
 		return err
