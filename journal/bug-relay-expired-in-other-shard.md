@@ -14,3 +14,4 @@ So the age is each process's newest label less the horizon, plus its silence. Th
 **Cost.** One silent process keeps history in every shard, for up to `max_silence`. The other shards still expire it rather than refuse events. A leader of the last release cannot answer, so history is also kept during an upgrade.
 
 Two tests in `kept_test.go` had one shard expire while an edge of the other stood idle with time undecided. That is the same evidence as two senders that are cut off, so they demanded the loss. They now retire that edge first, and check what they did.
+One in `past_holes_test.go` did the same, and now gives its nodes a disk limit.

@@ -32,7 +32,8 @@ func TestAfterASplitAStandingViolationIsGivenOrCalledExpired(t *testing.T) {
 	later := newcomers(t, startAll(first), 3)
 	for _, m := range slices.Concat(first, later) {
 		m.stop()
-		m.config.Disk = 16 << 20
+		// Short of its limit, a half would keep the time that the other has yet to decide.
+		m.config.Disk, m.config.DiskLimit = 16<<20, 16<<20
 		m.start()
 	}
 	for i := range 4 {
