@@ -16,7 +16,7 @@ import (
 
 // stateVersion covers a checkpoint's state, and the files that it lists. Package upgrade
 // brings older ones to upgrade.FinalState, which is read too.
-const stateVersion = 8
+const stateVersion = 9
 
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
 const replayBytes = 128 << 20
@@ -206,6 +206,8 @@ func (m *Machine) close() {
 	if m.standIn != nil {
 		m.standIn.Close()
 	}
+	// A rehearsal's request would be met at the first entry, before the next learns who is in charge. The replay asks again.
+	m.checkpointWanted.Store(false)
 	m.digests.forget()
 	m.batches.close(&m.verdicts)
 	for _, s := range m.spools {

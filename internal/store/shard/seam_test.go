@@ -87,3 +87,14 @@ func TestAGroupThatOnlyTheOldJudgeHadIsEnded(t *testing.T) {
 		t.Errorf("the last verdicts are %+v", newest)
 	}
 }
+
+func TestARehearsalThatStartsAgainAsksForNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	old, heir := newBatchedMember(t), newBatchedMember(t)
+	newOffice(impatient, 1, old, heir)
+	heir.upgradeJudge(1)
+	heir.RequestCheckpoint()
+	if heir.restart(); heir.CheckpointDue() {
+		t.Error("one would be saved before the machine knows that another judge is in charge")
+	}
+}
