@@ -2,6 +2,6 @@
 
 A tester found it, at 29ccf4dc. A member closed, a backup was taken, and its next run violated a count over a pattern. The restored cluster judged the others' resent events alone.
 
-The judge did not know of the restore. Now ticks carry a restored cluster's identity until the shard has noted it, in a new item of the log. From 5 s before the backup until 5 s after the restart, a count over a pattern is a `gap` where it would be clear.
+The judge did not know of the restore. Now ticks carry a restored cluster's identity until the shard has noted it, in a new item of the log. From 5 s before the backup until 5 s after the restart, a count over a pattern with no `size` is a `gap` where it would be clear. The first try doubted sized groups too, though their lost members are missing anyway, and failed `TestTheLastReleaseIsUpgradedUnderLoad`.
 
 A jump of the cluster's time would have needed no new item, but every outage looks the same. The returning client knows what it lost, but may have exited. `TestACountOverAPatternIsNotClearInTimeThatARestoreLost` shows it.

@@ -296,3 +296,13 @@ func TestACountOverAPatternIsNotClearInTimeThatARestoreLost(t *testing.T) {
 		r.expect("r clear 0-5000", "r uncertain gap 5000-25000", "r clear 25000-30000")
 	}
 }
+
+func TestARestoreLeavesNoDoubtInACountThatHasItsSize(t *testing.T) {
+	r := groupRig(t, "processes: ['*'], size: 2, at_least: 2")
+	r.post("a", 0, ch(1))
+	r.post("b", 0, ch(0))
+	r.NoteRestore(7, t0+10_000*ms, t0+20_000*ms)
+	r.beat(30_000, "a", "b")
+	r.pass(2 * time.Second)
+	r.expect("r clear 0-30000")
+}

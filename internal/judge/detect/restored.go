@@ -7,7 +7,8 @@ import (
 )
 
 // A restore loses whole runs of processes, of which a pattern then knows nothing. One false member
-// still clears any other `all` rule, but a count over a pattern cannot be clear in that time.
+// still clears any other `all` rule, but a count over a pattern cannot be clear in that time, unless
+// it has a size. That makes the lost ones doubtful, as it does any that are missing.
 
 // restore is the last time that the cluster was made from a backup.
 type restore struct {
@@ -37,7 +38,7 @@ func (d *Detector) KnowsRestore(cluster uint64) bool {
 func (w *wide) coverCount(h *worker, c *condition, measured bool, to int64) {
 	// Under `for`, violated time is clear unless its stretch is long.
 	mayClear := c.status == verdict.Clear || c.status == verdict.Violated && w.rule.duration.set
-	if mayClear && w.open() && w.at < h.lost.Hi {
+	if mayClear && w.open() && w.roster.size == 0 && w.at < h.lost.Hi {
 		w.cover(h, c, measured, min(to, h.lost.Lo))
 		w.cover(h, &lostByRestore, false, min(to, h.lost.Hi))
 	}
