@@ -9,6 +9,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/envelope"
 	"github.com/skewmon/skewmon/internal/judge/registry"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -235,7 +236,7 @@ func (g *guest) read(d *Detector, to int64, stop uint64) (fresh bool) {
 		if e.Has(track.Bad) {
 			g.noteLastDoubt(d, prev, e, stop)
 		}
-		g.inspect(prev, e, class)
+		g.inspect(prev, e, class, e.Has(track.Break) && g.noteGap(d, prev, e))
 		if !prev.OK() || e.Has(track.Opens|track.Break) {
 			if g.close(d, e, fresh); prev.OK() {
 				g.closed = e.Label()
@@ -259,8 +260,8 @@ func (g *guest) read(d *Detector, to int64, stop uint64) (fresh bool) {
 	return fresh
 }
 
-// inspect sums up an event's clock, and doubts whatever about it the join cannot judge.
-func (g *guest) inspect(prev, e track.At, class uint16) {
+// inspect sums up an event's clock, and doubts whatever about it the join cannot judge. listed says that it ends one of the guest's Gaps.
+func (g *guest) inspect(prev, e track.At, class uint16, listed bool) {
 	if !g.begun {
 		g.arrive(e)
 	}
@@ -274,7 +275,7 @@ func (g *guest) inspect(prev, e track.At, class uint16) {
 	if first {
 		g.dateStint(e.Label())
 	}
-	if class == wild || e.Has(g.oddities(track.Odd)) && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(g.oddities(oddAtFirst)) || prev.Class(&g.rule.matcher) == wild) {
+	if class == wild || e.Has(g.oddities(track.Odd)) && (!first && !listed || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(g.oddities(oddAtFirst)) || prev.Class(&g.rule.matcher) == wild) {
 		g.doubt(max(g.label, e.Label()))
 	}
 	if !g.clocks.Open && prev.OK() {
@@ -466,5 +467,6 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 	}
 	if c.Since(22) {
 		serial.Optional(c, &g.arrears, func(a *arrears) { serial.Ints(c, &a.from, &a.to) })
+		serial.Slice(c, &g.Gaps, func(gap *event.Range) { serial.Ints(c, &gap.Lo, &gap.Hi) })
 	}
 }

@@ -42,11 +42,14 @@ func (g *guest) oddities(flags track.Flags) track.Flags {
 	return flags
 }
 
-// emitDoubts publishes the own span of each member whose doubt a round is the first to reach. That
+// emitDoubts publishes the own span of each member whose gap or doubt a round is the first to reach. A doubt
 // goes on to where the member is settled, since one that joins by then may have overlapped it.
 func (d *Detector) emitDoubts(r *rule, c *verdict.GroupClear) {
 	for i := range c.Members {
 		for k := range c.Members[i].Stints() {
+			if len(c.Members[i].Gaps) > 0 {
+				d.emitGaps(r, c.Members[i].During(k))
+			}
 			if c.Members[i].Stint(k).Doubted {
 				d.emitDoubt(r, c.Members[i].During(k))
 			}
@@ -60,14 +63,19 @@ func (d *Detector) emitDoubt(r *rule, m verdict.StintView) {
 	if from >= to || m.Since >= m.End {
 		return
 	}
-	name := d.newName(r, verdict.MemberRule(r.name, d.shard()), []string{m.Name})
-	hash := hashOf(name)
-	d.endings.raise(hash, from)
-	from = d.endings.reached[hash]
-	d.config.Emit(&verdict.Verdict{
-		Predicate: name, Status: verdict.Uncertain, Reason: verdict.Skew, From: from, To: max(to, from+1), Ended: to == m.Settled,
-		Message: "it left with its clock in doubt, which holds for each of its pairs",
+	d.emitOwnSpan(r, m.Name, &verdict.Verdict{
+		Reason: verdict.Skew, From: from, To: to, Ended: to == m.Settled, Message: "it left with its clock in doubt, which holds for each of its pairs",
 	})
+}
+
+// emitOwnSpan completes an uncertain span that stands for all of a member's pairs.
+func (d *Detector) emitOwnSpan(r *rule, member string, v *verdict.Verdict) {
+	v.Predicate, v.Status = d.newName(r, verdict.MemberRule(r.name, d.shard()), []string{member}), verdict.Uncertain
+	hash := hashOf(v.Predicate)
+	d.endings.raise(hash, v.From)
+	v.From = d.endings.reached[hash]
+	v.To = max(v.To, v.From+1)
+	d.config.Emit(v)
 }
 
 func (d *Detector) shard() int {

@@ -17,7 +17,7 @@ import (
 // A large group is a join of its members, and no list of pairs. A quiet pair has no state: it
 // is clear as far as both its guests are published. It is raised to a predicate when its
 // intervals may match or its clocks may be skewed, and dissolves again when that has passed.
-// A guest to which anything else happens is loosened: all its pairs are raised. See guest_leaving.go and guest_return.go for the exceptions.
+// A guest to which anything else happens is loosened: all its pairs are raised. See guest_leaving.go, guest_return.go and guest_gaps.go for the exceptions.
 
 // fewGuests is the size of group up to which every pair may as well be a predicate.
 const fewGuests = 16
@@ -233,6 +233,13 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm, trusted 
 	p.lastFrom, p.advanced, p.unended, p.recalled = max(p.lastFrom, published), true, true, true
 	p.reviewDrags(guests, published)
 	calm = min(calm, trusted)
+	for _, g := range guests {
+		if gaps := gapsAfter(g.Gaps, published-1); len(gaps) > 0 {
+			if calm = min(calm, gaps[0].Lo); gaps[0].Lo < published {
+				p.span = uncertain(verdict.Gap)
+			}
+		}
+	}
 	if trusted < published {
 		p.span = uncertain(verdict.Skew)
 	}

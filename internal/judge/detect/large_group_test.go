@@ -92,7 +92,7 @@ func TestAGroupCostsByItsMembersAndNotByItsPairs(t *testing.T) {
 		c.expectPair("db-200", "clash clear 0-3300")
 		c.expectPair("db-300", "clash clear 0-3400")
 		c.expectPair("db-400", "clash clear 0-3000", "clash uncertain gap 3000-3500", "clash clear 3500-7000")
-		if got := c.ended(); !slices.Contains(got, "[db-0 db-200]") || slices.ContainsFunc(got, func(pair string) bool { return !strings.Contains(pair, "db-200") }) {
+		if got := c.ended(); !slices.Contains(got, "[db-0 db-200]") || slices.ContainsFunc(got, func(pair string) bool { return !strings.Contains(pair, "db-200") && pair != "[db-400]" }) {
 			t.Errorf("these ended: %v", got)
 		}
 		if waits := c.Report(5).Waits; len(waits) != 1 || waits[0].Process != "db-300" || waits[0].Predicates != throngSize-2 {
@@ -127,13 +127,14 @@ func TestALargeGroupsRuleChangesAndEndsWithoutListingItsPairs(t *testing.T) {
 	})
 }
 
-// A member's gap is a verdict for each of its pairs. Many at once must take turns, and hold up no violation.
+// A gap that outlasts its event is a verdict for each of the member's pairs. Many at once must take turns, and hold up no violation.
 func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
 	skipIfShort(t)
 	const doubted = 20
 	c := newThrong(t)
 	for i := range int64(doubted) {
-		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true }, ch(100+i))))
+		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3050, func(ev *event.Event) { ev.Gap = true })))
+		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, ch(100+i))))
 	}
 	c.offer(frameOf(c.draft("db-119", 3200, ch(0))))
 	c.offer(frameOf(c.draft("db-119", 3300, ch(119))))
@@ -149,7 +150,7 @@ func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
 		}
 		return n
 	}
-	c.expectPair("db-119", "clash clear 0-3000", "clash uncertain gap 3000-3100", "clash clear 3100-3200", "clash proven 3200 db-0/1 db-119/6")
+	c.expectPair("db-119", "clash clear 0-3000", "clash uncertain gap 3000-3100", "clash clear 3100-3200", "clash proven 3200 db-0/1 db-119/7")
 	c.restore()
 	for i := range throngSize {
 		c.offer(frameOf(c.draft(fmt.Sprint("db-", i), 4000)))

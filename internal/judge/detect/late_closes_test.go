@@ -1,10 +1,8 @@
 package detect_test
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -95,34 +93,11 @@ func closingLog(seed uint64) []entry {
 	return log
 }
 
-// A group of this size stores each pair's doubt, unless it has no EmitGroup.
 func TestADoubtThatIsSummedUpGivesEachPairTheSameVerdicts(t *testing.T) {
 	for seed := range 6 * *groupSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			source := "epsilon: %dms\nrules:\n  - {name: r, over: pairs, processes: ['p*'], when: a.ch == b.ch" + []string{"", "", "", ", for: 400ms", ", for: 0s"}[seed%5] + "}\n"
-			run := func(pairwise, restless bool) *rig {
-				r := newRig(t, fmt.Sprintf(source, 5))
-				if pairwise {
-					r.config.EmitGroup = func(g *verdict.GroupClear) { g.Each(func(*verdict.Predicate) bool { return true }, r.config.Emit) }
-					r.restore()
-				}
-				for i, e := range closingLog(seed) {
-					if e.change != nil {
-						r.config.Rules = parse(t, fmt.Sprintf(source, e.change.epsilon))
-						r.SetRules(r.config.Rules, e.change.from)
-					}
-					r.replay([]entry{{frames: e.frames}}, "", "", restless && i%7 == 0)
-				}
-				return r
-			}
-			pairwise, summed, restless := run(true, false), run(false, false), run(false, true)
-			if !reflect.DeepEqual(summed.verdicts, restless.verdicts) || !bytes.Equal(summed.Checkpoint(nil), restless.Checkpoint(nil)) {
-				t.Error("the replicas differ")
-			}
-			if !slices.ContainsFunc(summed.verdicts, func(v *verdict.Verdict) bool { return v.Quiet && v.Reason == verdict.Skew }) {
-				t.Error("no doubt was summed up")
-			}
+			pairwise, summed := bothWays(t, []string{"", "", "", ", for: 400ms", ", for: 0s"}[seed%5], closingLog(seed), verdict.Skew)
 			expectSame(t, summed.whilePresent(), pairwise.whilePresent())
 		})
 	}

@@ -111,7 +111,7 @@ func (d *Detector) loosen(g *guest) {
 // abandon makes a guest loose that has no quiet pairs to raise.
 func (g *guest) abandon() {
 	g.loose, g.pending, g.Doubted, g.unsure = true, false, false, max(g.unsure, g.label)
-	g.Earlier, g.entrances, g.absences = nil, nil, nil
+	g.Earlier, g.entrances, g.absences, g.Gaps = nil, nil, nil, nil
 	g.rule.join.noteIrregular(g)
 }
 

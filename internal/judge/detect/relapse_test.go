@@ -17,6 +17,7 @@ func TestAFullRuleResumesThoughItsMembersKeptFallingIntoDoubt(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
 			r, members, odds, wasFull := newRig(t, anyPairs), 40+random.Int64N(30), 2+random.IntN(12), false
+			r.doubtEachPair()
 			for at := int64(0); at < end && (at <= calmFrom || len(r.Full()) > 0); at += 1000 {
 				if at == 4000 {
 					r.LimitRaisedPairs(10 + random.IntN(300))

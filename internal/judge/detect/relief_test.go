@@ -16,6 +16,7 @@ import (
 func troubled(t *testing.T, room int, trouble func(member int64, ev *event.Event)) (r *rig, wasFull bool) {
 	const members, lasts = 60, 90_000
 	r = newRig(t, anyPairs)
+	r.doubtEachPair()
 	for at := int64(0); at <= lasts; at += 1000 {
 		if at == 4000 {
 			r.LimitRaisedPairs(room)

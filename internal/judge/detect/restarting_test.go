@@ -214,12 +214,10 @@ func TestAContestDoubtsTheTimeBeforeAPartnersRestart(t *testing.T) {
 	r.expect("clash/via/db-30 uncertain gap 2000-5000", "clash/via/db-30 uncertain gap 6000-9000")
 }
 
-func TestMembersThatCrashTogetherCostByTheirNumber(t *testing.T) {
-	skipIfShort(t)
-	t.Parallel()
-	bug := knownbug.Open(t, "crashes-in-a-group")
+// storedForCrashes returns how many verdicts are stored one by one, for each member, if all crash together.
+func storedForCrashes(t *testing.T, source string) int {
 	const members = 300
-	r := newRig(t, anyPairs)
+	r := newRig(t, source)
 	r.config.EmitGroup = func(*verdict.GroupClear) {}
 	r.restore()
 	each := func(at int64, parts ...func(*event.Event)) {
@@ -234,7 +232,21 @@ func TestMembersThatCrashTogetherCostByTheirNumber(t *testing.T) {
 	each(2000, restarted)
 	each(3000)
 	each(4000)
-	if len(r.verdicts) > 20*members {
-		bug.Shows("%d members crashed, and %d verdicts were stored one by one", members, len(r.verdicts))
+	return len(r.verdicts) / members
+}
+
+func TestMembersThatCrashTogetherCostByTheirNumber(t *testing.T) {
+	t.Parallel()
+	if stored := storedForCrashes(t, anyPairs); stored >= 20 {
+		t.Errorf("%d verdicts were stored for each member", stored)
+	}
+}
+
+func TestMembersThatCrashTogetherUnderForCostByTheirNumber(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	bug := knownbug.Open(t, "crashes-in-a-group")
+	if stored := storedForCrashes(t, strings.Replace(anyPairs, "when:", "for: 1s, when:", 1)); stored >= 20 {
+		bug.Shows("%d verdicts were stored for each member", stored)
 	}
 }

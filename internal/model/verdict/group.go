@@ -6,9 +6,11 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// GroupClear stands for the spans of all the quiet pairs of one rule, which are clear unless a member leaves in
+// GroupClear stands for the spans of all the quiet pairs of one rule, which are clear unless a member has a gap or leaves in
 // doubt. A pair's span follows from its two members, so the size of this follows the members and not the pairs.
 type GroupClear struct {
 	Rule    string
@@ -43,6 +45,8 @@ type Member struct {
 	DoubtFrom int64
 	// Earlier lists its stints before Since, oldest first. From and To may lie in any of them.
 	Earlier []Stint
+	// Gaps lists the times within its stints at which its state was unknown, oldest first.
+	Gaps []event.Range
 }
 
 // TrustedTo returns the time at which the member's doubt begins, or else the end of time.
@@ -114,6 +118,8 @@ func (g *GroupClear) pieces() uint64 {
 	if g.Whole {
 		most = min(most, presentPieces)
 	}
+	// Each end of either member's gaps cuts their time.
+	most *= 4*g.mostGaps() + 1
 	if g.HasDoubt() {
 		most++
 	}
@@ -178,14 +184,24 @@ func (g *GroupClear) cut(a, b *Member, stints [2]int, pieces uint64, piece *Verd
 	}
 	trusted := min(x.TrustedTo(), y.TrustedTo())
 	doubted, clearTo := trusted < whole.To, max(whole.From, min(trusted, whole.To))
-	n, length := g.piecesOf(whole.From, clearTo), clearTo-whole.From
-	for k := int64(0); k < n && (length > 0 || !doubted); k++ {
-		*piece = whole
-		piece.From = whole.From + length/n*k + min(k, length%n)
-		piece.To, piece.Ended = whole.From+length/n*(k+1)+min(k+1, length%n), whole.Ended && k == n-1 && !doubted
-		if !give(uint64(k)) {
-			return false
+	for from, place := whole.From, uint64(0); from < clearTo || place == 0 && !doubted; {
+		// An end that comes alone takes the status of the moment before.
+		inOwn, to := a.GapAt(min(from, clearTo-1), clearTo)
+		inOther, to := b.GapAt(min(from, clearTo-1), to)
+		like, n, length := whole, g.piecesOf(from, to), to-from
+		if inOwn || inOther {
+			like, n = Verdict{Predicate: whole.Predicate, Status: Uncertain, Reason: Gap}, 1
 		}
+		for k := range n {
+			*piece = like
+			piece.From, piece.To = from+length/n*k+min(k, length%n), from+length/n*(k+1)+min(k+1, length%n)
+			piece.Ended = whole.Ended && piece.To == clearTo && !doubted
+			if !give(place) {
+				return false
+			}
+			place++
+		}
+		from = to
 	}
 	if !doubted {
 		return true

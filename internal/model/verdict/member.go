@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// A member of a large group that leaves with its clock in doubt has that said once, in a span that names only
+// A member of a large group that has a gap, or leaves with its clock in doubt, has that said once, in a span that names only
 // the member and stands for all its pairs. Several shards may judge those, and each says it under a name of
 // its own, so none can be out of order with another. The pairs' own spans follow from a GroupClear.
 
@@ -39,24 +39,32 @@ func (g *GroupClear) Select(accepts func(*Verdict) bool) Selection {
 		})
 	}
 	s := Selection{Wanted: wanted(Verdict{Status: Clear}), accepts: accepts}
-	if len(s.Wanted) > 0 || !g.HasDoubt() {
+	if len(s.Wanted) > 0 || !g.HasDoubt() && !g.HasGaps() {
 		return s
 	}
-	s.Wanted, s.told = wanted(Verdict{Status: Uncertain, Reason: Skew}), map[string]*Member{}
+	s.Wanted = append(wanted(Verdict{Status: Uncertain, Reason: Skew}), wanted(Verdict{Status: Uncertain, Reason: Gap})...)
+	slices.Sort(s.Wanted)
+	s.Wanted, s.told = slices.Compact(s.Wanted), map[string]*Member{}
 	for _, i := range s.Wanted {
-		if m := &g.Members[i]; m.hasDoubt() {
+		if m := &g.Members[i]; m.hasOwnSpans() {
 			s.told[m.Name] = m
 		}
 	}
-	if !slices.ContainsFunc(g.Members, func(m Member) bool { return m.hasDoubt() && s.told[m.Name] == nil }) {
+	if !slices.ContainsFunc(g.Members, func(m Member) bool { return m.hasOwnSpans() && s.told[m.Name] == nil }) {
 		s.Wanted = nil
 	}
 	return s
 }
 
-// knows reports whether a member's own span tells the reader of a doubt that begins at a time.
-func (s *Selection) knows(member string, time int64) bool {
-	m := s.told[member]
+func (m *Member) hasOwnSpans() bool { return m.hasDoubt() || len(m.Gaps) > 0 }
+
+// knows reports whether a member's own span tells the reader of a pair's doubt.
+func (s *Selection) knows(member string, doubt *Verdict) bool {
+	m, time := s.told[member], doubt.From
+	if m != nil && doubt.Reason == Gap {
+		own, _ := m.GapAt(time, doubt.To)
+		return own
+	}
 	for i := 0; m != nil && i < m.Stints(); i++ {
 		if i == len(m.Earlier) || time < m.Stint(i+1).Since {
 			return m.Stint(i).Doubted && m.Stint(i).DoubtFrom <= time
@@ -67,5 +75,5 @@ func (s *Selection) knows(member string, time int64) bool {
 
 // Shows reports whether the reader gets one of the wanted members' spans.
 func (s *Selection) Shows(v *Verdict) bool {
-	return s.accepts(v) && !s.knows(v.Processes[0], v.From) && !s.knows(v.Processes[1], v.From)
+	return s.accepts(v) && !s.knows(v.Processes[0], v) && !s.knows(v.Processes[1], v)
 }

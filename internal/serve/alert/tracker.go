@@ -93,7 +93,7 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	doubts := v.Status == verdict.Uncertain && v.Message != verdict.Crossed
 	switch {
 	case verdict.IsMember(v.Rule, v.Processes):
-		// The member has left, so no clear span will follow.
+		// No clear span follows under a member's name.
 		t.doubt(v, s, cursor, now)
 		delete(t.doubtSince, string(t.key))
 		t.uncertain.clear(t.key, true, now)

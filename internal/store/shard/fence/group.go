@@ -32,7 +32,8 @@ func clone(g *verdict.GroupClear) *verdict.GroupClear {
 	c := *g
 	c.Members, c.Pairs, c.Owned = slices.Clone(g.Members), slices.Clone(g.Pairs), slices.Clone(g.Owned)
 	for i := range c.Members {
-		c.Members[i].Earlier = slices.Clone(c.Members[i].Earlier)
+		m := &c.Members[i]
+		m.Earlier, m.Gaps = slices.Clone(m.Earlier), slices.Clone(m.Gaps)
 	}
 	return &c
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -21,6 +22,7 @@ const (
 	groupAllBut = 1 << iota
 	groupWhole
 	groupDoubt
+	groupGaps
 )
 
 // So do these, for each member.
@@ -28,12 +30,16 @@ const (
 	memberGoesOn = 1 << iota
 	memberDoubted
 	memberReturned
+	memberGaps
 )
 
-// clearKind is that of their spans, unless a member leaves in doubt.
+// clearKind is that of their spans, unless a member has a gap or leaves in doubt.
 const clearKind kind = 0
 
-var skewKind = kindOf(&verdict.Verdict{Status: verdict.Uncertain, Reason: verdict.Skew})
+var (
+	skewKind = kindOf(&verdict.Verdict{Status: verdict.Uncertain, Reason: verdict.Skew})
+	gapKind  = kindOf(&verdict.Verdict{Status: verdict.Uncertain, Reason: verdict.Gap})
+)
 
 // spansAtOnce is how many of them one Read looks at.
 const spansAtOnce = 4096
@@ -54,10 +60,14 @@ func groupHead(b []byte) (count uint64, rule string) {
 func groupKinds(block []byte) kindSet {
 	r := varint.NewReader(block[len(groupMark):])
 	_, _, _, flags := r.Uint(), r.Text(), r.Uint(), r.Uint()
+	kinds := kindSet(1 << clearKind)
 	if flags&groupDoubt != 0 {
-		return 1<<clearKind | 1<<skewKind
+		kinds |= 1 << skewKind
 	}
-	return 1 << clearKind
+	if flags&groupGaps != 0 {
+		kinds |= 1 << gapKind
+	}
+	return kinds
 }
 
 func (l *Log) appendGroupBlock(data []byte) {
@@ -95,7 +105,7 @@ func UnmarshalGroup(b []byte) (*verdict.GroupClear, error) {
 }
 
 func appendGroup(b []byte, g *verdict.GroupClear) []byte {
-	flags := varint.Bit(g.AllBut, groupAllBut) | varint.Bit(g.Whole, groupWhole) | varint.Bit(g.HasDoubt(), groupDoubt)
+	flags := varint.Bit(g.AllBut, groupAllBut) | varint.Bit(g.Whole, groupWhole) | varint.Bit(g.HasDoubt(), groupDoubt) | varint.Bit(g.HasGaps(), groupGaps)
 	b = varint.AppendUints(varint.AppendBytes(b, g.Rule), uint64(g.Epsilon), uint64(flags), uint64(g.Places))
 	for _, owned := range g.Owned {
 		b = append(b, varint.Bit(owned, 1))
@@ -103,7 +113,8 @@ func appendGroup(b []byte, g *verdict.GroupClear) []byte {
 	b = varint.AppendUints(b, uint64(len(g.Members)))
 	var like verdict.Member
 	for _, m := range g.Members {
-		is := varint.Bit(m.GoesOn, memberGoesOn) | varint.Bit(m.Doubted, memberDoubted) | varint.Bit(len(m.Earlier) > 0, memberReturned)
+		is := varint.Bit(m.GoesOn, memberGoesOn) | varint.Bit(m.Doubted, memberDoubted) | varint.Bit(len(m.Earlier) > 0, memberReturned) |
+			varint.Bit(len(m.Gaps) > 0, memberGaps)
 		b = varint.AppendUints(varint.AppendBytes(b, m.Name), uint64(m.Rank), uint64(is), uint64(m.Place), m.Reference^like.Reference)
 		b = varint.AppendInts(b, m.From-like.From, m.To-m.From, m.Since-like.Since, m.MeasuredFrom-like.MeasuredFrom, m.End-like.End, m.Settled-m.End)
 		if m.Doubted {
@@ -111,6 +122,9 @@ func appendGroup(b []byte, g *verdict.GroupClear) []byte {
 		}
 		if len(m.Earlier) > 0 {
 			b = appendEarlier(b, &m)
+		}
+		if len(m.Gaps) > 0 {
+			b = appendGaps(b, &m)
 		}
 		like = m
 	}
@@ -143,6 +157,9 @@ func readGroup(r *varint.Reader) (*verdict.GroupClear, error) {
 		}
 		if is&memberReturned != 0 {
 			readEarlier(r, &m)
+		}
+		if is&memberGaps != 0 {
+			readGaps(r, &m)
 		}
 		if m.Place < 0 || int(m.Place) >= g.Places {
 			r.Fail()
@@ -181,6 +198,22 @@ func readEarlier(r *varint.Reader, m *verdict.Member) {
 		if s.Doubted {
 			s.DoubtFrom = s.End - r.Int()
 		}
+	}
+}
+
+func appendGaps(b []byte, m *verdict.Member) []byte {
+	b = varint.AppendUints(b, uint64(len(m.Gaps)))
+	for _, gap := range m.Gaps {
+		b = varint.AppendInts(b, gap.Lo-m.From, gap.Hi-gap.Lo)
+	}
+	return b
+}
+
+func readGaps(r *varint.Reader, m *verdict.Member) {
+	m.Gaps = make([]event.Range, r.Count())
+	for i := range m.Gaps {
+		from := m.From + r.Int()
+		m.Gaps[i] = event.Range{Lo: from, Hi: from + r.Int()}
 	}
 }
 

@@ -76,6 +76,11 @@ func uncertain(from, to int64) string {
 	return fmt.Sprintf(`{"rule":"pair","processes":["a","b"],"status":"uncertain","reason":"skew","from":%q,"to":%q}`, stamp(micros(from)), stamp(micros(to)))
 }
 
+// ownSpan is one that stands for all the pairs of a tower.
+func ownSpan(tower string) string {
+	return strings.NewReplacer(`"pair"`, `"pair/via/*/0"`, `"a","b"`, `"`+tower+`"`).Replace(uncertain(50, 150))
+}
+
 func (s *scene) advance(through int64) *Score {
 	s.record.Through = micros(through)
 	_ = s.Advance(context.Background(), []*towers.Record{&s.record})
@@ -113,6 +118,8 @@ func TestEachKindOfBadAnswerIsCaught(t *testing.T) {
 	}{
 		"all right":       {[]string{right, near}, ""},
 		"uncertain":       {[]string{uncertain(50, 150)}, ""},
+		"a tower's span":  {[]string{ownSpan("a")}, ""},
+		"another's span":  {[]string{right, ownSpan("c")}, "no such predicate"},
 		"silent":          {nil, "missed: a and b"},
 		"span elsewhere":  {[]string{uncertain(6000, 7000)}, "missed: a and b"},
 		"falsely proven":  {alter("possible", "proven"), "it is proven, but a ended 10µs before b began"},
