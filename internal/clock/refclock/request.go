@@ -42,7 +42,8 @@ func (t *ticket) visit(c *serial.Codec) {
 	})
 	g := &t.gauge
 	serial.Ints(c, &g.ref, &t.trendRef)
-	serial.Ints(c, &g.ceiling, &g.ceilingAt, &g.usual, &g.usualAt, &g.distrustUntil, &g.quickened, &g.quickenedAt, &t.left, &t.trend.period, &t.trend.end)
+	serial.Ints(c, &g.ceiling, &g.ceilingAt, &g.usual, &g.usualAt, &g.distrustUntil, &t.left, &t.trend.period, &t.trend.end)
+	serial.Ints(c, &g.quickened.older.by, &g.quickened.older.at, &g.quickened.newer.by, &g.quickened.newer.at)
 	serial.Ints(c, &g.rate.epoch, &g.rate.at, &g.rate.ppm)
 	c.Bools(&g.rate.even)
 	var last sample

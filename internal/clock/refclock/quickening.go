@@ -1,0 +1,31 @@
+package refclock
+
+// quickening says that frames came sooner than usual, by so much in all. The last of them arrived at the given reading.
+// The node may have paused by as much instead, which no probe shows if it has no other reference.
+type quickening struct{ by, at int64 }
+
+// concerns reports whether a floor may rest on a reading from before it.
+func (q quickening) concerns(floor int64) bool { return q.by != 0 && floor < q.at+floorLife }
+
+// quickenings holds a stream's in two sums. Only the newer grows, so the older passes even if every frame adds one.
+type quickenings struct{ older, newer quickening }
+
+// add takes in that of a frame with the given floor.
+func (q *quickenings) add(next quickening, floor int64) {
+	for range 2 {
+		if !q.older.concerns(floor) {
+			q.older, q.newer = q.newer, quickening{}
+		}
+	}
+	q.newer = quickening{q.newer.by + next.by, next.at}
+}
+
+// since returns how long the node may have paused after a floor was read.
+func (q *quickenings) since(floor int64) (sum int64) {
+	for _, part := range [...]quickening{q.older, q.newer} {
+		if part.concerns(floor) {
+			sum += part.by
+		}
+	}
+	return sum
+}
