@@ -36,6 +36,10 @@ func ReadSequels(trace io.Reader) Sequels {
 			continue
 		}
 		a, measured := open[ev.Process], ev.Measured.WithoutSequel()
+		if a != nil && a.incarnation == ev.Incarnation && ev.Seq < a.next {
+			// A repeated line must not make two files of one.
+			continue
+		}
 		if a == nil || a.incarnation != ev.Incarnation || a.next != ev.Seq || a.measured != measured {
 			open[ev.Process] = &arrival{ev.Incarnation, ev.Seq + 1, measured, lines.Line()}
 			continue

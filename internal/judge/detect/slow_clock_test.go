@@ -116,7 +116,8 @@ func TestASlowClockProvesNothing(t *testing.T) {
 	}
 }
 
-func fromFile(ev *event.Event) { ev.Measured.History = true }
+// fromFile marks an event of sendPlainly as send does, when one file has them all.
+func fromFile(ev *event.Event) { ev.Measured.History, ev.Measured.Sequel = true, t0+3000*ms }
 
 // Each is sent 20 s later, in parts. No pace tells that from the backlogs of slow clocks.
 func TestRecentEventsAreJudgedByEpsilonAloneOnlyFromAFile(t *testing.T) {

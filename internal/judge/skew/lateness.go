@@ -19,8 +19,9 @@ type lateness struct {
 	// leaps says that a reading yet to come in the present arrival is far past it. That vouches for no clock, and may
 	// hide one that reached the present, so the arrival does not pass for a history. Each frame sets it anew.
 	leaps bool
-	// history says that the present frame is part of a file. Each frame sets it anew.
-	history bool
+	// fileEnd is the greatest reading of the file that the incarnation began with, or 0 once anything else has come.
+	// A process that goes on after its file is live, whether or not it sends more files.
+	fileEnd int64
 }
 
 const (
@@ -41,13 +42,14 @@ func (e *Estimator) noteLateness(r Reading, m *event.Measurement, epsilon int64)
 	} else if !leaps {
 		late = bounds.Clamp(m.Arrived - e.reached)
 	}
+	e.followFile(m)
 	if r.Stepped || e.High-r.Time > epsilon {
-		*l = lateness{gained: l.gained}
+		*l = lateness{gained: l.gained, fileEnd: l.fileEnd}
 	}
 	if m.N > 0 || m.Arrived == 0 {
 		l.gained = 0
 	}
-	l.leaps, l.history = leaps, m.History
+	l.leaps = leaps
 	if m.Arrived == 0 {
 		return
 	}
@@ -56,7 +58,22 @@ func (e *Estimator) noteLateness(r Reading, m *event.Measurement, epsilon int64)
 	}
 }
 
+// followFile keeps fileEnd. A file's first request may fill several frames, and its sequel tells of the other requests.
+func (e *Estimator) followFile(m *event.Measurement) {
+	switch l := &e.lateness; {
+	case !m.History || m.Arrived == 0:
+		l.fileEnd = 0
+	case !l.timed || l.fileEnd != 0 && m.Arrived == e.arrivals.last:
+		l.fileEnd = max(l.fileEnd, e.reached)
+	case e.reached > l.fileEnd:
+		l.fileEnd = 0
+	}
+}
+
 func (l *lateness) step(by int64) {
+	if l.fileEnd != 0 {
+		l.fileEnd += min(max(by, 0), event.MaxTime-l.fileEnd)
+	}
 	if l.timed {
 		l.least, l.gained = bounds.Clamp(l.least-min(by, 0)), bounds.Clamp(l.gained+by)
 	}
@@ -80,7 +97,7 @@ func (l *lateness) describe(c *Clock) {
 		late += c.Shift
 	}
 	c.gained = grains(max(l.gained, 0) + event.ArrivalGrain - 1)
-	c.late, c.live = max(late, 0), late <= presentWithin || l.leaps || !l.history && late <= historyAfter
+	c.late, c.live = max(late, 0), late <= presentWithin || l.leaps || l.fileEnd == 0 && late <= historyAfter
 }
 
 // visit leaves timed to the caller's flags.
@@ -88,12 +105,15 @@ func (l *lateness) visit(c *serial.Codec) {
 	if !l.timed {
 		return
 	}
-	// The fourth release kept two numbers for the pace of the frames. It reads these memos in an upgrade, so gained has their place.
-	gains := l.gained != 0
-	more := gains
-	c.Bools(new(bool), &more, &gains)
+	// The fourth release kept two numbers for the pace of the frames. It reads these memos in an upgrade, so these have their place.
+	gains, inFile := l.gained != 0, l.fileEnd != 0
+	more := gains || inFile
+	c.Bools(new(bool), &more, &gains, &inFile)
 	if serial.Ints(c, &l.least); more {
-		serial.Ints(c, new(int64), &l.gained)
+		serial.Ints(c, &l.fileEnd, &l.gained)
+	}
+	if !inFile {
+		l.fileEnd = 0
 	}
 	if !gains {
 		l.gained = 0

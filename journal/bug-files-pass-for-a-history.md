@@ -1,0 +1,22 @@
+# Slow clocks that kept sending files proved what never happened
+
+**Found by** a tester of the clock fixes, at f33474c2.
+
+**How it showed.** Two clocks, 2.0 and 2.3 s slow, ran `send FILE` four times a second. All 6 pairs of states that lay 100 ms apart were proven, and none at 29ccf4dc.
+
+**Cause.** [The fix for slow clocks](bug-slow-clocks-pass-for-a-history.md) took every file for a history, and deleted the test of pace that had caught these senders.
+
+**Fix.** Only the file that an incarnation begins with is a history. Its first request gives its greatest reading, by `sequel`. A later reading makes the process live for good.
+
+| Weighed | Why not |
+|---|---|
+| Ask for a flag, or for `--seal` | A single recent trace would lose the proofs that released versions give it. |
+| Have `send` mark only files that begin at `seq` 1 | A growing file that is sent again and again always does. |
+| Bring back the test of pace | It gave false proofs for a second, and for good at over a minute. |
+
+**Tests.** `TestASenderThatKeepsSendingFilesIsLive`. The file of `TestRecentEventsAreJudgedByEpsilonAloneOnlyFromAFile` now has the sequels that `send` gives. Without them it was this very bug.
+
+**Cost.** A recent trace that is cut into several files keeps its proofs only in the first.
+
+**What remains.** Right clocks whose trace is sent 2 s after its end, and clocks 2 s slow that send their first file at once, leave the same bytes at the same time.
+An export that begins amid such files has its first one taken for a history.
