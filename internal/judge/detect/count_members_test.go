@@ -306,3 +306,20 @@ func TestARestoreLeavesNoDoubtInACountThatHasItsSize(t *testing.T) {
 	r.pass(2 * time.Second)
 	r.expect("r clear 0-30000")
 }
+
+func TestAWitnessThatBeganAsAMemberFellSilentIsReportedOnce(t *testing.T) {
+	r := groupRig(t, anyTwoOfThree)
+	r.send("a", 0, ch(0))
+	r.send("b", 0, ch(0))
+	r.send("c", 0, ch(1))
+	r.send("c", 1400)
+	r.send("a", 1400, ch(1))
+	r.send("a", 3000, ch(0))
+	r.beat(4000, "a", "b")
+	r.pass(7 * time.Second)
+	r.send("c", 4000)
+	r.pass(7 * time.Second)
+	if got := r.transcript(); strings.Count(got, "a/2 c/1") != 1 {
+		t.Error(got)
+	}
+}

@@ -18,9 +18,9 @@ const mostPublished = 1024
 // The rule's own search may cite them again, after a doubt or for other members: its timeline must have no hole.
 func (p *predicate) recordWitness(v *verdict.Verdict) bool {
 	mark, known := markOf(v), &p.rule.published
-	// A proof is news beside a witness that was only possible.
+	// A witness is reported once, however certain. But the proof of a stretch's length is news.
 	proof := ^mark
-	if v.Proven {
+	if v.Proven && p.rule.duration.length > 0 {
 		mark = proof
 	}
 	if p.retries() && (slices.Contains(*known, mark) || slices.Contains(*known, proof)) {
