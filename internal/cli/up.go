@@ -69,6 +69,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 func startCluster(ctx context.Context, config local.Config) (*local.Cluster, error) {
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	config.DividesVolume = true
 	cluster, err := local.Start(starting, config)
 	if ctx.Err() != nil {
 		err = nil

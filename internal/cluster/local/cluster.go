@@ -48,6 +48,8 @@ type Config struct {
 	Port int
 	// Credentials is a folder that secure.Create wrote, or empty for none.
 	Credentials string
+	// DividesVolume tells the nodes that they share one, which an earlier release does not understand.
+	DividesVolume bool
 	// Args and Env are added to every node's. Nodes inherit no SKEWMON_ variable.
 	Args, Env []string
 	// Cores, if not nil, lists the cores to which each node is pinned.

@@ -90,6 +90,9 @@ func (n *Node) CommandLine() []string {
 	if config.Credentials != "" {
 		words = append(words, "--credentials", filepath.Join(config.Credentials, secure.NodeFolder))
 	}
+	if config.DividesVolume {
+		words = append(words, fmt.Sprint("--volume-sharers=", len(n.cluster.Nodes)))
+	}
 	return append(words, n.Args...)
 }
 

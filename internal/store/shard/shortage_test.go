@@ -158,3 +158,43 @@ func wantClashesCovered(m *member, end int64) {
 		}
 	}
 }
+
+// A shard may have its node's whole budget while the others are empty, and a sixteenth once they have grown too.
+func TestABudgetThatShrinksAsTheHistoryGrowsExpiresLittleOfIt(t *testing.T) {
+	t.Parallel()
+	const share = 4 << 20
+	m, everyone := newMember(t), []string{"a", "b", "c", "d"}
+	s := &plainSenders{story: newStory(t, entry.Version, rulesAround(`over: pairs, processes: [a, b], when: a.x == b.x`), m)}
+	for m.Footprint().Expired == 0 {
+		s.limits.Disk = 16*share - 15*min(BudgetFor(m.Usage().Bytes), share)
+		s.play(storyBeat, 0, everyone, rightClock)
+	}
+	if f := m.Footprint(); f.Expired > share/8 {
+		t.Errorf("the first expiry leaves %+v", f)
+	}
+}
+
+// Its processes' last events are most of its room. They must all be copied forward before the rest can expire.
+func TestAShardBorrowsItsNeighboursRoomToExpire(t *testing.T) {
+	t.Parallel()
+	const ceiling = 4 << 20
+	m := newMember(t)
+	s := &backlogs{story: newStory(t, entry.Version, "epsilon: 5ms\nrules: [{name: clash, "+bothHold+"}]", m)}
+	tick := func(loan uint64) {
+		s.write(func(b *entry.Builder) {
+			b.Tick(entry.Tick{Elapsed: time.Second, Disk: ceiling / 10 * 9, Ceiling: ceiling, Loan: loan})
+		})
+	}
+	for _, process := range numbered("p", 20) {
+		s.save(s.frame(process, 1000))
+	}
+	for tick(0); !m.Usage().Full; {
+		s.save(s.frame("busy", 100))
+	}
+	if tick(0); m.Usage().Bytes > ceiling || m.Footprint().Expired > 0 {
+		t.Errorf("with no room for the copies, it has %+v", m.Footprint())
+	}
+	if tick(ceiling); m.Footprint().Expired == 0 {
+		t.Errorf("with a loan, it has %+v", m.Footprint())
+	}
+}

@@ -1,7 +1,7 @@
 // Package quota works out how much a shard may hold, from the flags and its replicas' disks.
 //
-// The budget and the limit delete history, so they rest only on the flags and on the volumes' sizes. Free space
-// comes and goes with other programs' files. It sets only the ceiling, at which the shard refuses events.
+// The budget and the limit delete history, so they rest only on the flags and on the volumes' sizes, less the files
+// that have always been there. Free space comes and goes with other files. It sets only the ceiling, at which the shard refuses events.
 package quota
 
 import (
@@ -29,6 +29,8 @@ func Ballast(total uint64) uint64 { return reserveOf(total) / 5 }
 type Disk struct {
 	// Total is 0 if the system does not say.
 	Free, Total uint64
+	// Size is the most that the node has ever had of it, and Sharers how many nodes divide it, or 0 for one.
+	Size, Sharers uint64
 	// Kept is the history of each replica on it, the reporting one's first.
 	Kept []uint64
 	// Shared is what Kept counts again since a split, and Linked the part of that which takes no room again.
@@ -39,8 +41,10 @@ type Disk struct {
 
 // Report is what a replica tells its shard's leader.
 type Report struct {
-	// Room is the most that the shard could hold there now. Fits is the largest budget that suits the volume, if it had no other files.
+	// Room is the most that the shard could hold there now. Fits is the largest budget that suits the volume's Size.
 	Room, Fits uint64
+	// Loan is most of the free space that is not its own part.
+	Loan uint64
 	// Others and Shared are as in Disk, for the node's other replicas.
 	Others []uint64
 	Shared uint64
@@ -49,6 +53,16 @@ type Report struct {
 // Unknown stands for a replica that has never answered. It gives no reason to expire anything.
 var Unknown = Report{Room: unbounded, Fits: unbounded}
 
+func (d Disk) stored() (bytes uint64) {
+	for _, kept := range d.Kept {
+		bytes += kept
+	}
+	return bytes - min(bytes, d.Linked)
+}
+
+// Available is how much of the volume other files leave to the node now.
+func (d Disk) Available() uint64 { return d.stored() + d.Overhead + d.Free/max(d.Sharers, 1) }
+
 // Report sums up the disk.
 func (d Disk) Report() Report {
 	r := Unknown
@@ -56,18 +70,16 @@ func (d Disk) Report() Report {
 		return r
 	}
 	reserve := reserveOf(d.Total)
-	size := d.Total - reserve
+	size := min(max(d.Size, d.Available()), d.Total)
+	size -= min(reserve/max(d.Sharers, 1), size/2)
 	r.Fits = share(usable(max(size-min(size, d.Overhead), leastRoom)), r.Others, d.Linked)
 
-	var stored uint64
-	for _, kept := range d.Kept {
-		stored += kept
-	}
 	// A large shard needs more of the free space than a small one, since it refuses at a part of its ceiling.
 	own := float64(d.Kept[0])
-	part := max(1/float64(len(d.Kept)), own/max(float64(stored)-float64(d.Linked), own, 1))
+	part := max(1/float64(len(d.Kept)), own/max(float64(d.stored()), own, 1))
 	room := own + part*float64(d.Free)
 	r.Room = uint64(max(room-part*float64(reserve), room/2))
+	r.Loan = uint64((1 - part) * float64(d.Free/4*3))
 	return r
 }
 
@@ -78,16 +90,16 @@ func (r Report) Lacks(s Sizes) bool { return r.Room < max(leastRoom, s.Budget) }
 type Flags struct{ Disk, DiskLimit uint64 }
 
 // Sizes are a shard's. Package shard says what happens at each.
-type Sizes struct{ Budget, Limit, Ceiling uint64 }
+type Sizes struct{ Budget, Limit, Ceiling, Loan uint64 }
 
 // Sizes heeds the flags on every node, but of the disks only a majority. To expire or refuse
 // what two replicas can keep would turn one node's fault into that of all three.
 func (f Flags) Sizes(reports []Report) Sizes {
-	var fits, rooms []uint64
+	var fits, rooms, loans []uint64
 	budget, limit, fullest := uint64(unbounded), uint64(unbounded), uint64(0)
 	for _, r := range reports {
 		budget, limit = min(budget, r.allows(f.Disk)), min(limit, r.allows(f.DiskLimit))
-		fits, rooms = append(fits, r.Fits), append(rooms, r.Room)
+		fits, rooms, loans = append(fits, r.Fits), append(rooms, r.Room), append(loans, r.Loan)
 		if r.Room >= leastRoom {
 			fullest = min(cmp.Or(fullest, r.Room), r.Room)
 		}
@@ -95,7 +107,7 @@ func (f Flags) Sizes(reports []Report) Sizes {
 	limit = min(limit, ofMajority(fits))
 	budget = min(budget, limit)
 	// The fullest disk does bound the growth past the budget.
-	return Sizes{budget, limit, max(leastRoom, fullest, min(budget/9*10, ofMajority(rooms)))}
+	return Sizes{budget, limit, max(leastRoom, fullest, min(budget/9*10, ofMajority(rooms))), ofMajority(loans)}
 }
 
 // Unmeasured returns the sizes before any disk has reported. They have no ceiling.

@@ -14,7 +14,7 @@ func expires(kept uint64, s Sizes) bool { return kept >= s.Budget/16*13 }
 
 func TestFreeSpaceSetsOnlyTheCeiling(t *testing.T) {
 	for _, flags := range []Flags{{}, {Disk: 100 * mib}, {Disk: 10 << 30}, {DiskLimit: 150 * mib}} {
-		roomy := Disk{Free: 150 * mib, Total: 200 * mib, Kept: []uint64{50 * mib}}
+		roomy := Disk{Free: 150 * mib, Total: 200 * mib, Size: 200 * mib, Kept: []uint64{50 * mib}}
 		reports, full := thrice(roomy), roomy
 		want := flags.Sizes(reports)
 		full.Free = mib
@@ -84,6 +84,17 @@ func TestSharedHistoryCountsOnce(t *testing.T) {
 	} {
 		if got := Shared(extents, partedAt); got != want {
 			t.Errorf("%v share %d bytes, not %d", extents, got, want)
+		}
+	}
+}
+
+func TestNodesThatShareAVolumeExpireBeforeTheyRefuse(t *testing.T) {
+	for kept := uint64(0); ; kept += mib {
+		sizes := Flags{}.Sizes(thrice(Disk{Total: 500 << 30, Free: 9<<30 - 3*kept, Size: 3 << 30, Sharers: 3, Kept: []uint64{kept}}))
+		if kept >= usable(sizes.Ceiling) || expires(kept, sizes) && kept < 1800*mib {
+			t.Fatalf("%d MiB meet %+v", kept/mib, sizes)
+		} else if expires(kept, sizes) {
+			return
 		}
 	}
 }

@@ -94,6 +94,9 @@ func (b *Builder) Tick(t Tick) {
 	if t.Spare|t.Ceiling|t.Undelivered != 0 {
 		b.b = varint.AppendUints(append(b.b, tagRoom), t.Spare, t.Ceiling, t.Undelivered)
 	}
+	if t.Loan > 0 {
+		b.b = varint.AppendUints(append(b.b, tagLoan), t.Loan)
+	}
 	if t.Uncopied > 0 {
 		b.b = varint.AppendUints(append(b.b, tagUncopied), uint64(t.Uncopied))
 	}

@@ -105,6 +105,8 @@ func (d *Decoder) Next() (item any) {
 			item = &Delivered{event.Stream{Process: r.Text(), Incarnation: r.Uint()}, r.Uint()}
 		case tagUncopied:
 			d.tick.Uncopied = time.Duration(r.Uint())
+		case tagLoan:
+			d.tick.Loan = r.Uint()
 		case tagRoom:
 			d.tick.Spare, d.tick.Ceiling, d.tick.Undelivered = r.Uint(), r.Uint(), r.Uint()
 		case tagAsked:

@@ -79,6 +79,8 @@ const (
 	tagAdmitted
 	// tagRestored gives the Restored of the tick that follows.
 	tagRestored
+	// tagLoan gives the Loan of the tick that follows.
+	tagLoan
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -118,6 +120,8 @@ type Tick struct {
 	RetainTotals time.Duration
 	// Spare is how far what is still needed may grow past Disk, and Ceiling the most that every replica's disk can hold, or 0.
 	Spare, Ceiling uint64
+	// Loan is how much of the other shards' free space an expiry may use for a moment.
+	Loan uint64
 	// Undelivered is the ordinal of the first verdict that an alert's receiver has yet to get, or 0.
 	Undelivered uint64
 	// Uncopied is how long ago this shard and every other were last known to have copied all that they need of each other.

@@ -107,3 +107,5 @@ package entry
 //	0xa3  Admitted: the leader's judge, an entry, and the frames that were
 //	      refused up to there: how many entries earlier, and which of that one's
 //	      frames.
+//	0xa5  Loan: for the tick that follows, the room that the nodes' other shards
+//	      can lend to an expiry.

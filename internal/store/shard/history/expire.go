@@ -2,6 +2,7 @@ package history
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -47,7 +48,8 @@ type Expiry struct {
 	// Sparing says that too many bytes have been moved already, so that more than a chunk of undecided events is much.
 	Sparing bool
 	// Stint is how many bytes may be moved before the call ends. Room, if not 0, is how many fit on the disk.
-	Stint, Room uint64
+	// Neither applies if all is within Loan. That is moved at once, so that shards which borrow the same room can take turns.
+	Stint, Room, Loan uint64
 	// Yields is asked when much would have to be moved, because of a process's events
 	// before a position. It says whether to change nothing instead.
 	Yields func(id uint32, pos uint64) bool
@@ -120,8 +122,15 @@ func (x *Index) leastBytes(tails []tail) (bytes uint64) {
 // returns how many frames it moved.
 func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 	tails, ok := x.tails(e)
-	if !ok || e.Room > 0 && x.leastBytes(tails) > e.Room {
+	if !ok {
 		return Blocked, 0, nil
+	}
+	if e.Room > 0 {
+		if bytes := x.leastBytes(tails); bytes <= e.Loan {
+			e.Stint = math.MaxUint64
+		} else if bytes > e.Room {
+			return Blocked, 0, nil
+		}
 	}
 	began := x.source.Spool.End()
 	for _, t := range tails {

@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+func TestFilesThatWereAlwaysThereStopNoSaving(t *testing.T) {
+	s := newDiskStory(t, 10<<30)
+	for _, m := range s.members {
+		if f, err := m.disk().Create("/system"); err != nil || f.Allocate(smallVolumeBytes/3) != nil {
+			t.Fatal("cannot take a third of the volume")
+		}
+	}
+	s.start()
+	s.load(100)
+}
+
+func TestFilesThatCameLaterDeleteNothingAfterARestart(t *testing.T) {
+	s := newDiskStory(t, 10<<30)
+	s.start()
+	s.load(50)
+	for _, m := range s.members {
+		m.stop()
+		if f, err := m.disk().Create("/later"); err != nil || f.Allocate(smallVolumeBytes/3) != nil {
+			t.Fatal("cannot take a third of the volume")
+		}
+	}
+	s.start()
+	s.load(3)
+	s.check("a restart")
+}
+
+func TestARefilledNodeStoresTheCommonHistoryOfASplitOnce(t *testing.T) {
+	t.Parallel()
+	const saved = 2 << 20
+	bug, members := knownbug.Sometimes(t, "split-history-copied-twice"), plan(t, 3, 0, strings.Replace(oneEdge, "[a, b]", "[a, b], [c, d]", 1))
+	for _, m := range members {
+		m.config.FS, m.config.Disk = vfs.OS{}, 4*saved
+	}
+	m := startAll(members)[0]
+	for seq := 0; seq < saved/1000; seq += 100 {
+		m.send(bulky("a", seq+1, seq+100, 1000))
+	}
+	m.change(node.Change{Add: newcomers(t, members, 1)[0].config.Address})
+	roster := m.roster()
+	both := members[slices.IndexFunc(members, func(m *member) bool { return roster.Held(roster.ID(m.config.Address)) == 2 })]
+	both.stop()
+	for shard := range 2 {
+		if err := os.RemoveAll(fmt.Sprint(both.config.Dir, "/shard-", shard)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if startAll([]*member{both}); vfs.Linked(both.config.Dir) < saved/2 {
+		bug.Shows("its two shards share no files")
+	}
+}
