@@ -18,4 +18,17 @@
 **Test.** `TestALoneNodesPauseMisordersNoEvents`, which held for 500 seeds.
 
 **Cost.** At a lone node, bounds are wider for 250 ms after a path quickens. Tickets have a new version, so in an upgrade an HTTP request that changes releases is not measured.
-A pause in a sender's first exchange, or one that a slower trip makes up for, leaves no evidence.
+
+## A pause that only other senders show
+
+I had written that a pause which a slower trip makes up for leaves no evidence. A tester of the clock fixes, at f33474c2, showed that to be wrong.
+The node paused for 60 ms, one path slowed by 90, and states 15 ms apart were proven. Yet near senders' bounds had already moved from [−1, 0] to [58, 61] ms. Each gauge kept that to itself.
+
+**Fix.** A frame whose offset rises past its earlier ceiling now widens every stream's frames whose floors are from before it. A mere quickening is not shared, or one jittery path would blur all senders.
+Nor is the rise of a steady clock that its own wall clock shows to be evenly fast.
+
+**Test.** `TestALoneNodesPauseThatOneSenderShowsCountsForAll`.
+
+**Cost.** At a lone node, a sender whose clocks both break `max_drift` widens the others' bounds, by what it gains between its frames or in about half a second.
+
+**What remains.** The frame may be measured before any other has shown the pause. A pause of 60 ms with a trip 90 ms slower, and no pause with a trip 30 ms slower, have then given the node the same readings.

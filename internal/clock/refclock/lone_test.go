@@ -1,6 +1,11 @@
 package refclock
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // loneWorld has all processes send to the only node that lives.
 func loneWorld(seed uint64) (*world, *simNode) {
@@ -39,5 +44,34 @@ func TestALoneNodesPauseMisordersNoEvents(t *testing.T) {
 		w.run(1000 * ms)
 		checkOrder(t, seed, w.seen)
 		checkOffsets(t, seed, w, after(w.seen, 400*ms))
+	}
+}
+
+// The far sender's trip slows by more than the pause, so only the near one's request shows that.
+func TestALoneNodesPauseThatOneSenderShowsCountsForAll(t *testing.T) {
+	c := New(Config{Self: "a"})
+	c.SetReferences([]string{"a"})
+	c.SetLimits(100*time.Millisecond, defaultDrift)
+	node := machine{rate: 1, stopAt: 2 * second, stopOf: 60 * ms}
+	// sender returns a function that posts an event, and returns when that happened by the node's clock.
+	sender := func() func(at, trip int64) event.Range {
+		ticket, received := new(Request).Ticket(c.View(), node.read(second)), second+50*us
+		return func(at, trip int64) event.Range {
+			r := NewRequest(ticket, received, at+us, c.View().Drift())
+			run := r.Add(nil, Glance{at, c.source.base + at, at}, "p", 0)
+			r.Arrive(c.View(), node.read(at+trip))
+			m := r.Measure(c.View(), run)
+			ticket, received = r.Ticket(c.View(), node.read(at+trip)), at+trip+50*us
+			return event.Range{Lo: at - m.Proper()[0].Hi, Hi: at - m.Proper()[0].Lo}
+		}
+	}
+	near, far := sender(), sender()
+	near(1500*ms, ms)
+	far(1500*ms, 100*ms)
+	near(2100*ms, ms)
+	near(4500*ms, ms)
+	later := near(4515*ms, ms)
+	if earlier := far(4500*ms, 190*ms); earlier.Lo > later.Hi {
+		t.Errorf("an event is put %d ms after one that followed it", (earlier.Lo-later.Hi)/ms)
 	}
 }

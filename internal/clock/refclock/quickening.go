@@ -1,5 +1,7 @@
 package refclock
 
+import "sync/atomic"
+
 // quickening says that frames came sooner than usual, by so much in all. The last of them arrived at the given reading.
 // The node may have paused by as much instead, which no probe shows if it has no other reference.
 type quickening struct{ by, at int64 }
@@ -28,4 +30,34 @@ func (q *quickenings) since(floor int64) (sum int64) {
 		}
 	}
 	return sum
+}
+
+// shownPauses holds the longest that a lone node may have paused, by frames that came sooner than any path allows.
+// They concern every stream, since another's path may have slowed by as much.
+type shownPauses struct{ list atomic.Pointer[pastHighs] }
+
+func (s *shownPauses) add(pause pastHigh) {
+	for {
+		var next pastHighs
+		old := s.list.Load()
+		if old != nil {
+			next = *old
+			pause.until = max(pause.until, next[len(next)-1].until)
+		}
+		if next = next.with(pause); s.list.CompareAndSwap(old, &next) {
+			return
+		}
+	}
+}
+
+// shownPause returns the longest pause that any stream has shown since a floor was read.
+func (v *View) shownPause(floor int64) int64 {
+	if list := v.shown.list.Load(); list != nil && len(v.refs) == 1 {
+		for _, pause := range *list {
+			if (quickening{pause.hi, pause.until}).concerns(floor) {
+				return pause.hi
+			}
+		}
+	}
+	return 0
 }

@@ -33,6 +33,8 @@ type View struct {
 	stoppedAt int64
 	// stopRef is the name that it had in a stop which has just ended, or 0.
 	stopRef uint64
+	// shown is shared by all views.
+	shown *shownPauses
 	// replaced is closed when there is a newer view.
 	replaced chan struct{}
 }
