@@ -255,7 +255,8 @@ func (a *arrivals) note(reading, arrived int64, astray bool, epsilon int64) {
 func (a *arrivals) forgetPath() { a.path.restart(bounds.Clamp(a.lead), a.last-pathWindow) }
 
 func (a *arrivals) visit(c *serial.Codec, time int64) {
-	timed, slewing := a.last != 0, a.slewingAt != 0
+	// An export may begin with a proof, before any arrival.
+	timed, slewing := a.last != 0 || a.ahead.by != 0, a.slewingAt != 0
 	if c.Bools(&timed, &a.shown, &a.lone, &a.resumed, &slewing); slewing {
 		serial.Near(c, &a.slewingAt, time)
 	}

@@ -114,9 +114,6 @@ func (e *Estimator) Ceiling(arrived, epsilon int64) int64 {
 // MeasuredAt returns about when the last measured frame arrived.
 func (e *Estimator) MeasuredAt() int64 { return e.refRead + e.wall }
 
-// Suspect has a clock begin astray, by steps whose events are not known.
-func (s *State) Suspect(stepped int64) { s.stepped = bounds.Clamp(stepped) }
-
 // CopyBelief takes over the evidence about the clock, which outlasts a run of the process.
 func (s *State) CopyBelief(from *State) { s.belief = from.belief }
 

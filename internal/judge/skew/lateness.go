@@ -96,7 +96,7 @@ func (l *lateness) describe(c *Clock) {
 		// It is compared with others from where it was last measured, which may be all the cluster's error.
 		late += c.Shift
 	}
-	c.gained = grains(max(l.gained, 0) + event.ArrivalGrain - 1)
+	c.gained = grains(l.gained + event.ArrivalGrain - 1)
 	c.late, c.live = max(late, 0), late <= presentWithin || l.leaps || l.fileEnd == 0 && late <= historyAfter
 }
 
@@ -125,7 +125,7 @@ func (c *Clock) MayBeFast() int64 {
 	if c.trusted() {
 		return 0
 	}
-	return int64(c.gained) * event.ArrivalGrain
+	return int64(max(c.gained, 0)) * event.ArrivalGrain
 }
 
 // MayBeSlow returns how slow its arrivals allow the clock to be, or 0 if it has bounds that count.

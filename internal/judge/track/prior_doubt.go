@@ -10,7 +10,14 @@ import (
 func (e At) DoubtBefore() *event.Doubt {
 	t, epsilon := e.Track(), e.Epsilon()
 	var doubt event.Doubt
-	if before := e.Prev(); e.Pos() > 0 && (before.OK() && before.Clock().Astray || !before.OK() && e.Clock().Astray) {
+	before := e.Prev()
+	if !before.OK() {
+		before = e
+	}
+	if e.Pos() > 0 {
+		doubt = before.Clock().Doubt(e.Clock(), epsilon)
+	}
+	if e.Pos() > 0 && before.Clock().Astray {
 		// Steps that were excused are in the sum too, and must not cancel those that stand.
 		if doubt.Stepped = e.stepsFrom(0) - e.stepsFrom(e.Pos()); bounds.Abs(doubt.Stepped) <= epsilon {
 			doubt.Stepped = -2 * epsilon
@@ -23,7 +30,7 @@ func (e At) DoubtBefore() *event.Doubt {
 			})
 		}
 	})
-	if doubt.Stepped == 0 && doubt.Early == nil {
+	if !doubt.OfClock() && doubt.Early == nil {
 		return nil
 	}
 	return &doubt
@@ -32,9 +39,9 @@ func (e At) DoubtBefore() *event.Doubt {
 // JoiningIn returns the Offer.Foreign of a stream that begins in such a doubt.
 func JoiningIn(doubt *event.Doubt) []byte {
 	var b handoff
-	if doubt.Stepped != 0 {
+	if doubt.OfClock() {
 		w := writer{head: head{blind: true}}
-		w.Suspect(doubt.Stepped)
+		w.Suspect(doubt)
 		b.memo = string(w.memoFor(&Chunk{}, 0))
 	}
 	for _, m := range doubt.Early {

@@ -11,6 +11,13 @@ import (
 type Doubt struct {
 	// Stepped sums its jumps, if nothing has shown it to be right since.
 	Stepped int64 `json:"stepped,omitempty,string"`
+	// Gained sums its reported steps since it was measured, even if arrivals have excused them.
+	Gained int64 `json:"gained,omitempty,string"`
+	// Ahead is how far its readings have been ahead of their arrival.
+	Ahead int64 `json:"ahead,omitempty,string"`
+	// OutLo and OutHi bound it less the cluster's time, if it was measured to be out.
+	OutLo int64 `json:"out_lo,omitempty,string"`
+	OutHi int64 `json:"out_hi,omitempty,string"`
 	// Early lists the messages and chains that reached it before they were sent.
 	Early []EarlyMessage `json:"early,omitempty"`
 }
@@ -24,6 +31,9 @@ type EarlyMessage struct {
 	By          int64  `json:"by,string"`
 	Relayed     bool   `json:"relayed,omitempty"`
 }
+
+// OfClock reports whether it has evidence besides messages.
+func (d *Doubt) OfClock() bool { return d.Stepped|d.Gained|d.Ahead|d.OutLo|d.OutHi != 0 }
 
 // AppendJSON appends the doubt, which may be nil.
 func (d *Doubt) AppendJSON(b []byte) []byte {
@@ -41,7 +51,8 @@ func ReadDoubt(b []byte) (d *Doubt, n int, err error) {
 	invalid := func(m EarlyMessage) bool {
 		return m.Process == "" || m.By <= 0 || m.By > MaxTime || m.Time < 0 || m.Time > MaxTime
 	}
-	if d != nil && (d.Stepped < -MaxTime || d.Stepped > MaxTime || slices.ContainsFunc(d.Early, invalid)) {
+	if d != nil && (min(d.Stepped, d.Gained) < -MaxTime || max(d.Stepped, d.Gained, d.Ahead) > MaxTime || d.Ahead < 0 ||
+		!(Range{Lo: d.OutLo, Hi: d.OutHi}).Valid() || slices.ContainsFunc(d.Early, invalid)) {
 		return nil, 0, errors.New("a process is missing, or a number is out of range")
 	}
 	return d, int(in.InputOffset()), nil
