@@ -8,3 +8,6 @@ and a spreadsheet drops the quotes anyway. Saved rules are not checked again.
 `06` against a state's 6, and `yes` against `true`, stay unequal: the docs say that both are text, and a state may well hold that text.
 
 `TestTextThatWouldNotComeBackAsItIsWrittenIsRefused` shows it.
+
+**A fault of the fix,** found by its tester: a column of `2.4` and `5` passed `rules check`, and `rules apply` then refused the `5.0` that marshalling had made of it.
+That suffix now counts only in a table that a spreadsheet may have saved. `TestNumbersThatPassAsTextStillPassOnceMarshalled` shows it.

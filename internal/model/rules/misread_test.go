@@ -23,9 +23,21 @@ func TestTextThatWouldNotComeBackAsItIsWrittenIsRefused(t *testing.T) {
 	for _, c := range []struct {
 		first, second string
 		refused       bool
-	}{{`"1.10"`, "1.9", true}, {"+44", "7", true}, {"TRUE", "false", true}, {"1e3", "2.5", true}, {"1.11", "2", false}, {"v1.10", "v2", false}} {
+	}{{`"1.10"`, "1.9", true}, {"2.0", "2.1", true}, {"+44", "7", true}, {"TRUE", "false", true}, {"1e3", "2.5", true}, {"1.11", "2", false}, {"v1.10", "v2", false}} {
 		if _, err := withColumn(t, c.first, c.second, "a.v == string(edge.x)"); (err != nil) != c.refused {
 			t.Errorf("%s and %s give %v", c.first, c.second, err)
+		}
+	}
+}
+
+func TestNumbersThatPassAsTextStillPassOnceMarshalled(t *testing.T) {
+	for _, second := range []string{"5", "1e-05", "1e+21"} {
+		set, err := withColumn(t, "2.4", second, "a.v == string(edge.x)")
+		if err == nil {
+			_, err = Parse(set.Marshal(), "")
+		}
+		if err != nil {
+			t.Error(err)
 		}
 	}
 }

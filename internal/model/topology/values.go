@@ -35,6 +35,16 @@ type Row struct {
 type Cell struct {
 	Text   string
 	IsText bool
+	// separated says that a spreadsheet may have saved it. Marshalled rules never have that form.
+	separated bool
+}
+
+// written leaves out the ".0" that marshalled rules add to a whole number in a column of fractions.
+func (c Cell) written(v event.Value) string {
+	if v.Kind == event.Float && !c.separated {
+		return strings.TrimSuffix(c.Text, ".0")
+	}
+	return c.Text
 }
 
 // Check returns why a value of a column is of no use to whoever asked for it, if so.
@@ -61,7 +71,7 @@ func NewTable(columns []string, rows []Row, check Check) (Table, error) {
 			return Table{}, err
 		}
 		for i, v := range column {
-			if err := check(name, rows[i].Cells[c].Text, v); err != nil {
+			if err := check(name, rows[i].Cells[c].written(v), v); err != nil {
 				return Table{}, fmt.Errorf("line %d: the value of %q is %q, but %w", rows[i].Line, name, rows[i].Cells[c].Text, err)
 			}
 			values[i] = append(values[i], v)
