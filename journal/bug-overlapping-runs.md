@@ -13,3 +13,6 @@ To judge the late events would need two timelines for one name. To refuse them i
 **Test.** `TestTimeThatTwoRunsOfANameBothReportIsAGap`. `TestAClockThatWentBackAcrossARestartIsInDoubtUntilItsFramesArePrompt` had demanded `clear` for such time. Its evidence is also that of a true clock on a slow link, beside the old run, so it now demands the gap.
 
 **Cost.** A restart on an unmeasured clock that is behind gives a gap of that length. The violation is a `gap`, and is not reported as one.
+
+**A fault of the fix,** found by its tester: a restart on a clock that was a day slow gave a day's gap, in a cluster that was 11 s old. The gap now begins no sooner than the name's oldest kept event.
+One such event still puts all of that kept time in doubt. `TestARestartOnASlowClockDoubtsNoTimeBeforeTheNameBegan` shows it.

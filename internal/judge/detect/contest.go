@@ -70,6 +70,8 @@ func (d *Detector) contestOverlap(o *track.Offer) {
 	// A label never goes back, and that of an end may be its arrival.
 	dated := func(e track.At) int64 { return min(e.Label(), e.Point().Time-e.Clock().Shift) }
 	if from, to := max(dated(first), 0), min(dated(last), first.Label()); to-from > first.Epsilon() {
+		// A clock that has yet to be set may reach back years.
+		from = max(from, t.At(t.Oldest()).Label())
 		// Each name's verdicts are in order, and this may reach back past earlier doubts.
 		d.contestUnder(fmt.Sprintf("/run/%d", o.Frame.Incarnation), t, from, from, to)
 	}
