@@ -17,5 +17,8 @@ To keep intervals for as long as a member is silent was not tried. It would only
 `TestMembersThatReturnWithABacklogRaiseOnlyThePairsThatMayMatch` compares the violations with true time. Its 120 members ran about 4,000 pairs at once, and now under 500.
 Its first form showed no difference: the registry keeps 16 intervals a member however old they are, and those members made fewer.
 
+The fix at first let one slow clock fill a shard, which `TestALiveProcessOnAWrongClockFillsNoBudget` showed. Such a member now keeps its pairs quiet, and a quiet member
+that had sent anything since the last round never counted as one that is waited for. It does now, if it is over 5 s behind.
+
 **What is left.** All of a late member's pairs are still raised under a rule that looks for a shared item of two lists, if a partner's history has expired, if over 256 intervals of one state fall in one window,
 or if early messages may have passed between coarse clocks meanwhile.

@@ -140,7 +140,8 @@ func (d *Detector) Laggards(process uint32, pos uint64) (laggards []string, busy
 		for _, g := range j.guests {
 			switch {
 			case g.loose || g.To > label+2*j.rule.reach():
-			case g.label > g.To:
+			case g.label > g.To && g.label > min(label, j.decided-int64(longSilence)):
+				// Only a round is missing. One that keeps sending from far behind is waited for all the same.
 				busy = true
 			case !listed[g.track] && g.To < j.decided:
 				listed[g.track], laggards = true, append(laggards, g.Name)
