@@ -20,10 +20,12 @@ func (p *predicate) recordWitness(v *verdict.Verdict) bool {
 	mark, known := markOf(v), &p.rule.published
 	// A witness is reported once, however certain. But the proof of a stretch's length is news.
 	proof := ^mark
-	if v.Proven && p.rule.duration.length > 0 {
+	if v.Proven && p.rule.duration.set {
 		mark = proof
 	}
-	if p.retries() && (slices.Contains(*known, mark) || slices.Contains(*known, proof)) {
+	// A retrial may have forestalled the late proof of a stretch.
+	late := p.retries() || v.Proven && v.Predicate != p.name
+	if late && (slices.Contains(*known, mark) || slices.Contains(*known, proof)) {
 		return false
 	}
 	*known = newest(append(*known, mark), mostPublished)

@@ -380,7 +380,12 @@ func (p *play) faultOfTimeline(verdicts []*verdict.Verdict) error {
 }
 
 func TestAGroupsVerdictsAgreeWithTrueTime(t *testing.T) {
-	for seed := *firstPlay; seed < *firstPlay+fewerIfShort(*playSeeds); seed++ {
+	// These once showed rare faults.
+	seeds := []uint64{704, 5092, 10925, 12275, 21360, 2002192, 2036879}
+	for i := range fewerIfShort(*playSeeds) {
+		seeds = append(seeds, *firstPlay+i)
+	}
+	for _, seed := range seeds {
 		p := drawPlay(seed)
 		r := newRig(t, p.rules(playWhen))
 		err := p.perform(r)
