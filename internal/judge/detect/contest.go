@@ -71,7 +71,7 @@ func (d *Detector) contestOverlap(o *track.Offer) {
 	dated := func(e track.At) int64 { return min(e.Label(), e.Point().Time-e.Clock().Shift) }
 	if from, to := max(dated(first), 0), min(dated(last), first.Label()); to-from > first.Epsilon() {
 		// A clock that has yet to be set may reach back years.
-		from = max(from, t.At(t.Oldest()).Label())
+		from = min(max(from, t.At(t.Oldest()).Label()), to)
 		// Each name's verdicts are in order, and this may reach back past earlier doubts.
 		d.contestUnder(fmt.Sprintf("/run/%d", o.Frame.Incarnation), t, from, from, to)
 	}
