@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
 )
 
 func TestAnAddedNodeIsNotReadyWhileItsReplicaIsDead(t *testing.T) {
@@ -38,9 +39,14 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 		m.config.Disk = disk
 	}
 	startAll(members)
-	for seq := 0; seq < 5000; seq += 500 {
-		for _, process := range []string{"p", "q", "r", "s", "u", "v", "w", "x"} {
-			members[0].send(bulky(process, seq+1, seq+500, 100))
+	// Each process's last events outlast --disk, so each shard gets only one.
+	for shard := range 2 {
+		process := "p"
+		for placement.NewPlan(parseRules(t, ring(4)), 2).Home(process) != shard {
+			process += "p"
+		}
+		for seq := 0; seq < 20_000; seq += 1000 {
+			members[0].send(bulky(process, seq+1, seq+1000, 100))
 		}
 	}
 	for _, m := range members {
