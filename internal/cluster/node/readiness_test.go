@@ -3,6 +3,7 @@ package node_test
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node"
@@ -47,6 +48,7 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 		}
 		for seq := 0; seq < 20_000; seq += 1000 {
 			members[0].send(bulky(process, seq+1, seq+1000, 100))
+			time.Sleep(50 * time.Millisecond) // All that comes between two ticks expires together.
 		}
 	}
 	for _, m := range members {
