@@ -74,8 +74,8 @@ func (d *Detector) keptFor(x *retrial, owed event.Range) int64 {
 	return max(owed.Lo, max(owed.Hi, d.front)-int64(d.patience.at(owed.Hi))) - x.rule.stretchReach() - 2*x.rule.reach()
 }
 
-// retrialNeeds asks for the history that a retrial will read, or would if it had to start again.
-func (d *Detector) retrialNeeds(x *retrial, n *needs) {
+// retrialNeeds returns the label from which a retrial will read, or would if it had to start again.
+func (d *Detector) retrialNeeds(x *retrial) int64 {
 	from := int64(forever)
 	for _, back := range x.returns {
 		from = min(from, x.unsearchedFrom(back)-2*x.rule.reach())
@@ -83,15 +83,7 @@ func (d *Detector) retrialNeeds(x *retrial, n *needs) {
 	for _, owed := range x.debts {
 		from = min(from, d.keptFor(x, owed))
 	}
-	g := x.group(d)
-	for _, t := range slices.Concat(g.members, d.departedSince(g, from)) {
-		n.label(t, from)
-	}
-	for _, process := range x.listed {
-		if t := d.store.Lookup(process); t != nil {
-			n.label(t, from)
-		}
-	}
+	return from
 }
 
 // debtors lists the processes for which the events of a time are kept.

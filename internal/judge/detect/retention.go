@@ -41,9 +41,6 @@ func (d *Detector) Needs(enough func(process uint32) uint64) iter.Seq2[uint32, u
 	for j := range d.joins {
 		j.needs(&n)
 	}
-	for _, x := range d.retrials {
-		d.retrialNeeds(x, &n)
-	}
 	return func(yield func(uint32, uint64) bool) {
 		for id, t := range d.store.Saving() {
 			// If History fails, all is needed, and Step reports the failure.
@@ -193,6 +190,9 @@ func (d *Detector) Horizon() int64 {
 	for j := range d.joins {
 		from, _ := j.undecided()
 		horizon = min(horizon, from)
+	}
+	for _, x := range d.retrials {
+		horizon = min(horizon, d.retrialNeeds(x))
 	}
 	return horizon
 }

@@ -1,0 +1,74 @@
+package detect_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+)
+
+func TestRelaysAreKeptWhileACountGoesOnWithoutAMember(t *testing.T) {
+	r := groupRig(t, "processes: [a, b], at_least: 2")
+	r.send("a", 0, ch(0))
+	r.send("b", 0, ch(0))
+	r.send("a", 9000)
+	r.pass(7 * time.Second)
+	if r.Horizon() > t0 {
+		t.Error("the relays of the time that was passed may expire")
+	}
+}
+
+func TestMembersThatReturnInTurnDelayNoCount(t *testing.T) {
+	bug := knownbug.Open(t, "returns-in-turn")
+	r := groupRig(t, "processes: ['*'], at_least: 2")
+	for _, process := range []string{"a", "b", "c0", "c1", "c2", "c3"} {
+		r.post(process, 0, ch(0))
+	}
+	for at := int64(500); at <= 19_000; at += 500 {
+		for _, process := range []string{"a", "b"} {
+			r.post(process, at, ch(min(at/8000, 1)))
+		}
+		for i := int64(0); i < 4 && at >= 9000+4000*i; i++ {
+			r.post(fmt.Sprint("c", i), at-40-10*i)
+		}
+		r.pass(500 * time.Millisecond)
+	}
+	if !strings.Contains(r.transcript(), "r proven 8000") {
+		bug.Shows("the violation of a and b is not reported after 11 s")
+	}
+}
+
+func TestAStretchThatAPausedMemberKeptUpIsNotClear(t *testing.T) {
+	bug := knownbug.Open(t, "stretch-clear-after-return")
+	r := groupRig(t, "processes: [a, b], at_least: 1, for: 10s")
+	r.post("a", 0, ch(0))
+	r.post("b", 0, ch(1))
+	r.post("a", 6000, ch(1))
+	r.post("a", 7000)
+	r.pass(7 * time.Second)
+	r.send("b", 12_000, ch(0))
+	r.send("a", 8000, ch(0))
+	r.beat(13_000, "a", "b")
+	r.pass(7 * time.Second)
+	if got := r.transcript(); strings.Contains(got, "r clear 6000") {
+		bug.Shows("the condition held for 12 s:\n%s", got)
+	}
+}
+
+func TestAViolationThatOutlastsASilenceIsReportedFromItsStart(t *testing.T) {
+	bug := knownbug.Open(t, "start-in-a-gap-is-dropped")
+	r := groupRig(t, "processes: [a, b], at_least: 2")
+	r.post("a", 0, ch(1))
+	r.post("b", 0, ch(0))
+	r.post("a", 8000)
+	r.pass(7 * time.Second)
+	r.post("b", 1000, ch(1))
+	r.beat(9000, "a", "b")
+	r.pass(7 * time.Second)
+	r.expectAmong("r proven 8000 a/1 b/2")
+	if !strings.Contains(r.transcript(), "r/via/b proven 1000") {
+		bug.Shows("its first 7 s have only a gap")
+	}
+}
