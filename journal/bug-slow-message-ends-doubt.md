@@ -32,3 +32,6 @@ A measured receiver now keeps each origin's answered chain as it does a direct m
 
 **Very wide bounds.** A tester showed at 29ccf4dc that a path of 50 ms out and 80 ms back did fake it: 19 of 20 true overlaps were `clear`. The width of the bounds no longer matters, and they must fall.
 See `TestASlowMessageEndsNoDoubtUnderVeryWideBounds`. Two tests of chains without times demanded `clear` after a slow chain under bounds of 200 ms that had not moved. Their receiver's bounds now move by the lead.
+
+**Bounds that were held up or never seen.** There a centred range still ended the doubt, as `TestASlowMessageEndsNoDoubtThatAHeldUpFrameBegan` shows. That last use of the middle is deleted, and the limit above with it.
+Such a doubt may now outlast a slew that mends the clock, until steps undo it, or bounds are narrow or rule the skew out.

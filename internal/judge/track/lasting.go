@@ -35,12 +35,7 @@ func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 		then, compares = measuredBetween(sent, received, epsilon)
 	}
 	left := d.left(e, sender)
-	if left <= epsilon || compares && bounds.Fall(then, now) >= d.lead-left+left/2 {
-		return false
-	}
-	// If those of its time were never seen, were held up or contradict it, the lead stands in for them.
-	tells := compares && then.Hi >= d.lead && bounds.AsGood(then.Width(), now.Width(), epsilon)
-	return tells || now.Mid() > left/2
+	return left > epsilon && (!compares || bounds.Fall(then, now) < d.lead-left+left/2)
 }
 
 // measuredBetween returns the range for one event's clock less another's, if both were measured at the time.
