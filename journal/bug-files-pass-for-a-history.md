@@ -19,4 +19,5 @@
 **Cost.** A recent trace that is cut into several files keeps its proofs only in the first.
 
 **What remains.** Right clocks whose trace is sent 2 s after its end, and clocks 2 s slow that send their first file at once, leave the same bytes at the same time.
-An export that begins amid such files has its first one taken for a history.
+
+**What failed.** `check` took the first file of an export by time for the incarnation's first, and 56 of 120 such exports gave false proofs. Their `doubt` now has `live`. See `TestAnExportAmidALiveSendersFilesIsNoHistory`.

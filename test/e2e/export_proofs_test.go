@@ -67,3 +67,28 @@ func TestAnExportByTimeProvesNothingThatEarlierEvidenceForbids(t *testing.T) {
 		})
 	}
 }
+
+// Each process sends two files. The export holds only the second, in which their readings overlap.
+func TestAnExportAmidALiveSendersFilesIsNoHistory(t *testing.T) {
+	t.Parallel()
+	cluster, rules := startSharded(t, clashRules("[[a, b]]"))
+	began := time.Now().Add(-time.Minute)
+	for _, seqs := range [][]int{{1}, {2, 3, 4, 5}} {
+		var file string
+		for i, process := range []string{"a", "b"} {
+			for _, seq := range seqs {
+				file += fmt.Sprintf(`{"process":%q,"seq":%d,"time":%d,"state":{"channel":%d},"last":%v}`+"\n",
+					process, seq, began.Add(time.Duration(seq)*time.Second).UnixNano(), i*(seq-4), seq == 5)
+			}
+		}
+		run(t, command(t, cluster, "send", writeFile(t, "events.jsonl", file)), 0)
+	}
+	var export string
+	await.Until(t, "the events are exported", func() bool {
+		export = call(t, cluster.Nodes[0], "GET /v1/events?from="+began.Add(3500*time.Millisecond).UTC().Format(time.RFC3339Nano), "").body
+		return strings.Count(export, `"last":true`) == 2
+	})
+	if got := run(t, command(t, nil, "check", "--json", "--rules", rules, writeFile(t, "export.jsonl", export)), 1); strings.Contains(got, `"certainty":"proven"`) {
+		t.Errorf("clocks that may be a minute slow give a proof:\n%s", got)
+	}
+}

@@ -38,6 +38,8 @@ type Clock struct {
 	// Slewing says that it was measured while label time slewed. That time passes every clock in turn,
 	// so a place against it can be compared only with another measurement.
 	Slewing bool
+	// laterFile says that its frame is from a file, but not from one that the incarnation began with.
+	laterFile bool
 	// live and late are from the lateness of a clock that is not measured.
 	live   bool
 	late   int64

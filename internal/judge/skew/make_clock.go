@@ -46,6 +46,7 @@ func (e *Estimator) MakeClock(clock *Clock, r Reading, m *event.Measurement, eps
 	}
 	e.noteLateness(r, m, epsilon)
 	e.lateness.describe(clock)
+	clock.laterFile = m.History && e.lateness.fileEnd == 0
 	clock.estimate(m, epsilon)
 
 	ref := clock.bounds[0].Ref

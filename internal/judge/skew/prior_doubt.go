@@ -7,7 +7,7 @@ import (
 
 // Doubt returns what arrivals and measurements have shown against the clock, for a judge that begins at the next one.
 func (c *Clock) Doubt(next *Clock, epsilon int64) event.Doubt {
-	var d event.Doubt
+	d := event.Doubt{Live: next.laterFile}
 	if c.gained > 0 || c.Astray {
 		d.Gained = int64(c.gained) * event.ArrivalGrain
 	}
@@ -27,7 +27,7 @@ func (s *State) Suspect(d *event.Doubt) {
 	if place := (event.Range{Lo: d.OutLo, Hi: d.OutHi}); place != (event.Range{}) {
 		s.where, s.home, s.usual, s.knows = place, place, place.Width(), true
 	}
-	if d.Gained != 0 {
+	if d.Gained != 0 || d.Live {
 		s.lateness = lateness{timed: true, least: bounds.Clamp(event.MaxTime), gained: bounds.Clamp(d.Gained)}
 	}
 }

@@ -18,6 +18,8 @@ type Doubt struct {
 	// OutLo and OutHi bound it less the cluster's time, if it was measured to be out.
 	OutLo int64 `json:"out_lo,omitempty,string"`
 	OutHi int64 `json:"out_hi,omitempty,string"`
+	// Live says that it went on after its first file, so that its lateness may be a slow clock.
+	Live bool `json:"live,omitempty"`
 	// Early lists the messages and chains that reached it before they were sent.
 	Early []EarlyMessage `json:"early,omitempty"`
 }
@@ -33,7 +35,7 @@ type EarlyMessage struct {
 }
 
 // OfClock reports whether it has evidence besides messages.
-func (d *Doubt) OfClock() bool { return d.Stepped|d.Gained|d.Ahead|d.OutLo|d.OutHi != 0 }
+func (d *Doubt) OfClock() bool { return d.Stepped|d.Gained|d.Ahead|d.OutLo|d.OutHi != 0 || d.Live }
 
 // AppendJSON appends the doubt, which may be nil.
 func (d *Doubt) AppendJSON(b []byte) []byte {
