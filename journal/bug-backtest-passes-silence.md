@@ -7,3 +7,6 @@ A tester found it at 29ccf4dc. All senders were cut off for 8 s and clashed mean
 **Fix.** It is undecided from the last event of the slowest running process. To say so always would make every healthy backtest exit 3, so 2 s are allowed for heartbeats, unless nothing of the range is saved.
 
 `TestARangeWithNoEndNamesTheTimeOfWhichNothingIsSaved` shows it.
+
+**A fault of the fix,** found by its tester: a dead process that no rule named made every such backtest exit 3, since all are read as possible relays. Only the named ones now count.
+`TestABacktestWithNoEndWaitsOnlyForProcessesThatItsRulesName` shows it.

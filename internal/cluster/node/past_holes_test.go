@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/judge/check"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
 )
@@ -55,6 +56,19 @@ func TestAfterASplitAStandingViolationIsGivenOrCalledExpired(t *testing.T) {
 	for i := range 4 {
 		if a := first[0].ask("/v1/verdicts", p, "process", fmt.Sprint("a", i)); len(a.lines) == 0 && !a.noted(jsonl.NoteExpired) {
 			t.Errorf("pair %d has no verdict, and the notes %q", i, a.notes)
+		}
+	}
+}
+
+func TestABacktestWithNoEndWaitsOnlyForProcessesThatItsRulesName(t *testing.T) {
+	t.Parallel()
+	m := startAll(plan(t, 1, 1, ring(3)))[0]
+	m.send(steadily("t2", 1, 5, 1) + steadily("t0", 1, 5, 1) + fmt.Sprintf(`{"process":"t0","seq":6,"time":%d,"last":true}`, second(6)))
+	for edge, waits := range map[string]bool{"t0, t1": false, "t0, t2": true} {
+		set := parseRules(t, "{epsilon: 5ms, topology: [["+edge+"]], rules: [{name: r, over: neighbours, when: 'false'}]}")
+		b := check.Backtest{Rules: set, Period: past.Between(second(2), past.Latest), Source: m.Client}
+		if p, err := b.Plan(t.Context()); err != nil || p.Holes.Undecided.Empty() == waits {
+			t.Errorf("for %s the holes are %+v, %v", edge, p.Holes, err)
 		}
 	}
 }

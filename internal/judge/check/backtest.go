@@ -57,9 +57,30 @@ func (b *Backtest) planFrom(ctx context.Context, from int64) (past.Plan, error) 
 	reach := 4*b.Rules.Epsilon + b.Rules.LongestFor()
 	wider := past.Between(from-int64(reach+readBefore), b.Period.To+int64(reach+readAfter))
 	plan, err := b.Source.Plan(ctx, past.Selection{Period: wider, Bracketed: true})
+	if err == nil && wider.To == past.Latest && !plan.Holes.Undecided.Empty() {
+		plan.Holes.Undecided, err = b.undecidedAmongNamed(ctx, wider, plan.Excerpts)
+	}
 	plan.Joins = true
 	plan.Holes = past.Holes{Expired: plan.Holes.Expired.Clip(b.Period), Undecided: plan.Holes.Undecided.Clip(b.Period)}
 	return plan, err
+}
+
+// undecidedAmongNamed leaves out the processes that are read only as relays. A verdict that needs one of those says so itself.
+func (b *Backtest) undecidedAmongNamed(ctx context.Context, p past.Period, all []past.Excerpt) (past.Period, error) {
+	onEdge, of := map[string]bool{}, past.Selection{Period: p}
+	for _, edge := range b.Rules.AllEdges() {
+		onEdge[edge[0]], onEdge[edge[1]] = true, true
+	}
+	for _, x := range all {
+		if onEdge[x.Process] || slices.ContainsFunc(b.Rules.Rules, func(r rules.Rule) bool { return r.Over != rules.Neighbours && r.Includes(x.Process) }) {
+			of.Processes = append(of.Processes, x.Process)
+		}
+	}
+	if len(of.Processes) == 0 {
+		return past.Period{}, nil
+	}
+	named, err := b.Source.Plan(ctx, of)
+	return named.Holes.Undecided, err
 }
 
 // Run judges a plan's events. The summary counts only the verdicts of the period.
