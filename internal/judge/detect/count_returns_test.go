@@ -72,3 +72,19 @@ func TestAViolationThatOutlastsASilenceIsReportedFromItsStart(t *testing.T) {
 		bug.Shows("its first 7 s have only a gap")
 	}
 }
+
+func TestALateWitnessIsReportedForAGroupThatHasSinceChanged(t *testing.T) {
+	r := groupRig(t, anyTwoOfThree)
+	r.post("a", 0, ch(1))
+	r.post("b", 0, ch(0))
+	r.post("c", 0, ch(0))
+	r.beat(7000, "a", "c")
+	r.config.Rules = groupRig(t, "processes: [a, b], at_least: 2").config.Rules
+	r.SetRules(r.config.Rules, t0+7500*ms)
+	r.beat(8000, "a", "c")
+	r.pass(7 * time.Second)
+	r.post("b", 1000, ch(1))
+	r.beat(9000, "a", "b", "c")
+	r.pass(7 * time.Second)
+	r.expectAmong("r/via/b proven 1000 a/1 b/2")
+}

@@ -32,16 +32,25 @@ func (p *predicate) recordWitness(v *verdict.Verdict) bool {
 	return true
 }
 
-// markOf returns a hash of a witness that does not depend on the order of its members.
+// markOf returns a hash of a witness and its group that does not depend on the order of the members.
 func markOf(v *verdict.Verdict) uint64 {
 	mark := uint64(v.Status)
+	// Each group is a predicate of its own, whose readers see no other's verdicts.
+	for _, process := range v.Processes {
+		mark += mix(hashName(process), 0)
+	}
 	for i := range v.Intervals {
-		in, name := &v.Intervals[i], fnv.New64a()
-		name.Write([]byte(in.Process))
+		in := &v.Intervals[i]
 		// The last round keeps two witnesses apart whose seqs have the same sum.
-		mark += mix(mix(mix(name.Sum64(), in.Seq), in.Incarnation), 0)
+		mark += mix(mix(mix(hashName(in.Process), in.Seq), in.Incarnation), 0)
 	}
 	return mark
+}
+
+func hashName(process string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(process))
+	return hash.Sum64()
 }
 
 func (p *published) visit(c *serial.Codec) {

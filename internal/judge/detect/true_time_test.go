@@ -324,7 +324,7 @@ func (p *play) faultOfWitnesses(verdicts []*verdict.Verdict) error {
 		if v.Status != verdict.Violated {
 			continue
 		}
-		at, key := (v.From-t0)/ms, fmt.Sprint(v.From < t0+p.reworded*ms)
+		at, key := (v.From-t0)/ms, fmt.Sprint(v.From < t0+p.reworded*ms, v.Processes)
 		for _, in := range v.Intervals {
 			key += fmt.Sprint(in.Stream, in.Seq)
 		}
