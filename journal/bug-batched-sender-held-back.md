@@ -8,5 +8,7 @@ A limit of 4.5 s was tried first. A count that had gone on without the sender th
 
 **Cost.** A later measurement no longer corrects those events' dates, and a step that is reported after that time no longer puts them in doubt.
 
-**A limit.** A frame whose bounds allow for a freeze of over epsilon still waits. Take one sender whose request was delayed by 50 ms, and another whose machine stood still for 50 ms before the frame.
+**What remains.** A frame whose bounds allow for a freeze of over epsilon still waits. Take one sender whose request was delayed by 50 ms, and another whose machine stood still for 50 ms before the frame.
 Both leave the same evidence. The first one's violation is true, and the second one's states never coexisted. To give up would make the time `skew` for good, so waiting for the next request loses less.
+
+**Second opinion.** Not a limit: the evidence is the same, but a timely `possible` would serve both, as it does for slow clocks, so the wait is a choice, which `TestADelayedLastFrameHoldsBackNoVerdict` keeps open.

@@ -21,3 +21,5 @@
 **What remains.** Right clocks whose trace is sent 2 s after its end, and clocks 2 s slow that send their first file at once, leave the same bytes at the same time.
 
 **What failed.** `check` took the first file of an export by time for the incarnation's first, and 56 of 120 such exports gave false proofs. Their `doubt` now has `live`. See `TestAnExportAmidALiveSendersFilesIsNoHistory`.
+
+**Second opinion.** Not a limit: the evidence is the same, but `possible` is true of both and still reports the violation, so the false proof is the price of a choice, which `TestSlowClocksFirstFilesProveNothing` keeps open.

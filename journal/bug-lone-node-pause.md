@@ -32,3 +32,5 @@ Nor is the rise of a steady clock that its own wall clock shows to be evenly fas
 **Cost.** At a lone node, a sender whose clocks both break `max_drift` widens the others' bounds, by what it gains between its frames or in about half a second.
 
 **What remains.** The frame may be measured before any other has shown the pause. A pause of 60 ms with a trip 90 ms slower, and no pause with a trip 30 ms slower, have then given the node the same readings.
+
+**Second opinion.** A limit only if nothing shows the pause before the verdict: the two runs above agree just until the frame is measured, and `TestALoneNodesPauseThatShowsJustAfterAFrameCountsForIt` keeps open the bounds that misorder two events though the pause shows 6 ms later.

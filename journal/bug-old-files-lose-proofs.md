@@ -17,3 +17,5 @@ The second is the false proof that the mark was made to end, so `possible` is th
 **Weighed.** Marking live frames instead would make all old ones histories, and give every old slow clock its false proofs in each backtest.
 
 **What users can do.** `check` on the file itself has no arrivals, and keeps the proofs. Send new files once every node is upgraded.
+
+**Second opinion.** Agreed, a limit: nothing that was saved tells the two apart, and the proof that the first asks for is false of the second.

@@ -12,3 +12,5 @@
 2. The clock is right, and its path begins to lag by 2 s. It later steps 2 s ahead.
 
 In the second, states 1.6 s apart were proven at 29ccf4dc. A measurement, an `offset` or a restart brings the proofs back.
+
+**Second opinion.** Agreed, a limit: while the clock is unmeasured and no message links the senders, the two leave the same evidence, and the proof that the first asks for is false of the second.

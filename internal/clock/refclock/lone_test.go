@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -47,15 +48,15 @@ func TestALoneNodesPauseMisordersNoEvents(t *testing.T) {
 	}
 }
 
-// The far sender's trip slows by more than the pause, so only the near one's request shows that.
-func TestALoneNodesPauseThatOneSenderShowsCountsForAll(t *testing.T) {
+// pausingNode returns a maker of senders to a lone node, which pauses for 60 ms at 2 s.
+// A sender posts an event, and returns when that happened by the node's clock.
+func pausingNode() func(since int64) func(at, trip int64) event.Range {
 	c := New(Config{Self: "a"})
 	c.SetReferences([]string{"a"})
 	c.SetLimits(100*time.Millisecond, defaultDrift)
 	node := machine{rate: 1, stopAt: 2 * second, stopOf: 60 * ms}
-	// sender returns a function that posts an event, and returns when that happened by the node's clock.
-	sender := func() func(at, trip int64) event.Range {
-		ticket, received := new(Request).Ticket(c.View(), node.read(second)), second+50*us
+	return func(since int64) func(at, trip int64) event.Range {
+		ticket, received := new(Request).Ticket(c.View(), node.read(since)), since+50*us
 		return func(at, trip int64) event.Range {
 			r := NewRequest(ticket, received, at+us, c.View().Drift())
 			run := r.Add(nil, Glance{at, c.source.base + at, at}, "p", 0)
@@ -65,7 +66,12 @@ func TestALoneNodesPauseThatOneSenderShowsCountsForAll(t *testing.T) {
 			return event.Range{Lo: at - m.Proper()[0].Hi, Hi: at - m.Proper()[0].Lo}
 		}
 	}
-	near, far := sender(), sender()
+}
+
+// The far sender's trip slows by more than the pause, so only the near one's request shows that.
+func TestALoneNodesPauseThatOneSenderShowsCountsForAll(t *testing.T) {
+	sender := pausingNode()
+	near, far := sender(second), sender(second)
 	near(1500*ms, ms)
 	far(1500*ms, 100*ms)
 	near(2100*ms, ms)
@@ -73,5 +79,21 @@ func TestALoneNodesPauseThatOneSenderShowsCountsForAll(t *testing.T) {
 	later := near(4515*ms, ms)
 	if earlier := far(4500*ms, 190*ms); earlier.Lo > later.Hi {
 		t.Errorf("an event is put %d ms after one that followed it", (earlier.Lo-later.Hi)/ms)
+	}
+}
+
+// The partner starts after the pause. The near sender shows it 6 ms after the far one's frame arrives.
+func TestALoneNodesPauseThatShowsJustAfterAFrameCountsForIt(t *testing.T) {
+	bug, sender := knownbug.Open(t, "lone-node-pause"), pausingNode()
+	near, far := sender(second), sender(second)
+	near(1500*ms, ms)
+	far(1500*ms, 100*ms)
+	partner := sender(3 * second)
+	partner(3500*ms, ms)
+	later := partner(4515*ms, ms)
+	earlier := far(4500*ms, 190*ms)
+	near(4695*ms, ms)
+	if earlier.Lo > later.Hi {
+		bug.Shows("an event is put %d ms after one that followed it", (earlier.Lo-later.Hi)/ms)
 	}
 }
