@@ -10,3 +10,5 @@ A second request beside the first is not possible, since the clock's ticket goes
 **Cost.** In such an outage the healthy targets are up to 7 s late, and the others resume up to 2 s after it ends.
 
 `TestOneShardsOutageHoldsUpNoOtherTargetAndIsNotCalledOver` shows it.
+
+**It came back once.** [The fix for slow links](bug-poll-slow-link.md) shrinks requests that take long, and took each wait for a quorum for that. A rerun of the tester's script found it. `TestAWaitForAQuorumIsNotTakenForASlowLink` shows it.

@@ -128,7 +128,9 @@ func (o *outbox) flush(ctx context.Context, ticketed bool) error {
 		attempt, cancel := context.WithTimeout(ctx, patience)
 		began := time.Now()
 		_, err = o.cluster.Send(attempt, events)
-		if cancel(); len(events) > 0 {
+		cancel()
+		// The wait for a quorum says nothing of the link.
+		if refusal, _ := errors.AsType[*api.Error](err); len(events) > 0 && (refusal == nil || refusal.Code != api.CodeNoQuorum) {
 			o.size.Adapt(len(events), time.Since(began), err)
 		}
 		ticketed = err == nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -77,4 +78,25 @@ func TestOneShardsOutageHoldsUpNoOtherTargetAndIsNotCalledOver(t *testing.T) {
 	if err := out.flush(ctx, true); to.saved != 200 || strings.Contains(said.String(), "saving again") {
 		t.Errorf("%d of 200 states are saved, with %v and the log\n%s", to.saved, err, said.String())
 	}
+}
+
+// slowToRefuse takes as long as a node that waits for a quorum.
+type slowToRefuse struct{}
+
+func (slowToRefuse) Send(_ context.Context, events []byte) (int, error) {
+	if len(events) == 0 {
+		return 0, nil
+	}
+	time.Sleep(patience)
+	return 0, &api.Error{Code: api.CodeNoQuorum}
+}
+
+func TestAWaitForAQuorumIsNotTakenForASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		out := newOutbox(slowToRefuse{}, []Target{{Process: "a"}}, log.New(t.Output(), "", 0))
+		out.add("a", report{state: `{"v":"` + strings.Repeat("x", 100_000) + `"}`})
+		if err := out.flush(t.Context(), true); err != nil || out.size.Limit != client.LargestRequest {
+			t.Errorf("requests shrink to %d bytes, with %v", out.size.Limit, err)
+		}
+	})
 }
