@@ -1,0 +1,17 @@
+# What the fixes since 29ccf4dc cost the main job
+
+Each figure is of three runs, in turn with 29ccf4dc, on 32 otherwise idle cores of an AMD EPYC. The fixes were timed together, and not one by one. No run missed a violation, gave a wrong one, or had uncertain time.
+
+| `skewmon bench` | Commit | p99, ms | 29ccf4dc's | Proven | 29ccf4dc's |
+|---|---|---|---|---|---|
+| `--duration 30s` | b80444e6 | 30.6, 26.5, 23.8 | 39.1, 26.8, 23.5 | 82.6 to 83.7% | 79.8 to 83.7% |
+| `--network --duration 20s` | b6fc4780 | 67.8, 63.1, 67.8 | 249.1, 71.6, 68.8 | 48.6% | 48.6 to 48.8% |
+
+The rest were `possible`. The medians of CPU time differ by under 1%. So no cost shows, though one was expected from deleting the slab's dense table, and from two more `stat` calls for each sync.
+Counts, sums and `recovery` have not been timed in this way.
+
+## Two outside scripts that no longer fit
+
+- The one for a busy member's `all` rule posts unmeasured events that are 10 s late and overlap for 9 s, and demands `proven`. Clocks that are 10 s slow leave the same evidence, so that is now `possible`, after 5 s.
+  A tester who had not made the change agreed. With events two hours old it gives `proven`, and still fails on the releases that had the bug.
+- The one for a restored count ends with a `close` that now rightly tells of lost states, which stops the script. A copy that catches that error passes. Nobody else has checked that copy.
