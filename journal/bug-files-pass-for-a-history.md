@@ -23,3 +23,13 @@
 **What failed.** `check` took the first file of an export by time for the incarnation's first, and 56 of 120 such exports gave false proofs. Their `doubt` now has `live`. See `TestAnExportAmidALiveSendersFilesIsNoHistory`.
 
 **Second opinion.** Not a limit: the evidence is the same, but `possible` is true of both and still reports the violation, so the false proof is the price of a choice, which `TestSlowClocksFirstFilesProveNothing` keeps open.
+
+## A future reading in the first file
+
+A tester of the fixes, at 9858b999, put one reading an hour ahead in each first file. That became the file's end, which no later reading passed, so 6 of 6 false proofs were back.
+
+**Fix.** A file's end is capped by its arrival: one that goes further is no history. Merely cutting the end down to the arrival would leave false proofs for as long as the clocks are slow by.
+
+**Test.** `TestAFutureReadingInTheFirstFileMakesNoHistoryOfLaterOnes`.
+
+**Cost.** A recent trace with such a reading is judged as live throughout.

@@ -61,7 +61,8 @@ func (e *Estimator) noteLateness(r Reading, m *event.Measurement, epsilon int64)
 // followFile keeps fileEnd. A file's first request may fill several frames, and its sequel tells of the other requests.
 func (e *Estimator) followFile(m *event.Measurement) {
 	switch l := &e.lateness; {
-	case !m.History || m.Arrived == 0:
+	case !m.History || m.Arrived == 0 || e.reached > m.Arrived:
+		// No history ends after its arrival. Such an end would take in all later files.
 		l.fileEnd = 0
 	case !l.timed || l.fileEnd != 0 && m.Arrived == e.arrivals.last:
 		l.fileEnd = max(l.fileEnd, e.reached)
