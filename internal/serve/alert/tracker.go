@@ -23,6 +23,8 @@ type tracker struct {
 	violated, unlikely, uncertain, waiting, losses *book
 	// doubtSince is when each predicate that is uncertain now became so.
 	doubtSince map[string]int64
+	// memberDoubts has the latest unbroken doubt of each large group's member, on each shard.
+	memberDoubts map[[2]string]stretch
 	// endedInDoubt has, for each `all` rule, the last doubt that ended with its group.
 	endedInDoubt map[string]stretch
 	scope        scope
@@ -59,7 +61,7 @@ func newTracker(config *Config) *tracker {
 	unlikely := newBook(Violated, config)
 	unlikely.unlikely = true
 	return &tracker{
-		config: config, doubtSince: map[string]int64{}, endedInDoubt: map[string]stretch{}, unlikely: unlikely,
+		config: config, doubtSince: map[string]int64{}, endedInDoubt: map[string]stretch{}, memberDoubts: map[[2]string]stretch{}, unlikely: unlikely,
 		violated: newBook(Violated, config), uncertain: newBook(Uncertain, config), waiting: newBook(Waiting, config), losses: newBook(Lost, config),
 	}
 }
@@ -94,6 +96,7 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	switch {
 	case verdict.IsMember(v.Rule, v.Processes):
 		// No clear span follows under a member's name.
+		t.doubtSince[string(t.key)] = t.memberDoubtBegan(v)
 		t.doubt(v, s, cursor, now)
 		delete(t.doubtSince, string(t.key))
 		t.uncertain.clear(t.key, true, now)
@@ -144,6 +147,23 @@ func (t *tracker) doubt(v *verdict.Verdict, s subject, cursor func() string, now
 		}
 	}
 	return since
+}
+
+// keptMemberDoubts bounds them, since no verdict says that one is over.
+const keptMemberDoubts = 1 << 16
+
+// memberDoubtBegan joins a member's span to those that it touches. It looks back only as far as
+// an alert needs, so that two episodes of one long doubt have different IDs.
+func (t *tracker) memberDoubtBegan(v *verdict.Verdict) int64 {
+	key, from := [2]string{v.Rule, v.Processes[0]}, v.From
+	if before, ok := t.memberDoubts[key]; ok && from <= before.To {
+		from = min(from, max(before.From, v.To-int64(t.config.UncertainFor)))
+	}
+	if len(t.memberDoubts) >= keptMemberDoubts {
+		clear(t.memberDoubts)
+	}
+	t.memberDoubts[key] = stretch{from, v.To}
+	return from
 }
 
 // doubtBegan dates a doubt that this leader has not seen before. An earlier one may have.
