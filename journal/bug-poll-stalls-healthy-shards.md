@@ -11,4 +11,6 @@ A second request beside the first is not possible, since the clock's ticket goes
 
 `TestOneShardsOutageHoldsUpNoOtherTargetAndIsNotCalledOver` shows it.
 
-**It came back once.** [The fix for slow links](bug-poll-slow-link.md) shrinks requests that take long, and took each wait for a quorum for that. A rerun of the tester's script found it. `TestAWaitForAQuorumIsNotTakenForASlowLink` shows it.
+**It came back once,** as a rerun of the tester's script showed. Since [senders try all members](bug-one-address.md), each refusal led on to the frozen nodes, for 7 s each.
+I first blamed the shrinking of requests on a slow link, and committed that though its test had never failed. The request for a ticket now starts with half a second, and does not use up the rest.
+`TestFrozenNodesDoNotUseUpTheHealthyTargetsTurn` shows it.

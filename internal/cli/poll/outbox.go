@@ -120,18 +120,23 @@ func (o *outbox) close(ctx context.Context) error {
 
 // flush sends until nothing is unsaved.
 func (o *outbox) flush(ctx context.Context, ticketed bool) error {
-	for {
+	// A request for a ticket needs no quorum, and so soon shows a frozen node. A slow link gets longer each time.
+	for ticketWait := time.Second / 2; ; {
 		events, err := o.request(ticketed)
 		if err != nil || ticketed && len(events) == 0 {
 			return err
 		}
-		attempt, cancel := context.WithTimeout(ctx, patience)
+		wait := patience
+		if !ticketed {
+			wait, ticketWait = ticketWait, min(2*ticketWait, patience)
+		}
+		attempt, cancel := context.WithTimeout(ctx, wait)
 		began := time.Now()
 		_, err = o.cluster.Send(attempt, events)
-		cancel()
-		// The wait for a quorum says nothing of the link.
-		if refusal, _ := errors.AsType[*api.Error](err); len(events) > 0 && (refusal == nil || refusal.Code != api.CodeNoQuorum) {
+		if cancel(); len(events) > 0 {
 			o.size.Adapt(len(events), time.Since(began), err)
+		} else {
+			o.restUntil = o.restUntil.Add(time.Since(began))
 		}
 		ticketed = err == nil
 		switch {

@@ -80,23 +80,37 @@ func TestOneShardsOutageHoldsUpNoOtherTargetAndIsNotCalledOver(t *testing.T) {
 	}
 }
 
-// slowToRefuse takes as long as a node that waits for a quorum.
-type slowToRefuse struct{}
-
-func (slowToRefuse) Send(_ context.Context, events []byte) (int, error) {
-	if len(events) == 0 {
-		return 0, nil
-	}
-	time.Sleep(patience)
-	return 0, &api.Error{Code: api.CodeNoQuorum}
+// partlyFrozen has a client move on to two frozen nodes after each refusal.
+type partlyFrozen struct {
+	halfDown
+	frozen int
 }
 
-func TestAWaitForAQuorumIsNotTakenForASlowLink(t *testing.T) {
+func (c *partlyFrozen) Send(ctx context.Context, events []byte) (int, error) {
+	if c.frozen > 0 {
+		c.frozen--
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}
+	n, err := c.halfDown.Send(ctx, events)
+	if err != nil {
+		c.frozen = 2
+	}
+	return n, err
+}
+
+func TestFrozenNodesDoNotUseUpTheHealthyTargetsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		out := newOutbox(slowToRefuse{}, []Target{{Process: "a"}}, log.New(t.Output(), "", 0))
-		out.add("a", report{state: `{"v":"` + strings.Repeat("x", 100_000) + `"}`})
-		if err := out.flush(t.Context(), true); err != nil || out.size.Limit != client.LargestRequest {
-			t.Errorf("requests shrink to %d bytes, with %v", out.size.Limit, err)
+		ctx, end := context.WithTimeout(t.Context(), 5*time.Second)
+		defer end()
+		to := &partlyFrozen{halfDown: halfDown{requests: 10, end: end}}
+		out := newOutbox(to, []Target{{Process: "up"}, {Process: "down"}}, log.New(t.Output(), "", 0))
+		out.streams["up"].incarnation = 7
+		large := slices.Repeat([]report{{state: `{"v":"` + strings.Repeat("x", 10_000) + `"}`}}, 200)
+		out.add("up", large...)
+		out.add("down", large...)
+		if err := out.flush(ctx, true); to.saved != 200 {
+			t.Errorf("%d of 200 states are saved, with %v", to.saved, err)
 		}
 	})
 }
