@@ -33,6 +33,8 @@ type savedSubject struct {
 	subject
 	// Key, if set, stands for the processes.
 	Key []byte `json:",omitempty"`
+	// Presumed is the member's, or the next leader would count that violation again at its verdict.
+	Presumed api.Time `json:",omitempty"`
 }
 
 func fingerprint(key []byte) uint32 { return crc32.ChecksumIEEE(key) }
@@ -49,9 +51,9 @@ func (b *book) save(now time.Time) []savedEpisode {
 			nameBytes += len(m.Processes[i]) + len(`"",`)
 		}
 		if m.nameless || len(m.Processes) > namesShown && nameBytes > savedNameBytes {
-			return savedSubject{subject{Rule: m.Rule}, []byte(key)}
+			return savedSubject{subject{Rule: m.Rule}, []byte(key), m.presumed}
 		}
-		return savedSubject{subject: m.subject}
+		return savedSubject{subject: m.subject, Presumed: m.presumed}
 	}
 	addPrint := func(s *savedEpisode, sum uint32) {
 		if prints++; prints > savedPrints {
@@ -91,6 +93,7 @@ func (b *book) restore(saved savedEpisode, now time.Time) {
 			key = s.appendKey(nil)
 		}
 		m := b.join(key, s.subject, e)
+		m.presumed = s.Presumed
 		if m.nameless = s.Key != nil; i < len(saved.Active) {
 			m.set(true, m.gone)
 			m.raised = now
