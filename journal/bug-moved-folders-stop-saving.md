@@ -3,10 +3,16 @@
 A tester of the fixes found it, at 9858b999. With default flags, folders began on a large disk, and moved to half-used volumes whose other files never changed.
 Once those filled, events got 429 `disk_full` for the 15 s that were tried. By the code, that lasts until `--retain` expires some history.
 
-**Cause.** Since 4a3b4df4 the file `volume` remembers [the most room that the node has had](bug-other-files-delete-history.md), but not on which volume. So the shard refuses before any history is due to expire.
+**Cause.** The file `volume` remembered [the most room that the node had had](bug-other-files-delete-history.md), but not on which volume. So moved folders refused where new ones would have expired history.
 
-Lower `--disk` to what fits, or delete `volume` from each folder while its node is stopped.
-`TestTheBudgetFitsTheVolumesThatFoldersMoveTo` shows the budget that is too large, as an expected failure.
+**Outcome.** It was the new ones that were wrong: [the same guess deleted history](bug-first-start-deletes-history.md). The file is gone, and any folder on such a volume now refuses, as the promise about other files says. These two executions leave a node the same evidence:
 
-**No fix has been tried.** The file could hold the volume's total too, and be forgotten when that differs. But a folder often moves as an archive that is unpacked beside itself, and a node that forgets its figure there [deletes history](bug-first-start-deletes-history.md).
-That would turn a refusal into a loss, so the other bug must be mended first.
+| Half of each volume holds a file, which | The right answer to the event that does not fit |
+|---|---|
+| stays for good | Expire old history, if saving is to go on. |
+| is removed a second later | Refuse, since all of the history fits. |
+
+A refusal can be undone, and a deletion cannot. So the operator decides, and a node now logs from its start which `--disk` would fit.
+`TestPartUsedVolumesRefuseUntilTheyGetTheDiskFlagThatTheyAskFor` shows that nothing expires before that, and that saving goes on under the advised value.
+
+**Cost.** With default flags, volumes that have under about 9 GiB free and over 18% of other files answer 429 `disk_full` once they fill, until `--retain` expires some history. 29ccf4dc shortened its history there.

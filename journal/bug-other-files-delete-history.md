@@ -14,13 +14,12 @@ A replica that has not answered for 5 s no longer holds the ceiling down.
 
 `TestFreeSpaceSetsOnlyTheCeiling` and `TestAShortageWithinTheBudgetOnlyRefuses` show it.
 
-**Cost.** Where other files grow to leave less than `--disk` for good, a shard now refuses events once it is full, where it used to shorten its history. That includes nodes that share a small volume, unless `skewmon up` started them.
+**Cost.** Where other files leave less than `--disk` for good, a shard now refuses events once it is full, where it used to shorten its history. That includes nodes that share a small volume, unless `skewmon up` started them.
 
 | Also considered | Why not |
 |---|---|
 | Leave the volume out altogether | The default of 10 GiB on a volume of 8 would refuse events for most of each day. |
 | Count other files that have been there for long | Any wait turns a slow leak into the same loss. |
 
-**The first fix went too far.** It took a volume's whole size. A tester put a system's files on a quarter of it, and default flags then refused events at 63% and would have expired at 69%.
-A volume's size is now the most that other files have ever left to the node. Those that were always there delete nothing that ever fitted. The figure is saved, or a restart beside a runaway file would be the old loss.
-`TestFilesThatWereAlwaysThereStopNoSaving` and `TestFilesThatCameLaterDeleteNothingAfterARestart` show both. At its first start, or after a restore or an upgrade, a node has only the present to go by.
+**A second fix was undone.** A tester put a system's files on a quarter of a volume, and default flags then refused events at 63% and would have expired at 69%.
+So for a while a volume's size was the most that other files had ever left to the node. But at its first start a node has only the present to go by, and that [brought the loss back](bug-first-start-deletes-history.md).

@@ -9,7 +9,6 @@ package node
 //	restoring             a restore has not finished, so the node will not start
 //	superseded            the cluster has gone on from older backups, so the node will not start
 //	refused-N             a roster that the node has refused, and the lineages of its copies of shard N
-//	volume                the most bytes that other files have ever left to the node, and a checksum
 //	ballast-1, ballast-2  room that is set aside while the volume is filling, and holds no data
 //	shard-N/
 //	  log/                the entries, term, vote and members: see package wal

@@ -88,7 +88,7 @@ func TestOneFillingDiskDoesNotLowerTheBudget(t *testing.T) {
 	}
 }
 
-func TestTheBudgetFitsDisksWithLessRoomThanTheirReserve(t *testing.T) {
+func TestTheLimitFitsDisksWithLessRoomThanTheirReserve(t *testing.T) {
 	t.Parallel()
 	const free = 900 << 20
 	members := plan(t, 3, 1, oneEdge)
@@ -101,10 +101,13 @@ func TestTheBudgetFitsDisksWithLessRoomThanTheirReserve(t *testing.T) {
 		m.config.Disk = 10 << 30
 	}
 	m := startAll(members)[0]
-	await.Until(t, "a budget of a good part of the free space", func() bool {
-		budget := m.metric("skewmon_shard_budget_bytes")
-		return budget > free/3 && budget < free/2
+	await.Until(t, "a limit of a good part of the free space", func() bool {
+		limit := m.metric("skewmon_shard_limit_bytes")
+		return limit > free/3 && limit < free/2
 	})
+	if budget := m.metric("skewmon_shard_budget_bytes"); budget != 9<<30 {
+		t.Errorf("other files have made the budget %.0f bytes", budget)
+	}
 }
 
 func TestAddingANodeExpiresNothingThatFits(t *testing.T) {

@@ -1,13 +1,15 @@
 package node_test
 
 import (
-	"path"
-	"slices"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func (s *diskStory) takeAThirdOfEachVolume() {
@@ -19,45 +21,48 @@ func (s *diskStory) takeAThirdOfEachVolume() {
 	}
 }
 
+// An emptied node knows no more of its volume's past than one that is restored or upgraded.
 func TestPassingFilesDeleteNothingAtAFirstStartWithHistory(t *testing.T) {
-	bug, s := knownbug.Sometimes(t, "first-start-deletes-history"), newDiskStory(t, 10<<30)
+	s := newDiskStory(t, 10<<30)
 	s.start()
 	s.load(50)
-	for _, m := range s.members {
-		m.stop()
-		// Neither a restored folder nor an earlier release's has this file.
-		if err := m.disk().Remove(path.Join(m.config.Dir, "volume")); err != nil {
-			t.Fatal(err)
-		}
-	}
 	s.takeAThirdOfEachVolume()
-	s.start()
-	for range 30 {
-		time.Sleep(100 * time.Millisecond)
-		if kept := int(s.members[0].metric("skewmon_shard_history_bytes")); kept < s.taken[s.seq()] {
-			bug.Shows("%d of %d KiB are kept", kept>>10, s.taken[s.seq()]>>10)
-		}
+	for _, m := range s.members[:2] {
+		m.stop()
+		m.lose("")
+		startAll([]*member{m})
 	}
+	time.Sleep(1500 * time.Millisecond) // The sizes follow within two surveys.
+	s.check("two refills")
 }
 
-func TestTheBudgetFitsTheVolumesThatFoldersMoveTo(t *testing.T) {
-	bug, s := knownbug.Open(t, "moved-folders-stop-saving"), newDiskStory(t, 10<<30)
-	for _, m := range s.members {
-		m.disk().SetCapacity(2 * smallVolumeBytes)
+// Nothing tells files that will stay from those that are about to go. So only the operator may give up history for them.
+func TestPartUsedVolumesRefuseUntilTheyGetTheDiskFlagThatTheyAskFor(t *testing.T) {
+	s := newDiskStory(t, 10<<30)
+	s.takeAThirdOfEachVolume()
+	s.start()
+	m := s.members[0]
+	m.awaitLog("lower --disk to ")
+	advised, err := humanize.ParseBytes(regexp.MustCompile(`lower --disk to (\w+)`).FindStringSubmatch(m.log.String())[1])
+	if err != nil || advised < smallVolumeBytes/2 {
+		t.Fatalf("the advice is %d bytes: %v", advised, err)
 	}
-	for _, m := range startAll(s.members) {
-		await.Until(t, "the volume's size to be saved", func() bool {
-			return slices.Contains(m.disk().Names(), path.Join(m.config.Dir, "volume"))
-		})
+	s.load(45)
+	request := s.ofA() + s.ofB(2)
+	await.Until(t, "a refusal for the disk", func() bool {
+		code := m.postOnce(request)
+		if code == "" {
+			request = s.ofA() + s.ofB(2)
+		}
+		return code == api.CodeDiskFull
+	})
+	if first := s.read("/v1/events?process=a&retained=true"); !strings.Contains(first, `"seq":1,`) {
+		t.Fatalf("the history begins with %.80s", first)
 	}
 	for _, m := range s.members {
 		m.stop()
-		m.disk().SetCapacity(smallVolumeBytes)
+		m.config.Disk = advised
 	}
-	s.takeAThirdOfEachVolume()
-	s.start()
-	const room = smallVolumeBytes / 3 * 2
-	if budget := s.members[0].metric("skewmon_shard_budget_bytes"); budget > room {
-		bug.Shows("the budget is %.0f bytes, with room for %d", budget, room)
-	}
+	startAll(s.members)[0].send(request)
+	s.load(100)
 }

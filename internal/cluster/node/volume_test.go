@@ -12,27 +12,14 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-func TestFilesThatWereAlwaysThereStopNoSaving(t *testing.T) {
-	s := newDiskStory(t, 10<<30)
-	for _, m := range s.members {
-		if f, err := m.disk().Create("/system"); err != nil || f.Allocate(smallVolumeBytes/3) != nil {
-			t.Fatal("cannot take a third of the volume")
-		}
-	}
-	s.start()
-	s.load(100)
-}
-
 func TestFilesThatCameLaterDeleteNothingAfterARestart(t *testing.T) {
 	s := newDiskStory(t, 10<<30)
 	s.start()
 	s.load(50)
 	for _, m := range s.members {
 		m.stop()
-		if f, err := m.disk().Create("/later"); err != nil || f.Allocate(smallVolumeBytes/3) != nil {
-			t.Fatal("cannot take a third of the volume")
-		}
 	}
+	s.takeAThirdOfEachVolume()
 	s.start()
 	s.load(3)
 	s.check("a restart")

@@ -1,7 +1,7 @@
 // Package quota works out how much a shard may hold, from the flags and its replicas' disks.
 //
-// The budget and the limit delete history, so they rest only on the flags and on the volumes' sizes, less the files
-// that have always been there. Free space comes and goes with other files. It sets only the ceiling, at which the shard refuses events.
+// The budget and the limit delete history, so they rest only on the flags and on the volumes' sizes. Free space
+// comes and goes with other programs' files. It sets only the ceiling, at which the shard refuses events.
 package quota
 
 import (
@@ -29,8 +29,8 @@ func Ballast(total uint64) uint64 { return reserveOf(total) / 5 }
 type Disk struct {
 	// Total is 0 if the system does not say.
 	Free, Total uint64
-	// Size is the most that the node has ever had of it, and Sharers how many nodes divide it, or 0 for one.
-	Size, Sharers uint64
+	// Sharers is how many nodes divide it, or 0 for one.
+	Sharers uint64
 	// Kept is the history of each replica on it, the reporting one's first.
 	Kept []uint64
 	// Shared is what Kept counts again since a split, and Linked the part of that which takes no room again.
@@ -41,7 +41,7 @@ type Disk struct {
 
 // Report is what a replica tells its shard's leader.
 type Report struct {
-	// Room is the most that the shard could hold there now. Fits is the largest budget that suits the volume's Size.
+	// Room is the most that the shard could hold there now. Fits is the largest budget that suits the volume, if it had no other files.
 	Room, Fits uint64
 	// Loan is most of the free space that is not its own part.
 	Loan uint64
@@ -60,8 +60,14 @@ func (d Disk) stored() (bytes uint64) {
 	return bytes - min(bytes, d.Linked)
 }
 
-// Available is how much of the volume other files leave to the node now.
-func (d Disk) Available() uint64 { return d.stored() + d.Overhead + d.Free/max(d.Sharers, 1) }
+// Advice is the largest --disk under which history expires before the free space runs out.
+func (d Disk) Advice() uint64 { return d.lessReserve(d.stored() + d.ownPart(d.Free)) }
+
+func (d Disk) ownPart(bytes uint64) uint64 { return bytes / max(d.Sharers, 1) }
+
+func (d Disk) lessReserve(room uint64) uint64 {
+	return room - min(d.ownPart(reserveOf(d.Total)), room/2)
+}
 
 // Report sums up the disk.
 func (d Disk) Report() Report {
@@ -69,16 +75,14 @@ func (d Disk) Report() Report {
 	if r.Others, r.Shared = d.Kept[1:], d.Shared; d.Total == 0 {
 		return r
 	}
-	reserve := reserveOf(d.Total)
-	size := min(max(d.Size, d.Available()), d.Total)
-	size -= min(reserve/max(d.Sharers, 1), size/2)
+	size := d.lessReserve(d.ownPart(d.Total))
 	r.Fits = share(usable(max(size-min(size, d.Overhead), leastRoom)), r.Others, d.Linked)
 
 	// A large shard needs more of the free space than a small one, since it refuses at a part of its ceiling.
 	own := float64(d.Kept[0])
 	part := max(1/float64(len(d.Kept)), own/max(float64(d.stored()), own, 1))
 	room := own + part*float64(d.Free)
-	r.Room = uint64(max(room-part*float64(reserve), room/2))
+	r.Room = uint64(max(room-part*float64(reserveOf(d.Total)), room/2))
 	r.Loan = uint64((1 - part) * float64(d.Free/4*3))
 	return r
 }

@@ -14,7 +14,7 @@ func expires(kept uint64, s Sizes) bool { return kept >= s.Budget/16*13 }
 
 func TestFreeSpaceSetsOnlyTheCeiling(t *testing.T) {
 	for _, flags := range []Flags{{}, {Disk: 100 * mib}, {Disk: 10 << 30}, {DiskLimit: 150 * mib}} {
-		roomy := Disk{Free: 150 * mib, Total: 200 * mib, Size: 200 * mib, Kept: []uint64{50 * mib}}
+		roomy := Disk{Free: 150 * mib, Total: 200 * mib, Kept: []uint64{50 * mib}}
 		reports, full := thrice(roomy), roomy
 		want := flags.Sizes(reports)
 		full.Free = mib
@@ -90,11 +90,30 @@ func TestSharedHistoryCountsOnce(t *testing.T) {
 
 func TestNodesThatShareAVolumeExpireBeforeTheyRefuse(t *testing.T) {
 	for kept := uint64(0); ; kept += mib {
-		sizes := Flags{}.Sizes(thrice(Disk{Total: 500 << 30, Free: 9<<30 - 3*kept, Size: 3 << 30, Sharers: 3, Kept: []uint64{kept}}))
+		sizes := Flags{}.Sizes(thrice(Disk{Total: 9 << 30, Free: 9<<30 - 3*kept, Sharers: 3, Kept: []uint64{kept}}))
 		if kept >= usable(sizes.Ceiling) || expires(kept, sizes) && kept < 1800*mib {
 			t.Fatalf("%d MiB meet %+v", kept/mib, sizes)
 		} else if expires(kept, sizes) {
 			return
+		}
+	}
+}
+
+func TestNoOtherFileChangesWhatExpires(t *testing.T) {
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		size := func() uint64 { return r.Uint64N(1<<40) >> r.UintN(24) }
+		var alone, crowded []Report
+		for range 1 + r.IntN(4) {
+			d := Disk{Kept: []uint64{size(), size()}[r.IntN(2):], Overhead: size(), Free: size(), Sharers: r.Uint64N(4)}
+			d.Total = d.stored() + d.Overhead + d.Free
+			alone = append(alone, d.Report())
+			d.Free >>= r.UintN(30)
+			crowded = append(crowded, d.Report())
+		}
+		flags := Flags{size() * r.Uint64N(2), size() * r.Uint64N(2)}
+		if want, got := flags.Sizes(alone), flags.Sizes(crowded); got.Budget != want.Budget || got.Limit != want.Limit {
+			t.Fatalf("seed %d: other files turn %+v into %+v", seed, want, got)
 		}
 	}
 }
