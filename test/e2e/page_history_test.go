@@ -44,3 +44,28 @@ func TestPageLeadsFromARangeOfTimeToItsEvidence(t *testing.T) {
 	page.comesTo(listed, "10")
 	page.comesTo(`document.querySelector("#from").value`, "2026-09-21 14:13:21")
 }
+
+func TestHistoryTakesTheTimesThatCommandsTake(t *testing.T) {
+	t.Parallel()
+	page, cluster := newTab(t), start(t, `[[a, b], [c, d]]`)
+	first := presentMilliseconds()/100 - 600
+	send(t, cluster.Client(), clashes(&tower{name: "a"}, &tower{name: "b"}, first, first+3), clashes(&tower{name: "c"}, &tower{name: "d"}, first, first+2))
+	choose := func(from, to, process string) {
+		page.eval(fmt.Sprintf(`[%q, %q, %q].forEach((typed, i) => document.querySelectorAll("#range input")[i].value = typed)`, from, to, process))
+		page.do(chromedp.Click(chromedp.CSS("#range > button")))
+	}
+	page.do(chromedp.Navigate(cluster.URL() + `/history?predicate=["clash","a`))
+	page.shows("#verdicts-note", "link is cut short")
+
+	choose("-1h30m", "now", "")
+	page.shows("#report tr:first-child", "a – b", "60 ms")
+	page.click("#report tr:first-child a")
+	page.shows("#verdicts", "a – b")
+	choose("-5m", "now", "c")
+	page.shows("#report tr:first-child", "c – d", "40 ms")
+	page.lacks("#verdicts", "a – b")
+
+	choose("-2d", "-1d", "")
+	page.shows("#report-note", "No violated or uncertain time")
+	page.lacks("#report", "a – b")
+}

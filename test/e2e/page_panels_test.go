@@ -75,3 +75,55 @@ func TestPageNamesASlowClock(t *testing.T) {
 		return strings.Contains(page.eval(`document.querySelector("#slow-clocks").textContent`), "b by 20")
 	})
 }
+
+func TestAFilterSetInAnOutageShowsNoRowsOfOthers(t *testing.T) {
+	t.Parallel()
+	page, cluster := newTab(t), start(t, "[[a, b], [c, d]]")
+	a, b := &tower{name: "a"}, &tower{name: "b"}
+	send(t, cluster.Client(), a.takes(0, 7), b.takes(0, 7), a.beats(50), b.beats(50))
+	fallSilent := keepAlive(t, cluster.Client(), 50, a, b)
+	page.do(chromedp.Navigate(cluster.URL()))
+	page.shows("#now", "a – b")
+	fallSilent()
+	cluster.Nodes[0].Kill()
+	page.shows("#trouble", "does not answer")
+	page.do(chromedp.SendKeys(chromedp.CSS("#find"), "c"))
+	page.shows("#now", "Not known.")
+	page.shows("#verdicts", "Not known.")
+}
+
+func TestAChartWithNoRoomDrawsNothingUpsideDown(t *testing.T) {
+	t.Parallel()
+	page := newTab(t)
+	page.do(chromedp.Navigate(start(t, "[[a, b]]").URL()))
+	heights := page.eval(`import("./assets/charts.js").then(({drawClocks}) => {
+		const chart = document.createElementNS("http://www.w3.org/2000/svg", "svg");
+		drawClocks(chart, [{process: "a", lo: -2e6, hi: 2e6, exceeded: false}], [], 5e6);
+		return [...chart.querySelectorAll("rect")].map((rect) => Number(rect.getAttribute("height")) >= 0);
+	})`)
+	if heights != "true,true" {
+		t.Errorf("whether the band and the bar have a height: %s", heights)
+	}
+}
+
+func TestBadgesCanBeRead(t *testing.T) {
+	t.Parallel()
+	page := newTab(t)
+	page.do(chromedp.Navigate(start(t, "[[a, b]]").URL()))
+	faint := page.eval(`["proven", "likely", "possible", "uncertain", "clear"].filter((kind) => {
+		const panel = document.querySelector("#lists-panel"), badge = panel.appendChild(document.createElement("span"));
+		badge.className = "badge " + kind;
+		const canvas = document.createElement("canvas").getContext("2d");
+		const luminance = (colour) => {
+			canvas.fillStyle = colour;
+			canvas.fillRect(0, 0, 1, 1);
+			const [r, g, b] = [...canvas.getImageData(0, 0, 1, 1).data].map((c) => ((c / 255 + 0.055) / 1.055) ** 2.4);
+			return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
+		};
+		const [, behind, text] = [getComputedStyle(panel).backgroundColor, getComputedStyle(badge).backgroundColor, getComputedStyle(badge).color].map(luminance);
+		return Math.max(behind / text, text / behind) < 4.5;
+	})`)
+	if faint != "" {
+		t.Errorf("these badges have a contrast under 4.5: %s", faint)
+	}
+}

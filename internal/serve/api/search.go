@@ -22,7 +22,7 @@ type Found struct {
 	Cut bool
 }
 
-// FoundVerdict is a verdict without its intervals.
+// FoundVerdict is a verdict whose intervals have only their streams.
 type FoundVerdict struct {
 	verdict.Verdict
 	Cursor string

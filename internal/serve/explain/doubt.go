@@ -79,7 +79,7 @@ func (t *trace) whyError() string {
 }
 
 func (t *trace) whySkew() string {
-	return cmp.Or(t.verdict.Message, t.nearest(describeStep), t.nearest(t.describeEarly), t.nearest(describeUnbounded), t.describeSpread(),
+	return cmp.Or(t.verdict.Message, t.nearest(describeStep), t.nearest(t.describeEarly), t.nearest(describeUnbounded), t.describeSpread(), t.describeLead(),
 		"of evidence that is not shown here: an earlier step, or an early message to or through any process, whose doubt nothing has ended. "+
 			"Or matching states lie further apart than epsilon while their clock bounds allow an overlap")
 }
@@ -158,6 +158,17 @@ func (t *trace) describeSpread() string {
 						clause, ahead, describeOffset(a.high, a.bounded), behind, describeOffset(b.low, b.bounded))
 				}
 			}
+		}
+	}
+	return clause
+}
+
+// describeLead names the clock whose readings lie furthest after their own arrival.
+func (t *trace) describeLead() (clause string) {
+	furthest := int64(t.verdict.Epsilon)
+	for s := range t.sightings() {
+		if lead := s.Time - s.Measured.Arrived; s.Measured.Arrived != 0 && lead > furthest {
+			furthest, clause = lead, fmt.Sprintf("%s's clock was at least %v ahead of the cluster's time when its seq %d arrived", s.Process, rounded(lead), s.Seq)
 		}
 	}
 	return clause

@@ -41,3 +41,32 @@ func TestALeapIsToldAtItsTrueSizeHoweverLongAgoItWas(t *testing.T) {
 		t.Error("the leap made nothing uncertain")
 	}
 }
+
+func TestAClockThatStepsALittleAheadIsNamed(t *testing.T) {
+	const origin = 1_000_000
+	for _, step := range []int{50, 400} {
+		var lines []string
+		for ms := origin; ms < origin+6000; ms += 100 {
+			a, b, lead := "", "", 0
+			if ms == origin {
+				a, b = `,"state":{"x":1}`, `,"state":{"x":2}`
+			} else if ms >= origin+2000 {
+				lead = step
+			}
+			lines = append(lines, fmt.Sprintf(`a %d "arrived":%d000000%s`, ms+lead, ms, a), fmt.Sprintf(`b %d "arrived":%[1]d000000%s`, ms, b))
+		}
+		m, doubts := newMonitor(t, []byte(sameState), script(lines...)), 0
+		for i, v := range m.verdicts {
+			if v.Reason != verdict.Skew {
+				continue
+			}
+			doubts++
+			if e := m.explain(t, i); !strings.Contains(e.Why, "a's clock") || !strings.Contains(e.Why, fmt.Sprint(step, "ms")) {
+				t.Errorf("%s is explained by: %s", e.Verdict, e.Why)
+			}
+		}
+		if doubts == 0 {
+			t.Errorf("a step of %d ms made nothing uncertain", step)
+		}
+	}
+}

@@ -23,17 +23,19 @@ type row struct {
 	Kind      string   `json:"kind"`
 	Rule      string   `json:"rule"`
 	Processes []string `json:"processes"`
-	// Others counts the processes left out.
-	Others int      `json:"others"`
-	From   api.Time `json:"from,omitempty"`
+	// Others counts the processes at fault that are left out, and Members all of the predicate's.
+	Others  int      `json:"others"`
+	Members int      `json:"members"`
+	From    api.Time `json:"from,omitempty"`
 	// Until is when a violation was last known to hold, if that is long ago.
 	Until api.Time `json:"until,omitempty"`
 	Note  string   `json:"note"`
 }
 
-func newRow(grade api.Grade, rule string, processes []string) row {
-	shown := min(len(processes), rowProcesses)
-	return row{Kind: grade.String(), Rule: rule, Processes: processes[:shown], Others: len(processes) - shown}
+// newRow names the processes at fault, out of a predicate's members.
+func newRow(grade api.Grade, rule string, atFault []string, members int) row {
+	shown := min(len(atFault), rowProcesses)
+	return row{Kind: grade.String(), Rule: rule, Processes: atFault[:shown], Others: len(atFault) - shown, Members: members}
 }
 
 // list is the start of a longer one.
@@ -77,20 +79,20 @@ func troubled(status *api.Status) []api.PredicateStatus {
 	return slices.Concat(status.Violated, status.Uncertain)
 }
 
-func (c choice) now(status *api.Status) list[row] {
-	return c.rows(troubled(status), status.Counts.Violated+status.Counts.Uncertain)
+func (c choice) now(v *view) list[row] {
+	return c.rows(troubled(v.whole), v.whole.Counts.Violated+v.whole.Counts.Uncertain, v.witnesses)
 }
 
-func (c choice) last(status *api.Status) list[row] {
-	return c.rows(status.LastViolated, status.Counts.LastViolated)
+func (c choice) last(v *view) list[row] {
+	return c.rows(v.whole.LastViolated, v.whole.Counts.LastViolated, v.witnesses)
 }
 
 // rows chooses among some predicates, which are listed out of a total.
-func (c choice) rows(listed []api.PredicateStatus, total int) list[row] {
+func (c choice) rows(listed []api.PredicateStatus, total int, cited witnesses) list[row] {
 	var rows []row
 	for _, p := range listed {
 		if c.includes(p.Processes...) && c.shows(p.Grade()) {
-			r := newRow(p.Grade(), p.Rule, p.Processes)
+			r := newRow(p.Grade(), p.Rule, cited.atFault(p), len(p.Processes))
 			r.From, r.Until, r.Note = p.Since, p.KnownUntil, p.Reason
 			rows = append(rows, r)
 		}
@@ -141,7 +143,7 @@ func (m *monitor) serveVerdicts(w http.ResponseWriter, r *http.Request) error {
 	}
 	rows := make([]row, len(found.Verdicts))
 	for i, v := range found.Verdicts {
-		rows[i] = newRow(api.GradeOf(&v.Verdict), v.Rule, v.Processes)
+		rows[i] = newRow(api.GradeOf(&v.Verdict), v.Rule, v.Cited(), len(v.Processes))
 		rows[i].Cursor, rows[i].From, rows[i].Note = v.Cursor, api.Time(v.From), note(&v.Verdict)
 	}
 	api.WriteJSON(w, map[string]any{"rows": rows, "cursor": found.Cursor, "cut": found.Cut})

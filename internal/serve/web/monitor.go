@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -52,20 +54,32 @@ type monitor struct {
 	asked, faded time.Time
 	// skipped is when verdicts were last passed over, if ever.
 	skipped time.Time
-	// caughtUp says that the verdicts now being read are new, and not history.
-	caughtUp bool
+	reading stage
+	// resume is the cursor for the next subscription.
+	resume string
 	// behind counts the turns in a row that have not reached the end.
-	behind  int
-	network *network
-	tally   tally
+	behind    int
+	network   *network
+	tally     tally
+	witnesses witnesses
 }
+
+// stage is which verdicts a monitor is reading.
+type stage uint8
+
+const (
+	wholeHistory stage = iota
+	chartsMinutes
+	news
+)
 
 // view is all that the page shows at one moment.
 type view struct {
 	Status api.Status `json:"status"`
 	// whole is Status before its lists were dropped, and taken is when it was asked for.
-	whole *api.Status
-	taken time.Time
+	whole     *api.Status
+	taken     time.Time
+	witnesses witnesses
 	// Network changes when the graph does. Edges paints it, and Awaited indexes its names.
 	Network string  `json:"network"`
 	Edges   []byte  `json:"edges"`
@@ -102,7 +116,7 @@ type clock struct {
 
 func (m *monitor) serveView(w http.ResponseWriter, r *http.Request) error {
 	v, chosen := m.currentView(r.Context()), readChoice(r)
-	api.WriteJSON(w, chosenView{v, time.Since(v.taken).Milliseconds(), chosen.now(v.whole), chosen.last(v.whole), chosen.waits(v.whole)})
+	api.WriteJSON(w, chosenView{v, time.Since(v.taken).Milliseconds(), chosen.now(v), chosen.last(v), chosen.waits(v.whole)})
 	return nil
 }
 
@@ -125,7 +139,8 @@ func (m *monitor) currentView(ctx context.Context) *view {
 	m.wake()
 	m.network = m.network.following(m.plan)
 	v := &view{
-		Status: status, whole: &status, taken: start, Edges: m.network.paint(&status), Awaited: m.network.awaited(&status),
+		Status: status, whole: &status, taken: start, witnesses: maps.Clone(m.witnesses),
+		Edges: m.network.paint(&status, m.witnesses), Awaited: m.network.awaited(&status),
 		Chart: m.tally.chart(time.Now()), Clocks: sampleClocks(status.Skew), Skewed: skewed(&status), EpsilonNanos: int64(status.Epsilon),
 		Slowest: slowest(status.SlowClocks), SlowCount: len(status.SlowClocks),
 	}
@@ -220,7 +235,7 @@ func (m *monitor) serveNetwork(w http.ResponseWriter, r *http.Request) error {
 func (m *monitor) wake() {
 	m.asked = time.Now()
 	if m.network == nil {
-		m.network, m.faded = newNetwork(plan{}), m.asked
+		m.network, m.faded, m.witnesses = newNetwork(plan{}), m.asked, witnesses{}
 		go m.follow()
 	}
 	m.read()
@@ -233,7 +248,8 @@ func (m *monitor) follow() {
 		m.mu.Lock()
 		if idle = time.Since(m.asked) > idleAfter; idle {
 			m.unsubscribe()
-			m.network, m.tally, m.skipped, m.caughtUp = nil, tally{}, time.Time{}, false
+			m.network, m.tally, m.witnesses = nil, tally{}, nil
+			m.skipped, m.reading, m.resume = time.Time{}, wholeHistory, ""
 		} else {
 			m.read()
 		}
@@ -241,8 +257,8 @@ func (m *monitor) follow() {
 	}
 }
 
-// read takes in new verdicts. It starts with the oldest, so that a small history
-// is shown whole, and jumps to the end whenever it cannot keep up.
+// read takes in new verdicts. It starts with the oldest, so that a small history is shown whole. Of a longer
+// one it reads the chart's minutes, and it jumps to the end whenever it cannot keep up.
 func (m *monitor) read() {
 	if elapsed := time.Since(m.faded); elapsed >= shortestViewUse {
 		m.network.fade(elapsed)
@@ -258,29 +274,46 @@ func (m *monitor) read() {
 			break
 		}
 		if !more {
-			m.caughtUp, m.behind = true, 0
+			if m.reading == chartsMinutes {
+				// What comes next may be about any time.
+				m.resume = m.subscription.Cursor()
+				m.unsubscribe()
+			}
+			m.reading, m.behind = news, 0
 			return
 		}
 	}
-	if m.behind++; m.caughtUp && m.behind < turnsBehind {
+	if m.behind++; m.reading != wholeHistory && m.behind < turnsBehind {
 		return
 	}
-	if !m.caughtUp {
-		// What was read is the oldest part of a long history, not the newest.
-		m.tally = tally{}
-	}
 	m.unsubscribe()
-	m.skipped, m.caughtUp, m.behind = time.Now(), true, 0
+	if m.behind = 0; m.reading == wholeHistory {
+		// What was read is the oldest part of a long history, not the newest.
+		m.reading, m.tally, m.witnesses = chartsMinutes, tally{}, witnesses{}
+	} else {
+		m.skip()
+	}
 	m.subscribe()
 }
 
+func (m *monitor) skip() { m.reading, m.resume, m.skipped = news, api.Now, time.Now() }
+
 func (m *monitor) subscribe() bool {
-	after := api.Now
-	if m.skipped.IsZero() {
-		after = ""
+	filter := api.Filter{}.WithoutClear()
+	if m.reading == chartsMinutes {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		window, _, err := m.backend.Window(ctx, filter, past.Between(m.asked.Add(-chartSeconds*time.Second).UnixNano(), past.Latest))
+		if err == nil {
+			filter.Window = window
+		} else {
+			m.skip()
+		}
 	}
-	if subscription, err := m.backend.Subscribe(after, api.Filter{}.WithoutClear()); err == nil {
+	if subscription, err := m.backend.Subscribe(m.resume, filter); err == nil {
 		m.subscription = subscription
+	} else if m.reading != wholeHistory {
+		m.skip()
 	}
 	return m.subscription != nil
 }
@@ -297,7 +330,7 @@ func (m *monitor) unsubscribe() {
 func (m *monitor) add(v *verdict.Verdict) {
 	var age time.Duration
 	arrived := m.asked
-	if !m.caughtUp {
+	if m.reading != news {
 		age = m.asked.Sub(time.Unix(0, max(v.From, v.To))).Abs()
 		if age/2 < m.backend.Retention() {
 			arrived = time.Unix(0, v.From)
@@ -305,4 +338,5 @@ func (m *monitor) add(v *verdict.Verdict) {
 	}
 	m.tally.add(v, arrived)
 	m.network.warm(v, age)
+	m.witnesses.note(v)
 }

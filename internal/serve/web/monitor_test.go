@@ -3,12 +3,15 @@ package web
 import (
 	"context"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/serve/api/apitest"
@@ -53,6 +56,65 @@ func TestASlowTurnLosesNoCount(t *testing.T) {
 			t.Errorf("after a flood, %d violations are counted, and the skip is dated %v", got, m.skipped)
 		}
 	})
+}
+
+// longLived has a history that takes many turns to read, unless a window passes over its old part.
+type longLived struct {
+	node
+	old int
+}
+
+func (*longLived) Window(_ context.Context, _ api.Filter, p past.Period) (past.Window, past.Holes, error) {
+	return past.Window{Period: p}, past.Holes{}, nil
+}
+
+func (l *longLived) Subscribe(after string, filter api.Filter) (api.Subscription, error) {
+	if !filter.Window.Empty() {
+		after = strconv.Itoa(l.old)
+	}
+	s, err := l.node.Subscribe(after, filter)
+	return starved{s}, err
+}
+
+func TestALateVisitorGetsTheWholeChart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := &longLived{old: 50_000}
+		publish := func(n int, ago time.Duration) {
+			backend.Publish(slices.Repeat([]verdict.Verdict{apitest.Violation("r", "a", "b", time.Now().Add(-ago).UnixNano(), true)}, n)...)
+		}
+		publish(backend.old, 20*time.Minute)
+		publish(522, time.Minute)
+		m := &monitor{backend: backend, network: newNetwork(plan{}), asked: time.Now()}
+		for range 2 * turnsBehind {
+			publish(1, 0)
+			m.read()
+		}
+		counted := 0
+		for _, n := range m.tally.chart(time.Now()).Counts["proven"] {
+			counted += n
+		}
+		if want := 522 + 2*turnsBehind; counted != want || !m.skipped.IsZero() {
+			t.Errorf("%d of %d violations are counted, with a skip at %v", counted, want, m.skipped)
+		}
+	})
+}
+
+func TestACountColoursOnlyTheMembersThatItCites(t *testing.T) {
+	m := &monitor{backend: new(node), network: newNetwork(plan{}), reading: news, witnesses: witnesses{}}
+	v := apitest.Violation("r", "b", "d", 0, true)
+	v.Predicate = &verdict.Predicate{Rule: "r", Processes: []string{"a", "b", "c", "d"}}
+	v.Intervals = []verdict.Interval{{Stream: event.Stream{Process: "b"}}, {Stream: event.Stream{Process: "d"}}}
+	m.network.ring(v.Processes, func(*edge) {})
+	m.add(&v)
+	var coloured []string
+	for i, colour := range m.network.paint(&api.Status{Violated: []api.PredicateStatus{{Rule: "r", Processes: v.Processes, Certainty: "proven"}}}, m.witnesses) {
+		if ends := m.network.edges[i].ends; colour != 0 {
+			coloured = append(coloured, m.network.names[ends[0]], m.network.names[ends[1]])
+		}
+	}
+	if coloured = slices.Compact(coloured); !slices.Equal(coloured, []string{"b", "d"}) {
+		t.Errorf("b and d are cited, and %v are coloured", coloured)
+	}
 }
 
 // searchable finds the newest verdict that a filter accepts.

@@ -128,12 +128,24 @@ func (n *network) version() string { return fmt.Sprintf("%x.%d", n.serial, len(n
 // warm notes a verdict about a time that long ago.
 func (n *network) warm(v *verdict.Verdict, age time.Duration) {
 	if heat, grade := warmth(age), api.GradeOf(v); heat > faded {
-		n.ring(v.Processes, func(e *edge) { e.heat[grade] += heat })
+		n.among(v.Cited(), v.Processes, func(e *edge) { e.heat[grade] += heat })
 	}
 }
 
 func warmth(age time.Duration) float32 {
 	return float32(math.Exp2(-age.Seconds() / heatHalfLife.Seconds()))
+}
+
+// among visits what stands for the processes at fault in a group. If they are only a part of it, each has an
+// edge to itself, which colours its dot and no neighbour's.
+func (n *network) among(atFault, group []string, visit func(*edge)) {
+	if len(atFault) == len(group) {
+		n.ring(group, visit)
+		return
+	}
+	for i := range atFault {
+		n.ring(atFault[i:i+1], visit)
+	}
 }
 
 // ring visits the edges that stand for a predicate: one for a pair, and a ring
@@ -193,10 +205,10 @@ func (n *network) fade(elapsed time.Duration) {
 
 // paint returns a byte for each edge: its kind, and above that its strength.
 // What holds now has full strength, and covers what happened lately.
-func (n *network) paint(status *api.Status) []byte {
+func (n *network) paint(status *api.Status, cited witnesses) []byte {
 	now := map[[2]int32]kind{}
 	for _, p := range troubled(status) {
-		n.ring(p.Processes, func(e *edge) { now[e.ends] = max(now[e.ends], kindOf(p.Grade())) })
+		n.among(cited.atFault(p), p.Processes, func(e *edge) { now[e.ends] = max(now[e.ends], kindOf(p.Grade())) })
 	}
 	awaited := make([]bool, len(n.names))
 	for _, wait := range status.Waiting {

@@ -106,7 +106,7 @@ func TestHeatFades(t *testing.T) {
 	n := newNetwork(plan{})
 	n.warm(new(apitest.Violation("r", "a", "b", 0, true)), 0)
 	n.fade(time.Minute)
-	if n.paint(&api.Status{})[0] != 0 || len(n.following(plan{}).names) > 0 {
+	if n.paint(&api.Status{}, nil)[0] != 0 || len(n.following(plan{}).names) > 0 {
 		t.Error("a verdict from a minute ago is still drawn")
 	}
 }

@@ -73,7 +73,7 @@ export function drawClocks(target, clocks, skewed, epsilon) {
   const centre = good.length > 0 ? (good[0] + good[good.length - 1]) / 2 : 0;
   // A clock that is hours out is pinned to the edge, or it would flatten the others.
   const reach = Math.max(epsilon, 1) * 0.85;
-  const y = (/** @type {number} */ offset) => top + (height - 2 * top) * (0.5 - Math.min(Math.max((offset - centre) / reach, -1), 1) / 2);
+  const y = (/** @type {number} */ offset) => top + Math.max(height - 2 * top, 0) * (0.5 - Math.min(Math.max((offset - centre) / reach, -1), 1) / 2);
   const step = (width - left) / clocks.length;
   const bar = Math.min(step * 0.7, 8);
   const marks = clocks.map((c, i) => {

@@ -86,6 +86,15 @@ export function duration(nanoseconds) {
 }
 
 /**
+ * Reads a duration as Go writes it, or with days, in nanoseconds.
+ * @param {string} text
+ */
+export function nanoseconds(text) {
+  const units = new Map([["ns", 1], ["µs", 1e3], ["ms", 1e6], ["s", 1e9], ["m", 60e9], ["h", 3600e9], ["d", 86400e9]]);
+  return [...text.matchAll(/([\d.]+)([^\d.]+)/g)].reduce((sum, [, amount, unit]) => sum + Number(amount) * (units.get(unit) ?? 0), 0);
+}
+
+/**
  * Returns the smallest of 1, 2, 5, 10, 20… that is at least n.
  * @param {number} n
  */

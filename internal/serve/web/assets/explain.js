@@ -1,7 +1,7 @@
 // The dialog that shows why a verdict holds.
 
 import { address, follow, go, linkTo } from "./address.js";
-import { byId, count, html } from "./dom.js";
+import { byId, count, html, nanoseconds } from "./dom.js";
 import { get, reason, Refusal } from "./request.js";
 import { describeState, drawTimeline } from "./timeline.js";
 
@@ -31,6 +31,8 @@ const evidence = byId("evidence", HTMLElement);
 /** Counts requests, so that a slow answer never replaces a later one. */
 let asked = 0;
 let zoom = 1;
+/** @type {Element | null} What had the focus before the dialog. */
+let opener = null;
 /** Draws the open timeline again, at the present zoom and width. */
 let redraw = () => {};
 
@@ -49,6 +51,7 @@ async function pause() {
 async function awaitInDialog(ask, use) {
   const turn = ++asked;
   evidence.replaceChildren(html("p", "quiet", "Reading the evidence…"));
+  if (!dialog.open) opener = document.activeElement;
   dialog.showModal();
   while (turn === asked) {
     try {
@@ -78,13 +81,20 @@ export function explainAmong(processes, rule) {
 /** @param {Verdict} verdict */
 export const gradeOf = ({ status, certainty, likely }) => (certainty === "possible" && likely ? "likely" : (certainty ?? status));
 
+/**
+ * A count or sum cites only the members that violate it.
+ * @param {Verdict} verdict
+ */
+export const atFault = ({ processes, intervals }) => intervals?.map(({ process }) => process) ?? processes;
+
 /** @param {Explanation} e */
 function render(e) {
   const { verdict } = e;
   const kind = gradeOf(verdict);
-  const more = verdict.processes.length - shownNames;
+  const names = atFault(verdict);
+  const more = names.length - shownNames;
   const parts = [
-    html("h2", kind, html("span", "badge", kind), `${verdict.rule}: ${verdict.processes.slice(0, shownNames).join(" – ")}${more > 0 ? ` and ${count(more)} more` : ""}`),
+    html("h2", kind, html("span", "badge", kind), `${verdict.rule}: ${names.slice(0, shownNames).join(" – ")}${more > 0 ? ` and ${count(more)} more` : ""}`),
     html("p", "quiet", html("code", "", e.when ?? ""), ` · from ${verdict.from}${verdict.to ? ` to ${verdict.to}` : ""}`),
     ...(e.course ? [html("p", "course", e.course.text)] : []),
     html("p", "", e.why),
@@ -108,15 +118,6 @@ function render(e) {
 /** @param {{until?: string, open?: boolean, unknown?: boolean}} reach */
 const describeReach = ({ until, open, unknown }) =>
   until === undefined ? "expired" : open ? `still held at ${until}` : unknown ? `unknown after ${until}` : until;
-
-/**
- * Reads a duration as Go writes it, in nanoseconds.
- * @param {string} text
- */
-function nanoseconds(text) {
-  const units = new Map([["ns", 1], ["µs", 1e3], ["ms", 1e6], ["s", 1e9], ["m", 60e9], ["h", 3600e9]]);
-  return [...text.matchAll(/([\d.]+)([^\d.]+)/g)].reduce((sum, [, amount, unit]) => sum + Number(amount) * (units.get(unit) ?? 0), 0);
-}
 
 /**
  * @param {Explanation} e
@@ -177,6 +178,9 @@ dialog.addEventListener("click", (event) => {
 dialog.addEventListener("close", () => {
   if (dialog.open) return;
   asked++;
+  // A list may have been drawn anew since.
+  const row = [...document.querySelectorAll(".row")].find((other) => other.textContent === opener?.textContent);
+  if (row instanceof HTMLElement) row.focus({ preventScroll: true });
   if (address().verdict !== "") go({ verdict: "" });
 });
 
@@ -205,7 +209,7 @@ async function showToItsEnd(cursor, shown) {
   const turn = asked;
   zoom = 1;
   evidence.replaceChildren(...render(shown));
-  while (shown.course?.at_least && !shown.course.dropped && shown.reaches?.some((reach) => reach.open)) {
+  while (shown.course?.at_least && !shown.course.dropped) {
     await pause();
     if (turn !== asked) return;
     // What is shown says when it was last known, so it stays true if this fails.

@@ -1,8 +1,8 @@
 // The history page: who clashed most in a range of time, and one predicate's verdicts in it.
 
 import { address, go, linkTo } from "./address.js";
-import { byId, count, duration, fill, html, plural, visible } from "./dom.js";
-import { gradeOf } from "./explain.js";
+import { byId, count, duration, fill, html, nanoseconds, plural, visible } from "./dom.js";
+import { atFault, gradeOf } from "./explain.js";
 import { listNames, verdictItem } from "./lists.js";
 import { getLines, reason } from "./request.js";
 
@@ -33,10 +33,17 @@ const inputs = { from: byId("from", HTMLInputElement), to: byId("to", HTMLInputE
 const forPeople = (time) => time.replace("T", " ").replace(/(\.0+)?Z$/, "");
 
 /**
- * Completes a date, or a date and a time with no zone. The node refuses whatever else is not RFC 3339.
+ * A time ago is put in the address as a time, so that its link shows the same tomorrow.
+ * @param {number} milliseconds
+ */
+const ago = (milliseconds) => new Date(Math.max(Math.ceil(Date.now() / 1000) * 1000 - milliseconds, 0)).toISOString();
+
+/**
+ * Completes a date, a date and a time with no zone, `now`, or an age such as `-5m`. The node refuses whatever else is not RFC 3339.
  * @param {string} typed
  */
 function inFull(typed) {
+  if (/^(now|-(\d+(\.\d+)?(ms|[smhd]))+)$/.test(typed.trim())) return ago(nanoseconds(typed.trim()) / 1e6);
   const parts = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d)(:[\d.]+)? ?(Z|[+-][\d:]+)?)?$/.exec(typed.trim());
   return parts ? `${parts[1]}T${parts[2] ?? "00:00"}${parts[3] ?? ":00"}${parts[4] ?? "Z"}` : typed.trim();
 }
@@ -45,10 +52,27 @@ function inFull(typed) {
 const queryWith = (more) => Object.entries({ from: address().from, to: address().to, ...more }).filter(([, value]) => value !== "");
 
 /**
- * Names a predicate in the address. A wide one goes by its first members, as the link must stay short.
+ * The 32-bit FNV-1a hash of some names.
+ * @param {string[]} names
+ */
+const digest = (names) => new TextEncoder().encode(JSON.stringify(names)).reduce((hash, byte) => Math.imul(hash ^ byte, 16777619), 2166136261) >>> 0;
+
+/**
+ * Names a predicate in the address. A wide one goes by its first members and a hash, as the link must stay short.
  * @param {{rule: string, processes: string[]}} predicate
  */
-const keyOf = ({ rule, processes }) => JSON.stringify([rule.split("/via/")[0], ...processes.slice(0, shownNames)]);
+const keyOf = ({ rule, processes }) =>
+  JSON.stringify([rule.split("/via/")[0], ...processes.slice(0, shownNames), ...(processes.length > shownNames ? [digest(processes)] : [])]);
+
+/** @param {string} key */
+function readKey(key) {
+  try {
+    const [rule, process = ""] = /** @type {string[]} */ (JSON.parse(key));
+    return { rule, process };
+  } catch (cause) {
+    throw new Error("This link is cut short or altered. Choose a predicate.", { cause });
+  }
+}
 
 /** @param {Note} note */
 function describe({ note, from, to, count: predicates = 0 }) {
@@ -122,10 +146,11 @@ function showReport() {
     for await (const line of getLines("v1/report", queryWith({ process: address().process, top: String(shownPredicates + 1) }), signal)) {
       const read = /** @type {Total | Note} */ (line);
       if ("note" in read) element("notes").append(html("li", "", describe(read)));
-      else totals.push(read);
+      else if (read.violations || read.violated_most_ns || read.uncertain_ns || read.folded_ns) totals.push(read);
     }
     fill("report", totals.slice(0, shownPredicates).map(reportRow));
-    element("report-note").textContent = totals.length > shownPredicates ? `the first ${shownPredicates}; skewmon report has all` : plural(totals.length, "predicate");
+    element("report-note").textContent =
+      totals.length > shownPredicates ? `the first ${shownPredicates}; skewmon report has all` : totals.length > 0 ? plural(totals.length, "predicate") : "No violated or uncertain time is recorded in this range.";
   });
 }
 
@@ -140,7 +165,7 @@ function showVerdicts(after) {
   return loadVerdicts(async (signal) => {
     note.textContent = predicate === "" ? "Choose a predicate." : "Searching…";
     if (predicate === "") return;
-    const [rule, process = ""] = /** @type {string[]} */ (JSON.parse(predicate));
+    const { rule, process } = readKey(predicate);
     let [listed, cursor] = [0, after];
     // Lost time counts under "*", which is no rule.
     for await (const line of getLines("v1/verdicts", queryWith({ rule: rule === "*" ? "" : rule, process, after }), signal)) {
@@ -150,7 +175,8 @@ function showVerdicts(after) {
       } else if (keyOf(read) === predicate) {
         if (listed++ === verdictsAtOnce) break;
         cursor = read.cursor ?? "";
-        const names = { processes: read.processes.slice(0, shownNames), others: read.processes.length - shownNames };
+        const cited = atFault(read);
+        const names = { processes: cited.slice(0, shownNames), others: cited.length - shownNames, members: read.processes.length };
         list.append(verdictItem({ ...read, ...names, kind: gradeOf(read), note: read.reason ?? (read.folded ? "folded" : "") }));
       }
     }
@@ -167,23 +193,19 @@ function show() {
 }
 
 /**
- * A preset is put in the address as two times, so that its link shows the same tomorrow.
- * @param {number} minutes
+ * Shows a range. The chosen predicate goes with the process under which it was chosen.
+ * @param {string} from
+ * @param {string} to
  */
-function lastMinutes(minutes) {
-  const now = Math.ceil(Date.now() / 1000) * 1000;
-  return { from: new Date(now - minutes * 60_000).toISOString(), to: new Date(now).toISOString() };
+function choose(from, to) {
+  const process = inputs.process.value;
+  go({ from, to, process, predicate: process === address().process ? address().predicate : "" });
+  show();
 }
 
 element("range").onsubmit = (event) => {
   event.preventDefault();
-  go({ from: inFull(inputs.from.value), to: inFull(inputs.to.value), process: inputs.process.value });
-  show();
+  choose(inFull(inputs.from.value), inFull(inputs.to.value));
 };
-for (const preset of element("presets").querySelectorAll("button")) {
-  preset.onclick = () => {
-    go({ ...lastMinutes(Number(preset.value)), process: inputs.process.value });
-    show();
-  };
-}
+for (const preset of element("presets").querySelectorAll("button")) preset.onclick = () => choose(ago(Number(preset.value) * 60_000), ago(0));
 await show();

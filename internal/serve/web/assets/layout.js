@@ -20,6 +20,7 @@ const circleSize = 8;
 export function layOut(size, ends) {
   const neighbours = Array.from({ length: size }, () => /** @type {number[]} */ ([]));
   for (let i = 0; i < ends.length; i += 2) {
+    if (ends[i] === ends[i + 1]) continue;
     neighbours[ends[i]].push(ends[i + 1]);
     neighbours[ends[i + 1]].push(ends[i]);
   }

@@ -5,7 +5,7 @@ import { byId, count, fill, grades, html, plural } from "./dom.js";
 import { explainAmong } from "./explain.js";
 import { get, reason } from "./request.js";
 
-/** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, from?: string, until?: string, note: string, shared?: string[]}} Row */
+/** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, members: number, from?: string, until?: string, note: string, shared?: string[]}} Row */
 /** @typedef {{process: string, for: string, predicates: number, doubtful_in?: number, never_seen?: boolean, ended?: boolean, clock_stuck?: boolean}} Wait */
 /**
  * @template T
@@ -38,11 +38,13 @@ export const listNames = (processes, others) => processes.join(" – ") + (other
  * @param {string} when
  */
 function rowItem(row, control, when) {
+  const atFault = row.processes.length + Math.max(row.others, 0);
+  const share = atFault < row.members && `${count(atFault)} of ${count(row.members)} members`;
   control.className = `row ${row.kind}`;
   control.append(
     html("span", "badge", row.kind),
     html("span", "name", listNames(row.processes, row.others)),
-    html("span", "detail quiet", html("span", "name", [row.rule, row.note, row.shared && `and earlier ones of ${row.shared.join(" – ")}`].filter(Boolean).join(" · ")), html("time", "", when)));
+    html("span", "detail quiet", html("span", "name", [row.rule, share, row.note, row.shared && `and earlier ones of ${row.shared.join(" – ")}`].filter(Boolean).join(" · ")), html("time", "", when)));
   return html("li", "", control);
 }
 
@@ -133,7 +135,8 @@ let newest = { choice: "", rows: /** @type {Row[]} */ ([]), cursor: "", cut: fal
 /** Fetches the verdicts that are new, or all again if the choice has changed. */
 export async function updateVerdicts() {
   const chosen = JSON.stringify(choice());
-  if (chosen !== newest.choice) {
+  const changed = chosen !== newest.choice;
+  if (changed) {
     newest = { choice: chosen, rows: [], cursor: "", cut: false };
     fill("verdicts", [remark("Searching…")]);
   }
@@ -151,6 +154,7 @@ export async function updateVerdicts() {
   } catch (error) {
     // The cursor may be that of a cluster which has since been replaced.
     newest = { ...newest, rows: [], cursor: "" };
+    if (changed) fill("verdicts", [remark("Not known.")]);
     note.textContent = `not up to date: ${reason(error)}`;
     return;
   }

@@ -45,6 +45,8 @@ let view;
 /** When the view was asked for, and why the request after it failed, if it did. */
 let askedAt = 0;
 let failure = "";
+/** The filter that the view's lists were asked with. */
+let askedWith = "";
 /** @type {{at: number, events: number}[]} */
 let samples = [];
 
@@ -120,7 +122,9 @@ function showState() {
   if (!view) return;
   showNodes(view.status);
   showTiles(view.status.counts, live);
-  showStanding(view.now, view.last, view.waits, live);
+  const none = { items: [], more: 0, partial: false };
+  if (live || askedWith === JSON.stringify(choice())) showStanding(view.now, view.last, view.waits, live);
+  else showStanding(none, none, none, false);
 }
 
 /** @param {View} view */
@@ -130,7 +134,7 @@ function show(view) {
   const pending = next ? ` (version ${next.version} applies from ${next.from.slice(0, 19).replace("T", " ")} UTC)` : "";
   const version = status.nodes.find((member) => member.address === status.node)?.version;
   element("summary").textContent = [
-    plural(status.counts.running, "process", "processes"), plural(status.counts.predicates, "predicate"),
+    `${plural(status.counts.running, "process", "processes")} running`, plural(status.counts.predicates, "predicate"),
     `epsilon ${duration(view.epsilon_ns)}`, `rules version ${status.rules.version}${pending}`, plural(status.shards, "shard"), ...(version ? [`build ${version}`] : []),
   ].join(" · ");
   if (view.network === map.network.version) map.setColours(view.edges, view.awaited);
@@ -176,10 +180,10 @@ function sample({ status, age_ms: age }) {
 }
 
 async function updateView() {
-  const began = Date.now();
+  const [began, chosen] = [Date.now(), choice()];
   try {
-    const next = /** @type {View} */ (await get("page/view", choice()));
-    [view, askedAt, failure] = [next, began, ""];
+    const next = /** @type {View} */ (await get("page/view", chosen));
+    [view, askedAt, askedWith, failure] = [next, began, JSON.stringify(chosen), ""];
     sample(next);
     showState();
     if (next.network !== map.network.version) await loadNetwork();
@@ -214,6 +218,7 @@ follow("certainty", (certainty) => {
 });
 follow("process", (process) => {
   search.value = process;
+  byId("to-history", HTMLAnchorElement).search = process && String(new URLSearchParams({ process }));
   map.find(process);
   showSearch();
   showFilterNote();

@@ -11,7 +11,7 @@ import (
 // A search backwards reads stretches of the log forwards, each longer than the last.
 const shortestStretch, longestStretch = 1 << 8, 1 << 16
 
-// Found is a verdict without its intervals.
+// Found is a verdict whose intervals have only their streams.
 type Found struct {
 	Ordinal uint64
 	Verdict verdict.Verdict
@@ -65,7 +65,12 @@ func (l *Log) lastOf(filter Filter, after, upTo uint64, limit int) (found []Foun
 	keep := func(v *verdict.Verdict) {
 		if r.After() <= upTo {
 			found = append(found[max(len(found)+1-limit, 0):], Found{r.After(), *v})
-			found[len(found)-1].Verdict.Intervals = nil
+			// States are valid only during this call.
+			streams := make([]verdict.Interval, len(v.Intervals))
+			for i := range streams {
+				streams[i].Stream = v.Intervals[i].Stream
+			}
+			found[len(found)-1].Verdict.Intervals = streams
 		}
 	}
 	for more := true; more && err == nil && r.After() < upTo; {
