@@ -4,14 +4,18 @@
 
 **Cause.** States were classed by band only if the rule had no equality. Two roles gave two classes, so half of all near intervals were evaluated.
 
-**Fix.** The class is the hash of the equal fields plus the band's number, so the bands of one key stay neighbours. Integers are banded exactly up to 2^62, or a distance between timestamps would lose the equality's index.
+**Fix.** The class is the hash of the equal fields plus the band, folded into 257 places, so the bands of one key stay together. Integers are banded exactly up to 2^62, or a distance between timestamps would not be.
+Ints, doubles and states with no number each have a family of classes. Within one, only neighbours meet. Two families meet wherever the key may be the same, since that pair is an `error`.
 The frozen judges share this package, and keep the old classes.
 
-**Tests.** `TestADistanceBesideAnEqualityStillSparesTheWork`, and `TestBandsBesideAnEqualityPartOnlyStatesThatCannotMatch` against CEL.
+**The first fix made two bugs.**
 
-**Cost.** Beside an equality too, a state whose number is missing, or is not of the bound's type, now meets every other state. It used to meet only those of its key.
+- It banded only numbers of the bound's type, and let any other state meet all. So `<= 3` on doubles lost the equality's index too.
+- A checkpoint holds the classes of a large group's intervals. After an upgrade, those no longer met the new ones, and a violation with a state from before was called `clear`. They are now classed again, or dropped and read back.
 
-**Option not taken.** Banding ints and doubles alike would avoid that. It would call time `clear` in which the condition cannot be evaluated.
+**Tests.** `TestADistanceBesideAnEqualityStillSparesTheWork`, `TestBothIndexesHoldWhateverTheFieldsType` and `TestIntervalsThatTheLastReleaseFiledStillMeetTheirPartners`.
+`TestBandsBesideAnEqualityPartOnlyStatesThatCannotMatch` compares with CEL, and `TestIndexingNumbersOfSeveralTypesChangesNoVerdict` with a rule that has no index.
 
-**Still open.** That cost is a new way to be late, for a rule that was not. The fix stays, since the old fault had no way round it, and this one ends with `3.0` for `3`.
-`TestABoundOfAnotherTypeLeavesTheEqualitysIndex` is expected to fail. A cure needs a class that meets all the bands of one key.
+**Cost.** Where a field's type varies, a state also meets 3 to 6% of the other families' states at other keys, and busy pairs are joined without the screen.
+
+**Option not taken.** Banding ints and doubles alike is simpler. It would call time `clear` in which the condition cannot be evaluated.

@@ -102,20 +102,20 @@ func (t tails) partnersByClass(r *rules.Rule, lives map[string]*life) partners {
 		var found []*life
 		for other := rules.RoleA; other <= both; other++ {
 			if own|other == both {
-				found = appendMeeting(found, filed[other], matchers[own].Class(state), int(matchers[own].Reach()))
+				found = appendMeeting(found, filed[other], matchers[own].Class(state), matchers[own].Reach())
 			}
 		}
 		return slices.Values(found)
 	}
 }
 
-func appendMeeting(found []*life, filed map[rules.Class][]*life, class rules.Class, reach int) []*life {
+func appendMeeting(found []*life, filed map[rules.Class][]*life, class, reach rules.Class) []*life {
 	meeting := []rules.Class{rules.Wild}
 	if class == rules.Wild {
 		meeting = slices.Collect(maps.Keys(filed))
 	}
-	for aside := -reach; class != rules.Wild && class != rules.Never && aside <= reach; aside++ {
-		meeting = append(meeting, class.Aside(aside))
+	for f := rules.Family(0); class != rules.Wild && class != rules.Never && f < rules.Families && (f == 0 || reach > 0); f++ {
+		meeting = slices.AppendSeq(meeting, class.Among(f, reach))
 	}
 	for _, each := range meeting {
 		found = append(found, filed[each]...)

@@ -242,7 +242,7 @@ func (a *admission) loosenNamed(name string) {
 }
 
 // restoreJoins works out what a checkpoint leaves out.
-func (d *Detector) restoreJoins(hasDeparted bool) {
+func (d *Detector) restoreJoins(current bool) {
 	all, _ := d.allRules()
 	for _, r := range all {
 		if r.join == nil {
@@ -255,8 +255,12 @@ func (d *Detector) restoreJoins(hasDeparted bool) {
 			r.rank()
 		}
 		d.findOwned(r.join)
-		if !hasDeparted && len(d.departures) > 0 {
+		if !current && len(d.departures) > 0 {
 			r.join.departed = d.departures[len(d.departures)-1].latest
+		}
+		if !current && r.slab.Distance.HasFamilies() {
+			// A failure of History is kept, and Step reports it.
+			_ = d.store.Guard(r.join.refileBands)
 		}
 	}
 }

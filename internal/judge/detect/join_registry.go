@@ -58,3 +58,18 @@ func (g *guest) meetPartners(index *registry.Registry, s *registry.Interval, fou
 	}
 	return unseen
 }
+
+// refileBands follows the checkpoint of a release that classed states by an equality alone, where a distance stood beside it.
+// The open intervals get their new classes. The closed ones are read again if they are needed.
+func (j *join) refileBands() {
+	if j.registry != nil {
+		j.registry.DropClosed()
+	}
+	for _, g := range j.guests {
+		if g.begun && g.open.Class != never {
+			g.unshelveOpen()
+			g.open.Class = filedAs(g.role, g.track.At(g.absorbed-1).Class(&j.rule.matcher))
+			g.shelveOpen()
+		}
+	}
+}

@@ -48,6 +48,8 @@ type Registry struct {
 	// buckets is indexed by the two bytes of a class.
 	buckets [256]*[256]bucket
 	slices  *sliceTable
+	// families has those of which any interval was ever filed. It only spares looks that would find nothing.
+	families [rules.Families]bool
 	// elements runs beside closed once an interval is filed by element, and shelves then takes the place of buckets.
 	elements []rules.Element
 	shelves  map[rules.Element]*shelf
@@ -84,6 +86,11 @@ func (g *Registry) bucket(class uint16) *bucket {
 	return &(*page)[uint8(class)]
 }
 
+func (g *Registry) bucketToFile(class uint16) *bucket {
+	g.families[rules.Class(class).Family()] = true
+	return g.bucket(class)
+}
+
 func (g *Registry) at(number uint64) *entry { return &g.closed[number&uint64(len(g.closed)-1)] }
 
 // NeedsClearing reports whether Clear should be called before an interval is added.
@@ -110,6 +117,9 @@ func (g *Registry) Empty() {
 	g.newest = math.MinInt64
 }
 
+// DropClosed drops all the closed intervals.
+func (g *Registry) DropClosed() { g.oldest, g.dropped = g.next, max(g.dropped, g.newest) }
+
 // Node lists an open interval, whose memory stays the caller's.
 type Node struct {
 	interval *Interval
@@ -120,7 +130,7 @@ type Node struct {
 
 // AddOpen lists an open interval by a node. Its class must not change until RemoveOpen.
 func (g *Registry) AddOpen(n *Node, s *Interval) {
-	b := g.bucket(s.Class)
+	b := g.bucketToFile(s.Class)
 	*n, b.open = Node{s, b.open, &b.open}, n
 	if n.next != nil {
 		n.next.from = &n.next
@@ -193,16 +203,26 @@ func (g *Registry) push(s *Interval, e rules.Element) {
 	g.next++
 }
 
-// Meet calls found for each interval that s may overlap, in the classes within near of its own. It returns the latest end
+// Meet calls found for each interval that s may overlap, in the classes that meet its own, given near. It returns the latest end
 // among those that it could not look at.
 func (g *Registry) Meet(s *Interval, near rules.Class, reach int64, refute bool, found func(*Interval)) (unseen int64) {
+	unseen = g.dropped
+	for f := range rules.Families {
+		if g.families[f] {
+			unseen = max(unseen, g.meetFamily(s, f, near, reach, refute, found))
+		}
+	}
+	return unseen
+}
+
+func (g *Registry) meetFamily(s *Interval, f rules.Family, near rules.Class, reach int64, refute bool, found func(*Interval)) (unseen int64) {
 	unseen, from, to := g.dropped, s.Start-reach, g.newest
 	if s.Closed {
 		to = s.End + reach
 	}
 	var room [1 + sliceCount]link
-	for aside := -int(near); aside <= int(near); aside++ {
-		class := uint16(rules.Class(s.Class).Aside(aside))
+	for met := range rules.Class(s.Class).Among(f, near) {
+		class := uint16(met)
 		for each := g.bucket(class).open; each != nil; each = each.next {
 			if s.mayOverlap(each.interval, reach, refute) {
 				found(each.interval)

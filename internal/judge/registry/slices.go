@@ -31,7 +31,7 @@ func (g *Registry) Slice() {
 // chain puts an interval of the ring at the head of its chain.
 func (g *Registry) chain(number uint64) {
 	f := g.at(number)
-	head, high := &g.bucket(f.Class).closed, f.End
+	head, high := &g.bucketToFile(f.Class).closed, f.End
 	if e := g.elementAt(number); e != 0 {
 		head = &g.shelfOf(e)[sideOf(e)].closed
 	} else if g.slices != nil && f.End-f.Start <= Brief {

@@ -69,9 +69,7 @@ func (s *Slab) passLists(filed *stretch, first, end int, probes *stretch, from, 
 			hits = append(hits, link(bits.TrailingZeros64(mask)*linkStep+j))
 		}
 	}
-	if near := narrow(hits, filed, probes, -first, from); len(near) > 0 {
-		s.siftAll(near, filed, probes, -first, from)
-	}
+	s.siftTile(hits, filed, first, probes, from)
 }
 
 // marks returns those of the events from one index up to another. It appends them to room unless they lie in one chunk.

@@ -93,6 +93,9 @@ func (s *Slab) joinTie(l *lane, t *tie, horizon int64) bool {
 	if l.marks != nil {
 		return s.joinLists(l, t, from-otherLead)
 	}
+	if r.Distance.HasFamilies() && r.mixes(l.between(from-otherLead-1, horizon), other.between(from-lead-1, horizon)) {
+		return false
+	}
 	index, filed, probes := l.index, l, other
 	switch {
 	case index != nil:

@@ -91,28 +91,29 @@ func (m *band) Class(s event.State) Class {
 	if ofKeys == Never || ofKeys == Wild {
 		return ofKeys
 	}
-	number, ok := m.bandOf(m.load(&m.a, s)[m.slot])
-	if !ok {
-		return Wild
-	}
-	// The bands of equal keys begin at the same class, and so stay neighbours.
-	return hashClass(uint64(ofKeys-firstHash) + uint64(number))
-}
-
-// bandOf has margins that keep rounding and overflow from parting two near numbers.
-// Beside an equality they leave room for timestamps, which would otherwise lose that index too.
-func (m *band) bandOf(v value) (_ int64, ok bool) {
+	v := m.load(&m.a, s)[m.slot]
+	// The margins keep rounding and overflow from parting two near numbers.
 	number := float(v) / (float(m.distance) * 1.001)
 	switch {
-	case v.Kind != m.distance.Kind:
-		return 0, false
-	case len(m.keys) == 0:
-		ok = math.Abs(number) < 1<<30 && math.Abs(float(v)) < 1<<50
-	case v.Kind == event.Int:
-		positive := v.Bits + 1<<62
-		return int64(positive / m.distance.Bits), positive < 1<<63
-	default:
-		ok = math.Abs(number) < 1<<40
+	case len(m.keys) > 0:
+		return m.classBeside(ofKeys, v, number)
+	case v.Kind == m.distance.Kind && math.Abs(number) < 1<<30 && math.Abs(float(v)) < 1<<50:
+		return hashClass(uint64(int64(math.Floor(number))))
 	}
-	return int64(math.Floor(number)), ok
+	return Wild
+}
+
+// classBeside is Class beside an equality. It leaves room for timestamps.
+func (m *band) classBeside(ofKeys Class, v value, number float64) Class {
+	family := likeBound
+	if v.Kind != m.distance.Kind {
+		family = unlikeBound
+	}
+	switch positive := v.Bits + 1<<62; {
+	case v.Kind == event.Int && positive < 1<<63 && float(m.distance) < 1<<53:
+		return bandedClass(family, ofKeys, int64(positive/uint64(math.Ceil(float(m.distance)))))
+	case v.Kind == event.Float && math.Abs(number) < 1<<40:
+		return bandedClass(family, ofKeys, int64(math.Floor(number)))
+	}
+	return bandedClass(unbanded, ofKeys, 0)
 }

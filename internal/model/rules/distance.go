@@ -9,7 +9,10 @@ import (
 // Distance tests just the limits that a condition puts on differences. Most states in neighbouring bands
 // are too far apart, and this says so at a small fixed cost, whatever the rest of the condition takes.
 // It is safe for concurrent use.
-type Distance struct{ bands *shared }
+type Distance struct {
+	bands *shared
+	keyed bool
+}
 
 // DistanceOf returns that of a shared matcher, or nil if its classes are not bands.
 func DistanceOf(m Matcher) *Distance {
@@ -17,8 +20,14 @@ func DistanceOf(m Matcher) *Distance {
 	if !ok || m.Reach() == 0 {
 		return nil
 	}
-	return &Distance{bands}
+	lent := bands.borrow()
+	defer bands.idle.Put(lent)
+	b, _ := lent.(*band)
+	return &Distance{bands, len(b.keys) > 0}
 }
+
+// HasFamilies reports whether the matcher's classes can be of more than one. The Distance may be nil.
+func (d *Distance) HasFamilies() bool { return d != nil && d.keyed }
 
 // Exceeded reports whether a limit makes the condition false both ways round. Neither state may be Wild.
 func (d *Distance) Exceeded(link *Link, first, second event.State) bool {

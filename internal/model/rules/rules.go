@@ -117,14 +117,6 @@ const (
 	Wild  Class = 1
 )
 
-// Aside returns the class that lies n from a hashed one.
-func (c Class) Aside(n int) Class { return hashClass(uint64(int(c) - firstHash + n + hashes)) }
-
-// Meet reports whether states of two classes may match, under a matcher's Reach.
-func Meet(x, y, reach Class) bool {
-	return x == Wild || y == Wild || (x-y+reach)%hashes <= 2*reach && x != Never && y != Never
-}
-
 // Matcher evaluates one rule. It is deterministic, also across processes.
 type Matcher interface {
 	// Class is called for every state, so it must be fast.
