@@ -10,4 +10,4 @@ and a spreadsheet drops the quotes anyway. Saved rules are not checked again.
 `TestTextThatWouldNotComeBackAsItIsWrittenIsRefused` shows it.
 
 **A fault of the fix,** found by its tester: a column of `2.4` and `5` passed `rules check`, and `rules apply` then refused the `5.0` that marshalling had made of it.
-That suffix now counts only in a table that a spreadsheet may have saved. `TestNumbersThatPassAsTextStillPassOnceMarshalled` shows it.
+To excuse that suffix [let versions through](bug-edge-version-retyped.md), so marshalling now has its own. `TestNumbersThatPassAsTextStillPassOnceMarshalled` shows it.

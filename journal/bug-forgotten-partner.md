@@ -1,10 +1,11 @@
-# A backlog that overlaps a forgotten partner gets no verdict
+# Fixed: a backlog that overlapped a forgotten partner got no verdict
 
-This is open. A tester of the core had it as a lead at 70e4bbc4, and that tester's checker shows it with `--retain 2s`.
+A tester of the core had it as a lead at 70e4bbc4, and that tester's checker showed it with `--retain 2s`.
 
-A pattern's member sends events from a time in which another was a member, after that one has left and been forgotten. The pair is never formed, so followers and alerts get nothing, not even a gap.
+A pattern's member sent events from a time in which another was a member, after that one had left and been forgotten. The pair was never formed, so followers and alerts got nothing, not even a gap. A count lost its witness in the same way.
 
-**Cause.** The evidence is gone, so the violation cannot be found. But the time could be published as lost. That needs the time in which each rule had members that are now forgotten, and a shard keeps only one span for all of its forgotten names.
-To go by that would alert for every late process, whatever the rules. No fix was tried.
+**Fix.** The evidence is gone, so the violation cannot be found. Each rule's group now keeps one span of the time in which it had members that are forgotten. A member that joins within it gets a `gap` of its own, under `RULE/via/*/SHARD`. The shard's one span for all forgotten names would have alerted for every late process, whatever the rules. That is used only for names that an earlier release forgot.
+
+**Cost.** The gap is published at the member's first frame. Unless that is also its last, the gap runs to the end of the span, which may be after the member has left.
 
 `TestABacklogThatOverlapsAForgottenPartnerGetsAVerdict` shows it.

@@ -1,12 +1,17 @@
-# A pair that a late event refutes is reported
+# A limit: a pair that only a late event refutes is `possible`
 
-**Found by** a tester of the fixes, at ccd68905. It is open.
+**Found by** a tester of the fixes, at ccd68905.
 
 **How it showed.** One state ended 8 ms before another began, as offsets of 1 ms showed. The heartbeat before had a wider offset, and the closing event was saved 8 s late.
-The cluster reported a `possible` violation. Neither `check` on its export nor 29ccf4dc did.
+The cluster reported a `possible` violation. Neither `check` on its export nor 29ccf4dc did, since that waited for the closing event without limit. [A match now has a deadline](bug-violation-withheld.md).
 
-**Cause.** After [a match's deadline](bug-violation-withheld.md), `seekProof` no longer waits for a closing event that may refute it.
+**Two executions.** In both, b takes channel 1 at 1.000 s. a is on channel 1, and its newest saved event is a heartbeat read at 0.988 s, with an offset of -60 to +20 ms. Nothing more comes from a for 10 s.
 
-**Test.** `TestALateClosingEventStillRefutesAPair`.
+| | The heartbeat's true time | a leaves the channel | Needed at 10 s |
+|---|---|---|---|
+| a is idle | 1.048 s | Later | A violation. It is true, and among saved intervals. |
+| a's next request is delayed | 0.988 s | At 0.992 s | None |
 
-**Left to try.** Let a refutable match wait longer, which would also delay true violations whose sender goes quiet.
+The monitor has the same evidence in both. `possible` says that this evidence allows an overlap, which is true of both, and the pair is never `proven`. A longer wait only moves the threshold, and the other waits need the rest of the 10 s. To publish `uncertain` and judge it again, as for a relay, would withhold the first execution's violation until `max_silence`.
+
+`TestAClosingEventRefutesAPairUntilThatIsDue` plays both.

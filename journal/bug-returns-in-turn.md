@@ -1,5 +1,9 @@
-# Open: members that return in turn delay a count
+# Fixed: members that returned in turn delayed a count
 
 A tester found it, and 29ccf4dc has it too. Under a pattern with no `size`, four bystanders that reconnected 4 s apart put off the others' violation for 21 s.
 
-By reading, `knownGroupTo` waits until the slowest member's events have been saved for 5 s, and each backlog starts that again. No fix has been tried. `TestMembersThatReturnInTurnDelayNoCount` shows it.
+`knownGroupTo` waited for unknown members until the slowest member's events had been saved for 5 s, and each backlog started that again. It already went by the other members while the slowest was over 1 s behind, but not once that had caught up. A count now always goes by the member whose events were saved first.
+
+So a member whose clock is up to 1 s ahead shortens the wait for an unknown member by that much, as one further ahead already did.
+
+`TestMembersThatReturnInTurnDelayNoCount` shows it. The true-time test now requires a verdict within 10 s of what punctual events show, which 4 of 2,000 seeds missed.

@@ -238,8 +238,11 @@ func moments(from, to int64) func(func(int64) bool) {
 func (s *story) audit() {
 	timelines, found := s.reported()
 	for _, v := range s.verdicts {
+		if v.Status != verdict.Clear {
+			continue
+		}
 		for at := range moments(v.From, v.To) {
-			if cited, violated := s.truth(v.Processes, at); violated && v.Status == verdict.Clear {
+			if cited, violated := s.truth(v.Processes, at); violated {
 				s.Fatalf("%s at %d lies in a clear span", cited, at-t0)
 			}
 		}

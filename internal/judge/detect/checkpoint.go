@@ -51,6 +51,9 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 		r.group, r.pairing.graph = config.Rules.Rules[i], config.Rules.GraphOf(&config.Rules.Rules[i])
 	}
 	d.restoreJoins(c.Since(22))
+	if !c.Since(22) {
+		d.presumeForgotten()
+	}
 	for _, a := range d.owedTimes {
 		d.markOwed(a)
 	}
@@ -230,6 +233,9 @@ func (g *tenure) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &g.since, &g.until)
 	c.Bools(&g.elsewhere, &g.vacant)
 	serial.Ints(c, &g.decided)
+	if c.Since(22) {
+		serial.Ints(c, &g.forgotten.From, &g.forgotten.To)
+	}
 }
 
 func (r *rule) visit(d *Detector, c *serial.Codec) {

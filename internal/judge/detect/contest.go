@@ -70,11 +70,20 @@ func (d *Detector) contestOverlap(o *track.Offer) {
 	// A label never goes back, and that of an end may be its arrival.
 	dated := func(e track.At) int64 { return min(e.Label(), e.Point().Time-e.Clock().Shift) }
 	if from, to := max(dated(first), 0), min(dated(last), first.Label()); to-from > first.Epsilon() {
-		// A clock that has yet to be set may reach back years.
-		from = min(max(from, t.At(t.Oldest()).Label()), to)
 		// Each name's verdicts are in order, and this may reach back past earlier doubts.
-		d.contestUnder(fmt.Sprintf("/run/%d", o.Frame.Incarnation), t, from, from, to)
+		d.contestUnder(fmt.Sprintf("/run/%d", o.Frame.Incarnation), t, min(max(from, d.knownSince(t.Name)), to), from, to)
 	}
+}
+
+// knownSince returns the label of the oldest event that is kept of some processes.
+func (d *Detector) knownSince(processes ...string) int64 {
+	since := int64(forever)
+	for _, process := range processes {
+		if t := d.store.Lookup(process); t != nil && !absent(t) {
+			since = min(since, t.At(t.Oldest()).Label())
+		}
+	}
+	return since
 }
 
 // doubtDecided publishes the part of a contest that t's predicates have already passed.
@@ -115,8 +124,14 @@ func (d *Detector) doubtDecided(suffix string, t *track.Track, from, to int64) {
 			}
 		}
 	}
+	began := d.knownSince(t.Name)
 	for _, p := range running {
-		times = append(times, p.rule.judged(p.name.Processes, p.since, p.decidedTo()))
+		// It will never come to the time before the name began.
+		times = append(times, p.rule.judged(p.name.Processes, p.since, max(p.decidedTo(), min(began, p.until))))
+	}
+	for i := 0; from < began && i < len(times); i++ {
+		// A clock that has yet to be set may reach back years before any of them.
+		times[i].since = max(times[i].since, d.knownSince(times[i].processes...))
 	}
 	d.doubtAgain(suffix, t, times, verdict.Verdict{Reason: verdict.Gap, From: from, To: to, Message: twoNamed(t.Name)})
 }

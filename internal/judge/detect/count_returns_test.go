@@ -21,7 +21,6 @@ func TestRelaysAreKeptWhileACountGoesOnWithoutAMember(t *testing.T) {
 }
 
 func TestMembersThatReturnInTurnDelayNoCount(t *testing.T) {
-	bug := knownbug.Open(t, "returns-in-turn")
 	r := groupRig(t, "processes: ['*'], at_least: 2")
 	for _, process := range []string{"a", "b", "c0", "c1", "c2", "c3"} {
 		r.post(process, 0, ch(0))
@@ -36,12 +35,11 @@ func TestMembersThatReturnInTurnDelayNoCount(t *testing.T) {
 		r.pass(500 * time.Millisecond)
 	}
 	if !strings.Contains(r.transcript(), "r proven 8000") {
-		bug.Shows("the violation of a and b is not reported after 11 s")
+		t.Error("the violation of a and b is not reported after 11 s")
 	}
 }
 
 func TestAStretchThatAPausedMemberKeptUpIsNotClear(t *testing.T) {
-	bug := knownbug.Open(t, "stretch-clear-after-return")
 	r := groupRig(t, "processes: [a, b], at_least: 1, for: 10s")
 	r.post("a", 0, ch(0))
 	r.post("b", 0, ch(1))
@@ -52,8 +50,8 @@ func TestAStretchThatAPausedMemberKeptUpIsNotClear(t *testing.T) {
 	r.send("a", 8000, ch(0))
 	r.beat(13_000, "a", "b")
 	r.pass(7 * time.Second)
-	if got := r.transcript(); strings.Contains(got, "r clear 6000") {
-		bug.Shows("the condition held for 12 s:\n%s", got)
+	if got := r.transcript(); strings.Contains(got, "r clear 6000") || !strings.Contains(got, "r/via/b proven 0 b/1") {
+		t.Errorf("the condition held for 12 s:\n%s", got)
 	}
 }
 

@@ -9,13 +9,12 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// a's state ends 8 ms before b's begins, which only its closing event shows.
-func TestALateClosingEventStillRefutesAPair(t *testing.T) {
-	bug := knownbug.Open(t, "refuted-pair-reported")
+// a's state ends 8 ms before b's begins, or 500 ms after. Only its closing event tells which.
+func TestAClosingEventRefutesAPairUntilThatIsDue(t *testing.T) {
 	within := func(lo, hi int64) func(*event.Event) {
 		return func(ev *event.Event) { ev.HasOffset, ev.Offset = true, event.Range{Lo: lo * ms, Hi: hi * ms} }
 	}
-	closedAfter := func(wait time.Duration) []bool {
+	closed := func(at int64, wait time.Duration) (before, after []bool) {
 		r := newRig(t, "epsilon: 100ms\nrules: [{name: clash, over: pairs, processes: [a, b], when: a.ch == b.ch}]")
 		r.send("a", 0, ch(1), within(-60, 20))
 		r.send("b", 0, ch(2), within(-1, 1))
@@ -23,18 +22,20 @@ func TestALateClosingEventStillRefutesAPair(t *testing.T) {
 		r.send("b", 1000, ch(1))
 		r.send("b", 2000)
 		r.pass(wait)
-		r.send("a", 992, ch(3), within(-1, 1))
+		before = r.certainties()
+		r.send("a", at, ch(3), within(-1, 1))
 		r.beat(3000, "a", "b")
 		r.finish()
-		return r.certainties()
+		return before, r.certainties()
 	}
-	if got := closedAfter(2 * time.Second); len(got) > 0 {
+	if _, got := closed(992, 2*time.Second); len(got) > 0 {
 		t.Fatalf("violations with a prompt closing event: %v", got)
 	}
-	if got := closedAfter(8 * time.Second); slices.Contains(got, true) {
-		t.Fatal("the pair is proven")
-	} else if len(got) > 0 {
-		bug.Shows("the pair is reported as possible")
+	if due, _ := closed(1500, 10*time.Second); len(due) != 1 {
+		t.Errorf("the true violation has %d verdicts after 10 s", len(due))
+	}
+	if _, got := closed(992, 10*time.Second); slices.Contains(got, true) {
+		t.Error("the pair that looked the same until then is proven")
 	}
 }
 

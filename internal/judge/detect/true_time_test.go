@@ -47,10 +47,11 @@ type player struct {
 	// crashes says that its last run has no `last`. It is retired at a beat.
 	crashes bool
 	retired int
-	// In a stall it keeps its events, and it sends them afterwards.
-	stall  beats
-	weight [playBeats + 1]int64
-	unsent []*event.Event
+	// In a stall it keeps its events, and it sends them afterwards. If it freezes, it has none.
+	stall   beats
+	freezes bool
+	weight  [playBeats + 1]int64
+	unsent  []*event.Event
 }
 
 type play struct {
@@ -68,6 +69,8 @@ type play struct {
 	newest *event.Event
 	// reworded is the time from which another version of the rule applies, or 0.
 	reworded int64
+	// told has the time at which each verdict came.
+	told []int64
 }
 
 func drawPlay(seed uint64) *play {
@@ -81,6 +84,23 @@ func drawPlay(seed uint64) *play {
 	p.bystander = p.bounded && p.need > 0 && p.IntN(3) == 0
 	if p.IntN(4) == 0 {
 		p.reworded = (10 + p.Int64N(100)) * playBeat
+	}
+	return p
+}
+
+// unsettle freezes some of the players that stall, or has the first two stall together and return in turn.
+func (p *play) unsettle() *play {
+	if first := 3 + p.IntN(30); p.IntN(4) == 0 {
+		for i, a := range p.players[:2] {
+			a.runs, a.retired = []beats{{0, a.end()}}, retireBeat
+			a.stall = beats{first, first + 55 - 22*i}
+		}
+	}
+	for _, a := range p.players {
+		a.freezes = a.stall.first > 0 && a.stall.last < a.end() && p.IntN(3) == 0
+		for beat := a.stall.first; a.freezes && beat <= a.stall.last; beat++ {
+			a.weight[beat] = a.weight[beat-1]
+		}
 	}
 	return p
 }
@@ -171,6 +191,9 @@ func (p *play) perform(r *rig) error {
 		r.settle()
 		r.Tick(playBeat * time.Millisecond)
 		r.settle()
+		for len(p.told) < len(r.verdicts) {
+			p.told = append(p.told, int64(beat+1)*playBeat)
+		}
 		if p.IntN(20) == 0 {
 			r.restore()
 			if err := faultOfStatus(r); err != nil {
@@ -223,7 +246,7 @@ func (p *play) standBy(r *rig, beat int) {
 }
 
 func (p *play) act(r *rig, a *player, beat int, at int64) {
-	if i := slices.IndexFunc(a.runs, func(run beats) bool { return run.has(beat) }); i >= 0 {
+	if i := slices.IndexFunc(a.runs, func(run beats) bool { return run.has(beat) }); i >= 0 && (!a.freezes || !a.stall.has(beat)) {
 		var parts []func(*event.Event)
 		switch run := a.runs[i]; {
 		case beat == run.last && a.crashes && beat == a.end():
@@ -250,15 +273,18 @@ func (p *play) act(r *rig, a *player, beat int, at int64) {
 type instant struct {
 	// holds says that the events show the condition to hold, and lacking that some were late, or never came.
 	holds, lacking bool
+	// punctual says that the events which were not late show it too.
+	punctual bool
 	// members has a bit for each that runs.
 	members int
 }
 
 func (p *play) at(slot int64) (now instant) {
-	total, all := int64(0), true
+	total, late, all := int64(0), int64(0), true
 	for i, a := range p.players {
 		beat := int(slot+playBeat-int64(i*playSlot))/playBeat - 1
-		now.lacking = now.lacking || a.stall.first > 0 && beats{a.stall.first - 1, a.stall.last + 1}.has(beat)
+		stalls := a.stall.first > 0 && beats{a.stall.first - 1, a.stall.last + 1}.has(beat)
+		now.lacking = now.lacking || stalls
 		if !slices.ContainsFunc(a.runs, func(run beats) bool { return run.has(beat) && beat < run.last }) {
 			awaited := !p.pattern || a.crashes && a.silence().has(beat)
 			all, now.lacking = all && !awaited, now.lacking || awaited || p.sized || a.crashes && beats{a.end(), a.retired - 1}.has(beat)
@@ -268,9 +294,13 @@ func (p *play) at(slot int64) (now instant) {
 		if !p.sum {
 			weight = min(weight, 1)
 		}
+		if stalls {
+			late += weight
+		}
 		total, all, now.members = total+weight, all && weight > 0, now.members|1<<i
 	}
 	now.holds = p.need > 0 && total >= p.need || p.need == 0 && all && now.members != 0
+	now.punctual = now.holds && (late == 0 || p.need > 0 && total-late >= p.need)
 	return now
 }
 
@@ -352,6 +382,23 @@ func (p *play) faultOfWitnesses(verdicts []*verdict.Verdict) error {
 	return nil
 }
 
+// faultOfDelay requires a verdict within 10 s for each violation that punctual events show.
+func (p *play) faultOfDelay(verdicts []*verdict.Verdict) error {
+	for _, r := range p.violations() {
+		due := r.Lo >= p.reworded || r.Lo+p.lasts < p.reworded
+		for slot := r.Lo; slot <= r.Lo+p.lasts; slot += playSlot {
+			due = due && p.at(slot).punctual
+		}
+		first := slices.IndexFunc(verdicts, func(v *verdict.Verdict) bool {
+			return v.Status == verdict.Violated && t0+r.Lo*ms <= v.From && v.From < t0+r.Hi*ms
+		})
+		if due && first >= 0 && p.told[first] > r.Lo+p.lasts+10_000 {
+			return fmt.Errorf("late verdict at %d for %d", p.told[first], r.Lo)
+		}
+	}
+	return nil
+}
+
 // faultOfTimeline holds each slot's verdicts to what was so then.
 func (p *play) faultOfTimeline(verdicts []*verdict.Verdict) error {
 	truth, covers, begun := p.violations(), extents(verdicts), false
@@ -381,24 +428,29 @@ func (p *play) faultOfTimeline(verdicts []*verdict.Verdict) error {
 
 func TestAGroupsVerdictsAgreeWithTrueTime(t *testing.T) {
 	// These once showed rare faults.
-	seeds := []uint64{704, 5092, 10925, 12275, 21360, 2002192, 2036879}
-	for i := range fewerIfShort(*playSeeds) {
-		seeds = append(seeds, *firstPlay+i)
+	for _, seed := range []uint64{704, 5092, 10925, 12275, 21360, 2002192, 2036879} {
+		drawPlay(seed).check(t, seed)
 	}
-	for _, seed := range seeds {
-		p := drawPlay(seed)
-		r := newRig(t, p.rules(playWhen))
-		err := p.perform(r)
-		if err = cmp.Or(err, p.faultOfWitnesses(r.verdicts), p.faultOfTimeline(r.verdicts)); err == nil {
-			continue
+	for i := range fewerIfShort(*playSeeds) {
+		drawPlay(*firstPlay+i).unsettle().check(t, *firstPlay+i)
+	}
+}
+
+func (p *play) check(t *testing.T, seed uint64) {
+	r := newRig(t, p.rules(playWhen))
+	err := p.perform(r)
+	if err == nil {
+		err = cmp.Or(p.faultOfWitnesses(r.verdicts), p.faultOfTimeline(r.verdicts), p.faultOfDelay(r.verdicts))
+	}
+	if err == nil {
+		return
+	}
+	t.Errorf("seed %d: %v", seed, err)
+	if *playSeeds == 1 {
+		for _, a := range p.players {
+			t.Log(a.name, "runs", a.runs, "stalls", a.stall, "freezes", a.freezes, "crashes", a.crashes, "is retired at", a.retired)
 		}
-		t.Errorf("seed %d: %v", seed, err)
-		if *playSeeds == 1 {
-			for _, a := range p.players {
-				t.Log(a.name, "runs", a.runs, "stalls", a.stall, "crashes", a.crashes, "is retired at", a.retired)
-			}
-			t.Logf("%s\nexpires: %t, bounded: %t, bystander: %t, talks: %t, reworded: %d, violated: %v\n%s",
-				p.rules(playWhen), p.expires, p.bounded, p.bystander, p.talks, p.reworded, p.violations(), r.transcript())
-		}
+		t.Logf("%s\nexpires: %t, bounded: %t, bystander: %t, talks: %t, reworded: %d, violated: %v\n%s",
+			p.rules(playWhen), p.expires, p.bounded, p.bystander, p.talks, p.reworded, p.violations(), r.transcript())
 	}
 }

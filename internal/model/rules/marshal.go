@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"cel.dev/cel-go/common/overloads"
+
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/topology"
 )
@@ -53,24 +55,28 @@ func (r *Rule) appendMembers(b []byte) []byte {
 }
 
 func (s *Set) appendTopologies(b []byte) []byte {
-	b = appendTopology(b, "topology", s.table(""), "  ")
+	mark := ".0"
+	if slices.ContainsFunc(s.Rules, func(r Rule) bool { return strings.Contains(r.When, overloads.TypeConvertString) }) {
+		mark = topology.FractionMark
+	}
+	b = appendTopology(b, "topology", s.table(""), "  ", mark)
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(s.Topologies)), func(name string) bool { return name == "" })
 	if len(names) > 0 {
 		b = append(b, "topologies:\n"...)
 	}
 	for _, name := range names {
-		b = appendTopology(b, "  "+strconv.Quote(name), s.Topologies[name], "    ")
+		b = appendTopology(b, "  "+strconv.Quote(name), s.Topologies[name], "    ", mark)
 	}
 	return b
 }
 
-func appendTopology(b []byte, key string, t topology.Table, indent string) []byte {
+func appendTopology(b []byte, key string, t topology.Table, indent, mark string) []byte {
 	if fitsBlock(t) {
 		b = fmt.Appendf(b, "%s: |\n%s%s\n", key, indent, strings.Join(slices.Concat([]string{"source", "target"}, t.Columns), " "))
 		for i, e := range t.Edges {
 			b = fmt.Appendf(b, "%s%s %s", indent, e[0], e[1])
 			for c := range t.Columns {
-				b = appendValue(append(b, ' '), t.Values[i][c])
+				b = appendValue(append(b, ' '), t.Values[i][c], mark)
 			}
 			b = append(b, '\n')
 		}
@@ -82,7 +88,7 @@ func appendTopology(b []byte, key string, t topology.Table, indent string) []byt
 		if len(t.Columns) > 0 {
 			b = append(b, ", {"...)
 			for c, name := range t.Columns {
-				b = append(appendValue(fmt.Appendf(b, "%q: ", name), t.Values[i][c]), ", "...)
+				b = append(appendValue(fmt.Appendf(b, "%q: ", name), t.Values[i][c], mark), ", "...)
 			}
 			b = append(b[:len(b)-len(", ")], '}')
 		}
@@ -104,14 +110,15 @@ func fitsBlock(t topology.Table) bool {
 	return true
 }
 
-func appendValue(b []byte, v event.Value) []byte {
+// appendValue adds mark to a fraction that would look like a whole number.
+func appendValue(b []byte, v event.Value, mark string) []byte {
 	switch v.Kind {
 	case event.String:
 		return strconv.AppendQuote(b, v.Text)
 	case event.Float:
 		text := strconv.FormatFloat(math.Float64frombits(v.Bits), 'g', -1, 64)
 		if !strings.ContainsAny(text, ".e") {
-			text += ".0"
+			text += mark
 		}
 		return append(b, text...)
 	default:

@@ -30,11 +30,25 @@ func TestTextThatWouldNotComeBackAsItIsWrittenIsRefused(t *testing.T) {
 	}
 }
 
+func TestAVersionThatEndsInZeroIsRefusedInAnyFormOfTopology(t *testing.T) {
+	const rule = "over: neighbours, when: a.v == string(edge.v)"
+	_, spaced := withTable(t, "source target v\np q 2.0\nr s 2.1\n", rule)
+	_, inline := Parse([]byte("epsilon: 5ms\ntopology: [[p, q, {v: 2.0}]]\nrules: [{name: r, "+rule+"}]"), "")
+	for _, err := range []error{spaced, inline} {
+		if !strings.Contains(fmt.Sprint(err), `line 2: the value of "v" is "2.0"`) {
+			t.Errorf("2.0, which string() writes as 2, gives %v", err)
+		}
+	}
+}
+
 func TestNumbersThatPassAsTextStillPassOnceMarshalled(t *testing.T) {
 	for _, second := range []string{"5", "1e-05", "1e+21"} {
 		set, err := withColumn(t, "2.4", second, "a.v == string(edge.x)")
 		if err == nil {
 			_, err = Parse(set.Marshal(), "")
+		}
+		if err == nil {
+			_, err = Parse(set.OnePair(&set.Rules[0], "t2", "t3").Marshal(), "")
 		}
 		if err != nil {
 			t.Error(err)

@@ -75,7 +75,7 @@ func readTable(lines, comments []line, wanted []string, check Check) (Table, err
 		if edges[i].Ends, err = r.edge(r.cells[columns[0]], r.cells[columns[1]]); err != nil {
 			return Table{}, err
 		}
-		edges[i].Line, edges[i].Cells = r.number, r.cellsAt(places, sep)
+		edges[i].Line, edges[i].Cells = r.number, r.cellsAt(places)
 	}
 	if err := checkNames(rows, columns); err != nil {
 		return Table{}, err
@@ -96,11 +96,11 @@ func (r row) splitsNumber(place int) bool {
 }
 
 // cellsAt leaves empty those that the row lacks.
-func (r row) cellsAt(places []int, sep rune) []Cell {
+func (r row) cellsAt(places []int) []Cell {
 	cells := make([]Cell, len(places))
 	for i, place := range places {
 		if place < len(r.cells) {
-			cells[i] = Cell{Text: r.cells[place], separated: sep != ' '}
+			cells[i] = Cell{Text: r.cells[place]}
 		}
 	}
 	return cells

@@ -35,14 +35,16 @@ type Row struct {
 type Cell struct {
 	Text   string
 	IsText bool
-	// separated says that a spreadsheet may have saved it. Marshalled rules never have that form.
-	separated bool
 }
 
-// written leaves out the ".0" that marshalled rules add to a whole number in a column of fractions.
+// FractionMark is what marshalled rules add to a whole number in a column of fractions, if that may be read as text.
+// A plain ".0" could not be told from the end of a version.
+const FractionMark = ".0e+00"
+
+// written leaves that out.
 func (c Cell) written(v event.Value) string {
-	if v.Kind == event.Float && !c.separated {
-		return strings.TrimSuffix(c.Text, ".0")
+	if v.Kind == event.Float {
+		return strings.TrimSuffix(c.Text, FractionMark)
 	}
 	return c.Text
 }
