@@ -88,7 +88,7 @@ type rulesApplyCommand struct {
 	clusterFlags
 	File      string   `arg:"" help:"The rules file. Its topology is sent with it."`
 	From      api.Time `placeholder:"TIME" help:"Apply from this RFC 3339 time. The default is as soon as possible."`
-	IfVersion uint64   `placeholder:"N" help:"Refuse unless this is the version in force."`
+	IfVersion uint64   `placeholder:"N" help:"Refuse unless this is the newest version, pending or not."`
 	Without   []int    `name:"without-shard" placeholder:"N" help:"Go on though this shard is lost. If it runs after all, it judges by the old rules until it hears of the change."`
 	JSON      bool     `help:"Print the answer as JSON."`
 }
