@@ -12,3 +12,8 @@ A limit of 4.5 s was tried first. A count that had gone on without the sender th
 Both leave the same evidence. The first one's violation is true, and the second one's states never coexisted. To give up would make the time `skew` for good, so waiting for the next request loses less.
 
 **Second opinion.** Not a limit: the evidence is the same, but a timely `possible` would serve both, as it does for slow clocks, so the wait is a choice, which `TestADelayedLastFrameHoldsBackNoVerdict` keeps open.
+
+**Fixed since.** Such a frame is now judged after 2 to 3 s of its sender's silence, and [only its `clear` waits](bug-coarse-frame-is-clear.md). Its bounds hold through a freeze, so a proof by them is sound.
+A later step, or death after what may be a freeze, again puts its time in doubt. The cost is a `possible` violation that a freeze would have excused.
+
+`TestEventsThatWereHeldWhileACountPassedThemAreJudged` demanded the late report. It now wants the timely one, and also has frames that are held after the count has passed.

@@ -33,3 +33,28 @@ A tester of the fixes, at 9858b999, put one reading an hour ahead in each first 
 **Test.** `TestAFutureReadingInTheFirstFileMakesNoHistoryOfLaterOnes`.
 
 **Cost.** A recent trace with such a reading is judged as live throughout.
+
+## A first file whose sender has gone on
+
+A first file stayed a history even if its sender had gone on, as late as ever, before its partner's file came.
+
+**Fix.** The file's events are then marked live, for whatever has yet to be judged. A sender that goes on promptly has a good clock, and keeps its proofs.
+
+**Test.** `TestAFirstFileIsNoHistoryOnceItsSenderHasGoneOnAsLate`.
+
+**Cost.** A recent trace in several files may lose the first one's proofs too, in the cluster or in a `check` of its export.
+
+## Why the rest is not fixed
+
+| | Right clocks | Slow clocks |
+|---|---|---|
+| The errors of a and b | 0, 0 | −2.0 s, −2.3 s |
+| a truly holds the channel | 0.4 to 0.6 s | 2.4 to 2.6 s |
+| b truly holds it | 0.4 to 0.6 s | 2.7 to 2.9 s |
+| Both files read | 0.4 to 0.6 s | 0.4 to 0.6 s |
+| Both arrive at | 3.001 s | 3.001 s |
+
+Nothing follows. `send FILE` is required to prove the first, as `check` does, and the second must not be proven. The second's clocks break the declared epsilon.
+
+I built the other choice: `send` marked a history only with a new flag. It passed its tests, and was taken out, because it breaks that requirement for every recent trace.
+To mark only files of several processes would leave the fault for hosts that run two.

@@ -34,3 +34,22 @@ Nor is the rise of a steady clock that its own wall clock shows to be evenly fas
 **What remains.** The frame may be measured before any other has shown the pause. A pause of 60 ms with a trip 90 ms slower, and no pause with a trip 30 ms slower, have then given the node the same readings.
 
 **Second opinion.** A limit only if nothing shows the pause before the verdict: the two runs above agree just until the frame is measured, and `TestALoneNodesPauseThatShowsJustAfterAFrameCountsForIt` keeps open the bounds that misorder two events though the pause shows 6 ms later.
+
+## A pause that nothing has shown yet
+
+**Fix.** The frame itself is the evidence: it came later than the one before. Its floor now counts only the time for which some stream's frames, by coming on time, have shown the node to run (`slowing.go`).
+
+| Tried or weighed | Outcome |
+|---|---|
+| Widen a late frame by its delay, or by its width | Wrong. A pause of 1 s and a trip 1.03 s slower also leave a delay of 30 ms. |
+| Use only the order of replies and arrivals at a lone node | Not built. No short state would be proven there. |
+| Correct saved bounds in the judge | Not built. The sender that shows the pause may be in another shard, or post after the verdict. |
+| Widen both ends, to keep the middle | The low end then looks like a freeze, so a late last frame would become a gap. Done only where the middle counts. |
+
+**Tests.** `TestALoneNodesPauseThatShowsJustAfterAFrameCountsForIt`, `TestNoSlowerTripHidesALoneNodesPause`.
+`TestAFreezeThatIsShorterThanARoundTripIsNotTakenForDelay` demanded tight floors of late frames at a node with one sender, which is this bug. Its node is now known to run, and its limits are the same.
+
+**Cost.** At a lone node, a frame that is over 1 ms late proves no overlap shorter than the time since anyone's last frame on time. A path that stays slow is sharp again after 250 ms and two frames.
+With all senders behind 30 ms of jitter, 67 to 70 of 100 overlaps of 70 ms are proven, and the rest `possible`. At 29ccf4dc all were proven.
+
+**What remains.** A sender's first frame, and one whose trip slowed by the pause's own length, to within 1 ms and the drift. Either has exactly the readings that it would at a node that ran on.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -84,7 +83,7 @@ func TestALoneNodesPauseThatOneSenderShowsCountsForAll(t *testing.T) {
 
 // The partner starts after the pause. The near sender shows it 6 ms after the far one's frame arrives.
 func TestALoneNodesPauseThatShowsJustAfterAFrameCountsForIt(t *testing.T) {
-	bug, sender := knownbug.Open(t, "lone-node-pause"), pausingNode()
+	sender := pausingNode()
 	near, far := sender(second), sender(second)
 	near(1500*ms, ms)
 	far(1500*ms, 100*ms)
@@ -94,6 +93,35 @@ func TestALoneNodesPauseThatShowsJustAfterAFrameCountsForIt(t *testing.T) {
 	earlier := far(4500*ms, 190*ms)
 	near(4695*ms, ms)
 	if earlier.Lo > later.Hi {
-		bug.Shows("an event is put %d ms after one that followed it", (earlier.Lo-later.Hi)/ms)
+		t.Errorf("an event is put %d ms after one that followed it", (earlier.Lo-later.Hi)/ms)
+	}
+}
+
+// No other sender shows the pause. The path stays slow, and its frames are sharp again once their floors are fresh.
+func TestNoSlowerTripHidesALoneNodesPause(t *testing.T) {
+	for _, usual := range []int64{ms, 20 * ms, 100 * ms} {
+		for slower := 66 * ms; slower < 200*ms; slower += 7 * ms {
+			far := pausingNode()(second)
+			far(1500*ms, usual)
+			for at := 2500 * ms; at < 4500*ms; at += 400 * ms {
+				if got := far(at, usual+slower); got.Lo > at-60*ms || got.Hi < at-60*ms {
+					t.Errorf("with trips of %d ms and then %d more, %d ms is put at %d to %d", usual/ms, slower/ms, at/ms-60, got.Lo/ms, got.Hi/ms)
+				}
+			}
+			if got := far(4500*ms, usual+slower).Width(); got > usual+slower+2*ms {
+				t.Errorf("a trip of %d ms leaves bounds of %d", (usual+slower)/ms, got/ms)
+			}
+		}
+	}
+}
+
+func TestALateFrameStaysSharpIfAnotherShowsThatTheLoneNodeRan(t *testing.T) {
+	sender := pausingNode()
+	near, far := sender(3*second), sender(3*second)
+	near(3100*ms, ms)
+	far(3200*ms, ms)
+	near(4010*ms, ms)
+	if got := far(4000*ms, 20*ms); got.Lo < 3915*ms {
+		t.Errorf("an event at 3940 ms by the node may have been at %d", got.Lo/ms)
 	}
 }

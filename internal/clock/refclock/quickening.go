@@ -1,6 +1,10 @@
 package refclock
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // quickening says that frames came sooner than usual, by so much in all. The last of them arrived at the given reading.
 // The node may have paused by as much instead, which no probe shows if it has no other reference.
@@ -50,9 +54,27 @@ func (s *shownPauses) add(pause pastHigh) {
 	}
 }
 
+// testimony is what one stream has said of a lone node's pauses.
+type testimony struct {
+	// open is the readings between which it showed a pause, until other frames bear on that.
+	open event.Range
+	// refuted says that another stream's frames came on time across such a pause. This one's clocks are then
+	// at fault, and must not go on blurring everyone's bounds.
+	refuted bool
+}
+
+// credits takes in that the stream shows a pause between two readings, and reports whether that counts for others.
+func (t *testimony) credits(between, ran event.Range) bool {
+	if t.open.Hi <= ran.Hi {
+		t.refuted = t.open.Hi != 0 && ran.Lo <= t.open.Lo
+		t.open = between
+	}
+	return !t.refuted
+}
+
 // shownPause returns the longest pause that any stream has shown since a floor was read.
 func (v *View) shownPause(floor int64) int64 {
-	if list := v.shown.list.Load(); list != nil && len(v.refs) == 1 {
+	if list := v.shown.list.Load(); list != nil && v.lone() {
 		for _, pause := range *list {
 			if (quickening{pause.hi, pause.until}).concerns(floor) {
 				return pause.hi

@@ -45,7 +45,9 @@ func (t *ticket) visit(c *serial.Codec) {
 	serial.Ints(c, &g.ceiling, &g.ceilingAt, &g.usual, &g.usualAt, &g.distrustUntil, &t.left, &t.trend.period, &t.trend.end)
 	serial.Ints(c, &g.quickened.older.by, &g.quickened.older.at, &g.quickened.newer.by, &g.quickened.newer.at)
 	serial.Ints(c, &g.rate.epoch, &g.rate.at, &g.rate.ppm)
-	c.Bools(&g.rate.even)
+	serial.Ints(c, &g.ceilingEpoch, &g.testimony.open.Lo, &g.testimony.open.Hi)
+	serial.Ints(c, &g.slowing.settled.at, &g.slowing.settled.offset, &g.slowing.slowed.at, &g.slowing.slowed.offset)
+	c.Bools(&g.rate.even, &g.testimony.refuted)
 	var last sample
 	serial.Slice(c, &t.trend.periods, func(p *trips) {
 		for _, s := range []*sample{&p.out, &p.back} {

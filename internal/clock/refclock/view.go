@@ -33,8 +33,9 @@ type View struct {
 	stoppedAt int64
 	// stopRef is the name that it had in a stop which has just ended, or 0.
 	stopRef uint64
-	// shown is shared by all views.
+	// shown and ran are shared by all views.
 	shown *shownPauses
+	ran   *unbroken
 	// replaced is closed when there is a newer view.
 	replaced chan struct{}
 }
@@ -64,6 +65,9 @@ func (r *reference) at(now int64, drift Drift) (floor, ceiling int64, ok bool) {
 func (v *View) first(now int64) *reference {
 	return &v.refs[slices.IndexFunc(v.refs, func(r reference) bool { return r.own || now-r.heardAt < peerLife })]
 }
+
+// lone reports whether the node has no other reference, whose probes would show its pauses.
+func (v *View) lone() bool { return len(v.refs) == 1 }
 
 // Informed reports whether the node is fit to measure clocks. Until it has heard a
 // second reference it may share none with other nodes, and cannot check its wall clock.

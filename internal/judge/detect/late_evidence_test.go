@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -41,7 +40,6 @@ func TestAClosingEventRefutesAPairUntilThatIsDue(t *testing.T) {
 
 // a is 300 ms ahead, which its slow requests hide. Both hold channel 1 from 2000 to 2150 ms.
 func TestALateMeasurementStillPutsACoarseFrameInDoubt(t *testing.T) {
-	bug := knownbug.Open(t, "coarse-frame-is-clear")
 	measuredAfter := func(wait time.Duration) string {
 		r := newRig(t, "epsilon: 50ms\nrules: [{name: clash, over: pairs, processes: [a, b], when: a.ch == b.ch}]")
 		good, coarse, ahead := measured(-500, 500), measured(-31_000, 301_000), measured(299_000, 301_000)
@@ -61,7 +59,7 @@ func TestALateMeasurementStillPutsACoarseFrameInDoubt(t *testing.T) {
 	if got := measuredAfter(time.Second); got != "uncertain" {
 		t.Fatalf("with a prompt measurement the clash is %s", got)
 	}
-	if measuredAfter(8*time.Second) == "clear" {
-		bug.Shows("the time of the clash is clear")
+	if got := measuredAfter(8 * time.Second); got != "uncertain" {
+		t.Errorf("with a late measurement the clash is %s", got)
 	}
 }

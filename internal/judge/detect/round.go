@@ -49,7 +49,7 @@ func (d *Detector) round(j *join) {
 			if !ok {
 				to = g.reached()
 			}
-			g.To = to
+			g.To = min(to, g.sureTo())
 		}
 		moved = moved || g.To > g.From
 	}
@@ -83,6 +83,7 @@ func (d *Detector) dissolveAll(j *join) {
 // review does for a guest what waits for time or room.
 func (d *Detector) review(g *guest) {
 	j, t := g.rule.join, g.track
+	d.doubtUnsure(g)
 	if g.owes() && d.loosensNow(j) {
 		g.doubt(g.arrears.to)
 	}

@@ -118,58 +118,81 @@ func (p *predicate) extend(h *worker, c *condition, measured bool, to int64) {
 		p.publish(h)
 	}
 	rebased := p.overdue() && c.status == verdict.Clear && measured != p.measured
-	if c.status != p.span.status || c.status != verdict.Clear && *c != p.span || rebased || to-p.from > longestSpan && p.inPresent(h, to) {
+	if c.status != p.span.status || c.status != verdict.Clear && *c != p.span {
 		p.publish(h)
+		p.span = *c
+	} else if rebased || to-p.from > longestSpan && p.inPresent(h, to) {
+		p.publishSure(h)
 		p.span = *c
 	}
 	p.measured = measured && (p.measured || p.from == p.at)
 	full := to-p.from >= longestSpan && p.inPresent(h, to)
 	if p.at = to; full {
-		p.publish(h)
+		p.publishSure(h)
 	}
 }
 
 // publish emits the fold or span that has been growing.
-func (t *timeline) publish(h *worker) {
-	if t.held != nil {
-		t.asPublished(func() { t.publish(h) })
+func (p *predicate) publish(h *worker) { p.flush(h, false) }
+
+// publishSure is publish, where no verdict follows yet. It leaves the clear time that awaits a measurement.
+func (p *predicate) publishSure(h *worker) { p.flush(h, true) }
+
+func (p *predicate) flush(h *worker, patient bool) {
+	if p.held != nil {
+		p.asPublished(func() { p.flush(h, patient) })
 		return
 	}
-	if s := t.stretches; s != nil && !s.showing {
-		s.swap(t)
-		t.publish(h)
-		s.swap(t)
+	if s := p.stretches; s != nil && !s.showing {
+		s.swap(&p.timeline)
+		p.flush(h, patient)
+		s.swap(&p.timeline)
 		return
 	}
-	if fold := t.fold; fold != nil {
-		fold.To, t.fold = t.at, nil
+	if fold := p.fold; fold != nil {
+		fold.To, p.fold = p.at, nil
 		h.verdicts = append(h.verdicts, *fold)
 	}
-	if t.from < t.at && (t.lastFrom < t.at || t.overtaken(t.at)) && t.span.status != verdict.Violated {
-		v := t.emit(h, &t.span, t.from)
-		v.To, v.Measured = max(t.at, v.From+1), t.measured && t.span.status == verdict.Clear
-		if t.overtaken(t.at) {
+	exceptions, to := p.exceptions(h)
+	if !patient {
+		to = p.at
+	}
+	for i := range exceptions {
+		e := &exceptions[i]
+		p.emitSpan(h, &p.span, min(e.Lo, to))
+		p.emitSpan(h, &e.condition, min(e.Hi, to))
+	}
+	p.emitSpan(h, &p.span, to)
+	p.from = to
+}
+
+// emitSpan publishes the time up to a label as in one condition.
+func (t *timeline) emitSpan(h *worker, c *condition, to int64) {
+	if t.from < to && (t.lastFrom < to || t.overtaken(to)) && c.status != verdict.Violated {
+		v := t.emit(h, c, t.from)
+		v.To, v.Measured = max(to, v.From+1), t.measured && c.status == verdict.Clear
+		if t.overtaken(to) {
 			t.lastFrom++
 		}
 	}
-	t.from = t.at
+	t.from = max(t.from, to)
 }
 
 // end publishes what is left, in a span that says that no more follows. If more does, it begins after that span.
-func (t *timeline) end(h *worker) {
+func (p *predicate) end(h *worker) {
 	before := len(h.verdicts)
-	t.publish(h)
+	p.publish(h)
 	if last := len(h.verdicts) - 1; last < before || h.verdicts[last].Status == verdict.Violated {
 		// An empty span says nothing new, so doubt stays doubt.
 		stays := condition{}
-		if t.span.status == verdict.Uncertain {
-			stays = t.span
+		if p.span.status == verdict.Uncertain {
+			stays = p.span
 		}
-		v := t.emit(h, &stays, t.at)
+		v := p.emit(h, &stays, p.at)
 		v.To = v.From
 	}
 	last := &h.verdicts[len(h.verdicts)-1]
-	last.Ended, t.unended, t.lastFrom = true, false, max(t.lastFrom, last.To)
+	last.Ended, p.unended, p.lastFrom = true, false, max(p.lastFrom, last.To)
 }
 
 // emit adds a verdict to the worker's, and returns it to be completed in place.

@@ -71,6 +71,15 @@ func (e *Estimator) followFile(m *event.Measurement) {
 	}
 }
 
+// InFile reports whether all the incarnation's events so far are from the file that it began with.
+func (e *Estimator) InFile() bool { return e.lateness.fileEnd != 0 && !e.Restart }
+
+// LiveAndLate reports whether the process is live, though as late as a history.
+func (c *Clock) LiveAndLate() bool { return c.live && c.late > presentWithin || c.FarBehind() }
+
+// Enliven says that the clock's events have turned out to be no history.
+func (c *Clock) Enliven() { c.live = c.live || c.late <= historyAfter }
+
 func (l *lateness) step(by int64) {
 	if l.fileEnd != 0 {
 		l.fileEnd += min(max(by, 0), event.MaxTime-l.fileEnd)

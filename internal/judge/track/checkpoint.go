@@ -21,6 +21,9 @@ func (s *Store) Visit(c *serial.Codec, workers *workerpool.Pool) {
 	if c.Since(21) {
 		s.deadlines.visit(c)
 	}
+	if c.Since(22) {
+		serial.Ints(c, &s.unsureTo)
+	}
 	if n := c.Len(len(s.Tracks)); c.Reading() {
 		s.Tracks = make([]*Track, n)
 		for i := range s.Tracks {
@@ -94,7 +97,15 @@ func (t *Track) visit(c *serial.Codec) {
 		if c.Since(21) {
 			c.Bools(&h.late)
 		}
+		if c.Since(22) {
+			c.Bools(&h.blind)
+		} else {
+			h.blind = !h.late
+		}
 	})
+	if c.Since(22) {
+		serial.Slice(c, &t.unsure, func(u *Unsure) { u.visit(c) })
+	}
 	serial.Ints(c, &t.delayed)
 	if !c.Since(21) {
 		// The third release noted where the cluster's time had gone back.
@@ -110,7 +121,7 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Slice(c, &t.marks, func(m *mark) {
 		serial.Ints(c, &m.from, &m.to)
 		serial.Ints(c, &m.label)
-		c.Bools(&m.bad, &m.flat, &m.belied, &m.undoes, &m.caps, &m.unconfirmed)
+		c.Bools(&m.bad, &m.flat, &m.belied, &m.undoes, &m.caps, &m.unconfirmed, &m.live)
 		serial.Optional(c, &m.then, func(then *skew.Clock) { then.Visit(c, &skew.Clock{}, 0) })
 	})
 	serial.Ints(c, &t.calm, &t.checked, &t.takeover.from)

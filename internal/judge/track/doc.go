@@ -142,5 +142,5 @@
 // asked to send a late last frame again. Once eight such answers were as wide, the network counts as slow
 // until 512 frames in a row are narrow. Then only a frame that reaches a tenth of epsilon below the last
 // narrow range (or else the narrowest), or epsilon above it, waits, and the next one that does not releases
-// it.
+// it. A frame that has waited long is judged all the same, but not yet called clear: see Unsure.
 package track

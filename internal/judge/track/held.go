@@ -17,6 +17,8 @@ type heldFrame struct {
 	// late says that it is held only for jitter on a slow network. After a longer stall, replies may have
 	// been held up too, and only an acknowledgement, or stallOver, shows that one followed its end.
 	late bool
+	// blind is Unsure.Blind.
+	blind bool
 }
 
 const maxHeld = 64
@@ -37,7 +39,9 @@ func (t *Track) confirm(clock *skew.Clock, stepped, doubtful bool, frozen int64,
 		return
 	}
 	// A backlog acknowledged all at once needs only one entry.
-	held := heldFrame{t.count, f.Seq + uint64(f.Count) - 1, clock.Shift, frozen, frozen == 0 && t.writer.OnlyLate(clock, f, epsilon)}
+	late := frozen == 0 && t.writer.OnlyLate(clock, f, epsilon)
+	blind := !late && max(clock.Spread.Hi-clock.Shift, clock.Shift-clock.Spread.Lo) > epsilon
+	held := heldFrame{t.count, f.Seq + uint64(f.Count) - 1, clock.Shift, frozen, late, blind}
 	if clock.Carried {
 		// Nothing may be known of it yet, so any offset that is found later is news.
 		held.shift = 0
@@ -45,6 +49,7 @@ func (t *Track) confirm(clock *skew.Clock, stepped, doubtful bool, frozen int64,
 	if n := len(t.held); n >= maxHeld {
 		last := &t.held[n-1]
 		last.lastSeq, last.frozen, last.late = held.lastSeq, max(last.frozen, frozen), last.late && held.late
+		last.blind = last.blind || held.blind
 	} else {
 		t.held = append(t.held, held)
 	}
@@ -62,7 +67,7 @@ func (t *Track) countBack(clock *skew.Clock, stepped bool, oldest heldFrame, pos
 	switch {
 	case released.from == released.to:
 	case stepped || released.then != nil:
-		t.amend(released)
+		t.amendHeld(released)
 		t.delayed = 0
 	default:
 		t.delayed = oldest.frozen + min(oldest.frozen, epsilon)
@@ -117,33 +122,46 @@ func (t *Track) heldUntil(i int) uint64 {
 // which look like a freeze were only delayed, unless the frames just before them were, by about as much.
 func (t *Track) release() {
 	if i := slices.IndexFunc(t.held, func(h heldFrame) bool { return h.frozen > t.delayed }); i >= 0 {
-		t.amend(mark{from: t.held[i].from, to: t.count, bad: true, unconfirmed: true})
+		t.amendHeld(mark{from: t.held[i].from, to: t.count, bad: true, unconfirmed: true})
 		t.quiet = t.count
 	}
 	t.held, t.delayed = nil, 0
 	t.EndTakeover()
 }
 
-// ReleaseSavedBy gives up on a fresh measurement for the held frames that were saved by a time, and reports whether there were any.
-// It stops at one that looks like a freeze, since to give up on that would leave its violations unreported for good.
+// ReleaseSavedBy has the held frames judged that were saved by a time, and reports whether there were any. See Unsure.
+// A blind one may cost its time a `clear`, so it waits on while its process is heard from, or cannot be.
 func (t *Track) ReleaseSavedBy(at time.Duration) bool {
-	done := 0
-	for done < len(t.held) && t.held[done].frozen <= t.delayed && t.SavedAt(t.held[done].from) <= at {
-		done++
+	before := t.judgedTo()
+	for i, h := range t.held {
+		from, to, blind := max(h.from, t.judgedTo()), t.heldUntil(i), h.blind || h.frozen > t.delayed
+		if from >= to {
+			continue
+		}
+		if t.SavedAt(from) > at || blind && t.heard > at {
+			break
+		}
+		t.letThrough(from, to, blind)
 	}
-	if done == 0 {
+	if t.judgedTo() == before {
 		return false
 	}
-	t.held = slices.Delete(t.held, 0, done)
 	t.makeReady()
 	return true
 }
 
+// heldFrom returns the position of the first event that waits for a measurement, or else of the next.
+func (t *Track) heldFrom() uint64 {
+	if len(t.held) == 0 {
+		return t.count
+	}
+	return max(t.held[0].from, t.judgedTo())
+}
+
 // makeReady lets all events be judged that wait for nothing.
 func (t *Track) makeReady() {
-	if t.ready = t.count; len(t.held) > 0 {
-		t.ready = t.held[0].from
-	}
+	t.settleUnsure()
+	t.ready = t.heldFrom()
 	if from, waits := t.Takeover(); waits {
 		t.ready = min(t.ready, from)
 	}
@@ -154,5 +172,5 @@ func (t *Track) Withholds(s event.Stamp) (next event.Stamp, ok bool) {
 	info, _ := t.Info()
 	next = event.Stamp{Stream: event.Stream{Process: t.Name, Incarnation: info.Incarnation}, Seq: info.NextSeq}
 	pos, saved := t.Position(s.Incarnation, s.Seq)
-	return next, saved && len(t.held) > 0 && pos >= t.held[0].from && t.Awaits(next)
+	return next, saved && pos >= t.heldFrom() && t.Awaits(next)
 }

@@ -1,0 +1,114 @@
+package detect_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// The last request of b takes 50 ms, and no other follows.
+func TestADelayedLastFrameHoldsBackNoVerdict(t *testing.T) {
+	answered := func(delayUs int64) bool {
+		r, near := newRig(t, clash), measured(-50, 50)
+		for _, process := range []string{"a", "b"} {
+			r.send(process, 0, ch(int64(process[0])), near)
+			r.send(process, 500, near)
+		}
+		r.send("a", 1000, ch(1), near)
+		r.send("a", 1200, ch(2), near)
+		r.send("a", 2000, near)
+		late := measured(-delayUs, 50)
+		r.send("b", 1000, ch(1), late)
+		r.send("b", 1200, ch(3), late, func(ev *event.Event) { ev.Measured.Acked = 2 })
+		r.pass(11 * time.Second)
+		return len(r.certainties()) > 0
+	}
+	if !answered(4000) {
+		t.Fatal("a frame that is late by less than epsilon gets no verdict")
+	}
+	if !answered(50_000) {
+		t.Error("a saved violation is not reported after 11 s")
+	}
+}
+
+// slowBatch is a story in which w0 posts its first 3 s in one request that takes 330 ms, and its next at 15 s.
+// The others are near and prompt. w0 holds channel 1 from 2000 to 2150 ms, and so do they if it clashes.
+type slowBatch struct {
+	form string
+	size int
+	// fast is how far w0's clock is ahead. dies says that it has frozen for that long, and never posts again.
+	fast                   int64
+	clashes, dies, restore bool
+}
+
+// play returns when a violation was first reported, or 0.
+func (s slowBatch) play(r *rig) (reported int64) {
+	near := around(0, 500)
+	for now, step := int64(0), int64(0); now <= 17_000; now += step {
+		if step = 500 - now%500; now == 2000 {
+			step = 150
+		}
+		for i := 1; i < s.size; i++ {
+			name, takes := fmt.Sprint("w", i), s.clashes && (i == 1 || s.form == dueForms[2])
+			if now == 0 || now == 2150 {
+				r.send(name, now, ch(0), near)
+			} else if now == 2000 && takes {
+				r.send(name, now, ch(1), near)
+			} else if now%500 == 0 {
+				r.send(name, now, near)
+			}
+		}
+		switch {
+		case now == 0 && s.dies:
+			r.send("w0", -500, ch(0), near)
+		case now == 3000:
+			slow := measured((s.fast-330)*1000, s.fast*1000+500)
+			for _, at := range []int64{0, 2000, 2150, 3000} {
+				r.send("w0", at+s.fast, ch(between(2000, 2150, 1)(at)), slow, func(ev *event.Event) { ev.Measured.Acked = 0 })
+			}
+		case now >= 15_000 && !s.dies:
+			r.send("w0", now+s.fast, around(s.fast, 500))
+		case now == 15_000:
+			r.GiveUp("w0", 0)
+		}
+		if r.Tick(time.Duration(step) * time.Millisecond); s.restore && now%7500 == 0 {
+			r.restore()
+		}
+		if r.settle(); reported == 0 && len(r.certainties()) > 0 {
+			reported = now
+		}
+	}
+	r.finish()
+	return reported
+}
+
+func TestASlowBatchIsReportedInTimeAndClearOnlyOnceConfirmed(t *testing.T) {
+	t.Parallel()
+	for seed := range fewerIfShort(120) {
+		rng := rand.New(rand.NewPCG(seed, 47))
+		s := slowBatch{dueForms[seed%5], []int{2, 3, 20}[rng.IntN(3)], 300 * rng.Int64N(2), rng.IntN(3) > 0, rng.IntN(4) == 0, rng.IntN(2) == 0}
+		if s.dies {
+			s.fast = -300
+		}
+		rest := []string{"", ", for: 50ms"}[rng.IntN(2)]
+		r := newRig(t, "epsilon: 50ms\nrules: [{name: r, processes: ['w*'], "+s.form+rest+"}]")
+		reported := s.play(r)
+		isClear := slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
+			return v.Status == verdict.Clear && v.From <= t0+2100*ms && t0+2100*ms < v.To && slices.Contains(v.Processes, "w0") && slices.Contains(v.Processes, "w1")
+		})
+		// A sum goes on in doubt without w0, and that verdict cannot wait for it.
+		switch good := s.fast == 0 && !s.clashes; {
+		case isClear && !good, !isClear && good && s.form != dueForms[4]:
+			t.Errorf("seed %d: clear is %v in %+v%s", seed, isClear, s, rest)
+		case s.fast == 0 && s.clashes && (reported == 0 || reported > 3000+dueWithin):
+			t.Errorf("seed %d: reported at %d ms in %+v%s", seed, reported, s, rest)
+		case !s.clashes && slices.Contains(r.certainties(), true):
+			t.Errorf("seed %d: a false proof in %+v%s", seed, s, rest)
+		}
+	}
+}
