@@ -1,11 +1,13 @@
-# Locking towers conflict
+# Live pauses made locking towers conflict
 
-**Found by** a tester, at 29ccf4dc. It is open.
+**Found by** a tester, at 29ccf4dc.
 
 **How it showed.** The live lab pauses towers, under network delay. Locking towers conflict.
 
-**Cause,** from reading. `World.send` keeps delayed messages in the sender, so a pause freezes them and the lease runs out.
+**Cause.** `World.send` keeps delayed messages in the sender, so a pause freezes them and the lease runs out.
 
-**Left to try.** Delay them at the receiver.
+**Fix.** A message leaves at once, and waits out its delay at the receiver. That would still let a signal fall between a step and its release. So the towers halt between two steps, and only then does the host freeze or kill them. A restarted process also drops the messages that were due while it was down, which its socket used to keep.
 
 **Test.** `TestLivePausesBreakNoLock` in `internal/lab/experiment`.
+
+**Cost.** The lab's protocol is at version 3, so hosts are upgraded with the lab. The SDK runs on for a moment after the towers halt.

@@ -1,6 +1,6 @@
 # The fault lab
 
-The findings are in `docs/lab.md`. This records why the lab is built as it is. The first two sections use a figure for convergence that was [later replaced](#one-figure-was-the-wrong-figure).
+The findings are in [lab-findings.md](lab-findings.md), and later changes to what is legitimate in [lab-one-definition.md](lab-one-definition.md). This records why the lab is built as it is. The first two sections use a figure for convergence that was [later replaced](#one-figure-was-the-wrong-figure).
 
 ## Locks that their advocates would accept
 

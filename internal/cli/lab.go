@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/secure"
@@ -37,6 +40,12 @@ type labLiveFlags struct {
 func (f labLiveFlags) run(ctx context.Context, e *experiment.Experiment, dir string) error {
 	if e.Engine != experiment.Live && len(f.Cluster)+len(f.Hosts)+int(f.Port) > 0 {
 		return errors.New("--port, --cluster and --hosts are for --engine live")
+	}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		// A closed terminal must end the run by way of its clean-up.
+		var stop func()
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
 	}
 	e.Live = live.Config{Cluster: f.Cluster, Hosts: f.Hosts, Credentials: f.Credentials, Port: int(f.Port)}
 	start, shown := time.Now(), time.Now()
@@ -92,20 +101,21 @@ func (c *labReplayCommand) Run(ctx context.Context) error {
 	if err := c.run(ctx, e, out); err != nil {
 		return err
 	}
-	if before[experiment.ScheduleFile] == "" {
-		return fmt.Errorf("%s has no %s, so the replay cannot be compared with it", c.Dir, experiment.ScheduleFile)
-	}
 	after := experiment.Digests(out, files)
+	var missing []string
 	for _, name := range files {
 		switch before[name] {
 		case "":
-			fmt.Println(name, "has no original to compare with.")
+			missing = append(missing, name)
 		case after[name]:
 			fmt.Println(name, "is identical.")
 		default:
 			fmt.Println(name, "DIFFERS from the original.")
 			err = exitStatus(1)
 		}
+	}
+	if missing != nil {
+		return fmt.Errorf("%s has no %s, so the replay cannot be compared with it", c.Dir, strings.Join(missing, " or "))
 	}
 	return err
 }
@@ -139,4 +149,4 @@ func (c *labHostCommand) Run(ctx context.Context) (err error) {
 
 type labTowersCommand struct{}
 
-func (*labTowersCommand) Run() error { return live.Work(os.Stdin, os.Stdout) }
+func (*labTowersCommand) Run() error { return live.Work() }

@@ -56,19 +56,48 @@ func (e *Experiment) Run(ctx context.Context, dir string) (_ *report.Report, err
 	if e.Scenario.Skew != nil && e.Engine == Live {
 		return nil, errors.New("a skew study needs the true time of every event, and so runs only on the sim engine")
 	}
-	if err := e.prepare(dir); err != nil {
+	if err := e.prepare(ctx, dir); err != nil {
 		return nil, err
 	}
-	found, err := e.find(ctx)
+	var found *report.Report
+	if e.Engine == Live {
+		found, err = e.find(ctx) // it must end its processes before it returns
+	} else {
+		found, err = interruptibly(ctx, func() (*report.Report, error) { return e.find(ctx) })
+	}
 	if err != nil {
 		return nil, err
 	}
 	return found, errors.Join(write(dir, ResultsFile, found.WriteCSV), write(dir, ReportFile, found.WriteHTML))
 }
 
+// interruptibly returns what a computation gives, or leaves it behind once ctx ends. Nothing
+// else would get away from a user's program that loops.
+func interruptibly[T any](ctx context.Context, compute func() (T, error)) (none T, _ error) {
+	if ctx.Err() != nil {
+		return none, ctx.Err()
+	}
+	var result T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		func() {
+			defer scenario.CatchProgram(&err)
+			result, err = compute()
+		}()
+		close(done) // not deferred, or a panic of the lab's own would race with a success
+	}()
+	select {
+	case <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
 // prepare writes what is known before anything runs. It removes an earlier run's
 // findings, which would pass for this one's if it failed.
-func (e *Experiment) prepare(dir string) error {
+func (e *Experiment) prepare(ctx context.Context, dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
@@ -77,26 +106,28 @@ func (e *Experiment) prepare(dir string) error {
 		write(dir, ManifestFile, func(w io.Writer) error {
 			return json.NewEncoder(w).Encode(manifest{manifestVersion, e.Seed, e.Engine, e.Scenario.Source})
 		}),
-		write(dir, ScheduleFile, e.writeSchedule))
+		write(dir, ScheduleFile, func(w io.Writer) error { return e.writeSchedule(ctx, w) }))
 }
 
-func (e *Experiment) writeSchedule(w io.Writer) error {
+func (e *Experiment) writeSchedule(ctx context.Context, w io.Writer) error {
 	for _, row := range e.Scenario.Rows() {
-		if err := e.writeTrials(w, row); err != nil {
+		if err := e.writeTrials(ctx, w, row); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e *Experiment) writeTrials(w io.Writer, s *scenario.Scenario) error {
+func (e *Experiment) writeTrials(ctx context.Context, w io.Writer, s *scenario.Scenario) error {
 	trials := s.Trials
 	if s.Skew != nil {
 		trials = 1 // the towers run once for each setting, all from this start
 	}
-	var lines []byte
 	for trial := 1; trial <= trials; trial++ {
-		lines = schedule.New(s, e.Seed, trial).AppendLines(lines[:0])
+		lines, err := interruptibly(ctx, func() ([]byte, error) { return schedule.New(s, e.Seed, trial).AppendLines(nil), nil })
+		if err != nil {
+			return fmt.Errorf("trial %d: %w", trial, err)
+		}
 		if _, err := w.Write(lines); err != nil {
 			return err
 		}
@@ -104,6 +135,7 @@ func (e *Experiment) writeTrials(w io.Writer, s *scenario.Scenario) error {
 	return nil
 }
 
+// write leaves no file if it fails, as a part would pass for the whole.
 func write(dir, name string, content func(io.Writer) error) error {
 	f, err := os.Create(filepath.Join(dir, name))
 	if err != nil {
@@ -111,7 +143,10 @@ func write(dir, name string, content func(io.Writer) error) error {
 	}
 	defer f.Close() // in case content panics
 	w := bufio.NewWriter(f)
-	return errors.Join(content(w), w.Flush(), f.Close())
+	if err := errors.Join(content(w), w.Flush(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	return nil
 }
 
 func (e *Experiment) find(ctx context.Context) (*report.Report, error) {

@@ -154,7 +154,7 @@ func TestAProgramsErrorStopsTheRun(t *testing.T) {
 		"badStep":              `(?s)trial \d+, lock.*panicked in Step, on the tower with ID 3.*a slip.*known_test.go:\d+`,
 		"badEnabled":           `panicked in Enabled`,
 		"badEnabled" + study:   `panicked in Enabled`,
-		"badArbitrary":         `panicked in Arbitrary`,
+		"badArbitrary":         `trial 1: .*panicked in Arbitrary`,
 		"badArbitrary" + study: `panicked in Arbitrary`,
 	} {
 		dir := t.TempDir()

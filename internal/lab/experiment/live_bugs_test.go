@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 	"github.com/skewmon/skewmon/internal/lab/labtest"
 	"github.com/skewmon/skewmon/internal/lab/live"
@@ -30,19 +29,17 @@ func liveExcess(t *testing.T, text, column string, settledBy float64) (most floa
 }
 
 func TestLivePausesBreakNoLock(t *testing.T) {
-	bug := knownbug.Sometimes(t, "lab-live-lock")
 	const text = "topology: {kind: ring, towers: 12}\noptions: {channels: 4}\ntowers_per_process: 3\nhop_rate: 200\nnetwork: {delay: 2ms}\n" +
 		"trials: 1\nduration: 3s\nhold: 200ms\nfaults: [{kind: pause, rate: 2, for: 200ms, from: 600ms}]"
 	if excess := liveExcess(t, text, "violation_ms", 400); excess > 1 {
-		bug.Shows("%.0f ms of conflict after convergence", excess)
+		t.Errorf("%.0f ms of conflict after convergence", excess)
 	}
 }
 
 func TestALiveCrashKeepsTheTruthInRange(t *testing.T) {
-	bug := knownbug.Sometimes(t, "lab-live-crash-range")
 	const text = "topology: {kind: hexagonal, towers: 12}\ntrials: 6\nfaults: [{kind: crash, at: [4ms], for: 110ms}]"
 	if excess := liveExcess(t, text, "converged_min_ms", 3); excess > 50 {
-		bug.Shows("the range begins %.0f ms above the truth", excess)
+		t.Errorf("the range begins %.0f ms above the truth", excess)
 	}
 }
 
@@ -50,19 +47,16 @@ func TestALiveProgramMayPrint(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds another binary")
 	}
-	bug, dir := knownbug.Sometimes(t, "lab-print-breaks-live"), t.TempDir()
+	dir := t.TempDir()
 	source, binary, file := filepath.Join(dir, "main.go"), filepath.Join(dir, "power"), filepath.Join(dir, "s.yaml")
 	text := strings.NewReplacer("import (", "import (\n\"fmt\"", "\treturn lab.State{level}", "fmt.Println(\"level\", level)\nreturn lab.State{level}").
-		Replace(read(t, "../../../examples/lab/ownprogram", "main.go"))
+		Replace(read(t, "../../../examples/lab/ownprogram", "main.go")) + "\nfunc init() { fmt.Println(\"starting\") }\n"
 	if err := errors.Join(os.WriteFile(source, []byte(text), 0o600),
 		os.WriteFile(file, []byte("program: power\ntopology: {kind: ring, towers: 10}\ntrials: 1"), 0o600),
 		exec.CommandContext(t.Context(), "go", "build", "-o", binary, source).Run()); err != nil {
 		t.Fatal(err)
 	}
 	if out, err := exec.CommandContext(t.Context(), binary, "lab", "run", file, "--seed", "1", "--engine", "live", "--out", dir).CombinedOutput(); err != nil {
-		if strings.Contains(string(out), "tower process") {
-			bug.Shows("%s", out)
-		}
 		t.Fatalf("%v\n%s", err, out)
 	}
 }

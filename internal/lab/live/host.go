@@ -24,7 +24,6 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/schedule"
-	"github.com/skewmon/skewmon/internal/lab/world"
 )
 
 const (
@@ -158,11 +157,11 @@ func (h *Host) Run(order Order, outcome *measure.Record) error {
 	}
 	outcomes := make([]measure.Record, len(h.workers))
 	var running errgroup.Group
-	outages := sync.OnceValue(func() []schedule.Outage {
-		return schedule.New(h.scenario, h.session.Seed, order.Trial).At(order.Rate).Outages()
+	trial := sync.OnceValue(func() *schedule.Trial {
+		return schedule.New(h.scenario, h.session.Seed, order.Trial).At(order.Rate)
 	})
 	for i := range h.workers {
-		running.Go(func() error { return h.conduct(i, order, outages, &outcomes[i]) })
+		running.Go(func() error { return h.conduct(i, order, trial, &outcomes[i]) })
 	}
 	err := running.Wait()
 	for _, o := range outcomes {
@@ -172,50 +171,53 @@ func (h *Host) Run(order Order, outcome *measure.Record) error {
 }
 
 // conduct takes one process through a run, with its kills and freezes.
-func (h *Host) conduct(i int, order Order, outages func() []schedule.Outage, outcome *measure.Record) error {
+func (h *Host) conduct(i int, order Order, trial func() *schedule.Trial, outcome *measure.Record) error {
 	process, start := h.session.Processes[i], instant(order.Start)
 	deadline := start.Add(h.scenario.End() + patience)
-	h.workers[i].play(order, deadline)
-	for _, o := range outages() {
-		if o.Target != process || o.Over && o.Kind == scenario.Crash {
-			continue
-		}
-		select {
-		case <-time.After(time.Until(start.Add(o.At))):
-		case <-h.ctx.Done():
-		}
-		var err error
-		switch w := h.workers[i]; {
-		case o.Over:
-			err = w.Thaw()
-			outcome.FaultEnds = append(outcome.FaultEnds, measure.FaultEnd{FaultEnd: world.FaultEnd{Kind: o.Kind, At: o.At}, Over: time.Since(start)})
-		case o.Kind == scenario.Pause:
-			err = w.Freeze()
+	if err := h.workers[i].play(order, deadline); err != nil {
+		return err
+	}
+	for _, f := range trial().OutagesOf(process) {
+		err := h.workers[i].collect(outcome)
+		switch {
+		case err != nil:
+		case f.Kind == scenario.Pause:
+			err = h.freeze(i, start.Add(f.End))
 		default:
-			w.Kill()
-			before := <-w.played
-			if errors.As(before.err, new(workerFailure)) {
-				return before.err // any other error is the kill's doing
-			}
-			outcome.Add(before.Record)
-			for tower, end := h.scenario.Towers(process); tower < end; tower++ {
-				outcome.Changes = append(outcome.Changes, measure.Change{At: time.Since(start), Tower: tower, Down: true})
-			}
-			if h.workers[i], err = h.spawn(process, w.address); err == nil {
-				order.Resume = o.End
-				h.workers[i].play(order, deadline)
-			}
+			order.Resume = f.End
+			err = h.replace(i, order, deadline)
 		}
 		if err != nil {
 			return err
 		}
-		if !o.Over {
-			outcome.Delivered[o.Kind]++
-		}
 	}
-	last := <-h.workers[i].played
-	outcome.Add(last.Record)
-	return last.err
+	return h.workers[i].collect(outcome)
+}
+
+// freeze stops all of a worker, its SDK too, until the given time.
+func (h *Host) freeze(i int, until time.Time) error {
+	if time.Until(until) <= 0 {
+		return nil // its towers have sat out the pause, and are moving again
+	}
+	if err := h.workers[i].Freeze(); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(time.Until(until)):
+	case <-h.ctx.Done():
+	}
+	return h.workers[i].Thaw()
+}
+
+// replace kills a worker, and gives the order to a new one at its address.
+func (h *Host) replace(i int, order Order, deadline time.Time) (err error) {
+	old := h.workers[i]
+	old.Kill()
+	old.out.Close()
+	if h.workers[i], err = h.spawn(old.number, old.address); err != nil {
+		return err
+	}
+	return h.workers[i].play(order, deadline)
 }
 
 // child is a worker as its host sees it.
@@ -226,33 +228,21 @@ type child struct {
 	orders  *gob.Encoder
 	out     *os.File
 	notes   *gob.Decoder
-	played  chan played
-}
-
-// workerFailure is what a worker itself gave as its reason to stop.
-type workerFailure string
-
-func (f workerFailure) Error() string { return string(f) }
-
-type played struct {
-	measure.Record
-	err error
 }
 
 func (h *Host) spawn(process int, listen netip.AddrPort) (*child, error) {
 	cmd := exec.CommandContext(h.ctx, h.config.Binary, "lab", "towers")
-	// This pipe is not cmd's own, which would close before its last notes were read.
 	out, theirs, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
-	cmd.Stdout, cmd.Stderr = theirs, os.Stderr
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	in, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err
 	}
-	c := &child{number: process, orders: gob.NewEncoder(in), out: out, notes: gob.NewDecoder(out), played: make(chan played, 1)}
+	c := &child{number: process, orders: gob.NewEncoder(in), out: out, notes: gob.NewDecoder(out)}
 	if c.Process, err = local.Spawn(cmd, nil); err != nil {
 		return nil, err
 	}
@@ -273,7 +263,7 @@ func (c *child) read() (n note, err error) {
 	if err = c.notes.Decode(&n); errors.Is(err, io.EOF) {
 		err = errors.New("it ended")
 	} else if n.Failure != "" {
-		err = workerFailure(n.Failure)
+		err = errors.New(n.Failure)
 	}
 	if err != nil {
 		c.out.Close()
@@ -282,13 +272,17 @@ func (c *child) read() (n note, err error) {
 	return n, nil
 }
 
-// play gives the order, and sends the outcome to c.played once there is no more.
-func (c *child) play(order Order, deadline time.Time) {
-	go func() {
-		p := played{err: errors.Join(c.out.SetDeadline(deadline), c.orders.Encode(order))}
-		for n := (note{}); p.err == nil && !n.Done; p.Add(n.Outcome) {
-			n, p.err = c.read()
+// play gives the order, whose outcome must be in by the deadline.
+func (c *child) play(order Order, deadline time.Time) error {
+	return errors.Join(c.out.SetDeadline(deadline), c.orders.Encode(order))
+}
+
+// collect adds the worker's notes to the outcome, until its towers halt.
+func (c *child) collect(outcome *measure.Record) error {
+	for {
+		n, err := c.read()
+		if outcome.Add(n.Outcome); err != nil || n.Halted {
+			return err
 		}
-		c.played <- p
-	}()
+	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // version is that of the calls below, and of the datagrams.
-const version = 2
+const version = 3
 
 // Session is what a host needs for a whole experiment.
 type Session struct {
@@ -54,11 +54,12 @@ type assignment struct {
 }
 
 // note is what a worker writes: its address once, and then the outcome of each
-// run, a little at a time so that a kill loses none of it.
+// run, a little at a time.
 type note struct {
 	Address netip.AddrPort
 	Outcome measure.Record
-	Done    bool
+	// Halted says that the towers have stopped: for their next outage, or else at the end of the run.
+	Halted  bool
 	Failure string
 }
 
@@ -71,7 +72,7 @@ func appendHeader(b []byte, origin int64) []byte {
 
 func appendMessage(b []byte, m *world.Message) []byte {
 	b = varint.AppendUints(b, uint64(m.Kind), uint64(m.From), uint64(m.To))
-	b = varint.AppendUints(varint.AppendInts(b, m.Ticket, int64(m.Asked), int64(m.Sent)), uint64(len(m.News)))
+	b = varint.AppendUints(varint.AppendInts(b, m.Ticket, int64(m.Asked), int64(m.Sent), int64(m.Due)), uint64(len(m.News)))
 	for _, news := range m.News {
 		b = varint.AppendInts(b, int64(news.Tower), news.Version)
 		for _, v := range news.State {
@@ -96,7 +97,7 @@ func readDatagram(b []byte, origin int64, towers int) (messages []*world.Message
 			return nil
 		}
 		m := &world.Message{Kind: world.MessageKind(kind), From: int(from), To: int(to), Ticket: r.Int(), Asked: time.Duration(r.Int())}
-		m.Sent = time.Duration(r.Int())
+		m.Sent, m.Due = time.Duration(r.Int()), time.Duration(r.Int())
 		for range r.Count() {
 			m.News = append(m.News, readNews(&r))
 		}

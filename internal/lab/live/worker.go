@@ -3,7 +3,7 @@ package live
 import (
 	"cmp"
 	"encoding/gob"
-	"io"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,8 +20,10 @@ import (
 const (
 	// burst is the most tasks, or datagrams, that are handled before the others get a turn.
 	burst = 64
-	// noteEvery is how long counts wait for a change of state to travel with.
-	noteEvery = 2 * time.Millisecond
+	// noteSize is how many changes and ends of faults make a note, so that none takes long to write.
+	noteSize = 256
+	// notesFile is the descriptor of the pipe for notes. Standard output is the program's.
+	notesFile = 3
 )
 
 // worker is one process of towers, or the lock service.
@@ -35,10 +37,10 @@ type worker struct {
 	trial *schedule.Trial
 }
 
-// Work is the life of a worker. It takes its host's orders from in, until that ends.
-func Work(in io.Reader, out io.Writer) error {
+// Work is the life of a worker. It takes its host's orders from standard input, until that ends.
+func Work() error {
 	runtime.GOMAXPROCS(2) // one for the towers and one for the SDK, as a machine has many workers
-	w, orders := worker{notes: gob.NewEncoder(out)}, gob.NewDecoder(in)
+	w, orders := worker{notes: gob.NewEncoder(os.NewFile(notesFile, "notes"))}, gob.NewDecoder(os.Stdin)
 	err := orders.Decode(&w.assignment)
 	if err == nil {
 		err = w.open()
@@ -75,7 +77,6 @@ type run struct {
 	start    time.Time
 	// record holds what the next note will say.
 	record    measure.Record
-	noted     time.Duration
 	reporters []*reporter
 	failure   error
 }
@@ -104,9 +105,16 @@ func (w *worker) play(order Order) (err error) {
 	if r.Resume == 0 {
 		runtime.GC() // now, so that it does not fall on the start
 	}
-	for r.failure == nil && r.now() < w.scenario.End() {
-		r.turn()
+	for _, f := range r.schedule.OutagesOf(w.Process) {
+		if f.Start < r.Resume {
+			continue
+		}
+		r.advance(f.Start)
+		if err := r.halt(f); err != nil || f.Kind == scenario.Crash {
+			return err // the host kills it as it waits for an order
+		}
 	}
+	r.advance(w.scenario.End())
 	var closing sync.WaitGroup
 	failures := make([]error, len(r.reporters))
 	for i, reporter := range r.reporters {
@@ -123,41 +131,83 @@ func (r *run) begin() {
 	if r.Resume == 0 {
 		r.world.Start(r.now(), r.Process)
 	}
-	for _, o := range r.schedule.Outages() {
-		if r.Resume > 0 && o.Over && o.At == r.Resume && o.Target == r.Process {
-			time.Sleep(r.Resume - r.now())
-			r.world.Restart(r.now(), o.Fault)
+	for _, f := range r.schedule.OutagesOf(r.Process) {
+		if f.End == r.Resume {
+			r.world.Restart(r.sitOut(f), f)
 		}
 	}
 }
 
-// turn does what is due, and then waits for a message or for the next thing due.
-func (r *run) turn() {
-	for i := 0; i < burst && r.world.Due() <= r.now(); i++ {
+// halt stops the towers for an outage, and tells the host to send its signal. A signal that came unannounced could
+// fall between a step and its messages, which on sim are one, and a kill would lose the end of the true record.
+func (r *run) halt(f schedule.Fault) error {
+	if r.failure != nil {
+		return r.failure
+	}
+	now := r.now()
+	r.world.Tally.Delivered[f.Kind]++
+	r.Struck(world.Strike{At: now})
+	if f.Kind == scenario.Crash {
+		for tower, end := r.scenario.Towers(r.Process); tower < end; tower++ {
+			r.record.Changes = append(r.record.Changes, measure.Change{At: now, Tower: tower, Down: true})
+		}
+		return r.note(true)
+	}
+	if err := r.note(true); err != nil {
+		return err
+	}
+	r.world.Pause(r.Process, r.sitOut(f))
+	r.Ended(world.FaultEnd{Kind: f.Kind})
+	return nil
+}
+
+// sitOut waits for the end of an outage, and returns when that really came.
+func (r *run) sitOut(f schedule.Fault) time.Duration {
+	time.Sleep(f.End - r.now())
+	now := r.now()
+	r.world.Tally.Add(world.Tally{Downtime: f.End - f.Start, Overrun: now - f.End})
+	return now
+}
+
+// advance runs the towers until the given time.
+func (r *run) advance(to time.Duration) {
+	for r.failure == nil && r.now() < to {
+		r.turn(to)
+	}
+	r.socket.flush() // a restart has sent messages, even if it left no time for a turn
+}
+
+// turn does what is due before limit, and then waits for a message or for the next thing due.
+func (r *run) turn(limit time.Duration) {
+	for i := 0; i < burst && r.world.Due() < min(r.now(), limit); i++ {
 		r.world.Step(r.now())
 	}
 	r.socket.flush()
-	if len(r.record.Changes) > 0 || r.now() > r.noted+noteEvery {
+	if len(r.record.Changes)+len(r.record.FaultEnds) >= noteSize {
 		r.failure = cmp.Or(r.failure, r.note(false))
 	}
-	patience := min(r.world.Due(), r.scenario.End()) - r.now()
+	patience := min(r.world.Due(), limit) - r.now()
 	for range burst {
 		messages, arrived := r.socket.receive(patience, len(r.scenario.Graph.Names))
 		if patience = 0; !arrived {
 			break
 		}
 		for _, m := range messages {
-			r.world.Receive(r.now(), m)
+			if m.Due >= r.Resume { // the socket was open before the towers were back
+				r.world.Accept(m)
+			}
 		}
 	}
 }
 
-func (r *run) note(done bool) error {
+func (r *run) note(halted bool) error {
 	r.record.Tally = r.world.Tally
-	err := r.notes.Encode(note{Outcome: r.record, Done: done})
-	r.world.Tally, r.record, r.noted = world.Tally{}, measure.Record{}, r.now()
+	err := r.notes.Encode(note{Outcome: r.record, Halted: halted})
+	r.world.Tally, r.record = world.Tally{}, measure.Record{}
 	return err
 }
+
+func (r *run) Struck(s world.Strike) { r.record.Strikes = append(r.record.Strikes, s) }
 
 func (r *run) Ended(f world.FaultEnd) {
 	r.record.FaultEnds = append(r.record.FaultEnds, measure.FaultEnd{FaultEnd: f, Over: r.now()})

@@ -59,8 +59,8 @@ type Comparison struct {
 	// Leader has the lower mean, and Lead is the other's mean less its own, with a 95% interval.
 	Leader world.Mode
 	Lead   Estimate
-	// leads holds that difference for each trial.
-	leads []float64
+	// leads holds that difference for each trial, and trueLeads the same by the true clock.
+	leads, trueLeads []float64
 }
 
 // Side is one mode's part in a comparison.
@@ -70,6 +70,8 @@ type Side struct {
 	Interval Estimate
 	// Censored counts its censored runs, and Wins the trials in which it was certainly ahead.
 	Censored, Wins int
+	// Stuck counts its runs that never converged, whatever the figure.
+	Stuck int
 }
 
 // Compare compares the modes trial by trial, by the likely violations.
@@ -86,12 +88,18 @@ func (l *Level) Compare(figure Figure) Comparison {
 	}
 	for _, mode := range world.Modes {
 		c.Sides[mode] = side(readings[mode], readings[mode.Other()])
+		for i := range l.Runs[mode] {
+			if took := &l.Runs[mode][i].Convergence; took[Likely].Censored || took[True].Censored {
+				c.Sides[mode].Stuck++
+			}
+		}
 	}
 	if c.Sides[world.Locking].Interval.Mid < c.Sides[world.LockFree].Interval.Mid {
 		c.Leader = world.Locking
 	}
 	for trial, own := range readings[c.Leader] {
-		c.leads = append(c.leads, readings[c.Leader.Other()][trial][Likely].X-own[Likely].X)
+		other := readings[c.Leader.Other()][trial]
+		c.leads, c.trueLeads = append(c.leads, other[Likely].X-own[Likely].X), append(c.trueLeads, other[True].X-own[True].X)
 	}
 	c.Lead = c.lead(risk)
 	return c
@@ -129,13 +137,55 @@ func side(own, other []Reading) (s Side) {
 	return s
 }
 
-// Settled reports whether the interval supports calling the leader the winner.
-func (c *Comparison) Settled() bool { return c.Lead.Lo > 0 }
+// Doubt is a reason not to call the leader the winner.
+type Doubt int
+
+// The doubts. A comparison has the first that applies.
+const (
+	NoDoubt Doubt = iota
+	TooFewTrials
+	// EndedTooSoon says that runs were censored, and the interval does not lie above 0.
+	EndedTooSoon
+	// Chance says that the interval does not lie above 0.
+	Chance
+	// Stuck says that some of the leader's runs never converged.
+	Stuck
+	// RangesOverlap says that the range of the leader's mean is not wholly below the other's.
+	RangesOverlap
+	// TrulyChance says that the interval by the true clock does not lie above 0.
+	TrulyChance
+)
+
+// Doubt says why there is no winner.
+func (c *Comparison) Doubt() Doubt { return c.doubt(risk) }
+
+func (c *Comparison) doubt(risk float64) Doubt {
+	own, other, ahead := &c.Sides[c.Leader], &c.Sides[c.Leader.Other()], c.lead(risk).Lo > 0
+	switch {
+	case c.Trials < LeastTrials:
+		return TooFewTrials
+	case !ahead && own.Censored+other.Censored > 0:
+		return EndedTooSoon
+	case !ahead:
+		return Chance
+	case own.Stuck > 0:
+		return Stuck
+	case own.Mean[All].Censored || own.Mean[All].X >= other.Mean[Proven].X:
+		return RangesOverlap
+	case mean(c.trueLeads, risk).Lo <= 0:
+		return TrulyChance
+	default:
+		return NoDoubt
+	}
+}
+
+// Settled reports whether the leader is the winner.
+func (c *Comparison) Settled() bool { return c.Doubt() == NoDoubt }
 
 // SettledAmong is Settled for one of so many comparisons. A search of many would often
 // find a winner by chance, so they share the risk of one interval between them.
 func (c *Comparison) SettledAmong(comparisons int) bool {
-	return c.lead(risk/float64(comparisons)).Lo > 0
+	return c.doubt(risk/float64(comparisons)) == NoDoubt
 }
 
 // Crossover is a change of winner. It happens somewhere between the rates of two

@@ -14,7 +14,8 @@ func trials(n int, limit float64, draw func() (free, locking float64)) Compariso
 	for range n {
 		free, locking := draw()
 		for mode, took := range [...]float64{world.LockFree: free, world.Locking: locking} {
-			l.Runs[mode] = append(l.Runs[mode], Result{Convergence: Reading{Likely: {min(took, limit), took > limit}}})
+			v := Value{min(took, limit), took > limit}
+			l.Runs[mode] = append(l.Runs[mode], Result{Convergence: Reading{v, v, v, v}})
 		}
 	}
 	return l.Compare(Convergence)

@@ -66,12 +66,14 @@ type Result struct {
 type Record struct {
 	world.Tally
 	Changes   []Change
+	Strikes   []world.Strike
 	FaultEnds []FaultEnd
 }
 
 // Add adds the record of other towers, or of a later part of the run.
 func (r *Record) Add(more Record) {
 	r.Tally.Add(more.Tally)
+	r.Strikes = append(r.Strikes, more.Strikes...)
 	r.Changes, r.FaultEnds = append(r.Changes, more.Changes...), append(r.FaultEnds, more.FaultEnds...)
 }
 
@@ -91,33 +93,42 @@ func Measure(o *Observer, record Record, errorOf func(tower string) time.Duratio
 	if err != nil {
 		return Result{}, err
 	}
-	r := Result{
-		Tally: record.Tally, Reported: o.reported,
-		Unsettled: expose(unsettled, s.Duration, func(span) bool { return true }).Any,
-		Unclear:   expose(seen, s.Duration, func(span) bool { return true }),
-		Unjudged:  expose(seen, s.Duration, func(x span) bool { return x.standing == unjudged && !x.down }),
-	}
-	h := newHistory(s, record.FaultEnds)
+	var margin time.Duration
 	for _, i := range decisive(seen, s.Duration) {
 		edge := s.Rules.Edges[i]
-		h.margin = max(h.margin, errorOf(edge[0]), errorOf(edge[1]))
+		margin = max(margin, errorOf(edge[0]), errorOf(edge[1]))
 	}
+	conflicts := filter(truth, func(x span) bool { return !x.down })
+	blind := filter(seen, func(x span) bool { return x.standing == unjudged })
+	down := newMask(filter(truth, func(x span) bool { return x.down }))
+	r := Result{
+		Tally: record.Tally, Reported: o.reported, Unsettled: expose(unsettled, s.Duration).Any,
+		Unclear: expose(seen, s.Duration), Unjudged: expose(down.outside(blind), s.Duration),
+	}
+	// No monitor could see these, so they are the same in every view.
+	unseen := slices.Concat(unsettled, filter(truth, func(x span) bool { return x.down && x.standing != legitimate }))
+	var stretches [views][]stretch
 	// The range's ends are moved outwards by as much as the monitor's times may be wrong.
-	for view, spans := range [views][]span{inView(seen, Proven, -h.margin), inView(seen, Likely, 0), inView(seen, All, h.margin), truth} {
-		r.Violated[view] = expose(spans, s.Duration, func(x span) bool { return x.violates(View(view)) })
-		if len(unsettled) > 0 {
-			spans = slices.Concat(spans, unsettled)
-			sortSpans(spans)
+	for view, spans := range [views][]span{inView(seen, Proven, -margin), inView(seen, Likely, 0), inView(seen, All, margin), conflicts} {
+		spans = down.outside(spans)
+		r.Violated[view] = expose(spans, s.Duration)
+		if spans = append(spans, unseen...); View(view) == Likely {
+			// Either guess would let a fault that only blinds the monitor move the figures.
+			spans = append(spans, newMask(blind).inside(conflicts)...)
 		}
-		h.disorder[view] = disorder(spans, s.Duration)
+		sortSpans(spans)
+		stretches[view] = disorder(spans, s.Duration)
 	}
-	r.Convergence, r.Recovery = h.settling(0), h.recoveries()
+	h := newHistory(s, stretches, margin, record.Strikes)
+	r.Convergence = h.settling(0)
+	r.Recovery = h.recoveries(record.FaultEnds)
 	return r, nil
 }
 
 // decisive lists the edges whose clocks matter most, since asking about all is slow on the live engine.
 // They end a stretch of disorder, or seem to have been in conflict only outside the run.
-func decisive(seen []span, duration time.Duration) (edges []int) {
+func decisive(seen []span, duration time.Duration) []int {
+	edges := []int{0} // a run that seems clear has clock error too
 	for view := range True {
 		for _, x := range disorder(inView(seen, view, 0), duration) {
 			edges = append(edges, x.closer)

@@ -37,17 +37,29 @@ func sure(from int64) verdict.Verdict {
 }
 
 // observe measures one edge's verdicts, whose times may be 1 ms out, in a run of
-// 100 ms with a hold of 30 ms. Perturbations end at the times given.
+// 100 ms with a hold of 30 ms. Perturbations end at the times given. In truth the edge is in
+// conflict unless a verdict calls it clear, and a tower is down in each gap.
 func observe(t *testing.T, list verdicts, faults ...time.Duration) (Result, error) {
 	t.Helper()
 	o := NewObserver(labtest.Scenario(t, "topology: {kind: ring, towers: 2}\nduration: 100ms\nhold: 30ms"), 0)
-	for _, v := range list {
+	record := Record{Changes: []Change{{At: -10 * ms}, {At: -10 * ms, Tower: 1}}}
+	for i, v := range list {
+		record.Changes = append(record.Changes, Change{At: time.Duration(v.From), Down: v.Reason == verdict.Gap})
+		if v.Reason == verdict.Gap {
+			record.Strikes = append(record.Strikes, world.Strike{At: time.Duration(v.From)})
+		}
+		if v.Status == verdict.Clear {
+			record.Changes[len(record.Changes)-1].State[0] = 1
+			if i == len(list)-1 {
+				record.Changes = append(record.Changes, Change{At: time.Duration(v.To)})
+			}
+		}
 		v.Predicate = &verdict.Predicate{Rule: "conflict", Processes: []string{"tower-1", "tower-0"}}
 		o.Take(&v)
 	}
-	var record Record
 	for _, at := range faults {
-		record.FaultEnds = append(record.FaultEnds, FaultEnd{world.FaultEnd{Kind: scenario.Perturb, At: at, Changed: [2]int{0, 1}}, at})
+		record.Strikes = append(record.Strikes, world.Strike{At: at})
+		record.FaultEnds = append(record.FaultEnds, FaultEnd{world.FaultEnd{Kind: scenario.Perturb}, at})
 	}
 	return Measure(o, record, func(string) time.Duration { return ms })
 }
@@ -67,9 +79,9 @@ func TestConvergence(t *testing.T) {
 		"an unlikely one does not": {verdicts{sure(0), fine(10, 20), estimated(20, -ms), fine(21, 110)}, nil, 9, 10, 22, false, 10},
 		"a fault may end a lull":   {verdicts{sure(0), fine(10, 20), sure(20), fine(25, 110)}, []time.Duration{20 * ms}, 9, 10, 11, false, 15},
 		"uncertain is not clear":   {verdicts{sure(0), skew(10, 40), fine(40, 110)}, nil, 9, 40, 41, false, 10},
-		"a crash cures nothing":    {verdicts{sure(0), gap(10, 40), fine(40, 110)}, nil, 39, 40, 41, false, 10},
+		"a crash cures nothing":    {verdicts{sure(0), gap(10, 40), fine(40, 110)}, nil, 40, 40, 41, false, 10},
 		"a crash spoils nothing":   {verdicts{sure(0), fine(10, 13), gap(13, 60), fine(60, 110)}, nil, 9, 10, 11, false, 10},
-		"it may have come first":   {verdicts{sure(0), fine(10, 11), gap(11, 60), fine(60, 110)}, nil, 9, 10, 61, false, 10},
+		"a crash just afterwards":  {verdicts{sure(0), fine(10, 11), gap(11, 60), fine(60, 110)}, nil, 9, 10, 11, false, 10},
 		"clear too briefly":        {verdicts{sure(0), fine(80, 110)}, nil, 79, 80, 81, true, 80},
 		"still open":               {verdicts{fine(0, 5), sure(5)}, nil, 99, 100, 100, true, 95},
 		"open at the end":          {verdicts{fine(0, 5), sure(5), sure(105)}, nil, 100, 100, 100, true, 95},

@@ -30,11 +30,8 @@ type edge struct {
 	number int
 	// reached is where the latest verdict ends, or starts if it is a violation.
 	reached time.Duration
-	// last is how the edge stood by that verdict, and open says that it was a violation.
-	last standing
-	open bool
-	// clearFor is the length of its latest unbroken run of clear spans.
-	clearFor time.Duration
+	// open is the grade of that verdict if it is a violation, and otherwise legitimate.
+	open standing
 }
 
 const never = time.Duration(math.MinInt64 / 2)
@@ -86,20 +83,13 @@ func (o *Observer) Take(v *verdict.Verdict) {
 	switch {
 	case from >= o.s.Duration:
 	case v.Status == verdict.Violated:
-		e.last, e.open = grade(v), true
-		o.reported[e.last.narrowest()]++
+		e.open = grade(v)
+		o.reported[e.open.narrowest()]++
 	case v.Status == verdict.Clear:
-		if e.last != legitimate {
-			e.clearFor = 0
-		}
-		e.last, e.reached, e.clearFor = legitimate, to, e.clearFor+to-from
+		e.reached = to
 	default:
-		// A tower's state is unknown only while it is down.
-		down := v.Reason == verdict.Gap
-		if !down {
-			e.last = unjudged
-		}
-		o.spans, e.reached = append(o.spans, span{from, to, e.number, e.last, down, e.clearFor}), to
+		// Even a gap says nothing of the edge: it begins before its crash if that lost reports.
+		o.spans, e.reached = append(o.spans, span{from: from, to: to, edge: e.number, standing: unjudged}), to
 	}
 	if e.reached >= o.s.Duration {
 		o.waiting--
@@ -121,12 +111,12 @@ func grade(v *verdict.Verdict) standing {
 // advance accounts for the time up to an edge's next verdict. Verdicts leave no
 // time uncovered, so a violation lasts until then. Silence is never clear.
 func (o *Observer) advance(e *edge, to time.Duration) {
-	if e.open {
-		o.spans = append(o.spans, span{from: e.reached, to: to, edge: e.number, standing: e.last})
+	if e.open != legitimate {
+		o.spans = append(o.spans, span{from: e.reached, to: to, edge: e.number, standing: e.open})
 	} else if to > e.reached {
 		o.spans = append(o.spans, span{from: e.reached, to: to, edge: e.number, standing: unjudged})
 	}
-	e.open, e.reached = false, to
+	e.open, e.reached = legitimate, to
 }
 
 // conclude returns the spans of the whole run, sorted.

@@ -15,11 +15,12 @@ type settler struct {
 	s      *scenario.Scenario
 	states []lab.State
 	up     []bool
-	// enabled is out of date for the towers in stale, which are asked again only once no edge is in conflict.
-	enabled, isStale []bool
-	stale            []int
-	moving           int
-	tower            lab.Tower
+	// enabled holds the towers that could move on the last states, and unhindered those of them that are not at or
+	// beside a crash. Both are out of date for the towers in stale, which are asked again only once no edge is in conflict.
+	enabled, unhindered map[int]bool
+	isStale             []bool
+	stale               []int
+	tower               lab.Tower
 	// spans has one that is still open if unsettled is set.
 	spans     []span
 	unsettled bool
@@ -28,17 +29,16 @@ type settler struct {
 func newSettler(s *scenario.Scenario) *settler {
 	n := len(s.Graph.Names)
 	return &settler{
-		s: s, states: make([]lab.State, n), up: make([]bool, n), enabled: make([]bool, n), isStale: make([]bool, n),
-		tower: lab.Tower{Rand: rand.New(rand.NewPCG(0, 0))},
+		s: s, states: make([]lab.State, n), up: make([]bool, n), isStale: make([]bool, n),
+		enabled: map[int]bool{}, unhindered: map[int]bool{}, tower: lab.Tower{Rand: rand.New(rand.NewPCG(0, 0))},
 	}
 }
 
 // take keeps the last state of a tower that goes down.
 func (x *settler) take(c Change) {
-	if x.up[c.Tower] = !c.Down; c.Down {
-		return
+	if x.up[c.Tower] = !c.Down; !c.Down {
+		x.states[c.Tower] = c.State
 	}
-	x.states[c.Tower] = c.State
 	x.markStale(c.Tower)
 	for _, n := range x.s.Graph.Neighbours[c.Tower] {
 		x.markStale(n)
@@ -63,27 +63,28 @@ func (x *settler) judge(at time.Duration, conflict bool) {
 	x.unsettled = unsettled
 }
 
-// canMove reports whether any tower is enabled. Beside one that is down, it stands as
-// it did, like its edges. But a move that passes to such a tower is only held up, so towers that are not at rest go by the last states.
+// canMove reports whether any tower is enabled. One at or beside a crash cannot end a rest, as its edges
+// stand as they did. But a move that passes to such a tower is only held up, so it can prolong unrest.
 func (x *settler) canMove() bool {
-	byLastStates := x.unsettled || x.s.Program.KeepsMoving()
 	for _, id := range x.stale {
 		x.isStale[id] = false
 		t := &x.tower
 		t.ID, t.Neighbours, t.State, t.View = id, x.s.Graph.Neighbours[id], x.states[id], t.View[:0]
-		if !byLastStates && (!x.up[id] || slices.ContainsFunc(t.Neighbours, func(n int) bool { return !x.up[n] })) {
-			continue
-		}
 		for _, n := range t.Neighbours {
 			t.View = append(t.View, x.states[n])
 		}
-		if x.enabled[id] {
-			x.moving--
-		}
-		if x.enabled[id] = x.s.Program.Enabled(t); x.enabled[id] {
-			x.moving++
+		delete(x.enabled, id)
+		delete(x.unhindered, id)
+		if x.s.Program.Enabled(t) {
+			x.enabled[id] = true
+			if x.up[id] && !slices.ContainsFunc(t.Neighbours, func(n int) bool { return !x.up[n] }) {
+				x.unhindered[id] = true
+			}
 		}
 	}
 	x.stale = x.stale[:0]
-	return x.moving > 0
+	if x.unsettled || x.s.Program.KeepsMoving() {
+		return len(x.enabled) > 0
+	}
+	return len(x.unhindered) > 0
 }

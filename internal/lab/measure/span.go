@@ -30,32 +30,32 @@ type span struct {
 	from, to time.Duration
 	edge     int
 	standing standing
-	// down says that one of the edge's towers had crashed. The standing is then the
+	// down says that one of the edge's towers had truly crashed. The standing is then the
 	// one from before: a crash neither starts a conflict nor counts as curing one.
 	down bool
-	// clearFor is how long the edge had been clear by then.
-	clearFor time.Duration
 }
 
-// disturbs reports whether the span rules out a legitimate state. What the monitor
-// could not judge is never taken for legitimate, except at the range's low end.
+func (s span) between(from, to time.Duration) span {
+	s.from, s.to = from, to
+	return s
+}
+
+// disturbs reports whether the span is a violation in a view. What the monitor
+// could not judge is one only at the range's high end.
 func (s span) disturbs(view View) bool {
 	if s.standing == unjudged {
-		return view != Proven
+		return view == All
 	}
-	return s.standing != legitimate && s.standing.narrowest() <= view
+	return s.standing.narrowest() <= view
 }
 
-// violates reports whether a span that disturbs is also time in violation. What the
-// monitor could not judge is so only at the range's high end.
-func (s span) violates(view View) bool { return !s.down && (s.standing != unjudged || view == All) }
+func filter(spans []span, keep func(span) bool) []span {
+	return slices.DeleteFunc(slices.Clone(spans), func(s span) bool { return !keep(s) })
+}
 
 // inView returns the spans that disturb, each widened at both ends by the amount given.
 func inView(spans []span, view View, widen time.Duration) (kept []span) {
 	for _, s := range spans {
-		if s.down && s.standing == legitimate && s.clearFor <= 2*widen {
-			s.standing = unlikely // its last conflict may really have lasted until the crash
-		}
 		s.from, s.to = s.from-widen, s.to+widen
 		if s.disturbs(view) && s.from <= s.to {
 			kept = append(kept, s)
@@ -74,8 +74,10 @@ func sortSpans(spans []span) {
 // stretch is a time in which the run was not legitimate.
 type stretch struct {
 	from, to time.Duration
-	// opener and closer are the edges that began and ended it.
-	opener, closer int
+	// closer is the edge that ended it.
+	closer int
+	// blind says that it began with time that the monitor could not judge.
+	blind bool
 }
 
 // disorder merges sorted spans into stretches.
@@ -85,7 +87,7 @@ func disorder(spans []span, duration time.Duration) (stretches []stretch) {
 		switch last := len(stretches) - 1; {
 		case s.to < 0 || s.from >= duration:
 		case last < 0 || s.from > stretches[last].to:
-			stretches = append(stretches, stretch{s.from, s.to, s.edge, s.edge})
+			stretches = append(stretches, stretch{s.from, s.to, s.edge, s.standing == unjudged})
 		case s.to > stretches[last].to:
 			stretches[last].to, stretches[last].closer = s.to, s.edge
 		}
@@ -101,13 +103,13 @@ type Exposure struct {
 	Edges []float32
 }
 
-// expose sums up the parts within the run of the sorted spans that count.
-func expose(spans []span, duration time.Duration, counts func(span) bool) Exposure {
+// expose sums up the parts within the run of sorted spans.
+func expose(spans []span, duration time.Duration) Exposure {
 	e := Exposure{Edges: make([]float32, Bins)}
 	width, reached := (duration+Bins-1)/Bins, time.Duration(0)
 	for _, s := range spans {
 		from, to := max(s.from, 0), min(s.to, duration)
-		if from >= to || !counts(s) {
+		if from >= to {
 			continue
 		}
 		e.Total += to - from

@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/lab"
 )
 
@@ -32,13 +33,23 @@ type judge struct {
 	troubled int
 }
 
-// trueSpans judges a run from its changes, and returns sorted spans: those of the edges, and the settler's.
+// trueSpans judges a run from its changes, and returns sorted spans: those in which
+// an edge was in conflict or down, and the settler's.
 func trueSpans(s *scenario.Scenario, changes []Change) (edges, unsettled []span, err error) {
 	defer scenario.CatchProgram(&err)
 	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.At, b.At) })
 	j := judge{s: s, matcher: s.Rules.Rules[0].NewMatcher(), states: make([]*event.State, len(s.Graph.Names)), troubled: len(s.Graph.Edges())}
 	for _, neighbours := range s.Graph.Neighbours {
 		j.current = append(j.current, slices.Repeat([]span{{from: never, standing: unjudged, down: true}}, len(neighbours)))
+	}
+	numbers := map[[2]string]int{}
+	for number, e := range s.Rules.Edges {
+		numbers[topology.Key(e[0], e[1])] = number
+	}
+	for a, neighbours := range s.Graph.Neighbours {
+		for i, b := range neighbours {
+			j.current[a][i].edge = numbers[topology.Key(s.Graph.Names[a], s.Graph.Names[b])]
+		}
 	}
 	encode, settler := s.Encoder(), newSettler(s)
 	for i, c := range changes {
@@ -95,13 +106,15 @@ func (j *judge) move(current *span, next span) {
 	if current.standing == next.standing && current.down == next.down {
 		return
 	}
+	if current.from < next.from && (current.standing != legitimate || current.down) {
+		j.spans = append(j.spans, current.between(current.from, next.from))
+	}
 	if current.standing != legitimate {
-		current.to = next.from
-		j.spans = append(j.spans, *current)
 		j.troubled--
 	}
 	if next.standing != legitimate {
 		j.troubled++
 	}
+	next.edge = current.edge
 	*current = next
 }

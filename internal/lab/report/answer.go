@@ -47,10 +47,10 @@ func (c *comparison) answer() []string {
 	for _, f := range c.figures {
 		sentences = append(sentences, c.finding(f))
 	}
-	return slices.Concat(sentences, c.crossovers(), c.censored(), c.hops(), c.overlapped(), c.unjudged(), c.overload())
+	return slices.Concat(sentences, c.crossovers(), c.censored(), c.hops(), c.undelivered(), c.overlapped(), c.unjudged(), c.overload(), c.overrun())
 }
 
-// headline names the winners, and only those that the intervals support.
+// headline names the winners, and only those that are beyond doubt.
 func (c *comparison) headline() string {
 	opening := "In this scenario"
 	if c.s.Swept >= 0 {
@@ -83,7 +83,7 @@ func (c *comparison) headline() string {
 
 func (c *comparison) finding(f *figure) string {
 	if f.own.Trials == 0 {
-		return fmt.Sprintf("%s: not measured, as none ended by %v, a hold before the run does.", capital(f.name), c.s.Duration-c.s.Hold)
+		return fmt.Sprintf("%s: not measured, as none was delivered and over by %v, a hold before the run does.", capital(f.name), c.s.Duration-c.s.Hold)
 	}
 	return fmt.Sprintf("%s: %s lock-free, %s locking. %s.",
 		capital(f.name), f.mean(f.own, world.LockFree), f.mean(f.own, world.Locking), capital(f.outcome(f.own))) + f.aside
@@ -145,6 +145,27 @@ func (c *comparison) hops() []string {
 		number(c.s.HopRate), made(world.LockFree), made(world.Locking))}
 }
 
+// undelivered owns up to the faults that never happened.
+func (c *comparison) undelivered() []string {
+	var missing []string
+	runs := slices.Concat(c.own.Runs[:]...)
+	for _, kind := range kinds(c.s) {
+		planned, delivered := 0, 0
+		for i := range runs {
+			planned, delivered = planned+runs[i].Planned[kind], delivered+runs[i].Delivered[kind]
+		}
+		if delivered < planned {
+			missing = append(missing, fmt.Sprintf("%d of %d %s", planned-delivered, planned, nouns[kind][1]))
+		}
+	}
+	if missing == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("Not delivered, over both modes: %s. %s", series(missing), whyUndelivered)}
+}
+
+const whyUndelivered = "A fault is not delivered if its target is down, a crash or pause if its process is paused, or a stale read if the run ends before the tower reads."
+
 // overlapped warns of the recovery times that are not one fault's alone.
 func (c *comparison) overlapped() []string {
 	var crowded []string
@@ -165,18 +186,30 @@ func (c *comparison) unjudged() []string {
 	if blind < 0.01 {
 		return nil
 	}
-	return []string{fmt.Sprintf("Beware: for %s of the time the monitor was uncertain of some edge, as it is when clocks differ by more than epsilon. "+
-		"That time is counted as not yet recovered, but not as violation.", percent(blind))}
+	return []string{fmt.Sprintf("Beware: for %s of the time the monitor was uncertain of some edge, as it is when clocks differ by more than epsilon, or a crash loses reports. "+
+		"Convergence and recovery take that time from the true states. It is not time in violation, and it widens the ranges.", percent(blind))}
 }
 
-// overload warns when messages were much slower than the scenario says, and no
-// fault explains it.
+// overload warns when messages were much slower than the scenario says, beyond
+// what faults explain.
 func (c *comparison) overload() []string {
 	n := c.s.Network
-	planned, took := ms(n.Delay)+n.SlowShare*ms(n.SlowDelay), mean(c.results, messageTime)
-	if took < 2*planned || slices.ContainsFunc(c.s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Delay || f.Kind == scenario.Pause }) {
+	planned := ms(n.Delay) + n.SlowShare*ms(n.SlowDelay)
+	took := mean(c.results, func(r *measure.Result) float64 { return ms(r.Transit-r.Delayed) / float64(max(r.Arrivals, 1)) })
+	if took < 2*planned {
 		return nil
 	}
-	return []string{fmt.Sprintf("Beware: messages took %s ms where the scenario says %s ms, so this describes the machine's queues more than that network.",
+	return []string{fmt.Sprintf("Beware: faults aside, messages took %s ms where the scenario says %s ms, so this describes the machine's queues more than that network.",
 		number(took), number(planned))}
+}
+
+// overrun warns when outages were much longer than the scenario says.
+func (c *comparison) overrun() []string {
+	planned := mean(c.results, func(r *measure.Result) float64 { return ms(r.Downtime) })
+	more := mean(c.results, func(r *measure.Result) float64 { return ms(r.Overrun) })
+	if 2*more <= planned {
+		return nil
+	}
+	return []string{fmt.Sprintf("Beware: a run's crashes and pauses took %s ms where the scenario says %s ms, as this machine could not bring processes back sooner.",
+		number(planned+more), number(planned))}
 }

@@ -57,7 +57,7 @@ func (c *comparison) effort() Section {
 func (c *comparison) faults() Section {
 	section := Section{
 		Title: "Faults planned and delivered",
-		Note:  "Totals over all trials and rates. A fault is not delivered if its tower is down, and a stale read is not if the run ends before the tower reads.",
+		Note:  "Totals over all trials and rates. " + whyUndelivered,
 		Table: [][]string{{"kind", "planned for each mode", "delivered, lock-free", "delivered, locking"}},
 	}
 	for kind := range scenario.Kinds {

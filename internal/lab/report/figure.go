@@ -95,16 +95,22 @@ func (f *figure) span(r measure.Reading) string {
 
 // outcome names the winner and its lead, or says why there is none.
 func (f *figure) outcome(c *measure.Comparison) string {
-	lead := c.Lead
-	switch {
-	case c.Settled() && math.IsInf(lead.Hi, 0):
+	lead, free, locking := c.Lead, &c.Sides[world.LockFree], &c.Sides[world.Locking]
+	switch doubt := c.Doubt(); {
+	case doubt == measure.NoDoubt && math.IsInf(lead.Hi, 0):
 		return fmt.Sprintf("%v is ahead by at least %s%s (95%% interval from %s)", c.Leader, number(lead.Mid), f.unit.difference, number(lead.Lo))
-	case c.Settled():
+	case doubt == measure.NoDoubt:
 		return fmt.Sprintf("%v is ahead by %s%s (95%% interval %s to %s)", c.Leader, number(lead.Mid), f.unit.difference, number(lead.Lo), number(lead.Hi))
-	case c.Sides[world.LockFree].Censored+c.Sides[world.Locking].Censored > 0 && c.Trials >= measure.LeastTrials:
-		return fmt.Sprintf("no winner, as %d lock-free and %d locking runs of %d ended too soon to tell", c.Sides[world.LockFree].Censored, c.Sides[world.Locking].Censored, c.Trials)
-	case c.Trials < measure.LeastTrials:
+	case doubt == measure.TooFewTrials:
 		return fmt.Sprintf("no winner, as an interval needs %d trials and this has %d", measure.LeastTrials, c.Trials)
+	case doubt == measure.EndedTooSoon:
+		return fmt.Sprintf("no winner, as %d lock-free and %d locking runs of %d ended too soon to tell", free.Censored, locking.Censored, c.Trials)
+	case doubt == measure.Stuck:
+		return fmt.Sprintf("no winner, as %v never converged in %d of its runs", c.Leader, c.Sides[c.Leader].Stuck)
+	case doubt == measure.RangesOverlap:
+		return fmt.Sprintf("no winner, as the monitor's ranges overlap (%s lock-free, %s locking)", f.span(free.Mean), f.span(locking.Mean))
+	case doubt == measure.TrulyChance:
+		return fmt.Sprintf("no winner, as by the true clock %v's lead may be chance", c.Leader)
 	case lead == measure.Estimate{}:
 		return "no difference"
 	default:

@@ -110,7 +110,7 @@ func (p *parser) keys() yamlfile.Keys {
 		"faults":             later,
 		"topology":           p.topology,
 		"towers_per_process": p.Int("towers_per_process", &s.PerProcess, 1, maxTowers),
-		"trials":             p.Int("trials", &s.Trials, 1, 100_000),
+		"trials":             p.Int("trials", &s.Trials, 1, maxComparisons),
 		"duration":           p.time("duration", &s.Duration, time.Millisecond),
 		"hold":               p.time("hold", &s.Hold, time.Microsecond),
 		"reaction":           p.time("reaction", &s.Reaction, time.Microsecond),
@@ -166,6 +166,9 @@ func (p *parser) topology(n *node) {
 		return
 	case generated == (found["file"] != nil) || generated != (found["towers"] != nil):
 		p.Fail(n, `topology needs either "kind" and "towers", or "file"`)
+		return
+	case found["degree"] != nil && kind != "geometric":
+		p.Fail(found["degree"], `only a geometric topology takes a "degree"`)
 		return
 	case file != "":
 		p.Graph = topology.FromEdges(p.readEdges(found["file"], file))

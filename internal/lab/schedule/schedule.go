@@ -68,6 +68,8 @@ type Trial struct {
 	Clocks  []Clock
 	// Faults are in order of their start.
 	Faults []Fault
+	// skipped counts the faults that At left out because they could not be delivered.
+	skipped scenario.Counts
 }
 
 // New draws trial number, with the faults of the scenario's highest rate.
@@ -130,7 +132,7 @@ func (t *Trial) draw(i int, random *rand.Rand) {
 }
 
 // At returns the schedule of the runs at one of the scenario's rates. A crash or
-// pause that finds its process still down is left out.
+// pause that finds its process still down or paused is planned, but never delivered.
 func (t *Trial) At(rate float64) *Trial {
 	run := *t
 	run.Faults, run.Clocks = nil, slices.Clone(t.Clocks)
@@ -141,6 +143,7 @@ func (t *Trial) At(rate float64) *Trial {
 		}
 		if f.Kind.Target() == "process" {
 			if up, was := upAgain[f.Target]; was && f.Start <= up {
+				run.skipped[f.Kind]++
 				continue
 			}
 			upAgain[f.Target] = f.End
@@ -177,8 +180,19 @@ func (t *Trial) Outages() (outages []Outage) {
 	return outages
 }
 
+// OutagesOf lists one process's crashes and pauses, in order.
+func (t *Trial) OutagesOf(process int) (faults []Fault) {
+	for _, f := range t.Faults {
+		if f.Target == process && f.Kind.Target() == "process" {
+			faults = append(faults, f)
+		}
+	}
+	return faults
+}
+
 // Planned counts the faults.
-func (t *Trial) Planned() (counts scenario.Counts) {
+func (t *Trial) Planned() scenario.Counts {
+	counts := t.skipped
 	for _, f := range t.Faults {
 		counts[f.Kind]++
 	}

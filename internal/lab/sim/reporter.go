@@ -39,18 +39,12 @@ func halfWidth(s *scenario.Scenario) time.Duration {
 	return s.Clocks.Bounds + time.Duration(s.Clocks.Drift*float64(wait)) + 1
 }
 
-// labelError is the most by which the monitor's times can be wrong.
-func labelError(s *scenario.Scenario) time.Duration {
+// labelError is the most by which the monitor's times can be wrong, if steps took no clock further than stepped.
+func labelError(s *scenario.Scenario, stepped time.Duration) time.Duration {
 	if s.Clocks.Bounds > 0 {
 		return halfWidth(s)
 	}
-	worst := s.Clocks.Spread/2 + time.Duration(s.Clocks.Drift*float64(s.End())) + 1
-	for _, f := range s.Faults {
-		if f.Kind == scenario.ClockStep {
-			worst += min(f.By.Abs(), s.Clocks.Epsilon) // a greater one is uncertain
-		}
-	}
-	return worst
+	return s.Clocks.Spread/2 + time.Duration(s.Clocks.Drift*float64(s.End())) + stepped + 1
 }
 
 func (r *reporter) Set(s lab.State) world.Stamp {
@@ -71,6 +65,7 @@ func (r *reporter) Beat() {
 	e, ev := r.engine, &r.next
 	s, clock := e.trial.Scenario, &e.trial.Clocks[r.tower]
 	stepped := clock.Stepped(e.now)
+	e.stepped = max(e.stepped, stepped.Abs())
 	ev.Seq, ev.Time, ev.Step = ev.Seq+1, Origin+int64(clock.Read(e.now)), 0
 	ev.HLC = r.hlc.Tick(ev.Time)
 	if ev.Seq > 1 {

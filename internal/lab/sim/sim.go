@@ -22,6 +22,8 @@ type Recording struct {
 	measure.Record
 	// Frames are the towers' events.
 	Frames []event.Frame
+	// stepped is the furthest that steps, which add up, took any clock.
+	stepped time.Duration
 }
 
 // engine implements world.Engine.
@@ -41,7 +43,7 @@ func Run(trial *schedule.Trial, mode world.Mode) (measure.Result, error) {
 	if err := check.Frames(s.Rules, recording.Frames, observer.Take); err != nil {
 		return measure.Result{}, err
 	}
-	margin := labelError(s)
+	margin := labelError(s, recording.stepped)
 	return measure.Measure(observer, recording.Record, func(string) time.Duration { return margin })
 }
 
@@ -76,16 +78,18 @@ func (e *engine) advance(to time.Duration) {
 }
 
 func (e *engine) apply(o schedule.Outage) {
+	if !o.Over {
+		e.Delivered[o.Kind]++
+		e.Struck(world.Strike{At: e.now})
+	}
 	switch {
 	case o.Over && o.Kind == scenario.Crash:
 		e.world.Restart(e.now, o.Fault)
 	case o.Over:
-		e.Delivered[o.Kind]++
-		e.Ended(world.FaultEnd{Kind: o.Kind, At: e.now})
+		e.Ended(world.FaultEnd{Kind: o.Kind})
 	case o.Kind == scenario.Pause:
 		e.world.Pause(o.Target, o.End)
 	default:
-		e.Delivered[o.Kind]++
 		e.world.Crash(o.Target)
 		for tower, end := e.trial.Scenario.Towers(o.Target); tower < end; tower++ {
 			e.reporters[tower].stop(false)
@@ -94,7 +98,9 @@ func (e *engine) apply(o schedule.Outage) {
 	}
 }
 
-func (e *engine) Carry(m *world.Message) { e.world.Receive(e.now, m) }
+func (e *engine) Carry(m *world.Message) { e.world.Accept(m) }
+
+func (e *engine) Struck(s world.Strike) { e.Strikes = append(e.Strikes, s) }
 
 func (e *engine) Ended(f world.FaultEnd) {
 	e.FaultEnds = append(e.FaultEnds, measure.FaultEnd{FaultEnd: f, Over: e.now})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/lab/labtest"
@@ -48,11 +49,20 @@ func checkStorm(t *testing.T, run *schedule.Trial, mode world.Mode) {
 	}
 }
 
+func TestABlindMonitorSetsNoUpperLimit(t *testing.T) {
+	s := labtest.Scenario(t, "topology: {kind: hexagonal, towers: 16}\nclocks: {spread: 50ms}")
+	for _, mode := range world.Modes {
+		r, err := Run(schedule.New(s, 1, 1).At(0), mode)
+		if took := r.Convergence; err != nil || !took[measure.All].Censored || !took.Holds() || math.Abs(took[measure.Likely].X-took[measure.True].X) > 0.1 {
+			t.Errorf("%v: converged in %v; %v", mode, took, err)
+		}
+	}
+}
+
 func TestWhatNeverSettlesIsNotConverged(t *testing.T) {
 	for name, text := range map[string]string{
-		"too few channels":    "options: {channels: 2}",
-		"clocks past epsilon": "clocks: {spread: 50ms}",
-		"down before it did":  "faults: [{kind: crash, at: [1us], for: 1s}]",
+		"too few channels":   "options: {channels: 2}",
+		"down before it did": "faults: [{kind: crash, at: [1us], for: 1s}]",
 	} {
 		s := labtest.Scenario(t, "topology: {kind: hexagonal, towers: 16}\n"+text)
 		for _, mode := range world.Modes {

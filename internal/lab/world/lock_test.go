@@ -34,13 +34,16 @@ func (w watcher) Set(s lab.State) Stamp {
 	return nil
 }
 
+func (r *rig) Struck(Strike)            {}
 func (r *rig) Ended(FaultEnd)           {}
 func (r *rig) Attach(tower int) Monitor { return watcher{r, tower} }
 
 func (r *rig) Carry(m *Message) {
-	if r.intercept == nil || !r.intercept(m) {
-		r.Receive(r.now, m)
-	}
+	r.agenda.add(m.Due, nil, func() {
+		if r.intercept == nil || !r.intercept(m) {
+			r.deliver(m)
+		}
+	})
 }
 
 func newRig(t *testing.T, text string, seed uint64, mode Mode) *rig {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/schedule"
 	"github.com/skewmon/skewmon/lab"
 )
 
@@ -45,11 +46,38 @@ type Message struct {
 	Ticket int64
 	Asked  time.Duration
 	News   []News
-	// Sent is when it was sent, by the true clock.
-	Sent time.Duration
+	// Sent is when it was sent, and Due when its delay is over, by the true clock.
+	Sent, Due time.Duration
 }
 
-// send loses a message, or has the engine carry it once its delay is over.
+// spell is a fault of the network.
+type spell struct {
+	schedule.Fault
+	// random picks the messages to lose. It is the spell's own, so that one that loses none changes nothing.
+	random *rand.Rand
+	struck bool
+}
+
+func (f *spell) covers(m *Message) bool { return f.Start <= m.Sent && m.Sent < f.End }
+
+// hits decides whether the spell loses or delays a message.
+func (f *spell) hits(m *Message, towers int) bool {
+	switch {
+	case !f.covers(m):
+		return false
+	case f.Kind == scenario.Delay:
+		return f.By > 0
+	case f.Kind == scenario.Loss:
+		if f.random == nil {
+			f.random = schedule.Random(f.Seed, uint64(m.From)) // so live processes draw differently
+		}
+		return f.random.Float64() < f.Share
+	default:
+		return f.Cuts(m.From, towers) != f.Cuts(m.To, towers)
+	}
+}
+
+// send loses a message, or has the engine carry it.
 func (w *World) send(m Message, random *rand.Rand) {
 	if w.count(&w.Tally.Messages); m.Kind >= Request {
 		w.count(&w.Tally.LockMessages)
@@ -61,25 +89,42 @@ func (w *World) send(m Message, random *rand.Rand) {
 		delay += n.SlowDelay
 	}
 	for i := range w.weather {
-		switch f := &w.weather[i]; {
-		case w.now < f.Start || w.now >= f.End:
-		case f.Kind == scenario.Delay:
-			delay += f.By
-		case f.Kind == scenario.Loss:
-			lost = lost || random.Float64() < f.Share
-		default:
-			lost = lost || f.Cuts(m.From, len(w.towers)) != f.Cuts(m.To, len(w.towers))
+		f := &w.weather[i]
+		if !f.hits(&m, len(w.towers)) {
+			continue
+		}
+		delay, lost = delay+f.By, lost || f.Kind != scenario.Delay
+		if !f.struck {
+			f.struck = true
+			w.engine.Struck(Strike{At: w.now, Spell: f.Seed})
 		}
 	}
-	if !lost {
-		w.agenda.add(w.now+delay, nil, func() { w.engine.Carry(&m) })
+	if m.Due = w.now + delay; !lost {
+		w.engine.Carry(&m)
 	}
 }
 
-// Receive hands over a message. It is lost if its addressee is not here.
-func (w *World) Receive(now time.Duration, m *Message) {
-	if w.now = now; m.Kind != Refresh {
-		w.Tally.Arrivals, w.Tally.Transit = w.Tally.Arrivals+1, w.Tally.Transit+now-m.Sent
+// Accept keeps a message until it is due.
+func (w *World) Accept(m *Message) { w.agenda.add(m.Due, nil, func() { w.deliver(m) }) }
+
+// countArrival leaves out a message's wait for a paused tower, which is not the network's doing.
+func (w *World) countArrival(m *Message) {
+	arrived := w.now
+	if m.To < len(w.towers) && w.towers[m.To] != nil && m.Due < w.towers[m.To].pausedUntil {
+		arrived = m.Due
+	}
+	w.Tally.Arrivals, w.Tally.Transit = w.Tally.Arrivals+1, w.Tally.Transit+arrived-m.Sent
+	for i := range w.weather {
+		if f := &w.weather[i]; f.covers(m) {
+			w.Tally.Delayed += f.By
+		}
+	}
+}
+
+// deliver hands over a message. It is lost if its addressee is not here.
+func (w *World) deliver(m *Message) {
+	if m.Kind != Refresh {
+		w.countArrival(m)
 	}
 	switch {
 	case m.To == len(w.towers) && w.service != nil:

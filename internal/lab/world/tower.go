@@ -130,8 +130,11 @@ func (t *tower) suffer(f *schedule.Fault) {
 		t.stale = append(t.stale, f.By)
 	case scenario.Perturb:
 		t.w.Tally.Delivered[f.Kind]++
-		t.change(schedule.Arbitrary(t.w.Scenario, t.ID, f.Seed))
-		t.ended(f.Kind, true)
+		before := t.State
+		if next := schedule.Arbitrary(t.w.Scenario, t.ID, f.Seed); next != before {
+			t.change(next)
+		}
+		t.ended(f.Kind, t.State != before)
 	default:
 		// The engine's clock steps by itself. An event at each end shows when. Only
 		// the monitor reads that clock, so the program is none the worse.
@@ -147,11 +150,10 @@ func (t *tower) suffer(f *schedule.Fault) {
 
 // ended reports the end of a fault on this tower, which did harm only if it changed its state.
 func (t *tower) ended(kind scenario.Kind, changed bool) {
-	f := FaultEnd{Kind: kind, At: t.w.now, Harmless: !changed}
 	if changed {
-		f.Changed = [2]int{t.ID, t.ID + 1}
+		t.w.engine.Struck(Strike{At: t.w.now})
 	}
-	t.w.engine.Ended(f)
+	t.w.engine.Ended(FaultEnd{Kind: kind, Harmless: !changed})
 }
 
 // look returns the tower as its program would now see it: with the view that it

@@ -50,19 +50,29 @@ type Monitor interface {
 type Engine interface {
 	// Attach starts an incarnation of a tower.
 	Attach(tower int) Monitor
-	// Carry takes a message whose delay is over to the Receive of its World.
+	// Carry takes a message to the Accept of its World. It waits out its delay there,
+	// where nothing that befalls its sender can hold it back.
 	Carry(*Message)
+	// Struck is told when a fault strikes. The start of a crash or pause is the engine's own to note.
+	Struck(Strike)
 	// Ended is told of a fault's end, once the towers have suffered all of it. The end
 	// of a pause is the engine's own to note.
 	Ended(FaultEnd)
 }
 
+// Strike is a moment from which a fault may be to blame for a conflict: it changed a
+// state, stopped a process, or first lost or delayed a message.
+type Strike struct {
+	At time.Duration
+	// Spell is the Seed of a network fault, and otherwise 0. Each World tells of it, and only the first counts.
+	Spell uint64
+}
+
 // FaultEnd is the moment from which the recovery from a fault is timed.
 type FaultEnd struct {
 	Kind scenario.Kind
-	At   time.Duration
-	// Changed is the half-open range of the towers whose states it changed.
-	Changed [2]int
+	// Spell is as in Strike. A network fault that never struck is harmless.
+	Spell uint64
 	// Harmless says that it led no tower astray, and so needs no recovery.
 	Harmless bool
 }
@@ -74,8 +84,11 @@ type Tally struct {
 	// Messages counts all that were sent, and LockMessages those of them for locks.
 	Messages, LockMessages int
 	// Transit is the total time that Arrivals messages took, refreshes left out.
-	Transit  time.Duration
-	Arrivals int
+	// Delayed is the part of it that faults added.
+	Transit, Delayed time.Duration
+	Arrivals         int
+	// Downtime is how long crashes and pauses were to last, and Overrun how much longer the live engine took.
+	Downtime, Overrun time.Duration
 	// Rereads counts the waits for a fresh value that stale reads cost a lock holder.
 	Rereads int
 	// Delivered counts the faults that took effect.
@@ -87,6 +100,7 @@ func (t *Tally) Add(o Tally) {
 	t.Steps, t.Hops, t.Rereads = t.Steps+o.Steps, t.Hops+o.Hops, t.Rereads+o.Rereads
 	t.Messages, t.LockMessages = t.Messages+o.Messages, t.LockMessages+o.LockMessages
 	t.Transit, t.Arrivals = t.Transit+o.Transit, t.Arrivals+o.Arrivals
+	t.Delayed, t.Downtime, t.Overrun = t.Delayed+o.Delayed, t.Downtime+o.Downtime, t.Overrun+o.Overrun
 	for k, n := range o.Delivered {
 		t.Delivered[k] += n
 	}
@@ -106,7 +120,8 @@ type World struct {
 	towers  []*tower
 	service *lockService
 	// faults are those still to come, and weather all that affect the network.
-	faults, weather []schedule.Fault
+	faults  []schedule.Fault
+	weather []spell
 	// memory is the greatest age of a stale read.
 	memory time.Duration
 }
@@ -117,7 +132,7 @@ func New(trial *schedule.Trial, mode Mode, engine Engine) *World {
 	w := &World{Scenario: s, trial: trial, mode: mode, engine: engine, towers: make([]*tower, len(s.Graph.Names)), faults: trial.Faults}
 	for _, f := range trial.Faults {
 		if f.Kind.Target() == "network" {
-			w.weather = append(w.weather, f)
+			w.weather = append(w.weather, spell{Fault: f})
 		}
 		if f.Kind == scenario.StaleRead {
 			w.memory = max(w.memory, f.By)
@@ -154,7 +169,8 @@ func (w *World) Restart(now time.Duration, crash schedule.Fault) {
 	for id := first; id < end; id++ {
 		w.startTower(id, schedule.Arbitrary(w.Scenario, id, crash.Seed), crash.Seed).broadcast(Hello)
 	}
-	w.engine.Ended(FaultEnd{Kind: scenario.Crash, At: now, Changed: [2]int{first, end}})
+	w.engine.Struck(Strike{At: now})
+	w.engine.Ended(FaultEnd{Kind: scenario.Crash})
 }
 
 // Pause holds back all that a process's towers would do before the given time.
@@ -198,7 +214,7 @@ func (w *World) strike(f *schedule.Fault) {
 	switch target := f.Kind.Target(); {
 	case target == "network" && w.service != nil:
 		w.Tally.Delivered[f.Kind]++ // every World obeys it, and one counts it
-		w.agenda.add(f.End, nil, func() { w.engine.Ended(FaultEnd{Kind: f.Kind, At: w.now}) })
+		w.agenda.add(f.End, nil, func() { w.engine.Ended(FaultEnd{Kind: f.Kind, Spell: f.Seed}) })
 	case target == "tower" && w.towers[f.Target] != nil:
 		t := w.towers[f.Target]
 		t.run(func() { t.suffer(f) })

@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/testload"
+	"github.com/skewmon/skewmon/internal/lab/labtest"
+	"github.com/skewmon/skewmon/internal/lab/measure"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/schedule"
+	"github.com/skewmon/skewmon/internal/lab/world"
+)
+
+func pick(r *rand.Rand, choices ...string) string { return choices[r.IntN(len(choices))] }
+
+func randomFault(r *rand.Rand, kind scenario.Kind, when string) string {
+	lasts := ", for: " + pick(r, "100us", "1ms", "10ms", "60ms", "400ms")
+	needs := [scenario.Kinds]string{
+		scenario.StaleRead: ", age: 10ms", scenario.ClockStep: ", by: " + pick(r, "-20ms", "-2ms", "1ms", "8ms") + lasts,
+		scenario.Crash: lasts, scenario.Pause: lasts, scenario.Delay: ", by: 5ms" + lasts,
+		scenario.Loss: ", share: " + pick(r, "0.01", "0.5", "1") + lasts, scenario.Partition: ", share: " + pick(r, "0.4", "1") + lasts,
+	}
+	return fmt.Sprintf("  - {kind: %v, %s%s}\n", kind, when, needs[kind])
+}
+
+// randomScenario ends in its list of faults, so that more can be added.
+func randomScenario(r *rand.Rand) string {
+	text := fmt.Sprintf("topology: {kind: %s, towers: %s}\n", pick(r, "ring", "hexagonal"), pick(r, "2", "3", "5", "12", "20")) +
+		"trials: 6\nduration: 150ms\nhold: " + pick(r, "5ms", "50ms", "50ms", "120ms") + "\ntowers_per_process: " + pick(r, "1", "3", "50") + "\n" +
+		pick(r, "", "hop_rate: 5\n", "hop_rate: 50\n", "hop_rate: 500\n", "program: matching\n", "program: token-ring\n", "program: spanning-tree\n", "program: independent-set\n") +
+		pick(r, "", "", "network: {delay: 2ms}\n", "network: {delay: 50us}\nreaction: 50us\n", "network: {loss: 0.05}\n", "network: {slow_share: 0.05, slow_delay: 5ms}\n") +
+		pick(r, "", "", "", "clocks: {bounds: 0s}\n", "clocks: {bounds: 400us}\n", "clocks: {spread: 8ms}\n") + "faults:\n"
+	for range 1 + r.IntN(4) {
+		when := pick(r, "rate: 5", "rate: 30", "rate: 100", "at: [0s]", "at: [500us]", "at: [1ms, 20ms]", "at: [20ms]", "at: [95ms]", "at: [140ms]")
+		text += randomFault(r, scenario.Kind(r.IntN(int(scenario.Kinds))), when)
+	}
+	return text
+}
+
+func eachRandomScenario(t *testing.T, check func(t *testing.T, r *rand.Rand, text string)) {
+	t.Helper()
+	seeds := []uint64{70, 985} // each once had the truth outside its range
+	for seed := range testload.Seeds(300) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			r := schedule.Random(seed, 0)
+			text := randomScenario(r)
+			if check(t, r, text); t.Failed() {
+				t.Log(text)
+			}
+		})
+	}
+}
+
+func play(t *testing.T, s *scenario.Scenario, trial int, mode world.Mode) (*schedule.Trial, measure.Result) {
+	t.Helper()
+	run := schedule.New(s, 1, trial).At(s.OwnRate())
+	result, err := Run(run, mode)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return run, result
+}
+
+func TestFiguresAndWinnersAgreeWithTheTrueTrace(t *testing.T) {
+	eachRandomScenario(t, func(t *testing.T, r *rand.Rand, text string) {
+		s := labtest.Scenario(t, text)
+		figures := map[string]measure.Figure{"convergence": measure.Convergence, "violation": measure.ViolatedShare(s.Duration)}
+		for kind := range scenario.Kinds {
+			figures[kind.String()] = measure.RecoveryFrom(kind)
+		}
+		var level measure.Level
+		lockingCosts := map[string]float64{}
+		for range s.Trials {
+			var results [len(world.Modes)]measure.Result
+			var truths [len(world.Modes)]map[string]measure.Value
+			trial := r.IntN(1000)
+			for _, mode := range world.Modes {
+				run, result := play(t, s, trial, mode)
+				results[mode], truths[mode], level.Runs[mode] = result, recompute(t, run, mode), append(level.Runs[mode], result)
+			}
+			for name, figure := range figures {
+				paired := true
+				for mode, truth := range truths {
+					got, has := figure(&results[mode])
+					if paired = paired && has; !agrees(got, truth[name]) {
+						t.Errorf("trial %d, %v, %s: got %v, and the trace gives %v", trial, world.Modes[mode], name, got, truth[name])
+					}
+				}
+				if paired {
+					lockingCosts[name] += truths[world.Locking][name].X - truths[world.LockFree][name].X
+				}
+			}
+		}
+		for name, figure := range figures {
+			if c := level.Compare(figure); c.Settled() && (c.Leader == world.LockFree) != (lockingCosts[name] > 0) {
+				t.Errorf("%v wins on %s, though locking truly costs %v more", c.Leader, name, lockingCosts[name])
+			}
+		}
+	})
+}
+
+func recompute(t *testing.T, run *schedule.Trial, mode world.Mode) map[string]measure.Value {
+	t.Helper()
+	record := Record(run, mode).Record
+	x := newTrace(t, run, record)
+	truth := map[string]measure.Value{"convergence": x.wait(0), "violation": x.violated()}
+	for kind := range scenario.Kinds {
+		truth[kind.String()] = x.recovery(kind, record)
+	}
+	return truth
+}
+
+// agrees reports whether a reading's true value is the one wanted, and lies in its range, as its estimate does.
+func agrees(got measure.Reading, want measure.Value) bool {
+	const rounding = 1e-9
+	atMost := func(a, b measure.Value) bool { return a.X <= b.X+rounding && (b.Censored || !a.Censored) }
+	return atMost(got[measure.True], want) && atMost(want, got[measure.True]) && atMost(got[measure.Proven], want) && atMost(want, got[measure.All]) &&
+		atMost(got[measure.Proven], got[measure.Likely]) && atMost(got[measure.Likely], got[measure.All])
+}
+
+func TestAFaultThatChangesNothingChangesNoResult(t *testing.T) {
+	eachRandomScenario(t, func(t *testing.T, r *rand.Rand, text string) {
+		s, trial := labtest.Scenario(t, text), r.IntN(1000)
+		more := labtest.Scenario(t, text+fmt.Sprintf("  - {kind: %s, rate: 100, for: %s}",
+			pick(r, "delay, by: 0s", "loss, share: 0", "loss, share: 0.000000000001", "partition, share: 0"), pick(r, "1ms", "10s")))
+		for _, mode := range world.Modes {
+			_, want := play(t, s, trial, mode)
+			_, got := play(t, more, trial, mode)
+			kind := more.Faults[len(s.Faults)].Kind
+			if got.Delivered[kind], got.Recovery[kind] = want.Delivered[kind], want.Recovery[kind]; !reflect.DeepEqual(got, want) {
+				t.Errorf("%v: an idle %v changed the results. Convergence was %v, and is %v", mode, kind, want.Convergence, got.Convergence)
+			}
+		}
+	})
+}
+
+func TestNoLaterFaultChangesAConvergence(t *testing.T) {
+	eachRandomScenario(t, func(t *testing.T, r *rand.Rand, text string) {
+		s, trial, mode := labtest.Scenario(t, text), r.IntN(1000), world.Modes[r.IntN(2)]
+		_, before := play(t, s, trial, mode)
+		want := before.Convergence
+		if slices.ContainsFunc(want[:], func(v measure.Value) bool { return v.Censored }) {
+			return
+		}
+		for kind := range scenario.Kinds {
+			fault := randomFault(r, kind, fmt.Sprintf("at: [%.3fms]", min(want[measure.All].X+1+20*r.Float64(), 150)))
+			_, after := play(t, labtest.Scenario(t, text+fault), trial, mode)
+			// The monitor's estimate may move within its range: a clock step casts doubt back to the clock's last reading.
+			got := after.Convergence
+			if likely := got[measure.Likely]; got[measure.True] != want[measure.True] || likely.Censored || likely.X < want[measure.Proven].X || likely.X > want[measure.All].X {
+				t.Errorf("trial %d, %v: %v became %v, by %s", trial, mode, want, got, fault)
+			}
+		}
+	})
+}
