@@ -10,6 +10,6 @@ So history expires only once all of it together passes the flag.
 
 `TestAddingANodeExpiresNothingThatFits` and `TestShardsExpireOnlyWhatDoesNotFitTogether` show it.
 
-**Cost.** A node that copies both halves from its peers stores their common history twice, and can pass `--disk` by that much until it expires.
+**Cost.** A node that copied both halves from its peers [stored their common history twice](bug-split-history-copied-twice.md), which is mended too.
 
-**The first idea** was to count hard links instead. To replace one node, or to refill its disk, would then have deleted history on all three. Links now count only towards the volume's size, which takes a majority.
+**The first idea** was to count hard links instead. To replace one node, or to refill its disk, would then have deleted history on all three.

@@ -3,10 +3,18 @@
 A tester found it, after [the fix for adding a node](bug-adding-a-node-deletes-history.md). Equal volumes were 55% full of history, and a node was added. One that held both halves was then emptied.
 It filled its volume while refilling, and stayed out. A `cluster drain` onto such a node hung likewise.
 
-**Cause.** The halves share their files by hard links only on a node that held the parent. Each replica refills by itself, entry by entry, and knows nothing of its sibling.
-The budget follows a majority's volumes, so one node's duplicate expires nothing.
+**Cause.** The halves shared their files by hard links only on a node that held the parent. Each replica refilled by itself, entry by entry, and knew nothing of its sibling.
+Two such nodes also lowered the budget, and so deleted history that fitted.
 
-It ends once enough of the common history has expired, by `--retain` or by a lower `--disk`, or once that node has more room. Nothing is lost, but the shards have one copy fewer meanwhile.
-`TestARefilledNodeStoresTheCommonHistoryOfASplitOnce` shows the duplicate, as an expected failure.
+**Fix.** A node's logs that descend from one shard know each other (`wal.Kin`). Each ends its segments where a relative has, compares a full one with the relative's entry by entry, and gives its own up for a link. The machine's full files are merged by address and checksum, at each survey of the disk.
+The file's descriptor is replaced in place, so readers notice nothing, and a later cut takes a copy first, as after a split. The budget now always counts common history once, and the walk that measured duplicates is gone.
 
-**No fix has been tried.** To let that node lower the budget would delete history on all three for one node's fault. The right one is to seed the second replica's log with links to the first's segments, up to the split.
+`TestARefilledNodeStoresTheCommonHistoryOfASplitOnce` and `TestRelativesStoreTheirCommonEntriesOnceAndPartSafely` show it. In the tester's runs, the refilled node now has 44 of 100 MiB free, and the others 45.
+
+**Cost.** The common history still crosses the network twice, and is read back once. The logs of a split shard take one more sync for each segment. Indexes and verdicts take room twice until both copies are whole.
+Without hard links, a split needs room for a copy, and refuses events if it has none.
+
+| Also tried or considered | Why not |
+|---|---|
+| Seed the second replica with links, before it starts | It must wait for the first, and fails if the second's history begins earlier. |
+| Follow a relative's boundaries, and no more | A small refill came as one batch, and so as one segment that reached past the split. Relatives now part their batches at the segment's size. |

@@ -3,11 +3,13 @@ package node_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -27,8 +29,11 @@ func TestFilesThatCameLaterDeleteNothingAfterARestart(t *testing.T) {
 
 func TestARefilledNodeStoresTheCommonHistoryOfASplitOnce(t *testing.T) {
 	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("files are shared only on Linux")
+	}
 	const saved = 2 << 20
-	bug, members := knownbug.Sometimes(t, "split-history-copied-twice"), plan(t, 3, 0, strings.Replace(oneEdge, "[a, b]", "[a, b], [c, d]", 1))
+	members := plan(t, 3, 0, strings.Replace(oneEdge, "[a, b]", "[a, b], [c, d]", 1))
 	for _, m := range members {
 		m.config.FS, m.config.Disk = vfs.OS{}, 4*saved
 	}
@@ -45,7 +50,18 @@ func TestARefilledNodeStoresTheCommonHistoryOfASplitOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if startAll([]*member{both}); vfs.Linked(both.config.Dir) < saved/2 {
-		bug.Shows("its two shards share no files")
+	startAll([]*member{both})
+	await.Until(t, "its two shards to share their logs", func() bool { return vfs.Linked(both.config.Dir) >= saved/2 })
+	await.Until(t, "its two shards to share an index", func() bool {
+		names, _ := filepath.Glob(both.config.Dir + "/shard-0/*/history-*")
+		return slices.ContainsFunc(names, func(name string) bool {
+			ours, _ := os.Stat(name)
+			theirs, _ := os.Stat(strings.Replace(name, "shard-0", "shard-1", 1))
+			return os.SameFile(ours, theirs)
+		})
+	})
+	both.stop()
+	if kept := strings.Count(startAll([]*member{both})[0].events("a"), "\n"); kept != 2100 {
+		t.Errorf("after a restart it has %d events", kept)
 	}
 }

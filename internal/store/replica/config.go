@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
 // MaxEntryBytes limits what a caller may propose.
@@ -59,6 +60,8 @@ type Config struct {
 	Fresh bool
 	// SplitOff says that the group was founded by a Fork. It goes on from its parent's state, and so never starts afresh.
 	SplitOff bool
+	// Kin, if set, is shared with the node's members of the groups that this one is related to by Forks.
+	Kin *wal.Kin
 	// Age, if set, says how old the group is by now. It must not block or call the replica.
 	Age func() Age
 	// Seated, if set, lists the members that run a replica by now. It must not block or call the replica.

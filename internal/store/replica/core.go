@@ -111,7 +111,7 @@ func NewCore(cfg Config, seed uint64) (*Core, error) {
 		return nil, err
 	}
 	damage := err
-	opts := wal.Options{SegmentBytes: c.cfg.SegmentBytes, CacheBytes: int(c.cfg.MaxBacklogBytes / 4), Oldest: saved.Oldest, Relinked: func(name string) {
+	opts := wal.Options{SegmentBytes: c.cfg.SegmentBytes, CacheBytes: int(c.cfg.MaxBacklogBytes / 4), Oldest: saved.Oldest, Kin: cfg.Kin, Relinked: func(name string) {
 		c.cfg.Logger.Warn("a file of the log was missing, and has been written again; see what deleted it", "file", name)
 	}}
 	if c.log, err = wal.Open(cfg.FS, path.Join(cfg.Dir, logDir), opts); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/shard/spool"
 )
 
 // Footprint is what a replica takes of its disk.
@@ -46,6 +47,22 @@ func (m *Machine) PartedAt(child int) uint64 {
 	value, _ := m.Get(partingKey(child))
 	r := varint.NewReader(value)
 	return r.Uint()
+}
+
+// MergeFiles stores once the files that the machine has in common with a relative on the same volume, whose shard must be the lower.
+func (m *Machine) MergeFiles(relative *Machine) {
+	theirs := relative.openSpools()
+	for i, s := range m.openSpools() {
+		if s != nil && theirs[i] != nil {
+			s.Merge(theirs[i])
+		}
+	}
+}
+
+func (m *Machine) openSpools() [len(spoolNames)]*spool.Spool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.spools
 }
 
 // Ceiling returns the newest tick's, or 0.

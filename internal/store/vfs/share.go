@@ -20,6 +20,20 @@ func Share(fsys FS, from, to string, size int64) error {
 	return Copy(fsys, from, to, size)
 }
 
+// MergingName is a link that a crash during Merge may leave in the file's folder.
+const MergingName = "merging"
+
+// Merge frees a complete file's room, by making its name and its descriptor those of a twin. Reads may go on meanwhile.
+// It does so only where the system allows, and if same accepts the twin, which by then has its second name.
+func Merge(f File, twin string, same func(twin File) bool) (merged bool, _ error) {
+	if shared, able := f.(interface {
+		merge(string, func(File) bool) (bool, error)
+	}); able {
+		return shared.merge(twin, same)
+	}
+	return false, nil
+}
+
 // Pin keeps an open file from being shredded under any other name that it was shared by, until it is closed.
 func Pin(f File) {
 	if shared, able := f.(interface{ pin() }); able {

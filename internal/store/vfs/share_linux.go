@@ -53,9 +53,41 @@ func (f osFile) unshare(size int64) error {
 		return err
 	}
 	defer own.Close()
-	if err := os.Rename(temp, f.Name()); err != nil {
+	return f.become(own)
+}
+
+func (f osFile) merge(twin string, same func(File) bool) (merged bool, _ error) {
+	ours, err := f.Stat()
+	if err != nil {
+		return false, err
+	}
+	if theirs, err := os.Stat(twin); err != nil || os.SameFile(ours, theirs) {
+		return err == nil, err
+	}
+	temp := filepath.Join(filepath.Dir(f.Name()), MergingName)
+	defer os.Remove(temp)
+	if err := os.Link(twin, temp); err != nil {
+		return false, err
+	}
+	theirs, err := OS{}.Open(temp)
+	if err != nil {
+		return false, err
+	}
+	defer theirs.Close()
+	if !same(theirs) {
+		return false, nil
+	}
+	if err = theirs.Sync(); err == nil {
+		err = f.become(theirs.(osFile).File)
+	}
+	return err == nil, err
+}
+
+// become gives the file's name and its descriptor to another in the same folder.
+func (f osFile) become(other *os.File) error {
+	if err := os.Rename(other.Name(), f.Name()); err != nil {
 		return err
 	}
-	err = f.control("dup3", func(fd int) error { return unix.Dup3(int(own.Fd()), fd, unix.O_CLOEXEC) })
+	err := f.control("dup3", func(fd int) error { return unix.Dup3(int(other.Fd()), fd, unix.O_CLOEXEC) })
 	return errors.Join(err, OS{}.SyncDir(filepath.Dir(f.Name())))
 }

@@ -37,6 +37,8 @@ type Options struct {
 	Oldest uint64
 	// Relinked, if set, is told of each file that Relink has written.
 	Relinked func(name string)
+	// Kin, if set, has the logs with which this one may share files.
+	Kin *Kin
 }
 
 // Log is an open log.
@@ -68,8 +70,9 @@ func Open(fsys vfs.FS, dir string, opts Options) (*Log, error) {
 	opts.SegmentBytes = min(opts.SegmentBytes, 1<<30)
 	l := &Log{folder: folder{fsys, dir}, opts: opts, untidy: true}
 	if err := l.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.Close())
+		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
 	}
+	l.joinKin()
 	return l, nil
 }
 
@@ -165,6 +168,11 @@ func (l *Log) SaveState(state []byte) error {
 
 // Close closes the files.
 func (l *Log) Close() error {
+	l.opts.Kin.leave(l)
+	return l.closeFiles()
+}
+
+func (l *Log) closeFiles() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	err := closeSegments(l.segments)

@@ -19,7 +19,7 @@ const (
 	bufferBytes = 1 << 20
 )
 
-// Append durably adds consecutive entries with one sync, replacing any from
+// Append durably adds consecutive entries with one sync a segment, replacing any from
 // the first one's index on. It keeps their data, which must not change.
 func (l *Log) Append(entries []Entry) error {
 	if len(entries) == 0 {
@@ -32,8 +32,19 @@ func (l *Log) Append(entries []Entry) error {
 	if err := l.truncate(from); err != nil {
 		return err
 	}
+	for len(entries) > 0 {
+		run, rolls := l.nextRun(entries)
+		if err := l.appendRun(run, rolls); err != nil {
+			return err
+		}
+		entries = entries[len(run):]
+	}
+	return nil
+}
+
+func (l *Log) appendRun(entries []Entry, rolls bool) error {
 	l.untidy = true
-	if s := l.tail(); int64(s.end()) >= l.opts.SegmentBytes && s.next() > s.first {
+	if rolls {
 		if err := l.roll(); err != nil {
 			return err
 		}
@@ -122,6 +133,7 @@ func (l *Log) roll() error {
 	s, err := l.create(full.next(), full.term(full.next()-1))
 	if err == nil {
 		l.push(s)
+		l.mergeWithKin(full)
 	}
 	return err
 }

@@ -33,8 +33,8 @@ type Disk struct {
 	Sharers uint64
 	// Kept is the history of each replica on it, the reporting one's first.
 	Kept []uint64
-	// Shared is what Kept counts again since a split, and Linked the part of that which takes no room again.
-	Shared, Linked uint64
+	// Shared is what Kept counts again since a split.
+	Shared uint64
 	// Overhead is what the replicas store beside their history.
 	Overhead uint64
 }
@@ -57,7 +57,7 @@ func (d Disk) stored() (bytes uint64) {
 	for _, kept := range d.Kept {
 		bytes += kept
 	}
-	return bytes - min(bytes, d.Linked)
+	return bytes - min(bytes, d.Shared)
 }
 
 // Advice is the largest --disk under which history expires before the free space runs out.
@@ -76,7 +76,7 @@ func (d Disk) Report() Report {
 		return r
 	}
 	size := d.lessReserve(d.ownPart(d.Total))
-	r.Fits = share(usable(max(size-min(size, d.Overhead), leastRoom)), r.Others, d.Linked)
+	r.Fits = share(usable(max(size-min(size, d.Overhead), leastRoom)), r.Others, d.Shared)
 
 	// A large shard needs more of the free space than a small one, since it refuses at a part of its ceiling.
 	own := float64(d.Kept[0])

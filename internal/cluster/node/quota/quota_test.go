@@ -58,7 +58,7 @@ func TestShardsExpireOnlyWhatDoesNotFitTogether(t *testing.T) {
 			d.Kept, stored = append(d.Kept, common+own), stored+own
 		}
 		if seed%2 == 0 {
-			flags, d.Total, d.Linked, fits = Flags{}, 100*mib, d.Shared, 69*mib
+			flags, d.Total, fits = Flags{}, 100*mib, 69*mib
 		}
 		d.Free = d.Total - min(d.Total, stored)
 		expiring, refusing := false, false
