@@ -14,7 +14,7 @@ import (
 const (
 	// The reserve is a part of the volume, up to mostReserve and to half of the room. It takes what is written before a tick can stop that.
 	reserveParts, mostReserve = 20, 1 << 30
-	// A replica with less than leastRoom has lost its disk to other files. The others go on as if it had failed.
+	// A node with less than leastRoom has lost its disk to other files. The others go on as if it had failed.
 	leastRoom = 4 << 20
 	// unbounded is more than any disk, and can still be added to.
 	unbounded = 1 << 60
@@ -87,8 +87,11 @@ func (d Disk) Report() Report {
 	return r
 }
 
+// least is the replica's part of its node's leastRoom.
+func (r Report) least() uint64 { return leastRoom / uint64(len(r.Others)+1) }
+
 // Lacks reports whether the disk would fill before history expires.
-func (r Report) Lacks(s Sizes) bool { return r.Room < max(leastRoom, s.Budget) }
+func (r Report) Lacks(s Sizes) bool { return r.Room < max(r.least(), s.Budget) }
 
 // Flags are --disk and --disk-limit. Zero means no bound.
 type Flags struct{ Disk, DiskLimit uint64 }
@@ -100,18 +103,18 @@ type Sizes struct{ Budget, Limit, Ceiling, Loan uint64 }
 // what two replicas can keep would turn one node's fault into that of all three.
 func (f Flags) Sizes(reports []Report) Sizes {
 	var fits, rooms, loans []uint64
-	budget, limit, fullest := uint64(unbounded), uint64(unbounded), uint64(0)
+	budget, limit, least, fullest := uint64(unbounded), uint64(unbounded), uint64(leastRoom), uint64(0)
 	for _, r := range reports {
 		budget, limit = min(budget, r.allows(f.Disk)), min(limit, r.allows(f.DiskLimit))
 		fits, rooms, loans = append(fits, r.Fits), append(rooms, r.Room), append(loans, r.Loan)
-		if r.Room >= leastRoom {
+		if least = min(least, r.least()); r.Room >= r.least() {
 			fullest = min(cmp.Or(fullest, r.Room), r.Room)
 		}
 	}
 	limit = min(limit, ofMajority(fits))
 	budget = min(budget, limit)
 	// The fullest disk does bound the growth past the budget.
-	return Sizes{budget, limit, max(leastRoom, fullest, min(budget/9*10, ofMajority(rooms))), ofMajority(loans)}
+	return Sizes{budget, limit, max(least, fullest, min(budget/9*10, ofMajority(rooms))), ofMajority(loans)}
 }
 
 // Unmeasured returns the sizes before any disk has reported. They have no ceiling.

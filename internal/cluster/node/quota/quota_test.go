@@ -117,3 +117,11 @@ func TestNoOtherFileChangesWhatExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestManyShardsRefuseBeforeTheyFillAVolume(t *testing.T) {
+	const shards, free = 64, 30 * mib
+	sizes := Flags{}.Sizes(thrice(Disk{Total: 256 * mib, Free: free, Kept: slices.Repeat([]uint64{mib}, shards)}))
+	if growth := shards * (sizes.Ceiling - mib); growth > free || growth < free/2 {
+		t.Errorf("they may grow by %d MiB, under %+v", growth/mib, sizes)
+	}
+}
