@@ -1,7 +1,17 @@
-# Open: a violation that outlasts a member's silence is reported only from the silence's end
+# Fixed: a violation that outlasted a member's silence counted only from the silence's end
 
-A tester found it. It came with [the marks of published witnesses](bug-retrial-guesses.md): 29ccf4dc also published the true start. The time before stays a `gap`.
+A tester found it. It came with [the marks of published witnesses](bug-retrial-guesses.md): 29ccf4dc also published the true start, and so cited the witness twice. Reads by time, reports and the status knew nothing of the time before the member's return.
 
-The rule's own search cites the intervals first, and a mark has no date, so the retrial's earlier verdict is dropped as a repeat. Adding the date would publish one witness twice, which is the bug that the marks mended. `TestAViolationThatOutlastsASilenceIsReportedFromItsStart` shows it.
+The rule's own search cites the intervals first. It must date them after the `gap` that it has published, and the retrial's earlier verdict is then dropped as a repeat.
 
-If the rule's group had changed meanwhile, the old group got no violation at all. That is fixed, since a mark now has its group. `TestALateWitnessIsReportedForAGroupThatHasSinceChanged` shows it.
+| Option | Result |
+|---|---|
+| Publish both | One witness comes twice, which another tester had reported as a bug. |
+| Publish only the late one | The rule's own timeline has a hole, and the standing alert resolves. |
+| Publish only the rule's own, and store its true start with it | Chosen |
+
+That start is `Verdict.Since`. Reads by time, reports and the status go by it. A follower still sees `from` at the gap's end, since verdicts come in order, and the true start in the cited intervals.
+
+The old group got no violation at all if the rule's group had changed meanwhile, so a mark has its group. The true-time test then showed the same for a group that formed twice while one witness lasted, in 1 of 800 seeds. A mark now also has its date, and a late witness that ended before it is no repeat. That doubles the marks' room, to about 20 KB for each `all` rule.
+
+`TestAViolationThatOutlastsASilenceIsReportedFromItsStart`, `TestALateWitnessIsReportedForAGroupThatHasSinceChanged` and `TestReadsAndReportsOfAGroupAgreeWithTrueTime` show them.

@@ -188,14 +188,14 @@ func (w *window) follow(v *verdict.Verdict, covers bool) {
 	name := nameOf(v.Rule, v.Processes)
 	last := w.begun[name]
 	if last != nil && past.Ends(v, last.From) {
-		if v.From > w.From {
+		if past.EndOfLast(v) > w.From {
 			w.show(last)
 		}
 		last = nil
 		delete(w.begun, name)
 	}
 	if v.Status == verdict.Violated && !covers && v.From < w.From && (last == nil || past.ReachOf(v).Exceeds(past.ReachOf(last))) {
-		w.begun[name] = clone(v)
+		w.begun[name] = v.Clone()
 	}
 }
 

@@ -46,7 +46,7 @@ func TestCasesInAnyLayout(t *testing.T) {
 			"as saved": lines, "grouped": byProcess(lines), "partly resent": slices.Concat(lines[:len(lines)/2], lines, lines[2:]),
 		} {
 			var verdicts []*verdict.Verdict
-			found, err := Run(t.Context(), set, strings.NewReader(strings.Join(lines, "")), func(v *verdict.Verdict) { verdicts = append(verdicts, clone(v)) })
+			found, err := Run(t.Context(), set, strings.NewReader(strings.Join(lines, "")), func(v *verdict.Verdict) { verdicts = append(verdicts, v.Clone()) })
 			if err := errors.Join(err, c.Judge(verdicts)); err != nil || found.Events != bytes.Count(text, []byte("\n")) {
 				t.Errorf("%s: %d events, %v", layout, found.Events, err)
 			}

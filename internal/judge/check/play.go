@@ -41,7 +41,7 @@ func (e *Example) Play(set *rules.Set) ([]Surprise, error) {
 	err := Frames(set, e.frames(), func(v *verdict.Verdict) {
 		rule, _, _ := strings.Cut(v.Rule, "/")
 		if slices.Index(outcomes, outcomeOf(v)) > slices.Index(outcomes, outcomeOf(weightiest[rule])) {
-			weightiest[rule] = clone(v)
+			weightiest[rule] = v.Clone()
 		}
 	})
 	if err != nil {
@@ -55,15 +55,6 @@ func (e *Example) Play(set *rules.Set) ([]Surprise, error) {
 		}
 	}
 	return surprises, nil
-}
-
-func clone(v *verdict.Verdict) *verdict.Verdict {
-	kept := *v
-	kept.Intervals = slices.Clone(v.Intervals)
-	for i := range kept.Intervals {
-		kept.Intervals[i].State = kept.Intervals[i].State.Clone()
-	}
-	return &kept
 }
 
 // frames numbers and stamps the steps, and ends every process at e.until.

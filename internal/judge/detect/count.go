@@ -28,6 +28,8 @@ type count struct {
 	teems bool
 	// relievedTo is the label up to which messages show a handover to have had no break, though labels do.
 	relievedTo int64
+	// standbyFrom is the earliest label at which a witness that takes over from the standing one can have begun.
+	standbyFrom int64
 	// tried is how far the search of the moment has come, if a turn ended in it.
 	tried tried
 }
@@ -87,6 +89,7 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 		return true
 	}
 	defer s.moveFloors()
+	defer w.noteStandby(s)
 	// A short turn must not spend most of its time on sweeping.
 	const sweepsWorth = 16
 	stopAt := max(h.share, h.work+sweepsWorth*s.work)
@@ -216,6 +219,9 @@ func (w *wide) visitCount(c *serial.Codec) {
 			m.disputed.Visit(c)
 		}
 	})
+	if c.Since(22) {
+		serial.Ints(c, &w.violatedFrom)
+	}
 	if w.roster != nil && c.Since(22) {
 		c.Bools(&w.roster.deserted)
 		serial.Optional(c, &w.bulky, func(b *bulky) { b.visit(c) })
@@ -228,7 +234,7 @@ func (k *count) visit(c *serial.Codec) {
 	c.Bools(&k.teems)
 	if c.Since(22) {
 		serial.Ints(c, &k.tried.known, &k.tried.fittest, &k.tried.doubted)
-		serial.Ints(c, &k.relievedTo)
+		serial.Ints(c, &k.relievedTo, &k.standbyFrom)
 	}
 	serial.Slice(c, &k.standing, func(s *standingWitness) {
 		s.visit(c)

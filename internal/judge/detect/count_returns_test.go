@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/past"
 )
 
 func TestRelaysAreKeptWhileACountGoesOnWithoutAMember(t *testing.T) {
@@ -56,7 +56,6 @@ func TestAStretchThatAPausedMemberKeptUpIsNotClear(t *testing.T) {
 }
 
 func TestAViolationThatOutlastsASilenceIsReportedFromItsStart(t *testing.T) {
-	bug := knownbug.Open(t, "start-in-a-gap-is-dropped")
 	r := groupRig(t, "processes: [a, b], at_least: 2")
 	r.post("a", 0, ch(1))
 	r.post("b", 0, ch(0))
@@ -66,8 +65,11 @@ func TestAViolationThatOutlastsASilenceIsReportedFromItsStart(t *testing.T) {
 	r.beat(9000, "a", "b")
 	r.pass(7 * time.Second)
 	r.expectAmong("r proven 8000 a/1 b/2")
-	if !strings.Contains(r.transcript(), "r/via/b proven 1000") {
-		bug.Shows("its first 7 s have only a gap")
+	if got := past.Extent(r.verdicts[len(r.verdicts)-1]); got.From != t0+1000*ms || len(r.certainties()) != 1 {
+		t.Errorf("readers have it from %d ms:\n%s", (got.From-t0)/ms, r.transcript())
+	}
+	if got := r.Report(1).Troubled[0].Since; got != t0+1000*ms {
+		t.Errorf("the status has it from %d ms", (got-t0)/ms)
 	}
 }
 

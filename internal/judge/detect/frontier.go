@@ -14,6 +14,8 @@ type Frontier struct {
 	Group bool
 	// Undecided is the time that it has yet to judge. Unpublished adds a clear span that is still growing.
 	Undecided, Unpublished past.Period
+	// Unwitnessed is violated time in which a count's next witness may yet be dated.
+	Unwitnessed past.Period
 	// If its newest verdict is a violation, that lasts up to ViolatedTo. Ongoing says that it may go on.
 	ViolatedTo int64
 	Ongoing    bool
@@ -58,7 +60,7 @@ func (p *predicate) frontier() Frontier {
 	until := p.lastVersion().until
 	return Frontier{
 		Rule: p.name.Rule, Processes: p.name.Processes, Undecided: past.Between(decided, until), Unpublished: past.Between(published, until),
-		ViolatedTo: published, Ongoing: published == shown.at && ongoing, Held: p.surelyHeld,
+		ViolatedTo: published, Ongoing: published == shown.at && ongoing, Held: p.surelyHeld, Unwitnessed: p.unwitnessed(),
 	}
 }
 

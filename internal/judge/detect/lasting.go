@@ -86,7 +86,7 @@ func (p *predicate) tracker(h *worker) *stretches {
 			s.JoinMidway()
 		}
 	}
-	p.stretches.p, p.stretches.h = p, h
+	p.stretches.p, p.stretches.h, p.stretches.FollowTo = p, h, p.retriesTo()
 	return p.stretches
 }
 
@@ -150,6 +150,7 @@ func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from in
 			s.Resume()
 		}
 		w.From, w.Doubtful = all.moment, all.count != nil && h.sweep.doubtsAt(all.moment)
+		w.Since, _ = p.timesOf(cites)
 		all.number(w.Cites)
 		s.GroupWitness(groupView{s}, &w)
 	} else {
@@ -313,7 +314,12 @@ func (s *stretches) Cite(v *verdict.Verdict, began int64) {
 	}
 	c := conditionOf(v)
 	s.cited.intervals = s.h.copyIntervals(v.Intervals)
+	before, until := len(s.h.verdicts), int64(0)
+	if s.p.retries() {
+		until = v.To
+	}
 	s.p.cite(s.h, &c, v.Measured, v.From, evidence{kept: &s.cited})
+	s.h.setTimes(before, v.Since, until)
 	s.cited.intervals = nil
 	if v.Proven {
 		s.p.surelyHeld = v.Held

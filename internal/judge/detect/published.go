@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 
@@ -10,7 +11,13 @@ import (
 
 // published has the marks of a rule's newest witnesses, oldest first, so that a retrial need not guess
 // which are known. One that has dropped out may be repeated, but none is lost.
-type published []uint64
+type published []witnessMark
+
+// witnessMark says that readers have the witness with some hash, from a label on.
+type witnessMark struct {
+	hash uint64
+	from int64
+}
 
 const mostPublished = 1024
 
@@ -25,10 +32,12 @@ func (p *predicate) recordWitness(v *verdict.Verdict) bool {
 	}
 	// A retrial may have forestalled the late proof of a stretch.
 	late := p.retries() || v.Proven && v.Predicate != p.name
-	if late && (slices.Contains(*known, mark) || slices.Contains(*known, proof)) {
+	// A group may form twice while one witness lasts, and the later verdict says nothing of the earlier time.
+	from, to := cmp.Or(v.Since, v.From), max(v.Until, v.From+p.rule.reach())
+	if late && slices.ContainsFunc(*known, func(k witnessMark) bool { return (k.hash == mark || k.hash == proof) && k.from < to }) {
 		return false
 	}
-	*known = newest(append(*known, mark), mostPublished)
+	*known = newest(append(*known, witnessMark{mark, from}), mostPublished)
 	return true
 }
 
@@ -54,5 +63,12 @@ func hashName(process string) uint64 {
 }
 
 func (p *published) visit(c *serial.Codec) {
-	serial.Slice(c, (*[]uint64)(p), func(mark *uint64) { serial.Ints(c, mark) })
+	var last int64
+	serial.Slice(c, (*[]witnessMark)(p), func(k *witnessMark) {
+		serial.Ints(c, &k.hash)
+		if c.Since(22) {
+			serial.Near(c, &k.from, last)
+			last = k.from
+		}
+	})
 }

@@ -257,6 +257,6 @@ func (d *Detector) count(r *Report, p *predicate, limit int) {
 	kind := Standing{Status: c.status, Proven: c.proven, Likelihood: c.likelihood(), Silence: min(silence, longSilence)}
 	if r.listed[kind] < limit {
 		r.listed[kind]++
-		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, kind.Likelihood, c.message, p.lastFrom, silence, p.at})
+		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, kind.Likelihood, c.message, p.violatedSince(), silence, p.at})
 	}
 }

@@ -47,6 +47,7 @@ func (s *stretch) visit(c *serial.Codec) {
 	s.doubt.visit(c)
 	if c.Since(22) {
 		serial.Ints(c, &s.lateProof)
+		serial.Ints(c, &s.Since)
 	}
 	for side := range 2 {
 		s.origin[side].Visit(c)

@@ -129,7 +129,7 @@ func (s *stretch) violates() bool { return s.long && s.Status == verdict.Violate
 func (t *Tracker) decided(s *stretch, final bool) bool {
 	s.long = s.long || s.To-s.began >= t.Length && (s.live || s.began < s.From)
 	switch {
-	case s.waiting:
+	case s.waiting, s.live && !s.published && t.at < t.FollowTo:
 		return false
 	case final || !s.needsProof():
 		return true

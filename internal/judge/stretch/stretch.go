@@ -28,6 +28,8 @@ type Terms struct {
 	Reach int64
 	// Patience is how long a stretch waits for its proof, once its labels show it to be long enough.
 	Patience int64
+	// FollowTo is the label before which no stretch is published until it has ended.
+	FollowTo int64
 }
 
 // Messages shows the order of events where clocks do not.
@@ -180,7 +182,7 @@ func (t *Tracker) open(w *Witness) *stretch {
 	}
 	t.spare, t.stretches = t.spare[:len(t.spare)-1], append(t.stretches, s)
 	*s = stretch{
-		Verdict: verdict.Verdict{From: from, To: from + 1, Held: event.Range{Lo: from, Hi: from}, Intervals: s.Intervals},
+		Verdict: verdict.Verdict{From: from, To: from + 1, Since: w.Since, Held: event.Range{Lo: from, Hi: from}, Intervals: s.Intervals},
 		values:  s.values, cited: s.cited[:0], start: w.Start, began: from, slack: t.Epsilon, live: true, long: t.Length == 0,
 	}
 	s.cite(w)
@@ -212,7 +214,8 @@ func (t *Tracker) add(s *stretch, w *Witness) {
 		s.cite(w)
 		s.published = false
 	}
-	if w.Estimated {
+	// A start in time that was judged without a member is no error of the clocks.
+	if w.Estimated && w.Since == 0 {
 		s.start.Lo = min(s.start.Lo, w.Start.Lo)
 	}
 	if t.Length == 0 && w.Proven {

@@ -1,11 +1,15 @@
 package past
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
+
+// This file says what time a violation covers, for every reader. A verdict shows its Extent. A violation that is not late
+// goes on until a verdict of its predicate Ends it, at that one's EndOfLast. Its condition holds on while those verdicts Continue it.
 
 // Late reports whether a verdict is of time that its rule's own predicate has left behind. Only RULE/via/C has a slash.
 func Late(v *verdict.Verdict) bool { return strings.IndexByte(v.Rule, '/') >= 0 }
@@ -15,17 +19,27 @@ func Late(v *verdict.Verdict) bool { return strings.IndexByte(v.Rule, '/') >= 0 
 func Extent(v *verdict.Verdict) Period {
 	length := int64(1)
 	if v.Status == verdict.Violated && Late(v) {
-		length = max(CitedEnd(v)-v.From, 1)
+		length = max(cmp.Or(v.Until, CitedEnd(v))-v.From, 1)
 	}
 	if v.Status == verdict.Violated && !v.Folded {
-		return Between(v.From, v.From+length)
+		return Between(cmp.Or(v.Since, v.From), v.From+length)
 	}
 	return Between(v.From, max(v.To, v.From+length))
 }
 
 // Ends reports whether a verdict ends the violations that its predicate began at a time. A pair that a relay
 // leaves in doubt is a span of one nanosecond, and may share that with them.
-func Ends(v *verdict.Verdict, began int64) bool { return v.From > began || v.To > began+1 || v.Ended }
+func Ends(v *verdict.Verdict, began int64) bool {
+	return EndOfLast(v) > began || v.To > began+1 || v.Ended
+}
+
+// EndOfLast returns when the violation that v Ends did so. A count's next witness is dated by its own start, which may be earlier.
+func EndOfLast(v *verdict.Verdict) int64 { return cmp.Or(v.Until, v.From) }
+
+// Continues reports whether a group's condition holds on into a verdict, if it held before.
+func Continues(v *verdict.Verdict) bool {
+	return v.Status == verdict.Violated && !v.Folded || v.Message == verdict.Crossed && !v.Ended
+}
 
 // Reach tells which lasts longest of the violations that a predicate begins at one time.
 type Reach struct{ End, Overlap int64 }

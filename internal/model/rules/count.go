@@ -107,7 +107,8 @@ func (p *parser) checkCount(r *Rule, found map[string]*yamlfile.Node) {
 		p.Fail(found["above"], `"above" needs a "sum", such as p.reserved`)
 	case r.Above > 0 && r.Above < leastAbove:
 		p.Fail(found["above"], "above is %v, but must be 0 or at least %v", r.Above, leastAbove)
-	case len(r.Patterns) == 0 && len(r.Processes) > 0 && r.AtLeast > len(r.Processes):
+	case len(r.Patterns) == 0 && len(r.Processes) > 0 && r.AtLeast > len(r.Processes) && !p.saved:
+		// A saved outline keeps only two of them.
 		p.Fail(found["at_least"], "at_least is %d, but the rule has only %d processes", r.AtLeast, len(r.Processes))
 	}
 	if r.Sum != "" && !p.saved {

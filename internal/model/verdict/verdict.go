@@ -2,6 +2,7 @@
 package verdict
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -86,6 +87,10 @@ type Verdict struct {
 	// Held is set on the verdict that follows a proven one of a rule with `for`, whose condition may have been broken
 	// at times. It is the longest time for which that surely held. It too is only for totals.
 	Held event.Range
+	// Since and Until tell readers more of a group's violation, unless it has Held. They are stored, and not shown.
+	// Since is when it began, if that was before From, in time that had been published without one of its members.
+	// Until is when it took over from the witness before, if that was after From. If it is late, Until is its known end.
+	Since, Until int64
 	// Message is the evaluation error, or the relay's name.
 	Message string
 	// Intervals follow the order of Processes. Violations have them, and so do
@@ -131,3 +136,13 @@ func LikelihoodOf(proven, estimated bool, overlap int64) Likelihood {
 
 // LateProof follows RULE/via/ in the name of a stretch's proof, if that came after its verdict was due.
 const LateProof = "proof"
+
+// Clone returns a copy that outlasts the buffers which the verdict was read into.
+func (v *Verdict) Clone() *Verdict {
+	kept := *v
+	kept.Intervals = slices.Clone(v.Intervals)
+	for i := range kept.Intervals {
+		kept.Intervals[i].State = kept.Intervals[i].State.Clone()
+	}
+	return &kept
+}

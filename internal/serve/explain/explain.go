@@ -78,13 +78,7 @@ func Route(source Source) api.Route {
 // Explain explains the verdict with that cursor.
 func Explain(ctx context.Context, source Source, cursor string) (*Explanation, error) {
 	var v verdict.Verdict
-	err := source.Verdict(ctx, cursor, func(found *verdict.Verdict) {
-		v = *found
-		v.Intervals = slices.Clone(v.Intervals)
-		for i := range v.Intervals {
-			v.Intervals[i].State = v.Intervals[i].State.Clone()
-		}
-	})
+	err := source.Verdict(ctx, cursor, func(found *verdict.Verdict) { v = *found.Clone() })
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +106,7 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	lasts := rule != nil && rule.Lasts
 	if lasts {
 		err = e.followStretch(ctx, source, cursor, &v)
-	} else {
+	} else if err = e.followCondition(ctx, source, cursor, &v, rule); err == nil {
 		err = e.stopWithRule(ctx, source, cursor, &v, all)
 	}
 	if err != nil {

@@ -27,27 +27,71 @@ func (e *Explanation) followStretch(ctx context.Context, source Source, cursor s
 	if v.Status != verdict.Violated || past.Late(v) {
 		return nil
 	}
-	later, err := source.Subscribe(cursor, api.Filter{Rules: []string{v.Rule}, Processes: []string{v.Processes[0]}})
-	if err != nil {
-		return err
+	_, next, err := followVerdicts(ctx, source, cursor, v, func(*verdict.Verdict) bool { return false })
+	e.Course = endedBy(v, next)
+	return err
+}
+
+// followCondition lengthens the course of a group's witness, for as long as others kept its condition up.
+func (e *Explanation) followCondition(ctx context.Context, source Source, cursor string, v *verdict.Verdict, rule *rules.Rule) error {
+	if rule == nil || rule.Over != rules.All || e.Course == nil {
+		return nil
 	}
-	defer later.Close()
-	later.Bound()
-	for more := true; more && e.Course == nil && err == nil && ctx.Err() == nil; {
-		more, err = later.Read(func(next *verdict.Verdict) {
-			if e.Course == nil && next.Rule == v.Rule && slices.Equal(next.Processes, v.Processes) && past.Ends(next, v.From) {
-				e.Course = endedBy(v, next)
-			}
-		})
-	}
-	if e.Course == nil {
-		e.Course = &Course{Lasted: api.Duration(max(v.Overlap, 0)), AtLeast: true, Text: "No verdict has ended it yet."}
+	last, next, err := followVerdicts(ctx, source, cursor, v, past.Continues)
+	switch cited := e.Course; {
+	case err != nil:
+	case next != nil && (last != v || next.Ended && next.From < v.From+int64(cited.Lasted)):
+		e.Course = endedBy(v, next)
+	case last != v:
+		newest, lasted := Explanation{Course: new(Course)}, last.From-v.From
+		err = newest.follow(ctx, source, last)
+		lasted += max(int64(newest.Course.Lasted), 0)
+		e.Course = &Course{
+			Lasted: api.Duration(lasted), AtLeast: true,
+			Text: fmt.Sprintf("It has not been seen to end: other states kept it up until %v at least, after %v.", api.Time(v.From+lasted), shownLength(lasted)),
+		}
+	case cited.Ended != nil && cited.Lasted >= 0 && !clears(next):
+		cited.Text = fmt.Sprintf("The cited states held for %v. No verdict shows whether others then kept the condition up.", shownLength(int64(cited.Lasted)))
+		cited.Ended, cited.AtLeast = nil, true
 	}
 	return err
 }
 
+// clears reports whether a verdict, which may be missing, shows that a condition has ceased to hold. A member's last instant does not.
+func clears(v *verdict.Verdict) bool { return v != nil && v.Status == verdict.Clear && v.To > v.From+1 }
+
+// followVerdicts returns the verdict that ends a violation, if any does, and the last before it of those that carry the violation on.
+func followVerdicts(ctx context.Context, source Source, cursor string, v *verdict.Verdict, carriesOn func(*verdict.Verdict) bool) (last, end *verdict.Verdict, _ error) {
+	if past.Late(v) {
+		return v, nil, nil
+	}
+	later, err := source.Subscribe(cursor, api.Filter{Rules: []string{v.Rule}, Processes: []string{v.Processes[0]}})
+	if err != nil {
+		return v, nil, err
+	}
+	defer later.Close()
+	later.Bound()
+	last = v
+	for more := true; more && end == nil && err == nil && ctx.Err() == nil; {
+		more, err = later.Read(func(next *verdict.Verdict) {
+			switch {
+			case end != nil || next.Rule != v.Rule || !slices.Equal(next.Processes, v.Processes) || !past.Ends(next, last.From):
+			case carriesOn(next):
+				last = next.Clone()
+			default:
+				end = next.Clone()
+			}
+		})
+	}
+	return last, end, err
+}
+
+// endedBy returns the course of a violation, given the verdict that ends it, if any does.
 func endedBy(v, next *verdict.Verdict) *Course {
-	if next.Status == verdict.Clear && next.To > next.From {
+	if next == nil {
+		return &Course{Lasted: api.Duration(max(v.Overlap, 0)), AtLeast: true, Text: "No verdict has ended it yet."}
+	}
+	if clears(next) {
 		return newCourse(v.From, next.From, next.From, "")
 	}
 	lasted := next.From - v.From

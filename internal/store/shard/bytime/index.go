@@ -60,6 +60,8 @@ type named struct {
 type predicate struct {
 	key  string
 	open stretch
+	// most is the newest time that counts as that.
+	most periods
 	// newest is the fine slot that was last counted in, and is in neither tier yet. Most verdicts touch no other memory.
 	newest row
 	// coverage is nil unless it is a group's.
@@ -89,6 +91,14 @@ func (t *counter) add(c past.Column, at, amount int64) {
 }
 
 func (t *counter) cover(c past.Column, p past.Period) {
+	if c == past.ViolatedMost && !p.Empty() {
+		t.coverMost(p)
+	} else {
+		t.coverAll(c, p)
+	}
+}
+
+func (t *counter) coverAll(c past.Column, p past.Period) {
 	if p.Within(t.newest.Period) || p.Empty() {
 		t.newest.Sums[c] += p.Length()
 		return
@@ -125,6 +135,15 @@ func (x *Index) inTiers(p *predicate, of past.Period, count func(*rows)) {
 
 // Open starts from what Checkpoint wrote, or, if r is empty, from nothing. The totals need a spool to themselves.
 func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) *Index {
+	return open(log, verdicts, totals, r, readPeriods)
+}
+
+// OpenUnmerged is Open for a checkpoint of the fourth release, whose predicates lack their most.
+func OpenUnmerged(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) *Index {
+	return open(log, verdicts, totals, r, func(*varint.Reader) periods { return nil })
+}
+
+func open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader, readMost func(*varint.Reader) periods) *Index {
 	x := &Index{log: log, spool: verdicts, byKey: map[string]*predicate{}}
 	x.runs, x.open, x.verdicts = readTree(r), node{Period: readPeriod(r), Run: Run{r.Uint(), r.Uint()}}, int(r.Uint())
 	x.long, x.repeats, x.forgotten = readListing(r), readListing(r), readPeriod(r)
@@ -133,6 +152,7 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 		p := x.enter(r.Text())
 		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
 		p.coverage, p.spans, p.pair = readCoverage(r), readSpans(r), readPairMemory(r)
+		p.most = readMost(r)
 		for tier := range tiers {
 			p.rows[tier].read(r, 0)
 			x.totals[tier].unwritten += len(p.rows[tier].list)
@@ -153,7 +173,7 @@ func (x *Index) Checkpoint(b []byte) []byte {
 	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(len(x.predicates)))
 	for _, p := range x.predicates {
 		b = appendSums(appendPeriod(p.open.append(varint.AppendBytes(b, p.key)), p.newest.Period), &p.newest.Sums)
-		b = p.pair.append(p.spans.append(p.coverage.append(b)))
+		b = p.most.append(p.pair.append(p.spans.append(p.coverage.append(b))))
 		b = p.rows[fine].append(p.rows[minutes].append(b, 0), 0)
 	}
 	return x.totals[fine].append(x.totals[minutes].append(varint.AppendUints(b, uint64(x.shard))))
@@ -190,6 +210,11 @@ func (x *Index) add(v *verdict.Verdict) {
 	}
 	x.counter = counter{x, p}
 	late := past.Late(v)
+	if v.Until != 0 {
+		if s := p.open.relievedBy(v, late); s.ordinal != 0 && s.long() {
+			x.long.add(x.spool, p.key, s.extent(), s.append)
+		}
+	}
 	ended := p.open.follow(v, x.open.Last, late)
 	if p.coverage == nil && ofGroup(v) {
 		p.coverage = &coverage{forgotten: x.forgotten}
@@ -202,11 +227,7 @@ func (x *Index) add(v *verdict.Verdict) {
 	switch {
 	case ended.ordinal == 0:
 	case late && ofGroup(v):
-		// Even a short part is listed, since the verdicts around it do not tell what is new.
-		for _, part := range p.coverage.addLate(v, &ended) {
-			part.count(&x.counter)
-			x.long.add(x.spool, p.key, part.extent(), part.append)
-		}
+		x.addLate(p, v, &ended)
 	default:
 		if pair {
 			ended.count(x.counter.tallyOf(&ended, late))
@@ -217,13 +238,43 @@ func (x *Index) add(v *verdict.Verdict) {
 			x.long.add(x.spool, p.key, ended.extent(), ended.append)
 		}
 	}
-	p.pair.follow(v, late)
+	if p.pair.follow(v, late); v.Since != 0 {
+		x.addStart(p, v)
+	}
 	if pair && v.Folded {
 		cited := citedByFold(v)
 		count(x.counter.tallyOf(&stretch{Period: cited, possible: cited, resumed: past.Began(v) < v.From}, late), v, late)
 	} else {
 		count(&x.counter, v, late)
 	}
+}
+
+// addLate counts what is new in a stretch that may overlap a group's others.
+func (x *Index) addLate(p *predicate, v *verdict.Verdict, s *stretch) {
+	// Even a short part is listed, since the verdicts around it do not tell what is new.
+	for _, part := range p.coverage.addLate(v, s) {
+		part.count(&x.counter)
+		x.long.add(x.spool, p.key, part.extent(), part.append)
+	}
+}
+
+// addStart counts the time before a violation's From, as if a late verdict had cited that.
+func (x *Index) addStart(p *predicate, v *verdict.Verdict) {
+	var s stretch
+	s.include(v, x.open.Last)
+	s = stretch{Period: past.Period{From: v.Since, To: v.From}, ordinal: s.ordinal, blur: s.blur, unknown: true, broken: v.Proven}
+	s.certain, s.possible = past.Period{From: s.From + s.blur, To: s.To}, past.Period{From: s.From - s.blur, To: s.To}
+	if ofGroup(v) {
+		x.addLate(p, v, &s)
+		return
+	}
+	if doubts := p.spans.in(past.Uncertain); len(doubts) > 0 {
+		// It may have been reported before the newest doubt too, which a pair does not remember.
+		s.From = min(max(s.From, doubts[len(doubts)-1].From), s.To)
+		s.possible.From = s.From - s.blur
+	}
+	s.count(x.counter.tallyOf(&s, true))
+	x.long.add(x.spool, p.key, s.extent(), s.append)
 }
 
 func (x *Index) recentAt(id uint32) *named {

@@ -43,6 +43,13 @@ func (all periods) gapsAround(p past.Period) []past.Period {
 	return gaps
 }
 
+func (all periods) length() (total int64) {
+	for _, p := range all {
+		total += p.Length()
+	}
+	return total
+}
+
 func (all periods) bytes() int { return 16 * len(all) }
 
 func (all periods) append(b []byte) []byte {

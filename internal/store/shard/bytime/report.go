@@ -2,6 +2,7 @@ package bytime
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -28,7 +29,7 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 	}
 	expired := v.index.totals[minutes].lost.Clip(whole).Join(head.Clip(v.Expired)).Join(tail.Clip(v.Expired))
 	report := past.Report{Period: p, Holes: past.Holes{Expired: expired}}
-	v.eachOpen(func(key string, s stretch, _ bool) { r.addStretch(key, s, p, v.index.countedOf(key, &s)) })
+	v.eachOpen(func(key string, s stretch, _ bool) { r.addOpen(key, s, p) })
 	// A predicate that has yet to begin is undecided for all time.
 	sinceFirst := past.Instant(present - 1).Join(v.index.covered).Clip(past.Period{To: present})
 	running, members := map[*past.Total]bool{}, undecidedMembers{}
@@ -40,7 +41,7 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 		if !v.Counts(f.Rule, f.Processes, false) {
 			continue
 		}
-		report.Holes.Await(undecided)
+		report.Holes.Await(undecided.Join(f.Unwitnessed.Clip(p)))
 		if !f.Group {
 			line := r.line(string(appendKey(nil, f.Rule, f.Processes)))
 			running[line], line.Undecided = true, max(line.Undecided, undecided.Clip(sinceFirst).Length())
@@ -137,31 +138,42 @@ func (r *reporter) addVerdicts(p past.Period) error {
 	if p.Empty() {
 		return nil
 	}
-	replayed, err := r.replay(p, func(stretch) {})
+	byKey, err := r.replay(p, func(stretch) {})
 	if err != nil {
 		return err
 	}
-	for key, each := range replayed {
+	err = r.eachLong(p, func(key string, s stretch) {
+		if byKey[key] == nil {
+			byKey[key] = &replayed{within: p}
+		}
+		if r.counts(key, s.ordinal) {
+			s.count(byKey[key])
+		}
+	})
+	for key, each := range byKey {
+		each.sums[past.ViolatedMost] = each.most.length()
 		r.line(key).Add(&each.sums, 1)
 	}
-	return cmp.Or(r.removeRepeats(p), r.eachLong(p, func(key string, s stretch) { r.addStretch(key, s, p, nil) }), r.checkKept())
+	return cmp.Or(err, r.removeRepeats(p), r.checkKept())
 }
 
 // removeRepeats takes off the time that a replay of a period has counted twice.
 func (r *reporter) removeRepeats(p past.Period) error {
 	return r.index.repeats.each(r.spool, p, r.Pace, func(key []byte, item *varint.Reader) {
 		again := readRepeat(item)
-		if again.Meets(p) && again.ordinal > r.expired && r.counts(string(key), again.ordinal) {
+		if again.Meets(p) && again.column != past.ViolatedMost && again.ordinal > r.expired && r.counts(string(key), again.ordinal) {
 			r.line(string(key)).Sums[again.column] -= again.Clip(p).Length()
 		}
 	})
 }
 
-// addStretch needs the time that is counted already only for an open stretch, whose repeats are not listed yet.
-func (r *reporter) addStretch(key string, s stretch, p past.Period, counted *spans) {
+// addOpen leaves out the time that is counted already, since an open stretch's repeats are not listed yet.
+func (r *reporter) addOpen(key string, s stretch, p past.Period) {
 	if r.counts(key, s.ordinal) {
-		part := replayed{within: p, counted: counted}
+		part := replayed{within: p, counted: r.index.countedOf(key, &s)}
 		s.count(&part)
+		counted := r.index.byKey[key].most
+		part.sums[past.ViolatedMost] = slices.Clone(counted).with(s.most().Clip(p)).length() - counted.length()
 		r.line(key).Add(&part.sums, 1)
 	}
 }

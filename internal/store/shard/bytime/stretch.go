@@ -34,6 +34,17 @@ type stretch struct {
 	broken bool
 	// resumed says that it was going on before its From, so a late verdict may cite it too.
 	resumed bool
+	// relieved says that it is the whole time of a witness that outlasted the start of the next. That is for reads, and does not count.
+	relieved bool
+}
+
+// relievedBy returns that time, given the predicate's next verdict.
+func (s *stretch) relievedBy(v *verdict.Verdict, late bool) stretch {
+	if late || past.EndOfLast(v) <= v.From {
+		return stretch{}
+	}
+	p := past.Period{From: s.From, To: past.EndOfLast(v)}
+	return stretch{Period: p, possible: p, ordinal: s.ordinal, relieved: true}
 }
 
 // follow takes the predicate's next verdict, and returns the stretch that this ends, if any.
@@ -140,6 +151,9 @@ type tally interface {
 // count adds a stretch that has ended. Its length is out by at most epsilon, as a clear span's is, and the cited overlaps are far
 // closer. They differ from it by more only if it is a part of them, as at a change of rules.
 func (s *stretch) count(t tally) {
+	if s.relieved {
+		return
+	}
 	length, best := s.Length(), s.best
 	switch {
 	case best > length+s.blur || !s.unknown && best < length-s.blur:
@@ -182,7 +196,7 @@ func (s *stretch) append(b []byte) []byte {
 	}
 	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.certain.From-s.From, s.certain.To-s.From,
 		s.possible.From-s.From, s.possible.To-s.From, s.best, s.blur, int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)), int64(varint.Bit(s.broken, 1)),
-		int64(varint.Bit(s.resumed, 1)))
+		int64(varint.Bit(s.resumed, 1)|varint.Bit(s.relieved, 2)))
 }
 
 func readStretch(r *varint.Reader) stretch {
@@ -192,7 +206,10 @@ func readStretch(r *varint.Reader) stretch {
 	}
 	p := readPeriod(r)
 	beside := func() past.Period { return past.Period{From: p.From + r.Int(), To: p.From + r.Int()} }
-	return stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, beside(), beside(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0, r.Int() != 0, r.Int() != 0}
+	s := stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, beside(), beside(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0, r.Int() != 0, false, false}
+	flags := r.Int()
+	s.resumed, s.relieved = flags&1 != 0, flags&2 != 0
+	return s
 }
 
 // appendKey names a predicate across the versions of its rule. RULE/via/C has the key of RULE.

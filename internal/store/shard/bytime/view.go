@@ -75,7 +75,7 @@ func (x *Index) View(scope Scope) *View {
 	predicates := make([]predicate, len(x.predicates))
 	for i, p := range x.predicates {
 		predicates[i] = *p
-		predicates[i].coverage, predicates[i].spans = p.coverage.clone(), p.spans.clone()
+		predicates[i].coverage, predicates[i].spans, predicates[i].most = p.coverage.clone(), p.spans.clone(), slices.Clone(p.most)
 		v.index.predicates = append(v.index.predicates, &predicates[i])
 	}
 	for tier, t := range x.totals {
@@ -155,6 +155,8 @@ type replayed struct {
 	sums   past.Sums
 	// counted, if set, is time to leave out.
 	counted *spans
+	// most gathers that column's time in place of sums, so that none counts twice.
+	most periods
 	// own and inherited say whether such verdicts count.
 	own, inherited bool
 }
@@ -166,7 +168,10 @@ func (r *replayed) add(c past.Column, at, amount int64) {
 }
 
 func (r *replayed) cover(c past.Column, p past.Period) {
-	p = p.Clip(r.within)
+	if p = p.Clip(r.within); c == past.ViolatedMost {
+		r.most = r.most.with(p)
+		return
+	}
 	r.sums[c] += p.Length() - r.counted.within(c, p)
 }
 
@@ -196,6 +201,9 @@ func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed,
 		if counts(r, ordinal) {
 			count(r, next, late)
 			r.cover(spanOf(next, late))
+		}
+		if s := r.open.relievedBy(next, late); s.ordinal != 0 && !s.long() && counts(r, s.ordinal) {
+			short(s)
 		}
 		ended := r.open.follow(next, ordinal, late)
 		if ended.ordinal != 0 && !ended.long() && (!late || !ofGroup(next)) && counts(r, ended.ordinal) {
@@ -232,11 +240,11 @@ func (v *View) Lasting(p past.Period, wantsClear bool) (ordinals []uint64, holes
 	holes.Expired = v.Expired.Clip(p)
 	for i := range v.Frontiers {
 		switch f := &v.Frontiers[i]; {
-		case !f.Unpublished.Meets(p) || !v.Counts(f.Rule, f.Processes, false):
+		case !f.Unpublished.Join(f.Unwitnessed).Meets(p) || !v.Counts(f.Rule, f.Processes, false):
 		case wantsClear:
-			holes.Await(f.Unpublished.Clip(p))
+			holes.Await(f.Unpublished.Join(f.Unwitnessed).Clip(p))
 		default:
-			holes.Await(f.Undecided.Clip(p))
+			holes.Await(f.Undecided.Join(f.Unwitnessed).Clip(p))
 		}
 	}
 	take := func(s stretch) {
@@ -264,5 +272,5 @@ func (v *View) Lasting(p past.Period, wantsClear bool) (ordinals []uint64, holes
 		_, err = v.replay(past.Instant(p.From), take)
 	}
 	slices.Sort(ordinals)
-	return ordinals, holes, err
+	return slices.Compact(ordinals), holes, err
 }

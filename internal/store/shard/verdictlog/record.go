@@ -1,6 +1,7 @@
 package verdictlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -61,7 +62,7 @@ const (
 	// headFolded belongs to violations. On a span it says that the predicate ended.
 	headFolded = 1 << 4
 	headTo     = 1 << 5
-	// headMessage says that a message follows. An empty one comes before Held, and then the real one.
+	// headMessage says that a message follows. An empty one comes before hiddenTimes, and then the real one.
 	headMessage = 1 << 6
 	// headEstimated adds firstEstimated to the kind.
 	headEstimated = 1 << 7
@@ -110,7 +111,31 @@ func appendRecord(b []byte, v *verdict.Verdict, k kind, number int, s *slot, bas
 	return b
 }
 
-func hasMessage(v *verdict.Verdict) bool { return v.Message != "" || v.Held != event.Range{} }
+func hasMessage(v *verdict.Verdict) bool { return v.Message != "" || hiddenTimes(v) != event.Range{} }
+
+// hiddenTimes returns Held, or in its place Until and Since. Those make a range that is the wrong way round, which Held never is.
+func hiddenTimes(v *verdict.Verdict) event.Range {
+	if v.Since|v.Until == 0 || v.Held != (event.Range{}) {
+		return v.Held
+	}
+	if times := (event.Range{Lo: max(v.Until, v.From), Hi: min(cmp.Or(v.Since, v.From), v.From)}); times.Lo > times.Hi {
+		return times
+	}
+	return event.Range{}
+}
+
+func setHiddenTimes(v *verdict.Verdict, times event.Range) {
+	if times.Lo <= times.Hi {
+		v.Held = times
+		return
+	}
+	if times.Lo > v.From {
+		v.Until = times.Lo
+	}
+	if times.Hi < v.From {
+		v.Since = times.Hi
+	}
+}
 
 func hasMargins(v *verdict.Verdict, k kind) bool {
 	return k >= firstEstimated && v.Margins.Known
@@ -121,8 +146,8 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 	if v.To != 0 {
 		b = varint.PutInt(b, v.To-v.From)
 	}
-	if v.Held != (event.Range{}) {
-		b = varint.AppendInts(varint.AppendBytes(b, ""), v.Held.Lo-v.From, v.Held.Hi-v.From)
+	if times := hiddenTimes(v); times != (event.Range{}) {
+		b = varint.AppendInts(varint.AppendBytes(b, ""), times.Lo-v.From, times.Hi-v.From)
 	}
 	if hasMessage(v) {
 		b = varint.AppendBytes(b, v.Message)
@@ -184,7 +209,8 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 	if rec.head&headMessage != 0 {
 		v.Message = r.Text()
 		if v.Message == "" {
-			v.Held, v.Message = event.Range{Lo: v.From + r.Int(), Hi: v.From + r.Int()}, r.Text()
+			setHiddenTimes(v, event.Range{Lo: v.From + r.Int(), Hi: v.From + r.Int()})
+			v.Message = r.Text()
 		}
 	}
 	if rec.head&headEstimated != 0 {
