@@ -38,12 +38,6 @@ Each was run once more, with three nodes and the senders on three cores of a bus
 | 600 towers at 300,000 a second, with 80% of the clocks bad | The senders kept about 1.8M events unsaved. Violations came up to 6.5 s after they happened, and an unrelated pair's 11.3 s, counting that wait. It stopped growing after 20 s. |
 | 50 of 400 towers cut off for 170 s, at 40,000 a second on two shards | The backlog took about 11 s to save. Of 37,167 violations, 1,401 came over 10 s after the return, the last after 21.9 s. |
 
-## Refusing what a rule cannot judge in time is not built
+## Refusing in place of falling behind
 
-A node refuses frames once its judge is 1.5 s behind the log. Work that waits for a rule's credit does not count towards that, so those events are acknowledged and then late.
-To refuse them needs four things, which reading the code showed:
-
-- A refused process looks silent. A count would go on without it, and `max_silence` would seal it, unless the log excuses that time.
-- It may be a member or a relay of a rule that is keeping up, which would then be late for the costly one's sake.
-- Its older events may be just what the backlog waits for.
-- The rule may be in another shard than the one that acknowledges the process.
+A slow rule's own processes are now [refused](refusing-a-backlog.md). Where a rule that keeps up reads them too, to refuse them would make that one late, so they are still acknowledged.

@@ -214,6 +214,7 @@ func (n *Node) handleCalls() {
 	saveCall.handle(n, (*held).save)
 	diskCall.handle(n, (*held).tellDisk)
 	deliveredCall.handle(n, (*held).tellDelivered)
+	backlogCall.handle(n, (*held).tellBacklogs)
 	holdUpCall.handle(n, (*held).holdUp)
 	syncCall.handle(n, (*held).sync)
 	positionCall.handle(n, (*held).position)

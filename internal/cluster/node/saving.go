@@ -30,7 +30,11 @@ func (s sink) Submit(f *event.Frame, age time.Duration, r ingest.Receipt) {
 		h := v.held[home]
 		serving := h != nil && h.Serving()
 		if serving && (len(v.held) == 1 || !h.cutOff()) {
-			h.offer(f, age, r)
+			if why := s.n.gate.refusesFrame(f); why != "" {
+				host.Refuse(f, r, wire.Outcome{Code: wire.Overloaded, Message: why})
+			} else {
+				h.offer(f, age, r)
+			}
 			return
 		}
 		if serving || !slices.Contains(holders, v.id) || h != nil && (h.joining || h.cutOff() || h.StandsBy()) {
@@ -139,6 +143,9 @@ func (n *Node) Save(ctx context.Context, frames []event.Frame) error {
 	v, err := n.routable(ctx)
 	if err != nil || len(frames) == 0 {
 		return err
+	}
+	if why := n.gate.refusesRequest(frames); why != "" {
+		return api.Errorf(api.CodeOverloaded, "%s", why)
 	}
 	byHome, began := make([][]event.Frame, v.layout.Shards), socktime.Now()
 	for _, f := range frames {

@@ -156,6 +156,18 @@ func (a *Account) Dequeue(wanted func() bool, take func(slot int)) {
 	a.queue = slices.DeleteFunc(a.queue, func(b bucket) bool { return len(b.slots) == 0 })
 }
 
+// WaitAt returns how much older time a predicate that has reached a label would have to let go first.
+func (a *Account) WaitAt(label int64) int64 {
+	front := BucketOf(label)
+	for _, b := range slices.Backward(a.queue) {
+		if front-b.number > farBuckets {
+			break
+		}
+		front = min(front, b.number)
+	}
+	return (BucketOf(label) - front) << bucketBits
+}
+
 // Visit saves or restores the account.
 func (a *Account) Visit(c *serial.Codec) {
 	serial.Ints(c, &a.credit)
