@@ -88,8 +88,12 @@ func (r *Restore) fill(ctx context.Context, cfg *Config, progress func(int)) err
 			return err
 		}
 	}
+	// Without its spare, any release stores the roster again at the first start. An earlier one thereby drops Unstarted.
+	if err := errors.Join(cfg.storeRoster(roster), cfg.FS.Remove(path.Join(r.Dir, rosterFiles[1]))); err != nil {
+		return err
+	}
 	// The folder is of the release that made the backup, and a later one upgrades it as it would any other.
-	return errors.Join(cfg.storeRoster(roster), vfs.WriteFile(cfg.FS, path.Join(r.Dir, releaseFile), fmt.Appendln(nil, r.From.Protocol)))
+	return vfs.WriteFile(cfg.FS, path.Join(r.Dir, releaseFile), fmt.Appendln(nil, r.From.Protocol))
 }
 
 // checkRestoredPeers keeps a node from its first start, if that is among other nodes than it was restored with.
