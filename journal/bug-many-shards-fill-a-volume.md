@@ -6,6 +6,6 @@ A tester found it, at 91805035 with 64 shards on 256 MiB, and at 29ccf4dc with 3
 
 **Fix.** That least room is now the node's, and its shards divide it. `TestManyShardsRefuseBeforeTheyFillAVolume` shows it.
 
-The tester's own run had stopped failing before this, since budgets and segments had come to be divided too. That hid the fault only while nothing else took room.
+The tester's own run had stopped failing before this, since budgets and segments had come to be divided too. But 64 shards still filled 128 MiB, and now take that load with 22 MiB free. Beside a file that took half of 256 MiB, they filled the rest, and now refuse with 17 MiB free.
 
 **Cost.** None.

@@ -3,7 +3,6 @@ package node_test
 import (
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node"
@@ -41,18 +40,31 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 	}
 	startAll(members)
 	// Each process's last events outlast --disk, so each shard gets only one.
-	for shard := range 2 {
-		process := "p"
-		for placement.NewPlan(parseRules(t, ring(4)), 2).Home(process) != shard {
-			process += "p"
-		}
-		for seq := 0; seq < 20_000; seq += 1000 {
-			members[0].send(bulky(process, seq+1, seq+1000, 100))
-			time.Sleep(50 * time.Millisecond) // All that comes between two ticks expires together.
+	fill := func(from int) {
+		for shard := range 2 {
+			process := "p"
+			for placement.NewPlan(parseRules(t, ring(4)), 2).Home(process) != shard {
+				process += "p"
+			}
+			for seq := from; seq < from+20_000; seq += 1000 {
+				members[0].send(bulky(process, seq+1, seq+1000, 100))
+			}
 		}
 	}
+	roster := members[0].roster()
+	halves := func(m *member) float64 { return float64(disk / 10 * 9 / 2 * roster.Held(roster.ID(m.config.Address))) }
+	fill(0)
 	for _, m := range members {
 		await.Until(t, "the node's shards to fit its budget", func() bool { return m.metric("skewmon_shard_history_bytes") <= disk/10*9 })
+		if kept := m.metric("skewmon_shard_history_bytes"); kept < halves(m)/2 {
+			t.Errorf("%s keeps only %.0f bytes", m.config.Address, kept)
+		}
+	}
+	// A silent process keeps both from expiring, so neither leaves the other any room.
+	members[0].send(lines("t0", 1, 2) + lines("t1", 1, 4) + lines("t2", 1, 2) + lines("t3", 1, 4))
+	fill(20_000)
+	for _, m := range members {
+		await.Until(t, "each shard to have half of the budget", func() bool { return m.metric("skewmon_shard_budget_bytes") == halves(m) })
 	}
 }
 

@@ -72,7 +72,6 @@ func (s *diskStory) ofB(channel int) string {
 func (s *diskStory) load(percent int) {
 	for range s.allowed / 100 * percent / (100 * noteBytes) {
 		s.members[0].send(s.ofA() + s.ofB(2))
-		time.Sleep(10 * time.Millisecond) // All that comes between two ticks expires together.
 	}
 }
 
