@@ -237,8 +237,12 @@ func (p *predicate) cite(h *worker, c *condition, measured bool, from int64, cit
 	p.publish(h)
 	v := p.emit(h, c, from)
 	v.Measured, v.Intervals = measured && violated, cited.intervals(h)
-	h.work += citeWork + h.citingWork(v.Intervals)
 	squeezed := p.foldsBacklog(h, v.From)
+	if squeezed > 0 && !violated {
+		// A doubt cannot fold, so it shrinks by citing nothing.
+		v.Intervals = nil
+	}
+	h.work += citeWork + h.citingWork(v.Intervals)
 	overtaken := p.overtaken(max(p.at, from))
 	if overtaken {
 		p.at, p.lastFrom = max(p.at, from+1), p.lastFrom+1
