@@ -12,12 +12,15 @@ import (
 
 func TestAFullRuleResumesThoughItsMembersKeptFallingIntoDoubt(t *testing.T) {
 	const clashAt, calmFrom, end = 30_000, 40_000, 200_000
-	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range uint64(12) {
+		seed, summed := run/2, run%2 == 1
+		t.Run(fmt.Sprint(seed, "/summed=", summed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
 			r, members, odds, wasFull := newRig(t, anyPairs), 40+random.Int64N(30), 2+random.IntN(12), false
-			r.doubtEachPair()
+			if !summed {
+				r.doubtEachPair()
+			}
 			for at := int64(0); at < end && (at <= calmFrom || len(r.Full()) > 0); at += 1000 {
 				if at == 4000 {
 					r.LimitRaisedPairs(10 + random.IntN(300))
@@ -26,6 +29,10 @@ func TestAFullRuleResumesThoughItsMembersKeptFallingIntoDoubt(t *testing.T) {
 					ev := r.draft(fmt.Sprint("db-", i), at+i, ch(i), func(ev *event.Event) {
 						if ev.Gap = i > 1 && at >= 4000 && at < calmFrom && random.IntN(odds) == 0; i == 1 && at == clashAt {
 							ch(0)(ev)
+						}
+						// Where gaps are summed up, only one that outlasts its event takes room.
+						if summed && ev.Gap {
+							ev.HasState, ev.State = false, event.State{}
 						}
 					})
 					r.offer(frameOf(ev))

@@ -13,10 +13,12 @@ import (
 )
 
 // troubled runs a group of which every member has the trouble for a few seconds.
-func troubled(t *testing.T, room int, trouble func(member int64, ev *event.Event)) (r *rig, wasFull bool) {
+func troubled(t *testing.T, room int, summed bool, trouble func(member int64, ev *event.Event)) (r *rig, wasFull bool) {
 	const members, lasts = 60, 90_000
 	r = newRig(t, anyPairs)
-	r.doubtEachPair()
+	if !summed {
+		r.doubtEachPair()
+	}
 	for at := int64(0); at <= lasts; at += 1000 {
 		if at == 4000 {
 			r.LimitRaisedPairs(room)
@@ -42,20 +44,24 @@ func troubled(t *testing.T, room int, trouble func(member int64, ev *event.Event
 func TestAFullRuleResumesWhenItsMembersRecover(t *testing.T) {
 	skipIfShort(t)
 	troubles := map[string]func(member int64, ev *event.Event){
-		"gap":   func(_ int64, ev *event.Event) { ev.Gap = true },
-		"skew":  func(member int64, ev *event.Event) { measured(member%2*6000-3100, member%2*6000-2900)(ev) },
-		"match": func(_ int64, ev *event.Event) { ch(0)(ev) },
+		"gap":         func(_ int64, ev *event.Event) { ev.Gap = true },
+		"skew":        func(member int64, ev *event.Event) { measured(member%2*6000-3100, member%2*6000-2900)(ev) },
+		"match":       func(_ int64, ev *event.Event) { ch(0)(ev) },
+		"lasting gap": func(_ int64, ev *event.Event) { ev.Gap, ev.HasState, ev.State = true, false, event.State{} },
 	}
 	for name, trouble := range troubles {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			tight, wasFull := troubled(t, 200, trouble)
-			if !wasFull || len(tight.Full())+len(tight.Slow()) > 0 {
-				t.Fatalf("it was full: %t. Now %v are full, and %v slow", wasFull, tight.Full(), tight.Slow())
-			}
-			roomy, _ := troubled(t, 10_000, trouble)
-			expectSame(t, tight.transcripts(), roomy.transcripts())
-		})
+		for _, summed := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/summed=", summed), func(t *testing.T) {
+				t.Parallel()
+				tight, wasFull := troubled(t, 200, summed, trouble)
+				// A gap that is summed up takes no room.
+				if wasFull == (summed && name == "gap") || len(tight.Full())+len(tight.Slow()) > 0 {
+					t.Fatalf("it was full: %t. Now %v are full, and %v slow", wasFull, tight.Full(), tight.Slow())
+				}
+				roomy, _ := troubled(t, 10_000, summed, trouble)
+				expectSame(t, tight.transcripts(), roomy.transcripts())
+			})
+		}
 	}
 }
 
