@@ -18,4 +18,6 @@ Saved counts differ only where a batch holds just a checksum, and then the repli
 
 - An operator's command that names the replica to keep. The operator has no evidence either, and the shard is down until someone wakes.
 - Both losers copying from a chosen winner. Replicas vote at different entries, so they might choose differently, and all three give up their state. With one giving way, a lender is always left.
-- Serving saved verdicts during the tie. A read that is not a follower's promises all that is decided, and a tie now lasts about as long as an election.
+
+**Reads paused during a tie,** as a review found, and one of two lasts until the third node returns. Saved verdicts are the log's, whichever judge is right, so a tied replica now gives them to followers. `TestFollowersGetTheSavedVerdictsDuringATie` shows it.
+A read that does not follow promises all that is decided, and so still gets `no_quorum`.

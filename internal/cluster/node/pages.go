@@ -35,6 +35,9 @@ type pageQuery struct {
 	Trail                 []uint32
 }
 
+// suitsTie reports whether a replica that is in a tie has saved verdicts for the query.
+func (q pageQuery) suitsTie(h *held) bool { return h.Tied() && !q.Latest && h.feeds(q.After) }
+
 // page holds the accepted verdicts up to After. Last is the newest that is saved.
 type page struct {
 	Batch       []byte
@@ -81,7 +84,7 @@ func (h *held) page(ctx context.Context, q pageQuery) (page, error) {
 }
 
 func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
-	if !h.fresh() || h.trails.Load() || h.misgated() || h.Machine.Descent().Shard != h.shard {
+	if !h.fresh() && !q.suitsTie(h) || h.trails.Load() || h.misgated() || h.Machine.Descent().Shard != h.shard {
 		return page{}, errNotServing
 	}
 	filter, known := h.n.filters.recall(q.Filter, time.Now())

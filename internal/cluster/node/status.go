@@ -22,7 +22,7 @@ const gossipLapse = 5 * time.Second
 
 // Ready implements api.Backend.
 func (n *Node) Ready() error {
-	if err := n.inStep(); err != nil && n.relays() {
+	if err := n.inStep(); err != nil && (n.relays() || n.readsInTie()) {
 		return api.Impaired{Reason: err}
 	} else if err != nil && !n.view.Load().hasServed() {
 		return api.Starting{Reason: err}
@@ -48,6 +48,11 @@ func (n *Node) inStep() error {
 		return &api.Error{Code: api.CodeNoQuorum, Message: why}
 	}
 	return nil
+}
+
+// readsInTie reports whether the node is out of step for a tie, in which no other node would give its followers more.
+func (n *Node) readsInTie() bool {
+	return *n.obstacle.Load() == "" && n.inEarshot() && slices.ContainsFunc(n.view.Load().held, func(h *held) bool { return h != nil && h.Tied() })
 }
 
 func (n *Node) inEarshot() bool { return socktime.Now()-n.heard.Load() < int64(gossipLapse) }

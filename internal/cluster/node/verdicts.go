@@ -139,9 +139,9 @@ func (v *view) shows(shard int, ordinal uint64, p *verdict.Predicate) bool {
 }
 
 // feeds reports whether a reader at an ordinal should read this replica. One that has lost its
-// leader still gives what is saved, but another may have more.
+// leader, or is in a tie, still gives what is saved, but another may have more.
 func (h *held) feeds(after int64) bool {
-	return h.Serving() && !h.misgated() && !h.outpaced.Load() && !h.trails.Load() && h.reached(after) && (h.fresh() || after < int64(h.Saved()))
+	return (h.Serving() || h.Tied()) && !h.misgated() && !h.outpaced.Load() && !h.trails.Load() && h.reached(after) && (h.fresh() || after < int64(h.Saved()))
 }
 
 // attach reads from this node's replica whenever that is serving and keeps up. A cursor that it

@@ -30,7 +30,7 @@ const (
 	// Before a repair, the others get time to save a checkpoint from after the difference.
 	// That pause doubles while repairs keep being needed, since each copies the whole shard's index.
 	firstRepairPause, longestRepairPause = 250 * time.Millisecond, time.Minute
-	// longestTiePause bounds it in a tie, during which the shard serves nothing.
+	// longestTiePause bounds it in a tie, during which the shard gives only saved verdicts.
 	longestTiePause = 2 * time.Second
 	// repairsLapse is how long a repair must last for the pause to start afresh.
 	repairsLapse = 10 * time.Minute
@@ -179,6 +179,7 @@ func (g *Group) heed(ctx context.Context, c *comparison, a *agreement) {
 		if was != "" && c.allies > 0 {
 			log.Info("this replica's verdicts agree with the others' again", "entry", c.own.Index)
 			g.dispute.Store(new(""))
+			g.tied.Store(false)
 		}
 		if g.Dispute() == "" && !g.agreed.Load() {
 			g.agreed.Store(true)
@@ -189,6 +190,7 @@ func (g *Group) heed(ctx context.Context, c *comparison, a *agreement) {
 	why := g.describe(c)
 	a.disputedAt = c.own.Index
 	g.dispute.Store(&why)
+	g.tied.Store(!c.outvoted())
 	g.withdraw()
 	if why != was {
 		log.Error(why, "entry", c.own.Index, "here", fmt.Sprintf("%+v", c.own.Digest), "there", fmt.Sprintf("%+v", c.rival))
@@ -220,3 +222,6 @@ func (g *Group) repair(ctx context.Context, a *agreement, longestPause time.Dura
 
 // Dispute says how the replica differs from the others, or nothing if it does not.
 func (g *Group) Dispute() string { return *g.dispute.Load() }
+
+// Tied reports whether the replica is disputed, and no others have prevailed. Its saved verdicts are the log's, so it may still give those.
+func (g *Group) Tied() bool { return g.tied.Load() && !g.LogOnly() }
