@@ -160,6 +160,10 @@ func (m *Machine) saveBatch(v *entry.Verdicts) error {
 	}
 	b.saved, b.outputs = v.Last, slices.Delete(b.outputs, 0, b.outputsUpTo(v.Last))
 	m.verdicts.Release(v.Last)
+	if v.After >= b.oldLast && stretchOf(v).Summed() {
+		// Another judge can take over only from after it.
+		m.RequestCheckpoint()
+	}
 	return nil
 }
 

@@ -28,6 +28,9 @@ type Stretch struct {
 	Data        []byte
 }
 
+// Summed reports whether the stretch has only a checksum of its verdicts.
+func (s Stretch) Summed() bool { return len(s.Data) > 0 && s.Data[0] == summed }
+
 // piece is consecutive records of one block, or a whole block of quiet pairs.
 type piece struct {
 	count uint64
