@@ -60,15 +60,17 @@ func TestAfterASplitAStandingViolationIsGivenOrCalledExpired(t *testing.T) {
 	}
 }
 
-func TestABacktestWithNoEndWaitsOnlyForProcessesThatItsRulesName(t *testing.T) {
+func TestABacktestWaitsOnlyForProcessesThatItsRulesName(t *testing.T) {
 	t.Parallel()
 	m := startAll(plan(t, 1, 1, ring(3)))[0]
 	m.send(steadily("t2", 1, 5, 1) + steadily("t0", 1, 5, 1) + fmt.Sprintf(`{"process":"t0","seq":6,"time":%d,"last":true}`, second(6)))
 	for edge, waits := range map[string]bool{"t0, t1": false, "t0, t2": true} {
 		set := parseRules(t, "{epsilon: 5ms, topology: [["+edge+"]], rules: [{name: r, over: neighbours, when: 'false'}]}")
-		b := check.Backtest{Rules: set, Period: past.Between(second(2), past.Latest), Source: m.Client}
-		if p, err := b.Plan(t.Context()); err != nil || p.Holes.Undecided.Empty() == waits {
-			t.Errorf("for %s the holes are %+v, %v", edge, p.Holes, err)
+		for _, to := range []int64{past.Latest, second(9)} {
+			b := check.Backtest{Rules: set, Period: past.Between(second(2), to), Source: m.Client}
+			if p, err := b.Plan(t.Context()); err != nil || p.Holes.Undecided.Empty() == waits {
+				t.Errorf("for %s the holes are %+v, %v", edge, p.Holes, err)
+			}
 		}
 	}
 }

@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -57,7 +56,7 @@ func (b *Backtest) planFrom(ctx context.Context, from int64) (past.Plan, error) 
 	reach := 4*b.Rules.Epsilon + b.Rules.LongestFor()
 	wider := past.Between(from-int64(reach+readBefore), b.Period.To+int64(reach+readAfter))
 	plan, err := b.Source.Plan(ctx, past.Selection{Period: wider, Bracketed: true})
-	if err == nil && wider.To == past.Latest && !plan.Holes.Undecided.Empty() {
+	if err == nil && !plan.Holes.Undecided.Empty() {
 		plan.Holes.Undecided, err = b.undecidedAmongNamed(ctx, wider, plan.Excerpts)
 	}
 	plan.Joins = true
@@ -109,7 +108,10 @@ func (b *Backtest) Run(ctx context.Context, plan *past.Plan) (Summary, error) {
 		return shown.Summary, err
 	}
 	err := c.finish(b.Rules)
-	shown.finish(c)
+	shown.finish(func(v *verdict.Verdict) bool {
+		lives, _ := c.detector.Extents(v.Processes) // The checker has met any failure already.
+		return slices.ContainsFunc(lives, func(life event.Range) bool { return life.Hi <= shown.From })
+	})
 	shown.Events, shown.Processes = c.Events, c.Processes
 	return shown.Summary, err
 }
@@ -163,53 +165,4 @@ func (c *chunkFeed) flush() error {
 	frames := c.pending
 	c.pending = c.pending[:0]
 	return c.offer(frames, nil)
-}
-
-// window passes on the verdicts that cover any of a period, and counts them.
-type window struct {
-	past.Period
-	Summary
-	emit func(*verdict.Verdict)
-	// begun holds each predicate's last violation before the period, until its next verdict shows how long it lasted.
-	begun map[string]*verdict.Verdict
-}
-
-func (w *window) take(v *verdict.Verdict) {
-	covers := past.Extent(v).Meets(w.Period)
-	if !past.Late(v) && (len(w.begun) > 0 || !covers) {
-		w.follow(v, covers)
-	}
-	if covers {
-		w.show(v)
-	}
-}
-
-func (w *window) follow(v *verdict.Verdict, covers bool) {
-	name := nameOf(v.Rule, v.Processes)
-	last := w.begun[name]
-	if last != nil && past.Ends(v, last.From) {
-		if past.EndOfLast(v) > w.From {
-			w.show(last)
-		}
-		last = nil
-		delete(w.begun, name)
-	}
-	if v.Status == verdict.Violated && !covers && v.From < w.From && (last == nil || past.ReachOf(v).Exceeds(past.ReachOf(last))) {
-		w.begun[name] = v.Clone()
-	}
-}
-
-func (w *window) show(v *verdict.Verdict) {
-	w.count(v)
-	w.emit(v)
-}
-
-// finish takes the violations that nothing followed to last as long as all their processes do.
-func (w *window) finish(c *checker) {
-	for _, name := range slices.Sorted(maps.Keys(w.begun)) {
-		lives, _ := c.detector.Extents(w.begun[name].Processes) // The checker has met any failure already.
-		if !slices.ContainsFunc(lives, func(life event.Range) bool { return life.Hi <= w.From }) {
-			w.show(w.begun[name])
-		}
-	}
 }

@@ -18,8 +18,19 @@ type rotation struct {
 // rotations knows when a trace does not show the whole of a pattern's group.
 type rotations struct {
 	streams []rotation
+	// since is where an export by time begins, or 0 for another trace. Before that it has only
+	// the states that lasted until then, and so lacks members.
+	since int64
+	begun bool
 	// unsized holds the `all` rules that rely on the trace to show it.
 	unsized map[string]*rules.Rule
+}
+
+// begin notes a process's first frame.
+func (all *rotations) begin(f *frame) {
+	if !all.begun || f.Since < all.since {
+		all.since, all.begun = f.Since, true
+	}
 }
 
 // dateRotations must precede Finish, which judges those rules.
@@ -42,7 +53,7 @@ func (c *checker) dateRotations(set *rules.Set) (err error) {
 // leaveOut reports whether a violation's group may have had a member that it does not cite.
 func (all *rotations) leaveOut(v *verdict.Verdict) bool {
 	r := all.unsized[v.Rule]
-	return r != nil && slices.ContainsFunc(all.streams, func(s rotation) bool {
+	return r != nil && (all.since != 0 && v.From < all.since || slices.ContainsFunc(all.streams, func(s rotation) bool {
 		return v.From < s.label && r.Includes(s.Process) && !slices.Contains(v.Processes, s.Process)
-	})
+	}))
 }

@@ -46,6 +46,9 @@ func (c *checker) add(f *frame) error {
 		memo = []byte{} // the stream is joined midway, with nothing known of its past
 		c.rotations.streams = append(c.rotations.streams, rotation{Stream: f.Stream, seq: f.Seq})
 	}
+	if c.next[f.Process] == nil {
+		c.rotations.begin(f)
+	}
 	if f.Doubt != nil && c.next[f.Process] == nil {
 		memo = track.JoiningIn(f.Doubt)
 	}

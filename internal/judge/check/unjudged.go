@@ -63,7 +63,9 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 		for members := range predicates(set, r, lives, cutShort(group(r, lives), hiding)) {
 			gap, found := unjudged(members)
 			if r.Over == rules.All {
-				found = found || tails.hidesFromAll(r, members)
+				if found = found || tails.hidesFromAll(r, members); found {
+					c.groupGaps[r.Name] = gap.From
+				}
 				members = slices.DeleteFunc(members, func(m member) bool { return m.leaves && m.last <= gap.From })
 			} else {
 				found = found || hiding[topology.Key(members[0].name, members[1].name)]

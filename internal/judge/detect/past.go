@@ -55,7 +55,8 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 			if opening := before.Opening(); opening.Pos() < t.Oldest() && !s.Bracketed {
 				holes.Expired = past.Between(opening.Label(), t.At(t.Oldest()).Label())
 			}
-		case s.Bracketed:
+		case s.Bracketed || d.isMemberAt(t, s.From):
+			// With no event, a member whose state is unknown would pass for none.
 			x.First = min(x.First, before.Pos())
 		}
 		if s.Bracketed {
@@ -66,12 +67,20 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 			if doubt := t.At(x.First).DoubtBefore(); doubt != nil {
 				x.Marks = append(x.Marks, past.Mark{First: x.First, Last: x.First, Standing: event.Standing{Doubt: doubt}})
 			}
+			if !s.Bracketed && s.From > 0 {
+				x.Marks = append(x.Marks, past.Mark{First: x.First, Last: x.First, Standing: event.Standing{Since: s.From}})
+			}
 		}
 		for from, lead := range t.Examinable {
 			x.Unsearched = append(x.Unsearched, past.Unsearched{From: from, Lead: lead})
 		}
 	})
 	return x, holes
+}
+
+// isMemberAt reports whether a process has joined its groups by a time, and not left them.
+func (d *Detector) isMemberAt(t *track.Track, at int64) bool {
+	return slices.ContainsFunc(d.watchersOf(t).stints(), func(s stint) bool { return s.since <= at && at < s.until })
 }
 
 // forgottenTime is that in which a process may have had events, before its name was forgotten and came back.

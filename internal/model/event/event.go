@@ -105,11 +105,13 @@ type Standing struct {
 	Contested Range
 	// Doubt may be set on its first event in an export.
 	Doubt *Doubt
+	// Since is set on its first event in an export by time, to the start of the range. Otherwise it is 0.
+	Since int64
 }
 
 // Include adds what o says.
 func (s *Standing) Include(o Standing) {
-	s.Left = max(s.Left, o.Left)
+	s.Left, s.Since = max(s.Left, o.Left), max(s.Since, o.Since)
 	if o.Doubt != nil {
 		s.Doubt = o.Doubt
 	}

@@ -52,6 +52,9 @@ func AppendEvent(b []byte, ev *event.Event) []byte {
 	if ev.Left != 0 {
 		b = appendTimeField(b, `,"left":"`, ev.Left)
 	}
+	if ev.Since != 0 {
+		b = appendTimeField(b, `,"since":"`, ev.Since)
+	}
 	if ev.Doubt != nil {
 		b = ev.Doubt.AppendJSON(append(b, `,"doubt":`...))
 	}

@@ -82,7 +82,7 @@ func parseEvent(line []byte, ev *event.Event) (dated bool, err error) {
 }
 
 var (
-	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived sequel slewing history steady left contested doubt", 3)
+	eventKeys    = newObject("an event", "process seq time hlc state received incarnation offset gap last step measured arrived sequel slewing history steady left contested doubt since", 3)
 	stampKeys    = newObject("a stamp", "process seq time hlc incarnation untimed", 2)
 	measuredKeys = newObject("measured", "wall acked bounds estimate checked", 0)
 	boundKeys    = newObject("a bound", "ref lo hi", 3)
@@ -169,6 +169,8 @@ func (p *parser) eventField(key string, ev *event.Event) {
 		ev.Left = p.reading(key)
 	case "contested":
 		ev.Contested = p.contested()
+	case "since":
+		ev.Since = p.reading(key)
 	case "doubt":
 		ev.Doubt = p.doubt()
 	}
