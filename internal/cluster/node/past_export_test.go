@@ -48,6 +48,27 @@ func reigns(group string, r *rand.Rand) (events string, led []bool) {
 	return events, led
 }
 
+func faultOfReign(v *verdict.Verdict, led []bool, from int) string {
+	if v.Status != verdict.Violated {
+		return ""
+	}
+	begins := max(int((v.From-origin+5e7)/1e8), from)
+	if led[begins] {
+		return fmt.Sprintf("somebody led at %d, and %q is violated", begins, v.Rule)
+	}
+	first, end := begins, begins
+	for first > 0 && !led[first-1] {
+		first--
+	}
+	for end < len(led) && !led[end] {
+		end++
+	}
+	if v.Proven && v.Rule == "long" && end-first < 30 {
+		return fmt.Sprintf("nobody led only from %d to %d, and 3 s are proven", first, end)
+	}
+	return ""
+}
+
 func TestACheckOfAnExportByTimeReportsWhatHeldInThatTime(t *testing.T) {
 	t.Parallel()
 	m := startAll(plan(t, 1, 1, ring(3)))[0]
@@ -66,22 +87,8 @@ func TestACheckOfAnExportByTimeReportsWhatHeldInThatTime(t *testing.T) {
 			reported := false
 			_, err := check.Run(t.Context(), set, strings.NewReader(export), func(v *verdict.Verdict) {
 				reported = reported || v.Rule == "once" && v.Status != verdict.Clear
-				if v.Status != verdict.Violated {
-					return
-				}
-				begins := max(int((v.From-origin+5e7)/1e8), from)
-				if led[begins] {
-					t.Errorf("seed %d, from %d: somebody led at %d, and %q is violated", seed, from, begins, v.Rule)
-				}
-				first, end := begins, begins
-				for first > 0 && !led[first-1] {
-					first--
-				}
-				for end < len(led) && !led[end] {
-					end++
-				}
-				if v.Proven && v.Rule == "long" && end-first < 30 {
-					t.Errorf("seed %d, from %d: nobody led only from %d to %d, and 3 s are proven", seed, from, first, end)
+				if fault := faultOfReign(v, led, from); fault != "" {
+					t.Errorf("seed %d, from %d: %s", seed, from, fault)
 				}
 			})
 			if err != nil {
