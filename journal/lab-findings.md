@@ -52,7 +52,8 @@ the time. Locking converges in 1.7 ms and stays clear, but makes 528.
 
 A live run also measures the machine. 600 towers in 12 processes all start at once, and their messages queue, above all at the one lock service, which
 favours lock-free. The report gives the delay that messages really had, as `ms a message`. If that is far above your scenario's, the answer says so:
-use fewer towers, more machines, or a slower network, as `regional.yaml` does.
+use fewer towers, more machines, or a slower network, as `regional.yaml` does. Three cores are too few even for that: its messages took 6.9 ms for 2.5,
+and lock-free won on time in violation, which it loses on `sim`.
 
 ## How long it takes
 

@@ -60,3 +60,15 @@ func TestALiveProgramMayPrint(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 }
+
+// Only the messages sent before the crash can arrive within the run.
+func TestAMessageInFlightOutlastsALiveCrash(t *testing.T) {
+	s := labtest.Scenario(t, "topology: {kind: ring, towers: 3}\noptions: {channels: 60}\ntrials: 1\nduration: 1200ms\nfaults: [{kind: perturb, at: [0s, 1ms]}, "+
+		"{kind: delay, at: [0s], by: 700ms, for: 2s}, {kind: crash, at: [500ms], for: 50ms}]")
+	for _, engine := range []string{Sim, Live} {
+		_, rows := run(t, &Experiment{Scenario: s, Seed: 1, Engine: engine, Live: live.Config{Binary: localtest.Binary(t)}})
+		if took, _ := strconv.ParseFloat(rows[0]["message_ms"], 64); took < 700 {
+			t.Errorf("on %s, no message arrived: %v", engine, rows[0])
+		}
+	}
+}

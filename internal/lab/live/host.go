@@ -74,6 +74,9 @@ func (c HostConfig) serve(ctx context.Context, conn net.Conn, ip netip.Addr) {
 	server.ServeConn(watched{conn, cancel})
 	cancel()
 	h.children.Wait()
+	for _, socket := range h.sockets {
+		socket.Close()
+	}
 }
 
 // watched calls broken once the connection can no longer be read.
@@ -102,6 +105,8 @@ type Host struct {
 	session  Session
 	scenario *scenario.Scenario
 	workers  []*child
+	// sockets are the workers'. The host keeps them open, so that a kill loses no message on its way.
+	sockets  []*net.UDPConn
 	children sync.WaitGroup
 }
 
@@ -132,16 +137,21 @@ func (h *Host) Open(session Session, sockets *[]netip.AddrPort) error {
 	session.Token = ""
 	h.session, h.scenario = session, s
 	h.workers, *sockets = make([]*child, len(session.Processes)), make([]netip.AddrPort, len(session.Processes))
-	var starting errgroup.Group
-	for i, process := range session.Processes {
+	for i := range session.Processes {
 		port := 0
 		if h.config.Port != 0 {
 			port = h.config.Port + i
 		}
+		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(h.ip, uint16(port))))
+		if err != nil {
+			return err
+		}
+		h.sockets, (*sockets)[i] = append(h.sockets, socket), socket.LocalAddr().(*net.UDPAddr).AddrPort()
+	}
+	var starting errgroup.Group
+	for i := range h.workers {
 		starting.Go(func() (err error) {
-			if h.workers[i], err = h.spawn(process, netip.AddrPortFrom(h.ip, uint16(port))); err == nil {
-				(*sockets)[i] = h.workers[i].address
-			}
+			h.workers[i], err = h.spawn(i)
 			return err
 		})
 	}
@@ -209,12 +219,12 @@ func (h *Host) freeze(i int, until time.Time) error {
 	return h.workers[i].Thaw()
 }
 
-// replace kills a worker, and gives the order to a new one at its address.
+// replace kills a worker, and gives the order to a new one.
 func (h *Host) replace(i int, order Order, deadline time.Time) (err error) {
 	old := h.workers[i]
 	old.Kill()
 	old.out.Close()
-	if h.workers[i], err = h.spawn(old.number, old.address); err != nil {
+	if h.workers[i], err = h.spawn(i); err != nil {
 		return err
 	}
 	return h.workers[i].play(order, deadline)
@@ -223,21 +233,26 @@ func (h *Host) replace(i int, order Order, deadline time.Time) (err error) {
 // child is a worker as its host sees it.
 type child struct {
 	*local.Process
-	number  int
-	address netip.AddrPort
-	orders  *gob.Encoder
-	out     *os.File
-	notes   *gob.Decoder
+	number int
+	orders *gob.Encoder
+	out    *os.File
+	notes  *gob.Decoder
 }
 
-func (h *Host) spawn(process int, listen netip.AddrPort) (*child, error) {
+func (h *Host) spawn(i int) (*child, error) {
+	process := h.session.Processes[i]
+	socket, err := h.sockets[i].File()
+	if err != nil {
+		return nil, err
+	}
+	defer socket.Close()
 	cmd := exec.CommandContext(h.ctx, h.config.Binary, "lab", "towers")
 	out, theirs, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs, socket}
 	in, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err
@@ -247,15 +262,13 @@ func (h *Host) spawn(process int, listen netip.AddrPort) (*child, error) {
 		return nil, err
 	}
 	h.children.Go(func() { <-c.Done() })
-	err = errors.Join(out.SetDeadline(time.Now().Add(patience)), c.orders.Encode(assignment{h.session, process, listen, h.config.Credentials}))
+	err = errors.Join(out.SetDeadline(time.Now().Add(patience)), c.orders.Encode(assignment{h.session, process, h.config.Credentials}))
 	if err != nil {
 		return nil, err
 	}
-	ready, err := c.read()
-	if err != nil {
+	if _, err := c.read(); err != nil {
 		return nil, err
 	}
-	c.address = ready.Address
 	return c, nil
 }
 

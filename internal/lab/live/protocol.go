@@ -49,14 +49,12 @@ type Order struct {
 type assignment struct {
 	Session
 	Process     int
-	Listen      netip.AddrPort
 	Credentials string
 }
 
-// note is what a worker writes: its address once, and then the outcome of each
-// run, a little at a time.
+// note is what a worker writes: an empty one once it is ready, and then the outcome
+// of each run, a little at a time.
 type note struct {
-	Address netip.AddrPort
 	Outcome measure.Record
 	// Halted says that the towers have stopped: for their next outage, or else at the end of the run.
 	Halted  bool

@@ -3,6 +3,7 @@ package live
 import (
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"time"
 
@@ -30,17 +31,18 @@ type socket struct {
 	outgoing map[int][]byte
 }
 
-func listen(address netip.AddrPort) (*socket, error) {
-	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+// inherit takes up the socket that the host passed on.
+func inherit(file *os.File) (*socket, error) {
+	defer file.Close()
+	packets, err := net.FilePacketConn(file)
 	if err != nil {
 		return nil, err
 	}
+	conn := packets.(*net.UDPConn)
 	_ = conn.SetReadBuffer(socketBuffer) // a smaller one only loses more
 	raw, err := conn.SyscallConn()
 	return &socket{conn: conn, raw: raw, buffer: make([]byte, 1<<16), outgoing: map[int][]byte{}}, err
 }
-
-func (s *socket) address() netip.AddrPort { return s.conn.LocalAddr().(*net.UDPAddr).AddrPort() }
 
 func (s *socket) send(process int, m *world.Message) {
 	b := s.outgoing[process]

@@ -3,6 +3,7 @@ package live
 import (
 	"cmp"
 	"encoding/gob"
+	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -22,8 +23,8 @@ const (
 	burst = 64
 	// noteSize is how many changes and ends of faults make a note, so that none takes long to write.
 	noteSize = 256
-	// notesFile is the descriptor of the pipe for notes. Standard output is the program's.
-	notesFile = 3
+	// These descriptors come from the host. Standard output is the program's.
+	notesFile, socketFile = 3, 4
 )
 
 // worker is one process of towers, or the lock service.
@@ -59,13 +60,13 @@ func (w *worker) open() (err error) {
 	if w.scenario, err = scenario.Parse(w.Source); err != nil {
 		return err
 	}
-	if w.socket, err = listen(w.Listen); err != nil {
+	if w.socket, err = inherit(os.NewFile(socketFile, "socket")); err != nil {
 		return err
 	}
 	if w.client, err = sdk.Dial(w.Cluster, sdk.WithCredentials(w.Credentials)); err != nil {
 		return err
 	}
-	return w.notes.Encode(note{Address: w.socket.address()})
+	return w.notes.Encode(note{})
 }
 
 // run is a worker during one run. It implements world.Engine.
@@ -78,7 +79,10 @@ type run struct {
 	// record holds what the next note will say.
 	record    measure.Record
 	reporters []*reporter
-	failure   error
+	// successor is when the next crash ends, and bequeathed holds the messages that are due from then on.
+	successor  time.Duration
+	bequeathed []*world.Message
+	failure    error
 }
 
 // instant turns Unix nanoseconds into a time that follows the monotonic clock.
@@ -131,8 +135,16 @@ func (r *run) begin() {
 	if r.Resume == 0 {
 		r.world.Start(r.now(), r.Process)
 	}
-	for _, f := range r.schedule.OutagesOf(r.Process) {
-		if f.End == r.Resume {
+	r.successor = math.MaxInt64
+	for _, f := range slices.Backward(r.schedule.OutagesOf(r.Process)) {
+		switch {
+		case f.Kind != scenario.Crash:
+		case f.End > r.Resume:
+			r.successor = f.End
+		case f.End == r.Resume:
+			for r.now() < f.End {
+				r.receive(f.End - r.now()) // or what is lost anyway would fill the socket
+			}
 			r.world.Restart(r.sitOut(f), f)
 		}
 	}
@@ -151,6 +163,10 @@ func (r *run) halt(f schedule.Fault) error {
 		for tower, end := r.scenario.Towers(r.Process); tower < end; tower++ {
 			r.record.Changes = append(r.record.Changes, measure.Change{At: now, Tower: tower, Down: true})
 		}
+		for _, m := range r.bequeathed {
+			r.Carry(m) // back into the socket, which outlives this process
+		}
+		r.socket.flush()
 		return r.note(true)
 	}
 	if err := r.note(true); err != nil {
@@ -186,14 +202,20 @@ func (r *run) turn(limit time.Duration) {
 	if len(r.record.Changes)+len(r.record.FaultEnds) >= noteSize {
 		r.failure = cmp.Or(r.failure, r.note(false))
 	}
-	patience := min(r.world.Due(), limit) - r.now()
+	r.receive(min(r.world.Due(), limit) - r.now())
+}
+
+// receive takes the messages that have come, and waits up to patience for the first.
+func (r *run) receive(patience time.Duration) {
 	for range burst {
 		messages, arrived := r.socket.receive(patience, len(r.scenario.Graph.Names))
 		if patience = 0; !arrived {
 			break
 		}
 		for _, m := range messages {
-			if m.Due >= r.Resume { // the socket was open before the towers were back
+			if m.Due >= r.successor {
+				r.bequeathed = append(r.bequeathed, m)
+			} else if m.Due >= r.Resume { // any sooner, and it found the towers down
 				r.world.Accept(m)
 			}
 		}
