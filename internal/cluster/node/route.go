@@ -72,7 +72,7 @@ func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Con
 			return out, errNotServing
 		}
 		epoch := h.Epoch()
-		if !h.Serving() {
+		if page, ok := any(q.Request).(pageQuery); !h.Serving() && (!ok || !page.suitsTie(h)) {
 			return out, errNotServing
 		}
 		if out.Declined = q.IfSound && !h.sound(); out.Declined {
