@@ -31,3 +31,9 @@
   The twins now spend their savings before each step, and the same log differed at once.
 - 200 random logs never met the cut or the accused clocks. The cut was found only by writing down why each of some 600 unsaved fields is harmless.
 - Emptying the index at each join also cures the hub. It was not chosen, since a hub's events would be filed again for each neighbour.
+
+**One more cause** showed once the twins' logs were given to whole machines, through splits, copied checkpoints and handovers (`TestOneLogGivesEveryReplicaTheSameThroughSplitsCopiesAndHandovers`). In 1 seed of 300, two checkpoints differed by one flag.
+A pair that lost its lanes kept its mark of a storm, which no checkpoint then had, and found it again when it was next tied. No verdict was seen to differ. `TestAPairThatIsTiedAgainHasNoStormFromBefore` shows it.
+That test's first 12 failures in 40 were its own: it let a pair's owner depend on the order of the two names, which no placement does.
+
+`TestEachFieldOfTheShardsMachineIsSavedOrDeclaredHarmless` lists the machine's fields too. It takes a field for saved if `Checkpoint`, or anything that it calls, uses it.

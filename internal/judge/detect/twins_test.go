@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/testbed/cases/twinlog"
 )
 
 var twinSeeds = flag.Uint64("twins", testload.Seeds(24), "logs that are given to several judges")
@@ -65,12 +66,12 @@ func (all twins) save(frames []event.Frame) {
 }
 
 // drawOrder returns one of the entries that hold no frames.
-func (l *twinLog) drawOrder(t *testing.T) func(*rig) {
-	name, now, steps := oneOf(l.Rand, l.senders...).last.Process, l.now, l.IntN(3)
+func drawOrder(t *testing.T, l *twinlog.Log) func(*rig) {
+	name, now, steps := l.Process(), l.Now, l.IntN(3)
 	switch l.IntN(18) {
 	case 0, 1, 2:
-		l.changeRules()
-		set, from := parse(t, l.source()), now+oneOf[int64](l.Rand, -5, 0, 5)*l.tick
+		l.ChangeRules()
+		set, from := parse(t, l.Source()), now+twinlog.OneOf[int64](l.Rand, -5, 0, 5)*l.Tick
 		return func(r *rig) {
 			r.config.Rules = set
 			r.SetRules(set, from)
@@ -126,28 +127,28 @@ func TestOneLogGivesEveryJudgeTheSameVerdictsAndCheckpoints(t *testing.T) {
 	for seed := range *twinSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			l := newTwinLog(seed)
-			all, restless := newTwins(t, l.source()), oneOf(l.Rand, 2, 20)
+			l := twinlog.New(seed)
+			all, restless := newTwins(t, l.Source()), twinlog.OneOf(l.Rand, 2, 20)
 			defer func() {
 				if t.Failed() {
-					t.Logf("at tick %d, under\n%s", (l.now-t0)/l.tick, l.source())
+					t.Logf("at tick %d, under\n%s", (l.Now-t0)/l.Tick, l.Source())
 				}
 			}()
 			disturb := func() {
 				if l.IntN(restless) == 0 {
 					all[2].restore()
 				} else if l.IntN(8) == 0 {
-					all[2].read(oneOf(l.Rand, l.senders...).last.Process, t0+l.Int64N(l.now-t0))
+					all[2].read(l.Process(), t0+l.Int64N(l.Now-t0))
 				}
 			}
 			// A log in which most pairs match is cut short, or it would take most of the test's time.
-			for ticks, bulk := 0, 0; ticks < twinTicks && bulk < 60_000; ticks++ {
-				all.save(l.nextFrames())
+			for ticks, bulk := 0, 0; ticks < twinlog.Ticks && bulk < 60_000; ticks++ {
+				all.save(l.NextFrames())
 				bulk += len(all[0].verdicts) + len(all[0].Checkpoint(nil))/256
 				disturb()
-				all.apply(func(r *rig) { r.Tick(time.Duration(l.tick)) })
+				all.apply(func(r *rig) { r.Tick(time.Duration(l.Tick)) })
 				if l.IntN(4) == 0 {
-					all.apply(l.drawOrder(t))
+					all.apply(drawOrder(t, l))
 				}
 				disturb()
 			}

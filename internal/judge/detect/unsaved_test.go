@@ -17,17 +17,25 @@ import (
 
 const internalPath = "github.com/skewmon/skewmon/internal/"
 
-// judgeSource is the judge's code with its types. Other packages are left out, since they hold none of its state.
+// judgeSource is the code under a folder, with its types. Other packages are left out, since they hold none of its state.
 type judgeSource struct {
-	files    *token.FileSet
-	packages map[string]*types.Package
-	// saved holds the fields that a function with a *serial.Codec reads or writes.
+	folder    string
+	files     *token.FileSet
+	info      *types.Info
+	packages  map[string]*types.Package
+	functions map[types.Object]*ast.FuncDecl
+	// saved holds the fields that the functions which write a checkpoint use.
 	saved map[types.Object]bool
+}
+
+func newSource(folder string) *judgeSource {
+	info := &types.Info{Selections: map[*ast.SelectorExpr]*types.Selection{}, Defs: map[*ast.Ident]types.Object{}, Uses: map[*ast.Ident]types.Object{}}
+	return &judgeSource{folder, token.NewFileSet(), info, map[string]*types.Package{}, map[types.Object]*ast.FuncDecl{}, map[types.Object]bool{}}
 }
 
 func (s *judgeSource) Import(path string) (*types.Package, error) {
 	name := strings.TrimPrefix(path, internalPath)
-	if !strings.HasPrefix(name, "judge/") && name != "base/serial" {
+	if !strings.HasPrefix(name, s.folder) && name != "base/serial" {
 		return nil, errors.ErrUnsupported
 	}
 	if known := s.packages[path]; known != nil {
@@ -45,12 +53,11 @@ func (s *judgeSource) Import(path string) (*types.Package, error) {
 		}
 		files = append(files, parsed)
 	}
-	info := &types.Info{Selections: map[*ast.SelectorExpr]*types.Selection{}}
-	s.packages[path], _ = (&types.Config{Importer: s, Error: func(error) {}}).Check(path, s.files, files, info)
+	s.packages[path], _ = (&types.Config{Importer: s, Error: func(error) {}}).Check(path, s.files, files, s.info)
 	for _, file := range files {
 		for _, each := range file.Decls {
-			if f, ok := each.(*ast.FuncDecl); ok && slices.ContainsFunc(f.Type.Params.List, isCodec) {
-				s.noteSaved(f, info)
+			if f, ok := each.(*ast.FuncDecl); ok {
+				s.functions[s.info.Defs[f.Name]] = f
 			}
 		}
 	}
@@ -59,10 +66,10 @@ func (s *judgeSource) Import(path string) (*types.Package, error) {
 
 func isCodec(param *ast.Field) bool { return types.ExprString(param.Type) == "*serial.Codec" }
 
-func (s *judgeSource) noteSaved(f *ast.FuncDecl, info *types.Info) {
+func (s *judgeSource) noteSaved(f *ast.FuncDecl) {
 	for node := range ast.Preorder(f) {
-		if e, ok := node.(*ast.SelectorExpr); ok && info.Selections[e] != nil {
-			if field, ok := info.Selections[e].Obj().(*types.Var); ok {
+		if e, ok := node.(*ast.SelectorExpr); ok && s.info.Selections[e] != nil {
+			if field, ok := s.info.Selections[e].Obj().(*types.Var); ok {
 				s.saved[field.Origin()] = true
 			}
 		}
@@ -88,17 +95,11 @@ func (s *judgeSource) addFields(to map[string]*types.Var, of types.Type, name st
 	}
 }
 
-// unsavedFields says of each field that a detector holds whether a checkpoint leaves it out.
-func unsavedFields(t *testing.T) map[string]bool {
-	s := &judgeSource{token.NewFileSet(), map[string]*types.Package{}, map[types.Object]bool{}}
-	pkg, err := s.Import(internalPath + "judge/detect")
-	if err != nil {
-		t.Fatal(err)
-	}
+// unsaved says of each field that the types lead to whether a checkpoint leaves it out.
+func (s *judgeSource) unsaved(roots ...types.Type) map[string]bool {
 	fields, unsaved := map[string]*types.Var{}, map[string]bool{}
-	// The kinds of predicate lie behind an interface.
-	for _, root := range []string{"Detector", "pair", "wide", "via", "late"} {
-		s.addFields(fields, pkg.Scope().Lookup(root).Type(), "")
+	for _, root := range roots {
+		s.addFields(fields, root, "")
 	}
 	for name, field := range fields {
 		// The fields of an embedded struct answer for themselves.
@@ -108,8 +109,8 @@ func unsavedFields(t *testing.T) map[string]bool {
 	return unsaved
 }
 
-func harmlessFields(t *testing.T) map[string]bool {
-	lists, _ := filepath.Glob("testdata/unsaved/*.txt")
+func harmlessFields(t *testing.T, folder string) map[string]bool {
+	lists, _ := filepath.Glob(folder + "/*.txt")
 	harmless := map[string]bool{}
 	for _, list := range lists {
 		text, err := os.ReadFile(list)
@@ -130,17 +131,36 @@ func harmlessFields(t *testing.T) map[string]bool {
 // A replica that has restarted lacks every unsaved field, and one with other cores has other scratch space.
 func TestEachFieldOfTheJudgeIsSavedOrDeclaredHarmless(t *testing.T) {
 	t.Parallel()
-	unsaved, harmless := unsavedFields(t), harmlessFields(t)
+	s := newSource("judge/")
+	pkg, err := s.Import(internalPath + "judge/detect")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, f := range s.functions {
+		if slices.ContainsFunc(f.Type.Params.List, isCodec) {
+			s.noteSaved(f)
+		}
+	}
+	var roots []types.Type
+	// The kinds of predicate lie behind an interface.
+	for _, root := range []string{"Detector", "pair", "wide", "via", "late"} {
+		roots = append(roots, pkg.Scope().Lookup(root).Type())
+	}
+	wantHarmless(t, s.unsaved(roots...), "testdata/unsaved", "Save it in its type's visit method, under c.Since of an unreleased checkpointVersion.")
+}
+
+func wantHarmless(t *testing.T, unsaved map[string]bool, folder, howToSave string) {
+	harmless := harmlessFields(t, folder)
 	for _, name := range slices.Sorted(maps.Keys(unsaved)) {
 		if pkg, _, _ := strings.Cut(name, "."); unsaved[name] && !harmless[name] {
-			t.Errorf("%s is in no checkpoint. Save it in its type's visit method, under c.Since of an unreleased checkpointVersion. "+
+			t.Errorf("%s is in no checkpoint. %s "+
 				"Or, if Restore rebuilds it exactly, or its old value can change no verdict, order or charge of work, "+
-				"list it as `Type: field` in testdata/unsaved/%s.txt, below a comment that says why.", name, pkg)
+				"list it as `Type: field` in %s/%s.txt, below a comment that says why.", name, howToSave, folder, pkg)
 		}
 	}
 	for name := range harmless {
 		if _, exists := unsaved[name]; !exists {
-			t.Errorf("%s is gone: take it out of testdata/unsaved", name)
+			t.Errorf("%s is gone: take it out of %s", name, folder)
 		}
 	}
 }

@@ -113,7 +113,7 @@ func (s *Screen) Untie(slot int) {
 			s.unlist(l)
 		}
 	}
-	s.pairs[slot], s.due[slot], s.links[slot] = sleeper{}, awake, nil
+	s.pairs[slot], s.due[slot], s.stormy[slot], s.links[slot] = sleeper{}, awake, false, nil
 }
 
 func (s *Screen) unlist(l *lane) {

@@ -1,4 +1,5 @@
-package detect_test
+// Package twinlog draws seeded logs, for tests that give one to several replicas and compare them.
+package twinlog
 
 import (
 	"cmp"
@@ -10,12 +11,12 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// twinLog draws what a shard's log may hold: every kind of rule, sender and mishap, in bursts that use up the rules' credit.
-type twinLog struct {
+// Log draws what a shard's log may hold: every kind of rule, sender and mishap, in bursts that use up the rules' credit.
+type Log struct {
 	*rand.Rand
-	senders []*twinSender
-	// now is the true time, and tick how far each entry takes it.
-	now, tick int64
+	senders []*sender
+	// Now is the true time, and Tick how far each entry takes it.
+	Now, Tick int64
 	channels  int
 	// One event in talk receives a message, and a sender meets with a mishap once in calm ticks.
 	talk, calm int
@@ -24,7 +25,7 @@ type twinLog struct {
 	rules      []string
 }
 
-type twinSender struct {
+type sender struct {
 	event.Encoder
 	last   event.Stamp
 	unsent []event.Frame
@@ -37,23 +38,28 @@ type twinSender struct {
 	mishap              func(*event.Event)
 }
 
-func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+// OneOf draws one of the choices.
+func OneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
-const twinTicks = 80
+const ms int64 = 1e6
 
-func newTwinLog(seed uint64) *twinLog {
+// A log begins at the time Start, and lasts for Ticks.
+const Start, Ticks = 1_790_000_000_000 * ms, 80
+
+// New returns the log of a seed.
+func New(seed uint64) *Log {
 	r := rand.New(rand.NewPCG(seed, 45))
-	l := &twinLog{
-		Rand: r, now: t0, tick: oneOf[int64](r, 20, 100, 400) * ms, channels: oneOf(r, 3, 30, 1000, 48_000), talk: oneOf(r, 2, 30, 1<<30),
-		calm: oneOf(r, 15, 100, 2000), listLength: oneOf(r, 2, 2, 70), epsilon: oneOf(r, 5, 5, 100),
+	l := &Log{
+		Rand: r, Now: Start, Tick: OneOf[int64](r, 20, 100, 400) * ms, channels: OneOf(r, 3, 30, 1000, 48_000), talk: OneOf(r, 2, 30, 1<<30),
+		calm: OneOf(r, 15, 100, 2000), listLength: OneOf(r, 2, 2, 70), epsilon: OneOf(r, 5, 5, 100),
 	}
-	n, events, measured := oneOf(r, 3, 6, 18, 24, 40, 70), oneOf(r, 10.0, 60, 400), r.IntN(3)
+	n, events, measured := OneOf(r, 3, 6, 18, 24, 40, 70), OneOf(r, 10.0, 60, 400), r.IntN(3)
 	for i := range n {
-		s := &twinSender{rate: events / float64(n) * oneOf(r, 0.1, 1, 2), offset: r.Int64N(2*ms) - ms, slack: oneOf(r, ms/20, ms/20, ms)}
+		s := &sender{rate: events / float64(n) * OneOf(r, 0.1, 1, 2), offset: r.Int64N(2*ms) - ms, slack: OneOf(r, ms/20, ms/20, ms)}
 		s.last.Stream, s.measured = event.Stream{Process: fmt.Sprintf("p%02d", i), Incarnation: 1}, r.IntN(2) < measured
 		s.reports = !s.measured && r.IntN(8) == 0
 		if r.IntN(l.calm) < 3 {
-			s.idleUntil = t0 + r.Int64N(twinTicks*l.tick)
+			s.idleUntil = Start + r.Int64N(Ticks*l.Tick)
 		}
 		l.senders = append(l.senders, s)
 	}
@@ -66,41 +72,44 @@ func newTwinLog(seed uint64) *twinLog {
 	return l
 }
 
-func (l *twinLog) drawRule() string {
+// Process draws a sender's name.
+func (l *Log) Process() string { return OneOf(l.Rand, l.senders...).last.Process }
+
+func (l *Log) drawRule() string {
 	var names []string
 	for _, s := range l.senders[l.IntN(2):] {
 		names = append(names, s.last.Process)
 	}
-	group := "processes: [" + oneOf(l.Rand, "'p*'", "'p*'", "'p0*', 'p1*'", strings.Join(names, ", ")) + "], "
-	ofTwo := "when: '" + oneOf(l.Rand, "a.ch == b.ch", "has(a.ch) && has(b.ch) && a.ch == b.ch", "a.on && b.on && a.ch == b.ch",
+	group := "processes: [" + OneOf(l.Rand, "'p*'", "'p*'", "'p0*', 'p1*'", strings.Join(names, ", ")) + "], "
+	ofTwo := "when: '" + OneOf(l.Rand, "a.ch == b.ch", "has(a.ch) && has(b.ch) && a.ch == b.ch", "a.on && b.on && a.ch == b.ch",
 		"math.abs(a.ch - b.ch) < 2", "math.abs(a.ch - b.ch) < 2 && a.on == b.on", "sets.intersects(a.keys, b.keys)", "a.ch + b.ch == 1") + "'"
-	return oneOf(l.Rand, "over: pairs, "+group+ofTwo, "over: pairs, "+group+ofTwo, "over: neighbours, "+ofTwo, "over: neighbours, "+ofTwo,
-		"over: all, "+group+oneOf(l.Rand, "when: p.ch != 1", "when: 'p.keys.all(k, k != 0)'"),
-		"over: all, "+group+oneOf(l.Rand, "at_least: 2, when: p.ch < 2", "at_least: 2, when: 'p.keys.exists(k, k % 3 == 0)'", "sum: p.ch % 3, above: 3, when: p.on"),
+	return OneOf(l.Rand, "over: pairs, "+group+ofTwo, "over: pairs, "+group+ofTwo, "over: neighbours, "+ofTwo, "over: neighbours, "+ofTwo,
+		"over: all, "+group+OneOf(l.Rand, "when: p.ch != 1", "when: 'p.keys.all(k, k != 0)'"),
+		"over: all, "+group+OneOf(l.Rand, "at_least: 2, when: p.ch < 2", "at_least: 2, when: 'p.keys.exists(k, k % 3 == 0)'", "sum: p.ch % 3, above: 3, when: p.on"),
 	) + l.drawLength()
 }
 
-func (l *twinLog) drawLength() string {
-	return oneOf(l.Rand, "", "", "", "", ", for: 0s", ", for: 30ms", ", for: 1s")
+func (l *Log) drawLength() string {
+	return OneOf(l.Rand, "", "", "", "", ", for: 0s", ", for: 30ms", ", for: 1s")
 }
 
-// changeRules changes one thing.
-func (l *twinLog) changeRules() {
+// ChangeRules changes one thing.
+func (l *Log) ChangeRules() {
 	switch rule := &l.rules[l.IntN(len(l.rules))]; l.IntN(4) {
 	case 0:
-		l.epsilon = oneOf(l.Rand, 5, 20, 100)
+		l.epsilon = OneOf(l.Rand, 5, 20, 100)
 	case 1:
 		*rule = l.drawRule()
 	case 2:
-		*rule = strings.Replace(*rule, "processes: [", fmt.Sprintf("processes: ['q%d*', ", l.now), 1)
+		*rule = strings.Replace(*rule, "processes: [", fmt.Sprintf("processes: ['q%d*', ", l.Now), 1)
 	default:
 		*rule, _, _ = strings.Cut(*rule, ", for:")
 		*rule += l.drawLength()
 	}
 }
 
-// source has the first process for a hub, and the others in a chain round it.
-func (l *twinLog) source() string {
+// Source has the first process for a hub, and the others in a chain round it.
+func (l *Log) Source() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "epsilon: %dms\nmax_silence: 8s\ntopology: [[p00, p01]", l.epsilon)
 	for i := 2; i < len(l.senders); i++ {
@@ -113,11 +122,11 @@ func (l *twinLog) source() string {
 	return text.String()
 }
 
-// nextFrames lets a tick pass, and returns what has arrived.
-func (l *twinLog) nextFrames() (frames []event.Frame) {
+// NextFrames lets a tick pass, and returns what has arrived.
+func (l *Log) NextFrames() (frames []event.Frame) {
 	type change struct {
 		at int64
-		of *twinSender
+		of *sender
 	}
 	var changes []change
 	outage := l.IntN(25) == 0
@@ -126,10 +135,10 @@ func (l *twinLog) nextFrames() (frames []event.Frame) {
 			l.befall(s)
 		}
 		if outage && l.IntN(4) > 0 {
-			s.cutUntil = l.now + 12*l.tick
+			s.cutUntil = l.Now + 12*l.Tick
 		}
 		for n := max(int(s.rate+l.Float64()), l.IntN(2)); n > 0; n-- {
-			changes = append(changes, change{l.now + l.Int64N(l.tick), s})
+			changes = append(changes, change{l.Now + l.Int64N(l.Tick), s})
 		}
 	}
 	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
@@ -138,22 +147,22 @@ func (l *twinLog) nextFrames() (frames []event.Frame) {
 			l.write(c.of, c.at)
 		}
 	}
-	l.now += l.tick
+	l.Now += l.Tick
 	for _, i := range l.Perm(len(l.senders)) {
-		if s := l.senders[i]; l.now >= s.cutUntil {
+		if s := l.senders[i]; l.Now >= s.cutUntil {
 			s.cut()
 			frames, s.unsent = append(frames, s.unsent...), nil
 		}
 	}
 	for i := range frames {
-		frames[i].Measured.Arrived = l.now
+		frames[i].Measured.Arrived = l.Now
 	}
 	return frames
 }
 
-func (l *twinLog) befall(s *twinSender) {
-	until := l.now + l.Int64N(twinTicks/2*l.tick)
-	switch step := oneOf[int64](l.Rand, -300, 20, 5000) * ms; l.IntN(8) {
+func (l *Log) befall(s *sender) {
+	until := l.Now + l.Int64N(Ticks/2*l.Tick)
+	switch step := OneOf[int64](l.Rand, -300, 20, 5000) * ms; l.IntN(8) {
 	case 0:
 		s.cutUntil = until
 	case 1:
@@ -161,11 +170,11 @@ func (l *twinLog) befall(s *twinSender) {
 	case 2:
 		s.restart(until)
 	case 3:
-		s.mishap = ends
+		s.mishap = func(ev *event.Event) { ev.Last = true }
 	case 4:
 		s.mishap = func(ev *event.Event) { ev.Gap = true }
 	case 5:
-		s.offset, s.mishap = s.offset+step, stepped(step/ms)
+		s.offset, s.mishap = s.offset+step, func(ev *event.Event) { ev.Step = step }
 	case 6:
 		s.offset, s.cutUntil = step, until
 	default:
@@ -173,18 +182,18 @@ func (l *twinLog) befall(s *twinSender) {
 	}
 }
 
-func (s *twinSender) restart(at int64) {
+func (s *sender) restart(at int64) {
 	s.cut()
 	s.Encoder, s.idleUntil = event.Encoder{}, at
 	s.last = event.Stamp{Stream: event.Stream{Process: s.last.Process, Incarnation: s.last.Incarnation + 1}}
 }
 
-func (l *twinLog) write(s *twinSender, at int64) {
+func (l *Log) write(s *sender, at int64) {
 	ev := &event.Event{Stream: s.last.Stream, Seq: s.last.Seq + 1, Time: at + s.offset, HLC: event.HLC{L: at + s.offset}}
 	if ev.Seq == 1 || l.Float64() < 2*s.rate {
 		ev.HasState, ev.State = true, l.drawState(ev.Seq)
 	}
-	if from := oneOf(l.Rand, l.senders...); l.IntN(l.talk) == 0 && from != s && from.last.Seq > 0 {
+	if from := OneOf(l.Rand, l.senders...); l.IntN(l.talk) == 0 && from != s && from.last.Seq > 0 {
 		ev.Received = []event.Stamp{from.last}
 	}
 	for _, before := range append([]event.Stamp{s.last}, ev.Received...) {
@@ -198,15 +207,15 @@ func (l *twinLog) write(s *twinSender, at int64) {
 	if s.mishap != nil && ev.Seq > 1 {
 		s.mishap(ev)
 	}
-	s.last, s.mishap = stampOf(ev), nil
+	s.last, s.mishap = event.Stamp{Stream: ev.Stream, Seq: ev.Seq, Full: true, Time: ev.Time, HLC: ev.HLC}, nil
 	if s.Add(ev); ev.Last {
-		s.restart(at + l.Int64N(twinTicks*l.tick))
+		s.restart(at + l.Int64N(Ticks*l.Tick))
 	} else if s.Full() {
 		s.cut()
 	}
 }
 
-func (l *twinLog) drawState(seq uint64) event.State {
+func (l *Log) drawState(seq uint64) event.State {
 	number := func(n int) event.Value { return event.Value{Kind: event.Int, Bits: uint64(n)} }
 	var keys event.ListBuilder
 	for range int(seq) % l.listLength {
@@ -220,11 +229,11 @@ func (l *twinLog) drawState(seq uint64) event.State {
 	return state
 }
 
-func (s *twinSender) bounds() event.Range {
+func (s *sender) bounds() event.Range {
 	return event.Range{Lo: s.offset - s.slack, Hi: s.offset + s.slack}
 }
 
-func (s *twinSender) cut() {
+func (s *sender) cut() {
 	if s.Len() == 0 {
 		return
 	}
