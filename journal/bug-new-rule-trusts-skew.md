@@ -33,5 +33,14 @@ If the events are gone, the partner is taken to have been at its furthest. A clo
 | It keeps the earliest blurring and the latest time far out, and raises a beginning member's pairs only if those overlap | Chosen. |
 | An `all` rule compares each member with the two furthest | `clear`, once two other clocks lay to either side of the one that had come back. It now also takes the two that were furthest. |
 
-**Left.** Slow moves of under a tenth of epsilon in all pass for jitter. An `all` rule still compares only with those four clocks.
+**Left.** Slow moves of under a tenth of epsilon in all pass for jitter.
 Where the events are gone, a partner counts from its furthest place even if it had left that before the other blurred, so long as it was still far out then. That errs towards `uncertain`.
+
+## Four clocks were too few
+
+Two clocks lay 8 ms apart, and the nodes drifted while one's path hid that. Late members then lay to either side of the other. A new `all` rule was `clear` in 9 of 24 such stories.
+
+**Fix.** Each blurred clock is also compared with all that have ever been over epsilon from it, furthest first, until one shows skew (`wide_hidden.go`). Past 16 look-ups the events count as expired, which errs towards `uncertain`.
+Two more extremes would have passed this test and left the fault. All pairs would be 10⁸ look-ups in the largest group.
+
+**Test.** `TestAGroupThatBeginsLaterFindsSkewBetweenItsInnerClocks`. Its first form passed without the fix, since members that joined early had drifted enough to be doubted themselves.

@@ -29,3 +29,14 @@ but set against the sum at the last. Steps that stand move the later measurement
 See `TestSmallStepsDuringAChangeOfPathDoNotAddUp`.
 
 Each change of path can still misjudge the sum by one step. With a hundred such slowings in 20 minutes, that clock was in doubt four times for 3 s. Its evidence then fits steps that stood, on a path that changed by a little less.
+
+## Open: rare frames
+
+The guard test has its frames 500 ms apart again, and passes. Played for 30 minutes, its clock is in doubt for this long:
+
+| Frames apart | 100 ms | 250 ms | 500 ms | 1 s | 2 s |
+|---|---|---|---|---|---|
+| Seconds in doubt | 0 | 0 | 7 | 820 | 24 |
+
+Each slowing takes the drift of 16 measurements for a change of path. To credit any fall that leaves the width alone would mend that, but jitter in both directions would then wear down steps that stand, and give a false `clear`.
+`TestStepsThatUndoDriftDoNotAddUpBetweenRareFrames` is expected to fail.

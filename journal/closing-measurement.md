@@ -81,6 +81,8 @@ The node knows as much of the next closing measurement. If that passes its usual
 An independent test ran three nodes for 45 s, with all killed for 4 s. Six senders, half with ddd3f41's SDK, froze or stepped by 2 to 66 ms on slow paths with jitter and cuts. No bounds misordered any of 218,000 events, and none of 1,120 proofs was false.
 The largest skew in `clear` time was 8.7 ms, against 8.4 ms before these changes. Stopping the nodes' clocks showed [an older fault](bug-node-clock-stops.md).
 Seed 70310 of `TestNothingAfterACuedSendersFreezeIsJudgedLiveOrInAnExport` fails, also without the raised `acked`. The bounds after its freeze show only 4.9 ms of a skew of 7.5 ms.
+No judge could do better. There a clock that is 4.1 ms slow freezes for 3.5 ms before event 141. Let it freeze for 0.9 ms there and 2.6 ms after event 143, with the replies in between 2.6 ms quicker and the frames as much slower.
+Readings, bounds and arrivals are the same, but the skew of those events is 4.9 ms, so `clear` is right and their violations are owed.
 
 ## Not built
 

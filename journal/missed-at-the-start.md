@@ -34,7 +34,7 @@ With `--cluster`, the referee learns the cluster's offset from unfolded violatio
 until the first. An uncertain span or a fold that comes before that is misplaced by the whole offset. If that is over 5 ms,
 the violations in it can count as missed and not as uncertain, and uncertain time in the warm-up is not reported. That would fit
 every symptom. But in the four runs with 600 towers the first verdict was an unfolded violation. The remedy would be to hold
-such spans until the offset is known, with care for a run that has only folds. It is not made.
+such spans until the offset is known, with care for a run that has only folds. It is now made, with a wait of at most 3 s: see `TestASpanBeforeTheFirstViolationIsPlacedByIt`.
 
 The flaw itself is real. In the scene of `TestSpansAreReadOnARemoteClustersOwnTime`, with an offset of 22 ms, a correct span after
 the first violation gives 0 missed and 1 uncertain. One before it gives 1 missed, 0 wrong and 0 uncertain.

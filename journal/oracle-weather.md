@@ -75,7 +75,7 @@ Sweeps under fast and slewing nodes found [faults of the judge](bug-step-in-a-sl
 | `clocks` 280, slow nodes | A clock steps forward an hour, to over 1 s past the cluster's time. A right clock with an hour's backlog and a false step sends the same, so its pairs wait. | Allows that wait |
 | `fair` 4, 362 and 540, fast nodes | The `all` rule did not stall. It was `uncertain` under its unmeasured members' names, and the test dropped those verdicts. | Counts them as progress |
 
-`clocks` 1287 still fails if the nodes begin 0.5 s fast and are set right. Two clocks are 5.65 ms apart, one with bounds 40 ms wide, and a proof by epsilon misses by 0.25 ms.
+`clocks` 1287 failed, [until it was fixed](bug-kept-place-excuses-lateness.md), if the nodes begin 0.5 s fast and are set right. Two clocks are 5.65 ms apart, one with bounds 40 ms wide, and a proof by epsilon misses by 0.25 ms.
 The other keeps its last place, which is taken off its lateness. The manual allows that: the clock is wrong by less than the bounds are wide.
 
 ### How much that excuses
@@ -98,7 +98,7 @@ One of those days failed, `foul` 700069, as 83029 does: a `possible` violation i
 
 ### A violation that a slow clock dates before a step
 
-In both days the audit asks too much, and is unchanged. One clock is 50 ms slow, with no measurement, offset, step or message to show it. Its partner then steps.
+In both days the audit asked too much. One clock is 50 ms slow, with no measurement, offset, step or message to show it. Its partner then steps.
 
 | Seed | The slow clock's state opens | The partner's opens | The partner's stepped event |
 |---|---|---|---|
@@ -109,7 +109,7 @@ The judge publishes `possible` at the partner's opening, and `skew` from the nex
 But the evidence is of the partner's fault, and none dates the slow clock's event after it.
 
 To check that, the slow clock's true times were moved 50 ms earlier. That is a right clock on a slower path, and changes no saved byte. The verdicts were identical, and the audit passed both days.
-There the two states truly overlap before the step, on clocks that agree, so the report is owed. The audit should place an opening where its reading does, if nothing measures its clock.
+There the two states truly overlap before the step, on clocks that agree, so the report is owed. The audit now places an opening where its reading does, if nothing measures its clock. `TestTheAuditDatesAnUnmeasuredOpeningByItsReading` plays both days, and a judge that ignores the step.
 
 ## What it leaves out
 

@@ -86,3 +86,4 @@ so it was run on a build with a crowd of three, a guess at every seek and steps 
 - With two changes pending, a predicate that waits for the earlier one counts as having decided up to it, so a third cannot apply sooner.
 - After 128 steps under dragged HLCs, a walk trusts that the pair's own clocks agree: see [a slow relay](ends-and-returns.md#a-slow-relay). Made to do so from
   the first step, it gave a false violation only in the oracle's world where one of them leaps with no bounds.
+  Walks now stop by arrivals, and `TestALongWalkUnderDraggedHLCsFindsTheHandover` finds no such violation.

@@ -69,5 +69,6 @@ func (d *Detector) noteSaved(o *track.Offer) {
 	d.prolongContest(o)
 	d.noteTakeover(o)
 	d.doubtRepeated(o)
+	d.store.NoteSlew(o)
 	d.pay(o)
 }

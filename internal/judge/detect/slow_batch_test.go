@@ -49,17 +49,19 @@ type slowBatch struct {
 // play returns when a violation was first reported, or 0.
 func (s slowBatch) play(r *rig) (reported int64) {
 	near := around(0, 500)
-	for now, step := int64(0), int64(0); now <= 17_000; now += step {
+	var step int64
+	for now := int64(0); now <= 17_000; now += step {
 		if step = 500 - now%500; now == 2000 {
 			step = 150
 		}
 		for i := 1; i < s.size; i++ {
 			name, takes := fmt.Sprint("w", i), s.clashes && (i == 1 || s.form == dueForms[2])
-			if now == 0 || now == 2150 {
+			switch {
+			case now == 0 || now == 2150:
 				r.send(name, now, ch(0), near)
-			} else if now == 2000 && takes {
+			case now == 2000 && takes:
 				r.send(name, now, ch(1), near)
-			} else if now%500 == 0 {
+			case now%500 == 0:
 				r.send(name, now, near)
 			}
 		}

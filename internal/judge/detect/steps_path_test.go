@@ -30,7 +30,7 @@ func TestAPathThatRecoversUndoesNoSmallSteps(t *testing.T) {
 func TestStepsThatUndoDriftDoNotAddUpOnAPathThatKeepsChanging(t *testing.T) {
 	t.Parallel()
 	forBoth(t, func(r *rig) {
-		for at := int64(0); at <= 300_000; at += 100 {
+		for at := int64(0); at <= 300_000; at += 500 {
 			// It loses 3 ms a minute, and its replies are 8 ms slower in every other 23 s.
 			fast, back := -at%60_000/20, 10_000+at/23_000%2*8000
 			r.offer(frameOf(r.draft("a", at, ch(1), around(0, 100))))

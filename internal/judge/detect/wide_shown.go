@@ -71,7 +71,7 @@ func (w *wide) look(h *worker, skewed bool) {
 	var kept []shownPair
 	first := map[string]bool{}
 	keep := func(p shownPair) {
-		if p.Shown != nil {
+		if p.Shown != nil && !first[p.first] {
 			kept, first[p.first] = append(kept, p), true
 		}
 	}
@@ -98,6 +98,9 @@ func (w *wide) look(h *worker, skewed bool) {
 			}
 			keep(shownPair{x.Track().Name, y.Track().Name, shown})
 		}
+	}
+	if !s.recalled {
+		hiddenPairs(measured, epsilon, keep)
 	}
 	s.pairs, s.recalled = kept, true
 }

@@ -5,6 +5,7 @@
 package groupskew
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -15,11 +16,9 @@ import (
 
 // Summary sums up the clocks of a group's members over label time. The zero value is empty.
 type Summary struct {
-	// ahead and behind are how far any clock is from label time, each way.
-	ahead, behind skyline.Skyline
-	// midAhead and midBehind are for the middles of coarse ranges, which count
-	// against ahead and behind but not against each other.
-	midAhead, midBehind skyline.Skyline
+	// extents is against label time.
+	extents
+	inSlew inSlew
 	// blur is the greatest of any member's clock, and intolerance negates the least that any tolerates.
 	intolerance, blur skyline.Skyline
 	// leading is the greatest lead over the cluster's time that arrivals show, and trailing negates the least allowed.
@@ -33,12 +32,9 @@ type Summary struct {
 // Add records that a clock counts from one label up to another.
 func (s *Summary) Add(clock *skew.Clock, from, to, epsilon int64) {
 	high, low := clock.ExtentBesideClaims(epsilon)
-	s.ahead.Raise(from, to, high)
-	s.behind.Raise(from, to, -low)
-	if mid, ok := clock.Middle(epsilon); ok {
-		s.midAhead.Raise(from, to, mid)
-		s.midBehind.Raise(from, to, -mid)
-	}
+	s.raise(from, to, high, low)
+	s.noteMiddle(clock, 0, from, to, epsilon)
+	s.inSlew.note(clock, from, to, epsilon)
 	s.references.note(clock, from, to, epsilon)
 	// Less is the usual disagreement between nodes, for which every search allows. Labels that lie further apart show skew.
 	if apart := s.references.misdating(clock, from, to, epsilon); apart > grainOf(epsilon)+1 {
@@ -63,12 +59,13 @@ func (s *Summary) Add(clock *skew.Clock, from, to, epsilon int64) {
 
 // SkewedAt reports whether some two clocks must be taken as over epsilon apart at t, and until when that stays so at least.
 func (s *Summary) SkewedAt(t, epsilon int64) (skewed bool, until int64) {
-	high, highUntil := s.ahead.At(t)
-	low, lowUntil := s.behind.At(t)
-	midHigh, midHighUntil := s.midAhead.At(t)
-	midLow, midLowUntil := s.midBehind.At(t)
-	apart := max(high+low, midHigh+low, high+midLow)
-	skewed, until = apart > epsilon, min(highUntil, lowUntil, midHighUntil, midLowUntil)
+	believed := &s.extents
+	onReference, until := s.inSlew.holdsAll(t)
+	if onReference {
+		believed = &s.inSlew.extents
+	}
+	apart, apartUntil := believed.apartAt(t)
+	skewed, until = apart > epsilon, min(until, apartUntil)
 	shown, shownUntil := s.references.skewedAt(t, epsilon)
 	skewed, until = skewed || shown, min(until, shownUntil)
 	outruns, outrunsUntil := skyline.Exceed(s.leading, s.trailing, t, epsilon)
@@ -133,6 +130,9 @@ func (s *Summary) Forget(t int64) {
 	for _, each := range s.skylines() {
 		each.Forget(t)
 	}
+	for _, each := range s.inSlew.skylines() {
+		each.Forget(t)
+	}
 	s.misdated.Forget(t)
 	s.references.forget(t)
 	s.places.forget(t)
@@ -146,5 +146,10 @@ func (s *Summary) Visit(c *serial.Codec) {
 	s.references.visit(c)
 	if s.places.visit(c); c.Since(22) {
 		s.misdated.Visit(c)
+		for _, each := range s.inSlew.skylines() {
+			each.Visit(c)
+		}
+	} else {
+		s.inSlew.others = slices.Clone(s.ahead)
 	}
 }

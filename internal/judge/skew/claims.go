@@ -47,11 +47,16 @@ type Start struct {
 	// says that a process of the predicate is. Otherwise they are histories, whose arrivals say nothing.
 	ifSlow int64
 	Live   bool
+	// excused is the most that was taken off a lateness, because the clock was once measured to be so far behind.
+	excused int64
 }
 
 // Start describes one opening event.
 func (c *Clock) Start(reading int64) Start {
-	s := Start{reading, c.lead.Shown(), reading - c.ownWord().Lo, reading + c.MayBeSlow(), c.Live()}
+	s := Start{reading, c.lead.Shown(), reading - c.ownWord().Lo, reading + c.MayBeSlow(), c.Live(), 0}
+	if c.n == 0 && c.recalls {
+		s.excused = max(-c.Shift, 0)
+	}
 	if c.Carried {
 		// Its clock may have been slow and have caught up since.
 		s.latest = max(s.latest, c.arrived)
@@ -64,7 +69,7 @@ func (c *Clock) Start(reading int64) Start {
 
 // Join describes the events of both.
 func (s Start) Join(o Start) Start {
-	return Start{max(s.latest, o.latest), min(s.ahead, o.ahead), max(s.truly, o.truly), max(s.ifSlow, o.ifSlow), s.Live || o.Live}
+	return Start{max(s.latest, o.latest), min(s.ahead, o.ahead), max(s.truly, o.truly), max(s.ifSlow, o.ifSlow), s.Live || o.Live, max(s.excused, o.excused)}
 }
 
 // Among takes in whether another process of the predicate is live.
@@ -78,10 +83,15 @@ func (s Start) Reading() int64 { return s.latest }
 
 // Latest returns the latest reading that any start may stand for, against an end on clock c.
 func (s Start) Latest(c *Clock) int64 {
-	if s.Live || c.Live() {
-		return max(s.latest, s.ifSlow)
+	if !s.Live && !c.Live() {
+		return s.latest
 	}
-	return s.latest
+	// That lag is the cluster's error only as far as c is surely behind too.
+	own := s.excused
+	if c.measured > 0 || c.recalls {
+		own = max(own+min(c.place().Hi, 0), 0)
+	}
+	return max(s.latest, s.ifSlow+own)
 }
 
 // ownWord returns the clock's offset. One that gives none, or a false one, counts as 0, and as anything
@@ -114,4 +124,8 @@ func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
 }
 
 // Visit saves or restores all of it but Live.
-func (s *Start) Visit(c *serial.Codec) { serial.Ints(c, &s.latest, &s.ahead, &s.truly, &s.ifSlow) }
+func (s *Start) Visit(c *serial.Codec) {
+	if serial.Ints(c, &s.latest, &s.ahead, &s.truly, &s.ifSlow); c.Since(22) {
+		serial.Ints(c, &s.excused)
+	}
+}

@@ -212,6 +212,9 @@ func (c *Clock) ExtentBesideClaims(epsilon int64) (high, low int64) {
 	return high, low
 }
 
+// OwnExtent is Extent without any offset or later measurement.
+func (c *Clock) OwnExtent(epsilon int64) (high, low int64) { return c.believed(epsilon) }
+
 // believed is Extent by the clock's Spread and by what it recalls.
 func (c *Clock) believed(epsilon int64) (high, low int64) {
 	high, low = c.Shift, c.Shift

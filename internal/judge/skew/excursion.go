@@ -57,6 +57,15 @@ func (c *Clock) BeforeReturn() event.Range {
 	return bounds.Moved(c.Spread, -int64(c.returned)*event.ArrivalGrain)
 }
 
+// Haunts returns the range of the clock's present place, and of those from which it has drifted there.
+func (c *Clock) Haunts() event.Range {
+	now, drifted, returned := c.place().Mid(), int64(c.drifted)*event.ArrivalGrain, int64(c.returned)*event.ArrivalGrain
+	return event.Range{Lo: now - max(drifted, returned, -c.finest, 0), Hi: now - min(drifted, returned, -c.finest, 0)}
+}
+
+// Blurred reports whether the clock is known from a finer measurement than its newest.
+func (c *Clock) Blurred() bool { return c.knownAt != 0 }
+
 // Blurs sums up a group's clocks, so that only a few members need be asked what ShownBefore says of their pairs.
 type Blurs struct {
 	// first is the earliest label after which a clock near label time blurred, and outAt the latest of any clock. Either may be 0.

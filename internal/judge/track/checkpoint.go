@@ -6,6 +6,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/base/workerpool"
 	"github.com/skewmon/skewmon/internal/judge/skew"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Visit saves the store, or restores it into an empty one. Events are not
@@ -23,6 +24,7 @@ func (s *Store) Visit(c *serial.Codec, workers *workerpool.Pool) {
 	}
 	if c.Since(22) {
 		serial.Ints(c, &s.unsureTo)
+		serial.Slice(c, &s.slews, func(r *event.Range) { serial.Ints(c, &r.Lo, &r.Hi) })
 	}
 	if n := c.Len(len(s.Tracks)); c.Reading() {
 		s.Tracks = make([]*Track, n)

@@ -184,10 +184,23 @@ func (a *dayAudit) checkViolations() {
 		switch {
 		case v.Proven && !c.happened() && (exposed || !a.day.misleads(intervals)):
 			a.failf("proven but did not happen", "%s", Describe(v))
-		case exposed:
+		case exposed && x.Lo <= seemsToOpen(intervals):
 			a.failf("violated under skew", "%s, though %s showed skew from %s to %s", Describe(v), x.by, show(x.Lo), show(x.Hi))
 		}
 	}
+}
+
+// seemsToOpen returns the true time of the last opening, or the earlier one that a slow clock gives it if nothing else dates it.
+func seemsToOpen(intervals []interval) (last int64) {
+	for _, v := range intervals {
+		e := v.open()
+		if e.Measured.N == 0 && !e.HasOffset {
+			last = max(last, min(e.True, e.Time))
+		} else {
+			last = max(last, e.True)
+		}
+	}
+	return last
 }
 
 func (d *Day) amended() bool {
@@ -203,7 +216,6 @@ func (d *Day) misleads(intervals []interval) bool {
 			if v.close().True < start.True && !slices.ContainsFunc(v, func(e *Event) bool {
 				_, measured := apart(e, start)
 				slow, _ := d.mayBeSlow(start, v.open())
-				slow = max(slow-d.knownLag(start), 0)
 				return !measured && (e.Time-start.Time-slow > Epsilon || e.believedLie() || start.believedLie())
 			}) {
 				return false
@@ -211,17 +223,6 @@ func (d *Day) misleads(intervals []interval) bool {
 		}
 	}
 	return true
-}
-
-// knownLag returns how far behind fast nodes an unmeasured event's clock was last measured. So much of its lateness is not held against it.
-func (d *Day) knownLag(e *Event) (lag int64) {
-	fast := d.ClusterTime(e.True) - e.True
-	for _, earlier := range d.lives[d.index(e)] {
-		if fast > Epsilon && !e.HasOffset && earlier.True < e.True && earlier.Measured.N > 0 {
-			lag = fast - earlier.skew()
-		}
-	}
-	return lag
 }
 
 // believedLie reports whether an event's offset is false, and its own measurement does not show that.

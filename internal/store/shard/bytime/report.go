@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 )
 
@@ -23,13 +24,13 @@ func Round(p, expired past.Period) past.Period {
 // It lists each predicate that runs, or that was violated or uncertain.
 func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 	r := reporter{View: v, lines: map[string]*past.Total{}}
-	head, whole, tail := cut(p, minute)
-	if err := cmp.Or(r.addSlots(minutes, whole), r.addPart(head), r.addPart(tail)); err != nil {
+	slewed, err := v.inSlews(p)
+	if err := cmp.Or(err, r.add(p)); err != nil {
 		return past.Report{}, err
 	}
+	head, whole, tail := cut(p, minute)
 	expired := v.index.totals[minutes].lost.Clip(whole).Join(head.Clip(v.Expired)).Join(tail.Clip(v.Expired))
 	report := past.Report{Period: p, Holes: past.Holes{Expired: expired}}
-	v.eachOpen(func(key string, s stretch, _ bool) { r.addOpen(key, s, p) })
 	// A predicate that has yet to begin is undecided for all time.
 	sinceFirst := past.Instant(present - 1).Join(v.index.covered).Clip(past.Period{To: present})
 	running, members := map[*past.Total]bool{}, undecidedMembers{}
@@ -47,12 +48,16 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 			running[line], line.Undecided = true, max(line.Undecided, undecided.Clip(sinceFirst).Length())
 		}
 	}
-	for _, line := range r.lines {
+	for key, line := range r.lines {
 		for _, c := range []past.Column{past.ViolatedMost, past.Violated, past.ViolatedLeast, past.Uncertain} {
 			line.Sums[c] = min(line.Sums[c], p.Length())
 		}
 		// The estimate is placed less exactly than the bounds are.
 		line.Sums[past.Violated] = min(max(line.Sums[past.Violated], line.Sums[past.ViolatedLeast]), line.Sums[past.ViolatedMost])
+		if part := slewed[key]; part != nil {
+			// That time truly took longer, if its processes were dated by the cluster's.
+			line.Sums[past.ViolatedMost] += min(part.Sums[past.ViolatedMost], line.Sums[past.ViolatedMost]) / (event.SlewParts - 1)
+		}
 		if !running[line] {
 			line.Undecided = members.ofPair(line)
 		}
@@ -61,6 +66,19 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 		}
 	}
 	return report, nil
+}
+
+// inSlews sums up the parts of a period in which the cluster's time ran slow.
+func (v *View) inSlews(p past.Period) (map[string]*past.Total, error) {
+	r := reporter{View: v, lines: map[string]*past.Total{}}
+	for _, slew := range v.Slews {
+		if part := Round(past.Between(slew.Lo, slew.Hi), v.Expired).Clip(p); !part.Empty() {
+			if err := r.add(part); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return r.lines, nil
 }
 
 // undecidedMembers holds the nanoseconds that each member of a large group has yet to decide, by rule and process.
@@ -100,6 +118,12 @@ func (r *reporter) sumsOf(n name) *past.Sums {
 		return &line.Sums
 	}
 	return nil
+}
+
+func (r *reporter) add(p past.Period) error {
+	head, whole, tail := cut(p, minute)
+	r.eachOpen(func(key string, s stretch, _ bool) { r.addOpen(key, s, p) })
+	return cmp.Or(r.addSlots(minutes, whole), r.addPart(head), r.addPart(tail))
 }
 
 // addPart takes a part of a minute.

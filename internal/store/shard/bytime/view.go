@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
@@ -46,6 +47,8 @@ type Scope struct {
 	// Inherited is the last ordinal of those.
 	Inherited uint64
 	Frontiers []detect.Frontier
+	// Slews are the times in which the cluster's ran slow.
+	Slews []event.Range
 	// Summed holds any period that is to be reported.
 	Summed past.Period
 	// Pace is called between short spells of work. Its error ends the work.

@@ -204,6 +204,18 @@ func TestSpansAreReadOnARemoteClustersOwnTime(t *testing.T) {
 	}
 }
 
+func TestASpanBeforeTheFirstViolationIsPlacedByIt(t *testing.T) {
+	const ahead = 22_000
+	s := play(func(config *Config) { config.Remote = true })
+	s.take(b, 5, 100_000)
+	first := strings.Replace(s.violated("pair", "proven", 1, 1), `"from":"`+stamp(micros(100)), `"from":"`+stamp(micros(100+ahead)), 1)
+	s.all.Take([]byte(uncertain(100_000+ahead-50, 100_000+ahead+50)), micros(200_000))
+	s.all.Take([]byte(first), micros(210_000))
+	if score := s.advance(11_000_000); score.Missed != 0 || score.Uncertain != 1 {
+		t.Errorf("%d are missed and %d uncertain: %q", score.Missed, score.Uncertain, score.Faults)
+	}
+}
+
 func TestAFoldThatCitesALaterViolationDoesNotShiftARemoteClustersTime(t *testing.T) {
 	s := play(func(config *Config) { config.Remote = true })
 	s.take(b, 5, 100_000)
