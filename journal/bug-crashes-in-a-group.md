@@ -14,14 +14,33 @@ The earlier plan was to end the guest's stint there. But the pairs do not end, a
 
 2,000 SDK members were killed and started again, beside three nodes on three shared cores. The default stream had 2,642 gaps for two million pairs. Both rules stayed within 0.3 s, and a node took 244 MB.
 
-`TestMembersThatCrashTogetherCostByTheirNumber` shows it: its 300 members stored 134,910 verdicts. `TestAGapThatIsSummedUpGivesEachPairTheSameVerdicts` compares both forms on random logs. It found two mistakes:
+In a test, 300 members stored 134,910 verdicts. `TestAGapThatIsSummedUpGivesEachPairTheSameVerdicts` compares both forms on random logs. It found two mistakes:
 
 - A pair that ended inside a gap ended with an empty `clear` span. An end that comes alone now takes the status of the moment before.
-- Under `for`, a gap also puts a short stretch after it in doubt, and some of those came out `clear`. That was not traced, so rules with `for` keep the old way.
+- Under `for`, a gap also puts a short stretch after it in doubt, and some of those came out `clear`. A pair that was raised in or just after a gap knew nothing of its length. It is now told of the troubles that adjoin its start.
 
-**Cost.** A group's block has two new flags, which earlier releases cannot read. They are written only once this judge is in charge.
+**Cost.** A group's block has new flags, which earlier releases cannot read. They are written only once this judge is in charge.
+
+## Other troubles
+
+The list now has a reason for each entry, and an entry may still be going on. That covers an unknown state, a bad or lost clock, and a state without a field that every part of the condition needs.
+
+- **A step** first gained nothing. The step is one cell, but the clock then stays off, and each envelope clashed. Nor is it skewed against every partner, since a host's processes step together.
+  So a clock that a step has put over two epsilons out is listed as apart. A pair is skewed if just one side is, and those that are apart have an envelope of their own. A clock between one and two epsilons out may agree with either kind, and its pairs are raised.
+  The differential test found `clear` for two such clocks that were 4.9 ms from each other: after a step, a range counts by its ends.
+- **A seal** ends the guest's stint with a gap. Each pair used to leave a note of that gap, for a return with events from it. One note now stands for all, and is spelt out only at such a return.
+
+Of 1,500 SDK members on one node with two cores, 400 stepped by 50 ms and back, and 400 more were sealed. Before, both rules were 30 s late, with 1.7 GB and two million spans. Now it is 1.2 s, 282 MB and 12,400.
+
+`TestMembersInTroubleTogetherCostByTheirNumber` and `TestTroublesThatAreSummedUpGiveEachPairTheSameVerdicts` show it. **Cost.** `status` counts such a member as one uncertain predicate.
 
 ## What is left
 
-Each of these still costs all of a member's pairs: a crash under `for`, a gap whose event has no state, a 33rd gap in ten minutes or while a partner is silent, a clock step, an error and a seal.
-`TestMembersThatCrashTogetherUnderForCostByTheirNumber` shows the first, as an expected failure.
+Each of these still costs all of a member's pairs:
+
+- An error that depends on the partner, as under `a.on && b.on && a.ch == b.ch`. To call all its pairs `error` would be cheap, but untrue of those whose partner is off.
+- A clock that drifts, is wrong when it joins or when the rule changes, reports a bad `offset`, or steps by under two epsilons.
+- The seal of a member that the rule lists by name, and a return within 5 s of falling silent or with events from the sealed time.
+- A 33rd trouble while a partner is silent.
+
+`TestMembersWhoseErrorsDependOnThePartnerCostByTheirNumber` shows the first, as an expected failure.

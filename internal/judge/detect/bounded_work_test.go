@@ -53,9 +53,9 @@ func (r *rig) stepOnce() {
 	}
 }
 
-func (r *rig) countViolations(rule string) (n int) {
+func (r *rig) crowdViolations() (n int) {
 	for _, v := range r.verdicts {
-		if v.Rule == rule && v.Status == verdict.Violated {
+		if v.Rule == "crowd" && v.Status == verdict.Violated {
 			n++
 		}
 	}
@@ -75,7 +75,7 @@ func (c crowdRig) expectClash(at int64) {
 	c.offer(frameOf(c.draft("p7", at, ch(-1))))
 	c.offer(frameOf(c.draft("p290", at, ch(-1))))
 	c.change(at + 500)
-	if c.settle(); c.countViolations("crowd") != 1 {
+	if c.settle(); c.crowdViolations() != 1 {
 		c.Errorf("want one violation, got %v", violationsOf(c.rig))
 	}
 }
@@ -120,7 +120,7 @@ func TestADistanceBesideAnEqualityStillSparesTheWork(t *testing.T) {
 	for range 5 {
 		r.stepOnce()
 	}
-	if r.countViolations("crowd") != 1 || slices.Contains(r.Slow(), "crowd") {
+	if r.crowdViolations() != 1 || slices.Contains(r.Slow(), "crowd") {
 		t.Errorf("after five steps:\n%s", r.transcript())
 	}
 }

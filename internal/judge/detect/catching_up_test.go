@@ -71,6 +71,7 @@ func TestADeadMembersPairsCostTheSameAfterAnySilence(t *testing.T) {
 	const size = 400
 	for _, silence := range []int64{30, 300} {
 		f := newFlock(t, anyPairs, size)
+		f.sumUpNothing()
 		f.live(1, 4, silence)
 		f.restore()
 		f.live(1, silence+1, silence+1)
@@ -199,6 +200,7 @@ func TestALongGapLeavesOutThePartnersAbsence(t *testing.T) {
 func TestManyDeadMembersDelayNoViolationOfTheLiving(t *testing.T) {
 	const size, dead, silence = 400, 100, 20
 	f := newFlock(t, anyPairs, size)
+	f.sumUpNothing()
 	f.live(dead, 4, silence)
 	for member := range dead {
 		f.Retire(fmt.Sprint("db-", member))

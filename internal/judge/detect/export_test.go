@@ -20,3 +20,6 @@ func (d *Detector) Overruns() (names []string) {
 
 // HiddenLead is how much further back a group's search goes.
 func (d *Detector) HiddenLead(since int64) int64 { return d.store.HiddenLead(since) }
+
+// SumUpNoDoubts holds from the next Restore on.
+func (c *Config) SumUpNoDoubts() { c.pairwise = true }

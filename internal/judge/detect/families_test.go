@@ -34,8 +34,8 @@ func TestIndexingNumbersOfSeveralTypesChangesNoVerdict(t *testing.T) {
 				}
 				r.finish()
 				r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear })
-				if found[i] = r.transcripts(); r.countViolations("crowd") < 10 || len(r.verdicts)-r.countViolations("crowd") < 10 {
-					t.Errorf("there are %d violations among %d verdicts", r.countViolations("crowd"), len(r.verdicts))
+				if found[i] = r.transcripts(); r.crowdViolations() < 10 || len(r.verdicts)-r.crowdViolations() < 10 {
+					t.Errorf("there are %d violations among %d verdicts", r.crowdViolations(), len(r.verdicts))
 				}
 			}
 			expectSame(t, found[0], found[1])

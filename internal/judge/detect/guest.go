@@ -9,7 +9,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/envelope"
 	"github.com/skewmon/skewmon/internal/judge/registry"
 	"github.com/skewmon/skewmon/internal/judge/track"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -209,14 +208,19 @@ func (g *guest) absorbStint(d *Detector, label int64) {
 	stop := g.stop(d)
 	fresh := g.read(d, label, stop)
 	if g.End == forever && g.begun && g.absorbed == stop {
-		g.End, g.Settled = g.label, g.label+g.rule.reach()+1
-		g.close(d, g.track.At(stop-1), fresh)
-		if g.lists != nil {
-			g.hold(d, track.At{})
-		}
+		g.endStint(d, g.track.At(stop-1), fresh)
 	} else if fresh {
 		g.announce(d)
 		g.shelveOpen()
+	}
+}
+
+// endStint does so at its last event, which the guest has read. fresh is as for close.
+func (g *guest) endStint(d *Detector, last track.At, fresh bool) {
+	g.End, g.Settled = g.label, g.label+g.rule.reach()+1
+	g.close(d, last, fresh)
+	if g.lists != nil {
+		g.hold(d, track.At{})
 	}
 }
 
@@ -236,7 +240,7 @@ func (g *guest) read(d *Detector, to int64, stop uint64) (fresh bool) {
 		if e.Has(track.Bad) {
 			g.noteLastDoubt(d, prev, e, stop)
 		}
-		g.inspect(prev, e, class, e.Has(track.Break) && g.noteGap(d, prev, e))
+		g.inspect(d, prev, e, class, stop)
 		if !prev.OK() || e.Has(track.Opens|track.Break) {
 			if g.close(d, e, fresh); prev.OK() {
 				g.closed = e.Label()
@@ -260,8 +264,8 @@ func (g *guest) read(d *Detector, to int64, stop uint64) (fresh bool) {
 	return fresh
 }
 
-// inspect sums up an event's clock, and doubts whatever about it the join cannot judge. listed says that it ends one of the guest's Gaps.
-func (g *guest) inspect(prev, e track.At, class uint16, listed bool) {
+// inspect sums up an event's clock, and doubts whatever about it the join cannot judge. The guest's stint ends at position stop.
+func (g *guest) inspect(d *Detector, prev, e track.At, class uint16, stop uint64) {
 	if !g.begun {
 		g.arrive(e)
 	}
@@ -275,16 +279,19 @@ func (g *guest) inspect(prev, e track.At, class uint16, listed bool) {
 	if first {
 		g.dateStint(e.Label())
 	}
-	if class == wild || e.Has(g.oddities(track.Odd)) && (!first && !listed || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(g.oddities(oddAtFirst)) || prev.Class(&g.rule.matcher) == wild) {
+	odd := class == wild || e.Has(g.oddities(track.Odd)) && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(g.oddities(oddAtFirst)) || prev.Class(&g.rule.matcher) == wild)
+	aside := g.setsAside(e) || prev.OK() && g.setsAside(prev)
+	listed := (odd || aside) && g.noteTrouble(d, prev, e, stop)
+	if (odd || aside) && !listed {
 		g.doubt(max(g.label, e.Label()))
 	}
 	if !g.clocks.Open && prev.OK() {
-		g.noteClock(prev)
+		g.noteClock(prev, listed)
 	}
 	if !prev.OK() || e.Clock() != prev.Clock() {
 		g.noteLeeway(cmp.Or(prev, e), e.Label())
 		g.noteLeeway(e, e.Label())
-		g.noteClock(e)
+		g.noteClock(e, listed)
 	}
 }
 
@@ -315,13 +322,23 @@ func (g *guest) inherit(e track.At) {
 	}
 }
 
-func (g *guest) noteClock(e track.At) {
+// noteClock sums up that of an event. listed says that any trouble with it is.
+func (g *guest) noteClock(e track.At, listed bool) {
 	g.rule.join.clocks.Blurs.Include(e.Clock())
 	if g.Doubted && e.Has(track.Bad) {
 		// Its pairs are skewed, wherever this clock stands.
 		return
 	}
-	if !g.clocks.Current().Include(e.Clock(), e.Label(), g.rule.epsilon) {
+	own, ok := g.clocks.Current(), true
+	switch {
+	case !listed || !g.setsAside(e):
+		ok = own.Include(e.Clock(), e.Label(), g.rule.epsilon)
+	case g.standsApart(e):
+		ok = own.IncludeApart(e.Clock(), e.Label(), g.rule.epsilon)
+	default:
+		own.Cover(e.Label())
+	}
+	if !ok {
 		g.doubt(e.Label())
 	}
 	switch ref, ok := e.Clock().Basis(g.rule.epsilon); {
@@ -467,6 +484,11 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 	}
 	if c.Since(22) {
 		serial.Optional(c, &g.arrears, func(a *arrears) { serial.Ints(c, &a.from, &a.to) })
-		serial.Slice(c, &g.Gaps, func(gap *event.Range) { serial.Ints(c, &gap.Lo, &gap.Hi) })
+		serial.Slice(c, &g.Troubles, func(t *verdict.Trouble) {
+			serial.Ints(c, &t.Lo, &t.Hi)
+			serial.Ints(c, &t.Reason)
+			c.String(&t.Message)
+			c.Bools(&t.Apart)
+		})
 	}
 }

@@ -14,10 +14,10 @@ import (
 // manyGuests is the size of group up to which a doubt may as well be stored for each pair.
 const manyGuests = 256
 
-// sumsUpDoubts reports whether a join's members may leave in doubt with their pairs quiet. Without
+// sumsUpDoubts reports whether a join's members may be in doubt with their pairs quiet. Without
 // EmitGroup, that changes nothing for a reader.
 func (d *Detector) sumsUpDoubts(j *join) bool {
-	return j.registry != nil && (len(j.guests) > manyGuests || d.config.EmitGroup == nil)
+	return j.registry != nil && !d.config.pairwise && (len(j.guests) > manyGuests || d.config.EmitGroup == nil)
 }
 
 // noteLastDoubt marks the guest as Doubted, if its events from e on end its stint, at position stop, and have nothing odd but a bad clock.
@@ -45,10 +45,11 @@ func (g *guest) oddities(flags track.Flags) track.Flags {
 // emitDoubts publishes the own span of each member whose gap or doubt a round is the first to reach. A doubt
 // goes on to where the member is settled, since one that joins by then may have overlapped it.
 func (d *Detector) emitDoubts(r *rule, c *verdict.GroupClear) {
+	rest := restUntil(c)
 	for i := range c.Members {
 		for k := range c.Members[i].Stints() {
-			if len(c.Members[i].Gaps) > 0 {
-				d.emitGaps(r, c.Members[i].During(k))
+			if len(c.Members[i].Troubles) > 0 {
+				d.emitTroubles(r, c.Members[i].During(k), rest)
 			}
 			if c.Members[i].Stint(k).Doubted {
 				d.emitDoubt(r, c.Members[i].During(k))

@@ -17,7 +17,7 @@ import (
 // A large group is a join of its members, and no list of pairs. A quiet pair has no state: it
 // is clear as far as both its guests are published. It is raised to a predicate when its
 // intervals may match or its clocks may be skewed, and dissolves again when that has passed.
-// A guest to which anything else happens is loosened: all its pairs are raised. See guest_leaving.go, guest_return.go and guest_gaps.go for the exceptions.
+// A guest to which anything else happens is loosened: all its pairs are raised. See guest_leaving.go, guest_return.go, guest_seal.go and guest_troubles.go for the exceptions.
 
 // fewGuests is the size of group up to which every pair may as well be a predicate.
 const fewGuests = 16
@@ -234,27 +234,41 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm, trusted 
 	p.reviewDrags(guests, published)
 	calm = min(calm, trusted)
 	for _, g := range guests {
-		if gaps := gapsAfter(g.Gaps, published-1); len(gaps) > 0 {
-			if calm = min(calm, gaps[0].Lo); gaps[0].Lo < published {
-				p.span = uncertain(verdict.Gap)
-			}
+		if gaps := troublesAfter(g.Troubles, published-1); len(gaps) > 0 {
+			calm = min(calm, gaps[0].Lo)
 		}
 	}
-	if trusted < published {
+	if p.takeOverTroubles(d, guests); trusted < published {
 		p.span = uncertain(verdict.Skew)
 	}
 	if calm > published && !d.held(p.rule) && p.inquiries == nil && !a.pending && !b.pending && a.arrears == nil && b.arrears == nil && !a.clashes(b, published) {
 		d.outOfTurn(&p.predicate, func(h *worker) { p.coverSwept(h, calm, calm, agreementSince(a, b, published)) })
 	}
-	var last [2]int64
+	var last [2]track.At
 	for s, t := range p.track {
 		before := t.At(t.LastByFar(p.at - 1))
-		p.next[s], last[s] = before.Pos()+1, before.Label()
+		p.next[s], last[s] = before.Pos()+1, before
 	}
-	if p.last = 1; last[0] > last[1] {
-		p.last = 0
+	p.last = laterSide(last[0].Label(), last[1].Label())
+	for s, g := range guests {
+		p.takeOverInterval(s, g, last)
 	}
 	d.enlist(&p.predicate)
+}
+
+// takeOverInterval deals with a side whose interval in force has been through a trouble. last has each side's last swept event.
+func (p *pair) takeOverInterval(s int, g *guest, last [2]track.At) {
+	e := last[s]
+	if e.Has(track.Torn) || e.Clock().Displaced() || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
+		p.floor[s] = trustedFrom(e, last[1-s], p.floor[s], p.rule.epsilon)
+	}
+	if e.Class(&p.rule.matcher) == wild {
+		p.redo = afresh
+	}
+	if g.sealed() && p.at > g.label {
+		// This time is published, whatever a later incarnation says of it.
+		p.mute, p.redo, p.recalled = max(p.mute, p.at), afresh, false
+	}
 }
 
 // agreementSince is how two guests' clocks have stood since a label, given that they do not clash.

@@ -170,7 +170,7 @@ func (a *admission) joinsQuietly(r *rule, g *tenure) bool {
 // afresh reports whether nothing from before a process's latest stint concerns its pairs under a rule.
 func (p *presence) afresh(r *rule) bool {
 	n := len(p.earlier)
-	return len(p.gaps) == 0 && (n == 0 || !p.earlier[n-1].silent && p.since >= p.earlier[n-1].until+r.reach())
+	return !slices.ContainsFunc(p.gaps, func(g gap) bool { return g.until > p.since }) && (n == 0 || p.since >= p.earlier[n-1].until+r.reach())
 }
 
 // pairedFrom returns the label from which a stint's pairs in a group judge.

@@ -132,6 +132,7 @@ func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
 	skipIfShort(t)
 	const doubted = 20
 	c := newThrong(t)
+	c.sumUpNothing()
 	for i := range int64(doubted) {
 		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3050, func(ev *event.Event) { ev.Gap = true })))
 		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, ch(100+i))))
@@ -170,6 +171,7 @@ func TestManyMembersThatLeaveInDoubtEndAllTheirPairsPromptly(t *testing.T) {
 	skipIfShort(t)
 	const doubted = 20
 	c := newThrong(t)
+	c.sumUpNothing()
 	for i := range doubted {
 		c.last(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true }, ends)
 	}
@@ -182,6 +184,7 @@ func TestManyMembersThatLeaveInDoubtEndAllTheirPairsPromptly(t *testing.T) {
 func TestARuleWithNoRoomForMoreDoubtIsNamedUntilThatEnds(t *testing.T) {
 	skipIfShort(t)
 	c := newThrong(t)
+	c.sumUpNothing()
 	c.LimitRaisedPairs(3 * throngSize / 2)
 	for i := range int64(3) {
 		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true })))

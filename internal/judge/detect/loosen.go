@@ -111,7 +111,7 @@ func (d *Detector) loosen(g *guest) {
 // abandon makes a guest loose that has no quiet pairs to raise.
 func (g *guest) abandon() {
 	g.loose, g.pending, g.Doubted, g.unsure = true, false, false, max(g.unsure, g.label)
-	g.Earlier, g.entrances, g.absences, g.Gaps = nil, nil, nil, nil
+	g.Earlier, g.entrances, g.absences, g.Troubles = nil, nil, nil, nil
 	g.rule.join.noteIrregular(g)
 }
 
@@ -134,10 +134,14 @@ func (d *Detector) loosenNamed(t *track.Track, name string) {
 // loosenInTurn is for what the process's pairs find out for themselves when they are raised.
 func (d *Detector) loosenInTurn(t *track.Track) {
 	for _, g := range d.watchersOf(t).guests {
-		if !g.loose && g.End == forever && !d.loosensNow(g.rule.join) {
-			g.doubt(g.label)
-		} else {
-			d.loosen(g)
-		}
+		g.loosenInTurn(d)
+	}
+}
+
+func (g *guest) loosenInTurn(d *Detector) {
+	if !g.loose && g.End == forever && !d.loosensNow(g.rule.join) {
+		g.doubt(g.label)
+	} else {
+		d.loosen(g)
 	}
 }

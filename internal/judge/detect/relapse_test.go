@@ -30,11 +30,7 @@ func TestAFullRuleResumesThoughItsMembersKeptFallingIntoDoubt(t *testing.T) {
 						if ev.Gap = i > 1 && at >= 4000 && at < calmFrom && random.IntN(odds) == 0; i == 1 && at == clashAt {
 							ch(0)(ev)
 						}
-						// Where gaps are summed up, only one that outlasts its event takes room.
-						if summed && ev.Gap {
-							ev.HasState, ev.State = false, event.State{}
-						}
-					})
+					}, takingRoom(summed))
 					r.offer(frameOf(ev))
 				}
 				r.Tick(time.Second)
@@ -45,5 +41,14 @@ func TestAFullRuleResumesThoughItsMembersKeptFallingIntoDoubt(t *testing.T) {
 				t.Errorf("it was full: %t. Now %v are full, and the violations are %q", wasFull, r.Full(), got)
 			}
 		})
+	}
+}
+
+// takingRoom has each gap come with a bad offset, if the gap alone would be summed up.
+func takingRoom(summed bool) func(*event.Event) {
+	return func(ev *event.Event) {
+		if ev.HasOffset = summed; summed && ev.Gap {
+			ev.HasState, ev.State, ev.Offset = false, event.State{}, event.Range{Lo: -6 * ms, Hi: 6 * ms}
+		}
 	}
 }

@@ -55,7 +55,7 @@ func TestAFullRuleResumesWhenItsMembersRecover(t *testing.T) {
 				t.Parallel()
 				tight, wasFull := troubled(t, 200, summed, trouble)
 				// A gap that is summed up takes no room.
-				if wasFull == (summed && name == "gap") || len(tight.Full())+len(tight.Slow()) > 0 {
+				if wasFull == (summed && strings.HasSuffix(name, "gap")) || len(tight.Full())+len(tight.Slow()) > 0 {
 					t.Fatalf("it was full: %t. Now %v are full, and %v slow", wasFull, tight.Full(), tight.Slow())
 				}
 				roomy, _ := troubled(t, 10_000, summed, trouble)

@@ -108,6 +108,7 @@ func (d *Detector) Report(limit int) Report {
 	for j := range d.joins {
 		if j.until == forever || !slices.ContainsFunc(d.rules, func(later *rule) bool { return later.name == j.rule.name }) {
 			j.report(&r, waiting)
+			d.reportTrouble(&r, j, limit)
 		}
 	}
 	for i, t := range d.store.Tracks {

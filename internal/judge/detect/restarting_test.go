@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -212,41 +211,4 @@ func TestAContestDoubtsTheTimeBeforeAPartnersRestart(t *testing.T) {
 	r.Contest("db-30", time.Second)
 	r.verdicts = slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return !slices.Contains(v.Processes, "db-31") })
 	r.expect("clash/via/db-30 uncertain gap 2000-5000", "clash/via/db-30 uncertain gap 6000-9000")
-}
-
-// storedForCrashes returns how many verdicts are stored one by one, for each member, if all crash together.
-func storedForCrashes(t *testing.T, source string) int {
-	const members = 300
-	r := newRig(t, source)
-	r.config.EmitGroup = func(*verdict.GroupClear) {}
-	r.restore()
-	each := func(at int64, parts ...func(*event.Event)) {
-		for i := range int64(members) {
-			r.offer(frameOf(r.draft(fmt.Sprint("db-", i), at, append(parts, ch(i))...)))
-		}
-		r.Tick(time.Second)
-		r.settle()
-	}
-	each(0)
-	each(1000)
-	each(2000, restarted)
-	each(3000)
-	each(4000)
-	return len(r.verdicts) / members
-}
-
-func TestMembersThatCrashTogetherCostByTheirNumber(t *testing.T) {
-	t.Parallel()
-	if stored := storedForCrashes(t, anyPairs); stored >= 20 {
-		t.Errorf("%d verdicts were stored for each member", stored)
-	}
-}
-
-func TestMembersThatCrashTogetherUnderForCostByTheirNumber(t *testing.T) {
-	skipIfShort(t)
-	t.Parallel()
-	bug := knownbug.Open(t, "crashes-in-a-group")
-	if stored := storedForCrashes(t, strings.Replace(anyPairs, "when:", "for: 1s, when:", 1)); stored >= 20 {
-		bug.Shows("%d verdicts were stored for each member", stored)
-	}
 }

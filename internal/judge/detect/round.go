@@ -171,7 +171,7 @@ func (d *Detector) describe(j *join) *verdict.GroupClear {
 	j.eachGuest((*guest).prefetchName, func(g *guest) {
 		m := g.Member
 		// A pair's end is published a reach after its time.
-		m.Gaps = gapsAfter(m.Gaps, max(earliest, math.MinInt64/2)-2*j.rule.reach())
+		m.Troubles = troublesAfter(m.Troubles, max(earliest, math.MinInt64/2)-2*j.rule.reach())
 		for len(m.Earlier) > 0 && min(m.Earlier[0].Settled, j.until) <= earliest {
 			m.Earlier = m.Earlier[1:]
 		}
@@ -261,7 +261,7 @@ func (d *Detector) tidy(j *join) {
 			return true
 		}
 		g.forgetStints(slowest)
-		g.Gaps = gapsAfter(g.Gaps, min(slowest, j.forgotten))
+		g.Troubles = troublesAfter(g.Troubles, min(slowest, j.forgotten))
 		if g.irregular = g.irregular && (g.loose || g.regularFrom() >= j.forgotten); g.irregular {
 			j.irregular = append(j.irregular, g)
 		}

@@ -48,6 +48,7 @@ type rule struct {
 	// near is the matcher's Reach.
 	near       rules.Class
 	matcher    track.Classifier
+	required   rules.Required
 	predicates int
 	// summer is the matcher of a sum.
 	summer *rules.Summer
@@ -63,6 +64,7 @@ type rule struct {
 func (r *rule) compile() {
 	spec := (&rules.Rule{Name: r.name, Over: r.over, When: r.when, Count: r.count, Greatest: r.greatest.state()}).Compiled()
 	r.matcher.Matcher, r.matcher.Sharing = spec.NewSharedMatcher(), spec.NewSharing(rules.RoleA|rules.RoleB)
+	r.required = spec.Required()
 	// The text was written by the same package, and a checkpoint has a checksum.
 	r.pairing.groups, _ = rules.ParseGroups(r.sides)
 	if groups := r.pairing.groups; groups != nil {

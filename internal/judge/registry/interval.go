@@ -21,7 +21,7 @@ type Interval struct {
 // OpenedBy returns the interval that e opens.
 func OpenedBy(e track.At, class uint16) Interval {
 	bound, _ := e.Clock().Primary()
-	return Interval{Start: e.Label(), earliest: e.Point().Time - bound.Hi, ref: bound.Ref, Track: int32(e.Track().Index), Class: class, bounded: e.Clock().Sure()}
+	return Interval{Start: e.Label(), earliest: e.Point().Time - bound.Hi, ref: bound.Ref, Track: int32(e.Track().Index), Class: class, bounded: e.Clock().Sure() && !e.Has(track.Bad)}
 }
 
 // CloseAt ends the interval at e. If that is read on a bad clock, its pairs go by another event's bounds.

@@ -1,6 +1,7 @@
 package skew
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/prefetch"
@@ -22,6 +23,11 @@ type Envelope struct {
 	believed, shift extent
 	on              []extentOn
 	lead            Lead
+	// blur is the greatest Blur. If limited, some clock Tolerates no more than tolerated.
+	blur, tolerated int64
+	limited         bool
+	// apart sums up the clocks that IncludeApart was given, or is nil.
+	apart *Envelope
 }
 
 // extent is the highest and the lowest that clocks count as being ahead. A wide bound counts
@@ -53,12 +59,41 @@ func (v *Envelope) Include(c *Clock, label, epsilon int64) bool {
 	believed, shift := counted(c.Spread, epsilon), extent{c.Shift, c.Shift}
 	high, low := c.Extent(epsilon)
 	believed.join(extent{high, low})
-	v.Join(&Envelope{From: label, To: label, filled: true, slewing: c.Slewing, unmeasured: !c.Measured(), believed: believed, shift: shift, lead: c.Lead()})
+	own := Envelope{From: label, To: label, filled: true, slewing: c.Slewing, unmeasured: !c.Measured(), believed: believed, shift: shift, lead: c.Lead(), blur: c.Blur(epsilon)}
+	own.tolerated, own.limited = c.Tolerates(epsilon)
+	v.Join(&own)
 	for _, b := range c.Measurements() {
 		v.joinOn(extentOn{b.Ref, counted(b.Range, epsilon)})
 	}
-	_, limited := c.Tolerates(epsilon)
-	return !limited && !c.Adrift(epsilon) && (c.then == nil || v.Include(c.then, label, epsilon))
+	return !own.outblurs(&own) && !c.Adrift(epsilon) && (c.then == nil || v.Include(c.then, label, epsilon))
+}
+
+// outblurs reports whether a clock of v is known too roughly to agree with one of o that has stepped.
+func (v *Envelope) outblurs(o *Envelope) bool { return o.limited && v.blur > o.tolerated }
+
+// Displaced reports whether the clock has made steps that nothing has undone.
+func (c *Clock) Displaced() bool { return c.Astray || c.shows != 0 }
+
+// SteppedApart reports whether a step has put the clock so far from label time that it can agree only with another such.
+func (c *Clock) SteppedApart(epsilon int64) bool {
+	return c.Displaced() && c.Measured() && bounds.Beyond(c.place(), 2*epsilon)
+}
+
+// IncludeApart is Include for a clock that is to be compared only with others that are given here.
+func (v *Envelope) IncludeApart(c *Clock, label, epsilon int64) bool {
+	if v.Cover(label); v.apart == nil {
+		v.apart = new(Envelope)
+	}
+	ok := v.apart.Include(c, label, epsilon)
+	// Its step took away the benefit of the doubt.
+	v.apart.believed.join(extent{c.place().Hi, c.place().Lo})
+	return ok
+}
+
+// Cover adds a label, and no clock.
+func (v *Envelope) Cover(label int64) {
+	nowhere := extent{-event.MaxTime / 2, event.MaxTime / 2}
+	v.Join(&Envelope{From: label, To: label, filled: true, believed: nowhere, shift: nowhere, lead: Lead{allowed: math.MaxInt32}})
 }
 
 // Join adds another envelope's clocks and time.
@@ -75,6 +110,15 @@ func (v *Envelope) Join(o *Envelope) {
 	v.slewing, v.unmeasured = v.slewing || o.slewing, v.unmeasured || o.unmeasured
 	for _, x := range o.on {
 		v.joinOn(x)
+	}
+	if v.blur = max(v.blur, o.blur); o.limited && (!v.limited || o.tolerated < v.tolerated) {
+		v.limited, v.tolerated = true, o.tolerated
+	}
+	if o.apart != nil {
+		if v.apart == nil {
+			v.apart = new(Envelope)
+		}
+		v.apart.Join(o.apart)
 	}
 }
 
@@ -108,7 +152,16 @@ func (v *Envelope) Clashes(o *Envelope, epsilon int64) bool {
 	if !v.filled || !o.filled || v.To < o.From || o.To < v.From {
 		return false
 	}
-	if v.slewing && o.unmeasured || o.slewing && v.unmeasured {
+	return v.differs(o, epsilon) || v.nears(o, epsilon) || o.nears(v, epsilon) || v.apart != nil && o.apart != nil && v.apart.differs(o.apart, epsilon)
+}
+
+// nears reports whether a clock of v is far enough out to agree with one that o has set apart. Only their pair can tell.
+func (v *Envelope) nears(o *Envelope, epsilon int64) bool {
+	return o.apart != nil && v.believed.apart(extent{}, epsilon)
+}
+
+func (v *Envelope) differs(o *Envelope, epsilon int64) bool {
+	if v.slewing && o.unmeasured || o.slewing && v.unmeasured || v.outblurs(o) || o.outblurs(v) {
 		return true
 	}
 	for _, x := range v.on {
@@ -140,6 +193,13 @@ func (v *Envelope) Visit(c *serial.Codec, near int64, like *Envelope) {
 		serial.Near(c, &x.low, x.high)
 		x.ref = uint64(ref)
 	})
+	if !c.Since(22) {
+		v.blur = event.MaxTime
+		return
+	}
+	c.Bools(&v.limited)
+	serial.Ints(c, &v.blur, &v.tolerated)
+	serial.Optional(c, &v.apart, func(apart *Envelope) { apart.Visit(c, near, v) })
 }
 
 // Basis returns a reference, and whether Agree says Confirmed of any two clocks that have the

@@ -104,6 +104,11 @@ func (t *Tracker) closeChain() {
 	}
 }
 
+// Recall takes a doubt from just before the Tracker started.
+func (t *Tracker) Recall(d Doubt, time event.Range, endless bool) {
+	t.link(d, time.Lo, time.Hi, endless)
+}
+
 // Resume says that the predicate begins here, though its processes do not. The condition may have held before.
 func (t *Tracker) Resume() { t.link(unjudged, t.at, t.at, true) }
 

@@ -6,11 +6,9 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// GroupClear stands for the spans of all the quiet pairs of one rule, which are clear unless a member has a gap or leaves in
+// GroupClear stands for the spans of all the quiet pairs of one rule, which are clear unless a member has a Trouble or leaves in
 // doubt. A pair's span follows from its two members, so the size of this follows the members and not the pairs.
 type GroupClear struct {
 	Rule    string
@@ -45,8 +43,8 @@ type Member struct {
 	DoubtFrom int64
 	// Earlier lists its stints before Since, oldest first. From and To may lie in any of them.
 	Earlier []Stint
-	// Gaps lists the times within its stints at which its state was unknown, oldest first.
-	Gaps []event.Range
+	// Troubles lists those within its stints, oldest first.
+	Troubles []Trouble
 }
 
 // TrustedTo returns the time at which the member's doubt begins, or else the end of time.
@@ -89,7 +87,7 @@ func (g *GroupClear) piecesOf(from, to int64) int64 {
 	return min(seconds(from, to), mostPieces)
 }
 
-// HasDoubt reports whether any span may be uncertain.
+// HasDoubt reports whether any member leaves in doubt.
 func (g *GroupClear) HasDoubt() bool {
 	return slices.ContainsFunc(g.Members, func(m Member) bool { return m.hasDoubt() })
 }
@@ -118,8 +116,8 @@ func (g *GroupClear) pieces() uint64 {
 	if g.Whole {
 		most = min(most, presentPieces)
 	}
-	// Each end of either member's gaps cuts their time.
-	most *= 4*g.mostGaps() + 1
+	// Each end of either member's troubles cuts their time.
+	most *= 4*g.mostTroubles() + 1
 	if g.HasDoubt() {
 		most++
 	}
@@ -186,11 +184,10 @@ func (g *GroupClear) cut(a, b *Member, stints [2]int, pieces uint64, piece *Verd
 	doubted, clearTo := trusted < whole.To, max(whole.From, min(trusted, whole.To))
 	for from, place := whole.From, uint64(0); from < clearTo || place == 0 && !doubted; {
 		// An end that comes alone takes the status of the moment before.
-		inOwn, to := a.GapAt(min(from, clearTo-1), clearTo)
-		inOther, to := b.GapAt(min(from, clearTo-1), to)
+		trouble, to := a.TroubleWith(b, min(from, clearTo-1), clearTo)
 		like, n, length := whole, g.piecesOf(from, to), to-from
-		if inOwn || inOther {
-			like, n = Verdict{Predicate: whole.Predicate, Status: Uncertain, Reason: Gap}, 1
+		if trouble.Reason != None {
+			like, n = Verdict{Predicate: whole.Predicate, Status: Uncertain, Reason: trouble.Reason, Message: trouble.Message}, 1
 		}
 		for k := range n {
 			*piece = like

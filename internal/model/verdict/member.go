@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// A member of a large group that has a gap, or leaves with its clock in doubt, has that said once, in a span that names only
+// A member of a large group that has a Trouble, or leaves with its clock in doubt, has that said once, in a span that names only
 // the member and stands for all its pairs. Several shards may judge those, and each says it under a name of
 // its own, so none can be out of order with another. The pairs' own spans follow from a GroupClear.
 
@@ -39,10 +39,12 @@ func (g *GroupClear) Select(accepts func(*Verdict) bool) Selection {
 		})
 	}
 	s := Selection{Wanted: wanted(Verdict{Status: Clear}), accepts: accepts}
-	if len(s.Wanted) > 0 || !g.HasDoubt() && !g.HasGaps() {
+	if len(s.Wanted) > 0 || !g.HasDoubt() && g.mostTroubles() == 0 {
 		return s
 	}
-	s.Wanted = append(wanted(Verdict{Status: Uncertain, Reason: Skew}), wanted(Verdict{Status: Uncertain, Reason: Gap})...)
+	for _, reason := range TroubleReasons {
+		s.Wanted = append(s.Wanted, wanted(Verdict{Status: Uncertain, Reason: reason})...)
+	}
 	slices.Sort(s.Wanted)
 	s.Wanted, s.told = slices.Compact(s.Wanted), map[string]*Member{}
 	for _, i := range s.Wanted {
@@ -56,16 +58,18 @@ func (g *GroupClear) Select(accepts func(*Verdict) bool) Selection {
 	return s
 }
 
-func (m *Member) hasOwnSpans() bool { return m.hasDoubt() || len(m.Gaps) > 0 }
+func (m *Member) hasOwnSpans() bool { return m.hasDoubt() || len(m.Troubles) > 0 }
 
 // knows reports whether a member's own span tells the reader of a pair's doubt.
 func (s *Selection) knows(member string, doubt *Verdict) bool {
 	m, time := s.told[member], doubt.From
-	if m != nil && doubt.Reason == Gap {
-		own, _ := m.GapAt(time, doubt.To)
-		return own
+	if m == nil {
+		return false
 	}
-	for i := 0; m != nil && i < m.Stints(); i++ {
+	if own, _ := m.TroubleAt(time, doubt.To); own.Reason == doubt.Reason {
+		return true
+	}
+	for i := 0; doubt.Reason == Skew && i < m.Stints(); i++ {
 		if i == len(m.Earlier) || time < m.Stint(i+1).Since {
 			return m.Stint(i).Doubted && m.Stint(i).DoubtFrom <= time
 		}

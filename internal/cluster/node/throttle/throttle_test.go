@@ -23,34 +23,39 @@ func backlog(process string, saved, judged int) detect.Backlog {
 func TestWhatIsSavedIsJudgedInTimeAndTheJudgeStaysBusy(t *testing.T) {
 	for _, bySpan := range []bool{false, true} {
 		for _, capacity := range []int{900, 500, 300} {
-			var g Gauge
-			var limits Limits
-			var savedIn []int
-			judged, refused := 0, false
-			for n := 1; n <= 600; n++ {
-				for len(savedIn) < 1000*n && !limits.Refuses(new(frame("a", len(savedIn)+1))) {
-					savedIn = append(savedIn, n)
-				}
-				refused = refused || len(savedIn) < 1000*n
-				if n == 480 {
-					if !refused || judged < 479*capacity {
-						t.Errorf("at %d a round, %d were judged, and refusing was %t", capacity, judged, refused)
-					}
-					capacity = 1e6
-				}
-				if judged = min(judged+capacity, len(savedIn)); judged < len(savedIn) && time.Duration(n-savedIn[judged])*round > 10*time.Second {
-					t.Fatalf("at %d a round, an event of round %d still waits in round %d", capacity, savedIn[judged], n)
-				}
-				b := backlog("a", len(savedIn), judged)
-				if bySpan {
-					b.Events, b.Span = math.MaxUint64, int64(b.Events)
-				}
-				limits = g.Limits([]detect.Backlog{b}, time.Unix(0, int64(n)*int64(round)))
-			}
-			if len(savedIn) != 600_000 {
-				t.Errorf("in the end only %d were saved", len(savedIn))
-			}
+			overload(t, capacity, bySpan)
 		}
+	}
+}
+
+func overload(t *testing.T, capacity int, bySpan bool) {
+	t.Helper()
+	var g Gauge
+	var limits Limits
+	var savedIn []int
+	judged, refused := 0, false
+	for n := 1; n <= 600; n++ {
+		for len(savedIn) < 1000*n && !limits.Refuses(new(frame("a", len(savedIn)+1))) {
+			savedIn = append(savedIn, n)
+		}
+		refused = refused || len(savedIn) < 1000*n
+		if n == 480 {
+			if !refused || judged < 479*capacity {
+				t.Errorf("at %d a round, %d were judged, and refusing was %t", capacity, judged, refused)
+			}
+			capacity = 1e6
+		}
+		if judged = min(judged+capacity, len(savedIn)); judged < len(savedIn) && time.Duration(n-savedIn[judged])*round > 10*time.Second {
+			t.Fatalf("at %d a round, an event of round %d still waits in round %d", capacity, savedIn[judged], n)
+		}
+		b := backlog("a", len(savedIn), judged)
+		if bySpan {
+			b.Events, b.Span = math.MaxUint64, int64(b.Events)
+		}
+		limits = g.Limits([]detect.Backlog{b}, time.Unix(0, int64(n)*int64(round)))
+	}
+	if len(savedIn) != 600_000 {
+		t.Errorf("in the end only %d were saved", len(savedIn))
 	}
 }
 

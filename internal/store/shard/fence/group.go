@@ -33,7 +33,7 @@ func clone(g *verdict.GroupClear) *verdict.GroupClear {
 	c.Members, c.Pairs, c.Owned = slices.Clone(g.Members), slices.Clone(g.Pairs), slices.Clone(g.Owned)
 	for i := range c.Members {
 		m := &c.Members[i]
-		m.Earlier, m.Gaps = slices.Clone(m.Earlier), slices.Clone(m.Gaps)
+		m.Earlier, m.Troubles = slices.Clone(m.Earlier), slices.Clone(m.Troubles)
 	}
 	return &c
 }

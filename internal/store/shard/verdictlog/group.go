@@ -21,8 +21,8 @@ var groupMark = []byte{0x80, 0}
 const (
 	groupAllBut = 1 << iota
 	groupWhole
+	// groupDoubt is the first of a flag for each of verdict.TroubleReasons.
 	groupDoubt
-	groupGaps
 )
 
 // So do these, for each member.
@@ -30,16 +30,11 @@ const (
 	memberGoesOn = 1 << iota
 	memberDoubted
 	memberReturned
-	memberGaps
+	memberTroubles
 )
 
-// clearKind is that of their spans, unless a member has a gap or leaves in doubt.
+// clearKind is that of their spans, unless a member has a trouble or leaves in doubt.
 const clearKind kind = 0
-
-var (
-	skewKind = kindOf(&verdict.Verdict{Status: verdict.Uncertain, Reason: verdict.Skew})
-	gapKind  = kindOf(&verdict.Verdict{Status: verdict.Uncertain, Reason: verdict.Gap})
-)
 
 // spansAtOnce is how many of them one Read looks at.
 const spansAtOnce = 4096
@@ -61,11 +56,10 @@ func groupKinds(block []byte) kindSet {
 	r := varint.NewReader(block[len(groupMark):])
 	_, _, _, flags := r.Uint(), r.Text(), r.Uint(), r.Uint()
 	kinds := kindSet(1 << clearKind)
-	if flags&groupDoubt != 0 {
-		kinds |= 1 << skewKind
-	}
-	if flags&groupGaps != 0 {
-		kinds |= 1 << gapKind
+	for i, reason := range verdict.TroubleReasons {
+		if flags&(groupDoubt<<i) != 0 {
+			kinds |= 1 << kindOf(&verdict.Verdict{Status: verdict.Uncertain, Reason: reason})
+		}
 	}
 	return kinds
 }
@@ -105,7 +99,10 @@ func UnmarshalGroup(b []byte) (*verdict.GroupClear, error) {
 }
 
 func appendGroup(b []byte, g *verdict.GroupClear) []byte {
-	flags := varint.Bit(g.AllBut, groupAllBut) | varint.Bit(g.Whole, groupWhole) | varint.Bit(g.HasDoubt(), groupDoubt) | varint.Bit(g.HasGaps(), groupGaps)
+	flags := varint.Bit(g.AllBut, groupAllBut) | varint.Bit(g.Whole, groupWhole)
+	for i, reason := range verdict.TroubleReasons {
+		flags |= varint.Bit(g.Doubts(reason), groupDoubt<<i)
+	}
 	b = varint.AppendUints(varint.AppendBytes(b, g.Rule), uint64(g.Epsilon), uint64(flags), uint64(g.Places))
 	for _, owned := range g.Owned {
 		b = append(b, varint.Bit(owned, 1))
@@ -114,7 +111,7 @@ func appendGroup(b []byte, g *verdict.GroupClear) []byte {
 	var like verdict.Member
 	for _, m := range g.Members {
 		is := varint.Bit(m.GoesOn, memberGoesOn) | varint.Bit(m.Doubted, memberDoubted) | varint.Bit(len(m.Earlier) > 0, memberReturned) |
-			varint.Bit(len(m.Gaps) > 0, memberGaps)
+			varint.Bit(len(m.Troubles) > 0, memberTroubles)
 		b = varint.AppendUints(varint.AppendBytes(b, m.Name), uint64(m.Rank), uint64(is), uint64(m.Place), m.Reference^like.Reference)
 		b = varint.AppendInts(b, m.From-like.From, m.To-m.From, m.Since-like.Since, m.MeasuredFrom-like.MeasuredFrom, m.End-like.End, m.Settled-m.End)
 		if m.Doubted {
@@ -123,8 +120,8 @@ func appendGroup(b []byte, g *verdict.GroupClear) []byte {
 		if len(m.Earlier) > 0 {
 			b = appendEarlier(b, &m)
 		}
-		if len(m.Gaps) > 0 {
-			b = appendGaps(b, &m)
+		if len(m.Troubles) > 0 {
+			b = appendTroubles(b, &m)
 		}
 		like = m
 	}
@@ -158,8 +155,8 @@ func readGroup(r *varint.Reader) (*verdict.GroupClear, error) {
 		if is&memberReturned != 0 {
 			readEarlier(r, &m)
 		}
-		if is&memberGaps != 0 {
-			readGaps(r, &m)
+		if is&memberTroubles != 0 {
+			readTroubles(r, &m)
 		}
 		if m.Place < 0 || int(m.Place) >= g.Places {
 			r.Fail()
@@ -201,19 +198,22 @@ func readEarlier(r *varint.Reader, m *verdict.Member) {
 	}
 }
 
-func appendGaps(b []byte, m *verdict.Member) []byte {
-	b = varint.AppendUints(b, uint64(len(m.Gaps)))
-	for _, gap := range m.Gaps {
-		b = varint.AppendInts(b, gap.Lo-m.From, gap.Hi-gap.Lo)
+func appendTroubles(b []byte, m *verdict.Member) []byte {
+	b = varint.AppendUints(b, uint64(len(m.Troubles)))
+	for _, t := range m.Troubles {
+		b = varint.AppendBytes(varint.AppendInts(b, t.Lo-m.From, t.Hi-t.Lo, int64(t.Reason), int64(varint.Bit(t.Apart, 1))), t.Message)
 	}
 	return b
 }
 
-func readGaps(r *varint.Reader, m *verdict.Member) {
-	m.Gaps = make([]event.Range, r.Count())
-	for i := range m.Gaps {
+func readTroubles(r *varint.Reader, m *verdict.Member) {
+	m.Troubles = make([]verdict.Trouble, r.Count())
+	for i := range m.Troubles {
 		from := m.From + r.Int()
-		m.Gaps[i] = event.Range{Lo: from, Hi: from + r.Int()}
+		m.Troubles[i] = verdict.Trouble{Range: event.Range{Lo: from, Hi: from + r.Int()}, Reason: verdict.Reason(r.Int()), Apart: r.Int() != 0, Message: r.Text()}
+		if !slices.Contains(verdict.TroubleReasons[:], m.Troubles[i].Reason) {
+			r.Fail()
+		}
 	}
 }
 

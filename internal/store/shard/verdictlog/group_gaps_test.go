@@ -24,8 +24,8 @@ func TestAReaderGetsEachGapOfAQuietPairThatItsOwnMembersDoNotTellOf(t *testing.T
 	open(t, &l, vfs.NewMem(1), nil, nil)
 	g := quietSecond(4, 0)
 	g.Members, g.Pairs = g.Members[:2], nil
-	g.Members[0].Gaps = []event.Range{{Lo: 1e8, Hi: 3e8}, {Lo: 14e8, Hi: 20e8}}
-	g.Members[1].Gaps = []event.Range{{Lo: 2e8, Hi: 5e8}}
+	g.Members[0].Troubles = []verdict.Trouble{gap(1e8, 3e8), gap(14e8, 20e8)}
+	g.Members[1].Troubles = []verdict.Trouble{gap(2e8, 5e8)}
 	l.AppendGroup(g)
 	span := func(from, to int) string { return fmt.Sprintf("[m00000 m00001] %d %d false", from, to) }
 	for filter, want := range map[Filter][]string{
@@ -44,4 +44,8 @@ func TestAReaderGetsEachGapOfAQuietPairThatItsOwnMembersDoNotTellOf(t *testing.T
 			}
 		}
 	}
+}
+
+func gap(from, to int64) verdict.Trouble {
+	return verdict.Trouble{Range: event.Range{Lo: from, Hi: to}, Reason: verdict.Gap}
 }
