@@ -7,12 +7,14 @@ It filled its volume while refilling, and stayed out. A `cluster drain` onto suc
 Two such nodes also lowered the budget, and so deleted history that fitted.
 
 **Fix.** A node's logs that descend from one shard know each other (`wal.Kin`). Each ends its segments where a relative has, compares a full one with the relative's entry by entry, and gives its own up for a link. The machine's full files are merged by address and checksum, at each survey of the disk.
-The file's descriptor is replaced in place, so readers notice nothing, and a later cut takes a copy first, as after a split. The budget now always counts common history once, and the walk that measured duplicates is gone.
+The file's descriptor is replaced in place, so readers notice nothing, and a later cut takes a copy first, as after a split.
 
 `TestARefilledNodeStoresTheCommonHistoryOfASplitOnce` and `TestRelativesStoreTheirCommonEntriesOnceAndPartSafely` show it. In the tester's runs, the refilled node now has 44 of 100 MiB free, and the others 45.
 
 **Cost.** The common history still crosses the network twice, and is read back once. The logs of a split shard take one more sync for each segment. Indexes and verdicts take room twice until both copies are whole.
-Without hard links, a split needs room for a copy, and refuses events if it has none.
+
+**The first fix also took all common history for linked.** A tester copied the folders with `cp -r`, or had 29ccf4dc refill them, and the volumes then refused events before any history was due.
+Logs now merge when they open too, which reads the copies once (`TestRelativesThatWereCopiedWithoutTheirLinksShareAgain`). What is still stored twice, as when an earlier release chose the boundaries, again counts against the volume (`TestHistoryThatIsStoredTwiceExpiresBeforeItRefuses`).
 
 | Also tried or considered | Why not |
 |---|---|

@@ -9,6 +9,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
 // A shard keeps what another has yet to copy for as long as it has room, or that one might never know what it has
@@ -72,7 +73,7 @@ func (h *held) surveyEvery() time.Duration {
 }
 
 func (h *held) surveyCopies(ctx context.Context) {
-	known, age, warned := map[int]int64{}, time.Duration(0), false
+	known, usage, warned := map[int]int64{}, shard.Usage{}, false
 	for again := true; again; again = ctxtime.Sleep(ctx, h.surveyEvery()) {
 		layout, began := h.n.view.Load().layout, socktime.Now()
 		horizons := slices.Repeat([]int64{math.MaxInt64}, layout.Shards)
@@ -101,14 +102,19 @@ func (h *held) surveyCopies(ctx context.Context) {
 			known[shard] = upTo[shard]
 		}
 		h.copied.Store(min(slices.Min(upTo), h.partnersUpTo(layout.Shards)))
-		was, behind := age, sinceOrEver(slices.Min(upTo))
-		if age = h.Machine.Usage().Age; age < was && behind > max(age, slowestSurvey) && !warned {
+		was, behind := usage, sinceOrEver(slices.Min(upTo))
+		if usage = h.Machine.Usage(); expiredForRoom(was, usage) && behind > max(usage.Age, slowestSurvey) && !warned {
 			h.log.Warn("a nearly full disk has expired history that another shard may have yet to copy; violations across the two in that time may get no verdict",
-				"other", slices.Index(upTo, slices.Min(upTo)), "kept", age)
+				"other", slices.Index(upTo, slices.Min(upTo)), "kept", usage.Age)
 			warned = true
 		}
-		warned = warned && behind > age
+		warned = warned && behind > usage.Age
 	}
+}
+
+// expiredForRoom reports whether some history has expired near the limit. Elsewhere only what is copied does, though a new leader may not know of that.
+func expiredForRoom(was, now shard.Usage) bool {
+	return now.Age < was.Age && now.Limit > 0 && max(was.Bytes, now.Bytes) >= now.Limit/2
 }
 
 // savedFor returns for how long the shard has been saving events from a time or later.

@@ -44,7 +44,6 @@ func (k *Kin) members() []*Log {
 type place struct {
 	first, next uint64
 	offset      uint32
-	full        bool
 }
 
 // placeOf goes by the entry's index, term and size. That is enough to choose boundaries by.
@@ -59,7 +58,7 @@ func (l *Log) placeOf(e Entry) place {
 	if s.term(e.Index) != e.Term || offsets[1]-offsets[0] != uint32(recordBytes(len(e.Data))) {
 		return place{}
 	}
-	return place{s.first, s.next(), offsets[0], s != l.tail()}
+	return place{s.first, s.next(), offsets[0]}
 }
 
 func (l *Log) placeInKin(e Entry) place {
@@ -105,17 +104,10 @@ func (l *Log) hasRelatives() bool { return len(l.opts.Kin.members()) > 1 }
 
 // mergeWithKin gives up a full segment's file if a relative has its like. A failure costs only room.
 func (l *Log) mergeWithKin(s *segment) {
-	if !l.hasRelatives() {
-		return
-	}
-	last, err := l.Entries(s.next()-1, s.next(), 0)
-	if err != nil {
-		return
-	}
 	l.opts.Kin.merging.Lock()
 	defer l.opts.Kin.merging.Unlock()
 	for _, relative := range l.opts.Kin.members() {
-		matches := func() bool { return relative.placeOf(last[0]) == l.placeOf(last[0]) }
+		matches := func() bool { return relative.hasFull(s) }
 		if relative == l || !matches() {
 			continue
 		}
@@ -125,6 +117,14 @@ func (l *Log) mergeWithKin(s *segment) {
 			return
 		}
 	}
+}
+
+// hasFull reports whether the log has a full segment whose entries have the indexes, terms and sizes of another's.
+func (l *Log) hasFull(like *segment) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	s := l.segments[max(l.find(like.first), 0)]
+	return s != l.tail() && slices.Equal(s.terms, like.terms) && slices.Equal(s.offsets, like.offsets)
 }
 
 // repeats reports whether another file has all of a segment's entries, undamaged and in the same places.
@@ -158,4 +158,8 @@ func (l *Log) joinKin() {
 		_ = l.fs.Remove(path.Join(l.dir, vfs.MergingName))
 	}
 	l.opts.Kin.join(l)
+	// The folders may have been copied without their links.
+	for _, s := range l.segments[:len(l.segments)-1] {
+		l.mergeWithKin(s)
+	}
 }

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
 	"path"
 	"sync"
 	"testing"
@@ -81,4 +82,15 @@ func TestReadsGoOnWhileRelativesAreRefilledSideBySide(t *testing.T) {
 		})
 	}
 	tasks.Wait()
+}
+
+func TestRelativesThatWereCopiedWithoutTheirLinksShareAgain(t *testing.T) {
+	dir, copied := t.TempDir(), t.TempDir()
+	for _, l := range openRelatives(t, dir, 6000, 6000) {
+		must(t, l.Append(entries(1, 50, 1)))
+	}
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	if openRelatives(t, copied, 6000, 6000); vfs.Linked(copied) != vfs.Linked(dir) || vfs.Linked(dir) == 0 {
+		t.Errorf("%d bytes are shared, and in the copy %d", vfs.Linked(dir), vfs.Linked(copied))
+	}
 }

@@ -33,8 +33,8 @@ type Disk struct {
 	Sharers uint64
 	// Kept is the history of each replica on it, the reporting one's first.
 	Kept []uint64
-	// Shared is what Kept counts again since a split.
-	Shared uint64
+	// Shared is what Kept counts again since a split, and Linked the part of that which takes no room again.
+	Shared, Linked uint64
 	// Overhead is what the replicas store beside their history.
 	Overhead uint64
 }
@@ -57,7 +57,7 @@ func (d Disk) stored() (bytes uint64) {
 	for _, kept := range d.Kept {
 		bytes += kept
 	}
-	return bytes - min(bytes, d.Shared)
+	return bytes - min(bytes, d.Linked)
 }
 
 // Advice is the largest --disk under which history expires before the free space runs out.
@@ -76,7 +76,7 @@ func (d Disk) Report() Report {
 		return r
 	}
 	size := d.lessReserve(d.ownPart(d.Total))
-	r.Fits = share(usable(max(size-min(size, d.Overhead), leastRoom)), r.Others, d.Shared)
+	r.Fits = share(usable(max(size-min(size, d.Overhead), leastRoom)), r.Others, d.Linked)
 
 	// A large shard needs more of the free space than a small one, since it refuses at a part of its ceiling.
 	own := float64(d.Kept[0])
@@ -91,7 +91,10 @@ func (d Disk) Report() Report {
 func (r Report) least() uint64 { return leastRoom / uint64(len(r.Others)+1) }
 
 // Lacks reports whether the disk would fill before history expires.
-func (r Report) Lacks(s Sizes) bool { return r.Room < max(r.least(), s.Budget) }
+func (d Disk) Lacks(f Flags, s Sizes) bool {
+	allowed := min(f.Unmeasured().Budget, usable(d.lessReserve(d.ownPart(d.Total))))
+	return d.Total > 0 && shard.BudgetFor(usable(d.Advice())) < max(allowed, s.Budget)
+}
 
 // Flags are --disk and --disk-limit. Zero means no bound.
 type Flags struct{ Disk, DiskLimit uint64 }

@@ -58,7 +58,7 @@ func TestShardsExpireOnlyWhatDoesNotFitTogether(t *testing.T) {
 			d.Kept, stored = append(d.Kept, common+own), stored+own
 		}
 		if seed%2 == 0 {
-			flags, d.Total, fits = Flags{}, 100*mib, 69*mib
+			flags, d.Total, d.Linked, fits = Flags{}, 100*mib, d.Shared, 69*mib
 		}
 		d.Free = d.Total - min(d.Total, stored)
 		expiring, refusing := false, false
@@ -123,5 +123,26 @@ func TestManyShardsRefuseBeforeTheyFillAVolume(t *testing.T) {
 	sizes := Flags{}.Sizes(thrice(Disk{Total: 256 * mib, Free: free, Kept: slices.Repeat([]uint64{mib}, shards)}))
 	if growth := shards * (sizes.Ceiling - mib); growth > free || growth < free/2 {
 		t.Errorf("they may grow by %d MiB, under %+v", growth/mib, sizes)
+	}
+}
+
+func TestHistoryThatIsStoredTwiceExpiresBeforeItRefuses(t *testing.T) {
+	const common = 25 * mib
+	for kept := uint64(common); ; kept += mib / 4 {
+		sizes := Flags{}.Sizes(thrice(Disk{Total: 100 * mib, Free: 100*mib - 2*kept, Kept: []uint64{kept, kept}, Shared: common}))
+		if kept >= usable(sizes.Ceiling) {
+			t.Fatalf("%d MiB meet %+v", kept/mib, sizes)
+		} else if expires(kept, sizes) {
+			return
+		}
+	}
+}
+
+func TestADiskLacksRoomOnlyIfItWouldFillBeforeHistoryExpires(t *testing.T) {
+	for others, want := range map[uint64]bool{0: false, 10 * mib: false, 25 * mib: true} {
+		d := Disk{Total: 100 * mib, Free: 40*mib - others, Kept: []uint64{0, 60 * mib}}
+		if got := d.Lacks(Flags{}, Flags{}.Sizes(thrice(d))); got != want {
+			t.Errorf("beside %d MiB of other files: %t", others/mib, got)
+		}
 	}
 }
