@@ -53,10 +53,10 @@ type member struct {
 	active, gone bool
 	// polled says that verdicts may not tell whether it is active, so the status does.
 	polled bool
+	// late says that it had a late violation, and that the status has yet to show whether that may go on.
+	late bool
 	// nameless says that only its rule and its key have outlived a failover.
 	nameless bool
-	// presumed is the start of a violation that was counted without its verdict.
-	presumed api.Time
 	// raised is when it was last in trouble.
 	raised time.Time
 	// shards are those that were last known to wait for it. A failover forgets them.
@@ -80,10 +80,16 @@ type book struct {
 	members  map[string]*member
 	// others has the storms of the active subjects of which a failover has left only a fingerprint.
 	others map[uint32]*episode
+	// sightings wait for their verdicts. presumed has the episodes that have counted one without, by its violationPrint.
+	sightings map[string]sighting
+	presumed  map[uint32]*episode
 }
 
 func newBook(kind Kind, config *Config) *book {
-	return &book{kind: kind, config: config, members: map[string]*member{}, others: map[uint32]*episode{}}
+	return &book{
+		kind: kind, config: config, members: map[string]*member{}, others: map[uint32]*episode{},
+		sightings: map[string]sighting{}, presumed: map[uint32]*episode{},
+	}
 }
 
 // raise notes trouble with a subject. Trouble that is not lasting keeps its episode open only for Config.Hold.
@@ -94,12 +100,9 @@ func (b *book) raise(key []byte, s subject, since int64, lasting bool, now time.
 	}
 	if lasting {
 		m.set(true, m.gone)
-		m.polled = false
+		m.polled, m.late = false, false
 	}
 	m.raised, m.episode.lively = now, now
-	if m.episode.Wide && !m.active {
-		b.clear(key, false, now)
-	}
 	return m
 }
 
@@ -213,7 +216,7 @@ func (b *book) clear(key []byte, ended bool, now time.Time) {
 		m.raised, m.episode.lively = now, now
 	}
 	m.set(false, m.gone)
-	if m.polled = false; m.episode.Wide {
+	if m.polled, m.late = false, false; m.episode.Wide {
 		// Its groups may be many and large, and the episode is found without them.
 		delete(b.members, string(key))
 	}
@@ -224,5 +227,6 @@ func (b *book) forget() {
 	before := len(b.episodes)
 	if b.episodes = slices.DeleteFunc(b.episodes, func(e *episode) bool { return e.closed }); len(b.episodes) < before {
 		maps.DeleteFunc(b.members, func(_ string, m *member) bool { return m.episode.closed })
+		maps.DeleteFunc(b.presumed, func(_ uint32, e *episode) bool { return e.closed })
 	}
 }

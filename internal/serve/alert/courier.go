@@ -19,7 +19,7 @@ const (
 	// sendEvery is the least time between two messages, and so between retries.
 	sendEvery = time.Second
 	saveEvery = 10 * time.Second
-	// The status is asked for a few times within Config.WaitFor, but within these limits.
+	// The status is asked for a few times within Config.WaitFor and Config.Hold, but within these limits.
 	minStatusEvery, maxStatusEvery = time.Second, 10 * time.Second
 	// Its lists have listed entries, or mostListed if that cuts one short.
 	listed, mostListed = 1000, 100_000
@@ -157,7 +157,7 @@ func (t *term) step(ctx context.Context) error {
 		if status = t.status(ctx, listed); t.tracker.wantsMore(status) {
 			status = t.status(ctx, mostListed)
 		}
-		t.nextPoll = time.Now().Add(min(max(t.config.WaitFor/4, minStatusEvery), maxStatusEvery))
+		t.nextPoll = time.Now().Add(min(max(min(t.config.WaitFor, t.config.Hold)/4, minStatusEvery), maxStatusEvery))
 	}
 	now := time.Now()
 	inForce, _ := t.cluster.RulesInForce()

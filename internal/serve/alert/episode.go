@@ -109,12 +109,6 @@ func (e *episode) lingers(now time.Time, hold time.Duration) bool {
 // urgent reports whether there is news that should not wait for the next repeat.
 func (e *episode) urgent() bool { return !e.Announced || e.Proven > 0 && !e.ToldProven }
 
-// awaitsVerdict reports whether a violation that only the status has shown may yet get its cursor. The status
-// is ahead of the saved verdicts, and Alertmanager passes on no later annotation. An expired verdict never comes.
-func (e *episode) awaitsVerdict(now time.Time) bool {
-	return e.Kind == Violated && e.Cursor == "" && now.Sub(e.opened) < clusterTimeout
-}
-
 // aboutOne reports whether the episode has a single subject, which Processes names.
 func (e *Episode) aboutOne() bool { return !e.Storm && e.Likely == nil }
 

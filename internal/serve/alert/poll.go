@@ -12,7 +12,7 @@ import (
 
 // resume makes the next polls check the episodes that a leader has taken over.
 func (t *tracker) resume(lost bool) {
-	t.resumed, t.lost = true, t.lost || lost
+	t.resumed, t.inexact, t.missed = true, t.inexact || lost, t.missed || lost
 	for _, e := range t.violated.episodes {
 		e.partial = e.Storm && !e.whole && e.members < e.Subjects
 	}
@@ -20,7 +20,7 @@ func (t *tracker) resume(lost bool) {
 
 // wantsMore reports whether a status with short lists leaves out something that poll needs.
 func (t *tracker) wantsMore(status *api.Status) bool {
-	violations := t.resumed || t.lost || t.violated.polls() || len(t.violated.others) > 0
+	violations := t.resumed || t.inexact || t.violated.polls() || len(t.violated.others) > 0
 	return len(status.Waiting) >= listed || len(status.Uncertain) >= listed ||
 		violations && max(len(status.Violated), len(status.LastViolated)) >= listed
 }
@@ -32,7 +32,7 @@ func (t *tracker) poll(status *api.Status, behind bool, now time.Time) {
 	if behind {
 		return
 	}
-	if t.lost {
+	if t.inexact {
 		t.violated.pollAll(now)
 		t.uncertain.pollAll(now)
 	}
@@ -51,7 +51,7 @@ func (t *tracker) poll(status *api.Status, behind bool, now time.Time) {
 	t.violated.poll(violated, allViolated && allUncertain, status.Uncertain, now)
 	t.uncertain.poll(status.Uncertain, allUncertain, nil, now)
 	if allViolated {
-		t.resumed, t.lost = false, false
+		t.resumed, t.inexact, t.missed = false, false, false
 		for _, e := range t.violated.episodes {
 			e.partial = false
 		}
@@ -111,13 +111,11 @@ func (t *tracker) findViolations(violated []api.PredicateStatus, now time.Time) 
 			continue
 		}
 		// An `all` rule's episode does not keep the groups that have cleared, nor did earlier releases name any.
-		if i := slices.IndexFunc(b.episodes, func(e *episode) bool { return e.Rule == s.Rule && (e.partial || e.Wide && t.lost) }); i >= 0 {
+		if i := slices.IndexFunc(b.episodes, func(e *episode) bool { return e.Rule == s.Rule && (e.partial || e.Wide && t.missed) }); i >= 0 {
 			m := b.join(key, s, b.episodes[i])
 			m.polled, m.raised = true, now
-		} else if t.lost {
-			m := b.raise(key, s, int64(p.Since), true, now)
-			m.polled, m.presumed = true, p.Since
-			m.episode.count(proven, func() string { return m.episode.Cursor })
+		} else if _, seen := b.sightings[string(key)]; t.missed && !seen {
+			b.sightings[string(key)] = sighting{p, now}
 		}
 	}
 }
@@ -182,8 +180,11 @@ func (b *book) poll(troubled []api.PredicateStatus, whole bool, undecided []api.
 	for key, m := range b.members {
 		switch {
 		case !m.polled:
-		case inTrouble[key]:
+		case inTrouble[key], m.late && inDoubt[key]:
 			m.set(true, m.gone)
+			m.late = false
+		case whole && m.late:
+			b.clear([]byte(key), false, now)
 		case whole && m.active && !inDoubt[key]:
 			// The status may be a moment behind, which the next will show.
 			m.set(false, m.gone)

@@ -25,6 +25,8 @@ type savedEpisode struct {
 	// Others are the fingerprints of more active subjects, and Whole says that none is left out.
 	Others []byte `json:",omitempty"`
 	Whole  bool   `json:",omitempty"`
+	// Presumed are the violationPrints of those that it has counted without their verdicts.
+	Presumed []byte `json:",omitempty"`
 	// Idle is how long it had had no news.
 	Idle time.Duration `json:",omitempty"`
 }
@@ -33,8 +35,6 @@ type savedSubject struct {
 	subject
 	// Key, if set, stands for the processes.
 	Key []byte `json:",omitempty"`
-	// Presumed is the member's, or the next leader would count that violation again at its verdict.
-	Presumed api.Time `json:",omitempty"`
 }
 
 func fingerprint(key []byte) uint32 { return crc32.ChecksumIEEE(key) }
@@ -51,9 +51,9 @@ func (b *book) save(now time.Time) []savedEpisode {
 			nameBytes += len(m.Processes[i]) + len(`"",`)
 		}
 		if m.nameless || len(m.Processes) > namesShown && nameBytes > savedNameBytes {
-			return savedSubject{subject{Rule: m.Rule}, []byte(key), m.presumed}
+			return savedSubject{subject{Rule: m.Rule}, []byte(key)}
 		}
-		return savedSubject{subject: m.subject, Presumed: m.presumed}
+		return savedSubject{subject: m.subject}
 	}
 	addPrint := func(s *savedEpisode, sum uint32) {
 		if prints++; prints > savedPrints {
@@ -64,19 +64,25 @@ func (b *book) save(now time.Time) []savedEpisode {
 	}
 	for key, m := range b.members {
 		switch s := byEpisode[m.episode]; {
-		case m.active && (room > 0 || !m.episode.Storm || len(s.Active) == 0 && !m.gone):
+		case (m.active || m.late) && (room > 0 || !m.episode.Storm || len(s.Active) == 0 && !m.gone):
 			// Without its names, nothing would show that it is gone.
 			if sub := named(key, m); sub.Key == nil || !m.gone {
 				s.Active, room = append(s.Active, sub), room-1
 			}
 		case !m.episode.Storm:
 			s.Cleared = append(s.Cleared, named(key, m))
-		case m.holds():
+		case m.holds(), m.polled && !m.gone:
 			addPrint(s, fingerprint([]byte(key)))
 		}
 	}
 	for sum, e := range b.others {
 		addPrint(byEpisode[e], sum)
+	}
+	room = savedPrints
+	for sum, e := range b.presumed {
+		if room--; room >= 0 {
+			byEpisode[e].Presumed = binary.LittleEndian.AppendUint32(byEpisode[e].Presumed, sum)
+		}
 	}
 	return saved
 }
@@ -93,7 +99,6 @@ func (b *book) restore(saved savedEpisode, now time.Time) {
 			key = s.appendKey(nil)
 		}
 		m := b.join(key, s.subject, e)
-		m.presumed = s.Presumed
 		if m.nameless = s.Key != nil; i < len(saved.Active) {
 			m.set(true, m.gone)
 			m.raised = now
@@ -104,6 +109,9 @@ func (b *book) restore(saved savedEpisode, now time.Time) {
 			b.others[sum] = e
 			e.active++
 		}
+	}
+	for rest := saved.Presumed; len(rest) >= crc32.Size; rest = rest[crc32.Size:] {
+		b.presumed[binary.LittleEndian.Uint32(rest)] = e
 	}
 	e.whole = saved.Whole
 }

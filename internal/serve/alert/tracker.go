@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
-	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 // stateVersion is the format of what a leader leaves for the next.
@@ -30,9 +30,9 @@ type tracker struct {
 	scope        scope
 	// passOn is how long the receiver may take to pass an episode on.
 	passOn time.Duration
-	// resumed says that the episodes are yet to be checked against a whole status, and lost
-	// that verdicts may have expired unread.
-	resumed, lost bool
+	// resumed says that the episodes are yet to be checked against a whole status, inexact that
+	// verdicts may not tell what becomes of them, and missed that some may have expired unread.
+	resumed, inexact, missed bool
 	// strays are resolutions of episodes that only a deposed leader has open.
 	strays []*episode
 	// finals are the counts of the latest episodes of violations to have resolved.
@@ -79,15 +79,21 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	rule, _, late := strings.Cut(v.Rule, "/via/")
 	s := subject{rule, v.Processes}
 	t.key = s.appendKey(t.key[:0])
+	if !late && (v.Status != verdict.Uncertain || v.Ended) {
+		// What the status has shown is over, or has a verdict from here on.
+		delete(t.violated.sightings, string(t.key))
+	}
 	switch {
 	case v.Status == verdict.Violated && !v.Proven && t.config.ProvenOnly:
+		// A violation that pages nobody must not end a doubt, which would.
+		return
 	case v.Likelihood() == verdict.Unlikely:
 		// By the estimate it never began, so there is no end to wait for.
 		t.summaryKey = subject{Rule: rule}.appendKey(t.summaryKey[:0])
 		t.unlikely.raise(t.summaryKey, s, v.From, false, now).episode.count(false, cursor)
+		return
 	case v.Status == verdict.Violated:
-		// A late violation lies in time that the predicate has left behind, so no clear span need follow.
-		t.violated.raise(t.key, s, v.From, !late, now).count(v, cursor)
+		t.violated.violate(t.key, s, v, late, cursor, now)
 	case !late && (v.Status == verdict.Clear || v.Ended):
 		t.violated.clear(t.key, v.Ended, now)
 	}
@@ -113,13 +119,24 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	}
 }
 
-// count counts a violation, unless the status showed it first.
-func (m *member) count(v *verdict.Verdict, cursor func() string) {
-	if m.presumed != 0 && m.presumed == api.Time(v.From) {
-		m.presumed, m.episode.Cursor = 0, cursor()
+// violate takes the verdict of a violation.
+func (b *book) violate(key []byte, s subject, v *verdict.Verdict, late bool, cursor func() string, now time.Time) {
+	if e := b.takePresumed(key, cmp.Or(v.Since, v.From)); e != nil {
+		// The clear span before it may have been taken for its end.
+		m := b.recall(key, s, now)
+		if m == nil {
+			m = b.join(key, s, e)
+		}
+		m.set(true, m.gone)
+		m.polled, m.late, m.raised, e.Cursor = late, false, now, cursor()
 		return
 	}
+	m := b.raise(key, s, v.From, !late, now)
 	m.episode.count(v.Proven, cursor)
+	if late && !m.active {
+		// It lies in time that the predicate has left behind, so no clear span need follow. Yet it may go on.
+		m.polled, m.late = true, true
+	}
 }
 
 func (e *episode) count(proven bool, cursor func() string) {
@@ -224,6 +241,7 @@ func (t *tracker) correct(sent []Episode) {
 // open episode. The caller must tell delivered of those that it delivers, before it
 // calls any other method.
 func (t *tracker) due(now time.Time) []*episode {
+	t.violated.presume(now)
 	episodes, repeat := slices.Clone(t.strays), now.Sub(t.sent) >= t.config.Repeat
 	for _, b := range t.books() {
 		for _, e := range b.episodes {
@@ -232,7 +250,7 @@ func (t *tracker) due(now time.Time) []*episode {
 			if e.over(now, t.config.Hold) {
 				e.Status = resolved
 			}
-			if (e.owed || e.urgent() || e.Status == resolved) && !b.gathers(e, now) && !e.awaitsVerdict(now) {
+			if (e.owed || e.urgent() || e.Status == resolved) && !b.gathers(e, now) {
 				e.Summary, episodes = e.summarise(), append(episodes, e)
 			}
 		}
@@ -267,7 +285,9 @@ type savedState struct {
 	Cursor   string
 	Episodes []savedEpisode
 	// Exact says that the verdicts after the cursor will tell all that becomes of them.
-	Exact        bool
+	Exact bool
+	// Complete says that no violation is missing from them, even if they are not Exact.
+	Complete     bool               `json:",omitempty"`
 	Finals       []final            `json:",omitempty"`
 	Trail        []uint32           `json:",omitempty"`
 	EndedInDoubt map[string]stretch `json:",omitempty"`
@@ -275,7 +295,8 @@ type savedState struct {
 
 func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
 	state := savedState{Version: stateVersion, Cursor: cursor, Finals: t.finals, Trail: t.trail, EndedInDoubt: t.endedInDoubt}
-	state.Exact = !t.lost && !t.violated.polls() && !t.uncertain.polls()
+	state.Complete = !t.missed && len(t.violated.sightings) == 0
+	state.Exact = state.Complete && !t.inexact && !t.violated.polls() && !t.uncertain.polls()
 	for _, b := range t.books() {
 		state.Episodes = append(state.Episodes, b.save(now)...)
 	}
@@ -298,6 +319,7 @@ func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error)
 			}
 		}
 	}
-	t.lost, t.finals, t.trail = !state.Exact, state.Finals, state.Trail
+	t.inexact, t.missed = !state.Exact, !state.Exact && !state.Complete
+	t.finals, t.trail = state.Finals, state.Trail
 	return state.Cursor, nil
 }
