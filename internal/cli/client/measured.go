@@ -10,13 +10,15 @@ import (
 
 // MeasureClock has the cluster measure the clock of the events that Send sends. They must give
 // "steady" by socktime.Now, and go one request at a time. Call it after SetDialer, and before any request.
-func (c *Client) MeasureClock() {
-	c.http.Transport = &measuring{Transport: c.http.Transport.(*http.Transport)}
+// oldest gives the earliest "steady" that an event after the request's may have.
+func (c *Client) MeasureClock(oldest func() int64) {
+	c.http.Transport = &measuring{Transport: c.http.Transport.(*http.Transport), oldest: oldest}
 }
 
 // measuring returns each answer's ticket with the next request.
 type measuring struct {
 	*http.Transport
+	oldest   func() int64
 	ticket   string
 	received int64
 }
@@ -27,7 +29,7 @@ func (m *measuring) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if m.ticket != "" {
 		r = r.Clone(r.Context())
-		r.Header.Set(api.ClockHeader, fmt.Sprint(m.ticket, " ", m.received, " ", socktime.Now()))
+		r.Header.Set(api.ClockHeader, fmt.Sprint(m.ticket, " ", m.received, " ", socktime.Now(), " ", m.oldest()))
 	}
 	response, err := m.Transport.RoundTrip(r)
 	if err == nil && response.StatusCode == http.StatusOK {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type stream struct {
 	unsaved            []report
 	// sent is how many of them were in the newest request.
 	sent int
+	// reached is the steady clock at the newest report that was sent. The next is no older, but comes only as its poll ends.
+	reached int64
 	// dropped says that the report before the next was lost, and named that any was ever saved.
 	dropped, named bool
 	// stuck says that nothing of it is saved since a request failed.
@@ -202,9 +205,21 @@ func (o *outbox) request(ticketed bool) ([]byte, error) {
 		if err := encoder.Encode(l); err != nil {
 			return nil, err
 		}
+		s.reached = r.at.steady[0]
 		s.sent, o.lines, turns = s.sent+1, append(o.lines, s), append(turns, process)
 	}
 	return events.Bytes(), nil
+}
+
+// oldest is the earliest instant of any report that is yet to be sent.
+func (o *outbox) oldest() int64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	at := int64(math.MaxInt64)
+	for _, s := range o.streams {
+		at = min(at, s.reached)
+	}
+	return at
 }
 
 func (o *outbox) acknowledge() {

@@ -57,8 +57,8 @@ type Config struct {
 
 // Run polls until ctx ends, and then seals the targets' streams.
 func Run(ctx context.Context, cluster *client.Client, config Config) error {
-	cluster.MeasureClock()
 	out := newOutbox(cluster, config.Targets, config.Log)
+	cluster.MeasureClock(out.oldest)
 	polling, stop := context.WithCancel(ctx)
 	var pollers sync.WaitGroup
 	for _, target := range config.Targets {
@@ -80,13 +80,16 @@ func (c *Config) follow(ctx context.Context, target Target, out *outbox) {
 	defer ticker.Stop()
 	s, said := newSampler(c.Every, c.Probe.Timeout), ""
 	for {
-		began := now()
-		state, err := c.Probe.ask(ctx, target.URL)
+		next := hedged(ctx, s.previous, c.Every/2, func(ctx context.Context) outcome {
+			began := now()
+			state, err := c.Probe.ask(ctx, target.URL)
+			return outcome{sample{began, now(), state, errors.Is(err, errTimedOut)}, err}
+		})
 		if ctx.Err() != nil {
 			return
 		}
-		out.add(target.Process, s.take(sample{began, now(), state, errors.Is(err, errTimedOut)})...)
-		if news := describe(state, err); news != said {
+		out.add(target.Process, s.take(next.sample)...)
+		if news := describe(next.state, next.err); news != said {
 			said = news
 			c.Log.Printf("%s: %s", target.Process, news)
 		}

@@ -12,7 +12,7 @@ import (
 const (
 	ticketVersion = 3
 	// keptAnswers is how many a ticket recalls besides its own.
-	keptAnswers = 2
+	keptAnswers = 4
 	// The events of a request share a measurement while they span no more than
 	// longestRun, and their clock keeps within widestRun of the steady one.
 	longestRun, widestRun = int64(100 * time.Millisecond), int64(50 * time.Microsecond)
@@ -24,7 +24,7 @@ const (
 // sender hands it back, so it needs no logic of its own, and may change nodes at will.
 type ticket struct {
 	// earlier holds the newest answer that the sender's events had reached, and one that they have yet
-	// to. readings are this answer's, and serve only the events after it arrives.
+	// to, and likewise for its slowest stream. readings are this answer's, and serve only the events after it arrives.
 	earlier  []footing
 	readings []Reading
 	gauge    Gauge
@@ -65,9 +65,11 @@ type Request struct {
 	// The answer with the ticket reached the sender by its instant
 	// received, and this request left it no earlier than sent.
 	received, sent int64
-	// answers are the earlier ones and that one. reached is the index of the last that some event followed.
-	answers []footing
-	reached int
+	// answers are the earlier ones and that one. reached is the index of the last that some event followed,
+	// and needed, if it lags, of the last that all of the sender's next events will follow.
+	answers         []footing
+	reached, needed int
+	lags            bool
 	// holds counts its own events.
 	holds tally
 	path  Path
@@ -112,13 +114,22 @@ func (r *Request) Count(process string, events uint64) {
 	*n = max(*n, events)
 }
 
+// Expect notes that later requests may hold events from the sender's instant oldest on, however new these are.
+func (r *Request) Expect(oldest int64) { r.needed, r.lags = max(r.heardBy(oldest)-1, 0), true }
+
+// heardBy counts the answers that had come by an instant of the sender's.
+func (r *Request) heardBy(at int64) int {
+	n := len(r.answers)
+	for n > 0 && at < r.answers[n-1].heardAt {
+		n--
+	}
+	return n
+}
+
 // Add puts an event in its stream's run, which may be nil, or else begins another. It returns
 // the run that has the event. Earlier requests held the stream's events up to the seq sent.
 func (r *Request) Add(run *Run, g Glance, process string, sent uint64) *Run {
-	follows := len(r.answers)
-	for follows > 0 && g.Before < r.answers[follows-1].heardAt {
-		follows--
-	}
+	follows := r.heardBy(g.Before)
 	r.reached = max(r.reached, follows-1)
 	if run != nil && follows == run.follows && g.Before >= run.evidence.First {
 		longer := run.evidence
@@ -176,9 +187,11 @@ func (r *Request) Ticket(v *View, now int64) []byte {
 	// A backlog's next events may be older than any answer that these have not reached. Waiting for the
 	// first of those, and not for the newest, lets the floors advance however far behind it is.
 	t.earlier = nil
-	for _, a := range r.answers[r.reached:min(r.reached+keptAnswers, len(r.answers))] {
-		a.since = a.since.plus(r.holds)
-		t.earlier = append(t.earlier, a)
+	for i, a := range r.answers {
+		if i == r.reached || i == r.reached+1 || r.lags && (i == r.needed || i == r.needed+1) {
+			a.since = a.since.plus(r.holds)
+			t.earlier = append(t.earlier, a)
+		}
 	}
 	first := v.first(own)
 	if first.ref != t.trendRef {

@@ -16,6 +16,7 @@ import (
 
 // ClockHeader holds a ticket in an answer to POST /v1/events. A sender that wants its clock
 // measured repeats it, followed by its steady clock when that answer came and as it sends.
+// One whose streams lag each other adds the oldest instant that later events may have.
 const ClockHeader = "Skewmon-Clock"
 
 // HistoryParameter is true in a POST /v1/events whose events are from a file. See event.Measurement.History.
@@ -60,13 +61,16 @@ func newMeter(clock *refclock.Clock, r *http.Request) (*meter, error) {
 		return m, nil
 	}
 	var encoded string
-	var received int64
-	_, unscanned := fmt.Sscanf(text, "%s %d %d", &encoded, &received, &m.sent)
+	var received, oldest int64
+	fields, _ := fmt.Sscanf(text, "%s %d %d %d", &encoded, &received, &m.sent, &oldest)
 	ticket, undecoded := base64.RawURLEncoding.DecodeString(encoded)
-	if unscanned != nil || undecoded != nil || !(event.Range{Lo: received, Hi: m.sent}).Valid() {
+	if fields < 3 || undecoded != nil || !(event.Range{Lo: received, Hi: m.sent}).Valid() {
 		return nil, Errorf(CodeBadInput, "%s should be an earlier answer's, then the steady clock's nanoseconds when that came and now, with spaces between", ClockHeader)
 	}
 	m.request = refclock.NewRequest(ticket, received, m.sent, clock.View().Drift())
+	if fields == 4 {
+		m.request.Expect(oldest)
+	}
 	m.request.Slewing = clock.View().Slewing()
 	m.asked, m.streams, m.runs = true, map[event.Stream]*meteredStream{}, map[int]*refclock.Run{}
 	return m, nil
