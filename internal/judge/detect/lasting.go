@@ -93,11 +93,7 @@ func (p *predicate) tracker(h *worker) *stretches {
 // joinsMidway reports whether a trace begins about now, in the middle of a process's stream.
 func (p *predicate) joinsMidway(t *track.Track) bool {
 	first := t.At(0)
-	if !first.OK() {
-		return false
-	}
-	_, seq := first.Name()
-	return seq > 1 && first.Label() >= p.at-p.rule.epsilon
+	return first.OK() && first.Seq() > 1 && first.Label() >= p.at-p.rule.epsilon
 }
 
 // following reports whether a stretch needs each next event.
@@ -141,7 +137,7 @@ func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from in
 		w.Cites, began = append(w.Cites, stretch.Cite{Member: i, Start: cites[i].start, Last: cites[i].from}), max(began, cites[i].start.Label())
 	}
 	alone := !s.Following()
-	if alone && (began < p.mute || p.rule.beginsAt(from)) {
+	if alone && (began < p.mute || p.rule.beginsAt(from) || p.beginsWithReturn(h, cites, began)) {
 		s.Resume()
 	}
 	if all, ok := p.body.(*wide); ok {
@@ -203,7 +199,7 @@ func (p *predicate) settleStretches(h *worker, goesOn bool) {
 	}
 	s := p.tracker(h)
 	s.stop()
-	if goesOn {
+	if goesOn || p.endsInSilence(h) {
 		s.Interrupt()
 	}
 	s.show(true)

@@ -218,9 +218,6 @@ func (r *row) follow(at Step, terms *Terms) bool {
 
 // PairStop ends every stretch, as far as it has been followed.
 func (t *Tracker) PairStop(pair Pair) {
-	if s := t.pair.current; s != nil && (t.cutOff(pair, s, 0) || t.cutOff(pair, s, 1)) {
-		s.doubt = unseen
-	}
 	for i := range t.pair.rows {
 		t.leave(pair, &t.pair.rows[i])
 	}
@@ -230,6 +227,9 @@ func (t *Tracker) PairStop(pair Pair) {
 
 // cutOff reports whether the sweep has come to the end of a trace in a side's newest interval.
 func (t *Tracker) cutOff(pair Pair, s *stretch, side int) bool {
+	if !pair.Track(side).CutOff() {
+		return false
+	}
 	last := pair.Track(side).At(s.last[side])
 	if last.OK() && !closing(last).Has(track.Opens) {
 		last = closing(last)

@@ -41,6 +41,9 @@ func (t *Tracker) enter(square *row, w *Witness) {
 
 // leave measures a stretch up to the end of a row that will grow no more.
 func (t *Tracker) leave(pair Pair, r *row) {
+	if s := r.of; s == t.pair.current && (t.cutOff(pair, s, 0) || t.cutOff(pair, s, 1)) {
+		s.doubt = unseen
+	}
 	if !r.of.needsProof() {
 		return
 	}
