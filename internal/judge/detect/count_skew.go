@@ -76,7 +76,8 @@ func (s *countSweep) moveFloors() {
 }
 
 // dispute records that messages from some senders to the member put the clocks in doubt between two labels.
-func (m *member) dispute(senders []string, from, to int64) {
+// Those from index fresh on sent theirs to the event at the second label, and it is the clocks of that moment that may explain them.
+func (m *member) dispute(senders []string, fresh int, from, to int64) {
 	w := m.wide
 	w.doubts.Raise(from, to, doubtSkew)
 	if w.count == nil {
@@ -84,9 +85,9 @@ func (m *member) dispute(senders []string, from, to int64) {
 	}
 	unexplained := slices.Clone(senders)
 	for _, party := range w.members {
-		switch {
-		case !slices.Contains(senders, party.track.Name):
-		case m.knownApart(party, from) && m.knownApart(party, to):
+		switch i := slices.Index(senders, party.track.Name); {
+		case i < 0:
+		case i >= fresh && m.knownApart(party, to), i < fresh && m.knownApart(party, from) && m.knownApart(party, max(to-1, from)):
 			unexplained = slices.DeleteFunc(unexplained, func(sender string) bool { return sender == party.track.Name })
 		default:
 			party.disputed.Raise(from, to, doubtSkew)

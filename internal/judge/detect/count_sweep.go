@@ -309,6 +309,8 @@ func (s *countSweep) doubtEnd(h *worker, i int32, m *member, last track.At, doub
 	known := !last.Has(track.Unknown) && last.Class(&s.wide.rule.matcher) != wild
 	switch {
 	case m.left() && !m.silent, m.cutOff && m.exited(h):
+		// A dispute with its clock never ends, and is no other's fault.
+		s.skewed = s.skewed || doubt >= doubtSkew
 	case !m.cutOff || !known:
 		s.doubt(i, doubt, last.Label(), track.At{})
 	case s.wide.rule.weigh(last) > 0:
