@@ -11,9 +11,8 @@ The true-time stories moved to `testbed/truetime`, and are fed to reads by time,
 | A report's lines had at least 15.6 s of a violation of 10.4 s | A late witness counted in full for each set of members that it outlasted | It ends with its set. |
 | A late stretch counted only for its `for`, and a late witness for 256 events | Nothing follows a late verdict to end it | A retrial follows each to its end, or to that of the time in question, and stores that. |
 | `explain` gave 11.6 s for a violation of 11.05 s | The cited states outlasted a joining that ended it | It stops with the predicate. |
-| A stretch was reported again, for a smaller group | A member proved to have left before it began | A retrial passes over such stretches. |
 
-While a member's last event is on its way, the others are judged under a name that still has it. A stretch that is going on at its leaving can so count in the lines of both names.
+While a member's last event is on its way, the others are judged under a name that still has it. Violated time around its leaving can so count in the lines of both names.
 
 A pair's violation is still its two intervals, since every such pair is reported.
 

@@ -12,4 +12,4 @@ A retrial guessed what the rule's own search had published, or would. Now each r
 | Leave certainty out of every mark | Lost a stretch's proof in 3 of 40,000 seeds. |
 | Put it in every mark | A witness that began as a member fell silent came twice, `possible` and then `proven`. So it counts only under `for`. That witness stays `possible`, as [one with a late relay](bug-late-relay-proof.md) does: when it is due, the member may as well have died. |
 
-It costs up to 20 KB of checkpoint for each `all` rule. The rule's own search still cites a witness again after a doubt, since an alert must stand on it. A retrial that is due across the upgrade may repeat one. `TestAGroupsVerdictsAgreeWithTrueTime` shows all three.
+It costs up to 25 KB of checkpoint for each `all` rule. The rule's own search still cites a witness again after a doubt, since an alert must stand on it. A retrial that is due across the upgrade may repeat one. `TestAGroupsVerdictsAgreeWithTrueTime` shows all three.

@@ -12,6 +12,6 @@ The rule's own search cites the intervals first. It must date them after the `ga
 
 That start is `Verdict.Since`. Reads by time, reports and the status go by it. A follower still sees `from` at the gap's end, since verdicts come in order, and the true start in the cited intervals.
 
-The old group got no violation at all if the rule's group had changed meanwhile, so a mark has its group. The true-time test then showed the same for a group that formed twice while one witness lasted, in 1 of 800 seeds. A mark now also has its date, and a late witness that ended before it is no repeat. That doubles the marks' room, to about 20 KB for each `all` rule.
+If the rule's group had changed meanwhile, the old group got no violation at all, until [marks had times](bug-marks-had-no-time.md).
 
 `TestAViolationThatOutlastsASilenceIsReportedFromItsStart`, `TestALateWitnessIsReportedForAGroupThatHasSinceChanged` and `TestReadsAndReportsOfAGroupAgreeWithTrueTime` show them.

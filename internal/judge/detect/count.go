@@ -44,13 +44,13 @@ type standingWitness struct {
 	folded bool
 }
 
-// intervalID is the index of a track, and the position of an interval's start in it.
+// intervalID is the index of a track, and the position of an interval's opening in it. A start that is clipped moves as history expires.
 type intervalID struct {
 	track int
 	start uint64
 }
 
-func idOf(start track.At) intervalID { return intervalID{start.Track().Index, start.Pos()} }
+func idOf(start track.At) intervalID { return intervalID{start.Track().Index, start.Opening().Pos()} }
 
 // weigh returns what the state after e adds to the total.
 func (r *rule) weigh(e track.At) int64 {

@@ -88,3 +88,54 @@ func TestALateWitnessIsReportedForAGroupThatHasSinceChanged(t *testing.T) {
 	r.pass(7 * time.Second)
 	r.expectAmong("r/via/b proven 1000 a/1 b/2")
 }
+
+func TestALateWitnessIsReportedOnBothSidesOfAChangeThatKeepsTheMembers(t *testing.T) {
+	forms := []string{"processes: ['?'], at_least: 2", "processes: [a, b], at_least: 2"}
+	for i, form := range forms {
+		r := groupRig(t, form)
+		r.post("a", 0, ch(1))
+		r.post("b", 0, ch(0))
+		r.beat(7000, "a")
+		r.config.Rules = groupRig(t, forms[1-i]).config.Rules
+		r.SetRules(r.config.Rules, t0+7500*ms)
+		r.beat(12_000, "a")
+		r.pass(7 * time.Second)
+		r.post("b", 1000, ch(1))
+		r.post("b", 9000, ch(0))
+		r.beat(13_000, "a", "b")
+		r.pass(12 * time.Second)
+		if got := r.transcript(); !strings.Contains(got, " proven 1000 a/1 b/2") || !strings.Contains(got, " proven 7500 a/1 b/2") {
+			t.Errorf("from %s:\n%s", form, got)
+		}
+	}
+}
+
+func TestALateWitnessIsReportedAgainAfterASkewWindow(t *testing.T) {
+	r := groupRig(t, "processes: [a, b], at_least: 2")
+	r.send("a", 0, ch(1), offBy(0))
+	r.send("b", 0, ch(0), offBy(0))
+	r.send("a", 5000)
+	r.send("a", 5120, offBy(20))
+	r.send("a", 5500, offBy(0))
+	r.send("a", 12_000)
+	r.pass(7 * time.Second)
+	r.send("b", 4000, ch(1))
+	r.send("b", 9000, ch(0))
+	r.beat(13_000, "a", "b")
+	r.pass(7 * time.Second)
+	r.expectAmong("r/via/b proven 4000 a/1 b/2")
+	r.expectAmong("r/via/b proven 5500 a/1 b/2")
+}
+
+func TestAStandingWitnessIsNotRepeatedWhenAStrangerIsForgotten(t *testing.T) {
+	r := groupRig(t, "processes: ['?'], size: 2, at_least: 2")
+	r.send("stranger", 0, ch(0))
+	r.send("stranger", 10, ends)
+	r.send("a", 100, ch(1))
+	r.send("b", 100, ch(1))
+	r.beat(3000, "a", "b")
+	r.pass(3 * time.Second)
+	r.expectForgotten(time.Second, "stranger")
+	r.beat(4000, "a", "b")
+	r.expect("r proven 100 a/1 b/1")
+}

@@ -79,8 +79,8 @@ func (s *countSweep) moveFloors() {
 // Those from index fresh on sent theirs to the event at the second label, and it is the clocks of that moment that may explain them.
 func (m *member) dispute(senders []string, fresh int, from, to int64) {
 	w := m.wide
-	w.doubts.Raise(from, to, doubtSkew)
 	if w.count == nil {
+		w.doubts.Raise(from, to, doubtSkew)
 		return
 	}
 	unexplained := slices.Clone(senders)
@@ -95,6 +95,10 @@ func (m *member) dispute(senders []string, fresh int, from, to int64) {
 	}
 	if len(unexplained) > 0 {
 		m.disputed.Raise(from, to, doubtSkew)
+	}
+	// Before a message that is explained, there may be no clock to blame, and a window would then take in all.
+	if len(unexplained)+fresh > 0 {
+		w.doubts.Raise(from, to, doubtSkew)
 	}
 }
 

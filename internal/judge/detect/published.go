@@ -13,47 +13,71 @@ import (
 // which are known. One that has dropped out may be repeated, but none is lost.
 type published []witnessMark
 
-// witnessMark says that readers have the witness with some hash, from a label on.
-type witnessMark struct {
-	hash uint64
-	from int64
-}
-
 const mostPublished = 1024
+
+// witnessMark says that readers have the witness with some hash, for the time between two labels. It has no group,
+// since a retrial may know the same time by other members.
+type witnessMark struct {
+	hash             uint64
+	from, to         int64
+	violated, proven bool
+	// predicate is the ID under which it was published.
+	predicate uint32
+}
 
 // recordWitness takes a verdict that cites intervals, and reports whether it is to be published.
 // The rule's own search may cite them again, after a doubt or for other members: its timeline must have no hole.
 func (p *predicate) recordWitness(v *verdict.Verdict) bool {
-	mark, known := markOf(v), &p.rule.published
-	// A witness is reported once, however certain. But the proof of a stretch's length is news.
-	proof := ^mark
-	if v.Proven && p.rule.duration.set {
-		mark = proof
-	}
+	known := &p.rule.published
+	mark := witnessMark{hashWitness(v.Intervals), cmp.Or(v.Since, v.From), max(v.From+1, v.To, v.Until), v.Status == verdict.Violated, v.Proven, v.ID}
 	// A retrial may have forestalled the late proof of a stretch.
 	late := p.retries() || v.Proven && v.Predicate != p.name
-	// A group may form twice while one witness lasts, and the later verdict says nothing of the earlier time.
-	from, to := cmp.Or(v.Since, v.From), max(v.Until, v.From+p.rule.reach())
-	if late && slices.ContainsFunc(*known, func(k witnessMark) bool { return (k.hash == mark || k.hash == proof) && k.from < to }) {
+	if late && slices.ContainsFunc(*known, func(old witnessMark) bool { return mark.repeats(&old, p.rule) }) {
 		return false
 	}
-	*known = newest(append(*known, witnessMark{mark, from}), mostPublished)
+	*known = newest(append(*known, mark), mostPublished)
 	return true
 }
 
-// markOf returns a hash of a witness and its group that does not depend on the order of the members.
-func markOf(v *verdict.Verdict) uint64 {
-	mark := uint64(v.Status)
-	// Each group is a predicate of its own, whose readers see no other's verdicts.
-	for _, process := range v.Processes {
-		mark += mix(hashName(process), 0)
+func (m *witnessMark) repeats(old *witnessMark, r *rule) bool {
+	switch {
+	case !m.violated || !old.violated:
+		return m.violated == old.violated && m.hash == old.hash
+	case r.duration.set && m.proven && !old.proven:
+		// A witness is reported once, however certain. But the proof of a stretch's length is news.
+		return false
+	case r.duration.set && old.from <= m.from && m.from < old.to:
+		// A stretch gets one verdict, whichever intervals that cites.
+		return true
 	}
-	for i := range v.Intervals {
-		in := &v.Intervals[i]
+	// Two searches may date one brief witness a little apart.
+	return m.hash == old.hash && old.from < max(m.to, m.from+r.reach()) && m.from < max(old.to, old.from+r.reach())
+}
+
+// prolongWitness notes that p's standing witness has lasted up to a label.
+func (p *predicate) prolongWitness(to int64) {
+	for i, mark := range slices.Backward(p.rule.published) {
+		if mark.predicate == p.name.ID {
+			p.rule.published[i].to = max(mark.to, to)
+			return
+		}
+	}
+}
+
+// has reports whether some intervals were published as a violation, for any time before a label.
+func (p *published) has(intervals []verdict.Interval, before int64) bool {
+	hash := hashWitness(intervals)
+	return slices.ContainsFunc(*p, func(old witnessMark) bool { return old.hash == hash && old.violated && old.from < before })
+}
+
+// hashWitness does not depend on the order of the members.
+func hashWitness(intervals []verdict.Interval) (hash uint64) {
+	for i := range intervals {
+		in := &intervals[i]
 		// The last round keeps two witnesses apart whose seqs have the same sum.
-		mark += mix(mix(mix(hashName(in.Process), in.Seq), in.Incarnation), 0)
+		hash += mix(mix(mix(hashName(in.Process), in.Seq), in.Incarnation), 0)
 	}
-	return mark
+	return hash
 }
 
 func hashName(process string) uint64 {
@@ -64,11 +88,12 @@ func hashName(process string) uint64 {
 
 func (p *published) visit(c *serial.Codec) {
 	var last int64
-	serial.Slice(c, (*[]witnessMark)(p), func(k *witnessMark) {
-		serial.Ints(c, &k.hash)
-		if c.Since(22) {
-			serial.Near(c, &k.from, last)
-			last = k.from
-		}
+	serial.Slice(c, (*[]witnessMark)(p), func(m *witnessMark) {
+		serial.Ints(c, &m.hash)
+		serial.Near(c, &m.from, last)
+		serial.Near(c, &m.to, m.from)
+		c.Bools(&m.violated, &m.proven)
+		serial.Ints(c, &m.predicate)
+		last = m.to
 	})
 }

@@ -19,6 +19,9 @@ func TestAGroupsVerdictsAgreeWithTrueTime(t *testing.T) {
 	for _, seed := range []uint64{704, 5092, 10925, 12275, 21360, 2002192, 2036879} {
 		check(truetime.Draw(seed))
 	}
+	for _, seed := range []uint64{1187, 1246, 2231} {
+		check(truetime.Draw(seed).Unsettle())
+	}
 	for p := range truetime.Plays(fewerIfShort(360)) {
 		check(p)
 	}

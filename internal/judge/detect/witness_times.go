@@ -87,8 +87,10 @@ func (h *worker) setTimes(before int, since, until int64) {
 
 // noteTold keeps the start of the violation that p's verdicts show to be going on, through any changes of witness.
 func (p *predicate) noteTold(v *verdict.Verdict) {
+	if p.rule.over != rules.All || v.Predicate != p.name || p.belated() {
+		return
+	}
 	switch {
-	case p.rule.over != rules.All || v.Predicate != p.name:
 	case !past.Continues(v):
 		p.violatedFrom = 0
 	case v.Status == verdict.Violated && (p.violatedFrom == 0 || p.rule.duration.set):

@@ -59,6 +59,17 @@ func (g *group) resumeProofs(group Group) {
 	}
 }
 
+// Renumber takes each track's new index, which is negative if it was forgotten.
+func (t *Tracker) Renumber(indexes []int32) {
+	for _, p := range t.group.carried {
+		for i, m := range p.shares {
+			if m.track >= 0 {
+				p.shares[i].track = int(indexes[m.track])
+			}
+		}
+	}
+}
+
 func (p *carriedProof) visit(c *serial.Codec) {
 	serial.Ints(c, &p.widest)
 	p.since.Visit(c)

@@ -60,26 +60,23 @@ func extents(verdicts []*verdict.Verdict) []event.Range {
 // faultOfWitnesses holds the violations that were reported to those that happened.
 func (p *Play) faultOfWitnesses() error {
 	verdicts := p.Verdicts
-	truth, proofs := p.violations(), map[string]bool{}
-	shownFrom := map[string]int64{}
+	truth, covers := p.violations(), extents(verdicts)
 	reports := make([][]*verdict.Verdict, len(truth))
-	for _, v := range verdicts {
+	for n, v := range verdicts {
 		if v.Status != verdict.Violated {
 			continue
 		}
-		at, key := (v.From-t0)/ms, fmt.Sprint(v.From < t0+p.reworded*ms, v.Processes)
-		for _, in := range v.Intervals {
-			key += fmt.Sprint(in.Stream, in.Seq)
-		}
+		at := (v.From - t0) / ms
 		i := slices.IndexFunc(truth, func(r event.Range) bool { return r.Lo <= at && at <= r.Hi })
-		switch proven, cited := proofs[key]; {
-		case i < 0:
+		if i < 0 {
 			return fmt.Errorf("false alarm at %d", at)
-		case cited && past.Late(v) && (proven || !v.Proven) && past.Extent(v).To > shownFrom[key]+Slot:
-			return fmt.Errorf("late repeat at %d", at)
 		}
-		shownFrom[key] = min(cmp.Or(shownFrom[key], past.Latest), past.Extent(v).From)
-		proofs[key], reports[i] = v.Proven, append(reports[i], v)
+		for k, known := range verdicts[:n] {
+			if p.repeats(v, known, past.Between(past.Extent(known).From, t0+min(covers[k].Hi, past.Latest-t0))) {
+				return fmt.Errorf("repeat at %d", at)
+			}
+		}
+		reports[i] = append(reports[i], v)
 	}
 	for i, r := range truth {
 		if r.Lo < p.reworded && p.reworded < r.Hi && max(p.reworded-r.Lo, r.Hi-p.reworded) < p.lasts {
@@ -167,4 +164,16 @@ func (p *Play) Fail(format string, args ...any) {
 		text = append(text, '\n')
 	}
 	p.tb.Log(string(text))
+}
+
+// repeats reports whether a violation says again what an earlier verdict did of the time that it covers, for any group.
+func (p *Play) repeats(v, known *verdict.Verdict, covered past.Period) bool {
+	same := slices.EqualFunc(v.Intervals, known.Intervals, func(a, b verdict.Interval) bool { return a.Stream == b.Stream && a.Seq == b.Seq })
+	switch {
+	case known.Status != verdict.Violated || v.Proven && !known.Proven:
+		return false
+	case !past.Late(v):
+		return same && v.From == known.From && !past.Late(known)
+	}
+	return same && past.Extent(v).Meets(covered) || p.lasts > 0 && past.Instant(v.From).Within(covered)
 }

@@ -1,0 +1,15 @@
+# Fixed: a count blamed a good clock for a bad one's message
+
+A tester's random search flagged 3 missed violations in 3,760 groups, and 29ccf4dc misses such ones too. In each, a member whose own offsets showed it to be wrong exchanged a message with a good one. The time was `skew`, though the good members made the count.
+
+A count blames neither end of an early message if their clocks are known to be apart, since the clocks then show who is wrong. It asked that at both ends of the receiver's time between two events.
+
+| Case | Cause | Now |
+|---|---|---|
+| The clock went wrong just before the message | They were not yet apart at the event before | A new message goes by the clocks at its receipt. |
+| The clock was set right | They were no longer apart at the event that ends the dispute | It goes by the clocks just before that event. |
+| The wrong one ended within a trace's last second | Its dispute stayed open, with no member left to blame | Its end accounts for the window. |
+
+Several stepping clocks in one group were a wrong guess: one is enough. The first fix blamed nobody for the time before the message but kept its window, which put the whole group in doubt.
+
+`TestAnEarlyMessageThatOneClockExplainsHidesNoViolationOfTheOther` shows it.
