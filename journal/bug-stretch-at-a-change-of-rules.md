@@ -9,3 +9,5 @@
 | A count had no verdict for up to 5 s. | The new version left out the time before a late member began, as only the first may. |
 
 The first showed as a mere `possible`, in 2 of 40,000 seeds. That it could be a proof was seen by reading. A changed `all` rule over a pattern now needs its whole `for` again. `count_members_test.go` has the first two.
+
+A tester later saw that other proofs count time on the far side of a change. That is no fault: they count only states that satisfy their own version's condition, so it truly held that long. `TestAProofCountsTimeBeforeAChangeOnlyIfTheNewConditionHeldThen` shows it.

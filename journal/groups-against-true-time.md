@@ -12,4 +12,6 @@ Testers found some twenty wrong answers from counts, sums and `for` at 29ccf4dc,
 
 Some faults showed in only 1 seed of 20,000, so run `-plays 100000` after a change to a group's search. Two of them were in the fixes: see [retrials](bug-retrial-guesses.md) and [bad clocks](bug-bad-clock-blinds-count.md).
 
+The stories are in `testbed/truetime`, and [every reader](bug-readers-disagree-on-an-end.md) has a test on them that takes the same flags. Members also freeze and return in turn, and each verdict is due within 10 s.
+
 It does not cover events within epsilon of each other, or measured clocks, which stay the oracle's. Its expiry keeps a little over one `for`, since the judge does not hold the start of a stretch that has yet to meet a silence. To do so would hold up to 720 h with nobody to seal when the disk fills.

@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/judge/viaqueue"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -128,6 +129,8 @@ func (v *via) run(h *worker) bool {
 		if c := f.condition(); c.status == verdict.Violated {
 			found := v.emit(h, &c, item.Label)
 			found.Measured, found.Intervals = item.Measured && !f.declared, h.intervalsOf(cites)
+		} else if f.outcome == apart && v.rule.count.Counts() {
+			h.turn.dismissed = h.turn.dismissed.Join(past.Instant(item.Label))
 		}
 	}
 	h.turn.retires = true

@@ -1,0 +1,28 @@
+package detect_test
+
+import (
+	"testing"
+	"time"
+)
+
+// a and b both stop 2 ms before c starts. A late relay shows that one of them told c so.
+func TestAWitnessIsReportedThoughALateRelayRulesOutAnotherOfItsMoment(t *testing.T) {
+	for _, group := range []string{"[a, b, c]", "['?'], size: 3"} {
+		for told, other := range map[string]string{"a": "b", "b": "a"} {
+			r := newRig(t, "{epsilon: 5ms, rules: [{name: r, over: all, processes: "+group+", sum: p.ch, above: 2}]}")
+			r.send("a", 0, ch(1))
+			r.send("b", 0, ch(1))
+			r.send("c", 0, ch(0))
+			r.send(other, 200, ch(0))
+			relayed := r.draft("relay", 201, ch(0), heard(r.send(told, 200, ch(0))))
+			r.send("c", 202, ch(2), heard(relayed))
+			r.beat(900, "a", "b", "c")
+			r.pass(7 * time.Second)
+			r.save(relayed)
+			r.pass(7 * time.Second)
+			if r.expectAmong("possible 202 " + other + "/1 c/2"); len(r.certainties()) != 1 {
+				t.Errorf("%s told c, and the verdicts are:\n%s", told, r.transcript())
+			}
+		}
+	}
+}
