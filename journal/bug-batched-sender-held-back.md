@@ -13,7 +13,5 @@ Both leave the same evidence. The first one's violation is true, and the second 
 
 **Second opinion.** Not a limit: the evidence is the same, but a timely `possible` would serve both, as it does for slow clocks, so the wait is a choice, which `TestADelayedLastFrameHoldsBackNoVerdict` keeps open.
 
-**Fixed since.** Such a frame is now judged after 2 to 3 s of its sender's silence, and [only its `clear` waits](bug-coarse-frame-is-clear.md). Its bounds hold through a freeze, so a proof by them is sound.
-A later step, or death after what may be a freeze, again puts its time in doubt. The cost is a `possible` violation that a freeze would have excused.
-
-`TestEventsThatWereHeldWhileACountPassedThemAreJudged` demanded the late report. It now wants the timely one, and also has frames that are held after the count has passed.
+**Tried and undone.** Such frames were judged after 2 s too, and [only their `clear` waited](bug-coarse-frame-is-clear.md). A tester's machine then woke 1 s stale, and states that lay 0.6 s apart were reported as `possible` and likely, inside a skew window.
+A stale clock must be caught before any verdict on its time. So the delayed sender needs a report within 10 s, the frozen one needs none, and until the next request they have sent the same bytes at the same times.

@@ -22,7 +22,7 @@
 
 **What failed.** `check` took the first file of an export by time for the incarnation's first, and 56 of 120 such exports gave false proofs. Their `doubt` now has `live`. See `TestAnExportAmidALiveSendersFilesIsNoHistory`.
 
-**Second opinion.** Not a limit: the evidence is the same, but `possible` is true of both and still reports the violation, so the false proof is the price of a choice, which `TestSlowClocksFirstFilesProveNothing` keeps open.
+**Second opinion.** Not a limit: the evidence is the same, but `possible` is true of both and still reports the violation, so the false proof is the price of a choice.
 
 ## A future reading in the first file
 
@@ -34,17 +34,20 @@ A tester of the fixes, at 9858b999, put one reading an hour ahead in each first 
 
 **Cost.** A recent trace with such a reading is judged as live throughout.
 
-## A first file whose sender has gone on
+## A leap that stops short of the present
 
-A first file stayed a history even if its sender had gone on, as late as ever, before its partner's file came.
+Another tester's clocks were 60 s slow, and one reading of each first file was 50 s ahead. That was before its arrival, so it became the file's end, and 6 of 6 false proofs were back.
 
-**Fix.** The file's events are then marked live, for whatever has yet to be judged. A sender that goes on promptly has a good clock, and keeps its proofs.
+**Fix.** A later request belongs to the file only if it tells of the same end. See `TestALeapInTheFirstFileMakesNoHistoryOfLaterOnes`.
 
-**Test.** `TestAFirstFileIsNoHistoryOnceItsSenderHasGoneOnAsLate`.
+**Cost.** A long file whose greatest reading is not near its end may be live from the next request on.
 
-**Cost.** A recent trace in several files may lose the first one's proofs too, in the cluster or in a `check` of its export.
+## Tried and undone
 
-## Why the rest is not fixed
+I marked a first file live once its sender had gone on, as late as ever. A tester showed that certainty then depends on the order of the sends, for right clocks too.
+`TestAFirstFileKeepsItsProofsInAnyOrderOfSending` now guards that.
+
+## Why the rest is a limit
 
 | | Right clocks | Slow clocks |
 |---|---|---|
@@ -55,6 +58,7 @@ A first file stayed a history even if its sender had gone on, as late as ever, b
 | Both arrive at | 3.001 s | 3.001 s |
 
 Nothing follows. `send FILE` is required to prove the first, as `check` does, and the second must not be proven. The second's clocks break the declared epsilon.
+A tester agreed, against the second opinion above: `possible` for both is true, but is not an answer that is allowed.
 
 I built the other choice: `send` marked a history only with a new flag. It passed its tests, and was taken out, because it breaks that requirement for every recent trace.
 To mark only files of several processes would leave the fault for hosts that run two.

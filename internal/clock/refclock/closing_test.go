@@ -221,8 +221,6 @@ func TestAFreezeThatIsShorterThanARoundTripIsNotTakenForDelay(t *testing.T) {
 	for seed := range uint64(50) {
 		s := newCuedSender(seed)
 		s.stopOf, s.reconnects = 2*ms, s.stopAt+2*ms
-		// Other senders show that the node runs, so its late frames need not allow for a pause.
-		s.view.ran.add(event.Range{Hi: event.MaxTime})
 		for left := ms; left < 300*ms; left += 5 * ms {
 			r := s.flush(left).Bounds[0]
 			offset := s.read(s.at) + s.epoch - s.view.source.monotonic(s.at)

@@ -100,7 +100,11 @@ func TestALoneNodesPauseThatShowsJustAfterAFrameCountsForIt(t *testing.T) {
 // No other sender shows the pause. The path stays slow, and its frames are sharp again once their floors are fresh.
 func TestNoSlowerTripHidesALoneNodesPause(t *testing.T) {
 	for _, usual := range []int64{ms, 20 * ms, 100 * ms} {
-		for slower := 66 * ms; slower < 200*ms; slower += 7 * ms {
+		for slower := 3 * ms; slower < 200*ms; slower += 10 * ms {
+			if usual+slower < 60*ms {
+				// The frame then shows the pause itself.
+				continue
+			}
 			far := pausingNode()(second)
 			far(1500*ms, usual)
 			for at := 2500 * ms; at < 4500*ms; at += 400 * ms {
@@ -123,5 +127,30 @@ func TestALateFrameStaysSharpIfAnotherShowsThatTheLoneNodeRan(t *testing.T) {
 	near(4010*ms, ms)
 	if got := far(4000*ms, 20*ms); got.Lo < 3915*ms {
 		t.Errorf("an event at 3940 ms by the node may have been at %d", got.Lo/ms)
+	}
+}
+
+// The sender's machine stands still for 200 ms, so its frames come later than before. The first may be held up too.
+func TestALoneNodeShowsAStaleClockByItsNextFrame(t *testing.T) {
+	for _, every := range []int64{second / 2, 5 * second} {
+		for _, heldUp := range []int64{0, 300 * ms} {
+			c := New(Config{})
+			c.SetLimits(5*time.Millisecond, defaultDrift)
+			ticket, received := new(Request).Ticket(c.View(), second), second
+			for i, lost := range []int64{0, 0, 200 * ms, 200 * ms, 200 * ms} {
+				now, trip := 2*second+int64(i)*every, ms
+				if i == 2 {
+					trip += heldUp
+				}
+				read := now - lost
+				r := NewRequest(ticket, received, read+us, c.View().Drift())
+				run := r.Add(nil, Glance{read, c.source.base + read, read}, "p", 0)
+				r.Arrive(c.View(), now+trip)
+				if hi := r.Measure(c.View(), run).Bounds[0].Hi; i > 2 && hi > -190*ms {
+					t.Errorf("with frames every %d ms and one %d ms late, a clock that is 200 ms slow may be %d ms fast", every/ms, heldUp/ms, hi/ms)
+				}
+				ticket, received = r.Ticket(c.View(), now+trip), read+trip+ms
+			}
+		}
 	}
 }

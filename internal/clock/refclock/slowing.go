@@ -7,8 +7,8 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// A lone node's pause makes frames seem sooner. If a stream's path slows by more meanwhile, its frame only seems
-// late, and nothing limits the pause that it hides. So such a frame's floor counts only the time for which
+// A lone node's pause makes frames seem sooner. A stream's path may have slowed by any amount meanwhile, so
+// nothing limits the pause that a frame hides if it is not on time. Its floor then counts only the time for which
 // other frames have shown the node to run.
 
 // onTimeWithin is how much a frame's trip may differ from the last one's, and still show that the node ran in between.
@@ -16,7 +16,7 @@ const onTimeWithin = int64(time.Millisecond)
 
 // slowing follows one stream's trips, by the low ends of its ranges.
 type slowing struct {
-	// settled is the newest trip that hides no pause. slowed, unless it is zero, is the first slower one since.
+	// settled is the newest trip that hides no pause. slowed, unless it is zero, is the first other one since.
 	settled, slowed sample
 }
 
@@ -27,12 +27,12 @@ func (s *slowing) follow(trip sample, floor int64, drift Drift) (ran event.Range
 	}
 	ran = event.Range{Lo: s.settled.at, Hi: trip.at}
 	sooner, noise := trip.offset-s.settled.offset, onTimeWithin+drift.gain(ran.Width())
-	if sooner >= -noise {
+	if ok = abs(sooner) <= noise; ok {
 		s.settled, s.slowed = trip, sample{}
 	} else if s.slowed.at == 0 {
 		s.slowed = trip
 	}
-	return ran, abs(sooner) <= noise
+	return ran, ok
 }
 
 // unbroken is the newest stretch of a lone node's readings in which frames on time have ruled out a pause.

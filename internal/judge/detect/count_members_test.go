@@ -229,30 +229,25 @@ func TestASlowOrStuckClockHoldsUpNoCount(t *testing.T) {
 }
 
 func TestEventsThatWereHeldWhileACountPassedThemAreJudged(t *testing.T) {
-	for _, passedFirst := range []bool{false, true} {
-		r := groupRig(t, anyTwoOfThree)
-		fine, want := measured(-100, 100), "r proven 600 a/2 b/2"
-		for _, process := range []string{"a", "b", "c"} {
-			r.send(process, 0, ch(0), fine)
-		}
-		r.send("a", 600, ch(1), fine)
-		r.send("a", 7000, fine)
-		if r.send("c", 7000, fine); passedFirst {
-			r.pass(7 * time.Second)
-			want = "r/via/b proven 600 a/2 b/2"
-		}
-		unconfirmed := func(ev *event.Event) {
-			measured(-30_000, 100)(ev)
-			ev.Measured.Acked = 1
-		}
-		r.send("b", 500, ch(1), unconfirmed)
-		r.send("b", 800, ch(0), unconfirmed)
-		r.send("b", 900, unconfirmed)
-		r.pass(7 * time.Second)
-		r.send("b", 7000, fine)
-		r.pass(7 * time.Second)
-		r.expectAmong(want)
+	r := groupRig(t, anyTwoOfThree)
+	fine := measured(-100, 100)
+	for _, process := range []string{"a", "b", "c"} {
+		r.send(process, 0, ch(0), fine)
 	}
+	unconfirmed := func(ev *event.Event) {
+		measured(-30_000, 100)(ev)
+		ev.Measured.Acked = 1
+	}
+	r.send("b", 500, ch(1), unconfirmed)
+	r.send("b", 800, ch(0), unconfirmed)
+	r.send("b", 900, unconfirmed)
+	r.send("a", 600, ch(1), fine)
+	r.send("a", 7000, fine)
+	r.send("c", 7000, fine)
+	r.pass(7 * time.Second)
+	r.send("b", 7000, fine)
+	r.pass(7 * time.Second)
+	r.expectAmong("r/via/b proven 600 a/2 b/2")
 }
 
 func TestAStretchIsNoOlderThanALeavingBeforeAChangeOfRules(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -34,38 +33,34 @@ func TestAFutureReadingInTheFirstFileMakesNoHistoryOfLaterOnes(t *testing.T) {
 	}
 }
 
-// Both clocks are seconds slow, and each sends one file as soon as it ends. The states lay 100 ms apart.
-func TestSlowClocksFirstFilesProveNothing(t *testing.T) {
-	bug := knownbug.Open(t, "files-pass-for-a-history")
-	atOnce := func(int64) int64 { return 3001 }
-	a := plainSender{name: "a", from: 2400, to: 2600, slow: 2000, clock: fromFile, arrival: atOnce}
-	b := plainSender{name: "b", from: 2700, to: 2900, slow: 2300, clock: fromFile, arrival: atOnce}
-	if slices.Contains(newRig(t, clash).sendPlainly(a, b), true) {
-		bug.Shows("states that never coexisted are proven")
+// The first file has a reading far ahead of the later files', and yet before its own arrival.
+func TestALeapInTheFirstFileMakesNoHistoryOfLaterOnes(t *testing.T) {
+	t.Parallel()
+	ownFile := func(ev *event.Event) {
+		if ev.Measured.History = true; ev.Seq == 1 {
+			ev.Measured.Sequel = ev.Time + 50_000*ms
+		}
+	}
+	a := plainSender{name: "a", from: 2400, to: 2600, slow: 60_000, clock: ownFile}
+	b := plainSender{name: "b", from: 2700, to: 2900, slow: 60_300, clock: ownFile}
+	if got := newRig(t, clash).sendPlainly(a, b); !slices.Equal(got, []bool{false}) {
+		t.Errorf("the violations are proven: %v, want one that is not", got)
 	}
 }
 
-// a goes on after its first file, before b's comes. If it is then as late as ever, its clock may be slow.
-func TestAFirstFileIsNoHistoryOnceItsSenderHasGoneOnAsLate(t *testing.T) {
+func TestAFirstFileKeepsItsProofsInAnyOrderOfSending(t *testing.T) {
 	t.Parallel()
-	for _, form := range dueForms {
-		for _, rest := range []string{"", ", for: 50ms"} {
-			for _, late := range []int64{1, 2000} {
-				r := newRig(t, "epsilon: 5ms\nrules: [{name: r, processes: [a, b], "+form+rest+"}]")
-				file := func(process string, arrival int64) {
-					for _, at := range []int64{0, 400, 600, 3000} {
-						r.send(process, at, ch(between(400, 600, 1)(at)), arrived(arrival), fromFile)
-					}
-				}
-				file("a", 5000)
-				r.send("a", 5100-late, arrived(5100))
-				r.restore()
-				file("b", 5300)
-				r.finish()
-				if got := r.certainties(); !slices.Equal(got, []bool{late == 1}) {
-					t.Errorf("%s%s: with a's next event %d ms late, the violations are proven: %v", form, rest, late, got)
-				}
+	for _, order := range []string{"abab", "aabb"} {
+		r, sent := newRig(t, clash), map[rune]int64{}
+		for i, name := range order {
+			for _, at := range []int64{0, 400, 600, 900} {
+				r.send(string(name), sent[name]+at, ch(between(400, 600, 1000-int64(name))(sent[name]+at)+int64(name)), arrived(9000+int64(i)),
+					func(ev *event.Event) { ev.Measured.History, ev.Measured.Sequel = true, t0+(sent[name]+900)*ms })
 			}
+			sent[name] += 1000
+		}
+		if r.finish(); !slices.Equal(r.certainties(), []bool{true}) {
+			t.Errorf("in the order %s:\n%s", order, r.transcript())
 		}
 	}
 }

@@ -29,22 +29,22 @@ func (p *predicate) exceptions(h *worker) (all []exception, awaits int64) {
 		return nil, awaits
 	}
 	var clocks *clockExtent
-	for _, t := range p.body.tracks() {
+	for i, t := range p.body.tracks() {
+		// A count that goes on without a member waits no longer for its clock either.
+		passed := p.counts() && p.body.(*wide).members[i].passed
 		for _, u := range t.Unsure(p.from) {
 			if u.Lo >= p.at {
 				break
 			}
-			if u.Open {
+			if u.Open && !passed {
 				awaits = min(awaits, max(u.Lo, p.from))
 			}
 			if u.Then != nil && clocks == nil {
 				clocks = p.unpublishedClocks()
 			}
 			switch {
-			case u.Stepped || u.Then != nil && clocks.skewedFrom(u.Then, p.rule.epsilon):
+			case u.Bad || u.Then != nil && clocks.skewedFrom(u.Then, p.rule.epsilon):
 				all = append(all, exception{u.Range, uncertain(verdict.Skew)})
-			case u.Frozen:
-				all = append(all, exception{u.Range, uncertain(verdict.Gap)})
 			case u.Open && u.Blind:
 				all = append(all, exception{u.Range, unconfirmed})
 			}
@@ -97,7 +97,7 @@ func (g *guest) sureTo() int64 {
 // doubtUnsure has a guest's pairs publish for themselves, if their clear time may have exceptions.
 func (d *Detector) doubtUnsure(g *guest) {
 	for _, u := range g.track.Unsure(g.To) {
-		if !g.loose && !g.pending && (u.Stepped || u.Frozen || u.Then != nil && g.rule.join.mayClash(&u)) {
+		if !g.loose && !g.pending && (u.Bad || u.Then != nil && g.rule.join.mayClash(&u)) {
 			d.loosenInTurn(g.track)
 		}
 	}

@@ -76,7 +76,8 @@ func (e *Estimator) Vouches(clock *Clock, f *event.Frame, epsilon int64) bool {
 // Frozen returns by how much the clock's range reaches more than epsilon below where it was. A freeze widens
 // the range by as much. One that has only moved shows all that there is to show.
 func (e *Estimator) Frozen(clock *Clock, epsilon int64) int64 {
-	if clock.Carried {
+	// A later measurement has another low end than the frame's own arrival gives.
+	if clock.Carried && (!e.Revised || clock.measured == 0 || clock.Spread.Lo+e.wall != clock.bounds[0].Lo) {
 		return 0
 	}
 	wider := clock.Spread.Width() - min(e.where.Width(), e.usual)

@@ -12,6 +12,8 @@ import (
 type Estimator struct {
 	// measured says that the frame that is being labelled has bounds from the traffic.
 	measured bool
+	// beginsFrame says that it has yet to get its first clock.
+	beginsFrame bool
 	// These describe it if it has only a time of arrival: the sum of its dips, its last reading less that
 	// time, and whether it has an unreported leap.
 	frameDips, frameLead int64
@@ -69,7 +71,7 @@ type Reading struct {
 
 // BeginFrame takes in how a frame arrived, before its events.
 func (e *Estimator) BeginFrame(m *event.Measurement) {
-	e.measured = m.N > 0
+	e.measured, e.beginsFrame = m.N > 0, true
 	e.followArrival(m)
 }
 

@@ -19,7 +19,7 @@ type lateness struct {
 	// leaps says that a reading yet to come in the present arrival is far past it. That vouches for no clock, and may
 	// hide one that reached the present, so the arrival does not pass for a history. Each frame sets it anew.
 	leaps bool
-	// fileEnd is the greatest reading of the file that the incarnation began with, or 0 once anything else has come.
+	// fileEnd is the greatest reading left in the file that the incarnation began with, or 0 once anything else has come.
 	// A process that goes on after its file is live, whether or not it sends more files.
 	fileEnd int64
 }
@@ -42,7 +42,7 @@ func (e *Estimator) noteLateness(r Reading, m *event.Measurement, epsilon int64)
 	} else if !leaps {
 		late = bounds.Clamp(m.Arrived - e.reached)
 	}
-	e.followFile(m)
+	e.followFile(m, epsilon)
 	if r.Stepped || e.High-r.Time > epsilon {
 		*l = lateness{gained: l.gained, fileEnd: l.fileEnd}
 	}
@@ -59,26 +59,20 @@ func (e *Estimator) noteLateness(r Reading, m *event.Measurement, epsilon int64)
 }
 
 // followFile keeps fileEnd. A file's first request may fill several frames, and its sequel tells of the other requests.
-func (e *Estimator) followFile(m *event.Measurement) {
+func (e *Estimator) followFile(m *event.Measurement, epsilon int64) {
+	arrives := e.beginsFrame && m.Arrived != e.arrivals.last
+	e.beginsFrame = false
 	switch l := &e.lateness; {
 	case !m.History || m.Arrived == 0 || e.reached > m.Arrived:
 		// No history ends after its arrival. Such an end would take in all later files.
 		l.fileEnd = 0
-	case !l.timed || l.fileEnd != 0 && m.Arrived == e.arrivals.last:
-		l.fileEnd = max(l.fileEnd, e.reached)
-	case e.reached > l.fileEnd:
+	case !l.timed || l.fileEnd != 0 && !arrives:
+		l.fileEnd = e.reached
+	case e.reached > l.fileEnd || e.reached < l.fileEnd-epsilon:
+		// Another request of that file would tell of the same end.
 		l.fileEnd = 0
 	}
 }
-
-// InFile reports whether all the incarnation's events so far are from the file that it began with.
-func (e *Estimator) InFile() bool { return e.lateness.fileEnd != 0 && !e.Restart }
-
-// LiveAndLate reports whether the process is live, though as late as a history.
-func (c *Clock) LiveAndLate() bool { return c.live && c.late > presentWithin || c.FarBehind() }
-
-// Enliven says that the clock's events have turned out to be no history.
-func (c *Clock) Enliven() { c.live = c.live || c.late <= historyAfter }
 
 func (l *lateness) step(by int64) {
 	if l.fileEnd != 0 {

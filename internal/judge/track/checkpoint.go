@@ -123,7 +123,7 @@ func (t *Track) visit(c *serial.Codec) {
 	serial.Slice(c, &t.marks, func(m *mark) {
 		serial.Ints(c, &m.from, &m.to)
 		serial.Ints(c, &m.label)
-		c.Bools(&m.bad, &m.flat, &m.belied, &m.undoes, &m.caps, &m.unconfirmed, &m.live)
+		c.Bools(&m.bad, &m.flat, &m.belied, &m.undoes, &m.caps, &m.unconfirmed)
 		serial.Optional(c, &m.then, func(then *skew.Clock) { then.Visit(c, &skew.Clock{}, 0) })
 	})
 	serial.Ints(c, &t.calm, &t.checked, &t.takeover.from)

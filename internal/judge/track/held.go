@@ -131,17 +131,18 @@ func (t *Track) release() {
 
 // ReleaseSavedBy has the held frames judged that were saved by a time, and reports whether there were any. See Unsure.
 // A blind one may cost its time a `clear`, so it waits on while its process is heard from, or cannot be.
+// One that looks like a freeze waits without limit, since a stale clock must be caught before any verdict.
 func (t *Track) ReleaseSavedBy(at time.Duration) bool {
 	before := t.judgedTo()
 	for i, h := range t.held {
-		from, to, blind := max(h.from, t.judgedTo()), t.heldUntil(i), h.blind || h.frozen > t.delayed
+		from, to := max(h.from, t.judgedTo()), t.heldUntil(i)
 		if from >= to {
 			continue
 		}
-		if t.SavedAt(from) > at || blind && t.heard > at {
+		if h.frozen > t.delayed || t.SavedAt(from) > at || h.blind && t.heard > at {
 			break
 		}
-		t.letThrough(from, to, blind)
+		t.letThrough(from, to, h.blind)
 	}
 	if t.judgedTo() == before {
 		return false

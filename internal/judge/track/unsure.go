@@ -19,8 +19,8 @@ type Unsure struct {
 	Open bool
 	// Blind says that their own bounds allow their labels to be wrong by over epsilon.
 	Blind bool
-	// Stepped says that the clock stepped first, and Frozen that the process died first, on what may be a freeze.
-	Stepped, Frozen bool
+	// Bad says that nothing can confirm them any more, as after a step.
+	Bad bool
 	// Then is the measurement, if it put the clock elsewhere.
 	Then *skew.Clock
 }
@@ -57,10 +57,8 @@ func (t *Track) amendHeld(m mark) {
 	for i := len(t.unsure) - 1; i >= 0 && t.unsure[i].to > m.from; i-- {
 		switch u := &t.unsure[i]; {
 		case u.from >= m.to:
-		case m.unconfirmed:
-			u.Frozen = true
 		case m.bad:
-			u.Stepped = true
+			u.Bad = true
 		default:
 			u.Then = m.then
 		}
@@ -74,7 +72,7 @@ func (t *Track) amendHeld(m mark) {
 func (t *Track) settleUnsure() {
 	for i := len(t.unsure) - 1; i >= 0 && t.unsure[i].Open; i-- {
 		u := &t.unsure[i]
-		if u.Open = len(t.held) > 0 && t.held[0].from < u.to; !u.Open && !u.Stepped && !u.Frozen && u.Then == nil {
+		if u.Open = len(t.held) > 0 && t.held[0].from < u.to; !u.Open && !u.Bad && u.Then == nil {
 			t.unsure = slices.Delete(t.unsure, i, i+1)
 		}
 	}
@@ -83,6 +81,6 @@ func (t *Track) settleUnsure() {
 func (u *Unsure) visit(c *serial.Codec) {
 	bounds.Visit(c, &u.Range, event.Range{})
 	serial.Ints(c, &u.from, &u.to)
-	c.Bools(&u.Open, &u.Blind, &u.Stepped, &u.Frozen)
+	c.Bools(&u.Open, &u.Blind, &u.Bad)
 	serial.Optional(c, &u.Then, func(then *skew.Clock) { then.Visit(c, &skew.Clock{}, 0) })
 }
