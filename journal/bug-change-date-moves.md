@@ -1,8 +1,15 @@
-# Open: a change of rules can get another date at an upgrade
+# Open from the fourth release: a change of rules can get another date at an upgrade
 
-A tester showed it at 29ccf4dc. All nodes died just as a change was answered, and came back on the next release. The date moved by up to 23 ms, also to before published verdicts of the old rule.
+A tester showed it at 29ccf4dc. All nodes died just as a change was answered, and came back on a stand-in for the next release. The date moved by up to 23 ms, also to before published verdicts of the old rule.
 
-The date depends on how far the judge had got, and only the checkpoint that follows records it. Not yet tried: to commit the date in an entry of its own before anyone is told of it.
-That would end [the wait for an old node](bug-shard-waits-for-old-node.md) after a change too, but only in upgrades from a release that writes such entries.
+**Cause.** Shard 0 dated a change by how far its judge had got, and only the checkpoint that follows recorded that. In any shard, a judge that had got further applied the change late.
 
-`TestAChangeOfRulesThatNoCheckpointHasKeepsItsDateUnderTheNextJudge` is expected to fail.
+**Fix.** Shard 0 now holds its judging first, as the others do, so the entry itself has the date. A rehearsal that has passed that date goes back to its checkpoint, and rests for the last second or so before the change (`shard/overrun.go`).
+`TestAChangeOfRulesThatNoCheckpointHasKeepsItsDateUnderTheNextJudge` has a slower and a quicker judge.
+
+**Cost.** One more commit for each change. One that fails after its holds stops shard 0's judging for up to 3 s, like the others'.
+
+**Weighed.** To record the date in the next tick would not do: gossip and the other shards tell it sooner. To look ahead in the log would make a rehearsal turn on timing, so that heirs would differ.
+
+**What is left.** The fourth release's shard 0 wrote no date, and only its own judge can work it out. The new judge's is now at least after the verdicts that were saved before the change.
+From the real 29ccf4dc the date stayed the same in 17 upgrades of 17, since the two judges keep nearly the same pace. `TestAChangeThatTheFourthReleaseProposedKeepsItsDate` is expected to fail.

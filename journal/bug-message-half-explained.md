@@ -85,4 +85,4 @@ In the second run a sender that began 400 ms fast stayed in doubt after it stepp
 The conversion had thrown away the lead that arrivals had shown, and the events were no longer there to note it again. It now keeps that lead.
 A receiver whose place was not kept explains nothing, since its steps may only undo drift. `TestADisputeThatIsOpenAtAnUpgradeEndsOnlyOnEvidence` failed in just those cases.
 
-An upgrade does not reopen a dispute that the third release had wrongly ended. So a sender that was over 1 s ahead at a message before it still clears its partner, until the next early message.
+An upgrade [now reopens](bug-old-dispute-stays-ended.md) a dispute that the third release had wrongly ended.

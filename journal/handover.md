@@ -155,10 +155,7 @@ With one handover held up for good, senders were stuck in 5 runs of 6, and now i
 
 ## What is left
 
-- If the last old replica dies before a new one has copied its checkpoint from after a split or a change of rules, the shard waits for it. Nothing is handed over yet, so a node can also go back.
-- Each change of rules puts a handover off until both heirs have copied it. The old judge serves meanwhile.
+- After a split, or a change of rules that the fourth release dated, the shard [may wait for the last old replica](bug-shard-waits-for-old-node.md). If all nodes die then, [that date may move](bug-change-date-moves.md).
 - A sender that reaches an heir before its own shard is handed over leaves only after a second, and only for a node that is not behind.
-- If all nodes die in the moment between a change of rules and its checkpoint, a new judge that gets further than the old applies the change that much later.
-- A fold of the new judge that straddles the seam is clipped, and may cite a violation that is saved already.
 - A copy fetches a grown file whole, and reads all the others for their checksums. A rehearsal therefore rests ten times as long as its last copy took. This has not been run with a large disk.
-- No real release has used it yet. The stand-in changes the judge's schedule and its checkpoint's format, but not that of entries or verdicts.
+- No handover has changed the format of entries or verdicts yet.

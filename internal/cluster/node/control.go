@@ -19,7 +19,7 @@ import (
 
 // A change of rules is decided once, by one entry of the control shard: its size, its date, and
 // whether it replaces a pending one. Before that entry the other shards say what members they
-// have, and then stop judging and say how far they have come. It is refused unless all do.
+// have, and then every shard stops judging and says how far it has come. It is refused unless all do.
 
 const (
 	// controlShard is where changes to the rules and the roster are committed.
@@ -194,18 +194,29 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if err := cmp.Or(checkKinds(current, change.Wide, change.Forgotten), checkFits(next)); err != nil {
 			return api.RulesVersion{}, err
 		}
-		floor, err := h.n.holdShards(ctx, change.Held, entry.Hold{Version: next.Version, Unchanged: unchanged(current, change.Source)})
-		if err == nil {
-			err = h.checkUnsplit(ctx, change.Shards)
-		}
+		floor, err := h.holdAll(ctx, &change, entry.Hold{Version: next.Version, Unchanged: unchanged(current, change.Source)})
 		if err != nil {
 			return api.RulesVersion{}, err
 		}
+		next.Held = true
 		h.n.date(&next, current, max(floor, change.Floor))
 		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Put(fence); b.Rules(next) }); err != nil {
 			return api.RulesVersion{}, err
 		}
 	}
+}
+
+// holdAll is holdShards, for the control shard too. That comes last, so that it does not wait for a change which fails.
+func (h *held) holdAll(ctx context.Context, change *rulesChange, hold entry.Hold) (int64, error) {
+	others, err := h.n.holdShards(ctx, change.Held, hold)
+	if err == nil {
+		err = h.checkUnsplit(ctx, change.Shards)
+	}
+	if err != nil {
+		return 0, err
+	}
+	own, err := h.holdJudging(ctx, hold)
+	return max(others, own), err
 }
 
 // unchanged names the rules that a source has as they are. One that cannot be read is refused later.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,14 @@ func (m *member) failCopies() (awaitAttempts func()) {
 	}
 }
 
+// renewCheckpoint adds a rule, and waits for the checkpoint that follows.
+func (m *member) renewCheckpoint(rule string) {
+	m.t.Helper()
+	before := m.checkpoints()
+	addRule(m, rule)
+	await.Until(m.t, "a new checkpoint", func() bool { return !maps.Equal(m.checkpoints(), before) })
+}
+
 func (m *member) statusSays(part string) bool {
 	status, err := m.Status(m.t.Context(), 1)
 	return err == nil && slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool {
@@ -54,14 +63,14 @@ func TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies(t *testing.T) {
 	t.Parallel()
 	r := startRollout(t, 1)
 	a, b, c := r.members[0], r.members[1], r.members[2]
-	a.replaceJudge(shard.NextJudge)
 	b.stop()
-	addRule(c, "missed")
-	a.awaitLog("copying a checkpoint")
-	a.awaitStatus("once most replicas")
+	a.renewCheckpoint("missed")
+	a.stop()
 	awaitAttempts := b.failCopies()
-	b.config.Judge = shard.NextJudge
-	b.start()
+	for _, m := range []*member{a, b} {
+		m.config.Judge = shard.NextJudge
+		m.start()
+	}
 	b.awaitLog("cannot store a copied checkpoint")
 	c.stop()
 	awaitAttempts()
@@ -77,32 +86,30 @@ func TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies(t *testing.T) {
 	r.end()
 }
 
-// The date of a change is no earlier than what the judge had decided, which another judge cannot tell.
-func TestAChangeOfRulesThatOnlyADeadJudgeHasAppliedIsNotGuessed(t *testing.T) {
+func TestTwoUpgradedNodesGoOnFromAChangeOfRulesThatOnlyADeadJudgeHasApplied(t *testing.T) {
 	t.Parallel()
 	r := startRollout(t, 1)
 	a, b, c := r.members[0], r.members[1], r.members[2]
-	a.replaceJudge(shard.NextJudge)
 	b.stop()
-	a.failCopies()
-	addRule(c, "missed")
-	a.awaitLog("cannot store a copied checkpoint")
-	b.failCopies()
-	b.config.Judge = shard.NextJudge
-	b.start()
+	a.renewCheckpoint("missed-by-one")
+	a.stop()
+	for _, m := range []*member{a, b} {
+		m.failCopies()
+		m.config.Judge = shard.NextJudge
+		m.start()
+	}
 	b.awaitLog("cannot store a copied checkpoint")
+	addRule(c, "missed-by-both")
+	stated, err := c.Rules(t.Context())
 	c.stop()
 	for _, m := range []*member{a, b} {
 		m.disk().SetFault(nil)
 	}
-	for _, m := range []*member{a, b} {
-		m.awaitStatus("change of rules")
+	r.flows("without the old node")
+	if now, again := a.Rules(t.Context()); err != nil || again != nil || now.Version != stated.Version || now.From != stated.From {
+		t.Errorf("the rules were %+v, %v, and are %+v, %v", stated, err, now, again)
 	}
-	// Nothing has been handed over, so the old judge can apply the change again.
-	b.stop()
-	b.config.Judge, b.config.TrustDisk = shard.Judge{}, true
-	b.start()
-	r.flows("once a node has gone back")
+	c.config.Judge = shard.NextJudge
 	c.start()
 	r.end()
 }

@@ -76,7 +76,13 @@ func TestAfterAnEarlierReleasesSplitEachNewViolationCountsOnce(t *testing.T) {
 				all, _ := m.verdicts(client.Query{Status: "violated"})
 				return len(all) == violations
 			})
-			sum += m.metric(fmt.Sprintf(`skewmon_verdicts_total{certainty="proven",reason="",rule="shared",shard="%d"`, shard))
+			// Another replica may have answered that read.
+			name := fmt.Sprintf(`skewmon_verdicts_total{certainty="proven",reason="",rule="shared",shard="%d"`, shard)
+			await.Until(t, "the replicas to count alike", func() bool {
+				own := m.metric(name)
+				return !slices.ContainsFunc(holders(c.members, shard), func(other *member) bool { return other.metric(name) != own })
+			})
+			sum += m.metric(name)
 		}
 		return sum
 	}

@@ -32,6 +32,7 @@ func (n *Node) handlePast() {
 	chunksCall.handle(n, (*held).chunks)
 	windowCall.handle(n, (*held).window)
 	totalsCall.handle(n, (*held).totals)
+	estateCall.handle(n, (*held).estate)
 }
 
 // askAll asks every shard, given how many there are. After a failure it asks them all again, since one may have split.
@@ -66,6 +67,7 @@ type pastQuery struct {
 	Filter      api.Filter
 	Period      past.Period
 	Top, Shards int
+	Unkept      unkept
 }
 
 // wants selects predicates. A member's doubt concerns each other process of its group, or any if the rule is gone.
@@ -95,7 +97,7 @@ func (h *held) byTime(ctx context.Context, q *pastQuery, summed past.Period, use
 			return err
 		}
 		before, pace := h.checkShards(q.Shards), h.n.Pace(ctx)
-		view, err := h.Machine.ByTime(q.wants(h.Machine.Rules().Set), summed, pace)
+		view, err := h.Machine.ByTime(q.wants(h.Machine.Rules().Set), h.lacked(q.Unkept), summed, pace)
 		if err := cmp.Or(before, err, h.checkShards(q.Shards)); err != nil {
 			return err
 		}
@@ -137,6 +139,7 @@ func (h *held) window(ctx context.Context, q pastQuery) (reply windowReply, _ er
 	err := h.byTime(ctx, &q, past.Period{}, func(view *bytime.View) (err error) {
 		reply.Last = view.Last
 		reply.Lasting, reply.Holes, err = view.Lasting(q.Period, q.Filter.Kind(verdict.Clear, false, verdict.Unrated))
+		h.fillUnkept(q.Unkept, &reply.Holes)
 		return err
 	})
 	return reply, err
@@ -144,8 +147,9 @@ func (h *held) window(ctx context.Context, q pastQuery) (reply windowReply, _ er
 
 // Window implements api.History.
 func (n *Node) Window(ctx context.Context, filter api.Filter, p past.Period) (past.Window, past.Holes, error) {
+	u := n.findUnkept(ctx)
 	replies, err := askAll(ctx, n, func(shard, shards int) (windowReply, error) {
-		return windowCall.ask(ctx, n, shard, pastQuery{Filter: filter, Period: p, Shards: shards})
+		return windowCall.ask(ctx, n, shard, pastQuery{Filter: filter, Period: p, Shards: shards, Unkept: u.among(shards)})
 	})
 	w, holes, roster := past.Window{Period: p, Lasting: make([][]uint64, len(replies))}, n.future(p), n.view.Load().roster
 	for shard, reply := range replies {
@@ -179,6 +183,7 @@ func (h *held) totals(ctx context.Context, q pastQuery) (report past.Report, _ e
 		report = past.Report{Period: bytime.Round(q.Period, view.Expired)}
 		if report.Period == q.Period {
 			report, err = view.Report(q.Period, h.n.present())
+			h.fillUnkept(q.Unkept, &report.Holes)
 		}
 		return err
 	})
@@ -190,9 +195,9 @@ func (h *held) totals(ctx context.Context, q pastQuery) (report past.Report, _ e
 
 // Report implements api.History. If any shard must round the period, all do.
 func (n *Node) Report(ctx context.Context, filter api.Filter, p past.Period, top int) (past.Report, error) {
-	for {
+	for u := n.findUnkept(ctx); ; {
 		parts, err := askAll(ctx, n, func(shard, shards int) (past.Report, error) {
-			return totalsCall.ask(ctx, n, shard, pastQuery{filter, p, top, shards})
+			return totalsCall.ask(ctx, n, shard, pastQuery{filter, p, top, shards, u.among(shards)})
 		})
 		whole := past.Report{Period: p, Holes: n.future(p)}
 		for _, part := range parts {

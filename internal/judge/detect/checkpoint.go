@@ -77,6 +77,9 @@ func Restore(config Config, checkpoint []byte) (*Detector, error) {
 			d.searches[p.body.(*wide)] = true
 		}
 	}
+	if !c.Since(22) {
+		return d, d.store.Guard(d.recallDoubts)
+	}
 	return d, nil
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -174,7 +175,7 @@ func (m *Machine) overrule(v *entry.Verdicts) error {
 		return varint.ErrMalformed // A checksum cannot take the place of verdicts.
 	}
 	replaced := b.lastBy(v.Input)
-	if err := m.verdicts.Overwrite(stretchOf(v), replaced); err != nil {
+	if err := m.overwrite(stretchOf(v), replaced); err != nil {
 		return err
 	}
 	b.outputs = slices.Delete(b.outputs, 0, b.outputsUpTo(replaced))
@@ -189,14 +190,37 @@ func (m *Machine) overrule(v *entry.Verdicts) error {
 	return nil
 }
 
-// disown has the first batch that differs from the judge's verdicts take the place of them all. It returns the ordinal before those.
-func (b *batches) disown() (after uint64) {
+// overwrite is the verdict log's. In a rehearsal, the judge's own findings spell a stretch that has only their checksum.
+func (m *Machine) overwrite(s verdictlog.Stretch, replaced uint64) error {
+	if err := m.requeue(s.After); err != nil {
+		return err
+	}
+	r := m.rehearsal
+	if r == nil || !s.Summed() {
+		return m.verdicts.Overwrite(s, replaced)
+	}
+	nothing, err := m.verdicts.Export(s.After, s.After, 0)
+	if err := cmp.Or(err, m.verdicts.Overwrite(nothing, replaced)); err != nil {
+		return err
+	}
+	short := func() bool {
+		m.verdicts.Publish()
+		_, last := m.verdicts.Bounds()
+		return last < s.Last
+	}
+	if r.found.Show(r.fence, short, m.verdicts.Append, m.verdicts.AppendGroup); short() || !m.verdicts.Holds(s) {
+		return varint.ErrMalformed // That ends the rehearsal, so none of them is released.
+	}
+	return nil
+}
+
+// disown has the first batch that differs from the judge's verdicts take the place of them all.
+func (b *batches) disown() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if n := len(b.outputs); n > 0 {
 		b.outputs = []output{{last: b.outputs[n-1].last}}
 	}
-	return max(b.saved, b.oldLast)
 }
 
 func (b *batches) handOver(index uint64) {

@@ -21,6 +21,9 @@ func (m *Machine) floor() int64 {
 	for _, s := range m.seams {
 		floor = max(floor, s.fence.Reached())
 	}
+	if m.rehearsal != nil {
+		floor = max(floor, m.rehearsal.fence.Reached())
+	}
 	return floor
 }
 
@@ -63,7 +66,10 @@ func (m *Machine) change(before, next *Rules) error {
 	next.Placement = before.Placement
 	if !next.Final {
 		// A shard that had decided the most may not have answered this time.
-		floor := max(m.floor(), before.Floor)
+		floor := before.Floor
+		if !next.Held {
+			floor = max(floor, m.floor())
+		}
 		next.Pending, next.Replaces = next.Pending && floor <= next.From, next.Replaces && floor <= before.From
 		next.From, next.Floor = max(next.From, floor), max(next.Floor, floor)
 	}
@@ -89,7 +95,8 @@ func (m *Machine) change(before, next *Rules) error {
 		m.detector.Reach(next.Since)
 	}
 	next.succeed(before)
-	m.noteChange()
+	m.noteChange(next)
+	next.Held = false
 	return nil
 }
 

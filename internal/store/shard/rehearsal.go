@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -27,10 +28,11 @@ type rehearsal struct {
 	// newest is the last entry that has been applied, and began the log's time before the first.
 	newest uint64
 	began  time.Duration
-	// fence has been shown the verdicts up to ordinal fenced.
+	// fence has been shown the verdicts up to ordinal fenced, but for the checkpoint's own.
 	fence  *fence.Fence
 	fenced uint64
 	found  fence.Queue
+	pace
 }
 
 type heldEntry struct {
@@ -38,26 +40,38 @@ type heldEntry struct {
 	data  []byte
 }
 
-func (m *Machine) beginRehearsal() error {
+func (m *Machine) beginRehearsal() {
 	if m.rehearsal != nil {
-		return nil
+		return
 	}
 	m.succession.change(func() { m.succession.Role = Rehearsing })
 	m.digests.forget()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r := &rehearsal{refused: map[entry.Refusal]bool{}, newest: m.succession.From, began: m.retention.now, fence: m.newFence(), fenced: m.batches.disown()}
-	m.rehearsal = r
-	m.routeVerdicts()
-	// The verdicts that are not yet saved are in the judge's past. If batches take their place, they must be found here.
+	m.batches.disown()
 	_, last := m.verdicts.Bounds()
-	return m.verdicts.Each(r.fenced, last, r.found.Add, r.found.AddGroup)
+	m.rehearsal = &rehearsal{refused: map[entry.Refusal]bool{}, newest: m.succession.From, began: m.retention.now, fence: m.newFence(), fenced: last}
+	m.routeVerdicts()
+}
+
+// requeue comes before a batch takes the place of the verdicts after an ordinal. Any of the checkpoint's own are in the
+// judge's past, and must not be lost. They stay on disk until then, since a shard that had stopped may have gigabytes.
+func (m *Machine) requeue(after uint64) error {
+	r := m.rehearsal
+	if r == nil || r.fenced <= after {
+		return nil
+	}
+	var all fence.Queue
+	err := m.verdicts.Each(after, r.fenced, all.Add, all.AddGroup)
+	r.found.Drain(all.Add, all.AddGroup)
+	r.found, r.fenced = all, after
+	return err
 }
 
 // rehearse takes an entry, and what entry.Peek has made of it.
 func (m *Machine) rehearse(index uint64, data []byte, first any) error {
-	if err := m.beginRehearsal(); err != nil || m.succession.Failure != "" {
-		return err
+	if m.beginRehearsal(); m.succession.Failure != "" {
+		return nil
 	}
 	r := m.rehearsal
 	r.held = append(r.held, heldEntry{index, data})
@@ -100,7 +114,7 @@ func (m *Machine) rehearseEntry(e heldEntry) error {
 	if err := m.apply(e.index, e.data); err != nil {
 		return err
 	}
-	if err := m.fenceUpTo(m.batches.saved); err != nil {
+	if err := cmp.Or(m.notePace(e.index), m.fenceUpTo(m.batches.saved)); err != nil {
 		return err
 	}
 	m.rehearsal.found.Sift(m.rehearsal.fence)
@@ -141,12 +155,17 @@ func (m *Machine) failRehearsal(why string) {
 // saves a checkpoint before it applies a split. So either there is one to copy, or nobody has split and the leader will ask again.
 func (m *Machine) skipSplit() { m.succession.doubt(m.rehearsal.newest) }
 
-// noteChange follows a change of rules. Its date depends on how far the judge had got, so a later judge should start after it.
-func (m *Machine) noteChange() {
-	if m.rehearsal != nil {
+// noteChange follows a change of rules. Unless it is dated, it depends on how far the judge had got, so a later judge should start after it.
+func (m *Machine) noteChange(next *Rules) {
+	if m.rehearsal != nil && (!next.Dated() || !m.held() || next.Since > next.From && !m.planRest(next.From)) {
 		m.succession.doubt(m.outcome.Index)
 	}
 	m.RequestCheckpoint()
+}
+
+// hasMetHold is held, with the entries that are yet to be rehearsed.
+func (m *Machine) hasMetHold() bool {
+	return m.held() || m.rehearsal != nil && slices.ContainsFunc(m.rehearsal.held, func(e heldEntry) bool { return entry.Holds(e.data) })
 }
 
 func (s *succession) doubt(floor uint64) {
@@ -159,9 +178,7 @@ func (m *Machine) handOver(index uint64, data []byte, h *entry.Handover) (inheri
 	if err := m.putInCharge(h.Judge); err != nil {
 		return false, err
 	}
-	if err := m.beginRehearsal(); err != nil {
-		return false, err
-	}
+	m.beginRehearsal()
 	if err := m.rehearseThrough(allHeld); err != nil {
 		return false, err
 	}

@@ -53,6 +53,15 @@ func (m *Machine) routeVerdicts() {
 	}
 }
 
+// judgeCutFolds comes before any checkpoint, and before a fence is taken down.
+func (m *Machine) judgeCutFolds() {
+	for _, s := range m.seams {
+		if gaps := s.fence.TakeCut(); len(gaps) > 0 {
+			m.detector.JudgeAgain(gaps)
+		}
+	}
+}
+
 // settleSeams looks at every predicate, and so only once a second.
 func (m *Machine) settleSeams() {
 	for _, s := range m.seams {
@@ -71,6 +80,7 @@ func (m *Machine) dropSeams() {
 		return
 	}
 	m.settleSeams()
+	m.judgeCutFolds()
 	expired, _ := m.verdicts.Bounds()
 	m.seams = slices.DeleteFunc(m.seams, func(s *seam) bool {
 		return s.fence.Passed() || expired >= s.last && m.retention.now-s.at >= seamLasts

@@ -40,7 +40,7 @@ type Standing struct {
 	Changed uint64
 	// Floor, in a rehearsal, is an entry that a checkpoint should include, and Stale one that would spare it much replaying.
 	Floor, Stale uint64
-	// Unsure says that the rehearsal has met a split or a change of rules, of which the judge in charge may have made something else.
+	// Unsure says that the rehearsal has met a split or an undated change of rules, of which the judge in charge may have made something else.
 	// It may then take over only if no replica has a newer checkpoint.
 	Unsure bool
 	// Failure says why the rehearsal has stopped, or nothing.
@@ -54,7 +54,7 @@ type succession struct {
 	// unrecorded lists the refusals after entry recorded. See admitted.go.
 	recorded   uint64
 	unrecorded []entry.Refusal
-	// awaitsChange says that entry Changed is yet to be applied, so that it may or may not be in vain.
+	// awaitsChange says that entry Changed is yet to be applied, and that what comes of it or of one before may turn on the judge.
 	awaitsChange bool
 }
 
@@ -94,7 +94,8 @@ func (m *Machine) take(index uint64, data []byte) (judged bool, err error) {
 	}
 	s, first := &m.succession, entry.Peek(data)
 	if entry.Changes(data) {
-		s.change(func() { s.Changed, s.awaitsChange = index, true })
+		undated := !entry.Dated(data) || !m.hasMetHold()
+		s.change(func() { s.Changed, s.awaitsChange = index, s.awaitsChange || undated })
 	}
 	switch first := first.(type) {
 	case *entry.Handover:

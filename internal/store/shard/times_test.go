@@ -14,7 +14,7 @@ import (
 
 // totals sums up all predicates.
 func (m *member) totals(p past.Period) (sums past.Sums, _ past.Holes) {
-	view, err := m.ByTime(func(string, []string) bool { return true }, p, func() error { return nil })
+	view, err := m.ByTime(func(string, []string) bool { return true }, func(string, []string) bool { return false }, p, func() error { return nil })
 	m.must(err)
 	m.must(view.Complete())
 	report, err := view.Report(p, 0)

@@ -6,31 +6,10 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/upgrade"
 )
-
-func TestADisputeThatTheThirdReleaseWronglyEndedIsOpenedAgain(t *testing.T) {
-	t.Parallel()
-	bug, m := knownbug.Open(t, "old-dispute-stays-ended"), newMember(t)
-	s := &earlyMessage{
-		story: newStory(t, upgrade.ThirdEntries, "{epsilon: 5ms, rules: [{name: r, over: pairs, processes: [a, b], when: a.down && b.down}]}", m),
-		fast:  map[string]int64{"a": 2e9, "b": -40e6}, stepped: map[string]int64{}, hlc: event.HLC{L: storyStart + int64(time.Hour)},
-	}
-	s.pass(time.Second)
-	s.save("b", s.save("a"))
-	s.pass(time.Second)
-	s.step("a", -2*time.Second)
-	s.pass(4 * time.Second)
-	s.version = entry.Version
-	upgraded := s.now
-	s.pass(5 * time.Second)
-	if spans := m.told(func(v *verdict.Verdict) bool { return v.From > upgraded && v.Status == verdict.Clear }); len(spans) > 0 {
-		bug.Shows("with b 40 ms slow, the upgraded shard gives %q", spans)
-	}
-}
 
 func TestSkewThatTheThirdReleaseCalledClearIsCorrected(t *testing.T) {
 	t.Parallel()
@@ -54,15 +33,33 @@ func TestSkewThatTheThirdReleaseCalledClearIsCorrected(t *testing.T) {
 	}
 }
 
-func TestAChangeOfRulesThatNoCheckpointHasKeepsItsDateUnderTheNextJudge(t *testing.T) {
+func TestAChangeThatTheFourthReleaseProposedKeepsItsDate(t *testing.T) {
 	t.Parallel()
 	bug, m, heir := knownbug.Open(t, "change-date-moves"), newBatchedMember(t), newBatchedMember(t)
 	o := newOffice(impatient, 1, m, heir)
 	heir.upgradeJudge(1000)
 	o.run(20, 3, "p0", "p1")
+	o.save()
 	o.write(func(b *entry.Builder) { b.Rules(entry.Rules{Version: 2, Source: m.Rules().Source, From: storyStart}) })
 	heir.take(heir.handover())
-	if moved := heir.Rules().From - m.Rules().From; moved != 0 {
+	date := heir.Rules().From
+	if later := m.told(func(v *verdict.Verdict) bool { return v.From >= date }); len(later) > 0 {
+		t.Errorf("the change is dated before the saved verdicts %q", later)
+	}
+	if moved := date - m.Rules().From; moved != 0 {
 		bug.Shows("the date moves by %v", time.Duration(moved))
+	}
+}
+
+func TestAnHeirCanTakeOverAtASplitThatItHasRehearsed(t *testing.T) {
+	t.Parallel()
+	bug, m, heir := knownbug.Open(t, "shard-waits-for-old-node"), newBatchedMember(t), newBatchedMember(t)
+	o := newOffice(impatient, 1, m, heir)
+	heir.upgradeJudge(1)
+	o.run(5, 3, "p0", "p1")
+	o.write(func(b *entry.Builder) { b.Split(entry.Split{Child: 1, Voters: []uint64{1}, Placement: []byte("two")}) })
+	o.tick()
+	if heir.Succession().Unsure {
+		bug.Shows("it waits to hear from every replica")
 	}
 }

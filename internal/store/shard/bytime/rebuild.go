@@ -32,7 +32,8 @@ func (x *Index) SkipExpired(upTo uint64, decided int64) error {
 //
 // A violation may have outlived its verdict. And the first release ended a predicate at a change of rules with no last
 // span. That was in the period changed. The verdicts up to ordinal inherited are an ancestor's, which ends their stretches.
-func (x *Index) Reconcile(frontiers []detect.Frontier, changed past.Period, inherited uint64) {
+// Those of the pairs that have moved to a child stay open. See Severed.
+func (x *Index) Reconcile(frontiers []detect.Frontier, changed past.Period, inherited uint64, moved func(rule string, processes []string) bool) {
 	expired, _ := x.log.Bounds()
 	running := map[string]bool{}
 	for _, f := range frontiers {
@@ -43,7 +44,7 @@ func (x *Index) Reconcile(frontiers []detect.Frontier, changed past.Period, inhe
 		}
 	}
 	for _, p := range x.predicates {
-		if running[p.key] || p.open.ordinal <= inherited || p.open.From >= changed.To {
+		if running[p.key] || p.open.ordinal <= inherited || p.open.From >= changed.To || moved(parseKey(p.key)) {
 			continue
 		}
 		ended := p.open.until(changed.To)
@@ -51,4 +52,15 @@ func (x *Index) Reconcile(frontiers []detect.Frontier, changed past.Period, inhe
 		ended.count(&counter{x, p})
 		x.long.add(x.spool, p.key, ended.extent(), ended.append)
 	}
+}
+
+// Severed returns the time of which it cannot give the whole past of the pairs that have moved to a child. Their violations
+// that stood at the split end at the child's first verdicts.
+func (x *Index) Severed(moved func(rule string, processes []string) bool) (severed past.Period) {
+	for _, p := range x.predicates {
+		if p.open.ordinal != 0 && moved(parseKey(p.key)) {
+			severed = severed.Join(past.Between(min(p.open.From, p.open.extent().From), past.Latest))
+		}
+	}
+	return severed
 }

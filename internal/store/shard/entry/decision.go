@@ -15,6 +15,8 @@ type Decision struct {
 	// Final says that the control shard has taken the version. Until then it is a proposal,
 	// which that shard may refuse for its size, or date later.
 	Final bool
+	// Held says, of a proposal, that the control shard too has stopped judging for it. Its date then turns on no judge.
+	Held bool
 	// Pending says that its date had yet to come. Replaces says that that of the version before
 	// still had, so that the one before never applies.
 	Pending, Replaces bool
@@ -32,7 +34,11 @@ const (
 	flagSuperseded
 	flagSkips
 	flagLeaps
+	flagHeld
 )
+
+// Dated reports whether the version's date follows from the log alone, in a shard that is held for it.
+func (d Decision) Dated() bool { return d.Final || d.Held }
 
 // Previous returns the version that the control shard had before this one.
 func (r *Rules) Previous() uint64 { return r.Version - r.Leap - 1 }
@@ -75,7 +81,7 @@ func (b *Builder) Release(r Release) { b.b = varint.AppendUints(append(b.b, tagR
 // Append appends the form that ReadDecision reads.
 func (d Decision) Append(b []byte) []byte {
 	flags := varint.Bit(d.Final, flagFinal) | varint.Bit(d.Pending, flagPending) | varint.Bit(d.Replaces, flagReplaces) |
-		varint.Bit(d.Superseded, flagSuperseded) | varint.Bit(d.Skips, flagSkips) | varint.Bit(d.Leap > 0, flagLeaps)
+		varint.Bit(d.Superseded, flagSuperseded) | varint.Bit(d.Skips, flagSkips) | varint.Bit(d.Leap > 0, flagLeaps) | varint.Bit(d.Held, flagHeld)
 	b = varint.AppendInts(varint.AppendUints(append(b, flags), d.Request, d.KeepFrom), d.Floor)
 	if d.Skips {
 		// The empty text is where the third release outlined those rules.
@@ -92,7 +98,7 @@ func ReadDecision(r *varint.Reader) Decision {
 	flags := r.Byte()
 	d := Decision{
 		Request: r.Uint(), KeepFrom: r.Uint(), Floor: r.Int(), Final: flags&flagFinal != 0, Pending: flags&flagPending != 0,
-		Replaces: flags&flagReplaces != 0, Superseded: flags&flagSuperseded != 0, Skips: flags&flagSkips != 0,
+		Replaces: flags&flagReplaces != 0, Superseded: flags&flagSuperseded != 0, Skips: flags&flagSkips != 0, Held: flags&flagHeld != 0,
 	}
 	if d.Skips {
 		d.SkipsFrom, _ = r.Int(), r.Bytes()

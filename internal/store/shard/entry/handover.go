@@ -77,22 +77,31 @@ func Changes(data []byte) bool {
 	case tagRules, tagDeflatedRules, tagDecidedRules, tagSplit:
 		return true
 	case tagPut:
-		return hasRules(data)
+		return rulesIn(data) != nil
 	}
 	return false
 }
 
-func hasRules(data []byte) bool {
+// Holds reports whether an entry begins with a Hold.
+func Holds(data []byte) bool { return firstTag(new(varint.NewReader(data))) == tagHold }
+
+// Dated reports whether an entry has Rules that are so.
+func Dated(data []byte) bool {
+	rules := rulesIn(data)
+	return rules != nil && rules.Dated()
+}
+
+func rulesIn(data []byte) *Rules {
 	var d Decoder
 	if d.Open(data) != nil {
-		return false
+		return nil
 	}
 	for item := d.Next(); item != nil; item = d.Next() {
-		if _, is := item.(*Rules); is {
-			return true
+		if rules, is := item.(*Rules); is {
+			return rules
 		}
 	}
-	return false
+	return nil
 }
 
 // Peek returns an entry's first item if that is a *Handover, an *Admitted or a *Split, and otherwise nil.

@@ -38,6 +38,12 @@ func fold(from, to int64, seq uint64) verdict.Verdict {
 	return v
 }
 
+func gap(from, to int64) verdict.Verdict {
+	v := span(from, to)
+	v.Status, v.Reason = verdict.Uncertain, verdict.Gap
+	return v
+}
+
 func isWide(rule string) bool { return rule == "all" }
 
 func restored(t *testing.T, f *Fence) *Fence {
@@ -63,7 +69,17 @@ func TestOnlyNewsPassesTheFence(t *testing.T) {
 			list{violation("r", 10, 1)}, list{violation("r", 10, 1), violation("r", 50, 1)}, list{violation("r", 50, 1)},
 		},
 		"a saved fold": {list{fold(10, 30, 1)}, list{violation("r", 10, 1), violation("r", 29, 2), violation("r", 30, 3)}, list{violation("r", 30, 3)}},
-		"a new fold":   {list{violation("r", 10, 1), span(11, 20)}, list{fold(10, 30, 1)}, list{fold(20, 30, 1)}},
+		"a new fold":   {list{violation("r", 10, 1), span(11, 20)}, list{fold(10, 30, 1), fold(30, 50, 2)}, list{gap(20, 30), fold(30, 50, 2)}},
+		"a new fold whose violation stands": {
+			list{fold(10, 20, 1)}, list{fold(10, 30, 1), span(40, 50)}, list{gap(20, 30), violation("r", 30, 1), span(40, 50)},
+		},
+		"a violation that outlasts both judges' folds": {
+			list{fold(10, 20, 1)}, list{fold(10, 30, 1), violation("r", 15, 2), span(40, 50)}, list{gap(20, 30), violation("r", 30, 2), span(40, 50)},
+		},
+		"one that outlasts the last saved fold": {
+			list{fold(10, 20, 1)}, list{fold(10, 20, 1), violation("r", 15, 2), span(40, 50)}, list{violation("r", 20, 2), span(40, 50)},
+		},
+		"the one that this cites": {list{fold(10, 20, 1)}, list{violation("r", 10, 1), span(40, 50)}, list{span(40, 50)}},
 		"another witness": {
 			list{violation("all", 10, 1)}, list{violation("all", 11, 2), violation("all", 40, 3)}, list{violation("all", 40, 3)},
 		},

@@ -43,9 +43,28 @@ func (q *Queue) AddGroup(g *verdict.GroupClear) {
 
 // Sift drops what a fence covers, if enough has been added to be worth it.
 func (q *Queue) Sift(f *Fence) {
-	if len(q.waiting) < 2*q.sifted+leastSift {
-		return
+	if len(q.waiting) >= 2*q.sifted+leastSift {
+		q.sift(f)
 	}
+}
+
+// Show passes on the oldest of what a fence does not cover, while more is wanted. All of that stays in the queue.
+func (q *Queue) Show(f *Fence, wanted func() bool, emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) {
+	q.sift(f)
+	for i := 0; i < len(q.waiting) && wanted(); i++ {
+		q.waiting[i].give(emit, emitGroup)
+	}
+}
+
+func (w *queued) give(emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) {
+	if w.group == nil {
+		emit(&w.Verdict)
+	} else {
+		emitGroup(w.group)
+	}
+}
+
+func (q *Queue) sift(f *Fence) {
 	var left []queued
 	// behind holds the rules with verdicts left, which may yet need the saved groups.
 	behind := map[string]bool{}
@@ -77,11 +96,7 @@ func (q *Queue) Sift(f *Fence) {
 // Drain passes on all that waits, in the order in which it came.
 func (q *Queue) Drain(emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) {
 	for _, w := range q.waiting {
-		if w.group == nil {
-			emit(&w.Verdict)
-		} else {
-			emitGroup(w.group)
-		}
+		w.give(emit, emitGroup)
 	}
 	*q = Queue{}
 }

@@ -15,8 +15,10 @@ import (
 
 // leaves is how the two judges leave a predicate where its saved verdicts end.
 type leaves struct {
-	// violated says that the last of the saved verdicts is a violation.
+	// violated says that the last of the saved verdicts is a violation that may stand. A fold says so only of the one that it cites.
 	violated bool
+	// cutTo ends the gap that follows them, if a fold has left one.
+	cutTo int64
 	// judged is the end of the new judge's last verdict that begins by then, and standing that verdict, if it is a violation.
 	judged   int64
 	standing *verdict.Verdict
@@ -25,6 +27,17 @@ type leaves struct {
 }
 
 func (l *leaves) unsaid() bool { return l.standing != nil && !l.violated }
+
+// published is the end of the saved verdicts, and of any gap after them.
+func (p *post) published() int64 { return max(p.reached, p.cutTo) }
+
+// noteSaid is for the violation that a fold cites, if that is the last of its predicate's saved verdicts.
+func (f *Fence) noteSaid(name uint64) {
+	if p, known := f.posts[name]; known {
+		p.standing = nil
+		f.posts[name] = p
+	}
+}
 
 // noteEnding takes the next saved verdict of a post.
 func (f *Fence) noteEnding(p *post, v *verdict.Verdict) {
@@ -37,7 +50,12 @@ func (f *Fence) noteEnding(p *post, v *verdict.Verdict) {
 
 // follow takes one of the new judge's verdicts, whose predicate has a post. A queue may show it older ones again.
 func (f *Fence) follow(p post, v *verdict.Verdict) {
-	if v.From > p.reached || end(v) < p.judged || baseRule(v) != v.Rule {
+	to := end(v)
+	if v.Folded {
+		// A violation that outlasts the fold comes after it, and is dated within it.
+		to = v.From + 1
+	}
+	if v.From > p.published() || to < p.judged || baseRule(v) != v.Rule {
 		return
 	}
 	name := f.nameOf(v.Rule, v.Processes)
@@ -45,7 +63,7 @@ func (f *Fence) follow(p post, v *verdict.Verdict) {
 	if _, known := f.posts[name]; !known && !stands {
 		return
 	}
-	if p.judged, p.standing = end(v), nil; stands {
+	if p.judged, p.standing = to, nil; stands {
 		p.standing = new(copyOf(v))
 	}
 	f.posts[name] = p
@@ -55,7 +73,7 @@ func (f *Fence) follow(p post, v *verdict.Verdict) {
 func (f *Fence) restate(p *post, emit func(*verdict.Verdict)) {
 	v := *p.standing
 	// Margins are counted from a verdict's start.
-	v.Predicate, v.From, v.Margins = f.named(v.Rule, v.Predicate), p.reached, verdict.Margins{}
+	v.Predicate, v.From, v.Margins = f.named(v.Rule, v.Predicate), p.published(), verdict.Margins{}
 	emit(&v)
 	p.extend(&v)
 }
@@ -88,13 +106,13 @@ func (f *Fence) Settle(frontiers []detect.Frontier, owns func(rule string, proce
 		to, runs := violatedTo[name]
 		reach, ruleRuns := rulesReach[p.rule]
 		switch {
-		case runs && p.unsaid() && to > p.reached:
+		case runs && p.unsaid() && to > p.published():
 			f.restate(&p, emit)
 		case !runs && p.ending != nil && (!ruleRuns || reach > p.reached):
 			if owns(p.rule, p.ending.Processes) {
-				emit(&verdict.Verdict{Predicate: f.named(p.rule, p.ending.Predicate), From: p.reached, To: p.reached, Ended: true})
+				emit(&verdict.Verdict{Predicate: f.named(p.rule, p.ending.Predicate), From: p.published(), To: p.published(), Ended: true})
 			}
-			p.ended, p.leaves = true, leaves{judged: p.judged}
+			p.ended, p.leaves = true, leaves{judged: p.judged, cutTo: p.cutTo}
 		case runs && to > p.reached:
 			p.ending = nil
 		}
@@ -104,7 +122,7 @@ func (f *Fence) Settle(frontiers []detect.Frontier, owns func(rule string, proce
 
 func (l *leaves) visit(c *serial.Codec) {
 	c.Bools(&l.violated)
-	serial.Ints(c, &l.judged)
+	serial.Ints(c, &l.judged, &l.cutTo)
 	for _, at := range []**verdict.Verdict{&l.standing, &l.ending} {
 		serial.Optional(c, at, func(v *verdict.Verdict) { visitVerdict(c, v) })
 	}

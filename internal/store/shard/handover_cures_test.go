@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/upgrade"
+)
+
+func TestADisputeThatTheThirdReleaseWronglyEndedIsOpenedAgain(t *testing.T) {
+	t.Parallel()
+	for name, rule := range map[string]string{
+		"a pair":       "over: pairs, processes: [a, b], when: a.down && b.down",
+		"a quiet pair": "over: pairs, processes: [a, b, " + strings.Join(numbered("p", 30), ", ") + "], when: a.down && b.down",
+		"all":          "over: all, processes: [a, b], when: p.down",
+	} {
+		for slow, want := range map[int64]verdict.Status{0: verdict.Clear, 40e6: verdict.Uncertain} {
+			for _, retain := range []time.Duration{0, time.Second} {
+				m := newMember(t)
+				s := &earlyMessage{
+					story: newStory(t, upgrade.ThirdEntries, "{epsilon: 5ms, rules: [{name: r, "+rule+"}]}", m), retain: retain,
+					fast: map[string]int64{"a": 2e9, "b": -slow}, stepped: map[string]int64{}, hlc: event.HLC{L: storyStart + int64(time.Hour)},
+				}
+				s.pass(time.Second)
+				s.save("b", s.save("a"))
+				s.pass(time.Second)
+				s.step("a", -2*time.Second)
+				s.pass(4*time.Second + 30*retain)
+				s.version = entry.Version
+				upgraded := s.now
+				s.pass(9 * time.Second)
+				after := m.told(func(v *verdict.Verdict) bool {
+					return v.From > upgraded && slices.Equal(v.Processes, []string{"a", "b"})
+				})
+				if len(after) == 0 || slices.ContainsFunc(after, func(v string) bool { return !strings.Contains(v, want.String()) }) {
+					t.Errorf("%s, with b %v slow and %v kept: the upgraded shard gives %q", name, time.Duration(slow), retain, after)
+				}
+			}
+		}
+	}
+}
+
+// replayLog goes back to the checkpoint as often as a replica would, and reports whether it had to.
+func (m *member) replayLog() (again bool) {
+	for ; ; again = true {
+		m.Close()
+		m.must(m.Open(m.store, m.saved))
+		var err error
+		for i := m.saved.Index + 1; i <= m.index && err == nil; i++ {
+			err = m.Apply(i, m.log.entries[i])
+		}
+		if !errors.Is(err, errOverrun) {
+			m.must(err)
+			return again
+		}
+	}
+}
+
+func TestAChangeOfRulesThatNoCheckpointHasKeepsItsDateUnderTheNextJudge(t *testing.T) {
+	t.Parallel()
+	renamed, err := rules.Parse([]byte(strings.Replace(impatient, "name: r", "name: s", 1)), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, quicker := range []bool{false, true} {
+		m := newBatchedMember(t)
+		dawdles := func(index uint64) bool { return index > 150 }
+		if quicker {
+			m.config.Judge.Rests, dawdles = dawdles, nil
+		}
+		o := newOffice(impatient, 1, m)
+		m.checkpoint()
+		before := m.saved
+		o.run(60, 2, "p0", "p1")
+		o.write(func(b *entry.Builder) { b.Hold(entry.Hold{Version: 2}) })
+		date := m.Floor()
+		o.write(func(b *entry.Builder) {
+			b.Rules(entry.Rules{Version: 2, Source: renamed.Marshal(), From: date, Decision: entry.Decision{Held: true}})
+		})
+		o.tick()
+
+		m.saved, m.config.Judge = before, Judge{Version: m.config.Judge.Version + 1, Rests: dawdles}
+		if again := m.replayLog(); again != quicker || m.Succession().Unsure {
+			t.Errorf("with a judge that is quicker (%v), the rehearsal began again (%v), and stands at %+v", quicker, again, m.Succession())
+		}
+		o.take(m.handover())
+		m.config.Judge.Rests = nil
+		o.run(30, 2, "p0", "p1")
+		o.save()
+		if r := m.Rules(); r.From != date || r.Since != date {
+			t.Errorf("the date moves by %v, and the change applies %v after it", time.Duration(r.From-date), time.Duration(r.Since-date))
+		}
+		astray := m.told(func(v *verdict.Verdict) bool { return violated(v) && (v.Rule == "s") != (v.From >= date) })
+		if len(astray) > 0 || len(m.findings()) < 20 {
+			t.Errorf("of %d violations, these are on the wrong side of the date: %q", len(m.findings()), astray)
+		}
+	}
+}
+
+// storm has each process set the same state anew so many times in a beat.
+func (o *office) storm(times int64, processes ...string) {
+	for i, process := range processes {
+		if o.senders[process] == nil {
+			o.senders[process] = &event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, HasState: true}
+		}
+		ev := o.senders[process]
+		ev.State, _ = event.NewState(event.Field{Name: "channel", Value: event.Value{Kind: event.Int, Bits: 1}})
+		var encoder event.Encoder
+		for k := range times {
+			ev.Seq, ev.Time = ev.Seq+1, o.now+k*int64(storyBeat)/times+int64(i)*100
+			encoder.Add(ev)
+		}
+		o.write(func(b *entry.Builder) { b.Frame(new(encoder.Cut(nil)), o.members[0].Handle(ev.Stream), nil) })
+	}
+	o.tick()
+}
+
+func TestAFoldAcrossTheSeamCitesNoSavedViolationAndHidesNone(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		rule      string
+		processes int
+		times     int64
+	}{
+		"pairs":   {"over: pairs, when: a.channel == b.channel", 4, 100},
+		"a count": {"over: all, size: 30, at_least: 12, when: p.channel > 0", 30, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, group := newBatchedMember(t), numbered("p", c.processes)
+			o := newOffice("{epsilon: 40ms, rules: [{name: r, processes: [p*], "+c.rule+"}]}", 1, m)
+			m.checkpoint()
+			for range 6 {
+				o.storm(c.times, group...)
+				for m.outcome.Backlog {
+					o.write(func(*entry.Builder) {})
+				}
+			}
+			o.save()
+			// The next judge has found the same, but for a last fold that is longer.
+			var saved []verdict.Verdict
+			m.read(func(v *verdict.Verdict) {
+				saved = append(saved, *v)
+				saved[len(saved)-1].Intervals = slices.Clone(v.Intervals)
+			})
+			for len(saved) > 0 && !saved[len(saved)-1].Folded {
+				saved = saved[:len(saved)-1]
+			}
+			if len(saved) == 0 {
+				t.Fatal("nothing has folded")
+			}
+			whole, s := saved[len(saved)-1], &seam{fence: m.newFence(), at: m.retention.now}
+			shorter := whole
+			shorter.To = (whole.From + whole.To) / 2
+			s.fence.Saved(&shorter)
+			var news []verdict.Verdict
+			emit, _ := s.before(func(v *verdict.Verdict) { news = append(news, *v) }, nil)
+			emit(&whole)
+			if len(news) != 1 || news[0].Reason != verdict.Gap || news[0].From != shorter.To || news[0].To != whole.To {
+				t.Fatalf("the rest of the fold gives %d verdicts, and not just its gap", len(news))
+			}
+			m.seams = append(m.seams, s)
+			m.routeVerdicts()
+			for range 10 * time.Second / storyBeat {
+				o.tick()
+			}
+			o.save()
+			var late []string
+			m.read(func(v *verdict.Verdict) {
+				if !strings.Contains(v.Rule, "/via/") || !violated(v) {
+					return
+				}
+				late = append(late, fmt.Sprint(v.Intervals))
+				if v.From < shorter.To || v.From >= whole.To || late[len(late)-1] == fmt.Sprint(whole.Intervals) {
+					t.Errorf("a violation %v into the gap is no news", time.Duration(v.From-shorter.To))
+				}
+			})
+			if len(late) == 0 {
+				t.Error("the gap's violations are not published")
+			}
+		})
+	}
+}
