@@ -10,7 +10,8 @@ import (
 // Merge gives up each full file for a link to a relative's that has the same addresses and checksums.
 // Of any two spools, it must always be called on the same one.
 func (s *Spool) Merge(relative *Spool) {
-	for i := 0; s.mergeFile(i, relative); i++ {
+	for i, more := 0, true; more; i++ {
+		more = s.mergeFile(i, relative)
 	}
 }
 

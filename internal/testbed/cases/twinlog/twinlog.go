@@ -43,14 +43,16 @@ func OneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choi
 
 const ms int64 = 1e6
 
-// A log begins at the time Start, and lasts for Ticks.
-const Start, Ticks = 1_790_000_000_000 * ms, 80
+const start = 1_790_000_000_000 * ms
+
+// Ticks is how long a log lasts.
+const Ticks = 80
 
 // New returns the log of a seed.
 func New(seed uint64) *Log {
 	r := rand.New(rand.NewPCG(seed, 45))
 	l := &Log{
-		Rand: r, Now: Start, Tick: OneOf[int64](r, 20, 100, 400) * ms, channels: OneOf(r, 3, 30, 1000, 48_000), talk: OneOf(r, 2, 30, 1<<30),
+		Rand: r, Now: start, Tick: OneOf[int64](r, 20, 100, 400) * ms, channels: OneOf(r, 3, 30, 1000, 48_000), talk: OneOf(r, 2, 30, 1<<30),
 		calm: OneOf(r, 15, 100, 2000), listLength: OneOf(r, 2, 2, 70), epsilon: OneOf(r, 5, 5, 100),
 	}
 	n, events, measured := OneOf(r, 3, 6, 18, 24, 40, 70), OneOf(r, 10.0, 60, 400), r.IntN(3)
@@ -59,7 +61,7 @@ func New(seed uint64) *Log {
 		s.last.Stream, s.measured = event.Stream{Process: fmt.Sprintf("p%02d", i), Incarnation: 1}, r.IntN(2) < measured
 		s.reports = !s.measured && r.IntN(8) == 0
 		if r.IntN(l.calm) < 3 {
-			s.idleUntil = Start + r.Int64N(Ticks*l.Tick)
+			s.idleUntil = start + r.Int64N(Ticks*l.Tick)
 		}
 		l.senders = append(l.senders, s)
 	}
