@@ -101,12 +101,34 @@ func TestACheckOfAnExportByTimeReportsWhatHeldInThatTime(t *testing.T) {
 	}
 }
 
+func TestAnExportWithNoEventInItsRangeIsNotClearOfWhatBeganBefore(t *testing.T) {
+	t.Parallel()
+	m := startAll(plan(t, 1, 1, ring(3)))[0]
+	for i, process := range []string{"t0", "t1"} {
+		for seq, state := range []string{fmt.Sprintf(`,"state":{"channel":%d}`, 7*i), strings.Repeat(`,"state":{"channel":7}`, 1-i), ""} {
+			m.send(fmt.Sprintf(`{"process":%q,"seq":%d,"time":%d%s}`, process, seq+1, tenth(50*seq+3*i), state))
+		}
+	}
+	export := strings.Join(m.ask("/v1/events", past.Between(tenth(60), tenth(80))).lines, "\n")
+	for _, rule := range rulesOfEachKind {
+		set := parseRules(t, "{epsilon: 5ms, rules: [{name: r, processes: [t*], over: "+rule+"}]}")
+		if found, err := check.Run(t.Context(), set, strings.NewReader(export), func(*verdict.Verdict) {}); err != nil || found.Proven+found.Possible+found.Uncertain == 0 {
+			t.Errorf("%s gives %+v, %v", rule, found, err)
+		}
+	}
+}
+
+var rulesOfEachKind = []string{
+	"pairs, when: a.channel == b.channel", "pairs, for: 2s, when: a.channel == b.channel",
+	"all, when: p.channel == 7", "all, for: 2s, when: p.channel == 7", "all, at_least: 2, when: p.channel == 7",
+}
+
 func TestAnExportBetweenTwoHeartbeatsKeepsAStandingViolation(t *testing.T) {
 	t.Parallel()
 	m := startAll(plan(t, 1, 1, ring(3)))[0]
 	m.send(steadily("t0", 1, 9, 7) + steadily("t1", 1, 9, 7))
 	export := strings.Join(m.ask("/v1/events", past.Between(tenth(53), tenth(56))).lines, "\n")
-	for _, rule := range []string{"pairs, when: a.channel == b.channel", "all, when: p.channel == 7", "all, at_least: 2, when: p.channel == 7", "pairs, for: 2s, when: a.channel == b.channel"} {
+	for _, rule := range rulesOfEachKind {
 		set := parseRules(t, "{epsilon: 5ms, rules: [{name: r, processes: [t*], over: "+rule+"}]}")
 		if found, err := check.Run(t.Context(), set, strings.NewReader(export), func(*verdict.Verdict) {}); err != nil || found.Proven+found.Possible != 1 {
 			t.Errorf("%s gives %+v, %v", rule, found, err)

@@ -12,7 +12,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
-	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -51,9 +50,8 @@ type checker struct {
 	next      map[string]*position
 	offers    []track.Offer
 	rotations rotations
+	leadIn    leadIn
 	contests  []detect.Tidings
-	// groupGaps says where the final gap of an `all` rule begins. It may name other members than the verdict before it.
-	groupGaps map[string]int64
 	// counted says that some stream began with its time as a number, whose unit may be mistaken.
 	counted bool
 }
@@ -70,46 +68,31 @@ func anySpan(*verdict.Verdict) bool { return true }
 // RunShowing is Run, except that the spans of a large group's quiet pairs are worked
 // out only for those that a filter accepts. See verdict.GroupClear.Select.
 func RunShowing(ctx context.Context, set *rules.Set, trace io.Reader, quiet func(*verdict.Verdict) bool, emit func(*verdict.Verdict)) (Summary, error) {
-	shown := window{Period: past.Always, emit: emit, begun: map[string]*verdict.Verdict{}}
-	c := newChecker(set, usefulCores(), shown.take)
+	c := newChecker(set, usefulCores(), emit)
 	c.quiet = quiet
 	defer c.history.store.close()
-	err := c.run(ctx, set, trace, &shown)
-	shown.Events, shown.Processes = c.Events, c.Processes
-	return shown.Summary, err
-}
-
-func (c *checker) run(ctx context.Context, set *rules.Set, trace io.Reader, shown *window) error {
 	overPairs := slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Pairs })
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
 	for b, parseErr := range ahead(screened(inTimeOrder(rejoined(blocks(reading, trace)), overPairs), int64(set.Epsilon)), stop) {
 		c.detector.Expect(b.toCome)
 		if err := cmp.Or(ctx.Err(), c.save(b.frames), parseErr); err != nil {
-			return err
+			return c.Summary, err
 		}
-		shown.From = cmp.Or(c.rotations.since, past.Earliest)
 		// A clock that goes back casts doubt on the lines above, so judging waits for the end of the trace. A large
 		// group waits only if there is such a clock, since each pair that matched once is then swept through all the rest.
 		if b.fall <= int64(set.Epsilon) && c.detector.HasLargeGroup() {
 			if err := c.decide(ctx); err != nil {
-				return err
+				return c.Summary, err
 			}
 		}
 		c.detector.Trim()
 	}
-	lives, err := c.lives()
-	if err := cmp.Or(err, c.decide(ctx)); err != nil {
-		return err
+	if err := c.decide(ctx); err != nil {
+		return c.Summary, err
 	}
-	err = c.finish(set)
-	shown.finish(func(v *verdict.Verdict) bool {
-		// A process that runs on may just have no event in a short range.
-		ended := func(name string) bool { return lives[name].ended && lives[name].last <= shown.From }
-		gap, found := c.groupGaps[v.Rule]
-		return found && gap <= shown.From || slices.ContainsFunc(v.Cited(), ended)
-	})
-	return err
+	err := c.finish(set)
+	return c.Summary, err
 }
 
 // finish decides all that is left, and accounts for the time that could not be judged.
@@ -128,6 +111,7 @@ func (c *checker) finish(set *rules.Set) error {
 		return err
 	}
 	c.reportUnjudged(set, lives, tails)
+	c.leadIn.finish(c.show)
 	if len(idle) > 0 {
 		return idle
 	}
@@ -156,19 +140,23 @@ func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) e
 }
 
 func newChecker(set *rules.Set, cores int, emit func(*verdict.Verdict)) *checker {
-	c, unfolded := &checker{emit: emit, quiet: anySpan, next: map[string]*position{}, groupGaps: map[string]int64{}}, *set
+	c, unfolded := &checker{emit: emit, quiet: anySpan, next: map[string]*position{}, leadIn: newLeadIn(set)}, *set
 	unfolded.Fold = false
 	c.detector = detect.New(detect.Config{Rules: &unfolded, History: &c.history, Cores: cores, Trace: true, Emit: c.publish, EmitGroup: c.publishGroup})
 	return c
 }
 
 func (c *checker) publish(v *verdict.Verdict) {
-	if v.Proven && c.rotations.leaveOut(v) {
+	if v.Proven && c.rotations.leaveOut(v, c.leadIn.until) {
 		possible := *v
 		v, possible.Proven = &possible, false
 	}
-	c.count(v)
 	c.covered.note(v)
+	c.leadIn.pass(v, c.show)
+}
+
+func (c *checker) show(v *verdict.Verdict) {
+	c.count(v)
 	c.emit(v)
 }
 
@@ -177,8 +165,7 @@ func (c *checker) publishGroup(g *verdict.GroupClear) {
 	selected := g.Select(c.quiet)
 	for _, v := range g.Spans(0, selected.Wanted) {
 		if selected.Shows(v) {
-			c.count(v)
-			c.emit(v)
+			c.show(v)
 		}
 	}
 }

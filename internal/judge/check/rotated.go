@@ -18,19 +18,8 @@ type rotation struct {
 // rotations knows when a trace does not show the whole of a pattern's group.
 type rotations struct {
 	streams []rotation
-	// since is where an export by time begins, or 0 for another trace. Before that it has only
-	// the states that lasted until then, and so lacks members.
-	since int64
-	begun bool
 	// unsized holds the `all` rules that rely on the trace to show it.
 	unsized map[string]*rules.Rule
-}
-
-// begin notes a process's first frame.
-func (all *rotations) begin(f *frame) {
-	if !all.begun || f.Since < all.since {
-		all.since, all.begun = f.Since, true
-	}
 }
 
 // dateRotations must precede Finish, which judges those rules.
@@ -43,17 +32,17 @@ func (c *checker) dateRotations(set *rules.Set) (err error) {
 	}
 	c.rotations.unsized = map[string]*rules.Rule{}
 	for i := range set.Rules {
-		if r := &set.Rules[i]; r.Over == rules.All && len(r.Patterns) > 0 && r.Size == 0 && !r.Counts() {
+		if r := &set.Rules[i]; needsEveryMember(r) && r.Size == 0 {
 			c.rotations.unsized[r.Name] = r
 		}
 	}
 	return nil
 }
 
-// leaveOut reports whether a violation's group may have had a member that it does not cite.
-func (all *rotations) leaveOut(v *verdict.Verdict) bool {
+// leaveOut reports whether a violation's group may have had a member that it does not cite. The trace is whole from since on.
+func (all *rotations) leaveOut(v *verdict.Verdict, since int64) bool {
 	r := all.unsized[v.Rule]
-	return r != nil && (all.since != 0 && v.From < all.since || slices.ContainsFunc(all.streams, func(s rotation) bool {
+	return r != nil && (since != 0 && v.From < since || slices.ContainsFunc(all.streams, func(s rotation) bool {
 		return v.From < s.label && r.Includes(s.Process) && !slices.Contains(v.Processes, s.Process)
 	}))
 }

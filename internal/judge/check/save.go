@@ -47,7 +47,7 @@ func (c *checker) add(f *frame) error {
 		c.rotations.streams = append(c.rotations.streams, rotation{Stream: f.Stream, seq: f.Seq})
 	}
 	if c.next[f.Process] == nil {
-		c.rotations.begin(f)
+		c.leadIn.begin(f)
 	}
 	if f.Doubt != nil && c.next[f.Process] == nil {
 		memo = track.JoiningIn(f.Doubt)

@@ -63,9 +63,7 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 		for members := range predicates(set, r, lives, cutShort(group(r, lives), hiding)) {
 			gap, found := unjudged(members)
 			if r.Over == rules.All {
-				if found = found || tails.hidesFromAll(r, members); found {
-					c.groupGaps[r.Name] = gap.From
-				}
+				found = found || tails.hidesFromAll(r, members)
 				members = slices.DeleteFunc(members, func(m member) bool { return m.leaves && m.last <= gap.From })
 			} else {
 				found = found || hiding[topology.Key(members[0].name, members[1].name)]
@@ -80,8 +78,7 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 func (c *checker) reportGap(gap verdict.Verdict, before reach) {
 	gap.Predicate, gap.From = before.predicate, max(gap.From, before.until)
 	gap.To = max(gap.To, gap.From+1)
-	c.count(&gap)
-	c.emit(&gap)
+	c.leadIn.pass(&gap, c.show)
 }
 
 // covered keeps how far each predicate's verdicts reach, so that a gap can follow them in order.

@@ -3,7 +3,6 @@ package web
 import (
 	"cmp"
 	"context"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -138,9 +137,10 @@ func (m *monitor) currentView(ctx context.Context) *view {
 	defer m.mu.Unlock()
 	m.wake()
 	m.network = m.network.following(m.plan)
+	cited := m.witnesses.current(m.plan.rules)
 	v := &view{
-		Status: status, whole: &status, taken: start, witnesses: maps.Clone(m.witnesses),
-		Edges: m.network.paint(&status, m.witnesses), Awaited: m.network.awaited(&status),
+		Status: status, whole: &status, taken: start, witnesses: cited,
+		Edges: m.network.paint(&status, cited), Awaited: m.network.awaited(&status),
 		Chart: m.tally.chart(time.Now()), Clocks: sampleClocks(status.Skew), Skewed: skewed(&status), EpsilonNanos: int64(status.Epsilon),
 		Slowest: slowest(status.SlowClocks), SlowCount: len(status.SlowClocks),
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/serve/api/apitest"
@@ -114,6 +115,15 @@ func TestACountColoursOnlyTheMembersThatItCites(t *testing.T) {
 	}
 	if coloured = slices.Compact(coloured); !slices.Equal(coloured, []string{"b", "d"}) {
 		t.Errorf("b and d are cited, and %v are coloured", coloured)
+	}
+}
+
+func TestAStretchIsNotBlamedOnItsFirstMembersForGood(t *testing.T) {
+	cited := witnesses{"brief": {members: []string{"b"}}, "long": {members: []string{"b"}}}.current(&rules.Set{Rules: []rules.Rule{{Name: "brief"}, {Name: "long", Lasts: true}}})
+	for rule, want := range map[string][]string{"brief": {"b"}, "long": {"a", "b"}} {
+		if got := cited.atFault(api.PredicateStatus{Rule: rule, Processes: []string{"a", "b"}, Certainty: "proven"}); !slices.Equal(got, want) {
+			t.Errorf("%s is blamed on %v", rule, got)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -22,6 +23,17 @@ func (w witnesses) note(v *verdict.Verdict) {
 	} else {
 		delete(w, v.Rule)
 	}
+}
+
+// current leaves out the rules with `for`. A stretch has one verdict, whose members may have recovered since.
+func (w witnesses) current(set *rules.Set) witnesses {
+	kept := witnesses{}
+	for i := 0; set != nil && i < len(set.Rules); i++ {
+		if latest, known := w[set.Rules[i].Name]; known && !set.Rules[i].Lasts {
+			kept[set.Rules[i].Name] = latest
+		}
+	}
+	return kept
 }
 
 // atFault returns the processes whose states make up a predicate's trouble.

@@ -39,7 +39,7 @@ export const listNames = (processes, others) => processes.join(" – ") + (other
  */
 function rowItem(row, control, when) {
   const atFault = row.processes.length + Math.max(row.others, 0);
-  const share = atFault < row.members && `${count(atFault)} of ${count(row.members)} members`;
+  const share = atFault < row.members && `at least ${count(atFault)} of ${count(row.members)} members`;
   control.className = `row ${row.kind}`;
   control.append(
     html("span", "badge", row.kind),
