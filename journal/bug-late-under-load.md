@@ -31,12 +31,29 @@ Later work showed that not all the rest was work that the verdicts need. [A leas
 
 ## Two loads that testers found at 29ccf4dc
 
-Each was run once more, with three nodes and the senders on three cores of a busy host. Neither was profiled, and neither has a test of its own.
+Each was run once more, with three nodes and the senders on three cores of a busy host. Neither has a test of its own.
 
 | Load | Seen |
 |---|---|
 | 600 towers at 300,000 a second, with 80% of the clocks bad | The senders kept about 1.8M events unsaved. Violations came up to 6.5 s after they happened, and an unrelated pair's 11.3 s, counting that wait. It stopped growing after 20 s. |
 | 50 of 400 towers cut off for 170 s, at 40,000 a second on two shards | The backlog took about 11 s to save. Of 37,167 violations, 1,401 came over 10 s after the return, the last after 21.9 s. |
+
+Both were then profiled, and neither has work that grows faster than its backlog.
+
+- Cuts of 42, 85 and 170 s left the last violation 4.6, 8.2 and 17.1 s late. The steady load already takes 2.2 of the three cores. A third of the time goes to reading history back.
+- The bad clocks' lateness is the wait to be saved, which levels off near 1.9M events. Half of the time goes to sweeping pairs in doubt, event by event, mostly to follow their disputes.
+- After 30 s with all nodes down, the model load is 14.3 to 14.5 s late on a quiet machine. On average an event then waits 13.7 s in its sender, and 80 ms for the judge once it is saved.
+
+## Memory is not the cause
+
+The collector's limit was suspected of stalls. A lone node with a live heap of 370 MB, where the limit is tightest, took 100,000 changes a second for 15 s. It was not tried at 4M a second.
+
+| Limit | Collections | p99 | Worst | Memory |
+|---|---|---|---|---|
+| On | 7, 6 | 183, 94 ms | 250, 122 ms | 528, 510 MB |
+| Off | 3, 2 | 181, 75 ms | 265, 105 ms | 610, 604 MB |
+
+Nor does `churn` leak. With 4,000 members present and 180,000 passing through in 15 minutes, the live heap was 166, 175, 182, 170 and 172 MB from the third minute on.
 
 ## Refusing in place of falling behind
 

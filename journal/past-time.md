@@ -123,5 +123,6 @@ The blackbox check had excused any long span near a fault. It now requires that 
 | `check` on 120,000 events of 1,000 members, in two orders | 0.48 s and 0.44 s |
 
 Both runs that fell behind are unexplained, and the third release was not tried under those loads. For the reworded rule, my guess is that backlogs came more than 3 s apart, so that all pairs were raised, as they always were before the merge.
+Since backlogs are read back together, three more runs with a reworded rule were at most 3.2 s late for that rule, and 5.3 s for any. Four more joins of 10,000 at 2,000 changes a second all held, the last within 0.3 s and 850 MB.
 
 Skew inside a partner's long gap was called `gap` only when a leap passed it. It [now always is](bug-reason-depends-on-leap.md).

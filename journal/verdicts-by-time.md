@@ -73,4 +73,4 @@ The commands move them to standard error, and the reader of events passes over t
 
 ## Left
 
-Each question about verdicts copies every running predicate's progress under the apply lock, as `status` does. With a million predicates that will be felt, and it has not been measured.
+Each question about verdicts copies every running predicate's progress under the apply lock, as `status` does. With a million predicates that takes 0.25 s, so they [take turns](bug-reads-by-time-hold-the-log.md).
