@@ -25,4 +25,6 @@ The same tester's fuzz showed a count's witness twice with one date, under a sho
 - Forgetting any process renumbers the tracks. The witness now follows, as do the proofs that a count carries over a change of members.
 - A start that is clipped moves as history expires. The interval's opening is now used. The true-time test found this one first, and it was wrongly taken for the tester's.
 
+A witness whose member fell silent may also take over again from the one that relieved it. That repeat keeps the timeline whole, but had the first's date, in 5 of 100,000 seeds. It is now dated where it takes over.
+
 See `count_returns_test.go` and `TestAGroupsVerdictsAgreeWithTrueTime`.
