@@ -128,6 +128,8 @@ type sender struct {
 	err            error
 	// expired refuses the events that the round could not compare, if any.
 	expired error
+	// apart says that joining its runs has failed, and would again.
+	apart bool
 
 	round *round
 	// run is the first of runs as the round began.
@@ -157,6 +159,11 @@ func (s *sender) offer(g *Group, r *round) {
 	first := &s.runs[0][0]
 	if s.saved == 0 && g.resent(first.Stream, first.Seq) {
 		s.trim(g)
+	}
+	if s.saved == 0 && s.err == nil && !s.apart {
+		var ok bool
+		s.runs, ok = g.joinRepeats(s.runs)
+		s.apart = !ok
 	}
 	for run := s.runs[0]; s.err == nil && s.offered < len(run); {
 		f := &run[s.offered]
