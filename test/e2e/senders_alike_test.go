@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,14 +36,17 @@ type senders struct {
 
 	cluster *local.Cluster
 	kinds   map[string]reporter
+	// proxy, if set, stands before that node.
+	proxy     string
+	sendInput io.Closer
 }
 
 // The caller of send numbers its events, so where the others begin a new incarnation, it stops with the refusal.
 var selfNumbering = []string{"go", "python", "poll"}
 
 func (s *senders) start() {
-	node := s.cluster.Addresses()[:1]
-	piped := func(cmd *exec.Cmd) (io.Writer, func() string) {
+	node := []string{cmp.Or(s.proxy, s.cluster.Addresses()[0])}
+	piped := func(cmd *exec.Cmd) (io.WriteCloser, func() string) {
 		in, err := cmd.StdinPipe()
 		must(s, err)
 		return in, launch(s.T, cmd).output
@@ -52,6 +56,16 @@ func (s *senders) start() {
 	s.Cleanup(p.Abandon)
 	toPython, pythonSaid := piped(python(s.T, node, "testdata/reporter.py", "python"))
 	toSend, sendSaid := piped(command(s, nil, "send", "--cluster", node[0], "--timeout=2m", "-"))
+	s.sendInput = toSend
+	// Like the others, it takes states while a flush waits.
+	toGo, goSaid := make(chan int, 10), new(atomic.Value)
+	s.Cleanup(func() { close(toGo) })
+	go func() {
+		for n := range toGo {
+			err := errors.Join(p.Set(sdk.Int("n", int64(n))), p.Flush(s.Context()))
+			goSaid.Store(fmt.Sprintln(goSaid.Load(), cmp.Or[any](err, fmt.Sprint("flushed ", n))))
+		}
+	}()
 	var polled atomic.Int64
 	polled.Store(1)
 	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"n":%d}`, polled.Load()) }))
@@ -59,8 +73,8 @@ func (s *senders) start() {
 	poller := launch(s.T, command(s, nil, "poll", "--cluster", node[0], "--every=200ms", "--state=body", "poll="+member.URL))
 	s.kinds = map[string]reporter{
 		"go": {
-			func(n int) { err = errors.Join(err, p.Set(sdk.Int("n", int64(n))), p.Flush(patiently(s))) },
-			func() string { return fmt.Sprint(err) }, sdk.ErrSealed.Error(), sdk.ErrSuperseded.Error(),
+			func(n int) { toGo <- n },
+			func() string { return fmt.Sprint(goSaid.Load()) }, sdk.ErrSealed.Error(), sdk.ErrSuperseded.Error(),
 		},
 		"python": {func(n int) { fmt.Fprintln(toPython, n) }, pythonSaid, "SealedError", "SupersededError"},
 		"send":   {func(n int) { fmt.Fprintln(toSend, numbered("send", 1, n, fmt.Sprintf(`"state":{"n":%d}`, n))) }, sendSaid, "line 4", "line 2"},
@@ -159,6 +173,7 @@ var situations = map[string]func(*senders){
 		s.start()
 		s.save("1")
 		s.says("python", "flushed 1")
+		s.says("go", "flushed 1")
 		s.hold(1 << 62)
 		s.set(2)
 		for kind, r := range s.kinds {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"time"
@@ -23,6 +24,19 @@ type RequestSize struct {
 	// quickest is the least that a request has taken since the last failure, or 0. What
 	// every request takes, whatever its size, says nothing of the bandwidth.
 	quickest time.Duration
+	// ceiling, unless 0, is the most that Limit may grow to.
+	ceiling int
+}
+
+// Halve reports whether a request of several lines was refused for its size, as by a proxy. All later ones are then smaller.
+func (r *RequestSize) Halve(lines []byte, err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	if !ok || refusal.Code != api.CodeTooLarge || refusal.Line > 0 || bytes.Count(lines, newline) < 2 {
+		return false
+	}
+	r.Limit = max(min(r.Limit, len(lines))/2, 1)
+	r.ceiling = r.Limit
+	return true
 }
 
 // Adapt learns from the outcome of a request with events.
@@ -31,7 +45,7 @@ func (r *RequestSize) Adapt(size int, took time.Duration, err error) {
 		r.Limit, r.quickest = min(r.Limit, max(size/8, leastRequest)), 0
 	} else if err == nil || refusal.Expired > 0 {
 		if r.quickest = min(cmp.Or(r.quickest, took), took); took-r.quickest < quickRequest {
-			r.Limit = min(max(r.Limit, 2*size), LargestRequest)
+			r.Limit = min(max(r.Limit, 2*size), cmp.Or(r.ceiling, LargestRequest))
 		}
 	}
 }

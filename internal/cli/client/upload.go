@@ -73,7 +73,10 @@ func (c *Client) Upload(ctx context.Context, trace io.Reader, options Upload) (i
 		for rest := batch; failure == nil && len(numbers) > 0; {
 			var sent []byte
 			var n int
-			sent, n, failure = up.sendSome(ctx, rest, numbers)
+			if sent, n, failure = up.sendSome(ctx, rest, numbers); up.size.Halve(sent, failure) {
+				failure = nil
+				continue
+			}
 			if refusal, ok := errors.AsType[*api.Error](failure); ok && refusal.Expired > 0 {
 				n, failure = bytes.Count(sent, newline)-refusal.Expired, nil
 				*cmp.Or(options.Expired, new(int)) += refusal.Expired

@@ -25,6 +25,9 @@ const (
 	patience = api.QuorumTimeout + 2*time.Second
 	// A stream that has held up a request for that long is left out of them for rest, so that the others catch up.
 	rest = 2 * time.Second
+	// A younger holder of a name that was given up on begins again once it hears of that, if it
+	// lives. Like the SDKs, a poller watches it for a minute, not counting outages.
+	lookEvery, mostLooks = 500 * time.Millisecond, 120
 	// gathering lets the answers to one round of polls share a request.
 	gathering = 5 * time.Millisecond
 )
@@ -42,6 +45,9 @@ type stream struct {
 	dropped, named bool
 	// stuck says that nothing of it is saved since a request failed.
 	stuck bool
+	// looks counts those at such a holder, and nextLook is when the next is due.
+	looks    int
+	nextLook time.Time
 }
 
 // sender is the part of a client that saves events.
@@ -118,6 +124,11 @@ func (o *outbox) close(ctx context.Context) error {
 	if err := o.flush(ctx, false); err != nil {
 		return fmt.Errorf("the last states are not saved: %w", err)
 	}
+	for process, s := range o.streams {
+		if len(s.unsaved) > 0 {
+			return fmt.Errorf("the last states of %q are not saved", process)
+		}
+	}
 	return nil
 }
 
@@ -151,6 +162,7 @@ func (o *outbox) flush(ctx context.Context, ticketed bool) error {
 			}
 		case ctx.Err() != nil:
 			return err
+		case o.size.Halve(events, err):
 		case client.Final(err):
 			if err := o.resume(err); err != nil {
 				return err
@@ -194,7 +206,7 @@ func (o *outbox) request(ticketed bool) ([]byte, error) {
 	// The streams take turns, so that the backlog of one whose shard is down crowds out no other.
 	for turns := slices.Collect(maps.Keys(o.streams)); ticketed && len(turns) > 0 && events.Len() < o.size.Limit; turns = turns[1:] {
 		process, s := turns[0], o.streams[turns[0]]
-		if s.sent == len(s.unsaved) || s.stuck && time.Now().Before(o.restUntil) {
+		if s.sent == len(s.unsaved) || s.stuck && time.Now().Before(o.restUntil) || s.looks > 0 && time.Now().Before(s.nextLook) {
 			continue
 		}
 		r, seq := &s.unsaved[s.sent], s.saved+uint64(s.sent)+1
@@ -260,6 +272,20 @@ func (o *outbox) advance(positions []api.Position) (released bool) {
 	return released
 }
 
+// overtaken names a stream of which the cluster has more events than were made, so that they cannot be this poller's.
+func (o *outbox) overtaken(positions []api.Position) (process string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, at := range positions {
+		if s := o.streams[at.Process]; s != nil && at.Incarnation == s.incarnation && !at.Sealed && at.NextSeq > s.saved+uint64(len(s.unsaved))+1 {
+			return at.Process
+		}
+	}
+	return ""
+}
+
+func errTaken(process string) error { return fmt.Errorf("another process now reports as %q", process) }
+
 // resume goes on from where the cluster has each stream, in a new incarnation if that is sealed or lost. It returns any other refusal.
 func (o *outbox) resume(err error) error {
 	refusal, _ := errors.AsType[*api.Error](err)
@@ -269,6 +295,9 @@ func (o *outbox) resume(err error) error {
 	if refusal.Code == api.CodeDelayed || refusal.Outcome == api.Unknown {
 		// Its positions may be old. Those of the next refusal will do.
 		return nil
+	}
+	if process := o.overtaken(refusal.Processes); process != "" {
+		return errTaken(process)
 	}
 	if o.advance(refusal.Processes) {
 		err = nil
@@ -289,13 +318,21 @@ func (o *outbox) resume(err error) error {
 		switch {
 		case s == nil:
 			continue
-		case at.Incarnation > s.incarnation && !s.named && !at.Sealed && s != atFault:
+		case at.Incarnation > s.incarnation && !s.named && s != atFault:
 			// A refusal gives the age of only one holder.
 			continue
 		case at.Incarnation > s.incarnation:
 			// The holder may be an earlier run whose clock was ahead, or the replacement of a poller that was cut off.
-			if s.named || !at.Sealed && time.Duration(refusal.HeldFor) <= time.Since(o.began) {
-				return fmt.Errorf("another process now reports as %q", at.Process)
+			younger := time.Duration(refusal.HeldFor) <= time.Since(o.began)
+			if s.named || !at.Sealed && younger {
+				return errTaken(at.Process)
+			}
+			if younger && refusal.GivenUp && s.looks < mostLooks {
+				if s.looks == 0 {
+					o.log.Printf("A newer run of %s has fallen silent. Keeping the states for a minute, in case it returns.", at.Process)
+				}
+				s.looks, s.nextLook, err = s.looks+1, time.Now().Add(lookEvery), nil
+				continue
 			}
 		case at.Incarnation == s.incarnation && !at.Sealed && at.NextSeq > s.saved, at.Incarnation < s.incarnation && s.saved == 0:
 			continue
