@@ -35,4 +35,9 @@ So the keys stay as they were, and each kind and host has a list of those that i
 | A secret changed, and then changed back | **Two resolved violations fired again.** The old URL went on from its own old state. Leaders with either secret can also take turns in a rolling restart. |
 
 A node that is no member now reports nothing. The cost is that an emptied node whose peers are all dead is silent, as it would be if it were dead too.
-A predecessor now leaves its host's list once its state is copied, so a URL that returns is a successor like any other. If two URLs on one host change at once, each takes one of the two states, and not surely its own.
+A predecessor now leaves its host's list once its state is copied, so a URL that returns is a successor like any other. [Two URLs that change at once](bug-receivers-swap-states.md) both take the fuller state.
+
+# A limit: a forgotten name raises `lost-events`
+
+A Go sender returns after long, and says that its events up to N were acknowledged. In one run they were saved and judged, and the name was later forgotten. In another, all disks were put back to copies from before its first event.
+The record of forgotten names is bounded, so after enough other names both clusters hold the same about this one: nothing. Only the second run lost events. To stay silent would hide that loss, so both alert.

@@ -21,6 +21,6 @@ The alert shares its kind with verdicts that expired unread, since both mean tha
 ## An independent test
 
 On six nodes, shard 1 was restored from before a version of the rules of 2 MB. It published one gap, from that version's date to the next one's. Filters by rule and by process gave it on both shards' nodes, `watch` and the page showed it,
-and it alerted within a second of the start. `status` does not list it, since it has ended. The metrics count it under `rule="*"`, in a series that starts at 1, so `increase()` misses the first.
+and it alerted within a second of the start. `status` does not list it, since it has ended. The metrics count it under `rule="*"`, in a series that at first started at 1, so that `increase()` missed the first. `TestTheSeriesOfLostTimeStartsAtZero` shows its fix.
 
 Two readers took `*` for a process. `verify --audit` panicked, and now counts the gap as a doubt of every pair. `explain` drew an empty lane and said that events had expired.

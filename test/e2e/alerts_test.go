@@ -194,6 +194,8 @@ func TestAlertsResolveWhenAProcessLeavesOrIsRemoved(t *testing.T) {
 type loneLeader struct{ apitest.Backend }
 
 func (*loneLeader) Troubles(context.Context) []alert.Trouble          { return nil }
+func (*loneLeader) ReadReports() ([]byte, error)                      { return nil, nil }
+func (*loneLeader) WriteReports([]byte) error                         { return nil }
 func (*loneLeader) PageURL() string                                   { return "" }
 func (*loneLeader) LeadsControl() bool                                { return true }
 func (*loneLeader) Get(string) ([]byte, uint64)                       { return nil, 0 }

@@ -141,6 +141,7 @@ func (h *held) collectVerdicts(s scrape) {
 		}
 		counts[series] += n
 	}
+	add(verdict.Anything, verdict.Uncertain, false, verdict.Gap, 0)
 	if set := h.Machine.Rules().Set; set != nil {
 		for _, rule := range set.Rules {
 			add(rule.Name, verdict.Clear, false, verdict.None, 0)

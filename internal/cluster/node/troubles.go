@@ -3,14 +3,28 @@ package node
 import (
 	"context"
 	"fmt"
+	"path"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/serve/alert"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // lossAlertsFor outlasts the wait of any receiver, since a loss is over at once.
 const lossAlertsFor = 10 * time.Minute
+
+const reportsFile = "own-alerts.json"
+
+// ReadReports implements alert.Cluster.
+func (n *Node) ReadReports() ([]byte, error) {
+	return vfs.ReadFile(n.cfg.FS, path.Join(n.cfg.Dir, reportsFile))
+}
+
+// WriteReports implements alert.Cluster.
+func (n *Node) WriteReports(reports []byte) error {
+	return vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, reportsFile), reports)
+}
 
 // Troubles implements alert.Cluster.
 func (n *Node) Troubles(ctx context.Context) (troubles []alert.Trouble) {

@@ -49,6 +49,9 @@ type Cluster interface {
 	Trail(s api.Subscription, trail []uint32) []uint32
 	// Troubles lists what is wrong with the monitor itself, as this node sees it.
 	Troubles(ctx context.Context) []Trouble
+	// ReadReports and WriteReports keep on this node's own disk what it has told of those.
+	ReadReports() ([]byte, error)
+	WriteReports(reports []byte) error
 	// PageURL is where this node serves the live page.
 	PageURL() string
 	// LeadsControl reports whether this node leads the control group.
@@ -68,6 +71,8 @@ type Alerter struct {
 	messages  *prometheus.CounterVec
 	// undelivered needs only one scrape to be seen, however seldom those are.
 	undelivered *prometheus.GaugeVec
+	// succession lets one courier at a time hand states on, and reporting one reporter save its reports.
+	succession, reporting sync.Mutex
 }
 
 // The results of an attempt to send.

@@ -41,6 +41,56 @@ func (w *world) status() *api.Status {
 	return shown(list)
 }
 
+// churn flips some predicates while the world is busy, and then clears them all.
+func (w *world) churn(dice *rand.Rand, busy bool, at int64) {
+	for i := range w.predicates {
+		if busy && i < 40 && dice.IntN(4) == 0 || !busy && w.since[i] != 0 {
+			w.flip(i, at)
+		}
+	}
+}
+
+// play returns the last word on each episode, from leaders that take over at random.
+func (w *world) play(t *testing.T, dice *rand.Rand, set *rules.Set) map[string]Episode {
+	t.Helper()
+	// Verdicts may be so late that they are taken for expired.
+	config, mostLag := Config{Hold: time.Second, Repeat: 2 * time.Second}, 3*time.Second
+	if dice.IntN(2) == 0 {
+		config.Hold, mostLag = 20*time.Second, 15*time.Second
+	}
+	s, read, received := newScene(t), 0, map[string]Episode{}
+	for i := range w.predicates {
+		w.flip(i, s.now.UnixNano())
+	}
+	var saved []byte
+	for step, savedAt, stalled := 0, 0, s.now.Add(mostLag); step < 110; step++ {
+		busy := step < 50
+		if s.now = s.now.Add(time.Second); step == 0 || busy && dice.IntN(6) == 0 {
+			s.tracker, read = newTracker(&config), savedAt
+			if _, err := s.restore(saved, s.now); err != nil {
+				t.Fatal(err)
+			}
+			s.resume(false)
+			s.setRules(s.now, set)
+		}
+		w.churn(dice, busy, s.now.UnixNano())
+		if s.now = s.now.Add(time.Millisecond); s.now.After(stalled) {
+			s.see(w.log[read:]...)
+			read, stalled = len(w.log), s.now.Add(time.Duration(dice.Int64N(int64(mostLag))))
+		}
+		s.poll(w.status(), false, s.now)
+		if due := s.due(s.now); len(due) > 0 {
+			for _, e := range due {
+				received[e.ID] = e.Episode
+			}
+			s.delivered(due, s.now)
+			saved, _ = s.save("", s.now)
+			savedAt = read
+		}
+	}
+	return received
+}
+
 func TestAlertsCountEachTrueViolationOnceThroughFailovers(t *testing.T) {
 	set := &rules.Set{Rules: []rules.Rule{{Name: "r", Over: rules.Pairs, Patterns: []string{"t*"}}}}
 	for i := range 8 {
@@ -55,47 +105,8 @@ func TestAlertsCountEachTrueViolationOnceThroughFailovers(t *testing.T) {
 			w.predicates = append(w.predicates, pair("r", 0, n).Predicate)
 		}
 		w.since = make([]int64, len(w.predicates))
-		// Verdicts may be so late that they are taken for expired.
-		config, mostLag := Config{Hold: time.Second, Repeat: 2 * time.Second}, 3*time.Second
-		if dice.IntN(2) == 0 {
-			config.Hold, mostLag = 20*time.Second, 15*time.Second
-		}
-		s, read, received := newScene(t), 0, map[string]Episode{}
-		for i := range w.predicates {
-			w.flip(i, s.now.UnixNano())
-		}
-		var saved []byte
-		for step, savedAt, stalled := 0, 0, s.now.Add(mostLag); step < 110; step++ {
-			busy := step < 50
-			if s.now = s.now.Add(time.Second); step == 0 || busy && dice.IntN(6) == 0 {
-				s.tracker, read = newTracker(&config), savedAt
-				if _, err := s.restore(saved, s.now); err != nil {
-					t.Fatal(err)
-				}
-				s.resume(false)
-				s.setRules(s.now, set)
-			}
-			for i := range w.predicates {
-				if busy && i < 40 && dice.IntN(4) == 0 || !busy && w.since[i] != 0 {
-					w.flip(i, s.now.UnixNano())
-				}
-			}
-			if s.now = s.now.Add(time.Millisecond); s.now.After(stalled) {
-				s.see(w.log[read:]...)
-				read, stalled = len(w.log), s.now.Add(time.Duration(dice.Int64N(int64(mostLag))))
-			}
-			s.poll(w.status(), false, s.now)
-			if due := s.due(s.now); len(due) > 0 {
-				for _, e := range due {
-					received[e.ID] = e.Episode
-				}
-				s.delivered(due, s.now)
-				saved, _ = s.save("", s.now)
-				savedAt = read
-			}
-		}
 		counted := map[string]uint64{}
-		for _, e := range received {
+		for _, e := range w.play(t, dice, set) {
 			if counted[e.Rule] += e.Proven + e.Possible; e.Status != resolved || e.Cursor == "" {
 				t.Errorf("seed %d: the last word was %+v", seed, e)
 			}

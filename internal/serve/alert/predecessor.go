@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,25 +21,44 @@ func (r *receiver) hostKey() string {
 
 // savedState returns the receiver's own, or else its predecessor's, and lists it for its successor.
 // A predecessor leaves the list, so that if its URL comes back, it goes on from its successor in turn.
-func (t *term) savedState(ctx context.Context) ([]byte, error) {
-	var saved []byte
-	saved, t.version = t.cluster.Get(t.to.key())
+func (t *term) savedState(ctx context.Context) (saved []byte, err error) {
+	t.succession.Lock()
+	defer t.succession.Unlock()
+	if err = t.inherit(ctx); err == nil {
+		saved, t.version = t.cluster.Get(t.to.key())
+	}
+	return saved, err
+}
+
+// inherit serves all of a host's new URLs. Nothing tells which replaces which, so each
+// gets the state with the most episodes, which is that of the receiver that is owed most.
+func (t *term) inherit(ctx context.Context) error {
 	list, version := t.cluster.Get(t.to.hostKey())
 	keys := strings.Fields(string(list))
 	if slices.Contains(keys, t.to.key()) {
-		return saved, nil
+		return nil
 	}
-	for i, key := range slices.Backward(keys) {
-		inherited, _ := t.cluster.Get(key)
-		if len(inherited) == 0 || slices.ContainsFunc(t.receivers, func(r *receiver) bool { return r.key() == key }) {
+	heirs := slices.DeleteFunc(slices.Clone(t.receivers), func(r *receiver) bool { return r.name != t.to.name || slices.Contains(keys, r.key()) })
+	var inherited []byte
+	for i, left, most := len(keys)-1, len(heirs), -1; i >= 0 && left > 0; i-- {
+		saved, _ := t.cluster.Get(keys[i])
+		if len(saved) == 0 || slices.ContainsFunc(t.receivers, func(r *receiver) bool { return r.key() == keys[i] }) {
 			continue
 		}
-		if err := t.put(ctx, t.to.key(), inherited, t.version); err != nil {
-			return nil, err
+		var state struct{ Episodes []struct{} }
+		if _ = json.Unmarshal(saved, &state); len(state.Episodes) > most { // restore reports an error.
+			inherited, most = saved, len(state.Episodes)
 		}
-		saved, t.version, keys = inherited, t.version+1, slices.Delete(keys, i, i+1)
-		break
+		keys, left = slices.Delete(keys, i, i+1), left-1
 	}
-	keys = append(keys[max(len(keys)+1-keysRemembered, 0):], t.to.key())
-	return saved, t.put(ctx, t.to.hostKey(), []byte(strings.Join(keys, " ")), version)
+	for _, heir := range heirs {
+		if _, own := t.cluster.Get(heir.key()); inherited != nil {
+			if err := t.put(ctx, heir.key(), inherited, own); err != nil {
+				return err
+			}
+		}
+		keys = append(keys, heir.key())
+	}
+	keys = keys[max(len(keys)-keysRemembered, 0):]
+	return t.put(ctx, t.to.hostKey(), []byte(strings.Join(keys, " ")), version)
 }

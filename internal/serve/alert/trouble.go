@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,7 +14,7 @@ import (
 )
 
 // Trouble is something wrong with the monitor itself, as one node sees it. The log may be
-// what is wrong, so each node reports its own, and saves nothing of them.
+// what is wrong, so each node reports its own, and keeps them only on its own disk.
 type Trouble struct {
 	// Name is the same for as long as the trouble lasts, and Summary may change.
 	Name, Summary string
@@ -36,7 +37,39 @@ type reporter struct {
 	reports map[string]*report
 }
 
+// kept returns the episodes that each receiver may take to be firing. Without them it only misses their resolutions.
+func (r *reporter) kept() map[string][]Episode {
+	var kept map[string][]Episode
+	if text, err := r.cluster.ReadReports(); err != nil || json.Unmarshal(text, &kept) != nil || kept == nil {
+		return map[string][]Episode{}
+	}
+	return kept
+}
+
+// keep saves this receiver's. The disk may be the trouble, so that comes after the message.
+func (r *reporter) keep() {
+	r.reporting.Lock()
+	defer r.reporting.Unlock()
+	kept := r.kept()
+	delete(kept, r.to.key())
+	for _, known := range r.reports {
+		if known.sent {
+			kept[r.to.key()] = append(kept[r.to.key()], known.Episode)
+		}
+	}
+	text, err := json.Marshal(kept)
+	if err == nil {
+		err = r.cluster.WriteReports(text)
+	}
+	if err != nil {
+		r.log.Warn("a restart may leave this node's own alerts unresolved", "error", err)
+	}
+}
+
 func (r *reporter) run(ctx context.Context) {
+	for _, e := range r.kept()[r.to.key()] {
+		r.reports[e.Reason] = &report{Episode: e, began: time.Now(), sent: true}
+	}
 	ticker := time.NewTicker(min(max(r.config.TroubleFor/6, sendEvery), maxStatusEvery))
 	defer ticker.Stop()
 	for next(ctx, ticker) {
@@ -94,4 +127,5 @@ func (r *reporter) send(ctx context.Context, now time.Time) {
 			known.told = now
 		}
 	}
+	r.keep()
 }
