@@ -17,4 +17,5 @@ The row names the shared process and does not blame it, since one pair alone can
 **Evidence kept counting after its rule was dropped.** The states do go on, but nothing forbids them any more. The explanation bisects the rules by
 time to find where the rule's name or condition went. That takes about 35 look-ups, and only one while the rule stands. It does not notice
 an edge that was removed, since older rules are kept without their names, nor a rule that was dropped and has been put back.
+So once the rules have changed, a pair's verdicts are also read for its last span. `TestAViolationIsExplainedOnlyUpToTheRemovalOfItsEdge` shows that.
 The first test of this sent heartbeats dated ten minutes ahead, and the course did not move at all. It now sends the present time.

@@ -87,19 +87,32 @@ func (e *Explanation) stopWithRule(ctx context.Context, source Source, cursor st
 	if rule == nil || e.Course == nil || e.Course.Lasted <= 0 {
 		return nil
 	}
+	changed := false
 	gone := func(after int) bool {
 		if err != nil {
 			return false
 		}
 		var set *rules.Set
 		set, err = source.RulesAt(ctx, cursor, v.From+int64(after))
+		changed = changed || set != first
 		later := ruleOf(set, v)
 		return set != nil && (later == nil || later.When != rule.When || later.Count != rule.Count)
 	}
-	if !gone(int(e.Course.Lasted)) {
+	lasted, dropped := int64(e.Course.Lasted), gone(int(e.Course.Lasted))
+	if dropped {
+		lasted = int64(sort.Search(int(lasted), gone))
+	}
+	if changed && err == nil && rule.Over != rules.All {
+		// Older rules are kept without their names, so only the pair's last span tells that it left them.
+		var next *verdict.Verdict
+		_, next, err = followVerdicts(ctx, source, cursor, v, func(next *verdict.Verdict) bool { return !next.Ended && next.From < v.From+lasted })
+		if next != nil && next.Ended && next.To < v.From+lasted {
+			lasted, dropped = next.To-v.From, true
+		}
+	}
+	if !dropped {
 		return err
 	}
-	lasted := int64(sort.Search(int(e.Course.Lasted), gone))
 	e.Course = &Course{
 		Lasted: api.Duration(lasted), AtLeast: true, Dropped: true,
 		Text: fmt.Sprintf("It still held at %v, after %v, when its rule was dropped or changed.", api.Time(v.From+lasted), shownLength(lasted)),
