@@ -34,3 +34,4 @@ Two kinds of table were still read from the wrong columns, and are now refused:
 | Joined tables whose headers differ in order | The second one's rows, by the first one's columns |
 
 Two files fit a plain form as they stand, and only a guess could refuse them. `t1 t2 0,5` on every line is an edge list with commas. In `t1,Mast # 2` the end is a comment. Each gives a process that never reports, and is waited for.
+Since a refusal loses nothing, both are now refused: a file with no header whose every line is words and a decimal comma, and, where blanks do not part the values, a comment that is only a number. `TestADecimalCommaOrANumberSignIsNotGuessedAt` shows it.

@@ -19,7 +19,10 @@ var (
 	trailingComment = regexp.MustCompile(`\s#(\s.*)?$`)
 	plainComment    = regexp.MustCompile(`^#+ `)
 	numberedMark    = regexp.MustCompile(`^\S*\d`)
-	coordinate      = regexp.MustCompile(`^[-+]?[0-9]+([.,][0-9]+)?([eE][-+]?[0-9]+)?$`)
+	// numberSign is a comment that may be the end of a name, and decimalWeight a row that may have three values.
+	numberSign    = regexp.MustCompile(`^# +\d+ *([\t;,|].*)?$`)
+	decimalWeight = regexp.MustCompile(`^[^\s",]+( +[^\s",]+)+ +[-+]?\d+,\d+$`)
+	coordinate    = regexp.MustCompile(`^[-+]?[0-9]+([.,][0-9]+)?([eE][-+]?[0-9]+)?$`)
 )
 
 const addHeader = `start the file with a header that names the edge's two columns "source" and "target"`
@@ -125,12 +128,19 @@ func separator(lines []line) rune {
 }
 
 func split(lines []line) ([]row, rune, error) {
+	var numbered line
 	for i, l := range lines {
 		if strings.Contains(l.text, "#") && !strings.Contains(l.text, `"`) {
 			lines[i].text = trailingComment.ReplaceAllString(l.text, "")
+			if comment := strings.TrimSpace(l.text[len(lines[i].text):]); numbered.number == 0 && numberSign.MatchString(comment) {
+				numbered = line{l.number, comment}
+			}
 		}
 	}
 	sep := separator(lines)
+	if numbered.number != 0 && sep != ' ' {
+		return nil, sep, numbered.errorf("%q may be a comment or part of a value: put such a value in quotes, or the comment on a line of its own", numbered.text)
+	}
 	rows := make([]row, 0, len(lines))
 	for _, l := range lines {
 		cells, err := splitCells(l.text, sep)
@@ -203,6 +213,9 @@ func checkHeadless(rows []row) error {
 	if holdsPositions(rows) {
 		return rows[0].errorf("%q looks like a position, and not an edge between two processes: a topology lists who is whose neighbour; "+
 			"if these are the names, %s", rows[0].text, addHeader)
+	}
+	if !slices.ContainsFunc(rows, func(r row) bool { return !decimalWeight.MatchString(r.text) }) {
+		return rows[0].errorf("%q may be two names and a number with a decimal comma: write numbers with a point, and %s", rows[0].text, addHeader)
 	}
 	for _, r := range rows {
 		if len(r.cells) != 2 {
