@@ -1,0 +1,8 @@
+# A limit: least delays are learnt anew after an upgrade from the third release
+
+The eighth check noted it. The fourth release saves each sender's least delay in its checkpoint, and an upgrade keeps it. The earlier ones never worked it out.
+
+Take a sender whose kept events all came 80 ms after their time. In one run an expired event took 1 ms, so its clock is right, and an overlap of 50 ms is real. In another none was quicker, the clock is 79 ms slow, and the states never met.
+The upgraded node has the same events in both, and a proof would be false in the second. So the violation is `possible`, until one quick event comes.
+
+A quick event that is still kept, but was already judged, could tell the two apart. It is not looked for, since that would read all history at the upgrade.
