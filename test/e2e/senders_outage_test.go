@@ -127,14 +127,17 @@ var outages = map[string]struct {
 		await.Until(s.T, "all have had an answer", func() bool { return s.position("poll").NextSeq > 8 && s.position("send").NextSeq > 3 })
 		link.lose(true)
 		for kind := range s.kinds {
-			first := s.position(kind)
+			resend := ""
 			await.Until(s.T, "the next numbers of "+kind+" expire", func() bool {
 				at, lines := s.position(kind), make([]string, 3000)
 				for i := range lines {
 					lines[i] = numbered(kind, at.Incarnation, int(at.NextSeq)+i, fmt.Sprintf(`"state":{"other":%d}`, i))
 				}
-				s.post("/v1/events", strings.Join(lines, "\n"))
-				return s.call(fmt.Sprintf("GET /v1/events?process=%s&incarnation=%d&seq=%d", kind, at.Incarnation, first.NextSeq+2000), "").status == http.StatusGone
+				if s.post("/v1/events", strings.Join(lines, "\n")) == http.StatusOK {
+					resend = cmp.Or(resend, lines[2000])
+				}
+				// A read would be cut off if they expired during it.
+				return resend != "" && s.post("/v1/events", resend) == http.StatusGone
 			})
 		}
 		s.set(4)
