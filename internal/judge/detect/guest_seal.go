@@ -41,20 +41,34 @@ func (d *Detector) spellOutGaps(t *track.Track, back int64) {
 		if back >= whole.until {
 			continue
 		}
-		running := map[identity]bool{}
+		heads := map[identity]*predicate{}
 		for _, p := range d.running(t) {
-			running[p.identity()] = true
+			heads[p.identity()] = p
 		}
 		for r, g := range d.openTenures {
 			if r.name != whole.rule || g.since >= whole.until {
 				continue
 			}
 			for _, other := range slices.Concat(g.members, d.departedSince(g, back-r.reach())) {
-				if other != t && !running[identify(r.name, []string{t.Name, other.Name})] {
-					w.gaps = append(w.gaps, gap{other, r.name, whole.until})
+				until := whole.until
+				if head := heads[identify(r.name, []string{t.Name, other.Name})]; head != nil {
+					// It answers for its own time, which may begin with the partner's return.
+					until = min(until, head.since)
+				}
+				if other != t && back < until {
+					w.gaps = append(w.gaps, gap{other, r.name, until})
 				}
 			}
 		}
 	}
 	w.gaps = slices.DeleteFunc(w.gaps, func(g gap) bool { return g.partner == t })
+}
+
+// keepEnded is for a pair that gets no predicate, since it is published to the end of the partner's silence. Nor may it
+// be quiet, or a member that is back from within that time would have it published again.
+func (a *admission) keepEnded(r *rule, partner *track.Track) {
+	own, other := a.watchersOf(a.track).guestIn(r), a.watchersOf(partner).guestIn(r)
+	if own != nil && other != nil && other.sealed() && own.pairs[other] == nil {
+		setPair(own, other, nil)
+	}
 }

@@ -70,6 +70,8 @@ func (m *troubledMember) advance(channels int64, kinds []string) (lag int) {
 type seal struct {
 	process string
 	back    int64
+	// long says that its guest is gone by then.
+	long bool
 }
 
 // troubledLog has members that join, change and meet with some troubles at all times. seals lists those that are given up on after each entry.
@@ -85,7 +87,9 @@ func troubledLog(seed uint64, kinds []string) (log []entry, seals [groupRounds][
 				if round += rng.IntN(groupRounds / 8); round >= groupRounds-1 {
 					break
 				}
-				if seals[round], round = append(seals[round], seal{m.Process, t0 + m.at}), round+1; rng.IntN(3) == 0 {
+				away := 1 + rng.IntN(2)*rng.IntN(groupRounds/3)
+				m.at += rng.Int64N(2) * int64(away) * groupRound
+				if seals[round], round = append(seals[round], seal{m.Process, t0 + m.at, away > groupRounds/4}), round+away; rng.IntN(3) == 0 {
 					break
 				}
 			}
@@ -143,33 +147,37 @@ func (r *rig) playTroubles(source string, log []entry, seals [][]seal, restless 
 		for _, s := range seals[i] {
 			r.Retire(s.process)
 			either[s.process] = append(either[s.process], event.Range{Lo: s.back - ms, Hi: r.LeftAt(s.process) + 25*ms})
+			if s.long {
+				r.Tick(6 * time.Second)
+			}
 		}
 	}
 }
 
 // outlines finishes, and gives each pair's violations, and its time that is clear. That leaves out mere moments of doubt,
-// and takes in some times of each process whatever they were called.
+// and some times of each process.
 func (r *rig) outlines(either absences) map[string]string {
 	r.finish()
 	lines, calm, lastFrom := map[string][]string{}, map[string][]event.Range{}, map[string]int64{}
+	left := absences{}
 	for _, v := range r.verdicts {
 		pair := fmt.Sprint(slices.Sorted(slices.Values(v.Processes)))
 		if v.From < lastFrom[v.Rule+pair] {
 			r.Errorf("%s %s goes back to %d", v.Rule, pair, v.From-t0)
 		}
 		lastFrom[v.Rule+pair] = v.From
-		if v.Status == verdict.Violated {
+		left[pair] = slices.Concat(either[v.Processes[0]], either[v.Processes[1]])
+		switch v.Status {
+		case verdict.Uncertain:
+		case verdict.Violated:
 			a, b := v.Intervals[0], v.Intervals[1]
 			lines[pair] = append(lines[pair], fmt.Sprintf("proven %t: %d/%d %d/%d", v.Proven, a.Incarnation, a.Seq, b.Incarnation, b.Seq))
-		} else if v.Status == verdict.Clear {
+		case verdict.Clear:
 			calm[pair] = append(calm[pair], event.Range{Lo: v.From, Hi: v.To})
-		}
-		if calm[pair] != nil {
-			calm[pair] = slices.Concat(calm[pair], either[v.Processes[0]], either[v.Processes[1]])
 		}
 	}
 	for pair, spans := range calm {
-		for _, s := range joinRanges(spans) {
+		for _, s := range joinRanges(without(spans, left[pair])) {
 			lines[pair] = append(lines[pair], fmt.Sprintf("clear %4d-%d", (s.Lo-t0)/ms, (s.Hi-t0)/ms))
 		}
 	}
@@ -179,6 +187,17 @@ func (r *rig) outlines(either absences) map[string]string {
 		texts[pair] = strings.Join(slices.Compact(own), "; ")
 	}
 	return texts
+}
+
+func without(spans, holes []event.Range) []event.Range {
+	for _, hole := range holes {
+		var rest []event.Range
+		for _, s := range spans {
+			rest = append(rest, event.Range{Lo: s.Lo, Hi: min(s.Hi, hole.Lo)}, event.Range{Lo: max(s.Lo, hole.Lo, hole.Hi), Hi: s.Hi})
+		}
+		spans = slices.DeleteFunc(rest, func(s event.Range) bool { return s.Lo >= s.Hi })
+	}
+	return spans
 }
 
 func joinRanges(spans []event.Range) (joined []event.Range) {
