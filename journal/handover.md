@@ -127,6 +127,19 @@ While the second of three nodes restarts, one replica of each release is left. S
 | A second judge in the same process | Not built. It must first replay from a checkpoint, and doubles the work of the one node that has all the senders. |
 | **It saves alone only beside a running replica of another release, and `status` says so** (chosen) | It used to do so beside any that did not judge, so also when all were new and the others were still copying. |
 
+This was weighed again for the first real handover, and stays. While the second node restarts, the lone judge is the fourth release's, which a later one cannot change.
+And two runs leave the same evidence: in one the lone judge is faulty, and in the other the rehearsal differs because it mends a fault. The first must stop, and the second must go on, since two nodes of three are running.
+
+## The first real handover
+
+`verify --upgrade-to` went from 29ccf4dc with 600 towers. The nodes, the load and the checker shared four cores.
+
+| Changes a second | Slowest violation | Refused |
+|---|---|---|
+| 300,000 | 0.71 s | 0 |
+| 600,000 | 1.23 s | 0 |
+| 1,200,000 | Over 10 s, and a node did not become ready. Nothing was lost or wrong. | 788,743 |
+
 ## Another format
 
 The stand-in now writes its checkpoints under the next format number, with every byte inverted, and reads both kinds. All the upgrade tests passed unchanged: a rehearsal saves nothing, so the old binary meets the new format only after a handover.

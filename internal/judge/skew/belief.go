@@ -292,6 +292,7 @@ func (b *belief) describe(c *Clock, epsilon int64) {
 	if c.sharp && b.excursion.outAt != 0 {
 		b.excursion.describe(c, b.where.Mid(), epsilon)
 	}
+	c.outdated = !c.sharp && c.Measured() && !bounds.Narrow(c.Spread, epsilon) && 0 < b.usual && b.usual <= epsilon && bounds.Out(b.where, epsilon)
 	if c.recalls = b.knows && (c.n == 0 || b.where != c.Spread); !c.recalls {
 		return
 	}

@@ -33,7 +33,7 @@ type Clock struct {
 	Belied, denied bool
 	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
 	estimated bool
-	// outdated says that it has blurred far from label time.
+	// outdated says that it has blurred far from label time. Without knownAt, its measurements had been narrow but not fine.
 	outdated bool
 	// Slewing says that it was measured while label time slewed. That time passes every clock in turn,
 	// so a place against it can be compared only with another measurement.

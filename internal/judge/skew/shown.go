@@ -150,7 +150,7 @@ func HiddenSince(a, b *Clock) (label int64) {
 	if a.hides(b.outAt) {
 		label = a.knownAt
 	}
-	if b.hides(a.outAt) && (label == 0 || b.knownAt < label) {
+	if b.hides(a.outAt) && b.Blurred() && (label == 0 || b.knownAt < label) {
 		label = b.knownAt
 	}
 	return label
@@ -196,6 +196,18 @@ func MayHaveShown(x, y Dated, label, epsilon int64) *Shown {
 	if then == now || !bounds.ShowsSkew(s.apart, epsilon) {
 		return nil
 	}
+	return s.After(x, y, epsilon)
+}
+
+// ShownNarrowly stands in for the skew that measurements have shown by their middles, before a path slowed. Those are not dated.
+func ShownNarrowly(x, y Dated, epsilon int64) *Shown {
+	a, b := x.Clock, y.Clock
+	apart, width := bounds.Clamp(a.place().Mid()-b.place().Mid()), bounds.Clamp(a.place().Width())+bounds.Clamp(b.place().Width())
+	// A clock's place is of its last measurement that was about as narrow.
+	if !a.outdated && !b.outdated || !a.Measured() || !b.Measured() || bounds.Abs(apart) <= epsilon || width > 2*epsilon {
+		return nil
+	}
+	s := Shown{event.Range{Lo: apart, Hi: apart}, epsilon, [2]moves{movesFrom(x, epsilon), movesFrom(y, epsilon)}}
 	return s.After(x, y, epsilon)
 }
 

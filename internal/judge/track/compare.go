@@ -19,7 +19,7 @@ func (e At) Dated() skew.Dated { return skew.Dated{Clock: e.Clock(), Label: e.La
 func ShownBefore(x, y At, epsilon int64) *skew.Shown {
 	label := skew.HiddenSince(x.Clock(), y.Clock())
 	if label == 0 {
-		return nil
+		return skew.ShownNarrowly(x.Dated(), y.Dated(), epsilon)
 	}
 	oldX, oldY := x.Track().At(x.Track().LastBy(label)), y.Track().At(y.Track().LastBy(label))
 	if !oldX.OK() || !oldY.OK() || max(oldX.Label(), oldY.Label()) > label {
