@@ -29,6 +29,7 @@ The list now has a reason for each entry, and an entry may still be going on. Th
   So a clock that a step has put over two epsilons out is listed as apart. A pair is skewed if just one side is, and those that are apart have an envelope of their own. A clock between one and two epsilons out may agree with either kind, and its pairs are raised.
   The differential test found `clear` for two such clocks that were 4.9 ms from each other: after a step, a range counts by its ends.
 - **A seal** ends the guest's stint with a gap. Each pair used to leave a note of that gap, for a return with events from it. One note now stands for all, and is spelt out only at such a return.
+  The first test's members all came back before their guests were dropped. With longer absences, a pair's verdicts went back in time if both its members had been sealed: the returning one got a new guest, whose pair with the sealed one looked quiet and unpublished.
 
 Of 1,500 SDK members on one node with two cores, 400 stepped by 50 ms and back, and 400 more were sealed. Before, both rules were 30 s late, with 1.7 GB and two million spans. Now it is 1.2 s, 282 MB and 12,400.
 

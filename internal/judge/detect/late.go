@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -363,12 +364,19 @@ func (l *late) findLasting(s int) bool {
 	t := l.track[s]
 	last := t.At(t.LastBy(l.until - 1))
 	next := t.Ready(last.Pos() + 1)
-	if l.passed[s] = next.OK(); next.OK() && !last.Has(track.Unknown) && !next.Has(track.Break) {
+	if l.passed[s] = next.OK(); next.OK() && !last.Has(track.Unknown) && !next.Has(track.Break) && !l.resumesInSkew(s, last, next) {
 		var stream event.Stream
 		stream, l.lasting[s].seq = last.Opening().Name()
 		l.lasting[s].incarnation = stream.Incarnation
 	}
 	return l.passed[s]
+}
+
+// resumesInSkew reports whether a side's events around the end begin a skew window. The pair then reports only what outlasts that too.
+func (l *late) resumesInSkew(s int, last, next track.At) bool {
+	partner := l.track[1-s]
+	beside := partner.Ready(partner.LastBy(l.until - 1))
+	return l.resumes && (blamesBetween(last, next) || beside.OK() && skew.Agree(next.Clock(), beside.Clock(), l.rule.epsilon) == skew.Skewed)
 }
 
 // owesDoubt reports whether the pair's own verdicts leave out some of a time.
