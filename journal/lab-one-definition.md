@@ -13,9 +13,9 @@ That code knew only when faults end, had a different test of a lull for each vie
 | At its start | Rejected on paper. A delay of `0s` that starts in a lull still passes it. |
 | At its start, unless its size is 0 | A list of special cases. A partition of all towers does nothing to a lock-free run either. |
 | If the lull would have held without it | It needs a second run for each fault, which the live engine cannot give. |
-| **When it first changes a state, stops a process or hits a message** | Chosen. |
+| **When it first changes a state, stops a process or hits a message** | Chosen. For pauses and network faults it was [not enough](bug-lab-idle-strike.md), and `sim` now makes that second run where it matters. |
 
-One limit remains. Take two runs that are the same until a fault strikes in a lull. One would have stayed calm, and the other would not, but the fault hides which.
+One limit remains. Take two runs that are the same until a crash or a change of state strikes in a lull. One would have stayed calm, and the other would not, but the fault hides which.
 Either a later fault undoes a true convergence, or it passes a lull that would have ended. The lab does the second.
 
 ## Time that the monitor cannot judge

@@ -72,3 +72,13 @@ func TestAMessageInFlightOutlastsALiveCrash(t *testing.T) {
 		}
 	}
 }
+
+func TestALiveCrashAtTheLastMomentHappensOnce(t *testing.T) {
+	s := labtest.Scenario(t, "topology: {kind: ring, towers: 4}\ntrials: 1\nfaults: [{kind: crash, at: [300ms], for: 30ms}]")
+	_, rows := run(t, &Experiment{Scenario: s, Seed: 1, Engine: Live, Live: live.Config{Binary: localtest.Binary(t)}})
+	for _, row := range rows {
+		if row["faults_delivered"] != "1" {
+			t.Errorf("got %v", row)
+		}
+	}
+}

@@ -110,8 +110,8 @@ func (w *worker) play(order Order) (err error) {
 		runtime.GC() // now, so that it does not fall on the start
 	}
 	for _, f := range r.schedule.OutagesOf(w.Process) {
-		if f.Start < r.Resume {
-			continue
+		if r.Resume > 0 && f.End <= r.Resume {
+			continue // an earlier worker suffered it
 		}
 		r.advance(f.Start)
 		if err := r.halt(f); err != nil || f.Kind == scenario.Crash {
@@ -158,7 +158,7 @@ func (r *run) halt(f schedule.Fault) error {
 	}
 	now := r.now()
 	r.world.Tally.Delivered[f.Kind]++
-	r.Struck(world.Strike{At: now})
+	r.Struck(world.Strike{At: now, Indirect: f.Kind == scenario.Pause})
 	if f.Kind == scenario.Crash {
 		for tower, end := r.scenario.Towers(r.Process); tower < end; tower++ {
 			r.record.Changes = append(r.record.Changes, measure.Change{At: now, Tower: tower, Down: true})

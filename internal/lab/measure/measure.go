@@ -68,6 +68,8 @@ type Record struct {
 	Changes   []Change
 	Strikes   []world.Strike
 	FaultEnds []FaultEnd
+	// Replay is nil if the engine cannot repeat a run.
+	Replay Replay
 }
 
 // Add adds the record of other towers, or of a later part of the run.
@@ -119,10 +121,10 @@ func Measure(o *Observer, record Record, errorOf func(tower string) time.Duratio
 		sortSpans(spans)
 		stretches[view] = disorder(spans, s.Duration)
 	}
-	h := newHistory(s, stretches, margin, record.Strikes)
+	h := newHistory(s, stretches, margin, record.Strikes, record.Replay)
 	r.Convergence = h.settling(0)
 	r.Recovery = h.recoveries(record.FaultEnds)
-	return r, nil
+	return r, h.failure
 }
 
 // decisive lists the edges whose clocks matter most, since asking about all is slow on the live engine.

@@ -110,7 +110,7 @@ func TestFiguresAndWinnersAgreeWithTheTrueTrace(t *testing.T) {
 func recompute(t *testing.T, run *schedule.Trial, mode world.Mode) map[string]measure.Value {
 	t.Helper()
 	record := Record(run, mode).Record
-	x := newTrace(t, run, record)
+	x := newTrace(t, run, mode, record)
 	truth := map[string]measure.Value{"convergence": x.wait(0), "violation": x.violated()}
 	for kind := range scenario.Kinds {
 		truth[kind.String()] = x.recovery(kind, record)
@@ -138,6 +138,46 @@ func TestAFaultThatChangesNothingChangesNoResult(t *testing.T) {
 			if got.Delivered[kind], got.Recovery[kind] = want.Delivered[kind], want.Recovery[kind]; !reflect.DeepEqual(got, want) {
 				t.Errorf("%v: an idle %v changed the results. Convergence was %v, and is %v", mode, kind, want.Convergence, got.Convergence)
 			}
+		}
+	})
+}
+
+// These do stop a process or hit a message, and yet often leave every state as it would have been.
+func TestAFaultThatChangesNoStateChangesNoFigure(t *testing.T) {
+	eachRandomScenario(t, func(t *testing.T, r *rand.Rand, text string) {
+		s, trial := labtest.Scenario(t, text), r.IntN(1000)
+		for _, mode := range world.Modes {
+			run, want := play(t, s, trial, mode)
+			changes := Record(run, mode).Changes
+			for _, fault := range []string{"pause, for: 1us", "pause, for: 1ms", "delay, by: 1ns, for: 5ms", "loss, share: 0.05, for: 2ms", "partition, share: 0.4, for: 200us"} {
+				more := labtest.Scenario(t, text+"  - {at: [2ms, 4ms, 70ms, 149.999ms], kind: "+fault+"}")
+				run, got := play(t, more, trial, mode)
+				if !slices.Equal(Record(run, mode).Changes, changes) {
+					continue
+				}
+				if got.Convergence[measure.True] != want.Convergence[measure.True] {
+					t.Errorf("%v, %s: convergence was %v, and is %v", mode, fault, want.Convergence, got.Convergence)
+				}
+				for kind := range scenario.Kinds {
+					if was, is := want.Recovery[kind].Mean, got.Recovery[kind].Mean; kind != more.Faults[len(s.Faults)].Kind && was[measure.True] != is[measure.True] {
+						t.Errorf("%v, %s: recovery from %v was %v, and is %v", mode, fault, kind, was, is)
+					}
+				}
+			}
+		}
+	})
+}
+
+// The live engine has no replay.
+func TestWithoutAReplayTheRangeHoldsWhatOneWouldShow(t *testing.T) {
+	eachRandomScenario(t, func(t *testing.T, r *rand.Rand, text string) {
+		run, want := play(t, labtest.Scenario(t, text), r.IntN(1000), world.LockFree)
+		recording := Record(run, world.LockFree)
+		recording.Replay = nil
+		got, err := recording.judge(run.Scenario)
+		truth := want.Convergence[measure.True]
+		if got.Convergence[measure.True] = truth; err != nil || !agrees(got.Convergence, truth) {
+			t.Errorf("got %v, %v", got.Convergence, err)
 		}
 	})
 }

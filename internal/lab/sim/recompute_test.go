@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/schedule"
+	"github.com/skewmon/skewmon/internal/lab/world"
 	"github.com/skewmon/skewmon/lab"
 )
 
@@ -16,7 +17,10 @@ import (
 type trace struct {
 	s       *scenario.Scenario
 	moments []moment
-	strikes []time.Duration
+	// strikes are those of crashes and of faults that changed a state, and hindered the others.
+	strikes, hindered []time.Duration
+	// spared is the same run with no pause or network fault striking after the given time.
+	spared func(after time.Duration) *trace
 }
 
 // moment is how things stood from one change to the next.
@@ -27,26 +31,43 @@ type moment struct {
 
 func strikesOf(run *schedule.Trial, record measure.Record) (strikes []time.Duration) {
 	for _, o := range run.Outages() {
-		if !o.Over || o.Kind == scenario.Crash {
+		if o.Kind == scenario.Crash {
 			strikes = append(strikes, o.At)
 		}
 	}
-	// Only the towers know which read was misled, or which message was hit first.
+	// Only the towers know which read was misled.
 	for _, strike := range record.Strikes {
-		if slices.ContainsFunc(record.Changes, func(c measure.Change) bool { return c.At == strike.At }) ||
-			slices.ContainsFunc(run.Faults, func(f schedule.Fault) bool {
-				return f.Seed == strike.Spell && f.Start <= strike.At && strike.At < f.End
-			}) {
+		if !strike.Indirect && slices.ContainsFunc(record.Changes, func(c measure.Change) bool { return c.At == strike.At }) {
 			strikes = append(strikes, strike.At)
 		}
 	}
 	return strikes
 }
 
-func newTrace(t *testing.T, run *schedule.Trial, record measure.Record) *trace {
+func newTrace(t *testing.T, run *schedule.Trial, mode world.Mode, record measure.Record) *trace {
 	t.Helper()
 	s := run.Scenario
 	x := &trace{s: s, strikes: strikesOf(run, record)}
+	twins := map[int]*trace{len(run.Faults): x}
+	x.spared = func(after time.Duration) *trace {
+		twin := *run
+		twin.Faults = nil
+		for _, f := range run.Faults {
+			early := slices.ContainsFunc(record.Strikes, func(s world.Strike) bool { return s.Spell == f.Seed && s.At <= after })
+			if early || f.Kind.Target() != "network" && (f.Kind != scenario.Pause || f.Start <= after) {
+				twin.Faults = append(twin.Faults, f)
+			}
+		}
+		if twins[len(twin.Faults)] == nil {
+			twins[len(twin.Faults)] = newTrace(t, &twin, mode, Record(&twin, mode).Record)
+		}
+		return twins[len(twin.Faults)]
+	}
+	for _, strike := range record.Strikes {
+		if strike.Indirect {
+			x.hindered = append(x.hindered, strike.At)
+		}
+	}
 	states, down := make([]lab.State, len(s.Graph.Names)), make([]bool, len(s.Graph.Names))
 	conflicts, restless := map[[2]int]bool{}, false
 	matcher, encode := s.Rules.Rules[0].NewMatcher(), s.Encoder()
@@ -93,15 +114,33 @@ func moves(s *scenario.Scenario, states []lab.State, down []bool, restless bool)
 	return false
 }
 
+func (x *trace) within(times []time.Duration, from, to time.Duration) bool {
+	return slices.ContainsFunc(times, func(at time.Duration) bool { return from < at && at <= to && at < x.s.Duration })
+}
+
+func (x *trace) lasts(from, to time.Duration) bool {
+	return to-from >= x.s.Hold || x.within(x.strikes, from, to)
+}
+
+func (x *trace) staysCalm(began, since time.Duration) bool {
+	for _, m := range x.moments {
+		if m.to > began && !m.calm {
+			return x.lasts(since, m.from)
+		}
+	}
+	return x.lasts(since, x.s.Duration)
+}
+
 // wait is the time from start to a legitimate state.
 func (x *trace) wait(start time.Duration) measure.Value {
-	since := start
+	since, began := start, time.Duration(0)
 	for _, m := range x.moments {
 		switch {
-		case m.to <= start:
+		case !m.calm && x.within(x.hindered, since, m.from) && x.spared(began).staysCalm(began, since):
+			return measure.Value{X: (since - start).Seconds() * 1000}
 		case !m.calm:
-			since = m.to
-		case m.to-since >= x.s.Hold || slices.ContainsFunc(x.strikes, func(at time.Duration) bool { return since < at && at <= m.to && at < x.s.Duration }):
+			since, began = max(start, m.to), max(0, m.to)
+		case x.lasts(since, m.to):
 			return measure.Value{X: (since - start).Seconds() * 1000}
 		}
 	}

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/check"
@@ -38,7 +39,10 @@ type engine struct {
 
 // Run plays a schedule at one rate, and measures it.
 func Run(trial *schedule.Trial, mode world.Mode) (measure.Result, error) {
-	s, recording := trial.Scenario, Record(trial, mode)
+	return Record(trial, mode).judge(trial.Scenario)
+}
+
+func (recording Recording) judge(s *scenario.Scenario) (measure.Result, error) {
 	observer := measure.NewObserver(s, Origin)
 	if err := check.Frames(s.Rules, recording.Frames, observer.Take); err != nil {
 		return measure.Result{}, err
@@ -49,6 +53,22 @@ func Run(trial *schedule.Trial, mode world.Mode) (measure.Result, error) {
 
 // Record plays a schedule at one rate.
 func Record(trial *schedule.Trial, mode world.Mode) Recording {
+	recording := recordUntil(trial, mode, trial.Scenario.End())
+	recording.Replay = func(from, until time.Duration) measure.Record {
+		struck := map[uint64]bool{}
+		for _, strike := range recording.Strikes {
+			struck[strike.Spell] = strike.At <= from
+		}
+		calmer := *trial
+		calmer.Faults = slices.DeleteFunc(slices.Clone(trial.Faults), func(f schedule.Fault) bool {
+			return f.Kind == scenario.Pause && f.Start > from || f.Kind.Target() == "network" && !struck[f.Seed]
+		})
+		return recordUntil(&calmer, mode, until).Record
+	}
+	return recording
+}
+
+func recordUntil(trial *schedule.Trial, mode world.Mode, until time.Duration) Recording {
 	s := trial.Scenario
 	e := &engine{trial: trial, encode: s.Encoder(), reporters: make([]*reporter, len(s.Graph.Names))}
 	e.world = world.New(trial, mode, e)
@@ -58,10 +78,13 @@ func Record(trial *schedule.Trial, mode world.Mode) Recording {
 		e.world.Start(e.now, process)
 	}
 	for _, o := range trial.Outages() {
+		if o.At > until {
+			break
+		}
 		e.advance(o.At)
 		e.apply(o)
 	}
-	e.advance(s.End())
+	e.advance(until)
 	for _, r := range e.reporters {
 		r.stop(true)
 	}
@@ -80,7 +103,7 @@ func (e *engine) advance(to time.Duration) {
 func (e *engine) apply(o schedule.Outage) {
 	if !o.Over {
 		e.Delivered[o.Kind]++
-		e.Struck(world.Strike{At: e.now})
+		e.Struck(world.Strike{At: e.now, Indirect: o.Kind == scenario.Pause})
 	}
 	switch {
 	case o.Over && o.Kind == scenario.Crash:

@@ -66,6 +66,8 @@ type Strike struct {
 	At time.Duration
 	// Spell is the Seed of a network fault, and otherwise 0. Each World tells of it, and only the first counts.
 	Spell uint64
+	// Indirect marks a pause or a network fault. It changes no state itself, and so may change nothing.
+	Indirect bool
 }
 
 // FaultEnd is the moment from which the recovery from a fault is timed.
