@@ -34,6 +34,7 @@
 
 **One more cause** showed once the twins' logs were given to whole machines, through splits, copied checkpoints and handovers (`TestOneLogGivesEveryReplicaTheSameThroughSplitsCopiesAndHandovers`). In 1 seed of 300, two checkpoints differed by one flag.
 A pair that lost its lanes kept its mark of a storm, which no checkpoint then had, and found it again when it was next tied. No verdict was seen to differ. `TestAPairThatIsTiedAgainHasNoStormFromBefore` shows it.
-That test's first 12 failures in 40 were its own: it let a pair's owner depend on the order of the two names, which no placement does.
+Another seed failed only beside others, and so at first passed for mended. A tracker of stretches came from a pool with the proofs that its last predicate had carried. A start now drops them (`TestATrackerThatStartsAgainCarriesNoProof`). To do so at every reset lost the proofs that must outlast a change of members.
+The twins' first 12 failures in 40 were their own: they let a pair's owner depend on the order of the two names, which no placement does.
 
 `TestEachFieldOfTheShardsMachineIsSavedOrDeclaredHarmless` lists the machine's fields too. It takes a field for saved if `Checkpoint`, or anything that it calls, uses it.

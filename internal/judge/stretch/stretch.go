@@ -124,6 +124,8 @@ func (t *Tracker) Start(terms Terms, at int64) {
 	t.spans, t.stretches = t.spans[:0], t.stretches[:0]
 	t.pair.reset()
 	t.group.reset()
+	// Carried proofs outlast an Interrupt, but the Tracker may have been any other predicate's.
+	t.group.carried = nil
 }
 
 // Idle reports whether it holds nothing, so that clear time may be published without it.
