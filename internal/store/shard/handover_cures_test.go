@@ -123,6 +123,19 @@ func (o *office) storm(times int64, processes ...string) {
 	o.tick()
 }
 
+func (m *member) lastFold() (last verdict.Verdict) {
+	m.read(func(v *verdict.Verdict) {
+		if v.Folded {
+			last = *v
+			last.Intervals = slices.Clone(v.Intervals)
+		}
+	})
+	if !last.Folded {
+		m.Fatal("nothing has folded")
+	}
+	return last
+}
+
 func TestAFoldAcrossTheSeamCitesNoSavedViolationAndHidesNone(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -146,18 +159,7 @@ func TestAFoldAcrossTheSeamCitesNoSavedViolationAndHidesNone(t *testing.T) {
 			}
 			o.save()
 			// The next judge has found the same, but for a last fold that is longer.
-			var saved []verdict.Verdict
-			m.read(func(v *verdict.Verdict) {
-				saved = append(saved, *v)
-				saved[len(saved)-1].Intervals = slices.Clone(v.Intervals)
-			})
-			for len(saved) > 0 && !saved[len(saved)-1].Folded {
-				saved = saved[:len(saved)-1]
-			}
-			if len(saved) == 0 {
-				t.Fatal("nothing has folded")
-			}
-			whole, s := saved[len(saved)-1], &seam{fence: m.newFence(), at: m.retention.now}
+			whole, s := m.lastFold(), &seam{fence: m.newFence(), at: m.retention.now}
 			shorter := whole
 			shorter.To = (whole.From + whole.To) / 2
 			s.fence.Saved(&shorter)
