@@ -15,4 +15,4 @@ On real nodes, 0 of 8 are now `clear`, straight from ddd3f41 and by way of 29ccf
 
 **Cost.** An unmeasured sender that was over 1 s ahead at a message, and has not been seen to move back as far, is in doubt again until its next message to that partner.
 
-**Not covered.** A large group's quiet pairs are taken up for early messages, but not for [measured skew that had lapsed](bug-measured-skew-lapses.md). That is from reading.
+**Not covered.** A large group's quiet pairs are taken up for early messages, but not for [measured skew that had lapsed](bug-measured-skew-lapses.md). That is from reading, and did not show in a group of 31 on real nodes.
