@@ -12,7 +12,7 @@ also likely: the first takes 24 s alone on two cores, which it keeps busy, and t
 Under the race detector, beside other packages, two tests that fill a disk budget gave up after their minute. Alone they take 14 s and 25 to 31 s, and the second took as long before this round's later fixes.
 One `explain` also took over 8 s once. That did not recur in 192 runs, so its cause was not shown. All three now skip under `-short`. They run unchanged in the plain step.
 
-`TestNamesAreForgottenInEveryShardAndMayRestart` once counted 52 violations of 56, with 12 tests at once on 8 cores. It did not recur in 60 runs, and is unchanged. Its `--retain` is 1 s, so a shard may have forgotten its own members before the copies came.
+`TestNamesAreForgottenInEveryShardAndMayRestart` once counted 52 violations of 56, with 12 tests at once on 8 cores. It did not recur in 60 runs, nor in 120 later ones with 12 at once on 4 cores, and is unchanged. Its `--retain` is 1 s, so a shard may have forgotten its own members before the copies came.
 
 ## A test that never ended
 

@@ -28,6 +28,8 @@ to lateness. The fifth's log could not be read in time.
   only when every subscriber has had its first line. This is from reading the code.
 - A start while the cluster forms, or an offset, by itself: 19 runs missed nothing. They are too few to exclude a rare race.
 
+Five later runs of 100 towers began 0.1 to 2 s after nodes that were 22 ms fast. They missed none of 1,891 violations.
+
 ## One lead
 
 With `--cluster`, the referee learns the cluster's offset from unfolded violations (`referee/labels.go`), and takes it to be 0

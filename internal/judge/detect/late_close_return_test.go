@@ -1,0 +1,48 @@
+package detect_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// db-x closes with a late frame, returns on db-3's channel, and its next event reports a gap.
+func TestAReturnAfterALateCloseIsJudgedWheneverThePairRuns(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "return-before-a-doubt")
+	reported := func(runsMeanwhile bool) bool {
+		r := newRig(t, anyPairs)
+		post := func(name string, at int64, parts ...func(*event.Event)) {
+			r.offer(frameOf(r.draft(name, at, append([]func(*event.Event){around(0, 100), arrived(at)}, parts...)...)))
+		}
+		others := func(at int64, judged bool) {
+			for i := range int64(20) {
+				post(fmt.Sprint("db-", i), at, ch(i))
+			}
+			if judged {
+				r.pass(time.Second)
+			}
+		}
+		post("db-x", 0, ch(-1))
+		post("db-x", 500)
+		others(0, false)
+		others(600, true)
+		post("db-x", 1000, measured(-25_000, 100), arrived(1025), ends)
+		others(1300, runsMeanwhile)
+		post("db-x", 1200, restarted, around(0, 100), arrived(1200), ch(3))
+		post("db-x", 1500, func(ev *event.Event) { ev.Gap = true })
+		others(4000, true)
+		r.finish()
+		return slices.Contains(r.certainties(), true)
+	}
+	if !reported(true) {
+		t.Fatal("a prompt judge does not report the violation")
+	}
+	if !reported(false) {
+		bug.Shows("a judge that runs later does not report the violation")
+	}
+}
