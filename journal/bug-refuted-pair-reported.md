@@ -1,17 +1,21 @@
-# A limit: a pair that only a late event refutes is `possible`
+# Open: a pair that only a late event refutes is `possible`
 
 **Found by** a tester of the fixes, at ccd68905.
 
 **How it showed.** One state ended 8 ms before another began, as offsets of 1 ms showed. The heartbeat before had a wider offset, and the closing event was saved 8 s late.
 The cluster reported a `possible` violation. Neither `check` on its export nor 29ccf4dc did, since that waited for the closing event without limit. [A match now has a deadline](bug-violation-withheld.md).
 
-**Two executions.** In both, b takes channel 1 at 1.000 s. a is on channel 1, and its newest saved event is a heartbeat read at 0.988 s, with an offset of -60 to +20 ms. Nothing more comes from a for 10 s.
+**From 10 s on it is a limit.** There are two executions. In both, b takes channel 1 at 1.000 s. a is on channel 1, and its newest saved event is a heartbeat read at 0.988 s, with an offset of -60 to +20 ms. Nothing more comes from a for 10 s.
 
 | | The heartbeat's true time | a leaves the channel | Needed at 10 s |
 |---|---|---|---|
 | a is idle | 1.048 s | Later | A violation. It is true, and among saved intervals. |
 | a's next request is delayed | 0.988 s | At 0.992 s | None |
 
-The monitor has the same evidence in both. `possible` says that this evidence allows an overlap, which is true of both, and the pair is never `proven`. A longer wait only moves the threshold, and the other waits need the rest of the 10 s. To publish `uncertain` and judge it again, as for a relay, would withhold the first execution's violation until `max_silence`.
+The monitor has the same evidence in both. `possible` says that this evidence allows an overlap, which is true of both, and the pair is never `proven`. To publish `uncertain` and judge it again, as for a relay, would withhold the first execution's violation until `max_silence`.
 
-`TestAClosingEventRefutesAPairUntilThatIsDue` plays both.
+`TestAClosingEventRefutesAPairUntilThatIsDue` plays both. A second tester agreed.
+
+**From 5 to 10 s it is open.** The whole was first called a limit, but the reported event came at 8 s, before any answer was due. `TestALateClosingEventStillRefutesAPair` shows it.
+
+**Left to try.** Let a refutable match wait about 8 s. Each true violation whose sender goes quiet on coarse bounds would then have under 2 s of slack, which a failover or a backlog uses up.

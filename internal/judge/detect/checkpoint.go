@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -237,7 +238,7 @@ func (g *tenure) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&g.elsewhere, &g.vacant)
 	serial.Ints(c, &g.decided)
 	if c.Since(22) {
-		serial.Ints(c, &g.forgotten.From, &g.forgotten.To)
+		serial.Slice(c, &g.forgotten, func(p *past.Period) { serial.Ints(c, &p.From, &p.To) })
 	}
 }
 

@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -15,32 +17,57 @@ func (d *Detector) noteForgotten(t *track.Track) {
 	stay := d.stayOf(t)
 	for _, g := range d.openTenures {
 		if g.matches(t) && !g.vacant {
-			g.forgotten = g.forgotten.Join(past.Between(stay.Lo, stay.Hi))
+			g.forgotten = withPeriod(g.forgotten, past.Between(stay.Lo, stay.Hi))
 		}
 	}
+}
+
+// mostForgotten bounds a group's periods. Past it the oldest are joined, which can only add doubt.
+const mostForgotten = 64
+
+// withPeriod returns a new list, since a rule's tenures may share the old.
+func withPeriod(all []past.Period, p past.Period) []past.Period {
+	var before, after []past.Period
+	for _, old := range all {
+		switch {
+		case old.To < p.From:
+			before = append(before, old)
+		case old.From > p.To:
+			after = append(after, old)
+		default:
+			p = p.Join(old)
+		}
+	}
+	if all = slices.Concat(before, []past.Period{p}, after); len(all) > mostForgotten {
+		all[1] = all[0].Join(all[1])
+		return all[1:]
+	}
+	return all
 }
 
 // presumeForgotten stands in for that after an upgrade, since earlier judges did not note whose members they forgot.
 func (d *Detector) presumeForgotten() {
 	for _, g := range d.openTenures {
 		if left := d.tombstones.LastLeft(); left > 0 && !g.vacant {
-			g.forgotten = past.Between(0, left)
+			g.forgotten = []past.Period{past.Between(0, left)}
 		}
 	}
 }
 
 // doubtForgotten publishes that gap. A rule that needs every member loses no violation with one.
 func (a *admission) doubtForgotten(r *rule, g *tenure) {
-	from, to := max(a.since, a.judged, g.since, g.forgotten.From), min(g.until, g.forgotten.To)
-	if from >= to || !g.group.Includes(a.track.Name) || r.over == rules.All && !r.count.Counts() {
+	if len(g.forgotten) == 0 || !g.group.Includes(a.track.Name) || r.over == rules.All && !r.count.Counts() {
 		return
 	}
+	stay := past.Between(max(a.since, a.judged, g.since), g.until)
 	if a.track.Closed() {
-		to = min(to, newestLabel(a.track)+1)
+		stay.To = min(stay.To, newestLabel(a.track)+1)
 	}
-	if from < to {
-		a.emitOwnSpan(r, a.track.Name, &verdict.Verdict{
-			Reason: verdict.Gap, From: from, To: to, Ended: true, Message: "it reported this time after other members of the group had been forgotten",
-		})
+	for _, forgotten := range g.forgotten {
+		if shared := stay.Clip(forgotten); !shared.Empty() {
+			a.emitOwnSpan(r, a.track.Name, &verdict.Verdict{
+				Reason: verdict.Gap, From: shared.From, To: shared.To, Ended: true, Message: "it reported this time after other members of the group had been forgotten",
+			})
+		}
 	}
 }

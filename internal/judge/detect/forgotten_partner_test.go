@@ -30,3 +30,17 @@ func TestABacklogThatOverlapsAForgottenPartnerGetsAVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogBetweenTwoForgottenMembersGetsNoGap(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, anyTwo)
+	for i, process := range []string{"a", "b"} {
+		r.send(process, int64(i)*8000, ch(1))
+		r.send(process, int64(i)*8000+1000, ends)
+	}
+	r.pass(7 * time.Second)
+	r.expectForgotten(time.Second, "a", "b")
+	r.send("c", 4000, ch(1), ends)
+	r.pass(6 * time.Second)
+	r.expect()
+}
