@@ -71,7 +71,7 @@ func TestAViolationWhoseEndIsUnknownSaysWhenItWasLastKnown(t *testing.T) {
 	send(t, cluster.Client(), a.event(2500, `,"last":true`))
 	page.shows("#evidence", "It ended at 2026-09-21T14:13:22.500000000Z")
 	page.comesTo(`document.querySelector("#last").hidden`, "true")
-	page.shows("#summary", "1 process ·")
+	page.shows("#summary", "1 process running ·")
 }
 
 func TestANodeThatWakesCallsNothingOldCurrent(t *testing.T) {
