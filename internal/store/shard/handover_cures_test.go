@@ -136,6 +136,23 @@ func (m *member) lastFold() (last verdict.Verdict) {
 	return last
 }
 
+// expectOnlyNewsOfGap checks the late violations of a fold that was saved only up to a time.
+func (m *member) expectOnlyNewsOfGap(whole verdict.Verdict, saved int64) {
+	var late []string
+	m.read(func(v *verdict.Verdict) {
+		if !strings.Contains(v.Rule, "/via/") || !violated(v) {
+			return
+		}
+		late = append(late, fmt.Sprint(v.Intervals))
+		if v.From < saved || v.From >= whole.To || late[len(late)-1] == fmt.Sprint(whole.Intervals) {
+			m.Errorf("a violation %v into the gap is no news", time.Duration(v.From-saved))
+		}
+	})
+	if len(late) == 0 {
+		m.Error("the gap's violations are not published")
+	}
+}
+
 func TestAFoldAcrossTheSeamCitesNoSavedViolationAndHidesNone(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -175,19 +192,7 @@ func TestAFoldAcrossTheSeamCitesNoSavedViolationAndHidesNone(t *testing.T) {
 				o.tick()
 			}
 			o.save()
-			var late []string
-			m.read(func(v *verdict.Verdict) {
-				if !strings.Contains(v.Rule, "/via/") || !violated(v) {
-					return
-				}
-				late = append(late, fmt.Sprint(v.Intervals))
-				if v.From < shorter.To || v.From >= whole.To || late[len(late)-1] == fmt.Sprint(whole.Intervals) {
-					t.Errorf("a violation %v into the gap is no news", time.Duration(v.From-shorter.To))
-				}
-			})
-			if len(late) == 0 {
-				t.Error("the gap's violations are not published")
-			}
+			m.expectOnlyNewsOfGap(whole, shorter.To)
 		})
 	}
 }
