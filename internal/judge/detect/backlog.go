@@ -17,11 +17,13 @@ type Backlog struct {
 	// The backlog is no more than so many Events, and no longer than Span.
 	Events uint64
 	Span   int64
-	// Needed says that another rule reads the process, or waits for it as a relay.
+	// Trails is how far it is behind another member of a count, which would soon go on without it.
+	Trails int64
+	// Needed says that another rule reads the process or such a member, or waits for it as a relay.
 	Needed bool
 }
 
-// Backlogs describes the running processes that are judged here, under the rules of some names. It reads no event, and changes nothing.
+// Backlogs describes the running processes that are judged here, under the rules of some names. It changes no later verdict.
 func (d *Detector) Backlogs(names []string) (all []Backlog) {
 	if len(names) == 0 {
 		return nil
@@ -33,6 +35,10 @@ func (d *Detector) Backlogs(names []string) (all []Backlog) {
 			othersRelay[p.relay.track] = othersRelay[p.relay.track] || isOther(p.rule)
 		}
 	}
+	shared := func(t *track.Track) bool {
+		return slices.ContainsFunc(d.watchers[t.Index].readers, func(each reader) bool { return isOther(each.rule) })
+	}
+	leaders := map[*wide]int64{}
 	for i, t := range d.store.Tracks[:min(len(d.store.Tracks), len(d.watchers))] {
 		w := &d.watchers[i]
 		needed, relays := othersRelay[t]
@@ -41,12 +47,44 @@ func (d *Detector) Backlogs(names []string) (all []Backlog) {
 			continue
 		}
 		b := Backlog{Process: t.Name, Incarnation: info.Incarnation, NextSeq: info.NextSeq, Reached: t.Reached()}
-		if b.Needed = needed || slices.ContainsFunc(w.readers, func(each reader) bool { return isOther(each.rule) }); !b.Needed && !relays {
+		for _, m := range w.members {
+			if m.wide.count == nil || !d.mayBeLeftBehind(t) {
+				continue
+			}
+			if _, found := leaders[m.wide]; !found {
+				leaders[m.wide] = m.wide.pacesetter(shared)
+			}
+			needed, b.Trails = needed || leaders[m.wide] == forever, max(b.Trails, max(leaders[m.wide], b.Reached)-b.Reached)
+		}
+		if b.Needed = needed || shared(t); !b.Needed && !relays {
 			d.measureBacklog(&b, t)
 		}
 		all = append(all, b)
 	}
 	return all
+}
+
+// mayBeLeftBehind reports whether a count could take a refused member for one with a slow clock, or for a silent copy.
+func (d *Detector) mayBeLeftBehind(t *track.Track) (may bool) {
+	// If History fails, Step reports it.
+	_ = d.store.Guard(func() { may = d.copied(t) || !newestEvent(t).Clock().Measured() })
+	return may
+}
+
+// pacesetter returns the label that a count's members must keep up with. That is forever if one is shared, and so never refused.
+func (w *wide) pacesetter(shared func(*track.Track) bool) int64 {
+	label := int64(math.MinInt64)
+	for m := range w.everyone {
+		switch {
+		case absent(m.track):
+		case !m.track.Closed() && shared(m.track):
+			return forever
+		default:
+			// Without some slack, each member's last frame would draw the others past it.
+			label = max(label, m.track.Reached()-RaggedEnd/2)
+		}
+	}
+	return label
 }
 
 func (d *Detector) measureBacklog(b *Backlog, t *track.Track) {

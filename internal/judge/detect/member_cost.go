@@ -36,3 +36,47 @@ func (m *member) rereadWork(next uint64) int {
 	}
 	return m.eventWork * int(min(next-m.hint, event.KeyEvents))
 }
+
+// unread reports whether the member has events that wait only to be paid for.
+func (m *member) unread() bool { return m.absorbed < m.stop && m.track.IsReady(m.absorbed) }
+
+// judgesAsItReads reports whether the search has a backlog, and may take what is unread for what is yet to be saved.
+// Otherwise one that cannot keep up would give no verdicts at all. It may not if it would take such a member for ended.
+func (w *wide) judgesAsItReads(h *worker) (behind bool) {
+	if !w.rule.priced() || w.retrial != nil || h.finished || w.until != forever {
+		return false
+	}
+	for m := range w.everyone {
+		if !m.unread() {
+			continue
+		}
+		if behind = true; m.passed || m.left() || m.track.Closed() || m.ended|m.waived != 0 || m.absorbed < m.track.Oldest() {
+			return false
+		}
+	}
+	return behind
+}
+
+// lacksFirst reports whether some member's first events are unread, so that it would seem absent.
+func (w *wide) lacksFirst() bool {
+	for m := range w.everyone {
+		if !m.begun && m.unread() {
+			return true
+		}
+	}
+	return false
+}
+
+// readSlowest reads on for the member that holds the search back, and reports whether there was one.
+func (w *wide) readSlowest(h *worker) bool {
+	var slowest *member
+	for m := range w.everyone {
+		if m.unread() && (slowest == nil || m.label < slowest.label) {
+			slowest = m
+		}
+	}
+	if slowest != nil {
+		slowest.readChunk(h)
+	}
+	return slowest != nil
+}

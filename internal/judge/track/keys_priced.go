@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/skewmon/skewmon/internal/base/workerpool"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -12,6 +13,9 @@ import (
 
 // The answers for the last dearChunks that have cost dearChunk nanoseconds outlast those chunks.
 const dearChunks, dearChunk = 1024, 10_000_000
+
+// States that cost dearState nanoseconds are evaluated on all cores.
+const dearState = 100_000
 
 // prices is what a classifier with a Pricer remembers. Its lock also covers its keys in each chunk.
 type prices struct {
@@ -52,21 +56,41 @@ func (c *Chunk) price(set *keys, to int) {
 		set.answers = new(by.prices.recall(name))
 	}
 	a := set.answers
-	for i := len(a.classes); i < to; i++ {
-		class, cost := rules.Never, 0
-		switch flags := c.Points[i].Flags; {
-		case flags&Opens != 0:
-			class, cost = by.Pricer(c.state(i))
-		case flags&Unknown != 0:
-		case i == 0:
-			class, cost = by.Pricer(c.carry.state(0))
-		default:
-			class = a.classes[i-1]
+	for from := len(a.classes); from < to; from = len(a.classes) {
+		cores, count := 1, 1
+		if usual := a.total / max(from, 1); usual >= dearState {
+			cores = workerpool.Cores()
+			count = cores * max(dearChunk/usual, 1)
 		}
-		a.classes, a.costs, a.total = append(a.classes, class), append(a.costs, int32(cost)), a.total+cost
+		c.priceNext(by, a, min(count, len(c.Points)-from), cores)
 	}
 	if a.total >= dearChunk {
 		by.prices.remember(name, *a)
+	}
+}
+
+// priceNext adds the answers for so many more events. They are charged only as they are asked for, so the cores change nothing.
+func (c *Chunk) priceNext(by *Classifier, a *answers, count, cores int) {
+	from := len(a.classes)
+	a.classes, a.costs = append(a.classes, make([]rules.Class, count)...), append(a.costs, make([]int32, count)...)
+	evaluates := func(i int) bool { return c.Points[i].Flags&Opens != 0 || i == 0 && c.Points[i].Flags&Unknown == 0 }
+	evaluate := func(_, task int) {
+		if i := from + task; evaluates(i) {
+			class, cost := by.Pricer(At{c, i}.State())
+			a.classes[i], a.costs[i] = class, int32(cost)
+		}
+	}
+	if count == 1 {
+		evaluate(0, 0)
+	} else {
+		pool := workerpool.New(cores)
+		defer pool.Dismiss()
+		pool.Each(count, evaluate)
+	}
+	for i := from; i < from+count; i++ {
+		if a.total += int(a.costs[i]); !evaluates(i) && c.Points[i].Flags&Unknown == 0 {
+			a.classes[i] = a.classes[i-1]
+		}
 	}
 }
 

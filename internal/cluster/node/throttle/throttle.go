@@ -81,30 +81,47 @@ type pace struct {
 	behind bool
 	// So many events were judged in so many seconds. Both fade.
 	events, seconds float64
-	limit           uint64
+	// spell is how long it has been behind, and stalled for how much of that nothing more was judged.
+	spell, stalled time.Duration
+	limit          uint64
 }
 
 func (p *pace) update(inShards []detect.Backlog, elapsed time.Duration) {
-	judged, behind, saved := 0.0, true, uint64(0)
+	judged, behind, saved, due := 0.0, true, uint64(0), uint64(0)
 	for _, b := range inShards {
 		waiting := p.eventsIn(b)
 		judged, behind, saved = max(judged, float64(b.NextSeq)-waiting), behind && waiting > 0, max(saved, b.NextSeq)
+		if b.Trails > 0 {
+			due = max(due, b.NextSeq+1+uint64(min(p.density(b)*float64(b.Trails), math.MaxUint32)))
+		}
 	}
 	switch {
 	case p.behind:
-		fading := math.Exp(-float64(elapsed) / float64(paceMemory))
-		p.events, p.seconds = max(p.events*fading+judged-p.judged, 0), p.seconds*fading+elapsed.Seconds()
+		p.advance(judged-p.judged, elapsed)
 	case !behind && p.limit == math.MaxUint64:
 		// Brief backlogs do not add up.
 		p.events, p.seconds = 0, 0
 	}
-	if !behind && saved >= p.limit {
-		// The judge has run dry, so only the window has set its pace.
+	if !behind && saved >= p.limit && p.spell < Horizon/2 {
+		// The judge has soon run dry, so only the window has set its pace.
 		p.events = 2 * p.window() * p.seconds / Horizon.Seconds()
+	}
+	if !behind {
+		p.spell, p.stalled = 0, 0
 	}
 	if p.judged, p.behind = judged, behind; p.seconds >= leastWatch.Seconds() {
 		// A resend adds no work.
-		p.limit = max(uint64(judged+p.window()), saved)
+		p.limit = max(uint64(judged+p.window()), saved, due)
+	}
+}
+
+// advance spreads what was judged over the time since the last such news, or a leap would pass for the pace.
+func (p *pace) advance(events float64, elapsed time.Duration) {
+	left := func(after time.Duration) float64 { return math.Exp(-float64(after) / float64(paceMemory)) }
+	weight := func(of time.Duration) float64 { return paceMemory.Seconds() * (1 - left(of)) }
+	p.events, p.seconds = p.events*left(elapsed), p.seconds*left(elapsed)+weight(elapsed)
+	if p.spell, p.stalled = p.spell+elapsed, p.stalled+elapsed; events != 0 {
+		p.events, p.stalled = max(p.events+events/p.stalled.Seconds()*weight(p.stalled), 0), 0
 	}
 }
 
@@ -114,8 +131,12 @@ func (p *pace) eventsIn(b detect.Backlog) float64 {
 	if b.Span == math.MaxInt64 {
 		return float64(b.Events)
 	}
-	perSpan := max(float64(b.NextSeq)-float64(p.first.NextSeq), 0) / float64(max(b.Reached-p.first.Reached, 1))
-	return min(float64(b.Events), perSpan*float64(b.Span))
+	return min(float64(b.Events), p.density(b)*float64(b.Span))
+}
+
+// density is the stream's events in a nanosecond.
+func (p *pace) density(b detect.Backlog) float64 {
+	return max(float64(b.NextSeq)-float64(p.first.NextSeq), 0) / float64(max(b.Reached-p.first.Reached, 1))
 }
 
 // Limits holds the seq from which frames are refused, for each stream that only slow rules need.

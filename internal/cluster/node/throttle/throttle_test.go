@@ -87,3 +87,37 @@ func TestNothingIsRefusedThatAnyShardNeeds(t *testing.T) {
 		}
 	}
 }
+
+// The judge gets through 100 events a round, but shows that only once it has done all that are saved.
+func TestALeapIsNotTakenForThePace(t *testing.T) {
+	var g Gauge
+	saved, worked, shown := 1500, 0, 0
+	for n := range int64(600) {
+		if worked = min(worked+100, saved); worked == saved {
+			shown = saved
+		}
+		limits := g.Limits([]detect.Backlog{backlog("a", saved, shown)}, time.Unix(0, n*int64(round)))
+		for n > 10 && saved < 1e6 && !limits.Refuses(new(frame("a", saved+1))) {
+			saved++
+		}
+		if wait := time.Duration(saved-shown) / 100 * round; wait > 10*time.Second {
+			t.Fatalf("in round %d, the saved events are %v of work", n, wait)
+		}
+	}
+	if worked < 40_000 {
+		t.Errorf("only %d were judged", worked)
+	}
+}
+
+func TestAMemberMayCatchUpWithTheRestOfItsCount(t *testing.T) {
+	var g Gauge
+	var limits Limits
+	for n := range 20 {
+		b := backlog("a", 1000+n, 10)
+		b.Trails = 500
+		limits = g.Limits([]detect.Backlog{b}, time.Unix(0, int64(n)*int64(round)))
+	}
+	if limits.Refuses(new(frame("a", 1500))) || !limits.Refuses(new(frame("a", 1600))) {
+		t.Errorf("the limits are %v", limits)
+	}
+}
