@@ -11,5 +11,6 @@ A tester found it in two forms, both also in 29ccf4dc. A healthy group got a `po
 - The first idea was to need no mark, and to skip the time before the last stream that starts past `seq` 1. But a leader that closed before `from`, after its successor began at `seq` 1, leaves no trace of itself in the export.
 - Moving the window back to the earliest last event kept a standing violation in a range between two heartbeats. A member in a gap then dragged it back by seconds.
 - The version that was first committed cut every rule to the range, by a backtest's window. A second tester showed that a pair with no event in the range then lost its proven violation, or its final gap, and exited 0. Missing members can make up a violation only where a rule needs them all, so other rules are no longer cut (`TestAnExportWithNoEventInItsRangeIsNotClearOfWhatBeganBefore`).
+- A third tester found that this brought back a count's gaps from before the range, and that a short stretch still borrowed its length from that time. The gaps are left out again, and such a stretch is a `gap` (`TestTheMembersThatAnExportLacksBeforeItsRangeMakeNothingUp`).
 
 `TestACheckOfAnExportByTimeReportsWhatHeldInThatTime` compares seeded groups with true time, over many ranges. `TestAnExportBetweenTwoHeartbeatsKeepsAStandingViolation` guards the second point. The cost is a field that an older `check` refuses.

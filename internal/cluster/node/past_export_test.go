@@ -135,3 +135,26 @@ func TestAnExportBetweenTwoHeartbeatsKeepsAStandingViolation(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMembersThatAnExportLacksBeforeItsRangeMakeNothingUp(t *testing.T) {
+	t.Parallel()
+	m := startAll(plan(t, 1, 1, ring(3)))[0]
+	m.send(steadily("t0", 1, 60, 7))
+	for _, process := range []string{"t1", "t2"} {
+		m.send(steadily(process, 1, 39, 1))
+		for _, change := range []struct{ from, to, channel int }{{40, 41, 7}, {42, 60, 1}} {
+			m.send(fmt.Sprintf(`{"process":%q,"seq":%d,"time":%d,"state":{"channel":%d}}`+"\n", process, change.from, second(change.from), change.channel) +
+				steadily(process, change.from+1, change.to, 0))
+		}
+	}
+	export := strings.Join(m.ask("/v1/events", past.Between(tenth(401), second(50))).lines, "\n")
+	for rule, doubts := range map[string]int{
+		"processes: [t*], size: 3, for: 20s, when: p.channel == 7": 1, "processes: [t*], for: 20s, when: p.channel == 7": 1,
+		"processes: [t0, t1, t2], sum: p.channel, above: 50": 0, "processes: [t*], size: 3, at_least: 2, when: p.channel == 9": 0,
+	} {
+		set := parseRules(t, "{epsilon: 5ms, rules: [{name: r, over: all, "+rule+"}]}")
+		if found, err := check.Run(t.Context(), set, strings.NewReader(export), func(*verdict.Verdict) {}); err != nil || found.Proven+found.Possible != 0 || found.Uncertain != doubts {
+			t.Errorf("%s gives %+v, %v", rule, found, err)
+		}
+	}
+}
