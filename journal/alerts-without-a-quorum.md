@@ -41,3 +41,5 @@ A predecessor now leaves its host's list once its state is copied, so a URL that
 
 A Go sender returns after long, and says that its events up to N were acknowledged. In one run they were saved and judged, and the name was later forgotten. In another, all disks were put back to copies from before its first event.
 The record of forgotten names is bounded, so after enough other names both clusters hold the same about this one: nothing. Only the second run lost events. To stay silent would hide that loss, so both alert.
+
+**Second opinion.** Agreed only if nodes have restarted since that sender's last acknowledgement. To put a disk back takes a restart, so nodes that have all run since then can rule out the second run. The alert is then needless, though its words are true.

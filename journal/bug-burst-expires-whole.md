@@ -10,3 +10,5 @@ The small-disk stories no longer pause. `TestNoNodesShardsKeepMoreThanItsDisk` d
 **Wrong guess.** The tests' failures had been put down to their own speed.
 
 **Cost.** A few comparisons for each entry, not timed. One entry still expires as a whole.
+
+**Second opinion.** Both are stricter. They keep their workloads and every earlier bound, and lose only the pauses that hid this.

@@ -22,3 +22,5 @@ The measurement then makes that time `clear` or `skew`. If a later verdict of th
 **Cost.** A coarse frame's `clear` waits for its sender's next request, as at 29ccf4dc. Time before a violation in a very coarse one is a `gap`. So is that before a change of rules or members, or before a count goes on without the sender.
 
 **What failed.** At first a count waited for that measurement even after it had passed the member, so one that died stopped its `clear` spans. A tester found it. See `TestAMemberThatDiesAfterASlowRequestStopsNoCount`.
+
+**Second opinion.** That second test was loosened in two ways, and had demanded no wrong answer. It let a sum be `clear` beside a bad clock, which it forbids again. And it stopped asking that a count on good clocks be `clear`, which hid [a fault](bug-slow-request-doubts-count.md).

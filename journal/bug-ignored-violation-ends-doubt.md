@@ -9,3 +9,5 @@ A tester polled two slow leaders under `--alert-proven-only`. Each second gave a
 **Cost.** The time of such a violation counts as uncertain if doubt lies on both sides of it.
 
 Two members that are both slower than `--every` still give no proof. Each answer is of one unknown instant, so two lasting leaders and two that take turns can give the same answers.
+
+**Second opinion.** Agreed. `poll` assumes only that no change is undone within twice `--every`, and two such answers span more than that.

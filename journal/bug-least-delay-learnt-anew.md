@@ -1,4 +1,4 @@
-# A limit: least delays are learnt anew after an upgrade from the third release
+# Open: least delays are learnt anew after an upgrade from the third release
 
 The eighth check noted it. The fourth release saves each sender's least delay in its checkpoint, and an upgrade keeps it. The earlier ones never worked it out.
 
@@ -6,3 +6,5 @@ Take a sender whose kept events all came 80 ms after their time. In one run an e
 The upgraded node has the same events in both, and a proof would be false in the second. So the violation is `possible`, until one quick event comes.
 
 A quick event that is still kept, but was already judged, could tell the two apart. It is not looked for, since that would read all history at the upgrade.
+
+**Second opinion.** A limit only once the quick event has expired. While it is kept, the two runs differ, and the cost of reading is no reason to call them alike. `TestQuickEventsFromBeforeAnUpgradeStillShowThatAClockIsNotSlow` is expected to fail. No fix was tried. The frozen judge could note the delays of the entries that it replays, which would mend only the newest.

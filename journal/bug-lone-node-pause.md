@@ -63,3 +63,8 @@ With all senders behind 30 ms of jitter, 47 to 60 of 100 overlaps of 70 ms are p
 
 See `TestALoneNodeShowsAStaleClockByItsNextFrame` and `TestALoneNodesLateLastFrameIsNotClear`.
 `TestAFreezeThatIsShorterThanARoundTripIsNotTakenForDelay` had warned of the first. I took it for wrong and changed it, and it is now as it was.
+
+## Open: a trip that slows by just the pause
+
+**Second opinion.** What remains is a limit only if nothing shows the pause before the verdict. With a trip that slows by exactly the 60 ms, an event is still put 40 ms after one that followed it, though another sender shows the pause 6 ms later.
+`TestALoneNodesPauseThatShowsLaterCountsForAFrameThatSeemedOnTime` is expected to fail. It shows the bounds, and not a verdict. To correct saved bounds in the judge is left to try.

@@ -16,3 +16,5 @@ These runs leave B and C the same disks and the same messages:
 2. All commit up to 10, and a snapshot of B is taken. C is cut off, and A and B commit up to 30. A dies, and B restarts on the snapshot.
 
 To go on is right in the first, and loses 20 acknowledged entries in the second. If C's link is quiet in both, nothing tells them apart, so only an operator can.
+
+**Second opinion.** Agreed. C cannot tell A's death from a cut, and an election, a commit and a rollback all fit into the time that B is away.

@@ -7,3 +7,5 @@ Both were found by comparing it with the Go and Python clients.
 
 **It took another writer's events for its own.** After a 410 it released its states up to `next_seq`, even if it had never made that many, and so dropped each new state in silence.
 It now stops, as the others do. The row for 410 in `TestAllSendersTreatTheAnswersAfterAnOutageAlike` shows it.
+
+**Second opinion.** The senders' table is as strict now that its Go sender flushes in the background. It demands the same errors, and the new wait only fixes the order that it had before.

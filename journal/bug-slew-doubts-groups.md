@@ -20,3 +20,5 @@
 
 **What remains.** A measured process beside an unmeasured one is `uncertain` under fast nodes. Right nodes, with the first an hour slow and the second an hour late, leave the same events.
 An hour still takes 12 to undo, since published times may not fall.
+
+**Second opinion.** Agreed, for a pair that exchanges no messages. Nodes that are set right look like right ones that are set wrong, so the slew tells nothing either. Timely messages both ways would part the two runs, and that was not tried.

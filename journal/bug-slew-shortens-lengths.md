@@ -14,3 +14,5 @@ The least and the estimate are left alone: an unmeasured pair's labels do not sl
 **Test.** `TestAViolationsBoundsHoldItsLengthWhileTheClustersTimeRunsSlow`. It now reads a shard's report. Before, it worked one out from a verdict's dates, which are rightly in the cluster's time.
 
 **Cost.** A long violation's estimate stays a twelfth short. Beyond 16 slews the nearest are joined, which only raises the most. Slews under earlier releases are not known.
+
+**Second opinion.** The moved test is stricter. The old one worked out the length by a copy of the report's formula. This one reads a report after a restart, for four placings, and bounds it from both sides.

@@ -25,6 +25,12 @@ And any but the promptest counts for at most two of its round trips, or a link t
 
 What is left is a pause of every node that answers promptly. No node has then seen a clock that ran on.
 
+## Open: the third node is far
+
+**Second opinion.** That is a limit only if every node pauses. A far node runs on, and its answer is late by the pause, long before a verdict is due. It is just not waited for.
+In the simulation, two nodes and a sender paused for 12 ms. With the third node 8 ms away, 5 of 5 runs misordered events, by up to 3.9 ms. At 3 ms, none did. At 20 ms, a pause of 60 ms did so too.
+`TestAFarNodeShowsThatTheNearOnesHavePaused` is expected to fail. It was not shown on real nodes, and no fix was tried. To wait for the far node would add its round trip to each batch.
+
 ## What it costs
 
 This fix and [the one before](bug-short-pause-of-a-node.md) were timed together, against the nodes of 3033fc86 under the same load generator. Runs of 6 s stood side by side on a quiet machine of 32 cores.

@@ -23,3 +23,5 @@ Only a sender knows, and it gets 409 at its next event.
 
 So the sender now tells. A Go client opens each lane just after what it has had acknowledged, so a lane's first frame that skips a `seq` shows a loss, with no change to the protocol.
 The node logs it, counts it and alerts (`TestASenderThatTwoOldBackupsHaveForgottenRaisesAnAlert`). Over HTTP a skipped `seq` is more often the sender's own mistake, so that raises nothing.
+
+**Second opinion.** Agreed, for those two runs. They do not cover one machine that is rolled back with its memory, whose peers have seen it get further.

@@ -18,8 +18,7 @@ and [smaller limits](clock-doubt.md#left-open).
 | A clock is wrong by less than its bounds are wide, and no step or message shows it | It is judged on the declaration. Proofs by bounds still hold, but a violation may be missed. | No probe can tell that from lopsided delay. The same goes for a path that changes by just the size of a step, and for a short freeze whose next reply is delayed by as much. |
 | On a path that has slowed, one direction gradually gains just what the other loses | What finer measurements showed of the clock moves by as much. Proofs by bounds still hold, but a violation may be missed, or a good clock doubted. | A clock that stays 8 ms fast while its frames become 8 ms slower and its replies 8 ms quicker has the bounds of one that drifts right, within `max_drift`, on a steady path. |
 | The nodes' clocks drift by over epsilon, while a sender's path has slowed and jitters | Its good clock is doubted until the path recovers. | Right nodes, a partner that drifts, and a path whose directions trade delay leave the same events. |
-| A message shows skew, but the bounds of its time were not copied, were held up, or are over eight times as wide as its lead | A later message ends the doubt if the range is then centred on at most half of that lead. A lopsided path can fake that. | Nothing is left to compare the range with. |
-| All of a predicate's clocks are unmeasured, and slow by over a minute, or by over 1 s in their first second | They are judged on the declaration, so a proof may be false. `status` names them. | Their frames are exactly those of a history that is replayed at its own pace. |
+| All of a predicate's clocks are unmeasured, and slow by over an hour, or by over 1 s in their first files | They are judged on the declaration, so a proof may be false. `status` names them. | Their frames are exactly those of a history that is replayed at its own pace. |
 | A clock that nothing measures falls behind gradually, and does not report it | It is judged on the declaration until a message shows it. | Its frames are exactly those of a path that grows slower. [Have it measured](../docs/http.md#having-the-clock-measured). |
 | A clock that nothing measures is over 1 s ahead, and its frames take as long. A far clock has dragged the HLCs, and a chain from it takes over 1 s. | Time that is published before a receipt which shows the lead is saved, with the relays before it, may be `clear`. That receipt waits an hour for a relay that is not running, and for 65,536 of those in a shard. | Until then nothing shows how far back to search, and a search with no limit would stall the rule. |
 | A clock that nothing measures is under 1 s ahead, does not report it, and its frames take as long. Or its partner's frames are at least half as far ahead. | It is judged on the declaration until a message shows it. Proofs allow for what arrivals do show. | Its frames are exactly those of a good clock on a quicker path, or of two good clocks at a cluster whose time is slow. |

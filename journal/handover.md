@@ -116,6 +116,9 @@ To see what that costs, `verify` was patched to kill the last old node 0.5 s aft
 The 4.76 s fits a borrower that waits out 5 s of silence from a dead lender, with its machine closed, though that run's logs were not kept. A later run's logs showed such a copy, given up 0.18 s after the kill.
 In two more runs of the last row the old node died before the new one had heard from it. The shard then waited for it, as after any restart.
 
+**Second opinion on [two changed tests](bug-shard-waits-for-old-node.md).** The wait was needless for this release's changes, and the check of the date is stricter. But two things were lost without cause, and are back.
+Nothing tested going back with `trust-disk` any more, which `TestANodeCanGoBackToTheOldJudgeOnceTheLastOldOneIsLost` now does. And `TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies` passed with an heir that takes over alone, the very fault that it was written for. It now checks that nothing is handed over.
+
 ## A judge without a second
 
 While the second of three nodes restarts, one replica of each release is left. So is it if an heir dies before the third is replaced.
@@ -129,6 +132,9 @@ While the second of three nodes restarts, one replica of each release is left. S
 
 This was weighed again for the first real handover, and stays. While the second node restarts, the lone judge is the fourth release's, which a later one cannot change.
 And two runs leave the same evidence: in one the lone judge is faulty, and in the other the rehearsal differs because it mends a fault. The first must stop, and the second must go on, since two nodes of three are running.
+
+**Second opinion.** It is by design, but not unknowable. A second run of the same judge would tell a fault of memory from a mended rule, and the table rejects that only for its cost. Nor do those runs cover a lone heir, beside which nothing rehearses.
+What settles it is that verdicts must go on during an upgrade, and that the fourth release's judge cannot be changed. The verdict is still saved on two disks.
 
 ## The first real handover
 

@@ -29,6 +29,7 @@ Two traps came up in the design. Go's client follows redirects, and a standby of
 In one of three runs with that freeze, 11,907 of 970,988 uncertain spans had the reason `skew` and not `gap`, on a good clock. The three nodes, the poller and the members shared three cores, with 180,000 pairs.
 It was traced later, in five runs of 30 members and five freezes each. All 386 `skew` spans lay at the end of a run whose last frames were over epsilon late, and which was sealed before its next request.
 A machine that stood still for that long, posted and died leaves the same events, and its time must not be judged.
+A second reader agreed: the next run's good clock says nothing of that time, since it may have been set right in between. The first 11,907 spans were not traced.
 
 ## An independent test
 

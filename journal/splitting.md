@@ -60,4 +60,4 @@ Pulses still grow with the square, at a sixteenth of the rate.
 - Shards never merge, and a child starts with all of its parent's history, which must then cross the network. That expires as usual.
 - An `all` rule stays with its founding shard, which goes on copying all its members.
 - The cut goes by the topology, and not by measured rates.
-- If two of a parent's three replicas both skip the split's entry, by copying a later checkpoint, the child has one copy and waits for `--trust-disk`.
+- If two of a parent's three replicas both skip the split's entry, by copying a later checkpoint, the child was thought to have one copy and wait for `--trust-disk`. A tester forced that three times, and it ran by itself.

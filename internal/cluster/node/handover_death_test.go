@@ -78,6 +78,7 @@ func TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies(t *testing.T) {
 	c.start()
 	r.flows("with all three")
 	c.awaitReady()
+	a.awaitStatus("once most replicas")
 	a.stop()
 	b.disk().SetFault(nil)
 	r.flows("without the first new node")

@@ -105,15 +105,28 @@ func TestASlowBatchIsReportedInTimeAndClearOnlyOnceConfirmed(t *testing.T) {
 		isClear := slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
 			return v.Status == verdict.Clear && v.From <= t0+2100*ms && t0+2100*ms < v.To && slices.Contains(v.Processes, "w0") && slices.Contains(v.Processes, "w1")
 		})
-		// A count or sum goes on without w0, and the others may make it clear by themselves.
-		switch {
-		case isClear && s.clashes, isClear != (s.fast == 0 && !s.clashes) && seed%5 < 3:
+		// A sum goes on in doubt without w0. The others can make a count clear, which the next test demands.
+		switch good := s.fast == 0 && !s.clashes; {
+		case isClear && s.clashes, isClear && !good && s.form != dueForms[3], !isClear && good && seed%5 < 3:
 			t.Errorf("seed %d: clear is %v in %+v%s", seed, isClear, s, rest)
 		case s.fast == 0 && s.clashes && (reported == 0 || reported > 3000+dueWithin):
 			t.Errorf("seed %d: reported at %d ms in %+v%s", seed, reported, s, rest)
 		case !s.clashes && slices.Contains(r.certainties(), true):
 			t.Errorf("seed %d: a false proof in %+v%s", seed, s, rest)
 		}
+	}
+}
+
+// Even with w0 counted as true, there is no second member for a witness.
+func TestASlowBatchLeavesClearACountThatTheOthersMakeSo(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "slow-request-doubts-count")
+	r := newRig(t, "epsilon: 50ms\nrules: [{name: r, processes: ['w*'], "+dueForms[3]+"}]")
+	slowBatch{form: dueForms[3], size: 3}.play(r)
+	if !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
+		return v.Status == verdict.Clear && v.From <= t0+2100*ms && t0+2100*ms < v.To
+	}) {
+		bug.Shows("the time of the slow request is never clear")
 	}
 }
 
