@@ -11,3 +11,5 @@ So a member whose clock is up to 1 s ahead shortens the wait for an unknown memb
 One of 100,000 more took 10.35 s: a member sent its backlog and died, and was waited for again. In such a group, one that the count has gone on without now stays so until it is within about 5 s of the others. Its `gap` lasts that much longer.
 
 The next 100,000 showed two more delays. A listed member that began late started the wait for an absent one again. And when all died together during a violation, a further one in their last moments waited for `max_silence`.
+
+The 100,000 after those showed one. All the members of a changed rule's old version were silent, so it waited for them, and the new version waited its turn, with newcomers in violation. The old one now goes on without them.

@@ -9,7 +9,7 @@ Testers found some twenty wrong answers from counts, sums and `for` at 29ccf4dc,
 | 29ccf4dc | 629 of 2,000 |
 | With the testers' bugs mended | About 1 in 100. Three of those faults were old: see [a change of rules](bug-stretch-at-a-change-of-rules.md). |
 | With those mended too | 0 of 100,000 fresh ones |
-| Under the stricter test below | 10 of 200,000. Eight are mended, and two are [open](bug-empty-group-at-a-change.md). |
+| Under the stricter test below | 11 of 300,000. Nine are mended, and two are [open](bug-empty-group-at-a-change.md). Then 0 of 100,000 fresh ones. |
 
 Some faults showed in only 1 seed of 20,000, so run `-plays 100000` after a change to a group's search. Two of them were in the fixes: see [retrials](bug-retrial-guesses.md) and [bad clocks](bug-bad-clock-blinds-count.md).
 

@@ -139,3 +139,17 @@ func TestAStandingWitnessIsNotRepeatedWhenAStrangerIsForgotten(t *testing.T) {
 	r.beat(4000, "a", "b")
 	r.expect("r proven 100 a/1 b/1")
 }
+
+func TestADeadMemberOfTheOldRuleHoldsUpNoViolationOfTheNew(t *testing.T) {
+	r := groupRig(t, "processes: ['?'], at_least: 3")
+	r.post("a", 0, ch(0))
+	r.config.Rules = groupRig(t, "processes: ['?'], at_least: 2").config.Rules
+	r.SetRules(r.config.Rules, t0+500*ms)
+	r.post("b", 1000, ch(1))
+	r.post("c", 1000, ch(1))
+	for at := int64(1500); at <= 10_000; at += 500 {
+		r.beat(at, "b", "c")
+		r.pass(500 * time.Millisecond)
+	}
+	r.expectAmong("r proven 1000 b/1 c/1")
+}
