@@ -31,6 +31,13 @@ The list now has a reason for each entry, and an entry may still be going on. Th
 - **A seal** ends the guest's stint with a gap. Each pair used to leave a note of that gap, for a return with events from it. One note now stands for all, and is spelt out only at such a return.
   The first test's members all came back before their guests were dropped. With longer absences, a pair's verdicts went back in time if both its members had been sealed: the returning one got a new guest, whose pair with the sealed one looked quiet and unpublished.
 
+A tester found two more mistakes, which no comparison of whole pairs' verdicts had covered.
+
+- A trouble that went on at a member's close was never ended, so its pairs stayed uncertain after a healthy restart. `TestATroubleWithWhichAMemberClosesDoesNotOutliveItsRestart` shows it.
+- While all clocks stand apart together, no member has a span of its own. A late member with a good clock then had skewed pairs, which readers of doubts were spared as already told. Such a member now raises its pairs. `TestAReaderOfDoubtsLearnsOfALateMemberAmongClocksThatHaveAllStepped` shows it.
+
+A member that resends within a second of its seal may get no gap at all. None had been published, so its events are judged as usual.
+
 Of 1,500 SDK members on one node with two cores, 400 stepped by 50 ms and back, and 400 more were sealed. Before, both rules were 30 s late, with 1.7 GB and two million spans. Now it is 1.2 s, 282 MB and 12,400.
 
 `TestMembersInTroubleTogetherCostByTheirNumber` and `TestTroublesThatAreSummedUpGiveEachPairTheSameVerdicts` show it. **Cost.** `status` counts such a member as one uncertain predicate.

@@ -302,7 +302,7 @@ func (j *join) visit(d *Detector, c *serial.Codec) {
 	serial.Ints(c, &j.changed, &j.until, &j.decided, &j.forgotten, &j.coarseTo)
 	serial.Ints(c, &j.recent)
 	if c.Since(22) {
-		serial.Ints(c, &j.departed)
+		serial.Ints(c, &j.departed, &j.allApart)
 	}
 	serial.Ints(c, &j.due)
 	serial.Ints(c, &j.swept)

@@ -217,6 +217,7 @@ func (g *guest) absorbStint(d *Detector, label int64) {
 
 // endStint does so at its last event, which the guest has read. fresh is as for close.
 func (g *guest) endStint(d *Detector, last track.At, fresh bool) {
+	g.endTrouble(g.label)
 	g.End, g.Settled = g.label, g.label+g.rule.reach()+1
 	g.close(d, last, fresh)
 	if g.lists != nil {
@@ -282,7 +283,7 @@ func (g *guest) inspect(d *Detector, prev, e track.At, class uint16, stop uint64
 	odd := class == wild || e.Has(g.oddities(track.Odd)) && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(g.oddities(oddAtFirst)) || prev.Class(&g.rule.matcher) == wild)
 	aside := g.setsAside(e) || prev.OK() && g.setsAside(prev)
 	listed := (odd || aside) && g.noteTrouble(d, prev, e, stop)
-	if (odd || aside) && !listed {
+	if (odd || aside) && !listed || e.Label() < g.rule.join.allApart && !g.standsApart(e) {
 		g.doubt(max(g.label, e.Label()))
 	}
 	if !g.clocks.Open && prev.OK() {

@@ -45,7 +45,7 @@ func (g *guest) oddities(flags track.Flags) track.Flags {
 // emitDoubts publishes the own span of each member whose gap or doubt a round is the first to reach. A doubt
 // goes on to where the member is settled, since one that joins by then may have overlapped it.
 func (d *Detector) emitDoubts(r *rule, c *verdict.GroupClear) {
-	rest := restUntil(c)
+	rest := r.join.restUntil()
 	for i := range c.Members {
 		for k := range c.Members[i].Stints() {
 			if len(c.Members[i].Troubles) > 0 {

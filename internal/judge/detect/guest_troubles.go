@@ -173,11 +173,10 @@ func (p *pair) takeOverChain(d *Detector, a, b *guest) {
 	}
 }
 
-// restUntil returns the latest label at which some member of a round is not known to stand apart.
-func restUntil(c *verdict.GroupClear) int64 {
+// restUntil returns the latest label at which some member is not known to stand apart.
+func (j *join) restUntil() int64 {
 	until := int64(math.MinInt64)
-	for i := range c.Members {
-		m := &c.Members[i]
+	for _, m := range j.guests {
 		to := m.End
 		if n := len(m.Troubles); n > 0 && m.Troubles[n-1].Apart && m.Troubles[n-1].Hi == forever {
 			to = m.Troubles[n-1].Lo
@@ -191,8 +190,8 @@ func restUntil(c *verdict.GroupClear) int64 {
 func (d *Detector) emitTroubles(r *rule, m verdict.StintView, rest int64) {
 	for _, t := range m.Troubles {
 		end := min(t.Hi, m.End)
-		if t.Apart {
-			end = min(end, rest)
+		if untold := min(end, m.To); t.Apart && rest < untold {
+			end, r.join.allApart = rest, max(r.join.allApart, untold)
 		}
 		if from, to := max(t.Lo, m.Since, m.From), min(end, m.To); from < to {
 			d.emitOwnSpan(r, m.Name, &verdict.Verdict{Reason: t.Reason, From: from, To: to, Ended: to == end, Message: messageOf(t)})

@@ -43,6 +43,9 @@ type join struct {
 	clocks envelope.Recent
 	// coarseTo is the latest label at which a guest's clock left room for an early chain.
 	coarseTo int64
+	// allApart is the latest label at which all known clocks stood apart, so that no member had a span of its own.
+	// One that then proves to have been there on another clock must publish its pairs' skew itself.
+	allApart int64
 	// recent is the label from which the guests' leeways hold.
 	recent int64
 	// room is how many predicates the rule may have.
@@ -71,7 +74,7 @@ type join struct {
 }
 
 func newJoin(r *rule, number uint32) *join {
-	j := &join{rule: r, number: number, room: rules.MaxRaisedPairs, changed: math.MinInt64, until: forever, decided: math.MinInt64, forgotten: math.MinInt64, coarseTo: math.MinInt64, recent: math.MinInt64 / 2}
+	j := &join{rule: r, number: number, room: rules.MaxRaisedPairs, changed: math.MinInt64, until: forever, decided: math.MinInt64, forgotten: math.MinInt64, coarseTo: math.MinInt64, allApart: math.MinInt64, recent: math.MinInt64 / 2}
 	if r.over == rules.Pairs {
 		j.registry = registry.New()
 	} else {

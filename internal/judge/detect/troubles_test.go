@@ -24,6 +24,8 @@ type troubledMember struct {
 	at, own, delay int64
 	// sealed says that it is given up on before this event.
 	sealed bool
+	// closes says that this event is its last before a restart.
+	closes bool
 }
 
 func (m *troubledMember) crash() {
@@ -43,7 +45,8 @@ var troubles = map[string]func(*troubledMember){
 		m.own += by
 		stepped(by / ms)(&m.Event)
 	},
-	"seal": func(m *troubledMember) { m.crash(); m.sealed = true },
+	"close": func(m *troubledMember) { m.closes = true },
+	"seal":  func(m *troubledMember) { m.crash(); m.sealed = true },
 }
 
 // advance begins the next event, and returns by how many entries it is held up.
@@ -56,6 +59,10 @@ func (m *troubledMember) advance(channels int64, kinds []string) (lag int) {
 	m.Event, m.delay, m.sealed = event.Event{Stream: m.Stream, Seq: m.Seq + 1}, ms/10, false
 	if m.IntN(3) == 0 {
 		ch(m.Int64N(channels))(&m.Event)
+	}
+	if m.closes {
+		m.closes = false
+		m.crash()
 	}
 	if m.Seq > 1 && m.IntN(15) == 0 {
 		troubles[kinds[m.IntN(len(kinds))]](m)
@@ -81,7 +88,7 @@ func troubledLog(seed uint64, kinds []string) (log []entry, seals [groupRounds][
 	for i := range 40 {
 		m := troubledMember{Rand: rng, own: rng.Int64N(2*ms) - ms, at: rng.Int64N(100*ms) + int64(i/34)*rng.Int64N(3000*ms)}
 		m.Stream = event.Stream{Process: fmt.Sprint("p1-", i), Incarnation: 1}
-		for round, end := 0, m.at+4000*ms+rng.Int64N(2000*ms); m.at <= end && !m.Last; m.at += 1 + rng.Int64N(300*ms) {
+		for round, end := 0, m.at+4000*ms+rng.Int64N(2000*ms); m.at <= end && (!m.Last || m.closes); m.at += 1 + rng.Int64N(300*ms) {
 			lag := m.advance(channels, kinds)
 			if m.sealed {
 				if round += rng.IntN(groupRounds / 8); round >= groupRounds-1 {
@@ -93,7 +100,7 @@ func troubledLog(seed uint64, kinds []string) (log []entry, seals [groupRounds][
 					break
 				}
 			}
-			m.Time, m.Last = t0+m.at+m.own, m.at > end-300*ms && i%2 == 0
+			m.Time, m.Last = t0+m.at+m.own, m.closes || m.at > end-300*ms && i%2 == 0
 			m.Measured = event.Measurement{N: 1, Acked: m.Seq - 1, Arrived: t0 + m.at + m.delay}
 			m.Measured.Bounds[0] = event.Bound{Ref: 7, Range: event.Range{Lo: m.own - m.delay, Hi: m.own + ms/10}}
 			if seed%5 == 3 && i%4 == 0 {
@@ -111,7 +118,7 @@ func troubledLog(seed uint64, kinds []string) (log []entry, seals [groupRounds][
 
 func TestTroublesThatAreSummedUpGiveEachPairTheSameVerdicts(t *testing.T) {
 	all := slices.Sorted(maps.Keys(troubles))
-	for _, kinds := range append(slices.Collect(slices.Chunk(all, 1)), all) {
+	for _, kinds := range [][]string{{"blip"}, {"crash"}, {"error"}, {"lost"}, {"seal"}, {"step"}, {"close", "error", "lost"}, all} {
 		for seed := range 4 * *groupSeeds {
 			t.Run(fmt.Sprint(strings.Join(kinds, "-"), "/", seed), func(t *testing.T) {
 				t.Parallel()
@@ -136,7 +143,7 @@ func TestTroublesThatAreSummedUpGiveEachPairTheSameVerdicts(t *testing.T) {
 	}
 }
 
-// playTroubles adds to either the time from each return to the end of the silence that it breaks.
+// playTroubles adds to either the time from each return to the end of the silence that it breaks, and of any short stretch that this cuts.
 func (r *rig) playTroubles(source string, log []entry, seals [][]seal, restless bool, either absences) {
 	for i, e := range log {
 		if e.change != nil {
@@ -146,7 +153,7 @@ func (r *rig) playTroubles(source string, log []entry, seals [][]seal, restless 
 		r.replay([]entry{{frames: e.frames}}, "", "", restless && i%7 == 0)
 		for _, s := range seals[i] {
 			r.Retire(s.process)
-			either[s.process] = append(either[s.process], event.Range{Lo: s.back - ms, Hi: r.LeftAt(s.process) + 25*ms})
+			either[s.process] = append(either[s.process], event.Range{Lo: s.back - ms, Hi: r.LeftAt(s.process) + 25*ms + int64(r.config.Rules.Rules[0].For)})
 			if s.long {
 				r.Tick(6 * time.Second)
 			}
