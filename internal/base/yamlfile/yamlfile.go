@@ -44,7 +44,11 @@ func (m Mistakes) Error() string {
 	if len(m) > maxShown {
 		lines = append(lines, fmt.Sprintf("and %d more", len(m)-maxShown))
 	}
-	return fmt.Sprintf("%d mistakes\n  %s", len(m), strings.Join(lines, "\n  "))
+	count := strconv.Itoa(len(m))
+	if len(m) == maxMistakes {
+		count = "at least " + count
+	}
+	return fmt.Sprintf("%s mistakes\n  %s", count, strings.Join(lines, "\n  "))
 }
 
 // Reader collects the mistakes of one file. The zero value is ready.
@@ -52,6 +56,14 @@ type Reader struct{ mistakes Mistakes }
 
 // Root parses src and returns its one document.
 func Root(src []byte) (*Node, error) {
+	if err := checkValues(src); err != nil {
+		return nil, err
+	}
+	return RootOfSaved(src)
+}
+
+// RootOfSaved is Root for a file that was accepted earlier, and so must be read however many values it has.
+func RootOfSaved(src []byte) (*Node, error) {
 	var documents []Node
 	if err := yaml.Load(src, &documents, yaml.WithAllDocuments(), yaml.WithUniqueKeys(false)); err != nil {
 		return nil, syntaxMistake(src, err)
@@ -110,9 +122,14 @@ func Beside(dir, path string) string {
 	return filepath.Join(dir, path)
 }
 
+// maxMistakes keeps the messages from taking more memory than the file.
+const maxMistakes = 100_000
+
 // Fail records a mistake at n.
 func (r *Reader) Fail(n *Node, format string, args ...any) {
-	r.mistakes = append(r.mistakes, Mistake{n.Line, fmt.Sprintf(format, args...)})
+	if len(r.mistakes) < maxMistakes {
+		r.mistakes = append(r.mistakes, Mistake{n.Line, fmt.Sprintf(format, args...)})
+	}
 }
 
 // Err returns the Mistakes so far, or nil.

@@ -48,8 +48,7 @@ func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return badBody(err)
 		}
-		// With no folder, a topology can only be inline: a request must not name the node's files.
-		set, err := rules.Parse(source, "")
+		set, err := s.parseRules(source)
 		if err != nil {
 			return Errorf(CodeBadInput, "%v", err)
 		}
@@ -62,6 +61,14 @@ func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
 		WriteJSON(w, version)
 		return nil
 	})
+}
+
+// parseRules takes one request's at a time, since a parse can take a hundred times the memory that its upload is charged.
+func (s *server) parseRules(source []byte) (*rules.Set, error) {
+	s.parsing.Lock()
+	defer s.parsing.Unlock()
+	// With no folder, a topology can only be inline: a request must not name the node's files.
+	return rules.Parse(source, "")
 }
 
 // markUnknown says so if a failed change may have been committed all the same.

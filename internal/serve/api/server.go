@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,6 +71,8 @@ type server struct {
 	refusals                  *prometheus.CounterVec
 	savedEvents, sentVerdicts prometheus.Counter
 	uploadBytes               prometheus.Gauge
+	// parsing is held by parseRules.
+	parsing sync.Mutex
 }
 
 // New returns the handler of all HTTP requests.
