@@ -108,6 +108,7 @@ func (c *Core) beginFetch() {
 }
 
 func (c *Core) endFetch(pause ticks) {
+	c.applier.copyPace.cost = 0
 	c.fetch = fetch{attempts: c.fetch.attempts, askAt: c.now + pause}
 }
 
@@ -156,6 +157,7 @@ func (o *copyOffer) deliver(c *Core, from uint64) {
 	}
 	c.cfg.Logger.Info("copying a checkpoint", "from", c.cfg.Name(f.lender), "index", o.manifest.Index)
 	f.offer, f.movedAt, f.stock = o, c.now, &stock{shelf: c.shelf(), offer: o}
+	a.copyPace.began, a.copyPace.cost = c.now, c.nominalCopyCost(o.manifest.Files)
 	if a.mustClose = true; !a.mustCopy {
 		f.stock.own = a.saved.Files
 	}

@@ -35,8 +35,30 @@ func (c *Core) replayCost(bytes int64) float64 {
 	return float64(bytes) * slowness
 }
 
-// copyCost is that of the files which this member lacks, and 2 s for the rest.
+// copyPace is how the last copy went. The log grows during each, so a member that
+// took its copies for quicker than they are would begin another for ever.
+type copyPace struct {
+	// began is when the copy was offered, and cost is nominal. That is 0 once it has failed, or the Machine has opened.
+	began ticks
+	cost  float64
+	// slowness is how many times as long it took. It is forgotten once the member has caught up.
+	slowness float64
+}
+
+// noteOpened ends the timing of a copy. The replay is timed afresh, or its old pace would call for the next copy before any was applied.
+func (c *Core) noteOpened() {
+	if p := &c.applier.copyPace; p.cost > 0 {
+		*p = copyPace{slowness: float64(c.now-p.began) / float64(second) * float64(c.cfg.MaxBacklogBytes) / p.cost}
+		c.applier.pace = pace{}
+	}
+}
+
 func (c *Core) copyCost(files []File) float64 {
+	return c.nominalCopyCost(files) * max(1, c.applier.copyPace.slowness)
+}
+
+// nominalCopyCost is that of the files which this member lacks, and 2 s for the rest.
+func (c *Core) nominalCopyCost(files []File) float64 {
 	cost := 2 * c.cfg.MaxBacklogBytes
 	for _, f := range files {
 		if !slices.Contains(c.applier.saved.Files, f) {
