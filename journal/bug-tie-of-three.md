@@ -19,5 +19,7 @@ Saved counts differ only where a batch holds just a checksum, and then the repli
 - An operator's command that names the replica to keep. The operator has no evidence either, and the shard is down until someone wakes.
 - Both losers copying from a chosen winner. Replicas vote at different entries, so they might choose differently, and all three give up their state. With one giving way, a lender is always left.
 
-**Reads paused during a tie,** as a review found, and one of two lasts until the third node returns. Saved verdicts are the log's, whichever judge is right, so a tied replica now gives them to followers. `TestFollowersGetTheSavedVerdictsDuringATie` shows it.
-A read that does not follow promises all that is decided, and so still gets `no_quorum`.
+**Reads paused during a tie,** as a review found, and one of two lasts until the third node returns. Saved verdicts are the log's, whichever judge is right, so a tied replica now gives them to followers. `TestReadersGetTheSavedVerdictsDuringATie` shows it.
+A read that does not follow was at first left with its 503, since it promises the verdicts of every acknowledged event. It now gets the saved ones and then that error, as any read that fails midway does.
+To end it normally would let a missing violation pass for none. It waits 2 s first, as for an election. The test also reads through a node with no replica.
+Reads by time still get 503: they need the replica's own account of what is undecided, which is in dispute.

@@ -30,13 +30,17 @@ type pageQuery struct {
 	Filter portableFilter
 	// First asks for an answer at once, and Latest for one that is up to date.
 	First, Latest bool
+	// SavedOnly lets a replica that is in a tie answer that it has no more.
+	SavedOnly bool
 	// SkipsExpired, Rejoins and Trail are the feed's.
 	SkipsExpired, Rejoins bool
 	Trail                 []uint32
 }
 
 // suitsTie reports whether a replica that is in a tie has saved verdicts for the query.
-func (q pageQuery) suitsTie(h *held) bool { return h.Tied() && !q.Latest && h.feeds(q.After) }
+func (q pageQuery) suitsTie(h *held) bool {
+	return h.Tied() && !q.Latest && (h.feeds(q.After) || q.SavedOnly && h.reached(q.After))
+}
 
 // page holds the accepted verdicts up to After. Last is the newest that is saved.
 type page struct {
@@ -156,7 +160,7 @@ func (n *Node) pull(shard int, q pageQuery, wake chan<- struct{}) *puller {
 				continue
 			}
 			if next.err = err; err == nil {
-				q = pageQuery{After: next.After, Filter: whole.brief()}
+				q = pageQuery{After: next.After, Filter: whole.brief(), SavedOnly: q.SavedOnly}
 			}
 			select {
 			case p.pages <- next:

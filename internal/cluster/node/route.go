@@ -72,7 +72,7 @@ func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Con
 			return out, errNotServing
 		}
 		epoch := h.Epoch()
-		if page, ok := any(q.Request).(pageQuery); !h.Serving() && (!ok || !page.suitsTie(h)) {
+		if request, ok := any(q.Request).(tieRequest); !h.Serving() && (!ok || !request.suitsTie(h)) {
 			return out, errNotServing
 		}
 		if out.Declined = q.IfSound && !h.sound(); out.Declined {
@@ -217,6 +217,7 @@ func (n *Node) handleCalls() {
 	backlogCall.handle(n, (*held).tellBacklogs)
 	holdUpCall.handle(n, (*held).holdUp)
 	syncCall.handle(n, (*held).sync)
+	tieCall.handle(n, (*held).tellTied)
 	positionCall.handle(n, (*held).position)
 	chunkCall.handle(n, (*held).chunk)
 	n.handlePast()

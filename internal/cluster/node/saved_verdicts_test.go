@@ -31,6 +31,11 @@ const sameChannel, otherChannel = "a.channel == b.channel", "a.channel != b.chan
 
 func (m *member) checkpointName() string { return path.Join(m.config.Dir, "shard-0", "checkpoint") }
 
+func (m *member) lacksReplica() bool {
+	names, _ := m.config.FS.List(path.Dir(m.checkpointName()))
+	return len(names) == 0
+}
+
 // withRulesInCheckpoints returns stopped members, which will save no later checkpoint on these disks.
 func withRulesInCheckpoints(t *testing.T, nodes int) []*member {
 	t.Helper()
@@ -41,7 +46,7 @@ func withRulesInCheckpoints(t *testing.T, nodes int) []*member {
 	for _, m := range startAll(members) {
 		await.Until(t, "a checkpoint with the rules", func() bool {
 			saved, _ := vfs.ReadSealed(m.config.FS, m.checkpointName())
-			return bytes.Contains(saved, []byte(sameChannel))
+			return bytes.Contains(saved, []byte(sameChannel)) || m.lacksReplica()
 		})
 	}
 	for _, m := range members {

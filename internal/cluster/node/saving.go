@@ -192,7 +192,7 @@ func (n *Node) Sync(ctx context.Context) error {
 		known := make([]synced, v.layout.Shards)
 		err = cmp.Or(inParallel(len(known), func(shard int) (err error) {
 			known[shard], err = syncCall.insist(ctx, n, shard, false)
-			return err
+			return n.blameTie(ctx, shard, err)
 		})...)
 		if err != nil {
 			return err

@@ -14,9 +14,12 @@ import (
 )
 
 // A tie of three ends too soon to be read in. One of two is the same state, and lasts while the third is away.
-func TestFollowersGetTheSavedVerdictsDuringATie(t *testing.T) {
+func TestReadersGetTheSavedVerdictsDuringATie(t *testing.T) {
 	t.Parallel()
-	members, everything := startAll(withRulesInCheckpoints(t, 3)), client.Query{Status: "all"}
+	members, everything := startAll(withRulesInCheckpoints(t, 4)), client.Query{Status: "all"}
+	i := slices.IndexFunc(members, (*member).lacksReplica)
+	bare := members[i]
+	members = append(slices.Delete(members, i, i+1), bare)
 	for seq := 1; seq <= 5; seq++ {
 		members[0].send(line("t0", seq, 1) + line("t1", seq, seq%2))
 	}
@@ -32,27 +35,37 @@ func TestFollowersGetTheSavedVerdictsDuringATie(t *testing.T) {
 		m.config.TrustDisk = true
 		m.start()
 	}
+	bare.start()
 	for _, m := range tied {
 		m.awaitReason("no other replica has yet shown")
 	}
-	everything.Follow = true
-	for _, m := range tied {
+	for _, m := range []*member{tied[0], tied[1], bare} {
 		var got []string
 		enough := errors.New("enough")
-		await.Until(t, "a read of the saved verdicts", func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		read := func(follow bool) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 			defer cancel()
-			got = nil
-			return errors.Is(m.Verdicts(ctx, everything, func(line []byte) error {
+			got, everything.Follow = nil, follow
+			return m.Verdicts(ctx, everything, func(line []byte) error {
 				_, cursor, err := jsonl.ParseVerdict(line)
-				if got = append(got, cursor); len(got) == len(saved) {
+				if got = append(got, cursor); follow && len(got) == len(saved) {
 					return enough
 				}
 				return err
-			}), enough)
-		})
-		if err := m.Ready(t.Context()); !slices.Equal(got, saved) || err == nil || !strings.Contains(err.Error(), "verdicts differ") {
-			t.Errorf("%q were saved, and %s gives %q. It is unready for %v", saved, m.config.Address, got, err)
+			})
+		}
+		await.Until(t, "a read of the saved verdicts", func() bool { return errors.Is(read(true), enough) })
+		if !slices.Equal(got, saved) {
+			t.Errorf("%q were saved, and %s gives a follower %q", saved, m.config.Address, got)
+		}
+		// It must not pass for the whole answer.
+		if err := read(false); !slices.Equal(got, saved) || err == nil || !strings.Contains(err.Error(), "none have a majority") {
+			t.Errorf("%q were saved, and %s gives %q and then %v", saved, m.config.Address, got, err)
+		}
+	}
+	for _, m := range tied {
+		if err := m.Ready(t.Context()); err == nil || !strings.Contains(err.Error(), "verdicts differ") {
+			t.Errorf("%s is unready for %v", m.config.Address, err)
 		}
 	}
 }

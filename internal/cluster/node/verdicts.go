@@ -30,8 +30,8 @@ type subscription struct {
 	// reading is the feed whose verdicts are being emitted, if any. frame is made at the first of them.
 	reading *feed
 	frame   frame
-	// bounded says that the reader wants only what was decided at Bound.
-	bounded bool
+	// bounded says that the reader wants only what was decided at Bound, and savedOnly that it cannot wait for that to be saved.
+	bounded, savedOnly bool
 }
 
 // feed reads one shard, from this node's replica or from another node.
@@ -163,7 +163,7 @@ func (s *subscription) attach(f *feed) {
 
 func (s *subscription) pull(f *feed) {
 	f.detach()
-	f.remote = s.n.pull(f.shard, pageQuery{After: f.after, Era: f.era(), SkipsExpired: f.skipsExpired, Rejoins: f.rejoins, Trail: f.trail, Filter: portable(s.filter), First: true, Latest: s.bounded}, s.wake)
+	f.remote = s.n.pull(f.shard, pageQuery{After: f.after, Era: f.era(), SkipsExpired: f.skipsExpired, Rejoins: f.rejoins, Trail: f.trail, Filter: portable(s.filter), First: true, Latest: s.bounded && !s.savedOnly, SavedOnly: s.savedOnly}, s.wake)
 }
 
 func (f *feed) detach() {
@@ -184,7 +184,7 @@ func (s *subscription) Bound() {
 	s.bounded = true
 	inParallel(len(s.feeds), func(shard int) none {
 		f := &s.feeds[shard]
-		if f.local != nil {
+		if f.local != nil && !s.savedOnly {
 			if end, err := f.local.host.savedEnd(s.n.life); err == nil && f.local.sound() {
 				f.end = end
 				return false
@@ -193,6 +193,12 @@ func (s *subscription) Bound() {
 		s.pull(f)
 		return false
 	})
+}
+
+// BoundToSaved implements api.Subscription.
+func (s *subscription) BoundToSaved() {
+	s.savedOnly = true
+	s.Bound()
 }
 
 // Read implements api.Subscription.

@@ -80,6 +80,12 @@ type EventQuery struct {
 	Retained bool
 }
 
+// Tie is why Sync fails while a shard's replicas differ, and none have a majority. Its saved verdicts can still be read.
+type Tie struct{ Reason error }
+
+func (e Tie) Error() string { return e.Reason.Error() }
+func (e Tie) Unwrap() error { return e.Reason }
+
 // Subscription is a position in the verdict log. It buffers nothing, so one
 // that is not read costs nothing. It is not safe for concurrent use.
 type Subscription interface {
@@ -91,6 +97,8 @@ type Subscription interface {
 	// Bound makes Read stop at the end of what is decided now, so that a reader
 	// slower than the detector comes to an end.
 	Bound()
+	// BoundToSaved is Bound during a Tie. It stops at the end of what a replica has saved.
+	BoundToSaved()
 	// Cursor resumes after the verdict being emitted, or, outside emit, after
 	// all that Read has moved over.
 	Cursor() string

@@ -238,6 +238,7 @@ func (s *subscription) Wait(ctx context.Context) error {
 	return ctx.Err()
 }
 
+func (s *subscription) BoundToSaved()  { s.Bound() }
 func (s *subscription) Bound()         { s.end = len(s.backend.State().Verdicts) }
 func (s *subscription) Cursor() string { return strconv.Itoa(s.next) }
 func (*subscription) Placed() bool     { return true }
