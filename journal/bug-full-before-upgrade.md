@@ -17,3 +17,9 @@ It was found while fixing [the paused sender](bug-paused-sender-fills-all-disks.
 | Hold the spools in memory while the disk is full | The checkpoint that frees the log still needs them on disk. |
 | Delete expired files before that checkpoint | All three replicas would do so at once, and a power cut in between would leave none that opens. |
 | Delete the log's index files, which can be rebuilt | They were only 0.6 of 128 MiB. |
+
+**An attempt that failed.** A prototype gave the machine's files unbounded room in memory, which is the most that any scheme for the spools could gain. All three nodes stayed stuck in 5 runs of 5, now on the log.
+Volumes that grew by 1 MiB at a time showed why. The test's 24 MiB needed 7 more for one node to be ready, and in another run 12 for all. In that one the log alone reached 25 MiB.
+The backlog's verdicts must enter the log before anything ahead of them may expire. To fold them during the replay would make a replica's verdicts depend on its own disk.
+
+**Left to try.** A log entry that has every replica replace its unsaved verdicts by a fold. It needs a new format, and a replay that can reach it without spooling them.
