@@ -1,9 +1,18 @@
-# A request with thousands of runs of one process gets 503
+# A request with thousands of runs of one process got 503
 
-A tester saw it at 29ccf4dc, and it still shows. One request had 8,000 incarnations of a name, and another had each of 8,000 lines twice. A healthy cluster answered both with 503 after 5 s. In the tester's runs, each resend got further.
+A tester saw it at 29ccf4dc. One request had 8,000 incarnations of a name, and another had each of 8,000 lines twice. A healthy cluster answered both with 503 after 5 s.
 
-**Cause.** Each new incarnation, or step back in `seq`, begins a run. `Group.Save` offers a process's next run only once the last is committed, since a refusal must stop all that follow, and a repeat is compared with what is saved.
+**Cause.** Each new incarnation, or step back in `seq`, begins a run. `Group.Save` offered a process's next run only once the last was committed, since a refusal must stop all that follow.
 
-Send such events in smaller requests. `TestARequestOfManyRunsTakesFewCommits` shows it, as an expected failure.
+**Fix.** Repeats are compared within the request. Incarnations of one frame share an entry, once the request has saved an earlier one and the frame has passed the ledger's check of its form.
+The two requests now take 1.4 and 0.5 s. With 150 incarnations on each side of a pair, three seeds gave the same violations and the same clear and uncertain time as a commit for each.
 
-**No fix has been tried.** To refuse over some number of runs would stop `send`, which now gets through by resending. Repeats could be compared within the request, but incarnations need the log to drop what follows a refusal.
+**Tests.** `TestARequestOfManyRunsTakesFewCommits` and `TestNoIncarnationIsSavedAfterOneThatIsRefused`.
+
+| Considered | Why not |
+|---|---|
+| Refuse over some number of runs | It would stop `send`, which got through by resending. |
+| Submit all the runs, as the frames of one are | An entry can be lost while the next arrives. A later frame is then refused, but a later incarnation would seal the lost ones for good. |
+| Have the log drop what follows a refusal | The first guess. It needs a new format, and a well-formed start is refused only when another sender has made it impossible anyway. |
+
+**Cost.** If two senders race for a name, incarnations after the refused one may be saved. An incarnation of several frames still takes two commits.

@@ -130,6 +130,9 @@ type sender struct {
 	expired error
 	// apart says that joining its runs has failed, and would again.
 	apart bool
+	// finished is the stream of the run before, if that is known to be saved. restarts are out of runs for a round.
+	finished *event.Stream
+	restarts []restart
 
 	round *round
 	// run is the first of runs as the round began.
@@ -156,14 +159,18 @@ func sortBySender(frames []event.Frame) (senders []*sender) {
 
 func (s *sender) offer(g *Group, r *round) {
 	s.round, s.run = r, s.runs[0]
+	if s.saved == 0 {
+		if s.takeRestarts(g); len(s.restarts) > 0 {
+			g.submitTogether(s.restarts)
+			return
+		}
+	}
 	first := &s.runs[0][0]
 	if s.saved == 0 && g.resent(first.Stream, first.Seq) {
 		s.trim(g)
 	}
-	if s.saved == 0 && s.err == nil && !s.apart {
-		var ok bool
-		s.runs, ok = g.joinRepeats(s.runs)
-		s.apart = !ok
+	if s.saved == 0 && s.err == nil {
+		s.joinRepeats(g)
 	}
 	for run := s.runs[0]; s.err == nil && s.offered < len(run); {
 		f := &run[s.offered]
@@ -173,6 +180,14 @@ func (s *sender) offer(g *Group, r *round) {
 		if s.saved == 0 || r.bytes >= roundBytes {
 			return
 		}
+	}
+}
+
+func (s *sender) joinRepeats(g *Group) {
+	if !s.apart {
+		var ok bool
+		s.runs, ok = g.joinRepeats(s.runs)
+		s.apart = !ok
 	}
 }
 
@@ -205,6 +220,10 @@ func (s *sender) superseded() bool {
 
 // digest acts on the answers of a round.
 func (s *sender) digest(g *Group) {
+	if len(s.restarts) > 0 {
+		s.digestRestarts()
+		return
+	}
 	s.saved = s.offered
 	if run := s.runs[0]; s.refusedAt != 0 {
 		f := &run[slices.IndexFunc(run, func(f event.Frame) bool { return lastSeq(&f) == s.refusedAt })]
@@ -215,7 +234,7 @@ func (s *sender) digest(g *Group) {
 		}
 	}
 	if s.err == nil && s.saved == len(s.runs[0]) {
-		s.runs, s.saved, s.offered = s.runs[1:], 0, 0
+		s.runs, s.saved, s.offered, s.finished = s.runs[1:], 0, 0, &s.run[0].Stream
 	}
 }
 
