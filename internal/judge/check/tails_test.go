@@ -103,3 +103,13 @@ func TestTestFilesThatWouldMisleadAreRefused(t *testing.T) {
 		t.Error("a file with no tests is accepted")
 	}
 }
+
+func TestACountWhoseStreamsShareNoTimeIsAGap(t *testing.T) {
+	const listed = "over: all, processes: [a, b, c], "
+	trace := stream("a", 9000, 10_000, true, false) + stream("b", 10_600, 10_600, true, false) + stream("c", 10_650, 10_650, false, false)
+	for _, rule := range []string{listed + "at_least: 2, when: p.held", listed + `sum: "p.held ? 1 : 0", above: 1`} {
+		if got := judge(t, rule, trace); got != "[a b c] gap from 10s to 10.65s" {
+			t.Errorf("%s gives %q", rule, got)
+		}
+	}
+}

@@ -53,7 +53,7 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 	for i := range set.Rules {
 		r := &set.Rules[i]
 		if r.Counts() {
-			// The detector goes on without the streams that stop.
+			c.reportUnsharedCount(r, group(r, lives), set.Epsilon)
 			continue
 		}
 		var hiding map[[2]string]bool
@@ -71,6 +71,16 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 			if found {
 				c.reportGap(gap, c.covered.find(r.Name, names(members), set.Epsilon))
 			}
+		}
+	}
+}
+
+// reportUnsharedCount covers a count that got no verdict, since its spans would have begun after a stream had stopped.
+// Otherwise the detector goes on without the streams that stop.
+func (c *checker) reportUnsharedCount(r *rules.Rule, members []member, epsilon time.Duration) {
+	if gap, found := unjudged(members); found && len(r.Patterns) == 0 {
+		if before := c.covered.find(r.Name, r.Processes, epsilon); before.until == math.MinInt64 {
+			c.reportGap(gap, before)
 		}
 	}
 }
