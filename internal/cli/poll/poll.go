@@ -80,16 +80,13 @@ func (c *Config) follow(ctx context.Context, target Target, out *outbox) {
 	defer ticker.Stop()
 	s, said := newSampler(c.Every, c.Probe.Timeout), ""
 	for {
-		next := hedged(ctx, s.previous, c.Every/2, func(ctx context.Context) outcome {
-			began := now()
-			state, err := c.Probe.ask(ctx, target.URL)
-			return outcome{sample{began, now(), state, errors.Is(err, errTimedOut)}, err}
-		})
+		began := now()
+		state, err := c.Probe.ask(ctx, target.URL)
 		if ctx.Err() != nil {
 			return
 		}
-		out.add(target.Process, s.take(next.sample)...)
-		if news := describe(next.state, next.err); news != said {
+		out.add(target.Process, s.take(sample{began, now(), state, errors.Is(err, errTimedOut)})...)
+		if news := describe(state, err); news != said {
 			said = news
 			c.Log.Printf("%s: %s", target.Process, news)
 		}
