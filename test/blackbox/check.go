@@ -405,6 +405,10 @@ func (f *fleet) checkClocks(v *verdict) {
 	if v.Reason == "skew" && bad == nil {
 		count("skew verdicts on good clocks", 1)
 		count("µs of skew on good clocks, in "+v.rule(), int(v.To.Sub(v.From).Microseconds()))
+		// A coarse bound can leave a near miss in doubt, but no more.
+		if v.To.Sub(v.From) > 100*time.Millisecond && !f.byOldJudge(v) {
+			fail("P5: good clocks are called skewed", v)
+		}
 	}
 	group := v.Processes
 	if f.rules[v.rule()].partial {
@@ -685,11 +689,7 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 		}
 	}
 	for cites, v := range reported {
-		switch {
-		case cited[cites], f.rules[v.rule()].reshuffled(), f.hasStandIn(v, offline):
-		case len(v.Processes) > 2 && v.Certainty == "possible" && f.superseded(v):
-			count("witnesses that check leaves to a later incarnation", 1)
-		default:
+		if !cited[cites] && !f.rules[v.rule()].reshuffled() && !f.hasStandIn(v, offline) {
 			fail("the cluster found a violation that check did not", v)
 		}
 	}
@@ -697,17 +697,6 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 		fail("check and the cluster found different skew", a, b)
 	}
 	return nil
-}
-
-// superseded reports whether a violation cites a tower that had begun its next incarnation by then.
-func (f *fleet) superseded(v *verdict) bool {
-	for _, in := range v.Intervals {
-		t := f.byName[in.Process]
-		if in.Incarnation < len(t.ends) && t.events[t.ends[in.Incarnation-1]].truth <= v.From.UnixNano()+epsilon/2 {
-			return true
-		}
-	}
-	return false
 }
 
 // skewTime leaves out the time before a rule was added, and a count's instants, which depend on the witnesses that it tried.

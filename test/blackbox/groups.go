@@ -132,11 +132,7 @@ func (f *fleet) checkLasting(p predicate, verdicts []*verdict, outages []span) {
 		}
 	}
 	// No timing within epsilon bridges so long a break.
-	longestBreak := 4 * epsilon
-	if p.partial {
-		// A count bridges as much by its clocks, if no event lies between.
-		longestBreak += epsilon
-	}
+	const longestBreak = 4 * epsilon
 	var breaks []span
 	for m := range f.moments(p) {
 		if !m.violated && m.length() > longestBreak {

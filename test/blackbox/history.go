@@ -190,9 +190,9 @@ func (f *fleet) checkRange(a answer, followed []*verdict) {
 		rest := got[v.predicate]
 		switch {
 		// While the range is undecided, a violation's end may not be known yet.
-		case len(rest) > 0 && sameVerdict(v, rest[0]) && (perhaps || v.Status == "violated" && (!a.whole() || f.besideLonger(v, rest, a.from))):
+		case len(rest) > 0 && sameVerdict(v, rest[0]) && (perhaps || v.Status == "violated" && !a.whole()):
 			got[v.predicate] = rest[1:]
-		case surely && a.whole() && !f.mayFollow(a, v):
+		case surely && a.whole() && !a.mayPrecede(v):
 			fail("a range lacks a verdict", a, v)
 		}
 	}
@@ -203,21 +203,8 @@ func (f *fleet) checkRange(a answer, followed []*verdict) {
 	}
 }
 
-// besideLonger reports whether a count's witness has the date of another that may reach a time. Those of one date end together.
-func (f *fleet) besideLonger(v *verdict, others []*verdict, at int64) bool {
-	return f.rules[v.rule()].partial && slices.ContainsFunc(others, func(w *verdict) bool {
-		_, perhaps := f.reaches(w, at)
-		return perhaps && w.Status == "violated" && w.From.Equal(v.From)
-	})
-}
-
 // mayFollow reports whether a verdict on a decided range can have been published after the answer. A late one can.
-// So can a count's witness that takes over from another past the range's end, since it is dated by its own start.
-func (f *fleet) mayFollow(a answer, v *verdict) bool {
-	_, outlasts := f.reaches(v, a.to)
-	r := f.rules[v.rule()]
-	return !a.settled && (v.late() || r.partial && r.lasts == 0 && v.Status == "violated" && outlasts)
-}
+func (a answer) mayPrecede(v *verdict) bool { return !a.settled && v.late() }
 
 // reaches reports whether a verdict covers a time, or a later one. Only the record knows when a violation ended.
 func (f *fleet) reaches(v *verdict, at int64) (surely, perhaps bool) {
@@ -285,7 +272,7 @@ func (f *fleet) checkCounted(a answer, p predicate, got total, verdicts []*verdi
 			want.Uncertain += span{from, v.To.UnixNano()}.within(span{reached, a.to}).length()
 			reached = max(reached, v.To.UnixNano())
 		case v.Status != "violated" || from < a.from:
-		case f.mayFollow(a, v):
+		case a.mayPrecede(v):
 			later++
 		case v.Certainty == "proven":
 			want.Proven++

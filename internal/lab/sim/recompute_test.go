@@ -44,20 +44,25 @@ func strikesOf(run *schedule.Trial, record measure.Record) (strikes []time.Durat
 	return strikes
 }
 
+func spare(run *schedule.Trial, record measure.Record, after time.Duration) schedule.Trial {
+	twin := *run
+	twin.Faults = nil
+	for _, f := range run.Faults {
+		early := slices.ContainsFunc(record.Strikes, func(s world.Strike) bool { return s.Spell == f.Seed && s.At <= after })
+		if early || f.Kind.Target() != "network" && (f.Kind != scenario.Pause || f.Start <= after) {
+			twin.Faults = append(twin.Faults, f)
+		}
+	}
+	return twin
+}
+
 func newTrace(t *testing.T, run *schedule.Trial, mode world.Mode, record measure.Record) *trace {
 	t.Helper()
 	s := run.Scenario
 	x := &trace{s: s, strikes: strikesOf(run, record)}
 	twins := map[int]*trace{len(run.Faults): x}
 	x.spared = func(after time.Duration) *trace {
-		twin := *run
-		twin.Faults = nil
-		for _, f := range run.Faults {
-			early := slices.ContainsFunc(record.Strikes, func(s world.Strike) bool { return s.Spell == f.Seed && s.At <= after })
-			if early || f.Kind.Target() != "network" && (f.Kind != scenario.Pause || f.Start <= after) {
-				twin.Faults = append(twin.Faults, f)
-			}
-		}
+		twin := spare(run, record, after)
 		if twins[len(twin.Faults)] == nil {
 			twins[len(twin.Faults)] = newTrace(t, &twin, mode, Record(&twin, mode).Record)
 		}

@@ -109,7 +109,7 @@ type Result struct {
 
 	// Spiked says that a clock was stepped on purpose, so some time should be uncertain.
 	Spiked bool `json:"spiked,omitempty"`
-	// Skewed says that the clocks were spread past epsilon, which accounts only for time that is uncertain by skew.
+	// Skewed says that the clocks were spread past epsilon, which accounts only for the skew of pairs whose own clocks parted.
 	Skewed bool `json:"skewed,omitempty"`
 }
 
@@ -172,9 +172,10 @@ func (r *Result) conclude() {
 	var uncertain, needless float64
 	for reason, seconds := range r.UncertainSeconds {
 		uncertain += seconds
-		if !r.Skewed || reason != "skew" {
-			needless += seconds
+		if r.Skewed && reason == "skew" {
+			seconds = r.NeedlessSkew.Seconds()
 		}
+		needless += seconds
 	}
 	r.RealShare = round(share(r.Real, r.Judged), 4)
 	r.LikelyRealShare, r.LikelyFoundShare = round(share(r.LikelyReal, r.Likely), 4), round(share(r.LikelyReal, r.Violations), 4)

@@ -1,6 +1,9 @@
 package bench
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestSpreadClocksExcuseOnlySkew(t *testing.T) {
 	for _, c := range []struct {
@@ -12,5 +15,13 @@ func TestSpreadClocksExcuseOnlySkew(t *testing.T) {
 		if r.conclude(); len(r.Failures) != c.failures {
 			t.Errorf("%+v: the failures are %q", c, r.Failures)
 		}
+	}
+}
+
+func TestSpreadClocksExcuseNoSkewBetweenThoseThatAgree(t *testing.T) {
+	r := Result{Skewed: true, Predicates: 1, Seconds: 10, UncertainSeconds: map[string]float64{"skew": 4}}
+	r.NeedlessSkew = time.Second
+	if r.conclude(); len(r.Failures) != 1 {
+		t.Errorf("the failures are %q", r.Failures)
 	}
 }

@@ -38,17 +38,6 @@ func (a *audit) noticeable() bool {
 	return a.honest()
 }
 
-// hidden reports whether a slewing clock was, during the intervals, out by so little
-// that the bounds of a slow network need not show it.
-func (a *audit) hidden(c *candidate) bool {
-	return a.Fault == Slews && a.Slow && slices.ContainsFunc(c.intervals, func(v interval) bool {
-		return slices.ContainsFunc(v, func(e *Event) bool {
-			skew := max(e.Time-e.True, e.True-e.Time)
-			return 2*ms < skew && skew < 3*Epsilon
-		})
-	})
-}
-
 // undecided requires that nothing is decided between two times.
 func (a *audit) undecided(from, to int64, why string) {
 	for _, status := range []verdict.Status{verdict.Clear, verdict.Violated} {

@@ -207,7 +207,7 @@ func (a *lastingAudit) heldForAnInstant(during event.Range) bool {
 // checkLongOnes requires that no stretch which lasted is clear.
 func (a *lastingAudit) checkLongOnes() {
 	for _, s := range a.stretches {
-		if s.Width() < a.For || a.skewed && a.hidden(&candidate{trueFrom: s.Lo, trueTo: s.Hi}) {
+		if s.Width() < a.For {
 			continue
 		}
 		for _, v := range a.verdicts {

@@ -76,15 +76,9 @@ func (a *dayAudit) survey() {
 }
 
 // labels returns the times by which verdicts may refer to a true time: the cluster's time, or what a
-// process tells. There are none near a step of the cluster's time.
+// process tells.
 func (a *dayAudit) labels(t int64) (labels []int64) {
 	d := a.day
-	for _, m := range d.Mishaps {
-		// A frame is dated as it arrives, so a step also moves the events just before it.
-		if m.Kind == NodeStep && abs(t-origin-m.At) < near {
-			return nil
-		}
-	}
 	for _, p := range a.actors {
 		e := d.newest(p, t)
 		if e == nil {
@@ -284,7 +278,7 @@ func (d *Day) fair() bool {
 }
 
 // Excused reports whether good clocks leave the evidence of bad ones around a true time. They do if the cluster's
-// time steps, or is wrong while a clock is not yet measured, or if an incarnation ends with frames that were held up.
+// time steps, or if an incarnation ends with frames that were held up.
 func (d *Day) Excused(t int64) bool {
 	if d.steadyUntil(t-near, 0, 0, NodeStep) < t+near {
 		return true
@@ -293,7 +287,7 @@ func (d *Day) Excused(t int64) bool {
 		for i, e := range events {
 			_, measured := e.proper()
 			final := i+1 < len(events) && events[i+1].Seq == 1
-			if abs(e.True-t) < near && (!measured && d.ClusterTime(e.True) != e.True || final && measured && heldUp(events[:i+1])) {
+			if abs(e.True-t) < near && final && measured && heldUp(events[:i+1]) {
 				return true
 			}
 		}

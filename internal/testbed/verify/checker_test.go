@@ -73,6 +73,7 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 	}{
 		"right":                  {then(clearSpan(200, 603), violation(false, 6, 6), clearSpan(604, 1000)), 1000, ""},
 		"missed":                 {[]verdict.Verdict{clearSpan(0, 1000)}, 1000, "P3 never reported"},
+		"clear while it held":    {then(clearSpan(170, 1000)), 1000, "P3 while it held"},
 		"late":                   {opening, 10200, "P3 is decided only up to"},
 		"ordered by a relay":     {then(violation(false, 4, 4)), 1000, "P2 messages show"},
 		"proven without truth":   {then(violation(true, 6, 6)), 1000, "P2 did not happen"},

@@ -69,9 +69,30 @@ func (p *predicate) collect(before int64) {
 		if _, ok := p.reported[p.owed[n].citation]; !ok {
 			p.unreported(p.owed[n])
 		}
+		p.checkNotClear(p.owed[n])
 	}
 	p.findings.checked(P3, n)
 	p.owed = p.owed[n:]
+}
+
+// checkNotClear requires that no clear span reaches into a true violation. A report of its start does not excuse that.
+func (p *predicate) checkNotClear(t truth) {
+	if t.to-t.from <= 2*p.slack {
+		return
+	}
+	intervals, ok := p.intervalsOf(t.citation)
+	if !ok || slices.ContainsFunc(intervals, p.maybeUnsaved) || trueSkew(intervals) > epsilon {
+		return
+	}
+	for _, s := range p.clears {
+		slack := p.slack
+		if !s.measured {
+			slack += coarsest
+		}
+		if min(s.to, t.to-slack)-max(s.from, t.from+slack) > 0 {
+			p.findings.broken(P3, "%s is clear from %s to %s, while it held: %s", p.key, clock(s.from), clock(s.to), p.describeAll(intervals))
+		}
+	}
 }
 
 // unreported looks for a reason why a true violation needed no report of its own.

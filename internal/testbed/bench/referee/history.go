@@ -71,9 +71,16 @@ type history struct {
 	faulty bool
 	// restarted says that the monitor sealed it, so its seqs began again.
 	restarted bool
+	// slowest and fastest bound the true offsets of its clock so far.
+	slowest, fastest int64
 }
 
 func (h *history) add(c *towers.Change, heard []towers.Heard) {
+	offset := c.Reading - c.At
+	if h.changes.end == 0 {
+		h.slowest, h.fastest = offset, offset
+	}
+	h.slowest, h.fastest = min(h.slowest, offset), max(h.fastest, offset)
 	item := change{at: c.At, reading: c.Reading, seq: c.Seq, heardFrom: h.heard.end, channel: c.Channel}
 	item.lateMicros = int32(min(math.MaxInt32, time.Duration(c.At-c.Due).Microseconds()))
 	if c.Refused {

@@ -35,6 +35,8 @@ type Counts struct {
 	Uncertain int64 `json:"violations_in_uncertain_spans"`
 	// Unchecked verdicts cited an earlier run, or came after the truth was dropped.
 	Unchecked int64 `json:"unchecked"`
+	// NeedlessSkew is the measured time that pairs were uncertain for skew, though their clocks had always agreed.
+	NeedlessSkew time.Duration `json:"needless_skew_ns,omitempty"`
 }
 
 // Add adds another machine's counts.
@@ -43,7 +45,7 @@ func (c *Counts) Add(o Counts) {
 		c.Violations + o.Violations, c.Missed + o.Missed, c.Wrong + o.Wrong,
 		c.Alarms + o.Alarms, c.Proven + o.Proven, c.Folded + o.Folded, c.Judged + o.Judged, c.Real + o.Real,
 		c.Likely + o.Likely, c.LikelyReal + o.LikelyReal, c.FoldedUnlikely + o.FoldedUnlikely,
-		c.WideAlarms + o.WideAlarms, c.Uncertain + o.Uncertain, c.Unchecked + o.Unchecked,
+		c.WideAlarms + o.WideAlarms, c.Uncertain + o.Uncertain, c.Unchecked + o.Unchecked, c.NeedlessSkew + o.NeedlessSkew,
 	}
 }
 

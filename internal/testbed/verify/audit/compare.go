@@ -10,7 +10,7 @@ const farthest = int64(time.Second)
 
 // isHistory reports whether the tower's events so far are so late that epsilon alone judges them.
 func (p *point) isHistory() bool {
-	return p.soonest > int64(time.Hour) || p.measured.History && p.soonest > int64(time.Second)
+	return p.soonest > int64(time.Hour) || p.inFirstFile && p.soonest > int64(time.Second)
 }
 
 // compare counts the findings about one pair.

@@ -24,6 +24,9 @@ type point struct {
 	received []name
 	// soonest is the least time from a reading to its arrival so far.
 	soonest int64
+	// sequel is the event's own, which tells where its file ends.
+	sequel      int64
+	inFirstFile bool
 }
 
 type name struct {
@@ -47,11 +50,19 @@ type tower struct {
 	intervals []interval
 	// bounded says that some event has a measurement or an offset.
 	bounded bool
+	// fileEnd is the greatest reading that its first request held or told of. Only that file is a history.
+	fileEnd int64
 }
 
 func (t *tower) add(p point) {
 	if p.soonest = max(p.measured.Arrived-p.time, 0); len(t.points) > 0 {
 		p.soonest = min(p.soonest, t.points[len(t.points)-1].soonest)
+	}
+	p.inFirstFile = p.measured.History
+	if n := len(t.points); n == 0 || p.measured == t.points[0].measured {
+		t.fileEnd = max(t.fileEnd, p.time, p.sequel)
+	} else if !t.points[n-1].inFirstFile || max(p.time, p.sequel) > t.fileEnd {
+		p.inFirstFile = false
 	}
 	t.points = append(t.points, p)
 }
@@ -76,7 +87,7 @@ func read(ctx context.Context, c *client.Client, process string, towers map[stri
 		if ev.Measured.WithoutSequel() != *measured {
 			measured = new(ev.Measured.WithoutSequel())
 		}
-		p, here := point{time: ev.Time, hlc: ev.HLC, measured: measured}, name{t, len(t.points)}
+		p, here := point{time: ev.Time, hlc: ev.HLC, measured: measured, sequel: ev.Measured.Sequel}, name{t, len(t.points)}
 		for _, stamp := range ev.Received {
 			if from := towers[stamp.Process]; from != nil {
 				p.received = append(p.received, name{from, int(stamp.Seq) - 1})
