@@ -29,7 +29,7 @@ type moment struct {
 	calm, violated bool
 }
 
-func strikesOf(run *schedule.Trial, record measure.Record) (strikes []time.Duration) {
+func strikesOf(run *schedule.Trial, record measure.Record) (strikes, hindered []time.Duration) {
 	for _, o := range run.Outages() {
 		if o.Kind == scenario.Crash {
 			strikes = append(strikes, o.At)
@@ -37,11 +37,13 @@ func strikesOf(run *schedule.Trial, record measure.Record) (strikes []time.Durat
 	}
 	// Only the towers know which read was misled.
 	for _, strike := range record.Strikes {
-		if !strike.Indirect && slices.ContainsFunc(record.Changes, func(c measure.Change) bool { return c.At == strike.At }) {
+		if strike.Indirect {
+			hindered = append(hindered, strike.At)
+		} else if slices.ContainsFunc(record.Changes, func(c measure.Change) bool { return c.At == strike.At }) {
 			strikes = append(strikes, strike.At)
 		}
 	}
-	return strikes
+	return strikes, hindered
 }
 
 func spare(run *schedule.Trial, record measure.Record, after time.Duration) schedule.Trial {
@@ -59,7 +61,8 @@ func spare(run *schedule.Trial, record measure.Record, after time.Duration) sche
 func newTrace(t *testing.T, run *schedule.Trial, mode world.Mode, record measure.Record) *trace {
 	t.Helper()
 	s := run.Scenario
-	x := &trace{s: s, strikes: strikesOf(run, record)}
+	x := &trace{s: s}
+	x.strikes, x.hindered = strikesOf(run, record)
 	twins := map[int]*trace{len(run.Faults): x}
 	x.spared = func(after time.Duration) *trace {
 		twin := spare(run, record, after)
@@ -67,11 +70,6 @@ func newTrace(t *testing.T, run *schedule.Trial, mode world.Mode, record measure
 			twins[len(twin.Faults)] = newTrace(t, &twin, mode, Record(&twin, mode).Record)
 		}
 		return twins[len(twin.Faults)]
-	}
-	for _, strike := range record.Strikes {
-		if strike.Indirect {
-			x.hindered = append(x.hindered, strike.At)
-		}
 	}
 	states, down := make([]lab.State, len(s.Graph.Names)), make([]bool, len(s.Graph.Names))
 	conflicts, restless := map[[2]int]bool{}, false
