@@ -111,7 +111,7 @@ But the evidence is of the partner's fault, and none dates the slow clock's even
 To check that, the slow clock's true times were moved 50 ms earlier. That is a right clock on a slower path, and changes no saved byte. The verdicts were identical, and the audit passed both days.
 There the two states truly overlap before the step, on clocks that agree, so the report is owed. The audit now places an opening where its reading does, if nothing measures its clock. `TestTheAuditDatesAnUnmeasuredOpeningByItsReading` plays both days, and a judge that ignores the step.
 
-**Second opinion.** The old audit did ask for a wrong answer there. But the excuse is wider than its cause: it also covers an unmeasured clock whose own step back showed the skew, since its next openings read as before that step. It should allow only the error that the clock had before. False proofs are checked as before.
+**Second opinion.** The old audit did ask for a wrong answer there. But the excuse was wider than its cause: it also covered an unmeasured clock whose own step back showed the skew, since its next openings read as before that step. It now allows only the error that the clock had before. False proofs are checked as before.
 The bystander that shows the shared node to run loosens nothing, but leaves a lone node's wider bounds untested by the oracle.
 
 ## What it leaves out

@@ -178,18 +178,23 @@ func (a *dayAudit) checkViolations() {
 		switch {
 		case v.Proven && !c.happened() && (exposed || !a.day.misleads(intervals)):
 			a.failf("proven but did not happen", "%s", Describe(v))
-		case exposed && x.Lo <= seemsToOpen(intervals):
+		case exposed && x.Lo <= a.day.seemsToOpen(intervals, x):
 			a.failf("violated under skew", "%s, though %s showed skew from %s to %s", Describe(v), x.by, show(x.Lo), show(x.Hi))
 		}
 	}
 }
 
 // seemsToOpen returns the true time of the last opening, or the earlier one that a slow clock gives it if nothing else dates it.
-func seemsToOpen(intervals []interval) (last int64) {
+// Only the error that the clock had before the exposure counts, as its own step back may be what is exposed.
+func (d *Day) seemsToOpen(intervals []interval, x exposure) (last int64) {
 	for _, v := range intervals {
 		e := v.open()
 		if e.Measured.N == 0 && !e.HasOffset {
-			last = max(last, min(e.True, e.Time))
+			skew := e.skew()
+			if before := d.newest(d.index(e), x.Lo-1); before != nil && before.Stream == e.Stream {
+				skew = max(skew, before.skew())
+			}
+			last = max(last, e.True+min(skew, 0))
 		} else {
 			last = max(last, e.True)
 		}

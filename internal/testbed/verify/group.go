@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,10 +31,12 @@ type groupFeed struct {
 	clashes map[string]bool
 	// gaps has, for each dead member, its predicates that have had a gap.
 	gaps map[string]map[string]bool
+	// left has those whose pairs have all ended in one gap.
+	left map[string]bool
 }
 
 func newGroupFeed() *groupFeed {
-	return &groupFeed{clashes: map[string]bool{}, gaps: map[string]map[string]bool{}}
+	return &groupFeed{clashes: map[string]bool{}, gaps: map[string]map[string]bool{}, left: map[string]bool{}}
 }
 
 func (g *groupFeed) locked(f func()) {
@@ -69,6 +72,8 @@ func (g *groupFeed) take(line []byte, found *findings) {
 	for _, name := range v.Processes {
 		if pairs := g.gaps[name]; pairs != nil && v.Reason == verdict.Gap {
 			pairs[key] = true
+			// A large group may say it once for all of a member's pairs.
+			g.left[name] = g.left[name] || len(v.Processes) == 1 && v.Ended && strings.HasPrefix(v.Rule, groupRule+"/via/*/")
 		}
 	}
 }
@@ -104,7 +109,7 @@ func (in *injection) deadMember() (string, error) {
 	if err := errors.Join(in.retire(dead), in.clash(g, 2, 3)); err != nil {
 		return "", err
 	}
-	in.awaitInTime(asked, "a gap for each pair of "+dead, func() bool { return len(gaps) >= living })
+	in.awaitInTime(asked, "a gap for each pair of "+dead, func() bool { return len(gaps) >= living || in.groupFeed.left[dead] })
 	return fmt.Sprintf("%s died among %d members, and was retired", dead, len(g.members)), nil
 }
 
