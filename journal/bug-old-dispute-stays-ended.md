@@ -10,6 +10,10 @@ After the upgrade, 8 of 8 true violations lay in `clear` spans.
 That alone changed nothing for this case. The conversion credited such a sender with the message's whole lead. It now takes up where the clock stood, which that release had kept.
 A folder that has passed through the fourth release has that credit on top of the clock's real move, and is known by a sum of over one and a half leads.
 
+**That made a new bug,** which a tester found. A slow message has less of a lead than its sender's clock, so a true move alone can be that large. After an upgrade from the fourth release,
+a clock that had been set right was in doubt again, and 8 predicates of 8 missed a violation; now 0. Credit is now withdrawn only from a dispute that bears the marks of the conversion (`mayHaveCredit`).
+`TestOnlyADisputeThatTheFourthReleaseEndedOnCreditIsOpenedAgain` shows it. The third release's dispute with a bad sender that got no credit has the same marks, so a slow message of that kind may still reopen its doubt.
+
 **Test.** `TestADisputeThatTheThirdReleaseWronglyEndedIsOpenedAgain`, for pairs, quiet pairs and `all`, with the events kept and expired. A partner that is right stays `clear`.
 On real nodes, 0 of 8 are now `clear`, straight from ddd3f41 and by way of 29ccf4dc.
 
