@@ -10,6 +10,10 @@ The same reading found another fault. A violation that outlasts a fold is publis
 
 **Tests.** `TestAFoldAcrossTheSeamCitesNoSavedViolationAndHidesNone`, and five cases of `TestOnlyNewsPassesTheFence`, one of which had demanded the clipped fold.
 
+**The fix was incomplete,** as a tester found in 40 of 177 pairs. A violation that begins in the gap and outlasts it is the pair's own, and was also found when the gap was judged again.
+That is now left out, as after a member's return (`TestAFoldThatIsJudgedAgainLeavesOutTheViolationThatOutlastsIt`). One pair in three upgrades still had it twice, since it began a late fold, and no fold is dropped.
+It now begins none. Only runs on real nodes have shown that part.
+
 **Cost.** One gap of up to a fold's length for each predicate in a storm. It is not judged again if the predicate has ended by then.
 
 | Not built | Why |

@@ -33,11 +33,22 @@ func (d *Detector) JudgeAgain(gaps []verdict.Verdict) {
 				l := &late{limit: [2]uint64{math.MaxUint64, math.MaxUint64}, lost: &lostTime{told: gap.From - 1}}
 				l.optional = body.optional
 				lates[p.identity()] = d.judgeLate(l, body.track[0], owedTime{p.rule, body.tracks(), gap.From - 1, gap.To}, lates[p.identity()])
+				for s := range l.track {
+					// The pair itself publishes a violation that outlasts its fold.
+					l.findLasting(s, gap.To)
+				}
 			case *wide:
 				d.searchAgain(body, gap)
 			}
 		}
 	})
+}
+
+// leavesToPair reports whether p judges a time again, and v is the violation that its pair has published.
+// That must begin no fold, since a fold is always news.
+func (p *predicate) leavesToPair(v *verdict.Verdict) bool {
+	l, again := p.body.(*late)
+	return again && l.lost != nil && citedBy(v) == l.lasting
 }
 
 // searchAgain takes each member to have returned with the events of a gap.

@@ -293,7 +293,7 @@ func (l *late) run(h *worker) bool {
 		h.noteSeek(l.track[1-l.side()], l.mute)
 	}
 	for s, t := range l.track {
-		if l.resumes && !l.findLasting(s) && !t.Closed() && h.now < l.deadline {
+		if l.resumes && !l.findLasting(s, l.until-1) && !t.Closed() && h.now < l.deadline {
 			l.waits[0] = t
 			return false
 		}
@@ -356,13 +356,13 @@ func (l *late) lastOfReturn() int64 {
 	return t.At(max(min(l.limit[l.side()], t.After(0))-1, t.Oldest())).Label()
 }
 
-// findLasting reports whether a side has passed the end, and notes its interval there.
-func (l *late) findLasting(s int) bool {
+// findLasting reports whether a side has passed a label, and notes its interval there.
+func (l *late) findLasting(s int, label int64) bool {
 	if l.passed[s] {
 		return true
 	}
 	t := l.track[s]
-	last := t.At(t.LastBy(l.until - 1))
+	last := t.At(t.LastBy(label))
 	next := t.Ready(last.Pos() + 1)
 	if l.passed[s] = next.OK(); next.OK() && !last.Has(track.Unknown) && !next.Has(track.Break) && !l.resumesInSkew(s, last, next) {
 		var stream event.Stream
@@ -376,7 +376,7 @@ func (l *late) findLasting(s int) bool {
 func (l *late) resumesInSkew(s int, last, next track.At) bool {
 	partner := l.track[1-s]
 	beside := partner.Ready(partner.LastBy(l.until - 1))
-	return l.resumes && (blamesBetween(last, next) || beside.OK() && skew.Agree(next.Clock(), beside.Clock(), l.rule.epsilon) == skew.Skewed)
+	return blamesBetween(last, next) || beside.OK() && skew.Agree(next.Clock(), beside.Clock(), l.rule.epsilon) == skew.Skewed
 }
 
 // owesDoubt reports whether the pair's own verdicts leave out some of a time.
@@ -392,9 +392,7 @@ func (l *late) isNews(v *verdict.Verdict) bool {
 	if v.Folded || len(v.Intervals) == 0 {
 		return v.Folded || v.Status == verdict.Uncertain && l.owesDoubt(v.From, v.To)
 	}
-	var cited [2]opened
 	for s, i := range v.Intervals {
-		cited[s] = opened{i.Incarnation, i.Seq}
 		pos, saved := l.track[s].Position(i.Incarnation, i.Seq)
 		if saved && (pos < l.first[s] || pos >= l.limit[s]) {
 			return false
@@ -405,7 +403,14 @@ func (l *late) isNews(v *verdict.Verdict) bool {
 			}
 		}
 	}
-	return !l.resumes && l.lost == nil || cited != l.lasting
+	return !l.resumes && l.lost == nil || citedBy(v) != l.lasting
+}
+
+func citedBy(v *verdict.Verdict) (cited [2]opened) {
+	for s, i := range v.Intervals {
+		cited[s] = opened{i.Incarnation, i.Seq}
+	}
+	return cited
 }
 
 func (l *late) visit(d *Detector, c *serial.Codec) {

@@ -253,6 +253,7 @@ func (p *predicate) cite(h *worker, c *condition, measured bool, from int64, cit
 	switch {
 	case !violated:
 		v.To = v.From + 1
+	case p.leavesToPair(v):
 	case !overtaken && p.at < v.From+longestFold && (cited.teems || p.storms(storm.Violation{From: v.From, Unlikely: unlikely}, cited.size()) || squeezed > 0):
 		h.noteFolded(storm.Violation{From: v.From, Unlikely: unlikely})
 		fold := *v
