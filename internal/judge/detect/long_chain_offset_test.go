@@ -11,11 +11,15 @@ import (
 
 // provesAfterAChain has a's clock 3 ms ahead of b's, which both their offsets deny. A relay shows that,
 // after so many events of its own. It reports whether states that then lie 1 ms apart are proven.
-func provesAfterAChain(t *testing.T, events int) bool {
+// If it is masked, the relay has first heard from a clock that is further ahead.
+func provesAfterAChain(t *testing.T, events int, masked bool) bool {
 	t.Helper()
 	r := newRig(t, clash)
 	r.send("a", 0, ch(1), offsetWithin(100))
 	r.send("b", 0, ch(2), offsetWithin(100))
+	if masked {
+		r.send("c", 100, heard(r.send("d", 101)))
+	}
 	held := []*event.Event{r.draft("c", 100, heard(r.send("a", 100)))}
 	for range events {
 		held = append(held, r.draft("c", 100))
@@ -31,16 +35,16 @@ func provesAfterAChain(t *testing.T, events int) bool {
 
 func TestALongChainWithinEpsilonContradictsOffsets(t *testing.T) {
 	t.Parallel()
-	for _, events := range []int{1, 300, 5000} {
-		if provesAfterAChain(t, events) {
+	for _, events := range []int{1, 300, 5000, 10_000, 30_000} {
+		if provesAfterAChain(t, events, false) || events <= 5000 && provesAfterAChain(t, events, true) {
 			t.Errorf("offsets that a chain of %d events contradicts give a false proof", events)
 		}
 	}
 }
 
-func TestAChainBeyondTheRationContradictsOffsets(t *testing.T) {
+func TestAMaskedChainBeyondTheRationContradictsOffsets(t *testing.T) {
 	t.Parallel()
-	if bug := knownbug.Open(t, "long-chain-spares-offset"); provesAfterAChain(t, 10_000) {
+	if bug := knownbug.Open(t, "long-chain-spares-offset"); provesAfterAChain(t, 10_000, true) {
 		bug.Shows("offsets that a saved chain contradicts give a false proof")
 	}
 }

@@ -147,6 +147,8 @@ func (o *Origin) excludes(x At) bool {
 type ChainQuery struct {
 	since   int64
 	origins []Origin
+	// leaps says to read, of the events whose HLCs have one physical part, only the first, which that came with.
+	leaps bool
 	// Unsaved names the next event of a process that has yet to save its origin, if Seq is not 0.
 	Unsaved event.Stamp
 }
@@ -197,6 +199,7 @@ func (q *ChainQuery) setBack() bool {
 
 // anySince looks for the readings of every process from one on.
 func (q *ChainQuery) anySince(since int64) {
+	q.leaps = false
 	q.since, q.origins = since, append(q.origins[:0], Origin{floor: event.HLC{L: since}, horizon: math.MinInt64})
 }
 

@@ -2,6 +2,7 @@ package track
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -127,6 +128,9 @@ func (u *ChainSearch) read(receiver *Track, q *ChainQuery, limit int) (steps int
 				u.unread = append(u.unread, passage{event.Stamp{Stream: p.Stream, Seq: x.Seq()}, p.after, p.sender})
 				break
 			}
+			if q.leaps {
+				x = x.riseOfHLC(x.Seq() - p.after - 1)
+			}
 			if steps += 1 + u.meet(x, receiver, q, true); x.Seq() == p.after+1 {
 				break
 			}
@@ -136,6 +140,24 @@ func (u *ChainSearch) read(receiver *Track, q *ChainQuery, limit int) (steps int
 	}
 	u.unread = slices.Delete(u.unread, 0, i)
 	return steps + i, len(u.unread) == 0
+}
+
+// riseOfHLC returns the first kept event whose HLC has the physical part of e's, at most so many back.
+// It gallops, since old events are dear to read.
+func (e At) riseOfHLC(most uint64) At {
+	t, pos := e.Track(), e.Pos()
+	beyond := func(back int) bool {
+		if uint64(back) > min(most, pos-t.floor) {
+			return true
+		}
+		x := t.At(pos - uint64(back))
+		return !x.OK() || x.Chunk.incarnation != e.Chunk.incarnation || x.Point().HLC.L != e.Point().HLC.L
+	}
+	far := 1
+	for !beyond(far) {
+		far *= 2
+	}
+	return t.At(pos + 1 - uint64(sort.Search(far, beyond)))
 }
 
 // enter returns the newest event of a passage that is kept, and sets aside what is not saved.
