@@ -27,7 +27,8 @@ func TestASplitThatOnlyADeadJudgeMayHaveMadeWaitsUntilANodeGoesBack(t *testing.T
 		})
 	}
 	c.beginAdding(later)
-	await.Until(t, "the split to be stuck", func() bool { return stuck[0].Load() && stuck[1].Load() })
+	c.awaitLog("the shard has split")
+	await.Until(t, "the others to be stuck", func() bool { return stuck[0].Load() && stuck[1].Load() })
 	for _, m := range []*member{a, b} {
 		m.stop()
 		m.failCopies()
