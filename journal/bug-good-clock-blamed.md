@@ -13,3 +13,7 @@ A count blames neither end of an early message if their clocks are known to be a
 Several stepping clocks in one group were a wrong guess: one is enough. The first fix blamed nobody for the time before the message but kept its window, which put the whole group in doubt.
 
 `TestAnEarlyMessageThatOneClockExplainsHidesNoViolationOfTheOther` shows it.
+
+## A false violation, which 29ccf4dc did not have
+
+A tester of this fix found that sizes were never compared. A reported step of 8 ms excused a message that was 307 ms early, so a clock that was 300 ms slow made a violation that never was. [The first excuse](bug-bad-clock-blinds-count.md) brought that, and this fix widened it. A message is now explained only if the clocks' known difference accounts for its lead, to within epsilon. `TestASmallErrorOfOneClockExcusesNoLargeOneOfAnother` shows it.

@@ -6,4 +6,6 @@ A retrial now searches that time again, which delays such a witness by 5 s more.
 
 `TestAWitnessIsReportedThoughALateRelayRulesOutAnotherOfItsMoment` shows it.
 
+The first fix searched all the time between the moments that one turn dismissed. A tester showed that 1,100 violations in between then came twice, since only 1,024 are marked. The retrial now publishes only for those moments, of which it keeps 65,536. `TestALateRelayRepeatsNoViolationBetweenItsMessages` shows it.
+
 A witness is also left out if a chain of other intervals parts two of its own. Such a chain shows that it never happened, and the oracle requires every witness that did.

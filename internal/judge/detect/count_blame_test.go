@@ -49,3 +49,24 @@ func TestAnEarlyMessageThatOneClockExplainsHidesNoViolationOfTheOther(t *testing
 		}
 	}
 }
+
+// a is 300 ms slow, and holds 200 ms after b did.
+func TestASmallErrorOfOneClockExcusesNoLargeOneOfAnother(t *testing.T) {
+	for _, wrongFrom := range []int64{1000, 2000} {
+		r := groupRig(t, anyTwoOfThree)
+		r.send("a", 100, ch(0))
+		r.send("b", 400, ch(0), offBy(0))
+		r.send("c", 400, ch(0), offBy(0))
+		r.send("c", wrongFrom+8, offBy(8))
+		r.send("a", 1600)
+		r.send("a", 1701, heard(r.send("c", 2008)))
+		for _, process := range []string{"a", "b"} {
+			r.send(process, 3000, ch(1))
+			r.send(process, 3100, ch(0))
+		}
+		r.beat(5000, "a", "b", "c")
+		if r.finish(); len(r.certainties()) > 0 {
+			t.Errorf("c is wrong from %d ms:\n%s", wrongFrom, r.transcript())
+		}
+	}
+}

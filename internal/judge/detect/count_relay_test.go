@@ -3,6 +3,8 @@ package detect_test
 import (
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // a and b both stop 2 ms before c starts. A late relay shows that one of them told c so.
@@ -24,5 +26,32 @@ func TestAWitnessIsReportedThoughALateRelayRulesOutAnotherOfItsMoment(t *testing
 				t.Errorf("%s told c, and the verdicts are:\n%s", told, r.transcript())
 			}
 		}
+	}
+}
+
+func TestALateRelayRepeatsNoViolationBetweenItsMessages(t *testing.T) {
+	t.Parallel()
+	const violations = 1100
+	r := groupRig(t, "processes: [a, b], at_least: 2")
+	handOver := func(at int64) *event.Event {
+		relayed := r.draft("relay", at+1, ch(0), heard(r.send("a", at, ch(0))))
+		r.send("b", at+2, ch(1), heard(relayed))
+		r.send("b", at+100, ch(0))
+		r.send("a", at+200, ch(1))
+		return relayed
+	}
+	r.send("a", 0, ch(1))
+	r.send("b", 0, ch(0))
+	first := handOver(100)
+	for i := range int64(2 * violations) {
+		r.post("b", 1000+10*i, ch(1-i%2))
+	}
+	second := handOver(25_000)
+	r.beat(26_000, "a", "b")
+	r.pass(7 * time.Second)
+	r.offer(frameOf(first))
+	r.save(second)
+	if r.pass(7 * time.Second); len(r.certainties()) != violations {
+		t.Errorf("%d violations got %d verdicts", violations, len(r.certainties()))
 	}
 }

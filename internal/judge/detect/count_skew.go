@@ -75,44 +75,52 @@ func (s *countSweep) moveFloors() {
 	}
 }
 
-// dispute records that messages from some senders to the member put the clocks in doubt between two labels.
-// Those from index fresh on sent theirs to the event at the second label, and it is the clocks of that moment that may explain them.
-func (m *member) dispute(senders []string, fresh int, from, to int64) {
+// earlyMessage is one that a member received so long before it was sent. A fresh one came with the event that is being taken in.
+type earlyMessage struct {
+	sender string
+	lead   int64
+	fresh  bool
+}
+
+// dispute records that some messages to the member put the clocks in doubt between two labels.
+func (m *member) dispute(messages []earlyMessage, from, to int64) {
 	w := m.wide
-	if w.count == nil {
-		w.doubts.Raise(from, to, doubtSkew)
-		return
-	}
-	unexplained := slices.Clone(senders)
-	for _, party := range w.members {
-		switch i := slices.Index(senders, party.track.Name); {
-		case i < 0:
-		case i >= fresh && m.knownApart(party, to), i < fresh && m.knownApart(party, from) && m.knownApart(party, max(to-1, from)):
-			unexplained = slices.DeleteFunc(unexplained, func(sender string) bool { return sender == party.track.Name })
-		default:
-			party.disputed.Raise(from, to, doubtSkew)
+	// Before a fresh one that is explained, there may be no clock to blame, and a window would then take in all.
+	window := w.count == nil
+	for i := 0; w.count != nil && i < len(messages); i++ {
+		early := &messages[i]
+		seat := slices.IndexFunc(w.members, func(party *member) bool { return party.track.Name == early.sender })
+		explainedAt := func(label int64) bool { return seat >= 0 && m.knownBehind(w.members[seat], label, early.lead) }
+		if early.fresh && explainedAt(to) {
+			continue
+		}
+		if window = true; !early.fresh && explainedAt(from) && explainedAt(max(to-1, from)) {
+			continue
+		}
+		if m.disputed.Raise(from, to, doubtSkew); seat >= 0 {
+			w.members[seat].disputed.Raise(from, to, doubtSkew)
 		}
 	}
-	if len(unexplained) > 0 {
-		m.disputed.Raise(from, to, doubtSkew)
-	}
-	// Before a message that is explained, there may be no clock to blame, and a window would then take in all.
-	if len(unexplained)+fresh > 0 {
+	if window {
 		w.doubts.Raise(from, to, doubtSkew)
 	}
 }
 
-// knownApart reports whether two members' clocks are skewed at a label even without their messages. An
-// early one then adds nothing, and the clocks themselves show which is to blame.
-func (m *member) knownApart(other *member, label int64) bool {
-	x, y := m.track.Ready(m.track.LastBy(label)), other.track.Ready(other.track.LastBy(label))
-	return x.OK() && y.OK() && skew.Agree(x.Clock(), y.Clock(), m.wide.rule.epsilon) == skew.Skewed
+// knownBehind reports whether the member's clock is skewed against a sender's at a label even without their messages, by
+// enough for one with that lead. The message then adds nothing, and the clocks themselves show which is to blame.
+func (m *member) knownBehind(sender *member, label, lead int64) bool {
+	x, y, epsilon := sender.track.Ready(sender.track.LastBy(label)), m.track.Ready(m.track.LastBy(label)), m.wide.rule.epsilon
+	if !x.OK() || !y.OK() || skew.Agree(x.Clock(), y.Clock(), epsilon) != skew.Skewed {
+		return false
+	}
+	ahead, _ := skew.Between(x.Clock(), y.Clock(), epsilon)
+	return lead-epsilon <= ahead.Hi
 }
 
-// sendersOf appends the processes whose messages are in dispute.
-func sendersOf(senders []string, disputes []track.Dispute) []string {
+// messagesOf appends those that are in dispute.
+func messagesOf(messages []earlyMessage, disputes []track.Dispute) []earlyMessage {
 	for i := range disputes {
-		senders = append(senders, disputes[i].Sent.Process)
+		messages = append(messages, earlyMessage{sender: disputes[i].Sent.Process, lead: disputes[i].Lead()})
 	}
-	return senders
+	return messages
 }

@@ -98,8 +98,11 @@ func (v groupView) Trusts(i int, e, next track.At) bool {
 	if w.count != nil && (e.Clock().Astray || next.Clock().Astray || w.members[i].disputed.Highest(e.Label(), next.Label()) != skyline.Ground) {
 		return false
 	}
-	early := func(m *member) bool {
-		return arrivesEarly(next, m.track, w.rule.epsilon) && (w.count == nil || !m.knownApart(w.members[i], next.Label()))
+	early := func(m *member) (unexplained bool) {
+		next.EarlyStampsOf(m.track, w.rule.epsilon, func(s event.Stamp) {
+			unexplained = unexplained || w.count == nil || !w.members[i].knownBehind(m, next.Label(), s.Time-next.Point().Time)
+		})
+		return unexplained
 	}
 	return e.Pos() >= w.members[i].floor && (!next.Has(track.Early) || !slices.ContainsFunc(w.members, early))
 }

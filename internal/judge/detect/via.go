@@ -10,7 +10,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/judge/viaqueue"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -130,7 +129,7 @@ func (v *via) run(h *worker) bool {
 			found := v.emit(h, &c, item.Label)
 			found.Measured, found.Intervals = item.Measured && !f.declared, h.intervalsOf(cites)
 		} else if f.outcome == apart && v.rule.count.Counts() {
-			h.turn.dismissed = h.turn.dismissed.Join(past.Instant(item.Label))
+			h.turn.dismissed = append(h.turn.dismissed, item.Label)
 		}
 	}
 	h.turn.retires = true

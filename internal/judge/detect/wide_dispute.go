@@ -183,7 +183,7 @@ func (m *member) lookBack(y *hearing) bool {
 func (m *member) listen(y *hearing, known int64) int64 {
 	w, t, a := m.wide, m.track, &m.ear
 	const leastPart = 256
-	var senders []string
+	var early []earlyMessage
 	for began, part := y.work, max(y.share/len(w.members), leastPart); ; y.work++ {
 		a.disputes = y.disputes
 		next, heeds := m.nextToHeed()
@@ -205,21 +205,21 @@ func (m *member) listen(y *hearing, known int64) int64 {
 			to = min(max(e.Label(), from+1), known)
 		}
 		if len(y.disputes) > 0 {
-			senders = sendersOf(senders[:0], y.disputes)
-			m.dispute(senders, len(senders), from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to))
+			early = messagesOf(early[:0], y.disputes)
+			m.dispute(early, from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to))
 		}
 		if e.OK() && !y.follow(&a.inquiry, e, m.mayEndChain(e)) {
 			return min(known, from)
 		}
-		if senders = sendersOf(senders[:0], y.disputes); e.OK() {
+		if early = messagesOf(early[:0], y.disputes); e.OK() {
 			e.EarlyStamps(y.epsilon, func(s event.Stamp) {
 				if y.sender(s.Process, e) != nil {
-					senders = append(senders, s.Process)
+					early = append(early, earlyMessage{s.Process, s.Time - e.Point().Time, true})
 				}
 			})
 		}
-		if len(senders) > 0 {
-			m.dispute(senders, len(y.disputes), from, to)
+		if len(early) > 0 {
+			m.dispute(early, from, to)
 		}
 		if !e.OK() || e.Label() >= known {
 			return known
