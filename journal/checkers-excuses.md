@@ -63,10 +63,10 @@ On today's code that `test/blackbox` run passed. An earlier one, which shared 3 
 
 ## The outside checker
 
-[Its scenarios](outside-scenarios.md) bite again with other settings. Each ran once to its end, on 3 shared cores.
+[Its scenarios](outside-scenarios.md) bite again with other settings. They ran on 3 cores.
 
 | Scenario | Setting | Result |
 |---|---|---|
 | `overload` | An SDK buffer of 2 KiB | 5.4M of 6.2M changes were refused, and all held. |
-| `disk-cut` | `--disk` and `--disk-limit` of 12 MiB | Nodes answered 429. All 41,494 violations were reported, but **987 took 10 to 11.3 s.** That was not traced. |
+| `disk-cut` | `--disk` and `--disk-limit` of 12 MiB | Nodes answered 429. All 41,494 violations were reported, but **987 took 10 to 11.3 s.** Alone on those cores, 4,429 took up to 13 s. Saving nearly stops for 6 s as the cut senders return to a shard past its limit. The cause is not known. |
 | `disk`, `disk-churn` | The same | Not run |
