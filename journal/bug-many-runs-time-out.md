@@ -13,6 +13,7 @@ The two requests now take 1.4 and 0.5 s. With 150 incarnations on each side of a
 |---|---|
 | Refuse over some number of runs | It would stop `send`, which got through by resending. |
 | Submit all the runs, as the frames of one are | An entry can be lost while the next arrives. A later frame is then refused, but a later incarnation would seal the lost ones for good. |
+| Entries of 1,024 incarnations, with which those times were taken | Under the race detector one took the judge over 1.5 s, and the rest got 429. They now hold 128. |
 | Have the log drop what follows a refusal | The first guess. It needs a new format, and a well-formed start is refused only when another sender has made it impossible anyway. |
 
 **Cost.** If two senders race for a name, incarnations after the refused one may be saved. An incarnation of several frames still takes two commits.

@@ -12,8 +12,8 @@ import (
 // A commit for each would outlast the request. So short ones share an entry, which is saved whole or not at all. Once the
 // shard has taken the process, it refuses a well-formed start only if another sender has made that impossible for good.
 
-// mostRestarts bounds the work that a round loses when its entry is full.
-const mostRestarts = 1024
+// mostRestarts keeps an entry quick to judge, since frames are refused while the judge is behind.
+const mostRestarts = 128
 
 // restart is an incarnation of one frame that is offered together with others.
 type restart struct {

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"math"
+	"sync/atomic"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -23,19 +24,19 @@ func firstFrames(incarnations ...uint64) (frames []event.Frame) {
 func TestARequestOfManyRunsTakesFewCommits(t *testing.T) {
 	t.Parallel()
 	const runs = mostRestarts + 100
-	g := startAlone(t, vfs.NewMem(1), false, func(*shard.Outcome) {})
+	var withFrames atomic.Int64
+	g := startAlone(t, vfs.NewMem(1), false, func(o *shard.Outcome) { withFrames.Add(int64(min(len(o.Frames), 1))) })
 	commit(t, g, pairRules)
 	var frames []event.Frame
 	for n := uint64(1); n <= runs; n++ {
 		frames = append(frames, firstFrames(n, n)[n%2:]...)
 	}
-	before := g.Replica.Status().Applied
 	for range 2 {
 		if err := g.Save(t.Context(), frames, func(Rival) {}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if entries := g.Replica.Status().Applied - before; entries > runs/2 {
+	if entries := withFrames.Load(); entries > runs/4 {
 		t.Errorf("it took %d entries, one after another", entries)
 	}
 	for _, f := range frames {
