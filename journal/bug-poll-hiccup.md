@@ -9,3 +9,6 @@ To forgive one slow answer would bring the false proof back, which needed only o
 Another tester got a false proof from that: the slow answer was the one that said "leader", and it was cancelled. A member is likeliest to be slow just as it changes.
 Waiting for both answers would mend that, but still not help a member that usually takes over half of `--every`. So the second request is gone.
 `TestASlowAnswerThatShowsAChangeIsHeeded` shows it.
+
+That tester also let one request hang while the member led, under a `--no-answer` that says "not the leader". That is proven with or without a second request, since a timeout counts as watched, as docs/poll.md says.
+To make it a gap would mean that no rule with `for` is ever proven of a frozen member.

@@ -35,6 +35,17 @@ func (n *Node) Troubles(ctx context.Context) (troubles []alert.Trouble) {
 	add := func(name, format string, args ...any) {
 		troubles = append(troubles, alert.Trouble{Name: name, Summary: fmt.Sprintf(format, args...)})
 	}
+	// These come before the status, so that what is known by now shows in that.
+	for name, unknown := range map[string]bool{
+		"no-quorum":    n.view.Load().layout == nil && n.inStep() != nil,
+		"time-differs": !n.clock.View().Informed(),
+		// A restart forgets when the last loss was.
+		"lost-events": time.Since(n.began) < lossAlertsFor,
+	} {
+		if unknown {
+			troubles = append(troubles, alert.Trouble{Name: name, Unknown: true})
+		}
+	}
 	status := n.Status(ctx, 1)
 	if len(status.Stale) > 0 {
 		add("no-quorum", "it reaches no up-to-date replica of the shards %v; unless other nodes do, their violations cannot alert", status.Stale)

@@ -71,8 +71,8 @@ type Alerter struct {
 	messages  *prometheus.CounterVec
 	// undelivered needs only one scrape to be seen, however seldom those are.
 	undelivered *prometheus.GaugeVec
-	// succession lets one courier at a time hand states on, and reporting one reporter save its reports.
-	succession, reporting sync.Mutex
+	// succession lets one courier at a time hand states on.
+	succession sync.Mutex
 }
 
 // The results of an attempt to send.
@@ -104,16 +104,20 @@ func New(config Config, registry prometheus.Registerer, log *slog.Logger) (a *Al
 
 // Run returns when the context ends, or at once if there is no receiver.
 func (a *Alerter) Run(ctx context.Context, cluster Cluster) {
-	var couriers sync.WaitGroup
+	var couriers, writer sync.WaitGroup
+	kept := readReports(cluster, a.receivers)
+	writer.Go(func() { kept.write(cluster, a.log) })
 	for _, r := range a.receivers {
 		c := &courier{Alerter: a, cluster: cluster, to: r, batch: newBatch(), log: a.log.With("receiver", r.name)}
 		couriers.Go(func() { c.run(ctx) })
 		if a.config.TroubleFor > 0 {
-			own := &reporter{Alerter: a, cluster: cluster, to: r, reports: map[string]*report{}}
+			own := &reporter{Alerter: a, cluster: cluster, to: r, kept: kept, reports: map[string]*report{}}
 			couriers.Go(func() { own.run(ctx) })
 		}
 	}
 	couriers.Wait()
+	close(kept.changed)
+	writer.Wait()
 }
 
 func (a *Alerter) pageURL(cluster Cluster) string { return cmp.Or(a.config.PageURL, cluster.PageURL()) }

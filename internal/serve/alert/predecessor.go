@@ -30,8 +30,7 @@ func (t *term) savedState(ctx context.Context) (saved []byte, err error) {
 	return saved, err
 }
 
-// inherit serves all of a host's new URLs. Nothing tells which replaces which, so each
-// gets the state with the most episodes, which is that of the receiver that is owed most.
+// inherit serves all of a host's new URLs. Nothing tells which replaces which, so all get the same state.
 func (t *term) inherit(ctx context.Context) error {
 	list, version := t.cluster.Get(t.to.hostKey())
 	keys := strings.Fields(string(list))
@@ -39,17 +38,17 @@ func (t *term) inherit(ctx context.Context) error {
 		return nil
 	}
 	heirs := slices.DeleteFunc(slices.Clone(t.receivers), func(r *receiver) bool { return r.name != t.to.name || slices.Contains(keys, r.key()) })
-	var inherited []byte
-	for i, left, most := len(keys)-1, len(heirs), -1; i >= 0 && left > 0; i-- {
+	var states [][]byte
+	for i, left := len(keys)-1, len(heirs); i >= 0 && left > 0; i-- {
 		saved, _ := t.cluster.Get(keys[i])
 		if len(saved) == 0 || slices.ContainsFunc(t.receivers, func(r *receiver) bool { return r.key() == keys[i] }) {
 			continue
 		}
-		var state struct{ Episodes []struct{} }
-		if _ = json.Unmarshal(saved, &state); len(state.Episodes) > most { // restore reports an error.
-			inherited, most = saved, len(state.Episodes)
-		}
-		keys, left = slices.Delete(keys, i, i+1), left-1
+		states, keys, left = append(states, saved), slices.Delete(keys, i, i+1), left-1
+	}
+	inherited, err := mergeStates(states)
+	if err != nil {
+		return err
 	}
 	for _, heir := range heirs {
 		if _, own := t.cluster.Get(heir.key()); inherited != nil {
@@ -61,4 +60,38 @@ func (t *term) inherit(ctx context.Context) error {
 	}
 	keys = keys[max(len(keys)-keysRemembered, 0):]
 	return t.put(ctx, t.to.hostKey(), []byte(strings.Join(keys, " ")), version)
+}
+
+// mergeStates returns the state with the most episodes, if there is any. Those that only the others have open are to be resolved.
+func mergeStates(states [][]byte) ([]byte, error) {
+	var fullest *savedState
+	var all []*episode
+	for _, text := range states {
+		state, err := parseState(text)
+		if err != nil {
+			return nil, err
+		}
+		if fullest == nil || len(state.Episodes) > len(fullest.Episodes) {
+			fullest = &state
+		}
+		all, state.Strays = append(all, state.Strays...), nil
+		for _, e := range state.Episodes {
+			all = append(all, e.State)
+		}
+	}
+	if fullest == nil {
+		return nil, nil
+	}
+	known := map[string]bool{}
+	for _, e := range fullest.Episodes {
+		known[e.State.ID] = true
+	}
+	for _, e := range all {
+		if !known[e.ID] {
+			known[e.ID], e.Status = true, resolved
+			e.Summary = e.summarise()
+			fullest.Strays = append(fullest.Strays, e)
+		}
+	}
+	return json.Marshal(fullest)
 }

@@ -33,7 +33,7 @@ type tracker struct {
 	// resumed says that the episodes are yet to be checked against a whole status, inexact that
 	// verdicts may not tell what becomes of them, and missed that some may have expired unread.
 	resumed, inexact, missed bool
-	// strays are resolutions of episodes that only a deposed leader has open.
+	// strays are resolutions of episodes that only a deposed leader, or a replaced URL, has open.
 	strays []*episode
 	// finals are the counts of the latest episodes of violations to have resolved.
 	finals []final
@@ -237,11 +237,19 @@ func (t *tracker) correct(sent []Episode) {
 	}
 }
 
+// hasOpened reports whether this tracker has come to the same episode as another.
+func (t *tracker) hasOpened(stray *episode) bool {
+	return slices.ContainsFunc(t.books(), func(b *book) bool {
+		return slices.ContainsFunc(b.episodes, func(e *episode) bool { return e.ID == stray.ID })
+	})
+}
+
 // due returns what to send now, if anything: the news, and, at each repeat, every
 // open episode. The caller must tell delivered of those that it delivers, before it
 // calls any other method.
 func (t *tracker) due(now time.Time) []*episode {
 	t.violated.presume(now)
+	t.strays = slices.DeleteFunc(t.strays, t.hasOpened)
 	episodes, repeat := slices.Clone(t.strays), now.Sub(t.sent) >= t.config.Repeat
 	for _, b := range t.books() {
 		for _, e := range b.episodes {
@@ -291,10 +299,11 @@ type savedState struct {
 	Finals       []final            `json:",omitempty"`
 	Trail        []uint32           `json:",omitempty"`
 	EndedInDoubt map[string]stretch `json:",omitempty"`
+	Strays       []*episode         `json:",omitempty"`
 }
 
 func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
-	state := savedState{Version: stateVersion, Cursor: cursor, Finals: t.finals, Trail: t.trail, EndedInDoubt: t.endedInDoubt}
+	state := savedState{Version: stateVersion, Cursor: cursor, Finals: t.finals, Trail: t.trail, EndedInDoubt: t.endedInDoubt, Strays: t.strays}
 	state.Complete = !t.missed && len(t.violated.sightings) == 0
 	state.Exact = state.Complete && !t.inexact && !t.violated.polls() && !t.uncertain.polls()
 	for _, b := range t.books() {
@@ -303,15 +312,25 @@ func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
 	return json.Marshal(state)
 }
 
-// restore takes what save gave, or nothing, and returns the cursor to resume at.
-func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error) {
-	state := savedState{Version: stateVersion, EndedInDoubt: t.endedInDoubt}
+// parseState takes what save gave, or nothing.
+func parseState(data []byte) (state savedState, err error) {
+	state = savedState{Version: stateVersion}
 	if len(data) > 0 {
 		err = json.Unmarshal(data, &state)
 	}
 	if err != nil || state.Version != stateVersion {
-		return "", fmt.Errorf("the saved alerts have format %d, and this program reads format %d", state.Version, stateVersion)
+		return state, fmt.Errorf("the saved alerts have format %d, and this program reads format %d", state.Version, stateVersion)
 	}
+	return state, nil
+}
+
+// restore takes what save gave, or nothing, and returns the cursor to resume at.
+func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error) {
+	state, err := parseState(data)
+	if err != nil {
+		return "", err
+	}
+	maps.Copy(t.endedInDoubt, state.EndedInDoubt)
 	for _, b := range t.books() {
 		for _, e := range state.Episodes {
 			if e.State.Kind == b.kind && (e.State.Likely != nil) == b.unlikely {
@@ -320,6 +339,6 @@ func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error)
 		}
 	}
 	t.inexact, t.missed = !state.Exact, !state.Exact && !state.Complete
-	t.finals, t.trail = state.Finals, state.Trail
+	t.finals, t.trail, t.strays = state.Finals, state.Trail, state.Strays
 	return state.Cursor, nil
 }

@@ -3,7 +3,6 @@ package alert
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,6 +17,8 @@ import (
 type Trouble struct {
 	// Name is the same for as long as the trouble lasts, and Summary may change.
 	Name, Summary string
+	// Unknown says that the node cannot tell yet, as after a restart. An episode then neither begins nor ends.
+	Unknown bool
 }
 
 // report is the episode of one trouble.
@@ -34,41 +35,18 @@ type reporter struct {
 	*Alerter
 	cluster Cluster
 	to      *receiver
+	kept    *keptReports
+	// reports go by their troubles' names. Any more that were inherited for one trouble go by their IDs, and so resolve.
 	reports map[string]*report
 }
 
-// kept returns the episodes that each receiver may take to be firing. Without them it only misses their resolutions.
-func (r *reporter) kept() map[string][]Episode {
-	var kept map[string][]Episode
-	if text, err := r.cluster.ReadReports(); err != nil || json.Unmarshal(text, &kept) != nil || kept == nil {
-		return map[string][]Episode{}
-	}
-	return kept
-}
-
-// keep saves this receiver's. The disk may be the trouble, so that comes after the message.
-func (r *reporter) keep() {
-	r.reporting.Lock()
-	defer r.reporting.Unlock()
-	kept := r.kept()
-	delete(kept, r.to.key())
-	for _, known := range r.reports {
-		if known.sent {
-			kept[r.to.key()] = append(kept[r.to.key()], known.Episode)
-		}
-	}
-	text, err := json.Marshal(kept)
-	if err == nil {
-		err = r.cluster.WriteReports(text)
-	}
-	if err != nil {
-		r.log.Warn("a restart may leave this node's own alerts unresolved", "error", err)
-	}
-}
-
 func (r *reporter) run(ctx context.Context) {
-	for _, e := range r.kept()[r.to.key()] {
-		r.reports[e.Reason] = &report{Episode: e, began: time.Now(), sent: true}
+	for _, e := range r.kept.get(r.to) {
+		name := e.Reason
+		if first := r.reports[name]; first != nil && first.ID != e.ID {
+			name = e.ID
+		}
+		r.reports[name] = &report{Episode: e, sent: true}
 	}
 	ticker := time.NewTicker(min(max(r.config.TroubleFor/6, sendEvery), maxStatusEvery))
 	defer ticker.Stop()
@@ -83,10 +61,15 @@ func (r *reporter) run(ctx context.Context) {
 }
 
 func (r *reporter) update(troubles []Trouble, now time.Time) {
-	for _, known := range r.reports {
-		known.Status = resolved
+	for name, known := range r.reports {
+		if !slices.Contains(troubles, Trouble{Name: name, Unknown: true}) || !known.sent {
+			known.Status = resolved
+		}
 	}
 	for _, t := range troubles {
+		if t.Unknown {
+			continue
+		}
 		known := r.reports[t.Name]
 		if known == nil {
 			_, node, _ := strings.Cut(r.cluster.PageURL(), "://")
@@ -103,29 +86,35 @@ func (r *reporter) update(troubles []Trouble, now time.Time) {
 }
 
 func (r *reporter) send(ctx context.Context, now time.Time) {
-	var due []Episode
+	var due, open []Episode
+	var names []string
 	for _, name := range slices.Sorted(maps.Keys(r.reports)) {
 		known := r.reports[name]
 		if known.Status == resolved || now.Sub(known.began) >= r.config.TroubleFor && now.Sub(known.told) >= r.config.Repeat {
-			due = append(due, known.Episode)
+			due, names = append(due, known.Episode), append(names, name)
 		}
 	}
 	if len(due) == 0 || r.to.resting(now) {
 		return
 	}
 	err := r.deliver(ctx, r.to, due)
-	for _, e := range due {
-		known := r.reports[e.Reason]
+	for _, name := range names {
+		known := r.reports[name]
 		known.sent = true
 		switch {
 		case err != nil:
 			// Even so it may have arrived, so whatever holds next is due.
 			known.told = time.Time{}
-		case e.Status == resolved:
-			delete(r.reports, e.Reason)
+		case known.Status == resolved:
+			delete(r.reports, name)
 		default:
 			known.told = now
 		}
 	}
-	r.keep()
+	for _, known := range r.reports {
+		if known.sent {
+			open = append(open, known.Episode)
+		}
+	}
+	r.kept.set(r.to, open)
 }
