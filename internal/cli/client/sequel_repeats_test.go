@@ -27,8 +27,8 @@ func TestRepeatedLinesHideNoFilesEnd(t *testing.T) {
 			}
 		}
 		sequels := ReadSequels(strings.NewReader(strings.Join(lines, "")))
-		for from, to := 0, 0; from < len(lines); from = to {
-			to = min(from+1+dice.IntN(20), len(lines))
+		for from := 0; from < len(lines); {
+			to := min(from+1+dice.IntN(20), len(lines))
 			var numbers []int
 			for n := from; n < to; n++ {
 				numbers = append(numbers, n+1)
@@ -39,6 +39,7 @@ func TestRepeatedLinesHideNoFilesEnd(t *testing.T) {
 					t.Fatalf("seed %d: the frame of %s up to %d has the sequel %d", seed, f.Process, last, f.Measured.Sequel)
 				}
 			}
+			from = to
 		}
 	}
 }
