@@ -52,3 +52,5 @@ Each of these still costs all of a member's pairs:
 - A 33rd trouble while a partner is silent.
 
 `TestMembersWhoseErrorsDependOnThePartnerCostByTheirNumber` shows the first, as an expected failure.
+
+**Second opinion.** Five older tests now cover only the path that judges each pair, though none demanded a wrong answer. The default path's test counts verdicts, and not their delay. The comparison of the two paths leaves out clear time after a backdated return, and long lags after a late frame. Each was left out after it failed, and of 100 seeds a few still cite different violations across a seal's gap. Nothing checks those against true time.

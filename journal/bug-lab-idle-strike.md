@@ -19,3 +19,5 @@
 **Cost.** Up to 32 more plays of a run's towers, without the detector. On `live`, fewer winners under pauses and network faults.
 
 **Limit.** On `live`, and past 32 replays, a slight fault can still move the figure within its range.
+
+**Second opinion.** A limit on `live`, where no run shows what would have happened without the fault. The 32 replays are a budget, and no limit. Neither gives a wrong winner while the range holds both answers.

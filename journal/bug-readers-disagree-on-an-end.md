@@ -17,3 +17,5 @@ While a member's last event is on its way, the others are judged under a name th
 A pair's violation is still its two intervals, since every such pair is reported.
 
 See `TestAGroupsViolationIsSaidToEndWhenItsConditionTrulyDid`, and `FaultOfStatus`, which failed 137 of 800 seeds.
+
+**Second opinion.** Where a member leaves unheard, the true-time test bounds each line of a report, and not their sum. That is looser, but a report promises only a line for each predicate. It would miss time that is counted under two names.

@@ -44,6 +44,8 @@
 | The referee misplaced early spans | [Mended before](missed-at-the-start.md) |
 | It reads no pair's `clear` spans, and `likely_found_share` can pass 1 | **Not mended.** The second was not traced. |
 
+`verify` also takes one ended `gap` of a dead member for all its pairs. A second reader found that as strict as the documented form allows: the old check demanded spans that are no longer published.
+
 ## The suite
 
 `.ci/run` plays all seeds, and runs without the race detector the tests that `-short` skips. Three flakes were mended in their tests (6989e2ab, 22fb6819, 4e0fc607). Only their stated reasons were read.

@@ -117,7 +117,7 @@ The 4.76 s fits a borrower that waits out 5 s of silence from a dead lender, wit
 In two more runs of the last row the old node died before the new one had heard from it. The shard then waited for it, as after any restart.
 
 **Second opinion on [two changed tests](bug-shard-waits-for-old-node.md).** The wait was needless for this release's changes, and the check of the date is stricter. But two things were lost without cause, and are back.
-Nothing tested going back with `trust-disk` any more, which `TestANodeCanGoBackToTheOldJudgeOnceTheLastOldOneIsLost` now does. And `TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies` passed with an heir that takes over alone, the very fault that it was written for. It now checks that nothing is handed over.
+Nothing tested going back with `trust-disk` any more, which `TestASplitThatOnlyADeadJudgeMayHaveMadeWaitsUntilANodeGoesBack` now does. And `TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies` passed with an heir that takes over alone, the very fault that it was written for. It now checks that nothing is handed over.
 
 ## A judge without a second
 

@@ -28,3 +28,5 @@ Under `at_least: 2`, a and c hold from 2 s, and b has been silent for 10 s.
 2. b is cut off, and has held since 1 s. `check` has its events, cites a and b, and needs no other.
 
 The cluster must cite a and c in both. For `check` to agree in every order of arrival, it would have to cite every witness. [Restarts](bug-check-differs.md#a-limit-many-restarts-at-once) are alike, and so is the grouping of their near misses into stretches. Every cited witness passes the four tests.
+
+**Second opinion.** The first two are limits. The third is by design, and no limit: the cluster's witness is right in both runs, and an export has the arrivals by which `check` could agree. A wider rule owes only enough witnesses. No two executions are shown for the regrouping of near misses.

@@ -47,7 +47,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K31 | Thousands of a `pairs` group crash | Fixed: [crashes-in-a-group](bug-crashes-in-a-group.md), `TestMembersInTroubleTogetherCostByTheirNumber`. |
 | K32 | A fleet of mostly bad clocks falls behind | Known issue, as K30. |
 | K33 | A large group's backlog makes verdicts 43 s late | Fixed: [group-backlog-raises-all-pairs](bug-group-backlog-raises-all-pairs.md). **Not settled:** the four cases at that entry's end. |
-| K34 | 10,000 members join at once, and `Flush` hangs | Known issue, as K30. Four more joins did not hang: [past-time](past-time.md). |
+| K34 | 10,000 members join at once, and `Flush` hangs | Such joins are late, as K30. **Not settled:** the hang, which four more joins did not show ([past-time](past-time.md)). |
 | K35 | A member's troubles cost all its pairs | Fixed for most. Known issue: [crashes-in-a-group](bug-crashes-in-a-group.md). |
 | K36 | Six nodes under faults, or a long pause, are late | Known issue, as K30. |
 | K37 | Other loads that are not held | Known issue, as K30. |
@@ -55,7 +55,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K39 | An upgrade waits for a dead old node | Known issue: [shard-waits-for-old-node](bug-shard-waits-for-old-node.md). **Not settled:** a large disk and a new format of entries, which are untried. |
 | K40 | Changing rules wait for a lost shard 0 | Unknowable: [held-without-shard-0](bug-held-without-shard-0.md). |
 | K41 | Two replicas skip a split's entry | Does not happen: in 3 of 3 such runs of 29ccf4dc on real nodes, the child ran by itself. |
-| K42 | An entry panics on all replicas; an epsilon of an hour stalls | **Not settled.** No such entry is known ([panic-in-apply](bug-panic-in-apply.md)). The stall is in [review](review.md). |
+| K42 | An entry panics on all replicas; an epsilon of an hour stalls | The stall is fixed: [same-instant](bug-same-instant.md). To stop at such an entry is by design, and none is known: [panic-in-apply](bug-panic-in-apply.md). |
 | K43 | `check` is very slow on some inputs | Known issue: [check-is-slow](bug-check-is-slow.md). |
 | K44 | A worse p99 at 4M a second, and rising memory | `churn` does not leak: [late-under-load](bug-late-under-load.md). **Not settled:** that p99, and the memory of `idle`. |
 | K45 | A dead process, or last events, fill the disk | Fixed: [last-events-fill-all-disks](bug-last-events-fill-all-disks.md). To keep undecided history is by design. |
@@ -67,7 +67,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K51 | Most nodes start on fast clocks | Fixed for `all` rules, and unknowable for mixed pairs: [slew-doubts-groups](bug-slew-doubts-groups.md). The slow return is L14. **Not settled:** a cut-off Go sender's backlog in a slew, and a start that is years fast. |
 | K52 | After an upgrade, `check` finds more skew than was published | Known issue: [old-clear-stands](bug-old-clear-stands.md). |
 | K53 | Good clocks stay in doubt | Known issue: [recovered-path-undoes-steps](bug-recovered-path-undoes-steps.md). That a contradicted offset's honest end loses its proofs is by design. **Not settled:** a slew away and back, which did not show again. |
-| K54 | The order of work changes verdicts | Known issue: [return-before-a-doubt](bug-return-before-a-doubt.md). **Not settled:** folds and lost relays, which were only read ([calm-path](calm-path.md)). |
+| K54 | The order of work changes verdicts | A late close is fixed: [return-before-a-doubt](bug-return-before-a-doubt.md). **Not settled:** folds and lost relays, which were only read ([calm-path](calm-path.md)). |
 | K55 | A count's proof is missed, or comes too late | Fixed: [bystanders-spoil-proof](bug-bystanders-spoil-proof.md). Known issue: [narrow-proof-spoiled](bug-narrow-proof-spoiled.md). |
 | K56 | Planned work was unfinished, and targets of speed were missed | Its faults are the other rows. **Not settled:** the targets, on which no work was done. |
 | K57 | Eight violations were missed as a cluster formed | The referee is fixed: `TestASpanBeforeTheFirstViolationIsPlacedByIt`. **Not settled:** five starts on one machine missed none, but it was seen between machines ([missed-at-the-start](missed-at-the-start.md)). |
@@ -77,23 +77,23 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K61 | Four old, untraced reports | **Not settled.** 52 violations of 56 did not show in 120 starved runs. The two that stayed `relay` ([old-reports-not-confirmed](bug-old-reports-not-confirmed.md)) and the unanswered read were not run again. The subscribers that differed were a discarded prototype's. |
 | K62 | P3 needs spare capacity, and starts late under `for` | Known issues: [late-under-load](bug-late-under-load.md), [long-for-is-late](bug-long-for-is-late.md). |
 | K63 | In an upgrade, one judge saves verdicts with no second | By design, since verdicts must go on. It is not unknowable: [handover](handover.md#a-judge-without-a-second). |
-| K64 | `check` cites other witnesses than the cluster | Unknowable: [limits-of-groups](limits-of-groups.md), [check-differs](bug-check-differs.md). |
-| K65 | A doubt of no length parts a stretch | Unknowable: [limits-of-groups](limits-of-groups.md). |
+| K64 | `check` cites other witnesses than the cluster | By design, since a wider rule owes only enough witnesses: [limits-of-groups](limits-of-groups.md), [check-differs](bug-check-differs.md). |
+| K65 | A doubt of no length parts a stretch | Unknowable: [limits-of-groups](limits-of-groups.md). **Not settled:** that the order of arrival regroups near misses. |
 | K66 | An alert lacks its cursor; least delays are learnt anew | Fixed, unless the verdict has expired: [alert-without-cursor](bug-alert-without-cursor.md). Known issue: [least-delay-learnt-anew](bug-least-delay-learnt-anew.md). |
 | K67 | A proof through a late relay stays `possible` | Unknowable if it is 10 s late, and the wait of 5 s is by design: [late-relay-proof](bug-late-relay-proof.md). |
 | K68 | A full shard seals a sender that every request names | Fixed: [refused-sender-sealed](bug-refused-sender-sealed.md). |
 | K69 | Seven expected failures became limits | Unknowable: [offset-does-not-end-lead](bug-offset-does-not-end-lead.md), [drifting-nodes-slow-path](bug-drifting-nodes-slow-path.md), [restored-shard-skips-rules](bug-restored-shard-skips-rules.md), [upgrade-loses-listed-gap](bug-upgrade-loses-listed-gap.md). **Not settled,** since they show no two executions: [close-dated-late](bug-close-dated-late.md), [right-in-two-steps](bug-right-in-two-steps.md), and the large group of [old-split-loses-verdicts](bug-old-split-loses-verdicts.md). All give `uncertain`. |
-| K70 | Eleven checks of `test/blackbox` were eased | **Not settled.** |
-| K71 | Its excuses for long spans and late starts were widened | **Not settled.** |
-| K72 | The oracle excuses seven cases under wrong nodes | The excuse for a false proof is gone: [kept-place-excuses-lateness](bug-kept-place-excuses-lateness.md). **Not settled:** the others. |
-| K73 | The audit allows four doubtful answers | **Not settled.** |
-| K74 | The limit on bounds' width was raised, and the benchmark excuses any skew | **Not settled.** |
+| K70 | Eleven checks of `test/blackbox` were eased | Five excuses are removed: [checkers-excuses](checkers-excuses.md). **Not settled:** those that it keeps by reading alone. |
+| K71 | Its excuses for long spans and late starts were widened | The backlog's long span is by design. **Not settled:** the others, which were only read, and five long spans of a starved run ([checkers-excuses](checkers-excuses.md)). |
+| K72 | The oracle excuses seven cases under wrong nodes | Fixed: four are removed, and one is narrowed. Those for wrong nodes that stay were shown to be needed, and rest on K27 and K51 ([checkers-excuses](checkers-excuses.md)). |
+| K73 | The audit allows four doubtful answers | Two went with their bugs. The others are K19 and K55: [checkers-excuses](checkers-excuses.md). |
+| K74 | The limit on bounds' width was raised, and the benchmark excuses any skew | The second is fixed: [checkers-excuses](checkers-excuses.md). The limit stays, as the narrower bounds were unsound: [short-pause-of-a-node](bug-short-pause-of-a-node.md). |
 | K75 | A test of stepped drift was eased to frames of 100 ms | Fixed: it has 500 ms again. Slower frames are K53. |
 | K76 | A test of a stopped clock left out the first 40 ms | Fixed: [node-clock-stops](bug-node-clock-stops.md). |
-| K77 | Tests skip under `-race -short`, and play fewer seeds on few cores | **Not settled.** |
-| K78 | Flakes were mended in their tests | **Not settled.** |
-| K79 | The referee and `verify` pass some wrong answers | Early spans are fixed, as K57. **Not settled:** the rest. |
-| K80 | The outside checker meets no overload or full disk | **Not settled.** |
+| K77 | Tests skip under `-race -short`, and play fewer seeds on few cores | By design: `.ci/run` plays all seeds, and runs the skipped tests without the race detector. |
+| K78 | Flakes were mended in their tests | **Not settled:** only the stated reasons were read, and five passes in a row were not shown. |
+| K79 | The referee and `verify` pass some wrong answers | Early spans are fixed, as K57, and `misled` is K27. **Not settled:** the referee reads no `clear` span, `likely_found_share` can pass 1, and P5 passes up to twice epsilon ([checkers-excuses](checkers-excuses.md)). |
+| K80 | The outside checker meets no overload or full disk | Two scenarios bite again with other settings. **Not settled:** `disk-cut` then has verdicts up to 13 s late, for no known cause, and two were not run ([checkers-excuses](checkers-excuses.md)). |
 | K81 | The last check passed 4 of 8 runs, and changes followed it | **Not settled** until the final code has been checked. |
 | L1 | `possible` states may never have coexisted | By design. |
 | L2 | `proven` needs an overlap longer than the uncertainty | By design. |
