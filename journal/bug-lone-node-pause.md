@@ -48,7 +48,7 @@ Nor is the rise of a steady clock that its own wall clock shows to be evenly fas
 
 **Tests.** `TestALoneNodesPauseThatShowsJustAfterAFrameCountsForIt`, `TestNoSlowerTripHidesALoneNodesPause`.
 
-**Cost.** At a lone node, a frame that is over 1 ms early or late has no estimate, and proves no overlap shorter than the time since anyone's last frame on time. A path that stays slow is sharp again after 250 ms and two frames.
+**Cost.** At a lone node, a frame that is over 1 ms early or late proves no overlap shorter than the time since anyone's last frame on time. A path that stays slow is sharp again after 250 ms and two frames.
 With all senders behind 30 ms of jitter, 47 to 60 of 100 overlaps of 70 ms are proven, and the rest `possible`. At 29ccf4dc all were proven.
 
 **What remains.** A sender's first frame, and one whose trip slowed by the pause's own length, to within 1 ms and the drift. Either has exactly the readings that it would at a node that ran on.
@@ -63,6 +63,17 @@ With all senders behind 30 ms of jitter, 47 to 60 of 100 overlaps of 70 ms are p
 
 See `TestALoneNodeShowsAStaleClockByItsNextFrame` and `TestALoneNodesLateLastFrameIsNotClear`.
 `TestAFreezeThatIsShorterThanARoundTripIsNotTakenForDelay` had warned of the first. I took it for wrong and changed it, and it is now as it was.
+
+### What the next tester found, at 3fa611bf
+
+Marking a frame's own range as carried took away more than its proofs.
+
+| Fault | Cause | Now |
+|---|---|---|
+| With 30 ms of jitter, 115 ms of skew and an epsilon of 100, up to 3.6 s of 217 were `clear`, over 8 of 480 true clashes | A carried range counted only by its ends, and a predicate kept no skew that it showed. | A frame's own range shows skew by its middle, in pairs and groups (`unlessPaused`). Three runs had 0.0, 0.0 and 0.1 s clear, and one at 110 ms had 0.0. |
+| With 3 ms of jitter, 36 of 60 near misses lacked `likely: false`, and so alerted | The estimate was dropped, though it proves nothing. | It is kept, and is what tells such a range from one measured later. None lacked it. |
+
+A flag of its own would have changed the entries and the export format. The tests are in the two `lone_jitter_test.go`.
 
 ## Open: a trip that slows by just the pause
 

@@ -35,6 +35,9 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	if a.lead.shown|b.lead.shown != 0 && (a.Lead().Outruns(b.Lead(), epsilon) || b.Lead().Outruns(a.Lead(), epsilon)) {
 		return Skewed
 	}
+	if r, ok := unlessPaused(a, b); ok && bounds.ShowsSkew(r, epsilon) {
+		return Skewed
+	}
 	r, shared := Between(a, b, epsilon)
 	tells := bounds.Narrow(r, epsilon) && !a.Carried && !b.Carried
 	// After a step, a range that still allows skew does not count by its middle.
@@ -76,6 +79,15 @@ func Between(a, b *Clock, epsilon int64) (r event.Range, shared bool) {
 		r = bounds.Difference(a.againstLabels(epsilon), b.againstLabels(epsilon))
 	}
 	return r, shared
+}
+
+// unlessPaused returns a range for clock a minus clock b by their frames' own, if a lone node has widened either.
+// It proves no order, but shows skew as any measurement does.
+func unlessPaused(a, b *Clock) (r event.Range, ok bool) {
+	if !a.Carried && !b.Carried || a.measuredLater() || b.measuredLater() || a.measured == 0 || b.measured == 0 || a.bounds[0].Ref != b.bounds[0].Ref {
+		return r, false
+	}
+	return bounds.Difference(a.own(), b.own()), true
 }
 
 // againstLabels is Spread. A clock with no bounds is taken to keep label time, unless it is known not to.

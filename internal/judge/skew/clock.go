@@ -31,7 +31,7 @@ type Clock struct {
 	recalls bool
 	// Belied says that a message has contradicted its offset, and denied that a measurement or steps do.
 	Belied, denied bool
-	// lean, if estimated, is how far the likeliest offset lies above the low end of bounds[0].
+	// lean, if estimated, is how far the likeliest offset lies above the low end of its own range.
 	estimated bool
 	// outdated says that it has blurred far from label time. Without knownAt, its measurements had been narrow but not fine.
 	outdated bool
@@ -61,6 +61,8 @@ type Clock struct {
 	promptest int32
 	// gained is that of its lateness, in grains.
 	gained int32
+	// widened is how far bounds[0] reaches below its own range, to allow for a lone node's pause.
+	widened int32
 	// Spread bounds the reading minus the time in which labels are given.
 	Spread event.Range
 	known  event.Range
@@ -169,8 +171,16 @@ func (c *Clock) Then() *Clock { return c.then }
 // Coarse reports whether the measurement is too wide to confirm epsilon.
 func (c *Clock) Coarse(epsilon int64) bool { return c.measured > 0 && c.Spread.Width() > epsilon/2 }
 
-// Vague reports whether the measurement cannot show that the clock agrees with another.
-func (c *Clock) Vague(epsilon int64) bool { return c.Carried || c.Coarse(epsilon) }
+// measuredLater reports whether Spread is carried, and is not the frame's own range.
+func (c *Clock) measuredLater() bool { return c.Carried && !c.estimated }
+
+// own returns the first bound of a clock that was measured at the time, as it is unless a lone node paused.
+func (c *Clock) own() event.Range {
+	return bounds.Moved(c.Spread, c.bounds[0].Lo+int64(c.widened)-c.Spread.Lo)
+}
+
+// Vague reports whether the measurement counts only by its ends.
+func (c *Clock) Vague(epsilon int64) bool { return c.measuredLater() || c.Coarse(epsilon) }
 
 // Fine reports whether some measurement is narrow enough to confirm epsilon. Only
 // then can a pair that fails the epsilon test leave its time in doubt.
@@ -248,7 +258,7 @@ func (c *Clock) place() event.Range {
 // Middle returns the middle of a range that is coarse, but no wider than epsilon.
 // Against a fine clock it counts as the measurement.
 func (c *Clock) Middle(epsilon int64) (int64, bool) {
-	return c.Spread.Mid(), c.Coarse(epsilon) && !c.Carried && bounds.Narrow(c.Spread, epsilon)
+	return c.Spread.Mid(), c.Coarse(epsilon) && !c.measuredLater() && bounds.Narrow(c.Spread, epsilon)
 }
 
 // Adrift reports whether the clock's own offset reaches more than epsilon from true time.

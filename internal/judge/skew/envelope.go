@@ -65,6 +65,9 @@ func (v *Envelope) Include(c *Clock, label, epsilon int64) bool {
 	for _, b := range c.Measurements() {
 		v.joinOn(extentOn{b.Ref, counted(b.Range, epsilon)})
 	}
+	if c.Carried && !c.measuredLater() {
+		v.joinOn(extentOn{c.bounds[0].Ref, counted(c.own(), epsilon)})
+	}
 	return !own.outblurs(&own) && !c.Adrift(epsilon) && (c.then == nil || v.Include(c.then, label, epsilon))
 }
 

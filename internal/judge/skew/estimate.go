@@ -1,6 +1,8 @@
 package skew
 
 import (
+	"math"
+
 	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -9,7 +11,12 @@ import (
 // frame's own estimate that is the middle, unless the bound is too wide to tell.
 func (c *Clock) estimate(m *event.Measurement, epsilon int64) {
 	switch bound := c.bounds[0]; {
-	case c.n == 0 || c.Carried:
+	case c.n == 0:
+	case c.Carried:
+		own := m.Bounds[0]
+		if by := own.Lo - bound.Lo; m.Estimated && c.measured > 0 && 0 <= by && by <= math.MaxInt32 && own.Hi <= bound.Hi {
+			c.estimated, c.lean, c.widened = true, min(max(m.Estimate, own.Lo), own.Hi)-own.Lo, int32(by)
+		}
 	case m.Estimated && c.measured > 0:
 		c.estimated, c.lean = true, min(max(m.Estimate, bound.Lo), bound.Hi)-bound.Lo
 	case bounds.Narrow(bound.Range, epsilon):
@@ -30,5 +37,5 @@ func (e Estimate) Measured() bool { return e.Ref != TrueTime }
 // Estimate returns the estimate for a reading, if the clock has one.
 func (c *Clock) Estimate(reading int64) (Estimate, bool) {
 	time := reading - c.lean
-	return Estimate{c.bounds[0].Ref, time - c.bounds[0].Lo, time - c.Spread.Lo}, c.estimated
+	return Estimate{c.bounds[0].Ref, time - c.bounds[0].Lo - int64(c.widened), time - c.Spread.Lo}, c.estimated
 }

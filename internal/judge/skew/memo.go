@@ -106,5 +106,8 @@ func (c *Clock) Visit(codec *serial.Codec, like *Clock, time int64) {
 	if c.estimated {
 		serial.Ints(codec, &c.lean)
 	}
+	if c.estimated && c.Carried {
+		serial.Ints(codec, &c.widened)
+	}
 	serial.Optional(codec, &c.then, func(then *Clock) { then.Visit(codec, c, time) })
 }

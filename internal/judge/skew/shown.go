@@ -68,6 +68,9 @@ func (s *Shown) After(x, y Dated, epsilon int64) *Shown {
 	a, b := x.Clock, y.Clock
 	r, measured := Between(a, b, epsilon)
 	measured = measured && !a.Carried && !b.Carried
+	if own, ok := unlessPaused(a, b); ok {
+		r, measured = own, true
+	}
 	if s == nil && (!measured || !bounds.ShowsSkew(r, epsilon)) {
 		return nil
 	}
