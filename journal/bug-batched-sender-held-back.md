@@ -15,3 +15,16 @@ Both leave the same evidence. The first one's violation is true, and the second 
 
 **Tried and undone.** Such frames were judged after 2 s too, and [only their `clear` waited](bug-coarse-frame-is-clear.md). A tester's machine then woke 1 s stale, and states that lay 0.6 s apart were reported as `possible` and likely, inside a skew window.
 A stale clock must be caught before any verdict on its time. So the delayed sender needs a report within 10 s, the frozen one needs none, and until the next request they have sent the same bytes at the same times.
+
+**Third opinion.** A tester agreed, at 3fa611bf, that this is a limit of the monitor, but not of a client, which can supply the missing measurement.
+
+**Fix for Python.** The node answers `Skewmon-Remeasure: true` if a frame's range is wider than epsilon. The client's next request, which was an empty one after 1 s, then has a heartbeat.
+With `heartbeat=20` and a flush held up by 50 ms, the verdict came after 1.1 s instead of 20.0. See `test_remeasure.py` and `TestARequestThatIsLateByOverEpsilonIsAskedForAnother`.
+
+| Weighed | Why not |
+|---|---|
+| Let the client time its own request | It knows no epsilon, and cannot tell a slow trip from a slow fsync. |
+| Go by `Gauge.Stalled` | That forgets the usual delay after 1 s, so it never fires for a rare sender. |
+| Follow every late request | On a slow network all are late. An early heartbeat gets no successor unless it carried reports. |
+
+**Cost.** On a slow network, a client with a long `heartbeat` posts its reports each second while it has any. An HTTP sender that ignores the header still waits.

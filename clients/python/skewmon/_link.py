@@ -27,6 +27,7 @@ _MAX_ANSWER_BYTES = _MAX_REQUEST_BYTES = 1 << 20
 # A request is as large as the link carries well within the timeout.
 _FIRST_REQUEST_BYTES, _LEAST_REQUEST_BYTES = 64 << 10, 2 << 10
 _CLUSTER, _CLOCK, _NODES = "Skewmon-Cluster", "Skewmon-Clock", "Skewmon-Nodes"
+_REMEASURE = "Skewmon-Remeasure"
 
 
 @dataclass(frozen=True)
@@ -104,6 +105,8 @@ class Link:
         # The newest ticket for measuring the clock, and when it came.
         self._ticket: tuple[str, int] | None = None
         self._greeted = False
+        self.late = False
+        """Whether verdicts on the events last saved may wait for the next ones."""
 
     @property
     def node(self) -> str:
@@ -186,6 +189,7 @@ class Link:
         if failure is None:
             self._remember(response)
             if lines:
+                self.late = response.getheader(_REMEASURE) == "true"
                 self._adapt(len(body), (steady_ns() - began) / 1e9)
         return failure
 

@@ -207,6 +207,8 @@ class Process:
         # Events from before the first answer cannot be measured, so ask at once.
         self._link.greet()
         self._rest()
+        # The seq that was saved when this request fell due early, or -1.
+        remeasured = -1
         while not self._stopped.is_set():
             self._hurry.clear()
             try:
@@ -215,11 +217,20 @@ class Process:
                 failure, more = None, False
                 self._note_exception(error)
             if failure:
+                remeasured = -1
                 pause = self._link.pause(failure)
                 # The run that has the name must be looked at often.
                 in_use = failure.code in _IN_USE
                 self._stopped.wait(min(pause, _LOOK_EVERY) if in_use else pause)
-            elif not more:
+            elif more:
+                continue
+            elif self._link.late and remeasured < self._events.report_seq:
+                # Only another event can show that the clock had not stood still.
+                # On a slow network that is late too, so it gets none of its own.
+                remeasured = self._events.saved
+                self._hurry.wait(min(self._heartbeat, _HEAR_EVERY))
+            else:
+                remeasured = -1
                 self._rest()
         # The program may go on acting under a name that it has lost.
         while isinstance(self._closed, SupersededError) and not self._released.is_set():

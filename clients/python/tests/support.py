@@ -50,6 +50,8 @@ class Node:
         self.refuse: Callable[[Event], tuple[int, object] | None] = lambda _: None
         self.cluster = "1"
         self.members: list[str] = []
+        # Whether it takes every request with events to have come late.
+        self.late = False
         # How many requests had no events.
         self.greetings = 0
         # As a proxy would, it refuses a larger body unread.
@@ -77,6 +79,8 @@ class Node:
                 self.send_response_only(status)
                 self.send_header("Skewmon-Cluster", node.cluster)
                 self.send_header("Skewmon-Nodes", ",".join(node.members))
+                if node.late and events:
+                    self.send_header("Skewmon-Remeasure", "true")
                 self.send_header("Retry-After", "0")
                 self.end_headers()
                 self.wfile.write(json.dumps(answer).encode())

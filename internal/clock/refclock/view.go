@@ -108,6 +108,9 @@ func (v *View) SlewingBack() bool { return v.floored && v.Slewing() }
 // Drift returns the limit that the view's bounds rest on.
 func (v *View) Drift() Drift { return v.drift }
 
+// MayHideFreeze reports whether a frame's range is wide enough for its clock to have stood still for over epsilon.
+func (v *View) MayHideFreeze(m *event.Measurement) bool { return m.Bounds[0].Width() > v.epsilon }
+
 // AppendReadings appends what the reference clocks have reached at the instant
 // now, and the most that they read at the earlier instant arrived.
 func (v *View) AppendReadings(readings []Reading, arrived, now int64) []Reading {

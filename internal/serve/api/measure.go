@@ -19,6 +19,9 @@ import (
 // One whose streams lag each other adds the oldest instant that later events may have.
 const ClockHeader = "Skewmon-Clock"
 
+// RemeasureHeader is true in an answer to POST /v1/events if verdicts on those events may wait for the sender's next one.
+const RemeasureHeader = "Skewmon-Remeasure"
+
 // HistoryParameter is true in a POST /v1/events whose events are from a file. See event.Measurement.History.
 const HistoryParameter = "history"
 
@@ -35,6 +38,8 @@ type meter struct {
 	runs map[int]*refclock.Run
 	// stalled says that the last events of some stream came unusually late.
 	stalled bool
+	// remeasure is the answer's RemeasureHeader.
+	remeasure bool
 	// history is the request's HistoryParameter.
 	history bool
 }
@@ -115,6 +120,7 @@ func (m *meter) measure(parsed []jsonl.Frame, arrived int64) []event.Frame {
 			f.Measured = m.request.Measure(view, run)
 			s := m.streams[f.Stream]
 			m.stalled = m.stalled || s.ends && s.run == run && m.request.Stalled()
+			m.remeasure = m.remeasure || view.MayHideFreeze(&f.Measured)
 		}
 		// An export keeps its earlier arrival. A later one could hide a clock's leap.
 		if f.Measured.Arrived == 0 || f.Measured.Arrived > arrival {
@@ -127,5 +133,8 @@ func (m *meter) measure(parsed []jsonl.Frame, arrived int64) []event.Frame {
 
 // answer gives the sender its next ticket.
 func (m *meter) answer(header http.Header) {
+	if m.remeasure {
+		header.Set(RemeasureHeader, "true")
+	}
 	header.Set(ClockHeader, base64.RawURLEncoding.EncodeToString(m.request.Ticket(m.clock.AwakeView(), socktime.Now())))
 }
