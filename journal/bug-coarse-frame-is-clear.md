@@ -19,7 +19,7 @@ The measurement then makes that time `clear` or `skew`. If a later verdict of th
 
 **Tests.** `TestALateMeasurementStillPutsACoarseFrameInDoubt`, and `TestASlowBatchIsReportedInTimeAndClearOnlyOnceConfirmed` for each kind of rule.
 
-**Cost.** A coarse frame's `clear` waits for its sender's next request, as at 29ccf4dc. Time before a violation in a very coarse one is a `gap`. So is that before a change of rules or members, or before a count goes on without the sender.
+**Cost.** A coarse frame's `clear` waits for its sender's next request, as at 29ccf4dc. Time before a violation in a very coarse one is a `gap`. So is that before a change of rules or members, or before a count goes on without the sender, unless the others make it clear.
 
 **What failed.** At first a count waited for that measurement even after it had passed the member, so one that died stopped its `clear` spans. A tester found it. See `TestAMemberThatDiesAfterASlowRequestStopsNoCount`.
 

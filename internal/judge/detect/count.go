@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/storm"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -30,6 +31,8 @@ type count struct {
 	relievedTo int64
 	// standbyFrom is the earliest label at which a witness that takes over from the standing one can have begun.
 	standbyFrom int64
+	// spared is the newest time of blind frames that is clear whatever their members' states were.
+	spared event.Range
 	// tried is how far the search of the moment has come, if a turn ended in it.
 	tried tried
 }
@@ -88,6 +91,7 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 		s.moveFloors()
 		return true
 	}
+	s.noteSpared(h)
 	defer s.moveFloors()
 	defer w.noteStandby(s)
 	// A short turn must not spend most of its time on sweeping.
@@ -234,7 +238,7 @@ func (k *count) visit(c *serial.Codec) {
 	c.Bools(&k.teems)
 	if c.Since(22) {
 		serial.Ints(c, &k.tried.known, &k.tried.fittest, &k.tried.doubted)
-		serial.Ints(c, &k.relievedTo, &k.standbyFrom)
+		serial.Ints(c, &k.relievedTo, &k.standbyFrom, &k.spared.Lo, &k.spared.Hi)
 	}
 	serial.Slice(c, &k.standing, func(s *standingWitness) {
 		s.visit(c)

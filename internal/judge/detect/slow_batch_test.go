@@ -105,9 +105,9 @@ func TestASlowBatchIsReportedInTimeAndClearOnlyOnceConfirmed(t *testing.T) {
 		isClear := slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
 			return v.Status == verdict.Clear && v.From <= t0+2100*ms && t0+2100*ms < v.To && slices.Contains(v.Processes, "w0") && slices.Contains(v.Processes, "w1")
 		})
-		// A sum goes on in doubt without w0. The others can make a count clear, which the next test demands.
+		// A sum goes on in doubt without w0. The others make a count clear, whatever its clock.
 		switch good := s.fast == 0 && !s.clashes; {
-		case isClear && s.clashes, isClear && !good && s.form != dueForms[3], !isClear && good && seed%5 < 3:
+		case isClear && s.clashes, isClear && !good && s.form != dueForms[3], !isClear && good && s.form != dueForms[4]:
 			t.Errorf("seed %d: clear is %v in %+v%s", seed, isClear, s, rest)
 		case s.fast == 0 && s.clashes && (reported == 0 || reported > 3000+dueWithin):
 			t.Errorf("seed %d: reported at %d ms in %+v%s", seed, reported, s, rest)
@@ -120,13 +120,35 @@ func TestASlowBatchIsReportedInTimeAndClearOnlyOnceConfirmed(t *testing.T) {
 // Even with w0 counted as true, there is no second member for a witness.
 func TestASlowBatchLeavesClearACountThatTheOthersMakeSo(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "slow-request-doubts-count")
 	r := newRig(t, "epsilon: 50ms\nrules: [{name: r, processes: ['w*'], "+dueForms[3]+"}]")
 	slowBatch{form: dueForms[3], size: 3}.play(r)
 	if !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
 		return v.Status == verdict.Clear && v.From <= t0+2100*ms && t0+2100*ms < v.To
 	}) {
-		bug.Shows("the time of the slow request is never clear")
+		t.Errorf("the time of the slow request is never clear:\n%s", r.transcript())
+	}
+}
+
+// Nothing ever confirms a's clock. b either holds for a while, or is unconfirmed too.
+func TestASlowBatchLeavesInDoubtACountThatDependsOnIt(t *testing.T) {
+	t.Parallel()
+	for _, bothSlow := range []bool{false, true} {
+		r := newRig(t, "epsilon: 50ms\nrules: [{name: r, processes: [a, b, c], "+dueForms[3]+"}]")
+		near, slow := around(0, 500), measured(-330_000, 500)
+		r.send("a", 0, ch(0), slow)
+		r.send("a", 3000, slow, func(ev *event.Event) { ev.Measured.Acked = 0 })
+		if bothSlow {
+			r.send("b", 0, ch(0), slow)
+			r.send("b", 3000, slow, func(ev *event.Event) { ev.Measured.Acked = 0 })
+		}
+		for at := int64(0); at <= 15_000; at += 500 {
+			if !bothSlow {
+				r.send("b", at, ch(between(2000, 2500, 1)(at)), near)
+			}
+			r.send("c", at, ch(0), near)
+			r.pass(500 * time.Millisecond)
+		}
+		r.expectAt(2100, verdict.Uncertain)
 	}
 }
 

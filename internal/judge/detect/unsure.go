@@ -46,12 +46,56 @@ func (p *predicate) exceptions(h *worker) (all []exception, awaits int64) {
 			case u.Bad || u.Then != nil && clocks.skewedFrom(u.Then, p.rule.epsilon):
 				all = append(all, exception{u.Range, uncertain(verdict.Skew)})
 			case u.Open && u.Blind:
-				all = append(all, exception{u.Range, unconfirmed})
+				all = p.appendUnconfirmed(all, u.Range)
 			}
 		}
 	}
 	slices.SortStableFunc(all, func(a, b exception) int { return cmp.Compare(a.Lo, b.Lo) })
 	return all, awaits
+}
+
+// appendUnconfirmed appends the time of a blind frame, less what a count's other members make clear.
+func (p *predicate) appendUnconfirmed(all []exception, blind event.Range) []exception {
+	var spared event.Range
+	if p.counts() {
+		spared = p.body.(*wide).count.spared
+	}
+	for _, r := range [...]event.Range{{Lo: blind.Lo, Hi: min(blind.Hi, spared.Lo)}, {Lo: max(blind.Lo, spared.Hi), Hi: blind.Hi}} {
+		if r.Lo < r.Hi {
+			all = append(all, exception{r, unconfirmed})
+		}
+	}
+	return all
+}
+
+// noteSpared records whether a sweep over blind frames falls short even if every unconfirmed member counts in full.
+func (s *countSweep) noteSpared(h *worker) {
+	w := s.wide
+	blind := func(m *member) bool {
+		return slices.ContainsFunc(m.track.Unsure(s.from), func(u track.Unsure) bool { return u.Open && u.Blind && u.Lo < s.to })
+	}
+	if !h.store.UnsureAfter(s.from) || !slices.ContainsFunc(w.members, blind) {
+		return
+	}
+	total, parts := s.missing, s.parts
+	for i, m := range w.members {
+		most := 0.0
+		for ; len(parts) > 0 && int(parts[0].member) == i; parts = parts[1:] {
+			most = max(most, parts[0].most)
+		}
+		if len(m.track.Unsure(s.from-w.rule.reach())) > 0 {
+			most = s.heaviest
+		}
+		total += most
+	}
+	switch spared := &w.count.spared; {
+	case s.suffices(total):
+		spared.Hi = min(spared.Hi, s.from)
+	case spared.Lo <= s.from && s.from <= spared.Hi:
+		spared.Hi = s.to
+	default:
+		*spared = event.Range{Lo: s.from, Hi: s.to}
+	}
 }
 
 // clockExtent joins several clocks' skew.Clock.Extent.
