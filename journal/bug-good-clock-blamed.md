@@ -17,3 +17,6 @@ Several stepping clocks in one group were a wrong guess: one is enough. The firs
 ## A false violation, which 29ccf4dc did not have
 
 A tester of this fix found that sizes were never compared. A reported step of 8 ms excused a message that was 307 ms early, so a clock that was 300 ms slow made a violation that never was. [The first excuse](bug-bad-clock-blinds-count.md) brought that, and this fix widened it. A message is now explained only if the clocks' known difference accounts for its lead, to within epsilon. `TestASmallErrorOfOneClockExcusesNoLargeOneOfAnother` shows it.
+
+That fix compared the lead with the clocks of each later moment. A sender that went 400 ms ahead only after its message so excused the slow receiver again, and the false proof came back.
+The comparison now allows for what the clocks have moved since the message (`Dispute.AddsNothingAt`). The wide bounds of a clock that is not known to be wrong excuse nothing. See `TestAClockExplainsNoMoreOfAnEarlyMessageThanItWasWrongThen`.

@@ -75,52 +75,32 @@ func (s *countSweep) moveFloors() {
 	}
 }
 
-// earlyMessage is one that a member received so long before it was sent. A fresh one came with the event that is being taken in.
-type earlyMessage struct {
-	sender string
-	lead   int64
-	fresh  bool
-}
-
-// dispute records that some messages to the member put the clocks in doubt between two labels.
-func (m *member) dispute(messages []earlyMessage, from, to int64) {
+// dispute records that early messages to the member put the clocks in doubt between two labels.
+// Those from index fresh on came to the event at the second label, and it is the clocks of that moment that may explain them.
+func (m *member) dispute(disputes []track.Dispute, fresh int, from, to int64) {
 	w := m.wide
-	// Before a fresh one that is explained, there may be no clock to blame, and a window would then take in all.
-	window := w.count == nil
-	for i := 0; w.count != nil && i < len(messages); i++ {
-		early := &messages[i]
-		seat := slices.IndexFunc(w.members, func(party *member) bool { return party.track.Name == early.sender })
-		explainedAt := func(label int64) bool { return seat >= 0 && m.knownBehind(w.members[seat], label, early.lead) }
-		if early.fresh && explainedAt(to) {
-			continue
-		}
-		if window = true; !early.fresh && explainedAt(from) && explainedAt(max(to-1, from)) {
-			continue
-		}
-		if m.disputed.Raise(from, to, doubtSkew); seat >= 0 {
-			w.members[seat].disputed.Raise(from, to, doubtSkew)
+	if w.count == nil {
+		w.doubts.Raise(from, to, doubtSkew)
+		return
+	}
+	unexplained := len(disputes)
+	for _, party := range w.members {
+		for i := range disputes {
+			explained := func(label int64) bool { return disputes[i].AddsNothingAt(label, m.track, party.track, w.rule.epsilon) }
+			switch {
+			case disputes[i].Sent.Process != party.track.Name:
+			case i >= fresh && explained(to), i < fresh && explained(from) && explained(max(to-1, from)):
+				unexplained--
+			default:
+				party.disputed.Raise(from, to, doubtSkew)
+			}
 		}
 	}
-	if window {
+	if unexplained > 0 {
+		m.disputed.Raise(from, to, doubtSkew)
+	}
+	// Before a message that is explained, there may be no clock to blame, and a window would then take in all.
+	if unexplained+fresh > 0 {
 		w.doubts.Raise(from, to, doubtSkew)
 	}
-}
-
-// knownBehind reports whether the member's clock is skewed against a sender's at a label even without their messages, by
-// enough for one with that lead. The message then adds nothing, and the clocks themselves show which is to blame.
-func (m *member) knownBehind(sender *member, label, lead int64) bool {
-	x, y, epsilon := sender.track.Ready(sender.track.LastBy(label)), m.track.Ready(m.track.LastBy(label)), m.wide.rule.epsilon
-	if !x.OK() || !y.OK() || skew.Agree(x.Clock(), y.Clock(), epsilon) != skew.Skewed {
-		return false
-	}
-	ahead, _ := skew.Between(x.Clock(), y.Clock(), epsilon)
-	return lead-epsilon <= ahead.Hi
-}
-
-// messagesOf appends those that are in dispute.
-func messagesOf(messages []earlyMessage, disputes []track.Dispute) []earlyMessage {
-	for i := range disputes {
-		messages = append(messages, earlyMessage{sender: disputes[i].Sent.Process, lead: disputes[i].Lead()})
-	}
-	return messages
 }

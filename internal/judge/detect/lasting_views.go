@@ -100,7 +100,7 @@ func (v groupView) Trusts(i int, e, next track.At) bool {
 	}
 	early := func(m *member) (unexplained bool) {
 		next.EarlyStampsOf(m.track, w.rule.epsilon, func(s event.Stamp) {
-			unexplained = unexplained || w.count == nil || !w.members[i].knownBehind(m, next.Label(), s.Time-next.Point().Time)
+			unexplained = unexplained || w.count == nil || !track.DisputeOf(next, s).AddsNothingAt(next.Label(), next.Track(), m.track, w.rule.epsilon)
 		})
 		return unexplained
 	}

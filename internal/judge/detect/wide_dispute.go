@@ -183,7 +183,7 @@ func (m *member) lookBack(y *hearing) bool {
 func (m *member) listen(y *hearing, known int64) int64 {
 	w, t, a := m.wide, m.track, &m.ear
 	const leastPart = 256
-	var early []earlyMessage
+	var early []track.Dispute
 	for began, part := y.work, max(y.share/len(w.members), leastPart); ; y.work++ {
 		a.disputes = y.disputes
 		next, heeds := m.nextToHeed()
@@ -205,21 +205,21 @@ func (m *member) listen(y *hearing, known int64) int64 {
 			to = min(max(e.Label(), from+1), known)
 		}
 		if len(y.disputes) > 0 {
-			early = messagesOf(early[:0], y.disputes)
-			m.dispute(early, from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to))
+			early = append(early[:0], y.disputes...)
+			m.dispute(early, len(early), from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to))
 		}
 		if e.OK() && !y.follow(&a.inquiry, e, m.mayEndChain(e)) {
 			return min(known, from)
 		}
-		if early = messagesOf(early[:0], y.disputes); e.OK() {
+		if early = append(early[:0], y.disputes...); e.OK() {
 			e.EarlyStamps(y.epsilon, func(s event.Stamp) {
 				if y.sender(s.Process, e) != nil {
-					early = append(early, earlyMessage{s.Process, s.Time - e.Point().Time, true})
+					early = append(early, track.DisputeOf(e, s))
 				}
 			})
 		}
 		if len(early) > 0 {
-			m.dispute(early, from, to)
+			m.dispute(early, len(y.disputes), from, to)
 		}
 		if !e.OK() || e.Label() >= known {
 			return known

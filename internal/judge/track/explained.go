@@ -37,6 +37,3 @@ func (d *Dispute) misquotes(sent At) bool { return sent.OK() && sent.Point().Tim
 func (d *Dispute) needless(sent, received At, epsilon int64) bool {
 	return d.misquotes(sent) || measuredWell(sent, received, epsilon) && sent.Has(Bad) || KnownSkewed(sent, received, epsilon)
 }
-
-// Lead returns how early the disputed message was.
-func (d *Dispute) Lead() int64 { return d.lead }
