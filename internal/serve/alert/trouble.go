@@ -21,11 +21,16 @@ type Trouble struct {
 	Unknown bool
 }
 
+// troubleHold outlasts the moment for which a shard that cannot write may seem well.
+const troubleHold = 4 * time.Second
+
 // report is the episode of one trouble.
 type report struct {
 	Episode
 	// began is when it was first seen, and told when the receiver last heard that it fires.
 	began, told time.Time
+	// gone is since when it has seemed to be over, if it does.
+	gone time.Time
 	// sent says that the receiver may have heard of it.
 	sent bool
 }
@@ -36,7 +41,7 @@ type reporter struct {
 	cluster Cluster
 	to      *receiver
 	kept    *keptReports
-	// reports go by their troubles' names. Any more that were inherited for one trouble go by their IDs, and so resolve.
+	// reports go by their troubles' names. Any more that were inherited for one trouble go by their IDs, and resolve at once.
 	reports map[string]*report
 }
 
@@ -44,7 +49,7 @@ func (r *reporter) run(ctx context.Context) {
 	for _, e := range r.kept.get(r.to) {
 		name := e.Reason
 		if first := r.reports[name]; first != nil && first.ID != e.ID {
-			name = e.ID
+			name, e.Status = e.ID, resolved
 		}
 		r.reports[name] = &report{Episode: e, sent: true}
 	}
@@ -62,7 +67,14 @@ func (r *reporter) run(ctx context.Context) {
 
 func (r *reporter) update(troubles []Trouble, now time.Time) {
 	for name, known := range r.reports {
-		if !slices.Contains(troubles, Trouble{Name: name, Unknown: true}) || !known.sent {
+		switch {
+		case !known.sent:
+			known.Status = resolved
+		case slices.ContainsFunc(troubles, func(t Trouble) bool { return t.Name == name }):
+			known.gone = time.Time{}
+		case known.gone.IsZero():
+			known.gone = now
+		case now.Sub(known.gone) >= troubleHold:
 			known.Status = resolved
 		}
 	}
@@ -90,7 +102,7 @@ func (r *reporter) send(ctx context.Context, now time.Time) {
 	var names []string
 	for _, name := range slices.Sorted(maps.Keys(r.reports)) {
 		known := r.reports[name]
-		if known.Status == resolved || now.Sub(known.began) >= r.config.TroubleFor && now.Sub(known.told) >= r.config.Repeat {
+		if known.Status == resolved || known.gone.IsZero() && now.Sub(known.began) >= r.config.TroubleFor && now.Sub(known.told) >= r.config.Repeat {
 			due, names = append(due, known.Episode), append(names, name)
 		}
 	}
