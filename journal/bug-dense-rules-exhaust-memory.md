@@ -4,8 +4,8 @@ A tester's lead, at 29ccf4dc. A 30 MB body of `rules: [a,a,…]` took a node 3.2
 
 **Cause.** The YAML library builds the whole document, at about 200 bytes a value, and has no limit or hook for their number. Only bytes were limited, and requests were parsed side by side.
 
-**Fix.** The marks that can introduce a value are counted first, and over six million are refused. That body now takes 0.3 s. A node parses one request's rules at a time, and keeps 100,000 mistakes at most. Saved rules load whatever their size.
+**Done so far.** A node parses one request's rules at a time, and keeps 100,000 mistakes at most (`TestMistakesAreCollectedOnlyUpToALimit`).
 
-**Tests.** `TestAFileOfTooManyValuesIsRefusedUnparsed` and `TestMistakesAreCollectedOnlyUpToALimit`.
+**What failed.** Counting the marks that can introduce a value, and refusing over six million, took that body to 0.3 s. A tester then had a valid topology refused: 320,000 edges of eight columns, which `rules apply` lists inline since one is text. That broke a released use for the sake of a request that needs the admin's token, so it was undone.
 
-**What remains.** A file under the limit still costs in proportion: four million values took 0.9 GB and 3 s, and a key with its value counts as one. A lower limit would refuse real rules, since `rules apply` lists edges that have text, at six marks or more each.
+**Left to try.** Have `rules apply` send every topology as a table, and then bring the limit back. `TestADenseFileIsRefusedInLittleMemory` is expected to fail.

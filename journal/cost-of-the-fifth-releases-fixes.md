@@ -6,9 +6,13 @@ Each figure is of three runs, in turn with 29ccf4dc, on 32 otherwise idle cores 
 |---|---|---|---|---|---|
 | `--duration 30s` | b80444e6 | 30.6, 26.5, 23.8 | 39.1, 26.8, 23.5 | 82.6 to 83.7% | 79.8 to 83.7% |
 | `--network --duration 20s` | b6fc4780 | 67.8, 63.1, 67.8 | 249.1, 71.6, 68.8 | 48.6% | 48.6 to 48.8% |
+| `--duration 20s` | 9d9e0115 | 38.9, 30.5, 27.0 | 43.3, 27.0, 40.1 | 79.9 to 82.6% | 76.7 to 82.4% |
+| `--network --duration 20s` | 9d9e0115 | 72.9, 73.2, 69.4 | 73.1, 64.0, 66.1 | 48.6 to 48.7% | 48.5 to 48.7% |
 
 The rest were `possible`. The medians of CPU time differ by under 1%. So no cost shows, though one was expected from deleting the slab's dense table, and from two more `stat` calls for each sync.
-Counts, sums and `recovery` have not been timed in this way.
+The last row's median is 7 ms higher, within the other's range.
+
+With `--profile recovery`, after all nodes were down, fd1cfd73 was 14.5, 14.3 and 14.5 s late, and 29ccf4dc 19.1, 13.2 and 14.3 s. Both break the promise. Counts and sums have not been timed in this way.
 
 ## Two outside scripts that no longer fit
 

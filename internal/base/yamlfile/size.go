@@ -27,31 +27,6 @@ func Read(path string) ([]byte, error) {
 	return src, err
 }
 
-// maxValues bounds the parser's memory, of which a value takes 200 bytes however short its text.
-const maxValues = 6_000_000
-
-// checkValues counts the marks that can introduce a value, since the parser builds the whole
-// document before it returns. Only a parser could leave out the marks in texts and comments.
-func checkValues(src []byte) error {
-	values, line := 0, 1
-	for i, c := range src {
-		switch c {
-		case '\n':
-			line++
-		case ',', '[', '{':
-			values++
-		case '-', ':', '?':
-			if i+1 == len(src) || src[i+1] <= ' ' {
-				values++
-			}
-		}
-		if values > maxValues {
-			return Mistakes{{line, fmt.Sprintf("there are too many values up to here: the limit is %d, and every comma counts as one", maxValues)}}
-		}
-	}
-	return nil
-}
-
 // repeats counts what a document's aliases stand for, since a reader builds that again each time.
 type repeats struct {
 	values, bytes int

@@ -56,14 +56,6 @@ type Reader struct{ mistakes Mistakes }
 
 // Root parses src and returns its one document.
 func Root(src []byte) (*Node, error) {
-	if err := checkValues(src); err != nil {
-		return nil, err
-	}
-	return RootOfSaved(src)
-}
-
-// RootOfSaved is Root for a file that was accepted earlier, and so must be read however many values it has.
-func RootOfSaved(src []byte) (*Node, error) {
 	var documents []Node
 	if err := yaml.Load(src, &documents, yaml.WithAllDocuments(), yaml.WithUniqueKeys(false)); err != nil {
 		return nil, syntaxMistake(src, err)

@@ -1,20 +1,24 @@
 package rules
 
 import (
+	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 )
 
-func TestAFileOfTooManyValuesIsRefusedUnparsed(t *testing.T) {
-	const values = 6_000_001
-	for _, source := range []string{
-		"rules: [" + strings.Repeat("a,", values) + "a]",
-		"rules:\n" + strings.Repeat("-\n", values),
-		strings.Repeat("a:\n", values),
-	} {
-		if _, err := Parse([]byte(source), ""); err == nil || !strings.Contains(err.Error(), "too many values") {
-			t.Errorf("%.20q: %.200v", source, err)
-		}
+func TestADenseFileIsRefusedInLittleMemory(t *testing.T) {
+	source := []byte("rules: [" + strings.Repeat("a,", 100_000) + "a]")
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	if _, err := Parse(source, ""); err == nil {
+		t.Fatal("the file is accepted")
+	}
+	runtime.ReadMemStats(&after)
+	bug := knownbug.Open(t, "dense-rules-exhaust-memory")
+	if times := (after.TotalAlloc - before.TotalAlloc) / uint64(len(source)); times > 20 {
+		bug.Shows("it takes %d times its size", times)
 	}
 }
 

@@ -52,11 +52,7 @@ func parse(src []byte, p parser) (*Set, error) {
 	if len(src) > MaxFileBytes {
 		return nil, fmt.Errorf("the rules take %d bytes; the limit is %d", len(src), MaxFileBytes)
 	}
-	read := yamlfile.Root
-	if p.saved {
-		read = yamlfile.RootOfSaved
-	}
-	root, err := read(src)
+	root, err := yamlfile.Root(src)
 	if err != nil {
 		return nil, err
 	}
