@@ -58,3 +58,9 @@ Nor does `churn` leak. With 4,000 members present and 180,000 passing through in
 ## Refusing in place of falling behind
 
 A slow rule's own processes are now [refused](refusing-a-backlog.md). Where a rule that keeps up reads them too, to refuse them would make that one late, so they are still acknowledged.
+
+## A return to a full shard
+
+A third of 600 towers were cut off for 25 s, at 50,000 changes a second under `--disk-limit 12MiB`. In two runs on a shared host, events were refused, and the last violations came 11.3 and 13 s after the return. In a third, on four cores, the worst took 7.4 s.
+
+The cause is not known, and it has no test of its own. In log time, a lone shard with 30 towers saved every backlog within 0.6 s of the return, under each of eight budgets that it filled. That model has no copies between shards, and never lacks cores.
