@@ -63,12 +63,13 @@ func (r *overloadedRig) endRound() {
 	r.gauge.NoteSlow(r.Slow(), now)
 }
 
-// reportsInTime has a and b match from a time in milliseconds, and gives the verdict 10 s from when that is saved.
-func (r *overloadedRig) reportsInTime(from int64, changes [3]int) bool {
+// reportsInTime has a and b match from 10 s on, and gives the verdict 10 s from when that is saved.
+func (r *overloadedRig) reportsInTime(changes [3]int) bool {
+	const from = 10_000
 	// The verdict needs the events of the next round too.
 	needed := uint64(from/100+2) * uint64(changes[0])
 	refused := func(process string) bool { return len(r.unsaved[process]) > 0 && r.unsaved[process][0].Seq <= needed }
-	for due := from + 10_000; r.at < due && len(r.certainties()) == 0; r.endRound() {
+	for due := int64(from + 10_000); r.at < due && len(r.certainties()) == 0; r.endRound() {
 		for i, process := range []string{"a", "b", "c"} {
 			r.change(process, changes[i], r.at >= from && process != "c")
 		}
@@ -85,11 +86,11 @@ func (r *overloadedRig) reportsInTime(from int64, changes [3]int) bool {
 func TestACostlyRuleIsInTimeThoughACheapOneReadsItsProcesses(t *testing.T) {
 	t.Parallel()
 	bug, load := knownbug.Open(t, "shared-process-never-refused"), [3]int{100, 100}
-	if !newOverloadedRig(t, "processes: [a, b]", "").reportsInTime(10_000, load) {
+	if !newOverloadedRig(t, "processes: [a, b]", "").reportsInTime(load) {
 		t.Error("the costly rule is late by itself")
 	}
 	const cheap = "{name: cheap, over: all, processes: [a, b], when: p.k.size() == 0}"
-	if !newOverloadedRig(t, "processes: [a, b]", cheap).reportsInTime(10_000, load) {
+	if !newOverloadedRig(t, "processes: [a, b]", cheap).reportsInTime(load) {
 		bug.Shows("a saved violation has no verdict after 10 s")
 	}
 }
@@ -97,11 +98,11 @@ func TestACostlyRuleIsInTimeThoughACheapOneReadsItsProcesses(t *testing.T) {
 func TestACountReportsItsQuietMembersWhileABusyOneIsRefused(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Open(t, "count-waits-for-refused")
-	if calm := newOverloadedRig(t, anyTwoOfThree, ""); !calm.reportsInTime(10_000, [3]int{1, 1, 1}) || calm.at > 20_000 {
+	if calm := newOverloadedRig(t, anyTwoOfThree, ""); !calm.reportsInTime([3]int{1, 1, 1}) || calm.at > 20_000 {
 		t.Fatal("the count is late with no busy member")
 	}
 	r := newOverloadedRig(t, anyTwoOfThree, "")
-	inTime := r.reportsInTime(10_000, [3]int{1, 1, 200})
+	inTime := r.reportsInTime([3]int{1, 1, 200})
 	if len(r.unsaved["c"]) == 0 {
 		t.Fatal("the busy member is not refused")
 	}
