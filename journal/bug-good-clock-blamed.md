@@ -1,4 +1,4 @@
-# Fixed: a count blamed a good clock for a bad one's message
+# Partly fixed: a count blames a good clock for a bad one's message
 
 A tester's random search flagged 3 missed violations in 3,760 groups, and 29ccf4dc misses such ones too. In each, a member whose own offsets showed it to be wrong exchanged a message with a good one. The time was `skew`, though the good members made the count.
 
@@ -19,4 +19,12 @@ Several stepping clocks in one group were a wrong guess: one is enough. The firs
 A tester of this fix found that sizes were never compared. A reported step of 8 ms excused a message that was 307 ms early, so a clock that was 300 ms slow made a violation that never was. [The first excuse](bug-bad-clock-blinds-count.md) brought that, and this fix widened it. A message is now explained only if the clocks' known difference accounts for its lead, to within epsilon. `TestASmallErrorOfOneClockExcusesNoLargeOneOfAnother` shows it.
 
 That fix compared the lead with the clocks of each later moment. A sender that went 400 ms ahead only after its message so excused the slow receiver again, and the false proof came back.
-The comparison now allows for what the clocks have moved since the message (`Dispute.AddsNothingAt`). The wide bounds of a clock that is not known to be wrong excuse nothing. See `TestAClockExplainsNoMoreOfAnEarlyMessageThanItWasWrongThen`.
+The comparison now allows for what the clocks have moved since the message (`Dispute.AddsNothingAt`). See `TestAClockExplainsNoMoreOfAnEarlyMessageThanItWasWrongThen`.
+
+A tester then showed that an `offset` which widened to 1 s either way still excused the message. That gave a false violation, and put a true one in `clear` time. Each of these forms took a clock that may be wrong as proof that the other is right. To go by the clocks at the message is not enough, since an offset that was wide before it does the same.
+
+Both clocks now need fine bounds of their own, no wider than half of epsilon, at the message and at the time in question. `TestAWideOffsetOfTheSenderAcquitsNoReceiver` and `TestAWideOffsetOfTheReceiverAcquitsNoSender` show it. To drop the excuse altogether was tried first, and lost violations that `TestAGroupsVerdictsAgreeWithTrueTime` requires.
+
+## Still open
+
+If either end has coarser bounds, or none, both are blamed, as at 29ccf4dc. `TestABadClockHidesNoViolationOfACoarselyMeasuredPartner` shows it. Untried: acquit an end whose own bounds confirm epsilon against every member that is not blamed. Write a true-time test with two faulty clocks first, one of them unmeasured.

@@ -7,30 +7,14 @@ import (
 
 // AddsNothingAt reports whether the clocks of a message's two processes are skewed at a label even without
 // it, and by enough to account for its lead. They then show by themselves which is to blame.
+//
+// That one clock may be wrong does not show the other to be right. So each needs fine bounds of its own, both at the message and at the label.
 func (d Dispute) AddsNothingAt(label int64, receiver, sender *Track, epsilon int64) bool {
 	e, s := receiver.Ready(receiver.LastBy(label)), sender.Ready(sender.LastBy(label))
-	if !e.OK() || !s.OK() || skew.Agree(e.Clock(), s.Clock(), epsilon) != skew.Skewed {
+	if !e.OK() || !s.OK() || !e.fine() || !s.fine() || skew.Agree(e.Clock(), s.Clock(), epsilon) != skew.Skewed {
 		return false
 	}
 	d.noteEnds(receiver)
-	ahead, _ := s.admitted(epsilon)
-	_, behind := e.admitted(epsilon)
-	return d.left(e, s)-bounds.Clamp(ahead-behind) <= epsilon
-}
-
-// admitted is the Extent of e's clock, with all that its bounds or steps allow if it is known to be wrong.
-func (e At) admitted(epsilon int64) (high, low int64) {
-	c := e.Clock()
-	high, low = c.Extent(epsilon)
-	switch {
-	case c.Bounded() && (c.Astray || bounds.Beyond(c.Spread, epsilon)):
-		high, low = max(high, c.Spread.Hi), min(low, c.Spread.Lo)
-	case c.Astray:
-		steps := e.stepsFrom(0)
-		high, low = max(high, steps), min(low, steps)
-	}
-	if shown := c.ShownAhead(); shown > 0 {
-		high = max(high, shown)
-	}
-	return high, low
+	apart := bounds.Clamp(s.Clock().Spread.Mid() - e.Clock().Spread.Mid())
+	return d.sender.fine && d.receiver.fine && !d.rough && d.left(e, s)-apart <= epsilon
 }
