@@ -12,7 +12,9 @@ Each figure is of three runs, in turn with 29ccf4dc, on 32 otherwise idle cores 
 The rest were `possible`. The medians of CPU time differ by under 1%. So no cost shows, though one was expected from deleting the slab's dense table, and from two more `stat` calls for each sync.
 The last row's median is 7 ms higher, within the other's range.
 
-With `--profile recovery`, after all nodes were down, fd1cfd73 was 14.5, 14.3 and 14.5 s late, and 29ccf4dc 19.1, 13.2 and 14.3 s. Both break the promise. Counts and sums have not been timed in this way.
+With `--profile recovery`, after all nodes were down, fd1cfd73 was 14.5, 14.3 and 14.5 s late, and 29ccf4dc 19.1, 13.2 and 14.3 s. Both break the promise.
+`verify --seed 11 --duration 30s` at the model load broke P3 in one run of three at 8b4aa4d0: its slowest violations took 14.9, 4.5 and 5.2 s. 29ccf4dc's took 20.4 and 8.3 s, and its third run was cut off after 100 s.
+Counts and sums have not been timed in this way.
 
 ## Two outside scripts that no longer fit
 
