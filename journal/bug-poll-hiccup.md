@@ -10,5 +10,4 @@ Another tester got a false proof from that: the slow answer was the one that sai
 Waiting for both answers would mend that, but still not help a member that usually takes over half of `--every`. So the second request is gone.
 `TestASlowAnswerThatShowsAChangeIsHeeded` shows it.
 
-That tester also let one request hang while the member led, under a `--no-answer` that says "not the leader". That is proven with or without a second request, since a timeout counts as watched, as docs/poll.md says.
-To make it a gap would mean that no rule with `for` is ever proven of a frozen member.
+That tester also [let one request hang](bug-poll-timeout-is-watched.md) while the member led.

@@ -14,7 +14,7 @@ A tester found it at 29ccf4dc. Leadership went a, b, a while one of a's answers 
 | **An interval of no length, whose `steady` readings take in the whole request** (chosen) | That is just what is known. Its clock bounds are as wide as the request, so any proof from them is true. |
 
 Two slow members' instants would never be within epsilon of each other, so all are dated on whole seconds. Three polls must agree, or each clean handover would give a `possible` alarm.
-A timeout is not blind time, or no rule with `for` could report a hung member. A member that drops one request and is briefly up meanwhile is therefore not seen.
+A timeout is blind time [only beside an answer](bug-poll-timeout-is-watched.md), or no rule with `for` could report a hung member.
 
 This also ends the tester's other find, that a slow member's violation was held back for as long as it stood: the intervals are now closed.
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -75,7 +76,7 @@ func (c *pollCommand) probe() (p poll.Probe, err error) {
 	}
 	settings, err := c.tls()
 	// A connection that is kept may lead to a server which no longer has the address.
-	p.Transport = &http.Transport{TLSClientConfig: settings, DisableKeepAlives: true}
+	p.Transport = &http.Transport{TLSClientConfig: settings, DisableKeepAlives: true, DialContext: poll.Redial(new(net.Dialer).DialContext, c.Every, c.Timeout)}
 	return p, err
 }
 

@@ -85,7 +85,7 @@ func (c *Config) follow(ctx context.Context, target Target, out *outbox) {
 		if ctx.Err() != nil {
 			return
 		}
-		out.add(target.Process, s.take(sample{began, now(), state, errors.Is(err, errTimedOut)})...)
+		out.add(target.Process, s.take(sample{began, now(), state, outcomeOf(err)})...)
 		if news := describe(state, err); news != said {
 			said = news
 			c.Log.Printf("%s: %s", target.Process, news)
@@ -95,6 +95,17 @@ func (c *Config) follow(ctx context.Context, target Target, out *outbox) {
 			return
 		case <-ticker.C:
 		}
+	}
+}
+
+func outcomeOf(err error) outcome {
+	switch {
+	case err == nil:
+		return answered
+	case errors.Is(err, errTimedOut):
+		return timedOut
+	default:
+		return failed
 	}
 }
 

@@ -25,7 +25,7 @@ func TestAStateIsReportedOnlyWhileItTrulyHeld(t *testing.T) {
 	for range 10_000 {
 		began := at + dice.Int64N(50)
 		at = began + dice.Int64N(100)
-		for _, r := range s.take(sample{reading{wall: began}, reading{wall: at}, truth(began + dice.Int64N(at-began+1)), false}) {
+		for _, r := range s.take(sample{reading{wall: began}, reading{wall: at}, truth(began + dice.Int64N(at-began+1)), answered}) {
 			if r.at.wall < newest.at.wall || r.held && r.state != newest.state || r.state != "" && r.state != truth(r.at.wall) {
 				t.Fatalf("reported %+v after %+v", r, newest)
 			}
@@ -41,7 +41,9 @@ func TestAStateIsReportedOnlyWhileItTrulyHeld(t *testing.T) {
 
 func TestPollsThatAgreeAcrossThePollersOwnPauseLeaveAGap(t *testing.T) {
 	s := sampler{reach: 10}
-	poll := func(at int64) []report { return s.take(sample{reading{wall: at}, reading{wall: at + 1}, "{}", false}) }
+	poll := func(at int64) []report {
+		return s.take(sample{reading{wall: at}, reading{wall: at + 1}, "{}", answered})
+	}
 	poll(0)
 	poll(5)
 	if got := poll(50); !slices.Equal(got, []report{{at: reading{wall: 50}}}) {

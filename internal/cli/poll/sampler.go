@@ -27,9 +27,18 @@ func (r reading) since(earlier reading) time.Duration {
 type sample struct {
 	began, ended reading
 	state        string
-	// timedOut says that the state is that of a target which left the request unanswered.
-	timedOut bool
+	outcome      outcome
 }
+
+// outcome is how a poll's request ended.
+type outcome uint8
+
+const (
+	answered outcome = iota
+	// failed is an end with no answer before the timeout, as of a refused connection.
+	failed
+	timedOut
+)
 
 // report says what a target's state is at one time. It becomes one event.
 type report struct {
@@ -61,7 +70,8 @@ func (s *sampler) take(next sample) (reports []report) {
 	s.previous, s.agreed = next, next.state != "" && next.state == previous.state
 	s.open = s.agreed && s.unwatched(previous, next) <= s.reach
 	if !s.open {
-		if agreed && s.agreed && next.began.since(previous.began) <= s.reach+s.timeout {
+		seen := previous.outcome != timedOut || next.outcome != answered
+		if seen && agreed && s.agreed && next.began.since(previous.began) <= s.reach+s.timeout {
 			reports = glimpses(previous.began, next.began, next.state)
 		}
 		return append(reports, report{at: next.began})
@@ -73,11 +83,15 @@ func (s *sampler) take(next sample) (reports []report) {
 }
 
 // unwatched is the longest that another state can have lasted between two polls. An answer is of any
-// one instant of its request, but a request that times out could have been answered at each.
+// one instant of its request, but a frozen target could have answered at each. Beside an answer,
+// a timeout shows no such thing: that one request may have hung while the target went on.
 func (s *sampler) unwatched(previous, next sample) time.Duration {
 	span := next.ended.since(previous.began)
+	if previous.outcome == answered || next.outcome == answered {
+		return span
+	}
 	for _, poll := range []sample{previous, next} {
-		if poll.timedOut {
+		if poll.outcome == timedOut {
 			span -= s.timeout
 		}
 	}

@@ -47,7 +47,7 @@ func TestAHungTargetIsWatchedUnlessThePollerHangsToo(t *testing.T) {
 		took int64
 		held bool
 	}{{100, false}, {101, true}, {100, true}, {150, false}, {100, false}, {100, true}} {
-		reports := s.take(sample{began: instant(at), ended: instant(at + c.took), state: "{}", timedOut: true})
+		reports := s.take(sample{began: instant(at), ended: instant(at + c.took), state: "{}", outcome: timedOut})
 		if at += c.took; reports[len(reports)-1].held != c.held {
 			t.Errorf("poll %d gave %+v", i, reports)
 		}
