@@ -8,4 +8,6 @@ A tester's lead, at 29ccf4dc. A 30 MB body of `rules: [a,a,…]` took a node 3.2
 
 **What failed.** Counting the marks that can introduce a value, and refusing over six million, took that body to 0.3 s. A tester then had a valid topology refused: 320,000 edges of eight columns, which `rules apply` lists inline since one is text. That broke a released use for the sake of a request that needs the admin's token, so it was undone.
 
-**Left to try.** Have `rules apply` send every topology as a table, and then bring the limit back. `TestADenseFileIsRefusedInLittleMemory` is expected to fail.
+The library's plugins were read too: one limits depth and aliases, and the other replaces the whole parser. Neither counts values.
+
+**Left to try.** Have `rules apply` send every topology as a table, and then bring the limit back. A table cannot yet say that `"1"` is text, and a new form would stop the old nodes of a cluster in mid-upgrade. It would also shorten the time for which each replica stands while it reads such a list: 7 s for those 320,000 edges. `TestADenseFileIsRefusedInLittleMemory` is expected to fail.

@@ -78,6 +78,24 @@ type rulesChange struct {
 	Shards int
 	Held   []int
 	Floor  int64
+	// Unchanged names the rules that the version Since has too. The node that was asked has read
+	// both, and a large source takes longer to read again than a change may last.
+	Unchanged []string
+	Since     rulesID
+}
+
+// rulesID tells a version from one of the same number that a restore has undone.
+type rulesID struct{ Version, Request uint64 }
+
+func changeOf(current shard.Rules, set *rules.Set) rulesChange {
+	c := rulesChange{
+		Source: set.Marshal(), Request: rand.Uint64() | 1, KeepFrom: math.MaxUint64,
+		Wide: (&shard.Rules{Set: set}).Wide(), Floor: math.MinInt64,
+	}
+	if current.Set != nil {
+		c.Unchanged, c.Since = current.Set.Unchanged(set), rulesID{current.Version, current.Request}
+	}
+	return c
 }
 
 // ApplyRules implements api.Backend.
@@ -85,11 +103,8 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 	if _, err := n.routable(ctx); err != nil {
 		return api.RulesVersion{}, err
 	}
-	surveys := n.surveyShards(ctx, set)
-	change := rulesChange{
-		Source: set.Marshal(), From: from, IfVersion: ifVersion, Request: rand.Uint64() | 1, KeepFrom: math.MaxUint64,
-		Wide: (&shard.Rules{Set: set}).Wide(), Shards: len(surveys), Floor: math.MinInt64,
-	}
+	surveys, change := n.surveyShards(ctx, set), changeOf(n.view.Load().rules, set)
+	change.From, change.IfVersion, change.Shards = from, ifVersion, len(surveys)
 	if slices.ContainsFunc(without, func(shard int) bool { return shard <= controlShard || shard >= len(surveys) }) {
 		return api.RulesVersion{}, api.Errorf(api.CodeBadInput, "only a shard above 0 and below %d can be left out", len(surveys))
 	}
@@ -194,7 +209,7 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if err := cmp.Or(checkKinds(current, change.Wide, change.Forgotten), checkFits(next)); err != nil {
 			return api.RulesVersion{}, err
 		}
-		floor, err := h.holdAll(ctx, &change, entry.Hold{Version: next.Version, Unchanged: unchanged(current, change.Source)})
+		floor, err := h.holdAll(ctx, &change, entry.Hold{Version: next.Version, Unchanged: change.unchanged(current)})
 		if err != nil {
 			return api.RulesVersion{}, err
 		}
@@ -219,9 +234,12 @@ func (h *held) holdAll(ctx context.Context, change *rulesChange, hold entry.Hold
 	return max(others, own), err
 }
 
-// unchanged names the rules that a source has as they are. One that cannot be read is refused later.
-func unchanged(current shard.Rules, source []byte) []string {
-	next, err := rules.ParseSaved(source)
+// unchanged names the rules that the change leaves as they are. A source that cannot be read is refused later.
+func (c *rulesChange) unchanged(current shard.Rules) []string {
+	if c.Since == (rulesID{current.Version, current.Request}) {
+		return c.Unchanged
+	}
+	next, err := rules.ParseSaved(c.Source)
 	if err != nil || current.Set == nil {
 		return nil
 	}
