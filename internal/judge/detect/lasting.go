@@ -23,8 +23,9 @@ import (
 // violation of its own. A count waits four epsilons for a member that may stand in. Messages count only
 // between the predicate's own processes.
 
-// proofPatience is how long a stretch waits for its proof, once its time has surely passed. Its verdict is due within 10 s.
-const proofPatience = int64(5 * time.Second)
+// A stretch waits proofPatience for its proof, once its time has surely passed. But its verdict is due within 10 s of
+// that time by its labels, so drift and epsilon lengthen the wait only to longestProofWait. A later proof follows by itself.
+const proofPatience, longestProofWait = int64(5 * time.Second), int64(8 * time.Second)
 
 // duration is a rule's `for`, if set, and by how much a clock may mistake it.
 type duration struct {
@@ -42,7 +43,7 @@ func (d *duration) visit(c *serial.Codec) {
 }
 
 func (r *rule) stretchTerms(trace bool) stretch.Terms {
-	terms := stretch.Terms{Reach: r.reach(), Patience: r.duration.drift + r.epsilon + proofPatience}
+	terms := stretch.Terms{Reach: r.reach(), Patience: min(r.duration.drift+r.epsilon+proofPatience, longestProofWait)}
 	terms.Duration = track.Duration{Length: r.duration.length, Drift: r.duration.drift, Epsilon: r.epsilon, Refute: r.refute}
 	if trace {
 		terms.Patience = forever

@@ -358,9 +358,9 @@ func TestAProofIsAwaitedForAsLongAsClocksMayMistakeTheTime(t *testing.T) {
 	const hours = 2 * 3_600_000
 	for name, form := range lastingForms {
 		for _, c := range []struct {
-			epsilon, duration string
-			due               int64
-		}{{"5ms", "2h", hours}, {"10s", "1m", 60_000}} {
+			epsilon, duration, want string
+			due                     int64
+		}{{"5ms", "2h", "r proven 0 a/1 b/1", hours}, {"10s", "1m", "r possible 0 a/1 b/1\nr/via/proof proven 0 a/1 b/1", 60_000}} {
 			t.Run(name+"/"+c.duration, func(t *testing.T) {
 				r := newRig(t, strings.Replace(lastingRule(form, c.duration), "5ms", c.epsilon, 1))
 				r.send("a", 0, ch(1))
@@ -368,7 +368,7 @@ func TestAProofIsAwaitedForAsLongAsClocksMayMistakeTheTime(t *testing.T) {
 				for at := c.due - 2000; at < c.due+90_000; at += 1000 {
 					r.beat(at, "a", "b")
 				}
-				r.expect("r proven 0 a/1 b/1")
+				r.expect(c.want)
 			})
 		}
 	}
