@@ -1,4 +1,4 @@
-# Partly fixed: a count blames a good clock for a bad one's message
+# Fixed: a count blamed a good clock for a bad one's message
 
 A tester's random search flagged 3 missed violations in 3,760 groups, and 29ccf4dc misses such ones too. In each, a member whose own offsets showed it to be wrong exchanged a message with a good one. The time was `skew`, though the good members made the count.
 
@@ -23,8 +23,25 @@ The comparison now allows for what the clocks have moved since the message (`Dis
 
 A tester then showed that an `offset` which widened to 1 s either way still excused the message. That gave a false violation, and put a true one in `clear` time. Each of these forms took a clock that may be wrong as proof that the other is right. To go by the clocks at the message is not enough, since an offset that was wide before it does the same.
 
-Both clocks now need fine bounds of their own, no wider than half of epsilon, at the message and at the time in question. `TestAWideOffsetOfTheSenderAcquitsNoReceiver` and `TestAWideOffsetOfTheReceiverAcquitsNoSender` show it. To drop the excuse altogether was tried first, and lost violations that `TestAGroupsVerdictsAgreeWithTrueTime` requires.
+Both clocks then needed fine bounds of their own, no wider than half of epsilon, at the message and at the time in question. `TestAWideOffsetOfTheSenderAcquitsNoReceiver` and `TestAWideOffsetOfTheReceiverAcquitsNoSender` show it. To drop the excuse altogether was tried first, and lost violations that `TestAGroupsVerdictsAgreeWithTrueTime` requires.
 
-## Still open
+## Coarse bounds, or none
 
-If either end has coarser bounds, or none, both are blamed, as at 29ccf4dc. `TestABadClockHidesNoViolationOfACoarselyMeasuredPartner` shows it. Untried: acquit an end whose own bounds confirm epsilon against every member that is not blamed. Write a true-time test with two faulty clocks first, one of them unmeasured.
+That still blamed a good end whose own bounds were not fine: 122 of 2,000 seeds of `TestVerdictsOnBadClocksAgreeWithTrueTime` missed a violation. The ends are now weighed once, by what was certain at the message.
+
+| At the message | Blamed |
+|---|---|
+| The least errors that bounds or arrivals show account for its lead | Neither, while their own evidence keeps them skewed |
+| Otherwise, only one end is measured to within epsilon | The other |
+| Otherwise | Both |
+
+Between two coarsely measured clocks, the lead may exceed those errors by half of the narrower range, which hides that much anyway. It costs two bits for each dispute. See also `TestABadClockHidesNoViolationOfACoarselyMeasuredPartner`.
+
+## The last row is a limit
+
+c's message reaches a 300 ms early. Nothing measures either, and their frames take 300 ms or more. a and b hold at equal readings.
+
+1. c is fast, perhaps since a step that it reported. a and b made a violation.
+2. a is slow, and any such step set c right. They never met.
+
+A fine `offset` of either end does not tell these apart, since the wrong clock would report the same.

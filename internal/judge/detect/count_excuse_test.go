@@ -3,7 +3,6 @@ package detect_test
 import (
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -88,7 +87,6 @@ func wideOffset(ev *event.Event) {
 
 // c is measured 300 ms ahead and talks to a, whose bounds are good but 3 ms wide. a and b hold together.
 func TestABadClockHidesNoViolationOfACoarselyMeasuredPartner(t *testing.T) {
-	bug := knownbug.Open(t, "good-clock-blamed")
 	r := groupRig(t, anyTwoOfThree)
 	for at := int64(0); at < 1000; at += 100 {
 		sent, state := r.send("c", at+300, ch(0), measured(299_900, 300_100)), ch(between(400, 800, 1)(at))
@@ -97,6 +95,6 @@ func TestABadClockHidesNoViolationOfACoarselyMeasuredPartner(t *testing.T) {
 	}
 	r.finish()
 	if r.expectNotClearAt(600); len(r.certainties()) == 0 {
-		bug.Shows("no violation:\n%s", r.transcript())
+		t.Errorf("no violation:\n%s", r.transcript())
 	}
 }

@@ -76,31 +76,32 @@ func (s *countSweep) moveFloors() {
 }
 
 // dispute records that early messages to the member put the clocks in doubt between two labels.
-// Those from index fresh on came to the event at the second label, and it is the clocks of that moment that may explain them.
-func (m *member) dispute(disputes []track.Dispute, fresh int, from, to int64) {
+func (m *member) dispute(disputes []track.Dispute, from, to int64) {
 	w := m.wide
-	if w.count == nil {
-		w.doubts.Raise(from, to, doubtSkew)
-		return
-	}
-	unexplained := len(disputes)
-	for _, party := range w.members {
-		for i := range disputes {
-			explained := func(label int64) bool { return disputes[i].AddsNothingAt(label, m.track, party.track, w.rule.epsilon) }
-			switch {
-			case disputes[i].Sent.Process != party.track.Name:
-			case i >= fresh && explained(to), i < fresh && explained(from) && explained(max(to-1, from)):
-				unexplained--
-			default:
-				party.disputed.Raise(from, to, doubtSkew)
+	window := w.count == nil
+	for i := 0; i < len(disputes) && w.count != nil; i++ {
+		// Before a message that is explained, there may be no clock to blame, and a window would then take in all.
+		d, judgedAt := &disputes[i], []int64{from, max(to-1, from)}
+		if d.Received() >= m.ear.next {
+			judgedAt = []int64{m.labelAt(d.Received())}
+		} else {
+			window = true
+		}
+		party := slices.IndexFunc(w.members, func(each *member) bool { return each.track.Name == d.Sent.Process })
+		for _, label := range judgedAt {
+			receiver, sender := true, false
+			if party >= 0 {
+				receiver, sender = d.BlamesAt(label, m.track, w.members[party].track, w.rule.epsilon)
+			}
+			if window = window || receiver || sender; receiver {
+				m.disputed.Raise(from, to, doubtSkew)
+			}
+			if sender {
+				w.members[party].disputed.Raise(from, to, doubtSkew)
 			}
 		}
 	}
-	if unexplained > 0 {
-		m.disputed.Raise(from, to, doubtSkew)
-	}
-	// Before a message that is explained, there may be no clock to blame, and a window would then take in all.
-	if unexplained+fresh > 0 {
+	if window {
 		w.doubts.Raise(from, to, doubtSkew)
 	}
 }

@@ -26,3 +26,21 @@ func TestAGroupsVerdictsAgreeWithTrueTime(t *testing.T) {
 		check(p)
 	}
 }
+
+func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
+	check := func(s *truetime.Skewed) {
+		if err := s.Perform(t).Fault(); err != nil {
+			if !t.Failed() {
+				t.Log(s)
+			}
+			t.Errorf("seed %d: %v", s.Seed, err)
+		}
+	}
+	// These once showed rare faults.
+	for _, seed := range []uint64{389, 736, 979, 1197, 1582, 1808, 4019, 4621, 6160, 9888, 10863} {
+		check(truetime.DrawSkewed(seed))
+	}
+	for s := range truetime.SkewedPlays(fewerIfShort(220)) {
+		check(s)
+	}
+}

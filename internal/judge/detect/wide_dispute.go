@@ -206,7 +206,7 @@ func (m *member) listen(y *hearing, known int64) int64 {
 		}
 		if len(y.disputes) > 0 {
 			early = append(early[:0], y.disputes...)
-			m.dispute(early, len(early), from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to))
+			m.dispute(early, from, y.hearSenders(t.At(a.next-1), max(from, w.moment), to))
 		}
 		if e.OK() && !y.follow(&a.inquiry, e, m.mayEndChain(e)) {
 			return min(known, from)
@@ -219,7 +219,7 @@ func (m *member) listen(y *hearing, known int64) int64 {
 			})
 		}
 		if len(early) > 0 {
-			m.dispute(early, len(y.disputes), from, to)
+			m.dispute(early, from, to)
 		}
 		if !e.OK() || e.Label() >= known {
 			return known

@@ -3,18 +3,53 @@ package track
 import (
 	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/judge/skew"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// AddsNothingAt reports whether the clocks of a message's two processes are skewed at a label even without
-// it, and by enough to account for its lead. They then show by themselves which is to blame.
-//
-// That one clock may be wrong does not show the other to be right. So each needs fine bounds of its own, both at the message and at the label.
-func (d Dispute) AddsNothingAt(label int64, receiver, sender *Track, epsilon int64) bool {
-	e, s := receiver.Ready(receiver.LastBy(label)), sender.Ready(sender.LastBy(label))
-	if !e.OK() || !s.OK() || !e.fine() || !s.fine() || skew.Agree(e.Clock(), s.Clock(), epsilon) != skew.Skewed {
-		return false
+// A count goes on without the members whose clocks are in doubt, so it asks which end of an early message that is.
+
+// acquit notes the ends of which the message shows nothing beyond their clocks' own evidence.
+func (d *Dispute) acquit(sent, received At) {
+	s, r, epsilon := sent.Clock(), received.Clock(), received.Epsilon()
+	// That one clock may be wrong does not show the other to be right, so only a certain error explains a lead.
+	ahead := leastError(s, epsilon)
+	if s.Lead().Outruns(r.Lead(), epsilon) {
+		ahead = max(ahead, s.ShownAhead())
 	}
-	d.noteEnds(receiver)
-	apart := bounds.Clamp(s.Clock().Spread.Mid() - e.Clock().Spread.Mid())
-	return d.sender.fine && d.receiver.fine && !d.rough && d.left(e, s)-apart <= epsilon
+	unexplained := bounds.Clamp(d.lead-ahead) + bounds.Clamp(leastError(r, epsilon)+r.ShownAhead())
+	if s.OnlyMeasured() && r.OnlyMeasured() {
+		// Bounds hide that much with no message too.
+		unexplained -= min(s.Spread.Width(), r.Spread.Width()) / 2
+	}
+	if unexplained <= epsilon && skew.Agree(s, r, epsilon) == skew.Skewed {
+		d.acquitsSender, d.acquitsReceiver = true, true
+		return
+	}
+	// An offset is only a claim, and may be what is wrong.
+	placed := func(c *skew.Clock) bool { return c.Measured() && !c.Carried && bounds.Narrow(c.Spread, epsilon) }
+	d.acquitsSender, d.acquitsReceiver = placed(s) && !placed(r), placed(r) && !placed(s)
+}
+
+// leastError returns how far ahead its bounds put a clock: at their middle if they are narrow, and else as near to right as they allow.
+func leastError(c *skew.Clock, epsilon int64) int64 {
+	switch {
+	case !c.Sure():
+		return 0
+	case bounds.Narrow(c.Spread, epsilon):
+		return c.Spread.Mid()
+	}
+	return bounds.Shortfall(event.Range{}, c.Spread)
+}
+
+func (d *Dispute) addsNothing() bool { return d.acquitsSender && d.acquitsReceiver }
+
+// BlamesAt reports which of its two processes the message puts in doubt at a label. It is neither
+// only while their clocks are skewed even without it, and so show by themselves which is to blame.
+func (d Dispute) BlamesAt(label int64, receiver, sender *Track, epsilon int64) (blamesReceiver, blamesSender bool) {
+	if d.noteEnds(receiver); !d.addsNothing() {
+		return !d.acquitsReceiver, !d.acquitsSender
+	}
+	e, s := receiver.Ready(receiver.LastBy(label)), sender.Ready(sender.LastBy(label))
+	both := !e.OK() || !s.OK() || skew.Agree(e.Clock(), s.Clock(), epsilon) != skew.Skewed
+	return both, both
 }

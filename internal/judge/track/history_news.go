@@ -63,7 +63,8 @@ func (n *historyNews) answer(s *senderNews, e At, stamp event.Stamp, epsilon int
 		disputed = n.chunk.table.Stamp(s.newest.Link)
 	}
 	if earlierStamp(disputed, stamp) && e.timely(stamp, epsilon) {
-		f.answered, f.measured = e.Pos(), e.Clock().Measured()
+		// Frames are read side by side, so the sender's are out of reach until followMoves.
+		f.answered, f.measured, f.unchecked = e.Pos(), e.Clock().Measured(), stamp
 	}
 }
 

@@ -65,7 +65,13 @@ func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 	switch {
 	case d.Open() && !d.relayed && early && d.Before(s):
 		// Only a message that is later than this answers it.
-		d.renew(DisputeOf(e, s))
+		later := DisputeOf(e, s)
+		later.noteEnds(e.Track())
+		if left := d.left(e, e.Track().store.saved(s)); left > later.lead && !d.addsNothing() {
+			// A slow chain takes back nothing of what the message showed.
+			later.lead, later.acquitsSender, later.acquitsReceiver = left, later.acquitsSender && d.acquitsSender, later.acquitsReceiver && d.acquitsReceiver
+		}
+		d.renew(later)
 		d.ends = 0
 	case d.Open() && (!d.relayed || !d.Before(s) && (!d.suspected || !early)):
 	case early:
@@ -73,7 +79,7 @@ func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 			d = next
 			d.relayed = true
 		}
-	case d.Open():
+	case d.Open() && !d.masksAnswer(s, e, epsilon):
 		d.ends = e.Pos()
 	}
 	return d

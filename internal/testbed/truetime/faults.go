@@ -151,7 +151,11 @@ func (p *Play) Fail(format string, args ...any) {
 	for _, a := range p.players {
 		text = fmt.Appendln(text, a.name, "runs", a.runs, "stalls", a.stall, "freezes", a.freezes, "crashes", a.crashes, "is retired at", a.retired)
 	}
-	for _, v := range p.Verdicts {
+	p.tb.Log(string(p.appendVerdicts(text)))
+}
+
+func (s *stage) appendVerdicts(text []byte) []byte {
+	for _, v := range s.Verdicts {
 		text = fmt.Appendf(text, "%s %v %v %v proven=%t %d", v.Rule, v.Processes, v.Status, v.Reason, v.Proven, (v.From-t0)/ms)
 		for i, at := range []int64{v.To, v.Since, v.Until} {
 			if at != 0 {
@@ -163,7 +167,7 @@ func (p *Play) Fail(format string, args ...any) {
 		}
 		text = append(text, '\n')
 	}
-	p.tb.Log(string(text))
+	return text
 }
 
 // repeats reports whether a violation says again what an earlier verdict did of the time that it covers, for any group.

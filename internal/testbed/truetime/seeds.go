@@ -13,9 +13,16 @@ var (
 
 // Plays yields so many stories, unless the test's flags ask for others.
 func Plays(count uint64) iter.Seq[*Play] {
-	return func(yield func(*Play) bool) {
+	return stories(count, func(seed uint64) *Play { return Draw(seed).Unsettle() })
+}
+
+// SkewedPlays is Plays for stories of bad clocks.
+func SkewedPlays(count uint64) iter.Seq[*Skewed] { return stories(count, DrawSkewed) }
+
+func stories[Story any](count uint64, draw func(seed uint64) Story) iter.Seq[Story] {
+	return func(yield func(Story) bool) {
 		for i := range cmp.Or(*plays, count) {
-			if !yield(Draw(*firstPlay + i).Unsettle()) {
+			if !yield(draw(*firstPlay + i)) {
 				return
 			}
 		}

@@ -56,6 +56,7 @@ func (s *stage) save(ev *event.Event) {
 	var e event.Encoder
 	e.Add(ev)
 	f := e.Cut(nil)
+	f.Measured = ev.Measured
 	result := s.Detector.Add(&f)
 	if s.history.Record(f, result); result.Status != track.Saved {
 		s.tb.Fatal(ev.Process, result)

@@ -1,0 +1,31 @@
+package detect_test
+
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// a is 300 ms slow, which only a message from c shows. c then falls as far behind for a while, and may write again.
+// In that while and after it, a and b hold once at equal readings, and once together.
+func TestASenderThatFallsBehindTooAcquitsNoSlowReceiver(t *testing.T) {
+	for _, form := range []string{anyTwoOfThree, anyTwoOfThree + ", for: 50ms", "processes: [a, b, c], sum: p.ch, above: 1"} {
+		for _, again := range []int64{0, 1500} {
+			r := groupRig(t, form)
+			for now := int64(400); now <= 6000; now += 100 {
+				behind := between(1200, 3500, 300)(now)
+				sent, hears := r.send("c", now-behind, ch(0), offBy(-behind)), func(*event.Event) {}
+				if now == 1000 || now == again {
+					hears = heard(sent)
+				}
+				together := between(2700, 2800, 1)(now % 3000)
+				r.send("b", now, ch(between(2000, 2100, 1)(now%3000)+together))
+				r.send("a", now-299, ch(between(2300, 2400, 1)(now%3000)+together), hears)
+			}
+			r.finish()
+			if r.expectNoClearWithin(1000, 5800); len(r.certainties()) > 0 {
+				t.Errorf("%s, with a message at %d:\n%s", form, again, r.transcript())
+			}
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package truetime
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Fault returns the first way in which the verdicts differ from what happened, though the events show it.
+func (s *Skewed) Fault() error {
+	for _, v := range s.Verdicts {
+		if err := cmp.Or(s.faultOfWitness(v), s.faultOfSpan(v)); err != nil {
+			return fmt.Errorf("%w for %v", err, v.Processes)
+		}
+	}
+	return s.faultOfBlame()
+}
+
+// evident reports whether any fault of some processes' clocks had shown by a time. A hidden one misdates what is near.
+func (s *Skewed) evident(processes []string, at int64) bool {
+	return s.hidden == nil || s.pairs() && !slices.Contains(processes, s.hidden.name) ||
+		slices.ContainsFunc(processes, func(p string) bool { return s.shown[p] != 0 && s.shown[p]+clockFault < at })
+}
+
+// held returns the time around a slot for which enough of some processes held.
+func (s *Skewed) held(processes []string, slot int64) event.Range {
+	holds := func(slot int64) bool {
+		n := 0
+		for i, m := range s.members {
+			if beat := int(slot+playBeat-int64(i*playSlot))/playBeat - 1; m.first <= beat && beat < skewedBeats && m.holds[beat] && slices.Contains(processes, m.name) {
+				n++
+			}
+		}
+		return n >= cmp.Or(s.need, len(processes))
+	}
+	r := event.Range{Lo: slot, Hi: slot}
+	for holds(r.Hi) {
+		r.Hi += playSlot
+	}
+	for r.Hi > slot && holds(r.Lo-playSlot) {
+		r.Lo -= playSlot
+	}
+	return r
+}
+
+func (s *Skewed) faultOfWitness(v *verdict.Verdict) error {
+	at := (v.From - t0) / ms
+	if v.Status != verdict.Violated || !s.evident(v.Processes, at) {
+		return nil
+	}
+	together := s.together(v)
+	if together.Lo >= together.Hi || s.held(v.Processes, together.Lo).Width() < s.lasts && v.Proven {
+		return fmt.Errorf("false alarm at %d", at)
+	}
+	return nil
+}
+
+// together returns the true time that a violation's intervals share.
+func (s *Skewed) together(v *verdict.Verdict) event.Range {
+	r := event.Range{Hi: skewedBeats * playBeat}
+	for _, in := range v.Intervals {
+		events := s.Events[in.Process][in.Seq-1:]
+		r.Lo = max(r.Lo, s.happened[events[0]])
+		if i := slices.IndexFunc(events[1:], func(ev *event.Event) bool { return ev.HasState }); i >= 0 {
+			r.Hi = min(r.Hi, s.happened[events[1+i]])
+		}
+	}
+	return r
+}
+
+func (s *Skewed) faultOfSpan(v *verdict.Verdict) error {
+	recovered := s.hidden == nil && !slices.ContainsFunc(s.members, func(m *clocked) bool { return m.ahead[settledBeat] != 0 })
+	for slot := max(v.From-t0+Slot/2, 0) / Slot * playSlot; t0+slot*ms+Slot/2 < v.To; slot += playSlot {
+		switch {
+		case v.Status == verdict.Clear && s.evident(v.Processes, slot) && s.held(v.Processes, slot).Width() > s.lasts && s.undivided(s.held(v.Processes, slot)):
+			return fmt.Errorf("false clear at %d", slot)
+		case v.Reason == verdict.Skew && recovered && slot > (settledBeat+15)*playBeat && slot < (skewedBeats-5)*playBeat:
+			return fmt.Errorf("needless doubt at %d", slot)
+		}
+	}
+	return nil
+}
+
+// undivided reports whether a time makes one stretch, with one set of members and one rule.
+func (s *Skewed) undivided(r event.Range) bool {
+	within := func(at int) bool { return r.Lo < int64(at) && int64(at) < r.Hi }
+	return s.lasts == 0 || !within(s.reworded*playBeat) && !within(s.members[3].first*playBeat+3*playSlot)
+}
+
+// faultOfBlame requires a count to report the violations of its good clocks, if the bad ones' own bounds give them away.
+func (s *Skewed) faultOfBlame() error {
+	var good []string
+	for _, m := range s.members {
+		if m.ahead == [skewedBeats]int64{} {
+			good = append(good, m.name)
+		} else if m.gauge == unmeasured || m == s.hidden {
+			return nil
+		}
+	}
+	for slot := int64(playBeat); s.need > 0 && len(good) > 2 && slot < skewedBeats*playBeat; slot += playSlot {
+		r := s.held(good, slot)
+		all := s.held([]string{"w0", "w1", "w2", "w3"}, slot)
+		if r.Lo == slot && r.Width() > s.lasts && s.undivided(r) && !slices.ContainsFunc(s.Verdicts, func(v *verdict.Verdict) bool {
+			return v.Status == verdict.Violated && s.together(v).Lo < all.Hi && all.Lo < s.together(v).Hi
+		}) {
+			return fmt.Errorf("never reported at %d to %d", r.Lo, r.Hi)
+		}
+	}
+	return nil
+}
+
+// String tells the story and the verdicts.
+func (s *Skewed) String() string {
+	text := fmt.Appendf(nil, "%s\narrivals: %t, relayed: %t, reworded: %d, shown: %v\n", s.rules(""), s.arrivals, s.relayed, s.reworded*playBeat, s.shown)
+	for _, m := range s.members {
+		text = fmt.Appendf(text, "%s has gauge %d, slews: %t", m.name, m.gauge, m.slews)
+		for i, ev := range s.Events[m.name] {
+			if beat := m.first + i; i == 0 || m.ahead[beat] != m.ahead[beat-1] {
+				text = fmt.Appendf(text, ", is %+d at %d", m.ahead[beat], s.happened[ev])
+			}
+			for _, stamp := range ev.Received {
+				if s.relayed {
+					stamp = s.Events[stamp.Process][stamp.Seq-1].Received[0]
+				}
+				text = fmt.Appendf(text, ", hears %s at %d", stamp.Process, s.happened[ev])
+			}
+		}
+		text = append(text, '\n')
+	}
+	return string(s.appendVerdicts(text))
+}
