@@ -1,13 +1,19 @@
-# Open: the end of a condition that held before `poll` began is `clear` under `for`
+# The end of a condition that held before `poll` began was `clear` under `for`
 
-A tester noticed it. Two members have led for an hour, `poll` starts, and they stop a second later. Under `for: 1h` that second is `clear`, where it should be `uncertain`.
+A tester noticed it. Two members have led for an hour, `poll` starts, and they stop a second later. Under `for: 1h` that second was `clear`, where it should be `uncertain`.
+So was the start of a condition that still held when `poll` was stopped, if a pattern named its members.
 
-**Cause.** To the judge a process begins at its first event, so a stretch can be no older. A polled member is older than its stream. `poll` begins with no state, but that doubt lasts only for its first request.
+**Cause.** To the judge a process lives from its first event to its last, so a stretch can be no longer. A polled member outlives its stream.
 
-| Option, none built | Why not |
+**Fix.** `gap` on a first or last event says that the process may have run beyond it. That is a doubt of any length, for a stretch that adjoins it directly or through other doubt. `poll` sets it on both.
+
+| Option | Why not |
 |---|---|
 | Date the first event back by the longest `for` | That time would be a `gap` for every rule, and alert. After a restart it would overlap the last run, and put its verdicts in doubt. |
 | Take any first event with no state for an unknown past | Any sender may begin so. Its first brief condition would be `uncertain`, where the docs promise `clear`. |
-| A mark on the first event, which counts as doubt of any length for a stretch that adjoins it | This seems right. It needs a new field in events and frames, and a change to the stretches of pairs and of groups. |
+| A new field | Events and frames would change, and `gap` had no meaning on a first event. |
 
-`TestAConditionThatHeldBeforePollingBeganIsNotClear` is expected to fail. A condition that goes on for `for` after the start is reported.
+**Cost.** A short stretch beside a restart of `poll` is `uncertain`, even if the two runs together show that it was short. So is one beside a gap in which any other sender closes. Under `for`, each gap's span looks up its members' runs.
+
+**Tests.** `TestAConditionThatHeldBeforePollingBeganIsNotClear` runs the programs, and `TestAStretchThatMayGoOnBeyondAStreamIsNotClear` tries each kind of rule.
+That one passed for a large group too, as `check` makes a pair from its start. A node makes it only when it may match, which `TestAnUnknownPastOutlastsALongFirstGap` shows.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
@@ -19,7 +18,6 @@ import (
 // For all that the poller can tell, both members have led for hours.
 func TestAConditionThatHeldBeforePollingBeganIsNotClear(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "poll-starts-midway")
 	var over atomic.Bool
 	members := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `{"up": true, "leader": %t}`, !over.Load())
@@ -37,6 +35,6 @@ func TestAConditionThatHeldBeforePollingBeganIsNotClear(t *testing.T) {
 		return len(spans) > 0
 	})
 	if early := ended.Sub(time.Unix(0, spans[0].From)); early > 0 {
-		bug.Shows("the last %v of the condition are clear", early)
+		t.Errorf("the last %v of the condition are clear", early)
 	}
 }

@@ -212,7 +212,8 @@ func (o *outbox) request(ticketed bool) ([]byte, error) {
 		r, seq := &s.unsaved[s.sent], s.saved+uint64(s.sent)+1
 		l := line{Process: process, Incarnation: s.incarnation, Seq: seq, Time: r.at.wall, Steady: r.at.steady, Last: r.last}
 		if !r.held || seq == 1 {
-			l.Gap, l.State = seq > 1, json.RawMessage(r.state)
+			// On a first or last event, the gap says that the target outlives its stream.
+			l.Gap, l.State = true, json.RawMessage(r.state)
 		}
 		if err := encoder.Encode(l); err != nil {
 			return nil, err

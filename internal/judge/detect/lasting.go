@@ -115,6 +115,9 @@ func (p *predicate) trackSpan(h *worker, c *condition, measured bool, to int64) 
 		// The condition may have held through the doubt, from before the rule applied.
 		s.Resume()
 	}
+	if c.reason == verdict.Gap && p.truncatedIn(p.at, to) {
+		s.Truncate()
+	}
 	if _, all := p.body.(*wide); all {
 		s.GroupCover(groupView{s}, span)
 	} else {
@@ -122,6 +125,11 @@ func (p *predicate) trackSpan(h *worker, c *condition, measured bool, to int64) 
 	}
 	p.at, p.span, p.measured = to, *c, measured
 	s.show(false)
+}
+
+// truncatedIn reports whether a stream begins or ends in a gap between two labels, though its process may not.
+func (p *predicate) truncatedIn(from, to int64) bool {
+	return slices.ContainsFunc(p.body.tracks(), func(t *track.Track) bool { return t.TruncatedIn(from-p.rule.epsilon, to) })
 }
 
 // beginsAt reports whether this version of the rule has only just come to apply at a label.
@@ -140,6 +148,9 @@ func (p *predicate) trackWitness(h *worker, c *condition, measured bool, from in
 	alone := !s.Following()
 	if alone && (began < p.mute || p.rule.beginsAt(from) || p.beginsWithReturn(h, cites, began)) {
 		s.Resume()
+	}
+	if alone && slices.ContainsFunc(cites, func(c cite) bool { return c.start.Has(track.Truncated) && c.start.Label() >= began-p.rule.epsilon }) {
+		s.Truncate()
 	}
 	if all, ok := p.body.(*wide); ok {
 		if all.count != nil && (all.moment < all.count.spansFrom || all.moment-p.rule.epsilon <= p.mute) {

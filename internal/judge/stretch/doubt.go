@@ -18,6 +18,9 @@ var unjudged = Doubt{verdict.Gap, "the condition may have held across a change o
 // unseen is that of the time beyond a trace's.
 var unseen = Doubt{verdict.Gap, "the condition may have held for longer than the trace shows"}
 
+// unreported is that of the time beyond a truncated stream's.
+var unreported = Doubt{verdict.Gap, "the condition may have held before its processes' reports began, or after they ended"}
+
 // endsTrace reports whether a process went on after an event, unseen.
 func endsTrace(e track.At) bool { return e.Track().CutOff() && !e.Next().OK() }
 
@@ -114,6 +117,9 @@ func (t *Tracker) Resume() { t.link(unjudged, t.at, t.at, true) }
 
 // JoinMidway says the same of a trace.
 func (t *Tracker) JoinMidway() { t.link(unseen, t.at, t.at, true) }
+
+// Truncate says that a stream begins or ends here, or in the doubt that begins here, though its process may not.
+func (t *Tracker) Truncate() { t.link(unreported, t.at, t.at, true) }
 
 // Interrupt says that the predicate ends here, though its processes do not. The condition
 // may hold beyond. If the Tracker is then given the next set of members, a stretch carries on.
