@@ -6,7 +6,7 @@ It filled its volume while refilling, and stayed out. A `cluster drain` onto suc
 **Cause.** The halves shared their files by hard links only on a node that held the parent. Each replica refilled by itself, entry by entry, and knew nothing of its sibling.
 Two such nodes also lowered the budget, and so deleted history that fitted.
 
-**Fix.** A node's logs that descend from one shard know each other (`wal.Kin`). Each ends its segments where a relative has, compares a full one with the relative's entry by entry, and gives its own up for a link. The machine's full files are merged by address and checksum, at each survey of the disk.
+**Fix.** A node's logs that descend from one shard know each other (`wal.Kin`). Each ends its segments where a relative has, compares a full one with the relative's entry by entry, and gives its own up for a link. The machine's full files are merged at each survey of the disk. At first that went by address and checksum, which [lost data](bug-split-merges-different-files.md).
 The file's descriptor is replaced in place, so readers notice nothing, and a later cut takes a copy first, as after a split.
 
 `TestARefilledNodeStoresTheCommonHistoryOfASplitOnce` and `TestRelativesStoreTheirCommonEntriesOnceAndPartSafely` show it. In the tester's runs, the refilled node now has 44 of 100 MiB free, and the others 45.

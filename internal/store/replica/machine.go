@@ -83,6 +83,7 @@ type File struct {
 	Name string
 	Size int64
 	// Sum is varint.Sum of those bytes, taken as they were written and not read back.
+	// It shows damage, but not which records a file has: one that ends in its own sum adds only its length.
 	Sum uint32
 	// Parity is their Parity, taken in the same way. Without it, only a peer or the log can repair the file,
 	// and a peer's file of the same name and size is taken to be the same, whatever its Sum.

@@ -51,6 +51,8 @@ func (m *Machine) PartedAt(child int) uint64 {
 
 // MergeFiles stores once the files that the machine has in common with a relative on the same volume, whose shard must be the lower.
 func (m *Machine) MergeFiles(relative *Machine) {
+	m.merging.Lock()
+	defer m.merging.Unlock()
 	theirs := relative.openSpools()
 	for i, s := range m.openSpools() {
 		if s != nil && theirs[i] != nil {

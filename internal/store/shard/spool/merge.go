@@ -1,39 +1,72 @@
 package spool
 
 import (
+	"bytes"
 	"path"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// Merge gives up each full file for a link to a relative's that has the same addresses and checksums.
-// Of any two spools, it must always be called on the same one.
+// Merge gives up each full file for a link to a relative's that has the same addresses and bytes.
+// Of any two spools, it must always be called on the same one, and on only one of a folder at a time.
 func (s *Spool) Merge(relative *Spool) {
-	for i, more := 0, true; more; i++ {
-		more = s.mergeFile(i, relative)
+	s.mu.Lock()
+	segments := slices.Clone(s.segments)
+	s.mu.Unlock()
+	for i := 1; i < len(segments); i++ {
+		s.mergeFile(segments[i-1].file, segments[i-1].start, segments[i].start, relative)
 	}
 }
 
-// mergeFile holds both locks, since a file may be deleted or replaced once its spool has let it go.
-func (s *Spool) mergeFile(i int, relative *Spool) (exists bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	relative.mu.Lock()
-	defer relative.mu.Unlock()
-	if !s.isFull(i) {
-		return false
+// mergeFile compares without the locks, so that no writer waits for that. It replaces under both,
+// since a file may be deleted or replaced once its spool has let it go.
+func (s *Spool) mergeFile(file vfs.File, start, end uint64, relative *Spool) {
+	lock := func() { s.mu.Lock(); relative.mu.Lock() }
+	unlock := func() { relative.mu.Unlock(); s.mu.Unlock() }
+	// The parity tells most files apart unread. The sum does not, as each record's own checksum cancels its bytes.
+	alike := func() *segment {
+		ours, theirs := s.full(start, end), relative.full(start, end)
+		if ours == nil || theirs == nil || ours.distinct || relative.err != nil || !bytes.Equal(ours.parity, theirs.parity) {
+			return nil
+		}
+		return ours
 	}
-	ours := s.segments[i]
-	j := slices.IndexFunc(relative.segments, func(theirs segment) bool {
-		return theirs.start == ours.start && theirs.sum == ours.sum
+	lock()
+	defer unlock()
+	if alike() == nil {
+		return
+	}
+	// A failure costs only room.
+	_, _ = vfs.Merge(file, path.Join(relative.store.Dir, s.name(start)), func(twin vfs.File) bool {
+		unlock()
+		same := sameBytes(file, twin, int64(end-start))
+		lock()
+		ours := alike()
+		if ours != nil {
+			ours.distinct = !same
+		}
+		return same && ours != nil
 	})
-	if j >= 0 && relative.isFull(j) && relative.segments[j+1].start == s.segments[i+1].start {
-		twin := path.Join(relative.store.Dir, s.name(ours.start))
-		_, _ = vfs.Merge(ours.file, twin, func(vfs.File) bool { return relative.err == nil }) // A failure costs only room.
+}
+
+// full returns the file between two addresses, or nil. It waits for a checkpoint
+// with the next file, since a restart from an earlier one may append to this one.
+func (s *Spool) full(start, end uint64) *segment {
+	i := slices.IndexFunc(s.segments, func(next segment) bool { return next.start == end && next.listed })
+	if i < 1 || s.segments[i-1].start != start {
+		return nil
+	}
+	return &s.segments[i-1]
+}
+
+func sameBytes(a, b vfs.File, size int64) bool {
+	x, y := make([]byte, writeBytes), make([]byte, writeBytes)
+	for at := int64(0); at < size; at += writeBytes {
+		n := min(size-at, writeBytes)
+		if vfs.ReadFull(a, x[:n], at) != nil || vfs.ReadFull(b, y[:n], at) != nil || !bytes.Equal(x[:n], y[:n]) {
+			return false
+		}
 	}
 	return true
 }
-
-// isFull waits for a checkpoint with the next file, since a restart from an earlier one may append to this one.
-func (s *Spool) isFull(i int) bool { return i+1 < len(s.segments) && s.segments[i+1].listed }

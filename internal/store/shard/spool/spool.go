@@ -42,8 +42,8 @@ type segment struct {
 	// sum is the checksum of all that is written to it. Only the writer may use its parity.
 	sum    uint32
 	parity replica.Parity
-	// listed says that a checkpoint may have it.
-	listed bool
+	// listed says that a checkpoint may have it, and distinct that it differed from a relative's.
+	listed, distinct bool
 }
 
 // Spool has one writer, and any number of concurrent readers. The first failure
@@ -76,7 +76,7 @@ func Open(store replica.Store, prefix string, files []replica.File) (*Spool, err
 			s.Close()
 			return nil, err
 		}
-		s.segments, s.written = append(s.segments, segment{start, file, f.Sum, replica.Parity(f.Parity), true}), start+uint64(f.Size)
+		s.segments, s.written = append(s.segments, segment{start: start, file: file, sum: f.Sum, parity: replica.Parity(f.Parity), listed: true}), start+uint64(f.Size)
 	}
 	if len(s.segments) == 0 {
 		s.Roll()
