@@ -154,3 +154,27 @@ func TestALoneNodeShowsAStaleClockByItsNextFrame(t *testing.T) {
 		}
 	}
 }
+
+// The sender seems to have run fast, so only ranges as wide as the time between its requests may prove anything.
+func TestALoneNodesShortPauseLeavesEventsWellDated(t *testing.T) {
+	for _, pause := range []int64{5 * ms, 20 * ms, 80 * ms} {
+		c := New(Config{})
+		c.SetLimits(100*time.Millisecond, defaultDrift)
+		node := machine{rate: 1, stopAt: 9 * second, stopOf: pause}
+		ticket, received := new(Request).Ticket(c.View(), node.read(second)), second+50*us
+		for at := 4 * second; at < 20*second; at += 3 * second {
+			r, first := NewRequest(ticket, received, at+us, c.View().Drift()), at-2*second
+			run := r.Add(nil, Glance{first, c.source.base + first, first}, "p", 0)
+			run = r.Add(run, Glance{at, c.source.base + at, at}, "p", 0)
+			r.Arrive(c.View(), node.read(at+ms))
+			m := r.Measure(c.View(), run)
+			if width := m.Bounds[0].Width(); width > pause+20*ms {
+				t.Errorf("after a pause of %d ms, the frame at %d s is dated to within %d ms", pause/ms, at/second, width/ms)
+			}
+			if b := m.Proper()[0]; first-b.Hi > node.read(first) || at-b.Lo < node.read(at) {
+				t.Errorf("after a pause of %d ms, the bounds at %d s are wrong", pause/ms, at/second)
+			}
+			ticket, received = r.Ticket(c.View(), node.read(at+ms)), at+ms+50*us
+		}
+	}
+}
