@@ -25,11 +25,26 @@ And any but the promptest counts for at most two of its round trips, or a link t
 
 What is left is a pause of every node that answers promptly. No node has then seen a clock that ran on.
 
-## Open: the third node is far
+## The third node is far
 
 **Second opinion.** That is a limit only if every node pauses. A far node runs on, and its answer is late by the pause, long before a verdict is due. It is just not waited for.
 In the simulation, two nodes and a sender paused for 12 ms. With the third node 8 ms away, 5 of 5 runs misordered events, by up to 3.9 ms. At 3 ms, none did. At 20 ms, a pause of 60 ms did so too.
-`TestAFarNodeShowsThatTheNearOnesHavePaused` is expected to fail. It was not shown on real nodes, and no fix was tried. To wait for the far node would add its round trip to each batch.
+It was not shown on real nodes.
+
+**Fix.** A batch waits for every reference within a round trip of 250 ms, beyond which one gives no bounds. It counts as stalled two of its round trips later than before.
+
+That alone left 28 of 210 simulated runs wrong, all with a pause longer than the trip one way. We had assumed that a pause shortens no round trip, but it does shorten the one that it falls in.
+The far node then passed for a near one that had stalled. With the longer of two trips in a row, none of the 210 was wrong. See `TestAFarNodeShowsThatTheNearOnesHavePaused`.
+
+**Cost.** `bench --network --towers 12` ran once for 3 s in each case, on four shared cores, with a patch that delays one node. Nothing was missed, wrong or uncertain.
+
+| The third node's extra delay, each way | p50, ms | p99, ms | Proven |
+|---|---|---|---|
+| None | 44 → 46 | 89 → 107 | 50% → 49% |
+| 8 ms | 77 → 73 | 169 → 112 | 49% → 49% |
+| 30 ms | 31 → 313 | 359 → 543 | 49% → 49% |
+
+To leave out the far bound, and not wait, would not do: the far node's clients hold floors on the other two that take them to have run on.
 
 ## What it costs
 

@@ -26,7 +26,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K10 | A count's early witness lasts too long in history | Fixed: [early-witness-lasts](bug-early-witness-lasts.md). |
 | K11 | Senders that are all slow give false proofs | Fixed: [slow-clocks-pass-for-a-history](bug-slow-clocks-pass-for-a-history.md). The rest is L12. |
 | K12 | So does a backlog that is cut into requests | Fixed, by the same. |
-| K13 | All prompt nodes pause together | Unknowable if nothing ran on. Known issues where something did: [two-nodes-pause](bug-two-nodes-pause.md), and the last case of [lone-node-pause](bug-lone-node-pause.md). |
+| K13 | All prompt nodes pause together | Unknowable if nothing ran on. Fixed where a far node did: [two-nodes-pause](bug-two-nodes-pause.md). Known issue: the last case of [lone-node-pause](bug-lone-node-pause.md). |
 | K14 | Skew just over epsilon is `clear`, and shown skew lapses | The lapse is fixed: [measured-skew-lapses](bug-measured-skew-lapses.md). Skew within the bounds' width is unknowable: [clock-limits](clock-limits.md). |
 | K15 | A count's witness is in `clear` time, or left out | Fixed for a known member: `TestASilentMemberMayReturnWithWiderBounds`, [second-witness-of-a-relay](bug-second-witness-of-a-relay.md). Unknowable: [unknown-member-in-clear-time](bug-unknown-member-in-clear-time.md). **Not settled:** a relay that comes after a listed group has changed. |
 | K16 | A count joins a real break under `for` | Fixed: [count-handovers](bug-count-handovers.md). |

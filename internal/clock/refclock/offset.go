@@ -24,14 +24,16 @@ type offset struct {
 	heardAt int64
 	// late is how much longer than hi allows that probe took to arrive.
 	late int64
-	// roundTrip is that of the probe that gave hi. Unlike hi less lo, a pause does not shorten it.
-	roundTrip int64
-	past      pastHighs
+	// roundTrip is that of the probe that gave hi, or of the one before if that is longer, since a
+	// pause shortens the one that it falls in. newestTrip is that of the newest.
+	roundTrip, newestTrip int64
+	past                  pastHighs
 }
 
 func newOffset(x exchange) offset {
+	trip := x.returned - x.left - (x.answered - x.arrived)
 	return offset{lo: x.answered - x.returned - tick, loAt: x.returned, hi: x.arrived - x.left + tick, hiAt: x.left, heardAt: x.left,
-		roundTrip: x.returned - x.left - (x.answered - x.arrived)}
+		roundTrip: trip, newestTrip: trip}
 }
 
 func (o *offset) bounds(now int64, drift Drift) event.Range {
@@ -60,9 +62,9 @@ func (o *offset) add(x exchange, drift Drift) lag {
 	}
 	if now.Hi <= old.Hi {
 		o.hi, o.hiAt, o.past = fresh.hi, fresh.hiAt, o.past.with(pastHigh{old.Hi, x.left})
-		o.roundTrip = fresh.roundTrip
+		o.roundTrip = max(fresh.roundTrip, o.newestTrip)
 	}
-	o.heardAt, o.late = fresh.heardAt, max(now.Hi-old.Hi, 0)
+	o.heardAt, o.late, o.newestTrip = fresh.heardAt, max(now.Hi-old.Hi, 0), fresh.newestTrip
 	return neitherLags
 }
 

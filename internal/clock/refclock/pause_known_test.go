@@ -2,7 +2,6 @@ package refclock
 
 import (
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 )
@@ -20,28 +19,5 @@ func TestALoneNodesPauseThatShowsLaterCountsForAFrameThatSeemedOnTime(t *testing
 	near(4665*ms, ms)
 	if earlier.Lo > later.Hi {
 		bug.Shows("an event is put %d ms after one that followed it", (earlier.Lo-later.Hi)/ms)
-	}
-}
-
-// Two nodes and one sender share a host. The third node runs on.
-func TestAFarNodeShowsThatTheNearOnesHavePaused(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "two-nodes-pause")
-	misorderedIf := func(away int64) time.Duration {
-		w := newWorld(1)
-		far := &w.nodes[2].machine
-		for _, n := range w.nodes[:2] {
-			n.stopAt, n.stopOf = 200*ms, 12*ms
-			w.least[[2]*machine{far, &n.machine}], w.least[[2]*machine{&n.machine, far}] = away, away
-		}
-		w.processes[0].machine = w.nodes[0].machine
-		w.run(600 * ms)
-		return time.Duration(misordered(w.seen))
-	}
-	if gap := misorderedIf(3 * ms); gap > 0 {
-		t.Fatalf("even with a near third node, events %v apart are misordered", gap)
-	}
-	if gap := misorderedIf(8 * ms); gap > 0 {
-		bug.Shows("events %v apart are misordered", gap)
 	}
 }

@@ -90,3 +90,26 @@ func TestNoPauseOfANodeMisordersEvents(t *testing.T) {
 		})
 	}
 }
+
+// Two nodes and one sender share a host. The third node runs on.
+func TestAFarNodeShowsThatTheNearOnesHavePaused(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ away, pause int64 }{{3, 12}, {8, 12}, {20, 6}, {20, 60}, {80, 100}} {
+		for seed := range *seeds/4 + 2 {
+			w := newWorld(seed)
+			far, at := &w.nodes[2].machine, 400*ms+w.Int64N(100*ms)
+			for _, n := range w.nodes[:2] {
+				n.stopAt, n.stopOf = at, c.pause*ms
+				w.least[[2]*machine{far, &n.machine}], w.least[[2]*machine{&n.machine, far}] = c.away*ms, c.away*ms
+			}
+			w.processes[0].machine = w.nodes[0].machine
+			w.run(at + (200+c.pause+6*c.away)*ms)
+			if !slices.ContainsFunc(after(w.seen, at+c.pause*ms), func(s sighting) bool { return s.process == w.processes[0] }) {
+				t.Fatalf("%+v, seed %d: frames are still held", c, seed)
+			}
+			if gap := misordered(w.seen); gap > 0 {
+				t.Errorf("%+v, seed %d: events %v apart are misordered", c, seed, time.Duration(gap))
+			}
+		}
+	}
+}
