@@ -42,15 +42,53 @@ Of 1,500 SDK members on one node with two cores, 400 stepped by 50 ms and back, 
 
 `TestMembersInTroubleTogetherCostByTheirNumber` and `TestTroublesThatAreSummedUpGiveEachPairTheSameVerdicts` show it. **Cost.** `status` counts such a member as one uncertain predicate.
 
+**Second opinion.** Five older tests now cover only the path that judges each pair, though none demanded a wrong answer. The default path's test counts verdicts, and not their delay. The comparison of the two paths leaves out clear time after a backdated return, and long lags after a late frame. Each was left out after it failed, and of 100 seeds a few still cite different violations across a seal's gap. Nothing checks those against true time.
+
+## Doubts that depend on the partner
+
+A drifting clock, a bad `offset`, or a missing field under `a.on && b.on && a.ch == b.ch` puts only some of a member's pairs in doubt. No exact summary of those is small: a clock that creeps past epsilon is borderline against every partner.
+
+So a group gives up exactness once it is **swamped**, with more pairs raised or clashing than it has members. The member then gets a **blanket**, a trouble over all its quiet pairs. A matching pair is still raised and judged by itself, so this costs clear time, and no violation between clocks that agree.
+
+- **Who is blamed.** Envelopes are kept in order of their distance from label time, or from the median if hardly any keep label time. One that clashes with those kept is blamed, unless it is within half of epsilon.
+- **Messages.** An early one raises only the pair with its sender. A swamped group follows no chain between two clocks that are measured to be skewed.
+- **A pair that matched on a stray clock** never dissolved, so such pairs piled up. It now ends with its `skew` span.
+
+`TestABlanketHidesNoViolationAndClearsNoDoubt` and `TestABlanketHidesNoViolationAmongMessages` compare this with judging each pair. They found three mistakes:
+
+- Emptying a blamed envelope let a raised pair take the clocks for agreed.
+- A pair that was raised from under a blanket estimated its kept skew, as a new pair does. It now sweeps again from where both clocks were sharp.
+- Good clocks were blamed when the cluster's time moved their labels apart, which hid a violation. Those still get their pairs.
+
+Of 300 further logs with stray clocks, 8 differ, against 12 with no blankets. Two are the seal's, as above. Six have clear time where the pair keeps `skew`, and all have a path that has slowed. In those that were read, the clocks were truly within epsilon. That is not checked by a test.
+
+## Seals and returns
+
+- A sealed guest is kept for ten minutes, or until its process is forgotten. A return begins its next stint.
+- Events from the gap are read as any backlog. A pair gets its `late` predicate only when it is alerted, where each used to get two predicates at once.
+- In a swamped group, a sealed member that is listed by name has a gap that goes on. A listed member's close and restart is a gap like a crash.
+- A window of [arrears](bug-group-backlog-raises-all-pairs.md) read back a chunk of every member in one step. It now takes a slice of the group at a time, and pays for distant chunks.
+
+`TestSealedMembersBacklogsGiveEveryViolation` checks these against true time, and `TestSealedMembersBacklogsCostByTheirNumber` their cost.
+
+| One node, and SDK members, on three cores | Before | After |
+|---|---|---|
+| 400 of 2,000 clocks are wrong, step or drift | Another rule 18 s late after 20 s, and 1.3 GB | Both rules within 0.5 s, and 322 MB |
+| 400 of 2,000 are sealed, and return with 12 s of events | Another rule 15 s late after 16 s, and 2.3 GB | Both within 0.3 s, and 348 MB |
+
+Those members sent a heartbeat every 250 ms. With 3,000 at the default rate, the return still held up the shard for 5 s, and for over 15 s on three nodes that were short of cores.
+
+**What failed.** Each late predicate reads its partner's history back, a frame at a time. Charging that to the rule in full kept the other rule within 3 s, but the group never caught up: once it is behind, each new match reads history too. It was taken out.
+
+**Cost.** In a swamped group, some pairs that were `clear` are `uncertain`: those of two stray clocks that agree, of a stray clock and a partner that leans its way, of a failing member whose partner makes the condition false, and of two sealed members that both return with their events. `check` stays exact, so it can find less doubt. A violation's alert can resolve as its pair ends in skew.
+
 ## What is left
 
 Each of these still costs all of a member's pairs:
 
-- An error that depends on the partner, as under `a.on && b.on && a.ch == b.ch`. To call all its pairs `error` would be cheap, but untrue of those whose partner is off.
-- A clock that drifts, is wrong when it joins or when the rule changes, reports a bad `offset`, or steps by under two epsilons.
-- The seal of a member that the rule lists by name, and a return within 5 s of falling silent or with events from the sealed time.
-- A 33rd trouble while a partner is silent.
+- A change of the rule while it is sealed, or a return to a gap that ended over ten minutes ago.
+- The seal of a listed member that has never begun, or whose rule has a pattern too.
+- A message from a fast clock, if the member is not measured or the sender is no member.
+- An error that is not a missing field, or that lies under `||`.
 
-`TestMembersWhoseErrorsDependOnThePartnerCostByTheirNumber` shows the first, as an expected failure.
-
-**Second opinion.** Five older tests now cover only the path that judges each pair, though none demanded a wrong answer. The default path's test counts verdicts, and not their delay. The comparison of the two paths leaves out clear time after a backdated return, and long lags after a late frame. Each was left out after it failed, and of 100 seeds a few still cite different violations across a seal's gap. Nothing checks those against true time.
+`TestMembersThatAreSealedAtAChangeOfRuleCostByTheirNumber` shows the first, as an expected failure.

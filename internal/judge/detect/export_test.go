@@ -23,3 +23,9 @@ func (d *Detector) HiddenLead(since int64) int64 { return d.store.HiddenLead(sin
 
 // SumUpNoDoubts holds from the next Restore on.
 func (c *Config) SumUpNoDoubts() { c.pairwise = true }
+
+// Swamp holds from the next Restore on.
+func (c *Config) Swamp() { c.swamped = true }
+
+// MostPredicates is how many have existed at once, since the last Restore.
+func (d *Detector) MostPredicates() int { return len(d.predicates) }

@@ -44,6 +44,12 @@ type guest struct {
 	lists *guestLists
 	// Up to label unsure, the join may not show all that matters.
 	unsure int64
+	// blanketed is the label up to which the blanket that it is under is known to be needed.
+	blanketed int64
+	// lapsed says that it is listed, and sealed with its pairs quiet.
+	lapsed bool
+	// missed is set from a return with events from a gap, until it is published past that.
+	missed *missedTime
 	// arrears is set while it is in join.lagging.
 	arrears *arrears
 	clocks  envelope.Recent
@@ -92,7 +98,7 @@ func newGuest(r *rule) *guest {
 		lists = new(guestLists)
 	}
 	return &guest{
-		rule: r, lists: lists, loose: true, label: early, closed: early, unsure: early, draggedTo: early, entrance: entrance{mute: early}, open: registry.Interval{Class: never},
+		rule: r, lists: lists, loose: true, label: early, closed: early, unsure: early, blanketed: uncovered, draggedTo: early, entrance: entrance{mute: early}, open: registry.Interval{Class: never},
 		leeway: leeway{nowhere, nowhere, early},
 		Member: verdict.Member{Since: early, From: early, To: early, End: forever, Settled: forever, MeasuredFrom: forever},
 	}
@@ -219,6 +225,11 @@ func (g *guest) absorbStint(d *Detector, label int64) {
 func (g *guest) endStint(d *Detector, last track.At, fresh bool) {
 	g.endTrouble(g.label)
 	g.End, g.Settled = g.label, g.label+g.rule.reach()+1
+	g.closeLast(d, last, fresh)
+}
+
+// closeLast is close, where no other interval follows.
+func (g *guest) closeLast(d *Detector, last track.At, fresh bool) {
 	g.close(d, last, fresh)
 	if g.lists != nil {
 		g.hold(d, track.At{})
@@ -271,33 +282,50 @@ func (g *guest) inspect(d *Detector, prev, e track.At, class uint16, stop uint64
 		g.arrive(e)
 	}
 	if g.label <= g.mute && e.Pos() > g.first {
-		g.inherit(e)
+		g.inherit(d, e)
 	}
-	if e.Drag() > g.rule.epsilon && e.Receives() {
-		g.noteReceipt(e)
-	}
+	g.inspectReceipts(d, prev, e)
 	first := e.Pos() == g.first && !g.loose
 	if first {
 		g.dateStint(e.Label())
 	}
-	odd := class == wild || e.Has(g.oddities(track.Odd)) && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(g.oddities(oddAtFirst)) || prev.Class(&g.rule.matcher) == wild)
+	odd := class == wild || e.Has(g.oddities(oddToAll)) && (!first || e.Has(oddAtFirst)) || prev.OK() && (prev.Has(g.oddities(oddAtFirst)) || prev.Class(&g.rule.matcher) == wild)
 	aside := g.setsAside(e) || prev.OK() && g.setsAside(prev)
 	listed := (odd || aside) && g.noteTrouble(d, prev, e, stop)
-	if (odd || aside) && !listed || e.Label() < g.rule.join.allApart && !g.standsApart(e) {
+	switch unlisted := (odd || aside) && !listed; {
+	case unlisted && !g.blanketSuffices(d, prev, e):
 		g.doubt(max(g.label, e.Label()))
+	case unlisted || e.Label() < g.rule.join.allApart && !g.standsApart(e):
+		g.doubtClock(d, max(g.label, e.Label()))
 	}
 	if !g.clocks.Open && prev.OK() {
-		g.noteClock(prev, listed)
+		g.noteClock(d, prev, listed)
 	}
 	if !prev.OK() || e.Clock() != prev.Clock() {
 		g.noteLeeway(cmp.Or(prev, e), e.Label())
 		g.noteLeeway(e, e.Label())
-		g.noteClock(e, listed)
+		g.noteClock(d, e, listed)
 	}
 }
 
+// inspectReceipts is inspect for the messages that an event has received.
+func (g *guest) inspectReceipts(d *Detector, prev, e track.At) {
+	if e.Drag() > g.rule.epsilon && e.Receives() {
+		g.noteReceipt(d, e)
+	}
+	if e.Has(track.Dragged) && !g.leavesToComb(d, e) || e.Has(track.Early) && !g.alertSenders(d, e) || prev.OK() && prev.Has(oddReceipt) && (g.loose || g.pending) {
+		g.doubt(max(g.label, e.Label()))
+	}
+}
+
+// An oddReceipt concerns only the pairs with those whose messages led to it, and oddToAll every pair of the process.
+const (
+	oddReceipt = track.Early | track.Dragged
+	oddToAll   = track.Odd &^ oddReceipt
+)
+
 // oddAtFirst is what is odd even about a member's first event, before which nothing is judged.
-const oddAtFirst = track.Odd &^ track.Break
+const oddAtFirst = oddToAll &^ track.Break
 
 // arrive notes the first event that a quiet guest sees.
 func (g *guest) arrive(e track.At) {
@@ -310,21 +338,23 @@ func (g *guest) arrive(e track.At) {
 
 // inherit takes in what the events before e leave for the guest's pairs to recall. The
 // rule may not have read them, or not by its own epsilon.
-func (g *guest) inherit(e track.At) {
+func (g *guest) inherit(d *Detector, e track.At) {
 	disputed := false
 	g.track.Disputes(e.Pos(), g.rule.epsilon, func(track.Dispute) { disputed = true })
 	_, _, unheard := g.track.Unheard(e.Pos(), g.rule.epsilon)
 	if _, dragged := g.track.DraggedUntil(e.Pos(), g.rule.epsilon); dragged || g.track.Unsearched(g.rule.followed, g.rule.epsilon) {
-		g.noteReceipt(e)
+		g.noteReceipt(d, e)
 		disputed = disputed || !g.track.Calm(0)
 	}
-	if disputed || unheard || g.rule.join.clocks.Blurs.MayHideSkew(e.Clock()) || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
+	if disputed || unheard {
 		g.doubt(e.Label())
+	} else if g.rule.join.clocks.Blurs.MayHideSkew(e.Clock()) || e.Has(track.Torn) || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
+		g.doubtClock(d, e.Label())
 	}
 }
 
 // noteClock sums up that of an event. listed says that any trouble with it is.
-func (g *guest) noteClock(e track.At, listed bool) {
+func (g *guest) noteClock(d *Detector, e track.At, listed bool) {
 	g.rule.join.clocks.Blurs.Include(e.Clock())
 	if g.Doubted && e.Has(track.Bad) {
 		// Its pairs are skewed, wherever this clock stands.
@@ -340,7 +370,7 @@ func (g *guest) noteClock(e track.At, listed bool) {
 		own.Cover(e.Label())
 	}
 	if !ok {
-		g.doubt(e.Label())
+		g.doubtClock(d, e.Label())
 	}
 	switch ref, ok := e.Clock().Basis(g.rule.epsilon); {
 	case !ok:
@@ -484,7 +514,14 @@ func (g *guest) visit(d *Detector, c *serial.Codec) {
 		g.floor = g.first
 	}
 	if c.Since(22) {
-		serial.Optional(c, &g.arrears, func(a *arrears) { serial.Ints(c, &a.from, &a.to) })
+		serial.Optional(c, &g.arrears, func(a *arrears) {
+			serial.Ints(c, &a.from, &a.to, &a.metTo)
+			serial.Ints(c, &a.met)
+			c.Bools(&a.follows)
+		})
+		serial.Optional(c, &g.missed, func(m *missedTime) { m.visit(c) })
+		c.Bools(&g.lapsed)
+		serial.Near(c, &g.blanketed, uncovered)
 		serial.Slice(c, &g.Troubles, func(t *verdict.Trouble) {
 			serial.Ints(c, &t.Lo, &t.Hi)
 			serial.Ints(c, &t.Reason)

@@ -34,7 +34,7 @@ type absence struct {
 func (d *Detector) noteAbsence(t *track.Track, away absence) {
 	w := d.watchersOf(t)
 	for _, g := range w.guests {
-		if !d.mayGoOn(g, away) {
+		if g.Rank > 0 && !d.resumeListed(g, away) || g.Rank == 0 && !d.mayGoOn(g, away) {
 			for _, each := range d.versions(g) {
 				d.noteOutlasted(each, away.back)
 			}
@@ -42,19 +42,22 @@ func (d *Detector) noteAbsence(t *track.Track, away absence) {
 		}
 	}
 	for _, g := range w.guests {
-		if !g.loose {
+		if !g.loose && g.Rank == 0 {
 			g.absences = append(g.absences, away)
 		}
 	}
 }
 
-// mayGoOn reports whether the member closed, and came back later, and has a guest in each version of the rule that concerns it.
+// mayGoOn reports whether the member was sealed quietly, or closed and came back later, and has a guest in each version of the rule that concerns it.
 func (d *Detector) mayGoOn(g *guest, away absence) bool {
 	r, j, w := g.rule, g.rule.join, d.watchersOf(g.track)
-	if g.loose || g.Rank > 0 || j.registry == nil || len(g.Earlier)+len(g.absences) == mostStints {
+	if g.loose || g.missed != nil || j.registry == nil || len(g.Earlier)+len(g.absences) == mostStints {
 		return false
 	}
-	if w.silent || len(w.gaps) > 0 || d.givenUp[g.track] || away.back < max(away.left-1, j.forgotten) {
+	inGap := slices.ContainsFunc(w.gaps, func(each gap) bool { return away.back < each.until })
+	closed := !w.silent && !inGap && !d.givenUp[g.track] && away.back >= max(away.left-1, j.forgotten)
+	sealed := w.silent && len(g.absences) == 0 && g.awaitsReturn() && d.mayReturnToGap(g, away)
+	if !closed && !sealed {
 		return false
 	}
 	for version, group := range d.openTenures {
@@ -92,10 +95,15 @@ func (a *admission) returnsQuietly(r *rule, g *tenure) bool {
 			}
 		}
 	}
+	partners = withoutRepeats(partners)
+	away, sealed, end := own.absences[0], own.sealed(), own.End
 	if own.End != forever {
 		own.beginStint()
 	}
-	a.pairWithAll(r, g, own, withoutRepeats(partners))
+	a.spellOutGapsWith(r, partners)
+	if a.pairWithAll(r, g, own, partners); sealed {
+		own.noteMissed(away, end, partners)
+	}
 	return true
 }
 
@@ -153,8 +161,11 @@ func (g *guest) dateStint(label int64) {
 }
 
 // spans reports whether the guest stands for the stint that ended at a label, though the member has returned since.
+// One that was sealed is settled at its end, which may lie past that label.
 func (g *guest) spans(left int64) bool {
-	return slices.ContainsFunc(g.Earlier, func(s verdict.Stint) bool { return s.End+1 == left }) ||
+	return slices.ContainsFunc(g.Earlier, func(s verdict.Stint) bool {
+		return s.End+1 == left || s.End == s.Settled && s.Since <= left && left <= s.End
+	}) ||
 		slices.ContainsFunc(g.absences, func(away absence) bool { return away.left == left })
 }
 

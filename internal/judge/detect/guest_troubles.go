@@ -24,16 +24,16 @@ const listable = track.Break | track.Unknown | track.Bad | track.Stepped
 // that is all that is odd about them. The guest's stint ends at position stop.
 func (g *guest) noteTrouble(d *Detector, prev, e track.At, stop uint64) bool {
 	g.endTrouble(max(g.label, g.Since))
-	if g.loose || g.pending || g.Doubted || !d.sumsUpDoubts(g.rule.join) || !g.makeRoomForTrouble() {
+	if g.loose || g.pending || g.Doubted || !d.sumsUpDoubts(g.rule.join) || !g.makeRoomForTrouble(d) {
 		return false
 	}
 	// At either end of a stint, a bad clock may hide an overlap with a member that shares no time with it.
 	if (e.Has(track.Bad|track.Stepped) || g.setsAside(e)) && (e.Pos() == g.first || e.Pos() == stop-1) {
 		return false
 	}
-	after, ok := g.troubleAfter(e)
+	after, ok := g.troubleAfter(d, e)
 	if prev.OK() && ok {
-		between, also := g.troubleBetween(prev, e)
+		between, also := g.troubleBetween(d, prev, e)
 		if ok = also && prev.Label() <= e.Label(); ok {
 			g.addTrouble(between)
 		}
@@ -49,14 +49,14 @@ func (g *guest) noteTrouble(d *Detector, prev, e track.At, stop uint64) bool {
 }
 
 // troubleAfter returns what begins or goes on at an event. It reports false if only the pairs can tell.
-func (g *guest) troubleAfter(e track.At) (t verdict.Trouble, ok bool) {
+func (g *guest) troubleAfter(d *Detector, e track.At) (t verdict.Trouble, ok bool) {
 	switch t.Lo, t.Hi = e.Label(), forever; {
-	case e.Has(track.Odd&^listable | track.Unjudged):
+	case e.Has(oddToAll&^listable | track.Unjudged):
 		return t, false
 	case e.Has(track.Unknown):
 		t.Reason = verdict.Gap
 	case e.Class(&g.rule.matcher) == wild:
-		if t.Reason, t.Message = verdict.Error, g.rule.required.Failure(e.State()); t.Message == "" {
+		if t.Reason, t.Message = verdict.Error, g.failure(d, e); t.Message == "" {
 			return t, false
 		}
 	}
@@ -66,6 +66,17 @@ func (g *guest) troubleAfter(e track.At) (t verdict.Trouble, ok bool) {
 		t.Reason, t.Apart = verdict.Skew, true
 	}
 	return t, true
+}
+
+// failure returns the error that stands for all the pairs of a state, if any does. One that can match no partner may
+// still be false with some. Only a swamped group does without that clear time, and goes on so until the member has mended.
+func (g *guest) failure(d *Detector, e track.At) string {
+	message, always := g.rule.required.Failure(e.State(), g.role)
+	goesOn := func(t verdict.Trouble) bool { return t.Reason == verdict.Error || t.Message == blanket.Message }
+	if always || d.swamped(g.rule.join) || e.Pos() < g.absorbed || slices.ContainsFunc(troublesAfter(g.Troubles, g.label-1), goesOn) {
+		return message
+	}
+	return ""
 }
 
 // isLost reports whether an event's clock has stepped, and nothing shows where to. It agrees with no other.
@@ -79,8 +90,8 @@ func (g *guest) setsAside(e track.At) bool {
 }
 
 // troubleBetween does so for the time between two events.
-func (g *guest) troubleBetween(prev, e track.At) (t verdict.Trouble, ok bool) {
-	t, ok = g.troubleAfter(prev)
+func (g *guest) troubleBetween(d *Detector, prev, e track.At) (t verdict.Trouble, ok bool) {
+	t, ok = g.troubleAfter(d, prev)
 	switch t.Hi = e.Label(); {
 	case g.standsApart(prev) && !g.standsApart(e) && (e.Clock().Displaced() || !e.Has(track.Stepped)):
 		// What its partners' measurements have shown of it may stand.
@@ -120,10 +131,12 @@ func (g *guest) addTrouble(t verdict.Trouble) {
 }
 
 // makeRoomForTrouble drops the older half if need be, unless a partner has yet to pass it. A late one then gets a predicate.
-func (g *guest) makeRoomForTrouble() bool {
+func (g *guest) makeRoomForTrouble(d *Detector) bool {
 	if j := g.rule.join; len(g.Troubles) >= mostTroubles && g.Troubles[mostTroubles/2].Hi+2*g.rule.reach() < j.slowest() {
 		g.Troubles = slices.Clone(g.Troubles[mostTroubles/2:])
 		j.noteIrregular(g)
+	} else if d.swamped(j) {
+		g.mergeTroubles()
 	}
 	return len(g.Troubles) < mostTroubles
 }
@@ -143,7 +156,7 @@ func (p *pair) takeOverTroubles(d *Detector, guests [2]*guest) {
 	a, b := guests[0], guests[1]
 	if t, _ := a.TroubleWith(&b.Member, p.at-1, forever); t.Reason != verdict.None {
 		p.span = condition{status: verdict.Uncertain, reason: t.Reason, message: t.Message}
-		p.window = t.Reason == verdict.Skew
+		p.window = t.Reason == verdict.Skew && t.Message != blanket.Message
 	}
 	if p.rule.duration.set {
 		p.takeOverChain(d, a, b)
@@ -201,6 +214,7 @@ func (d *Detector) emitTroubles(r *rule, m verdict.StintView, rest int64) {
 
 func messageOf(t verdict.Trouble) string {
 	switch {
+	case t.Message != "":
 	case t.Apart:
 		return "its clock had stepped away, which holds for each of its pairs, unless the partner's had too"
 	case t.Reason == verdict.Skew:

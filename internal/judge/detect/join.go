@@ -17,7 +17,7 @@ import (
 // A large group is a join of its members, and no list of pairs. A quiet pair has no state: it
 // is clear as far as both its guests are published. It is raised to a predicate when its
 // intervals may match or its clocks may be skewed, and dissolves again when that has passed.
-// A guest to which anything else happens is loosened: all its pairs are raised. See guest_leaving.go, guest_return.go, guest_seal.go and guest_troubles.go for the exceptions.
+// A guest to which anything else happens is loosened: all its pairs are raised. The files guest_*.go have the exceptions.
 
 // fewGuests is the size of group up to which every pair may as well be a predicate.
 const fewGuests = 16
@@ -193,7 +193,9 @@ func (d *Detector) raise(a, b *guest, calm int64) {
 			if x == a {
 				from = min(calm, x.rule.join.until-1)
 			}
-			chain = append(chain, &d.makePair(x, y, from).predicate)
+			p := d.makePair(x, y, from)
+			d.judgeMissed(x, y, p)
+			chain = append(chain, &p.predicate)
 		}
 	}
 	for i := 1; i < len(chain); i++ {
@@ -244,7 +246,8 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm, trusted 
 	if p.takeOverTroubles(d, guests); trusted < published {
 		p.span = uncertain(verdict.Skew)
 	}
-	if calm > published && !d.held(p.rule) && p.inquiries == nil && !a.pending && !b.pending && a.arrears == nil && b.arrears == nil && !a.clashes(b, published) {
+	if calm > published && !d.held(p.rule) && p.inquiries == nil && !a.pending && !b.pending && a.arrears == nil && b.arrears == nil &&
+		a.missed == nil && b.missed == nil && max(a.blanketed, b.blanketed) != wholeRound && !a.clashes(b, published) {
 		d.outOfTurn(&p.predicate, func(h *worker) { p.coverSwept(h, calm, calm, agreementSince(a, b, published)) })
 	}
 	var last [2]track.At
@@ -255,6 +258,9 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm, trusted 
 	p.last = laterSide(last[0].Label(), last[1].Label())
 	for s, g := range guests {
 		p.takeOverInterval(s, g, last)
+	}
+	if (a.hadBlanket() || b.hadBlanket()) && last[0].OK() && last[1].OK() {
+		p.takeOverClocks(last)
 	}
 	d.enlist(&p.predicate)
 }
@@ -268,7 +274,7 @@ func (p *pair) takeOverInterval(s int, g *guest, last [2]track.At) {
 	if e.Class(&p.rule.matcher) == wild {
 		p.redo = afresh
 	}
-	if g.sealed() && p.at > g.label {
+	if (g.sealed() || g.lapsed) && p.at > g.label || g.missed != nil && g.missed.back <= p.at && !g.missed.judged[p.track[1-s].Name] {
 		// This time is published, whatever a later incarnation says of it.
 		p.mute, p.redo, p.recalled = max(p.mute, p.at), afresh, false
 	}
@@ -337,7 +343,10 @@ func (d *Detector) alertAmong(g, other *guest, label, calm int64, partners int) 
 	p, j := g.pairs[other], g.rule.join
 	switch {
 	case p != nil:
-	case !quiet(g, other) || !j.owns(g, other):
+	case !j.owns(g, other):
+		return
+	case !quiet(g, other):
+		d.judgeMissed(g, other, nil)
 		return
 	case (j.full() || j.cannotPay(partners)) && !d.store.Finished():
 		if !other.answersFor(g) {
@@ -371,12 +380,23 @@ func (j *join) noteIrregular(g *guest) {
 func (d *Detector) dissolve(p *pair) bool {
 	a, b := d.guestOf(p.rule, p.track[0]), d.guestOf(p.rule, p.track[1])
 	to := min(a.To, b.To)
-	if a.loose || b.loose || a.pending || b.pending || min(a.End, b.End) != forever || !p.idle() ||
-		p.at <= max(a.unsure, b.unsure, a.Since, b.Since, p.rule.join.forgotten) || a.clashes(b, p.at) {
+	if a.loose || b.loose || a.pending || b.pending || a.lapsed || b.lapsed || min(a.End, b.End) != forever || !p.idle() ||
+		p.at <= max(a.Since, b.Since, p.rule.join.forgotten) || to < p.at || !d.endClear(p, a, b, to) && !d.endSkewed(p, a, b, to) {
+		return false
+	}
+	d.release(&p.predicate)
+	a.dropPair(b)
+	b.dropPair(a)
+	return true
+}
+
+// endClear publishes an idle pair up to a label, and reports true, if it is clear until then.
+func (d *Detector) endClear(p *pair, a, b *guest, to int64) bool {
+	if !p.steady() || p.redo != none || p.stretches != nil || p.at <= max(a.unsure, b.unsure) || a.clashes(b, p.at) {
 		return false
 	}
 	// Its last verdict must be clear, which is what ends an alert.
-	if to < p.at || to == p.at && (p.span.status != verdict.Clear || to <= p.lastFrom+1) {
+	if to == p.at && (p.span.status != verdict.Clear || to <= p.lastFrom+1) {
 		return false
 	}
 	for s, g := range [...]*guest{a, b} {
@@ -389,16 +409,13 @@ func (d *Detector) dissolve(p *pair) bool {
 		p.coverSwept(h, to, to, agreementSince(a, b, p.at))
 		p.publish(h)
 	})
-	d.release(&p.predicate)
-	a.dropPair(b)
-	b.dropPair(a)
 	return true
 }
 
-// idle reports whether the pair has swept what it was alerted to, and carries nothing over from it.
+// idle reports whether the pair has swept what it was alerted to, and has no match in hand.
 func (p *pair) idle() bool {
-	return p.steady() && p.alerted == math.MinInt64 && p.task == none && p.redo == none && p.current.status == verdict.Clear &&
-		p.fold == nil && p.stretches == nil && p.contested == nil && !p.awaitsRelay() && !p.queued && p.until == forever && p.successor == nil && !p.owesReview()
+	return p.alerted == math.MinInt64 && p.task == none && p.current.status == verdict.Clear &&
+		p.fold == nil && p.contested == nil && !p.awaitsRelay() && !p.queued && p.until == forever && p.successor == nil && !p.owesReview()
 }
 
 // rests reports whether the pair has swept all that it was alerted to, and then ends the alert.

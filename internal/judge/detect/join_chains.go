@@ -41,12 +41,17 @@ func (l *leeway) visit(c *serial.Codec) {
 
 // noteReceipt takes in a receipt whose HLC is dragged, or the earlier ones that a rule begins with.
 // One of the Go SDK's waits for the round, which compares the guests' bounds.
-func (g *guest) noteReceipt(e track.At) {
-	if !e.FromSDK() {
+func (g *guest) noteReceipt(d *Detector, e track.At) {
+	if !e.FromSDK() && !g.leavesToComb(d, e) {
 		g.doubt(e.Label())
 		return
 	}
 	g.draggedTo = max(g.draggedTo, e.Label(), g.mute)
+}
+
+// leavesToComb reports whether another sender's receipt waits for the round too. One fast clock drags every member's HLC.
+func (g *guest) leavesToComb(d *Detector, e track.At) bool {
+	return !g.loose && !g.pending && e.Clock().Measured() && d.swamped(g.rule.join)
 }
 
 // noteLeeway records that e's clock counts up to a label.
@@ -139,8 +144,13 @@ func (d *Detector) combGuests(j *join, origins event.Range) (held map[*guest]int
 			if origin == nil {
 				return false
 			}
+			skewed := skew.Agree(x.Clock(), e.Clock(), r.epsilon) == skew.Skewed
+			if skewed && !origin.loose && !origin.pending && x.Clock().Measured() && e.Clock().Measured() && d.swamped(j) {
+				// The chain shows nothing that their bounds do not, and those will get one of them a blanket.
+				return false
+			}
 			// One fast clock reaches many receivers, and one slow clock is reached by many origins.
-			if origin.loose || origin.pending || blamed[origin] || skew.Agree(x.Clock(), e.Clock(), r.epsilon) == skew.Skewed {
+			if origin.loose || origin.pending || blamed[origin] || skewed {
 				origin.doubt(e.Label() + min(x.Point().Time-e.Point().Time, leewayMemory))
 				return false
 			}

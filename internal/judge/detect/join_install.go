@@ -122,7 +122,11 @@ func (in *installation) startQuiet(r *rule) bool {
 		}
 	}
 	for _, g := range j.guests {
-		if g.absorb(in.Detector); g.track.Silenced() {
+		switch g.absorb(in.Detector); {
+		case !g.track.Silenced():
+		case slices.ContainsFunc(in.watchersOf(g.track).guests, func(old *guest) bool { return old.lapsed && old.rule.name == r.name }):
+			g.loosenInTurn(in.Detector)
+		default:
 			in.loosen(g)
 		}
 	}

@@ -8,6 +8,9 @@ import "math"
 func (j *join) needs(n *needs) {
 	slowest := j.slowest()
 	for _, g := range j.guests {
+		if g.awaitsReturn() && g.Settled <= slowest {
+			continue
+		}
 		if g.begun {
 			n.position(g.track, max(g.absorbed, 1)-1, 0)
 		}
@@ -35,11 +38,11 @@ func (j *join) undecided() (from int64, running bool) {
 	from, running = forever, true
 	for _, g := range j.guests {
 		switch {
-		case g.loose || g.To >= j.until:
-		case !g.begun || g.track.Closed() && g.End == forever && g.To == g.label:
+		case g.loose || g.undecidedFrom() >= j.until:
+		case !g.begun || g.lapsed || g.track.Closed() && g.End == forever && g.To == g.label:
 			running = false
 		default:
-			from = min(from, g.To-j.rule.reach())
+			from = min(from, g.undecidedFrom()-j.rule.reach())
 		}
 	}
 	return from, running

@@ -104,6 +104,7 @@ func (d *Detector) loosen(g *guest) {
 		})
 	}
 	for _, g := range all {
+		d.judgeAllMissed(g)
 		g.abandon()
 	}
 }
@@ -112,6 +113,7 @@ func (d *Detector) loosen(g *guest) {
 func (g *guest) abandon() {
 	g.loose, g.pending, g.Doubted, g.unsure = true, false, false, max(g.unsure, g.label)
 	g.Earlier, g.entrances, g.absences, g.Troubles = nil, nil, nil, nil
+	g.blanketed, g.lapsed, g.missed = uncovered, false, nil
 	g.rule.join.noteIrregular(g)
 }
 

@@ -12,11 +12,15 @@ import (
 // and so raises only pairs that can dissolve again.
 
 // recovered reports whether a guest is pending only for what is past.
-func (g *guest) recovered() bool { return g.pending && g.End == forever && g.label > g.unsure }
+func (g *guest) recovered() bool {
+	return g.pending && g.End == forever && g.label > g.unsure && g.missed == nil
+}
 
 // answersFor reports whether g's turn will raise their quiet pair from where it is published
 // now, however far the other is published meanwhile.
-func (g *guest) answersFor(other *guest) bool { return g.pending && g.To <= other.To }
+func (g *guest) answersFor(other *guest) bool {
+	return g.pending && g.To <= other.To && other.missed == nil
+}
 
 // reserve is how many predicates a full rule may add to relieve its guests.
 func (j *join) reserve() int { return max(j.room/8, 2*len(j.guests)) }

@@ -38,18 +38,26 @@ func (d *Detector) round(j *join) {
 		j.clearRegistry(d)
 	}
 	held := d.heedDrags(j)
+	d.coverDoubted(j)
 	for _, g := range j.guests {
 		d.review(g)
 	}
 	d.compareClocks(j)
-	moved := false
+	d.liftBlankets(j)
+	moved, pace := false, j.pace()
 	for _, g := range j.guests {
 		if g.From = g.To; !g.loose && !g.pending && g.begun && !d.heldUp(g) {
 			to, ok := held[g]
 			if !ok {
 				to = g.reached()
 			}
+			if g.lapsed {
+				to = max(to, pace)
+			}
 			g.To = min(to, g.sureTo())
+		}
+		if g.missed != nil && g.To > g.missed.until+j.rule.reach() {
+			g.missed = nil
 		}
 		moved = moved || g.To > g.From
 	}
@@ -128,14 +136,19 @@ func (d *Detector) compareClocks(j *join) {
 	var sum skew.Envelope
 	epsilon := j.rule.epsilon
 	j.eachGuest((*guest).prefetchClocks, func(g *guest) {
-		if !g.loose && !g.pending && g.clocks.Open && j.clocks.ClashWith(g.clocks.Current(), epsilon) {
+		if !g.pending && g.clocks.Open && g.exposes(g.clocks.Current()) && j.clocks.ClashWith(g.clocks.Current(), epsilon) {
 			suspects = append(suspects, g)
 			sum.Join(g.clocks.Current())
 		}
 	})
 	var tree envelope.Tree[*guest]
 	if j.graph == nil && len(suspects) > 0 {
-		j.buildTree(&tree, &sum)
+		if j.buildTree(&tree, &sum); d.clashesSwamp(j, &tree, suspects) {
+			tree.Outliers(epsilon, d.cover)
+			tree = envelope.Tree[*guest]{}
+			j.buildTree(&tree, &sum)
+			j.sumUpClocks()
+		}
 	}
 	for _, g := range suspects {
 		suspect := func(other *guest) {
@@ -144,11 +157,37 @@ func (d *Detector) compareClocks(j *join) {
 			}
 		}
 		switch {
-		case g.loose || g.pending:
+		case g.pending || !g.exposes(g.clocks.Current()):
 		case j.graph != nil:
 			j.partners(g, suspect)
 		default:
 			tree.Search(g.clocks.Current(), epsilon, suspect)
+		}
+	}
+}
+
+// clashesSwamp reports whether too many pairs' clocks may be skewed. It counts no further than that.
+func (d *Detector) clashesSwamp(j *join, tree *envelope.Tree[*guest], suspects []*guest) bool {
+	if !d.swampedBy(j, len(suspects)*len(j.guests)) {
+		return false
+	}
+	pairs := map[[2]int]bool{}
+	return slices.ContainsFunc(suspects, func(g *guest) bool {
+		tree.Search(g.clocks.Current(), j.rule.epsilon, func(other *guest) {
+			if a, b := g.track.Index, other.track.Index; a != b {
+				pairs[[2]int{min(a, b), max(a, b)}] = true
+			}
+		})
+		return len(pairs) > 0 && d.swampedBy(j, len(pairs))
+	})
+}
+
+// sumUpClocks does so again for this round, without those that have got a blanket.
+func (j *join) sumUpClocks() {
+	j.clocks.Current().Empty()
+	for _, g := range j.guests {
+		if g.clocks.Open && g.exposes(g.clocks.Current()) {
+			j.clocks.Current().Join(g.clocks.Current())
 		}
 	}
 }
@@ -229,7 +268,7 @@ func (j *join) slowest() int64 {
 	slowest := int64(forever)
 	for _, g := range j.guests {
 		if !g.loose {
-			slowest = min(slowest, g.To)
+			slowest = min(slowest, g.undecidedFrom())
 		}
 	}
 	return slowest
@@ -252,14 +291,17 @@ func (d *Detector) tidy(j *join) {
 	j.clocks.Age(j.forgotten)
 	j.eachGuest((*guest).prefetchClocks, func(g *guest) { g.clocks.Age(j.forgotten) })
 	j.irregular = j.irregular[:0]
+	kept := 0
 	j.guests = slices.DeleteFunc(j.guests, func(g *guest) bool {
 		if d.spent(g, slowest) {
 			if w := d.watchersOf(g.track); w.left() {
 				j.departed = max(j.departed, w.until)
 			}
 			d.unseatGuest(g)
+			j.noteDropped(kept)
 			return true
 		}
+		kept++
 		g.forgetStints(slowest)
 		g.Troubles = troublesAfter(g.Troubles, min(slowest, j.forgotten))
 		if g.irregular = g.irregular && (g.loose || g.regularFrom() >= j.forgotten); g.irregular {
@@ -274,7 +316,7 @@ func (d *Detector) tidy(j *join) {
 
 // spent reports whether a guest has no pair left, and will get none unless it returns.
 func (d *Detector) spent(g *guest, slowest int64) bool {
-	if !g.loose && (g.End == forever || slowest < g.Settled) {
+	if !g.loose && (g.End == forever || slowest < g.Settled) || g.awaitsReturn() {
 		return false
 	}
 	j, w := g.rule.join, d.watchersOf(g.track)
@@ -294,7 +336,7 @@ func (d *Detector) spent(g *guest, slowest int64) bool {
 func (j *join) buildTree(t *envelope.Tree[*guest], sum *skew.Envelope) {
 	j.eachGuest((*guest).prefetchClocks, func(g *guest) {
 		for i := 0; i < len(g.clocks.List) && !g.loose; i++ {
-			if own := &g.clocks.List[i]; own.Clashes(sum, j.rule.epsilon) {
+			if own := &g.clocks.List[i]; own.Clashes(sum, j.rule.epsilon) && g.exposes(own) {
 				t.Add(own, g)
 			}
 		}

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -82,7 +81,7 @@ type seal struct {
 }
 
 // troubledLog has members that join, change and meet with some troubles at all times. seals lists those that are given up on after each entry.
-func troubledLog(seed uint64, kinds []string) (log []entry, seals [groupRounds][]seal) {
+func troubledLog(seed uint64, kinds []string, distortions ...func(*event.Event)) (log []entry, seals [groupRounds][]seal) {
 	rng := rand.New(rand.NewPCG(seed, 48))
 	log, channels := make([]entry, groupRounds), []int64{20, 2000}[seed%2]
 	for i := range 40 {
@@ -107,6 +106,9 @@ func troubledLog(seed uint64, kinds []string) (log []entry, seals [groupRounds][
 				m.Measured = event.Measurement{}
 			}
 			round = min(max(round, int((m.at+m.delay)/groupRound)+rng.IntN(3)+lag), groupRounds-1)
+			for _, distort := range distortions {
+				distort(&m.Event)
+			}
 			log[round].frames = append(log[round].frames, frameOf(&m.Event))
 		}
 	}
@@ -164,6 +166,17 @@ func (r *rig) playTroubles(source string, log []entry, seals [][]seal, restless 
 // outlines finishes, and gives each pair's violations, and its time that is clear. That leaves out mere moments of doubt,
 // and some times of each process.
 func (r *rig) outlines(either absences) map[string]string {
+	lines, calm := r.violatedAndClear(either)
+	for pair, spans := range calm {
+		for _, s := range spans {
+			lines[pair] = append(lines[pair], fmt.Sprintf("clear %4d-%d", (s.Lo-t0)/ms, (s.Hi-t0)/ms))
+		}
+	}
+	return texts(lines)
+}
+
+// violatedAndClear gives the two apart.
+func (r *rig) violatedAndClear(either absences) (map[string][]string, map[string][]event.Range) {
 	r.finish()
 	lines, calm, lastFrom := map[string][]string{}, map[string][]event.Range{}, map[string]int64{}
 	left := absences{}
@@ -184,10 +197,12 @@ func (r *rig) outlines(either absences) map[string]string {
 		}
 	}
 	for pair, spans := range calm {
-		for _, s := range joinRanges(without(spans, left[pair])) {
-			lines[pair] = append(lines[pair], fmt.Sprintf("clear %4d-%d", (s.Lo-t0)/ms, (s.Hi-t0)/ms))
-		}
+		calm[pair] = joinRanges(without(spans, left[pair]))
 	}
+	return lines, calm
+}
+
+func texts(lines map[string][]string) map[string]string {
 	texts := map[string]string{}
 	for pair, own := range lines {
 		slices.Sort(own)
@@ -288,6 +303,13 @@ func TestMembersInTroubleTogetherCostByTheirNumber(t *testing.T) {
 			}
 			return member%2 == 0
 		},
+		"quick return": func(r *rig, ev *event.Event, member, second int64) bool {
+			if member%2 == 1 && second == 0 {
+				r.Retire(ev.Process)
+				restarted(ev)
+			}
+			return true
+		},
 		"return": func(r *rig, ev *event.Event, member, second int64) bool {
 			if member%2 == 1 && second == 0 {
 				r.Retire(ev.Process)
@@ -324,19 +346,4 @@ func TestTheReportNamesAMemberWhoseTroubleGoesOn(t *testing.T) {
 func (r *rig) sumUpNothing() {
 	r.config.SumUpNoDoubts()
 	r.restore()
-}
-
-func TestMembersWhoseErrorsDependOnThePartnerCostByTheirNumber(t *testing.T) {
-	skipIfShort(t)
-	t.Parallel()
-	bug := knownbug.Open(t, "crashes-in-a-group")
-	stored := storedFor(t, strings.Replace(anyPairs, "when: ", "when: a.ch > 0 && b.ch > 0 && ", 1), func(_ *rig, ev *event.Event, _, second int64) bool {
-		if second == 0 {
-			ev.State, _ = event.NewState()
-		}
-		return true
-	})
-	if stored >= 20 {
-		bug.Shows("%d verdicts were stored for each member", stored)
-	}
 }

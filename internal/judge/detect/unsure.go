@@ -141,7 +141,11 @@ func (g *guest) sureTo() int64 {
 // doubtUnsure has a guest's pairs publish for themselves, if their clear time may have exceptions.
 func (d *Detector) doubtUnsure(g *guest) {
 	for _, u := range g.track.Unsure(g.To) {
-		if !g.loose && !g.pending && (u.Bad || u.Then != nil && g.rule.join.mayClash(&u)) {
+		switch j := g.rule.join; {
+		case g.loose || g.pending || g.covers(u.Range) || !u.Bad && (u.Then == nil || !j.mayClash(&u)):
+		case d.swamped(j):
+			d.spreadBlanket(g, event.Range{Lo: u.Lo, Hi: min(u.Hi, g.label)})
+		default:
 			d.loosenInTurn(g.track)
 		}
 	}

@@ -287,7 +287,7 @@ func (d *Detector) doubtClock(from track.At) {
 	}
 	for _, g := range w.guests {
 		if g.begun {
-			g.doubt(g.label)
+			g.doubtClockFrom(d, from)
 		}
 	}
 }

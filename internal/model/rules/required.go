@@ -42,18 +42,23 @@ func strictFields(e ast.Expr, side sides) (names []string) {
 	return names
 }
 
-// Failure returns the error of a state that has one with any partner, or nothing. A part that can be evaluated may be false, which would end the matter.
-func (all Required) Failure(s event.State) (message string) {
+// Failure returns the error of a state that can make the condition true in neither of its roles, or nothing. always says
+// that it has one with any partner. Otherwise a part that can be evaluated may be false, which would end the matter.
+func (all Required) Failure(s event.State, roles Role) (message string, always bool) {
 	has := map[string]bool{}
 	for f := range s.Fields() {
 		has[f.Name] = true
 	}
-	for _, names := range slices.Backward(all) {
-		missing := slices.IndexFunc(names, func(name string) bool { return !has[name] })
-		if missing < 0 {
-			return ""
+	always = true
+	for i, names := range slices.Backward(all) {
+		if missing := slices.IndexFunc(names, func(name string) bool { return !has[name] }); missing < 0 {
+			always = false
+		} else {
+			message, roles = "no such key: "+names[missing], roles&^(RoleA<<(i%2))
 		}
-		message = "no such key: " + names[missing]
 	}
-	return message
+	if roles != 0 {
+		return "", false
+	}
+	return message, always
 }
