@@ -71,7 +71,7 @@ func (r *Restore) Run(ctx context.Context, progress func(bytes int)) error {
 		return restoreCutOff(r.Dir)
 	}
 	return backup.FillFolder(r.Dir, restoringFile, func() error {
-		if err := backup.CheckRoom(r.Dir, r.From.Bytes(r.Shards()...)); err != nil {
+		if err := backup.CheckRoom(r.Dir, r.From.LeastRoom(r.Shards()...)); err != nil {
 			return err
 		}
 		return r.fill(ctx, cfg, progress)
@@ -80,8 +80,15 @@ func (r *Restore) Run(ctx context.Context, progress func(bytes int)) error {
 
 func (r *Restore) fill(ctx context.Context, cfg *Config, progress func(int)) error {
 	roster := r.roster()
-	for _, shard := range r.Shards() {
-		if err := r.From.CopyShard(ctx, shard, cfg.shardDir(shard), progress); err != nil {
+	shards := r.Shards()
+	for i, shard := range shards {
+		var relatives []string
+		for _, other := range shards[:i] {
+			if r.From.Related(shard, other) {
+				relatives = append(relatives, cfg.shardDir(other))
+			}
+		}
+		if err := r.From.CopyShard(ctx, shard, cfg.shardDir(shard), relatives, progress); err != nil {
 			return err
 		}
 		if err := replica.AdoptCopy(cfg.FS, cfg.shardDir(shard), r.From.Shards[shard].Last, roster.Shards[shard].Holders); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/node/backup"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -25,6 +26,31 @@ func TestFilesThatCameLaterDeleteNothingAfterARestart(t *testing.T) {
 	s.start()
 	s.load(3)
 	s.check("a restart")
+}
+
+func TestARestoredNodeStoresTheCommonHistoryOfASplitOnce(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("files are shared only on Linux")
+	}
+	const saved = 2 << 20
+	members := plan(t, 3, 0, strings.Replace(oneEdge, "[a, b]", "[a, b], [c, d]", 1))
+	for i, m := range members {
+		// Each then ends its segments at other entries.
+		m.config.FS, m.config.Disk = vfs.OS{}, uint64(4+3*i)*saved
+	}
+	m := startAll(members)[0]
+	for seq := 0; seq < saved/1000; seq += 20 {
+		m.send(bulky("a", seq+1, seq+20, 1000))
+	}
+	m.change(node.Change{Add: newcomers(t, members, 1)[0].config.Address})
+	both := restored(t, takeBackup(t, clientOf(members), backup.Options{}), 1)
+	if linked := vfs.Linked(both[0].config.Dir); linked < saved/2 {
+		t.Errorf("%d bytes of %d are stored once", linked, saved)
+	}
+	if got, want := startAll(both)[0].events("a"), m.events("a"); got != want || strings.Count(got, "\n") != 2100 {
+		t.Errorf("it has %d bytes of events, and the source %d", len(got), len(want))
+	}
 }
 
 func TestARefilledNodeStoresTheCommonHistoryOfASplitOnce(t *testing.T) {

@@ -196,7 +196,19 @@ func CheckCopy(fsys vfs.FS, dir string, last uint64) error {
 	return wal.CheckCopy(fsys, path.Join(dir, logDir), m.Oldest, last)
 }
 
-// AdoptCopy makes such a folder that of a member of a new group, whatever members its log names.
+// InLog reports whether the part is of the log, and not of the checkpoint.
+func (p Part) InLog() bool { return path.Dir(p.Name) == logDir }
+
+// RealignCopy is wal.Realign for a folder that is to get a Snapshot's parts. The relatives have been adopted.
+func RealignCopy(fsys vfs.FS, dir string, relatives []string) (*wal.Realignment, error) {
+	logs := make([]string, len(relatives))
+	for i, relative := range relatives {
+		logs[i] = path.Join(relative, logDir)
+	}
+	return wal.Realign(fsys, path.Join(dir, logDir), logs)
+}
+
+// AdoptCopy makes a folder of a Snapshot's parts that of a member of a new group, whatever members its log names.
 func AdoptCopy(fsys vfs.FS, dir string, last uint64, voters []uint64) error {
 	// No folder was born then, so the member knows that it has been put back.
 	if err := vfs.WriteFile(fsys, path.Join(dir, birthFile), vfs.Seal([]byte("1"))); err != nil {

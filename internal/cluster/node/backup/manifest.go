@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -138,26 +137,4 @@ func (b *Backup) Bytes(shards ...int) (sum int64) {
 		}
 	}
 	return sum
-}
-
-// CopyShard copies and checks a shard's files.
-func (b *Backup) CopyShard(ctx context.Context, shard int, to string, progress func(bytes int)) error {
-	buffer := make([]byte, maxPiece)
-	for _, f := range b.Shards[shard].Files {
-		from, err := os.Open(path.Join(shardDir(b.dir, shard), f.Name))
-		if err != nil {
-			return err
-		}
-		sum, err := writeFile(path.Join(to, f.Name), f.Size, buffer, func(piece []byte, offset int64) error {
-			progress(len(piece))
-			return errors.Join(context.Cause(ctx), vfs.ReadFull(from, piece, offset))
-		})
-		if err := errors.Join(err, from.Close()); err != nil {
-			return err
-		}
-		if sum != f.Sum {
-			return damaged(from.Name(), "fails its checksum")
-		}
-	}
-	return nil
 }
