@@ -14,6 +14,8 @@
 | Pass a lull only if the step that ended it lacked news | Rejected on paper. A fault moves the later hops too, so a late partition could again undo a convergence. |
 | Replay for every lull | The work grows with the square of a run's length. Hence the limit of 32, spent first on convergence. |
 
+[A later fix](bug-lab-later-fault-moves-replay.md) leaves every later fault out of the replay, and needs no limit.
+
 **Tests.** `TestAFaultThatChangesNoStateChangesNoFigure` adds slight faults to random scenarios, and demands the same true figures wherever the true trace is the same. `TestWithoutAReplayTheRangeHoldsWhatOneWouldShow` stands for the live engine.
 
 **Cost.** Up to 32 more plays of a run's towers, without the detector. On `live`, fewer winners under pauses and network faults.

@@ -17,3 +17,4 @@ So a member that accepts every request and lets each hang has the `--no-answer` 
 **Cost.** A rule with `for` counts anew, a timeout later, when a member goes from an answer to silence with the same state. An unreachable member takes two sockets in place of one.
 
 **Tests.** `TestOneHungRequestDoesNotJoinTheAnswersAroundIt`, `TestNothingIsClaimedOfRequestsThatHangBesideAnswers` and `TestATargetThatIsBrieflyReachableIsReached`.
+On a real etcd with frozen, slow and killed members, each lost quorum was proven. "No leader" was not while one request in 3 s hung, and was once they stopped hanging.

@@ -11,13 +11,13 @@ All are from the simulator and seed 1. Brackets hold 95% intervals.
 |---|---|---|---|---|
 | 0 | 2.35 / 2.87 | Lock-free, 0.516 (0.266–0.765) | 1.13 / 1.44 | Lock-free, 0.301 (0.192–0.409) |
 | 1 | 2.37 / 2.88 | Lock-free, 0.512 (0.262–0.763) | 1.17 / 1.44 | Lock-free, 0.267 (0.161–0.373) |
-| 3 | 2.34 / 2.91 | Lock-free, 0.569 (0.299–0.838) | 1.31 / 1.46 | Lock-free, 0.146 (0.01–0.282) |
-| 10 | 2.47 / 3.08 | Lock-free, 0.608 (0.31–0.906) | 1.66 / 1.54 | No winner |
-| 30 | 2.7 / 3.14 | Lock-free, 0.443 (0.0781–0.807) | 2.29 / 1.57 | Locking, 0.724 (0.56–0.888) |
-| 100 | 4.49 / 3.45 | Locking, 1.04 (0.521–1.55) | 3.35 / 1.73 | Locking, 1.63 (1.46–1.8) |
+| 3 | 2.45 / 2.91 | Lock-free, 0.462 (0.175–0.75) | 1.31 / 1.46 | Lock-free, 0.146 (0.01–0.282) |
+| 10 | 2.91 / 3.08 | No winner | 1.66 / 1.54 | No winner |
+| 30 | 4.25 / 3.14 | Locking, 1.11 (0.622–1.6) | 2.29 / 1.57 | Locking, 0.724 (0.56–0.888) |
+| 100 | 6.88 / 3.45 | Locking, 3.43 (3.03–3.82) | 3.35 / 1.73 | Locking, 1.63 (1.46–1.8) |
 
 Dropping the locks gains about a fifth while stale reads are rare. **For time in violation, the modes cross over between 1 and 30 stale reads a second; for
-convergence, between 10 and 100.** Under a lock a stale read never causes a conflict. Lock-free, at 10 a second, fewer than one in a hundred needs any recovery.
+convergence, between 3 and 30.** Under a lock a stale read never causes a conflict. Lock-free, at 10 a second, fewer than one in a hundred needs any recovery.
 
 The published speed-up from dropping locks is 2 to 15. The simulator finds such figures only where some towers have many neighbours, all of
 which one lock holds up. Its locks cost one round trip, so it is a harder test than one lock per edge taken in turn.
@@ -41,7 +41,7 @@ These ran with 20 trials and a sweep of `[0]`. The graphs are public and are not
 
 | From | Recovery, ms | Ahead, by ms |
 |---|---|---|
-| A perturbation of one tower | 0.275 / 0.539 | Lock-free, 0.263 (0.166–0.361) |
+| A perturbation of one tower | 0.275 / 0.539 | Lock-free, 0.264 (0.166–0.361) |
 | A crash of 40 ms | 1.56 / 1.71 | Lock-free, 0.142 (0.00747–0.277) |
 | A pause of 30 ms during convergence | 0.605 / 0.714 | No winner |
 

@@ -16,7 +16,7 @@ That code knew only when faults end, had a different test of a lull for each vie
 | **When it first changes a state, stops a process or hits a message** | Chosen. For pauses and network faults it was [not enough](bug-lab-idle-strike.md), and `sim` now makes that second run where it matters. |
 
 One limit remains. Take two runs that are the same until a crash or a change of state strikes in a lull. One would have stayed calm, and the other would not, but the fault hides which.
-Either a later fault undoes a true convergence, or it passes a lull that would have ended. The lab does the second.
+Either a later fault undoes a true convergence, or it passes a lull that would have ended. The lab did the second, until [a replay without any later fault](bug-lab-later-fault-moves-replay.md) settled it for convergence on `sim`.
 
 ## Time that the monitor cannot judge
 
@@ -29,7 +29,7 @@ The figure now takes that time from the true states, as it does the program's go
 The clocks can show a conflict before the fault that caused it. The views used to guess, from the margin and from which towers the fault touched. Now the true clock says whether a fault struck in a lull.
 
 The first version passed any lull of a view that overlapped such a true lull. Clock error can split a true lull in two, and a later fault then passed the first part, where with no fault the second had counted.
-So a view's lull must also reach the strike, within the clocks' error, or end in time that the monitor could not judge.
+So a view's lull also had to reach the strike. Now the views only date the lulls that the true states pass, and the first part counts with or without a fault.
 
 ## Winners
 

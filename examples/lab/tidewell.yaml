@@ -8,7 +8,7 @@ towers_per_process: 50
 
 trials: 50
 duration: 200ms
-hold: 80ms                    # how long a legitimate state must last, unless a fault ends it
+hold: 80ms                    # how long a legitimate state must last, if left alone
 reaction: 500us               # mean time from seeing a conflict to acting on it
 
 network: {delay: 200us, slow_share: 0.01, slow_delay: 5ms}

@@ -10,99 +10,119 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/world"
 )
 
-// history finds the legitimate states of one run. Convergence and recovery are both the
-// wait for one, by the same test in every view. The true disorder includes all of
-// Proven's and lies within All's, which is why the range holds the truth.
+// history finds the legitimate states of one run. The true states say which lulls count, and each view
+// dates them. The true disorder includes all of Proven's and lies within All's, which is why the range holds the truth.
 type history struct {
 	s        *scenario.Scenario
 	disorder [views][]stretch
-	// margin is how far the monitor's times may be from true time.
-	margin time.Duration
-	// strikes are the times at which faults struck, in order.
-	strikes []time.Duration
+	// lulls are the times between the true disorder, in order.
+	lulls []stretch
+	// strikes are the times at which faults struck, in order, and direct those of them that were not Indirect.
+	strikes, direct []time.Duration
 	// spells holds the network faults that struck at all.
 	spells map[uint64]bool
-	// cuts holds the strikes that may have cut a true lull short, in order.
-	cuts []cut
-	// replayed holds what replay showed of each lull, by its start, and failure is the program's in a replay.
+	// replayed holds what replay showed from each time, and failure is the program's in a replay.
 	replay   Replay
-	replayed map[time.Duration]undisturbed
+	replayed map[time.Duration]bool
 	failure  error
-	// searched is where each view's last search ended. Going on from there keeps a
-	// restless run from being read to its end for every fault.
-	searched [views]time.Duration
 }
 
-type cut struct {
-	world.Strike
-	lull stretch
-}
-
-func newHistory(s *scenario.Scenario, disorder [views][]stretch, margin time.Duration, strikes []world.Strike, replay Replay) *history {
-	h := &history{s: s, disorder: disorder, margin: margin, spells: map[uint64]bool{}, replay: replay, replayed: map[time.Duration]undisturbed{}}
+func newHistory(s *scenario.Scenario, disorder [views][]stretch, strikes []world.Strike, replay Replay) *history {
+	h := &history{s: s, disorder: disorder, spells: map[uint64]bool{}, replay: replay, replayed: map[time.Duration]bool{}}
+	var from time.Duration
+	for _, next := range append(slices.Clip(disorder[True]), stretch{from: s.Duration}) {
+		if from < next.from {
+			h.lulls = append(h.lulls, stretch{from: from, to: next.from})
+		}
+		from = next.to
+	}
 	slices.SortFunc(strikes, func(a, b world.Strike) int { return cmp.Compare(a.At, b.At) })
 	for _, strike := range strikes {
 		if strike.At >= s.Duration || strike.Spell != 0 && h.spells[strike.Spell] {
 			continue
 		}
-		h.strikes, h.spells[strike.Spell] = append(h.strikes, strike.At), true
-		lull := h.lullAt(strike.At)
-		if lull.from >= strike.At || strike.Indirect && lull.to >= s.Duration {
-			continue
+		if h.strikes, h.spells[strike.Spell] = append(h.strikes, strike.At), true; !strike.Indirect {
+			h.direct = append(h.direct, strike.At)
 		}
-		// A direct strike settles it, which saves the replay.
-		for n := len(h.cuts) - 1; !strike.Indirect && n >= 0 && h.cuts[n].Indirect && h.cuts[n].lull == lull; n-- {
-			h.cuts = h.cuts[:n]
-		}
-		h.cuts = append(h.cuts, cut{strike, lull})
 	}
 	return h
 }
 
-// settling is the time from start to the next legitimate state. Calls must be in order of start.
-func (h *history) settling(start time.Duration) (r Reading) {
+// converged reports whether a lull began with a legitimate state. A replay knows nothing of later faults, so none can change that.
+func (h *history) converged(view View, lull stretch) bool {
+	switch {
+	case h.replay != nil:
+		return h.wouldLast(lull.from)
+	case lull.from+h.s.Hold > h.s.Duration:
+		return false
+	case view == All:
+		// A fault hides how the lull would have gone on, and may also have stopped the step that was to end it.
+		return lull.to-lull.from >= h.s.Hold && !anyWithin(h.strikes, lull.from, lull.from+h.s.Hold)
+	default:
+		return h.recovered(view, lull)
+	}
+}
+
+// recovered reports whether a lull ends a recovery. What follows the next direct strike is that fault's to answer for.
+// That also spares a replay of a whole hold for every fault.
+func (h *history) recovered(view View, lull stretch) bool {
+	switch {
+	case lull.to-lull.from >= h.s.Hold || anyWithin(h.direct, lull.from, lull.to):
+		return true
+	case h.replay != nil:
+		return h.wouldLast(lull.from)
+	default:
+		// A pause or a network fault takes the blame, but not at the top of the range, so that no winner rests on it.
+		return view != All && lull.to < h.s.Duration && anyWithin(h.strikes, lull.from, lull.to)
+	}
+}
+
+// search finds the lulls that pass a test.
+type search struct {
+	*history
+	counts func(View, stretch) bool
+	// reached is the lull at which each view's last search ended. Going on from there keeps a
+	// restless run from being read to its end for every fault.
+	reached [views]int
+}
+
+func (h *history) search(counts func(View, stretch) bool) *search {
+	return &search{history: h, counts: counts}
+}
+
+// wait is the time from start to the next such lull. Calls must be in order of start.
+func (s *search) wait(start time.Duration) (r Reading) {
 	for view := range views {
-		at, found := h.nextLegitimate(view, start)
-		r[view], h.searched[view] = Value{Milliseconds(at - start), !found}, at
+		at, found := s.next(view, start)
+		r[view] = Value{Milliseconds(max(at-start, 0)), !found}
 	}
 	return r
 }
 
-// nextLegitimate returns the first time, from start on, that begins a lull which lasted.
-// If there is none, it returns the earliest that a longer run could have found.
-func (h *history) nextLegitimate(view View, start time.Duration) (at time.Duration, found bool) {
-	stretches := h.disorder[view]
-	at = max(start, h.searched[view])
-	for _, next := range stretches[sort.Search(len(stretches), func(i int) bool { return stretches[i].to >= at }):] {
-		if h.lasted(view, start, at, next) {
+// next returns a view's date for that lull. If there is none, it returns the earliest that a longer run could have found.
+func (s *search) next(view View, start time.Duration) (at time.Duration, found bool) {
+	first := sort.Search(len(s.lulls), func(i int) bool { return s.lulls[i].to > start })
+	for i := first; i < len(s.lulls); i = s.reached[view] {
+		lull := stretch{from: max(s.lulls[i].from, start), to: s.lulls[i].to}
+		if at = s.calmSince(view, lull.from); at < lull.to && s.counts(view, lull) {
 			return at, true
 		}
-		at = next.to
+		s.reached[view] = max(s.reached[view], i+1)
 	}
-	return at, h.lasted(view, start, at, stretch{from: h.s.Duration})
+	return s.calmSince(view, s.s.Duration), false
 }
 
-// lasted reports whether the lull before the next stretch lasted for a hold, or until a fault cut it short.
-// One that ends sooner by itself is not legitimate, as towers were still about to act on old views.
-func (h *history) lasted(view View, start, from time.Duration, next stretch) bool {
-	if next.from-from >= h.s.Hold {
-		return true
+// calmSince returns the end of the last of a view's stretches to have begun by the given time.
+func (h *history) calmSince(view View, at time.Duration) time.Duration {
+	stretches := h.disorder[view]
+	if i := sort.Search(len(stretches), func(i int) bool { return stretches[i].from > at }); i > 0 {
+		return stretches[i-1].to
 	}
-	// Clocks can put a conflict before its cause, so the true clock says which came first.
-	for _, c := range h.cuts[sort.Search(len(h.cuts), func(i int) bool { return h.cuts[i].At > from }):] {
-		// Their error and the widening each bring it a margin forward. A crash can lose reports from any time before it.
-		if next.from <= max(from, c.lull.from) || !next.blind && c.At > next.from+2*h.margin {
-			break
-		}
-		if !c.Indirect || h.wouldHaveLasted(view, c.lull, start) {
-			return true
-		}
-	}
-	return false
+	return 0
 }
 
-// struck reports whether a fault struck after from, and by to.
-func (h *history) struck(from, to time.Duration) bool {
-	i, _ := slices.BinarySearch(h.strikes, from+1)
-	return i < len(h.strikes) && h.strikes[i] <= to
+// anyWithin reports whether any of the sorted times is after from, and by to.
+func anyWithin(times []time.Duration, from, to time.Duration) bool {
+	i, _ := slices.BinarySearch(times, from+1)
+	return i < len(times) && times[i] <= to
 }

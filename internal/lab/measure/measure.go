@@ -121,9 +121,9 @@ func Measure(o *Observer, record Record, errorOf func(tower string) time.Duratio
 		sortSpans(spans)
 		stretches[view] = disorder(spans, s.Duration)
 	}
-	h := newHistory(s, stretches, margin, record.Strikes, record.Replay)
-	r.Convergence = h.settling(0)
-	r.Recovery = h.recoveries(record.FaultEnds)
+	h := newHistory(s, stretches, record.Strikes, record.Replay)
+	r.Convergence = h.search(h.converged).wait(0)
+	r.Recovery = h.recoveries(record.FaultEnds, r.Convergence[True].Censored)
 	return r, h.failure
 }
 

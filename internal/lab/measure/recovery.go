@@ -30,20 +30,23 @@ type Recovery struct {
 
 // recoveries times each fault that left the towers at least a hold to recover in.
 // Leaving out the later ones by the clock alone favours neither quick nor slow ones.
-func (h *history) recoveries(ends []FaultEnd) (kinds [scenario.Kinds]Recovery) {
+func (h *history) recoveries(ends []FaultEnd, restless bool) (kinds [scenario.Kinds]Recovery) {
 	slices.SortStableFunc(ends, func(a, b FaultEnd) int { return cmp.Compare(a.Over, b.Over) })
+	search := h.search(h.recovered)
 	for _, f := range ends {
 		if f.Over > h.s.Duration-h.s.Hold {
 			break
 		}
-		took := h.settling(f.Over)
+		var took Reading
 		if f.Harmless || f.Spell != 0 && !h.spells[f.Spell] {
-			// The wait is not this fault's doing. But a run that never settles has not recovered.
+			// No wait is this fault's doing. But a run that never settles has not recovered.
 			for view := range took {
-				took[view].X = 0
+				took[view].Censored = restless
 			}
+		} else {
+			took = search.wait(f.Over)
 		}
-		kinds[f.Kind].add(took, h.struck(f.Over, f.Over+time.Duration(took[Likely].X*1e6)))
+		kinds[f.Kind].add(took, anyWithin(h.strikes, f.Over, f.Over+time.Duration(took[Likely].X*1e6)))
 	}
 	for kind := range kinds {
 		for view := range views {

@@ -76,8 +76,6 @@ type stretch struct {
 	from, to time.Duration
 	// closer is the edge that ended it.
 	closer int
-	// blind says that it began with time that the monitor could not judge.
-	blind bool
 }
 
 // disorder merges sorted spans into stretches.
@@ -87,7 +85,7 @@ func disorder(spans []span, duration time.Duration) (stretches []stretch) {
 		switch last := len(stretches) - 1; {
 		case s.to < 0 || s.from >= duration:
 		case last < 0 || s.from > stretches[last].to:
-			stretches = append(stretches, stretch{s.from, s.to, s.edge, s.standing == unjudged})
+			stretches = append(stretches, stretch{s.from, s.to, s.edge})
 		case s.to > stretches[last].to:
 			stretches[last].to, stretches[last].closer = s.to, s.edge
 		}

@@ -89,9 +89,9 @@ func (j *judge) update(a, b int, at time.Duration) error {
 		j.move(current, span{from: at, standing: current.standing, down: true})
 		return nil
 	}
-	conflict, err := j.matcher.Pair(*j.states[a], *j.states[b])
+	conflict, err := inConflict(j.s, j.matcher, a, b, *j.states[a], *j.states[b])
 	if err != nil {
-		return j.s.ConflictError(j.s.Graph.Names[a], j.s.Graph.Names[b], err.Error())
+		return err
 	}
 	next := span{from: at}
 	if conflict {
@@ -99,6 +99,15 @@ func (j *judge) update(a, b int, at time.Duration) error {
 	}
 	j.move(current, next)
 	return nil
+}
+
+// inConflict evaluates the program's Conflict on the states of towers a and b.
+func inConflict(s *scenario.Scenario, matcher rules.Matcher, a, b int, ofA, ofB event.State) (bool, error) {
+	conflict, err := matcher.Pair(ofA, ofB)
+	if err != nil {
+		return false, s.ConflictError(s.Graph.Names[a], s.Graph.Names[b], err.Error())
+	}
+	return conflict, nil
 }
 
 // move ends an edge's span, unless the next is more of the same.

@@ -93,11 +93,14 @@ func New(s *scenario.Scenario, seed uint64, number int) *Trial {
 }
 
 // Random returns one of a seed's independent streams.
-func Random(seed, stream uint64) *rand.Rand {
+func Random(seed, stream uint64) *rand.Rand { return rand.New(Source(seed, stream)) }
+
+// Source returns the generator of that stream.
+func Source(seed, stream uint64) *rand.PCG {
 	// PCG streams with near seeds start alike, so both halves are scrambled first.
 	scramble := rand.NewPCG(seed, stream)
 	scramble.Uint64()
-	return rand.New(rand.NewPCG(scramble.Uint64(), scramble.Uint64()))
+	return rand.NewPCG(scramble.Uint64(), scramble.Uint64())
 }
 
 // Arbitrary returns the state into which a seed throws a tower.

@@ -110,12 +110,7 @@ func TestFiguresAndWinnersAgreeWithTheTrueTrace(t *testing.T) {
 func recompute(t *testing.T, run *schedule.Trial, mode world.Mode) map[string]measure.Value {
 	t.Helper()
 	record := Record(run, mode).Record
-	x := newTrace(t, run, mode, record)
-	truth := map[string]measure.Value{"convergence": x.wait(0), "violation": x.violated()}
-	for kind := range scenario.Kinds {
-		truth[kind.String()] = x.recovery(kind, record)
-	}
-	return truth
+	return newTrace(t, run, mode, record).figures(record)
 }
 
 // agrees reports whether a reading's true value is the one wanted, and lies in its range, as its estimate does.
@@ -175,9 +170,34 @@ func TestWithoutAReplayTheRangeHoldsWhatOneWouldShow(t *testing.T) {
 		recording := Record(run, world.LockFree)
 		recording.Replay = nil
 		got, err := recording.judge(run.Scenario)
+		if seen := newTrace(t, run, world.LockFree, recording.Record).figures(recording.Record)["convergence"]; !agrees(got.Convergence, seen) {
+			t.Errorf("got %v, and the trace alone gives %v", got.Convergence, seen)
+		}
 		truth := want.Convergence[measure.True]
 		if got.Convergence[measure.True] = truth; err != nil || !agrees(got.Convergence, truth) {
 			t.Errorf("got %v, %v", got.Convergence, err)
+		}
+	})
+}
+
+// It takes two faults in one lull for either to hide the other, and hops to make such a lull a close call.
+func TestNoLaterFaultsChangeATrueConvergence(t *testing.T) {
+	eachRandomScenario(t, func(t *testing.T, r *rand.Rand, text string) {
+		if r.IntN(3) > 0 {
+			text = "topology: {kind: hexagonal, towers: 12}\ntowers_per_process: 3\nduration: 150ms\nhold: 50ms\nhop_rate: " + pick(r, "50", "100") + "\nfaults:\n"
+		}
+		text += "  - {rate: 100, kind: " + pick(r, "pause, for: 3ms", "delay, by: 5ms, for: 5ms", "loss, share: 0.5, for: 5ms") + "}\n" +
+			"  - {rate: 10, kind: " + pick(r, "perturb", "crash, for: 5ms", "stale-read, age: 10ms") + "}\n"
+		s, trial := labtest.Scenario(t, text), r.IntN(1000)
+		mode := []world.Mode{world.LockFree, world.LockFree, world.Locking}[r.IntN(3)]
+		_, before := play(t, s, trial, mode)
+		want := before.Convergence[measure.True]
+		for kind := scenario.Kind(0); kind < scenario.Kinds && !want.Censored && want.X < 149; kind++ {
+			soon, later := want.X+0.001+r.Float64()/2, min(want.X+0.001+10*r.Float64(), 150)
+			fault := randomFault(r, kind, pick(r, fmt.Sprintf("at: [%.3fms]", later), fmt.Sprintf("at: [%.3fms, %.3fms]", soon, later), fmt.Sprintf("rate: 100, from: %.3fms", soon+0.001)))
+			if _, after := play(t, labtest.Scenario(t, text+fault), trial, mode); !agrees(after.Convergence, want) {
+				t.Errorf("trial %d, %v: %v became %v, by %s", trial, mode, before.Convergence, after.Convergence, fault)
+			}
 		}
 	})
 }

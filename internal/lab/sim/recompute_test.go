@@ -19,7 +19,7 @@ type trace struct {
 	moments []moment
 	// strikes are those of crashes and of faults that changed a state, and hindered the others.
 	strikes, hindered []time.Duration
-	// spared is the same run with no pause or network fault striking after the given time.
+	// spared is the same run with no fault beginning, and no tower coming back, after the given time.
 	spared func(after time.Duration) *trace
 }
 
@@ -46,16 +46,22 @@ func strikesOf(run *schedule.Trial, record measure.Record) (strikes, hindered []
 	return strikes, hindered
 }
 
-func spare(run *schedule.Trial, record measure.Record, after time.Duration) schedule.Trial {
-	twin := *run
+// spare also returns how many of the faults' starts and restarts it kept.
+func spare(run *schedule.Trial, after time.Duration) (twin schedule.Trial, kept int) {
+	twin = *run
 	twin.Faults = nil
 	for _, f := range run.Faults {
-		early := slices.ContainsFunc(record.Strikes, func(s world.Strike) bool { return s.Spell == f.Seed && s.At <= after })
-		if early || f.Kind.Target() != "network" && (f.Kind != scenario.Pause || f.Start <= after) {
-			twin.Faults = append(twin.Faults, f)
+		if f.Start > after {
+			break
 		}
+		if f.Kind == scenario.Crash && f.End > after {
+			f.End = run.Scenario.Duration
+		} else if f.Kind == scenario.Crash {
+			kept++
+		}
+		twin.Faults, kept = append(twin.Faults, f), kept+1
 	}
-	return twin
+	return twin, kept
 }
 
 func newTrace(t *testing.T, run *schedule.Trial, mode world.Mode, record measure.Record) *trace {
@@ -63,13 +69,14 @@ func newTrace(t *testing.T, run *schedule.Trial, mode world.Mode, record measure
 	s := run.Scenario
 	x := &trace{s: s}
 	x.strikes, x.hindered = strikesOf(run, record)
-	twins := map[int]*trace{len(run.Faults): x}
+	_, all := spare(run, s.Duration)
+	twins := map[int]*trace{all: x}
 	x.spared = func(after time.Duration) *trace {
-		twin := spare(run, record, after)
-		if twins[len(twin.Faults)] == nil {
-			twins[len(twin.Faults)] = newTrace(t, &twin, mode, Record(&twin, mode).Record)
+		twin, kept := spare(run, after)
+		if twins[kept] == nil {
+			twins[kept] = newTrace(t, &twin, mode, Record(&twin, mode).Record)
 		}
-		return twins[len(twin.Faults)]
+		return twins[kept]
 	}
 	states, down := make([]lab.State, len(s.Graph.Names)), make([]bool, len(s.Graph.Names))
 	conflicts, restless := map[[2]int]bool{}, false
@@ -121,33 +128,47 @@ func (x *trace) within(times []time.Duration, from, to time.Duration) bool {
 	return slices.ContainsFunc(times, func(at time.Duration) bool { return from < at && at <= to && at < x.s.Duration })
 }
 
+// legitimate reports whether the run, left alone from that time, stays calm for a hold.
+func (x *trace) legitimate(from, _ time.Duration) bool {
+	end := from + x.s.Hold
+	return end <= x.s.Duration && !slices.ContainsFunc(x.spared(from).moments, func(m moment) bool { return !m.calm && m.to > from && m.from < end })
+}
+
+// lasts reports whether a lull was seen to go on for a hold, or until the next crash or change of state.
 func (x *trace) lasts(from, to time.Duration) bool {
 	return to-from >= x.s.Hold || x.within(x.strikes, from, to)
 }
 
-func (x *trace) staysCalm(began, since time.Duration) bool {
-	for _, m := range x.moments {
-		if m.to > began && !m.calm {
-			return x.lasts(since, m.from)
-		}
-	}
-	return x.lasts(since, x.s.Duration)
+// seemsToLast is what the live engine goes by.
+func (x *trace) seemsToLast(from, to time.Duration) bool {
+	return x.lasts(from, to) || to < x.s.Duration && x.within(x.hindered, from, to)
 }
 
-// wait is the time from start to a legitimate state.
-func (x *trace) wait(start time.Duration) measure.Value {
-	since, began := start, time.Duration(0)
-	for _, m := range x.moments {
-		switch {
-		case !m.calm && x.within(x.hindered, since, m.from) && x.spared(began).staysCalm(began, since):
-			return measure.Value{X: (since - start).Seconds() * 1000}
-		case !m.calm:
-			since, began = max(start, m.to), max(0, m.to)
-		case x.lasts(since, m.to):
+// wait is the time from start to the first lull that counts.
+func (x *trace) wait(start time.Duration, counts func(from, to time.Duration) bool) measure.Value {
+	since := start
+	for i, m := range x.moments {
+		if !m.calm {
+			since = max(start, m.to)
+		} else if last := i+1 == len(x.moments) || !x.moments[i+1].calm; last && since < m.to && counts(since, m.to) {
 			return measure.Value{X: (since - start).Seconds() * 1000}
 		}
 	}
 	return measure.Value{X: (since - start).Seconds() * 1000, Censored: true}
+}
+
+// figures returns each by its name.
+func (x *trace) figures(record measure.Record) map[string]measure.Value {
+	converged, recovered := x.legitimate, func(from, to time.Duration) bool { return x.lasts(from, to) || x.legitimate(from, to) }
+	if record.Replay == nil {
+		converged = func(from, to time.Duration) bool { return from+x.s.Hold <= x.s.Duration && x.seemsToLast(from, to) }
+		recovered = x.seemsToLast
+	}
+	truth := map[string]measure.Value{"convergence": x.wait(0, converged), "violation": x.violated()}
+	for kind := range scenario.Kinds {
+		truth[kind.String()] = x.recovery(kind, record, recovered, truth["convergence"].Censored)
+	}
+	return truth
 }
 
 func (x *trace) violated() (percent measure.Value) {
@@ -159,19 +180,20 @@ func (x *trace) violated() (percent measure.Value) {
 	return percent
 }
 
-func (x *trace) recovery(kind scenario.Kind, record measure.Record) (mean measure.Value) {
+func (x *trace) recovery(kind scenario.Kind, record measure.Record, counts func(from, to time.Duration) bool, restless bool) (mean measure.Value) {
 	timed := 0.0
 	for _, f := range record.FaultEnds {
 		if f.Kind != kind || f.Over > x.s.Duration-x.s.Hold {
 			continue
 		}
-		took, harmful := x.wait(f.Over), !f.Harmless && kind.Target() != "network"
+		took, harmful := measure.Value{Censored: restless}, !f.Harmless && kind.Target() != "network"
 		for _, strike := range record.Strikes {
 			harmful = harmful || kind.Target() == "network" && strike.Spell == f.Spell
 		}
-		if timed, mean.Censored = timed+1, mean.Censored || took.Censored; harmful {
-			mean.X += took.X
+		if harmful {
+			took = x.wait(f.Over, counts)
 		}
+		timed, mean.X, mean.Censored = timed+1, mean.X+took.X, mean.Censored || took.Censored
 	}
 	mean.X /= max(timed, 1)
 	return mean

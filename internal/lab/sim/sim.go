@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/check"
@@ -30,10 +29,13 @@ type Recording struct {
 // engine implements world.Engine.
 type engine struct {
 	Recording
-	trial     *schedule.Trial
-	world     *world.World
-	now       time.Duration
-	encode    func(lab.State) event.State
+	trial  *schedule.Trial
+	world  *world.World
+	now    time.Duration
+	encode func(lab.State) event.State
+	// outages are those still to come.
+	outages []schedule.Outage
+	// reporters is nil in a replay, which no monitor watches.
 	reporters []*reporter
 }
 
@@ -53,43 +55,35 @@ func (recording Recording) judge(s *scenario.Scenario) (measure.Result, error) {
 
 // Record plays a schedule at one rate.
 func Record(trial *schedule.Trial, mode world.Mode) Recording {
-	recording := recordUntil(trial, mode, trial.Scenario.End())
-	recording.Replay = func(from, until time.Duration) measure.Record {
-		struck := map[uint64]bool{}
-		for _, strike := range recording.Strikes {
-			struck[strike.Spell] = strike.At <= from
-		}
-		calmer := *trial
-		calmer.Faults = slices.DeleteFunc(slices.Clone(trial.Faults), func(f schedule.Fault) bool {
-			return f.Kind == scenario.Pause && f.Start > from || f.Kind.Target() == "network" && !struck[f.Seed]
-		})
-		return recordUntil(&calmer, mode, until).Record
-	}
-	return recording
-}
-
-func recordUntil(trial *schedule.Trial, mode world.Mode, until time.Duration) Recording {
 	s := trial.Scenario
 	e := &engine{trial: trial, encode: s.Encoder(), reporters: make([]*reporter, len(s.Graph.Names))}
-	e.world = world.New(trial, mode, e)
+	e.start(mode)
+	e.play(s.End())
+	for _, r := range e.reporters {
+		r.stop(true)
+	}
+	e.Tally.Add(e.world.Tally)
+	e.Replay = (&replayer{trial: trial, mode: mode}).replay
+	return e.Recording
+}
+
+func (e *engine) start(mode world.Mode) {
+	s := e.trial.Scenario
+	e.world, e.outages = world.New(e.trial, mode, e), e.trial.Outages()
 	// The towers are up as long before the run as after it.
 	e.now = s.Duration - s.End()
 	for process := range s.Processes() + 1 {
 		e.world.Start(e.now, process)
 	}
-	for _, o := range trial.Outages() {
-		if o.At > until {
-			break
-		}
-		e.advance(o.At)
-		e.apply(o)
+}
+
+// play is advance, with the crashes and pauses.
+func (e *engine) play(to time.Duration) {
+	for ; len(e.outages) > 0 && e.outages[0].At < to; e.outages = e.outages[1:] {
+		e.advance(e.outages[0].At)
+		e.apply(e.outages[0])
 	}
-	e.advance(until)
-	for _, r := range e.reporters {
-		r.stop(true)
-	}
-	e.Tally.Add(e.world.Tally)
-	return e.Recording
+	e.advance(to)
 }
 
 // advance does all that is due before the given time.
@@ -115,7 +109,9 @@ func (e *engine) apply(o schedule.Outage) {
 	default:
 		e.world.Crash(o.Target)
 		for tower, end := e.trial.Scenario.Towers(o.Target); tower < end; tower++ {
-			e.reporters[tower].stop(false)
+			if e.reporters != nil {
+				e.reporters[tower].stop(false)
+			}
 			e.Changes = append(e.Changes, measure.Change{At: e.now, Tower: tower, Down: true})
 		}
 	}
@@ -130,6 +126,9 @@ func (e *engine) Ended(f world.FaultEnd) {
 }
 
 func (e *engine) Attach(tower int) world.Monitor {
+	if e.reporters == nil {
+		return unwatched{e, tower}
+	}
 	stream := event.Stream{Process: e.trial.Scenario.Graph.Names[tower], Incarnation: 1}
 	if previous := e.reporters[tower]; previous != nil {
 		stream.Incarnation = previous.next.Incarnation + 1

@@ -6,12 +6,14 @@ import (
 )
 
 // task is something to do later. If it is a tower's, it waits out that tower's
-// pauses and dies with it.
+// pauses and dies with it. It is handed what it acts on, and holds nothing that changes, so a fork can run it too.
 type task struct {
 	at    time.Duration
 	order uint64
+	do    func(*World)
+	// A tower's has these in place of do.
 	tower *tower
-	do    func()
+	act   func(*tower)
 }
 
 // agenda is a heap of tasks. Those due together keep the order they were added in.
@@ -20,9 +22,16 @@ type agenda struct {
 	added uint64
 }
 
-func (a *agenda) add(at time.Duration, t *tower, do func()) {
+func (a *agenda) add(t task) {
 	a.added++
-	heap.Push(a, &task{at, a.added, t, do})
+	t.order = a.added
+	heap.Push(a, &t)
+}
+
+func (w *World) at(at time.Duration, do func(*World)) { w.agenda.add(task{at: at, do: do}) }
+
+func (t *tower) at(at time.Duration, act func(*tower)) {
+	t.w.agenda.add(task{at: at, tower: t, act: act})
 }
 
 func (a *agenda) Len() int      { return len(a.tasks) }

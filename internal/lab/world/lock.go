@@ -2,11 +2,8 @@ package world
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/lab/schedule"
 )
 
 // The locking mode uses a lock service, as one would use etcd or ZooKeeper. One
@@ -58,7 +55,7 @@ func (t *tower) ask(round int, patience time.Duration) {
 		m.Kind = Request
 	}
 	t.w.send(m, t.Rand)
-	t.after(patience, func() { t.ask(round, min(2*patience, t.w.Locking.Lease/2)) })
+	t.after(patience, func(t *tower) { t.ask(round, min(2*patience, t.w.Locking.Lease/2)) })
 }
 
 func (t *tower) granted(m *Message) {
@@ -84,7 +81,7 @@ func (t *tower) granted(m *Message) {
 // no time to decide, and never fails.
 type lockService struct {
 	w      *World
-	random *rand.Rand
+	random dice
 	locks  []lock
 }
 
@@ -98,7 +95,7 @@ type lock struct {
 }
 
 func newLockService(w *World) *lockService {
-	return &lockService{w, schedule.Random(^w.trial.Seed, uint64(len(w.towers))), make([]lock, len(w.towers))}
+	return &lockService{w, newDice(^w.trial.Seed, uint64(len(w.towers))), make([]lock, len(w.towers))}
 }
 
 func (s *lockService) receive(m *Message) {
@@ -108,7 +105,7 @@ func (s *lockService) receive(m *Message) {
 	}
 	switch {
 	case m.Kind == Release:
-		s.w.send(Message{Kind: Released, From: m.To, To: m.From, Ticket: m.Ticket}, s.random)
+		s.w.send(Message{Kind: Released, From: m.To, To: m.From, Ticket: m.Ticket}, s.random.Rand)
 		if m.Ticket >= l.ticket {
 			// Counting past the ticket disarms any of its requests still on the way.
 			l.ticket, l.waiting = m.Ticket+1, false
@@ -162,10 +159,10 @@ func (s *lockService) grant(tower int) {
 			m.News = append(m.News, news)
 		}
 	}
-	s.w.send(m, s.random)
-	s.w.agenda.add(expires, nil, func() {
-		if l.held && l.expires == expires {
-			s.free(tower)
+	s.w.send(m, s.random.Rand)
+	s.w.at(expires, func(w *World) {
+		if l := &w.service.locks[tower]; l.held && l.expires == expires {
+			w.service.free(tower)
 		}
 	})
 }

@@ -39,7 +39,7 @@ func (r *rig) Ended(FaultEnd)           {}
 func (r *rig) Attach(tower int) Monitor { return watcher{r, tower} }
 
 func (r *rig) Carry(m *Message) {
-	r.agenda.add(m.Due, nil, func() {
+	r.at(m.Due, func(*World) {
 		if r.intercept == nil || !r.intercept(m) {
 			r.deliver(m)
 		}

@@ -54,7 +54,7 @@ type Message struct {
 type spell struct {
 	schedule.Fault
 	// random picks the messages to lose. It is the spell's own, so that one that loses none changes nothing.
-	random *rand.Rand
+	random dice
 	struck bool
 }
 
@@ -68,8 +68,8 @@ func (f *spell) hits(m *Message, towers int) bool {
 	case f.Kind == scenario.Delay:
 		return f.By > 0
 	case f.Kind == scenario.Loss:
-		if f.random == nil {
-			f.random = schedule.Random(f.Seed, uint64(m.From)) // so live processes draw differently
+		if f.random.Rand == nil {
+			f.random = newDice(f.Seed, uint64(m.From)) // so live processes draw differently
 		}
 		return f.random.Float64() < f.Share
 	default:
@@ -105,7 +105,7 @@ func (w *World) send(m Message, random *rand.Rand) {
 }
 
 // Accept keeps a message until it is due.
-func (w *World) Accept(m *Message) { w.agenda.add(m.Due, nil, func() { w.deliver(m) }) }
+func (w *World) Accept(m *Message) { w.at(m.Due, func(w *World) { w.deliver(m) }) }
 
 // countArrival leaves out a message's wait for a paused tower, which is not the network's doing.
 func (w *World) countArrival(m *Message) {
@@ -131,6 +131,6 @@ func (w *World) deliver(m *Message) {
 		w.service.receive(m)
 	case m.To < len(w.towers) && w.towers[m.To] != nil:
 		t := w.towers[m.To]
-		t.run(func() { t.receive(m) })
+		t.run(func(t *tower) { t.receive(m) })
 	}
 }

@@ -14,6 +14,8 @@ type tower struct {
 	lab.Tower
 	w       *World
 	monitor Monitor
+	// random is where Rand comes from.
+	random dice
 	// news is its own state, as it sends it. Messages share it, so it is replaced
 	// and never changed.
 	news []News
@@ -36,16 +38,16 @@ type change struct {
 }
 
 func (w *World) startTower(id int, state lab.State, seed uint64) *tower {
-	t := &tower{w: w, monitor: w.engine.Attach(id), news: []News{{}}, pausedUntil: w.now}
-	t.Tower = lab.Tower{ID: id, Neighbours: w.Graph.Neighbours[id], Rand: schedule.Random(^seed, uint64(id))}
+	t := &tower{w: w, monitor: w.engine.Attach(id), random: newDice(^seed, uint64(id)), news: []News{{}}, pausedUntil: w.now}
+	t.Tower = lab.Tower{ID: id, Neighbours: w.Graph.Neighbours[id], Rand: t.random.Rand}
 	t.versions = make([]int64, len(t.Neighbours))
 	for _, n := range t.Neighbours {
 		t.View = append(t.View, w.trial.Initial[n])
 	}
 	w.towers[id] = t
 	t.set(state)
-	w.agenda.add(max(w.now, 0), t, func() {
-		t.after(time.Duration(t.Rand.Int64N(int64(w.Refresh))), t.refresh)
+	t.at(max(w.now, 0), func(t *tower) {
+		t.after(time.Duration(t.Rand.Int64N(int64(w.Refresh))), (*tower).refresh)
 		t.planHop()
 		t.wake()
 	})
@@ -54,17 +56,17 @@ func (w *World) startTower(id int, state lab.State, seed uint64) *tower {
 
 // run does something now, or when the tower's pause is over, or never if the
 // tower has crashed.
-func (t *tower) run(do func()) {
+func (t *tower) run(act func(*tower)) {
 	switch {
 	case t.w.towers[t.ID] != t:
 	case t.w.now < t.pausedUntil:
-		t.w.agenda.add(t.pausedUntil, t, do)
+		t.at(t.pausedUntil, act)
 	default:
-		do()
+		act(t)
 	}
 }
 
-func (t *tower) after(d time.Duration, do func()) { t.w.agenda.add(t.w.now+d, t, do) }
+func (t *tower) after(d time.Duration, act func(*tower)) { t.at(t.w.now+d, act) }
 
 // rise returns a number above last, and above any that an earlier incarnation had.
 func (t *tower) rise(last int64) int64 { return max(last+1, int64(t.w.now)) }
@@ -89,7 +91,7 @@ func (t *tower) broadcast(kind MessageKind) {
 func (t *tower) refresh() {
 	t.monitor.Beat()
 	t.broadcast(Refresh)
-	t.after(t.w.Refresh, t.refresh)
+	t.after(t.w.Refresh, (*tower).refresh)
 }
 
 func (t *tower) receive(m *Message) {
@@ -140,7 +142,7 @@ func (t *tower) suffer(f *schedule.Fault) {
 		// the monitor reads that clock, so the program is none the worse.
 		t.w.Tally.Delivered[f.Kind]++
 		t.monitor.Beat()
-		t.w.agenda.add(f.End, t, func() {
+		t.at(f.End, func(t *tower) {
 			t.monitor.Beat()
 			t.ended(f.Kind, false)
 		})
@@ -186,7 +188,7 @@ func (t *tower) spendStale(misled bool) {
 func (t *tower) wake() {
 	if !t.waking && !t.lock.wanted && (len(t.stale) > 0 || t.w.Program.Enabled(&t.Tower)) {
 		t.waking = true
-		t.after(exponential(t.Rand, t.w.Reaction), func() {
+		t.after(exponential(t.Rand, t.w.Reaction), func(t *tower) {
 			t.waking = false
 			t.act()
 		})
@@ -195,7 +197,7 @@ func (t *tower) wake() {
 
 func (t *tower) planHop() {
 	if t.w.HopRate > 0 {
-		t.after(time.Duration(min(t.Rand.ExpFloat64()/t.w.HopRate, 1e6)*1e9), func() {
+		t.after(time.Duration(min(t.Rand.ExpFloat64()/t.w.HopRate, 1e6)*1e9), func(t *tower) {
 			t.hopping = true
 			t.act()
 			t.planHop()

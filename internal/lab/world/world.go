@@ -205,9 +205,9 @@ func (w *World) Step(now time.Duration) {
 	}
 	next := heap.Pop(&w.agenda).(*task)
 	if next.tower == nil {
-		next.do()
+		next.do(w)
 	} else {
-		next.tower.run(next.do)
+		next.tower.run(next.act)
 	}
 }
 
@@ -216,10 +216,10 @@ func (w *World) strike(f *schedule.Fault) {
 	switch target := f.Kind.Target(); {
 	case target == "network" && w.service != nil:
 		w.Tally.Delivered[f.Kind]++ // every World obeys it, and one counts it
-		w.agenda.add(f.End, nil, func() { w.engine.Ended(FaultEnd{Kind: f.Kind, Spell: f.Seed}) })
+		w.at(f.End, func(w *World) { w.engine.Ended(FaultEnd{Kind: f.Kind, Spell: f.Seed}) })
 	case target == "tower" && w.towers[f.Target] != nil:
 		t := w.towers[f.Target]
-		t.run(func() { t.suffer(f) })
+		t.run(func(t *tower) { t.suffer(f) })
 	}
 }
 
