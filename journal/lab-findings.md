@@ -28,7 +28,7 @@ which one lock holds up. Its locks cost one round trip, so it is a harder test t
 | 2 ms messages, and runs of 400 ms | 14.3 / 20.1 | Lock-free, 5.8 (3.71–7.9) |
 | Maximal matching | 10.5 / 16.4 | Lock-free, 5.94 (4.63–7.26) |
 | COST 259 siemens1, handover pairs: up to 13 neighbours | 1.54 / 2.36 | Lock-free, 0.816 (0.554–1.08) |
-| COST 259 siemens1, interference pairs: up to 145 | 1.4 / 8.81 | Lock-free, 7.42 (6.31–8.52) |
+| COST 259 siemens1, interference pairs: up to 145 | 1.53 / 8.81 | Lock-free, 7.28 (6.17–8.4) |
 | DIMACS `homer` | 0.885 / 1.97 | Lock-free, 1.09 (0.873–1.3) |
 | DIMACS `miles250` | 1.01 / 2.38 | Lock-free, 1.37 (0.959–1.78) |
 | DIMACS `le450_15a` | 1.28 / 4.87 | Lock-free, 3.59 (2.88–4.3) |
