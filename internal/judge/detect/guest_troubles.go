@@ -181,6 +181,7 @@ func (p *pair) takeOverChain(d *Detector, a, b *guest) {
 	}
 	if links > 0 && p.at <= chain.Hi+p.rule.reach() {
 		d.outOfTurn(&p.predicate, func(h *worker) {
+			endless = endless || p.truncatedIn(chain.Lo, chain.Hi)
 			p.tracker(h).Recall(stretch.Doubt{Reason: chain.Reason, Message: chain.Message}, chain.Range, endless)
 		})
 	}

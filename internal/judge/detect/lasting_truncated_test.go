@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -12,7 +11,6 @@ import (
 // The gap with which a and b begin is long published when they first match. A large group has no pair for them until then.
 func TestAnUnknownPastOutlastsALongFirstGap(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "poll-starts-midway")
 	gap := func(ev *event.Event) { ev.Gap = true }
 	for _, others := range []int{0, 300} {
 		r := newRig(t, "epsilon: 5ms\nrules: [{name: r, over: pairs, processes: ['*'], for: 1h, when: a.ch == b.ch}]")
@@ -35,10 +33,6 @@ func TestAnUnknownPastOutlastsALongFirstGap(t *testing.T) {
 			}
 		}
 		r.finish()
-		if others > 0 && r.statusAt(15_000) == verdict.Clear {
-			bug.Shows("in a large group the stretch is clear")
-			return
-		}
 		r.expectAt(15_000, verdict.Uncertain)
 		r.expectAt(17_000, verdict.Clear)
 	}
