@@ -3,6 +3,7 @@ package detect_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -21,6 +22,8 @@ type cutFleet struct {
 	members  int
 	channels int64
 	listed   bool
+	// churns says that some join late, and some leave.
+	churns bool
 	// changeAt is when the rule changes, if it does.
 	changeAt int64
 }
@@ -38,6 +41,8 @@ type cutMember struct {
 	cuts  []event.Range
 	at    int64
 	state *heldState
+	// leaves is when it closes for good.
+	leaves int64
 }
 
 func (f cutFleet) source(epsilon int) string {
@@ -56,7 +61,12 @@ func (f cutFleet) play(r *rig, restless bool) (states []*heldState) {
 	const step, end = 250, 40_000
 	rng, members := rand.New(rand.NewPCG(f.seed, 35)), make([]*cutMember, f.members)
 	for i := range members {
-		m := &cutMember{name: fmt.Sprint("db-", i), at: rng.Int64N(step)}
+		m := &cutMember{name: fmt.Sprint("db-", i), at: rng.Int64N(step), leaves: math.MaxInt64}
+		if f.churns && i%5 == 3 {
+			m.leaves = 3000 + rng.Int64N(25_000)
+		} else if f.churns && i%10 == 4 {
+			m.at += rng.Int64N(15_000)
+		}
 		for from := 2000 + rng.Int64N(1+int64(f.seed%2)*4000); i%2 == 1 && len(m.cuts) <= i%8/7*int(f.seed%2); from += 500 + rng.Int64N(2000) {
 			m.cuts = append(m.cuts, event.Range{Lo: from, Hi: from + 5500 + rng.Int64N(8000)})
 			from = m.cuts[len(m.cuts)-1].Hi
@@ -93,6 +103,9 @@ func (m *cutMember) send(r *rig, rng *rand.Rand, channels int64) (opened *heldSt
 	if changes = changes || m.state == nil; changes {
 		parts = append(parts, ch(channel))
 	}
+	if m.at >= m.leaves {
+		parts = append(parts, ends)
+	}
 	ev := r.draft(m.name, m.at, parts...)
 	if r.offer(frameOf(ev)); m.state != nil {
 		m.state.Hi = m.at
@@ -101,7 +114,9 @@ func (m *cutMember) send(r *rig, rng *rand.Rand, channels int64) (opened *heldSt
 		opened = &heldState{m.name, fmt.Sprint(ev.Stream, ev.Seq), channel, event.Range{Lo: m.at, Hi: m.at}}
 		m.state = opened
 	}
-	m.at += 20 + rng.Int64N(600)
+	if m.at += 20 + rng.Int64N(600); ev.Last {
+		m.at = math.MaxInt64
+	}
 	return opened
 }
 
@@ -146,8 +161,8 @@ func (r *rig) auditStates(states []*heldState) (overlaps, repeats int) {
 
 func TestSealedMembersBacklogsGiveEveryViolation(t *testing.T) {
 	for form := range 4 {
-		for seed := range 2 * *groupSeeds {
-			f := cutFleet{seed: seed, members: 32, channels: []int64{30, 300}[seed/2%2], listed: form%2 == 1, changeAt: int64(form/2) * int64(1+(seed+1)*29%80) * 250}
+		for seed := range 3 * *groupSeeds {
+			f := cutFleet{seed: seed, members: 32 + int(seed%3/2)*110, churns: form%2 == 0 && seed%5 > 0, channels: []int64{30, 300, 1000}[seed%3], listed: form%2 == 1, changeAt: int64(form/2) * int64(1+(seed+1)*29%80) * 250}
 			t.Run(fmt.Sprintf("listed=%t,changes=%t/%d", f.listed, f.changeAt > 0, seed), func(t *testing.T) {
 				t.Parallel()
 				steady, restless := newRig(t, f.source(5)), newRig(t, f.source(5))

@@ -45,8 +45,11 @@ func (d *Detector) mayReturnToGap(g *guest, away absence) bool {
 }
 
 // awaitsReturn reports whether a sealed guest is kept, so that its pairs stay quiet if the member comes back.
+// Each round looks at every guest, so a group whose members keep dying does not keep them all.
 func (g *guest) awaitsReturn() bool {
-	return !g.loose && g.sealed() && g.End >= g.rule.join.forgotten && g.rule.join.until == forever
+	const mostAway = 1 << 14
+	j := g.rule.join
+	return !g.loose && g.sealed() && g.End >= j.forgotten && j.until == forever && len(j.guests) <= len(j.rule.members)+mostAway
 }
 
 // dismissSealed gives up those guests whose processes are old enough to be forgotten.

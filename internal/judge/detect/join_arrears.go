@@ -129,7 +129,8 @@ type windowReader struct {
 func (w *window) read() {
 	rest, reach := w.rule.join.guests[w.met:], w.rule.reach()
 	slice := rest[:min(len(rest), max(leastSlice, len(w.owing)))]
-	for _, g := range slices.Concat(w.owing, slice) {
+	gone := func(g *guest) bool { return g.End != forever && g.label < w.from-2*reach }
+	for _, g := range slices.Concat(w.owing, slices.DeleteFunc(slices.Clone(slice), gone)) {
 		if t := g.track; g.begun {
 			first := t.Ready(t.LastByFar(w.from - 2*reach))
 			w.readers = append(w.readers, windowReader{guest: g, next: first})
