@@ -6,6 +6,8 @@ It showed in trials of [refusing a backlog](refusing-a-backlog.md). One busy mem
 
 **A wrong guess.** The first test counted from when the violation was saved, and passed: most of the wait is in the senders.
 
-**Left to try.** Go on without a refused member, as without a silent one. That time would be a `gap`, and its backlog would need a retrial. No fix was tried.
+**Tried, and not kept.** The count went on without a member that the others had long outrun, as without a silent one. The violation then waited 52 s. The likely reason is that the search still pays for the member's unread events before it judges, and the retrial pays for them again.
+
+**Left to try.** The search could leave those events to the retrial alone, and the window could follow the retrial. All of an overload would then be a `gap`, and a retrial's wait of 5 s would make the busy member's own violations late instead.
 
 `TestACountReportsItsQuietMembersWhileABusyOneIsRefused` is expected to fail.

@@ -44,6 +44,11 @@ Both were then profiled, and neither has work that grows faster than its backlog
 - The bad clocks' lateness is the wait to be saved, which levels off near 1.9M events. Half of the time goes to sweeping pairs in doubt, event by event, mostly to follow their disputes.
 - After 30 s with all nodes down, the model load is 14.3 to 14.5 s late on a quiet machine. On average an event then waits 13.7 s in its sender, and 80 ms for the judge once it is saved.
 
+Both ran again on five cores, and their logs were replayed under a profiler.
+
+- The bad clocks' backlog peaked at 1.1M events and was gone after 40 s, with no violation over 7.4 s late. An event cost 3 to 4 µs throughout.
+- The cut left 392 of 36,391 violations late, the last by 13 s. No second of the return took the judge over 0.6 s, and an event cost about 4 µs, half of it to read history back.
+
 ## Memory is not the cause
 
 The collector's limit was suspected of stalls. A lone node with a live heap of 370 MB, where the limit is tightest, took 100,000 changes a second for 15 s. It was not tried at 4M a second.

@@ -4,6 +4,8 @@
 
 **Cause.** `Backlogs` marks a process as `Needed` if any other rule reads it, and the throttle gives it no window. To refuse it would make the healthy rule late.
 
-**Left to try.** It could be refused all the same, but one rule would then hold up the others. No fix was tried.
+**Tried, and not kept.** Each slow rule gave the process a window, and the narrowest counted, unless a count or a large group read it too. The test below then passed, and on a real node the refusals ended when the rule was removed.
+
+But it only moved the wait into the senders, and made the healthy rule share it. Four SDK senders made about four times what the costly rule could judge, on three nodes. The cheap rule was 14 s behind after 24 s, and 40 s behind half a minute after the load had fallen, when events were still refused. A longer overload would fill the senders' buffers, and lose that rule's violations for good. So the fix keeps the promise about saved events by breaking the one that a costly rule delays only itself. No way was found to keep both without a faster judge.
 
 `TestACostlyRuleIsInTimeThoughACheapOneReadsItsProcesses` is expected to fail.
