@@ -34,7 +34,7 @@ func sumStarts(cites []cite) starts {
 	s := starts{time: math.MinInt64, all: track.StartAt(cites[0].start), latest: math.MinInt64, ref: first.Ref, bounded: true, unbounded: true}
 	for i := range cites {
 		p := cites[i].start.Point()
-		bound, ok := cites[i].start.Clock().Primary()
+		bound, ok := provingBound(cites[i].start)
 		cites[i].latest = p.Time - bound.Lo
 		s.time, s.latest = max(s.time, p.Time), max(s.latest, cites[i].latest)
 		s.all = s.all.Join(track.StartAt(cites[i].start))
@@ -46,10 +46,16 @@ func sumStarts(cites []cite) starts {
 	return s
 }
 
+// provingBound returns an event's primary bound, and whether a proof may rest on it.
+func provingBound(e track.At) (event.Bound, bool) {
+	bound, ok := e.Clock().Primary()
+	return bound, ok && (e.Clock().Measured() || !e.Track().Unvetted())
+}
+
 // earliestEnd returns a time on the starts' reference. Against any start that is
 // certainly before it, the interval's end passes every test.
 func (s *starts) earliestEnd(c *cite, epsilon int64) int64 {
-	if bound, ok := c.end.Clock().Primary(); s.bounded && ok && bound.Ref == s.ref && s.time-c.peak <= epsilon {
+	if bound, ok := provingBound(c.end); s.bounded && ok && bound.Ref == s.ref && s.time-c.peak <= epsilon {
 		return c.end.Point().Time - bound.Hi
 	}
 	return math.MinInt64

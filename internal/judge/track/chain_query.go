@@ -149,6 +149,8 @@ type ChainQuery struct {
 	origins []Origin
 	// leaps says to read, of the events whose HLCs have one physical part, only the first, which that came with.
 	leaps bool
+	// vouchedBy, if not 0, is a true time. The search stops at an event that vouches for it.
+	vouchedBy int64
 	// Unsaved names the next event of a process that has yet to save its origin, if Seq is not 0.
 	Unsaved event.Stamp
 }
@@ -199,11 +201,14 @@ func (q *ChainQuery) setBack() bool {
 
 // anySince looks for the readings of every process from one on.
 func (q *ChainQuery) anySince(since int64) {
-	q.leaps = false
+	q.leaps, q.vouchedBy = false, 0
 	q.since, q.origins = since, append(q.origins[:0], Origin{floor: event.HLC{L: since}, horizon: math.MinInt64})
 }
 
 func (q *ChainQuery) excludes(x At) bool {
+	if q.vouchedBy != 0 && x.vouches(q.vouchedBy) {
+		return true
+	}
 	for i := range q.origins {
 		if !q.origins[i].excludes(x) {
 			return false

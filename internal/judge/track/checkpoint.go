@@ -24,6 +24,7 @@ func (s *Store) Visit(c *serial.Codec, workers *workerpool.Pool) {
 	}
 	if c.Since(22) {
 		serial.Ints(c, &s.unsureTo)
+		s.leastClaims.visit(c)
 		serial.Slice(c, &s.slews, func(r *event.Range) { serial.Ints(c, &r.Lo, &r.Hi) })
 	}
 	if n := c.Len(len(s.Tracks)); c.Reading() {

@@ -8,6 +8,14 @@ func Compare(x, y At) skew.Order {
 	return skew.Compare(&x.Chunk.clocks[p.clock], &y.Chunk.clocks[q.clock], p.Time-q.Time, (p.Flags|q.Flags)&Belied != 0)
 }
 
+// ProofOrder returns what a proof may use of the order that Compare gives.
+func ProofOrder(order skew.Order, x, y At) skew.Order {
+	if x.Clock().OnlyMeasured() || !x.Track().Unvetted() && !y.Track().Unvetted() {
+		return order
+	}
+	return skew.Compare(x.Clock(), y.Clock(), x.Point().Time-y.Point().Time, true)
+}
+
 // StartAt describes one opening event.
 func StartAt(e At) skew.Start { return e.Clock().Start(e.Point().Time) }
 

@@ -98,6 +98,8 @@
 //     skew. Stamps that the SDK saves without a time need the sender's event to be read, and are checked at
 //     every 16th event, or all by check. Every shard that judges either end hears of it within about a
 //     second. Where no shard has both ends, the quickest message of each 3 s is checked.
+//   - A chain of messages that was too dear to follow, and by its HLC may have done so: the offsets of its
+//     receiver, and of every process that it could contradict, prove nothing from then on.
 //
 // The declared epsilon is a claim too. If arrivals show one clock over epsilon further ahead than the other,
 // a proof by epsilon must also clear that difference. It must also hold if each clock is where its offset

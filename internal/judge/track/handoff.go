@@ -12,6 +12,7 @@ import (
 type handoff struct {
 	memo       string
 	belied     bool
+	unvetted   bool
 	disputes   []Dispute
 	passedOver passedOver
 	// answered holds those that only the sender's measurements can show to be over.
@@ -30,12 +31,13 @@ func (b *handoff) visit(c *serial.Codec) {
 	serial.Slice(c, &b.answered, func(d *Dispute) { d.Visit(c) })
 	if c.Since(21) {
 		b.accusation.visit(c)
+		c.Bools(&b.unvetted)
 	}
 }
 
 // Handoff returns what a copy that joins at a position needs as Offer.Foreign, given the memo there, if any.
 func (t *Track) Handoff(pos uint64, memo []byte) []byte {
-	b := handoff{memo: string(memo), accusation: t.exportAccusation(pos)}
+	b := handoff{memo: string(memo), unvetted: t.Unvetted(), accusation: t.exportAccusation(pos)}
 	_, b.belied = t.beliedFrom()
 	t.Disputes(pos, 0, func(d Dispute) {
 		if d.relayed && d.ends >= pos || d.ends == 0 {
@@ -64,7 +66,7 @@ func (t *Track) Handoff(pos uint64, memo []byte) []byte {
 			b.passedOver = append(b.passedOver, unsearched{lead: u.lead, from: label, to: label, untraced: true})
 		}
 	}
-	if !b.belied && b.disputes == nil && b.passedOver == nil && b.answered == nil && !b.accusation.open() {
+	if !b.belied && !b.unvetted && b.disputes == nil && b.passedOver == nil && b.answered == nil && !b.accusation.open() {
 		return memo
 	}
 	c := serial.Writer(handoffVersion, nil)
@@ -86,6 +88,7 @@ func (t *Track) inherit(foreign []byte) (memo []byte, err error) {
 	if _, belied := t.beliedFrom(); b.belied && !belied {
 		t.amend(mark{from: t.count, to: toTheEnd, belied: true})
 	}
+	t.vetting.unvetted = t.Unvetted() || b.unvetted
 	t.inheritAccusation(b.accusation)
 	for _, u := range b.passedOver {
 		// A rule has followed no receipts that its store never had, whatever its date.

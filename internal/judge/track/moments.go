@@ -22,6 +22,8 @@ type Moments struct {
 	reading, label int64
 	// By is the label time by which all have Happened.
 	By int64
+	// unvetted says that the process of one is Unvetted.
+	unvetted bool
 }
 
 // Duration is a length of true time, with what is needed to measure it.
@@ -47,7 +49,7 @@ func (m *Moments) Set(e At) {
 	c, time := e.Clock(), e.Point().Time
 	m.n, m.start, m.latest, m.reading, m.label = 0, StartAt(e), -event.MaxTime, time, e.Label()
 	when, _ := e.Happened()
-	m.By = when.Hi
+	m.By, m.unvetted = when.Hi, e.Track().Unvetted()
 	for _, b := range c.Firm() {
 		m.times[m.n], m.latest = event.Bound{Ref: b.Ref, Range: event.Range{Lo: time - b.Hi, Hi: time - b.Lo}}, time-c.Spread.Lo
 		m.n++
@@ -66,7 +68,7 @@ func (m *Moments) Add(e At) {
 		}
 	}
 	m.n, m.start, m.latest, m.reading = shared, m.start.Join(o.start), max(m.latest, o.latest), min(m.reading, o.reading)
-	m.label, m.By = min(m.label, o.label), max(m.By, o.By)
+	m.label, m.By, m.unvetted = min(m.label, o.label), max(m.By, o.By), m.unvetted || o.unvetted
 }
 
 func (m *Moments) on(ref uint64) (event.Range, bool) {
@@ -104,6 +106,7 @@ func (m *Moments) Passed(e At, d *Duration) (passed, declared bool) {
 	c, time, shared := e.Clock(), e.Point().Time, false
 	for _, b := range c.Firm() {
 		since, ok := m.on(b.Ref)
+		ok = ok && (b.Ref != skew.TrueTime || !m.unvetted && !e.Track().Unvetted())
 		if ok && time-b.Hi-since.Hi >= d.Length+d.driftOn(b.Ref) {
 			_, most := m.elapsed(e, d)
 			return most >= d.Length, false
@@ -148,5 +151,7 @@ func (m *Moments) Visit(c *serial.Codec) {
 	}
 	m.start.Visit(c)
 	serial.Ints(c, &m.latest, &m.reading, &m.label, &m.By)
-	c.Bools(&m.start.Live)
+	if c.Bools(&m.start.Live); c.Since(22) {
+		c.Bools(&m.unvetted)
+	}
 }

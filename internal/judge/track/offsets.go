@@ -29,6 +29,9 @@ const checkEvery = 16
 // It calls belied for each process whose offsets it newly finds contradicted.
 func (s *Store) checkOffsets(o *Offer, belied func(from At)) {
 	t := o.Track
+	if t.checked < t.count {
+		t.noteClaim()
+	}
 	if o.Consistent && t.checked == o.Pos {
 		t.checked += uint64(o.Frame.Count)
 	}
@@ -74,6 +77,11 @@ func (t *Track) checkMessages(from uint64, only *Track, belied func(At)) {
 	for pos := max(from, t.floor); pos < t.checked; {
 		e := t.At(pos)
 		for c := e.Chunk; e.Index < len(c.Points) && pos < t.checked; e.Index, pos = e.Index+1, pos+1 {
+			if pos >= t.ahead && e.Receives() {
+				if _, matters := e.needsVetting(e.chainLead()); matters {
+					t.ahead = pos + 1
+				}
+			}
 			if !e.checkMessages(only, belied) && only != nil {
 				return
 			}

@@ -80,6 +80,7 @@ func (t *Track) awaitRelay(u unheard) {
 		least := slices.MinFunc(t.unheard, func(a, b unheard) int { return cmp.Compare(a.lead, b.lead) })
 		t.dropUnheard(func(o unheard) bool { return o == least })
 		t.passOver(t.At(max(least.pos, t.floor)), t.At(t.count-1), least.lead)
+		t.At(max(least.pos, t.floor)).leaveUnvetted(least.lead)
 	}
 	t.unheard = append(t.unheard, u)
 	t.store.listRelayed(u.missing.Process, t)
@@ -187,6 +188,7 @@ func (t *Track) passOverRest(pos uint64, lead int64) {
 	}
 	if pos < t.ahead {
 		t.passOver(t.At(pos), t.At(t.ahead-1), min(lead, t.At(pos).Epsilon()))
+		t.At(pos).leaveUnvetted(lead)
 	}
 }
 
