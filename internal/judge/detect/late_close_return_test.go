@@ -47,3 +47,32 @@ func TestAReturnAfterALateCloseIsJudgedWheneverThePairRuns(t *testing.T) {
 		}
 	}
 }
+
+// db-a's state begins in the doubt of its late close. It ends on hearing of db-x's return, yet is dated just before that.
+func TestAReturnMeetsAnIntervalThatOpenedInDoubtAndHasJustClosed(t *testing.T) {
+	t.Parallel()
+	for _, prompt := range []bool{true, false} {
+		r := newRig(t, anyPairs)
+		post := func(name string, at int64, parts ...func(*event.Event)) *event.Event {
+			ev := r.draft(name, at, append(parts, arrived(at+8))...)
+			if r.offer(frameOf(ev)); prompt {
+				r.settle()
+			}
+			return ev
+		}
+		good, late := around(0, 300), measured(-8000, 300)
+		post("db-a", 5, ch(2), good)
+		post("db-x", 20, ch(3), good)
+		post("db-x", 500, late, ends)
+		post("db-a", 600, late, ends)
+		post("db-a", 601, restarted, ch(1), good)
+		post("db-a", 2000, good)
+		post("db-a", 2900, good)
+		post("db-a", 3000, ch(2), good, heard(post("db-x", 3000, restarted, ch(1), measured(-2000, 100))))
+		post("db-x", 3200, good)
+		post("db-a", 3200, good)
+		if r.finish(); !slices.Contains(r.certainties(), true) {
+			t.Errorf("with a prompt judge (%v):\n%s", prompt, r.transcript())
+		}
+	}
+}
