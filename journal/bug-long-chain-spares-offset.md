@@ -1,4 +1,4 @@
-# Open in part: a very long chain of messages does not contradict a false offset
+# Open in part: a chain of messages does not contradict a false offset
 
 **Found by** trying [a bound that had only been noted](bug-false-offset-by-order.md).
 
@@ -6,18 +6,34 @@
 
 **Cause.** A chain that is early by less than epsilon is sought as its last event is saved, and that search stopped after 256 steps.
 
-**Partly fixed.** For a receiver that reports offsets it now goes as far as the ration pays for: 8,192 steps, or 50,000 over the number of processes, and never under 256. See `TestALongChainWithinEpsilonContradictsOffsets`.
+**Partly fixed.** For a receiver that reports offsets it now goes as far as the ration pays for: 8,192 steps, or 50,000 over the number of processes, and never under 256.
 
 A search that is cut is now followed by one for the chain that brought the receipt its HLC, which is the earliest by readings (`traceHLC`). A process's HLC never falls, so a binary search finds
 the receipt at which each relay got it. A relay's events then cost about twice the logarithm of their number, and the test passes with 30,000. It adds up to 256 steps, from the same ration.
 
-**What is left.** A chain beyond the ration is missed if another clock on its way, or the relay's own by then, reads later still. So is one through over about 100 relays, and any chain while the receiver's ration is spent.
+That left any chain beyond the ration that passed a faster clock, or ended at a busy receiver. Nor did a cluster seek chains whose stamps had no times, or whose readings were in order.
 
-| Weighed | Why not |
+## Follow it, or withhold the proof
+
+A receipt's HLC limits the readings that can have reached it, and so says whose offsets a chain could contradict. If anyone's, the receipt gets a search of its own (`track/unvetted.go`).
+That stops at a relay whose own offset puts it before the receipt, since the relay's receipts were checked in turn. If it is cut all the same, those offsets and the receiver's prove nothing any more. Epsilon still does.
+
+| Tried or weighed | Outcome |
 |---|---|
 | No ration | One clock that is a little fast drags all HLCs, and each receipt would then slow saving. |
-| Distrust the offset when a search is cut | The same clock would end all proofs by true offsets, for good. And the chain's origin is unknown. |
+| Withhold whenever the rationed search is cut | Honest offsets that differ lost proofs in four of the oracle's tests. |
+| A search of 64 steps, which stops at such relays | A group of 17 with clocks of all kinds still lost some. |
+| **Each event earns 32 steps, up to 16,384** | None is lost. |
+| Search when a proof rests on offsets | Not built. Each pair would go through all its unsearched receipts, which may have expired. |
 
-**Left to try.** Search when a proof rests on offsets, at its rule's cost, as early chains are.
+**Tests.** `TestNoChainWithinEpsilonSparesAFalseOffset`, `TestAChainWhoseReadingsAreInOrderContradictsOffsets`, `TestASearchThatIsCutWithholdsOnlyTheProofsThatItCouldRefute`.
 
-**Test.** `TestAMaskedChainBeyondTheRationContradictsOffsets` is expected to fail.
+**Cost.** On a real node, 20 HTTP senders with true offsets made 10,000 receipts a second. With all right, or one of them giving none and 3 or 50 ms fast, 2,210 violations were proven and 1,039 possible, just as at 29ccf4dc. The node used 3 to 10% more CPU than that release, in one run each.
+True offsets do lose their proofs of under epsilon, until their names are forgotten, if a fast clock's HLC reaches them through very busy relays that give no offset.
+
+## Open
+
+Chains that end at a measured Go sender are not followed within epsilon, since that would slow saving at its rates. Its measurements catch an offset that is false by more than their width.
+To withhold with no search would let one clock that is 1 ms fast end all of a fleet's proofs by chrony. `TestAChainToAMeasuredGoSenderContradictsOffsets` is expected to fail.
+
+A cut search withholds proofs only in its own shard, and in those that begin to copy the process later. Refutations by such an offset are not withheld.
