@@ -65,4 +65,7 @@ That fits [a clock that is wrong only between measurements](../docs/clocks.md#wh
 A clock that kept right in between has the same readings and measurements at both ends, and there `clear` is owed.
 A second reader agreed with that twin, but not that it settles this span. A wall clock that strays from its steady one shows that in its events, and nobody can now look.
 
+It was then forced on a real node. A Go sender was cut off for 8 s, while its clock drifted 15 ms away and back at five times `max_drift`. If it made events meanwhile, the 4 s in which it was over epsilon out were `skew`.
+If it was idle, as in that span, the time was `clear`, and its export had no event in those 8 s. So that is the twin.
+
 For `disk` and `disk-cut` the checker's observer was taught that events resent after a seal are shown again. Their `--disk` of 32 MiB is no longer a hard limit, so the three disk scenarios no longer fill a disk.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -72,4 +73,64 @@ func playInASlew(r *rig, rng *rand.Rand, began, lasts int64, skewed bool) (frame
 	}
 	r.finish()
 	return frame
+}
+
+// clashesInASlew has a and b hold channel 1 from 2 s to 2.1 s. a posts every 100 ms, and b every 20.
+// measure gives an event its frame's bounds, and returns the time by which that is dated.
+func clashesInASlew(t *testing.T, form string, measure func(ev *event.Event, at int64) int64) (r *rig, doubted bool) {
+	t.Helper()
+	r = newRig(t, "epsilon: 5ms\nrules: [{name: r, processes: [a, b], "+form+"}]")
+	for at := int64(0); at <= 4000; at += 20 {
+		for _, name := range []string{"a", "b"}[min(at%100, 1):] {
+			ev := r.draft(name, at, around(0, 100))
+			if at == 0 || at == 2000 || at == 2100 {
+				ch(between(2000, 2100, 1)(at))(ev)
+			}
+			date := measure(ev, at)
+			ev.Measured.Wall, ev.Measured.Slewing = slewedWall(date), true
+			r.offer(frameOf(ev))
+		}
+	}
+	r.finish()
+	return r, slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Reason == verdict.Skew })
+}
+
+func TestALoneNodeInASlewDoubtsNoFrameForBeingOffTime(t *testing.T) {
+	t.Parallel()
+	for _, form := range dueForms {
+		for _, fast := range []int64{0, 7, -7} {
+			r, doubted := clashesInASlew(t, form, func(ev *event.Event, at int64) int64 {
+				if ev.Process == "a" {
+					ev.Time, ev.HLC = ev.Time+fast*ms, event.HLC{}
+					around(fast, 100)(ev)
+				}
+				offTime(0)(ev)
+				return at
+			})
+			if doubted != (fast != 0) || len(r.certainties()) != map[bool]int{false: 1}[doubted] {
+				t.Errorf("%s, with %d ms of skew:\n%.400s", form, fast, r.transcript())
+			}
+		}
+	}
+}
+
+// a is cut off from 1 s to 3 s. Its backlog has one date, and a range that is widened by the slew in that time.
+func TestABacklogInASlewIsJudged(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "backlog-in-a-slew")
+	r, doubted := clashesInASlew(t, dueForms[0], func(ev *event.Event, at int64) int64 {
+		if ev.Process == "b" || at < 1000 || at > 3000 {
+			return at
+		}
+		const half = 1000 * ms / event.SlewParts
+		ev.Measured.N, ev.Measured.Bounds[0] = 2, event.Bound{Ref: event.CarriedRef, Range: event.Range{Lo: -half, Hi: half}}
+		ev.Measured.Bounds[1] = event.Bound{Ref: 7, Range: event.Range{Lo: -3 * ms, Hi: 3 * ms}}
+		return 2000
+	})
+	if len(r.certainties()) == 0 && !doubted {
+		t.Fatalf("the violation is not even in doubt:\n%s", r.transcript())
+	}
+	if doubted {
+		bug.Shows("good clocks are in doubt")
+	}
 }

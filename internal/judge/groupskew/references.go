@@ -40,11 +40,11 @@ func (rs *references) note(c *skew.Clock, from, to, epsilon int64) {
 // misdating takes in how a clock that has been noted was dated. It returns how far from its labels those of
 // simultaneous events may lie, because the cluster's time moved between the arrivals of their frames.
 func (rs references) misdating(c *skew.Clock, from, to, epsilon int64) int64 {
-	if !c.Measured() || c.Carried || from >= to {
+	if !c.MeasuredThen() || from >= to {
 		return 0
 	}
 	first := c.Measurements()[0]
-	r, wall := &rs[slices.IndexFunc(rs, func(r reference) bool { return r.id == first.Ref })], (first.Lo-c.Spread.Lo)&^grainOf(epsilon)
+	r, wall := &rs[slices.IndexFunc(rs, func(r reference) bool { return r.id == first.Ref })], c.Wall()&^grainOf(epsilon)
 	r.latest.Raise(from, to, wall)
 	r.earliest.Raise(from, to, -wall)
 	return max(r.latest.Highest(from, to-1)-wall, r.earliest.Highest(from, to-1)+wall)

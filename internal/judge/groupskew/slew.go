@@ -46,13 +46,13 @@ type inSlew struct {
 
 func (s *inSlew) note(c *skew.Clock, from, to, epsilon int64) {
 	for each := c; each != nil; each = each.Then() {
-		if !each.Slewing || !each.OnlyMeasured() {
+		if _, reports := each.Reported(); !each.Slewing || reports || !each.MeasuredThen() {
 			s.others.Raise(from, to, 0)
 			return
 		}
 		first := each.Measurements()[0]
 		high, low := each.OwnExtent(epsilon)
-		wall := first.Lo - each.Spread.Lo
+		wall := each.Wall()
 		if s.raise(from, to, high+wall, low+wall); each == c {
 			s.noteMiddle(c, wall, from, to, epsilon)
 		}

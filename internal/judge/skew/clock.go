@@ -179,6 +179,12 @@ func (c *Clock) own() event.Range {
 	return bounds.Moved(c.Spread, c.bounds[0].Lo+int64(c.widened)-c.Spread.Lo)
 }
 
+// MeasuredThen reports whether Spread is a measurement of the frame itself.
+func (c *Clock) MeasuredThen() bool { return c.measured > 0 && !c.measuredLater() }
+
+// Wall returns how far label time was ahead of the first reference, for a clock that was MeasuredThen.
+func (c *Clock) Wall() int64 { return c.own().Lo - c.Spread.Lo }
+
 // Vague reports whether the measurement counts only by its ends.
 func (c *Clock) Vague(epsilon int64) bool { return c.measuredLater() || c.Coarse(epsilon) }
 

@@ -104,8 +104,8 @@ func (c *Clock) Unslewed(r event.Range) event.Range {
 
 // labelsApart returns how much of the difference between two clocks' places is only label time's move from one's frame to the other's.
 func labelsApart(a, b *Clock) int64 {
-	if a.slewed|b.slewed == 0 || a.measured == 0 || b.measured == 0 || a.Carried || b.Carried || a.bounds[0].Ref != b.bounds[0].Ref {
+	if a.slewed|b.slewed == 0 || !a.MeasuredThen() || !b.MeasuredThen() || a.bounds[0].Ref != b.bounds[0].Ref {
 		return 0
 	}
-	return a.Spread.Lo - a.bounds[0].Lo - (b.Spread.Lo - b.bounds[0].Lo)
+	return b.Wall() - a.Wall()
 }
