@@ -79,3 +79,6 @@ A flag of its own would have changed the entries and the export format. The test
 
 **Second opinion.** What remains is a limit only if nothing shows the pause before the verdict. With a trip that slows by exactly the 60 ms, an event is still put 40 ms after one that followed it, though another sender shows the pause 6 ms later.
 `TestALoneNodesPauseThatShowsLaterCountsForAFrameThatSeemedOnTime` is expected to fail. It shows the bounds, and not a verdict. To correct saved bounds in the judge is left to try.
+
+Two more ways were weighed, and not built. To count a frame as on time only once a second sender has vouched for the same time would cost any two senders that post in turn all proofs shorter than their interval.
+To hold each frame until every other sender has posted would delay all saving by the rarest sender's interval.

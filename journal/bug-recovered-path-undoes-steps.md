@@ -40,3 +40,6 @@ The guard test has its frames 500 ms apart again, and passes. Played for 30 minu
 
 Each slowing takes the drift of 16 measurements for a change of path. To credit any fall that leaves the width alone would mend that, but jitter in both directions would then wear down steps that stand, and give a false `clear`.
 `TestStepsThatUndoDriftDoNotAddUpBetweenRareFrames` is expected to fail.
+
+**Tried.** Among the 16, count a nearer measurement only as far as it is also narrower. With frames 1 s apart, 820 s of doubt fell to 7, and with 0.3 ms of jitter 1,430 fell to 222. At 2 s nothing changed, and the test still failed.
+It needs one more field in a memo, which the fourth release must still read, and was not kept. The same runs showed that [jitter already wears down steps that stand](bug-jitter-wears-down-steps.md).
