@@ -129,7 +129,15 @@ func (n *Node) noteStored(roster *placement.Roster, err error) {
 
 func (c *Config) storeRoster(roster *placement.Roster) error {
 	data := vfs.Seal(append([]byte(c.Address+"\n"), roster.Marshal()...))
-	for _, name := range rosterFiles {
+	names := rosterFiles
+	if roster.Unstarted {
+		// Without its spare, any release stores the roster again as it starts. The fourth thereby drops Unstarted, which it does not know.
+		if err := vfs.RemoveIfExists(c.FS, path.Join(c.Dir, names[1])); err != nil {
+			return err
+		}
+		names = names[:1]
+	}
+	for _, name := range names {
 		if err := vfs.WriteFile(c.FS, path.Join(c.Dir, name), data); err != nil {
 			return err
 		}

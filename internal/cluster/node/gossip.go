@@ -80,7 +80,11 @@ func (n *Node) fetchNews(ctx context.Context, address string) (news, error) {
 	ctx, cancel := context.WithTimeout(ctx, newsWait)
 	defer cancel()
 	v := n.view.Load()
-	return askNews.Call(ctx, n.calls, address, newsQuery{v.rosterVersion(), v.rules.Version, v.digest})
+	q := newsQuery{v.rosterVersion(), v.rules.Version, v.digest}
+	if v.roster != nil && v.roster.Unstarted {
+		q.Roster-- // The peer may have the same version without that mark.
+	}
+	return askNews.Call(ctx, n.calls, address, q)
 }
 
 const tellRoster = transport.Method[*placement.Roster, none]("roster")

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -95,8 +94,7 @@ func (r *Restore) fill(ctx context.Context, cfg *Config, progress func(int)) err
 			return err
 		}
 	}
-	// Without its spare, any release stores the roster again at the first start. An earlier one thereby drops Unstarted.
-	if err := errors.Join(cfg.storeRoster(roster), cfg.FS.Remove(path.Join(r.Dir, rosterFiles[1]))); err != nil {
+	if err := cfg.storeRoster(roster); err != nil {
 		return err
 	}
 	// The folder is of the release that made the backup, and a later one upgrades it as it would any other.
@@ -116,7 +114,23 @@ func (c *Config) checkRestoredPeers(own *placement.Roster) error {
 // nameRestored draws a restored cluster's identity. Its nodes were restored apart, so all that they
 // could agree on until now is the same for every restore of that backup.
 func (h *held) nameRestored(ctx context.Context) {
-	if v := h.n.view.Load(); v.roster.Unstarted && h.shard == controlShard && h.Leads() {
+	if v := h.n.view.Load(); v.roster.Unstarted && h.shard == controlShard && h.Leads() && h.n.neverStarted(ctx, v.roster) {
 		h.n.propose(ctx, v, v.roster.Started(uint64(clusterid.ID(v.roster.Cluster).Restored(rand.Uint64()))))
 	}
+}
+
+// neverStarted asks the members whether the cluster has run on the fourth release, which draws no identity
+// and only drops the mark. Most of the control shard has then run, so most of that must answer.
+func (n *Node) neverStarted(ctx context.Context, roster *placement.Roster) bool {
+	ctx, cancel := context.WithTimeout(ctx, canvassWait)
+	defer cancel()
+	holders, heard := roster.Shards[controlShard].Holders, 0
+	for i, answered := range inParallel(len(roster.Members), func(i int) bool {
+		fresh, err := n.fetchNews(ctx, roster.Members[i].Address)
+		n.learn(fresh)
+		return err == nil
+	}) {
+		heard += head(answered && slices.Contains(holders, roster.Members[i].ID))
+	}
+	return 2*heard > len(holders) && n.view.Load().roster.Unstarted
 }

@@ -1,25 +1,59 @@
 package node_test
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node/backup"
+	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // The fourth release stores its roster at a start only if the two files differ. It then leaves out Unstarted, which it does not know.
-func TestAnyReleaseStoresTheRosterAgainAtItsFirstStartAfterARestore(t *testing.T) {
+func TestAnyReleaseStoresARestoredRosterAgainUntilTheClusterHasRun(t *testing.T) {
 	t.Parallel()
-	members := restored(t, takeBackup(t, startAll(plan(t, 1, 1, ring(3)))[0].Client, backup.Options{}), 1)
-	spare := filepath.Join(members[0].config.Dir, "roster.spare")
-	if _, err := os.Stat(spare); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("the restore leaves nothing to store: %v", err)
+	members := restored(t, takeBackup(t, startAll(plan(t, 1, 1, ring(3)))[0].Client, backup.Options{}), 3)
+	lacksSpare := func() bool {
+		_, err := os.Stat(filepath.Join(members[0].config.Dir, "roster.spare"))
+		return errors.Is(err, fs.ErrNotExist)
 	}
-	stopAll(startAll(members))
-	if _, err := os.Stat(spare); err != nil {
-		t.Error(err)
+	if !lacksSpare() {
+		t.Error("the restore leaves nothing to store")
+	}
+	members[0].start()
+	members[1].start()
+	members[0].awaitReason("this disk may be an old copy")
+	stopAll(members[:2])
+	if !lacksSpare() {
+		t.Error("a false start leaves nothing to store")
+	}
+	startAll(members)
+	await.Until(t, "a spare roster", func() bool { return !lacksSpare() })
+}
+
+func TestARestoredClusterThatRanOnTheFourthReleaseKeepsItsIdentity(t *testing.T) {
+	t.Parallel()
+	dir := takeBackup(t, startAll(plan(t, 1, 1, ring(3)))[0].Client, backup.Options{})
+	// The leader has the mark in one case, and not in the other.
+	for _, ran := range [][]int{{0}, {1, 2}} {
+		members := restored(t, dir, 3)
+		for _, i := range ran {
+			name := filepath.Join(members[i].config.Dir, "roster")
+			marked, err := vfs.ReadSealed(vfs.OS{}, name)
+			unmarked := bytes.Replace(marked, []byte(`,"unstarted":true`), nil, 1)
+			if err := errors.Join(err, vfs.WriteFile(vfs.OS{}, name, vfs.Seal(unmarked))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, m := range startAll(members) {
+			if r := m.roster(); r.KnownAs() != r.Cluster {
+				t.Errorf("nodes %v have run, and %s has the roster %+v", ran, m.config.Address, r)
+			}
+		}
+		stopAll(members)
 	}
 }

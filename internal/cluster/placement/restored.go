@@ -25,6 +25,16 @@ func (r *Roster) Started(identity uint64) *Roster {
 	return next
 }
 
+// UnmarkedBy drops Unstarted if a peer has the same version without it. The fourth release has then run that, and drawn no identity.
+func (r *Roster) UnmarkedBy(peers *Roster) *Roster {
+	if !r.Unstarted || peers == nil || peers.Version != r.Version || peers.Unstarted {
+		return r
+	}
+	unmarked := *r
+	unmarked.Unstarted = false
+	return &unmarked
+}
+
 // Restored returns the first roster of another cluster, which has the same shards on the given nodes. The control shard's
 // log still has r, so this must pass for its successor: the version is higher, and no member's number is used again.
 func (r *Roster) Restored(cluster uint64, addresses []string) *Roster {
