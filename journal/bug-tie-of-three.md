@@ -22,4 +22,7 @@ Saved counts differ only where a batch holds just a checksum, and then the repli
 **Reads paused during a tie,** as a review found, and one of two lasts until the third node returns. Saved verdicts are the log's, whichever judge is right, so a tied replica now gives them to followers. `TestReadersGetTheSavedVerdictsDuringATie` shows it.
 A read that does not follow was at first left with its 503, since it promises the verdicts of every acknowledged event. It now gets the saved ones and then that error, as any read that fails midway does.
 To end it normally would let a missing violation pass for none. It waits 2 s first, as for an election. The test also reads through a node with no replica.
-Reads by time still get 503: they need the replica's own account of what is undecided, which is in dispute.
+
+**Reads by time kept their 503** at first, since they need the replica's own account of what is undecided. They now go the same way, and call the whole period undecided.
+The index also has the disputed judge's verdicts, and one of those could end a saved violation before the period. A client that resumed after the tie would then have missed it in silence. So in a tie a violation lasts until a saved verdict or its own intervals end it (`TestNoUnsavedVerdictEndsAViolationInATie`).
+The cost is that such a read may have one that turns out to have ended. A read that follows from a time, and a report, still get 503: neither has an end at which to say that it was not exact.

@@ -68,7 +68,11 @@ type pastQuery struct {
 	Period      past.Period
 	Top, Shards int
 	Unkept      unkept
+	// SavedOnly lets a replica that is in a tie answer.
+	SavedOnly bool
 }
+
+func (q pastQuery) suitsTie(h *held) bool { return q.SavedOnly && h.Tied() }
 
 // wants selects predicates. A member's doubt concerns each other process of its group, or any if the rule is gone.
 func (q *pastQuery) wants(set *rules.Set) func(rule string, processes []string) bool {
@@ -90,7 +94,7 @@ func (q *pastQuery) wants(set *rules.Set) func(rule string, processes []string) 
 	}
 }
 
-// byTime gives use a view of which all verdicts are saved, and another if expiry overtakes it.
+// byTime gives use a view, and another if expiry overtakes it. All of its verdicts are saved, except in a tie.
 func (h *held) byTime(ctx context.Context, q *pastQuery, summed past.Period, use func(*bytime.View) error) error {
 	for {
 		if err := h.catchUp(ctx); err != nil {
@@ -101,8 +105,10 @@ func (h *held) byTime(ctx context.Context, q *pastQuery, summed past.Period, use
 		if err := cmp.Or(before, err, h.checkShards(q.Shards)); err != nil {
 			return err
 		}
-		if err := h.awaitVerdict(ctx, view.Last); err != nil {
-			return err
+		if !q.suitsTie(h) {
+			if err := h.awaitVerdict(ctx, view.Last); err != nil {
+				return err
+			}
 		}
 		if err := view.Complete(); err != nil {
 			return err
@@ -139,7 +145,14 @@ func (h *held) window(ctx context.Context, q pastQuery) (reply windowReply, _ er
 	err := h.byTime(ctx, &q, past.Period{}, func(view *bytime.View) (err error) {
 		reply.Last = view.Last
 		reply.Lasting, reply.Holes, err = view.Lasting(q.Period, q.Filter.Kind(verdict.Clear, false, verdict.Unrated))
-		h.fillUnkept(q.Unkept, &reply.Holes)
+		if h.fillUnkept(q.Unkept, &reply.Holes); err == nil && q.suitsTie(h) {
+			// How far it has decided is in dispute, and so is any end that is not saved.
+			var unended []uint64
+			reply.Last = min(view.Last, h.Saved())
+			unended, err = view.Unended(reply.Last, q.Period.From)
+			reply.Lasting = append(reply.Lasting, unended...)
+			reply.Holes.Await(q.Period)
+		}
 		return err
 	})
 	return reply, err
@@ -147,9 +160,18 @@ func (h *held) window(ctx context.Context, q pastQuery) (reply windowReply, _ er
 
 // Window implements api.History.
 func (n *Node) Window(ctx context.Context, filter api.Filter, p past.Period) (past.Window, past.Holes, error) {
+	return n.window(ctx, filter, p, false)
+}
+
+// SavedWindow implements api.History.
+func (n *Node) SavedWindow(ctx context.Context, filter api.Filter, p past.Period) (past.Window, past.Holes, error) {
+	return n.window(ctx, filter, p, true)
+}
+
+func (n *Node) window(ctx context.Context, filter api.Filter, p past.Period, savedOnly bool) (past.Window, past.Holes, error) {
 	u := n.findUnkept(ctx)
 	replies, err := askAll(ctx, n, func(shard, shards int) (windowReply, error) {
-		return windowCall.ask(ctx, n, shard, pastQuery{Filter: filter, Period: p, Shards: shards, Unkept: u.among(shards)})
+		return windowCall.ask(ctx, n, shard, pastQuery{Filter: filter, Period: p, Shards: shards, Unkept: u.among(shards), SavedOnly: savedOnly})
 	})
 	w, holes, roster := past.Window{Period: p, Lasting: make([][]uint64, len(replies))}, n.future(p), n.view.Load().roster
 	for shard, reply := range replies {
@@ -197,7 +219,7 @@ func (h *held) totals(ctx context.Context, q pastQuery) (report past.Report, _ e
 func (n *Node) Report(ctx context.Context, filter api.Filter, p past.Period, top int) (past.Report, error) {
 	for u := n.findUnkept(ctx); ; {
 		parts, err := askAll(ctx, n, func(shard, shards int) (past.Report, error) {
-			return totalsCall.ask(ctx, n, shard, pastQuery{filter, p, top, shards, u.among(shards)})
+			return totalsCall.ask(ctx, n, shard, pastQuery{Filter: filter, Period: p, Top: top, Shards: shards, Unkept: u.among(shards)})
 		})
 		whole := past.Report{Period: p, Holes: n.future(p)}
 		for _, part := range parts {

@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/past"
 )
 
 // A tie of three ends too soon to be read in. One of two is the same state, and lasts while the third is away.
@@ -23,7 +24,12 @@ func TestReadersGetTheSavedVerdictsDuringATie(t *testing.T) {
 	for seq := 1; seq <= 5; seq++ {
 		members[0].send(line("t0", seq, 1) + line("t1", seq, seq%2))
 	}
-	_, saved := members[0].verdicts(everything)
+	all, saved := members[0].verdicts(everything)
+	recent := client.Query{Status: "all", Period: past.Between(all[len(all)-1].From, past.Latest)}
+	_, savedRecently := members[0].verdicts(recent)
+	if len(savedRecently) == 0 || len(savedRecently) == len(saved) {
+		t.Fatalf("the time selects %q of %q", savedRecently, saved)
+	}
 	members[1].verdicts(everything)
 	for _, m := range members {
 		m.stop()
@@ -62,6 +68,11 @@ func TestReadersGetTheSavedVerdictsDuringATie(t *testing.T) {
 		if err := read(false); !slices.Equal(got, saved) || err == nil || !strings.Contains(err.Error(), "none have a majority") {
 			t.Errorf("%q were saved, and %s gives %q and then %v", saved, m.config.Address, got, err)
 		}
+		everything.Period = recent.Period
+		if err := read(false); !slices.Equal(got, savedRecently) || err == nil || !strings.Contains(err.Error(), "none have a majority") {
+			t.Errorf("%q were saved of a time, and %s gives %q and then %v", savedRecently, m.config.Address, got, err)
+		}
+		everything.Period = past.Period{}
 	}
 	for _, m := range tied {
 		if err := m.Ready(t.Context()); err == nil || !strings.Contains(err.Error(), "verdicts differ") {

@@ -22,6 +22,8 @@ type History interface {
 	StatesAt(ctx context.Context, processes []string, at int64) ([]past.State, past.Holes, error)
 	// Window prepares to read those of a filter's verdicts that cover any of a period.
 	Window(ctx context.Context, filter Filter, p past.Period) (past.Window, past.Holes, error)
+	// SavedWindow is Window during a Tie. A violation then lasts until a saved verdict ends it.
+	SavedWindow(ctx context.Context, filter Filter, p past.Period) (past.Window, past.Holes, error)
 	// Report gives the top totals of a filter's predicates, or all if top is 0.
 	Report(ctx context.Context, filter Filter, p past.Period, top int) (past.Report, error)
 	// Pace returns what a long read must call between short spells of work, to leave the cores to live events.
@@ -226,8 +228,12 @@ func (s *server) getReport(w http.ResponseWriter, r *http.Request) error {
 }
 
 // narrow limits a filter to a period, and tells the reader what that lacks.
-func (s *server) narrow(ctx context.Context, filter *Filter, p past.Period, out *lineStream) error {
-	window, holes, err := s.backend.Window(ctx, *filter, p)
+func (s *server) narrow(ctx context.Context, filter *Filter, p past.Period, tied bool, out *lineStream) error {
+	survey := s.backend.Window
+	if tied {
+		survey = s.backend.SavedWindow
+	}
+	window, holes, err := survey(ctx, *filter, p)
 	filter.Window, out.pending = window, jsonl.AppendHoles(out.pending[:0], holes)
 	return err
 }

@@ -1,0 +1,44 @@
+package bytime
+
+import (
+	"cmp"
+
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Unended returns the ordinals of the kept violations that may last to a time, for all that the saved verdicts say.
+// It adds to Lasting where the judge's later verdicts and its frontiers cannot be trusted.
+func (v *View) Unended(saved uint64, at int64) (ordinals []uint64, err error) {
+	// Only in this time can an unsaved verdict have ended a stretch.
+	var doubted past.Period
+	r := v.index.log.NewReader(max(saved, v.expired), nil, nil)
+	for more := saved < v.Last; more && err == nil; {
+		more, err = r.Replay(v.Last, func(next *verdict.Verdict) {
+			doubted = doubted.Join(past.Between(next.From-longStretch, past.Latest))
+		}, nil)
+		err = cmp.Or(err, v.Pace())
+	}
+	open := map[string]stretch{}
+	begin := func(key string, s stretch) {
+		if s.ordinal <= saved && s.ordinal > open[key].ordinal && !s.relieved {
+			open[key] = s
+		}
+	}
+	for _, p := range v.index.predicates {
+		begin(p.key, p.open)
+	}
+	err = cmp.Or(err, v.eachLong(doubted, begin), v.read(doubted, func(next *verdict.Verdict, ordinal uint64) {
+		key := string(appendKey(nil, next.Rule, next.Processes))
+		if s := open[key]; s.ordinal < ordinal && ordinal <= saved {
+			s.follow(next, ordinal, past.Late(next))
+			open[key] = s
+		}
+	}))
+	for key, s := range open {
+		if s.ordinal > v.expired && s.From <= at && at < s.possible.To && v.counts(key, s.ordinal) {
+			ordinals = append(ordinals, s.ordinal)
+		}
+	}
+	return ordinals, err
+}
