@@ -1,10 +1,31 @@
-# Open: a fork of the first three releases can go unseen after an upgrade
+# Open in part: a fork of the first three releases went unseen after an upgrade
 
-[The lineage's design](lineage.md) listed it as a limit. Backups had run apart from their cluster under one of those releases, and a log had expired at that term. After the upgrade, one history passes for a prefix of the other.
+[The lineage's design](lineage.md) listed it as a limit, and a review found that it is one only in part. Backups had run apart from their cluster under one of those releases, and a log had expired at that term.
 
-**It is a limit only in part.** If the two logs keep no index in common, a fork looks just like a replica that lagged. If they do, their entries there differ, and nobody compares them. A review found that, and it has not been shown on real nodes.
+**How it showed.** On three nodes of ddd3f41 with `--disk 8MiB`, a backup and a lagging node ran apart for 23 s. After the upgrade, that node copied the others' checkpoint and was ready, with no word of its own events.
+It did so too when the two logs kept no index in common.
 
-**Why it is open.** A lineage names each term by its first proposal, which is gone. Checksums of later entries would have to be at indexes that both logs keep, and lineages that the fourth release has already made have none.
-So it needs a new exchange between replicas, before any Raft message passes. That has not been built. Finish a restore before you upgrade.
+**Cause.** A lineage names each term by its first proposal, which was gone. Any two such nameless epochs passed for the same.
 
-`TestAnOldReleasesForkIsFoundThoughItsStartHasExpired` is expected to fail.
+**Fix.** A lineage that is sent for a comparison now carries an excerpt of its log (`replica/excerpt.go`). A nameless epoch is another history's if:
+
+- the logs differ at the shorter one's last data;
+- the longer has expired past that, and the shorter has an event that arrived after the longer's oldest;
+- or the shorter ends in a later term than the longer had there.
+
+No new exchange between replicas was needed, as had been thought: a query already has the asker's last data. The excerpt comes last, where 29ccf4dc passes over it. A node that rules on a move or a split asks each witness a second time.
+Both real runs now keep the copy and say so, and a node that had only lagged past the others' log still rejoins. `TestAnOldReleasesForkIsFoundThoughItsStartHasExpired` plays seeded forks and prefixes.
+
+**Cost.** An entry or two is read for each comparison, while either side's last data is an early release's. A replica that lagged to just before the others' oldest event is taken for forked if those two events were saved out of order, or the cluster's time went back between them. It then waits to be emptied.
+
+**Wrong guess.** Ticks were to give the dates, but those releases' have none. The frames' times of arrival serve instead.
+
+**What is left** needs logs with no index in common. These two runs then leave the same disks:
+
+1. C is stopped at entry 20. A and B go on, and expire up to 50.
+2. C and a backup run apart from entry 10 to 20. Then A and B go on from 10 in the same term, and expire up to 50.
+
+C must rejoin in the first, and be kept in the second. What it gives up is older than every event that the others keep.
+The first release recorded no arrivals, and a log with no events has no date, so there the events that are given up may be newer. The senders' own times were not tried as evidence.
+To set the log aside in all these cases would leave each replica that had lagged with up to twice `--disk`.
+`TestAnOldForkIsFoundThoughTheOtherSideKeepsNothingAsOld` is expected to fail.

@@ -54,7 +54,7 @@ A node that returns after the others went on by trust used to discard its copy, 
 ## Limits
 
 - A crashed copy knows only the commit index that it last saved, up to 10 s earlier. If the others then go on by trust from the same epoch, what follows looks like a tail that was never acknowledged. It is [now set aside](bug-crashed-absentee-drops-events.md).
-- Two histories that an earlier release forked are [taken for one](bug-old-fork-unseen.md), if either log had expired at that term before the upgrade.
+- Two histories that an earlier release forked can be [taken for one](bug-old-fork-unseen.md), if their logs keep no index in common.
 
 ## An independent test
 

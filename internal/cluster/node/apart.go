@@ -104,7 +104,7 @@ func (n *Node) rule(ctx context.Context, v *view, newer *placement.Roster) rulin
 func (n *Node) ruleOnShard(ctx context.Context, v *view, own, newer *placement.Roster, shard int) ruling {
 	// The witnesses are asked last, so that they are no older than a copy that follows them.
 	copies := n.copiesOf(ctx, own, shard, own.Shards[shard].Holders)
-	w := n.witnessesSince(ctx, own, newer, shard)
+	w := n.witnessesSince(ctx, own, newer, shard, copies)
 	ruleBy := func(w witnesses) ruling {
 		return n.weigh(ctx, v, own, newer, shard, n.poll(v, own, newer, shard, copies, w))
 	}

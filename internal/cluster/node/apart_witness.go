@@ -14,7 +14,16 @@ import (
 // Whether a copy has saved events apart is decided by comparing its lineage with a witness's: a copy that has
 // been through the move or the split in question. A former fellow is none, since it may have run apart too.
 
-const askCopy = transport.Method[int, shardCopy]("lineage")
+const (
+	askCopy       = transport.Method[int, shardCopy]("lineage")
+	askCopyBeside = transport.Method[copyQuery, shardCopy]("lineage-beside")
+)
+
+// copyQuery has the histories that a copy is to be compared with.
+type copyQuery struct {
+	Shard  int
+	Beside []*replica.Lineage
+}
 
 // shardCopy is what a node has of a shard. Without a copy, its Lineage is empty and it has no Voters.
 type shardCopy struct {
@@ -29,9 +38,14 @@ type shardCopy struct {
 
 var errDiskStuck = errors.New("the disk is stuck")
 
-func (n *Node) tellCopy(_ context.Context, shard int) (shardCopy, error) {
+func (n *Node) tellCopy(ctx context.Context, shard int) (shardCopy, error) {
+	return n.tellCopyBeside(ctx, copyQuery{Shard: shard})
+}
+
+func (n *Node) tellCopyBeside(_ context.Context, q copyQuery) (shardCopy, error) {
+	shard := q.Shard
 	if v := n.view.Load(); v.replica(shard) != nil {
-		return v.runningCopy(shard), nil
+		return v.runningCopy(shard, q.Beside), nil
 	}
 	// No replica starts or stops meanwhile.
 	n.arranging.Lock()
@@ -39,25 +53,25 @@ func (n *Node) tellCopy(_ context.Context, shard int) (shardCopy, error) {
 	v := n.view.Load()
 	switch {
 	case v.replica(shard) != nil:
-		return v.runningCopy(shard), nil
+		return v.runningCopy(shard, q.Beside), nil
 	case v.roster == nil && n.folder.used:
 		return shardCopy{}, errNotServing
 	case n.storing != nil:
 		return shardCopy{}, errDiskStuck
 	}
-	c, err := n.closedCopy(v, shard)
+	c, err := n.closedCopy(v, shard, q.Beside...)
 	c.Roster = v.rosterVersion()
 	return c, err
 }
 
-func (v *view) runningCopy(shard int) shardCopy {
+func (v *view) runningCopy(shard int, beside []*replica.Lineage) shardCopy {
 	h := v.replica(shard)
-	return shardCopy{v.roster.Version, h.Replica.Lineage(), v.voters(shard), h.Ready(), h.Machine.Descent().Shards}
+	return shardCopy{v.roster.Version, h.Replica.Lineage(beside...), v.voters(shard), h.Ready(), h.Machine.Descent().Shards}
 }
 
 // closedCopy reads a folder on which no replica runs. Node.arranging must be held.
-func (n *Node) closedCopy(v *view, index int) (shardCopy, error) {
-	if c, known := n.closed[index]; known {
+func (n *Node) closedCopy(v *view, index int, beside ...*replica.Lineage) (shardCopy, error) {
+	if c, known := n.closed[index]; known && !slices.ContainsFunc(beside, c.Lineage.ShowsMoreBeside) {
 		return c, nil
 	}
 	c := shardCopy{Lineage: new(replica.Lineage)}
@@ -71,7 +85,7 @@ func (n *Node) closedCopy(v *view, index int) (shardCopy, error) {
 	if !planted || err != nil {
 		return c, err
 	}
-	c.Lineage, c.Voters, err = replica.ReadLineage(replica.Config{ID: v.id, FS: n.cfg.FS, Dir: dir, Appraise: appraise})
+	c.Lineage, c.Voters, err = replica.ReadLineage(replica.Config{ID: v.id, FS: n.cfg.FS, Dir: dir, Appraise: appraise, Date: dateOf}, beside...)
 	if err == nil {
 		c.Voters = slices.Sorted(slices.Values(c.Voters))
 		n.closed[index] = c
@@ -80,12 +94,15 @@ func (n *Node) closedCopy(v *view, index int) (shardCopy, error) {
 }
 
 // copiesOf asks some members. It has nil for each that does not answer.
-func (n *Node) copiesOf(ctx context.Context, roster *placement.Roster, shard int, ids []uint64) []*shardCopy {
+func (n *Node) copiesOf(ctx context.Context, roster *placement.Roster, shard int, ids []uint64, beside ...*replica.Lineage) []*shardCopy {
 	ctx, cancel := context.WithTimeout(ctx, canvassWait/4)
 	defer cancel()
 	addresses := roster.Addresses(ids)
 	return inParallel(len(addresses), func(i int) *shardCopy {
 		c, err := askCopy.Call(ctx, n.calls, addresses[i], shard)
+		if err == nil && slices.ContainsFunc(beside, c.Lineage.ShowsMoreBeside) {
+			c, err = askCopyBeside.Call(ctx, n.calls, addresses[i], copyQuery{shard, beside})
+		}
 		if err != nil {
 			return nil
 		}
@@ -116,10 +133,14 @@ func (w witnesses) find(of *replica.Lineage) replica.Finding {
 }
 
 // witnessesSince asks those that have a shard, or a part of it, by moves and splits that the node's own roster lacks.
-func (n *Node) witnessesSince(ctx context.Context, own, newer *placement.Roster, parent int) (w witnesses) {
+func (n *Node) witnessesSince(ctx context.Context, own, newer *placement.Roster, parent int, suspects []*shardCopy) (w witnesses) {
+	var beside []*replica.Lineage
+	for _, c := range withoutSilent(suspects) {
+		beside = append(beside, c.Lineage)
+	}
 	strangers, shards := own.Strangers(newer, parent), append(own.ChildrenBy(newer, parent), parent)
 	for i, copies := range inParallel(len(shards), func(i int) []*shardCopy {
-		return n.copiesOf(ctx, newer, shards[i], newer.Shards[shards[i]].Holders)
+		return n.copiesOf(ctx, newer, shards[i], newer.Shards[shards[i]].Holders, beside...)
 	}) {
 		child := shards[i] != parent
 		// A trusted start does without one of a child's holders, as that child's own replicas do.
@@ -146,7 +167,7 @@ func (n *Node) findLeft(ctx context.Context, id uint64, roster *placement.Roster
 		return replica.Holds
 	}
 	w := witnesses{awaited: true}
-	for _, c := range withoutSilent(n.copiesOf(ctx, roster, shard, roster.Shards[shard].Holders)) {
+	for _, c := range withoutSilent(n.copiesOf(ctx, roster, shard, roster.Shards[shard].Holders, own.Lineage)) {
 		if !slices.Contains(c.Voters, id) {
 			w.lineages = append(w.lineages, c.Lineage)
 		}
@@ -154,5 +175,5 @@ func (n *Node) findLeft(ctx context.Context, id uint64, roster *placement.Roster
 	return w.find(own.Lineage)
 }
 
-// appraise is for where the package's name is shadowed.
-var appraise = shard.Appraise
+// These are for where the package's name is shadowed.
+var appraise, dateOf = shard.Appraise, shard.Date

@@ -68,6 +68,8 @@ type Config struct {
 	Seated func() []uint64
 	// Appraise says what an entry is worth. By default each is Data. It is called from any goroutine.
 	Appraise func(data []byte) Worth
+	// Date says when an entry's events arrived, or is 0 if it has none, as by default.
+	Date func(data []byte) int64
 	// Forked, if set, is called on the Machine's goroutine when an entry founds a group, and
 	// again if that is replayed. An error closes the Machine.
 	Forked func(Seed) error
@@ -113,6 +115,9 @@ func (c Config) withDefaults() Config {
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
 	if c.Age == nil {
 		c.Age = func() Age { return UnknownAge }
+	}
+	if c.Date == nil {
+		c.Date = func([]byte) int64 { return 0 }
 	}
 	if c.Appraise == nil {
 		c.Appraise = func([]byte) Worth { return Data }

@@ -19,6 +19,8 @@ type tracing struct {
 	// savedTerm is the last in which the commit of a proposal has been saved.
 	savedTerm uint64
 	askAt     ticks
+	// These are behind an excerpt's.
+	oldest, newest dating
 }
 
 // comparison is how a peer's history stands to this member's.
@@ -31,17 +33,17 @@ type comparison struct {
 }
 
 // ReadLineage returns the lineage and the voters of a member that is not running.
-func ReadLineage(cfg Config) (*Lineage, []uint64, error) {
+func ReadLineage(cfg Config, beside ...*Lineage) (*Lineage, []uint64, error) {
 	c, err := NewCore(cfg, 0)
 	if err != nil {
 		return nil, nil, err
 	}
-	return c.Lineage(), c.state.members.voters, c.Close()
+	return c.LineageBeside(beside...), c.state.members.voters, c.Close()
 }
 
 func (c *Core) tracer() tracer { return tracer{c.log, c.cfg.Appraise} }
 
-// Lineage is Replica.Lineage.
+// Lineage names the committed history, and has no excerpt.
 func (c *Core) Lineage() *Lineage {
 	t, saved := &c.tracing, c.applier.saved
 	if c.repair.mayCut || c.repair.wipe {
@@ -112,12 +114,12 @@ func (c *Core) comparedUpTo(id uint64, at position) bool {
 // holdsOurData reports whether this copy could be given up for a peer's.
 func (c *Core) holdsOurData(id uint64) bool {
 	p := c.peers[id]
-	return p != nil && p.report != nil && p.report.lineage.Find(c.Lineage()) == Holds
+	return p != nil && p.report != nil && p.report.lineage.Find(c.LineageBeside(&p.report.lineage)) == Holds
 }
 
 // compare takes in a peer's lineage, and reports whether this member has given up its copy for that one.
 func (c *Core) compare(r *report) (gaveWay bool) {
-	p, own := c.peers[r.id], c.Lineage()
+	p, own := c.peers[r.id], c.LineageBeside(&r.lineage)
 	forked := own.forked(&r.lineage)
 	if chosen := c.chosen; chosen != nil && own.Empty() {
 		// It has given up its copy for that history, whose earliest epochs it was not told.

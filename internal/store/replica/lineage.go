@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sort"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/store/wal"
 )
@@ -31,6 +29,7 @@ type Lineage struct {
 	epochs []epoch
 	// through is the last entry that it covers, and lastData the last that is not Housekeeping.
 	through, lastData uint64
+	excerpt           excerpt
 }
 
 // epoch is the proposals of one term.
@@ -96,15 +95,14 @@ func (l *Lineage) shares(other *Lineage, index uint64) bool {
 	case index == 0:
 		return true
 	case own.first == 0 || theirs.first == 0:
-		// Nothing is left to compare of what had expired before the upgrade.
-		return own.old && theirs.old && index <= l.through
+		return own.old && theirs.old && index <= l.through && !l.belies(other) && !other.belies(l)
 	}
 	return own.first == theirs.first && own.sum == theirs.sum && index <= own.last
 }
 
 // since leaves out the epochs that cannot matter to a history whose last data is at an index.
 func (l *Lineage) since(index uint64) Lineage {
-	return Lineage{l.epochs[max(0, l.begunBy(min(index, l.lastData))-1):], l.through, l.lastData}
+	return Lineage{l.epochs[max(0, l.begunBy(min(index, l.lastData))-1):], l.through, l.lastData, l.excerpt}
 }
 
 // tracer extends lineages by a log. It reads only the ends of each term, and the housekeeping after the last data.
@@ -142,7 +140,7 @@ func (t tracer) extendInTerm(l Lineage, from, to uint64) (Lineage, error) {
 	}
 	l.epochs = slices.Clone(l.epochs)
 	if l.Empty() || l.epochs[len(l.epochs)-1].term != first.Term {
-		l.epochs = append(l.epochs, epoch{first.Term, first.Index, 0, varint.Sum(uint32(first.Term), first.Data), t.appraise(first.Data) == OldData})
+		l.epochs = append(l.epochs, epoch{first.Term, first.Index, 0, sumOf(first), t.appraise(first.Data) == OldData})
 	}
 	current := &l.epochs[len(l.epochs)-1]
 	for index := to; index >= first.Index && index > l.lastData; index-- {
@@ -165,7 +163,7 @@ func (t tracer) firstProposal(from, to uint64) (wal.Entry, error) {
 		if err != nil {
 			return wal.Entry{}, err
 		}
-		if e := entries[0]; pb.EntryType(e.Kind) == pb.EntryNormal && len(e.Data) > 0 {
+		if e := entries[0]; isProposal(e) {
 			return e, nil
 		}
 	}
@@ -181,7 +179,7 @@ func (t tracer) lineageOf(m manifest) (Lineage, error) {
 	if first, _ := t.log.Bounds(); first > 1 {
 		last := min(first-1, m.Index)
 		term, _ := t.log.Term(last)
-		expired = Lineage{[]epoch{{term: term, last: last, old: true}}, last, last}
+		expired = Lineage{epochs: []epoch{{term: term, last: last, old: true}}, through: last, lastData: last}
 	}
 	return t.extend(expired, m.Index)
 }
@@ -204,11 +202,11 @@ func readLineage(r *varint.Reader) Lineage {
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (l *Lineage) MarshalBinary() ([]byte, error) { return l.append(nil), nil }
+func (l *Lineage) MarshalBinary() ([]byte, error) { return l.appendWithExcerpt(nil), nil }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (l *Lineage) UnmarshalBinary(b []byte) error {
 	r := varint.NewReader(b)
-	*l = readLineage(&r)
+	*l = readLineageWithExcerpt(&r)
 	return r.Err()
 }

@@ -64,7 +64,7 @@ func decodeMessage(data []byte) (boot uint64, m message, err error) {
 		m = query{r.Uint(), r.Uint()}
 	case kindReport:
 		m = &report{r.Uint(), r.Uint(), readPosition(&r), readPosition(&r), readMembership(&r), r.Byte() != 0, r.Byte() != 0, origin(r.Byte()), readMarks(&r),
-			readLineage(&r), 0}
+			readLineageWithExcerpt(&r), 0}
 	case kindRefusal:
 		m = refusal{refusals[int(r.Byte())%len(refusals)]}
 	case kindCopyRequest:
@@ -105,7 +105,7 @@ func (q query) encode(b []byte) [][]byte {
 func (r *report) encode(b []byte) [][]byte {
 	b = r.lost.append(r.end.append(varint.AppendUints(b, kindReport, r.boot, r.term)))
 	b = r.marks.append(append(r.members.append(b), varint.Bit(r.fit, 1), varint.Bit(r.joined, 1), byte(r.origin)))
-	return [][]byte{r.lineage.append(b)}
+	return [][]byte{r.lineage.appendWithExcerpt(b)}
 }
 
 func (end diskFull) encode(b []byte) [][]byte {

@@ -9,7 +9,7 @@ import (
 
 func sampleMessages() []message {
 	members := membership{7, []uint64{1, 2, 3}, []uint64{4}}
-	lineage := Lineage{[]epoch{{1, 0, 4, 0, true}, {3, 6, 9, 77, false}}, 9, 8}
+	lineage := Lineage{[]epoch{{1, 0, 4, 0, true}, {3, 6, 9, 77, false}}, 9, 8, excerpt{}}
 	return []message{
 		raftMessage{&pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(3)), Index: new(uint64(9)), Commit: new(uint64(8)),
 			Entries: []*pb.Entry{{Term: new(uint64(3)), Data: []byte("one")}, {Term: new(uint64(3))}, {Term: new(uint64(3)), Data: []byte("three")}}}},

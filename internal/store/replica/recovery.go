@@ -69,7 +69,7 @@ func (c *Core) report(boot uint64) *report {
 
 func (q query) deliver(c *Core, from uint64) {
 	r := c.report(q.boot)
-	r.lineage = c.Lineage().since(q.lastData)
+	r.lineage = c.LineageBeside(&Lineage{lastData: q.lastData}).since(q.lastData)
 	c.send(from, r)
 	if c.raft == nil && c.peers[from].report == nil || c.unheardBySole(from) {
 		c.recovery.askAt = 0

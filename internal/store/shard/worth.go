@@ -28,3 +28,17 @@ func Appraise(data []byte) replica.Worth {
 	}
 	return replica.Housekeeping
 }
+
+// Date is a replica.Config's. Copies do not count, since they may be made long after their events arrived.
+func Date(data []byte) (latest int64) {
+	var d entry.Decoder
+	if d.Open(data) != nil {
+		return 0
+	}
+	for item := d.Next(); item != nil; item = d.Next() {
+		if f, is := item.(*entry.Frame); is && !d.Copies {
+			latest = max(latest, f.Measured.Arrived)
+		}
+	}
+	return latest
+}
