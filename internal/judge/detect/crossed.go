@@ -116,6 +116,10 @@ func (w *wide) uncross(h *worker) bool {
 	if folded || w.leavesCrossingsToStretch() || w.belated() || slices.ContainsFunc(w.members, func(m *member) bool { return !w.satisfied(m.lastSought()) }) {
 		return true
 	}
+	if doubt, _ := w.doubts.At(w.moment); doubt >= doubtError {
+		// That covers the time, so the search would not keep a crossing, and would find it again at each nanosecond.
+		return true
+	}
 	// Only a recent opening can be dated before a close that it follows.
 	var recent []*member
 	var newest event.HLC
