@@ -1,6 +1,8 @@
 package track
 
 import (
+	"cmp"
+
 	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -46,10 +48,22 @@ func (d *Dispute) addsNothing() bool { return d.acquitsSender && d.acquitsReceiv
 // BlamesAt reports which of its two processes the message puts in doubt at a label. It is neither
 // only while their clocks are skewed even without it, and so show by themselves which is to blame.
 func (d Dispute) BlamesAt(label int64, receiver, sender *Track, epsilon int64) (blamesReceiver, blamesSender bool) {
-	if d.noteEnds(receiver); !d.addsNothing() {
-		return !d.acquitsReceiver, !d.acquitsSender
-	}
+	d.noteEnds(receiver)
 	e, s := receiver.Ready(receiver.LastBy(label)), sender.Ready(sender.LastBy(label))
-	both := !e.OK() || !s.OK() || skew.Agree(e.Clock(), s.Clock(), epsilon) != skew.Skewed
-	return both, both
+	skewed := e.OK() && s.OK() && skew.Agree(e.Clock(), s.Clock(), epsilon) == skew.Skewed
+	if d.addsNothing() {
+		return !skewed, !skewed
+	}
+	return !d.acquitsReceiver, !d.acquitsSender && (!skewed || !d.lagExplains(e, epsilon))
+}
+
+// lagExplains reports whether the receiver is known to be slow by the whole lead of a message or chain whose sending
+// is not saved, at its event e and at the receipt.
+func (d *Dispute) lagExplains(e At, epsilon int64) bool {
+	lead, received := d.lead, d.receipt(e.Track())
+	if d.suspected {
+		// It stands for every receipt that lacks a relay.
+		lead, received = max(lead, e.Track().unheardLead(d.Sent.Process, e.Pos()+2, epsilon)), cmp.Or(received, e)
+	}
+	return !d.sender.noted && received.OK() && lead+max(leastError(received.Clock(), epsilon), leastError(e.Clock(), epsilon)) <= epsilon
 }
