@@ -1,7 +1,15 @@
-# Open: slightly wider bounds spoil a narrow proof
+# Partly fixed: slightly wider bounds spoil a narrow proof
 
 This is what [the further proofs](bug-bystanders-spoil-proof.md) left. Under `at_least: 2` and `for: 60ms`, two members with bounds 1.8 ms wide prove 60.2 ms. If a third with bounds 4.8 ms wide counts too, the stretch is only `possible`. Nothing false is published.
 
-A count keeps one proof for each power of four that parts its members' widths, and these share one. It takes a stretch that outlasts its `for` by less than the wider bounds. One proof for each distinct width would mend this case, at a cost that is quadratic in the members, and was not built.
+A count keeps one proof for each power of four that parts its members' widths, and these share one. It takes a stretch that outlasts its `for` by less than the wider bounds.
 
-`TestAMemberWithSlightlyWiderBoundsSpoilsNoProof` shows it.
+**Fix.** One more proof starts from only the members whose weight surely came first. When it is nearly long enough, it takes in the spare members, and looks past heartbeats for their ends. One proof for each distinct width would be quadratic in the members, and measured widths change with each frame.
+
+**Cost.** A count under `for` keeps three proofs where it mostly kept two.
+
+`TestAMemberWithSlightlyWiderBoundsSpoilsNoProof` shows it. `TestANarrowStretchIsProvenJustIfEveryTimingMakesItLongEnough` compares five members of random widths with the exact answer. Without the look past heartbeats, 147 of 20,000 seeds missed a proof. Now 1 of 80,000 does, and none proves too much.
+
+## Still open
+
+In that seed, three members end and a fourth begins within each other's bounds. The proof goes by their labels, and has let go of the one end that surely followed that start. Untried: sweep each weight from its latest start to its earliest end. `TestAProofOutlastsThreeEndsWithinOneBlur` shows it.

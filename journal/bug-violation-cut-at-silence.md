@@ -1,9 +1,20 @@
-# Open: a violation that goes on in a member's silence counts only until then
+# Fixed: a violation that went on in a member's silence counted only until then
 
 A tester of the fixes found it, and 29ccf4dc has it too. A count held from 1 to 12 s. One member was cut off from 2 to 14 s, and then saved everything. The violation was reported at 1 s, but a read of 5 to 10 s has only the `gap`, and the report has 1 s violated and the rest uncertain. Nothing is called `clear`.
 
-The retrial finds the same witness, and omits it, since [each is reported once](bug-retrial-guesses.md). [Its start could be stored](bug-start-in-a-gap-is-dropped.md) with a verdict that was yet to come. Here none follows that could carry its end.
+**Cause.** The retrial found the same witness, and omitted it, since [each is reported once](bug-retrial-guesses.md).
 
-**Left to try.** A record in the verdict log that only prolongs an earlier verdict, and that followers do not see. That is a new format. No fix was built.
+**Fix.** It now saves an *extension* for the time that no published violation covers. That is a late verdict with a fixed message, so the log's format is the same. Followers, alerts and counters pass over it. Reports count its time, and a read by time shows it where it lacks the first verdict. A witness that stood when the silence began, and that nothing has told of, is published as usual.
 
-`TestAViolationThatWentOnInASilenceIsKnownToHave` shows it.
+The true-time test now requires a violation for every slot that had one. Each step removed some of its failures:
+
+| Step | Seeds that still fail |
+|---|---|
+| Extend only a witness whose mark adjoins | 24 of 1,500 without `for` |
+| Also one that returns after another has stood in | 11 of 1,500, all with [a bad bystander](bug-silent-relay-blames-all.md) |
+| Also stretches | 27 of 4,000 |
+| Follow a stretch past the member's return, since its rest may be too short for the rule's own search | 1 of 8,000 |
+
+**Cost.** A retrial scans the rule's 1,024 marks for each witness that it omits, and runs on for up to one `for` while a stretch lasts. An extension that does not adjoin its verdict is shown beside it in a wide read, with its message.
+
+`TestAViolationThatWentOnInASilenceIsKnownToHave` and `TestAGroupsVerdictsAgreeWithTrueTime` show it.

@@ -9,10 +9,10 @@ Testers found some twenty wrong answers from counts, sums and `for` at 29ccf4dc,
 | 29ccf4dc | 629 of 2,000 |
 | With the testers' bugs mended | About 1 in 100. Three of those faults were old: see [a change of rules](bug-stretch-at-a-change-of-rules.md). |
 | With those mended too | 0 of 100,000 fresh ones |
-| Under the stricter test below | 11 of 300,000. Nine are mended, and two are [open](bug-empty-group-at-a-change.md). Then 0 of 100,000 fresh ones. |
+| Under the stricter test below | 11 of 300,000. All are mended, [two of them](bug-empty-group-at-a-change.md) later. Then 0 of 100,000 fresh ones. |
 
 Some faults showed in only 1 seed of 20,000, so run `-plays 100000` after a change to a group's search. Two of them were in the fixes: see [retrials](bug-retrial-guesses.md) and [bad clocks](bug-bad-clock-blinds-count.md).
 
 The stories are in `testbed/truetime`, and [every reader](bug-readers-disagree-on-an-end.md) has a test on them that takes the same flags. Members also freeze and return in turn, and each verdict is due within 10 s.
 
-It does not cover events within epsilon of each other, or measured clocks, which stay the oracle's. Its expiry keeps a little over one `for`, since the judge does not hold the start of a stretch that has yet to meet a silence. To do so would hold up to 720 h with nobody to seal when the disk fills.
+[Other stories](bug-second-fault-ends-doubt.md) have measured and faulty clocks. Neither kind covers events within epsilon of each other, which stay the oracle's. Its expiry keeps a little over one `for`, since the judge does not hold the start of a stretch that has yet to meet a silence. To do so would hold up to 720 h with nobody to seal when the disk fills.

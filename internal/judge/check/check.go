@@ -147,6 +147,9 @@ func newChecker(set *rules.Set, cores int, emit func(*verdict.Verdict)) *checker
 }
 
 func (c *checker) publish(v *verdict.Verdict) {
+	if v.Extends() {
+		return
+	}
 	if v.Proven && c.rotations.leaveOut(v, c.leadIn.until) {
 		possible := *v
 		v, possible.Proven = &possible, false

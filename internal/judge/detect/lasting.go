@@ -314,6 +314,9 @@ func (s *stretches) Cover(span *stretch.Span) {
 // Cite implements stretch.Reader.
 func (s *stretches) Cite(v *verdict.Verdict, began int64) {
 	if !s.p.isNewStretch(began) {
+		if v.Status == verdict.Violated {
+			s.Conclude(v)
+		}
 		return
 	}
 	if s.givesUp {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -21,18 +22,28 @@ type witnessMark struct {
 	hash             uint64
 	from, to         int64
 	violated, proven bool
+	// stands says that no verdict has ended it yet.
+	stands bool
 	// predicate is the ID under which it was published.
 	predicate uint32
+}
+
+func markOf(v *verdict.Verdict) witnessMark {
+	violated := v.Status == verdict.Violated
+	return witnessMark{
+		hash: hashWitness(v.Intervals), from: cmp.Or(v.Since, v.From), to: max(v.From+1, v.To, v.Until),
+		violated: violated, proven: v.Proven, stands: violated && !v.Folded && !past.Late(v), predicate: v.ID,
+	}
 }
 
 // recordWitness takes a verdict that cites intervals, and reports whether it is to be published.
 // The rule's own search may cite them again, after a doubt or for other members: its timeline must have no hole.
 func (p *predicate) recordWitness(v *verdict.Verdict) bool {
 	known := &p.rule.published
-	mark := witnessMark{hashWitness(v.Intervals), cmp.Or(v.Since, v.From), max(v.From+1, v.To, v.Until), v.Status == verdict.Violated, v.Proven, v.ID}
+	mark := markOf(v)
 	// A retrial may have forestalled the late proof of a stretch.
 	late := p.retries() || v.Proven && v.Predicate != p.name
-	if late && slices.ContainsFunc(*known, func(old witnessMark) bool { return mark.repeats(&old, p.rule) }) {
+	if v.Extends() || late && slices.ContainsFunc(*known, func(old witnessMark) bool { return mark.repeats(&old, p.rule) }) {
 		return false
 	}
 	*known = newest(append(*known, mark), mostPublished)
@@ -46,7 +57,7 @@ func (m *witnessMark) repeats(old *witnessMark, r *rule) bool {
 	case r.duration.set && m.proven && !old.proven:
 		// A witness is reported once, however certain. But the proof of a stretch's length is news.
 		return false
-	case r.duration.set && old.from <= m.from && m.from < old.to:
+	case r.duration.set && old.from < m.to && m.from < old.to:
 		// A stretch gets one verdict, whichever intervals that cites.
 		return true
 	}
@@ -54,11 +65,11 @@ func (m *witnessMark) repeats(old *witnessMark, r *rule) bool {
 	return m.hash == old.hash && old.from < max(m.to, m.from+r.reach()) && m.from < max(old.to, old.from+r.reach())
 }
 
-// prolongWitness notes that p's standing witness has lasted up to a label.
-func (p *predicate) prolongWitness(to int64) {
+// prolongWitness notes that p's standing witness has lasted up to a label, and whether it still does.
+func (p *predicate) prolongWitness(to int64, stands bool) {
 	for i, mark := range slices.Backward(p.rule.published) {
 		if mark.predicate == p.name.ID {
-			p.rule.published[i].to = max(mark.to, to)
+			p.rule.published[i].to, p.rule.published[i].stands = max(mark.to, to), stands
 			return
 		}
 	}
@@ -92,7 +103,7 @@ func (p *published) visit(c *serial.Codec) {
 		serial.Ints(c, &m.hash)
 		serial.Near(c, &m.from, last)
 		serial.Near(c, &m.to, m.from)
-		c.Bools(&m.violated, &m.proven)
+		c.Bools(&m.violated, &m.proven, &m.stands)
 		serial.Ints(c, &m.predicate)
 		last = m.to
 	})

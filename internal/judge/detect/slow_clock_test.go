@@ -53,7 +53,7 @@ func (r *rig) sendPlainly(senders ...plainSender) []bool {
 // certainties says of each violation whether it is proven.
 func (r *rig) certainties() (proven []bool) {
 	for _, v := range r.verdicts {
-		if v.Status == verdict.Violated {
+		if v.Status == verdict.Violated && !v.Extends() {
 			proven = append(proven, v.Proven)
 		}
 	}

@@ -43,3 +43,24 @@ func inTurn(searches []*predicate) {
 		}
 	}
 }
+
+// desertedSince returns the label from which a search that is beginning has lacked members, if the group has had any.
+// It may have lost them under an earlier version of the rule, which then had no name for that gap.
+func (w *wide) desertedSince(h *worker) (since int64, deserted bool) {
+	since = w.mute
+	if w.roster.deserted || w.belated() {
+		return since, w.roster.deserted
+	}
+	for i := range slices.Backward(h.tenures) {
+		switch g := &h.tenures[i]; {
+		case g.vacant || g.rule.name != w.rule.name || g.until != since:
+		case g.whole != nil || g.decided > g.since && g.group.Size == 0:
+			return since, true
+		case g.decided > g.since:
+			return min(since, g.decided), true
+		case g.group.Size > 0:
+			since = g.since
+		}
+	}
+	return w.mute, false
+}

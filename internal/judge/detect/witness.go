@@ -126,6 +126,7 @@ func (w *wide) report(h *worker, f *finding, cites []cite, measured bool, from i
 		return true
 	}
 	if !w.isNews(h, cites) {
+		w.retellWitness(h, f, cites)
 		if w.inForce(cites) {
 			w.current = f.condition()
 		}

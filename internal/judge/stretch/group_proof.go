@@ -52,7 +52,7 @@ func (g *group) grades(group Group, epsilon int64) []int64 {
 	}
 	slices.Sort(grades)
 	finer := slices.DeleteFunc(grades[:max(len(grades)-1, 0)], func(grade int64) bool { return grade == epsilon })
-	return append([]int64{anyWidth, epsilon}, finer...)
+	return append([]int64{anyWidth, frugal, epsilon}, finer...)
 }
 
 // startProofs has the first rely on the stretch's witness. The others start as the members' events are swept.
@@ -107,6 +107,10 @@ func (p *groupProof) firmAfter(group Group, i int, e track.At) Weight {
 // keepSure takes in a member's event, which is still its next.
 func (t *Tracker) keepSure(group Group, p *groupProof, own int, e track.At) {
 	g, m, need := &t.group, &p.shares[own], group.Need()
+	before := m.usable
+	if p.widest == frugal && p.sure.reaches(need) && !p.sure.with(p.firmAfter(group, own, e), before).reaches(need) {
+		t.relieve(group, p, own, e)
+	}
 	if p.leavesOut(e) {
 		p.offer(own, 0)
 	} else {
@@ -121,6 +125,12 @@ func (t *Tracker) keepSure(group Group, p *groupProof, own int, e track.At) {
 			t.noteHeldBy(group, p)
 		}
 		p.rely(own, min(m.sure, firm))
+	}
+	if p.widest == frugal {
+		if p.usable.reaches(need) && (!p.sure.reaches(need) || m.usable > before && latest(e) < p.since.By) {
+			t.startFrugally(group, p, own, e)
+		}
+		return
 	}
 	if p.sure.reaches(need) || !p.usable.reaches(need) {
 		return
@@ -170,13 +180,9 @@ func (t *Tracker) noteHeldBy(group Group, p *groupProof) {
 func (t *Tracker) takeOver(group Group, p *groupProof, at track.At) {
 	g := &t.group
 	g.threats = append(g.threats[:0], at)
-	for i, m := range p.shares {
-		for e := group.Track(i).Ready(g.members[i].next); m.sure > 0 && e != at && !t.surelyFollows(at, e); e = e.Next() {
-			t.Work++
-			if e.Label() >= at.Label()+t.Reach || p.firmAfter(group, i, e) < m.sure {
-				g.threats = append(g.threats, e)
-				break
-			}
+	for i := range p.shares {
+		if e := t.threatOf(group, p, i, at); e.OK() {
+			g.threats = append(g.threats, e)
 		}
 	}
 	for i, m := range p.shares {
@@ -195,6 +201,17 @@ func (t *Tracker) takeOver(group Group, p *groupProof, at track.At) {
 	clear(g.threats)
 }
 
+// threatOf returns the event by which a member may have lost weight that the proof relies on, before another's.
+func (t *Tracker) threatOf(group Group, p *groupProof, i int, at track.At) track.At {
+	sure := p.shares[i].sure
+	for e := group.Track(i).Ready(t.group.members[i].next); sure > 0 && e != at && !t.surelyFollows(at, e); e = e.Next() {
+		if t.Work++; e.Label() >= at.Label()+t.Reach || p.firmAfter(group, i, e) < sure {
+			return e
+		}
+	}
+	return track.At{}
+}
+
 func (t *Tracker) precedesAll(m Messages, e track.At, later []track.At) bool {
 	t.Work += 1 + len(later)/4
 	return !slices.ContainsFunc(later, func(f track.At) bool {
@@ -202,8 +219,8 @@ func (t *Tracker) precedesAll(m Messages, e track.At, later []track.At) bool {
 	})
 }
 
-// seekGroupProof looks for enough members whose next events are late enough.
-func (t *Tracker) seekGroupProof(group Group, p *groupProof, whole event.Range) {
+// seekGroupProof looks for enough members whose next events are late enough. Up to a label, it looks past those that take no weight away.
+func (t *Tracker) seekGroupProof(group Group, p *groupProof, whole event.Range, lookTo int64) {
 	g := &t.group
 	length := t.Length + t.Drift
 	if !p.sure.reaches(group.Need()) || whole.Hi-length < max(whole.Lo, p.since.By) {
@@ -217,6 +234,9 @@ func (t *Tracker) seekGroupProof(group Group, p *groupProof, whole event.Range) 
 			continue
 		}
 		end := group.Track(i).At(g.members[i].next)
+		for end.Label() < lookTo && p.firmAfter(group, i, end) >= m.sure {
+			end, t.Work = end.Next(), t.Work+1
+		}
 		passed, byEpsilon := p.since.Passed(end, &t.Duration)
 		if passed && earliest(end)-length >= whole.Lo {
 			declared = declared || byEpsilon

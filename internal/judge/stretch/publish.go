@@ -25,6 +25,8 @@ type Reader interface {
 	Cite(v *verdict.Verdict, began int64)
 	// Confirm takes that verdict again, if it was only possible and has since been proven.
 	Confirm(*verdict.Verdict)
+	// Conclude takes a violation again once its stretch is over, with its end in To.
+	Conclude(*verdict.Verdict)
 }
 
 // cover takes in the time that has been judged. Whether a witness was in force does not matter here.
@@ -90,7 +92,13 @@ func (t *Tracker) Publish(to Reader, final bool) {
 		t.publishUpTo(to, limit, over)
 	}
 	t.noteNewest()
-	t.drop(func(s *stretch) bool { return !s.live && s.To <= t.shown && (s.published || !s.long) })
+	t.drop(func(s *stretch) bool {
+		over := !s.live && s.To <= t.shown && (s.published || !s.long)
+		if over && s.violates() {
+			to.Conclude(&s.Verdict)
+		}
+		return over
+	})
 	t.dropEnclosed()
 }
 

@@ -100,9 +100,11 @@ func CitedEnd(v *verdict.Verdict) int64 {
 	return max(Began(v)+overlap, v.From)
 }
 
-// Window selects the verdicts that cover any of a period. The zero value selects all.
+// Window selects the verdicts that cover any of a period. The zero value selects all but extensions.
 type Window struct {
 	Period
+	// Extensions selects those too. Otherwise one stands in for the verdict that it extends, where the period lacks that.
+	Extensions bool
 	// Surveyed holds an ordinal for each shard, and Lasting, in rising order, those of its violations
 	// up to there that began before the period and last into it.
 	Surveyed []uint64
@@ -120,6 +122,8 @@ func (w *Window) LastingIn(shard int) []uint64 {
 // Covers reports whether a shard's verdict is selected.
 func (w *Window) Covers(shard int, ordinal uint64, v *verdict.Verdict) bool {
 	switch {
+	case v.Extends() && !w.Extensions:
+		return Extent(v).Meets(w.Period) && (v.Message != verdict.WentOn || v.From <= w.From) && (v.Message != verdict.BeganEarlier || w.To <= v.Until)
 	case w.Empty() || Extent(v).Meets(w.Period):
 		return true
 	case v.Status != verdict.Violated || v.From >= w.To || Late(v):

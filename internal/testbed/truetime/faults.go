@@ -76,7 +76,9 @@ func (p *Play) faultOfWitnesses() error {
 				return fmt.Errorf("repeat at %d", at)
 			}
 		}
-		reports[i] = append(reports[i], v)
+		if !v.Extends() {
+			reports[i] = append(reports[i], v)
+		}
 	}
 	for i, r := range truth {
 		if r.Lo < p.reworded && p.reworded < r.Hi && max(p.reworded-r.Lo, r.Hi-p.reworded) < p.lasts {
@@ -128,7 +130,9 @@ func (p *Play) faultOfTimeline() error {
 		switch {
 		case violated && said[verdict.Clear]:
 			return fmt.Errorf("false clear at %d", slot)
-		case !violated && said[verdict.Violated]:
+		case violated && !said[verdict.Violated] && !p.shownAt(middle) && p.ownsStretch(slot):
+			return fmt.Errorf("only doubt at %d", slot)
+		case !violated && (said[verdict.Violated] || p.shownAt(middle)):
 			return fmt.Errorf("violated for too long at %d", slot)
 		case said[verdict.Uncertain] && !p.inDoubt(slot):
 			return fmt.Errorf("needless doubt at %d", slot)
@@ -137,6 +141,29 @@ func (p *Play) faultOfTimeline() error {
 		}
 	}
 	return nil
+}
+
+// shownAt reports whether some violation's own extent holds a time, in nanoseconds from the start.
+func (p *Play) shownAt(at int64) bool {
+	return slices.ContainsFunc(p.Verdicts, func(v *verdict.Verdict) bool {
+		return v.Status == verdict.Violated && past.Extent(v).Meets(past.Instant(t0+at))
+	})
+}
+
+// ownsStretch reports whether the condition held for long enough around a slot, with one set of members and one rule.
+func (p *Play) ownsStretch(slot int64) bool {
+	alike := func(other int64) bool {
+		return p.at(other).holds && p.at(other).members == p.at(slot).members && other < p.reworded == (slot < p.reworded) && !p.givesUpAt(other)
+	}
+	first, last := slot, slot
+	for alike(first - playSlot) {
+		first -= playSlot
+	}
+	for alike(last) {
+		last += playSlot
+	}
+	// A bystander joins in the first beat.
+	return last-first > p.lasts && slot >= playBeat
 }
 
 // Fail fails the test. The first time, it also tells the story and the verdicts.
@@ -179,5 +206,5 @@ func (p *Play) repeats(v, known *verdict.Verdict, covered past.Period) bool {
 	case !past.Late(v):
 		return same && v.From == known.From && !past.Late(known)
 	}
-	return same && past.Extent(v).Meets(covered) || p.lasts > 0 && past.Instant(v.From).Within(covered)
+	return (same || p.lasts > 0) && past.Extent(v).Meets(covered)
 }

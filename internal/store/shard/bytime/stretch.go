@@ -177,7 +177,7 @@ func citedByFold(v *verdict.Verdict) past.Period {
 
 // count adds what a verdict shows by itself, but for its span.
 func count(t tally, v *verdict.Verdict, late bool) {
-	if v.Status != verdict.Violated {
+	if v.Status != verdict.Violated || v.Extends() {
 		return
 	}
 	t.add(past.Violations, v.From, 1)

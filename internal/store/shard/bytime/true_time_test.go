@@ -47,7 +47,12 @@ func (a audience) checkRead(view *View, p past.Period) {
 		a.play.Fail("a read has a violation that was not in %v", p)
 	}
 	for _, v := range a.play.Verdicts {
-		if v.Status == verdict.Violated && !slices.Contains(found, v) && a.play.Lasted(v).Meets(p) && a.play.Steady(past.Between(v.From, p.From)) {
+		if v.Extends() {
+			same := func(o *verdict.Verdict) bool { return a.play.ViolationAt(o.From) == a.play.ViolationAt(v.From) }
+			if past.Extent(v).Meets(p) && !slices.ContainsFunc(found, same) {
+				a.play.Fail("a read lacks the violation that went on at %d in %v", v.From, p)
+			}
+		} else if v.Status == verdict.Violated && !slices.Contains(found, v) && a.play.Lasted(v).Meets(p) && a.play.Steady(past.Between(v.From, p.From)) {
 			a.play.Fail("a read lacks the witness of %d in %v", v.From, p)
 		}
 	}

@@ -30,7 +30,7 @@ func (l *Log) LastUse(filter Filter) (ordinal uint64) {
 
 // Newest returns up to limit of the verdicts that the filter accepts, newest first,
 // from those after one ordinal and up to another. When ctx ends it returns what it
-// has, and says that the search was cut short. It leaves out the spans of quiet pairs.
+// has, and says that the search was cut short. It leaves out extensions, and the spans of quiet pairs.
 func (l *Log) Newest(ctx context.Context, filter Filter, after, upTo uint64, limit int) (found []Found, cut bool, err error) {
 	for stretch := uint64(shortestStretch); len(found) < limit; stretch = min(2*stretch, longestStretch) {
 		expired, _ := l.Bounds()
@@ -63,7 +63,7 @@ func (l *Log) lastOf(filter Filter, after, upTo uint64, limit int) (found []Foun
 	r.skipsGroups = true
 	defer r.Close()
 	keep := func(v *verdict.Verdict) {
-		if r.After() <= upTo {
+		if r.After() <= upTo && !v.Extends() {
 			found = append(found[max(len(found)+1-limit, 0):], Found{r.After(), *v})
 			// States are valid only during this call.
 			streams := make([]verdict.Interval, len(v.Intervals))
