@@ -60,3 +60,23 @@ func TestAStretchThatALateMemberBeganGetsOneVerdict(t *testing.T) {
 		}
 	}
 }
+
+// c holds from its first event on, which is saved 7 s late.
+func TestALateJoinersViolationIsReportedOnce(t *testing.T) {
+	for _, size := range []string{"", ", size: 3"} {
+		r := groupRig(t, "processes: ['?'], at_least: 2"+size)
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(0))
+		r.beat(3000, "a", "b")
+		r.pass(3 * time.Second)
+		r.beat(6000, "a", "b")
+		r.pass(4 * time.Second)
+		r.send("c", 1000, ch(1))
+		r.beat(9000, "a", "b", "c")
+		r.pass(12 * time.Second)
+		start := past.Window{Period: past.Instant(t0 + 1500*ms)}
+		if len(r.certainties()) != 1 || !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Violated && start.Covers(0, 1, v) }) {
+			t.Errorf("%s:\n%s", size, r.transcript())
+		}
+	}
+}

@@ -26,13 +26,15 @@ type witnessMark struct {
 	stands bool
 	// predicate is the ID under which it was published.
 	predicate uint32
+	// members counts those of that predicate.
+	members int
 }
 
 func markOf(v *verdict.Verdict) witnessMark {
 	violated := v.Status == verdict.Violated
 	return witnessMark{
 		hash: hashWitness(v.Intervals), from: cmp.Or(v.Since, v.From), to: max(v.From+1, v.To, v.Until),
-		violated: violated, proven: v.Proven, stands: violated && !v.Folded && !past.Late(v), predicate: v.ID,
+		violated: violated, proven: v.Proven, stands: violated && !v.Folded && !past.Late(v), predicate: v.ID, members: len(v.Processes),
 	}
 }
 
@@ -59,6 +61,9 @@ func (m *witnessMark) repeats(old *witnessMark, r *rule) bool {
 		return false
 	case r.duration.set && old.from < m.to && m.from < old.to:
 		// A stretch gets one verdict, whichever intervals that cites.
+		return true
+	case m.hash == old.hash && m.to == old.from && m.members == old.members:
+		// The rule's own search took in a late joiner only there.
 		return true
 	}
 	// Two searches may date one brief witness a little apart.
@@ -105,6 +110,7 @@ func (p *published) visit(c *serial.Codec) {
 		serial.Near(c, &m.to, m.from)
 		c.Bools(&m.violated, &m.proven, &m.stands)
 		serial.Ints(c, &m.predicate)
+		serial.Ints(c, &m.members)
 		last = m.to
 	})
 }
