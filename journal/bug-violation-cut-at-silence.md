@@ -1,4 +1,4 @@
-# Fixed: a violation that went on in a member's silence counted only until then
+# Partly fixed: a violation that went on in a member's silence counted only until then
 
 A tester of the fixes found it, and 29ccf4dc has it too. A count held from 1 to 12 s. One member was cut off from 2 to 14 s, and then saved everything. The violation was reported at 1 s, but a read of 5 to 10 s has only the `gap`, and the report has 1 s violated and the rest uncertain. Nothing is called `clear`.
 
@@ -14,7 +14,12 @@ The true-time test now requires a violation for every slot that had one. Each st
 | Also one that returns after another has stood in | 11 of 1,500, all with [a bad bystander](bug-silent-relay-blames-all.md) |
 | Also stretches | 27 of 4,000 |
 | Follow a stretch past the member's return, since its rest may be too short for the rule's own search | 1 of 8,000 |
+| Join its parts across a change of members | 1 of 20,000 |
 
 **Cost.** A retrial scans the rule's 1,024 marks for each witness that it omits, and runs on for up to one `for` while a stretch lasts. An extension that does not adjoin its verdict is shown beside it in a wide read, with its message.
 
 `TestAViolationThatWentOnInASilenceIsKnownToHave` and `TestAGroupsVerdictsAgreeWithTrueTime` show it.
+
+## Still open
+
+In seed 8110238, two members stall together, history expires just after one `for`, and a bystander's clock is bad. The last 0.1 s of a stretch stay `uncertain`. The cause was not traced. `TestAStretchThroughTwoSilencesIsKnownToItsEnd` shows it.

@@ -37,7 +37,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K21 | A lopsided path ends doubt; a new `all` rule compares too few clocks | Fixed: [slow-message-ends-doubt](bug-slow-message-ends-doubt.md), [new-rule-trusts-skew](bug-new-rule-trusts-skew.md). |
 | K22 | Reports miscount late verdicts | Known issue: [late-verdict-miscounted](bug-late-verdict-miscounted.md). |
 | K23 | A range with no note gains a violation | Fixed for a count's witness: [witness-missing-by-time](bug-witness-missing-by-time.md). Late violations under `RULE/via/NAME` are by design. |
-| K24 | At a handover a fold cites again, a change's date moves, or a split's gate is wrong | Fixed: [fold-cites-again](bug-fold-cites-again.md). Known issue: [change-date-moves](bug-change-date-moves.md). **Not settled:** the gate after overruled verdicts, which was not examined ([saved-verdicts](saved-verdicts.md)). |
+| K24 | At a handover a fold cites again, a change's date moves, or a split's gate is wrong | Fixed: [fold-cites-again](bug-fold-cites-again.md). Known issue: [change-date-moves](bug-change-date-moves.md). Known issue: [gate-from-faulty-judge](bug-gate-from-faulty-judge.md). |
 | K25 | An upgrade keeps a wrongly ended dispute | Fixed: [old-dispute-stays-ended](bug-old-dispute-stays-ended.md). |
 | K26 | A shard left out by `--without-shard` keeps the old rules | Unknowable: [cut-off-shard-changes-late](bug-cut-off-shard-changes-late.md). |
 | K27 | False offsets, unmeasured slow clocks and small breaches of `max_drift` | Unknowable: [clock-limits](clock-limits.md). |
@@ -125,13 +125,13 @@ The outcomes were read from the journal and the tests, by a model that made none
 | E2 | P2: only as far as epsilon or an `offset` is true | By design. |
 | E3 | P3: spare capacity, and a late start under `for` | Known issues, as K62. |
 | E4 | P3: skew windows, uncaught clocks, and events after a seal | By design, and K27. |
-| E5 | A very late process is judged only by kept history and rules | By design for history. **Not settled** for rules that are dropped while their history is kept. |
+| E5 | A very late process is judged only by kept history and rules | By design for history. Fixed for rules, which now leave a gap: [old-groups-dropped](bug-old-groups-dropped.md). |
 | E6 | Certainty is that of the evidence when the report is due, within 5 s | As K67. Known issue: [refuted-pair-reported](bug-refuted-pair-reported.md). |
-| E7 | A count's search has limits | As K15 and K55. **Not settled:** a proof by messages where over ten intervals end together. |
-| E8 | A violation is reported again after a skew window, a change of rule or a slow return | By design for the first two. **Not settled:** the return. |
+| E7 | A count's search has limits | As K15 and K55. A missed proof by messages was not reproduced among up to 90 intervals that end together (`TestAWitnessThatOnlyMessagesProveIsFoundAmongManyNearOnes`). The search is for a clique, so it stays bounded. |
+| E8 | A violation is reported again after a skew window, a change of rule or a slow return | By design for the first two. Also for a violation that outlasts the return: the time after the `gap` needs a verdict, and only `violated` is true. One that ended in the gap is [only extended](bug-violation-cut-at-silence.md). |
 | E9 | Certainty may rest on an `offset` that is contradicted later | Unknowable, as K27. |
 | E10 | Arrival may regroup stretches, and a late proof is a second verdict | As K64, K65 and K55. |
-| E11 | No span for a brief set of over 64, out of order, or before a late first member | The last two keep P4, by design. **Not settled:** the brief set. |
+| E11 | No span for a brief set of over 64, out of order, or before a late first member | The last two keep P4, by design. So is the brief set, since a span for each size would be quadratic in a crowd. Only clear time is left out (`TestABriefSetOfManyMembersReportsItsViolation`). |
 | E12 | A relay is waited for 5 s, and one that is sealed leaves doubt | By design. |
 | E13 | Verdicts fold in storms, or where they would not fit | By design in storms. The rest is L20. |
 | E14 | `--without-shard` | As K26. |

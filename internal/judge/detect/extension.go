@@ -40,7 +40,8 @@ func (d *Detector) emitExtensions(p *predicate, v *verdict.Verdict) {
 		if old.stands && slices.ContainsFunc(searches, func(m *member) bool { return m.wide.name.ID == old.predicate }) {
 			old.to = forever
 		}
-		touches := old.violated && old.from <= mark.to && mark.from <= old.to
+		// A change of members leaves up to a reach between two parts of a stretch.
+		touches := old.violated && old.from <= mark.to && mark.from-2*r.reach() <= old.to
 		if touches {
 			covering = append(covering, old)
 		}

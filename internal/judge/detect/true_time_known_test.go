@@ -1,0 +1,30 @@
+package detect_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/testbed/truetime"
+)
+
+func TestAStretchThroughTwoSilencesIsKnownToItsEnd(t *testing.T) {
+	if bug := knownbug.Open(t, "violation-cut-at-silence"); playShows(t, 8110238, "only doubt at 12300") {
+		bug.Shows("its last 0.1 s are uncertain")
+	}
+}
+
+func TestTwoReturnsInTurnDelayNoViolationOfTheOthers(t *testing.T) {
+	if bug := knownbug.Open(t, "two-silences-add-up"); playShows(t, 8103407, "late verdict at 29600 for 19500") {
+		bug.Shows("it comes after 10.1 s")
+	}
+}
+
+// playShows reports whether a story has a fault. Any other fails the test.
+func playShows(t *testing.T, seed uint64, fault string) bool {
+	err := truetime.Draw(seed).Unsettle().Perform(t, nil).Fault()
+	if err != nil && err.Error() != fault {
+		t.Error(err)
+	}
+	return fmt.Sprint(err) == fault
+}
