@@ -1,9 +1,12 @@
-# Open: new URLs resolve an episode whose violation stands
+# New URLs resolved an episode whose violation stood
 
-A tester found it, after b6bc7e31. Of two webhooks on one host, one is down while a violation ends and begins again. Both URLs then change. The standing episode is `resolved`, and the earlier one fires again, so two violations count as three. Something always fires.
+A tester found it, after b6bc7e31. Of two webhooks on one host, one was down while a violation ended and began again. Both URLs then changed. The standing episode was `resolved`, and the earlier one fired again, so two violations counted as three.
 
-**Cause.** `mergeStates` keeps the state with the most episodes, and on a tie the first. That may be the state of the receiver that was down.
+**Cause.** `mergeStates` kept the state with the most episodes. That is often the state of the receiver that was down.
 
-**Left to try.** Prefer the newer episode on a tie. No fix was tried.
+**Fix.** Episodes are compared by subject. The heirs go on from the state that missed the fewest ends, and each subject takes its latest episode. One that a receiver has yet to hear of fires for the hold. One that is over gets the counts with which it resolved elsewhere.
+To prefer the newer episode on a tie, as first planned, fails once the receiver that was down is owed one more.
 
-`TestNewURLsKeepTheEpisodeThatStands` is expected to fail.
+**Test.** `TestNewURLsKeepTheEpisodeThatStands`. Its first form made up two states that differed only in idle time, as real ones do not. It now takes them from trackers, and also checks the counts.
+
+**Cost.** If each receiver missed a different end, their states are up to 10 s apart. A violation in that time may be counted twice, or not at all.

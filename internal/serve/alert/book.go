@@ -83,12 +83,14 @@ type book struct {
 	// sightings wait for their verdicts. presumed has the episodes that have counted one without, by its violationPrint.
 	sightings map[string]sighting
 	presumed  map[uint32]*episode
+	// undecided has the episodes that are, by their rules.
+	undecided map[string]*episode
 }
 
 func newBook(kind Kind, config *Config) *book {
 	return &book{
 		kind: kind, config: config, members: map[string]*member{}, others: map[uint32]*episode{},
-		sightings: map[string]sighting{}, presumed: map[uint32]*episode{},
+		sightings: map[string]sighting{}, presumed: map[uint32]*episode{}, undecided: map[string]*episode{},
 	}
 }
 
@@ -154,7 +156,8 @@ func (b *book) episodeFor(key []byte, s subject, since int64, now time.Time) *ep
 	if b.unlikely {
 		e.ID, e.Likely = fmt.Sprintf("%x", id[8:16]), new(false)
 	}
-	b.episodes = append(b.episodes, e)
+	// It may have been inherited, without its subjects, from a receiver that had read further.
+	b.episodes = append(slices.DeleteFunc(b.episodes, func(o *episode) bool { return o.ID == e.ID && o.members == 0 }), e)
 	return e
 }
 
@@ -178,8 +181,16 @@ func (b *book) growing(now time.Time) bool {
 func (b *book) setScope(s scope, now time.Time) {
 	b.scope = s
 	for _, m := range b.members {
-		m.awaitSuccessor(now)
-		m.set(m.active, !s.has(m.subject))
+		gone := !s.has(m.subject)
+		if gone {
+			b.leaveUndecided(m, now)
+		}
+		m.set(m.active, gone)
+	}
+	for rule, e := range b.undecided {
+		if !s.wide(subject{Rule: rule}) {
+			b.decide(rule, e.Latest, now)
+		}
 	}
 }
 
@@ -189,13 +200,6 @@ func (m *member) set(active, gone bool) {
 	}
 	if m.active, m.gone = active, gone; m.holds() {
 		m.episode.active++
-	}
-}
-
-// awaitSuccessor keeps an `all` rule's episode open for Config.Hold, in which its next group may take the trouble over.
-func (m *member) awaitSuccessor(now time.Time) {
-	if m.episode.Wide && m.holds() {
-		m.episode.lively = now
 	}
 }
 
@@ -209,7 +213,7 @@ func (b *book) clear(key []byte, ended bool, now time.Time) {
 		return
 	}
 	if ended {
-		m.awaitSuccessor(now)
+		b.leaveUndecided(m, now)
 	}
 	if b.kind == Violated && m.holds() {
 		// The hold runs from the end of a violation, however long that was.
@@ -227,6 +231,7 @@ func (b *book) forget() {
 	before := len(b.episodes)
 	if b.episodes = slices.DeleteFunc(b.episodes, func(e *episode) bool { return e.closed }); len(b.episodes) < before {
 		maps.DeleteFunc(b.members, func(_ string, m *member) bool { return m.episode.closed })
+		maps.DeleteFunc(b.undecided, func(_ string, e *episode) bool { return e.closed })
 		maps.DeleteFunc(b.presumed, func(_ uint32, e *episode) bool { return e.closed })
 	}
 }

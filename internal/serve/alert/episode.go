@@ -71,6 +71,10 @@ type episode struct {
 	Announced, ToldProven bool
 	// Wide says that its subjects are the groups of an `all` rule.
 	Wide bool `json:",omitempty"`
+	// Undecided says that one of those ended in violation or doubt, and that none has been clear since.
+	// Latest is when the newest of their violations began.
+	Undecided bool  `json:",omitempty"`
+	Latest    int64 `json:",omitempty"`
 	// PassedOn says that the receiver has had time to pass it on.
 	PassedOn bool `json:",omitempty"`
 
@@ -88,6 +92,8 @@ type episode struct {
 	// partial says that it is a storm of which a failover may have forgotten active subjects,
 	// and whole that the last leader saved them all.
 	partial, whole bool
+	// untroubled says that it is Undecided, but that the last status showed no group that may still be violated.
+	untroubled bool
 }
 
 // over reports whether the episode may be resolved. One that the receiver has
@@ -97,7 +103,7 @@ func (e *episode) over(now time.Time, hold time.Duration) bool {
 }
 
 func (e *episode) quiet(now time.Time, hold time.Duration) bool {
-	return e.Announced && !e.partial && e.active == 0 && now.Sub(e.lively) >= hold
+	return e.Announced && !e.partial && e.active == 0 && (!e.Undecided || e.untroubled) && now.Sub(e.lively) >= hold
 }
 
 // lingers reports whether a violation's episode is open only so that the receiver passes it on.

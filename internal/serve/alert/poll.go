@@ -20,7 +20,7 @@ func (t *tracker) resume(lost bool) {
 
 // wantsMore reports whether a status with short lists leaves out something that poll needs.
 func (t *tracker) wantsMore(status *api.Status) bool {
-	violations := t.resumed || t.inexact || t.violated.polls() || len(t.violated.others) > 0
+	violations := t.resumed || t.inexact || t.violated.polls() || len(t.violated.others)+len(t.violated.undecided) > 0
 	return len(status.Waiting) >= listed || len(status.Uncertain) >= listed ||
 		violations && max(len(status.Violated), len(status.LastViolated)) >= listed
 }
@@ -49,6 +49,7 @@ func (t *tracker) poll(status *api.Status, behind bool, now time.Time) {
 	}
 	t.findSilentDoubts(status.Uncertain, now)
 	t.violated.poll(violated, allViolated && allUncertain, status.Uncertain, now)
+	t.violated.pollUndecided(status, allViolated && allUncertain, now)
 	t.uncertain.poll(status.Uncertain, allUncertain, nil, now)
 	if allViolated {
 		t.resumed, t.inexact, t.missed = false, false, false
@@ -187,6 +188,7 @@ func (b *book) poll(troubled []api.PredicateStatus, whole bool, undecided []api.
 			b.clear([]byte(key), false, now)
 		case whole && m.active && !inDoubt[key]:
 			// The status may be a moment behind, which the next will show.
+			b.leaveUndecided(m, now)
 			m.set(false, m.gone)
 			m.episode.lively = now
 		}

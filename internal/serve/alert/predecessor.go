@@ -3,7 +3,6 @@ package alert
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,38 +59,4 @@ func (t *term) inherit(ctx context.Context) error {
 	}
 	keys = keys[max(len(keys)-keysRemembered, 0):]
 	return t.put(ctx, t.to.hostKey(), []byte(strings.Join(keys, " ")), version)
-}
-
-// mergeStates returns the state with the most episodes, if there is any. Those that only the others have open are to be resolved.
-func mergeStates(states [][]byte) ([]byte, error) {
-	var fullest *savedState
-	var all []*episode
-	for _, text := range states {
-		state, err := parseState(text)
-		if err != nil {
-			return nil, err
-		}
-		if fullest == nil || len(state.Episodes) > len(fullest.Episodes) {
-			fullest = &state
-		}
-		all, state.Strays = append(all, state.Strays...), nil
-		for _, e := range state.Episodes {
-			all = append(all, e.State)
-		}
-	}
-	if fullest == nil {
-		return nil, nil
-	}
-	known := map[string]bool{}
-	for _, e := range fullest.Episodes {
-		known[e.State.ID] = true
-	}
-	for _, e := range all {
-		if !known[e.ID] {
-			known[e.ID], e.Status = true, resolved
-			e.Summary = e.summarise()
-			fullest.Strays = append(fullest.Strays, e)
-		}
-	}
-	return json.Marshal(fullest)
 }

@@ -37,6 +37,13 @@ type savedSubject struct {
 	Key []byte `json:",omitempty"`
 }
 
+func (s savedSubject) key() []byte {
+	if s.Key != nil {
+		return s.Key
+	}
+	return s.appendKey(nil)
+}
+
 func fingerprint(key []byte) uint32 { return crc32.ChecksumIEEE(key) }
 
 // save keeps every episode's own subject, but only some of a storm's.
@@ -94,11 +101,7 @@ func (b *book) restore(saved savedEpisode, now time.Time) {
 	// Earlier releases saved an `all` rule as one subject, with no processes.
 	e.Wide = e.Wide || !b.unlikely && slices.ContainsFunc(all, func(s savedSubject) bool { return len(s.Processes) == 0 })
 	for i, s := range all {
-		key := s.Key
-		if key == nil {
-			key = s.appendKey(nil)
-		}
-		m := b.join(key, s.subject, e)
+		m := b.join(s.key(), s.subject, e)
 		if m.nameless = s.Key != nil; i < len(saved.Active) {
 			m.set(true, m.gone)
 			m.raised = now
@@ -113,7 +116,9 @@ func (b *book) restore(saved savedEpisode, now time.Time) {
 	for rest := saved.Presumed; len(rest) >= crc32.Size; rest = rest[crc32.Size:] {
 		b.presumed[binary.LittleEndian.Uint32(rest)] = e
 	}
-	e.whole = saved.Whole
+	if e.whole = saved.Whole; e.Undecided {
+		b.setUndecided(e)
+	}
 }
 
 // takeOther drops a subject's fingerprint, and returns the storm that it held open, if any.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 // scope says which subjects are watched by any of some versions of the rules. While
@@ -56,6 +57,14 @@ func (s scope) has(of subject) bool {
 // lists reports whether some rule names a process, and so waits for it even after it has ended.
 func (s scope) lists(process string) bool {
 	return len(s) == 0 || slices.ContainsFunc(s, func(v *version) bool { return v.listed[process] })
+}
+
+// awaits reports whether a wait may hold up a rule. Its patterns take in only processes that run.
+func (s scope) awaits(rule string, w api.Wait) bool {
+	return slices.ContainsFunc(s, func(v *version) bool {
+		r := v.named[rule]
+		return r != nil && r.Includes(w.Process) && (!w.Ended && !w.NeverSeen || slices.Contains(r.Processes, w.Process))
+	})
 }
 
 // wide reports whether the subject is a group of an `all` rule.

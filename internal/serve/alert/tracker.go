@@ -94,8 +94,12 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 		return
 	case v.Status == verdict.Violated:
 		t.violated.violate(t.key, s, v, late, cursor, now)
-	case !late && (v.Status == verdict.Clear || v.Ended):
-		t.violated.clear(t.key, v.Ended, now)
+	case late:
+	case v.Ended && (v.Status != verdict.Clear || v.To == v.From):
+		t.violated.clear(t.key, true, now)
+	case v.Status == verdict.Clear:
+		t.violated.clear(t.key, false, now)
+		t.violated.decide(rule, v.From, now)
 	}
 	// Between crossed changes the condition is known to hold.
 	doubts := v.Status == verdict.Uncertain && v.Message != verdict.Crossed
@@ -132,7 +136,9 @@ func (b *book) violate(key []byte, s subject, v *verdict.Verdict, late bool, cur
 		return
 	}
 	m := b.raise(key, s, v.From, !late, now)
-	m.episode.count(v.Proven, cursor)
+	if m.episode.count(v.Proven, cursor); m.episode.Wide {
+		m.episode.Latest = max(m.episode.Latest, v.From)
+	}
 	if late && !m.active {
 		// It lies in time that the predicate has left behind, so no clear span need follow. Yet it may go on.
 		m.polled, m.late = true, true

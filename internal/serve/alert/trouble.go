@@ -68,9 +68,7 @@ func (r *reporter) run(ctx context.Context) {
 func (r *reporter) update(troubles []Trouble, now time.Time) {
 	for name, known := range r.reports {
 		switch {
-		case !known.sent:
-			known.Status = resolved
-		case slices.ContainsFunc(troubles, func(t Trouble) bool { return t.Name == name }):
+		case slices.ContainsFunc(troubles, func(t Trouble) bool { return t.Name == name && (known.sent || !t.Unknown) }):
 			known.gone = time.Time{}
 		case known.gone.IsZero():
 			known.gone = now

@@ -22,3 +22,14 @@ func TestAMomentsReliefResolvesNoTrouble(t *testing.T) {
 		t.Error("it goes on")
 	}
 }
+
+func TestAMomentsReliefDoesNotPutOffATroublesAlert(t *testing.T) {
+	known := &report{}
+	r, now := reporter{reports: map[string]*report{"no-quorum": known}}, time.Now()
+	if r.update(nil, now); r.reports["no-quorum"] != known {
+		t.Fatal("one good look starts its time again")
+	}
+	if r.update(nil, now.Add(troubleHold)); len(r.reports) > 0 {
+		t.Error("it is not forgotten")
+	}
+}

@@ -14,6 +14,7 @@ func TestAGroupsAlertStandsForAsLongAsItsViolationTrulyDoes(t *testing.T) {
 		s, newest := newScene(t), play.RulesAt(past.Latest)
 		s.setRules(s.now, play.RulesAt(past.Earliest), newest)
 		var held past.Period
+		cleared := true
 		for _, v := range play.Verdicts {
 			s.see(*v)
 			s.after(testConfig.Hold)
@@ -23,12 +24,14 @@ func TestAGroupsAlertStandsForAsLongAsItsViolationTrulyDoes(t *testing.T) {
 				continue
 			}
 			if v.Status == verdict.Violated {
-				held = play.ViolationAt(v.From)
+				held, cleared = play.ViolationAt(v.From), cleared && v.Likelihood() == verdict.Unlikely
 			}
+			// An empty span only ends its group.
+			cleared = cleared || v.Status == verdict.Clear && v.To > v.From
 			switch fires := len(s.violated.episodes) > 0; {
-			case !fires && v.From < held.To && play.Steady(past.Between(held.From, v.From+1)) && !v.Ended:
+			case !fires && !cleared, !fires && v.From < held.To && play.Steady(past.Between(held.From, v.From+1)) && !v.Ended:
 				play.Fail("no alert stands at %d", v.From)
-			case fires && v.Status == verdict.Clear:
+			case fires && v.Status == verdict.Clear && v.To > v.From:
 				play.Fail("an alert stands at %d", v.From)
 			}
 		}
