@@ -54,13 +54,14 @@ So a group gives up exactness once it is **swamped**, with more pairs raised or 
 - **Messages.** An early one raises only the pair with its sender. A swamped group follows no chain between two clocks that are measured to be skewed.
 - **A pair that matched on a stray clock** never dissolved, so such pairs piled up. It now ends with its `skew` span.
 
-`TestABlanketHidesNoViolationAndClearsNoDoubt` and `TestABlanketHidesNoViolationAmongMessages` compare this with judging each pair. They found three mistakes:
+`TestABlanketHidesNoViolationAndClearsNoDoubt` and `TestABlanketHidesNoViolationAmongMessages` compare this with judging each pair. They found four mistakes:
 
 - Emptying a blamed envelope let a raised pair take the clocks for agreed.
 - A pair that was raised from under a blanket estimated its kept skew, as a new pair does. It now sweeps again from where both clocks were sharp.
+- A blanket was lifted from its last clash on, by clocks of a round later. A path that had recovered meanwhile then hid kept skew.
 - Good clocks were blamed when the cluster's time moved their labels apart, which hid a violation. Those still get their pairs.
 
-Of 300 further logs with stray clocks, 8 differ, against 12 with no blankets. Two are the seal's, as above. Six have clear time where the pair keeps `skew`, and all have a path that has slowed. In those that were read, the clocks were truly within epsilon. That is not checked by a test.
+Of 300 further logs with stray clocks, 6 differ, against 12 with no blankets. Two are the seal's, as above. Four have clear time where the pair keeps `skew`, and all have a path that has slowed. In those that were read, the clocks were truly within epsilon. That is not checked by a test.
 
 ## Seals and returns
 

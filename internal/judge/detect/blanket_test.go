@@ -133,7 +133,11 @@ func leadAstray(seed uint64) func(*event.Event) {
 
 func TestABlanketHidesNoViolationAndClearsNoDoubt(t *testing.T) {
 	for _, kinds := range [][]string{{"lost"}, {"blip", "close"}, {"error"}, {"step"}, slices.Sorted(maps.Keys(troubles))} {
-		for seed := range 4 * *groupSeeds {
+		for seed := range max(4**groupSeeds, 14) {
+			// In the last, a path recovers between two rounds.
+			if seed >= 4**groupSeeds && (seed != 13 || kinds[0] != "step") {
+				continue
+			}
 			t.Run(fmt.Sprint(strings.Join(kinds, "-"), "/", seed), func(t *testing.T) {
 				t.Parallel()
 				source := "epsilon: %dms\nrules:\n  - {name: r, over: pairs, processes: ['p*'], when: a.ch > 3 && b.ch > 3 && a.ch == b.ch" + []string{"", ", for: 400ms"}[seed/2%2] + "}\n"

@@ -138,14 +138,16 @@ func (d *Detector) liftBlankets(j *join) {
 			continue
 		}
 		if !listed {
-			listed, blurred = true, slices.DeleteFunc(slices.Clone(j.guests), func(o *guest) bool { return o.loose || o.To == forever || !o.blurred() })
+			listed, blurred = true, slices.DeleteFunc(slices.Clone(j.guests), func(o *guest) bool {
+				return o.loose || !o.begun || o.To == forever || !o.blurredAt(o.To) && !o.blurredAt(o.label)
+			})
 		}
-		if !d.raiseBlurred(g, blurred) {
-			d.spreadBlanket(g, event.Range{Lo: g.blanketed, Hi: g.label})
+		// Only the newest clocks are examined, and a blur that has since ended may have kept skew until then.
+		if d.spreadBlanket(g, event.Range{Lo: g.blanketed, Hi: g.label}); !d.raiseBlurred(g, blurred) {
 			continue
 		}
 		if g.ongoing().Message == blanket.Message {
-			g.endTrouble(g.blanketed)
+			g.endTrouble(g.label)
 		}
 		g.blanketed = uncovered
 	}
@@ -153,13 +155,16 @@ func (d *Detector) liftBlankets(j *join) {
 
 // raiseBlurred raises the pairs that may stay skewed after a guest's blanket, unless those are many. It reports whether it did.
 func (d *Detector) raiseBlurred(g *guest, blurred []*guest) bool {
-	own, spare := g.lastRead(), 4096
+	own, spare := g.readBy(g.label), 4096
 	var partners []*guest
 	for i := 0; i < len(blurred) && len(partners) <= fewGuests && own.OK(); i++ {
 		if !quiet(g, blurred[i]) || blurred[i] == g {
 			continue
 		}
-		other := blurred[i].lastRead()
+		other := blurred[i].readBy(g.label)
+		if !other.OK() {
+			continue
+		}
 		stays := skew.MayStaySkewed(own.Clock(), other.Clock())
 		if !stays && spare > 0 {
 			shown, read := shownAt([2]track.At{own, other}, g.rule.epsilon)
@@ -169,7 +174,7 @@ func (d *Detector) raiseBlurred(g *guest, blurred []*guest) bool {
 			partners = append(partners, blurred[i])
 		}
 	}
-	if g.blurred() || len(partners) > fewGuests {
+	if g.blurredAt(g.label) || len(partners) > fewGuests {
 		return false
 	}
 	for _, other := range partners {
@@ -178,9 +183,15 @@ func (d *Detector) raiseBlurred(g *guest, blurred []*guest) bool {
 	return true
 }
 
-func (g *guest) lastRead() track.At { return g.track.At(g.absorbed - 1) }
+// readBy returns the last event by a label, of those that the guest has read.
+func (g *guest) readBy(label int64) track.At {
+	return g.track.At(min(g.track.LastBy(label), g.absorbed-1))
+}
 
-func (g *guest) blurred() bool { return g.begun && g.lastRead().OK() && g.lastRead().Clock().MayHide() }
+func (g *guest) blurredAt(label int64) bool {
+	e := g.readBy(label)
+	return e.OK() && e.Clock().MayHide()
+}
 
 // hadBlanket reports whether its pairs must look back for themselves when they are raised.
 func (g *guest) hadBlanket() bool {
