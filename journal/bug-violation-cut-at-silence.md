@@ -14,7 +14,7 @@ The true-time test now requires a violation for every slot that had one. Each st
 | Also one that returns after another has stood in | 11 of 1,500, all with [a bad bystander](bug-silent-relay-blames-all.md) |
 | Also stretches | 27 of 4,000 |
 | Follow a stretch past the member's return, since its rest may be too short for the rule's own search | 1 of 8,000 |
-| Join its parts across a change of members | 1 of 20,000 |
+| Join its parts across a change of members | 3 of 20,000 fresh ones |
 
 **Cost.** A retrial scans the rule's 1,024 marks for each witness that it omits, and runs on for up to one `for` while a stretch lasts. An extension that does not adjoin its verdict is shown beside it in a wide read, with its message.
 
@@ -22,4 +22,4 @@ The true-time test now requires a violation for every slot that had one. Each st
 
 ## Still open
 
-In seed 8110238, two members stall together, history expires just after one `for`, and a bystander's clock is bad. The last 0.1 s of a stretch stay `uncertain`. The cause was not traced. `TestAStretchThroughTwoSilencesIsKnownToItsEnd` shows it.
+In seed 8110238, two members stall together, history expires just after one `for`, and a bystander's clock is bad. The last 0.1 s of a stretch stay `uncertain`. The cause was not traced, nor that in seeds 8210282, 8213504 and 8219333. `TestAStretchThroughTwoSilencesIsKnownToItsEnd` shows it.

@@ -3,6 +3,7 @@ package detect_test
 import (
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -27,5 +28,22 @@ func TestASenderThatFallsBehindTooAcquitsNoSlowReceiver(t *testing.T) {
 				t.Errorf("%s, with a message at %d:\n%s", form, again, r.transcript())
 			}
 		}
+	}
+}
+
+// c is measured, so its message shows that a is 300 ms slow. It then leaves. a and b hold at equal readings.
+func TestASenderThatLeavesAcquitsNoSlowReceiver(t *testing.T) {
+	bug, r := knownbug.Open(t, "leaver-ends-doubt"), groupRig(t, "processes: ['?'], at_least: 2")
+	r.send("a", 100, ch(0))
+	r.send("b", 400, ch(0))
+	r.send("c", 400, ch(0), measured(-100, 100))
+	r.send("a", 701, heard(r.send("c", 1000, measured(-100, 100))))
+	r.send("c", 1500, ends, measured(-100, 100))
+	for _, process := range []string{"a", "b"} {
+		r.send(process, 3000, ch(1))
+		r.send(process, 3100, ch(0))
+	}
+	if r.finish(); len(r.certainties()) > 0 {
+		bug.Shows("states that never met:\n%s", r.transcript())
 	}
 }

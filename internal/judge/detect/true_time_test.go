@@ -19,7 +19,7 @@ func TestAGroupsVerdictsAgreeWithTrueTime(t *testing.T) {
 	for _, seed := range []uint64{704, 5092, 10925, 12275, 21360, 2002192, 2036879} {
 		check(truetime.Draw(seed))
 	}
-	for _, seed := range []uint64{1187, 1246, 1996, 2003, 2231, 6349, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600, 8111608} {
+	for _, seed := range []uint64{1187, 1246, 1996, 2003, 2231, 6349, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600, 8111608, 8214049} {
 		check(truetime.Draw(seed).Unsettle())
 	}
 	for p := range truetime.Plays(fewerIfShort(360)) {

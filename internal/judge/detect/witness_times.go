@@ -20,7 +20,8 @@ func (p *predicate) timesOf(cites []cite) (since, until int64) {
 	case !all:
 		return 0, 0
 	case w.belated():
-		return 0, min(knownEnd(cites), w.nextChange())
+		// Without an end, readers would take it to last as long as its closed intervals.
+		return 0, max(min(knownEnd(cites), w.nextChange()), w.moment+1)
 	}
 	began := cites[w.latest(cites)].start.Label()
 	if formed := w.rejoinedAt(cites); formed < w.mute {
