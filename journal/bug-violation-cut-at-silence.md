@@ -22,4 +22,4 @@ The true-time test now requires a violation for every slot that had one. Each st
 
 ## Still open
 
-In seed 8110238, two members stall together, history expires just after one `for`, and a bystander's clock is bad. The last 0.1 s of a stretch stay `uncertain`. The cause was not traced, nor that in seeds 8210282, 8213504 and 8219333. `TestAStretchThroughTwoSilencesIsKnownToItsEnd` shows it.
+In seed 8110238, two members stall together and return in turn. The last 0.1 s of a stretch stay `uncertain`. Seeds 8210282, 8213504 and 8219333 are alike. Most likely the rule's own verdict still stands when the retrial looks, and only then ends in a gap. `TestAStretchThroughTwoSilencesIsKnownToItsEnd` shows it.
