@@ -15,3 +15,5 @@ This release also asks for a checkpoint at each such batch. `TestAJudgeTakesOver
 | Put a gap in the verdict's place | A reader may have had the verdict. |
 | Read it from the old file, past the checkpoint's end | That part was never synced, and the first start cuts it off. |
 | Spread a batch over several entries | That is the right fix from then on, but does nothing for what 29ccf4dc has written. |
+
+The old file was weighed again, by reading only. To keep its tail would not be enough: a verdict's record names its predicate by a number, and the spool that spells those is written only at 64 KiB or at a checkpoint.
