@@ -22,6 +22,12 @@ func (c *Core) admit(m *pb.Message) bool {
 		c.proposeFor(m.GetFrom(), m.GetEntries())
 		return false
 	case pb.MsgHeartbeat:
+		// It names no entry that this member has not acknowledged.
+		if c.recovery.whole && m.GetTerm() == c.state.term && m.GetCommit() > c.end.index {
+			c.cfg.Logger.Warn("this node has forgotten entries that it acknowledged, as if it was rolled back with its memory; rejoining")
+			c.leave()
+			return false
+		}
 		c.noteLeaderSpoke(m)
 		// The leader may remember acknowledgements that this disk has lost.
 		if m.GetTerm() != c.state.term {
