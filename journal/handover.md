@@ -176,5 +176,5 @@ With one handover held up for good, senders were stuck in 5 runs of 6, and now i
 
 - After a split, or a change of rules that the fourth release dated, the shard [may wait for the last old replica](bug-shard-waits-for-old-node.md). If all nodes die then, [that date may move](bug-change-date-moves.md).
 - A sender that reaches an heir before its own shard is handed over leaves only after a second, and only for a node that is not behind.
-- A copy fetches a grown file whole, and reads all the others for their checksums. A rehearsal therefore rests ten times as long as its last copy took. This has not been run with a large disk.
+- A copy fetches a grown file whole, and reads all the others for their checksums. A rehearsal therefore rests ten times as long as its last copy took. From 29ccf4dc with 1.1 GB on each node, filled by states of 14 KB and their violations, the nodes were ready after 0.9, 3.6 and 0.7 s, and no save took over about 0.1 s. That was one run, and nothing larger has been tried.
 - No handover has changed the format of entries or verdicts yet.

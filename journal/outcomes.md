@@ -17,7 +17,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K1 | A healed partition overwrites a forked copy | Fixed: [healed-fork-overwritten](bug-healed-fork-overwritten.md). |
 | K2 | After `trust-disk`, a crashed replica drops acknowledged events | Fixed: [crashed-absentee-drops-events](bug-crashed-absentee-drops-events.md). |
 | K3 | An early release's fork passes for one history | Known issue: [old-fork-unseen](bug-old-fork-unseen.md). |
-| K4 | Two snapshots are put back while the third replica is away | Unknowable: [two-old-backups](bug-two-old-backups.md). **Not settled:** a machine that is rolled back with its memory, which its peers might notice. |
+| K4 | Two snapshots are put back while the third replica is away | Unknowable: [two-old-backups](bug-two-old-backups.md). Fixed for a follower that is rolled back with its memory and hears its leader: [memory-rollback-unseen](bug-memory-rollback-unseen.md). **Not settled:** such a leader. |
 | K5 | Damage stops a shard's only copy for good | Fixed: [damage-stops-shard](bug-damage-stops-shard.md). One that was split off must be restored again. |
 | K6 | Old clients mishandle a resend of expired events | Known issue: [old-clients-and-expiry](bug-old-clients-and-expiry.md). |
 | K7 | A second restore has the first one's identity; archives from across a move are older | Fixed: [second-restore-same-identity](bug-second-restore-same-identity.md). What no archive holds is L21. |
@@ -52,7 +52,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K36 | Six nodes under faults, or a long pause, are late | Known issue, as K30. |
 | K37 | Other loads that are not held | Known issue, as K30. |
 | K38 | A restart beside a dead node waits for an operator | Unknowable: [newcomer-restart-stops-shard](bug-newcomer-restart-stops-shard.md). |
-| K39 | An upgrade waits for a dead old node | Known issue: [shard-waits-for-old-node](bug-shard-waits-for-old-node.md). **Not settled:** a large disk and a new format of entries, which are untried. |
+| K39 | An upgrade waits for a dead old node | Known issue: [shard-waits-for-old-node](bug-shard-waits-for-old-node.md). Folders of 1.1 GB [were upgraded](handover.md#what-is-left) without a fault, and this release keeps the entries' format. **Not settled:** larger disks. |
 | K40 | Changing rules wait for a lost shard 0 | Unknowable: [held-without-shard-0](bug-held-without-shard-0.md). |
 | K41 | Two replicas skip a split's entry | Does not happen: in 3 of 3 such runs of 29ccf4dc on real nodes, the child ran by itself. |
 | K42 | An entry panics on all replicas; an epsilon of an hour stalls | The stall is fixed: [same-instant](bug-same-instant.md). To stop at such an entry is by design, and none is known: [panic-in-apply](bug-panic-in-apply.md). |
