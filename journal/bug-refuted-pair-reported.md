@@ -18,4 +18,6 @@ The monitor has the same evidence in both. `possible` says that this evidence al
 
 **From 5 to 10 s it is open.** The whole was first called a limit, but the reported event came at 8 s, before any answer was due. `TestALateClosingEventStillRefutesAPair` shows it.
 
-**Left to try.** Let a refutable match wait about 8 s. Each true violation whose sender goes quiet on coarse bounds would then have under 2 s of slack, which a failover or a backlog uses up.
+**The only fix in sight.** Let a refutable match wait about 8 s. Each true violation whose sender goes quiet on coarse bounds would then have under 2 s of slack, which a failover or a backlog uses up.
+
+**Tried.** With a wait of 8.5 s the pair is refuted. But `TestASavedViolationIsReportedInTime` then had true violations after 9.1 and 9.2 s, with no fault at all. A late true violation is worse than this `possible` one, so it was not kept.

@@ -29,3 +29,4 @@ But the time after a bad event is `skew` until the next one, and here that was t
 The time is `uncertain` either way. See `TestTheSilenceAfterFramesThatWereHeldUpIsAGap`.
 
 **Left.** The sighting at the disk limit may have had this cause, but nothing shows that. The one after cuts with no limit did not come again, and is unexplained.
+A later run of `verify`, with six nodes, two shards and ten short cuts, had 18 `skew` verdicts. 18 of them were for changes that crossed, which their message says. That does not settle it.

@@ -64,14 +64,14 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K48 | All nodes share one key | By design, likewise. |
 | K49 | Two checks left out security, alerts, Python, `poll`, expiry, disks and splits | Fixed: testers have since tried each. See [stalled-bodies](bug-stalled-bodies.md), [presumed-counts-twice](bug-presumed-counts-twice.md), [python-saves-twice](bug-python-saves-twice.md), [poll-slow-answer](bug-poll-slow-answer.md), [recent-events-expire-early](bug-recent-events-expire-early.md) and [split-erases-group-totals](bug-split-erases-group-totals.md). |
 | K50 | Good clocks come into doubt on saturated cores | Fixed: [cut-link-taken-for-skew](bug-cut-link-taken-for-skew.md). That the first runs had this cause is an inference. |
-| K51 | Most nodes start on fast clocks | Fixed for `all` rules, and unknowable for mixed pairs: [slew-doubts-groups](bug-slew-doubts-groups.md). The slow return is L14. **Not settled:** a cut-off Go sender's backlog in a slew, and a start that is years fast. |
+| K51 | Most nodes start on fast clocks | Fixed for `all` rules, and unknowable for mixed pairs: [slew-doubts-groups](bug-slew-doubts-groups.md). The slow return is L14. Known issue: [backlog-in-a-slew](bug-backlog-in-a-slew.md). A start ten years fast was forced, and all its violations were proven, dated by L14. That showed [lone-node-in-a-slew](bug-lone-node-in-a-slew.md), which is fixed. |
 | K52 | After an upgrade, `check` finds more skew than was published | Known issue: [old-clear-stands](bug-old-clear-stands.md). |
-| K53 | Good clocks stay in doubt | Known issue: [recovered-path-undoes-steps](bug-recovered-path-undoes-steps.md). That a contradicted offset's honest end loses its proofs is by design. **Not settled:** a slew away and back, which did not show again. |
-| K54 | The order of work changes verdicts | A late close is fixed: [return-before-a-doubt](bug-return-before-a-doubt.md). **Not settled:** folds and lost relays, which were only read ([calm-path](calm-path.md)). |
+| K53 | Good clocks stay in doubt | Known issue: [recovered-path-undoes-steps](bug-recovered-path-undoes-steps.md). That a contradicted offset's honest end loses its proofs is by design. A slew away and back is fixed, and its seed is replayed: [k17-needless-doubt](bug-k17-needless-doubt.md). |
+| K54 | The order of work changes verdicts | A late close is fixed: [return-before-a-doubt](bug-return-before-a-doubt.md). By design: which violation begins a fold, and how far a lost relay's doubt reaches, follow the order of work, which replicas share. Both were forced, and hid no violation ([calm-path](calm-path.md)). |
 | K55 | A count's proof is missed, or comes too late | Fixed: [bystanders-spoil-proof](bug-bystanders-spoil-proof.md). Known issue: [narrow-proof-spoiled](bug-narrow-proof-spoiled.md). |
 | K56 | Planned work was unfinished, and targets of speed were missed | Its faults are the other rows. **Not settled:** the targets, on which no work was done. |
 | K57 | Eight violations were missed as a cluster formed | The referee is fixed: `TestASpanBeforeTheFirstViolationIsPlacedByIt`. **Not settled:** five starts on one machine missed none, but it was seen between machines ([missed-at-the-start](missed-at-the-start.md)). |
-| K58 | 31 s were `clear` under skew | **Not settled:** an unknowable case fits, but the events are gone ([outside-scenarios](outside-scenarios.md)). |
+| K58 | 31 s were `clear` under skew | Unknowable for a sender that is idle while it is cut off. With events, the time is `skew`. Both were forced ([outside-scenarios](outside-scenarios.md)). |
 | K59 | Four seeds of clock tests fail | Fixed: [kept-place-excuses-lateness](bug-kept-place-excuses-lateness.md). In two the audit was wrong: [oracle-weather](oracle-weather.md). Unknowable: 70310, in [closing-measurement](closing-measurement.md). |
 | K60 | Stray `skew` on good clocks | Unknowable after a frozen `poll`: [polling](polling.md). **Not settled:** after cuts between shards, and at the disk limit. |
 | K61 | Four old, untraced reports | **Not settled.** 52 violations of 56 did not show in 120 starved runs. The two that stayed `relay` ([old-reports-not-confirmed](bug-old-reports-not-confirmed.md)) and the unanswered read were not run again. The subscribers that differed were a discarded prototype's. |
