@@ -24,6 +24,10 @@ func TestReadersGetTheSavedVerdictsDuringATie(t *testing.T) {
 	for seq := 1; seq <= 5; seq++ {
 		members[0].send(line("t0", seq, 1) + line("t1", seq, seq%2))
 	}
+	await.Until(t, "the last span, which comes once the senders are quiet", func() bool {
+		all, _ := members[0].verdicts(everything)
+		return all[len(all)-1].To == origin+5*int64(time.Second)
+	})
 	all, saved := members[0].verdicts(everything)
 	recent := client.Query{Status: "all", Period: past.Between(all[len(all)-1].From, past.Latest)}
 	_, savedRecently := members[0].verdicts(recent)
