@@ -469,6 +469,7 @@ func (g *guest) alertPartners(d *Detector, index *registry.Registry, own *regist
 		unseen = index.MeetHolders(&g.lists.holdings, own, r.matcher.Sharing.Flip, r.reach(), r.refute, meet)
 	} else {
 		unseen = g.meetPartners(index, own, meet)
+		met = g.dropCollisions(d, own, met)
 	}
 	if open, latest := countOpen(met); g.lists == nil && j.cannotPay(open) {
 		// Even to sort them would cost too much. They count as not seen, so its pairs will look for themselves.

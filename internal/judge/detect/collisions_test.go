@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -13,7 +12,7 @@ func TestMembersWithKeysOfTheirOwnRaiseFewPairs(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	const members = 20_000
-	bug, r, random := knownbug.Open(t, "check-is-slow"), newRig(t, anyPairs), rand.New(rand.NewPCG(1, 1))
+	r, random := newRig(t, anyPairs), rand.New(rand.NewPCG(1, 1))
 	r.config.EmitGroup, r.config.Trace = func(*verdict.GroupClear) {}, true
 	r.restore()
 	for second := range int64(3) {
@@ -23,6 +22,6 @@ func TestMembersWithKeysOfTheirOwnRaiseFewPairs(t *testing.T) {
 		r.settle()
 	}
 	if r.finish(); len(r.verdicts) > members/10 {
-		bug.Shows("no two states are equal, and %d verdicts were stored one by one", len(r.verdicts))
+		t.Errorf("no two states are equal, and %d verdicts were stored one by one", len(r.verdicts))
 	}
 }
