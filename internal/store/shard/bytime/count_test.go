@@ -86,14 +86,6 @@ func TestALateWitnessAddsOnlyToTheMostWhereOthersMayCount(t *testing.T) {
 	late := witness(via, origin+50*ms, 100*ms)
 	for name, publish := range map[string]func(*rig){
 		"the rule lags": func(r *rig) { r.publish(span(own, verdict.Gap, origin-ms, origin), late, first[0], first[1]) },
-		"many periods follow": func(r *rig) {
-			r.publish(first...)
-			for i := range int64(mostPeriods) {
-				at := origin + minute + 20*i*ms
-				r.publish(witness(own, at, 10*ms), span(own, verdict.Gap, at+10*ms, at+20*ms))
-			}
-			r.publish(late)
-		},
 		"many groups follow": func(r *rig) {
 			r.publish(first...)
 			for i := range idleCoverageBytes >> 10 {

@@ -6,6 +6,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/spool"
 )
 
 // Two violations of a pair never held at the same moment, so their times add up. A group's witnesses may: a late one
@@ -19,17 +20,18 @@ func ofGroup(v *verdict.Verdict) bool {
 // coverage is the time that a group's predicate has counted as violated.
 type coverage struct {
 	periods periods
-	// forgotten spans those that were dropped. A late witness adds that time only to the most.
+	older   *archive
+	// forgotten spans the coverages that were dropped before this one began. A late witness adds that time, and expired time, only to the most.
 	forgotten past.Period
 	// pending is the time that the rule's own verdicts have yet to count. That too it adds only to the most.
 	pending past.Period
 }
 
 // follow takes one of the rule's own verdicts, and the stretch that it ended.
-func (c *coverage) follow(v *verdict.Verdict, ended *stretch) {
-	c.add(ended.Period)
+func (c *coverage) follow(to *spool.Spool, v *verdict.Verdict, ended *stretch) {
+	c.add(to, ended.Period)
 	if v.Folded {
-		c.add(citedByFold(v))
+		c.add(to, citedByFold(v))
 	}
 	c.pending = past.Between(max(v.From, v.To), past.Latest)
 	if v.Ended {
@@ -37,27 +39,25 @@ func (c *coverage) follow(v *verdict.Verdict, ended *stretch) {
 	}
 }
 
-func (c *coverage) add(p past.Period) {
-	c.periods = c.periods.with(p)
-	if len(c.periods) > mostPeriods {
-		c.forgotten, c.periods = c.forgotten.Join(c.periods[0]), c.periods[1:]
-	}
+func (c *coverage) add(to *spool.Spool, p past.Period) {
+	c.older, c.periods = c.older.spill(to, c.periods.with(p), mostPeriods)
 }
 
 // addLate takes a late violation and its stretch, and returns the parts of that which are new.
-func (c *coverage) addLate(v *verdict.Verdict, s *stretch) (parts []stretch) {
+func (c *coverage) addLate(x *Index, v *verdict.Verdict, s *stretch) (parts []stretch) {
 	cited := s.Period
 	if v.Folded {
 		cited = cited.Join(citedByFold(v))
 	}
 	most := cited.Join(s.most())
-	for _, gap := range c.periods.gapsAround(most) {
+	counted, expired := c.older.around(x.verdictSpool(), c.periods, most)
+	for _, gap := range counted.gapsAround(most) {
 		// The ends of what is covered may be out too.
 		possible := most.Clip(past.Period{From: gap.From - s.blur, To: gap.To + s.blur})
 		if possible.Empty() {
 			continue
 		}
-		part := stretch{Period: without(without(cited.Clip(gap), c.pending), c.forgotten), ordinal: s.ordinal}
+		part := stretch{Period: without(without(cited.Clip(gap), c.pending), c.forgotten.Join(expired)), ordinal: s.ordinal}
 		if part.Empty() {
 			part.Period = past.Period{From: possible.To, To: possible.To}
 		}
@@ -65,7 +65,7 @@ func (c *coverage) addLate(v *verdict.Verdict, s *stretch) (parts []stretch) {
 		part.broken, part.unknown = true, true
 		parts = append(parts, part)
 	}
-	c.add(cited)
+	c.add(x.spool, cited)
 	return parts
 }
 
@@ -83,29 +83,27 @@ func without(p, o past.Period) past.Period {
 
 // span holds all that it has covered.
 func (c *coverage) span() past.Period {
-	if len(c.periods) == 0 {
-		return c.forgotten
-	}
-	return c.forgotten.Join(c.periods[0]).Join(c.periods[len(c.periods)-1])
+	return c.forgotten.Join(c.older.span()).Join(c.periods.span())
 }
 
 func (c *coverage) clone() *coverage {
 	if c == nil {
 		return nil
 	}
-	return &coverage{slices.Clone(c.periods), c.forgotten, c.pending}
+	return &coverage{slices.Clone(c.periods), c.older, c.forgotten, c.pending}
 }
 
 func (c *coverage) append(b []byte) []byte {
 	if c == nil {
 		return append(b, 0)
 	}
-	return c.periods.append(appendPeriod(appendPeriod(append(b, 1), c.forgotten), c.pending))
+	return c.older.append(c.periods.append(appendPeriod(appendPeriod(append(b, withArchives), c.forgotten), c.pending)))
 }
 
 func readCoverage(r *varint.Reader) *coverage {
-	if r.Byte() == 0 {
+	mark := r.Byte()
+	if mark == 0 {
 		return nil
 	}
-	return &coverage{forgotten: readPeriod(r), pending: readPeriod(r), periods: readPeriods(r)}
+	return &coverage{forgotten: readPeriod(r), pending: readPeriod(r), periods: readPeriods(r), older: readArchive(r, mark)}
 }

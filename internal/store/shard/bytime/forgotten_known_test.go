@@ -9,19 +9,15 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-func TestALateGapBehindThousandsOfDoubtsCountsOnce(t *testing.T) {
+func TestALateWitnessAheadOfItsRuleCounts(t *testing.T) {
 	bug, r := knownbug.Open(t, "late-verdict-miscounted"), newRig(t, vfs.NewMem(1), "d")
 	own, via := countOver("a", "b", "c")
-	const doubts = mostPeriods + 1
-	for i := range int64(doubts) {
-		r.publish(span(own, verdict.Skew, origin+2*i*ms, origin+(2*i+1)*ms))
-	}
-	r.publish(spanIn(past.Uncertain, via, origin, origin+ms))
-	switch got := r.report(past.Always).Totals[0].Sums[past.Uncertain]; got {
-	case doubts * ms:
-	case (doubts + 1) * ms:
-		bug.Shows("the first millisecond counts twice")
+	r.publish(span(own, verdict.Gap, origin-ms, origin), witness(via, origin+50*ms, 100*ms), witness(own, origin, 100*ms), span(own, verdict.Gap, origin+100*ms, origin+minute))
+	switch got := r.report(past.Always).Totals[0].Sums[past.Violated]; got {
+	case 150 * ms:
+	case 100 * ms:
+		bug.Shows("its last 50 ms count only towards the most")
 	default:
-		t.Errorf("%d ms are uncertain, of %d", got/ms, doubts)
+		t.Errorf("%d ms are violated, of 150", got/ms)
 	}
 }

@@ -186,6 +186,9 @@ func (x *Index) enter(key string) *predicate {
 	return p
 }
 
+// verdictSpool is the log's, for reading, also in a view's copy.
+func (x *Index) verdictSpool() *spool.Spool { return x.totals[fine].spool }
+
 // Last is the ordinal up to which it has followed the log.
 func (x *Index) Last() uint64 { return x.open.Last }
 
@@ -221,7 +224,7 @@ func (x *Index) add(v *verdict.Verdict) {
 	}
 	once{&x.counter}.cover(spanOf(v, late))
 	if p.coverage != nil && !late {
-		p.coverage.follow(v, &ended)
+		p.coverage.follow(x.spool, v, &ended)
 	}
 	pair := len(v.Processes) == 2 && (!late || !ofGroup(v))
 	switch {
@@ -252,7 +255,7 @@ func (x *Index) add(v *verdict.Verdict) {
 // addLate counts what is new in a stretch that may overlap a group's others.
 func (x *Index) addLate(p *predicate, v *verdict.Verdict, s *stretch) {
 	// Even a short part is listed, since the verdicts around it do not tell what is new.
-	for _, part := range p.coverage.addLate(v, s) {
+	for _, part := range p.coverage.addLate(x, v, s) {
 		part.count(&x.counter)
 		x.long.add(x.spool, p.key, part.extent(), part.append)
 	}
@@ -369,7 +372,7 @@ func (x *Index) forgetIdle() {
 		}
 		switch size := predicateBytes + len(p.key) + p.spans.bytes(); {
 		case p.coverage != nil:
-			groupRoom -= size + p.coverage.periods.bytes()
+			groupRoom -= size + p.coverage.periods.bytes() + p.coverage.older.bytes()
 			if groupRoom >= 0 {
 				continue
 			}

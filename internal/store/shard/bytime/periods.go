@@ -8,7 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/past"
 )
 
-// mostPeriods bounds any one set of periods.
+// mostPeriods bounds any one set of periods in memory.
 const mostPeriods = 1 << 12
 
 // periods is a set of moments. Its periods are in order, and apart.
@@ -41,6 +41,13 @@ func (all periods) gapsAround(p past.Period) []past.Period {
 		gaps = append(gaps, past.Between(covered.To, past.Latest))
 	}
 	return gaps
+}
+
+func (all periods) span() past.Period {
+	if len(all) == 0 {
+		return past.Period{}
+	}
+	return all[0].Join(all[len(all)-1])
 }
 
 func (all periods) length() (total int64) {

@@ -12,7 +12,7 @@ import (
 // and other late ones. So each adds only the time that its predicate has not yet counted in that column.
 // So does a pair's violation, if it may be one that is reported twice: see pairMemory.
 //
-// Doubt that is no longer remembered counts again. Most late time is new, and to leave it out would hide doubt.
+// Doubt that has expired, or whose predicate is forgotten, counts again. Most late time is new, and to leave it out would hide doubt.
 
 const (
 	// The predicates share sharedPeriods in each column, but each may have fewestPeriods.
@@ -36,6 +36,8 @@ func spanOf(v *verdict.Verdict, late bool) (past.Column, past.Period) {
 // spans is the newest such time that a predicate has counted.
 type spans struct {
 	columns [len(past.Sums{})]periods
+	// folds and doubts are the older time of those two columns.
+	folds, doubts *archive
 	// ordinal is that of the last verdict to add any.
 	ordinal uint64
 }
@@ -50,9 +52,9 @@ func (o once) cover(c past.Column, p past.Period) {
 }
 
 func (t *counter) coverNew(c past.Column, span past.Period) {
-	counted, rest := t.spans.in(c), span
-	first, end := counted.touching(span)
-	for _, old := range counted[first:end] {
+	counted, _ := t.spans.archiveOf(c).around(t.verdictSpool(), t.spans.in(c), span)
+	rest := span
+	for _, old := range counted {
 		if again := (repeat{old.Clip(span), c, t.Last()}); !again.Empty() {
 			t.cover(c, past.Period{From: rest.From, To: again.From})
 			t.repeats.add(t.spool, t.predicate.key, again.Period, again.append)
@@ -67,13 +69,29 @@ func (t *counter) remember(c past.Column, span past.Period) {
 	if t.spans == nil {
 		t.spans = new(spans)
 	}
-	all := t.spans.columns[c].with(span)
-	kept := all[max(len(all)-t.periodsKept(c), 0):]
-	if c == past.Violated || c == past.ViolatedLeast {
+	all, most := t.spans.columns[c].with(span), t.periodsKept(c)
+	kept := all[max(len(all)-most, 0):]
+	switch c {
+	case past.Folded:
+		t.spans.folds, kept = t.spans.folds.spill(t.spool, all, most)
+	case past.Uncertain:
+		t.spans.doubts, kept = t.spans.doubts.spill(t.spool, all, most)
+	case past.Violated, past.ViolatedLeast:
 		// These must not count again, so the oldest takes in those that are dropped.
 		kept[0].From = all[0].From
+	default:
 	}
 	t.spans.columns[c], t.spans.ordinal = kept, t.Last()
+}
+
+func (s *spans) archiveOf(c past.Column) *archive {
+	switch {
+	case s != nil && c == past.Folded:
+		return s.folds
+	case s != nil && c == past.Uncertain:
+		return s.doubts
+	}
+	return nil
 }
 
 func (s *spans) in(c past.Column) periods {
@@ -125,14 +143,14 @@ func (s *spans) bytes() (n int) {
 	for _, all := range s.columns {
 		n += all.bytes()
 	}
-	return n
+	return n + s.folds.bytes() + s.doubts.bytes()
 }
 
 func (s *spans) clone() *spans {
 	if s == nil {
 		return nil
 	}
-	copied := &spans{ordinal: s.ordinal}
+	copied := &spans{ordinal: s.ordinal, folds: s.folds, doubts: s.doubts}
 	for c, all := range s.columns {
 		copied.columns[c] = slices.Clone(all)
 	}
@@ -143,20 +161,22 @@ func (s *spans) append(b []byte) []byte {
 	if s == nil {
 		return append(b, 0)
 	}
-	b = varint.AppendUints(append(b, 1), s.ordinal)
+	b = varint.AppendUints(append(b, withArchives), s.ordinal)
 	for _, all := range s.columns {
 		b = all.append(b)
 	}
-	return b
+	return s.doubts.append(s.folds.append(b))
 }
 
 func readSpans(r *varint.Reader) *spans {
-	if r.Byte() == 0 {
+	mark := r.Byte()
+	if mark == 0 {
 		return nil
 	}
 	s := &spans{ordinal: r.Uint()}
 	for c := range s.columns {
 		s.columns[c] = readPeriods(r)
 	}
+	s.folds, s.doubts = readArchive(r, mark), readArchive(r, mark)
 	return s
 }

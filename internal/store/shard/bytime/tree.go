@@ -31,13 +31,18 @@ func (n *node) leaf() bool { return n.children.Size == 0 }
 
 // add takes a leaf. sum, unless it is nil, gives a new parent its record.
 func (t *tree) add(s *spool.Spool, n node, sum func(children []node) spool.Ref) {
+	t.addAmong(fanOut, s, n, sum)
+}
+
+// addAmong is add for a tree whose parents have so many children.
+func (t *tree) addAmong(siblings int, s *spool.Spool, n node, sum func(children []node) spool.Ref) {
 	for depth := 0; ; depth++ {
 		if depth == len(t.levels) {
 			t.levels = append(t.levels, nil)
 		}
 		t.levels[depth] = append(t.levels[depth], n)
 		children := t.levels[depth]
-		if len(children) < fanOut {
+		if len(children) < siblings {
 			return
 		}
 		n = node{Run: Run{children[0].After, n.Last}, children: s.Append(appendNodes(nil, children))}
