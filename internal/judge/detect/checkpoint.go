@@ -184,6 +184,9 @@ func (d *Detector) visit(c *serial.Codec) {
 		d.store.VisitTrack(c, &gone.track)
 		serial.Ints(c, &gone.until)
 		serial.Near(c, &gone.latest, gone.until)
+		if c.Reading() {
+			d.returnedFrom = gone.latest
+		}
 	})
 	serial.Slice(c, &d.retrials, func(x **retrial) {
 		if c.Reading() {

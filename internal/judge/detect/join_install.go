@@ -203,7 +203,12 @@ func (a *admission) pairWithAll(r *rule, g *tenure, own *guest, partners []*trac
 // irregularPartners lists those whose guests do not stand for all the time that they may share with the new member.
 func (a *admission) irregularPartners(r *rule, g *tenure) (partners []*track.Track) {
 	j, since := r.join, a.since-r.reach()
-	for _, gone := range a.departuresSince(since) {
+	var departures []departure
+	// In a backlog, most of a group may have left before the rest is heard of.
+	if max(a.returnedFrom, j.departed) >= since || j.until != forever {
+		departures = a.departuresSince(since)
+	}
+	for _, gone := range departures {
 		switch t := gone.track; {
 		case t == a.track || !g.matches(t):
 		case gone.until != a.watchersOf(t).until:
