@@ -1,16 +1,21 @@
-# `check` is very slow on some wide rules (open)
+# `check` is very slow on some wide rules (partly fixed)
 
-**Found by** the project's own [benchmarks](check-speed.md). Each case was run again on two cores.
+**Found by** the project's own [benchmarks](check-speed.md).
 
-| Trace | Time |
-|---|---|
-| A `pairs` rule, and ten events with keys of their own from each of 6,000, 12,000, 24,000 and 48,000 processes | 0.7, 1.7, 5.4 and over 25 s |
-| An `all` rule over 600 unmeasured members that nearly holds, with 100,000 events in 0.1 s | Over 25 s, all in the search for witnesses |
-| 600 files joined, with false offsets in 12, and 100,000 to 400,000 events | 0.2 to 0.6 s, so this did not show |
+| Trace, on one core | Before | After |
+|---|---|---|
+| A `pairs` rule, and ten events with keys of their own from each of 48,000 processes | Over 25 s | 13 s |
+| An `all` rule over 600 unmeasured members, with 100,000 events in 0.1 s, of which half satisfy it | Over 15 s | Not fixed |
 
-**Cause.** A state has one of 32,768 classes, and a pair is raised whenever its classes meet. So chance raises a fixed share of all pairs, which grows with the square of the group. A cluster does the same.
-The `all` rule has some 5,000 events within each epsilon, and a search goes over all 600 members.
+**Fixed: chance raised pairs.** A state has one of 32,768 classes, and a pair was raised whenever its classes met. That is a fixed share of all pairs, in a cluster too. Two small states are now compared first.
+Each chance meeting still costs that comparison, about a fifth of the time at 48,000 members. A wider hash was not built, since it would cost every event, and take a registry's entry past a cache line.
+`TestMembersWithKeysOfTheirOwnRaiseFewPairs` shows it, and `TestComparingStatesHidesNoViolationOfALargeGroup` guards it. **The cost** is that a true match is evaluated twice.
 
-**Not tried.** A wider hash in the registry would end the first, at a cost for every event of every such rule.
+**Fixed: each new member went over all who had left after it began.** With `last` on each stream, 12,000 processes took 19 s on one core, and now take 4 s on four. That list matters only if one of them has returned or been dropped, or the rule has changed. It is still read then.
+`TestAHistoryThatComesMemberByMemberIsAdmittedInProportion` shows it. The fix costs nothing.
 
-`TestMembersWithKeysOfTheirOwnRaiseFewPairs` shows the first, as an expected failure.
+**Open: the `all` rule.** With no clock bounds, each interval that ends within epsilon of the latest start is tested against every start. So each witness costs as the square of the group. Members that join within epsilon of each other multiply the witnesses. Where the members join together and the rule never holds, the same size takes 4 to 5 s.
+
+**Left to try.** Once no proof is possible, only ends whose HLC is before some start's need a test. No fix was tried.
+
+`TestWitnessesOfAnUnmeasuredCrowdCostInProportion` is expected to fail.

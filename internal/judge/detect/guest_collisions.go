@@ -54,5 +54,5 @@ func (g *guest) stateIn(s *registry.Interval) (_ event.State, ok bool) {
 		return event.State{}, false
 	}
 	state := e.State()
-	return state, len(state.Values) <= smallState
+	return state, len(state.Values) <= smallState && e.Opening().Label() <= s.Start
 }
