@@ -8,6 +8,8 @@ A tester found it. Volumes were 40% full, with default flags. After `cluster add
 
 `TestARestoredNodeStoresTheCommonHistoryOfASplitOnce` shows it. In the tester's run a node now has 73 MB where it had 130, and nothing expires.
 
+**The first fix shared only the logs.** A second tester's history was two fifths verdicts, and its restore onto like volumes ran out of room. Full files of verdicts and indexes are now compared and linked as they are copied.
+
 **Considered.** Taking related shards from one replica fails once no node holds them all, and does not help backups that exist.
 
 **Cost.** A restore writes a related shard's log twice. Its check for room is only a lower bound for such shards, so it may run out of room midway. It then empties the folder, and says why. The backup itself still has the common history twice.

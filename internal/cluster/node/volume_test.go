@@ -28,6 +28,15 @@ func TestFilesThatCameLaterDeleteNothingAfterARestart(t *testing.T) {
 	s.check("a restart")
 }
 
+func sharesAnIndex(dir string) bool {
+	names, _ := filepath.Glob(dir + "/shard-0/*/history-*")
+	return slices.ContainsFunc(names, func(name string) bool {
+		ours, _ := os.Stat(name)
+		theirs, _ := os.Stat(strings.Replace(name, "shard-0", "shard-1", 1))
+		return os.SameFile(ours, theirs)
+	})
+}
+
 func TestARestoredNodeStoresTheCommonHistoryOfASplitOnce(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {
@@ -47,6 +56,9 @@ func TestARestoredNodeStoresTheCommonHistoryOfASplitOnce(t *testing.T) {
 	both := restored(t, takeBackup(t, clientOf(members), backup.Options{}), 1)
 	if linked := vfs.Linked(both[0].config.Dir); linked < saved/2 {
 		t.Errorf("%d bytes of %d are stored once", linked, saved)
+	}
+	if !sharesAnIndex(both[0].config.Dir) {
+		t.Error("each index is stored twice")
 	}
 	if got, want := startAll(both)[0].events("a"), m.events("a"); got != want || strings.Count(got, "\n") != 2100 {
 		t.Errorf("it has %d bytes of events, and the source %d", len(got), len(want))
@@ -78,14 +90,7 @@ func TestARefilledNodeStoresTheCommonHistoryOfASplitOnce(t *testing.T) {
 	}
 	startAll([]*member{both})
 	await.Until(t, "its two shards to share their logs", func() bool { return vfs.Linked(both.config.Dir) >= saved/2 })
-	await.Until(t, "its two shards to share an index", func() bool {
-		names, _ := filepath.Glob(both.config.Dir + "/shard-0/*/history-*")
-		return slices.ContainsFunc(names, func(name string) bool {
-			ours, _ := os.Stat(name)
-			theirs, _ := os.Stat(strings.Replace(name, "shard-0", "shard-1", 1))
-			return os.SameFile(ours, theirs)
-		})
-	})
+	await.Until(t, "its two shards to share an index", func() bool { return sharesAnIndex(both.config.Dir) })
 	both.stop()
 	if kept := strings.Count(startAll([]*member{both})[0].events("a"), "\n"); kept != 2100 {
 		t.Errorf("after a restart it has %d events", kept)

@@ -196,9 +196,6 @@ func CheckCopy(fsys vfs.FS, dir string, last uint64) error {
 	return wal.CheckCopy(fsys, path.Join(dir, logDir), m.Oldest, last)
 }
 
-// InLog reports whether the part is of the log, and not of the checkpoint.
-func (p Part) InLog() bool { return path.Dir(p.Name) == logDir }
-
 // RealignCopy is wal.Realign for a folder that is to get a Snapshot's parts. The relatives have been adopted.
 func RealignCopy(fsys vfs.FS, dir string, relatives []string) (*wal.Realignment, error) {
 	logs := make([]string, len(relatives))

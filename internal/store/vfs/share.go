@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"errors"
 	"io"
 )
@@ -32,6 +33,19 @@ func Merge(f File, twin string, same func(twin File) bool) (merged bool, _ error
 		return shared.merge(twin, same)
 	}
 	return false, nil
+}
+
+// SameBytes reports whether the first size bytes of two files can be read, and are equal.
+func SameBytes(a, b File, size int64) bool {
+	const piece = 64 << 10
+	x, y := make([]byte, piece), make([]byte, piece)
+	for at := int64(0); at < size; at += piece {
+		n := min(size-at, piece)
+		if ReadFull(a, x[:n], at) != nil || ReadFull(b, y[:n], at) != nil || !bytes.Equal(x[:n], y[:n]) {
+			return false
+		}
+	}
+	return true
 }
 
 // Pin keeps an open file from being shredded under any other name that it was shared by, until it is closed.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -40,7 +41,7 @@ func (s *Spool) mergeFile(file vfs.File, start, end uint64, relative *Spool) {
 	// A failure costs only room.
 	_, _ = vfs.Merge(file, path.Join(relative.store.Dir, s.name(start)), func(twin vfs.File) bool {
 		unlock()
-		same := sameBytes(file, twin, int64(end-start))
+		same := vfs.SameBytes(file, twin, int64(end-start))
 		lock()
 		ours := alike()
 		if ours != nil {
@@ -60,13 +61,8 @@ func (s *Spool) full(start, end uint64) *segment {
 	return &s.segments[i-1]
 }
 
-func sameBytes(a, b vfs.File, size int64) bool {
-	x, y := make([]byte, writeBytes), make([]byte, writeBytes)
-	for at := int64(0); at < size; at += writeBytes {
-		n := min(size-at, writeBytes)
-		if vfs.ReadFull(a, x[:n], at) != nil || vfs.ReadFull(b, y[:n], at) != nil || !bytes.Equal(x[:n], y[:n]) {
-			return false
-		}
-	}
-	return true
+// IsFull reports whether a file has a successor among a checkpoint's, and so is never appended to.
+func IsFull(name string, among []string) bool {
+	prefix := name[:strings.LastIndexByte(name, '-')+1]
+	return prefix != "" && slices.ContainsFunc(among, func(other string) bool { return strings.HasPrefix(other, prefix) && other > name })
 }
