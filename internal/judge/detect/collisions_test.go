@@ -40,9 +40,9 @@ func TestComparingStatesHidesNoViolationOfALargeGroup(t *testing.T) {
 	}
 	for i := range members {
 		// Members change in twos, and every other two match.
-		at := 1000 + i/2*100 + i%2*20
+		at := 1000 + i/2*200 + i%2*100
 		r.send(fmt.Sprint("db-", i), at, ch(i%4))
-		r.send(fmt.Sprint("db-", i), at+40, ch(idle))
+		r.send(fmt.Sprint("db-", i), at+130, ch(idle))
 	}
 	r.finish()
 	if found := slices.DeleteFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status != verdict.Violated }); len(found) != int(members/4) {
