@@ -266,9 +266,9 @@ func (y *hearing) awaitsClock(u *track.ChainSearch, e track.At) bool {
 func (y *hearing) accept(x *inquiry, u *track.ChainSearch, e track.At) bool {
 	var changed []track.Dispute
 	news, lacks, known := u.Uncopied && e.Drag() > y.epsilon, false, len(x.missing)
-	for _, stamp := range u.Stamps {
+	for i, stamp := range u.Stamps {
 		if s, d := y.sender(stamp.Process, e), y.dispute(stamp.Process); s != nil {
-			if next := d.HearOf(e, stamp, s.lastBy(e), y.epsilon); next != d {
+			if next := d.HearOf(e, stamp, u.Routes[i], s.lastBy(e), y.epsilon); next != d {
 				changed, news = append(changed, next), news || next.Relayed() && !e.Knows(next, y.epsilon)
 			}
 		}

@@ -47,3 +47,36 @@ func TestASenderThatLeavesAcquitsNoSlowReceiver(t *testing.T) {
 		bug.Shows("states that never met:\n%s", r.transcript())
 	}
 }
+
+// c starts 300 ms out, talks with a and b, and is stepped right. Their clocks are good, and they then hold together.
+func TestAClockThatIsSteppedRightLeavesNoDoubtOnItsPartners(t *testing.T) {
+	play := func(wrong int64, arrivals bool) {
+		r, last := groupRig(t, anyTwoOfThree), map[string]*event.Event{}
+		for now := int64(400); now <= 6000; now += 100 {
+			for i, process := range []string{"a", "b", "c"} {
+				at, parts := now+int64(i), []func(*event.Event){ch(between(5000, 5500, 1)(now))}
+				if process == "c" {
+					at, parts = at+between(400, 2000, wrong)(now), append(parts, ch(0), stepped(between(2000, 2100, -wrong)(now)))
+				} else if !arrivals {
+					parts = append(parts, offBy(0))
+				}
+				for _, other := range []string{"a", "b", "c"} {
+					if other != process && last[other] != nil {
+						parts = append(parts, heard(last[other]))
+					}
+				}
+				if last[process] = r.draft(process, at, parts...); arrivals {
+					last[process].Measured.Arrived = t0 + (now+3)*ms
+				}
+				r.save(last[process])
+			}
+		}
+		if r.finish(); len(r.certainties()) == 0 {
+			t.Errorf("%d ms out, with arrivals: %t\n%s", wrong, arrivals, r.transcript())
+		}
+	}
+	for _, wrong := range []int64{-300, 300} {
+		play(wrong, true)
+		play(wrong, false)
+	}
+}

@@ -37,7 +37,7 @@ func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
 		}
 	}
 	// These once showed rare faults.
-	for _, seed := range []uint64{389, 736, 979, 1197, 1582, 1808, 4019, 4621, 6160, 9888, 10863} {
+	for _, seed := range []uint64{35, 389, 395, 736, 907, 979, 1197, 1571, 1582, 1808, 1931, 4019, 4621, 6160, 9888, 10863} {
 		check(truetime.DrawSkewed(seed))
 	}
 	for s := range truetime.SkewedPlays(fewerIfShort(220)) {

@@ -18,7 +18,7 @@ func (d *Dispute) acquit(sent, received At) {
 	if s.Lead().Outruns(r.Lead(), epsilon) {
 		ahead = max(ahead, s.ShownAhead())
 	}
-	unexplained := bounds.Clamp(d.lead-ahead) + bounds.Clamp(leastError(r, epsilon)+r.ShownAhead())
+	unexplained := bounds.Clamp(d.skew()-ahead) + bounds.Clamp(leastError(r, epsilon)+r.ShownAhead())
 	if s.OnlyMeasured() && r.OnlyMeasured() {
 		// Bounds hide that much with no message too.
 		unexplained -= min(s.Spread.Width(), r.Spread.Width()) / 2
@@ -54,7 +54,18 @@ func (d Dispute) BlamesAt(label int64, receiver, sender *Track, epsilon int64) (
 	if d.addsNothing() {
 		return !skewed, !skewed
 	}
-	return !d.acquitsReceiver, !d.acquitsSender && (!skewed || !d.lagExplains(e, epsilon))
+	return !d.acquitsReceiver && !d.sender.steppedRight(s, e, backward, d.skew(), epsilon),
+		!d.acquitsSender && (!skewed || !d.lagExplains(e, epsilon)) && !d.receiver.steppedRight(e, s, forward, d.skew(), epsilon)
+}
+
+// steppedRight reports whether one end's steps up to e have made up a message's whole lead, and its arrivals or the
+// other's fine bounds say that it was the wrong one. Its own doubt lasts, since it may step back to where it was.
+func (s *standing) steppedRight(e, other At, way, lead, epsilon int64) bool {
+	if !s.noted || !e.OK() || !other.OK() || lead-way*e.stepsFrom(s.from) > epsilon {
+		return false
+	}
+	now := standingAt(e)
+	return other.fine() || now.timed && -way*e.stepsFrom(s.from)/2 < now.lead && now.lead <= epsilon
 }
 
 // lagExplains reports whether the receiver is known to be slow by the whole lead of a message or chain whose sending

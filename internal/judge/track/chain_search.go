@@ -13,6 +13,8 @@ import (
 type ChainSearch struct {
 	// Stamps holds the newest of each process that is new with the receipt.
 	Stamps []event.Stamp
+	// Routes has the way by which each came.
+	Routes []Route
 	// hashes has that of each one's process.
 	hashes []uint64
 	// Cut says that it has come to events that are not kept, and Uncopied that some never were.
@@ -32,12 +34,14 @@ type passage struct {
 	after uint64
 	// sender, if it is set, spares a search by name. It may since have been forgotten.
 	sender *Track
+	// route leads from the stamp's event to the receipt.
+	route Route
 }
 
 // Reset forgets all.
 func (u *ChainSearch) Reset() {
 	u.named.reset()
-	*u = ChainSearch{Stamps: u.Stamps[:0], hashes: u.hashes[:0], named: u.named, unread: u.unread[:0], absent: u.absent[:0]}
+	*u = ChainSearch{Stamps: u.Stamps[:0], Routes: u.Routes[:0], hashes: u.hashes[:0], named: u.named, unread: u.unread[:0], absent: u.absent[:0]}
 }
 
 // At reports whether e is the receipt that it followed last.
@@ -58,10 +62,10 @@ func (u *ChainSearch) Follow(e At, q *ChainQuery, limit int) (steps int, done bo
 	if e.Pos() < u.end || e.Point().Time < u.time || len(u.unread) > 0 || q.setBack() {
 		u.Reset()
 	}
-	u.Cut, u.Uncopied, u.hashes = false, false, u.hashes[:0]
+	u.Cut, u.Uncopied, u.hashes, u.Routes = false, false, u.hashes[:0], u.Routes[:0]
 	u.Stamps, u.absent, u.end, u.time = u.Stamps[:0], u.absent[:0], e.Pos()+1, e.Point().Time
 	// A message that has its time is no chain, and EarlyStamps gives it.
-	own := u.meet(e, e.Track(), q, false)
+	own := u.meet(e, e.Track(), q, false, Route{})
 	steps, done = u.read(e.Track(), q, limit)
 	return steps + own, done
 }
@@ -84,7 +88,8 @@ func (u *ChainSearch) misled(store *Store, q *ChainQuery) bool {
 }
 
 // meet queues what one event's stamps add, and returns their number.
-func (u *ChainSearch) meet(x At, receiver *Track, q *ChainQuery, relayed bool) (stamps int) {
+func (u *ChainSearch) meet(x At, receiver *Track, q *ChainQuery, relayed bool, route Route) (stamps int) {
+	route.hops++
 	table := &x.Chunk.table
 	start, end := table.Start(x.Index).Links, x.linksEnd()
 	for n := start; n < end; n++ {
@@ -104,7 +109,7 @@ func (u *ChainSearch) meet(x At, receiver *Track, q *ChainQuery, relayed bool) (
 		if l.Seq <= *named {
 			continue
 		}
-		u.unread = append(u.unread, passage{after: *named, sender: sender})
+		u.unread = append(u.unread, passage{after: *named, sender: sender, route: route})
 		s := &u.unread[len(u.unread)-1].Stamp
 		s.Stream, s.Seq, *named = stream, l.Seq, l.Seq
 		if l.Full == 0 {
@@ -112,7 +117,7 @@ func (u *ChainSearch) meet(x At, receiver *Track, q *ChainQuery, relayed bool) (
 		}
 		s.Full, s.Time, s.HLC = true, table.Fulls[l.Full-1].Time, table.Fulls[l.Full-1].HLC
 		if relayed && s.Time >= q.since {
-			u.note(s, hash)
+			u.note(s, hash, route)
 		}
 	}
 	return int(end - start)
@@ -123,15 +128,19 @@ func (u *ChainSearch) read(receiver *Track, q *ChainQuery, limit int) (steps int
 	i := 0
 	for queued := len(u.unread); i < len(u.unread) && (steps < limit || limit == 0 && i < queued); i++ {
 		p := u.unread[i]
-		for x := u.enter(&p, receiver.store, q); x.OK() && x.Chunk.incarnation == p.Incarnation && x.Seq() > p.after && !q.excludes(x); x = x.Prev() {
+		sent := u.enter(&p, receiver.store, q)
+		for x := sent; x.OK() && x.Chunk.incarnation == p.Incarnation && x.Seq() > p.after && !q.excludes(x); x = x.Prev() {
 			if steps >= limit {
-				u.unread = append(u.unread, passage{event.Stamp{Stream: p.Stream, Seq: x.Seq()}, p.after, p.sender})
+				u.unread = append(u.unread, passage{event.Stamp{Stream: p.Stream, Seq: x.Seq()}, p.after, p.sender, p.route.via(x, sent)})
 				break
 			}
 			if q.leaps {
 				x = x.riseOfHLC(x.Seq() - p.after - 1)
 			}
-			if steps += 1 + u.meet(x, receiver, q, true); x.Seq() == p.after+1 {
+			if x.Receives() {
+				steps += u.meet(x, receiver, q, true, p.route.via(x, sent))
+			}
+			if steps++; x.Seq() == p.after+1 {
 				break
 			}
 			u.Uncopied = u.Uncopied || x.Index == 0 && x.followsUncopied()
@@ -181,21 +190,21 @@ func (u *ChainSearch) enter(p *passage, store *Store, q *ChainQuery) At {
 		u.Cut, u.Uncopied = true, u.Uncopied || store.precedesCopy(p.Stamp)
 	}
 	if x.OK() && !p.Full && x.Point().Time >= q.since {
-		u.note(new(x.stamp()), x.Track().hash)
+		u.note(new(x.stamp()), x.Track().hash, p.route)
 	}
 	return x
 }
 
-func (u *ChainSearch) note(s *event.Stamp, hash uint64) {
+func (u *ChainSearch) note(s *event.Stamp, hash uint64, route Route) {
 	for i, known := range u.hashes {
 		if known == hash && u.Stamps[i].Process == s.Process {
 			if earlierStamp(u.Stamps[i], *s) {
-				u.Stamps[i] = *s
+				u.Stamps[i], u.Routes[i] = *s, route
 			}
 			return
 		}
 	}
-	u.Stamps, u.hashes = append(u.Stamps, *s), append(u.hashes, hash)
+	u.Stamps, u.Routes, u.hashes = append(u.Stamps, *s), append(u.Routes, route), append(u.hashes, hash)
 }
 
 // Absent yields the stamps that name events which are not saved, and which the receipt is the first to follow.
@@ -225,13 +234,17 @@ func (u *ChainSearch) Visit(c *serial.Codec) {
 	serial.Slice(c, &u.Stamps, func(s *event.Stamp) {
 		VisitStamp(c, s)
 		if c.Reading() {
-			u.hashes = append(u.hashes, hashName(s.Process))
+			u.Routes, u.hashes = append(u.Routes, Route{}), append(u.hashes, hashName(s.Process))
 		}
 	})
+	for i := range u.Routes {
+		u.Routes[i].visit(c)
+	}
 	for _, list := range []*[]passage{&u.unread, &u.absent} {
 		serial.Slice(c, list, func(p *passage) {
 			VisitStamp(c, &p.Stamp)
 			serial.Ints(c, &p.after)
+			p.route.visit(c)
 		})
 	}
 	named := slices.SortedFunc(slices.Values(u.named.entries), func(a, b streamSeq) int { return compareStreams(a.Stream, b.Stream) })

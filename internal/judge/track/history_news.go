@@ -62,9 +62,26 @@ func (n *historyNews) answer(s *senderNews, e At, stamp event.Stamp, epsilon int
 	if s.newest.Full > 0 {
 		disputed = n.chunk.table.Stamp(s.newest.Link)
 	}
-	if earlierStamp(disputed, stamp) && e.timely(stamp, epsilon) {
-		// Frames are read side by side, so the sender's are out of reach until followMoves.
-		f.answered, f.measured, f.unchecked = e.Pos(), e.Clock().Measured(), stamp
+	// Frames are read side by side, so the sender's are out of reach until followMoves.
+	if earlierStamp(disputed, stamp) && e.plainlyTimely(stamp, epsilon) {
+		f.noteAnswer(e, stamp)
+	}
+}
+
+func (f *disputeHistory) noteAnswer(e At, stamp event.Stamp) {
+	f.answered, f.measured, f.unchecked = e.Pos(), e.Clock().Measured(), stamp
+}
+
+// findUntimedAnswer looks in a frame that was just saved for an answer whose time only its sender's events have.
+func (f *disputeHistory) findUntimedAnswer(o *Offer) {
+	for pos := max(o.Pos, f.last.received+1); f.answered == unanswered && pos < o.Pos+uint64(o.Frame.Count); pos++ {
+		e := o.Track.At(pos)
+		if !e.OK() || e.FromSDK() || !e.Chunk.omitsTimes() {
+			return
+		}
+		if stamp, ok := e.answerTo(f.last.Sent, e.Epsilon()); ok {
+			f.noteAnswer(e, stamp)
+		}
 	}
 }
 

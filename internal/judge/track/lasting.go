@@ -35,7 +35,7 @@ func (d *Dispute) lasts(e, sender At, epsilon int64) bool {
 		then, compares = measuredBetween(sent, received, epsilon)
 	}
 	left := d.left(e, sender)
-	return left > epsilon && (!compares || bounds.Fall(then, now) < d.lead-left+left/2)
+	return left > epsilon && (!compares || bounds.Fall(then, now) < d.skew()-left+left/2)
 }
 
 // measuredBetween returns the range for one event's clock less another's, if both were measured at the time.

@@ -54,10 +54,13 @@ func (e At) stamp() event.Stamp {
 }
 
 // HearOf returns d as it stands after a stamp of its sender has reached e through others. An
-// early one begins a dispute. One that is not early ends only a dispute that began in that way.
+// early one begins a dispute. One that is not early ends only a dispute that began in that way,
+// and only if its route does not account for that.
 // sender is the other process's last event by then, if it has one.
-func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
-	early := s.Time-e.Point().Time > epsilon
+func (d Dispute) HearOf(e At, s event.Stamp, route Route, sender At, epsilon int64) Dispute {
+	later := DisputeOf(e, s)
+	later.route = route
+	early := later.lead > epsilon
 	if early && d.Open() && !d.relayed && d.answeredBy(e, epsilon) {
 		// The chain's dispute takes its place, and a later chain can end that.
 		d = Dispute{}
@@ -65,21 +68,21 @@ func (d Dispute) HearOf(e At, s event.Stamp, sender At, epsilon int64) Dispute {
 	switch {
 	case d.Open() && !d.relayed && early && d.Before(s):
 		// Only a message that is later than this answers it.
-		later := DisputeOf(e, s)
 		later.noteEnds(e.Track())
-		if left := d.left(e, e.Track().store.saved(s)); left > later.lead && !d.addsNothing() {
+		if left := d.left(e, e.Track().store.saved(s)); left > later.skew() && !d.addsNothing() {
 			// A slow chain takes back nothing of what the message showed.
-			later.lead, later.acquitsSender, later.acquitsReceiver = left, later.acquitsSender && d.acquitsSender, later.acquitsReceiver && d.acquitsReceiver
+			later.lead, later.route = left, Route{}
+			later.acquitsSender, later.acquitsReceiver = later.acquitsSender && d.acquitsSender, later.acquitsReceiver && d.acquitsReceiver
 		}
 		d.renew(later)
 		d.ends = 0
 	case d.Open() && (!d.relayed || !d.Before(s) && (!d.suspected || !early)):
 	case early:
-		if next := DisputeOf(e, s); !next.SettledBy(e, sender, epsilon) && !next.needless(e.Track().store.saved(s), e, epsilon) {
-			d = next
-			d.relayed = true
+		if !later.SettledBy(e, sender, epsilon) && !later.needless(e.Track().store.saved(s), e, epsilon) {
+			later.relayed, later.route = true, route.after(d.route)
+			d = later
 		}
-	case d.Open() && !d.masksAnswer(s, e, epsilon):
+	case d.Open() && d.refutedBy(&later, epsilon) && !d.masksAnswer(s, e, epsilon):
 		d.ends = e.Pos()
 	}
 	return d

@@ -3,7 +3,6 @@ package truetime
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -181,7 +180,7 @@ func (s *Skewed) act(unsent []*event.Event, m *clocked, beat int, at int64) []*e
 	if beat == m.first || m.holds[beat] != m.holds[beat-1] {
 		parts = append(parts, ch(map[bool]int64{true: 1}[m.holds[beat]]))
 	}
-	if from := s.members[s.IntN(len(s.members))]; s.reaches(from, m) && beat > from.first && s.IntN(s.talksEvery) == 0 {
+	if from := s.members[s.IntN(len(s.members))]; from != m && beat > from.first && s.IntN(s.talksEvery) == 0 {
 		sent := s.Events[from.name][len(s.Events[from.name])-1]
 		s.noteMessage(from, m, sent, at, m.ahead[beat])
 		if s.relayed {
@@ -196,13 +195,6 @@ func (s *Skewed) act(unsent []*event.Event, m *clocked, beat int, at int64) []*e
 	}
 	m.gaugeClock(ev, beat)
 	return append(unsent, ev)
-}
-
-// reaches reports whether one member sends to another. Behind relays none both sends and receives,
-// since a chain that has waited in a member may be so slow that it looks like a clock set right.
-func (s *Skewed) reaches(from, to *clocked) bool {
-	sends := func(m *clocked) bool { return slices.Index(s.members, m)%2 == int(s.Seed/8%2) }
-	return from != to && (!s.relayed || sends(from) && !sends(to))
 }
 
 func (s *Skewed) noteMessage(from, to *clocked, sent *event.Event, at, receiverAhead int64) {
