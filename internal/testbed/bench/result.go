@@ -178,7 +178,7 @@ func (r *Result) conclude() {
 		needless += seconds
 	}
 	r.RealShare = round(share(r.Real, r.Judged), 4)
-	r.LikelyRealShare, r.LikelyFoundShare = round(share(r.LikelyReal, r.Likely), 4), round(share(r.LikelyReal, r.Violations), 4)
+	r.LikelyRealShare, r.LikelyFoundShare = round(share(r.LikelyReal, r.Likely), 4), round(share(r.LikelyFound, r.Violations), 4)
 	r.ProvenShare, r.PossibleShare = round(share(r.Proven, r.Alarms), 4), round(share(r.Alarms-r.Proven, r.Alarms), 4)
 	r.UncertainShare = round(share(uncertain, float64(r.Predicates)*r.Seconds), 6)
 	r.Failures = nil

@@ -25,6 +25,8 @@ type Referee struct {
 	Faults      referee.Faults
 
 	reported, doubted map[[2]*member]bool
+	// likely has the pairs whose first alarm was marked so.
+	likely map[[2]*member]bool
 	// timelines holds the newest verdict on each pair of member 0, by its partner.
 	timelines map[*member]line
 }
@@ -33,7 +35,7 @@ type Referee struct {
 func NewReferee(g *Group) *Referee {
 	return &Referee{
 		Group: g, Delays: referee.NewDelays(), MeasureFrom: forever, Uncertain: map[string]float64{},
-		reported: map[[2]*member]bool{}, doubted: map[[2]*member]bool{}, timelines: map[*member]line{},
+		reported: map[[2]*member]bool{}, doubted: map[[2]*member]bool{}, likely: map[[2]*member]bool{}, timelines: map[*member]line{},
 	}
 }
 
@@ -106,7 +108,9 @@ func (r *Referee) Alarm(text []byte, arrived int64) {
 	case apart <= 0 && later.due >= r.MeasureFrom:
 		r.Delays.Add(time.Duration(arrived - later.due))
 	}
-	r.reported[pair] = true
+	if !r.reported[pair] {
+		r.reported[pair], r.likely[pair] = true, v.Likely
+	}
 	count := func(n *int64, when bool) {
 		if when {
 			*n++
@@ -150,7 +154,7 @@ func (r *Referee) Span(text []byte) {
 func (r *Referee) Conclude(final bool) (missing bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.Violations, r.Missed = 0, 0
+	r.Violations, r.Missed, r.LikelyFound = 0, 0, 0
 	miss := func(what string, a, b *member) {
 		if r.Missed++; final {
 			r.Faults.Addf("%s of %s and %s has no verdict", what, Name(a.number), Name(b.number))
@@ -164,6 +168,8 @@ func (r *Referee) Conclude(final bool) (missing bool) {
 				}
 				if r.Violations++; !r.reported[[2]*member{earlier, later}] {
 					miss("the violation", earlier, later)
+				} else if r.likely[[2]*member{earlier, later}] {
+					r.LikelyFound++
 				}
 			}
 		}

@@ -124,7 +124,7 @@ func (r *Referee) judge(v *line, arrived int64) string {
 	}
 	r.reported[pair] = true
 	delete(r.due, pair)
-	for n, counts := range map[*int64]bool{&r.Alarms: true, &r.Judged: true, &r.Proven: proven, &r.Real: happened, &r.Likely: v.Likely, &r.LikelyReal: v.Likely && happened} {
+	for n, counts := range map[*int64]bool{&r.Alarms: true, &r.Judged: true, &r.Proven: proven, &r.Real: happened, &r.Likely: v.Likely, &r.LikelyReal: v.Likely && happened, &r.LikelyFound: v.Likely && happened} {
 		if counts {
 			*n++
 		}

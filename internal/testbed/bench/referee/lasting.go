@@ -30,7 +30,9 @@ func (p *predicate) sweepStretches(histories []history, through int64, least int
 		}
 		collided, later := conflict(held(a, p.next[0]), held(b, p.next[1]), p.reach), own.at(p.next[side])
 		p.next[side]++
-		if !conflict(held(a, p.next[0]), held(b, p.next[1]), p.reach) {
+		collides := conflict(held(a, p.next[0]), held(b, p.next[1]), p.reach)
+		p.violated.note(later.at, collides)
+		if !collides {
 			p.pending = violation{}
 		} else if !collided {
 			p.pending = violation{begin: later.at, due: later.due() + least, seqs: [2]uint64{a.at(p.next[0] - 1).seq, b.at(p.next[1] - 1).seq}}
@@ -84,7 +86,7 @@ func (r *Referee) checkStretch(p *predicate, l *line, pair []interval, began int
 		}
 		if !lasted && s.end >= began {
 			r.score.Real++
-			r.settle(p, s.seqs, s.begin, l.arrived)
+			r.settle(p, s.seqs, s.begin, l)
 		}
 		// Clock bounds may not tell these stretches apart.
 		for near := p.between(s.begin, s.begin); len(near) > 0; near = near[1:] {

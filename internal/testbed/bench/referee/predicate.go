@@ -14,6 +14,8 @@ type violation struct {
 	// settled says that a verdict accounts for it. Excused says that a span ends
 	// so near that the error of its label may be all that parts them.
 	settled, excused bool
+	// likely says that its first verdict was marked so.
+	likely bool
 }
 
 // predicate follows one rule on one set of towers.
@@ -26,6 +28,8 @@ type predicate struct {
 	next [2]int
 	// awaited holds the true violations not yet dealt with, oldest first.
 	awaited []violation
+	// violated is set if its clear spans are read.
+	violated *periods
 	// pending is the stretch that has begun and has yet to last long enough, if its begin is set.
 	pending violation
 	// from is the newest verdict's, and cited holds the newest pairs reported.
@@ -59,7 +63,9 @@ func (p *predicate) sweep(histories []history, through int64) {
 			j++
 			heldB, nextB = later.channel, coming(&b, j)
 		}
-		if conflict(heldA, heldB, p.reach) {
+		collides := conflict(heldA, heldB, p.reach)
+		p.violated.note(later.at, collides)
+		if collides {
 			p.awaited = append(p.awaited, violation{begin: later.at, due: later.due(), seqs: [2]uint64{a.at(i - 1).seq, b.at(j - 1).seq}})
 		}
 	}

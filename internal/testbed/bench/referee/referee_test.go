@@ -331,3 +331,20 @@ func TestSweepFindsEveryOverlapInBoundedMemory(t *testing.T) {
 		t.Errorf("room for %d changes was kept, of %d", kept, len(s.changes[a]))
 	}
 }
+
+func TestAViolationWithTwoWitnessesIsFoundOnce(t *testing.T) {
+	for likely, want := range map[bool]int64{true: 1, false: 0} {
+		s := newScene(func(config *Config) { config.Pairs = nil })
+		s.take(a, 1, 0)
+		s.take(b, 1, 0)
+		s.take(c, 1, 100)
+		s.take(c, 2, 200)
+		for seq := 1; seq <= 2; seq++ {
+			mark := fmt.Sprintf(`"likely":%t,"from"`, likely)
+			s.all.Take([]byte(strings.Replace(s.violated("wide", "possible", 1, 1, seq), `"from"`, mark, 1)), micros(500))
+		}
+		if score := s.advance(1_000_000); score.Violations != 1 || score.LikelyFound != want || score.Wrong != 0 {
+			t.Errorf("got %+v; want %d found of one violation", score.Counts, want)
+		}
+	}
+}

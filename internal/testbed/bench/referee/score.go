@@ -27,6 +27,8 @@ type Counts struct {
 	// Likely of those judged were marked so, and LikelyReal of these truly happened.
 	Likely     int64 `json:"likely"`
 	LikelyReal int64 `json:"likely_real"`
+	// LikelyFound of the true violations had a first verdict that was marked likely. One may have several alarms.
+	LikelyFound int64 `json:"likely_found"`
 	// FoldedUnlikely were folded and marked not likely. Folded leaves them out.
 	FoldedUnlikely int64 `json:"folded_unlikely,omitempty"`
 	// WideAlarms are the violated verdicts of the rule over all towers.
@@ -44,7 +46,7 @@ func (c *Counts) Add(o Counts) {
 	*c = Counts{
 		c.Violations + o.Violations, c.Missed + o.Missed, c.Wrong + o.Wrong,
 		c.Alarms + o.Alarms, c.Proven + o.Proven, c.Folded + o.Folded, c.Judged + o.Judged, c.Real + o.Real,
-		c.Likely + o.Likely, c.LikelyReal + o.LikelyReal, c.FoldedUnlikely + o.FoldedUnlikely,
+		c.Likely + o.Likely, c.LikelyReal + o.LikelyReal, c.LikelyFound + o.LikelyFound, c.FoldedUnlikely + o.FoldedUnlikely,
 		c.WideAlarms + o.WideAlarms, c.Uncertain + o.Uncertain, c.Unchecked + o.Unchecked, c.NeedlessSkew + o.NeedlessSkew,
 	}
 }

@@ -39,7 +39,7 @@ func readUsual(text string, v *verdict, room *parts) bool {
 			room.overlap = span(u.number(""))
 		}
 	}
-	u.text(`,"basis":"`)
+	v.Basis = u.text(`,"basis":"`)
 	v.From = u.instant(`,"from":"`)
 	u.text(`,"epsilon":"`)
 	u.text(`,"cursor":"`)

@@ -42,6 +42,7 @@ func (w *wide) sweep(histories []history, through int64, config *Config) {
 			w.awaited = append(w.awaited, violation{begin: t.at, due: t.due()})
 		}
 		w.total += t.by
+		w.violated.note(t.at, w.total >= config.Need)
 	}
 }
 
@@ -85,6 +86,6 @@ func (r *Referee) checkWide(l *line) error {
 		from, _ := r.labels.span(&l.verdict)
 		begin = min(begin, from)
 	}
-	r.cover(p, begin, end, func(v *violation) { r.time(p, v.due, l.arrived) })
+	r.cover(p, begin, end, r.reportedBy(p, l))
 	return err
 }
