@@ -124,22 +124,6 @@ func (p *predicate) checkOrder(a *arrival) {
 	}
 }
 
-// checkSkew requires that nothing is decided while a member's clock is far out.
-func (p *predicate) checkSkew(a *arrival) {
-	if !p.periods.near(badClock, a.From, p.members...) {
-		return
-	}
-	p.findings.checked(P5, 1)
-	if a.Status == verdict.Uncertain || p.unmeasuredDrift(a.From, a.Measured) {
-		return
-	}
-	for _, m := range p.members {
-		if sender := p.processes[m]; p.reachesInto(sender.skewed, a) {
-			p.findings.broken(P5, "decided while the clock of %s was out by over twice epsilon (%v): %s", sender.name, sender.skewed, a.line)
-		}
-	}
-}
-
 // unmeasuredDrift reports whether a verdict relied on the declaration while a
 // clock may have drifted: with bounds that coarse, nothing could show the drift.
 func (p *predicate) unmeasuredDrift(at int64, measured bool) bool {

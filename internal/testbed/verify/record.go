@@ -98,10 +98,9 @@ type process struct {
 	open           bool
 	// refusedAt, if not 0, is when a change was refused during the open interval.
 	refusedAt int64
-	// unknown lists when its state was not known to the monitor, and skewed when
-	// its clock was so wrong that any measurement must show it.
-	unknown, skewed []window
-	wasSkewed       bool
+	// unknown lists when its state was not known to the monitor.
+	unknown []window
+	offsets offsets
 }
 
 // record holds what the senders did, for as long as a verdict may cite it.
@@ -182,7 +181,7 @@ func (r *record) add(p *process, f *fact, heard []towers.Heard) {
 		r.openInterval(p, f, heard)
 	}
 	if f.exact {
-		p.noteClock(f)
+		p.offsets.note(f.at, f.reading-f.at)
 	}
 	if f.last {
 		p.open = false
@@ -224,17 +223,6 @@ func (p *process) refuse(seq uint64, at int64) {
 	}
 }
 
-func (p *process) noteClock(f *fact) {
-	skewed := max(f.reading-f.at, f.at-f.reading) > 2*int64(epsilon)
-	switch {
-	case skewed && p.wasSkewed && len(p.skewed) > 0:
-		p.skewed[len(p.skewed)-1].to = f.at
-	case skewed:
-		p.skewed = append(p.skewed, window{f.at, f.at})
-	}
-	p.wasSkewed = skewed
-}
-
 func (p *process) acknowledge(incarnation, seq uint64) {
 	if i, ok := p.streamOf(incarnation); ok {
 		p.streams[i].acked = max(p.streams[i].acked, uint32(seq))
@@ -250,8 +238,8 @@ func (p *process) forget(before int64) {
 	p.intervals, p.forgotten = p.intervals[n:], p.forgotten+n
 	first := p.intervals[0].heard
 	p.heard, p.heardForgotten = p.heard[first-p.heardForgotten:], first
-	past := func(w window) bool { return w.to < before }
-	p.unknown, p.skewed = slices.DeleteFunc(p.unknown, past), slices.DeleteFunc(p.skewed, past)
+	p.unknown = slices.DeleteFunc(p.unknown, func(w window) bool { return w.to < before })
+	p.offsets.forget(before)
 }
 
 // ordered reports whether a chain of messages leads from a's closing event to
