@@ -40,6 +40,24 @@ func TestAFullShardWaitsOnlySecondsForAProcessThatIsFarBehind(t *testing.T) {
 	}
 }
 
+// Every process's last frames are in the way, and nobody is admitted until they have been moved.
+func TestAFullShardSparesNoTimeForIngestionAsItMakesRoom(t *testing.T) {
+	m := newMember(t)
+	n := newNetwork(topology.Ring(2000), 4096, m)
+	n.limits.Disk = 64 << 20
+	n.run(20*round, m)
+	n.limits.Disk, n.limits.Elapsed = m.Usage().Bytes/2, 50*time.Millisecond
+	var full time.Duration
+	for range 200 {
+		if m.propose(func(b *entry.Builder) { b.Tick(n.limits) }); m.Usage().Full {
+			full += n.limits.Elapsed
+		}
+	}
+	if full == 0 || full > time.Second {
+		t.Errorf("the shard was full for %v, and is now %+v", full, m.Usage())
+	}
+}
+
 // tick passes log time in which nothing is sent.
 func (n *network) tick(d time.Duration, m *member) {
 	for n.limits.Elapsed = time.Second / 4; d > 0; d -= n.limits.Elapsed {

@@ -15,6 +15,8 @@ const (
 	fewEvents = event.KeyFrames
 	// minFramesMoved takes a few milliseconds to read.
 	minFramesMoved = 512
+	// An urgent call moves so many times more, which takes about all the time until the next tick.
+	urgency = 16
 )
 
 // Progress says how far Expire got.
@@ -47,6 +49,8 @@ type Expiry struct {
 	Gentle bool
 	// Sparing says that too many bytes have been moved already, so that more than a chunk of undecided events is much.
 	Sparing bool
+	// Urgent says that events are refused until history expires, so no time need be left for them.
+	Urgent bool
 	// Stint is how many bytes may be moved before the call ends. Room, if not 0, is how many fit on the disk.
 	// Neither applies if all is within Loan. That is moved at once, so that shards which borrow the same room can take turns.
 	Stint, Room, Loan uint64
@@ -132,10 +136,13 @@ func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 			return Blocked, 0, nil
 		}
 	}
-	began := x.source.Spool.End()
+	// Each call asks every process for its needs, which takes about as long as to read a frame for every fourth.
+	began, most := x.source.Spool.End(), max(minFramesMoved, len(x.processes)/4)
+	if e.Urgent {
+		most = max(most, urgency*minFramesMoved)
+	}
 	for _, t := range tails {
-		// Each call asks every process for its needs, which takes about as long as to read a frame for every fourth.
-		if moved >= max(minFramesMoved, len(x.processes)/4) || x.source.Spool.End()-began >= e.Stint {
+		if moved >= most || x.source.Spool.End()-began >= e.Stint {
 			return Partial, moved, nil
 		}
 		frames, err := x.move(t.id, t.from)
