@@ -68,4 +68,8 @@ A slow rule's own processes are now [refused](refusing-a-backlog.md). Where a ru
 
 A third of 600 towers were cut off for 25 s, at 50,000 changes a second under `--disk-limit 12MiB`. In two runs on a shared host, events were refused, and the last violations came 11.3 and 13 s after the return. In a third, on four cores, the worst took 7.4 s.
 
-The cause is not known, and it has no test of its own. In log time, a lone shard with 30 towers saved every backlog within 0.6 s of the return, under each of eight budgets that it filled. That model has no copies between shards, and never lacks cores.
+[One cause](bug-full-shard-expires-slowly.md) is fixed. In log time, a lone shard with 30 towers saved every backlog within 0.6 s of the return, under each of eight budgets that it filled. That model has no copies between shards, and never lacks cores.
+
+## Ten thousand members join at once
+
+They joined within 6 s, on three nodes with three shards, and made 2,000 changes a second. All shared four cores of a busy host, perhaps with other tests. From about 4 s on, an unrelated pair got no verdict for the remaining 36 s, and 9,298 `Flush` calls had not returned after 15 s. The nodes used 2 to 2.5 cores, and up to 1.2 GB. That is one run, and its cause is not known.

@@ -38,11 +38,13 @@
 | `verify` did not look for `clear` time inside a violation that was reported | **Removed** |
 | `--audit` took every file for a history | **Removed.** Only the first is one. |
 | A `--spread` past epsilon excused all `skew` | **Narrowed** to pairs whose clocks were over 4 ms apart |
-| P5 passes up to twice epsilon, and `misled` | Kept, by reading. The second needs clocks that truly broke epsilon. The first could be tighter for measured verdicts. |
+| P5 passed until one clock was twice epsilon from true time | **Narrowed** to the true skew between the members: [epsilon for a measured verdict](../docs/verify.md#what-it-allows). `TestNothingIsDecidedOnClocksOverEpsilonApart` plants 50 µs more. An allowance for a clock that breaks `max_drift` is needed: at eight times that, on a path of 2.5 ms, 5.5 ms of skew was briefly `clear` and `measured`. |
+| `misled` | Kept, by reading. It needs clocks that truly broke epsilon. |
 | `--audit` passes an unreported violation that is still open, or within 100 ms of a doubt | Kept, by reading. It has no true clock. |
 | Bounds may be 1.42 times the least round trips | Kept. [The narrower ones were unsound.](bug-short-pause-of-a-node.md) |
 | The referee misplaced early spans | [Mended before](missed-at-the-start.md) |
-| It reads no pair's `clear` spans, and `likely_found_share` can pass 1 | **Not mended.** The second was not traced. |
+| It read no `clear` span | **Mended,** for a sample of pairs and for each rule over all towers: `TestAClearSpanMayNotReachIntoAViolation`. That adds one subscriber to the load. |
+| `likely_found_share` could pass 1 | **Mended.** It divided alarms by violations, and a count's violation has several witnesses: `TestAViolationWithTwoWitnessesIsFoundOnce`. |
 
 `verify` also takes one ended `gap` of a dead member for all its pairs. A second reader found that as strict as the documented form allows: the old check demanded spans that are no longer published.
 
@@ -57,6 +59,7 @@
 | The oracle | Fails: a false proof, in `TestAKeptPlaceExcusesNoLatenessInAProof` |
 | `test/blackbox -seed 1 -rate 500 -duration 40s` | Fails: 1,300 verdicts whose certainty does not follow from the evidence |
 | `verify --seed 1` | **Passes.** It has no count, `for` or change of rules. |
+| `verify` with the narrower P5, and trial faults | **Passes.** A clock that drifted or restarted 8 ms fast, on a path that then slowed, did not show [the lapse](bug-measured-skew-lapses.md), with or without messages. A cut of 10 s with a slow return was not [taken for skew](bug-cut-link-taken-for-skew.md). The trial fault was dropped. |
 | `--audit` and the referee | Not run on it. Their new checks catch planted faults. |
 
 Neither failure is owed to an excuse that was removed here.
@@ -70,5 +73,5 @@ On today's code that `test/blackbox` run passed. An earlier one, which shared 3 
 | Scenario | Setting | Result |
 |---|---|---|
 | `overload` | An SDK buffer of 2 KiB | 5.4M of 6.2M changes were refused, and all held. |
-| `disk-cut` | `--disk` and `--disk-limit` of 12 MiB | Nodes answered 429. All 41,494 violations were reported, but **987 took 10 to 11.3 s.** Alone on those cores, 4,429 took up to 13 s. Saving nearly stops for 6 s as the cut senders return to a shard past its limit. The cause is not known. |
+| `disk-cut` | `--disk` and `--disk-limit` of 12 MiB | Nodes answered 429. All 41,494 violations were reported, but **987 took 10 to 11.3 s.** Alone on those cores, 4,429 took up to 13 s. Saving nearly stops for 6 s as the cut senders return to a shard past its limit. [One cause](bug-full-shard-expires-slowly.md) is fixed. |
 | `disk`, `disk-churn` | The same | Not run |

@@ -29,6 +29,7 @@ to lateness. The fifth's log could not be read in time.
 - A start while the cluster forms, or an offset, by itself: 19 runs missed nothing. They are too few to exclude a rare race.
 
 Five later runs of 100 towers began 0.1 to 2 s after nodes that were 22 ms fast. They missed none of 1,891 violations.
+Seven more, of 30 towers under `--network`, began with the cluster, whose nodes took each other for other machines and were 22 ms slow, or 22 or 200 ms fast. They missed none of 13,521.
 
 ## One lead
 

@@ -47,7 +47,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K31 | Thousands of a `pairs` group crash | Fixed: [crashes-in-a-group](bug-crashes-in-a-group.md), `TestMembersInTroubleTogetherCostByTheirNumber`. |
 | K32 | A fleet of mostly bad clocks falls behind | Known issue, as K30. |
 | K33 | A large group's backlog makes verdicts 43 s late | Fixed: [group-backlog-raises-all-pairs](bug-group-backlog-raises-all-pairs.md). **Not settled:** the four cases at that entry's end. |
-| K34 | 10,000 members join at once, and `Flush` hangs | Such joins are late, as K30. **Not settled:** the hang, which four more joins did not show ([past-time](past-time.md)). |
+| K34 | 10,000 members join at once, and `Flush` hangs | Such joins are late, as K30. **Not settled:** the hang [showed again](bug-late-under-load.md#ten-thousand-members-join-at-once) on four cores. It has no known cause, and no test. |
 | K35 | A member's troubles cost all its pairs | Fixed for most. Known issue: [crashes-in-a-group](bug-crashes-in-a-group.md). |
 | K36 | Six nodes under faults, or a long pause, are late | Known issue, as K30. |
 | K37 | Other loads that are not held | Known issue, as K30. |
@@ -70,7 +70,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K54 | The order of work changes verdicts | A late close is fixed: [return-before-a-doubt](bug-return-before-a-doubt.md). By design: which violation begins a fold, and how far a lost relay's doubt reaches, follow the order of work, which replicas share. Both were forced, and hid no violation ([calm-path](calm-path.md)). |
 | K55 | A count's proof is missed, or comes too late | Fixed: [bystanders-spoil-proof](bug-bystanders-spoil-proof.md). Known issue: [narrow-proof-spoiled](bug-narrow-proof-spoiled.md). |
 | K56 | Planned work was unfinished, and targets of speed were missed | Its faults are the other rows. **Not settled:** the targets, on which no work was done. |
-| K57 | Eight violations were missed as a cluster formed | The referee is fixed: `TestASpanBeforeTheFirstViolationIsPlacedByIt`. **Not settled:** five starts on one machine missed none, but it was seen between machines ([missed-at-the-start](missed-at-the-start.md)). |
+| K57 | Eight violations were missed as a cluster formed | The referee is fixed: `TestASpanBeforeTheFirstViolationIsPlacedByIt`. It does not happen on one machine, with a simulated network and offset nodes ([missed-at-the-start](missed-at-the-start.md)). **Not settled** between real machines. |
 | K58 | 31 s were `clear` under skew | Unknowable for a sender that is idle while it is cut off. With events, the time is `skew`. Both were forced ([outside-scenarios](outside-scenarios.md)). |
 | K59 | Four seeds of clock tests fail | Fixed: [kept-place-excuses-lateness](bug-kept-place-excuses-lateness.md). In two the audit was wrong: [oracle-weather](oracle-weather.md). Unknowable: 70310, in [closing-measurement](closing-measurement.md). |
 | K60 | Stray `skew` on good clocks | Unknowable after a frozen `poll`: [polling](polling.md). **Not settled:** after cuts between shards, and at the disk limit. |
@@ -92,8 +92,8 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K76 | A test of a stopped clock left out the first 40 ms | Fixed: [node-clock-stops](bug-node-clock-stops.md). |
 | K77 | Tests skip under `-race -short`, and play fewer seeds on few cores | By design: `.ci/run` plays all seeds, and runs the skipped tests without the race detector. |
 | K78 | Flakes were mended in their tests | **Not settled:** only the stated reasons were read, and five passes in a row were not shown. |
-| K79 | The referee and `verify` pass some wrong answers | Early spans are fixed, as K57, and `misled` is K27. **Not settled:** the referee reads no `clear` span, `likely_found_share` can pass 1, and P5 passes up to twice epsilon ([checkers-excuses](checkers-excuses.md)). |
-| K80 | The outside checker meets no overload or full disk | Two scenarios bite again with other settings. **Not settled:** `disk-cut` then has verdicts up to 13 s late, for no known cause, and two were not run ([checkers-excuses](checkers-excuses.md)). |
+| K79 | The referee and `verify` pass some wrong answers | Fixed: early spans, `clear` spans, `likely_found_share` and P5 ([checkers-excuses](checkers-excuses.md)). `misled` is K27. **Not settled:** no run of `verify` has failed on 29ccf4dc for one of its bugs. |
+| K80 | The outside checker meets no overload or full disk | Its scenarios bite again with other settings. A stall in `disk-cut` is fixed: [full-shard-expires-slowly](bug-full-shard-expires-slowly.md). **Not settled:** whether that was all of the 13 s, which did not show again ([checkers-excuses](checkers-excuses.md)). |
 | K81 | The last check passed 4 of 8 runs, and changes followed it | **Not settled** until the final code has been checked. |
 | L1 | `possible` states may never have coexisted | By design. |
 | L2 | `proven` needs an overlap longer than the uncertainty | By design. |
