@@ -228,6 +228,7 @@ func (m *member) visit(d *Detector, c *serial.Codec) {
 	if c.Since(22) {
 		serial.Ints(c, &m.evaluated)
 		serial.Ints(c, &m.eventWork)
+		serial.Optional(c, &m.conviction, func(v *conviction) { v.visit(c) })
 	}
 	skipReleased[uint64](c, 1)
 }

@@ -3,7 +3,6 @@ package detect_test
 import (
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -33,7 +32,7 @@ func TestASenderThatFallsBehindTooAcquitsNoSlowReceiver(t *testing.T) {
 
 // c is measured, so its message shows that a is 300 ms slow. It then leaves. a and b hold at equal readings.
 func TestASenderThatLeavesAcquitsNoSlowReceiver(t *testing.T) {
-	bug, r := knownbug.Open(t, "leaver-ends-doubt"), groupRig(t, "processes: ['?'], at_least: 2")
+	r := groupRig(t, "processes: ['?'], at_least: 2")
 	r.send("a", 100, ch(0))
 	r.send("b", 400, ch(0))
 	r.send("c", 400, ch(0), measured(-100, 100))
@@ -44,7 +43,7 @@ func TestASenderThatLeavesAcquitsNoSlowReceiver(t *testing.T) {
 		r.send(process, 3100, ch(0))
 	}
 	if r.finish(); len(r.certainties()) > 0 {
-		bug.Shows("states that never met:\n%s", r.transcript())
+		t.Errorf("states that never met:\n%s", r.transcript())
 	}
 }
 

@@ -27,6 +27,8 @@ type member struct {
 	sought int64
 	lapse  sieve.Lapse
 	ear    ear
+	// conviction is set while its clock is in doubt on the evidence of a member that has left.
+	conviction *conviction
 	// ended is the position of the next incarnation, if the search may pass this
 	// one's end, or else 0.
 	ended uint64

@@ -64,6 +64,7 @@ func (w *wide) listen(h *worker, known int64) (_ int64, wait *relayWait) {
 			known, wait = reached, y.wait
 		}
 	}
+	w.followConvictions(h, known)
 	return known, wait
 }
 
