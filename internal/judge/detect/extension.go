@@ -26,7 +26,7 @@ func (w *wide) retellWitness(h *worker, f *finding, cites []cite) {
 
 // Conclude implements stretch.Reader.
 func (s *stretches) Conclude(v *verdict.Verdict) {
-	if s.p.retries() && !s.givesUp {
+	if (s.p.retries() || s.p.mayBeDisplaced()) && !s.givesUp {
 		s.p.retell(s.h, s.h.copyIntervals(v.Intervals), v.Proven, v.From, v.To)
 	}
 }
@@ -65,6 +65,9 @@ func (d *Detector) emitExtensions(p *predicate, v *verdict.Verdict) {
 			if len(told) == 0 {
 				// Nothing has told of it. Only a count's proof needs no look at who else was a member.
 				part.Message, part.Proven = "", v.Proven && p.counts()
+			} else if !slices.ContainsFunc(told, func(old witnessMark) bool { return old.members >= mark.members }) {
+				// Those who read a late joiner's verdicts have yet to hear of it.
+				part.Message, told = "", append(told, markOf(part))
 			}
 			r.published = newest(append(r.published, markOf(part)), mostPublished)
 			d.keepInOrder(p, part)
@@ -92,9 +95,12 @@ func extensionOf(v *verdict.Verdict, from, to int64, told []witnessMark) *verdic
 	part := &verdict.Verdict{Predicate: v.Predicate, Status: v.Status, From: from, Until: to, Message: verdict.AlsoHeld, Intervals: v.Intervals}
 	for _, old := range told {
 		part.Proven = part.Proven || v.Proven && old.proven
-		if old.to == from {
+		switch {
+		case old.members < len(v.Processes):
+			// A read that selects the part may lack that verdict.
+		case old.to == from:
 			part.Message = verdict.WentOn
-		} else if old.from == to && part.Message != verdict.WentOn {
+		case old.from == to && part.Message != verdict.WentOn:
 			part.Message = verdict.BeganEarlier
 		}
 	}

@@ -80,3 +80,26 @@ func TestALateJoinersViolationIsReportedOnce(t *testing.T) {
 		}
 	}
 }
+
+// c joins late, and holds with a from 2 to 12 s. The stretch of a and b, from 5 to 8 s, was published without it.
+func TestALateJoinerIsNamedInItsStretch(t *testing.T) {
+	r := groupRig(t, "processes: ['?'], size: 3, at_least: 2, for: 2s")
+	r.send("a", 0, ch(1))
+	for i, at := range []int64{0, 5000, 8000} {
+		r.send("b", at, ch(int64(i%2)))
+	}
+	r.beat(20_000, "a", "b")
+	r.pass(12 * time.Second)
+	for i, at := range []int64{0, 2000, 12_000} {
+		r.post("c", at, ch(int64(i%2)))
+	}
+	r.beat(30_000, "c", "a", "b")
+	r.pass(12 * time.Second)
+	for _, w := range []past.Window{{}, {Period: past.Between(t0+6000*ms, t0+20_000*ms)}} {
+		if !slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool {
+			return v.Status == verdict.Violated && slices.Contains(v.Processes, "c") && w.Covers(0, 1, v)
+		}) {
+			t.Errorf("no violation names c in %v:\n%s", w.Period, r.transcript())
+		}
+	}
+}

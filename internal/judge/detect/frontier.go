@@ -12,6 +12,8 @@ type Frontier struct {
 	Processes []string
 	// Group says that it stands for all the quiet pairs of one process.
 	Group bool
+	// Lingers says that its rule has ended, so that it only tells how far its last violation went.
+	Lingers bool
 	// Undecided is the time that it has yet to judge. Unpublished adds a clear span that is still growing.
 	Undecided, Unpublished past.Period
 	// Unwitnessed is violated time in which a count's next witness may yet be dated.
@@ -33,6 +35,17 @@ func (d *Detector) Frontiers() []Frontier {
 	}
 	for j := range d.joins {
 		all = j.appendFrontiers(all)
+	}
+	return all
+}
+
+// AppendLingering adds those of the predicates that no longer run, and have published no end.
+func (d *Detector) AppendLingering(all []Frontier) []Frontier {
+	for p := range d.live {
+		if !p.belated() && !p.parked && d.lingers(p) {
+			f := p.frontier()
+			all = append(all, Frontier{Rule: f.Rule, Processes: f.Processes, Lingers: true, ViolatedTo: f.ViolatedTo, Held: f.Held})
+		}
 	}
 	return all
 }

@@ -20,6 +20,9 @@ func TestALongStretchIsReportedWithinTenSecondsOfItsLength(t *testing.T) {
 				if got := r.outlast(length); !slices.Equal(got, want) {
 					t.Errorf("its verdicts and whether they are proven: %q, want %q", got, want)
 				}
+				if held := r.Frontiers()[0].Held.Width(); held < int64(length+time.Minute) {
+					t.Errorf("it surely held for only %v", time.Duration(held))
+				}
 			})
 		}
 	}

@@ -3,9 +3,9 @@ package detect
 import (
 	"hash/fnv"
 	"math"
-	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -62,22 +62,25 @@ func (r *rule) sideBySide() bool { return r.over == rules.All || r.rivalled }
 // keepInOrder fits a verdict in after its name's newest, and reports whether anything is left of it.
 // It is for versions that run side by side, since they had different members at first.
 // A violation that is over 1 ns behind keeps its date, and is published as RULE/via/MEMBER, or if that name too has passed it, under a longer one.
+// So is the doubt of an `all` rule that a later version has passed.
 func (d *Detector) keepInOrder(p *predicate, v *verdict.Verdict) bool {
 	if d.endings.newest != v.Predicate {
 		d.endings.newest, d.endings.newestHash = v.Predicate, hashOf(v.Predicate)
 	}
 	hash := d.endings.newestHash
+	// Only a later version can have published from the end of p's term on.
+	passed := d.endings.reached[hash] >= p.term && p.rule.over == rules.All && !past.Late(v)
 	if d.endings.raise(hash, v.From); p.open() && p.rule.rivalled && p.term != forever {
 		d.endings.raise(hash, d.quietTo(p.rule, v.Predicate))
 	}
 	reached := d.endings.reached[hash]
-	if v.Status == verdict.Violated && reached-v.From > 1 {
-		v.Predicate = d.newName(p.rule, v.Rule+"/via/"+slices.Min(v.Processes), v.Processes)
-		return d.keepInOrder(p, v)
+	if (v.Status == verdict.Violated || passed && v.Status == verdict.Uncertain && v.To > v.From) && reached-v.From > 1 {
+		d.displace(p, v)
+		return d.Err() == nil && d.keepInOrder(p, v)
 	}
 	if v.From = reached; v.To != 0 && v.To <= reached {
 		// An older version's end must not end an alert that a newer has raised.
-		ends := v.Ended && (v.To == reached || p.term == forever)
+		ends := v.Ended && (v.To == reached && !passed || p.term == forever)
 		v.To = reached
 		return ends || v.Folded
 	}

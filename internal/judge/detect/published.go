@@ -24,6 +24,8 @@ type witnessMark struct {
 	violated, proven bool
 	// stands says that no verdict has ended it yet.
 	stands bool
+	// displaced says that the rule's own search had to publish it as late.
+	displaced bool
 	// predicate is the ID under which it was published.
 	predicate uint32
 	// members counts those of that predicate.
@@ -108,7 +110,7 @@ func (p *published) visit(c *serial.Codec) {
 		serial.Ints(c, &m.hash)
 		serial.Near(c, &m.from, last)
 		serial.Near(c, &m.to, m.from)
-		c.Bools(&m.violated, &m.proven, &m.stands)
+		c.Bools(&m.violated, &m.proven, &m.stands, &m.displaced)
 		serial.Ints(c, &m.predicate)
 		serial.Ints(c, &m.members)
 		last = m.to

@@ -25,7 +25,7 @@ type carriedShare struct {
 
 // carryProofs keeps those that hold where the sweep has come to.
 func (g *group) carryProofs(group Group) {
-	if g.carried = nil; g.of == nil || g.of.settled() || group.Unanimous() {
+	if g.carried = nil; g.of == nil || group.Unanimous() {
 		return
 	}
 	for _, p := range g.proofs {

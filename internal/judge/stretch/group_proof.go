@@ -159,7 +159,7 @@ func (t *Tracker) noteHeld(group Group) {
 // noteHeldBy does so for one. No timing can break it before one of the next events.
 func (t *Tracker) noteHeldBy(group Group, p *groupProof) {
 	g, to := &t.group, int64(event.MaxTime)
-	if !p.sure.reaches(group.Need()) || g.of.settled() {
+	if !p.sure.reaches(group.Need()) {
 		return
 	}
 	t.Work += len(g.members) / 4

@@ -260,7 +260,7 @@ func (t *Tracker) mayLastUntil(s *stretch, end track.At) bool {
 // seekPairProof keeps up the time for which the condition has surely held. No timing can break it before one of the next events.
 func (t *Tracker) seekPairProof(pair Pair, at Step) {
 	p := &t.pair
-	if !at.Known || p.current == nil || p.current.settled() {
+	if !at.Known || p.current == nil {
 		p.sure = false
 		return
 	}

@@ -194,7 +194,7 @@ func (t *Tracker) publishUpTo(to Reader, limit int64, over *stretch) {
 		first.To = min(first.To, limit)
 		switch {
 		case over == nil:
-		case over.Proven:
+		case !over.seeksProof():
 			first.Status, first.Doubt, first.Held = verdict.Violated, Doubt{}, over.Held
 		case over.long:
 			first.Status, first.Doubt = over.Status, Doubt{over.Reason, over.Message}

@@ -249,9 +249,6 @@ func (s *stretch) heldFor(from, to int64) {
 	}
 }
 
-// settled reports whether it no longer matters when the condition surely held.
-func (s *stretch) settled() bool { return s.lateProof == told }
-
 // absorb makes a later stretch part of an earlier one.
 func (t *Tracker) absorb(s, later *stretch) {
 	t.add(s, &Witness{Verdict: later.Verdict, Start: later.start})

@@ -14,6 +14,12 @@ import (
 // Late reports whether a verdict is of time that its rule's own predicate has left behind. Only RULE/via/C has a slash.
 func Late(v *verdict.Verdict) bool { return strings.IndexByte(v.Rule, '/') >= 0 }
 
+// Confirms reports whether a verdict is the late proof of a stretch. It covers all the time that the stretch's own verdict does.
+func Confirms(v *verdict.Verdict) bool {
+	_, via, _ := strings.Cut(v.Rule, "/via/")
+	return v.Proven && via == verdict.LateProof
+}
+
 // Extent is the time that a verdict shows by itself. A violation lasts on until its predicate's
 // next verdict, unless it is late: nothing need follow that, so it lasts as long as it cites.
 func Extent(v *verdict.Verdict) Period {
@@ -126,7 +132,7 @@ func (w *Window) Covers(shard int, ordinal uint64, v *verdict.Verdict) bool {
 		return Extent(v).Meets(w.Period) && (v.Message != verdict.WentOn || v.From <= w.From) && (v.Message != verdict.BeganEarlier || w.To <= v.Until)
 	case w.Empty() || Extent(v).Meets(w.Period):
 		return true
-	case v.Status != verdict.Violated || v.From >= w.To || Late(v):
+	case v.Status != verdict.Violated || v.From >= w.To || Late(v) && !Confirms(v):
 		return false
 	case shard >= len(w.Surveyed) || ordinal > w.Surveyed[shard]:
 		return earliestEnd(v) == Latest || CitedEnd(v) > w.From

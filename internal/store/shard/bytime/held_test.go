@@ -1,6 +1,7 @@
 package bytime
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -19,6 +20,29 @@ func TestOnlyTheUnbrokenPartOfAStretchCountsTowardsTheLeast(t *testing.T) {
 	for period, want := range map[past.Period]int64{past.Always: 60 * minute, past.Between(origin+61*minute-7*ms, origin+62*minute): 7 * ms} {
 		if got := r.report(period).Totals[0].Sums; got[past.ViolatedLeast] != want || got[past.Violated] < want+minute {
 			t.Errorf("%v has the sums %v, want a least of %d", period, got, want)
+		}
+	}
+}
+
+func TestALateProofCoversItsWholeStretch(t *testing.T) {
+	for _, processes := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+		r, own, via := newRig(t, vfs.NewMem(1), "d"), pair(0, "lasting"), pair(1, "lasting/via/proof")
+		own.Processes, via.Processes = processes, processes
+		possible, proof, end := violation(own, origin, 180*minute), violation(via, origin, 181*minute), span(own, verdict.None, origin+240*minute, origin+241*minute)
+		possible.Proven, end.Held = false, event.Range{Lo: origin, Hi: end.From}
+		r.publish(possible, proof)
+		r.catchUp()
+		r.reopen()
+		r.publish(end)
+		for at, want := range map[int64]bool{end.From - minute: true, end.From + ms: false} {
+			lasting, _, err := r.view().Lasting(past.Instant(at), false)
+			r.must(err)
+			if w := (past.Window{Period: past.Instant(at), Surveyed: []uint64{3}, Lasting: [][]uint64{lasting}}); w.Covers(0, 2, &proof) != want || slices.Contains(lasting, 1) != want {
+				t.Errorf("at minute %d, %v last", (at-origin)/minute, lasting)
+			}
+		}
+		if got := r.report(past.Always).Totals[0].Sums; got[past.ViolatedLeast] != 240*minute || got[past.Violated] != 240*minute {
+			t.Errorf("%v have the sums %v", processes, got)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 		if f.Group {
 			members[[2]string{f.Rule, f.Processes[0]}] = undecided.Clip(sinceFirst).Length()
 		}
-		if !v.Counts(f.Rule, f.Processes, false) {
+		if f.Lingers || !v.Counts(f.Rule, f.Processes, false) {
 			continue
 		}
 		report.Holes.Await(undecided.Join(f.Unwitnessed.Clip(p)))

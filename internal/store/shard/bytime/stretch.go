@@ -36,6 +36,8 @@ type stretch struct {
 	resumed bool
 	// relieved says that it is the whole time of a witness that outlasted the start of the next. That is for reads, and does not count.
 	relieved bool
+	// proof is the ordinal of the verdict that past.Confirms it, if any.
+	proof uint64
 }
 
 // relievedBy returns that time, given the predicate's next verdict.
@@ -51,6 +53,10 @@ func (s *stretch) relievedBy(v *verdict.Verdict, late bool) stretch {
 func (s *stretch) follow(v *verdict.Verdict, ordinal uint64, late bool) (ended stretch) {
 	switch {
 	case late && v.Status == verdict.Violated:
+		// A predicate's own verdict may be put off by a nanosecond.
+		if s.ordinal != 0 && (s.From == v.From || s.From == v.From+1) && past.Confirms(v) {
+			s.proof = ordinal
+		}
 		ended.include(v, ordinal)
 		return ended.until(past.Extent(v).To)
 	case late:
@@ -194,9 +200,13 @@ func (s *stretch) append(b []byte) []byte {
 	if s.ordinal == 0 {
 		return b
 	}
-	return varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.certain.From-s.From, s.certain.To-s.From,
+	b = varint.AppendInts(appendPeriod(b, s.Period), s.reach.End-s.From, s.reach.Overlap, s.certain.From-s.From, s.certain.To-s.From,
 		s.possible.From-s.From, s.possible.To-s.From, s.best, s.blur, int64(varint.Bit(s.proven, 1)), int64(varint.Bit(s.unknown, 1)), int64(varint.Bit(s.broken, 1)),
-		int64(varint.Bit(s.resumed, 1)|varint.Bit(s.relieved, 2)))
+		int64(varint.Bit(s.resumed, 1)|varint.Bit(s.relieved, 2)|varint.Bit(s.proof != 0, 4)))
+	if s.proof != 0 {
+		b = varint.AppendUints(b, s.proof)
+	}
+	return b
 }
 
 func readStretch(r *varint.Reader) stretch {
@@ -206,9 +216,12 @@ func readStretch(r *varint.Reader) stretch {
 	}
 	p := readPeriod(r)
 	beside := func() past.Period { return past.Period{From: p.From + r.Int(), To: p.From + r.Int()} }
-	s := stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, beside(), beside(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0, r.Int() != 0, false, false}
+	s := stretch{p, ordinal, past.Reach{End: p.From + r.Int(), Overlap: r.Int()}, beside(), beside(), r.Int(), r.Int(), r.Int() != 0, r.Int() != 0, r.Int() != 0, false, false, 0}
 	flags := r.Int()
 	s.resumed, s.relieved = flags&1 != 0, flags&2 != 0
+	if flags&4 != 0 {
+		s.proof = r.Uint()
+	}
 	return s
 }
 

@@ -257,7 +257,9 @@ func (v *View) Lasting(p past.Period, wantsClear bool) (ordinals []uint64, holes
 		case s.ordinal <= v.expired:
 			holes.Expired = holes.Expired.Join(s.Clip(p))
 		default:
-			ordinals = append(ordinals, s.ordinal)
+			if ordinals = append(ordinals, s.ordinal); s.proof != 0 {
+				ordinals = append(ordinals, s.proof)
+			}
 		}
 	}
 	takeIfCounted := func(key string, s stretch) {
