@@ -6,7 +6,7 @@ The manual admitted it, at 29ccf4dc. On measured clocks, a stretch under `for: 4
 
 **Fix.** The wait ends 8 s after the labels show the length, whatever drift and epsilon add. The stretch is then `possible`, and its proof [follows as a second verdict](bug-bystanders-spoil-proof.md). A limit of 5 s would have been simpler, but would have cost `for: 90m` its single, proven verdict.
 
-**Cost.** From about two hours on, a measured stretch gets both verdicts. It counts as two violations in reports, one of them proven, and adds less to `violated_least_ns`.
+**Cost.** From about two hours on, a measured stretch gets both verdicts. It counts as two violations in reports, one of them proven.
 
 `TestALongStretchIsReportedWithinTenSecondsOfItsLength` shows it, for pairs, `all` rules and counts.
 

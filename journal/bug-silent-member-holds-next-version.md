@@ -6,6 +6,6 @@ A tester found it, and 29ccf4dc has it too. A member of an `all` rule over a pat
 
 **Fix.** After 5 s of that silence, the first later version that lacks the member starts, and the two run side by side. To end the old one with a gap would have given up on a member that may only be cut off.
 
-**Cost.** If the old version later comes to the same members, its spans of time that the new one has passed are left out.
+**Cost.** If the old version later comes to the same members, its `clear` spans of time that the new one has passed are left out.
 
 `TestASilentMemberHoldsUpNoVersionThatLeavesItOut` shows it.

@@ -16,6 +16,10 @@ func (d *Detector) displace(p *predicate, v *verdict.Verdict) {
 	w, all := p.body.(*wide)
 	own := all && !past.Late(v)
 	v.Predicate = d.viaFirst(p, v)
+	if own && v.Status == verdict.Uncertain && v.Message == "" {
+		// Reports take a late doubt without a message for a repeat.
+		v.Message = "a late member has shown this since the rule changed"
+	}
 	if !own || v.Status != verdict.Violated || v.Folded || len(v.Intervals) == 0 {
 		return
 	}
@@ -27,7 +31,7 @@ func (d *Detector) displace(p *predicate, v *verdict.Verdict) {
 	}
 	v.Until, v.Held = max(until, v.From+1), event.Range{}
 	mark := &p.rule.published[len(p.rule.published)-1]
-	*mark = markOf(v)
+	*mark = p.rule.markOf(v)
 	mark.displaced = true
 }
 
@@ -37,14 +41,14 @@ func (p *predicate) mayBeDisplaced() bool {
 
 // extendDisplaced takes a stretch that is over. If its verdict was displaced, it publishes the time after the intervals that were cited.
 func (d *Detector) extendDisplaced(p *predicate, v *verdict.Verdict) {
-	r, whole := p.rule, markOf(v)
+	r, whole := p.rule, p.rule.markOf(v)
 	i := slices.IndexFunc(r.published, func(old witnessMark) bool {
 		return old.displaced && old.hash == whole.hash && whole.from < old.to && old.to < whole.to-r.reach()
 	})
 	if i < 0 {
 		return
 	}
-	part := extensionOf(v, r.published[i].to, whole.to, r.published[i:i+1])
+	part := whole.extensionOf(v, r.published[i].to, whole.to, r.published[i:i+1])
 	part.Predicate, r.published[i].to = d.viaFirst(p, v), whole.to
 	d.keepInOrder(p, part)
 	d.config.Emit(part)

@@ -33,7 +33,7 @@ func (s *stretches) Conclude(v *verdict.Verdict) {
 
 // emitExtensions takes a retrial's violation that is not to be reported, and publishes the parts of it that no other covers.
 func (d *Detector) emitExtensions(p *predicate, v *verdict.Verdict) {
-	r, mark := p.rule, markOf(v)
+	r, mark := p.rule, p.rule.markOf(v)
 	searches := d.watchersOf(d.store.Lookup(v.Intervals[0].Process)).members
 	var told, covering []witnessMark
 	for _, old := range r.published {
@@ -61,15 +61,15 @@ func (d *Detector) emitExtensions(p *predicate, v *verdict.Verdict) {
 	for _, next := range append(covering, witnessMark{from: mark.to}) {
 		// Two searches may date one change a little apart.
 		if to := min(next.from, limit); to-r.reach() > from {
-			part := extensionOf(v, from, to, told)
+			part := mark.extensionOf(v, from, to, told)
 			if len(told) == 0 {
 				// Nothing has told of it. Only a count's proof needs no look at who else was a member.
 				part.Message, part.Proven = "", v.Proven && p.counts()
-			} else if !slices.ContainsFunc(told, func(old witnessMark) bool { return old.members >= mark.members }) {
+			} else if !slices.ContainsFunc(told, func(old witnessMark) bool { return old.names == mark.names }) {
 				// Those who read a late joiner's verdicts have yet to hear of it.
-				part.Message, told = "", append(told, markOf(part))
+				part.Message, told = "", append(told, r.markOf(part))
 			}
-			r.published = newest(append(r.published, markOf(part)), mostPublished)
+			r.published = newest(append(r.published, r.markOf(part)), mostPublished)
 			d.keepInOrder(p, part)
 			d.config.Emit(part)
 		}
@@ -90,13 +90,13 @@ func (x *retrial) unheardFrom(v *verdict.Verdict) int64 {
 	return from
 }
 
-// extensionOf returns the part of a violation between two labels, given the marks of what has been told of it.
-func extensionOf(v *verdict.Verdict, from, to int64, told []witnessMark) *verdict.Verdict {
+// extensionOf returns the part of the marked violation between two labels, given the marks of what has been told of it.
+func (m *witnessMark) extensionOf(v *verdict.Verdict, from, to int64, told []witnessMark) *verdict.Verdict {
 	part := &verdict.Verdict{Predicate: v.Predicate, Status: v.Status, From: from, Until: to, Message: verdict.AlsoHeld, Intervals: v.Intervals}
 	for _, old := range told {
 		part.Proven = part.Proven || v.Proven && old.proven
 		switch {
-		case old.members < len(v.Processes):
+		case old.names != m.names:
 			// A read that selects the part may lack that verdict.
 		case old.to == from:
 			part.Message = verdict.WentOn

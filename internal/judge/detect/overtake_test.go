@@ -69,3 +69,7 @@ func TestAnOvertakenVersionKeepsToItsOwnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOvertakenVersionKeepsItsDoubt(t *testing.T) {
+	overtakeAndReturn(t, ", for: 1m", "when: p.ch < 0").expectAmong("r/via/a1 uncertain gap 1500-4000")
+}

@@ -28,23 +28,28 @@ type witnessMark struct {
 	displaced bool
 	// predicate is the ID under which it was published.
 	predicate uint32
-	// members counts those of that predicate.
+	// members counts those of that predicate. Under `for`, names is a hash of them.
 	members int
+	names   uint64
 }
 
-func markOf(v *verdict.Verdict) witnessMark {
+func (r *rule) markOf(v *verdict.Verdict) witnessMark {
 	violated := v.Status == verdict.Violated
-	return witnessMark{
+	mark := witnessMark{
 		hash: hashWitness(v.Intervals), from: cmp.Or(v.Since, v.From), to: max(v.From+1, v.To, v.Until),
 		violated: violated, proven: v.Proven, stands: violated && !v.Folded && !past.Late(v), predicate: v.ID, members: len(v.Processes),
 	}
+	for i := 0; r.duration.set && i < len(v.Processes); i++ {
+		mark.names += mix(hashName(v.Processes[i]), 0)
+	}
+	return mark
 }
 
 // recordWitness takes a verdict that cites intervals, and reports whether it is to be published.
 // The rule's own search may cite them again, after a doubt or for other members: its timeline must have no hole.
 func (p *predicate) recordWitness(v *verdict.Verdict) bool {
 	known := &p.rule.published
-	mark := markOf(v)
+	mark := p.rule.markOf(v)
 	// A retrial may have forestalled the late proof of a stretch.
 	late := p.retries() || v.Proven && v.Predicate != p.name
 	if v.Extends() || late && slices.ContainsFunc(*known, func(old witnessMark) bool { return mark.repeats(&old, p.rule) }) {
@@ -107,7 +112,7 @@ func hashName(process string) uint64 {
 func (p *published) visit(c *serial.Codec) {
 	var last int64
 	serial.Slice(c, (*[]witnessMark)(p), func(m *witnessMark) {
-		serial.Ints(c, &m.hash)
+		serial.Ints(c, &m.hash, &m.names)
 		serial.Near(c, &m.from, last)
 		serial.Near(c, &m.to, m.from)
 		c.Bools(&m.violated, &m.proven, &m.stands, &m.displaced)

@@ -1,6 +1,7 @@
 package stretch
 
 import (
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -94,6 +95,8 @@ func (t *Tracker) Publish(to Reader, final bool) {
 	t.noteNewest()
 	t.drop(func(s *stretch) bool {
 		over := !s.live && s.To <= t.shown && (s.published || !s.long)
+		// A pair's sweep may end a stretch just before it comes to a doubt, which must still find it.
+		over = over && (final || len(s.cited) > 0 || !s.reaches(t.at))
 		if over && s.violates() {
 			to.Conclude(&s.Verdict)
 		}
@@ -212,7 +215,7 @@ func (t *Tracker) publishUpTo(to Reader, limit int64, over *stretch) {
 // dropEnclosed forgets the short stretches that lie within another, whose verdict covers them. Clocks that are
 // out of step make many beside a long one.
 func (t *Tracker) dropEnclosed() {
-	end := t.shown
+	end := int64(math.MinInt64)
 	t.drop(func(s *stretch) bool {
 		enclosed := s.To <= end && !s.live && !s.long
 		end = max(end, s.To)
