@@ -24,6 +24,8 @@ type cutFleet struct {
 	listed   bool
 	// churns says that some join late, and some leave.
 	churns bool
+	// relapses says that each closes and restarts early in its backlog.
+	relapses bool
 	// changeAt is when the rule changes, if it does.
 	changeAt int64
 }
@@ -43,6 +45,9 @@ type cutMember struct {
 	state *heldState
 	// leaves is when it closes for good.
 	leaves int64
+	// resent counts its events since it was sealed, if it relapses.
+	relapses bool
+	resent   int
 }
 
 func (f cutFleet) source(epsilon int) string {
@@ -61,7 +66,7 @@ func (f cutFleet) play(r *rig, restless bool) (states []*heldState) {
 	const step, end = 250, 40_000
 	rng, members := rand.New(rand.NewPCG(f.seed, 35)), make([]*cutMember, f.members)
 	for i := range members {
-		m := &cutMember{name: fmt.Sprint("db-", i), at: rng.Int64N(step), leaves: math.MaxInt64}
+		m := &cutMember{name: fmt.Sprint("db-", i), at: rng.Int64N(step), leaves: math.MaxInt64, relapses: f.relapses}
 		if f.churns && i%5 == 3 {
 			m.leaves = 3000 + rng.Int64N(25_000)
 		} else if f.churns && i%10 == 4 {
@@ -97,13 +102,18 @@ func (f cutFleet) play(r *rig, restless bool) (states []*heldState) {
 // send saves the member's next event, and returns any state that it opens.
 func (m *cutMember) send(r *rig, rng *rand.Rand, channels int64) (opened *heldState) {
 	parts, channel, changes := []func(*event.Event){around(0, 100)}, rng.Int64N(channels), rng.IntN(3) == 0
-	if info, _ := r.Process(m.name); info.Sealed {
+	const closesAt = 2
+	info, _ := r.Process(m.name)
+	if info.Sealed || m.resent == closesAt {
 		parts, m.state = slices.Insert(parts, 0, restarted), nil
+	}
+	if m.relapses && (info.Sealed || m.resent > 0) {
+		m.resent++
 	}
 	if changes = changes || m.state == nil; changes {
 		parts = append(parts, ch(channel))
 	}
-	if m.at >= m.leaves {
+	if m.at >= m.leaves || m.resent == closesAt {
 		parts = append(parts, ends)
 	}
 	ev := r.draft(m.name, m.at, parts...)
@@ -114,7 +124,7 @@ func (m *cutMember) send(r *rig, rng *rand.Rand, channels int64) (opened *heldSt
 		opened = &heldState{m.name, fmt.Sprint(ev.Stream, ev.Seq), channel, event.Range{Lo: m.at, Hi: m.at}}
 		m.state = opened
 	}
-	if m.at += 20 + rng.Int64N(600); ev.Last {
+	if m.at += 20 + rng.Int64N(600); ev.Last && m.at >= m.leaves {
 		m.at = math.MaxInt64
 	}
 	return opened
@@ -181,6 +191,21 @@ func TestSealedMembersBacklogsGiveEveryViolation(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestABacklogOfTwoRunsLeavesItsGapStanding(t *testing.T) {
+	for seed := range 6 * *groupSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := cutFleet{seed: seed, members: 32, channels: 30, listed: seed%3 == 2, relapses: true}
+			r := newRig(t, f.source(5))
+			r.config.Swamp()
+			r.restore()
+			if overlaps, repeats := r.auditStates(f.play(r, seed%2 == 0)); overlaps == 0 || repeats > 0 {
+				t.Errorf("of %d violations, %d are repeated", overlaps, repeats)
+			}
+		})
 	}
 }
 

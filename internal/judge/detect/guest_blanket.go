@@ -201,7 +201,7 @@ func (g *guest) hadBlanket() bool {
 // takeOverClocks gives a pair what it would have kept of the skew under a blanket. last has each side's last swept event.
 func (p *pair) takeOverClocks(last [2]track.At) {
 	for s, e := range last {
-		p.floor[s] = trustedFrom(e, last[1-s], p.floor[s], p.rule.epsilon)
+		p.floor[s] = p.floorAtStart(s, e, last[1-s])
 	}
 	p.shown, _ = shownAt(last, p.rule.epsilon)
 }

@@ -269,7 +269,7 @@ func (p *pair) takeOver(d *Detector, guests [2]*guest, published, calm, trusted 
 func (p *pair) takeOverInterval(s int, g *guest, last [2]track.At) {
 	e := last[s]
 	if e.Has(track.Torn) || e.Clock().Displaced() || !e.Has(track.Unknown) && e.Opening().Has(track.Bad) {
-		p.floor[s] = trustedFrom(e, last[1-s], p.floor[s], p.rule.epsilon)
+		p.floor[s] = p.floorAtStart(s, e, last[1-s])
 	}
 	if e.Class(&p.rule.matcher) == wild {
 		p.redo = afresh
