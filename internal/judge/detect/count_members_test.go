@@ -319,7 +319,7 @@ func TestAWitnessThatBeganAsAMemberFellSilentIsReportedOnce(t *testing.T) {
 	r.pass(7 * time.Second)
 	r.send("c", 4000)
 	r.pass(7 * time.Second)
-	if got := r.transcript(); !strings.Contains(got, "a/2 c/1") || len(r.certainties()) != 1 {
+	if got := r.transcript(); !strings.Contains(got, "r possible 1400 a/2 c/1") || strings.Count(got, "a/2 c/1") > 2 || len(r.certainties()) != 1 {
 		t.Error(got)
 	}
 }

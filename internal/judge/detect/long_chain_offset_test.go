@@ -21,6 +21,8 @@ type chainCase struct {
 	busy    bool
 	overlap int64
 	stamps  func(*event.Event)
+	// claim is how many µs both offsets allow either way. The default is true of clocks that are 1 ms apart.
+	claim int64
 }
 
 func (c chainCase) proves(t *testing.T) bool {
@@ -29,8 +31,8 @@ func (c chainCase) proves(t *testing.T) bool {
 	if c.stamps == nil {
 		c.stamps = plainly
 	}
-	r.send("a", 0, ch(1), offsetWithin(600))
-	r.send("b", 0, ch(2), offsetWithin(600))
+	r.send("a", 0, ch(1), offsetWithin(cmp.Or(c.claim, 600)))
+	r.send("b", 0, ch(2), offsetWithin(cmp.Or(c.claim, 600)))
 	relay := func(at, events int64, sent *event.Event) *event.Event {
 		held := []*event.Event{r.draft("c", at, heard(sent), c.stamps)}
 		for range events {
@@ -70,8 +72,10 @@ func TestNoChainWithinEpsilonSparesAFalseOffset(t *testing.T) {
 		cases = append(cases, chainCase{form: form, events: 20_000, masked: true})
 	}
 	for _, c := range cases {
-		if c.slow, c.overlap = 3, 2; c.proves(t) {
-			t.Errorf("states that lay 1 ms apart are proven: %+v", c)
+		for _, c.claim = range []int64{100, 600} {
+			if c.slow, c.overlap = 3, 2; c.proves(t) {
+				t.Errorf("states that lay 1 ms apart are proven: %+v", c)
+			}
 		}
 	}
 }

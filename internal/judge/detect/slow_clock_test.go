@@ -50,10 +50,10 @@ func (r *rig) sendPlainly(senders ...plainSender) []bool {
 	return r.certainties()
 }
 
-// certainties says of each violation whether it is proven.
+// certainties says of each violation whether it is proven. An extension counts only if it claims more than the verdicts before it.
 func (r *rig) certainties() (proven []bool) {
 	for _, v := range r.verdicts {
-		if v.Status == verdict.Violated && !v.Extends() {
+		if v.Status == verdict.Violated && (!v.Extends() || len(proven) == 0 || v.Proven && !slices.Contains(proven, true)) {
 			proven = append(proven, v.Proven)
 		}
 	}

@@ -360,8 +360,12 @@ func TestAProofIsAwaitedForAsLongAsClocksMayMistakeTheTime(t *testing.T) {
 		for _, c := range []struct {
 			epsilon, duration, want string
 			due                     int64
-		}{{"5ms", "2h", "r proven 0 a/1 b/1", hours}, {"10s", "1m", "r possible 0 a/1 b/1\nr/via/proof proven 0 a/1 b/1", 60_000}} {
-			t.Run(name+"/"+c.duration, func(t *testing.T) {
+		}{
+			{"5ms", "2h", "r proven 0 a/1 b/1", hours},
+			{"6s", "1m", "r proven 0 a/1 b/1", 60_000},
+			{"10s", "1m", "r possible 0 a/1 b/1\nr/via/proof proven 0 a/1 b/1", 60_000},
+		} {
+			t.Run(name+"/"+c.epsilon, func(t *testing.T) {
 				r := newRig(t, strings.Replace(lastingRule(form, c.duration), "5ms", c.epsilon, 1))
 				r.send("a", 0, ch(1))
 				r.send("b", 0, ch(1))

@@ -58,6 +58,9 @@ func expectOfHeir(t *testing.T, name string, states [][]byte, wants ...[]int) {
 	if _, restoreErr := heir.restore(merged, heir.now); err != nil || restoreErr != nil {
 		t.Fatal(err, restoreErr)
 	}
+	if slices.ContainsFunc(heir.strays, func(e *episode) bool { return slices.Contains(wants[0], int(e.Since)) }) {
+		t.Errorf("%s: an episode that is to fire is resolved", name)
+	}
 	for _, want := range wants {
 		for _, sent := range heir.after(testConfig.Hold) {
 			if !strings.HasSuffix(sent, " 1 possible") {

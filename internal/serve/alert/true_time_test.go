@@ -31,7 +31,7 @@ func TestAGroupsAlertStandsForAsLongAsItsViolationTrulyDoes(t *testing.T) {
 			switch fires := len(s.violated.episodes) > 0; {
 			case !fires && !cleared, !fires && v.From < held.To && play.Steady(past.Between(held.From, v.From+1)) && !v.Ended:
 				play.Fail("no alert stands at %d", v.From)
-			case fires && v.Status == verdict.Clear && v.To > v.From:
+			case fires && v.Status == verdict.Clear && cleared:
 				play.Fail("an alert stands at %d", v.From)
 			}
 		}
