@@ -11,7 +11,7 @@ A limit of 4.5 s was tried first. A count that had gone on without the sender th
 **What remains.** A frame whose bounds allow for a freeze of over epsilon still waits. Take one sender whose request was delayed by 50 ms, and another whose machine stood still for 50 ms before the frame.
 Both leave the same evidence. The first one's violation is true, and the second one's states never coexisted. To give up would make the time `skew` for good, so waiting for the next request loses less.
 
-**Second opinion.** Not a limit: the evidence is the same, but a timely `possible` would serve both, as it does for slow clocks, so the wait is a choice, which `TestADelayedLastFrameHoldsBackNoVerdict` keeps open.
+**Second opinion.** Not a limit: the evidence is the same, but a timely `possible` would serve both, as it does for slow clocks, so the wait is a choice.
 
 **Tried and undone.** Such frames were judged after 2 s too, and [only their `clear` waited](bug-coarse-frame-is-clear.md). A tester's machine then woke 1 s stale, and states that lay 0.6 s apart were reported as `possible` and likely, inside a skew window.
 A stale clock must be caught before any verdict on its time. So the delayed sender needs a report within 10 s, the frozen one needs none, and until the next request they have sent the same bytes at the same times.
@@ -28,3 +28,6 @@ With `heartbeat=20` and a flush held up by 50 ms, the verdict came after 1.1 s i
 | Follow every late request | On a slow network all are late. An early heartbeat gets no successor unless it carried reports. |
 
 **Cost.** On a slow network, a client with a long `heartbeat` posts its reports each second while it has any. An HTTP sender that ignores the header still waits.
+
+**A limit.** Another reader agreed for such a sender. If the states overlap for less than the delay, the frozen twin's never met. If for longer, its window is still owed `uncertain` by P5, and no verdict can be taken back.
+The expected failure demanded a verdict for both twins. `TestADelayedFrameIsJudgedAsSoonAsItDiffersFromAFrozenOne` replaces it: at the next request one must have its violation, and the other none.

@@ -9,3 +9,5 @@ A tester found it, and [the fix for a second bad clock](bug-second-fault-ends-do
 **Cost.** Suppose that the partner is the one that is fast, the other then steps as far, and the frames of both are delayed by at least that much. The evidence is the same, and the partner is trusted. So is one whose `offset` is false. A trace with neither arrivals nor offsets keeps both in doubt.
 
 `TestAClockThatIsSteppedRightLeavesNoDoubtOnItsPartners` shows it.
+
+**Second opinion.** The trust adds no new limit. Its twin needs an unmeasured clock whose lead is hidden by late frames, or a false `offset`, and either is trusted when there is no message at all.

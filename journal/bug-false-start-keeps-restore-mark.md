@@ -18,3 +18,7 @@ All five orders now keep one identity. `TestAnyReleaseStoresARestoredRosterAgain
 A start of 29ccf4dc counts as a run even if it had no quorum, so the restore is then as that release made them: it draws no identity, and without `--replace` a count may get no `gap` for the lost time.
 
 **Seen in the code, and left.** A cluster that 29ccf4dc restored with `--replace` tells its shards so at the upgrade, since nothing records whether it has run. A count with no `size` then has a short `gap` in place of `clear`. To guess the other way could call lost time clear.
+
+**Second opinion.** Both are open bugs. A cluster that has run has entries from after its restore, and one that had no quorum has none, so the logs differ. No fix was tried.
+`TestACountHasItsRestoresGapAfterAFalseStartOfTheFourthRelease` and `TestAnOldRestoreLeavesNoGapAtTheUpgrade` are expected to fail. They edit the roster as that release would leave it.
+So does the test of the identity above, whose cluster saves nothing first. A fix must make that one really run.

@@ -1,4 +1,4 @@
-# Fixed: a count blamed a good clock for a bad one's message
+# Partly fixed: a count blamed a good clock for a bad one's message
 
 A tester's random search flagged 3 missed violations in 3,760 groups, and 29ccf4dc misses such ones too. In each, a member whose own offsets showed it to be wrong exchanged a message with a good one. The time was `skew`, though the good members made the count.
 
@@ -37,7 +37,7 @@ That still blamed a good end whose own bounds were not fine: 122 of 2,000 seeds 
 
 Between two coarsely measured clocks, the lead may exceed those errors by half of the narrower range, which hides that much anyway. It costs two bits for each dispute. See also `TestABadClockHidesNoViolationOfACoarselyMeasuredPartner`.
 
-## The last row is a limit
+## The last row is a limit in part
 
 c's message reaches a 300 ms early. Nothing measures either, and their frames take 300 ms or more. a and b hold at equal readings.
 
@@ -45,3 +45,6 @@ c's message reaches a 300 ms early. Nothing measures either, and their frames ta
 2. a is slow, and any such step set c right. They never met.
 
 A fine `offset` of either end does not tell these apart, since the wrong clock would report the same.
+
+**Second opinion.** That twin holds, but only while nothing ties a to b. If those two exchange messages both ways within 1 ms, they met whoever is wrong, and the count still gives only `skew`.
+`TestAnEarlyMessageHidesNoViolationThatRoundTripsProve` is expected to fail. It drives the judge alone, and no fix was tried.

@@ -23,3 +23,5 @@ Convergence tests only the start of a lull. One that lasts only because a crash 
 The plain recomputation checks each fork against a whole run of a shortened schedule. Three cases of `TestConvergence`, which has no replay, demanded the narrower `max`.
 
 **Live runs.** A tester's recomputation had differed in five live runs, whose traces are lost. Of 116 runs of random scenarios with every kind of fault, none differed when crashes were dated as they happened, and 2 did when they were dated by the schedule.
+
+What is left is [open in `sim`, and a limit in `live`](bug-lab-fault-in-a-lull.md).

@@ -10,4 +10,10 @@ The second opinion on [two old backups](bug-two-old-backups.md) asked whether pe
 
 **Cost.** One comparison for each heartbeat.
 
-**What is left.** It must hear from that leader before it votes. If it does not, it and a third that has been cut off see just what they would had it only been paused. A leader that is rolled back was not tried.
+**What is left.** It must hear from that leader before it votes. If it does not, it and a third that has been cut off see just what they would had it only been paused.
+
+**Second opinion.** That is a limit: the paused follower and the third must go on, and the other two must not.
+
+**Open: the leader.** The second reader rolled one back in the simulator, with no election in between. It gave a new entry an index that it had used in the same term. Its followers had that index, and said so, and it applied the entry alone.
+They then elected another, and it waited as a copy that "has saved events apart". That is no limit, since a follower could see that the two entries differ.
+`TestALeaderThatIsRolledBackWithItsMemoryAcknowledgesNothingAlone` is expected to fail. No fix was tried. A real rollback that takes longer than an election should be safe from this.

@@ -10,3 +10,6 @@ To prefer the newer episode on a tie, as first planned, fails once the receiver 
 **Test.** `TestNewURLsKeepTheEpisodeThatStands`. Its first form made up two states that differed only in idle time, as real ones do not. It now takes them from trackers, and also checks the counts.
 
 **Cost.** If each receiver missed a different end, their states are up to 10 s apart. A violation in that time may be counted twice, or not at all.
+
+**Open.** That is a bug, since each state has its cursor: an episode is taken from one state, and reading goes on from the other's. Two violations count as three, or as one.
+`TestNewURLsCountEachViolationOnceThoughBothReceiversMissedAnEnd` is expected to fail. No fix was tried.

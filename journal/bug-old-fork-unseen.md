@@ -29,3 +29,5 @@ C must rejoin in the first, and be kept in the second. What it gives up is older
 The first release recorded no arrivals, and a log with no events has no date, so there the events that are given up may be newer. The senders' own times were not tried as evidence.
 To set the log aside in all these cases would leave each replica that had lagged with up to twice `--disk`.
 `TestAnOldForkIsFoundThoughTheOtherSideKeepsNothingAsOld` is expected to fail.
+
+**Second opinion.** Not a limit. To set C's log aside and rejoin is right in both runs, and costs only disk. Nor need the disks be the same: in the second run, C may hold events that the others' checkpoint has never counted. So it stays a known issue.

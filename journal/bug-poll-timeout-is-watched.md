@@ -18,3 +18,5 @@ So a member that accepts every request and lets each hang has the `--no-answer` 
 
 **Tests.** `TestOneHungRequestDoesNotJoinTheAnswersAroundIt`, `TestNothingIsClaimedOfRequestsThatHangBesideAnswers` and `TestATargetThatIsBrieflyReachableIsReached`.
 On a real etcd with frozen, slow and killed members, each lost quorum was proven. "No leader" was not while one request in 3 s hung, and was once they stopped hanging.
+
+**Second opinion.** The member that lets each request hang is a limit. It and a frozen one send the poller the same handshakes and nothing else, however it asks, and the frozen one's outage must be proven.

@@ -17,3 +17,6 @@ The stories against true time found it, and then left such chains out. With them
 **What is left.** A message, or a chain of no more hops, whose time in the network exceeds the skew still ends the doubt of unmeasured clocks. So does a longer chain whose time there equals the skew. A clock that was slewed right leaves the same events.
 
 `TestOnlyAChainThatIsNoSlowerEndsTheDoubtOfAnEarlyOne` and `TestVerdictsOnBadClocksAgreeWithTrueTime` show it.
+
+**Second opinion.** What is left is a limit: the clock that was set right is owed its violations, and the other is owed doubt. Where frames have times of arrival, the twin also needs a path that changed by as much.
+To trust is the unsafe side of that choice. The safe side would keep such a pair in doubt for good.

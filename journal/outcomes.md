@@ -17,7 +17,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K1 | A healed partition overwrites a forked copy | Fixed: [healed-fork-overwritten](bug-healed-fork-overwritten.md). |
 | K2 | After `trust-disk`, a crashed replica drops acknowledged events | Fixed: [crashed-absentee-drops-events](bug-crashed-absentee-drops-events.md). |
 | K3 | An early release's fork passes for one history | Known issue: [old-fork-unseen](bug-old-fork-unseen.md). |
-| K4 | Two snapshots are put back while the third replica is away | Unknowable: [two-old-backups](bug-two-old-backups.md). Fixed for a follower that is rolled back with its memory and hears its leader: [memory-rollback-unseen](bug-memory-rollback-unseen.md). **Not settled:** such a leader. |
+| K4 | Two snapshots are put back while the third replica is away | Unknowable: [two-old-backups](bug-two-old-backups.md). Fixed for a follower that is rolled back with its memory and hears its leader: [memory-rollback-unseen](bug-memory-rollback-unseen.md). Such a leader is a known issue. |
 | K5 | Damage stops a shard's only copy for good | Fixed: [damage-stops-shard](bug-damage-stops-shard.md). One that was split off must be restored again. |
 | K6 | Old clients mishandle a resend of expired events | Known issue: [old-clients-and-expiry](bug-old-clients-and-expiry.md). |
 | K7 | A second restore has the first one's identity; archives from across a move are older | Fixed: [second-restore-same-identity](bug-second-restore-same-identity.md). What no archive holds is L21. |
@@ -67,11 +67,11 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K51 | Most nodes start on fast clocks | Fixed for `all` rules, and unknowable for mixed pairs: [slew-doubts-groups](bug-slew-doubts-groups.md). The slow return is L14. Known issue: [backlog-in-a-slew](bug-backlog-in-a-slew.md). A start ten years fast was forced, and all its violations were proven, dated by L14. That showed [lone-node-in-a-slew](bug-lone-node-in-a-slew.md), which is fixed. |
 | K52 | After an upgrade, `check` finds more skew than was published | Known issue: [old-clear-stands](bug-old-clear-stands.md). |
 | K53 | Good clocks stay in doubt | Known issue: [recovered-path-undoes-steps](bug-recovered-path-undoes-steps.md). That a contradicted offset's honest end loses its proofs is by design. A slew away and back is fixed, and its seed is replayed: [k17-needless-doubt](bug-k17-needless-doubt.md). |
-| K54 | The order of work changes verdicts | A late close is fixed: [return-before-a-doubt](bug-return-before-a-doubt.md). By design: which violation begins a fold, and how far a lost relay's doubt reaches, follow the order of work, which replicas share. Both were forced, and hid no violation ([calm-path](calm-path.md)). |
+| K54 | The order of work changes verdicts | A late close is fixed: [return-before-a-doubt](bug-return-before-a-doubt.md). Which violation begins a fold, and how far a lost relay's doubt reaches, follow the order of work, which replicas share. Both were forced, and hid no violation ([calm-path](calm-path.md)). A second reader agreed that the fold is by design. **Not settled:** the doubt. One execution has two answers, and since other pairs' searches decide, the number of shards may too. |
 | K55 | A count's proof is missed, or comes too late | Fixed: [bystanders-spoil-proof](bug-bystanders-spoil-proof.md). Known issue: [narrow-proof-spoiled](bug-narrow-proof-spoiled.md). |
 | K56 | Planned work was unfinished, and targets of speed were missed | Its faults are the other rows. **Not settled:** the targets, on which no work was done. |
 | K57 | Eight violations were missed as a cluster formed | The referee is fixed: `TestASpanBeforeTheFirstViolationIsPlacedByIt`. It does not happen on one machine, with a simulated network and offset nodes ([missed-at-the-start](missed-at-the-start.md)). **Not settled** between real machines. |
-| K58 | 31 s were `clear` under skew | Unknowable for a sender that is idle while it is cut off. With events, the time is `skew`. Both were forced ([outside-scenarios](outside-scenarios.md)). |
+| K58 | 31 s were `clear` under skew | Unknowable for a sender that is idle while it is cut off. With events, the time is `skew`. Both were forced ([outside-scenarios](outside-scenarios.md)), and a second reader agreed. That the first span was this case remains an inference. |
 | K59 | Four seeds of clock tests fail | Fixed: [kept-place-excuses-lateness](bug-kept-place-excuses-lateness.md). In two the audit was wrong: [oracle-weather](oracle-weather.md). Unknowable: 70310, in [closing-measurement](closing-measurement.md). |
 | K60 | Stray `skew` on good clocks | Unknowable after a frozen `poll`: [polling](polling.md). **Not settled:** after cuts between shards, and at the disk limit. |
 | K61 | Four old, untraced reports | **Not settled.** 52 violations of 56 did not show in 120 starved runs. The two that stayed `relay` ([old-reports-not-confirmed](bug-old-reports-not-confirmed.md)) and the unanswered read were not run again. The subscribers that differed were a discarded prototype's. |
@@ -128,10 +128,10 @@ The outcomes were read from the journal and the tests, by a model that made none
 | E5 | A very late process is judged only by kept history and rules | By design for history. Fixed for rules, which now leave a gap: [old-groups-dropped](bug-old-groups-dropped.md). |
 | E6 | Certainty is that of the evidence when the report is due, within 5 s | As K67. Known issue: [refuted-pair-reported](bug-refuted-pair-reported.md). |
 | E7 | A count's search has limits | As K15 and K55. A missed proof by messages was not reproduced among up to 90 intervals that end together (`TestAWitnessThatOnlyMessagesProveIsFoundAmongManyNearOnes`). The search is for a clique, so it stays bounded. |
-| E8 | A violation is reported again after a skew window, a change of rule or a slow return | By design for the first two. Also for a violation that outlasts the return: the time after the `gap` needs a verdict, and only `violated` is true. One that ended in the gap is [only extended](bug-violation-cut-at-silence.md). |
+| E8 | A violation is reported again after a skew window, a change of rule or a slow return | By design for the first two. Also for a violation that outlasts the return: the time after the `gap` needs a verdict, and only `violated` is true. One that ended in the gap is [only extended](bug-violation-cut-at-silence.md). A second reader agreed: verdicts must cover all time. |
 | E9 | Certainty may rest on an `offset` that is contradicted later | Unknowable, as K27. |
 | E10 | Arrival may regroup stretches, and a late proof is a second verdict | As K64, K65 and K55. |
-| E11 | No span for a brief set of over 64, out of order, or before a late first member | The last two keep P4, by design. So is the brief set, since a span for each size would be quadratic in a crowd. Only clear time is left out (`TestABriefSetOfManyMembersReportsItsViolation`). |
+| E11 | No span for a brief set of over 64, out of order, or before a late first member | The last two keep P4, by design, and a second reader agreed. **Not settled:** the brief set. A span for each size would be quadratic in a crowd, but that is a cost, and the specification asks that all time be covered. Only clear time is left out (`TestABriefSetOfManyMembersReportsItsViolation`). |
 | E12 | A relay is waited for 5 s, and one that is sealed leaves doubt | By design. |
 | E13 | Verdicts fold in storms, or where they would not fit | By design in storms. The rest is L20. |
 | E14 | `--without-shard` | As K26. |

@@ -42,12 +42,7 @@ func TestARestoredClusterThatRanOnTheFourthReleaseKeepsItsIdentity(t *testing.T)
 	for _, ran := range [][]int{{0}, {1, 2}} {
 		members := restored(t, dir, 3)
 		for _, i := range ran {
-			name := filepath.Join(members[i].config.Dir, "roster")
-			marked, err := vfs.ReadSealed(vfs.OS{}, name)
-			unmarked := bytes.Replace(marked, []byte(`,"unstarted":true`), nil, 1)
-			if err := errors.Join(err, vfs.WriteFile(vfs.OS{}, name, vfs.Seal(unmarked))); err != nil {
-				t.Fatal(err)
-			}
+			members[i].editRoster(`,"unstarted":true`, "")
 		}
 		for _, m := range startAll(members) {
 			if r := m.roster(); r.KnownAs() != r.Cluster {
@@ -55,5 +50,18 @@ func TestARestoredClusterThatRanOnTheFourthReleaseKeepsItsIdentity(t *testing.T)
 			}
 		}
 		stopAll(members)
+	}
+}
+
+// editRoster replaces text in a stopped member's stored roster.
+func (m *member) editRoster(from, to string) {
+	m.t.Helper()
+	name := filepath.Join(m.config.Dir, "roster")
+	stored, err := vfs.ReadSealed(vfs.OS{}, name)
+	if err != nil || !bytes.Contains(stored, []byte(from)) {
+		m.t.Fatalf("the roster is %s, %v", stored, err)
+	}
+	if err := vfs.WriteFile(vfs.OS{}, name, vfs.Seal(bytes.Replace(stored, []byte(from), []byte(to), 1))); err != nil {
+		m.t.Fatal(err)
 	}
 }

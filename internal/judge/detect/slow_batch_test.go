@@ -7,34 +7,37 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// The last request of b takes 50 ms, and no other follows.
-func TestADelayedLastFrameHoldsBackNoVerdict(t *testing.T) {
-	bug := knownbug.Open(t, "batched-sender-held-back")
-	answered := func(delayUs int64) bool {
-		r, near := newRig(t, clash), measured(-50, 50)
+// A request of b seems to take 50 ms. Only its next shows whether it was delayed, or b's clock had stood still.
+func TestADelayedFrameIsJudgedAsSoonAsItDiffersFromAFrozenOne(t *testing.T) {
+	near := measured(-50, 50)
+	play := func(delayUs int64) *rig {
+		r := newRig(t, clash)
 		for _, process := range []string{"a", "b"} {
 			r.send(process, 0, ch(int64(process[0])), near)
 			r.send(process, 500, near)
 		}
 		r.send("a", 1000, ch(1), near)
-		r.send("a", 1200, ch(2), near)
+		r.send("a", 1020, ch(2), near)
 		r.send("a", 2000, near)
 		late := measured(-delayUs, 50)
 		r.send("b", 1000, ch(1), late)
-		r.send("b", 1200, ch(3), late, func(ev *event.Event) { ev.Measured.Acked = 2 })
+		r.send("b", 1020, ch(3), late, func(ev *event.Event) { ev.Measured.Acked = 2 })
 		r.pass(11 * time.Second)
-		return len(r.certainties()) > 0
+		return r
 	}
-	if !answered(4000) {
-		t.Fatal("a frame that is late by less than epsilon gets no verdict")
+	if len(play(4000).certainties()) == 0 {
+		t.Error("a frame that is late by less than epsilon gets no verdict")
 	}
-	if !answered(50_000) {
-		bug.Shows("a saved violation is not reported after 11 s")
+	for frozen, next := range map[bool]func(*event.Event){false: near, true: measured(-50_000, -49_900)} {
+		r := play(50_000)
+		r.send("b", 12_000, next)
+		if r.settle(); (len(r.certainties()) == 0) != frozen {
+			t.Errorf("frozen is %t:\n%s", frozen, r.transcript())
+		}
 	}
 }
 
