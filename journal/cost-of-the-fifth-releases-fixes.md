@@ -8,9 +8,11 @@ Each figure is of three runs, in turn with 29ccf4dc, on 32 otherwise idle cores 
 | `--network --duration 20s` | b6fc4780 | 67.8, 63.1, 67.8 | 249.1, 71.6, 68.8 | 48.6% | 48.6 to 48.8% |
 | `--duration 20s` | 9d9e0115 | 38.9, 30.5, 27.0 | 43.3, 27.0, 40.1 | 79.9 to 82.6% | 76.7 to 82.4% |
 | `--network --duration 20s` | 9d9e0115 | 72.9, 73.2, 69.4 | 73.1, 64.0, 66.1 | 48.6 to 48.7% | 48.5 to 48.7% |
+| `--duration 20s` | fd0d856c | 32.1, 27.8, 30.5 | 57.5, 23.3, 37.4 | 80.3 to 83.1% | 65.7 to 83.1% |
+| `--network --duration 20s` | 9c8433f3 | 59.9, 65.7, 62.4 | 56.8, 62.1, 58.1 | 48.6 to 48.8% | 48.6 to 48.7% |
 
-The rest were `possible`. The medians of CPU time differ by under 1%. So no cost shows, though one was expected from deleting the slab's dense table, and from two more `stat` calls for each sync.
-The last row's median is 7 ms higher, within the other's range.
+The rest were `possible`. The medians of CPU time differ by 2% at most. So no cost shows on loopback, though one was expected from deleting the slab's dense table, and from two more `stat` calls for each sync.
+With `--network`, the median was 7 ms higher at 9d9e0115, and 4 ms at 9c8433f3. A distant reference node costs far more: see [two-nodes-pause](bug-two-nodes-pause.md).
 
 With `--profile recovery`, after all nodes were down, fd1cfd73 was 14.5, 14.3 and 14.5 s late, and 29ccf4dc 19.1, 13.2 and 14.3 s. Both break the promise.
 `verify --seed 11 --duration 30s` at the model load broke P3 in one run of three at 8b4aa4d0: its slowest violations took 14.9, 4.5 and 5.2 s. 29ccf4dc's took 20.4 and 8.3 s, and its third run was cut off after 100 s.

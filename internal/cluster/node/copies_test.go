@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -116,9 +117,13 @@ func dropAndRejoin(t *testing.T, topology string, leastSkipped, mostSkipped int)
 	idle(1)
 	handOver()
 	await.Until(t, "the relay to be copied", func() bool { return copies() > 0 })
-	await.Until(t, "the copying to stop", func() bool {
+	copied, movedAt := 0, time.Now()
+	await.Until(t, "the copying to stop, and not just to lag", func() bool {
 		idle(1)
-		return seqs[relay]-copies() > 50
+		if now := copies(); now > copied {
+			copied, movedAt = now, time.Now()
+		}
+		return seqs[relay]-copied > 50 && time.Since(movedAt) > 2*time.Second
 	})
 	idle(40_000)
 	idle(1)

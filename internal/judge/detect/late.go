@@ -317,17 +317,23 @@ func (l *late) run(h *worker) bool {
 			// Reports count a late doubt only if it says why it is new.
 			v.Message = cmp.Or(v.Message, "a member that was taken to have left has returned with events from this time")
 		}
-		// The next return may begin just after this one's end, and its verdicts must not go back.
-		l.published = max(l.published, min(found[i].From, l.lastOfReturn()))
-		if found[i].From = l.published; found[i].Status != verdict.Violated {
-			found[i].To = max(found[i].To, l.published+1)
-		}
 	}
+	l.putInOrder(found)
 	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
 	if l.held != nil {
 		l.held.published.from = l.held.published.at
 	}
 	return more
+}
+
+// putInOrder dates verdicts within P's return. The next may begin just after this one's end, and its verdicts must not go back.
+func (l *late) putInOrder(found []verdict.Verdict) {
+	for i := range found {
+		l.published = max(l.published, min(found[i].From, l.lastOfReturn()))
+		if found[i].From = l.published; found[i].Status != verdict.Violated {
+			found[i].To = max(found[i].To, l.published+1)
+		}
+	}
 }
 
 // side returns P's.
