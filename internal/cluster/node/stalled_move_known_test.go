@@ -1,0 +1,27 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/cluster/node/quota"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
+)
+
+func TestAShardWhoseNewcomersAreFrozenExpiresBeforeItsVolumesFill(t *testing.T) {
+	const volume, kept = 100 << 20, 60 << 20
+	bug, flags := knownbug.Open(t, "stalled-move-stops-expiry"), quota.Flags{Disk: 10 << 30}
+	small := quota.Disk{Free: volume - kept, Total: volume, Kept: []uint64{kept}}.Report()
+	seats := placement.Seats{Holders: []uint64{4, 5, 6}, Coming: []uint64{4, 5, 6}, Leaving: []uint64{1, 2, 3}}
+	budget := func(newcomer quota.Report) uint64 {
+		return sizesOf(flags, seats, map[uint64]quota.Report{1: small, 2: small, 3: small, 4: newcomer, 5: newcomer, 6: newcomer}).Budget
+	}
+	if got := budget(small); got > volume {
+		t.Fatalf("the budget is %d MiB even when the newcomers report", got>>20)
+	}
+	frozen := quota.Unknown
+	frozen.Room = 0
+	if got := budget(frozen); got > volume {
+		bug.Shows("the budget is %d MiB, on volumes of %d", got>>20, volume>>20)
+	}
+}
