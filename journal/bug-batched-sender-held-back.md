@@ -31,3 +31,5 @@ With `heartbeat=20` and a flush held up by 50 ms, the verdict came after 1.1 s i
 
 **A limit.** Another reader agreed for such a sender. If the states overlap for less than the delay, the frozen twin's never met. If for longer, its window is still owed `uncertain` by P5, and no verdict can be taken back.
 The expected failure demanded a verdict for both twins. `TestADelayedFrameIsJudgedAsSoonAsItDiffersFromAFrozenOne` replaces it: at the next request one must have its violation, and the other none.
+
+A reader who wrote neither checked that test, and P3's exception for it, and agreed. The twins are the same up to the next request, and the test demands opposite answers at once after it.
