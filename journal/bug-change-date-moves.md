@@ -11,5 +11,10 @@ A tester showed it at 29ccf4dc. All nodes died just as a change was answered, an
 
 **Weighed.** To record the date in the next tick would not do: gossip and the other shards tell it sooner. To look ahead in the log would make a rehearsal turn on timing, so that heirs would differ.
 
-**What is left.** The fourth release's shard 0 wrote no date, and only its own judge can work it out. The new judge's is now at least after the verdicts that were saved before the change.
+**A change that is sent to an upgraded node** keeps its date too. The fourth release holds whichever shards the request lists, so the new node lists shard 0, and the entry gets the date.
+That release has no flag to say so, and a hold alone may be another request's. But it copies the request's number, and its own are odd, so an even one stands for the flag. A hold of 2 s lets some rules judge on, and then does not count.
+`TestAChangeThatTheFourthReleaseWasAskedToHoldForKeepsItsDate` has those cases. It costs the old shard 0 a hold as well.
+
+**What is left.** For a change that was sent to one of its own nodes, the fourth release's shard 0 wrote no date. In one execution its judge had decided up to T, and in another up to T + 20 ms, with no verdict between.
+The logs are the same, and the answered dates differ. Only that judge's pace tells them apart, so a copy of it would, and this is no limit. The new judge's is now at least after the verdicts that were saved before the change.
 From the real 29ccf4dc the date stayed the same in 17 upgrades of 17, since the two judges keep nearly the same pace. `TestAChangeThatTheFourthReleaseProposedKeepsItsDate` is expected to fail.

@@ -8,7 +8,11 @@ Node by node, an old replica lends a newer one. So it takes all of a shard's nod
 **Fix.** The rehearsal writes its own findings in that place, and keeps them if the checksum agrees. That node now starts, with its verdict.
 This release also asks for a checkpoint at each such batch. `TestAJudgeTakesOverPastAVerdictThatNoBatchSpells` checks both.
 
-**What is left.** The two judges must give the same bytes in the same order. If not, run the old release for 15 s more, and upgrade again. That test's last part is expected to fail.
+A slower judge still failed. It now works off its backlog before such a batch, and passes over small findings in the large one's place (`shard/respell.go`). That costs only a rehearsal, at that batch.
+The same test shows both, on the state machine alone.
+
+**What is left.** The two judges must give the same bytes for the batch's verdicts. The old judge may have cited one witness or another, and the log has 32 bits of it.
+That is no limit, since a copy of that judge could replay the log, but the handover keeps none. If they differ, run the old release for 15 s more, and upgrade again. That test's last part is expected to fail.
 
 | Not built | Why |
 |---|---|
@@ -17,3 +21,5 @@ This release also asks for a checkpoint at each such batch. `TestAJudgeTakesOver
 | Spread a batch over several entries | That is the right fix from then on, but does nothing for what 29ccf4dc has written. |
 
 The old file was weighed again, by reading only. To keep its tail would not be enough: a verdict's record names its predicate by a number, and the spool that spells those is written only at 64 KiB or at a checkpoint.
+
+**Second opinion.** The test's changed last part is agreed. The slower judge, which was its expected failure, must now give the same verdicts. A flipped checksum stands for what is left.

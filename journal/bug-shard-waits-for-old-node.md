@@ -8,5 +8,11 @@ Such changes no longer put a handover off either.
 `TestTwoUpgradedNodesGoOnFromAChangeOfRulesThatOnlyADeadJudgeHasApplied` replaces a test that demanded the wait, and checks the date instead. `TestASplitThatOnlyADeadJudgeMayHaveMadeWaitsUntilANodeGoesBack` has the wait, its status and the remedy. It showed that after a split both nodes need `trust-disk`.
 `TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies` used a change to make one replica copy a newer checkpoint. It now gives it one before the upgrade.
 
-**What is left.** A split, a change that a shard missed, and the fourth release's changes on shard 0. The dead node may have answered with a date, or have given a child shard its state, and only its judge can make those again.
+A change that is sent to an upgraded node is [dated in its entry](bug-change-date-moves.md) even by the fourth release's shard 0. With one shard, and the real 29ccf4dc killed at the answer, the shard waited in 2 runs of 2 before, and went on with the same date in 2 of 2 after.
+The node that restarted in those runs needed `trust-disk`, as after any restart beside a dead node.
+
+**Weighed for a split, by reading only.** Two heirs that have no child could pass over the split, and make it again. In one execution the old node died before it forked, and that is right.
+In another it had forked, and returns with a child from another entry, which its binary would run beside theirs. The heirs see the same in both.
+
+**What is left.** A split, a change that a shard missed, and on shard 0 a change that was sent to a node of the fourth release, or was held for 2 s. The dead node may have answered with a date, or have given a child shard its state, and only its judge can make those again.
 To guess after a time would trade a wait for a wrong answer, and a frozen copy of each judge is what the handover replaced. [Upgrading](../docs/upgrading.md) has the remedy. `TestAnHeirCanTakeOverAtASplitThatItHasRehearsed` is expected to fail.

@@ -5,7 +5,6 @@ import (
 	"net"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
@@ -37,15 +36,4 @@ func (c versioned) Write(b []byte) (int, error) {
 		b[len(wire.Magic)+5] = c.version
 	}
 	return c.Conn.Write(b)
-}
-
-func TestOnlyAClientThatKnowsTheCodeIsToldOfAnExpiredFrame(t *testing.T) {
-	for version, want := range map[byte]wire.Code{6: wire.Saved, 7: wire.Saved, wire.Version: wire.Expired} {
-		c := dialThrough(t, func(conn net.Conn) net.Conn { return versioned{conn, version} }, newServer(t), socktime.Wrap)
-		c.send(1, "a", 1)
-		(<-c.sink).Done(1, wire.Outcome{Code: wire.Expired})
-		if ack := c.until(func(m *wire.Reply) bool { return len(m.Acks) > 0 }).Acks[0]; ack.Code != want || (ack.Saved == 1) != (want == wire.Saved) {
-			t.Errorf("version %d got %+v", version, ack)
-		}
-	}
 }

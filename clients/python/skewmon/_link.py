@@ -80,7 +80,8 @@ class Link:
         if not addresses:
             raise ValueError("give the address of at least one node")
         tls = None
-        self._headers = {"Content-Type": "application/jsonl"}
+        # A node takes a nameless sender that repeats expired events for an old client.
+        self._headers = {"Content-Type": "application/jsonl", "User-Agent": "skewmon"}
         if credentials:
             authority = (credentials / "ca.pem").read_text()
             tls = ssl.create_default_context(cadata=authority)

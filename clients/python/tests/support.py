@@ -49,6 +49,7 @@ class Node:
         self.saved: list[Event] = []
         self.refuse: Callable[[Event], tuple[int, object] | None] = lambda _: None
         self.cluster = "1"
+        self.agents: set[str | None] = set()
         self.members: list[str] = []
         # Whether it takes every request with events to have come late.
         self.late = False
@@ -63,6 +64,7 @@ class Node:
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 size = int(self.headers["Content-Length"])
+                node.agents.add(self.headers["User-Agent"])
                 if size > node.limit:
                     self.send_error(413)
                     return

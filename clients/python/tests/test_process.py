@@ -121,6 +121,10 @@ class ProcessTest(unittest.TestCase):
             p.set(n=3)
             p.flush()
 
+    def test_it_does_not_pass_for_an_old_client(self) -> None:
+        self.started()
+        self.assertEqual(self.node.agents, {"skewmon"})
+
     def test_a_sealed_process_resends_its_buffer(self) -> None:
         for unanswered in (0, 1):
             self.setUp()

@@ -74,7 +74,7 @@ type rulesChange struct {
 	// Wide says of each rule whether it is over all, and Forgotten is as in survey.
 	Wide      map[string]bool
 	Forgotten []string
-	// Of the Shards, the Held must stop judging. The others are the control shard, and those that are left out, which had come to Floor.
+	// Of the Shards, the Held must stop judging. The others are left out, and had come to Floor.
 	Shards int
 	Held   []int
 	Floor  int64
@@ -89,7 +89,7 @@ type rulesID struct{ Version, Request uint64 }
 
 func changeOf(current shard.Rules, set *rules.Set) rulesChange {
 	c := rulesChange{
-		Source: set.Marshal(), Request: rand.Uint64() | 1, KeepFrom: math.MaxUint64,
+		Source: set.Marshal(), Request: entry.HeldRequest(rand.Uint64()), Held: []int{controlShard}, KeepFrom: math.MaxUint64,
 		Wide: (&shard.Rules{Set: set}).Wide(), Floor: math.MinInt64,
 	}
 	if current.Set != nil {
@@ -192,7 +192,7 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if made, done := current.MadeBy(change.Request); done {
 			h.report()
 			version := versionOf(made)
-			version.Unreached = h.n.spread(ctx, change.Held)
+			version.Unreached = h.n.spread(ctx, change.others())
 			return version, nil
 		}
 		if change.IfVersion != 0 && change.IfVersion != current.Version {
@@ -221,9 +221,14 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 	}
 }
 
+// others is Held without the control shard.
+func (c *rulesChange) others() []int {
+	return slices.DeleteFunc(slices.Clone(c.Held), func(shard int) bool { return shard == controlShard })
+}
+
 // holdAll is holdShards, for the control shard too. That comes last, so that it does not wait for a change which fails.
 func (h *held) holdAll(ctx context.Context, change *rulesChange, hold entry.Hold) (int64, error) {
-	others, err := h.n.holdShards(ctx, change.Held, hold)
+	others, err := h.n.holdShards(ctx, change.others(), hold)
 	if err == nil {
 		err = h.checkUnsplit(ctx, change.Shards)
 	}

@@ -109,7 +109,7 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 		return s.save(r.Context(), frames, meter)
 	})
 	if err != nil {
-		return s.explainRefusal(r.Context(), classify(err), frames)
+		return s.repeats.divert(r, s.explainRefusal(r.Context(), classify(err), frames))
 	}
 	s.savedEvents.Add(float64(count))
 	ListNodes(w, s.backend)

@@ -67,6 +67,7 @@ type server struct {
 
 	exports, chunkAnswers atomic.Int64
 	feeds                 feeds
+	repeats               repeats
 
 	refusals                  *prometheus.CounterVec
 	savedEvents, sentVerdicts prometheus.Counter

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -195,23 +194,10 @@ func (m *Machine) overwrite(s verdictlog.Stretch, replaced uint64) error {
 	if err := m.requeue(s.After); err != nil {
 		return err
 	}
-	r := m.rehearsal
-	if r == nil || !s.Summed() {
-		return m.verdicts.Overwrite(s, replaced)
+	if m.rehearsal != nil && s.Summed() {
+		return m.respell(s, replaced)
 	}
-	nothing, err := m.verdicts.Export(s.After, s.After, 0)
-	if err := cmp.Or(err, m.verdicts.Overwrite(nothing, replaced)); err != nil {
-		return err
-	}
-	short := func() bool {
-		m.verdicts.Publish()
-		_, last := m.verdicts.Bounds()
-		return last < s.Last
-	}
-	if r.found.Show(r.fence, short, m.verdicts.Append, m.verdicts.AppendGroup); short() || !m.verdicts.Holds(s) {
-		return varint.ErrMalformed // That ends the rehearsal, so none of them is released.
-	}
-	return nil
+	return m.verdicts.Overwrite(s, replaced)
 }
 
 // disown has the first batch that differs from the judge's verdicts take the place of them all.

@@ -64,6 +64,10 @@ func (m *Machine) setRules(item *entry.Rules) error {
 func (m *Machine) change(before, next *Rules) error {
 	// Only a split changes the placement.
 	next.Placement = before.Placement
+	if m.rehearsal != nil && next.AskedHeld() && m.stopped() {
+		// The judge in charge has stood still since it gave the date, and so has not raised it.
+		next.Held = true
+	}
 	if !next.Final {
 		// A shard that had decided the most may not have answered this time.
 		floor := before.Floor

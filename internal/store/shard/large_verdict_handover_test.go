@@ -15,7 +15,7 @@ import (
 func TestAJudgeTakesOverPastAVerdictThatNoBatchSpells(t *testing.T) {
 	t.Parallel()
 	bug, m, group := knownbug.Open(t, "large-verdict-blocks-upgrade"), newBatchedMember(t), numbered("p", 1100)
-	s := newStory(t, entry.Version, "{epsilon: 5ms, rules: [{name: r, over: all, processes: ['p*'], size: 1100, when: has(p.note)}]}", m)
+	s := newStory(t, entry.Version, "{epsilon: 5ms, rules: [{name: q, over: pairs, processes: [a, b], when: a.v == b.v}, {name: r, over: all, processes: ['p*'], size: 1100, when: has(p.note)}]}", m)
 	s.write(func(b *entry.Builder) { b.Admitted(m.Admitted()) })
 	m.checkpoint()
 	before := m.saved
@@ -23,6 +23,10 @@ func TestAJudgeTakesOverPastAVerdictThatNoBatchSpells(t *testing.T) {
 		s.send(process, s.now, fmt.Sprintf(`"state":{"note":%q}`, strings.Repeat("x", 15_000)))
 	}
 	s.beat(time.Second, group...)
+	// A slower judge finds this pair's clear time first.
+	s.send("a", s.now, `"state":{"v":1}`)
+	s.send("b", s.now, `"state":{"v":2}`)
+	s.beat(2*time.Second, "a", "b")
 	m.saveAll()
 	after, read := m.saved, m.released()
 	takeOver := func(every uint64) (failure string) {
@@ -39,7 +43,19 @@ func TestAJudgeTakesOverPastAVerdictThatNoBatchSpells(t *testing.T) {
 		t.Errorf("the verdict has changed, is repeated, or holds up the handover: %s", failure)
 	}
 	m.saved = before
-	if failure := takeOver(1 << 30); failure != "" {
+	if failure := takeOver(1 << 30); failure != "" || !slices.Equal(m.released(), read) || len(m.told(violated)) != 1 {
+		t.Errorf("with a slower judge, the verdict has changed, is repeated, or holds up the handover: %s", failure)
+	}
+	m.saved = before
+	// Another checksum stands for an earlier judge that chose another witness.
+	for index := before.Index + 1; index <= after.Index; index++ {
+		var d entry.Decoder
+		m.must(d.Open(m.log.entries[index]))
+		if v, is := d.Next().(*entry.Verdicts); is && stretchOf(v).Summed() {
+			v.Data[1] ^= 1
+		}
+	}
+	if failure := takeOver(1); failure != "" {
 		bug.Shows("with a judge that has not found the same, %s", failure)
 	}
 }

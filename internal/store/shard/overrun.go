@@ -28,7 +28,11 @@ type floorAt struct {
 type rest struct{ from, after, before uint64 }
 
 func (m *Machine) rests(index uint64) bool {
-	return m.config.Judge.rests(index) || m.rehearsal != nil && slices.ContainsFunc(m.plannedRests, func(r rest) bool {
+	return m.config.Judge.rests(index) || m.restsAsPlanned(index)
+}
+
+func (m *Machine) restsAsPlanned(index uint64) bool {
+	return m.rehearsal != nil && slices.ContainsFunc(m.plannedRests, func(r rest) bool {
 		return r.from == m.succession.From && r.after < index && index < r.before
 	})
 }

@@ -168,6 +168,34 @@ func (m *Machine) hasMetHold() bool {
 	return m.held() || m.rehearsal != nil && slices.ContainsFunc(m.rehearsal.held, func(e heldEntry) bool { return entry.Holds(e.data) })
 }
 
+// willBeStopped reports whether stopped is certain to hold after the entries that are yet to be rehearsed.
+func (m *Machine) willBeStopped() bool {
+	if m.rehearsal == nil {
+		return m.stopped()
+	}
+	held, lasted := m.held(), time.Duration(0)
+	if held {
+		lasted = m.hold.lasted
+	}
+	var d entry.Decoder
+	for _, e := range m.rehearsal.held {
+		if d.Open(e.data) != nil {
+			continue
+		}
+		for item := d.Next(); item != nil; item = d.Next() {
+			switch item := item.(type) {
+			case entry.Hold:
+				held = held || item.Version > m.Rules().Version
+			case *entry.Tick:
+				lasted += item.Elapsed
+			case entry.Release, *entry.Rules:
+				held = false
+			}
+		}
+	}
+	return held && lasted < exemptAfter
+}
+
 func (s *succession) doubt(floor uint64) {
 	s.change(func() { s.Floor, s.Unsure = max(s.Floor, floor), true })
 }

@@ -94,8 +94,8 @@ func (m *Machine) take(index uint64, data []byte) (judged bool, err error) {
 	}
 	s, first := &m.succession, entry.Peek(data)
 	if entry.Changes(data) {
-		undated := !entry.Dated(data) || !m.hasMetHold()
-		s.change(func() { s.Changed, s.awaitsChange = index, s.awaitsChange || undated })
+		dated := entry.Dated(data) && m.hasMetHold() || entry.AskedHeld(data) && m.willBeStopped()
+		s.change(func() { s.Changed, s.awaitsChange = index, s.awaitsChange || !dated })
 	}
 	switch first := first.(type) {
 	case *entry.Handover:

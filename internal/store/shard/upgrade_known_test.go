@@ -51,6 +51,45 @@ func TestAChangeThatTheFourthReleaseProposedKeepsItsDate(t *testing.T) {
 	}
 }
 
+func TestAChangeThatTheFourthReleaseWasAskedToHoldForKeepsItsDate(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		request uint64
+		lasts   time.Duration
+		unsure  bool
+	}{
+		"asked by this release":      {entry.HeldRequest(7), 0, false},
+		"after a short hold":         {entry.HeldRequest(0), exemptAfter - storyBeat, false},
+		"after rules have judged on": {entry.HeldRequest(7), exemptAfter, true},
+		"in another request's hold":  {7, 0, true},
+	} {
+		for _, rehearsed := range []bool{false, true} {
+			m, heir := newBatchedMember(t), newBatchedMember(t)
+			o := newOffice(impatient, 1, m, heir)
+			heir.upgradeJudge(1000)
+			o.run(20, 3, "p0", "p1")
+			o.write(func(b *entry.Builder) { b.Hold(entry.Hold{Version: 2, Unchanged: []string{"r"}}) })
+			floor := m.Floor()
+			for range c.lasts / storyBeat {
+				o.tick()
+			}
+			o.write(func(b *entry.Builder) {
+				b.Rules(entry.Rules{Version: 2, Source: m.Rules().Source, From: floor, Decision: entry.Decision{Request: c.request, Floor: floor}})
+			})
+			if rehearsed {
+				o.tick()
+			}
+			if s := heir.Succession(); s.Unsure != c.unsure {
+				t.Errorf("%s, and rehearsed (%v), the heir stands at %+v", name, rehearsed, s)
+			}
+			heir.take(heir.handover())
+			if got, want := heir.Rules(), m.Rules(); !c.unsure && (got.From != want.From || got.Since != want.Since) {
+				t.Errorf("%s, the date moves by %v", name, time.Duration(got.Since-want.Since))
+			}
+		}
+	}
+}
+
 func TestAnHeirCanTakeOverAtASplitThatItHasRehearsed(t *testing.T) {
 	t.Parallel()
 	bug, m, heir := knownbug.Open(t, "shard-waits-for-old-node"), newBatchedMember(t), newBatchedMember(t)

@@ -37,6 +37,13 @@ const (
 	flagHeld
 )
 
+// HeldRequest makes the Request of a change that lists the control shard among those to hold. The fourth
+// release obeys that list but knows no flag Held. Its own requests are odd, so an even one stands for the flag.
+func HeldRequest(random uint64) uint64 { return max(random&^1, 2) }
+
+// AskedHeld reports whether the fourth release has proposed the version for a HeldRequest.
+func (d Decision) AskedHeld() bool { return !d.Dated() && d.Request == HeldRequest(d.Request) }
+
 // Dated reports whether the version's date follows from the log alone, in a shard that is held for it.
 func (d Decision) Dated() bool { return d.Final || d.Held }
 

@@ -91,6 +91,12 @@ func Dated(data []byte) bool {
 	return rules != nil && rules.Dated()
 }
 
+// AskedHeld reports whether an entry has Rules that are so.
+func AskedHeld(data []byte) bool {
+	rules := rulesIn(data)
+	return rules != nil && rules.AskedHeld()
+}
+
 func rulesIn(data []byte) *Rules {
 	var d Decoder
 	if d.Open(data) != nil {
