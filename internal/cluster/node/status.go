@@ -250,6 +250,7 @@ func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ 
 	part.Counts.Processes -= min(copies, part.Counts.Processes)
 	part.Counts.Events -= min(copiedEvents, part.Counts.Events)
 	part.Slow, part.Full, part.Contested = h.Machine.Slow(), h.Machine.Full(), firstOf(h.Machine.Contested(), limit)
+	part.Grouped = report.Grouped
 	skewed := listTroubled(&part, report.Troubled)
 	part.Violated, part.Uncertain = worstViolations(part.Violated, limit), firstOf(part.Uncertain, limit)
 	part.LastViolated = worstViolations(part.LastViolated, limit)
@@ -364,6 +365,7 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		status.Skew = append(status.Skew, part.Skew...)
 		status.SlowClocks = slowestClocks(append(status.SlowClocks, part.SlowClocks...), limit)
 		status.Slow, status.Full = union(status.Slow, part.Slow), union(status.Full, part.Full)
+		status.Grouped = union(status.Grouped, part.Grouped)
 		status.Contested = firstOf(union(status.Contested, part.Contested), limit)
 		for _, wait := range part.Waiting {
 			if i, listed := waitOf[wait.Process]; listed {

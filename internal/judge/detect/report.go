@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -30,6 +31,8 @@ type Report struct {
 	// for each status, certainty and likelihood, so that many of one hide none of another.
 	Troubled []Standing
 	listed   map[Standing]int
+	// Grouped names the `all` rules that have a group to judge. One may do so for long before its first verdict.
+	Grouped []string
 	// Waits lists the processes that are waited for, longest first.
 	Waits []Wait
 	// Clocks lists the newest bounds of each running process that has any.
@@ -98,6 +101,9 @@ func (d *Detector) Report(limit int) Report {
 		}
 		if p.belated() || p.parked {
 			continue
+		}
+		if p.rule.over == rules.All && !d.outlived(p.lastVersion()) {
+			r.Grouped = append(r.Grouped, p.rule.name)
 		}
 		d.countDoubtful(p, doubtful)
 		if r.Predicates++; len(silent) > 0 {

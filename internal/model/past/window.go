@@ -42,6 +42,9 @@ func Ends(v *verdict.Verdict, began int64) bool {
 // EndOfLast returns when the violation that v Ends did so. A count's next witness is dated by its own start, which may be earlier.
 func EndOfLast(v *verdict.Verdict) int64 { return cmp.Or(v.Until, v.From) }
 
+// Clears reports whether a verdict, which may be missing, shows that a condition has ceased to hold. A member's last instant does not.
+func Clears(v *verdict.Verdict) bool { return v != nil && v.Status == verdict.Clear && v.To > v.From+1 }
+
 // Continues reports whether a group's condition holds on into a verdict, if it held before.
 func Continues(v *verdict.Verdict) bool {
 	return v.Status == verdict.Violated && !v.Folded || v.Message == verdict.Crossed && !v.Ended

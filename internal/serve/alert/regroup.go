@@ -38,7 +38,7 @@ func (b *book) decide(rule string, from int64, now time.Time) {
 	}
 }
 
-// pollUndecided lets the hold run for the rules of which a whole status shows no trouble and no wait.
+// pollUndecided lets the hold run for the rules of which a whole status shows no group, no trouble and no wait.
 func (b *book) pollUndecided(status *api.Status, whole bool, now time.Time) {
 	if len(b.undecided) == 0 {
 		return
@@ -47,11 +47,13 @@ func (b *book) pollUndecided(status *api.Status, whole bool, now time.Time) {
 	for _, p := range slices.Concat(status.Violated, status.LastViolated, status.Uncertain) {
 		troubled[p.Rule] = true
 	}
+	for _, rule := range slices.Concat(status.Grouped, status.Slow) {
+		troubled[rule] = true
+	}
 	for rule, e := range b.undecided {
 		if !e.untroubled {
 			e.lively = now
 		}
-		e.untroubled = whole && !troubled[rule] && !slices.Contains(status.Slow, rule) &&
-			!slices.ContainsFunc(status.Waiting, func(w api.Wait) bool { return b.scope.awaits(rule, w) })
+		e.untroubled = whole && !troubled[rule] && !slices.ContainsFunc(status.Waiting, func(w api.Wait) bool { return b.scope.awaits(rule, w) })
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -95,7 +96,7 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	case v.Status == verdict.Violated:
 		t.violated.violate(t.key, s, v, late, cursor, now)
 	case late:
-	case v.Ended && (v.Status != verdict.Clear || v.To == v.From):
+	case v.Ended && !past.Clears(v):
 		t.violated.clear(t.key, true, now)
 	case v.Status == verdict.Clear:
 		t.violated.clear(t.key, false, now)

@@ -26,8 +26,8 @@ func TestAGroupsAlertStandsForAsLongAsItsViolationTrulyDoes(t *testing.T) {
 			if v.Status == verdict.Violated {
 				held, cleared = play.ViolationAt(v.From), cleared && v.Likelihood() == verdict.Unlikely
 			}
-			// An empty span only ends its group.
-			cleared = cleared || v.Status == verdict.Clear && v.To > v.From
+			// An empty span only ends its group, and so does one of a leaver's last instant.
+			cleared = cleared || v.Status == verdict.Clear && v.To > v.From && (!v.Ended || v.To > v.From+1)
 			switch fires := len(s.violated.episodes) > 0; {
 			case !fires && !cleared, !fires && v.From < held.To && play.Steady(past.Between(held.From, v.From+1)) && !v.Ended:
 				play.Fail("no alert stands at %d", v.From)

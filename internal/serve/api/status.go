@@ -40,6 +40,8 @@ type Status struct {
 	LastViolated []PredicateStatus `json:"last_violated,omitempty"`
 	// Waiting lists the processes that hold predicates back, longest wait first.
 	Waiting []Wait `json:"waiting"`
+	// Grouped names the `all` rules that have a group to judge.
+	Grouped []string `json:"grouped_rules,omitempty"`
 	// Slow names the rules whose verdicts are late for want of time to judge them.
 	Slow []string `json:"slow_rules,omitempty"`
 	// Full names those of them that have no room for more pairs that match or are in doubt.

@@ -50,15 +50,12 @@ func (e *Explanation) followCondition(ctx context.Context, source Source, cursor
 			Lasted: api.Duration(lasted), AtLeast: true,
 			Text: fmt.Sprintf("It has not been seen to end: other states kept it up until %v at least, after %v.", api.Time(v.From+lasted), shownLength(lasted)),
 		}
-	case cited.Ended != nil && cited.Lasted >= 0 && !clears(next):
+	case cited.Ended != nil && cited.Lasted >= 0 && !past.Clears(next):
 		cited.Text = fmt.Sprintf("The cited states held for %v. No verdict shows whether others then kept the condition up.", shownLength(int64(cited.Lasted)))
 		cited.Ended, cited.AtLeast = nil, true
 	}
 	return err
 }
-
-// clears reports whether a verdict, which may be missing, shows that a condition has ceased to hold. A member's last instant does not.
-func clears(v *verdict.Verdict) bool { return v != nil && v.Status == verdict.Clear && v.To > v.From+1 }
 
 // followVerdicts returns the verdict that ends a violation, if any does, and the last before it of those that carry the violation on.
 func followVerdicts(ctx context.Context, source Source, cursor string, v *verdict.Verdict, carriesOn func(*verdict.Verdict) bool) (last, end *verdict.Verdict, _ error) {
@@ -91,7 +88,7 @@ func endedBy(v, next *verdict.Verdict) *Course {
 	if next == nil {
 		return &Course{Lasted: api.Duration(max(v.Overlap, 0)), AtLeast: true, Text: "No verdict has ended it yet."}
 	}
-	if clears(next) {
+	if past.Clears(next) {
 		return newCourse(v.From, next.From, next.From, "")
 	}
 	lasted := next.From - v.From

@@ -27,6 +27,9 @@ func (p *Play) Perform(tb testing.TB, look func()) *Play {
 		for len(p.told) < len(p.Verdicts) {
 			p.told = append(p.told, int64(beat+1)*playBeat)
 		}
+		if p.Watch != nil {
+			p.Watch(time.Unix(0, t0+int64(beat+1)*playBeat*ms))
+		}
 		if p.IntN(20) == 0 {
 			p.restore()
 			if look != nil {

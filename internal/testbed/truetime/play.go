@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -44,7 +45,9 @@ type player struct {
 type Play struct {
 	*rand.Rand
 	stage
-	Seed    uint64
+	Seed uint64
+	// Watch, if set, is called after each beat with the true time.
+	Watch   func(now time.Time)
 	players []*player
 	// need is 0 if the rule needs every member.
 	need, lasts         int64
