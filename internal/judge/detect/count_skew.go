@@ -30,7 +30,8 @@ func (s *countSweep) blames(m *member, e, next track.At) bool {
 
 func (s *countSweep) farOut(c *skew.Clock) bool {
 	high, low := c.ExtentBesideClaims(s.wide.rule.epsilon)
-	return c.Astray || high > s.tolerance.Hi || low < s.tolerance.Lo || c.Lead().Shown() > s.tolerance.Width()/2
+	_, stepped := c.Tolerates(s.wide.rule.epsilon)
+	return c.Astray || stepped && s.blamesSteps || high > s.tolerance.Hi || low < s.tolerance.Lo || c.Lead().Shown() > s.tolerance.Width()/2
 }
 
 // usualOffset returns where most members' clocks stand at the moment, or 0 if there is no such place. The cluster's own time may be off.
@@ -84,14 +85,14 @@ func (m *member) dispute(disputes []track.Dispute, from, to int64) {
 		d, judgedAt := &disputes[i], []int64{from, max(to-1, from)}
 		if d.Received() >= m.ear.next {
 			judgedAt = []int64{m.labelAt(d.Received())}
-		} else {
+		} else if d.AddsNothing() {
 			window = true
 		}
 		party := slices.IndexFunc(w.members, func(each *member) bool { return each.track.Name == d.Sent.Process })
 		for _, label := range judgedAt {
 			receiver, sender := true, false
 			if party >= 0 {
-				receiver, sender = d.BlamesAt(label, m.track, w.members[party].track, w.rule.epsilon)
+				receiver, sender = d.BlamesAt(label, m.track, w.members[party].track, w.eachTrack, w.rule.epsilon)
 			}
 			if window = window || receiver || sender; receiver {
 				m.disputed.Raise(from, to, doubtSkew)
@@ -103,5 +104,14 @@ func (m *member) dispute(disputes []track.Dispute, from, to int64) {
 	}
 	if window {
 		w.doubts.Raise(from, to, doubtSkew)
+	}
+}
+
+// eachTrack is tracks with no list.
+func (w *wide) eachTrack(yield func(*track.Track) bool) {
+	for _, m := range w.members {
+		if !yield(m.track) {
+			return
+		}
 	}
 }

@@ -72,6 +72,8 @@ type countSweep struct {
 	tolerance   event.Range
 	others      groupskew.Summary
 	newestOther *skew.Clock
+	// blamesSteps says that so is one whose steps were left to its partners to show.
+	blamesSteps bool
 }
 
 // take sweeps from the moment up to end at most. In a skew window it reports false
@@ -125,10 +127,20 @@ func (s *countSweep) take(h *worker, w *wide, end int64, window bool) bool {
 	}
 	centre := w.usualOffset()
 	// Two clocks within half of epsilon cannot be skewed, but one that is far out should not take the others with it.
-	return slices.ContainsFunc([]int64{r.epsilon, max(r.epsilon/2, 1)}, func(tolerance int64) bool {
+	explains := func(tolerance int64) bool {
 		s.read(h, event.Range{Lo: centre - tolerance, Hi: centre + tolerance})
 		return s.explainsSkew()
-	})
+	}
+	// A clock that has stepped is spared unless another is too coarse to show where that has put it.
+	for _, s.blamesSteps = range []bool{false, true} {
+		if explains(r.epsilon) || explains(max(r.epsilon/2, 1)) {
+			return true
+		}
+		if !s.others.Limited() {
+			break
+		}
+	}
+	return false
 }
 
 func (s *countSweep) read(h *worker, tolerance event.Range) {

@@ -100,7 +100,7 @@ func (v groupView) Trusts(i int, e, next track.At) bool {
 	}
 	early := func(m *member) (unexplained bool) {
 		next.EarlyStampsOf(m.track, w.rule.epsilon, func(s event.Stamp) {
-			blamed, _ := track.DisputeOf(next, s).BlamesAt(next.Label(), next.Track(), m.track, w.rule.epsilon)
+			blamed, _ := track.DisputeOf(next, s).BlamesAt(next.Label(), next.Track(), m.track, w.eachTrack, w.rule.epsilon)
 			unexplained = unexplained || w.count == nil || blamed
 		})
 		return unexplained

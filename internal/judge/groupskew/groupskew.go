@@ -84,6 +84,9 @@ func (s *Summary) SkewedAt(t, epsilon int64) (skewed bool, until int64) {
 	return skewed, min(until, intolerantUntil)
 }
 
+// Limited reports whether some clock's steps limit the blur of those that can agree with it.
+func (s *Summary) Limited() bool { return len(s.intolerance) > 0 }
+
 // AddSlack records how far from their labels the events from one label up to another may have happened.
 func (s *Summary) AddSlack(from, to, slack int64) { s.slack.Raise(from, to, slack) }
 

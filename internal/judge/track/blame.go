@@ -2,6 +2,7 @@ package track
 
 import (
 	"cmp"
+	"iter"
 
 	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/judge/skew"
@@ -43,29 +44,68 @@ func leastError(c *skew.Clock, epsilon int64) int64 {
 	return bounds.Shortfall(event.Range{}, c.Spread)
 }
 
-func (d *Dispute) addsNothing() bool { return d.acquitsSender && d.acquitsReceiver }
+// AddsNothing reports whether the two clocks showed by themselves what the message does.
+func (d *Dispute) AddsNothing() bool { return d.acquitsSender && d.acquitsReceiver }
 
 // BlamesAt reports which of its two processes the message puts in doubt at a label. It is neither
-// only while their clocks are skewed even without it, and so show by themselves which is to blame.
-func (d Dispute) BlamesAt(label int64, receiver, sender *Track, epsilon int64) (blamesReceiver, blamesSender bool) {
+// only while their clocks are skewed even without it, and so show by themselves which is to blame. group yields the members.
+func (d Dispute) BlamesAt(label int64, receiver, sender *Track, group iter.Seq[*Track], epsilon int64) (blamesReceiver, blamesSender bool) {
 	d.noteEnds(receiver)
 	e, s := receiver.Ready(receiver.LastBy(label)), sender.Ready(sender.LastBy(label))
 	skewed := e.OK() && s.OK() && skew.Agree(e.Clock(), s.Clock(), epsilon) == skew.Skewed
-	if d.addsNothing() {
+	if d.AddsNothing() {
 		return !skewed, !skewed
 	}
-	return !d.acquitsReceiver && !d.sender.steppedRight(s, e, backward, d.skew(), epsilon),
-		!d.acquitsSender && (!skewed || !d.lagExplains(e, epsilon)) && !d.receiver.steppedRight(e, s, forward, d.skew(), epsilon)
+	// An end that has stepped right is still in doubt itself, since it may step back to where it was.
+	steppedRight := func(end, other *standing, now, beside At, way int64) bool {
+		if !end.noted || !now.OK() || !beside.OK() || d.skew()-way*now.stepsFrom(end.from) > epsilon {
+			return false
+		}
+		wasOut := func(third At) bool {
+			place := standingAt(third).at.Mid()
+			return d.skew()+end.furthest(place, way)-end.hiddenWith(other) <= epsilon || other.measured && other.furthest(place, way) <= epsilon
+		}
+		return beside.fine() || end.arrivesRight(now, way, epsilon) || end.measured && thirdClocksAgree(group, label, receiver, sender, wasOut)
+	}
+	return !d.acquitsReceiver && !steppedRight(&d.sender, &d.receiver, s, e, backward),
+		!d.acquitsSender && (!skewed || !d.lagExplains(e, epsilon)) && !steppedRight(&d.receiver, &d.sender, e, s, forward)
 }
 
-// steppedRight reports whether one end's steps up to e have made up a message's whole lead, and its arrivals or the
-// other's fine bounds say that it was the wrong one. Its own doubt lasts, since it may step back to where it was.
-func (s *standing) steppedRight(e, other At, way, lead, epsilon int64) bool {
-	if !s.noted || !e.OK() || !other.OK() || lead-way*e.stepsFrom(s.from) > epsilon {
-		return false
-	}
+// arrivesRight reports whether e's arrival says that the clock's steps have set it right.
+func (s *standing) arrivesRight(e At, way, epsilon int64) bool {
 	now := standingAt(e)
-	return other.fine() || now.timed && -way*e.stepsFrom(s.from)/2 < now.lead && now.lead <= epsilon
+	return now.timed && -way*e.stepsFrom(s.from)/2 < now.lead && now.lead <= epsilon
+}
+
+// furthest returns how far one way from a place a measured clock can have been.
+func (s *standing) furthest(place, way int64) int64 {
+	at := bounds.Moved(s.at, -place)
+	return max(way*at.Lo, way*at.Hi)
+}
+
+// hiddenWith returns the skew that a measured clock's bounds and another's hide with no message too.
+func (s *standing) hiddenWith(other *standing) int64 {
+	if !other.measured {
+		return 0
+	}
+	return min(s.at.Width(), other.at.Width()) / 2
+}
+
+// thirdClocksAgree reports whether a test holds for a group's good clocks at a label, but for a message's two ends. They stand in
+// for the cluster's time, which may be off. Only a few are asked, since a dispute can stay open for every event to come.
+func thirdClocksAgree(group iter.Seq[*Track], label int64, receiver, sender *Track, test func(At) bool) (agree bool) {
+	left := 8
+	for t := range group {
+		if e := t.Ready(t.LastBy(label)); t != receiver && t != sender && e.OK() && !standingAt(e).bad {
+			if agree = test(e); !agree {
+				break
+			}
+		}
+		if left--; left == 0 {
+			break
+		}
+	}
+	return agree
 }
 
 // lagExplains reports whether the receiver is known to be slow by the whole lead of a message or chain whose sending

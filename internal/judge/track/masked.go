@@ -26,7 +26,7 @@ func (e At) strayed(way int64) bool {
 
 // maskedAt is masks for a dispute. One that its clocks' own evidence explained has nothing to hide.
 func (d *Dispute) maskedAt(sender, receiver At, epsilon int64) bool {
-	return !d.addsNothing() && masks(sender, receiver, epsilon)
+	return !d.AddsNothing() && masks(sender, receiver, epsilon)
 }
 
 // masksAnswer is maskedAt for the two ends of a message or chain, as far as they are saved.

@@ -69,7 +69,7 @@ func (d Dispute) HearOf(e At, s event.Stamp, route Route, sender At, epsilon int
 	case d.Open() && !d.relayed && early && d.Before(s):
 		// Only a message that is later than this answers it.
 		later.noteEnds(e.Track())
-		if left := d.left(e, e.Track().store.saved(s)); left > later.skew() && !d.addsNothing() {
+		if left := d.left(e, e.Track().store.saved(s)); left > later.skew() && !d.AddsNothing() {
 			// A slow chain takes back nothing of what the message showed.
 			later.lead, later.route = left, Route{}
 			later.acquitsSender, later.acquitsReceiver = later.acquitsSender && d.acquitsSender, later.acquitsReceiver && d.acquitsReceiver
