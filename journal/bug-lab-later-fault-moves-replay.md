@@ -24,4 +24,4 @@ The plain recomputation checks each fork against a whole run of a shortened sche
 
 **Live runs.** A tester's recomputation had differed in five live runs, whose traces are lost. Of 116 runs of random scenarios with every kind of fault, none differed when crashes were dated as they happened, and 2 did when they were dated by the schedule.
 
-What is left is [open in `sim`, and a limit in `live`](bug-lab-fault-in-a-lull.md).
+What was left is [fixed in `sim`, and a limit in `live`](bug-lab-fault-in-a-lull.md).

@@ -158,7 +158,7 @@ func (r *run) halt(f schedule.Fault) error {
 	}
 	now := r.now()
 	r.world.Tally.Delivered[f.Kind]++
-	r.Struck(world.Strike{At: now, Indirect: f.Kind == scenario.Pause})
+	r.Struck(world.Strike{At: now})
 	if f.Kind == scenario.Crash {
 		for tower, end := r.scenario.Towers(r.Process); tower < end; tower++ {
 			r.record.Changes = append(r.record.Changes, measure.Change{At: now, Tower: tower, Down: true})

@@ -13,12 +13,13 @@ import (
 // history finds the legitimate states of one run. The true states say which lulls count, and each view
 // dates them. The true disorder includes all of Proven's and lies within All's, which is why the range holds the truth.
 type history struct {
-	s        *scenario.Scenario
-	disorder [views][]stretch
+	s *scenario.Scenario
+	// begun has each view's spans, as accumulate gives them.
+	begun [views][]stretch
 	// lulls are the times between the true disorder, in order.
 	lulls []stretch
-	// strikes are the times at which faults struck, in order, and direct those of them that were not Indirect.
-	strikes, direct []time.Duration
+	// strikes are the times at which faults struck, in order.
+	strikes []time.Duration
 	// spells holds the network faults that struck at all.
 	spells map[uint64]bool
 	// replayed holds what replay showed from each time, and failure is the program's in a replay.
@@ -27,10 +28,13 @@ type history struct {
 	failure  error
 }
 
-func newHistory(s *scenario.Scenario, disorder [views][]stretch, strikes []world.Strike, replay Replay) *history {
-	h := &history{s: s, disorder: disorder, spells: map[uint64]bool{}, replay: replay, replayed: map[time.Duration]bool{}}
+func newHistory(s *scenario.Scenario, spans [views][]span, strikes []world.Strike, replay Replay) *history {
+	h := &history{s: s, spells: map[uint64]bool{}, replay: replay, replayed: map[time.Duration]bool{}}
+	for view := range views {
+		h.begun[view] = accumulate(spans[view], s.Duration)
+	}
 	var from time.Duration
-	for _, next := range append(slices.Clip(disorder[True]), stretch{from: s.Duration}) {
+	for _, next := range append(disorder(spans[True], s.Duration), stretch{from: s.Duration}) {
 		if from < next.from {
 			h.lulls = append(h.lulls, stretch{from: from, to: next.from})
 		}
@@ -41,53 +45,33 @@ func newHistory(s *scenario.Scenario, disorder [views][]stretch, strikes []world
 		if strike.At >= s.Duration || strike.Spell != 0 && h.spells[strike.Spell] {
 			continue
 		}
-		if h.strikes, h.spells[strike.Spell] = append(h.strikes, strike.At), true; !strike.Indirect {
-			h.direct = append(h.direct, strike.At)
-		}
+		h.strikes, h.spells[strike.Spell] = append(h.strikes, strike.At), true
 	}
 	return h
 }
 
-// converged reports whether a lull began with a legitimate state. A replay knows nothing of later faults, so none can change that.
-func (h *history) converged(view View, lull stretch) bool {
+// counts reports whether a lull began with a legitimate state. A replay knows nothing of later faults, so none can change that.
+func (h *history) counts(view View, lull stretch) bool {
 	switch {
 	case h.replay != nil:
 		return h.wouldLast(lull.from)
-	case lull.from+h.s.Hold > h.s.Duration:
-		return false
 	case view == All:
 		// A fault hides how the lull would have gone on, and may also have stopped the step that was to end it.
 		return lull.to-lull.from >= h.s.Hold && !anyWithin(h.strikes, lull.from, lull.from+h.s.Hold)
 	default:
-		return h.recovered(view, lull)
+		// One that is cut short gets the benefit of the doubt, but not at the top of the range, so that no winner rests on it.
+		return lull.to-lull.from >= h.s.Hold || lull.to == h.s.Duration || anyWithin(h.strikes, lull.from, lull.to)
 	}
 }
 
-// recovered reports whether a lull ends a recovery. What follows the next direct strike is that fault's to answer for.
-// That also spares a replay of a whole hold for every fault.
-func (h *history) recovered(view View, lull stretch) bool {
-	switch {
-	case lull.to-lull.from >= h.s.Hold || anyWithin(h.direct, lull.from, lull.to):
-		return true
-	case h.replay != nil:
-		return h.wouldLast(lull.from)
-	default:
-		// A pause or a network fault takes the blame, but not at the top of the range, so that no winner rests on it.
-		return view != All && lull.to < h.s.Duration && anyWithin(h.strikes, lull.from, lull.to)
-	}
-}
-
-// search finds the lulls that pass a test.
+// search finds the lulls that count.
 type search struct {
 	*history
-	counts func(View, stretch) bool
+	// latest is when one may begin at the latest.
+	latest time.Duration
 	// reached is the lull at which each view's last search ended. Going on from there keeps a
 	// restless run from being read to its end for every fault.
 	reached [views]int
-}
-
-func (h *history) search(counts func(View, stretch) bool) *search {
-	return &search{history: h, counts: counts}
 }
 
 // wait is the time from start to the next such lull. Calls must be in order of start.
@@ -104,7 +88,7 @@ func (s *search) next(view View, start time.Duration) (at time.Duration, found b
 	first := sort.Search(len(s.lulls), func(i int) bool { return s.lulls[i].to > start })
 	for i := first; i < len(s.lulls); i = s.reached[view] {
 		lull := stretch{from: max(s.lulls[i].from, start), to: s.lulls[i].to}
-		if at = s.calmSince(view, lull.from); at < lull.to && s.counts(view, lull) {
+		if at = s.calmSince(view, lull.from); at < s.s.Duration && lull.from <= s.latest && s.counts(view, lull) {
 			return at, true
 		}
 		s.reached[view] = max(s.reached[view], i+1)
@@ -112,9 +96,9 @@ func (s *search) next(view View, start time.Duration) (at time.Duration, found b
 	return s.calmSince(view, s.s.Duration), false
 }
 
-// calmSince returns the end of the last of a view's stretches to have begun by the given time.
+// calmSince returns the end of all of a view's disorder that had begun by the given time.
 func (h *history) calmSince(view View, at time.Duration) time.Duration {
-	stretches := h.disorder[view]
+	stretches := h.begun[view]
 	if i := sort.Search(len(stretches), func(i int) bool { return stretches[i].from > at }); i > 0 {
 		return stretches[i-1].to
 	}

@@ -109,7 +109,7 @@ func Measure(o *Observer, record Record, errorOf func(tower string) time.Duratio
 	}
 	// No monitor could see these, so they are the same in every view.
 	unseen := slices.Concat(unsettled, filter(truth, func(x span) bool { return x.down && x.standing != legitimate }))
-	var stretches [views][]stretch
+	var disturbed [views][]span
 	// The range's ends are moved outwards by as much as the monitor's times may be wrong.
 	for view, spans := range [views][]span{inView(seen, Proven, -margin), inView(seen, Likely, 0), inView(seen, All, margin), conflicts} {
 		spans = down.outside(spans)
@@ -119,20 +119,20 @@ func Measure(o *Observer, record Record, errorOf func(tower string) time.Duratio
 			spans = append(spans, newMask(blind).inside(conflicts)...)
 		}
 		sortSpans(spans)
-		stretches[view] = disorder(spans, s.Duration)
+		disturbed[view] = spans
 	}
-	h := newHistory(s, stretches, record.Strikes, record.Replay)
-	r.Convergence = h.search(h.converged).wait(0)
+	h := newHistory(s, disturbed, record.Strikes, record.Replay)
+	r.Convergence = (&search{history: h, latest: s.Duration - s.Hold}).wait(0)
 	r.Recovery = h.recoveries(record.FaultEnds, r.Convergence[True].Censored)
 	return r, h.failure
 }
 
 // decisive lists the edges whose clocks matter most, since asking about all is slow on the live engine.
-// They end a stretch of disorder, or seem to have been in conflict only outside the run.
+// They may date a lull, or seem to have been in conflict only outside the run.
 func decisive(seen []span, duration time.Duration) []int {
 	edges := []int{0} // a run that seems clear has clock error too
 	for view := range True {
-		for _, x := range disorder(inView(seen, view, 0), duration) {
+		for _, x := range accumulate(inView(seen, view, 0), duration) {
 			edges = append(edges, x.closer)
 		}
 	}

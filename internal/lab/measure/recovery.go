@@ -32,7 +32,7 @@ type Recovery struct {
 // Leaving out the later ones by the clock alone favours neither quick nor slow ones.
 func (h *history) recoveries(ends []FaultEnd, restless bool) (kinds [scenario.Kinds]Recovery) {
 	slices.SortStableFunc(ends, func(a, b FaultEnd) int { return cmp.Compare(a.Over, b.Over) })
-	search := h.search(h.recovered)
+	search := search{history: h, latest: h.s.Duration}
 	for _, f := range ends {
 		if f.Over > h.s.Duration-h.s.Hold {
 			break

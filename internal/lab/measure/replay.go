@@ -12,12 +12,12 @@ import (
 // It returns how each tower stands at first, with its last state even if it is down, and then the changes of each instant.
 type Replay func(from, until time.Duration) (towers []Change, instants iter.Seq[[]Change])
 
-// wouldLast reports whether a true lull, left alone from the given time, goes on for a hold within the run.
+// wouldLast reports whether a true lull, left alone from the given time, goes on for a hold.
 func (h *history) wouldLast(from time.Duration) bool {
 	lasts, known := h.replayed[from]
-	if until := from + h.s.Hold; !known && until <= h.s.Duration {
+	if !known {
 		var err error
-		lasts, err = h.staysCalm(from, until)
+		lasts, err = h.staysCalm(from, from+h.s.Hold)
 		h.replayed[from], h.failure = lasts, cmp.Or(h.failure, err)
 	}
 	return lasts

@@ -93,6 +93,18 @@ func disorder(spans []span, duration time.Duration) (stretches []stretch) {
 	return stretches
 }
 
+// accumulate gives each of some sorted spans the latest end so far. Unlike in disorder, none is lengthened by one that begins later.
+func accumulate(spans []span, duration time.Duration) (stretches []stretch) {
+	var to time.Duration
+	for _, s := range spans {
+		if s.from < duration && min(s.to, duration) > to {
+			to = min(s.to, duration)
+			stretches = append(stretches, stretch{s.from, to, s.edge})
+		}
+	}
+	return stretches
+}
+
 // Exposure sums up the spans in which edges were in some condition.
 type Exposure struct {
 	// Any is the time for which at least one edge was, and Total the sum over edges.

@@ -77,7 +77,7 @@ func (c *comparison) terms() []Term {
 		{"A trial", "One run in each mode, from the same arbitrary states and through the same faults. Figures are means over the trials that have them, and less is better."},
 		{"Time in violation", "The share of a run, its start included, in which any two neighbours were in conflict."},
 		{"Convergence", fmt.Sprintf("The time from the start to the first legitimate state: one with no conflict%s, which would last for %v with no further fault.", goal, c.s.Hold)},
-		{"Recovery", "The time from the end of a fault to the next legitimate state, or to a lull that lasts until another fault. It is 0 for a fault that did no harm."},
+		{"Recovery", "The time from the end of a fault to the next legitimate state. It is 0 for a fault that did no harm."},
 		{"Faults", "A stale read has a tower act on an old view of its neighbours, and a perturbation throws it into an arbitrary state. " +
 			"A crash or a pause stops a whole process of towers, and those that crashed come back in arbitrary states."},
 		{"Ahead", "The difference of the two means. A mode is called ahead only if the 95% interval of that difference lies above 0, by the monitor and by the true clock, " +

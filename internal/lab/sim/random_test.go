@@ -142,8 +142,8 @@ func TestAFaultThatChangesNoStateChangesNoFigure(t *testing.T) {
 	eachRandomScenario(t, func(t *testing.T, r *rand.Rand, text string) {
 		s, trial := labtest.Scenario(t, text), r.IntN(1000)
 		for _, mode := range world.Modes {
-			run, want := play(t, s, trial, mode)
-			changes := Record(run, mode).Changes
+			plain, want := play(t, s, trial, mode)
+			changes := Record(plain, mode).Changes
 			for _, fault := range []string{"pause, for: 1us", "pause, for: 1ms", "delay, by: 1ns, for: 5ms", "loss, share: 0.05, for: 2ms", "partition, share: 0.4, for: 200us"} {
 				more := labtest.Scenario(t, text+"  - {at: [2ms, 4ms, 70ms, 149.999ms], kind: "+fault+"}")
 				run, got := play(t, more, trial, mode)
@@ -154,12 +154,21 @@ func TestAFaultThatChangesNoStateChangesNoFigure(t *testing.T) {
 					t.Errorf("%v, %s: convergence was %v, and is %v", mode, fault, want.Convergence, got.Convergence)
 				}
 				for kind := range scenario.Kinds {
-					if was, is := want.Recovery[kind].Mean, got.Recovery[kind].Mean; kind != more.Faults[len(s.Faults)].Kind && was[measure.True] != is[measure.True] {
+					if was, is := want.Recovery[kind].Mean, got.Recovery[kind].Mean; kind != more.Faults[len(s.Faults)].Kind && was[measure.True] != is[measure.True] && !differIfSpared(plain, run, mode) {
 						t.Errorf("%v, %s: recovery from %v was %v, and is %v", mode, fault, kind, was, is)
 					}
 				}
 			}
 		}
+	})
+}
+
+// differIfSpared reports whether two runs would have had different states, but for the faults after some time.
+func differIfSpared(a, b *schedule.Trial, mode world.Mode) bool {
+	return slices.ContainsFunc(a.Faults, func(next schedule.Fault) bool {
+		sparedA, _ := spare(a, next.Start-1)
+		sparedB, _ := spare(b, next.Start-1)
+		return !slices.Equal(Record(&sparedA, mode).Changes, Record(&sparedB, mode).Changes)
 	})
 }
 
@@ -176,6 +185,12 @@ func TestWithoutAReplayTheRangeHoldsWhatOneWouldShow(t *testing.T) {
 		truth := want.Convergence[measure.True]
 		if got.Convergence[measure.True] = truth; err != nil || !agrees(got.Convergence, truth) {
 			t.Errorf("got %v, %v", got.Convergence, err)
+		}
+		for kind := range scenario.Kinds {
+			mean, truth := got.Recovery[kind].Mean, want.Recovery[kind].Mean[measure.True]
+			if mean[measure.True] = truth; !want.Convergence[measure.True].Censored && !agrees(mean, truth) {
+				t.Errorf("recovery from %v: got %v", kind, mean)
+			}
 		}
 	})
 }

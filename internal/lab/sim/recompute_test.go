@@ -17,9 +17,8 @@ import (
 type trace struct {
 	s       *scenario.Scenario
 	moments []moment
-	// strikes are those of crashes and of faults that changed a state, and hindered the others.
-	strikes, hindered []time.Duration
-	// spared is the same run with no fault beginning, and no tower coming back, after the given time.
+	strikes []time.Duration
+	// spared is the same run, a hold longer, with no fault beginning, and no tower coming back, after the given time.
 	spared func(after time.Duration) *trace
 }
 
@@ -29,33 +28,32 @@ type moment struct {
 	calm, violated bool
 }
 
-func strikesOf(run *schedule.Trial, record measure.Record) (strikes, hindered []time.Duration) {
+func strikesOf(run *schedule.Trial, record measure.Record) (strikes []time.Duration) {
 	for _, o := range run.Outages() {
-		if o.Kind == scenario.Crash {
+		if o.Kind == scenario.Crash || !o.Over {
 			strikes = append(strikes, o.At)
 		}
 	}
 	// Only the towers know which read was misled.
 	for _, strike := range record.Strikes {
-		if strike.Indirect {
-			hindered = append(hindered, strike.At)
-		} else if slices.ContainsFunc(record.Changes, func(c measure.Change) bool { return c.At == strike.At }) {
+		if strike.Spell != 0 || slices.ContainsFunc(record.Changes, func(c measure.Change) bool { return c.At == strike.At }) {
 			strikes = append(strikes, strike.At)
 		}
 	}
-	return strikes, hindered
+	return strikes
 }
 
 // spare also returns how many of the faults' starts and restarts it kept.
 func spare(run *schedule.Trial, after time.Duration) (twin schedule.Trial, kept int) {
 	twin = *run
-	twin.Faults = nil
+	twin.Faults, twin.Scenario = nil, new(*run.Scenario)
+	twin.Scenario.Duration += twin.Scenario.Hold
 	for _, f := range run.Faults {
 		if f.Start > after {
 			break
 		}
 		if f.Kind == scenario.Crash && f.End > after {
-			f.End = run.Scenario.Duration
+			f.End = twin.Scenario.Duration
 		} else if f.Kind == scenario.Crash {
 			kept++
 		}
@@ -68,9 +66,8 @@ func newTrace(t *testing.T, run *schedule.Trial, mode world.Mode, record measure
 	t.Helper()
 	s := run.Scenario
 	x := &trace{s: s}
-	x.strikes, x.hindered = strikesOf(run, record)
-	_, all := spare(run, s.Duration)
-	twins := map[int]*trace{all: x}
+	x.strikes = strikesOf(run, record)
+	twins := map[int]*trace{}
 	x.spared = func(after time.Duration) *trace {
 		twin, kept := spare(run, after)
 		if twins[kept] == nil {
@@ -130,18 +127,12 @@ func (x *trace) within(times []time.Duration, from, to time.Duration) bool {
 
 // legitimate reports whether the run, left alone from that time, stays calm for a hold.
 func (x *trace) legitimate(from, _ time.Duration) bool {
-	end := from + x.s.Hold
-	return end <= x.s.Duration && !slices.ContainsFunc(x.spared(from).moments, func(m moment) bool { return !m.calm && m.to > from && m.from < end })
+	return !slices.ContainsFunc(x.spared(from).moments, func(m moment) bool { return !m.calm && m.to > from && m.from < from+x.s.Hold })
 }
 
-// lasts reports whether a lull was seen to go on for a hold, or until the next crash or change of state.
-func (x *trace) lasts(from, to time.Duration) bool {
-	return to-from >= x.s.Hold || x.within(x.strikes, from, to)
-}
-
-// seemsToLast is what the live engine goes by.
+// seemsToLast is what the live engine goes by: the lull went on for a hold, or until a fault or the run's end.
 func (x *trace) seemsToLast(from, to time.Duration) bool {
-	return x.lasts(from, to) || to < x.s.Duration && x.within(x.hindered, from, to)
+	return to-from >= x.s.Hold || to == x.s.Duration || x.within(x.strikes, from, to)
 }
 
 // wait is the time from start to the first lull that counts.
@@ -159,14 +150,14 @@ func (x *trace) wait(start time.Duration, counts func(from, to time.Duration) bo
 
 // figures returns each by its name.
 func (x *trace) figures(record measure.Record) map[string]measure.Value {
-	converged, recovered := x.legitimate, func(from, to time.Duration) bool { return x.lasts(from, to) || x.legitimate(from, to) }
+	counts := x.legitimate
 	if record.Replay == nil {
-		converged = func(from, to time.Duration) bool { return from+x.s.Hold <= x.s.Duration && x.seemsToLast(from, to) }
-		recovered = x.seemsToLast
+		counts = x.seemsToLast
 	}
+	converged := func(from, to time.Duration) bool { return from+x.s.Hold <= x.s.Duration && counts(from, to) }
 	truth := map[string]measure.Value{"convergence": x.wait(0, converged), "violation": x.violated()}
 	for kind := range scenario.Kinds {
-		truth[kind.String()] = x.recovery(kind, record, recovered, truth["convergence"].Censored)
+		truth[kind.String()] = x.recovery(kind, record, counts, truth["convergence"].Censored)
 	}
 	return truth
 }

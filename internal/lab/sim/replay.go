@@ -29,10 +29,16 @@ type pass struct {
 // replay implements measure.Replay.
 func (r *replayer) replay(from, until time.Duration) ([]measure.Change, iter.Seq[[]measure.Change]) {
 	p := r.passBy(from)
-	e := &engine{trial: r.trial}
+	e := &engine{trial: r.trial, now: from}
 	e.world = p.world.Fork(from, e)
 	return p.towers, func(yield func([]measure.Change) bool) {
-		for e.world.Due() < until {
+		for look := from; e.world.Due() < until; {
+			// Refreshes go on for ever, and to play them for a whole hold after each fault would take most of a run's time.
+			if e.now >= look {
+				if look = e.now + r.trial.Scenario.Refresh/4; e.world.AtRest() {
+					return
+				}
+			}
 			e.Changes = e.Changes[:0]
 			if e.advance(e.world.Due() + 1); len(e.Changes) > 0 && !yield(e.Changes) {
 				return

@@ -97,7 +97,7 @@ func (e *engine) advance(to time.Duration) {
 func (e *engine) apply(o schedule.Outage) {
 	if !o.Over {
 		e.Delivered[o.Kind]++
-		e.Struck(world.Strike{At: e.now, Indirect: o.Kind == scenario.Pause})
+		e.Struck(world.Strike{At: e.now})
 	}
 	switch {
 	case o.Over && o.Kind == scenario.Crash:

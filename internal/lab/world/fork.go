@@ -21,7 +21,7 @@ func (w *World) Fork(now time.Duration, engine Engine) *World {
 			fork.weather = append(fork.weather, f)
 		}
 	}
-	fork.towers = make([]*tower, len(w.towers))
+	fork.towers, fork.versions = make([]*tower, len(w.towers)), slices.Clone(w.versions)
 	for id, t := range w.towers {
 		if t != nil {
 			fork.towers[id] = t.fork(fork)
@@ -38,6 +38,20 @@ func (w *World) Fork(now time.Duration, engine Engine) *World {
 	}
 	heap.Init(&fork.agenda)
 	return fork
+}
+
+// AtRest reports whether no state of a fork will ever change: each tower has its neighbours' last news, and no cause to act on it.
+func (w *World) AtRest() bool {
+	return w.HopRate == 0 && !slices.ContainsFunc(w.towers, func(t *tower) bool { return t != nil && !t.atRest() })
+}
+
+func (t *tower) atRest() bool {
+	for i, n := range t.Neighbours {
+		if t.versions[i] != t.w.versions[n] {
+			return false
+		}
+	}
+	return !t.waking && !t.lock.wanted && len(t.stale) == 0 && t.pausedUntil < t.w.now
 }
 
 func (t *tower) fork(w *World) *tower {

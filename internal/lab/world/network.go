@@ -96,7 +96,7 @@ func (w *World) send(m Message, random *rand.Rand) {
 		delay, lost = delay+f.By, lost || f.Kind != scenario.Delay
 		if !f.struck {
 			f.struck = true
-			w.engine.Struck(Strike{At: w.now, Spell: f.Seed, Indirect: true})
+			w.engine.Struck(Strike{At: w.now, Spell: f.Seed})
 		}
 	}
 	if m.Due = w.now + delay; !lost {

@@ -74,6 +74,7 @@ func (t *tower) rise(last int64) int64 { return max(last+1, int64(t.w.now)) }
 func (t *tower) set(s lab.State) {
 	t.State = s
 	t.news = []News{{t.ID, t.rise(t.news[0].Version), s, t.monitor.Set(s)}}
+	t.w.versions[t.ID] = t.news[0].Version
 }
 
 func (t *tower) change(s lab.State) {

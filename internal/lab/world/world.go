@@ -66,8 +66,6 @@ type Strike struct {
 	At time.Duration
 	// Spell is the Seed of a network fault, and otherwise 0. Each World tells of it, and only the first counts.
 	Spell uint64
-	// Indirect marks a pause or a network fault. It changes no state itself, and so may change nothing.
-	Indirect bool
 }
 
 // FaultEnd is the moment from which the recovery from a fault is timed.
@@ -121,6 +119,8 @@ type World struct {
 	// towers is nil where a tower is elsewhere, or has crashed.
 	towers  []*tower
 	service *lockService
+	// versions has that of each tower's last state, even if it has crashed.
+	versions []int64
 	// faults are those still to come, and weather all that affect the network.
 	faults  []schedule.Fault
 	weather []spell
@@ -132,6 +132,7 @@ type World struct {
 func New(trial *schedule.Trial, mode Mode, engine Engine) *World {
 	s := trial.Scenario
 	w := &World{Scenario: s, trial: trial, mode: mode, engine: engine, towers: make([]*tower, len(s.Graph.Names)), faults: trial.Faults}
+	w.versions = make([]int64, len(w.towers))
 	for _, f := range trial.Faults {
 		if f.Kind.Target() == "network" {
 			w.weather = append(w.weather, spell{Fault: f})
