@@ -68,7 +68,7 @@ func (l *link) run(ctx context.Context) {
 		}
 		s.stop()
 		s.noteSilence(socktime.Now())
-		l.use("")
+		l.use(nil)
 		if s.addr == l.home {
 			if homing = min(2*homing, maxHoming); time.Since(began) > 2*stalledAfter {
 				homing = firstHoming
