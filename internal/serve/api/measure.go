@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
@@ -29,6 +31,8 @@ const HistoryParameter = "history"
 type meter struct {
 	clock   *refclock.Clock
 	request *refclock.Request
+	// firstView waits once at most, however many events ask.
+	firstView func() *refclock.View
 	// asked says that there was a ClockHeader, which left at the sender's instant sent
 	// and arrived by the node's instant arrived.
 	asked         bool
@@ -55,7 +59,7 @@ type meteredStream struct {
 }
 
 func newMeter(clock *refclock.Clock, r *http.Request) (*meter, error) {
-	m := &meter{clock: clock, request: &refclock.Request{}, arrived: socktime.Now()}
+	m := &meter{clock: clock, request: &refclock.Request{}, firstView: sync.OnceValue(clock.InformedView), arrived: socktime.Now()}
 	history, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get(HistoryParameter), "false"))
 	if err != nil {
 		return nil, Errorf(CodeBadInput, "%s should be true or false", HistoryParameter)
@@ -83,6 +87,10 @@ func newMeter(clock *refclock.Clock, r *http.Request) (*meter, error) {
 
 // add takes in the event of a line, and reports whether it needs a new frame.
 func (m *meter) add(ev *event.Event, line int) (cut bool, err error) {
+	if ev.Measured.N > 0 && m.liesAhead(ev) {
+		// Bounds say more than an arrival does, so these would date all of the name's later events after this one.
+		ev.Measured = event.Measurement{}
+	}
 	if !m.asked {
 		return false, nil
 	}
@@ -102,6 +110,12 @@ func (m *meter) add(ev *event.Event, line int) (cut bool, err error) {
 	}
 	s.run, s.ends, m.runs[line] = run, ev.Last, run
 	return run != before, nil
+}
+
+// liesAhead reports whether the bounds that came with an event allow that it has yet to happen. True ones rest on its arrival, and never do.
+func (m *meter) liesAhead(ev *event.Event) bool {
+	const clustersDiffer = int64(time.Second)
+	return ev.Time-ev.Measured.Bounds[0].Lo > m.firstView().Arrival(socktime.Now())+clustersDiffer-ev.Measured.Wall
 }
 
 // measure returns the frames with their measurements. They had all arrived by the given instant.

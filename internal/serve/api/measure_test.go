@@ -121,3 +121,29 @@ func TestADelayedRequestIsSentAgainOnlyIfItEndsAProcess(t *testing.T) {
 		t.Errorf("the saved events are %+v", events)
 	}
 }
+
+// An export's bounds are kept, even on a clock that is years ahead, unless they say that the event has yet to happen.
+func TestPostedBoundsThatDateAnEventInTheFutureAreDropped(t *testing.T) {
+	const year, noLimit = 365 * 24 * time.Hour, 1<<61 - 1
+	for _, c := range []struct {
+		ahead, lo, hi time.Duration
+		kept          bool
+	}{
+		{-time.Minute, 0, 1000, true},
+		{-time.Minute, 0, noLimit, true},
+		{year, year, year + 1000, true},
+		{time.Minute, 0, 1000, false},
+		{year, 0, 1000, false},
+		{year, 0, noLimit, false},
+	} {
+		backend := new(apitest.Backend)
+		s := &sender{handler: api.New(backend, api.Options{})}
+		line := `{"process":"a","seq":1,"time":%d,"measured":{"wall":0,"bounds":[{"ref":7,"lo":%d,"hi":%d}]}}`
+		if status := s.post(fmt.Sprintf(line, time.Now().Add(c.ahead).UnixNano(), c.lo, c.hi)); status != http.StatusOK {
+			t.Fatal(status)
+		}
+		if m := backend.State().Events[0].Measured; (m.N > 0) != c.kept || m.Arrived == 0 {
+			t.Errorf("%+v was saved with %+v", c, m)
+		}
+	}
+}
