@@ -94,6 +94,8 @@ type peer struct {
 	toldCommit uint64
 	// markedBoot is the boot that its last mark was from.
 	markedBoot uint64
+	// conflictBoot is the boot in which it has shown another version of a committed entry. See match.go.
+	conflictBoot uint64
 	// report is its newest answer to this boot, or nil.
 	report     *report
 	reportedAt ticks
@@ -243,7 +245,7 @@ func (c *Core) handleReady(rd raft.Ready) {
 	if rd.SoftState != nil {
 		c.noteRole(rd.SoftState)
 	}
-	var votes []*pb.Message
+	var votes, appends []*pb.Message
 	for _, m := range rd.Messages {
 		switch m.GetType() {
 		case pb.MsgStorageAppend:
@@ -253,12 +255,18 @@ func (c *Core) handleReady(rd raft.Ready) {
 		case pb.MsgVote:
 			// A voter that loses its disk learns of this term from the candidate's.
 			votes = append(votes, m)
+		case pb.MsgApp:
+			// The entry that it follows may be in this Ready's write.
+			appends = append(appends, m)
 		case pb.MsgReadIndexResp:
 			m.Index = new(c.readIndex(m.GetIndex()))
 			c.route(m)
 		default:
 			c.route(m)
 		}
+	}
+	for _, m := range appends {
+		c.route(m)
 	}
 	c.afterWrite(votes)
 	for _, rs := range rd.ReadStates {
@@ -311,7 +319,9 @@ func (c *Core) route(m *pb.Message) {
 		c.send(to, raftMessage{m})
 		// If it was lost, the next probe is rejected and it is sent again.
 		c.raft.ReportSnapshot(to, raft.SnapshotFinish)
-	case !c.send(to, raftMessage{m}) && c.leads():
-		c.raft.ReportUnreachable(to)
+	default:
+		if c.vouch(m); !c.send(to, raftMessage{m}) && c.leads() {
+			c.raft.ReportUnreachable(to)
+		}
 	}
 }

@@ -114,8 +114,10 @@ func (c *Core) comparedUpTo(id uint64, at position) bool {
 // holdsOurData reports whether this copy could be given up for a peer's.
 func (c *Core) holdsOurData(id uint64) bool {
 	p := c.peers[id]
-	return p != nil && p.report != nil && p.report.lineage.Find(c.LineageBeside(&p.report.lineage)) == Holds
+	return p != nil && p.report != nil && p.conflictBoot != p.boot && p.report.lineage.Find(c.LineageBeside(&p.report.lineage)) == Holds
 }
+
+const leftOut = "another copy has run apart from this one, and is left out"
 
 // compare takes in a peer's lineage, and reports whether this member has given up its copy for that one.
 func (c *Core) compare(r *report) (gaveWay bool) {
@@ -127,8 +129,9 @@ func (c *Core) compare(r *report) (gaveWay bool) {
 	} else {
 		c.chosen = nil
 	}
+	forked = forked || p.conflictBoot == p.boot
 	if forked && !p.forked && c.leader != 0 {
-		c.cfg.Logger.Warn("another copy has run apart from this one, and is left out", "member", c.cfg.Name(r.id))
+		c.cfg.Logger.Warn(leftOut, "member", c.cfg.Name(r.id))
 	}
 	p.comparison = comparison{p.boot, forked, r.fit && c.ready()}
 	if !forked {

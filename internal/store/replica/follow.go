@@ -49,6 +49,11 @@ func (c *Core) admit(m *pb.Message) bool {
 			}
 			return false
 		}
+		if m.GetType() == pb.MsgApp && m.GetTerm() >= c.state.term && !c.matchesAppend(m) {
+			return false
+		}
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		return !c.leads() || m.GetTerm() != c.state.term || c.matchesAnswer(m)
 	case pb.MsgPreVote, pb.MsgVote:
 		return !c.writerIsFull() && c.considerCandidate(m)
 	case pb.MsgTimeoutNow:

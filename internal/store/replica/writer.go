@@ -75,7 +75,7 @@ func (c *Core) queueWrite(m *pb.Message) {
 		b.restart, b.saveState, c.applier.mustClose = new(c.end), true, true
 	}
 	for _, e := range m.GetEntries() {
-		b.entries = append(b.entries, wal.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Kind: uint8(e.GetType()), Data: e.GetData()})
+		b.entries = append(b.entries, stored(e))
 		b.bytes += int64(len(e.GetData()))
 		c.end = position{e.GetTerm(), e.GetIndex()}
 		if e.GetType() == pb.EntryConfChange {
