@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/skew"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -332,7 +333,17 @@ func (l *late) putInOrder(found []verdict.Verdict) {
 		l.published = max(l.published, min(found[i].From, l.lastOfReturn()))
 		if found[i].From = l.published; found[i].Status != verdict.Violated {
 			found[i].To = max(found[i].To, l.published+1)
+		} else {
+			l.endInTime(&found[i])
 		}
+	}
+}
+
+// endInTime keeps readers from taking a violation to last as long as its intervals do. Later time is for the
+// pair's next version to judge, if it has one.
+func (l *late) endInTime(v *verdict.Verdict) {
+	if past.CitedEnd(v) > l.until {
+		v.Until, v.Held = max(l.until, v.From+1), event.Range{}
 	}
 }
 

@@ -1,0 +1,58 @@
+package detect_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// a and b match from 300 to 1400 ms, and the rules change at 700. Only afterwards does a return from being retired.
+func TestALateViolationLastsOnlyWhileItsRuleDoes(t *testing.T) {
+	const pairs, all = "over: pairs, when: a.ch > 0 && b.ch > 0", "over: all, when: p.ch > 0"
+	for _, rule := range []string{pairs, all, all + ", at_least: 2", pairs + ", for: 100ms", all + ", for: 100ms"} {
+		first := "epsilon: 5ms\nrules: [{name: r, processes: [a, b], " + rule + "}]"
+		for next, end := range map[string]int64{
+			unrelated:                                     700,
+			strings.ReplaceAll(first, "> 0", "> 5"):       700,
+			strings.ReplaceAll(first, "[a, b]", "[b, c]"): 700,
+			strings.ReplaceAll(first, "> 0", ">= 1"):      1400,
+			strings.ReplaceAll(first, "[a, b]", "[b, a]"): 1400,
+		} {
+			r := newRig(t, first)
+			r.send("a", 0, ch(0))
+			r.send("b", 0, ch(0))
+			r.Retire("a")
+			r.send("b", 300, ch(1))
+			r.apply(next, 700)
+			r.send("b", 1400, ch(0))
+			r.beat(2000, "b")
+			r.pass(time.Second)
+			for _, ev := range []*event.Event{r.draft("a", 100, restarted, ch(0)), r.draft("a", 300, ch(1)), r.draft("a", 1400, ch(0)), r.draft("a", 2000)} {
+				r.offer(frameOf(ev))
+			}
+			r.finish()
+			for at := int64(350); at < 2000; at += 100 {
+				if got := r.showsViolatedAt(t0 + at*ms); got != (at < end) {
+					t.Errorf("%s, then %s: violated at %d ms: %t\n%s", first, next, at, got, r.transcript())
+					break
+				}
+			}
+		}
+	}
+}
+
+// showsViolatedAt reports whether readers take any violation to cover a time.
+func (r *rig) showsViolatedAt(at int64) bool {
+	for i, v := range r.verdicts {
+		ends := func(next *verdict.Verdict) bool { return next.Rule == v.Rule && next.From <= at }
+		if v.Status == verdict.Violated && (past.Extent(v).Meets(past.Instant(at)) || !past.Late(v) && v.From <= at && !slices.ContainsFunc(r.verdicts[i+1:], ends)) {
+			return true
+		}
+	}
+	return false
+}
