@@ -8,8 +8,18 @@ Attacking [the fix for a second bad clock](bug-second-fault-ends-doubt.md) found
 
 **Cost.** While a clock is convicted its rule reads each of its events, or each of the group's if it is fast. A chain ends no conviction, nor does a message between two convicted clocks, unless the whole group is convicted. So clocks that are slewed right unmeasured can stay in doubt.
 
-**What is left.** The doubt still ends if the leaver was not narrowly measured, if a change of rules takes it out, or if the wrong clock's process itself leaves and returns later. In the first case the leaver may have been the wrong one, and to keep the doubt would hide a good clock's violations for ever. The others need the conviction to be kept with the process.
+**Other changes of a group.** The doubt also ended if a change of rules took the measured member out, or if the wrong clock's process left and returned without it. On a real node, the first gave a false proof under a count and an `all` rule.
+A change of rules now convicts as a leaving does, and a process keeps its conviction while it is away. If the measured member is there when it returns, their dispute takes over, since more can end that.
+`TestNoChangeOfAGroupAcquitsAClock` shows it. A clock that was set right while it was away is in doubt until its next timely message or measurement, as one that had stayed is.
 
-**Not built.** To mark the clock bad for all rules would cover those two. But one measured outsider would then put in doubt a whole fleet whose clocks agree with each other.
+**What is left.** The doubt still ends if the leaver was not narrowly measured. Say that c's message reaches a 300 ms early, c leaves, and a and b hold at equal readings. Nothing measures them, and their frames take over 300 ms or have no arrivals.
 
-`TestASenderThatLeavesAcquitsNoSlowReceiver` and `TestAMeasuredMemberThatLeavesAcquitsNoClock` show the fix, and `TestAnUnmeasuredMemberThatLeavesAcquitsNoClock` the first case that is left.
+1. c was fast. a and b made a violation, and to keep the doubt would hide theirs for ever.
+2. a is slow. They never met.
+
+The evidence is the same. Only `possible` would be true of both, and with arrivals a slow clock's proofs are already withheld. So the false proof takes a fast clock whose frames are as late, a false `offset`, or a trace with no arrivals.
+A change of rules also misses a message that is saved after it, for the time before it applies.
+
+**Not built.** To mark the clock bad for all rules would be simpler. But one measured outsider would then put in doubt a whole fleet whose clocks agree with each other.
+
+`TestASenderThatLeavesAcquitsNoSlowReceiver` and `TestAMeasuredMemberThatLeavesAcquitsNoClock` show the fix, and `TestAnUnmeasuredMemberThatLeavesAcquitsNoClock` the case that is left.

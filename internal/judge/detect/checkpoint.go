@@ -347,5 +347,7 @@ func (w *watchers) visit(d *Detector, c *serial.Codec) {
 	w.presence.visit(d, c)
 	serial.Slice(c, &w.contests, func(k *event.Range) { serial.Ints(c, &k.Lo, &k.Hi) })
 	serial.Ints(c, &w.heard)
-	serial.Near(c, &w.missedTo, -1<<63)
+	if serial.Near(c, &w.missedTo, -1<<63); c.Since(22) {
+		serial.Slice(c, &w.convictions, func(v *shelvedConviction) { v.visit(c) })
+	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// leaveAfterShowing has a message between a and c show that a's clock is out. c then leaves.
-func (r *rig) leaveAfterShowing(out int64, gauge func(*event.Event)) {
+// showOut has a message between a and c show that a's clock is out.
+func (r *rig) showOut(out int64, gauge func(*event.Event)) {
 	r.send("a", 400+out, ch(0))
 	r.send("b", 400, ch(0))
 	r.send("c", 400, ch(0), gauge)
@@ -20,6 +20,11 @@ func (r *rig) leaveAfterShowing(out int64, gauge func(*event.Event)) {
 	} else {
 		r.send("c", 1001, gauge, heard(r.send("a", 1000+out)))
 	}
+}
+
+// leaveAfterShowing is showOut, after which c leaves.
+func (r *rig) leaveAfterShowing(out int64, gauge func(*event.Event)) {
+	r.showOut(out, gauge)
 	r.send("c", 1500, ends, gauge)
 	r.beat(2000, "a", "b")
 }

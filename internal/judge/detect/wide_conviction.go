@@ -1,21 +1,31 @@
 package detect
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
-// A dispute leaves a group with either of its ends. If the one that stays is known to be the wrong one, its doubt goes on.
+// A dispute leaves a group with either of its ends. If one is known to be the wrong one, its doubt goes on, or resumes when it returns.
 
 // conviction is such a doubt. It began at label since, and has been followed up to label at.
 type conviction struct {
 	track.Conviction
 	since, at int64
+	// witness is the other end, unless that has left. Where both are members, their dispute takes over.
+	witness string
 }
 
-// convict keeps what the disputes of the members that leave at the search's moment have shown of the others.
+// shelvedConviction is one that a process keeps while it has no seat under the rule.
+type shelvedConviction struct {
+	rule string
+	conviction
+}
+
+// convict keeps what the disputes of the members that leave at the search's moment have shown.
 func (d *Detector) convict(w *wide) {
 	leavers := map[string]bool{}
 	for _, m := range w.members {
@@ -24,28 +34,112 @@ func (d *Detector) convict(w *wide) {
 		}
 	}
 	for i := 0; i < len(w.members) && len(leavers) > 0; i++ {
-		t := w.members[i].track
 		for _, early := range w.members[i].ear.disputes {
-			wrong, c := early.Convicts(t, w.rule.epsilon)
-			if wrong == nil || c.Slow() && !leavers[early.Sent.Process] || !c.Slow() && !leavers[t.Name] {
+			wrong, c := convictionBy(early, w.members[i].track, w.rule.epsilon, w.moment)
+			if wrong == nil || !leavers[c.witness] && !leavers[wrong.Name] {
 				continue
 			}
-			// It may have a seat for its next run, or under the rule's next version.
-			for _, seat := range d.watchersOf(wrong).members {
-				if seat.wide.rule.name == w.rule.name {
-					seat.conviction = &conviction{c, w.moment, w.moment}
+			if leavers[c.witness] {
+				// It may be forgotten, and their dispute with it.
+				c.witness = ""
+			}
+			d.sentence(w.rule, wrong, c)
+		}
+	}
+}
+
+// convictDropped is convict for the members that new rules take out of their groups from a label on. The searches
+// may be far behind that, so it goes by the processes' own summaries.
+func (d *Detector) convictDropped(set *rules.Set, from int64) {
+	for p := range d.live {
+		w, all := p.body.(*wide)
+		if !all || p.belated() || p.successor != nil || p.until <= from {
+			continue
+		}
+		next := slices.IndexFunc(set.Rules, func(r rules.Rule) bool { return r.Name == w.rule.name })
+		if next < 0 {
+			continue
+		}
+		dropped := func(process string) bool { return !set.Rules[next].Includes(process) }
+		for m := range w.everyone {
+			if m.track.Undisputed() {
+				continue
+			}
+			m.track.Disputes(m.track.SeekFar(0, from), w.rule.epsilon, func(early track.Dispute) {
+				wrong, c := convictionBy(early, m.track, w.rule.epsilon, from)
+				switch sender := d.store.Lookup(early.Sent.Process); {
+				case wrong == nil || sender == nil || !d.seatedIn(w, sender):
+					// One with a former member was weighed when that left, and may have been answered by another.
+				case dropped(wrong.Name):
+					d.sentence(w.rule, wrong, c)
+				case dropped(c.witness):
+					// Evidence may come before the change applies.
+					c.since = min(from, newestLabel(m.track))
+					c.at = c.since
+					d.sentence(w.rule, wrong, c)
 				}
+			})
+		}
+	}
+}
+
+func (d *Detector) seatedIn(w *wide, t *track.Track) bool {
+	return slices.ContainsFunc(d.watchersOf(t).members, func(m *member) bool { return m.wide == w })
+}
+
+// convictionBy returns the end of a receiver's dispute that is known to be wrong, or nil, and its conviction from a label on.
+func convictionBy(early track.Dispute, receiver *track.Track, epsilon, from int64) (*track.Track, conviction) {
+	wrong, c := early.Convicts(receiver, epsilon)
+	if c.Slow() {
+		return wrong, conviction{c, from, from, early.Sent.Process}
+	}
+	return wrong, conviction{c, from, from, receiver.Name}
+}
+
+// sentence gives a conviction to all of a process's seats. It may have one for its next run, or under the rule's next version.
+func (d *Detector) sentence(r *rule, wrong *track.Track, c conviction) {
+	for seat := range d.seatsUnder(r.name, wrong) {
+		if c.witness == "" || seat.conviction == nil {
+			seat.conviction = new(c)
+		}
+	}
+}
+
+// seatsUnder yields a process's seats under all versions of a rule.
+func (d *Detector) seatsUnder(rule string, t *track.Track) iter.Seq[*member] {
+	return func(yield func(*member) bool) {
+		for _, seat := range d.watchersOf(t).members {
+			if seat.wide.rule.name == rule && !yield(seat) {
+				return
 			}
 		}
 	}
 }
 
+// shelveConviction keeps that of a seat which has just been given up, if the process has no other under the rule.
+func (d *Detector) shelveConviction(m *member) {
+	if m.conviction == nil {
+		return
+	}
+	for range d.seatsUnder(m.wide.rule.name, m.track) {
+		return
+	}
+	w := d.watchersOf(m.track)
+	w.convictions = append(w.convictions, shelvedConviction{m.wide.rule.name, *m.conviction})
+}
+
 // inheritConviction gives a new seat that of its process's earlier one under the same rule.
 func (d *Detector) inheritConviction(m *member) {
-	for _, seat := range d.watchersOf(m.track).members {
-		if seat.conviction != nil && seat.wide.rule.name == m.wide.rule.name {
+	for seat := range d.seatsUnder(m.wide.rule.name, m.track) {
+		if seat.conviction != nil {
 			m.conviction = new(*seat.conviction)
 		}
+	}
+	w := d.watchersOf(m.track)
+	if i := slices.IndexFunc(w.convictions, func(c shelvedConviction) bool { return c.rule == m.wide.rule.name }); i >= 0 {
+		m.conviction = new(w.convictions[i].conviction)
+		// Its absence may have lasted for days, and is not read.
+		m.conviction.at, w.convictions = max(m.conviction.at, m.since, m.wide.mute), slices.Delete(w.convictions, i, i+1)
 	}
 }
 
@@ -54,7 +148,11 @@ func (w *wide) followConvictions(h *worker, known int64) {
 	var trusted map[*track.Track]bool
 	for _, m := range w.members {
 		c := m.conviction
-		if c == nil || c.at >= known {
+		if c == nil || c.at >= min(known, w.until) {
+			continue
+		}
+		if c.witness != "" && slices.ContainsFunc(w.members, func(o *member) bool { return o.track.Name == c.witness }) {
+			m.conviction = nil
 			continue
 		}
 		if trusted == nil {
@@ -110,4 +208,10 @@ func (m *member) acquittal(h *worker, trusted map[*track.Track]bool, limit int64
 func (c *conviction) visit(codec *serial.Codec) {
 	c.Visit(codec)
 	serial.Ints(codec, &c.since, &c.at)
+	codec.String(&c.witness)
+}
+
+func (c *shelvedConviction) visit(codec *serial.Codec) {
+	codec.String(&c.rule)
+	c.conviction.visit(codec)
 }
