@@ -77,13 +77,21 @@ func (t *Track) awaitRelay(u unheard) {
 		return
 	}
 	if len(t.unheard) == mostUnheard {
-		least := slices.MinFunc(t.unheard, func(a, b unheard) int { return cmp.Compare(a.lead, b.lead) })
-		t.dropUnheard(func(o unheard) bool { return o == least })
-		t.passOver(t.At(max(least.pos, t.floor)), t.At(t.count-1), least.lead)
-		t.At(max(least.pos, t.floor)).leaveUnvetted(least.lead)
+		t.makeRoomForWait()
 	}
 	t.unheard = append(t.unheard, u)
 	t.store.listRelayed(u.missing.Process, t)
+}
+
+// makeRoomForWait drops the one that casts the least doubt. Of those that cast none it is the latest,
+// whose receipt is followed again when any of the others ends.
+func (t *Track) makeRoomForWait() {
+	epsilon, _ := t.epsilonAt(t.count - 1)
+	least := slices.MinFunc(t.unheard, func(a, b unheard) int {
+		return cmp.Or(cmp.Compare(max(a.lead, epsilon), max(b.lead, epsilon)), cmp.Compare(b.pos, a.pos))
+	})
+	t.dropUnheard(func(o unheard) bool { return o == least })
+	t.passOver(t.At(max(least.pos, t.floor)), t.At(t.count-1), least.lead)
 }
 
 func (t *Track) unheardOf(relay string, lost bool) int {
