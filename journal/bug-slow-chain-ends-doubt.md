@@ -20,3 +20,14 @@ The stories against true time found it, and then left such chains out. With them
 
 **Second opinion.** What is left is a limit: the clock that was set right is owed its violations, and the other is owed doubt. Where frames have times of arrival, the twin also needs a path that changed by as much.
 To trust is the unsafe side of that choice. The safe side would keep such a pair in doubt for good.
+
+## What a tester found in that fix
+
+| Fault | Cause | Now |
+|---|---|---|
+| With the relay in another shard, or posting late, 4 to 8 of 8 pairs were `clear` for good | The relay's last saved event stood in for its sending, so a wait of 2,000 ms counted as 644. | Such a route answers nothing, and is followed again when the sending is saved. |
+| A backtest, an export or a shard that began to copy the receiver took a chain of more hops for an answer | They were given the early chain without its route. | They get its hops, up to seven, and its waits as part of its lead. |
+
+To take the wait from the stamp's own reading would miss a step of the relay, and the Go SDK's stamps have none.
+**Cost.** A chain whose relay never saves its sending ends no doubt. The next one does.
+See `TestAChainAnswersOnlyOnceItsRelaysSendingShowsHowLongItWaited` and `TestAJudgeThatJoinsLateKnowsTheHopsOfAnEarlyChain`.

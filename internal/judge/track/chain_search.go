@@ -76,14 +76,16 @@ func (p *passage) standsIn(s event.Stamp) bool {
 	return !p.Full && s.Stream == p.Stream && s.Seq < p.Seq
 }
 
-// misled reports whether an event that stood in is among the Stamps, and the one that has since come is not sought.
+// misled reports whether an event has come that was missing from a route. So it does if one that stood in for it
+// is among the Stamps, and it is not sought itself.
 func (u *ChainSearch) misled(store *Store, q *ChainQuery) bool {
+	partial := slices.ContainsFunc(u.Routes, func(r Route) bool { return r.partial })
 	return slices.ContainsFunc(u.absent, func(p passage) bool {
-		if !slices.ContainsFunc(u.Stamps, p.standsIn) {
+		if !partial && !slices.ContainsFunc(u.Stamps, p.standsIn) {
 			return false
 		}
 		named := store.saved(p.Stamp)
-		return named.OK() && named.Point().Time < q.since
+		return named.OK() && (partial || named.Point().Time < q.since)
 	})
 }
 
@@ -129,6 +131,7 @@ func (u *ChainSearch) read(receiver *Track, q *ChainQuery, limit int) (steps int
 	for queued := len(u.unread); i < len(u.unread) && (steps < limit || limit == 0 && i < queued); i++ {
 		p := u.unread[i]
 		sent := u.enter(&p, receiver.store, q)
+		p.route.partial = p.route.partial || sent.OK() && sent.Seq() != p.Seq
 		for x := sent; x.OK() && x.Chunk.incarnation == p.Incarnation && x.Seq() > p.after && !q.excludes(x); x = x.Prev() {
 			if steps >= limit {
 				u.unread = append(u.unread, passage{event.Stamp{Stream: p.Stream, Seq: x.Seq()}, p.after, p.sender, p.route.via(x, sent)})

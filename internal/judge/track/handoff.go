@@ -39,9 +39,10 @@ func (b *handoff) visit(c *serial.Codec) {
 func (t *Track) Handoff(pos uint64, memo []byte) []byte {
 	b := handoff{memo: string(memo), unvetted: t.Unvetted(), accusation: t.exportAccusation(pos)}
 	_, b.belied = t.beliedFrom()
+	epsilon, _ := t.epsilonAt(pos)
 	t.Disputes(pos, 0, func(d Dispute) {
 		if d.relayed && d.ends >= pos || d.ends == 0 {
-			b.disputes = append(b.disputes, d)
+			b.disputes = append(b.disputes, d.handedOn(epsilon))
 		}
 	})
 	for i := range t.disputeHistories {

@@ -24,9 +24,10 @@ func (e At) DoubtBefore() *event.Doubt {
 		}
 	}
 	t.Disputes(e.Pos(), epsilon, func(d Dispute) {
-		if d.lead > 0 {
+		if d = d.handedOn(epsilon); d.lead > 0 {
 			doubt.Early = append(doubt.Early, event.EarlyMessage{
 				Process: d.Sent.Process, Incarnation: d.Sent.Incarnation, Seq: d.Sent.Seq, Time: d.Sent.Time, By: d.lead, Relayed: d.relayed,
+				Hops: d.route.hops, SparesSender: d.acquitsSender, SparesReceiver: d.acquitsReceiver,
 			})
 		}
 	})
@@ -46,7 +47,10 @@ func JoiningIn(doubt *event.Doubt) []byte {
 	}
 	for _, m := range doubt.Early {
 		sent := event.Stamp{Stream: event.Stream{Process: m.Process, Incarnation: m.Incarnation}, Seq: m.Seq, Time: m.Time, Full: true}
-		b.disputes = append(b.disputes, Dispute{Sent: sent, lead: bounds.Clamp(m.By), relayed: m.Relayed})
+		b.disputes = append(b.disputes, Dispute{
+			Sent: sent, lead: bounds.Clamp(m.By), relayed: m.Relayed, route: Route{hops: m.Hops},
+			acquitsSender: m.SparesSender, acquitsReceiver: m.SparesReceiver,
+		})
 	}
 	c := serial.Writer(handoffVersion, nil)
 	b.visit(c)

@@ -32,6 +32,11 @@ type EarlyMessage struct {
 	Time        int64  `json:"time,string"`
 	By          int64  `json:"by,string"`
 	Relayed     bool   `json:"relayed,omitempty"`
+	// Hops counts a chain's messages, if that is known.
+	Hops int64 `json:"hops,omitempty"`
+	// These say that what was known of both clocks then casts no doubt on that end.
+	SparesSender   bool `json:"spares_sender,omitempty"`
+	SparesReceiver bool `json:"spares_receiver,omitempty"`
 }
 
 // OfClock reports whether it has evidence besides messages.
@@ -51,7 +56,7 @@ func ReadDoubt(b []byte) (d *Doubt, n int, err error) {
 		return nil, 0, err
 	}
 	invalid := func(m EarlyMessage) bool {
-		return m.Process == "" || m.By <= 0 || m.By > MaxTime || m.Time < 0 || m.Time > MaxTime
+		return m.Process == "" || m.By <= 0 || m.By > MaxTime || m.Time < 0 || m.Time > MaxTime || m.Hops < 0
 	}
 	if d != nil && (min(d.Stepped, d.Gained) < -MaxTime || max(d.Stepped, d.Gained, d.Ahead) > MaxTime || d.Ahead < 0 ||
 		!(Range{Lo: d.OutLo, Hi: d.OutHi}).Valid() || slices.ContainsFunc(d.Early, invalid)) {
