@@ -12,6 +12,9 @@ Attacking [the fix for a second bad clock](bug-second-fault-ends-doubt.md) found
 A change of rules now convicts as a leaving does, and a process keeps its conviction while it is away. If the measured member is there when it returns, their dispute takes over, since more can end that.
 `TestNoChangeOfAGroupAcquitsAClock` shows it. A clock that was set right while it was away is in doubt until its next timely message or measurement, as one that had stayed is.
 
+**Exports and backtests.** A tester found that `check --from` gave `clear` for a later time, since the leaver is not among its events. A process's first event now carries its convictions (`doubt.shown`), and an early message says which end it spares.
+Only the latest conviction under each rule is remembered, and only in the shard that judges the rule. See `TestAnExportKeepsTheDoubtThatALeaverShowed`.
+
 **What is left.** The doubt still ends if the leaver was not narrowly measured. Say that c's message reaches a 300 ms early, c leaves, and a and b hold at equal readings. Nothing measures them, and their frames take over 300 ms or have no arrivals.
 
 1. c was fast. a and b made a violation, and to keep the doubt would hide theirs for ever.

@@ -10,6 +10,9 @@ func (c *checker) stand(f *frame) {
 	if f.Left != 0 {
 		c.detector.Adopt(detect.Tidings{Process: f.Process, Incarnation: f.Incarnation, NextSeq: f.Seq + uint64(f.Count), Left: true, Until: f.Left})
 	}
+	for i := 0; f.Doubt != nil && i < len(f.Doubt.Shown); i++ {
+		c.detector.Convict(f.Process, f.Doubt.Shown[i])
+	}
 	if f.Contested != (event.Range{}) {
 		c.contests = append(c.contests, detect.Tidings{Process: f.Process, Contests: []event.Range{f.Contested}})
 	}

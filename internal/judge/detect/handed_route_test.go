@@ -1,6 +1,7 @@
 package detect_test
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 
@@ -21,7 +22,7 @@ func TestAJudgeThatJoinsLateKnowsTheHopsOfAnEarlyChain(t *testing.T) {
 			r.save(sent)
 			home.send("b", 100, heard(home.send("c", 150, heard(sent))))
 			if exported {
-				exportLater(home, r, "b", 200, ch(2))
+				r.joinExport(home, home.send("b", 200, ch(2)))
 			} else {
 				copyLater(home, r)
 			}
@@ -40,20 +41,20 @@ func TestAJudgeThatJoinsLateKnowsTheHopsOfAnEarlyChain(t *testing.T) {
 	}
 }
 
-// exportLater has r begin a process with its next event, as an export from that time gives it.
-func exportLater(home, r *rig, process string, at int64, parts ...func(*event.Event)) {
-	f, foreign := frameOf(home.send(process, at, parts...)), []byte{}
-	x, _ := home.Excerpt(process, past.Selection{Period: past.Between(t0+at*ms, past.Latest)}, 0, 0)
-	var doubt *event.Doubt
+// joinExport begins a process with an event that home has saved, as check does with an export from that time.
+func (r *rig) joinExport(home *rig, first *event.Event) {
+	x, _ := home.Excerpt(first.Process, past.Selection{Period: past.Between(first.Time, past.Latest)}, 0, 0)
+	var standing event.Standing
 	for _, mark := range x.Marks {
-		if mark.Doubt != nil {
-			var err error
-			if doubt, _, err = event.ReadDoubt(mark.Doubt.AppendJSON(nil)); err != nil {
-				r.Fatal(err)
-			}
-			foreign = track.JoiningIn(doubt)
-		}
+		standing.Include(mark.Standing)
 	}
-	r.offerAll([]track.Offer{{Frame: &f, Foreign: foreign}})
-	r.streams[process] = home.streams[process]
+	doubt, _, err := event.ReadDoubt(cmp.Or(standing.Doubt, &event.Doubt{}).AppendJSON(nil))
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.offerAll([]track.Offer{{Frame: new(frameOf(first)), Foreign: track.JoiningIn(doubt)}})
+	for _, shown := range doubt.Shown {
+		r.Convict(first.Process, shown)
+	}
+	r.streams[first.Process] = stampOf(first)
 }

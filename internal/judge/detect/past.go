@@ -64,7 +64,7 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 		}
 		if x.First < x.End {
 			x.Time, x.Marks = t.At(x.First).Label(), d.Marks(process)
-			if doubt := t.At(x.First).DoubtBefore(); doubt != nil {
+			if doubt := d.doubtBefore(t.At(x.First), max(x.Time, s.From)); doubt != nil {
 				x.Marks = append(x.Marks, past.Mark{First: x.First, Last: x.First, Standing: event.Standing{Doubt: doubt}})
 			}
 			if !s.Bracketed && s.From > 0 {

@@ -15,9 +15,14 @@ import (
 type conviction struct {
 	track.Conviction
 	since, at int64
-	// witness is the other end, unless that has left. Where both are members, their dispute takes over.
+	// witness is the other end. Where both are members their dispute takes over, unless the witness has left since.
 	witness string
+	left    bool
+	// over says that it ended at label at. It is kept for exports of the time before.
+	over bool
 }
+
+func (c *conviction) holds() bool { return c != nil && !c.over }
 
 // shelvedConviction is one that a process keeps while it has no seat under the rule.
 type shelvedConviction struct {
@@ -39,10 +44,8 @@ func (d *Detector) convict(w *wide) {
 			if wrong == nil || !leavers[c.witness] && !leavers[wrong.Name] {
 				continue
 			}
-			if leavers[c.witness] {
-				// It may be forgotten, and their dispute with it.
-				c.witness = ""
-			}
+			// A witness that leaves may be forgotten, and their dispute with it.
+			c.left = leavers[c.witness]
 			d.sentence(w.rule, wrong, c)
 		}
 	}
@@ -91,15 +94,15 @@ func (d *Detector) seatedIn(w *wide, t *track.Track) bool {
 func convictionBy(early track.Dispute, receiver *track.Track, epsilon, from int64) (*track.Track, conviction) {
 	wrong, c := early.Convicts(receiver, epsilon)
 	if c.Slow() {
-		return wrong, conviction{c, from, from, early.Sent.Process}
+		return wrong, conviction{Conviction: c, since: from, at: from, witness: early.Sent.Process}
 	}
-	return wrong, conviction{c, from, from, receiver.Name}
+	return wrong, conviction{Conviction: c, since: from, at: from, witness: receiver.Name}
 }
 
 // sentence gives a conviction to all of a process's seats. It may have one for its next run, or under the rule's next version.
 func (d *Detector) sentence(r *rule, wrong *track.Track, c conviction) {
 	for seat := range d.seatsUnder(r.name, wrong) {
-		if c.witness == "" || seat.conviction == nil {
+		if c.left || !seat.conviction.holds() {
 			seat.conviction = new(c)
 		}
 	}
@@ -137,9 +140,11 @@ func (d *Detector) inheritConviction(m *member) {
 	}
 	w := d.watchersOf(m.track)
 	if i := slices.IndexFunc(w.convictions, func(c shelvedConviction) bool { return c.rule == m.wide.rule.name }); i >= 0 {
-		m.conviction = new(w.convictions[i].conviction)
-		// Its absence may have lasted for days, and is not read.
-		m.conviction.at, w.convictions = max(m.conviction.at, m.since, m.wide.mute), slices.Delete(w.convictions, i, i+1)
+		m.conviction, w.convictions = new(w.convictions[i].conviction), slices.Delete(w.convictions, i, i+1)
+		if m.conviction.holds() {
+			// Its absence may have lasted for days, and is not read.
+			m.conviction.at = max(m.conviction.at, m.since, m.wide.mute)
+		}
 	}
 }
 
@@ -148,10 +153,10 @@ func (w *wide) followConvictions(h *worker, known int64) {
 	var trusted map[*track.Track]bool
 	for _, m := range w.members {
 		c := m.conviction
-		if c == nil || c.at >= min(known, w.until) {
+		if !c.holds() || c.at >= min(known, w.until) {
 			continue
 		}
-		if c.witness != "" && slices.ContainsFunc(w.members, func(o *member) bool { return o.track.Name == c.witness }) {
+		if !c.left && slices.ContainsFunc(w.members, func(o *member) bool { return o.track.Name == c.witness }) {
 			m.conviction = nil
 			continue
 		}
@@ -159,9 +164,7 @@ func (w *wide) followConvictions(h *worker, known int64) {
 			trusted = w.trustedClocks()
 		}
 		from, to := max(c.at, w.moment), m.acquittal(h, trusted, known)
-		if c.at = to; to < known {
-			m.conviction = nil
-		}
+		c.at, c.over = to, to < known
 		if from >= to {
 			continue
 		}
@@ -173,10 +176,10 @@ func (w *wide) followConvictions(h *worker, known int64) {
 
 // trustedClocks returns those whose messages may end a conviction. If all are convicted, they need only agree with each other.
 func (w *wide) trustedClocks() map[*track.Track]bool {
-	all := !slices.ContainsFunc(w.members, func(m *member) bool { return m.conviction == nil })
+	all := !slices.ContainsFunc(w.members, func(m *member) bool { return !m.conviction.holds() })
 	trusted := make(map[*track.Track]bool, len(w.members))
 	for _, m := range w.members {
-		trusted[m.track] = all || m.conviction == nil
+		trusted[m.track] = all || !m.conviction.holds()
 	}
 	return trusted
 }
@@ -209,6 +212,7 @@ func (c *conviction) visit(codec *serial.Codec) {
 	c.Visit(codec)
 	serial.Ints(codec, &c.since, &c.at)
 	codec.String(&c.witness)
+	codec.Bools(&c.left, &c.over)
 }
 
 func (c *shelvedConviction) visit(codec *serial.Codec) {

@@ -25,6 +25,17 @@ func (d Dispute) Convicts(receiver *Track, epsilon int64) (*Track, Conviction) {
 	return wrong, c
 }
 
+// ConvictionAt returns that of a clock which is so far ahead at an event.
+func ConvictionAt(e At, ahead int64) Conviction {
+	if ahead < 0 {
+		return Conviction{-ahead, forward, standingAt(e)}
+	}
+	return Conviction{ahead, backward, standingAt(e)}
+}
+
+// Ahead returns how far ahead the clock was shown to be.
+func (c *Conviction) Ahead() int64 { return -c.way * bounds.Clamp(c.by) }
+
 // Slow reports whether the clock is behind, and not ahead.
 func (c *Conviction) Slow() bool { return c.way == forward }
 

@@ -22,6 +22,15 @@ type Doubt struct {
 	Live bool `json:"live,omitempty"`
 	// Early lists the messages and chains that reached it before they were sent.
 	Early []EarlyMessage `json:"early,omitempty"`
+	// Shown lists the errors that the messages of measured processes have shown, where those are no longer in its group.
+	Shown []Shown `json:"shown,omitempty"`
+}
+
+// Shown says that a witness's message put a clock so far ahead, while both were members under a rule.
+type Shown struct {
+	Rule    string `json:"rule"`
+	Witness string `json:"witness"`
+	Ahead   int64  `json:"ahead,string"`
 }
 
 // EarlyMessage names the event that sent one, and says by how much it was early.
@@ -58,8 +67,9 @@ func ReadDoubt(b []byte) (d *Doubt, n int, err error) {
 	invalid := func(m EarlyMessage) bool {
 		return m.Process == "" || m.By <= 0 || m.By > MaxTime || m.Time < 0 || m.Time > MaxTime || m.Hops < 0
 	}
+	outOfRange := func(s Shown) bool { return s.Ahead < -MaxTime || s.Ahead > MaxTime }
 	if d != nil && (min(d.Stepped, d.Gained) < -MaxTime || max(d.Stepped, d.Gained, d.Ahead) > MaxTime || d.Ahead < 0 ||
-		!(Range{Lo: d.OutLo, Hi: d.OutHi}).Valid() || slices.ContainsFunc(d.Early, invalid)) {
+		!(Range{Lo: d.OutLo, Hi: d.OutHi}).Valid() || slices.ContainsFunc(d.Early, invalid) || slices.ContainsFunc(d.Shown, outOfRange)) {
 		return nil, 0, errors.New("a process is missing, or a number is out of range")
 	}
 	return d, int(in.InputOffset()), nil
