@@ -1,21 +1,15 @@
-# A newcomer that restarts during `cluster add` gets no replica
+# A newcomer that restarted during `cluster add` got no replica
 
-A tester found it on real processes, at 39ddcd5e. 29ccf4dc has it too. It is open, and no fix has been tried.
+A tester found it on real processes. 29ccf4dc has it too. A fourth node was killed just as it was added, and started again after 2 s.
+The command succeeded, but the node never got a replica. A second `cluster add` changed nothing.
 
-**To reproduce.**
+**Cause.** The end of a split rightly gives nothing to members that are down. But only that, or a change of members, ever spread the replicas.
 
-1. Start three nodes with `--rebalance 2s`, a ring of 16 processes and one `neighbours` rule. No load is needed.
-2. Start a fourth, and `cluster add` it.
-3. As soon as the first node logs `nodes=4`, kill the fourth with SIGKILL. Start it again after 2 s.
+**Fix.** `Roster.Even` spreads them if that moves any. The balancer calls it while all nodes are healthy, and so does a repeated `cluster add`.
+Each such move makes the counts more even, and a swap leaves them as they are. So a node that keeps restarting causes no endless moves.
 
-The command exits 0, but 15 s later the newcomer has no `shard-*` folder. A second `cluster add` changes nothing. That happened in 2 runs of 2, and not without the restart.
+**Tests.** `TestANewcomerThatWasDownAsItsShardSplitGetsAReplica` runs real nodes. `TestANewcomerThatMissedItsSplitGetsAReplicaWhenAddedAgain` and `TestEveningOutEnds` check the roster.
 
-**Likely cause.** `Roster.Bear` ends the split, and rightly gives nothing to members that are down. But only `Bear` and `Change` call `even`, and `Change` returns before that if the members are the same. So nothing spreads the replicas when the newcomer is back.
+**Cost.** The first command still ends with the newcomer empty, as its table shows. The replicas follow within one `--rebalance`, if the volume has room. With `--rebalance 0` the command must be repeated.
 
-**Test.** `TestANewcomerThatMissedItsSplitGetsAReplicaWhenAddedAgain` shows the second `add` on the roster alone, as an expected failure.
-
-**To try.**
-
-- Have `Change` call `even` for the same members too, and return the old roster only if no seat changes.
-- Call `even` unasked when a member without a replica has been up for a while, and no shard is moving or young. A node that keeps restarting must not cause endless moves.
-- Have `cluster add` say so if it ends with a newcomer empty.
+**Also considered.** The growth could wait for the newcomer. One that never returned would then keep the cluster from rebalancing, and the command from ending.

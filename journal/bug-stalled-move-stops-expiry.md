@@ -1,28 +1,29 @@
-# A stalled move fills the disks that it leaves
+# A stalled move filled the disks that it was leaving
 
-A tester found it on real processes, at 39ddcd5e. It is open, and no fix has been tried.
+A tester found it on real processes; 29ccf4dc does not have it. Three nodes on 100 MiB volumes had history at its budget. Three more were added, and one froze as it began to copy.
+After 25 to 45 s the shard that was not moving gave 429 `disk_full` until the thaw. With default flags and all three frozen, both shards refused everything.
 
-**To reproduce.**
+**Causes.**
 
-1. Start three nodes with `--disk 85MiB`, each on its own 100 MiB tmpfs. Use 16 processes in 8 pairs, `epsilon: 1ms`, and a `neighbours` rule `a.c == b.c` that never holds.
-2. Post events with 15 kB of random hex, 90 MB in all, so that history is at its budget. Go on at 10 events a second for each process.
-3. Start three more such nodes, and `cluster add` them. When one logs `replicas_here=1`, send SIGSTOP to the first.
+1. Two old replicas were voted out, but were deleted only once the whole move had ended. They applied no more expiries, and their hard links kept all the history from before the split.
+2. A moving shard's budget came only from its future holders. One that has never reported fits anything.
+3. A replica that was moving away did not count against its node's volume.
 
-| Case | Result |
+**Fix.**
+
+- A replica is deleted once a holder confirms, through a quorum, that the group has removed it and has all its voters. It still checks first that the others hold its data, which matters after a restore.
+- A moving shard must also fit the volumes that it leaves, and counts there beside their other shards. That is the budget which it would have had by staying, so it deletes nothing more. `--disk` still counts only the replicas that stay.
+
+**Tests.** `TestHistoryGoesOnExpiringWhileAMoveStalls` runs real nodes with hard links, with one newcomer stuck and with three. Both fail without the fix.
+In the tester's runs nothing is refused now, and no volume passes 77%. A stalled move was also restarted, reversed, backed up and restored, and lost nothing.
+
+`TestAMovingShardHasTheRoomOfWhicheverDisksCanSave` had full volumes that were exactly the size of their history, and demanded twice that as the budget. That is this fault.
+Other files now fill those volumes, and it demands the same.
+
+**Cost.** A move to larger volumes raises the budget only when it ends. Without hard links, what a leaving replica shares is still taken for linked, so a long stall can refuse events there.
+
+| Also considered | Why not |
 |---|---|
-| As above | After 25 to 45 s, the shard that is not moving gives 429 `disk_full` until the thaw. One old volume is full. 2 runs of 2. |
-| No `--disk`, and all three frozen | Both shards refuse everything. 2 of 2. |
-| None frozen | It passes. |
-| As above, on 29ccf4dc | Nothing is refused, and the volumes level at 89%. So this is a regression. 1ab37122 has it already. |
-
-**Likely causes.** They come from `status`, the folders' sizes and the code.
-
-1. Two old replicas are voted out, but `awaitRelease` deletes them only once the whole move is settled. They apply no more expiries, and their hard links pin the history from before the split. So the other shard's expiry frees nothing, and `held.measure` takes those bytes for other programs' files.
-2. `sizesOf` takes a moving shard's budget from its future holders. One that has never reported is `quota.Unknown`, which fits anything. So the budget is that of `--disk`, however small the volumes in use.
-
-**Test.** `TestAShardWhoseNewcomersAreFrozenExpiresBeforeItsVolumesFill` shows the second cause, as an expected failure. The first has no test: it needs small volumes with hard links, which the node tests' disks lack.
-
-**To try.**
-
-- Release a replica once its removal from the group is committed. Keep the `findLeft` check, since after a restore that copy may hold what the others need.
-- Until most newcomers have reported, bound the budget by the present volumes' sizes. A move to larger volumes must not expire more than staying would have.
+| Bound the budget by the present voters | On the way there are two or four of them. One small disk, or an old and a new one, would then count as a majority, and delete history. |
+| Keep the voted-out replicas as learners, so that they go on expiring | It changes how Raft's members move, and keeps both halves on every old node. |
+| Count a leaving replica's links on the disk | They vanish while it is deleted. Three nodes would then report at once that the history is stored twice. |

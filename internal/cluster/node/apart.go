@@ -41,7 +41,7 @@ func (v *view) voters(shard int) []uint64 {
 func (v *view) lived() *placement.Roster {
 	r := v.roster
 	for shard, seats := range v.roster.Shards {
-		if len(seats.Coming) == 0 {
+		if len(seats.Coming) == 0 || slices.Contains(v.released, shard) {
 			continue
 		}
 		voters := v.voters(shard)

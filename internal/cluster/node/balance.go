@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -40,7 +41,7 @@ func (t tally) ratesSince(earlier tally) (rates []float64) {
 }
 
 // balance measures each shard's rate of events, and parts busy shards that share
-// a node, or splits one. It moves nothing while any member or shard is out of touch.
+// a node, or splits one. It gives a member that was down its share. It moves nothing while any member or shard is out of touch.
 func (n *Node) balance(ctx context.Context) {
 	for before, ok := n.awaitTally(ctx); ok && ctxtime.Sleep(ctx, n.cfg.Rebalance); {
 		now, counted := n.awaitTally(ctx)
@@ -48,20 +49,37 @@ func (n *Node) balance(ctx context.Context) {
 			return
 		}
 		v := n.view.Load()
+		if next := v.roster.Even(); next != v.roster && n.mayMove(ctx, next) {
+			n.cfg.Log.Info("moving replicas to a node that was passed over")
+			n.propose(ctx, v, next)
+			before = now
+			continue
+		}
 		if len(before.events) != len(v.roster.Shards) || v.roster.Moving() > 0 {
 			before = now
 			continue
 		}
 		rates := now.ratesSince(before)
 		if next := v.roster.Balance(rates); next != v.roster && slices.Max(rates) >= busyRate {
-			n.cfg.Log.Info("moving replicas to even out the load", "events_per_second", rates)
-			n.propose(ctx, v, next)
+			if n.mayMove(ctx, next) {
+				n.cfg.Log.Info("moving replicas to even out the load", "events_per_second", rates)
+				n.propose(ctx, v, next)
+			}
 		} else if shard, found := v.roster.TooLarge(rates); found && n.strains(ctx, v, shard) {
 			n.cfg.Log.Info("splitting a busy shard", "shard", shard, "events_per_second", rates)
 			n.propose(ctx, v, v.roster.Divide(v.layout.Cut(shard, 0.5)))
 		}
 		before = now
 	}
+}
+
+// mayMove reports whether moves that nobody has ordered fit their volumes.
+func (n *Node) mayMove(ctx context.Context, next *placement.Roster) bool {
+	fits, err := n.affords(ctx, next)
+	if !fits && err == nil {
+		n.cfg.Log.Info("not moving replicas, since a volume has no room for another")
+	}
+	return fits
 }
 
 // strains reports whether a shard is both large and busy enough to be split.

@@ -10,7 +10,7 @@ import (
 func TestAMovingShardHasTheRoomOfWhicheverDisksCanSave(t *testing.T) {
 	const kept = 300 << 20
 	volume := func(free uint64) quota.Report {
-		return quota.Disk{Free: free, Total: free + kept, Kept: []uint64{kept}}.Report()
+		return quota.Disk{Free: free, Total: 100 << 30, Kept: []uint64{kept}}.Report()
 	}
 	roomy, full, copying := volume(60<<30), volume(0), quota.Unknown
 	copying.Room = 0

@@ -72,7 +72,7 @@ func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Con
 			return out, errNotServing
 		}
 		epoch := h.Epoch()
-		if request, ok := any(q.Request).(tieRequest); !h.Serving() && (!ok || !request.suitsTie(h)) {
+		if !h.Serving() && !h.answersAnyway(q.Request) {
 			return out, errNotServing
 		}
 		if out.Declined = q.IfSound && !h.sound(); out.Declined {
@@ -86,6 +86,15 @@ func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Con
 		}
 		return out, err
 	})
+}
+
+// answersAnyway reports whether a request suits a replica that is not serving.
+func (h *held) answersAnyway(request any) bool {
+	if r, ok := request.(tieRequest); ok {
+		return r.suitsTie(h)
+	}
+	_, ok := request.(diskQuery)
+	return ok
 }
 
 // ask tries the shard's replicas in turn, this node's first.
@@ -208,11 +217,13 @@ func (n *Node) handleCalls() {
 	askDigest.Handle(n.calls, n.tellDigest)
 	askStanding.Handle(n.calls, n.tellStanding)
 	tellBehind.Handle(n.calls, n.hearBehind)
+	askSpare.Handle(n.calls, n.tellSpare)
 	soundCall.handle(n, func(*held, context.Context, none) (none, error) { return false, nil })
 	progressCall.handle(n, (*held).progress)
 	wishCall.handle(n, (*held).wish)
 	saveCall.handle(n, (*held).save)
 	diskCall.handle(n, (*held).tellDisk)
+	footprintCall.handle(n, (*held).tellFootprint)
 	deliveredCall.handle(n, (*held).tellDelivered)
 	backlogCall.handle(n, (*held).tellBacklogs)
 	holdUpCall.handle(n, (*held).holdUp)
@@ -237,6 +248,7 @@ func (n *Node) handleCalls() {
 	spreadCall.handle(n, (*held).takeRules)
 	membersCall.handle(n, (*held).changeMembers)
 	settledCall.handle(n, (*held).settled)
+	removedCall.handle(n, (*held).removed)
 	birthCall.handle(n, (*held).birth)
 	strainCall.handle(n, (*held).strain)
 	countCall.handle(n, (*held).count)

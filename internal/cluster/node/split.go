@@ -156,6 +156,12 @@ func (n *Node) grow(ctx context.Context, v *view) {
 		if after, err := birthCall.ask(ctx, n, r.Born(), false); err == nil {
 			next = r.Bear(after, n.down()...)
 		}
+	} else if next != r {
+		if fits, err := n.affords(ctx, next); err != nil {
+			return
+		} else if !fits {
+			next = r.Grown()
+		}
 	}
 	if next != r {
 		n.propose(ctx, v, next)

@@ -228,7 +228,9 @@ func (r *Roster) Change(add, drain string, down ...uint64) (*Roster, error) {
 	} else if drain != "" {
 		return nil, fmt.Errorf("%s is not a member", drain)
 	}
-	if slices.Equal(next.Members, r.Members) {
+	if same := slices.Equal(next.Members, r.Members); same && add != "" {
+		return r.Even(down...), nil
+	} else if same {
 		return r, nil
 	}
 	if left := len(next.staying()); left < min(Replicas, len(r.staying())) {
@@ -236,6 +238,15 @@ func (r *Roster) Change(add, drain string, down ...uint64) (*Roster, error) {
 	}
 	next.even(down...)
 	return next, nil
+}
+
+// Even gives their share to members that were down when the replicas were last spread. It returns r itself if there are none, or while shards are moving.
+func (r *Roster) Even(down ...uint64) *Roster {
+	next := r.next()
+	if next.even(down...); r.Moving() > 0 || next.underWay() == 0 {
+		return r
+	}
+	return next
 }
 
 // even spreads the replicas. The halves of a split that is under way must stay together.

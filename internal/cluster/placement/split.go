@@ -92,6 +92,11 @@ func (r *Roster) Grow(l *Layout) *Roster {
 	if next := r.Balance(l.Sizes()); next != r {
 		return next
 	}
+	return r.Grown()
+}
+
+// Grown ends the growth.
+func (r *Roster) Grown() *Roster {
 	next := r.next()
 	next.Wanted = 0
 	return next

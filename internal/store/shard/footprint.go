@@ -3,6 +3,8 @@ package shard
 import (
 	"fmt"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -15,12 +17,59 @@ type Footprint struct {
 	Expired, Kept uint64
 	// Overhead is what no expiry of history frees: checkpoints, rules, predicates and totals.
 	Overhead uint64
+	// Steps are where the kept history begins, and where it can be cut.
+	Steps []Step
+}
+
+// Step is a point in the log. The halves of a split have the same ones up to there.
+type Step struct {
+	At           time.Duration
+	Entry, Bytes uint64
+}
+
+func (k *mark) step() Step { return Step{k.at, k.nextEntry, k.bytes()} }
+
+func (m *Machine) showSteps() {
+	r, shown := &m.retention, m.steps()
+	if len(shown) == len(r.marks)+1 && shown[0] == r.expired.step() && shown[len(r.marks)] == r.newest().step() {
+		return
+	}
+	all := []Step{r.expired.step()}
+	for _, k := range r.marks {
+		all = append(all, k.step())
+	}
+	m.gauges.steps.Store(&all)
+}
+
+func (m *Machine) steps() []Step {
+	if shown := m.gauges.steps.Load(); shown != nil {
+		return *shown
+	}
+	return nil
+}
+
+// PartedBy stands in for PartedAt if an earlier release made the split, and so left no record. It errs
+// by up to a step, and only upwards, so that nothing expires which fits.
+func (f Footprint) PartedBy(relative Footprint) uint64 {
+	return min(f.firstApart(relative), relative.firstApart(f))
+}
+
+// firstApart returns the end of the step after the last that a relative has too, or 0 if they keep nothing in common.
+func (f Footprint) firstApart(relative Footprint) uint64 {
+	end := f.Expired + f.Kept
+	for _, s := range slices.Backward(f.Steps) {
+		if slices.ContainsFunc(relative.Steps, func(theirs Step) bool { return theirs.At == s.At && theirs.Entry == s.Entry }) {
+			return end
+		}
+		end = s.Bytes
+	}
+	return 0
 }
 
 // Footprint describes the machine as of its newest entry.
 func (m *Machine) Footprint() Footprint {
 	g := &m.gauges
-	return Footprint{g.expired.Load(), g.bytes.Load(), g.overhead.Load()}
+	return Footprint{g.expired.Load(), g.bytes.Load(), g.overhead.Load(), m.steps()}
 }
 
 // overheadBytes counts two checkpoints, since the old one stays while the new is written.

@@ -45,15 +45,26 @@ type Report struct {
 	Room, Fits uint64
 	// Loan is most of the free space that is not its own part.
 	Loan uint64
-	// Others and Shared are as in Disk, for the node's other replicas.
-	Others []uint64
+	// Size is the budget that suits the volume, for all of the node's replicas together.
+	Size uint64
+	// Beside is the node's other replicas, and Staying those of them that are not moving away.
+	Beside, Staying Others
+}
+
+// Others is as in Disk, without the reporting replica.
+type Others struct {
+	Kept   []uint64
 	Shared uint64
 }
 
-// Unknown stands for a replica that has never answered. It gives no reason to expire anything.
-var Unknown = Report{Room: unbounded, Fits: unbounded}
+// Others describes all replicas but the first.
+func (d Disk) Others() Others { return Others{d.Kept[1:], d.Shared} }
 
-func (d Disk) stored() (bytes uint64) {
+// Unknown stands for a replica that has never answered. It gives no reason to expire anything.
+var Unknown = Report{Room: unbounded, Fits: unbounded, Size: unbounded}
+
+// Stored is the room that the history takes.
+func (d Disk) Stored() (bytes uint64) {
 	for _, kept := range d.Kept {
 		bytes += kept
 	}
@@ -61,7 +72,7 @@ func (d Disk) stored() (bytes uint64) {
 }
 
 // Advice is the largest --disk under which history expires before the free space runs out.
-func (d Disk) Advice() uint64 { return d.lessReserve(d.stored() + d.ownPart(d.Free)) }
+func (d Disk) Advice() uint64 { return d.lessReserve(d.Stored() + d.ownPart(d.Free)) }
 
 func (d Disk) ownPart(bytes uint64) uint64 { return bytes / max(d.Sharers, 1) }
 
@@ -72,23 +83,30 @@ func (d Disk) lessReserve(room uint64) uint64 {
 // Report sums up the disk.
 func (d Disk) Report() Report {
 	r := Unknown
-	if r.Others, r.Shared = d.Kept[1:], d.Shared; d.Total == 0 {
+	if r.Beside, r.Staying = d.Others(), d.Others(); d.Total == 0 {
 		return r
 	}
 	size := d.lessReserve(d.ownPart(d.Total))
-	r.Fits = share(usable(max(size-min(size, d.Overhead), leastRoom)), r.Others, d.Linked)
+	r.Size = usable(max(size-min(size, d.Overhead), leastRoom))
+	r.Fits = Others{r.Beside.Kept, d.Linked}.share(r.Size)
 
 	// A large shard needs more of the free space than a small one, since it refuses at a part of its ceiling.
 	own := float64(d.Kept[0])
-	part := max(1/float64(len(d.Kept)), own/max(float64(d.stored()), own, 1))
+	part := max(1/float64(len(d.Kept)), own/max(float64(d.Stored()), own, 1))
 	room := own + part*float64(d.Free)
 	r.Room = uint64(max(room-part*float64(reserveOf(d.Total)), room/2))
 	r.Loan = uint64((1 - part) * float64(d.Free/4*3))
 	return r
 }
 
+// Takes reports whether so many more bytes leave the reserve free.
+func (d Disk) Takes(bytes uint64) bool { return d.Total == 0 || bytes <= d.lessReserve(d.Free) }
+
+// Holds reports whether the volume is large enough for all of the history, with a tenth to spare before any expires.
+func (d Disk) Holds() bool { return shard.BudgetFor(d.Stored()) < usable(d.Report().Size) }
+
 // least is the replica's part of its node's leastRoom.
-func (r Report) least() uint64 { return leastRoom / uint64(len(r.Others)+1) }
+func (r Report) least() uint64 { return leastRoom / uint64(len(r.Beside.Kept)+1) }
 
 // Lacks reports whether the disk would fill before history expires.
 func (d Disk) Lacks(f Flags, s Sizes) bool {
@@ -105,19 +123,33 @@ type Sizes struct{ Budget, Limit, Ceiling, Loan uint64 }
 // Sizes heeds the flags on every node, but of the disks only a majority. To expire or refuse
 // what two replicas can keep would turn one node's fault into that of all three.
 func (f Flags) Sizes(reports []Report) Sizes {
-	var fits, rooms, loans []uint64
+	var rooms, loans []uint64
 	budget, limit, least, fullest := uint64(unbounded), uint64(unbounded), uint64(leastRoom), uint64(0)
 	for _, r := range reports {
 		budget, limit = min(budget, r.allows(f.Disk)), min(limit, r.allows(f.DiskLimit))
-		fits, rooms, loans = append(fits, r.Fits), append(rooms, r.Room), append(loans, r.Loan)
+		rooms, loans = append(rooms, r.Room), append(loans, r.Loan)
 		if least = min(least, r.least()); r.Room >= r.least() {
 			fullest = min(cmp.Or(fullest, r.Room), r.Room)
 		}
 	}
-	limit = min(limit, ofMajority(fits))
+	limit = min(limit, Fits(reports))
 	budget = min(budget, limit)
 	// The fullest disk does bound the growth past the budget.
 	return Sizes{budget, limit, max(least, fullest, min(budget/9*10, ofMajority(rooms))), ofMajority(loans)}
+}
+
+// Fits returns the largest budget that suits a shard's volumes. It disregards one that is smaller than most.
+// But to hold more shards than the others is no fault of a node's, and no cure would bring it back, so each gets its share.
+func Fits(reports []Report) uint64 {
+	var fits, sizes []uint64
+	for _, r := range reports {
+		fits, sizes = append(fits, r.Fits), append(sizes, r.Size)
+	}
+	budget, usual := ofMajority(fits), ofMajority(sizes)
+	for _, r := range reports {
+		budget = min(budget, r.Beside.share(max(r.Size, usual)))
+	}
+	return budget
 }
 
 // Unmeasured returns the sizes before any disk has reported. They have no ceiling.
@@ -127,7 +159,7 @@ func (f Flags) Unmeasured() Sizes {
 }
 
 func (r Report) allows(flag uint64) uint64 {
-	return share(usable(min(cmp.Or(flag, unbounded), unbounded)), r.Others, r.Shared)
+	return r.Staying.share(usable(min(cmp.Or(flag, unbounded), unbounded)))
 }
 
 // ofMajority returns the most that a majority reach.
@@ -140,10 +172,10 @@ func ofMajority(sizes []uint64) uint64 {
 func usable(size uint64) uint64 { return size / 10 * 9 }
 
 // share returns one replica's part of a node's budget: an equal one, and more where the others need less.
-func share(budget uint64, others []uint64, countedAgain uint64) uint64 {
-	budget += shard.BudgetFor(countedAgain)
-	takers := uint64(len(others) + 1)
-	for _, kept := range slices.Sorted(slices.Values(others)) {
+func (o Others) share(budget uint64) uint64 {
+	budget += shard.BudgetFor(o.Shared)
+	takers := uint64(len(o.Kept) + 1)
+	for _, kept := range slices.Sorted(slices.Values(o.Kept)) {
 		if shard.BudgetFor(kept) < budget/takers {
 			budget, takers = budget-shard.BudgetFor(kept), takers-1
 		}

@@ -106,7 +106,7 @@ func TestNoOtherFileChangesWhatExpires(t *testing.T) {
 		var alone, crowded []Report
 		for range 1 + r.IntN(4) {
 			d := Disk{Kept: []uint64{size(), size()}[r.IntN(2):], Overhead: size(), Free: size(), Sharers: r.Uint64N(4)}
-			d.Total = d.stored() + d.Overhead + d.Free
+			d.Total = d.Stored() + d.Overhead + d.Free
 			alone = append(alone, d.Report())
 			d.Free >>= r.UintN(30)
 			crowded = append(crowded, d.Report())
@@ -144,5 +144,23 @@ func TestADiskLacksRoomOnlyIfItWouldFillBeforeHistoryExpires(t *testing.T) {
 		if got := d.Lacks(Flags{}, Flags{}.Sizes(thrice(d))); got != want {
 			t.Errorf("beside %d MiB of other files: %t", others/mib, got)
 		}
+	}
+}
+
+func TestANodeWithTwoShardsLowersTheBudgetAsIfItHadTheUsualVolumeAtLeast(t *testing.T) {
+	volume := func(total uint64, kept ...uint64) Report { return Disk{Total: total * mib, Kept: kept}.Report() }
+	usual := volume(100, 60*mib)
+	whole := Fits([]Report{usual, usual, usual})
+	for total, want := range map[uint64]uint64{10: whole / 2, 100: whole / 2, 300: whole} {
+		if got := Fits([]Report{usual, volume(total, 60*mib, 60*mib), usual}); got != want {
+			t.Errorf("on %d MiB the budget is %d MiB, not %d", total, got/mib, want/mib)
+		}
+	}
+}
+
+func TestADiskWithLessRoomThanItsReserveStillTakesASmallShard(t *testing.T) {
+	laptop := Disk{Total: 500 << 30, Free: 900 * mib}
+	if !laptop.Takes(400*mib) || laptop.Takes(800*mib) || !(Disk{}).Takes(1<<40) {
+		t.Error("it should take up to half of what is free, or anything if that is unknown")
 	}
 }

@@ -3,14 +3,13 @@ package node
 import (
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node/quota"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 )
 
 func TestAShardWhoseNewcomersAreFrozenExpiresBeforeItsVolumesFill(t *testing.T) {
 	const volume, kept = 100 << 20, 60 << 20
-	bug, flags := knownbug.Open(t, "stalled-move-stops-expiry"), quota.Flags{Disk: 10 << 30}
+	flags := quota.Flags{Disk: 10 << 30}
 	small := quota.Disk{Free: volume - kept, Total: volume, Kept: []uint64{kept}}.Report()
 	seats := placement.Seats{Holders: []uint64{4, 5, 6}, Coming: []uint64{4, 5, 6}, Leaving: []uint64{1, 2, 3}}
 	budget := func(newcomer quota.Report) uint64 {
@@ -22,6 +21,6 @@ func TestAShardWhoseNewcomersAreFrozenExpiresBeforeItsVolumesFill(t *testing.T) 
 	frozen := quota.Unknown
 	frozen.Room = 0
 	if got := budget(frozen); got > volume {
-		bug.Shows("the budget is %d MiB, on volumes of %d", got>>20, volume>>20)
+		t.Errorf("the budget is %d MiB, on volumes of %d", got>>20, volume>>20)
 	}
 }
