@@ -429,7 +429,7 @@ func (g *guest) close(d *Detector, e track.At, fresh bool) {
 	}
 	if j := g.rule.join; g.lists != nil {
 		g.lists.holdings.Cover(&g.open)
-	} else if j.registry != nil && !j.register(d, &g.open, 0) {
+	} else if j.registry != nil && !g.fileClosed(d) {
 		if !g.loose && g.End != forever {
 			// It is too far ahead, but has no successor. So it can wait among the open ones, for as long as its guest stays.
 			g.shelveOpen()

@@ -13,6 +13,14 @@ func (j *join) register(d *Detector, s *registry.Interval, e rules.Element) bool
 	return j.registry.Add(s, e)
 }
 
+// fileClosed keeps the guest's interval that has just closed, and reports whether it could.
+func (g *guest) fileClosed(d *Detector) bool {
+	j := g.rule.join
+	park := func() bool { return !g.loose && !g.pending && j.registry.Park(&g.open, len(j.guests)) }
+	// To register one that is far ahead goes over all guests, and may make room to park it.
+	return park() || j.register(d, &g.open, 0) || park()
+}
+
 // clearRegistry tells the registry how far the guests have come.
 func (j *join) clearRegistry(d *Detector) {
 	n := len(j.guests)

@@ -36,7 +36,9 @@ type Registry struct {
 	// closed is a ring of the intervals numbered from oldest up to next, in order of arrival.
 	closed       []entry
 	oldest, next uint64
-	// newest is the latest end of any, and dropped of those that are gone. front is a label
+	// ahead has those that are not yet in the ring, in order of arrival.
+	ahead []*parked
+	// newest is the latest end of any in the ring, and dropped of those that are gone. front is a label
 	// that several processes have reached.
 	newest, dropped, front int64
 	// room is how many more are filed before the next clearing.
@@ -118,7 +120,10 @@ func (g *Registry) Empty() {
 }
 
 // DropClosed drops all the closed intervals.
-func (g *Registry) DropClosed() { g.oldest, g.dropped = g.next, max(g.dropped, g.newest) }
+func (g *Registry) DropClosed() {
+	g.unpark(math.MaxInt64)
+	g.oldest, g.dropped = g.next, max(g.dropped, g.newest)
+}
 
 // Node lists an open interval, whose memory stays the caller's.
 type Node struct {
@@ -158,6 +163,11 @@ func (g *Registry) Renumber(indexes []int32) {
 			s.Track = indexes[s.Track]
 		}
 	}
+	for _, s := range g.ahead {
+		if s.Track != forgotten {
+			s.Track = indexes[s.Track]
+		}
+	}
 }
 
 // FarAhead reports whether an interval that ends at a label is too far past the front to be kept.
@@ -169,6 +179,7 @@ func (g *Registry) Clear(all, running []int64, live int, reach int64) {
 	n := len(all)
 	slices.Sort(all)
 	g.front, g.room = all[max(n-2-live/16, 0)], fewestEach*n/2
+	g.unpark(g.front + MostAhead)
 	running = append(running, g.front)
 	slices.Sort(running)
 	for ; g.next-g.oldest > uint64(fewestEach*n); g.oldest++ {
@@ -281,6 +292,9 @@ func (g *Registry) Visit(c *serial.Codec, tracks int) {
 			g.push(&s, e)
 		}
 		last = s
+	}
+	if c.Since(22) {
+		g.visitAhead(c, tracks)
 	}
 }
 
