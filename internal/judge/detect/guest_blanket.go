@@ -167,7 +167,7 @@ func (d *Detector) raiseBlurred(g *guest, blurred []*guest) bool {
 		}
 		stays := skew.MayStaySkewed(own.Clock(), other.Clock())
 		if !stays && spare > 0 {
-			shown, read := shownAt([2]track.At{own, other}, g.rule.epsilon)
+			shown, read := shownAt([2]track.At{own, other}, g.rule.epsilon, math.MinInt64)
 			stays, spare = shown != nil, spare-read
 		}
 		if stays {
@@ -203,17 +203,20 @@ func (p *pair) takeOverClocks(last [2]track.At) {
 	for s, e := range last {
 		p.floor[s] = p.floorAtStart(s, e, last[1-s])
 	}
-	p.shown, _ = shownAt(last, p.rule.epsilon)
+	p.shown, _ = shownAt(last, p.rule.epsilon, math.MinInt64)
 }
 
 // shownAt returns the skew that a pair would have kept by two events, and how many cells it read. It sweeps
-// again from where neither clock was blurred. If that is long ago, it begins with a new pair's estimate.
-func shownAt(last [2]track.At, epsilon int64) (shown *skew.Shown, read int) {
+// again from where neither clock was blurred. If that is many cells ago, or before a label, it begins with an estimate.
+func shownAt(last [2]track.At, epsilon, since int64) (shown *skew.Shown, read int) {
 	const mostCells = 256
 	cells := [][2]track.At{last}
 	blurred := func(e track.At) bool { return e.Clock().MayHide() || e.Clock().Coarse(epsilon) }
 	for len(cells) < mostCells && (blurred(last[0]) || blurred(last[1])) {
 		s := laterSide(last[0].Label(), last[1].Label())
+		if last[s].Label() < since {
+			break
+		}
 		if last[s] = last[s].Prev(); !last[s].OK() {
 			break
 		}

@@ -38,7 +38,7 @@ func (p *pair) listen(h *worker, s int, work func(*hearing, *inquiry) bool) bool
 func (p *pair) hearRelayed(h *worker, c *cursor, s int) bool {
 	if !p.begun && !p.followed && !c.prev[1-s].OK() && c.next[1-s].OK() {
 		// Nothing is judged before the other process begins, and one review will then do for all.
-		p.recall(c)
+		p.recall(h, c)
 		return true
 	}
 	e := c.next[s]
@@ -82,7 +82,7 @@ func (p *pair) lookBack(h *worker, c *cursor) bool {
 			p.setDispute(s, track.Suspect(c.prev[s], p.track[1-s], p.rule.epsilon))
 		}
 	}
-	p.recall(c)
+	p.recall(h, c)
 	return true
 }
 
