@@ -4,9 +4,10 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// letOvertake starts a later version of an `all` rule, if p holds it up only to wait for a silent member that it lacks.
+// letOvertake starts a later version of an `all` rule, if p holds it up only to wait for a silent member that it can do without.
 // They then run side by side.
 func (d *Detector) letOvertake(p *predicate) {
 	silent := p.waits[0]
@@ -14,13 +15,55 @@ func (d *Detector) letOvertake(p *predicate) {
 		return
 	}
 	for before := p; before.successor != nil; before = before.successor {
-		if next := before.successor; next.since < next.until && !d.needsMember(next, silent) {
-			before.successor, next.parked = nil, false
-			d.list(next)
-			d.schedule(next)
-			return
+		next := before.successor
+		if next.since >= next.until {
+			continue
+		}
+		if d.needsMember(next, silent) {
+			if !next.counts() || !p.body.(*wide).standsAtEndOf(silent) || !next.body.(*wide).wentPast(next.since) {
+				continue
+			}
+			d.makeWay(p, next.since)
+		}
+		before.successor, next.parked = nil, false
+		d.list(next)
+		d.schedule(next)
+		return
+	}
+}
+
+// standsAtEndOf reports whether the search has judged all that it can without a member.
+func (w *wide) standsAtEndOf(t *track.Track) bool {
+	return !w.dozing && !slices.ContainsFunc(w.members, func(m *member) bool { return w.begun && m.track == t && w.moment < m.label })
+}
+
+// wentPast reports whether some member's events reach well beyond a label.
+func (w *wide) wentPast(label int64) bool {
+	for m := range w.everyone {
+		if !absent(m.track) && newestLabel(m.track)-RaggedEnd > label {
+			return true
 		}
 	}
+	return false
+}
+
+// makeWay calls the rest of p's time a gap, since a version with its name goes on from a label. Otherwise a violation
+// would seem to last until then. The search itself stays where it is, and what it finds is displaced.
+func (d *Detector) makeWay(p *predicate, to int64) {
+	if !p.begun {
+		return
+	}
+	if p.open() {
+		to = min(to, p.body.(*wide).nextChange())
+	}
+	d.outOfTurn(p, func(h *worker) {
+		p.publish(h)
+		if from := max(p.frontier().ViolatedTo, p.lastFrom); from < to {
+			v := p.emit(h, new(uncertain(verdict.Gap)), from)
+			v.To, v.Ended = to, p.open()
+		}
+	})
+	d.endings.raise(hashOf(p.name), to)
 }
 
 func (d *Detector) needsMember(p *predicate, t *track.Track) bool {
