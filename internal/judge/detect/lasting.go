@@ -20,7 +20,7 @@ import (
 //
 // A change of the rule cuts a stretch, and a part that is too short is a gap. So does a change of an `all`
 // rule's members, but there the earlier parts count towards a possible violation, and each later part is a
-// violation of its own. A count waits four epsilons for a member that may stand in. Messages count only
+// violation of its own. A count waits up to four epsilons for a member that may stand in. Messages count only
 // between the predicate's own processes.
 
 // A stretch waits proofPatience for its proof, once its time has surely passed. But its verdict is due within 10 s of

@@ -147,6 +147,10 @@ func (t *Tracker) decided(s *stretch, final bool) bool {
 	case s.live:
 		// A proof counts no time of an earlier set of members.
 		earliestProof := max(s.To, s.From+t.Length)
+		if s == t.group.of {
+			// The sweep may be waiting at its end.
+			earliestProof = max(earliestProof, t.at-longestLag)
+		}
 		return s.long && (s.overdue || s == t.group.of && t.group.unprovable || t.tooLate(s, earliestProof))
 	}
 	return s.long || s.doubt != (Doubt{}) || !s.linked && !s.reaches(t.at)
