@@ -27,11 +27,14 @@ type starts struct {
 	latest             int64
 	ref                uint64
 	bounded, unbounded bool
+	// bare says that none has any bounds, not even such as can only refute.
+	// stamped says that each has an HLC.
+	bare, stamped bool
 }
 
 func sumStarts(cites []cite) starts {
 	first, _ := cites[0].start.Clock().Primary()
-	s := starts{time: math.MinInt64, all: track.StartAt(cites[0].start), latest: math.MinInt64, ref: first.Ref, bounded: true, unbounded: true}
+	s := starts{time: math.MinInt64, all: track.StartAt(cites[0].start), latest: math.MinInt64, ref: first.Ref, bounded: true, unbounded: true, bare: true, stamped: true}
 	for i := range cites {
 		p := cites[i].start.Point()
 		bound, ok := provingBound(cites[i].start)
@@ -39,6 +42,7 @@ func sumStarts(cites []cite) starts {
 		s.time, s.latest = max(s.time, p.Time), max(s.latest, cites[i].latest)
 		s.all = s.all.Join(track.StartAt(cites[i].start))
 		s.bounded, s.unbounded = s.bounded && ok && bound.Ref == s.ref, s.unbounded && !ok
+		s.bare, s.stamped = s.bare && !cites[i].start.Clock().Bounded(), s.stamped && !p.HLC.IsZero()
 		if s.hlc.Less(p.HLC) {
 			s.hlc = p.HLC
 		}
@@ -64,14 +68,24 @@ func (s *starts) earliestEnd(c *cite, epsilon int64) int64 {
 // passedBy says how an interval's end is known to follow all the starts, in a way
 // that leaves nothing to test.
 func (s *starts) passedBy(c *cite, epsilon int64) proof {
-	p := c.end.Point()
 	switch {
 	case s.earliestEnd(c, epsilon) > s.latest:
 		return byBounds
-	case s.unbounded && s.all.Precedes(c.peak, c.end.Clock(), epsilon) && (p.HLC.IsZero() || !p.HLC.Less(s.hlc)):
+	case s.unbounded && s.all.Precedes(c.peak, c.end.Clock(), epsilon) && s.unheardOf(c):
 		return byDeclaration
 	}
 	return unproven
+}
+
+// unheardOf reports whether HLCs show that no message leads from an interval's end to any start.
+func (s *starts) unheardOf(c *cite) bool {
+	hlc := c.end.Point().HLC
+	return hlc.IsZero() || !hlc.Less(s.hlc)
+}
+
+// allow reports whether, for want of bounds, nothing can show that an interval ended before any of the starts.
+func (s *starts) allow(c *cite, epsilon int64) bool {
+	return s.bare && !c.end.Clock().Bounded() && s.time-c.peak <= epsilon && s.unheardOf(c) && (s.stamped || c.end.Point().HLC.IsZero())
 }
 
 // thinCrowd marks the ends that follow every start, so that judge need not test
@@ -82,7 +96,7 @@ func (h *worker) thinCrowd(cites []cite, r *rule) (growing int) {
 	patient := h.mayGrow(cites)
 	for i := range cites {
 		c := &cites[i]
-		c.followsAll = s.passedBy(c, r.epsilon)
+		c.followsAll, c.allowed = s.passedBy(c, r.epsilon), s.allow(c, r.epsilon)
 		if patient && c.followsAll == unproven && !c.closed && c.end.Point().Time-s.all.Latest(c.end.Clock()) <= r.reach() {
 			growing = i
 		}
@@ -100,6 +114,9 @@ var inOrder = func() (indexes [crowd]int) {
 	}
 	return indexes
 }()
+
+// needsOnlyProof reports whether the end of number i can rule out no start.
+func needsOnlyProof(cites []cite, i int) bool { return len(cites) > crowd && cites[i].allowed }
 
 // rivals returns the intervals whose starts the end of number i must be tested against.
 func (h *worker) rivals(cites []cite, i int) []int {

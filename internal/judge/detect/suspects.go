@@ -106,7 +106,7 @@ func (s *suspects) list(cites []cite, x int, epsilon int64) {
 	s.begin(cites, x)
 	s.sum(cites)
 	for i := range cites {
-		if s.all.passedBy(&cites[i], epsilon) == unproven {
+		if s.all.passedBy(&cites[i], epsilon) == unproven && !s.all.allow(&cites[i], epsilon) {
 			s.ends = append(s.ends, i)
 		}
 	}
