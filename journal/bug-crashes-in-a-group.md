@@ -61,7 +61,7 @@ So a group gives up exactness once it is **swamped**, with more pairs raised or 
 - A blanket was lifted from its last clash on, by clocks of a round later. A path that had recovered meanwhile then hid kept skew.
 - Good clocks were blamed when the cluster's time moved their labels apart, which hid a violation. Those still get their pairs.
 
-Of 300 further logs with stray clocks, 6 differ, against 12 with no blankets. Two are the seal's, as above. Four have clear time where the pair keeps `skew`, and all have a path that has slowed. In those that were read, the clocks were truly within epsilon. That is not checked by a test.
+Of 300 further logs with stray clocks, 6 differ, against 12 with no blankets. Two are the seal's, as above. Four have clear time where the pair keeps `skew`, and all have a path that has slowed. [Further logs](bug-slow-drift-loses-skew.md) showed that such time can be falsely clear.
 
 ## Seals and returns
 

@@ -72,4 +72,4 @@ A third of 600 towers were cut off for 25 s, at 50,000 changes a second under `-
 
 ## Ten thousand members join at once
 
-They joined within 6 s, on three nodes with three shards, and made 2,000 changes a second. All shared four cores of a busy host, perhaps with other tests. From about 4 s on, an unrelated pair got no verdict for the remaining 36 s, and 9,298 `Flush` calls had not returned after 15 s. The nodes used 2 to 2.5 cores, and up to 1.2 GB. That is one run, and its cause is not known.
+They joined within 6 s, on three nodes with three shards, and made 2,000 changes a second. All shared four cores of a busy host, perhaps with other tests. From about 4 s on, an unrelated pair got no verdict for the remaining 36 s, and 9,298 `Flush` calls had not returned after 15 s. The nodes used 2 to 2.5 cores, and up to 1.2 GB. [The cause of that hang](bug-early-return-raises-pairs.md) is fixed.

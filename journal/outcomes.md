@@ -47,7 +47,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K31 | Thousands of a `pairs` group crash | Fixed: [crashes-in-a-group](bug-crashes-in-a-group.md), `TestMembersInTroubleTogetherCostByTheirNumber`. |
 | K32 | A fleet of mostly bad clocks falls behind | Known issue, as K30. |
 | K33 | A large group's backlog makes verdicts 43 s late | Fixed: [group-backlog-raises-all-pairs](bug-group-backlog-raises-all-pairs.md). **Not settled:** the four cases at that entry's end. |
-| K34 | 10,000 members join at once, and `Flush` hangs | Such joins are late, as K30. **Not settled:** the hang [showed again](bug-late-under-load.md#ten-thousand-members-join-at-once) on four cores. It has no known cause, and no test. |
+| K34 | 10,000 members join at once, and `Flush` hangs | Such joins are late, as K30. The hang is fixed: [early-return-raises-pairs](bug-early-return-raises-pairs.md), `TestMembersThatReturnLongBeforeTheRestCostByTheirNumber`. |
 | K35 | A member's troubles cost all its pairs | Fixed for most. Known issue: [crashes-in-a-group](bug-crashes-in-a-group.md). |
 | K36 | Six nodes under faults, or a long pause, are late | Known issue, as K30. |
 | K37 | Other loads that are not held | Known issue, as K30. |
