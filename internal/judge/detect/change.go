@@ -61,7 +61,7 @@ func (d *Detector) floorOf(counts func(*rule) bool, floor int64) int64 {
 		}
 		if l, ok := p.body.(*late); ok && l.resumes && l.begun {
 			// It may have passed over a violation that lasts, which the pair's present version must then report.
-			floor = max(floor, l.until)
+			floor = max(floor, l.gapEnd())
 		}
 	}
 	for j := range d.joins {

@@ -33,6 +33,8 @@ type late struct {
 	// opens then, from the positions in unswept, and what lasts beyond.
 	resumes bool
 	unswept [2]uint64
+	// resumesAt is just after that moment, if l goes further to learn the length of a stretch that began in the gap.
+	resumesAt int64
 	// lasting names each side's interval that does so. It is known once that side has passed,
 	// which is waited for until deadline. After that, both may report one violation.
 	lasting  [2]opened
@@ -141,7 +143,20 @@ func (l *late) leaveTo(p *pair, tracks []*track.Track) (until int64) {
 	for s, t := range tracks {
 		l.unswept[s] = p.next[slices.Index(p.track[:], t)]
 	}
-	return p.mute + 1
+	if l.resumesAt = 0; !p.rule.duration.set {
+		return p.mute + 1
+	}
+	l.resumesAt = p.mute + 1
+	return max(min(l.resumesAt+p.rule.stretchReach(), p.term), l.resumesAt)
+}
+
+// gapEnd returns the label from which l reports nothing that begins.
+func (l *late) gapEnd() int64 { return min(cmp.Or(l.resumesAt, forever), l.until) }
+
+// followedOut reports whether l is past the gap's end, with no stretch from before that yet to be reported.
+func (l *late) followedOut() bool {
+	end := l.gapEnd()
+	return end < l.until && l.hasDecided() && l.at >= end && l.held == nil && (l.stretches == nil || l.stretches.UndecidedFrom() >= end)
 }
 
 // resumesFrom reports whether p is a late predicate that relies on its pair at a label or later.
@@ -161,10 +176,18 @@ func (d *Detector) refitLate(from int64, kept map[*rule]bool) {
 		if versions == nil {
 			versions = d.pairsAt(from)
 		}
-		l, until := p.body.(*late), from
-		l.resumes = false
+		l := p.body.(*late)
 		next := versions[identify(l.rule.name, l.name.Processes)]
-		if next != nil && next.rule.judgesLike(l.rule, l.tracks()) && next.mute < l.until {
+		alike := next != nil && next.rule.judgesLike(l.rule, l.tracks())
+		if l.gapEnd() <= from {
+			// The change may cut the stretch that it follows.
+			if !alike {
+				d.end(p, from)
+			}
+			continue
+		}
+		until := from
+		if l.resumes = false; alike && next.mute < l.gapEnd() {
 			until, l.passed, l.lasting = l.leaveTo(next, l.tracks()), [2]bool{}, [2]opened{}
 		}
 		d.end(p, until)
@@ -261,7 +284,7 @@ func (d *Detector) handOver(l *late) {
 	if !l.yields || partner.After(0) >= l.limit[s] {
 		return
 	}
-	rest := &late{first: l.first, limit: l.limit, resumes: l.resumes, unswept: l.unswept, lasting: l.lasting, passed: l.passed, deadline: l.deadline, lost: l.lost, untold: l.untold}
+	rest := &late{first: l.first, limit: l.limit, resumes: l.resumes, resumesAt: l.resumesAt, unswept: l.unswept, lasting: l.lasting, passed: l.passed, deadline: l.deadline, lost: l.lost, untold: l.untold}
 	rest.first[s] = partner.After(0)
 	end := partner.At(partner.After(0) - 1).Label()
 	d.judgeLate(rest, partner, owedTime{l.rule, l.tracks(), max(l.since, end-1), l.until}, d.running(partner))
@@ -282,8 +305,8 @@ func (l *late) stopAt(t *track.Track, pos uint64, label int64) {
 	s := slices.Index(l.track[:], t)
 	l.limit[s] = min(l.limit[s], pos)
 	if end := label + l.rule.reach(); end < l.until {
+		l.resumes = l.resumes && end >= l.gapEnd()
 		l.endBy(end)
-		l.resumes = false
 	}
 }
 
@@ -294,14 +317,14 @@ func (l *late) run(h *worker) bool {
 		h.noteSeek(l.track[1-l.side()], l.mute)
 	}
 	for s, t := range l.track {
-		if l.resumes && !l.findLasting(s, l.until-1) && !t.Closed() && h.now < l.deadline {
+		if l.resumes && !l.findLasting(s, l.gapEnd()-1) && !t.Closed() && h.now < l.deadline {
 			l.waits[0] = t
 			return false
 		}
 	}
 	before := len(h.verdicts)
 	more := l.pair.run(h)
-	done := h.turn.retires || l.deserted() || l.spent()
+	done := h.turn.retires || l.deserted() || l.spent() || l.followedOut()
 	l.yields = !done && l.inTheWay()
 	h.turn.retires = done || l.yields
 	if h.turn.retires {
@@ -342,8 +365,8 @@ func (l *late) putInOrder(found []verdict.Verdict) {
 // endInTime keeps readers from taking a violation to last as long as its intervals do. Later time is for the
 // pair's next version to judge, if it has one.
 func (l *late) endInTime(v *verdict.Verdict) {
-	if past.CitedEnd(v) > l.until {
-		v.Until, v.Held = max(l.until, v.From+1), event.Range{}
+	if past.CitedEnd(v) > l.gapEnd() {
+		v.Until, v.Held = max(l.gapEnd(), v.From+1), event.Range{}
 	}
 }
 
@@ -365,7 +388,7 @@ func (l *late) inTheWay() bool {
 }
 
 // spent reports whether no event could give it more to judge, so that it need not wait for one.
-func (l *late) spent() bool { return l.mute >= l.until && l.task == none && l.held == nil }
+func (l *late) spent() bool { return l.mute >= l.gapEnd() && l.task == none && l.held == nil }
 
 // lastOfReturn returns the label of P's last event so far, before any further return.
 func (l *late) lastOfReturn() int64 {
@@ -392,7 +415,7 @@ func (l *late) findLasting(s int, label int64) bool {
 // resumesInSkew reports whether a side's events around the end begin a skew window. The pair then reports only what outlasts that too.
 func (l *late) resumesInSkew(s int, last, next track.At) bool {
 	partner := l.track[1-s]
-	beside := partner.Ready(partner.LastBy(l.until - 1))
+	beside := partner.Ready(partner.LastBy(l.gapEnd() - 1))
 	return blamesBetween(last, next) || beside.OK() && skew.Agree(next.Clock(), beside.Clock(), l.rule.epsilon) == skew.Skewed
 }
 
@@ -403,7 +426,7 @@ func (l *late) owesDoubt(from, to int64) bool {
 
 // isNews reports whether a verdict cites intervals that the pair itself does not judge.
 func (l *late) isNews(v *verdict.Verdict) bool {
-	if l.lost != nil && max(v.From, v.To-1) <= l.lost.told {
+	if l.lost != nil && max(v.From, v.To-1) <= l.lost.told || l.resumesAt != 0 && v.From >= l.resumesAt {
 		return false
 	}
 	if v.Folded || len(v.Intervals) == 0 {
@@ -414,8 +437,8 @@ func (l *late) isNews(v *verdict.Verdict) bool {
 		if saved && (pos < l.first[s] || pos >= l.limit[s]) {
 			return false
 		}
-		if saved && l.resumes && pos >= l.unswept[s] && v.From >= l.until-1 {
-			if e := l.track[s].At(pos); e.OK() && e.Label() == l.until-1 {
+		if saved && l.resumes && pos >= l.unswept[s] && v.From >= l.gapEnd()-1 {
+			if e := l.track[s].At(pos); e.OK() && e.Label() == l.gapEnd()-1 {
 				return false
 			}
 		}
@@ -440,6 +463,6 @@ func (l *late) visit(d *Detector, c *serial.Codec) {
 	c.Bools(&l.resumes, &l.passed[0], &l.passed[1])
 	serial.Optional(c, &l.lost, func(lost *lostTime) { lost.visit(c) })
 	if c.Since(22) {
-		serial.Ints(c, &l.untold.Lo, &l.untold.Hi)
+		serial.Ints(c, &l.untold.Lo, &l.untold.Hi, &l.resumesAt)
 	}
 }
