@@ -28,19 +28,7 @@ func TestACountsStretchIsOnTimeUnderAWideEpsilon(t *testing.T) {
 				r := newRig(t, "epsilon: 3s\nrules: [{name: r, over: all, "+anyTwoOfThree+", for: 2s, when: p.ch == 1}]")
 				for at := int64(0); at < story.due+9500; at += 500 {
 					for i, process := range []string{"a", "b", "c"} {
-						var parts []func(*event.Event)
-						if at == 0 {
-							parts = append(parts, ch(0))
-						}
-						if at == 0 && bounded {
-							parts = append(parts, offBy(0))
-						}
-						for _, match := range story.matches[i] {
-							if side := slices.Index(match[:], at); side >= 0 {
-								parts = append(parts, ch(int64(1-side)))
-							}
-						}
-						r.send(process, at, parts...)
+						r.send(process, at, partsAt(at, story.matches[i], bounded)...)
 					}
 					r.pass(500 * time.Millisecond)
 				}
@@ -50,4 +38,20 @@ func TestACountsStretchIsOnTimeUnderAWideEpsilon(t *testing.T) {
 			})
 		}
 	}
+}
+
+// partsAt describes the event of a member that matches in some times.
+func partsAt(at int64, matches [][2]int64, bounded bool) (parts []func(*event.Event)) {
+	if at == 0 {
+		parts = append(parts, ch(0))
+	}
+	if at == 0 && bounded {
+		parts = append(parts, offBy(0))
+	}
+	for _, match := range matches {
+		if side := slices.Index(match[:], at); side >= 0 {
+			parts = append(parts, ch(int64(1-side)))
+		}
+	}
+	return parts
 }
