@@ -14,4 +14,7 @@ That left 8 of 3,000 stories failing, for a second cause. Under `for`, a leaver'
 **Tests.** `TestAShortHoldResolvesNoViolationThatTrulyGoesOn` runs a real judge against true time, and also requires the alert to resolve once no member is left. It failed for about 50 of 1,000 seeds, and passes 4,500. `TestStatusNamesARuleWhoseGroupHasNoVerdictYet` covers the nodes.
 They replace two tests that were expected to fail, whose empty status was written by hand. That status rightly resolves an alert, so no fix could pass them.
 
-**Cost.** One more list in the status. While an earlier release answers for the rule's shard, the list lacks the rule.
+**A regression.** A tester then found that the alert of a group of 70 never resolved while members came and went every 50 ms. Such brief, clear sets get no verdict, and the empty status had been all that ended the alert.
+The status now also says when one was last clear. To publish the first of them would not do: an overtaken version's end, or expired verdicts, can leave the alert undecided after it. `TestAnAlertResolvesThoughItsLargeGroupNeverRests` shows it.
+
+**Cost.** Two more fields in the status. While an earlier release answers for the rule's shard, the list lacks the rule.

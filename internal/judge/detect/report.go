@@ -33,6 +33,8 @@ type Report struct {
 	listed   map[Standing]int
 	// Grouped names the `all` rules that have a group to judge. One may do so for long before its first verdict.
 	Grouped []string
+	// BrieflyClear has, for such a rule, the start of the newest clear time that got no verdict because its set of members was brief.
+	BrieflyClear map[string]int64
 	// Waits lists the processes that are waited for, longest first.
 	Waits []Wait
 	// Clocks lists the newest bounds of each running process that has any.
@@ -89,7 +91,7 @@ type SlowClock struct {
 // Report describes the detector, with a limit on Troubled and on
 // Waits. Its cost grows with the number of predicates.
 func (d *Detector) Report(limit int) Report {
-	r := Report{Processes: len(d.store.Saving()), listed: map[Standing]int{}}
+	r := Report{Processes: len(d.store.Saving()), listed: map[Standing]int{}, BrieflyClear: map[string]int64{}}
 	waiting, doubtful := make([]int, len(d.store.Tracks)), map[*track.Track]int{}
 	for p := range d.live {
 		if d.lingers(p) {
@@ -103,7 +105,7 @@ func (d *Detector) Report(limit int) Report {
 			continue
 		}
 		if p.rule.over == rules.All && !d.outlived(p.lastVersion()) {
-			r.Grouped = append(r.Grouped, p.rule.name)
+			r.addGroup(p)
 		}
 		d.countDoubtful(p, doubtful)
 		if r.Predicates++; len(silent) > 0 {
@@ -138,6 +140,13 @@ func (d *Detector) Report(limit int) Report {
 	slices.SortStableFunc(r.Waits, func(a, b Wait) int { return cmp.Compare(b.Silence, a.Silence) })
 	r.Waits = r.Waits[:min(len(r.Waits), limit)]
 	return r
+}
+
+func (r *Report) addGroup(p *predicate) {
+	r.Grouped = append(r.Grouped, p.rule.name)
+	if w, all := p.body.(*wide); all && w.roster != nil && w.roster.brieflyClear > r.BrieflyClear[p.rule.name] {
+		r.BrieflyClear[p.rule.name] = w.roster.brieflyClear
+	}
 }
 
 // silentAmong lists the processes whose silence holds p up. An `all` rule waits for its slowest member, and will then wait for the next.

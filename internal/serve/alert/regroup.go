@@ -9,7 +9,7 @@ import (
 
 // An `all` rule's group ends whenever its members or its rule change, which does not show that its violation is over.
 // The episode is then undecided. It stands until a later group is clear, or the rule is dropped or has no group.
-// No verdict says that a group has no successor, so the status is asked.
+// No verdict says that a group has no successor, nor that a large and brief one was clear, so the status is asked.
 
 // leaveUndecided notes that a subject is about to let go of its episode, though it was not found clear.
 func (b *book) leaveUndecided(m *member, now time.Time) {
@@ -42,6 +42,9 @@ func (b *book) decide(rule string, from int64, now time.Time) {
 func (b *book) pollUndecided(status *api.Status, whole bool, now time.Time) {
 	if len(b.undecided) == 0 {
 		return
+	}
+	for rule, from := range status.BrieflyClear {
+		b.decide(rule, int64(from), now)
 	}
 	troubled := map[string]bool{}
 	for _, p := range slices.Concat(status.Violated, status.LastViolated, status.Uncertain) {
