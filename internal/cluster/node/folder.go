@@ -79,7 +79,9 @@ func openFolder(cfg *Config) (f folder, _ error) {
 			cfg.Dir, owner, cfg.Address)
 	}
 	f.used, f.intact = true, len(copies) == len(rosterFiles) && bytes.Equal(copies[0], copies[1])
-	f.opened, err = placement.ParseRoster(stored)
+	if f.opened, err = placement.ParseRoster(stored); err == nil {
+		f.markIfRestored(cfg)
+	}
 	return f, err
 }
 

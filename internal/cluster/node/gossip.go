@@ -81,8 +81,9 @@ func (n *Node) fetchNews(ctx context.Context, address string) (news, error) {
 	defer cancel()
 	v := n.view.Load()
 	q := newsQuery{v.rosterVersion(), v.rules.Version, v.digest}
-	if v.roster != nil && v.roster.Unstarted {
-		q.Roster-- // The peer may have the same version without that mark.
+	// The peer may have the same version without that mark, which shows something only if it has a shard.
+	if r := v.roster; r != nil && r.Unstarted && r.Held(r.ID(address)) > 0 {
+		q.Roster--
 	}
 	return askNews.Call(ctx, n.calls, address, q)
 }
@@ -104,7 +105,10 @@ func (n *Node) sendRoster(address string) {
 }
 
 func (n *Node) hearRoster(_ context.Context, roster *placement.Roster) (none, error) {
-	n.learn(news{Roster: roster})
+	// One of the same version could only take away the mark of a restore, and its sender may have no shard. See fetchNews.
+	if own := n.view.Load().roster; own == nil || roster == nil || !own.Unstarted || roster.Version != own.Version {
+		n.learn(news{Roster: roster})
+	}
 	return false, nil
 }
 

@@ -111,6 +111,30 @@ func (c *Config) checkRestoredPeers(own *placement.Roster) error {
 		"empty it and restore again with --peers %s, or start it this once with --peers %[2]s", c.Dir, restored, given)
 }
 
+// markIfRestored goes by the shards' logs, since the fourth release drops the roster's marks even at a start that saves nothing.
+func (f *folder) markIfRestored(cfg *Config) {
+	id, adopted := f.opened.ID(cfg.Address), 0
+	if f.opened.FromBackup || id == 0 {
+		return
+	}
+	for shard, seats := range f.opened.Shards {
+		adopted += head(slices.Contains(seats.All(), id) &&
+			replica.AsAdopted(replica.Config{ID: id, FS: cfg.FS, Dir: cfg.shardDir(shard), Appraise: appraise, Date: dateOf}))
+	}
+	if adopted > 0 {
+		f.opened, f.intact = f.opened.Marked(adopted == f.opened.Held(id)), false
+	}
+}
+
+// introduction is the identity that clients are told, or 0. A node with no shard has nothing
+// from which to mend its roster's mark, so it waits for the rules, which come with the identity.
+func (v *view) introduction() clusterid.ID {
+	if v.roster != nil && v.rules.Version == 0 && v.roster.Held(v.id) == 0 {
+		return 0
+	}
+	return v.cluster()
+}
+
 // nameRestored draws a restored cluster's identity. Its nodes were restored apart, so all that they
 // could agree on until now is the same for every restore of that backup.
 func (h *held) nameRestored(ctx context.Context) {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
@@ -41,8 +42,14 @@ func TestARestoredClusterThatRanOnTheFourthReleaseKeepsItsIdentity(t *testing.T)
 	// The leader has the mark in one case, and not in the other.
 	for _, ran := range [][]int{{0}, {1, 2}} {
 		members := restored(t, dir, 3)
-		for _, i := range ran {
-			members[i].editRoster(`,"unstarted":true`, "")
+		// It runs without drawing an identity, and then only some nodes have lost the mark.
+		const before, during = `,"unstarted":true`, `,"from_backup":true`
+		for _, m := range members {
+			m.editRoster(before, during)
+		}
+		stopAll(startAll(members))
+		for i, m := range members {
+			m.editRoster(during, map[bool]string{false: before}[slices.Contains(ran, i)])
 		}
 		for _, m := range startAll(members) {
 			if r := m.roster(); r.KnownAs() != r.Cluster {
@@ -63,5 +70,17 @@ func (m *member) editRoster(from, to string) {
 	}
 	if err := vfs.WriteFile(vfs.OS{}, name, vfs.Seal(bytes.Replace(stored, []byte(from), []byte(to), 1))); err != nil {
 		m.t.Fatal(err)
+	}
+}
+
+func TestFalseStartsOfTheFourthReleaseLeaveEachRestoreItsOwnIdentity(t *testing.T) {
+	t.Parallel()
+	// The fourth node has no shard, and so nothing to show that it has not run.
+	members := restored(t, takeBackup(t, startAll(plan(t, 1, 1, ring(3)))[0].Client, backup.Options{}), 4)
+	for _, m := range members {
+		m.editRoster(`,"unstarted":true`, "")
+	}
+	for _, m := range startAll(members) {
+		await.Until(t, "an identity", func() bool { r := m.roster(); return r.KnownAs() != r.Cluster })
 	}
 }

@@ -73,7 +73,7 @@ func (s sink) Gathered() {
 func (s sink) Status() ingest.Status {
 	v := s.n.view.Load()
 	if v.rules.Set == nil {
-		return ingest.Status{Cluster: v.cluster()}
+		return ingest.Status{Cluster: v.introduction()}
 	}
 	limits := s.n.clockLimits(v.rules)
 	status := ingest.Status{Cluster: v.cluster(), Epsilon: limits.Epsilon, MaxDrift: limits.MaxDrift}

@@ -10,9 +10,9 @@ func (r *Roster) KnownAs() uint64 {
 	return cmp.Or(r.Alias, r.Cluster)
 }
 
-// RestoredAs returns the cluster's own identity if it was made from a backup, or else 0.
+// RestoredAs returns the cluster's own identity if its shards must be told of its restore, or else 0.
 func (r *Roster) RestoredAs() uint64 {
-	if r.Unstarted || r.Alias != 0 {
+	if r.Unstarted || r.FromBackup {
 		return r.Cluster
 	}
 	return 0
@@ -21,8 +21,15 @@ func (r *Roster) RestoredAs() uint64 {
 // Started returns the successor of an Unstarted roster, with the given identity unless it has one.
 func (r *Roster) Started(identity uint64) *Roster {
 	next := r.next()
-	next.Alias, next.Unstarted = cmp.Or(r.Alias, identity), false
+	next.Alias, next.Unstarted, next.FromBackup = cmp.Or(r.Alias, identity), false, true
 	return next
+}
+
+// Marked is for a node that has a shard as a restore left it, and all of them if untouched. It keeps the version.
+func (r *Roster) Marked(untouched bool) *Roster {
+	marked := *r
+	marked.FromBackup, marked.Unstarted = true, r.Unstarted || untouched
+	return &marked
 }
 
 // UnmarkedBy drops Unstarted if a peer has the same version without it. The fourth release has then run that, and drawn no identity.
@@ -39,7 +46,8 @@ func (r *Roster) UnmarkedBy(peers *Roster) *Roster {
 // log still has r, so this must pass for its successor: the version is higher, and no member's number is used again.
 func (r *Roster) Restored(cluster uint64, addresses []string) *Roster {
 	next := r.next()
-	next.Cluster, next.Alias, next.Members, next.Wanted, next.Unstarted = cluster, 0, nil, 0, true
+	next.Cluster, next.Alias, next.Members, next.Wanted = cluster, 0, nil, 0
+	next.Unstarted, next.FromBackup = true, false
 	for _, address := range addresses {
 		next.admit(address)
 	}

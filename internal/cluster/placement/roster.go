@@ -35,6 +35,8 @@ type Roster struct {
 	Founding bool `json:"founding,omitempty"`
 	// Unstarted says that this version is as a restore wrote it, and so the cluster may never have run.
 	Unstarted bool `json:"unstarted,omitempty"`
+	// FromBackup says that a shard may have yet to learn of the cluster's restore. The fourth release drops this and Unstarted.
+	FromBackup bool `json:"from_backup,omitempty"`
 }
 
 // Member is one node.

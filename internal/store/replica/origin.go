@@ -15,7 +15,8 @@ import (
 // birthFile holds the folder's vfs.Birth, as of when the member was last ready.
 const birthFile = "birth"
 
-const unknownBirth = "0"
+// No folder was born at adoptedBirth, so a member that AdoptCopy has made knows that it has been put back.
+const unknownBirth, adoptedBirth = "0", "1"
 
 // origin is what a member knows of its folder, or 0.
 type origin byte
@@ -52,6 +53,21 @@ func (c *Core) readBirth() {
 	default:
 		c.birth = birth{origin: original}
 	}
+}
+
+// AsAdopted reports whether a member that is not running was made by AdoptCopy, and has logged no proposal since.
+func AsAdopted(cfg Config) bool {
+	if recorded, _ := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, birthFile)); string(recorded) != adoptedBirth {
+		return false
+	}
+	// That file stays under a release or a file system that knows no births.
+	c, err := NewCore(cfg, 0)
+	if err != nil {
+		return false // Its start will report that.
+	}
+	defer func() { _ = c.Close() }()
+	first, err := c.tracer().firstProposal(c.state.members.index+1, c.savedEnd().index)
+	return err == nil && first.Index == 0
 }
 
 func (c *Core) birthJob() *Job {

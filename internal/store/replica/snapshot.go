@@ -207,8 +207,7 @@ func RealignCopy(fsys vfs.FS, dir string, relatives []string) (*wal.Realignment,
 
 // AdoptCopy makes a folder of a Snapshot's parts that of a member of a new group, whatever members its log names.
 func AdoptCopy(fsys vfs.FS, dir string, last uint64, voters []uint64) error {
-	// No folder was born then, so the member knows that it has been put back.
-	if err := vfs.WriteFile(fsys, path.Join(dir, birthFile), vfs.Seal([]byte("1"))); err != nil {
+	if err := vfs.WriteFile(fsys, path.Join(dir, birthFile), vfs.Seal([]byte(adoptedBirth))); err != nil {
 		return err
 	}
 	state := durableState{commit: last, members: membership{index: last, voters: slices.Sorted(slices.Values(voters))}}

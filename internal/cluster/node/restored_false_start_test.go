@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node/backup"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -40,13 +39,15 @@ func TestACountHasItsRestoresGapAfterAFalseStartOfTheFourthRelease(t *testing.T)
 	for _, falseStart := range []bool{false, true} {
 		t.Run(fmt.Sprint(falseStart), func(t *testing.T) {
 			t.Parallel()
-			members, fail := restored(t, dir, 1), t.Errorf
+			members := restored(t, dir, 1)
 			if falseStart {
-				fail = knownbug.Open(t, "false-start-keeps-restore-mark").Shows
 				members[0].editRoster(`,"unstarted":true`, "")
 			}
 			if v := startAll(members)[0].firstCalmSpan(lost); v.Reason != verdict.Gap {
-				fail("the time that the restore lost is %v", v.Status)
+				t.Errorf("the time that the restore lost is %v", v.Status)
+			}
+			if r := members[0].roster(); r.KnownAs() == r.Cluster {
+				t.Errorf("it has the identity of every restore of this backup: %+v", r)
 			}
 		})
 	}
@@ -58,17 +59,16 @@ func TestAnOldRestoreLeavesNoGapAtTheUpgrade(t *testing.T) {
 	for _, replaced := range []bool{false, true} {
 		t.Run(fmt.Sprint(replaced), func(t *testing.T) {
 			t.Parallel()
-			members, fail := plan(t, 1, 1, unsizedCount), t.Errorf
+			members := plan(t, 1, 1, unsizedCount)
 			members[0].config.FS = vfs.OS{}
 			if stopAll(startAll(members)); replaced {
-				fail = knownbug.Open(t, "false-start-keeps-restore-mark").Shows
 				members[0].editRoster(`"last_id"`, `"alias":7,"last_id"`)
 			}
 			members[0].Close()
 			members[0].Client = clientOf(members)
 			upgraded := time.Now()
 			if v := startAll(members)[0].firstCalmSpan(upgraded); v.Status != verdict.Clear {
-				fail("nothing was lost, and the time is %v: %s", v.Status, v.Message)
+				t.Errorf("nothing was lost, and the time is %v: %s", v.Status, v.Message)
 			}
 		})
 	}
