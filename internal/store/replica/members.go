@@ -39,6 +39,12 @@ func (c *Core) isSilent(id uint64) bool {
 	return id != c.cfg.ID && (p == nil || c.now-p.heardAt >= c.timeout())
 }
 
+// keepsUp reports whether a follower has all that is committed, and knows of no loss.
+func (c *Core) keepsUp(id uint64) bool {
+	p := c.peers[id]
+	return !c.isSilent(id) && p.report != nil && p.report.lost == position{} && c.raft.Status().Progress[id].Match >= c.commit
+}
+
 // handOver passes the lead to whichever fit candidate holds all that is committed.
 func (c *Core) handOver(candidates []uint64) {
 	if !c.leads() || c.raft.BasicStatus().LeadTransferee != 0 {
@@ -96,7 +102,8 @@ func (c *Core) moveTowardsTarget() {
 	}
 }
 
-// removeOneOf removes a voter, a dead one for choice, if a quorum of the rest is fit.
+// removeOneOf removes a voter, a dead one for choice, if a quorum of the rest is fit. Beside a dead one it is
+// enough that they store the log, as one does that waits for its upgrade. The group depends on them already.
 func (c *Core) removeOneOf(leavers []uint64) {
 	others := slices.DeleteFunc(leavers, func(id uint64) bool { return id == c.cfg.ID })
 	if len(others) == 0 {
@@ -106,7 +113,7 @@ func (c *Core) removeOneOf(leavers []uint64) {
 	leaver := others[max(0, slices.IndexFunc(others, func(id uint64) bool { return !c.isFit(id) }))]
 	fit := 0
 	for _, id := range c.state.members.voters {
-		if id == c.cfg.ID || id != leaver && c.isFit(id) {
+		if id == c.cfg.ID || id != leaver && (c.isFit(id) || c.isSilent(leaver) && c.keepsUp(id)) {
 			fit++
 		}
 	}

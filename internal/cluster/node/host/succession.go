@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -94,6 +96,8 @@ type survey struct {
 	others map[uint64]Standing
 	voters int
 	silent []uint64
+	// learner says that the replica itself is no voter.
+	learner bool
 }
 
 // find returns another replica of which something holds, or 0.
@@ -106,9 +110,12 @@ func (s survey) find(holds func(Standing) bool) uint64 {
 	return 0
 }
 
-// alike counts the replica itself, and the others with its judge of which something holds.
+// self is the replica's own share of the voters.
+func (s survey) self() int { return int(varint.Bit(!s.learner, 1)) }
+
+// alike counts the voters: the replica itself, and the others with its judge of which something holds.
 func (s survey) alike(holds func(Standing) bool) int {
-	count := 1
+	count := s.self()
 	for _, other := range s.others {
 		if other.Own == s.own.Own && holds(other) {
 			count++
@@ -159,7 +166,7 @@ func (s survey) lender() (lender uint64) {
 
 // noneIsNewer reports whether every replica has said that it has judged no more of the log than this one.
 func (s survey) noneIsNewer() bool {
-	return len(s.others) == s.voters-1 && s.find(func(o Standing) bool { return o.Role == shard.Unopened || o.From > s.own.From }) == 0
+	return len(s.others) == s.voters-s.self() && s.find(func(o Standing) bool { return o.Role == shard.Unopened || o.From > s.own.From }) == 0
 }
 
 // inherits reports whether the replica should propose a handover that is due.
@@ -185,7 +192,7 @@ func (g *Group) survey(ctx context.Context) survey {
 			}
 		}
 	}
-	s.own, s.voters = g.Standing(), len(voters)
+	s.own, s.voters, s.learner = g.Standing(), len(voters), !slices.Contains(voters, g.cfg.Replica.ID)
 	return s
 }
 

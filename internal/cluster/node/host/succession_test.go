@@ -15,6 +15,11 @@ func surveyOf(own Standing, others ...Standing) survey {
 	return s
 }
 
+func asLearner(s survey) survey {
+	s.learner = true
+	return s
+}
+
 func rehearsing(from uint64) Standing {
 	return Standing{Standing: shard.Standing{Role: shard.Rehearsing, Own: 5, InCharge: 4, From: from}, CaughtUp: true, Checkpoint: from}
 }
@@ -30,23 +35,25 @@ func TestWhoProposesAHandoverAndWhoSavesAlone(t *testing.T) {
 		survey
 		proposes, alone bool
 	}{
-		"the only new one":                  {survey: surveyOf(rehearsing(10), old, old)},
-		"two from one checkpoint":           {survey: surveyOf(rehearsing(10), rehearsing(10), old), proposes: true},
-		"the other is catching up":          {survey: surveyOf(rehearsing(10), behind, old)},
-		"the other has met a change":        {survey: surveyOf(rehearsing(10), unsure, old)},
-		"the other is to copy":              {survey: surveyOf(rehearsing(20), rehearsing(10), old)},
-		"and the old one has died":          {survey: surveyOf(rehearsing(20), rehearsing(10))},
-		"the other is newer":                {survey: surveyOf(rehearsing(10), rehearsing(20))},
-		"a third is newer":                  {survey: surveyOf(rehearsing(10), rehearsing(10), rehearsing(20))},
-		"but cannot take over":              {survey: surveyOf(rehearsing(10), rehearsing(10), failed), proposes: true},
-		"a split that one may have applied": {survey: surveyOf(unsure, unsure)},
-		"a split that none has applied":     {survey: surveyOf(unsure, unsure, unsure), proposes: true},
-		"the heir lives":                    {survey: surveyOf(passedOver, heir, outdated)},
-		"the heir has died":                 {survey: surveyOf(passedOver, outdated), proposes: true},
-		"the second is being replaced":      {survey: surveyOf(old, rehearsing(10)), alone: true},
-		"one of two heirs has died":         {survey: surveyOf(heir, outdated), alone: true},
-		"both live":                         {survey: surveyOf(heir, heir, outdated)},
-		"all that run are new":              {survey: surveyOf(heir, passedOver)},
+		"the only new one":                           {survey: surveyOf(rehearsing(10), old, old)},
+		"two from one checkpoint":                    {survey: surveyOf(rehearsing(10), rehearsing(10), old), proposes: true},
+		"the other is catching up":                   {survey: surveyOf(rehearsing(10), behind, old)},
+		"the other has met a change":                 {survey: surveyOf(rehearsing(10), unsure, old)},
+		"the other is to copy":                       {survey: surveyOf(rehearsing(20), rehearsing(10), old)},
+		"and the old one has died":                   {survey: surveyOf(rehearsing(20), rehearsing(10))},
+		"the other is newer":                         {survey: surveyOf(rehearsing(10), rehearsing(20))},
+		"a third is newer":                           {survey: surveyOf(rehearsing(10), rehearsing(10), rehearsing(20))},
+		"but cannot take over":                       {survey: surveyOf(rehearsing(10), rehearsing(10), failed), proposes: true},
+		"a split that one may have applied":          {survey: surveyOf(unsure, unsure)},
+		"a split that none has applied":              {survey: surveyOf(unsure, unsure, unsure), proposes: true},
+		"a learner and one new voter":                {survey: asLearner(surveyOf(rehearsing(10), rehearsing(10), old))},
+		"a learner that one has not told of a split": {survey: asLearner(surveyOf(unsure, unsure, unsure))},
+		"the heir lives":                             {survey: surveyOf(passedOver, heir, outdated)},
+		"the heir has died":                          {survey: surveyOf(passedOver, outdated), proposes: true},
+		"the second is being replaced":               {survey: surveyOf(old, rehearsing(10)), alone: true},
+		"one of two heirs has died":                  {survey: surveyOf(heir, outdated), alone: true},
+		"both live":                                  {survey: surveyOf(heir, heir, outdated)},
+		"all that run are new":                       {survey: surveyOf(heir, passedOver)},
 	} {
 		if proposes := c.handoverDue() && c.inherits(); proposes != c.proposes || c.sole() != c.alone {
 			t.Errorf("%s: it proposes: %v, and saves alone: %v", name, proposes, c.sole())
