@@ -69,7 +69,10 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, 
 	if _, err := h.holdJudging(ctx, entry.Hold{Version: h.Machine.Rules().Version + 1}); err != nil {
 		return nil, err
 	}
-	_, last := h.Machine.Verdicts().Bounds()
+	last, seconded := h.SecondedEnd(ctx)
+	if !seconded {
+		return nil, errNotServing
+	}
 	parting := placement.Parting{Child: child, Common: last, Last: last, Founders: voters, Wide: wide, Rejudged: h.Machine.HasRejudged()}
 	if copied {
 		shared, after := h.Machine.Eras().Shared(kept.Ends.Eras, last), roster.Shards[child].After

@@ -16,8 +16,6 @@ import (
 // The parent's leader then commits it, and each replica forks when it applies that. Once
 // the new shard runs, the roster records where its verdicts begin, and moves it to other nodes.
 
-var birthCall = shardCall[none, uint64]{"birth", quickWait}
-
 // nursery keeps a node from both forking a shard's folder and starting on it.
 type nursery struct {
 	mu sync.Mutex
@@ -141,19 +139,11 @@ func (h *held) twin() int {
 	return -1
 }
 
-// birth returns the last verdict that the shard has from its parent.
-func (h *held) birth(context.Context, none) (uint64, error) {
-	if descent := h.Machine.Descent(); descent.Shard == h.shard {
-		return descent.Inherited, nil
-	}
-	return 0, errNotServing
-}
-
 // grow takes the next step towards the wanted number of shards.
 func (n *Node) grow(ctx context.Context, v *view) {
 	r, next := v.roster, v.roster.Grow(v.layout)
 	if r.Born() < len(r.Shards) {
-		if after, err := birthCall.ask(ctx, n, r.Born(), false); err == nil {
+		if after, agreed := n.agreedBirth(ctx, v, r.Born()); agreed {
 			next = r.Bear(after, n.down()...)
 		}
 	} else if next != r {

@@ -95,6 +95,21 @@ func (g *Group) compare(ctx context.Context, since uint64) comparison {
 	return c
 }
 
+// SecondedEnd returns the newest verdict's ordinal, once another replica has reached the same, if there is one. It waits only a little.
+func (g *Group) SecondedEnd(ctx context.Context) (last uint64, seconded bool) {
+	own := g.Answer(Question{Index: math.MaxUint64})
+	_, last = g.Machine.Verdicts().Bounds()
+	for began := g.now(); g.cfg.Alone == nil || !g.cfg.Alone(); {
+		if count(g.cfg.Replica.ID, own, g.cfg.Ask(ctx, Question{Index: own.Index})).allies > 0 {
+			return last, last == own.Verdicts
+		}
+		if g.now()-began > tieWait || !ctxtime.Sleep(ctx, commitCheck) {
+			return 0, false
+		}
+	}
+	return last, true
+}
+
 // vote compares all replicas at one entry. It waits a little for one that could break a tie.
 func (g *Group) vote(ctx context.Context, index uint64) comparison {
 	for began := g.now(); ; {

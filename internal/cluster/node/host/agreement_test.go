@@ -95,3 +95,15 @@ func TestAReplicaWithAnotherJudgeStopsAndKeepsItsState(t *testing.T) {
 		t.Errorf("it says %q, after %d repairs", why, repairs)
 	}
 }
+
+func TestTheNewestVerdictIsSecondedOnlyByAReplicaThatHasTheSame(t *testing.T) {
+	t.Parallel()
+	g, others := amid(t)
+	behind := func(a *Answer) { a.Index-- }
+	for i, answers := range [][]func(*Answer){{behind, agrees}, {behind}, {behind, differs}} {
+		others(answers...)
+		if _, seconded := g.SecondedEnd(t.Context()); seconded != (i == 0) {
+			t.Errorf("with answers %d, seconded is %v", i, seconded)
+		}
+	}
+}
