@@ -15,10 +15,20 @@ A node that still had the mark stayed unready, `waiting for the cluster's first 
 All five orders now keep one identity. `TestAnyReleaseStoresARestoredRosterAgainUntilTheClusterHasRun` and `TestARestoredClusterThatRanOnTheFourthReleaseKeepsItsIdentity` show the two halves.
 
 **Cost.** A first start asks each member once more, and waits up to 2 s for one that hangs.
-A start of 29ccf4dc counts as a run even if it had no quorum, so the restore is then as that release made them: it draws no identity, and without `--replace` a count may get no `gap` for the lost time.
 
-**Seen in the code, and left.** A cluster that 29ccf4dc restored with `--replace` tells its shards so at the upgrade, since nothing records whether it has run. A count with no `size` then has a short `gap` in place of `clear`. To guess the other way could call lost time clear.
+## A false start of the fourth release
 
-**Second opinion.** Both are open bugs. A cluster that has run has entries from after its restore, and one that had no quorum has none, so the logs differ. No fix was tried.
-`TestACountHasItsRestoresGapAfterAFalseStartOfTheFourthRelease` and `TestAnOldRestoreLeavesNoGapAtTheUpgrade` are expected to fail. They edit the roster as that release would leave it.
-So does the test of the identity above, whose cluster saves nothing first. A fix must make that one really run.
+That fix took any start of 29ccf4dc for a run, even with no quorum. The restore then drew no identity, and a count with no `size` could call the lost time `clear`.
+And a cluster that 29ccf4dc had restored with `--replace`, however long ago, got a needless `gap` at the upgrade. A second opinion found that neither is a limit, since the logs differ.
+
+**Fix.** A node that starts asks its shards' logs. If one has no proposal after the backup's last entry, the shards are told of the restore. If that is true of all, the mark is put back.
+An alias alone no longer counts as a restore. Only a peer that holds a shard can take the mark away, since one that holds none has no log to ask.
+
+`TestACountHasItsRestoresGapAfterAFalseStartOfTheFourthRelease`, `TestAnOldRestoreLeavesNoGapAtTheUpgrade` and `TestFalseStartsOfTheFourthReleaseLeaveEachRestoreItsOwnIdentity` show it.
+The test of the identity above now really runs its cluster first, as the second opinion asked. The five orders still keep one identity on the real binaries.
+
+**Cost.** A restored folder's log is opened twice at a start. A node with no shard names no cluster to clients until it has the rules.
+A node that was down all the while that the others ran on 29ccf4dc cannot know so. If it leads later, a count with no `size` gets that short `gap` once.
+
+**Wrong guesses.** The folder's `birth` file seemed enough, but it stays as the restore wrote it on a file system that keeps no births, and under the earlier releases.
+A node with no shard also took the mark away by announcing its roster, and then gave an early client the identity that was about to be replaced.

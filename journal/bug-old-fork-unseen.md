@@ -1,4 +1,4 @@
-# Open in part: a fork of the first three releases went unseen after an upgrade
+# A fork of the first three releases went unseen after an upgrade
 
 [The lineage's design](lineage.md) listed it as a limit, and a review found that it is one only in part. Backups had run apart from their cluster under one of those releases, and a log had expired at that term.
 
@@ -20,14 +20,19 @@ Both real runs now keep the copy and say so, and a node that had only lagged pas
 
 **Wrong guess.** Ticks were to give the dates, but those releases' have none. The frames' times of arrival serve instead.
 
-**What is left** needs logs with no index in common. These two runs then leave the same disks:
+**What that left** needs logs with no index in common. These two runs then leave the same disks:
 
 1. C is stopped at entry 20. A and B go on, and expire up to 50.
 2. C and a backup run apart from entry 10 to 20. Then A and B go on from 10 in the same term, and expire up to 50.
 
 C must rejoin in the first, and be kept in the second. What it gives up is older than every event that the others keep.
 The first release recorded no arrivals, and a log with no events has no date, so there the events that are given up may be newer. The senders' own times were not tried as evidence.
-To set the log aside in all these cases would leave each replica that had lagged with up to twice `--disk`.
-`TestAnOldForkIsFoundThoughTheOtherSideKeepsNothingAsOld` is expected to fail.
 
-**Second opinion.** Not a limit. To set C's log aside and rejoin is right in both runs, and costs only disk. Nor need the disks be the same: in the second run, C may hold events that the others' checkpoint has never counted. So it stays a known issue.
+**Second opinion.** Not a limit. To set C's log aside and rejoin is right in both runs, and costs only disk. Nor need the disks be the same: in the second run, C may hold events that the others' checkpoint has never counted.
+
+**The rest of the fix.** A log that ends with an early release's data is set aside before it goes, unless a peer has that entry or names its epoch (`Lineage.Proves`).
+That covers a leader's snapshot, a history that supplants it, and a folder that a move leaves behind. The last has a test only of its parts.
+`TestAnOldLogThatCannotBeComparedIsSetAsideBeforeItGoes` replaces the expected failure, which asked for the two runs to be told apart. A first try passed it and still lost the log on real nodes of ddd3f41:
+that release had not saved its commit index, so the lineage was empty. Entries beyond the lineage now count too.
+
+**Cost.** A replica that had only lagged past the others' whole log at that upgrade keeps its old one too, and names the folder. If its volume lacks the room for both, it is not refilled until you delete that.

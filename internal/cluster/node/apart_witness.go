@@ -172,7 +172,17 @@ func (n *Node) findLeft(ctx context.Context, id uint64, roster *placement.Roster
 			w.lineages = append(w.lineages, c.Lineage)
 		}
 	}
-	return w.find(own.Lineage)
+	found := w.find(own.Lineage)
+	if found != replica.Holds || len(w.lineages) == 0 || slices.ContainsFunc(w.lineages, func(l *replica.Lineage) bool { return l.Proves(own.Lineage) }) {
+		return found
+	}
+	aside, err := replica.SetAside(n.cfg.FS, n.cfg.shardDir(shard))
+	if err != nil {
+		n.cfg.Log.Warn("cannot set a log aside, so its folder is kept", "shard", shard, "error", err)
+		return replica.Unsure
+	}
+	n.cfg.Log.Warn("nothing shows that the shard has had this copy's events from before the upgrade; they are set aside", "shard", shard, "folder", aside)
+	return found
 }
 
 // These are for where the package's name is shadowed.

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+
+	"github.com/skewmon/skewmon/internal/store/vfs"
+	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
 // What an override gives up may be the last copy of something that was acknowledged. So it is not
@@ -33,11 +36,20 @@ func (c *Core) keeper(from uint64) func() error {
 	}
 }
 
+// SetAside keeps the log of a member whose folder is about to be deleted, and returns where. It may be repeated.
+func SetAside(fsys vfs.FS, dir string) (string, error) {
+	aside := path.Clean(dir) + ".aside-upgrade"
+	return aside, wal.SetAside(fsys, path.Join(dir, logDir), path.Join(aside, logDir))
+}
+
 func keepNothing() error { return nil }
 
 // keeperFor returns what must run before a batch is saved. Raft replaces only entries that were
 // never committed, unless an override lies between their term and the new ones'.
 func (c *Core) keeperFor(b *batch) func() error {
+	if b.restart != nil && c.unproven() {
+		return c.keeper(1)
+	}
 	var by position
 	if b.restart != nil {
 		by = position{b.restart.term, c.state.commit + 1}

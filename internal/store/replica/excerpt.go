@@ -80,6 +80,33 @@ func (l *Lineage) belies(other *Lineage) bool {
 	})
 }
 
+// Proves reports whether l is sure to have held the events that the other's log keeps. If an epoch has no name and
+// the logs have no entry in common, Find can only presume it, and that log must be set aside before it is given up.
+func (l *Lineage) Proves(other *Lineage) bool {
+	at := other.lastData
+	named := l.epochAt(at).first != 0 && other.epochAt(at).first != 0
+	return !other.excerpt.has(at) || l.Find(other) == Holds && (named || l.excerpt.has(at))
+}
+
+func (x *excerpt) has(index uint64) bool {
+	return slices.ContainsFunc(x.sums, func(s entrySum) bool { return s.index == index })
+}
+
+// unproven reports whether the log ends with an early release's data, of which no peer is sure to have had the same.
+func (c *Core) unproven() bool {
+	// Those releases saved the commit index late, so entries that were acknowledged may follow the lineage.
+	known := c.Lineage()
+	if whole, _ := c.tracer().extend(*known, c.savedEnd().index); whole.lastData > known.through && whole.isOld(whole.lastData) {
+		return true
+	}
+	for _, p := range c.peers {
+		if p.report != nil && p.report.lineage.Proves(c.LineageBeside(&p.report.lineage)) {
+			return false
+		}
+	}
+	return !new(Lineage).Proves(c.LineageBeside())
+}
+
 // dating is how far a search for events has read, and the date that it found. An idle log is thereby read only once.
 type dating struct {
 	index uint64

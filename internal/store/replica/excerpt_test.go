@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 	"github.com/skewmon/skewmon/internal/store/wal"
 )
@@ -82,16 +82,72 @@ func TestAnOldReleasesForkIsFoundThoughItsStartHasExpired(t *testing.T) {
 	}
 }
 
-func TestAnOldForkIsFoundThoughTheOtherSideKeepsNothingAsOld(t *testing.T) {
-	bug, backup := knownbug.Open(t, "old-fork-unseen"), run(nil, "both", 1, 1, 3)
-	forked := func(term uint64) bool {
-		own, theirs := exchange(t, oldMember(t, run(backup, "apart", term, 100, 3), 0), oldMember(t, run(backup, "group", 2, 200, 20), 10))
-		return own.forked(theirs)
+func TestALaterTermDoesNotPassForTheStartOfAnEarlierOne(t *testing.T) {
+	backup := run(nil, "both", 1, 1, 3)
+	if own, theirs := exchange(t, oldMember(t, run(backup, "apart", 3, 100, 3), 0), oldMember(t, run(backup, "group", 2, 200, 20), 10)); !own.forked(theirs) {
+		t.Error("it does")
 	}
-	if !forked(3) {
-		t.Error("a later term passes for the start of an earlier one")
+}
+
+// A leader's snapshot empties the log, and so does a history that supplants it.
+func TestAnOldLogThatCannotBeComparedIsSetAsideBeforeItGoes(t *testing.T) {
+	backup := run(nil, "both", 1, 1, 3)
+	group := run(backup, "group", 2, 200, 20)
+	for name, c := range map[string]struct {
+		log     []wal.Entry
+		expired int
+		// unsure says that its commit index was never saved.
+		unsure, kept bool
+	}{
+		"it ran apart, and the others keep nothing as old": {run(backup, "apart", 2, 100, 3), 10, false, true},
+		"it knows of no commit":                            {run(backup, "apart", 2, 100, 3), 10, true, true},
+		"it lagged, and the others have its last entry":    {group[:6], 4, false, false},
+		"it lagged, and the others have all":               {group[:6], 0, false, false},
+	} {
+		for how, giveUp := range map[string]func(*Core) *Job{
+			"a snapshot": func(c *Core) *Job {
+				c.writer.next.restart = &position{2, 10}
+				return c.writeJob()
+			},
+			"another history": func(c *Core) *Job {
+				c.abandonHistory(forcedOn)
+				c.applier.mustDiscard = false
+				return c.repairJob()
+			},
+		} {
+			member := oldMember(t, c.log, 0)
+			if c.unsure {
+				member.state.commit, member.applier.saved = 0, manifest{}
+			}
+			_, theirs := exchange(t, member, oldMember(t, group, c.expired))
+			member.peers[2] = &peer{report: &report{lineage: *theirs}}
+			if err := giveUp(member).run(); err != nil {
+				t.Fatal(err)
+			}
+			disk, last := member.cfg.FS.(*vfs.Mem), string(c.log[len(c.log)-1].Data[:20])
+			kept := slices.ContainsFunc(disk.Names(), func(name string) bool {
+				data, _ := vfs.ReadFile(disk, name)
+				return strings.Contains(string(data), last)
+			})
+			if kept != c.kept {
+				t.Errorf("%s: after %s, the disk has %v", name, how, disk.Names())
+			}
+		}
 	}
-	if !forked(2) {
-		bug.Shows("it passes for a replica that has lagged")
+}
+
+func TestALogIsSetAsideBeforeItsFolderGoes(t *testing.T) {
+	log := run(nil, "apart", 1, 1, 3)
+	disk := oldMember(t, log, 0).cfg.FS.(*vfs.Mem)
+	for range 2 {
+		if _, err := SetAside(disk, "data"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := Uproot(disk, "data"); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(disk.Names(), func(name string) bool { return strings.HasPrefix(name, "data.aside-upgrade/log/") }) {
+		t.Errorf("the disk has %v", disk.Names())
 	}
 }

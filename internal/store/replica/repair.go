@@ -70,7 +70,11 @@ func (c *Core) cutLog(byTrust bool, longest position) {
 // entries that were committed here.
 func (c *Core) abandonHistory(why string) {
 	c.cfg.Logger.Error(why + "; discarding its copy")
-	c.wipe(c.Lineage().through + 1)
+	if c.unproven() {
+		c.wipe(1)
+	} else {
+		c.wipe(c.Lineage().through + 1)
+	}
 }
 
 // wipe discards the log and the checkpoint, but sets aside the entries from an index on.
