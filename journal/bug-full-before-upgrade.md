@@ -23,3 +23,5 @@ Volumes that grew by 1 MiB at a time showed why. The test's 24 MiB needed 7 more
 The backlog's verdicts must enter the log before anything ahead of them may expire. To fold them during the replay would make a replica's verdicts depend on its own disk.
 
 **Left to try.** A log entry that has every replica replace its unsaved verdicts by a fold. It needs a new format, and a replay that can reach it without spooling them.
+
+It is no limit: the folders hold all that a right answer needs, and only room is lacking.

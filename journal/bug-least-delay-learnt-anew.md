@@ -8,3 +8,7 @@ The upgraded node has the same events in both, and a proof would be false in the
 A quick event that is still kept, but was already judged, could tell the two apart. It is not looked for, since that would read all history at the upgrade.
 
 **Second opinion.** A limit only once the quick event has expired. While it is kept, the two runs differ, and the cost of reading is no reason to call them alike. `TestQuickEventsFromBeforeAnUpgradeStillShowThatAClockIsNotSlow` is expected to fail. No fix was tried. The frozen judge could note the delays of the entries that it replays, which would mend only the newest.
+
+**Weighed again, by reading only.** The judge already mends an earlier release's account of steps at a process's next frame (`recallSteps`), and could take the least delay of the newest chunk there.
+That would reach only the events which matter least, since a delay that recent is likely to come again. Older chunks would have to be read and charged, and stop at each step and leap just as `noteLateness` does.
+A slip there gives false proofs, where the fault only withholds true ones, so it was not built.

@@ -9,3 +9,6 @@ But with 12 processes and a minute of history, that took all of the rule's budge
 It also left out `all` rules and quiet pairs. Each span is shorter than epsilon and lies between two violations, so late verdicts would be the worse fault. [A backtest](../docs/history.md) gives them on demand.
 
 `TestSkewThatTheThirdReleaseCalledClearIsCorrected` is expected to fail.
+
+**Is it a limit?** Only once the two changes have expired. In one run b's change names a's message, and the time between them is `skew`. In another it names none, and `clear` is right.
+The third release published the same in both, and the disks then differ in nothing that is kept. While the events are kept the runs differ, so it stays a known issue.
