@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node/backup"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -71,5 +72,18 @@ func TestAnOldRestoreLeavesNoGapAtTheUpgrade(t *testing.T) {
 				t.Errorf("nothing was lost, and the time is %v: %s", v.Status, v.Message)
 			}
 		})
+	}
+}
+
+// The roster is as a node leaves it that was down while the others ran on the fourth release, and now leads.
+func TestANodeThatMissedItsClustersRunLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	bug, members := knownbug.Open(t, "false-start-keeps-restore-mark"), plan(t, 1, 1, unsizedCount)
+	members[0].config.FS = vfs.OS{}
+	stopAll(startAll(members))
+	members[0].editRoster(`"last_id"`, `"from_backup":true,"last_id"`)
+	upgraded := time.Now()
+	if v := startAll(members)[0].firstCalmSpan(upgraded); v.Status != verdict.Clear {
+		bug.Shows("nothing was lost, and the time is %v: %s", v.Status, v.Message)
 	}
 }
