@@ -23,6 +23,9 @@ const (
 	surveyEvery = 50 * time.Millisecond
 	// A rehearsal lasts restsPerCopy times as long as it took to catch up, or longestRest, before a newer checkpoint is copied only to shorten it.
 	restsPerCopy, longestRest = 10, 10 * time.Minute
+	// Nothing expires in a rehearsal, so only a newer checkpoint frees room. It is copied once one of roomParts of
+	// the free space has gone. That delays a handover which is due, so then it waits for one of dueRoomParts.
+	roomParts, dueRoomParts = 5, 3
 )
 
 var errLogOnly = errors.New("its replica there does not judge during the upgrade")
@@ -94,6 +97,8 @@ type wantedCopy struct {
 type survey struct {
 	own    Standing
 	others map[uint64]Standing
+	// free is the space on the replica's volume, while it rehearses.
+	free   int64
 	voters int
 	silent []uint64
 	// learner says that the replica itself is no voter.
@@ -193,6 +198,9 @@ func (g *Group) survey(ctx context.Context) survey {
 		}
 	}
 	s.own, s.voters, s.learner = g.Standing(), len(voters), !slices.Contains(voters, g.cfg.Replica.ID)
+	if s.own.Role == shard.Rehearsing {
+		s.free, _, _ = g.cfg.Replica.FS.Space(g.cfg.Replica.Dir)
+	}
 	return s
 }
 
@@ -206,6 +214,22 @@ type succession struct {
 	rehearsed, behind bool
 	// caughtUpAt is when the rehearsal last was, and restsUntil the earliest time for another copy that is not needed.
 	caughtUpAt, restsUntil time.Duration
+	// mostFree is the most that the volume has had during the rehearsal that follows entry from.
+	from     uint64
+	mostFree int64
+}
+
+// needsRoom goes by the volume, since the node's other rehearsals fill it too.
+func (w *succession) needsRoom(s survey, due bool) bool {
+	if s.own.From != w.from || s.own.Role != shard.Rehearsing {
+		w.from, w.mostFree = s.own.From, 0
+	}
+	w.mostFree = max(w.mostFree, s.free)
+	parts := int64(roomParts)
+	if due {
+		parts = dueRoomParts
+	}
+	return w.mostFree-s.free > w.mostFree/parts
 }
 
 // want returns the checkpoint that the replica should copy, if any.
@@ -218,6 +242,8 @@ func (w *succession) want(s survey, due bool, now time.Duration) wantedCopy {
 		w.caughtUpAt = now
 	}
 	switch lender := s.lender(); {
+	case w.needsRoom(s, due) && s.serving() != 0:
+		return wantedCopy{floor: max(s.own.From, s.own.Checkpoint) + 1, lender: s.serving()}
 	case due:
 		return wantedCopy{s.others[lender].Checkpoint, lender, lender != 0}
 	case now >= w.restsUntil:
