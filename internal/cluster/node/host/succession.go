@@ -244,6 +244,9 @@ func (w *succession) want(s survey, due bool, now time.Duration) wantedCopy {
 	switch lender := s.lender(); {
 	case w.needsRoom(s, due) && s.serving() != 0:
 		return wantedCopy{floor: max(s.own.From, s.own.Checkpoint) + 1, lender: s.serving()}
+	case s.own.Checkpoint == 0 && !s.own.CaughtUp && s.serving() != 0:
+		// If its log has been begun anew, another rehearsal's checkpoint may need entries that it lacks.
+		return wantedCopy{lender: s.serving()}
 	case due:
 		return wantedCopy{s.others[lender].Checkpoint, lender, lender != 0}
 	case now >= w.restsUntil:
