@@ -79,9 +79,13 @@ func (m *witnessMark) repeats(old *witnessMark, r *rule) bool {
 
 // prolongWitness notes that p's standing witness has lasted up to a label, and whether it still does.
 func (p *predicate) prolongWitness(to int64, stands bool) {
-	for i, mark := range slices.Backward(p.rule.published) {
-		if mark.predicate == p.name.ID {
-			p.rule.published[i].to, p.rule.published[i].stands = max(mark.to, to), stands
+	p.rule.published.prolong(p.name.ID, to, stands)
+}
+
+func (p *published) prolong(predicate uint32, to int64, stands bool) {
+	for i, mark := range slices.Backward(*p) {
+		if mark.predicate == predicate {
+			(*p)[i].to, (*p)[i].stands = max(mark.to, to), stands
 			return
 		}
 	}

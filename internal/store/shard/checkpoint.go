@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
@@ -184,7 +185,18 @@ func (m *Machine) restore(state []byte) (err error) {
 		m.clusterTime = max(newest.dateReached, m.detector.ClusterTime())
 		err = m.rebuildTimes()
 	}
+	if err == nil && version < 9 {
+		err = m.detector.RecallWitnesses(m.eachRecentVerdict)
+	}
 	return err
+}
+
+// eachRecentVerdict passes on about the last recentBytes of verdicts. Every replica takes the same ones.
+func (m *Machine) eachRecentVerdict(emit func(*verdict.Verdict)) error {
+	const recentBytes = 32 << 20
+	expired, last := m.verdicts.Bounds()
+	parts := (m.spools[verdictSpool].End()-m.retention.expired.verdictEnd)/recentBytes + 1
+	return m.verdicts.Each(last-(last-expired)/parts, last, emit, nil)
 }
 
 // skipFeeders passes over the nodes whose shares of a flush an earlier release was waiting for.
