@@ -70,6 +70,22 @@ func TestAnHeirCopiesTheCheckpointThatTheNewestHasOnDisk(t *testing.T) {
 	}
 }
 
+func TestARehearsalThatUsesUpItsVolumeCopiesThoughItRests(t *testing.T) {
+	old := Standing{shard.Standing{Role: shard.Judging, Own: 4, InCharge: 4, From: 90}, true, true, 85}
+	w := succession{restsUntil: longestRest}
+	for _, step := range []struct {
+		from  uint64
+		free  int64
+		floor uint64
+	}{{10, 90, 0}, {10, 100, 0}, {10, 81, 0}, {10, 79, 11}, {85, 70, 0}, {85, 60, 0}, {85, 50, 86}} {
+		s := surveyOf(rehearsing(step.from), old)
+		s.free = step.free
+		if got := w.want(s, false, 0); got != (wantedCopy{floor: step.floor, lender: 1}) {
+			t.Errorf("at %+v it wants %+v", step, got)
+		}
+	}
+}
+
 func TestARefusalAndTheAnswersAfterItWaitUntilItIsRecorded(t *testing.T) {
 	g := &Group{outbox: outbox.New(1), unanswered: []answers{{index: 3}, {index: 5, refuses: true}, {index: 6}}}
 	for _, step := range []struct {
