@@ -26,7 +26,7 @@ func TestARehearsalFillsNoDiskWhileItsHandoverWaits(t *testing.T) {
 	second.stop()
 	second.config.Judge = shard.NextJudge
 	second.start()
-	for range 30 {
+	for range 60 {
 		s.load(5)
 		await.Until(t, "the second node to make room", func() bool { return second.disk().Used() < smallVolumeBytes/4*3 })
 	}
