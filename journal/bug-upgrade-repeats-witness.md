@@ -11,6 +11,9 @@ A tester found it, from 29ccf4dc. A count's violation had been reported, and end
 | Presume that a witness which began before the silence was published | The rule's own search may have cited another, and this one would be lost. |
 | Read all the kept verdicts | They may be gigabytes, and a rehearsal opens many checkpoints. |
 
-**Cost.** With any `all` rule, each opening of an earlier release's checkpoint reads up to 32 MiB of verdicts, and fails on damage there until that is repaired. A witness from before those, or from an earlier version of its rule, may still be repeated, as may one that has dropped out of the marks. None is lost.
+**Cost.** With any `all` rule, each opening of an earlier release's checkpoint reads up to 32 MiB of verdicts, and fails on damage there until that is repaired.
 
 `TestAWitnessThatTheLastReleasePublishedIsNotReportedAgain` shows it, on checkpoints that 29ccf4dc wrote.
+
+**Still open.** A witness is repeated once if its verdict lies before those 32 MiB, has expired, or is of an earlier version of its rule. None is lost. `TestAWitnessThatTheLastReleasePublishedLongAgoIsNotReportedAgain` is expected to fail.
+Left to try: mark a witness that still stands from the checkpoint itself, and find an older one through the index by time.

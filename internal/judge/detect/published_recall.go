@@ -33,7 +33,7 @@ func (d *Detector) RecallWitnesses(each func(emit func(*verdict.Verdict)) error)
 			delete(standing, v.ID)
 		}
 		// An earlier version of the rule may have had another condition.
-		if len(v.Intervals) == 0 || v.From < r.tenure.since {
+		if len(v.Intervals) == 0 || v.From < r.since {
 			return
 		}
 		mark := r.markOf(v)
