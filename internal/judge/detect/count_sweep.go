@@ -300,14 +300,19 @@ func (s *countSweep) doubtAfter(m *member, e, next track.At, class uint16) int64
 
 // doubt makes a member doubtful from a label up to an event, or for good.
 func (s *countSweep) doubt(member int32, doubt, from int64, until track.At) {
-	p := part{event: until, from: from, end: forever, reach: forever, most: s.heaviest, member: member, doubt: int16(doubt)}
+	s.doubtUpTo(s.heaviest, member, doubt, from, until)
+}
+
+// doubtUpTo is doubt for a member that weighs no more than most meanwhile.
+func (s *countSweep) doubtUpTo(most float64, member int32, doubt, from int64, until track.At) {
+	p := part{event: until, from: from, end: forever, reach: forever, most: most, member: member, doubt: int16(doubt)}
 	if until.OK() {
 		p.end, p.reach = until.Label(), s.reachOf(until)
 	}
 	if doubt >= doubtSkew {
 		p.end, p.reach, s.skewed = max(p.end, from+1), max(p.reach, from+1), true
 	}
-	if n := len(s.parts) - 1; n >= 0 && s.parts[n].member == member && s.parts[n].doubt == p.doubt && s.parts[n].end >= from {
+	if n := len(s.parts) - 1; n >= 0 && s.parts[n].member == member && s.parts[n].doubt == p.doubt && s.parts[n].most == most && s.parts[n].end >= from {
 		p.from, p.end, p.reach = s.parts[n].from, max(p.end, s.parts[n].end), max(p.reach, s.parts[n].reach)
 		s.parts = s.parts[:n]
 	}
@@ -326,7 +331,6 @@ func (s *countSweep) doubtEnd(h *worker, i int32, m *member, last track.At, doub
 	case !m.cutOff || !known:
 		s.doubt(i, doubt, last.Label(), track.At{})
 	case s.wide.rule.weigh(last) > 0:
-		s.doubt(i, doubt, last.Label(), track.At{})
-		s.parts[len(s.parts)-1].most = float64(s.wide.rule.weigh(last))
+		s.doubtUpTo(float64(s.wide.rule.weigh(last)), i, doubt, last.Label(), track.At{})
 	}
 }
