@@ -15,8 +15,8 @@ func TestAStretchThroughTwoSilencesIsKnownToItsEnd(t *testing.T) {
 }
 
 func TestTwoReturnsInTurnDelayNoViolationOfTheOthers(t *testing.T) {
-	if bug := knownbug.Open(t, "two-silences-add-up"); playShows(t, 8103407, "late verdict at 29600 for 19500") {
-		bug.Shows("it comes after 10.1 s")
+	if playShows(t, 8103407, "late verdict at 29600 for 19500") {
+		t.Error("it comes after 10.1 s")
 	}
 }
 
