@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -39,9 +38,8 @@ func TestANarrowStretchIsProvenJustIfEveryTimingMakesItLongEnough(t *testing.T) 
 }
 
 func TestAProofOutlastsThreeEndsWithinOneBlur(t *testing.T) {
-	bug := knownbug.Open(t, "narrow-proof-spoiled")
 	if proven, lasted := narrowStretch(t, 58630); lasted && !proven {
-		bug.Shows("the stretch is only possible")
+		t.Error("the stretch is only possible")
 	}
 }
 

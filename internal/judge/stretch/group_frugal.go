@@ -79,6 +79,19 @@ func (t *Tracker) seekWithSpares(group Group, p *groupProof, whole event.Range) 
 	}
 }
 
+// runsLow reports whether a few falls from one weight to another would leave too little. Others may have fallen before
+// this one, though they are dated later. To look for those at every fall would cost as the square of the group.
+func (p *groupProof) runsLow(need, from, to Weight) bool {
+	const fewFalls = 8
+	rest := p.sure
+	for range fewFalls {
+		if rest = rest.with(to, from); !rest.reaches(need) {
+			return true
+		}
+	}
+	return false
+}
+
 // relieve prepares for a member's next event, which takes weight away. Others with wider bounds may have gone before it,
 // and a newcomer need not precede those if the proof can do without them until then.
 func (t *Tracker) relieve(group Group, p *groupProof, own int, at track.At) {

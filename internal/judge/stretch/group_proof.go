@@ -108,7 +108,7 @@ func (p *groupProof) firmAfter(group Group, i int, e track.At) Weight {
 func (t *Tracker) keepSure(group Group, p *groupProof, own int, e track.At) {
 	g, m, need := &t.group, &p.shares[own], group.Need()
 	before := m.usable
-	if p.widest == frugal && p.sure.reaches(need) && !p.sure.with(p.firmAfter(group, own, e), before).reaches(need) {
+	if p.widest == frugal && p.sure.reaches(need) && p.runsLow(need, before, p.firmAfter(group, own, e)) {
 		t.relieve(group, p, own, e)
 	}
 	if p.leavesOut(e) {
