@@ -11,3 +11,7 @@ A tester found it, and 29ccf4dc has it too. A member of an `all` rule died, and 
 **Cost.** That time stays a `gap` after the member's return, and so does the rest of a violation that stood when it fell silent.
 
 `TestACountDoesNotWaitBehindTheAllRuleThatItReplaces` shows it for lists and patterns, with and without `for`.
+
+## What the fix broke
+
+A tester found that a report had 0 s of the count's standing violation, with no note. Both versions told readers how far the name had come, and the old one came first. After a seal its gap was also published again. A version that has made way now only lingers, like one that waits for a restart, and gives no more doubt. The same test checks the first, and `TestAnOvertakenVersionGivesItsGapOnce` the second.

@@ -197,6 +197,7 @@ func (w *wide) visit(d *Detector, c *serial.Codec) {
 	w.shortcut.visit(c)
 	if c.Since(22) {
 		serial.Ints(c, &w.unpaid)
+		c.Bools(&w.yielded)
 	}
 	if c.Since(21) {
 		serial.Ints(c, &w.settledTo)

@@ -47,6 +47,9 @@ func TestACountDoesNotWaitBehindTheAllRuleThatItReplaces(t *testing.T) {
 						t.Fatalf("the violation of a and b has no verdict after 10 s:\n%s", r.transcript())
 					}
 					r.expectAmong("r uncertain gap 2500-6000")
+					if first := r.AppendLingering(r.Frontiers())[0]; first.ViolatedTo < t0+6000*ms {
+						t.Errorf("readers take the name to have come only to %d ms", (first.ViolatedTo-t0)/ms)
+					}
 					told := len(r.verdicts)
 					r.beat(14_000, "a", "b", "c")
 					r.pass(12 * time.Second)
@@ -79,5 +82,18 @@ func TestACountThatIsNotYetDueMakesNoGap(t *testing.T) {
 	r.pass(2 * time.Second)
 	if slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status != verdict.Clear }) {
 		t.Error(r.transcript())
+	}
+}
+
+func TestAnOvertakenVersionGivesItsGapOnce(t *testing.T) {
+	for _, before := range groupsOfThree {
+		r := silenceBeforeCount(t, before, before)
+		told := len(r.verdicts)
+		r.Retire("c")
+		r.beat(14_000, "a", "b")
+		r.pass(12 * time.Second)
+		if slices.ContainsFunc(r.verdicts[told:], func(v *verdict.Verdict) bool { return v.From < t0+6000*ms }) {
+			t.Errorf("%s:\n%s", before, r.transcript())
+		}
 	}
 }

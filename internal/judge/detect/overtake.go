@@ -50,20 +50,25 @@ func (w *wide) wentPast(label int64) bool {
 // makeWay calls the rest of p's time a gap, since a version with its name goes on from a label. Otherwise a violation
 // would seem to last until then. The search itself stays where it is, and what it finds is displaced.
 func (d *Detector) makeWay(p *predicate, to int64) {
-	if !p.begun {
-		return
-	}
-	if p.open() {
-		to = min(to, p.body.(*wide).nextChange())
-	}
 	d.outOfTurn(p, func(h *worker) {
 		p.publish(h)
-		if from := max(p.frontier().ViolatedTo, p.lastFrom); from < to {
+		if from := max(p.body.(*wide).firstBegan(), p.frontier().ViolatedTo, p.lastFrom); from < to {
 			v := p.emit(h, new(uncertain(verdict.Gap)), from)
 			v.To, v.Ended = to, p.open()
 		}
 	})
 	d.endings.raise(hashOf(p.name), to)
+	for ; p != nil && p.since < to; p = p.successor {
+		if w, all := p.body.(*wide); all {
+			w.yielded = true
+		}
+	}
+}
+
+// madeWay reports whether the rest of p's time has been published as a gap.
+func (p *predicate) madeWay() bool {
+	w, all := p.body.(*wide)
+	return all && w.yielded
 }
 
 func (d *Detector) needsMember(p *predicate, t *track.Track) bool {

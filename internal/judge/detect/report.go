@@ -184,7 +184,11 @@ func (d *Detector) misses(p *predicate, t *track.Track) bool {
 }
 
 // lingers reports whether p's rule has ended, and it is kept only in case a process that has ended returns with events of its time.
+// One that has made way for a count is kept so for a silent process, and its name is no longer its own.
 func (d *Detector) lingers(p *predicate) bool {
+	if p.madeWay() {
+		return true
+	}
 	running := func(t *track.Track) bool { return !t.Closed() && (absent(t) || t.Reached() < p.until) }
 	return p.successor == nil && p.term != forever && p.awaitsRestart() && d.outlived(p) && !slices.ContainsFunc(p.body.tracks(), running)
 }
