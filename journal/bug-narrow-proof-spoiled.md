@@ -1,4 +1,4 @@
-# Partly fixed: slightly wider bounds spoil a narrow proof
+# Fixed: slightly wider bounds spoil a narrow proof
 
 This is what [the further proofs](bug-bystanders-spoil-proof.md) left. Under `at_least: 2` and `for: 60ms`, two members with bounds 1.8 ms wide prove 60.2 ms. If a third with bounds 4.8 ms wide counts too, the stretch is only `possible`. Nothing false is published.
 
@@ -8,8 +8,12 @@ A count keeps one proof for each power of four that parts its members' widths, a
 
 **Cost.** A count under `for` keeps three proofs where it mostly kept two.
 
-`TestAMemberWithSlightlyWiderBoundsSpoilsNoProof` shows it. `TestANarrowStretchIsProvenJustIfEveryTimingMakesItLongEnough` compares five members of random widths with the exact answer. Without the look past heartbeats, 147 of 20,000 seeds missed a proof. Now 1 of 80,000 does, and none proves too much.
+`TestAMemberWithSlightlyWiderBoundsSpoilsNoProof` shows it. `TestANarrowStretchIsProvenJustIfEveryTimingMakesItLongEnough` compares five members of random widths with the exact answer. Without the look past heartbeats, 147 of 20,000 seeds missed a proof. With it, 1 of 80,000 did, and none proved too much.
 
-## Still open
+## Three ends within one blur
 
-In that seed, three members end and a fourth begins within each other's bounds. The proof goes by their labels, and has let go of the one end that surely followed that start. Untried: sweep each weight from its latest start to its earliest end. `TestAProofOutlastsThreeEndsWithinOneBlur` shows it.
+In that seed, three members end and a fourth begins within each other's bounds. The proof looked for a successor only when its last spare member went, and by their labels it had already let go of the one end that surely followed that start.
+
+It now looks from when eight such falls would leave too little. All of 160,000 seeds then agree with the exact answer. `TestAProofOutlastsThreeEndsWithinOneBlur` shows it.
+
+**Cost.** Up to eight looks over the members where there was one. To look at every fall would cost as the square of the group, so over eight ends within one blur may still leave a stretch `possible`.

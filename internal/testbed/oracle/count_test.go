@@ -29,20 +29,22 @@ func asCount(x *oracle.Execution, d delivery) delivery {
 }
 
 func TestCountsAgreeWithOracle(t *testing.T) {
-	forSeeds(t, (*seeds+3)/4, countWorlds(goodWorlds, badWorlds, unboundedBadWorlds), func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
-		d = asCount(x, d)
-		verdicts, err := d.detect(x)
-		if err != nil {
-			return failed(err), verdicts
+	forSeeds(t, (*seeds+3)/4, countWorlds(goodWorlds, badWorlds, unboundedBadWorlds), countAgrees)
+}
+
+func countAgrees(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	d = asCount(x, d)
+	verdicts, err := d.detect(x)
+	if err != nil {
+		return failed(err), verdicts
+	}
+	if d.restore = 0.1; d.seed%3 == 0 {
+		if again, _ := d.detect(x); !reflect.DeepEqual(verdicts, again) {
+			return []oracle.Finding{{Kind: "restore matters"}}, slices.Concat(verdicts, again)
 		}
-		if d.restore = 0.1; d.seed%3 == 0 {
-			if again, _ := d.detect(x); !reflect.DeepEqual(verdicts, again) {
-				return []oracle.Finding{{Kind: "restore matters"}}, slices.Concat(verdicts, again)
-			}
-		}
-		x.Sealed = d.live
-		return d.count.Audit(x, verdicts, d.late()), verdicts
-	})
+	}
+	x.Sealed = d.live
+	return d.count.Audit(x, verdicts, d.late()), verdicts
 }
 
 func TestNoWeatherBringsAWrongCount(t *testing.T) {

@@ -21,9 +21,11 @@ func replayStory(t *testing.T, name string, seed uint64, holds property) {
 // auditCountsStretches replays one story of TestStretchesOfCountsAgreeWithTrueTime.
 func auditCountsStretches(t *testing.T, name string, seed uint64) {
 	t.Helper()
-	replayStory(t, name, seed, func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
-		return withFor(agrees)(x, asCount(x, d))
-	})
+	replayStory(t, name, seed, countsStretchesAgree)
+}
+
+func countsStretchesAgree(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
+	return withFor(agrees)(x, asCount(x, d))
 }
 
 // The event that shows the stretch to be over takes no weight away, and a fast clock dates one of its witnesses later.
