@@ -39,33 +39,37 @@ func TestACountDoesNotWaitBehindTheAllRuleThatItReplaces(t *testing.T) {
 		for _, before := range groupsOfThree {
 			for _, after := range groupsOfThree {
 				t.Run(before+" to "+after+form, func(t *testing.T) {
-					r := silenceBeforeCount(t, before+form, after+form)
-					violatedAt := func(at int64) func(*verdict.Verdict) bool {
-						return func(v *verdict.Verdict) bool { return v.Status == verdict.Violated && (v.From-t0)/ms == at }
-					}
-					if !slices.ContainsFunc(r.verdicts, violatedAt(7000)) {
-						t.Fatalf("the violation of a and b has no verdict after 10 s:\n%s", r.transcript())
-					}
-					r.expectAmong("r uncertain gap 2500-6000")
-					if first := r.AppendLingering(r.Frontiers())[0]; first.ViolatedTo < t0+6000*ms {
-						t.Errorf("readers take the name to have come only to %d ms", (first.ViolatedTo-t0)/ms)
-					}
-					told := len(r.verdicts)
-					r.beat(14_000, "a", "b", "c")
-					r.pass(12 * time.Second)
-					late := r.verdicts[told:]
-					if i := slices.IndexFunc(late, violatedAt(4000)); i < 0 || !past.Late(late[i]) || past.Extent(late[i]).To > t0+5501*ms {
-						t.Errorf("the violation that c's return shows:\n%s", r.transcript())
-					}
-					if !slices.ContainsFunc(late, violatedAt(10_000)) {
-						t.Errorf("the count misses the violation of a and c:\n%s", r.transcript())
-					}
-					if slices.ContainsFunc(late, func(v *verdict.Verdict) bool { return !past.Late(v) && v.From < t0+9000*ms }) {
-						t.Errorf("the old version publishes in the count's time:\n%s", r.transcript())
-					}
+					expectCountToOvertake(t, before+form, after+form)
 				})
 			}
 		}
+	}
+}
+
+func expectCountToOvertake(t *testing.T, before, after string) {
+	r := silenceBeforeCount(t, before, after)
+	violatedAt := func(at int64) func(*verdict.Verdict) bool {
+		return func(v *verdict.Verdict) bool { return v.Status == verdict.Violated && (v.From-t0)/ms == at }
+	}
+	if !slices.ContainsFunc(r.verdicts, violatedAt(7000)) {
+		t.Fatalf("the violation of a and b has no verdict after 10 s:\n%s", r.transcript())
+	}
+	r.expectAmong("r uncertain gap 2500-6000")
+	if first := r.AppendLingering(r.Frontiers())[0]; first.ViolatedTo < t0+6000*ms {
+		t.Errorf("readers take the name to have come only to %d ms", (first.ViolatedTo-t0)/ms)
+	}
+	told := len(r.verdicts)
+	r.beat(14_000, "a", "b", "c")
+	r.pass(12 * time.Second)
+	late := r.verdicts[told:]
+	if i := slices.IndexFunc(late, violatedAt(4000)); i < 0 || !past.Late(late[i]) || past.Extent(late[i]).To > t0+5501*ms {
+		t.Errorf("the violation that c's return shows:\n%s", r.transcript())
+	}
+	if !slices.ContainsFunc(late, violatedAt(10_000)) {
+		t.Errorf("the count misses the violation of a and c:\n%s", r.transcript())
+	}
+	if slices.ContainsFunc(late, func(v *verdict.Verdict) bool { return !past.Late(v) && v.From < t0+9000*ms }) {
+		t.Errorf("the old version publishes in the count's time:\n%s", r.transcript())
 	}
 }
 

@@ -71,6 +71,15 @@ func (p *predicate) madeWay() bool {
 	return all && w.yielded
 }
 
+// trimRepeatedGap leaves only the end, if any, of a doubt that makeWay has covered. It reports whether anything is left of v.
+func (p *predicate) trimRepeatedGap(v *verdict.Verdict) bool {
+	if !p.madeWay() || v.Status != verdict.Uncertain || len(v.Intervals) > 0 || v.Folded {
+		return true
+	}
+	v.From = v.To
+	return v.Ended
+}
+
 func (d *Detector) needsMember(p *predicate, t *track.Track) bool {
 	return slices.ContainsFunc(d.watchersOf(t).members, func(m *member) bool { return &m.wide.predicate == p })
 }
