@@ -1,4 +1,4 @@
-# Open: jitter on a changing path wears down steps that stand
+# Partly fixed: jitter on a changing path wears down steps that stand
 
 **Found** in the judge's test rig, while a fix for [the opposite fault](bug-recovered-path-undoes-steps.md) was tried. It was not shown on real nodes.
 
@@ -17,6 +17,28 @@ These are the seconds in doubt, of 1,800, with frames 500 ms apart. The fast clo
 
 None ends the fault, and each adds doubt on the good clock, so none was kept. All three included the other entry's last try.
 
-**Left to try.** Let the range's other end restore the sum, up to what was reported. That needs two more fields in a memo, which the fourth release must still read in an upgrade.
+## Remember the first path
 
-**Test.** `TestJitterWearsDownNoStepsThatStand` is expected to fail.
+All three mended one change of path at a time, and the errors of many still added up.
+
+**Fix.** When the path slows, the sum and its edge from before are kept beside the new ones. Every measurement holds the sum between what its two ends allow against that first path. When the path is as narrow again, the first sum takes over.
+A memo may have no new field, so those three numbers use the places of two that are never kept with them.
+
+| Seconds in doubt, of 1,800 | Fast, 0.3 ms of jitter | Fast, 1 ms | Good, 0.3 ms | Good, 1 ms |
+|---|---|---|---|---|
+| Before, with frames 250 ms apart | 602 | 41 | 3 | 0 |
+| Now | 1,674 | 1,677 | 0 | 0 |
+| Before, with frames 1 s apart | 940 | 328 | 1,430 | 1,474 |
+| Now | 1,682 | 1,682 | 13 | 38 |
+
+| Tried | Outcome |
+|---|---|
+| Allow half of epsilon for luck on the slow path | A good clock on a path that had slowed for good was in doubt for up to 1,408 s. |
+| Forget the first sum once both show the steps gone | Where the two directions changed in turn, the fast clock had 96 s of doubt. |
+| Let the first sum grow while the other does not count | A good clock stayed in doubt after its slow path changed again. |
+
+**Cost.** On random paths, 106 of 300 fast clocks had over 20 s more doubt than before, and 4 had that much less. Of 300 good clocks, 70 had that much less and 13 more, by up to 270 s of 900.
+
+**What is left.** A path that has slowed both ways for good, and then keeps changing, shows nothing against the first. And if both directions change so that the range seems to fall, the doubt can pause, or end at the next step.
+
+**Tests.** `TestJitterWearsDownNoStepsThatStand` shows the fix. `TestJitterWearsDownNoStepsOnAPathThatNeverRecovers` is expected to fail.

@@ -39,7 +39,9 @@ The guard test has its frames 500 ms apart again, and passes. Played for 30 minu
 | Seconds in doubt | 0 | 0 | 7 | 820 | 24 |
 
 Each slowing takes the drift of 16 measurements for a change of path. To credit any fall that leaves the width alone would mend that, but jitter in both directions would then wear down steps that stand, and give a false `clear`.
-`TestStepsThatUndoDriftDoNotAddUpBetweenRareFrames` is expected to fail.
 
 **Tried.** Among the 16, count a nearer measurement only as far as it is also narrower. With frames 1 s apart, 820 s of doubt fell to 7, and with 0.3 ms of jitter 1,430 fell to 222. At 2 s nothing changed, and the test still failed.
 It needs one more field in a memo, which the fourth release must still read, and was not kept. The same runs showed that [jitter already wears down steps that stand](bug-jitter-wears-down-steps.md).
+
+**Partly fixed.** The sum now [goes back to that of the first path](bug-jitter-wears-down-steps.md#remember-the-first-path) whenever the path recovers. With frames 1 s apart the 820 s fell to 0, and at 2 s the 24 stayed.
+See `TestStepsThatUndoDriftDoNotAddUpBetweenRareFrames`. A path that never recovers is as it was, and `TestStepsThatUndoDriftDoNotAddUpOnAPathThatNeverRecovers` is expected to fail.

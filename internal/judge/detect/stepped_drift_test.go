@@ -10,39 +10,65 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// b loses 3 ms a minute and steps right. It posts once a second, and its replies are 8 ms slower in every other 23 s.
-func TestStepsThatUndoDriftDoNotAddUpBetweenRareFrames(t *testing.T) {
-	t.Parallel()
-	bug, r := knownbug.Open(t, "recovered-path-undoes-steps"), newRig(t, clash)
-	for at := int64(0); at <= 600_000; at += 1000 {
-		fast, back := -at%60_000/20, 10_000+at/23_000%2*8000
+// steppingClock has b step ahead by 3 ms each minute. Its replies are 8 ms slower in every other 23 s.
+type steppingClock struct {
+	// drifts says that the steps only undo its drift. Otherwise there are four, and they stand.
+	drifts bool
+	// every is the ms between frames. jitter is the mean µs by which each way varies, and slowed what both lose for good after 130 s.
+	every, jitter, slowed int64
+}
+
+// has reports whether any time has a status, once the steps that stand are over. The judge is restored now and then.
+func (c steppingClock) has(t *testing.T, status verdict.Status) bool {
+	r, rng := newRig(t, clash), rand.New(rand.NewPCG(1, 2))
+	jitter := func() int64 { return int64(rng.ExpFloat64() * float64(c.jitter)) }
+	for at := int64(0); at <= 1_200_000; at += c.every {
+		fast, steps := min(at/60_000, 4)*3000, at > 0 && at%60_000 == 0 && (c.drifts || at <= 240_000)
+		if c.drifts {
+			fast = -at % 60_000 / 20
+		}
+		trip := 10_000 + min(at/130_000, 1)*c.slowed
 		r.offer(frameOf(r.draft("a", at, ch(1), around(0, 100))))
-		r.offer(frameOf(r.draft("b", at, ch(2), measured(fast-10_000, fast+back), func(ev *event.Event) {
-			if ev.Time += fast * us; at > 0 && fast == 0 {
+		r.offer(frameOf(r.draft("b", at, ch(2), measured(fast-trip-jitter(), fast+trip+at/23_000%2*8000+jitter()), func(ev *event.Event) {
+			if ev.Time += fast * us; steps {
 				ev.Step = 3 * ms
 			}
 		})))
+		if at%50_000 == 0 {
+			r.settle()
+			r.restore()
+		}
 	}
-	if r.finish(); slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status != verdict.Clear }) {
+	r.finish()
+	return slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == status && (c.drifts || v.To > t0+300_000*ms) })
+}
+
+func TestStepsThatUndoDriftDoNotAddUpBetweenRareFrames(t *testing.T) {
+	t.Parallel()
+	if (steppingClock{drifts: true, every: 1000}).has(t, verdict.Uncertain) {
+		t.Error("a clock that is never over 3 ms out is in doubt")
+	}
+}
+
+func TestJitterWearsDownNoStepsThatStand(t *testing.T) {
+	t.Parallel()
+	for _, jitter := range []int64{300, 1000} {
+		if (steppingClock{every: 500, jitter: jitter}).has(t, verdict.Clear) {
+			t.Errorf("with %d µs of jitter, a clock that has reported 12 ms of steps is clear", jitter)
+		}
+	}
+}
+
+func TestStepsThatUndoDriftDoNotAddUpOnAPathThatNeverRecovers(t *testing.T) {
+	t.Parallel()
+	if bug := knownbug.Open(t, "recovered-path-undoes-steps"); (steppingClock{drifts: true, every: 1000, slowed: 8000}).has(t, verdict.Uncertain) {
 		bug.Shows("a clock that is never over 3 ms out is in doubt")
 	}
 }
 
-// b steps ahead by 3 ms in each of four minutes, and stays there. Its path changes as above, and jitters by 0.3 ms each way.
-func TestJitterWearsDownNoStepsThatStand(t *testing.T) {
+func TestJitterWearsDownNoStepsOnAPathThatNeverRecovers(t *testing.T) {
 	t.Parallel()
-	bug, r, rng := knownbug.Open(t, "jitter-wears-down-steps"), newRig(t, clash), rand.New(rand.NewPCG(1, 2))
-	jitter := func() int64 { return int64(rng.ExpFloat64() * 300) }
-	for at := int64(0); at <= 1_200_000; at += 500 {
-		fast, back := min(at/60_000, 4)*3000, 10_000+at/23_000%2*8000
-		r.offer(frameOf(r.draft("a", at, ch(1), around(0, 100))))
-		r.offer(frameOf(r.draft("b", at, ch(2), measured(fast-10_000-jitter(), fast+back+jitter()), func(ev *event.Event) {
-			if ev.Time += fast * us; at > 0 && at <= 240_000 && at%60_000 == 0 {
-				ev.Step = 3 * ms
-			}
-		})))
-	}
-	if r.finish(); slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Status == verdict.Clear && v.To > t0+300_000*ms }) {
+	if bug := knownbug.Open(t, "jitter-wears-down-steps"); (steppingClock{every: 250, jitter: 1000, slowed: 8000}).has(t, verdict.Clear) {
 		bug.Shows("a clock that has reported 12 ms of steps is clear")
 	}
 }

@@ -97,7 +97,7 @@ func (b *belief) awayAt(place event.Range, epsilon int64) bool {
 func (b *belief) step(by int64, guessed, revised bool, epsilon int64) (corrected bool) {
 	wasAstray, wasAway, wasOut := b.Astray(epsilon), b.away(epsilon), bounds.Out(b.where, epsilon)
 	if !guessed && b.guessed && b.stepped > LeastLeap(epsilon) {
-		b.besides = bounds.Clamp(b.besides + by)
+		b.besides, b.unshown.first = bounds.Clamp(b.besides+by), tally{}
 	}
 	b.stepped, b.guessed = bounds.Clamp(b.stepped+by), wasAstray && b.guessed || guessed
 	b.measurement, b.drift, b.nearest = bounds.Moved(b.measurement, by), drift{}, bounds.Clamp(b.nearest+by)
@@ -133,7 +133,7 @@ func (b *belief) step(by int64, guessed, revised bool, epsilon int64) (corrected
 func (b *belief) acquit() { b.stepped, b.guessed, b.besides, b.shows = 0, false, 0, 0 }
 
 // measure takes in a range that certainly holds the clock at a reading.
-func (b *belief) measure(r event.Range, reading, epsilon int64) {
+func (b *belief) measure(r event.Range, reading int64, revised bool, epsilon int64) {
 	width, faulty := r.Width(), b.faulty(epsilon)
 	b.dipped, b.besides = 0, 0
 	fine := width <= epsilon/2
@@ -154,7 +154,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 		b.acquit()
 	case asUsual && margin > 2*epsilon:
 		b.stepped, b.guessed, b.shows = 0, false, min(cmp.Or(b.shows, margin), margin-epsilon)
-		b.set = r
+		b.set, b.unshown.first = r, tally{}
 	case b.shows != 0 && !b.guessed && bounds.Abs(b.stepped) > max(width, epsilon) && max(bounds.Abs(r.Lo-b.set.Lo), bounds.Abs(r.Hi-b.set.Hi)) <= epsilon/2:
 		// The steps since then are undone.
 		b.stepped = 0
@@ -181,7 +181,7 @@ func (b *belief) measure(r event.Range, reading, epsilon int64) {
 	b.settle(r, reading-r.Mid(), asUsual, epsilon)
 	if !b.Astray(epsilon) || b.unshown.counts(epsilon) {
 		// Otherwise a large step has moved the range, and that must not pass for a change of path.
-		b.unshown.measure(r, epsilon)
+		b.unshown.measure(r, revised && b.shows == 0, epsilon)
 	}
 
 	if !b.knows || fine || width <= b.where.Width() || (faulty || bounds.Out(r, epsilon)) && asUsual && !b.accountsFor(r, epsilon) {
@@ -232,7 +232,8 @@ func (b *belief) relabel(jump int64, r event.Range) {
 	}
 	b.where, b.set, b.nearest = to, bounds.Moved(b.set, -jump), bounds.Clamp(b.nearest-jump)
 	if home := bounds.Moved(b.home, -jump); bounds.Abs(home.Mid()-r.Mid()) < bounds.Abs(b.home.Mid()-r.Mid()) {
-		b.home, b.unshown.edge, b.slower.usual = home, bounds.Clamp(b.unshown.edge-jump), bounds.Moved(b.slower.usual, -jump)
+		b.home, b.slower.usual = home, bounds.Moved(b.slower.usual, -jump)
+		b.unshown.move(-jump)
 	}
 }
 
@@ -328,7 +329,11 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 	denies, set, fine, dated := b.refuted || b.unowned != 0, b.shows != 0, b.fineAt != 0, b.wallAt != 0 || b.slewed != 0
 	stepped, slowed, read, besides := b.unshown.sum != 0, b.slower != slower{}, b.refRead != 0, b.besides != 0
 	wasOut, sized := b.excursion.outAt != 0, stepped && b.unshown.width != 0
-	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine, &wasOut, &dated, &sized); dips {
+	// The fourth release reads these memos in an upgrade. So the first tally has the places of two fields that it is never kept with.
+	setAt, besidesBy, first := &b.set, &b.besides, &b.unshown.first
+	recalls := stepped && first.sum != 0
+	set, besides = set || recalls, besides || recalls
+	if c.Bools(&b.knows, &b.guessed, &dips, &b.refuted, &denies, &b.inherited, &stepped, &slowed, &read, &b.kept, &besides, &b.drift.begun, &set, &fine, &wasOut, &dated, &sized, &recalls); dips {
 		serial.Ints(c, &b.dipped)
 		bounds.Visit(c, &b.trough, event.Range{Lo: time, Hi: time})
 	}
@@ -339,8 +344,14 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		serial.Ints(c, &b.usual, &b.shows, &b.wall)
 		serial.Ints(c, &b.worse)
 	}
+	if recalls {
+		setAt, besidesBy = &event.Range{Lo: first.edge, Hi: first.width}, &first.sum
+	}
 	if set {
-		bounds.Visit(c, &b.set, b.where)
+		bounds.Visit(c, setAt, b.where)
+	}
+	if recalls {
+		first.edge, first.width = setAt.Lo, setAt.Hi
 	}
 	if fine {
 		serial.Near(c, &b.fineAt, time)
@@ -365,7 +376,7 @@ func (b *belief) visitBelief(c *serial.Codec, like event.Range, time int64) {
 		serial.Ints(c, &b.unshown.width)
 	}
 	if besides {
-		serial.Ints(c, &b.besides)
+		serial.Ints(c, besidesBy)
 	}
 	if slowed {
 		b.slower.visit(c, b.where, time)

@@ -28,7 +28,7 @@ func (e *Estimator) MakeClock(clock *Clock, r Reading, m *event.Measurement, eps
 		e.takeMeasurement(clock, m, r.Time, epsilon)
 	} else {
 		if clock.Spread = clock.bounds[0].Range; e.reports && !e.stale && !e.rejects(offset, epsilon) {
-			e.measure(clock.Spread, r.Time, epsilon)
+			e.measure(clock.Spread, r.Time, e.Revised, epsilon)
 			e.refRead = 0
 		}
 		if clock.Shift = e.unmeasuredShift(r.Time, epsilon); m.Arrived != 0 {
@@ -148,7 +148,7 @@ func (e *Estimator) takeMeasurement(clock *Clock, m *event.Measurement, reading,
 	if clock.Carried {
 		e.suppose(spread, epsilon)
 	} else {
-		e.measure(spread, reading, epsilon)
+		e.measure(spread, reading, e.Revised, epsilon)
 		e.arrivals.ahead.lower(spread.Hi)
 		e.checkOffset(spread, epsilon)
 	}

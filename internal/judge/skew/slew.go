@@ -37,7 +37,8 @@ func (e *Estimator) followSlew(m *event.Measurement, r event.Range, reading int6
 func (e *Estimator) slew(by int64) {
 	e.wall, e.slewed, e.shift, e.anchor.Spread = e.wall-by, bounds.Clamp(e.slewed+by), bounds.Clamp(e.shift+by), bounds.Moved(e.anchor.Spread, by)
 	e.where, e.home, e.set, e.measurement = bounds.Moved(e.where, by), bounds.Moved(e.home, by), bounds.Moved(e.set, by), bounds.Moved(e.measurement, by)
-	e.nearest, e.unshown.edge = bounds.Clamp(e.nearest+by), bounds.Clamp(e.unshown.edge+by)
+	e.nearest = bounds.Clamp(e.nearest + by)
+	e.unshown.move(by)
 	if e.slower.learned {
 		e.slower.usual = bounds.Moved(e.slower.usual, by)
 	}

@@ -28,7 +28,7 @@ func (e *Estimator) takeStep(r *Reading, by int64, guessed bool, epsilon int64) 
 		e.unvouched = bounds.Clamp(e.unvouched + by)
 	}
 	if e.measured && e.placed() && !guessed && bounds.Abs(by) <= epsilon {
-		e.unshown.add(by, e.home, e.usual, e.Revised)
+		e.unshown.add(by, e.home, e.usual, e.Revised, epsilon)
 	}
 	corrected := e.step(by, guessed, e.Revised, epsilon)
 	if corrected && !bounds.Out(e.where, epsilon) {

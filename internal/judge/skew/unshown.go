@@ -13,13 +13,20 @@ import (
 //
 // It watches the end of the range to which they lead. A delay moves that outwards, and so cannot make them seem undone.
 type unshown struct {
-	sum int64
-	// edge is where that end would be without them, in a range of that width.
-	edge, width int64
+	tally
+	// first is the same on the path as it was before it slowed, if it has. Each change of path misjudges the sum a little, and this undoes that.
+	first tally
 	// unlike counts the measurements in a row that lay further out than they explain, and least is the nearest of those.
 	unlike, least int64
 	// meanwhile is how much of the sum came after the first of those. If it stood, they would have moved out with it.
 	meanwhile int64
+}
+
+// tally is a sum of steps, and what shows how much of it stands.
+type tally struct {
+	sum int64
+	// edge is where that end would be without them, in a range of that width.
+	edge, width int64
 }
 
 const (
@@ -29,21 +36,28 @@ const (
 	jitterParts = 4
 )
 
-func (u *unshown) sign() int64 { return int64(cmp.Compare(u.sum, 0)) }
+func (u *tally) sign() int64 { return int64(cmp.Compare(u.sum, 0)) }
 
-func (u *unshown) add(by int64, home event.Range, usual int64, revised bool) {
+func (u *unshown) add(by int64, home event.Range, usual int64, revised bool, epsilon int64) {
+	if u.first.sum != 0 && !u.counts(epsilon) {
+		// Or else steps that only undo drift would add up there, for as long as the path stays slow.
+		u.first.sum = u.sum
+	}
 	before := u.sign()
 	if u.sum = bounds.Clamp(u.sum + by); u.sign() != before {
-		*u = unshown{sum: u.sum, edge: home.Mid() + u.sign()*(usual/2), width: usual}
+		*u = unshown{tally: tally{u.sum, home.Mid() + u.sign()*(usual/2), usual}}
 	} else if u.unlike > 0 && revised {
 		u.meanwhile = min(max(u.meanwhile+before*by, 0), RewindStep)
 	}
+	if u.first.sum != 0 {
+		u.first.sum = bounds.Clamp(u.first.sum + by)
+	}
 }
 
-func (u *unshown) counts(epsilon int64) bool { return bounds.Abs(u.sum) > epsilon }
+func (u *tally) counts(epsilon int64) bool { return bounds.Abs(u.sum) > epsilon }
 
 // kept returns how much of the steps is taken to stand, once measurements can no longer be compared with the edge.
-func (u *unshown) kept(epsilon int64) int64 {
+func (u *tally) kept(epsilon int64) int64 {
 	if u.counts(epsilon) {
 		return bounds.Abs(u.sum)
 	}
@@ -51,7 +65,7 @@ func (u *unshown) kept(epsilon int64) int64 {
 }
 
 // standing returns the most of the steps that a measurement allows to stand.
-func (u *unshown) standing(r event.Range) int64 {
+func (u *tally) standing(r event.Range) int64 {
 	if u.sum > 0 {
 		return bounds.Clamp(r.Hi - u.edge)
 	}
@@ -65,41 +79,88 @@ func (u *unshown) undoneBy(r, home event.Range, epsilon int64) bool {
 	if u.sum > 0 {
 		advance = bounds.Fall(bounds.Moved(r, 0), bounds.Moved(home, 0))
 	}
-	return u.sum != 0 && bounds.Abs(u.standing(r)) <= epsilon/2 && advance <= epsilon/2
+	worn := u.first.counts(epsilon) && !u.counts(epsilon)
+	return u.sum != 0 && !worn && bounds.Abs(u.standing(r)) <= epsilon/2 && advance <= epsilon/2
 }
 
 // narrow moves the edge back as far as a quicker path may have moved the end, which says nothing of the clock.
 func (u *unshown) narrow(r event.Range, epsilon int64) {
+	kept := u.kept(epsilon)
+	u.narrowAt(r, kept)
+	u.first.narrowAt(r, kept)
+}
+
+func (u *tally) narrowAt(r event.Range, kept int64) {
 	gained := u.width - r.Width()
 	if gained <= 0 {
 		return
 	}
-	fallen := max(u.kept(epsilon)-u.standing(r), 0)
+	fallen := max(kept-u.standing(r), 0)
 	u.edge, u.width = bounds.Clamp(u.edge-u.sign()*min(gained, fallen)), r.Width()
 }
 
 // measure keeps as much of the steps as a measurement leaves standing and cannot show by itself.
-func (u *unshown) measure(r event.Range, epsilon int64) {
-	size, sign, standing, jitter := bounds.Abs(u.sum), u.sign(), u.standing(r), epsilon/jitterParts
-	if size == 0 || size > epsilon && bounds.Narrow(r, epsilon) && bounds.Abs(r.Mid()) <= epsilon/2 {
+func (u *unshown) measure(r event.Range, revised bool, epsilon int64) {
+	if u.sum == 0 || u.counts(epsilon) && bounds.Narrow(r, epsilon) && bounds.Abs(r.Mid()) <= epsilon/2 {
 		*u = unshown{}
 		return
 	}
-	if standing > size+2*jitter {
-		if u.unlike++; u.unlike == 1 || standing < u.least {
-			u.least = standing
-		}
-		if u.unlike > pathRounds {
-			before := unshown{sum: size - min(u.meanwhile, size, epsilon)}
-			u.edge, u.width, u.unlike, u.meanwhile = u.edge+sign*(u.least-before.kept(epsilon)), r.Width(), 0, 0
+	if u.first.sum != 0 {
+		u.recall(r, epsilon)
+	}
+	size, standing, jitter := bounds.Abs(u.sum), u.standing(r), epsilon/jitterParts
+	if standing <= size+2*jitter {
+		u.unlike, u.meanwhile = 0, 0
+		if u.lower(r, epsilon); u.sum == 0 {
+			// The first path may yet show that they stand.
+			u.sum = u.first.sign()
 		}
 		return
 	}
-	u.edge, u.unlike, u.meanwhile, standing = u.edge+sign*min(standing, 0), 0, 0, max(standing, 0)
-	if size <= epsilon {
-		standing += jitter
+	if u.unlike++; u.unlike == 1 || standing < u.least {
+		u.least = standing
 	}
-	u.sum = sign * min(size, standing)
+	if u.unlike > pathRounds {
+		if revised && u.first.sum == 0 {
+			u.first = u.tally
+		}
+		before := tally{sum: size - min(u.meanwhile, size, epsilon)}
+		u.edge, u.width, u.unlike, u.meanwhile = u.edge+u.sign()*(u.least-before.kept(epsilon)), r.Width(), 0, 0
+	}
+}
+
+// lower leaves no more of the sum than stands.
+func (u *tally) lower(r event.Range, epsilon int64) {
+	standing, slack := u.standing(r), int64(0)
+	if !u.counts(epsilon) {
+		slack = epsilon / jitterParts
+	}
+	u.edge += u.sign() * min(standing, 0)
+	u.sum = u.sign() * min(bounds.Abs(u.sum), max(standing, 0)+slack)
+}
+
+// recall keeps the sum within what a measurement allows beside the first path, and goes back to that if the path has.
+func (u *unshown) recall(r event.Range, epsilon int64) {
+	f, jitter := &u.first, epsilon/jitterParts
+	f.lower(r, epsilon)
+	slower := r.Width() - f.width
+	// A delay moves the other end backwards, so that one shows how much stands at least.
+	switch least := f.standing(r) - slower; {
+	case f.sign() != u.sign() || least > bounds.Abs(f.sum)+2*jitter:
+		// The steps do not explain that, so the two paths no longer compare.
+		*f = tally{}
+	case slower <= jitter:
+		*u = unshown{tally: *f}
+	default:
+		u.sum = f.sign() * min(max(bounds.Abs(u.sum), least), bounds.Abs(f.sum))
+	}
+}
+
+// move allows for a move of label time.
+func (u *unshown) move(by int64) {
+	if u.edge = bounds.Clamp(u.edge + by); u.first.sum != 0 {
+		u.first.edge = bounds.Clamp(u.first.edge + by)
+	}
 }
 
 // visit packs meanwhile with the count, since the fourth release reads these memos in an upgrade.
