@@ -48,3 +48,8 @@ A fine `offset` of either end does not tell these apart, since the wrong clock w
 
 **Second opinion.** That twin holds, but only while nothing ties a to b. If those two exchange messages both ways within 1 ms, they met whoever is wrong, and the count still gives only `skew`.
 `TestAnEarlyMessageHidesNoViolationThatRoundTripsProve` is expected to fail. It drives the judge alone, and no fix was tried.
+
+## Open: a backtest that lacks the sender's earlier run
+
+A tester's measured member sent early messages to a slow clock, restarted, and violated a count with a good member. The cluster proved that, and a backtest from after the restart gave `skew`.
+By the code, the backtest reads the receipts but not the sendings, so it cannot tell that the sender was measured then, and blames both. An export's `doubt.early` now says so, but that was not run for this case. No fix was tried, and it has no test.
