@@ -1,4 +1,4 @@
-# Partly fixed: a violation that went on in a member's silence counted only until then
+# Fixed: a violation that went on in a member's silence counted only until then
 
 A tester of the fixes found it, and 29ccf4dc has it too. A count held from 1 to 12 s. One member was cut off from 2 to 14 s, and then saved everything. The violation was reported at 1 s, but a read of 5 to 10 s has only the `gap`, and the report has 1 s violated and the rest uncertain. Nothing is called `clear`.
 
@@ -20,6 +20,8 @@ The true-time test now requires a violation for every slot that had one. Each st
 
 `TestAViolationThatWentOnInASilenceIsKnownToHave` and `TestAGroupsVerdictsAgreeWithTrueTime` show it.
 
-## Still open
+## Two silences
 
-In seed 8110238, two members stall together and return in turn. The last 0.1 s of a stretch stay `uncertain`. Seeds 8210282, 8213504 and 8219333 are alike. Most likely the rule's own verdict still stands when the retrial looks, and only then ends in a gap. `TestAStretchThroughTwoSilencesIsKnownToItsEnd` shows it.
+In seed 8110238 and three others, two members stalled together and returned in turn, and the last part of a stretch stayed `uncertain`.
+The rule's own search had ended the stretch in doubt, but that span was still growing, and unpublished. The retrial took the violation to stand for ever, and so had nothing to add.
+It now asks the search whether the violation goes on. `TestAStretchThroughTwoSilencesIsKnownToItsEnd` has the four seeds, and 6,000 around them pass.

@@ -37,7 +37,8 @@ func (d *Detector) emitExtensions(p *predicate, v *verdict.Verdict) {
 	searches := d.watchersOf(d.store.Lookup(v.Intervals[0].Process)).members
 	var told, covering []witnessMark
 	for _, old := range r.published {
-		if old.stands && slices.ContainsFunc(searches, func(m *member) bool { return m.wide.name.ID == old.predicate }) {
+		// The span that has ended one may be yet to be published.
+		if old.stands && slices.ContainsFunc(searches, func(m *member) bool { return m.wide.name.ID == old.predicate && m.wide.frontier().Ongoing }) {
 			old.to = forever
 		}
 		// A change of members leaves up to a reach between two parts of a stretch.

@@ -4,15 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/testbed/truetime"
 )
-
-func TestAStretchThroughTwoSilencesIsKnownToItsEnd(t *testing.T) {
-	if bug := knownbug.Open(t, "violation-cut-at-silence"); playShows(t, 8110238, "only doubt at 12300") {
-		bug.Shows("its last 0.1 s are uncertain")
-	}
-}
 
 func TestTwoReturnsInTurnDelayNoViolationOfTheOthers(t *testing.T) {
 	if playShows(t, 8103407, "late verdict at 29600 for 19500") {

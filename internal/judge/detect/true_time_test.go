@@ -44,3 +44,13 @@ func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
 		check(s)
 	}
 }
+
+// In each, the rule's own search has ended the stretch in doubt, and has yet to publish that when the retrial looks.
+func TestAStretchThroughTwoSilencesIsKnownToItsEnd(t *testing.T) {
+	for _, seed := range []uint64{8110238, 8210282, 8213504, 8219333} {
+		play := truetime.Draw(seed).Unsettle().Perform(t, nil)
+		if err := play.Fault(); err != nil {
+			play.Fail("%v", err)
+		}
+	}
+}
