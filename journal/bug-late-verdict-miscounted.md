@@ -8,12 +8,21 @@ The project's own record had it, and 29ccf4dc has it too. [To count each time on
 
 **Cost.** By estimate, 10 to 20 bytes of disk for each separate doubt, fold or violation of a group that leaves memory, and a few nodes of 64 bytes for each tree.
 
+## Ahead of its rule, and behind many of a pair's
+
+A group's late violation added only to the most in time that its rule had yet to publish, since the rule's own verdicts counted in full. If the rule had published nothing for that set of members, both counted: 5 of 4,000 stories of the true-time test had too much.
+The plan was to keep that part until the rule had passed. It was simpler to count it at once, and have the rule's own verdicts leave it out, as a pair's do. All 4,000 now pass.
+
+A pair remembered 8 to 32 of the violations that may come again, and took all the time before those for counted. They now go to a tree too. That is no write for each violation, as had been feared, since only late and resumed ones are remembered.
+
+**Tests.** `TestALateWitnessAheadOfItsRuleCountsOnce`, `TestAPairsLateViolationCountsBehindManyOthers`, and four more seeds of `TestOverlappingWitnessesCountAsTheirUnionInAnyPeriod`. The first replaces the case "the rule lags", which demanded 100 ms of a true 150.
+
+**Cost.** A group may keep 4,096 more periods in each of two columns.
+
 ## Still open
 
-- A late violation adds only to the most in time that its rule has yet to publish, or behind 8 to 32 of a pair's own. To archive all of a pair's would cost a write for each violation.
-- An idle predicate may be forgotten with its trees, and its late gap or fold then counts again.
-- In 1 of 3,000 stories of the true-time test (`-first-play 2663`), a retrial published 85 ms of a stretch for a new set of members before the rule's own search did, and both counted.
+An idle predicate may be forgotten with its trees. Its late gap or fold then counts again, and its late violation adds only to the most. That takes about 2,000 idle pairs that were in doubt.
 
-**Left to try.** Keep the part that is ahead of its rule, and count it once the rule has passed. No fix of these was tried.
+**Left to try.** Write what is forgotten to the spool, under a hash of its name, and look there when a late verdict finds no predicate.
 
-`TestALateWitnessAheadOfItsRuleCounts` is expected to fail.
+`TestALateGapOfAForgottenPairCountsOnce` is expected to fail.

@@ -36,9 +36,10 @@ func TestACountsLateWitnessAddsNoTimeThatWasViolatedAlready(t *testing.T) {
 	}
 }
 
+// From the fifth seed on, the rule's own verdicts come after some or all of the late ones.
 func TestOverlappingWitnessesCountAsTheirUnionInAnyPeriod(t *testing.T) {
 	const length = 150_000
-	for seed := range uint64(4) {
+	for seed := range uint64(8) {
 		r, rng := newRig(t, vfs.NewMem(1), "d"), rand.New(rand.NewPCG(seed, 0))
 		own, via := countOver("a", "b", "c")
 		violated := make([]int64, length+2000)
@@ -48,12 +49,16 @@ func TestOverlappingWitnessesCountAsTheirUnionInAnyPeriod(t *testing.T) {
 				violated[at] = ms
 			}
 		}
-		for at := int64(0); at < length; {
-			end, next := at+1+rng.Int64N(400), at+401+rng.Int64N(400)
-			publish(own, at, end)
-			r.publish(span(own, verdict.Gap, origin+end*ms, origin+next*ms))
-			at = next
+		var at int64
+		judge := func(to int64) {
+			for at < to {
+				end, next := at+1+rng.Int64N(400), at+401+rng.Int64N(400)
+				publish(own, at, end)
+				r.publish(span(own, verdict.Gap, origin+end*ms, origin+next*ms))
+				at = next
+			}
 		}
+		judge(min(length, length*int64(7-seed)/4))
 		for i := range 300 {
 			from := rng.Int64N(length - 1000)
 			publish(via, from, from+1+rng.Int64N(1000))
@@ -63,6 +68,7 @@ func TestOverlappingWitnessesCountAsTheirUnionInAnyPeriod(t *testing.T) {
 				r.reopen()
 			}
 		}
+		judge(length)
 		for range 30 {
 			a, b := rng.Int64N(length), rng.Int64N(length)
 			var want int64
@@ -85,7 +91,6 @@ func TestALateWitnessAddsOnlyToTheMostWhereOthersMayCount(t *testing.T) {
 	}
 	late := witness(via, origin+50*ms, 100*ms)
 	for name, publish := range map[string]func(*rig){
-		"the rule lags": func(r *rig) { r.publish(span(own, verdict.Gap, origin-ms, origin), late, first[0], first[1]) },
 		"many groups follow": func(r *rig) {
 			r.publish(first...)
 			for i := range idleCoverageBytes >> 10 {

@@ -23,7 +23,7 @@ type coverage struct {
 	older   *archive
 	// forgotten spans the coverages that were dropped before this one began. A late witness adds that time, and expired time, only to the most.
 	forgotten past.Period
-	// pending is the time that the rule's own verdicts have yet to count. That too it adds only to the most.
+	// pending is the time that the rule's own verdicts may yet count. What late witnesses count of it is also in the predicate's spans.
 	pending past.Period
 }
 
@@ -34,9 +34,6 @@ func (c *coverage) follow(to *spool.Spool, v *verdict.Verdict, ended *stretch) {
 		c.add(to, citedByFold(v))
 	}
 	c.pending = past.Between(max(v.From, v.To), past.Latest)
-	if v.Ended {
-		c.pending = past.Period{}
-	}
 }
 
 func (c *coverage) add(to *spool.Spool, p past.Period) {
@@ -57,7 +54,7 @@ func (c *coverage) addLate(x *Index, v *verdict.Verdict, s *stretch) (parts []st
 		if possible.Empty() {
 			continue
 		}
-		part := stretch{Period: without(without(cited.Clip(gap), c.pending), c.forgotten.Join(expired)), ordinal: s.ordinal}
+		part := stretch{Period: without(cited.Clip(gap), c.forgotten.Join(expired)), ordinal: s.ordinal}
 		if part.Empty() {
 			part.Period = past.Period{From: possible.To, To: possible.To}
 		}
@@ -67,6 +64,15 @@ func (c *coverage) addLate(x *Index, v *verdict.Verdict, s *stretch) (parts []st
 	}
 	c.add(x.spool, cited)
 	return parts
+}
+
+// noteAhead keeps the rule's own verdicts from counting a late part again.
+func (t *counter) noteAhead(part *stretch) {
+	for c, p := range [...]past.Period{past.Violated: part.Period, past.ViolatedLeast: part.least()} {
+		if ahead := p.Clip(t.coverage.pending); !ahead.Empty() {
+			t.remember(past.Column(c), ahead)
+		}
+	}
 }
 
 // without returns the longest part of p that is not in o.

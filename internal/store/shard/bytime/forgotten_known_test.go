@@ -9,15 +9,19 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-func TestALateWitnessAheadOfItsRuleCounts(t *testing.T) {
+func TestALateGapOfAForgottenPairCountsOnce(t *testing.T) {
 	bug, r := knownbug.Open(t, "late-verdict-miscounted"), newRig(t, vfs.NewMem(1), "d")
-	own, via := countOver("a", "b", "c")
-	r.publish(span(own, verdict.Gap, origin-ms, origin), witness(via, origin+50*ms, 100*ms), witness(own, origin, 100*ms), span(own, verdict.Gap, origin+100*ms, origin+minute))
-	switch got := r.report(past.Always).Totals[0].Sums[past.Violated]; got {
-	case 150 * ms:
-	case 100 * ms:
-		bug.Shows("its last 50 ms count only towards the most")
-	default:
-		t.Errorf("%d ms are violated, of 150", got/ms)
+	own, via := countOver("a", "b")
+	r.publish(span(own, verdict.Gap, origin, origin+100*ms), span(own, verdict.None, origin+100*ms, origin+minute))
+	r.forgetPairs()
+	r.publish(spanIn(past.Uncertain, via, origin, origin+100*ms))
+	for _, line := range r.report(past.Always).Totals {
+		switch got := line.Sums[past.Uncertain]; {
+		case line.Processes[0] != "a", got == 100*ms:
+		case got == 200*ms:
+			bug.Shows("its 100 ms count twice")
+		default:
+			t.Errorf("%d ms are uncertain, of 100", got/ms)
+		}
 	}
 }

@@ -220,7 +220,7 @@ func (x *Index) add(v *verdict.Verdict) {
 	}
 	ended := p.open.follow(v, x.open.Last, late)
 	if p.coverage == nil && ofGroup(v) {
-		p.coverage = &coverage{forgotten: x.forgotten}
+		p.coverage = &coverage{forgotten: x.forgotten, pending: past.Always}
 	}
 	once{&x.counter}.cover(spanOf(v, late))
 	if p.coverage != nil && !late {
@@ -232,11 +232,7 @@ func (x *Index) add(v *verdict.Verdict) {
 	case late && ofGroup(v):
 		x.addLate(p, v, &ended)
 	default:
-		if pair {
-			ended.count(x.counter.tallyOf(&ended, late))
-		} else {
-			ended.count(&x.counter)
-		}
+		ended.count(x.counter.tallyFor(&ended, pair, late))
 		if ended.long() {
 			x.long.add(x.spool, p.key, ended.extent(), ended.append)
 		}
@@ -244,9 +240,9 @@ func (x *Index) add(v *verdict.Verdict) {
 	if p.pair.follow(v, late); v.Since != 0 {
 		x.addStart(p, v)
 	}
-	if pair && v.Folded {
+	if v.Folded {
 		cited := citedByFold(v)
-		count(x.counter.tallyOf(&stretch{Period: cited, possible: cited, resumed: past.Began(v) < v.From}, late), v, late)
+		count(x.counter.tallyFor(&stretch{Period: cited, possible: cited, resumed: past.Began(v) < v.From}, pair, late), v, late)
 	} else {
 		count(&x.counter, v, late)
 	}
@@ -257,6 +253,7 @@ func (x *Index) addLate(p *predicate, v *verdict.Verdict, s *stretch) {
 	// Even a short part is listed, since the verdicts around it do not tell what is new.
 	for _, part := range p.coverage.addLate(x, v, s) {
 		part.count(&x.counter)
+		x.counter.noteAhead(&part)
 		x.long.add(x.spool, p.key, part.extent(), part.append)
 	}
 }

@@ -17,7 +17,7 @@ import (
 const (
 	// The predicates share sharedPeriods in each column, but each may have fewestPeriods.
 	sharedPeriods, fewestPeriods = 1 << 17, 8
-	// A violation's second report comes soon after its first, so violatedPeriods are enough.
+	// A violation's second report comes soon after its first, so a pair has only violatedPeriods in memory.
 	violatedPeriods = 32
 )
 
@@ -36,8 +36,8 @@ func spanOf(v *verdict.Verdict, late bool) (past.Column, past.Period) {
 // spans is the newest such time that a predicate has counted.
 type spans struct {
 	columns [len(past.Sums{})]periods
-	// folds and doubts are the older time of those two columns.
-	folds, doubts *archive
+	// older has the time that has left each column.
+	older [len(past.Sums{})]*archive
 	// ordinal is that of the last verdict to add any.
 	ordinal uint64
 }
@@ -52,7 +52,11 @@ func (o once) cover(c past.Column, p past.Period) {
 }
 
 func (t *counter) coverNew(c past.Column, span past.Period) {
-	counted, _ := t.spans.archiveOf(c).around(t.verdictSpool(), t.spans.in(c), span)
+	counted, expired := t.spans.archiveOf(c).around(t.verdictSpool(), t.spans.in(c), span)
+	if (c == past.Violated || c == past.ViolatedLeast) && !expired.Empty() {
+		// These must not count again.
+		counted = slices.Clone(counted).with(expired)
+	}
 	rest := span
 	for _, old := range counted {
 		if again := (repeat{old.Clip(span), c, t.Last()}); !again.Empty() {
@@ -71,27 +75,17 @@ func (t *counter) remember(c past.Column, span past.Period) {
 	}
 	all, most := t.spans.columns[c].with(span), t.periodsKept(c)
 	kept := all[max(len(all)-most, 0):]
-	switch c {
-	case past.Folded:
-		t.spans.folds, kept = t.spans.folds.spill(t.spool, all, most)
-	case past.Uncertain:
-		t.spans.doubts, kept = t.spans.doubts.spill(t.spool, all, most)
-	case past.Violated, past.ViolatedLeast:
-		// These must not count again, so the oldest takes in those that are dropped.
-		kept[0].From = all[0].From
-	default:
+	if c != past.ViolatedMost {
+		t.spans.older[c], kept = t.spans.older[c].spill(t.spool, all, most)
 	}
 	t.spans.columns[c], t.spans.ordinal = kept, t.Last()
 }
 
 func (s *spans) archiveOf(c past.Column) *archive {
-	switch {
-	case s != nil && c == past.Folded:
-		return s.folds
-	case s != nil && c == past.Uncertain:
-		return s.doubts
+	if s == nil {
+		return nil
 	}
-	return nil
+	return s.older[c]
 }
 
 func (s *spans) in(c past.Column) periods {
@@ -104,11 +98,11 @@ func (s *spans) in(c past.Column) periods {
 func (t *counter) periodsKept(c past.Column) int {
 	share := max(sharedPeriods/len(t.predicates), fewestPeriods)
 	switch {
-	case c != past.Folded && c != past.Uncertain:
-		return min(share, violatedPeriods)
-	case t.coverage != nil:
+	case t.coverage != nil && c != past.ViolatedMost:
 		// The whole of a member's absence may be judged again.
 		return mostPeriods
+	case c != past.Folded && c != past.Uncertain:
+		return min(share, violatedPeriods)
 	}
 	return min(share, mostPeriods)
 }
@@ -140,17 +134,17 @@ func (s *spans) bytes() (n int) {
 	if s == nil {
 		return 0
 	}
-	for _, all := range s.columns {
-		n += all.bytes()
+	for c, all := range s.columns {
+		n += all.bytes() + s.older[c].bytes()
 	}
-	return n + s.folds.bytes() + s.doubts.bytes()
+	return n
 }
 
 func (s *spans) clone() *spans {
 	if s == nil {
 		return nil
 	}
-	copied := &spans{ordinal: s.ordinal, folds: s.folds, doubts: s.doubts}
+	copied := &spans{ordinal: s.ordinal, older: s.older}
 	for c, all := range s.columns {
 		copied.columns[c] = slices.Clone(all)
 	}
@@ -162,10 +156,10 @@ func (s *spans) append(b []byte) []byte {
 		return append(b, 0)
 	}
 	b = varint.AppendUints(append(b, withArchives), s.ordinal)
-	for _, all := range s.columns {
-		b = all.append(b)
+	for c, all := range s.columns {
+		b = s.older[c].append(all.append(b))
 	}
-	return s.doubts.append(s.folds.append(b))
+	return b
 }
 
 func readSpans(r *varint.Reader) *spans {
@@ -175,8 +169,7 @@ func readSpans(r *varint.Reader) *spans {
 	}
 	s := &spans{ordinal: r.Uint()}
 	for c := range s.columns {
-		s.columns[c] = readPeriods(r)
+		s.columns[c], s.older[c] = readPeriods(r), readArchive(r, mark)
 	}
-	s.folds, s.doubts = readArchive(r, mark), readArchive(r, mark)
 	return s
 }

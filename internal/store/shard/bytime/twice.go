@@ -51,6 +51,18 @@ func (m *pairMemory) mayRepeat(s *stretch) bool {
 	return s.resumed || min(s.From, s.possible.From) <= max(m.unjudgedTo, m.counted.late)
 }
 
+// tallyFor returns the tally to count a stretch in, unless that is a group's late one.
+func (t *counter) tallyFor(s *stretch, pair, late bool) tally {
+	var plain tally = t
+	if pair {
+		plain = t.tallyOf(s, late)
+	}
+	if t.coverage != nil && (t.spans.within(past.Violated, s.Period) > 0 || t.spans.archiveOf(past.Violated).span().Meets(s.Period)) {
+		return once{t}
+	}
+	return plain
+}
+
 // tallyOf notes a pair's violated time, and returns the tally to count it in.
 func (t *counter) tallyOf(s *stretch, late bool) tally {
 	m := &t.pair
@@ -74,8 +86,8 @@ func (t *counter) tallyOf(s *stretch, late bool) tally {
 // countedOf returns the time that an open stretch would leave out if it ended now.
 func (x *Index) countedOf(key string, open *stretch) *spans {
 	p := x.byKey[key]
-	t := counter{x, &predicate{pair: p.pair, spans: p.spans.clone()}}
-	_, repeats := t.tallyOf(open, false).(once)
+	t := counter{x, &predicate{pair: p.pair, spans: p.spans.clone(), coverage: p.coverage}}
+	_, repeats := t.tallyFor(open, true, false).(once)
 	if repeats {
 		return t.spans
 	}
