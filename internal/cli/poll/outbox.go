@@ -118,8 +118,10 @@ func (o *outbox) deliver(ctx context.Context) error {
 // close seals every stream.
 func (o *outbox) close(ctx context.Context) error {
 	o.restUntil = time.Time{}
+	// If they ended in turn, a count over a pattern would be clear for the last of them.
+	end := report{at: now(), last: true}
 	for process := range o.streams {
-		o.add(process, report{at: now(), last: true})
+		o.add(process, end)
 	}
 	if err := o.flush(ctx, false); err != nil {
 		return fmt.Errorf("the last states are not saved: %w", err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log"
 	"slices"
 	"strings"
@@ -113,4 +114,21 @@ func TestFrozenNodesDoNotUseUpTheHealthyTargetsTurn(t *testing.T) {
 			t.Errorf("%d of 200 states are saved, with %v", to.saved, err)
 		}
 	})
+}
+
+func TestAllTargetsEndAtOneMoment(t *testing.T) {
+	var targets []Target
+	for i := range 100 {
+		targets = append(targets, Target{Process: fmt.Sprint("db-", i)})
+	}
+	to := new(cluster)
+	out := newOutbox(to, targets, log.New(t.Output(), "", 0))
+	_ = out.close(t.Context()) // The mock acknowledges nothing.
+	times := map[string]bool{}
+	for _, saved := range to.saved {
+		times[strings.Fields(saved)[2]] = true
+	}
+	if len(times) != 1 {
+		t.Errorf("they end at %d times", len(times))
+	}
 }

@@ -30,7 +30,13 @@ func (d *Detector) Frontiers() []Frontier {
 	all := make([]Frontier, 0, len(d.predicates)-len(d.free))
 	for p := range d.live {
 		if !p.belated() && !p.parked && !d.lingers(p) {
-			all = append(all, p.frontier())
+			f := p.frontier()
+			if f.Ongoing && p.awaitsRestart() {
+				// A state does not outlast its process's own end, though no verdict says so until the next run.
+				_, over := p.silence()
+				f.Ongoing = !over
+			}
+			all = append(all, f)
 		}
 	}
 	for j := range d.joins {

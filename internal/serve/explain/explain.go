@@ -105,7 +105,7 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 	rule := ruleOf(all, &v)
 	lasts := rule != nil && rule.Lasts
 	if lasts {
-		err = e.followStretch(ctx, source, cursor, &v)
+		err = e.followStretch(ctx, source, cursor, &v, rule)
 	} else if err = e.followCondition(ctx, source, cursor, &v, rule); err == nil {
 		err = e.stopWithRule(ctx, source, cursor, &v, all)
 	}

@@ -3,6 +3,7 @@ package explain
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -22,14 +23,55 @@ func (s scope) forStretch(set *rules.Set, v *verdict.Verdict) scope {
 }
 
 // followStretch replaces the course of the cited intervals, which are only a stretch's first. It lasts until its predicate's next verdict.
-func (e *Explanation) followStretch(ctx context.Context, source Source, cursor string, v *verdict.Verdict) error {
-	e.Course = nil
-	if v.Status != verdict.Violated || past.Late(v) {
+func (e *Explanation) followStretch(ctx context.Context, source Source, cursor string, v *verdict.Verdict, rule *rules.Rule) error {
+	cited := e.Course
+	if e.Course = nil; v.Status != verdict.Violated || past.Late(v) {
 		return nil
 	}
 	_, next, err := followVerdicts(ctx, source, cursor, v, func(*verdict.Verdict) bool { return false })
-	e.Course = endedBy(v, next)
+	if e.Course = endedBy(v, next); err != nil || past.Clears(next) {
+		return err
+	}
+	by := int64(past.Latest)
+	if next != nil {
+		by = next.From
+	} else if cited != nil {
+		e.Course.Lasted = max(e.Course.Lasted, cited.Lasted)
+	}
+	closer, at, err := firstToClose(ctx, source, v, by)
+	switch held := v.From + int64(e.Course.Lasted); {
+	case closer == "":
+	case rule.Over != rules.All:
+		e.Course = newCourse(v.From, min(held, at), at, "")
+	case next == nil && held >= at:
+		e.Course = newCourse(v.From, at, math.MaxInt64, closer)
+	}
 	return err
+}
+
+// firstToClose returns the cited process whose run was the first to end by a time, if any did, and when. No verdict need follow that.
+func firstToClose(ctx context.Context, source Source, v *verdict.Verdict, by int64) (process string, at int64, _ error) {
+	for _, cited := range v.Intervals {
+		last, err := source.Place(ctx, cited.Process, by)
+		if err != nil {
+			return "", 0, err
+		}
+		if last.Stream != cited.Stream {
+			continue
+		}
+		end, err := source.Ending(ctx, last.Stream, last.Seq)
+		if err != nil {
+			return "", 0, err
+		}
+		unknown, err := breaksOff(ctx, source, last.Stream, end)
+		if err != nil {
+			return "", 0, err
+		}
+		if end.Final != 0 && !unknown && end.Label <= by && (process == "" || end.Label < at) {
+			process, at = cited.Process, end.Label
+		}
+	}
+	return process, at, nil
 }
 
 // followCondition lengthens the course of a group's witness, for as long as others kept its condition up.

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -40,5 +41,26 @@ func TestAStretchIsExplainedBeyondItsCitedStates(t *testing.T) {
 	}
 	if e = m.explain(t, len(m.verdicts)-1); !e.Reproduced || !strings.HasPrefix(e.Why, "Clear: the condition cannot have held unbroken for 200ms") {
 		t.Errorf("reproduced: %t; %s", e.Reproduced, e.Why)
+	}
+}
+
+func TestAStretchEndsWhereItsProcessesClose(t *testing.T) {
+	const pair, all = "over: pairs, when: a.x == b.x", "over: all, when: p.x == 1"
+	for _, c := range []struct{ rule, midway, want string }{
+		{pair + ", processes: [a, b]", "a 500", "It ended at"},
+		{pair + ", processes: ['?']", "a 500", "It ended at"},
+		{pair + ", processes: [a, b]", `a 500 "state":{"x":1,"y":1}`, "It ended by"},
+		{all + ", processes: [a, b]", "a 500", "It was last known to hold"},
+	} {
+		trace := script(`a 0 "state":{"x":1}`, `b 0 "state":{"x":1}`, c.midway, "b 500", `a 900 "last":true`, `b 900 "last":true`)
+		m := newMonitor(t, []byte("epsilon: 5ms\nrules: [{name: r, for: 200ms, "+c.rule+"}]"), trace)
+		first := m.first(verdict.Violated)
+		if !strings.Contains(c.rule, "?") {
+			// A cluster waits for listed processes to restart, and publishes no more.
+			m.verdicts = m.verdicts[:first+1]
+		}
+		if got := m.explain(t, first).Course; !strings.HasPrefix(got.Text, c.want) || !got.AtLeast && got.Lasted != api.Duration(900*time.Millisecond) {
+			t.Errorf("%s: %s", c.rule, got.Text)
+		}
 	}
 }
