@@ -29,7 +29,10 @@ func (d *Detector) displace(p *predicate, v *verdict.Verdict) {
 		end, _ := d.Ending(in.Stream, in.Seq)
 		until = min(until, max(end.Label, cited))
 	}
-	v.Until, v.Held = max(until, v.From+1), event.Range{}
+	if v.Until = max(until, v.From+1); p.rule.duration.set {
+		// Its Held was of the stretch before. Its own comes with its extension.
+		v.Held = event.Range{Lo: v.From, Hi: v.From}
+	}
 	mark := &p.rule.published[len(p.rule.published)-1]
 	*mark = p.rule.markOf(v)
 	mark.displaced = true

@@ -28,6 +28,7 @@ func (w *wide) retellWitness(h *worker, f *finding, cites []cite) {
 func (s *stretches) Conclude(v *verdict.Verdict) {
 	if (s.p.retries() || s.p.mayBeDisplaced()) && !s.givesUp {
 		s.p.retell(s.h, s.h.copyIntervals(v.Intervals), v.Proven, v.From, v.To)
+		s.h.verdicts[len(s.h.verdicts)-1].Held = v.Held
 	}
 }
 
@@ -93,7 +94,7 @@ func (x *retrial) unheardFrom(v *verdict.Verdict) int64 {
 
 // extensionOf returns the part of the marked violation between two labels, given the marks of what has been told of it.
 func (m *witnessMark) extensionOf(v *verdict.Verdict, from, to int64, told []witnessMark) *verdict.Verdict {
-	part := &verdict.Verdict{Predicate: v.Predicate, Status: v.Status, From: from, Until: to, Message: verdict.AlsoHeld, Intervals: v.Intervals}
+	part := &verdict.Verdict{Predicate: v.Predicate, Status: v.Status, From: from, Until: to, Held: v.Held, Message: verdict.AlsoHeld, Intervals: v.Intervals}
 	for _, old := range told {
 		part.Proven = part.Proven || v.Proven && old.proven
 		switch {

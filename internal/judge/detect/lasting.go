@@ -331,6 +331,10 @@ func (s *stretches) Cite(v *verdict.Verdict, began int64) {
 	}
 	s.p.cite(s.h, &c, v.Measured, v.From, evidence{kept: &s.cited})
 	s.h.setTimes(before, v.Since, until)
+	if s.p.belated() && len(s.h.verdicts) > before {
+		// No verdict follows to say so.
+		s.h.verdicts[len(s.h.verdicts)-1].Held = v.Held
+	}
 	s.cited.intervals = nil
 	if v.Proven {
 		s.p.surelyHeld = v.Held

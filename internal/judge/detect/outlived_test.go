@@ -56,3 +56,54 @@ func (r *rig) showsViolatedAt(at int64) bool {
 	}
 	return false
 }
+
+func TestAViolationDoesNotGoOnOnceItsProcessesHaveClosed(t *testing.T) {
+	for _, rule := range []string{"over: pairs, when: a.ch == b.ch", "over: all, when: p.ch == 1"} {
+		r := newRig(t, "epsilon: 5ms\nrules: [{name: r, processes: [a, b], "+rule+"}]")
+		r.send("a", 0, ch(1))
+		r.send("b", 0, ch(1))
+		r.beat(500, "a", "b")
+		r.pass(time.Second)
+		if f := r.Frontiers()[0]; !f.Ongoing {
+			t.Errorf("%s: while they run, the frontier is %+v", rule, f)
+		}
+		r.send("a", 900, ends)
+		r.send("b", 900, ends)
+		r.pass(time.Second)
+		if f := r.Frontiers()[0]; f.Ongoing || f.ViolatedTo != t0+900*ms {
+			t.Errorf("%s: once they have closed, the frontier is %+v", rule, f)
+		}
+	}
+}
+
+// At 1000 ms a and b change together, and either may have gone first. The stretch surely holds only from then.
+func TestALateStretchSaysHowLongItSurelyHeld(t *testing.T) {
+	// Each has the states of a and of b from 300 and from 1000 ms.
+	for rule, states := range map[string][2][2]int64{
+		"over: pairs, when: a.ch > 0 && a.ch == b.ch": {{1, 2}, {1, 2}},
+		"over: all, at_least: 1, when: p.ch == 1":     {{0, 1}, {1, 0}},
+	} {
+		r := newRig(t, "epsilon: 5ms\nrules: [{name: r, processes: [a, b], for: 2s, "+rule+"}]")
+		r.send("a", 0, ch(0))
+		r.send("b", 0, ch(0))
+		r.Retire("a")
+		for _, process := range []string{"b", "a"} {
+			r.offer(frameOf(r.draft(process, 100, restarted, ch(0))))
+			for i, at := range []int64{300, 1000} {
+				r.offer(frameOf(r.draft(process, at, ch(states[process[0]-'a'][i]))))
+			}
+			r.offer(frameOf(r.draft(process, 5000, ch(0))))
+			r.beat(9000, process)
+			r.pass(6 * time.Second)
+		}
+		r.pass(10 * time.Second)
+		r.finish()
+		i := slices.IndexFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Proven && past.Late(v) })
+		if i < 0 {
+			t.Fatalf("%s: no late proof:\n%s", rule, r.transcript())
+		}
+		if held := r.verdicts[i].Held; held.Lo < t0+1000*ms || held.Width() < 1900*ms {
+			t.Errorf("%s: it surely held for %v:\n%s", rule, held, r.transcript())
+		}
+	}
+}

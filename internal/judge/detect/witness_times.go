@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -81,8 +80,7 @@ func (h *worker) setTimes(before int, since, until int64) {
 		v.Since = since
 	}
 	if until > v.From {
-		// Nothing reads a late verdict's Held.
-		v.Until, v.Held = until, event.Range{}
+		v.Until = until
 	}
 }
 

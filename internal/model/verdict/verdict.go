@@ -85,9 +85,9 @@ type Verdict struct {
 	// Margins belong to an estimate, unless it is Folded. They are stored, for totals, and not shown.
 	Margins Margins
 	// Held is set on the verdict that follows a proven one of a rule with `for`, whose condition may have been broken
-	// at times. It is the longest time for which that surely held. It too is only for totals.
+	// at times. It is the longest time for which that surely held. A late violation has its own. It too is only for totals.
 	Held event.Range
-	// Since and Until tell readers more of a group's violation, unless it has Held. They are stored, and not shown.
+	// Since and Until tell readers more of a violation. They are stored, and not shown.
 	// Since is when it began, if that was before From, in time that had been published without one of its members.
 	// Until is when it took over from the witness before, if that was after From. If it is late, Until is its known end.
 	Since, Until int64

@@ -46,3 +46,30 @@ func TestALateProofCoversItsWholeStretch(t *testing.T) {
 		}
 	}
 }
+
+// The condition may have lapsed before the last 4 of the stretch's 10 s.
+func TestALateStretchAddsToTheLeastOnlyWhatSurelyHeld(t *testing.T) {
+	const length, sure = 10_000 * ms, 4000 * ms
+	held := event.Range{Lo: origin + length - sure, Hi: origin + length}
+	for _, processes := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+		for _, name := range []string{"lasting/via/proof", "lasting/via/a"} {
+			r, own, via := newRig(t, vfs.NewMem(1), "d"), pair(0, "lasting"), pair(1, name)
+			own.Processes, via.Processes = processes, processes
+			late := violation(via, origin, length)
+			if late.Held = held; past.Confirms(&late) {
+				possible, end := violation(own, origin, length/2), span(own, verdict.None, origin+length, origin+minute)
+				possible.Proven, end.Held = false, held
+				r.publish(possible, late, end)
+			} else {
+				late.Until = origin + length
+				r.publish(span(own, verdict.Gap, origin-ms, origin+minute), late)
+			}
+			for _, p := range []past.Period{past.Always, past.Between(origin-ms, origin+length+ms)} {
+				got := r.report(p).Totals[0].Sums
+				if got[past.Violations] != 1 || got[past.Proven] != 1 || got[past.ViolatedLeast] != sure || got[past.Violated] != length {
+					t.Errorf("%s of %v: the sums are %v", name, processes, got)
+				}
+			}
+		}
+	}
+}

@@ -242,9 +242,9 @@ func (x *Index) add(v *verdict.Verdict) {
 	}
 	if v.Folded {
 		cited := citedByFold(v)
-		count(x.counter.tallyFor(&stretch{Period: cited, possible: cited, resumed: past.Began(v) < v.From}, pair, late), v, late)
+		count(x.counter.tallyFor(&stretch{Period: cited, possible: cited, resumed: past.Began(v) < v.From}, pair, late), v, late, &p.open)
 	} else {
-		count(&x.counter, v, late)
+		count(&x.counter, v, late, &p.open)
 	}
 }
 

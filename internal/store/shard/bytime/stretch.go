@@ -49,15 +49,22 @@ func (s *stretch) relievedBy(v *verdict.Verdict, late bool) stretch {
 	return stretch{Period: p, possible: p, ordinal: s.ordinal, relieved: true}
 }
 
+// confirmedBy reports whether a verdict is an open stretch's late proof. The stretch's own verdict may be put off by a nanosecond.
+func (s *stretch) confirmedBy(v *verdict.Verdict) bool {
+	return s.ordinal != 0 && (s.From == v.From || s.From == v.From+1) && past.Confirms(v)
+}
+
 // follow takes the predicate's next verdict, and returns the stretch that this ends, if any.
 func (s *stretch) follow(v *verdict.Verdict, ordinal uint64, late bool) (ended stretch) {
 	switch {
 	case late && v.Status == verdict.Violated:
-		// A predicate's own verdict may be put off by a nanosecond.
-		if s.ordinal != 0 && (s.From == v.From || s.From == v.From+1) && past.Confirms(v) {
+		if s.confirmedBy(v) {
 			s.proof = ordinal
 		}
 		ended.include(v, ordinal)
+		if v.Proven && !v.Folded {
+			ended = ended.heldFor(v.Held)
+		}
 		return ended.until(past.Extent(v).To)
 	case late:
 		return ended
@@ -181,12 +188,14 @@ func citedByFold(v *verdict.Verdict) past.Period {
 	return past.Between(v.From, min(v.To, past.CitedEnd(v)))
 }
 
-// count adds what a verdict shows by itself, but for its span.
-func count(t tally, v *verdict.Verdict, late bool) {
+// count adds what a verdict shows by itself, but for its span. open is its predicate's stretch.
+func count(t tally, v *verdict.Verdict, late bool, open *stretch) {
 	if v.Status != verdict.Violated || v.Extends() {
 		return
 	}
-	t.add(past.Violations, v.From, 1)
+	if !late || !open.confirmedBy(v) {
+		t.add(past.Violations, v.From, 1)
+	}
 	if v.Proven {
 		t.add(past.Proven, v.From, 1)
 	}

@@ -202,7 +202,7 @@ func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed,
 		}
 		r, late := find(next.Predicate), past.Late(next)
 		if counts(r, ordinal) {
-			count(r, next, late)
+			count(r, next, late, &r.open)
 			r.cover(spanOf(next, late))
 		}
 		if s := r.open.relievedBy(next, late); s.ordinal != 0 && !s.long() && counts(r, s.ordinal) {

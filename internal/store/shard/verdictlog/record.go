@@ -113,18 +113,30 @@ func appendRecord(b []byte, v *verdict.Verdict, k kind, number int, s *slot, bas
 
 func hasMessage(v *verdict.Verdict) bool { return v.Message != "" || hiddenTimes(v) != event.Range{} }
 
-// hiddenTimes returns Held, or in its place Until and Since. Those make a range that is the wrong way round, which Held never is.
+// hiddenTimes returns Until and Since, or else Held. Those two make a range that is the wrong way round, which Held never is.
 func hiddenTimes(v *verdict.Verdict) event.Range {
-	if v.Since|v.Until == 0 || v.Held != (event.Range{}) {
+	if v.Since|v.Until == 0 {
 		return v.Held
 	}
 	if times := (event.Range{Lo: max(v.Until, v.From), Hi: min(cmp.Or(v.Since, v.From), v.From)}); times.Lo > times.Hi {
 		return times
 	}
-	return event.Range{}
+	return v.Held
 }
 
-func setHiddenTimes(v *verdict.Verdict, times event.Range) {
+// appendHiddenTimes lets Held follow Until and Since.
+func appendHiddenTimes(b []byte, v *verdict.Verdict, times event.Range) []byte {
+	switch b = varint.AppendInts(b, times.Lo-v.From, times.Hi-v.From); {
+	case times.Lo <= times.Hi:
+		return b
+	case v.Held == event.Range{}:
+		return append(b, 0)
+	}
+	return varint.AppendInts(append(b, 1), v.Held.Lo-v.From, v.Held.Hi-v.From)
+}
+
+func readHiddenTimes(r *varint.Reader, v *verdict.Verdict) {
+	times := event.Range{Lo: v.From + r.Int(), Hi: v.From + r.Int()}
 	if times.Lo <= times.Hi {
 		v.Held = times
 		return
@@ -134,6 +146,9 @@ func setHiddenTimes(v *verdict.Verdict, times event.Range) {
 	}
 	if times.Hi < v.From {
 		v.Since = times.Hi
+	}
+	if r.Byte() != 0 {
+		v.Held = event.Range{Lo: v.From + r.Int(), Hi: v.From + r.Int()}
 	}
 }
 
@@ -147,7 +162,7 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 		b = varint.PutInt(b, v.To-v.From)
 	}
 	if times := hiddenTimes(v); times != (event.Range{}) {
-		b = varint.AppendInts(varint.AppendBytes(b, ""), times.Lo-v.From, times.Hi-v.From)
+		b = appendHiddenTimes(varint.AppendBytes(b, ""), v, times)
 	}
 	if hasMessage(v) {
 		b = varint.AppendBytes(b, v.Message)
@@ -209,7 +224,7 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 	if rec.head&headMessage != 0 {
 		v.Message = r.Text()
 		if v.Message == "" {
-			setHiddenTimes(v, event.Range{Lo: v.From + r.Int(), Hi: v.From + r.Int()})
+			readHiddenTimes(&r, v)
 			v.Message = r.Text()
 		}
 	}
