@@ -9,3 +9,10 @@ A tester found it, and 29ccf4dc has it too. A sealed member returned with a viol
 **Test.** `TestALateViolationLastsOnlyWhileItsRuleDoes` tries five kinds of rule and five changes. Two of those keep the violation, which must then be covered to its end.
 
 **Cost.** A few bytes for such a verdict.
+
+## What that uncovered
+
+A tester then found 9 s of a true 17 in a report, where an edit kept the violation and it outlasted the member's return. The old version's verdict had covered the rest by mistake.
+Such a violation is the pair's own, dated at the gap's end, so its time in the gap was only `uncertain`, with or without an edit. It now gets [an extension](bug-violation-cut-at-silence.md), as a group's does.
+
+`TestAPairsViolationThatOutlastsAGapIsKnownFromItsStart` shows it. The judge's test rig keeps these extensions apart, since followers never get them and six tests took them for repeats.

@@ -334,6 +334,9 @@ func (l *late) run(h *worker) bool {
 		// What is unpublished is dropped below.
 		l.publish(h)
 	}
+	for i := before; i < len(h.verdicts); i++ {
+		l.extendLasting(&h.verdicts[i])
+	}
 	found := slices.DeleteFunc(h.verdicts[before:], func(v verdict.Verdict) bool { return !l.isNews(&v) })
 	for i := range found {
 		if v := &found[i]; l.lost == nil && !v.Folded && len(v.Intervals) == 0 {
@@ -443,7 +446,14 @@ func (l *late) isNews(v *verdict.Verdict) bool {
 			}
 		}
 	}
-	return !l.resumes && l.lost == nil || citedBy(v) != l.lasting
+	return !l.resumes && l.lost == nil || citedBy(v) != l.lasting || v.Extends()
+}
+
+// extendLasting makes an extension of the violation that outlasts the gap, since the pair's own verdict covers only the time after that.
+func (l *late) extendLasting(v *verdict.Verdict) {
+	if l.resumes && v.Status == verdict.Violated && !v.Folded && citedBy(v) == l.lasting && v.From < l.gapEnd()-l.rule.reach() {
+		v.Message, v.Until, v.Held = verdict.BeganEarlier, l.gapEnd(), event.Range{}
+	}
 }
 
 func citedBy(v *verdict.Verdict) (cited [2]opened) {

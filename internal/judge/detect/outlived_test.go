@@ -48,9 +48,10 @@ func TestALateViolationLastsOnlyWhileItsRuleDoes(t *testing.T) {
 
 // showsViolatedAt reports whether readers take any violation to cover a time.
 func (r *rig) showsViolatedAt(at int64) bool {
-	for i, v := range r.verdicts {
+	all := slices.Concat(r.earlier, r.verdicts)
+	for i, v := range all {
 		ends := func(next *verdict.Verdict) bool { return next.Rule == v.Rule && next.From <= at }
-		if v.Status == verdict.Violated && (past.Extent(v).Meets(past.Instant(at)) || !past.Late(v) && v.From <= at && !slices.ContainsFunc(r.verdicts[i+1:], ends)) {
+		if v.Status == verdict.Violated && (past.Extent(v).Meets(past.Instant(at)) || !past.Late(v) && v.From <= at && !slices.ContainsFunc(all[i+1:], ends)) {
 			return true
 		}
 	}
@@ -104,6 +105,37 @@ func TestALateStretchSaysHowLongItSurelyHeld(t *testing.T) {
 		}
 		if held := r.verdicts[i].Held; held.Lo < t0+1000*ms || held.Width() < 1900*ms {
 			t.Errorf("%s: it surely held for %v:\n%s", rule, held, r.transcript())
+		}
+	}
+}
+
+// a and b match from 300 to 3000 ms. a is retired, and returns at 2000, so the violation is the pair's own.
+func TestAPairsViolationThatOutlastsAGapIsKnownFromItsStart(t *testing.T) {
+	exact := func(ev *event.Event) { ev.HasOffset = true }
+	for _, rule := range []string{"processes: [a, b]", "processes: [a, b], for: 100ms"} {
+		first := "epsilon: 5ms\nrules: [{name: r, over: pairs, when: a.ch > 0 && b.ch > 0, " + rule + "}]"
+		for _, next := range []string{first, strings.ReplaceAll(first, "> 0", ">= 1")} {
+			r := newRig(t, first)
+			r.send("a", 0, ch(0), exact)
+			r.send("b", 0, ch(0), exact)
+			r.Retire("a")
+			r.send("b", 300, ch(1))
+			r.apply(next, 700)
+			r.beat(2000, "b")
+			r.pass(time.Second)
+			for _, ev := range []*event.Event{r.draft("a", 100, restarted, ch(0), exact), r.draft("a", 300, ch(1)), r.draft("a", 2000)} {
+				r.offer(frameOf(ev))
+			}
+			r.beat(2500, "a", "b")
+			r.send("a", 3000, ch(0))
+			r.beat(4000, "a", "b")
+			r.finish()
+			for at := int64(50); at < 4000; at += 100 {
+				if got := r.showsViolatedAt(t0 + at*ms); got != (300 < at && at < 3000) {
+					t.Errorf("%s, then %s: violated at %d ms: %t\n%s", first, next, at, got, r.transcript())
+					break
+				}
+			}
 		}
 	}
 }

@@ -36,6 +36,8 @@ type rig struct {
 	history  track.MemoryHistory
 	verdicts []*verdict.Verdict
 	streams  map[string]event.Stamp
+	// earlier has the extensions that give a pair's violation its start. Followers do not get those.
+	earlier []*verdict.Verdict
 }
 
 func parse(t testing.TB, source string) *rules.Set {
@@ -54,6 +56,10 @@ func newRig(t testing.TB, source string) *rig {
 		kept.Intervals = slices.Clone(v.Intervals)
 		for i := range kept.Intervals {
 			kept.Intervals[i].State = kept.Intervals[i].State.Clone()
+		}
+		if v.Message == verdict.BeganEarlier && !slices.ContainsFunc(r.config.Rules.Rules, func(rule rules.Rule) bool { return rule.Over == rules.All }) {
+			r.earlier = append(r.earlier, &kept)
+			return
 		}
 		r.verdicts = append(r.verdicts, &kept)
 	}}
