@@ -9,7 +9,12 @@ To prefer the newer episode on a tie, as first planned, fails once the receiver 
 
 **Test.** `TestNewURLsKeepTheEpisodeThatStands`. Its first form made up two states that differed only in idle time, as real ones do not. It now takes them from trackers, and also checks the counts.
 
-**Cost.** If each receiver missed a different end, their states are up to 10 s apart. A violation in that time may be counted twice, or not at all.
+**States of different moments.** If each receiver missed a different end, their states are up to 10 s apart. An episode was taken from one, and reading went on from the other's cursor, so two violations counted as three, or as one.
+Before the merge each state now reads on, until all have one cursor. `TestNewURLsCountEachViolationOnceThoughBothReceiversMissedAnEnd` shows it.
 
-**Open.** That is a bug, since each state has its cursor: an episode is taken from one state, and reading goes on from the other's. Two violations count as three, or as one.
-`TestNewURLsCountEachViolationOnceThoughBothReceiversMissedAnEnd` is expected to fail. No fix was tried.
+**Cost.** When several URLs change at once, alerting may start up to about 5 s later.
+
+**Still open.** If the states do not meet within 5 s, as while a shard is out of reach or behind a long backlog, they are merged as before. To wait would hold up the other shards' alerts.
+`TestNewURLsCountEachViolationOnceThoughNoVerdictsCanBeReadAtFirst` is expected to fail.
+
+To work the counts out from those of the resolved episodes was rejected on paper: it fails once a receiver has missed two ends. Left to try: read from the earliest place in each shard, and pass over what each episode's own state had read.
