@@ -33,3 +33,5 @@ That is no limit, since the log shows the run once the node has caught up. To dr
 
 **Wrong guesses.** The folder's `birth` file seemed enough, but it stays as the restore wrote it on a file system that keeps no births, and under the earlier releases.
 A node with no shard also took the mark away by announcing its roster, and then gave an early client the identity that was about to be replaced.
+
+A second reader checked the tests that were replaced, and found them no less strict.

@@ -12,3 +12,5 @@ It cannot know that, and is outvoted and copies a checkpoint. Both new tests giv
 
 **Wrong guess.** The first try always wanted two, and a split then never ended beside one replica of each release. `TestASplitThatOnlyADeadJudgeMayHaveMadeWaitsUntilANodeGoesBack` showed that.
 One is now enough just where it [saves verdicts alone](../docs/limits.md).
+
+A second reader checked the new tests. They cover the rule, but feed it answers: no test splits a shard with a real faulty judge.

@@ -41,3 +41,5 @@ The range still holds the truth, and the estimate goes by the true states there,
 
 Take two runs with one trace, in which a crash strikes 2 ms into a lull. Left alone, one would have stayed calm. In the other, a message would have been slow, and a hop would have made a conflict.
 Only the first had converged, and the delay that tells them apart never happened. So the range must hold both, and a later fault can move the estimate or take away a winner.
+
+A second reader agreed with this limit, with the wider range after a later crash, and with the changes to the tests above.

@@ -51,3 +51,5 @@ The fourth release passes over those fields, so its nodes are only partly checke
 
 They do go on. B now keeps its copy and says so, where it used to be spliced. `TestWhatARolledBackLeaderHasSavedTwiceIsKeptApart` checks that, and its last part is expected to fail.
 An entry that the leader's log no longer has cannot be compared. In the simulator, an answer from before the rollback could still arrive, and made the Raft library panic, which restarts the node. No connection survives a real one, so the test lets those go by.
+
+**Second opinion.** A reader who did not write it agreed with this limit, and that the new tests are as strict as the one which they replace.

@@ -36,3 +36,5 @@ That covers a leader's snapshot, a history that supplants it, and a folder that 
 that release had not saved its commit index, so the lineage was empty. Entries beyond the lineage now count too.
 
 **Cost.** A replica that had only lagged past the others' whole log at that upgrade keeps its old one too, and names the folder. If its volume lacks the room for both, it is not refilled until you delete that.
+
+A second reader checked the tests that were replaced, and found them no less strict.
