@@ -337,7 +337,17 @@ func (l *late) run(h *worker) bool {
 	for i := before; i < len(h.verdicts); i++ {
 		l.extendLasting(&h.verdicts[i])
 	}
-	found := slices.DeleteFunc(h.verdicts[before:], func(v verdict.Verdict) bool { return !l.isNews(&v) })
+	found := l.keepNews(h.verdicts[before:])
+	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
+	if l.held != nil {
+		l.held.published.from = l.held.published.at
+	}
+	return more
+}
+
+// keepNews drops, in place, the verdicts that are the pair's own to give, and dates the rest.
+func (l *late) keepNews(verdicts []verdict.Verdict) []verdict.Verdict {
+	found := slices.DeleteFunc(verdicts, func(v verdict.Verdict) bool { return !l.isNews(&v) })
 	for i := range found {
 		if v := &found[i]; l.lost == nil && !v.Folded && len(v.Intervals) == 0 {
 			v.From, v.To = max(v.From, l.untold.Lo), min(v.To, l.untold.Hi)
@@ -346,11 +356,7 @@ func (l *late) run(h *worker) bool {
 		}
 	}
 	l.putInOrder(found)
-	h.verdicts, l.from = h.verdicts[:before+len(found)], l.at
-	if l.held != nil {
-		l.held.published.from = l.held.published.at
-	}
-	return more
+	return found
 }
 
 // putInOrder dates verdicts within P's return. The next may begin just after this one's end, and its verdicts must not go back.
