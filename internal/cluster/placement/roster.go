@@ -238,8 +238,27 @@ func (r *Roster) Change(add, drain string, down ...uint64) (*Roster, error) {
 	if left := len(next.staying()); left < min(Replicas, len(r.staying())) {
 		return nil, fmt.Errorf("that would leave %d nodes, and a shard needs %d; add or replace a node instead", left, Replicas)
 	}
+	if drain != "" && next.LastID == r.LastID+1 {
+		next.succeed(next.ID(drain), next.LastID)
+	}
 	next.even(down...)
 	return next, nil
+}
+
+// succeed gives a new member the seats of the one that it replaces. Those are known to fit
+// together, whereas shards that have no history in common may not.
+func (r *Roster) succeed(old, successor uint64) {
+	for shard, seats := range r.Shards {
+		if slices.Contains(seats.Holders, old) && !r.splitting(shard) {
+			r.Shards[shard] = seats.exchange(old, successor)
+		}
+	}
+}
+
+// splitting reports whether a shard is a half of a split that is under way.
+func (r *Roster) splitting(shard int) bool {
+	youngest := r.Shards[len(r.Shards)-1]
+	return youngest.Young && (r.Shards[shard].Young || shard == youngest.Split.Parent)
 }
 
 // Even gives their share to members that were down when the replicas were last spread. It returns r itself if there are none, or while shards are moving.
@@ -253,10 +272,9 @@ func (r *Roster) Even(down ...uint64) *Roster {
 
 // even spreads the replicas. The halves of a split that is under way must stay together.
 func (r *Roster) even(down ...uint64) {
-	youngest := r.Shards[len(r.Shards)-1]
 	for shard, holders := range r.spread(down...) {
-		if seats := r.Shards[shard]; !youngest.Young || !seats.Young && shard != youngest.Split.Parent {
-			r.Shards[shard] = seats.give(holders)
+		if !r.splitting(shard) {
+			r.Shards[shard] = r.Shards[shard].give(holders)
 		}
 	}
 	r.dismiss()
