@@ -12,3 +12,5 @@ It also left out `all` rules and quiet pairs. Each span is shorter than epsilon 
 
 **Is it a limit?** Only once the two changes have expired. In one run b's change names a's message, and the time between them is `skew`. In another it names none, and `clear` is right.
 The third release published the same in both, and the disks then differ in nothing that is kept. While the events are kept the runs differ, so it stays a known issue.
+
+**Second opinion.** A second reader agreed that it is a limit only after expiry. They hold it unproven that the disks then differ in nothing, since a checkpoint may remember an early message.

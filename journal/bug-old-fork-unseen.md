@@ -1,4 +1,4 @@
-# A fork of the first three releases went unseen after an upgrade
+# Open in part: a fork of the first three releases went unseen after an upgrade
 
 [The lineage's design](lineage.md) listed it as a limit, and a review found that it is one only in part. Backups had run apart from their cluster under one of those releases, and a log had expired at that term.
 
@@ -35,6 +35,16 @@ That covers a leader's snapshot, a history that supplants it, and a folder that 
 `TestAnOldLogThatCannotBeComparedIsSetAsideBeforeItGoes` replaces the expected failure, which asked for the two runs to be told apart. A first try passed it and still lost the log on real nodes of ddd3f41:
 that release had not saved its commit index, so the lineage was empty. Entries beyond the lineage now count too.
 
-**Cost.** A replica that had only lagged past the others' whole log at that upgrade keeps its old one too, and names the folder. If its volume lacks the room for both, it is not refilled until you delete that.
+**Cost.** A replica that had only lagged past the others' whole log at that upgrade keeps its old one too, and names the folder.
 
 A second reader checked the tests that were replaced, and found them no less strict.
+
+## That fix filled the volume of a node that had only lagged
+
+A tester found it, from ddd3f41 with `--disk 40MiB` on volumes of 50 MiB. The node set its whole log aside, filled up and never rejoined, so one more kill stopped the shard. I had named that as a cost, but a history at its budget usually takes over half of its volume.
+
+**Fix.** A log that is only unproven is set aside if the volume has room for all of `--disk` beside it, or if it takes under 1% of the volume (`quota.Disk.Spares`). Otherwise it goes, with a warning. A volume's size may delete history, and the others have expired all that is as old.
+The test is against `--disk`, and not the log's own size, since a short log can be followed by a full one. A log that is known to have run apart is kept whatever the room, and so is that of a node which is left with no shard.
+`TestALogThatLaggedLeavesItsRoomToTheRefill` and `TestAVolumeSparesOnlyWhatItsHistoryWillNotNeed` show it. The tester's script passes, and with `--disk 16MiB` the log is still set aside. A folder that a move leaves behind follows the same rule, with no test of its own.
+
+**What is left.** On such a volume, a fork that passes for a lag loses its own events. `TestAnOldForkThatPassesForALagIsKeptWithoutRoom` is expected to fail. To copy the folder before the upgrade, as the guide suggests, keeps them.

@@ -25,3 +25,5 @@ The last old node's log still grows until it is upgraded. If it fills, the other
 - **`cluster drain` hung in mid-upgrade.** A shard that had been handed over was to move to an old node, which cannot judge it. To go on would have left one copy of its state. `status` names the node, and the drain ended 2 s after that was upgraded. [The guide](../docs/upgrading.md) now says so.
 - **Over 2,000 new verdicts followed an upgrade from 7f3e259,** with or without expiry. That release never ended the pairs of processes that had gone. In two runs all 4,297 were a `gap` from a pair's last event on, and none overlapped an older span.
 - **With unmeasured senders, about one export in nine did not give its verdict.** In all 12 that were looked at, `check` found the same violation as `possible`. The cluster knew each sender's least delay from events outside the trace. `explain` says that it has not reproduced it, as promised.
+
+A second reader agreed that these three are no faults.

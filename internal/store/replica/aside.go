@@ -44,12 +44,30 @@ func SetAside(fsys vfs.FS, dir string) (string, error) {
 
 func keepNothing() error { return nil }
 
-// keeperFor returns what must run before a batch is saved. Raft replaces only entries that were
-// never committed, unless an override lies between their term and the new ones'.
+// NoRoomAside is the warning for a log that is given up though it is unproven.
+const NoRoomAside = "this copy's events from before the upgrade are deleted, since the volume has no room for them beside --disk; " +
+	"the shard has expired them too, unless this copy ran apart from it"
+
+// keeperFor returns what must run before a batch is saved. A log that is only unproven has most likely
+// lagged, and is older than all that the group keeps. So it must not take the room that its successor needs.
 func (c *Core) keeperFor(b *batch) func() error {
-	if b.restart != nil && c.unproven() {
-		return c.keeper(1)
+	overridden := c.overriddenKeeper(b)
+	if b.restart == nil || !c.unproven() {
+		return overridden
 	}
+	whole := c.keeper(1)
+	return func() error {
+		if c.cfg.Spares == nil || c.cfg.Spares(c.log.BytesFrom(0)) {
+			return whole()
+		}
+		c.cfg.Logger.Warn(NoRoomAside)
+		return overridden()
+	}
+}
+
+// overriddenKeeper keeps what a batch replaces. Raft replaces only entries that were
+// never committed, unless an override lies between their term and the new ones'.
+func (c *Core) overriddenKeeper(b *batch) func() error {
 	var by position
 	if b.restart != nil {
 		by = position{b.restart.term, c.state.commit + 1}

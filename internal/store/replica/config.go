@@ -70,6 +70,8 @@ type Config struct {
 	Appraise func(data []byte) Worth
 	// Date says when an entry's events arrived, or is 0 if it has none, as by default.
 	Date func(data []byte) int64
+	// Spares, if set, reports whether the volume can do for good without a log of that size, which is on it. It is called from any goroutine.
+	Spares func(bytes int64) bool
 	// Forked, if set, is called on the Machine's goroutine when an entry founds a group, and
 	// again if that is replayed. An error closes the Machine.
 	Forked func(Seed) error
