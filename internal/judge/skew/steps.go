@@ -28,6 +28,9 @@ func (e *Estimator) takeStep(r *Reading, by int64, guessed bool, epsilon int64) 
 		e.unvouched = bounds.Clamp(e.unvouched + by)
 	}
 	if e.measured && e.placed() && !guessed && bounds.Abs(by) <= epsilon {
+		if e.Revised {
+			e.home = e.unshown.homeAfter(by, e.home, e.usual, epsilon)
+		}
 		e.unshown.add(by, e.home, e.usual, e.Revised, epsilon)
 	}
 	corrected := e.step(by, guessed, e.Revised, epsilon)

@@ -1,0 +1,14 @@
+# Small steps that were undone one by one left a good clock in doubt for good
+
+A tester found it while trying [the fix for worn-down steps](bug-jitter-wears-down-steps.md). A clock 10 ms away, with 1 ms of jitter, stepped back by 3 ms four times, and later forward four times. A violation five minutes after was `skew`.
+On a steady path that showed in 30 seeds of 30, at 29ccf4dc too. On one that slowed for 35 s, that fix took it from 3 to 26, because it kept the sum exact enough to meet the same fault.
+
+**Cause.** The clock's home follows small steps, and only the sum's edge remembers where they began. A lucky measurement wore 0.2 ms off the sum, so the last undoing step changed its sign. The sum then began anew from the home, which lay 12 ms from the right place. The undoing steps looked like new ones that stood.
+
+**Wrong guess.** The tester and I first thought that jitter had worn away most of the sum. A print of the state showed 11.8 ms of 12.
+
+**Fix.** A step that undoes the rest of a sum takes the home back to where the sum began. It does so only towards label time, and only if the edge was taken on a path as quick as usual. An earlier release's events keep their labels.
+
+**Test.** `TestSmallStepsThatAreUndoneOneByOneLeaveNoDoubt`. The tester's script now shows it in no seed, on either path. In 1,600 random stories of small steps, 43 had less false doubt, none had more, and none had more false `clear`.
+
+**Cost.** A few comparisons for each reported step.
