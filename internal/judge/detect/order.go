@@ -69,12 +69,12 @@ func (d *Detector) keepInOrder(p *predicate, v *verdict.Verdict) bool {
 	}
 	hash := d.endings.newestHash
 	// Only a later version can have published from the end of p's term on.
-	passed := d.endings.reached[hash] >= p.term && p.rule.over == rules.All && !past.Late(v)
+	passed := d.endings.reached[hash] >= p.term && !past.Late(v)
 	if d.endings.raise(hash, v.From); p.open() && p.rule.rivalled && p.term != forever {
 		d.endings.raise(hash, d.quietTo(p.rule, v.Predicate))
 	}
 	reached := d.endings.reached[hash]
-	if (v.Status == verdict.Violated || passed && v.Status == verdict.Uncertain && v.To > v.From) && reached-v.From > 1 {
+	if (v.Status == verdict.Violated || passed && p.rule.over == rules.All && v.Status == verdict.Uncertain && v.To > v.From) && reached-v.From > 1 {
 		d.displace(p, v)
 		return d.Err() == nil && d.keepInOrder(p, v)
 	}

@@ -23,7 +23,7 @@ func (d *Detector) letOvertake(p *predicate) {
 			if !next.counts() || !p.body.(*wide).standsAtEndOf(silent) || !next.body.(*wide).wentPast(next.since) {
 				continue
 			}
-			d.makeWay(p, next.since)
+			d.makeWay(p, next)
 		}
 		before.successor, next.parked = nil, false
 		d.list(next)
@@ -47,14 +47,15 @@ func (w *wide) wentPast(label int64) bool {
 	return false
 }
 
-// makeWay calls the rest of p's time a gap, since a version with its name goes on from a label. Otherwise a violation
+// makeWay calls the rest of p's time a gap, since a later version goes on, perhaps under its name. Otherwise a violation
 // would seem to last until then. The search itself stays where it is, and what it finds is displaced.
-func (d *Detector) makeWay(p *predicate, to int64) {
+func (d *Detector) makeWay(p, next *predicate) {
+	to := next.since
 	d.outOfTurn(p, func(h *worker) {
 		p.publish(h)
 		if from := max(p.body.(*wide).firstBegan(), p.frontier().ViolatedTo, p.lastFrom); from < to {
 			v := p.emit(h, new(uncertain(verdict.Gap)), from)
-			v.To, v.Ended = to, p.open()
+			v.To, v.Ended = to, !p.goesOnIn(next)
 		}
 	})
 	d.endings.raise(hashOf(p.name), to)
