@@ -25,4 +25,7 @@ A tester's random search found the same with a clock that was measured to within
 In 2,000 random stories, 101 counts stay in doubt to the end instead of 110, and none has a new false verdict. Nearly all that remain have nodes whose clocks are wrong, or unmeasured senders on slow paths.
 One of those was reported with this bug. Its nodes were 20 ms slow, so two prompt members seemed to be ahead and their offsets false. With right nodes, the partner that sent them timely messages may then be as far ahead, so it stays blamed.
 
+**Second opinion on that story.** The twin holds for the doubt on that partner: the quickest messages to it took 31 ms or more, which hides a lead of 20 ms.
+It does not cover all that was lost. The two prompt members overlap for over 60 ms, and messages both ways tie them to within 36 ms, so they met in either world. That violation is only `skew`, which is [the open bug of a count that ignores round trips](bug-good-clock-blamed.md), and no limit.
+
 **Cost.** A partner that is wrong by less than half of both ends' ranges can be trusted again, as it is when there is no message. The tests are in `coarse_corrected_test.go`.

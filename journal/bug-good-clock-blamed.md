@@ -52,4 +52,5 @@ A fine `offset` of either end does not tell these apart, since the wrong clock w
 ## Open: a backtest that lacks the sender's earlier run
 
 A tester's measured member sent early messages to a slow clock, restarted, and violated a count with a good member. The cluster proved that, and a backtest from after the restart gave `skew`.
-By the code, the backtest reads the receipts but not the sendings, so it cannot tell that the sender was measured then, and blames both. An export's `doubt.early` now says so, but that was not run for this case. No fix was tried, and it has no test.
+By the code, the backtest reads the receipts but not the sendings, so it cannot tell that the sender was measured then, and blames both. A later run on a real node showed that an export of the same range gives `skew` too, in spite of its `doubt.early`.
+No fix was tried. `TestABacktestBlamesNoMeasuredSenderForTheMessagesOfItsEarlierRun` is expected to fail.

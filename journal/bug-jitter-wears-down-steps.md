@@ -42,3 +42,5 @@ A memo may have no new field, so those three numbers use the places of two that 
 **What is left.** A path that has slowed both ways for good, and then keeps changing, shows nothing against the first. And if both directions change so that the range seems to fall, the doubt can pause, or end at the next step.
 
 **Tests.** `TestJitterWearsDownNoStepsThatStand` shows the fix. `TestJitterWearsDownNoStepsOnAPathThatNeverRecovers` is expected to fail.
+
+**Second reading of the rewritten tests.** They are as strict: the same clock, path and seed, for as long or longer, with one more level of jitter. They also restore the judge now and then, so the two old tests were run unchanged on the fixed code, and neither bug showed.

@@ -13,7 +13,17 @@ A change of rules now convicts as a leaving does, and a process keeps its convic
 `TestNoChangeOfAGroupAcquitsAClock` shows it. A clock that was set right while it was away is in doubt until its next timely message or measurement, as one that had stayed is.
 
 **Exports and backtests.** A tester found that `check --from` gave `clear` for a later time, since the leaver is not among its events. A process's first event now carries its convictions (`doubt.shown`), and an early message says which end it spares.
-Only the latest conviction under each rule is remembered, and only in the shard that judges the rule. See `TestAnExportKeepsTheDoubtThatALeaverShowed`.
+Only the latest conviction under each rule is remembered. See `TestAnExportKeepsTheDoubtThatALeaverShowed`.
+
+**Several shards.** A tester found that a backtest still gave `clear` in 11 of 12 groups, where the wrong clock's home was not the shard that judged the rule. Only the home was asked.
+Every shard is asked which processes it has, and now also answers with the convictions of those that it copies. That costs a look at each copy for each question about the past. See `TestAnExportKeepsTheDoubtThatALeaverShowedInAnotherShard`.
+
+**One slow frame.** The same tester held up the frame with the witness's last message by 100 ms. A dispute kept only its latest message, whose ends were both coarse, so nobody was convicted: 12 of 12 groups were `clear` over a true overlap.
+A dispute now remembers its last witness and where that stood, at a cost of two numbers in the checkpoint. Only convictions use it, since the witness may have gone wrong since, and a count must not spare it. See `TestASlowFrameOfItsWitnessAcquitsNoClock`.
+
+**Left in backtests, exports and copies.** If the message lies before the range and the witness leaves within it, the conviction has to be made anew. That fails if the wrong clock's home never had the witness's events, or if the last message was in a slow frame.
+The second also holds for a shard that begins to copy the process then. A group whose members change reads a summary, which knows the witness only of the first and last messages, and of those that were saved one by one. That was seen on a real node, with carried bounds at both ends.
+`TestABacktestKeepsTheDoubtOfAWitnessThatLeavesInItsRange` shows the first, and is expected to fail.
 
 **What is left.** The doubt still ends if the leaver was not narrowly measured. Say that c's message reaches a 300 ms early, c leaves, and a and b hold at equal readings. Nothing measures them, and their frames take over 300 ms or have no arrivals.
 
@@ -22,6 +32,8 @@ Only the latest conviction under each rule is remembered, and only in the shard 
 
 The evidence is the same. Only `possible` would be true of both, and with arrivals a slow clock's proofs are already withheld. So the false proof takes a fast clock whose frames are as late, a false `offset`, or a trace with no arrivals.
 A change of rules also misses a message that is saved after it, for the time before it applies.
+
+**Second opinion.** The two worlds do leave the same evidence. But since one answer is true of both, this is a bug and no limit, and it keeps its row and its test.
 
 **Not built.** To mark the clock bad for all rules would be simpler. But one measured outsider would then put in doubt a whole fleet whose clocks agree with each other.
 

@@ -36,6 +36,6 @@ True offsets do lose their proofs of under epsilon, until their names are forgot
 Chains that end at a measured Go sender are not followed within epsilon, since that would slow saving at its rates. Its measurements catch an offset that is false by more than their width.
 To withhold with no search would let one clock that is 1 ms fast end all of a fleet's proofs by chrony. `TestAChainToAMeasuredGoSenderContradictsOffsets` is expected to fail.
 
-A receiver [waits for at most 64 senders](bug-hub-ends-offset-proofs.md), and follows no chain through another until one of those is saved.
+A receiver [waits for at most 64 senders](bug-hub-ends-offset-proofs.md), and follows no chain through another until one of those is saved. `TestAChainContradictsOffsetsWhileItsReceiverWaitsForManySenders` is expected to fail.
 
 A cut search withholds proofs only in its own shard, and in those that begin to copy the process later. Refutations by such an offset are not withheld.

@@ -35,3 +35,5 @@ See `TestASlowMessageEndsNoDoubtUnderVeryWideBounds`. Two tests of chains withou
 
 **Bounds that were held up or never seen.** There a centred range still ended the doubt, as `TestASlowMessageEndsNoDoubtThatAHeldUpFrameBegan` shows. That last use of the middle is deleted, and the limit above with it.
 Such a doubt may now outlast a slew that mends the clock, until steps undo it, or bounds are narrow or rule the skew out.
+
+**Second opinion on clocks of which only one is measured.** The limit holds for `clear`: the unmeasured one may have been slewed right while its path changed by as much, whatever is known of the other. It does not hold for proofs, which are [a bug](bug-slow-answer-restores-proofs.md).

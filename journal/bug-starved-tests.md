@@ -79,3 +79,5 @@ and had 617 runnable goroutines on its two threads. With eight threads the same 
 
 Coverage under `-short` reached 415 of the 447 lines that start a goroutine or take a lock, though the tests of `store`, `track` and `web` were not in that run. The commands were the large gap, since the end-to-end tests start
 an ordinary build. `.ci/run` now gives eight of them a racing one, and found no race. Still not raced are the demo's goroutines, the ferry's giving up on a question, and a node's word to its peers that it is behind with late frames.
+
+**Second reading of the idle relay's test.** Its wait of 2 s only makes sure that the copying has stopped, and no limit moved. But the up to 200 events of that wait counted as skipped, which eased the lower limit by as many. They are now added to that limit.

@@ -67,13 +67,12 @@ Nodes whose clocks are all wrong alike cannot know it. Measured processes are ju
 
 ## False proofs that a random search found
 
-A tester's search through 2,000 stories of two bad clocks gave false proofs in four. Each rests on epsilon, has a clock whose lead is hidden, and is one of the cases above.
+A tester's search through 2,000 stories of two bad clocks gave false proofs in four. Each rests on epsilon, and has a clock whose lead is hidden. Two are [a bug](bug-slow-answer-restores-proofs.md), and these two are cases above.
 
 | The story | Its twin, in which the states met |
 |---|---|
 | An unmeasured clock begins 300 ms fast, and its frames take 420 ms. It reports a step back only after the verdict. | It is right, and its frames take 120 ms. |
 | One is 15 ms fast, and its frames take 20 ms. Its first early message comes 3 s after the verdict. | It is right, and its frames take 5 ms. |
-| One is 15 ms fast, and its frames take 400 ms. A message is 7 ms early, and a later one that took longer is not. | It was slewed right between the two, and its path became quicker. |
-| A measured clock is 15 ms fast under nodes that are 20 ms fast. Its partner gives true offsets, and its frames take 400 ms. Early and timely messages alternate. | The nodes are right, and the partner's clock wanders by 10 ms under a false `offset`. |
 
-In the last two, `possible` would be true of both. That needs each pair to remember an answered message's lead in its proofs, and was not built.
+**Second opinion.** Both twins hold up to the verdict. Arrivals only limit how slow a clock can be, and until then nothing contradicts epsilon.
+To say `possible` here would mean saying it of every overlap between unmeasured clocks, and the declaration would prove nothing.

@@ -125,6 +125,8 @@ func dropAndRejoin(t *testing.T, topology string, leastSkipped, mostSkipped int)
 		}
 		return seqs[relay]-copied > 50 && time.Since(movedAt) > 2*time.Second
 	})
+	// What was skipped while that was confirmed does not count towards the least.
+	leastSkipped += seqs[relay] - copied - 51
 	idle(40_000)
 	idle(1)
 	// Events are acknowledged before they are applied, and a home can skip only those that it has applied. A read waits for that.

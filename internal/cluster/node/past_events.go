@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -34,12 +35,15 @@ var (
 type selectQuery struct {
 	Processes []string
 	Shards    int
+	From      int64
 }
 
 // selected is those of a shard's own processes, and the time in which it may have forgotten others.
 type selected struct {
 	Names   []string
 	Expired past.Period
+	// Convictions are those of the processes that it only copies, at the query's From. Their homes do not know of them.
+	Convictions map[string][]event.Shown
 }
 
 func (h *held) selectProcesses(ctx context.Context, q selectQuery) (selected, error) {
@@ -50,19 +54,28 @@ func (h *held) selectProcesses(ctx context.Context, q selectQuery) (selected, er
 	if err := h.catchUp(ctx); err != nil {
 		return selected{}, err
 	}
-	names := slices.DeleteFunc(h.Machine.Processes(), func(name string) bool { return !wanted(name) || !h.homes(name) })
-	return selected{names, h.Machine.Expired()}, h.checkShards(q.Shards)
+	var own, copied []string
+	for _, name := range h.Machine.Processes() {
+		switch {
+		case !wanted(name):
+		case h.homes(name):
+			own = append(own, name)
+		default:
+			copied = append(copied, name)
+		}
+	}
+	return selected{own, h.Machine.Expired(), h.Machine.Convictions(copied, q.From)}, h.checkShards(q.Shards)
 }
 
-// askOfProcesses puts a question about the selected processes to their homes. It also says in which part of the period
-// some may be forgotten.
-func askOfProcesses[Reply any](ctx context.Context, n *Node, call shardCall[past.Selection, Reply], of past.Selection) (replies []Reply, expired past.Period, _ error) {
+// askOfProcesses puts a question about the selected processes to their homes. It also joins what all shards
+// say of the selection, but for the names.
+func askOfProcesses[Reply any](ctx context.Context, n *Node, call shardCall[past.Selection, Reply], of past.Selection) (replies []Reply, all selected, _ error) {
 	type answer struct {
 		selected
 		replies []Reply
 	}
 	answers, err := askAll(ctx, n, func(shard, shards int) (a answer, err error) {
-		a.selected, err = selectCall.ask(ctx, n, shard, selectQuery{of.Processes, shards})
+		a.selected, err = selectCall.ask(ctx, n, shard, selectQuery{of.Processes, shards, of.From})
 		for some := range slices.Chunk(a.Names, processesAtOnce) {
 			reply, err := call.ask(ctx, n, shard, past.Selection{Period: of.Period, Processes: some, Bracketed: of.Bracketed})
 			if err != nil {
@@ -73,14 +86,18 @@ func askOfProcesses[Reply any](ctx context.Context, n *Node, call shardCall[past
 		return a, err
 	})
 	unfound := slices.Clone(of.Processes)
+	all.Convictions = map[string][]event.Shown{}
 	for _, a := range answers {
-		replies, expired = append(replies, a.replies...), expired.Join(a.Expired.Clip(of.Period))
+		replies, all.Expired = append(replies, a.replies...), all.Expired.Join(a.Expired.Clip(of.Period))
+		for name, shown := range a.Convictions {
+			all.Convictions[name] = append(all.Convictions[name], shown...)
+		}
 		unfound = slices.DeleteFunc(unfound, func(name string) bool { return slices.Contains(a.Names, name) })
 	}
 	if len(unfound) == 0 && len(of.Processes) > 0 {
-		expired = past.Period{}
+		all.Expired = past.Period{}
 	}
-	return replies, expired, err
+	return replies, all, err
 }
 
 // ofOwn answers about some processes, with all that was acknowledged of them.
@@ -120,8 +137,8 @@ func (n *Node) Processes(ctx context.Context, processes []string) ([]past.Proces
 // StatesAt implements api.History.
 func (n *Node) StatesAt(ctx context.Context, processes []string, at int64) ([]past.State, past.Holes, error) {
 	instant := past.Instant(at)
-	parts, expired, err := askOfProcesses(ctx, n, statesCall, past.Selection{Period: instant, Processes: processes})
-	all, holes := slices.Concat(parts...), past.Holes{Expired: expired}
+	parts, selection, err := askOfProcesses(ctx, n, statesCall, past.Selection{Period: instant, Processes: processes})
+	all, holes := slices.Concat(parts...), past.Holes{Expired: selection.Expired}
 	slices.SortFunc(all, func(a, b past.State) int { return cmp.Compare(a.Process, b.Process) })
 	for _, s := range all {
 		if s.Doubt == past.Expired {
@@ -136,10 +153,13 @@ func (n *Node) StatesAt(ctx context.Context, processes []string, at int64) ([]pa
 
 // Plan implements past.Source.
 func (n *Node) Plan(ctx context.Context, of past.Selection) (past.Plan, error) {
-	parts, expired, err := askOfProcesses(ctx, n, planCall, of)
-	plan := past.Plan{Holes: past.Holes{Expired: expired}}
+	parts, selection, err := askOfProcesses(ctx, n, planCall, of)
+	plan := past.Plan{Holes: past.Holes{Expired: selection.Expired}}
 	for _, part := range parts {
 		plan.Include(part)
+	}
+	for i, x := range plan.Excerpts {
+		plan.Excerpts[i].Convict(selection.Convictions[x.Process])
 	}
 	// A range with no end stops where the running processes have got to, unless any is further behind than its heartbeats explain.
 	if of.To == past.Latest && plan.Holes.Undecided.From > max(of.From, n.present()-int64(heartbeatsLag)) {

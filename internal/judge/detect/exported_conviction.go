@@ -1,8 +1,6 @@
 package detect
 
 import (
-	"slices"
-
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -11,25 +9,28 @@ import (
 
 // doubtBefore returns what an export that begins with e lacks of the evidence against its clock at a label, or nil.
 func (d *Detector) doubtBefore(e track.At, label int64) *event.Doubt {
-	doubt, w := e.DoubtBefore(), d.watchersOf(e.Track())
+	return e.DoubtBefore().With(d.Convictions(e.Track().Name, label))
+}
+
+// Convictions returns those of a process that held at a label, under the rules that are judged here.
+func (d *Detector) Convictions(process string, label int64) (all []event.Shown) {
+	t := d.store.Lookup(process)
+	if t == nil {
+		return nil
+	}
 	note := func(rule string, c *conviction) {
-		if c == nil || label < c.since || c.over && c.at <= label {
-			return
-		}
-		if doubt == nil {
-			doubt = &event.Doubt{}
-		}
-		if shown := (event.Shown{Rule: rule, Witness: c.witness, Ahead: c.Ahead()}); !slices.Contains(doubt.Shown, shown) {
-			doubt.Shown = append(doubt.Shown, shown)
+		if c != nil && c.since <= label && (!c.over || label < c.at) {
+			all = append(all, event.Shown{Rule: rule, Witness: c.witness, Ahead: c.Ahead()})
 		}
 	}
+	w := d.watchersOf(t)
 	for _, seat := range w.members {
 		note(seat.wide.rule.name, seat.conviction)
 	}
 	for i := range w.convictions {
 		note(w.convictions[i].rule, &w.convictions[i].conviction)
 	}
-	return doubt
+	return all
 }
 
 // Convict takes that in, once the process's first events are saved. It counts for a rule of that name, and any whose group has the witness.

@@ -12,14 +12,37 @@ type Conviction struct {
 	stood   standing
 }
 
+// witness is the end of an early message that was narrowly measured, if the other was not.
+type witness struct {
+	// way is the one in which the other clock must move, or 0 if there is no witness. at is where the witness's stood.
+	way, at int64
+}
+
+// witness returns that of the dispute's message. One frame that was held up takes back nothing of what earlier ones showed.
+func (d *Dispute) witness() witness {
+	switch {
+	case d.AddsNothing():
+		return witness{}
+	case d.acquitsSender:
+		return witness{forward, d.sender.at.Mid()}
+	case d.acquitsReceiver:
+		return witness{backward, d.receiver.at.Mid()}
+	}
+	return d.earlier
+}
+
+// Replaces takes in that d follows another dispute with the same sender, which nothing has ended.
+func (d *Dispute) Replaces(earlier *Dispute) { d.earlier = earlier.witness() }
+
 // Convicts returns the end of a dispute that is known to be wrong, or nil. receiver is the process that has it.
 func (d Dispute) Convicts(receiver *Track, epsilon int64) (*Track, Conviction) {
 	d.noteEnds(receiver)
-	wrong, c := receiver, Conviction{d.skew() - d.sender.at.Mid(), forward, d.receiver}
-	if d.acquitsReceiver {
-		wrong, c = receiver.store.byName[d.Sent.Process], Conviction{d.skew() + d.receiver.at.Mid(), backward, d.sender}
+	w := d.witness()
+	wrong, c := receiver, Conviction{d.skew() - w.way*w.at, w.way, d.receiver}
+	if w.way == backward {
+		wrong, c.stood = receiver.store.byName[d.Sent.Process], d.sender
 	}
-	if d.acquitsSender == d.acquitsReceiver || c.by <= epsilon || d.misquotes(receiver.store.saved(d.Sent)) {
+	if w.way == 0 || c.by <= epsilon || d.misquotes(receiver.store.saved(d.Sent)) {
 		return nil, Conviction{}
 	}
 	return wrong, c

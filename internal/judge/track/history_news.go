@@ -113,9 +113,12 @@ func (n *historyNews) flush() {
 			continue
 		}
 		f := &c.track.disputeHistories[s.history]
-		f.last = DisputeOf(At{c, s.last.index}, c.table.Stamp(s.last.Link))
+		last := DisputeOf(At{c, s.last.index}, c.table.Stamp(s.last.Link))
 		if s.newest.Full > 0 {
 			f.newest = DisputeOf(At{c, s.newest.index}, c.table.Stamp(s.newest.Link))
+		} else {
+			last.Replaces(&f.last)
 		}
+		f.last = last
 	}
 }

@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -73,4 +74,18 @@ func ReadDoubt(b []byte) (d *Doubt, n int, err error) {
 		return nil, 0, errors.New("a process is missing, or a number is out of range")
 	}
 	return d, int(in.InputOffset()), nil
+}
+
+// With returns a doubt that has those convictions too. d may be nil, and stays as it is.
+func (d *Doubt) With(convictions []Shown) *Doubt {
+	if len(convictions) == 0 {
+		return d
+	}
+	with := *cmp.Or(d, &Doubt{})
+	for _, shown := range convictions {
+		if !slices.Contains(with.Shown, shown) {
+			with.Shown = append(slices.Clip(with.Shown), shown)
+		}
+	}
+	return &with
 }

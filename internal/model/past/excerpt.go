@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -27,6 +28,18 @@ type Excerpt struct {
 	Time       int64
 	Marks      []Mark
 	Unsearched []Unsearched
+}
+
+// Convict adds to the doubt with which the excerpt begins.
+func (x *Excerpt) Convict(convictions []event.Shown) {
+	if x.First == x.End || len(convictions) == 0 {
+		return
+	}
+	i := slices.IndexFunc(x.Marks, func(m Mark) bool { return m.Doubt != nil })
+	if i < 0 {
+		i, x.Marks = len(x.Marks), append(x.Marks, Mark{First: x.First, Last: x.First})
+	}
+	x.Marks[i].Doubt = x.Marks[i].Doubt.With(convictions)
 }
 
 // Unsearched says that from a time on, whose events are kept, the cluster has not followed all

@@ -99,6 +99,19 @@ func (m *Machine) Handoffs(chunks []Joining) [][]byte {
 	return recallEach(m, chunks, func(d *detect.Detector, c Joining) []byte { return d.Handoff(c.Process, c.Pos, c.Memo) })
 }
 
+// Convictions returns those that held at a time, for the processes that have any.
+func (m *Machine) Convictions(processes []string, at int64) map[string][]event.Shown {
+	all := map[string][]event.Shown{}
+	m.inspect(func(d *detect.Detector) {
+		for _, name := range processes {
+			if shown := d.Convictions(name, at); shown != nil {
+				all[name] = shown
+			}
+		}
+	})
+	return all
+}
+
 // Lives says when each process has events.
 func (m *Machine) Lives(processes []string, pace Pace) ([]past.Process, error) {
 	return lookBack(m, processes, past.Always, pace, func(d *detect.Detector, s sought) past.Process { return d.Describe(s.process) })
