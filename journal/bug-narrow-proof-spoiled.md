@@ -1,4 +1,4 @@
-# Fixed: slightly wider bounds spoil a narrow proof
+# Partly fixed: slightly wider bounds spoil a narrow proof
 
 This is what [the further proofs](bug-bystanders-spoil-proof.md) left. Under `at_least: 2` and `for: 60ms`, two members with bounds 1.8 ms wide prove 60.2 ms. If a third with bounds 4.8 ms wide counts too, the stretch is only `possible`. Nothing false is published.
 
@@ -16,4 +16,8 @@ In that seed, three members end and a fourth begins within each other's bounds. 
 
 It now looks from when eight such falls would leave too little. All of 160,000 seeds then agree with the exact answer. `TestAProofOutlastsThreeEndsWithinOneBlur` shows it.
 
-**Cost.** Up to eight looks over the members where there was one. To look at every fall would cost as the square of the group, so over eight ends within one blur may still leave a stretch `possible`.
+**Cost.** Up to eight looks over the members where there was one.
+
+## What is left
+
+To look at every fall would cost as the square of the group, so over eight ends within one blur may still leave a stretch `possible`. `TestAProofOutlastsManyEndsWithinOneBlur` has a proof with eight such ends, and is expected to fail with nine.

@@ -1,10 +1,13 @@
 package detect_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -40,6 +43,37 @@ func TestANarrowStretchIsProvenJustIfEveryTimingMakesItLongEnough(t *testing.T) 
 func TestAProofOutlastsThreeEndsWithinOneBlur(t *testing.T) {
 	if proven, lasted := narrowStretch(t, 58630); lasted && !proven {
 		t.Error("the stretch is only possible")
+	}
+}
+
+// The crowd holds from 500 ms, and ends within the bounds of the heir's start. The link surely overlaps both.
+func TestAProofOutlastsManyEndsWithinOneBlur(t *testing.T) {
+	provenWith := func(crowd int) bool {
+		names := []string{"early", "link", "heir"}
+		for i := range crowd {
+			names = append(names, fmt.Sprint("crowd", i))
+		}
+		r := groupRig(t, "processes: ["+strings.Join(names, ", ")+"], at_least: 1, for: 60ms")
+		holds := func(process string, from, to, margin int64) {
+			r.send(process, 0, ch(0), offsetWithin(margin))
+			r.send(process, from, ch(1), offsetWithin(margin))
+			r.send(process, to, ch(0), offsetWithin(margin))
+		}
+		holds("early", 512, 520, 100)
+		holds("link", 515, 531, 100)
+		holds("heir", 530, 570, 100)
+		for _, process := range names[3:] {
+			holds(process, 500, 532, 2400)
+		}
+		r.beat(1000, names...)
+		r.finish()
+		return slices.Contains(r.certainties(), true)
+	}
+	if !provenWith(7) {
+		t.Fatal("with eight ends, the stretch is only possible")
+	}
+	if bug := knownbug.Open(t, "narrow-proof-spoiled"); !provenWith(8) {
+		bug.Shows("with nine ends, the stretch is only possible")
 	}
 }
 
