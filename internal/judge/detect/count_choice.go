@@ -140,23 +140,35 @@ func (k *choice) itemsInForce() []antichain.Item {
 	return slices.DeleteFunc(slices.Clone(k.items), func(item antichain.Item) bool { return item.End <= k.wide.moment })
 }
 
-// heldThroughChanges reports whether the intervals in force, though they make no witness, weigh
-// enough when each that ended too soon or began too late counts for no more than the state that took its place.
-func (k *choice) heldThroughChanges() bool {
-	s, items := &k.worker.sweep, k.itemsInForce()
+// heldThroughChanges reports whether the intervals in force, though they make no witness, weigh enough when each that
+// ended too soon or began too late counts for no more than the state that took its place. It is given what an unknown one weighs.
+func (k *choice) heldThroughChanges(unknown int64) bool {
+	s, r, items := &k.worker.sweep, k.wide.rule, k.itemsInForce()
+	// weigh is for the time from an event until its next.
 	weigh := func(e track.At) int64 {
-		if !e.OK() {
-			return 0
+		if next := e.Next(); e.Has(track.Unknown) || e.Class(&r.matcher) == wild || next.OK() && next.Has(track.Break) {
+			return unknown
 		}
-		return k.wide.rule.weigh(e)
+		return r.weigh(e)
 	}
 	after := func(item antichain.Item) int64 {
-		if c := k.near[item.ID].cited; c.end != c.start && c.end.Has(track.Opens) {
+		p := k.near[item.ID]
+		switch c, m := p.cited, k.wide.members[p.member]; {
+		case c.end == c.start || m.left() && c.end.Pos()+1 == m.stop:
+		case c.end.Has(track.Opens):
 			return weigh(c.end)
+		case c.closed && !c.cut:
+			return unknown
 		}
 		return 0
 	}
-	before := func(item antichain.Item) int64 { return weigh(k.near[item.ID].cited.start.Prev()) }
+	before := func(item antichain.Item) int64 {
+		p := k.near[item.ID]
+		if e := p.cited.start.Prev(); e.OK() && e.Pos() >= k.wide.members[p.member].first {
+			return weigh(e)
+		}
+		return 0
+	}
 	if !slices.ContainsFunc(items, func(item antichain.Item) bool { return !item.Lasts && after(item) > 0 }) {
 		return false
 	}

@@ -238,6 +238,10 @@ func (t *Tracker) seekGroupProof(group Group, p *groupProof, whole event.Range, 
 			end, t.Work = end.Next(), t.Work+1
 		}
 		passed, byEpsilon := p.since.Passed(end, &t.Duration)
+		if passed && p.since.By < g.of.began && g.of.cited[i] == uncited {
+			// A silent member's backlog may prove an earlier stretch, which was over before this one's witness began.
+			passed, _ = g.of.starts.Passed(end, &track.Duration{Epsilon: t.Epsilon, AmongLive: t.AmongLive})
+		}
 		if passed && earliest(end)-length >= whole.Lo {
 			declared = declared || byEpsilon
 			continue

@@ -8,19 +8,18 @@ import (
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
-func TestACountsVerdictsAreRightAroundAMembersReturn(t *testing.T) {
+func TestACountIsNotClearBeforeAStepOrAmongRestarts(t *testing.T) {
 	for _, story := range []struct {
 		world, kind string
 		seed        uint64
-		holds       property
 	}{
-		{"slow", "unknown state is clear", 2100272, countAgrees},
-		{"change-midway", "proven but did not last", 20775, countsStretchesAgree},
+		{"bad-ends", "violation in a clear span", 6000354},
+		{"ends-churn", "unknown state is clear", 6000131},
 	} {
-		t.Run(story.kind, func(t *testing.T) {
-			bug := knownbug.Open(t, "count-edges-misdated")
+		t.Run(story.world, func(t *testing.T) {
+			bug := knownbug.Open(t, "count-briefly-clear")
 			replayStory(t, story.world, story.seed, func(x *oracle.Execution, d delivery) ([]oracle.Finding, []verdict.Verdict) {
-				findings, verdicts := story.holds(x, d)
+				findings, verdicts := countAgrees(x, d)
 				if len(findings) > 0 && findings[0].Kind == story.kind {
 					bug.Shows("%v", findings[0])
 				}
