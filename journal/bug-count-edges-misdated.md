@@ -22,7 +22,7 @@ Under `for`, a stretch begins while a member is silent. That member's backlog th
 
 **Fix.** If a proof begins before its stretch does, each member that it relies on and the witness does not cite must surely last until the witness has begun. The backlog's own stretch is reported under `RULE/via/MEMBER`, as it was.
 
-**Cost.** Such a proof waits for an event that surely follows the witness's start. Without one, the later stretch is not `proven`.
+**Cost.** Such a proof waits for an event that surely follows the witness's start. Without one, the later stretch is not `proven`. Of 15,000 stories under `for`, three lost a proof. In two the stretch is `possible`, and the backlog's is `proven`. In the third, seed 6000214 of `coarse-offsets`, a witness lay for 2.8 ms between two skew windows. That time is now `uncertain`, though its proof was true.
 
 | Also tried | Outcome |
 |---|---|
