@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard"
@@ -142,6 +143,9 @@ func (h *held) twin() int {
 // grow takes the next step towards the wanted number of shards.
 func (n *Node) grow(ctx context.Context, v *view) {
 	r, next := v.roster, v.roster.Grow(v.layout)
+	if len(next.Shards) > len(r.Shards) && !n.maySplit(ctx, v, next.Shards[len(r.Shards)].Split.Parent) {
+		return
+	}
 	if r.Born() < len(r.Shards) {
 		if after, agreed := n.agreedBirth(ctx, v, r.Born()); agreed {
 			next = r.Bear(after, n.down()...)
@@ -156,6 +160,33 @@ func (n *Node) grow(ctx context.Context, v *view) {
 	if next != r {
 		n.propose(ctx, v, next)
 	}
+}
+
+// splitWait is why the split that would follow a version of the roster does not begin.
+type splitWait struct {
+	roster uint64
+	why    string
+}
+
+// maySplit reports whether each of a shard's holders that answers would fork. One whose judge is
+// older than that in charge applies nothing, so the child would lack its replica.
+func (n *Node) maySplit(ctx context.Context, v *view, parent int) bool {
+	ctx, cancel := n.briefly(ctx, quickWait)
+	defer cancel()
+	holders := v.roster.Shards[parent].Holders
+	standings := inParallel(len(holders), func(i int) host.Standing {
+		ctx, stop := v.whileLively(ctx, holders[i])
+		defer stop()
+		standing, _ := askStanding.Call(ctx, n.calls, n.nameOf(holders[i]), addressed[none]{Shard: parent}) // It then names no judge.
+		return standing
+	})
+	inCharge := slices.MaxFunc(standings, func(a, b host.Standing) int { return a.InCharge - b.InCharge }).InCharge
+	old := slices.IndexFunc(standings, func(s host.Standing) bool { return s.Role == shard.Outdated || s.Own != 0 && s.Own < inCharge })
+	if old >= 0 {
+		n.splitWait.Store(&splitWait{v.roster.Version, fmt.Sprintf("the split of shard %d waits until %s is upgraded", parent, n.nameOf(holders[old]))})
+	}
+	// One that is in touch, but too slow to answer, may be old too.
+	return old < 0 && ctx.Err() == nil
 }
 
 // homes reports whether the replica is still the processes' home. Ask after reading about

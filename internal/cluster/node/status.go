@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/build"
@@ -174,6 +175,9 @@ func (n *Node) tellHealth(context.Context, none) (api.NodeStatus, error) {
 	} else if len(unchecked) > 0 {
 		status.Detail = fmt.Sprintf("no second replica checks its verdicts of the shards %v, until another node of its release has caught up", unchecked)
 	}
+	if wait := n.splitWait.Load(); wait != nil && wait.roster == v.rosterVersion() {
+		status.Detail = strings.TrimPrefix(status.Detail+"; "+wait.why, "; ")
+	}
 	return status, nil
 }
 
@@ -211,18 +215,22 @@ func (n *Node) members(ctx context.Context, v *view) []api.NodeStatus {
 	defer cancel()
 	return inParallel(len(v.roster.Members), func(i int) api.NodeStatus {
 		member := v.roster.Members[i]
-		ctx := ctx
-		if p := v.peers[member.ID]; p != nil {
-			var stop context.CancelFunc
-			ctx, stop = p.link.WhileLively(ctx)
-			defer stop()
-		}
+		ctx, stop := v.whileLively(ctx, member.ID)
+		defer stop()
 		status, _ := askHealth.Call(ctx, n.calls, member.Address, false) // It is then not Up.
 		if status.Address = member.Address; member.Draining {
 			status.Detail = fmt.Sprintf("draining: %d replicas left", v.roster.Held(member.ID))
 		}
 		return status
 	})
+}
+
+// whileLively ends a call to a member, which may be the node itself, once that is out of touch.
+func (v *view) whileLively(ctx context.Context, id uint64) (context.Context, context.CancelFunc) {
+	if p := v.peers[id]; p != nil {
+		return p.link.WhileLively(ctx)
+	}
+	return context.WithCancel(ctx)
 }
 
 var summaryCall = shardCall[summaryQuery, api.Status]{"summary", slowWait}
