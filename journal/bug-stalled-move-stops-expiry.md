@@ -20,6 +20,8 @@ In the tester's runs nothing is refused now, and no volume passes 77%. A stalled
 `TestAMovingShardHasTheRoomOfWhicheverDisksCanSave` had full volumes that were exactly the size of their history, and demanded twice that as the budget. That is this fault.
 Other files now fill those volumes, and it demands the same.
 
+**The first fix counted a leaving replica at once.** A tester's growth on tight volumes then lost a quarter of its violations, since both halves grow a little at a split. It now counts once the move has taken 5 s.
+
 **Cost.** A move to larger volumes raises the budget only when it ends. Without hard links, what a leaving replica shares is still taken for linked, so a long stall can refuse events there.
 
 | Also considered | Why not |

@@ -23,13 +23,13 @@ func (v *view) movesInBeside(shard int) bool {
 
 // expectHistory reports on the disk whenever surveyRoom does not.
 func (h *held) expectHistory(ctx context.Context) {
-	var twice duplicates
+	meter := newMeter()
 	for again := true; again; again = ctxtime.Sleep(ctx, settleEvery) {
 		if h.Serving() {
 			h.expected.Store(nil)
 		} else if peers, err := footprintCall.ask(ctx, h.n, h.shard, false); err == nil {
 			h.expected.Store(&peers)
-			h.measure(h.n.view.Load(), &twice)
+			h.measure(h.n.view.Load(), meter)
 		}
 	}
 }

@@ -200,3 +200,23 @@ func TestANewcomerThatWasDownAsItsShardSplitGetsAReplica(t *testing.T) {
 	added.start()
 	await.Until(t, "a replica", func() bool { return held() > 0 && new(m.roster()).Moving() == 0 })
 }
+
+func TestADeadNodesOtherShardsStopTakingFromTheBudget(t *testing.T) {
+	members := onVolumes(t, tightVolumeBytes, 10<<30, ring(8))
+	for _, m := range members {
+		m.config.Shards, m.config.Retain = 2, 4*time.Second
+	}
+	m := startAll(members)[0]
+	f := newFiller(m, placement.NewPlan(parseRules(t, ring(8)), 2).Home, 2)
+	lowered := func(m *member) bool {
+		return m.metric(`skewmon_shard_budget_bytes{shard="1"`) < tightVolumeBytes/100*70
+	}
+	await.Until(t, "shard 0 to take from the budget", func() bool {
+		f.fill(10, 0)
+		return lowered(m)
+	})
+	f.fill(10, 0)
+	time.Sleep(1200 * time.Millisecond) // The reports follow within two surveys.
+	members[2].stop()
+	await.Until(t, "the budget to return as shard 0 expires", func() bool { return !lowered(m) })
+}
