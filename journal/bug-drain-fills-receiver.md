@@ -29,5 +29,6 @@ In the tester's runs the drain now ends within 5 s, with the receiver at 63 MiB,
 **What went wrong on the way.**
 
 - The wait first demanded the whole reserve of 1 GiB. A large disk with less than that free would never have taken even an empty shard.
+- It also ended once the shard had expired enough, though the peers' logs still had those entries. The receiver then filled for a moment, in one test run of about fifteen. Their logs count now.
 - Counting each node's share spread [another fault](bug-old-split-counts-twice.md) from clusters of four nodes to those of five.
 - To halve both budgets at the change, as 29ccf4dc did, was not tried. It deletes history that fits.

@@ -57,11 +57,11 @@ func (h *held) awaitRoom(ctx context.Context) {
 // hasRoomFor reports whether the free space takes what the awaited ones of some replicas lack.
 func (n *Node) hasRoomFor(v *view, tenants []tenant) bool {
 	disk := n.diskOf(v, tenants)
-	present := n.diskOf(v, only(tenants, func(t tenant) bool { return !t.awaited })).Stored()
+	needed, present := disk.Stored(), n.diskOf(v, only(tenants, func(t tenant) bool { return !t.awaited })).Stored()
 	for _, t := range only(tenants, func(t tenant) bool { return t.awaited }) {
-		present += t.copied
+		needed, present = needed+max(t.Logged, t.Kept)-t.Kept, present+t.copied
 	}
-	return disk.Takes(disk.Stored() - min(disk.Stored(), present))
+	return disk.Takes(needed - min(needed, present))
 }
 
 const askSpare = transport.Method[footprint, bool]("spare")

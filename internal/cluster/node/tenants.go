@@ -17,10 +17,12 @@ type footprint struct {
 	Shard int
 	// PartedAt has Machine.PartedAt for each shard that a split made.
 	PartedAt []uint64
+	// Logged is the size of a peer's log. Until its next checkpoint that has expired entries, which a newcomer copies too.
+	Logged uint64
 }
 
 func (h *held) footprint(v *view) footprint {
-	f := footprint{h.Machine.Footprint(), h.shard, make([]uint64, len(v.roster.Shards))}
+	f := footprint{Footprint: h.Machine.Footprint(), Shard: h.shard, PartedAt: make([]uint64, len(v.roster.Shards))}
 	for child, seats := range v.roster.Shards {
 		if seats.Split != nil {
 			f.PartedAt[child] = h.Machine.PartedAt(child)
@@ -30,7 +32,9 @@ func (h *held) footprint(v *view) footprint {
 }
 
 func (h *held) tellFootprint(context.Context, none) (footprint, error) {
-	return h.footprint(h.n.view.Load()), nil
+	f := h.footprint(h.n.view.Load())
+	f.Logged = uint64(h.Replica.Status().LogBytes)
+	return f, nil
 }
 
 // tenant is a replica as it counts on its node's volume.
