@@ -38,3 +38,5 @@ A change of rules also misses a message that is saved after it, for the time bef
 **Not built.** To mark the clock bad for all rules would be simpler. But one measured outsider would then put in doubt a whole fleet whose clocks agree with each other.
 
 `TestASenderThatLeavesAcquitsNoSlowReceiver` and `TestAMeasuredMemberThatLeavesAcquitsNoClock` show the fix, and `TestAnUnmeasuredMemberThatLeavesAcquitsNoClock` the case that is left.
+
+**Cost of keeping the doubt past a slow frame.** In 2 of a tester's 600 stories, a witness that had itself gone fast on a slow path wrote to a good clock and left, and that clock stayed `skew`. The same change ended 12 false `clear`s there, so it was kept.

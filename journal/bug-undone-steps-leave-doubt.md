@@ -7,8 +7,11 @@ On a steady path that showed in 30 seeds of 30, at 29ccf4dc too. On one that slo
 
 **Wrong guess.** The tester and I first thought that jitter had worn away most of the sum. A print of the state showed 11.8 ms of 12.
 
-**Fix.** A step that undoes the rest of a sum takes the home back to where the sum began. It does so only towards label time, and only if the edge was taken on a path as quick as usual. An earlier release's events keep their labels.
+**Fix.** A step that undoes the rest of a sum takes the home back to where the sum began. It does so only if that is label time, to within a quarter of epsilon, and the edge was taken on a path as quick as usual. An earlier release's events keep their labels.
 
-**Test.** `TestSmallStepsThatAreUndoneOneByOneLeaveNoDoubt`. The tester's script now shows it in no seed, on either path. In 1,600 random stories of small steps, 43 had less false doubt, none had more, and none had more false `clear`.
+**A first version gave false `clear`.** It took any place that was nearer to label time than the home. Slews that no measurement shows falsify that place, and my search had steps alone. A second tester mixed in slews and wrong nodes: 14 of 750 stories had over 30 s more false `clear`.
+Now 1 of 1,000 has, under nodes that are 8 ms out. `TestAHomeIsNotTakenBackToAPlaceThatSlewsHaveFalsified` is one of the 14. A clock that began away from label time, or runs under wrong nodes, can still stay in doubt. That is listed, with `TestUndoneStepsLeaveNoDoubtOnAClockThatBeganALittleFast`.
+
+**Test.** `TestSmallStepsThatAreUndoneOneByOneLeaveNoDoubt`. The tester's script now shows it in no seed, on either path.
 
 **Cost.** A few comparisons for each reported step.

@@ -55,11 +55,11 @@ func (u *unshown) add(by int64, home event.Range, usual int64, revised bool, eps
 }
 
 // homeAfter takes a home that has followed the steps back to where they began, if one more undoes the rest of them.
-// The sum begins anew there, and would otherwise forget that place. A home never moves away from label time by this.
+// The sum begins anew there, and would otherwise forget that place. Slews can falsify it, so it counts only if it is label time too.
 func (u *tally) homeAfter(by int64, home event.Range, usual, epsilon int64) event.Range {
 	began := u.edge - u.sign()*(u.width/2)
 	undone, followed := u.sign()*(u.sum+by) <= 0, u.sign()*(home.Mid()-began) > 0
-	if undone && followed && bounds.AsGood(u.width, usual, epsilon) && bounds.Abs(began) < bounds.Abs(home.Mid()) {
+	if undone && followed && bounds.AsGood(u.width, usual, epsilon) && bounds.Abs(began) <= epsilon/4 {
 		return bounds.Moved(home, began-home.Mid())
 	}
 	return home
