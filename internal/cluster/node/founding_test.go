@@ -215,6 +215,11 @@ func TestEmptyNodesDoNotSplitAShardOffAgain(t *testing.T) {
 	members, saved := grown(t)
 	parent, child := holders(members, 0), holders(members, 1)
 	last := child[slices.IndexFunc(child, func(m *member) bool { return !slices.Contains(parent, m) })]
+	// A trusted start would run on a copy that the move had left.
+	left := parent[slices.IndexFunc(parent, func(m *member) bool { return !slices.Contains(child, m) })]
+	await.Until(t, "the old copy's deletion", func() bool {
+		return !slices.ContainsFunc(left.disk().Names(), func(name string) bool { return strings.HasPrefix(name, left.config.Dir+"/shard-1/") })
+	})
 	splits := map[*member]int{}
 	for _, m := range members {
 		m.stop()
