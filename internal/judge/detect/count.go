@@ -81,6 +81,11 @@ func (w *wide) searchCount(h *worker, doubt *condition, end, covered int64) bool
 		w.count.standing, w.current = nil, condition{}
 	}
 	w.window, w.afresh, w.resumed = false, false, false
+	if to := min(w.moment, covered); w.at < to && w.sized() {
+		// The search went on for the last intervals of members that had all left. What holds now says nothing of that time.
+		w.leaveOut(h, min(to, w.count.spansFrom))
+		w.coverCount(h, new(w.conditionOf(doubtGap)), false, to)
+	}
 	if w.fold != nil && w.moment < w.fold.To {
 		end = min(end, w.fold.To)
 	}

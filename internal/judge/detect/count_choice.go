@@ -144,6 +144,10 @@ func (k *choice) itemsInForce() []antichain.Item {
 // ended too soon or began too late counts for no more than the state that took its place. It is given what an unknown one weighs.
 func (k *choice) heldThroughChanges(unknown int64) bool {
 	s, r, items := &k.worker.sweep, k.wide.rule, k.itemsInForce()
+	var absent int64
+	if k.wide.sized() {
+		absent = unknown
+	}
 	// weigh is for the time from an event until its next.
 	weigh := func(e track.At) int64 {
 		if next := e.Next(); e.Has(track.Unknown) || e.Class(&r.matcher) == wild || next.OK() && next.Has(track.Break) {
@@ -154,7 +158,9 @@ func (k *choice) heldThroughChanges(unknown int64) bool {
 	after := func(item antichain.Item) int64 {
 		p := k.near[item.ID]
 		switch c, m := p.cited, k.wide.members[p.member]; {
-		case c.end == c.start || m.left() && c.end.Pos()+1 == m.stop:
+		case m.left() && c.end.Pos()+1 == m.stop:
+			return absent
+		case c.end == c.start:
 		case c.end.Has(track.Opens):
 			return weigh(c.end)
 		case c.closed && !c.cut:
@@ -167,7 +173,7 @@ func (k *choice) heldThroughChanges(unknown int64) bool {
 		if e := p.cited.start.Prev(); e.OK() && e.Pos() >= k.wide.members[p.member].first {
 			return weigh(e)
 		}
-		return 0
+		return absent
 	}
 	if !slices.ContainsFunc(items, func(item antichain.Item) bool { return !item.Lasts && after(item) > 0 }) {
 		return false
@@ -188,6 +194,23 @@ func (k *choice) heldThroughChanges(unknown int64) bool {
 		lacking -= weights[i]
 	}
 	return lacking <= 0
+}
+
+// heldIfNotCutShort reports whether the intervals in force would make a witness, but for ends at which only a doubt of a clock has put them.
+func (k *choice) heldIfNotCutShort() bool {
+	items, found := k.itemsInForce(), false
+	for i, item := range items {
+		if !item.Lasts && k.near[item.ID].cited.cutShort() {
+			items[i].Lasts, found = true, true
+		}
+	}
+	return found && k.find(unrefuted, nil, items, int64(k.worker.sweep.need)) != nil
+}
+
+// cutShort reports whether the interval is known to go on past its end, to a reading that a partner's clock puts in doubt.
+func (c *cite) cutShort() bool {
+	next := c.end.Next()
+	return c.closed && !c.cut && (c.end == c.from || !c.end.Has(track.Opens)) && next.OK() && !next.Has(track.Break|track.Bad|track.Stepped)
 }
 
 // leastOpeners are tried in each turn, however much it cost to list them.

@@ -13,3 +13,13 @@ func TestNoTimeIsClearBetweenAnUnknownStateAndAChangeThatCrossedIt(t *testing.T)
 func TestABacklogProvesNoStretchWhoseWitnessMayHaveComeAfterIt(t *testing.T) {
 	auditCountsStretches(t, "change-midway", 20775)
 }
+
+func TestACountIsNotClearUntilAQuietMemberHearsFromASteppedClock(t *testing.T) {
+	replayStory(t, "bad-ends", 6000354, countAgrees)
+}
+
+func TestASizedCountIsNotClearWhileItsMembersAreAway(t *testing.T) {
+	replayStory(t, "ends-churn", 6000131, countAgrees)
+	// A return is dated before a change that it follows.
+	replayStory(t, "ends-churn", 7000011, countAgrees)
+}
