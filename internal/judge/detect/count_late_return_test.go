@@ -1,8 +1,11 @@
 package detect_test
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 )
 
 // p1 closes, and returns in violation. Until that is saved, only a size can say that it is to return.
@@ -34,5 +37,32 @@ func TestAViolationOfAMemberWhoseReturnIsSavedLateIsReported(t *testing.T) {
 			r.finish()
 			r.expect(c.want...)
 		})
+	}
+}
+
+// p0 closes a millisecond before p1 starts, so their states may have coexisted.
+func TestALateMemberIsJudgedBesideOneThatHadJustLeft(t *testing.T) {
+	possibleAfter := func(seconds int64) bool {
+		r := newRig(t, "epsilon: 5ms\nrules: [{name: r, over: all, processes: ['p*'], at_least: 2, when: p.ch == 5}]")
+		r.send("p0", 100, ch(5))
+		r.send("p2", 100, ch(0))
+		r.send("p0", 499, ends)
+		for second := range seconds {
+			r.beat(1000*(second+1), "p2")
+			r.pass(time.Second)
+		}
+		r.send("p1", 500, ch(5))
+		r.send("p1", 700, ch(0))
+		r.beat(8000, "p1", "p2")
+		r.pass(6 * time.Second)
+		r.finish()
+		return strings.Contains(r.transcript(), "possible 500 p0/1 p1/1")
+	}
+	if !possibleAfter(4) {
+		t.Fatal("no violation is reported, though p1 is in time")
+	}
+	bug := knownbug.Open(t, "late-member-misses-leaver")
+	if !possibleAfter(7) {
+		bug.Shows("no violation is reported once p1's events are 7 s late")
 	}
 }
