@@ -32,3 +32,4 @@ Some milliseconds are `uncertain` that were `clear`. Of 4,887 fresh stories, 8 h
 
 - Eighteen have a violation in a `clear` span because [a member's return was saved late](count-late-return.md).
 - Seed 6000307 of `change-midway` has needless `skew`. It was not read.
+- In seed 7100035 of `change-midway-dragged`, the oracle calls a proof under `busy/via/p2/via/p3` malformed, with or without these fixes. It was not traced.

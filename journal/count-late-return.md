@@ -17,4 +17,6 @@ Until 7 s the monitor has the same events in both. The first needs `clear`, and 
 
 The violation is published under `RULE/via/MEMBER` when its events come. A return that is saved within 5 s of the others' events is judged in order. With a `size`, the time is a `gap`. `TestAViolationOfAMemberWhoseReturnIsSavedLateIsReported` shows all three.
 
+Those stories have 58 witnesses in clear time. For 38 that very witness was published, and for 16 another within 10 ms of it. The other four, at two moments, were not published. The one that was traced is [a bug](bug-late-member-misses-leaver.md).
+
 The oracle excuses a late member only in spans that do not name it. A span can name one for an earlier run, so these stories still fail there, though the seeds that CI plays have none.
