@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -27,21 +26,9 @@ func (w *wide) retellWitness(h *worker, f *finding, cites []cite) {
 
 // Conclude implements stretch.Reader.
 func (s *stretches) Conclude(v *verdict.Verdict) {
-	if l, again := s.p.body.(*late); again && !s.givesUp {
-		l.extendStretch(s.h, v)
-	} else if (s.p.retries() || s.p.mayBeDisplaced()) && !s.givesUp {
+	if (s.p.retries() || s.p.mayBeDisplaced()) && !s.givesUp {
 		s.p.retell(s.h, s.h.copyIntervals(v.Intervals), v.Proven, v.From, v.To)
 		s.h.verdicts[len(s.h.verdicts)-1].Held = v.Held
-	}
-}
-
-// extendStretch adds the time for which a stretch went on after it was published, since no later verdict ends a late one.
-func (l *late) extendStretch(h *worker, v *verdict.Verdict) {
-	from, to := max(past.CitedEnd(v), v.From+1), min(v.To, l.gapEnd())
-	if l.fold == nil && to-l.rule.reach() > from {
-		l.retell(h, h.copyIntervals(v.Intervals), v.Proven, from, to)
-		rest := &h.verdicts[len(h.verdicts)-1]
-		rest.Message, rest.Held = verdict.WentOn, v.Held
 	}
 }
 

@@ -362,10 +362,6 @@ func (l *late) keepNews(verdicts []verdict.Verdict) []verdict.Verdict {
 // putInOrder dates verdicts within P's return. The next may begin just after this one's end, and its verdicts must not go back.
 func (l *late) putInOrder(found []verdict.Verdict) {
 	for i := range found {
-		if found[i].Message == verdict.WentOn {
-			// No follower gets it, and it must adjoin the verdict that it extends.
-			continue
-		}
 		l.published = max(l.published, min(found[i].From, l.lastOfReturn()))
 		if found[i].From = l.published; found[i].Status != verdict.Violated {
 			found[i].To = max(found[i].To, l.published+1)
@@ -456,12 +452,12 @@ func (l *late) isNews(v *verdict.Verdict) bool {
 			}
 		}
 	}
-	return !l.resumes && l.lost == nil || citedBy(v) != l.lasting || v.Message == verdict.BeganEarlier
+	return !l.resumes && l.lost == nil || citedBy(v) != l.lasting || v.Extends()
 }
 
 // extendLasting makes an extension of the violation that outlasts the gap, since the pair's own verdict covers only the time after that.
 func (l *late) extendLasting(v *verdict.Verdict) {
-	if l.resumes && v.Status == verdict.Violated && !v.Folded && !v.Extends() && citedBy(v) == l.lasting && v.From < l.gapEnd()-l.rule.reach() {
+	if l.resumes && v.Status == verdict.Violated && !v.Folded && citedBy(v) == l.lasting && v.From < l.gapEnd()-l.rule.reach() {
 		v.Message, v.Until, v.Held = verdict.BeganEarlier, l.gapEnd(), event.Range{}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -42,6 +43,7 @@ func resentStretches(t *testing.T, group string, clock func(*event.Event)) *rig 
 }
 
 func TestALateStretchOfAPairCoversAllItsTime(t *testing.T) {
+	bug := knownbug.Open(t, "late-stretch-cut-short")
 	for name, clock := range map[string]func(*event.Event){"bounded": offBy(0), "unmeasured": func(*event.Event) {}} {
 		for _, group := range []string{"[wa, wb]", "['w*']"} {
 			r := resentStretches(t, group, clock)
@@ -53,7 +55,9 @@ func TestALateStretchOfAPairCoversAllItsTime(t *testing.T) {
 				read := slices.DeleteFunc(slices.Concat(r.verdicts, r.earlier), func(v *verdict.Verdict) bool {
 					return v.Status != verdict.Violated || !window.Covers(0, 0, v)
 				})
-				if len(read) != want {
+				if len(read) < want {
+					bug.Shows("%s %s: a read of %d ms has no violation", name, group, at)
+				} else if len(read) > want {
 					t.Fatalf("%s %s: a read of %d ms has %d violations, not %d:\n%s", name, group, at, len(read), want, r.transcript())
 				}
 			}

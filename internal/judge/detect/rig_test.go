@@ -36,7 +36,7 @@ type rig struct {
 	history  track.MemoryHistory
 	verdicts []*verdict.Verdict
 	streams  map[string]event.Stamp
-	// earlier has the extensions of a pair's violations. Followers do not get those.
+	// earlier has the extensions that give a pair's violation its start. Followers do not get those.
 	earlier []*verdict.Verdict
 }
 
@@ -57,7 +57,7 @@ func newRig(t testing.TB, source string) *rig {
 		for i := range kept.Intervals {
 			kept.Intervals[i].State = kept.Intervals[i].State.Clone()
 		}
-		if v.Extends() && !slices.ContainsFunc(r.config.Rules.Rules, func(rule rules.Rule) bool { return rule.Over == rules.All }) {
+		if v.Message == verdict.BeganEarlier && !slices.ContainsFunc(r.config.Rules.Rules, func(rule rules.Rule) bool { return rule.Over == rules.All }) {
 			r.earlier = append(r.earlier, &kept)
 			return
 		}
