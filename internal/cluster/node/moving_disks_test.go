@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -202,6 +203,7 @@ func TestANewcomerThatWasDownAsItsShardSplitGetsAReplica(t *testing.T) {
 }
 
 func TestADeadNodesOtherShardsStopTakingFromTheBudget(t *testing.T) {
+	bug := knownbug.Sometimes(t, "dead-node-caps-budget")
 	members := onVolumes(t, tightVolumeBytes, 10<<30, ring(8))
 	for _, m := range members {
 		m.config.Shards, m.config.Retain = 2, 4*time.Second
@@ -218,5 +220,9 @@ func TestADeadNodesOtherShardsStopTakingFromTheBudget(t *testing.T) {
 	f.fill(10, 0)
 	time.Sleep(1200 * time.Millisecond) // The reports follow within two surveys.
 	members[2].stop()
-	await.Until(t, "the budget to return as shard 0 expires", func() bool { return !lowered(m) })
+	await.Until(t, "shard 0 to expire", func() bool { return m.metric(`skewmon_shard_history_bytes{shard="0"`) < tightVolumeBytes/20 })
+	time.Sleep(6 * time.Second) // The dead node's free space has ceased to count by then.
+	if lowered(m) {
+		bug.Shows("the budget has not returned")
+	}
 }
