@@ -10,6 +10,11 @@ Each figure is of three runs, in turn with 29ccf4dc, on 32 otherwise idle cores 
 | `--network --duration 20s` | 9d9e0115 | 72.9, 73.2, 69.4 | 73.1, 64.0, 66.1 | 48.6 to 48.7% | 48.5 to 48.7% |
 | `--duration 20s` | fd0d856c | 32.1, 27.8, 30.5 | 57.5, 23.3, 37.4 | 80.3 to 83.1% | 65.7 to 83.1% |
 | `--network --duration 20s` | 9c8433f3 | 59.9, 65.7, 62.4 | 56.8, 62.1, 58.1 | 48.6 to 48.8% | 48.6 to 48.7% |
+| `--duration 20s` | db4811c2 | 36.3, 36.0, 32.1 | 673.8, 35.1, 33.6 | 79.3 to 81.1% | 64.7 to 81.6% |
+| `--network --duration 20s` | 7e25cd97 | 63.9, 63.8, 65.9 | 277.8, 64.5, 60.4 | 48.4% | 48.6 to 48.7% |
+
+The host withheld the cores in the run of 673.8 ms. It did so in all six runs of one more series with `--network`, which is left out: 256 to 1,433 ms at 2dbe4ba6, and 297 to 1,277 ms at 29ccf4dc.
+Beside d22153a8, which lacks the checksum in each Raft message, 9cc8e2c7 had a p99 of 33.4, 31.4 and 31.5 ms against 177.5, 31.3 and 29.8.
 
 The rest were `possible`. The medians of CPU time differ by 2% at most. So no cost shows on loopback, though one was expected from deleting the slab's dense table, and from two more `stat` calls for each sync.
 With `--network`, the median was 7 ms higher at 9d9e0115, and 4 ms at 9c8433f3. A distant reference node costs far more: see [two-nodes-pause](bug-two-nodes-pause.md).

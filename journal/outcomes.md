@@ -17,7 +17,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K1 | A healed partition overwrites a forked copy | Fixed: [healed-fork-overwritten](bug-healed-fork-overwritten.md). |
 | K2 | After `trust-disk`, a crashed replica drops acknowledged events | Fixed: [crashed-absentee-drops-events](bug-crashed-absentee-drops-events.md). |
 | K3 | An early release's fork passes for one history | Known issue: [old-fork-unseen](bug-old-fork-unseen.md). |
-| K4 | Two snapshots are put back while the third replica is away | Unknowable: [two-old-backups](bug-two-old-backups.md). Fixed for a follower that is rolled back with its memory and hears its leader: [memory-rollback-unseen](bug-memory-rollback-unseen.md). Such a leader is a known issue. |
+| K4 | Two snapshots are put back while the third replica is away | Unknowable: [two-old-backups](bug-two-old-backups.md). Fixed for a follower that is rolled back with its memory and hears its leader: [memory-rollback-unseen](bug-memory-rollback-unseen.md). Fixed for such a leader too, unless one follower has missed all that it forgot, which is unknowable and stays listed. |
 | K5 | Damage stops a shard's only copy for good | Fixed: [damage-stops-shard](bug-damage-stops-shard.md). One that was split off must be restored again. |
 | K6 | Old clients mishandle a resend of expired events | Known issue: [old-clients-and-expiry](bug-old-clients-and-expiry.md). |
 | K7 | A second restore has the first one's identity; archives from across a move are older | Fixed: [second-restore-same-identity](bug-second-restore-same-identity.md). What no archive holds is L21. |
@@ -37,7 +37,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K21 | A lopsided path ends doubt; a new `all` rule compares too few clocks | Fixed: [slow-message-ends-doubt](bug-slow-message-ends-doubt.md), [new-rule-trusts-skew](bug-new-rule-trusts-skew.md). |
 | K22 | Reports miscount late verdicts | Known issue: [late-verdict-miscounted](bug-late-verdict-miscounted.md). |
 | K23 | A range with no note gains a violation | Fixed for a count's witness: [witness-missing-by-time](bug-witness-missing-by-time.md). Late violations under `RULE/via/NAME` are by design. |
-| K24 | At a handover a fold cites again, a change's date moves, or a split's gate is wrong | Fixed: [fold-cites-again](bug-fold-cites-again.md). Known issue: [change-date-moves](bug-change-date-moves.md). Known issue: [gate-from-faulty-judge](bug-gate-from-faulty-judge.md). |
+| K24 | At a handover a fold cites again, a change's date moves, or a split's gate is wrong | Fixed: [fold-cites-again](bug-fold-cites-again.md). Known issue: [change-date-moves](bug-change-date-moves.md). Fixed: [gate-from-faulty-judge](bug-gate-from-faulty-judge.md). |
 | K25 | An upgrade keeps a wrongly ended dispute | Fixed: [old-dispute-stays-ended](bug-old-dispute-stays-ended.md). |
 | K26 | A shard left out by `--without-shard` keeps the old rules | Unknowable: [cut-off-shard-changes-late](bug-cut-off-shard-changes-late.md). |
 | K27 | False offsets, unmeasured slow clocks and small breaches of `max_drift` | Unknowable: [clock-limits](clock-limits.md). |
@@ -94,7 +94,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K78 | Flakes were mended in their tests | **Not settled:** only the stated reasons were read, and five passes in a row were not shown. |
 | K79 | The referee and `verify` pass some wrong answers | Fixed: early spans, `clear` spans, `likely_found_share` and P5 ([checkers-excuses](checkers-excuses.md)). `misled` is K27. **Not settled:** no run of `verify` has failed on 29ccf4dc for one of its bugs. |
 | K80 | The outside checker meets no overload or full disk | Its scenarios bite again with other settings. A stall in `disk-cut` is fixed: [full-shard-expires-slowly](bug-full-shard-expires-slowly.md). **Not settled:** whether that was all of the 13 s, which did not show again ([checkers-excuses](checkers-excuses.md)). |
-| K81 | The last check passed 4 of 8 runs, and changes followed it | **Not settled** until the final code has been checked. |
+| K81 | The last check passed 4 of 8 runs, and changes followed it | **Not settled.** [The last record check](tenth-check.md) held, but two fixes were undone after it, and `test/blackbox` failed on starved cores. |
 | L1 | `possible` states may never have coexisted | By design. |
 | L2 | `proven` needs an overlap longer than the uncertainty | By design. |
 | L3 | Verdicts are about what is reported | By design. |
