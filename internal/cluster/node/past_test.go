@@ -210,6 +210,10 @@ func TestDoubtFromBeforeARangeHoldsInIt(t *testing.T) {
 		events += steadily(name, 1, 9, i) + tenth + steadily(name, 11, 99, i) + hundredth + steadily(name, 101, 200, i)
 	}
 	m.send(events)
+	// What is answered before then is the known issue state-before-its-verdict.
+	await.Until(t, "the range to be decided", func() bool {
+		return !m.ask("/v1/verdicts", past.Between(second(150), second(160))).noted(jsonl.NoteUndecided)
+	})
 	var reasons []string
 	for _, s := range m.states(second(150)) {
 		reasons = append(reasons, s.Reason)
