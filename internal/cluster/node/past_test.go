@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -210,17 +211,13 @@ func TestDoubtFromBeforeARangeHoldsInIt(t *testing.T) {
 		events += steadily(name, 1, 9, i) + tenth + steadily(name, 11, 99, i) + hundredth + steadily(name, 101, 200, i)
 	}
 	m.send(events)
-	// What is answered before then is the known issue state-before-its-verdict.
-	await.Until(t, "the range to be decided", func() bool {
-		return !m.ask("/v1/verdicts", past.Between(second(150), second(160))).noted(jsonl.NoteUndecided)
-	})
-	var reasons []string
-	for _, s := range m.states(second(150)) {
-		reasons = append(reasons, s.Reason)
+	reasons := func() (all []string) {
+		for _, s := range m.states(second(150)) {
+			all = append(all, s.Reason)
+		}
+		return all
 	}
-	if want := []string{"skew", "", "", "skew", "skew", "", "gap", ""}; !slices.Equal(reasons, want) {
-		t.Errorf("the states are uncertain for %q, want %q", reasons, want)
-	}
+	first := reasons()
 	var pairs []string
 	for _, v := range m.backtest(ring(8), past.Between(second(150), second(160))) {
 		pairs = append(pairs, fmt.Sprint(v.Processes))
@@ -229,6 +226,20 @@ func TestDoubtFromBeforeARangeHoldsInIt(t *testing.T) {
 	if want := []string{"[t0 t1]", "[t3 t4]", "[t5 t6]", "[t6 t7]", "[t7 t0]"}; !slices.Equal(slices.Compact(pairs), want) {
 		t.Errorf("a backtest doubts %q, want %q", pairs, want)
 	}
+	m.awaitDecided(past.Between(second(150), second(160)))
+	want := []string{"skew", "", "", "skew", "skew", "", "gap", ""}
+	if decided := reasons(); !slices.Equal(decided, want) {
+		t.Errorf("once that time is decided, the states are uncertain for %q, want %q", decided, want)
+	} else if slices.Equal(first, []string{"skew", "", "", "", "", "", "gap", ""}) {
+		knownbug.Sometimes(t, "state-before-its-verdict").Shows("at first the early message put no state in doubt")
+	} else if !slices.Equal(first, want) {
+		t.Errorf("the states are uncertain for %q, want %q", first, want)
+	}
+}
+
+func (m *member) awaitDecided(p past.Period) {
+	m.t.Helper()
+	await.Until(m.t, "the range to be decided", func() bool { return !m.ask("/v1/verdicts", p).noted(jsonl.NoteUndecided) })
 }
 
 // A message from a fast and busy clock might end an early chain from t1, and only the events around it show that it does not.

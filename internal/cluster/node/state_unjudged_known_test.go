@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/past"
 )
 
 // The early message lies behind much other work, and the state is read as soon as it is saved.
@@ -17,7 +18,15 @@ func TestAStateIsNotProvenBeforeTheJudgeHasSeenItsEarlyMessage(t *testing.T) {
 	sent := fmt.Sprintf(`{"process":"t1","seq":%d,"time":%d,"hlc":[%[2]d,0]}`+"\n", last, second(last))
 	m.send(steadily("t0", 1, last-1, 0) + early + steadily("t0", last+1, last+9, 0) +
 		steadily("t1", 1, last-1, 1) + sent + steadily("t1", last+1, last+9, 1) + steadily("t2", 1, last+9, 2))
-	if s := m.states(second(last + 5))[0]; s.Certainty != "uncertain" {
-		bug.Shows("the state is %+v", s)
+	at := second(last + 5)
+	first := m.states(at)[0]
+	m.awaitDecided(past.Between(at, at+1))
+	if s := m.states(at); s[0].Reason != "skew" || s[1].Reason != "skew" {
+		t.Fatalf("once that time is decided, the states are %+v", s)
+	}
+	if first.Certainty == "proven" {
+		bug.Shows("the state is %+v", first)
+	} else if first.Certainty != "uncertain" {
+		t.Errorf("the state is %+v", first)
 	}
 }
