@@ -32,15 +32,15 @@ func TestEachKnownIssueHasATestAndAJournalEntry(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme, err := fs.ReadFile(root, "README.md")
+	page, err := fs.ReadFile(root, "docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	marked := names(`knownbug\.(?:Open|Sometimes)\([\w.]+, "([^"]+)"\)`, tests.String())
-	if listed := names(`\| \[([\w-]+)\]\(journal/bug-`, string(readme)); !slices.Equal(marked, listed) {
-		t.Errorf("tests are marked with the bugs\n%q\nand the README lists\n%q", marked, listed)
+	if listed := names(`\| \[([\w-]+)\]\(\.\./journal/bug-`, string(page)); !slices.Equal(marked, listed) {
+		t.Errorf("tests are marked with the bugs\n%q\nand the known issues list\n%q", marked, listed)
 	}
-	for _, path := range names(`\((journal/bug-[^)]+)\)`, string(readme)) {
+	for _, path := range names(`\(\.\./(journal/bug-[^)]+)\)`, string(page)) {
 		if _, err := fs.Stat(root, path); err != nil {
 			t.Error(err)
 		}

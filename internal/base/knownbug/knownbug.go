@@ -1,7 +1,7 @@
 // Package knownbug marks a test as expected to fail, until the bug that it shows is fixed.
 //
 // The test runs as any other, and reports the bug's own symptom through Shows. Every other
-// failure still fails it. The README lists each bug under "Known issues", by the same name.
+// failure still fails it. docs/known-issues.md lists each bug by the same name.
 package knownbug
 
 import (
@@ -22,7 +22,7 @@ func Open(t testing.TB, name string) *Bug {
 	b := Sometimes(t, name)
 	t.Cleanup(func() {
 		if !b.shown && !t.Failed() && !t.Skipped() {
-			t.Errorf("the known bug %s did not show: if it is fixed, make its symptom an error, and take it out of the README", name)
+			t.Errorf("the known bug %s did not show: if it is fixed, make its symptom an error, and take it out of the known issues", name)
 		}
 	})
 	return b
