@@ -1,0 +1,43 @@
+package kernel
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Worker is one core's scratch memory. Nothing in it outlasts a task, but for counts and caches.
+type Worker struct {
+	Reader *column.Reader
+	Trial  trial.Judge
+	Turn   timeline.Turn
+	Work   Work
+
+	covers  [2][]column.Cover
+	scratch []any
+}
+
+// Work counts what the judge has done. Loads depends on memory, and so may differ between replicas.
+type Work struct{ Hits, Trials, Walks, Stamps, Loads int }
+
+// NewWorker returns one that reads a store.
+func NewWorker(store *column.Store, set *rules.Set) *Worker {
+	w := &Worker{Reader: store.NewReader()}
+	w.Trial = trial.Judge{Epsilon: int64(set.Epsilon), Refute: set.Refute, Reader: w.Reader, Walker: cause.NewWalker(w.Reader)}
+	w.Turn.Judge = &w.Trial
+	return w
+}
+
+// Scratch returns the memory that one kind of rule keeps in a worker, which it creates on first use.
+func Scratch[T any](w *Worker, create func(*Worker) *T) *T {
+	for _, s := range w.scratch {
+		if found, ok := s.(*T); ok {
+			return found
+		}
+	}
+	s := create(w)
+	w.scratch = append(w.scratch, s)
+	return s
+}
