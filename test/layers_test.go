@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"store", "upgrade"},
 	{"ingest", "serve", "cluster/transport", "cluster/placement", "cli/client"},
 	{"cluster/node"},
-	{"cluster/local", "cli/demo", "testbed", "lab"},
+	{"cluster/local", "cli/demo", "testbed", "judge/core/coretest", "lab"},
 	{"cli"},
 }
 
@@ -82,7 +82,7 @@ func TestTheSDKNeedsOnlyTheStandardLibrary(t *testing.T) {
 func TestTheDetectorDoesNoIO(t *testing.T) {
 	pure := []string{"cmp", "container/heap", "errors", "fmt", "hash/fnv", "hash/maphash", "iter", "maps", "math", "math/bits", "slices", "sort", "strings", "sync", "sync/atomic", "time"}
 	for path, imports := range list(t, "Imports", "internal/judge/...") {
-		if within(path, "judge/check") {
+		if within(path, "judge/check") || within(path, "judge/core/coretest") {
 			continue
 		}
 		for _, imported := range imports {

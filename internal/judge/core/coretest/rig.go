@@ -1,4 +1,6 @@
-package core_test
+// Package coretest helps to test the judge and its kernels: a rig that keeps history and verdicts, stories
+// that are told event by event, and a harness that audits generated executions against true time.
+package coretest
 
 import (
 	"errors"
@@ -14,10 +16,11 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// history is a core's History in memory.
-type history map[event.Stream][]event.Frame
+// History is a core's History in memory.
+type History map[event.Stream][]event.Frame
 
-func (h history) Frames(stream event.Stream, seq uint64, count int) ([]event.Frame, error) {
+// Frames implements column.History.
+func (h History) Frames(stream event.Stream, seq uint64, count int) ([]event.Frame, error) {
 	frames := h[stream]
 	first := sort.Search(len(frames), func(i int) bool { return frames[i].Seq >= seq })
 	end := sort.Search(len(frames), func(i int) bool { return frames[i].Seq >= seq+uint64(count) })
@@ -27,16 +30,17 @@ func (h history) Frames(stream event.Stream, seq uint64, count int) ([]event.Fra
 	return frames[first:end], nil
 }
 
-// rig keeps a judge's history and verdicts.
-type rig struct {
+// Rig keeps a judge's history and verdicts.
+type Rig struct {
 	testing.TB
 	*core.Judge
-	config   core.Config
-	history  history
-	verdicts []verdict.Verdict
+	Config   core.Config
+	History  History
+	Verdicts []verdict.Verdict
 }
 
-func parse(t testing.TB, source string) *rules.Set {
+// Parse returns the rules of a YAML text.
+func Parse(t testing.TB, source string) *rules.Set {
 	t.Helper()
 	set, err := rules.Parse([]byte(source), "")
 	if err != nil {
@@ -45,27 +49,19 @@ func parse(t testing.TB, source string) *rules.Set {
 	return set
 }
 
-func keep(v *verdict.Verdict) verdict.Verdict {
-	kept := *v
-	kept.Intervals = slices.Clone(v.Intervals)
-	for i := range kept.Intervals {
-		kept.Intervals[i].State = kept.Intervals[i].State.Clone()
-	}
-	return kept
-}
-
-func newRig(t testing.TB, source string, c core.Config) *rig {
+// NewRig starts a judge on the rules of a YAML text. It fills in the rules, history and outputs of the configuration.
+func NewRig(t testing.TB, source string, c core.Config) *Rig {
 	t.Helper()
-	r := &rig{TB: t, history: history{}}
-	c.Rules, c.History = parse(t, source), r.history
-	c.Emit = func(v *verdict.Verdict) { r.verdicts = append(r.verdicts, keep(v)) }
+	r := &Rig{TB: t, History: History{}}
+	c.Rules, c.History = Parse(t, source), r.History
+	c.Emit = func(v *verdict.Verdict) { r.Verdicts = append(r.Verdicts, *v.Clone()) }
 	c.EmitQuiet = func(q *kernel.Quiet) {
 		for i, a := range q.Members {
 			for j, b := range q.Members[:i] {
 				v := verdict.Verdict{From: max(q.From, q.Begins[i], q.Begins[j]), To: q.To, Measured: q.Measured}
 				v.Predicate = &verdict.Predicate{Rule: q.Rule, Processes: []string{min(a, b), max(a, b)}, Epsilon: c.Rules.Epsilon, Quiet: true}
 				if v.From < v.To && !slices.Contains(q.Except, [2]string{b, a}) {
-					r.verdicts = append(r.verdicts, v)
+					r.Verdicts = append(r.Verdicts, v)
 				}
 			}
 		}
@@ -74,20 +70,21 @@ func newRig(t testing.TB, source string, c core.Config) *rig {
 	if r.Judge, err = core.New(c); err != nil {
 		t.Fatal(err)
 	}
-	r.config = c
+	r.Config = c
 	return r
 }
 
-func (r *rig) restore() {
+// Restore replaces the judge with one from its checkpoint.
+func (r *Rig) Restore() {
 	r.Helper()
 	var err error
-	if r.Judge, err = core.Restore(r.config, r.Checkpoint(nil)); err != nil {
+	if r.Judge, err = core.Restore(r.Config, r.Checkpoint(nil)); err != nil {
 		r.Fatal(err)
 	}
 }
 
-// save adds frames, and judges all that it can.
-func (r *rig) save(frames ...event.Frame) {
+// Save adds frames, and judges all that it can.
+func (r *Rig) Save(frames ...event.Frame) {
 	r.Helper()
 	refusals := make([]error, len(frames))
 	r.Add(frames, refusals)
@@ -95,12 +92,13 @@ func (r *rig) save(frames ...event.Frame) {
 		if refusals[i] != nil {
 			r.Fatalf("%v from seq %d: %v", f.Stream, f.Seq, refusals[i])
 		}
-		r.history[f.Stream] = append(r.history[f.Stream], f)
+		r.History[f.Stream] = append(r.History[f.Stream], f)
 	}
-	r.settle()
+	r.Settle()
 }
 
-func (r *rig) settle() {
+// Settle judges all that it can.
+func (r *Rig) Settle() {
 	r.Helper()
 	for more := true; more; {
 		var err error
@@ -110,15 +108,17 @@ func (r *rig) settle() {
 	}
 }
 
-func (r *rig) finish() []verdict.Verdict {
+// Finish ends the trace, and returns all its verdicts.
+func (r *Rig) Finish() []verdict.Verdict {
 	r.Helper()
-	if err := r.Finish(); err != nil {
+	if err := r.Judge.Finish(); err != nil {
 		r.Fatal(err)
 	}
-	return r.verdicts
+	return r.Verdicts
 }
 
-func frameOf(ev *event.Event) event.Frame {
+// FrameOf returns a key frame of one event.
+func FrameOf(ev *event.Event) event.Frame {
 	var e event.Encoder
 	e.Add(ev)
 	f := e.Cut(nil)
@@ -126,8 +126,8 @@ func frameOf(ev *event.Event) event.Frame {
 	return f
 }
 
-// spell writes out all of a verdict.
-func spell(v verdict.Verdict) string {
+// Spell writes out all of a verdict.
+func Spell(v verdict.Verdict) string {
 	p := *v.Predicate
 	v.Predicate = nil
 	return fmt.Sprintf("%+v %+v", p, v)
