@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import logging
+import os
 import sys
 import threading
 import time
@@ -25,13 +26,47 @@ _WANDER_PER_MILLION = 50
 _READ_OFFSET_EVERY = 1.0
 # A source that has not answered for so many ns hangs, and its last word is void.
 _OFFSET_EXPIRES = 6_000_000_000
+# A steady clock that has gone back by less is waited for. Cores disagree by far less,
+# and to skip each such dip would make it run fast, which gives false bounds.
+_LONGEST_HOLD = 10_000_000
 
 _log = logging.getLogger("skewmon")
 
-steady_ns: Callable[[], int] = time.perf_counter_ns
-"""Reads a monotonic clock whose rate no time daemon changes."""
+
+class Ratchet:
+    """Makes a clock rise at every reading, though some kernels let theirs go back.
+
+    It then seems to have stopped for a moment, which only widens bounds.
+    """
+
+    def __init__(self, source: Callable[[], int]) -> None:
+        self._source, self._shift, self._latest = source, 0, 0
+        self.unlock()
+
+    def unlock(self) -> None:
+        """Frees it from a thread that a fork has left behind."""
+        self._lock = threading.RLock()
+
+    def read(self) -> int:
+        with self._lock:
+            now = self._source() + self._shift
+            if self._latest - now > _LONGEST_HOLD:
+                self._shift += self._latest - now
+            self._latest = max(now, self._latest + 1)
+            return self._latest
+
+
 if sys.platform == "linux":
-    steady_ns = functools.partial(time.clock_gettime_ns, time.CLOCK_MONOTONIC_RAW)
+    _steady = Ratchet(
+        functools.partial(time.clock_gettime_ns, time.CLOCK_MONOTONIC_RAW)
+    )
+else:
+    _steady = Ratchet(time.perf_counter_ns)
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_steady.unlock)
+
+steady_ns = _steady.read
+"""Reads a monotonic clock whose rate no time daemon changes."""
 
 
 class Reading(NamedTuple):

@@ -9,7 +9,7 @@ from unittest import mock
 from support import MS, HandClock, parse
 
 from skewmon import Error, chrony
-from skewmon._clock import LEAST_STEP, UNBOUNDED, Offsets, Reading
+from skewmon._clock import LEAST_STEP, UNBOUNDED, Offsets, Ratchet, Reading
 from skewmon._recorder import Recorder
 
 
@@ -88,3 +88,15 @@ class OffsetsTest(unittest.TestCase):
     def test_preemption_between_the_clocks_is_not_a_step(self) -> None:
         preempted = Reading(wall=50 * MS, before=MS, after=50 * MS)
         self.assertEqual(preempted.step_since(Reading(0, 0, 0)), 0)
+
+
+class RatchetTest(unittest.TestCase):
+    def test_a_clock_that_goes_back_far_runs_on_at_once(self) -> None:
+        ratchet = Ratchet(iter([5000 * MS, 3000 * MS, 3001 * MS]).__next__)
+        readings = [ratchet.read() for _ in range(3)]
+        self.assertEqual(readings, [5000 * MS, 5000 * MS + 1, 5001 * MS])
+
+    def test_one_early_reading_adds_no_time(self) -> None:
+        ratchet = Ratchet(iter([5 * MS, 4 * MS, 6 * MS]).__next__)
+        readings = [ratchet.read() for _ in range(3)]
+        self.assertEqual(readings, [5 * MS, 5 * MS + 1, 6 * MS])

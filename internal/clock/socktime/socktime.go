@@ -11,12 +11,13 @@ import (
 var (
 	started = time.Now()
 	origin  = steady()
+	rising  = ratchet{source: func() int64 { return steady() - origin }}
 )
 
 // Now reads the system's steady clock, in nanoseconds since the program began. That is a
-// monotonic clock whose rate no time daemon changes. It is always positive. Every instant
-// in this package is on that clock.
-func Now() int64 { return steady() - origin + 1 }
+// monotonic clock whose rate no time daemon changes. It is positive, and rises even if the system's goes back.
+// Every instant in this package is on that clock.
+func Now() int64 { return rising.read() }
 
 // Read returns the system's wall clock and then its steady clock.
 func Read() (wall, instant int64) { return time.Now().UnixNano(), Now() }
