@@ -23,7 +23,7 @@ import (
 func (n *Node) backupRoutes() []api.Route {
 	return []api.Route{
 		{Pattern: "POST " + backup.Path, Role: secure.Admin, Handle: n.postBackup},
-		{Pattern: "GET " + backup.Path + "/{id}", Role: secure.Admin, Handle: n.getPiece},
+		{Pattern: "GET " + backup.Path + "/{id}", Role: secure.Admin, Handle: n.getPiece, Parameters: []string{"node", "file", "shard", "offset", "size"}},
 		{Pattern: "PUT " + backup.Path + "/{id}", Role: secure.Admin, Handle: n.setLease(backup.Lease)},
 		{Pattern: "DELETE " + backup.Path + "/{id}", Role: secure.Admin, Handle: n.setLease(0)},
 	}

@@ -11,6 +11,9 @@ import (
 // ClusterHeader names the node's cluster in an answer, and the client's in a request.
 const ClusterHeader = "Skewmon-Cluster"
 
+// VersionHeader gives the version of the API in every answer, and so tells a node's from a proxy's.
+const VersionHeader = "Skewmon-Api"
+
 // NodesHeader lists the cluster's members, with commas, in an answer to a sender.
 const NodesHeader = "Skewmon-Nodes"
 

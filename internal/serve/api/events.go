@@ -217,7 +217,7 @@ func (s *server) explainRefusal(ctx context.Context, e *Error, frames []jsonl.Fr
 }
 
 func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "process", "from", "to", "incarnation", "seq", "retained")
+	q := parseQuery(r)
 	query := EventQuery{q.Get("process"), q.number("incarnation", 0), q.number("seq", 0), q.flag("retained")}
 	if q.Has("process") && query.Process == "" {
 		q.fail("the process is empty; leave it out to read all")

@@ -32,11 +32,11 @@ type History interface {
 
 func (s *server) historyRoutes() []Route {
 	return []Route{
-		{"GET /v1/processes", secure.Read, s.getProcesses},
-		{"GET /v1/state", secure.Read, s.getState},
-		{"GET /v1/report", secure.Read, s.getReport},
-		{"POST " + PlanPath, secure.Read, s.postPlan},
-		{"POST " + ChunksPath, secure.Read, s.postChunks},
+		{"GET /v1/processes", secure.Read, s.getProcesses, []string{"process"}},
+		{"GET /v1/state", secure.Read, s.getState, []string{"at", "process"}},
+		{"GET /v1/report", secure.Read, s.getReport, []string{"from", "to", "rule", "process", "top"}},
+		{"POST " + PlanPath, secure.Read, s.postPlan, []string{BuildParameter}},
+		{"POST " + ChunksPath, secure.Read, s.postChunks, []string{BuildParameter}},
 	}
 }
 
@@ -124,7 +124,7 @@ func (s *server) streamReadable(w http.ResponseWriter, r *http.Request, q *query
 }
 
 func (s *server) getProcesses(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "process")
+	q := parseQuery(r)
 	selection := q.processes()
 	return s.streamReadable(w, r, q, func(ctx context.Context, out *lineStream) error {
 		found, err := s.backend.Processes(ctx, selection)
@@ -139,7 +139,7 @@ func (s *server) getProcesses(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) getState(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "at", "process")
+	q := parseQuery(r)
 	at, selection := q.time("at", 0), q.processes()
 	if q.Get("at") == "" {
 		q.fail("name an instant, as in /v1/state?at=2026-09-21T14:13:20Z")
@@ -199,7 +199,7 @@ func (s *server) heedSkew(ctx context.Context, states []past.State, at int64) er
 
 func (s *server) getReport(w http.ResponseWriter, r *http.Request) error {
 	const mostTop = 1 << 30
-	q := parseQuery(r, "from", "to", "rule", "process", "top")
+	q := parseQuery(r)
 	period, top, filter := q.period(), int(min(q.number("top", 0), mostTop)), Filter{Rules: names(q.Values["rule"]), Processes: names(q.Values["process"])}
 	if i := slices.IndexFunc(filter.Rules, func(name string) bool { return strings.Contains(name, "/via/") }); i >= 0 {
 		q.fail("a report counts %q under its rule; name that", filter.Rules[i])

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -14,21 +15,22 @@ type query struct {
 	err error
 }
 
-// parseQuery refuses unknown parameters: a misspelt filter or cursor would
+// checkParameters refuses unknown ones: a misspelt filter or cursor would
 // otherwise give a wrong answer that looks right.
-func parseQuery(r *http.Request, known ...string) *query {
-	q := new(query)
-	var err error
-	if q.Values, err = url.ParseQuery(r.URL.RawQuery); err != nil {
-		q.fail("the query is malformed: %v", err)
+func checkParameters(r *http.Request, known []string) error {
+	values, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return Errorf(CodeBadInput, "the query is malformed: %v", err)
 	}
-	for name := range q.Values {
+	for name := range values {
 		if !slices.Contains(known, name) {
-			q.fail("there is no parameter %q; use %s", name, strings.Join(known, ", "))
+			return Errorf(CodeBadInput, "there is no parameter %q; use %s", name, cmp.Or(strings.Join(known, ", "), "none"))
 		}
 	}
-	return q
+	return nil
 }
+
+func parseQuery(r *http.Request) *query { return &query{Values: r.URL.Query()} }
 
 func (q *query) fail(format string, args ...any) {
 	if q.err == nil {

@@ -27,7 +27,7 @@ func (s *server) getRules(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "from", "if_version", "without_shard")
+	q := parseQuery(r)
 	ifVersion := q.number("if_version", 0)
 	from := parameter(q, "from", "an RFC 3339 time", 0, func(text string) (t Time, err error) {
 		err = t.UnmarshalText([]byte(text))

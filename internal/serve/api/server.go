@@ -54,6 +54,8 @@ type Route struct {
 	// Handle returns an error only if it has written nothing. The error is then
 	// answered as by WriteError.
 	Handle func(http.ResponseWriter, *http.Request) error
+	// Parameters are all that it takes in the query, if its path is under /v1/.
+	Parameters []string
 }
 
 type server struct {
@@ -89,18 +91,18 @@ func New(backend Backend, options Options) http.Handler {
 	s.registerMetrics(promauto.With(options.Registry))
 	metrics := promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{})
 	for _, route := range slices.Concat([]Route{
-		{"POST /v1/events", secure.Send, s.postEvents},
-		{"GET /v1/events", secure.Read, s.getEvents},
-		{"GET /v1/verdicts", secure.Read, s.getVerdicts},
-		{"GET /v1/status", secure.Read, s.getStatus},
-		{"GET /v1/rules", secure.Read, s.getRules},
-		{"PUT /v1/rules", secure.Admin, s.putRules},
-		{"GET /readyz", secure.Public, s.getReady},
+		{"POST /v1/events", secure.Send, s.postEvents, []string{HistoryParameter}},
+		{"GET /v1/events", secure.Read, s.getEvents, []string{"process", "from", "to", "incarnation", "seq", "retained"}},
+		{"GET /v1/verdicts", secure.Read, s.getVerdicts, []string{"follow", "after", "from", "to", "rule", "process", "status", "certainty", "likely", "progress", "waited"}},
+		{"GET /v1/status", secure.Read, s.getStatus, []string{"limit"}},
+		{"GET /v1/rules", secure.Read, s.getRules, nil},
+		{"PUT /v1/rules", secure.Admin, s.putRules, []string{"from", "if_version", "without_shard"}},
+		{"GET /readyz", secure.Public, s.getReady, nil},
 		{"GET /metrics", secure.Read, func(w http.ResponseWriter, r *http.Request) error {
 			metrics.ServeHTTP(w, r)
 			return nil
-		}},
-		{"/", secure.Public, s.noRoute},
+		}, nil},
+		{"/", secure.Public, s.noRoute, nil},
 	}, s.historyRoutes(), options.Routes) {
 		s.mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
 	}
@@ -117,6 +119,7 @@ func (s *server) registerMetrics(auto promauto.Factory) {
 }
 
 func (s *server) serve(route Route, w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(VersionHeader, "1")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	if r.ContentLength != 0 {
@@ -124,6 +127,9 @@ func (s *server) serve(route Route, w http.ResponseWriter, r *http.Request) {
 	}
 	own := s.nameCluster(w)
 	err := s.guard(route.Role, r)
+	if err == nil && strings.Contains(route.Pattern, " /v1/") {
+		err = checkParameters(r, route.Parameters)
+	}
 	if err == nil {
 		err = s.checkCluster(own, w, r)
 	}
@@ -231,7 +237,7 @@ func (s *server) sync(ctx context.Context) error {
 }
 
 func (s *server) getStatus(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "limit")
+	q := parseQuery(r)
 	limit := q.number("limit", defaultStatusLimit)
 	if q.err != nil {
 		return q.err

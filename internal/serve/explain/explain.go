@@ -59,7 +59,7 @@ type Source interface {
 // Route serves GET /v1/explain?cursor=.
 func Route(source Source) api.Route {
 	running := semaphore.NewWeighted(atOnce)
-	return api.Route{Pattern: "GET /v1/explain", Role: secure.Read, Handle: func(w http.ResponseWriter, r *http.Request) error {
+	return api.Route{Pattern: "GET /v1/explain", Role: secure.Read, Parameters: []string{"cursor"}, Handle: func(w http.ResponseWriter, r *http.Request) error {
 		cursor := r.URL.Query().Get("cursor")
 		if cursor == "" {
 			return api.Errorf(api.CodeBadInput, "give the cursor of the verdict to explain")
