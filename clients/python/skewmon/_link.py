@@ -27,7 +27,7 @@ _MAX_ANSWER_BYTES = _MAX_REQUEST_BYTES = 1 << 20
 # A request is as large as the link carries well within the timeout.
 _FIRST_REQUEST_BYTES, _LEAST_REQUEST_BYTES = 64 << 10, 2 << 10
 _CLUSTER, _CLOCK, _NODES = "Skewmon-Cluster", "Skewmon-Clock", "Skewmon-Nodes"
-_REMEASURE = "Skewmon-Remeasure"
+_REMEASURE, _VERSION = "Skewmon-Remeasure", "Skewmon-Api"
 
 
 @dataclass(frozen=True)
@@ -50,6 +50,11 @@ class Failure:
 class _Response(http.client.HTTPResponse):
     received = 0
     """The steady clock once the first byte had come. Parsing takes far longer."""
+
+    @property
+    def from_node(self) -> bool:
+        """A proxy's 200 is no success, nor its error a node's last word."""
+        return bool(self.getheader(_CLUSTER) or self.getheader(_VERSION))
 
     def begin(self) -> None:
         self.fp.peek(1)
@@ -154,7 +159,7 @@ class Link:
             with contextlib.suppress(OSError, http.client.HTTPException):
                 response = self._request(body, "/v1/superseded")
                 response.read(_MAX_ANSWER_BYTES)
-                if response.status == HTTPStatus.OK:
+                if response.status == HTTPStatus.OK and response.from_node:
                     self._remember(response)
                     return
             self._move_on()
@@ -249,6 +254,9 @@ class Link:
     ) -> Failure | None:
         if response.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE and lines:
             return self._shrink(lines)
+        unknown = Failure(f"{self.node} answered {response.status}: {text[:200]!r}")
+        if not response.from_node:
+            return unknown
         try:
             answer = json.loads(text)
             if response.status == 200 and answer["saved"] == len(lines):
@@ -269,7 +277,7 @@ class Link:
                 int(answer.get("line", 0)),
             )
         except (ValueError, LookupError, TypeError, AttributeError):
-            return Failure(f"{self.node} answered {response.status}: {text[:200]!r}")
+            return unknown
 
     def _shrink(self, lines: list[bytes]) -> Failure:
         size = sum(map(len, lines))

@@ -48,6 +48,7 @@ class Node:
         self.requests: list[list[Event]] = []
         self.saved: list[Event] = []
         self.refuse: Callable[[Event], tuple[int, object] | None] = lambda _: None
+        # With none, it stands for a gateway that answers in a node's place.
         self.cluster = "1"
         self.agents: set[str | None] = set()
         self.members: list[str] = []
@@ -79,7 +80,8 @@ class Node:
                 else:
                     status, answer = refusal(421, "wrong_cluster")
                 self.send_response_only(status)
-                self.send_header("Skewmon-Cluster", node.cluster)
+                if node.cluster:
+                    self.send_header("Skewmon-Cluster", node.cluster)
                 self.send_header("Skewmon-Nodes", ",".join(node.members))
                 if node.late and events:
                     self.send_header("Skewmon-Remeasure", "true")

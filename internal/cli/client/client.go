@@ -66,7 +66,7 @@ type Client struct {
 // New returns a client of the nodes at the given HOST:PORT addresses or URLs,
 // which it prefers in that order.
 func New(addresses []string, credentials secure.Client) *Client {
-	c := &Client{token: credentials.Token, cluster: new(clusterid.Pin), http: &http.Client{Transport: &http.Transport{
+	c := &Client{token: credentials.Token, cluster: new(clusterid.Pin), http: &http.Client{CheckRedirect: followSameRequest, Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     credentials.TLS,
 		TLSHandshakeTimeout: dialTimeout,
@@ -154,24 +154,15 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 		response.Body.Close()
 		return nil, strangerError{node, api.Errorf(api.CodeWrongCluster, "%v", err)}
 	}
-	if response.StatusCode == http.StatusOK {
+	// A status names its node itself, as an earlier release's must while that has no cluster.
+	if response.StatusCode == http.StatusOK && (fromNode(response) || strings.HasPrefix(path, statusPath)) {
 		if members := response.Header.Get(api.NodesHeader); members != "" {
 			c.hear(strings.Split(members, ","), strings.HasPrefix(path, eventsPath))
 		}
 		return decompress(response), nil
 	}
 	defer response.Body.Close()
-	refusal := new(api.Error)
-	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(refusal) != nil || refusal.Code == "" {
-		if response.StatusCode == http.StatusRequestEntityTooLarge {
-			return nil, api.Errorf(api.CodeTooLarge, "a proxy at %s refuses a request of %d bytes; raise its limit", node, len(body))
-		}
-		return nil, fmt.Errorf("%s answered %s; is it a skewmon node, and does it need credentials?", node, response.Status)
-	}
-	if refusal.Code == api.CodeWrongCluster {
-		return nil, strangerError{node, refusal}
-	}
-	return nil, refusal
+	return nil, failureOf(node, response, len(body))
 }
 
 func decompress(response *http.Response) io.ReadCloser {
@@ -262,7 +253,7 @@ func (c *Client) Send(ctx context.Context, events []byte) (int, error) {
 	return c.save(ctx, func(node string) (io.ReadCloser, error) { return c.post(ctx, node, eventsPath, events) })
 }
 
-const eventsPath = "/v1/events"
+const eventsPath, statusPath = "/v1/events", "/v1/status"
 
 func (c *Client) post(ctx context.Context, node, path string, events []byte) (io.ReadCloser, error) {
 	return c.ask(ctx, node, http.MethodPost, path, events, answerTimeout)
@@ -303,7 +294,10 @@ func (c *Client) Ready(ctx context.Context) error {
 // prefers the word of a node that is ready, since any other's view may be old.
 func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
 	ask := func(of *Client) (status api.Status, err error) {
-		err = of.call(ctx, http.MethodGet, "/v1/status?limit="+strconv.Itoa(limit), nil, &status, healthTimeout)
+		_, err = of.inTurn(ctx, func(node string) (_ io.ReadCloser, err error) {
+			status, err = c.statusOf(ctx, node, limit)
+			return http.NoBody, err
+		})
 		var members []string
 		for _, node := range status.Nodes {
 			members = append(members, node.Address)
@@ -324,4 +318,19 @@ func (c *Client) Status(ctx context.Context, limit int) (api.Status, error) {
 		}
 	}
 	return status, nil
+}
+
+func (c *Client) statusOf(ctx context.Context, node string, limit int) (api.Status, error) {
+	answer, err := c.ask(ctx, node, http.MethodGet, statusPath+"?limit="+strconv.Itoa(limit), nil, healthTimeout)
+	if err != nil {
+		return api.Status{}, err
+	}
+	var text json.RawMessage
+	var named struct{ Node *string }
+	if decode(answer, &text) != nil || json.Unmarshal(text, &named) != nil || named.Node == nil {
+		return api.Status{}, errNoNode(node, "200 OK")
+	}
+	var status api.Status
+	err = json.Unmarshal(text, &status)
+	return status, err
 }

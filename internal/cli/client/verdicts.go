@@ -174,10 +174,10 @@ func (s *subscriber) read(ctx context.Context, node string, patience time.Durati
 			return err
 		}
 	}
-	if lines.Err() == nil && !s.ended {
+	if errors.Is(lines.Err(), errCutOff) || lines.Err() == nil && !s.ended {
 		// An answer that always stops at the same place must not be asked for without end.
 		s.heard = s.heard && (s.query.Follow || string(s.cursor) != from)
-		return errors.New("the answer was cut off")
+		return errCutOff
 	}
 	return lines.Err()
 }
@@ -210,10 +210,15 @@ func (s *subscriber) take(line []byte) error {
 	return s.stopped
 }
 
-// wholeLines splits at newlines, and drops the half line that a dying node leaves.
-func wholeLines(data []byte, _ bool) (int, []byte, error) {
+var errCutOff = errors.New("the answer was cut off")
+
+// wholeLines splits at newlines, and fails at the half line that a dying node leaves.
+func wholeLines(data []byte, atEnd bool) (int, []byte, error) {
 	if i := bytes.IndexByte(data, '\n'); i >= 0 {
 		return i + 1, data[:i], nil
+	}
+	if atEnd && len(bytes.TrimSpace(data)) > 0 {
+		return 0, nil, errCutOff
 	}
 	return 0, nil, nil
 }

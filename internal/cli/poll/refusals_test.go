@@ -30,6 +30,7 @@ func TestPollAndSendFitTheirRequestsToAProxysLimit(t *testing.T) {
 			return
 		}
 		saved.Add(int64(bytes.Count(body, []byte("\n"))))
+		w.Header().Set(api.VersionHeader, "1")
 		fmt.Fprint(w, "{}")
 	}))
 	defer proxy.Close()
