@@ -75,8 +75,7 @@ func (c *pollCommand) probe() (p poll.Probe, err error) {
 		p.Header.Add(name, strings.TrimSpace(value))
 	}
 	settings, err := c.tls()
-	// A connection that is kept may lead to a server which no longer has the address.
-	p.Transport = &http.Transport{TLSClientConfig: settings, DisableKeepAlives: true, DialContext: poll.Redial(new(net.Dialer).DialContext, c.Every, c.Timeout)}
+	p.Transport = poll.NewTransport(settings, poll.Redial(new(net.Dialer).DialContext, c.Every, c.Timeout))
 	return p, err
 }
 

@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -24,9 +25,9 @@ var errNotAMap = errors.New(`a state is a map with text for keys, as in {"leader
 // Expression makes a state from an answer.
 type Expression struct{ program cel.Program }
 
-// Compile reads CEL that gives a flat map. It may use an answer's JSON as body, and its HTTP status as status.
+// Compile reads CEL that gives a flat map. It may use an answer's JSON as body or as rounded, and its HTTP status as status.
 func Compile(source string) (*Expression, error) {
-	env, err := cel.NewEnv(cel.Variable("body", cel.DynType), cel.Variable("status", cel.IntType),
+	env, err := cel.NewEnv(cel.Variable("body", cel.DynType), cel.Variable("rounded", cel.DynType), cel.Variable("status", cel.IntType),
 		cel.CrossTypeNumericComparisons(true), cel.OptionalTypes(), ext.Strings(), ext.Math())
 	if err != nil {
 		return nil, err
@@ -43,12 +44,25 @@ func Compile(source string) (*Expression, error) {
 }
 
 // evaluate returns a state as JSON, whose text is the same whenever the state is.
-func (e *Expression) evaluate(status int, body []byte) (string, error) {
+func (e *Expression) evaluate(a answer) (string, error) {
+	exact, rounding := new(bodyReader), &bodyReader{rounds: true}
 	// The body is parsed only if it is used, so that the status of any page will do.
-	result, _, err := e.program.Eval(map[string]any{"status": status, "body": func() any { return parse(body) }})
+	result, _, err := e.program.Eval(map[string]any{
+		"status":  a.status,
+		"body":    func() ref.Val { return exact.open(a) },
+		"rounded": func() ref.Val { return rounding.open(a) },
+	})
 	if err != nil {
 		return "", err
 	}
+	state, err := stateText(result)
+	if err := cmp.Or(err, exact.err, rounding.err); err != nil {
+		return "", err
+	}
+	return state, nil
+}
+
+func stateText(result ref.Val) (string, error) {
 	entries, ok := result.(traits.Mapper)
 	if !ok {
 		return "", errNotAMap

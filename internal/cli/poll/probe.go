@@ -20,7 +20,7 @@ var errTimedOut = errors.New("no answer")
 
 // Probe asks a target for its state.
 type Probe struct {
-	// Transport follows no redirect, which could give a leader's answer for its follower.
+	// Transport is from NewTransport. It follows no redirect, which could give a leader's answer for its follower.
 	Transport http.RoundTripper
 	Header    http.Header
 	// Body makes the request a POST, unless it is empty.
@@ -35,35 +35,47 @@ type Probe struct {
 func (p *Probe) ask(ctx context.Context, url string) (state string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
-	status, body, err := p.fetch(ctx, url)
-	if failure, ok := errors.AsType[*net.OpError](err); ok {
-		// Its text has the connection's own port, so each failure would be logged as news.
-		err = failure.Err
-	}
+	var seen signs
+	a, err := p.fetch(seen.watch(ctx), url)
 	switch {
-	case err != nil && ctx.Err() != nil:
+	case err == nil:
+	case seen.spoke.Load():
+		return "", fmt.Errorf("the answer cannot be read: %w", cause(err))
+	case ctx.Err() != nil:
 		return p.NoAnswer, fmt.Errorf("%w within %v", errTimedOut, p.Timeout)
+	case seen.wantsCertificate.Load():
+		return "", fmt.Errorf("it asked for a certificate, and may have refused it: %w", cause(err))
 	case unanswered(err):
-		return p.NoAnswer, fmt.Errorf("no answer: %w", err)
-	case err != nil:
-		return "", err
-	case len(body) > maxAnswerBytes:
+		return p.NoAnswer, fmt.Errorf("no answer: %w", cause(err))
+	default:
+		return "", cause(err)
+	}
+	if len(a.body) > maxAnswerBytes {
 		return "", fmt.Errorf("the answer is over %d MiB", maxAnswerBytes>>20)
 	}
-	if state, err = p.State.evaluate(status, body); err != nil {
-		return "", fmt.Errorf("status %d: %w", status, err)
+	if state, err = p.State.evaluate(a); err != nil {
+		return "", fmt.Errorf("status %d: %w", a.status, err)
 	}
 	return state, nil
 }
 
-func (p *Probe) fetch(ctx context.Context, url string) (status int, body []byte, err error) {
+// cause leaves out the connection's own port, with which each failure would be logged as news.
+func cause(err error) error {
+	if failure, ok := errors.AsType[*net.OpError](err); ok {
+		return failure.Err
+	}
+	return err
+}
+
+// fetch fails only if no status has come.
+func (p *Probe) fetch(ctx context.Context, url string) (answer, error) {
 	method := http.MethodGet
 	if p.Body != "" {
 		method = http.MethodPost
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(p.Body))
 	if err != nil {
-		return 0, nil, err
+		return answer{}, err
 	}
 	request.Header = http.Header{"Accept": {"application/json"}, "Content-Type": {"application/json"}, "Cache-Control": {"no-cache"}}
 	if user := request.URL.User; user != nil {
@@ -74,17 +86,21 @@ func (p *Probe) fetch(ctx context.Context, url string) (status int, body []byte,
 	request.Host = p.Header.Get("Host")
 	response, err := p.Transport.RoundTrip(request)
 	if err != nil {
-		return 0, nil, err
+		return answer{}, err
 	}
 	defer response.Body.Close()
-	body, err = io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes+1))
-	return response.StatusCode, body, err
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes+1))
+	return answer{response.StatusCode, body, cause(err)}, nil
 }
 
 // unanswered reports whether a failure is the target's, or its path's. A bad certificate, or a
 // poller with no file left to open, says nothing of the target's state.
 func unanswered(err error) bool {
-	causes := []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, syscall.EHOSTUNREACH, syscall.ETIMEDOUT}
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "write" {
+		// An answer may have come before the reset, and lie unread.
+		return false
+	}
+	causes := []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EHOSTUNREACH, syscall.ETIMEDOUT}
 	name, isName := errors.AsType[*net.DNSError](err)
 	return isName && name.IsNotFound || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
