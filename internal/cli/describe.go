@@ -50,6 +50,9 @@ func describeVerdict(v *verdict.Verdict) string {
 	} else if v.Status == verdict.Violated {
 		detail = describeOverlap(v)
 	}
+	if v.Total != 0 {
+		detail = fmt.Sprintf(", total %s%s", jsonl.AppendSum(nil, v.Total), detail)
+	}
 	if v.Message != "" {
 		detail += ": " + printable(v.Message)
 	}

@@ -48,6 +48,9 @@ func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
 	if v.Status != verdict.Violated || v.Folded {
 		b = appendTimeField(b, `,"to":"`, v.To)
 	}
+	if v.Total != 0 {
+		b = AppendSum(append(b, `,"total":`...), v.Total)
+	}
 	if v.Folded {
 		b = append(b, `,"folded":true`...)
 	}
@@ -64,6 +67,9 @@ func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
 	}
 	return append(b, "}\n"...)
 }
+
+// AppendSum appends the total of a sum, with the 15 digits to which its terms count.
+func AppendSum(b []byte, total float64) []byte { return strconv.AppendFloat(b, total, 'g', 15, 64) }
 
 // appendKnown appends a string that needs no escapes. The prefix has its opening quote.
 func appendKnown(b []byte, prefix, word string) []byte {
@@ -151,6 +157,12 @@ func (p *parser) verdictField(key []byte, v *verdict.Verdict) {
 		v.From = p.time("from")
 	case "to":
 		v.To = p.time("to")
+	case "total":
+		token, _ := p.number("a total")
+		var err error
+		if v.Total, err = strconv.ParseFloat(string(token), 64); err != nil {
+			p.fail("total: %w", err)
+		}
 	case "folded":
 		v.Folded = p.bool()
 	case "ended":

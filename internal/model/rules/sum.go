@@ -90,6 +90,14 @@ func (s *Summer) Weight(p event.State) (int64, error) {
 	return weight, err
 }
 
+// Term returns that of a state which has a weight. Unlike the weight, it is not cut off.
+func (s *Summer) Term(p event.State) float64 {
+	m, _ := s.terms.Get().(*matcher)
+	defer s.terms.Put(m)
+	term, _ := m.number(p)
+	return term
+}
+
 func (s *Summer) weigh(p event.State) (weight int64, cost int, _ error) {
 	holds, cost, err := s.Evaluate(p, event.State{})
 	if !holds || s.problem != nil {

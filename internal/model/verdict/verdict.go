@@ -93,14 +93,16 @@ type Verdict struct {
 	Since, Until int64
 	// Message is the evaluation error, or the relay's name.
 	Message string
-	// Intervals follow the order of Processes. Violations have them, and so do
-	// spans that are uncertain because of a relay. A count's leave out the processes that it does not need.
+	// Total is what the cited terms of a sum add up to. It is 0 for other verdicts.
+	Total float64
+	// Intervals follow the order of Processes, or with a Total that of their terms, largest first.
+	// Violations have them, and so do spans that are uncertain because of a relay. A count's leave out the processes that it does not need.
 	Intervals []Interval
 }
 
 // Cited returns the processes that the verdict cites, or all of them if it cites none.
 func (v *Verdict) Cited() []string {
-	if len(v.Intervals) == 0 || len(v.Intervals) == len(v.Processes) {
+	if len(v.Intervals) == 0 || len(v.Intervals) == len(v.Processes) && v.Total == 0 {
 		return v.Processes
 	}
 	cited := make([]string, len(v.Intervals))

@@ -154,8 +154,11 @@ func ruleOf(set *rules.Set, v *verdict.Verdict) *rules.Rule {
 
 // narrowToWitness leaves a count's verdict with only the members that it cites.
 func (e *Explanation) narrowToWitness(v *verdict.Verdict) {
-	if cited := v.Cited(); len(cited) < len(v.Processes) {
+	cited := v.Cited()
+	if len(cited) < len(v.Processes) {
 		e.note("These %d of the group's %d members are enough to violate the rule. Others may keep it violated after one of these has stopped.", len(cited), len(v.Processes))
+	}
+	if !slices.Equal(cited, v.Processes) {
 		witness := *v.Predicate
 		v.Predicate, witness.Processes = &witness, cited
 	}

@@ -13,10 +13,13 @@ func TestVerdictsThatCiteSomeOfTheirProcessesShareASlot(t *testing.T) {
 	group := &verdict.Predicate{Rule: "two", Processes: []string{"a", "b", "c", "d"}}
 	var list []verdict.Verdict
 	var batch Batch
-	for i, cited := range []string{"ab", "bd", "cd", "c"} {
+	for i, cited := range []string{"ab", "bd", "cd", "c", "db", "cadb"} {
 		v := verdict.Verdict{Predicate: group, Status: verdict.Violated, From: int64(i)}
 		for _, process := range cited {
 			v.Intervals = append(v.Intervals, verdict.Interval{Stream: event.Stream{Process: string(process), Incarnation: uint64(i + 1)}, Seq: 3, Open: true})
+		}
+		if i > 3 {
+			v.Total = 0.1 * float64(i)
 		}
 		list = append(list, v)
 		batch.Add(uint64(i), &v)
@@ -24,7 +27,9 @@ func TestVerdictsThatCiteSomeOfTheirProcessesShareASlot(t *testing.T) {
 	read := 0
 	err := ReadBatch(batch.Bytes(), func(ordinal uint64, v *verdict.Verdict) {
 		read++
-		if !bytes.Equal(jsonl.AppendVerdict(nil, v, ""), jsonl.AppendVerdict(nil, &list[ordinal], "")) {
+		line := jsonl.AppendVerdict(nil, v, "")
+		parsed, _, err := jsonl.ParseVerdict(line)
+		if err != nil || parsed.Total != list[ordinal].Total || !bytes.Equal(line, jsonl.AppendVerdict(nil, &list[ordinal], "")) {
 			t.Errorf("read %+v, want %+v", *v, list[ordinal])
 		}
 	})

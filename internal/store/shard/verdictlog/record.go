@@ -81,6 +81,9 @@ const (
 // The process's index and incarnation come next. No state's values are that long.
 const ownerFollows = 1<<35 - 1
 
+// totalFollows comes before the intervals of a sum, and then its total. Each of those intervals has its owner.
+const totalFollows = ownerFollows - 1
+
 type record struct {
 	head byte
 	slot uint64
@@ -176,8 +179,15 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 		b = varint.PutInt(b, int64(g[3])<<1|int64(varint.Bit(v.Margins.Whole, 1)))
 	}
 	some, process := len(v.Intervals) < len(v.Processes), 0
+	if v.Total != 0 {
+		some, b = true, varint.AppendUints(b, totalFollows, math.Float64bits(v.Total))
+	}
 	for i := range v.Intervals {
 		in := &v.Intervals[i]
+		if v.Total != 0 {
+			// A sum's intervals are not in the order of the processes.
+			process = 0
+		}
 		if some {
 			process += slices.Index(v.Processes[process:], in.Process)
 			b = varint.AppendUints(b, ownerFollows, uint64(process), in.Incarnation)
@@ -234,6 +244,10 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 	if v.Estimated && rec.head&headMargins != 0 {
 		g := [4]int64{r.Int(), r.Int(), r.Int(), r.Int()}
 		v.Margins = verdict.Margins{Grains: [4]int32{int32(g[0]), int32(g[1]), int32(g[2]), int32(g[3] >> 1)}, Known: true, Whole: g[3]&1 != 0}
+	}
+	if ahead := r; ahead.Uint() == totalFollows {
+		v.Total = math.Float64frombits(ahead.Uint())
+		r = ahead
 	}
 	if brief && v.Estimated && (len(v.Processes) != 2 || !citesSome(r)) {
 		return r.Err()
