@@ -13,13 +13,13 @@ func TestVerdictsThatCiteSomeOfTheirProcessesShareASlot(t *testing.T) {
 	group := &verdict.Predicate{Rule: "two", Processes: []string{"a", "b", "c", "d"}}
 	var list []verdict.Verdict
 	var batch Batch
-	for i, cited := range []string{"ab", "bd", "cd", "c", "db", "cadb"} {
+	for i, cited := range []string{"cadb", "db", "ab", "bd", "cd", "c"} {
 		v := verdict.Verdict{Predicate: group, Status: verdict.Violated, From: int64(i)}
 		for _, process := range cited {
 			v.Intervals = append(v.Intervals, verdict.Interval{Stream: event.Stream{Process: string(process), Incarnation: uint64(i + 1)}, Seq: 3, Open: true})
 		}
-		if i > 3 {
-			v.Total = 0.1 * float64(i)
+		if i < 2 {
+			v.Total = 0.1 * float64(i+1)
 		}
 		list = append(list, v)
 		batch.Add(uint64(i), &v)
