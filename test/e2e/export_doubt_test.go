@@ -22,6 +22,7 @@ func TestAnExportByTimeKeepsEarlierEvidenceOfSkew(t *testing.T) {
 	}{
 		"none":      {"", 0},
 		"a step":    {`,"step":-200000000`, 3},
+		"an offset": {`,"offset":[-201000000,-199000000]`, 3},
 		"a message": {fmt.Sprintf(`,"hlc":[%d,1],"received":["a:1:3:%[1]d:%[1]d:0"]`, sent), 3},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -47,6 +47,9 @@ type framer struct {
 }
 
 func (f *framer) add(ev *event.Event, line int, dated bool) error {
+	if ev.Doubt != nil && ev.Doubt.HasOffset && !ev.HasOffset {
+		ev.HasOffset, ev.Offset = true, ev.Doubt.Offset()
+	}
 	if err := f.events.Add(ev, line); err != nil {
 		return err
 	}

@@ -67,6 +67,7 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 			if doubt := d.doubtBefore(t.At(x.First), max(x.Time, s.From)); doubt != nil {
 				x.Marks = append(x.Marks, past.Mark{First: x.First, Last: x.First, Standing: event.Standing{Doubt: doubt}})
 			}
+			x.Opener = expiredOpener(t.At(x.First))
 			if !s.Bracketed && s.From > 0 {
 				x.Marks = append(x.Marks, past.Mark{First: x.First, Last: x.First, Standing: event.Standing{Since: s.From}})
 			}
@@ -76,6 +77,17 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 		}
 	})
 	return x, holes
+}
+
+// expiredOpener returns the event that set the state in force after e, or nil if that is kept.
+func expiredOpener(e track.At) *event.Frame {
+	if e.Has(track.Unknown) || e.Opening().Pos() >= e.Track().Oldest() {
+		return nil
+	}
+	stream, _ := e.Name()
+	var encoder event.Encoder
+	encoder.Add(&event.Event{Stream: stream, Seq: e.Opening().Seq(), Time: e.Opening().Point().Time, HasState: true, State: e.State()})
+	return new(encoder.Cut(nil))
 }
 
 // isMemberAt reports whether a process has joined its groups by a time, and not left them.

@@ -31,7 +31,18 @@ func (e At) DoubtBefore() *event.Doubt {
 			})
 		}
 	})
-	if !doubt.OfClock() && doubt.Early == nil {
+	if e.Seq() > 1 && e.Pos() > 0 {
+		var offset event.Range
+		offset, doubt.HasOffset = e.Clock().Reported()
+		doubt.OffsetLo, doubt.OffsetHi = offset.Lo, offset.Hi
+	}
+	for _, u := range t.passedOver {
+		// A restart ends the doubt.
+		if u.lead > epsilon && u.first < e.Pos() && u.last+e.Seq() > e.Pos() {
+			doubt.Dragged = max(doubt.Dragged, u.lead)
+		}
+	}
+	if !doubt.OfClock() && doubt.Early == nil && !doubt.HasOffset && doubt.Dragged == 0 {
 		return nil
 	}
 	return &doubt

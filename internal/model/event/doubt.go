@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// Doubt is the evidence against a process's clock that lies before the first event of its export.
+// Doubt is what an export would lack of a process's clock, since it lies before its first event.
 type Doubt struct {
 	// Stepped sums its jumps, if nothing has shown it to be right since.
 	Stepped int64 `json:"stepped,omitempty,string"`
@@ -19,6 +19,12 @@ type Doubt struct {
 	// OutLo and OutHi bound it less the cluster's time, if it was measured to be out.
 	OutLo int64 `json:"out_lo,omitempty,string"`
 	OutHi int64 `json:"out_hi,omitempty,string"`
+	// Dragged is the most by which a receipt raised its HLC past its reading, where no message was found to be early or not.
+	Dragged int64 `json:"dragged,omitempty,string"`
+	// OffsetLo and OffsetHi are the offset in force, if HasOffset.
+	OffsetLo  int64 `json:"offset_lo,omitempty,string"`
+	OffsetHi  int64 `json:"offset_hi,omitempty,string"`
+	HasOffset bool  `json:"has_offset,omitempty"`
 	// Live says that it went on after its first file, so that its lateness may be a slow clock.
 	Live bool `json:"live,omitempty"`
 	// Early lists the messages and chains that reached it before they were sent.
@@ -49,6 +55,9 @@ type EarlyMessage struct {
 	SparesReceiver bool `json:"spares_receiver,omitempty"`
 }
 
+// Offset returns the offset in force, if HasOffset.
+func (d *Doubt) Offset() Range { return Range{Lo: d.OffsetLo, Hi: d.OffsetHi} }
+
 // OfClock reports whether it has evidence besides messages.
 func (d *Doubt) OfClock() bool { return d.Stepped|d.Gained|d.Ahead|d.OutLo|d.OutHi != 0 || d.Live }
 
@@ -69,8 +78,8 @@ func ReadDoubt(b []byte) (d *Doubt, n int, err error) {
 		return m.Process == "" || m.By <= 0 || m.By > MaxTime || m.Time < 0 || m.Time > MaxTime || m.Hops < 0
 	}
 	outOfRange := func(s Shown) bool { return s.Ahead < -MaxTime || s.Ahead > MaxTime }
-	if d != nil && (min(d.Stepped, d.Gained) < -MaxTime || max(d.Stepped, d.Gained, d.Ahead) > MaxTime || d.Ahead < 0 ||
-		!(Range{Lo: d.OutLo, Hi: d.OutHi}).Valid() || slices.ContainsFunc(d.Early, invalid) || slices.ContainsFunc(d.Shown, outOfRange)) {
+	if d != nil && (min(d.Stepped, d.Gained) < -MaxTime || max(d.Stepped, d.Gained, d.Ahead, d.Dragged) > MaxTime || min(d.Ahead, d.Dragged) < 0 ||
+		!(Range{Lo: d.OutLo, Hi: d.OutHi}).Valid() || !d.Offset().Valid() || slices.ContainsFunc(d.Early, invalid) || slices.ContainsFunc(d.Shown, outOfRange)) {
 		return nil, 0, errors.New("a process is missing, or a number is out of range")
 	}
 	return d, int(in.InputOffset()), nil

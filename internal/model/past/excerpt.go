@@ -28,6 +28,17 @@ type Excerpt struct {
 	Time       int64
 	Marks      []Mark
 	Unsearched []Unsearched
+	// Opener may hold the event that set the state in force at First, if that event has expired.
+	Opener *event.Frame
+}
+
+// Annotate gives the event at a position the standing of its marks.
+func (x *Excerpt) Annotate(ev *event.Event, pos uint64) {
+	for _, m := range x.Marks {
+		if pos == max(m.First, x.First) && pos <= m.Last {
+			ev.Include(m.Standing)
+		}
+	}
 }
 
 // Convict adds to the doubt with which the excerpt begins.

@@ -119,11 +119,7 @@ func (w *worker) render(ctx context.Context, piece *past.Piece, asCSV bool) erro
 			w.text = appendCSV(w.text, ev)
 			return nil
 		}
-		for _, m := range of.Marks {
-			if pos == max(m.First, of.First) && pos <= m.Last {
-				ev.Include(m.Standing)
-			}
-		}
+		of.Annotate(ev, pos)
 		err := w.stamps.Fill(ctx, ev)
 		w.text = jsonl.AppendEvent(w.text, ev)
 		return err
