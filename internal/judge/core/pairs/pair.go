@@ -266,10 +266,10 @@ func (r *pairRule) find(w *worker, a, b *kernel.Member, e *edge, from, to int64)
 	if !clock.Confirmed(w.a.Hull, w.b.Hull, epsilon) {
 		e.declared = to
 	}
-	if r.classReach > 0 || w.a.Wild || w.b.Wild {
+	if w.a.Wild || w.b.Wild {
 		w.hits = join.Merge(w.hits[:0], &w.a, &w.b, window, r.classReach)
 	} else {
-		w.hits = w.index.Join(w.hits[:0], &w.a, &w.b, window)
+		w.hits = w.index.Join(w.hits[:0], &w.a, &w.b, window, r.classReach)
 	}
 	w.Work.Hits += len(w.hits)
 	w.prefetchHits()
