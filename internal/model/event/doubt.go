@@ -10,6 +10,8 @@ import (
 
 // Doubt is what an export would lack of a process's clock, since it lies before its first event.
 type Doubt struct {
+	// Clock, if set, takes the place of the other fields.
+	Clock *ClockState `json:"clock,omitempty"`
 	// Stepped sums its jumps, if nothing has shown it to be right since.
 	Stepped int64 `json:"stepped,omitempty,string"`
 	// Gained sums its reported steps since it was measured, even if arrivals have excused them.
@@ -79,7 +81,8 @@ func ReadDoubt(b []byte) (d *Doubt, n int, err error) {
 	}
 	outOfRange := func(s Shown) bool { return s.Ahead < -MaxTime || s.Ahead > MaxTime }
 	if d != nil && (min(d.Stepped, d.Gained) < -MaxTime || max(d.Stepped, d.Gained, d.Ahead, d.Dragged) > MaxTime || min(d.Ahead, d.Dragged) < 0 ||
-		!(Range{Lo: d.OutLo, Hi: d.OutHi}).Valid() || !d.Offset().Valid() || slices.ContainsFunc(d.Early, invalid) || slices.ContainsFunc(d.Shown, outOfRange)) {
+		!(Range{Lo: d.OutLo, Hi: d.OutHi}).Valid() || !d.Offset().Valid() || !d.Clock.valid() ||
+		slices.ContainsFunc(d.Early, invalid) || slices.ContainsFunc(d.Shown, outOfRange)) {
 		return nil, 0, errors.New("a process is missing, or a number is out of range")
 	}
 	return d, int(in.InputOffset()), nil

@@ -25,6 +25,16 @@ func Basis(measured bool) string {
 	return "declared"
 }
 
+const reported = "reported"
+
+// BasisOf is a verdict's Basis, or "reported" if it rests on offsets.
+func BasisOf(v *verdict.Verdict) string {
+	if v.Reported {
+		return reported
+	}
+	return Basis(v.Measured)
+}
+
 // AppendVerdict appends v as one line, with its newline. An empty cursor is
 // left out.
 func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
@@ -41,7 +51,7 @@ func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
 		b = appendInt(b, `,"overlap_ns":`, v.Overlap)
 	}
 	if v.Status != verdict.Uncertain {
-		b = appendKnown(b, `,"basis":"`, Basis(v.Measured))
+		b = appendKnown(b, `,"basis":"`, BasisOf(v))
 	}
 	b = appendWord(appendWord(b, `,"reason":`, v.Reason.String()), `,"message":`, v.Message)
 	b = appendTimeField(b, `,"from":"`, v.From)
@@ -150,7 +160,8 @@ func (p *parser) verdictField(key []byte, v *verdict.Verdict) {
 	case "overlap_ns":
 		v.Estimated, v.Overlap = true, p.int("overlap_ns", math.MinInt64, math.MaxInt64)
 	case "basis":
-		v.Measured = string(p.text("a basis")) == Basis(true)
+		basis := p.text("a basis")
+		v.Measured, v.Reported = string(basis) == Basis(true), string(basis) == reported
 	case "message":
 		v.Message = string(p.text("a message"))
 	case "from":

@@ -73,6 +73,8 @@ type Verdict struct {
 	// Measured says that clock bounds confirmed epsilon, so that a violation or
 	// a clear span does not rest on the declaration.
 	Measured bool
+	// Reported says that it rests on the offsets which the processes gave. It is then not Measured.
+	Reported bool
 	// Overlap, if Estimated, is the best estimate of how long a violation's states coexisted,
 	// in nanoseconds. It is negative for a gap, and counts an open interval as far as it was saved.
 	Overlap   int64

@@ -20,7 +20,13 @@ func (a *audit) checkUnbroken() {
 			continue
 		}
 		from, to := v.From-most, v.From+most
-		if a.slack == 0 && !a.late {
+		if a.Doubting {
+			// Each end may be wrong by epsilon, so only what lies further in is surely called clear.
+			if v.To-v.From <= 2*a.epsilon {
+				continue
+			}
+			from, to = from+a.epsilon, to+a.epsilon
+		} else if a.slack == 0 && !a.late {
 			if closed, opened, crossed := crossedAt(columns, v.From); crossed {
 				from, to = closed, opened
 			}

@@ -53,7 +53,10 @@ type Execution struct {
 	Features
 	// Sealed says that a cluster is told of each process's end, and cannot know that it is final.
 	Sealed bool
-	Events []*Event
+	// Doubting says that the judge follows the clock model of package core. One sign of skew then keeps time from being
+	// clear by epsilon, and the ends of spans are dated only to within the clocks' uncertainty.
+	Doubting bool
+	Events   []*Event
 	// Eras lists the epsilons, of which the first applies from the start.
 	Eras []Era
 	// epsilon is the one that is being audited.

@@ -215,16 +215,16 @@ func shrink(t *testing.T, script oracle.Script, d Delivery, holds Property, kind
 // Agrees is the property that the oracle finds no fault.
 func Agrees(t *testing.T, x *oracle.Execution, d Delivery) ([]oracle.Finding, []verdict.Verdict) {
 	verdicts, late := d.Judge(t, x), d.Tick > 100*time.Microsecond
+	x.Doubting = true
 	var findings []oracle.Finding
 	if d.Count != nil {
 		findings = d.Count.Audit(x, verdicts, late)
 	} else {
 		findings = x.Audit(verdicts, late)
 	}
-	// Where a message orders two changes against their times, no violation covers the time between them, which is under
-	// epsilon. The old judge publishes that as verdict.Crossed, and the oracle expects it. Here it is clear, as the contract allows.
+	// Counts do not widen their gaps yet.
 	return slices.DeleteFunc(findings, func(f oracle.Finding) bool {
-		return f.Kind == "unbroken violation is clear" || f.Kind == "unknown state is clear" && d.Count != nil && x.Bounds == oracle.NoBounds
+		return f.Kind == "unknown state is clear" && d.Count != nil && x.Bounds == oracle.NoBounds
 	}), verdicts
 }
 

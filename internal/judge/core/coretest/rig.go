@@ -86,6 +86,11 @@ func (r *Rig) Restore() {
 // Save adds frames, and judges all that it can.
 func (r *Rig) Save(frames ...event.Frame) {
 	r.Helper()
+	for i := range frames {
+		// As in a file that is checked.
+		m := &frames[i].Measured
+		m.History = m.History || m.N == 0 && m.Arrived == 0
+	}
 	refusals := make([]error, len(frames))
 	r.Add(frames, refusals)
 	for i, f := range frames {

@@ -166,16 +166,10 @@ func (r *wideRule) find(w *worker, debtor int32, from, to int64) []timeline.Find
 
 // findSkews gives each member the times at which its clock is skewed against another, and is the further from the cluster's time.
 func (r *wideRule) findSkews(w *worker, skews [][]event.Range, from, to int64) {
-	further := func(a, b *clock.Clock) bool {
-		return a.Doubt || !b.Doubt && max(a.Spread.Hi, -a.Spread.Lo) >= max(b.Spread.Hi, -b.Spread.Lo)
-	}
+	blamed := make([]kernel.Skews, len(r.Members))
+	w.Blame(blamed, r.present, r.views, from, to)
 	for _, m := range r.present {
-		for _, other := range r.present {
-			if other != m && !clock.Calm(r.views[m].Hull, r.views[other].Hull, w.Trial.Epsilon) {
-				skews[m] = w.Skewed(skews[m], &r.views[m], &r.views[other], from, to, further)
-			}
-		}
-		skews[m] = kernel.Union(skews[m])
+		skews[m] = kernel.Union(append(blamed[m].Skewed, blamed[m].Doubted...))
 	}
 }
 

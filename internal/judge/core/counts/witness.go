@@ -103,9 +103,7 @@ func (c *wideCourt) gather(w *witness, label int64) {
 	c.ids = c.ids[:0]
 	for m, member := range c.rule.Members {
 		if member.Track.Begin <= label && !kernel.Within(w.skews[m], label) {
-			if now := c.Reader.ClockAt(member.Track, label); good == nil || now.Spread.Width() < good.Spread.Width() {
-				good = now
-			}
+			good = clock.Steadier(good, c.Reader.ClockAt(member.Track, label))
 			c.ids = append(c.ids, int32(m))
 		}
 	}

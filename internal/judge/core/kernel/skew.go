@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
@@ -9,12 +10,38 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Skewed appends the times within a window at which two processes' clocks are, in order and apart.
-// blame, if not nil, selects by the first's clock and the second's those that count.
-func (w *Worker) Skewed(list []event.Range, a, b *column.View, from, to int64, blame func(a, b *clock.Clock) bool) []event.Range {
+// Skews are the times at which clocks make a predicate uncertain. Each list is half-open, sorted and joined.
+type Skews struct {
+	// Skewed time has no violations. Doubted time has, and only the rest of it is uncertain. They may overlap.
+	Skewed, Doubted []event.Range
+}
+
+func (s *Skews) reset() { s.Skewed, s.Doubted = s.Skewed[:0], s.Doubted[:0] }
+
+func (s *Skews) join() { s.Skewed, s.Doubted = Union(s.Skewed), Union(s.Doubted) }
+
+func (s *Skews) add(a clock.Agreement, r event.Range) {
+	if a == clock.Skew {
+		s.Skewed = append(s.Skewed, r)
+	} else {
+		s.Doubted = append(s.Doubted, r)
+	}
+}
+
+// Skews sets s to those of two processes, within a window.
+func (w *Worker) Skews(s *Skews, a, b *column.View, from, to int64) {
+	s.reset()
+	if !clock.Troubled(a.Hull, b.Hull, w.Trial.Epsilon) {
+		return
+	}
 	w.covers[0], w.covers[1] = a.Covers(w.covers[0][:0], from, to), b.Covers(w.covers[1][:0], from, to)
-	first, others := len(list), w.covers[1]
-	for _, x := range w.covers[0] {
+	w.disagreements(w.covers[0], w.covers[1], from, to, func(_, _ *clock.Clock, a clock.Agreement, r event.Range) { s.add(a, r) })
+	s.join()
+}
+
+// disagreements visits each two clocks that count at the same time, if that is uncertain by them.
+func (w *Worker) disagreements(covers, others []column.Cover, from, to int64, visit func(x, y *clock.Clock, a clock.Agreement, r event.Range)) {
+	for _, x := range covers {
 		for len(others) > 0 && others[0].To <= x.From {
 			others = others[1:]
 		}
@@ -22,12 +49,106 @@ func (w *Worker) Skewed(list []event.Range, a, b *column.View, from, to int64, b
 			if y.From >= x.To {
 				break
 			}
-			if clock.Skewed(x.Clock, y.Clock, w.Trial.Epsilon) && (blame == nil || blame(x.Clock, y.Clock)) {
-				list = append(list, event.Range{Lo: max(x.From, y.From, from), Hi: min(x.To, y.To, to)})
+			if a := clock.Agree(x.Clock, y.Clock, w.Trial.Epsilon); a >= clock.Unbounded {
+				visit(x.Clock, y.Clock, a, event.Range{Lo: max(x.From, y.From, from), Hi: min(x.To, y.To, to)})
 			}
 		}
 	}
-	return list[:first+len(Union(list[first:]))]
+}
+
+// accused is what Blame knows of a member.
+type accused struct {
+	covers []column.Cover
+	// suspicion covers that of its clocks.
+	suspicion event.Range
+	suspect   bool
+}
+
+// Blame sets some members' skews within a window. Where two have a range as a pair, it goes to the one whose
+// clock is the more suspect, or to both. skews and views are indexed by member.
+func (w *Worker) Blame(skews []Skews, members []int32, views []column.View, from, to int64) {
+	epsilon, hulls := w.Trial.Epsilon, make([]*clock.Hull, len(members))
+	for i, m := range members {
+		skews[m].reset()
+		hulls[i] = views[m].Hull
+	}
+	suspects := clock.Suspects(hulls, epsilon)
+	if len(suspects) == 0 {
+		return
+	}
+	all := make([]accused, len(members))
+	for i, m := range members {
+		all[i] = accused{covers: views[m].Covers(nil, from, to), suspicion: event.Range{Lo: math.MaxInt64}}
+		for _, c := range all[i].covers {
+			rank := c.Clock.Suspicion(epsilon)
+			all[i].suspicion = event.Range{Lo: min(all[i].suspicion.Lo, rank), Hi: max(all[i].suspicion.Hi, rank)}
+		}
+	}
+	// blameless reports whether a member's skews are all found, or none of its clocks can outrank the other's.
+	blameless := func(i, other int) bool {
+		found := skews[members[i]].Skewed
+		return all[i].suspicion.Hi < all[other].suspicion.Lo || len(found) == 1 && found[0] == event.Range{Lo: from, Hi: to}
+	}
+	for _, i := range suspects {
+		all[i].suspect = true
+		for j := range all {
+			if all[j].suspect || blameless(i, j) && blameless(j, i) || !clock.Troubled(hulls[i], hulls[j], epsilon) {
+				continue
+			}
+			w.blamePair(&skews[members[i]], &skews[members[j]], all[i].covers, all[j].covers, from, to)
+		}
+	}
+	for _, m := range members {
+		// What is left of a doubt must not depend on the order of the search.
+		if s := &skews[m]; len(s.Skewed) == 1 && s.Skewed[0] == (event.Range{Lo: from, Hi: to}) {
+			s.Doubted = s.Doubted[:0]
+		}
+	}
+}
+
+func (w *Worker) blamePair(a, b *Skews, coversA, coversB []column.Cover, from, to int64) {
+	w.disagreements(coversA, coversB, from, to, func(x, y *clock.Clock, agreement clock.Agreement, r event.Range) {
+		order := cmp.Compare(x.Suspicion(w.Trial.Epsilon), y.Suspicion(w.Trial.Epsilon))
+		if order >= 0 {
+			a.add(agreement, r)
+		}
+		if order <= 0 {
+			b.add(agreement, r)
+		}
+	})
+	a.join()
+	b.join()
+}
+
+// Gaps appends, in any order, a view's gaps and contested times that reach into a window, given that window's reach. Each is widened at both ends by the
+// uncertainty of its dates, so it may begin before the window. The view must go back by the reach.
+//
+// The time before a process began is no gap, and nor is one from the label limit on, where its spans stop.
+func (w *Worker) Gaps(list []event.Range, v *column.View, from, to, reach, limit int64) []event.Range {
+	if v.GapUntil <= from-reach {
+		return list
+	}
+	by := min(reach, w.Trial.Epsilon+v.Hull.Slop())
+	add := func(start, stop int64) {
+		if gap := (event.Range{Lo: max(start-by, v.Begin), Hi: min(stop+by, to)}); gap.Hi > max(from, gap.Lo) {
+			list = append(list, gap)
+		}
+	}
+	for _, r := range v.Contested {
+		add(r.Lo, r.Hi)
+	}
+	for i, end := v.Between(from-reach, to); i < end; i++ {
+		start, stop := v.Starts[i], v.Starts[i+1]
+		// A gap that has only just opened may be the end of a trace.
+		opened := start == stop && i == len(v.Classes)-1
+		if _, known := v.State(i); known || opened || start >= limit {
+			continue
+		}
+		if start != column.Dawn || stop != v.Begin {
+			add(start, stop)
+		}
+	}
+	return list
 }
 
 // Union sorts half-open ranges, drops the empty ones, and joins those that touch.
@@ -51,7 +172,15 @@ func Within(ranges []event.Range, label int64) bool {
 
 // Clip narrows an interval that is judged at a label to its events whose clocks agree with a good one.
 // It reports whether any is left.
-func (w *Worker) Clip(t *column.Track, v *column.Interval, label int64, good *clock.Clock) bool {
-	agrees := func(c *clock.Clock) bool { return !clock.Skewed(c, good, w.Trial.Epsilon) }
-	return agrees(v.Open.Clock) && agrees(v.Close.Clock) || w.Reader.Clip(t, v, label, 2*w.Trial.Epsilon, agrees)
+func (w *Worker) Clip(_ *column.Track, v *column.Interval, label int64, good *clock.Clock) bool {
+	return w.Reader.Clip(v, label, func(c *clock.Clock) bool { return !clock.Skewed(c, good, w.Trial.Epsilon) })
+}
+
+// ClipPair clips an interval of each of two processes, if an end of one is Skewed against the start of the other.
+// It reports whether both have events left. If not, their time must be uncertain.
+func (w *Worker) ClipPair(a, b *column.Track, x, y *column.Interval, label int64) bool {
+	if epsilon := w.Trial.Epsilon; !clock.Skewed(x.Close.Clock, y.Open.Clock, epsilon) && !clock.Skewed(y.Close.Clock, x.Open.Clock, epsilon) {
+		return true
+	}
+	return w.Clip(a, x, label, w.Reader.ClockAt(b, label)) && w.Clip(b, y, label, w.Reader.ClockAt(a, label))
 }

@@ -116,10 +116,16 @@ func (r *groupRule) joinCalm(w *worker, from, to int64) {
 	if !clock.Confirmed(&hull, &hull, w.Trial.Epsilon) {
 		r.declared = to
 	}
-	centred := r.centred(w, &hull)
+	hulls, suspect := make([]*clock.Hull, len(r.calm)), map[int32]bool{}
+	for i, m := range r.calm {
+		hulls[i] = r.views[m].Hull
+	}
+	for _, i := range clock.Suspects(hulls, w.Trial.Epsilon) {
+		suspect[r.calm[i]] = true
+	}
 	r.calm = slices.DeleteFunc(r.calm, func(m int32) bool {
 		v := &r.views[m]
-		troubled := v.Wild || v.GapUntil > max(from, r.Marks[m].Begin) || !centred(v.Hull)
+		troubled := v.Wild || v.GapUntil > max(from, r.Marks[m].Begin) || suspect[m]
 		if troubled {
 			r.visitAll(m)
 		}
@@ -144,21 +150,6 @@ func (r *groupRule) joinCalm(w *worker, from, to int64) {
 		}
 	}
 	clear(r.heads)
-}
-
-// centred returns a test that passes only clocks which are all within epsilon of each other, and passes most.
-func (r *groupRule) centred(w *worker, all *clock.Hull) func(*clock.Hull) bool {
-	if clock.Calm(all, all, w.Trial.Epsilon) {
-		return func(*clock.Hull) bool { return true }
-	}
-	var middles []int64
-	for _, m := range r.calm {
-		middles = append(middles, r.views[m].Hull.Spread.Mid())
-	}
-	slices.Sort(middles)
-	var centre clock.Hull
-	centre.Spread.Lo, centre.Spread.Hi = middles[len(middles)/2], middles[len(middles)/2]
-	return func(h *clock.Hull) bool { return clock.Calm(h, &centre, w.Trial.Epsilon/2) }
 }
 
 func (r *groupRule) noteQuiet(from, to int64) {

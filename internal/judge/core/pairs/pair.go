@@ -274,7 +274,7 @@ func (r *pairRule) find(w *worker, a, b *kernel.Member, e *edge, from, to int64)
 	w.Work.Hits += len(w.hits)
 	w.prefetchHits()
 	w.hits = w.dropParted(w.hits)
-	if !clock.Calm(w.a.Hull, w.b.Hull, epsilon) {
+	if clock.Troubled(w.a.Hull, w.b.Hull, epsilon) {
 		w.findSkew(from, to)
 	}
 	w.findGaps(&w.a, from, to)
@@ -323,9 +323,14 @@ func (w *worker) dropParted(hits []join.Hit) []join.Hit {
 
 // findSkew finds a window's skew. It drops the hits within that, and adds the spells that are in force where it ends.
 func (w *worker) findSkew(from, to int64) {
-	w.skews = w.Skewed(w.skews[:0], &w.a, &w.b, from-1, to, nil)
-	w.hits = slices.DeleteFunc(w.hits, func(h join.Hit) bool { return kernel.Within(w.skews, h.From) })
-	for _, skew := range w.skews {
+	w.Skews(&w.skews, &w.a, &w.b, from-1, to)
+	for _, doubt := range w.skews.Doubted {
+		if doubt.Hi > from {
+			w.findings = append(w.findings, timeline.Finding[pair]{From: max(doubt.Lo, from), To: doubt.Hi, Reason: verdict.Skew})
+		}
+	}
+	w.hits = slices.DeleteFunc(w.hits, func(h join.Hit) bool { return kernel.Within(w.skews.Skewed, h.From) })
+	for _, skew := range w.skews.Skewed {
 		if skew.Hi > from {
 			w.findings = append(w.findings, timeline.Finding[pair]{From: max(skew.Lo, from), To: skew.Hi, Reason: verdict.Skew})
 		}
@@ -389,10 +394,8 @@ func (c *pairCourt) Try(f *timeline.Finding[pair], _ bool) (trial.Result, []*col
 	x, y := &c.intervals[0], &c.intervals[1]
 	c.Reader.Interval(c.a, f.Witness.a, x)
 	c.Reader.Interval(c.b, f.Witness.b, y)
-	if epsilon := c.Trial.Epsilon; clock.Skewed(x.Close.Clock, y.Open.Clock, epsilon) || clock.Skewed(y.Close.Clock, x.Open.Clock, epsilon) {
-		if !c.Clip(c.a, x, f.From, c.Reader.ClockAt(c.b, f.From)) || !c.Clip(c.b, y, f.From, c.Reader.ClockAt(c.a, f.From)) {
-			return trial.Result{Kind: trial.Refuted}, nil
-		}
+	if !c.ClipPair(c.a, c.b, x, y, f.From) {
+		return trial.Result{Kind: trial.NearMiss}, nil
 	}
 	if c.cited = [2]*column.Interval{x, y}; c.flipped {
 		c.cited = [2]*column.Interval{y, x}

@@ -30,7 +30,7 @@ type worker struct {
 	index    join.Index
 	hits     []join.Hit
 	findings []timeline.Finding[pair]
-	skews    []event.Range
+	skews    kernel.Skews
 	lines    []*timeline.Line[pair]
 	ids      []int32
 	fetched  kernel.Set

@@ -1,0 +1,159 @@
+package clock
+
+import "github.com/skewmon/skewmon/internal/model/event"
+
+// Agreement says how two clocks stand against epsilon. The worse is the greater.
+type Agreement uint8
+
+const (
+	// Confirm says that bounds show them to be within epsilon.
+	Confirm Agreement = iota
+	// Declare says that nothing speaks against epsilon, so `clear` may rest on it.
+	Declare
+	// Doubt says that there is one sign of skew. Violations are reported, and `clear` rests on bounds alone.
+	Doubt
+	// Unbounded is Doubt with no bounds, or with ones that allow more than MostReach. Nothing is `clear`.
+	Unbounded
+	// Skew says that the time is `uncertain`, and has no violations.
+	Skew
+)
+
+// Skewed reports whether two clocks must be taken to differ by more than epsilon.
+func Skewed(a, b *Clock, epsilon int64) bool { return Agree(a, b, epsilon) == Skew }
+
+// Agree judges two clocks. Troubled and Calm must allow for every way in which it gives more than Declare.
+func Agree(a, b *Clock, epsilon int64) Agreement {
+	either, both := a.Traits|b.Traits, a.Traits&b.Traits
+	offsetsAllowSkew := apart(a.Offset, b.Offset) > epsilon
+	if either.Is(Adrift) || both.Is(Claims) && offsetsAllowSkew {
+		return Skew
+	}
+	skew, related := Between(a, b)
+	shifts := limit(a.Shift - b.Shift)
+	if related && within(skew, epsilon) {
+		if abs(shifts) > epsilon+mostLift(epsilon) {
+			// The cluster's time has jumped between them, so their labels cannot be set side by side.
+			return Skew
+		}
+		return Confirm
+	}
+	spans := minus(a.Span, b.Span)
+	differ := abs(a.Estimate-b.Estimate) > epsilon
+	switch {
+	case offsetsAllowSkew, related && differ && beyond(skew, epsilon), !related && beyond(spans, 2*epsilon):
+		return Skew
+	case related && either.Is(Slewing):
+		differ = false
+	}
+
+	dragA, dragB := a.drag(b), b.drag(a)
+	latelyA, latelyB := dragA > epsilon && a.Is(Dragged), dragB > epsilon && b.Is(Dragged)
+	if !both.Is(Measured) && !both.Is(Credible) && latelyA != latelyB {
+		// With no bounds to say otherwise, the one that is not dragged is the faster.
+		differ = true
+	}
+	// A range that is narrow, or lies wholly past epsilon, does not leave the excess to the network.
+	tells := func(r event.Range) bool { return beyond(r, epsilon) || r.Width() <= epsilon && !within(r, epsilon) }
+	witnessed := both.Is(Measured) && tells(spans) || related && tells(skew) || abs(a.Place-b.Place) > epsilon || latelyA || latelyB
+	switch {
+	case differ && witnessed:
+		return Skew
+	case !differ && !witnessed && max(dragA, dragB, a.Late, b.Late) <= epsilon && abs(shifts) <= 2*epsilon:
+		return Declare
+	case related && !beyond(skew, epsilon) && within(minus(skew, point(shifts)), MostReach(epsilon)-mostLift(epsilon)):
+		return Doubt
+	}
+	return Unbounded
+}
+
+// drag returns the Drag that counts against another clock. Between two credible offsets it only
+// suggests that one is false, and a timely message from each sender that was early takes that back.
+func (c *Clock) drag(other *Clock) int64 {
+	if (c.Traits & other.Traits).Is(Credible) && !c.Is(Unanswered) {
+		return 0
+	}
+	return c.Drag
+}
+
+// Order is what is known of the true order of two events.
+type Order int8
+
+// The orders.
+const (
+	Before Order = iota - 1
+	Unsure
+	After
+)
+
+// Basis is what an Order rests on. The stronger is the greater.
+type Basis uint8
+
+// The bases. With None, the order is Unsure whatever the readings are.
+const (
+	None Basis = iota
+	ByEpsilon
+	ByOffsets
+	ByBounds
+)
+
+// Compare orders an event on clock a against one on clock b, whose reading is less by lead. Epsilon only
+// ever gives After, since test 2 is what refutes by it. For Unsure the basis is the strongest that was tried.
+func Compare(a, b *Clock, lead, epsilon int64) (Order, Basis) {
+	basis := None
+	skew, related := Between(a, b)
+	if related {
+		basis = ByBounds
+		if o := order(skew.Lo, skew.Hi, lead); o != Unsure {
+			return o, basis
+		}
+	}
+	both := a.Traits & b.Traits
+	trace := both.Is(History) && !both.Is(Measured)
+	if !both.Is(Credible) && !trace || Agree(a, b, epsilon) > Declare {
+		return Unsure, basis
+	}
+	if claimed := minus(a.Offset, b.Offset); both.Is(Credible) && !disjoint(claimed, skew) {
+		if o := order(claimed.Lo, claimed.Hi, lead); o != Unsure {
+			return o, ByOffsets
+		}
+		return Unsure, max(basis, ByOffsets)
+	}
+	if trace && lead > epsilon {
+		return After, ByEpsilon
+	}
+	return Unsure, basis
+}
+
+// Difference is the narrowest range that is known of a's reading less b's, and the basis of its high end.
+// With None it is only declared.
+func Difference(a, b *Clock, epsilon int64) (event.Range, Basis) {
+	skew, related := Between(a, b)
+	skew.Lo, skew.Hi = min(skew.Lo, skew.Hi), max(skew.Lo, skew.Hi)
+	both, declared := a.Traits&b.Traits, event.Range{Lo: -epsilon, Hi: epsilon}
+	trusted := Agree(a, b, epsilon) <= Declare
+	switch claimed := minus(a.Offset, b.Offset); {
+	case trusted && both.Is(Credible) && !disjoint(claimed, skew) && claimed.Width() < skew.Width():
+		return claimed, ByOffsets
+	case related && trusted:
+		// The low end proves nothing, so an open one gives way to the declaration.
+		return event.Range{Lo: min(max(skew.Lo, -epsilon), skew.Hi), Hi: skew.Hi}, ByBounds
+	case related:
+		return skew, ByBounds
+	case trusted && both.Is(History) && !both.Is(Measured):
+		return declared, ByEpsilon
+	}
+	return declared, None
+}
+
+func order(lo, hi, lead int64) Order {
+	switch before, after := lead < lo, lead > hi; {
+	case before == after:
+		return Unsure
+	case before:
+		return Before
+	}
+	return After
+}
+
+// Orders reports whether Compare can order an event on this clock against any other.
+func (c *Clock) Orders() bool { return c.N > 0 || c.Traits&(Credible|History) != 0 }

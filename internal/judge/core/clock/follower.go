@@ -1,0 +1,301 @@
+package clock
+
+import (
+	"hash/fnv"
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+const (
+	// memory is how long a quick arrival, an early message or a contradiction counts as recent.
+	memory = int64(10 * time.Second)
+	// Labels keep this far from the ends of time, so that a reach can be added to any.
+	leastLabel, mostLabel = -event.MaxTime / 4, event.MaxTime - event.MaxTime/8
+)
+
+// Follower gives one incarnation's events their clocks. The zero value is ready for its first.
+//
+// It takes in one event at a time, so a clock does not depend on how events were cut into frames.
+type Follower event.ClockState
+
+// Events are consecutive ones of a frame.
+type Events struct {
+	Records []event.Record
+	// Table has their stamps, from Row on.
+	Table *event.Table
+	Row   int
+	// Note is the first one's, or zero.
+	Note     event.Note
+	Measured *event.Measurement
+	// Watermark is the greatest label before them.
+	Watermark int64
+}
+
+// Next sets c to the clock of the first event, and returns how many events it has taken in, which all have that clock.
+// None but the first of them has a note.
+func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
+	first, m := &e.Records[0], e.Measured
+	*c = Clock{}
+	jump := f.takeStep(first.Time, e.Note.Step, epsilon)
+	f.takeOffset(&e.Note)
+	if m.N > 0 {
+		f.measure(m, epsilon, c)
+	} else {
+		f.infer(m, first.Time, jump, epsilon, c)
+	}
+	c.Shift = min(max(c.Shift, first.Time-mostLabel), first.Time-leastLabel)
+	c.Place, c.Offset, f.Shift = f.Place, f.offset(), c.Shift
+	label := first.Time - c.Shift
+	f.hear(e, max(label, e.Watermark), epsilon)
+	c.Drag = f.Drag
+	c.set(Claims, f.Claims)
+	c.set(History, m.History || m.N > 0 && m.Arrived == 0)
+	c.set(Dragged, max(label, e.Watermark) < f.DraggedUntil && f.DraggedUntil != 0)
+	c.set(Unanswered, f.Draggers != 0)
+	c.set(Adrift, e.Watermark-label > c.mostLift(epsilon))
+	return f.extend(e, epsilon, c)
+}
+
+// mostLift is the most by which a label is raised before the clock is Adrift. Without bounds, a reading that lies
+// behind an earlier incarnation's is itself the evidence of skew.
+func (c *Clock) mostLift(epsilon int64) int64 {
+	if c.Traits&(Measured|Credible) == 0 {
+		return epsilon
+	}
+	return mostLift(epsilon)
+}
+
+func (f *Follower) offset() event.Range { return event.Range{Lo: f.OffsetLo, Hi: f.OffsetHi} }
+
+// takeStep moves all that is known of the clock by a reported step, or by the fall of a reading. Readings that are
+// out of order by less than epsilon are no step. It returns how far the reading is past all earlier ones.
+func (f *Follower) takeStep(reading, step, epsilon int64) (jump int64) {
+	step = limit(step)
+	if f.High != 0 {
+		jump = limit(reading - limit(f.High+step))
+	}
+	if jump < -epsilon {
+		// The time that passed hides some of that step, so earlier arrivals no longer say where the clock is.
+		step, jump, f.Period = limit(step+jump), 0, 0
+	}
+	f.High = limit(reading - min(jump, 0))
+	if step != 0 {
+		f.Place, f.Shift = limit(f.Place+step), limit(f.Shift+step)
+		f.Lead, f.EarlierLead = limit(f.Lead+step), limit(f.EarlierLead+step)
+		if f.Claims {
+			f.Unexplained = limit(f.Unexplained + step)
+		}
+	}
+	return jump
+}
+
+// takeOffset notes a new offset, and excuses the steps that the offsets account for.
+func (f *Follower) takeOffset(n *event.Note) {
+	old := f.offset()
+	if n.HasOffset {
+		f.Claims, f.OffsetLo, f.OffsetHi = true, n.Offset.Lo, n.Offset.Hi
+	}
+	moved := minus(f.offset(), old)
+	if beyond(moved, 0) {
+		// What contradicted the old claim says nothing of this one.
+		f.BeliedUntil, f.Period = 0, 0
+	}
+	// A fall of the readings shows only part of a step, and a slew may go with one.
+	by, steps := moved.Mid(), f.Unexplained
+	if steps != 0 && (clamp(steps, moved) == steps || n.HasOffset && (by < 0) == (steps < 0) && abs(by) > abs(steps)/2) {
+		f.Base, f.Unexplained = limit(f.Base+steps), 0
+	}
+}
+
+// credible notes whether the newest evidence contradicts the offset, and reports whether none does that is recent.
+func (f *Follower) credible(contradicted bool, arrived int64) bool {
+	if f.Claims && contradicted {
+		f.BeliedUntil = limit(arrived + memory)
+	}
+	return f.Claims && f.Unexplained == 0 && (f.BeliedUntil == 0 || arrived >= f.BeliedUntil)
+}
+
+// measure describes a clock by a measurement. One that is carried back dates events and shows skew, but gives no Bounds.
+func (f *Follower) measure(m *event.Measurement, epsilon int64, c *Clock) {
+	wall := point(limit(m.Wall))
+	c.N, c.Span = int32(copy(c.Bounds[:], m.Proper())), minus(m.Bounds[0].Range, wall)
+	narrow := c.Span.Width() <= epsilon
+	// The middle of a wide range says more of the network than of the clock.
+	c.Estimate = clamp(f.Shift, c.Span)
+	if m.Estimated {
+		c.Estimate = clamp(limit(m.Estimate)-wall.Lo, c.Span)
+	} else if narrow {
+		c.Estimate = c.Span.Mid()
+	}
+	c.Late = 2 * min(abs(c.Estimate-c.Span.Mid()), event.MaxTime/2)
+	contradicted := disjoint(f.offset(), c.Span)
+	if narrow && !contradicted {
+		f.Unexplained, f.BeliedUntil = 0, 0
+	}
+	c.set(Measured, true)
+	c.set(Estimated, m.Estimated || narrow && !m.Carried())
+	c.set(Slewing, m.Slewing)
+	c.set(Credible, f.credible(contradicted, m.Arrived))
+	c.Shift, f.Period = c.Estimate, 0
+	switch {
+	case narrow:
+		c.Shift, f.Place = c.Span.Mid(), c.Estimate
+	case c.Is(Credible):
+		f.Place = clamp(clamp(f.Place, f.offset()), c.Span)
+	default:
+		f.Place = clamp(f.Place, c.Span)
+	}
+}
+
+// infer describes a clock that nothing measures. Arrivals show how far it is ahead, and only its steps or offsets that it is behind.
+func (f *Follower) infer(m *event.Measurement, reading, jump, epsilon int64, c *Clock) {
+	offset, lead := f.offset(), int64(-event.MaxTime)
+	if m.Arrived != 0 {
+		lead = limit(reading - m.Arrived)
+	}
+	c.set(Credible, f.credible(lead > offset.Hi, m.Arrived))
+	lead = f.quickest(lead, m.Arrived)
+	if f.Claims {
+		f.settle(jump, m.Arrived, epsilon)
+		if c.Is(Credible) && offset.Width() <= MostReach(epsilon) {
+			lead = -event.MaxTime
+		} else if c.Is(Credible) {
+			lead = min(lead, offset.Hi)
+		}
+		f.Place = limit(f.Base + f.Unexplained)
+	}
+	f.Place = max(f.Place, lead)
+	c.Estimate = f.Place
+	if m.Arrived != 0 && !m.History {
+		// A step forward that arrivals do not show may have set a slow clock right.
+		c.Estimate = max(lead, min(f.Place, f.Base))
+	}
+	c.Shift, c.Span = c.Estimate, point(c.Estimate)
+	if c.Is(Credible) {
+		c.Span = offset
+		c.set(Estimated, offset.Width() <= epsilon)
+	}
+}
+
+// settle chooses the point of the offset by which events are dated. That is its middle, unless it says next to nothing.
+func (f *Follower) settle(jump, arrived, epsilon int64) {
+	offset := f.offset()
+	if offset.Width() <= MostReach(epsilon) {
+		f.Base = offset.Mid()
+		return
+	}
+	if f.Base = clamp(f.Base, offset); arrived == 0 && jump > (offset.Hi-f.Base)/2 {
+		// It may have leapt, and a label can never be taken back.
+		f.Base = clamp(f.Base+jump, offset)
+	}
+}
+
+// quickest notes a reading less its arrival, and returns the greatest that is recent.
+func (f *Follower) quickest(lead, arrived int64) int64 {
+	switch period := arrived/(memory/2) + 1; {
+	case f.Period == 0:
+		f.Period, f.Lead, f.EarlierLead = period, -event.MaxTime, -event.MaxTime
+	case f.Period != period:
+		f.Period, f.Lead, f.EarlierLead = period, -event.MaxTime, f.Lead
+	}
+	f.Lead = max(f.Lead, lead)
+	if arrived == 0 {
+		f.Period = 0
+	}
+	return max(f.Lead, f.EarlierLead)
+}
+
+// hear weighs the first event's messages. One was early if its stamp says so, or if it raised the HLC past the reading.
+func (f *Follower) hear(e *Events, label, epsilon int64) {
+	rec := &e.Records[0]
+	first, rose := f.HLC == 0, int64(0)
+	if rec.HLC.L > f.HLC {
+		f.HLC, rose = rec.HLC.L, rec.HLC.L-rec.Time
+	}
+	if rec.HLC.L-rec.Time <= event.HLCGrain && f.Draggers == 0 {
+		return
+	}
+	var drag int64
+	var early, timely uint64
+	if first {
+		// Messages from before the stream's start may have raised it.
+		drag = rose
+	}
+	for link := range e.Table.LinksOf(e.Row) {
+		by := rose
+		if link.Full != 0 {
+			sent := &e.Table.Fulls[link.Full-1]
+			by = max(min(rose, sent.HLC.L-rec.Time), sent.Time-rec.Time)
+		}
+		drag = max(drag, by)
+		if !f.Claims {
+			continue
+		}
+		if bit := bitOf(e.Table.Peers[link.Peer].Process); by > max(epsilon, event.HLCGrain) {
+			early |= bit
+		} else {
+			timely |= bit
+		}
+	}
+	f.Draggers = f.Draggers&^timely | early
+	if drag > event.HLCGrain {
+		f.Drag = max(f.Drag, limit(drag))
+		if drag > epsilon {
+			f.DraggedUntil = label + memory
+		}
+	}
+}
+
+// bitOf stands for a process in a set of one word.
+func bitOf(process string) uint64 {
+	h := fnv.New32a()
+	h.Write([]byte(process))
+	return 1 << (h.Sum32() % 64)
+}
+
+// extend takes in the events after the first for as long as Next would give each the same clock, and counts them with the first.
+func (f *Follower) extend(e *Events, epsilon int64, c *Clock) int {
+	same, arrived := f.sameClock(e, epsilon, c), e.Measured.Arrived
+	// An HLC that is less far ahead changes nothing.
+	heeded := max(min(f.Drag, epsilon), event.HLCGrain)
+	high, hlc, top := f.High, f.HLC, e.Records[0].Time
+	n := 1
+	for ; n < len(e.Records); n++ {
+		rec := &e.Records[n]
+		if rec.Facts&event.HasNote != 0 || rec.Time < max(same.Lo, high-epsilon) || rec.Time > same.Hi {
+			break
+		}
+		if rec.HLC.L-rec.Time > heeded && (rec.HLC.L > hlc || rec.Facts&event.HasFull != 0) {
+			break
+		}
+		high, hlc, top = max(high, rec.Time), max(hlc, rec.HLC.L), max(top, rec.Time)
+	}
+	f.High, f.HLC = high, hlc
+	if !c.Is(Measured) && arrived != 0 {
+		f.Lead = max(f.Lead, limit(top-arrived))
+	}
+	return n
+}
+
+// sameClock returns the readings that alone would not change a clock. It may be empty.
+func (f *Follower) sameClock(e *Events, epsilon int64, c *Clock) event.Range {
+	wide := f.offset().Width() > MostReach(epsilon)
+	if f.Draggers != 0 || c.Is(Adrift) || wide && !c.Is(Measured) {
+		return event.Range{Lo: math.MaxInt64}
+	}
+	same := event.Range{Lo: max(e.Watermark-c.mostLift(epsilon), leastLabel), Hi: mostLabel}
+	if c.Is(Dragged) {
+		same.Hi = min(same.Hi, f.DraggedUntil-1)
+	}
+	same = event.Range{Lo: limit(same.Lo + c.Shift), Hi: limit(same.Hi + c.Shift)}
+	if arrived := e.Measured.Arrived; arrived != 0 && !c.Is(Measured) {
+		lead := c.Estimate
+		if c.Is(Credible) || f.Claims && f.OffsetHi < lead {
+			lead = f.OffsetHi
+		}
+		same.Hi = min(same.Hi, limit(arrived)+lead)
+	}
+	return same
+}

@@ -1,0 +1,83 @@
+package column
+
+import (
+	"fmt"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Cover is the time for which a clock counts: from the event before its run to the event after it.
+type Cover struct {
+	From, To int64
+	Clock    *clock.Clock
+}
+
+// Hull returns that of its clock alone. It serves for clock.Troubled, but not for clock.Reach.
+func (c *Cover) Hull() (h clock.Hull) {
+	h.Add(c.Clock, 0)
+	return h
+}
+
+// Covers appends, in order, those of the view that reach into a window.
+func (v *View) Covers(covers []Cover, from, to int64) []Cover {
+	first := v.pages[0]
+	current, last := Cover{From: Dawn, Clock: first.head.Last.Clock}, first.Label
+	end := func(label int64) {
+		if current.To = label; current.Clock != nil && current.To > from && current.From < to {
+			covers = append(covers, current)
+		}
+	}
+	for _, p := range v.pages {
+		runs := p.Runs
+		if skip := p.runsUpTo(from) - 1; skip > 0 {
+			runs, current.Clock, last = runs[skip:], nil, runs[skip-1].Last
+		}
+		for i := range runs {
+			end(runs[i].First)
+			if last >= to {
+				return covers
+			}
+			current, last = Cover{From: last, Clock: &runs[i].Clock}, runs[i].Last
+		}
+		if len(runs) == 0 {
+			// Time that was sealed is a gap, whatever the next clock is.
+			last = p.End()
+		}
+	}
+	end(last)
+	return covers
+}
+
+// runsUpTo counts the runs that begin at or before a label.
+func (p *Page) runsUpTo(label int64) int {
+	return sort.Search(len(p.Runs), func(i int) bool { return p.Runs[i].First > label })
+}
+
+// ClockAt returns the clock of a track's last event at or before a label, or nil if there is none.
+func (r *Reader) ClockAt(t *Track, label int64) *clock.Clock {
+	p := t.slots[t.slotAt(label+1)].load(r)
+	if i := p.runsUpTo(label); i > 0 {
+		return &p.Runs[i-1].Clock
+	}
+	return p.head.Last.Clock
+}
+
+// DoubtBefore returns what an export must carry if it begins at one of a track's kept events.
+func (r *Reader) DoubtBefore(t *Track, incarnation, seq uint64) (*event.Doubt, error) {
+	stream := r.store.stream(event.Stream{Process: t.Name, Incarnation: incarnation})
+	n := Search(stream.seqs, int64(seq)+1)
+	if n == 0 || seq > stream.Saved {
+		return nil, fmt.Errorf("seq %d of %s is not kept", seq, t.Name)
+	}
+	s := stream.slots[n-1]
+	b := builder{limit: int(seq - s.Seq)}
+	if b.limit == 0 {
+		return s.Follower.Doubt(), nil
+	}
+	if err := s.decode(&b, b.limit, r); err != nil {
+		return nil, err
+	}
+	return b.follower.Doubt(), nil
+}

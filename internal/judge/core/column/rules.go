@@ -1,0 +1,64 @@
+package column
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Rules come and go between steps, on the judge's own goroutine.
+
+// noRule is in a track's slot that is free.
+const noRule = -1
+
+// AddRule returns the index by which tracks and readers know a rule. That of one which was dropped is used again.
+func (s *Store) AddRule(rule *rules.Rule) int {
+	return occupy(&s.config.Rules, nil, rule)
+}
+
+// DropRule frees a rule's index. No track may still be classified by it.
+func (s *Store) DropRule(index int) { s.config.Rules[index] = nil }
+
+// occupy puts an item in a list's first free place, or at its end.
+func occupy[T comparable](list *[]T, free, item T) int {
+	i := slices.Index(*list, free)
+	if i < 0 {
+		i, *list = len(*list), append(*list, free)
+	}
+	(*list)[i] = item
+	return i
+}
+
+// Classify has a rule classify all the track's states, past ones too, and returns its slot.
+func (t *Track) Classify(rule int, r *Reader) (slot int) {
+	slot = occupy(&t.rules, noRule, rule)
+	for _, s := range t.slots {
+		if p := s.page.Load(); p != nil {
+			if slot == len(p.Classes) {
+				p.Classes = append(p.Classes, Classes{})
+			}
+			p.Classes[slot] = Classes{}
+			r.Matcher(rule).classify(p, &p.Classes[slot])
+		}
+	}
+	return slot
+}
+
+// Unclassify frees a slot.
+func (t *Track) Unclassify(slot int) { t.rules[slot] = noRule }
+
+// Matcher returns the evaluator of one of the store's rules.
+func (r *Reader) Matcher(index int) *Matcher {
+	rule := r.store.config.Rules[index]
+	if index >= len(r.matchers) {
+		r.matchers = append(r.matchers, make([]*Matcher, index+1-len(r.matchers))...)
+	}
+	switch known := r.matchers[index]; {
+	case known != nil && known.rule == rule:
+	case rule.Sum != "":
+		r.matchers[index] = &Matcher{Matcher: rule.NewSummer(), rule: rule}
+	default:
+		r.matchers[index] = &Matcher{Matcher: rule.NewMatcher(), rule: rule}
+	}
+	return r.matchers[index]
+}

@@ -1,0 +1,99 @@
+package column
+
+import (
+	"weak"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Stream is one incarnation. It exists once it has events, or a stamp names it.
+type Stream struct {
+	// Saved is its newest seq.
+	Saved uint64
+	// open is its track's newest page, while that is of this incarnation.
+	open *Page
+	// ID is small, and may differ between replicas.
+	ID     int32
+	Sealed bool
+	// slots has its pages, and seqs their first seqs.
+	slots []*slot
+	seqs  []int64
+	event.Stream
+}
+
+// forgetIfExpired makes one that has no pages left like one that never had events. It must not be its track's newest.
+func (s *Stream) forgetIfExpired() {
+	if len(s.slots) == 0 {
+		*s = Stream{Stream: s.Stream, ID: s.ID}
+	}
+}
+
+// streams finds them by name, for as long as anything else refers to them.
+//
+// One that has events is held by its track. Any other is only a name, so nobody can tell it from a new one,
+// and when the collector frees it changes no verdict.
+type streams struct {
+	byName map[event.Stream]weakStream
+	// ids counts those ever given out, and free lists those whose streams are gone.
+	ids  int32
+	free []int32
+	// sweepAt is the size at which byName is next cleared of those.
+	sweepAt int
+}
+
+type weakStream struct {
+	weak.Pointer[Stream]
+	id int32
+}
+
+func (s *streams) find(name event.Stream) *Stream {
+	entry, known := s.byName[name]
+	if stream := entry.Value(); stream != nil {
+		return stream
+	}
+	if !known {
+		entry.id = s.newID()
+	}
+	stream := &Stream{Stream: name, ID: entry.id}
+	s.byName[name] = weakStream{weak.Make(stream), entry.id}
+	return stream
+}
+
+func (s *streams) newID() int32 {
+	if len(s.byName) >= s.sweepAt {
+		s.sweep()
+	}
+	if last := len(s.free) - 1; last >= 0 {
+		id := s.free[last]
+		s.free = s.free[:last]
+		return id
+	}
+	s.ids++
+	return s.ids - 1
+}
+
+func (s *streams) sweep() {
+	const least = 1024
+	live := map[event.Stream]weakStream{}
+	for name, entry := range s.byName {
+		if entry.Value() != nil {
+			live[name] = entry
+		} else {
+			s.free = append(s.free, entry.id)
+		}
+	}
+	s.byName, s.sweepAt = live, max(len(live)*3/2, least)
+}
+
+// Streams is one more than the greatest Stream.ID.
+func (s *Store) Streams() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int(s.streams.ids)
+}
+
+func (s *Store) stream(name event.Stream) *Stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.streams.find(name)
+}

@@ -1,0 +1,46 @@
+package event
+
+import "slices"
+
+// ClockState is all that the judge remembers of one incarnation's clock. An export by time carries it, so that
+// it is judged as the whole stream was. Package clock, under internal/judge/core, keeps it.
+type ClockState struct {
+	// Place is the clock less the cluster's time by its own record, and Shift what the newest reading was corrected by.
+	Place int64 `json:"place,omitempty,string"`
+	Shift int64 `json:"shift,omitempty,string"`
+	// High is the greatest reading, moved by the steps since, and HLC the greatest l.
+	High int64 `json:"high,omitempty,string"`
+	HLC  int64 `json:"hlc,omitempty,string"`
+	// Lead is the greatest reading less arrival in the Period of arrivals with that number, and EarlierLead
+	// in the one before. With no Period they mean nothing.
+	Period      int64 `json:"period,omitempty,string"`
+	Lead        int64 `json:"lead,omitempty,string"`
+	EarlierLead int64 `json:"earlier_lead,omitempty,string"`
+	// Claims says that an offset stands. Base is the point in it by which events are dated.
+	Claims   bool  `json:"claims,omitempty"`
+	OffsetLo int64 `json:"offset_lo,omitempty,string"`
+	OffsetHi int64 `json:"offset_hi,omitempty,string"`
+	Base     int64 `json:"base,omitempty,string"`
+	// Unexplained sums the steps that the offsets do not account for. Bounds contradict the offset until the arrival BeliedUntil.
+	Unexplained int64 `json:"unexplained,omitempty,string"`
+	BeliedUntil int64 `json:"belied_until,omitempty,string"`
+	// Drag is the most by which a message has been early. That is recent until the label DraggedUntil.
+	Drag         int64 `json:"drag,omitempty,string"`
+	DraggedUntil int64 `json:"dragged_until,omitempty,string"`
+	// Draggers has a bit for the hash of each sender whose newest message was early, if an offset stood then.
+	Draggers uint64 `json:"draggers,omitempty,string"`
+}
+
+// Times lists the fields that are times or their differences.
+func (s *ClockState) Times() []*int64 {
+	return []*int64{
+		&s.Place, &s.Shift, &s.High, &s.HLC, &s.Period, &s.Lead, &s.EarlierLead,
+		&s.OffsetLo, &s.OffsetHi, &s.Base, &s.Unexplained, &s.BeliedUntil, &s.Drag, &s.DraggedUntil,
+	}
+}
+
+// valid reports whether it can be computed with. It may be nil.
+func (s *ClockState) valid() bool {
+	outOfRange := func(t *int64) bool { return *t < -MaxTime || *t > MaxTime && t != &s.HLC }
+	return s == nil || Range{s.OffsetLo, s.OffsetHi}.Valid() && !slices.ContainsFunc(s.Times(), outOfRange)
+}

@@ -1,0 +1,52 @@
+package oracle
+
+import (
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// These rules apply only to an execution that is Doubting.
+
+// bystander reports whether a message came over epsilon early to one of the predicate's processes, and they are
+// not all measured. Their own evidence then cannot tell a fast third clock from a slow one of theirs.
+func (a *audit) bystander() bool {
+	dragged, unmeasured := false, false
+	for _, e := range a.Events {
+		if slices.Contains(a.processes, e.Process) {
+			dragged = dragged || e.HLC.L-e.Time > a.epsilon
+			unmeasured = unmeasured || len(e.Measured.Proper()) == 0 || e.Measured.Carried()
+		}
+	}
+	return a.Doubting && dragged && unmeasured
+}
+
+// checkBystanders requires of good clocks in doubt that what happened is not clear, and that nothing else is proven.
+func (a *audit) checkBystanders(candidates []*candidate) {
+	for _, v := range a.verdicts {
+		if v.Status == verdict.Violated {
+			a.checkSafe(v)
+		}
+	}
+	a.checkClearSpans(candidates)
+}
+
+// spansNearMiss reports whether a span lies where matching states fail test 2, yet bounds allow that they overlapped.
+func (a *audit) spansNearMiss(v verdict.Verdict) bool {
+	if !a.Doubting {
+		return false
+	}
+	// Test 2 is what leaves such states out of the candidates.
+	lenient := *a.Execution
+	for _, e := range a.Events {
+		if e.Measured.N > 0 {
+			lenient.epsilon = max(lenient.epsilon, a.epsilon+2*min(e.bounds.Width(), math.MaxInt32))
+		}
+	}
+	return slices.ContainsFunc(lenient.candidates(a.predicate), func(c *candidate) bool {
+		near := event.Range{Lo: c.earliestEnd - a.slack, Hi: c.latestStart + a.slack}
+		return c.latestStart-c.earliestEnd > a.epsilon && c.violation != no && near.Lo <= v.From && v.To <= near.Hi
+	})
+}
