@@ -80,7 +80,7 @@ func TestTheSDKNeedsOnlyTheStandardLibrary(t *testing.T) {
 }
 
 func TestTheDetectorDoesNoIO(t *testing.T) {
-	pure := []string{"cmp", "container/heap", "errors", "fmt", "hash/fnv", "hash/maphash", "iter", "maps", "math", "math/bits", "slices", "sort", "strings", "sync", "sync/atomic", "time"}
+	pure := []string{"cmp", "container/heap", "errors", "fmt", "hash/fnv", "hash/maphash", "iter", "maps", "math", "math/bits", "slices", "sort", "strings", "sync", "sync/atomic", "time", "weak"}
 	for path, imports := range list(t, "Imports", "internal/judge/...") {
 		if within(path, "judge/check") || within(path, "judge/core/coretest") {
 			continue
