@@ -5,12 +5,10 @@ package coretest
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sort"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
-	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -55,15 +53,13 @@ func NewRig(t testing.TB, source string, c core.Config) *Rig {
 	r := &Rig{TB: t, History: History{}}
 	c.Rules, c.History = Parse(t, source), r.History
 	c.Emit = func(v *verdict.Verdict) { r.Verdicts = append(r.Verdicts, *v.Clone()) }
-	c.EmitQuiet = func(q *kernel.Quiet) {
-		for i, a := range q.Members {
-			for j, b := range q.Members[:i] {
-				v := verdict.Verdict{From: max(q.From, q.Begins[i], q.Begins[j]), To: q.To, Measured: q.Measured}
-				v.Predicate = &verdict.Predicate{Rule: q.Rule, Processes: []string{min(a, b), max(a, b)}, Epsilon: c.Rules.Epsilon, Quiet: true}
-				if v.From < v.To && !slices.Contains(q.Except, [2]string{b, a}) {
-					r.Verdicts = append(r.Verdicts, v)
-				}
-			}
+	c.EmitGroup = func(g *verdict.GroupClear) {
+		everyone := make([]int32, len(g.Members))
+		for i := range everyone {
+			everyone[i] = int32(i)
+		}
+		for _, v := range g.Spans(0, everyone) {
+			c.Emit(v)
 		}
 	}
 	var err error

@@ -97,14 +97,14 @@ func (r *wideRule) Run(shared *kernel.Worker, _ int32) {
 	if r.front.New == column.Dawn {
 		return
 	} else if r.front.Old == column.Dawn {
-		r.main.line.Reset(begin, column.Dawn)
+		r.main.line.Reset(begin)
 	}
 	r.judgeWindow(w, &r.main, -1, max(r.front.Old, earliest), r.front.New, limit)
 	for m := range r.Everyone {
 		from, to := max(r.Marks[m].Old, r.Marks[m].Begin), min(r.Marks[m].New, r.front.Old)
 		if from < to && r.debts[m] == nil {
 			r.debts[m] = r.newDebt(m)
-			r.debts[m].line.Reset(from, from)
+			r.debts[m].line.Reset(from)
 		}
 		if d := r.debts[m]; d != nil {
 			// The main line has published the spans of that time.

@@ -217,3 +217,10 @@ type worker struct {
 }
 
 func newWorker(shared *kernel.Worker) *worker { return &worker{Worker: shared} }
+
+func (c *wideCourt) Parts(w *witness, parts []timeline.Part) []timeline.Part {
+	for _, x := range w.cut {
+		parts = append(parts, timeline.Part{Track: c.rule.Members[x.member].Track, First: x.spell, Last: x.spell})
+	}
+	return parts
+}

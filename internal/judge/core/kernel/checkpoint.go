@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
 )
 
 // Visit saves or restores it, between steps.
@@ -15,11 +16,37 @@ func (s *Set) Visit(c *serial.Codec) {
 	serial.Slice(c, (*[]uint32)(s), func(word *uint32) { serial.Ints(c, word) })
 }
 
+// VisitSeats saves who has which seat, or admits them to a new kernel in the same order. It precedes the kernel's Visit.
+// place gives a process's track, and the rule's slot in that.
+func VisitSeats(c *serial.Codec, k Kernel, place func(process int32) (*column.Track, int)) {
+	r := k.Base()
+	for m := range c.Len(len(r.Members)) {
+		member, _ := vacantSeat()
+		if !c.Reading() {
+			member = r.Members[m]
+		}
+		serial.Ints(c, &member.Process)
+		if !c.Reading() {
+			continue
+		}
+		if member.Process != nobody {
+			member.Track, member.Slot = place(member.Process)
+		}
+		k.Admit(member.Process, member.Track, member.Slot)
+	}
+	serial.Slice(c, &r.free, func(m *int32) { serial.Ints(c, m) })
+}
+
 // Visit saves or restores it, between steps.
 func (r *Roster) Visit(c *serial.Codec) {
 	for m := range r.Members {
+		member := &r.Members[m]
 		r.Marks[m].Visit(c)
-		serial.Ints(c, &r.Members[m].seen, (*int64)(&r.Members[m].movedAt))
+		serial.Ints(c, &member.Since, &member.seen, (*int64)(&member.movedAt))
+		serial.Slice(c, &member.Away, func(a *Absence) {
+			serial.Ints(c, &a.Lo, &a.Hi)
+			c.Bools(&a.Unlisted)
+		})
 	}
 	r.Behind.Visit(c)
 }

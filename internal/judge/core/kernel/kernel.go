@@ -11,11 +11,14 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // Kernel is what differs between kinds of rule.
 type Kernel interface {
-	// Admit adds a member.
+	// Base returns the roster that it was made with.
+	Base() *Roster
+	// Admit seats a member. The seat may be one that was released.
 	Admit(process int32, t *column.Track, slot int) Seat
 	// Plan moves the marks, and lists the chunks that have work. It reports whether the marks could go further.
 	Plan(chunks []int32) (_ []int32, more bool)
@@ -39,8 +42,11 @@ type Host interface {
 	Now() time.Duration
 	// Watermark returns a process's.
 	Watermark(process int32) int64
-	// NewID numbers a predicate, and Reader reads pages. Neither is for Run, which may share the judge with other goroutines.
-	NewID() uint32
+	// Finished reports whether no more events can come.
+	Finished() bool
+	// Expired is the label before which no event will be judged, or Dawn.
+	Expired() int64
+	// Reader reads pages. It is not for Run, which may share the judge with other goroutines.
 	Reader() *column.Reader
 }
 
@@ -50,17 +56,8 @@ type Env struct {
 	Rules *rules.Set
 	// LargeGroup is the most listed members whose pairs are all kept.
 	LargeGroup int
-	// EmitQuiet gets a large group's clear spans. It is for Commit.
-	EmitQuiet func(*Quiet)
-}
-
-// Quiet stands for the clear spans of all the pairs of some members of a large group, but for those that publish their own.
-type Quiet struct {
-	Rule     string
-	From, To int64
-	Measured bool
-	// A pair's span starts at the later of From and its members' Begins.
-	Members []string
-	Begins  []int64
-	Except  [][2]string
+	// Shard tells this judge's verdicts of whole members from those of others.
+	Shard int
+	// EmitGroup gets the spans of many quiet pairs. It is for Commit.
+	EmitGroup func(*verdict.GroupClear)
 }

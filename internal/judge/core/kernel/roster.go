@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -13,9 +14,10 @@ import (
 // Slice is how far a mark may move in one step, whatever lies there. Longer moves are cut by the number of events.
 const Slice = int64(64 * time.Millisecond)
 
-// Roster is a rule's members, and how far each is judged.
+// Roster is the members of one version of a rule, and how far each is judged.
 type Roster struct {
 	*rules.Rule
+	timeline.Terms
 	Env *Env
 	// Index is the rule's among those that classify states.
 	Index   int
@@ -23,17 +25,31 @@ type Roster struct {
 	Marks   []Mark
 	// Behind has the members whose watermarks may be past their marks.
 	Behind Set
+	// free lists the seats that were released, and Released the processes that had them, until the judge has seen that.
+	free     []int32
+	Released []int32
 }
 
-// Member is a process of a rule.
+// Member is a seat, and the process that has it.
 type Member struct {
 	Track   *column.Track
-	process int32
+	Process int32
 	// Slot is the rule's place among the track's.
 	Slot int
+	// Since is the label before which the seat has nothing to do with the track, or Dawn.
+	Since int64
+	// Away lists the times for which the process was no member, oldest first.
+	Away []Absence
 	// movedAt is when its watermark last rose, and seen what that was. Only rules with a front keep them.
 	movedAt time.Duration
 	seen    int64
+}
+
+// Absence is a half-open range of labels. Hi is Dusk while it lasts.
+type Absence struct {
+	Lo, Hi int64
+	// Unlisted says that a change of rules took the process out, so its track goes on. Otherwise that has a gap.
+	Unlisted bool
 }
 
 // Mark is a member's window in the current step. Between steps, old equals new.
@@ -43,20 +59,23 @@ type Mark struct {
 	Begin, Limit int64
 }
 
-// Admit adds a member.
-func (r *Roster) Admit(process int32, t *column.Track, slot int) Seat {
-	r.Members = append(r.Members, Member{Track: t, process: process, Slot: slot, movedAt: r.Env.Now(), seen: column.Dawn})
-	r.Marks = append(r.Marks, Mark{Old: column.Dawn, New: column.Dawn, Begin: column.Dusk, Limit: column.Dusk})
-	return Seat{r, int32(len(r.Members) - 1)}
+// Base returns the roster itself, for the kernel that embeds it.
+func (r *Roster) Base() *Roster { return r }
+
+// Watermark returns a member's, as far as this version of the rule may judge it, and notes its beginning.
+func (r *Roster) Watermark(m int32) int64 {
+	member := &r.Members[m]
+	if member.Process == nobody {
+		return column.Dawn
+	}
+	if r.Marks[m].Begin == column.Dusk {
+		r.Marks[m].Begin = max(member.Track.Begin, member.Since)
+	}
+	return min(r.Env.Watermark(member.Process), r.Until)
 }
 
-// Watermark returns a member's, and notes its beginning.
-func (r *Roster) Watermark(m int32) int64 {
-	if r.Marks[m].Begin == column.Dusk {
-		r.Marks[m].Begin = r.Members[m].Track.Begin
-	}
-	return r.Env.Watermark(r.Members[m].process)
-}
+// Via returns the name of the rule's late verdicts of some cause, such as a member.
+func (r *Roster) Via(cause string) string { return r.Terms.Via(r.Name, cause) }
 
 // Stride returns how far a window may run towards a label, given the members whose pages it reads.
 func (r *Roster) Stride(from, to int64, reads iter.Seq[int32]) int64 {
@@ -68,10 +87,10 @@ func (r *Roster) Stride(from, to int64, reads iter.Seq[int32]) int64 {
 	return to
 }
 
-// Everyone yields each member's index.
+// Everyone yields each seat that is taken.
 func (r *Roster) Everyone(yield func(int32) bool) {
 	for m := range int32(len(r.Members)) {
-		if !yield(m) {
+		if !r.Vacant(m) && !yield(m) {
 			return
 		}
 	}
@@ -119,9 +138,9 @@ func (r *Roster) Commit() {
 	}
 }
 
-// NewPredicate numbers one. Only the judge's own goroutine may call it.
+// NewPredicate returns one of the rule.
 func (r *Roster) NewPredicate(processes []string) *verdict.Predicate {
-	return &verdict.Predicate{ID: r.Env.NewID(), Rule: r.Name, Processes: processes, Epsilon: r.Env.Rules.Epsilon}
+	return timeline.Named(r.Name, processes, r.Env.Rules.Epsilon)
 }
 
 // ViewAll gives some members views of a window, and returns the hull of their clocks and its reach.

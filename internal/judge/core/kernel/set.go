@@ -22,6 +22,13 @@ func (s *Set) Add(n int32) bool {
 	return added
 }
 
+// Remove takes a number out.
+func (s Set) Remove(n int32) {
+	if int(n/ChunkSize) < len(s) {
+		s[n/ChunkSize] &^= 1 << (n % ChunkSize)
+	}
+}
+
 // Chunks appends those that are not empty.
 func (s Set) Chunks(list []int32) []int32 {
 	for chunk, word := range s {

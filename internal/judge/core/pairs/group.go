@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // groupPatience is how long a large group waits for a silent member.
@@ -27,7 +28,7 @@ type groupRule struct {
 	live map[[2]int32]*edge
 	// busy lists those that must be visited in the next step.
 	busy  [][2]int32
-	quiet *kernel.Quiet
+	quiet *verdict.GroupClear
 
 	views   []column.View
 	calm    []int32
@@ -153,24 +154,24 @@ func (r *groupRule) joinCalm(w *worker, from, to int64) {
 }
 
 func (r *groupRule) noteQuiet(from, to int64) {
-	r.quiet = &kernel.Quiet{Rule: r.Name, From: from, To: to, Measured: r.declared <= from}
-	calm := map[int32]string{}
+	r.quiet = &verdict.GroupClear{Rule: r.Name, Epsilon: r.Env.Rules.Epsilon, AllBut: true, Owned: []bool{true}, Places: 1, Whole: true}
+	places := map[int32]int32{}
 	for _, m := range r.calm {
-		calm[m] = r.Members[m].Track.Name
-	}
-	for _, m := range slices.Sorted(maps.Keys(calm)) {
-		r.quiet.Members, r.quiet.Begins = append(r.quiet.Members, calm[m]), append(r.quiet.Begins, r.Marks[m].Begin)
+		places[m] = int32(len(places))
+		member := verdict.Member{Name: r.Members[m].Track.Name, Since: r.Marks[m].Begin, End: column.Dusk, Settled: column.Dusk, From: from, To: to, MeasuredFrom: r.declared}
+		r.quiet.Members = append(r.quiet.Members, member)
 	}
 	for _, key := range r.visits {
-		if a, b := calm[key[0]], calm[key[1]]; a != "" && b != "" {
-			r.quiet.Except = append(r.quiet.Except, [2]string{a, b})
+		a, calm := places[key[0]]
+		if b, alsoCalm := places[key[1]]; calm && alsoCalm {
+			r.quiet.Pairs = append(r.quiet.Pairs, [2]int32{a, b})
 		}
 	}
 }
 
 func (r *groupRule) Commit() {
-	if r.quiet != nil && r.Env.EmitQuiet != nil {
-		r.Env.EmitQuiet(r.quiet)
+	if r.quiet != nil && r.Env.EmitGroup != nil {
+		r.Env.EmitGroup(r.quiet)
 	}
 	r.front.Old, r.quiet = r.front.New, nil
 	r.Roster.Commit()

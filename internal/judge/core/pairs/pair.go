@@ -223,7 +223,7 @@ func (r *pairRule) visit(w *worker, owner int32, e *edge) {
 	}
 	if e.line == nil {
 		e.line = w.newLine()
-		e.line.Reset(begin, from)
+		e.line.Reset(max(begin, timeline.Second(from)))
 	}
 	if e.predicate == nil {
 		e.predicate = r.named(owner, e)
@@ -232,7 +232,7 @@ func (r *pairRule) visit(w *worker, owner int32, e *edge) {
 	t.Predicate, t.To, t.Limit, t.Declared, t.Now = e.predicate, to, limit, e.declared, r.Env.Now()
 	w.court.a, w.court.b, w.court.flipped = r.Members[owner].Track, r.Members[e.partner].Track, e.flipped
 	e.line.Run(t, &w.court, w.findings)
-	if e.busy, e.waits, e.wait = e.line.Busy(), e.line.Waits(), e.line.Wait(); e.line.Idle(begin, to) {
+	if e.busy, e.waits, e.wait = e.line.Busy(), e.line.Waits(), e.line.Wait(); e.line.Idle(max(begin, timeline.Second(to))) {
 		w.lines, e.line = append(w.lines, e.line), nil
 	}
 }
@@ -332,7 +332,7 @@ func (w *worker) findSkew(from, to int64) {
 	w.hits = slices.DeleteFunc(w.hits, func(h join.Hit) bool { return kernel.Within(w.skews.Skewed, h.From) })
 	for _, skew := range w.skews.Skewed {
 		if skew.Hi > from {
-			w.findings = append(w.findings, timeline.Finding[pair]{From: max(skew.Lo, from), To: skew.Hi, Reason: verdict.Skew})
+			w.findings = append(w.findings, timeline.Finding[pair]{From: max(skew.Lo, from), To: skew.Hi, Reason: verdict.Skew, Overrides: true})
 		}
 		if a, b := w.a.At(skew.Hi), w.b.At(skew.Hi); skew.Hi < to && max(w.a.Starts[a], w.b.Starts[b]) < skew.Hi {
 			w.hits = append(w.hits, join.Hit{From: skew.Hi, A: int32(a), B: int32(b)})
@@ -410,4 +410,12 @@ func (c *pairCourt) End(w *pair) (label int64, grows bool) {
 	a, aClosed := c.Reader.End(c.a, w.a)
 	b, bClosed := c.Reader.End(c.b, w.b)
 	return min(a, b), (!aClosed || a > b) && (!bClosed || b > a)
+}
+
+func (c *pairCourt) Parts(w *pair, parts []timeline.Part) []timeline.Part {
+	a, b := timeline.Part{Track: c.a, First: w.a, Last: w.a}, timeline.Part{Track: c.b, First: w.b, Last: w.b}
+	if c.flipped {
+		a, b = b, a
+	}
+	return append(parts, a, b)
 }

@@ -1,0 +1,65 @@
+package kernel
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+)
+
+// nobody is the process of a vacant seat.
+const nobody = -1
+
+// vacancy is the track of every vacant seat. It never begins.
+var vacancy = &column.Track{Begin: column.Dusk}
+
+func vacantSeat() (Member, Mark) {
+	return Member{Track: vacancy, Process: nobody, Since: column.Dawn, seen: column.Dawn},
+		Mark{Old: column.Dawn, New: column.Dawn, Begin: column.Dusk, Limit: column.Dusk}
+}
+
+// Admit seats a member, where one was last released if there is such a seat.
+func (r *Roster) Admit(process int32, t *column.Track, slot int) Seat {
+	member, mark := vacantSeat()
+	member.Track, member.Process, member.Slot, member.movedAt = t, process, slot, r.Env.Now()
+	mark.Limit = r.Until
+	last := len(r.free) - 1
+	if last < 0 {
+		r.Members, r.Marks = append(r.Members, member), append(r.Marks, mark)
+		return Seat{r, int32(len(r.Members) - 1)}
+	}
+	m := r.free[last]
+	r.Members[m], r.Marks[m], r.free = member, mark, r.free[:last]
+	return Seat{r, m}
+}
+
+// Release frees the seat of a member that has left, and of which nothing remains to be judged. It is for Commit.
+// If the process returns it is admitted anew, from then on.
+func (r *Roster) Release(m int32) {
+	r.free, r.Released = append(r.free, m), append(r.Released, r.Members[m].Process)
+	r.Members[m], r.Marks[m] = vacantSeat()
+	r.Behind.Remove(m)
+}
+
+// Vacant reports whether a seat is free.
+func (r *Roster) Vacant(m int32) bool { return r.Members[m].Process == nobody }
+
+// Absent returns the absence that lasts, or nil.
+func (m *Member) Absent() *Absence {
+	last := len(m.Away) - 1
+	if last < 0 || m.Away[last].Hi < column.Dusk {
+		return nil
+	}
+	return &m.Away[last]
+}
+
+// Leave begins an absence, unless one lasts.
+func (m *Member) Leave(at int64, unlisted bool) {
+	if m.Absent() == nil {
+		m.Away = append(m.Away, Absence{at, column.Dusk, unlisted})
+	}
+}
+
+// Return ends an absence, if one of that kind lasts.
+func (m *Member) Return(at int64, unlisted bool) {
+	if absence := m.Absent(); absence != nil && absence.Unlisted == unlisted {
+		absence.Hi = max(at, absence.Lo)
+	}
+}

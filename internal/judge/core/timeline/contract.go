@@ -1,0 +1,127 @@
+// Package timeline publishes one predicate's verdicts in order. It is the only part of the judge that
+// remembers anything of a predicate, and it serves every kind of rule.
+//
+// A kernel hands a Line the findings of each window. The line has each candidate tried, and waits where
+// more events may change the answer. Under `for` it joins the witnesses into stretches, and in a storm it
+// folds them. It fills the time between with spans. A line that is Idle can be dropped, so a predicate
+// has no state unless something was found in the current second.
+package timeline
+
+import (
+	"hash/fnv"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Patience is how long a violation waits for a relay or a proof, from when it is found.
+const Patience = 5 * time.Second
+
+// Finding is a candidate for a violation, unless it has a Reason, or is Away, Ends or a Rename. W names its spells.
+type Finding[W any] struct {
+	// To is 0 if the finding lasts as long as its witness.
+	From, To int64
+	Witness  W
+	// Reason makes the time uncertain, where no violation covers it.
+	Reason  verdict.Reason
+	Message string
+	// Overrides makes it uncertain even there, and cuts stretches. What is in force at To must be found again.
+	Overrides bool
+	// Away says that the predicate does not exist from From to To, and has no spans there.
+	Away bool
+	// Ends marks the span before From as the predicate's last. Rename does too, and goes on as another predicate.
+	// Both cut off what violations cover, so a witness that goes on must be found again.
+	Ends   bool
+	Rename *verdict.Predicate
+	// Breaks says that the condition has surely failed since the candidate before. Only `for` needs to know.
+	Breaks bool
+	// Known says that the candidate of a late line is one that the predicate's own line could find. It is not reported
+	// again, but may be part of a stretch that is.
+	Known bool
+	// Late says that its time is published, and that it is being tried again.
+	Late bool
+	// due is when a candidate's patience ends, and wait the result of its last trial if it waits.
+	due  time.Duration
+	wait trial.Result
+}
+
+// Court is what a line needs of its kind of rule.
+type Court[W any] interface {
+	// Try tests a candidate, and may complete its witness. Unless it is patient, it settles for the best that is saved.
+	// The intervals are in the order of the predicate's processes, and are valid until the next call.
+	Try(f *Finding[W], patient bool) (trial.Result, []*column.Interval)
+	// End returns the label at which the first of a witness's spells ends, and whether that may grow.
+	End(w *W) (label int64, grows bool)
+	// Parts appends the spells of a witness, in the order of Try's intervals.
+	Parts(w *W, parts []Part) []Part
+}
+
+// Completer is a Court that has something to add to each violation.
+type Completer[W any] interface {
+	Complete(v *verdict.Verdict, w *W)
+}
+
+// Part is one member's share of a witness: consecutive spells, any of which serves.
+type Part struct {
+	Track       *column.Track
+	First, Last int64
+}
+
+// Turn is what a line is told each time that it runs.
+type Turn struct {
+	Predicate *verdict.Predicate
+	Judge     *trial.Judge
+	Out       *Out
+	Terms     *Terms
+	// To is the label before which all findings have been handed over. No span goes beyond Limit.
+	To, Limit int64
+	// Reach is that of the newest window: by how much the labels of two simultaneous events can differ.
+	Reach int64
+	// Declared is the label up to which bounds did not confirm epsilon. Reported is the one up to which offsets were relied on.
+	Declared, Reported int64
+	// Late says that the line judges time which is published. It has no spans, and Limit is the end of that time.
+	Late bool
+	Now  time.Duration
+}
+
+// Terms is what all the lines of one version of a rule share. It changes only between steps.
+type Terms struct {
+	// Finished says that no more events can come, so that nothing is worth a wait.
+	Finished bool
+	// MaxSilence is how long a candidate is kept for a relay, once its time is published.
+	MaxSilence time.Duration
+	// Suffix ends the names of late verdicts, and keeps those of different versions apart.
+	Suffix string
+	// Until is the label at which the version ends, or Dusk. GoesOn reports whether the next one has a predicate too.
+	Until  int64
+	GoesOn func(*verdict.Predicate) bool
+	// Violations that begin within Storm may fold. So may unlikely ones within Drizzle.
+	Storm, Drizzle event.Range
+}
+
+// Via returns the name of a rule's late verdicts. Each cause has its own, so that each name has an order.
+func (t *Terms) Via(rule, cause string) string { return rule + verdict.Via + cause + t.Suffix }
+
+// Named returns a predicate whose ID follows from its name.
+func Named(rule string, processes []string, epsilon time.Duration) *verdict.Predicate {
+	h := fnv.New32a()
+	h.Write([]byte(rule))
+	for _, process := range processes {
+		h.Write([]byte{0})
+		h.Write([]byte(process))
+	}
+	return &verdict.Predicate{ID: verdict.SharedIDs | h.Sum32(), Rule: rule, Processes: processes, Epsilon: epsilon}
+}
+
+// Second returns the whole second at or before a label.
+func Second(label int64) int64 {
+	const second = int64(time.Second)
+	return label - (label%second+second)%second
+}
+
+// Settled returns how far a line with nothing to say publishes, once its windows have reached a label.
+// It stays a reach behind, since a gap that begins later is widened backwards.
+func Settled(to, reach int64) int64 { return Second(to - reach) }

@@ -1,0 +1,85 @@
+package timeline
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// lateLine holds the candidates whose wait for one process ran out. They leave it in order, so its predicate has one too.
+type lateLine[W any] struct {
+	predicate *verdict.Predicate
+	queue     []Finding[W]
+}
+
+// relay names the process whose event a candidate lacks. It may be a member, whose open interval is too short so far.
+func (f *Finding[W]) relay() string { return f.wait.Need.Stream.Process }
+
+// postpone publishes that a candidate is undecided, and keeps it to be tried again.
+func (l *Line[W]) postpone(t *Turn, f *Finding[W], intervals []*column.Interval) {
+	if !t.Late {
+		v := l.add(t, verdict.Uncertain, f.From, f.From+1)
+		v.Reason, v.Message, l.cursor = verdict.Relay, f.relay(), max(l.cursor, v.To)
+		t.Out.cite(v, intervals)
+	}
+	l.hold(t, l.predicate(t.Predicate), f)
+}
+
+// hold keeps a candidate under the name PARENT/via/RELAY, unless its relay's event can no longer be saved.
+func (l *Line[W]) hold(t *Turn, parent *verdict.Predicate, f *Finding[W]) {
+	if f.wait.Need.Met() || t.Terms.Finished {
+		return
+	}
+	rule := t.Terms.Via(parent.Rule, f.relay())
+	i := slices.IndexFunc(l.late, func(late *lateLine[W]) bool {
+		return late.predicate.Rule == rule && slices.Equal(late.predicate.Processes, parent.Processes)
+	})
+	if i < 0 {
+		i = len(l.late)
+		l.late = append(l.late, &lateLine[W]{predicate: Named(rule, parent.Processes, parent.Epsilon)})
+	}
+	held := *f
+	held.Late, held.due = true, t.Now+t.Terms.MaxSilence
+	l.late[i].queue = append(l.late[i].queue, held)
+}
+
+// runLate tries again the candidates whose relays have come, and gives up those whose relays have been silent for too long.
+func (l *Line[W]) runLate(t *Turn, c Court[W]) {
+	for i := 0; i < len(l.late); i++ { //nolint:intrange // hold appends to the list.
+		late := l.late[i]
+		for len(late.queue) > 0 && l.retry(t, c, late.predicate, &late.queue[0]) {
+			late.queue = late.queue[1:]
+		}
+	}
+	l.late = slices.DeleteFunc(l.late, func(late *lateLine[W]) bool { return len(late.queue) == 0 })
+}
+
+// retry reports whether a held candidate is done with. One that now lacks another relay moves to a longer name.
+func (l *Line[W]) retry(t *Turn, c Court[W], p *verdict.Predicate, f *Finding[W]) bool {
+	if !f.wait.Need.Met() {
+		return !t.patient(f.due)
+	}
+	relay := f.relay()
+	result, intervals := c.Try(f, false)
+	f.wait = result
+	switch {
+	case result.Kind >= trial.Possible:
+		v := t.Out.add(p, verdict.Violated, f.From, 0)
+		describe(t, c, v, f, intervals)
+		v.Until = lateEnd(t, c, f)
+	case result.Need.Met():
+	case f.relay() != relay:
+		l.hold(t, p, f)
+	default:
+		return !t.patient(f.due)
+	}
+	return true
+}
+
+// lateEnd returns how far a late violation is known to have lasted. No later verdict of its name need say so.
+func lateEnd[W any](t *Turn, c Court[W], f *Finding[W]) int64 {
+	end, _ := c.End(&f.Witness)
+	return max(min(end, t.Limit), f.From+1)
+}

@@ -1,0 +1,53 @@
+package timeline
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Out collects one task's verdicts. What they cite is valid until pages are next added to or dropped.
+type Out struct {
+	Verdicts []verdict.Verdict
+	// Found lists the violations, whether or not they were folded.
+	Found     []Found
+	intervals []verdict.Interval
+}
+
+// Found is what the rate of violations needs to know of one.
+type Found struct {
+	From     int64
+	Unlikely bool
+}
+
+// Reset empties it.
+func (o *Out) Reset() {
+	o.Verdicts, o.Found, o.intervals = o.Verdicts[:0], o.Found[:0], o.intervals[:0]
+}
+
+func (o *Out) add(p *verdict.Predicate, status verdict.Status, from, to int64) *verdict.Verdict {
+	o.Verdicts = append(o.Verdicts, verdict.Verdict{})
+	v := &o.Verdicts[len(o.Verdicts)-1]
+	v.Predicate, v.Status, v.From, v.To = p, status, from, to
+	return v
+}
+
+// takeBack removes the newest verdict, and returns a copy that outlasts the pages which it cites.
+func (o *Out) takeBack() *verdict.Verdict {
+	last := len(o.Verdicts) - 1
+	v := o.Verdicts[last].Clone()
+	o.Verdicts = o.Verdicts[:last]
+	return v
+}
+
+func (o *Out) cite(v *verdict.Verdict, intervals []*column.Interval) {
+	first := len(o.intervals)
+	for _, x := range intervals {
+		o.intervals = append(o.intervals, verdict.Interval{})
+		cited := &o.intervals[len(o.intervals)-1]
+		cited.Stream, cited.Seq, cited.Start, cited.Open, cited.State = x.Open.Stream.Stream, x.Seq, x.Open.Time, !x.Closed, x.State
+		if x.Closed {
+			cited.End = x.End
+		}
+	}
+	v.Intervals = o.intervals[first:len(o.intervals):len(o.intervals)]
+}

@@ -1,0 +1,95 @@
+package timeline
+
+import (
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Waits reports whether it must run when other processes' events are saved, or time passes.
+func (l *Line[W]) Waits() bool { return len(l.queue) > 0 || len(l.late) > 0 || l.fold != nil }
+
+// Wait is what a line waits for.
+type Wait struct {
+	need cause.Need
+	due  time.Duration
+}
+
+// Wait returns what must happen before a line that Waits has anything to do, unless it gets a window.
+func (l *Line[W]) Wait() Wait {
+	w := Wait{due: math.MaxInt64}
+	if l.fold != nil {
+		w.due = l.fold.due
+	}
+	l.heads(func(f *Finding[W]) {
+		if w.need.Stream != nil {
+			// It has room for one event, so a line that needs more is asked at each step.
+			w.due = 0
+		}
+		w.need, w.due = f.wait.Need, min(w.due, f.due)
+	})
+	return w
+}
+
+// Over reports whether that may have happened.
+func (w Wait) Over(now time.Duration) bool {
+	return now >= w.due || w.need.Stream != nil && w.need.Met()
+}
+
+// heads visits the first candidate of each queue.
+func (l *Line[W]) heads(visit func(*Finding[W])) {
+	if len(l.queue) > 0 {
+		visit(&l.queue[0])
+	}
+	for _, late := range l.late {
+		visit(&late.queue[0])
+	}
+}
+
+// Oldest returns the least label of a candidate that it has yet to try, or Dusk.
+func (l *Line[W]) Oldest() int64 {
+	oldest := int64(column.Dusk)
+	l.heads(func(f *Finding[W]) { oldest = min(oldest, f.From) })
+	return oldest
+}
+
+// Status is how far a line has come, and what it needs.
+type Status struct {
+	Predicate *verdict.Predicate
+	// Published is the label up to which its verdicts are out, and Oldest is as for the line.
+	Published, Oldest int64
+	// Holds says that it has found something which it has yet to publish under the predicate's own name.
+	Holds bool
+	// Needs lists the events that its candidates lack. Those of all that are held are listed, so that they can be fetched at once.
+	Needs []Need
+}
+
+// Need is an event that a candidate of some time lacks.
+type Need struct {
+	cause.Need
+	From int64
+	// Late says that the time is published as uncertain.
+	Late bool
+}
+
+// Status returns that of the line of a predicate.
+func (l *Line[W]) Status(p *verdict.Predicate) Status {
+	s := Status{Predicate: l.predicate(p), Published: l.cursor, Oldest: l.Oldest(), Holds: len(l.queue) > 0 || l.fold != nil}
+	add := func(f *Finding[W]) {
+		if !f.wait.Need.Met() {
+			s.Needs = append(s.Needs, Need{f.wait.Need, f.From, f.Late})
+		}
+	}
+	if len(l.queue) > 0 {
+		add(&l.queue[0])
+	}
+	for _, late := range l.late {
+		for i := range late.queue {
+			add(&late.queue[i])
+		}
+	}
+	return s
+}
