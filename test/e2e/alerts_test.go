@@ -22,10 +22,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
-	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/alert"
@@ -291,12 +289,15 @@ scrape_configs: [{job_name: skewmon, static_configs: [{targets: ["%s"]}]}]`,
 		writeFile(t, "alerts.yml", regexp.MustCompile(`for: \w+`).ReplaceAllString(string(example), "for: 0s")),
 		manager, strings.Join(cluster.Addresses(), `", "`)), "--storage.tsdb.path="+t.TempDir(), "--rules.alert.resend-delay=1s")
 
-	server := client.New([]string{address}, secure.Client{})
 	yields := func(query string) {
 		await.Until(t, "Prometheus answers "+query, func() bool {
+			response, err := http.Get("http://" + address + "/api/v1/query?query=" + url.QueryEscape(query))
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
 			var answer struct{ Data struct{ Result []any } }
-			err := server.Call(t.Context(), http.MethodGet, "/api/v1/query?query="+url.QueryEscape(query), nil, &answer)
-			return err == nil && len(answer.Data.Result) > 0
+			return json.NewDecoder(response.Body).Decode(&answer) == nil && len(answer.Data.Result) > 0
 		})
 	}
 	yields(`count(skewmon_verdicts_total{certainty="proven"} == 0) == 3`)

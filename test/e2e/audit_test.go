@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func TestAnAuditFindsAVerdictThatIsMissing(t *testing.T) {
@@ -16,6 +18,7 @@ func TestAnAuditFindsAVerdictThatIsMissing(t *testing.T) {
 	expectText(t, run(t, command(t, nil, "verify", "--audit", node.Address), 0), " 20 right: proven")
 
 	forgetful := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.VersionHeader, "1")
 		body := call(t, node, "GET "+r.URL.RequestURI(), "").body
 		if r.URL.Path == "/v1/verdicts" {
 			_, body, _ = strings.Cut(body, "\n")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func TestAReadThatIsCutOffBehindNginxFails(t *testing.T) {
@@ -41,6 +42,7 @@ func TestAReadThatIsCutOffBehindNginxFails(t *testing.T) {
 func TestTheCommandsNeedTheEndOfARead(t *testing.T) {
 	// This proxy ends its answer properly, wherever the node's stopped.
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.VersionHeader, "1")
 		if r.FormValue("after") == "" {
 			_, _ = io.WriteString(w, `{"rule":"r","cursor":"x.1"}`+"\n"+`{"cursor":"x.1"}`+"\n"+`{"rule":"r","cur`)
 		} else {

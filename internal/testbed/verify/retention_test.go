@@ -17,6 +17,7 @@ import (
 
 func TestOnlyTheFlagsJustifyA410(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.VersionHeader, "1")
 		if r.URL.Path == "/metrics" {
 			fmt.Fprintln(w, `skewmon_shard_history_bytes{shard="0"} 7e+06`)
 		} else {

@@ -9,10 +9,12 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func TestAViolationMayCiteIntervalsThatAreStillOpen(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.VersionHeader, "1")
 		fmt.Fprintf(w, `{"process":%q,"seq":1,"time":1790000000000000000,"state":{"channel":7}}`+"\n"+
 			`{"process":%[1]q,"seq":2,"time":1790000000500000000}`+"\n", r.FormValue("process"))
 	}))

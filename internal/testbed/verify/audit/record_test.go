@@ -9,10 +9,12 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
 func TestLostTimeIsADoubtOfEveryPair(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(api.VersionHeader, "1")
 		fmt.Fprintln(w, `{"rule":"*/via/lost-1-4","processes":["*"],"status":"uncertain","reason":"gap",`+
 			`"from":"1970-01-01T00:00:10Z","to":"1970-01-01T00:00:20Z","ended":true,"epsilon":"5ms","cursor":"a.1"}`)
 		fmt.Fprintln(w, `{"cursor":"a.1","end":true}`)
