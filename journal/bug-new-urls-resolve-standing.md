@@ -10,11 +10,16 @@ To prefer the newer episode on a tie, as first planned, fails once the receiver 
 **Test.** `TestNewURLsKeepTheEpisodeThatStands`. Its first form made up two states that differed only in idle time, as real ones do not. It now takes them from trackers, and also checks the counts.
 
 **States of different moments.** If each receiver missed a different end, their states are up to 10 s apart. An episode was taken from one, and reading went on from the other's cursor, so two violations counted as three, or as one.
-Before the merge each state now reads on, until all have one cursor. `TestNewURLsCountEachViolationOnceThoughBothReceiversMissedAnEnd` shows it.
 
-**Cost.** When several URLs change at once, alerting may start up to about 5 s later.
+| Option | Result |
+|---|---|
+| Have each state read on before the merge, until all have one cursor | Built first, and released. If they did not meet within 5 s, as while a shard was out of reach, they were merged as before, and miscounted. To wait longer would hold up the other shards' alerts. |
+| Work the counts out from those of the resolved episodes | Rejected on paper: it fails once a receiver has missed two ends. |
+| Read from the earliest place in each shard, and pass over what each episode's own state had read | It needs to order cursors shard by shard, across splits. |
+| Follow each inherited episode on from its own state's cursor | Chosen. It only compares cursors for equality, and the merge reads nothing. |
 
-**Still open.** If the states do not meet within 5 s, as while a shard is out of reach or behind a long backlog, they are merged as before. To wait would hold up the other shards' alerts.
-`TestNewURLsCountEachViolationOnceThoughNoVerdictsCanBeReadAtFirst` is expected to fail.
+A *side reader* has such a cursor, and the subjects whose violations it alone counts. It is saved with the state, and ends when it meets the main reader. An episode that only the state which had read further knows is kept in the same way, where it would have been resolved.
 
-To work the counts out from those of the resolved episodes was rejected on paper: it fails once a receiver has missed two ends. Left to try: read from the earliest place in each shard, and pass over what each episode's own state had read.
+`TestNewURLsCountEachViolationOnceThoughBothReceiversMissedAnEnd` tries 25 pairs of moments, with a failover before any verdict can be read. It takes in the test that was expected to fail. `TestNewURLsKeepAnEpisodeThatOnlyOneReceiverHasReached` is new.
+
+**Cost.** Verdicts are read once more for each old URL until the readers meet. Alerting no longer starts up to 5 s late. A leader of an earlier release ignores side readers, and may miscount as before. A storm's episode is still not taken from another state.

@@ -97,7 +97,7 @@ func (c *courier) lead(ctx context.Context, ticker *time.Ticker) error {
 		return err
 	}
 	defer func() {
-		t.verdicts.Close()
+		t.close()
 		c.unsettled = append(c.unsettled, t.unconfirmed...)
 	}()
 	for c.cluster.LeadsControl() {
@@ -124,6 +124,10 @@ func (t *term) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return t.goOnFrom(saved)
+}
+
+func (t *term) goOnFrom(saved []byte) error {
 	cursor, err := t.tracker.restore(saved, time.Now())
 	if err != nil {
 		return err
@@ -134,6 +138,13 @@ func (t *term) resume(ctx context.Context) error {
 		t.verdicts, err = t.subscribeAgain(cursor, err)
 	}
 	return err
+}
+
+func (t *term) close() {
+	t.verdicts.Close()
+	for _, r := range t.tracker.sideReaders {
+		r.close()
+	}
 }
 
 // subscribeAgain goes on as near as it can to a cursor that has expired, or that is
@@ -201,7 +212,8 @@ func (t *term) read(now time.Time) (more bool, err error) {
 		more, err = t.verdicts.Read(func(v *verdict.Verdict) { t.tracker.observe(v, cursor, now) })
 		t.tracker.trail = t.cluster.Trail(t.verdicts, t.tracker.trail)
 	}
-	return more, err
+	behindAside := t.readAside(now)
+	return more || behindAside, err
 }
 
 // send reports whether it delivered a message. It fails only if the term is over.

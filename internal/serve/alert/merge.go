@@ -11,12 +11,13 @@ import (
 
 // mergeStates returns one state for the heirs of several, if there is any. It goes on from the one that missed the fewest
 // ends of violations, or else the fullest. What only the others have open is resolved, once it has been announced.
+// The states may be of different moments, so an episode that is taken from another is followed on from that one's cursor.
 func mergeStates(texts [][]byte) ([]byte, error) {
 	if len(texts) == 0 {
 		return nil, nil
 	}
 	var states []savedState
-	var open []savedEpisode
+	var open []inherited
 	var strays []*episode
 	finals := map[string]final{}
 	for _, text := range texts {
@@ -24,7 +25,11 @@ func mergeStates(texts [][]byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		states, open, strays = append(states, state), append(open, state.Episodes...), append(strays, state.Strays...)
+		states, strays = append(states, state), append(strays, state.Strays...)
+		for _, e := range state.Episodes {
+			cursor, keys := state.cursorOf(&e)
+			open = append(open, inherited{e, cursor, keys})
+		}
 		for _, f := range state.Finals {
 			finals[f.ID] = f
 		}
@@ -38,17 +43,31 @@ func mergeStates(texts [][]byte) ([]byte, error) {
 		known[e.State.ID] = true
 	}
 	for i, e := range merged.Episodes {
-		if next := latest.after(&e); next != nil && !next.Storm && !e.State.Storm && !known[next.ID] {
-			merged.Episodes[i].State, known[next.ID], known[e.State.ID] = next, true, false
+		if next := latest.after(&e); next != nil && !next.State.Storm && !e.State.Storm && !known[next.State.ID] {
+			known[next.State.ID], known[e.State.ID] = true, false
+			if next.followable() {
+				merged.Episodes[i] = next.savedEpisode
+				merged.followFrom(next.cursor, next.keys)
+			} else {
+				merged.Episodes[i].State = next.State
+			}
 		}
 	}
 	for _, e := range open {
-		if f, ended := finals[e.State.ID]; ended && !known[f.ID] {
+		f, ended := finals[e.State.ID]
+		if ended && !known[f.ID] {
 			e.State.Proven, e.State.Possible, e.State.Subjects = f.Proven, f.Possible, f.Subjects
 		}
-		if e.State.Announced {
+		// The merged state may have yet to read of it.
+		unread := !known[e.State.ID] && !ended && e.cursor != merged.Cursor && latest.after(&e.savedEpisode) == nil
+		switch {
+		case unread && e.followable() && len(e.Active) > 0:
+			known[e.State.ID] = true
+			merged.Episodes = append(merged.Episodes, e.savedEpisode)
+			merged.followFrom(e.cursor, e.keys)
+		case e.State.Announced:
 			strays = append(strays, e.State)
-		} else if !known[e.State.ID] {
+		case !known[e.State.ID]:
 			// With no subjects, it fires for Config.Hold.
 			known[e.State.ID], e.State.Wide, e.State.Undecided = true, false, false
 			merged.Episodes = append(merged.Episodes, savedEpisode{State: e.State, Whole: true})
@@ -65,8 +84,20 @@ func mergeStates(texts [][]byte) ([]byte, error) {
 	return json.Marshal(merged)
 }
 
+// inherited is an episode of a predecessor, which has followed the subjects with those keys up to the cursor.
+type inherited struct {
+	savedEpisode
+	cursor string
+	keys   [][]byte
+}
+
+// followable reports whether a side reader can keep its count.
+func (e *inherited) followable() bool {
+	return e.State.Kind == Violated && e.State.Likely == nil && !e.State.Storm
+}
+
 // latestEpisodes has the episode that began last, for each subject of each book.
-type latestEpisodes map[bookedSubject]*episode
+type latestEpisodes map[bookedSubject]*inherited
 
 type bookedSubject struct {
 	kind     Kind
@@ -81,12 +112,12 @@ func (e *savedEpisode) subjects() (all []bookedSubject) {
 	return all
 }
 
-func latestOf(episodes []savedEpisode) latestEpisodes {
+func latestOf(episodes []inherited) latestEpisodes {
 	latest := latestEpisodes{}
 	for _, e := range episodes {
 		for _, s := range e.subjects() {
-			if other := latest[s]; other == nil || other.Since < e.State.Since {
-				latest[s] = e.State
+			if other := latest[s]; other == nil || other.State.Since < e.State.Since {
+				latest[s] = &e
 			}
 		}
 	}
@@ -94,9 +125,9 @@ func latestOf(episodes []savedEpisode) latestEpisodes {
 }
 
 // after returns a later episode of one of e's subjects, if there is any.
-func (l latestEpisodes) after(e *savedEpisode) *episode {
+func (l latestEpisodes) after(e *savedEpisode) *inherited {
 	for _, s := range e.subjects() {
-		if l[s].Since > e.State.Since {
+		if l[s].State.Since > e.State.Since {
 			return l[s]
 		}
 	}

@@ -45,7 +45,7 @@ func (t *term) inherit(ctx context.Context) error {
 		}
 		states, keys, left = append(states, saved), slices.Delete(keys, i, i+1), left-1
 	}
-	inherited, err := mergeStates(t.level(states))
+	inherited, err := mergeStates(states)
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,9 @@ type tracker struct {
 	strays []*episode
 	// finals are the counts of the latest episodes of violations to have resolved.
 	finals []final
+	// sideReaders are left from a change of several URLs.
+	sideReaders     []*sideReader
+	sideReaderByKey map[string]*sideReader
 	// trail is the Cluster's, up to the last verdict observed.
 	trail           []uint32
 	sent            time.Time
@@ -73,13 +76,22 @@ func (t *tracker) books() []*book {
 
 // observe takes the next verdict. It calls cursor only for one that it keeps.
 func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Time) {
+	t.observeFrom(nil, v, cursor, now)
+}
+
+// observeFrom is observe, unless a side reader is given. That counts only for the violations of its own subjects.
+func (t *tracker) observeFrom(side *sideReader, v *verdict.Verdict, cursor func() string, now time.Time) {
+	rule, _, late := strings.Cut(v.Rule, "/via/")
+	s := subject{rule, v.Processes}
+	t.key = s.appendKey(t.key[:0])
+	follows := t.sideReaderOf(rule, t.key) == side
+	if side != nil && (!follows || v.Likelihood() == verdict.Unlikely) {
+		return
+	}
 	if verdict.IsLost(v.Rule, v.Processes) {
 		t.noteLoss(v.Reason.String(), cursor(), v.From, now)
 		return
 	}
-	rule, _, late := strings.Cut(v.Rule, "/via/")
-	s := subject{rule, v.Processes}
-	t.key = s.appendKey(t.key[:0])
 	if !late && (v.Status != verdict.Uncertain || v.Ended) {
 		// What the status has shown is over, or has a verdict from here on.
 		delete(t.violated.sightings, string(t.key))
@@ -93,6 +105,7 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 		t.summaryKey = subject{Rule: rule}.appendKey(t.summaryKey[:0])
 		t.unlikely.raise(t.summaryKey, s, v.From, false, now).episode.count(false, cursor)
 		return
+	case !follows:
 	case v.Status == verdict.Violated:
 		t.violated.violate(t.key, s, v, late, cursor, now)
 	case late:
@@ -101,6 +114,9 @@ func (t *tracker) observe(v *verdict.Verdict, cursor func() string, now time.Tim
 	case v.Status == verdict.Clear:
 		t.violated.clear(t.key, false, now)
 		t.violated.decide(rule, v.From, now)
+	}
+	if side != nil {
+		return
 	}
 	// Between crossed changes the condition is known to hold.
 	doubts := v.Status == verdict.Uncertain && v.Message != verdict.Crossed
@@ -307,10 +323,12 @@ type savedState struct {
 	Trail        []uint32           `json:",omitempty"`
 	EndedInDoubt map[string]stretch `json:",omitempty"`
 	Strays       []*episode         `json:",omitempty"`
+	SideReaders  []*sideReader      `json:",omitempty"`
 }
 
 func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
 	state := savedState{Version: stateVersion, Cursor: cursor, Finals: t.finals, Trail: t.trail, EndedInDoubt: t.endedInDoubt, Strays: t.strays}
+	state.SideReaders = t.sideReaders
 	state.Complete = !t.missed && len(t.violated.sightings) == 0
 	state.Exact = state.Complete && !t.inexact && !t.violated.polls() && !t.uncertain.polls()
 	for _, b := range t.books() {
@@ -347,5 +365,6 @@ func (t *tracker) restore(data []byte, now time.Time) (cursor string, err error)
 	}
 	t.inexact, t.missed = !state.Exact, !state.Exact && !state.Complete
 	t.finals, t.trail, t.strays = state.Finals, state.Trail, state.Strays
+	t.setSideReaders(state.SideReaders)
 	return state.Cursor, nil
 }
