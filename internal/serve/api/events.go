@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
@@ -160,6 +161,10 @@ func (s *server) save(ctx context.Context, parsed []jsonl.Frame, meter *meter) e
 		refusal := Errorf(CodeNoQuorum, "the node has yet to learn the cluster's time")
 		refusal.Outcome = Refused
 		return refusal
+	}
+	if refclock.BeyondHorizon(meter.latest, meter.clock.View().Arrival(arrived)) {
+		// With this code a client starts again, where bad_input would stop it for good.
+		return &Error{Code: CodeTooOld, Message: refclock.ErrBeyondHorizon.Error(), Line: meter.latestLine}
 	}
 	frames := meter.measure(parsed, arrived)
 	if meter.stalled {

@@ -46,6 +46,9 @@ type meter struct {
 	remeasure bool
 	// history is the request's HistoryParameter.
 	history bool
+	// latest is the greatest time of an event, which is in latestLine.
+	latest     int64
+	latestLine int
 }
 
 var errDelayed = Errorf(CodeDelayed, "the request ends a process, and took so long that its clock may have stood still; send it again with a new %s", ClockHeader)
@@ -87,6 +90,9 @@ func newMeter(clock *refclock.Clock, r *http.Request) (*meter, error) {
 
 // add takes in the event of a line, and reports whether it needs a new frame.
 func (m *meter) add(ev *event.Event, line int) (cut bool, err error) {
+	if ev.Time > m.latest {
+		m.latest, m.latestLine = ev.Time, line
+	}
 	if ev.Measured.N > 0 && m.liesAhead(ev) {
 		// Bounds say more than an arrival does, so these would date all of the name's later events after this one.
 		ev.Measured = event.Measurement{}
