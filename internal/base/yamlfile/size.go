@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -25,6 +27,32 @@ func Read(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s is too large: the limit is %d bytes", path, MaxBytes)
 	}
 	return src, err
+}
+
+// maxValues bounds the memory of a parse. The library builds the whole document, at about 200 bytes a value, and cannot count them.
+const maxValues = 4_000_000
+
+// CheckDensity refuses a file with too many values, before any is built. It counts the marks that can begin one, even within text.
+func CheckDensity(src []byte) error {
+	values, line := 0, 1
+	for i, c := range src {
+		switch c {
+		case '\n':
+			line++
+		case ',', '[', '{':
+			values++
+		case ':', '-', '?':
+			// Elsewhere these are part of a name, as in db-1:5432.
+			beforeSpace := i+1 == len(src) || src[i+1] <= ' ' || src[i+1] >= utf8.RuneSelf
+			if beforeSpace || c == ':' && i > 0 && strings.IndexByte(`"']} `, src[i-1]) >= 0 {
+				values++
+			}
+		}
+		if values > maxValues {
+			return Mistakes{{line, fmt.Sprintf("the file has over %d values up to here, which is the limit; put a large topology in a file of its own", maxValues)}}
+		}
+	}
+	return nil
 }
 
 // repeats counts what a document's aliases stand for, since a reader builds that again each time.

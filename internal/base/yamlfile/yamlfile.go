@@ -56,6 +56,14 @@ type Reader struct{ mistakes Mistakes }
 
 // Root parses src and returns its one document.
 func Root(src []byte) (*Node, error) {
+	if err := CheckDensity(src); err != nil {
+		return nil, err
+	}
+	return SavedRoot(src)
+}
+
+// SavedRoot is Root for a file that was accepted once, perhaps under looser limits.
+func SavedRoot(src []byte) (*Node, error) {
 	var documents []Node
 	if err := yaml.Load(src, &documents, yaml.WithAllDocuments(), yaml.WithUniqueKeys(false)); err != nil {
 		return nil, syntaxMistake(src, err)

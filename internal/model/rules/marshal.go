@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"encoding/csv"
 	"fmt"
 	"maps"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	"cel.dev/cel-go/common/overloads"
 
+	"github.com/skewmon/skewmon/internal/base/yamlfile"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/topology"
 )
@@ -36,7 +38,11 @@ func (s *Set) Marshal() []byte {
 		}
 		b = fmt.Appendf(b, "    when: %q\n", r.When)
 	}
-	return s.appendTopologies(b)
+	whole := s.appendTopologies(b, false)
+	if yamlfile.CheckDensity(whole) != nil {
+		return s.appendTopologies(b, true)
+	}
+	return whole
 }
 
 func (r *Rule) appendMembers(b []byte) []byte {
@@ -54,31 +60,28 @@ func (r *Rule) appendMembers(b []byte) []byte {
 	return b
 }
 
-func (s *Set) appendTopologies(b []byte) []byte {
+// appendTopologies writes each as a table wherever that can be read back, if lists would be too dense.
+func (s *Set) appendTopologies(b []byte, dense bool) []byte {
 	mark := ".0"
 	if slices.ContainsFunc(s.Rules, func(r Rule) bool { return strings.Contains(r.When, overloads.TypeConvertString) }) {
 		mark = topology.FractionMark
 	}
-	b = appendTopology(b, "topology", s.table(""), "  ", mark)
+	b = appendTopology(b, "topology", s.table(""), "  ", mark, dense)
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(s.Topologies)), func(name string) bool { return name == "" })
 	if len(names) > 0 {
 		b = append(b, "topologies:\n"...)
 	}
 	for _, name := range names {
-		b = appendTopology(b, "  "+strconv.Quote(name), s.Topologies[name], "    ", mark)
+		b = appendTopology(b, "  "+strconv.Quote(name), s.Topologies[name], "    ", mark, dense)
 	}
 	return b
 }
 
-func appendTopology(b []byte, key string, t topology.Table, indent, mark string) []byte {
-	if fitsBlock(t) {
-		b = fmt.Appendf(b, "%s: |\n%s%s\n", key, indent, strings.Join(slices.Concat([]string{"source", "target"}, t.Columns), " "))
-		for i, e := range t.Edges {
-			b = fmt.Appendf(b, "%s%s %s", indent, e[0], e[1])
-			for c := range t.Columns {
-				b = appendValue(append(b, ' '), t.Values[i][c], mark)
-			}
-			b = append(b, '\n')
+func appendTopology(b []byte, key string, t topology.Table, indent, mark string, dense bool) []byte {
+	if fitsBlock(t) || dense && readsBack(t, mark) {
+		b = fmt.Appendf(b, "%s: |\n", key)
+		for line := range strings.Lines(tableText(t, mark)) {
+			b = append(append(b, indent...), line...)
 		}
 		return b
 	}
@@ -95,6 +98,38 @@ func appendTopology(b []byte, key string, t topology.Table, indent, mark string)
 		b = append(b, "]\n"...)
 	}
 	return b
+}
+
+// tableText parts its values with spaces.
+func tableText(t topology.Table, mark string) string {
+	var text strings.Builder
+	out := csv.NewWriter(&text)
+	out.Comma = ' '
+	row := slices.Concat([]string{"source", "target"}, t.Columns)
+	_ = out.Write(row) // A builder never fails.
+	for i, e := range t.Edges {
+		row = append(row[:0], e[:]...)
+		for c := range t.Columns {
+			if v := t.Values[i][c]; v.Kind == event.String {
+				row = append(row, v.Text)
+			} else {
+				row = append(row, string(appendValue(nil, v, mark)))
+			}
+		}
+		_ = out.Write(row)
+	}
+	out.Flush()
+	return text.String()
+}
+
+// readsBack reports whether a table's text gives the same table. It does not if some text looks like a number, say.
+func readsBack(t topology.Table, mark string) bool {
+	text := tableText(t, mark)
+	if strings.ContainsFunc(text, func(c rune) bool { return c != '\n' && !strconv.IsPrint(c) }) {
+		return false
+	}
+	back, err := topology.ReadTable(strings.NewReader(text), t.Columns, func(string, string, event.Value) error { return nil })
+	return err == nil && slices.Equal(back.Edges, t.Edges) && slices.EqualFunc(back.Values, t.Values, slices.Equal)
 }
 
 // fitsBlock reports whether a table is large, and has nothing that would need quotes.

@@ -52,7 +52,11 @@ func parse(src []byte, p parser) (*Set, error) {
 	if len(src) > MaxFileBytes {
 		return nil, fmt.Errorf("the rules take %d bytes; the limit is %d", len(src), MaxFileBytes)
 	}
-	root, err := yamlfile.Root(src)
+	read := yamlfile.Root
+	if p.saved {
+		read = yamlfile.SavedRoot
+	}
+	root, err := read(src)
 	if err != nil {
 		return nil, err
 	}
