@@ -1,0 +1,47 @@
+package column
+
+import "math"
+
+// Mention names an event by its Stream.ID and seq.
+type Mention struct {
+	ID  int32
+	Seq uint64
+}
+
+// StreamID is that of the incarnation with which the view ends.
+func (v *View) StreamID() int32 { return v.pages[len(v.pages)-1].stream.ID }
+
+// Closing returns the event that ended one of the view's spells. If the view lacks that, no stream has its ID.
+func (v *View) Closing(spell int) Mention {
+	p, i := v.page(spell)
+	if i+1 == len(p.opens) || p.opens[i+1].row() < 0 {
+		return Mention{-1, math.MaxUint64}
+	}
+	return Mention{p.stream.ID, p.Seq + uint64(p.opens[i+1].row())}
+}
+
+// Heard appends the newest few of the stamps that had been received when one of the view's spells began.
+// It leaves out most that had been when an earlier one did, if that is not -1.
+func (v *View) Heard(list []Mention, earlier, spell int) []Mention {
+	// A busy process hears from each neighbour well within so many.
+	const stamps = 32
+	if spell == 0 {
+		return list
+	}
+	p, before := v.page(spell - 1)
+	row := p.opens[before+1].row()
+	if row < 0 {
+		return list
+	}
+	end := p.Table.Ends[row].Links
+	first := end - min(end, stamps)
+	if i := before + 1 - (spell - earlier); earlier >= 0 && i > 0 && p.opens[i].row() >= 0 {
+		first = max(first, p.Table.Ends[p.opens[i].row()].Links)
+	}
+	for n := end; n > first; n-- {
+		if link := p.Table.Links[n-1]; link.Packed() {
+			list = append(list, Mention{p.Senders[link.Peer()].ID, p.Table.Seq(link)})
+		}
+	}
+	return list
+}
