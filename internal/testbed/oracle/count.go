@@ -128,6 +128,7 @@ func (c *Count) Audit(x *Execution, verdicts []verdict.Verdict, late bool) []Fin
 }
 
 func (a *countAudit) run() {
+	a.checkTotals()
 	a.checkRepeats()
 	// A span that only marks an end covers no time.
 	a.verdicts = slices.DeleteFunc(slices.Clone(a.verdicts), func(v verdict.Verdict) bool { return v.From == v.To })
@@ -152,7 +153,7 @@ func (a *countAudit) run() {
 		}
 	}
 	// A witness that a chain rules out may be left out.
-	required := slices.DeleteFunc(slices.Clone(a.witnesses), a.chained)
+	required := slices.DeleteFunc(slices.Clone(a.witnesses), func(c *candidate) bool { return a.chained(c) || a.padded(c) })
 	if a.late && a.count.Pattern && !a.count.Sized {
 		a.checkClearOfNamed(required)
 		return
@@ -169,6 +170,43 @@ func (a *countAudit) run() {
 	}
 	// checkDoubts has held the time after a member's end to what a doubtful member allows.
 	a.findings = slices.DeleteFunc(a.findings, func(f Finding) bool { return a.late && f.Kind == "silence is clear" })
+}
+
+// checkTotals holds each sum that gives its total to its terms, and then puts those in the order of the members.
+// Only the term that dates a violation may be one that it does not need.
+func (a *countAudit) checkTotals() {
+	a.verdicts = slices.Clone(a.verdicts)
+	for i := range a.verdicts {
+		v := &a.verdicts[i]
+		if v.Status != verdict.Violated || !a.count.Sum || !a.Doubting {
+			continue
+		}
+		var terms []int
+		total, spare := 0, 0
+		for _, cited := range v.Intervals {
+			for field := range cited.State.Fields() {
+				if field.Name == "channel" {
+					terms = append(terms, a.count.weight(int(field.Bits)))
+					total += terms[len(terms)-1]
+				}
+			}
+		}
+		for n := len(terms) - 1; n >= 0 && total-terms[n] >= a.count.Need; n-- {
+			total, spare = total-terms[n], spare+1
+			v.Total -= float64(terms[n])
+		}
+		if spare > 1 || v.Total != float64(total) || !slices.IsSortedFunc(terms, func(x, y int) int { return y - x }) {
+			a.failf("terms misquoted", "%s", Describe(*v))
+		}
+		v.Total, v.Intervals = 0, slices.SortedFunc(slices.Values(v.Intervals), func(x, y verdict.Interval) int {
+			return slices.Index(v.Processes, x.Process) - slices.Index(v.Processes, y.Process)
+		})
+	}
+}
+
+// padded reports whether a witness has other terms beside one that suffices alone. A sum cites no more than it needs.
+func (a *countAudit) padded(c *candidate) bool {
+	return a.Doubting && len(c.intervals) > 1 && slices.ContainsFunc(c.intervals, func(v interval) bool { return a.count.weight(v.open().channel) >= a.count.Need })
 }
 
 // checkBeginning takes the clear time before all members have begun out of the verdicts. There must be none, except to end
@@ -234,6 +272,18 @@ func (a *audit) checkOrderOfEach() {
 	a.verdicts = all
 }
 
+// widening is about how much further a gap may reach at each end, to cover the uncertainty of its dates.
+func (a *audit) widening() int64 {
+	if !a.Doubting {
+		return 0
+	}
+	widest := int64(0)
+	for _, e := range a.Events {
+		widest = max(widest, e.Measured.Bounds[0].Width())
+	}
+	return Epsilon + widest
+}
+
 // checkMembers requires that a verdict cites different members of its own, in their order.
 func (a *audit) checkMembers() {
 	for _, v := range a.verdicts {
@@ -263,6 +313,10 @@ func (a *audit) checkRepeats() {
 		key := fmt.Sprint(v.Rule, v.Processes, Cited(v), starts)
 		if v.Status == verdict.Violated && reported[key] && v.Rule == a.rule {
 			a.failf("repeated", "%s", Describe(v))
+		}
+		if a.Doubting && v.Rule == a.rule {
+			// A reader takes a violation to last until the next verdict, so one that outlasts another is reported again.
+			clear(reported)
 		}
 		reported[key] = true
 	}
@@ -301,7 +355,7 @@ func (a *countAudit) chained(c *candidate) bool {
 // checkProofs requires a proven witness wherever one begins.
 func (a *countAudit) checkProofs(proofs []*candidate) {
 	for _, c := range a.witnesses {
-		if c.proven != yes || c.violation != yes || a.late || c.latestStart-a.slack < a.since || c.latestStart+a.slack >= a.until {
+		if c.proven != yes || c.violation != yes || a.padded(c) || a.late || c.latestStart-a.slack < a.since || c.latestStart+a.slack >= a.until {
 			continue
 		}
 		if !slices.ContainsFunc(proofs, func(p *candidate) bool {
@@ -347,14 +401,27 @@ func (a *countAudit) totals(from, to int64) (least, most int) {
 	return least, most
 }
 
+// crossed reports whether every state near a time is known. If those always make the total, and yet the time is clear,
+// then a message has ordered two changes against their dates.
+func (a *countAudit) crossed(at int64) bool {
+	near := func(r event.Range) bool { return r.Lo <= at+a.epsilon && at-a.epsilon <= r.Hi }
+	fails := func(v interval) bool {
+		return v.open().channel == noChannel && near(event.Range{Lo: v.open().True, Hi: v.close().True})
+	}
+	return a.Doubting && !slices.ContainsFunc(a.processes, func(process string) bool {
+		return slices.ContainsFunc(a.unknown(process), near) || slices.ContainsFunc(a.intervals(process), fails)
+	})
+}
+
 // checkDoubts requires that no time is clear in which doubtful members may make a witness, and none uncertain in which they cannot.
+// After an outage the bounds may be so wide that they can.
 func (a *countAudit) checkDoubts() {
 	for _, v := range a.verdicts {
 		for at := v.From; at < v.To; at += Epsilon {
-			if least, _ := a.totals(at-a.epsilon, at+a.epsilon); v.Status == verdict.Clear && least >= a.count.Need {
+			if least, _ := a.totals(at-a.epsilon, at+a.epsilon); v.Status == verdict.Clear && least >= a.count.Need && !a.crossed(at) {
 				a.failf("unknown state is clear", "%s, at %s", Describe(v), show(at))
 			}
-			if _, most := a.totals(at-6*a.epsilon, at+a.epsilon); v.Status == verdict.Uncertain && most < a.count.Need && !a.late {
+			if _, most := a.totals(at-6*a.epsilon-a.widening(), at+a.epsilon+2*a.widening()); v.Status == verdict.Uncertain && most < a.count.Need && !a.late && (!a.Outage || !a.Doubting) {
 				a.failf("needless uncertainty", "%s, at %s", Describe(v), show(at))
 			}
 		}

@@ -1,6 +1,10 @@
 package column
 
-import "math"
+import (
+	"math"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // Mention names an event by its Stream.ID and seq.
 type Mention struct {
@@ -44,4 +48,10 @@ func (v *View) Heard(list []Mention, earlier, spell int) []Mention {
 		}
 	}
 	return list
+}
+
+// Closed reports whether a track's newest event is the `last` of its incarnation.
+func (r *Reader) Closed(t *Track) bool {
+	p := r.PageOf(t.stream, t.stream.Saved)
+	return p != nil && p.Records[len(p.Records)-1].Facts&event.IsLast != 0
 }

@@ -216,16 +216,10 @@ func shrink(t *testing.T, script oracle.Script, d Delivery, holds Property, kind
 func Agrees(t *testing.T, x *oracle.Execution, d Delivery) ([]oracle.Finding, []verdict.Verdict) {
 	verdicts, late := d.Judge(t, x), d.Tick > 100*time.Microsecond
 	x.Doubting = true
-	var findings []oracle.Finding
 	if d.Count != nil {
-		findings = d.Count.Audit(x, verdicts, late)
-	} else {
-		findings = x.Audit(verdicts, late)
+		return d.Count.Audit(x, verdicts, late), verdicts
 	}
-	// Counts do not widen their gaps yet.
-	return slices.DeleteFunc(findings, func(f oracle.Finding) bool {
-		return f.Kind == "unknown state is clear" && d.Count != nil && x.Bounds == oracle.NoBounds
-	}), verdicts
+	return x.Audit(verdicts, late), verdicts
 }
 
 // CountWorlds serve counts and sums.

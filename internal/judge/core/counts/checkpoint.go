@@ -1,42 +1,62 @@
 package counts
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-func (r *wideRule) Visit(c *serial.Codec) {
+func (r *rule) Visit(c *serial.Codec) {
 	r.Roster.Visit(c)
-	r.front.Visit(c)
-	serial.Ints(c, &r.declared)
-	r.saveDocket(c, &r.main)
-	debtors := slices.Sorted(maps.Keys(r.debts))
-	serial.Slice(c, &debtors, func(m *int32) {
-		if serial.Ints(c, m); c.Reading() {
-			r.debts[*m] = r.newDebt(*m)
-		}
-		r.saveDocket(c, r.debts[*m])
+	for m := range r.members {
+		serial.Ints(c, &r.members[m].watermark, (*int64)(&r.members[m].currentAt))
+	}
+	serial.Ints(c, &r.begin, &r.echo.label, (*int64)(&r.since))
+	serial.Ints(c, &r.opened)
+	serial.Slice(c, &r.echo.samples, func(s *sample) { serial.Ints(c, (*int64)(&s.at), &s.label) })
+	serial.Slice(c, &r.debts, func(d *debt) {
+		serial.Ints(c, &d.member)
+		serial.Ints(c, &d.Lo, &d.Hi, (*int64)(&d.came))
+	})
+	r.visitPass(c, r.main)
+	serial.Slice(c, &r.late, func(p **pass) {
+		serial.Optional(c, p, func(p *pass) { r.visitPass(c, p) })
 	})
 }
 
-func (r *wideRule) saveDocket(c *serial.Codec, d *docket) {
-	spell := func(x *cited) {
-		serial.Ints(c, &x.member)
-		serial.Ints(c, &x.spell)
-	}
-	save := func(w *witness) {
-		spell(&w.anchor)
-		serial.Ints(c, &w.debtor)
-		serial.Ints(c, &w.reach)
-		serial.Slice(c, &w.cut, spell)
-		serial.Slice(c, &w.skews, func(ranges *[]event.Range) {
-			serial.Slice(c, ranges, func(r *event.Range) { serial.Ints(c, &r.Lo, &r.Hi) })
+func (r *rule) visitPass(c *serial.Codec, p *pass) {
+	c.String(&p.name)
+	p.front.Visit(c)
+	c.Bools(&p.late, &p.pays, &p.vacant)
+	serial.Ints(c, &p.span.Lo, &p.span.Hi, &p.keepsName, &p.reach, &p.declared, &p.reported)
+	for _, predicate := range []**verdict.Predicate{&p.first, &p.predicate} {
+		serial.Optional(c, predicate, func(group *verdict.Predicate) {
+			serial.Slice(c, &group.Processes, c.String)
+			if c.Reading() {
+				*group = *timeline.Named(p.name, group.Processes, r.Env.Rules.Epsilon)
+			}
 		})
 	}
-	save(&d.proven)
-	save(&d.late)
-	d.line.Visit(c, r.Env.Reader(), d.predicate, save)
+	p.members = grown(p.members, len(r.members))
+	for m := range p.members {
+		s := &p.members[m]
+		c.Bools(&s.named)
+		for _, ranges := range []*[]event.Range{&s.excluded, &s.owed} {
+			serial.Slice(c, ranges, func(time *event.Range) { serial.Ints(c, &time.Lo, &time.Hi) })
+		}
+	}
+	serial.Slice(c, &p.breaks, func(label *int64) { serial.Ints(c, label) })
+	p.current.visit(c)
+	p.held.visit(c)
+	p.line.Visit(c, r.Env.Reader(), p.first, func(w *witness) { w.visit(c) })
+}
+
+func (w *witness) visit(c *serial.Codec) {
+	serial.Ints(c, &w.sheet.from, &w.sheet.to, &w.from, &w.until)
+	c.Bools(&w.anchored, &w.grew, &w.proven, &w.known)
+	serial.Slice(c, &w.cut, func(x *cited) {
+		serial.Ints(c, &x.member)
+		serial.Ints(c, &x.spell)
+	})
 }

@@ -1,0 +1,159 @@
+package counts
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// cut is the first sieve of a plain `all` rule, in the manner of Garg and Waldecker. It has a spell for each member,
+// before which no witness can have one, and no witness begins before the latest of their starts.
+//
+// A member moves on if its spell does not satisfy the rule, ended out of the reach of that start, or ended before
+// a message that another had received when its own spell began. None moves back, so the work is linear in the events.
+// Any part of a group gives a valid cut, and a message that is overlooked only leaves it further back.
+type cut struct {
+	*worker
+	// latest is that start, and to the end of the window.
+	latest, to int64
+	places     []place
+	// placeOf has, by a stream's ID, one more than the index of its member's place.
+	placeOf []int32
+	// moved lists the places whose messages have yet to be followed.
+	moved    []int32
+	mentions []column.Mention
+	live     []event.Range
+}
+
+type place struct {
+	view *column.View
+	// spell is an index in the view, and followed that of the last spell whose messages have been followed.
+	spell, followed int
+	// closing is the event that ends the spell, if it has been looked up.
+	closing column.Mention
+	listed  bool
+}
+
+// narrow returns the parts of the viewed window outside which no witness begins, and no doubt matters.
+func (r *rule) narrow(w *worker, from, to int64) []event.Range {
+	c := &w.cut
+	c.worker, c.latest, c.to, c.places, c.moved, c.live = w, from, to, c.places[:0], c.moved[:0], c.live[:0]
+	if r.Counts() {
+		return append(c.live, event.Range{Lo: from, Hi: to})
+	}
+	w.round++
+	w.chosenIn = grown(w.chosenIn, len(r.members))
+	for _, d := range w.doubts {
+		w.chosenIn[d.member] = w.round
+	}
+	for _, m := range w.near {
+		if w.chosenIn[m] != w.round && r.belongsThroughout(m, from, to) {
+			c.places = append(c.places, place{view: &w.views[m], spell: -1, followed: -1})
+		}
+	}
+	for c.settle() {
+		end := c.restsUntil()
+		c.live, c.latest = append(c.live, event.Range{Lo: c.latest, Hi: end}), end
+	}
+	return kernel.Union(c.live)
+}
+
+// settle moves the cut until it rests, and reports whether that is within the window.
+func (c *cut) settle() bool {
+	for c.followClocks() {
+		before := c.latest
+		if c.followMessages(); c.latest == before {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *cut) followClocks() bool {
+	for i, rested := 0, 0; rested < len(c.places) && c.latest < c.to; i = (i + 1) % len(c.places) {
+		before, p := c.latest, &c.places[i]
+		if p.spell < 0 || p.view.Starts[p.spell+1] < c.latest-c.reach {
+			first, _ := p.view.Between(c.latest-c.reach, column.Dusk)
+			c.move(int32(i), first)
+		}
+		if rested++; c.latest > before {
+			rested = 1
+		}
+	}
+	return c.latest < c.to
+}
+
+// move takes a member to its first spell from a given one on that may satisfy the rule.
+func (c *cut) move(i int32, spell int) {
+	p := &c.places[i]
+	for spell < len(p.view.Classes) && p.view.Classes[spell] == rules.Never {
+		spell++
+	}
+	if spell == len(p.view.Classes) {
+		c.latest = c.to
+		return
+	}
+	p.spell, p.closing, c.latest = spell, column.Mention{}, max(c.latest, p.view.Starts[spell])
+	if !p.listed {
+		p.listed, c.moved = true, append(c.moved, i)
+	}
+}
+
+func (c *cut) followMessages() {
+	c.index()
+	for len(c.moved) > 0 && c.latest < c.to {
+		p := &c.places[c.moved[0]]
+		c.moved, p.listed = c.moved[1:], false
+		c.mentions = p.view.Heard(c.mentions[:0], p.followed, p.spell)
+		p.followed = p.spell
+		for _, sent := range c.mentions {
+			c.push(sent)
+		}
+	}
+}
+
+// push moves a member beyond the spells that had ended when it sent a message.
+func (c *cut) push(sent column.Mention) {
+	if int(sent.ID) >= len(c.placeOf) || c.placeOf[sent.ID] == 0 || c.latest >= c.to {
+		return
+	}
+	i := c.placeOf[sent.ID] - 1
+	p := &c.places[i]
+	if p.closing.Seq == 0 {
+		p.closing = p.view.Closing(p.spell)
+	}
+	spell := p.spell
+	for closing := p.closing; closing.ID == sent.ID && closing.Seq <= sent.Seq; closing = p.view.Closing(spell) {
+		spell++
+	}
+	if spell > p.spell {
+		c.move(i, spell)
+	}
+}
+
+func (c *cut) index() {
+	c.placeOf = grown(c.placeOf, c.Reader.Streams())
+	clear(c.placeOf)
+	for i := range c.places {
+		c.placeOf[c.places[i].view.StreamID()] = int32(i + 1)
+	}
+}
+
+// restsUntil returns a label after the latest start, before which the cut need not be tried again:
+// the first at which some member may be false, or has had to move for a while.
+func (c *cut) restsUntil() int64 {
+	first := int64(column.Dusk)
+	for _, p := range c.places {
+		first = min(first, p.view.Starts[p.spell+1])
+	}
+	end := min(c.to, max(min(first, c.to)+c.reach+1, c.latest+c.Trial.Epsilon))
+	for _, p := range c.places {
+		for i := p.spell + 1; i < len(p.view.Classes) && p.view.Starts[i]+c.reach < end; i++ {
+			if p.view.Classes[i] == rules.Never {
+				end = p.view.Starts[i] + c.reach + 1
+			}
+		}
+	}
+	return max(end, c.latest+1)
+}

@@ -1,0 +1,174 @@
+package counts
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// unlisted is the rank of a member that only a pattern names.
+const unlisted = math.MaxInt
+
+// moment is how close members' beginnings or ends must be to count as one: those of a large group, and those of a trace.
+const moment = int64(time.Second)
+
+func (r *rule) mostReach() int64 { return clock.MostReach(int64(r.Env.Rules.Epsilon)) }
+
+func (r *rule) begun(m int32) bool { return r.Marks[m].Begin < column.Dusk }
+
+// left returns when a member did, if it is not back.
+func (r *rule) left(m int32) (label int64, gone bool) {
+	if absence := r.Members[m].Absent(); absence != nil {
+		return absence.Lo, true
+	}
+	return 0, false
+}
+
+// active yields the members that have begun, and had not long left by a label.
+func (r *rule) active(label int64) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		for m := range r.Everyone {
+			left, gone := r.left(m)
+			if r.begun(m) && (!gone || left+r.mostReach() >= label) && !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+// stays yields the times for which a process is a member, in order. A listed one is from the start.
+func (r *rule) stays(m int32) iter.Seq[event.Range] {
+	return func(yield func(event.Range) bool) {
+		from := r.Marks[m].Begin
+		if r.members[m].rank != unlisted {
+			from = column.Dawn
+		}
+		for _, away := range r.Members[m].Away {
+			if from <= away.Lo && !yield(event.Range{Lo: from, Hi: away.Lo}) {
+				return
+			}
+			from = away.Hi
+		}
+		if from < column.Dusk {
+			yield(event.Range{Lo: from, Hi: column.Dusk})
+		}
+	}
+}
+
+// belongs reports whether a process is a member at any label from one to another.
+func (r *rule) belongs(m int32, first, last int64) bool {
+	for stay := range r.stays(m) {
+		if stay.Lo <= last && first < stay.Hi {
+			return true
+		}
+	}
+	return false
+}
+
+// belongsThroughout reports whether a process is a member for all of a window.
+func (r *rule) belongsThroughout(m int32, from, to int64) bool {
+	for stay := range r.stays(m) {
+		if stay.Lo <= from && to <= stay.Hi {
+			return true
+		}
+	}
+	return false
+}
+
+// linger is for how long verdicts name a member that has left. A count may still cite its last interval.
+func (r *rule) linger(reach int64) int64 {
+	if r.Counts() {
+		return reach + 1
+	}
+	return 0
+}
+
+// compare orders members as a predicate does: those that are listed, and then the rest by name.
+func (r *rule) compare(a, b int32) int {
+	return cmp.Or(cmp.Compare(r.members[a].rank, r.members[b].rank), strings.Compare(r.Members[a].Track.Name, r.Members[b].Track.Name))
+}
+
+// appendNames appends a finding for each change of the predicate's members in a window, and for time in which it has none.
+func (r *rule) appendNames(findings []finding, p *pass, from, to int64) []finding {
+	for at := from; at < to; {
+		next := min(r.outdated(p, at), to)
+		if p.vacant && at < next {
+			vacancy := finding{From: at, To: next, Away: true}
+			if r.Size > 0 && p.predicate != nil && at < r.trace.extent.Hi {
+				vacancy.Away, vacancy.Reason = false, verdict.Gap
+			}
+			findings = append(findings, vacancy)
+		}
+		at = next
+		if at < to {
+			findings, p.breaks = r.rename(findings, p, at), append(p.breaks, at)
+		}
+	}
+	return findings
+}
+
+// outdated returns the first label, from a given one on, at which a pass's predicate lacks a member or has one too many.
+func (r *rule) outdated(p *pass, from int64) int64 {
+	first, linger := int64(column.Dusk), r.linger(p.reach)
+	for m := range r.Everyone {
+		named, until := p.members[m].named, max(from, p.keepsName)
+		for stay := range r.stays(m) {
+			if named && stay.Lo <= until {
+				until = max(until, min(stay.Hi, column.Dusk-linger)+linger)
+			} else if !named && from-linger < stay.Hi && stay.Lo < stay.Hi+linger {
+				first = min(first, max(from, stay.Lo))
+			}
+		}
+		if named {
+			first = min(first, until)
+		}
+	}
+	return first
+}
+
+// rename gives a pass the predicate of the members at a label. That of a large group lasts for a moment if it can:
+// it has those that are about to join, and keeps those that leave. Otherwise churn would cost as the square of the group.
+func (r *rule) rename(findings []finding, p *pass, at int64) []finding {
+	within := func(last int64) (members []int32) {
+		for m := range r.Everyone {
+			if r.belongs(m, at-r.linger(p.reach), last) {
+				members = append(members, m)
+			}
+		}
+		return members
+	}
+	members := within(at)
+	p.keepsName = at
+	if len(members) > r.Env.LargeGroup {
+		p.keepsName = at + moment
+		members = within(p.keepsName)
+	}
+	for m := range p.members {
+		p.members[m].named = false
+	}
+	slices.SortFunc(members, r.compare)
+	names := make([]string, len(members))
+	for i, m := range members {
+		names[i], p.members[m].named = r.Members[m].Track.Name, true
+	}
+	p.vacant = len(names) == 0
+	if p.vacant {
+		// If it is a gap, that goes by the name of the group before it.
+		return append(findings, finding{From: at, Ends: true})
+	}
+	p.predicate = timeline.Named(p.name, names, r.Env.Rules.Epsilon)
+	if p.first == nil {
+		p.first = p.predicate
+		return findings
+	}
+	return append(findings, finding{From: at, Rename: p.predicate})
+}

@@ -1,0 +1,171 @@
+package counts
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// worker is one core's scratch memory. Nothing in it outlasts a pass's window.
+type worker struct {
+	*kernel.Worker
+
+	// near lists the members that have views, which are indexed by member. hull covers their clocks.
+	near  []int32
+	views []column.View
+	hull  clock.Hull
+	reach int64
+
+	// These are the sieve's.
+	findings []finding
+	doubts   []doubt
+	retries  []int64
+	skews    []kernel.Skews
+	ranges   []event.Range
+	steps    []step
+	heaviest []term
+	parts    []part
+	cut      cut
+
+	// terms are those of a sheet. Once they are sorted by their starts, the first few are taken.
+	// Those that are still within the reach of the label at are active, in the order of preference.
+	sheet  sheet
+	terms  []term
+	sorted bool
+	taken  int
+	at     int64
+	active []*item
+	spare  []*item
+
+	// These are the search's. A new round voids the marks that have the number of an old one.
+	items     []*item
+	intervals []*column.Interval
+	walked    map[[2]cited]trial.Result
+	set       trial.Set
+	round     int
+	chosenIn  []int
+}
+
+func newWorker(shared *kernel.Worker) *worker {
+	return &worker{Worker: shared, set: trial.Set{Judge: &shared.Trial}, walked: map[[2]cited]trial.Result{}}
+}
+
+// sheet is a part of a window, whose terms are gathered at once.
+type sheet struct{ from, to int64 }
+
+// item is a term that a search may choose. Its weight is exact.
+type item struct {
+	term
+	// interval is set if it is ready.
+	interval column.Interval
+	ready    bool
+
+	node, droppedIn, keptIn int
+}
+
+// itemsAt returns those that may be in a candidate's witness, in the order of preference: the heaviest, since a sum
+// cites no more than it needs, and then the oldest, which are the easiest to prove and do not depend on later events.
+func (r *rule) itemsAt(w *worker, p *pass, candidate *witness, label int64) []*item {
+	if w.sheet != candidate.sheet {
+		r.view(w, candidate.sheet.from, candidate.sheet.to)
+		r.gather(w, candidate.sheet.from, candidate.sheet.to)
+	}
+	r.advance(w, label)
+	w.items, w.chosenIn = w.items[:0], grown(w.chosenIn, len(r.members))
+	counts := func(x *item) bool {
+		return !kernel.Within(p.members[x.member].excluded, label) && (r.Counts() || r.belongs(x.member, label, label))
+	}
+	// Of equal terms, those that have ended come last, newest first.
+	mixed := candidate.anchored && r.Sum != ""
+	for _, x := range w.active {
+		if (x.end > label || mixed) && counts(x) {
+			w.items = append(w.items, x)
+		}
+	}
+	for i := len(w.active) - 1; candidate.anchored && !mixed && i >= 0; i-- {
+		if x := w.active[i]; x.end <= label && counts(x) {
+			w.items = append(w.items, x)
+		}
+	}
+	return r.read(w, w.items, label)
+}
+
+// advance makes the terms within the reach of a label the active ones.
+func (r *rule) advance(w *worker, label int64) {
+	if !w.sorted || label < w.at {
+		slices.SortStableFunc(w.terms, func(a, b term) int { return cmp.Compare(a.start, b.start) })
+		w.sorted, w.taken, w.spare, w.active = true, 0, append(w.spare, w.active...), w.active[:0]
+		clear(w.walked)
+	}
+	w.at = label
+	w.active = slices.DeleteFunc(w.active, func(x *item) bool {
+		over := x.end < label-w.reach
+		if over {
+			w.spare = append(w.spare, x)
+		}
+		return over
+	})
+	for ; w.taken < len(w.terms) && w.terms[w.taken].start <= label; w.taken++ {
+		t := w.terms[w.taken]
+		if t.end < label-w.reach {
+			continue
+		}
+		if r.Sum != "" {
+			v := &w.views[t.member]
+			t.weight, _ = r.weigh(w, v, int(t.spell-v.First))
+		}
+		place := sort.Search(len(w.active), func(i int) bool { return w.active[i].weight < t.weight })
+		w.active = slices.Insert(w.active, place, w.newItem(t))
+	}
+}
+
+func (w *worker) newItem(t term) *item {
+	if len(w.spare) == 0 {
+		return &item{term: t}
+	}
+	x := w.spare[len(w.spare)-1]
+	w.spare, x.term, x.ready = w.spare[:len(w.spare)-1], t, false
+	return x
+}
+
+// read gives items their intervals, clipped to the events whose clocks agree with the steadiest one at a label.
+// It drops those that have no such event.
+func (r *rule) read(w *worker, items []*item, label int64) []*item {
+	troubled := clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon)
+	if troubled {
+		clear(w.walked)
+	} else if !slices.ContainsFunc(items, func(x *item) bool { return !x.ready }) {
+		return items
+	}
+	var good *clock.Clock
+	for _, x := range items {
+		good = clock.Steadier(good, w.Reader.ClockAt(r.Members[x.member].Track, label))
+		if !troubled {
+			// All of them agree.
+			break
+		}
+	}
+	return slices.DeleteFunc(items, func(x *item) bool {
+		if troubled || !x.ready {
+			track := r.Members[x.member].Track
+			w.Reader.Interval(track, x.spell, &x.interval)
+			x.ready = w.Clip(track, &x.interval, label, good)
+		}
+		return !x.ready
+	})
+}
+
+// intervalsOf returns a list that is valid until the next call.
+func (w *worker) intervalsOf(items []*item) []*column.Interval {
+	w.intervals = w.intervals[:0]
+	for _, x := range items {
+		w.intervals = append(w.intervals, &x.interval)
+	}
+	return w.intervals
+}

@@ -1,0 +1,185 @@
+package counts
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// arrears is the time that the main pass went over without some member, whose events have come since.
+//
+// A late pass goes over that time again, for all such members at once, and publishes the witnesses that need one.
+// Debts that come behind it wait for the next.
+type arrears struct {
+	// debts has those that no pass has taken on.
+	debts []debt
+	// Only the last of late may be paying. The others are in their margins, or have candidates that wait.
+	late []*pass
+	// opened counts the late passes, and since is when the newest of them last took on a debt.
+	opened int
+	since  time.Duration
+}
+
+type debt struct {
+	event.Range
+	member int32
+	came   time.Duration
+}
+
+// gathering is how long a debt waits for others. Members that were cut off together come back together.
+const gathering = time.Second
+
+// moveMarks brings each member's up to the main pass, and notes a debt if that leads through time which it has passed.
+func (r *rule) moveMarks() {
+	front := r.main.front
+	for m := range r.Everyone {
+		mark, saved := &r.Marks[m], r.members[m].watermark
+		matters := saved
+		if left, gone := r.left(m); gone && saved > left {
+			// Its last interval may meet one that begins after it has left.
+			saved, matters = left+1, left+r.mostReach()
+		}
+		if r.begun(m) && mark.Old < front.Old && mark.Old < saved {
+			r.owe(m, max(mark.Old, mark.Begin), min(matters, front.Old))
+		}
+		mark.New = max(mark.Old, min(saved, front.New))
+	}
+}
+
+// owe notes a debt, but for the time at its start in which the member was away, and that at its end in which it adds nothing.
+func (r *rule) owe(m int32, from, to int64) {
+	for _, away := range r.Members[m].Away {
+		if away.Lo < from && from < away.Hi {
+			from = away.Hi
+		}
+	}
+	if from >= to {
+		return
+	}
+	// Candidates of that time may still be waiting, in passes that did not know of the member.
+	r.main.owe(m, event.Range{Lo: from, Hi: r.main.front.Old})
+	for _, p := range r.late {
+		p.exclude(m, event.Range{Lo: from, Hi: p.front.Old})
+	}
+	var v column.View
+	r.Env.Reader().View(r.Members[m].Track, r.Members[m].Slot, to-1, to, &v)
+	if last := v.At(to - 1); v.Classes[last] == rules.Never {
+		to = min(to, v.Starts[last]+r.mostReach())
+	}
+	if from >= to {
+		return
+	}
+	i := slices.IndexFunc(r.debts, func(d debt) bool { return d.member == m && d.Hi == from })
+	if i >= 0 {
+		r.debts[i].Hi = to
+	} else {
+		r.debts = append(r.debts, debt{event.Range{Lo: from, Hi: to}, m, r.Env.Now()})
+	}
+}
+
+func (p *pass) owe(m int32, owed event.Range) {
+	p.members[m].owed = kernel.Union(append(p.members[m].owed, owed))
+}
+
+// planLate moves the late passes, and reports whether any has a window.
+func (r *rule) planLate() (moves bool) {
+	now := r.Env.Now()
+	due := slices.ContainsFunc(r.debts, func(d debt) bool { return d.came+gathering <= now || r.Finished })
+	p := r.paying()
+	if p != nil && p.front.Old >= p.span.Hi {
+		// Under `for`, it waits for the rest of a backlog. A new pass would have the margin to go over again.
+		if due || !r.Lasts || r.since+2*gathering <= now || r.Finished {
+			p.pays, p = false, nil
+		}
+	}
+	if p == nil && due {
+		p = r.open()
+	}
+	if p != nil {
+		r.assign(p)
+	}
+	for _, p := range r.late {
+		goal := p.span.Hi
+		if !p.pays {
+			goal = min(goal+r.margin(), r.main.front.New)
+		}
+		if !r.done(p) && p.front.Old < goal {
+			p.front.New, moves = r.Stride(p.front.Old, goal, r.active(p.front.Old)), true
+		}
+	}
+	return moves
+}
+
+func (r *rule) paying() *pass {
+	if len(r.late) > 0 && r.late[len(r.late)-1].pays {
+		return r.late[len(r.late)-1]
+	}
+	return nil
+}
+
+// done reports whether a late pass has no more windows to go.
+func (r *rule) done(p *pass) bool {
+	if p.pays {
+		return false
+	}
+	return p.front.Old >= p.span.Hi+r.margin() || p.front.Old >= p.span.Hi+r.mostReach() && !p.line.Busy()
+}
+
+// open begins a late pass at the oldest debt. It has a name of its own, since it may go back before any other.
+func (r *rule) open() *pass {
+	first := slices.MinFunc(r.debts, func(a, b debt) int { return cmp.Compare(a.Lo, b.Lo) })
+	r.opened++
+	p := newPass(r.Via(fmt.Sprint(r.Members[first.member].Track.Name, "/", r.opened)))
+	p.late, p.pays, p.span = true, true, event.Range{Lo: first.Lo, Hi: first.Lo}
+	p.members = make([]standing, len(r.members))
+	p.start(min(max(first.Lo-r.margin(), r.Env.Expired()), first.Lo))
+	r.late = append(r.late, p)
+	return p
+}
+
+// assign has a pass take on the debts that lie not far ahead of it.
+func (r *rule) assign(p *pass) {
+	slices.SortStableFunc(r.debts, func(a, b debt) int { return cmp.Compare(a.Lo, b.Lo) })
+	from := max(p.front.Old, p.span.Lo)
+	for i := range r.debts {
+		d := &r.debts[i]
+		if d.Hi > from && d.Lo <= p.span.Hi+2*r.margin()+moment {
+			if !r.Lasts && kernel.Within(p.members[d.member].owed, d.Lo-1) {
+				// A verdict has said that its witness ends there, so it takes another to go on.
+				p.breaks = append(p.breaks, d.Lo)
+			}
+			p.owe(d.member, event.Range{Lo: max(d.Lo, from), Hi: d.Hi})
+			p.span.Hi, d.Hi, r.since = max(p.span.Hi, d.Hi), max(d.Lo, from), r.Env.Now()
+		}
+	}
+	r.debts = slices.DeleteFunc(r.debts, func(d debt) bool { return d.Lo == d.Hi })
+}
+
+// margin is how far a late pass must go beyond a debt, on both sides, to tell whether a stretch through it lasted.
+func (r *rule) margin() int64 {
+	if !r.Lasts {
+		return 0
+	}
+	// A proof allows for drift.
+	return int64(r.For+r.For/8) + r.mostReach()
+}
+
+// unsearched is the least label that some pass has yet to go over.
+func (r *rule) unsearched() int64 {
+	least := r.main.front.New
+	for _, d := range r.debts {
+		least = min(least, d.Lo-r.margin())
+	}
+	for _, p := range r.late {
+		if !r.done(p) {
+			least = min(least, p.front.New)
+		}
+	}
+	return least
+}

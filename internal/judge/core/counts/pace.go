@@ -1,0 +1,84 @@
+package counts
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+)
+
+// echo tells how far the foremost member had come one Patience ago.
+type echo struct {
+	label   int64
+	samples []sample
+}
+
+type sample struct {
+	at    time.Duration
+	label int64
+}
+
+// sampleEvery bounds the samples. A wait may be longer than Patience by as much.
+const sampleEvery = 50 * time.Millisecond
+
+func (e *echo) note(now time.Duration, label int64) {
+	for len(e.samples) > 0 && e.samples[0].at+timeline.Patience <= now {
+		e.label, e.samples = e.samples[0].label, e.samples[1:]
+	}
+	last := len(e.samples) - 1
+	switch {
+	case label <= e.label || last >= 0 && label <= e.samples[last].label:
+	case last >= 0 && e.samples[last].at/sampleEvery == now/sampleEvery:
+		e.samples[last] = sample{now, label}
+	default:
+		e.samples = append(e.samples, sample{now, label})
+	}
+}
+
+// observe takes in a member's watermark. A rise makes up for only as much time as it covers,
+// so a member that is saved more slowly than it happens falls behind like a silent one.
+func (m *member) observe(watermark int64, now time.Duration) {
+	if watermark > m.watermark {
+		m.currentAt += time.Duration(min(watermark-m.watermark, int64(now-m.currentAt)))
+	}
+	m.watermark = watermark
+}
+
+// goal returns how far the main pass may go.
+func (r *rule) goal() int64 {
+	now, foremost, present := r.Env.Now(), int64(column.Dawn), 0
+	for m := range r.Everyone {
+		r.members[m].observe(r.Watermark(m), now)
+		if left, gone := r.left(m); gone {
+			foremost = max(foremost, left+r.linger(r.main.reach)+1)
+		} else if r.begun(m) {
+			foremost, present = max(foremost, r.members[m].watermark), present+1
+		}
+	}
+	r.echo.note(now, foremost)
+	goal := min(foremost, r.Until)
+	for m := range r.Everyone {
+		if r.awaits(m, now) {
+			goal = min(goal, r.members[m].watermark)
+		}
+	}
+	if len(r.Patterns) > 0 && (r.Size == 0 || present < r.Size) && !r.Finished {
+		// Nothing tells of a member that has yet to report.
+		goal = min(goal, r.echo.label)
+	}
+	return goal
+}
+
+// awaits reports whether the main pass stops at a member's watermark. A count goes on without one that is late.
+func (r *rule) awaits(m int32, now time.Duration) bool {
+	member := &r.members[m]
+	if _, gone := r.left(m); gone || member.rank == unlisted && !r.begun(m) {
+		return false
+	}
+	if !r.Counts() {
+		return true
+	}
+	// Either test alone would pass good members: the first in a slow replay, and the second beside a clock that leaps.
+	late := now-member.currentAt >= timeline.Patience && member.watermark < r.echo.label
+	return !late && member.watermark >= r.main.front.Old && (r.begun(m) || !r.Finished)
+}

@@ -1,0 +1,191 @@
+package counts
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+type finding = timeline.Finding[witness]
+
+// pass goes over some time in windows, and publishes on one timeline.
+type pass struct {
+	name  string
+	front kernel.Mark
+	line  timeline.Line[witness]
+	// A late pass is over the span, and a margin on each side. Its debts lie within that, which may grow while it pays.
+	late, pays bool
+	span       event.Range
+
+	// predicate names the members at the front, unless there are none. No leaver changes it before keepsName.
+	// The timeline began with first.
+	predicate, first *verdict.Predicate
+	vacant           bool
+	keepsName        int64
+
+	// These are kept for as long as a candidate of their time waits. No witness lasts through one of the breaks.
+	members []standing
+	breaks  []int64
+
+	// current is the newest witness, and held the newest that came after its relay.
+	current, held witness
+	// reach is the newest window's. Bounds did not confirm epsilon up to declared, and offsets were relied on up to reported.
+	reach, declared, reported int64
+}
+
+// standing is what a pass knows of one member.
+type standing struct {
+	// named says that the predicate has it.
+	named bool
+	// It is in no witness while excluded. While owed, no earlier pass has seen its events.
+	excluded, owed []event.Range
+}
+
+func newPass(name string) *pass {
+	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, vacant: true}
+}
+
+func (p *pass) owes(label int64) bool {
+	return slices.ContainsFunc(p.members, func(s standing) bool { return kernel.Within(s.owed, label) })
+}
+
+func (p *pass) start(at int64) {
+	p.front.Old, p.front.New = at, at
+	p.line.Reset(at)
+}
+
+// oldest is the least label at which it may yet seek a witness.
+func (p *pass) oldest() int64 { return min(p.front.New, p.line.Oldest()) }
+
+func (p *pass) commit() {
+	if p.front.Old == p.front.New {
+		return
+	}
+	p.front.Old = p.front.New
+	oldest := p.oldest()
+	over := func(r event.Range) bool { return r.Hi < oldest }
+	for m := range p.members {
+		s := &p.members[m]
+		s.excluded, s.owed = slices.DeleteFunc(s.excluded, over), slices.DeleteFunc(s.owed, over)
+	}
+	p.breaks = slices.DeleteFunc(p.breaks, func(label int64) bool { return label < oldest })
+}
+
+// run judges a pass's window. No span goes beyond the limit.
+func (r *rule) run(w *worker, p *pass, limit int64) {
+	w.sheet = sheet{}
+	var findings []finding
+	if p.front.Old < p.front.New {
+		findings = r.find(w, p, p.front.Old, p.front.New)
+	} else if !p.line.Waits() {
+		return
+	}
+	t := &w.Turn
+	t.Predicate, t.To, t.Limit, t.Late, t.Now = p.first, p.front.New, limit, p.late, r.Env.Now()
+	t.Reach, t.Declared, t.Reported = p.reach, p.declared, p.reported
+	p.line.Run(t, r.newCourt(w, p), findings)
+}
+
+// find returns a window's findings, in order.
+func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
+	r.view(w, from, to)
+	p.reach = w.reach
+	if !clock.Confirmed(&w.hull, &w.hull, w.Trial.Epsilon) {
+		p.declared = to
+	}
+	if clock.Reported(&w.hull, &w.hull, w.Trial.Epsilon) {
+		p.reported = to
+	}
+	findings := r.appendNames(w.findings[:0], p, from, to)
+	findings = r.findDoubts(w, findings, p, from, to)
+	marked := len(findings)
+	for _, part := range r.narrow(w, from, to) {
+		r.gather(w, part.Lo, part.Hi)
+		findings = r.sweep(w, findings, r.stepsOf(w, p, part.Lo, part.Hi), part.Lo, part.Hi)
+	}
+	if marked > 0 {
+		slices.SortStableFunc(findings, func(a, b finding) int { return cmp.Compare(a.From, b.From) })
+	}
+	if !p.late && from < r.begin {
+		findings = r.hideStart(findings, from, to)
+	}
+	w.findings = findings
+	return findings
+}
+
+// hideStart leaves out the spans before all listed members have begun, unless there may be a violation for them to end.
+func (r *rule) hideStart(findings []finding, from, to int64) []finding {
+	first := slices.IndexFunc(findings, func(f finding) bool { return f.Witness.sheet != sheet{} })
+	if first >= 0 {
+		r.begin = min(r.begin, findings[first].From)
+	}
+	if from == r.begin {
+		return findings
+	}
+	return slices.Insert(findings, 0, finding{From: from, To: min(r.begin, to), Away: true})
+}
+
+// view gives the worker a view of each member that may have a spell within the reach of a window.
+func (r *rule) view(w *worker, from, to int64) {
+	w.near, w.views = w.near[:0], grown(w.views, len(r.members))
+	earliest := from - r.mostReach() - 1
+	for m := range r.Everyone {
+		if r.Marks[m].Begin < to && (len(r.Members[m].Away) == 0 || r.belongs(m, earliest, to)) {
+			w.near = append(w.near, m)
+		}
+	}
+	least := int64(0)
+	if r.Counts() && len(w.near) < max(r.Size, len(r.Processes)) {
+		// Nothing is known of a missing member's clock but the declaration.
+		least = 2 * w.Trial.Epsilon
+	}
+	w.hull, w.reach = r.ViewAll(w.Worker, w.near, w.views, from-least, to)
+	w.reach = max(w.reach, least)
+}
+
+// gather lists the terms of a part of the viewed window, member by member.
+func (r *rule) gather(w *worker, from, to int64) {
+	w.sheet, w.terms, w.sorted = sheet{from, to}, w.terms[:0], false
+	for _, m := range w.near {
+		w.terms = r.appendTerms(w, w.terms, m, from, to)
+	}
+}
+
+// stepsOf returns the steps of the gathered terms, and of all else that changes the totals in their part of a window.
+func (r *rule) stepsOf(w *worker, p *pass, from, to int64) []step {
+	steps := w.steps[:0]
+	for terms := w.terms; len(terms) > 0; {
+		n := 1
+		for n < len(terms) && terms[n].member == terms[0].member {
+			n++
+		}
+		steps, terms = r.appendSteps(w, steps, terms[:n], from, to), terms[n:]
+	}
+	during := func(time event.Range, first step, last stepKind) {
+		if time.Lo < to && from < time.Hi {
+			first.at = max(time.Lo, from)
+			steps = append(steps, first, step{at: time.Hi, member: first.member, kind: last, doubt: first.doubt})
+		}
+	}
+	for i, d := range w.doubts {
+		during(d.Range, step{member: d.member, kind: doubtBegins, doubt: int32(i)}, doubtEnds)
+	}
+	if !r.Counts() || r.Size > 0 {
+		for m, stay := range r.presence() {
+			during(stay, step{member: m, kind: joins}, leaves)
+		}
+	}
+	for _, at := range slices.Concat(w.retries, p.breaks) {
+		if from <= at && at < to {
+			steps = append(steps, step{at: at, kind: retries})
+		}
+	}
+	w.steps = steps
+	return steps
+}

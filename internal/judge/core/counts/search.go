@@ -1,0 +1,196 @@
+package counts
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/antichain"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+)
+
+// search looks among some items for a choice that weighs enough, and of which each two pass the tests well enough.
+type search struct {
+	*worker
+	// items are in the order of preference. The anchor, if there is one, must be chosen, and no other item is its member's.
+	items  []*item
+	anchor *item
+	need   int64
+	least  trial.Kind
+	// A patient search takes a pair whose result may yet change as good enough. Its caller then waits, so
+	// what is chosen in the end does not depend on how the events were batched.
+	patient bool
+	// large groups are tested as sets, and not pair by pair.
+	large bool
+	// below has a bit for each kind of result that has kept a pair apart.
+	below uint
+}
+
+func (s *search) fails(r trial.Result) bool {
+	if r.Kind >= s.least || s.patient && !r.Need.Met() {
+		return false
+	}
+	s.below |= 1 << r.Kind
+	return true
+}
+
+// choose takes the anchor, and then each member's first item, until they weigh enough. It returns nil if they do not.
+func (s *search) choose(items []*item) []*item {
+	s.round++
+	choice, need := make([]*item, 0, min(int64(len(items)), s.need)+1), s.need
+	if s.anchor != nil {
+		choice, need = append(choice, s.anchor), need-s.anchor.weight
+	}
+	for _, x := range items {
+		if need > 0 && x != s.anchor && s.chosenIn[x.member] != s.round {
+			choice, need, s.chosenIn[x.member] = append(choice, x), need-x.weight, s.round
+		}
+	}
+	if need > 0 {
+		return nil
+	}
+	return choice
+}
+
+// test returns the worst result of a choice's pairs, and some that fail if any does.
+func (s *search) test(choice []*item) (worst trial.Result, failed []trial.Pair) {
+	s.Work.Trials++
+	worst = trial.Result{Kind: trial.Proven}
+	note := func(p trial.Pair, r trial.Result) (fails bool) {
+		if fails = s.fails(r); fails {
+			failed = append(failed, p)
+		}
+		if r.Worse(worst) {
+			worst = r
+		}
+		return fails
+	}
+	if s.large {
+		s.set.Try(s.intervalsOf(choice), note)
+		return worst, failed
+	}
+	for i, x := range choice {
+		for j, y := range choice {
+			if i != j {
+				note(trial.Pair{End: i, Start: j}, s.lasted(x, y))
+			}
+		}
+	}
+	return worst, failed
+}
+
+// lasted tests whether x lasted until y began. It remembers the results that took a walk.
+func (w *worker) lasted(x, y *item) trial.Result {
+	key := [2]cited{x.cited, y.cited}
+	r, known := w.walked[key]
+	if known {
+		return r
+	}
+	walks := w.Trial.Walker.Walks
+	r = w.Trial.Lasted(&x.interval, &y.interval, true)
+	if w.Trial.Walker.Walks > walks {
+		w.walked[key] = r
+	}
+	return r
+}
+
+// leastCut is Garg and Waldecker's search for an item of every member. It begins with each one's oldest. One that
+// ended before another began did so before that member's later ones too, so it is dropped for good.
+func (s *search) leastCut() ([]*item, trial.Result) {
+	items := slices.SortedFunc(slices.Values(s.items), func(a, b *item) int {
+		return cmp.Or(cmp.Compare(a.member, b.member), cmp.Compare(a.spell, b.spell))
+	})
+	for {
+		choice := s.choose(items)
+		if choice == nil {
+			return nil, trial.Result{}
+		}
+		worst, failed := s.test(choice)
+		if len(failed) == 0 {
+			return choice, worst
+		}
+		s.round++
+		for _, p := range failed {
+			if choice[p.End] == s.anchor {
+				return nil, trial.Result{}
+			}
+			choice[p.End].droppedIn = s.round
+		}
+		items = slices.DeleteFunc(items, func(x *item) bool { return x.droppedIn == s.round })
+	}
+}
+
+// heaviest finds a choice unless each has two items that a chain of failed tests leads between. Such chains are
+// a partial order, whose heaviest antichain a maximum flow gives. A test may be dear, so only chosen items are tested.
+func (s *search) heaviest() ([]*item, trial.Result) {
+	var order *antichain.Order
+	var nodes []*item
+	for choice := s.choose(s.items); choice != nil; {
+		worst, failed := s.test(choice)
+		if len(failed) == 0 {
+			return choice, worst
+		}
+		if order == nil {
+			order, nodes = s.newOrder()
+		}
+		for _, p := range failed {
+			order.Link(choice[p.End].node, choice[p.Start].node)
+		}
+		s.round++
+		for _, node := range order.Heaviest() {
+			nodes[node.ID].keptIn = s.round
+		}
+		if s.anchor != nil && s.anchor.keptIn != s.round {
+			break
+		}
+		choice = s.choose(slices.DeleteFunc(slices.Clone(s.items), func(x *item) bool { return x.keptIn != s.round }))
+	}
+	return nil, trial.Result{}
+}
+
+// newOrder returns one in which each item precedes only its member's later ones, and the items by their IDs there.
+func (s *search) newOrder() (*antichain.Order, []*item) {
+	nodes := slices.SortedStableFunc(slices.Values(s.items), func(a, b *item) int { return cmp.Compare(a.spell, b.spell) })
+	for i, x := range nodes {
+		x.node = i
+	}
+	items := describe(nodes)
+	if s.anchor != nil {
+		items[s.anchor.node].Weight = math.MaxInt64 / 2
+	}
+	return antichain.NewOrder(items), nodes
+}
+
+func describe(items []*item) []antichain.Item {
+	described := make([]antichain.Item, len(items))
+	for i, x := range items {
+		described[i] = antichain.Item{ID: i, Owner: int(x.member), Weight: x.weight, End: x.end}
+	}
+	return described
+}
+
+// proven finds a choice of which each two provenly overlap. Lacking a proof is no order, since a short state
+// may lie inside two long ones, so it branches on the items that are in the way.
+func (s *search) proven() ([]*item, trial.Result) {
+	if s.choose(s.items) == nil {
+		return nil, trial.Result{}
+	}
+	pairwise := antichain.Search{Need: s.need, Precedes: func(end, start int) bool { return s.fails(s.lasted(s.items[end], s.items[start])) }}
+	items := describe(s.items)
+	if s.anchor != nil {
+		pairwise.Need -= s.anchor.weight
+		items = pairwise.Beside(items[slices.Index(s.items, s.anchor)], items, pairwise.Need)
+	}
+	found, ok := pairwise.Pairwise(items)
+	if !ok {
+		return nil, trial.Result{}
+	}
+	slices.SortFunc(found, func(a, b antichain.Item) int { return a.ID - b.ID })
+	choice := make([]*item, len(found))
+	for i := range found {
+		choice[i] = s.items[found[i].ID]
+	}
+	choice = s.choose(choice)
+	worst, _ := s.test(choice)
+	return choice, worst
+}

@@ -1,0 +1,233 @@
+package counts
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// The sieve bounds a group's total from above, as a step function of time. Each member's part depends on that member
+// and the reach alone, and parts add up. It tests no two intervals: that is left to the search, where the bound suffices.
+
+// term is a spell that adds to the total.
+type term struct {
+	cited
+	start, end int64
+	// weight is an upper bound.
+	weight int64
+}
+
+// step is a change of one member's part.
+type step struct {
+	at int64
+	// now is the change of its weight in force, and most that of the heaviest of its spells within the reach.
+	now, most int64
+	member    int32
+	kind      stepKind
+	// doubt is an index among the window's doubts.
+	doubt int32
+}
+
+type stepKind uint8
+
+const (
+	// opens begins a term. The zero kind only changes the weights.
+	opens stepKind = iota + 1
+	// retries is where the terms in force may make a witness that they did not before.
+	retries
+	doubtBegins
+	doubtEnds
+	joins
+	leaves
+)
+
+// coarsen rounds a weight up to so few bits that no group's total overflows.
+func (r *rule) coarsen(weight int64) int64 {
+	const kept = 40
+	return (weight-1)>>max(bits.Len64(uint64(r.need))-kept, 0) + 1
+}
+
+// weigh returns what a member's spell adds to the total.
+func (r *rule) weigh(w *worker, v *column.View, spell int) (int64, error) {
+	state, _ := v.State(spell)
+	matcher := w.Reader.Matcher(r.Index).Matcher
+	w.Work.Hits++
+	if summer, sums := matcher.(*rules.Summer); sums {
+		return summer.Weight(state)
+	}
+	holds, err := matcher.One(state)
+	if holds {
+		return 1, err
+	}
+	return 0, err
+}
+
+// appendTerms appends a member's that begin before one label, and end within the reach of another or later.
+func (r *rule) appendTerms(w *worker, terms []term, m int32, from, to int64) []term {
+	v, sums := &w.views[m], r.Sum != ""
+	first, end := v.Between(from-w.reach, to)
+	for i := first; i < end; i++ {
+		class, weight := v.Classes[i], int64(1)
+		switch {
+		case class == rules.Never || v.Starts[i+1] < from-w.reach:
+			continue
+		case class == rules.Wild:
+			// An error is among the doubts.
+			weight, _ = r.weigh(w, v, i)
+		case sums:
+			weight = class.MostWeight()
+		}
+		if weight > 0 {
+			terms = append(terms, term{cited{m, v.First + int64(i)}, v.Starts[i], v.Starts[i+1], weight})
+		}
+	}
+	return terms
+}
+
+// appendSteps appends those of one member's terms, within a window.
+func (r *rule) appendSteps(w *worker, steps []step, terms []term, from, to int64) []step {
+	add := func(at int64, s step) {
+		if s.at, s.member = max(at, from), terms[0].member; at < to {
+			steps = append(steps, s)
+		}
+	}
+	// heaviest holds the terms within the reach that no later one outweighs, oldest first.
+	w.heaviest = grown(w.heaviest, len(terms))
+	heaviest, most, now := w.heaviest[:0], int64(0), int64(0)
+	expire := func(label int64) {
+		for len(heaviest) > 0 && heaviest[0].end+w.reach < label {
+			at, rest := heaviest[0].end+w.reach+1, int64(0)
+			if heaviest = heaviest[1:]; len(heaviest) > 0 {
+				rest = heaviest[0].weight
+			}
+			add(at, step{most: rest - most})
+			most = rest
+		}
+	}
+	for i, t := range terms {
+		expire(t.start)
+		t.weight = r.coarsen(t.weight)
+		for len(heaviest) > 0 && heaviest[len(heaviest)-1].weight <= t.weight {
+			heaviest = heaviest[:len(heaviest)-1]
+		}
+		heaviest = append(heaviest, t)
+		s := step{now: t.weight - now, most: heaviest[0].weight - most}
+		if t.start >= from {
+			s.kind = opens
+		}
+		add(t.start, s)
+		now, most = t.weight, heaviest[0].weight
+		if i+1 == len(terms) || terms[i+1].start > t.end {
+			add(t.end, step{now: -now})
+			now = 0
+		}
+	}
+	expire(to)
+	return steps
+}
+
+// tally is the totals at one label.
+type tally struct {
+	now, most int64
+	// unsure is what doubtful members would add to most, if each counted in full.
+	unsure  int64
+	present int
+	// doubts counts those of each reason, and newest has the index of the last that began.
+	doubts [verdict.Relay]int
+	newest [verdict.Relay]int32
+	parts  []part
+}
+
+// part is one member's share of a tally.
+type part struct {
+	most   int64
+	doubts int
+}
+
+func (p part) unsure(full int64) int64 {
+	if p.doubts == 0 {
+		return 0
+	}
+	return max(full-p.most, 0)
+}
+
+func (t *tally) apply(s *step, doubts []doubt, full int64) {
+	p := &t.parts[s.member]
+	t.unsure -= p.unsure(full)
+	t.now, t.most, p.most = t.now+s.now, t.most+s.most, p.most+s.most
+	switch s.kind {
+	case doubtBegins:
+		p.doubts++
+		t.doubts[doubts[s.doubt].reason]++
+		t.newest[doubts[s.doubt].reason] = s.doubt
+	case doubtEnds:
+		p.doubts--
+		t.doubts[doubts[s.doubt].reason]--
+	case joins:
+		t.present++
+	case leaves:
+		t.present--
+	default:
+	}
+	t.unsure += p.unsure(full)
+}
+
+// reason returns the first for which some member is doubtful, or else that of a missing one.
+func (t *tally) reason(doubts []doubt) (verdict.Reason, string) {
+	for reason, count := range t.doubts {
+		if count > 0 {
+			return verdict.Reason(reason), doubts[t.newest[reason]].message
+		}
+	}
+	return verdict.Gap, ""
+}
+
+// sweep appends the findings of a window whose steps are given: a candidate wherever the total may suffice
+// and a term begins or ends, and uncertain time wherever it would with the doubtful members counted in full.
+func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64) []finding {
+	slices.SortFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	w.parts = append(w.parts[:0], make([]part, len(r.members))...)
+	t, full, need := tally{parts: w.parts}, r.coarsen(r.Heaviest()), r.coarsen(r.need)
+	uncertain := -1
+	for at := from; at < to; {
+		var kinds uint
+		for ; len(steps) > 0 && steps[0].at == at; steps = steps[1:] {
+			t.apply(&steps[0], w.doubts, full)
+			kinds |= 1 << steps[0].kind
+		}
+		next := to
+		if len(steps) > 0 {
+			next = min(steps[0].at, to)
+		}
+		missing := int64(max(r.Size-t.present, 0))
+		if !r.Counts() {
+			need, missing = int64(max(t.present, 1)), 0
+		}
+		if (missing > 0 || t.doubts != [verdict.Relay]int{}) && t.most+t.unsure+missing*full >= need {
+			reason, message := t.reason(w.doubts)
+			if uncertain < 0 || kinds&(1<<retries) != 0 || !goesOn(&findings[uncertain], at, reason, message) {
+				uncertain, findings = len(findings), append(findings, finding{From: at, Reason: reason, Message: message})
+			}
+			findings[uncertain].To = next
+		}
+		candidate := finding{From: at, Witness: witness{sheet: sheet{from, to}}}
+		if t.now >= need {
+			candidate.Witness.grew = kinds&(1<<opens|1<<retries) != 0
+			findings = append(findings, candidate)
+		}
+		if t.most >= need && kinds&(1<<opens) != 0 {
+			candidate.Witness.anchored = true
+			findings = append(findings, candidate)
+		}
+		at = next
+	}
+	return findings
+}
+
+func goesOn(f *finding, at int64, reason verdict.Reason, message string) bool {
+	return f.To == at && f.Reason == reason && f.Message == message
+}

@@ -1,0 +1,59 @@
+package counts
+
+import (
+	"iter"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// trace is what follows from knowing all the events. Until then, its extent is all of time.
+type trace struct {
+	// extent runs from the first event of any member to the last.
+	extent event.Range
+	// limit is where the spans stop.
+	limit int64
+}
+
+// measure returns the trace. Its spans stop at the first final event of a member that has not left,
+// but a count goes on without one that breaks off well before the rest.
+func (r *rule) measure() trace {
+	if !r.Finished {
+		return trace{event.Range{Lo: column.Dawn, Hi: column.Dusk}, r.Until}
+	}
+	t := trace{event.Range{Lo: column.Dusk, Hi: column.Dawn}, r.Until}
+	for m := range r.active(column.Dawn) {
+		t.extent = event.Range{Lo: min(t.extent.Lo, r.Marks[m].Begin), Hi: max(t.extent.Hi, r.Marks[m].Limit)}
+	}
+	for m := range r.active(column.Dawn) {
+		switch final := r.Marks[m].Limit; {
+		case r.Members[m].Absent() != nil:
+		case !r.Counts() || final >= t.extent.Hi-moment || r.Env.Reader().Closed(r.Members[m].Track):
+			t.limit = min(t.limit, final)
+		default:
+			t.limit = min(t.limit, t.extent.Hi)
+		}
+	}
+	return t
+}
+
+// presence yields the stays that make up a group's number. No real trace's members all begin or end at one instant,
+// so there a count lacks none that does so within a moment of the first or the last.
+func (r *rule) presence() iter.Seq2[int32, event.Range] {
+	return func(yield func(int32, event.Range) bool) {
+		lenient := r.Counts() && r.Finished
+		for m := range r.Everyone {
+			for stay := range r.stays(m) {
+				if lenient && stay.Lo == r.Marks[m].Begin && stay.Lo <= r.trace.extent.Lo+moment {
+					stay.Lo = column.Dawn
+				}
+				if lenient && stay.Hi == r.Marks[m].Limit && stay.Hi >= r.trace.extent.Hi-moment {
+					stay.Hi = column.Dusk
+				}
+				if !yield(m, stay) {
+					return
+				}
+			}
+		}
+	}
+}
