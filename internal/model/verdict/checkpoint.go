@@ -8,7 +8,7 @@ import (
 
 // Visit saves or restores a verdict that a judge holds back, but for its predicate.
 func (v *Verdict) Visit(c *serial.Codec) {
-	c.Bools(&v.Proven, &v.Measured, &v.Estimated, &v.Folded, &v.Ended, &v.Margins.Known, &v.Margins.Whole)
+	c.Bools(&v.Proven, &v.Measured, &v.Reported, &v.Estimated, &v.Folded, &v.Ended, &v.Margins.Known, &v.Margins.Whole)
 	serial.Ints(c, (*uint8)(&v.Status), (*uint8)(&v.Reason))
 	serial.Ints(c, &v.From, &v.To, &v.Overlap, &v.Held.Lo, &v.Held.Hi, &v.Since, &v.Until)
 	for i := range v.Margins.Grains {

@@ -76,8 +76,10 @@ type Delivery struct {
 	// Restore is how many frames come between two restores, or 0.
 	Restore int
 	// Count, if set, is the only rule.
-	Count  *oracle.Count
-	Config core.Config
+	Count *oracle.Count
+	// Lasting, if set, gives every rule a `for`.
+	Lasting *oracle.Lasting
+	Config  core.Config
 }
 
 // Draw generates an execution and its delivery.
@@ -154,7 +156,7 @@ func (d Delivery) Judge(t *testing.T, x *oracle.Execution) []verdict.Verdict {
 	if d.Count != nil {
 		source = d.Count.RulesOf(x, x.Eras[0])
 	}
-	r := NewRig(t, string(source), d.Config)
+	r := NewRig(t, string(d.Lasting.Rewrite(source)), d.Config)
 	for i, f := range d.Frames(x) {
 		r.Save(f)
 		if r.Tick(d.Tick); d.Restore > 0 && i%d.Restore == 0 {
@@ -216,7 +218,10 @@ func shrink(t *testing.T, script oracle.Script, d Delivery, holds Property, kind
 func Agrees(t *testing.T, x *oracle.Execution, d Delivery) ([]oracle.Finding, []verdict.Verdict) {
 	verdicts, late := d.Judge(t, x), d.Tick > 100*time.Microsecond
 	x.Doubting = true
-	if d.Count != nil {
+	switch {
+	case d.Lasting != nil:
+		return d.Lasting.Audit(x, verdicts, late), verdicts
+	case d.Count != nil:
 		return d.Count.Audit(x, verdicts, late), verdicts
 	}
 	return x.Audit(verdicts, late), verdicts

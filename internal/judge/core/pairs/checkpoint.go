@@ -20,7 +20,7 @@ func (r *pairRule) Visit(c *serial.Codec) {
 }
 
 func (r *pairRule) saveEdge(c *serial.Codec, e *edge) {
-	serial.Ints(c, &e.declared)
+	serial.Ints(c, &e.declared, &e.reach)
 	serial.Optional(c, &e.line, func(l *timeline.Line[pair]) {
 		l.Visit(c, r.Env.Reader(), e.predicate, func(w *pair) {
 			serial.Ints(c, &w.a, &w.b)

@@ -38,6 +38,7 @@ type edge struct {
 	flipped, busy, waits bool
 	// declared is the label up to which bounds did not confirm epsilon.
 	declared int64
+	reach    int64
 	wait     timeline.Wait
 	// line is nil while it is idle.
 	line      *timeline.Line[pair]
@@ -231,6 +232,9 @@ func (r *pairRule) visit(w *worker, owner int32, e *edge) {
 	t := &w.Turn
 	t.Predicate, t.To, t.Limit, t.Declared, t.Now = e.predicate, to, limit, e.declared, r.Env.Now()
 	w.court.a, w.court.b, w.court.flipped = r.Members[owner].Track, r.Members[e.partner].Track, e.flipped
+	if r.Lasts {
+		t.Reach = e.reach
+	}
 	e.line.Run(t, &w.court, w.findings)
 	if e.busy, e.waits, e.wait = e.line.Busy(), e.line.Waits(), e.line.Wait(); e.line.Idle(max(begin, timeline.Second(to))) {
 		w.lines, e.line = append(w.lines, e.line), nil
@@ -263,6 +267,7 @@ func (r *pairRule) find(w *worker, a, b *kernel.Member, e *edge, from, to int64)
 		w.Reader.View(b.Track, b.Slot, from-window.Reach, to, &w.b)
 		window.Reach = max(window.Reach, clock.Reach(w.a.Hull, w.b.Hull, epsilon, w.Trial.Refute))
 	}
+	e.reach = window.Reach
 	if !clock.Confirmed(w.a.Hull, w.b.Hull, epsilon) {
 		e.declared = to
 	}

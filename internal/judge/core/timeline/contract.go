@@ -52,6 +52,7 @@ type Finding[W any] struct {
 type Court[W any] interface {
 	// Try tests a candidate, and may complete its witness. Unless it is patient, it settles for the best that is saved.
 	// The intervals are in the order of the predicate's processes, and are valid until the next call.
+	// Under `for`, one that has passed may have to wait for the witness before it, and is then tried again.
 	Try(f *Finding[W], patient bool) (trial.Result, []*column.Interval)
 	// End returns the label at which the first of a witness's spells ends, and whether that may grow.
 	End(w *W) (label int64, grows bool)
@@ -95,12 +96,32 @@ type Terms struct {
 	MaxSilence time.Duration
 	// Suffix ends the names of late verdicts, and keeps those of different versions apart.
 	Suffix string
-	// Until is the label at which the version ends, or Dusk. GoesOn reports whether the next one has a predicate too.
-	Until  int64
-	GoesOn func(*verdict.Predicate) bool
+	// Since is the label at which the version takes over from another, or Dawn. Until is where it ends, or Dusk.
+	// GoesOn reports whether the next one has a predicate too.
+	Since, Until int64
+	GoesOn       func(*verdict.Predicate) bool
 	// Violations that begin within Storm may fold. So may unlikely ones within Drizzle.
 	Storm, Drizzle event.Range
+	// Stretches says that the rule has `for`. Its condition must hold for Length, which clocks may mistake by Drift.
+	Stretches     bool
+	Length, Drift int64
+	Form          Form
+	// Serves reports whether a state can take the place of one that a witness has.
+	Serves func(r *column.Reader, state, cited event.State) bool
 }
+
+// Form says which witnesses a kernel gives.
+type Form uint8
+
+// The forms.
+const (
+	// Pair gives every one.
+	Pair Form = iota
+	// All gives enough to cover their time, and each has every member.
+	All
+	// Count gives as many, and each has some of the members.
+	Count
+)
 
 // Via returns the name of a rule's late verdicts. Each cause has its own, so that each name has an order.
 func (t *Terms) Via(rule, cause string) string { return rule + verdict.Via + cause + t.Suffix }

@@ -19,17 +19,26 @@ func (f *Finding[W]) relay() string { return f.wait.Need.Stream.Process }
 
 // postpone publishes that a candidate is undecided, and keeps it to be tried again.
 func (l *Line[W]) postpone(t *Turn, f *Finding[W], intervals []*column.Interval) {
+	describeDoubt(t, t.Out.add(nil, verdict.Uncertain, f.From, f.From+1), f, intervals)
+	l.postponeKept(t, f, t.Out.takeBack())
+}
+
+func describeDoubt[W any](t *Turn, v *verdict.Verdict, f *Finding[W], intervals []*column.Interval) {
+	v.Reason, v.Message = verdict.Relay, f.relay()
+	t.Out.cite(v, intervals)
+}
+
+func (l *Line[W]) postponeKept(t *Turn, f *Finding[W], kept *verdict.Verdict) {
 	if !t.Late {
-		v := l.add(t, verdict.Uncertain, f.From, f.From+1)
-		v.Reason, v.Message, l.cursor = verdict.Relay, f.relay(), max(l.cursor, v.To)
-		t.Out.cite(v, intervals)
+		l.put(t, kept)
+		l.cursor = max(l.cursor, kept.To)
 	}
 	l.hold(t, l.predicate(t.Predicate), f)
 }
 
 // hold keeps a candidate under the name PARENT/via/RELAY, unless its relay's event can no longer be saved.
 func (l *Line[W]) hold(t *Turn, parent *verdict.Predicate, f *Finding[W]) {
-	if f.wait.Need.Met() || t.Terms.Finished {
+	if f.wait.Need.Stream.Saved < f.wait.Need.Seq && (f.wait.Need.Met() || t.Terms.Finished) {
 		return
 	}
 	rule := t.Terms.Via(parent.Rule, f.relay())
@@ -68,7 +77,8 @@ func (l *Line[W]) retry(t *Turn, c Court[W], p *verdict.Predicate, f *Finding[W]
 	case result.Kind >= trial.Possible:
 		v := t.Out.add(p, verdict.Violated, f.From, 0)
 		describe(t, c, v, f, intervals)
-		v.Until = lateEnd(t, c, f)
+		// The witness of a stretch proves nothing of its length.
+		v.Until, v.Proven = lateEnd(t, c, f), v.Proven && t.Terms.Length == 0
 	case result.Need.Met():
 	case f.relay() != relay:
 		l.hold(t, p, f)

@@ -11,6 +11,13 @@ type Out struct {
 	// Found lists the violations, whether or not they were folded.
 	Found     []Found
 	intervals []verdict.Interval
+
+	// The rest is scratch memory.
+	parts, later []Part
+	links        []link
+	changed      []int
+	points       []column.Point
+	interval     column.Interval
 }
 
 // Found is what the rate of violations needs to know of one.

@@ -10,7 +10,9 @@ import (
 )
 
 // Waits reports whether it must run when other processes' events are saved, or time passes.
-func (l *Line[W]) Waits() bool { return len(l.queue) > 0 || len(l.late) > 0 || l.fold != nil }
+func (l *Line[W]) Waits() bool {
+	return len(l.queue) > 0 || len(l.late) > 0 || l.fold != nil || l.lasting.due() < math.MaxInt64
+}
 
 // Wait is what a line waits for.
 type Wait struct {
@@ -20,7 +22,7 @@ type Wait struct {
 
 // Wait returns what must happen before a line that Waits has anything to do, unless it gets a window.
 func (l *Line[W]) Wait() Wait {
-	w := Wait{due: math.MaxInt64}
+	w := Wait{due: l.lasting.due()}
 	if l.fold != nil {
 		w.due = l.fold.due
 	}
@@ -53,6 +55,13 @@ func (l *Line[W]) heads(visit func(*Finding[W])) {
 func (l *Line[W]) Oldest() int64 {
 	oldest := int64(column.Dusk)
 	l.heads(func(f *Finding[W]) { oldest = min(oldest, f.From) })
+	if l.lasting != nil {
+		for _, e := range l.lasting.pending {
+			if e.undecided != nil {
+				oldest = min(oldest, e.from)
+			}
+		}
+	}
 	return oldest
 }
 
@@ -78,6 +87,7 @@ type Need struct {
 // Status returns that of the line of a predicate.
 func (l *Line[W]) Status(p *verdict.Predicate) Status {
 	s := Status{Predicate: l.predicate(p), Published: l.cursor, Oldest: l.Oldest(), Holds: len(l.queue) > 0 || l.fold != nil}
+	s.Holds = s.Holds || l.lasting != nil && len(l.lasting.pending) > 0
 	add := func(f *Finding[W]) {
 		if !f.wait.Need.Met() {
 			s.Needs = append(s.Needs, Need{f.wait.Need, f.From, f.Late})

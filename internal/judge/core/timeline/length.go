@@ -1,0 +1,245 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// start says when a witness began, and needs no page.
+type start struct {
+	// points has the last few of its opening events, the latest first. The others came at most margin after that one.
+	points []column.Point
+	margin int64
+	// vague says that nothing proves this margin.
+	vague bool
+}
+
+const mostPoints = 4
+
+// startOf returns that of a witness which is found at a label.
+func startOf(t *Turn, intervals []*column.Interval, label int64) start {
+	well := label - clock.MostReach(t.Judge.Epsilon)
+	points := t.Out.points[:0]
+	for _, x := range intervals {
+		p := x.Open
+		if p.Label() < well {
+			// A start of long ago may share no reference with what is to come, and any later event will do.
+			p = eventBefore(t, x, well)
+		}
+		points = append(points, p)
+	}
+	t.Out.points = points
+	return newStart(t, points)
+}
+
+func eventBefore(t *Turn, x *column.Interval, label int64) column.Point {
+	for p := range t.Judge.Reader.Around(x, label, label) {
+		return *p
+	}
+	return x.Open
+}
+
+func newStart(t *Turn, points []column.Point) (s start) {
+	slices.SortStableFunc(points, func(a, b column.Point) int { return cmp.Compare(b.Label(), a.Label()) })
+	n := min(len(points), mostPoints)
+	for i := range points[n:] {
+		before, basis := least(t, &points[n+i], &points[0])
+		s.margin, s.vague = max(s.margin, -before), s.vague || basis == clock.None
+	}
+	s.points = make([]column.Point, n)
+	for i := range n {
+		s.points[i] = detach(points[i])
+	}
+	return s
+}
+
+// detach returns a point that outlasts its page.
+func detach(p column.Point) column.Point {
+	p.Clock = new(*p.Clock)
+	return p
+}
+
+// elapsed bounds the time from one event to another but for drift, and says on what the low end rests.
+// Epsilon counts even between two events of one process, since a clock that nothing measures may wander that far.
+func elapsed(t *Turn, from, to *column.Point) (event.Range, clock.Basis) {
+	skew, basis := clock.Difference(to.Clock, from.Clock, t.Judge.Epsilon)
+	lead := to.Time - from.Time
+	return event.Range{Lo: max(lead-skew.Hi, column.Dawn), Hi: min(lead-skew.Lo, -column.Dawn)}, basis
+}
+
+func least(t *Turn, from, to *column.Point) (int64, clock.Basis) {
+	r, basis := elapsed(t, from, to)
+	return r.Lo, basis
+}
+
+func most(t *Turn, from, to *column.Point) int64 {
+	r, _ := elapsed(t, from, to)
+	return r.Hi
+}
+
+// until returns the time that has surely passed from the start to an event, and on what that rests.
+func (s *start) until(t *Turn, p *column.Point) (int64, clock.Basis) {
+	if s.vague {
+		return 0, clock.None
+	}
+	length, basis := least(t, &s.points[0], p)
+	length -= s.margin
+	for i := range s.points[1:] {
+		other, otherBasis := least(t, &s.points[1+i], p)
+		length, basis = min(length, other), min(basis, otherBasis)
+	}
+	return length, basis
+}
+
+// mostStarts bounds a stretch's starts. With more, it is measured by its labels alone.
+const mostStarts = 8
+
+// allowFor notes that the stretch may have begun with another witness than its first.
+func (s *stretch) allowFor(t *Turn, other start) {
+	same := func(known start) bool {
+		return slices.EqualFunc(known.points, other.points, func(p, q column.Point) bool { return p.Stream == q.Stream && p.Seq == q.Seq })
+	}
+	if len(s.starts) < mostStarts && most(t, &other.points[0], &s.starts[0].points[0]) > 0 && !slices.ContainsFunc(s.starts, same) {
+		s.starts = append(s.starts, other)
+	}
+}
+
+// mayPrecede reports whether it may have come some time before each of some events.
+func (s *start) mayPrecede(t *Turn, ends []column.Point, by int64) bool {
+	for i := range ends {
+		for j := range s.points {
+			if most(t, &s.points[j], &ends[i]) < by {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// chain is witnesses of which each surely began before the one before it had ended.
+// So the condition held from the first one's start to the last one's end.
+type chain struct {
+	from  int64
+	start start
+	// waypoint, if set, came at least banked after the start, and was noted at a label. It carries a proof over
+	// a change of the clocks' references.
+	waypoint *column.Point
+	banked   int64
+	basis    clock.Basis
+	noted    int64
+}
+
+// until returns the time that has surely passed from its start to an event, and on what that rests.
+func (c *chain) until(t *Turn, p *column.Point) (int64, clock.Basis) {
+	length, basis := c.start.until(t, p)
+	if basis != clock.None || c.waypoint == nil {
+		return length, basis
+	}
+	length, basis = least(t, c.waypoint, p)
+	if basis == clock.None && p.Stream == c.waypoint.Stream && p.Seq >= c.waypoint.Seq {
+		return c.banked, c.basis
+	}
+	return c.banked + length, min(basis, c.basis)
+}
+
+// measure takes a tip's stretch as far as the tip lasts, or up to a label.
+func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
+	s, end := k.stretch, min(k.end, reached)
+	s.end, s.reach = max(s.end, end), max(s.reach, t.Reach)
+	if end-k.chain.from > s.sure.Width() {
+		s.sure = event.Range{Lo: k.chain.from, Hi: end}
+	}
+	if s.proven {
+		return
+	}
+	if end-s.from >= t.Terms.Length {
+		s.lengthen(t.Now + Patience)
+	}
+	if end-k.chain.from >= t.Terms.Length {
+		k.prove(t, c, end)
+	}
+	if !s.proven && end-k.chain.noted >= int64(time.Second) {
+		k.noteWaypoint(t, c, end)
+	}
+}
+
+// mayHaveLasted reports whether some timing makes the stretch long enough by the end of a tip.
+func (k *tip[W]) mayHaveLasted(t *Turn, c Court[W], reached int64) bool {
+	s, need := k.stretch, t.Terms.Length-t.Terms.Drift
+	byLabels := k.end-s.from+s.reach >= need
+	switch {
+	case t.Terms.Form == Count, len(s.starts) == mostStarts:
+		// A witness that is not known here may have begun or ended it.
+		return byLabels
+	case t.Terms.Form == All && !byLabels:
+		// The witness may end before its intervals do, as at a change of members.
+		return false
+	}
+	o := t.Out
+	o.parts, o.points = c.Parts(&k.witness, o.parts[:0]), o.points[:0]
+	for _, part := range o.parts {
+		// Whether a later end is saved yet depends on the batches.
+		if end, closed := t.Judge.Reader.End(part.Track, part.Last); closed && end <= min(reached, k.end+t.Judge.Epsilon) {
+			t.Judge.Reader.Interval(part.Track, part.Last, &o.interval)
+			o.points = append(o.points, o.interval.Close)
+		}
+	}
+	return slices.ContainsFunc(s.starts, func(first start) bool { return first.mayPrecede(t, o.points, need) })
+}
+
+// prove seeks, for each member of a tip, an event that surely came long enough after its chain began.
+func (k *tip[W]) prove(t *Turn, c Court[W], end int64) {
+	s, o, weakest := k.stretch, t.Out, clock.ByBounds
+	o.parts = c.Parts(&k.witness, o.parts[:0])
+	for _, part := range o.parts {
+		t.Judge.Reader.Interval(part.Track, part.Last, &o.interval)
+		if o.interval.Close.Clock.Traits&(clock.Measured|clock.Credible|clock.History) == 0 {
+			// A clock that nothing measures will prove no length, so the verdict need not wait.
+			if t.Terms.Length > 0 {
+				s.due = t.Now
+			}
+			return
+		}
+		basis := k.chain.lasted(t, &o.interval, end)
+		if basis == clock.None {
+			return
+		}
+		weakest = min(weakest, basis)
+	}
+	s.proven, s.basis = true, weakest
+}
+
+// lasted returns the basis on which one of an interval's events came long enough after the start, or None.
+// It tries none past the first after a label, since whether those are saved depends on the batches.
+func (c *chain) lasted(t *Turn, x *column.Interval, label int64) clock.Basis {
+	from := max(c.from+t.Terms.Length, label-clock.MostReach(t.Judge.Epsilon))
+	for p := range t.Judge.Reader.Around(x, from, label) {
+		length, basis := c.until(t, p)
+		if basis != clock.None && length > t.Terms.Length+t.Terms.Drift {
+			return basis
+		}
+	}
+	return clock.None
+}
+
+// noteWaypoint banks the time that the chain has proven. If its start proves nothing any more, it starts again.
+func (k *tip[W]) noteWaypoint(t *Turn, c Court[W], label int64) {
+	o := t.Out
+	o.parts, o.points = c.Parts(&k.witness, o.parts[:0]), o.points[:0]
+	for _, part := range o.parts {
+		t.Judge.Reader.Interval(part.Track, part.Last, &o.interval)
+		o.points = append(o.points, eventBefore(t, &o.interval, label))
+	}
+	p := detach(o.points[0])
+	length, basis := k.chain.until(t, &p)
+	if basis == clock.None {
+		k.chain = chain{from: label, start: newStart(t, o.points), noted: label}
+		return
+	}
+	k.chain.waypoint, k.chain.banked, k.chain.basis, k.chain.noted = &p, length, basis, label
+}

@@ -1,0 +1,128 @@
+package timeline
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+)
+
+// link says that the condition may have held unbroken from a tip to a new witness.
+type link struct {
+	tip int
+	// sure says that it did, and follows that none of the new witness's spells is older than the tip's.
+	sure, follows bool
+}
+
+// mostTests bounds the comparisons of two witnesses. Beyond it they are taken to be linked, but not surely.
+const mostTests = 1 << 16
+
+// link lists the tips that a witness continues, and names an event that may change that.
+func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) (links []link, need cause.Need) {
+	if f.Breaks {
+		return nil, need
+	}
+	o := t.Out
+	o.later, o.links = c.Parts(&f.Witness, o.later[:0]), o.links[:0]
+	for i := range g.tips {
+		o.parts = c.Parts(&g.tips[i].witness, o.parts[:0])
+		result, follows := compare(t, o.parts, o.later, intervals)
+		// Some member that neither cites may have stood in for one of a count's.
+		if result.Kind == trial.Refuted && t.Terms.Form != Count {
+			continue
+		}
+		o.links = append(o.links, link{i, result.Kind == trial.Proven, follows})
+		// A stretch that is proven need only know whether it goes on.
+		if need.Met() && (result.Kind <= trial.Possible || !g.tips[i].stretch.proven) {
+			need = result.Need
+		}
+	}
+	return o.links, need
+}
+
+// compare tests whether the later of two witnesses began before the earlier one ended. It may overwrite the earlier.
+//
+// Spells that follow each other and are alike to the rule count as one. So only the members whose states have changed
+// for the rule need be tested, and a condition is proven to last however often other fields change.
+func compare(t *Turn, earlier, later []Part, intervals []*column.Interval) (result trial.Result, follows bool) {
+	o, places := t.Out, places{parts: earlier}
+	result, follows, o.changed = trial.Result{Kind: trial.Proven}, true, o.changed[:0]
+	for i, y := range later {
+		switch x := places.find(y.Track, i); {
+		case x == nil:
+			o.changed = append(o.changed, i)
+		case y.First < x.First-1 && t.Terms.Form == Pair:
+			return trial.Result{Kind: trial.Refuted}, false
+		case y.First <= x.First:
+			follows = follows && y.First == x.First
+		case alike(t, x, y.First):
+			x.Last = max(x.Last, y.Last)
+		case y.First <= x.Last+1:
+			o.changed = append(o.changed, i)
+		default:
+			return trial.Result{Kind: trial.Refuted}, false
+		}
+	}
+	if len(o.changed)*len(earlier) > mostTests {
+		return trial.Result{Kind: trial.Possible}, false
+	}
+	for _, i := range o.changed {
+		for _, x := range earlier {
+			if x.Track == later[i].Track {
+				continue
+			}
+			t.Judge.Reader.Interval(x.Track, x.Last, &o.interval)
+			r := t.Judge.Lasted(&o.interval, intervals[i], true)
+			if r.Kind == trial.Refuted {
+				return r, false
+			}
+			if r.Worse(result) {
+				result = r
+			}
+		}
+	}
+	return result, follows
+}
+
+// alike reports whether all of a track's spells from a part's first to a later one are the same to the rule.
+func alike(t *Turn, from *Part, to int64) bool {
+	r := t.Judge.Reader
+	spell := from.First
+	if t.Terms.Form == All {
+		// These are all true, and the first may have expired.
+		spell = from.Last
+	}
+	if !r.Keeps(from.Track, spell) {
+		return false
+	}
+	last, _ := r.State(from.Track, to)
+	for ; spell < to; spell++ {
+		state, known := r.State(from.Track, spell)
+		if !known || !t.Terms.Serves(r, state, last) {
+			return false
+		}
+	}
+	return true
+}
+
+// places finds a witness's part by its track.
+type places struct {
+	parts   []Part
+	byTrack map[*column.Track]int
+}
+
+// find tries a hint first, since two witnesses mostly have the same members in the same order.
+func (p *places) find(track *column.Track, hint int) *Part {
+	if hint < len(p.parts) && p.parts[hint].Track == track {
+		return &p.parts[hint]
+	}
+	if p.byTrack == nil {
+		p.byTrack = make(map[*column.Track]int, len(p.parts))
+		for i, part := range p.parts {
+			p.byTrack[part.Track] = i
+		}
+	}
+	if i, found := p.byTrack[track]; found {
+		return &p.parts[i]
+	}
+	return nil
+}

@@ -1,0 +1,243 @@
+package timeline
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// entry is something that waits behind a stretch whose length is not known. It is a stretch's start, an end, or a layer on some time.
+type entry[W any] struct {
+	from, to int64
+	layer    layer
+	message  string
+	ends     bool
+	next     *verdict.Predicate
+
+	stretch *stretch
+	// verdict cites the stretch's first witness. While each one lacks a relay, undecided is the first.
+	verdict   *verdict.Verdict
+	undecided *Finding[W]
+}
+
+// mostPending bounds the entries. Past it doubts are joined, and the oldest stretch is uncertain if it is not yet long.
+const mostPending = 256
+
+// cite gives a stretch a verdict for its newest witness, unless it has as good a one.
+func (g *lasting[W]) cite(t *Turn, c Court[W], s *stretch, f *Finding[W], intervals []*column.Interval) {
+	e := entry[W]{from: f.From, layer: violated, stretch: s}
+	if f.wait.Kind < trial.Possible {
+		e.layer = relayed
+	}
+	if s.cites <= e.layer {
+		return
+	}
+	if e.layer == relayed {
+		e.undecided = new(*f)
+		describeDoubt(t, t.Out.add(nil, verdict.Uncertain, f.From, f.From+1), f, intervals)
+	} else {
+		describe(t, c, t.Out.add(nil, verdict.Violated, f.From, 0), f, intervals)
+	}
+	e.verdict = t.Out.takeBack()
+	i := g.newest(s)
+	if s.cites == relayed && i >= 0 {
+		e.from = g.pending[i].from
+		g.pending[i] = e
+	} else {
+		g.pending = append(g.pending, e)
+	}
+	s.cites = e.layer
+}
+
+// newest returns the index of a stretch's last entry, or -1.
+func (g *lasting[W]) newest(s *stretch) int {
+	for i := range slices.Backward(g.pending) {
+		if g.pending[i].stretch == s {
+			return i
+		}
+	}
+	return -1
+}
+
+// addLayer queues a layer on some time.
+func (g *lasting[W]) addLayer(by layer, message string, from, to int64) {
+	full := len(g.pending) >= mostPending && by != away
+	for i := range slices.Backward(g.pending) {
+		e := &g.pending[i]
+		if e.stretch == nil && !e.ends && e.layer == by && (full || e.message == message && e.from <= from && from <= e.to) {
+			e.to = max(e.to, to)
+			return
+		}
+		if e.ends || !full && i < len(g.pending)-int(layers) {
+			break
+		}
+	}
+	g.pending = append(g.pending, entry[W]{from: from, to: to, layer: by, message: message})
+}
+
+// outcome returns the layer as which a stretch is published, or layers if it is clear. It reports whether that is known yet.
+func (s *stretch) outcome(t *Turn) (layer, bool) {
+	// A trace has no deadline.
+	overdue := t.Now >= s.due && !t.Terms.Finished
+	switch {
+	case s.long && s.fresh:
+		// No later verdict says when a late one ends, so it must know that itself.
+		return violated, !s.open || overdue || s.proven && !t.Late
+	case s.open:
+		return layers, false
+	case s.long:
+		return layers, true
+	}
+	return s.excuse, s.excuse != layers || !s.linked
+}
+
+// release publishes the entries that are decided. It returns the label up to which spans may follow.
+func (l *Line[W]) release(t *Turn) int64 {
+	g := l.lasting
+	g.pending = slices.DeleteFunc(g.pending, func(e entry[W]) bool {
+		if e.stretch == nil {
+			return false
+		}
+		by, known := e.stretch.outcome(t)
+		return known && by == layers
+	})
+	limit := l.showStretches(t)
+	for len(g.pending) > 0 && g.pending[0].from <= limit && l.publish(t, &g.pending[0]) {
+		g.pending = slices.Delete(g.pending, 0, 1)
+		limit = l.showStretches(t)
+	}
+	g.stretches = slices.DeleteFunc(g.stretches, func(s *stretch) bool { return !s.open && g.newest(s) < 0 })
+	if len(g.pending) > 0 {
+		return min(limit, g.pending[0].from)
+	}
+	return limit
+}
+
+// showStretches covers the time that published stretches have gained. It returns the first label from which one may go on.
+func (l *Line[W]) showStretches(t *Turn) int64 {
+	limit := int64(column.Dusk)
+	for _, s := range l.lasting.stretches {
+		if s.shown == layers {
+			continue
+		}
+		l.until[s.shown] = max(l.until[s.shown], s.end)
+		if s.proven && s.unproven != nil {
+			l.confirm(t, s)
+		}
+		if s.open {
+			limit = min(limit, s.end)
+		} else if l.lasting.newest(s) < 0 {
+			l.noteHeld(s, s.end)
+		}
+	}
+	return limit
+}
+
+// publish reports whether an entry is done with.
+func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
+	if e.ends {
+		for _, s := range l.lasting.stretches {
+			l.noteHeld(s, min(s.end, e.from))
+		}
+		l.rename(t, e.from, e.next)
+		return true
+	}
+	s := e.stretch
+	if s == nil {
+		l.cover(t, e.layer, e.message, e.from, e.to)
+		return true
+	}
+	by, known := s.outcome(t)
+	if !known && (len(l.lasting.pending) <= 2*mostPending || s.open && &l.lasting.pending[l.lasting.newest(s)] == e) {
+		return false
+	}
+	message := s.message
+	switch {
+	case by == layers:
+		by = gap
+	case by == violated && e.layer == relayed:
+		by, message = relayed, e.verdict.Message
+		l.advance(t, e.from)
+		l.postponeKept(t, e.undecided, e.verdict)
+	case by == violated:
+		message = ""
+		l.advance(t, e.from)
+		l.publishStretch(t, s, e)
+	}
+	l.cover(t, by, message, e.from, s.end)
+	s.shown, s.since = by, e.from
+	return true
+}
+
+func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
+	v := s.complete(t, e.verdict, e.from)
+	if t.Late {
+		v.Until = s.end
+	}
+	l.put(t, v)
+	l.violate(t, e.from)
+	if s.unproven = nil; !s.proven && !t.Late {
+		s.unproven = v
+	}
+}
+
+// complete returns the verdict of a stretch, given that of its first witness.
+func (s *stretch) complete(t *Turn, first *verdict.Verdict, from int64) *verdict.Verdict {
+	v, timing := new(*first), first.Timing()
+	v.From, v.Proven = from, s.proven
+	if s.proven && s.basis != clock.ByBounds {
+		v.Measured, v.Reported = false, s.basis == clock.ByOffsets
+	}
+	if v.Estimated && t.Terms.Length > 0 {
+		// How much more than that is known by now depends on the batches.
+		v.Overlap = min(s.end-s.from, t.Terms.Length)
+	}
+	if v.Estimated && s.proven {
+		v.Overlap = max(v.Overlap, t.Terms.Length, 1)
+	}
+	timing.End, timing.Whole = event.Range{Lo: from, Hi: event.MaxTime}, false
+	v.SetTiming(&timing)
+	return v
+}
+
+// confirm publishes a proof that has come after its stretch's verdict.
+func (l *Line[W]) confirm(t *Turn, s *stretch) {
+	first, g, own := s.unproven, l.lasting, l.predicate(t.Predicate)
+	s.unproven = nil
+	if first.From < g.confirmed {
+		return
+	}
+	g.confirmed = first.From
+	v := t.Out.add(nil, verdict.Violated, 0, 0)
+	*v = *s.complete(t, first, first.From)
+	v.Predicate = Named(own.Rule+verdict.Via+verdict.LateProof, own.Processes, own.Epsilon)
+}
+
+// noteHeld has the next verdict say for how long a proven stretch surely held, unless that was all its time up to a label.
+func (l *Line[W]) noteHeld(s *stretch, end int64) {
+	if s.shown != violated || !s.proven || s.since >= end || s.sure.Lo <= s.since+s.reach && s.sure.Hi >= end-s.reach {
+		return
+	}
+	lo := min(max(s.sure.Lo+s.reach, s.since), end)
+	l.held, s.since = event.Range{Lo: lo, Hi: max(lo, min(s.sure.Hi-s.reach, end))}, end
+}
+
+// due returns when the wait for a stretch's proof ends, or a time that never comes.
+func (g *lasting[W]) due() time.Duration {
+	due := time.Duration(math.MaxInt64)
+	if g == nil {
+		return due
+	}
+	for _, e := range g.pending {
+		if s := e.stretch; s != nil && s.long && s.fresh && s.open {
+			due = min(due, s.due)
+		}
+	}
+	return due
+}

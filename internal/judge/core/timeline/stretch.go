@@ -1,0 +1,311 @@
+package timeline
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// lasting is the stage of a line under `for`. It joins witnesses into stretches, and holds back what is found until
+// their lengths are known. It keeps no more of a stretch than its start and its newest witnesses, so history may expire.
+type lasting[W any] struct {
+	// tips has the witnesses that a later one may still follow, oldest first.
+	tips      []tip[W]
+	stretches []*stretch
+	// pending is what waits to be published, in order.
+	pending []entry[W]
+	doubt   *doubtRun
+	// reached is the label before which all findings are in.
+	reached int64
+	// confirmed is the From of the newest late proof.
+	confirmed int64
+}
+
+// mostTips bounds those of a group, whose witnesses are large.
+const mostTips = 4
+
+type tip[W any] struct {
+	witness W
+	end     int64
+	grows   bool
+	stretch *stretch
+	chain   chain
+}
+
+// stretch is a run of time in which the condition may have held.
+type stretch struct {
+	from, end int64
+	// starts has that of its first witness, and of those that may have begun earlier though their labels are later.
+	starts []start
+	// reach is the greatest of its windows'.
+	reach int64
+	// open says that it has tips, and fresh that one of its witnesses is not Known.
+	open, fresh bool
+	// long says that it may have lasted long enough. Its proof is awaited until due, and rests on basis.
+	long, proven bool
+	due          time.Duration
+	basis        clock.Basis
+	// sure is the longest time for which the condition certainly held.
+	sure event.Range
+
+	// origin is the label from which it may have held, by way of doubtful time. linked says that it adjoins the newest doubt.
+	origin int64
+	linked bool
+	// excuse, unless it is layers, is a doubt that may make it long enough.
+	excuse  layer
+	message string
+
+	// cites is the layer of its newest entry: violated, relayed, or layers if the predicate's name has changed since.
+	// shown is the layer as which its time is published, or layers, and since is from when.
+	cites, shown layer
+	since        int64
+	// unproven is its verdict, if that was published without a proof.
+	unproven *verdict.Verdict
+}
+
+// doubtRun is doubts and stretches that adjoin each other.
+type doubtRun struct {
+	// from and to bound all of that, and doubtTo the doubts alone.
+	from, to, doubtTo int64
+	layer             layer
+	message           string
+}
+
+func (l *Line[W]) stage() *lasting[W] {
+	if l.lasting == nil {
+		l.lasting = &lasting[W]{reached: column.Dawn, confirmed: column.Dawn}
+	}
+	return l.lasting
+}
+
+// join adds a candidate that has passed its trial, or lacks only a relay, to a stretch. It returns what it must wait for first.
+func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) cause.Need {
+	g := l.stage()
+	next := tip[W]{witness: f.Witness}
+	next.end, next.grows = c.End(&f.Witness)
+	links, need := g.link(t, c, f, intervals)
+	if !need.Met() && t.patient(f.due) {
+		return need
+	}
+	own := startOf(t, intervals, f.From)
+	next.chain = chain{from: f.From, start: own, noted: f.From}
+	follows := false
+	for _, k := range links {
+		before := &g.tips[k.tip]
+		if next.stretch == nil || before.stretch.from < next.stretch.from {
+			next.stretch = before.stretch
+		}
+		if k.sure && before.chain.from <= next.chain.from {
+			next.chain = before.chain
+		}
+		follows = follows || k.follows
+	}
+	if next.stretch == nil {
+		next.stretch, follows = g.begin(t, c, f, own), true
+	}
+	s := next.stretch
+	for _, k := range links {
+		if other := g.tips[k.tip].stretch; other != s {
+			for _, first := range other.starts {
+				s.allowFor(t, first)
+			}
+		}
+	}
+	if !follows {
+		s.allowFor(t, own)
+	}
+	s.end, s.fresh = max(s.end, f.From+1), s.fresh || !f.Known
+	if t.Terms.Length == 0 {
+		s.lengthen(f.due)
+		s.proven = s.proven || f.wait.Kind == trial.Proven
+	}
+	g.cite(t, c, s, f, intervals)
+	g.keep(t, next)
+	return cause.Need{}
+}
+
+// begin returns a new stretch.
+func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stretch {
+	s := &stretch{from: f.From, starts: []start{own}, open: true, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
+	s.linked = g.doubt != nil && f.From <= g.doubt.doubtTo+t.Reach
+	cutOff := f.From <= t.Terms.Since+t.Reach
+	t.Out.parts = c.Parts(&f.Witness, t.Out.parts[:0])
+	for _, part := range t.Out.parts {
+		cutOff = cutOff || f.From <= part.Track.Begin+t.Reach && t.Judge.Reader.Midway(part.Track)
+	}
+	if cutOff {
+		s.origin, s.excuse = f.From-t.Terms.Length, gap
+	}
+	g.stretches = append(g.stretches, s)
+	return s
+}
+
+func (g *lasting[W]) keep(t *Turn, next tip[W]) {
+	if t.Terms.Form != Pair && len(g.tips) == mostTips {
+		first := 0
+		for i := range g.tips {
+			if g.tips[i].end < g.tips[first].end {
+				first = i
+			}
+		}
+		g.tips = slices.Delete(g.tips, first, first+1)
+	}
+	g.tips = append(g.tips, next)
+}
+
+func (s *stretch) lengthen(due time.Duration) {
+	if !s.long {
+		s.long, s.due = true, due
+	}
+}
+
+// addDoubt notes doubtful time. It adjoins every stretch that is still open.
+func (g *lasting[W]) addDoubt(by layer, message string, from, to int64) {
+	if g.doubt == nil {
+		g.doubt = &doubtRun{from: from, to: to, doubtTo: to}
+	}
+	d := g.doubt
+	d.from, d.to, d.doubtTo, d.layer, d.message = min(d.from, from), max(d.to, to), max(d.doubtTo, to), max(by, doubted), message
+	for _, s := range g.stretches {
+		s.linked = s.linked || s.open
+	}
+}
+
+// refresh asks how far the tips last now.
+func (g *lasting[W]) refresh(c Court[W]) {
+	for i := range g.tips {
+		if k := &g.tips[i]; k.grows {
+			k.end, k.grows = c.End(&k.witness)
+		}
+	}
+}
+
+// measure takes the stretches as far as a label, before which all findings are in.
+func (g *lasting[W]) measure(t *Turn, c Court[W], reached int64) {
+	g.reached = max(g.reached, reached)
+	kept := g.tips[:0]
+	for i := range g.tips {
+		k := &g.tips[i]
+		k.measure(t, c, g.reached)
+		if k.grows || g.reached <= k.end+t.Reach {
+			kept = append(kept, *k)
+		} else {
+			g.retire(t, c, k)
+		}
+	}
+	g.tips = kept
+	g.close(t)
+}
+
+// retire weighs a tip that no witness will follow. Every end that may come before its own is saved by now.
+func (g *lasting[W]) retire(t *Turn, c Court[W], k *tip[W]) {
+	if k.stretch.long || k.grows || k.end > g.reached {
+		return
+	}
+	if k.mayHaveLasted(t, c, g.reached) {
+		k.stretch.lengthen(t.Now + Patience)
+	}
+	if t.Terms.Finished && unfinished(t, c, k) {
+		g.leaveOpen(t, k.stretch)
+	}
+}
+
+// unfinished reports whether a witness ends only because a trace does.
+func unfinished[W any](t *Turn, c Court[W], k *tip[W]) bool {
+	t.Out.parts = c.Parts(&k.witness, t.Out.parts[:0])
+	return slices.ContainsFunc(t.Out.parts, func(p Part) bool {
+		end, _ := t.Judge.Reader.End(p.Track, p.Last)
+		return end <= k.end+t.Reach && t.Judge.Reader.Unfinished(p.Track, p.Last)
+	})
+}
+
+// leaveOpen notes that nothing is known of the time after a stretch.
+func (g *lasting[W]) leaveOpen(t *Turn, s *stretch) {
+	if s.excuse == layers {
+		s.excuse = gap
+	}
+	if s.linked {
+		g.doubt.to = max(g.doubt.to, s.end+t.Terms.Length)
+	}
+}
+
+// cut ends every stretch where the findings have reached.
+func (g *lasting[W]) cut(t *Turn, c Court[W]) {
+	for i := range g.tips {
+		g.retire(t, c, &g.tips[i])
+	}
+	g.tips = g.tips[:0]
+	g.close(t)
+}
+
+// close notes which stretches are over, and which of them doubtful time may make long enough.
+func (g *lasting[W]) close(t *Turn) {
+	for _, s := range g.stretches {
+		s.open = false
+	}
+	for i := range g.tips {
+		g.tips[i].stretch.open = true
+	}
+	d := g.doubt
+	if d == nil {
+		return
+	}
+	goesOn := g.reached <= d.doubtTo+t.Reach
+	for _, s := range g.stretches {
+		if s.linked {
+			d.from, d.to, goesOn = min(d.from, s.origin), max(d.to, s.end), goesOn || s.open
+		}
+	}
+	for _, s := range g.stretches {
+		if s.linked && s.excuse == layers && d.to-d.from+t.Reach+t.Terms.Drift >= t.Terms.Length {
+			s.excuse, s.message = d.layer, d.message
+		}
+	}
+	if !goesOn {
+		g.endDoubt()
+	}
+}
+
+func (g *lasting[W]) endDoubt() {
+	g.doubt = nil
+	for _, s := range g.stretches {
+		s.linked = false
+	}
+}
+
+// stop ends all that is going on, since the predicate or its rule does. With goesOn, another version takes over.
+func (g *lasting[W]) stop(t *Turn, c Court[W], goesOn bool) {
+	for i := range g.tips {
+		if goesOn {
+			g.leaveOpen(t, g.tips[i].stretch)
+		}
+	}
+	if goesOn && g.doubt != nil && g.reached <= g.doubt.doubtTo+t.Reach {
+		g.doubt.to = max(g.doubt.to, g.reached+t.Terms.Length)
+	}
+	g.cut(t, c)
+	g.endDoubt()
+}
+
+// rename lets the stretches go on, if witnesses of the next predicate follow. They are then published again.
+func (g *lasting[W]) rename(at int64) {
+	for i := range g.tips {
+		k := &g.tips[i]
+		k.end, k.grows, k.stretch.cites = min(k.end, at), false, layers
+	}
+}
+
+// covered returns how far its witnesses last.
+func (g *lasting[W]) covered() int64 {
+	end := int64(column.Dawn)
+	for i := range g.tips {
+		end = max(end, g.tips[i].end)
+	}
+	return end
+}

@@ -1,0 +1,179 @@
+package timeline_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// clashFor begins a story of two neighbours on different channels. Its events are a history, so epsilon proves.
+func clashFor(t *testing.T, length string) *coretest.Story {
+	s := coretest.NewStory(t, fmt.Sprintf("epsilon: 5ms\ntopology: [[a, b]]\nrules:\n  - {name: clash, over: neighbours, for: %s, when: a.ch == b.ch}\n", length))
+	s.Send("a", 0, 1)
+	s.Send("b", 0, 2)
+	return s
+}
+
+func beat(s *coretest.Story, at int64) {
+	s.Send("a", at, 0)
+	s.Send("b", at, 0)
+}
+
+func TestAStretchIsClearPossibleOrProvenByItsLength(t *testing.T) {
+	for length, want := range map[int64][]string{
+		14: {"clash ab clear 0-1000"},
+		16: {"clash ab clear 0-100", "clash ab possible 100", "clash ab clear 116-1000"},
+		25: {"clash ab clear 0-100", "clash ab possible 100", "clash ab clear 125-1000"},
+		26: {"clash ab clear 0-100", "clash ab proven 100", "clash ab clear 126-1000"},
+	} {
+		s := clashFor(t, "20ms")
+		s.Send("b", 100, 1)
+		s.Send("b", 100+length, 2)
+		beat(s, 1100)
+		s.Expect(want...)
+	}
+}
+
+func TestAStandingFaultGetsOneProofHoweverOftenItsStatesAreSetAgain(t *testing.T) {
+	s := clashFor(t, "20ms")
+	for at := int64(100); at < 200; at++ {
+		s.Send("a", at, 7)
+		s.Send("b", at, 7)
+	}
+	s.Send("b", 200, 2)
+	beat(s, 1100)
+	s.Expect("clash ab clear 0-100", "clash ab proven 100", "clash ab clear 200-1000")
+}
+
+func TestAStateThatIsFalseForLessThanEpsilonBreaksAStretch(t *testing.T) {
+	s := clashFor(t, "20ms")
+	for at := int64(100); at < 200; at += 10 {
+		s.Send("b", at, 1)
+		s.Send("b", at+9, 2)
+	}
+	beat(s, 1100)
+	s.Expect("clash ab clear 0-1000")
+}
+
+func TestForNoTimeReportsEachStretchOnce(t *testing.T) {
+	s := clashFor(t, "0s")
+	for _, change := range [][2]int64{{100, 1}, {120, 1}, {140, 1}, {160, 2}, {300, 1}, {301, 2}} {
+		s.Send("b", change[0], change[1])
+	}
+	beat(s, 1100)
+	s.Expect("clash ab clear 0-100", "clash ab proven 100", "clash ab clear 160-300", "clash ab proven 300", "clash ab clear 301-1000")
+}
+
+// hop moves both processes to another channel at one moment, so that either may have gone first.
+func hop(s *coretest.Story, at, channel int64) {
+	s.Send("a", at, channel)
+	s.Send("b", at, channel)
+}
+
+func TestHopsTogetherArePossibleAfterFiveSecondsAndMayBeProvenLate(t *testing.T) {
+	s := clashFor(t, "50ms")
+	for i := range int64(5) {
+		hop(s, 100+30*i, 10+i)
+	}
+	s.Pass(4 * time.Second)
+	s.Expect()
+	s.Pass(time.Second)
+	s.Expect("clash ab clear 0-100", "clash ab possible 100")
+	beat(s, 300)
+	s.Expect("clash/via/proof ab proven 100")
+	s.Send("a", 320, 1)
+	beat(s, 1100)
+	if held := s.Verdicts[0].Held; held.Lo < coretest.T0+220*coretest.Ms || held.Hi > coretest.T0+320*coretest.Ms || held.Width() < 50*coretest.Ms {
+		t.Errorf("it surely held for %v", held)
+	}
+	s.Expect("clash ab clear 320-1000")
+}
+
+func TestAMessageBetweenTwoHopsBreaksAStretch(t *testing.T) {
+	s := clashFor(t, "50ms")
+	hop(s, 100, 10)
+	first := s.Draft("a", 130, 11)
+	s.Save(coretest.FrameOf(first))
+	s.Send("b", 131, 11, first)
+	s.Send("a", 160, 1)
+	beat(s, 1100)
+	s.Expect("clash ab clear 0-1000")
+}
+
+// statusAt returns that of the span which covers a time, or Violated if none does.
+func statusAt(s *coretest.Story, at int64) verdict.Status {
+	label := coretest.T0 + at*coretest.Ms
+	for _, v := range s.Verdicts {
+		if v.From <= label && label < v.To {
+			return v.Status
+		}
+	}
+	return verdict.Violated
+}
+
+func TestAShortStretchIsUncertainOnlyIfTheDoubtBesideItIsLongEnough(t *testing.T) {
+	for length, want := range map[string]verdict.Status{"100ms": verdict.Uncertain, "200ms": verdict.Clear} {
+		s := clashFor(t, length)
+		s.Send("b", 100, 1)
+		s.Send("b", 120, 0)
+		back := s.Draft("b", 200, 2)
+		back.Gap = true
+		s.Save(coretest.FrameOf(back))
+		beat(s, 1100)
+		if statusAt(s, 105) != want || statusAt(s, 150) != verdict.Uncertain || statusAt(s, 300) != verdict.Clear {
+			s.Expect("a stretch that is " + want.String() + ", and then a gap")
+		}
+	}
+}
+
+func TestALiveClockThatNothingMeasuresIsPossibleAtOnce(t *testing.T) {
+	s := coretest.NewStory(t, "epsilon: 5ms\ntopology: [[a, b]]\nrules:\n  - {name: clash, over: neighbours, for: 20ms, when: a.ch == b.ch}\n")
+	for at := int64(0); at <= 100; at += 100 {
+		for _, name := range []string{"a", "b"} {
+			ev := s.Draft(name, at, 1-at/100)
+			ev.HLC = event.HLC{}
+			f := coretest.FrameOf(ev)
+			f.Measured = event.Measurement{Arrived: ev.Time + coretest.Ms}
+			s.Save(f)
+		}
+	}
+	s.Expect("clash ab possible 0")
+}
+
+func TestAStretchThatATraceCutsShortIsNotClear(t *testing.T) {
+	for _, last := range []bool{true, false} {
+		s := clashFor(t, "1h")
+		s.Send("b", 100, 1)
+		for _, name := range []string{"a", "b"} {
+			end := s.Draft(name, 500, 0)
+			end.Last = last
+			s.Save(coretest.FrameOf(end))
+		}
+		s.Finish()
+		if last {
+			s.Expect("clash ab clear 0-500")
+		} else {
+			s.Expect("clash ab clear 0-100", "clash ab uncertain gap 100-500")
+		}
+	}
+}
+
+func TestALongStretchIsProvenThoughTheClocksChangeTheirReference(t *testing.T) {
+	s := coretest.NewStory(t, "epsilon: 5ms\ntopology: [[a, b]]\nrules:\n  - {name: clash, over: neighbours, for: 10s, when: a.ch == b.ch}\n")
+	for at := int64(0); at <= 14_000; at += 500 {
+		for _, name := range []string{"a", "b"} {
+			ev := s.Draft(name, at, 1-min(at, 1))
+			f := coretest.FrameOf(ev)
+			f.Measured = event.Measurement{N: 1, Arrived: ev.Time + coretest.Ms}
+			f.Measured.Bounds[0] = event.Bound{Ref: uint64(1 + at/4000), Range: event.Range{Lo: -coretest.Ms, Hi: coretest.Ms}}
+			s.Save(f)
+		}
+	}
+	if v := s.Verdicts; len(v) != 1 || v[0].Status != verdict.Violated || !v[0].Proven {
+		s.Expect("one proven violation")
+	}
+}
