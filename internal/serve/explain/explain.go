@@ -91,15 +91,17 @@ func Explain(ctx context.Context, source Source, cursor string) (*Explanation, e
 		e.note("No process can be named, so there is no trace to check.")
 		return e, nil
 	}
-	if err := e.follow(ctx, source, &v); err != nil {
-		return nil, err
-	}
 	at := v.From
 	if v.Ended && v.To == v.From {
 		at-- // It may lie where the rules that dropped its predicate begin.
 	}
 	all, err := source.RulesAt(ctx, cursor, at)
 	if err != nil {
+		return nil, err
+	}
+	v = *new(TermRanker).Rank(all, &v)
+	e.Verdict = encode(&v, cursor)
+	if err := e.follow(ctx, source, &v); err != nil {
 		return nil, err
 	}
 	rule := ruleOf(all, &v)

@@ -35,8 +35,12 @@ func (e *Explanation) followStretch(ctx context.Context, source Source, cursor s
 	by := int64(past.Latest)
 	if next != nil {
 		by = next.From
-	} else if cited != nil {
-		e.Course.Lasted = max(e.Course.Lasted, cited.Lasted)
+	} else {
+		if cited != nil {
+			e.Course.Lasted = max(e.Course.Lasted, cited.Lasted)
+		}
+		// With a date, it stays true on a page whose node has died.
+		e.Course.Text += fmt.Sprintf(" Its first states show it to have held until %v at least.", api.Time(v.From+int64(e.Course.Lasted)))
 	}
 	closer, at, err := firstToClose(ctx, source, v, by)
 	switch held := v.From + int64(e.Course.Lasted); {
