@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/serve/explain"
 )
 
 const (
@@ -30,6 +31,8 @@ type row struct {
 	// Until is when a violation was last known to hold, if that is long ago.
 	Until api.Time `json:"until,omitempty"`
 	Note  string   `json:"note"`
+	// Total is a sum's, as text since it may be infinite.
+	Total string `json:"total,omitempty"`
 }
 
 // newRow names the processes at fault, out of a predicate's members.
@@ -94,6 +97,7 @@ func (c choice) rows(listed []api.PredicateStatus, total int, cited witnesses) l
 		if c.includes(p.Processes...) && c.shows(p.Grade()) {
 			r := newRow(p.Grade(), p.Rule, cited.atFault(p), len(p.Processes))
 			r.From, r.Until, r.Note = p.Since, p.KnownUntil, p.Reason
+			r.Total = totalText(cited[p.Rule].total)
 			rows = append(rows, r)
 		}
 	}
@@ -141,13 +145,52 @@ func (m *monitor) serveVerdicts(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	var ranker explain.TermRanker
+	inForce, _ := m.backend.RulesInForce()
 	rows := make([]row, len(found.Verdicts))
 	for i, v := range found.Verdicts {
-		rows[i] = newRow(api.GradeOf(&v.Verdict), v.Rule, v.Cited(), len(v.Processes))
-		rows[i].Cursor, rows[i].From, rows[i].Note = v.Cursor, api.Time(v.From), note(&v.Verdict)
+		rows[i] = verdictRow(&v.Verdict, v.Cursor)
+		if explain.Unranked(inForce, &v.Verdict) == nil {
+			continue
+		}
+		// One that has just expired is shown as it was found.
+		if ranked, err := m.rankedRow(r.Context(), &ranker, v.Cursor); err == nil {
+			rows[i] = ranked
+		}
 	}
 	api.WriteJSON(w, map[string]any{"rows": rows, "cursor": found.Cursor, "cut": found.Cut})
 	return nil
+}
+
+func verdictRow(v *verdict.Verdict, cursor string) row {
+	r := newRow(api.GradeOf(v), v.Rule, v.Cited(), len(v.Processes))
+	r.Cursor, r.From, r.Note, r.Total = cursor, api.Time(v.From), note(v), totalText(v.Total)
+	return r
+}
+
+// rankedRow reads a verdict with its states, so that a sum's can lead with its largest terms.
+func (m *monitor) rankedRow(ctx context.Context, ranker *explain.TermRanker, cursor string) (row, error) {
+	var v *verdict.Verdict
+	if err := m.backend.Verdict(ctx, cursor, func(found *verdict.Verdict) { v = found.Clone() }); err != nil {
+		return row{}, err
+	}
+	then, err := m.backend.RulesAt(ctx, cursor, v.From)
+	return verdictRow(ranker.Rank(then, v), cursor), err
+}
+
+func (m *monitor) serveRow(w http.ResponseWriter, r *http.Request) error {
+	ranked, err := m.rankedRow(r.Context(), new(explain.TermRanker), r.FormValue("cursor"))
+	if err == nil {
+		api.WriteJSON(w, ranked)
+	}
+	return err
+}
+
+func totalText(total float64) string {
+	if total == 0 {
+		return ""
+	}
+	return string(jsonl.AppendSum(nil, total))
 }
 
 func note(v *verdict.Verdict) string {
@@ -159,6 +202,6 @@ func note(v *verdict.Verdict) string {
 	case v.Likelihood() == verdict.Unlikely:
 		return "unlikely"
 	default:
-		return jsonl.Basis(v.Measured)
+		return jsonl.BasisOf(v)
 	}
 }

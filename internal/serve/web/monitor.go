@@ -87,7 +87,7 @@ type view struct {
 	// CountedSince is set if the chart lacks verdicts published before it.
 	CountedSince api.Time `json:"counted_since,omitempty"`
 	Clocks       []clock  `json:"clocks"`
-	// Skewed names processes of a predicate that is uncertain for skew. Their clocks need not be measured.
+	// Skewed names the clocks that may be why a predicate is uncertain for skew. They need not be measured.
 	Skewed []string `json:"skewed"`
 	// Slowest has the first few of the SlowCount clocks that may be slow. Lo says by how much.
 	Slowest   []clock `json:"slowest"`
@@ -130,6 +130,7 @@ func (m *monitor) currentView(ctx context.Context) *view {
 	defer cancel()
 	status := m.backend.Status(ctx, statusLimit)
 	m.plan = m.nextPlan(ctx)
+	culprits, skewed := m.culprits(ctx, &status, m.plan.rules), m.skewed(ctx, &status)
 	m.expires = time.Now().Add(min(max(viewShare*time.Since(start), shortestViewUse), longestViewUse))
 	dropShortWaits(&status)
 
@@ -137,11 +138,11 @@ func (m *monitor) currentView(ctx context.Context) *view {
 	defer m.mu.Unlock()
 	m.wake()
 	m.network = m.network.following(m.plan)
-	cited := m.witnesses.current(m.plan.rules)
+	cited := m.witnesses.with(culprits)
 	v := &view{
 		Status: status, whole: &status, taken: start, witnesses: cited,
 		Edges: m.network.paint(&status, cited), Awaited: m.network.awaited(&status),
-		Chart: m.tally.chart(time.Now()), Clocks: sampleClocks(status.Skew), Skewed: skewed(&status), EpsilonNanos: int64(status.Epsilon),
+		Chart: m.tally.chart(time.Now()), Clocks: sampleClocks(status.Skew), Skewed: skewed, EpsilonNanos: int64(status.Epsilon),
 		Slowest: slowest(status.SlowClocks), SlowCount: len(status.SlowClocks),
 	}
 	if !m.skipped.IsZero() {
@@ -179,15 +180,6 @@ func dropShortWaits(status *api.Status) {
 	if len(long) < len(status.Waiting) {
 		status.Waiting, status.Counts.Waiting = long, min(heldBack, status.Counts.Waiting)
 	}
-}
-
-func skewed(status *api.Status) []string {
-	for _, p := range status.Uncertain {
-		if p.Reason == verdict.Skew.String() {
-			return p.Processes[:min(len(p.Processes), rowProcesses)]
-		}
-	}
-	return []string{}
 }
 
 func slowest(slow []api.SlowClock) []clock {

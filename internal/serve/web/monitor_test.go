@@ -118,10 +118,21 @@ func TestACountColoursOnlyTheMembersThatItCites(t *testing.T) {
 	}
 }
 
+// stateless cannot read its processes' states.
+type stateless struct{ node }
+
+func (*stateless) Processes(context.Context, []string) ([]past.Process, error) {
+	return nil, context.DeadlineExceeded
+}
+
 func TestAStretchIsNotBlamedOnItsFirstMembersForGood(t *testing.T) {
-	cited := witnesses{"brief": {members: []string{"b"}}, "long": {members: []string{"b"}}}.current(&rules.Set{Rules: []rules.Rule{{Name: "brief"}, {Name: "long", Lasts: true}}})
-	for rule, want := range map[string][]string{"brief": {"b"}, "long": {"a", "b"}} {
-		if got := cited.atFault(api.PredicateStatus{Rule: rule, Processes: []string{"a", "b"}, Certainty: "proven"}); !slices.Equal(got, want) {
+	one := rules.Count{AtLeast: 1}
+	set := &rules.Set{Rules: []rules.Rule{{Name: "brief", Count: one}, {Name: "long", Over: rules.All, When: "p.down", Count: one, Lasts: true}}}
+	m := &monitor{backend: new(stateless), witnesses: witnesses{"brief": {members: []string{"b"}}, "long": {members: []string{"b"}}}}
+	for rule, want := range map[string][]string{"brief": {"b"}, "long": {}} {
+		p := api.PredicateStatus{Rule: rule, Processes: []string{"a", "b"}, Certainty: "proven"}
+		cited := m.witnesses.with(m.culprits(t.Context(), &api.Status{Violated: []api.PredicateStatus{p}}, set))
+		if got := cited.atFault(p); !slices.Equal(got, want) {
 			t.Errorf("%s is blamed on %v", rule, got)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -30,6 +31,9 @@ type Backend interface {
 	api.Backend
 	// RulesInForce is Rules, but passes over a version whose time has yet to come.
 	RulesInForce() (*rules.Set, api.RulesVersion)
+	// Verdict and RulesAt are those of explain.Source.
+	Verdict(ctx context.Context, cursor string, look func(*verdict.Verdict)) error
+	RulesAt(ctx context.Context, cursor string, time int64) (*rules.Set, error)
 	// Retention is how long history is kept at most.
 	Retention() time.Duration
 	// Running lists, in order, the processes that have saved events and have not left.
@@ -47,6 +51,7 @@ func Routes(backend Backend) []api.Route {
 		{Pattern: "GET /page/view", Role: secure.Read, Handle: m.serveView},
 		{Pattern: "GET /page/network", Role: secure.Read, Handle: m.serveNetwork},
 		{Pattern: "GET /page/verdicts", Role: secure.Read, Handle: m.serveVerdicts},
+		{Pattern: "GET /page/row", Role: secure.Read, Handle: m.serveRow},
 		{Pattern: "GET /page/evidence", Role: secure.Read, Handle: m.serveEvidence},
 	}
 }

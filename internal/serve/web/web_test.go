@@ -35,10 +35,12 @@ type node struct {
 	running atomic.Pointer[[]string]
 }
 
-func (*node) Newest(context.Context, api.Search) (api.Found, error) { return api.Found{}, nil }
-func (n *node) RulesInForce() (*rules.Set, api.RulesVersion)        { return n.Rules() }
-func (*node) Retention() time.Duration                              { return 24 * time.Hour }
-func (n *node) Running(context.Context) ([]string, error)           { return *n.running.Load(), nil }
+func (*node) Newest(context.Context, api.Search) (api.Found, error)         { return api.Found{}, nil }
+func (n *node) RulesInForce() (*rules.Set, api.RulesVersion)                { return n.Rules() }
+func (*node) RulesAt(context.Context, string, int64) (*rules.Set, error)    { return new(rules.Set), nil }
+func (*node) Verdict(context.Context, string, func(*verdict.Verdict)) error { return nil }
+func (*node) Retention() time.Duration                                      { return 24 * time.Hour }
+func (n *node) Running(context.Context) ([]string, error)                   { return *n.running.Load(), nil }
 
 // drawn describes each edge that the page would draw, such as "a-b": "proven now".
 func drawn(t *testing.T, h http.Handler) map[string]string {

@@ -1,7 +1,8 @@
 package web
 
 import (
-	"github.com/skewmon/skewmon/internal/model/rules"
+	"maps"
+
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -12,6 +13,8 @@ type witnesses map[string]witness
 type witness struct {
 	from    int64
 	members []string
+	// total is a sum's, if that is known.
+	total float64
 }
 
 func (w witnesses) note(v *verdict.Verdict) {
@@ -19,21 +22,18 @@ func (w witnesses) note(v *verdict.Verdict) {
 		return
 	}
 	if cited := v.Cited(); len(cited) < len(v.Processes) {
-		w[v.Rule] = witness{v.From, cited}
+		w[v.Rule] = witness{from: v.From, members: cited}
 	} else {
 		delete(w, v.Rule)
 	}
 }
 
-// current leaves out the rules with `for`. A stretch has one verdict, whose members may have recovered since.
-func (w witnesses) current(set *rules.Set) witnesses {
-	kept := witnesses{}
-	for i := 0; set != nil && i < len(set.Rules); i++ {
-		if latest, known := w[set.Rules[i].Name]; known && !set.Rules[i].Lasts {
-			kept[set.Rules[i].Name] = latest
-		}
-	}
-	return kept
+// with returns a copy in which others take their rules' places.
+func (w witnesses) with(others witnesses) witnesses {
+	all := witnesses{}
+	maps.Copy(all, w)
+	maps.Copy(all, others)
+	return all
 }
 
 // atFault returns the processes whose states make up a predicate's trouble.

@@ -76,6 +76,9 @@ export const count = (n) => Math.round(n).toLocaleString("en");
  */
 export const plural = (n, one, many = one + "s") => `${count(n)} ${n === 1 ? one : many}`;
 
+/** @param {number} milliseconds */
+export const timeOfDay = (milliseconds) => `${new Date(milliseconds).toISOString().slice(11, 19)} UTC`;
+
 /** @type {[number, string][]} */
 const units = [[3600e9, "h"], [60e9, "min"], [1e9, "s"], [1e6, "ms"], [1e3, "µs"]];
 

@@ -1,12 +1,12 @@
 // The dialog that shows why a verdict holds.
 
 import { address, follow, go, linkTo } from "./address.js";
-import { byId, count, html, nanoseconds } from "./dom.js";
+import { byId, count, html, nanoseconds, timeOfDay } from "./dom.js";
 import { get, reason, Refusal } from "./request.js";
 import { describeState, drawTimeline } from "./timeline.js";
 
 /** @typedef {{process: string, incarnation: number | bigint, seq: number | bigint, start: string, end: string | null, state: Record<string, unknown>}} Interval */
-/** @typedef {{rule: string, processes: string[], status: string, certainty?: string, likely?: boolean, reason?: string, folded?: boolean, from: string, to?: string, cursor?: string, intervals?: Interval[]}} Verdict */
+/** @typedef {{rule: string, processes: string[], status: string, certainty?: string, likely?: boolean, reason?: string, folded?: boolean, total?: number, from: string, to?: string, cursor?: string, intervals?: Interval[]}} Verdict */
 /**
  * @typedef {object} Prose
  * @property {Verdict} verdict
@@ -95,7 +95,7 @@ function render(e) {
   const more = names.length - shownNames;
   const parts = [
     html("h2", kind, html("span", "badge", kind), `${verdict.rule}: ${names.slice(0, shownNames).join(" – ")}${more > 0 ? ` and ${count(more)} more` : ""}`),
-    html("p", "quiet", html("code", "", e.when ?? ""), ` · from ${verdict.from}${verdict.to ? ` to ${verdict.to}` : ""}`),
+    html("p", "quiet", html("code", "", e.when ?? ""), verdict.total ? ` · total ${verdict.total}` : "", ` · from ${verdict.from}${verdict.to ? ` to ${verdict.to}` : ""}`),
     ...(e.course ? [html("p", "course", e.course.text)] : []),
     html("p", "", e.why),
     ...(e.lanes?.length ? timeline(e, kind) : []),
@@ -209,12 +209,20 @@ async function showToItsEnd(cursor, shown) {
   const turn = asked;
   zoom = 1;
   evidence.replaceChildren(...render(shown));
-  while (shown.course?.at_least && !shown.course.dropped) {
+  const outage = html("p", "", "");
+  outage.role = "alert";
+  for (let answered = Date.now(); shown.course?.at_least && !shown.course.dropped; ) {
     await pause();
     if (turn !== asked) return;
-    // What is shown says when it was last known, so it stays true if this fails.
-    const next = /** @type {Explanation} */ (await get("v1/explain", { cursor }).catch(() => shown));
-    if (turn !== asked || !next.course) return;
+    const next = /** @type {Explanation | undefined} */ (await get("v1/explain", { cursor }).catch(() => undefined));
+    if (turn !== asked) return;
+    if (!next) {
+      outage.textContent = `This is old: the node last gave it at ${timeOfDay(answered)}.`;
+      evidence.querySelector(".course")?.after(outage);
+      continue;
+    }
+    if (!next.course) return;
+    answered = Date.now();
     // Drawing it again would undo a click or a selection that is under way.
     if (evidence.matches(":active") || String(getSelection()) !== "") continue;
     refresh(next);

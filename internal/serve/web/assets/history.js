@@ -4,7 +4,7 @@ import { address, go, linkTo } from "./address.js";
 import { byId, count, duration, fill, html, nanoseconds, plural, visible } from "./dom.js";
 import { atFault, gradeOf } from "./explain.js";
 import { listNames, verdictItem } from "./lists.js";
-import { getLines, reason } from "./request.js";
+import { get, getLines, reason } from "./request.js";
 
 /** @typedef {number | bigint} Nanoseconds */
 /**
@@ -25,6 +25,8 @@ import { getLines, reason } from "./request.js";
 const shownPredicates = 100;
 const verdictsAtOnce = 100;
 const shownNames = 4;
+/** Only a read of a range says what has expired. */
+const oldestTime = "1970-01-01T00:00:00Z";
 
 const element = (/** @type {string} */ id) => byId(id, HTMLElement);
 const inputs = { from: byId("from", HTMLInputElement), to: byId("to", HTMLInputElement), process: byId("process", HTMLInputElement) };
@@ -39,13 +41,15 @@ const forPeople = (time) => time.replace("T", " ").replace(/(\.0+)?Z$/, "");
 const ago = (milliseconds) => new Date(Math.max(Math.ceil(Date.now() / 1000) * 1000 - milliseconds, 0)).toISOString();
 
 /**
- * Completes a date, a date and a time with no zone, `now`, or an age such as `-5m`. The node refuses whatever else is not RFC 3339.
+ * Completes a date, a time of today, both with no zone, `now`, or an age such as `-5m`. The node refuses whatever else is not RFC 3339.
  * @param {string} typed
  */
 function inFull(typed) {
-  if (/^(now|-(\d+(\.\d+)?(ms|[smhd]))+)$/.test(typed.trim())) return ago(nanoseconds(typed.trim()) / 1e6);
-  const parts = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d)(:[\d.]+)? ?(Z|[+-][\d:]+)?)?$/.exec(typed.trim());
-  return parts ? `${parts[1]}T${parts[2] ?? "00:00"}${parts[3] ?? ":00"}${parts[4] ?? "Z"}` : typed.trim();
+  const text = typed.trim();
+  if (/^(now|-(\d+(\.\d+)?(ms|[smhd]))+)$/.test(text)) return ago(nanoseconds(text) / 1e6);
+  const dated = /^\d\d:/.test(text) ? `${new Date().toISOString().slice(0, 10)} ${text}` : text;
+  const parts = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d)(:[\d.]+)?)? ?(?:UTC|(Z|[+-][\d:]+))?$/.exec(dated);
+  return parts ? `${parts[1]}T${parts[2] ?? "00:00"}${parts[3] ?? ":00"}${parts[4] ?? "Z"}` : text;
 }
 
 /** @param {Record<string, string>} more */
@@ -155,6 +159,30 @@ function showReport() {
 }
 
 /**
+ * A span says how long it is, up to an end that may be a later span's.
+ * @param {Verdict} verdict
+ * @returns {import("./lists.js").Row}
+ */
+function rowOf(verdict) {
+  const cited = atFault(verdict);
+  const length = duration((Date.parse(verdict.to ?? "") - Date.parse(verdict.from)) * 1e6);
+  const note = verdict.reason ? verdict.reason + (length === "0" ? "" : ` for ${length}`) : verdict.folded ? "folded" : "";
+  const names = { processes: cited.slice(0, shownNames), others: cited.length - shownNames, members: verdict.processes.length };
+  return { ...verdict, ...names, kind: gradeOf(verdict), note, total: verdict.total?.toString() };
+}
+
+/**
+ * Only the node can tell which of a sum's terms are the largest, unless the verdict has a total.
+ * @param {Verdict} verdict
+ * @param {HTMLElement} item
+ */
+async function leadWithLargest({ cursor = "", total, intervals = [] }, item) {
+  if (total !== undefined || intervals.length <= 2) return;
+  const row = /** @type {import("./lists.js").Row | undefined} */ (await get("page/row", { cursor }).catch(() => undefined));
+  if (row?.total) item.replaceChildren(...verdictItem(row).children);
+}
+
+/**
  * Lists the chosen predicate's next verdicts.
  * @param {string} after The cursor of the last that is listed, or empty to begin again.
  */
@@ -167,17 +195,25 @@ function showVerdicts(after) {
     if (predicate === "") return;
     const { rule, process } = readKey(predicate);
     let [listed, cursor] = [0, after];
+    /** @type {Verdict | undefined} The last row's. */
+    let last;
     // Lost time counts under "*", which is no rule.
-    for await (const line of getLines("v1/verdicts", queryWith({ rule: rule === "*" ? "" : rule, process, after }), signal)) {
+    const query = queryWith({ rule: rule === "*" ? "" : rule, process, after, from: address().from || oldestTime });
+    for await (const line of getLines("v1/verdicts", query, signal)) {
       const read = /** @type {Verdict | Note} */ (line);
       if ("note" in read) {
         if (read.note === "expired" && after === "") list.append(html("li", "quiet", "Some of this range's verdicts have expired. Their totals are kept for longer."));
       } else if (keyOf(read) === predicate) {
-        if (listed++ === verdictsAtOnce) break;
+        // A doubt has a verdict for each second.
+        const doubt = read.reason && read.reason === last?.reason && read.from === last.to ? last : undefined;
+        if (!doubt && listed++ === verdictsAtOnce) break;
         cursor = read.cursor ?? "";
-        const cited = atFault(read);
-        const names = { processes: cited.slice(0, shownNames), others: cited.length - shownNames, members: read.processes.length };
-        list.append(verdictItem({ ...read, ...names, kind: gradeOf(read), note: read.reason ?? (read.folded ? "folded" : "") }));
+        last = doubt ? { ...doubt, to: read.to } : read;
+        const item = verdictItem(rowOf(last));
+        if (doubt) list.lastElementChild?.remove();
+        list.append(item);
+        await leadWithLargest(read, item);
+        signal.throwIfAborted();
       }
     }
     note.textContent = cursor === "" ? "None is kept of this range." : "Oldest first. Click one for its evidence.";

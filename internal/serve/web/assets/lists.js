@@ -5,7 +5,7 @@ import { byId, count, fill, grades, html, plural } from "./dom.js";
 import { explainAmong } from "./explain.js";
 import { get, reason } from "./request.js";
 
-/** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, members: number, from?: string, until?: string, note: string, shared?: string[]}} Row */
+/** @typedef {{cursor?: string, kind: string, rule: string, processes: string[], others: number, members: number, from?: string, until?: string, note: string, total?: string, shared?: string[]}} Row */
 /** @typedef {{process: string, for: string, predicates: number, doubtful_in?: number, never_seen?: boolean, ended?: boolean, clock_stuck?: boolean}} Wait */
 /**
  * @template T
@@ -39,12 +39,14 @@ export const listNames = (processes, others) => processes.join(" – ") + (other
  */
 function rowItem(row, control, when) {
   const atFault = row.processes.length + Math.max(row.others, 0);
-  const share = atFault < row.members && `at least ${count(atFault)} of ${count(row.members)} members`;
+  const share = atFault > 0 && atFault < row.members && `at least ${count(atFault)} of ${count(row.members)} members`;
+  // A wide group's first names say nothing of who is in doubt.
+  const earlier = row.shared && (row.others > 0 ? "and earlier ones" : `and earlier ones of ${row.shared.join(" – ")}`);
   control.className = `row ${row.kind}`;
   control.append(
     html("span", "badge", row.kind),
-    html("span", "name", listNames(row.processes, row.others)),
-    html("span", "detail quiet", html("span", "name", [row.rule, share, row.note, row.shared && `and earlier ones of ${row.shared.join(" – ")}`].filter(Boolean).join(" · ")), html("time", "", when)));
+    html("span", "name", listNames(row.processes, row.others) || `some of ${count(row.members)} members`),
+    html("span", "detail quiet", html("span", "name", [row.rule, row.total && `total ${row.total}`, share, row.note, earlier].filter(Boolean).join(" · ")), html("time", "", when)));
   return html("li", "", control);
 }
 

@@ -2,7 +2,7 @@
 
 import { address, follow, go } from "./address.js";
 import { drawClocks, drawVerdicts } from "./charts.js";
-import { byId, count, duration, fill, html, plural, visible } from "./dom.js";
+import { byId, count, duration, fill, html, plural, timeOfDay, visible } from "./dom.js";
 import { explainAmong } from "./explain.js";
 import { choice, showStanding, updateVerdicts } from "./lists.js";
 import { NetworkMap } from "./network.js";
@@ -71,9 +71,6 @@ function trouble() {
     contested ? `Two live processes hold each of these names, so nothing about them is clear: ${contested.join(", ")}.` : "",
   ].filter(Boolean).join(" ");
 }
-
-/** @param {number} milliseconds */
-const timeOfDay = (milliseconds) => `${new Date(milliseconds).toISOString().slice(11, 19)} UTC`;
 
 /** The rate of events, from counts that were all up to date. */
 function eventRate() {

@@ -161,7 +161,7 @@ export class NetworkMap {
     if (edge < 0) return;
     const colour = this.colours[edge] ?? 0;
     const when = !this.live ? "when last known" : colour >> heatShift === maxHeat ? "now" : "lately";
-    this.tip.textContent = `${visible(this.endNames(edge).join(" – "))}: ${colour ? `${kinds[colour & kindMask]} ${when}` : "nothing lately"}`;
+    this.tip.textContent = `${visible([...new Set(this.endNames(edge))].join(" – "))}: ${colour ? `${kinds[colour & kindMask]} ${when}` : "nothing lately"}`;
   }
 
   /**
@@ -172,12 +172,15 @@ export class NetworkMap {
   edgeAt(pixelX, pixelY) {
     const { places: { lines }, view } = this;
     const [px, py] = [(pixelX - view.x) / view.scale, (pixelY - view.y) / view.scale];
-    let [best, nearest] = [-1, (pickPixels / view.scale) ** 2];
+    const reach = (pickPixels / view.scale) ** 2;
+    let [best, nearest] = [-1, reach];
     for (let i = 0; i < lines.length; i += 4) {
       const x = px - lines[i], y = py - lines[i + 1];
       const dx = lines[i + 2] - lines[i], dy = lines[i + 3] - lines[i + 1];
       const along = Math.min(Math.max((x * dx + y * dy) / (dx * dx + dy * dy || 1), 0), 1);
       const distance = (along * dx - x) ** 2 + (along * dy - y) ** 2;
+      // A dot in trouble has an edge to itself, which the lines through it would otherwise hide.
+      if (dx === 0 && dy === 0 && this.colours[i / 4] > 0 && distance < reach) return i / 4;
       if (distance < nearest) [best, nearest] = [i / 4, distance];
     }
     return best;

@@ -52,15 +52,25 @@ export const describeState = (state) => Object.entries(state).map(([name, value]
 const laneY = (lane) => top + (lane + 0.5) * laneHeight;
 
 /**
+ * How far each cited interval reaches that has no lane.
+ * @param {Pick<Evidence, "lanes" | "reaches">} evidence
+ */
+const hiddenEnds = ({ lanes, reaches = [] }) =>
+  reaches.filter(({ process }) => !lanes.some((lane) => lane.process === process)).map(({ at }) => Number(at ?? Infinity));
+
+/**
  * The time that the verdict is about: its span, or from the latest start to the
  * earliest end of the intervals that it cites. The third number is the length
  * that it takes to show those intervals whole.
  * @param {Evidence} evidence
  */
-function focus({ lanes, until }) {
+function focus({ lanes, reaches, until }) {
   const cited = lanes.flatMap((lane) => lane.intervals.filter((bar) => bar.cited).map((bar) => [lane.events[bar.start].at, lane.events[bar.end].at].map(Number)));
   if (cited.length === 0) return [0, Number(until), Infinity];
-  const [begin, end] = [Math.max(...cited.map(([start]) => start)), Math.min(...cited.map(([, end]) => end))];
+  // A member that has no lane may be the last to begin, which it does at `from`, or the first to end.
+  const hidden = hiddenEnds({ lanes, reaches });
+  const begin = Math.max(...cited.map(([start]) => start), hidden.length > 0 ? 0 : -Infinity);
+  const end = Math.min(...cited.map(([, end]) => end), ...hidden);
   return [begin, end, 2 * Math.max(...cited.flat().map((at) => Math.abs(at - (begin + end) / 2)))];
 }
 
@@ -93,7 +103,7 @@ export function drawTimeline(evidence, kind, epsilon, zoom, width) {
   const x = (/** @type {Offset} */ offset) => Math.min(Math.max(exact(offset), left), right);
   const scale = { x, left, right };
   const ends = evidence.lanes.flatMap((lane) => lane.intervals.filter((bar) => bar.cited).map((bar) => Number(barEnd(evidence, lane, bar).at)));
-  const held = ends.length > 0 ? Math.min(...ends) : end;
+  const held = ends.length > 0 ? Math.min(...ends, ...hiddenEnds(evidence)) : end;
   const bottom = top + evidence.lanes.length * laneHeight;
   const messages = (evidence.messages ?? []).flatMap(({ from, to }) => {
     const [x1, x2] = [from, to].map(({ lane, event }) => exact(evidence.lanes[lane].events[event].at));
