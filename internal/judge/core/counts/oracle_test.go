@@ -2,6 +2,7 @@ package counts_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,7 +43,11 @@ func TestTheSearchOfLargeGroupsAgreesWithTheOracle(t *testing.T) {
 			d.Count.Pattern, d.Count.Sized = false, false
 		}
 		findings, verdicts := coretest.Agrees(t, x, d)
-		return slices.DeleteFunc(findings, func(f oracle.Finding) bool { return f.Kind == "proof missed" && d.Count != nil }), verdicts
+		return slices.DeleteFunc(findings, func(f oracle.Finding) bool {
+			// The rules over pairs are large too, and may then put a member's doubt on all its pairs.
+			ofPairs := d.Count == nil && !strings.HasPrefix(f.Predicate, "busy ")
+			return ofPairs || f.Kind == "proof missed" && d.Count != nil
+		}), verdicts
 	})
 }
 

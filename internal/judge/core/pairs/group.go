@@ -1,9 +1,9 @@
 package pairs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
@@ -13,166 +13,354 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// groupPatience is how long a large group waits for a silent member.
-const groupPatience = 2 * time.Second
-
-// groupRule is a rule over the pairs of a large group. Its members move together, and one hash join
-// over all of them says which pairs to visit. The visits are those of any pair rule.
+// group is a rule over the pairs of a group. It keeps nothing for a quiet pair.
 //
-// A member that has a debt, a gap, a Wild state or a doubtful clock is visited with every other.
-type groupRule struct {
-	*pairRule
-	front    kernel.Mark
-	declared int64
-	// live has the edges whose lines are not idle, by owner and partner.
-	live map[[2]int32]*edge
-	// busy lists those that must be visited in the next step.
-	busy  [][2]int32
-	quiet *verdict.GroupClear
+// Plan takes each member that moves by itself. It notes that member's troubles, and looks its spells up in an index,
+// which says whose may match them. Run visits just those pairs.
+type group struct {
+	*rule
+	members []member
+	// ranks has the places of the names in listed, from 1.
+	ranks  map[string]int32
+	listed *rules.Rule
+	// terms is by the roles that an edge's owner may have.
+	terms [rules.RoleA | rules.RoleB + 1]*terms
 
-	views   []column.View
-	calm    []int32
-	heads   []int32
-	entries []groupEntry
-	visits  [][2]int32
+	index
+	eras eras
+	// exact lists the members that have troubles which each pair must find for itself.
+	exact []int32
+
+	// live has the edges that are not quiet, and waiting those whose timelines wait.
+	live    map[pairKey]*edge
+	waiting []pairKey
+
+	// met lists the pairs that must be searched in this step.
+	met    []pairKey
+	visits []visit
+	// told has the verdicts of whole members that the step publishes.
+	told []verdict.Verdict
+
+	// planner is scratch memory for Plan.
+	planner  *kernel.Worker
+	view     column.View
+	covers   []column.Cover
+	surveyed []trouble
+	// lacking remembers what required says.
+	required rules.Required
+	lacking  map[shapeAs]string
 }
 
-// groupEntry is a spell in a chain of its class. next is an index plus one.
-type groupEntry struct {
-	start, end   int64
-	member, next int32
+// member is what a group knows of one, besides its seat.
+type member struct {
+	rank int32
+	// basis holds for all its quiet pairs.
+	basis basis
+	// troubles is in order, and none overlaps another.
+	troubles []trouble
+	// active says that it has moved since the index last chose its horizon.
+	active bool
 }
 
-func newGroupRule(pairs *pairRule) *groupRule {
-	return &groupRule{pairRule: pairs, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, live: map[[2]int32]*edge{}, heads: make([]int32, 1<<16)}
+// pairKey has the lower of two members, which owns their edge, above the other.
+type pairKey uint64
+
+var newMember = member{basis: measured}
+
+func keyOf(a, b int32) pairKey          { return pairKey(min(a, b))<<32 | pairKey(max(a, b)) }
+func (k pairKey) members() (a, b int32) { return int32(k >> 32), int32(k) }
+
+// visit is a copy of an edge for one step. Unless it is to be searched, only its timeline has work.
+type visit struct {
+	edge
+	search bool
 }
 
-func (r *groupRule) Admit(process int32, t *column.Track, slot int) kernel.Seat {
-	r.views = append(r.views, column.View{})
-	return r.Roster.Admit(process, t, slot)
-}
+// visitsInChunk is how many make a task.
+const visitsInChunk = 64
 
-func (r *groupRule) Plan(chunks []int32) ([]int32, bool) {
-	return append(chunks, 0), r.MoveFront(&r.front, groupPatience)
-}
-
-func (r *groupRule) Run(shared *kernel.Worker, _ int32) {
-	w := kernel.Scratch(shared, newWorker)
-	from, to := r.front.Old, r.front.New
-	r.visits, r.calm = r.visits[:0], r.calm[:0]
-	for m := range r.Everyone {
-		switch mark := &r.Marks[m]; {
-		case max(mark.Old, mark.Begin) >= mark.New:
-		case max(mark.Old, mark.Begin) >= from && mark.New == to && to < mark.Limit:
-			r.calm = append(r.calm, m)
-		default:
-			r.visitAll(m)
+func newGroup(r *rule) *group {
+	r.quiet = true
+	g := &group{rule: r, index: newIndex(r.classReach), live: map[pairKey]*edge{}, required: r.Required(), lacking: map[shapeAs]string{}}
+	for ways := range g.terms {
+		g.terms[ways] = &terms{[]period{{Range: always}}}
+		if role := rules.Role(ways); role == rules.RoleA || role == rules.RoleB {
+			g.terms[ways].periods[0].link = &rules.Link{First: role}
 		}
 	}
-	if len(r.calm) > 0 {
-		r.joinCalm(w, from, to)
-	}
-	second := timeline.Second(to) > from
-	if r.visits, r.busy = append(r.visits, r.busy...), r.busy[:0]; second {
-		r.visits = slices.AppendSeq(r.visits, maps.Keys(r.live))
-	}
-	slices.SortFunc(r.visits, compareKeys)
-	r.visits = slices.Compact(r.visits)
-	for _, key := range r.visits {
-		r.visitPair(w, key)
-	}
-	if second && len(r.calm) > 1 {
-		r.noteQuiet(timeline.Second(from), timeline.Second(to))
-	}
+	g.planner = &kernel.Worker{}
+	g.planner.Trial.Epsilon = r.epsilon
+	return g
 }
 
-func (r *groupRule) visitAll(m int32) {
-	for other := range r.Everyone {
-		if other != m {
-			r.visits = append(r.visits, [2]int32{min(m, other), max(m, other)})
+// Admit implements kernel.Kernel.
+func (g *group) Admit(process int32, t *column.Track, slot int) kernel.Seat {
+	if g.listed != g.Rule {
+		g.listed, g.ranks = g.Rule, map[string]int32{}
+		for i, name := range g.Processes {
+			g.ranks[name] = int32(i + 1)
 		}
 	}
+	s := g.rule.Admit(process, t, slot)
+	g.members = put(g.members, s.Member, member{rank: g.ranks[t.Name], basis: measured})
+	return s
 }
 
-func (r *groupRule) visitPair(w *worker, key [2]int32) {
-	e := r.live[key]
-	if e == nil {
-		fresh, ok := r.edgeInGroup(key[0], key[1])
-		if fresh.declared, e = r.declared, &fresh; !ok {
+// ways returns the roles that one member may have against another. With none they make no predicate.
+func (g *group) ways(a, b int32) rules.Role {
+	return g.seats[a].roles & rules.Link{First: g.seats[b].roles}.Reversed().First
+}
+
+// edgeOf returns that of a quiet pair.
+func (g *group) edgeOf(key pairKey) edge {
+	a, b := key.members()
+	name := func(m int32) *verdict.Member {
+		return &verdict.Member{Name: g.Members[m].Track.Name, Rank: g.members[m].rank}
+	}
+	return edge{owner: a, partner: b, flipped: name(b).Precedes(name(a)), terms: g.terms[g.ways(a, b)], basis: measured}
+}
+
+// Plan implements kernel.Kernel.
+func (g *group) Plan(chunks []int32) (_ []int32, more bool) {
+	g.planner.Reader = g.Env.Reader()
+	more = g.moveAndMeet()
+	g.planSweep(more)
+	g.listVisits()
+	if g.sweeping {
+		g.tellTroubles()
+	}
+	for chunk := 0; chunk*visitsInChunk < len(g.visits) || chunk == 0 && len(g.told) > 0; chunk++ {
+		chunks = append(chunks, int32(chunk))
+	}
+	return chunks, more
+}
+
+// meet has two members' window searched, if they are a pair.
+func (g *group) meet(a, b int32) {
+	if a != b && g.ways(a, b) != 0 {
+		g.met = append(g.met, keyOf(a, b))
+	}
+}
+
+// meetDuring does so if that window touches some time.
+func (g *group) meetDuring(a, b int32, lo, hi int64) {
+	from, to := g.window(a, b)
+	if from = max(from, g.forgotten); from < to && lo < to && hi >= from {
+		g.meet(a, b)
+	}
+}
+
+// meetEveryone does that for each partner of a member.
+func (g *group) meetEveryone(m int32, lo, hi int64) {
+	for other := range int32(len(g.seats)) {
+		g.meetDuring(m, other, lo, hi)
+	}
+}
+
+// listVisits lists, in order, the pairs that have met and the timelines that must run.
+func (g *group) listVisits() {
+	slices.Sort(g.met)
+	g.met = slices.Compact(g.met)
+	keys := slices.Clone(g.met)
+	if g.sweeping {
+		keys = slices.AppendSeq(keys, maps.Keys(g.live))
+	}
+	for _, key := range g.waiting {
+		if g.live[key].line.wait.Over(g.Env.Now()) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	met := g.met
+	for _, key := range slices.Compact(keys) {
+		v := visit{search: len(met) > 0 && met[0] == key}
+		if v.search {
+			met = met[1:]
+		}
+		if e := g.live[key]; e != nil {
+			v.edge = *e
+		} else {
+			v.edge = g.edgeOf(key)
+		}
+		g.visits = append(g.visits, v)
+	}
+	g.met = g.met[:0]
+}
+
+// Run implements kernel.Kernel.
+func (g *group) Run(shared *kernel.Worker, chunk int32) {
+	w := workerOf(shared)
+	if chunk == 0 {
+		w.Turn.Out.Verdicts = append(w.Turn.Out.Verdicts, g.told...)
+	}
+	visits := g.visits[chunk*visitsInChunk:]
+	visits = visits[:min(len(visits), visitsInChunk)]
+	for i := range visits {
+		if visits[i].search {
+			w.want(&visits[i].edge)
+		}
+	}
+	g.prefetch(w)
+	for i := range visits {
+		g.visit(w, &visits[i].edge, visits[i].search)
+	}
+}
+
+func (g *group) visit(w *worker, e *edge, search bool) {
+	w.findings, w.reach = w.findings[:0], 0
+	if search {
+		g.find(w, e)
+	}
+	if e.line == nil {
+		if !slices.ContainsFunc(w.findings, func(f finding) bool { return !g.isTold(e, &f) }) {
 			return
 		}
+		g.raise(e)
 	}
-	e.declared = max(e.declared, r.declared)
-	w.beginOwner()
-	if r.visit(w, key[0], e); e.line == nil {
-		delete(r.live, key)
-	} else if r.live[key] = e; e.busy {
-		r.busy = append(r.busy, key)
-	}
+	// Its windows are not all searched, so for those it has what its members' quiet pairs have.
+	e.basis.include(g.members[e.owner].basis)
+	e.basis.include(g.members[e.partner].basis)
+	g.findTroubles(w, e)
+	g.publish(w, e)
 }
 
-// joinCalm keeps in r.calm the members that nothing is wrong with, and lists their pairs whose classes meet in the window.
-func (r *groupRule) joinCalm(w *worker, from, to int64) {
-	hull, reach := r.ViewAll(w.Worker, r.calm, r.views, from, to)
-	if !clock.Confirmed(&hull, &hull, w.Trial.Epsilon) {
-		r.declared = to
-	}
-	hulls, suspect := make([]*clock.Hull, len(r.calm)), map[int32]bool{}
-	for i, m := range r.calm {
-		hulls[i] = r.views[m].Hull
-	}
-	for _, i := range clock.Suspects(hulls, w.Trial.Epsilon) {
-		suspect[r.calm[i]] = true
-	}
-	r.calm = slices.DeleteFunc(r.calm, func(m int32) bool {
-		v := &r.views[m]
-		troubled := v.Wild || v.GapUntil > max(from, r.Marks[m].Begin) || suspect[m]
-		if troubled {
-			r.visitAll(m)
+// Commit implements kernel.Kernel.
+func (g *group) Commit() {
+	var apart []pairKey
+	for i := range g.visits {
+		e := &g.visits[i].edge
+		if e.line == nil {
+			continue
 		}
-		return troubled
+		key := keyOf(e.owner, e.partner)
+		if g.sweeping {
+			apart = append(apart, key)
+		}
+		g.keep(key, e)
+	}
+	g.waiting = slices.DeleteFunc(g.waiting, func(key pairKey) bool {
+		e := g.live[key]
+		if e != nil && !e.line.waits {
+			e.line.listed = false
+		}
+		return e == nil || !e.line.waits
 	})
-	r.entries = r.entries[:0]
-	for _, m := range r.calm {
-		v := &r.views[m]
-		for i, end := v.Between(from-reach, to); i < end; i++ {
-			if v.Classes[i] == rules.Never {
-				continue
-			}
-			head, start, stop := &r.heads[v.Classes[i]], v.Starts[i], v.Starts[i+1]
-			for link := *head; link != 0; link = r.entries[link-1].next {
-				other := &r.entries[link-1]
-				if later := max(start, other.start); later-min(stop, other.end) <= reach && later >= from && other.member != m {
-					r.visits = append(r.visits, [2]int32{other.member, m})
-				}
-			}
-			r.entries = append(r.entries, groupEntry{start, stop, m, *head})
-			*head = int32(len(r.entries))
-		}
+	clear(g.visits)
+	g.visits, g.told = g.visits[:0], g.told[:0]
+	if g.sweeping {
+		g.sweep(apart)
 	}
-	clear(r.heads)
+	g.commitMarks()
+	g.trim()
 }
 
-func (r *groupRule) noteQuiet(from, to int64) {
-	r.quiet = &verdict.GroupClear{Rule: r.Name, Epsilon: r.Env.Rules.Epsilon, AllBut: true, Owned: []bool{true}, Places: 1, Whole: true}
-	places := map[int32]int32{}
-	for _, m := range r.calm {
-		places[m] = int32(len(places))
-		member := verdict.Member{Name: r.Members[m].Track.Name, Since: r.Marks[m].Begin, End: column.Dusk, Settled: column.Dusk, From: from, To: to, MeasuredFrom: r.declared}
-		r.quiet.Members = append(r.quiet.Members, member)
+// keep stores an edge that has a timeline, unless a sweep lets it be quiet.
+func (g *group) keep(key pairKey, e *edge) {
+	kept := g.live[key]
+	switch {
+	case g.sweeping && g.mayQuieten(e):
+		delete(g.live, key)
+	case kept == nil:
+		g.live[key] = new(*e)
+	default:
+		*kept = *e
 	}
-	for _, key := range r.visits {
-		a, calm := places[key[0]]
-		if b, alsoCalm := places[key[1]]; calm && alsoCalm {
-			r.quiet.Pairs = append(r.quiet.Pairs, [2]int32{a, b})
-		}
+	if e.line.waits && !e.line.listed {
+		e.line.listed, g.waiting = true, append(g.waiting, key)
 	}
 }
 
-func (r *groupRule) Commit() {
-	if r.quiet != nil && r.Env.EmitGroup != nil {
-		r.Env.EmitGroup(r.quiet)
+// sweep publishes the spans of all pairs but some, which are in order.
+func (g *group) sweep(apart []pairKey) {
+	all, from := g.newGroupClear(), g.sweptFrom()
+	all.AllBut, all.Places, all.Owned = true, len(g.terms), nil
+	for a := range rules.Role(all.Places) {
+		for b := range rules.Role(all.Places) {
+			all.Owned = append(all.Owned, a&rules.Link{First: b}.Reversed().First != 0)
+		}
 	}
-	r.front.Old, r.quiet = r.front.New, nil
-	r.Roster.Commit()
+	// indexes has each member's there plus one.
+	indexes := make([]int32, len(g.seats))
+	for m := range g.Everyone {
+		member, ok := g.describe(m, from, always, g.goesOn(m))
+		if !ok {
+			continue
+		}
+		member.Rank, member.Place, member.Troubles = g.members[m].rank, int32(g.seats[m].roles), g.toldDuring(m, from, member.To)
+		g.members[m].basis.rest(&member)
+		all.Members = append(all.Members, member)
+		indexes[m] = int32(len(all.Members))
+	}
+	for _, key := range apart {
+		if a, b := key.members(); min(indexes[a], indexes[b]) > 0 {
+			all.Pairs = append(all.Pairs, [2]int32{indexes[a] - 1, indexes[b] - 1})
+		}
+	}
+	if n := len(all.Members); n*(n-1)/2 > len(all.Pairs) {
+		g.Env.EmitGroup(all)
+	}
+	g.endSweep()
+	g.forget()
+	g.renewEra()
+}
+
+// goesOn reports whether the rule's next version has a member too, once that has reached the end of this one.
+func (g *group) goesOn(m int32) bool {
+	return g.Until < column.Dusk && g.GoesOn(g.NewPredicate([]string{g.Members[m].Track.Name}))
+}
+
+// forget lets go of what only a member could need whose events are from before the history that is kept.
+func (g *group) forget() {
+	before := g.Env.Expired()
+	for m := range g.Everyone {
+		if s := &g.seats[m]; g.pending(m) < column.Dusk {
+			before = min(before, max(s.published, min(g.Marks[m].Begin, g.pending(m))))
+		}
+	}
+	if before <= g.forgotten {
+		return
+	}
+	g.forgotten = before
+	g.eras = g.eras.from(before - clock.MostReach(g.epsilon))
+	var needed kernel.Set
+	for key := range g.live {
+		a, b := key.members()
+		needed.Add(a)
+		needed.Add(b)
+	}
+	for m := range g.Everyone {
+		member := &g.members[m]
+		member.troubles = slices.DeleteFunc(member.troubles, func(t trouble) bool { return t.Hi < before })
+		absence := g.Members[m].Absent()
+		// What the index has of it is then out of every window's reach.
+		gone := absence != nil && g.pending(m) == column.Dusk && absence.Lo+2*clock.MostReach(g.epsilon) < before
+		if gone && needed.Add(m) {
+			g.Release(m)
+			g.seats[m], *member = seat{published: column.Dawn, settled: column.Dawn}, newMember
+		}
+	}
+	g.listExact()
+}
+
+// Pending implements kernel.Kernel.
+func (g *group) Pending(yield func(member int32, label int64)) {
+	least := int64(column.Dusk)
+	for m := range g.Everyone {
+		least = min(least, g.pending(m))
+	}
+	for m := range g.Everyone {
+		if absence := g.Members[m].Absent(); absence != nil && g.searchedUntil(absence) <= least {
+			yield(m, column.Dusk)
+		} else {
+			yield(m, least)
+		}
+	}
+}
+
+// Lines implements kernel.Kernel.
+func (g *group) Lines(yield func(timeline.Status)) {
+	for _, key := range slices.SortedFunc(maps.Keys(g.live), cmp.Compare) {
+		l := g.live[key].line
+		yield(l.Status(l.predicate))
+	}
 }

@@ -1,0 +1,166 @@
+package pairs
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// edge is one predicate. Only one task of a step may write to it.
+type edge struct {
+	// Visits of one owner's edges in a row share an index of its spells.
+	owner, partner int32
+	// flipped says that the partner is the predicate's first process.
+	flipped bool
+	terms   *terms
+	basis   basis
+	// line is nil while the pair is quiet, and before its first window.
+	line *line
+}
+
+// basis has the labels up to which clear time rests on the declared epsilon, and on reported offsets.
+type basis struct{ declared, reported int64 }
+
+var measured = basis{column.Dawn, column.Dawn}
+
+// note takes in the clocks of a window.
+func (b *basis) note(x, y *clock.Hull, epsilon, to int64) {
+	switch {
+	case clock.Confirmed(x, y, epsilon):
+	case clock.Reported(x, y, epsilon):
+		b.reported = to
+	default:
+		b.declared = to
+	}
+}
+
+func (b *basis) include(o basis) {
+	b.declared, b.reported = max(b.declared, o.declared), max(b.reported, o.reported)
+}
+
+// line is the timeline of a pair that is not quiet.
+type line struct {
+	// seen is the label up to which it has had its findings, and reach that of the newest window that was searched.
+	seen, reach int64
+	// flushed is how far it could publish when it last ran.
+	flushed int64
+	// busy, waits and wait are copies of the timeline's.
+	busy, waits bool
+	wait        timeline.Wait
+	// listed says that its group has it among those that wait.
+	listed bool
+	// clear says that its newest verdict, if it has any, is a clear span. If that is its last, it ended at endedAt, or else that is Dusk.
+	clear     bool
+	endedAt   int64
+	predicate *verdict.Predicate
+	timeline.Line[witness]
+}
+
+func (l *line) refresh() { l.busy, l.waits, l.wait = l.Busy(), l.Waits(), l.Wait() }
+
+func (r *rule) predicateOf(e *edge) *verdict.Predicate {
+	names := []string{r.Members[e.owner].Track.Name, r.Members[e.partner].Track.Name}
+	if e.flipped {
+		slices.Reverse(names)
+	}
+	return r.NewPredicate(names)
+}
+
+// begin returns the label at which a predicate first exists.
+func (r *rule) begin(e *edge) int64 {
+	return max(r.Marks[e.owner].Begin, r.Marks[e.partner].Begin, e.terms.begin())
+}
+
+// limit returns the label at which a predicate's spans stop.
+func (r *rule) limit(e *edge) int64 { return min(r.Marks[e.owner].Limit, r.Marks[e.partner].Limit) }
+
+func (r *rule) hasWindow(e *edge) bool {
+	from, to := r.window(e.owner, e.partner)
+	return from < to
+}
+
+// find sets w.findings to those of an edge's window.
+func (r *rule) find(w *worker, e *edge) {
+	w.findings, w.reach = w.findings[:0], 0
+	from, to := r.window(e.owner, e.partner)
+	if from = max(from, r.forgotten); from < to {
+		r.searchWindow(w, e, from, to)
+	}
+}
+
+// raise gives an edge a timeline, which takes over where its quiet spans have reached.
+func (r *rule) raise(e *edge) {
+	cursor := max(r.begin(e), min(r.seats[e.owner].published, r.seats[e.partner].published))
+	e.line = &line{seen: cursor, flushed: cursor, clear: true, endedAt: column.Dusk, predicate: r.predicateOf(e)}
+	e.line.Reset(cursor)
+}
+
+// publish hands w.findings to an edge's timeline, with the absences since it last had any.
+func (r *rule) publish(w *worker, e *edge) {
+	l, limit := e.line, r.limit(e)
+	to := max(l.seen, min(r.Marks[e.owner].New, r.Marks[e.partner].New))
+	r.findAbsences(w, e, l.seen, to)
+	l.reach = cmp.Or(w.reach, l.reach)
+	// A busy line that waits has nothing to do with a window but to note how far it goes.
+	due := l.waits && l.wait.Over(r.Env.Now()) || l.busy && !l.waits && to > l.seen
+	crosses := to > l.seen && (to >= limit || timeline.Settled(to, l.reach) > l.flushed)
+	l.seen = to
+	if len(w.findings) == 0 && !due && !crosses {
+		return
+	}
+	if len(w.findings) > 1 {
+		slices.SortFunc(w.findings, compareFindings)
+	}
+	t := &w.Turn
+	t.Predicate, t.To, t.Limit, t.Reach, t.Now = l.predicate, to, limit, l.reach, r.Env.Now()
+	t.Declared, t.Reported = e.basis.declared, e.basis.reported
+	w.court.a, w.court.b, w.court.flipped = r.Members[e.owner].Track, r.Members[e.partner].Track, e.flipped
+	first := len(t.Out.Verdicts)
+	l.Run(t, &w.court, w.findings)
+	l.flushed = timeline.Settled(to, l.reach)
+	l.refresh()
+	l.noteNewest(t.Out.Verdicts[first:])
+}
+
+func (l *line) noteNewest(verdicts []verdict.Verdict) {
+	for i := len(verdicts) - 1; i >= 0; i-- {
+		if v := &verdicts[i]; v.Predicate == l.predicate {
+			l.clear, l.endedAt = v.Status == verdict.Clear, column.Dusk
+			if v.Ended {
+				l.endedAt = v.To
+			}
+			return
+		}
+	}
+}
+
+// compareFindings puts, at one label, absences before doubts, and doubts before candidates.
+func compareFindings(x, y finding) int {
+	if x.From != y.From {
+		return cmp.Compare(x.From, y.From)
+	}
+	rank := func(f *finding) int {
+		switch {
+		case f.Away:
+			return 0
+		case f.Overrides:
+			return 1
+		case f.Reason != verdict.None:
+			return 1 + int(f.Reason)
+		}
+		return 2 + int(verdict.Relay)
+	}
+	return cmp.Or(cmp.Compare(rank(&x), rank(&y)), cmp.Compare(x.Witness.a, y.Witness.a), cmp.Compare(x.Witness.b, y.Witness.b),
+		cmp.Compare(x.To, y.To), cmp.Compare(x.Message, y.Message))
+}
+
+// mayQuieten reports whether the sweep after this one can go on where an edge's timeline has stopped.
+// Readers that follow a predicate skip quiet spans, so its own must have left it clear, or ended it.
+func (r *rule) mayQuieten(e *edge) bool {
+	l, cursor := e.line, min(r.seats[e.owner].settled, r.seats[e.partner].settled)
+	return !l.busy && (cursor >= min(l.seen, r.limit(e)) || cursor > l.endedAt || l.clear && l.endedAt == column.Dusk && l.Idle(cursor))
+}

@@ -1,0 +1,8 @@
+package pairs
+
+// SetGeneration lets short stories outgrow a group's index. It returns a function that undoes that.
+func SetGeneration(spells int) (undo func()) {
+	old := generation
+	generation = spells
+	return func() { generation = old }
+}

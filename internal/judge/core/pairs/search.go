@@ -1,0 +1,144 @@
+package pairs
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/join"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// search adds the candidates and doubts of a window to w.findings. If the predicate begins there, so do the spells in force.
+func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, begins bool) {
+	w.reach = r.view(w, e, window)
+	e.basis.note(w.a.Hull, w.b.Hull, r.epsilon, window.Hi)
+	span := join.Window{From: window.Lo, To: window.Hi, Reach: w.reach}
+	if w.a.Wild || w.b.Wild || r.keyer.HasItems() {
+		roles := [2]rules.Role{r.seats[e.owner].roles, r.seats[e.partner].roles}
+		w.hits = w.keyIndex.Join(w.hits[:0], r.keyer, &w.a, &w.b, roles, span)
+	} else {
+		w.hits = w.index.Join(w.hits[:0], &w.a, &w.b, span, r.classReach)
+	}
+	w.Work.Hits += len(w.hits)
+	w.prefetchHits()
+	w.dropParted()
+	if begins {
+		w.hitInForce(window.Lo)
+	}
+	if clock.Troubled(w.a.Hull, w.b.Hull, r.epsilon) {
+		w.findSkew(window, begins)
+	}
+	w.gaps = r.appendGaps(w.Worker, w.gaps[:0], e.owner, &w.a, window, w.reach)
+	w.gaps = r.appendGaps(w.Worker, w.gaps, e.partner, &w.b, window, w.reach)
+	for _, gap := range w.gaps {
+		w.findings = append(w.findings, finding{From: gap.Lo, To: gap.Hi, Reason: verdict.Gap})
+	}
+	for _, hit := range w.hits {
+		r.evaluate(w, link, hit)
+	}
+}
+
+// view sets w.a and w.b to the spells that a window may need, and returns its reach.
+func (r *rule) view(w *worker, e *edge, window event.Range) (reach int64) {
+	const slack = int64(time.Millisecond)
+	if w.owner != e.owner {
+		w.owner, w.viewed = e.owner, event.Range{Lo: column.Dusk}
+		w.index.Reset()
+		w.keyIndex.Reset()
+	}
+	// The reach follows from the clocks of the pages, and which pages are needed from the reach.
+	for reach = 1; ; {
+		since := window.Lo - reach
+		if since < w.viewed.Lo || window.Hi > w.viewed.Hi {
+			// A hub's view spans several pages, and is worth keeping for its other edges.
+			r.viewOf(w.Reader, e.owner, since-slack, window.Hi, &w.a)
+			w.viewed = event.Range{Lo: since - slack, Hi: w.a.Starts[len(w.a.Starts)-1]}
+		}
+		r.viewOf(w.Reader, e.partner, since, window.Hi, &w.b)
+		reach = max(reach, r.reach(w.a.Hull, w.b.Hull))
+		if covered := max(w.a.From, w.b.From); window.Lo-reach > covered || covered == column.Dawn {
+			return reach
+		}
+	}
+}
+
+// dropParted drops the hits whose spells do not overlap, and whose later one began after a message from the other's end.
+// Trials would refute them too, but with wide bounds most hits are such.
+func (w *worker) dropParted() {
+	kept := w.hits[:0]
+	for _, h := range w.hits {
+		a, b := int(h.A), int(h.B)
+		if w.a.Starts[a+1] <= h.From && w.b.HeardOfEnd(b, &w.a, a) || w.b.Starts[b+1] <= h.From && w.a.HeardOfEnd(a, &w.b, b) {
+			continue
+		}
+		kept = append(kept, h)
+	}
+	w.hits = kept
+}
+
+// hitInForce adds the spells that are in force at a label, unless the join has them since one begins there.
+func (w *worker) hitInForce(label int64) {
+	a, b := w.a.At(label), w.b.At(label)
+	if max(w.a.Starts[a], w.b.Starts[b]) < label {
+		w.hits = append(w.hits, join.Hit{From: label, A: int32(a), B: int32(b)})
+	}
+}
+
+// findSkew finds a window's skew. It drops the hits within that, and adds the spells that are in force where it ends.
+func (w *worker) findSkew(window event.Range, begins bool) {
+	from := window.Lo
+	if !begins {
+		// Skew may have ended just where the window before did.
+		from--
+	}
+	w.Skews(&w.skews, &w.a, &w.b, from, window.Hi)
+	w.hits = slices.DeleteFunc(w.hits, func(h join.Hit) bool { return kernel.Within(w.skews.Skewed, h.From) })
+	add := func(r event.Range, overrides bool) {
+		if r.Hi > window.Lo {
+			w.findings = append(w.findings, finding{From: max(r.Lo, window.Lo), To: r.Hi, Reason: verdict.Skew, Overrides: overrides})
+		}
+	}
+	for _, doubt := range w.skews.Doubted {
+		add(doubt, false)
+	}
+	for _, skew := range w.skews.Skewed {
+		add(skew, true)
+		if skew.Hi < window.Hi {
+			w.hitInForce(skew.Hi)
+		}
+	}
+}
+
+// evaluate is test 1.
+func (r *rule) evaluate(w *worker, link *rules.Link, hit join.Hit) {
+	a, b := int(hit.A), int(hit.B)
+	x, known := w.a.State(a)
+	y, alsoKnown := w.b.State(b)
+	if !known || !alsoKnown {
+		return
+	}
+	holds, err := r.holds(w, link, x, y)
+	if !holds && (err == nil || min(w.a.Starts[a+1], w.b.Starts[b+1]) <= hit.From) {
+		return
+	}
+	w.findings = append(w.findings, finding{})
+	f := &w.findings[len(w.findings)-1]
+	f.From, f.Witness = hit.From, witness{w.a.First + int64(a), w.b.First + int64(b), w.b.Starts[b] < w.a.Starts[a]}
+	if !holds {
+		f.Reason, f.Message = verdict.Error, err.Error()
+	}
+}
+
+func (r *rule) holds(w *worker, link *rules.Link, a, b event.State) (holds bool, err error) {
+	matcher := w.Reader.Matcher(r.Index)
+	if link == nil {
+		return matcher.Pair(a, b)
+	}
+	holds, _, err = matcher.EvaluateOn(*link, a, b)
+	return holds, err
+}
