@@ -1,4 +1,4 @@
-# Open: least delays are learnt anew after an upgrade from the third release
+# Least delays were learnt anew after an upgrade from the third release
 
 The eighth check noted it. The fourth release saves each sender's least delay in its checkpoint, and an upgrade keeps it. The earlier ones never worked it out.
 
@@ -12,3 +12,5 @@ A quick event that is still kept, but was already judged, could tell the two apa
 **Weighed again, by reading only.** The judge already mends an earlier release's account of steps at a process's next frame (`recallSteps`), and could take the least delay of the newest chunk there.
 That would reach only the events which matter least, since a delay that recent is likely to come again. Older chunks would have to be read and charged, and stop at each step and leap just as `noteLateness` does.
 A slip there gives false proofs, where the fault only withholds true ones, so it was not built.
+
+**Ended** by [withdrawing those proofs](epsilon-proves-only-histories.md). A least delay now proves nothing, with or without an upgrade, so the test went with it.

@@ -1,4 +1,4 @@
-# Open: a slower message restores proofs by epsilon
+# A slower message restored proofs by epsilon
 
 **Found by** a tester's search through 2,000 stories of two bad clocks, in two of them. They were first written down as [limits](clock-limits.md).
 
@@ -23,4 +23,6 @@ whose last early message their clocks' moves had not explained. It asked the rec
 Three more faults were found by reading, and not run. A crowd is proven by the sum of its starts, which bypasses the test. The summary may be ahead of the predicate, so the verdict could depend on how far saving has got.
 And a clock that was slewed right would never get those proofs back. So it mends only the plainest form, and it was ready too late to be attacked further. The memory belongs with each predicate's own disputes.
 
-**Test.** `TestASlowerMessageRestoresNoProofsByEpsilon` is expected to fail.
+**Fix.** [Epsilon no longer proves anything for a live sender](epsilon-proves-only-histories.md), so there is no proof to restore.
+
+**Test.** `TestASlowerMessageRestoresNoProofsByEpsilon`.

@@ -1,5 +1,7 @@
 # A slow clock proves nothing
 
+Superseded by [epsilon proves only histories](epsilon-proves-only-histories.md).
+
 **The problem.** A plain HTTP sender whose clock was always 200 ms slow gave a false `proven`. Two towers held one channel 100 ms apart, and the readings put them together.
 Nothing was `uncertain`, since such a sender's events and arrivals are exactly those of a good clock behind a 200 ms path.
 

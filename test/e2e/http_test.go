@@ -74,7 +74,7 @@ func TestWithoutAQuorum(t *testing.T) {
 	survivor, events := cluster.Nodes[0], clashes(&tower{name: "a"}, &tower{name: "b"}, 0, 3)
 	cluster.Nodes[1].Kill()
 	cluster.Nodes[2].Kill()
-	got := call(t, survivor, postEvents, events)
+	got := call(t, survivor, postEvents+"?history=true", events)
 	if got.status != http.StatusServiceUnavailable || got.header.Get("Retry-After") == "" || got.refusal.Outcome == "" || len(got.refusal.Processes) != 2 {
 		t.Errorf("got %d %v %s", got.status, got.header, got.body)
 	}

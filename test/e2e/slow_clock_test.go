@@ -39,7 +39,7 @@ func TestASlowClockProvesNothingAndIsNamed(t *testing.T) {
 			if v.Proven {
 				t.Errorf("%s never happened", found[0])
 			}
-			expectText(t, run(t, command(t, cluster, "explain", cursor), 0), partner+"'s clock, which may be slow by 2")
+			expectText(t, run(t, command(t, cluster, "explain", cursor), 0), "epsilon proves nothing of live clocks")
 			expectText(t, run(t, command(t, cluster, "status"), 0), partner+"  may be slow by 2")
 
 			var export strings.Builder

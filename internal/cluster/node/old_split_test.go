@@ -77,12 +77,15 @@ func TestAfterAnEarlierReleasesSplitEachNewViolationCountsOnce(t *testing.T) {
 				return len(all) == violations
 			})
 			// Another replica may have answered that read.
-			name := fmt.Sprintf(`skewmon_verdicts_total{certainty="proven",reason="",rule="shared",shard="%d"`, shard)
+			count := func(m *member) float64 {
+				const name = `skewmon_verdicts_total{certainty=%q,reason="",rule="shared",shard="%d"`
+				return m.metric(fmt.Sprintf(name, "proven", shard)) + m.metric(fmt.Sprintf(name, "possible", shard))
+			}
 			await.Until(t, "the replicas to count alike", func() bool {
-				own := m.metric(name)
-				return !slices.ContainsFunc(holders(c.members, shard), func(other *member) bool { return other.metric(name) != own })
+				own := count(m)
+				return !slices.ContainsFunc(holders(c.members, shard), func(other *member) bool { return count(other) != own })
 			})
-			sum += m.metric(name)
+			sum += count(m)
 		}
 		return sum
 	}

@@ -180,7 +180,11 @@ func (m *member) must(request func(context.Context) error) {
 	}
 }
 
+// sending posts events in one request, as a history, so that epsilon can prove their violations.
 func (m *member) sending(lines string) func(context.Context) error {
+	if !strings.Contains(lines, `"history"`) {
+		lines = strings.ReplaceAll("\n"+lines, "\n{", "\n"+`{"history":true,`)[1:]
+	}
 	return func(ctx context.Context) error {
 		_, err := m.Send(ctx, []byte(lines))
 		return err

@@ -49,7 +49,7 @@ func TestVerdictsDoNotDependOnTheSizeOfBlocks(t *testing.T) {
 		a, b   string
 		proven int
 	}{
-		"two good clocks":        {arrival("a", 3000), arrival("b", 3000), 1},
+		"two good clocks":        {arrival("a", 3000), arrival("b", 3000), 0},
 		"b is 200 ms slow":       {arrival("a", 3000), arrival("b", 2800), 0},
 		"a leaps and comes back": {leaper, leapersPartner, 0},
 	} {

@@ -78,11 +78,13 @@ func TestAnOutageIsProvenOnlyIfItOutlastsALeavingThatSkewMayHaveHastened(t *test
 	for name, c := range map[string]struct {
 		server, others knownClock
 		hears, newRule bool
+		// Only measured clocks can be proven at all.
+		measured bool
 	}{
 		"a message came early":    {server: knownClock{-300, asItIs}, others: rightClock, hears: true},
 		"the rule is new":         {server: knownClock{-300, asItIs}, others: rightClock, hears: true, newRule: true},
 		"its offset is wide":      {server: knownClock{-300, offset(-400_000, 400_000)}, others: rightClock},
-		"its bounds are wide":     {server: knownClock{-300, measured(-300_000, 0)}, others: knownClock{0, measured(-10, 10)}},
+		"its bounds are wide":     {server: knownClock{-300, measured(-300_000, 0)}, others: knownClock{0, measured(-10, 10)}, measured: true},
 		"the others arrive early": {server: rightClock, others: knownClock{300, asItIs}},
 	} {
 		for until, proven := range map[int64]bool{1100: false, 2000: true} {
@@ -99,7 +101,7 @@ func TestAnOutageIsProvenOnlyIfItOutlastsALeavingThatSkewMayHaveHastened(t *test
 					r.apply(groupRule("'w*'"), 900)
 				}
 				outageOf(r, c.others, 1000, until)
-				r.expectProof(proven)
+				r.expectProof(proven && c.measured)
 			})
 		}
 	}

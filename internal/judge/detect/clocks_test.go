@@ -318,7 +318,7 @@ func TestARestartDuringAnOutageHidesNoEarlierInterval(t *testing.T) {
 	}
 }
 
-func TestAWideProofByEpsilonDoesNotDependOnWhetherItsCloseWasSaved(t *testing.T) {
+func TestAWideVerdictOnMixedClocksDoesNotDependOnWhetherItsCloseWasSaved(t *testing.T) {
 	const three = "epsilon: 5ms\nrules:\n  - {name: clash, over: all, processes: [a, b, c], when: p.ch == 7}\n"
 	for _, closedFirst := range []bool{false, true} {
 		r, good := newRig(t, three), measured(-50, 50)
@@ -335,7 +335,7 @@ func TestAWideProofByEpsilonDoesNotDependOnWhetherItsCloseWasSaved(t *testing.T)
 		}
 		r.beat(100, "b", "c")
 		r.finish()
-		r.expect("clash proven 2 a/1 b/1 c/1", "clash clear 30-100")
+		r.expect("clash possible 2 a/1 b/1 c/1", "clash clear 30-100")
 	}
 }
 

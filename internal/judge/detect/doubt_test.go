@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
 )
 
 const (
@@ -192,7 +193,7 @@ func TestAClockThatCreepsAheadOfItsArrivalIsInDoubtUntilItIsRight(t *testing.T) 
 
 func TestClocksFarAheadOfTheirArrivalDateNothingWhateverTheyClaim(t *testing.T) {
 	t.Parallel()
-	for _, claims := range []func(at int64) func(*event.Event){
+	for i, claims := range []func(at int64) func(*event.Event){
 		func(int64) func(*event.Event) { return func(*event.Event) {} },
 		func(int64) func(*event.Event) { return offset(-1, 1) },
 		func(at int64) func(*event.Event) { return offset(-1-at/100, 1+at/100) },
@@ -216,7 +217,8 @@ func TestClocksFarAheadOfTheirArrivalDateNothingWhateverTheyClaim(t *testing.T) 
 				both(500, 0, ch(7))
 				both(600, 0)
 				r.finish()
-				r.expect("clash uncertain skew 0-400", "clash clear 400-500", "clash proven 500 a/6 b/6")
+				// The first gives no offset to prove by.
+				r.expect("clash uncertain skew 0-400", "clash clear 400-500", "clash "+jsonl.Certainty(i > 0)+" 500 a/6 b/6")
 			})
 		}
 	}
@@ -479,7 +481,7 @@ func TestClocksThatLeapAheadOfTheirArrivalAreUncertainAndDateNothing(t *testing.
 			both(500, 0, 0, ch(7))
 			both(600, 0, 0)
 			r.finish()
-			r.expect("clash clear 0-100", "clash uncertain skew 100-400", "clash clear 400-500", "clash proven 500 a/6 b/6")
+			r.expect("clash clear 0-100", "clash uncertain skew 100-400", "clash clear 400-500", "clash possible 500 a/6 b/6")
 		})
 	}
 }
@@ -544,7 +546,7 @@ func TestLateTracesAndAWrongNodeAreNotSkew(t *testing.T) {
 			forBoth(t, func(r *rig) {
 				playBesideAWrongNode(r, c.arrival, func(*event.Event) {})
 				if !c.needsBounds {
-					r.expect(want...)
+					r.expect(want[0], "clash possible 6000 a/4 b/4", want[2])
 				} else if strings.Contains(r.transcript(), "clear") || violations(r) > 0 {
 					r.Fatalf("verdicts:\n%s", r.transcript())
 				}
@@ -561,7 +563,7 @@ func TestAProcessThatBeganAheadOfItsArrivalIsJudgedOnceItIsSetBack(t *testing.T)
 		r.send("a", 300, ch(7), arrived(301))
 		r.beat(400, "a", "b")
 		r.finish()
-		r.expect("clash uncertain skew 0-200", "clash clear 200-300", "clash proven 300 a/3 b/1")
+		r.expect("clash uncertain skew 0-200", "clash clear 200-300", "clash possible 300 a/3 b/1")
 	})
 }
 
@@ -581,8 +583,9 @@ func TestAProcessThatFreezesAndEndsBeforeAReplyIsUncertain(t *testing.T) {
 	}
 }
 
-func TestAStartInAnOutageIsProvenOnlyByWhatOutlastsItsArrival(t *testing.T) {
-	for leaves, want := range map[int64]string{200: "clash possible 100 a/1 b/1", 400: "clash proven 100 a/1 b/1"} {
+func TestAStartInAnOutageIsNotProvenByEpsilon(t *testing.T) {
+	const want = "clash possible 100 a/1 b/1"
+	for _, leaves := range []int64{200, 400} {
 		forBoth(t, func(r *rig) {
 			r.send("b", 0, ch(7))
 			r.send("a", 100, ch(7), carried(0), arrived(300))

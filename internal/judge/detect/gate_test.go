@@ -57,7 +57,7 @@ func TestALeadCountsWhateverItsSize(t *testing.T) {
 		t.Run(name+"/apart", duet{a: ahead, b: b, handover: 2000, overlap: -1, want: "uncertain"}.play)
 		t.Run(name+"/together", duet{a: ahead, b: b, handover: 2000, overlap: 1, reversed: true, want: "uncertain"}.play)
 	}
-	t.Run("the cluster is a little slow", duet{b: voice{back: always(100)}, clusterFast: -4, handover: 2000, overlap: 6, want: "proven"}.play)
+	t.Run("the cluster is a little slow", duet{b: voice{back: always(100)}, clusterFast: -4, handover: 2000, overlap: 6, want: "possible"}.play)
 }
 
 func TestOnlyALeadThatStandsExcusesAPartner(t *testing.T) {
@@ -65,7 +65,7 @@ func TestOnlyALeadThatStandsExcusesAPartner(t *testing.T) {
 	for name, d := range map[string]duet{
 		"it was slewed right":     {a: voice{fast: from(6000, 400_000)}, b: voice{fast: slewedRight}, overlap: -300, want: "uncertain"},
 		"it is over half as much": {a: voice{fast: always(500_000)}, b: voice{fast: always(300_000)}, overlap: -100, want: "possible"},
-		"the cluster is slow":     {b: voice{out: always(20_000)}, clusterFast: -300, overlap: 50, want: "proven"},
+		"the cluster is slow":     {b: voice{out: always(20_000)}, clusterFast: -300, overlap: 50, want: "possible"},
 	} {
 		d.handover = 8000
 		t.Run(name, d.play)

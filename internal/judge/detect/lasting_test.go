@@ -114,10 +114,10 @@ func TestAMeasuredClockThatRestartsUnmeasuredKeepsItsPlaceInTime(t *testing.T) {
 	vouches := plain
 	vouches.claims, vouches.claimed = never, 100
 	for name, d := range map[string]duet{
-		"both do":                   {a: plain, b: plain, clusterFast: hour, want: "proven"},
-		"the cluster is slow":       {a: plain, b: plain, clusterFast: -hour, want: "proven"},
-		"one does":                  {a: plain, b: voice{back: always(100)}, clusterFast: hour, want: "proven"},
-		"they report their offsets": {a: vouches, b: vouches, clusterFast: hour, want: "proven uncertain"},
+		"both do":                   {a: plain, b: plain, clusterFast: hour, want: "possible"},
+		"the cluster is slow":       {a: plain, b: plain, clusterFast: -hour, want: "possible"},
+		"one does":                  {a: plain, b: voice{back: always(100)}, clusterFast: hour, want: "possible"},
+		"they report their offsets": {a: vouches, b: vouches, clusterFast: hour, want: "possible uncertain"},
 	} {
 		d.handover, d.overlap = 4000, 50
 		t.Run(name, d.play)

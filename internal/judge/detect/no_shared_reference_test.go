@@ -15,7 +15,7 @@ func TestEpsilonProvesNothingAgainstBoundsOnDifferentReferences(t *testing.T) {
 		want   []string
 	}{
 		{97, []string{"clash clear 0-85", "clash possible 85 a/2 b/1", "clash clear 97-285"}},
-		{150, []string{"clash clear 0-85", "clash proven 85 a/2 b/1", "clash clear 150-285"}},
+		{150, []string{"clash clear 0-85", "clash possible 85 a/2 b/1", "clash clear 150-285"}},
 	} {
 		forBoth(t, func(r *rig) {
 			r.send("a", -15, ch(1), a)
@@ -33,7 +33,7 @@ func TestEpsilonProvesNothingAgainstBoundsOnDifferentReferences(t *testing.T) {
 // a is 50 ms slow and says so. b is within epsilon of right, but seems as slow, since the nodes are 50 ms fast.
 func TestAnOffsetThatOnlyTheNodesTimeReconcilesProvesNothing(t *testing.T) {
 	a, b := offset(-50_100, -49_900), around(-50, 100)
-	for leaves, want := range map[int64]string{120: "possible", 153: "possible", 180: "proven"} {
+	for _, leaves := range []int64{120, 153, 180} {
 		forBoth(t, func(r *rig) {
 			r.send("a", 0, ch(1), a)
 			r.send("b", 0, ch(7), b)
@@ -42,7 +42,7 @@ func TestAnOffsetThatOnlyTheNodesTimeReconcilesProvesNothing(t *testing.T) {
 			r.send("a", 300, a)
 			r.send("b", 300, b)
 			r.finish()
-			r.expect("clash clear 50-150", "clash "+want+" 150 a/2 b/1", fmt.Sprintf("clash clear %d-350", leaves+50))
+			r.expect("clash clear 50-150", "clash possible 150 a/2 b/1", fmt.Sprintf("clash clear %d-350", leaves+50))
 		})
 	}
 }

@@ -126,6 +126,7 @@ func (d *Detector) StateAt(process string, at int64, near uint64) past.State {
 		for i, e := range nearby {
 			_, bounded := e.Happened()
 			s.Measured = s.Measured && bounded
+			s.Assumed = s.Assumed || !bounded && e.Clock().Live()
 			newest := i == len(nearby)-1
 			switch {
 			case newest && doubt != past.Undecided:

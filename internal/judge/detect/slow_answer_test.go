@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -23,7 +22,7 @@ func TestASlowerMessageRestoresNoProofsByEpsilon(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug, r := knownbug.Open(t, "slow-answer-restores-proofs"), newRig(t, clash)
+			r := newRig(t, clash)
 			a := func(at int64, parts ...func(*event.Event)) *event.Event {
 				return r.send("a", at+15, append(parts, c.a(at))...)
 			}
@@ -37,7 +36,7 @@ func TestASlowerMessageRestoresNoProofsByEpsilon(t *testing.T) {
 			a(3000)
 			b(3000)
 			if r.finish(); slices.Contains(r.certainties(), true) {
-				bug.Shows("states that never met are proven:\n%s", r.transcript())
+				t.Errorf("states that never met are proven:\n%s", r.transcript())
 			}
 		})
 	}

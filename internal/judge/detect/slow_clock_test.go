@@ -93,9 +93,11 @@ func TestASlowClockProvesNothing(t *testing.T) {
 		"both paths take seconds":        {plainSender{from: 2000, to: 2100, delay: 5000}, plainSender{from: 2200, to: 2300, slow: 200, delay: 5000}, false},
 		"both paths are as slow":         {plainSender{from: 1000, to: 1100, delay: 200}, plainSender{from: 1200, to: 1300, slow: 200}, false},
 		"it ends just before that start": {plainSender{from: 900, to: 1200}, plainSender{from: 1200, to: 1400, slow: 200}, false},
-		"it holds in that case too":      {plainSender{from: 900, to: 1250}, plainSender{from: 1200, to: 1400, slow: 200}, true},
-		"an offset vouches for it":       {plainSender{from: 1000, to: 1100}, plainSender{from: 1000, to: 1100, delay: 200, clock: vouches}, true},
-		"histories that are sent later":  {plainSender{from: 1000, to: 1100, delay: hour}, plainSender{from: 1000, to: 1100, delay: 2 * hour}, true},
+		"it outlasts any slowness":       {plainSender{from: 900, to: 1250}, plainSender{from: 1200, to: 1400, slow: 200}, false},
+		"only one gives an offset":       {plainSender{from: 1000, to: 1100}, plainSender{from: 1000, to: 1100, delay: 200, clock: vouches}, false},
+		"both give offsets":              {plainSender{from: 1000, to: 1100, clock: vouches}, plainSender{from: 1000, to: 1100, delay: 200, clock: vouches}, true},
+		"both are hours late":            {plainSender{from: 1000, to: 1100, delay: hour}, plainSender{from: 1000, to: 1100, delay: 2 * hour}, false},
+		"histories that are sent later":  {plainSender{from: 1000, to: 1100, delay: hour, clock: fromFile}, plainSender{from: 1000, to: 1100, delay: 2 * hour, clock: fromFile}, true},
 	} {
 		for kind, group := range groups {
 			t.Run(name+", in "+kind, func(t *testing.T) {
@@ -105,6 +107,9 @@ func TestASlowClockProvesNothing(t *testing.T) {
 				senders := []plainSender{a, b}
 				for _, s := range group.others {
 					s.delay = a.delay
+					if c.proven {
+						s.clock = a.clock
+					}
 					senders, names = append(senders, s), names+", "+s.name
 				}
 				r := newRig(t, fmt.Sprintf("epsilon: 5ms\nrules:\n  - {name: clash, over: %s, processes: [%s]}\n", group.over, names))
@@ -158,13 +163,10 @@ func TestOneLiveMemberShowsThatSlowClocksSendNoHistory(t *testing.T) {
 
 // firstBatches has a and b each send all their events at once. Each begins at 0, holds channel 1 between the
 // first two readings, and last reports at the third. They arrive 1 ms after a's last.
-var firstBatches = map[string]struct {
-	readings [2][3]int64
-	proven   bool
-}{
-	"two good clocks":            {[2][3]int64{{10, 110, 500}, {10, 110, 500}}, true},
-	"their batches take seconds": {[2][3]int64{{10, 110, 3000}, {10, 110, 3000}}, true},
-	"b is 200 ms slow":           {[2][3]int64{{1000, 1100, 3000}, {1000, 1100, 2800}}, false},
+var firstBatches = map[string][2][3]int64{
+	"two good clocks":            {{10, 110, 500}, {10, 110, 500}},
+	"their batches take seconds": {{10, 110, 3000}, {10, 110, 3000}},
+	"b is 200 ms slow":           {{1000, 1100, 3000}, {1000, 1100, 2800}},
 }
 
 // provesFirstBatch calls beforeLast between a process's state and its last report.
@@ -188,20 +190,23 @@ func (r *rig) provesFirstBatch(readings [2][3]int64, beforeLast func(f *jsonl.Fr
 		r.offer(f.Frame)
 	}
 	r.finish()
+	if len(r.certainties()) != 1 {
+		r.Fatalf("there is not one violation:\n%s", r.transcript())
+	}
 	return slices.ContainsFunc(r.verdicts, func(v *verdict.Verdict) bool { return v.Proven })
 }
 
 func TestCertaintyDoesNotDependOnHowManyFramesAnArrivalFills(t *testing.T) {
 	t.Parallel()
-	for name, c := range firstBatches {
+	for name, readings := range firstBatches {
 		for frames := range 3 {
-			got := newRig(t, clash).provesFirstBatch(c.readings, func(_ *jsonl.Framer, _ string, heartbeat func()) {
+			got := newRig(t, clash).provesFirstBatch(readings, func(_ *jsonl.Framer, _ string, heartbeat func()) {
 				for range frames * event.MaxFrameEvents {
 					heartbeat()
 				}
 			})
-			if got != c.proven {
-				t.Errorf("%s, with %d full frames: proven is %v", name, frames, got)
+			if got {
+				t.Errorf("%s, with %d full frames: live senders are proven by epsilon", name, frames)
 			}
 		}
 	}
@@ -210,9 +215,9 @@ func TestCertaintyDoesNotDependOnHowManyFramesAnArrivalFills(t *testing.T) {
 // A node also cuts a request where a steady clock shows a jump, whether or not it can measure it.
 func TestCertaintyDoesNotDependOnHowAnArrivalIsCut(t *testing.T) {
 	t.Parallel()
-	for name, c := range firstBatches {
-		if newRig(t, clash).provesFirstBatch(c.readings, func(f *jsonl.Framer, process string, _ func()) { f.Cut(process) }) != c.proven {
-			t.Errorf("%s: certainty is right only if each arrival is framed at once", name)
+	for name, readings := range firstBatches {
+		if newRig(t, clash).provesFirstBatch(readings, func(f *jsonl.Framer, process string, _ func()) { f.Cut(process) }) {
+			t.Errorf("%s: live senders are proven by epsilon", name)
 		}
 	}
 }
@@ -242,6 +247,17 @@ func TestALeapInTheRestOfAnArrivalMakesNoHistoryOfIt(t *testing.T) {
 			t.Errorf("with cut %v the violations are proven: %v, want one that is not", cut, got)
 		}
 	}
+}
+
+func TestALastingViolationThatNothingCanProveDoesNotWait(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, clash)
+	unstamped := func(ev *event.Event) { ev.HLC = event.HLC{} }
+	r.send("a", 0, ch(1), arrived(1), unstamped)
+	r.send("b", 0, ch(1), arrived(1), unstamped)
+	r.send("a", 50, arrived(51), unstamped)
+	r.send("b", 50, arrived(51), unstamped)
+	r.expectViolations("clash possible 0 a/1 b/1")
 }
 
 func TestAnEarlierIncarnationDoesNotVouchForASlowClock(t *testing.T) {

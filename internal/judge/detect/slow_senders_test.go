@@ -145,7 +145,7 @@ func TestSlowSendersProveOnlyWhatTrulyHappened(t *testing.T) {
 		forms = append(forms, fmt.Sprintf("  - {name: %s, processes: [a, b, c], %s}\n", name, rule.form))
 	}
 	slices.Sort(forms)
-	proofs := map[string]int{}
+	reported := map[string]int{}
 	for seed := range *slowSeeds {
 		r, rng := newRig(t, "epsilon: 5ms\nrules:\n"+strings.Join(forms, "")), rand.New(rand.NewPCG(seed, 0))
 		senders, shared, spread := map[string]*slowSender{}, upTo(rng, 1_790_000), upTo(rng, 10_000)
@@ -158,11 +158,13 @@ func TestSlowSendersProveOnlyWhatTrulyHappened(t *testing.T) {
 		// No true time may bear out two proofs.
 		used := map[string]int64{}
 		for _, v := range r.verdicts {
-			if v.Status != verdict.Violated || !v.Proven {
+			name, _, _ := strings.Cut(v.Rule, "/")
+			if v.Status == verdict.Violated {
+				reported[name]++
+			}
+			if !v.Proven {
 				continue
 			}
-			name, _, _ := strings.Cut(v.Rule, "/")
-			proofs[name]++
 			first, from, to := int64(slowStory), int64(0), int64(slowStory)
 			for _, i := range v.Intervals {
 				began, ended := senders[i.Process].cited(i.Seq)
@@ -184,8 +186,8 @@ func TestSlowSendersProveOnlyWhatTrulyHappened(t *testing.T) {
 			}
 		}
 	}
-	if len(proofs) < len(slowRules) {
-		t.Errorf("some rule proves nothing: %v", proofs)
+	if len(reported) < len(slowRules) {
+		t.Errorf("some rule reports nothing: %v", reported)
 	}
-	t.Log(proofs)
+	t.Log(reported)
 }

@@ -137,7 +137,7 @@ func TestAnOldMessageFromBeforeARelaysCopyHidesNoViolation(t *testing.T) {
 	r.send("a", 9200, ch(1), arrived(9201))
 	r.send("b", 9250, ch(2), arrived(9251))
 	r.beatsOn(asItIs, 10_000, 16_000, "a", "b")
-	if got := r.transcript(); !strings.Contains(got, "clash proven 9050") {
+	if got := r.transcript(); !strings.Contains(got, "clash possible 9050") {
 		t.Errorf("the overlap is not reported:\n%s", got)
 	}
 }
@@ -193,7 +193,7 @@ func TestAnOldMessageWhoseEventsHaveExpiredHidesNoViolation(t *testing.T) {
 		r.send("a", 9200, ch(1), arrived(9201))
 		r.send("b", 9250, ch(2), arrived(9251))
 		r.beatsOn(asItIs, 10_000, 16_000, "a", "b")
-		if got := r.transcript(); !strings.Contains(got, "clash proven 9050") {
+		if got := r.transcript(); !strings.Contains(got, "clash possible 9050") {
 			t.Errorf("once %s's events have expired, the overlap is not reported:\n%s", expired, got)
 		}
 	}

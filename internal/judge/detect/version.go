@@ -11,4 +11,4 @@ package detect
 //   - Keep what names a verdict: its rule, its processes in their order, and the event that opens each interval that it cites.
 //     The fence goes by those.
 //   - If an entry, a copy between shards or the rules take a form that the last release cannot read, follow transport.Version.
-const Version = 5
+const Version = 6

@@ -107,8 +107,12 @@ func (c *Clock) ownWord() event.Range {
 	return event.Range{Lo: max(min(c.Spread.Lo, 0), -width), Hi: min(max(c.Spread.Hi, 0), width)}
 }
 
-// Precedes reports whether the declaration puts a reading of clock c after the start.
+// Precedes reports whether the declaration puts a reading of clock c after the start. It does so only in
+// a history: nothing shows that a live clock which is not measured keeps to epsilon.
 func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
+	if s.Live || c.Live() {
+		return false
+	}
 	fast := c.ownWord().Hi
 	if max(fast, s.truly-s.latest) > epsilon && reading-fast-s.truly <= epsilon {
 		// Only the nodes' wall clocks can have put a clock with no offset beside one that is adrift, and they may be wrong.
@@ -119,8 +123,7 @@ func (s Start) Precedes(reading int64, c *Clock, epsilon int64) bool {
 		// Either the declaration is false or the start's frames are slower, and nothing shows which.
 		reading -= more
 	}
-	// A carried clock may have been fast and slewed back since.
-	return !c.Carried && reading-c.MayBeFast()-s.Latest(c) > epsilon
+	return reading-c.MayBeFast()-s.latest > epsilon
 }
 
 // Visit saves or restores all of it but Live.

@@ -54,11 +54,8 @@
 // # Slow clocks
 //
 // A sender that nothing measures, and whose events have never arrived sooner than L after their time, may be
-// slow by L. So may one whose offset is contradicted. A proof by epsilon must then hold with its states
-// beginning L later, or the violation is possible. L is as of the request that opens the state, counting its
-// sequel, and begins anew at a restart or a jump of the clock. A later reading counts less any forward step
-// in between. That applies unless all the predicate's processes are histories, which are judged by epsilon
-// alone. A history has no arrivals, or an L of over an hour, or says that it is one and has an L of over 1 s.
+// slow by L, and status names it. Epsilon proves nothing unless all the predicate's processes are histories.
+// A history has no arrivals, or says that it is one and has an L of over 1 s.
 //
 // # Measurements that are carried back
 //

@@ -25,8 +25,7 @@ type lateness struct {
 }
 
 const (
-	// Only a sender that is later than historyAfter passes for a history unasked. No pace or size of requests shows
-	// one, since a slow clock's backlog can have any.
+	// A history is a file, and the sender says so. Those after an incarnation's first must be later than historyAfter.
 	historyAfter = int64(time.Hour)
 	// A file that comes within presentWithin of the present is a live sender's backlog.
 	presentWithin = int64(time.Second)
@@ -91,7 +90,7 @@ func (l *lateness) excuse(stepped int64) {
 	l.gained = max(l.gained, 0)
 }
 
-func (l *lateness) describe(c *Clock) {
+func (l *lateness) describe(c *Clock, fromFile bool) {
 	if !l.timed || c.measured > 0 || c.Carried {
 		return
 	}
@@ -101,7 +100,7 @@ func (l *lateness) describe(c *Clock) {
 		late += c.Shift
 	}
 	c.gained = grains(l.gained + event.ArrivalGrain - 1)
-	c.late, c.live = max(late, 0), late <= presentWithin || l.leaps || l.fileEnd == 0 && late <= historyAfter
+	c.late, c.live = max(late, 0), late <= presentWithin || l.leaps || l.fileEnd == 0 && (!fromFile || late <= historyAfter)
 }
 
 // visit leaves timed to the caller's flags.

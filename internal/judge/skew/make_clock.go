@@ -45,7 +45,7 @@ func (e *Estimator) MakeClock(clock *Clock, r Reading, m *event.Measurement, eps
 		e.describeInSlew(clock, m, epsilon)
 	}
 	e.noteLateness(r, m, epsilon)
-	e.lateness.describe(clock)
+	e.lateness.describe(clock, m.History)
 	clock.laterFile = m.History && e.lateness.fileEnd == 0
 	clock.estimate(m, epsilon)
 

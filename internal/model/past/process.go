@@ -22,6 +22,8 @@ type State struct {
 	Doubt     Doubt
 	// Measured says that this rests on clock bounds, and not on the declared epsilon.
 	Measured bool
+	// Assumed says that it rests on epsilon though the process is live, which proves nothing.
+	Assumed bool
 }
 
 // Doubt says why a state is uncertain.
@@ -41,7 +43,7 @@ func (s *State) Certainty() string {
 	switch {
 	case s.Doubt != "":
 		return "uncertain"
-	case len(s.Intervals) == 1:
+	case len(s.Intervals) == 1 && !s.Assumed:
 		return "proven"
 	}
 	return "possible"

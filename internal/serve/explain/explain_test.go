@@ -181,7 +181,7 @@ func TestTheSentenceNamesTheCause(t *testing.T) {
 		"a still held its state 1ms after b's began and b still held its state 3ms after a's": {"a 0 " + one + tight, "b 1 " + one + tight, "a 2 " + two, "b 3 " + three},
 		"30ms after a's began, each of which is more than the declared epsilon":               {"a 0 " + one, "b 1 " + one, "a 10 " + two, "b 30 " + three},
 		"it ended 2ms before, and with no bounds":                                             {"a 0 " + one, "b 0 " + three, "a 1 " + two, "b 3 " + one, "a 20", "b 20"},
-		"nothing measures b's clock, which may be slow by 200ms":                              {"a 0 " + one + `,"arrived":1000000`, "b 1 " + one + `,"arrived":201000000`, "a 100 " + two + `,"arrived":101000000`, "b 100 " + three + `,"arrived":300000000`},
+		"it ended 99ms after, and epsilon proves nothing of live clocks":                      {"a 0 " + one + `,"arrived":1000000`, "b 1 " + one + `,"arrived":201000000`, "a 100 " + two + `,"arrived":101000000`, "b 100 " + three + `,"arrived":300000000`},
 		"a reported a gap at seq 3":                                                           {"a 0 " + one, "b 0 " + two, "a 10", `a 50 "gap":true,` + one, "a 60", "b 60"},
 		"a's clock stepped forward by 20ms before seq 3":                                      {"a 0 " + one, "b 0 " + two, "a 10", `a 40 "step":20000000`, "a 60", "b 60"},
 		"b's clock may be 8.05ms ahead of a's":                                                {"a 0 " + one + tight, "b 8 " + two + `,"offset":[7000000,8000000]`, "a 60", "b 68"},
@@ -196,7 +196,7 @@ func TestTheSentenceNamesTheCause(t *testing.T) {
 }
 
 // Only the seconds before the violation show that these senders are live.
-func TestTheSentenceNamesASlowClockAmongLateSenders(t *testing.T) {
+func TestTheSentenceDoesNotTakeLateSendersForAHistory(t *testing.T) {
 	var lines []string
 	for ms := 0; ms <= 9000; ms += 10 {
 		for i, process := range []string{"a", "b"} {
@@ -208,8 +208,8 @@ func TestTheSentenceNamesASlowClockAmongLateSenders(t *testing.T) {
 		}
 	}
 	m := newMonitor(t, []byte(sameState), script(lines...))
-	if e := m.explain(t, m.first(verdict.Violated)); !strings.Contains(e.Why, "may be slow by 2s") {
-		t.Errorf("%s\nnames no slow clock", e.Why)
+	if e := m.explain(t, m.first(verdict.Violated)); !strings.Contains(e.Why, "epsilon proves nothing of live clocks") {
+		t.Errorf("%s\ndoes not say that the clocks are live", e.Why)
 	}
 }
 

@@ -73,8 +73,8 @@ type link struct {
 	proof      proof
 	// lead is by how much the end follows the start, on corrected clocks.
 	lead time.Duration
-	// slow is how slow the start's clock may be, if only that spoils a proof by the declaration.
-	slow time.Duration
+	// needsBounds says that epsilon would prove it in a history, but a clock is live.
+	needsBounds bool
 }
 
 // weakestLinks returns the two links that a proof turns on, or none if the
@@ -117,14 +117,11 @@ func (t *trace) link(end, start track.At, live bool) link {
 	} else if cause, _ := new(track.Walker).HappenedBefore(start, end); cause.Answer == track.Yes {
 		l.proof = byMessages
 	} else if order == skew.Incomparable {
-		s, reading, epsilon, slow := track.StartAt(start), end.Point().Time, int64(t.verdict.Epsilon), start.Clock().MayBeSlow()
-		s.Live = live
-		switch {
-		case s.Precedes(reading, end.Clock(), epsilon):
+		reading, epsilon := end.Point().Time, int64(t.verdict.Epsilon)
+		if track.StartAt(start).Among(live).Precedes(reading, end.Clock(), epsilon) {
 			l.proof = byDeclaration
-		case s.Precedes(reading+slow, end.Clock(), epsilon) && reading-start.Point().Time > epsilon:
-			l.slow = rounded(slow)
 		}
+		l.needsBounds = live && reading-start.Point().Time > epsilon
 	}
 	return l
 }
@@ -153,8 +150,9 @@ func (l link) doubt() string {
 		gap = fmt.Sprintf("%v before", -l.lead)
 	}
 	switch {
-	case l.slow != 0:
-		doubt = fmt.Sprintf("nothing measures %s's clock, which may be slow by %v, as its events arrived no sooner than that after their time", l.start.Track().Name, l.slow)
+	case l.needsBounds:
+		gap = fmt.Sprintf("%v after", l.lead)
+		doubt = "epsilon proves nothing of live clocks; have both measured, or have both give an offset"
 	case track.Compare(l.end, l.start) != skew.Incomparable:
 		doubt = "their bounds leave the order in doubt"
 	case l.end.Clock().Bounded() || l.start.Clock().Bounded():

@@ -178,47 +178,18 @@ func (x *Execution) endFollowsStart(v interval, start *Event) answer {
 			may = may || ok && window.Lo >= begin.Hi
 		}
 	}
-	least, most := x.mayBeSlow(start, v.open())
 	spare := v.end() - start.Time - x.epsilon
-	return answerOf(must || spare > most && !bounded, may || spare > least)
+	return answerOf(must || spare > 0 && !bounded && !x.mayBeLive(), may || spare > 0 && !start.live() && slices.ContainsFunc(v, notLive))
 }
 
-// mayBeSlow says what a proof by epsilon must allow for in start's clock, beside another process's event.
-// The events that arrived with start may or may not count.
-func (x *Execution) mayBeSlow(start, beside *Event) (least, most int64) {
-	if start.Measured.Arrived == 0 || start.Measured.N > 0 {
-		return 0, 0
-	}
-	// Those from before a jump of the clock may count, or not.
-	since := x.lastJump(start)
-	most = x.soonest(start, func(e *Event) bool { return since < e.Seq && e.Seq <= start.Seq })
-	live := beside.Measured.N > 0 || x.soonest(beside, func(e *Event) bool { return e.Seq <= beside.Seq }) <= 3600*second
-	vouched := slices.ContainsFunc(x.Events, func(e *Event) bool { return e.Stream == start.Stream && e.HasOffset })
-	if live && !vouched {
-		least = x.soonest(start, func(e *Event) bool { return e.Seq <= start.Seq || e.Measured.Arrived == start.Measured.Arrived })
-	}
-	return least, most
-}
+// live reports whether an event was sent as it happened. Epsilon proves only in a history.
+func (e *Event) live() bool { return e.Measured.Arrived != 0 && !e.Measured.History }
 
-// lastJump returns the last seq before start's at which its clock stood elsewhere, or 0.
-func (x *Execution) lastJump(start *Event) (seq uint64) {
-	for _, e := range x.Events {
-		if e.Stream == start.Stream && e.Seq < start.Seq && abs(e.skew()-start.skew()) > Epsilon/2 {
-			seq = e.Seq
-		}
-	}
-	return seq
-}
+func notLive(e *Event) bool { return !e.live() }
 
-// soonest returns the least time from a reading to its arrival, among some events of one incarnation.
-func (x *Execution) soonest(of *Event, counts func(*Event) bool) int64 {
-	soonest := int64(math.MaxInt64)
-	for _, e := range x.Events {
-		if e.Stream == of.Stream && e.Measured.Arrived != 0 && counts(e) {
-			soonest = min(soonest, max(e.Measured.Arrived-e.Time, 0))
-		}
-	}
-	return soonest
+// mayBeLive reports whether some event is live, or was measured and has lost its arrival.
+func (x *Execution) mayBeLive() bool {
+	return slices.ContainsFunc(x.Events, func(e *Event) bool { return e.live() || e.Measured.N > 0 })
 }
 
 // unknown lists the stretches of true time in which a process's state is not known.

@@ -263,6 +263,10 @@ func (a *lastingAudit) clearWithoutFor(v *verdict.Verdict) bool {
 
 // checkProofs requires one where the same channels satisfied the rule for well over its time.
 func (a *lastingAudit) checkProofs() {
+	if (a.Bounds == NoBounds || a.Bounds == Mixed) && a.mayBeLive() {
+		// Live clocks that share no bounds are proven only by messages.
+		return
+	}
 	var steady piece
 	for _, p := range a.pieces(a.audit) {
 		if p.Lo != steady.Hi || !slices.Equal(p.channels, steady.channels) && (!a.wide() || a.Count != nil) {

@@ -206,16 +206,15 @@ func (d *Day) amended() bool {
 	return slices.ContainsFunc(d.Mishaps, func(m Mishap) bool { return m.Kind == Amend })
 }
 
-// misleads reports whether a false claim, that bounds do not contradict, says that each interval
-// lasted until the starts which it truly missed. The claims are offsets and the declared epsilon.
+// misleads reports whether a false offset, that bounds do not contradict, says that each interval
+// lasted until the starts which it truly missed.
 func (d *Day) misleads(intervals []interval) bool {
 	for _, v := range intervals {
 		for _, other := range intervals {
 			start := other.open()
 			if v.close().True < start.True && !slices.ContainsFunc(v, func(e *Event) bool {
 				_, measured := apart(e, start)
-				slow, _ := d.mayBeSlow(start, v.open())
-				return !measured && (e.Time-start.Time-slow > Epsilon || e.believedLie() || start.believedLie())
+				return !measured && (e.believedLie() || start.believedLie())
 			}) {
 				return false
 			}
