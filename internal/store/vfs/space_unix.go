@@ -13,7 +13,12 @@ import (
 func (OS) Space(dir string) (free, total int64, err error) {
 	var stat syscall.Statfs_t
 	err = os.NewSyscallError("statfs", syscall.Statfs(dir, &stat))
-	return int64(stat.Bavail * uint64(stat.Bsize)), int64(stat.Blocks * uint64(stat.Bsize)), err
+	free, total = spaceOf(&stat)
+	return free, total, err
+}
+
+func spaceOf(stat *syscall.Statfs_t) (free, total int64) {
+	return int64(stat.Bavail * blockBytes(stat)), int64(stat.Blocks * blockBytes(stat))
 }
 
 // Linked returns the space that is saved under an operating system's folder, because files there have several names.
