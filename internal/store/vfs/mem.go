@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -161,6 +162,20 @@ func (m *Mem) List(dir string) ([]string, error) {
 		}
 	}
 	return names, nil
+}
+
+// Folders implements FS.
+func (m *Mem) Folders(dir string) ([]string, error) {
+	var names []string
+	for _, name := range m.Names() {
+		below, inside := strings.CutPrefix(name, path.Clean(dir)+"/")
+		folder, _, deep := strings.Cut(below, "/")
+		if inside && deep {
+			names = append(names, folder)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }
 
 // MkdirAll implements FS.

@@ -30,11 +30,16 @@ func (OS) Remove(name string) error { return os.Remove(name) }
 func (OS) Rename(from, to string) error { return os.Rename(from, to) }
 
 // List implements FS.
-func (OS) List(dir string) ([]string, error) {
+func (OS) List(dir string) ([]string, error) { return readDir(dir, false) }
+
+// Folders implements FS.
+func (OS) Folders(dir string) ([]string, error) { return readDir(dir, true) }
+
+func readDir(dir string, folders bool) ([]string, error) {
 	entries, err := os.ReadDir(dir)
 	var names []string
 	for _, e := range entries {
-		if !e.IsDir() {
+		if e.IsDir() == folders {
 			names = append(names, e.Name())
 		}
 	}

@@ -23,6 +23,8 @@ type FS interface {
 	Rename(from, to string) error
 	// List returns the sorted names of the files in dir, without subfolders.
 	List(dir string) ([]string, error)
+	// Folders returns the sorted names of dir's subfolders. It may leave out those with no files.
+	Folders(dir string) ([]string, error)
 	// MkdirAll makes dir and its parents, durably.
 	MkdirAll(dir string) error
 	SyncDir(dir string) error
