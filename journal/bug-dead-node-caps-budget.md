@@ -1,4 +1,4 @@
-# Open: a dead node's last report caps a shard's budget
+# A dead node's last report capped a shard's budget
 
 A tester found it, in [the fix for drains](bug-drain-fills-receiver.md). A node died while shard 0 held 12 MiB, which then expired by `--retain`. Shard 1's budget stayed at 18 MiB, not 31, and events that fitted were deleted.
 
@@ -8,6 +8,6 @@ A tester found it, in [the fix for drains](bug-drain-fills-receiver.md). A node 
 Another tester froze that node for 25 s, with five nodes on 40 MiB volumes and `--disk 34MiB`. Both healthy holders of a shard filled their volumes, and it stayed down, in 5 runs of 6. Why their history spools swelled was not traced.
 That takes one ordinary pause, where this fault takes an outage and a shift of load, and only keeps the budget as it was.
 
-**Left to try.** Scale the dead node's other shards by what their live holders report, so that nothing rises unless one has shrunk.
+**Fix.** Shares are gone. [A node asks for its oldest step to expire](history-that-fits.md#one-budget-for-a-node), and a dead one asks for nothing.
 
-**Test.** `TestADeadNodesOtherShardsStopTakingFromTheBudget`, an expected failure.
+**Tests.** `TestADeadNodesOtherShardsStopTakingFromTheBudget`, `TestASilentNodeAsksForNothing`, and `TestShardsFillNoVolumeWhileTheirOneCommonNodeIsAway` for what undid the first fix.

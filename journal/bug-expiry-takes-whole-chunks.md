@@ -1,6 +1,6 @@
 # One step of expiry can take half of the events
 
-A tester found it on real processes, at 39ddcd5e. 29ccf4dc has it too. It is open.
+A tester found it on real processes, at 39ddcd5e. 29ccf4dc has it too. It is fixed.
 
 **To reproduce.**
 
@@ -10,9 +10,9 @@ A tester found it on real processes, at 39ddcd5e. 29ccf4dc has it too. It is ope
 
 About a sixteenth of the events should be gone. 700 of 1,440 were, while `status` and the verdicts reached back to the start.
 
-**Cause.** Events expire by chunks, and a chunk goes with the step in which it began. A chunk ends after 512 events, 128 frames, 1 MiB of values or 8 s. Here the budget held about 8 s, so one chunk spanned half of the steps. `Expiry.Gentle` copies such a chunk forward, but `Machine.expire` turns that off once history outgrows its budget. A shard thus loses at most one chunk of each process too early, which matters only where few chunks fit.
+**Cause.** Events expire by chunks, and a chunk goes with the step in which it began. A chunk ends after 512 events, 128 frames, 1 MiB of values or 8 s. Here the budget held about 8 s, so one chunk spanned half of the steps. `Expiry.Gentle` copied such a chunk forward, but `Machine.expire` turned that off once history outgrew its budget. A shard thus loses at most one chunk of each process too early, which matters only where few chunks fit.
 
-**Test.** `TestOneExpiryTakesASmallPartOfTheEvents`, an expected failure. A first draft, with a third of the budget, looked only at the first expiry and did not show the bug.
+**Test.** `TestOneExpiryTakesASmallPartOfTheEvents`, whose senders now hear of marks, as a node's do. A first draft, with a third of the budget, looked only at the first expiry and did not show the bug.
 
 **What failed.** We kept `Gentle` on until the shard needs room. The copies count against the budget, so more steps expire, and the verdicts go in place of the events:
 
@@ -23,4 +23,4 @@ About a sixteenth of the events should be gone. 700 of 1,440 were, while `status
 
 Verdicts are what users keep history for, so that is no gain.
 
-**Not tried.** A chunk could end at the first key frame after a mark. That would mend JSON senders. The Go client chooses its own key frames, so it would need to be told of marks.
+**Fix.** [A chunk ends at the first key frame after a mark](history-that-fits.md#chunks-end-at-marks), and the Go client is told of marks. One that is built with an earlier release is not, and loses as before.

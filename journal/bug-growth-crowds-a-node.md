@@ -7,7 +7,6 @@ Growth to eight or nine nodes expired a quarter of the events. Growth to seven l
 
 **Fixed for `replace`.** The new node now takes exactly the old one's seats, which are known to fit. `TestAReplacementTakesExactlyTheOldNodesSeats` shows it, and the tester's run loses nothing. It costs nothing.
 
-**Open for `add`, and for a `drain` that had a better choice.** `TestGrowthGivesNoNodeTheHistoryOfTwoFounders` is expected to fail. It shows the placement, and runs no nodes.
-
-**No fix has been tried for that.** To prefer relatives is not enough: on nine nodes with two replicas each, each founder's nine replicas leave one over.
-Placement would have to go by bytes, and stay uneven until the common history has expired.
+**Fixed for `add` and `drain`.** To prefer relatives is not enough: on nine nodes with two replicas each, each founder's nine replicas leave one over.
+So [placement goes by bytes](history-that-fits.md#placement-by-bytes-and-not-empty-children), and stays uneven until the common history has expired.
+`TestGrowthGivesNoNodeTheHistoryOfTwoFounders` shows the placement. `TestAClusterThatGrowsFromSixNodesToNineKeepsAllItsHistory` and `TestADrainPicksTheReceiversThatHaveRoom` run nodes.

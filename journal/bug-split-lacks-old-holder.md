@@ -1,4 +1,4 @@
-# Open in part: a split in a rolling upgrade left the new shard a replica short
+# A split in a rolling upgrade left the new shard a replica short
 
 A tester found it, from 29ccf4dc. Two nodes were upgraded and had the shard, and the third only stored its log. `cluster add` then split the shard. One kill of an upgraded node stopped the new shard, even after that node returned, until the third was upgraded. Nothing was lost.
 
@@ -11,6 +11,8 @@ To hold back the split's entry instead would not do: by then the roster has give
 
 **Cost.** One call to three nodes for each split. `cluster add` in mid-upgrade does not end until the old holder is upgraded.
 
-**What is left.** The old node may be down when the split is made, and return on its old binary. It then has no replica of the child, and is not ready, so one more kill stops that shard until it is upgraded. That was seen on the real binaries too.
-`TestASplitBesideAnOldNodeThatIsDownCountsOnItOnceItIsBack` is expected to fail. Nothing records which release a silent node runs, and to wait for every silent one would stop all splits beside a dead node. To record each member's judge in the roster was not tried.
-By the code, the same follows if the handover comes between the question and the split's entry, or if a node of 29ccf4dc still leads shard 0 while another shard has been handed over.
+**A second way.** The old node may be down when the split is made, and return on its old binary. It then had no replica of the child, so one more kill stopped that shard until it was upgraded. That was seen on the real binaries too.
+By the code, the same followed if the handover came between the question and the split's entry. Nothing records which release a silent node runs, and to wait for every silent one would stop all splits beside a dead node.
+
+**Its fix.** Once the child runs, the holders are asked again. One that is down or old gives its seat in the child to another node, so the child has three replicas that run. `TestASplitBesideAnOldNodeThatIsDownCountsOnItOnceItIsBack` shows it.
+The seat stays only if no other node that is up has room for it. To move it anyway would delete history for the sake of a third replica, which the upgrade brings.

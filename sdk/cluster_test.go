@@ -97,6 +97,7 @@ type node struct {
 	unready, stalled atomic.Bool
 	down             atomic.Bool
 	polls, reminders atomic.Int64
+	marks            atomic.Uint64
 	// refuse, if set, may answer a frame in the store's place.
 	refuse  atomic.Pointer[func(*event.Frame) wire.Outcome]
 	members atomic.Pointer[[]string]
@@ -107,7 +108,7 @@ type node struct {
 
 func (n *node) Status() ingest.Status {
 	n.polls.Add(1)
-	status := ingest.Status{Ready: !n.unready.Load(), Epsilon: 5 * time.Millisecond}
+	status := ingest.Status{Ready: !n.unready.Load(), Epsilon: 5 * time.Millisecond, Marks: n.marks.Load()}
 	if members := n.members.Load(); members != nil {
 		status.Nodes = *members
 	}

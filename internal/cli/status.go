@@ -79,6 +79,9 @@ func describeCluster(out io.Writer, s *api.Status) {
 		if n.Version != "" {
 			notes = append(notes, "version "+printable(n.Version))
 		}
+		if n.AsideBytes > 0 {
+			notes = append(notes, fmt.Sprintf("%.1f MiB set aside in shard-*.aside-*", float64(n.AsideBytes)/(1<<20)))
+		}
 		if n.Detail != "" {
 			notes = append(notes, printable(n.Detail))
 		}

@@ -71,6 +71,8 @@ type Status struct {
 	Busy time.Duration
 	// Queued is how much longer than the least frames have lately taken to be settled, in the slowest shard.
 	Queued time.Duration
+	// Marks changes whenever a step of history begins.
+	Marks uint64
 	// Epsilon and MaxDrift come from the rules. They are 0 until those are known.
 	Epsilon  time.Duration
 	MaxDrift float64

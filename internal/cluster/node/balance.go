@@ -41,15 +41,15 @@ func (t tally) ratesSince(earlier tally) (rates []float64) {
 }
 
 // balance measures each shard's rate of events, and parts busy shards that share
-// a node, or splits one. It gives a member that was down its share. It moves nothing while any member or shard is out of touch.
+// a node, or splits one. It gives a member that was down or full its share. It moves nothing while any member or shard is out of touch.
 func (n *Node) balance(ctx context.Context) {
 	for before, ok := n.awaitTally(ctx); ok && ctxtime.Sleep(ctx, n.cfg.Rebalance); {
 		now, counted := n.awaitTally(ctx)
 		if !counted {
 			return
 		}
-		v := n.view.Load()
-		if next := v.roster.Even(); next != v.roster && n.mayMove(ctx, next) {
+		v, room := n.view.Load(), n.room(ctx)
+		if next := v.roster.Even(room); next != v.roster && n.mayMove(ctx, next) {
 			n.cfg.Log.Info("moving replicas to a node that was passed over")
 			n.propose(ctx, v, next)
 			before = now
@@ -60,7 +60,7 @@ func (n *Node) balance(ctx context.Context) {
 			continue
 		}
 		rates := now.ratesSince(before)
-		if next := v.roster.Balance(rates); next != v.roster && slices.Max(rates) >= busyRate {
+		if next := v.roster.Balance(rates, room); next != v.roster && slices.Max(rates) >= busyRate {
 			if n.mayMove(ctx, next) {
 				n.cfg.Log.Info("moving replicas to even out the load", "events_per_second", rates)
 				n.propose(ctx, v, next)

@@ -67,9 +67,10 @@ func (n *Node) hasHistoryToExpire() bool {
 		if h == nil {
 			return false
 		}
-		usage, budget := h.Machine.Usage(), h.limits().Disk
+		usage, limits := h.Machine.Usage(), h.limits()
+		budget := limits.Disk
 		// The machine lacks what it has had no room to apply, and the log still has what it could not drop.
 		kept := max(usage.Bytes, uint64(h.Replica.Status().LogBytes))
-		return shard.BudgetFor(kept) >= min(budget, cmp.Or(usage.Budget, budget)) || n.cfg.Retain > 0 && usage.Age > n.cfg.Retain
+		return limits.Due > 0 || shard.BudgetFor(kept) >= min(budget, cmp.Or(usage.Budget, budget)) || n.cfg.Retain > 0 && usage.Age > n.cfg.Retain
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/store/shard"
 )
@@ -52,8 +51,6 @@ func TestASplitWaitsForAHolderThatMustBeUpgraded(t *testing.T) {
 
 func TestASplitBesideAnOldNodeThatIsDownCountsOnItOnceItIsBack(t *testing.T) {
 	t.Parallel()
-	// The old node loses its seat in the child if it is the first member.
-	bug := knownbug.Sometimes(t, "split-lacks-old-holder")
 	r, d := handedOver(t)
 	a, c := r.members[0], r.members[2]
 	c.stop()
@@ -68,6 +65,6 @@ func TestASplitBesideAnOldNodeThatIsDownCountsOnItOnceItIsBack(t *testing.T) {
 		!slices.ContainsFunc(c.disk().Names(), func(name string) bool { return strings.Contains(name, "/shard-1/") })
 	c.replaceJudge(shard.NextJudge)
 	if r.end(); lacks {
-		bug.Shows("it has no replica of the new shard")
+		t.Error("it has no replica of the new shard")
 	}
 }

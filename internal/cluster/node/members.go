@@ -105,7 +105,7 @@ func (h *held) changeMembers(ctx context.Context, change Change) (*placement.Ros
 		}
 	}
 	return h.changeRoster(ctx, func(current *placement.Roster) (*placement.Roster, error) {
-		next, err := current.Change(change.Add, change.Drain, h.n.down()...)
+		next, err := current.Change(change.Add, change.Drain, h.n.room(ctx), h.n.down()...)
 		if err != nil {
 			return nil, api.Errorf(api.CodeConflict, "%v", err)
 		}

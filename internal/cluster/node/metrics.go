@@ -59,6 +59,9 @@ func (r readouts) Collect(out chan<- prometheus.Metric) {
 	put(scrape{out, prometheus.Labels{"version": build.Version()}}, "build_info", "Always 1. Its label is the program's version.", 1)
 	put(s, "rules_version", "Newest version of the rules, which may be pending.", v.rules.Version)
 	put(s, "roster_version", "Version of the list of members.", v.rosterVersion())
+	put(s, "history_bytes", "Size of all the node's history. What two shards have from before a split counts once.", v.historiesOf(v.tenantsBeside(-1)).Stored())
+	put(s, "budget_bytes", "How much decided history all the node's shards may keep.", r.n.budget(v))
+	put(s, "aside_bytes", "Size of the shard-N.aside-* folders, which only an operator deletes.", r.n.asideBytes.Load())
 	collectSDK(s, r.sdk.Stats())
 	for _, p := range v.peers {
 		s, link := scrape{out, prometheus.Labels{"peer": p.address}}, p.link.State()
@@ -116,7 +119,7 @@ func (h *held) collect(s scrape) {
 	put(s, "shard_export_queue_bytes", "Bytes of frames that wait to be copied to other shards.", h.exporter.Queued())
 	put(s, "shard_log_bytes", "Size of the write-ahead log on disk.", raft.LogBytes)
 	put(s, "shard_history_bytes", "Size of the history.", usage.Bytes)
-	put(s, "shard_budget_bytes", "How much decided history the shard keeps.", usage.Budget)
+	put(s, "shard_budget_bytes", "The most decided history that the shard may keep. Its node's other shards use the same budget.", usage.Budget)
 	put(s, "shard_limit_bytes", "How far its history may grow before events are refused.", usage.Limit)
 	put(s, "shard_history_seconds", "How far back the history reaches.", usage.Age.Seconds())
 	put(s, "shard_events_total", "Events saved, with those copied from other shards.", usage.Events)

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -203,7 +202,6 @@ func TestANewcomerThatWasDownAsItsShardSplitGetsAReplica(t *testing.T) {
 }
 
 func TestADeadNodesOtherShardsStopTakingFromTheBudget(t *testing.T) {
-	bug := knownbug.Sometimes(t, "dead-node-caps-budget")
 	members := onVolumes(t, tightVolumeBytes, 10<<30, ring(8))
 	for _, m := range members {
 		m.config.Shards, m.config.Retain = 2, 4*time.Second
@@ -223,6 +221,34 @@ func TestADeadNodesOtherShardsStopTakingFromTheBudget(t *testing.T) {
 	await.Until(t, "shard 0 to expire", func() bool { return m.metric(`skewmon_shard_history_bytes{shard="0"`) < tightVolumeBytes/20 })
 	time.Sleep(6 * time.Second) // The dead node's free space has ceased to count by then.
 	if lowered(m) {
-		bug.Shows("the budget has not returned")
+		t.Error("the budget has not returned")
 	}
+}
+
+// While it is away, each of its shards has only nodes to itself, and may grow to their whole budget.
+func TestShardsFillNoVolumeWhileTheirOneCommonNodeIsAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills disks, which is slow under the race detector")
+	}
+	t.Parallel()
+	members := plan(t, 5, 2, ring(8))
+	for _, m := range members {
+		m.config.Disk = tightVolumeBytes / 100 * 85
+		m.disk().SetCapacity(tightVolumeBytes)
+	}
+	startAll(members)
+	first, second := holders(members, 0), holders(members, 1)
+	common := first[slices.IndexFunc(first, func(m *member) bool { return slices.Contains(second, m) })]
+	others := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m == common })
+	f := newFiller(others[0], placement.NewPlan(parseRules(t, ring(8)), 2).Home, 2)
+	f.fill(25, 0, 1)
+	common.stop()
+	f.fill(25, 0, 1)
+	awaitSurveys()
+	f.wantAllKept(0, 1)
+	f.fill(70, 0, 1)
+	wantNoneFilled(t, others)
+	startAll([]*member{common})
+	await.Until(t, "both to fit there", func() bool { return common.metric("skewmon_history_bytes") < common.metric("skewmon_budget_bytes") })
+	f.fill(10, 0, 1)
 }

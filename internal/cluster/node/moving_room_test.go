@@ -5,12 +5,13 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/node/quota"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
 func TestAMovingShardHasTheRoomOfWhicheverDisksCanSave(t *testing.T) {
 	const kept = 300 << 20
 	volume := func(free uint64) quota.Report {
-		return quota.Disk{Free: free, Total: 100 << 30, Kept: []uint64{kept}}.Report()
+		return quota.Disk{Free: free, Total: 100 << 30, Histories: quota.Histories{Of: []shard.Footprint{{Kept: kept}}}}.Report()
 	}
 	roomy, full, copying := volume(60<<30), volume(0), quota.Unknown
 	copying.Room = 0

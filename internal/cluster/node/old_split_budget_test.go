@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/node"
-	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
 // That release left no record of where the halves parted.
@@ -23,8 +22,8 @@ func TestHistoryFromBeforeAnEarlierReleasesSplitCountsOnce(t *testing.T) {
 		of := func(name string, shard int) uint64 {
 			return uint64(m.metric(fmt.Sprintf(`skewmon_shard_%s_bytes{shard="%d"`, name, shard)))
 		}
-		if budget, other := of("budget", 0), shard.BudgetFor(of("history", 1)); budget < m.config.Disk/10*9-other/2 {
-			t.Errorf("the budget is %d bytes of %d, beside %d for the other half", budget, m.config.Disk/10*9, other)
+		if counted, own, other := uint64(m.metric("skewmon_history_bytes")), of("history", 0), of("history", 1); counted > own+other/2 {
+			t.Errorf("halves of %d and %d bytes count as %d", own, other, counted)
 		}
 		seen = true
 	}

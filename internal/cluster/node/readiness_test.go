@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
@@ -51,21 +52,33 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 			}
 		}
 	}
-	roster := members[0].roster()
-	halves := func(m *member) float64 { return float64(disk / 10 * 9 / 2 * roster.Held(roster.ID(m.config.Address))) }
-	fill(0)
-	for _, m := range members {
-		await.Until(t, "the node's shards to fit its budget", func() bool { return m.metric("skewmon_shard_history_bytes") <= disk/10*9 })
-		if kept := m.metric("skewmon_shard_history_bytes"); kept < halves(m)/2 {
-			t.Errorf("%s keeps only %.0f bytes", m.config.Address, kept)
+	wantFull := func() {
+		for _, m := range members {
+			await.Until(t, "the node's shards to fit its budget", func() bool { return m.metric("skewmon_shard_history_bytes") <= disk/10*9 })
+		}
+		// Shard 1's history is the newer.
+		for _, m := range holders(members, 1) {
+			if kept := m.metric("skewmon_shard_history_bytes"); kept < disk/10*9/2 {
+				t.Errorf("%s keeps only %.0f bytes", m.config.Address, kept)
+			}
 		}
 	}
-	// A silent process keeps both from expiring, so neither leaves the other any room.
+	fill(0)
+	wantFull()
+	// A silent process keeps both from expiring, until it is back.
 	members[0].send(lines("t0", 1, 2) + lines("t1", 1, 4) + lines("t2", 1, 2) + lines("t3", 1, 4))
 	fill(20_000)
 	for _, m := range members {
-		await.Until(t, "each shard to have half of the budget", func() bool { return m.metric("skewmon_shard_budget_bytes") == halves(m) })
+		await.Until(t, "what is undecided to pass the budget", func() bool { return m.metric("skewmon_shard_history_bytes") > disk })
 	}
+	for seq := 3; seq <= 5; seq++ {
+		members[0].send(lines("t0", seq, seq) + lines("t2", seq, seq))
+	}
+	for _, process := range []string{"t0", "t1", "t2", "t3"} {
+		seq := 6 - int(process[1]-'0')%2
+		members[0].send(strings.Replace(line(process, seq, -seq), "}}", `},"last":true}`, 1))
+	}
+	wantFull()
 }
 
 func TestNoShardRunsUntilEveryNodeHasTheNewRelease(t *testing.T) {

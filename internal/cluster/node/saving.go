@@ -88,6 +88,7 @@ func (s sink) Status() ingest.Status {
 			// An outdated replica sends its clients on. If its node lagged too, those of a shard that it still judges would stay with an heir.
 			status.Lags = status.Lags || h.Machine.Succession().Role == shard.Rehearsing || h.Serving() && h.Replica.Lags()
 			status.Backlog = status.Backlog || h.Machine.Backlog()
+			status.Marks += h.Machine.NewestMark()
 			status.Queued = max(status.Queued, h.Queued())
 			status.Busy, replicas = status.Busy+h.Replica.Busy(), replicas+1
 		}

@@ -142,13 +142,15 @@ func (h *held) twin() int {
 
 // grow takes the next step towards the wanted number of shards.
 func (n *Node) grow(ctx context.Context, v *view) {
-	r, next := v.roster, v.roster.Grow(v.layout)
+	r, room := v.roster, n.room(ctx)
+	next := r.Grow(v.layout, room)
 	if len(next.Shards) > len(r.Shards) && !n.maySplit(ctx, v, next.Shards[len(r.Shards)].Split.Parent) {
 		return
 	}
 	if r.Born() < len(r.Shards) {
 		if after, agreed := n.agreedBirth(ctx, v, r.Born()); agreed {
-			next = r.Bear(after, n.down()...)
+			old, _ := n.oldHolders(ctx, v, r.Shards[r.Born()].Split.Parent)
+			next = r.Bear(after, room, append(n.down(), old...)...)
 		}
 	} else if next != r {
 		if fits, err := n.affords(ctx, next); err != nil {
@@ -168,9 +170,17 @@ type splitWait struct {
 	why    string
 }
 
-// maySplit reports whether each of a shard's holders that answers would fork. One whose judge is
-// older than that in charge applies nothing, so the child would lack its replica.
+// maySplit reports whether each of a shard's holders that answers would fork.
 func (n *Node) maySplit(ctx context.Context, v *view, parent int) bool {
+	old, sure := n.oldHolders(ctx, v, parent)
+	if len(old) > 0 {
+		n.splitWait.Store(&splitWait{v.roster.Version, fmt.Sprintf("the split of shard %d waits until %s is upgraded", parent, n.nameOf(old[0]))})
+	}
+	return len(old) == 0 && sure
+}
+
+// oldHolders lists those of a shard whose judge is older than that in charge. They apply nothing, so a child would lack their replicas.
+func (n *Node) oldHolders(ctx context.Context, v *view, parent int) (old []uint64, sure bool) {
 	ctx, cancel := n.briefly(ctx, quickWait)
 	defer cancel()
 	holders := v.roster.Shards[parent].Holders
@@ -181,12 +191,13 @@ func (n *Node) maySplit(ctx context.Context, v *view, parent int) bool {
 		return standing
 	})
 	inCharge := slices.MaxFunc(standings, func(a, b host.Standing) int { return a.InCharge - b.InCharge }).InCharge
-	old := slices.IndexFunc(standings, func(s host.Standing) bool { return s.Role == shard.Outdated || s.Own != 0 && s.Own < inCharge })
-	if old >= 0 {
-		n.splitWait.Store(&splitWait{v.roster.Version, fmt.Sprintf("the split of shard %d waits until %s is upgraded", parent, n.nameOf(holders[old]))})
+	for i, s := range standings {
+		if s.Role == shard.Outdated || s.Own != 0 && s.Own < inCharge {
+			old = append(old, holders[i])
+		}
 	}
 	// One that is in touch, but too slow to answer, may be old too.
-	return old < 0 && ctx.Err() == nil
+	return old, ctx.Err() == nil
 }
 
 // homes reports whether the replica is still the processes' home. Ask after reading about

@@ -19,6 +19,8 @@ type footprint struct {
 	PartedAt []uint64
 	// Logged is the size of a peer's log. Until its next checkpoint that has expired entries, which a newcomer copies too.
 	Logged uint64
+	// Budget is a peer's quota.Sizes.Node, or 0 if it has none.
+	Budget uint64
 }
 
 func (h *held) footprint(v *view) footprint {
@@ -34,6 +36,9 @@ func (h *held) footprint(v *view) footprint {
 func (h *held) tellFootprint(context.Context, none) (footprint, error) {
 	f := h.footprint(h.n.view.Load())
 	f.Logged = uint64(h.Replica.Status().LogBytes)
+	if sizes := h.sizes.Load(); sizes != nil {
+		f.Budget = sizes.Node
+	}
 	return f, nil
 }
 
@@ -70,13 +75,17 @@ func only(tenants []tenant, keep func(tenant) bool) []tenant {
 	return slices.DeleteFunc(slices.Clone(tenants), func(t tenant) bool { return !keep(t) })
 }
 
-// sharedBy returns how much of some replicas' history repeats another's.
-func (v *view) sharedBy(tenants []tenant) uint64 {
-	var extents []quota.Extent
-	for _, t := range tenants {
-		extents = append(extents, quota.Extent{From: t.Expired, To: t.Expired + t.Kept})
+func (v *view) historiesOf(tenants []tenant) (all quota.Histories) {
+	for i, t := range tenants {
+		parted := make([]uint64, len(tenants))
+		for j, other := range tenants {
+			if j != i {
+				parted[j] = v.partedAt(t.footprint, other.footprint)
+			}
+		}
+		all.Of, all.PartedAt = append(all.Of, t.Footprint), append(all.PartedAt, parted)
 	}
-	return quota.Shared(extents, func(i, j int) uint64 { return v.partedAt(tenants[i].footprint, tenants[j].footprint) })
+	return all
 }
 
 // partedAt returns the byte up to which two shards have one history.

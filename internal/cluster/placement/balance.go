@@ -14,13 +14,16 @@ const (
 
 // Balance swaps one replica of the busiest node for a lighter one of another node,
 // given each shard's load. It returns r itself if the nodes are even enough, if
-// no swap is worth its cost, or while shards are moving.
-func (r *Roster) Balance(load []float64) *Roster {
+// no swap that has room is worth its cost, or while shards are moving.
+func (r *Roster) Balance(load []float64, room Room) *Roster {
 	borne, busiest := r.overloaded(load)
 	if busiest == 0 {
 		return r
 	}
 	best, peak := r, worthwhile*borne[busiest]
+	swaps := func(id uint64, out, in int) bool {
+		return room.takes(outside(shardsOn(r.holders(), id), []int{out}), in)
+	}
 	for heavy, from := range r.Shards {
 		for light, to := range r.Shards {
 			if !slices.Contains(from.Holders, busiest) || slices.Contains(to.Holders, busiest) {
@@ -28,7 +31,8 @@ func (r *Roster) Balance(load []float64) *Roster {
 			}
 			for _, other := range outside(to.Holders, from.Holders) {
 				shift := load[heavy] - load[light]
-				if after := max(borne[busiest]-shift, borne[other]+shift); after < peak {
+				after := max(borne[busiest]-shift, borne[other]+shift)
+				if after < peak && swaps(busiest, heavy, light) && swaps(other, light, heavy) {
 					best, peak = r.next(), after
 					best.Shards[heavy], best.Shards[light] = from.exchange(busiest, other), to.exchange(other, busiest)
 				}

@@ -8,7 +8,7 @@ import (
 
 func TestANewcomerThatMissedItsSplitGetsAReplicaWhenAddedAgain(t *testing.T) {
 	add := func(r *Roster) *Roster {
-		next, err := r.Change("d", "")
+		next, err := r.Change("d", "", nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -19,10 +19,10 @@ func TestANewcomerThatMissedItsSplitGetsAReplicaWhenAddedAgain(t *testing.T) {
 	seated := func(r *Roster) bool {
 		return slices.ContainsFunc(r.Shards, func(s Seats) bool { return slices.Contains(s.Holders, newcomer) })
 	}
-	if !seated(young.Bear(0)) {
+	if !seated(young.Bear(0, nil)) {
 		t.Fatal("it gets no replica even if it stays up")
 	}
-	if again := add(young.Bear(0, newcomer)); !seated(again) {
+	if again := add(young.Bear(0, nil, newcomer)); !seated(again) {
 		t.Errorf("it is back, and the shards are %+v", again.Shards)
 	}
 }
@@ -32,10 +32,10 @@ func TestEveningOutEnds(t *testing.T) {
 	for nodes := 1; nodes <= 9; nodes++ {
 		for shards := 1; shards <= 12; shards++ {
 			r := Found(7, strings.Split("abcdefghi"[:nodes], ""), shards)
-			if r.Even() != r {
+			if r.Even(nil) != r {
 				t.Fatalf("%d shards on %d nodes move from the start", shards, nodes)
 			}
-			grown, err := r.Change("z", "", r.LastID+1)
+			grown, err := r.Change("z", "", nil, r.LastID+1)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -43,7 +43,7 @@ func TestEveningOutEnds(t *testing.T) {
 			for shard := range all {
 				all[shard] = shard
 			}
-			if even := grown.Settle(all).Even().Settle(all); even.Even() != even || even.Even(1) != even {
+			if even := grown.Settle(all).Even(nil).Settle(all); even.Even(nil) != even || even.Even(nil, 1) != even {
 				t.Fatalf("%d shards on %d nodes move twice", shards, nodes+1)
 			}
 		}

@@ -95,10 +95,10 @@ func TestAnOwnerSeesEveryProcessOfItsPredicates(t *testing.T) {
 
 func TestSpreadIsEvenAndMovesLittle(t *testing.T) {
 	nodes := []int{1, 2, 3}
-	sets := Spread(make([][]int, 12), nodes)
+	sets := Spread(make([][]int, 12), nodes, nil)
 	for _, next := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5, 6}, {2, 3, 4, 5, 6}, {2, 3, 4}} {
 		before := sets
-		sets = Spread(before, next)
+		sets = Spread(before, next, nil)
 		held, leads, moved := map[int]int{}, map[int]int{}, 0
 		for shard, set := range sets {
 			if len(slices.Compact(slices.Sorted(slices.Values(set)))) != Replicas {

@@ -58,8 +58,10 @@ func countProcesses(set *rules.Set) int {
 // starts from the current sets, which may be nil, drops the nodes that are not
 // listed, and moves as few replicas as evens out the rest. Shard 0 of a new
 // cluster gets the first nodes. A node that is down gets a replica only if no other can take it, since the move would wait for it.
-func Spread[Node comparable](current [][]Node, nodes []Node, down ...Node) [][]Node {
+// A replica that must move goes where the least would expire, and any other only where there is room.
+func Spread[Node comparable](current [][]Node, nodes []Node, room Room, down ...Node) [][]Node {
 	sets, held := make([][]Node, len(current)), map[Node]int{}
+	var short []int
 	for shard, set := range current {
 		for _, node := range set {
 			if slices.Contains(nodes, node) {
@@ -67,16 +69,24 @@ func Spread[Node comparable](current [][]Node, nodes []Node, down ...Node) [][]N
 				held[node]++
 			}
 		}
+		if len(sets[shard]) < min(Replicas, len(nodes)) {
+			short = append(short, shard)
+		}
 	}
-	for shard := range sets {
+	// The largest have the least choice.
+	slices.SortStableFunc(short, func(a, b int) int { return cmp.Compare(room.fill(nil, b), room.fill(nil, a)) })
+	for _, shard := range short {
+		excess := func(node Node) float64 { return max(room.fill(shardsOn(sets, node), shard), 1) }
 		for len(sets[shard]) < min(Replicas, len(nodes)) {
-			node := least(preferUp(outside(nodes, sets[shard]), down), held)
+			node := slices.MinFunc(preferUp(outside(nodes, sets[shard]), down), func(a, b Node) int {
+				return cmp.Or(cmp.Compare(excess(a), excess(b)), cmp.Compare(held[a], held[b]))
+			})
 			sets[shard] = append(sets[shard], node)
 			held[node]++
 		}
 	}
 	for moved := true; moved; {
-		moved = moveOne(sets, nodes, down, held)
+		moved = moveOne(sets, nodes, down, held, room)
 	}
 	leads := map[Node]int{}
 	for _, set := range sets {
@@ -87,19 +97,24 @@ func Spread[Node comparable](current [][]Node, nodes []Node, down ...Node) [][]N
 	return sets
 }
 
-// moveOne moves a replica from the fullest node to the emptiest that is up, if that helps.
-func moveOne[Node comparable](sets [][]Node, nodes, down []Node, held map[Node]int) bool {
-	from := slices.MaxFunc(nodes, func(a, b Node) int { return cmp.Compare(held[a], held[b]) })
-	to := least(preferUp(nodes, down), held)
-	if held[from]-held[to] < 2 {
-		return false
-	}
-	for _, set := range slices.Backward(sets) {
-		if i := slices.Index(set, from); i >= 0 && !slices.Contains(set, to) {
-			set[i] = to
-			held[from]--
-			held[to]++
-			return true
+// moveOne moves a replica from the fullest node that can give one to the emptiest that is up and has room for it, if that helps.
+func moveOne[Node comparable](sets [][]Node, nodes, down []Node, held map[Node]int, room Room) bool {
+	givers := slices.SortedStableFunc(slices.Values(nodes), func(a, b Node) int { return cmp.Compare(held[b], held[a]) })
+	takers := slices.SortedStableFunc(slices.Values(preferUp(nodes, down)), func(a, b Node) int { return cmp.Compare(held[a], held[b]) })
+	for _, from := range givers {
+		for _, to := range takers {
+			if held[from]-held[to] < 2 {
+				break
+			}
+			beside := shardsOn(sets, to)
+			for _, shard := range slices.Backward(outside(shardsOn(sets, from), beside)) {
+				if room.takes(beside, shard) {
+					sets[shard][slices.Index(sets[shard], from)] = to
+					held[from]--
+					held[to]++
+					return true
+				}
+			}
 		}
 	}
 	return false

@@ -51,7 +51,14 @@ func (r *Roster) Restored(cluster uint64, addresses []string) *Roster {
 	for _, address := range addresses {
 		next.admit(address)
 	}
-	for shard, holders := range next.spread() {
+	// The new members take the seats of the old in turn, since those are known to fit.
+	sets, old := make([][]uint64, len(r.Shards)), r.staying()
+	for i, id := range old[:min(len(old), len(addresses))] {
+		for _, shard := range shardsOn(r.holders(), id) {
+			sets[shard] = append(sets[shard], next.Members[i].ID)
+		}
+	}
+	for shard, holders := range Spread(sets, next.staying(), r.provenRoom) {
 		seats := &next.Shards[shard]
 		seats.Holders, seats.Coming, seats.Leaving, seats.Moved = holders, nil, nil, true
 	}

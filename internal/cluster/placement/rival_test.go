@@ -7,7 +7,7 @@ import (
 
 func ordered(t *testing.T, r *Roster, add, drain string, at int64) *Roster {
 	t.Helper()
-	next, err := r.Change(add, drain)
+	next, err := r.Change(add, drain, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,7 +23,7 @@ func TestNoRosterOverrulesOneOfItsOwnLine(t *testing.T) {
 		func(r *Roster) *Roster { return r.Outrank(r.next().next()) },
 		func(r *Roster) *Roster { return r.Settle([]int{0}) },
 		func(r *Roster) *Roster { return r.Divide(&Split{Share: 0.5}) },
-		func(r *Roster) *Roster { return r.Bear(7) },
+		func(r *Roster) *Roster { return r.Bear(7, nil) },
 	} {
 		line = append(line, step(line[len(line)-1]))
 	}
@@ -51,7 +51,7 @@ func TestAnOverruledRosterStrandsOnlyTheNodesThatCannotGoOn(t *testing.T) {
 		"the clock has gone back": {ordered(t, grown, "", "b", 2), ordered(t, grown, "", "c", 3).next(), ""},
 		"another number":          {ordered(t, first, "y,x", "", 2), grown, "x"},
 		"the same change":         {ordered(t, first, "x", "", 2), grown.next(), ""},
-		"the archive has a split": {ordered(t, first, "y", "", 2), split.Bear(1), "ax"},
+		"the archive has a split": {ordered(t, first, "y", "", 2), split.Bear(1, nil), "ax"},
 		"the cluster has split":   {split, first.next().next(), ""},
 	} {
 		next, stranded := c.live.Outrank(c.archived), ""

@@ -100,7 +100,7 @@ func Found(cluster uint64, addresses []string, shards int) *Roster {
 	for _, address := range addresses {
 		r.admit(address)
 	}
-	for shard, holders := range r.spread() {
+	for shard, holders := range r.spread(nil) {
 		r.Shards[shard].Holders = holders
 	}
 	return r
@@ -196,12 +196,15 @@ func (r *Roster) staying() (ids []uint64) {
 	return ids
 }
 
-func (r *Roster) spread(down ...uint64) [][]uint64 {
-	current := make([][]uint64, len(r.Shards))
-	for shard, seats := range r.Shards {
-		current[shard] = seats.Holders
+func (r *Roster) holders() (sets [][]uint64) {
+	for _, seats := range r.Shards {
+		sets = append(sets, seats.Holders)
 	}
-	return Spread(current, r.staying(), down...)
+	return sets
+}
+
+func (r *Roster) spread(room Room, down ...uint64) [][]uint64 {
+	return Spread(r.holders(), r.staying(), room, down...)
 }
 
 func (r *Roster) next() *Roster {
@@ -213,7 +216,7 @@ func (r *Roster) next() *Roster {
 
 // Change adds a list of addresses, with commas between, and drains one. Either may be empty.
 // It evens out the shards among the members that are not down. Asking for what is already under way changes nothing.
-func (r *Roster) Change(add, drain string, down ...uint64) (*Roster, error) {
+func (r *Roster) Change(add, drain string, room Room, down ...uint64) (*Roster, error) {
 	next := r.next()
 	for address := range strings.SplitSeq(add, ",") {
 		if address != "" && address == drain {
@@ -231,7 +234,7 @@ func (r *Roster) Change(add, drain string, down ...uint64) (*Roster, error) {
 		return nil, fmt.Errorf("%s is not a member", drain)
 	}
 	if same := slices.Equal(next.Members, r.Members); same && add != "" {
-		return r.Even(down...), nil
+		return r.Even(room, down...), nil
 	} else if same {
 		return r, nil
 	}
@@ -241,7 +244,7 @@ func (r *Roster) Change(add, drain string, down ...uint64) (*Roster, error) {
 	if drain != "" && next.LastID == r.LastID+1 {
 		next.succeed(next.ID(drain), next.LastID)
 	}
-	next.even(down...)
+	next.even(room, down...)
 	return next, nil
 }
 
@@ -261,18 +264,19 @@ func (r *Roster) splitting(shard int) bool {
 	return youngest.Young && (r.Shards[shard].Young || shard == youngest.Split.Parent)
 }
 
-// Even gives their share to members that were down when the replicas were last spread. It returns r itself if there are none, or while shards are moving.
-func (r *Roster) Even(down ...uint64) *Roster {
+// Even gives their share to members that were down, or had no room, when the replicas were last spread. It returns r itself if there are none, or while shards are moving.
+func (r *Roster) Even(room Room, down ...uint64) *Roster {
 	next := r.next()
-	if next.even(down...); r.Moving() > 0 || next.underWay() == 0 {
+	next.even(room, down...)
+	if r.Moving() > 0 || next.underWay() == 0 {
 		return r
 	}
 	return next
 }
 
 // even spreads the replicas. The halves of a split that is under way must stay together.
-func (r *Roster) even(down ...uint64) {
-	for shard, holders := range r.spread(down...) {
+func (r *Roster) even(room Room, down ...uint64) {
+	for shard, holders := range r.spread(room, down...) {
 		if !r.splitting(shard) {
 			r.Shards[shard] = r.Shards[shard].give(holders)
 		}

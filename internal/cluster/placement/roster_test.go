@@ -8,14 +8,14 @@ import (
 
 func TestReplacedMemberKeepsItsReplicasUntilTheyHaveMoved(t *testing.T) {
 	first := Found(7, []string{"a", "b", "c"}, 2)
-	moving, err := first.Change("d", "b")
+	moving, err := first.Change("d", "b", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if moving.Moving() != 2 || moving.Held(moving.ID("b")) != 2 || moving.Held(moving.ID("d")) != 2 || first.ID("d") != 0 {
 		t.Fatalf("got %+v from %+v", moving, first)
 	}
-	if again, err := moving.Change("d", "b"); again != moving || err != nil {
+	if again, err := moving.Change("d", "b", nil); again != moving || err != nil {
 		t.Errorf("asking twice gave %+v, %v", again, err)
 	}
 	half := moving.Settle([]int{1})
@@ -27,7 +27,7 @@ func TestReplacedMemberKeepsItsReplicasUntilTheyHaveMoved(t *testing.T) {
 	if slices.Sort(holders); !slices.Equal(holders, []string{"a", "c", "d"}) || !done.Shards[0].Moved {
 		t.Errorf("shard 0 is on %v", holders)
 	}
-	if back, _ := done.Change("b", ""); back.ID("b") != 5 {
+	if back, _ := done.Change("b", "", nil); back.ID("b") != 5 {
 		t.Errorf("a member that came back has ID %d", back.ID("b"))
 	}
 	if stored, err := ParseRoster(done.Marshal()); err != nil || !reflect.DeepEqual(stored, done) {
@@ -38,7 +38,7 @@ func TestReplacedMemberKeepsItsReplicasUntilTheyHaveMoved(t *testing.T) {
 func TestUnsafeChangesAreRefused(t *testing.T) {
 	roster := Found(7, []string{"a", "b", "c"}, 1)
 	for _, change := range [][2]string{{"", "a"}, {"", "z"}, {"a", "a"}} {
-		if next, err := roster.Change(change[0], change[1]); err == nil {
+		if next, err := roster.Change(change[0], change[1], nil); err == nil {
 			t.Errorf("%q gave %+v", change, next)
 		}
 	}
@@ -46,13 +46,13 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 
 func TestBusyShardsArePartedAndThenLeftAlone(t *testing.T) {
 	roster := Found(7, []string{"a", "b", "c", "d", "e", "f"}, 4)
-	if roster.Balance([]float64{10, 11, 12, 9}) != roster {
+	if roster.Balance([]float64{10, 11, 12, 9}, nil) != roster {
 		t.Error("an even load moved a shard")
 	}
 	// Shards 0 and 2 start on the same three nodes.
 	load, swaps := []float64{100, 10, 100, 10}, 0
-	for next := roster.Balance(load); next != roster; next = roster.Balance(load) {
-		if swaps++; swaps > 3 || next.Balance(load) != next {
+	for next := roster.Balance(load, nil); next != roster; next = roster.Balance(load, nil) {
+		if swaps++; swaps > 3 || next.Balance(load, nil) != next {
 			t.Fatalf("swap %d gave %+v", swaps, next)
 		}
 		roster = next.Settle([]int{0, 1, 2, 3})
@@ -74,7 +74,7 @@ func TestADrainGivesNothingToAMemberThatIsDownIfAnotherCanTakeIt(t *testing.T) {
 			first := Found(7, addresses[:nodes], shards)
 			for pair := range nodes * nodes {
 				drained, down := addresses[pair/nodes], first.ID(addresses[pair%nodes])
-				next, err := first.Change("", drained, down)
+				next, err := first.Change("", drained, nil, down)
 				if err != nil {
 					t.Fatal(err)
 				}

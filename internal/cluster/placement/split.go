@@ -82,14 +82,14 @@ func (r *Roster) Target(least int) int {
 
 // Grow returns the next step towards the wanted number of shards, or r if none is due. Shards
 // that come out unequal are then dealt so that no node has only large ones.
-func (r *Roster) Grow(l *Layout) *Roster {
+func (r *Roster) Grow(l *Layout, room Room) *Roster {
 	if r.Wanted == 0 || r.underWay() > 0 {
 		return r
 	}
 	if r.Wanted > len(r.Shards) {
 		return r.Divide(l.NextSplit(r.Wanted))
 	}
-	if next := r.Balance(l.Sizes()); next != r {
+	if next := r.Balance(l.Sizes(), room); next != r {
 		return next
 	}
 	return r.Grown()
@@ -200,11 +200,21 @@ func (r *Roster) Divide(s *Split) *Roster {
 }
 
 // Bear ends a split, given the parent's last verdict before it, and evens out the shards among the members that are not down.
-func (r *Roster) Bear(after uint64, down ...uint64) *Roster {
+// One that is down has not forked, and never will if it returns with an earlier release. So its seat in the child goes to another that has room.
+func (r *Roster) Bear(after uint64, room Room, down ...uint64) *Roster {
 	next := r.next()
-	child := &next.Shards[r.Born()]
+	shard := r.Born()
+	child := &next.Shards[shard]
 	child.Young, child.After = false, after
-	next.even(down...)
+	for _, absent := range down {
+		takers := slices.DeleteFunc(outside(next.staying(), slices.Concat(down, child.Holders)), func(id uint64) bool {
+			return !room.takes(shardsOn(next.holders(), id), shard)
+		})
+		if slices.Contains(child.Holders, absent) && len(takers) > 0 {
+			*child = child.exchange(absent, slices.MinFunc(takers, func(a, b uint64) int { return next.Held(a) - next.Held(b) }))
+		}
+	}
+	next.even(room, down...)
 	return next
 }
 

@@ -74,7 +74,7 @@ func TestSplitsTowardsACountGiveEqualShardsWithShortBorders(t *testing.T) {
 
 func settle(r *Roster) *Roster {
 	if r.Born() < len(r.Shards) {
-		r = r.Bear(0)
+		r = r.Bear(0, nil)
 	}
 	all := make([]int, len(r.Shards))
 	for shard := range all {
@@ -92,10 +92,10 @@ func TestThreeTimesTheNodesEachBearAboutAThird(t *testing.T) {
 	set := gridRules(topology.Hexagonal(600))
 	for _, shards := range [][2]int{{1, 3}, {2, 3}, {4, 6}, {5, 6}, {4, 12}} {
 		plan := NewPlan(set, shards[0])
-		r, _ := Found(7, []string{"a", "b", "c"}, shards[0]).Change("d,e,f,g,h,i", "")
+		r, _ := Found(7, []string{"a", "b", "c"}, shards[0]).Change("d,e,f,g,h,i", "", nil)
 		for r.Wanted = r.Target(shards[1]); r.Moving() > 0; {
 			r = settle(r)
-			r = r.Grow(NewLayout(plan.With(r.Splits()), set))
+			r = r.Grow(NewLayout(plan.With(r.Splits()), set), nil)
 		}
 		if most := heaviest(r, plan); most > 0.42 {
 			t.Errorf("from %d shards towards %d, a node has %.2f of the processes", shards[0], shards[1], most)
@@ -108,7 +108,7 @@ func TestAShardThatNoSwapRelievesIsSplit(t *testing.T) {
 	if _, found := r.TooLarge([]float64{10, 11}); found {
 		t.Error("an even load splits a shard")
 	}
-	if shard, found := r.TooLarge([]float64{10, 100}); !found || shard != 1 || r.Balance([]float64{10, 100}) != r {
+	if shard, found := r.TooLarge([]float64{10, 100}); !found || shard != 1 || r.Balance([]float64{10, 100}, nil) != r {
 		t.Errorf("got shard %d, %v", shard, found)
 	}
 	r.Fixed = true

@@ -41,7 +41,10 @@ type Settings struct {
 type Reply struct {
 	Settings
 	// Waiting says that some frames are not yet settled.
-	Waiting  bool
+	Waiting bool
+	// Marked says that a step of history has begun since the last reply. The next frames should be key frames, or
+	// they would expire with the step before. Clients of the fifth release and before pass over it.
+	Marked   bool
 	Acks     []Ack
 	Readings []refclock.Reading
 	// Echo is Batch.Sent of the batch that the readings' ceilings are for, or 0.
@@ -68,6 +71,7 @@ const (
 	replyCue
 	replyPhase
 	replySuggested
+	replyMarked
 )
 
 // ackHolder is added to a refusal's code if a Holder follows.
@@ -85,6 +89,7 @@ const (
 func (m *Reply) Append(b []byte) []byte {
 	start := len(b)
 	flags := varint.Bit(m.Ready, replyReady) | varint.Bit(m.Waiting, replyWaiting) | varint.Bit(m.Behind, replyBehind) | varint.Bit(m.Suggested != "", replySuggested)
+	flags |= varint.Bit(m.Marked, replyMarked)
 	b = append(begin(b, kindReply), flags|varint.Bit(len(m.Nodes) > 0, replyNodes)|varint.Bit(m.Cue != 0, replyCue)|varint.Bit(m.Phase != 0, replyPhase))
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(m.Drift)))
 	b = binary.LittleEndian.AppendUint64(b, uint64(m.Cluster))
@@ -171,7 +176,7 @@ func (r *Reader) Reply(m *Reply) error {
 		return ErrForeign
 	}
 	flags := body.Byte()
-	*m = Reply{Waiting: flags&replyWaiting != 0, Acks: m.Acks[:0], Readings: m.Readings[:0]}
+	*m = Reply{Waiting: flags&replyWaiting != 0, Marked: flags&replyMarked != 0, Acks: m.Acks[:0], Readings: m.Readings[:0]}
 	m.Settings = Settings{
 		Ready: flags&replyReady != 0, Behind: flags&replyBehind != 0, Drift: refclock.Drift(math.Float64frombits(fixed(&body))),
 		Cluster: clusterid.ID(fixed(&body)), Epsilon: time.Duration(body.Int()), FlushEvery: time.Duration(body.Int()),

@@ -90,6 +90,8 @@ type NodeStatus struct {
 	Leads int `json:"leads"`
 	// Version is that of its program, if it is up.
 	Version string `json:"version,omitempty"`
+	// AsideBytes is the size of the folders that its replicas have set aside.
+	AsideBytes uint64 `json:"aside_bytes,omitempty"`
 	// Detail says anything unusual, such as that it is catching up.
 	Detail string `json:"detail,omitempty"`
 }

@@ -13,13 +13,19 @@ import (
 // What is undecided, uncopied or undelivered may grow to the limit. There the shard admits only those that it
 // waits for, and seals them if they stay silent. At the ceiling a disk is about to fill, so it goes on without them.
 //
+// The budget is that of a whole node. Where several shards pass it together, the ticks also say which steps are due.
+//
 // Other programs' files can take the ceiling, and with it the limit, below the budget. The shard then only refuses.
 
 // room holds those sizes. Zero means none.
-type room struct{ budget, limit, ceiling uint64 }
+type room struct {
+	budget, limit, ceiling uint64
+	// due is entry.Tick's. Only a tick acts on it, so checkpoints leave it out.
+	due uint64
+}
 
 func roomOf(t *entry.Tick) room {
-	return room{t.Disk, min(t.Disk+t.Spare, limitUnder(t.Ceiling)), t.Ceiling}
+	return room{t.Disk, min(t.Disk+t.Spare, limitUnder(t.Ceiling)), t.Ceiling, t.Due}
 }
 
 func (m *Machine) totalBytes() uint64 {
@@ -67,9 +73,24 @@ func (m *Machine) exhausted() bool {
 
 // outgrows reports whether a size calls for an expiry. The whole index counts towards that, since expiry frees it.
 func (m *Machine) outgrows(size uint64) bool {
-	r := &m.retention
-	copied := m.spooledBytes() - (r.indexed - r.expired.indexed)
-	return size > 0 && m.keptBytes()-min(m.unchargedBytes(size), copied) >= size/steps*expireAt
+	return size > 0 && m.keptBytes()-min(m.unchargedBytes(size), m.copiedBytes()) >= Keeps(size)
+}
+
+func (m *Machine) copiedBytes() uint64 {
+	return m.spooledBytes() - (m.retention.indexed - m.retention.expired.indexed)
+}
+
+// isDue reports whether some node has no room for the step after the given number of older ones.
+func (r *retention) isDue(older uint64) bool {
+	return older < uint64(len(r.marks)) && r.marks[older].nextEntry <= r.due
+}
+
+// overBudget reports whether the oldest step is to expire for the budget's sake.
+func (m *Machine) overBudget() bool { return m.retention.isDue(0) || m.outgrows(m.retention.budget) }
+
+// usesBudget is uses for the budget, from expireAt on. Each step that is due counts as one more.
+func (m *Machine) usesBudget(n uint64) bool {
+	return m.retention.isDue(n-expireAt) || m.uses(m.retention.budget, n)
 }
 
 // needsRoom reports whether decided history must expire though another shard or an alert's receiver lacks it.
@@ -91,7 +112,9 @@ func (m *Machine) roomToMove() uint64 {
 }
 
 // pastBudget reports whether the shard holds enough for any history to expire before --retain.
-func (m *Machine) pastBudget() bool { return m.keptBytes() >= m.retention.budget/steps*expireAt }
+func (m *Machine) pastBudget() bool {
+	return m.retention.isDue(0) || m.keptBytes() >= Keeps(m.retention.budget)
+}
 
 // One step of the judge may cite one of stepParts of the limit, and mostStepBytes.
 const stepParts, mostStepBytes = 32, 16 << 20

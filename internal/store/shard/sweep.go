@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -44,19 +45,28 @@ func (m *Machine) pressForLeavers() {
 	if !found {
 		return
 	}
+	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)
+	awaited := slices.Concat(laggards, m.detector.Detainers(lingering))
+	// Those that are sealed are forgotten too, unless the rules list them.
+	sealed := map[uint32]bool{}
+	for _, name := range awaited {
+		if info, kept := m.detector.Process(name); kept {
+			sealed[info.ID] = !m.detector.Lists(name)
+		}
+	}
 	var staying, freed uint64
 	for id, left := range lingering {
-		if size := m.history.NewestBytes(uint32(id)); left {
+		switch size := m.history.NewestBytes(uint32(id)); {
+		case left:
 			freed += size
-		} else {
+		case !sealed[uint32(id)]:
 			staying += size
 		}
 	}
 	if limit := m.retention.limit; freed < limit/steps || staying+limit/steps > limit {
 		return
 	}
-	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)
-	for _, name := range append(laggards, m.detector.Detainers(lingering)...) {
+	for _, name := range awaited {
 		m.detector.GiveUp(name, fullSilence)
 	}
 }

@@ -14,7 +14,10 @@ import (
 
 // hold saves a stream's events from one seq to another, at the times that frame gives them, with one state.
 func (c *crossing) hold(g *host.Group, s event.Stream, from, to, x uint64) {
-	var e event.Encoder
+	c.holdWith(new(event.Encoder), g, s, from, to, x)
+}
+
+func (c *crossing) holdWith(e *event.Encoder, g *host.Group, s event.Stream, from, to, x uint64) {
 	state, _ := event.NewState(event.Field{Name: "x", Value: event.Value{Kind: event.Int, Bits: x}})
 	for seq := from; seq <= to; seq++ {
 		e.Add(&event.Event{Stream: s, Seq: seq, HasState: seq == from, State: state, Time: int64(1000*s.Incarnation+seq) * 1e6})

@@ -9,6 +9,15 @@ import (
 // The backlog's first events join the chunk that was open before the pause, which is the next to expire.
 func TestABacklogDoesNotExpireWithTheEventsBeforeItsPause(t *testing.T) {
 	t.Parallel()
+	t.Run("from a key frame", func(t *testing.T) { returnFromPause(t, new(event.Encoder), new(event.Encoder)) })
+	t.Run("from a sender that was cut off, and heard of no mark", func(t *testing.T) {
+		e := new(event.Encoder)
+		returnFromPause(t, e, e)
+	})
+}
+
+func returnFromPause(t *testing.T, before, after *event.Encoder) {
+	t.Parallel()
 	const budget = 256 << 10
 	c := newCrossing(t, webPairs)
 	s, home, flooded := event.Stream{Process: c.member(), Incarnation: 1}, c.home.Machine, uint64(0)
@@ -19,12 +28,12 @@ func TestABacklogDoesNotExpireWithTheEventsBeforeItsPause(t *testing.T) {
 	}
 	c.homeDisk.Store(budget)
 	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 5000, 7)
-	c.hold(c.home, s, 1, 10, 8)
+	c.holdWith(before, c.home, s, 1, 10, 8)
 	c.catchUp()
 	for home.Usage().Bytes < budget*3/4 {
 		flood()
 	}
-	c.hold(c.home, s, 11, 5000, 8)
+	c.holdWith(after, c.home, s, 11, 5000, 8)
 	for first := uint64(0); first == 0; first, _ = home.Extent("flood") {
 		flood()
 	}

@@ -10,11 +10,11 @@ const mib = 1 << 20
 
 func thrice(d Disk) []Report { return slices.Repeat([]Report{d.Report()}, 3) }
 
-func expires(kept uint64, s Sizes) bool { return kept >= s.Budget/16*13 }
+func expires(kept uint64, s Sizes) bool { return s.Due > 0 || kept >= s.Budget/16*13 }
 
 func TestFreeSpaceSetsOnlyTheCeiling(t *testing.T) {
 	for _, flags := range []Flags{{}, {Disk: 100 * mib}, {Disk: 10 << 30}, {DiskLimit: 150 * mib}} {
-		roomy := Disk{Free: 150 * mib, Total: 200 * mib, Kept: []uint64{50 * mib}}
+		roomy := Disk{Free: 150 * mib, Total: 200 * mib, Histories: keeping(50 * mib)}
 		reports, full := thrice(roomy), roomy
 		want := flags.Sizes(reports)
 		full.Free = mib
@@ -29,7 +29,7 @@ func TestFreeSpaceSetsOnlyTheCeiling(t *testing.T) {
 }
 
 func TestOnlyAMajorityOfSmallVolumesLowersTheBudget(t *testing.T) {
-	small := Disk{Free: 40 * mib, Total: 40 * mib, Kept: []uint64{0}}.Report()
+	small := Disk{Free: 40 * mib, Total: 40 * mib, Histories: keeping(0)}.Report()
 	flags := Flags{Disk: 100 * mib}
 	if got := flags.Sizes([]Report{small, Unknown, Unknown}); got.Budget != 90*mib || got.Ceiling != 100*mib {
 		t.Errorf("with one: %+v", got)
@@ -40,7 +40,7 @@ func TestOnlyAMajorityOfSmallVolumesLowersTheBudget(t *testing.T) {
 }
 
 func TestAReplicaThatIsGoneLeavesTheOthersTheirRoom(t *testing.T) {
-	reports := thrice(Disk{Free: 900 * mib, Total: 1000 * mib, Kept: []uint64{mib}})
+	reports := thrice(Disk{Free: 900 * mib, Total: 1000 * mib, Histories: keeping(mib)})
 	reports[1].Room = 0
 	if got := (Flags{Disk: 10 * mib}).Sizes(reports); got.Ceiling < 800*mib {
 		t.Errorf("%+v", got)
@@ -52,20 +52,20 @@ func TestShardsExpireOnlyWhatDoesNotFitTogether(t *testing.T) {
 	for seed := range uint64(2000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		shards, common := 1+r.Uint64N(5), r.Uint64N(2)*r.Uint64N(80*mib)
-		d, flags, stored, fits := Disk{Shared: common * (shards - 1), Total: 1000 * mib}, Flags{Disk: 100 * mib}, common, uint64(73*mib)
+		d, flags, stored, fits := Disk{Total: 1000 * mib}, Flags{Disk: 100 * mib}, common, uint64(73*mib)
+		var kept []uint64
 		for range shards {
 			own := r.Uint64N(80*mib) >> r.UintN(6)
-			d.Kept, stored = append(d.Kept, common+own), stored+own
+			kept, stored = append(kept, common+own), stored+own
 		}
 		if seed%2 == 0 {
-			flags, d.Total, d.Linked, fits = Flags{}, 100*mib, d.Shared, 69*mib
+			flags, d.Total, fits = Flags{}, 100*mib, 69*mib
 		}
 		d.Free = d.Total - min(d.Total, stored)
 		expiring, refusing := false, false
-		for range shards {
-			d.Kept = append(d.Kept[1:], d.Kept[0])
-			sizes := flags.Sizes(thrice(d))
-			expiring, refusing = expiring || expires(d.Kept[0], sizes), refusing || d.Kept[0] >= usable(sizes.Ceiling)
+		for _, d.Histories = range ledByEach(related(keeping(kept...), common)) {
+			own, sizes := d.Of[0].Kept, flags.Sizes(thrice(d))
+			expiring, refusing = expiring || expires(own, sizes), refusing || own >= usable(sizes.Ceiling)
 		}
 		if stored < fits && (expiring || refusing) || stored > fits+mib && !expiring {
 			t.Fatalf("seed %d: %+v under %+v expires: %t, refuses: %t", seed, d, flags, expiring, refusing)
@@ -73,24 +73,9 @@ func TestShardsExpireOnlyWhatDoesNotFitTogether(t *testing.T) {
 	}
 }
 
-func TestSharedHistoryCountsOnce(t *testing.T) {
-	// Shard 1 left shard 0 at byte 100, and shard 2 left shard 1 at 150.
-	partedAt := func(i, j int) uint64 { return 100 + 50*uint64(min(i, j)) }
-	for want, extents := range map[uint64][]Extent{
-		250: {{0, 200}, {0, 200}, {0, 200}},
-		130: {{90, 200}, {30, 200}, {10, 160}},
-		20:  {{0, 200}, {130, 200}, {120, 200}},
-		0:   {{100, 200}, {150, 200}, {0, 200}},
-	} {
-		if got := Shared(extents, partedAt); got != want {
-			t.Errorf("%v share %d bytes, not %d", extents, got, want)
-		}
-	}
-}
-
 func TestNodesThatShareAVolumeExpireBeforeTheyRefuse(t *testing.T) {
 	for kept := uint64(0); ; kept += mib {
-		sizes := Flags{}.Sizes(thrice(Disk{Total: 9 << 30, Free: 9<<30 - 3*kept, Sharers: 3, Kept: []uint64{kept}}))
+		sizes := Flags{}.Sizes(thrice(Disk{Total: 9 << 30, Free: 9<<30 - 3*kept, Sharers: 3, Histories: keeping(kept)}))
 		if kept >= usable(sizes.Ceiling) || expires(kept, sizes) && kept < 1800*mib {
 			t.Fatalf("%d MiB meet %+v", kept/mib, sizes)
 		} else if expires(kept, sizes) {
@@ -105,14 +90,14 @@ func TestNoOtherFileChangesWhatExpires(t *testing.T) {
 		size := func() uint64 { return r.Uint64N(1<<40) >> r.UintN(24) }
 		var alone, crowded []Report
 		for range 1 + r.IntN(4) {
-			d := Disk{Kept: []uint64{size(), size()}[r.IntN(2):], Overhead: size(), Free: size(), Sharers: r.Uint64N(4)}
+			d := Disk{Histories: keeping([]uint64{size(), size()}[r.IntN(2):]...), Overhead: size(), Free: size(), Sharers: r.Uint64N(4)}
 			d.Total = d.Stored() + d.Overhead + d.Free
 			alone = append(alone, d.Report())
 			d.Free >>= r.UintN(30)
 			crowded = append(crowded, d.Report())
 		}
 		flags := Flags{size() * r.Uint64N(2), size() * r.Uint64N(2)}
-		if want, got := flags.Sizes(alone), flags.Sizes(crowded); got.Budget != want.Budget || got.Limit != want.Limit {
+		if want, got := flags.Sizes(alone), flags.Sizes(crowded); got.Due != want.Due || got.Budget != want.Budget || got.Limit != want.Limit {
 			t.Fatalf("seed %d: other files turn %+v into %+v", seed, want, got)
 		}
 	}
@@ -120,7 +105,7 @@ func TestNoOtherFileChangesWhatExpires(t *testing.T) {
 
 func TestManyShardsRefuseBeforeTheyFillAVolume(t *testing.T) {
 	const shards, free = 64, 30 * mib
-	sizes := Flags{}.Sizes(thrice(Disk{Total: 256 * mib, Free: free, Kept: slices.Repeat([]uint64{mib}, shards)}))
+	sizes := Flags{}.Sizes(thrice(Disk{Total: 256 * mib, Free: free, Histories: keeping(slices.Repeat([]uint64{mib}, shards)...)}))
 	if growth := shards * (sizes.Ceiling - mib); growth > free || growth < free/2 {
 		t.Errorf("they may grow by %d MiB, under %+v", growth/mib, sizes)
 	}
@@ -129,7 +114,9 @@ func TestManyShardsRefuseBeforeTheyFillAVolume(t *testing.T) {
 func TestHistoryThatIsStoredTwiceExpiresBeforeItRefuses(t *testing.T) {
 	const common = 25 * mib
 	for kept := uint64(common); ; kept += mib / 4 {
-		sizes := Flags{}.Sizes(thrice(Disk{Total: 100 * mib, Free: 100*mib - 2*kept, Kept: []uint64{kept, kept}, Shared: common}))
+		twice := related(keeping(kept, kept), common)
+		twice.Twice = common
+		sizes := Flags{}.Sizes(thrice(Disk{Total: 100 * mib, Free: 100*mib - 2*kept, Histories: twice}))
 		if kept >= usable(sizes.Ceiling) {
 			t.Fatalf("%d MiB meet %+v", kept/mib, sizes)
 		} else if expires(kept, sizes) {
@@ -140,20 +127,22 @@ func TestHistoryThatIsStoredTwiceExpiresBeforeItRefuses(t *testing.T) {
 
 func TestADiskLacksRoomOnlyIfItWouldFillBeforeHistoryExpires(t *testing.T) {
 	for others, want := range map[uint64]bool{0: false, 10 * mib: false, 25 * mib: true} {
-		d := Disk{Total: 100 * mib, Free: 40*mib - others, Kept: []uint64{0, 60 * mib}}
+		d := Disk{Total: 100 * mib, Free: 40*mib - others, Histories: keeping(0, 60*mib)}
 		if got := d.Lacks(Flags{}, Flags{}.Sizes(thrice(d))); got != want {
 			t.Errorf("beside %d MiB of other files: %t", others/mib, got)
 		}
 	}
 }
 
-func TestANodeWithTwoShardsLowersTheBudgetAsIfItHadTheUsualVolumeAtLeast(t *testing.T) {
-	volume := func(total uint64, kept ...uint64) Report { return Disk{Total: total * mib, Kept: kept}.Report() }
+func TestANodeWithTwoShardsLowersTheLimitAsIfItHadTheUsualVolumeAtLeast(t *testing.T) {
+	volume := func(total uint64, kept ...uint64) Report {
+		return Disk{Total: total * mib, Histories: keeping(kept...)}.Report()
+	}
 	usual := volume(100, 60*mib)
-	whole := Fits([]Report{usual, usual, usual})
+	whole, _ := Fits([]Report{usual, usual, usual})
 	for total, want := range map[uint64]uint64{10: whole / 2, 100: whole / 2, 300: whole} {
-		if got := Fits([]Report{usual, volume(total, 60*mib, 60*mib), usual}); got != want {
-			t.Errorf("on %d MiB the budget is %d MiB, not %d", total, got/mib, want/mib)
+		if got, _ := Fits([]Report{usual, volume(total, 60*mib, 60*mib), usual}); got != want {
+			t.Errorf("on %d MiB the limit is %d MiB, not %d", total, got/mib, want/mib)
 		}
 	}
 }

@@ -15,7 +15,7 @@ func TestAVolumeSparesOnlyWhatItsHistoryWillNotNeed(t *testing.T) {
 		"only the volume bounds the history":      {30 * gib, 8 * gib, 0, 0, false},
 		"it is too small to matter":               {4 * gib, 1 << 20, 0, 0, true},
 	} {
-		disk := Disk{Total: c.total, Free: c.total - c.log - c.beside, Kept: []uint64{c.beside}}
+		disk := Disk{Total: c.total, Free: c.total - c.log - c.beside, Histories: keeping(c.beside)}
 		if disk.Spares(Flags{Disk: c.flag}, c.log) != c.spares {
 			t.Errorf("%s: want %v", name, c.spares)
 		}

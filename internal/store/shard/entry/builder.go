@@ -97,6 +97,9 @@ func (b *Builder) Tick(t Tick) {
 	if t.Loan > 0 {
 		b.b = varint.AppendUints(append(b.b, tagLoan), t.Loan)
 	}
+	if t.Due > 0 {
+		b.b = varint.AppendUints(append(b.b, tagDue), t.Due)
+	}
 	if t.Uncopied > 0 {
 		b.b = varint.AppendUints(append(b.b, tagUncopied), uint64(t.Uncopied))
 	}

@@ -107,6 +107,8 @@ func (d *Decoder) Next() (item any) {
 			d.tick.Uncopied = time.Duration(r.Uint())
 		case tagLoan:
 			d.tick.Loan = r.Uint()
+		case tagDue:
+			d.tick.Due = r.Uint()
 		case tagRoom:
 			d.tick.Spare, d.tick.Ceiling, d.tick.Undelivered = r.Uint(), r.Uint(), r.Uint()
 		case tagAsked:

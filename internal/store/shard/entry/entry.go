@@ -81,6 +81,8 @@ const (
 	tagRestored
 	// tagLoan gives the Loan of the tick that follows.
 	tagLoan
+	// tagDue gives the Due of the tick that follows.
+	tagDue
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -120,6 +122,8 @@ type Tick struct {
 	RetainTotals time.Duration
 	// Spare is how far what is still needed may grow past Disk, and Ceiling the most that every replica's disk can hold, or 0.
 	Spare, Ceiling uint64
+	// Due is the entry before which some node's budget has no room for the shard's history beside its others', or 0.
+	Due uint64
 	// Loan is how much of the other shards' free space an expiry may use for a moment.
 	Loan uint64
 	// Undelivered is the ordinal of the first verdict that an alert's receiver has yet to get, or 0.

@@ -109,3 +109,5 @@ package entry
 //	      frames.
 //	0xa5  Loan: for the tick that follows, the room that the nodes' other shards
 //	      can lend to an expiry.
+//	0xa6  Due: for the tick that follows, the entry before which history does not
+//	      fit some node's budget. Judges before the sixth are never given it.

@@ -44,9 +44,6 @@ type Expiry struct {
 	Epoch uint64
 	// Wanted, if not 0, is the oldest epoch of which nothing may go, even in a chunk that was started earlier.
 	Wanted uint64
-	// Gentle also keeps, where that is cheap, a chunk that was still open after the
-	// following epoch, since a slow process's chunk may hold recent events.
-	Gentle bool
 	// Sparing says that too many bytes have been moved already, so that more than a chunk of undecided events is much.
 	Sparing bool
 	// Urgent says that events are refused until history expires, so no time need be left for them.
@@ -74,7 +71,7 @@ type tail struct {
 // them would only double the log.
 func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 	room, insists := tailEvents+2*uint64(len(x.processes)), false
-	// worst has the most events in the way.
+	// worst has the most undecided events to move.
 	var worst tail
 	most := uint64(0)
 	for id, need := range e.Needs(func(id uint32) uint64 { return x.processes[id].cut(e.Epoch) }) {
@@ -93,15 +90,13 @@ func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 		switch {
 		case need < cut:
 			tails, room = append(tails, tail{id, need}), room-min(end-cut, room)
-			if cut-need > most {
-				worst, most = tail{id, cut}, cut-need
+			if end-need > most {
+				worst, most = tail{id, cut}, end-need
 			}
 		case e.Wanted > 0 && cut > first && cut == p.cut(e.Wanted-1):
 			if end-cut >= tailEvents {
 				return nil, false
 			}
-			tails = append(tails, tail{id, cut - 1})
-		case e.Gentle && cut > first && cut == p.cut(e.Epoch+1) && end-cut < tailEvents:
 			tails = append(tails, tail{id, cut - 1})
 		}
 	}

@@ -135,7 +135,12 @@ func (x *Index) Extent(id uint32) (first, end uint64) {
 
 // NewestBytes is the size of the process's open chunk, which it keeps whatever expires.
 func (x *Index) NewestBytes(id uint32) uint64 {
-	r := varint.NewReader(x.processes[id].open)
-	readStoredMemo(&r)
-	return uint64(sizeOf(readPlaces(&r, nil)))
+	memo, frames := x.processes[id].openSizes()
+	return memo + frames
+}
+
+func (p *process) openSizes() (memo, frames uint64) {
+	r := varint.NewReader(p.open)
+	stored := readStoredMemo(&r)
+	return uint64(len(stored.bytes)) + stored.base.Size, uint64(sizeOf(readPlaces(&r, nil)))
 }

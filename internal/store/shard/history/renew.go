@@ -5,10 +5,10 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// OpenFor reports whether a process's open chunk was started at least so many epochs ago.
-func (x *Index) OpenFor(id uint32, epochs uint64) bool {
-	births := x.processes[id].births
-	return len(births) > 0 && births[len(births)-1].epoch+epochs <= x.epoch
+// Idle reports whether a process's open chunk was started by an epoch, and has had no frame from an entry on.
+func (x *Index) Idle(id uint32, epoch, entry uint64) bool {
+	p := &x.processes[id]
+	return len(p.births) > 0 && p.births[len(p.births)-1].epoch <= epoch && p.lastEntry < entry
 }
 
 // Renew copies a process's open chunk into the present epoch. Its other chunks expire when they would have.

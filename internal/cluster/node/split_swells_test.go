@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 )
 
@@ -17,7 +16,7 @@ func TestASplitKeepsAHistoryOfLargeViolationsAtItsSize(t *testing.T) {
 		t.Skip("it fills disks, and files are shared only on Linux")
 	}
 	t.Parallel()
-	bug, source := knownbug.Sometimes(t, "split-swells-history"), "epsilon: 1ms\nrules: [{name: r, over: neighbours, when: a.channel == b.channel}]\ntopology:\n"
+	source := "epsilon: 1ms\nrules: [{name: r, over: neighbours, when: a.channel == b.channel}]\ntopology:\n"
 	for i := 0; i < 16; i += 2 {
 		source += fmt.Sprintf("  - [t%d, t%d]\n", i, i+1)
 	}
@@ -55,6 +54,6 @@ func TestASplitKeepsAHistoryOfLargeViolationsAtItsSize(t *testing.T) {
 	before := history()
 	m.change(node.Change{Add: strings.Join(addresses(newcomers(t, members, 3)), ",")})
 	if after := history(); after > before*1.05 || after < before {
-		bug.Shows("%.0f bytes have become %.0f", before, after)
+		t.Errorf("%.0f bytes have become %.0f", before, after)
 	}
 }
