@@ -37,6 +37,8 @@ type field struct {
 	keys *int
 	// wide adds an `all` rule with this condition.
 	wide string
+	// group, if set, is the rest of the only rule, which is over all the towers.
+	group string
 	// lasts, if set, is every rule's `for`.
 	lasts string
 	// everyPair watches all pairs, and not only neighbours.
@@ -56,6 +58,9 @@ type field struct {
 }
 
 func (f field) rules() string {
+	if f.group != "" {
+		return fmt.Sprintf("epsilon: 5ms\nrules:\n  - {name: many, over: all, processes: [%s], %s}\n", strings.Join(f.graph.Names, ", "), f.group)
+	}
 	var edges []string
 	for i, e := range f.graph.Edges() {
 		edge := e[0] + ", " + e[1]

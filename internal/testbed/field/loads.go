@@ -34,6 +34,15 @@ func makers() []maker {
 	}
 	slow := func(int) float64 { return 200 }
 	everyThirdLags := func(tower int) int64 { return int64(max(tower*7919%1800-1200, 0)) * ms }
+	near := field{graph: grid, channels: 64, talk: 1, flush: 10 * ms}
+	far := field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, rough: true, estimated: true}
+	sparse := field{graph: grid, channels: 512, talk: 1, slack: ms / 2, flush: 10 * ms, rough: true, estimated: true}
+	murky := field{graph: grid, channels: 64, talk: 1, slack: 4 * ms, flush: 10 * ms}
+	calm := field{graph: grid, channels: 64, flush: 100 * ms, unbounded: true, rate: func(int) float64 { return 10 }}
+	over := func(f field, group string) func() (load, error) {
+		f.group = group
+		return f.load
+	}
 	return []maker{
 		{"tidewell", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms}.load},
 		{"network", field{graph: grid, channels: 64, talk: 1, slack: 2 * ms, flush: 10 * ms}.load},
@@ -81,6 +90,18 @@ func makers() []maker {
 		{"farlists", field{graph: grid, channels: 1024, talk: 1, slack: 2 * ms, flush: 10 * ms, when: intersects, keys: new(0)}.load},
 		{"longlists", field{graph: topology.Ring(20), channels: 16384, flush: 5 * ms, everyPair: true, rate: slow, when: intersects, keys: new(750)}.load},
 		{"listclique", field{graph: ring, channels: 65536, flush: 10 * ms, everyPair: true, rate: slow, when: intersects, keys: new(0)}.load},
+		{"all-seldom", over(near, "when: p.ch < 32")},
+		{"all-nearly", over(near, "when: p.ch != 0")},
+		{"all-murky", over(murky, "when: p.ch >= 8")},
+		{"all-lasting", over(near, "for: 20ms, when: p.ch >= 0")},
+		{"count-near", over(near, "at_least: 19, when: p.ch == 0")},
+		{"count-far", over(far, "at_least: 19, when: p.ch == 0")},
+		{"count-sparse", over(sparse, "at_least: 5, when: p.ch == 0")},
+		{"count-majority", over(calm, "at_least: 320, when: p.ch < 32")},
+		{"sum-far", over(far, "sum: 2 - p.ch, above: 49, when: p.ch < 2")},
+		{"sum-sparse", over(sparse, "sum: 2 - p.ch, above: 10, when: p.ch < 2")},
+		{"sum-total", over(calm, "sum: p.ch, above: 19600")},
+		{"sum-below", over(near, "sum: p.ch, above: 24000")},
 		{"idle", idle},
 		{"churn", churn},
 	}
