@@ -12,7 +12,7 @@ func (r *rule) Visit(c *serial.Codec) {
 	for m := range r.members {
 		serial.Ints(c, &r.members[m].watermark, (*int64)(&r.members[m].currentAt))
 	}
-	serial.Ints(c, &r.begin, &r.echo.label, (*int64)(&r.since))
+	serial.Ints(c, &r.first, &r.begin, &r.echo.label, (*int64)(&r.since))
 	serial.Ints(c, &r.opened)
 	serial.Slice(c, &r.echo.samples, func(s *sample) { serial.Ints(c, (*int64)(&s.at), &s.label) })
 	serial.Slice(c, &r.debts, func(d *debt) {
@@ -47,16 +47,18 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 		}
 	}
 	serial.Slice(c, &p.breaks, func(label *int64) { serial.Ints(c, label) })
-	p.current.visit(c)
-	p.held.visit(c)
+	serial.Ints(c, &p.storm)
+	for _, w := range []*witness{&p.current, &p.former, &p.narrow, &p.held} {
+		w.visit(c)
+	}
 	p.line.Visit(c, r.Env.Reader(), p.first, func(w *witness) { w.visit(c) })
 }
 
 func (w *witness) visit(c *serial.Codec) {
-	serial.Ints(c, &w.sheet.from, &w.sheet.to, &w.from, &w.until)
-	c.Bools(&w.anchored, &w.grew, &w.proven, &w.known)
-	serial.Slice(c, &w.cut, func(x *cited) {
+	serial.Ints(c, &w.sheet.from, &w.sheet.to, &w.resumes, &w.from, &w.until)
+	c.Bools(&w.anchored, &w.grew, &w.departs, &w.narrowest, &w.final, &w.known, &w.folded)
+	serial.Slice(c, &w.cut, func(x *run) {
 		serial.Ints(c, &x.member)
-		serial.Ints(c, &x.spell)
+		serial.Ints(c, &x.spell, &x.last)
 	})
 }

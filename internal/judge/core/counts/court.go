@@ -24,12 +24,20 @@ type witness struct {
 	// An anchored one has a spell that begins at the candidate's label, and others that may have ended within the reach.
 	// Otherwise all its spells are in force there, and grew says that some of those in force were not just before.
 	anchored, grew bool
+	// departs says that a member leaves there, which serves in place of a spell that begins.
+	departs bool
+	// narrowest asks for the spells in force whose clocks have the narrowest bounds. They may prove a length that others do not.
+	narrowest bool
 
-	cut []cited
+	// If it is folded, it stands for the candidates before resumes.
+	resumes int64
+
+	cut []run
 	// It was found at from. It ends at until, which is Dusk while that is not known.
 	from, until int64
 	// known says that it needs no member that is owed.
-	proven, known bool
+	// final says that no other witness can do better while it lasts.
+	final, known, folded bool
 }
 
 // court seeks the witnesses of one pass, in one step.
@@ -50,10 +58,18 @@ func (r *rule) newCourt(w *worker, p *pass) *court {
 // Try seeks a witness where none stands, and a proven one where the one that stands is not.
 func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval) {
 	w, p := &f.Witness, c.pass
-	s := search{worker: c.worker, patient: patient, large: len(p.predicate.Processes) > c.rule.Env.LargeGroup}
+	w.until = column.Dusk
+	s := search{worker: c.worker, patient: patient, large: c.rule.large(p)}
 	levels := []trial.Kind{trial.Proven, trial.Possible, trial.TooShort, trial.NearMiss}
+	if len(w.cut) > 0 && !f.Late && !w.narrowest && w.from == p.current.from && sameSpells(w.cut, p.current.cut) {
+		// The timeline had to wait before it could take this witness.
+		p.current = p.former
+		c.covered, _ = c.End(&p.current)
+	}
 	switch covered := !f.Late && c.covered > f.From; {
-	case covered && (p.current.proven || !w.anchored && !w.grew || s.large && c.rule.Counts()):
+	case w.narrowest:
+		levels = levels[1:2]
+	case covered && (p.current.final || !w.anchored && !w.grew):
 		return trial.Result{}, nil
 	case covered:
 		levels = levels[:1]
@@ -65,6 +81,10 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 	if p.late && !owes && !c.rule.Lasts {
 		return trial.Result{}, nil
 	}
+	c.rule.turnTo(c.worker, w.sheet)
+	if w.anchored && !w.departs && !c.rule.Counts() && !c.rule.mayAnchor(c.worker, p, f.From) {
+		return trial.Result{}, nil
+	}
 	items := c.rule.itemsAt(c.worker, p, w, f.From)
 	for _, s.least = range levels {
 		if s.least < trial.Possible && s.below&(1<<trial.Possible-1)>>s.least == 0 {
@@ -72,10 +92,13 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 			continue
 		}
 		w.known = true
-		choice, result := c.seek(&s, c.withoutOwed(items, f.From), f)
+		choice, result := c.seek(&s, c.withoutOwed(items, f.From), c.need(f), f)
 		if choice == nil && owes {
 			w.known = false
-			choice, result = c.seek(&s, items, f)
+			choice, result = c.seek(&s, items, c.need(f), f)
+		}
+		if choice == nil && s.least == trial.Possible && w.anchored && !c.rule.Counts() && !p.late {
+			choice, result = c.seekWithoutJoiners(&s, items, f)
 		}
 		if choice != nil {
 			return c.accept(f, choice, result, patient)
@@ -93,8 +116,8 @@ func (c *court) withoutOwed(items []*item, label int64) []*item {
 }
 
 // seek returns a choice for a candidate, or nil.
-func (c *court) seek(s *search, items []*item, f *finding) ([]*item, trial.Result) {
-	s.items, s.anchor, s.need = items, nil, c.need(f)
+func (c *court) seek(s *search, items []*item, need int64, f *finding) ([]*item, trial.Result) {
+	s.items, s.anchor, s.need = items, nil, need
 	if s.need == 0 {
 		return nil, trial.Result{}
 	}
@@ -103,10 +126,10 @@ func (c *court) seek(s *search, items []*item, f *finding) ([]*item, trial.Resul
 	}
 	begins := func(x *item) bool { return x.start == f.From }
 	anchors := slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return !begins(x) })
-	if len(anchors) > 1 {
+	if len(anchors) > 1 || f.Witness.departs {
 		// A crowd that begins together would cost a search for each.
 		choice, result := c.search(s, f.From)
-		if choice == nil || slices.ContainsFunc(choice, begins) {
+		if choice == nil || f.Witness.departs || slices.ContainsFunc(choice, begins) {
 			return choice, result
 		}
 	}
@@ -120,6 +143,36 @@ func (c *court) seek(s *search, items []*item, f *finding) ([]*item, trial.Resul
 		}
 	}
 	return nil, trial.Result{}
+}
+
+// seekWithoutJoiners leaves out of a plain `all` rule the members that may have joined later than they seem to.
+// Such a witness covers only its own label. The group's first members are taken to begin together.
+func (c *court) seekWithoutJoiners(s *search, items []*item, f *finding) ([]*item, trial.Result) {
+	r, earlier := c.rule, f.From-c.reach-1
+	if earlier < r.first {
+		return nil, trial.Result{}
+	}
+	c.round++
+	for _, x := range items {
+		if x.start == f.From {
+			c.chosenIn[x.member] = c.round
+		}
+	}
+	need, all := int64(0), c.need(f)
+	joiner := func(m int32) bool { return c.chosenIn[m] != c.round && !r.belongsThroughout(m, earlier, f.From+1) }
+	for m := range r.Everyone {
+		if r.belongs(m, f.From, f.From) && !joiner(m) {
+			need++
+		}
+	}
+	if need >= all {
+		return nil, trial.Result{}
+	}
+	choice, result := c.seek(s, slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return joiner(x.member) }), need, f)
+	if choice != nil {
+		f.Witness.until = f.From
+	}
+	return choice, result
 }
 
 // need is the total that violates the rule at a candidate's label.
@@ -155,29 +208,57 @@ func (c *court) search(s *search, label int64) (choice []*item, result trial.Res
 
 // accept completes a candidate's witness.
 func (c *court) accept(f *finding, choice []*item, result trial.Result, patient bool) (trial.Result, []*column.Interval) {
-	w, p := &f.Witness, c.pass
+	w, r, p := &f.Witness, c.rule, c.pass
 	if patient && !result.Need.Met() {
 		return result, nil
 	}
-	slices.SortFunc(choice, func(a, b *item) int { return c.rule.compare(a.member, b.member) })
-	w.cut, w.from, w.until, w.proven = make([]cited, len(choice)), f.From, column.Dusk, result.Kind == trial.Proven
+	again := len(w.cut) > 0
+	slices.SortFunc(choice, func(a, b *item) int { return r.compare(a.member, b.member) })
+	w.cut, w.from, f.Known = make([]run, len(choice)), f.From, p.late && w.known
 	for i, x := range choice {
-		w.cut[i] = x.cited
+		w.cut[i] = run{x.cited, x.spell}
 	}
-	f.Known = p.late && w.known
+	if r.Lasts && !r.Counts() && len(r.Patterns) > 0 {
+		f.Slack = c.reach
+		if r.weighOutsiders(c.worker, choice, f.From, trial.Result{Kind: trial.Proven}).Kind < trial.Unproven {
+			f.Slack = timeline.Unprovable
+		}
+	}
+	// A length is proven by the runs, whatever the spells come to.
+	w.final = result.Kind == trial.Proven || r.large(p) && r.Counts() || r.For > 0 && r.Sum == "" && f.Slack < timeline.Unprovable
 	switch {
 	case result.Kind < trial.Possible:
-	case f.Late && slices.Equal(w.cut, p.held.cut):
-		// Candidates of one moment may have waited for the same witness.
+	case f.Late && sameSpells(w.cut, p.held.cut), w.narrowest && !again && (sameSpells(w.cut, p.current.cut) || sameSpells(w.cut, p.narrow.cut)):
+		// Candidates of one moment may come to the same witness.
 		return trial.Result{}, nil
 	case f.Late:
 		p.held = *w
+	case w.narrowest:
+		p.narrow = *w
 	default:
+		c.fold(w)
 		if end, _ := c.End(w); end > f.From {
-			p.current, c.covered = *w, end
+			p.former, p.current, c.covered = p.current, *w, end
 		}
 	}
+	if r.runs() {
+		return result, r.runIntervals(c.worker, choice, f.From)
+	}
 	return result, c.intervalsOf(choice)
+}
+
+// fold lets a large group's witness stand for the next candidates, if there is a storm.
+func (c *court) fold(w *witness) {
+	r, p := c.rule, c.pass
+	if !r.large(p) || !r.Env.Rules.Fold || r.Finished || r.Lasts || p.late || !p.storm.note(w.from, len(w.cut)) {
+		return
+	}
+	w.resumes = min(w.resumes, p.nextBreak(w.from))
+	if end, _ := c.End(w); w.resumes > max(end, w.from+1) {
+		w.folded, w.final, w.until = true, true, w.resumes
+		// The storm is taken to go on meanwhile.
+		p.storm += storm(w.resumes - w.from)
+	}
 }
 
 // End is where the first of a witness's spells does, unless the group changes or one of them ceases to count before.
@@ -200,12 +281,14 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 			label = min(label, at)
 		}
 	}
-	if i, _ := slices.BinarySearch(p.breaks, w.from+1); i < len(p.breaks) {
-		stop(p.breaks[i])
+	stop(p.nextBreak(w.from))
+	if c.rule.runs() {
+		// Its copies must not grow with it, since they would not after a restore.
+		w.cut = slices.Clone(w.cut)
 	}
-	for _, x := range w.cut {
-		end, _ := c.Reader.End(c.rule.Members[x.member].Track, x.spell)
-		label = min(label, end)
+	for i := range w.cut {
+		x := &w.cut[i]
+		label = min(label, c.rule.extend(c.worker, x, label))
 		for _, excluded := range p.members[x.member].excluded {
 			stop(excluded.Lo)
 		}
@@ -224,13 +307,24 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 // Parts lists a witness's spells.
 func (c *court) Parts(w *witness, parts []timeline.Part) []timeline.Part {
 	for _, x := range w.cut {
-		parts = append(parts, timeline.Part{Track: c.rule.Members[x.member].Track, First: x.spell, Last: x.spell})
+		parts = append(parts, timeline.Part{Track: c.rule.Members[x.member].Track, First: x.spell, Last: x.last})
 	}
 	return parts
 }
 
-// Complete gives a sum's violation its total, and puts its largest terms first.
-func (c *court) Complete(v *verdict.Verdict, _ *witness) {
+// Complete marks a fold, gives a sum's violation its total, and puts its largest terms first.
+func (c *court) Complete(v *verdict.Verdict, w *witness) {
+	if w.folded {
+		v.Folded, v.To, v.Margins = true, w.until, verdict.Margins{}
+		if v.Likelihood() == verdict.Unlikely {
+			// It may stand for a likely one.
+			v.Estimated, v.Overlap = false, 0
+		}
+	}
+	for i := 0; c.rule.runs() && i < len(v.Intervals); i++ {
+		// It cites the spell that was tested, and not its run.
+		v.Intervals[i].Start = c.tested[i]
+	}
 	summer, sums := c.Reader.Matcher(c.rule.Index).Matcher.(*rules.Summer)
 	if !sums {
 		return

@@ -1,6 +1,8 @@
 package counts
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -16,10 +18,13 @@ import (
 type cut struct {
 	*worker
 	// latest is that start, and to the end of the window.
-	latest, to int64
-	places     []place
+	latest, to    int64
+	places, saved []place
+	// tried is the label of the newest anchor.
+	tried int64
 	// placeOf has, by a stream's ID, one more than the index of its member's place.
 	placeOf []int32
+	indexed bool
 	// moved lists the places whose messages have yet to be followed.
 	moved    []int32
 	mentions []column.Mention
@@ -38,25 +43,72 @@ type place struct {
 // narrow returns the parts of the viewed window outside which no witness begins, and no doubt matters.
 func (r *rule) narrow(w *worker, from, to int64) []event.Range {
 	c := &w.cut
-	c.worker, c.latest, c.to, c.places, c.moved, c.live = w, from, to, c.places[:0], c.moved[:0], c.live[:0]
 	if r.Counts() {
-		return append(c.live, event.Range{Lo: from, Hi: to})
+		return append(c.live[:0], event.Range{Lo: from, Hi: to})
 	}
 	w.round++
 	w.chosenIn = grown(w.chosenIn, len(r.members))
 	for _, d := range w.doubts {
 		w.chosenIn[d.member] = w.round
 	}
-	for _, m := range w.near {
-		if w.chosenIn[m] != w.round && r.belongsThroughout(m, from, to) {
-			c.places = append(c.places, place{view: &w.views[m], spell: -1, followed: -1})
-		}
-	}
+	c.place(w, from, to, func(m int32) bool { return w.chosenIn[m] != w.round && r.belongsThroughout(m, from-w.reach-1, to) })
 	for c.settle() {
 		end := c.restsUntil()
 		c.live, c.latest = append(c.live, event.Range{Lo: c.latest, Hi: end}), end
 	}
 	return kernel.Union(c.live)
+}
+
+// mayAnchor reports whether the cut allows a witness of a plain `all` rule with a spell that begins at a label of the sheet.
+// Where bounds are wide, one witness leaves the cut at rest for a whole reach, and most such spells fail among their neighbours.
+func (r *rule) mayAnchor(w *worker, p *pass, label int64) bool {
+	c, s := &w.cut, w.sheet
+	if !w.placed || label < c.tried {
+		c.place(w, s.from, s.to, func(m int32) bool {
+			return len(p.members[m].owed) == 0 && r.belongsThroughout(m, s.from-w.reach-1, s.to)
+		})
+		w.placed = true
+	}
+	c.latest, c.tried = max(c.latest, label), label
+	if !c.settle() || c.latest > label {
+		return false
+	}
+	anchors := 0
+	r.advance(w, label)
+	for i := w.taken - 1; i >= 0 && w.terms[i].start == label; i-- {
+		anchors++
+	}
+	if anchors != 1 {
+		return anchors > 0
+	}
+	anchor := w.terms[w.taken-1]
+	i := slices.IndexFunc(c.places, func(p place) bool { return p.view == &w.views[anchor.member] })
+	return i < 0 || c.admits(int32(i), int(anchor.spell-c.places[i].view.First))
+}
+
+// place begins a cut of the viewed members that take part.
+func (c *cut) place(w *worker, from, to int64, takesPart func(m int32) bool) {
+	c.worker, c.latest, c.to, c.tried = w, from, to, from
+	c.places, c.moved, c.live, c.indexed = c.places[:0], c.moved[:0], c.live[:0], false
+	for _, m := range w.near {
+		if takesPart(m) {
+			c.places = append(c.places, place{view: &w.views[m], spell: -1, followed: -1})
+		}
+	}
+}
+
+// admits reports whether a cut that rests can have a member's spell, and none that begins later. It leaves the cut as it was.
+func (c *cut) admits(i int32, spell int) bool {
+	if spell < c.places[i].spell {
+		return false
+	}
+	latest, to := c.latest, c.to
+	c.saved, c.to = append(c.saved[:0], c.places...), latest+1
+	c.move(i, spell)
+	c.followMessages()
+	admitted := c.latest == latest && c.places[i].spell == spell
+	c.places, c.saved, c.moved, c.latest, c.to = c.saved, c.places, c.moved[:0], latest, to
+	return admitted
 }
 
 // settle moves the cut until it rests, and reports whether that is within the window.
@@ -101,7 +153,9 @@ func (c *cut) move(i int32, spell int) {
 }
 
 func (c *cut) followMessages() {
-	c.index()
+	if !c.indexed {
+		c.index()
+	}
 	for len(c.moved) > 0 && c.latest < c.to {
 		p := &c.places[c.moved[0]]
 		c.moved, p.listed = c.moved[1:], false
@@ -135,6 +189,7 @@ func (c *cut) push(sent column.Mention) {
 func (c *cut) index() {
 	c.placeOf = grown(c.placeOf, c.Reader.Streams())
 	clear(c.placeOf)
+	c.indexed = true
 	for i := range c.places {
 		c.placeOf[c.places[i].view.StreamID()] = int32(i + 1)
 	}

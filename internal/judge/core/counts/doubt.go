@@ -27,7 +27,7 @@ func (w *worker) doubt(m int32, reason verdict.Reason, ranges ...event.Range) {
 // findDoubts lists those of the viewed window, and the labels at which a member begins or ceases to count.
 // It appends the findings that do not depend on the total.
 func (r *rule) findDoubts(w *worker, findings []finding, p *pass, from, to int64) []finding {
-	w.doubts, w.retries = w.doubts[:0], w.retries[:0]
+	w.doubts, w.retries, w.departures = w.doubts[:0], w.retries[:0], w.departures[:0]
 	findings = r.findSkews(w, findings, p, from, to)
 	for _, m := range w.near {
 		r.findGaps(w, m, from, to)
@@ -152,6 +152,10 @@ func (r *rule) findBoundaries(w *worker, p *pass, m int32, from, to int64) {
 		}
 		if stay.Hi < to && from <= stay.Hi+r.mostReach() {
 			w.retries = append(w.retries, stay.Hi, stay.Hi+r.mostReach())
+		}
+		// One that did not satisfy the rule may have left sooner than it seems, before the others' overlap had ended.
+		if v := &w.views[m]; from <= stay.Hi && stay.Hi < to && v.Classes[v.At(stay.Hi-1)] == rules.Never && stay.Hi < r.trace.extent.Hi-w.reach {
+			w.departures = append(w.departures, stay.Hi)
 		}
 	}
 }

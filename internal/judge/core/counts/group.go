@@ -92,6 +92,9 @@ func (r *rule) linger(reach int64) int64 {
 	return 0
 }
 
+// large reports whether a pass's group has too many members to be tested pair by pair.
+func (r *rule) large(p *pass) bool { return len(p.predicate.Processes) > r.Env.LargeGroup }
+
 // compare orders members as a predicate does: those that are listed, and then the rest by name.
 func (r *rule) compare(a, b int32) int {
 	return cmp.Or(cmp.Compare(r.members[a].rank, r.members[b].rank), strings.Compare(r.Members[a].Track.Name, r.Members[b].Track.Name))

@@ -23,18 +23,22 @@ type worker struct {
 	reach int64
 
 	// These are the sieve's.
-	findings []finding
-	doubts   []doubt
-	retries  []int64
-	skews    []kernel.Skews
-	ranges   []event.Range
-	steps    []step
-	heaviest []term
-	parts    []part
-	cut      cut
+	findings       []finding
+	doubts         []doubt
+	departures     []int64
+	retries        []int64
+	skews          []kernel.Skews
+	ranges         []event.Range
+	steps, ordered []step
+	ends           []int32
+	heaviest       []term
+	parts          []part
+	cut            cut
 
 	// terms are those of a sheet. Once they are sorted by their starts, the first few are taken.
 	// Those that are still within the reach of the label at are active, in the order of preference.
+	// The cut is the sheet's if it is placed.
+	placed bool
 	sheet  sheet
 	terms  []term
 	sorted bool
@@ -46,10 +50,14 @@ type worker struct {
 	// These are the search's. A new round voids the marks that have the number of an old one.
 	items     []*item
 	intervals []*column.Interval
-	walked    map[[2]cited]trial.Result
-	set       trial.Set
-	round     int
-	chosenIn  []int
+	// runs has the intervals of the newest witness's runs, and tested the starts of its spells.
+	runs     []column.Interval
+	tested   []int64
+	view     column.View
+	walked   map[[2]cited]trial.Result
+	set      trial.Set
+	round    int
+	chosenIn []int
 }
 
 func newWorker(shared *kernel.Worker) *worker {
@@ -65,17 +73,23 @@ type item struct {
 	// interval is set if it is ready.
 	interval column.Interval
 	ready    bool
+	// rank is its place in the order of preference under `for`.
+	rank int64
 
 	node, droppedIn, keptIn int
+}
+
+// turnTo makes a sheet the worker's.
+func (r *rule) turnTo(w *worker, s sheet) {
+	if w.sheet != s {
+		r.view(w, s.from, s.to)
+		r.gather(w, s.from, s.to)
+	}
 }
 
 // itemsAt returns those that may be in a candidate's witness, in the order of preference: the heaviest, since a sum
 // cites no more than it needs, and then the oldest, which are the easiest to prove and do not depend on later events.
 func (r *rule) itemsAt(w *worker, p *pass, candidate *witness, label int64) []*item {
-	if w.sheet != candidate.sheet {
-		r.view(w, candidate.sheet.from, candidate.sheet.to)
-		r.gather(w, candidate.sheet.from, candidate.sheet.to)
-	}
 	r.advance(w, label)
 	w.items, w.chosenIn = w.items[:0], grown(w.chosenIn, len(r.members))
 	counts := func(x *item) bool {
@@ -93,7 +107,11 @@ func (r *rule) itemsAt(w *worker, p *pass, candidate *witness, label int64) []*i
 			w.items = append(w.items, x)
 		}
 	}
-	return r.read(w, w.items, label)
+	items := r.read(w, w.items, label)
+	if r.Lasts && !candidate.anchored {
+		r.preferForProof(w, items, label, candidate.narrowest)
+	}
+	return items
 }
 
 // advance makes the terms within the reach of a label the active ones.

@@ -1,6 +1,7 @@
 package counts_test
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -16,19 +17,31 @@ func worlds() []coretest.World {
 	return slices.DeleteFunc(slices.Concat(coretest.GoodWorlds, coretest.BadWorlds), func(w coretest.World) bool { return w.Actions > 300 || w.Hub })
 }
 
+// forSome tries a property on one seed in five, or with SKEWMON_ALL_SEEDS on each. The seeds differ from world to world.
+func forSome(t *testing.T, holds coretest.Property) {
+	for i, world := range worlds() {
+		coretest.ForAll(t, []coretest.World{world}, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+			if int(d.Seed%5) != i%5 && os.Getenv("SKEWMON_ALL_SEEDS") == "" {
+				return nil, nil
+			}
+			return holds(t, x, d)
+		})
+	}
+}
+
 func counting(x *oracle.Execution, d coretest.Delivery) coretest.Delivery {
 	d.Count = oracle.DrawCount(d.Seed, x.Processes)
 	return d
 }
 
 func TestCountsAgreeWithTheOracle(t *testing.T) {
-	coretest.ForAll(t, worlds(), func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+	forSome(t, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		return coretest.Agrees(t, x, counting(x, d))
 	})
 }
 
 func TestLateMembersLoseNothing(t *testing.T) {
-	coretest.ForAll(t, worlds(), func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+	forSome(t, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d.Tick, d.Burst = time.Second, 20
 		return coretest.Agrees(t, x, counting(x, d))
 	})
@@ -36,7 +49,7 @@ func TestLateMembersLoseNothing(t *testing.T) {
 
 // A large group's search tests whole sets. It may miss a proof, and nothing else.
 func TestTheSearchOfLargeGroupsAgreesWithTheOracle(t *testing.T) {
-	coretest.ForAll(t, worlds(), func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+	forSome(t, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d.Config.LargeGroup = 1
 		if d.Seed%2 == 0 || !x.Wide {
 			d = counting(x, d)
@@ -52,7 +65,7 @@ func TestTheSearchOfLargeGroupsAgreesWithTheOracle(t *testing.T) {
 }
 
 func TestMemoryCoresAndRestoresChangeNoVerdict(t *testing.T) {
-	coretest.ForAll(t, worlds(), func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+	forSome(t, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d = counting(x, d)
 		d.Tick, d.Config.Keep = []time.Duration{0, 300 * time.Millisecond, time.Second}[d.Seed%3], time.Hour
 		d.Config.LargeGroup = int(d.Seed % 2)

@@ -58,9 +58,7 @@ func (r *rule) goal() int64 {
 	r.echo.note(now, foremost)
 	goal := min(foremost, r.Until)
 	for m := range r.Everyone {
-		if r.awaits(m, now) {
-			goal = min(goal, r.members[m].watermark)
-		}
+		goal = min(goal, r.allows(m, now))
 	}
 	if len(r.Patterns) > 0 && (r.Size == 0 || present < r.Size) && !r.Finished {
 		// Nothing tells of a member that has yet to report.
@@ -69,16 +67,20 @@ func (r *rule) goal() int64 {
 	return goal
 }
 
-// awaits reports whether the main pass stops at a member's watermark. A count goes on without one that is late.
-func (r *rule) awaits(m int32, now time.Duration) bool {
-	member := &r.members[m]
-	if _, gone := r.left(m); gone || member.rank == unlisted && !r.begun(m) {
-		return false
+// allows returns how far the main pass may go for a member's sake. A count goes on without one that is late.
+func (r *rule) allows(m int32, now time.Duration) int64 {
+	member, front := &r.members[m], r.main.front.Old
+	_, gone := r.left(m)
+	switch {
+	case gone, member.rank == unlisted && !r.begun(m):
+		return column.Dusk
+	case !r.Counts():
+		return member.watermark
+	case r.Finished, member.watermark < front-int64(timeline.Patience):
+		return column.Dusk
+	case member.watermark < front, now-member.currentAt >= timeline.Patience:
+		// Until it is far behind, each of the others' labels waits for it. They may all have been silent, and it may be back next.
+		return max(member.watermark, r.echo.label)
 	}
-	if !r.Counts() {
-		return true
-	}
-	// Either test alone would pass good members: the first in a slow replay, and the second beside a clock that leaps.
-	late := now-member.currentAt >= timeline.Patience && member.watermark < r.echo.label
-	return !late && member.watermark >= r.main.front.Old && (r.begun(m) || !r.Finished)
+	return member.watermark
 }

@@ -33,8 +33,10 @@ type pass struct {
 	members []standing
 	breaks  []int64
 
-	// current is the newest witness, and held the newest that came after its relay.
-	current, held witness
+	// current is the newest witness, and former the one before. narrow is the newest by the narrowest clocks,
+	// and held the newest that came after its relay.
+	current, former, narrow, held witness
+	storm                         storm
 	// reach is the newest window's. Bounds did not confirm epsilon up to declared, and offsets were relied on up to reported.
 	reach, declared, reported int64
 }
@@ -53,6 +55,13 @@ func newPass(name string) *pass {
 
 func (p *pass) owes(label int64) bool {
 	return slices.ContainsFunc(p.members, func(s standing) bool { return kernel.Within(s.owed, label) })
+}
+
+func (p *pass) nextBreak(after int64) int64 {
+	if i, _ := slices.BinarySearch(p.breaks, after+1); i < len(p.breaks) {
+		return p.breaks[i]
+	}
+	return column.Dusk
 }
 
 func (p *pass) start(at int64) {
@@ -105,9 +114,11 @@ func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
 	findings := r.appendNames(w.findings[:0], p, from, to)
 	findings = r.findDoubts(w, findings, p, from, to)
 	marked := len(findings)
-	for _, part := range r.narrow(w, from, to) {
+	for _, part := range r.narrow(w, r.settled(w, p, from), to) {
 		r.gather(w, part.Lo, part.Hi)
+		before := len(findings)
 		findings = r.sweep(w, findings, r.stepsOf(w, p, part.Lo, part.Hi), part.Lo, part.Hi)
+		planFolds(findings[before:], part.Hi)
 	}
 	if marked > 0 {
 		slices.SortStableFunc(findings, func(a, b finding) int { return cmp.Compare(a.From, b.From) })
@@ -117,6 +128,14 @@ func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
 	}
 	w.findings = findings
 	return findings
+}
+
+// settled returns the label before which a large group's current witness leaves nothing to find, from a given one on.
+func (r *rule) settled(w *worker, p *pass, from int64) int64 {
+	if len(p.current.cut) == 0 || !r.large(p) || !r.Lasts || p.line.Waits() || !p.current.final {
+		return from
+	}
+	return max(from, r.newCourt(w, p).covered)
 }
 
 // hideStart leaves out the spans before all listed members have begun, unless there may be a violation for them to end.
@@ -151,7 +170,7 @@ func (r *rule) view(w *worker, from, to int64) {
 
 // gather lists the terms of a part of the viewed window, member by member.
 func (r *rule) gather(w *worker, from, to int64) {
-	w.sheet, w.terms, w.sorted = sheet{from, to}, w.terms[:0], false
+	w.sheet, w.terms, w.sorted, w.placed = sheet{from, to}, w.terms[:0], false, false
 	for _, m := range w.near {
 		w.terms = r.appendTerms(w, w.terms, m, from, to)
 	}
@@ -178,14 +197,23 @@ func (r *rule) stepsOf(w *worker, p *pass, from, to int64) []step {
 	}
 	if !r.Counts() || r.Size > 0 {
 		for m, stay := range r.presence() {
+			if stay.Lo > r.first+w.reach && !r.Counts() {
+				// Until then it is not needed, since it may have joined later than it seems.
+				stay.Lo = min(stay.Lo+w.reach+1, stay.Hi)
+			}
 			during(stay, step{member: m, kind: joins}, leaves)
 		}
 	}
-	for _, at := range slices.Concat(w.retries, p.breaks) {
-		if from <= at && at < to {
-			steps = append(steps, step{at: at, kind: retries})
+	mark := func(labels []int64, kind stepKind) {
+		for _, at := range labels {
+			if from <= at && at < to {
+				steps = append(steps, step{at: at, kind: kind})
+			}
 		}
 	}
+	mark(w.retries, retries)
+	mark(p.breaks, retries)
+	mark(w.departures, departs)
 	w.steps = steps
 	return steps
 }

@@ -25,9 +25,9 @@ type rule struct {
 
 	main *pass
 	echo echo
-	// begin is where spans start: once the listed members have begun, or earlier to end a violation.
-	begin int64
-	trace trace
+	// first is the group's first label. begin is where spans start: once the listed members have begun, or earlier to end a violation.
+	first, begin int64
+	trace        trace
 	arrears
 }
 
@@ -92,7 +92,7 @@ func (r *rule) start(goal int64) {
 	}
 	if first < goal {
 		r.main.start(first)
-		r.begin = last
+		r.first, r.begin = first, last
 	}
 }
 

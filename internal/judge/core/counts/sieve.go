@@ -39,6 +39,8 @@ const (
 	opens stepKind = iota + 1
 	// retries is where the terms in force may make a witness that they did not before.
 	retries
+	// departs is where a member leaves that did not satisfy a plain `all` rule.
+	departs
 	doubtBegins
 	doubtEnds
 	joins
@@ -186,10 +188,37 @@ func (t *tally) reason(doubts []doubt) (verdict.Reason, string) {
 	return verdict.Gap, ""
 }
 
+// sortSteps returns those of a window in order. It deals them into about as many buckets first, since they are many and evenly spread.
+func (w *worker) sortSteps(steps []step, from, to int64) []step {
+	shift := max(bits.Len64(uint64(to-from))-bits.Len(uint(len(steps))), 0)
+	bucket := func(s *step) int64 { return (min(s.at, to) - from) >> shift }
+	w.ends = append(w.ends[:0], make([]int32, (to-from)>>shift+2)...)
+	for i := range steps {
+		w.ends[bucket(&steps[i])+1]++
+	}
+	for i := 1; i < len(w.ends); i++ {
+		w.ends[i] += w.ends[i-1]
+	}
+	w.ordered = grown(w.ordered, len(steps))
+	for i := range steps {
+		end := &w.ends[bucket(&steps[i])]
+		w.ordered[*end] = steps[i]
+		*end++
+	}
+	first := int32(0)
+	for _, end := range w.ends {
+		if end > first+1 {
+			slices.SortFunc(w.ordered[first:end], func(a, b step) int { return cmp.Compare(a.at, b.at) })
+		}
+		first = end
+	}
+	return w.ordered[:len(steps)]
+}
+
 // sweep appends the findings of a window whose steps are given: a candidate wherever the total may suffice
 // and a term begins or ends, and uncertain time wherever it would with the doubtful members counted in full.
 func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64) []finding {
-	slices.SortFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	steps = w.sortSteps(steps, from, to)
 	w.parts = append(w.parts[:0], make([]part, len(r.members))...)
 	t, full, need := tally{parts: w.parts}, r.coarsen(r.Heaviest()), r.coarsen(r.need)
 	uncertain := -1
@@ -219,8 +248,11 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 			candidate.Witness.grew = kinds&(1<<opens|1<<retries) != 0
 			findings = append(findings, candidate)
 		}
-		if t.most >= need && kinds&(1<<opens) != 0 {
-			candidate.Witness.anchored = true
+		if t.now > need && r.Lasts && r.Counts() && len(w.near) <= r.Env.LargeGroup {
+			findings = append(findings, finding{From: at, Witness: witness{sheet: sheet{from, to}, narrowest: true}})
+		}
+		if t.most >= need && kinds&(1<<opens|1<<departs) != 0 {
+			candidate.Witness.anchored, candidate.Witness.departs = true, kinds&(1<<departs) != 0
 			findings = append(findings, candidate)
 		}
 		at = next

@@ -20,6 +20,9 @@ import (
 // Patience is how long a violation waits for a relay or a proof, from when it is found.
 const Patience = 5 * time.Second
 
+// Unprovable is a Slack that no length makes up for.
+const Unprovable = column.Dusk / 8
+
 // Finding is a candidate for a violation, unless it has a Reason, or is Away, Ends or a Rename. W names its spells.
 type Finding[W any] struct {
 	// To is 0 if the finding lasts as long as its witness.
@@ -38,6 +41,9 @@ type Finding[W any] struct {
 	Rename *verdict.Predicate
 	// Breaks says that the condition has surely failed since the candidate before. Only `for` needs to know.
 	Breaks bool
+	// Slack is by how much the labels at which its witness begins and ends may be wrong, if those are not its own events'.
+	// A proof of a length must allow for that. With Unprovable, the witness is part of none.
+	Slack int64
 	// Known says that the candidate of a late line is one that the predicate's own line could find. It is not reported
 	// again, but may be part of a stretch that is.
 	Known bool

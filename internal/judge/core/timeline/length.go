@@ -126,6 +126,8 @@ func (s *start) mayPrecede(t *Turn, ends []column.Point, by int64) bool {
 type chain struct {
 	from  int64
 	start start
+	// slack is the greatest of the witnesses'.
+	slack int64
 	// waypoint, if set, came at least banked after the start, and was noted at a label. It carries a proof over
 	// a change of the clocks' references.
 	waypoint *column.Point
@@ -160,7 +162,10 @@ func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
 	if end-s.from >= t.Terms.Length {
 		s.lengthen(t.Now + Patience)
 	}
-	if end-k.chain.from >= t.Terms.Length {
+	if k.chain.slack == Unprovable && t.Terms.Length > 0 {
+		s.due = t.Now
+	}
+	if end-k.chain.from >= t.Terms.Length+2*k.chain.slack {
 		k.prove(t, c, end)
 	}
 	if !s.proven && end-k.chain.noted >= int64(time.Second) {
@@ -238,7 +243,7 @@ func (k *tip[W]) noteWaypoint(t *Turn, c Court[W], label int64) {
 	p := detach(o.points[0])
 	length, basis := k.chain.until(t, &p)
 	if basis == clock.None {
-		k.chain = chain{from: label, start: newStart(t, o.points), noted: label}
+		k.chain = chain{from: label, start: newStart(t, o.points), noted: label, slack: k.chain.slack}
 		return
 	}
 	k.chain.waypoint, k.chain.banked, k.chain.basis, k.chain.noted = &p, length, basis, label

@@ -94,15 +94,16 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		return need
 	}
 	own := startOf(t, intervals, f.From)
-	next.chain = chain{from: f.From, start: own, noted: f.From}
+	next.chain = chain{from: f.From, start: own, noted: f.From, slack: f.Slack}
 	follows := false
 	for _, k := range links {
 		before := &g.tips[k.tip]
 		if next.stretch == nil || before.stretch.from < next.stretch.from {
 			next.stretch = before.stretch
 		}
-		if k.sure && before.chain.from <= next.chain.from {
+		if k.sure && before.chain.from <= next.chain.from && max(before.chain.slack, f.Slack) < Unprovable {
 			next.chain = before.chain
+			next.chain.slack = max(before.chain.slack, f.Slack)
 		}
 		follows = follows || k.follows
 	}
