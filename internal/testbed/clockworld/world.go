@@ -16,8 +16,10 @@ const (
 	us, ms, second = 1000, 1000_000, 1000_000_000
 	never          = 1 << 60
 
-	// Epsilon is that of all stories, and T0 the reading of a right clock as they begin.
-	Epsilon, T0 = 5 * ms, 1_790_000_000 * second
+	// Epsilon is that of all stories.
+	Epsilon = 5 * ms
+	// T0 is the reading of a right clock as they begin.
+	T0 = 1_790_000_000 * second
 )
 
 // move shifts a wall clock by so much, from a true time on. With no length it is a step.

@@ -54,7 +54,13 @@ func (a *audit) checkBadWindow() {
 		return
 	}
 	from := bad[0].True + Epsilon
-	if events := a.saved(name(0)); a.Frozen {
+	if i := slices.IndexFunc(bad, func(e *Event) bool { return !e.heldUp && e.bounds.Width() <= 2*Epsilon }); a.Frozen && a.Doubting {
+		// Until a measurement shows the freeze, its time may be clear by its bounds.
+		from = math.MaxInt64
+		if i >= 0 {
+			from = bad[i].True + Epsilon
+		}
+	} else if events := a.saved(name(0)); a.Frozen {
 		// Its first readings after the pause point to the pause's beginning.
 		from = events[max(slices.Index(events, bad[0])-1, 0)].True + Epsilon
 	}
@@ -202,6 +208,12 @@ func (a *audit) inherits() bool {
 // checkDisputes requires that nothing is decided during one.
 func (a *audit) checkDisputes() {
 	for _, r := range a.disputes(true, false) {
+		for _, process := range a.processes {
+			if events := a.saved(process); a.Doubting {
+				// A clock says nothing of the time after its last event.
+				r.Hi = min(r.Hi, events[len(events)-1].Time-1)
+			}
+		}
 		a.undecided(r.Lo, r.Hi, "a message has shown skew")
 	}
 }

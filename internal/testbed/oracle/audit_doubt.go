@@ -11,16 +11,17 @@ import (
 // These rules apply only to an execution that is Doubting.
 
 // bystander reports whether a message came over epsilon early to one of the predicate's processes, and they are
-// not all measured. Their own evidence then cannot tell a fast third clock from a slow one of theirs.
+// not all finely measured. Their own evidence then cannot tell a fast third clock from a slow one of theirs.
 func (a *audit) bystander() bool {
 	dragged, unmeasured := false, false
 	for _, e := range a.Events {
 		if slices.Contains(a.processes, e.Process) {
 			dragged = dragged || e.HLC.L-e.Time > a.epsilon
-			unmeasured = unmeasured || len(e.Measured.Proper()) == 0 || e.Measured.Carried()
+			unmeasured = unmeasured || e.Measured.N == 0 || e.Measured.Carried() || e.bounds.Width() > a.epsilon/2
 		}
 	}
-	return a.Doubting && dragged && unmeasured
+	// A frame that may be late casts the same doubt on an offset.
+	return a.Doubting && (dragged && unmeasured || a.Slow && a.Fault == Denies)
 }
 
 // checkBystanders requires of good clocks in doubt that what happened is not clear, and that nothing else is proven.
@@ -31,6 +32,17 @@ func (a *audit) checkBystanders(candidates []*candidate) {
 		}
 	}
 	a.checkClearSpans(candidates)
+}
+
+// lateness is the most by which one of the predicate's events is misdated because its frame was late.
+// A freeze looks the same, and no verdict waits for the measurement that would tell them apart.
+func (a *audit) lateness() (most int64) {
+	for _, e := range a.Events {
+		if a.Doubting && e.heldUp && slices.Contains(a.processes, e.Process) {
+			most = max(most, e.bounds.Width())
+		}
+	}
+	return most
 }
 
 // spansNearMiss reports whether a span lies where matching states fail test 2, yet bounds allow that they overlapped.

@@ -66,10 +66,10 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	return Unbounded
 }
 
-// drag returns the Drag that counts against another clock. Between two credible offsets it only
-// suggests that one is false, and a timely message from each sender that was early takes that back.
+// drag returns the Drag that counts against another clock. Between two credible offsets it only suggests that
+// one is false. That is taken back once it has stopped, and each sender that was early has been heard in time.
 func (c *Clock) drag(other *Clock) int64 {
-	if (c.Traits & other.Traits).Is(Credible) && !c.Is(Unanswered) {
+	if (c.Traits & other.Traits).Is(Credible) && c.Traits&(Dragged|Unanswered) == 0 {
 		return 0
 	}
 	return c.Drag

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -18,17 +19,16 @@ func Seeded(d *event.Doubt) (f Follower) {
 	case d.Clock != nil:
 		return Follower(*d.Clock)
 	}
-	if f.Place = d.Stepped; f.Place == 0 {
-		f.Place = d.Gained
-	}
+	f.Unexplained = d.Stepped
 	if out := (event.Range{Lo: d.OutLo, Hi: d.OutHi}); out != (event.Range{}) {
-		f.Place, f.Shift = out.Mid(), out.Mid()
+		f.Unexplained, f.Shift = out.Mid(), out.Mid()
 	}
+	f.Place = cmp.Or(f.Unexplained, d.Gained)
 	if d.Ahead > 0 {
 		// No arrival has this period, so the lead lasts through the first one's.
 		f.Place, f.Period, f.Lead = max(f.Place, d.Ahead), -1, d.Ahead
+		f.Unexplained = cmp.Or(f.Unexplained, d.Ahead)
 	}
-	f.Unexplained = d.Stepped
 	if d.Dragged > 0 {
 		// Its senders are not known, so none can answer for them all.
 		f.Drag, f.Draggers = d.Dragged, math.MaxUint64

@@ -38,7 +38,7 @@ type Events struct {
 func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 	first, m := &e.Records[0], e.Measured
 	*c = Clock{}
-	jump := f.takeStep(first.Time, e.Note.Step, epsilon)
+	jump := f.takeStep(e, epsilon)
 	f.takeOffset(&e.Note)
 	if m.N > 0 {
 		f.measure(m, epsilon, c)
@@ -71,14 +71,21 @@ func (f *Follower) offset() event.Range { return event.Range{Lo: f.OffsetLo, Hi:
 
 // takeStep moves all that is known of the clock by a reported step, or by the fall of a reading. Readings that are
 // out of order by less than epsilon are no step. It returns how far the reading is past all earlier ones.
-func (f *Follower) takeStep(reading, step, epsilon int64) (jump int64) {
-	step = limit(step)
+func (f *Follower) takeStep(e *Events, epsilon int64) (jump int64) {
+	reading, step := e.Records[0].Time, limit(e.Note.Step)
 	if f.High != 0 {
 		jump = limit(reading - limit(f.High+step))
 	}
 	if jump < -epsilon {
 		// The time that passed hides some of that step, so earlier arrivals no longer say where the clock is.
 		step, jump, f.Period = limit(step+jump), 0, 0
+		if m := e.Measured; m.Arrived != 0 && !m.History && !f.Claims {
+			// If that time can be all that it is still ahead by, new arrivals must show the rest.
+			ahead, passed := limit(f.Place+step), limit(m.Arrived-e.Watermark)
+			if 0 < ahead && ahead <= passed {
+				step = -f.Place
+			}
+		}
 	}
 	f.High = limit(reading - min(jump, 0))
 	if step != 0 {
@@ -104,7 +111,7 @@ func (f *Follower) takeOffset(n *event.Note) {
 	}
 	// A fall of the readings shows only part of a step, and a slew may go with one.
 	by, steps := moved.Mid(), f.Unexplained
-	if steps != 0 && (clamp(steps, moved) == steps || n.HasOffset && (by < 0) == (steps < 0) && abs(by) > abs(steps)/2) {
+	if steps != 0 && (abs(steps) <= f.offset().Width() || clamp(steps, moved) == steps || n.HasOffset && (by < 0) == (steps < 0) && abs(by) > abs(steps)/2) {
 		f.Base, f.Unexplained = limit(f.Base+steps), 0
 	}
 }
@@ -155,11 +162,13 @@ func (f *Follower) infer(m *event.Measurement, reading, jump, epsilon int64, c *
 	if m.Arrived != 0 {
 		lead = limit(reading - m.Arrived)
 	}
+	if f.Claims {
+		f.settle(jump, lead, epsilon)
+	}
 	c.set(Credible, f.credible(lead > offset.Hi, m.Arrived))
 	lead = f.quickest(lead, m.Arrived)
 	if f.Claims {
-		f.settle(jump, m.Arrived, epsilon)
-		if c.Is(Credible) && offset.Width() <= MostReach(epsilon) {
+		if c.Is(Credible) && !f.vague(epsilon) {
 			lead = -event.MaxTime
 		} else if c.Is(Credible) {
 			lead = min(lead, offset.Hi)
@@ -179,16 +188,25 @@ func (f *Follower) infer(m *event.Measurement, reading, jump, epsilon int64, c *
 	}
 }
 
-// settle chooses the point of the offset by which events are dated. That is its middle, unless it says next to nothing.
-func (f *Follower) settle(jump, arrived, epsilon int64) {
+// vague reports whether the offset is so wide that it allows skew against any clock.
+func (f *Follower) vague(epsilon int64) bool { return f.offset().Width() > 2*epsilon }
+
+// settle chooses the point of the offset by which events are dated, and takes back the steps behind it that an arrival refutes.
+func (f *Follower) settle(jump, lead, epsilon int64) {
 	offset := f.offset()
-	if offset.Width() <= MostReach(epsilon) {
+	f.Base = clamp(f.Base, offset)
+	switch {
+	case !f.vague(epsilon):
 		f.Base = offset.Mid()
-		return
-	}
-	if f.Base = clamp(f.Base, offset); arrived == 0 && jump > (offset.Hi-f.Base)/2 {
+	case lead == -event.MaxTime && jump > (offset.Hi-f.Base)/2:
 		// It may have leapt, and a label can never be taken back.
 		f.Base = clamp(f.Base+jump, offset)
+	}
+	if f.Unexplained < 0 {
+		f.Unexplained = min(max(f.Unexplained, limit(lead-f.Base)), 0)
+		if -f.Unexplained <= offset.Width() {
+			f.Unexplained = 0
+		}
 	}
 }
 
@@ -281,8 +299,9 @@ func (f *Follower) extend(e *Events, epsilon int64, c *Clock) int {
 
 // sameClock returns the readings that alone would not change a clock. It may be empty.
 func (f *Follower) sameClock(e *Events, epsilon int64, c *Clock) event.Range {
-	wide := f.offset().Width() > MostReach(epsilon)
-	if f.Draggers != 0 || c.Is(Adrift) || wide && !c.Is(Measured) {
+	unsettled := !c.Is(Measured) && f.Claims && (f.vague(epsilon) || f.Unexplained < 0)
+	label := e.Records[0].Time - c.Shift
+	if f.Draggers != 0 || c.Is(Adrift) || label == leastLabel || label == mostLabel || unsettled {
 		return event.Range{Lo: math.MaxInt64}
 	}
 	same := event.Range{Lo: max(e.Watermark-c.mostLift(epsilon), leastLabel), Hi: mostLabel}

@@ -12,6 +12,8 @@ import (
 type Cover struct {
 	From, To int64
 	Clock    *clock.Clock
+	// Between says that it lies between two incarnations. Their intervals may still match others there, whatever the clock is.
+	Between bool
 }
 
 // Hull returns that of its clock alone. It serves for clock.Troubled, but not for clock.Reach.
@@ -30,16 +32,26 @@ func (v *View) Covers(covers []Cover, from, to int64) []Cover {
 		}
 	}
 	for _, p := range v.pages {
+		if p.head.Cut && !current.Between {
+			end(last)
+			current = Cover{From: last, Clock: current.Clock, Between: true}
+		}
 		runs := p.Runs
 		if skip := p.runsUpTo(from) - 1; skip > 0 {
-			runs, current.Clock, last = runs[skip:], nil, runs[skip-1].Last
+			runs, current, last = runs[skip:], Cover{}, runs[skip-1].Last
 		}
 		for i := range runs {
-			end(runs[i].First)
+			run := &runs[i]
+			end(run.First)
 			if last >= to {
 				return covers
 			}
-			current, last = Cover{From: last, Clock: &runs[i].Clock}, runs[i].Last
+			if current.Between {
+				current.From, current.Clock = last, &run.Clock
+				end(run.First)
+				last = run.First
+			}
+			current, last = Cover{From: last, Clock: &run.Clock}, run.Last
 		}
 		if len(runs) == 0 {
 			// Time that was sealed is a gap, whatever the next clock is.

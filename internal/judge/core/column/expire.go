@@ -29,7 +29,8 @@ func (t *Track) Expire(label int64) {
 		n++
 	}
 	t.drop(n)
-	t.contested = slices.DeleteFunc(t.contested, func(r event.Range) bool { return len(t.slots) > 0 && r.Hi < t.slots[0].Label })
+	expired := func(r event.Range) bool { return len(t.slots) > 0 && r.Hi < t.slots[0].Label }
+	t.contested, t.misdated = slices.DeleteFunc(t.contested, expired), slices.DeleteFunc(t.misdated, expired)
 }
 
 // drop removes the oldest slots. Evict takes their pages.

@@ -28,6 +28,12 @@ func (s *Skews) add(a clock.Agreement, r event.Range) {
 	}
 }
 
+func (s *Skews) addMisdated(v *column.View, from, to int64) {
+	for _, r := range v.Misdated {
+		s.Doubted = append(s.Doubted, event.Range{Lo: max(r.Lo, from), Hi: min(r.Hi, to)})
+	}
+}
+
 // Skews sets s to those of two processes, within a window.
 func (w *Worker) Skews(s *Skews, a, b *column.View, from, to int64) {
 	s.reset()
@@ -36,6 +42,8 @@ func (w *Worker) Skews(s *Skews, a, b *column.View, from, to int64) {
 	}
 	w.covers[0], w.covers[1] = a.Covers(w.covers[0][:0], from, to), b.Covers(w.covers[1][:0], from, to)
 	w.disagreements(w.covers[0], w.covers[1], from, to, func(_, _ *clock.Clock, a clock.Agreement, r event.Range) { s.add(a, r) })
+	s.addMisdated(a, from, to)
+	s.addMisdated(b, from, to)
 	s.join()
 }
 
@@ -49,7 +57,11 @@ func (w *Worker) disagreements(covers, others []column.Cover, from, to int64, vi
 			if y.From >= x.To {
 				break
 			}
-			if a := clock.Agree(x.Clock, y.Clock, w.Trial.Epsilon); a >= clock.Unbounded {
+			a := clock.Agree(x.Clock, y.Clock, w.Trial.Epsilon)
+			if x.Between || y.Between {
+				a = min(a, clock.Unbounded)
+			}
+			if a >= clock.Unbounded {
 				visit(x.Clock, y.Clock, a, event.Range{Lo: max(x.From, y.From, from), Hi: min(x.To, y.To, to)})
 			}
 		}
@@ -91,6 +103,8 @@ func (w *Worker) Blame(skews []Skews, members []int32, views []column.View, from
 	}
 	for _, i := range suspects {
 		all[i].suspect = true
+		skews[members[i]].addMisdated(&views[members[i]], from, to)
+		skews[members[i]].join()
 		for j := range all {
 			if all[j].suspect || blameless(i, j) && blameless(j, i) || !clock.Troubled(hulls[i], hulls[j], epsilon) {
 				continue

@@ -67,15 +67,3 @@ func (j *Judge) setBasis(v *verdict.Verdict, starter *column.Interval, intervals
 func happened(p *column.Point) event.Range {
 	return event.Range{Lo: p.Time - p.Clock.Span.Hi, Hi: p.Time - p.Clock.Span.Lo}
 }
-
-// Elapsed bounds the true time from one event to another, but for drift. It reports whether the least may prove.
-func (j *Judge) Elapsed(from, to *column.Point) (r event.Range, proves bool) {
-	skew, basis := clock.Difference(to.Clock, from.Clock, j.Epsilon)
-	if basis <= clock.ByEpsilon && from.Stream == to.Stream {
-		// One clock is compared with itself, so only its steps count.
-		skew.Lo = min(to.Clock.Place-from.Clock.Place, event.MaxTime)
-		skew.Hi = skew.Lo
-	}
-	lead := to.Time - from.Time
-	return event.Range{Lo: max(lead-skew.Hi, -event.MaxTime), Hi: min(lead-skew.Lo, event.MaxTime)}, basis != clock.None
-}

@@ -1,0 +1,83 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// some returns a few neighbouring clocks of a made-up stream, and their hull.
+func (d draw) some(t *testing.T) (clocks []Clock, h Hull) {
+	clocks, _ = follow(t, d.stream(), event.MaxFrameEvents, func(*Follower) {})
+	clocks = clocks[d.IntN(len(clocks)):]
+	clocks = clocks[:min(len(clocks), 1+d.IntN(4))]
+	for i := range clocks {
+		h.Add(&clocks[i], 0)
+	}
+	return clocks, h
+}
+
+// furthest returns the most by which a label of a can lie before one of b, in a violation or a near miss.
+func furthest(a, b *Clock, agreement Agreement, refute bool) int64 {
+	byTest2 := epsilon + a.Shift - b.Shift
+	skew, related := Between(a, b)
+	byBounds := a.Shift - b.Shift - skew.Lo
+	switch {
+	case related && agreement == Doubt:
+		return byBounds
+	case related && refute:
+		return min(byTest2, byBounds)
+	}
+	return byTest2
+}
+
+func TestAHullStandsForAllItsClocks(t *testing.T) {
+	seen := map[Agreement]int{}
+	for seed := range uint64(20_000) {
+		d := draw{Rand: rand.New(rand.NewPCG(seed, 2))}
+		as, a := d.some(t)
+		bs, b := d.some(t)
+		reach := Reach(&a, &b, epsilon, seed%2 == 0)
+		for _, x := range as {
+			for _, y := range bs {
+				agreement := Agree(&x, &y, epsilon)
+				seen[agreement]++
+				skew, related := Between(&x, &y)
+				// Bounds that the estimates contradict are Unbounded, but Reach covers them all the same.
+				searched := related && agreement == Unbounded && x.Shift-y.Shift-skew.Lo <= reach
+				fault := ""
+				switch {
+				case agreement != Agree(&y, &x, epsilon):
+					fault = "is not symmetric"
+				case agreement >= Unbounded && !searched && !Troubled(&a, &b, epsilon):
+					fault = "is not troubled"
+				case agreement > Declare && Calm(&a, &b, epsilon):
+					fault = "is calm"
+				case agreement < Skew && agreement > Confirm && Confirmed(&a, &b, epsilon):
+					fault = "is confirmed"
+				case agreement < Skew && min(furthest(&x, &y, agreement, seed%2 == 0), MostReach(epsilon)) > reach:
+					fault = "is out of reach"
+				}
+				if fault != "" {
+					t.Fatalf("seed %d: agreement %d %s:\n%+v\n%+v", seed, agreement, fault, x, y)
+				}
+			}
+		}
+	}
+	if len(seen) != int(Skew)+1 {
+		t.Errorf("only some agreements were drawn: %v", seen)
+	}
+}
+
+func TestAFewBadClocksAreTheOnlySuspects(t *testing.T) {
+	var hulls []*Hull
+	for _, at := range []int64{-ms, 40 * ms, 0, 2 * ms, -3600_000 * ms, ms} {
+		c := Clock{Shift: at, Span: point(at), Estimate: at, Place: at}
+		hulls = append(hulls, &Hull{})
+		hulls[len(hulls)-1].Add(&c, 0)
+	}
+	if got := Suspects(hulls, epsilon); len(got) != 2 || got[0] != 1 || got[1] != 4 {
+		t.Errorf("the suspects are %v", got)
+	}
+}
