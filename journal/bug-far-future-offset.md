@@ -10,6 +10,6 @@ A tester found it beside [the fix for posted bounds](bug-future-bounds-blind-a-n
 - The code is `too_old`, though the name fits badly. Every released client answers that by starting again with its present state, so it goes on once its clock is right. `bad_input` would stop it for good, and a new code would have Python resend the same event for ever.
 - To drop only the `offset` misses one that stands from an earlier event. A wider clamp changes the arithmetic of every clock.
 
-**Tests.** `TestARunFromTheFarFutureHidesNoLaterViolation` now runs against real nodes, since the judge itself is unchanged. `TestAGoSenderFromTheFarFutureGoesOnOnceItsClockIsRight` is new. Both failed before the fix.
+**Tests.** `TestARunFromTheFarFutureHidesNoLaterViolation` now runs against real nodes, since the judge itself is unchanged. `TestAGoSenderFromTheFarFutureGoesOnOnceItsClockIsRight` is new. Both failed before the fix. The SDK's `TestFrozenAndAbsurdClocks` demanded that a clock stuck at the greatest time be saved. It now saves one that is 69 years ahead, and demands that the greatest be refused.
 
 **Cost.** One comparison for each posted event, and for each frame of the SDK. Such events were saved and doubted if they had no `offset`, and are now refused too. One that an earlier release saved keeps its effect, so give that process another name.

@@ -1,6 +1,7 @@
 package sdk_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -206,11 +208,18 @@ func TestPreemptionIsNoStep(t *testing.T) {
 // Field report 5. The store refuses any HLC that does not rise.
 func TestFrozenAndAbsurdClocks(t *testing.T) {
 	c := newCluster(t, 1)
-	for i, wall := range []int64{1.8e18, math.MinInt64, math.MaxInt64} {
+	for i, wall := range []int64{1.8e18, math.MinInt64, min(time.Now().AddDate(69, 0, 0).UnixNano(), event.MaxTime)} {
 		name := fmt.Sprint(i)
 		save(t, c.connect(name, sdk.WithClock(func() (int64, int64) { return wall, 0 })), upTo(70_000)...)
 		c.wantStates(name, upTo(70_000)...)
 	}
+	// A clock that is further ahead is refused, and the program is told.
+	p := c.connect("last", sdk.WithClock(func() (int64, int64) { return math.MaxInt64, 0 }))
+	await.Until(t, "it is refused", func() bool {
+		brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		return strings.Contains(fmt.Sprint(p.Set(sdk.Int("n", 1)), p.Flush(brief)), "70 years")
+	})
 }
 
 // Field report 7: the process wakes with both clocks stale.
