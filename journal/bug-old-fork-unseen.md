@@ -1,4 +1,4 @@
-# Open in part: a fork of the first three releases went unseen after an upgrade
+# A fork of the first three releases went unseen after an upgrade
 
 [The lineage's design](lineage.md) listed it as a limit, and a review found that it is one only in part. Backups had run apart from their cluster under one of those releases, and a log had expired at that term.
 
@@ -48,3 +48,12 @@ The test is against `--disk`, and not the log's own size, since a short log can 
 `TestALogThatLaggedLeavesItsRoomToTheRefill` and `TestAVolumeSparesOnlyWhatItsHistoryWillNotNeed` show it. The tester's script passes, and with `--disk 16MiB` the log is still set aside. A folder that a move leaves behind follows the same rule, with no test of its own.
 
 **What is left.** On such a volume, a fork that passes for a lag loses its own events. `TestAnOldForkThatPassesForALagIsKeptWithoutRoom` is expected to fail. To copy the folder before the upgrade, as the guide suggests, keeps them.
+
+## The upgrade now refuses
+
+That code is now [the bridge](bridge.md), and cannot change. So the node checks before it runs it: if the bridge might find no room to set a log aside, the node does not start, and says how much it needs.
+One node cannot tell whether its log will be the one, so the check stops some that were in no danger. `--folder-copied` lets those go on. Today's replica sets such a log aside whatever the room, since it can meet only one that it has half copied.
+
+Hard links to the old log were weighed, and would need no room at first. But they keep all that expires afterwards, which is the full volume of the last section again.
+
+`TestTheBridgeDoesNotRunWhereItCouldDeleteAnOldLog` shows the refusal, and `TestAnOldForkThatPassesForALagIsKept` now passes. `TestALogThatLaggedLeavesItsRoomToTheRefill` demanded the deletion, and is gone.

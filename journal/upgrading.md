@@ -1,5 +1,7 @@
 # Upgrading the judge without moving a cursor
 
+[The bridge](bridge.md) has since taken the place of the frozen judges.
+
 ## The problem
 
 A verdict's cursor is its ordinal, and each replica numbers verdicts by running the judge on the log. Verdicts reach the disk only with a checkpoint,

@@ -15,10 +15,10 @@ var layers = [][]string{
 	{"base"},
 	{"model", "clock", "ingest/wire", "cluster/secure", "testbed/cases"},
 	{"judge"},
-	{"store", "upgrade"},
+	{"store"},
 	{"ingest", "serve", "cluster/transport", "cluster/placement", "cli/client"},
 	{"cluster/node"},
-	{"cluster/local", "cli/demo", "testbed", "judge/core/coretest", "lab"},
+	{"cluster/local", "upgrade", "cli/demo", "testbed", "judge/core/coretest", "lab"},
 	{"cli"},
 }
 

@@ -7,10 +7,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"text/tabwriter"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/skewmon/skewmon/internal/base/hugepage"
+	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 	"github.com/skewmon/skewmon/internal/testbed/verify"
@@ -147,15 +151,15 @@ type verifyNodeCommand struct {
 	DiskPort string `required:"" help:"The loopback port on which the disk takes its faults."`
 }
 
-func (c *verifyNodeCommand) Run(ctx context.Context) error {
-	config, err := c.config()
-	if err != nil {
-		return err
-	}
+func (c *verifyNodeCommand) Run(ctx context.Context, line *kong.Context) error {
 	disk := faultydisk.New(vfs.OS{})
-	if err := disk.Listen(c.DiskPort); err != nil {
-		return err
-	}
-	config.FS = disk
-	return c.serve(ctx, config)
+	// The port is the bridge's until then.
+	listen := sync.OnceValue(func() error { return disk.Listen(c.DiskPort) })
+	return c.run(ctx, line, func(ctx context.Context, config node.Config) error {
+		if err := listen(); err != nil {
+			return err
+		}
+		config.FS = disk
+		return c.serve(ctx, config)
+	})
 }

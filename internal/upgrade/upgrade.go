@@ -1,77 +1,185 @@
-// Package upgrade replays the logs that earlier releases wrote.
+// Package upgrade has the bridge bring the folders of earlier releases up to date.
 //
-// Those releases gave out verdicts before any file held them, so only the judge that made
-// them can make them again under the same cursors. The folders below hold each release's
-// state machine, frozen, and format holds the files and entries that they share. This file
-// is the only way in: the rest of the program sees one Machine, and one format of checkpoint.
+// Only the judge that wrote a log can replay it under the same cursors. The bridge is the fifth
+// release, which has those of the first three and can take over from the fourth. It converts a
+// folder only by running as a member of its cluster, so it stands in for the node until then.
 package upgrade
 
 import (
-	"github.com/skewmon/skewmon/internal/model/rules"
-	"github.com/skewmon/skewmon/internal/store/replica"
-	"github.com/skewmon/skewmon/internal/upgrade/first"
-	"github.com/skewmon/skewmon/internal/upgrade/second"
-	"github.com/skewmon/skewmon/internal/upgrade/third"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/node"
 )
 
-// The versions of the entries that each earlier release wrote.
 const (
-	FirstEntries  = first.EntryVersion
-	SecondEntries = second.EntryVersion
-	ThirdEntries  = third.EntryVersion
+	// The rest between inspections grows with the wait, from shortestRest to longestRest. It is at least restsPerLook times as long as one takes.
+	shortestRest, longestRest, restsPerLook = 20 * time.Millisecond, time.Second, 10
+	// sayEvery is how often the log says why the bridge still runs.
+	sayEvery = 10 * time.Second
 )
 
-// FinalState is the format of the checkpoint that Finish returns.
-const FinalState = third.StateVersion
-
-// Share is a shard's part of a cluster.
-type Share = third.Share
-
-// Descent is how far a machine has followed its shard's splits.
-type Descent = third.Descent
-
-// Applies reports whether an earlier release wrote the entry.
-func Applies(entry []byte) bool {
-	return len(entry) > 0 && entry[0] >= FirstEntries && entry[0] <= ThirdEntries
+// Node is a node whose folder may be an earlier release's.
+type Node struct {
+	// Config needs a Log. Its Dir must be a folder of the operating system's.
+	Config node.Config
+	// Bridge returns the command that runs the bridge in the node's place.
+	Bridge func() (*exec.Cmd, error)
+	// Serve runs the node itself, while its folder is locked.
+	Serve func(context.Context, node.Config) error
+	// FolderCopied is the operator's word that the folder has a copy, so its old logs need no room.
+	FolderCopied bool
 }
 
-// Opens reports whether an earlier release wrote the checkpoint.
-func Opens(c replica.Checkpoint) bool {
-	return len(c.State) > 0 && c.State[0] >= first.StateVersion && c.State[0] <= FinalState
-}
-
-// Machine applies each entry with the judge of the release that wrote it. Nothing can be read from it.
-type Machine struct{ newest *third.Machine }
-
-// Open starts from an earlier release's checkpoint, or from an empty one.
-func Open(store replica.Store, from replica.Checkpoint, share func(set *rules.Set, placement []byte) Share) (*Machine, error) {
-	m := &Machine{third.New(third.Config{Share: share})}
-	return m, m.newest.Open(store, from)
-}
-
-// Apply takes an entry for which Applies holds.
-func (m *Machine) Apply(index uint64, data []byte) error { return m.newest.Apply(index, data) }
-
-// Flush reports what has failed in the machine's files.
-func (m *Machine) Flush() error { return m.newest.Flush() }
-
-// Forking returns the shard that the newest entry has founded, or nil.
-func (m *Machine) Forking() *replica.Fork { return m.newest.Forking() }
-
-// Descent describes the machine as of its newest entry.
-func (m *Machine) Descent() Descent { return m.newest.Descent() }
-
-// Checkpoint returns one in the format of the release that wrote the newest entry.
-func (m *Machine) Checkpoint() (replica.Checkpoint, error) { return m.newest.Checkpoint() }
-
-// Finish closes the machine, and returns its state in the format FinalState.
-func (m *Machine) Finish() (replica.Checkpoint, error) {
-	defer m.Close()
-	if err := m.newest.TakeOver(); err != nil {
-		return replica.Checkpoint{}, err
+// Run runs the bridge for as long as the folder needs it, and otherwise the node, until
+// ctx ends. If the bridge ends by itself, the error has its *exec.ExitError.
+func (n *Node) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		bridge, err := n.serveOrPrepare(ctx)
+		if bridge == nil {
+			return err
+		}
+		if err := n.cross(ctx, bridge); err != nil {
+			return err
+		}
 	}
-	return m.newest.Checkpoint()
+	return nil
 }
 
-// Close releases its files.
-func (m *Machine) Close() { m.newest.Close() }
+// serveOrPrepare returns the bridge's command once the folder needs it, or nil if the node has ended.
+func (n *Node) serveOrPrepare(ctx context.Context) (*exec.Cmd, error) {
+	unlock, err := node.LockFolder(n.Config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	for {
+		if old := inspect(n.Config.Dir); len(old) > 0 {
+			return n.prepare(old)
+		}
+		yielded, err := n.serve(ctx)
+		if !yielded || err != nil || ctx.Err() != nil {
+			return nil, err
+		}
+	}
+}
+
+func (n *Node) prepare(old []oldShard) (*exec.Cmd, error) {
+	bridge, err := n.Bridge()
+	if err == nil && !n.FolderCopied {
+		err = checkRoom(old, n.Config)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s has an earlier release's data, and is left as it is: %w", n.Config.Dir, err)
+	}
+	return bridge, nil
+}
+
+// serve yields to the bridge if a peer lends the node a checkpoint that needs it, as when an empty node joins a cluster in mid-upgrade.
+func (n *Node) serve(ctx context.Context) (yielded bool, err error) {
+	ctx, stop := context.WithCancel(ctx)
+	lent := make(chan struct{}, 1)
+	config := n.Config
+	config.TooOld = func() {
+		select {
+		case lent <- struct{}{}:
+		default:
+		}
+	}
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		yielded = n.awaitNeed(ctx, lent)
+		stop()
+	})
+	err = n.Serve(ctx, config)
+	stop()
+	watcher.Wait()
+	return yielded, err
+}
+
+// awaitNeed reports false if ctx ends before the bridge is needed and can run.
+func (n *Node) awaitNeed(ctx context.Context, lent <-chan struct{}) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-lent:
+		}
+		old := inspect(n.Config.Dir)
+		if len(old) == 0 {
+			continue
+		}
+		_, err := n.prepare(old)
+		if err == nil {
+			return true
+		}
+		n.Config.Log.Error("a shard cannot be judged here until its other replicas are upgraded", "error", err)
+		ctxtime.Sleep(ctx, sayEvery)
+	}
+}
+
+// cross runs the bridge until the node can take its place, or ctx ends.
+func (n *Node) cross(ctx context.Context, cmd *exec.Cmd) error {
+	log := n.Config.Log
+	if cmd.Stderr == nil {
+		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	}
+	log.Info("the folder has an earlier release's data, so the bridge runs in this node's place", "bridge", cmd.Path)
+	bridge, err := local.Spawn(cmd, nil)
+	if err != nil {
+		return err
+	}
+	defer bridge.Stop()
+	started := time.Now()
+	for rest, saidAt := shortestRest, started; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-bridge.Done():
+			return ended(ctx, bridge.Wait())
+		case <-time.After(rest):
+		}
+		began := time.Now()
+		old := inspect(n.Config.Dir)
+		rest = max(shortestRest, min(time.Since(started)/100, longestRest), restsPerLook*time.Since(began))
+		why := n.stillNeeded(ctx, old)
+		if why == nil {
+			log.Info("the bridge has brought the folder up to date, and this program takes over")
+			return nil
+		}
+		if time.Since(saidAt) >= sayEvery {
+			log.Info("the bridge runs on", "reason", why)
+			saidAt = time.Now()
+		}
+	}
+}
+
+// stillNeeded waits for the other members too. A node that restarts must hear from them all before it
+// votes, and one of the fourth release is about to be stopped.
+func (n *Node) stillNeeded(ctx context.Context, old []oldShard) error {
+	if len(old) > 0 {
+		return fmt.Errorf("%s is not yet converted", old[0].dir)
+	}
+	return node.CheckPeersUpgraded(ctx, n.Config)
+}
+
+// errBridgeStopped says that the bridge, and not the node, was told to stop.
+var errBridgeStopped = errors.New("the bridge was stopped")
+
+// ended allows for a signal that went to both processes, as a service manager's does.
+func ended(ctx context.Context, err error) error {
+	switch {
+	case err != nil:
+		return fmt.Errorf("the bridge has failed: %w", err)
+	case ctxtime.Sleep(ctx, time.Second):
+		return errBridgeStopped
+	}
+	return nil
+}

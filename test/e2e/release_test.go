@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -23,6 +24,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/alert"
+	"github.com/skewmon/skewmon/internal/testbed/released"
 )
 
 // The processes t0 to t3 are on together in every odd slot, and s0, s1 and vague throughout.
@@ -163,16 +165,18 @@ func startTickers(t *testing.T, source string, cluster *local.Cluster) (finish f
 	}
 }
 
-func TestTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
+func TestTheLastTwoReleasesAreUpgradedUnderLoad(t *testing.T) {
 	t.Parallel()
 	needs(t, "python3")
-	for _, way := range []string{"in turn", "all at once", "from a backup"} {
-		t.Run(way, func(t *testing.T) { upgradeLastRelease(t, way) })
+	for _, commit := range []string{released.Fourth, released.Fifth} {
+		for _, way := range []string{"in turn", "all at once", "from a backup"} {
+			t.Run(commit+" "+way, func(t *testing.T) { upgradeRelease(t, commit, way) })
+		}
 	}
 }
 
-func upgradeLastRelease(t *testing.T, way string) {
-	last, hook := localtest.LastBinary(t), newInbox(t)
+func upgradeRelease(t *testing.T, commit, way string) {
+	last, hook := released.Binary(t, commit), newInbox(t)
 	cluster := localtest.Start(t, local.Config{
 		Binary: last, Rules: writeFile(t, "rules.yaml", everyKind), Nodes: 4, Founders: 3, Args: []string{"--webhook", hook.url, "--alert-hold", "1s"},
 	})
@@ -203,7 +207,10 @@ func upgradeLastRelease(t *testing.T, way string) {
 	}
 	for _, n := range cluster.Nodes {
 		n.Kill()
-		n.Binary = localtest.Binary(t)
+		n.Binary, n.Env = localtest.Binary(t), bridgeEnv("missing")
+		if commit == released.Fourth {
+			n.Env = bridgeEnv(released.Bridge(t))
+		}
 		switch way {
 		case "in turn":
 			must(t, n.Start())
@@ -219,6 +226,7 @@ func upgradeLastRelease(t *testing.T, way string) {
 	} else {
 		defer finishTickers()
 	}
+	awaitCrossed(t, cluster)
 	upgraded := time.Now()
 	// An alert that had lost its violation would resolve in this time.
 	awaitProof(t, c, "edge", upgraded.Add(3*time.Second))
@@ -255,4 +263,30 @@ func (s *slotted) expectJudged(t *testing.T, c *client.Client, read []string) {
 		faults = append(s.faults(resumed), s.faults(verdicts(t, c, client.Query{Status: "all"}))...)
 		return len(faults) == 0
 	})
+}
+
+func bridgeEnv(path string) []string { return []string{local.BridgeVariable + "=" + path} }
+
+func readText(t *testing.T, name string) string {
+	t.Helper()
+	text, err := os.ReadFile(name)
+	must(t, err)
+	return string(text)
+}
+
+// hasCrossed reports whether a node's log shows that it has taken over from its last bridge, if any.
+func hasCrossed(t *testing.T, log string) bool {
+	t.Helper()
+	text := readText(t, log)
+	return strings.LastIndex(text, "this program takes over") >= strings.LastIndex(text, "the bridge runs in this node's place")
+}
+
+func awaitCrossed(t *testing.T, cluster *local.Cluster) {
+	t.Helper()
+	for _, n := range cluster.Nodes {
+		await.Until(t, n.Address+" to take over from its bridge", func() bool { return n.Client().Ready(t.Context()) == nil && hasCrossed(t, n.Log) })
+	}
+	for _, n := range cluster.Nodes {
+		await.Until(t, n.Address+" to be ready", func() bool { return n.Client().Ready(t.Context()) == nil })
+	}
 }

@@ -65,7 +65,12 @@ func (n *Node) Start() error {
 	return err
 }
 
-func isSetting(variable string) bool { return strings.HasPrefix(variable, "SKEWMON_") }
+// BridgeVariable names the program that upgrades old folders. It is no cluster's setting, so every node gets it.
+const BridgeVariable = "SKEWMON_BRIDGE"
+
+func isSetting(variable string) bool {
+	return strings.HasPrefix(variable, "SKEWMON_") && !strings.HasPrefix(variable, BridgeVariable+"=")
+}
 
 // Settings returns the node settings in this process's environment, for a
 // Config.Env that should pass them on. Credentials there are a client's.

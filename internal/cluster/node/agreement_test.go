@@ -33,15 +33,14 @@ func TestAReplicaThatJudgesDifferentlyServesNothingWrongAndIsRepaired(t *testing
 	t.Parallel()
 	c := openKilled(t, "first/one-shard")
 	odd := c.members[0]
+	stopAll(startAll(c.members))
 	odd.misjudge()
-	for _, m := range c.members {
-		m.start()
-	}
+	startAll(c.members)[1].send(c.file("after.jsonl"))
 	odd.awaitLog("so it is copying theirs")
 	for _, m := range c.members {
 		m.awaitReady()
 	}
-	c.checkKept(false)
+	c.checkVerdictsKept(false)
 	c.checkCarriesOn(false)
 	for _, m := range c.members {
 		if repairs := m.metric("skewmon_shard_repairs_total"); (repairs > 0) != (m == odd) {
@@ -54,11 +53,11 @@ func TestTwoReplicasThatDifferWaitForTheThird(t *testing.T) {
 	t.Parallel()
 	c := openKilled(t, "first/one-shard")
 	odd, sound, third := c.members[1], c.members[0], c.members[2]
+	stopAll(startAll(c.members))
 	odd.misjudge()
-	for _, m := range []*member{odd, sound} {
-		m.config.TrustDisk = true
-		m.start()
-	}
+	startAll(c.members)
+	third.stop()
+	sound.send(c.file("after.jsonl"))
 	for _, m := range []*member{odd, sound} {
 		m.awaitReason("verdicts differ from those of")
 		if status, err := m.Status(t.Context(), 1); err != nil || !strings.Contains(status.Reason, "verdicts differ") {
@@ -68,5 +67,5 @@ func TestTwoReplicasThatDifferWaitForTheThird(t *testing.T) {
 	startAll([]*member{third})
 	odd.awaitReady()
 	sound.awaitReady()
-	c.checkKept(false)
+	c.checkVerdictsKept(false)
 }

@@ -176,11 +176,6 @@ func (n *Node) findLeft(ctx context.Context, id uint64, roster *placement.Roster
 	if found != replica.Holds || len(w.lineages) == 0 || slices.ContainsFunc(w.lineages, func(l *replica.Lineage) bool { return l.Proves(own.Lineage) }) {
 		return found
 	}
-	stays := slices.ContainsFunc(roster.Shards, func(s placement.Seats) bool { return slices.Contains(s.Holders, id) })
-	if h := n.view.Load().replica(shard); stays && h != nil && !n.spares(shard, h.Replica.Status().LogBytes) {
-		h.log.Warn(replica.NoRoomAside)
-		return found
-	}
 	aside, err := replica.SetAside(n.cfg.FS, n.cfg.shardDir(shard))
 	if err != nil {
 		n.cfg.Log.Warn("cannot set a log aside, so its folder is kept", "shard", shard, "error", err)

@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
@@ -27,13 +26,11 @@ type folder struct {
 	intact bool
 	// used says that the node has been in a cluster, whether or not it has a roster.
 	used bool
-	// upgraded says that its releaseFile names this release, or is being written.
-	upgraded *atomic.Bool
 	// testifying is held while a testimonyFile is written.
 	testifying *sync.Mutex
 }
 
-func openFolder(cfg *Config) (f folder, _ error) {
+func openFolder(cfg *Config) (f folder, err error) {
 	if err := cfg.useTrust(); err != nil {
 		return f, err
 	}
@@ -51,9 +48,22 @@ func openFolder(cfg *Config) (f folder, _ error) {
 			return f, err
 		}
 	}
-	release, _ := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, releaseFile)) // Without it the node only waits.
-	f.upgraded, f.testifying = new(atomic.Bool), new(sync.Mutex)
-	f.upgraded.Store(rolls(release))
+	f.testifying = new(sync.Mutex)
+	if err := f.readRoster(cfg); err != nil {
+		return f, err
+	}
+	if f.opened != nil {
+		f.markIfRestored(cfg)
+		return f, nil
+	}
+	for shard := 0; shard < placement.MaxShards && !f.used && err == nil; shard++ {
+		f.used, err = replica.Planted(cfg.FS, cfg.shardDir(shard))
+	}
+	return f, err
+}
+
+// readRoster writes nothing.
+func (f *folder) readRoster(cfg *Config) (err error) {
 	var copies [][]byte
 	for _, name := range rosterFiles {
 		switch data, err := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, name)); {
@@ -63,29 +73,26 @@ func openFolder(cfg *Config) (f folder, _ error) {
 			cfg.Log.Warn("a stored roster is damaged", "file", name)
 			f.used = true
 		case !errors.Is(err, fs.ErrNotExist):
-			return f, err
+			return err
 		}
 	}
-	var err error
 	if len(copies) == 0 {
-		for shard := 0; shard < placement.MaxShards && !f.used && err == nil; shard++ {
-			f.used, err = replica.Planted(cfg.FS, cfg.shardDir(shard))
-		}
-		return f, err
+		return nil
 	}
 	owner, stored, _ := bytes.Cut(copies[0], []byte("\n"))
 	if string(owner) != cfg.Address {
-		return f, fmt.Errorf("%s is the data of node %s, not of %s; to change a node's address, start it on an empty folder and run `skewmon cluster replace`",
+		return fmt.Errorf("%s is the data of node %s, not of %s; to change a node's address, start it on an empty folder and run `skewmon cluster replace`",
 			cfg.Dir, owner, cfg.Address)
 	}
 	f.used, f.intact = true, len(copies) == len(rosterFiles) && bytes.Equal(copies[0], copies[1])
-	if f.opened, err = placement.ParseRoster(stored); err == nil {
-		f.markIfRestored(cfg)
-	}
-	return f, err
+	f.opened, err = placement.ParseRoster(stored)
+	return err
 }
 
-func (c *Config) shardDir(shard int) string { return path.Join(c.Dir, fmt.Sprintf("shard-%d", shard)) }
+// ShardDir returns a replica's folder, within its node's.
+func ShardDir(dir string, shard int) string { return path.Join(dir, fmt.Sprintf("shard-%d", shard)) }
+
+func (c *Config) shardDir(shard int) string { return ShardDir(c.Dir, shard) }
 
 // storeWait is how long the node waits for a roster to reach its disk, before it goes by it regardless.
 const storeWait = time.Second

@@ -3,7 +3,7 @@ package node
 // A node's folder:
 //
 //	roster, roster.spare  the node's address and the roster, twice
-//	release               the peer protocol that all members are known to speak
+//	release               for the bridge: the peer protocol that all members have spoken
 //	alone                 it has run alone beside its cluster, and starts only after trust-disk
 //	trust                 an order of trust-disk that no start has used yet
 //	restoring             a restore has not finished, so the node will not start

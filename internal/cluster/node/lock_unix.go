@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
+
+// The bridge of a node that was killed holds the lock a moment longer than that node.
+const lockWait, lockEvery = 2 * time.Second, 10 * time.Millisecond
 
 // LockFolder makes a data folder, and keeps other processes' nodes out of it.
 func LockFolder(dir string) (unlock func(), err error) {
@@ -22,9 +26,11 @@ func LockFolder(dir string) (unlock func(), err error) {
 		return nil, err
 	}
 	// Some filesystems have no locks, which is no reason not to run.
-	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		_ = folder.Close()
-		return nil, fmt.Errorf("another node is using %s; each needs a folder of its own", dir)
+	for began := time.Now(); errors.Is(unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK); time.Sleep(lockEvery) {
+		if time.Since(began) > lockWait {
+			_ = folder.Close()
+			return nil, fmt.Errorf("another node is using %s; each needs a folder of its own", dir)
+		}
 	}
 	return func() { _ = folder.Close() }, nil
 }

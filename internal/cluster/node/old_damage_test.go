@@ -1,12 +1,12 @@
 package node_test
 
 import (
+	"os"
+	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // No client reads the record, so a replica that did not find it would lend it to others as sound. The upgrade itself reads the verdicts, for their totals.
@@ -15,9 +15,15 @@ func TestDamageFromBeforeAnUpgradeIsFoundUnread(t *testing.T) {
 	for _, prefix := range []string{"history-", "verdicts-"} {
 		c := openKilled(t, "second/expiring")
 		m := c.members[0]
-		for _, name := range m.disk().Names() {
-			if data, _ := vfs.ReadFile(m.disk(), name); strings.Contains(name, "/machine/"+prefix) && len(data) > 20 {
-				m.disk().FlipBit(name, 10)
+		names, _ := filepath.Glob(filepath.Join(m.config.Dir, "*/machine", prefix+"*"))
+		for _, name := range names {
+			data, _ := os.ReadFile(name)
+			if len(data) <= 20 {
+				continue
+			}
+			data[10] ^= 1
+			if err := os.WriteFile(name, data, 0o600); err != nil {
+				t.Fatal(err)
 			}
 		}
 		startAll(c.members)

@@ -2,14 +2,16 @@ package node_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
-	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // The parent's archives end at seq 4, and the child's verdicts begin at seq 20.
@@ -52,12 +54,12 @@ func TestARestoreAcrossAnEarlierReleasesSplitGivesEachViolationOnce(t *testing.T
 }
 
 // afterOldSplit starts six nodes from after an earlier release's split. The first three's backups are from before it.
-func afterOldSplit(t *testing.T) (c *killedCluster, backups map[*member]vfs.FS) {
+func afterOldSplit(t *testing.T) (c *killedCluster, backups map[*member]string) {
 	t.Helper()
-	c, backups = openKilled(t, "second/across-split"), map[*member]vfs.FS{}
+	c, backups = openKilled(t, "second/across-split"), map[*member]string{}
 	for i, m := range c.members {
 		folder := fmt.Sprint([]string{"later-", "node-"}[i/3], i)
-		backups[m], m.config.FS = m.config.FS, vfs.NewMem(1)
+		backups[m] = m.config.Dir
 		c.unpack(folder, m)
 	}
 	startAll(c.members)
@@ -100,7 +102,23 @@ func TestAfterAnEarlierReleasesSplitEachNewViolationCountsOnce(t *testing.T) {
 func nestedSplits(t *testing.T) (members []*member, awaitNewestRoster func(...*member)) {
 	t.Helper()
 	c, backups := afterOldSplit(t)
-	m := c.members[0]
+	// The archives are upgraded first, each three by themselves. The restart that ends an upgrade would end the trust in their disks.
+	stopAll(c.members)
+	for _, m := range c.members[3:] {
+		backups[m] = t.TempDir()
+		if err := os.CopyFS(backups[m], os.DirFS(m.config.Dir)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	swapOldest := func(peers []*member) {
+		for _, m := range c.members[:3] {
+			m.config.Dir, backups[m], m.config.Peers = backups[m], m.config.Dir, addresses(peers)
+		}
+	}
+	swapOldest(c.members[:3])
+	stopAll(startAll(c.members[:3]))
+	swapOldest(c.members)
+	m := startAll(c.members)[0]
 	var newest []*member
 	for range 3 {
 		added := newMember(t, node.Config{AnyHost: true, DialVia: m.config.DialVia})
@@ -116,7 +134,7 @@ func nestedSplits(t *testing.T) (members []*member, awaitNewestRoster func(...*m
 	stopAll(slices.Concat(c.members, newest))
 	logged := map[*member]int{}
 	for _, m := range c.members {
-		m.config.FS, logged[m] = backups[m], len(m.log.String())
+		m.config.Dir, logged[m] = backups[m], len(m.log.String())
 	}
 	return slices.Concat(c.members, newest), func(older ...*member) {
 		for _, m := range older {
@@ -138,6 +156,7 @@ func (m *member) hasEveryViolation() bool {
 func TestARestoreAcrossNestedSplitsGivesEachViolation(t *testing.T) {
 	t.Parallel()
 	members, awaitNewestRoster := nestedSplits(t)
+	moveToMemory(members[:6])
 	restoreTrusting(members[3:6], members[6:])
 	awaitNewestRoster(members[3:6]...)
 	restoreTrusting(members[:3], nil)
@@ -146,9 +165,36 @@ func TestARestoreAcrossNestedSplitsGivesEachViolation(t *testing.T) {
 	await.Until(t, "every violation", members[0].hasEveryViolation)
 }
 
+func TestARestoreAcrossNestedSplitsGivesEachViolationOnRealDisks(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "nested-restore-lacks-violations")
+	members, _ := nestedSplits(t)
+	expect := func(what string, holds func() bool) {
+		for end := time.Now().Add(time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(end) {
+				bug.Shows("a minute has not brought %s", what)
+			}
+		}
+	}
+	logged := map[*member]int{}
+	for _, m := range members {
+		m.mayBeRefused, logged[m] = true, len(m.log.String())
+	}
+	restoreTrusting(nil, members[6:])
+	for _, older := range [][]*member{members[3:6], members[:3]} {
+		restoreTrusting(older, nil)
+		for _, m := range older {
+			expect("the newest roster", func() bool { return strings.Contains(m.log.String()[logged[m]:], "nodes=9") })
+		}
+	}
+	members[0].fill(8, 1, 27)
+	expect("every violation", members[0].hasEveryViolation)
+}
+
 func TestNestedSplitsLoseNoViolationIfTheNewestArchivesStartLast(t *testing.T) {
 	t.Parallel()
 	members, awaitNewestRoster := nestedSplits(t)
+	moveToMemory(members[:6])
 	m := members[0]
 	restoreTrusting(members[:3], members[3:6])
 	await.Until(t, "the time to be judged again", func() bool {

@@ -80,28 +80,3 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 	}
 	wantFull()
 }
-
-func TestNoShardRunsUntilEveryNodeHasTheNewRelease(t *testing.T) {
-	t.Parallel()
-	members := startAll(plan(t, 6, 2, ring(4)))
-	saved, upgraded := members[0].fill(4, 1, 5), holders(members, 0)
-	for _, m := range members {
-		m.stop()
-		m.lose("release")
-	}
-	for _, m := range upgraded {
-		m.start()
-	}
-	for _, m := range upgraded {
-		m.staysOut("waiting for every node to run this release")
-	}
-	for _, m := range upgraded {
-		m.stop()
-	}
-	startAll(members)[0].wantsHoldings(4, saved)
-	// From then on a shard needs only its own nodes.
-	for _, m := range members {
-		m.stop()
-	}
-	startAll(upgraded)
-}

@@ -1,50 +1,43 @@
 package node
 
 import (
-	"cmp"
+	"context"
 	"fmt"
-	"path"
-	"strconv"
-	"strings"
+	"slices"
 
+	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// releaseFile holds the peer protocol that every member is known to have spoken.
+// releaseFile tells the bridge which peer protocol every member has spoken. Without it, the bridge waits for them all.
 const releaseFile = "release"
 
-var thisRelease = strconv.Itoa(transport.Version) + "\n"
-
-// rolls reports whether the contents of a releaseFile are of a release whose nodes can be replaced one at a time.
-func rolls(release []byte) bool {
-	protocol, err := strconv.Atoi(strings.TrimSpace(string(release)))
-	return err == nil && protocol >= transport.Oldest
-}
-
-// awaitsUpgrade says why a node whose folder is from any other release may not yet run its replicas, or
-// nothing. Those of one shard would change its format while other shards still had the old one.
-func (n *Node) awaitsUpgrade(v *view) string {
-	if n.folder.upgraded.Load() {
-		return ""
+// CheckPeersUpgraded returns nil if every other node that holds a shard answers, and runs the bridge
+// or a later release. It is for a node that is not running, and goes by the roster in its folder.
+func CheckPeersUpgraded(ctx context.Context, cfg Config) error {
+	cfg.FS = vfs.OS{}
+	var f folder
+	if err := f.readRoster(&cfg); err != nil || f.opened == nil {
+		return err
 	}
-	if n.folder.used && !n.arranged && v.id != 0 && !n.cfg.TrustDisk {
-		for _, member := range v.roster.Members {
-			if p := v.peers[member.ID]; p != nil && !p.link.State().Up {
-				return fmt.Sprintf("waiting for every node to run this release: %s", cmp.Or(p.link.State().Refusal, p.address+" does not answer"))
-			}
+	ctx, cancel := context.WithTimeout(ctx, canvassWait)
+	defer cancel()
+	caller := transport.NewCaller(cfg.transport(), f.opened.Cluster)
+	defer caller.Close()
+	for _, member := range f.opened.Members {
+		held := slices.IndexFunc(f.opened.Shards, func(s placement.Seats) bool { return slices.Contains(s.Holders, member.ID) })
+		if held < 0 || member.Address == cfg.Address {
+			continue
+		}
+		standing, err := askStanding.Call(ctx, caller, member.Address, addressed[none]{Shard: held})
+		if err != nil {
+			return fmt.Errorf("waiting to hear from %s: %w", member.Address, err)
+		}
+		if standing.Own < shard.BridgeJudge {
+			return fmt.Errorf("waiting for %s to be upgraded", member.Address)
 		}
 	}
-	if !n.folder.used || v.roster.Held(v.id) == 0 {
-		n.noteUpgraded()
-	}
-	return ""
-}
-
-// noteUpgraded is for when the earlier release can no longer be put back: the folder has none of its shards, or one has an entry of this release.
-func (n *Node) noteUpgraded() {
-	if upgraded := n.folder.upgraded; !upgraded.Load() && !upgraded.Swap(true) {
-		// After a failure it is tried again, and until then a restart waits again.
-		upgraded.Store(vfs.WriteFile(n.cfg.FS, path.Join(n.cfg.Dir, releaseFile), []byte(thisRelease)) == nil)
-	}
+	return nil
 }

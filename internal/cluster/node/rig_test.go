@@ -11,6 +11,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,6 +52,13 @@ type member struct {
 	config node.Config
 	log    transcript
 	stop   func()
+	// bridged says that its folder is on the real disk and may need the bridge, and crossed that the node itself runs.
+	bridged bool
+	crossed atomic.Bool
+	// mayBeRefused says that it is no error if the cluster turns its folder away.
+	mayBeRefused bool
+	// killBridge is stop, with no warning to a bridge that runs.
+	killBridge func()
 }
 
 type transcript struct {
@@ -94,6 +102,10 @@ func newMember(t *testing.T, config node.Config) *member {
 
 func (m *member) start() {
 	m.t.Helper()
+	if m.bridged {
+		m.startBridged()
+		return
+	}
 	listener, err := net.Listen("tcp", cmp.Or(m.config.DialVia[m.config.Address], m.config.Address))
 	if err != nil {
 		m.t.Fatal(err)
@@ -111,7 +123,7 @@ func (m *member) start() {
 
 func (m *member) awaitReady() {
 	m.t.Helper()
-	await.Until(m.t, m.config.Address+" to be ready", func() bool { return m.Ready(m.t.Context()) == nil })
+	await.Until(m.t, m.config.Address+" to be ready", func() bool { return m.crossed.Load() == m.bridged && m.Ready(m.t.Context()) == nil })
 }
 
 // awaitReason waits until the node says why it is not ready.
@@ -167,7 +179,9 @@ func (m *member) settle(request func(context.Context) error) (err error) {
 	await.Until(m.t, "a final answer", func() bool {
 		err = request(ctx)
 		refusal, ok := errors.AsType[*api.Error](err)
-		final = !ok || !refusal.Code.Temporary()
+		// Nothing listens while a bridge starts or ends.
+		between := m.bridged && err != nil && strings.Contains(err.Error(), "no answer")
+		final = !between && (!ok || !refusal.Code.Temporary())
 		return final
 	})
 	return err

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"maps"
 	"net"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/node/backup"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -43,7 +45,8 @@ func openKilled(t *testing.T, name string) *killedCluster {
 	folders, _ := fs.Glob(archive, "node-*")
 	for _, folder := range folders {
 		m := newMember(t, node.Config{AnyHost: true, DialVia: ports})
-		roster, err := vfs.ReadSealed(c.unpack(folder, m), path.Join(m.config.Dir, "roster"))
+		c.unpack(folder, m)
+		roster, err := vfs.ReadSealed(vfs.OS{}, path.Join(m.config.Dir, "roster"))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -65,26 +68,18 @@ func (c *killedCluster) file(name string) string {
 	return string(content)
 }
 
-func (c *killedCluster) unpack(folder string, m *member) vfs.FS {
+// unpack gives a member a new folder.
+func (c *killedCluster) unpack(folder string, m *member) {
 	c.t.Helper()
-	err := fs.WalkDir(c.archive, folder, func(name string, file fs.DirEntry, err error) error {
-		if err != nil || file.IsDir() {
-			return err
-		}
-		return vfs.WriteFile(m.config.FS, m.config.Dir+strings.TrimPrefix(name, folder), []byte(c.file(name)))
-	})
+	m.config.FS, m.config.Dir, m.bridged = vfs.OS{}, c.t.TempDir(), true
+	files, err := fs.Sub(c.archive, folder)
+	if err == nil {
+		err = os.CopyFS(m.config.Dir, files)
+	}
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	return m.config.FS
-}
-
-// cutPower stops a member, and leaves it what a power cut would of its disk.
-func (m *member) cutPower() {
-	disk, _ := m.config.FS.(*vfs.Mem)
-	left := disk.Crash()
-	m.stop()
-	m.config.FS = left
+	c.t.Cleanup(func() { m.stop() }) // before the folder is deleted
 }
 
 // given is a verdict as any release wrote it.
@@ -152,14 +147,10 @@ func pairsViolated(verdicts []given, skip string) (names []string) {
 	return names
 }
 
-// checkKept compares what each node serves with what the release had served.
-func (c *killedCluster) checkKept(expiring bool) {
+// checkVerdictsKept compares what each node serves with what the release had served.
+func (c *killedCluster) checkVerdictsKept(expiring bool) {
 	t := c.t
 	published := byPlace(parseGiven(t, c.file("published.jsonl")))
-	var want, got struct {
-		Version      int
-		From, Source string
-	}
 	for _, m := range c.members {
 		kept, same := byPlace(m.given("")), 0
 		for place, v := range published {
@@ -172,6 +163,18 @@ func (c *killedCluster) checkKept(expiring bool) {
 		if same < 200 {
 			t.Fatalf("only %d of %d verdicts are kept", same, len(published))
 		}
+	}
+}
+
+// checkKept compares the rules and the events too.
+func (c *killedCluster) checkKept(expiring bool) {
+	t := c.t
+	c.checkVerdictsKept(expiring)
+	var want, got struct {
+		Version      int
+		From, Source string
+	}
+	for _, m := range c.members {
 		body, err := m.Open(t.Context(), "GET", "/v1/rules", nil)
 		if err != nil {
 			t.Fatal(err)
@@ -239,6 +242,31 @@ func (c *killedCluster) checkCarriesOn(expiring bool) {
 	})
 }
 
+// checkEmptiedNodeCopies gives the node no bridge. It cannot replay the log, which still begins with old entries.
+func (c *killedCluster) checkEmptiedNodeCopies() {
+	m := c.members[0]
+	await.Until(c.t, "the shards to settle", func() bool { return new(m.roster()).Moving() == 0 })
+	m.empty()
+	m.bridged = false
+	startAll([]*member{m})
+}
+
+// checkBackupRestores restores into a lone node with no bridge.
+func (c *killedCluster) checkBackupRestores() {
+	want := byPlace(c.members[0].given(""))
+	source := clientOf(c.members)
+	source.SetDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, c.members[0].config.DialVia[address])
+	})
+	m := startAll(restored(c.t, takeBackup(c.t, source, backup.Options{}), 1))[0]
+	got := slices.Collect(maps.Values(byPlace(m.given(""))))
+	for place, v := range want {
+		if !slices.Contains(got, v) {
+			c.t.Fatalf("the restored cluster lacks %s: %s", place, v)
+		}
+	}
+}
+
 func TestAClusterKilledOnAnEarlierReleaseCarriesOn(t *testing.T) {
 	for _, name := range []string{
 		"first/one-shard", "first/three-shards", "first/expiring", "second/one-shard", "second/three-shards", "second/expiring", "second/splitting",
@@ -249,30 +277,34 @@ func TestAClusterKilledOnAnEarlierReleaseCarriesOn(t *testing.T) {
 			t.Parallel()
 			c := openKilled(t, name)
 			startAll(c.members)
-			c.checkKept(path.Base(name) == "expiring")
-			c.checkCarriesOn(path.Base(name) == "expiring")
+			expiring := path.Base(name) == "expiring"
+			c.checkKept(expiring)
+			c.checkEmptiedNodeCopies()
+			c.checkKept(expiring)
+			c.checkCarriesOn(expiring)
+			c.checkBackupRestores()
 		})
 	}
 }
 
-func TestAnUpgradeSurvivesPowerCuts(t *testing.T) {
+func TestAnUpgradeSurvivesKills(t *testing.T) {
 	for _, name := range []string{"first/three-shards", "second/splitting", "third/splitting", "fourth/splitting"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			openKilled(t, name).upgradeAmidPowerCuts()
+			openKilled(t, name).upgradeAmidKills()
 		})
 	}
 }
 
-func (c *killedCluster) upgradeAmidPowerCuts() {
-	// The cuts fall during the replay, and on both sides of the handover.
-	for wait := time.Millisecond; wait < time.Second; wait *= 2 {
+func (c *killedCluster) upgradeAmidKills() {
+	// The kills fall during the replay, and on both sides of the handover and of the bridge's end.
+	for wait := time.Millisecond; wait < 2*time.Second; wait *= 2 {
 		for _, m := range c.members {
 			m.start()
 		}
 		time.Sleep(wait)
 		for _, m := range c.members {
-			m.cutPower()
+			m.killBridge()
 		}
 	}
 	startAll(c.members)
@@ -308,4 +340,18 @@ func TestNodesOfDifferentReleasesSayWhyTheyRefuseEachOther(t *testing.T) {
 	if answer, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(answer, "must run the same release") {
 		t.Errorf("the first release's greeting gets %q, %v", answer, err)
 	}
+}
+
+func TestNoShardRunsUntilEveryNodeHasTheNewRelease(t *testing.T) {
+	t.Parallel()
+	c := openKilled(t, "second/splitting")
+	for _, m := range c.members[:3] {
+		m.start()
+	}
+	for _, m := range c.members[:3] {
+		m.staysOut("waiting for every node to run this release")
+	}
+	stopAll(c.members[:3])
+	startAll(c.members)
+	c.checkKept(false)
 }

@@ -59,6 +59,16 @@ func (c *Calls) Run(ctx context.Context) {
 			}
 		}
 	})
+	c.Close()
+}
+
+// NewCaller makes calls for a node that has no port open. cfg needs a Wrap.
+func NewCaller(cfg Config, cluster uint64) *Calls {
+	return &Calls{port: &Port{cfg: cfg, cluster: cluster}, idle: map[string][]*line{}}
+}
+
+// Close drops the connections that are kept for later calls. Run does so as it ends.
+func (c *Calls) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for addr := range c.idle {

@@ -44,25 +44,12 @@ func SetAside(fsys vfs.FS, dir string) (string, error) {
 
 func keepNothing() error { return nil }
 
-// NoRoomAside is the warning for a log that is given up though it is unproven.
-const NoRoomAside = "this copy's events from before the upgrade are deleted, since the volume has no room for them beside --disk; " +
-	"the shard has expired them too, unless this copy ran apart from it"
-
-// keeperFor returns what must run before a batch is saved. A log that is only unproven has most likely
-// lagged, and is older than all that the group keeps. So it must not take the room that its successor needs.
+// keeperFor returns what must run before a batch is saved.
 func (c *Core) keeperFor(b *batch) func() error {
-	overridden := c.overriddenKeeper(b)
-	if b.restart == nil || !c.unproven() {
-		return overridden
+	if b.restart != nil && c.unproven() {
+		return c.keeper(1)
 	}
-	whole := c.keeper(1)
-	return func() error {
-		if c.cfg.Spares == nil || c.cfg.Spares(c.log.BytesFrom(0)) {
-			return whole()
-		}
-		c.cfg.Logger.Warn(NoRoomAside)
-		return overridden()
-	}
+	return c.overriddenKeeper(b)
 }
 
 // overriddenKeeper keeps what a batch replaces. Raft replaces only entries that were

@@ -5,16 +5,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
-// keepsWithoutRoom reports whether an old log outlasts a job, on a volume that cannot spare it. The group has expired past its end.
-func keepsWithoutRoom(t *testing.T, log, group []wal.Entry, giveUp func(*Core) *Job) bool {
+// keepsAside reports whether an old log outlasts a job. The group has expired past its end.
+func keepsAside(t *testing.T, log, group []wal.Entry, giveUp func(*Core) *Job) bool {
 	t.Helper()
 	member := oldMember(t, log, 0)
-	member.cfg.Spares = func(int64) bool { return false }
 	_, theirs := exchange(t, member, oldMember(t, group, 10))
 	member.peers[2] = &peer{report: &report{lineage: *theirs}}
 	if err := giveUp(member).run(); err != nil {
@@ -28,16 +26,9 @@ func takeSnapshot(c *Core) *Job {
 	return c.writeJob()
 }
 
-func TestALogThatLaggedLeavesItsRoomToTheRefill(t *testing.T) {
-	group := run(run(nil, "both", 1, 1, 3), "group", 2, 200, 20)
-	if keepsWithoutRoom(t, group[:6], group, takeSnapshot) {
-		t.Error("it is set aside")
-	}
-}
-
-func TestALogThatIsKnownToHaveRunApartIsKeptWithoutRoom(t *testing.T) {
+func TestALogThatIsKnownToHaveRunApartIsKept(t *testing.T) {
 	backup := run(nil, "both", 1, 1, 3)
-	if !keepsWithoutRoom(t, run(backup, "apart", 2, 100, 3), run(backup, "group", 2, 200, 20), func(c *Core) *Job {
+	if !keepsAside(t, run(backup, "apart", 2, 100, 3), run(backup, "group", 2, 200, 20), func(c *Core) *Job {
 		c.abandonHistory(forcedOn)
 		c.applier.mustDiscard = false
 		return c.repairJob()
@@ -46,9 +37,9 @@ func TestALogThatIsKnownToHaveRunApartIsKeptWithoutRoom(t *testing.T) {
 	}
 }
 
-func TestAnOldForkThatPassesForALagIsKeptWithoutRoom(t *testing.T) {
-	bug, backup := knownbug.Open(t, "old-fork-unseen"), run(nil, "both", 1, 1, 3)
-	if !keepsWithoutRoom(t, run(backup, "apart", 2, 100, 3), run(backup, "group", 2, 200, 20), takeSnapshot) {
-		bug.Shows("it is deleted")
+func TestAnOldForkThatPassesForALagIsKept(t *testing.T) {
+	backup := run(nil, "both", 1, 1, 3)
+	if !keepsAside(t, run(backup, "apart", 2, 100, 3), run(backup, "group", 2, 200, 20), takeSnapshot) {
+		t.Error("it is deleted")
 	}
 }

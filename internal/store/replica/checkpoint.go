@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -31,8 +30,8 @@ type manifest struct {
 	term uint64
 	// lineage is as of Index, unless an earlier release made the checkpoint.
 	lineage Lineage
-	// These say that an earlier release saved it, without the files' sums or without a lineage.
-	unsummed, untraced bool
+	// untraced says that an earlier release saved it, without a lineage.
+	untraced bool
 }
 
 // suits reports whether a log that starts at first has, or will have, all that m needs.
@@ -77,7 +76,8 @@ func readManifest(r *varint.Reader) (m manifest, err error) {
 		m.Files = append(m.Files, f)
 	}
 	m.State = r.Bytes()
-	if m.unsummed = len(m.Files) > 0 && r.Len() == 0; !m.unsummed {
+	// The first two releases saved no sums.
+	if r.Len() > 0 {
 		for i := range m.Files {
 			m.Files[i].Sum = uint32(r.Uint())
 		}
@@ -133,7 +133,7 @@ func (s shelf) load() (manifest, error) {
 }
 
 // prepare leaves the folder as the saved checkpoint describes it, and returns that.
-func (s shelf) prepare(machine Machine) (manifest, error) {
+func (s shelf) prepare() (manifest, error) {
 	if err := s.install(); err != nil {
 		return manifest{}, err
 	}
@@ -141,35 +141,7 @@ func (s shelf) prepare(machine Machine) (manifest, error) {
 	if err != nil {
 		return m, err
 	}
-	if err := s.rewind(m.Files); err != nil || !m.unsummed {
-		return m, err
-	}
-	for i := range m.Files {
-		if err = s.firstSum(&m.Files[i], machine); err != nil {
-			return m, err
-		}
-	}
-	m.unsummed = false
-	return m, s.save(m, m.Files)
-}
-
-// firstSum gives a checksum and a parity to a file that has had none. One that is already damaged gets a wrong
-// checksum, so that it fails every check from now on, and is replaced rather than passed on. It gets no parity,
-// which tells a peer that the checksum says nothing of its own file.
-func (s shelf) firstSum(f *File, machine Machine) error {
-	return s.withFile(f.Name, func(file vfs.File) error {
-		sum, parity, err := survey(file, f.Size)
-		f.Sum, f.Parity = sum, string(parity)
-		auditor, audits := machine.(Auditor)
-		if err != nil || !audits {
-			return err
-		}
-		sound, err := auditor.Sound(f.Name, io.NewSectionReader(file, 0, f.Size))
-		if !sound {
-			f.Sum, f.Parity = ^sum, ""
-		}
-		return err
-	})
+	return m, s.rewind(m.Files)
 }
 
 // withFile runs use on one of the Machine's files, which must exist.

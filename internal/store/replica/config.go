@@ -70,8 +70,10 @@ type Config struct {
 	Appraise func(data []byte) Worth
 	// Date says when an entry's events arrived, or is 0 if it has none, as by default.
 	Date func(data []byte) int64
-	// Spares, if set, reports whether the volume can do for good without a log of that size, which is on it. It is called from any goroutine.
-	Spares func(bytes int64) bool
+	// Replayable, if set, reports whether the Machine can apply a log from its first entry.
+	Replayable func(*wal.Log) bool
+	// TooOld, if set, is called when the Machine refuses a checkpoint with ErrTooOld. It must not block or call the replica.
+	TooOld func()
 	// Forked, if set, is called on the Machine's goroutine when an entry founds a group, and
 	// again if that is replayed. An error closes the Machine.
 	Forked func(Seed) error
@@ -123,6 +125,12 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Appraise == nil {
 		c.Appraise = func([]byte) Worth { return Data }
+	}
+	if c.Replayable == nil {
+		c.Replayable = func(*wal.Log) bool { return true }
+	}
+	if c.TooOld == nil {
+		c.TooOld = func() {}
 	}
 	if c.Founds == nil {
 		c.Founds = func([]byte) bool { return false }

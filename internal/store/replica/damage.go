@@ -61,13 +61,13 @@ func (c *Core) keeps(name string) bool {
 // the Machine checks whatever it reads.
 func (c *Core) noteDamage(err error) {
 	a := &c.applier
-	first, last := c.log.Bounds()
+	_, last := c.log.Bounds()
 	if !a.damaged {
 		c.cfg.Logger.Warn("the checkpoint is damaged and will be rebuilt", "error", err)
 		c.counts.Repairs++
 		a.badFile = ""
 	}
-	if first == 1 && last >= a.saved.Index && c.log.Damage() == nil && !c.mending.overlooked {
+	if last >= a.saved.Index && c.log.Damage() == nil && !c.mending.overlooked && c.replays() {
 		c.discardMachine()
 	}
 	// Nothing is lent until the bad file is known, so the scrub then looks for it at once.

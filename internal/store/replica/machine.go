@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"io"
-
-	"github.com/skewmon/skewmon/internal/store/vfs"
-)
+import "github.com/skewmon/skewmon/internal/store/vfs"
 
 // Machine is the deterministic state that a group replicates. Its methods are
 // called one at a time, off the consensus path, so they may be slow.
@@ -41,11 +37,6 @@ type Urger interface {
 type Recycler interface {
 	// Recycle hands back a State that the replica is done with.
 	Recycle(state []byte)
-}
-
-// Auditor is a Machine whose files show their own damage. It is asked about those of an earlier release, which have no Sum.
-type Auditor interface {
-	Sound(name string, contents io.Reader) (bool, error)
 }
 
 // Store is where a Machine keeps its files and finds old entries.

@@ -8,6 +8,24 @@ import "errors"
 // ErrOutdated is a Machine's error for an entry or a checkpoint of a later release. It then stays closed, and its files stay as they are.
 var ErrOutdated = errors.New("this node must be upgraded, and only stores the log until then")
 
+// ErrTooOld is a Machine's error for an entry or a checkpoint of a release that it cannot take over from. A peer's checkpoint is then copied.
+var ErrTooOld = errors.New("an earlier release wrote it, so a peer's checkpoint is needed")
+
+func (c *Core) noteTooOld(err error) {
+	a := &c.applier
+	if a.saved.Index > 0 {
+		// The checkpoint may be a peer's, and the next may be no newer.
+		c.fetch.askAt = c.now + second
+	}
+	a.err, a.mustCopy = err, true
+}
+
+// replays reports whether the log alone can make the Machine's state.
+func (c *Core) replays() bool {
+	first, _ := c.log.Bounds()
+	return first == 1 && c.cfg.Replayable(c.log)
+}
+
 func (c *Core) noteOutdated(err error) {
 	c.cfg.Logger.Warn("this replica has stopped judging", "error", err)
 	c.applier.outdated = err

@@ -64,8 +64,8 @@ func (c *Core) startAfresh() {
 // survivesCut reports whether the group would have a Machine, if the log were cut at its damage.
 func (c *Core) survivesCut(reports []*report) bool {
 	first, _ := c.log.Bounds()
-	replays := first == 1 && (c.end.index > 0 || !c.cfg.SplitOff)
-	if saved := c.applier.saved; replays || first > 1 && saved.suits(first) && saved.Index <= c.end.index {
+	replays := c.replays() && (c.end.index > 0 || !c.cfg.SplitOff)
+	if saved := c.applier.saved; replays || !c.replays() && saved.Index > 0 && saved.suits(first) && saved.Index <= c.end.index {
 		return true
 	}
 	// A peer that this log no longer reaches back to would give up its own checkpoint to follow it.

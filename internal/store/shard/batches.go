@@ -224,14 +224,9 @@ func (b *batchState) append(out []byte) []byte {
 }
 
 // open follows the opening of the verdict log.
-func (b *batches) open(r *varint.Reader, version byte, verdicts *verdictlog.Log) {
+func (b *batches) open(r *varint.Reader, verdicts *verdictlog.Log) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if version < 8 {
-		last, sum := verdicts.Digest()
-		b.batchState = batchState{oldLast: last, oldSum: uint64(sum)}
-		return
-	}
 	b.batchState = batchState{saved: r.Uint(), oldLast: r.Uint(), oldSum: r.Uint()}
 	for range r.Count() {
 		b.outputs = append(b.outputs, output{r.Uint(), r.Uint()})

@@ -7,16 +7,14 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard/bytime"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 	"github.com/skewmon/skewmon/internal/store/vfs"
-	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
-// stateVersion covers a checkpoint's state, and the files that it lists. Package upgrade
-// brings older ones to upgrade.FinalState, which is read too.
+// stateVersion covers a checkpoint's state, and the files that it lists. Those from bridgeState on are read.
 const stateVersion = 9
 
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
@@ -47,9 +45,6 @@ type savedState struct {
 func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.standIn != nil {
-		return m.standIn.Checkpoint()
-	}
 	m.checkpointWanted.Store(false)
 	b := m.spent[:0]
 	if m.spent = nil; cap(b) < m.saved.size+m.saved.size/16 || cap(b) > 4*m.saved.size {
@@ -85,9 +80,6 @@ func (m *Machine) RequestCheckpoint() { m.checkpointWanted.Store(true) }
 // CheckpointDue reports whether a checkpoint was requested, or would free disk
 // space, or spare a restart much work. Only the applying goroutine may call it.
 func (m *Machine) CheckpointDue() bool {
-	if m.standIn != nil {
-		return false
-	}
 	// An expiry has just gone over every process too. What waited for that is judged first.
 	rested := m.retention.now-m.retention.triedAt >= min(time.Duration(m.history.Processes()/1000)*restPerThousand, longestRest)
 	return m.checkpointWanted.Load() || m.retention.expired.nextEntry > m.saved.oldest && rested ||
@@ -95,17 +87,10 @@ func (m *Machine) CheckpointDue() bool {
 }
 
 // Open implements replica.Machine.
-func (m *Machine) Open(store replica.Store, from replica.Checkpoint) error {
+func (m *Machine) Open(store replica.Store, from replica.Checkpoint) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.store = store
-	if upgrade.Opens(from) {
-		return m.openStandIn(from)
-	}
-	return m.open(from)
-}
-
-func (m *Machine) open(from replica.Checkpoint) (err error) {
 	defer func() {
 		if err != nil {
 			m.close()
@@ -124,7 +109,6 @@ func (m *Machine) open(from replica.Checkpoint) (err error) {
 	if m.succession.Role == Judging {
 		m.noteDigest(from.Index)
 	}
-	m.upgrading.Store(false)
 	return nil
 }
 
@@ -132,31 +116,29 @@ func (m *Machine) open(from replica.Checkpoint) (err error) {
 func (m *Machine) restore(state []byte) (err error) {
 	r := varint.NewReader(state)
 	version := r.Byte()
-	if len(state) > 0 && (version < upgrade.FinalState || version > stateVersion) {
+	if len(state) > 0 && version < bridgeState {
+		return tooOld("it has format %d", version)
+	}
+	if version > stateVersion {
 		return m.outdated("it has format %d, and this program writes format %d", version, stateVersion)
 	}
-	if version >= 8 {
-		m.clusterTime = r.Int()
-	}
+	m.clusterTime = r.Int()
 	m.events, m.forgottenCopies = r.Uint(), r.Uint()
-	if version < 8 {
-		skipFeeders(&r)
-	}
 	m.lineage.read(&r)
-	m.hold.read(&r, version)
-	m.control.readValues(&r, version)
+	m.hold.read(&r)
+	m.control.readValues(&r)
 	m.streams.Load(&r)
-	m.retention.read(&r, version)
+	m.retention.read(&r)
 	m.gauges.eras.Store(new(readEras(&r)))
 	m.history = history.Open(history.Source{Log: m.store.Log, Spool: m.spools[historySpool], Streams: &m.streams}, &r)
 	if err := m.verdicts.Open(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {
 		return err
 	}
-	m.batches.open(&r, version, &m.verdicts)
-	if err := m.readSuccession(&r, version); err != nil {
+	m.batches.open(&r, &m.verdicts)
+	if err := m.readSuccession(&r); err != nil {
 		return err
 	}
-	m.openTimes(&r, version)
+	m.times = bytime.Open(&m.verdicts, m.spools[verdictSpool], m.spools[totalsSpool], &r)
 	var stored []byte
 	if m.storedRules, stored, err = spool.OpenBlob(m.spools[rulesSpool], &r); err != nil {
 		return err
@@ -181,30 +163,7 @@ func (m *Machine) restore(state []byte) (err error) {
 	if m.detector, err = detect.Restore(m.detectorConfig(newest.Set), judged); err == nil {
 		m.showLeastSilence()
 	}
-	if err == nil && version < 8 {
-		m.clusterTime = max(newest.dateReached, m.detector.ClusterTime())
-		err = m.rebuildTimes()
-	}
-	if err == nil && version < 9 {
-		err = m.detector.RecallWitnesses(m.eachRecentVerdict)
-	}
 	return err
-}
-
-// eachRecentVerdict passes on about the last recentBytes of verdicts. Every replica takes the same ones.
-func (m *Machine) eachRecentVerdict(emit func(*verdict.Verdict)) error {
-	const recentBytes = 32 << 20
-	expired, last := m.verdicts.Bounds()
-	parts := (m.spools[verdictSpool].End()-m.retention.expired.verdictEnd)/recentBytes + 1
-	return m.verdicts.Each(last-(last-expired)/parts, last, emit, nil)
-}
-
-// skipFeeders passes over the nodes whose shares of a flush an earlier release was waiting for.
-func skipFeeders(r *varint.Reader) {
-	r.Byte()
-	for range 2 * r.Count() {
-		r.Uint()
-	}
 }
 
 // Close implements replica.Machine.
@@ -215,9 +174,6 @@ func (m *Machine) Close() {
 }
 
 func (m *Machine) close() {
-	if m.standIn != nil {
-		m.standIn.Close()
-	}
 	// A rehearsal's request would be met at the first entry, before the next learns who is in charge. The replay asks again.
 	m.checkpointWanted.Store(false)
 	m.digests.forget()

@@ -21,7 +21,7 @@ func (m *Machine) KnowsRestore(cluster uint64) (knows bool) {
 // readCalendar reads what the third release stored after the rules: the latest date of a change that
 // had come, and how far the dates had moved when its time was set back.
 func (r *Rules) readCalendar(from *varint.Reader) {
-	r.dateReached, _ = from.Int(), from.Uint()
+	_, _ = from.Int(), from.Uint()
 	for range from.Count() {
 		reached, to, version, ordinal := from.Int(), from.Int(), from.Uint(), from.Uint()
 		move := func(v uint64, since *int64) {

@@ -88,15 +88,11 @@ func (c *control) appendValues(b []byte) []byte {
 	return b
 }
 
-func (c *control) readValues(r *varint.Reader, version byte) {
+func (c *control) readValues(r *varint.Reader) {
 	values := map[string]versioned{}
 	for range r.Count() {
 		key := r.Text()
-		v := versioned{value: slices.Clone(r.Bytes()), version: r.Uint()}
-		if version >= 8 {
-			v.index = r.Uint()
-		}
-		values[key] = v
+		values[key] = versioned{value: slices.Clone(r.Bytes()), version: r.Uint(), index: r.Uint()}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

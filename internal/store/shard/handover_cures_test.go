@@ -12,7 +12,6 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 func TestADisputeThatTheThirdReleaseWronglyEndedIsOpenedAgain(t *testing.T) {
@@ -26,7 +25,7 @@ func TestADisputeThatTheThirdReleaseWronglyEndedIsOpenedAgain(t *testing.T) {
 			for _, retain := range []time.Duration{0, time.Second} {
 				m := newMember(t)
 				s := &earlyMessage{
-					story: newStory(t, upgrade.ThirdEntries, "{epsilon: 5ms, rules: [{name: r, "+rule+"}]}", m), retain: retain,
+					story: newStory(t, thirdEntries, "{epsilon: 5ms, rules: [{name: r, "+rule+"}]}", m), retain: retain,
 					fast: map[string]int64{"a": 2e9, "b": -slow}, stepped: map[string]int64{}, hlc: event.HLC{L: storyStart + int64(time.Hour)},
 				}
 				s.pass(time.Second)

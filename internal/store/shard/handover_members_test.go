@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // The second release dropped some pairs for good, or was about to.
@@ -54,7 +53,7 @@ func TestAnUpgradeBringsBackThePairsThatWereDropped(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStory(t, upgrade.SecondEntries, source(c.group, "5ms"), newMember(t))
+			s := newStory(t, secondEntries, source(c.group, "5ms"), newMember(t))
 			s.send("db-1", s.now, follows)
 			s.send("db-2", s.now, leads)
 			s.beat(time.Second, "db-1", "db-2")

@@ -3,13 +3,10 @@ package shard
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // eachUpgrade runs a story that begins under the first release. It goes on to the present
@@ -17,9 +14,9 @@ import (
 func eachUpgrade(t *testing.T, source string, tell func(t *testing.T, s *story, upgrade func(live ...string))) {
 	for name, between := range map[string]time.Duration{"at once": 0, "by way of the second release": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			s := newStory(t, upgrade.FirstEntries, source, newMember(t))
+			s := newStory(t, firstEntries, source, newMember(t))
 			tell(t, s, func(live ...string) {
-				s.version = upgrade.SecondEntries
+				s.version = secondEntries
 				s.beat(between, live...)
 				s.version = entry.Version
 			})
@@ -98,43 +95,5 @@ func TestARestartKeepsAllOfAClosingRule(t *testing.T) {
 	s.beat(2*time.Second, append(group, "w-late")...)
 	if got, want := restarted.told(anyVerdict), steady.told(anyVerdict); !slices.Equal(got, want) || len(steady.told(violated)) != 1 {
 		t.Errorf("a replica that restarted has %d verdicts, which differ from another's %d, or these are not the one violation: %q", len(got), len(want), steady.told(violated))
-	}
-}
-
-// The second release stopped after the entry that forks a shard, and before the one at which the halves part.
-func TestAnUpgradeBetweenTheTwoStepsOfASplit(t *testing.T) {
-	const source = "{epsilon: 5ms, topology: [[a, b], [c, d]], rules: [{name: r, over: neighbours, when: a.c == b.c}]}"
-	halves := []*member{newMember(t), newMember(t)}
-	for shard, m := range halves {
-		m.config.Share = func(_ *rules.Set, placement []byte) Share {
-			if len(placement) == 0 {
-				return Share{Shards: 1}
-			}
-			owns := func(_ string, processes []string) bool { return slices.Contains(processes, "c") == (shard == 1) }
-			return Share{Shard: shard, Shards: 2, Owns: owns, Copied: func(string) bool { return false }}
-		}
-	}
-	s, all := newStory(t, upgrade.SecondEntries, source, halves...), []string{"a", "b", "c", "d"}
-	for i, name := range all {
-		s.send(name, s.now, fmt.Sprintf(`"state":{"c":%d}`, i))
-	}
-	s.beat(time.Second, all...)
-	s.write(func(b *entry.Builder) { b.Split(entry.Split{Child: 1, Voters: []uint64{1}, Placement: []byte("two")}) })
-	if fork := halves[0].Forking(); fork == nil || fork.Group != 1 || halves[0].Descent().Shards != 2 {
-		t.Fatalf("the old entry gives the fork %+v, and the descent %+v", fork, halves[0].Descent())
-	}
-	halves[1].checkpoint()
-	s.version = entry.Version
-	for _, m := range halves {
-		m.restart()
-	}
-	for _, name := range all {
-		s.send(name, s.now+1, `"state":{"c":9}`)
-	}
-	s.beat(time.Second, all...)
-	for shard, want := range []string{"[a b]", "[c d]"} {
-		if got := halves[shard].told(violated); len(got) != 1 || !strings.Contains(got[0], want) || halves[shard].Forking() != nil {
-			t.Errorf("shard %d has the violations %q, want that of %s", shard, got, want)
-		}
 	}
 }

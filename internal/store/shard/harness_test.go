@@ -50,6 +50,10 @@ type member struct {
 	outcome Outcome
 	// batched says that only batches save its verdicts.
 	batched bool
+	// unbridged says that its log has entries for the bridge. See bridge_test.go.
+	unbridged bool
+	// onFourth says that the entries to come are the fourth release's, though their format is the bridge's.
+	onFourth bool
 }
 
 func newMember(tb testing.TB) *member {
@@ -76,11 +80,23 @@ func (m *member) Apply(index uint64, data []byte) error {
 	return err
 }
 
-func (m *member) take(data []byte) {
+func (m *member) record(data []byte) {
 	m.index++
 	m.log.mu.Lock()
 	m.log.entries[m.index] = data
 	m.log.mu.Unlock()
+}
+
+func (m *member) take(data []byte) {
+	if m.onFourth || len(data) > 0 && data[0] < bridgeEntries {
+		m.record(data)
+		m.unbridged = true
+		return
+	}
+	if m.unbridged {
+		m.crossBridge(replay{})
+	}
+	m.record(data)
 	m.must(errors.Join(m.Apply(m.index, data), m.Flush()))
 	if m.CheckpointDue() {
 		m.checkpoint()

@@ -24,12 +24,8 @@ func (h *hold) append(b []byte) []byte {
 	return varint.AppendUints(h.Append(b), h.number, uint64(h.lasted))
 }
 
-func (h *hold) read(r *varint.Reader, version byte) {
-	if version >= 8 {
-		*h = hold{entry.ReadHold(r), r.Uint(), time.Duration(r.Uint())}
-	} else {
-		*h = hold{Hold: entry.Hold{Version: r.Uint()}, number: r.Uint()}
-	}
+func (h *hold) read(r *varint.Reader) {
+	*h = hold{entry.ReadHold(r), r.Uint(), time.Duration(r.Uint())}
 }
 
 func (m *Machine) held() bool { return m.hold.number > 0 && m.hold.Version > m.Rules().Version }

@@ -12,7 +12,6 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // oldSplit is a story on the second release. The parent stops at its archive, the child takes every pair, and whole never splits.
@@ -30,7 +29,7 @@ func newOldSplit(t *testing.T, source string) *oldSplit {
 		}
 		return Share{Shard: 1, Shards: 2, Copied: func(string) bool { return false }}
 	}
-	s.story = newStory(t, upgrade.SecondEntries, source, s.whole, s.child, s.parent)
+	s.story = newStory(t, secondEntries, source, s.whole, s.child, s.parent)
 	return s
 }
 

@@ -71,9 +71,6 @@ func (m *Machine) split(s *entry.Split) {
 
 // Forking implements replica.Forker.
 func (m *Machine) Forking() *replica.Fork {
-	if m.standIn != nil {
-		return m.standIn.Forking()
-	}
 	if m.fork != nil {
 		for _, s := range m.spools {
 			m.fork.Growing = append(m.fork.Growing, s.Newest())

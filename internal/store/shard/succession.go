@@ -92,6 +92,9 @@ func (m *Machine) take(index uint64, data []byte) (judged bool, err error) {
 	if len(data) > 0 && data[0] > entry.Version {
 		return false, m.outdated("the entry has format %d, and this program writes format %d", data[0], entry.Version)
 	}
+	if len(data) > 0 && data[0] < bridgeEntries {
+		return false, tooOld("the entry has format %d", data[0])
+	}
 	s, first := &m.succession, entry.Peek(data)
 	if entry.Changes(data) {
 		dated := entry.Dated(data) && m.hasMetHold() || entry.AskedHeld(data) && m.willBeStopped()
@@ -127,11 +130,14 @@ func (m *Machine) judge(index uint64, data []byte) error {
 	return err
 }
 
-// putInCharge fails for a later judge than the machine's.
+// putInCharge fails for a later judge than the machine's, and for one before the bridge's.
 func (m *Machine) putInCharge(judge int) error {
 	s, own := &m.succession, m.config.Judge.Version
 	if judge > own {
 		return m.outdated("the shard has gone on to judge %d, and this program has judge %d", judge, own)
+	}
+	if predatesBridge(judge) {
+		return tooOld("judge %d is in charge", judge)
 	}
 	s.change(func() {
 		s.InCharge = judge
@@ -154,10 +160,7 @@ func (m *Machine) appendSuccession(b []byte) []byte {
 }
 
 // readSuccession follows the opening of the batches.
-func (m *Machine) readSuccession(r *varint.Reader, version byte) error {
-	if version < 8 {
-		r = new(varint.Reader)
-	}
+func (m *Machine) readSuccession(r *varint.Reader) error {
 	s, a := &m.succession, entry.ReadAdmitted(r)
 	role := Judging
 	if a.Judge != 0 && a.Judge != m.config.Judge.Version {

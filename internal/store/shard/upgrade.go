@@ -1,64 +1,101 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 
-	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/replica"
-	"github.com/skewmon/skewmon/internal/upgrade"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/wal"
 )
 
-// An entry that an earlier release wrote is applied by that release's machine. At the first
-// entry of this release, that machine hands over its checkpoint, so every replica hands
-// over at the same entry. Until then this machine stays closed, and nothing can be read from it.
+// A machine takes over from the bridge, which is the fifth release, and from none before it. It reads
+// the events in older entries, but cannot apply those entries. See package upgrade.
 
-// Upgrading reports whether the machine has yet to take over from an earlier release's.
-func (m *Machine) Upgrading() bool { return m.upgrading.Load() }
+// The bridge's versions of the judge, of an entry and of a checkpoint's state.
+const (
+	BridgeJudge   = 5
+	bridgeEntries = 5
+	bridgeState   = 9
+)
 
-func (m *Machine) openStandIn(from replica.Checkpoint) error {
-	m.upgrading.Store(true)
-	standIn, err := upgrade.Open(m.store, from, func(set *rules.Set, placement []byte) upgrade.Share {
-		s := m.shareOf(set, placement)
-		return upgrade.Share{Shard: s.Shard, Shards: s.Shards, Owns: s.Owns, Copied: s.Copied, Place: s.Place}
-	})
-	if err == nil {
-		m.standIn = standIn
-	}
-	return err
+func tooOld(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", replica.ErrTooOld, fmt.Sprintf(format, args...))
 }
 
-// applyOld reports whether the entry was an earlier release's to apply. If it was
-// not, this machine is open and must apply it.
-func (m *Machine) applyOld(index uint64, data []byte) (taken bool, err error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	switch old := upgrade.Applies(data); {
-	case old && m.standIn == nil && m.totalBytes() == 0:
-		// The release stopped before its first checkpoint, or this replica began empty.
-		m.close()
-		err = m.openStandIn(replica.Checkpoint{})
-	case !old && m.standIn != nil:
-		err = m.takeOver()
+// NeedsBridge reports whether only the bridge can go on from what a replica has stored.
+func NeedsBridge(s replica.Stored) bool {
+	// The bridge cannot follow such a log. Whoever wrote its end has a checkpoint to lend.
+	if lastJudge(s.Log, math.MaxUint64) > BridgeJudge {
+		return false
 	}
-	if err != nil || m.standIn == nil {
-		return false, err
+	if state := s.Checkpoint.State; len(state) > 0 && state[0] != bridgeState {
+		return state[0] < bridgeState
 	}
-	err = m.standIn.Apply(index, data)
-	// The node must know whose entries these are, to plant a shard that they found.
-	d := m.standIn.Descent()
-	m.gauges.descent.Store(&Descent{Shard: d.Shard, Shards: d.Shards, Parted: d.Parted, Inherited: d.Inherited})
-	return true, err
+	// The bridge also saves its own format before the fourth release's first tick, and at its splits.
+	return predatesBridge(judgeAt(s.Log, s.Checkpoint.Index))
 }
 
-func (m *Machine) takeOver() error {
-	last, err := m.standIn.Finish()
-	m.close()
-	if err == nil {
-		err = m.open(last)
+// judgeAt returns the one that is in charge after an entry, or 0 if the log does not say.
+func judgeAt(log *wal.Log, index uint64) int {
+	before := lastJudge(log, index)
+	for data := range replica.ProposalsAfter(log, index) {
+		if handover, is := entry.Peek(data).(*entry.Handover); is {
+			// Each heir proposes one, so it may repeat the one before.
+			return cmp.Or(before, handover.Judge-1)
+		}
+		if judge := judgeIn(data); judge != 0 {
+			return judge
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("taking over an earlier release's data: %w", err)
+	return before
+}
+
+// Replayable is a replica.Config's.
+func Replayable(log *wal.Log) bool { return !predatesBridge(judgeAt(log, 0)) }
+
+// Untraced reports whether a log ends with an entry of a release that kept no replica.Lineage, or has
+// only ticks since. Whether a peer's history includes its events may then be impossible to tell.
+func Untraced(log *wal.Log) bool {
+	// An idle log has millions of ticks, which need not be read if it begins after those releases.
+	for first := range replica.ProposalsAfter(log, 0) {
+		if first[0] >= firstTracedFormat {
+			return false
+		}
+		break
 	}
-	m.RequestCheckpoint()
-	return nil
+	for data := range replica.ProposalsBackFrom(log, math.MaxUint64) {
+		if worth := Appraise(data); worth != replica.Housekeeping {
+			return worth == replica.OldData
+		}
+	}
+	return false
+}
+
+func predatesBridge(judge int) bool { return judge != 0 && judge < BridgeJudge }
+
+// lastJudge returns the newest that the entries up to an index name, or 0.
+func lastJudge(log *wal.Log, index uint64) int {
+	for data := range replica.ProposalsBackFrom(log, index) {
+		if judge := judgeIn(data); judge != 0 {
+			return judge
+		}
+	}
+	return 0
+}
+
+// judgeIn returns the judge that an entry names, or 0. Entries of
+// other formats than the bridge's stand for the judge before or after its own.
+func judgeIn(data []byte) int {
+	if data[0] != bridgeEntries {
+		return BridgeJudge + cmp.Compare(data[0], bridgeEntries)
+	}
+	switch item := entry.Peek(data).(type) {
+	case *entry.Admitted:
+		return item.Judge
+	case *entry.Handover:
+		return item.Judge
+	}
+	return 0
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // earlyMessage is a story in which a's clock is fast and b's may be slow. Each reports its steps, and its frames are prompt.
@@ -73,7 +72,7 @@ func TestADisputeThatIsOpenAtAnUpgradeEndsOnlyOnEvidence(t *testing.T) {
 					t.Parallel()
 					m := newMember(t)
 					s := &earlyMessage{
-						story: newStory(t, upgrade.ThirdEntries, "{epsilon: 5ms, rules: [{name: r, processes: [a, b], "+rule+"}]}", m),
+						story: newStory(t, thirdEntries, "{epsilon: 5ms, rules: [{name: r, processes: [a, b], "+rule+"}]}", m),
 						fast:  map[string]int64{"a": int64(c.fast), "b": -int64(c.slow)}, stepped: map[string]int64{},
 						hlc: event.HLC{L: storyStart + int64(time.Hour)}, retain: retain,
 					}
@@ -83,7 +82,6 @@ func TestADisputeThatIsOpenAtAnUpgradeEndsOnlyOnEvidence(t *testing.T) {
 					sent := s.save("a")
 					s.save("b", sent)
 					s.pass(time.Minute)
-					m.checkpoint()
 					s.version = entry.Version
 					s.pass(time.Second)
 					if first, _ := m.Extent("b"); first > sent.Seq != (retain == time.Second) {

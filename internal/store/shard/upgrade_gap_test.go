@@ -1,16 +1,12 @@
 package shard
 
 import (
-	"bytes"
 	"fmt"
-	"reflect"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/store/vfs"
-	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // a is sealed, the rule is changed, and a then returns with an outage from the older rule's time.
@@ -39,12 +35,12 @@ func TestAGapFromBeforeAnUpgradeIsSearchedAgainIfTheRuleOfItsTimeWasKept(t *test
 			return v.Reason == verdict.Gap && v.From <= left+15e8 && left+15e8 < v.To
 		})
 	}
-	for _, version := range []byte{upgrade.ThirdEntries, entry.Version} {
+	for _, version := range []byte{thirdEntries, entry.Version} {
 		if got, _ := play(version); len(got) != 1 {
 			t.Errorf("from entries of version %d the violations are %q", version, got)
 		}
 	}
-	if got, doubts := play(upgrade.SecondEntries); len(got) != 0 || len(doubts) != 1 {
+	if got, doubts := play(secondEntries); len(got) != 0 || len(doubts) != 1 {
 		t.Errorf("from the second release the violations are %q, and the outage lies in the gaps %q", got, doubts)
 	}
 }
@@ -52,7 +48,7 @@ func TestAGapFromBeforeAnUpgradeIsSearchedAgainIfTheRuleOfItsTimeWasKept(t *test
 // The second version's entry has no date, and that release applied it only from after a's idle time.
 func TestAGapFromBeforeAnUpgradeIsNotSearchedUnderALaterRule(t *testing.T) {
 	const source = "{epsilon: 5ms, max_silence: 2s, rules: [{name: r, over: all, processes: [a, b], when: %s}]}"
-	s := newStory(t, upgrade.SecondEntries, fmt.Sprintf(source, "p.down"), newMember(t))
+	s := newStory(t, secondEntries, fmt.Sprintf(source, "p.down"), newMember(t))
 	s.send("a", s.now, `"state":{"down":false,"idle":false}`)
 	s.send("b", s.now, `"state":{"down":true,"idle":true}`)
 	s.beat(time.Second, "a", "b")
@@ -71,42 +67,5 @@ func TestAGapFromBeforeAnUpgradeIsNotSearchedUnderALaterRule(t *testing.T) {
 	s.beat(12*time.Second, "b")
 	if got := s.members[0].told(violated); len(got) != 0 {
 		t.Errorf("the violations are %q", got)
-	}
-}
-
-// No fix can find the older condition once its entry has expired, though the events of the gap are all still kept.
-func TestTheSecondReleaseKeepsNothingOfAReplacedCondition(t *testing.T) {
-	const retain = 30 * time.Second
-	stored := func(when string) (*member, map[string][]byte) {
-		source := "{epsilon: 5ms, max_silence: 2s, rules: [{name: r, over: all, processes: [a, b], when: %s}]}"
-		s := newStory(t, upgrade.SecondEntries, fmt.Sprintf(source, when), newMember(t))
-		beat := func(d time.Duration, processes ...string) {
-			for range d / time.Second {
-				s.beat(time.Second, processes...)
-				s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Retain: retain}) })
-			}
-		}
-		s.send("a", s.now, `"state":{"down":false,"idle":false}`)
-		s.send("b", s.now, `"state":{"down":true,"idle":true}`)
-		beat(retain, "a", "b")
-		m, gapBegins := s.members[0], s.members[0].index
-		beat(10*time.Second, "b")
-		s.rules(fmt.Sprintf(source, "p.gone"), s.now+1e6)
-		beat(7*time.Second, "b")
-		if m.checkpoint(); m.saved.Oldest <= 1 || m.saved.Oldest > gapBegins {
-			t.Fatalf("the log is kept from entry %d, and the gap begins at %d", m.saved.Oldest, gapBegins)
-		}
-		files := map[string][]byte{}
-		for _, name := range m.disk.Names() {
-			var err error
-			files[name], err = vfs.ReadFile(m.disk, name)
-			m.must(err)
-		}
-		return m, files
-	}
-	down, downFiles := stored("p.down")
-	idle, idleFiles := stored("p.idle")
-	if !bytes.Equal(down.saved.State, idle.saved.State) || !reflect.DeepEqual(downFiles, idleFiles) || !reflect.DeepEqual(down.log.entries, idle.log.entries) {
-		t.Error("the two conditions leave different data, so the older one may be recovered")
 	}
 }

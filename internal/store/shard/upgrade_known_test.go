@@ -8,7 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/upgrade"
+	"github.com/skewmon/skewmon/internal/testbed/released"
 )
 
 func TestSkewThatTheThirdReleaseCalledClearIsCorrected(t *testing.T) {
@@ -28,8 +28,39 @@ func TestSkewThatTheThirdReleaseCalledClearIsCorrected(t *testing.T) {
 		s.beat(2*time.Second, "a", "b")
 		return len(m.told(func(v *verdict.Verdict) bool { return v.Reason == verdict.Skew }))
 	}
-	if got, want := doubts(upgrade.ThirdEntries), doubts(entry.Version); got < want {
+	if got, want := doubts(thirdEntries), doubts(entry.Version); got < want {
 		bug.Shows("an upgraded shard has %d of the %d spans of skew", got, want)
+	}
+}
+
+// The fourth release reports a violation, which ends in b's silence. b returns after the upgrade.
+func TestAWitnessWhoseVerdictHasExpiredIsNotReportedAgainAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "upgrade-repeats-witness")
+	repeats := func(retain time.Duration) []string {
+		m := newMember(t)
+		m.onFourth = true
+		s := newStory(t, bridgeEntries, "{epsilon: 5ms, rules: [{name: r, over: all, processes: [a, b], at_least: 2, when: p.on}]}", m)
+		s.send("a", s.now, `"state":{"on":true}`)
+		s.send("b", s.now, `"state":{"on":true}`)
+		for range 20 {
+			s.beat(time.Second, "a", "b")
+			m.take(nil)
+			s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Retain: retain}) })
+		}
+		left := s.now
+		s.beat(8*time.Second, "a")
+		m.crossBridge(m.replayOn(released.Fourth, replay{}))
+		s.version = entry.Version
+		s.send("b", left+1e9, `"state":{"on":false}`)
+		s.beat(8*time.Second, "a", "b")
+		return m.told(func(v *verdict.Verdict) bool { return violated(v) && v.Rule != "r" && !v.Extends() })
+	}
+	if again := repeats(0); len(again) > 0 {
+		t.Fatalf("even with its verdict kept, it is repeated as %q", again)
+	}
+	if again := repeats(2 * time.Second); len(again) > 0 {
+		bug.Shows("it is repeated as %q", again)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 // The second release could overlook an `all` rule's search at a change, and leave it running.
@@ -26,7 +25,7 @@ func TestAnUpgradeEndsASearchThatOutlivedItsRule(t *testing.T) {
 		"unchanged": {source("r", listed, "p.down"), 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStory(t, upgrade.SecondEntries, source("r", listed, "p.down"), newMember(t))
+			s := newStory(t, secondEntries, source("r", listed, "p.down"), newMember(t))
 			report := func(down bool, processes ...string) {
 				for _, process := range processes {
 					s.send(process, s.now, fmt.Sprintf(`"state":{"down":%v,"busy":false}`, down))

@@ -8,7 +8,6 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/upgrade"
 )
 
 const bothOn = "{epsilon: 5ms, topology: %s, rules: [{name: r, over: neighbours, when: a.on && b.on}]}"
@@ -25,7 +24,7 @@ func clashUnder(t *testing.T, version byte) (*story, *member) {
 
 func TestAViolationThatHasOutlivedItsVerdictCountsAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
-	s, m := clashUnder(t, upgrade.ThirdEntries)
+	s, m := clashUnder(t, thirdEntries)
 	for range 20 {
 		s.beat(time.Second, "a", "b", "c")
 		s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Retain: 2 * time.Second}) })
@@ -40,7 +39,7 @@ func TestAViolationThatHasOutlivedItsVerdictCountsAfterAnUpgrade(t *testing.T) {
 
 func TestAViolationThatTheFirstReleaseEndedByAChangeOfRulesKeepsItsLength(t *testing.T) {
 	t.Parallel()
-	s, m := clashUnder(t, upgrade.FirstEntries)
+	s, m := clashUnder(t, firstEntries)
 	s.beat(5*time.Second, "a", "b", "c")
 	s.rules(fmt.Sprintf(bothOn, "[[b, c]]"), s.now+1)
 	s.beat(3*time.Second, "a", "b", "c")
@@ -54,7 +53,7 @@ func TestAViolationThatTheFirstReleaseEndedByAChangeOfRulesKeepsItsLength(t *tes
 func TestAnUpgradeDoesNotBringBackATimeThatWasSetRight(t *testing.T) {
 	t.Parallel()
 	m := newMember(t)
-	s := newStory(t, upgrade.ThirdEntries, fmt.Sprintf(bothOn, "[[a, b]]"), m)
+	s := newStory(t, thirdEntries, fmt.Sprintf(bothOn, "[[a, b]]"), m)
 	runJob := func(name string, at int64) {
 		var encoder event.Encoder
 		encoder.Add(&event.Event{Stream: event.Stream{Process: name, Incarnation: 1}, Seq: 1, Time: at, Last: true})

@@ -2,16 +2,16 @@ package shard
 
 import (
 	"archive/zip"
-	"bytes"
 	"errors"
 	"io/fs"
 	"math"
 	"path"
-	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
-	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 	"github.com/skewmon/skewmon/internal/store/wal"
 )
@@ -43,43 +43,79 @@ func releasedEntries(t *testing.T, name string) (entries [][]byte) {
 	return entries
 }
 
-func TestRestartsDuringAnUpgradeChangeNothing(t *testing.T) {
-	for _, name := range []string{"first/one-shard", "first/expiring", "second/one-shard", "second/expiring", "third/one-shard", "third/expiring"} {
-		steady, restarted := newMember(t), newMember(t)
-		for i, data := range releasedEntries(t, name) {
-			steady.take(data)
-			if restarted.take(data); i%37 == 0 {
-				restarted.checkpoint()
-			} else if i%23 == 0 {
-				restarted.restart()
-			}
+// judgedBy returns an entry for each word: "old", a judge's tick such as "4", a handover such as ">5", or "-" for any other.
+func judgedBy(words string) (entries [][]byte) {
+	for word := range strings.FieldsSeq(words) {
+		var b entry.Builder
+		b.Start(entry.ID{})
+		switch judge, _ := strconv.Atoi(strings.TrimPrefix(word, ">")); {
+		case word[0] == '>':
+			b.Handover(entry.Handover{Judge: judge})
+		case judge != 0:
+			b.Admitted(entry.Admitted{Judge: judge})
 		}
-		_, err := steady.Verdicts().NewReader(0, nil, nil).Read(nil)
-		if !steady.Upgrading() || steady.Rules().Set != nil || !errors.Is(err, verdictlog.ErrClosed) {
-			t.Errorf("%s: before the handover, a read of verdicts gives %v, and the rules are at version %d", name, err, steady.Rules().Version)
+		data := b.Bytes()
+		data[0] = bridgeEntries
+		if word == "old" {
+			data[0] = thirdEntries
 		}
-		for _, m := range []*member{steady, restarted} {
-			m.propose(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: round}) })
-			m.restart()
+		entries = append(entries, data)
+	}
+	return entries
+}
+
+func TestWhichFoldersNeedTheBridge(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		// The checkpoint has the state's format, or 0 if there is none, and lies between the two runs of entries.
+		before            string
+		state             byte
+		after             string
+		needs, replayable bool
+	}{
+		"empty":                                  {replayable: true},
+		"the bridge's own, with no checkpoint":   {after: "- 5", replayable: true},
+		"the bridge's own":                       {"- 5", 9, "- 5", false, true},
+		"the third release's, with none":         {after: "old old", needs: true},
+		"the third release's":                    {"old", 7, "old", true, false},
+		"converted, but not yet saved":           {"old", 7, "old - 5", true, false},
+		"converted":                              {"old -", 9, "5", false, false},
+		"the fourth release's":                   {"- 4", 8, "4", true, false},
+		"saved before its first tick":            {"-", 9, "- 4", true, false},
+		"saved at its split":                     {"4 -", 9, "", true, false},
+		"and handed over since":                  {"4 -", 9, ">5 5", true, false},
+		"saved at the handover":                  {"4 >5", 9, "", false, false},
+		"and handed over twice":                  {"4 >5", 9, ">5 5", false, false},
+		"about to be handed on":                  {"4 >5", 9, ">6", false, false},
+		"left behind by peers that have gone on": {"4", 8, "4 >5 5 >6 6 -", false, false},
+	} {
+		m := newMember(t)
+		log, err := wal.Open(m.disk, "log", wal.Options{SegmentBytes: 1 << 20})
+		m.must(err)
+		for i, data := range judgedBy(c.before + " " + c.after) {
+			m.must(log.Append([]wal.Entry{{Index: uint64(i + 1), Term: 1, Data: data}}))
 		}
-		if _, last := steady.Verdicts().Bounds(); last < 1000 || steady.Upgrading() || steady.Rules().Version != 2 {
-			t.Errorf("%s: after the handover there are %d verdicts, and the rules are at version %d", name, last, steady.Rules().Version)
+		stored := replica.Stored{Log: log}
+		if c.state != 0 {
+			stored.Checkpoint = replica.Checkpoint{Index: uint64(len(judgedBy(c.before))), State: []byte{c.state}}
 		}
-		if !bytes.Equal(steady.saved.State, restarted.saved.State) || steady.saved.State[0] != stateVersion {
-			t.Errorf("%s: the handover left different checkpoints, or old ones", name)
+		if needs, replayable := NeedsBridge(stored), Replayable(log); needs != c.needs || replayable != c.replayable {
+			t.Errorf("%s: it needs the bridge: %v, and can be replayed: %v", name, needs, replayable)
 		}
+		stored.Close()
 	}
 }
 
-// The test of old archives shows little unless the judges differ on them.
-func TestThePresentJudgeWouldMoveTheSecondReleasesCursors(t *testing.T) {
-	frozen, present := newMember(t), newMember(t)
-	for _, data := range releasedEntries(t, "second/one-shard") {
-		frozen.take(data)
-		present.take(slices.Concat([]byte{entry.Version}, data[1:]))
+func TestAMachineRefusesWhatOnlyTheBridgeCanTake(t *testing.T) {
+	t.Parallel()
+	for _, data := range judgedBy("old 4") {
+		if err := newMember(t).Apply(1, data); !errors.Is(err, replica.ErrTooOld) {
+			t.Errorf("the entry %x gives %v", data, err)
+		}
 	}
-	frozen.propose(func(*entry.Builder) {})
-	if slices.Equal(frozen.told(anyVerdict), present.told(anyVerdict)) {
-		t.Error("both judges give the same verdicts")
+	m := newMember(t)
+	m.Close()
+	if err := m.Open(m.store, replica.Checkpoint{Index: 1, State: []byte{bridgeState - 1}}); !errors.Is(err, replica.ErrTooOld) {
+		t.Errorf("the fourth release's checkpoint gives %v", err)
 	}
 }

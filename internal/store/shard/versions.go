@@ -30,9 +30,6 @@ type Rules struct {
 	Since int64
 	// Earlier holds the versions before, oldest first.
 	Earlier []Past
-
-	// dateReached is set only by readCalendar.
-	dateReached int64
 }
 
 // Past is an earlier version of the rules, without its placement.

@@ -1,9 +1,8 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
-	"io"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -33,19 +32,12 @@ func fullPage(n *Node) string {
 // isSound reports whether the node has the file, with every record intact.
 func isSound(n *Node, page string) bool {
 	data, err := vfs.ReadFile(n.Disk, page)
-	sound, _ := new(ledgerMachine).Sound(page, bytes.NewReader(data))
-	return sound && err == nil && len(data) == pageRecords*recordBytes
-}
-
-// Sound implements replica.Auditor.
-func (*ledgerMachine) Sound(_ string, contents io.Reader) (bool, error) {
-	data, err := io.ReadAll(contents)
 	for record := range slices.Chunk(data, recordBytes) {
 		if _, ok := vfs.Unseal(record); !ok {
-			return false, err
+			return false
 		}
 	}
-	return true, err
+	return err == nil && len(data) == pageRecords*recordBytes
 }
 
 func (p play) wantsKept(n *Node, names ...string) {
@@ -159,18 +151,38 @@ func TestMembersThatAreDamagedInDifferentFilesRepairEachOther(t *testing.T) {
 	})
 }
 
-// dropSums leaves a node's checkpoint as an earlier release saved it, with no checksums of its files.
-func (p play) dropSums(n *Node) {
+// condemn leaves a node's checkpoint as the bridge does if it finds a file damaged that had no checksum. It gives that a wrong one, and a parity only to the others.
+func (p play) condemn(n *Node, page string) {
 	data, err := vfs.ReadSealed(n.Disk, "data/checkpoint")
 	r := varint.NewReader(data)
 	for range 4 {
 		r.Uint()
 	}
-	for range r.Count() {
-		_, _ = r.Text(), r.Int()
+	names := make([]string, r.Count())
+	for i := range names {
+		names[i], _ = r.Text(), r.Int()
 	}
 	r.Bytes()
-	if err = errors.Join(err, r.Err(), vfs.WriteFile(n.Disk, "data/checkpoint", vfs.Seal(data[:len(data)-r.Len()]))); err != nil {
+	out := slices.Clone(data[:len(data)-r.Len()])
+	for _, name := range names {
+		sum := r.Uint()
+		if name == path.Base(page) {
+			content, _ := vfs.ReadFile(n.Disk, page)
+			sum = uint64(^varint.Sum(0, content))
+		}
+		out = varint.AppendUints(out, sum)
+	}
+	for _, name := range names {
+		r.Text()
+		var parity replica.Parity
+		if name != path.Base(page) {
+			content, _ := vfs.ReadFile(n.Disk, "data/machine/"+name)
+			parity.Add(0, content)
+		}
+		out = varint.AppendBytes(out, string(parity))
+	}
+	out = append(out, data[len(data)-r.Len():]...)
+	if err = errors.Join(err, r.Err(), vfs.WriteFile(n.Disk, "data/checkpoint", vfs.Seal(out))); err != nil {
 		p.Failf("%v", err)
 	}
 }
@@ -178,7 +190,7 @@ func (p play) dropSums(n *Node) {
 func TestMembersThatStartWithDifferentBadFilesRepairEachOther(t *testing.T) {
 	for name, harm := range map[string]func(play, *Node, string){
 		"deleted":           func(_ play, n *Node, page string) { _ = n.Disk.Remove(page) },
-		"before an upgrade": func(p play, n *Node, page string) { n.Disk.FlipBit(page, 30); p.dropSums(n) },
+		"before an upgrade": func(p play, n *Node, page string) { n.Disk.FlipBit(page, 30); p.condemn(n, page) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(p play) {

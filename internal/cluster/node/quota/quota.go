@@ -93,11 +93,6 @@ func (d Disk) Report() Report {
 // Takes reports whether so many more bytes leave the reserve free.
 func (d Disk) Takes(bytes uint64) bool { return d.Total == 0 || bytes <= d.lessReserve(d.Free) }
 
-// Spares reports whether so many bytes of other files, which are on the volume, leave history room to reach its budget, or are too few to matter.
-func (d Disk) Spares(f Flags, bytes uint64) bool {
-	return d.Total == 0 || bytes <= Ballast(d.Total) || f.Disk != 0 && f.Disk <= d.Advice()
-}
-
 // Holds reports whether the volume is large enough for all of the history, with a tenth to spare before any expires.
 func (d Disk) Holds() bool { return shard.BudgetFor(d.Stored()) < usable(d.Report().Size) }
 

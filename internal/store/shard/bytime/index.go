@@ -135,15 +135,6 @@ func (x *Index) inTiers(p *predicate, of past.Period, count func(*rows)) {
 
 // Open starts from what Checkpoint wrote, or, if r is empty, from nothing. The totals need a spool to themselves.
 func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) *Index {
-	return open(log, verdicts, totals, r, readPeriods)
-}
-
-// OpenUnmerged is Open for a checkpoint of the fourth release, whose predicates lack their most.
-func OpenUnmerged(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) *Index {
-	return open(log, verdicts, totals, r, func(*varint.Reader) periods { return nil })
-}
-
-func open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader, readMost func(*varint.Reader) periods) *Index {
 	x := &Index{log: log, spool: verdicts, byKey: map[string]*predicate{}}
 	x.runs, x.open, x.verdicts = readTree(r), node{Period: readPeriod(r), Run: Run{r.Uint(), r.Uint()}}, int(r.Uint())
 	x.long, x.repeats, x.forgotten = readListing(r), readListing(r), readPeriod(r)
@@ -152,7 +143,7 @@ func open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader, 
 		p := x.enter(r.Text())
 		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
 		p.coverage, p.spans, p.pair = readCoverage(r), readSpans(r), readPairMemory(r)
-		p.most = readMost(r)
+		p.most = readPeriods(r)
 		for tier := range tiers {
 			p.rows[tier].read(r, 0)
 			x.totals[tier].unwritten += len(p.rows[tier].list)

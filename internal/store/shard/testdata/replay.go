@@ -1,0 +1,85 @@
+// Command replay applies entries with the machine of the release in which it is built. See bridge_test.go.
+package main
+
+import (
+	"encoding/gob"
+	"log"
+	"os"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/replica"
+	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/vfs"
+)
+
+type replay struct {
+	Saved   replica.Checkpoint
+	Files   map[string][]byte
+	Entries map[uint64][]byte
+	Last    uint64
+	Child   bool
+}
+
+func (r *replay) ReadAt(p []byte, index uint64, off int) error {
+	copy(p, r.Entries[index][off:])
+	return nil
+}
+
+func (r *replay) share(_ *rules.Set, placement []byte) shard.Share {
+	switch {
+	case !r.Child:
+		return shard.Share{}
+	case len(placement) == 0:
+		return shard.Share{Shards: 1}
+	}
+	return shard.Share{Shard: 1, Shards: 2, Copied: func(string) bool { return false }}
+}
+
+func must(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// batch returns an entry that saves the verdicts after an ordinal, and the last of them.
+func batch(m *shard.Machine, after uint64) ([]byte, uint64) {
+	_, last := m.Verdicts().Bounds()
+	var b entry.Builder
+	b.Start(entry.ID{})
+	if last > after {
+		verdicts, err := m.Batch(after, last, 1<<20)
+		must(err)
+		b.Verdicts(verdicts)
+	}
+	return b.Bytes(), last
+}
+
+func main() {
+	var r replay
+	must(gob.NewDecoder(os.Stdin).Decode(&r))
+	disk := vfs.NewMem(1)
+	for name, content := range r.Files {
+		must(vfs.WriteFile(disk, "d/"+name, content))
+	}
+	m := shard.New(shard.Config{Share: r.share})
+	must(m.Open(replica.Store{FS: disk, Dir: "d", Log: &r}, r.Saved))
+	var batched uint64
+	for index := r.Saved.Index + 1; index <= r.Last; index++ {
+		if len(r.Entries[index]) == 0 {
+			r.Entries[index], batched = batch(m, batched)
+		}
+		must(m.Apply(index, r.Entries[index]))
+		must(m.Flush())
+	}
+	saved, err := m.Checkpoint()
+	must(err)
+	saved.Index = r.Last
+	result := replay{Saved: saved, Files: map[string][]byte{}}
+	for _, f := range saved.Files {
+		content, err := vfs.ReadFile(disk, "d/"+f.Name)
+		must(err)
+		result.Files[f.Name] = content[:f.Size]
+	}
+	must(gob.NewEncoder(os.Stdout).Encode(result))
+}
