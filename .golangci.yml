@@ -31,9 +31,6 @@ linters:
       require-explanation: true
       require-specific: true
   exclusions:
-    paths:
-      # The frozen copies of earlier releases.
-      - internal/upgrade/(first|second|third|format)/
     presets:
       # Errors from Close, Flush, Remove and printing.
       - std-error-handling
