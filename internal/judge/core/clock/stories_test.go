@@ -154,13 +154,12 @@ func TestTrueOffsetsAreTrustedAgainOnceTheEarlySenderIsHeardInTime(t *testing.T)
 			s.receive(later, "b", 2001, 0)
 		}
 		s.both(11_000)
-		s.Verdicts = nil
 		s.send("a", 11_500, 2)
 		s.both(11_900)
 		if heardAgain {
-			s.end("r ab clear 11000-11500", "r ab proven 11500")
+			s.end("r ab uncertain skew 0-11000", "r ab clear 11000-11500", "r ab proven 11500")
 		} else {
-			s.end("r ab uncertain skew 11000-11500", "r ab possible 11500")
+			s.end("r ab uncertain skew 0-11500", "r ab possible 11500")
 		}
 	}
 }
