@@ -194,7 +194,8 @@ func (g *lasting[W]) measure(t *Turn, c Court[W], reached int64) {
 	for i := range g.tips {
 		k := &g.tips[i]
 		k.measure(t, c, g.reached)
-		if k.grows || g.reached <= k.end+t.Reach {
+		// Clocks that are yet to come may have wider bounds, so that only test 2 parts a witness from it.
+		if k.grows || g.reached <= k.end+max(t.Reach, 2*t.Judge.Epsilon) {
 			kept = append(kept, *k)
 		} else {
 			g.retire(t, c, k)
