@@ -44,9 +44,9 @@ func (d draw) measurement(kind int, now int64) (m event.Measurement) {
 		return event.Measurement{Arrived: now + d.size()/2}
 	}
 	m = event.Measurement{N: 2 + d.IntN(2), Arrived: now, Slewing: d.chance(3), Estimated: d.chance(80)}
-	at := d.signed() / 2
+	at, first := d.signed()/2, 1+d.IntN(3)
 	for i := range m.N {
-		m.Bounds[i] = event.Bound{Ref: uint64(1 + i), Range: d.around(at)}
+		m.Bounds[i] = event.Bound{Ref: uint64(first + i), Range: d.around(at)}
 	}
 	if d.chance(5) {
 		m.Bounds[0].Ref = event.CarriedRef
