@@ -105,11 +105,10 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
 	r.view(w, from, to)
 	p.reach = w.reach
-	if !clock.Confirmed(&w.hull, &w.hull, w.Trial.Epsilon) {
-		p.declared = to
-	}
 	if clock.Reported(&w.hull, &w.hull, w.Trial.Epsilon) {
 		p.reported = to
+	} else if !clock.Confirmed(&w.hull, &w.hull, w.Trial.Epsilon) {
+		p.declared = to
 	}
 	findings := r.appendNames(w.findings[:0], p, from, to)
 	findings = r.findDoubts(w, findings, p, from, to)
