@@ -64,6 +64,9 @@ func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
 	if v.Folded {
 		b = append(b, `,"folded":true`...)
 	}
+	if v.Late() {
+		b = append(b, `,"late":true`...)
+	}
 	if v.Ended {
 		b = append(b, `,"ended":true`...)
 	}
@@ -176,6 +179,8 @@ func (p *parser) verdictField(key []byte, v *verdict.Verdict) {
 		}
 	case "folded":
 		v.Folded = p.bool()
+	case "late":
+		p.bool() // It follows from the rule's name.
 	case "ended":
 		v.Ended = p.bool()
 	case "intervals":
