@@ -150,6 +150,15 @@ func (c *Codec) String(s *string) {
 	}
 }
 
+// Blob visits some bytes. Those that it reads are part of its input.
+func (c *Codec) Blob(b *[]byte) {
+	if n := c.Len(len(*b)); c.reading {
+		*b = c.in.Take(uint64(n))
+	} else {
+		c.b = append(c.b, *b...)
+	}
+}
+
 // Slice visits each item of a slice.
 func Slice[T any](c *Codec, s *[]T, visit func(*T)) {
 	if n := c.Len(len(*s)); c.reading {

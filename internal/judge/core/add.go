@@ -59,7 +59,7 @@ func (j *Judge) addChunk(w *worker, chunk int32, frames []event.Frame, refusals 
 // noteMoves lists the return and the leaving that a frame has brought.
 func (w *worker) noteMoves(id int32, p *process) {
 	if p.left < column.Dusk {
-		p.left = column.Dusk
+		p.away, p.left = append(p.away, event.Range{Lo: p.left, Hi: max(p.left, p.track.Resumed())}), column.Dusk
 		w.moves = append(w.moves, move{id, p.track.Resumed(), true})
 	}
 	if p.track.Ended() {

@@ -4,15 +4,24 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 type process struct {
+	// track is nil if the process is forgotten.
 	track *column.Track
 	seats []seat
 	// left is the label at which it left the groups that name it by a pattern, or Dusk.
+	// away has its earlier absences, for as long as a new rule may begin before their ends.
 	left int64
+	away []event.Range
+	// sealedTo is the end of the newest gap that Seal or Leave has made, and final the watermark at the end of a trace.
+	sealedTo, final int64
 	// first and last are its frames among those being added.
 	first, last int32
 }
@@ -42,35 +51,91 @@ type ending struct {
 	due   time.Duration
 }
 
-// idOf returns a process's index, and seats a new one in its rules.
+// idOf returns a process's index, and seats a new one in its groups.
 func (j *Judge) idOf(name string) int32 {
 	id, known := j.ids[name]
 	if known {
 		return id
 	}
-	var in []int
-	for i, r := range j.rules {
-		if r.inGraph[name] || r.Includes(name) && r.inGraph == nil {
-			in = append(in, i)
+	if last := len(j.forgotten) - 1; last >= 0 {
+		id, j.forgotten = j.forgotten[last], j.forgotten[:last]
+	} else {
+		id, j.processes, j.watermarks = int32(len(j.processes)), append(j.processes, process{}), append(j.watermarks, column.Dawn)
+	}
+	j.ids[name], j.processes[id] = id, j.newProcess(name)
+	for _, r := range j.rules {
+		if inGroup(r.Rule, name) {
+			j.seat(id, r, r.begins)
 		}
-	}
-	id = int32(len(j.processes))
-	p := process{track: j.store.NewTrack(name, in), left: column.Dusk}
-	for slot, i := range in {
-		p.seats = append(p.seats, seat{j.rules[i], released, int32(slot)})
-	}
-	j.ids[name], j.processes, j.watermarks = id, append(j.processes, p), append(j.watermarks, column.Dawn)
-	for i := 0; !j.restoring && i < len(p.seats); i++ {
-		j.admit(id, &p.seats[i], column.Dawn)
 	}
 	return id
 }
 
-// admit gives a process a seat, from a label on.
-func (j *Judge) admit(id int32, s *seat, since int64) {
-	s.member = s.rule.kernel.Admit(id, j.processes[id].track, int(s.slot)).Member
-	s.rule.Members[s.member].Since = since
-	s.rule.Behind.Add(s.member)
+func (j *Judge) newProcess(name string) process {
+	return process{track: j.store.NewTrack(name, nil), left: column.Dusk, sealedTo: column.Dawn, final: column.Dusk}
+}
+
+// seat makes a process a member of a rule, from a label on.
+func (j *Judge) seat(id int32, r *rule, since int64) *seat {
+	p := &j.processes[id]
+	p.seats = append(p.seats, seat{r, released, int32(p.track.Classify(r.Index, j.workers[0].Reader))})
+	s, leaves := &p.seats[len(p.seats)-1], r.byPattern(p.track.Name)
+	// What ended just before may still overlap what begins.
+	recent := since - clock.MostReach(int64(r.version.set.Epsilon))
+	if leaves && p.left < recent {
+		return s
+	}
+	member := j.admit(id, s, since)
+	for _, away := range p.away {
+		if leaves && away.Hi > since {
+			member.Away = append(member.Away, kernel.Absence{Lo: away.Lo, Hi: away.Hi})
+		}
+	}
+	if leaves && p.left < column.Dusk {
+		member.Leave(p.left, false)
+	}
+	return s
+}
+
+// admit gives a process a place in a rule's roster, from a label on.
+func (j *Judge) admit(id int32, s *seat, since int64) *kernel.Member {
+	p, r := &j.processes[id], s.rule
+	s.member = r.kernel.Admit(id, p.track, int(s.slot)).Member
+	r.Members[s.member].Since = max(since, r.begins)
+	r.Marks[s.member].Limit = min(r.Until, p.final)
+	r.Behind.Add(s.member)
+	if r.follows && r.Over != rules.All {
+		r.Held.Add(s.member)
+	}
+	return &r.Members[s.member]
+}
+
+// unseat has a process forget a rule.
+func (p *process) unseat(r *rule) {
+	if s := p.seatIn(r); s != nil {
+		p.track.Unclassify(int(s.slot))
+		p.seats = slices.DeleteFunc(p.seats, func(s seat) bool { return s.rule == r })
+	}
+}
+
+// takeReleased notes the seats that a rule's kernel has freed. Only a pattern's member can have its own back.
+func (j *Judge) takeReleased(r *rule) {
+	for _, id := range r.Released {
+		p := &j.processes[id]
+		p.seatIn(r).member = released
+		if !r.byPattern(p.track.Name) {
+			p.unseat(r)
+		}
+	}
+	r.Released = r.Released[:0]
+}
+
+func (p *process) limitMarks() {
+	for _, s := range p.seats {
+		if s.member != released {
+			s.rule.Marks[s.member].Limit = min(p.final, s.rule.Until)
+		}
+	}
 }
 
 func (p *process) seatIn(r *rule) *seat {
@@ -83,6 +148,7 @@ func (p *process) seatIn(r *rule) *seat {
 
 // moved tells a process's rules that its watermark may have risen.
 func (j *Judge) moved(id int32) {
+	j.newest = max(j.newest, j.watermarks[id])
 	for _, s := range j.processes[id].seats {
 		if s.member != released {
 			s.rule.Behind.Add(s.member)
@@ -101,7 +167,7 @@ func (j *Judge) apply(m move) {
 			j.admit(m.process, s, m.label)
 		case s.member == released:
 		case m.returns:
-			s.rule.Members[s.member].Return(m.label, false)
+			s.rule.Members[s.member].Return(m.label)
 		default:
 			s.rule.Members[s.member].Leave(m.label, false)
 		}
@@ -122,7 +188,7 @@ func (j *Judge) passEnds() {
 	for ; len(j.ended) > 0 && j.ended[0].due <= j.now; j.ended = j.ended[1:] {
 		e := j.ended[0]
 		if j.watermarks[e.process] == e.label && j.processes[e.process].track.Ended() {
-			j.seal(e.process, e.label+4*int64(j.config.Rules.Epsilon))
+			j.seal(e.process, e.label+4*int64(j.current.set.Epsilon))
 		}
 	}
 }
@@ -131,6 +197,7 @@ func (j *Judge) passEnds() {
 func (j *Judge) Seal(name string, until int64) {
 	if id, known := j.ids[name]; known {
 		j.seal(id, until)
+		j.processes[id].sealedTo = j.watermarks[id]
 	}
 }
 
@@ -147,10 +214,22 @@ func (j *Judge) Leave(name string, until int64) {
 	if !known || j.watermarks[id] == column.Dawn {
 		return
 	}
-	j.seal(id, until)
+	j.Seal(name, until)
 	if p := &j.processes[id]; p.left == column.Dusk {
 		p.left = j.watermarks[id]
 		j.apply(move{id, p.left, false})
 		j.noteEnd(id)
 	}
+}
+
+// Suspect gives an incarnation's clock the doubt that it had before its first frame here, as in an export or at a handover.
+func (j *Judge) Suspect(stream event.Stream, doubt *event.Doubt) {
+	j.processes[j.idOf(stream.Process)].track.Suspect(stream.Incarnation, doubt)
+}
+
+// Contest says that two processes held a name for some time. What is not yet judged of that time is never `clear`.
+func (j *Judge) Contest(name string, from, to int64) {
+	id := j.idOf(name)
+	j.processes[id].track.Contest(from, to)
+	j.moved(id)
 }

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"slices"
+	"time"
+
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/counts"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
@@ -11,48 +14,70 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// rule is one version of one rule.
+// rule is a kernel, and what the judge keeps beside it. It lasts through the versions of the rules that leave its condition as it is.
 type rule struct {
 	*kernel.Roster
 	kernel kernel.Kernel
+	// version is that of its newest definition, and begins the label from which it judges, or Dawn.
+	version *version
+	begins  int64
 	// listed has the names that it gives, if it has patterns too.
 	listed map[string]bool
-	// inGraph has the processes of its topology.
-	inGraph map[string]bool
+	// seating is set until all its members have their seats.
+	seating *seating
+	// next is the version at which it ends, if there is one. It has been ending since endedAt.
+	next    *version
+	endedAt time.Duration
+	// follows says that it began while another of its name was kept. continues, if set, is the version before, which differed only in its group.
+	follows   bool
+	continues *version
+	handover
+	budget budget
+	storm  storm
 }
 
-func newRule(env *kernel.Env, index int) *rule {
-	base := kernel.Roster{Rule: env.Rules.Rules[index].Compiled(), Env: env, Index: index}
+// newRule returns one with no members. They need a kernel's Admit.
+func (j *Judge) newRule(v *version, name string) *rule {
+	compiled := v.rule(name).Compiled()
+	env := &kernel.Env{Host: host{j}, Rules: v.set, LargeGroup: j.config.LargeGroup, Shard: j.config.Shard, EmitGroup: j.config.EmitGroup}
+	j.shareOwnership(env, name)
+	base := kernel.Roster{Rule: compiled, Env: env, Index: j.store.AddRule(compiled), Hold: column.Dusk, Front: column.Dusk, Pace: kernel.Slice}
+	r := &rule{begins: column.Dawn, budget: newBudget(compiled)}
 	base.Terms = termsOf(&base)
-	r := &rule{}
+	base.GoesOn, base.WentOn = r.goesOn, r.wentOn
 	if base.Over == rules.All {
 		r.kernel = counts.New(base)
 	} else {
 		r.kernel = pairs.New(base)
 	}
 	r.Roster = r.kernel.Base()
+	r.define(v)
+	return r
+}
+
+// define has the rule go by a version, in which its condition must be the same.
+func (r *rule) define(v *version) {
+	if r.version != nil {
+		r.Rule = v.rule(r.Name).Compiled()
+	}
+	r.version, r.Env.Rules, r.MaxSilence, r.listed = v, v.set, v.set.MaxSilence, nil
 	if len(r.Patterns) > 0 {
-		r.listed = map[string]bool{}
+		r.listed = make(map[string]bool, len(r.Processes))
 		for _, name := range r.Processes {
 			r.listed[name] = true
 		}
 	}
-	if r.Over == rules.Neighbours {
-		r.inGraph = map[string]bool{}
-		for _, e := range env.Rules.GraphOf(r.Rule).Edges {
-			r.inGraph[e[0]], r.inGraph[e[1]] = true, true
-		}
-	}
-	return r
 }
 
 // byPattern reports whether one of its members can leave.
 func (r *rule) byPattern(name string) bool { return r.listed != nil && !r.listed[name] }
 
+// inGroup reports whether a process is a member, unless the rule has a topology.
+func inGroup(r *rules.Rule, name string) bool { return r.Over != rules.Neighbours && r.Includes(name) }
+
 func termsOf(r *kernel.Roster) timeline.Terms {
 	set, index := r.Env.Rules, r.Index
-	t := timeline.Terms{MaxSilence: set.MaxSilence, Since: column.Dawn, Until: column.Dusk, GoesOn: func(*verdict.Predicate) bool { return true }}
-	t.Stretches, t.Length, t.Drift = r.Lasts, int64(r.For), int64(set.DriftIn(r.For))
+	t := timeline.Terms{Since: column.Dawn, Until: column.Dusk, Stretches: r.Lasts, Length: int64(r.For), Drift: int64(set.DriftIn(r.For))}
 	switch {
 	case r.Counts():
 		t.Form = timeline.Count
@@ -70,4 +95,44 @@ func termsOf(r *kernel.Roster) timeline.Terms {
 		t.Serves = func(_ *column.Reader, state, cited event.State) bool { return alike(state, cited) }
 	}
 	return t
+}
+
+// goesOn reports whether the next version may have one of its predicates. One of a single process stands for that member's pairs.
+func (r *rule) goesOn(p *verdict.Predicate) bool {
+	if r.next == nil {
+		return true
+	}
+	next := r.next.rule(r.Name)
+	switch {
+	case next == nil || next.Over != r.Over:
+		return false
+	case r.Over == rules.Neighbours:
+		// Otherwise all its predicates end, and those that remain begin again.
+		return r.keepsEdges
+	}
+	return mayHave(next, p)
+}
+
+// mayHave reports whether a rule over a group allows a predicate's members, and those alone.
+func mayHave(r *rules.Rule, p *verdict.Predicate) bool {
+	switch {
+	case slices.ContainsFunc(p.Processes, func(name string) bool { return !inGroup(r, name) }):
+		return false
+	case r.Over == rules.All:
+		return hasAll(p.Processes, r.Processes)
+	}
+	return len(p.Processes) == 1 || r.Groups.Pairs(p.Processes[0], p.Processes[1])
+}
+
+// wentOn reports whether the version before had one of its predicates just as it is.
+func (r *rule) wentOn(p *verdict.Predicate) bool {
+	return r.continues != nil && mayHave(r.continues.rule(r.Name), p)
+}
+
+func hasAll(names, wanted []string) bool {
+	has := make(map[string]bool, len(names))
+	for _, name := range names {
+		has[name] = true
+	}
+	return !slices.ContainsFunc(wanted, func(name string) bool { return !has[name] })
 }

@@ -281,7 +281,7 @@ func (a *audit) widening() int64 {
 	for _, e := range a.Events {
 		widest = max(widest, e.Measured.Bounds[0].Width())
 	}
-	return Epsilon + widest
+	return max(Epsilon, a.epsilon) + widest
 }
 
 // checkMembers requires that a verdict cites different members of its own, in their order.

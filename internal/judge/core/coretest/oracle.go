@@ -152,11 +152,16 @@ func (d Delivery) Frames(x *oracle.Execution) (frames []event.Frame) {
 
 // Judge returns the verdicts of an execution.
 func (d Delivery) Judge(t *testing.T, x *oracle.Execution) []verdict.Verdict {
-	source := x.Rules()
-	if d.Count != nil {
-		source = d.Count.RulesOf(x, x.Eras[0])
+	rulesOf := func(era oracle.Era) string {
+		if d.Count != nil {
+			return string(d.Lasting.Rewrite(d.Count.RulesOf(x, era)))
+		}
+		return string(d.Lasting.Rewrite(x.RulesOf(era)))
 	}
-	r := NewRig(t, string(d.Lasting.Rewrite(source)), d.Config)
+	r := NewRig(t, rulesOf(x.Eras[0]), d.Config)
+	for _, era := range x.Eras[1:] {
+		r.SetRules(rulesOf(era), era.Since)
+	}
 	for i, f := range d.Frames(x) {
 		r.Save(f)
 		if r.Tick(d.Tick); d.Restore > 0 && i%d.Restore == 0 {
@@ -191,6 +196,16 @@ func ForAll(t *testing.T, worlds []World, holds Property) {
 			for kind, failed := range kinds {
 				t.Errorf("%s: %d of %d, first %d", kind, len(failed), count, failed[0])
 			}
+		})
+	}
+}
+
+// ForSeeds runs a test for each seed that ForAll would try.
+func ForSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
 		})
 	}
 }

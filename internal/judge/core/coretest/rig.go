@@ -5,6 +5,8 @@ package coretest
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sort"
 	"testing"
 
@@ -67,6 +69,7 @@ func NewRig(t testing.TB, source string, c core.Config) *Rig {
 		t.Fatal(err)
 	}
 	r.Config = c
+	r.Config.Versions = map[uint64]*rules.Set{}
 	return r
 }
 
@@ -82,6 +85,13 @@ func (r *Rig) Restore() {
 // Save adds frames, and judges all that it can.
 func (r *Rig) Save(frames ...event.Frame) {
 	r.Helper()
+	r.Put(frames...)
+	r.Settle()
+}
+
+// Put adds frames, and judges nothing.
+func (r *Rig) Put(frames ...event.Frame) {
+	r.Helper()
 	for i := range frames {
 		// As in a file that is checked.
 		m := &frames[i].Measured
@@ -95,17 +105,47 @@ func (r *Rig) Save(frames ...event.Frame) {
 		}
 		r.History[f.Stream] = append(r.History[f.Stream], f)
 	}
-	r.Settle()
 }
 
 // Settle judges all that it can.
 func (r *Rig) Settle() {
 	r.Helper()
-	for more := true; more; {
+	r.Steps(math.MaxInt)
+}
+
+// Steps takes at most so many, and reports whether there is more to judge.
+func (r *Rig) Steps(n int) (more bool) {
+	r.Helper()
+	for more = true; more && n > 0; n-- {
 		var err error
-		if more, err = r.Step(); err != nil {
+		more, err = r.Step()
+		if err != nil {
 			r.Fatal(err)
 		}
+	}
+	return more
+}
+
+// SetRules has the rules of a YAML text be the next version. They are numbered from 1.
+func (r *Rig) SetRules(source string, from int64) (applies int64) {
+	r.Helper()
+	number, set := uint64(len(r.Config.Versions)+1), Parse(r, source)
+	r.Config.Versions[number] = set
+	return r.Judge.SetRules(number, set, from)
+}
+
+// Expire lets history go, and deletes all that the judge says it does not need.
+func (r *Rig) Expire(label int64) {
+	r.Judge.Expire(label)
+	oldest := map[string]core.ProcessProgress{}
+	for _, p := range r.Progress().Processes {
+		oldest[p.Name] = p
+	}
+	for stream, frames := range r.History {
+		p := oldest[stream.Process]
+		r.History[stream] = slices.DeleteFunc(frames, func(f event.Frame) bool {
+			return f.Incarnation < p.Incarnation || f.Incarnation == p.Incarnation && f.Seq < p.Seq
+		})
 	}
 }
 
@@ -132,4 +172,9 @@ func Spell(v verdict.Verdict) string {
 	p := *v.Predicate
 	v.Predicate = nil
 	return fmt.Sprintf("%+v %+v", p, v)
+}
+
+// Without returns the items of a list that another lacks.
+func Without(list, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(list), func(s string) bool { return slices.Contains(others, s) })
 }

@@ -33,7 +33,7 @@ func NewStory(t testing.TB, source string) *Story {
 // Draft makes a process's next event, at a time in milliseconds. A channel of 0 is a heartbeat.
 func (s *Story) Draft(process string, at, channel int64, heard ...*event.Event) *event.Event {
 	last := s.newest[process]
-	ev := &event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: last.Seq + 1, Time: T0 + at*Ms}
+	ev := &event.Event{Stream: event.Stream{Process: process, Incarnation: max(last.Incarnation, 1)}, Seq: last.Seq + 1, Time: T0 + at*Ms}
 	ev.HLC.L, ev.HasState = ev.Time, channel != 0
 	ev.State, _ = event.NewState(event.Field{Name: "ch", Value: event.Value{Kind: event.Int, Bits: uint64(channel)}})
 	for _, sent := range append(heard, &last) {
@@ -56,6 +56,35 @@ func (s *Story) Send(process string, at, channel int64, heard ...*event.Event) {
 	s.Restore()
 }
 
+// Restart has a process's next event begin a new incarnation.
+func (s *Story) Restart(process string) {
+	last := s.newest[process]
+	last.Incarnation, last.Seq = max(last.Incarnation, 1)+1, 0
+	s.newest[process] = last
+}
+
+// Close saves a process's last event. Its next one begins a new incarnation.
+func (s *Story) Close(process string, at int64) {
+	s.Helper()
+	ev := s.Draft(process, at, 0)
+	ev.Last = true
+	s.Restart(process)
+	s.Save(FrameOf(ev))
+	s.Restore()
+}
+
+// Tell writes what a verdict says, like "clear 0-100", "clear 0-100 ended" or "proven 100".
+func Tell(v verdict.Verdict) string {
+	if v.Status == verdict.Violated {
+		return fmt.Sprintf("%s %d", jsonl.Certainty(v.Proven), (v.From-T0)/Ms)
+	}
+	text := fmt.Sprintf("%s %d-%d", strings.TrimSpace(v.Status.String()+" "+v.Reason.String()), (v.From-T0)/Ms, (v.To-T0)/Ms)
+	if v.Ended {
+		text += " ended"
+	}
+	return text
+}
+
 // Pass lets time go by.
 func (s *Story) Pass(d time.Duration) {
 	s.Tick(d)
@@ -68,10 +97,7 @@ func (s *Story) Expect(lines ...string) {
 	s.Helper()
 	var got []string
 	for _, v := range s.Verdicts {
-		what := fmt.Sprintf("%s %d-%d", strings.TrimSpace(v.Status.String()+" "+v.Reason.String()), (v.From-T0)/Ms, (v.To-T0)/Ms)
-		if v.Status == verdict.Violated {
-			what = fmt.Sprintf("%s %d", jsonl.Certainty(v.Proven), (v.From-T0)/Ms)
-		}
+		what := strings.TrimSuffix(Tell(v), " ended")
 		got = append(got, fmt.Sprintf("%s %s %s", v.Rule, strings.Join(v.Processes, ""), what))
 	}
 	if s.Verdicts = nil; !slices.Equal(got, lines) {

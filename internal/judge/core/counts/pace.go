@@ -56,7 +56,7 @@ func (r *rule) goal() int64 {
 		}
 	}
 	r.echo.note(now, foremost)
-	goal := min(foremost, r.Until)
+	goal := min(foremost, r.Until, r.Hold, r.Front)
 	for m := range r.Everyone {
 		goal = min(goal, r.allows(m, now))
 	}

@@ -42,11 +42,13 @@ func (r *Roster) Visit(c *serial.Codec) {
 	for m := range r.Members {
 		member := &r.Members[m]
 		r.Marks[m].Visit(c)
-		serial.Ints(c, &member.Since, &member.seen, (*int64)(&member.movedAt))
+		serial.Ints(c, &member.Since)
 		serial.Slice(c, &member.Away, func(a *Absence) {
 			serial.Ints(c, &a.Lo, &a.Hi)
 			c.Bools(&a.Unlisted)
 		})
 	}
 	r.Behind.Visit(c)
+	r.Held.Visit(c)
+	serial.Ints(c, &r.Hold, &r.Front)
 }

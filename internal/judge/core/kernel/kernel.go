@@ -10,6 +10,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -26,8 +27,25 @@ type Kernel interface {
 	Run(w *Worker, chunk int32)
 	// Commit ends the step.
 	Commit()
+	// Pending gives, for each member, the least label from which one of its predicates has yet to be searched.
+	Pending(visit func(member int32, label int64))
+	// Lines gives the status of each line that is not idle.
+	Lines(visit func(timeline.Status))
 	// Visit saves or restores it, between steps.
 	Visit(c *serial.Codec)
+}
+
+// Rewirable is the kernel of a rule over neighbours.
+type Rewirable interface {
+	// Rewire takes up another topology from a label, which no mark has reached. Edges that stay go on.
+	// The roster has the new rule, and its members have joined and left.
+	Rewire(graph rules.Graph, at int64)
+}
+
+// Divisible is a kernel whose predicates several judges may share.
+type Divisible interface {
+	// Divide drops those that Env.Owns no longer selects, with no verdict.
+	Divide()
 }
 
 // Seat is a process's place in a rule.
@@ -58,6 +76,10 @@ type Env struct {
 	LargeGroup int
 	// Shard tells this judge's verdicts of whole members from those of others.
 	Shard int
+	// Owns, if set, selects the pairs that this judge has. It treats alike the processes that have the same one of so many Places.
+	Owns   func(processes []string) bool
+	Place  func(process string) int32
+	Places int
 	// EmitGroup gets the spans of many quiet pairs. It is for Commit.
 	EmitGroup func(*verdict.GroupClear)
 }

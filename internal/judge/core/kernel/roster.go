@@ -25,6 +25,12 @@ type Roster struct {
 	Marks   []Mark
 	// Behind has the members whose watermarks may be past their marks.
 	Behind Set
+	// No watermark counts beyond Hold, while a change of rules is taken up. Those of the Held members count up to Since,
+	// and the front of a rule over all stops at Front, while the version before is still publishing.
+	Hold, Front int64
+	Held        Set
+	// Pace is the longest window, if it is less than Slice. That keeps the steps of a costly rule short.
+	Pace int64
 	// free lists the seats that were released, and Released the processes that had them, until the judge has seen that.
 	free     []int32
 	Released []int32
@@ -40,9 +46,6 @@ type Member struct {
 	Since int64
 	// Away lists the times for which the process was no member, oldest first.
 	Away []Absence
-	// movedAt is when its watermark last rose, and seen what that was. Only rules with a front keep them.
-	movedAt time.Duration
-	seen    int64
 }
 
 // Absence is a half-open range of labels. Hi is Dusk while it lasts.
@@ -69,9 +72,13 @@ func (r *Roster) Watermark(m int32) int64 {
 		return column.Dawn
 	}
 	if r.Marks[m].Begin == column.Dusk {
-		r.Marks[m].Begin = max(member.Track.Begin, member.Since)
+		r.Marks[m].Begin = max(member.Track.Begin, member.Since, r.Env.Expired())
 	}
-	return min(r.Env.Watermark(member.Process), r.Until)
+	watermark := min(r.Env.Watermark(member.Process), r.Until, r.Hold)
+	if r.Held.Has(m) {
+		return min(watermark, r.Since)
+	}
+	return watermark
 }
 
 // Via returns the name of the rule's late verdicts of some cause, such as a member.
@@ -79,6 +86,9 @@ func (r *Roster) Via(cause string) string { return r.Terms.Via(r.Name, cause) }
 
 // Stride returns how far a window may run towards a label, given the members whose pages it reads.
 func (r *Roster) Stride(from, to int64, reads iter.Seq[int32]) int64 {
+	if r.Pace < Slice && from > column.Dawn {
+		return min(to, from+r.Pace)
+	}
 	if least := from + Slice; to > least {
 		for m := range reads {
 			to = min(to, max(least, r.Members[m].Track.Horizon(from)))
@@ -94,41 +104,6 @@ func (r *Roster) Everyone(yield func(int32) bool) {
 			return
 		}
 	}
-}
-
-// MoveFront plans a step of a rule whose members move together. The front waits for each member until that has
-// been silent for some time. It then goes on, and the member has a debt: windows of its own behind the front.
-func (r *Roster) MoveFront(front *Mark, patience time.Duration) (more bool) {
-	to, earliest, waited := int64(column.Dusk), int64(column.Dusk), false
-	for m := range r.Everyone {
-		watermark, member := r.Watermark(m), &r.Members[m]
-		if watermark != member.seen {
-			member.seen, member.movedAt = watermark, r.Env.Now()
-		}
-		earliest = min(earliest, r.Marks[m].Begin)
-		if watermark >= front.Old && (r.Env.Now()-member.movedAt < patience || watermark == column.Dusk) {
-			to, waited = min(to, watermark), true
-		}
-	}
-	if !waited {
-		// All are silent, so what they have saved waits for nobody.
-		to = front.Old
-		for m := range r.Everyone {
-			to = max(to, r.Members[m].seen)
-		}
-	}
-	if to > earliest {
-		front.New = r.Stride(max(front.Old, earliest), to, r.Everyone)
-		more = front.New < to
-	}
-	for m := range r.Everyone {
-		mark, most := &r.Marks[m], min(r.Members[m].seen, front.New)
-		if mark.New = most; max(mark.Old, mark.Begin) < front.Old {
-			mark.New = r.Stride(max(mark.Old, mark.Begin), most, r.Everyone)
-		}
-		more = more || mark.New < most
-	}
-	return more
 }
 
 // Commit ends a step.

@@ -11,14 +11,14 @@ const nobody = -1
 var vacancy = &column.Track{Begin: column.Dusk}
 
 func vacantSeat() (Member, Mark) {
-	return Member{Track: vacancy, Process: nobody, Since: column.Dawn, seen: column.Dawn},
+	return Member{Track: vacancy, Process: nobody, Since: column.Dawn},
 		Mark{Old: column.Dawn, New: column.Dawn, Begin: column.Dusk, Limit: column.Dusk}
 }
 
 // Admit seats a member, where one was last released if there is such a seat.
 func (r *Roster) Admit(process int32, t *column.Track, slot int) Seat {
 	member, mark := vacantSeat()
-	member.Track, member.Process, member.Slot, member.movedAt = t, process, slot, r.Env.Now()
+	member.Track, member.Process, member.Slot = t, process, slot
 	mark.Limit = r.Until
 	last := len(r.free) - 1
 	if last < 0 {
@@ -36,6 +36,7 @@ func (r *Roster) Release(m int32) {
 	r.free, r.Released = append(r.free, m), append(r.Released, r.Members[m].Process)
 	r.Members[m], r.Marks[m] = vacantSeat()
 	r.Behind.Remove(m)
+	r.Held.Remove(m)
 }
 
 // Vacant reports whether a seat is free.
@@ -57,9 +58,9 @@ func (m *Member) Leave(at int64, unlisted bool) {
 	}
 }
 
-// Return ends an absence, if one of that kind lasts.
-func (m *Member) Return(at int64, unlisted bool) {
-	if absence := m.Absent(); absence != nil && absence.Unlisted == unlisted {
-		absence.Hi = max(at, absence.Lo)
+// Return ends an absence, if one lasts.
+func (m *Member) Return(at int64) {
+	if absence := m.Absent(); absence != nil {
+		absence.Hi = max(at, absence.Lo, m.Since)
 	}
 }

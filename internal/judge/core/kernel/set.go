@@ -22,6 +22,11 @@ func (s *Set) Add(n int32) bool {
 	return added
 }
 
+// Has reports whether it holds a number.
+func (s Set) Has(n int32) bool {
+	return int(n/ChunkSize) < len(s) && s[n/ChunkSize]>>(n%ChunkSize)&1 != 0
+}
+
 // Remove takes a number out.
 func (s Set) Remove(n int32) {
 	if int(n/ChunkSize) < len(s) {

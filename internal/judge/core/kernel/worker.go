@@ -5,7 +5,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
-	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 // Worker is one core's scratch memory. Nothing in it outlasts a task, but for counts and caches.
@@ -19,13 +18,14 @@ type Worker struct {
 	scratch []any
 }
 
-// Work counts what the judge has done. Loads depends on memory, and so may differ between replicas.
-type Work struct{ Hits, Trials, Walks, Stamps, Loads int }
+// Work counts what the judge has done, and Evaluating estimates the nanoseconds of its conditions.
+// Loads depends on memory, and so may differ between replicas.
+type Work struct{ Hits, Trials, Walks, Stamps, Loads, Evaluating int }
 
 // NewWorker returns one that reads a store.
-func NewWorker(store *column.Store, set *rules.Set) *Worker {
+func NewWorker(store *column.Store) *Worker {
 	w := &Worker{Reader: store.NewReader()}
-	w.Trial = trial.Judge{Epsilon: int64(set.Epsilon), Refute: set.Refute, Reader: w.Reader, Walker: cause.NewWalker(w.Reader)}
+	w.Trial = trial.Judge{Reader: w.Reader, Walker: cause.NewWalker(w.Reader)}
 	w.Turn.Judge = &w.Trial
 	return w
 }

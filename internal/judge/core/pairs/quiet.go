@@ -2,6 +2,7 @@ package pairs
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
@@ -42,7 +43,9 @@ func (r *rule) settle(m int32) {
 // planSweep decides whether the step ends with one. A sweep takes time for each member, so in a large rule each should gain by it.
 func (r *rule) planSweep(more bool) {
 	enough := r.crossings >= r.present || r.Env.Now()-r.crossedAt >= sweepPatience
-	r.sweeping = r.crossings > 0 && (enough || !more && (r.present <= r.Env.LargeGroup || r.Finished))
+	// The next version of the rule goes on with a member as soon as this one is done with it.
+	ends := r.Until < column.Dusk && slices.ContainsFunc(r.moved, func(m int32) bool { return r.Marks[m].New >= r.Until })
+	r.sweeping = r.crossings > 0 && (enough || ends || !more && (r.present <= r.Env.LargeGroup || r.Finished))
 }
 
 // sweptFrom returns the least label from which this sweep publishes.

@@ -103,9 +103,9 @@ type Terms struct {
 	// Suffix ends the names of late verdicts, and keeps those of different versions apart.
 	Suffix string
 	// Since is the label at which the version takes over from another, or Dawn. Until is where it ends, or Dusk.
-	// GoesOn reports whether the next one has a predicate too.
-	Since, Until int64
-	GoesOn       func(*verdict.Predicate) bool
+	// GoesOn reports whether the next one has a predicate too, and WentOn whether the one before had it unchanged.
+	Since, Until   int64
+	GoesOn, WentOn func(*verdict.Predicate) bool
 	// Violations that begin within Storm may fold. So may unlikely ones within Drizzle.
 	Storm, Drizzle event.Range
 	// Stretches says that the rule has `for`. Its condition must hold for Length, which clocks may mistake by Drift.

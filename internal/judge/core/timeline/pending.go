@@ -35,16 +35,22 @@ func (g *lasting[W]) cite(t *Turn, c Court[W], s *stretch, f *Finding[W], interv
 	if f.wait.Kind < trial.Possible {
 		e.layer = relayed
 	}
-	if s.cites <= e.layer {
+	switch {
+	case s.cites <= e.layer, f.Known && (s.known != nil || e.layer == relayed):
+		return
+	case s.known != nil:
+		e.layer, e.verdict, s.known = violated, s.known, nil
+	case e.layer == relayed:
+		describeDoubt(t, t.Out.add(nil, verdict.Uncertain, f.From, f.From+1), f, intervals)
+		e.verdict, e.undecided = t.Out.takeBack(), new(*f)
+	default:
+		describe(t, c, t.Out.add(nil, verdict.Violated, f.From, 0), f, intervals)
+		e.verdict = t.Out.takeBack()
+	}
+	if f.Known {
+		s.known = e.verdict
 		return
 	}
-	if e.layer == relayed {
-		e.undecided = new(*f)
-		describeDoubt(t, t.Out.add(nil, verdict.Uncertain, f.From, f.From+1), f, intervals)
-	} else {
-		describe(t, c, t.Out.add(nil, verdict.Violated, f.From, 0), f, intervals)
-	}
-	e.verdict = t.Out.takeBack()
 	i := g.newest(s)
 	if s.cites == relayed && i >= 0 {
 		e.from = g.pending[i].from
@@ -86,13 +92,11 @@ func (s *stretch) outcome(t *Turn) (layer, bool) {
 	// A trace has no deadline.
 	overdue := t.Now >= s.due && !t.Terms.Finished
 	switch {
-	case s.long && s.fresh:
+	case s.long:
 		// No later verdict says when a late one ends, so it must know that itself.
 		return violated, !s.open || overdue || s.proven && !t.Late
 	case s.open:
 		return layers, false
-	case s.long:
-		return layers, true
 	}
 	return s.excuse, s.excuse != layers || !s.linked
 }
@@ -178,7 +182,10 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
 	v := s.complete(t, e.verdict, e.from)
 	if t.Late {
-		v.Until = s.end
+		v.Until = s.freshTo
+	}
+	if t.Late && s.shown == layers && s.from < e.from {
+		v.Since = s.from
 	}
 	l.put(t, v)
 	l.violate(t, e.from)
@@ -235,7 +242,7 @@ func (g *lasting[W]) due() time.Duration {
 		return due
 	}
 	for _, e := range g.pending {
-		if s := e.stretch; s != nil && s.long && s.fresh && s.open {
+		if s := e.stretch; s != nil && s.long && s.open {
 			due = min(due, s.due)
 		}
 	}

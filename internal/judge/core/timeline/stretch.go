@@ -31,11 +31,11 @@ type lasting[W any] struct {
 const mostTips = 4
 
 type tip[W any] struct {
-	witness W
-	end     int64
-	grows   bool
-	stretch *stretch
-	chain   chain
+	witness      W
+	end          int64
+	grows, known bool
+	stretch      *stretch
+	chain        chain
 }
 
 // stretch is a run of time in which the condition may have held.
@@ -45,8 +45,9 @@ type stretch struct {
 	starts []start
 	// reach is the greatest of its windows'.
 	reach int64
-	// open says that it has tips, and fresh that one of its witnesses is not Known.
-	open, fresh bool
+	// open says that it has tips. freshTo is how far its witnesses last that are not Known, or Dawn.
+	open    bool
+	freshTo int64
 	// long says that it may have lasted long enough. Its proof is awaited until due, and rests on basis.
 	long, proven bool
 	due          time.Duration
@@ -67,6 +68,8 @@ type stretch struct {
 	since        int64
 	// unproven is its verdict, if that was published without a proof.
 	unproven *verdict.Verdict
+	// known cites its first witness while all are Known. Their time may have been published as clear, so it is dated by the first that is not.
+	known *verdict.Verdict
 }
 
 // doubtRun is doubts and stretches that adjoin each other.
@@ -87,7 +90,7 @@ func (l *Line[W]) stage() *lasting[W] {
 // join adds a candidate that has passed its trial, or lacks only a relay, to a stretch. It returns what it must wait for first.
 func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) cause.Need {
 	g := l.stage()
-	next := tip[W]{witness: f.Witness}
+	next := tip[W]{witness: f.Witness, known: f.Known}
 	next.end, next.grows = c.End(&f.Witness)
 	links, need := g.link(t, c, f, intervals)
 	if !need.Met() && t.patient(f.due) {
@@ -121,10 +124,13 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	if !follows {
 		s.allowFor(t, own)
 	}
-	s.end, s.fresh = max(s.end, f.From+1), s.fresh || !f.Known
+	s.end = max(s.end, f.From+1)
 	if t.Terms.Length == 0 {
 		s.lengthen(f.due)
 		s.proven = s.proven || f.wait.Kind == trial.Proven
+	}
+	if !f.Known {
+		s.freshTo = max(s.freshTo, f.From+1)
 	}
 	g.cite(t, c, s, f, intervals)
 	g.keep(t, next)
@@ -133,7 +139,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 
 // begin returns a new stretch.
 func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stretch {
-	s := &stretch{from: f.From, starts: []start{own}, open: true, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
+	s := &stretch{from: f.From, starts: []start{own}, open: true, freshTo: column.Dawn, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
 	s.linked = g.doubt != nil && f.From <= g.doubt.doubtTo+t.Reach
 	cutOff := f.From <= t.Terms.Since+t.Reach
 	t.Out.parts = c.Parts(&f.Witness, t.Out.parts[:0])
@@ -299,7 +305,7 @@ func (g *lasting[W]) stop(t *Turn, c Court[W], goesOn bool) {
 func (g *lasting[W]) rename(at int64) {
 	for i := range g.tips {
 		k := &g.tips[i]
-		k.end, k.grows, k.stretch.cites = min(k.end, at), false, layers
+		k.end, k.grows, k.stretch.cites, k.stretch.known = min(k.end, at), false, layers, nil
 	}
 }
 

@@ -69,12 +69,8 @@ func TestBatchingChangesNoStretch(t *testing.T) {
 		verdicts := d.Judge(t, x)
 		want, got := stretchesOfPairs(coretest.Delivery{Batch: 1, Lasting: d.Lasting}.Judge(t, x)), stretchesOfPairs(verdicts)
 		if !slices.Equal(want, got) {
-			return []oracle.Finding{{Kind: "delivery matters", Detail: fmt.Sprintf("only one by one: %q; only otherwise: %q", without(want, got), without(got, want))}}, verdicts
+			return []oracle.Finding{{Kind: "delivery matters", Detail: fmt.Sprintf("only one by one: %q; only otherwise: %q", coretest.Without(want, got), coretest.Without(got, want))}}, verdicts
 		}
 		return nil, nil
 	})
-}
-
-func without(list, others []string) []string {
-	return slices.DeleteFunc(slices.Clone(list), func(s string) bool { return slices.Contains(others, s) })
 }

@@ -1,0 +1,83 @@
+package core
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// A step waits for all its rules, so each must keep its part short. Work is counted and never timed, so that
+// replicas agree. These are estimates, in nanoseconds.
+const (
+	stepCost  = int64(20 * time.Millisecond)
+	hitCost   = 20
+	trialCost = 300
+	stampCost = 5
+)
+
+// budget slows a costly rule, so that it takes many short steps and the others have their turns between them.
+type budget struct {
+	// Each level halves the rule's windows. Those from sparingLevel on also halve how many members move in a step.
+	level int
+	// cursor is the member from which they are next chosen, and deferred has those that sit out this step.
+	cursor   int32
+	deferred []int32
+	// spent is what this step has cost, and behind says that the last one left work.
+	spent  int64
+	behind bool
+}
+
+const (
+	sparingLevel = 6
+	lastLevel    = 20
+)
+
+// newBudget starts a costly condition slowly, since the first step cannot be taken back.
+func newBudget(r *rules.Rule) budget {
+	const ordinary = 2000
+	return budget{level: min(bits.Len(uint(r.NewMatcher().Cost()/ordinary)), lastLevel)}
+}
+
+func costOf(work kernel.Work) int64 {
+	return int64(work.Hits)*hitCost + int64(work.Trials)*trialCost + int64(work.Stamps)*stampCost + int64(work.Evaluating)
+}
+
+// ration sets how much of its work the rule may plan.
+func (b *budget) ration(r *kernel.Roster) {
+	r.Pace = kernel.Slice >> b.level
+	if b.level <= sparingLevel || r.Over == rules.All {
+		return
+	}
+	n, first := int32(len(r.Members)), b.cursor
+	left := max(n>>(b.level-sparingLevel), 1)
+	for i := range n {
+		switch m := (first + i) % n; {
+		case !r.Behind.Has(m):
+		case left > 0:
+			left, b.cursor = left-1, m+1
+		default:
+			r.Behind.Remove(m)
+			b.deferred = append(b.deferred, m)
+		}
+	}
+}
+
+// settle ends a step, and reports whether the rule can go further.
+func (b *budget) settle(r *kernel.Roster) bool {
+	for _, m := range b.deferred {
+		if !r.Vacant(m) {
+			r.Behind.Add(m)
+		}
+	}
+	b.behind, b.deferred = b.behind || len(b.deferred) > 0, b.deferred[:0]
+	switch {
+	case b.spent > stepCost:
+		b.level = min(b.level+bits.Len64(uint64(b.spent/stepCost)), lastLevel)
+	case b.spent < stepCost/4 && b.behind:
+		b.level = max(b.level-1, 0)
+	}
+	b.spent = 0
+	return b.behind
+}

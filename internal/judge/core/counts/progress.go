@@ -1,0 +1,26 @@
+package counts
+
+import (
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+)
+
+func (r *rule) Pending(visit func(member int32, label int64)) {
+	unsearched := r.unsearched()
+	for m := range r.Everyone {
+		if _, gone := r.left(m); !gone && r.begun(m) {
+			// The time that the main pass went over without it is searched again when it comes, and needs every member.
+			unsearched = min(unsearched, max(r.Marks[m].Old, r.Marks[m].Begin)-r.margin())
+		}
+	}
+	for m := range r.Everyone {
+		visit(m, unsearched)
+	}
+}
+
+func (r *rule) Lines(visit func(timeline.Status)) {
+	for _, p := range r.passes() {
+		if p.first != nil {
+			visit(p.line.Status(p.first))
+		}
+	}
+}

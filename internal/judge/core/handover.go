@@ -1,0 +1,134 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Two versions of a rule publish under one name, so a predicate's new verdicts must wait for its old ones.
+//
+// For pairs, each member waits at the date of the change until the old version is done with it. So a dead member
+// delays only its own pairs. A rule over all waits as a whole, but not for ever: the change may have dropped a dead member.
+
+// handover is what a rule that has ended keeps for its successors.
+type handover struct {
+	// keepsEdges says that the next version has the same topology.
+	keepsEdges bool
+	// published is how far a rule over all has come, and has been since movedAt.
+	published int64
+	movedAt   time.Duration
+	// overtaken says that a successor has stopped waiting for it.
+	overtaken bool
+}
+
+// stalled is longer than any wait of a rule whose members all go on.
+const stalled = timeline.Patience + time.Second
+
+// predecessors lists the rules that may yet publish earlier time of the same predicates.
+func (j *Judge) predecessors(r *rule) (earlier []*rule) {
+	for _, old := range j.rules {
+		if old == r {
+			break
+		}
+		fixed := len(old.Patterns)+len(r.Patterns) == 0
+		if old.Name != r.Name || (old.Over == rules.All) != (r.Over == rules.All) || old.overtaken {
+			continue
+		}
+		if r.Over != rules.All || !fixed || len(old.Processes) == len(r.Processes) && hasAll(old.Processes, r.Processes) {
+			earlier = append(earlier, old)
+		}
+	}
+	return earlier
+}
+
+// handOver lets a rule go on where its predecessors are done. It reports whether that may give it work.
+func (j *Judge) handOver(r *rule) (more bool) {
+	if r.Front < column.Dusk {
+		return j.handOverWhole(r)
+	}
+	var ready []int32
+	for chunk := range int32(len(r.Held)) {
+		for m := range r.Held.In(chunk) {
+			if j.watermarks[r.Members[m].Process] > r.begins {
+				ready = append(ready, m)
+			}
+		}
+	}
+	if len(ready) == 0 {
+		return false
+	}
+	for _, old := range j.predecessors(r) {
+		ready = slices.DeleteFunc(ready, func(m int32) bool { return !old.reachedEnd(&j.processes[r.Members[m].Process]) })
+		if len(ready) > 0 {
+			waiting := j.waitingIn(old)
+			ready = slices.DeleteFunc(ready, func(m int32) bool { return waiting[r.Members[m].Track.Name] })
+		}
+	}
+	for _, m := range ready {
+		r.Held.Remove(m)
+		r.Behind.Add(m)
+	}
+	return len(ready) > 0
+}
+
+// reachedEnd reports whether a rule has no more windows for a process, but those that wait for another.
+func (r *rule) reachedEnd(p *process) bool {
+	s := p.seatIn(r)
+	return s == nil || s.member == released || r.Marks[s.member].Old >= r.Until
+}
+
+// waitingIn names the members of those lines that have had all their windows, and have yet to publish.
+func (j *Judge) waitingIn(old *rule) map[string]bool {
+	waiting := map[string]bool{}
+	old.kernel.Lines(func(s timeline.Status) {
+		behind := func(name string) bool { return !old.reachedEnd(&j.processes[j.ids[name]]) }
+		if s.Holds && !slices.ContainsFunc(s.Predicate.Processes, behind) {
+			for _, name := range s.Predicate.Processes {
+				waiting[name] = true
+			}
+		}
+	})
+	return waiting
+}
+
+func (j *Judge) handOverWhole(r *rule) (more bool) {
+	waits := false
+	for _, old := range j.predecessors(r) {
+		published := int64(column.Dawn)
+		old.kernel.Lines(func(s timeline.Status) {
+			if s.Predicate != nil && !s.Predicate.Late() {
+				published = s.Published
+			}
+		})
+		if published > old.published || old.budget.behind {
+			old.published, old.movedAt = published, j.now
+		}
+		switch {
+		case published >= old.Until:
+		case j.now >= old.movedAt+stalled:
+			old.overtaken = true
+		case !j.finished || old.budget.behind:
+			waits = true
+		}
+	}
+	if !waits {
+		r.Front = column.Dusk
+	}
+	return !waits
+}
+
+// renameIfOvertaken makes a verdict late if its predicate may already have later ones.
+func (j *Judge) renameIfOvertaken(r *rule, v *verdict.Verdict) {
+	if !r.overtaken || v.Late() {
+		return
+	}
+	shares := func(later *rule) bool { return later.Name == r.Name && mayHave(later.Rule, v.Predicate) }
+	if slices.ContainsFunc(j.rules[slices.Index(j.rules, r)+1:], shares) {
+		v.Predicate = timeline.Named(r.Via("earlier-rules"), v.Processes, v.Epsilon)
+	}
+}

@@ -1,0 +1,101 @@
+package core_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// burst returns a frame in which a process sets its channel again and again, from a time in microseconds.
+func burst(name string, seq *uint64, from, every, count int64, channel func(n int64) int64) event.Frame {
+	var e event.Encoder
+	for n := range count {
+		*seq++
+		ev := event.Event{Stream: event.Stream{Process: name, Incarnation: 1}, Seq: *seq, Time: coretest.T0 + (from+n*every)*1000, HasState: true}
+		ev.State, _ = event.NewState(event.Field{Name: "ch", Value: event.Value{Kind: event.Int, Bits: uint64(channel(n))}})
+		e.Add(&ev)
+	}
+	f := e.Cut(nil)
+	f.Measured = event.Measurement{N: 1, Arrived: coretest.T0 + (from+count*every)*1000}
+	f.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -1000, Hi: 1000}}
+	return f
+}
+
+// storm has a process change between its partner's channel and another for three seconds.
+func storm(t *testing.T, settings string, every int64) []verdict.Verdict {
+	r := coretest.NewRig(t, ruleOf("topology: [[a, b]]\n"+settings, sameChannel), core.Config{})
+	var a, b uint64
+	r.Save(burst("a", &a, 0, 4_000_000, 2, func(int64) int64 { return 1 }))
+	for at := int64(0); at < 3_000_000; at += 500 * every {
+		r.Save(burst("b", &b, at, every, 500, func(n int64) int64 { return 1 + n%2 }))
+	}
+	r.Tick(5 * time.Second)
+	r.Settle()
+	return r.Verdicts
+}
+
+func TestOnlyAStormFolds(t *testing.T) {
+	for _, c := range []struct {
+		settings string
+		every    int64
+		folds    bool
+	}{{"", 4, true}, {"fold: false", 4, false}, {"", 6, false}} {
+		var single, folded int
+		var reached int64
+		for _, v := range storm(t, c.settings, c.every) {
+			if v.From < reached || v.Folded && (!v.Proven || v.To-v.From > 100*coretest.Ms) {
+				t.Fatalf("%+v: %s, after %d", c, coretest.Spell(v), reached)
+			}
+			if v.Status == verdict.Clear && v.To-v.From > 1000*c.every {
+				t.Fatalf("%+v: a violation lies in %s", c, coretest.Spell(v))
+			}
+			reached = max(v.From, v.To)
+			switch {
+			case v.Folded:
+				folded++
+			case v.Status == verdict.Violated:
+				single++
+			}
+		}
+		if all := int(1_500_000 / c.every); c.folds && (folded < 20 || single > 101_000) || !c.folds && (folded > 0 || single != all) {
+			t.Errorf("%+v: %d single and %d folded of %d", c, single, folded, all)
+		}
+	}
+}
+
+func TestACostlyRuleDelaysOnlyItself(t *testing.T) {
+	items := strings.TrimSuffix(strings.Repeat("0, ", 30), ", ")
+	r := coretest.NewRig(t, fmt.Sprintf(`epsilon: 5ms
+topology: [[a, b]]
+rules:
+  - {name: costly, over: neighbours, when: '[%s].all(x, [%[1]s].all(y, x + y + a.ch + b.ch > 0)) && a.ch + b.ch == 1007'}
+  - {name: cheap, over: neighbours, when: a.ch + 993 == b.ch}
+`, items), core.Config{})
+	var a, b uint64
+	r.Put(burst("a", &a, 0, 1000, 100, func(n int64) int64 { return 1 + n }), burst("b", &b, 0, 100, 1000, func(n int64) int64 { return 1000 - n%500 }))
+	var longest, cheapDone int
+	for step, more := 1, true; more; step++ {
+		before := r.Work().Evaluating
+		more = r.Steps(1)
+		longest = max(longest, r.Work().Evaluating-before)
+		p := r.Progress().Rules
+		if cheapDone == 0 && p[1].Decided >= label(99) {
+			cheapDone = step
+			if !p[0].Slow || p[0].Lag == 0 || p[1].Slow {
+				t.Errorf("%+v", p)
+			}
+		}
+	}
+	if total := r.Work().Evaluating; cheapDone > 3 || longest > int(100*time.Millisecond) || total < 4*longest {
+		t.Errorf("the cheap rule took %d steps, and the longest step %v of %v", cheapDone, time.Duration(longest), time.Duration(total))
+	}
+	if p := r.Progress(); p.Decided < label(99) || p.Rules[0].Slow {
+		t.Errorf("%+v", p)
+	}
+}

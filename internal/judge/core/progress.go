@@ -1,0 +1,160 @@
+package core
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Position is where a process stands.
+type Position struct {
+	// Watermark is the label before which all that it will say is saved, or column.Dawn.
+	Watermark int64
+	// Ended says that its newest incarnation is sealed, and Left that it is no member of any pattern's group.
+	Ended, Left bool
+	// Floor is the label before which a new incarnation's events would not be judged. They should be refused.
+	Floor int64
+}
+
+// Position returns that of a process, which need not be known.
+func (j *Judge) Position(name string) Position {
+	floor := max(j.floor, j.expired)
+	id, known := j.ids[name]
+	if !known || j.watermarks[id] == column.Dawn {
+		return Position{Watermark: column.Dawn, Floor: floor}
+	}
+	p := &j.processes[id]
+	at := Position{Watermark: j.watermarks[id], Ended: p.track.Ended(), Left: p.left < column.Dusk, Floor: p.sealedTo}
+	if at.Left {
+		at.Floor = max(at.Floor, floor)
+	}
+	return at
+}
+
+// Progress is how far a judge has come.
+type Progress struct {
+	// Decided is the label before which every violation of the known processes is published, or column.Dusk if nothing is undecided.
+	// History from then on may be needed for any process, as a relay.
+	Decided int64
+	// Versions lists those of the rules that a restore from a checkpoint of this moment needs.
+	Versions  []uint64
+	Rules     []RuleProgress
+	Processes []ProcessProgress
+}
+
+// RuleProgress is that of one rule. While an older version has time to judge, it has its own.
+type RuleProgress struct {
+	Name    string
+	Version uint64
+	// Until is the label at which it ends, or column.Dusk.
+	Until, Decided int64
+	Members        int
+	// Waiting counts the predicates that have found something which they cannot publish yet.
+	Waiting int
+	// Lag is how much saved time it has to catch up on. Slow says that it is held to short steps, since its work is costly.
+	Lag  time.Duration
+	Slow bool
+}
+
+// ProcessProgress is that of one process.
+type ProcessProgress struct {
+	Name string
+	Position
+	// Awaited says that some predicate cannot go beyond its watermark.
+	Awaited bool
+	// Needed is the label from which its own predicates may yet read it, or column.Dusk.
+	Needed int64
+	// Incarnation and Seq name the oldest event that History must keep. Seq is 0 if it has none.
+	Incarnation, Seq uint64
+}
+
+// Progress takes time for each process and edge, so it is for about once a second.
+func (j *Judge) Progress() Progress {
+	p := Progress{Decided: column.Dusk, Versions: slices.Sorted(maps.Keys(j.versions()))}
+	for _, r := range j.rules {
+		own := j.progressOf(r)
+		p.Rules, p.Decided = append(p.Rules, own), min(p.Decided, own.Decided)
+	}
+	if len(j.coming) > 0 {
+		p.Decided = min(p.Decided, j.coming[0].from)
+	}
+	for id, needed := range j.needs() {
+		process := &j.processes[id]
+		if process.track == nil {
+			continue
+		}
+		name := process.track.Name
+		stream, seq := process.track.Oldest()
+		awaited := slices.ContainsFunc(process.seats, func(s seat) bool { return s.awaits(j.watermarks[id]) })
+		p.Processes = append(p.Processes, ProcessProgress{name, j.Position(name), awaited, needed, stream.Incarnation, seq})
+	}
+	return p
+}
+
+func (s seat) awaits(watermark int64) bool {
+	if s.member == released || watermark >= s.rule.Until {
+		return false
+	}
+	absence := s.rule.Members[s.member].Absent()
+	return absence == nil || watermark < absence.Lo
+}
+
+func (j *Judge) progressOf(r *rule) RuleProgress {
+	p := RuleProgress{Name: r.Name, Version: r.version.number, Until: r.Until, Decided: column.Dusk, Slow: r.budget.behind && r.budget.level > 0}
+	if r.seating != nil {
+		p.Decided = r.seating.version.from
+	}
+	r.pending(j.expired, func(_ int32, label int64) { p.Decided = min(p.Decided, label) })
+	r.kernel.Lines(func(s timeline.Status) {
+		if s.Holds {
+			p.Waiting, p.Decided = p.Waiting+1, min(p.Decided, s.Published)
+		}
+		p.Decided = min(p.Decided, s.Oldest)
+	})
+	for m := range r.Everyone {
+		member, mark := &r.Members[m], &r.Marks[m]
+		if member.Absent() == nil {
+			p.Members++
+		}
+		if r.budget.behind && mark.Begin < column.Dusk {
+			p.Lag = max(p.Lag, time.Duration(min(j.watermarks[member.Process], r.Until)-max(mark.Old, mark.Begin)))
+		}
+	}
+	return p
+}
+
+// Want is events that some candidates lack. If another shard has saved them, they should be copied here.
+type Want struct {
+	event.Stream
+	// Saved is the incarnation's newest seq here, and Seq the newest that is wanted.
+	Saved, Seq uint64
+	// From is the label of the oldest candidate. Late says that all their time is already published as uncertain.
+	From int64
+	Late bool
+}
+
+// Wants lists one for each incarnation, in the order of names.
+func (j *Judge) Wants() []Want {
+	wants := map[event.Stream]Want{}
+	for _, r := range j.rules {
+		r.kernel.Lines(func(s timeline.Status) {
+			for _, need := range s.Needs {
+				stream := need.Stream.Stream
+				w, known := wants[stream]
+				if !known {
+					w = Want{Stream: stream, Saved: need.Stream.Saved, From: need.From, Late: true}
+				}
+				w.Seq, w.From, w.Late = max(w.Seq, need.Seq), min(w.From, need.From), w.Late && need.Late
+				wants[stream] = w
+			}
+		})
+	}
+	return slices.SortedFunc(maps.Values(wants), func(a, b Want) int {
+		return cmp.Or(cmp.Compare(a.Process, b.Process), cmp.Compare(a.Incarnation, b.Incarnation))
+	})
+}

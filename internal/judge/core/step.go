@@ -1,0 +1,77 @@
+package core
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+)
+
+// Step judges a bounded amount of what is saved, and reports whether there is more. After an error the judge is spoiled.
+func (j *Judge) Step() (more bool, err error) {
+	defer column.Catch(&err)
+	more = j.changeRules()
+	j.plan()
+	j.pool.Each(len(j.tasks), func(worker, i int) { j.workers[worker].run(&j.tasks[i], j.outs[i]) })
+	for _, w := range j.workers {
+		if w.err != nil {
+			return false, w.err
+		}
+	}
+	j.emit()
+	for _, r := range j.rules {
+		if r.runs() {
+			r.kernel.Commit()
+			j.takeReleased(r)
+			more = r.budget.settle(r.Roster) || more
+		}
+	}
+	for _, r := range j.rules {
+		more = r.follows && j.handOver(r) || more
+	}
+	if j.now >= j.tidied+time.Second {
+		j.tidied = j.now
+		j.tidy()
+	}
+	j.evict()
+	return more, nil
+}
+
+// runs reports whether the rule has had all its first members.
+func (r *rule) runs() bool { return r.seating == nil || r.seating.amends }
+
+func (j *Judge) plan() {
+	j.tasks = j.tasks[:0]
+	var chunks []int32
+	for _, r := range j.rules {
+		if !r.runs() {
+			continue
+		}
+		r.forecast()
+		r.budget.ration(r.Roster)
+		chunks, r.budget.behind = r.kernel.Plan(chunks[:0])
+		for _, chunk := range chunks {
+			j.tasks = append(j.tasks, task{rule: r, chunk: chunk})
+		}
+	}
+	for len(j.outs) < len(j.tasks) {
+		j.outs = append(j.outs, &timeline.Out{})
+	}
+}
+
+func (j *Judge) emit() {
+	for i, t := range j.tasks {
+		out := j.outs[i]
+		for k := range out.Verdicts {
+			j.renameIfOvertaken(t.rule, &out.Verdicts[k])
+			j.config.Emit(&out.Verdicts[k])
+		}
+		t.rule.budget.spent += t.cost
+		t.rule.storm.count(out.Found)
+		out.Reset()
+	}
+}
+
+func (j *Judge) evict() {
+	j.store.Evict(j.now, j.config.Keep, j.config.MostPages+2*len(j.processes))
+}
