@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 )
 
 // p1 closes, and returns in violation. Until that is saved, only a size can say that it is to return.
@@ -61,8 +59,7 @@ func TestALateMemberIsJudgedBesideOneThatHadJustLeft(t *testing.T) {
 	if !possibleAfter(4) {
 		t.Fatal("no violation is reported, though p1 is in time")
 	}
-	bug := knownbug.Open(t, "late-member-misses-leaver")
 	if !possibleAfter(7) {
-		bug.Shows("no violation is reported once p1's events are 7 s late")
+		t.Error("no violation is reported once p1's events are 7 s late")
 	}
 }
