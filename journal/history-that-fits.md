@@ -75,6 +75,10 @@ Instead, no move that nobody ordered is made unless the receiver's budget holds 
 
 A node's shards grow until they fill its budget, so by that rule alone a cluster that is bound by `--disk` would stay uneven for ever. Such a move therefore counts only the time for which no shard has expired anything.
 `TestAClusterThatGrowsFromSixNodesToNineKeepsAllItsHistory` keeps every event at 70% of the budgets, and is even once new history has taken the old one's place.
+With counts alone, that test loses nearly half of one shard's events, and so does its twin on volumes that set the budget.
+
+On real processes, six nodes of the fifth release held 70% of their budgets. They were upgraded one at a time and grown to nine, and kept all 53,760 events and 2,688 violations, in folders of at most 29 of 40 MiB.
+The fifth release itself gave the three new nodes 53 MiB each. After more events, a second `cluster add` evened the replicas from 3, 2 and 1 a node to 2. A cluster that the fifth release had split was upgraded whole too. One run each.
 
 **Cost.** From six full nodes to nine, three of the old ones keep half of the processes until most of the common history has expired. Any placement leaves one node so, since each founder's nine replicas leave one over.
 An empty child would relieve them at once, and would spare the new nodes the copying. It is worth another look once the judge reads pages that any shard can serve.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -41,6 +42,17 @@ func (f *filler) fillBudget(percent int, shards ...int) {
 // awaitSurveys returns once whatever the nodes ask for has had the time to expire.
 func awaitSurveys() { time.Sleep(2 * time.Second) }
 
+// wantNoneOverBudget also catches history that is due, but stays a while longer for another shard to copy.
+func wantNoneOverBudget(t *testing.T, members []*member) {
+	t.Helper()
+	awaitSurveys()
+	for _, m := range members {
+		if kept, budget := m.metric("skewmon_history_bytes"), m.metric("skewmon_budget_bytes"); kept >= budget/16*13 {
+			t.Errorf("%s has %.0f bytes, under a budget of %.0f", m.config.Address, kept, budget)
+		}
+	}
+}
+
 func replicasOnEach(m *member) (counts []int) {
 	roster := m.roster()
 	for _, member := range roster.Members {
@@ -65,7 +77,7 @@ func TestAClusterThatGrowsFromSixNodesToNineKeepsAllItsHistory(t *testing.T) {
 	}
 	add := node.Change{Add: strings.Join(addresses(later), ",")}
 	m.change(add)
-	awaitSurveys()
+	wantNoneOverBudget(t, slices.Concat(members, later))
 	f.wantAllKept(0, 1)
 	if counts := replicasOnEach(m); len(m.roster().Shards) != 6 || slices.Min(counts) == 0 {
 		t.Fatalf("the nodes have %v replicas", counts)
@@ -85,6 +97,30 @@ func TestAClusterThatGrowsFromSixNodesToNineKeepsAllItsHistory(t *testing.T) {
 	})
 }
 
+func TestAClusterThatGrowsOnVolumesThatBoundItKeepsAllItsHistory(t *testing.T) {
+	if testing.Short() || runtime.GOOS != "linux" {
+		t.Skip("it fills disks, and files are shared only on Linux")
+	}
+	t.Parallel()
+	members := plan(t, 6, 0, ring(8))
+	for _, m := range members {
+		m.config.FS, m.config.Disk = new(linkingVolume), 10<<30
+	}
+	m := startAll(members)[0]
+	f := newFiller(m, placement.NewPlan(parseRules(t, ring(8)), 2).Home, 2)
+	f.fill(60, 0, 1) // That is 70% of the budget that such a volume sets.
+	later := newcomers(t, members, 3)
+	for _, added := range later {
+		added.stop()
+		added.config.FS, added.config.Disk = new(linkingVolume), 10<<30
+		added.start()
+		added.awaitReason("not a member")
+	}
+	m.change(node.Change{Add: strings.Join(addresses(later), ",")})
+	wantNoneOverBudget(t, slices.Concat(members, later))
+	f.wantAllKept(0, 1)
+}
+
 func TestADrainPicksTheReceiversThatHaveRoom(t *testing.T) {
 	t.Parallel()
 	members, f := onBudgets(t, 9, 3)
@@ -92,7 +128,7 @@ func TestADrainPicksTheReceiversThatHaveRoom(t *testing.T) {
 	f.fillBudget(10, 1)
 	f.fillBudget(60, 2)
 	f.to.change(node.Change{Drain: holders(members, 2)[0].config.Address})
-	awaitSurveys()
+	wantNoneOverBudget(t, members)
 	f.wantAllKept(0, 1, 2)
 }
 
