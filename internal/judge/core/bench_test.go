@@ -23,7 +23,7 @@ func BenchmarkTowers(b *testing.B) {
 			}
 		}
 		return func(emit func(*verdict.Verdict)) field.Judge {
-			j, err := core.New(core.Config{Rules: set, History: history, Emit: emit, Cores: runtime.GOMAXPROCS(0)})
+			j, err := core.New(core.Config{Rules: set, History: history, Emit: emit, EmitGroup: func(*verdict.GroupClear) {}, Cores: runtime.GOMAXPROCS(0)})
 			if err != nil {
 				b.Fatal(err)
 			}

@@ -1,6 +1,7 @@
 package pairs
 
 import (
+	"container/heap"
 	"errors"
 	"maps"
 	"slices"
@@ -142,7 +143,7 @@ func (t *terms) visit(c *serial.Codec) {
 // Visit implements kernel.Kernel. The index is not saved, but read again when it is next needed.
 func (g *group) Visit(c *serial.Codec) {
 	g.visitRule(c)
-	serial.Ints(c, &g.horizon, &g.median)
+	serial.Ints(c, &g.horizon, &g.median, &g.reached)
 	serial.Ints(c, &g.sinceChosen, &g.inGeneration)
 	serial.Slice(c, (*[]era)(&g.eras), func(e *era) {
 		serial.Ints(c, &e.from)
@@ -155,7 +156,7 @@ func (g *group) Visit(c *serial.Codec) {
 	for m := range g.members {
 		member := &g.members[m]
 		serial.Ints(c, &member.rank)
-		c.Bools(&member.active)
+		c.Bools(&member.active, &member.queued)
 		member.basis.visit(c, like)
 		like = member.basis
 		serial.Slice(c, &member.troubles, func(t *trouble) {
@@ -167,9 +168,18 @@ func (g *group) Visit(c *serial.Codec) {
 	}
 	keys := slices.Sorted(maps.Keys(g.live))
 	serial.Slice(c, &keys, func(key *pairKey) { g.visitLive(c, key) })
-	if c.Reading() {
-		g.filled = false
-		g.listExact()
+	if !c.Reading() {
+		return
+	}
+	g.filled = false
+	g.listExact()
+	for m := range g.Everyone {
+		if g.Marks[m].Old > column.Dawn {
+			g.current.Add(m)
+		}
+		if g.members[m].queued {
+			heap.Push(&g.backlog, turn{g.start(m), m})
+		}
 	}
 }
 

@@ -37,25 +37,17 @@ func (s eras) from(label int64) eras { return s.during(label, column.Dusk+1) }
 // renewEra begins one where no member has been yet. Its good clocks start as the majority of the newest,
 // so that a bad clock which happens to come first does not put the blame on the others.
 func (g *group) renewEra() {
-	from, hulls := int64(column.Dawn), []*clock.Hull(nil)
-	for m := range g.Everyone {
-		if g.Marks[m].New < column.Dusk {
-			from = max(from, g.Marks[m].New)
-		}
-	}
+	from, hulls := g.reached, []*clock.Hull(nil)
 	if n := len(g.eras); n == 0 {
 		from = column.Dawn
 	} else if from < g.eras[n-1].from+eraLength || g.Finished && g.present == 0 {
 		return
 	}
-	for m := range g.Everyone {
+	for m := range g.current.all {
 		at := g.Marks[m].New
 		if from == column.Dawn {
 			at = min(at, g.Marks[m].Begin)
 		} else if !g.seats[m].present {
-			continue
-		}
-		if at < g.Marks[m].Begin {
 			continue
 		}
 		if c := g.planner.Reader.ClockAt(g.Members[m].Track, at); c != nil {
@@ -119,6 +111,7 @@ func (g *group) reachAmong(eras []era) int64 {
 func (g *group) viewWindow(m int32) (reach int64) {
 	from, to := g.start(m), g.Marks[m].New
 	eras := g.eras.during(from, to)
+	g.reached = max(g.reached, min(to, g.endOf(m)))
 	for reach = 1; ; {
 		g.viewOf(g.planner.Reader, m, from-reach, to, &g.view)
 		for i := range eras {

@@ -203,7 +203,7 @@ type likeness struct {
 // sweep publishes the quiet edges' spans, and lets edges with nothing to report become quiet.
 func (g *graph) sweep() {
 	var batches []*batch
-	from := g.sweptFrom()
+	from := g.sweptFrom(g.Everyone)
 	for i := range g.edges {
 		e := &g.edges[i]
 		a, b := &g.seats[e.owner], &g.seats[e.partner]
@@ -230,7 +230,7 @@ func (g *graph) sweep() {
 			g.Env.EmitGroup(b.GroupClear)
 		}
 	}
-	g.endSweep()
+	g.endSweep(g.Everyone)
 }
 
 func (g *graph) likenessOf(e *edge, from, to int64) likeness {

@@ -27,7 +27,13 @@ type group struct {
 	terms [rules.RoleA | rules.RoleB + 1]*terms
 
 	index
-	eras eras
+	backlog backlog
+	current current
+	eras    eras
+	// reached is the latest label at which any member has been.
+	reached int64
+	// large says that the troubles which this step finds are told.
+	large bool
 	// exact lists the members that have troubles which each pair must find for itself.
 	exact []int32
 
@@ -43,6 +49,7 @@ type group struct {
 
 	// planner is scratch memory for Plan.
 	planner  *kernel.Worker
+	behind   []int32
 	view     column.View
 	covers   []column.Cover
 	surveyed []trouble
@@ -60,6 +67,8 @@ type member struct {
 	troubles []trouble
 	// active says that it has moved since the index last chose its horizon.
 	active bool
+	// queued says that it is in the backlog.
+	queued bool
 }
 
 // pairKey has the lower of two members, which owns their edge, above the other.
@@ -88,6 +97,7 @@ func newGroup(r *rule) *group {
 			g.terms[ways].periods[0].link = &rules.Link{First: role}
 		}
 	}
+	g.current.retired, g.reached = column.Dawn, column.Dawn
 	g.planner = &kernel.Worker{}
 	g.planner.Trial.Epsilon = r.epsilon
 	return g
@@ -152,7 +162,7 @@ func (g *group) meetDuring(a, b int32, lo, hi int64) {
 
 // meetEveryone does that for each partner of a member.
 func (g *group) meetEveryone(m int32, lo, hi int64) {
-	for other := range int32(len(g.seats)) {
+	for other := range g.around(max(lo, g.start(m))) {
 		g.meetDuring(m, other, lo, hi)
 	}
 }
@@ -272,34 +282,36 @@ func (g *group) keep(key pairKey, e *edge) {
 
 // sweep publishes the spans of all pairs but some, which are in order.
 func (g *group) sweep(apart []pairKey) {
-	all, from := g.newGroupClear(), g.sweptFrom()
+	all, from := g.newGroupClear(), g.sweptFrom(g.current.all)
 	all.AllBut, all.Places, all.Owned = true, len(g.terms), nil
 	for a := range rules.Role(all.Places) {
 		for b := range rules.Role(all.Places) {
 			all.Owned = append(all.Owned, a&rules.Link{First: b}.Reversed().First != 0)
 		}
 	}
-	// indexes has each member's there plus one.
-	indexes := make([]int32, len(g.seats))
-	for m := range g.Everyone {
+	var shown []int32
+	for m := range g.around(from) {
 		member, ok := g.describe(m, from, always, g.goesOn(m))
 		if !ok {
 			continue
 		}
 		member.Rank, member.Place, member.Troubles = g.members[m].rank, int32(g.seats[m].roles), g.toldDuring(m, from, member.To)
 		g.members[m].basis.rest(&member)
-		all.Members = append(all.Members, member)
-		indexes[m] = int32(len(all.Members))
+		all.Members, shown = append(all.Members, member), append(shown, m)
 	}
 	for _, key := range apart {
-		if a, b := key.members(); min(indexes[a], indexes[b]) > 0 {
-			all.Pairs = append(all.Pairs, [2]int32{indexes[a] - 1, indexes[b] - 1})
+		a, b := key.members()
+		i, hasA := slices.BinarySearch(shown, a)
+		j, hasB := slices.BinarySearch(shown, b)
+		if hasA && hasB {
+			all.Pairs = append(all.Pairs, [2]int32{int32(i), int32(j)})
 		}
 	}
 	if n := len(all.Members); n*(n-1)/2 > len(all.Pairs) {
 		g.Env.EmitGroup(all)
 	}
-	g.endSweep()
+	g.endSweep(g.current.all)
+	g.retire(from)
 	g.forget()
 	g.renewEra()
 }
@@ -312,6 +324,9 @@ func (g *group) goesOn(m int32) bool {
 // forget lets go of what only a member could need whose events are from before the history that is kept.
 func (g *group) forget() {
 	before := g.Env.Expired()
+	if before <= g.forgotten {
+		return
+	}
 	for m := range g.Everyone {
 		if s := &g.seats[m]; g.pending(m) < column.Dusk {
 			before = min(before, max(s.published, min(g.Marks[m].Begin, g.pending(m))))
@@ -334,8 +349,9 @@ func (g *group) forget() {
 		absence := g.Members[m].Absent()
 		// What the index has of it is then out of every window's reach.
 		gone := absence != nil && g.pending(m) == column.Dusk && absence.Lo+2*clock.MostReach(g.epsilon) < before
-		if gone && needed.Add(m) {
+		if gone && !member.queued && needed.Add(m) {
 			g.Release(m)
+			g.current.Remove(m)
 			g.seats[m], *member = seat{published: column.Dawn, settled: column.Dawn}, newMember
 		}
 	}

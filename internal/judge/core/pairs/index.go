@@ -7,7 +7,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/join"
-	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -35,7 +34,6 @@ type index struct {
 	// kept is the length of recent when spells were last dropped.
 	kept   int
 	past   join.Table
-	behind []int32
 	keys   []join.Key
 	found  []join.Span
 	ranges []event.Range
@@ -45,145 +43,12 @@ func newIndex(reach rules.Class) index {
 	return index{horizon: column.Dawn, median: column.Dawn, recent: join.Table{Reach: reach}, past: join.Table{Reach: reach}, filled: true}
 }
 
-// moveAndMeet moves the marks, and finds the pairs to search. It reports whether the marks could go further.
-func (g *group) moveAndMeet() (more bool) {
-	g.behind = slices.DeleteFunc(g.takeBehind(g.behind[:0]), g.caughtUp)
-	if len(g.behind) == 0 {
-		return false
-	}
-	if !g.filled {
-		g.fill(&g.recent, g.horizon, column.Dusk)
-		g.filled = true
-	}
-	if len(g.eras) > 0 {
-		g.lag = g.reachFrom(column.Dusk)
-	}
-	var debtors []int32
-	current := g.behind[:0]
-	for _, m := range g.behind {
-		if g.start(m) >= g.horizon {
-			current = append(current, m)
-		} else if end := g.blankUntil(m); end > g.start(m) {
-			more = g.move(m, end) || more
-		} else {
-			debtors = append(debtors, m)
-		}
-	}
-	blank := len(g.moved)
-	more = g.moveTogether(current) || more
-	moved := len(g.moved)
-	windows, left := g.moveDebtors(debtors)
-	if len(g.eras) == 0 {
-		g.renewEra()
-	}
-	for i, m := range g.moved {
-		reach := g.survey(m)
-		if blank <= i && i < moved {
-			g.look(m, reach, &g.recent)
-		}
-	}
-	for _, window := range windows {
-		g.fill(&g.past, window.Lo, window.Hi)
-		for _, m := range g.moved[moved:] {
-			if start := g.start(m); window.Lo <= start && start < window.Hi {
-				g.look(m, g.viewWindow(m), &g.past)
-			}
-		}
-	}
-	if len(debtors) == 0 {
-		g.past = join.Table{Reach: g.classReach}
-	}
-	return more || left
-}
-
-// blankUntil returns how far a member can move without a look at anyone's spells, since it is deep in a gap.
-func (g *group) blankUntil(m int32) int64 {
-	from, watermark := g.start(m), g.Watermark(m)
-	for _, absence := range g.absencesFrom(m, from+1) {
-		if g.searchedUntil(&absence) <= from {
-			return min(absence.Hi, watermark)
-		}
-	}
-	v := &g.view
-	g.viewOf(g.planner.Reader, m, from, from+1, v)
-	spell := v.At(from)
-	if _, known := v.State(spell); known || !g.large() || v.Starts[spell]+clock.MostReach(g.epsilon) >= from {
-		return from
-	}
-	return min(v.Starts[spell+1], watermark)
-}
-
-// moveTogether moves members whose windows the index covers. Those with a backlog keep within a second of each other,
-// since a search passes over all that was indexed after its own time.
-func (g *group) moveTogether(members []int32) (more bool) {
-	front := int64(column.Dusk)
-	for _, m := range members {
-		if from := g.start(m); from < front {
-			if to := g.strideOf(m, from, g.Watermark(m)); to < g.Watermark(m) {
-				front = min(front, to)
-			}
-		}
-	}
-	for _, m := range members {
-		from, to := g.start(m), g.Watermark(m)
-		if from < front {
-			to = g.strideOf(m, from, min(to, max(front, from+int64(time.Second))))
-		} else if to-from > kernel.Slice {
-			to = from
-		}
-		more = g.move(m, to) || more
-	}
-	return more
-}
-
-// strideOf returns how far a window may run that reads one member's pages. It goes twice, since the first may end with a page at once.
-func (g *group) strideOf(m int32, from, to int64) int64 {
-	reads := func(yield func(int32) bool) { yield(m) }
-	return g.Stride(g.Stride(from, to, reads), to, reads)
-}
-
-// moveDebtors moves those of the earliest window and those of the latest, so that a long debt does not hold up a short one.
-func (g *group) moveDebtors(debtors []int32) (windows []event.Range, more bool) {
-	if len(debtors) == 0 {
-		return nil, false
-	}
-	earliest, latest := int64(column.Dusk), int64(column.Dawn)
-	for _, m := range debtors {
-		earliest, latest = min(earliest, g.start(m)), max(latest, g.start(m))
-	}
-	for _, from := range []int64{earliest, latest} {
-		if len(windows) > 0 && from < windows[0].Hi {
-			break
-		}
-		to := g.horizon
-		for m := range g.Everyone {
-			if g.Marks[m].Begin < to && g.Watermark(m) > from {
-				to = g.strideOf(m, from, to)
-			}
-		}
-		windows = append(windows, event.Range{Lo: from, Hi: to})
-	}
-	for _, m := range debtors {
-		to := g.start(m)
-		for _, window := range windows {
-			if window.Lo <= g.start(m) && g.start(m) < window.Hi {
-				to = min(window.Hi, g.Watermark(m))
-			}
-		}
-		more = g.move(m, to) || more
-	}
-	return windows, more
-}
-
 // fill sets a table to the spells that marks had passed before this step, and that a window can need.
-func (g *group) fill(t *join.Table, from, to int64) {
+func (g *group) fill(t *join.Table, from, to, reach int64) {
 	t.Reset()
-	from -= clock.MostReach(g.epsilon)
-	if t == &g.past {
-		from += clock.MostReach(g.epsilon) - g.reachFrom(from)
-	}
+	from -= reach
 	v := &g.view
-	for m := range g.Everyone {
+	for m := range g.around(from) {
 		begin, end := max(from, g.Marks[m].Begin), min(to, g.Marks[m].Old)
 		if begin > end || end == g.Marks[m].Begin {
 			continue
@@ -247,18 +112,19 @@ func (g *group) look(m int32, reach int64, t *join.Table) {
 // trim raises the horizon now and then: to the slowest member, but no further back than a generation ago.
 func (g *group) trim() {
 	const spellsAMember = 16
-	if g.sinceChosen < max(generation/8, min(spellsAMember*len(g.seats), generation)) {
+	if g.sinceChosen < max(generation/8, min(spellsAMember*g.present, generation)) {
 		return
 	}
 	g.inGeneration, g.sinceChosen = g.inGeneration+g.sinceChosen, 0
 	var marks []int64
 	least := int64(column.Dusk)
-	for m := range g.Everyone {
-		mark := g.pending(m)
-		if mark > column.Dawn && mark >= g.horizon {
+	for m := range g.around(g.horizon) {
+		if mark := g.pending(m); mark >= g.horizon {
 			least = min(least, mark)
 		}
-		if g.members[m].active && mark < column.Dusk {
+	}
+	for m := range g.current.all {
+		if mark := g.pending(m); g.members[m].active && mark < column.Dusk {
 			marks = append(marks, mark)
 		}
 		g.members[m].active = false

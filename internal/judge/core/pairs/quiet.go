@@ -1,6 +1,7 @@
 package pairs
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -33,6 +34,11 @@ func (r *rule) settle(m int32) {
 	if !r.quiet || settled <= max(s.settled, mark.Begin) {
 		return
 	}
+	if !present && s.published == s.settled && (s.published > mark.Limit || len(later) > 0 && s.published > later[0].Lo) {
+		// Its end is out already.
+		s.published, s.settled = settled, settled
+		return
+	}
 	if r.crossings == 0 {
 		r.crossedAt = r.Env.Now()
 	}
@@ -48,10 +54,10 @@ func (r *rule) planSweep(more bool) {
 	r.sweeping = r.crossings > 0 && (enough || ends || !more && (r.present <= r.Env.LargeGroup || r.Finished))
 }
 
-// sweptFrom returns the least label from which this sweep publishes.
-func (r *rule) sweptFrom() int64 {
+// sweptFrom returns the least label from which this sweep publishes, given all the members that have moved since the last.
+func (r *rule) sweptFrom(members iter.Seq[int32]) int64 {
 	from := int64(column.Dusk)
-	for m := range r.seats {
+	for m := range members {
 		if s := &r.seats[m]; s.settled > s.published {
 			from = min(from, max(s.published, r.Marks[m].Begin))
 		}
@@ -60,8 +66,8 @@ func (r *rule) sweptFrom() int64 {
 }
 
 // endSweep notes that all is published that was settled.
-func (r *rule) endSweep() {
-	for m := range r.seats {
+func (r *rule) endSweep(members iter.Seq[int32]) {
+	for m := range members {
 		r.seats[m].published = r.seats[m].settled
 	}
 	r.crossings, r.sweeping = 0, false

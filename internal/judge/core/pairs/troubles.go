@@ -23,8 +23,6 @@ type trouble struct {
 	exact bool
 }
 
-func (g *group) large() bool { return g.present > g.Env.LargeGroup }
-
 // survey notes the clocks and troubles of a member's window. It leaves the window's spells in g.view, and returns its reach.
 func (g *group) survey(m int32) (reach int64) {
 	window := event.Range{Lo: g.start(m), Hi: g.Marks[m].New}
@@ -39,7 +37,7 @@ func (g *group) survey(m int32) (reach int64) {
 	found = g.findSkew(found, m, window)
 	g.ranges = g.appendGaps(g.planner, g.ranges[:0], m, &g.view, window, reach)
 	for _, gap := range g.ranges {
-		found = append(found, trouble{verdict.Trouble{Range: gap, Reason: verdict.Gap}, !g.large()})
+		found = append(found, trouble{verdict.Trouble{Range: gap, Reason: verdict.Gap}, !g.large})
 	}
 	g.surveyed = found
 	if len(found) > 0 {
@@ -61,7 +59,7 @@ func (g *group) findSkew(found []trouble, m int32, window event.Range) []trouble
 			continue
 		}
 		g.members[m].basis.declared = during.Hi
-		found = append(found, trouble{verdict.Trouble{Range: during, Reason: verdict.Skew}, !g.large()})
+		found = append(found, trouble{verdict.Trouble{Range: during, Reason: verdict.Skew}, !g.large})
 	}
 	return found
 }
@@ -71,7 +69,7 @@ func (g *group) findSkew(found []trouble, m int32, window event.Range) []trouble
 func (g *group) findErrors(found []trouble, m int32, window event.Range) []trouble {
 	v := &g.view
 	for i, end := v.Between(window.Lo+1, window.Hi); i < end; i++ {
-		if !g.large() && (v.Starts[i] >= window.Lo || !g.failsAlone(m, window.Lo-1)) {
+		if !g.large && (v.Starts[i] >= window.Lo || !g.failsAlone(m, window.Lo-1)) {
 			break
 		}
 		if message := g.failure(m, i); message != "" {
@@ -293,7 +291,7 @@ func (g *group) findTroubles(w *worker, e *edge) {
 
 // tellTroubles makes the verdicts of whole members that go with a sweep.
 func (g *group) tellTroubles() {
-	for m := range g.Everyone {
+	for m := range g.current.all {
 		s := &g.seats[m]
 		if s.settled == s.published || len(g.members[m].troubles) == 0 {
 			continue
