@@ -1,9 +1,11 @@
 package field
 
 import (
+	"context"
 	"math"
 	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"syscall"
 	"testing"
 	"time"
@@ -55,7 +57,8 @@ func (l load) bench(b *testing.B, start Starter) {
 		runtime.GC()
 		violations, cpu = counted, cpu-cpuTime(b)
 		b.StartTimer()
-		events += j.play(b, l.batches[l.warmUp:])
+		// A profile can then leave out the rest, with -tagfocus timed.
+		pprof.Do(b.Context(), pprof.Labels("part", "timed"), func(context.Context) { events += j.play(b, l.batches[l.warmUp:]) })
 		b.StopTimer()
 		cpu += cpuTime(b)
 		held = heap() - before
