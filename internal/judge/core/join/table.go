@@ -53,8 +53,14 @@ func (t *Table) chain(key Key) *link {
 	return &t.buckets[(key.value()+roleStride*uint32(key.roles()))&uint32(len(t.buckets)-1)]
 }
 
-// Insert adds a span.
+// Insert adds a span. If the key's newest is of the same thing and touches it, the two become one.
 func (t *Table) Insert(key Key, s Span) {
+	if len(t.entries) > 0 {
+		if head := t.chain(key); head.index != 0 && t.entries[head.index-1].extend(key, s) {
+			head.end = max(head.end, s.End)
+			return
+		}
+	}
 	if len(t.entries) >= len(t.buckets)/2 && len(t.buckets) < mostBuckets {
 		t.buckets = make([]link, max(4*len(t.buckets), leastBuckets))
 		t.Drop(math.MinInt64)
@@ -64,6 +70,14 @@ func (t *Table) Insert(key Key, s Span) {
 		t.families |= 1 << rules.Class(key.value()).Family()
 	}
 	t.push(entry{start: s.Start, end: s.End, of: s.Of, key: key})
+}
+
+func (e *entry) extend(key Key, s Span) bool {
+	if e.of != s.Of || e.key != key || s.Start > e.end || s.End < e.start {
+		return false
+	}
+	e.start, e.end = min(e.start, s.Start), max(e.end, s.End)
+	return true
 }
 
 func (t *Table) push(e entry) {

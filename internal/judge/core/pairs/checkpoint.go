@@ -79,17 +79,13 @@ func (g *graph) Visit(c *serial.Codec) {
 	if g.connecting != nil {
 		at, steps = g.connecting.at, g.connecting.steps
 	}
-	serial.Ints(c, &at)
+	serial.Ints(c, &at, &g.rewiredAt, (*int64)(&g.tidyAt))
+	c.Bools(&g.untidy)
 	serial.Ints(c, &steps)
 	if !c.Reading() || slices.ContainsFunc(g.edges, func(e edge) bool { return e.terms == nil }) {
 		return
 	}
-	for i := range g.edges {
-		for _, m := range [...]int32{g.edges[i].owner, g.edges[i].partner} {
-			g.incident[m] = append(g.incident[m], int32(i))
-		}
-	}
-	g.listWaiting()
+	g.filter(func(*edge) bool { return false })
 	g.connecting = nil
 	if steps >= 0 {
 		g.Rewire(g.Env.Rules.GraphOf(g.Rule), at)

@@ -174,7 +174,7 @@ func (s *sender) begin(now, channels int64, crashed bool) {
 	} else {
 		s.stays = append(s.stays, event.Range{Lo: now, Hi: now})
 	}
-	s.Event, s.encoder, s.left = event.Event{Stream: event.Stream{Process: s.process.name, Incarnation: s.Incarnation + 1}}, event.Encoder{}, false
+	s.Event, s.encoder, s.left = event.Event{Stream: event.Stream{Process: s.name, Incarnation: s.Incarnation + 1}}, event.Encoder{}, false
 	s.set(now, s.draw(channels))
 }
 

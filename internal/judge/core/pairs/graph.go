@@ -2,6 +2,7 @@ package pairs
 
 import (
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
@@ -24,9 +25,15 @@ type graph struct {
 	// due has the edges to visit, and chunks lists its chunks that are not empty.
 	due    kernel.Set
 	chunks []int32
-	// waiting lists the edges whose timelines do.
+	// waiting lists the edges whose timelines do, and loud has those that are not quiet.
 	waiting []int32
+	loud    kernel.Set
+	// rewiredAt is the date of the newest topology. untidy says that an older one has left something to drop, which is tried at tidyAt.
+	rewiredAt int64
+	untidy    bool
+	tidyAt    time.Duration
 
+	spare  *verdict.GroupClear
 	behind []int32
 	view   column.View
 }
@@ -65,9 +72,9 @@ func (g *graph) Plan(chunks []int32) (_ []int32, more bool) {
 		more = g.move(m, g.stride(m)) || more
 	}
 	for _, m := range g.moved {
-		for _, i := range g.incident[m] {
-			if g.needsVisit(&g.edges[i]) {
-				g.visit(i)
+		for _, in := range g.incident[m] {
+			if g.needsVisit(m, in) {
+				g.visit(in.edge)
 			}
 		}
 	}
@@ -88,9 +95,11 @@ func (g *graph) stride(m int32) int64 {
 		if !yield(m) {
 			return
 		}
-		for _, i := range g.incident[m] {
-			partner := g.edges[i].owner ^ g.edges[i].partner ^ m
-			if g.Watermark(partner) > from && g.steadiness(partner).since >= from && !yield(partner) {
+		for _, in := range g.incident[m] {
+			if s := &g.steady[in.partner]; s.known && s.since < from {
+				continue
+			}
+			if g.Watermark(in.partner) > from && g.steadiness(in.partner).since >= from && !yield(in.partner) {
 				return
 			}
 		}
@@ -111,17 +120,19 @@ func (g *graph) steadiness(m int32) *steadiness {
 }
 
 // needsVisit reports whether an edge has a window in which something may be found, or must be published.
-func (g *graph) needsVisit(e *edge) bool {
-	from, to := g.window(e.owner, e.partner)
-	if max(from, e.terms.begin()) >= to || from > e.terms.last().Hi {
+// It reads no quiet edge whose clocks are confirmed, since those of one member lie far apart.
+func (g *graph) needsVisit(m int32, in incidence) bool {
+	from, to := g.window(m, in.partner)
+	if from >= to {
 		return false
 	}
-	if e.line != nil || !g.mayBeQuiet(e) {
-		return true
+	e := &g.edges[in.edge]
+	if g.loud.Has(in.edge) || from <= g.rewiredAt {
+		return e.terms.begin() < to && from <= e.terms.last().Hi
 	}
 	// A candidate lies where one of its spells begins.
-	a, b := g.steadiness(e.owner), g.steadiness(e.partner)
-	if max(a.since, b.since, e.terms.begin()) >= from || clock.Troubled(&a.hull, &b.hull, g.epsilon) {
+	a, b := g.steadiness(m), g.steadiness(in.partner)
+	if max(a.since, b.since) >= from || clock.Troubled(&a.hull, &b.hull, g.epsilon) {
 		return true
 	}
 	e.basis.note(&a.hull, &b.hull, g.epsilon, to)
@@ -139,10 +150,6 @@ func (g *graph) visit(i int32) {
 	g.due.Add(i)
 }
 
-func (g *graph) isDue(i int32) bool {
-	return int(i/kernel.ChunkSize) < len(g.due) && g.due[i/kernel.ChunkSize]>>(i%kernel.ChunkSize)&1 != 0
-}
-
 // Run implements kernel.Kernel.
 func (g *graph) Run(shared *kernel.Worker, chunk int32) {
 	w := workerOf(shared)
@@ -155,7 +162,7 @@ func (g *graph) Run(shared *kernel.Worker, chunk int32) {
 	for i := range g.due.In(chunk) {
 		e := &g.edges[i]
 		g.find(w, e)
-		if e.line == nil && (len(w.findings) > 0 || !g.mayBeQuiet(e)) {
+		if e.line == nil && g.hasWindow(e) && (len(w.findings) > 0 || !g.mayBeQuiet(e)) {
 			g.raise(e)
 		}
 		if e.line == nil {
@@ -170,12 +177,10 @@ func (g *graph) Run(shared *kernel.Worker, chunk int32) {
 
 // Commit implements kernel.Kernel.
 func (g *graph) Commit() {
-	g.waiting = slices.DeleteFunc(g.waiting, g.isDue)
+	g.waiting = slices.DeleteFunc(g.waiting, g.due.Has)
 	for _, chunk := range g.chunks {
 		for i := range g.due.In(chunk) {
-			if l := g.edges[i].line; l != nil && l.waits {
-				g.waiting = append(g.waiting, i)
-			}
+			g.list(i)
 		}
 		g.due[chunk] = 0
 	}
@@ -184,102 +189,37 @@ func (g *graph) Commit() {
 		g.sweep()
 	}
 	g.commitMarks()
+	g.tidy()
 }
 
-// batch is the quiet edges of a sweep that one verdict.GroupClear can stand for.
-type batch struct {
-	likeness
-	*verdict.GroupClear
-	// index has each member's there plus one, or -1 if it has no span.
-	index []int32
-}
-
-type likeness struct {
-	period period
-	basis  basis
-	goesOn bool
-}
-
-// sweep publishes the quiet edges' spans, and lets edges with nothing to report become quiet.
-func (g *graph) sweep() {
-	var batches []*batch
-	from := g.sweptFrom(g.Everyone)
-	for i := range g.edges {
-		e := &g.edges[i]
-		a, b := &g.seats[e.owner], &g.seats[e.partner]
-		published, settled := min(a.published, b.published), min(a.settled, b.settled)
-		switch {
-		case e.line != nil:
-			if g.mayBeQuiet(e) && g.mayQuieten(e) {
-				e.line = nil
-			}
-		case settled <= published || published > e.terms.last().Hi:
-		case !g.mayBeQuiet(e):
-			g.raise(e)
-		default:
-			like := g.likenessOf(e, published, settled)
-			n := slices.IndexFunc(batches, func(b *batch) bool { return b.likeness == like })
-			if n < 0 {
-				n, batches = len(batches), append(batches, &batch{like, g.newGroupClear(), make([]int32, len(g.seats))})
-			}
-			g.addTo(batches[n], e, from)
-		}
+// list enters an edge where it belongs. It must not be among those that wait.
+func (g *graph) list(i int32) {
+	e := &g.edges[i]
+	if e.line != nil || !g.mayBeQuiet(e) {
+		g.loud.Add(i)
 	}
-	for _, b := range batches {
-		if len(b.Pairs) > 0 {
-			g.Env.EmitGroup(b.GroupClear)
-		}
-	}
-	g.endSweep(g.Everyone)
-}
-
-func (g *graph) likenessOf(e *edge, from, to int64) likeness {
-	like := likeness{period: period{Range: e.terms.last().Range}, basis: measured}
-	switch {
-	case e.basis.declared > from:
-		like.basis.declared = column.Dusk
-	case e.basis.reported > from:
-		like.basis.reported = column.Dusk
-	}
-	like.goesOn = to >= g.Until && g.Until < column.Dusk && g.GoesOn(g.predicateOf(e))
-	return like
-}
-
-func (g *graph) addTo(b *batch, e *edge, from int64) {
-	pair := [2]int32{e.owner, e.partner}
-	for i, m := range pair {
-		if b.index[m] == 0 {
-			b.index[m] = -1
-			if member, ok := g.describe(m, from, b.period.Range, b.goesOn); ok {
-				b.basis.rest(&member)
-				b.Members = append(b.Members, member)
-				b.index[m] = int32(len(b.Members))
-			}
-		}
-		pair[i] = b.index[m] - 1
-	}
-	if e.flipped {
-		pair = [2]int32{pair[1], pair[0]}
-	}
-	if min(pair[0], pair[1]) >= 0 {
-		b.Pairs = append(b.Pairs, pair)
+	if e.line != nil && e.line.waits {
+		g.waiting = append(g.waiting, i)
 	}
 }
 
-// Pending implements kernel.Kernel.
+// Pending implements kernel.Kernel. It also gives Dawn for a member that waits for a partner to begin.
 func (g *graph) Pending(yield func(member int32, label int64)) {
 	for m := range g.Everyone {
-		label := int64(column.Dusk)
+		label, waits := int64(column.Dusk), false
 		if g.connecting != nil {
-			label = g.pending(m)
+			label = max(g.pending(m), g.connecting.at)
 		}
-		for _, i := range g.incident[m] {
-			e := &g.edges[i]
-			// Nothing is searched before both have begun.
-			from := max(min(g.pending(e.owner), g.pending(e.partner)), e.terms.begin())
-			if from < e.terms.last().Hi {
+		for _, in := range g.incident[m] {
+			e := &g.edges[in.edge]
+			if g.begin(e) == column.Dusk {
+				waits = true
+			} else if from := max(min(g.Marks[m].Old, g.Marks[in.partner].Old), g.begin(e)); from <= e.terms.last().Hi {
 				label = min(label, from)
 			}
+		}
+		if waits {
+			yield(m, column.Dawn)
 		}
 		yield(m, label)
 	}

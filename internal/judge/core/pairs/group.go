@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
@@ -23,6 +22,9 @@ type group struct {
 	// ranks has the places of the names in listed, from 1.
 	ranks  map[string]int32
 	listed *rules.Rule
+	// owned is by two places, of each of which examples has a name or nothing. Both are nil if the judge has every pair.
+	owned    []bool
+	examples []string
 	// terms is by the roles that an edge's owner may have.
 	terms [rules.RoleA | rules.RoleB + 1]*terms
 
@@ -60,7 +62,8 @@ type group struct {
 
 // member is what a group knows of one, besides its seat.
 type member struct {
-	rank int32
+	// place is that of Env.Place.
+	rank, place int32
 	// basis holds for all its quiet pairs.
 	basis basis
 	// troubles is in order, and none overlaps another.
@@ -113,6 +116,7 @@ func (g *group) Admit(process int32, t *column.Track, slot int) kernel.Seat {
 	}
 	s := g.rule.Admit(process, t, slot)
 	g.members = put(g.members, s.Member, member{rank: g.ranks[t.Name], basis: measured})
+	g.place(s.Member)
 	return s
 }
 
@@ -145,18 +149,11 @@ func (g *group) Plan(chunks []int32) (_ []int32, more bool) {
 	return chunks, more
 }
 
-// meet has two members' window searched, if they are a pair.
-func (g *group) meet(a, b int32) {
-	if a != b && g.ways(a, b) != 0 {
-		g.met = append(g.met, keyOf(a, b))
-	}
-}
-
-// meetDuring does so if that window touches some time.
+// meetDuring has two members' window searched, if they are a pair and it touches some time.
 func (g *group) meetDuring(a, b int32, lo, hi int64) {
 	from, to := g.window(a, b)
-	if from = max(from, g.forgotten); from < to && lo < to && hi >= from {
-		g.meet(a, b)
+	if from = max(from, g.forgotten); from < to && lo < to && hi >= from && g.isPair(a, b) {
+		g.met = append(g.met, keyOf(a, b))
 	}
 }
 
@@ -280,96 +277,34 @@ func (g *group) keep(key pairKey, e *edge) {
 	}
 }
 
-// sweep publishes the spans of all pairs but some, which are in order.
-func (g *group) sweep(apart []pairKey) {
-	all, from := g.newGroupClear(), g.sweptFrom(g.current.all)
-	all.AllBut, all.Places, all.Owned = true, len(g.terms), nil
-	for a := range rules.Role(all.Places) {
-		for b := range rules.Role(all.Places) {
-			all.Owned = append(all.Owned, a&rules.Link{First: b}.Reversed().First != 0)
-		}
-	}
-	var shown []int32
-	for m := range g.around(from) {
-		member, ok := g.describe(m, from, always, g.goesOn(m))
-		if !ok {
-			continue
-		}
-		member.Rank, member.Place, member.Troubles = g.members[m].rank, int32(g.seats[m].roles), g.toldDuring(m, from, member.To)
-		g.members[m].basis.rest(&member)
-		all.Members, shown = append(all.Members, member), append(shown, m)
-	}
-	for _, key := range apart {
-		a, b := key.members()
-		i, hasA := slices.BinarySearch(shown, a)
-		j, hasB := slices.BinarySearch(shown, b)
-		if hasA && hasB {
-			all.Pairs = append(all.Pairs, [2]int32{int32(i), int32(j)})
-		}
-	}
-	if n := len(all.Members); n*(n-1)/2 > len(all.Pairs) {
-		g.Env.EmitGroup(all)
-	}
-	g.endSweep(g.current.all)
-	g.retire(from)
-	g.forget()
-	g.renewEra()
-}
-
-// goesOn reports whether the rule's next version has a member too, once that has reached the end of this one.
-func (g *group) goesOn(m int32) bool {
-	return g.Until < column.Dusk && g.GoesOn(g.NewPredicate([]string{g.Members[m].Track.Name}))
-}
-
-// forget lets go of what only a member could need whose events are from before the history that is kept.
-func (g *group) forget() {
-	before := g.Env.Expired()
-	if before <= g.forgotten {
-		return
-	}
-	for m := range g.Everyone {
-		if s := &g.seats[m]; g.pending(m) < column.Dusk {
-			before = min(before, max(s.published, min(g.Marks[m].Begin, g.pending(m))))
-		}
-	}
-	if before <= g.forgotten {
-		return
-	}
-	g.forgotten = before
-	g.eras = g.eras.from(before - clock.MostReach(g.epsilon))
-	var needed kernel.Set
-	for key := range g.live {
-		a, b := key.members()
-		needed.Add(a)
-		needed.Add(b)
-	}
-	for m := range g.Everyone {
-		member := &g.members[m]
-		member.troubles = slices.DeleteFunc(member.troubles, func(t trouble) bool { return t.Hi < before })
-		absence := g.Members[m].Absent()
-		// What the index has of it is then out of every window's reach.
-		gone := absence != nil && g.pending(m) == column.Dusk && absence.Lo+2*clock.MostReach(g.epsilon) < before
-		if gone && !member.queued && needed.Add(m) {
-			g.Release(m)
-			g.current.Remove(m)
-			g.seats[m], *member = seat{published: column.Dawn, settled: column.Dawn}, newMember
-		}
-	}
-	g.listExact()
-}
-
-// Pending implements kernel.Kernel.
+// Pending implements kernel.Kernel. It also gives Dawn for a member that waits for a partner to begin.
 func (g *group) Pending(yield func(member int32, label int64)) {
-	least := int64(column.Dusk)
+	type slowest struct {
+		label  int64
+		absent bool
+	}
+	byPlace := slices.Repeat([]slowest{{label: column.Dusk}}, max(len(g.examples), 1))
 	for m := range g.Everyone {
-		least = min(least, g.pending(m))
+		if s, label := &byPlace[g.members[m].place], g.pending(m); label == column.Dawn {
+			s.absent = true
+		} else {
+			s.label = min(s.label, label)
+		}
 	}
 	for m := range g.Everyone {
-		if absence := g.Members[m].Absent(); absence != nil && g.searchedUntil(absence) <= least {
-			yield(m, column.Dusk)
-		} else {
-			yield(m, least)
+		label, waits := int64(column.Dusk), false
+		for place, s := range byPlace {
+			if g.ownsPlaces(g.members[m].place, int32(place)) {
+				label, waits = min(label, s.label, max(g.pending(m), g.Marks[m].Begin)), waits || s.absent
+			}
 		}
+		if waits {
+			yield(m, column.Dawn)
+		}
+		if absence := g.Members[m].Absent(); absence != nil && g.searchedUntil(absence) <= label {
+			label = column.Dusk
+		}
+		yield(m, max(label, g.Marks[m].Begin))
 	}
 }
 

@@ -71,6 +71,20 @@ func (r *rule) Admit(process int32, t *column.Track, slot int) kernel.Seat {
 	return s
 }
 
+// release frees a member's seat.
+func (r *rule) release(m int32) {
+	if r.seats[m].present {
+		r.present--
+	}
+	r.Release(m)
+	r.seats[m] = seat{published: column.Dawn, settled: column.Dawn}
+}
+
+// owns reports whether this judge has the pair of two members.
+func (r *rule) owns(a, b int32) bool {
+	return r.Env.Owns == nil || r.Env.Owns([]string{r.Members[a].Track.Name, r.Members[b].Track.Name})
+}
+
 // put sets a member's item of a list, which grows if the seat is new.
 func put[T any](list []T, m int32, item T) []T {
 	if int(m) == len(list) {

@@ -36,7 +36,7 @@ func forCrowds(t *testing.T, holds func(t *testing.T, c *crowd)) {
 func (c *crowd) expectRight(t *testing.T, what string, verdicts []verdict.Verdict, large, byName bool) {
 	t.Helper()
 	if faults := c.auditAll(verdicts, large, byName); len(faults) > 0 {
-		t.Fatalf("%s, %s, listed %t, sided %t:\n%s", what, c.form.name, c.listed, c.sided, strings.Join(faults, "\n"))
+		t.Fatalf("%s, %s, listed %t, sided %t:\n%s", what, c.name, c.listed, c.sided, strings.Join(faults, "\n"))
 	}
 }
 

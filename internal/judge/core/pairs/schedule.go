@@ -39,7 +39,7 @@ func compareTurns(a, b turn) int {
 func (b backlog) Len() int           { return len(b) }
 func (b backlog) Less(i, j int) bool { return compareTurns(b[i], b[j]) < 0 }
 func (b backlog) Swap(i, j int)      { b[i], b[j] = b[j], b[i] }
-func (b *backlog) Push(x any)        { *b = append(*b, x.(turn)) } //nolint:errcheck // Only turns are pushed.
+func (b *backlog) Push(x any)        { *b = append(*b, x.(turn)) }
 
 func (b *backlog) Pop() any {
 	last := (*b)[len(*b)-1]
@@ -137,10 +137,14 @@ func (g *group) moveBacklog() (more bool) {
 	return more || len(g.backlog) > 0
 }
 
-// strideOf returns how far a window may run that reads one member's pages. It goes twice, since the first may end with a page at once.
+// strideOf returns how far a window may run that reads one member's pages. The end of a sparse page does not cut it short.
 func (g *group) strideOf(m int32, from, to int64) int64 {
 	reads := func(yield func(int32) bool) { yield(m) }
-	return g.Stride(g.Stride(from, to, reads), to, reads)
+	first := g.Stride(from, to, reads)
+	if second := g.Stride(first, to, reads); second-first > kernel.Slice {
+		return second
+	}
+	return first
 }
 
 // debt is a window before the horizon, and the members that move in it.

@@ -209,7 +209,8 @@ func (a *audit) checkEnd(r event.Range) {
 		return i >= 0 && (p.left || i < len(p.stays)-1)
 	}
 	goesOn := func(p *process) bool { return p.left || p.stays[len(p.stays)-1].Hi > r.Hi+2*margin }
-	if a.byName || r.Width() < 2*margin || !(leaves(a.p) && goesOn(a.q) || leaves(a.q) && goesOn(a.p)) {
+	ends := leaves(a.p) && goesOn(a.q) || leaves(a.q) && goesOn(a.p)
+	if a.byName || r.Width() < 2*margin || !ends {
 		return
 	}
 	if !slices.ContainsFunc(a.verdicts, func(v verdict.Verdict) bool { return v.Ended && max(v.To-r.Hi, r.Hi-v.To) <= margin }) {

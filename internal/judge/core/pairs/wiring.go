@@ -3,6 +3,7 @@ package pairs
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -17,8 +18,19 @@ const connectStep = 1 << 15
 type wiring struct {
 	// edges is sorted by owner, and then by partner.
 	edges []edge
-	// incident lists, by member, the indexes of its edges.
-	incident [][]int32
+	// incident lists, by member, its edges.
+	incident [][]incidence
+}
+
+// incidence is the index of an edge, and its other member.
+type incidence struct{ edge, partner int32 }
+
+// add appends an edge.
+func (w *wiring) add(e edge) {
+	i := int32(len(w.edges))
+	w.edges = append(w.edges, e)
+	w.incident[e.owner] = append(w.incident[e.owner], incidence{i, e.partner})
+	w.incident[e.partner] = append(w.incident[e.partner], incidence{i, e.owner})
 }
 
 func compareEdges(a, b edge) int {
@@ -89,19 +101,67 @@ func (g *graph) connect(budget int) (done bool) {
 		}
 	}
 	// Members may have been seated meanwhile.
-	c.made.incident = append(c.made.incident, make([][]int32, len(g.seats)-len(c.made.incident))...)
+	c.made.incident = append(c.made.incident, make([][]incidence, len(g.seats)-len(c.made.incident))...)
 	g.wiring, g.connecting = c.made, nil
 	g.quiet = g.quiet || len(g.edges) > g.Env.LargeGroup*g.Env.LargeGroup
-	g.listWaiting()
+	g.rewiredAt, g.untidy = c.at, g.untidy || len(c.kept) > 0
+	g.listEdges()
 	return true
 }
 
-func (g *graph) listWaiting() {
-	g.waiting = g.waiting[:0]
+// listEdges sets what the graph knows of its edges by their indexes.
+func (g *graph) listEdges() {
+	g.waiting, g.loud = g.waiting[:0], nil
 	for i := range g.edges {
-		if l := g.edges[i].line; l != nil && l.waits {
-			g.waiting = append(g.waiting, int32(i))
+		g.list(int32(i))
+	}
+}
+
+// filter drops some edges, with no verdict.
+func (g *graph) filter(drops func(*edge) bool) {
+	old := g.edges
+	g.edges = old[:0]
+	for m := range g.incident {
+		g.incident[m] = g.incident[m][:0]
+	}
+	for i := range old {
+		if !drops(&old[i]) {
+			g.add(old[i])
 		}
+	}
+	clear(old[len(g.edges):])
+	g.listEdges()
+}
+
+// tidy drops the edges that are over, and releases the members that a change of rules took out once they have none left.
+func (g *graph) tidy() {
+	if !g.untidy || g.Env.Now() < g.tidyAt || g.connecting != nil || g.Hold < column.Dusk {
+		return
+	}
+	g.tidyAt, g.untidy = g.Env.Now()+time.Second, false
+	some := false
+	for i := range g.edges {
+		if e := &g.edges[i]; g.over(e) {
+			some = true
+		} else if e.terms.last().Hi < column.Dusk {
+			g.untidy = true
+		}
+	}
+	if some {
+		g.filter(g.over)
+	}
+	for m := range g.Everyone {
+		if g.Members[m].Absent() != nil && len(g.incident[m]) == 0 {
+			g.release(m)
+		}
+	}
+}
+
+// Divide implements kernel.Divisible.
+func (g *graph) Divide() {
+	g.filter(func(e *edge) bool { return !g.owns(e.owner, e.partner) })
+	if c := g.connecting; c != nil {
+		g.connecting = &connector{graph: g, topology: c.topology, at: c.at}
 	}
 }
 
@@ -113,7 +173,7 @@ func (c *connector) begin() {
 	}
 	c.ends, c.kept = make([][2]int32, len(c.topology.Edges)), make([]bool, len(c.edges))
 	c.degrees, c.owned = make([]int32, seats), make([][]edge, seats)
-	c.made = wiring{make([]edge, 0, len(c.ends)), make([][]int32, seats)}
+	c.made = wiring{make([]edge, 0, len(c.ends)), make([][]incidence, seats)}
 }
 
 // resolve finds the members of one of the topology's edges.
@@ -129,6 +189,9 @@ func (c *connector) resolve(i int) int {
 // assign gives it an owner, unless it is an old one.
 func (c *connector) assign(i int) int {
 	a, b, names := c.ends[i][0], c.ends[i][1], c.topology.Edges[i]
+	if !c.owns(a, b) {
+		return 1
+	}
 	e := edge{owner: a, partner: b, basis: measured}
 	old, found := c.between(a, b)
 	switch {
@@ -158,10 +221,15 @@ func (c *connector) carry(i int) int {
 // over reports whether an edge was dropped, and has nothing left to publish.
 func (g *graph) over(e *edge) bool {
 	end := e.terms.last().Hi
-	if e.line != nil {
+	switch {
+	case end == column.Dusk:
+		return false
+	case e.line != nil:
 		return e.line.seen > end && !e.line.busy
+	case g.begin(e) == column.Dusk:
+		return end <= g.Env.Expired()
 	}
-	return min(g.seats[e.owner].published, g.seats[e.partner].published) > end
+	return g.begin(e) > end || min(g.seats[e.owner].published, g.seats[e.partner].published) > end
 }
 
 // collect puts one owner's edges in their places.
@@ -171,11 +239,10 @@ func (c *connector) collect(owner int) int {
 	for _, e := range edges {
 		for _, m := range [...]int32{e.owner, e.partner} {
 			if c.made.incident[m] == nil {
-				c.made.incident[m] = make([]int32, 0, c.degrees[m])
+				c.made.incident[m] = make([]incidence, 0, c.degrees[m])
 			}
-			c.made.incident[m] = append(c.made.incident[m], int32(len(c.made.edges)))
 		}
-		c.made.edges = append(c.made.edges, e)
+		c.made.add(e)
 	}
 	c.owned[owner] = nil
 	return 1 + len(edges)
