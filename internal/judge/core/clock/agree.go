@@ -32,8 +32,8 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	shifts := limit(a.Shift - b.Shift)
 	if related && within(skew, epsilon) {
 		if abs(shifts) > epsilon+mostLift(epsilon) {
-			// The cluster's time has jumped between them, so their labels cannot be set side by side.
-			return Skew
+			// The cluster's time has jumped or slewed between them, so their labels may be out of each other's reach.
+			return Unbounded
 		}
 		return Confirm
 	}

@@ -201,6 +201,24 @@ func TestALateFrameWhoseBoundsAreOutOfReachIsUncertain(t *testing.T) {
 	s.end("r ab clear 0-100", "r ab uncertain skew 100-300", "r ab clear 300-400")
 }
 
+// A backlog is one frame with one date. While the cluster's time runs slow, that is wrong by a twelfth of its length.
+func TestABacklogInASlewHidesNoViolation(t *testing.T) {
+	s := newStory(t)
+	fine := measured(1, -1, 1)
+	misdated := func(ev *event.Event) { ev.Measured.Wall, ev.Measured.Slewing = 300*ms, true }
+	s.send("a", 0, 1, fine)
+	s.send("b", 0, 2, fine)
+	s.send("a", 1000, 7, fine, misdated)
+	s.send("b", 1010, 7, fine)
+	s.send("a", 1050, 1, fine, misdated)
+	s.send("b", 1060, 2, fine)
+	s.both(2000, fine)
+	s.Finish()
+	if s.basisOfViolation() != "measured" {
+		t.Error("the overlap is not proven by its bounds")
+	}
+}
+
 func TestAStateFromBeforeAllReferencesChangedIsStillProven(t *testing.T) {
 	s := newStory(t)
 	s.send("a", 0, 7, measured(1, -1, 1))

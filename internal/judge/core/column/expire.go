@@ -13,9 +13,10 @@ import (
 // Lookback is how far from a candidate's label its events are searched for a proof, or for a good clock.
 const Lookback = int64(5 * time.Second)
 
-// A merged page has at most so many events and lasts so long, which bounds the cost of reading one.
+// A merged page has at most so many events and bytes, and lasts so long, which bounds the cost of reading one.
 const (
 	mergedEvents = 1 << 14
+	mergedBytes  = event.KeyBytes
 	mergedTime   = int64(10 * time.Minute)
 )
 
@@ -70,14 +71,14 @@ func (t *Track) Forget() {
 func (t *Track) Compact(label int64) {
 	for i := t.compacted; i+2 < len(t.slots); i = t.compacted {
 		first, n := t.slots[i], 1
-		merged := &slot{Head: first.Head, track: t, count: first.count, end: first.end, hull: first.hull}
+		merged := &slot{Head: first.Head, track: t, count: first.count, bytes: first.bytes, end: first.end, hull: first.hull}
 		full := false
 		for _, s := range t.slots[i+1 : len(t.slots)-1] {
 			full = !merged.continuedBy(s)
 			if full || s.end >= label-s.margin() {
 				break
 			}
-			merged.count, merged.end, n = merged.count+s.count, s.end, n+1
+			merged.count, merged.bytes, merged.end, n = merged.count+s.count, merged.bytes+s.bytes, s.end, n+1
 			merged.hull.Include(&s.hull)
 		}
 		if n > 1 {
@@ -93,7 +94,7 @@ func (t *Track) Compact(label int64) {
 // continuedBy reports whether the frames of the next slot can go into the same page.
 func (s *slot) continuedBy(next *slot) bool {
 	return s.count > 0 && next.count > 0 && next.Stream == s.Stream && !next.Cut && next.Epsilon == s.Epsilon &&
-		s.count+next.count <= mergedEvents && next.end-max(s.Label, s.track.Begin) <= mergedTime
+		s.count+next.count <= mergedEvents && s.bytes+next.bytes <= mergedBytes && next.end-max(s.Label, s.track.Begin) <= mergedTime
 }
 
 // replace puts one slot in the place of some, which are all in their stream's list too.
