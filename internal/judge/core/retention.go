@@ -112,7 +112,7 @@ func (j *Judge) tidy() {
 				least = min(least, s.rule.Marks[s.member].Old)
 			}
 		}
-		p.track.Compact(least)
+		p.track.Compact(least, (least-j.expired)/8)
 		p.away = slices.DeleteFunc(p.away, func(away event.Range) bool { return !seating && away.Hi < recent })
 	}
 }

@@ -163,12 +163,20 @@ func (a *answers) fault(e *episode, v *verdict.Verdict, lost, good bool) string 
 	return ""
 }
 
-// blindness is by how much more a time may be misdated. A frame that spans a freeze looks like a slow one.
+// blindness is by how much more a time may be misdated. Bounds are a round trip wide, and a frame that spans a freeze looks like a slow one.
 // In a history, a step back may undo one forward that looked like idleness, and dates cannot go back with it.
 func (s *Story) blindness(t int64) (by int64) {
 	for i := range s.p[:2] {
 		p := &s.p[i]
 		by += lasted(p.freezes, t+second) - lasted(p.freezes, t-second)
+		for _, w := range p.slowings {
+			if p.measured && w.from <= t+second && t < w.to+second {
+				by += w.up + w.down
+			}
+		}
+		if p.measured {
+			by += p.up + p.down
+		}
 		for _, m := range p.moves {
 			if s.history && m.by < 0 && m.at <= t+second {
 				by -= m.by

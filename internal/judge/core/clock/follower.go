@@ -29,8 +29,8 @@ type Events struct {
 	// Note is the first one's, or zero.
 	Note     event.Note
 	Measured *event.Measurement
-	// Watermark is the greatest label before them.
-	Watermark int64
+	// Watermark is the greatest label before them, and Reached the greatest that is an event's and not a seal's.
+	Watermark, Reached int64
 }
 
 // Next sets c to the clock of the first event, and returns how many events it has taken in, which all have that clock.
@@ -54,17 +54,17 @@ func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 	c.set(History, m.History || m.N > 0 && m.Arrived == 0)
 	c.set(Dragged, max(label, e.Watermark) < f.DraggedUntil && f.DraggedUntil != 0)
 	c.set(Unanswered, f.Draggers != 0)
-	c.set(Adrift, e.Watermark-label > c.mostLift(epsilon))
+	c.set(Adrift, label < e.earliest(c, epsilon))
 	return f.extend(e, epsilon, c)
 }
 
-// mostLift is the most by which a label is raised before the clock is Adrift. Without bounds, a reading that lies
-// behind an earlier incarnation's is itself the evidence of skew.
-func (c *Clock) mostLift(epsilon int64) int64 {
+// earliest is the least date from which a label is raised before the clock is Adrift. Without bounds,
+// a reading that lies behind an earlier incarnation's is itself the evidence of skew.
+func (e *Events) earliest(c *Clock, epsilon int64) int64 {
 	if c.Traits&(Measured|Credible) == 0 {
-		return epsilon
+		return max(e.Watermark-mostLift(epsilon), e.Reached-epsilon)
 	}
-	return mostLift(epsilon)
+	return e.Watermark - mostLift(epsilon)
 }
 
 func (f *Follower) offset() event.Range { return event.Range{Lo: f.OffsetLo, Hi: f.OffsetHi} }
@@ -304,7 +304,7 @@ func (f *Follower) sameClock(e *Events, epsilon int64, c *Clock) event.Range {
 	if f.Draggers != 0 || c.Is(Adrift) || label == leastLabel || label == mostLabel || unsettled {
 		return event.Range{Lo: math.MaxInt64}
 	}
-	same := event.Range{Lo: max(e.Watermark-c.mostLift(epsilon), leastLabel), Hi: mostLabel}
+	same := event.Range{Lo: max(e.earliest(c, epsilon), leastLabel), Hi: mostLabel}
 	if c.Is(Dragged) {
 		same.Hi = min(same.Hi, f.DraggedUntil-1)
 	}

@@ -115,7 +115,7 @@ func follow(t *testing.T, frames []event.Frame, most int, between func(*Follower
 			t.Fatal(err)
 		}
 		for row, notes := 0, batch.Notes; row < len(batch.Records); between(&f) {
-			e := Events{Records: batch.Records[row:min(row+most, len(batch.Records))], Table: &table, Row: row, Measured: &frames[i].Measured, Watermark: watermark}
+			e := Events{Records: batch.Records[row:min(row+most, len(batch.Records))], Table: &table, Row: row, Measured: &frames[i].Measured, Watermark: watermark, Reached: watermark}
 			if e.Records[0].Facts&event.HasNote != 0 {
 				e.Note, notes = notes[0], notes[1:]
 			}

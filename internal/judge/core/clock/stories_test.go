@@ -259,3 +259,23 @@ func TestAStampThatItsEventContradictsLeavesAHandoverUncertain(t *testing.T) {
 	s.both(100)
 	s.end("r ab clear 10-22", "r ab uncertain relay 22-22", "r ab clear 22-100")
 }
+
+func TestASealThatPassedARestartIsNoSignOfSkew(t *testing.T) {
+	s := newStory(t)
+	s.send("a", 0, 1)
+	s.send("b", 0, 7)
+	s.send("a", 100, 0)
+	s.Seal("a", coretest.T0+120*ms)
+	restarted := func(ev *event.Event) { ev.Incarnation, ev.Seq = 2, ev.Seq-2 }
+	s.send("a", 106, 7, restarted)
+	s.send("a", 300, 0, restarted)
+	s.send("b", 300, 0)
+	for _, v := range s.Finish() {
+		if v.Reason == verdict.Skew {
+			t.Error(jsonl.AppendVerdict(nil, &v, ""))
+		}
+	}
+	if s.basisOfViolation() == "" {
+		t.Error("the violation is lost")
+	}
+}

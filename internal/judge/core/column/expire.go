@@ -68,13 +68,14 @@ func (t *Track) Forget() {
 }
 
 // Compact merges the pages that only windows before a label can read, so that few heads stand for much history.
-func (t *Track) Compact(label int64) {
+// A page expires as a whole, so none is made to last longer than the given time.
+func (t *Track) Compact(label, longest int64) {
 	for i := t.compacted; i+2 < len(t.slots); i = t.compacted {
 		first, n := t.slots[i], 1
 		merged := &slot{Head: first.Head, track: t, count: first.count, bytes: first.bytes, end: first.end, hull: first.hull}
 		full := false
 		for _, s := range t.slots[i+1 : len(t.slots)-1] {
-			full = !merged.continuedBy(s)
+			full = !merged.continuedBy(s) || s.end-max(first.Label, t.Begin) > min(longest, mergedTime)
 			if full || s.end >= label-s.margin() {
 				break
 			}
@@ -94,7 +95,7 @@ func (t *Track) Compact(label int64) {
 // continuedBy reports whether the frames of the next slot can go into the same page.
 func (s *slot) continuedBy(next *slot) bool {
 	return s.count > 0 && next.count > 0 && next.Stream == s.Stream && !next.Cut && next.Epsilon == s.Epsilon &&
-		s.count+next.count <= mergedEvents && s.bytes+next.bytes <= mergedBytes && next.end-max(s.Label, s.track.Begin) <= mergedTime
+		s.count+next.count <= mergedEvents && s.bytes+next.bytes <= mergedBytes
 }
 
 // replace puts one slot in the place of some, which are all in their stream's list too.

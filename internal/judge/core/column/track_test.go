@@ -130,7 +130,7 @@ func TestExpiryAndMergingChangeNothingThatIsStillRead(t *testing.T) {
 				whole.last, lean.last = restarted(whole.last), restarted(lean.last)
 			}
 			from := lean.now - int64(20*time.Second)
-			lean.track.Compact(lean.now)
+			lean.track.Compact(lean.now, column.Dusk)
 			lean.track.Expire(from)
 			lean.store.Evict(0, -1, 0)
 			lean.dropHistory()
@@ -167,7 +167,7 @@ func TestMergedHeadsTakeFarLessOfACheckpoint(t *testing.T) {
 		s.send()
 	}
 	before := len(s.checkpoint())
-	s.track.Compact(s.now)
+	s.track.Compact(s.now, column.Dusk)
 	// An incarnation lasts about 20 pages, and each needs a head.
 	if after := len(s.checkpoint()); after > before/8 {
 		t.Errorf("it has %d bytes of %d", after, before)
@@ -272,7 +272,7 @@ func TestAnIdleProcessKeepsLittleInMemory(t *testing.T) {
 			if err := track.Add(&f, s.reader); err != nil {
 				t.Fatal(err)
 			}
-			track.Compact(now)
+			track.Compact(now, column.Dusk)
 		}
 		s.store.Evict(0, -1, 0)
 		all = append(all, track)
