@@ -26,6 +26,8 @@ func furthest(a, b *Clock, agreement Agreement, refute bool) int64 {
 	switch {
 	case related && agreement == Doubt:
 		return byBounds
+	case !related && refute && agreement == Declare && (a.Traits & b.Traits).Is(Credible):
+		return min(byTest2, a.Shift-b.Shift-minus(a.Offset, b.Offset).Lo)
 	case related && refute:
 		return min(byTest2, byBounds)
 	}

@@ -279,3 +279,17 @@ func TestASealThatPassedARestartIsNoSignOfSkew(t *testing.T) {
 		t.Error("the violation is lost")
 	}
 }
+
+func TestOneReadingFromAnHourAheadLeavesAHistoryUncertain(t *testing.T) {
+	s := newStory(t)
+	var frames []event.Frame
+	for _, ev := range []*event.Event{
+		s.Draft("a", 0, 1), s.Draft("a", 3_600_000, 0), s.Draft("a", 100, 0), s.Draft("a", 200, 7), s.Draft("a", 300, 0),
+		s.Draft("b", 0, 2), s.Draft("b", 200, 7), s.Draft("b", 300, 0),
+	} {
+		frames = append(frames, coretest.FrameOf(ev))
+	}
+	// A file is read before it is judged.
+	s.Save(frames...)
+	s.end("r ab clear 0-100", "r ab uncertain skew 100-300")
+}

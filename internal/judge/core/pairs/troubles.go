@@ -61,6 +61,12 @@ func (g *group) findSkew(found []trouble, m int32, window event.Range) []trouble
 		g.members[m].basis.declared = during.Hi
 		found = append(found, trouble{verdict.Trouble{Range: during, Reason: verdict.Skew}, !g.large})
 	}
+	for _, r := range g.view.Misdated {
+		if r.Lo < window.Hi && r.Hi > window.Lo {
+			during := event.Range{Lo: max(r.Lo, window.Lo), Hi: min(r.Hi, window.Hi)}
+			found = append(found, trouble{verdict.Trouble{Range: during, Reason: verdict.Skew}, !g.large})
+		}
+	}
 	return found
 }
 
