@@ -226,10 +226,3 @@ func (j *Judge) Leave(name string, until int64) {
 func (j *Judge) Suspect(stream event.Stream, doubt *event.Doubt) {
 	j.processes[j.idOf(stream.Process)].track.Suspect(stream.Incarnation, doubt)
 }
-
-// Contest says that two processes held a name for some time. What is not yet judged of that time is never `clear`.
-func (j *Judge) Contest(name string, from, to int64) {
-	id := j.idOf(name)
-	j.processes[id].track.Contest(from, to)
-	j.moved(id)
-}

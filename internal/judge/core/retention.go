@@ -14,6 +14,18 @@ import (
 //
 // A process that begins or returns is judged only from the label on. A candidate whose relay's events are gone stays `uncertain`.
 func (j *Judge) Expire(label int64) {
+	if len(j.coming) > 0 {
+		label = min(label, j.coming[0].from)
+	}
+	for _, r := range j.rules {
+		if r.seating != nil {
+			label = min(label, r.seating.version.from)
+		}
+		for m := range r.Everyone {
+			// That notes the beginning of one which has yet to be planned.
+			r.Watermark(m)
+		}
+	}
 	j.expired = max(j.expired, label)
 	j.retire()
 	for id, needed := range j.needs() {
@@ -37,13 +49,7 @@ func (j *Judge) needs() []int64 {
 	needs := slices.Repeat([]int64{column.Dusk}, len(j.processes))
 	for _, r := range j.rules {
 		need := func(id int32, label int64) { needs[id] = min(needs[id], label) }
-		if r.seating != nil {
-			// It is not known yet who its members are.
-			for id := range needs {
-				need(int32(id), r.seating.version.from)
-			}
-		}
-		r.pending(j.expired, func(m int32, label int64) { need(r.Members[m].Process, label) })
+		r.pending(func(m int32, label int64) { need(r.Members[m].Process, label) })
 		r.kernel.Lines(func(s timeline.Status) {
 			if s.Oldest == column.Dusk {
 				return
@@ -55,18 +61,12 @@ func (j *Judge) needs() []int64 {
 			}
 		})
 	}
-	for id := 0; len(j.coming) > 0 && id < len(needs); id++ {
-		needs[id] = min(needs[id], j.coming[0].from)
-	}
 	return needs
 }
 
-// pending gives the members that the rule has yet to search, and from where. A partner that has not begun will be judged from expired on.
-func (r *rule) pending(expired int64, visit func(member int32, label int64)) {
+// pending gives the members that the rule has yet to search, and from where.
+func (r *rule) pending(visit func(member int32, label int64)) {
 	r.kernel.Pending(func(m int32, label int64) {
-		if label == column.Dawn {
-			label = expired
-		}
 		label = max(label, r.begins)
 		if label < r.Until && !r.Vacant(m) {
 			visit(m, label)

@@ -37,11 +37,11 @@ rules:
 type call func(*coretest.Rig)
 
 // randomCalls returns the first rules and the inputs of a shard in which processes talk, lag, leave and are sealed, while rules change and history expires.
-func randomCalls(t *testing.T, seed uint64) (source string, calls []call) {
+// It also returns their events.
+func randomCalls(t *testing.T, seed uint64) (source string, calls []call, sent []*event.Event) {
 	rng := rand.New(rand.NewPCG(seed, 9))
 	source = randomRules(rng)
 	drafts, queues, now := coretest.NewStory(t, source), map[string][]*event.Event{}, int64(0)
-	var sent []*event.Event
 	deliver := func(name string) {
 		queue := queues[name]
 		calls, queues[name] = append(calls, func(r *coretest.Rig) {
@@ -83,7 +83,7 @@ func randomCalls(t *testing.T, seed uint64) (source string, calls []call) {
 	for i := range 6 {
 		deliver(fmt.Sprint("p", i))
 	}
-	return source, append(calls, (*coretest.Rig).Settle)
+	return source, append(calls, (*coretest.Rig).Settle), sent
 }
 
 func spellAll(verdicts []verdict.Verdict) (all []string) {
@@ -95,7 +95,7 @@ func spellAll(verdicts []verdict.Verdict) (all []string) {
 
 func TestTheSameCallsGiveTheSameVerdictsAndCheckpoints(t *testing.T) {
 	coretest.ForSeeds(t, func(t *testing.T, seed uint64) {
-		source, calls := randomCalls(t, seed)
+		source, calls, _ := randomCalls(t, seed)
 		plain := coretest.NewRig(t, source, core.Config{PageEvents: 3, Keep: time.Hour})
 		harsh := coretest.NewRig(t, source, core.Config{PageEvents: 3, Keep: -1, Cores: 3})
 		for i, c := range calls {
@@ -132,7 +132,7 @@ func compareCheckpoints(t *testing.T, call int, a, b []byte) {
 
 func TestEachNameHasAnOrderAndNothingContradictsClear(t *testing.T) {
 	coretest.ForSeeds(t, func(t *testing.T, seed uint64) {
-		source, calls := randomCalls(t, seed)
+		source, calls, _ := randomCalls(t, seed)
 		r := coretest.NewRig(t, source, core.Config{PageEvents: 3})
 		for _, c := range calls {
 			c(r)
@@ -161,7 +161,7 @@ func TestEachNameHasAnOrderAndNothingContradictsClear(t *testing.T) {
 
 func TestNothingIsPublishedBeforeWhatProgressCalledDecided(t *testing.T) {
 	coretest.ForSeeds(t, func(t *testing.T, seed uint64) {
-		source, calls := randomCalls(t, seed)
+		source, calls, _ := randomCalls(t, seed)
 		r := coretest.NewRig(t, source, core.Config{PageEvents: 3})
 		decided := int64(column.Dawn)
 		for i, c := range calls {
@@ -304,4 +304,43 @@ func TestAJudgeThatStartsMidwayPublishesOnlyFromThere(t *testing.T) {
 	s.Send("b", 600, 2)
 	beat(s, 1100, "a", "b")
 	expect(s, "clash ab", "proven 500, clear 600-1000")
+}
+
+func TestAMemberThatNeverBeginsNeitherPinsHistoryNorHidesADeadOnesNeed(t *testing.T) {
+	for _, form := range []string{"over: pairs, when: a.ch == b.ch", "over: all, at_least: 2, when: p.ch == 1"} {
+		for _, dies := range []bool{true, false} {
+			s := coretest.NewStory(t, ruleOf("", "processes: [a, b, never], "+form))
+			s.Send("a", 0, 1)
+			for second := range int64(40) {
+				s.Send("b", 1000*second, 1+min(second, 1))
+				if !dies {
+					s.Send("a", 1000*second, 0)
+				}
+				s.Pass(time.Second)
+				s.Expire(label(1000 * (second - 10)))
+			}
+			if b := s.Progress().Processes[1]; dies != (b.Needed == label(0)) {
+				t.Errorf("%s, with a dead member = %t: %+v", form, dies, b)
+			}
+			s.Send("a", 40_000, 0)
+			s.Pass(2 * time.Second)
+			if !slices.ContainsFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status == verdict.Violated }) {
+				t.Errorf("%s, with a dead member = %t: no violation", form, dies)
+			}
+		}
+	}
+}
+
+func TestContestedTimeIsAGapEvenIfItWasJudged(t *testing.T) {
+	s := coretest.NewStory(t, ruleOf("topology: [[a, b]]", sameChannel))
+	s.Send("a", 0, 1)
+	s.Send("b", 0, 2)
+	beat(s, 1500, "a", "b")
+	s.Contest("a", label(700), label(1800))
+	s.Restore()
+	beat(s, 2500, "a", "b")
+	got := timelines(s)
+	if got["clash/via/a/contest-0-1 a"] != "uncertain gap 700-1500 ended" || !strings.HasSuffix(got["clash ab"], "-1805, clear 1805-2000") {
+		t.Errorf("%q", got)
+	}
 }

@@ -19,6 +19,7 @@ func (j *Judge) Step() (more bool, err error) {
 		}
 	}
 	j.emit()
+	j.emitContests()
 	for _, r := range j.rules {
 		if r.runs() {
 			r.kernel.Commit()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -21,6 +22,23 @@ var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	tally     = flag.Bool("tally", false, "count the failing seeds by kind, and do not stop at the first")
 )
+
+// Main runs a package's tests with a smaller sample of seeds, unless -seeds or SKEWMON_ALL_SEEDS asks for more.
+func Main(m *testing.M, sample, short uint64) {
+	given := false
+	flag.Parse()
+	flag.Visit(func(f *flag.Flag) { given = given || f.Name == "seeds" })
+	switch {
+	case given:
+	case os.Getenv("SKEWMON_ALL_SEEDS") != "":
+		*seeds = 10 * sample
+	case testing.Short():
+		*seeds = short
+	default:
+		*seeds = sample
+	}
+	m.Run()
+}
 
 // World is a kind of generated execution.
 type World struct {

@@ -37,6 +37,8 @@ type Rig struct {
 	Config   core.Config
 	History  History
 	Verdicts []verdict.Verdict
+	// Dates has those from which each later version of the rules was to apply.
+	Dates []int64
 }
 
 // Parse returns the rules of a YAML text.
@@ -131,7 +133,8 @@ func (r *Rig) SetRules(source string, from int64) (applies int64) {
 	r.Helper()
 	number, set := uint64(len(r.Config.Versions)+1), Parse(r, source)
 	r.Config.Versions[number] = set
-	return r.Judge.SetRules(number, set, from)
+	r.Dates = append(r.Dates, r.Judge.SetRules(number, set, from))
+	return r.Dates[number-1]
 }
 
 // Expire lets history go, and deletes all that the judge says it does not need.

@@ -83,17 +83,32 @@ func (r *rule) Plan(chunks []int32) (_ []int32, more bool) {
 
 // start puts the main pass at the group's first event, if it may go beyond that.
 func (r *rule) start(goal int64) {
-	first, last := int64(column.Dusk), int64(column.Dawn)
-	for m := range r.Everyone {
-		first = min(first, r.Marks[m].Begin)
-		if r.begun(m) && r.members[m].rank != unlisted {
-			last = max(last, r.Marks[m].Begin)
-		}
-	}
+	first, last := r.origin()
 	if first < goal {
 		r.main.start(first)
 		r.first, r.begin = first, last
 	}
+}
+
+// origin returns where the main pass would start now, and the last beginning of a listed member.
+func (r *rule) origin() (first, last int64) {
+	first, last = column.Dusk, column.Dawn
+	// A rule over all has no witness before each listed member has begun, so that time may expire.
+	needless := int64(column.Dawn)
+	for m := range r.Everyone {
+		first = min(first, r.Marks[m].Begin)
+		if r.members[m].rank == unlisted {
+			continue
+		}
+		needless = max(needless, min(r.Marks[m].Begin, r.Env.Expired()))
+		if r.begun(m) {
+			last = max(last, r.Marks[m].Begin)
+		}
+	}
+	if !r.Counts() {
+		first = max(first, needless)
+	}
+	return first, last
 }
 
 func (r *rule) Run(shared *kernel.Worker, _ int32) {

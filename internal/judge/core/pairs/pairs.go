@@ -146,7 +146,7 @@ func (r *rule) pending(m int32) int64 {
 		return column.Dusk
 	}
 	if mark.Begin == column.Dusk {
-		return column.Dawn
+		return r.Env.Expired()
 	}
 	return r.start(m)
 }

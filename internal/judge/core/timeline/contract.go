@@ -92,6 +92,8 @@ type Turn struct {
 	// Late says that the line judges time which is published. It has no spans, and Limit is the end of that time.
 	Late bool
 	Now  time.Duration
+	// due ends the wait for the proof of a stretch that proves long in this run. It counts the time for which the line was held up.
+	due time.Duration
 }
 
 // Terms is what all the lines of one version of a rule share. It changes only between steps.

@@ -153,7 +153,7 @@ func (c *chain) until(t *Turn, p *column.Point) (int64, clock.Basis) {
 func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
 	s, end := k.stretch, min(k.end, reached)
 	s.end, s.reach = max(s.end, end), max(s.reach, t.Reach)
-	if !k.known {
+	if k.fresh {
 		s.freshTo = max(s.freshTo, end)
 	}
 	if end-k.chain.from > s.sure.Width() {
@@ -163,7 +163,7 @@ func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
 		return
 	}
 	if end-s.from >= t.Terms.Length {
-		s.lengthen(t.Now + Patience)
+		s.lengthen(t.due)
 	}
 	if k.chain.slack == Unprovable && t.Terms.Length > 0 {
 		s.due = t.Now

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -182,7 +183,7 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
 	v := s.complete(t, e.verdict, e.from)
 	if t.Late {
-		v.Until = s.freshTo
+		v.Until = cmp.Or(e.to, s.freshTo)
 	}
 	if t.Late && s.shown == layers && s.from < e.from {
 		v.Since = s.from

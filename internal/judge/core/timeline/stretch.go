@@ -33,7 +33,7 @@ const mostTips = 4
 type tip[W any] struct {
 	witness      W
 	end          int64
-	grows, known bool
+	grows, fresh bool
 	stretch      *stretch
 	chain        chain
 }
@@ -45,7 +45,7 @@ type stretch struct {
 	starts []start
 	// reach is the greatest of its windows'.
 	reach int64
-	// open says that it has tips. freshTo is how far its witnesses last that are not Known, or Dawn.
+	// open says that it has tips. freshTo is how far those of its newest entry last with no break, from the first that is not Known, or Dawn.
 	open    bool
 	freshTo int64
 	// long says that it may have lasted long enough. Its proof is awaited until due, and rests on basis.
@@ -90,7 +90,7 @@ func (l *Line[W]) stage() *lasting[W] {
 // join adds a candidate that has passed its trial, or lacks only a relay, to a stretch. It returns what it must wait for first.
 func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) cause.Need {
 	g := l.stage()
-	next := tip[W]{witness: f.Witness, known: f.Known}
+	next := tip[W]{witness: f.Witness}
 	next.end, next.grows = c.End(&f.Witness)
 	links, need := g.link(t, c, f, intervals)
 	if !need.Met() && t.patient(f.due) {
@@ -129,7 +129,8 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		s.lengthen(f.due)
 		s.proven = s.proven || f.wait.Kind == trial.Proven
 	}
-	if !f.Known {
+	next.fresh = !f.Known && (s.freshTo == column.Dawn || f.From <= s.freshTo)
+	if next.fresh {
 		s.freshTo = max(s.freshTo, f.From+1)
 	}
 	g.cite(t, c, s, f, intervals)
@@ -217,7 +218,7 @@ func (g *lasting[W]) retire(t *Turn, c Court[W], k *tip[W]) {
 		return
 	}
 	if k.mayHaveLasted(t, c, g.reached) {
-		k.stretch.lengthen(t.Now + Patience)
+		k.stretch.lengthen(t.due)
 	}
 	if t.Terms.Finished && unfinished(t, c, k) {
 		g.leaveOpen(t, k.stretch)
@@ -305,7 +306,13 @@ func (g *lasting[W]) stop(t *Turn, c Court[W], goesOn bool) {
 func (g *lasting[W]) rename(at int64) {
 	for i := range g.tips {
 		k := &g.tips[i]
-		k.end, k.grows, k.stretch.cites, k.stretch.known = min(k.end, at), false, layers, nil
+		k.end, k.grows, k.fresh = min(k.end, at), false, false
+	}
+	for _, s := range g.stretches {
+		if i := g.newest(s); i >= 0 && s.freshTo > column.Dawn {
+			g.pending[i].to = s.freshTo
+		}
+		s.cites, s.known, s.freshTo = layers, nil, column.Dawn
 	}
 }
 

@@ -74,3 +74,5 @@ func TestBatchingChangesNoStretch(t *testing.T) {
 		return nil, nil
 	})
 }
+
+func TestMain(m *testing.M) { coretest.Main(m, 40, 7) }
