@@ -109,7 +109,7 @@ func (j *Judge) progressOf(r *rule) RuleProgress {
 	if r.seating != nil {
 		p.Decided = r.seating.version.from
 	}
-	r.pending(func(_ int32, label int64) { p.Decided = min(p.Decided, label) })
+	r.pending(j.expired, func(_ int32, label int64) { p.Decided = min(p.Decided, label) })
 	r.kernel.Lines(func(s timeline.Status) {
 		if s.Holds {
 			p.Waiting, p.Decided = p.Waiting+1, min(p.Decided, s.Published)

@@ -49,7 +49,7 @@ func (j *Judge) needs() []int64 {
 	needs := slices.Repeat([]int64{column.Dusk}, len(j.processes))
 	for _, r := range j.rules {
 		need := func(id int32, label int64) { needs[id] = min(needs[id], label) }
-		r.pending(func(m int32, label int64) { need(r.Members[m].Process, label) })
+		r.pending(j.expired, func(m int32, label int64) { need(r.Members[m].Process, label) })
 		r.kernel.Lines(func(s timeline.Status) {
 			if s.Oldest == column.Dusk {
 				return
@@ -64,9 +64,12 @@ func (j *Judge) needs() []int64 {
 	return needs
 }
 
-// pending gives the members that the rule has yet to search, and from where.
-func (r *rule) pending(visit func(member int32, label int64)) {
+// pending gives the members that the rule has yet to search, and from where. A partner that has not begun will be judged from expired on.
+func (r *rule) pending(expired int64, visit func(member int32, label int64)) {
 	r.kernel.Pending(func(m int32, label int64) {
+		if label == column.Dawn {
+			label = expired
+		}
 		label = max(label, r.begins)
 		if label < r.Until && !r.Vacant(m) {
 			visit(m, label)

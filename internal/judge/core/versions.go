@@ -181,7 +181,7 @@ const lingering = time.Minute
 func (j *Judge) retire() {
 	needed := map[string]bool{}
 	j.drop(func(r *rule) bool {
-		over := r.next != nil && !needed[r.Name] && (r.Until <= j.expired || j.now >= r.endedAt+lingering) && j.done(r)
+		over := r.next != nil && !needed[r.Name] && (r.Until <= j.expired || j.now >= r.endedAt+lingering) && r.done()
 		if over {
 			j.floor = max(j.floor, r.Until)
 		} else if r.overtaken {
@@ -192,15 +192,9 @@ func (j *Judge) retire() {
 }
 
 // done reports whether a rule that has ended has nothing left to judge, but for members that have not begun.
-func (j *Judge) done(r *rule) bool {
-	done, allBegun := !r.budget.behind && r.seating == nil, true
-	for m := range r.Everyone {
-		p := &j.processes[r.Members[m].Process]
-		begun := p.track.Begin < column.Dusk
-		done, allBegun = done && (!begun || !p.seatIn(r).awaits(p.track.Watermark())), allBegun && begun
-	}
-	// One that has not begun holds the others' searches at what has expired.
-	r.pending(func(_ int32, label int64) { done = done && !allBegun && label == max(j.expired, r.begins) })
+func (r *rule) done() bool {
+	done := r.seating == nil
+	r.pending(column.Dusk, func(int32, int64) { done = false })
 	r.kernel.Lines(func(s timeline.Status) { done = done && !s.Holds && len(s.Needs) == 0 })
 	return done
 }

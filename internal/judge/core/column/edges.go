@@ -1,8 +1,6 @@
 package column
 
 import (
-	"slices"
-
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -10,28 +8,48 @@ import (
 // Resumed returns the label of the first event of the newest incarnation. It is for the time right after the frame that had it.
 func (t *Track) Resumed() int64 { return t.page.Runs[0].First }
 
-// Midway reports whether a track's first event is one before which the process may have had a state.
-func (r *Reader) Midway(t *Track) bool {
-	first := t.slots[0]
-	if first.Seq > 1 {
-		return true
-	}
-	records := first.load(r).Records
-	return len(records) == 0 || records[0].Facts&event.HasGap != 0
-}
-
-// Unfinished reports whether a sealed track has no state after a spell, though the process did not say that it ended there.
-func (r *Reader) Unfinished(t *Track, spell int64) bool {
-	if spell+1 != t.page.Spell+int64(len(t.page.opens))-1 {
+// Unbegun reports whether a spell is the first state of an incarnation that may have had it before its first
+// event here, and began no earlier than a label.
+func (r *Reader) Unbegun(t *Track, spell, since int64) bool {
+	if !r.Keeps(t, spell) {
 		return false
 	}
-	for _, s := range slices.Backward(t.slots) {
-		if s.count > 0 {
-			records := s.load(r).Records
-			return records[len(records)-1].Facts&(event.IsLast|event.HasGap) != event.IsLast
-		}
+	p, i := r.pageOfSpell(t, spell)
+	var opening Point
+	p.point(p.opens[i].row(), &opening)
+	slots := opening.Stream.slots
+	if p.Starts[i] < since || len(slots) == 0 || !slots[0].Cut {
+		return false
 	}
-	return true
+	// Between the spell that the first page takes over and its first state lies one gap.
+	first, firstState := slots[0], slots[0].Spell+2
+	if first.Gap {
+		firstState--
+	}
+	if spell != firstState {
+		return false
+	}
+	return first.Seq > 1 || first.load(r).Records[0].Facts&event.HasGap != 0
+}
+
+// Unfinished reports whether a spell is the last state of an incarnation that does not say that it ended in a known state.
+// Unless the incarnation says that it ended, it must be the newest. The track must be sealed.
+func (r *Reader) Unfinished(t *Track, spell int64) bool {
+	var v Interval
+	r.Interval(t, spell, &v)
+	slots := v.Open.Stream.slots
+	if len(slots) == 0 {
+		return false
+	}
+	p := slots[len(slots)-1].load(r)
+	if newest := p.Spell + int64(len(p.opens)) - 1; newest > spell+1 || newest == spell+1 && !p.inGap() {
+		return false
+	}
+	last := p.Records[len(p.Records)-1].Facts
+	if last&event.IsLast == 0 {
+		return v.Open.Stream == t.stream
+	}
+	return last&event.HasGap != 0
 }
 
 // State returns that of a track's spell, unless it is a gap.

@@ -6,21 +6,24 @@ import (
 )
 
 func (r *rule) Pending(visit func(member int32, label int64)) {
-	unsearched := r.unsearched()
-	if r.main.front.Old == column.Dawn {
+	unsearched, started, waits := r.unsearched(), r.main.front.Old > column.Dawn, false
+	if !started {
 		unsearched, _ = r.origin()
 	}
 	for m := range r.Everyone {
-		if !r.begun(m) {
-			unsearched = min(unsearched, r.Env.Expired())
-		}
-		if _, gone := r.left(m); !gone && r.begun(m) && r.main.front.Old > column.Dawn {
+		waits = waits || !r.begun(m)
+		if _, gone := r.left(m); started && !gone && r.begun(m) {
 			// The time that the main pass went over without it is searched again when it comes, and needs every member.
 			unsearched = min(unsearched, max(r.Marks[m].Old, r.Marks[m].Begin)-r.margin())
 		}
 	}
 	for m := range r.Everyone {
-		visit(m, unsearched)
+		if waits {
+			visit(m, column.Dawn)
+		}
+		if started || !waits || r.Counts() {
+			visit(m, unsearched)
+		}
 	}
 }
 

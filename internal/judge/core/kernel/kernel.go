@@ -28,6 +28,7 @@ type Kernel interface {
 	// Commit ends the step.
 	Commit()
 	// Pending gives, for each member, the least label from which one of its predicates has yet to be searched.
+	// It gives a member again, with Dawn, if one of its predicates waits for a process to begin.
 	Pending(visit func(member int32, label int64))
 	// Lines gives the status of each line that is not idle.
 	Lines(visit func(timeline.Status))

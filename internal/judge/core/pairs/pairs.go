@@ -146,7 +146,7 @@ func (r *rule) pending(m int32) int64 {
 		return column.Dusk
 	}
 	if mark.Begin == column.Dusk {
-		return r.Env.Expired()
+		return column.Dawn
 	}
 	return r.start(m)
 }

@@ -142,10 +142,14 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stretch {
 	s := &stretch{from: f.From, starts: []start{own}, open: true, freshTo: column.Dawn, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
 	s.linked = g.doubt != nil && f.From <= g.doubt.doubtTo+t.Reach
-	cutOff := f.From <= t.Terms.Since+t.Reach
+	since := f.From
+	if s.linked {
+		since = min(since, g.doubt.from)
+	}
+	cutOff := since <= t.Terms.Since+t.Reach
 	t.Out.parts = c.Parts(&f.Witness, t.Out.parts[:0])
 	for _, part := range t.Out.parts {
-		cutOff = cutOff || f.From <= part.Track.Begin+t.Reach && t.Judge.Reader.Midway(part.Track)
+		cutOff = cutOff || t.Judge.Reader.Unbegun(part.Track, part.First, since-t.Reach)
 	}
 	if cutOff {
 		s.origin, s.excuse = f.From-t.Terms.Length, gap

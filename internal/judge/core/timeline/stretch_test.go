@@ -144,21 +144,62 @@ func TestALiveClockThatNothingMeasuresIsPossibleAtOnce(t *testing.T) {
 	s.Expect("clash ab possible 0")
 }
 
+// forms has a rule of each kind, which is violated while both processes are on channel 1.
+var forms = []string{
+	"over: pairs, processes: [a, b], when: a.ch == 1 && b.ch == 1",
+	"over: all, processes: [a, b], when: p.ch == 1",
+	"over: all, processes: [a, b], at_least: 2, when: p.ch == 1",
+}
+
+// step is an event of both processes. A channel of 0 gives no state.
+type step struct {
+	at, channel int64
+	gap, last   bool
+}
+
 func TestAStretchThatATraceCutsShortIsNotClear(t *testing.T) {
-	for _, last := range []bool{true, false} {
-		s := clashFor(t, "1h")
-		s.Send("b", 100, 1)
-		for _, name := range []string{"a", "b"} {
-			end := s.Draft(name, 500, 0)
-			end.Last = last
-			s.Save(coretest.FrameOf(end))
+	const short, unknown = verdict.Clear, verdict.Uncertain
+	for name, c := range map[string]struct {
+		steps []step
+		want  verdict.Status
+	}{
+		"closed":                {[]step{{at: 0, channel: 2}, {at: 200, channel: 1}, {at: 500, last: true}}, short},
+		"not closed":            {[]step{{at: 0, channel: 2}, {at: 200, channel: 1}, {at: 500}}, unknown},
+		"closed in a gap":       {[]step{{at: 0, channel: 2}, {at: 200, channel: 1}, {at: 500}, {at: 600, gap: true}, {at: 700, gap: true, last: true}}, unknown},
+		"closed after a gap":    {[]step{{at: 0, channel: 2}, {at: 200, channel: 1}, {at: 500}, {at: 600, gap: true}, {at: 700, last: true}}, short},
+		"begun with a gap":      {[]step{{at: 200, channel: 1, gap: true}, {at: 500, channel: 2}, {at: 700, last: true}}, unknown},
+		"begun with a long gap": {[]step{{at: 0, gap: true}, {at: 200, channel: 1, gap: true}, {at: 500, channel: 2}, {at: 700, last: true}}, unknown},
+		"begun before a gap":    {[]step{{at: 0}, {at: 200, channel: 1, gap: true}, {at: 500, channel: 2}, {at: 700, last: true}}, short},
+	} {
+		for _, form := range forms {
+			s := coretest.NewStory(t, "epsilon: 5ms\nrules:\n  - {name: clash, for: 1h, "+form+"}\n")
+			for _, step := range c.steps {
+				for _, process := range []string{"a", "b"} {
+					ev := s.Draft(process, step.at, step.channel)
+					ev.Gap, ev.Last = step.gap, step.last
+					s.Put(coretest.FrameOf(ev))
+				}
+			}
+			s.Finish()
+			if got := statusAt(s, 300); got != c.want {
+				t.Errorf("%s, %s: %v", name, form, got)
+			}
 		}
-		s.Finish()
-		if last {
-			s.Expect("clash ab clear 0-500")
-		} else {
-			s.Expect("clash ab clear 0-100", "clash ab uncertain gap 100-500")
-		}
+	}
+}
+
+func TestAStretchAfterADoubtThatAChangeOfRulesCutsIsNotClear(t *testing.T) {
+	s := clashFor(t, "4s")
+	s.SetRules("epsilon: 6ms\ntopology: [[a, b]]\nrules:\n  - {name: clash, over: neighbours, for: 4s, when: a.ch == b.ch}\n", coretest.T0+3500*coretest.Ms)
+	s.Send("b", 100, 1)
+	s.Send("b", 3000, 0)
+	back := s.Draft("b", 3600, 1)
+	back.Gap = true
+	s.Save(coretest.FrameOf(back))
+	s.Send("b", 5000, 2)
+	beat(s, 6100)
+	if statusAt(s, 1000) != verdict.Uncertain || statusAt(s, 4000) != verdict.Uncertain || statusAt(s, 5500) != verdict.Clear {
+		s.Expect("a gap from 100 to 5000")
 	}
 }
 
