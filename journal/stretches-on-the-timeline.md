@@ -1,0 +1,67 @@
+# `for` as a stage of the timeline
+
+## The problem
+
+The old judge's [tracker](conditions-that-last.md) had about 3,000 lines, and one way for pairs and another for groups. It sought a proof under every timing, and swept members' weights itself.
+The contract now asks only that a chain of proven witnesses be a proof. The new stage has about 1,000 lines, sees only witnesses and doubts, and serves every kind of rule.
+
+## How it works
+
+It keeps each stretch's start, and the *tips*: witnesses that a later one may still follow. A start is a few events with their clocks, so history may expire under a `for` of days.
+What is found behind an undecided stretch waits in a list of bounded length.
+
+| Question | Answer |
+|---|---|
+| May a witness continue a tip? | Each member has the same spell or the next, and no test refutes that the new began before the old ended. A count's witnesses join if they are within reach, since another member may have stood in. |
+| Does it surely? | The trial proves that. Then the time from the chain's first start to its last end is covered. |
+| Is it `proven`? | Every member has an event over D and drift after the chain's start, by the worst case of the clocks. |
+| Is it `possible`? | It lasted D by labels, or by the best case of the clocks. |
+| Is it `uncertain`? | It is shorter, but not together with the doubts that adjoin it. A trace's open end, a change of the rule, and a gap at an incarnation's first or last event count as long enough. |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Join witnesses that are near in time | Wrong, as the old tracker's first version was: a state that is false for 0.1 ms surely breaks a stretch. |
+| Require each witness of a chain to be proven | If both sides change another field each millisecond, none ever is, and a standing fault is only `possible`. It is not needed either: sure links alone cover the time. |
+| Merge each process's equal states first | "Equal for what?" stopped the old design. The answer here is the fields that the rule reads, and it is asked only when two witnesses are compared. Without it the oracle missed a proof in 1 of about 1,200 stories, whose states seldom repeat. |
+| Measure by labels and the window's reach | Simple, but a reach depends on the batches. Counts do it, since members that no witness cites may begin or end their stretches. So whether a count's stretch within the reach of D is `possible` or `clear` may depend on batching. |
+
+## What the tests found
+
+The oracle audits 30 worlds against true time. Another test judges each story one event at a time and in other batches and orders, and compares.
+
+| Wrong guess | Seen as | Now |
+|---|---|---|
+| A process's own clock measures its own interval exactly | **A false proof** in a history: a clock that wandered within epsilon read 11.05 ms for 8.9 | Epsilon counts between two events of one process too. |
+| The best case can be capped by labels and reach | Batching changed `possible` in 6 of 30 worlds, in up to 3 of 40 stories | A pair's tip is weighed once, when nothing can follow it, and by its own clocks. |
+| One allowance can stand for other witnesses that may have begun first | It counted epsilon twice, and was "too short" in 8 worlds at 150 seeds | Up to eight starts are kept. |
+| A proven stretch need not wait for a link | A relay that came later parted two stretches that had been joined | It waits, unless only the link's proof is missing. |
+| Any later event may prove the length | One beyond a skew was saved in one order and not in another | Only events up to the first after the stretch's end are tried. |
+| Offsets that prove nothing now never will | `possible` and a late proof in one order, `proven` in another | Only a clock that nothing measures skips the wait. |
+| An empty span can carry `Held` at a trace's end | It was out of order after a violation past that end | Only a version's end has one. |
+
+The oracle asks for no proof and no tight length where a clock may be doubted. There offsets prove nothing, and bounds may be wider than epsilon.
+
+A start of long ago may share no reference with today's clocks, as after a node's restart. So each second the chain banks what it has proven at a newer event, and falls back on that. It loses nothing while the start still serves.
+
+## Cost
+
+`BenchmarkTowers` on one core, in ns an event. Three runs of each, not alternating, under a load average of about 50, so trust only large differences.
+
+| Load | Old | New |
+|---|---|---|
+| `tidewell`, with no `for` | 462, 525, 601 | 250, 280, 306 |
+| `lasting`: half the violations last | 467, 574, 662 | 705, 743, 790 |
+| `fleeting`: none does | 419, 433, 507 | 503, 521, 718 |
+| `all-lasting` | 555, 626, 697 | 160, 179, 245 |
+
+So pairs are slower than they were. Joining takes 22% of the steps, over half of that in copying, since each witness's citation and start are copied in case it lasts. Copying them only when a stretch outlives its step has not been tried.
+On `lasting` the new judge reports 25,132 stretches and the old 24,898. The difference has not been examined.
+
+## Limits
+
+- Messages never prove a length, so a live sender with no bounds or offset is only `possible`, at once. Under `for: 0s` they do prove.
+- Drift counts even for offsets, so with the default a `for` of over 83 minutes is `possible` first, and is proven under `RULE/via/proof`.
+- A count's stretch across a break shorter than the reach is `possible`.
+- A stretch whose every witness lacks a relay is `uncertain`. If the relay comes, it is `possible` at best.
