@@ -11,6 +11,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -80,6 +81,33 @@ type crowd struct {
 	processes     []*process
 	arrivals      []arrival
 	random        *rand.Rand
+	// versions lists the changes of rules that have applied, if the first version does not have every pair.
+	versions []version
+	// meddle, if set, is called after each frame that is judged as it arrives.
+	meddle func(r *coretest.Rig, frame int)
+}
+
+// version selects some of a crowd's pairs from a label on.
+type version struct {
+	from int64
+	has  map[[2]*process]bool
+}
+
+// ruled returns the times for which the rules have a pair.
+func (c *crowd) ruled(pair [2]*process) (times []event.Range) {
+	if c.versions == nil {
+		return []event.Range{{Lo: t0 - length, Hi: t0 + 10*length}}
+	}
+	for i, v := range c.versions {
+		r := event.Range{Lo: v.from, Hi: t0 + 10*length}
+		if i+1 < len(c.versions) {
+			r.Hi = c.versions[i+1].from
+		}
+		if v.has[pair] {
+			times = append(times, r)
+		}
+	}
+	return kernel.Union(times)
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -266,9 +294,11 @@ func (c *crowd) rules() string {
 }
 
 // graphRules returns a rule over neighbours that has every pair. It is the same if the crowd is listed, and not sided.
-func (c *crowd) graphRules() string {
+func (c *crowd) graphRules() string { return c.rulesOfEdges(c.pairs()) }
+
+func (c *crowd) rulesOfEdges(pairs [][2]*process) string {
 	var edges []string
-	for _, pair := range c.pairs() {
+	for _, pair := range pairs {
 		edges = append(edges, "["+pair[0].name+", "+pair[1].name+"]")
 	}
 	return fmt.Sprintf("epsilon: 5ms\ntopology: [%s]\nrules:\n  - {name: rule, over: neighbours, when: '%s'}\n", strings.Join(edges, ", "), c.when)
@@ -285,6 +315,9 @@ func (c *crowd) judge(t *testing.T, source string, config core.Config, restoreEv
 		}
 		now = a.at
 		r.Save(a.frame)
+		if c.meddle != nil {
+			c.meddle(r, i)
+		}
 		if restoreEvery > 0 && i%restoreEvery == 0 {
 			r.Restore()
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -54,6 +55,7 @@ type group struct {
 	behind   []int32
 	view     column.View
 	covers   []column.Cover
+	gaps     []event.Range
 	surveyed []trouble
 	// lacking remembers what required says.
 	required rules.Required

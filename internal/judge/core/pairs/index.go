@@ -32,11 +32,10 @@ type index struct {
 	median int64
 
 	// kept is the length of recent when spells were last dropped.
-	kept   int
-	past   join.Table
-	keys   []join.Key
-	found  []join.Span
-	ranges []event.Range
+	kept  int
+	past  join.Table
+	keys  []join.Key
+	found []join.Span
 }
 
 func newIndex(reach rules.Class) index {
@@ -49,12 +48,11 @@ func (g *group) fill(t *join.Table, from, to, reach int64) {
 	from -= reach
 	v := &g.view
 	for m := range g.around(from) {
-		begin, end := max(from, g.Marks[m].Begin), min(to, g.Marks[m].Old)
-		if begin > end || end == g.Marks[m].Begin {
+		begin, end := max(from, g.prelude(m)), min(to, g.Marks[m].Old)
+		if begin > end || g.Marks[m].Old == column.Dawn {
 			continue
 		}
 		g.viewOf(g.planner.Reader, m, begin, end, v)
-		g.ranges = g.appendUnsearched(g.ranges[:0], m, begin)
 		for i, last := v.Between(begin, end); i < last; i++ {
 			g.findKeys(m, i, g.Marks[m].Old)
 			g.insert(t, m, i, g.Marks[m].Old)
@@ -62,17 +60,14 @@ func (g *group) fill(t *join.Table, from, to, reach int64) {
 	}
 }
 
-// insert adds g.keys for one of the spells of g.view, as far as a mark. It cuts off an end that lies within g.ranges.
+// prelude returns the label from which a member's spells are indexed. Its seat may begin later than its track.
+func (g *group) prelude(m int32) int64 {
+	return max(g.Marks[m].Begin-clock.MostReach(g.epsilon), g.Members[m].Track.Begin)
+}
+
+// insert adds g.keys for one of the spells of g.view, as far as a mark.
 func (g *group) insert(t *join.Table, m int32, spell int, mark int64) {
 	span := join.Span{Start: g.view.Starts[spell], End: min(g.view.Starts[spell+1], mark), Of: m}
-	for _, r := range g.ranges {
-		if r.Lo < span.End && span.End <= r.Hi {
-			span.End = r.Lo
-		}
-	}
-	if span.Start > span.End {
-		return
-	}
 	for _, key := range g.keys {
 		t.Insert(key, span)
 	}
@@ -81,9 +76,15 @@ func (g *group) insert(t *join.Table, m int32, spell int, mark int64) {
 // look finds whose spells in a table may match those of a member's window, which are in g.view, and then adds them to it.
 func (g *group) look(m int32, reach int64, t *join.Table) {
 	v, from, to := &g.view, g.start(m), g.Marks[m].New
-	g.ranges = g.appendUnsearched(g.ranges[:0], m, from)
 	wild := event.Range{Lo: column.Dusk, Hi: column.Dawn}
-	for i, end := v.Between(from-reach, to); i < end; i++ {
+	fresh := from
+	if g.Marks[m].Old == column.Dawn {
+		fresh = g.prelude(m)
+	}
+	if fresh < from-reach {
+		g.viewOf(g.planner.Reader, m, fresh, to, v)
+	}
+	for i, end := v.Between(min(fresh, from-reach), to); i < end; i++ {
 		start, stop := v.Starts[i], min(v.Starts[i+1], to)
 		g.findKeys(m, i, to)
 		if slices.ContainsFunc(g.keys, join.Key.Wild) {
@@ -94,7 +95,7 @@ func (g *group) look(m int32, reach int64, t *join.Table) {
 				g.meetDuring(m, other.Of, max(start, other.Start), min(stop, other.End)+reach)
 			}
 		}
-		if stop < from {
+		if stop < fresh {
 			continue
 		}
 		g.insert(t, m, i, to)

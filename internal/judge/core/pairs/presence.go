@@ -50,14 +50,14 @@ func (r *rule) stays(m int32, from, to int64) iter.Seq[event.Range] {
 		all, later := r.Members[m].Away, r.absencesFrom(m, from)
 		stay := event.Range{Lo: r.Marks[m].Begin}
 		if n := len(all) - len(later); n > 0 {
-			stay.Lo = all[n-1].Hi
+			stay.Lo = max(stay.Lo, all[n-1].Hi)
 		}
 		for _, absence := range later {
 			stay.Hi = absence.Lo
-			if stay.Lo > to || stay.Hi >= from && !yield(stay) {
+			if stay.Lo > to || stay.Hi >= max(from, stay.Lo) && !yield(stay) {
 				return
 			}
-			stay.Lo = absence.Hi
+			stay.Lo = max(stay.Lo, absence.Hi)
 		}
 		if stay.Lo <= to && stay.Lo < column.Dusk {
 			yield(event.Range{Lo: stay.Lo, Hi: column.Dusk})

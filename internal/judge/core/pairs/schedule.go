@@ -208,7 +208,7 @@ func (g *group) blankUntil(m int32) int64 {
 		return watermark
 	}
 	for _, absence := range g.absencesFrom(m, from+1) {
-		if g.searchedUntil(&absence) <= from {
+		if !absence.Unlisted && g.searchedUntil(&absence) <= from {
 			return min(absence.Hi, watermark)
 		}
 	}
@@ -272,9 +272,9 @@ func (c *current) all(yield func(int32) bool) {
 	}
 }
 
-// endOf returns where a member's spans stop unless it returns, or Dusk.
+// endOf returns where a member's spells stop unless it returns, or Dusk.
 func (g *group) endOf(m int32) int64 {
-	if absence := g.Members[m].Absent(); absence != nil {
+	if absence := g.Members[m].Absent(); absence != nil && !absence.Unlisted {
 		return min(g.Marks[m].Limit, absence.Lo)
 	}
 	return g.Marks[m].Limit

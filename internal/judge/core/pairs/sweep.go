@@ -85,6 +85,8 @@ func (g *group) forget() {
 		// What the index has of it is then out of every window's reach.
 		gone := absence != nil && g.pending(m) == column.Dusk && absence.Lo+2*clock.MostReach(g.epsilon) < before
 		if gone && !member.queued && needed.Add(m) {
+			// The index may have newer spells of one whose track goes on.
+			g.filled = g.filled && !absence.Unlisted
 			g.release(m)
 			g.current.Remove(m)
 			*member = newMember

@@ -35,8 +35,8 @@ func (g *group) survey(m int32) (reach int64) {
 	}
 	found = g.findErrors(found, m, window)
 	found = g.findSkew(found, m, window)
-	g.ranges = g.appendGaps(g.planner, g.ranges[:0], m, &g.view, window, reach)
-	for _, gap := range g.ranges {
+	g.gaps = g.appendGaps(g.planner, g.gaps[:0], m, &g.view, window, reach)
+	for _, gap := range g.gaps {
 		found = append(found, trouble{verdict.Trouble{Range: gap, Reason: verdict.Gap}, !g.large})
 	}
 	g.surveyed = found

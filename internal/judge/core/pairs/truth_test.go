@@ -20,7 +20,9 @@ type audit struct {
 	verdicts []verdict.Verdict
 	// large says that a member's trouble may count for all its pairs, and byName that no member leaves.
 	large, byName bool
-	faults        []string
+	// ruled has the times for which the rules have the pair.
+	ruled  []event.Range
+	faults []string
 }
 
 // auditAll returns what is wrong with a crowd's verdicts.
@@ -37,6 +39,7 @@ func (c *crowd) auditAll(verdicts []verdict.Verdict, large, byName bool) (faults
 			key, a.p, a.q, a.verdicts = reversed, a.q, a.p, byPair[reversed]
 		}
 		delete(byPair, key)
+		a.ruled = c.ruled(pair)
 		a.checkOrder()
 		a.checkSpans(a.checkViolations())
 		if len(a.faults) > 0 {
@@ -104,7 +107,11 @@ func (a *audit) checkViolations() (covered []event.Range) {
 		if !a.matches(a.p, a.q, x.state, y.state) || both.Width() < -2*margin || v.Proven && both.Width() < 0 {
 			a.failf("false violation: %s", describe(v))
 		}
-		if reported[[2]spell{x, y}] && !touches(strayed, widened(both, margin)) {
+		if !within(a.ruled, 0, event.Range{Lo: v.From, Hi: v.From + 1}) {
+			a.failf("the rules do not have %s", describe(v))
+		}
+		again := slices.ContainsFunc(a.ruled, func(r event.Range) bool { return r.Lo == v.From })
+		if reported[[2]spell{x, y}] && !again && !touches(strayed, widened(both, margin)) {
 			a.failf("repeated: %s", describe(v))
 		}
 		reported[[2]spell{x, y}], covered = true, append(covered, both)
@@ -115,8 +122,11 @@ func (a *audit) checkViolations() (covered []event.Range) {
 			if !x.known || !y.known || both.Width() <= 0 || !a.matches(a.p, a.q, x.state, y.state) {
 				continue
 			}
-			if !reported[[2]spell{x, y}] && !within(strayed, 2*margin, both) {
-				a.failf("missed a violation at %s", show(both))
+			for _, r := range a.ruled {
+				due := overlap(both, widened(r, -margin))
+				if due.Width() > 0 && !reported[[2]spell{x, y}] && !within(strayed, 2*margin, due) {
+					a.failf("missed a violation at %s", show(due))
+				}
 			}
 			a.forbidClear(both, "a violation")
 		}
@@ -161,8 +171,10 @@ func (a *audit) checkSpans(covered []event.Range) {
 	var exists []event.Range
 	for _, x := range a.stays(a.p) {
 		for _, y := range a.stays(a.q) {
-			if both := overlap(x, y); both.Width() > -2*margin {
-				exists = append(exists, both)
+			for _, r := range a.ruled {
+				if both := overlap(overlap(x, y), r); both.Width() > -2*margin {
+					exists = append(exists, both)
+				}
 			}
 		}
 	}
@@ -202,7 +214,7 @@ func (a *audit) blameless(v verdict.Verdict) bool {
 	return a.large && v.Reason == verdict.Skew && slices.ContainsFunc(a.processes, func(p *process) bool { return touches(p.strayed, recent) })
 }
 
-// checkEnd requires that a time for which the predicate exists has an end, if a member left.
+// checkEnd requires that a time for which the predicate exists has an end, if a member left or the rules dropped it.
 func (a *audit) checkEnd(r event.Range) {
 	leaves := func(p *process) bool {
 		i := slices.IndexFunc(p.stays, func(s event.Range) bool { return s.Hi == r.Hi })
@@ -210,7 +222,9 @@ func (a *audit) checkEnd(r event.Range) {
 	}
 	goesOn := func(p *process) bool { return p.left || p.stays[len(p.stays)-1].Hi > r.Hi+2*margin }
 	ends := leaves(a.p) && goesOn(a.q) || leaves(a.q) && goesOn(a.p)
-	if a.byName || r.Width() < 2*margin || !ends {
+	dropped := slices.ContainsFunc(a.ruled, func(o event.Range) bool { return o.Hi == r.Hi })
+	dropped = dropped && min(a.p.stays[len(a.p.stays)-1].Hi, a.q.stays[len(a.q.stays)-1].Hi) > r.Hi+2*margin
+	if r.Width() < 2*margin || !dropped && (a.byName || !ends) {
 		return
 	}
 	if !slices.ContainsFunc(a.verdicts, func(v verdict.Verdict) bool { return v.Ended && max(v.To-r.Hi, r.Hi-v.To) <= margin }) {
