@@ -344,3 +344,51 @@ func TestContestedTimeIsAGapEvenIfItWasJudged(t *testing.T) {
 		t.Errorf("%q", got)
 	}
 }
+
+// half owns the pairs with an even or an odd sum of places, and every other rule over all.
+func half(shard int) core.Ownership {
+	place := func(process string) int32 { return int32(process[len(process)-1] % 2) }
+	return core.Ownership{Shard: shard, Places: 2, Place: place, Owns: func(rule string, processes []string) bool {
+		if processes == nil {
+			return int(rule[0]/2)%2 == shard
+		}
+		return int(place(processes[0])+place(processes[1]))%2 == shard
+	}}
+}
+
+func violations(verdicts []verdict.Verdict) (list []string) {
+	for _, v := range verdicts {
+		if v.Status == verdict.Violated {
+			rule, _, _ := strings.Cut(v.Rule, verdict.Via)
+			list = append(list, fmt.Sprint(rule, v.Processes, v.From, v.Proven))
+		}
+	}
+	slices.Sort(list)
+	return list
+}
+
+func TestTheHalvesOfADividedJudgePublishWhatTheWholeWould(t *testing.T) {
+	coretest.ForSeeds(t, func(t *testing.T, seed uint64) {
+		source, calls, _ := randomCalls(t, seed)
+		var lists [3][]verdict.Verdict
+		for shard := range lists {
+			r := coretest.NewRig(t, source, core.Config{PageEvents: 3})
+			for i, c := range calls {
+				if i == len(calls)/2 {
+					r.Verdicts = nil
+				}
+				if i == len(calls)/2 && shard < 2 {
+					r.Config.Ownership = half(shard)
+					r.Divide(r.Config.Ownership)
+					r.Restore()
+				}
+				c(r)
+				r.Settle()
+			}
+			lists[shard] = r.Finish()
+		}
+		if want, got := violations(lists[2]), violations(slices.Concat(lists[0], lists[1])); !slices.Equal(want, got) {
+			t.Errorf("only the whole: %q\nonly the halves: %q", coretest.Without(want, got), coretest.Without(got, want))
+		}
+	})
+}
