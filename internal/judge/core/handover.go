@@ -105,7 +105,8 @@ func (j *Judge) handOverWhole(r *rule) (more bool) {
 				published = s.Published
 			}
 		})
-		if published > old.published || old.budget.behind {
+		// Nothing is gained by giving the old one up while this one waits for a member too.
+		if published > old.published || old.budget.behind || !r.AtFront {
 			old.published, old.movedAt = published, j.now
 		}
 		switch {

@@ -130,7 +130,7 @@ func (p *Play) faultOfTimeline() error {
 		switch {
 		case violated && said[verdict.Clear]:
 			return fmt.Errorf("false clear at %d", slot)
-		case violated && !said[verdict.Violated] && !p.shownAt(middle) && p.ownsStretch(slot):
+		case violated && !said[verdict.Violated] && !p.shownAt(middle) && p.ownsStretch(slot) && !p.mayStayUncertain(slot):
 			return fmt.Errorf("only doubt at %d", slot)
 		case !violated && (said[verdict.Violated] || p.shownAt(middle)):
 			return fmt.Errorf("violated for too long at %d", slot)
@@ -141,6 +141,12 @@ func (p *Play) faultOfTimeline() error {
 		}
 	}
 	return nil
+}
+
+// mayStayUncertain reports whether a slot of a stretch need not be shown as violated. Package core gives a stretch one
+// late verdict, for the time that a late member first adds to it.
+func (p *Play) mayStayUncertain(slot int64) bool {
+	return p.Core != nil && p.lasts > 0 && p.inDoubt(slot)
 }
 
 // shownAt reports whether some violation's own extent holds a time, in nanoseconds from the start.
@@ -205,6 +211,10 @@ func (p *Play) repeats(v, known *verdict.Verdict, covered past.Period) bool {
 		return false
 	case !past.Late(v):
 		return same && v.From == known.From && !past.Late(known)
+	}
+	if p.Core != nil {
+		// A late verdict may run on into time that is published, but must not begin there.
+		return (same || p.lasts > 0) && past.Instant(v.From).Within(covered)
 	}
 	return (same || p.lasts > 0) && past.Extent(v).Meets(covered)
 }

@@ -1,7 +1,6 @@
 package truetime
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -19,11 +18,9 @@ func (p *Play) Perform(tb testing.TB, look func()) *Play {
 		}
 		p.standBy(beat)
 		if int64(beat+2)*playBeat == p.reworded {
-			p.Detector.SetRules(p.parse(p.rules(playWhen+" && true")), t0+p.reworded*ms)
+			p.reword(p.rules(playWhen+" && true"), p.reworded)
 		}
-		p.settle()
-		p.Detector.Tick(playBeat * time.Millisecond)
-		p.settle()
+		p.pass()
 		for len(p.told) < len(p.Verdicts) {
 			p.told = append(p.told, int64(beat+1)*playBeat)
 		}
@@ -31,15 +28,13 @@ func (p *Play) Perform(tb testing.TB, look func()) *Play {
 			p.Watch(time.Unix(0, t0+int64(beat+1)*playBeat*ms))
 		}
 		if p.IntN(20) == 0 {
-			p.restore()
+			p.judge.restore()
 			if look != nil {
 				look()
 			}
 		}
 		if p.expires {
-			for process, pos := range p.Detector.Needs(func(uint32) uint64 { return math.MaxUint64 }) {
-				p.Detector.Expire(process, pos-min(pos, uint64(p.lasts*5/4/playBeat)))
-			}
+			p.judge.expire(time.Duration(p.lasts*5/4) * time.Millisecond)
 		}
 	}
 	return p
@@ -59,9 +54,9 @@ func (p *Play) draft(process string, at, ahead int64, parts ...func(*event.Event
 
 func (p *Play) standBy(beat int) {
 	if p.bystander && beat < retireBeat {
-		p.save(p.draft("wrong", int64(beat+1)*playBeat-playSlot/2, -50, ch(0)))
+		p.judge.save(p.draft("wrong", int64(beat+1)*playBeat-playSlot/2, -50, ch(0)))
 	} else {
-		p.Detector.Retire("wrong")
+		p.judge.retire("wrong")
 	}
 }
 
@@ -80,9 +75,10 @@ func (p *Play) act(a *player, beat int, at int64) {
 		a.unsent = append(a.unsent, p.draft(a.name, at, 0, parts...))
 	}
 	for ; len(a.unsent) > 0 && !a.stall.has(beat); a.unsent = a.unsent[1:] {
-		p.save(a.unsent[0])
+		p.judge.save(a.unsent[0])
 	}
-	if beat == a.retired {
-		p.Detector.Retire(a.name)
+	// The shard seals a listed member again for as long as it is silent.
+	if beat == a.retired || beat == retireBeat && p.Core != nil {
+		p.judge.retire(a.name)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -40,6 +39,9 @@ type clocked struct {
 	ahead [skewedBeats]int64
 	holds [skewedBeats]bool
 }
+
+// confirms reports whether its bounds can confirm epsilon.
+func (m *clocked) confirms() bool { return m.gauge == fineBounds || m.gauge == narrowBounds }
 
 // Skewed is a story of a group whose clocks go wrong. Each fault shows by itself, but for one that only messages do.
 type Skewed struct {
@@ -160,15 +162,14 @@ func (s *Skewed) Perform(tb testing.TB) *Skewed {
 		}
 		// A receipt may be saved before its sending.
 		for _, i := range s.Perm(len(unsent)) {
-			s.save(unsent[i])
+			s.judge.save(unsent[i])
 		}
 		if beat+6 == s.reworded {
-			s.Detector.SetRules(s.parse(s.rules(" && true")), t0+int64(s.reworded)*playBeat*ms)
+			s.reword(s.rules(" && true"), int64(s.reworded)*playBeat)
 		}
-		s.settle()
-		s.Detector.Tick(playBeat * time.Millisecond)
-		if s.settle(); s.IntN(20) == 0 {
-			s.restore()
+		s.pass()
+		if s.IntN(20) == 0 {
+			s.judge.restore()
 		}
 	}
 	return s

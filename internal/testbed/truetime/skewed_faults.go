@@ -48,12 +48,33 @@ func (s *Skewed) held(processes []string, slot int64) event.Range {
 
 func (s *Skewed) faultOfWitness(v *verdict.Verdict) error {
 	at := (v.From - t0) / ms
-	if v.Status != verdict.Violated || !s.evident(v.Processes, at) {
+	if v.Status != verdict.Violated || !s.mustBeTrue(v) {
 		return nil
 	}
 	together := s.together(v)
 	if together.Lo >= together.Hi || s.held(v.Processes, together.Lo).Width() < s.lasts && v.Proven {
 		return fmt.Errorf("false alarm at %d", at)
+	}
+	return nil
+}
+
+// mustBeTrue reports whether a violation must have happened. One sign of skew hides none from package core, but every
+// proof of that judge must be true, except in a history of a clock that breaks epsilon unseen.
+func (s *Skewed) mustBeTrue(v *verdict.Verdict) bool {
+	if s.Core == nil {
+		return s.evident(v.Processes, (v.From-t0)/ms)
+	}
+	return v.Proven && (s.arrivals || s.hidden == nil || s.lasts == 0 && !slices.Contains(v.Cited(), s.hidden.name))
+}
+
+// trusted returns those of some processes whose violations must not lie in clear time, at a slot.
+// Package core remembers nothing of a pair, so a count's other members trust a clock that has only dragged one.
+func (s *Skewed) trusted(processes []string, slot int64) []string {
+	switch {
+	case s.Core != nil && s.need > 0 && s.hidden != nil:
+		return slices.DeleteFunc(slices.Clone(processes), func(p string) bool { return p == s.hidden.name })
+	case s.evident(processes, slot):
+		return processes
 	}
 	return nil
 }
@@ -73,9 +94,14 @@ func (s *Skewed) together(v *verdict.Verdict) event.Range {
 
 func (s *Skewed) faultOfSpan(v *verdict.Verdict) error {
 	recovered := s.hidden == nil && !slices.ContainsFunc(s.members, func(m *clocked) bool { return m.ahead[settledBeat] != 0 })
+	if s.Core != nil {
+		// Only bounds that confirm epsilon end its doubt.
+		recovered = recovered && !slices.ContainsFunc(s.members, func(m *clocked) bool { return !m.confirms() })
+	}
 	for slot := max(v.From-t0+Slot/2, 0) / Slot * playSlot; t0+slot*ms+Slot/2 < v.To; slot += playSlot {
+		trusted := s.trusted(v.Processes, slot)
 		switch {
-		case v.Status == verdict.Clear && s.evident(v.Processes, slot) && s.held(v.Processes, slot).Width() > s.lasts && s.undivided(s.held(v.Processes, slot)):
+		case v.Status == verdict.Clear && len(trusted) > 0 && s.held(trusted, slot).Width() > s.lasts && s.undivided(s.held(trusted, slot)):
 			return fmt.Errorf("false clear at %d", slot)
 		case v.Reason == verdict.Skew && recovered && slot > (settledBeat+15)*playBeat && slot < (skewedBeats-5)*playBeat:
 			return fmt.Errorf("needless doubt at %d", slot)
@@ -94,13 +120,19 @@ func (s *Skewed) undivided(r event.Range) bool {
 func (s *Skewed) faultOfBlame() error {
 	var good []string
 	for _, m := range s.members {
-		if m.ahead == [skewedBeats]int64{} {
+		switch right := m.ahead == [skewedBeats]int64{}; {
+		case right && (s.Core == nil || m.confirms()):
+			// Only bounds clear a bystander of package core, since a fast clock drags it.
 			good = append(good, m.name)
-		} else if m.gauge == unmeasured || m == s.hidden {
+		case !right && (m.gauge == unmeasured || m == s.hidden):
 			return nil
 		}
 	}
-	for slot := int64(playBeat); s.need > 0 && len(good) > 2 && slot < skewedBeats*playBeat; slot += playSlot {
+	least := 3
+	if s.Core != nil {
+		least = s.need
+	}
+	for slot := int64(playBeat); s.need > 0 && len(good) >= least && slot < skewedBeats*playBeat; slot += playSlot {
 		r := s.held(good, slot)
 		all := s.held([]string{"w0", "w1", "w2", "w3"}, slot)
 		if r.Lo == slot && r.Width() > s.lasts && s.undivided(r) && !slices.ContainsFunc(s.Verdicts, func(v *verdict.Verdict) bool {

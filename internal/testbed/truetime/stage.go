@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -19,23 +18,27 @@ const (
 
 // stage is a judge, with all that went in and came out.
 type stage struct {
+	// Core, if it is set before the story is performed, takes the place of the Detector.
+	Core     *Core
 	Detector *detect.Detector
 	Verdicts []*verdict.Verdict
 	// Events has each process's, in order.
 	Events map[string][]*event.Event
 
-	tb      testing.TB
-	config  detect.Config
-	history track.MemoryHistory
-	sets    []*rules.Set
+	tb    testing.TB
+	judge judge
+	sets  []*rules.Set
 }
 
 func (s *stage) open(tb testing.TB, source string) {
 	tb.Helper()
 	s.tb, s.Events = tb, map[string][]*event.Event{}
-	s.config = detect.Config{History: &s.history, Emit: func(v *verdict.Verdict) { s.Verdicts = append(s.Verdicts, v.Clone()) }}
-	s.parse(source)
-	s.Detector = detect.New(s.config)
+	set := s.parse(source)
+	if s.Core == nil {
+		s.judge = newDetector(s, set)
+	} else {
+		s.judge = newCoreJudge(tb, source, s.Core)
+	}
 }
 
 func (s *stage) must(err error) {
@@ -48,33 +51,21 @@ func (s *stage) must(err error) {
 func (s *stage) parse(source string) *rules.Set {
 	set, err := rules.Parse([]byte(source), "")
 	s.must(err)
-	s.config.Rules, s.sets = set, append(s.sets, set)
+	s.sets = append(s.sets, set)
 	return set
 }
 
-func (s *stage) save(ev *event.Event) {
-	var e event.Encoder
-	e.Add(ev)
-	f := e.Cut(nil)
-	f.Measured = ev.Measured
-	result := s.Detector.Add(&f)
-	if s.history.Record(f, result); result.Status != track.Saved {
-		s.tb.Fatal(ev.Process, result)
-	}
+// reword has another version of the rules apply from a time in milliseconds.
+func (s *stage) reword(source string, from int64) {
+	s.parse(source)
+	s.judge.setRules(source, t0+from*ms)
 }
 
-func (s *stage) settle() {
-	for more := true; more; {
-		var err error
-		more, err = s.Detector.Step()
-		s.must(err)
-	}
-}
-
-func (s *stage) restore() {
-	var err error
-	s.Detector, err = detect.Restore(s.config, s.Detector.Checkpoint(nil))
-	s.must(err)
+// pass judges what is saved, and lets a beat go by.
+func (s *stage) pass() {
+	s.Verdicts = append(s.Verdicts, s.judge.settle()...)
+	s.judge.tick(playBeat * time.Millisecond)
+	s.Verdicts = append(s.Verdicts, s.judge.settle()...)
 }
 
 // next makes a process's next event, at a time in milliseconds.

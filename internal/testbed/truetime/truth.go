@@ -161,5 +161,5 @@ func (p *Play) RulesAt(at int64) *rules.Set {
 	if at < t0+p.reworded*ms {
 		return p.sets[0]
 	}
-	return p.config.Rules
+	return p.sets[len(p.sets)-1]
 }

@@ -26,8 +26,6 @@ type witness struct {
 	anchored, grew bool
 	// departs says that a member leaves there, which serves in place of a spell that begins.
 	departs bool
-	// narrowest asks for the spells in force whose clocks have the narrowest bounds. They may prove a length that others do not.
-	narrowest bool
 
 	// If it is folded, it stands for the candidates before resumes.
 	resumes int64
@@ -52,6 +50,8 @@ type court struct {
 func (r *rule) newCourt(w *worker, p *pass) *court {
 	c := &court{worker: w, rule: r, pass: p}
 	c.covered, _ = c.End(&p.current)
+	// Its end must be noted while its spells are kept.
+	c.End(&p.narrow)
 	return c
 }
 
@@ -61,13 +61,15 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 	w.until = column.Dusk
 	s := search{worker: c.worker, patient: patient, large: c.rule.large(p)}
 	levels := []trial.Kind{trial.Proven, trial.Possible, trial.TooShort, trial.NearMiss}
-	if len(w.cut) > 0 && !f.Late && !w.narrowest && w.from == p.current.from && sameSpells(w.cut, p.current.cut) {
+	if len(w.cut) > 0 && !f.Late && !f.Spare && w.from == p.current.from && sameSpells(w.cut, p.current.cut) {
 		// The timeline had to wait before it could take this witness.
 		p.current = p.former
 		c.covered, _ = c.End(&p.current)
 	}
 	switch covered := !f.Late && c.covered > f.From; {
-	case w.narrowest:
+	case f.Spare && !covered:
+		return trial.Result{}, nil
+	case f.Spare:
 		levels = levels[1:2]
 	case covered && (p.current.final || !w.anchored && !w.grew):
 		return trial.Result{}, nil
@@ -85,7 +87,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 	if w.anchored && !w.departs && !c.rule.Counts() && !c.rule.mayAnchor(c.worker, p, f.From) {
 		return trial.Result{}, nil
 	}
-	items := c.rule.itemsAt(c.worker, p, w, f.From)
+	items := c.rule.itemsAt(c.worker, p, f)
 	for _, s.least = range levels {
 		if s.least < trial.Possible && s.below&(1<<trial.Possible-1)>>s.least == 0 {
 			// No pair that was kept apart would pass now.
@@ -160,7 +162,7 @@ func (c *court) seekWithoutJoiners(s *search, items []*item, f *finding) ([]*ite
 	}
 	need, all := int64(0), c.need(f)
 	joiner := func(m int32) bool { return c.chosenIn[m] != c.round && !r.belongsThroughout(m, earlier, f.From+1) }
-	for m := range r.Everyone {
+	for _, m := range c.seats {
 		if r.belongs(m, f.From, f.From) && !joiner(m) {
 			need++
 		}
@@ -180,7 +182,7 @@ func (c *court) need(f *finding) (total int64) {
 	if c.rule.Counts() {
 		return c.rule.need
 	}
-	for m := range c.rule.Everyone {
+	for _, m := range c.seats {
 		if c.rule.belongs(m, f.From, f.From) && (!f.Witness.known || !kernel.Within(c.pass.members[m].owed, f.From)) {
 			total++
 		}
@@ -228,12 +230,12 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 	w.final = result.Kind == trial.Proven || r.large(p) && r.Counts() || r.For > 0 && r.Sum == "" && f.Slack < timeline.Unprovable
 	switch {
 	case result.Kind < trial.Possible:
-	case f.Late && sameSpells(w.cut, p.held.cut), w.narrowest && !again && (sameSpells(w.cut, p.current.cut) || sameSpells(w.cut, p.narrow.cut)):
+	case f.Late && sameSpells(w.cut, p.held.cut), f.Spare && !again && (c.repeats(w, &p.current) || c.repeats(w, &p.narrow)):
 		// Candidates of one moment may come to the same witness.
 		return trial.Result{}, nil
 	case f.Late:
 		p.held = *w
-	case w.narrowest:
+	case f.Spare:
 		p.narrow = *w
 	default:
 		c.fold(w)
@@ -245,6 +247,12 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 		return result, r.runIntervals(c.worker, choice, f.From)
 	}
 	return result, c.intervalsOf(choice)
+}
+
+// repeats reports whether an earlier witness has a new one's members, and still stands.
+func (c *court) repeats(w, earlier *witness) bool {
+	end, _ := c.End(earlier)
+	return end > w.from && sameMembers(w.cut, earlier.cut)
 }
 
 // fold lets a large group's witness stand for the next candidates, if there is a storm.
@@ -293,7 +301,9 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 			stop(excluded.Lo)
 		}
 		for _, owed := range p.members[x.member].owed {
-			if !w.known {
+			if w.known {
+				stop(owed.Lo)
+			} else {
 				stop(owed.Hi)
 			}
 		}

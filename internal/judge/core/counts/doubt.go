@@ -24,11 +24,9 @@ func (w *worker) doubt(m int32, reason verdict.Reason, ranges ...event.Range) {
 	}
 }
 
-// findDoubts lists those of the viewed window, and the labels at which a member begins or ceases to count.
-// It appends the findings that do not depend on the total.
-func (r *rule) findDoubts(w *worker, findings []finding, p *pass, from, to int64) []finding {
-	w.doubts, w.retries, w.departures = w.doubts[:0], w.retries[:0], w.departures[:0]
-	findings = r.findSkews(w, findings, p, from, to)
+// findDoubts adds those of the viewed window that are not of clocks, and lists the labels at which a member begins or ceases to count.
+func (r *rule) findDoubts(w *worker, p *pass, from, to int64) {
+	w.retries, w.departures = w.retries[:0], w.departures[:0]
 	for _, m := range w.near {
 		r.findGaps(w, m, from, to)
 		if w.views[m].Wild {
@@ -41,7 +39,7 @@ func (r *rule) findDoubts(w *worker, findings []finding, p *pass, from, to int64
 			p.owe(d.member, d.Range)
 		}
 	}
-	for m := range r.Everyone {
+	for _, m := range w.seats {
 		r.findSilence(w, p, m, from, to)
 		if !r.Counts() {
 			r.findBoundaries(w, p, m, from, to)
@@ -53,7 +51,6 @@ func (r *rule) findDoubts(w *worker, findings []finding, p *pass, from, to int64
 		}
 	}
 	slices.Sort(p.breaks)
-	return findings
 }
 
 func (p *pass) exclude(m int32, ranges ...event.Range) {
@@ -62,26 +59,61 @@ func (p *pass) exclude(m int32, ranges ...event.Range) {
 	}
 }
 
-// findSkews doubts the members whose clocks are to blame. A count goes on with the rest.
-func (r *rule) findSkews(w *worker, findings []finding, p *pass, from, to int64) []finding {
+// findSkews doubts the members whose clocks are to blame. A count goes on with the rest, and a plain `all` rule cannot.
+func (r *rule) findSkews(w *worker, p *pass, from, to int64) (findings []finding) {
 	if !clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon) {
 		return findings
 	}
 	w.skews = grown(w.skews, len(r.members))
 	w.Blame(w.skews, w.near, w.views, from, to)
-	var skewed []event.Range
+	var skewed, doubted []event.Range
 	for _, m := range w.near {
 		w.doubt(m, verdict.Skew, w.skews[m].Skewed...)
 		w.doubt(m, verdict.Skew, w.skews[m].Doubted...)
 		p.exclude(m, w.skews[m].Skewed...)
-		skewed = append(skewed, w.skews[m].Skewed...)
+		skewed, doubted = append(skewed, w.skews[m].Skewed...), append(doubted, w.skews[m].Doubted...)
 	}
-	if !r.Counts() {
-		for _, time := range kernel.Union(skewed) {
-			findings = append(findings, finding{From: max(time.Lo, from), To: min(time.Hi, to), Reason: verdict.Skew, Overrides: true})
+	if r.Counts() {
+		return findings
+	}
+	for i, ranges := range [...][]event.Range{skewed, doubted} {
+		for _, time := range kernel.Union(ranges) {
+			findings = append(findings, finding{From: max(time.Lo, from), To: min(time.Hi, to), Reason: verdict.Skew, Overrides: i == 0})
 		}
 	}
 	return findings
+}
+
+// shortenReach leaves out of a long reach the clocks that no witness of the window has: those of other times in the same
+// pages, and those of members while they are excluded. One bad clock would otherwise blur all the others' times.
+func (r *rule) shortenReach(w *worker, p *pass, from, to int64) {
+	// Only the declaration says how far a doubtful member's dates are from the others'.
+	least := 2 * w.Trial.Epsilon
+	p.reach, p.blur = w.reach, w.reach
+	if w.reach <= 2*least {
+		return
+	}
+	var all, trusted clock.Hull
+	troubled := clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon)
+	for _, m := range w.near {
+		v := &w.views[m]
+		w.covers = v.Covers(w.covers[:0], from-w.reach, to)
+		for _, cover := range w.covers {
+			throughout := func(time event.Range) bool {
+				return time.Lo <= max(cover.From, from-w.reach) && min(cover.To, to) <= time.Hi
+			}
+			if slices.ContainsFunc(p.members[m].excluded, throughout) {
+				continue
+			}
+			lift := min(v.Hull.Slop(), w.reach)
+			all.Add(cover.Clock, lift)
+			if !troubled || len(w.skews[m].Doubted) == 0 {
+				trusted.Add(cover.Clock, lift)
+			}
+		}
+	}
+	w.reach = min(w.reach, max(clock.Reach(&all, &all, w.Trial.Epsilon, w.Trial.Refute), least))
+	p.reach, p.blur = w.reach, min(w.reach, max(clock.Reach(&trusted, &trusted, w.Trial.Epsilon, w.Trial.Refute), least))
 }
 
 // findGaps doubts a member while its state is unknown. Time away is no gap.

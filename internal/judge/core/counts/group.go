@@ -33,18 +33,6 @@ func (r *rule) left(m int32) (label int64, gone bool) {
 	return 0, false
 }
 
-// active yields the members that have begun, and had not long left by a label.
-func (r *rule) active(label int64) iter.Seq[int32] {
-	return func(yield func(int32) bool) {
-		for m := range r.Everyone {
-			left, gone := r.left(m)
-			if r.begun(m) && (!gone || left+r.mostReach() >= label) && !yield(m) {
-				return
-			}
-		}
-	}
-}
-
 // stays yields the times for which a process is a member, in order. A listed one is from the start.
 func (r *rule) stays(m int32) iter.Seq[event.Range] {
 	return func(yield func(event.Range) bool) {
@@ -53,10 +41,11 @@ func (r *rule) stays(m int32) iter.Seq[event.Range] {
 			from = column.Dawn
 		}
 		for _, away := range r.Members[m].Away {
-			if from <= away.Lo && !yield(event.Range{Lo: from, Hi: away.Lo}) {
+			// One that left just before this version of the rule began has an empty stay.
+			if !yield(event.Range{Lo: min(from, away.Lo), Hi: away.Lo}) {
 				return
 			}
-			from = away.Hi
+			from = max(from, away.Hi)
 		}
 		if from < column.Dusk {
 			yield(event.Range{Lo: from, Hi: column.Dusk})
@@ -93,7 +82,9 @@ func (r *rule) linger(reach int64) int64 {
 }
 
 // large reports whether a pass's group has too many members to be tested pair by pair.
-func (r *rule) large(p *pass) bool { return len(p.predicate.Processes) > r.Env.LargeGroup }
+func (r *rule) large(p *pass) bool {
+	return p.predicate != nil && len(p.predicate.Processes) > r.Env.LargeGroup
+}
 
 // compare orders members as a predicate does: those that are listed, and then the rest by name.
 func (r *rule) compare(a, b int32) int {
@@ -101,9 +92,9 @@ func (r *rule) compare(a, b int32) int {
 }
 
 // appendNames appends a finding for each change of the predicate's members in a window, and for time in which it has none.
-func (r *rule) appendNames(findings []finding, p *pass, from, to int64) []finding {
+func (r *rule) appendNames(findings []finding, p *pass, seats []int32, from, to int64) []finding {
 	for at := from; at < to; {
-		next := min(r.outdated(p, at), to)
+		next := min(r.outdated(p, seats, at), to)
 		if p.vacant && at < next {
 			vacancy := finding{From: at, To: next, Away: true}
 			if r.Size > 0 && p.predicate != nil && at < r.trace.extent.Hi {
@@ -113,16 +104,16 @@ func (r *rule) appendNames(findings []finding, p *pass, from, to int64) []findin
 		}
 		at = next
 		if at < to {
-			findings, p.breaks = r.rename(findings, p, at), append(p.breaks, at)
+			findings, p.breaks = r.rename(findings, p, seats, at), append(p.breaks, at)
 		}
 	}
 	return findings
 }
 
 // outdated returns the first label, from a given one on, at which a pass's predicate lacks a member or has one too many.
-func (r *rule) outdated(p *pass, from int64) int64 {
+func (r *rule) outdated(p *pass, seats []int32, from int64) int64 {
 	first, linger := int64(column.Dusk), r.linger(p.reach)
-	for m := range r.Everyone {
+	for _, m := range seats {
 		named, until := p.members[m].named, max(from, p.keepsName)
 		for stay := range r.stays(m) {
 			if named && stay.Lo <= until {
@@ -140,9 +131,9 @@ func (r *rule) outdated(p *pass, from int64) int64 {
 
 // rename gives a pass the predicate of the members at a label. That of a large group lasts for a moment if it can:
 // it has those that are about to join, and keeps those that leave. Otherwise churn would cost as the square of the group.
-func (r *rule) rename(findings []finding, p *pass, at int64) []finding {
+func (r *rule) rename(findings []finding, p *pass, seats []int32, at int64) []finding {
 	within := func(last int64) (members []int32) {
-		for m := range r.Everyone {
+		for _, m := range seats {
 			if r.belongs(m, at-r.linger(p.reach), last) {
 				members = append(members, m)
 			}
@@ -155,7 +146,7 @@ func (r *rule) rename(findings []finding, p *pass, at int64) []finding {
 		p.keepsName = at + moment
 		members = within(p.keepsName)
 	}
-	for m := range p.members {
+	for _, m := range seats {
 		p.members[m].named = false
 	}
 	slices.SortFunc(members, r.compare)

@@ -16,6 +16,8 @@ import (
 type worker struct {
 	*kernel.Worker
 
+	// seats are those that the pass can meet.
+	seats []int32
 	// near lists the members that have views, which are indexed by member. hull covers their clocks.
 	near  []int32
 	views []column.View
@@ -27,6 +29,7 @@ type worker struct {
 	doubts         []doubt
 	departures     []int64
 	retries        []int64
+	covers         []column.Cover
 	skews          []kernel.Skews
 	ranges         []event.Range
 	steps, ordered []step
@@ -89,7 +92,8 @@ func (r *rule) turnTo(w *worker, s sheet) {
 
 // itemsAt returns those that may be in a candidate's witness, in the order of preference: the heaviest, since a sum
 // cites no more than it needs, and then the oldest, which are the easiest to prove and do not depend on later events.
-func (r *rule) itemsAt(w *worker, p *pass, candidate *witness, label int64) []*item {
+func (r *rule) itemsAt(w *worker, p *pass, f *finding) []*item {
+	candidate, label := &f.Witness, f.From
 	r.advance(w, label)
 	w.items, w.chosenIn = w.items[:0], grown(w.chosenIn, len(r.members))
 	counts := func(x *item) bool {
@@ -109,7 +113,7 @@ func (r *rule) itemsAt(w *worker, p *pass, candidate *witness, label int64) []*i
 	}
 	items := r.read(w, w.items, label)
 	if r.Lasts && !candidate.anchored {
-		r.preferForProof(w, items, label, candidate.narrowest)
+		r.preferForProof(w, items, label, f.Spare)
 	}
 	return items
 }

@@ -3,6 +3,7 @@ package counts
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -38,14 +39,17 @@ const gathering = time.Second
 // moveMarks brings each member's up to the main pass, and notes a debt if that leads through time which it has passed.
 func (r *rule) moveMarks() {
 	front := r.main.front
-	for m := range r.Everyone {
+	for _, m := range r.roll.seats {
+		if r.Marks[m].Begin >= front.New {
+			continue
+		}
 		mark, saved := &r.Marks[m], r.members[m].watermark
 		matters := saved
 		if left, gone := r.left(m); gone && saved > left {
 			// Its last interval may meet one that begins after it has left.
 			saved, matters = left+1, left+r.mostReach()
 		}
-		if r.begun(m) && mark.Old < front.Old && mark.Old < saved {
+		if mark.Old < front.Old && mark.Old < saved {
 			r.owe(m, max(mark.Old, mark.Begin), min(matters, front.Old))
 		}
 		mark.New = max(mark.Old, min(saved, front.New))
@@ -110,7 +114,7 @@ func (r *rule) planLate() (moves bool) {
 			goal = min(goal+r.margin(), r.main.front.New)
 		}
 		if !r.done(p) && p.front.Old < goal {
-			p.front.New, moves = r.Stride(p.front.Old, goal, r.active(p.front.Old)), true
+			p.front.New, moves = r.stride(p, goal), true
 		}
 	}
 	return moves
@@ -138,7 +142,12 @@ func (r *rule) open() *pass {
 	p := newPass(r.Via(fmt.Sprint(r.Members[first.member].Track.Name, "/", r.opened)))
 	p.late, p.pays, p.span = true, true, event.Range{Lo: first.Lo, Hi: first.Lo}
 	p.members = make([]standing, len(r.members))
-	p.start(min(max(first.Lo-r.margin(), r.Env.Expired()), first.Lo))
+	from := first.Lo - r.margin()
+	if !r.Counts() {
+		// A member of the time that has expired may have been forgotten, and the rest would seem to be all.
+		from = min(max(from, r.Env.Expired()), first.Lo)
+	}
+	p.start(from)
 	r.late = append(r.late, p)
 	return p
 }
@@ -170,9 +179,15 @@ func (r *rule) margin() int64 {
 	return int64(r.For+r.For/8) + r.mostReach()
 }
 
-// unsearched is the least label that some pass has yet to go over.
-func (r *rule) unsearched() int64 {
+// unsearched is the least label that some pass has yet to go over, given the seats that may be behind.
+func (r *rule) unsearched(seats iter.Seq[int32]) int64 {
 	least := r.main.front.New
+	for m := range seats {
+		if _, gone := r.left(m); !gone && r.begun(m) {
+			// The time that the main pass went over without it is searched again when it comes, and needs every member.
+			least = min(least, max(r.Marks[m].Old, r.Marks[m].Begin)-r.margin())
+		}
+	}
 	for _, d := range r.debts {
 		least = min(least, d.Lo-r.margin())
 	}

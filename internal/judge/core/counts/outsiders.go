@@ -60,7 +60,7 @@ func (r *rule) outsidersOf(w *worker, choice []*item, label int64) (o outsiders,
 		w.chosenIn[x.member] = w.round
 	}
 	o.givenUp = column.Dawn
-	for m := range r.Everyone {
+	for _, m := range w.seats {
 		for stay := range r.stays(m) {
 			if w.chosenIn[m] == w.round || stay.Hi <= label-r.mostReach() || stay.Lo > label+2*r.mostReach() {
 				continue

@@ -46,25 +46,31 @@ func (m *member) observe(watermark int64, now time.Duration) {
 
 // goal returns how far the main pass may go.
 func (r *rule) goal() int64 {
-	now, foremost, present := r.Env.Now(), int64(column.Dawn), 0
-	for m := range r.Everyone {
+	now, foremost, lastLeft, present := r.Env.Now(), r.roll.foremost, r.roll.lastLeft, r.roll.present
+	for _, m := range r.roll.seats {
 		r.members[m].observe(r.Watermark(m), now)
 		if left, gone := r.left(m); gone {
-			foremost = max(foremost, left+r.linger(r.main.reach)+1)
+			lastLeft = max(lastLeft, left)
 		} else if r.begun(m) {
 			foremost, present = max(foremost, r.members[m].watermark), present+1
 		}
 	}
+	if lastLeft > column.Dawn {
+		// The predicate must come to an end.
+		foremost = max(foremost, lastLeft+r.linger(r.main.reach)+1)
+	}
+	foremost = max(foremost, r.main.front.Old)
 	r.echo.note(now, foremost)
-	goal := min(foremost, r.Until, r.Hold, r.Front)
-	for m := range r.Everyone {
+	goal := min(foremost, r.Until, r.Hold)
+	for _, m := range r.roll.seats {
 		goal = min(goal, r.allows(m, now))
 	}
 	if len(r.Patterns) > 0 && (r.Size == 0 || present < r.Size) && !r.Finished {
 		// Nothing tells of a member that has yet to report.
 		goal = min(goal, r.echo.label)
 	}
-	return goal
+	r.AtFront = goal > r.Front
+	return min(goal, r.Front)
 }
 
 // allows returns how far the main pass may go for a member's sake. A count goes on without one that is late.
@@ -73,6 +79,9 @@ func (r *rule) allows(m int32, now time.Duration) int64 {
 	_, gone := r.left(m)
 	switch {
 	case gone, member.rank == unlisted && !r.begun(m):
+		return column.Dusk
+	case member.rank == unlisted && front > column.Dawn && r.Marks[m].Begin > front+rollSpan:
+		// The next window ends before it joins.
 		return column.Dusk
 	case !r.Counts():
 		return member.watermark

@@ -37,8 +37,10 @@ type pass struct {
 	// and held the newest that came after its relay.
 	current, former, narrow, held witness
 	storm                         storm
-	// reach is the newest window's. Bounds did not confirm epsilon up to declared, and offsets were relied on up to reported.
-	reach, declared, reported int64
+	// reach is the newest window's, and blur is that without the doubted clocks, whose time is uncertain anyway.
+	reach, blur int64
+	// Bounds did not confirm epsilon up to declared, and offsets were relied on up to reported.
+	declared, reported int64
 }
 
 // standing is what a pass knows of one member.
@@ -48,6 +50,8 @@ type standing struct {
 	// It is in no witness while excluded. While owed, no earlier pass has seen its events.
 	excluded, owed []event.Range
 }
+
+func (s *standing) blank() bool { return !s.named && len(s.excluded)+len(s.owed) == 0 }
 
 func newPass(name string) *pass {
 	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, vacant: true}
@@ -72,14 +76,12 @@ func (p *pass) start(at int64) {
 // oldest is the least label at which it may yet seek a witness.
 func (p *pass) oldest() int64 { return min(p.front.New, p.line.Oldest()) }
 
-func (p *pass) commit() {
-	if p.front.Old == p.front.New {
-		return
-	}
+// commit ends a window, and forgets what lies further than a reach behind every candidate.
+func (p *pass) commit(seats []int32, reach int64) {
 	p.front.Old = p.front.New
-	oldest := p.oldest()
+	oldest := p.oldest() - reach
 	over := func(r event.Range) bool { return r.Hi < oldest }
-	for m := range p.members {
+	for _, m := range seats {
 		s := &p.members[m]
 		s.excluded, s.owed = slices.DeleteFunc(s.excluded, over), slices.DeleteFunc(s.owed, over)
 	}
@@ -88,7 +90,7 @@ func (p *pass) commit() {
 
 // run judges a pass's window. No span goes beyond the limit.
 func (r *rule) run(w *worker, p *pass, limit int64) {
-	w.sheet = sheet{}
+	w.sheet, w.seats = sheet{}, r.seats(p)
 	var findings []finding
 	if p.front.Old < p.front.New {
 		findings = r.find(w, p, p.front.Old, p.front.New)
@@ -97,21 +99,23 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 	}
 	t := &w.Turn
 	t.Predicate, t.To, t.Limit, t.Late, t.Now = p.first, p.front.New, limit, p.late, r.Env.Now()
-	t.Reach, t.Declared, t.Reported = p.reach, p.declared, p.reported
+	t.Reach, t.Declared, t.Reported = p.blur, p.declared, p.reported
 	p.line.Run(t, r.newCourt(w, p), findings)
 }
 
 // find returns a window's findings, in order.
 func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
 	r.view(w, from, to)
-	p.reach = w.reach
 	if clock.Reported(&w.hull, &w.hull, w.Trial.Epsilon) {
 		p.reported = to
 	} else if !clock.Confirmed(&w.hull, &w.hull, w.Trial.Epsilon) {
 		p.declared = to
 	}
-	findings := r.appendNames(w.findings[:0], p, from, to)
-	findings = r.findDoubts(w, findings, p, from, to)
+	w.doubts = w.doubts[:0]
+	skews := r.findSkews(w, p, from, to)
+	r.shortenReach(w, p, from, to)
+	findings := append(r.appendNames(w.findings[:0], p, w.seats, from, to), skews...)
+	r.findDoubts(w, p, from, to)
 	marked := len(findings)
 	for _, part := range r.narrow(w, r.settled(w, p, from), to) {
 		r.gather(w, part.Lo, part.Hi)
@@ -153,14 +157,14 @@ func (r *rule) hideStart(findings []finding, from, to int64) []finding {
 func (r *rule) view(w *worker, from, to int64) {
 	w.near, w.views = w.near[:0], grown(w.views, len(r.members))
 	earliest := from - r.mostReach() - 1
-	for m := range r.Everyone {
+	for _, m := range w.seats {
 		if r.Marks[m].Begin < to && (len(r.Members[m].Away) == 0 || r.belongs(m, earliest, to)) {
 			w.near = append(w.near, m)
 		}
 	}
 	least := int64(0)
-	if r.Counts() && len(w.near) < max(r.Size, len(r.Processes)) {
-		// Nothing is known of a missing member's clock but the declaration.
+	if r.Counts() && (r.Lasts || len(w.near) < max(r.Size, len(r.Processes))) {
+		// Nothing is known of a missing member's clock but the declaration. A stretch bridges as much, so its doubts must too.
 		least = 2 * w.Trial.Epsilon
 	}
 	w.hull, w.reach = r.ViewAll(w.Worker, w.near, w.views, from-least, to)
@@ -173,6 +177,7 @@ func (r *rule) gather(w *worker, from, to int64) {
 	for _, m := range w.near {
 		w.terms = r.appendTerms(w, w.terms, m, from, to)
 	}
+	w.Work.Hits += len(w.near) + len(w.terms)
 }
 
 // stepsOf returns the steps of the gathered terms, and of all else that changes the totals in their part of a window.
@@ -195,7 +200,7 @@ func (r *rule) stepsOf(w *worker, p *pass, from, to int64) []step {
 		during(d.Range, step{member: d.member, kind: doubtBegins, doubt: int32(i)}, doubtEnds)
 	}
 	if !r.Counts() || r.Size > 0 {
-		for m, stay := range r.presence() {
+		for m, stay := range r.presence(w.seats) {
 			if stay.Lo > r.first+w.reach && !r.Counts() {
 				// Until then it is not needed, since it may have joined later than it seems.
 				stay.Lo = min(stay.Lo+w.reach+1, stay.Hi)

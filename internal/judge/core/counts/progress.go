@@ -6,16 +6,12 @@ import (
 )
 
 func (r *rule) Pending(visit func(member int32, label int64)) {
-	unsearched, started, waits := r.unsearched(), r.main.front.Old > column.Dawn, false
+	unsearched, started, waits := r.unsearched(r.Everyone), r.main.front.Old > column.Dawn, false
 	if !started {
 		unsearched, _ = r.origin()
 	}
 	for m := range r.Everyone {
 		waits = waits || !r.begun(m)
-		if _, gone := r.left(m); started && !gone && r.begun(m) {
-			// The time that the main pass went over without it is searched again when it comes, and needs every member.
-			unsearched = min(unsearched, max(r.Marks[m].Old, r.Marks[m].Begin)-r.margin())
-		}
 	}
 	for m := range r.Everyone {
 		if waits {

@@ -28,6 +28,9 @@ type rule struct {
 	// first is the group's first label. begin is where spans start: once the listed members have begun, or earlier to end a violation.
 	first, begin int64
 	trace        trace
+	roll         roll
+	// released is the label before which leavers have lost their seats.
+	released int64
 	arrears
 }
 
@@ -41,7 +44,7 @@ type member struct {
 
 // New returns the kernel of an `all` rule, a count or a sum.
 func New(base kernel.Roster) kernel.Kernel {
-	r := &rule{Roster: base, need: base.Need(), ranks: map[string]int{}}
+	r := &rule{Roster: base, need: base.Need(), ranks: map[string]int{}, released: column.Dawn}
 	for i, name := range r.Processes {
 		r.ranks[name] = i
 	}
@@ -68,14 +71,19 @@ func (r *rule) Admit(process int32, t *column.Track, slot int) kernel.Seat {
 func grown[T any](list []T, n int) []T { return append(list, make([]T, max(n-len(list), 0))...) }
 
 func (r *rule) Plan(chunks []int32) (_ []int32, more bool) {
-	front, goal := &r.main.front, r.goal()
-	r.trace = r.measure()
+	front := &r.main.front
+	r.updateRoll(front.Old + rollSpan)
+	goal := r.goal()
+	if !r.trace.measured {
+		r.trace = r.measure()
+	}
 	if front.Old == column.Dawn {
 		r.start(goal)
 	}
 	if front.Old > column.Dawn && goal > front.Old {
-		front.New = r.Stride(front.Old, goal, r.active(front.Old))
+		front.New = r.stride(r.main, goal)
 		more = front.New < goal
+		r.updateRoll(front.New)
 	}
 	r.moveMarks()
 	return append(chunks, 0), r.planLate() || more
@@ -87,6 +95,10 @@ func (r *rule) start(goal int64) {
 	if first < goal {
 		r.main.start(first)
 		r.first, r.begin = first, last
+		if r.Since > column.Dawn {
+			// The version before has had spans up to here.
+			r.begin = first
+		}
 	}
 }
 
@@ -120,19 +132,31 @@ func (r *rule) Run(shared *kernel.Worker, _ int32) {
 }
 
 func (r *rule) Commit() {
-	r.Roster.Commit()
+	for _, m := range r.roll.seats {
+		r.Marks[m].Old = r.Marks[m].New
+	}
 	for _, p := range r.passes() {
-		p.commit()
+		if p.front.Old < p.front.New {
+			p.commit(r.seats(p), r.mostReach())
+		}
 	}
 	r.late = slices.DeleteFunc(r.late, func(p *pass) bool { return r.done(p) && !p.line.Waits() })
-	oldest := r.oldest()
+	r.release(min(r.oldest(), r.Env.Expired()) - r.mostReach())
+}
+
+// release frees the seats of those who left before a label, about once a moment. A leaver stays for as long
+// as its history, since a member that is late may have met it.
+func (r *rule) release(before int64) {
+	if before < r.released+moment {
+		return
+	}
+	r.released = before
 	for m := range r.Everyone {
-		left, gone := r.left(m)
-		// A leaver stays for as long as its history, since a member that is late may have met it.
-		if gone && left+r.mostReach() < min(oldest, r.Env.Expired()) && !r.named(m) {
+		if left, gone := r.left(m); gone && left < before && !r.named(m) {
 			r.Release(m)
 		}
 	}
+	r.roll.seats = slices.DeleteFunc(r.roll.seats, r.Vacant)
 }
 
 func (r *rule) passes() []*pass { return append([]*pass{r.main}, r.late...) }
@@ -143,7 +167,7 @@ func (r *rule) named(m int32) bool {
 
 // oldest is the least label at which a witness may yet be sought.
 func (r *rule) oldest() int64 {
-	oldest := r.unsearched()
+	oldest := r.unsearched(slices.Values(r.roll.seats))
 	for _, p := range r.passes() {
 		oldest = min(oldest, p.oldest())
 	}

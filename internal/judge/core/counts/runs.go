@@ -22,6 +22,10 @@ func sameSpells(a, b []run) bool {
 	return slices.EqualFunc(a, b, func(x, y run) bool { return x.cited == y.cited })
 }
 
+func sameMembers(a, b []run) bool {
+	return slices.EqualFunc(a, b, func(x, y run) bool { return x.member == y.member })
+}
+
 func satisfies(class rules.Class) bool { return class != rules.Never && class != rules.Wild }
 
 // extend takes a run as far as a label if it can, and returns where it ends.
@@ -72,7 +76,7 @@ func (r *rule) runIntervals(w *worker, choice []*item, label int64) []*column.In
 }
 
 // preferForProof orders items of equal weight by how soon they had surely begun, so that the witness links up with the one before.
-// With narrowest it orders all by the widths of their bounds.
+// With narrowest it orders all by the widths of their bounds, since those may prove a length that others do not.
 func (r *rule) preferForProof(w *worker, items []*item, label int64, narrowest bool) {
 	for _, x := range items {
 		opening := r.opening(w, x, label).Open

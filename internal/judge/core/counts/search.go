@@ -54,7 +54,7 @@ func (s *search) choose(items []*item) []*item {
 
 // test returns the worst result of a choice's pairs, and some that fail if any does.
 func (s *search) test(choice []*item) (worst trial.Result, failed []trial.Pair) {
-	s.Work.Trials++
+	s.Work.Trials += len(choice)
 	worst = trial.Result{Kind: trial.Proven}
 	note := func(p trial.Pair, r trial.Result) (fails bool) {
 		if fails = s.fails(r); fails {

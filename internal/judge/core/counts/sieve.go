@@ -249,7 +249,7 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 			findings = append(findings, candidate)
 		}
 		if t.now > need && r.Lasts && r.Counts() && len(w.near) <= r.Env.LargeGroup {
-			findings = append(findings, finding{From: at, Witness: witness{sheet: sheet{from, to}, narrowest: true}})
+			findings = append(findings, finding{From: at, Spare: true, Witness: witness{sheet: sheet{from, to}}})
 		}
 		if t.most >= need && kinds&(1<<opens|1<<departs) != 0 {
 			candidate.Witness.anchored, candidate.Witness.departs = true, kinds&(1<<departs) != 0

@@ -2,6 +2,7 @@ package counts
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -13,19 +14,22 @@ type trace struct {
 	extent event.Range
 	// limit is where the spans stop.
 	limit int64
+	// measured says that it is final.
+	measured bool
 }
 
 // measure returns the trace. Its spans stop at the first final event of a member that has not left,
 // but a count goes on without one that breaks off well before the rest.
 func (r *rule) measure() trace {
 	if !r.Finished {
-		return trace{event.Range{Lo: column.Dawn, Hi: column.Dusk}, r.Until}
+		return trace{event.Range{Lo: column.Dawn, Hi: column.Dusk}, r.Until, false}
 	}
-	t := trace{event.Range{Lo: column.Dusk, Hi: column.Dawn}, r.Until}
-	for m := range r.active(column.Dawn) {
+	t := trace{event.Range{Lo: column.Dusk, Hi: column.Dawn}, r.Until, true}
+	members := slices.DeleteFunc(slices.Collect(r.Everyone), func(m int32) bool { return !r.begun(m) })
+	for _, m := range members {
 		t.extent = event.Range{Lo: min(t.extent.Lo, r.Marks[m].Begin), Hi: max(t.extent.Hi, r.Marks[m].Limit)}
 	}
-	for m := range r.active(column.Dawn) {
+	for _, m := range members {
 		switch final := r.Marks[m].Limit; {
 		case r.Members[m].Absent() != nil:
 		case !r.Counts() || final >= t.extent.Hi-moment || r.Env.Reader().Closed(r.Members[m].Track):
@@ -39,10 +43,10 @@ func (r *rule) measure() trace {
 
 // presence yields the stays that make up a group's number. No real trace's members all begin or end at one instant,
 // so there a count lacks none that does so within a moment of the first or the last.
-func (r *rule) presence() iter.Seq2[int32, event.Range] {
+func (r *rule) presence(seats []int32) iter.Seq2[int32, event.Range] {
 	return func(yield func(int32, event.Range) bool) {
 		lenient := r.Counts() && r.Finished
-		for m := range r.Everyone {
+		for _, m := range seats {
 			for stay := range r.stays(m) {
 				if lenient && stay.Lo == r.Marks[m].Begin && stay.Lo <= r.trace.extent.Lo+moment {
 					stay.Lo = column.Dawn

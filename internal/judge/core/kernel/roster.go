@@ -29,6 +29,8 @@ type Roster struct {
 	// and the front of a rule over all stops at Front, while the version before is still publishing.
 	Hold, Front int64
 	Held        Set
+	// AtFront says that such a rule could go further.
+	AtFront bool
 	// Pace is the longest window, if it is less than Slice. That keeps the steps of a costly rule short.
 	Pace int64
 	// free lists the seats that were released, and Released the processes that had them, until the judge has seen that.

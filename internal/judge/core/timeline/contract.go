@@ -41,6 +41,8 @@ type Finding[W any] struct {
 	Rename *verdict.Predicate
 	// Breaks says that the condition has surely failed since the candidate before. Only `for` needs to know.
 	Breaks bool
+	// Spare says that its witness only helps to prove a length, since another covers its time. It replaces the spare before it.
+	Spare bool
 	// Slack is by how much the labels at which its witness begins and ends may be wrong, if those are not its own events'.
 	// A proof of a length must allow for that. With Unprovable, the witness is part of none.
 	Slack int64

@@ -37,20 +37,15 @@ func (g *lasting[W]) cite(t *Turn, c Court[W], s *stretch, f *Finding[W], interv
 		e.layer = relayed
 	}
 	switch {
-	case s.cites <= e.layer, f.Known && (s.known != nil || e.layer == relayed):
+	case s.cites <= e.layer, f.Known:
+		// Known time may have been published as clear, so a late verdict is dated by the first witness that is not, and cites that.
 		return
-	case s.known != nil:
-		e.layer, e.verdict, s.known = violated, s.known, nil
 	case e.layer == relayed:
 		describeDoubt(t, t.Out.add(nil, verdict.Uncertain, f.From, f.From+1), f, intervals)
 		e.verdict, e.undecided = t.Out.takeBack(), new(*f)
 	default:
 		describe(t, c, t.Out.add(nil, verdict.Violated, f.From, 0), f, intervals)
 		e.verdict = t.Out.takeBack()
-	}
-	if f.Known {
-		s.known = e.verdict
-		return
 	}
 	i := g.newest(s)
 	if s.cites == relayed && i >= 0 {

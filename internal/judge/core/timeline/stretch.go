@@ -31,11 +31,11 @@ type lasting[W any] struct {
 const mostTips = 4
 
 type tip[W any] struct {
-	witness      W
-	end          int64
-	grows, fresh bool
-	stretch      *stretch
-	chain        chain
+	witness             W
+	end                 int64
+	grows, fresh, spare bool
+	stretch             *stretch
+	chain               chain
 }
 
 // stretch is a run of time in which the condition may have held.
@@ -68,8 +68,6 @@ type stretch struct {
 	since        int64
 	// unproven is its verdict, if that was published without a proof.
 	unproven *verdict.Verdict
-	// known cites its first witness while all are Known. Their time may have been published as clear, so it is dated by the first that is not.
-	known *verdict.Verdict
 }
 
 // doubtRun is doubts and stretches that adjoin each other.
@@ -90,7 +88,7 @@ func (l *Line[W]) stage() *lasting[W] {
 // join adds a candidate that has passed its trial, or lacks only a relay, to a stretch. It returns what it must wait for first.
 func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) cause.Need {
 	g := l.stage()
-	next := tip[W]{witness: f.Witness}
+	next := tip[W]{witness: f.Witness, spare: f.Spare}
 	next.end, next.grows = c.End(&f.Witness)
 	links, need := g.link(t, c, f, intervals)
 	if !need.Met() && t.patient(f.due) {
@@ -159,6 +157,10 @@ func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stret
 }
 
 func (g *lasting[W]) keep(t *Turn, next tip[W]) {
+	spare := slices.IndexFunc(g.tips, func(k tip[W]) bool { return k.spare })
+	if spare >= 0 && (next.spare || len(g.tips) == mostTips) {
+		g.tips = slices.Delete(g.tips, spare, spare+1)
+	}
 	if t.Terms.Form != Pair && len(g.tips) == mostTips {
 		first := 0
 		for i := range g.tips {
@@ -316,7 +318,7 @@ func (g *lasting[W]) rename(at int64) {
 		if i := g.newest(s); i >= 0 && s.freshTo > column.Dawn {
 			g.pending[i].to = s.freshTo
 		}
-		s.cites, s.known, s.freshTo = layers, nil, column.Dawn
+		s.cites, s.freshTo = layers, column.Dawn
 	}
 }
 
