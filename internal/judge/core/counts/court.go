@@ -308,10 +308,15 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 			}
 		}
 	}
-	if label < p.front.New {
+	grows = label >= p.front.New
+	for i := 0; grows && c.rule.Finished && i < len(w.cut); i++ {
+		// The last window of a trace may end just where a spell does.
+		grows = c.rule.extend(c.worker, &w.cut[i], label+1) > label
+	}
+	if !grows {
 		w.until = label
 	}
-	return label, label >= p.front.New
+	return label, grows
 }
 
 // Parts lists a witness's spells.
