@@ -53,7 +53,8 @@ func (b *budget) ration(r *kernel.Roster) {
 	n, first := int32(len(r.Members)), b.cursor
 	left := max(n>>(b.level-sparingLevel), 1)
 	for i := range n {
-		switch m := (first + i) % n; {
+		m := (first + i) % n
+		switch {
 		case !r.Behind.Has(m):
 		case left > 0:
 			left, b.cursor = left-1, m+1

@@ -57,7 +57,8 @@ func (j *Judge) idOf(name string) int32 {
 	if known {
 		return id
 	}
-	if last := len(j.forgotten) - 1; last >= 0 {
+	last := len(j.forgotten) - 1
+	if last >= 0 {
 		id, j.forgotten = j.forgotten[last], j.forgotten[:last]
 	} else {
 		id, j.processes, j.watermarks = int32(len(j.processes)), append(j.processes, process{}), append(j.watermarks, column.Dawn)
@@ -112,7 +113,8 @@ func (j *Judge) admit(id int32, s *seat, since int64) *kernel.Member {
 
 // unseat has a process forget a rule.
 func (p *process) unseat(r *rule) {
-	if s := p.seatIn(r); s != nil {
+	s := p.seatIn(r)
+	if s != nil {
 		p.track.Unclassify(int(s.slot))
 		p.seats = slices.DeleteFunc(p.seats, func(s seat) bool { return s.rule == r })
 	}
@@ -215,7 +217,8 @@ func (j *Judge) Leave(name string, until int64) {
 		return
 	}
 	j.Seal(name, until)
-	if p := &j.processes[id]; p.left == column.Dusk {
+	p := &j.processes[id]
+	if p.left == column.Dusk {
 		p.left = j.watermarks[id]
 		j.apply(move{id, p.left, false})
 		j.noteEnd(id)

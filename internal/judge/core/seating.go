@@ -25,7 +25,8 @@ func (j *Judge) seatSome(r *rule, allowance int) int {
 	next := s.version.rule(r.Name)
 	edges, listed := s.version.set.GraphOf(next).Edges, next.Processes
 	for ; allowance > 0; allowance, s.done = allowance-1, s.done+1 {
-		switch n := s.done - len(listed); {
+		n := s.done - len(listed)
+		switch {
 		case s.done < 2*len(edges):
 			// Neighbours get indexes that are close, and so the same worker.
 			j.enrol(r, j.idOf(edges[s.done/2][s.done%2]))

@@ -106,7 +106,8 @@ func (j *Judge) takeUp(v *version) {
 	previous := j.current
 	j.current = v
 	for i := range v.set.Rules {
-		if name := v.set.Rules[i].Name; !kept[name] {
+		name := v.set.Rules[i].Name
+		if !kept[name] {
 			j.begin(v, previous, name)
 		}
 	}
@@ -134,7 +135,8 @@ func (r *rule) carryOn(v *version) bool {
 func (r *rule) endAt(v *version, now time.Duration) {
 	r.next, r.endedAt, r.Until = v, now, v.from
 	r.handover = handover{published: column.Dawn, movedAt: now}
-	if next := v.rule(r.Name); next != nil {
+	next := v.rule(r.Name)
+	if next != nil {
 		r.keepsEdges = r.version.set.GraphOf(r.Rule).SameEdges(v.set.GraphOf(next))
 	}
 	for m := range r.Everyone {

@@ -42,7 +42,8 @@ func (r *Reader) Unfinished(t *Track, spell int64) bool {
 		return false
 	}
 	p := slots[len(slots)-1].load(r)
-	if newest := p.Spell + int64(len(p.opens)) - 1; newest > spell+1 || newest == spell+1 && !p.inGap() {
+	newest := p.Spell + int64(len(p.opens)) - 1
+	if newest > spell+1 || newest == spell+1 && !p.inGap() {
 		return false
 	}
 	last := p.Records[len(p.Records)-1].Facts

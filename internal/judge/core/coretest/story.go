@@ -100,7 +100,8 @@ func (s *Story) Expect(lines ...string) {
 		what := strings.TrimSuffix(Tell(v), " ended")
 		got = append(got, fmt.Sprintf("%s %s %s", v.Rule, strings.Join(v.Processes, ""), what))
 	}
-	if s.Verdicts = nil; !slices.Equal(got, lines) {
+	s.Verdicts = nil
+	if !slices.Equal(got, lines) {
 		s.Fatalf("verdicts:\n%s\nwant:\n%s", strings.Join(got, "\n"), strings.Join(lines, "\n"))
 	}
 }

@@ -91,7 +91,8 @@ func (r *Roster) Stride(from, to int64, reads iter.Seq[int32]) int64 {
 	if r.Pace < Slice && from > column.Dawn {
 		return min(to, from+r.Pace)
 	}
-	if least := from + Slice; to > least {
+	least := from + Slice
+	if to > least {
 		for m := range reads {
 			to = min(to, max(least, r.Members[m].Track.Horizon(from)))
 		}
@@ -129,7 +130,8 @@ func (r *Roster) ViewAll(w *Worker, members []int32, views []column.View, from, 
 			hull.Include(views[m].Hull)
 			covered = max(covered, views[m].From)
 		}
-		if reach = max(reach, clock.Reach(&hull, &hull, w.Trial.Epsilon, w.Trial.Refute)); from-reach > covered || covered == column.Dawn {
+		reach = max(reach, clock.Reach(&hull, &hull, w.Trial.Epsilon, w.Trial.Refute))
+		if from-reach > covered || covered == column.Dawn {
 			return hull, reach
 		}
 	}

@@ -60,7 +60,8 @@ func (m *Member) Leave(at int64, unlisted bool) {
 
 // Return ends an absence, if one lasts.
 func (m *Member) Return(at int64) {
-	if absence := m.Absent(); absence != nil {
+	absence := m.Absent()
+	if absence != nil {
 		absence.Hi = max(at, absence.Lo, m.Since)
 	}
 }

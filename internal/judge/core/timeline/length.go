@@ -192,7 +192,8 @@ func (k *tip[W]) mayHaveLasted(t *Turn, c Court[W], reached int64) bool {
 	o.parts, o.points = c.Parts(&k.witness, o.parts[:0]), o.points[:0]
 	for _, part := range o.parts {
 		// Whether a later end is saved yet depends on the batches.
-		if end, closed := t.Judge.Reader.End(part.Track, part.Last); closed && end <= min(reached, k.end+t.Judge.Epsilon) {
+		end, closed := t.Judge.Reader.End(part.Track, part.Last)
+		if closed && end <= min(reached, k.end+t.Judge.Epsilon) {
 			t.Judge.Reader.Interval(part.Track, part.Last, &o.interval)
 			o.points = append(o.points, o.interval.Close)
 		}

@@ -47,7 +47,8 @@ func compare(t *Turn, earlier, later []Part, intervals []*column.Interval) (resu
 	o, places := t.Out, places{parts: earlier}
 	result, follows, o.changed = trial.Result{Kind: trial.Proven}, true, o.changed[:0]
 	for i, y := range later {
-		switch x := places.find(y.Track, i); {
+		x := places.find(y.Track, i)
+		switch {
 		case x == nil:
 			o.changed = append(o.changed, i)
 		case y.First < x.First-1 && t.Terms.Form == Pair:

@@ -185,7 +185,8 @@ func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
 	}
 	l.put(t, v)
 	l.violate(t, e.from)
-	if s.unproven = nil; !s.proven && !t.Late {
+	s.unproven = nil
+	if !s.proven && !t.Late {
 		s.unproven = v
 	}
 }
@@ -238,7 +239,8 @@ func (g *lasting[W]) due() time.Duration {
 		return due
 	}
 	for _, e := range g.pending {
-		if s := e.stretch; s != nil && s.long && s.open {
+		s := e.stretch
+		if s != nil && s.long && s.open {
 			due = min(due, s.due)
 		}
 	}

@@ -113,7 +113,8 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	}
 	s := next.stretch
 	for _, k := range links {
-		if other := g.tips[k.tip].stretch; other != s {
+		other := g.tips[k.tip].stretch
+		if other != s {
 			for _, first := range other.starts {
 				s.allowFor(t, first)
 			}
@@ -194,7 +195,8 @@ func (g *lasting[W]) addDoubt(by layer, message string, from, to int64) {
 // refresh asks how far the tips last now.
 func (g *lasting[W]) refresh(c Court[W]) {
 	for i := range g.tips {
-		if k := &g.tips[i]; k.grows {
+		k := &g.tips[i]
+		if k.grows {
 			k.end, k.grows = c.End(&k.witness)
 		}
 	}
@@ -315,7 +317,8 @@ func (g *lasting[W]) rename(at int64) {
 		k.end, k.grows, k.fresh = min(k.end, at), false, false
 	}
 	for _, s := range g.stretches {
-		if i := g.newest(s); i >= 0 && s.freshTo > column.Dawn {
+		i := g.newest(s)
+		if i >= 0 && s.freshTo > column.Dawn {
 			g.pending[i].to = s.freshTo
 		}
 		s.cites, s.freshTo = layers, column.Dawn
