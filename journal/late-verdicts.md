@@ -36,7 +36,8 @@ A late stretch broke this in two ways, which a check of every late verdict again
 | It began in time that was rightly `clear`, since it was short without the late member | It is dated by its first witness that needs that member, and `Since` has its start. |
 | Its extent ran over a break of under epsilon, which the main timeline had called `clear` | The extent stops at the first break by labels. |
 
-The first fix also cited that later witness. The oracle then called 4 of 100 stories "proven but did not last", since such a witness may lie just past the stretch's end. It cites its first intervals, as any stretch does.
+It cites the witness that dates it. That may lie just past the stretch's true end, and the oracle called 12 of 600 such stories "proven but did not last".
+Citing the stretch's first intervals mended that, but then a verdict's date and its intervals disagreed. Now a late stretch is proven only by a chain that reaches past its date.
 
 A contest is the exception. It is learnt only afterwards, and a `gap` over time that was `clear` is better than silence.
 

@@ -168,7 +168,8 @@ func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
 	if k.chain.slack == Unprovable && t.Terms.Length > 0 {
 		s.due = t.Now
 	}
-	if end-k.chain.from >= t.Terms.Length+2*k.chain.slack {
+	// A late verdict may be dated near its stretch's end, and its proof must reach past that.
+	if end-k.chain.from >= t.Terms.Length+2*k.chain.slack && (s.dated == s.from || end-t.Reach > s.dated) {
 		k.prove(t, c, end)
 	}
 	if !s.proven && end-k.chain.noted >= int64(time.Second) {

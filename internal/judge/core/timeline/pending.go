@@ -54,7 +54,7 @@ func (g *lasting[W]) cite(t *Turn, c Court[W], s *stretch, f *Finding[W], interv
 	} else {
 		g.pending = append(g.pending, e)
 	}
-	s.cites = e.layer
+	s.cites, s.dated = e.layer, min(s.dated, e.from)
 }
 
 // newest returns the index of a stretch's last entry, or -1.

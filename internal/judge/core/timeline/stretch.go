@@ -48,6 +48,8 @@ type stretch struct {
 	// open says that it has tips. freshTo is how far those of its newest entry last with no break, from the first that is not Known, or Dawn.
 	open    bool
 	freshTo int64
+	// dated is the From of its first entry, or Dusk.
+	dated int64
 	// long says that it may have lasted long enough. Its proof is awaited until due, and rests on basis.
 	long, proven bool
 	due          time.Duration
@@ -126,7 +128,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	s.end = max(s.end, f.From+1)
 	if t.Terms.Length == 0 {
 		s.lengthen(f.due)
-		s.proven = s.proven || f.wait.Kind == trial.Proven
+		s.proven = s.proven || f.wait.Kind == trial.Proven && !f.Known
 	}
 	next.fresh = !f.Known && (s.freshTo == column.Dawn || f.From <= s.freshTo)
 	if next.fresh {
@@ -139,7 +141,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 
 // begin returns a new stretch.
 func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stretch {
-	s := &stretch{from: f.From, starts: []start{own}, open: true, freshTo: column.Dawn, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
+	s := &stretch{from: f.From, starts: []start{own}, open: true, freshTo: column.Dawn, dated: column.Dusk, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
 	s.linked = g.doubt != nil && f.From <= g.doubt.doubtTo+t.Reach
 	since := f.From
 	if s.linked {
