@@ -27,7 +27,8 @@ func (v *View) Covers(covers []Cover, from, to int64) []Cover {
 	first := v.pages[0]
 	current, last := Cover{From: Dawn, Clock: first.head.Last.Clock}, first.Label
 	end := func(label int64) {
-		if current.To = label; current.Clock != nil && current.To > from && current.From < to {
+		current.To = label
+		if current.Clock != nil && current.To > from && current.From < to {
 			covers = append(covers, current)
 		}
 	}

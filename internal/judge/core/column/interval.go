@@ -39,7 +39,8 @@ func (r *Reader) End(t *Track, spell int64) (label int64, closed bool) {
 func (r *Reader) Interval(t *Track, spell int64, v *Interval) {
 	p, i := r.pageOfSpell(t, spell)
 	from, to := p.opens[i].row(), len(p.Records)-1
-	if v.Closed = i+1 < len(p.opens); v.Closed {
+	v.Closed = i+1 < len(p.opens)
+	if v.Closed {
 		to = p.opens[i+1].row()
 	}
 	p.point(from, &v.Open)
@@ -71,7 +72,8 @@ func (r *Reader) Around(v *Interval, from, to int64) iter.Seq[*Point] {
 			if waits && (!yield(&before) || before.Label() > to) {
 				return
 			}
-			if waits = false; !yield(&at) || at.Label() > to {
+			waits = false
+			if !yield(&at) || at.Label() > to {
 				return
 			}
 		}
@@ -140,14 +142,16 @@ func (r *Reader) Clip(v *Interval, label int64, good func(*clock.Clock) bool) bo
 		if isGood && !wasGood && !keepsOpen && (end < 0 || at.Label() <= label) {
 			open, end = *at, at.Time
 		}
-		if wasGood = isGood; isGood {
+		wasGood = isGood
+		if isGood {
 			end = max(end, at.Time)
 		}
 	}
 	if end < 0 && !keepsOpen {
 		return false
 	}
-	if v.Open = open; !keepsEnd || v.End < end {
+	v.Open = open
+	if !keepsEnd || v.End < end {
 		v.End = max(end, open.Time)
 	} else if !keepsOpen && v.End > v.Close.Time {
 		v.End = max(end, v.Close.Time)

@@ -278,7 +278,8 @@ func TestAnIdleProcessKeepsLittleInMemory(t *testing.T) {
 		all = append(all, track)
 	}
 	each := (heap() - before) / tracks
-	if t.Logf("a measured track takes %d bytes", each); each > 20_000 {
+	t.Logf("a measured track takes %d bytes", each)
+	if each > 20_000 {
 		t.Error("that is too much")
 	}
 	runtime.KeepAlive(all)

@@ -76,7 +76,7 @@ var GoodWorlds = []World{
 	{"long", oracle.Features{Actions: 4000, Processes: 4, Bounds: oracle.Offsets}},
 }
 
-// BadWorlds have bad clocks that their own bounds show, which is all that the stand-in for clocks can see.
+// BadWorlds have bad clocks that their own bounds show. Package clock plays the other faults.
 var BadWorlds = []World{
 	{"bad-offsets", oracle.Features{BadClock: true, Bounds: oracle.Offsets, Wide: true}},
 	{"bad-measured", oracle.Features{BadClock: true, Bounds: oracle.Measured, Wide: true}},

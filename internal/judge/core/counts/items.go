@@ -177,7 +177,7 @@ func (r *rule) read(w *worker, items []*item, label int64) []*item {
 		if troubled || !x.ready {
 			track := r.Members[x.member].Track
 			w.Reader.Interval(track, x.spell, &x.interval)
-			x.ready = w.Clip(track, &x.interval, label, good)
+			x.ready = w.Clip(&x.interval, label, good)
 		}
 		return !x.ready
 	})

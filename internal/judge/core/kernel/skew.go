@@ -186,7 +186,7 @@ func Within(ranges []event.Range, label int64) bool {
 
 // Clip narrows an interval that is judged at a label to its events whose clocks agree with a good one.
 // It reports whether any is left.
-func (w *Worker) Clip(_ *column.Track, v *column.Interval, label int64, good *clock.Clock) bool {
+func (w *Worker) Clip(v *column.Interval, label int64, good *clock.Clock) bool {
 	return w.Reader.Clip(v, label, func(c *clock.Clock) bool { return !clock.Skewed(c, good, w.Trial.Epsilon) })
 }
 
@@ -196,5 +196,5 @@ func (w *Worker) ClipPair(a, b *column.Track, x, y *column.Interval, label int64
 	if epsilon := w.Trial.Epsilon; !clock.Skewed(x.Close.Clock, y.Open.Clock, epsilon) && !clock.Skewed(y.Close.Clock, x.Open.Clock, epsilon) {
 		return true
 	}
-	return w.Clip(a, x, label, w.Reader.ClockAt(b, label)) && w.Clip(b, y, label, w.Reader.ClockAt(a, label))
+	return w.Clip(x, label, w.Reader.ClockAt(b, label)) && w.Clip(y, label, w.Reader.ClockAt(a, label))
 }

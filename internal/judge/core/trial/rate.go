@@ -16,7 +16,8 @@ func (j *Judge) Rate(v *verdict.Verdict, intervals ...*column.Interval) {
 	for _, x := range intervals {
 		opening, closing := happened(&x.Open), happened(&x.Close)
 		timing.Start = event.Range{Lo: max(timing.Start.Lo, opening.Lo), Hi: max(timing.Start.Hi, opening.Hi)}
-		if timing.End.Lo = min(timing.End.Lo, closing.Lo); x.Closed {
+		timing.End.Lo = min(timing.End.Lo, closing.Lo)
+		if x.Closed {
 			timing.End.Hi = min(timing.End.Hi, closing.Hi)
 		}
 		if at := x.Open.Time - x.Open.Clock.Estimate; at > start {
@@ -33,7 +34,8 @@ func (j *Judge) Rate(v *verdict.Verdict, intervals ...*column.Interval) {
 	if !v.Estimated {
 		return
 	}
-	if v.Overlap, timing.Whole = end-start, ender.Closed; starter == ender {
+	v.Overlap, timing.Whole = end-start, ender.Closed
+	if starter == ender {
 		// An interval that lies within all the others overlaps them, even if only its start is saved.
 		v.Overlap = max(v.Overlap, 1)
 	}
