@@ -52,10 +52,30 @@ func (s *Skewed) faultOfWitness(v *verdict.Verdict) error {
 		return nil
 	}
 	together := s.together(v)
+	if s.Core != nil && s.lasts > 0 && s.lasted(v) {
+		return nil
+	}
 	if together.Lo >= together.Hi || s.held(v.Processes, together.Lo).Width() < s.lasts && v.Proven {
 		return fmt.Errorf("false alarm at %d", at)
 	}
 	return nil
+}
+
+// lasted reports whether the condition held for long enough at some time of a stretch. Under wide bounds, its first
+// witness may be only possible, and may be apart from the rest.
+func (s *Skewed) lasted(v *verdict.Verdict) bool {
+	end := int64(skewedBeats * playBeat)
+	for _, next := range s.Verdicts {
+		if next.From > v.From && next.To > next.From && slices.Equal(next.Processes, v.Processes) {
+			end = min(end, (next.From-t0)/ms)
+		}
+	}
+	for slot := (v.From - t0) / Slot * playSlot; slot < end; slot += playSlot {
+		if s.held(v.Processes, slot).Width() >= s.lasts {
+			return true
+		}
+	}
+	return false
 }
 
 // mustBeTrue reports whether a violation must have happened. One sign of skew hides none from package core, but every
@@ -113,7 +133,7 @@ func (s *Skewed) faultOfSpan(v *verdict.Verdict) error {
 // undivided reports whether a time makes one stretch, with one set of members and one rule.
 func (s *Skewed) undivided(r event.Range) bool {
 	within := func(at int) bool { return r.Lo < int64(at) && int64(at) < r.Hi }
-	return s.lasts == 0 || !within(s.reworded*playBeat) && !within(s.members[3].first*playBeat+3*playSlot)
+	return s.lasts == 0 || (r.Lo >= playBeat || s.Core == nil) && !within(s.reworded*playBeat) && !within(s.members[3].first*playBeat+3*playSlot)
 }
 
 // faultOfBlame requires a count to report the violations of its good clocks, if the bad ones' own bounds give them away.

@@ -1,16 +1,85 @@
 package counts_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 )
 
 func TestAStretchThatEndsWithATracesLastWindowIsNotClear(t *testing.T) {
-	s := coretest.NewStory(t, "epsilon: 5ms\nrules:\n  - {name: r, over: all, processes: [a, b], for: 1s, when: p.ch > 0}\n")
-	for _, change := range [][2]int64{{0, -1}, {100, 1}, {700, 0}} {
+	s := newStory(t, "processes: [a, b], for: 1s")
+	for _, change := range [][2]int64{{0, off}, {100, on}, {700, 0}} {
 		s.Put(coretest.FrameOf(s.Draft("a", change[0], change[1])), coretest.FrameOf(s.Draft("b", change[0], change[1])))
 	}
 	s.Finish()
 	s.Expect("r ab clear 0-100", "r ab uncertain gap 100-700")
+}
+
+func TestACountsStretchGoesOnThroughMembersThatComeAndGo(t *testing.T) {
+	s := newStory(t, "processes: ['*'], at_least: 2, for: 500ms")
+	s.set("a b", 0, on)
+	s.set("c", 200, on)
+	s.Close("a", 300)
+	s.set("b c", 700, off)
+	s.Finish()
+	s.expectViolations("r proven 0 by a b", "r proven 200 by a b", "r proven 310 by b c")
+}
+
+func TestAStretchCitesOnlyMembersThatSatisfyTheRule(t *testing.T) {
+	s := newStory(t, listed(numbered(8))+", at_least: 2, for: 1s")
+	s.set(numbered(8), 0, off)
+	s.set("w6 w8", 100, on)
+	s.beat(numbered(8), 1000, 2000)
+	s.expectViolations("r proven 100 by w6 w8")
+}
+
+func TestBusyMembersProveAStretchThoughNoTwoOfTheirStatesProvenlyOverlap(t *testing.T) {
+	s := newStory(t, "processes: [a, b, c], for: 50ms")
+	for at := range int64(100) {
+		s.set("a b c", at, on+at%2)
+	}
+	s.set("a b c", 100, off)
+	s.beat("a b c", 1000, 1000)
+	s.expectViolations("r proven 0 by a b c")
+}
+
+func TestAGroupThatMayLackAMemberProvesNoLength(t *testing.T) {
+	for size, want := range map[string]string{"": "r possible 0 by a b", ", size: 3": "r possible 0 by a b", ", size: 2": "r proven 0 by a b"} {
+		s := newStory(t, "processes: ['*'], for: 1s"+size)
+		s.set("a b", 0, on)
+		s.beat("a b", 1000, 14_000)
+		s.expectViolations(want)
+	}
+}
+
+func TestAMemberWithWiderBoundsSpoilsNoProof(t *testing.T) {
+	s := newStory(t, "processes: [wide, a, b], at_least: 2, for: 60ms")
+	s.margins = map[string]int64{"wide": 2400, "a": 900, "b": 900}
+	s.set("wide a b", 0, off)
+	s.set("wide a b", 500, on)
+	s.set("wide a b", 562, off)
+	s.Finish()
+	s.expectViolations("r proven 500 by a b")
+}
+
+// Only the member between the two narrow ones surely lasts until its heir begins.
+func TestAProofOutlastsAnyNumberOfEndsWithinOneBlur(t *testing.T) {
+	crowd := numbered(30)
+	s := newStory(t, listed("early link heir "+crowd)+", at_least: 1, for: 60ms")
+	holds := func(members string, from, to, margin int64) {
+		for name := range strings.FieldsSeq(members) {
+			s.margins[name] = margin
+		}
+		s.set(members, 0, off)
+		s.set(members, from, on)
+		s.set(members, to, off)
+		s.set(members, 1000, 0)
+	}
+	holds("early", 512, 520, 100)
+	holds("link", 515, 531, 100)
+	holds("heir", 530, 570, 100)
+	holds(crowd, 500, 532, 2400)
+	s.Finish()
+	s.expectViolations("r proven 500 by w1")
 }

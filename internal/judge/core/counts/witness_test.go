@@ -1,0 +1,119 @@
+package counts_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+func TestASumCitesItsLargestTermsFirstAndNoMoreThanItNeeds(t *testing.T) {
+	tenants := numbered(30)
+	s := newStory(t, listed(tenants)+", sum: p.ch, above: 1000")
+	s.set(tenants, 0, 10)
+	s.set("w27", 100, 5000)
+	s.set("w27", 200, 10)
+	s.set("w1", 202, 10)
+	s.set("w3", 300, 400)
+	s.set("w9", 400, 590)
+	s.beat(tenants, 1000, 1000)
+	s.expectViolations("r proven 100 by w27 = 5000", "r proven 400 by w9 w3 w2 w4 = 1010")
+}
+
+// A reader takes a violation to last until the next verdict.
+func TestAPossibleWitnessIsReportedAgainWhenAShortProofWithinItEnds(t *testing.T) {
+	s := newStory(t, "processes: [a, b, c], at_least: 2")
+	s.margins = map[string]int64{"b": 100, "c": 100}
+	s.set("a b c", 0, off)
+	s.set("a b", 1000, on)
+	s.set("c", 1500, on)
+	s.set("c", 2000, off)
+	s.set("a b", 3900, off)
+	s.beat("a b c", 4000, 10_000)
+	s.expectViolations("r possible 1000 by a b", "r proven 1500 by b c", "r possible 2000 by a b")
+}
+
+// Only bounds can tell a clock that a fast one has dragged from a slow one.
+func TestMeasuredMembersAreNotBlamedForTheClockThatDragsThem(t *testing.T) {
+	for _, measured := range []bool{true, false} {
+		s := newStory(t, "processes: [a, b, c], at_least: 2")
+		if measured {
+			s.margins = map[string]int64{"a": 100, "b": 100}
+		}
+		for at := int64(0); at < 3000; at += 100 {
+			channel := map[int64]int64{0: off, 1400: on, 1800: off}[at]
+			fast := s.Draft("c", at+300, off)
+			asked := s.Draft("a", at, channel, fast)
+			s.save(fast)
+			s.save(asked)
+			s.save(s.Draft("b", at+1, channel, asked))
+		}
+		for _, v := range s.Finish() {
+			if v.Status == verdict.Clear && v.From <= coretest.T0+1650*coretest.Ms && coretest.T0+1650*coretest.Ms < v.To {
+				t.Errorf("measured %t: %s", measured, coretest.Tell(v))
+			}
+		}
+		if measured {
+			s.expectViolations("r proven 1401 by a b")
+		}
+	}
+}
+
+func TestAMemberThatMayHaveJoinedLaterHidesNoViolationOfTheRest(t *testing.T) {
+	s := newStory(t, "processes: ['*']")
+	s.set("a", 0, off)
+	s.set("b", 0, on)
+	s.set("c", 99, off)
+	s.set("a", 100, on)
+	s.set("a b c", 600, off)
+	s.Finish()
+	s.expectViolations("r possible 100 by a b")
+}
+
+func TestAMemberThatMayHaveLeftSoonerHidesNoViolationOfTheRest(t *testing.T) {
+	s := newStory(t, "processes: ['*']")
+	s.set("a b", 0, on)
+	s.set("c", 0, off)
+	s.set("a b", 100, off)
+	s.Close("c", 103)
+	s.set("a b", 600, 0)
+	s.Finish()
+	s.expectViolations("r possible 103 by a b")
+}
+
+func TestNoViolationIsProvenBetweenALeavingAndAJoiningThatMayHaveCrossed(t *testing.T) {
+	for joins, want := range map[int64]string{103: "r possible 100 by a", 110: "r proven 100 by a"} {
+		s := newStory(t, "processes: ['*']")
+		s.set("a", 0, on)
+		s.set("old", 0, off)
+		s.Close("old", 100)
+		s.set("new", joins, off)
+		s.set("a new", 600, 0)
+		s.Finish()
+		s.expectViolations(want)
+	}
+}
+
+func TestANewRuleKnowsWhoLeftJustBeforeIt(t *testing.T) {
+	s := newStory(t, "processes: ['*'], size: 2")
+	s.set("a b", 0, on)
+	s.set("c", 0, off)
+	s.Close("c", 100)
+	s.SetRules("epsilon: 5ms\nrules:\n  - {name: new, over: all, processes: ['*'], size: 2, when: p.ch > 0}\n", coretest.T0+101*coretest.Ms)
+	s.set("a b", 103, off)
+	s.beat("a b", 1000, 7000)
+	s.Pass(time.Minute)
+	s.expectViolations("new possible 101 by a b", "r possible 100 by a b")
+}
+
+func TestAGroupsNameFollowsItsMembers(t *testing.T) {
+	s := newStory(t, "processes: ['*'], size: 2")
+	s.set("b", 0, off)
+	s.set("a", 100, off)
+	s.Close("b", 200)
+	s.Close("a", 300)
+	s.set("a b", 2500, off)
+	s.set("a b", 3100, 0)
+	s.Expect("r b clear 0-100", "r ab clear 100-200", "r a clear 200-300", "r a uncertain gap 300-2000", "r a uncertain gap 2000-2500", "r ab clear 2500-3000")
+}
