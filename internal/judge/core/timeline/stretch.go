@@ -27,7 +27,7 @@ type lasting[W any] struct {
 	confirmed int64
 }
 
-// mostTips bounds those of a group, whose witnesses are large.
+// mostTips is how many a group keeps if it can, since its witnesses are large.
 const mostTips = 4
 
 type tip[W any] struct {
@@ -135,7 +135,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		s.freshTo = max(s.freshTo, f.From+1)
 	}
 	g.cite(t, c, s, f, intervals)
-	g.keep(t, next)
+	g.keep(t, c, next)
 	return cause.Need{}
 }
 
@@ -159,21 +159,37 @@ func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stret
 	return s
 }
 
-func (g *lasting[W]) keep(t *Turn, next tip[W]) {
+// keep adds a tip. If a group has too many, it drops the first to end of those whose stretches have another.
+func (g *lasting[W]) keep(t *Turn, c Court[W], next tip[W]) {
 	spare := slices.IndexFunc(g.tips, func(k tip[W]) bool { return k.spare })
-	if spare >= 0 && (next.spare || len(g.tips) == mostTips) {
+	if spare >= 0 && (next.spare || len(g.tips) >= mostTips) {
 		g.tips = slices.Delete(g.tips, spare, spare+1)
 	}
-	if t.Terms.Form != Pair && len(g.tips) == mostTips {
-		first := 0
-		for i := range g.tips {
-			if g.tips[i].end < g.tips[first].end {
-				first = i
-			}
+	g.tips = append(g.tips, next)
+	if t.Terms.Form == Pair || len(g.tips) <= mostTips {
+		return
+	}
+	first := -1
+	for i := range g.tips[:len(g.tips)-1] {
+		k := &g.tips[i]
+		if (first < 0 || k.end < g.tips[first].end) && g.hasOtherTip(k) {
+			first = i
 		}
+	}
+	if first >= 0 {
+		g.retire(t, c, &g.tips[first])
 		g.tips = slices.Delete(g.tips, first, first+1)
 	}
-	g.tips = append(g.tips, next)
+}
+
+func (g *lasting[W]) hasOtherTip(k *tip[W]) bool {
+	for i := range g.tips {
+		other := &g.tips[i]
+		if other != k && other.stretch == k.stretch && !other.spare && other.end >= k.end {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *stretch) lengthen(due time.Duration) {

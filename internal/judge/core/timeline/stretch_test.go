@@ -218,3 +218,17 @@ func TestALongStretchIsProvenThoughTheClocksChangeTheirReference(t *testing.T) {
 		s.Expect("one proven violation")
 	}
 }
+
+func TestAGroupsStretchIsWeighedThoughManyOthersFollowAtOnce(t *testing.T) {
+	s := coretest.NewStory(t, "epsilon: 5ms\nrules:\n  - {name: clash, for: 6ms, "+forms[1]+"}\n")
+	s.Send("a", 0, 1)
+	s.Send("b", 0, 2)
+	s.Send("b", 100, 1)
+	s.Send("b", 103, 2)
+	for at := int64(104); at < 110; at++ {
+		s.Send("b", at, 1)
+		s.Send("b", at, 2)
+	}
+	beat(s, 1100)
+	s.Expect("clash ab clear 0-100", "clash ab possible 100", "clash ab clear 103-1000")
+}
