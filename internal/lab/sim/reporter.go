@@ -13,7 +13,7 @@ import (
 )
 
 // reporter stands in for the SDK, which has goroutines and sockets. It makes the
-// events of a tower that knows its clock's bounds from a service such as chrony.
+// events of a tower whose clock is measured at its start, at each heartbeat and after each step.
 type reporter struct {
 	engine  *engine
 	tower   int
@@ -23,6 +23,8 @@ type reporter struct {
 	next event.Event
 	// stepped is the sum of the clock's steps at the previous event.
 	stepped time.Duration
+	// measured holds for the open frame.
+	measured event.Measurement
 }
 
 // halfWidth is how far either way a tower's bounds reach. Each heartbeat renews
@@ -71,19 +73,23 @@ func (r *reporter) Beat() {
 	if ev.Seq > 1 {
 		ev.Step = int64(stepped - r.stepped)
 	}
-	if ev.HasOffset = s.Clocks.Bounds > 0 && (ev.Seq == 1 || ev.Step != 0 || !ev.HasState); ev.HasOffset {
-		middle := clock.Read(e.now) - e.now + time.Duration(clock.Blur*float64(s.Clocks.Bounds))
-		ev.Offset = event.Range{Lo: int64(middle - halfWidth(s)), Hi: int64(middle + halfWidth(s))}
-	}
-	if r.encoder.Full() {
+	measures := s.Clocks.Bounds > 0 && (ev.Seq == 1 || ev.Step != 0 || !ev.HasState)
+	if r.encoder.Full() || measures && r.encoder.Len() > 0 {
 		r.cut()
+	}
+	if measures {
+		middle := clock.Read(e.now) - e.now + time.Duration(clock.Blur*float64(s.Clocks.Bounds))
+		r.measured.N = 1
+		r.measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: int64(middle - halfWidth(s)), Hi: int64(middle + halfWidth(s))}}
 	}
 	r.encoder.Add(ev)
 	ev.HasState, ev.Received, r.stepped = false, ev.Received[:0], stepped
 }
 
 func (r *reporter) cut() {
-	r.engine.Frames = append(r.engine.Frames, r.encoder.Cut(nil))
+	f := r.encoder.Cut(nil)
+	f.Measured = r.measured
+	r.engine.Frames = append(r.engine.Frames, f)
 	r.encoder.Rekey()
 }
 
