@@ -20,3 +20,5 @@ Each chance meeting still costs that comparison, about a fifth of the time at 48
 **Open: members of a pattern that join within epsilon of each other.** Any of them may have joined later than it seems, so at each opening the search leaves out one after another, and judges the rest again. That is most of the 15 s. In a test in which all of them match, 400 members took over two minutes. No fix was tried.
 
 `TestAnUnmeasuredCrowdThatJoinsWithinEpsilonCostsInProportion` is expected to fail.
+
+`check` has since [moved to the new judge](check-on-the-new-judge.md), which takes 0.4 s over 400 such members. The row remains for a cluster's judge.

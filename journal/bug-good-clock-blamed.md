@@ -54,3 +54,5 @@ A fine `offset` of either end does not tell these apart, since the wrong clock w
 A tester's measured member sent early messages to a slow clock, restarted, and violated a count with a good member. The cluster proved that, and a backtest from after the restart gave `skew`.
 By the code, the backtest reads the receipts but not the sendings, so it cannot tell that the sender was measured then, and blames both. A later run on a real node showed that an export of the same range gives `skew` too, in spite of its `doubt.early`.
 No fix was tried. `TestABacktestBlamesNoMeasuredSenderForTheMessagesOfItsEarlierRun` is expected to fail.
+
+**Since fixed.** A backtest [now gives each clock its own evidence only](check-on-the-new-judge.md), so nothing blames the sender, and that test passes.

@@ -18,7 +18,6 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
-	"github.com/skewmon/skewmon/internal/serve/explain"
 )
 
 func init() {
@@ -73,7 +72,6 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	out := bufio.NewWriterSize(os.Stdout, 1<<16)
 	defer out.Flush()
 	var possible likelihoods
-	var ranker explain.TermRanker
 	found, partial, err := c.judge(context.WithoutCancel(ctx), set, filter.Accepts, func(v *verdict.Verdict) {
 		possible.count(v)
 		switch {
@@ -81,7 +79,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		case c.JSON:
 			_, _ = out.Write(jsonl.AppendVerdict(out.AvailableBuffer(), v, "")) // Flush returns any error
 		default:
-			fmt.Fprintln(out, describeVerdict(ranker.Rank(set, v)))
+			fmt.Fprintln(out, describeVerdict(v))
 		}
 	})
 	if err != nil {

@@ -41,7 +41,7 @@ func describeVerdict(v *verdict.Verdict) string {
 	case v.Status == verdict.Uncertain:
 		status += " (" + v.Reason.String() + ")"
 	case v.Status == verdict.Violated && v.Proven:
-		status += " (proven, " + jsonl.Basis(v.Measured) + ")"
+		status += " (proven, " + jsonl.BasisOf(v) + ")"
 	case v.Status == verdict.Violated:
 		status += " (possible" + [...]string{verdict.Unlikely: ", unlikely", verdict.Likely: ", likely"}[v.Likelihood()] + ")"
 	}

@@ -28,8 +28,13 @@ func TestASlowClockProvesNothingAndIsNamed(t *testing.T) {
 				return fmt.Sprintf(`{"process":%q,"seq":%d,"time":%d,"state":{"channel":%d}}`+"\n", process, seqs[process], at.UnixNano(), channel)
 			}
 			then := time.Now().Add(-slow - lasts)
-			send(t, c, takes("db-1", then, 7), takes("db-1", then.Add(lasts), 1), takes("db-1", time.Now(), 1))
-			send(t, c, takes(partner, then, 7), takes(partner, then.Add(lasts), 2), takes(partner, time.Now().Add(-slow), 2))
+			post := func(events ...string) {
+				await.Until(t, "the request is saved", func() bool {
+					return call(t, cluster.Nodes[0], "POST /v1/events", strings.Join(events, "")).status == http.StatusOK
+				})
+			}
+			post(takes("db-1", then, 7), takes("db-1", then.Add(lasts), 1), takes("db-1", time.Now(), 1))
+			post(takes(partner, then, 7), takes(partner, then.Add(lasts), 2), takes(partner, time.Now().Add(-slow), 2))
 			var found []string
 			await.Until(t, "the violation is published", func() bool {
 				found = lines(t, c, client.Query{Status: "violated"})

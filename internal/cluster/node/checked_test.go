@@ -103,10 +103,11 @@ func witnesses(violations []verdict.Verdict) (names []string) {
 	return names
 }
 
-func TestCheckCitesTheWitnessesThatTheClusterDid(t *testing.T) {
+func TestCheckCitesTheWitnessThatTheClusterProved(t *testing.T) {
 	t.Parallel()
-	if live, checked := witnessesOfLateRestarts(t, "a"); len(live) != 2 || !slices.Equal(live, checked) {
-		t.Errorf("the cluster has the witnesses %q and check %q, not one for each run", live, checked)
+	// Both begin at one moment, for which check needs only the proven one.
+	if live, checked := witnessesOfLateRestarts(t, "a"); len(live) != 2 || !slices.Equal(live[1:], checked) {
+		t.Errorf("the cluster has the witnesses %q, and check %q", live, checked)
 	}
 }
 

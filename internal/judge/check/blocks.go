@@ -14,21 +14,16 @@ import (
 
 // blockBytes is how much text one goroutine parses at a time. It gives each of
 // some hundreds of interleaved processes a frame of some dozens of events.
-var blockBytes = 16 << 20
+var blockBytes = 8 << 20
 
 // frame is a frame with the time of its first event, and the standing after its last.
 type frame struct {
 	jsonl.Frame
 	start
+	// end is the time of its last event, and lead at least the most by which one of its stamps is ahead of its event.
+	end, lead int64
 	event.Standing
-	// end is the time of its last event, until it is sorted.
-	end int64
-	// offsets says that it may give one, and consistent that no chain to its events contradicts any.
-	offsets, consistent bool
 }
-
-// timed reports whether anything but its own readings says when the frame's events happened.
-func (f *frame) timed() bool { return f.Measured.N > 0 || f.Measured.Arrived != 0 }
 
 // start is an event's time, and whether it was written as a date.
 type start struct {
@@ -43,7 +38,8 @@ type framer struct {
 	numbers   []int
 	times     []start
 	standings map[int]event.Standing
-	offsets   bool
+	// leads has that of each process whose stamps have any.
+	leads map[string]int64
 }
 
 func (f *framer) add(ev *event.Event, line int, dated bool) error {
@@ -60,7 +56,14 @@ func (f *framer) add(ev *event.Event, line int, dated bool) error {
 		f.standings[line] = ev.Standing
 		f.events.Cut(ev.Process)
 	}
-	f.offsets = f.offsets || ev.HasOffset
+	for i := range ev.Received {
+		if lead := ev.Received[i].Time - ev.Time; lead > 0 {
+			if f.leads == nil {
+				f.leads = map[string]int64{}
+			}
+			f.leads[ev.Process] = max(f.leads[ev.Process], lead)
+		}
+	}
 	f.numbers, f.times = append(f.numbers, line), append(f.times, start{ev.Time, dated})
 	return nil
 }
@@ -70,7 +73,7 @@ func (f *framer) flush(frames []frame) []frame {
 	for _, made := range f.events.Flush() {
 		first, _ := slices.BinarySearch(f.numbers, made.Lines[0])
 		last, _ := slices.BinarySearch(f.numbers, made.Lines[made.Count-1])
-		frames = append(frames, frame{Frame: made, start: f.times[first], Standing: f.standings[f.numbers[last]], end: f.times[last].time, offsets: f.offsets})
+		frames = append(frames, frame{Frame: made, start: f.times[first], end: f.times[last].time, lead: f.leads[made.Process], Standing: f.standings[f.numbers[last]]})
 	}
 	*f = framer{numbers: f.numbers[:0], times: f.times[:0]}
 	return frames
@@ -103,7 +106,7 @@ func (b *block) parse() {
 	b.parsed <- struct{}{}
 }
 
-// usefulCores is limited by the one goroutine that adds the frames to the detector.
+// usefulCores is limited by the one goroutine that adds the frames to the history.
 func usefulCores() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // blocks parses a trace on several cores, and yields its frames in order, a

@@ -1,15 +1,16 @@
-// Package check runs the detector over a trace file, or over the written
-// examples of a rules test, with no server.
+// Package check judges a trace file, a period of a cluster's history, or the written examples of a rules test, with no server.
+//
+// It saves every event before it judges any. So the verdicts do not depend on how the processes' lines
+// are mixed, nothing waits for a member or a relay, and a mistake on any line leaves no verdict printed.
 package check
 
 import (
 	"cmp"
 	"context"
 	"io"
-	"slices"
+	"math"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -37,23 +38,29 @@ func (s *Summary) count(v *verdict.Verdict) {
 	}
 }
 
-// checker is one run of the detector.
+// sparePages is how many decoded pages stay in memory besides a few for each process. A shorter trace is decoded only once.
+var sparePages = 256
+
+// checker is one run of the judge.
 type checker struct {
 	Summary
-	detector *detect.Detector
-	history  history
+	judge   *core.Judge
+	history history
+	// newest has each process's newest incarnation.
+	newest   map[string]*chunks
+	admitted admitted
 	recalled decoded
-	covered  covered
-	emit     func(*verdict.Verdict)
-	quiet    func(*verdict.Verdict) bool
-	// next holds where each process goes on.
-	next      map[string]*position
-	offers    []track.Offer
-	rotations rotations
-	leadIn    leadIn
-	contests  []detect.Tidings
 	// counted says that some stream began with its time as a number, whose unit may be mistaken.
 	counted bool
+
+	// lives is set once all is saved.
+	lives     map[string]*life
+	covered   covered
+	rotations rotations
+	breaches  breaches
+	leadIn    leadIn
+	emit      func(*verdict.Verdict)
+	quiet     func(*verdict.Verdict) bool
 }
 
 // Run checks a trace in JSON Lines, whose end seals every stream. It passes each
@@ -68,46 +75,35 @@ func anySpan(*verdict.Verdict) bool { return true }
 // RunShowing is Run, except that the spans of a large group's quiet pairs are worked
 // out only for those that a filter accepts. See verdict.GroupClear.Select.
 func RunShowing(ctx context.Context, set *rules.Set, trace io.Reader, quiet func(*verdict.Verdict) bool, emit func(*verdict.Verdict)) (Summary, error) {
-	c := newChecker(set, usefulCores(), emit)
-	c.quiet = quiet
+	c, err := newChecker(set, usefulCores(), quiet, emit)
+	if err != nil {
+		return Summary{}, err
+	}
 	defer c.history.store.close()
-	overPairs := slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Pairs })
-	reading, stop := context.WithCancel(ctx)
-	defer stop()
-	for b, parseErr := range ahead(screened(inTimeOrder(rejoined(blocks(reading, trace)), overPairs), int64(set.Epsilon)), stop) {
-		c.detector.Expect(b.toCome)
-		if err := cmp.Or(ctx.Err(), c.save(b.frames), parseErr); err != nil {
+	for frames, parseErr := range blocks(ctx, trace) {
+		if err := cmp.Or(c.save(frames), parseErr); err != nil {
 			return c.Summary, err
 		}
-		// A clock that goes back casts doubt on the lines above, so judging waits for the end of the trace. A large
-		// group waits only if there is such a clock, since each pair that matched once is then swept through all the rest.
-		if b.fall <= int64(set.Epsilon) && c.detector.HasLargeGroup() {
-			if err := c.decide(ctx); err != nil {
-				return c.Summary, err
-			}
-		}
-		c.detector.Trim()
 	}
-	if err := c.decide(ctx); err != nil {
-		return c.Summary, err
-	}
-	err := c.finish(set)
+	err = c.finish(set)
 	return c.Summary, err
 }
 
-// finish decides all that is left, and accounts for the time that could not be judged.
+// finish judges what is saved, and accounts for the time that could not be judged.
 func (c *checker) finish(set *rules.Set) error {
-	lives, err := c.lives()
-	if err != nil {
-		return err
-	}
+	c.leaveForGood()
+	lives := c.findLives()
+	c.lives = lives
 	idle := idleRules(set, lives)
 	if err := usable(set, lives, idle, c.counted); err != nil {
 		return err
 	}
 	c.Processes = len(lives)
 	tails, err := c.tails(lives)
-	if err := cmp.Or(err, c.dateRotations(set), c.detector.Finish()); err != nil {
+	if err := cmp.Or(err, c.dateRotations(set)); err != nil {
+		return err
+	}
+	if err := c.judge.Finish(); err != nil {
 		return err
 	}
 	c.reportUnjudged(set, lives, tails)
@@ -121,36 +117,44 @@ func (c *checker) finish(set *rules.Set) error {
 // Frames checks key frames that are already in memory, as Run does a file, except
 // that a process may have no events. It uses one core.
 func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) error {
-	lined, lines := make([]frame, len(frames)), make([]int, event.MaxFrameEvents)
-	for i, f := range frames {
-		lined[i] = frame{Frame: jsonl.Frame{Frame: f, Lines: lines}, offsets: true}
+	c, err := newChecker(set, 1, anySpan, emit)
+	if err != nil {
+		return err
 	}
-	c := newChecker(set, 1, emit)
 	defer c.history.store.close()
-	s := screen{order: newCausalOrder(int64(set.Epsilon))}
-	s.hold(batch{frames: lined})
-	s.order.ended = true
-	if err := c.save(s.release().frames); err != nil {
+	if err := c.save(unlined(nil, frames)); err != nil {
 		return err
 	}
-	if err := c.decide(context.Background()); err != nil {
-		return err
-	}
-	return c.detector.Finish()
+	return c.judge.Finish()
 }
 
-func newChecker(set *rules.Set, cores int, emit func(*verdict.Verdict)) *checker {
-	c, unfolded := &checker{emit: emit, quiet: anySpan, next: map[string]*position{}, leadIn: newLeadIn(set)}, *set
+// noLines are those of any frame that is not from a file.
+var noLines = make([]int, event.MaxFrameEvents)
+
+// unlined appends frames that are not from a file.
+func unlined(list []frame, frames []event.Frame) []frame {
+	for i := range frames {
+		list = append(list, frame{Frame: jsonl.Frame{Frame: frames[i], Lines: noLines}, start: start{dated: true}})
+	}
+	return list
+}
+
+func newChecker(set *rules.Set, cores int, quiet func(*verdict.Verdict) bool, emit func(*verdict.Verdict)) (c *checker, err error) {
+	c = &checker{
+		history: history{streams: map[event.Stream]*chunks{}}, newest: map[string]*chunks{},
+		breaches: newBreaches(int64(set.Epsilon)), leadIn: newLeadIn(set), emit: emit, quiet: quiet,
+	}
+	unfolded := *set
 	unfolded.Fold = false
-	c.detector = detect.New(detect.Config{Rules: &unfolded, History: &c.history, Cores: cores, Trace: true, Emit: c.publish, EmitGroup: c.publishGroup})
-	return c
+	c.judge, err = core.New(core.Config{
+		Rules: &unfolded, History: &c.history, Emit: c.publish, EmitGroup: c.publishGroup,
+		PageEvents: pageEvents, Midway: true, Cores: cores, Keep: math.MaxInt64 / 2, MostPages: sparePages,
+	})
+	return c, err
 }
 
 func (c *checker) publish(v *verdict.Verdict) {
-	if v.Extends() {
-		return
-	}
-	if v.Proven && c.rotations.leaveOut(v, c.leadIn.until) {
+	if v.Proven && (c.rotations.leaveOut(v, c.leadIn.until) || c.breaches.undermine(v, c.history.streams)) {
 		possible := *v
 		v, possible.Proven = &possible, false
 	}
@@ -171,16 +175,4 @@ func (c *checker) publishGroup(g *verdict.GroupClear) {
 			c.show(v)
 		}
 	}
-}
-
-// decide judges all that the saved frames allow. Time never passes in
-// a check: whatever a predicate waits for may stand further down the file.
-func (c *checker) decide(ctx context.Context) error {
-	c.renewContests()
-	for ctx.Err() == nil {
-		if more, err := c.detector.Step(); !more || err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
 }

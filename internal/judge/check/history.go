@@ -1,67 +1,109 @@
 package check
 
 import (
+	"fmt"
 	"sort"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
-	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 )
 
-// history is a track.History that keeps each process's newest chunk in memory,
-// and the rest in a temporary file.
+// pageEvents is how many events the judge's pages, and the chunks that back them, have before a key frame begins the next.
+var pageEvents = event.KeyEvents / 2
+
+// history keeps each stream's newest chunk of frames in memory, and the rest in a temporary file. It is the judge's column.History.
 type history struct {
-	processes []*chunks
-	store     scratch
+	streams map[event.Stream]*chunks
+	store   scratch
 }
 
-// chunks is one process's history. All but the last of its extents are filled in.
+// chunks is one stream's history, which has the events from seq first up to next.
 type chunks struct {
-	name    string
-	extents []extent
-	open    []byte
+	event.Stream
+	first, next uint64
+	// reading is that of the newest, if it is from a file, and left its event.Standing.Left.
+	reading, left int64
+	// isHistory says that epsilon may prove some of its events, and live that a cluster has ruled that out.
+	isHistory, live bool
+	stored          []chunk
+	// open holds the frames from seq openFrom on.
+	open     []byte
+	openFrom uint64
 }
 
-// extent is where the chunk that starts at position pos is stored.
-type extent struct {
-	pos uint64
+// chunk says where the frames from a seq on are stored.
+type chunk struct {
+	seq uint64
 	place
 }
 
-// record stores a frame that was saved.
-func (h *history) record(f *event.Frame, r track.Result) (err error) {
-	if int(r.Process) == len(h.processes) {
-		h.processes = append(h.processes, &chunks{name: f.Process})
-	}
-	c := h.processes[r.Process]
-	if r.Memo != nil {
-		if n := len(c.extents); n > 0 {
-			c.extents[n-1].place, err = h.store.put(c.open)
+// begin returns the empty history of a stream whose first event has the given seq.
+func (h *history) begin(stream event.Stream, seq uint64) *chunks {
+	c := &chunks{Stream: stream, first: seq, next: seq, openFrom: seq}
+	h.streams[stream] = c
+	return c
+}
+
+// record appends a stream's next frame.
+func (h *history) record(c *chunks, f *event.Frame) error {
+	if f.Key && c.next-c.openFrom >= uint64(pageEvents) {
+		if err := h.closeChunk(c); err != nil {
+			return err
 		}
-		c.extents = append(c.extents, extent{pos: r.Pos})
-		c.open = varint.AppendBytes(c.open[:0], r.Memo)
 	}
 	c.open = past.AppendFrame(c.open, f)
+	c.next += uint64(f.Count)
+	return nil
+}
+
+func (h *history) closeChunk(c *chunks) error {
+	at, err := h.store.put(c.open)
+	c.stored = append(c.stored, chunk{c.openFrom, at})
+	c.open, c.openFrom = c.open[:0], c.next
 	return err
 }
 
-// Chunk implements track.History.
-func (h *history) Chunk(process uint32, pos uint64) ([]byte, []event.Frame, error) {
-	c := h.processes[process]
-	i := sort.Search(len(c.extents), func(i int) bool { return c.extents[i].pos > pos }) - 1
-	stored := c.open
-	if i < len(c.extents)-1 {
-		var err error
-		if stored, err = h.store.get(c.extents[i].place); err != nil {
-			return nil, nil, err
+// chunkAt returns the frames of the chunk that has an event. They are valid until the next frame is recorded.
+func (h *history) chunkAt(c *chunks, seq uint64) (frames []event.Frame, err error) {
+	encoded := c.open
+	if seq < c.openFrom {
+		i := sort.Search(len(c.stored), func(i int) bool { return c.stored[i].seq > seq }) - 1
+		if encoded, err = h.store.get(c.stored[i].place); err != nil {
+			return nil, err
 		}
 	}
-	r := varint.NewReader(stored)
-	memo := r.Bytes()
-	var frames []event.Frame
+	r := varint.NewReader(encoded)
 	for r.Len() > 0 {
-		frames = append(frames, past.ReadFrame(&r, c.name))
+		frames = append(frames, past.ReadFrame(&r, c.Process))
 	}
-	return memo, frames, r.Err()
+	return frames, r.Err()
+}
+
+// Frames implements column.History.
+func (h *history) Frames(stream event.Stream, seq uint64, count int) (frames []event.Frame, _ error) {
+	c, end := h.streams[stream], seq+uint64(count)
+	if c == nil || seq < c.first || end > c.next {
+		return nil, fmt.Errorf("%d events from seq %d were never saved", count, seq)
+	}
+	for seq < end {
+		found, err := h.chunkAt(c, seq)
+		if err != nil {
+			return nil, err
+		}
+		wanted := found[:0]
+		for i := range found {
+			if found[i].Seq >= seq && found[i].Seq < end {
+				wanted = append(wanted, found[i])
+			}
+		}
+		last := &found[len(found)-1]
+		seq = last.Seq + uint64(last.Count)
+		if frames == nil {
+			frames = wanted
+		} else {
+			frames = append(frames, wanted...)
+		}
+	}
+	return frames, nil
 }

@@ -34,19 +34,14 @@ func names(members []member) (list []string) {
 	return list
 }
 
-// lives describes the processes. It must precede Finish, which ends them all.
-func (c *checker) lives() (map[string]*life, error) {
-	var names []string
-	for _, p := range c.history.processes {
-		names = append(names, p.name)
+// findLives describes the processes. It must precede Finish, which ends them all.
+func (c *checker) findLives() map[string]*life {
+	lives := make(map[string]*life, len(c.newest))
+	for name := range c.newest {
+		extent, ended := c.judge.Extent(name)
+		lives[name] = &life{name, extent.Lo, extent.Hi, ended}
 	}
-	extents, err := c.detector.Extents(names)
-	lives := map[string]*life{}
-	for i, name := range names {
-		info, _ := c.detector.Process(name)
-		lives[name] = &life{name, extents[i].Lo, extents[i].Hi, info.Sealed}
-	}
-	return lives, err
+	return lives
 }
 
 // group lists the members of a rule over pairs or all, in the order that they began.

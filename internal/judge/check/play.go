@@ -34,7 +34,7 @@ func outcomeOf(v *verdict.Verdict) string {
 	}
 }
 
-// Play runs the example through the detector. Predicates of processes that it
+// Play runs the example through the judge. Predicates of processes that it
 // leaves out decide nothing, and so do not count.
 func (e *Example) Play(set *rules.Set) ([]Surprise, error) {
 	weightiest := map[string]*verdict.Verdict{}

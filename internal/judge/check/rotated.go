@@ -11,7 +11,6 @@ import (
 // rotation is a stream that the trace joins midway. Its process was there before, unseen.
 type rotation struct {
 	event.Stream
-	seq   uint64
 	label int64
 }
 
@@ -26,7 +25,7 @@ type rotations struct {
 func (c *checker) dateRotations(set *rules.Set) (err error) {
 	for i := range c.rotations.streams {
 		s := &c.rotations.streams[i]
-		if s.label, err = c.detector.Label(s.Stream, s.seq); err != nil {
+		if s.label, err = c.judge.Began(s.Stream); err != nil {
 			return err
 		}
 	}

@@ -2,97 +2,145 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 )
 
 const inOrder = "a process's events must be in order, with none missing"
 
-type position struct{ incarnation, seq uint64 }
+// admitted is the frames that are in the history, and that the judge has yet to get.
+type admitted struct {
+	frames []event.Frame
+	// lines has the first line of each.
+	lines    []int
+	refusals []error
+}
 
-// save gives the detector the frames. Those that simply go on from the one before are
-// added on several cores, and any other waits for them.
+// save gives the judge the frames, but for events that it has already.
 func (c *checker) save(frames []frame) error {
-	from := 0
 	for i := range frames {
-		f := &frames[i]
-		if next := c.next[f.Process]; next != nil && *next == (position{f.Incarnation, f.Seq}) && f.Standing == (event.Standing{}) {
-			next.seq += uint64(f.Count)
-			continue
+		if err := c.admit(&frames[i]); err != nil {
+			// The judge may find a mistake on an earlier line.
+			return cmp.Or(c.flush(), err)
 		}
-		if err := c.offer(frames[from:i], nil); err != nil {
-			return err
-		}
-		if err := c.add(f); err != nil {
-			return err
-		}
-		c.stand(f)
-		from = i + 1
 	}
-	return c.offer(frames[from:], nil)
+	return c.flush()
 }
 
-// add saves a frame that may start a stream, repeat some of it, or be a mistake.
-func (c *checker) add(f *frame) error {
-	var memo []byte
+// admit takes a frame that may go on from the one before, start a stream, repeat some of one, or be a mistake.
+func (c *checker) admit(f *frame) error {
+	newest := c.newest[f.Process]
+	switch {
+	case newest == nil || f.Incarnation > newest.Incarnation:
+		if err := c.beginStream(f); err != nil {
+			return err
+		}
+		newest = c.newest[f.Process]
+	case f.Incarnation < newest.Incarnation || f.Seq < newest.next:
+		return c.resend(f)
+	case f.Seq > newest.next:
+		return lineError(f.Process, f.Lines[0], fmt.Errorf("seq is %d, but %d comes next: %s", f.Seq, newest.next, inOrder))
+	}
+	m := &f.Measured
+	m.History = !newest.live && (m.History || m.N == 0 && m.Arrived == 0)
+	newest.isHistory = newest.isHistory || m.History
+	c.Events += f.Count
+	c.admitted.frames = append(c.admitted.frames, f.Frame.Frame)
+	c.admitted.lines = append(c.admitted.lines, f.Lines[0])
+	if err := cmp.Or(c.breaches.note(f, newest.reading), c.history.record(newest, &f.Frame.Frame)); err != nil {
+		return err
+	}
+	newest.reading, newest.left = f.end, 0
+	c.stand(newest, f)
+	return nil
+}
+
+// beginStream prepares for the first frame of an incarnation.
+func (c *checker) beginStream(f *frame) error {
 	c.counted = c.counted || !f.dated
-	if next := c.next[f.Process]; f.Seq > 1 && (next == nil || f.Incarnation > next.incarnation) {
+	if f.Seq > 1 {
 		if err := jsonl.CheckFirstTime(f.time, false); err != nil && !f.dated {
-			return lineError(f, 0, err)
+			return lineError(f.Process, f.Lines[0], err)
 		}
-		memo = []byte{} // the stream is joined midway, with nothing known of its past
-		c.rotations.streams = append(c.rotations.streams, rotation{Stream: f.Stream, seq: f.Seq})
+		c.rotations.streams = append(c.rotations.streams, rotation{Stream: f.Stream})
 	}
-	if c.next[f.Process] == nil {
+	ended := c.newest[f.Process]
+	c.newest[f.Process] = c.history.begin(f.Stream, f.Seq)
+	switch {
+	case ended == nil:
 		c.leadIn.begin(f)
+		if f.Doubt != nil {
+			c.judge.Suspect(f.Stream, f.Doubt)
+			c.newest[f.Process].live = f.Doubt.Live
+		}
+	case ended.left != 0:
+		return c.leaveBefore(ended, f)
 	}
-	if f.Doubt != nil && c.next[f.Process] == nil {
-		memo = track.JoiningIn(f.Doubt)
+	return nil
+}
+
+// stand takes what a cluster knew of a process after a frame that is saved.
+func (c *checker) stand(stream *chunks, f *frame) {
+	if f.Contested != (event.Range{}) {
+		c.judge.Contest(f.Process, f.Contested.Lo, f.Contested.Hi)
 	}
-	err := c.offer([]frame{*f}, memo)
-	info, _ := c.detector.Process(f.Process)
-	c.next[f.Process] = &position{info.Incarnation, info.NextSeq}
+	if f.Left != 0 && f.Seq+uint64(f.Count) == stream.next {
+		stream.left = f.Left
+	}
+}
+
+// leaveBefore takes a process that a cluster gave up on out of its groups, unless the first frame
+// of its return shows that it was back by then. The cluster judged that time late.
+func (c *checker) leaveBefore(ended *chunks, f *frame) error {
+	events, err := decode(nil, &f.Frame.Frame)
+	if err != nil {
+		return lineError(f.Process, f.Lines[0], err)
+	}
+	if events[0].Time < ended.left {
+		return nil
+	}
+	err = c.flush()
+	c.judge.Leave(f.Process, ended.left)
 	return err
 }
 
-func (c *checker) offer(frames []frame, memo []byte) (err error) {
-	offers := c.offers[:0]
-	for i := range frames {
-		offers = append(offers, track.Offer{Frame: &frames[i].Frame.Frame, Foreign: memo, Consistent: frames[i].consistent})
-	}
-	c.offers = offers
-	c.detector.AddAll(offers, func(i int) {
-		c.Events += offers[i].Frame.Count
-		err = cmp.Or(err, c.history.record(offers[i].Frame, offers[i].Result))
-	})
-	for i := range offers {
-		if err == nil && offers[i].Status != track.Saved {
-			return c.unsaved(&frames[i], offers[i].Result)
+// leaveForGood does so for those that never return.
+func (c *checker) leaveForGood() {
+	for _, name := range slices.Sorted(maps.Keys(c.newest)) {
+		if left := c.newest[name].left; left != 0 {
+			c.judge.Leave(name, left)
 		}
 	}
-	return err
 }
 
-// unsaved deals with a frame that the detector did not take.
-func (c *checker) unsaved(f *frame, r track.Result) error {
-	switch r.Status {
-	case track.Duplicate:
-		return c.resend(f, r)
-	case track.Failed:
-		return r.Err
-	case track.Skipped:
-		return lineError(f, 0, fmt.Errorf("seq is %d, but %d comes next: %s", f.Seq, r.NextSeq, inOrder))
-	case track.Sealed:
-		return lineError(f, 0, fmt.Errorf(`incarnation %d has ended, by "last" or by a later incarnation, so seq %d cannot follow`, f.Incarnation, f.Seq))
-	default:
-		return lineError(f, 0, r.Err)
+// flush adds the admitted frames to the judge, which decodes them on several cores.
+func (c *checker) flush() error {
+	a := &c.admitted
+	a.refusals = slices.Grow(a.refusals[:0], len(a.frames))[:len(a.frames)]
+	c.judge.Add(a.frames, a.refusals)
+	frames, lines := a.frames, a.lines
+	a.frames, a.lines = a.frames[:0], a.lines[:0]
+	for i, err := range a.refusals {
+		if errors.Is(err, column.ErrSealed) {
+			err = errEnded(frames[i].Incarnation, frames[i].Seq)
+		}
+		if err != nil {
+			return lineError(frames[i].Process, lines[i], err)
+		}
 	}
+	return nil
 }
 
-// lineError is about a frame's event at an index.
-func lineError(f *frame, index int, cause error) error {
-	return &jsonl.LineError{Line: f.Lines[index], Err: fmt.Errorf("process %q: %w", f.Process, cause)}
+func errEnded(incarnation, seq uint64) error {
+	return fmt.Errorf(`incarnation %d has ended, by "last" or by a later incarnation, so seq %d cannot follow`, incarnation, seq)
+}
+
+func lineError(process string, line int, cause error) error {
+	return &jsonl.LineError{Line: line, Err: fmt.Errorf("process %q: %w", process, cause)}
 }

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -17,7 +17,7 @@ import (
 // unless one of them then enters a state that its last one would match.
 
 // tails holds the states of each process from about when the first stream stopped without `last`.
-type tails map[string][]detect.Change
+type tails map[string][]column.Change
 
 // tails must precede Finish, as lives does.
 func (c *checker) tails(lives map[string]*life) (all tails, err error) {
@@ -29,8 +29,11 @@ func (c *checker) tails(lives map[string]*life) (all tails, err error) {
 	}
 	all = tails{}
 	for name, l := range lives {
+		if l.ended && l.last < stop {
+			continue
+		}
 		// What goes on for longer after a stream's end is a gap anyway.
-		if all[name], err = c.detector.Changes(name, max(stop, l.last-detect.RaggedEnd)); err != nil {
+		if all[name], err = c.judge.Changes(name, max(stop, l.last-raggedEnd)); err != nil {
 			return nil, err
 		}
 	}
@@ -38,9 +41,12 @@ func (c *checker) tails(lives map[string]*life) (all tails, err error) {
 }
 
 // final returns the state in which a stream stopped, if it gave no `last` and that state is known.
-func (t tails) final(l *life) (detect.Change, bool) {
+func (t tails) final(l *life) (column.Change, bool) {
+	if l.ended {
+		return column.Change{}, false
+	}
 	last := t[l.name][len(t[l.name])-1]
-	return last, last.Known && !l.ended
+	return last, last.Known
 }
 
 // hidingPairs finds the pairs in which one enters a state that the other's final one would match.

@@ -107,8 +107,12 @@ func TestTestFilesThatWouldMisleadAreRefused(t *testing.T) {
 func TestACountWhoseStreamsShareNoTimeIsAGap(t *testing.T) {
 	const listed = "over: all, processes: [a, b, c], "
 	trace := stream("a", 9000, 10_000, true, false) + stream("b", 10_600, 10_600, true, false) + stream("c", 10_650, 10_650, false, false)
-	for _, rule := range []string{listed + "at_least: 2, when: p.held", listed + `sum: "p.held ? 1 : 0", above: 1`} {
-		if got := judge(t, rule, trace); got != "[a b c] gap from 10s to 10.65s" {
+	for rule, want := range map[string]string{
+		listed + "at_least: 2, when: p.held": "[a b c] gap from 10s to 10.65s",
+		// A member that has yet to begin may have any term.
+		listed + `sum: "p.held ? 1 : 0", above: 1`: "[a b c] gap from 9s to 10s",
+	} {
+		if got := judge(t, rule, trace); got != want {
 			t.Errorf("%s gives %q", rule, got)
 		}
 	}

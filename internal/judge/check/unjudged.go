@@ -6,14 +6,16 @@ import (
 	"strings"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// The detector judges a predicate only while all its streams run. Silence must not
+// A predicate is judged only while all its streams run. Silence must not
 // pass for clear, so what lies beyond that is reported here.
+
+// raggedEnd is how long before the others a stream may stop, as when a file is cut, and leave no gap.
+const raggedEnd = int64(time.Second)
 
 // unjudged returns the span of a predicate that its streams leave unknown, if they do.
 func unjudged(members []member) (gap verdict.Verdict, found bool) {
@@ -30,7 +32,7 @@ func unjudged(members []member) (gap verdict.Verdict, found bool) {
 		}
 	}
 	gap = verdict.Verdict{Status: verdict.Uncertain, Reason: verdict.Gap, From: stop, To: end}
-	return gap, began >= stop || silent < end-detect.RaggedEnd
+	return gap, began >= stop || silent < end-raggedEnd
 }
 
 // cutShort selects the members whose streams may leave a pair of the group unjudged, so that the other pairs need no look.
@@ -44,11 +46,11 @@ func cutShort(members []member, hiding map[[2]string]bool) func(member) bool {
 		hides[pair[0]] = true
 	}
 	return func(m member) bool {
-		return !m.leaves && m.last <= began || !m.ended && m.last < end-detect.RaggedEnd || hides[m.name]
+		return !m.leaves && m.last <= began || !m.ended && m.last < end-raggedEnd || hides[m.name]
 	}
 }
 
-// reportUnjudged follows the detector's last verdicts.
+// reportUnjudged follows the judge's last verdicts.
 func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails tails) {
 	for i := range set.Rules {
 		r := &set.Rules[i]
@@ -76,7 +78,7 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 }
 
 // reportUnsharedCount covers a count that got no verdict, since its spans would have begun after a stream had stopped.
-// Otherwise the detector goes on without the streams that stop.
+// Otherwise the judge goes on without the streams that stop.
 func (c *checker) reportUnsharedCount(r *rules.Rule, members []member, epsilon time.Duration) {
 	if gap, found := unjudged(members); found && len(r.Patterns) == 0 {
 		if before := c.covered.find(r.Name, r.Processes, epsilon); before.until == math.MinInt64 {

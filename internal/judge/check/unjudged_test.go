@@ -16,7 +16,7 @@ func stream(process string, from, to int, held, last bool) string {
 		process, from*1e6, held, to*1e6, last)
 }
 
-// judge returns what is not clear, and fails if a predicate's verdicts are out of order.
+// judge returns what is not clear, with spans joined where they touch, and fails if a predicate's verdicts are out of order.
 func judge(t *testing.T, rule, trace string) string {
 	t.Helper()
 	set, err := rules.Parse([]byte("epsilon: 5ms\ntopology: [[a, b]]\nrules: [{name: r, "+rule+"}]"), "")
@@ -24,20 +24,29 @@ func judge(t *testing.T, rule, trace string) string {
 		t.Fatal(err)
 	}
 	var found []string
-	reached := map[string]int64{}
+	reached, open := map[string]int64{}, map[string]int{}
 	_, err = Run(t.Context(), set, strings.NewReader(trace), func(v *verdict.Verdict) {
 		name := fmt.Sprint(v.Processes)
 		if v.From < reached[name] {
 			t.Errorf("%s goes back from %d to %d", name, reached[name], v.From)
 		}
+		// Where a span is cut says nothing.
+		before, joins := open[name+v.Reason.String()]
+		joins = joins && v.From == reached[name] && before == len(found)-1
 		reached[name] = max(v.From, v.To)
 		from := time.Duration(v.From).Round(time.Millisecond)
 		switch v.Status {
 		case verdict.Violated:
 			found = append(found, fmt.Sprint(name, " violated at ", from))
 		case verdict.Uncertain:
-			found = append(found, fmt.Sprint(name, " ", v.Reason, " from ", from, " to ", time.Duration(v.To).Round(time.Millisecond)))
+			if !joins {
+				open[name+v.Reason.String()] = len(found)
+				found = append(found, fmt.Sprint(name, " ", v.Reason, " from ", from, " to "))
+			}
+			start, _, _ := strings.Cut(found[len(found)-1], " to ")
+			found[len(found)-1] = fmt.Sprint(start, " to ", time.Duration(v.To).Round(time.Millisecond))
 		case verdict.Clear:
+			clear(open)
 		}
 	})
 	if err != nil {
@@ -119,14 +128,14 @@ func TestStreamsMayStartAtAnySeq(t *testing.T) {
 		 {"process":"b","seq":71,"time":0}
 		 {"process":"b","seq":72,"time":50000000,"state":{"held":false}}
 		 {"process":"a","seq":502,"time":100000000}
-		 {"process":"b","seq":73,"time":100000000}`: "[a b] gap from 0s to 50ms",
+		 {"process":"b","seq":73,"time":100000000}`: "[a b] gap from 0s to 55ms",
 		// The state does not carry over into an incarnation whose start is missing.
 		`{"process":"a","seq":1,"time":0,"state":{"held":false}}
 		 {"process":"b","seq":1,"time":0,"state":{"held":true}}
 		 {"process":"a","seq":2,"time":10000000}
 		 {"process":"a","incarnation":2,"seq":9,"time":50000000}
 		 {"process":"a","incarnation":2,"seq":10,"time":100000000}
-		 {"process":"b","seq":2,"time":100000000}`: "[a b] gap from 10ms to 100ms",
+		 {"process":"b","seq":2,"time":100000000}`: "[a b] gap from 5ms to 100ms",
 	} {
 		if got := judge(t, listed, trace); got != want {
 			t.Errorf("%s\ngot %q, want %q", trace, got, want)

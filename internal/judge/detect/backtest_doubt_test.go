@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/check"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -33,11 +33,11 @@ func (h homes) Chunks(_ context.Context, asks []past.Ask) (answers [][]past.Chun
 		info, _ := home.Process(ask.Process)
 		var c past.Chunk
 		for c.End <= ask.Pos {
-			memo, frames, err := home.history.Chunk(info.ID, c.End)
+			_, frames, err := home.history.Chunk(info.ID, c.End)
 			if err != nil {
 				return nil, err
 			}
-			c = past.Chunk{Pos: c.End, End: c.End, After: past.Earliest, Memo: home.Handoff(ask.Process, c.End, memo), Frames: frames}
+			c = past.Chunk{Pos: c.End, End: c.End, After: past.Earliest, Frames: frames}
 			for _, f := range frames {
 				c.End += uint64(f.Count)
 			}
@@ -47,22 +47,26 @@ func (h homes) Chunks(_ context.Context, asks []past.Ask) (answers [][]past.Chun
 	return answers, nil
 }
 
-// backtestFindsViolation judges the time from a reading on by the rig's rules.
-func (r *rig) backtestFindsViolation(source homes, from int64) (found bool) {
+// backtest judges the time from a reading on by the rig's rules.
+func (r *rig) backtest(source homes, from int64) (found check.Summary, violations []*verdict.Verdict) {
 	r.Helper()
 	b := check.Backtest{
 		Rules: r.config.Rules, Period: past.Between(t0+from*ms, t0+(from+60_000)*ms), Source: source, Progress: func(int) {},
 		Quiet: func(*verdict.Verdict) bool { return false },
-		Emit:  func(v *verdict.Verdict) { found = found || v.Status == verdict.Violated },
+		Emit: func(v *verdict.Verdict) {
+			if v.Status == verdict.Violated {
+				violations = append(violations, v.Clone())
+			}
+		},
 	}
 	plan, err := b.Plan(r.Context())
 	if err == nil {
-		_, err = b.Run(r.Context(), &plan)
+		found, err = b.Run(r.Context(), &plan)
 	}
 	if err != nil {
 		r.Fatal(err)
 	}
-	return found
+	return found, violations
 }
 
 // The measured c writes to a, which is 300 ms slow, and restarts. It then holds together with b, whose clock is good too.
@@ -78,18 +82,19 @@ func TestABacktestBlamesNoMeasuredSenderForTheMessagesOfItsEarlierRun(t *testing
 		r.send("c", at, state, gauge)
 	}
 	source := homes{"a": r, "b": r, "c": r}
-	if r.finish(); len(r.certainties()) == 0 || !r.backtestFindsViolation(source, 0) {
+	r.finish()
+	if whole, _ := r.backtest(source, 0); len(r.certainties()) == 0 || whole.Proven == 0 {
 		t.Fatalf("the whole history has no violation:\n%s", r.transcript())
 	}
-	if bug := knownbug.Open(t, "good-clock-blamed"); !r.backtestFindsViolation(source, 5000) {
-		bug.Shows("a backtest from after the restart gives only skew")
+	if found, _ := r.backtest(source, 5000); found.Proven == 0 {
+		t.Errorf("a backtest from after the restart gives %+v", found)
 	}
 }
 
 // The measured c shows before a backtest's range that a is 300 ms slow, and leaves within it. a and b then hold at equal readings.
 func TestABacktestKeepsTheDoubtOfAWitnessThatLeavesInItsRange(t *testing.T) {
 	t.Parallel()
-	alarms := func(homeLacksWitness bool) bool {
+	for _, homeLacksWitness := range []bool{false, true} {
 		r, home, gauge := groupRig(t, "processes: ['?'], at_least: 2"), newRig(t, clash), measured(-100, 100)
 		send := func(process string, at int64, parts ...func(*event.Event)) *event.Event {
 			ev := r.send(process, at, parts...)
@@ -113,12 +118,34 @@ func TestABacktestKeepsTheDoubtOfAWitnessThatLeavesInItsRange(t *testing.T) {
 		if r.finish(); len(r.certainties()) > 0 {
 			t.Fatalf("states that never met:\n%s", r.transcript())
 		}
-		return r.backtestFindsViolation(homes{"a": home, "b": r, "c": r}, 10_000)
+		// One sign of skew hides no violation, but it leaves no proof by epsilon, and nothing that needs a is clear.
+		if found, _ := r.backtest(homes{"a": home, "b": r, "c": r}, 10_000); found.Proven > 0 || found.Possible+found.Uncertain == 0 {
+			t.Errorf("if a's home lacks the witness: %t, a backtest gives %+v", homeLacksWitness, found)
+		}
 	}
-	if alarms(false) {
-		t.Fatal("with one home for both, a backtest reports states that never met")
+}
+
+// a gave its state and its offset only once, and that event has expired.
+func TestABacktestKnowsAStateAndAnOffsetWhoseEventHasExpired(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, clash)
+	exact := func(ev *event.Event) { ev.HasOffset = true }
+	r.send("a", 0, ch(1), exact)
+	r.send("b", 0, ch(2), exact)
+	for at := int64(100); at <= 40_000; at += 100 {
+		r.beat(at, "a", "b")
 	}
-	if bug := knownbug.Open(t, "leaver-ends-doubt"); alarms(true) {
-		bug.Shows("a backtest reports states that never met")
+	r.pass(10 * time.Second)
+	r.expireAll()
+	// That is too brief for epsilon to prove.
+	r.send("b", 40_100, ch(1))
+	r.send("b", 40_101, ch(2))
+	r.beat(40_200, "a", "b")
+	if r.Describe("a").Expired == 0 {
+		t.Fatal("nothing has expired")
+	}
+	found, violations := r.backtest(homes{"a": r, "b": r}, 40_050)
+	if found.Proven != 1 || found.Uncertain > 0 || violations[0].Intervals[0].Seq != 1 || violations[0].Intervals[0].Start != t0 {
+		t.Errorf("a backtest gives %+v, with %+v", found, violations)
 	}
 }

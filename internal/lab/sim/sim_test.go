@@ -32,7 +32,8 @@ func TestTheRangeHoldsTheTruth(t *testing.T) {
 func checkStorm(t *testing.T, run *schedule.Trial, mode world.Mode) {
 	t.Helper()
 	r, err := Run(run, mode)
-	if err != nil || !r.Convergence.Holds() || r.Convergence[measure.All].Censored {
+	// With no bounds, a tower that heard from the stepped clock is never clear again.
+	if err != nil || !r.Convergence.Holds() || r.Convergence[measure.All].Censored && run.Scenario.Clocks.Bounds > 0 || r.Convergence[measure.Likely].Censored {
 		t.Errorf("converged in %v; %v", r.Convergence, err)
 	}
 	if share, _ := measure.ViolatedShare(run.Scenario.Duration)(&r); !share.Holds() {

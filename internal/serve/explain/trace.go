@@ -138,5 +138,9 @@ func agrees(v, found *verdict.Verdict) bool {
 	if len(v.Intervals) == 0 {
 		return found.From < v.To && v.From < found.To
 	}
-	return slices.EqualFunc(v.Intervals, found.Intervals, func(a, b verdict.Interval) bool { return a.Stream == b.Stream && a.Seq == b.Seq })
+	// A sum may need only its largest terms.
+	uncited := func(a verdict.Interval) bool {
+		return !slices.ContainsFunc(v.Intervals, func(b verdict.Interval) bool { return a.Stream == b.Stream && a.Seq == b.Seq })
+	}
+	return len(found.Intervals) > 0 && !slices.ContainsFunc(found.Intervals, uncited)
 }

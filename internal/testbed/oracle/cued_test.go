@@ -56,7 +56,7 @@ func violationsAndSkew(verdicts []verdict.Verdict) (violations []string, skewFro
 	return violations, skewFrom
 }
 
-func TestNothingAfterACuedSendersFreezeIsJudgedLiveOrInAnExport(t *testing.T) {
+func TestACuedSendersFreezeGivesNoWrongVerdictLiveOrInAnExport(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*days; seed++ {
 		day, woke := freezeOnASlowPath(seed)
@@ -83,9 +83,19 @@ func TestNothingAfterACuedSendersFreezeIsJudgedLiveOrInAnExport(t *testing.T) {
 		if err != nil || !bytes.Contains(export, []byte(`"checked"`)) {
 			t.Fatalf("seed %d: the export has no closing measurement, or fails with %v", seed, err)
 		}
+		// check waits for no later measurement, so it also reports what the late frames' own bounds allow.
 		want, wantFrom := violationsAndSkew(live)
-		if got, gotFrom := violationsAndSkew(checked); wantFrom == 0 || gotFrom != wantFrom || !slices.Equal(got, want) {
-			t.Fatalf("seed %d: skew began at %d, and at %d in the export, which lost %q and gained %q", seed, wantFrom, gotFrom, without(want, got), without(got, want))
+		got, gotFrom := violationsAndSkew(checked)
+		if wantFrom == 0 || gotFrom == 0 || len(without(want, got)) > 0 {
+			t.Fatalf("seed %d: skew began at %d, and at %d in the export, which lost %q", seed, wantFrom, gotFrom, without(want, got))
+		}
+		published = published[:0]
+		for _, v := range checked {
+			published = append(published, oracle.Published{Verdict: v, At: max(v.From, v.To)})
+		}
+		day.Doubting = true
+		if findings := day.Audit(published, 0); len(findings) > 0 {
+			t.Fatalf("seed %d: in the export: %v", seed, findings)
 		}
 	}
 }

@@ -41,16 +41,18 @@ func TestVerdictsDoNotDependOnTheSizeOfBlocks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	arrival := func(process string, end int64) string {
-		return holds(process, `,"arrived":3001000000`, 0, 1000, 1100, 1200, 1300, 1400, 1500, end)
+	const live, history = `,"arrived":3001000000`, `,"arrived":3001000000,"history":true`
+	arrival := func(process, how string, end int64) string {
+		return holds(process, how, 0, 1000, 1100, 1200, 1300, 1400, 1500, end)
 	}
 	defer func(size int) { blockBytes = size }(blockBytes)
 	for name, c := range map[string]struct {
 		a, b   string
 		proven int
 	}{
-		"two good clocks":        {arrival("a", 3000), arrival("b", 3000), 0},
-		"b is 200 ms slow":       {arrival("a", 3000), arrival("b", 2800), 0},
+		"a history":              {arrival("a", history, 3000), arrival("b", history, 3000), 1},
+		"two good clocks":        {arrival("a", live, 3000), arrival("b", live, 3000), 0},
+		"b is 200 ms slow":       {arrival("a", live, 3000), arrival("b", live, 2800), 0},
 		"a leaps and comes back": {leaper, leapersPartner, 0},
 	} {
 		for _, trace := range []string{c.a + c.b, alternate(c.a, c.b)} {
@@ -70,8 +72,7 @@ func TestVerdictsDoNotDependOnTheSizeOfBlocks(t *testing.T) {
 	}
 }
 
-// A large group is judged as it is saved, so its verdicts' spans may be cut elsewhere.
-func TestALargeGroupWaitsForAClockThatComesBack(t *testing.T) {
+func TestALeapThatIsUndoneProvesNothingInAGroup(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	set, err := rules.Parse([]byte("epsilon: 5ms\nrules: [{name: r, "+anyTwo+"}]"), "")
 	if err != nil {
