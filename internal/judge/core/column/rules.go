@@ -59,6 +59,9 @@ func (r *Reader) Matcher(index int) *Matcher {
 		r.matchers[index] = &Matcher{Matcher: rule.NewSummer(), rule: rule}
 	default:
 		r.matchers[index] = &Matcher{Matcher: rule.NewMatcher(), rule: rule}
+		if sharing := rule.NewSharing(rules.RoleA | rules.RoleB); sharing != nil {
+			r.matchers[index].elements = sharing.Borrow()
+		}
 	}
 	return r.matchers[index]
 }

@@ -48,12 +48,15 @@ func (k *Keyer) Append(keys []Key, v *column.View, spell int, roles rules.Role) 
 	switch {
 	case class == rules.Never:
 		return keys
-	case class != rules.Wild && !k.HasItems():
+	case class == rules.Wild:
+	case k.HasItems():
+		return k.appendItems(keys, v.Items(spell), roles)
+	default:
 		return append(keys, newKey(uint32(class), roles))
 	}
 	state, _ := v.State(spell)
 	if k.HasItems() {
-		return k.appendItems(keys, state, roles)
+		return k.appendItemsAs(keys, state, roles)
 	}
 	// Under a.owner == b.name, a state has one class as a and another as b.
 	for role := rules.RoleA; role <= rules.RoleB; role++ {
@@ -67,7 +70,8 @@ func (k *Keyer) Append(keys []Key, v *column.View, spell int, roles rules.Role) 
 	return keys
 }
 
-func (k *Keyer) appendItems(keys []Key, state event.State, roles rules.Role) []Key {
+// appendItemsAs reads a state again, which may be Wild only in a role that its process does not have.
+func (k *Keyer) appendItemsAs(keys []Key, state event.State, roles rules.Role) []Key {
 	sharing := k.sharing[roles]
 	reader := sharing.Borrow()
 	defer sharing.Return(reader)
@@ -75,12 +79,22 @@ func (k *Keyer) appendItems(keys []Key, state event.State, roles rules.Role) []K
 	if class == rules.Wild {
 		return append(keys, newKey(uint32(class), roles))
 	}
+	return k.appendItems(keys, items, roles)
+}
+
+func (k *Keyer) appendItems(keys []Key, items []rules.Element, roles rules.Role) []Key {
+	sided := k.sharing[bothRoles].Flip != 0
 	for _, item := range items {
-		if sharing.Flip != 0 {
-			roles = rules.RoleA << (item / rules.OfB)
+		as := roles
+		if sided {
+			as &= rules.RoleA << (item / rules.OfB)
 		}
-		// What is left of an item is still greater than any class.
-		keys = append(keys, newKey(uint32(item&^rules.OfB>>1), roles))
+		if as != 0 {
+			keys = append(keys, newKey(valueOf(item), as))
+		}
 	}
 	return keys
 }
+
+// valueOf drops an item's role, and one more bit. What is left is still greater than any class.
+func valueOf(item rules.Element) uint32 { return uint32(item &^ rules.OfB >> 1) }

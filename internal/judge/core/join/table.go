@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -25,6 +25,7 @@ type Table struct {
 	wild link
 	// roles and families have a bit for each that some key has.
 	roles, families uint8
+	searches        []search
 }
 
 // link leads to a chain of entries, newest first. index is that of the first plus one, and end the latest End of all.
@@ -53,10 +54,16 @@ func (t *Table) chain(key Key) *link {
 	return &t.buckets[(key.value()+roleStride*uint32(key.roles()))&uint32(len(t.buckets)-1)]
 }
 
-// Insert adds a span. If the key's newest is of the same thing and touches it, the two become one.
-func (t *Table) Insert(key Key, s Span) {
+// Insert adds a span under each of some keys. Where a key's newest is of the same thing and touches it, the two become one.
+func (t *Table) Insert(keys []Key, s Span) {
+	for _, key := range keys {
+		t.insert(key, s)
+	}
+}
+
+func (t *Table) insert(key Key, s Span) {
 	if len(t.entries) > 0 {
-		if head := t.chain(key); head.index != 0 && t.entries[head.index-1].extend(key, s) {
+		if head := t.chain(key); head.index != 0 && head.end >= s.Start && t.entries[head.index-1].extend(key, s) {
 			head.end = max(head.end, s.End)
 			return
 		}
@@ -121,105 +128,82 @@ func (t *Table) unlink() {
 	t.entries, t.wild = t.entries[:0], link{}
 }
 
-// Find appends the spans that begin at or before one label, end at or after another, and whose keys are Wild or meet one
-// of some keys. None of those may be Wild. A span is appended for each key that it meets.
-func (t *Table) Find(found []Span, keys []Key, from, to int64) []Span {
+// Seek begins a search for the spans that begin at or before one label, end at or after another, and whose keys are Wild or
+// meet one of some keys. None of those may be Wild. tag is the caller's number for the search.
+func (t *Table) Seek(keys []Key, from, to int64, tag int32) {
 	if len(t.entries) == 0 {
-		return found
+		return
 	}
-	found = t.walk(found, newKey(uint32(rules.Wild), 0), from, to)
+	t.seek(search{from: from, to: to, tag: tag, key: newKey(uint32(rules.Wild), 0)})
 	for _, key := range keys {
 		for roles := rules.RoleA; roles <= bothRoles; roles++ {
 			if t.roles&(1<<roles) == 0 || roles == key.roles() && roles != bothRoles {
 				continue
 			}
+			s := search{from: from, to: to, tag: tag, key: newKey(key.value(), roles)}
 			if t.Reach == 0 {
-				found = t.walk(found, newKey(key.value(), roles), from, to)
+				t.seek(s)
 			} else {
-				found = t.walkBands(found, rules.Class(key.value()), roles, from, to)
+				t.seekBands(s)
 			}
 		}
 	}
-	return found
 }
 
-func (t *Table) walkBands(found []Span, class rules.Class, roles rules.Role, from, to int64) []Span {
+// search is one that has come to an entry of one key's chain.
+type search struct {
+	from, to int64
+	tag, at  int32
+	key      Key
+}
+
+func (t *Table) seekBands(s search) {
+	class, roles := rules.Class(s.key.value()), s.key.roles()
 	for family := range rules.Families {
 		if t.families&(1<<family) == 0 {
 			continue
 		}
 		for near := range class.Among(family, t.Reach) {
-			found = t.walk(found, newKey(uint32(near), roles), from, to)
-		}
-	}
-	return found
-}
-
-func (t *Table) walk(found []Span, key Key, from, to int64) []Span {
-	for at := *t.chain(key); at.index != 0 && at.end >= from; {
-		e := &t.entries[at.index-1]
-		if e.end >= from && e.start <= to && (e.key == key || key.Wild()) {
-			found = append(found, Span{e.start, e.end, e.of})
-		}
-		at = link{e.nextEnd, e.next}
-	}
-	return found
-}
-
-// KeyIndex is an Index by keys. It serves any rule and any view, at a greater cost for each spell.
-type KeyIndex struct {
-	table Table
-	// from and to are the window for which it has every spell, and first is the index in the track from which spans count.
-	from, to, first int64
-	keys            []Key
-	found           []Span
-	// met has, for each of the indexed spells, the last probe that met it.
-	met    []int
-	probes int
-}
-
-// Reset empties the index.
-func (x *KeyIndex) Reset() { x.from, x.to = column.Dusk, column.Dawn }
-
-func (x *KeyIndex) build(k *Keyer, a *column.View, roles rules.Role, from, to int64) {
-	x.table.Reset()
-	first, end := a.Between(from, to)
-	x.table.Reach, x.from, x.to, x.first = k.Reach(), from, to, a.First+int64(first)
-	if end > first {
-		x.from, x.to = min(from, a.Starts[first]+1), max(to, a.Starts[end])
-	}
-	x.met = slices.Grow(x.met[:0], end-first)[:end-first]
-	for i := first; i < end; i++ {
-		x.keys = k.Append(x.keys[:0], a, i, roles)
-		for _, key := range x.keys {
-			x.table.Insert(key, Span{a.Starts[i], a.Starts[i+1], int32(i - first)})
+			s.key = newKey(uint32(near), roles)
+			t.seek(s)
 		}
 	}
 }
 
-// Join appends the hits of a window, in any order. All calls between two of Reset must have views of one process and rule as a.
-func (x *KeyIndex) Join(hits []Hit, k *Keyer, a, b *column.View, roles [2]rules.Role, w Window) []Hit {
-	if w.From-w.Reach < x.from || w.To > x.to {
-		x.build(k, a, roles[0], w.From-w.Reach, w.To)
+func (t *Table) seek(s search) {
+	if head := t.chain(s.key); head.index != 0 && head.end >= s.from {
+		s.at = head.index
+		t.searches = append(t.searches, s)
 	}
-	for j, end := b.Between(w.From-w.Reach, w.To); j < end; j++ {
-		from, to := b.Starts[j]-w.Reach, min(b.Starts[j+1]+w.Reach, w.To-1)
-		x.keys = k.Append(x.keys[:0], b, j, roles[1])
-		x.found = x.found[:0]
-		if slices.ContainsFunc(x.keys, Key.Wild) {
-			for i, last := a.Between(max(from, w.From-w.Reach), to+1); i < last; i++ {
-				x.found = append(x.found, Span{Start: a.Starts[i], Of: int32(a.First + int64(i) - x.first)})
+}
+
+// Match is a span that a search has found.
+type Match struct {
+	Span
+	Tag int32
+}
+
+// Finish appends what the searches since its last call find, in any order. A span is there for each key that it meets.
+// Nothing may be inserted between a Seek and this.
+func (t *Table) Finish(found []Match) []Match {
+	// The entries of a chain lie far apart, so all the searches take each step together, and wait for memory at once.
+	for searches := t.searches; len(searches) > 0; {
+		for i := range searches {
+			prefetch.Object(&t.entries[searches[i].at-1])
+		}
+		left := searches[:0]
+		for _, s := range searches {
+			e := &t.entries[s.at-1]
+			if e.end >= s.from && e.start <= s.to && (e.key == s.key || s.key.Wild()) {
+				found = append(found, Match{Span{e.start, e.end, e.of}, s.tag})
 			}
-		} else {
-			x.found = x.table.Find(x.found, x.keys, from, to)
-		}
-		x.probes++
-		for _, s := range x.found {
-			if later := max(s.Start, b.Starts[j]); later >= w.From && x.met[s.Of] != x.probes {
-				x.met[s.Of] = x.probes
-				hits = append(hits, Hit{later, s.Of + int32(x.first-a.First), int32(j)})
+			if e.next != 0 && e.nextEnd >= s.from {
+				s.at = e.next
+				left = append(left, s)
 			}
 		}
+		searches = left
 	}
-	return hits
+	t.searches = t.searches[:0]
+	return found
 }

@@ -22,6 +22,9 @@ type graph struct {
 	connecting *connector
 	// steady has, by member, what spares its quiet edges a visit.
 	steady []steadiness
+	// confirmed covers clocks that bounds all show to be within epsilon. It only saves comparisons, and each sweep begins a new round of it.
+	confirmed clock.Hull
+	round     int
 	// due has the edges to visit, and chunks lists its chunks that are not empty.
 	due    kernel.Set
 	chunks []int32
@@ -43,11 +46,13 @@ type steadiness struct {
 	known bool
 	// After the label since, no spell or stay has begun and the state is known. hull covers the clocks.
 	since int64
-	hull  clock.Hull
+	// confirmedIn is the round of the graph's confirmed hull that covers this one, or else its negative if that was tried.
+	confirmedIn int
+	hull        clock.Hull
 }
 
 func newGraph(r *rule) *graph {
-	g := &graph{rule: r}
+	g := &graph{rule: r, round: 1}
 	g.Rewire(r.Env.Rules.GraphOf(r.Rule), column.Dawn)
 	return g
 }
@@ -115,7 +120,7 @@ func (g *graph) steadiness(m int32) *steadiness {
 	g.viewOf(g.Env.Reader(), m, newest, newest, v)
 	// A gap is widened by less than that.
 	gapUntil := min(v.GapUntil, column.Dusk) + clock.MostReach(g.epsilon)
-	*s = steadiness{true, max(v.Starts[len(v.Classes)-1], v.From, gapUntil, g.Marks[m].Begin), *v.Hull}
+	*s = steadiness{known: true, since: max(v.Starts[len(v.Classes)-1], v.From, gapUntil, g.Marks[m].Begin), hull: *v.Hull}
 	return s
 }
 
@@ -132,11 +137,29 @@ func (g *graph) needsVisit(m int32, in incidence) bool {
 	}
 	// A candidate lies where one of its spells begins.
 	a, b := g.steadiness(m), g.steadiness(in.partner)
-	if max(a.since, b.since) >= from || clock.Troubled(&a.hull, &b.hull, g.epsilon) {
+	switch {
+	case max(a.since, b.since) >= from:
+		return true
+	case g.isConfirmed(a) && g.isConfirmed(b):
+		return false
+	case clock.Troubled(&a.hull, &b.hull, g.epsilon):
 		return true
 	}
 	e.basis.note(&a.hull, &b.hull, g.epsilon, to)
 	return false
+}
+
+// isConfirmed reports whether a member's clocks are among those of g.confirmed, to which it adds them if it can.
+func (g *graph) isConfirmed(s *steadiness) bool {
+	if s.confirmedIn != g.round && s.confirmedIn != -g.round {
+		with := g.confirmed
+		with.Include(&s.hull)
+		s.confirmedIn = -g.round
+		if clock.Confirmed(&with, &with, g.epsilon) && !clock.Troubled(&with, &with, g.epsilon) {
+			g.confirmed, s.confirmedIn = with, g.round
+		}
+	}
+	return s.confirmedIn == g.round
 }
 
 // mayBeQuiet reports whether a sweep can speak for an edge.
@@ -187,6 +210,7 @@ func (g *graph) Commit() {
 	g.chunks = g.chunks[:0]
 	if g.sweeping {
 		g.sweep()
+		g.confirmed, g.round = clock.Hull{}, g.round+1
 	}
 	g.commitMarks()
 	g.tidy()

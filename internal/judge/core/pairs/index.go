@@ -32,10 +32,11 @@ type index struct {
 	median int64
 
 	// kept is the length of recent when spells were last dropped.
-	kept  int
-	past  join.Table
-	keys  []join.Key
-	found []join.Span
+	kept    int
+	past    join.Table
+	keys    []join.Key
+	found   []join.Match
+	keyEnds []int
 }
 
 func newIndex(reach rules.Class) index {
@@ -54,8 +55,10 @@ func (g *group) fill(t *join.Table, from, to, reach int64) {
 		}
 		g.viewOf(g.planner.Reader, m, begin, end, v)
 		for i, last := v.Between(begin, end); i < last; i++ {
-			g.findKeys(m, i, g.Marks[m].Old)
-			g.insert(t, m, i, g.Marks[m].Old)
+			span := g.spanOf(m, i, g.Marks[m].Old)
+			g.keys = g.keys[:0]
+			g.appendKeys(span, i)
+			t.Insert(g.keys, span)
 		}
 	}
 }
@@ -65,18 +68,27 @@ func (g *group) prelude(m int32) int64 {
 	return max(g.Marks[m].Begin-clock.MostReach(g.epsilon), g.Members[m].Track.Begin)
 }
 
-// insert adds g.keys for one of the spells of g.view, as far as a mark.
-func (g *group) insert(t *join.Table, m int32, spell int, mark int64) {
-	span := join.Span{Start: g.view.Starts[spell], End: min(g.view.Starts[spell+1], mark), Of: m}
-	for _, key := range g.keys {
-		t.Insert(key, span)
+// appendKeys adds to g.keys those of one of the spells of g.view. It has none if it can match nothing, and its error is told.
+func (g *group) appendKeys(span join.Span, spell int) {
+	m, before := span.Of, len(g.keys)
+	g.keys = g.keyer.Append(g.keys, &g.view, spell, g.seats[m].roles)
+	if !g.view.Wild || !slices.ContainsFunc(g.keys[before:], join.Key.Wild) {
+		return
 	}
+	state, _ := g.view.State(spell)
+	if g.lacks(state, g.seats[m].roles) != "" && g.toldUntil(m, max(span.Start, g.Marks[m].Begin)) >= span.End {
+		g.keys = g.keys[:before]
+	}
+}
+
+// spanOf returns the time of one of the spells of g.view, as far as a mark.
+func (g *group) spanOf(m int32, spell int, mark int64) join.Span {
+	return join.Span{Start: g.view.Starts[spell], End: min(g.view.Starts[spell+1], mark), Of: m}
 }
 
 // look finds whose spells in a table may match those of a member's window, which are in g.view, and then adds them to it.
 func (g *group) look(m int32, reach int64, t *join.Table) {
 	v, from, to := &g.view, g.start(m), g.Marks[m].New
-	wild := event.Range{Lo: column.Dusk, Hi: column.Dawn}
 	fresh := from
 	if g.Marks[m].Old == column.Dawn {
 		fresh = g.prelude(m)
@@ -84,30 +96,45 @@ func (g *group) look(m int32, reach int64, t *join.Table) {
 	if fresh < from-reach {
 		g.viewOf(g.planner.Reader, m, fresh, to, v)
 	}
-	for i, end := v.Between(min(fresh, from-reach), to); i < end; i++ {
-		start, stop := v.Starts[i], min(v.Starts[i+1], to)
-		g.findKeys(m, i, to)
-		if slices.ContainsFunc(g.keys, join.Key.Wild) {
-			wild = event.Range{Lo: min(wild.Lo, start), Hi: stop + reach}
+	first, end := v.Between(min(fresh, from-reach), to)
+	wild := event.Range{Lo: column.Dusk}
+	g.keys, g.keyEnds = g.keys[:0], g.keyEnds[:0]
+	for i := first; i < end; i++ {
+		span, before := g.spanOf(m, i, to), len(g.keys)
+		g.appendKeys(span, i)
+		g.keyEnds = append(g.keyEnds, len(g.keys))
+		if keys := g.keys[before:]; slices.ContainsFunc(keys, join.Key.Wild) {
+			wild = event.Range{Lo: min(wild.Lo, span.Start), Hi: span.End + reach}
 		} else {
-			g.found = t.Find(g.found[:0], g.keys, max(start, from)-reach, stop+reach)
-			for _, other := range g.found {
-				g.meetDuring(m, other.Of, max(start, other.Start), min(stop, other.End)+reach)
-			}
+			t.Seek(keys, max(span.Start, from)-reach, span.End+reach, int32(i))
 		}
-		if stop < fresh {
-			continue
+	}
+	g.found = t.Finish(g.found[:0])
+	for _, other := range g.found {
+		if own := g.spanOf(m, int(other.Tag), to); other.Of != m {
+			g.meetDuring(m, other.Of, max(own.Start, other.Start), min(own.End, other.End)+reach)
 		}
-		g.insert(t, m, i, to)
-		if t != &g.recent && stop >= g.horizon-clock.MostReach(g.epsilon) {
-			g.insert(&g.recent, m, i, to)
-		}
-		g.sinceChosen += 1 + len(g.keys)
 	}
 	if wild.Lo < column.Dusk {
 		g.meetEveryone(m, wild.Lo, wild.Hi)
 	}
+	before := 0
+	for n, after := range g.keyEnds {
+		if span := g.spanOf(m, first+n, to); span.End >= fresh {
+			g.add(t, g.keys[before:after], span)
+		}
+		before = after
+	}
 	g.members[m].active = true
+}
+
+// add puts a spell's keys in a table, and in the index too if that is another and must have them.
+func (g *group) add(t *join.Table, keys []join.Key, span join.Span) {
+	t.Insert(keys, span)
+	if t != &g.recent && span.End >= g.horizon-clock.MostReach(g.epsilon) {
+		g.recent.Insert(keys, span)
+	}
+	g.sinceChosen += 1 + len(keys)
 }
 
 // trim raises the horizon now and then: to the slowest member, but no further back than a generation ago.

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
-	"github.com/skewmon/skewmon/internal/judge/core/join"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -126,20 +125,6 @@ func (g *group) lacks(state event.State, roles rules.Role) string {
 type shapeAs struct {
 	shape string
 	roles rules.Role
-}
-
-// findKeys sets g.keys to those of one of the spells of g.view. It has none if it can match nothing, and its error is told as far as a mark.
-func (g *group) findKeys(m int32, spell int, mark int64) {
-	v := &g.view
-	g.keys = g.keyer.Append(g.keys[:0], v, spell, g.seats[m].roles)
-	if !slices.ContainsFunc(g.keys, join.Key.Wild) {
-		return
-	}
-	state, _ := v.State(spell)
-	during := event.Range{Lo: max(v.Starts[spell], g.Marks[m].Begin), Hi: min(v.Starts[spell+1], mark)}
-	if g.lacks(state, g.seats[m].roles) != "" && g.toldUntil(m, during.Lo) >= during.Hi {
-		g.keys = g.keys[:0]
-	}
 }
 
 // addTroubles extends a member's by those of its window. Where several cover a time, the first counts.
