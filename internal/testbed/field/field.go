@@ -27,6 +27,8 @@ type field struct {
 	unbounded bool
 	// slack widens the bounds on each side, as after an outage.
 	slack int64
+	// vague widens the first tower's further.
+	vague int64
 	// estimated gives each frame its clock's true offset as the estimate.
 	estimated bool
 	// rate gives a tower's changes a second; the default is 2,000.
@@ -168,6 +170,9 @@ func (f field) state(tower, channel int, seq uint64) event.State {
 // measure gives a frame its bounds against three nodes.
 func (f field) measure(random *rand.Rand, tower int, offset int64, frame *event.Frame) {
 	slack := f.slack
+	if tower == 0 {
+		slack += f.vague
+	}
 	if f.rough {
 		slack += 600_000 + int64(tower*7919%500)*1000 + int64(random.ExpFloat64()*50_000)
 		if random.IntN(200) == 0 {

@@ -83,6 +83,7 @@ func makers() []maker {
 		{"farstorm", field{graph: grid, channels: 1, talk: 1, slack: 2 * ms, flush: 10 * ms, estimated: true}.load},
 		{"farsilent", field{graph: grid, channels: 128, slack: 2 * ms, flush: 10 * ms, estimated: true}.load},
 		{"lateclique", field{graph: ring, channels: 16384, flush: 10 * ms, everyPair: true, lag: everyThirdLags}.load},
+		{"vagueclique", field{graph: ring, channels: 16384, flush: 10 * ms, everyPair: true, vague: 50 * ms}.load},
 		{"general", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, when: "(a.ch + b.ch) % 64 == 7"}.load},
 		{"bands", field{graph: grid, channels: 512, talk: 1, flush: 10 * ms, rough: true, estimated: true, when: "math.abs(a.ch - b.ch) < edge.separation"}.load},
 		{"bandclique", field{graph: ring, channels: 65536, flush: 10 * ms, everyPair: true, when: "math.abs(a.ch - b.ch) < 2"}.load},
