@@ -8,6 +8,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -142,8 +143,9 @@ func (g *group) Visit(c *serial.Codec) {
 	serial.Ints(c, &g.horizon, &g.median, &g.reached)
 	serial.Ints(c, &g.sinceChosen, &g.inGeneration)
 	serial.Slice(c, (*[]era)(&g.eras), func(e *era) {
-		serial.Ints(c, &e.from)
-		e.all.Visit(c)
+		serial.Ints(c, &e.from, &e.sharpest)
+		e.tiers[sharp].Visit(c)
+		e.tiers[vague].Visit(c)
 		e.good.Visit(c)
 		e.confirmed.Visit(c)
 		e.reported.Visit(c)
@@ -155,6 +157,7 @@ func (g *group) Visit(c *serial.Codec) {
 		c.Bools(&member.active, &member.queued)
 		member.basis.visit(c, like)
 		like = member.basis
+		serial.Slice(c, &member.vague, func(r *event.Range) { serial.Ints(c, &r.Lo, &r.Hi) })
 		serial.Slice(c, &member.troubles, func(t *trouble) {
 			serial.Ints(c, &t.Lo, &t.Hi)
 			serial.Ints(c, (*uint8)(&t.Reason))

@@ -74,7 +74,8 @@ type arrival struct {
 }
 
 type crowd struct {
-	seed uint64
+	seed  uint64
+	vague int64
 	form
 	// sided divides the group into a and b, which overlap. listed names its members one by one.
 	sided, listed bool
@@ -112,9 +113,12 @@ func (c *crowd) ruled(pair [2]*process) (times []event.Range) {
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func newCrowd(seed uint64) *crowd {
+func newCrowd(seed uint64) *crowd { return newVagueCrowd(seed, 0) }
+
+// newVagueCrowd returns one in which some frames' bounds are wider, by up to so much.
+func newVagueCrowd(seed uint64, vague int64) *crowd {
 	random := rand.New(rand.NewPCG(seed, 7))
-	c := &crowd{seed: seed, form: forms[seed%uint64(len(forms))], sided: random.IntN(3) == 0, listed: random.IntN(4) == 0, random: random}
+	c := &crowd{seed: seed, vague: vague, form: forms[seed%uint64(len(forms))], sided: random.IntN(3) == 0, listed: random.IntN(4) == 0, random: random}
 	channels, troubled := pick[int64](random, 6, 20, 60), random.IntN(4) > 0
 	for i := range 2 + random.IntN(8) {
 		p := &process{name: fmt.Sprint("p", i)}
@@ -243,7 +247,11 @@ func (s *sender) cut() {
 		return
 	}
 	f, slack := s.encoder.Cut(nil), func() int64 { return 20_000 + s.random.Int64N(200_000) }
-	f.Measured.N, f.Measured.Bounds[0] = 1, event.Bound{Ref: 1, Range: event.Range{Lo: s.offset - slack(), Hi: s.offset + slack()}}
+	bounds := event.Range{Lo: s.offset - slack(), Hi: s.offset + slack()}
+	if s.vague > 0 && s.random.IntN(30) == 0 {
+		bounds = widened(bounds, s.random.Int64N(s.vague))
+	}
+	f.Measured.N, f.Measured.Bounds[0] = 1, event.Bound{Ref: 1, Range: bounds}
 	if s.random.IntN(2) == 0 {
 		s.encoder.Rekey()
 	}

@@ -1,6 +1,7 @@
 package pairs
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -14,8 +15,11 @@ type eras []era
 // era is the time from a label to the next era's. The first also has all time before.
 type era struct {
 	from int64
-	// all covers every clock. good covers those that have no trouble, so no two of them make a pair uncertain.
-	all, good clock.Hull
+	// tiers covers every clock. Those whose reach against themselves is over sharpest are vague.
+	tiers    [tiers]clock.Hull
+	sharpest int64
+	// good covers those that have no trouble, so no two of them make a pair uncertain.
+	good clock.Hull
 	// confirmed covers those on whose bounds clear time rests, and reported those on whose offsets it does.
 	confirmed, reported clock.Hull
 }
@@ -62,7 +66,19 @@ func (g *group) renewEra() {
 			next.good.Include(h)
 		}
 	}
+	next.sharpest = g.sharpestOf(hulls)
 	g.eras = append(g.eras, next)
+}
+
+// sharpestOf returns a reach that is a few times the median of some clocks'.
+func (g *group) sharpestOf(hulls []*clock.Hull) int64 {
+	const times = 4
+	reaches := []int64{g.epsilon / 16}
+	for _, h := range hulls {
+		reaches = append(reaches, g.reach(h, h))
+	}
+	slices.Sort(reaches)
+	return times * max(reaches[len(reaches)/2], g.epsilon/16)
 }
 
 // admitClock adds one to some eras' good clocks, and reports whether it agrees with them all.
@@ -97,29 +113,48 @@ func (b *basis) noteAmong(eras []era, h *clock.Hull, epsilon, to int64) {
 }
 
 // reachFrom bounds the reach of any two members from a label on.
-func (g *group) reachFrom(from int64) int64 { return g.reachAmong(g.eras.from(from)) }
-
-func (g *group) reachAmong(eras []era) int64 {
-	all := eras[0].all
-	for i := range eras[1:] {
-		all.Include(&eras[1+i].all)
+func (g *group) reachFrom(from int64) int64 {
+	var all clock.Hull
+	eras := g.eras.from(from)
+	for i := range eras {
+		all.Include(&eras[i].tiers[sharp])
+		all.Include(&eras[i].tiers[vague])
 	}
 	return g.reach(&all, &all)
 }
 
-// viewWindow sets g.view to the spells that a member's window can need, and returns its reach against any partner that has been there.
-func (g *group) viewWindow(m int32) (reach int64) {
+// viewWindow sets g.view to the spells that a member's window can need, and enters its clocks in a tier.
+// It returns its reach against each tier's members that have been there.
+func (g *group) viewWindow(m int32) (reaches [tiers]int64) {
 	from, to := g.start(m), g.Marks[m].New
-	eras := g.eras.during(from, to)
 	g.reached = max(g.reached, min(to, g.endOf(m)))
-	for reach = 1; ; {
-		g.viewOf(g.planner.Reader, m, from-reach, to, &g.view)
-		for i := range eras {
-			eras[i].all.Include(g.view.Hull)
+	var partners [tiers]clock.Hull
+	near := g.eras.during(from-clock.MostReach(g.epsilon), to)
+	for i := range near {
+		partners[sharp].Include(&near[i].tiers[sharp])
+		partners[vague].Include(&near[i].tiers[vague])
+	}
+	v := &g.view
+	for most := int64(1); ; {
+		g.viewOf(g.planner.Reader, m, from-most, to, v)
+		most = max(most, g.reach(v.Hull, v.Hull))
+		for t := range partners {
+			if partners[t] != (clock.Hull{}) {
+				reaches[t] = g.reach(v.Hull, &partners[t])
+			}
+			most = max(most, reaches[t])
 		}
-		reach = max(reach, g.reachAmong(eras))
-		if from-reach > g.view.From || g.view.From == column.Dawn {
-			return reach
+		if from-most > v.From || v.From == column.Dawn {
+			break
 		}
 	}
+	eras, own := g.eras.during(from, to), sharp
+	if g.reach(v.Hull, v.Hull) > eras[0].sharpest {
+		own = vague
+	}
+	for i := range eras {
+		eras[i].tiers[own].Include(v.Hull)
+	}
+	g.enter(m, own)
+	return reaches
 }

@@ -70,6 +70,8 @@ type member struct {
 	basis basis
 	// troubles is in order, and none overlaps another.
 	troubles []trouble
+	// vague has, in order, its windows in that tier, as far back as the index.
+	vague []event.Range
 	// active says that it has moved since the index last chose its horizon.
 	active bool
 	// queued says that it is in the backlog.

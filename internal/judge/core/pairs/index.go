@@ -18,48 +18,100 @@ var generation = 1 << 20
 // joinerLag is how far behind all the members one may begin, and still find their spells in the index.
 const joinerLag = int64(250 * time.Millisecond)
 
+// tier keeps the few members whose bounds are wide from widening the search of all the others.
+type tier int
+
+const (
+	sharp tier = iota
+	vague
+	tiers
+)
+
 // index has the spells of a group's members by key, from a horizon up to each one's mark.
 //
 // A member whose window begins before the horizon has a debt. Debtors share a window, for which everyone's spells are read again.
 type index struct {
 	// horizon is state, since it decides who moves when. recent is a cache, and unless it is filled must be read again.
 	horizon int64
-	recent  join.Table
+	recent  [tiers]join.Table
 	filled  bool
 	// These count what it has taken in since the horizon was chosen, and in this generation.
 	sinceChosen, inGeneration int
 	// median is that of the active members' marks when this generation began.
 	median int64
 
-	// kept is the length of recent when spells were last dropped.
-	kept    int
-	past    join.Table
+	// kept has the lengths of recent when spells were last dropped.
+	kept    [tiers]int
+	past    [1]join.Table
 	keys    []join.Key
 	found   []join.Match
 	keyEnds []int
 }
 
 func newIndex(reach rules.Class) index {
-	return index{horizon: column.Dawn, median: column.Dawn, recent: join.Table{Reach: reach}, past: join.Table{Reach: reach}, filled: true}
+	empty := join.Table{Reach: reach}
+	return index{horizon: column.Dawn, median: column.Dawn, recent: [...]join.Table{empty, empty}, past: [...]join.Table{empty}, filled: true}
 }
 
-// fill sets a table to the spells that marks had passed before this step, and that a window can need.
-func (g *group) fill(t *join.Table, from, to, reach int64) {
-	t.Reset()
-	from -= reach
-	v := &g.view
+// enter notes the tier of a member's window.
+func (g *group) enter(m int32, t tier) {
+	member, from, to := &g.members[m], g.start(m), g.Marks[m].New
+	for len(member.vague) > 0 && member.vague[0].Hi < g.horizon-clock.MostReach(g.epsilon) {
+		member.vague = member.vague[1:]
+	}
+	last := len(member.vague) - 1
+	switch {
+	case t == sharp:
+	case last >= 0 && member.vague[last].Hi == from:
+		member.vague[last].Hi = to
+	default:
+		member.vague = append(member.vague, event.Range{Lo: from, Hi: to})
+	}
+}
+
+// tierOf returns that of a member's window in this step.
+func (g *group) tierOf(m int32) tier {
+	if windows := g.members[m].vague; len(windows) > 0 && windows[len(windows)-1].Hi == g.Marks[m].New {
+		return vague
+	}
+	return sharp
+}
+
+// refill reads the index again.
+func (g *group) refill() {
+	g.recent[sharp].Reset()
+	g.recent[vague].Reset()
+	from := g.horizon - clock.MostReach(g.epsilon)
 	for m := range g.around(from) {
-		begin, end := max(from, g.prelude(m)), min(to, g.Marks[m].Old)
-		if begin > end || g.Marks[m].Old == column.Dawn {
-			continue
+		begin, windows := g.Marks[m].Begin, g.members[m].vague
+		read := func(t tier, r event.Range) {
+			if r.Lo == begin {
+				r.Lo = column.Dawn
+			}
+			g.fill(&g.recent[t], m, max(r.Lo, from), r.Hi, r.Hi)
 		}
-		g.viewOf(g.planner.Reader, m, begin, end, v)
-		for i, last := v.Between(begin, end); i < last; i++ {
-			span := g.spanOf(m, i, g.Marks[m].Old)
-			g.keys = g.keys[:0]
-			g.appendKeys(span, i)
-			t.Insert(g.keys, span)
+		for r := range outside(windows, begin, g.Marks[m].Old) {
+			read(sharp, r)
 		}
+		for _, r := range windows {
+			read(vague, r)
+		}
+	}
+	g.filled = true
+}
+
+// fill adds to a table a member's spells of some time, as far as a mark.
+func (g *group) fill(t *join.Table, m int32, from, to, mark int64) {
+	from = max(from, g.prelude(m))
+	if from > to || mark == column.Dawn {
+		return
+	}
+	g.viewOf(g.planner.Reader, m, from, to, &g.view)
+	for i, end := g.view.Between(from, to); i < end; i++ {
+		span := g.spanOf(m, i, mark)
+		g.keys = g.keys[:0]
+		g.appendKeys(span, i)
+		t.Insert(g.keys, span)
 	}
 }
 
@@ -86,9 +138,10 @@ func (g *group) spanOf(m int32, spell int, mark int64) join.Span {
 	return join.Span{Start: g.view.Starts[spell], End: min(g.view.Starts[spell+1], mark), Of: m}
 }
 
-// look finds whose spells in a table may match those of a member's window, which are in g.view, and then adds them to it.
-func (g *group) look(m int32, reach int64, t *join.Table) {
-	v, from, to := &g.view, g.start(m), g.Marks[m].New
+// look finds whose spells may match those of a member's window, which are in g.view, and then adds its own.
+// It searches the index or a debt's table, each table with its reach.
+func (g *group) look(m int32, tables []join.Table, reaches []int64) {
+	v, from, to, reach := &g.view, g.start(m), g.Marks[m].New, slices.Max(reaches)
 	fresh := from
 	if g.Marks[m].Old == column.Dawn {
 		fresh = g.prelude(m)
@@ -106,13 +159,15 @@ func (g *group) look(m int32, reach int64, t *join.Table) {
 		if keys := g.keys[before:]; slices.ContainsFunc(keys, join.Key.Wild) {
 			wild = event.Range{Lo: min(wild.Lo, span.Start), Hi: span.End + reach}
 		} else {
-			t.Seek(keys, max(span.Start, from)-reach, span.End+reach, int32(i))
+			seek(tables, reaches, keys, span, from, int32(i))
 		}
 	}
-	g.found = t.Finish(g.found[:0])
-	for _, other := range g.found {
-		if own := g.spanOf(m, int(other.Tag), to); other.Of != m {
-			g.meetDuring(m, other.Of, max(own.Start, other.Start), min(own.End, other.End)+reach)
+	for t := range tables {
+		g.found = tables[t].Finish(g.found[:0])
+		for _, other := range g.found {
+			if own := g.spanOf(m, int(other.Tag), to); other.Of != m {
+				g.meetDuring(m, other.Of, max(own.Start, other.Start), min(own.End, other.End)+reaches[t])
+			}
 		}
 	}
 	if wild.Lo < column.Dusk {
@@ -121,18 +176,29 @@ func (g *group) look(m int32, reach int64, t *join.Table) {
 	before := 0
 	for n, after := range g.keyEnds {
 		if span := g.spanOf(m, first+n, to); span.End >= fresh {
-			g.add(t, g.keys[before:after], span)
+			g.add(tables, g.keys[before:after], span)
 		}
 		before = after
 	}
 	g.members[m].active = true
 }
 
-// add puts a spell's keys in a table, and in the index too if that is another and must have them.
-func (g *group) add(t *join.Table, keys []join.Key, span join.Span) {
-	t.Insert(keys, span)
-	if t != &g.recent && span.End >= g.horizon-clock.MostReach(g.epsilon) {
-		g.recent.Insert(keys, span)
+// seek begins a spell's search of each table in which it can reach a window that starts at a label.
+func seek(tables []join.Table, reaches []int64, keys []join.Key, span join.Span, from int64, tag int32) {
+	for t, reach := range reaches {
+		if span.End+reach >= from {
+			tables[t].Seek(keys, max(span.Start, from)-reach, span.End+reach, tag)
+		}
+	}
+}
+
+// add puts a spell's keys in the index, if that must have them, and in the table of a debt, if that is what is searched.
+func (g *group) add(searched []join.Table, keys []join.Key, span join.Span) {
+	if &searched[0] == &g.past[0] {
+		g.past[0].Insert(keys, span)
+	}
+	if span.End >= g.horizon-clock.MostReach(g.epsilon) {
+		g.recent[g.tierOf(span.Of)].Insert(keys, span)
 	}
 	g.sinceChosen += 1 + len(keys)
 }
@@ -166,8 +232,11 @@ func (g *group) trim() {
 	if g.inGeneration >= generation {
 		g.horizon, g.median, g.inGeneration = max(g.horizon, min(g.median, median)), median, 0
 	}
-	if g.recent.Len() > g.kept+g.kept/2 {
-		g.recent.Drop(g.horizon - clock.MostReach(g.epsilon))
-		g.kept = g.recent.Len()
+	before := g.horizon - clock.MostReach(g.epsilon)
+	for t := range g.recent {
+		if table := &g.recent[t]; table.Len() > g.kept[t]+g.kept[t]/2 {
+			table.Drop(before)
+			g.kept[t] = table.Len()
+		}
 	}
 }

@@ -76,6 +76,7 @@ func violations(verdicts []verdict.Verdict) (list []string) {
 // A graph searches every edge in every window, and this condition leaves nothing to hash.
 func TestAGroupFindsWhatASearchOfAllPairsFinds(t *testing.T) {
 	forCrowds(t, func(t *testing.T, c *crowd) {
+		c = newVagueCrowd(c.seed, pick(c.random, 0, 3*ms, 30*ms))
 		c.sided, c.listed = false, true
 		indexed := c.rules()
 		c.when = "(" + c.when + ") || false"
@@ -83,7 +84,7 @@ func TestAGroupFindsWhatASearchOfAllPairsFinds(t *testing.T) {
 		for _, most := range []int{64, 1} {
 			verdicts, _ := c.judge(t, indexed, core.Config{LargeGroup: most}, 0)
 			if got := violations(verdicts); !slices.Equal(got, want) {
-				t.Fatalf("large over %d:\n%s\nwant:\n%s", most, strings.Join(got, "\n"), strings.Join(want, "\n"))
+				t.Fatalf("large over %d, the group alone has %q\nand lacks %q", most, coretest.Without(got, want), coretest.Without(want, got))
 			}
 		}
 	})
@@ -91,6 +92,7 @@ func TestAGroupFindsWhatASearchOfAllPairsFinds(t *testing.T) {
 
 func TestCoresCachesAndRestoresChangeNothing(t *testing.T) {
 	forCrowds(t, func(t *testing.T, c *crowd) {
+		c = newVagueCrowd(c.seed, pick(c.random, 0, 3*ms, 30*ms))
 		source, most := pick(c.random, c.rules(), c.rules(), c.graphRules()), pick(c.random, 1, 3, 64)
 		want, wantState := c.judge(t, source, core.Config{LargeGroup: most, Keep: time.Hour}, 0)
 		got, gotState := c.judge(t, source, core.Config{LargeGroup: most, Keep: -1, Cores: 3}, len(c.arrivals)/12+1)

@@ -54,8 +54,7 @@ func (g *group) moveAndMeet() (more bool) {
 		return false
 	}
 	if !g.filled {
-		g.fill(&g.recent, g.horizon, column.Dusk, clock.MostReach(g.epsilon))
-		g.filled = true
+		g.refill()
 	}
 	if len(g.eras) > 0 {
 		g.lag = g.reachFrom(column.Dusk)
@@ -89,19 +88,24 @@ func (g *group) lookAll(indexed int, windows []debt) {
 		g.renewEra()
 	}
 	for i, m := range g.moved {
-		reach := g.survey(m)
+		reaches := g.survey(m)
 		if i < indexed {
-			g.look(m, reach, &g.recent)
+			g.look(m, g.recent[:], reaches[:])
 		}
 	}
 	for _, d := range windows {
-		g.fill(&g.past, d.Lo, d.Hi, g.reachFrom(d.Lo))
+		reach := g.reachFrom(d.Lo - clock.MostReach(g.epsilon))
+		g.past[0].Reset()
+		for m := range g.around(d.Lo - reach) {
+			g.fill(&g.past[0], m, d.Lo-reach, min(d.Hi, g.Marks[m].Old), g.Marks[m].Old)
+		}
 		for _, m := range d.debtors {
-			g.look(m, g.viewWindow(m), &g.past)
+			g.viewOf(g.planner.Reader, m, g.start(m)-reach, g.Marks[m].New, &g.view)
+			g.look(m, g.past[:], []int64{reach})
 		}
 	}
 	if len(windows) == 0 {
-		g.past = join.Table{Reach: g.classReach}
+		g.past[0] = join.Table{Reach: g.classReach}
 	}
 }
 

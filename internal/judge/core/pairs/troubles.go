@@ -22,10 +22,11 @@ type trouble struct {
 	exact bool
 }
 
-// survey notes the clocks and troubles of a member's window. It leaves the window's spells in g.view, and returns its reach.
-func (g *group) survey(m int32) (reach int64) {
+// survey notes the clocks and troubles of a member's window. It leaves the window's spells in g.view, and returns its reaches.
+func (g *group) survey(m int32) (reaches [tiers]int64) {
 	window := event.Range{Lo: g.start(m), Hi: g.Marks[m].New}
-	reach = g.viewWindow(m)
+	reaches = g.viewWindow(m)
+	reach := max(reaches[sharp], reaches[vague], g.reach(g.view.Hull, g.view.Hull))
 	found := g.surveyed[:0]
 	if window.Lo < g.forgotten {
 		// Its partners of that time may be gone.
@@ -43,7 +44,7 @@ func (g *group) survey(m int32) (reach int64) {
 		g.addTroubles(m, found, window)
 	}
 	g.meetExact(m, window)
-	return reach
+	return reaches
 }
 
 // findSkew appends the times at which a member's clock is not among the good ones.
