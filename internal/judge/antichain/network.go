@@ -32,6 +32,13 @@ func endOf(item int) int   { return 3 + 2*item }
 func newNetwork(items []Item) *network {
 	nodes := startOf(len(items))
 	n := &network{out: make([][]int, nodes), depth: make([]int, nodes), tried: make([]int, nodes)}
+	// Most nodes never have more arcs than these.
+	const room = 4
+	shared := make([]int, room*nodes)
+	for node := range n.out {
+		n.out[node] = shared[room*node : room*node : room*(node+1)]
+	}
+	n.arcs = make([]arc, 0, room*nodes)
 	latest := map[int]int{}
 	for i, item := range items {
 		n.add(source, endOf(i), item.Weight)

@@ -344,18 +344,14 @@ func (c *court) Complete(v *verdict.Verdict, w *witness) {
 	if !sums {
 		return
 	}
-	type valued struct {
-		verdict.Interval
-		term float64
+	intervals, terms, order := slices.Clone(v.Intervals), make([]float64, len(v.Intervals)), make([]int, len(v.Intervals))
+	for i := range intervals {
+		terms[i], order[i] = summer.Term(intervals[i].State), i
 	}
-	terms := make([]valued, len(v.Intervals))
-	for i, interval := range v.Intervals {
-		terms[i] = valued{interval, summer.Term(interval.State)}
-	}
-	slices.SortStableFunc(terms, func(a, b valued) int { return cmp.Compare(b.term, a.term) })
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(terms[b], terms[a]), a-b) })
 	// JSON has no infinity.
 	const greatest = 1e308
-	for i := range terms {
-		v.Intervals[i], v.Total = terms[i].Interval, min(v.Total+terms[i].term, greatest)
+	for place, i := range order {
+		v.Intervals[place], v.Total = intervals[i], min(v.Total+terms[i], greatest)
 	}
 }

@@ -157,8 +157,10 @@ func (c *cut) followMessages() {
 		c.index()
 	}
 	for len(c.moved) > 0 && c.latest < c.to {
-		p := &c.places[c.moved[0]]
-		c.moved, p.listed = c.moved[1:], false
+		// The newest move is the furthest ahead, and so the likeliest to end the search.
+		last := len(c.moved) - 1
+		p := &c.places[c.moved[last]]
+		c.moved, p.listed = c.moved[:last], false
 		c.mentions = p.view.Heard(c.mentions[:0], p.followed, p.spell)
 		p.followed = p.spell
 		for _, sent := range c.mentions {
