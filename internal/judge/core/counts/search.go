@@ -130,6 +130,10 @@ func (s *search) heaviest() ([]*item, trial.Result) {
 		if len(failed) == 0 {
 			return choice, worst
 		}
+		if order == nil && s.dropAgainstAnchor(choice, failed) {
+			choice = s.choose(s.items)
+			continue
+		}
 		if order == nil {
 			order, nodes = s.newOrder()
 		}
@@ -146,6 +150,21 @@ func (s *search) heaviest() ([]*item, trial.Result) {
 		choice = s.choose(slices.DeleteFunc(slices.Clone(s.items), func(x *item) bool { return x.keptIn != s.round }))
 	}
 	return nil, trial.Result{}
+}
+
+// dropAgainstAnchor drops the items that have failed against the anchor, and reports whether any had. That needs no flow.
+func (s *search) dropAgainstAnchor(choice []*item, failed []trial.Pair) bool {
+	s.round++
+	for _, p := range failed {
+		if choice[p.Start] == s.anchor {
+			choice[p.End].droppedIn = s.round
+		}
+	}
+	before := len(s.items)
+	if s.anchor != nil {
+		s.items = slices.DeleteFunc(s.items, func(x *item) bool { return x.droppedIn == s.round })
+	}
+	return len(s.items) < before
 }
 
 // newOrder returns one in which each item precedes only its member's later ones, and the items by their IDs there.
