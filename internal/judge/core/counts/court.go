@@ -70,7 +70,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 	case f.Spare && !covered:
 		return trial.Result{}, nil
 	case f.Spare:
-		levels = levels[1:2]
+		levels = levels[:2]
 	case covered && (p.current.final || !w.anchored && !w.grew):
 		return trial.Result{}, nil
 	case covered:

@@ -1,10 +1,12 @@
 package counts_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 func TestAStretchThatEndsWithATracesLastWindowIsNotClear(t *testing.T) {
@@ -82,4 +84,21 @@ func TestAProofOutlastsAnyNumberOfEndsWithinOneBlur(t *testing.T) {
 	holds(crowd, 500, 532, 2400)
 	s.Finish()
 	s.expectViolations("r proven 500 by w1")
+}
+
+func TestAMemberWhoseClockProvesNothingSpoilsNoProof(t *testing.T) {
+	for _, holds := range [][3][2]int64{{{95, 220}, {115, 215}, {150, 235}}, {{145, 230}, {145, 215}, {150, 215}}, {{140, 170}, {115, 215}, {150, 240}}} {
+		s := newStory(t, "processes: [unmeasured, a, b], at_least: 2, for: 60ms")
+		s.margins = map[string]int64{"a": 100, "b": 100}
+		for i, name := range []string{"unmeasured", "a", "b"} {
+			for _, change := range [][2]int64{{0, off}, {holds[i][0], on}, {holds[i][1], off}, {1000, 0}} {
+				ev := s.Draft(name, change[0], change[1])
+				ev.Measured.Arrived = ev.Time + coretest.Ms
+				s.save(ev)
+			}
+		}
+		if !slices.ContainsFunc(s.Finish(), func(v verdict.Verdict) bool { return v.Proven }) {
+			t.Errorf("%v is not proven", holds)
+		}
+	}
 }

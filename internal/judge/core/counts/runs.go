@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -81,7 +82,12 @@ func (r *rule) preferForProof(w *worker, items []*item, label int64, narrowest b
 	for _, x := range items {
 		opening := r.opening(w, x, label).Open
 		x.rank = opening.Time - opening.Clock.Span.Lo
-		if narrowest {
+		switch {
+		case !opening.Clock.Orders():
+			x.rank = column.Dusk
+		case narrowest && !opening.Clock.Is(clock.Measured) && !opening.Clock.Is(clock.Credible):
+			x.rank = 2 * w.Trial.Epsilon
+		case narrowest:
 			x.rank = opening.Clock.Span.Width()
 		}
 	}
