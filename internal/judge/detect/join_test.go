@@ -17,7 +17,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-var groupSeeds = flag.Uint64("seeds", 1, "logs to try for each mishap of a large group")
+var groupSeeds = flag.Uint64("mishap-seeds", 1, "logs to try for each mishap of a large group")
 
 const (
 	groupSize   = 22
