@@ -16,7 +16,7 @@ import (
 )
 
 func check(c *cluster, f *fleet, lines []timedLine, past span) error {
-	f.upgraded = c.upgraded
+	f.upgraded, f.rolled = c.upgraded, c.rolled.to
 	f.findPasts()
 	f.findStalls()
 	export, err := checkEvents(c, f)
@@ -33,6 +33,7 @@ func check(c *cluster, f *fleet, lines []timedLine, past span) error {
 		return err
 	}
 	c.close()
+	f.findProgress(followed)
 	reported := map[string]*verdict{}
 	for _, v := range followed {
 		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
@@ -178,13 +179,11 @@ func checkEvents(c *cluster, f *fleet) (export []byte, err error) {
 				fail("P1: an event changed", t.name, ev, r)
 			}
 			refs.narrow(t, i, ev.Measured.Bounds)
-			// Proofs are excused by the arrivals, so those must be true.
-			r.arrived = ev.Arrived.UnixNano()
-			if t.unbounded() && (r.arrived < r.truth-epsilon || ev.Arrived.Sub(t.savedAt(i+1)) > time.Duration(epsilon)) {
+			// Arrivals are the only evidence of an unbounded clock, so they must be true.
+			if t.unbounded() && (ev.Arrived.UnixNano() < r.truth-epsilon || ev.Arrived.Sub(t.savedAt(i+1)) > time.Duration(epsilon)) {
 				fail("an arrival is not between its event and the acknowledgement", t.name, ev, r)
 			}
 		}
-		t.findSoonest()
 	}
 	return export, nil
 }
@@ -299,103 +298,6 @@ func (f *fleet) checkEnded(v *verdict) {
 	}
 }
 
-// checkLength requires a timeline's last span to cover a second, give or take the wait for the next event.
-// When a tower returns, all its absence is decided at once. So is a backlog.
-func (f *fleet) checkLength(timeline []*verdict, outages []span) {
-	v := timeline[len(timeline)-1]
-	excess := v.To.Sub(v.From) - time.Second
-	paused := func(name string) bool {
-		t := f.byName[name]
-		return t.returns && t.longestPause(span{v.From.UnixNano(), v.To.UnixNano()}) >= int64(excess)
-	}
-	switch {
-	case v.Status == "violated" || f.byOldJudge(v) || excess <= 500*time.Millisecond || slices.ContainsFunc(v.Processes, paused):
-	case v.seen+epsilon < v.From.Add(time.Second+presentLasts).UnixNano():
-		fail("a long span was read before its first second was past", v)
-	case f.inBacklog(v):
-		count("long spans of a backlog", 1)
-	case *shards > 1 && len(timeline) > 1 && behindAfterOutage(v, f.firstSecondSaved(v), timeline[len(timeline)-2].seen, outages):
-		count("long spans of a shard that was catching up", 1)
-	default:
-		fail("a span hides much over a second of progress", v)
-	}
-}
-
-// presentLasts is the age from which time is past, and need not be cut into seconds.
-const presentLasts = 2 * time.Second
-
-// inBacklog reports whether a span's first second was past by the time that it was saved and had its turn,
-// and the span ends where the present then was. The judge may go on for a second before it publishes.
-func (f *fleet) inBacklog(v *verdict) bool {
-	due, saved := v.From.Add(time.Second).UnixNano(), f.firstSecondSaved(v)
-	judged := f.afterWorking(saved, f.rules[v.rule()].turn)
-	return judged-due >= int64(presentLasts) && v.To.UnixNano() <= max(judged, saved+int64(time.Second))
-}
-
-// findStalls lists the times in which the cluster acknowledged nothing, though most towers send many times as often.
-func (f *fleet) findStalls() {
-	const shortest = int64(200 * time.Millisecond)
-	var acks []int64
-	for _, t := range f.towers {
-		for _, s := range t.saves {
-			acks = append(acks, s.at)
-		}
-	}
-	slices.Sort(acks)
-	for i := 1; i < len(acks); i++ {
-		if acks[i]-acks[i-1] >= shortest {
-			f.stalls = append(f.stalls, span{acks[i-1], acks[i]})
-		}
-	}
-}
-
-// afterWorking returns when the cluster had worked for so long since a time. It can decide nothing while it can save nothing.
-func (f *fleet) afterWorking(since int64, length time.Duration) int64 {
-	end := since + int64(length)
-	for _, stall := range f.stalls {
-		if since <= stall.from && stall.from < end {
-			end += stall.to - stall.from
-		}
-	}
-	return end
-}
-
-// firstSecondSaved returns when all that a span's first second may need had been acknowledged.
-func (f *fleet) firstSecondSaved(v *verdict) (saved int64) {
-	due := v.From.Add(time.Second).UnixNano()
-	for _, t := range f.towers {
-		i := sort.Search(len(t.events), func(i int) bool { return t.events[i].truth > due })
-		// Any tower that was at work then may have been waited for, as a relay.
-		atWork := i < len(t.events) && t.events[i].truth < due+int64(time.Second)
-		if atWork || slices.Contains(v.Processes, t.name) {
-			saved = max(saved, t.savedAt(i+1).UnixNano())
-		}
-	}
-	return saved
-}
-
-// behindAfterOutage is inBacklog for a shard that judges events later than their homes saved them. A large group's pair waits up to
-// a second for its turn. Late copies show only in when the verdict before was read, after which the judge may go on for a second too.
-func behindAfterOutage(v *verdict, saved, seenBefore int64, outages []span) bool {
-	const second = int64(time.Second)
-	due, judged := v.From.UnixNano()+second, max(saved, seenBefore+second)+second
-	return judged-due >= int64(presentLasts) && slices.ContainsFunc(outages, func(outage span) bool {
-		return outage.from <= due && v.To.UnixNano() <= min(outage.to+second, judged)
-	})
-}
-
-// longestPause returns the most time between two events, of those around a span.
-func (t *tower) longestPause(s span) (longest int64) {
-	i := sort.Search(len(t.events), func(i int) bool { return t.events[i].truth > s.from })
-	for i = max(i, 1); i < len(t.events) && t.events[i-1].truth < s.to; i++ {
-		longest = max(longest, t.events[i].truth-t.events[i-1].truth)
-	}
-	if t.events[len(t.events)-1].truth < s.to {
-		return math.MaxInt64
-	}
-	return longest
-}
-
 // checkClocks holds P5: a bad clock's predicates are uncertain while it is bad.
 func (f *fleet) checkClocks(v *verdict) {
 	bad := f.badClocks(v.Processes)
@@ -435,6 +337,7 @@ func (f *fleet) checkViolation(v *verdict, timeline []*verdict) {
 	if !f.matches(v) {
 		fail("P2: the states do not match", v)
 	}
+	f.checkBasis(v)
 	// What is proven of a stretch is its length, and not that its first intervals met.
 	proven := v.Certainty == "proven" && f.rules[v.rule()].lasts == 0
 	for _, a := range v.Intervals {
@@ -684,7 +587,7 @@ func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, rep
 			count("witnesses of a count for which the cluster cites others", 1)
 		case live == nil:
 			fail("check found a violation that the cluster did not", v)
-		case live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil && !f.trustedSlowClock(live) && !f.forgotDelay(live):
+		case live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil && !f.provenByEarlierRelease(live):
 			fail("check and the cluster differ on certainty", v, live)
 		}
 	}

@@ -3,45 +3,9 @@
 package main
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
-
-func TestAProofByEpsilonMustAllowForASlowClock(t *testing.T) {
-	const ms = int64(time.Millisecond)
-	// sent takes each event's reading and arrival. The last two are the interval's.
-	sent := func(index int, times ...int64) interval {
-		t := &tower{index: index, http: true}
-		for pair := range slices.Chunk(times, 2) {
-			t.events = append(t.events, &record{reading: pair[0] * ms, arrived: pair[1] * ms, past: new([allTowers]int32)})
-		}
-		t.findSoonest()
-		return interval{t, len(t.events) - 2, len(t.events) - 1}
-	}
-	restarted := sent(1, 0, 1, 100, 300, 400, 600)
-	restarted.events[0].last = true
-	restarted.findSoonest()
-	live := sent(3, 0, 1, 200, 201)
-	for name, c := range map[string]struct {
-		a, b interval
-		want bool
-	}{
-		"it may be 200 ms slow":           {live, sent(1, 100, 300, 400, 600), false},
-		"it may be 95 ms slow":            {live, sent(1, 100, 195, 400, 495), false},
-		"it may be 94 ms slow":            {live, sent(1, 100, 194, 400, 494), true},
-		"an earlier event was prompt":     {live, sent(1, 0, 1, 100, 300, 400, 600), true},
-		"that was an earlier incarnation": {live, restarted, false},
-		"it came with a prompt event":     {live, sent(1, 100, 401, 400, 401), true},
-		"it gives an offset":              {live, sent(2, 100, 300, 400, 600), true},
-		"both are seconds late":           {sent(3, 0, 5000, 200, 5000), sent(1, 100, 9000, 400, 9000), false},
-		"both are histories":              {sent(3, 0, 5e6, 200, 5e6), sent(1, 100, 9e6, 400, 9e6), true},
-	} {
-		if got := c.a.provenAfter(c.b); got != c.want {
-			t.Errorf("%s: got %v", name, got)
-		}
-	}
-}
 
 func TestOnlyAMessageFromTheFutureExcusesALaterStart(t *testing.T) {
 	const ms = int64(time.Millisecond)
@@ -116,6 +80,29 @@ func TestAnOutageExcusesALongSpanOnlyWhileItsPredicateIsSeenToBeBehind(t *testin
 	} {
 		v := &verdict{From: time.UnixMilli(c.from), To: time.UnixMilli(c.to)}
 		if got := behindAfterOutage(v, c.saved*ms, c.seenBefore*ms, outages); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestOnlyLateViolationsShowThatTheJudgeWasBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstRead, to int64
+		want          bool
+	}{
+		"it was behind":           {3500, 3600, true},
+		"it was prompt elsewhere": {1100, 3600, false},
+		"it was a little behind":  {1900, 2800, false},
+		"the span goes on":        {3500, 4600, false},
+	} {
+		f := new(fleet)
+		f.findProgress([]*verdict{
+			{Status: "violated", From: time.UnixMilli(990), seen: 1000e6},
+			{Status: "violated", From: time.UnixMilli(1010), seen: c.firstRead * 1e6},
+			{Status: "violated", From: time.UnixMilli(1005), seen: 4000e6},
+			{Status: "violated", From: time.UnixMilli(1020), seen: 4000e6},
+		})
+		if got := f.judgeLagged(&verdict{From: time.UnixMilli(0), To: time.UnixMilli(c.to)}); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

@@ -4,31 +4,10 @@ package main
 
 import (
 	"fmt"
-	"math"
-	"slices"
 )
 
 // offsetWidth is the width of the bounds that an HTTP tower reports, if it does.
 const offsetWidth = 5e5
-
-// liveWithin is how soon an event must have arrived, for its sender to count as live.
-const liveWithin = 3600e9
-
-// findSoonest works out how slow the arrivals allow the tower's clock to be.
-func (t *tower) findSoonest() {
-	from, soonest := 0, int64(math.MaxInt64)
-	for i, r := range t.events {
-		soonest = min(soonest, max(r.arrived-r.reading, 0))
-		if r.last || i == len(t.events)-1 || t.events[i+1].arrived != r.arrived {
-			for ; from <= i; from++ {
-				t.events[from].soonest = soonest
-			}
-		}
-		if r.last {
-			soonest = math.MaxInt64
-		}
-	}
-}
 
 // interval is a tower's state, by the indexes of its opening and closing events.
 type interval struct {
@@ -58,26 +37,37 @@ func (a interval) ruledOut(b interval) bool {
 		!a.unbounded() && !b.unbounded() && truth < -offsetWidth
 }
 
-// provenAfter reports whether the evidence shows that a ended after b began.
-func (a interval) provenAfter(b interval) bool {
-	_, truth := a.lead(b)
-	switch {
-	case int(a.events[a.close].past[b.index]) > b.open:
-		return true
-	case a.unbounded() || b.unbounded():
-		return slices.ContainsFunc(a.events[a.open:a.close+1], b.declaredBefore)
-	}
-	return truth > offsetWidth
+// heardAfter reports whether messages show that a ended after b began.
+func (a interval) heardAfter(b interval) bool {
+	return int(a.events[a.close].past[b.index]) > b.open
 }
 
-// declaredBefore reports whether epsilon puts the start before a partner's event. While either
-// is live, that must also hold if a clock with no bounds is as slow as its arrivals allow.
-func (a interval) declaredBefore(r *record) bool {
-	start, slow := a.events[a.open], int64(0)
-	if a.unbounded() && min(start.soonest, r.soonest) <= liveWithin {
-		slow = start.soonest
+// provenAfter reports whether the evidence shows that a ended after b began. All towers are live, so epsilon shows nothing.
+func (a interval) provenAfter(b interval) bool {
+	_, truth := a.lead(b)
+	return a.heardAfter(b) || !a.unbounded() && !b.unbounded() && truth > offsetWidth
+}
+
+// checkBasis forbids a proof by epsilon, under any rule. Only messages can place a tower that gives
+// no bounds, and they prove no length. A count's stretch may rest on other members than it cites.
+func (f *fleet) checkBasis(v *verdict) {
+	r := f.rules[v.rule()]
+	if v.Certainty != "proven" || r.partial && r.lasts > 0 || f.provenByEarlierRelease(v) {
+		return
 	}
-	return r.reading-start.reading-slow > epsilon
+	var intervals []interval
+	for _, in := range v.Intervals {
+		t := f.byName[in.Process]
+		intervals = append(intervals, interval{t, in.Seq - 1, t.closing(in.Seq - 1)})
+	}
+	for _, a := range intervals {
+		for _, b := range intervals {
+			if a.tower != b.tower && (a.unbounded() || b.unbounded()) && (r.lasts > 0 || !a.heardAfter(b)) {
+				fail("a live sender was proven by epsilon", v)
+				return
+			}
+		}
+	}
 }
 
 // checkExact applies the four tests to a pair of HTTP towers, whose evidence is all
@@ -112,8 +102,8 @@ func (f *fleet) checkPair(a, b interval, reported map[string]*verdict, cites str
 	case v == nil:
 	case !violates:
 		fail("P2: a pair that fails a test was reported", v)
-	case f.trustedSlowClock(v):
-	case (v.Certainty == "proven") != (a.provenAfter(b) && b.provenAfter(a)) && !f.forgotDelay(v):
+	case f.provenByEarlierRelease(v):
+	case (v.Certainty == "proven") != (a.provenAfter(b) && b.provenAfter(a)):
 		fail("certainty does not follow from the evidence", v)
 	}
 }

@@ -66,9 +66,11 @@ type fleet struct {
 	changes     []change
 	answers     []answer
 	backup      *backup
-	// upgraded is when an earlier release stopped, if the run began on one.
-	upgraded int64
-	stalls   []span
+	// upgraded is when an earlier release stopped, if the run began on one, and rolled when a rolling upgrade ended.
+	upgraded, rolled int64
+	stalls           []span
+	// progress has each violation that was dated later than all that were read before it.
+	progress []*verdict
 }
 
 func newFleet() *fleet {

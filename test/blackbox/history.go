@@ -20,9 +20,10 @@ type answer struct {
 	span
 	// settled says that it was asked after the run, when no more verdicts could come.
 	settled bool
-	// noted says that it named some of its range as undecided.
-	noted bool
-	lines [][]byte
+	// noted says that it named some of its range as undecided, and undecided is that part.
+	noted     bool
+	undecided span
+	lines     [][]byte
 }
 
 func (a answer) String() string {
@@ -79,17 +80,26 @@ func (f *fleet) ask(c *cluster, rng *rand.Rand, past span, settled bool) error {
 		return fmt.Errorf("%v: %w", a, err)
 	}
 	for line := range bytes.Lines(body) {
-		switch {
-		case !bytes.HasPrefix(line, []byte(`{"note"`)):
+		if bytes.HasPrefix(line, []byte(`{"note"`)) {
+			a.takeNote(line)
+		} else {
 			a.lines = append(a.lines, line)
-		case parse[struct{ Note string }](line).Note == "undecided":
-			a.noted = true
-		default:
-			fail("history is gone though nothing may expire", a, string(line))
 		}
 	}
 	f.answers = append(f.answers, a)
 	return nil
+}
+
+func (a *answer) takeNote(line []byte) {
+	note := parse[struct {
+		Note     string
+		From, To time.Time
+	}](line)
+	if note.Note != "undecided" {
+		fail("history is gone though nothing may expire", *a, string(line))
+		return
+	}
+	a.noted, a.undecided = true, span{note.From.UnixNano(), note.To.UnixNano()}
 }
 
 // checkHistory compares each answer with the record, and with the verdicts that the follower read.
@@ -189,9 +199,12 @@ func (f *fleet) checkRange(a answer, followed []*verdict) {
 		surely, perhaps := f.reaches(v, a.from)
 		rest := got[v.predicate]
 		switch {
-		// While the range is undecided, a violation's end may not be known yet.
-		case len(rest) > 0 && sameVerdict(v, rest[0]) && (perhaps || v.Status == "violated" && !a.whole()):
+		case len(rest) > 0 && sameVerdict(v, rest[0]):
 			got[v.predicate] = rest[1:]
+			// While the range is undecided, a violation's end may not be known yet.
+			if !perhaps && (v.Status != "violated" || a.whole()) {
+				fail("a range has a verdict that is not its own", a, v)
+			}
 		case surely && a.whole() && !a.mayPrecede(v):
 			fail("a range lacks a verdict", a, v)
 		}
@@ -203,8 +216,14 @@ func (f *fleet) checkRange(a answer, followed []*verdict) {
 	}
 }
 
-// mayFollow reports whether a verdict on a decided range can have been published after the answer. A late one can.
+// mayPrecede reports whether a verdict on a decided range can have been published after the answer. A late one can.
 func (a answer) mayPrecede(v *verdict) bool { return !a.settled && v.late() }
+
+// mayLack reports whether a report's decided line can lack a violation. A count's next witness
+// may be dated in time that is known to be violated, which only the note calls undecided.
+func (a answer) mayLack(p predicate, v *verdict) bool {
+	return a.mayPrecede(v) || !a.whole() && p.partial && a.undecided.has(v.From.UnixNano())
+}
 
 // reaches reports whether a verdict covers a time, or a later one. Only the record knows when a violation ended.
 func (f *fleet) reaches(v *verdict, at int64) (surely, perhaps bool) {
@@ -272,7 +291,7 @@ func (f *fleet) checkCounted(a answer, p predicate, got total, verdicts []*verdi
 			want.Uncertain += span{from, v.To.UnixNano()}.within(span{reached, a.to}).length()
 			reached = max(reached, v.To.UnixNano())
 		case v.Status != "violated" || from < a.from:
-		case a.mayPrecede(v):
+		case a.mayLack(p, v):
 			later++
 		case v.Certainty == "proven":
 			want.Proven++

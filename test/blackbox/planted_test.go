@@ -231,6 +231,53 @@ func TestFaultsPlantedInAReportAreCaught(t *testing.T) {
 	})
 }
 
+func TestAReportMayLackOnlyACountsWitnessesInItsUndecidedTime(t *testing.T) {
+	type report struct {
+		*story
+		answer
+		line total
+	}
+	const differ = "a report's counts are not those of the verdicts"
+	plant(t, func() *report {
+		s := newStory()
+		s.addCount("r", s.towers)
+		line := total{Rule: "r", Processes: names(s.towers), Violations: 1, Proven: 1, Violated: 120e6, Least: 120e6, Most: 120e6}
+		return &report{s.judged(), answer{span: ms(50, 350), noted: true, undecided: ms(200, 350)}, line}
+	}, func(r *report) {
+		r.lines = [][]byte{asLine(r.line)}
+		r.checkReport(r.answer, withLate(r.verdicts), [][]span{r.stretches(r.p)})
+	}, map[string]func(*report){
+		differ + " [no note]":                 func(r *report) { r.noted = false },
+		differ + " [after the run]":           func(r *report) { r.settled = true },
+		differ + " [a later note]":            func(r *report) { r.undecided = ms(201, 350) },
+		differ + " [an earlier one]":          func(r *report) { r.line.Violations, r.line.Proven = 0, 0 },
+		differ + " [one too many]":            func(r *report) { r.line.Violations = 3 },
+		differ + " [it is no count]":          func(r *report) { r.p.partial = false },
+		"a report's least is above the truth": func(r *report) { r.line.Least++; r.line.Violated++; r.line.Most++ },
+	})
+}
+
+func TestAProofOfAnUnboundedTowerNeedsMessagesBothWays(t *testing.T) {
+	const byEpsilon = "a live sender was proven by epsilon"
+	plant(t, func() *story {
+		s := newStory()
+		a, b := s.byName["a"], s.byName["b"]
+		b.index++
+		a.events[2].received = []stamp{{Process: "b", Seq: 1}}
+		b.events[1].received = []stamp{{Process: "a", Seq: 4}}
+		s.addPairs("r", s.towers[:2], nil)
+		return s.judged()
+	}, func(s *story) {
+		s.findPasts()
+		s.check()
+	}, map[string]func(*story){
+		byEpsilon + " [one way]":                      func(s *story) { s.byName["a"].events[2].received = nil },
+		byEpsilon + " [the other]":                    func(s *story) { s.byName["b"].events[1].received = nil },
+		byEpsilon + " [a length]":                     func(s *story) { s.p.lasts = 10e6 },
+		"certainty does not follow from the evidence": func(s *story) { s.verdicts[1].Certainty = "possible" },
+	})
+}
+
 func TestFaultsPlantedInPastStatesAreCaught(t *testing.T) {
 	s := pairStory()
 	proven := func(name string, seq int) pastState { return pastState{name, "proven", []cited{s.cite(name, seq)}} }

@@ -36,9 +36,6 @@ type record struct {
 	last           bool
 	// past holds each other tower's highest seq that happened before this event.
 	past *[allTowers]int32
-	// arrived is the time that its export gives. soonest is the least time from a reading
-	// to its arrival, among its incarnation's events that had arrived by then.
-	arrived, soonest int64
 	// carried says that its export has only a measurement that was carried back over an outage.
 	carried bool
 }

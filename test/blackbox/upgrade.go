@@ -41,19 +41,10 @@ func (c *cluster) upgradeAll(rules []byte) error {
 // byOldJudge reports whether the earlier release may have made a verdict.
 func (f *fleet) byOldJudge(v *verdict) bool { return v.From.UnixNano() < f.upgraded }
 
-// trustedSlowClock reports whether a proof is the earlier release's, which did not allow for a slow clock. It must still be true.
-func (f *fleet) trustedSlowClock(v *verdict) bool {
+// provenByEarlierRelease reports whether a proof may be from before an upgrade, when epsilon still proved live senders. It must still be true.
+func (f *fleet) provenByEarlierRelease(v *verdict) bool {
 	unbounded := func(name string) bool { return f.byName[name].unbounded() }
-	return f.byOldJudge(v) && v.Certainty == "proven" && slices.ContainsFunc(v.Processes, unbounded)
-}
-
-// forgotDelay reports whether a violation may be unproven since the earlier release kept no tower's least delay, and none as short has been seen since.
-func (f *fleet) forgotDelay(v *verdict) bool {
-	return f.upgraded != 0 && v.Certainty == "possible" && slices.ContainsFunc(v.Intervals, func(in cited) bool {
-		t := f.byName[in.Process]
-		asPrompt := func(r *record) bool { return r.arrived > f.upgraded && r.arrived-r.reading <= r.soonest }
-		return t.unbounded() && v.seen > f.upgraded && !slices.ContainsFunc(t.events[:in.Seq], asPrompt)
-	})
+	return v.From.UnixNano() < max(f.upgraded, f.rolled) && v.Certainty == "proven" && slices.ContainsFunc(v.Processes, unbounded)
 }
 
 // upgradeInTurn replaces one node after another, and waits only for that node, as the manual says.
