@@ -133,9 +133,6 @@ func showVerify(r *verify.Result, dir string) error {
 	fmt.Printf("\n%.0f s, %.0f changes a second, %d refused; %d proven and %d possible violations, the slowest after %.2f s\n",
 		r.Seconds, float64(r.Changes)/r.Seconds, r.Refused, v.Proven, v.Possible, v.Slowest)
 	fmt.Printf("%d faults, of which %d were not confirmed\n", len(r.Faults), len(r.Unconfirmed()))
-	if v.Misled > 0 {
-		fmt.Printf("%d proven violations did not happen: they rested on the declared epsilon, which a drift had broken\n", v.Misled)
-	}
 	if r.NodeOutages > 0 {
 		fmt.Printf("a node stopped serving %d times, and the whole cluster %d times\n", r.NodeOutages, r.ClusterOutages)
 	}

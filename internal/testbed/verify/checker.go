@@ -160,9 +160,6 @@ type Tally struct {
 	// crash lost their events or they lay in an uncertain or folded span.
 	Unsaved int64 `json:"unsaved"`
 	InDoubt int64 `json:"in_doubt"`
-	// Misled counts proven violations that did not happen, because they rested on
-	// the declared epsilon while a drift had broken it.
-	Misled int64 `json:"misled"`
 	// Slowest is the longest that a violation took, in seconds, from when it
 	// began or its processes were reachable again.
 	Slowest float64 `json:"slowest_seconds"`
@@ -176,7 +173,6 @@ func (c *checker) tally() Tally {
 		t := &p.tally
 		sum.Proven, sum.Possible, sum.Via, sum.Folded = sum.Proven+t.Proven, sum.Possible+t.Possible, sum.Via+t.Via, sum.Folded+t.Folded
 		sum.Unsaved, sum.InDoubt, sum.Slowest = sum.Unsaved+t.Unsaved, sum.InDoubt+t.InDoubt, max(sum.Slowest, t.Slowest)
-		sum.Misled += t.Misled
 		for reason, d := range p.uncertain {
 			if d > 0 {
 				sum.Uncertain[verdict.Reason(reason).String()] += d.Seconds()

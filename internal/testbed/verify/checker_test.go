@@ -101,15 +101,16 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 	}
 }
 
-func TestOnlyABrokenDeclarationExcusesAFalseProof(t *testing.T) {
-	for drift, excused := range map[time.Duration]bool{0: false, 2 * epsilon: true} {
+func TestNoDriftExcusesAFalseProof(t *testing.T) {
+	for _, drift := range []time.Duration{0, 2 * epsilon} {
 		c := scene()
 		c.periods = periods{{window{at(0), at(1000)}, drifting, 0}}
 		p, pair := c.predicates[0], citation{{process: 0, seq: 6}, {process: 1, seq: 6}}
 		c.processes[0].find(pair[0]).end += int64(drift)
 		a := &arrival{Verdict: &verdict.Verdict{Status: verdict.Violated, Proven: true}}
-		if p.accept(a, pair, p.judge(a, pair), 0, 1); c.findings.anyBroken() == excused || (p.tally.Misled == 1) != excused {
-			t.Errorf("with a drift of %v it found %+v, and counted %+v", drift, c.findings.outcomes(), p.tally)
+		p.accept(a, pair, p.judge(a, pair), 0, 1)
+		if !c.findings.anyBroken() {
+			t.Errorf("with a drift of %v it found nothing", drift)
 		}
 	}
 }

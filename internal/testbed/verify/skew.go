@@ -78,21 +78,9 @@ func (p *predicate) checkSkew(a *arrival) {
 		return
 	}
 	for at := a.From; at <= min(max(a.From, a.To), a.at); at += p.slack {
-		if skew := p.leastSkew(window{at - slack, at + slack}); skew > limit && skew > limit+p.excessDrift(at) {
+		if skew := p.leastSkew(window{at - slack, at + slack}); skew > limit {
 			p.findings.broken(P5, "decided though the clocks were %v apart at %s: %s", skew, clock(at), a.line)
 			return
 		}
 	}
-}
-
-// excessDrift is how far bounds may be off at a true time, because a clock broke max_drift in the second before.
-// More than epsilon would show in any bounds that confirm it.
-func (p *predicate) excessDrift(at int64) (excess time.Duration) {
-	const allowed = ms
-	for _, m := range p.members {
-		if least, most := p.processes[m].offsets.during(window{at - int64(time.Second), at}); p.periods.near(drifting, at, m) {
-			excess = max(excess, time.Duration(most-least)-allowed)
-		}
-	}
-	return min(excess, epsilon)
 }

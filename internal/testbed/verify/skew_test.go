@@ -26,6 +26,8 @@ func TestNothingIsDecidedOnClocksOverEpsilonApart(t *testing.T) {
 			p, during := c.predicates[0], window{at(2000), at(5000)}
 			// Each clock has half of the skew, so neither is epsilon from true time.
 			for i, offset := range []int64{int64(test.skew / 2), int64(-test.skew / 2)} {
+				// The clock has just gained its error, far faster than max_drift allows.
+				c.add(c.processes[i], &fact{incarnation: 1, reading: during.from - int64(ms), at: during.from - int64(ms), exact: true}, nil)
 				for _, at := range []int64{during.from, during.to} {
 					c.add(c.processes[i], &fact{incarnation: 1, reading: at + offset, at: at, exact: true}, nil)
 				}
@@ -34,7 +36,7 @@ func TestNothingIsDecidedOnClocksOverEpsilonApart(t *testing.T) {
 			if test.drifted {
 				c.periods = append(c.periods, period{during, drifting, 0})
 			}
-			p.checkSkew(&arrival{at: at(5000), Verdict: &verdict.Verdict{Status: verdict.Clear, From: at(3000), To: at(4000), Measured: test.measured}})
+			p.checkSkew(&arrival{at: at(5000), Verdict: &verdict.Verdict{Status: verdict.Clear, From: at(2100), To: at(2900), Measured: test.measured}})
 			if c.findings.anyBroken() != test.broken {
 				t.Errorf("it found %+v", c.findings.outcomes())
 			}

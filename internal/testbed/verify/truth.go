@@ -1,6 +1,9 @@
 package verify
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // truth is a violation that really happened.
 type truth struct {
@@ -93,6 +96,15 @@ func (p *predicate) checkNotClear(t truth) {
 			p.findings.broken(P3, "%s is clear from %s to %s, while it held: %s", p.key, clock(s.from), clock(s.to), p.describeAll(intervals))
 		}
 	}
+}
+
+// trueSkew is the most by which the errors of the intervals' readings differ.
+func trueSkew(intervals []*interval) time.Duration {
+	least, most := int64(forever), int64(-forever)
+	for _, v := range intervals {
+		least, most = min(least, v.start-v.from, v.end-v.to), max(most, v.start-v.from, v.end-v.to)
+	}
+	return time.Duration(most - least)
 }
 
 // unreported looks for a reason why a true violation needed no report of its own.

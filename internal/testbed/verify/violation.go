@@ -19,8 +19,6 @@ type judgement struct {
 	// happened says that their states may really have coexisted, from began to ended.
 	happened     bool
 	began, ended int64
-	// skewed says that their clocks really were over epsilon apart.
-	skewed bool
 	// evidence describes them, unless nothing can be wrong with them.
 	evidence string
 }
@@ -84,7 +82,7 @@ func (p *predicate) judge(a *arrival, c citation) judgement {
 	}
 	// Inverting a clock to find the true time is exact to a few nanoseconds.
 	const rounding = 10
-	j.happened, j.skewed = surelyFrom <= j.ended+rounding, trueSkew(intervals) > epsilon
+	j.happened = surelyFrom <= j.ended+rounding
 	if j.flaw = p.flaw(a, intervals); j.flaw != "" || !j.happened && (a.Proven || a.Status != verdict.Violated) {
 		j.evidence = p.describeAll(intervals)
 	}
@@ -115,15 +113,6 @@ func apart(intervals []*interval) time.Duration {
 		latestStart, earliestEnd = max(latestStart, v.start), min(earliestEnd, v.end)
 	}
 	return time.Duration(latestStart - earliestEnd)
-}
-
-// trueSkew is the most by which the errors of the intervals' readings differ.
-func trueSkew(intervals []*interval) time.Duration {
-	least, most := int64(forever), int64(-forever)
-	for _, v := range intervals {
-		least, most = min(least, v.start-v.from, v.end-v.to), max(most, v.start-v.from, v.end-v.to)
-	}
-	return time.Duration(most - least)
 }
 
 func (p *predicate) flaw(a *arrival, intervals []*interval) string {
@@ -191,8 +180,6 @@ func (p *predicate) accept(a *arrival, c citation, j judgement, involved ...int)
 		p.findings.broken(P4, "reported twice: %s", a.line)
 	case j.flaw != "":
 		p.findings.broken(P2, "not a violation, as %s: %s; the truth is %s", j.flaw, a.line, j.evidence)
-	case a.Proven && !j.happened && j.skewed && p.unmeasuredDrift(j.began, a.Measured):
-		p.tally.Misled++
 	case a.Proven && !j.happened:
 		p.findings.broken(P2, "proven, but it did not happen: %s; the truth is %s", a.line, j.evidence)
 	default:

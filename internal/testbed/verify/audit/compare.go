@@ -8,10 +8,8 @@ import (
 // farthest is more than any clock of a run steps, so intervals further apart need not be compared.
 const farthest = int64(time.Second)
 
-// isHistory reports whether the tower's events so far are so late that epsilon alone judges them.
-func (p *point) isHistory() bool {
-	return p.soonest > int64(time.Hour) || p.inFirstFile && p.soonest > int64(time.Second)
-}
+// isHistory reports whether the event was sent as part of a file.
+func (p *point) isHistory() bool { return p.measured.History }
 
 // compare counts the findings about one pair.
 func compare(a, b *tower, published verdicts, epsilon int64) map[string]int {
@@ -82,23 +80,17 @@ func (in interval) outlasts(start name) bool {
 	return happenedBefore(start, in.close)
 }
 
-// outlastsByEpsilon reports whether the readings put the interval's end after an event. If that one's clock has no bounds,
-// they must do so even if it is as slow as its arrivals allow, unless both towers sent histories.
+// outlastsByEpsilon reports whether the readings put the interval's end after an event. They do so only between histories.
 func (in interval) outlastsByEpsilon(start name, epsilon int64) bool {
-	spare, points := in.end-start.point().time-epsilon, start.tower.points
-	if start.tower.bounded || start.point().isHistory() && in.open.point().isHistory() {
-		return spare > 0
-	}
-	last := start.index
-	for last+1 < len(points) && points[last+1].measured == start.point().measured {
-		last++
-	}
-	return spare > points[last].soonest
+	return start.point().isHistory() && in.open.point().isHistory() && in.end-start.point().time > epsilon
 }
 
-// surelyBefore takes the worst case of the bounds against any shared reference.
+// surelyBefore takes the worst case of the bounds against any shared reference, or against true time.
 func surelyBefore(a, b name) bool {
 	p, q := a.point(), b.point()
+	if p.offset != nil && q.offset != nil && p.time-p.offset.Lo <= q.time-q.offset.Hi {
+		return true
+	}
 	for _, i := range p.measured.Proper() {
 		for _, j := range q.measured.Proper() {
 			if i.Ref == j.Ref && p.time-i.Lo <= q.time-j.Hi {

@@ -8,37 +8,48 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-func TestAProofMustAllowForASlowClock(t *testing.T) {
+func TestEpsilonProvesOnlyHistories(t *testing.T) {
 	const ms = int64(time.Millisecond)
-	// held is a state from 0 to 100 ms, whose two events arrive at the given times.
-	held := func(arrivals ...int64) interval {
-		t, measured := new(tower), new(event.Measurement)
-		for i, arrived := range arrivals {
-			if arrived*ms != measured.Arrived {
-				measured = &event.Measurement{Arrived: arrived * ms}
-			}
-			t.add(point{time: int64(i) * 100 * ms, measured: measured})
-		}
+	// held is a state from 0 to 100 ms.
+	held := func(evidence point) interval {
+		t := &tower{points: []point{evidence, evidence}}
+		t.points[1].time = 100 * ms
 		return interval{open: name{t, 0}, close: name{t, 1}, end: 100 * ms}
 	}
+	bounded := func(ref uint64) point {
+		m := &event.Measurement{N: 1}
+		m.Bounds[0] = event.Bound{Ref: ref, Range: event.Range{Lo: -ms, Hi: ms}}
+		return point{measured: m}
+	}
+	live := point{measured: &event.Measurement{Arrived: ms}}
+	old := point{measured: &event.Measurement{Arrived: 9e6 * ms}}
+	history := point{measured: &event.Measurement{Arrived: 9e6 * ms, History: true}}
+	vouched := point{measured: live.measured, offset: &event.Range{Lo: -ms, Hi: ms}}
 	for name, c := range map[string]struct {
-		x, y interval
+		x, y point
 		want string
 	}{
-		"it may be 94 ms slow":        {held(1, 101), held(94, 194), "right"},
-		"it may be 95 ms slow":        {held(1, 101), held(95, 195), "WRONG"},
-		"it came with a prompt event": {held(1, 101), held(101, 101), "right"},
-		"both are seconds late":       {held(5000, 5000), held(9000, 9000), "WRONG"},
-		"both are histories":          {held(5e6, 5e6), held(9e6, 9e6), "right"},
+		"both are prompt":      {live, live, "WRONG"},
+		"both are hours late":  {old, old, "WRONG"},
+		"one is a history":     {history, live, "WRONG"},
+		"both are histories":   {history, history, "right"},
+		"one gives an offset":  {vouched, live, "WRONG"},
+		"both give offsets":    {vouched, vouched, "right"},
+		"one is measured":      {bounded(7), live, "WRONG"},
+		"no shared reference":  {bounded(7), bounded(8), "WRONG"},
+		"one shared reference": {bounded(7), bounded(7), "right"},
 	} {
-		if got := judge(c.x, c.y, 5*ms, true, true, true, false); !strings.HasPrefix(got, c.want) {
+		if got := judge(held(c.x), held(c.y), 5*ms, true, true, true, false); !strings.HasPrefix(got, c.want) {
 			t.Errorf("%s: %s", name, got)
 		}
 	}
-	// A message proves one order, and epsilon the other.
-	x, y := held(1, 101), held(1, 101)
-	x.end, x.close.point().received = 2*ms, []name{y.open}
+	x, y := held(live), held(live)
+	x.close.point().received = []name{y.open}
+	if got := judge(x, y, 5*ms, true, true, true, false); !strings.HasPrefix(got, "WRONG") {
+		t.Errorf("with a message one way: %s", got)
+	}
+	y.close.point().received = []name{x.open}
 	if got := judge(x, y, 5*ms, true, true, true, false); !strings.HasPrefix(got, "right") {
-		t.Errorf("with a message: %s", got)
+		t.Errorf("with messages both ways: %s", got)
 	}
 }

@@ -28,7 +28,7 @@ func TestAViolationMayCiteIntervalsThatAreStillOpen(t *testing.T) {
 	for _, c := range []struct {
 		alarms map[[2]int]bool
 		faults int
-	}{{map[[2]int]bool{{0, 0}: true}, 0}, {nil, 0}, {map[[2]int]bool{{0, 1}: true}, 1}} {
+	}{{map[[2]int]bool{{0, 0}: false}, 0}, {nil, 0}, {map[[2]int]bool{{0, 1}: true}, 1}} {
 		if r := (Result{Counts: compare(towers["a"], towers["b"], verdicts{alarms: c.alarms}, int64(5*time.Millisecond))}); r.Faults() != c.faults {
 			t.Errorf("%v gives %v", c.alarms, r.Counts)
 		}

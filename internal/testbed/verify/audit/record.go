@@ -22,11 +22,8 @@ type point struct {
 	hlc      event.HLC
 	measured *event.Measurement
 	received []name
-	// soonest is the least time from a reading to its arrival so far.
-	soonest int64
-	// sequel is the event's own, which tells where its file ends.
-	sequel      int64
-	inFirstFile bool
+	// offset is the newest that the tower has reported, if any.
+	offset *event.Range
 }
 
 type name struct {
@@ -48,23 +45,6 @@ type interval struct {
 type tower struct {
 	points    []point
 	intervals []interval
-	// bounded says that some event has a measurement or an offset.
-	bounded bool
-	// fileEnd is the greatest reading that its first request held or told of. Only that file is a history.
-	fileEnd int64
-}
-
-func (t *tower) add(p point) {
-	if p.soonest = max(p.measured.Arrived-p.time, 0); len(t.points) > 0 {
-		p.soonest = min(p.soonest, t.points[len(t.points)-1].soonest)
-	}
-	p.inFirstFile = p.measured.History
-	if n := len(t.points); n == 0 || p.measured == t.points[0].measured {
-		t.fileEnd = max(t.fileEnd, p.time, p.sequel)
-	} else if !t.points[n-1].inFirstFile || max(p.time, p.sequel) > t.fileEnd {
-		p.inFirstFile = false
-	}
-	t.points = append(t.points, p)
 }
 
 func read(ctx context.Context, c *client.Client, process string, towers map[string]*tower) error {
@@ -75,6 +55,7 @@ func read(ctx context.Context, c *client.Client, process string, towers map[stri
 	defer body.Close()
 	t, lines, measured := towers[process], jsonl.NewReader(body), new(event.Measurement)
 	var open interval
+	var offset *event.Range
 	for ev := new(event.Event); ; {
 		if err := lines.Next(ev); errors.Is(err, io.EOF) {
 			if open.unfinished = open.state != nil; open.unfinished {
@@ -87,14 +68,16 @@ func read(ctx context.Context, c *client.Client, process string, towers map[stri
 		if ev.Measured.WithoutSequel() != *measured {
 			measured = new(ev.Measured.WithoutSequel())
 		}
-		p, here := point{time: ev.Time, hlc: ev.HLC, measured: measured, sequel: ev.Measured.Sequel}, name{t, len(t.points)}
+		if ev.HasOffset {
+			offset = new(ev.Offset)
+		}
+		p, here := point{time: ev.Time, hlc: ev.HLC, measured: measured, offset: offset}, name{t, len(t.points)}
 		for _, stamp := range ev.Received {
 			if from := towers[stamp.Process]; from != nil {
 				p.received = append(p.received, name{from, int(stamp.Seq) - 1})
 			}
 		}
-		t.add(p)
-		t.bounded = t.bounded || ev.Measured.N > 0 || ev.HasOffset
+		t.points = append(t.points, p)
 		if open.close, open.end = here, max(open.end, ev.Time); (ev.HasState || ev.Last) && open.state != nil {
 			t.intervals, open.state = append(t.intervals, open), nil
 		}
