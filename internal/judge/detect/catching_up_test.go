@@ -67,27 +67,33 @@ func (f flock) work(start func()) (reads, most int) {
 }
 
 func TestADeadMembersPairsCostTheSameAfterAnySilence(t *testing.T) {
-	skipIfShort(t)
-	const size = 400
-	for _, silence := range []int64{30, 300} {
-		f := newFlock(t, anyPairs, size)
-		f.sumUpNothing()
-		f.live(1, 4, silence)
-		f.restore()
-		f.live(1, silence+1, silence+1)
-		reads, most := f.work(func() { f.Retire("db-0") })
-		f.live(1, silence+2, silence+4)
-		if gaps := f.count(verdict.Uncertain); gaps > 3*size || reads > 8*size || most > size {
-			t.Errorf("after %d s: %d gaps, and %d chunks read back, of which %d in one step", silence, gaps, reads, most)
+	onBothPaths(t, func(t *testing.T, p path) {
+		skipIfShort(t)
+		const size = 400
+		for _, silence := range []int64{30, 300} {
+			f := newFlock(t, anyPairs, size)
+			p.take(f.rig)
+			f.live(1, 4, silence)
+			f.restore()
+			f.live(1, silence+1, silence+1)
+			reads, most := f.work(func() { f.Retire("db-0") })
+			f.live(1, silence+2, silence+4)
+			if gaps := f.count(verdict.Uncertain); gaps > 3*size || reads > 8*size || most > size {
+				t.Errorf("after %d s: %d gaps, and %d chunks read back, of which %d in one step", silence, gaps, reads, most)
+			}
+			if ended := f.ended(); len(ended) != p.verdicts(1, size) {
+				t.Errorf("after %d s: %d pairs have ended", silence, len(ended))
+			}
+			rule, processes := verdict.MemberRule("clash", 0), []string{"db-0"}
+			if p.pairwise {
+				rule, processes = "clash", []string{"db-0", "db-99"}
+			}
+			f.verdicts = slices.DeleteFunc(f.verdicts, func(v *verdict.Verdict) bool {
+				return v.Status == verdict.Clear || !slices.Equal(v.Processes, processes)
+			})
+			f.expect(fmt.Sprintf("%s uncertain gap 3000-%d", rule, 1000*(silence+2)))
 		}
-		if ended := f.ended(); len(ended) != size-1 {
-			t.Errorf("after %d s: %d pairs have ended", silence, len(ended))
-		}
-		f.verdicts = slices.DeleteFunc(f.verdicts, func(v *verdict.Verdict) bool {
-			return v.Status == verdict.Clear || !slices.Equal(v.Processes, []string{"db-0", "db-99"})
-		})
-		f.expect(fmt.Sprintf("clash uncertain gap 3000-%d", 1000*(silence+2)))
-	}
+	})
 }
 
 func TestALongGapCostsAPairNoMoreThanAShortOne(t *testing.T) {
@@ -198,32 +204,34 @@ func TestALongGapLeavesOutThePartnersAbsence(t *testing.T) {
 
 // Two live members match ten times a second, while the pairs of many dead ones are being ended.
 func TestManyDeadMembersDelayNoViolationOfTheLiving(t *testing.T) {
-	const size, dead, silence = 400, 100, 20
-	f := newFlock(t, anyPairs, size)
-	f.sumUpNothing()
-	f.live(dead, 4, silence)
-	for member := range dead {
-		f.Retire(fmt.Sprint("db-", member))
-	}
-	for at := int64(1000*silence + 100); at <= 1000*(silence+10); at += 100 {
-		for member := int64(dead); member < size; member++ {
-			if name := fmt.Sprint("db-", member); member < dead+2 {
-				f.offer(frameOf(f.draft(name, at, ch(-at))))
+	onBothPaths(t, func(t *testing.T, p path) {
+		const size, dead, silence = 400, 100, 20
+		f := newFlock(t, anyPairs, size)
+		p.take(f.rig)
+		f.live(dead, 4, silence)
+		for member := range dead {
+			f.Retire(fmt.Sprint("db-", member))
+		}
+		for at := int64(1000*silence + 100); at <= 1000*(silence+10); at += 100 {
+			for member := int64(dead); member < size; member++ {
+				if name := fmt.Sprint("db-", member); member < dead+2 {
+					f.offer(frameOf(f.draft(name, at, ch(-at))))
+					_, _ = f.Step()
+				} else if (at/100+member)%10 == 0 {
+					f.offer(frameOf(f.draft(name, at)))
+				}
+			}
+			f.Tick(100 * time.Millisecond)
+			for range 5 {
 				_, _ = f.Step()
-			} else if (at/100+member)%10 == 0 {
-				f.offer(frameOf(f.draft(name, at)))
+			}
+			if found, due := f.count(verdict.Violated), int(at/100-10*silence); found < due-10 {
+				t.Fatalf("%d violations of %d are out", found, due)
 			}
 		}
-		f.Tick(100 * time.Millisecond)
-		for range 5 {
-			_, _ = f.Step()
+		f.live(dead, silence+11, silence+13)
+		if ended := len(f.ended()); ended != p.verdicts(dead, size) {
+			t.Errorf("%d pairs have ended", ended)
 		}
-		if found, due := f.count(verdict.Violated), int(at/100-10*silence); found < due-10 {
-			t.Fatalf("%d violations of %d are out", found, due)
-		}
-	}
-	f.live(dead, silence+11, silence+13)
-	if ended := len(f.ended()); ended != dead*(size-dead)+dead*(dead-1)/2 {
-		t.Errorf("%d pairs have ended", ended)
-	}
+	})
 }

@@ -60,6 +60,11 @@ func (c throng) expectPair(partner string, lines ...string) {
 	(&rig{TB: c.TB, verdicts: own}).expect(lines...)
 }
 
+// verdictsOn is how many say one thing of some members' pairs. Those with db-0 are read even if they are summed up.
+func (c throng) verdictsOn(p path, members int) int {
+	return max(p.verdicts(members, throngSize), 2*members)
+}
+
 // expectCheap requires less memory than a tenth of the pairs would take as predicates.
 func expectCheap(t *testing.T, work func()) {
 	t.Helper()
@@ -129,76 +134,87 @@ func TestALargeGroupsRuleChangesAndEndsWithoutListingItsPairs(t *testing.T) {
 
 // A gap that outlasts its event is a verdict for each of the member's pairs. Many at once must take turns, and hold up no violation.
 func TestManyMembersInDoubtAtOnceHoldUpNoViolation(t *testing.T) {
-	skipIfShort(t)
-	const doubted = 20
-	c := newThrong(t)
-	c.sumUpNothing()
-	for i := range int64(doubted) {
-		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3050, func(ev *event.Event) { ev.Gap = true })))
-		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, ch(100+i))))
-	}
-	c.offer(frameOf(c.draft("db-119", 3200, ch(0))))
-	c.offer(frameOf(c.draft("db-119", 3300, ch(119))))
-	c.offer(frameOf(c.draft("db-0", 3400)))
-	if more, err := c.Step(); !more || err != nil {
-		t.Fatalf("one step did all the work, or failed: %v", err)
-	}
-	gaps := func() (n int) {
-		for _, v := range c.verdicts {
-			if v.Reason == verdict.Gap {
-				n++
+	onBothPaths(t, func(t *testing.T, p path) {
+		skipIfShort(t)
+		const doubted = 20
+		c := newThrong(t)
+		p.take(c.rig)
+		for i := range int64(doubted) {
+			c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3050, func(ev *event.Event) { ev.Gap = true })))
+			c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, ch(100+i))))
+		}
+		c.offer(frameOf(c.draft("db-119", 3200, ch(0))))
+		c.offer(frameOf(c.draft("db-119", 3300, ch(119))))
+		c.offer(frameOf(c.draft("db-0", 3400)))
+		if more, err := c.Step(); p.pairwise && !more || err != nil {
+			t.Fatalf("one step did all the work, or failed: %v", err)
+		}
+		gaps := func() (n int) {
+			for _, v := range c.verdicts {
+				if v.Reason == verdict.Gap {
+					n++
+				}
+			}
+			return n
+		}
+		c.expectPair("db-119", "clash clear 0-3000", "clash uncertain gap 3000-3100", "clash clear 3100-3200", "clash proven 3200 db-0/1 db-119/7")
+		c.restore()
+		for i := range throngSize {
+			c.offer(frameOf(c.draft(fmt.Sprint("db-", i), 4000)))
+		}
+		for more := true; more; {
+			before := len(c.verdicts)
+			if more, _ = c.Step(); len(c.verdicts)-before > 5*throngSize {
+				t.Fatalf("%d verdicts were judged at once", len(c.verdicts)-before)
 			}
 		}
-		return n
-	}
-	c.expectPair("db-119", "clash clear 0-3000", "clash uncertain gap 3000-3100", "clash clear 3100-3200", "clash proven 3200 db-0/1 db-119/7")
-	c.restore()
-	for i := range throngSize {
-		c.offer(frameOf(c.draft(fmt.Sprint("db-", i), 4000)))
-	}
-	for more := true; more; {
-		before := len(c.verdicts)
-		if more, _ = c.Step(); len(c.verdicts)-before > 5*throngSize {
-			t.Fatalf("%d verdicts were judged at once", len(c.verdicts)-before)
+		c.beatEach(5000)
+		if want := c.verdictsOn(p, doubted); gaps() != want {
+			t.Errorf("%d gaps, want %d", gaps(), want)
 		}
-	}
-	if want := doubted*(throngSize-doubted) + doubted*(doubted-1)/2; gaps() != want {
-		t.Errorf("%d gaps, want %d", gaps(), want)
-	}
+	})
 }
 
 func TestManyMembersThatLeaveInDoubtEndAllTheirPairsPromptly(t *testing.T) {
-	skipIfShort(t)
-	const doubted = 20
-	c := newThrong(t)
-	c.sumUpNothing()
-	for i := range doubted {
-		c.last(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true }, ends)
-	}
-	c.beatEach(4000)
-	if got, want := len(c.ended()), doubted*(throngSize-doubted)+doubted*(doubted-1)/2; got != want {
-		t.Errorf("%d pairs have ended, want %d", got, want)
-	}
+	onBothPaths(t, func(t *testing.T, p path) {
+		skipIfShort(t)
+		const doubted = 20
+		c := newThrong(t)
+		p.take(c.rig)
+		for i := range doubted {
+			c.last(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true }, ends)
+		}
+		c.beatEach(4000)
+		if got, want := len(c.ended()), c.verdictsOn(p, doubted); got != want {
+			t.Errorf("%d pairs have ended, want %d", got, want)
+		}
+	})
 }
 
 func TestARuleWithNoRoomForMoreDoubtIsNamedUntilThatEnds(t *testing.T) {
-	skipIfShort(t)
-	c := newThrong(t)
-	c.sumUpNothing()
-	c.LimitRaisedPairs(3 * throngSize / 2)
-	for i := range int64(3) {
-		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true })))
-	}
-	if c.beatEach(4000, 5000); !slices.Equal(c.Full(), []string{"clash"}) || !slices.Equal(c.Slow(), c.Full()) {
-		t.Errorf("%v are full, and %v are slow", c.Full(), c.Slow())
-	}
-	for i := range int64(3) {
-		c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 5100, ch(100+i))))
-	}
-	if c.beatEach(6000, 7000, 8000, 9000, 10_000, 11_000, 12_000); len(c.Full())+len(c.Slow()) > 0 {
-		t.Errorf("%v are still full, and %v slow", c.Full(), c.Slow())
-	}
-	c.expectPair("db-102", "clash clear 0-3000", "clash uncertain gap 3000-5100", "clash clear 5100-12000")
+	onBothPaths(t, func(t *testing.T, p path) {
+		skipIfShort(t)
+		c := newThrong(t)
+		p.take(c.rig)
+		c.LimitRaisedPairs(3 * throngSize / 2)
+		for i := range int64(3) {
+			c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 3100, func(ev *event.Event) { ev.Gap = true })))
+		}
+		var full []string
+		if p.pairwise {
+			full = []string{"clash"}
+		}
+		if c.beatEach(4000, 5000); !slices.Equal(c.Full(), full) || !slices.Equal(c.Slow(), c.Full()) {
+			t.Errorf("%v are full, and %v are slow", c.Full(), c.Slow())
+		}
+		for i := range int64(3) {
+			c.offer(frameOf(c.draft(fmt.Sprint("db-", 100+i), 5100, ch(100+i))))
+		}
+		if c.beatEach(6000, 7000, 8000, 9000, 10_000, 11_000, 12_000); len(c.Full())+len(c.Slow()) > 0 {
+			t.Errorf("%v are still full, and %v slow", c.Full(), c.Slow())
+		}
+		c.expectPair("db-102", "clash clear 0-3000", "clash uncertain gap 3000-5100", "clash clear 5100-12000")
+	})
 }
 
 func TestExpiryReadsNoHistoryOfMembersThatIdleOrHaveLeft(t *testing.T) {

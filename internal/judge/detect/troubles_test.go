@@ -342,8 +342,26 @@ func TestTheReportNamesAMemberWhoseTroubleGoesOn(t *testing.T) {
 	}
 }
 
-// sumUpNothing makes a large group deal with every trouble as with those that only its pairs can judge.
-func (r *rig) sumUpNothing() {
-	r.config.SumUpNoDoubts()
-	r.restore()
+// path is how a large group deals with a member's trouble. By default most get one verdict for
+// all the member's pairs. The rest are judged pair by pair, and a test can have all judged so.
+type path struct{ pairwise bool }
+
+func onBothPaths(t *testing.T, test func(*testing.T, path)) {
+	t.Run("default", func(t *testing.T) { test(t, path{}) })
+	t.Run("pairwise", func(t *testing.T) { test(t, path{pairwise: true}) })
+}
+
+func (p path) take(r *rig) {
+	if p.pairwise {
+		r.config.SumUpNoDoubts()
+		r.restore()
+	}
+}
+
+// verdicts returns how many it takes to say one thing of all the pairs of some members of a group.
+func (p path) verdicts(members, size int) int {
+	if p.pairwise {
+		return members*(size-members) + members*(members-1)/2
+	}
+	return members
 }
