@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -211,29 +210,30 @@ func TestDoubtFromBeforeARangeHoldsInIt(t *testing.T) {
 		events += steadily(name, 1, 9, i) + tenth + steadily(name, 11, 99, i) + hundredth + steadily(name, 101, 200, i)
 	}
 	m.send(events)
+	want := []string{"skew", "", "", "skew", "skew", "", "gap", ""}
 	reasons := func() (all []string) {
 		for _, s := range m.states(second(150)) {
 			all = append(all, s.Reason)
 		}
 		return all
 	}
-	first := reasons()
+	for i, s := range m.states(second(150)) {
+		// The early message may be unjudged as yet, and then its two ends are only possible.
+		if unjudged := (i == 3 || i == 4) && s.Certainty == "possible"; s.Reason != want[i] && !unjudged {
+			t.Errorf("at once, the state is %+v, want the reason %q", s, want[i])
+		}
+	}
 	var pairs []string
 	for _, v := range m.backtest(ring(8), past.Between(second(150), second(160))) {
 		pairs = append(pairs, fmt.Sprint(v.Processes))
 	}
 	slices.Sort(pairs)
-	if want := []string{"[t0 t1]", "[t3 t4]", "[t5 t6]", "[t6 t7]", "[t7 t0]"}; !slices.Equal(slices.Compact(pairs), want) {
+	if want := []string{"[t0 t1]", "[t2 t3]", "[t3 t4]", "[t5 t6]", "[t6 t7]", "[t7 t0]"}; !slices.Equal(slices.Compact(pairs), want) {
 		t.Errorf("a backtest doubts %q, want %q", pairs, want)
 	}
 	m.awaitDecided(past.Between(second(150), second(160)))
-	want := []string{"skew", "", "", "skew", "skew", "", "gap", ""}
 	if decided := reasons(); !slices.Equal(decided, want) {
 		t.Errorf("once that time is decided, the states are uncertain for %q, want %q", decided, want)
-	} else if slices.Equal(first, []string{"skew", "", "", "", "", "", "gap", ""}) {
-		knownbug.Sometimes(t, "state-before-its-verdict").Shows("at first the early message put no state in doubt")
-	} else if !slices.Equal(first, want) {
-		t.Errorf("the states are uncertain for %q, want %q", first, want)
 	}
 }
 

@@ -22,7 +22,7 @@ type State struct {
 	Doubt     Doubt
 	// Measured says that this rests on clock bounds, and not on the declared epsilon.
 	Measured bool
-	// Assumed says that it rests on epsilon though the process is live, which proves nothing.
+	// Assumed says that it rests on epsilon though the process is live or its time is undecided, which proves nothing.
 	Assumed bool
 }
 

@@ -173,6 +173,10 @@ func (s *server) heedSkew(ctx context.Context, states []past.State, at int64) er
 	if len(declared) == 0 {
 		return nil
 	}
+	// This comes first, or a verdict could be published between the two reads and be missed by both.
+	if err := s.withholdProofs(ctx, declared, at); err != nil {
+		return err
+	}
 	verdicts, err := s.backend.Subscribe("", Filter{Hidden: kindAll &^ kindUncertain, Window: past.Window{Period: past.Instant(at)}})
 	if err != nil {
 		return err
@@ -193,6 +197,24 @@ func (s *server) heedSkew(ctx context.Context, states []past.State, at int64) er
 				}
 			}
 		})
+	}
+	return err
+}
+
+// withholdProofs lets epsilon prove none of some states while the judge may yet find an early message at their time.
+func (s *server) withholdProofs(ctx context.Context, declared map[string]*past.State, at int64) error {
+	var histories []string
+	for name, state := range declared {
+		if !state.Assumed {
+			histories = append(histories, name)
+		}
+	}
+	if len(histories) == 0 {
+		return nil
+	}
+	report, err := s.backend.Report(ctx, Filter{Processes: histories}, past.Instant(at), 1)
+	for _, name := range histories {
+		declared[name].Assumed = !report.Holes.Undecided.Empty()
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/past"
 )
 
@@ -12,7 +11,6 @@ import (
 func TestAStateIsNotProvenBeforeTheJudgeHasSeenItsEarlyMessage(t *testing.T) {
 	t.Parallel()
 	const last = 20_000
-	bug := knownbug.Sometimes(t, "state-before-its-verdict")
 	m := startAll(plan(t, 1, 1, ring(3)))[0]
 	early := fmt.Sprintf(`{"process":"t0","seq":%d,"time":%d,"hlc":[%[3]d,1],"received":[{"process":"t1","seq":%[1]d,"time":%[3]d,"hlc":[%[3]d,0]}]}`+"\n", last, second(last)-5e7, second(last))
 	sent := fmt.Sprintf(`{"process":"t1","seq":%d,"time":%d,"hlc":[%[2]d,0]}`+"\n", last, second(last))
@@ -25,8 +23,6 @@ func TestAStateIsNotProvenBeforeTheJudgeHasSeenItsEarlyMessage(t *testing.T) {
 		t.Fatalf("once that time is decided, the states are %+v", s)
 	}
 	if first.Certainty == "proven" {
-		bug.Shows("the state is %+v", first)
-	} else if first.Certainty != "uncertain" {
 		t.Errorf("the state is %+v", first)
 	}
 }
