@@ -14,7 +14,7 @@ func TestVerdictsAreInTimeOnANodeWithNoTimeToSpare(t *testing.T) {
 		t.Skip("it plays more than the time in which a verdict is due")
 	}
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "late-under-load")
+	bug := knownbug.Open(t, "late-under-load")
 	f := field{graph: topology.Ring(40), wide: "p.ch > 8", slack: 2 * ms, channels: 400, flush: 10 * ms, rate: func(int) float64 { return 300 }}
 	batches, _ := f.frames(14_000 * ms)
 	r, reached := newRig(t, f.rules()), t0

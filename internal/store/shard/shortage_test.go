@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -129,7 +130,19 @@ func TestTheVerdictsOfABacklogStayUnderTheCeiling(t *testing.T) {
 			if got, want := twin.told(anyVerdict), m.told(anyVerdict); !slices.Equal(got, want) || twin.Usage() != m.Usage() {
 				t.Errorf("a replica that restarted has %d verdicts, and the other %d", len(got), len(want))
 			}
+			wantNoStretchInDoubt(t, m, rule)
 		})
+	}
+}
+
+// wantNoStretchInDoubt demands that a rule with `for` loses no violation to a gap.
+func wantNoStretchInDoubt(t *testing.T, m *member, rule string) {
+	if !strings.Contains(rule, "for:") {
+		return
+	}
+	bug := knownbug.Open(t, "full-disk-drops-stretches")
+	if gaps := m.told(inDoubt); len(gaps) > 0 {
+		bug.Shows("saved stretches lie in %q", gaps[0])
 	}
 }
 

@@ -1,0 +1,310 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// These bugs are the judge's. They are shown through the log, so that the tests hold for whichever judge a shard runs.
+
+const (
+	holding, idle = `"state":{"x":1}`, `"state":{"x":0}`
+	trueOffset    = `"offset":[-100000,100000]`
+)
+
+// live is a story of senders whose frames have arrivals. Its times are milliseconds from the start.
+type live struct {
+	*story
+	*member
+	incarnations map[string]int
+}
+
+func newLive(t *testing.T, source string) *live {
+	m := newMember(t)
+	return &live{newStory(t, entry.Version, source, m), m, map[string]int{}}
+}
+
+func storyTime(ms int64) int64 { return storyStart + ms*1e6 }
+
+// draft makes a process's next event. The fields are JSON, and may be empty.
+func (s *live) draft(process string, ms int64, fields ...string) *event.Event {
+	s.story.seqs[process]++
+	head := fmt.Sprintf(`"process":%q,"incarnation":%d,"seq":%d,"time":%d`, process, s.incarnations[process]+1, s.story.seqs[process], storyTime(ms))
+	line := strings.Join(slices.DeleteFunc(append([]string{head}, fields...), func(field string) bool { return field == "" }), ",")
+	var ev event.Event
+	s.must(jsonl.NewReader(strings.NewReader("{" + line + "}")).Next(&ev))
+	return &ev
+}
+
+// post saves one process's events as a frame.
+func (s *live) post(measured event.Measurement, events ...*event.Event) {
+	var encoder event.Encoder
+	for _, ev := range events {
+		encoder.Add(ev)
+	}
+	f := encoder.Cut(nil)
+	f.Measured = measured
+	s.write(func(b *entry.Builder) { b.Frame(&f, 0, nil) })
+	s.must(s.outcome.Results[0].Err)
+}
+
+func arrivedAt(ms int64) event.Measurement { return event.Measurement{Arrived: storyTime(ms)} }
+
+// measuredAt is the measurement of a process's next frame, on a right clock, whose request took so long.
+func (s *live) measuredAt(process string, ms int64, took time.Duration) event.Measurement {
+	m := event.Measurement{N: 1, Acked: s.story.seqs[process], Arrived: storyTime(ms) + int64(took)}
+	m.Bounds[0] = event.Bound{Ref: 7, Range: event.Range{Lo: -int64(took), Hi: 50_000}}
+	return m
+}
+
+func TestAViolationInALateRequestIsReportedThoughItsSenderGoesQuiet(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "late-request-waits")
+	const prompt = 50 * time.Microsecond
+	reported := func(took time.Duration) bool {
+		s := newLive(t, rulesAround(bothHold))
+		for _, process := range []string{"a", "b"} {
+			s.post(s.measuredAt(process, 0, prompt), s.draft(process, 0, idle))
+			s.post(s.measuredAt(process, 500, prompt), s.draft(process, 500))
+		}
+		s.post(s.measuredAt("a", 1200, prompt), s.draft("a", 1000, holding), s.draft("a", 1200, idle))
+		s.post(s.measuredAt("b", 1200, took), s.draft("b", 1000, holding), s.draft("b", 1200, idle))
+		s.post(s.measuredAt("a", 2000, prompt), s.draft("a", 2000))
+		s.beat(10 * time.Second)
+		return len(s.told(violated))+len(s.told(inDoubt)) > 0
+	}
+	if !reported(prompt) {
+		t.Fatal("a prompt request's violation has no verdict")
+	}
+	if !reported(30 * time.Millisecond) {
+		bug.Shows("a violation of 200 ms has no verdict 10 s after it was saved")
+	}
+}
+
+// a is 15 ms fast, which only a message of 8 ms shows. Both hold from 2000 to 2008 ms.
+func TestASlowerMessageClearsNoViolationOfAClockThatAnEarlyOneExposed(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "slower-message-ends-doubt")
+	cleared := func(delays ...int64) []string {
+		s := newLive(t, rulesAround(bothHold))
+		hlc := func(ms, count int64) string { return fmt.Sprintf(`"hlc":[%d,%d]`, storyTime(ms), count) }
+		both := func(ms int64, fields string) {
+			s.post(arrivedAt(ms+400), s.draft("a", ms+15, hlc(ms+15, 0), fields))
+			s.post(arrivedAt(ms+1), s.draft("b", ms, hlc(ms, 0), fields))
+		}
+		both(0, idle)
+		for i, delay := range delays {
+			sent := 100 * int64(i+1)
+			s.post(arrivedAt(sent+400), s.draft("a", sent+15, hlc(sent+15, 0)))
+			stamp := fmt.Sprintf(`"received":[{"process":"a","seq":%d,"time":%d,%s}]`, s.story.seqs["a"], storyTime(sent+15), hlc(sent+15, 0))
+			s.post(arrivedAt(sent+delay+1), s.draft("b", sent+delay, hlc(sent+15, 1), stamp))
+		}
+		both(2000, holding)
+		both(2008, idle)
+		both(4000, `"last":true`)
+		s.beat(10 * time.Second)
+		if len(s.told(violated)) > 0 {
+			return nil
+		}
+		return s.told(func(v *verdict.Verdict) bool {
+			return v.Status == verdict.Clear && v.From <= storyTime(2004) && v.To > storyTime(2004)
+		})
+	}
+	if spans := cleared(8); spans != nil {
+		t.Fatalf("after the early message alone: %q", spans)
+	}
+	if spans := cleared(8, 12); spans != nil {
+		bug.Shows("the violation lies in %q", spans)
+	}
+}
+
+func TestAVerdictOnClaimedOffsetsIsNotCalledMeasured(t *testing.T) {
+	t.Parallel()
+	bug, s := knownbug.Open(t, "offset-called-measured"), newLive(t, rulesAround(bothHold))
+	for i, fields := range []string{idle, holding, idle, `"last":true`} {
+		for _, process := range []string{"a", "b"} {
+			ms := 100 * int64(i)
+			s.post(arrivedAt(ms+1), s.draft(process, ms, fields, trueOffset))
+		}
+	}
+	s.beat(10 * time.Second)
+	if len(s.told(violated)) != 1 {
+		t.Fatalf("the violations are %q", s.told(violated))
+	}
+	measured := s.told(func(v *verdict.Verdict) bool {
+		return bytes.Contains(jsonl.AppendVerdict(nil, v, ""), []byte(`"basis":"measured"`))
+	})
+	if len(measured) > 0 {
+		bug.Shows("nothing was measured, but these say so: %q", measured)
+	}
+}
+
+// a and b give offsets, and hold together for 65 ms. e has no bounds.
+func TestAMemberWithNoBoundsSpoilsNoProofOfACountsStretch(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "unbounded-member-spoils-proof")
+	proven := func(stateOfE string) bool {
+		s := newLive(t, rulesAround(`over: all, processes: [a, b, e], at_least: 2, for: 60ms, when: p.x == 1`))
+		for _, change := range []struct {
+			processes string
+			ms        int64
+			fields    string
+		}{
+			{"abe", 0, idle}, {"e", 95, stateOfE}, {"a", 115, holding}, {"b", 150, holding},
+			{"a", 215, idle}, {"e", 220, idle}, {"b", 235, idle}, {"abe", 1000, `"last":true`},
+		} {
+			for process := range strings.SplitSeq(change.processes, "") {
+				offset := map[string]string{"a": trueOffset, "b": trueOffset}[process]
+				s.post(arrivedAt(change.ms+1), s.draft(process, change.ms, change.fields, offset))
+			}
+		}
+		s.beat(10 * time.Second)
+		if len(s.told(violated)) == 0 {
+			t.Fatal("the stretch is not reported")
+		}
+		return len(s.told(func(v *verdict.Verdict) bool { return v.Proven })) > 0
+	}
+	if !proven(idle) {
+		t.Fatal("a and b prove nothing by themselves")
+	}
+	if !proven(holding) {
+		bug.Shows("the stretch is only possible once e counts too")
+	}
+}
+
+// n-a and n-b hold from 2.5 to 10.4 s, and set that state anew twice a second. n-b and n-c are cut off
+// at 2 s. n-b is back at 8.2 s. n-c closes at 3 s, is sealed, and resends at 11 s as a new incarnation.
+func TestALateStretchIsDatedWithinTheStatesThatItCites(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "late-stretch-cites-ended-states")
+	s := newLive(t, "epsilon: 5ms\nmax_silence: 8s\nrules: [{name: two, over: all, processes: [n-*], at_least: 2, for: 1s, when: p.x == 1}]")
+	unsent := map[string][]*event.Event{}
+	back := map[string]int64{"n-b": 8200, "n-c": 11_000}
+	for ms := int64(0); ms <= 20_000; ms += 100 {
+		state := ""
+		if ms%500 == 0 || ms == 10_400 {
+			state = fmt.Sprintf(`"state":{"x":%d,"since":%d}`, map[bool]int{true: 1}[2500 <= ms && ms < 10_400], ms)
+		}
+		for _, process := range []string{"n-a", "n-b"} {
+			unsent[process] = append(unsent[process], s.draft(process, ms, state, trueOffset))
+		}
+		if ms == 2000 {
+			s.incarnations["n-c"], s.story.seqs["n-c"] = 1, 0
+		}
+		if ms <= 3000 {
+			fields := map[int64]string{0: idle, 2000: idle, 3000: `"last":true`}[ms]
+			unsent["n-c"] = append(unsent["n-c"], s.draft("n-c", ms, fields, trueOffset))
+		}
+		for _, process := range []string{"n-a", "n-b", "n-c"} {
+			if len(unsent[process]) > 0 && (ms < 2000 || ms >= back[process]) {
+				s.post(arrivedAt(ms+1), unsent[process]...)
+				unsent[process] = nil
+			}
+		}
+		s.beat(storyBeat)
+	}
+	if len(s.told(violated)) == 0 {
+		t.Fatal("the stretch is not reported")
+	}
+	misdated := s.told(func(v *verdict.Verdict) bool {
+		return slices.ContainsFunc(v.Intervals, func(in verdict.Interval) bool { return !in.Open && v.From-in.End > 5e6 })
+	})
+	if len(misdated) > 0 {
+		bug.Shows("these cite a state that had ended: %q", misdated)
+	}
+}
+
+// c shares no rule with the silent b, and no process has received a message.
+func TestADeadProcessKeepsNoUnrelatedHistoryFromExpiring(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "dead-process-pins-history")
+	expired := func(running ...string) uint64 {
+		m := newMember(t)
+		s := &plainSenders{story: newStory(t, entry.Version, rulesAround(bothHold), m), limits: entry.Tick{Retain: 5 * time.Second, Disk: 1 << 30}}
+		s.play(time.Second, 0, []string{"a", "b", "c", "d"}, rightClock)
+		s.play(2*time.Minute, 0, running, rightClock)
+		first, _ := m.Extent("c")
+		return first
+	}
+	all := expired("a", "b", "c", "d")
+	if all == 0 {
+		t.Fatal("nothing expires though all are running")
+	}
+	if some := expired("a", "c", "d"); some < all/2 {
+		bug.Shows("%d of c's events have expired, and %d if b goes on", some, all)
+	}
+}
+
+// quickest returns the least of a few timings. The tests below compare two such, which a bug puts a hundred times apart or more.
+func quickest(try func() time.Duration) time.Duration {
+	return min(try(), try(), try())
+}
+
+func timed(work func()) time.Duration {
+	start := time.Now()
+	work()
+	return time.Since(start)
+}
+
+func TestProcessesThatATopologyOnlyListsSlowNoEntry(t *testing.T) {
+	bug := knownbug.Open(t, "large-topology-stops-saving")
+	cost := func(listed int) time.Duration {
+		var source strings.Builder
+		source.WriteString(rulesAround(bothHold) + "  - {name: wide, over: neighbours, when: a.x == b.x}\ntopology:\n")
+		for i := range listed {
+			fmt.Fprintf(&source, "  - [t%d, t%d]\n", i, i+1)
+		}
+		s := newLive(t, source.String())
+		stall := func() {
+			for range 100 {
+				s.write(func(b *entry.Builder) { b.Stall(entry.Stall(storyBeat)) })
+			}
+		}
+		return quickest(func() time.Duration { return timed(stall) })
+	}
+	if few, many := cost(20), cost(20_000); many > 10*few {
+		bug.Shows("entries that only let time pass take %v among 20,000 listed processes, and %v among 20", many, few)
+	}
+}
+
+// The cells only send heartbeats. Entries are applied in order, so every rule's events wait for whatever a tick costs.
+func TestARuleThatEvaluatesEveryPairHoldsUpNoEntry(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it judges over 100,000 pairs")
+	}
+	bug := knownbug.Open(t, "costly-rule-stalls-others")
+	cost := func(when string) time.Duration {
+		s, cells := newLive(t, rulesAround(bothHold)), numbered("cell-", 500)
+		ms := int64(0)
+		ticksOfASecond := func() (took time.Duration) {
+			for end := ms + 1000; ms < end; ms += 100 {
+				for i, process := range cells {
+					state := ""
+					if ms == 0 {
+						state = fmt.Sprintf(`"state":{"x":%d,"up":true}`, i)
+					}
+					s.post(s.measuredAt(process, ms, 50*time.Microsecond), s.draft(process, ms, state))
+				}
+				took += timed(func() { s.beat(storyBeat) })
+			}
+			return took
+		}
+		ticksOfASecond()
+		s.rules(rulesAround(bothHold)+"  - {name: cells, over: pairs, processes: [cell-*], when: '"+when+"'}\n", storyTime(ms))
+		ticksOfASecond()
+		return quickest(ticksOfASecond)
+	}
+	if indexed, other := cost("a.x == b.x"), cost("a.x > b.x + 1000 || !a.up"); other > 20*indexed {
+		bug.Shows("a second's ticks hold up the log for %v, and for %v under an indexed rule", other, indexed)
+	}
+}

@@ -1,0 +1,9 @@
+# Open: a late stretch cites states that had ended
+
+Found at bc6d8532. 29ccf4dc does not show it.
+
+**How it shows.** Under a count with `for`, two members are cut off. One is back after 6 s. The other closes, is sealed, and resends. The late verdict is dated 9.9 s, and cites states that ended at 3.5 s. The stretch itself is true.
+
+**Cause, a guess from reading.** `emitExtensions` moves `from` past what is published, and keeps the first intervals.
+
+**Test.** `TestALateStretchIsDatedWithinTheStatesThatItCites`. No fix was tried, since the judge that has it is being replaced.
