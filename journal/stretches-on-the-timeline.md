@@ -40,8 +40,11 @@ The oracle audits 30 worlds against true time. Another test judges each story on
 | Any later event may prove the length | One beyond a skew was saved in one order and not in another | Only events up to the first after the stretch's end are tried. |
 | Offsets that prove nothing now never will | `possible` and a late proof in one order, `proven` in another | Only a clock that nothing measures skips the wait. |
 | An empty span can carry `Held` at a trace's end | It was out of order after a violation past that end | Only a version's end has one. |
+| A group needs only its four longest tips | **A true stretch was `clear`** in 1 of about 18,000 stories: four short ones pushed it out before it was weighed | A tip is weighed as it goes, and a stretch's last one stays. |
+| Two stretches that a witness joins can stay two | One true stretch had two verdicts, in 1 of about 7,500 | The later is absorbed, unless it is proven or published. |
 
 The oracle asks for no proof and no tight length where a clock may be doubted. There offsets prove nothing, and bounds may be wider than epsilon.
+Its "too short" does not look across states that are alike, so it wrongly objects to a `possible` about once in 9,000 stories, as in `unsteady` with seed 1523.
 
 A start of long ago may share no reference with today's clocks, as after a node's restart. So each second the chain banks what it has proven at a newer event, and falls back on that. It loses nothing while the start still serves.
 

@@ -371,6 +371,7 @@ func TestTheHalvesOfADividedJudgePublishWhatTheWholeWould(t *testing.T) {
 	coretest.ForSeeds(t, func(t *testing.T, seed uint64) {
 		source, calls, _ := randomCalls(t, seed)
 		var lists [3][]verdict.Verdict
+		var dates [3][]int64
 		for shard := range lists {
 			r := coretest.NewRig(t, source, core.Config{PageEvents: 3})
 			for i, c := range calls {
@@ -385,7 +386,14 @@ func TestTheHalvesOfADividedJudgePublishWhatTheWholeWould(t *testing.T) {
 				c(r)
 				r.Settle()
 			}
-			lists[shard] = r.Finish()
+			lists[shard], dates[shard] = r.Finish(), r.Dates
+		}
+		// Each dates a change by what it has judged itself, so they can be compared only until those dates differ.
+		for i := range dates[2] {
+			first, last := min(dates[0][i], dates[1][i], dates[2][i]), max(dates[0][i], dates[1][i], dates[2][i])
+			for shard := 0; first < last && shard < len(lists); shard++ {
+				lists[shard] = slices.DeleteFunc(lists[shard], func(v verdict.Verdict) bool { return v.From > first-int64(time.Second) })
+			}
 		}
 		if want, got := violations(lists[2]), violations(slices.Concat(lists[0], lists[1])); !slices.Equal(want, got) {
 			t.Errorf("only the whole: %q\nonly the halves: %q", coretest.Without(want, got), coretest.Without(got, want))

@@ -120,6 +120,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 			for _, first := range other.starts {
 				s.allowFor(t, first)
 			}
+			g.absorb(s, other)
 		}
 	}
 	if !follows {
@@ -137,6 +138,26 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	g.cite(t, c, s, f, intervals)
 	g.keep(t, c, next)
 	return cause.Need{}
+}
+
+// absorb makes one stretch of two that a witness continues, unless the later one is published or about to be.
+func (g *lasting[W]) absorb(s, later *stretch) {
+	if later.proven || later.shown != layers || later.dated < s.dated {
+		return
+	}
+	if later.long {
+		s.lengthen(later.due)
+	}
+	if s.excuse == layers {
+		s.excuse, s.message = later.excuse, later.message
+	}
+	s.end, s.origin, s.linked = max(s.end, later.end), min(s.origin, later.origin), s.linked || later.linked
+	for i := range g.tips {
+		if g.tips[i].stretch == later {
+			g.tips[i].stretch = s
+		}
+	}
+	g.pending = slices.DeleteFunc(g.pending, func(e entry[W]) bool { return e.stretch == later })
 }
 
 // begin returns a new stretch.

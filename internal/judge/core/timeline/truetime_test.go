@@ -36,6 +36,14 @@ func TestStretchesAgreeWithTrueTime(t *testing.T) {
 	})
 }
 
+// Two stretches begin apart, and a witness of the same label then continues both.
+func TestStretchesThatMeetHaveOneVerdict(t *testing.T) {
+	script, d := coretest.Draw(2032, oracle.Features{Lost: true})
+	if findings, _ := agrees(t, script.Run(), withFor(d)); len(findings) > 0 {
+		t.Error(findings)
+	}
+}
+
 func TestStretchesOfCountsAgreeWithTrueTime(t *testing.T) {
 	coretest.ForAll(t, coretest.CountWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		return agrees(t, x, withFor(coretest.Counting(x, d)))
