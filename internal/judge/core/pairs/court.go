@@ -22,6 +22,11 @@ type court struct {
 	cited     [2]*column.Interval
 }
 
+func (r *rule) courtOf(w *worker, e *edge) *court {
+	w.court.a, w.court.b, w.court.flipped = r.Members[e.owner].Track, r.Members[e.partner].Track, e.flipped
+	return &w.court
+}
+
 func (c *court) Try(f *finding, _ bool) (trial.Result, []*column.Interval) {
 	c.Work.Trials++
 	x, y := &c.intervals[0], &c.intervals[1]

@@ -83,9 +83,9 @@ func (r *rule) hasWindow(e *edge) bool {
 	return from < to
 }
 
-// find sets w.findings to those of an edge's window.
-func (r *rule) find(w *worker, e *edge) {
-	w.findings, w.reach = w.findings[:0], 0
+// find sets w.findings to those of an edge's window. It may leave out violations before the label absorbs.
+func (r *rule) find(w *worker, e *edge, absorbs int64) {
+	w.findings, w.reach, w.absorbs = w.findings[:0], 0, absorbs
 	from, to := r.window(e.owner, e.partner)
 	if from = max(from, r.forgotten); from < to {
 		r.searchWindow(w, e, from, to)
@@ -115,13 +115,17 @@ func (r *rule) publish(w *worker, e *edge) {
 	if len(w.findings) > 1 {
 		slices.SortFunc(w.findings, compareFindings)
 	}
-	t := &w.Turn
-	t.Predicate, t.To, t.Limit, t.Reach, t.Now = l.predicate, to, limit, l.reach, r.Env.Now()
+	r.run(w, e, w.findings)
+}
+
+// run has an edge's timeline take some findings, which must be the last before line.seen.
+func (r *rule) run(w *worker, e *edge, findings []finding) {
+	t, l := &w.Turn, e.line
+	t.Predicate, t.To, t.Limit, t.Reach, t.Now = l.predicate, l.seen, r.limit(e), l.reach, r.Env.Now()
 	t.Declared, t.Reported = e.basis.declared, e.basis.reported
-	w.court.a, w.court.b, w.court.flipped = r.Members[e.owner].Track, r.Members[e.partner].Track, e.flipped
 	first := len(t.Out.Verdicts)
-	l.Run(t, &w.court, w.findings)
-	l.flushed = timeline.Settled(to, l.reach)
+	l.Run(t, r.courtOf(w, e), findings)
+	l.flushed = timeline.Settled(l.seen, l.reach)
 	l.refresh()
 	l.noteNewest(t.Out.Verdicts[first:])
 }

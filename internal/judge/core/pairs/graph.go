@@ -184,7 +184,7 @@ func (g *graph) Run(shared *kernel.Worker, chunk int32) {
 	g.prefetch(w)
 	for i := range g.due.In(chunk) {
 		e := &g.edges[i]
-		g.find(w, e)
+		g.find(w, e, g.absorbs(w, e))
 		if e.line == nil && g.hasWindow(e) && (len(w.findings) > 0 || !g.mayBeQuiet(e)) {
 			g.raise(e)
 		}

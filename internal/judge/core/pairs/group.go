@@ -220,7 +220,11 @@ func (g *group) Run(shared *kernel.Worker, chunk int32) {
 func (g *group) visit(w *worker, e *edge, search bool) {
 	w.findings, w.reach = w.findings[:0], 0
 	if search {
-		g.find(w, e)
+		absorbs := g.absorbs(w, e)
+		if absorbs > column.Dawn && len(g.troublesFrom(e.owner, e.line.seen))+len(g.troublesFrom(e.partner, e.line.seen)) > 0 {
+			absorbs = column.Dawn
+		}
+		g.find(w, e, absorbs)
 	}
 	if e.line == nil {
 		if !slices.ContainsFunc(w.findings, func(f finding) bool { return !g.isTold(e, &f) }) {

@@ -177,6 +177,8 @@ type worker struct {
 	findings []finding
 	reach    int64
 
+	// absorbs is as for find.
+	absorbs      int64
 	hits         []join.Hit
 	skews        kernel.Skews
 	gaps, ranges []event.Range

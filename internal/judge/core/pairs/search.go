@@ -25,12 +25,16 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 		w.hits = w.index.Join(w.hits[:0], &w.a, &w.b, span, r.classReach)
 	}
 	w.Work.Hits += len(w.hits)
+	troubled := clock.Troubled(w.a.Hull, w.b.Hull, r.epsilon)
+	if w.absorbs > window.Lo && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
+		r.thin(w, e, link)
+	}
 	w.prefetchHits()
 	w.dropParted()
 	if begins {
 		w.hitInForce(window.Lo)
 	}
-	if clock.Troubled(w.a.Hull, w.b.Hull, r.epsilon) {
+	if troubled {
 		w.findSkew(window, begins)
 	}
 	w.gaps = r.appendGaps(w.Worker, w.gaps[:0], e.owner, &w.a, window, w.reach)

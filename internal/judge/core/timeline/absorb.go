@@ -1,0 +1,17 @@
+package timeline
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+)
+
+// Absorbs returns the label before which a violation would only lengthen a fold that cites a proof already, or Dawn.
+// Of such violations the line needs only the last, as long as it is given nothing else before that.
+func (l *Line[W]) Absorbs(terms *Terms) int64 {
+	doubts := slices.ContainsFunc(l.standing, func(s standing[W]) bool { return s.layer != violated })
+	if l.fold == nil || !l.fold.kept.Proven || !within(terms.Storm, l.fold.kept.From) || len(l.queue) > 0 || doubts {
+		return column.Dawn
+	}
+	return min(l.fold.until, terms.Storm.Hi)
+}
