@@ -39,11 +39,15 @@ func (x *KeyIndex) Reset() { x.from, x.to = column.Dusk, column.Dawn }
 func (x *KeyIndex) build(k *Keyer, a *column.View, roles rules.Role, from, to int64) {
 	x.table.Reset()
 	clear(x.has[:])
+	// Other partners' windows are much the same, and can then use it too.
+	const spare = 3
 	first, end := a.Between(from, to)
+	first, end = max(first-spare, 0), min(end+spare, len(a.Classes))
 	x.table.Reach, x.from, x.to, x.first = k.Reach(), from, to, a.First+int64(first)
-	if end > first {
-		x.from, x.to = min(from, a.Starts[first]+1), max(to, a.Starts[end])
+	if first > 0 {
+		x.from = min(from, a.Starts[first]+1)
 	}
+	x.to = max(to, a.Starts[end])
 	x.met = slices.Grow(x.met[:0], end-first)[:end-first]
 	for i := first; i < end; i++ {
 		x.keys = k.Append(x.keys[:0], a, i, roles)
