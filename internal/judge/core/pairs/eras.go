@@ -83,15 +83,15 @@ func (g *group) sharpestOf(hulls []*clock.Hull) int64 {
 
 // admitClock adds one to some eras' good clocks, and reports whether it agrees with them all.
 func admitClock(eras []era, h *clock.Hull, epsilon int64) bool {
-	return admit(eras, h, func(e *era) *clock.Hull { return &e.good }, func(h *clock.Hull) bool { return !clock.Troubled(h, h, epsilon) })
+	return admit(eras, h, func(e *era) *clock.Hull { return &e.good }, func(h clock.Hull) bool { return !clock.Troubled(&h, &h, epsilon) })
 }
 
-// admit includes a hull in one of each era's, if all those then pass a test.
-func admit(eras []era, h *clock.Hull, of func(*era) *clock.Hull, passes func(*clock.Hull) bool) bool {
+// admit includes a hull in one of each era's, if all those then pass a test. That takes a copy, which stays off the heap.
+func admit(eras []era, h *clock.Hull, of func(*era) *clock.Hull, passes func(clock.Hull) bool) bool {
 	for i := range eras {
 		with := *of(&eras[i])
 		with.Include(h)
-		if !passes(&with) {
+		if !passes(with) {
 			return false
 		}
 	}
@@ -101,11 +101,11 @@ func admit(eras []era, h *clock.Hull, of func(*era) *clock.Hull, passes func(*cl
 	return true
 }
 
-// noteBasis says on what the clear time of a member's pairs rests, up to a label, where it has a certain clock.
+// noteAmong says on what the clear time of a member's pairs rests, up to a label, where it has a certain clock.
 func (b *basis) noteAmong(eras []era, h *clock.Hull, epsilon, to int64) {
 	switch {
-	case admit(eras, h, func(e *era) *clock.Hull { return &e.confirmed }, func(h *clock.Hull) bool { return clock.Confirmed(h, h, epsilon) }):
-	case admit(eras, h, func(e *era) *clock.Hull { return &e.reported }, func(h *clock.Hull) bool { return clock.Reported(h, h, epsilon) }):
+	case admit(eras, h, func(e *era) *clock.Hull { return &e.confirmed }, func(h clock.Hull) bool { return clock.Confirmed(&h, &h, epsilon) }):
+	case admit(eras, h, func(e *era) *clock.Hull { return &e.reported }, func(h clock.Hull) bool { return clock.Reported(&h, &h, epsilon) }):
 		b.reported = to
 	default:
 		b.declared = to
