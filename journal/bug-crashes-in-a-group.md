@@ -93,3 +93,7 @@ Each of these still costs all of a member's pairs:
 - An error that is not a missing field, or that lies under `||`.
 
 `TestMembersThatAreSealedAtAChangeOfRuleCostByTheirNumber` shows the first, as an expected failure.
+
+## In the new judge
+
+[It](pairs-in-the-new-judge.md) has one kind of trouble for every cause, so none of these costs by pairs in a group of over 64. `core/pairs` tests crashes, seals, a change of the rule during a seal, errors under `||` or of type, steps and messages from a fast clock. The issue stays open while shards run the old judge.
