@@ -44,7 +44,8 @@ The oracle audits 30 worlds against true time. Another test judges each story on
 | Two stretches that a witness joins can stay two | One true stretch had two verdicts, in 1 of about 7,500 | The later is absorbed, unless it is proven or published. |
 
 The oracle asks for no proof and no tight length where a clock may be doubted. There offsets prove nothing, and bounds may be wider than epsilon.
-Its "too short" does not look across states that are alike, so it wrongly objects to a `possible` about once in 9,000 stories, as in `unsteady` with seed 1523.
+It called a `possible` "too short" in 2 of about 18,000 further stories. In `unsteady` with seed 1523 its own chain does not look across states that are alike.
+In `everything` with seed 1405 the stretch is long enough only through a witness that depends on a relay which was never saved. Neither is mended.
 
 A start of long ago may share no reference with today's clocks, as after a node's restart. So each second the chain banks what it has proven at a newer event, and falls back on that. It loses nothing while the start still serves.
 
