@@ -1,7 +1,6 @@
 package counts_test
 
 import (
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -17,17 +16,7 @@ func worlds() []coretest.World {
 	return slices.DeleteFunc(slices.Concat(coretest.GoodWorlds, coretest.BadWorlds), func(w coretest.World) bool { return w.Actions > 300 || w.Hub })
 }
 
-// forSome tries a property on one seed in five, or with SKEWMON_ALL_SEEDS on each. The seeds differ from world to world.
-func forSome(t *testing.T, holds coretest.Property) {
-	for i, world := range worlds() {
-		coretest.ForAll(t, []coretest.World{world}, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
-			if int(d.Seed%5) != i%5 && os.Getenv("SKEWMON_ALL_SEEDS") == "" {
-				return nil, nil
-			}
-			return holds(t, x, d)
-		})
-	}
-}
+func TestMain(m *testing.M) { coretest.Main(m, 8, 2) }
 
 func counting(x *oracle.Execution, d coretest.Delivery) coretest.Delivery {
 	d.Count = oracle.DrawCount(d.Seed, x.Processes)
@@ -35,13 +24,13 @@ func counting(x *oracle.Execution, d coretest.Delivery) coretest.Delivery {
 }
 
 func TestCountsAgreeWithTheOracle(t *testing.T) {
-	forSome(t, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+	coretest.ForAll(t, worlds(), func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		return coretest.Agrees(t, x, counting(x, d))
 	})
 }
 
 func TestLateMembersLoseNothing(t *testing.T) {
-	forSome(t, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+	coretest.ForAll(t, worlds(), func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d.Tick, d.Burst = time.Second, 20
 		return coretest.Agrees(t, x, counting(x, d))
 	})
@@ -49,7 +38,7 @@ func TestLateMembersLoseNothing(t *testing.T) {
 
 // A large group's search tests whole sets. It may miss a proof, and nothing else.
 func TestTheSearchOfLargeGroupsAgreesWithTheOracle(t *testing.T) {
-	forSome(t, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+	coretest.ForAll(t, worlds(), func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d.Config.LargeGroup = 1
 		if d.Seed%2 == 0 || !x.Wide {
 			d = counting(x, d)
@@ -65,7 +54,7 @@ func TestTheSearchOfLargeGroupsAgreesWithTheOracle(t *testing.T) {
 }
 
 func TestMemoryCoresAndRestoresChangeNoVerdict(t *testing.T) {
-	forSome(t, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+	coretest.ForAll(t, worlds(), func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d = counting(x, d)
 		d.Tick, d.Config.Keep = []time.Duration{0, 300 * time.Millisecond, time.Second}[d.Seed%3], time.Hour
 		d.Config.LargeGroup = int(d.Seed % 2)
