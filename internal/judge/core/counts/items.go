@@ -157,7 +157,7 @@ func (w *worker) newItem(t term) *item {
 }
 
 // read gives items their intervals, clipped to the events whose clocks agree with the steadiest one at a label.
-// It drops those that have no such event.
+// One that has no such event stays whole, since its member is not excluded: a wide offset may disagree even with itself.
 func (r *rule) read(w *worker, items []*item, label int64) []*item {
 	troubled := clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon)
 	if troubled {
@@ -173,14 +173,14 @@ func (r *rule) read(w *worker, items []*item, label int64) []*item {
 			break
 		}
 	}
-	return slices.DeleteFunc(items, func(x *item) bool {
+	for _, x := range items {
 		if troubled || !x.ready {
-			track := r.Members[x.member].Track
-			w.Reader.Interval(track, x.spell, &x.interval)
-			x.ready = w.Clip(&x.interval, label, good)
+			w.Reader.Interval(r.Members[x.member].Track, x.spell, &x.interval)
+			w.Clip(&x.interval, label, good)
+			x.ready = true
 		}
-		return !x.ready
-	})
+	}
+	return items
 }
 
 // intervalsOf returns a list that is valid until the next call.

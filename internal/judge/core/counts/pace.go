@@ -59,6 +59,10 @@ func (r *rule) goal() int64 {
 		// The predicate must come to an end.
 		foremost = max(foremost, lastLeft+r.linger(r.main.reach)+1)
 	}
+	if present == 0 && !r.main.vacant {
+		// The last leaving came late, or the name of a large group has outlasted it.
+		foremost = max(foremost, r.main.front.Old+1, r.main.keepsName+1)
+	}
 	foremost = max(foremost, r.main.front.Old)
 	r.echo.note(now, foremost)
 	goal := min(foremost, r.Until, r.Hold)

@@ -15,7 +15,9 @@ import (
 var forgetful = truetime.Core{Config: core.Config{PageEvents: 16, Keep: -1, Cores: 2}, Restores: true}
 
 func TestVerdictsAgreeWithTrueTime(t *testing.T) {
-	for p := range truetime.Plays(180) {
+	// In these the last member's leaving comes late.
+	plays := []*truetime.Play{truetime.Draw(1004341).Unsettle(), truetime.Draw(1005010).Unsettle()}
+	for _, p := range slices.AppendSeq(plays, truetime.Plays(180)) {
 		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16}}
 		if err := p.Perform(t, nil).Fault(); err != nil {
 			p.Fail("%v", err)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -116,4 +117,16 @@ func TestAGroupsNameFollowsItsMembers(t *testing.T) {
 	s.set("a b", 2500, off)
 	s.set("a b", 3100, 0)
 	s.Expect("r b clear 0-100", "r ab clear 100-200", "r a clear 200-300", "r a uncertain gap 300-2000", "r a uncertain gap 2000-2500", "r ab clear 2500-3000")
+}
+
+func TestAnOffsetWiderThanEpsilonHidesNoViolationWhileItAgreesWithTheOthers(t *testing.T) {
+	s := newStory(t, "processes: [wide, b], at_least: 1")
+	for _, change := range [][2]int64{{0, off}, {100, on}, {200, off}, {1100, 0}} {
+		wide, b := s.Draft("wide", change[0], change[1]), s.Draft("b", change[0], off)
+		wide.HasOffset, wide.Offset = true, event.Range{Lo: -3 * coretest.Ms, Hi: 3 * coretest.Ms}
+		b.HasOffset = true
+		s.save(wide)
+		s.save(b)
+	}
+	s.expectViolations("r proven 100 by wide")
 }
