@@ -78,9 +78,22 @@ func (p *predicate) checkSkew(a *arrival) {
 		return
 	}
 	for at := a.From; at <= min(max(a.From, a.To), a.at); at += p.slack {
-		if skew := p.leastSkew(window{at - slack, at + slack}); skew > limit {
+		if skew := p.leastSkew(window{at - slack, at + slack}); skew > limit+p.unseenDrift(at) {
 			p.findings.broken(P5, "decided though the clocks were %v apart at %s: %s", skew, clock(at), a.line)
 			return
 		}
 	}
+}
+
+// unseenDrift is what the members' clocks gained beyond max_drift since their last few replies. Bounds rest on
+// max_drift between replies, so a clock that breaks it leaves the evidence of a good one on a slightly slower path.
+func (p *predicate) unseenDrift(at int64) (excess time.Duration) {
+	const fewReplies, allowed = 100 * ms, 100 * time.Microsecond
+	for _, m := range p.members {
+		least, most := p.processes[m].offsets.during(window{at - int64(fewReplies), at})
+		if most < forever && p.periods.near(drifting, at, m) {
+			excess = max(excess, time.Duration(most-least)-allowed)
+		}
+	}
+	return min(excess, ms)
 }

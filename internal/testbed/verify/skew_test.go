@@ -36,7 +36,7 @@ func TestNothingIsDecidedOnClocksOverEpsilonApart(t *testing.T) {
 			if test.drifted {
 				c.periods = append(c.periods, period{during, drifting, 0})
 			}
-			p.checkSkew(&arrival{at: at(5000), Verdict: &verdict.Verdict{Status: verdict.Clear, From: at(2100), To: at(2900), Measured: test.measured}})
+			p.checkSkew(&arrival{at: at(5000), Verdict: &verdict.Verdict{Status: verdict.Clear, From: at(2200), To: at(2900), Measured: test.measured}})
 			if c.findings.anyBroken() != test.broken {
 				t.Errorf("it found %+v", c.findings.outcomes())
 			}
