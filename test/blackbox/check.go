@@ -34,33 +34,15 @@ func check(c *cluster, f *fleet, lines []timedLine, past span) error {
 	}
 	c.close()
 	f.findProgress(followed)
-	reported := map[string]*verdict{}
-	for _, v := range followed {
-		count(strings.Join(strings.Fields(fmt.Sprintln("verdicts:", v.Status, v.Certainty, v.Reason)), " "), 1)
-		f.checkClocks(v)
-		f.checkEnded(v)
-		if v.Status != "violated" {
-			continue
-		}
-		if first := reported[v.cites]; first != nil && !f.mayRepeat(first, v, timelines[v.predicate]) {
-			fail("P4: a violation was reported twice", v)
-		}
-		reported[v.cites] = v
-		f.checkViolation(v, timelines[v.predicate])
-	}
+	reported, slowest := f.checkVerdicts("verdicts:", followed, c.outages)
+	count("ms for the slowest report", int(slowest/1e6))
 	for _, timeline := range timelines {
-		f.checkOrder(timeline)
 		for i := range timeline {
 			f.checkLength(timeline[:i+1], c.outages)
 		}
 	}
 	f.checkChanges(followed)
 	f.checkHistory(followed)
-	verdicts := withLate(followed)
-	waits := convert(f.predicates, func(p predicate) int64 {
-		return f.checkPredicate(p, verdicts[p.String()], reported, c.outages)
-	})
-	count("ms for the slowest report", int(slices.Max(waits)/1e6))
 	for name := range f.rules {
 		if count("true violations of "+name, 0) == 0 {
 			fail("nothing tested a rule", name)
@@ -77,7 +59,39 @@ func check(c *cluster, f *fleet, lines []timedLine, past span) error {
 		// check gives up on nobody, so it finds more.
 		return nil
 	}
-	return f.checkOffline(c, export, followed, reported)
+	return f.checkOffline(c, export, reported)
+}
+
+// checkVerdicts holds all that one judge said to the record. It returns the violations by what they cite, and the longest wait for one.
+func (f *fleet) checkVerdicts(label string, all []*verdict, outages []span) (reported map[string]*verdict, slowest int64) {
+	reported = map[string]*verdict{}
+	timelines := byPredicate(all)
+	for _, v := range all {
+		count(strings.Join(strings.Fields(fmt.Sprintln(label, v.Status, v.Certainty, v.Reason)), " "), 1)
+		if v.Status != "violated" {
+			continue
+		}
+		if first := reported[v.cites]; first != nil && !f.mayRepeat(first, v, timelines[v.predicate]) {
+			fail("P4: a violation was reported twice", v)
+		}
+		reported[v.cites] = v
+	}
+	convert(all, func(v *verdict) bool {
+		f.checkClocks(v)
+		f.checkEnded(v)
+		if v.Status == "violated" {
+			f.checkViolation(v, timelines[v.predicate])
+		}
+		return true
+	})
+	for _, timeline := range timelines {
+		f.checkOrder(timeline)
+	}
+	verdicts := withLate(all)
+	waits := convert(f.predicates, func(p predicate) int64 {
+		return f.checkPredicate(p, verdicts[p.String()], reported, outages)
+	})
+	return reported, slices.Max(waits)
 }
 
 // checkPredicate takes all of a predicate's verdicts, late ones too. It returns the longest wait for a report.
@@ -246,11 +260,18 @@ func (f *fleet) checkOrder(timeline []*verdict) {
 }
 
 // mayRepeat reports whether a skew window or a change of its rule may lie between two reports.
+// `check` also cites a count's possible witness again, to end a proof that lay inside it.
 func (f *fleet) mayRepeat(first, again *verdict, timeline []*verdict) bool {
 	between := func(v *verdict) bool {
 		return v.Reason == "skew" && !v.From.Before(first.From) && !v.To.After(again.From)
 	}
-	return f.rules[again.rule()].changing && again.From.After(first.From) ||
+	if f.offline && f.rules[again.rule()].partial && again.Certainty == "possible" {
+		i := slices.Index(timeline, again)
+		if i > 0 && timeline[i-1].Certainty == "proven" {
+			return true
+		}
+	}
+	return !f.offline && f.rules[again.rule()].changing && again.From.After(first.From) ||
 		f.badClocks(again.Processes) != nil && slices.ContainsFunc(timeline, between)
 }
 
@@ -291,7 +312,12 @@ func (f *fleet) checkEnded(v *verdict) {
 	count("predicates that ended", 1)
 	left := func(name string) bool {
 		t := f.byName[name]
-		return !slices.Contains(f.rules[v.rule()].listed, name) && t.late && t.events[len(t.events)-1].truth <= v.To.UnixNano()+epsilon
+		end := t.events[len(t.events)-1].truth
+		if f.offline {
+			// A file shows that the member will leave, though its partner has ended first.
+			end = f.common(v.Processes).to
+		}
+		return !slices.Contains(f.rules[v.rule()].listed, name) && t.late && end <= v.To.UnixNano()+epsilon
 	}
 	if v.Status == "violated" || f.rules[v.rule()].listed == nil || !slices.ContainsFunc(v.Processes, left) {
 		fail("a predicate ended though no member had left", v)
@@ -308,7 +334,7 @@ func (f *fleet) checkClocks(v *verdict) {
 		count("skew verdicts on good clocks", 1)
 		count("µs of skew on good clocks, in "+v.rule(), int(v.To.Sub(v.From).Microseconds()))
 		// A coarse bound can leave a near miss in doubt, but no more.
-		if v.To.Sub(v.From) > 100*time.Millisecond && !f.byOldJudge(v) {
+		if v.To.Sub(v.From) > 100*time.Millisecond && !f.byOldJudge(v) && !f.mayDoubtOnOneSign(v) {
 			fail("P5: good clocks are called skewed", v)
 		}
 	}
@@ -330,6 +356,16 @@ func (f *fleet) checkClocks(v *verdict) {
 			return
 		}
 	}
+}
+
+// mayDoubtOnOneSign reports whether a late frame or a fast peer can keep good clocks from being clear, as it does in
+// `check` unless all are measured at the time. Their violations are still owed.
+func (f *fleet) mayDoubtOnOneSign(v *verdict) bool {
+	return f.offline && slices.ContainsFunc(v.Processes, func(name string) bool {
+		t := f.byName[name]
+		around := t.events[max(t.before(v.From.UnixNano())-1, 0):min(t.before(v.To.UnixNano())+1, len(t.events))]
+		return t.http || slices.ContainsFunc(around, func(r *record) bool { return r.carried })
+	})
 }
 
 // checkViolation holds P2, and that a proven violation really happened.
@@ -521,7 +557,12 @@ func wait(v *verdict, reachable int64, outages []span) int64 {
 // checkFound holds P3, and returns the longest wait for a report.
 func (f *fleet) checkFound(p predicate, timeline []*verdict, reported map[string]*verdict, outages []span) (slowest int64) {
 	clears, doubts := split(timeline)
-	if !p.partial {
+	switch {
+	case p.partial:
+	case f.offline && p.over == "all":
+		// It stays clear while another member rules it out.
+		f.checkDoubtful(p, clears)
+	default:
 		f.checkAbsences(p, clears)
 	}
 	sliver := f.sliver(p.group)
@@ -565,56 +606,4 @@ func (f *fleet) delays(v *verdict) string {
 		saved[in.Process] = f.byName[in.Process].savedAt(in.Seq).Sub(v.From)
 	}
 	return fmt.Sprint("saved after ", saved, ", read after ", time.Unix(0, v.seen).Sub(v.From))
-}
-
-// checkOffline compares `skewmon check` on the exported events with the cluster.
-func (f *fleet) checkOffline(c *cluster, export []byte, followed []*verdict, reported map[string]*verdict) error {
-	if err := os.WriteFile(c.path("events.jsonl"), export, 0o600); err != nil {
-		return err
-	}
-	out, err := violations("--rules", c.path("rules.yaml"), c.path("events.jsonl"))
-	if err != nil {
-		return err
-	}
-	offline, cited := convert(linesOf(out), f.parseVerdict), map[string]bool{}
-	for _, v := range offline {
-		if v.Status != "violated" || f.rules[v.rule()].reshuffled() {
-			continue
-		}
-		cited[v.cites] = true
-		switch live := reported[v.cites]; {
-		case live == nil && f.hasStandIn(v, followed):
-			count("witnesses of a count for which the cluster cites others", 1)
-		case live == nil:
-			fail("check found a violation that the cluster did not", v)
-		case live.Certainty != v.Certainty && f.badClocks(v.Processes) == nil && !f.provenByEarlierRelease(live):
-			fail("check and the cluster differ on certainty", v, live)
-		}
-	}
-	for cites, v := range reported {
-		if !cited[cites] && !f.rules[v.rule()].reshuffled() && !f.hasStandIn(v, offline) {
-			fail("the cluster found a violation that check did not", v)
-		}
-	}
-	if a, b := f.skewTime(offline), f.skewTime(followed); a != b {
-		fail("check and the cluster found different skew", a, b)
-	}
-	return nil
-}
-
-// skewTime leaves out the time before a rule was added, and a count's instants, which depend on the witnesses that it tried.
-func (f *fleet) skewTime(verdicts []*verdict) (total time.Duration) {
-	for _, v := range verdicts {
-		r := f.rules[v.rule()]
-		if v.Reason != "skew" || r.modern && f.byOldJudge(v) || r.partial && v.To.Sub(v.From) == 1 {
-			continue
-		}
-		s := span{v.From.UnixNano(), v.To.UnixNano()}
-		if r.partial {
-			// A cluster goes on without a member that has ended, and a file need not.
-			s = s.within(f.common(v.Processes).widened(-epsilon))
-		}
-		total += time.Duration(s.length())
-	}
-	return total
 }

@@ -43,9 +43,6 @@ type rule struct {
 	turn time.Duration
 }
 
-// reshuffled reports whether a change may alter which witnesses are cited.
-func (r *rule) reshuffled() bool { return r.changing && r.over == "all" }
-
 // predicate is a rule applied to a group.
 type predicate struct {
 	*rule
@@ -69,6 +66,8 @@ type fleet struct {
 	// upgraded is when an earlier release stopped, if the run began on one, and rolled when a rolling upgrade ended.
 	upgraded, rolled int64
 	stalls           []span
+	// offline says that the verdicts at hand are those of `check`, whose judge the manual allows some other answers.
+	offline bool
 	// progress has each violation that was dated later than all that were read before it.
 	progress []*verdict
 }
@@ -108,9 +107,12 @@ func (f *fleet) addPredicate(r *rule, group ...string) {
 	f.predicates, f.named[p.String()] = append(f.predicates, p), p
 }
 
+// usualChannels is how many channels a tower moves among, unless its family says otherwise.
+const usualChannels = 6
+
 func (f *fleet) addFamily(prefix string, size int, shape func(t *tower, i int)) []*tower {
 	for i := range size {
-		t := &tower{index: len(f.towers), name: fmt.Sprint(prefix, "-", i), channels: 6, mail: make(chan any, 64)}
+		t := &tower{index: len(f.towers), name: fmt.Sprint(prefix, "-", i), channels: usualChannels, mail: make(chan any, 64)}
 		t.offset = random(1000+t.index).Int64N(3e6) - 1.5e6
 		shape(t, i)
 		f.towers, f.byName[t.name] = append(f.towers, t), t

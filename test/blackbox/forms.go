@@ -99,9 +99,6 @@ func (f *fleet) addSides(a, b []*tower) {
 	}
 }
 
-// counted is a channel that every count includes.
-const counted = 0
-
 func (f *fleet) addCount(name string, towers []*tower) *rule {
 	r := f.addAll(name, "p.channel < 2", towers, func(c []int64) bool {
 		return len(c) >= 3 && slices.Sorted(slices.Values(c))[2] < 2

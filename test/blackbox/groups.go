@@ -36,22 +36,6 @@ func (f *fleet) claims(p predicate, verdicts []*verdict) (list []claim) {
 	return list
 }
 
-// hasStandIn reports whether a count's witness has one as certain among others, for the same time.
-// Which members are cited depends on how far each had reported.
-func (f *fleet) hasStandIn(v *verdict, others []*verdict) bool {
-	p := f.named[predicateName(v.rule(), v.Processes)]
-	if !p.partial {
-		return false
-	}
-	own := f.claims(p, []*verdict{v})[0]
-	if p.lasts > 0 {
-		own.to = own.from + 2*epsilon
-	}
-	return slices.ContainsFunc(f.claims(p, withLate(others)[p.String()]), func(c claim) bool {
-		return c.meets(own.span) && (c.Certainty == "proven" || v.Certainty != "proven")
-	})
-}
-
 // checkClaimed holds P3 for a true violation, which had happened by the end of s.
 func checkClaimed(p predicate, s span, claims []claim, doubts spans, outages []span) {
 	i := slices.IndexFunc(claims, func(c claim) bool { return c.meets(s) })
@@ -93,19 +77,10 @@ func (f *fleet) checkCount(p predicate, verdicts []*verdict, outages []span) {
 	f.checkProofs(p, claims, doubts)
 }
 
-// checkDoubtful requires that no time is clear in which members that were away, or on a bad clock, could have made up the count.
+// checkDoubtful requires that no time is clear in which members that were away, or on a bad clock, could have made up the violation.
 func (f *fleet) checkDoubtful(p predicate, clears spans) {
 	for m := range f.moments(p) {
-		var channels []int64
-		for k, name := range p.group {
-			t := f.byName[name]
-			channel := t.events[m.at[k]].channel
-			if channel == noState || t.skewed != nil && t.skewed(m.from-epsilon) && t.skewed(m.to+epsilon) {
-				channel = counted
-			}
-			channels = append(channels, channel)
-		}
-		if m.violated || !p.holds(channels) {
+		if m.violated || !f.doubtfulSuffice(p, m) {
 			continue
 		}
 		count("moments at which doubtful members could make up a count", 1)
@@ -113,6 +88,24 @@ func (f *fleet) checkDoubtful(p predicate, clears spans) {
 			fail("a count is clear though doubtful members could make it up", p, m.span)
 		}
 	}
+}
+
+// doubtfulSuffice reports whether a predicate would hold at a moment, were its doubtful members all on some one channel.
+func (f *fleet) doubtfulSuffice(p predicate, m moment) bool {
+	channels := make([]int64, len(p.group))
+	for assumed := range int64(usualChannels) {
+		for k, name := range p.group {
+			t := f.byName[name]
+			channels[k] = t.events[m.at[k]].channel
+			if channels[k] == noState || t.skewed != nil && t.skewed(m.from-epsilon) && t.skewed(m.to+epsilon) {
+				channels[k] = assumed
+			}
+		}
+		if p.holds(channels) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkLasting holds what `for` promises.

@@ -202,16 +202,39 @@ func TestFaultsPlantedInStretchesAreCaught(t *testing.T) {
 	})
 }
 
-func TestOnlyAnotherWitnessOfTheSameTimeAndCertaintyStandsIn(t *testing.T) {
-	s := newStory()
-	s.addCount("r", s.towers)
-	s.judged().verdicts[3].Certainty = "possible"
-	if !s.hasStandIn(s.violated(2), s.verdicts) || s.hasStandIn(s.violated(4), s.verdicts) {
-		t.Error("only the first violation has one")
-	}
-	if pair := pairStory(); pair.hasStandIn(pair.violated(2), pair.verdicts) {
-		t.Error("a pair's violation has one")
-	}
+func TestFaultsPlantedInChecksVerdictsAreCaught(t *testing.T) {
+	const twice = "P4: a violation was reported twice"
+	plant(t, func() *story {
+		s := newStory()
+		s.addCount("r", s.towers)
+		s.offline = true
+		return s.judged()
+	}, func(s *story) {
+		for _, v := range s.verdicts {
+			v.Epsilon = "5ms"
+		}
+		s.checkVerdicts("", s.verdicts, nil)
+	}, map[string]func(*story){
+		twice + " [as a proof]": func(s *story) { s.verdicts = slices.Insert(s.verdicts, 2, s.violated(2)) },
+		twice + " [after no proof]": func(s *story) {
+			s.verdicts = slices.Insert(s.verdicts, 2, s.violated(2))
+			s.verdicts[1].Certainty, s.verdicts[2].Certainty = "possible", "possible"
+		},
+		"P3: a violation lies in a clear span": func(s *story) { s.verdicts[1] = s.clear(100, 120) },
+	})
+}
+
+func TestADifferenceBetweenCheckAndTheClusterIsCaught(t *testing.T) {
+	s := pairStory()
+	type sides = *[2]map[string]*verdict
+	cites := s.violated(2).cites
+	plant(t, func() sides {
+		return &[2]map[string]*verdict{{cites: s.violated(2)}, {cites: s.violated(2)}}
+	}, func(both sides) { s.checkAgree(both[0], both[1]) }, map[string]func(sides){
+		"check found a violation that the cluster did not": func(both sides) { clear(both[0]) },
+		"the cluster found a violation that check did not": func(both sides) { clear(both[1]) },
+		"check and the cluster differ on certainty":        func(both sides) { both[1][cites].Certainty = "possible" },
+	})
 }
 
 func TestFaultsPlantedInAReportAreCaught(t *testing.T) {

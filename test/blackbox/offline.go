@@ -1,0 +1,42 @@
+//go:build unix
+
+package main
+
+import "os"
+
+// checkOffline holds `skewmon check` on the exported events to the record, as the cluster was, and then to the cluster.
+func (f *fleet) checkOffline(c *cluster, export []byte, reported map[string]*verdict) error {
+	if err := os.WriteFile(c.path("events.jsonl"), export, 0o600); err != nil {
+		return err
+	}
+	out, err := violations("--status", "all", "--rules", c.path("rules.yaml"), c.path("events.jsonl"))
+	if err != nil {
+		return err
+	}
+	f.offline = true
+	offline, _ := f.checkVerdicts("check's verdicts:", convert(linesOf(out), f.parseVerdict), nil)
+	f.checkAgree(reported, offline)
+	return nil
+}
+
+// checkAgree requires the same violations, as certain, wherever the four tests leave a judge no choice.
+func (f *fleet) checkAgree(live, offline map[string]*verdict) {
+	determined := func(v *verdict) bool {
+		r := f.rules[v.rule()]
+		return r.over != "all" && r.lasts == 0 && f.badClocks(v.Processes) == nil
+	}
+	for cites, v := range offline {
+		switch other := live[cites]; {
+		case !determined(v):
+		case other == nil:
+			fail("check found a violation that the cluster did not", v)
+		case other.Certainty != v.Certainty && !f.provenByEarlierRelease(other):
+			fail("check and the cluster differ on certainty", v, other)
+		}
+	}
+	for cites, v := range live {
+		if determined(v) && offline[cites] == nil {
+			fail("the cluster found a violation that check did not", v)
+		}
+	}
+}
