@@ -83,7 +83,7 @@ These were weighed and not built. Blaming clocks at the sweep would read every m
 - **Storms are not at parity.** A window still takes a join and several trials for each edge. In `farstorm` few folds have a proof, so every candidate is tried. The old judge leaps over a fold's time.
 - **Lists are not either.** An owner's table is built again for each window.
 - `murky` has an `all` rule, and `lasting` has `for`. Each had one run, and neither was profiled.
-- The counts of violations in the timed second agree to 1%, except where some fold, and in `general` (5% fewer), which was not looked into.
+- The counts of violations in the timed second agree to 1%, except in `general`, `silent`, `farsilent` and the storms (5 to 16% fewer), and in `dragged` (11 times as many). Folding and waits may explain that, but it was not looked into.
 - The heap is smaller where it was large: 350 MiB against 666 for `idle`, and 295 against 812 for `churn`, with nothing expired. It is 10 to 45% larger for `peak`, `far`, `behind`, `busy`, `skewed`, `spread`, `draggedsparse`, `nearly`, `longlists` and the storms.
 - Only one core was timed, so the spread of a hub's edges has no figure. A group's lookups run on one core, and its visits on all.
 
