@@ -11,3 +11,5 @@ It showed in trials of [refusing a backlog](refusing-a-backlog.md). One busy mem
 **Left to try.** The search could leave those events to the retrial alone, and the window could follow the retrial. All of an overload would then be a `gap`, and a retrial's wait of 5 s would make the busy member's own violations late instead.
 
 `TestACountReportsItsQuietMembersWhileABusyOneIsRefused` is expected to fail.
+
+[The new judge](counts-on-the-new-judge.md) goes on without a member that has lost 5 s against real time, and leaves its events to a late pass: see `TestAMemberThatIsSavedEverLaterDelaysNoViolationOfTheOthers`. That drives the judge alone, with no refusals. The row remains for a cluster's judge.

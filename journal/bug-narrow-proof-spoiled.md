@@ -21,3 +21,5 @@ It now looks from when eight such falls would leave too little. All of 160,000 s
 ## What is left
 
 To look at every fall would cost as the square of the group, so over eight ends within one blur may still leave a stretch `possible`. `TestAProofOutlastsManyEndsWithinOneBlur` has a proof with eight such ends, and is expected to fail with nine.
+
+[The new judge](counts-on-the-new-judge.md) proves it with any number of ends: see `TestAProofOutlastsAnyNumberOfEndsWithinOneBlur`. The row remains for a cluster's judge.

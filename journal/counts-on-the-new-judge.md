@@ -1,0 +1,89 @@
+# `all` rules, counts and sums on the new judge
+
+The prototype judged listed groups only. Its search was quadratic in the members, so an `all` rule over 600 that nearly holds did not finish in 60 s.
+It gave each late member a pass of its own over the whole group, and a sum cited its first members. The code is `internal/judge/core/counts`.
+
+## Members
+
+| Question | Options | Choice |
+|---|---|---|
+| A predicate for each set of members | A timeline for each would cut every stretch at a change, so a count under churn and `for` would never be violated. | One timeline, which is renamed. Above 64 members a name lasts a second, and has those about to join. |
+| When to go on without a member | After 5 s of silence: a member that trickles then holds the others for ever. At the foremost label of 5 s ago: one clock that leaps makes all the rest late. | A member is late when it has lost 5 s against real time. Until it is 5 s behind the front, each label still waits 5 s for it. Without that, members that fell silent together made a 10 s `gap`. |
+| Late events | A pass for each member reads the group 200 times when 200 return. | Debts gather for 1 s, and one pass pays all that lie ahead of it. A witness is new if none can be made without a debtor. |
+| A joining or leaving that is dated wrongly | An earlier judge left out one member after another, which took over two minutes for a crowd of 400. My first version trusted the labels, which put a true violation in `clear` time. | One more search, without all who joined within the reach. A group's first members are taken to begin together. |
+| Seats of leavers and of a backlog's joiners | Each step went over all: 14 s for a trace of 22,000 members, 200 at a time. | A cache of the seats near the front: 2.0 s. |
+
+## The search
+
+A sieve bounds the total by each member's heaviest spell within the reach. Its parts add up, so shards could each send theirs.
+A plain `all` rule first has Garg and Waldecker's cut, which is valid for any part of a group. Neither tests two intervals.
+Up to 64 members the search tests pairs. Above that, each end is compared with the extremes of the starts, and one walk serves all.
+
+Figures are CPU ns an event on one core, decoding included, from `BenchmarkTowers` of packages `detect` and `core`. The machine had a load average of about 50,
+and runs of one build differed by up to 30%. Each change below was timed in one or two runs, on the loads that it was meant for.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| The cut, and tests of whole sets | `all-nearly` | Over 60 s | 399 |
+| Try an anchor on a copy of the cut first, and fold | `all-murky` | Over 25 s | 700 |
+| Follow the cut's newest move first | `all-murky` | 628, 772 | 430, 359 |
+| Deal the steps into buckets before sorting | `sum-below` | 563 | 279 |
+| Fold, by the intervals cited in each 100 ms | `count-far`, `sum-far` | 2,753, over 25 s | 2,022, 4,251 |
+| Fold by a leaky bucket instead | The same | 2,022, 4,251 | 492, 1,128 |
+| Drop what fails against the anchor, with no flow | `sum-sparse` | 1,804, 1,650 | 1,244, 1,428 |
+
+The first way to fold kept losing its storm, and also folded `all-nearly`, which has 93 witnesses a second. A fold stands for candidates that were not searched, so it is never marked unlikely.
+
+Both judges, in three alternating runs each:
+
+| Load | Old | New |
+|---|---|---|
+| `all-seldom` | 451, 382, 472 | 191, 183, 208 |
+| `all-nearly` | 595, 511, 649 | 430, 362, 437 |
+| `all-murky` | 675, 654, 726 | 457, 350, 353 |
+| `all-lasting` | 845, 905, 797 | 230, 228, 268 |
+| `count-near` | 853, 812, 757 | 207, 215, 199 |
+| `count-far` | 794, 708, 814 | 439, 418, 416 |
+| `count-sparse` | 992, 740, 879 | 496, 502, 491 |
+| `count-majority` | 10,039, 10,722, 9,994 | 11,181, 10,151, 10,602 |
+| `sum-far` | 1,200, 1,167, 1,054 | 892, 1,097, 823 |
+| `sum-sparse` | 1,286, 1,150, 1,239 | 1,455, 1,348, 1,486 |
+| `sum-total` | 27,970, 19,900, 21,557 | 18,294, 14,246, 16,188 |
+
+So `sum-sparse` is still about a sixth slower, mostly in walks, and `count-majority` about the same. `all-nearly` held 167 MiB against 132, and `sum-total` 26 against 17.
+
+`sum-below` did not finish in 25 s on the old judge. Where the new one folds, it gives two to nine times as many verdicts, since a fold ends with its window.
+
+## Under `for`
+
+A witness for each change costs the group's size each time, and no chain of short states is proven. So a witness of a count is made of runs of satisfying spells.
+One witness cannot both link up with the one before and have the narrowest clocks. A small group therefore offers a spare one, which ends [narrow-proof-spoiled](bug-narrow-proof-spoiled.md) for any number of ends.
+
+## What true time found
+
+The oracle had passed each of these. It found one more, in 1 of 3,750 fresh executions: an offset wider than epsilon disagreed with itself, so its interval was dropped and a true violation was `clear`.
+
+| Fault | Cause |
+|---|---|
+| A long stretch was `clear` | Spare witnesses pushed the covering one out of the timeline's four. |
+| A late stretch was never reported | A witness that the main pass had went on into the late member's time, and so was never new. |
+| A late witness was lost | A leaver's seat was released while another member was still silent. |
+| Separate stretches were joined | A seal, or one clock that was 400 ms out, widened the reach of all to 500 ms. |
+| A measured member's violation was only `skew` | A drag counted against it more than having no bounds did against another. |
+| A group's last verdicts never came | Its last leaving came late, behind the front, and no window followed. |
+| A proof was lost beside an unmeasured member | Having no bounds passed for having the narrowest. |
+
+## Prices, and tests whose answers changed
+
+- A sum keeps the term that dates its verdict, even if the rest suffice. To know that no witness needs it is a problem of subset sums. The oracle no longer demands a witness that pads a term which suffices alone ("no more of them than it needs").
+- A reader takes a violation to last until the next verdict. So a `possible` witness is reported again when a short proof within it ends, and the oracle forbids only a repeat with nothing between.
+- The oracle allows for widened gaps ("A `gap` is widened to cover that uncertainty"), and for `clear` time between two changes that a message orders against their dates ("A span's ends are dated to within the clocks' uncertainty").
+- A break that is shorter than two epsilons, or than the reach, does not end a count's stretch. Under wide bounds a `proven` stretch may therefore cite a first witness that is only possible. The plays ask that it lasted at some time.
+- A late stretch gets one verdict. What a late member adds to it after a pause stays `uncertain` ("One mechanism serves every event that comes after its time was published").
+- Unmeasured members that a fast clock drags are still blamed ("Only measured bounds can clear such a bystander"). The plays of bad clocks demand reports and recovery only of measured ones, and truth only of proofs ("With one sign, violations are still reported").
+
+## Left to do
+
+When a silent member of a plain `all` rule returns, every member's pages of that time are decoded again, in one task. The old judge moved its cut during the silence.
+At about 130 ns an event, a pause of 60 s at 1.2M events a second would take some 9 s to catch up. That is reckoned, and was not run.
+The cut of the other members could run ahead, and keep the few ranges that it leaves, with the hulls of their clocks.
