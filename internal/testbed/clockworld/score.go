@@ -165,6 +165,7 @@ func (a *answers) fault(e *episode, v *verdict.Verdict, lost, good bool) string 
 
 // blindness is by how much more a time may be misdated. Bounds are a round trip wide, and a frame that spans a freeze looks like a slow one.
 // In a history, a step back may undo one forward that looked like idleness, and dates cannot go back with it.
+// A step back that is not reported looks like a slower path, until the quicker arrivals before it are forgotten.
 func (s *Story) blindness(t int64) (by int64) {
 	for i := range s.p[:2] {
 		p := &s.p[i]
@@ -178,7 +179,8 @@ func (s *Story) blindness(t int64) (by int64) {
 			by += p.up + p.down
 		}
 		for _, m := range p.moves {
-			if s.history && m.by < 0 && m.at <= t+second {
+			unseen := s.history || p.mute && t < m.at+10*second
+			if unseen && m.by < 0 && m.at <= t+second {
 				by -= m.by
 			}
 		}

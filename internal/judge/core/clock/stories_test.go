@@ -293,3 +293,17 @@ func TestOneReadingFromAnHourAheadLeavesAHistoryUncertain(t *testing.T) {
 	s.Save(frames...)
 	s.end("r ab clear 0-100", "r ab uncertain skew 100-300")
 }
+
+func TestAClockThatMovesWithinEpsilonOfTheOthersLosesAGroupNoViolation(t *testing.T) {
+	s := story{coretest.NewStory(t, "epsilon: 5ms\nrules: [{name: r, over: all, processes: [a, b], when: p.ch == 7}]")}
+	s.send("a", 0, 7, measured(1, 1, 1))
+	s.send("b", 0, 2, measured(1, -2, -2))
+	s.send("a", 55, 1, measured(1, -5, -5))
+	s.send("b", 57, 7, measured(1, -2, -2))
+	s.send("a", 100, 0, measured(1, -5, -5))
+	s.send("b", 100, 0, measured(1, -2, -2))
+	s.Finish()
+	if s.basisOfViolation() == "" {
+		t.Error("the overlap of 1 ms is lost")
+	}
+}

@@ -156,7 +156,7 @@ func (w *worker) newItem(t term) *item {
 	return x
 }
 
-// read gives items their intervals, clipped to the events whose clocks agree with the steadiest one at a label.
+// read gives items their intervals, clipped to the events whose clocks agree with the steadiest other member's at a label.
 // One that has no such event stays whole, since its member is not excluded: a wide offset may disagree even with itself.
 func (r *rule) read(w *worker, items []*item, label int64) []*item {
 	troubled := clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon)
@@ -165,16 +165,28 @@ func (r *rule) read(w *worker, items []*item, label int64) []*item {
 	} else if !slices.ContainsFunc(items, func(x *item) bool { return !x.ready }) {
 		return items
 	}
-	var good *clock.Clock
+	var best, second *clock.Clock
+	steadiest := int32(-1)
 	for _, x := range items {
-		good = clock.Steadier(good, w.Reader.ClockAt(r.Members[x.member].Track, label))
-		if !troubled {
+		switch now := w.Reader.ClockAt(r.Members[x.member].Track, label); {
+		case x.member == steadiest:
+		case clock.Steadier(best, now) == now:
+			best, second, steadiest = now, best, x.member
+		default:
+			second = clock.Steadier(second, now)
+		}
+		if !troubled && second != nil {
 			// All of them agree.
 			break
 		}
 	}
 	for _, x := range items {
 		if troubled || !x.ready {
+			good := best
+			if x.member == steadiest {
+				// A clock may move by over epsilon and still agree with all the others, so that no time is uncertain.
+				good = cmp.Or(second, best)
+			}
 			w.Reader.Interval(r.Members[x.member].Track, x.spell, &x.interval)
 			w.Clip(&x.interval, label, good)
 			x.ready = true
