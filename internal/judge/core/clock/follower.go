@@ -135,6 +135,9 @@ func (f *Follower) measure(m *event.Measurement, epsilon int64, c *Clock) {
 		c.Estimate = clamp(limit(m.Estimate)-wall.Lo, c.Span)
 	} else if narrow {
 		c.Estimate = c.Span.Mid()
+	} else if limit(c.Span.Lo-f.Shift) > c.Span.Width() {
+		// It is nowhere near where it was. The earliest date is the safe one, since a label is never taken back.
+		c.Estimate = c.Span.Hi
 	}
 	c.Late = 2 * min(abs(c.Estimate-c.Span.Mid()), event.MaxTime/2)
 	contradicted := disjoint(f.offset(), c.Span)
