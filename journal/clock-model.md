@@ -116,7 +116,7 @@ and "A span's ends are dated to within the clocks' uncertainty, and a violation 
 |---|---|
 | `hour-long-step` | Its three violations are `possible`, and the dragged process stays `uncertain`. |
 | The oracle: a dragged process that is not finely measured, or an offset beside coarse bounds | Only safety is asked: no false proof, and no true violation in `clear` time. |
-| The oracle: a freeze, or a fault that begins in a late frame | `clear` is allowed until a measurement shows it, and a violation's end may be dated as early as the late frame's bounds. |
+| The oracle: a freeze, or a restart on a bad clock whose first frame is late | `clear` is allowed until a measurement shows it, and a violation's end may be dated as early as the late frame's bounds. |
 | The oracle: a near miss | `uncertain` is allowed wherever bounds leave it open. |
 | The oracle: an early message | Its doubt ends with a stream's last event. |
 | The oracle: changes that messages order against their dates | A `clear` span of up to two epsilons is allowed between the two violations. The first judge calls it `skew`. |

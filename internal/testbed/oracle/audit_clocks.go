@@ -54,15 +54,15 @@ func (a *audit) checkBadWindow() {
 		return
 	}
 	from := bad[0].True + Epsilon
-	if i := slices.IndexFunc(bad, func(e *Event) bool { return !e.heldUp && e.bounds.Width() <= 2*Epsilon }); (a.Frozen || bad[0].heldUp) && a.Doubting {
-		// Until a measurement shows what a late frame hides, its time may be clear by its bounds.
+	if a.Doubting && slices.ContainsFunc(bad, func(e *Event) bool { return e.Seq == 1 && e.heldUp }) {
+		// A run begins with no record of its clock, so a late first frame may be clear by its bounds.
+		from = math.MaxInt64
+	}
+	if i := slices.IndexFunc(bad, func(e *Event) bool { return !e.heldUp && e.bounds.Width() <= 2*Epsilon }); a.Frozen && a.Doubting {
+		// Until a measurement shows the freeze, its time may be clear by its bounds.
 		from = math.MaxInt64
 		if i >= 0 {
 			from = bad[i].True + Epsilon
-		}
-		if i >= 0 && !a.Frozen {
-			// The late frame before it may be dated past it.
-			from += a.lateness()
 		}
 	} else if events := a.saved(name(0)); a.Frozen {
 		// Its first readings after the pause point to the pause's beginning.
