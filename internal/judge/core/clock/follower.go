@@ -129,15 +129,17 @@ func (f *Follower) measure(m *event.Measurement, epsilon int64, c *Clock) {
 	wall := point(limit(m.Wall))
 	c.N, c.Span = int32(copy(c.Bounds[:], m.Proper())), minus(m.Bounds[0].Range, wall)
 	narrow := c.Span.Width() <= epsilon
-	// The middle of a wide range says more of the network than of the clock.
-	c.Estimate = clamp(f.Shift, c.Span)
-	if m.Estimated {
+	switch {
+	case m.Estimated:
 		c.Estimate = clamp(limit(m.Estimate)-wall.Lo, c.Span)
-	} else if narrow {
+	case narrow:
 		c.Estimate = c.Span.Mid()
-	} else if limit(c.Span.Lo-f.Shift) > c.Span.Width() {
+	case limit(c.Span.Lo-f.Shift) > c.Span.Width():
 		// It is nowhere near where it was. The earliest date is the safe one, since a label is never taken back.
 		c.Estimate = c.Span.Hi
+	default:
+		// The middle of a wide range says more of the network than of the clock.
+		c.Estimate = clamp(f.Shift, c.Span)
 	}
 	c.Late = 2 * min(abs(c.Estimate-c.Span.Mid()), event.MaxTime/2)
 	contradicted := disjoint(f.offset(), c.Span)
