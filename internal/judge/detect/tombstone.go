@@ -1,17 +1,17 @@
 package detect
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	fates "github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// ErrTooOld is why a well-formed first frame is Malformed. One of the present time would be saved.
-var ErrTooOld = errors.New("it cannot be told from a resend")
+// ErrTooOld is package admission's.
+var ErrTooOld = fates.ErrTooOld
 
 // refuseForgotten answers a frame that is, or may be, from a process that was forgotten.
 func (d *Detector) refuseForgotten(f *event.Frame) (_ track.Result, refused bool) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -83,47 +84,22 @@ func (s *Store) Err() error {
 	return nil
 }
 
-// Status is what became of a frame.
-type Status uint8
-
-const (
-	// Saved says that the frame was accepted.
-	Saved Status = iota
-	// Duplicate says that its first seq is already saved. The caller compares
-	// the content, and offers any remainder as a key frame.
-	Duplicate
-	// Skipped says that earlier events are missing.
-	Skipped
-	// Sealed says that the incarnation takes no more events.
-	Sealed
-	// Malformed says that the frame breaks the format or the rules for events.
-	Malformed
-	// Failed says that History could not be read, so the frame was not judged.
-	// The store is then unusable.
-	Failed
-	// Stale says that the frame named its stream in a way that has since lapsed. It may be offered again.
-	Stale
+// What became of a frame is said in the shard's terms.
+type (
+	Status = admission.Status
+	Result = admission.Result
 )
 
-func (s Status) String() string {
-	return [...]string{"saved", "duplicate", "skipped", "sealed", "malformed", "failed", "stale"}[s]
-}
-
-// Result describes the fate of a frame.
-type Result struct {
-	Status Status
-	// Err says why the status is Malformed or Failed.
-	Err error
-	// Incarnation and NextSeq are those of the process's newest incarnation.
-	Incarnation, NextSeq uint64
-	// Process is a number given out from 0 as processes first save. Only Forget changes it.
-	Process uint32
-	// Pos is the position of the frame's first event, if Saved or Duplicate.
-	// Positions count a process's events from 0, across its incarnations.
-	Pos uint64
-	// Memo is set when the frame starts a chunk. History must keep it.
-	Memo []byte
-}
+// The statuses.
+const (
+	Saved     = admission.Saved
+	Duplicate = admission.Duplicate
+	Skipped   = admission.Skipped
+	Sealed    = admission.Sealed
+	Malformed = admission.Malformed
+	Failed    = admission.Failed
+	Stale     = admission.Stale
+)
 
 // MemoryHistory is a History that keeps everything in memory.
 type MemoryHistory struct {

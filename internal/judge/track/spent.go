@@ -1,11 +1,10 @@
 package track
 
 import (
-	"hash/fnv"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
-	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -49,7 +48,7 @@ func (t *Track) WasSaved(incarnation, seq uint64) (pos uint64, ok bool) {
 func (t *Track) Opens(ev *event.Event) (same, known bool) {
 	r, _ := t.recall(ev.Incarnation, ev.Seq)
 	known = r != nil && ev.Seq == 1 && r.opening != 0
-	return known && r.opening == fingerprint(ev), known
+	return known && r.opening == admission.Fingerprint(ev), known
 }
 
 // notePeak is given the events that follow last.
@@ -64,22 +63,4 @@ func (t *Track) notePeak(last At, points []Point) {
 		}
 		before = points[i].Time
 	}
-}
-
-func openingOf(f *event.Frame) uint64 {
-	var d event.Decoder
-	if d.Open(f); f.Seq != 1 || !d.Next() {
-		return 0
-	}
-	return fingerprint(new(d.Event()))
-}
-
-func fingerprint(ev *event.Event) uint64 {
-	h := fnv.New64a()
-	h.Write(varint.AppendInts(nil, ev.Time))
-	if ev.HasState {
-		h.Write([]byte(ev.State.Shape))
-		h.Write(ev.State.Values)
-	}
-	return h.Sum64()
 }

@@ -23,7 +23,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -169,7 +169,7 @@ func (e *Exporter) Applied(o *shard.Outcome) {
 	for session, t := range e.taps {
 		for i := range o.Results {
 			switch f := &o.Frames[i].Frame; {
-			case o.Results[i].Status != track.Saved:
+			case o.Results[i].Status != admission.Saved:
 			case t.awaited[f.Process]:
 				delete(t.awaited, f.Process)
 				t.stirred = append(t.stirred, f.Process)

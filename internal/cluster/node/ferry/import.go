@@ -17,6 +17,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 )
@@ -274,10 +275,10 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 	for _, data := range reply.Entries {
 		err := im.Group.Commit(ctx, data, func(o *shard.Outcome) {
 			for i := range o.Results {
-				if _, listed := q.Behind[o.Frames[i].Process]; listed && o.Results[i].Status == track.Saved {
+				if _, listed := q.Behind[o.Frames[i].Process]; listed && o.Results[i].Status == admission.Saved {
 					brought[o.Frames[i].Process] = true
 				}
-				if r := &o.Results[i]; r.Status == track.Skipped || r.Status == track.Sealed && !q.Once || overlaps(&o.Frames[i].Frame, r) {
+				if r := &o.Results[i]; r.Status == admission.Skipped || r.Status == admission.Sealed && !q.Once || overlaps(&o.Frames[i].Frame, r) {
 					behind = append(behind, o.Frames[i].Process)
 				}
 			}
@@ -301,8 +302,8 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 }
 
 // overlaps reports whether a frame was dropped as a duplicate, though its end is new.
-func overlaps(f *event.Frame, r *track.Result) bool {
-	return r.Status == track.Duplicate && f.Incarnation == r.Incarnation && f.Seq+uint64(f.Count) > r.NextSeq
+func overlaps(f *event.Frame, r *admission.Result) bool {
+	return r.Status == admission.Duplicate && f.Incarnation == r.Incarnation && f.Seq+uint64(f.Count) > r.NextSeq
 }
 
 // locate fills in how far the shard has each process that is behind.

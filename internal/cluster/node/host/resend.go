@@ -9,8 +9,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
-	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -21,7 +20,7 @@ import (
 // judge returns the outcomes of an entry's frames that are not Saved, by index.
 func (g *Group) judge(o *shard.Outcome) (refusals map[int]wire.Outcome) {
 	for i := range o.Results {
-		if r := &o.Results[i]; r.Status != track.Saved {
+		if r := &o.Results[i]; r.Status != admission.Saved {
 			if refusals == nil {
 				refusals = map[int]wire.Outcome{}
 			}
@@ -36,25 +35,25 @@ func (g *Group) judge(o *shard.Outcome) (refusals map[int]wire.Outcome) {
 	return refusals
 }
 
-func (g *Group) explain(f *event.Frame, r *track.Result) wire.Outcome {
+func (g *Group) explain(f *event.Frame, r *admission.Result) wire.Outcome {
 	switch r.Status {
-	case track.Duplicate:
+	case admission.Duplicate:
 		return g.compareFrame(f, r)
-	case track.Skipped:
+	case admission.Skipped:
 		next := uint64(1)
 		if r.Incarnation == f.Incarnation {
 			next = max(r.NextSeq, 1)
 		}
 		return wire.Outcome{Code: wire.Skipped, Message: fmt.Sprintf("process %q sent seq %d, but its next is %d", f.Process, f.Seq, next)}
-	case track.Sealed:
+	case admission.Sealed:
 		if g.repeatsOpening(f) {
 			return wire.Outcome{Code: wire.Saved}
 		}
 		return wire.Outcome{Code: wire.Sealed, Message: fmt.Sprintf(
 			"incarnation %d of process %q is sealed; start one higher than %d, at seq 1", f.Incarnation, f.Process, r.Incarnation)}
-	case track.Malformed:
+	case admission.Malformed:
 		code := wire.Malformed
-		if errors.Is(r.Err, detect.ErrTooOld) {
+		if errors.Is(r.Err, admission.ErrTooOld) {
 			code = wire.TooOld
 		}
 		return wire.Outcome{Code: code, Message: fmt.Sprintf("process %q: %v", f.Process, r.Err)}
@@ -77,7 +76,7 @@ func conflictError(s event.Stream, seq uint64) *api.Error {
 
 // compareFrame acknowledges a frame that is saved byte for byte, as the SDK's
 // resends are. One that has expired cannot be compared, but for the first: a hash of its first event is kept, and frames are saved whole.
-func (g *Group) compareFrame(f *event.Frame, r *track.Result) wire.Outcome {
+func (g *Group) compareFrame(f *event.Frame, r *admission.Result) wire.Outcome {
 	chunk, err := g.Machine.Chunk(f.Process, r.Pos)
 	same := slices.ContainsFunc(chunk.Frames, func(saved event.Frame) bool {
 		return saved.Stream == f.Stream && saved.Seq == f.Seq && saved.Count == f.Count && bytes.Equal(saved.Body, f.Body)

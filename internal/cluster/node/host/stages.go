@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard"
@@ -104,7 +104,7 @@ func (s *sampler) applied(g *Group, o *shard.Outcome) {
 	}
 	g.cfg.Stages.detect.Observe((g.now() - s.began).Seconds())
 	for i := range o.Results {
-		if r := &o.Results[i]; r.Process < watched && r.Status == track.Saved {
+		if r := &o.Results[i]; r.Process < watched && r.Status == admission.Saved {
 			if name := o.Frames[i].Process; s.names[r.Process] != name {
 				s.names[r.Process], s.reader = name, nil
 			}
