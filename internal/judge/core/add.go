@@ -9,13 +9,40 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Add saves frames, and sets each one's entry in refusals to nil or to why it was not saved.
-// History must have those that were saved before the next call of any method.
+// Offer is a frame, and what became of it.
+type Offer struct {
+	Frame *event.Frame
+	// Turn asks that it begin a page, if it is a key frame.
+	Turn bool
+
+	// Err says why it was not saved.
+	Err error
+	// Head is that of the page which it began, if any, and is valid until the next call of any method.
+	Head *column.Head
+	// Watermark is its process's after it, and Last says that it ended its incarnation.
+	Watermark int64
+	Last      bool
+}
+
+// Add is Take for a caller that only asks which frames were saved. It sets each one's entry in refusals to its Err.
 func (j *Judge) Add(frames []event.Frame, refusals []error) {
-	j.evict()
-	j.next = append(j.next[:0], make([]int32, len(frames))...)
+	j.offers = j.offers[:0]
 	for i := range frames {
-		id := j.idOf(frames[i].Process)
+		j.offers = append(j.offers, Offer{Frame: &frames[i]})
+	}
+	j.Take(j.offers)
+	for i := range frames {
+		refusals[i] = j.offers[i].Err
+	}
+	clear(j.offers)
+}
+
+// Take saves frames. History must have those that were saved before the next call of any method.
+func (j *Judge) Take(offers []Offer) {
+	j.evict()
+	j.next = append(j.next[:0], make([]int32, len(offers))...)
+	for i := range offers {
+		id := j.idOf(offers[i].Frame.Process)
 		p := &j.processes[id]
 		if j.arrived.Add(id) {
 			p.first = int32(i)
@@ -25,7 +52,7 @@ func (j *Judge) Add(frames []event.Frame, refusals []error) {
 		p.last = int32(i)
 	}
 	chunks := j.arrived.Chunks(nil)
-	j.pool.Each(len(chunks), func(worker, task int) { j.addChunk(j.workers[worker], chunks[task], frames, refusals) })
+	j.pool.Each(len(chunks), func(worker, task int) { j.addChunk(j.workers[worker], chunks[task], offers) })
 	for _, chunk := range chunks {
 		for id := range j.arrived.In(chunk) {
 			j.moved(id)
@@ -35,25 +62,30 @@ func (j *Judge) Add(frames []event.Frame, refusals []error) {
 	j.applyMoves()
 }
 
-func (j *Judge) addChunk(w *worker, chunk int32, frames []event.Frame, refusals []error) {
+func (j *Judge) addChunk(w *worker, chunk int32, offers []Offer) {
 	w.ids = slices.AppendSeq(w.ids[:0], j.arrived.In(chunk))
 	prefetch.Pipeline(len(w.ids), column.Depths, 1, func(n, depth int) {
 		p := &j.processes[w.ids[n]]
-		p.track.PrefetchAdd(&frames[p.first], depth)
+		p.track.PrefetchAdd(offers[p.first].Frame, depth)
 	}, func(n int) {
 		id := w.ids[n]
 		p := &j.processes[id]
 		for i := p.first; ; i = j.next[i] {
-			refusals[i] = p.track.Add(&frames[i], w.Reader)
-			if refusals[i] == nil {
-				w.noteMoves(id, p)
-			}
+			w.take(id, p, &offers[i])
 			if i == p.last {
 				break
 			}
 		}
 		j.watermarks[id] = p.track.Watermark()
 	})
+}
+
+func (w *worker) take(id int32, p *process, o *Offer) {
+	o.Err = p.track.Take(o.Frame, o.Turn, w.Reader)
+	if o.Err == nil {
+		o.Head, o.Watermark, o.Last = p.track.Began(o.Frame), p.track.Watermark(), p.track.Ended()
+		w.noteMoves(id, p)
+	}
 }
 
 // noteMoves lists the return and the leaving that a frame has brought.

@@ -41,6 +41,8 @@ type Progress struct {
 	// Decided is the label before which every violation of the known processes is published, or column.Dusk if nothing is undecided.
 	// History from then on may be needed for any process, as a relay.
 	Decided int64
+	// Floor is the earliest label from which SetRules would have a version apply.
+	Floor int64
 	// Versions lists those of the rules that a restore from a checkpoint of this moment needs.
 	Versions  []uint64
 	Rules     []RuleProgress
@@ -75,7 +77,7 @@ type ProcessProgress struct {
 
 // Progress takes time for each process and edge, so it is for about once a second.
 func (j *Judge) Progress() Progress {
-	p := Progress{Decided: column.Dusk, Versions: slices.Sorted(maps.Keys(j.versions()))}
+	p := Progress{Decided: column.Dusk, Floor: j.judged() + 1, Versions: slices.Sorted(maps.Keys(j.versions()))}
 	for _, r := range j.rules {
 		own := j.progressOf(r)
 		p.Rules, p.Decided = append(p.Rules, own), min(p.Decided, own.Decided)

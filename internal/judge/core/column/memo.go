@@ -1,0 +1,49 @@
+package column
+
+import (
+	"fmt"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// A shard stores each page's head beside its frames, as the memo of a chunk of history. So old events can be
+// read with their labels, clocks and states by any goroutine, and without the judge.
+
+// memoVersion is above those of the earlier judge's memos, which begin with theirs too.
+const memoVersion = 64
+
+// Memo returns the form that ReadPage reads.
+func (h *Head) Memo() []byte {
+	c := serial.Writer(memoVersion, nil)
+	new(Reader).visitHead(c, h)
+	return c.Bytes()
+}
+
+// ReadPage decodes a page from its memo and its first frames. No rule classifies it.
+func ReadPage(memo []byte, frames []event.Frame) (*Page, error) {
+	r := NewStore(Config{}).NewReader()
+	var head Head
+	c := serial.Reader(memoVersion, memoVersion, memo)
+	r.visitHead(c, &head)
+	if err := c.Close(); err != nil {
+		return nil, fmt.Errorf("reading a memo: %w", err)
+	}
+	var b builder
+	var t Track
+	b.start(&t, &head, &Page{}, r)
+	for i := range frames {
+		if err := b.add(&t, &frames[i], r); err != nil {
+			return nil, err
+		}
+	}
+	return b.page, nil
+}
+
+// FirstLabel returns that of the first event of a key frame which begins an incarnation, unless an earlier incarnation's would raise it.
+func FirstLabel(f *event.Frame, epsilon int64) (int64, error) {
+	s := NewStore(Config{Epsilon: epsilon, Midway: true})
+	t := s.NewTrack(f.Process, nil)
+	err := t.Add(f, s.NewReader())
+	return t.Begin, err
+}
