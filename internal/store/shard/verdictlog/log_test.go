@@ -33,7 +33,7 @@ func generate(n int) []verdict.Verdict {
 	list := make([]verdict.Verdict, n)
 	for i := range list {
 		k, from := kinds[rng.IntN(len(kinds))], 1_790_000_000_000_000_000+int64(i)*25_000-rng.Int64N(1e7)
-		v := verdict.Verdict{Predicate: all[rng.IntN(len(all))], Status: k.status, Proven: k.proven, Reason: k.reason, From: from, Measured: i%2 == 0}
+		v := verdict.Verdict{Predicate: all[rng.IntN(len(all))], Status: k.status, Proven: k.proven, Reason: k.reason, From: from, Measured: i%2 == 0, Reported: i%4 == 1}
 		if v.Folded = v.Status == verdict.Violated && i%5 == 0; v.Folded || v.Status != verdict.Violated {
 			v.To = from + rng.Int64N(1e8)
 		}

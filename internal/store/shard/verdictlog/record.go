@@ -84,6 +84,9 @@ const ownerFollows = 1<<35 - 1
 // totalFollows comes before the intervals of a sum, and then its total. Each of those intervals has its owner.
 const totalFollows = ownerFollows - 1
 
+// reportedMark comes before the total and the intervals of a verdict that is Reported, since the head has no bit left.
+const reportedMark = totalFollows - 1
+
 type record struct {
 	head byte
 	slot uint64
@@ -178,6 +181,9 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 		b = varint.PutInt(varint.PutInt(varint.PutInt(b, int64(g[0])), int64(g[1])), int64(g[2]))
 		b = varint.PutInt(b, int64(g[3])<<1|int64(varint.Bit(v.Margins.Whole, 1)))
 	}
+	if v.Reported {
+		b = varint.AppendUints(b, reportedMark)
+	}
 	some, process := len(v.Intervals) < len(v.Processes), 0
 	if v.Total != 0 {
 		some, b = true, varint.AppendUints(b, totalFollows, math.Float64bits(v.Total))
@@ -244,6 +250,9 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 	if v.Estimated && rec.head&headMargins != 0 {
 		g := [4]int64{r.Int(), r.Int(), r.Int(), r.Int()}
 		v.Margins = verdict.Margins{Grains: [4]int32{int32(g[0]), int32(g[1]), int32(g[2]), int32(g[3] >> 1)}, Known: true, Whole: g[3]&1 != 0}
+	}
+	if ahead := r; ahead.Uint() == reportedMark {
+		v.Reported, r = true, ahead
 	}
 	if ahead := r; ahead.Uint() == totalFollows {
 		v.Total = math.Float64frombits(ahead.Uint())
