@@ -3,7 +3,7 @@ package shard
 import (
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -15,8 +15,8 @@ import (
 const mostRefusals = 1 << 14
 
 // refuses reports whether a result rests on more than the frames saved so far.
-func refuses(r track.Result) bool {
-	return r.Status == track.Sealed || r.Status == track.Malformed || r.Status == track.Stale
+func refuses(r admission.Result) bool {
+	return r.Status == admission.Sealed || r.Status == admission.Malformed || r.Status == admission.Stale
 }
 
 // noteRefusals follows each entry that the machine has judged. A copy is no sender's, and is fetched again if it is missing.
@@ -58,14 +58,14 @@ func (s *succession) record(through uint64) {
 
 // numberStreams gives out handles. Each frame that could be its stream's first takes a number, saved or
 // not, so that what a handle means follows from the log alone, whatever the judge.
-func (m *Machine) numberStreams(frames []entry.Frame) {
+func (m *Machine) numberStreams(frames []entry.Frame, results []admission.Result) {
 	for i := range frames {
 		f := &frames[i]
 		if f.Handle != 0 || f.Seq != 1 && f.Memo == nil {
 			continue
 		}
 		// The judge in charge may have forgotten a stream that a rehearsal still has, and numbered it again.
-		if known := m.streams.Handle(f.Stream) != 0; known && m.rehearsal != nil || !known && m.offers[i].Track != nil {
+		if known := m.streams.Handle(f.Stream) != 0; known && m.rehearsal != nil || !known && results[i].Status == admission.Saved {
 			m.streams.Add(f.Stream)
 			m.retention.logged += streamOverhead
 		} else {

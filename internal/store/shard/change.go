@@ -4,20 +4,19 @@ import (
 	"math"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // Floor returns the earliest time from which the shard could apply a change of rules.
 func (m *Machine) Floor() int64 {
 	floor := int64(math.MinInt64)
-	m.inspect(func(*detect.Detector) { floor = m.floor() })
+	m.look(func() { floor = m.floor() })
 	return floor
 }
 
 // floor allows for an earlier judge that had decided more than this one has.
 func (m *Machine) floor() int64 {
-	floor := m.detector.Floor()
+	floor := m.judge.floor()
 	for _, s := range m.seams {
 		floor = max(floor, s.fence.Reached())
 	}
@@ -37,8 +36,8 @@ func (m *Machine) setRules(item *entry.Rules) error {
 	set, err := parseRules(*item)
 	if err == nil && !item.Final {
 		var members []string
-		if m.detector != nil {
-			members = m.detector.Members()
+		if m.judge != nil {
+			members = m.senders.Members()
 		}
 		err = set.CheckSize(members)
 	}
@@ -46,13 +45,12 @@ func (m *Machine) setRules(item *entry.Rules) error {
 		return err
 	}
 	next := Rules{Rules: *item, Set: set, Since: item.From}
-	if m.detector == nil {
-		m.share = m.shareOf(set, next.Placement)
-		if m.detector = detect.New(m.detectorConfig(set)); next.Skips {
-			m.skipTo(&next)
-			m.detector.SetRules(set, next.From)
-		}
-	} else if err := m.change(&before, &next); err != nil {
+	if m.judge == nil {
+		err = m.begin(&next)
+	} else {
+		err = m.change(&before, &next)
+	}
+	if err != nil {
 		return err
 	}
 	m.storeRules(next)
@@ -60,7 +58,20 @@ func (m *Machine) setRules(item *entry.Rules) error {
 	return nil
 }
 
-// change takes the detector from one version to the next, which it completes.
+// begin gives the shard its judge.
+func (m *Machine) begin(first *Rules) error {
+	m.share = m.shareOf(first.Set, first.Placement)
+	if err := m.openJudge(first, nil); err != nil {
+		return err
+	}
+	if first.Skips {
+		m.judge.setRules(&dated{Rules: first.Rules, set: first.Set, exact: true})
+		first.Skips, first.SkipsFrom = false, 0
+	}
+	return nil
+}
+
+// change takes the judge from one version to the next, which it completes.
 func (m *Machine) change(before, next *Rules) error {
 	// Only a split changes the placement.
 	next.Placement = before.Placement
@@ -83,31 +94,16 @@ func (m *Machine) change(before, next *Rules) error {
 		if err != nil {
 			return err
 		}
-		m.share = m.shareOf(set, next.Placement)
-		m.detector.SetRules(set, before.Since)
+		back := entry.Rules{Version: outgone.Version, Source: outgone.Source, Placement: next.Placement, From: before.Since}
+		m.judge.setRules(&dated{Rules: back, set: set, exact: true})
 	}
-	if next.Skips {
-		m.skipTo(next)
-	}
-	m.share = m.shareOf(next.Set, next.Placement)
-	apply := m.detector.SetMissedRules
-	if next.Superseded {
-		// Its rules could not be ended at the newer one's date, if that has been passed too.
-		apply, next.Superseded = m.detector.SetRules, false
-	}
-	if next.Since = apply(next.Set, next.From); !next.Pending {
-		m.detector.Reach(next.Since)
-	}
+	// Its rules could not be ended at a newer one's date, if that has been passed too.
+	next.Since = m.judge.setRules(&dated{Rules: next.Rules, set: next.Set, exact: next.Superseded, due: !next.Pending})
+	next.Skips, next.SkipsFrom, next.Superseded = false, 0, false
 	next.succeed(before)
 	m.noteChange(next)
 	next.Held = false
 	return nil
-}
-
-// skipTo leaves the time of the lost versions before one unjudged, and says so.
-func (m *Machine) skipTo(next *Rules) {
-	m.detector.SkipLostRules(m.share.Shard, next.SkipsFrom, next.Set, next.From)
-	next.Skips, next.SkipsFrom = false, 0
 }
 
 func (m *Machine) storeRules(next Rules) {
@@ -120,4 +116,4 @@ func (m *Machine) storeRules(next Rules) {
 // LeastSilence is the shortest silence for which the shard may seal a process, until its rules next change.
 func (m *Machine) LeastSilence() time.Duration { return time.Duration(m.control.leastSilence.Load()) }
 
-func (m *Machine) showLeastSilence() { m.control.leastSilence.Store(int64(m.detector.LeastSilence())) }
+func (m *Machine) showLeastSilence() { m.control.leastSilence.Store(int64(m.judge.leastSilence())) }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/bytime"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
@@ -54,8 +53,8 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	b = m.streams.Append(m.control.appendValues(m.hold.append(m.lineage.append(varint.AppendUints(b, m.events, m.forgottenCopies)))))
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.Eras().append(m.retention.append(b))))
 	b = m.appendSuccession(m.batches.append(b))
-	if c.State = m.storedRules.Checkpoint(m.times.Checkpoint(b)); m.detector != nil {
-		c.State, err = m.detector.Checkpoint(c.State), m.detector.Err()
+	if c.State = m.storedRules.Checkpoint(m.times.Checkpoint(b)); m.judge != nil {
+		c.State, err = m.judge.checkpoint(c.State)
 	}
 	for _, s := range m.spools {
 		files, failure := s.Files()
@@ -158,9 +157,12 @@ func (m *Machine) restore(state []byte) (err error) {
 	if err != nil {
 		return err
 	}
+	if len(judged) == 0 {
+		return vfs.ErrDamaged
+	}
 	m.share = m.shareOf(newest.Set, newest.Placement)
 	m.control.setRules(newest)
-	if m.detector, err = detect.Restore(m.detectorConfig(newest.Set), judged); err == nil {
+	if err = m.openJudge(&newest, judged); err == nil {
 		m.showLeastSilence()
 	}
 	return err

@@ -2,11 +2,9 @@ package shard
 
 import (
 	"cmp"
-	"sync"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -23,23 +21,21 @@ func (m *Machine) keptForOthers(t *entry.Tick) time.Duration {
 	return t.Uncopied
 }
 
-// forget removes the processes that left over the given time ago, and that nothing needs.
-func (m *Machine) forget(age time.Duration, t *entry.Tick) {
-	gone, terms := m.detector.Forget(age), sync.OnceValue(m.terms)
-	for i, name := range gone.Names {
-		if m.share.Copied != nil && m.share.Copied(name) {
-			_, events := m.history.Extent(gone.IDs[i])
-			m.forgottenCopies += events
-			continue
-		}
-		m.noteForgotten(gone.Stays[i].Range)
-		if gone.Stays[i].Silence < t.Uncopied {
-			m.lose(name, gone.Stays[i], terms())
-		}
+// noteGone follows the forgetting of a process, before the history's, and reports whether it was one of the shard's own.
+func (m *Machine) noteGone(name string, id uint32, life event.Range) (own bool) {
+	m.outcome.Forgotten = append(m.outcome.Forgotten, name)
+	if m.copies(name) {
+		_, events := m.history.Extent(id)
+		m.forgottenCopies += events
+		return false
 	}
-	m.history.Forget(gone.IDs)
-	m.retention.littered = m.retention.littered || len(gone.IDs) > 0 && m.overflows(m.retention.limit)
-	m.outcome.Forgotten = append(m.outcome.Forgotten, gone.Names...)
+	m.noteForgotten(life)
+	return true
+}
+
+// copies reports whether a process's home is another shard.
+func (m *Machine) copies(process string) bool {
+	return m.share.Copied != nil && m.share.Copied(process)
 }
 
 const forgottenKey = "forgotten"
@@ -60,7 +56,7 @@ func (m *Machine) noteForgotten(life event.Range) {
 
 // Forgot reports whether a stream is one of a process that was forgotten lately.
 func (m *Machine) Forgot(s event.Stream) (forgot bool) {
-	m.inspect(func(d *detect.Detector) { forgot = d.Forgot(s) })
+	m.look(func() { forgot = m.senders.Forgot(s) })
 	return forgot
 }
 
@@ -68,7 +64,7 @@ func (m *Machine) Forgot(s event.Stream) (forgot bool) {
 func (m *Machine) disownForgotten() {
 	m.forgottenCopies = m.events
 	for _, name := range m.streams.Processes() {
-		if info, kept := m.detector.Process(name); kept {
+		if info, kept := m.senders.Process(name); kept {
 			m.forgottenCopies -= min(info.Events, m.forgottenCopies)
 		}
 	}
@@ -78,11 +74,11 @@ func (m *Machine) disownForgotten() {
 func (m *Machine) Copies() (processes int, events uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.detector == nil || m.share.Copied == nil {
+	if m.judge == nil || m.share.Copied == nil {
 		return 0, 0
 	}
 	for _, name := range m.streams.Processes() {
-		if info, kept := m.detector.Process(name); kept && m.share.Copied(name) {
+		if info, kept := m.senders.Process(name); kept && m.share.Copied(name) {
 			processes, events = processes+1, events+info.Events
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -80,7 +80,7 @@ func TestNamesThatLeftCostNothingOnceTheirHistoryExpires(t *testing.T) {
 func TestAHandleThatExpiresUnderWayIsNotAnotherStreams(t *testing.T) {
 	m := newMember(t)
 	m.propose(func(b *entry.Builder) { b.Rules(entry.Rules{Version: 1, Source: []byte(podRules)}) })
-	offer := func(f *event.Frame, handle entry.Handle) track.Status {
+	offer := func(f *event.Frame, handle entry.Handle) admission.Status {
 		return m.propose(func(b *entry.Builder) { b.Frame(f, handle, nil) }).Results[0].Status
 	}
 	old := event.Stream{Process: "pod-old", Incarnation: 1}
@@ -90,10 +90,10 @@ func TestAHandleThatExpiresUnderWayIsNotAnotherStreams(t *testing.T) {
 	m.checkpoint()
 	m.restart()
 	offer(pod(event.Stream{Process: "pod-new", Incarnation: 1}, 50, 0, false), 0)
-	if status := offer(pod(old, 0, 0, true), handle); status != track.Stale {
+	if status := offer(pod(old, 0, 0, true), handle); status != admission.Stale {
 		t.Errorf("by its old handle, the resend is %v", status)
 	}
-	if status := offer(pod(old, 0, 0, true), m.Handle(old)); status != track.Sealed {
+	if status := offer(pod(old, 0, 0, true), m.Handle(old)); status != admission.Sealed {
 		t.Errorf("by its name, the resend is %v", status)
 	}
 }

@@ -31,7 +31,13 @@ func (h *hold) read(r *varint.Reader) {
 func (m *Machine) held() bool { return m.hold.number > 0 && m.hold.Version > m.Rules().Version }
 
 // stopped reports whether no rule judges.
-func (m *Machine) stopped() bool { return m.held() && (m.detector == nil || !m.detector.Exempts()) }
+func (m *Machine) stopped() bool {
+	if m.detector != nil {
+		return m.held() && !m.detector.Exempts()
+	}
+	// The new judge then goes on with every rule, and a change applies from where it has got to.
+	return m.held() && (m.judge == nil || m.hold.lasted < exemptAfter)
+}
 
 // addHold reports false if rules have judged on in an earlier hold. The new change may touch those, and no one floor would then serve both.
 func (m *Machine) addHold(h entry.Hold) bool {
@@ -53,7 +59,7 @@ func (m *Machine) addHold(h entry.Hold) bool {
 
 // ageHold passes time in a hold.
 func (m *Machine) ageHold(elapsed time.Duration) {
-	if m.hold.lasted += elapsed; m.hold.lasted >= exemptAfter && m.stopped() {
+	if m.hold.lasted += elapsed; m.hold.lasted >= exemptAfter && m.stopped() && m.detector != nil {
 		m.detector.Exempt(m.hold.Unchanged)
 	}
 }

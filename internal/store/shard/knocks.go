@@ -4,7 +4,6 @@ import (
 	"maps"
 	"sync"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -16,9 +15,9 @@ const knockAfter = minSilence / 4
 // Knocks picks the processes of a refused request that seem silent, given where each goes on after it.
 // One that is further has another sender. One that keeps the shard full cannot be waited for.
 func (m *Machine) Knocks(ends map[string]Next) (knocks []entry.Knock) {
-	m.inspect(func(d *detect.Detector) {
+	m.look(func() {
 		for process, end := range ends {
-			s, awaited := d.Silence(process)
+			s, awaited := m.senders.Silence(process)
 			if awaited && s.For >= knockAfter && s.Incarnation == end.Incarnation && s.NextSeq <= end.Seq && !m.Obstructs(process) {
 				knocks = append(knocks, entry.Knock(process))
 			}
@@ -28,8 +27,8 @@ func (m *Machine) Knocks(ends map[string]Next) (knocks []entry.Knock) {
 }
 
 func (m *Machine) knock(process string) {
-	if m.detector != nil {
-		m.detector.EndSilence(process)
+	if m.judge != nil {
+		m.senders.EndSilence(process)
 	}
 }
 

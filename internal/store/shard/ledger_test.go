@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -128,13 +128,13 @@ func TestAFrameThatTheLedgerIsCertainOfIsSaved(t *testing.T) {
 			for i, r := range ahead.outcome.Results {
 				f := &ahead.outcome.Frames[i]
 				switch {
-				case r.Status == track.Saved && sure[i]:
+				case r.Status == admission.Saved && sure[i]:
 					saved, certain = saved+1, certain+1
-				case r.Status == track.Saved:
+				case r.Status == admission.Saved:
 					saved++
 				case sure[i]:
 					t.Fatalf("seed %d, entry %d: %v from seq %d was certain, and is %v: %v", seed, ahead.index, f.Stream, f.Seq, r.Status, r.Err)
-				case f.Process == "" && r.Status == track.Stale:
+				case f.Process == "" && r.Status == admission.Stale:
 					// The tick before it has expired its handle.
 				case rng.IntN(2) == 0:
 					processes[slices.IndexFunc(processes, func(p sloppy) bool { return p.last.Process == f.Process })].resume(ahead)
@@ -192,7 +192,7 @@ func (r *ledgerRig) send(origin uint64, f *event.Frame, handle entry.Handle) boo
 }
 
 // apply returns what became of the last frame.
-func (r *ledgerRig) apply() (last track.Status) {
+func (r *ledgerRig) apply() (last admission.Status) {
 	for ; len(r.waiting) > 0; r.waiting = r.waiting[1:] {
 		r.take(r.waiting[0])
 		r.ledger.Confirm(&r.outcome)
@@ -209,7 +209,7 @@ func TestTheLedgerAllowsForAFrameWhoseHandleItsMachineLacks(t *testing.T) {
 	r.send(2, beats("a", 2, 5), 1)
 	r.send(1, beats("a", 2, 1), 0)
 	r.apply()
-	if certain, status := r.send(1, beats("a", 3, 9), 0), r.apply(); certain || status != track.Duplicate {
+	if certain, status := r.send(1, beats("a", 3, 9), 0), r.apply(); certain || status != admission.Duplicate {
 		t.Errorf("a frame that is %v was certain: %t", status, certain)
 	}
 }
@@ -222,7 +222,7 @@ func TestTheLedgerAllowsForASealByTheDiskBudget(t *testing.T) {
 		r.send(1, beats("b", seq, 500), 0)
 		r.commit(1, func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: 200 * time.Millisecond, Disk: 16 << 10}) })
 	}
-	if certain, status := r.send(1, beats("a", 2, 1), 0), r.apply(); certain || status != track.Sealed {
+	if certain, status := r.send(1, beats("a", 2, 1), 0), r.apply(); certain || status != admission.Sealed {
 		t.Errorf("a frame that is %v was certain: %t", status, certain)
 	}
 }

@@ -14,13 +14,13 @@ func (m *Machine) Ending(stream event.Stream, seq uint64) (end detect.Ending, er
 
 // LastVerdict returns the ordinal of the newest verdict whose predicate the filter accepts.
 func (m *Machine) LastVerdict(filter verdictlog.Filter) (ordinal uint64) {
-	m.inspect(func(*detect.Detector) { ordinal = m.verdicts.LastUse(filter) })
+	m.look(func() { ordinal = m.verdicts.LastUse(filter) })
 	return ordinal
 }
 
 // Running lists the processes that have saved events and have not left.
 func (m *Machine) Running() (names []string) {
-	m.inspect(func(d *detect.Detector) { names = d.Members() })
+	m.look(func() { names = m.senders.Members() })
 	return names
 }
 
@@ -32,6 +32,6 @@ func (m *Machine) Full() (names []string) {
 
 // Slow names the rules whose verdicts are late for want of time to judge them.
 func (m *Machine) Slow() (names []string) {
-	m.inspect(func(d *detect.Detector) { names = d.Slow() })
+	m.look(func() { names = m.judge.slow() })
 	return names
 }

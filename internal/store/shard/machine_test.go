@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -195,7 +195,7 @@ func TestASilentProcessIsSealedBeforeAnyoneIsRefused(t *testing.T) {
 	n.towers[1].paused = false
 	n.run(round, m)
 	for i, f := range m.outcome.Frames {
-		if sealed := m.outcome.Results[i].Status == track.Sealed; sealed != (f.Process == "tower-1") {
+		if sealed := m.outcome.Results[i].Status == admission.Sealed; sealed != (f.Process == "tower-1") {
 			t.Fatalf("%s got %+v", f.Process, m.outcome.Results[i])
 		}
 	}
@@ -263,7 +263,7 @@ func TestCommandsThatLoseOrMakeNoSenseChangeNothing(t *testing.T) {
 			t.Errorf("after the %s put: %q at version %d, %+v", value, got, version, o)
 		}
 	}
-	if o := m.propose(func(b *entry.Builder) { b.Frame(visitor("v"), 99, nil) }); o.Results[0].Status != track.Malformed {
+	if o := m.propose(func(b *entry.Builder) { b.Frame(visitor("v"), 99, nil) }); o.Results[0].Status != admission.Malformed {
 		t.Errorf("an unknown handle: %+v", o)
 	}
 	if m.take([]byte{entry.Version, 0, 0, 0xff}); m.outcome.Err == nil {

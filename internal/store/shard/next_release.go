@@ -5,6 +5,8 @@ import "github.com/skewmon/skewmon/internal/judge/detect"
 // Judge lets a test stand in for another release's. The zero value is this build's.
 type Judge struct {
 	Version int
+	// Core has package core judge, in place of package detect.
+	Core bool
 	// Rests, if set, picks entries after which no predicate runs. That changes the verdicts' order and text.
 	Rests func(index uint64) bool
 	// NextFormat has it write checkpoints that this release cannot read. It reads both kinds.
@@ -13,6 +15,10 @@ type Judge struct {
 
 // NextJudge stands in for the next release's.
 var NextJudge = Judge{Version: detect.Version + 1, Rests: func(index uint64) bool { return index%7 != 0 }, NextFormat: true}
+
+// CoreJudge is the judge that is to replace this build's. It is not the default yet, since it takes over from no other,
+// and answers few questions about the past or from other shards. See journal/one-shard-two-judges.md.
+var CoreJudge = Judge{Version: detect.Version + 2, Core: true}
 
 func (j Judge) rests(index uint64) bool { return j.Rests != nil && j.Rests(index) }
 

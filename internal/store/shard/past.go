@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
@@ -18,7 +19,7 @@ type Pace func() (rest func() error)
 // Kept is a process's history as it was at one entry. Its Snapshot is nil if it has no events here.
 type Kept struct {
 	*history.Snapshot
-	track.Info
+	admission.Info
 	// Pos is the position that was asked for. Saved is false if that was by a seq which is not saved.
 	Pos   uint64
 	Saved bool
@@ -27,15 +28,15 @@ type Kept struct {
 // Kept returns the history for each ask.
 func (m *Machine) Kept(asks []past.Ask) []Kept {
 	all := make([]Kept, len(asks))
-	m.inspect(func(d *detect.Detector) {
+	m.look(func() {
 		for i, ask := range asks {
-			info, has := d.Process(ask.Process)
+			info, has := m.senders.Process(ask.Process)
 			all[i] = Kept{Info: info, Pos: ask.Pos, Saved: true}
 			if has {
 				all[i].Snapshot = m.history.Snapshot(info.ID)
 			}
 			if ask.Seq != 0 {
-				all[i].Pos, all[i].Saved = d.Position(event.Stream{Process: ask.Process, Incarnation: ask.Incarnation}, ask.Seq)
+				all[i].Pos, all[i].Saved = m.senders.Position(event.Stream{Process: ask.Process, Incarnation: ask.Incarnation}, ask.Seq)
 			}
 		}
 	})

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -28,11 +28,11 @@ type pleas struct {
 
 // silence seals a process, or takes a plea for it.
 func (m *Machine) silence(s *entry.Silence) {
-	if m.detector == nil || m.rehearsal != nil && (m.share.Copied == nil || !m.share.Copied(s.Process)) {
+	if m.judge == nil || m.rehearsal != nil && (m.share.Copied == nil || !m.share.Copied(s.Process)) {
 		return
 	}
-	m.detector.Seal(detect.Silence(*s))
-	if here, awaited := m.detector.Silence(s.Process); awaited && here.Incarnation == s.Incarnation && here.NextSeq == s.NextSeq {
+	m.judge.seal(admission.Silence(*s))
+	if here, awaited := m.senders.Silence(s.Process); awaited && here.Incarnation == s.Incarnation && here.NextSeq == s.NextSeq {
 		m.pleas.add(s, m.retention.now)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -22,7 +22,16 @@ func (m *Machine) Verdicts() *verdictlog.Log { return &m.verdicts }
 // Handle returns the short name by which an entry may refer to a stream, or 0.
 func (m *Machine) Handle(s event.Stream) entry.Handle { return m.streams.Handle(s) }
 
-// inspect calls look between two entries, if there is a detector. A look that may need old events is for recall.
+// look calls a function between two entries, if the shard has a judge.
+func (m *Machine) look(at func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.judge != nil {
+		at()
+	}
+}
+
+// inspect is look for what only the old judge can tell. A look that may need old events is for recall.
 func (m *Machine) inspect(look func(*detect.Detector)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -33,8 +42,8 @@ func (m *Machine) inspect(look func(*detect.Detector)) {
 
 // Process describes a process, and reports whether any of its events are kept here.
 // One that was forgotten lately is Sealed all the same.
-func (m *Machine) Process(name string) (info track.Info, ok bool) {
-	m.inspect(func(d *detect.Detector) { info, ok = d.Process(name) })
+func (m *Machine) Process(name string) (info admission.Info, ok bool) {
+	m.look(func() { info, ok = m.senders.Process(name) })
 	return info, ok
 }
 
@@ -43,13 +52,13 @@ func (m *Machine) Processes() []string { return m.streams.Processes() }
 
 // Position returns where an event is among its process's, if it was saved.
 func (m *Machine) Position(s event.Stream, seq uint64) (pos uint64, ok bool) {
-	m.inspect(func(d *detect.Detector) { pos, ok = d.Position(s, seq) })
+	m.look(func() { pos, ok = m.senders.Position(s, seq) })
 	return pos, ok
 }
 
 // Beyond returns the position of the first event that comes after the named one, saved here or not.
 func (m *Machine) Beyond(s event.Stream, seq uint64) (pos uint64) {
-	m.inspect(func(d *detect.Detector) { pos = d.Beyond(s, seq) })
+	m.look(func() { pos = m.senders.Beyond(s, seq) })
 	return pos
 }
 
@@ -83,9 +92,9 @@ func (m *Machine) Report(limit int) detect.Report {
 	defer s.mu.Unlock()
 	if limit > s.limit || time.Now().After(s.expires) {
 		s.report, s.limit = detect.Report{}, max(limit, reportLimit)
-		m.inspect(func(d *detect.Detector) {
+		m.look(func() {
 			began := time.Now()
-			s.report = d.Report(s.limit)
+			s.report = m.judge.report(s.limit)
 			if took := time.Since(began); took > slowReport && s.report.Predicates > reportLimit {
 				s.expires = began.Add(reportReuse * took)
 			}
@@ -107,8 +116,8 @@ func (m *Machine) Place(process string, label int64) (place detect.Place, err er
 // Extent returns the positions of a process's oldest kept event, and of the
 // event that it will save next.
 func (m *Machine) Extent(process string) (first, end uint64) {
-	m.inspect(func(d *detect.Detector) {
-		if info, ok := d.Process(process); ok {
+	m.look(func() {
+		if info, ok := m.senders.Process(process); ok {
 			first, end = m.history.Extent(info.ID)
 		}
 	})
@@ -144,8 +153,8 @@ func (m *Machine) locate(process string, pos uint64) (history.Lookup, error) {
 	if m.history == nil {
 		return history.Lookup{}, history.ErrClosed
 	}
-	if m.detector != nil {
-		if info, ok := m.detector.Process(process); ok {
+	if m.judge != nil {
+		if info, ok := m.senders.Process(process); ok {
 			return m.history.Locate(info.ID, pos), nil
 		}
 	}
@@ -181,7 +190,7 @@ func (m *Machine) Events(process string, pos uint64, yield func(*event.Event) er
 func (m *Machine) Judging() bool {
 	judging := m.halted.Load()
 	if !judging && m.Backlog() {
-		m.inspect(func(d *detect.Detector) { judging = d.Deciding() })
+		m.look(func() { judging = m.judge.deciding() })
 	}
 	return judging
 }

@@ -224,7 +224,7 @@ func (m *Machine) handOver(index uint64, data []byte, h *entry.Handover) (inheri
 		s.Standing = Standing{Role: Judging, InCharge: h.Judge, Since: index, From: s.From, Changed: s.Changed}
 	})
 	m.RequestCheckpoint()
-	return true, m.judge(index, data)
+	return true, m.applyInCharge(index, data)
 }
 
 // endRehearsal publishes what the judge has found beyond the saved verdicts.

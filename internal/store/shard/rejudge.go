@@ -43,7 +43,7 @@ func (m *Machine) HasRejudged() bool { return m.control.hasPrefix(rejudgedPrefix
 
 func (m *Machine) rejudge(parent *entry.Rejudge) error {
 	// The parent may ask again, until it has parted.
-	if m.unkept() == 0 || parent.Shared >= m.lineage.inherited || !m.control.put(&entry.Put{Key: fmt.Sprint(rejudgedPrefix(m.share.Shard), parent.Shared)}, m.outcome.Index) {
+	if m.detector == nil || m.unkept() == 0 || parent.Shared >= m.lineage.inherited || !m.control.put(&entry.Put{Key: fmt.Sprint(rejudgedPrefix(m.share.Shard), parent.Shared)}, m.outcome.Index) {
 		return nil
 	}
 	all := m.Rules()

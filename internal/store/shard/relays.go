@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -35,11 +36,16 @@ func (m *Machine) Present(processes []string) []bool {
 }
 
 // Describe is Process for many. One that has saved nothing has no Events.
-func (m *Machine) Describe(processes []string) []track.Info {
-	return inspectEach(m, processes, func(d *detect.Detector, process string) track.Info {
-		info, _ := d.Process(process)
-		return info
-	})
+func (m *Machine) Describe(processes []string) []admission.Info {
+	infos := make([]admission.Info, len(processes))
+	if len(processes) > 0 {
+		m.look(func() {
+			for i, process := range processes {
+				infos[i], _ = m.senders.Process(process)
+			}
+		})
+	}
+	return infos
 }
 
 // inspectEach looks at all the processes between the same two entries.

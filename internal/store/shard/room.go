@@ -124,7 +124,7 @@ const stepParts, mostStepBytes = 32, 16 << 20
 func (m *Machine) rationVerdicts() entry.Steps {
 	r, bytes, shortage := &m.retention, m.keptBytes()+m.unsavedBytes(), detect.Room
 	switch {
-	case m.detector == nil:
+	case m.judge == nil:
 		return 0
 	case m.verdictsReach(bytes, overdrawnAt):
 		shortage = detect.NoRoom
@@ -133,7 +133,9 @@ func (m *Machine) rationVerdicts() entry.Steps {
 	}
 	limit := cmp.Or(r.limit, limitUnder(r.ceiling))
 	stepBytes := min(limit/stepParts+1, mostStepBytes)
-	m.detector.Ration(shortage, int(stepBytes))
+	if m.detector != nil {
+		m.detector.Ration(shortage, int(stepBytes))
+	}
 	return entry.Steps((limit - min(limit, bytes)) / (2 * stepBytes))
 }
 
@@ -228,8 +230,8 @@ func (m *Machine) lists(process string) (listed bool) {
 }
 
 func (m *Machine) continuesSealed(f *event.Frame) (sealed bool) {
-	m.inspect(func(d *detect.Detector) {
-		info, _ := d.Process(f.Process)
+	m.look(func() {
+		info, _ := m.senders.Process(f.Process)
 		sealed = info.Sealed && info.Incarnation == f.Incarnation && f.Seq > 1
 	})
 	return sealed

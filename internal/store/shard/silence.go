@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -30,7 +31,7 @@ func (m *Machine) Overdue() (overdue []entry.Silence) {
 
 // Silence is a process's silence so far.
 type Silence struct {
-	detect.Silence
+	admission.Silence
 	// Kept says that it has saved events and is not forgotten, and Awaited that it
 	// has not been given up on either.
 	Kept, Awaited bool
@@ -38,10 +39,10 @@ type Silence struct {
 
 // Silences describes the same processes as they are in this shard.
 func (m *Machine) Silences(of []entry.Silence) (here []Silence) {
-	m.inspect(func(d *detect.Detector) {
+	m.look(func() {
 		for _, asked := range of {
-			s, awaited := d.Silence(asked.Process)
-			_, kept := d.Process(asked.Process)
+			s, awaited := m.senders.Silence(asked.Process)
+			_, kept := m.senders.Process(asked.Process)
 			here = append(here, Silence{s, kept, awaited})
 		}
 	})

@@ -53,7 +53,7 @@ func (m *Machine) showDescent() {
 }
 
 func (m *Machine) split(s *entry.Split) {
-	if m.detector == nil || s.Child < m.share.Shards {
+	if m.judge == nil || s.Child < m.share.Shards {
 		m.outcome.Stale = true
 		return
 	}
@@ -90,7 +90,7 @@ func (m *Machine) part() {
 	m.share = m.shareOf(next.Set, next.Placement)
 	m.storeRules(next)
 	child := m.share.Shard == m.lineage.child
-	m.detector.Divide(!child)
+	m.judge.divide(child)
 	m.divideTimes(child)
 	if child {
 		m.lineage.inherited = m.verdicts.Mark()

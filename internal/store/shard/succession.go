@@ -116,12 +116,12 @@ func (m *Machine) take(index uint64, data []byte) (judged bool, err error) {
 		return false, err
 	case s.Role == Judging, splits && m.rehearsal == nil:
 		// A split runs no predicate, so straight after a checkpoint it is the same for any judge.
-		return s.Role == Judging, m.judge(index, data)
+		return s.Role == Judging, m.applyInCharge(index, data)
 	}
 	return false, m.rehearse(index, data, first)
 }
 
-func (m *Machine) judge(index uint64, data []byte) error {
+func (m *Machine) applyInCharge(index uint64, data []byte) error {
 	err := m.apply(index, data)
 	if err == nil {
 		m.noteRefusals()
@@ -138,6 +138,9 @@ func (m *Machine) putInCharge(judge int) error {
 	}
 	if predatesBridge(judge) {
 		return tooOld("judge %d is in charge", judge)
+	}
+	if m.config.Judge.Core && judge != 0 && judge < own {
+		return fmt.Errorf("judge %d is in charge, and judge %d can only begin a new shard", judge, own)
 	}
 	s.change(func() {
 		s.InCharge = judge

@@ -28,7 +28,7 @@ func (r *retention) sweeping() bool {
 // also while an earlier sweep is under way, since that may be held up by a silent process.
 func (m *Machine) sweep(t *entry.Tick) {
 	r := &m.retention
-	if !m.crowded() || r.now/time.Second == (r.now-t.Elapsed)/time.Second {
+	if m.detector == nil || !m.crowded() || r.now/time.Second == (r.now-t.Elapsed)/time.Second {
 		return
 	}
 	if m.forget(sweepAfter, t); r.littered && !r.sweeping() && len(r.marks) < maxMarks {

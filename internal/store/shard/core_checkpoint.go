@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// coreVersion begins the new judge's part of a checkpoint. The old judge's versions are all lower.
+const coreVersion = 64
+
+// storedVersion is a version of the rules that the engine still refers to. The machine keeps only the newest for sure.
+type storedVersion struct {
+	number uint64
+	source []byte
+}
+
+func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byte) {
+	j.senders.Visit(c)
+	serial.Ints(c, &j.lost)
+	serial.Ints(c, &j.reached, (*int64)(&j.patrolled), &j.expiry.overshoot)
+	serial.Slice(c, &j.expiry.dates, func(d *markDate) {
+		serial.Ints(c, &d.epoch)
+		serial.Ints(c, &d.label)
+	})
+	serial.Slice(c, older, func(v *storedVersion) {
+		serial.Ints(c, &v.number)
+		c.Blob(&v.source)
+	})
+	c.Blob(engine)
+}
+
+func (j *coreJudge) checkpoint(b []byte) ([]byte, error) {
+	used, newest := j.engine.Progress().Versions, j.m.Rules().Version
+	maps.DeleteFunc(j.versions, func(number uint64, _ ruleVersion) bool { return number != newest && !slices.Contains(used, number) })
+	var older []storedVersion
+	for _, number := range used {
+		if number != newest {
+			older = append(older, storedVersion{number, j.versions[number].source})
+		}
+	}
+	c, engine := serial.Writer(coreVersion, b), j.engine.Checkpoint(nil)
+	j.visit(c, &older, &engine)
+	return c.Bytes(), nil
+}
+
+func (j *coreJudge) restore(config core.Config, checkpoint []byte) (err error) {
+	var older []storedVersion
+	var engine []byte
+	c := serial.Reader(coreVersion, coreVersion, checkpoint)
+	j.visit(c, &older, &engine)
+	if err := c.Close(); err != nil {
+		return fmt.Errorf("reading the judge's state: %w", err)
+	}
+	config.Versions = map[uint64]*rules.Set{}
+	for _, v := range older {
+		set, err := parseRules(entry.Rules{Version: v.number, Source: v.source})
+		if err != nil {
+			return err
+		}
+		config.Versions[v.number], j.versions[v.number] = set, ruleVersion{slices.Clone(v.source), set}
+	}
+	j.engine, err = core.Restore(config, engine)
+	return err
+}

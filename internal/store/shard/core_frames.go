@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/admission"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/shard/history"
+	"github.com/skewmon/skewmon/internal/store/shard/senders"
+)
+
+// rounds sorts an entry's frames so that no process has two in one round. Each frame is then admitted by what
+// became of the one before, which is known only once the engine has decoded that. Most entries are one round.
+type rounds struct {
+	frames [][]int
+	counts map[string]int
+	// offers are those of the present round, and offered says more of each.
+	offers  []core.Offer
+	offered []offered
+}
+
+type offered struct {
+	frame int
+	// first is the label of the frame's first event, if that begins an incarnation.
+	first int64
+}
+
+// of returns the indexes of the frames that have no result yet, round by round.
+func (r *rounds) of(frames []entry.Frame, results []admission.Result) [][]int {
+	if r.counts == nil {
+		r.counts = map[string]int{}
+	}
+	clear(r.counts)
+	used := 0
+	for i := range frames {
+		if results[i].Status != admission.Saved {
+			continue
+		}
+		round := r.counts[frames[i].Process]
+		r.counts[frames[i].Process] = round + 1
+		if round == len(r.frames) {
+			r.frames = append(r.frames, nil)
+		}
+		if round == used {
+			r.frames[round], used = r.frames[round][:0], used+1
+		}
+		r.frames[round] = append(r.frames[round], i)
+	}
+	return r.frames[:used]
+}
+
+func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err error) {
+	r := &j.rounds
+	for _, round := range r.of(frames, results) {
+		r.offers, r.offered = r.offers[:0], r.offered[:0]
+		for _, i := range round {
+			f := &frames[i]
+			var first int64
+			results[i], first = j.admit(&f.Frame)
+			if results[i].Status == admission.Saved {
+				r.offers = append(r.offers, core.Offer{Frame: &f.Frame, Turn: f.Key && j.m.outlivedChunk(f) != 0})
+				r.offered = append(r.offered, offered{i, first})
+			}
+		}
+		j.engine.Take(r.offers)
+		for n, o := range r.offered {
+			err = cmp.Or(err, j.save(&frames[o.frame], &results[o.frame], &r.offers[n], o.first))
+		}
+		for n := range r.offers {
+			j.followContest(r.offers[n].Frame.Process)
+		}
+	}
+	return err
+}
+
+// admit also refuses an incarnation that begins in time which can no longer be judged, and otherwise returns its first label.
+func (j *coreJudge) admit(f *event.Frame) (r admission.Result, first int64) {
+	r = j.senders.Admit(f)
+	if r.Status != admission.Saved || f.Seq != 1 {
+		return r, 0
+	}
+	first, r.Err = column.FirstLabel(f, int64(j.newest.Epsilon))
+	floor := j.engine.Position(f.Process).Floor
+	if j.senders.Find(f.Process) == nil {
+		floor = max(floor, j.senders.ForgottenUntil(f.Process))
+	}
+	// A copy's home has acknowledged it.
+	if r.Err == nil && first < floor && !j.m.copies(f.Process) {
+		r.Err = fmt.Errorf("its first event is from before %s. That time is closed, so %w", time.Unix(0, floor).UTC().Format(time.RFC3339Nano), admission.ErrTooOld)
+	}
+	if r.Err != nil {
+		r.Status = admission.Malformed
+	}
+	return r, first
+}
+
+// save completes the result of a frame that the engine has been offered.
+func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, first int64) error {
+	if o.Err != nil {
+		r.Status, r.Err = admission.Malformed, o.Err
+		return nil
+	}
+	info := j.senders.Save(&f.Frame, senders.Span{First: first, Last: o.Watermark}, o.Last).Info()
+	r.Process, r.Incarnation, r.NextSeq = info.ID, info.Incarnation, info.NextSeq
+	if o.Head != nil {
+		r.Memo = o.Head.Memo()
+	}
+	j.reached = max(j.reached, min(o.Watermark, cmp.Or(j.m.clusterTime, column.Dusk)))
+	return j.m.record(f, r)
+}
+
+// coreHistory serves the engine, whose caller holds the machine's lock.
+type coreHistory struct{ j *coreJudge }
+
+// Frames reads several chunks for a page that the engine has merged.
+func (h coreHistory) Frames(stream event.Stream, seq uint64, count int) (frames []event.Frame, _ error) {
+	pos, saved := h.j.senders.Position(stream, seq)
+	if !saved {
+		return nil, history.ErrExpired
+	}
+	info, _ := h.j.senders.Process(stream.Process)
+	for end := pos + uint64(count); pos < end; {
+		chunk, err := h.j.m.history.Locate(info.ID, pos).Read()
+		if err != nil {
+			return nil, err
+		}
+		frames, pos = append(frames, chunk.Frames...), chunk.End
+	}
+	return frames, nil
+}

@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/admission"
+	"github.com/skewmon/skewmon/internal/store/shard/senders"
+)
+
+const (
+	// patrolEvery is how often silences are looked at, since that goes over every process.
+	patrolEvery = time.Second
+	// The gap of a process that was given up on stays so far behind the present, so that its return is not refused as too old.
+	returnGrace = timeline.Patience
+)
+
+func (j *coreJudge) leastSilence() time.Duration { return j.newest.MaxSilence }
+
+// patrol gives up on the shard's own processes that have been silent for too long. A copy's silence may be only the ferry's.
+func (j *coreJudge) patrol() {
+	anyGivenUp := false
+	for _, s := range j.senders.All() {
+		if j.senders.SilenceOf(s) >= j.leastSilence() && !j.m.copies(s.Name) {
+			j.giveUp(s)
+		}
+		anyGivenUp = anyGivenUp || s.GivenUp
+	}
+	if anyGivenUp {
+		j.lengthenGaps()
+	}
+}
+
+// giveUp seals a process. Its silence is a gap, after which it is no member of any pattern's group.
+func (j *coreJudge) giveUp(s *senders.Sender) {
+	if s.GivenUp {
+		return
+	}
+	ended := s.Info().Sealed
+	s.GiveUp()
+	if !ended {
+		j.engine.Leave(s.Name, s.Newest+1+int64(min(j.senders.SilenceOf(s), j.leastSilence())))
+	}
+}
+
+// lengthenGaps keeps the processes that were given up on, and that a rule lists, from holding up their predicates.
+// Each goes by its own clock, so that one which is far behind can return.
+func (j *coreJudge) lengthenGaps() {
+	for _, p := range j.engine.Progress().Processes {
+		s := j.senders.Find(p.Name)
+		if s == nil || !s.GivenUp || !p.Awaited {
+			continue
+		}
+		until := min(s.Newest+int64(j.senders.SilenceOf(s)-returnGrace), j.reached)
+		if until > p.Watermark {
+			j.engine.Seal(s.Name, until)
+		}
+	}
+}
+
+func (j *coreJudge) seal(asked admission.Silence) {
+	now, awaited := j.senders.Silence(asked.Process)
+	if awaited && now.Incarnation == asked.Incarnation && now.NextSeq == asked.NextSeq && now.For >= asked.For {
+		j.giveUp(j.senders.Find(asked.Process))
+	}
+}
+
+func (j *coreJudge) retire(process string) {
+	if s := j.senders.Find(process); s != nil {
+		j.giveUp(s)
+	}
+}
+
+// contest makes a gap of the time from a takeover until some time after the process's newest event.
+func (j *coreJudge) contest(process string, lasting time.Duration) {
+	if s := j.senders.Find(process); s != nil {
+		j.senders.Contest(s, lasting)
+		j.contestUpTo(s, s.Newest+int64(lasting))
+	}
+}
+
+// followContest adds what a process has just saved to the contest of its name, if there is one.
+func (j *coreJudge) followContest(process string) {
+	if s := j.senders.Find(process); s != nil && j.senders.IsContested(s) {
+		j.contestUpTo(s, s.Newest)
+	}
+}
+
+// contestUpTo tells the engine of no time twice, since it would publish that again.
+func (j *coreJudge) contestUpTo(s *senders.Sender, label int64) {
+	if from := max(s.Began, s.ContestedTo); from < label {
+		j.engine.Contest(s.Name, from, label)
+		s.ContestedTo = label
+	}
+}

@@ -1,0 +1,70 @@
+package senders
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/admission"
+)
+
+// Tick passes time in which frames could be saved.
+func (t *Table) Tick(elapsed time.Duration) { t.now += elapsed }
+
+// Now counts that time.
+func (t *Table) Now() time.Duration { return t.now }
+
+// SilenceOf returns how long ago a sender last saved a frame, less what was excused.
+func (t *Table) SilenceOf(s *Sender) time.Duration { return t.now - s.heard }
+
+// Silence describes a process, and reports whether it is still waited for, which one that has saved nothing, or is forgotten, is not.
+func (t *Table) Silence(name string) (_ admission.Silence, awaited bool) {
+	info, kept := t.Process(name)
+	silence := admission.Silence{Process: name, Incarnation: info.Incarnation, NextSeq: info.NextSeq}
+	if !kept {
+		return silence, false
+	}
+	s := t.byName[name]
+	silence.For = t.SilenceOf(s)
+	return silence, !s.GivenUp
+}
+
+// EndSilence says that a process has just been refused for want of room.
+func (t *Table) EndSilence(name string) {
+	if s := t.byName[name]; s != nil && !s.GivenUp {
+		s.heard = t.now
+	}
+}
+
+// Excuse takes time off the silence of the processes that were refused meanwhile.
+func (t *Table) Excuse(elapsed time.Duration, refused func(process string) bool) {
+	for _, s := range t.all {
+		if !s.GivenUp && refused(s.Name) {
+			s.heard = min(s.heard+elapsed, t.now)
+		}
+	}
+}
+
+// GiveUp seals its incarnation.
+func (s *Sender) GiveUp() { s.GivenUp, s.info.Sealed = true, true }
+
+// Members lists the processes that have not left.
+func (t *Table) Members() []string {
+	return t.names(func(s *Sender) bool { return !s.info.Sealed })
+}
+
+// Contest says that another process holds a sender's name, and may for some time.
+func (t *Table) Contest(s *Sender, lasting time.Duration) { s.contestedUntil = t.now + lasting }
+
+// IsContested reports whether that time lasts.
+func (t *Table) IsContested(s *Sender) bool { return s.contestedUntil > t.now }
+
+// Contested lists the names that two live processes hold.
+func (t *Table) Contested() []string { return t.names(t.IsContested) }
+
+func (t *Table) names(wanted func(*Sender) bool) (names []string) {
+	for _, s := range t.all {
+		if wanted(s) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
