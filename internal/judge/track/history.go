@@ -84,11 +84,11 @@ func (s *Store) Err() error {
 	return nil
 }
 
-// What became of a frame is said in the shard's terms.
-type (
-	Status = admission.Status
-	Result = admission.Result
-)
+// Status is what became of a frame.
+type Status = admission.Status
+
+// Result describes the fate of a frame.
+type Result = admission.Result
 
 // The statuses.
 const (

@@ -69,7 +69,12 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 		}
 		j.engine.Take(r.offers)
 		for n, o := range r.offered {
-			err = cmp.Or(err, j.save(&frames[o.frame], &results[o.frame], &r.offers[n], o.first))
+			result, offer := &results[o.frame], &r.offers[n]
+			if offer.Err != nil {
+				result.Status, result.Err = admission.Malformed, offer.Err
+			} else {
+				err = cmp.Or(err, j.save(&frames[o.frame], result, offer, o.first))
+			}
 		}
 		for n := range r.offers {
 			j.followContest(r.offers[n].Frame.Process)
@@ -99,12 +104,8 @@ func (j *coreJudge) admit(f *event.Frame) (r admission.Result, first int64) {
 	return r, first
 }
 
-// save completes the result of a frame that the engine has been offered.
+// save completes the result of a frame that the engine has taken.
 func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, first int64) error {
-	if o.Err != nil {
-		r.Status, r.Err = admission.Malformed, o.Err
-		return nil
-	}
 	info := j.senders.Save(&f.Frame, senders.Span{First: first, Last: o.Watermark}, o.Last).Info()
 	r.Process, r.Incarnation, r.NextSeq = info.ID, info.Incarnation, info.NextSeq
 	if o.Head != nil {
