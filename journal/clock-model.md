@@ -105,6 +105,7 @@ A bystander that never hears from the fast clock again stays in doubt, as in the
 | A hull's reference | Every one that all its clocks have | With only the least, a node's restart made a large group's members unrelated. |
 | A proof | Any event of the interval may give it, and a later event may stand for an old start. | A clipped interval counted as closed, so batching changed certainty in 2 of 8,700 stories. Clipping now changes only what test 2 reads and what is cited. |
 | A proof by messages | Only stamps of the last 5 s | With no proof by epsilon, each violation of an hour-old state would walk an hour of stamps. An older chain leaves it `possible`. |
+| One clock is dragged, and the other is not | That is skew only if one of them has neither bounds nor a credible offset. | The study spared only two of a kind. A measured bystander beside true offsets then had half of its violations hidden in one cluster's export: 8,189 reported, and now 16,677. The other time stays `uncertain`. |
 | Between two incarnations | A bad clock leaves the time in doubt, and hides no match. | As skew it hid the old run's last violation. With no cover at all, an `all` rule was `clear` beside a clock that was hours out. |
 
 ## Tests whose answers changed

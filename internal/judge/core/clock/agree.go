@@ -48,7 +48,7 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 
 	dragA, dragB := a.drag(b), b.drag(a)
 	latelyA, latelyB := dragA > epsilon && a.Is(Dragged), dragB > epsilon && b.Is(Dragged)
-	if !both.Is(Measured) && !both.Is(Credible) && latelyA != latelyB {
+	if min(a.Traits&(Measured|Credible), b.Traits&(Measured|Credible)) == 0 && latelyA != latelyB {
 		// With no bounds to say otherwise, the one that is not dragged is the faster.
 		differ = true
 	}

@@ -164,6 +164,17 @@ func TestTrueOffsetsAreTrustedAgainOnceTheEarlySenderIsHeardInTime(t *testing.T)
 	}
 }
 
+func TestADraggedMeasuredClockHidesNoViolationWithACredibleOffset(t *testing.T) {
+	s := newStory(t)
+	fine := measured(1, -1, 1)
+	s.send("a", 0, 1, fine)
+	s.send("b", 0, 7, live, offset(0))
+	s.receive(s.send("c", 140, 0), "a", 100, 7, fine)
+	s.send("a", 200, 0, fine)
+	s.send("b", 200, 0, live)
+	s.end("r ab uncertain skew 0-100", "r ab possible 100")
+}
+
 func TestALeapAheadMakesNothingClearAndEndsWithItself(t *testing.T) {
 	const year = int64(365 * 24 * time.Hour / time.Millisecond)
 	s := newStory(t)
