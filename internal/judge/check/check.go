@@ -38,8 +38,8 @@ func (s *Summary) count(v *verdict.Verdict) {
 	}
 }
 
-// sparePages is how many decoded pages stay in memory besides a few for each process. A shorter trace is decoded only once.
-var sparePages = 256
+// sparePages is how many decoded pages stay in memory besides a few for each process. Rules go at their own paces, so several get more.
+const sparePages = 256
 
 // checker is one run of the judge.
 type checker struct {
@@ -148,7 +148,7 @@ func newChecker(set *rules.Set, cores int, quiet func(*verdict.Verdict) bool, em
 	unfolded.Fold = false
 	c.judge, err = core.New(core.Config{
 		Rules: &unfolded, History: &c.history, Emit: c.publish, EmitGroup: c.publishGroup,
-		PageEvents: pageEvents, Midway: true, Cores: cores, Keep: math.MaxInt64 / 2, MostPages: sparePages,
+		PageEvents: pageEvents, Midway: true, Cores: cores, Keep: math.MaxInt64 / 2, MostPages: sparePages * min(len(set.Rules), 4),
 	})
 	return c, err
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // pageEvents is how many events the judge's pages, and the chunks that back them, have before a key frame begins the next.
-var pageEvents = event.KeyEvents / 2
+const pageEvents = event.KeyEvents / 2
 
 // history keeps each stream's newest chunk of frames in memory, and the rest in a temporary file. It is the judge's column.History.
 type history struct {
@@ -47,7 +47,7 @@ func (h *history) begin(stream event.Stream, seq uint64) *chunks {
 
 // record appends a stream's next frame.
 func (h *history) record(c *chunks, f *event.Frame) error {
-	if f.Key && c.next-c.openFrom >= uint64(pageEvents) {
+	if f.Key && c.next-c.openFrom >= pageEvents {
 		if err := h.closeChunk(c); err != nil {
 			return err
 		}

@@ -74,5 +74,10 @@ func (j *Judge) emit() {
 }
 
 func (j *Judge) evict() {
-	j.store.Evict(j.now, j.config.Keep, j.config.MostPages+2*len(j.processes))
+	most := j.config.MostPages
+	// Until a task has run, as while a whole trace is added, the newest pages are the last that will be read.
+	if len(j.outs) > 0 {
+		most += 2 * len(j.processes)
+	}
+	j.store.Evict(j.now, j.config.Keep, most)
 }

@@ -95,14 +95,38 @@ func alike(t *Turn, from *Part, to int64) bool {
 	if !r.Keeps(from.Track, spell) {
 		return false
 	}
-	last, _ := r.State(from.Track, to)
-	for ; spell < to; spell++ {
-		state, known := r.State(from.Track, spell)
-		if !known || !t.Terms.Serves(r, state, last) {
-			return false
-		}
+	// Each of a line's tips, and each partner's line, asks about the same spell.
+	key := spellOf{from.Track, to}
+	run, asked := t.Out.alike[key]
+	if !asked {
+		run.first = to
 	}
-	return true
+	if run.first > spell && !run.whole {
+		last, _ := r.State(from.Track, to)
+		for run.first > spell && !run.whole {
+			state, known := r.State(from.Track, run.first-1)
+			run.whole = !known || !t.Terms.Serves(r, state, last)
+			if !run.whole {
+				run.first--
+			}
+		}
+		if t.Out.alike == nil {
+			t.Out.alike = map[spellOf]alikeRun{}
+		}
+		t.Out.alike[key] = run
+	}
+	return run.first <= spell
+}
+
+type spellOf struct {
+	track *column.Track
+	index int64
+}
+
+// alikeRun says from which spell on all are the same to the rule as a later one. whole says that the one before is not.
+type alikeRun struct {
+	first int64
+	whole bool
 }
 
 // places finds a witness's part by its track.

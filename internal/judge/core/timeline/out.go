@@ -11,6 +11,8 @@ type Out struct {
 	// Found lists the violations, whether or not they were folded.
 	Found     []Found
 	intervals []verdict.Interval
+	// alike remembers what the task has compared.
+	alike map[spellOf]alikeRun
 
 	// The rest is scratch memory.
 	parts, later []Part
@@ -29,6 +31,7 @@ type Found struct {
 // Reset empties it.
 func (o *Out) Reset() {
 	o.Verdicts, o.Found, o.intervals = o.Verdicts[:0], o.Found[:0], o.intervals[:0]
+	clear(o.alike)
 }
 
 func (o *Out) add(p *verdict.Predicate, status verdict.Status, from, to int64) *verdict.Verdict {
@@ -46,7 +49,14 @@ func (o *Out) takeBack() *verdict.Verdict {
 	return v
 }
 
+// mostBlock is the most cited intervals that are allocated at once.
+const mostBlock = 1 << 14
+
 func (o *Out) cite(v *verdict.Verdict, intervals []*column.Interval) {
+	// Earlier verdicts keep the old block alive, so it is not copied.
+	if need := len(o.intervals) + len(intervals); need > cap(o.intervals) {
+		o.intervals = make([]verdict.Interval, 0, max(min(2*need, mostBlock), len(intervals)))
+	}
 	first := len(o.intervals)
 	for _, x := range intervals {
 		o.intervals = append(o.intervals, verdict.Interval{})
