@@ -1,6 +1,6 @@
 # `check` on the new judge
 
-`check`, backtests, `rules test` and the simulated lab moved to [the new judge](new-judge.md) before any shard did.
+`check`, backtests, `rules test` and the simulated lab moved to [the new judge](new-judge.md) before any shard did. [The two judges' answers](two-judges-compared.md) are compared apart.
 
 ## Save everything, then judge
 
