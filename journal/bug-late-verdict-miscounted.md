@@ -1,4 +1,4 @@
-# Partly fixed: a report can miscount a very late verdict
+# Fixed: a report could miscount a very late verdict
 
 The project's own record had it, and 29ccf4dc has it too. [To count each time once](bug-folded-twice.md), the index remembered a bounded number of periods: 4,096 for a group, and about 70 for each of 1,800 pairs. A late gap or fold behind those counted again, and a group's late violation there added only to the most.
 
@@ -19,10 +19,22 @@ A pair remembered 8 to 32 of the violations that may come again, and took all th
 
 **Cost.** A group may keep 4,096 more periods in each of two columns.
 
-## Still open
+## An idle predicate that has left memory
 
-An idle predicate may be forgotten with its trees. Its late gap or fold then counts again, and its late violation adds only to the most. That takes about 2,000 idle pairs that were in doubt.
+Once about 2,000 idle pairs had been in doubt, the oldest were forgotten with their trees. A late gap or fold then counted again: 200 ms for a true 100. Those columns have no least and most, so the sum was plainly wrong.
 
-**Left to try.** Write what is forgotten to the spool, under a hash of its name, and look there when a late verdict finds no predicate.
+| Option | Outcome, by reasoning but for the last |
+|---|---|
+| Keep every idle predicate in memory until its verdicts expire | One outage in a large group would add 512 bytes a pair to memory, and to each checkpoint and each report's copy. |
+| Take all the time of what was forgotten for counted | That hides new doubt, which is worse than to count old doubt twice. |
+| Read a predicate back when it is entered again | Most pairs leave and enter each minute, and each would search all of history. |
+| List the forgotten by time alone | They share their time, so each of N late gaps would read N entries. |
+| **A tree by time over each sweep's listing by hash** | Chosen (`dropped.go`). Both structures were there. New time meets no sweep, and reads nothing. |
 
-`TestALateGapOfAForgottenPairCountsOnce` is expected to fail.
+**Cost.** By estimate, 40 bytes of disk for each predicate that is dropped with doubt. A late span reads about 16 KiB for each sweep whose time it meets, and there is at most one a minute. Neither was measured.
+A checkpoint of the fifth release opens as it is, but what that release had forgotten stays so.
+
+**Tests.** `TestALateGapOfAForgottenPairCountsOnce` and `TestTheLateSpansOfDroppedPredicatesCountAsTheirUnion`.
+
+**Kept as it was.** Such a predicate's late *violation* adds only to the most. The least and the most still hold the true time, and the manual says that the estimate is then low.
+To make that exact for pairs would take a write for every pair that was ever violated, and not only for those in doubt.

@@ -35,7 +35,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K19 | `clear` time lies inside a true violation | Fixed: [count-handovers](bug-count-handovers.md). A span's edges are unknowable: [limits-of-groups](limits-of-groups.md). |
 | K20 | Long walks trust bad clocks, and rationed searches spare a false `offset` | The first does not happen: `TestALongWalkUnderDraggedHLCsFindsTheHandover`. Known issue: [long-chain-spares-offset](bug-long-chain-spares-offset.md). |
 | K21 | A lopsided path ends doubt; a new `all` rule compares too few clocks | Fixed: [slow-message-ends-doubt](bug-slow-message-ends-doubt.md), [new-rule-trusts-skew](bug-new-rule-trusts-skew.md). |
-| K22 | Reports miscount late verdicts | Known issue: [late-verdict-miscounted](bug-late-verdict-miscounted.md). |
+| K22 | Reports miscount late verdicts | Fixed, though a long idle predicate's late violation may only widen the bounds: [late-verdict-miscounted](bug-late-verdict-miscounted.md). |
 | K23 | A range with no note gains a violation | Fixed for a count's witness: [witness-missing-by-time](bug-witness-missing-by-time.md). Late violations under `RULE/via/NAME` are by design. |
 | K24 | At a handover a fold cites again, a change's date moves, or a split's gate is wrong | Fixed: [fold-cites-again](bug-fold-cites-again.md). Known issue: [change-date-moves](bug-change-date-moves.md). Fixed: [gate-from-faulty-judge](bug-gate-from-faulty-judge.md). |
 | K25 | An upgrade keeps a wrongly ended dispute | Fixed: [old-dispute-stays-ended](bug-old-dispute-stays-ended.md). |

@@ -45,6 +45,7 @@ type Index struct {
 	forgotten past.Period
 	// forgottenPairs says how far the violations reach of the pairs that were dropped.
 	forgottenPairs violatedEnds
+	dropped        dropped
 	// shard is the one that counts from now on.
 	shard int
 }
@@ -133,6 +134,9 @@ func (x *Index) inTiers(p *predicate, of past.Period, count func(*rows)) {
 	}
 }
 
+// droppedKey is no predicate's. It marks the dropped ones in a checkpoint's list, since the fifth release's has none.
+const droppedKey = ""
+
 // Open starts from what Checkpoint wrote, or, if r is empty, from nothing. The totals need a spool to themselves.
 func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) *Index {
 	x := &Index{log: log, spool: verdicts, byKey: map[string]*predicate{}}
@@ -140,7 +144,12 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 	x.long, x.repeats, x.forgotten = readListing(r), readListing(r), readPeriod(r)
 	x.forgottenPairs, x.covered, x.marks = readViolatedEnds(r), readPeriod(r), readNodes(r)
 	for range r.Count() {
-		p := x.enter(r.Text())
+		key := r.Text()
+		if key == droppedKey {
+			x.dropped.sweeps = readTree(r)
+			continue
+		}
+		p := x.enter(key)
 		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
 		p.coverage, p.spans, p.pair = readCoverage(r), readSpans(r), readPairMemory(r)
 		p.most = readPeriods(r)
@@ -161,7 +170,8 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 func (x *Index) Checkpoint(b []byte) []byte {
 	b = varint.AppendUints(appendPeriod(x.runs.append(b), x.open.Period), x.open.After, x.open.Last, uint64(x.verdicts))
 	b = x.forgottenPairs.append(appendPeriod(x.repeats.append(x.long.append(b)), x.forgotten))
-	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(len(x.predicates)))
+	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(1+len(x.predicates)))
+	b = x.dropped.sweeps.append(varint.AppendBytes(b, droppedKey))
 	for _, p := range x.predicates {
 		b = appendSums(appendPeriod(p.open.append(varint.AppendBytes(b, p.key)), p.newest.Period), &p.newest.Sums)
 		b = p.most.append(p.pair.append(p.spans.append(p.coverage.append(b))))
@@ -350,10 +360,11 @@ func (x *Index) Divide(shard int, leaves func(rule string, processes []string) b
 // Idle groups may take idleCoverageBytes to remember what they have counted, and idle pairs as much. Each takes about predicateBytes besides.
 const idleCoverageBytes, predicateBytes = 1 << 20, 512
 
-// forgetIdle drops the predicates of which nothing need be remembered.
+// forgetIdle drops the idle predicates for which there is no need or no room.
 func (x *Index) forgetIdle() {
 	expired, _ := x.log.Bounds()
 	groupRoom, pairRoom := idleCoverageBytes, idleCoverageBytes
+	var unexpired []*predicate
 	for _, p := range slices.Backward(x.predicates) {
 		if p.open.ordinal != 0 || !p.newest.Empty() || len(p.rows[minutes].list)+len(p.rows[fine].list) > 0 {
 			continue
@@ -373,7 +384,11 @@ func (x *Index) forgetIdle() {
 		}
 		x.forgottenPairs = x.forgottenPairs.join(p.pair.counted)
 		delete(x.byKey, p.key)
+		if p.spans != nil && p.spans.ordinal > expired {
+			unexpired = append(unexpired, p)
+		}
 	}
+	x.dropped.add(x.spool, unexpired)
 	x.predicates = slices.DeleteFunc(x.predicates, func(p *predicate) bool { return x.byKey[p.key] == nil })
 	clear(x.recent)
 }

@@ -12,7 +12,7 @@ import (
 // and other late ones. So each adds only the time that its predicate has not yet counted in that column.
 // So does a pair's violation, if it may be one that is reported twice: see pairMemory.
 //
-// Doubt that has expired, or whose predicate is forgotten, counts again. Most late time is new, and to leave it out would hide doubt.
+// Doubt that has expired counts again. Most late time is new, and to leave it out would hide doubt.
 
 const (
 	// The predicates share sharedPeriods in each column, but each may have fewestPeriods.
@@ -53,7 +53,10 @@ func (o once) cover(c past.Column, p past.Period) {
 
 func (t *counter) coverNew(c past.Column, span past.Period) {
 	counted, expired := t.spans.archiveOf(c).around(t.verdictSpool(), t.spans.in(c), span)
-	if (c == past.Violated || c == past.ViolatedLeast) && !expired.Empty() {
+	switch {
+	case slices.Contains(spanColumns, c):
+		counted = t.dropped.around(t.verdictSpool(), t.predicate.key, c, counted, span)
+	case (c == past.Violated || c == past.ViolatedLeast) && !expired.Empty():
 		// These must not count again.
 		counted = slices.Clone(counted).with(expired)
 	}
