@@ -49,7 +49,10 @@ The fourth release passes over those fields, so its nodes are only partly checke
 1. The leader A is paused at entry 10. It wakes, and must go on with C.
 2. A saves up to 20 with B alone, and is rolled back to 10. It must not go on with C.
 
-They do go on. B now keeps its copy and says so, where it used to be spliced. `TestWhatARolledBackLeaderHasSavedTwiceIsKeptApart` checks that, and its last part is expected to fail.
+They do go on. B now keeps its copy and says so, where it used to be spliced. `TestWhatARolledBackLeaderHasSavedTwiceIsKeptApart` checks that, and `TestALeaderThatIsOnlyPausedGoesOnWithOneFollower` plays the first run.
 An entry that the leader's log no longer has cannot be compared. In the simulator, an answer from before the rollback could still arrive, and made the Raft library panic, which restarts the node. No connection survives a real one, so the test lets those go by.
 
 **Second opinion.** A reader who did not write it agreed with this limit, and that the new tests are as strict as the one which they replace.
+
+Another reader agreed, and moved it to [the limits](../docs/limits.md#the-cluster). A's memory and disk are the same in both runs, its clocks jump alike, and C has heard nothing. Only B knows, and to wait for B would stop a shard whenever one replica is down.
+A hypervisor's generation counter would tell, where there is one, but that is evidence from outside, and none was tried. The test's last part demanded that A and C have the forgotten entry. It now demands that B has it.

@@ -17,7 +17,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K1 | A healed partition overwrites a forked copy | Fixed: [healed-fork-overwritten](bug-healed-fork-overwritten.md). |
 | K2 | After `trust-disk`, a crashed replica drops acknowledged events | Fixed: [crashed-absentee-drops-events](bug-crashed-absentee-drops-events.md). |
 | K3 | An early release's fork passes for one history | Known issue: [old-fork-unseen](bug-old-fork-unseen.md). |
-| K4 | Two snapshots are put back while the third replica is away | Unknowable: [two-old-backups](bug-two-old-backups.md). Fixed for a follower that is rolled back with its memory and hears its leader: [memory-rollback-unseen](bug-memory-rollback-unseen.md). Fixed for such a leader too, unless one follower has missed all that it forgot, which is unknowable and stays listed. |
+| K4 | Two snapshots are put back while the third replica is away | Unknowable: [two-old-backups](bug-two-old-backups.md). Fixed for a follower that is rolled back with its memory and hears its leader: [memory-rollback-unseen](bug-memory-rollback-unseen.md). Fixed for such a leader too, unless one follower has missed all that it forgot, which is unknowable. |
 | K5 | Damage stops a shard's only copy for good | Fixed: [damage-stops-shard](bug-damage-stops-shard.md). One that was split off must be restored again. |
 | K6 | Old clients mishandle a resend of expired events | Known issue: [old-clients-and-expiry](bug-old-clients-and-expiry.md). |
 | K7 | A second restore has the first one's identity; archives from across a move are older | Fixed: [second-restore-same-identity](bug-second-restore-same-identity.md). What no archive holds is L21. |

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/store/replica"
 )
 
@@ -82,7 +81,6 @@ func TestAnIdleLeaderThatIsRolledBackWithItsMemoryOnlyRejoins(t *testing.T) {
 // The leader and a follower that has missed everything cannot know. The other follower has the only copy.
 func TestWhatARolledBackLeaderHasSavedTwiceIsKeptApart(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "memory-rollback-unseen")
 	p, rollBack := withLeadersSnapshot(0)
 	p.history.forced = true
 	p.Isolate(p.c.ID, true)
@@ -98,7 +96,28 @@ func TestWhatARolledBackLeaderHasSavedTwiceIsKeptApart(t *testing.T) {
 	if p.commits(p.c, time.Second); p.Err() != nil {
 		t.Fatal(p.Err())
 	}
-	if len(filesWith(p.c, "data/", "before0")) == 0 {
-		bug.Shows("two members have gone on without an entry that was acknowledged")
+	for _, entry := range []string{"before0", "before1"} {
+		if len(filesWith(p.b, "data/", entry)) == 0 {
+			t.Errorf("the only copy of %s is gone", entry)
+		}
+	}
+}
+
+// To the leader and the follower that it can reach, this looks like the rollback above.
+func TestALeaderThatIsOnlyPausedGoesOnWithOneFollower(t *testing.T) {
+	t.Parallel()
+	p, _ := withLeadersSnapshot(0)
+	p.Isolate(p.c.ID, true)
+	p.a.Freeze(true)
+	p.Run(30 * ms)
+	p.Isolate(p.c.ID, false)
+	p.Isolate(p.b.ID, true)
+	p.a.Freeze(false)
+	p.propose(p.a, "after", 5)
+	p.commits(p.a, time.Second)
+	p.Isolate(p.b.ID, false)
+	p.commits(p.b, 3*time.Second)
+	if err := p.Err(); err != nil {
+		t.Fatal(err)
 	}
 }
