@@ -21,3 +21,6 @@ The monitor has the same evidence in both. `possible` says that this evidence al
 **The only fix in sight.** Let a refutable match wait about 8 s. Each true violation whose sender goes quiet on coarse bounds would then have under 2 s of slack, which a failover or a backlog uses up.
 
 **Tried.** With a wait of 8.5 s the pair is refuted. But `TestASavedViolationIsReportedInTime` then had true violations after 9.1 and 9.2 s, with no fault at all. A late true violation is worse than this `possible` one, so it was not kept.
+
+**Second opinion on 5 to 10 s.** It is no limit. The two executions differ at 8 s, and no answer is due before 10. A failover would have to be allowed for, which moves the boundary forward by its length, but nothing shows that to be 5 s.
+The wait is a choice between this `possible` and late true violations. To end the issue, the promise would have to say that test 4, like certainty, reads only what is saved within those 5 s.
