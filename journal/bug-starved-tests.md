@@ -81,3 +81,10 @@ Coverage under `-short` reached 415 of the 447 lines that start a goroutine or t
 an ordinary build. `.ci/run` now gives eight of them a racing one, and found no race. Still not raced are the demo's goroutines, the ferry's giving up on a question, and a node's word to its peers that it is behind with late frames.
 
 **Second reading of the idle relay's test.** Its wait of 2 s only makes sure that the copying has stopped, and no limit moved. But the up to 200 events of that wait counted as skipped, which eased the lower limit by as many. They are now added to that limit.
+
+## Two tests that timed the machine
+
+`TestABackupUnderLoadThatLosesANodeRestoresAPrefixAndGoesOn` once gave 2,334 violations of 2,334, but another list. A new placement of restored shards was suspected. But a sleep of 7 s before the resend gave that in both cases, on one node too: four violations were `possible` and not `proven`.
+Their intervals were open at the backup, and [a violation waits only 5 s for its proof](../docs/verdicts.md). The test now leaves out the certainty of those that had begun, and were not closed, at one of its two pauses. That was 319 of them, which the oracle still audits. It passes with 7 s in both pauses.
+
+`TestAfterASplitAStandingViolationIsGivenOrCalledExpired` filled its budget, by 750 requests in turn, inside a wait of one minute. History expired at 13/16 of the budget, as it should, after 31 s on a busy machine. The requests are the same, but the minute now begins once all of `--disk` has been sent.

@@ -23,6 +23,8 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
+	model "github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -105,8 +107,8 @@ func byPredicate(verdicts []verdict.Verdict) map[string]string {
 	return outlines
 }
 
-// wantsPrefixOf checks that each process has the first of its old events, and at least those that are owed.
-func (m *member) wantsPrefixOf(old *member, x *oracle.Execution, owed string) {
+// wantsPrefixOf checks that each process has the first of its old events, and at least those that are owed. It returns them.
+func (m *member) wantsPrefixOf(old *member, x *oracle.Execution, owed string) (prefix string) {
 	m.t.Helper()
 	seen := map[string]bool{}
 	for _, ev := range x.Events {
@@ -118,7 +120,49 @@ func (m *member) wantsPrefixOf(old *member, x *oracle.Execution, owed string) {
 		if !strings.HasPrefix(old.events(ev.Process), got) || strings.Count(got, "\n") < least || least == 0 {
 			m.t.Errorf("the events of %s are no prefix, or fewer than the %d acknowledged:\n%s", ev.Process, least, got)
 		}
+		prefix += got
 	}
+	return prefix
+}
+
+// pause has the intervals that had begun when the sending stopped for a while, and says of each whether it was still open.
+type pause map[string]bool
+
+func pauseAfter(t *testing.T, events string) pause {
+	t.Helper()
+	p, newest := pause{}, map[string]string{}
+	for line := range strings.Lines(events) {
+		var ev model.Event
+		if err := jsonl.ParseEvent([]byte(line), &ev); err != nil {
+			t.Fatal(err)
+		}
+		if ev.HasState {
+			cited := fmt.Sprintf("%s/%d/%d", ev.Process, ev.Incarnation, ev.Seq)
+			p[newest[ev.Process]], p[cited] = false, true
+			newest[ev.Process] = cited
+		}
+	}
+	return p
+}
+
+// interrupts reports whether a violation of two intervals may have been waiting for its proof.
+func (p pause) interrupts(a, b string) bool {
+	aOpen, aBegun := p[a]
+	bOpen, bBegun := p[b]
+	return aBegun && bBegun && (aOpen || bOpen)
+}
+
+// across drops the certainty of the violations that a pause interrupts. Those wait only 5 s
+// for their proofs, and a busy machine takes longer over a backup or a restore.
+func across(pauses []pause, violations []string) (names []string) {
+	for _, name := range violations {
+		words := strings.Fields(name)
+		if slices.ContainsFunc(pauses, func(p pause) bool { return p.interrupts(words[1], words[2]) }) {
+			name = strings.Join(words[:3], " ")
+		}
+		names = append(names, name)
+	}
+	return names
 }
 
 func TestABackupUnderLoadThatLosesANodeRestoresAPrefixAndGoesOn(t *testing.T) {
@@ -155,7 +199,7 @@ func TestABackupUnderLoadThatLosesANodeRestoresAPrefixAndGoesOn(t *testing.T) {
 	for _, nodes := range []int{1, 5} {
 		t.Run(fmt.Sprint("on ", nodes), func(t *testing.T) {
 			m := startAll(restored(t, dir, nodes))[0]
-			m.wantsPrefixOf(old, x, owed)
+			prefix := m.wantsPrefixOf(old, x, owed)
 			kept, _ := m.verdicts(client.Query{Status: "all"})
 			has := byPredicate(kept)
 			for predicate, before := range byPredicate(read) {
@@ -163,12 +207,14 @@ func TestABackupUnderLoadThatLosesANodeRestoresAPrefixAndGoesOn(t *testing.T) {
 					t.Errorf("before the backup came\n%s\nand it has\n%s", before, has[predicate])
 				}
 			}
+			pauses := []pause{pauseAfter(t, prefix), pauseAfter(t, strings.Join(bodies[:late], ""))}
+			want := across(pauses, want)
 			m.send(strings.Join(bodies[half:], ""))
-			if got := audit(t, x, m); !slices.Equal(got, want) {
+			if got := across(pauses, audit(t, x, m)); !slices.Equal(got, want) {
 				t.Errorf("it goes on to %d violations, not %d", len(got), len(want))
 			}
 			rest, _ := m.verdicts(client.Query{After: cursors[len(cursors)-1], Status: "all"})
-			if got := violations(slices.Concat(read, rest)); !slices.Equal(got, want) {
+			if got := across(pauses, violations(slices.Concat(read, rest))); !slices.Equal(got, want) {
 				t.Errorf("a cursor from before the backup leads to %d violations, not %d", len(got), len(want))
 			}
 			err := m.settle(func(ctx context.Context) error {

@@ -29,12 +29,13 @@ func TestAfterASplitAStandingViolationIsGivenOrCalledExpired(t *testing.T) {
 		t.Skip("it fills a disk budget, which is slow under the race detector")
 	}
 	t.Parallel()
+	const disk, words = 16 << 20, 600
 	first := plan(t, 3, 0, "{epsilon: 5ms, topology: [[a0, b0], [a1, b1], [a2, b2], [a3, b3]], rules: [{name: r, over: neighbours, when: a.channel == b.channel}]}")
 	later := newcomers(t, startAll(first), 3)
 	for _, m := range slices.Concat(first, later) {
 		m.stop()
 		// Short of its limit, a half would keep the time that the other has yet to decide.
-		m.config.Disk, m.config.DiskLimit = 16<<20, 16<<20
+		m.config.Disk, m.config.DiskLimit = disk, disk
 		m.start()
 	}
 	for i := range 4 {
@@ -44,15 +45,21 @@ func TestAfterASplitAStandingViolationIsGivenOrCalledExpired(t *testing.T) {
 	first[0].awaitShards(2)
 	p, seq := past.Between(second(50), second(51)), 0
 	// This process lives in the new half, which alone runs out of room.
-	await.Until(t, "one half's history to expire", func() bool {
+	sendAndAsk := func() (expired bool) {
 		var pad strings.Builder
-		for range 600 {
+		for range words {
 			pad.WriteString(rand.Text())
 		}
 		seq++
 		first[0].send(fmt.Sprintf(`{"process":"noisy","seq":%d,"time":%d,"state":{"pad":%q}}`, seq, second(1), pad.String()))
 		return first[0].ask("/v1/verdicts", p).noted(jsonl.NoteExpired)
-	})
+	}
+	// It takes some 750 requests to fill the budget, so the wait begins only once all of --disk has been sent.
+	expired := false
+	for !expired && seq < disk/(words*len(rand.Text())) {
+		expired = sendAndAsk()
+	}
+	await.Until(t, "one half's history to expire", func() bool { return expired || sendAndAsk() })
 	for i := range 4 {
 		if a := first[0].ask("/v1/verdicts", p, "process", fmt.Sprint("a", i)); len(a.lines) == 0 && !a.noted(jsonl.NoteExpired) {
 			t.Errorf("pair %d has no verdict, and the notes %q", i, a.notes)
