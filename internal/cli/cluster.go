@@ -19,8 +19,12 @@ import (
 
 func init() { register("cluster", "List, add, drain or replace a cluster's nodes.", &clusterCommand{}) }
 
-// movePoll is how often a change is asked whether it has finished.
-const movePoll = 200 * time.Millisecond
+const (
+	// movePoll is how often a change is asked whether it has finished.
+	movePoll = 200 * time.Millisecond
+	// restartPatience is how long no node may answer meanwhile. Bridges all restart as soon as a lost node is replaced.
+	restartPatience = 15 * time.Second
+)
 
 type clusterCommand struct {
 	List    clusterList    `cmd:"" help:"Show the nodes and the shards that each holds."`
@@ -86,7 +90,7 @@ func (f *rosterFlags) change(ctx context.Context, change node.Change, addresses 
 	} else {
 		err = cluster.Call(ctx, http.MethodGet, node.ClusterPath, nil, &roster)
 	}
-	for told := 0; err == nil && changing && roster.Moving() > 0; {
+	for told, heard := 0, time.Now(); err == nil && changing && roster.Moving() > 0; {
 		if moving := roster.Moving(); moving != told {
 			told = moving
 			fmt.Fprintf(os.Stderr, "Moving %s...\n", counted(moving, "shard"))
@@ -94,7 +98,12 @@ func (f *rosterFlags) change(ctx context.Context, change node.Change, addresses 
 		time.Sleep(movePoll)
 		var next placement.Roster
 		err = cluster.Call(ctx, http.MethodGet, node.ClusterPath, nil, &next)
-		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code.Temporary() {
+		refusal, refused := errors.AsType[*api.Error](err)
+		if err == nil || refused {
+			heard = time.Now()
+		}
+		restarting := err != nil && !refused && ctx.Err() == nil && time.Since(heard) < restartPatience
+		if restarting || refused && refusal.Code.Temporary() {
 			next, err = roster, nil
 		}
 		roster = next

@@ -160,6 +160,32 @@ func TestBridgesGoOnIfTheLastOldNodeDies(t *testing.T) {
 	awaitCrossed(t, cluster)
 }
 
+// The lost node votes until its replicas have moved, so a restart before that would wait for it for ever.
+func TestBridgesGoOnUntilALostNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := fourthRelease(t)
+	lost, kept := cluster.Nodes[2], cluster.Nodes[:2]
+	for _, n := range kept {
+		replaceBinary(t, n)
+		must(t, n.Start())
+		bridgeOf(t, n)
+	}
+	lost.Kill()
+	await.Until(t, "the bridge to wait for nothing else", func() bool {
+		return strings.Contains(readText(t, kept[0].Log), `runs on" reason="waiting to hear from `+lost.Address)
+	})
+	heir, err := cluster.Add()
+	must(t, err)
+	heir.Binary, heir.Env = kept[0].Binary, kept[0].Env
+	must(t, heir.Start())
+	await.Until(t, "the new node to find the cluster", func() bool { return strings.Contains(heir.LogTail(), "msg=roster") })
+	run(t, command(t, nil, "cluster", "replace", lost.Address, heir.Address, "--cluster", kept[0].Address), 0)
+	for _, n := range kept {
+		await.Until(t, n.Address+" to take over", func() bool { return hasCrossed(t, n.Log) && n.Client().Ready(t.Context()) == nil })
+	}
+	awaitViolation(t, heir)
+}
+
 func TestUpFindsTheBridgeBesideItself(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -16,6 +16,7 @@ const releaseFile = "release"
 
 // CheckPeersUpgraded returns nil if every other node that holds a shard answers, and runs the bridge
 // or a later release. It is for a node that is not running, and goes by the roster in its folder.
+// One that is giving up its replica counts too, since it votes until the move has ended.
 func CheckPeersUpgraded(ctx context.Context, cfg Config) error {
 	cfg.FS = vfs.OS{}
 	var f folder
@@ -27,7 +28,7 @@ func CheckPeersUpgraded(ctx context.Context, cfg Config) error {
 	caller := transport.NewCaller(cfg.transport(), f.opened.Cluster)
 	defer caller.Close()
 	for _, member := range f.opened.Members {
-		held := slices.IndexFunc(f.opened.Shards, func(s placement.Seats) bool { return slices.Contains(s.Holders, member.ID) })
+		held := slices.IndexFunc(f.opened.Shards, func(s placement.Seats) bool { return slices.Contains(s.All(), member.ID) })
 		if held < 0 || member.Address == cfg.Address {
 			continue
 		}
