@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -18,8 +19,8 @@ import (
 
 const year = 365 * 24 * time.Hour
 
-// expectPresentClash has a, and a new run of b, share a channel.
-func expectPresentClash(t *testing.T, cluster *local.Cluster) {
+// clashNow has a, and a new run of b, share a channel.
+func clashNow(t *testing.T, cluster *local.Cluster) {
 	t.Helper()
 	for _, name := range []string{"a", "b"} {
 		p, err := sdk.Connect(cluster.Addresses(), name)
@@ -27,7 +28,17 @@ func expectPresentClash(t *testing.T, cluster *local.Cluster) {
 		t.Cleanup(p.Abandon)
 		must(t, p.Set(sdk.Int("channel", 7)))
 	}
-	await.Until(t, "the clash is reported", func() bool { return len(lines(t, cluster.Client(), client.Query{Status: "violated"})) > 0 })
+}
+
+func clashIsReported(t *testing.T, cluster *local.Cluster) bool {
+	t.Helper()
+	return len(lines(t, cluster.Client(), client.Query{Status: "violated"})) > 0
+}
+
+func expectPresentClash(t *testing.T, cluster *local.Cluster) {
+	t.Helper()
+	clashNow(t, cluster)
+	await.Until(t, "the clash is reported", func() bool { return clashIsReported(t, cluster) })
 }
 
 // b's first run has one event, far ahead, with an offset that says that its clock is right.
@@ -43,6 +54,22 @@ func TestARunFromTheFarFutureHidesNoLaterViolation(t *testing.T) {
 			}
 			expectPresentClash(t, cluster)
 		})
+	}
+}
+
+// Neither the time nor the offset is 70 years out, but together they are.
+func TestARunThatItsOffsetDatesFarAheadHidesNoLaterViolation(t *testing.T) {
+	t.Parallel()
+	bug, cluster := knownbug.Open(t, "far-offset-blinds-a-name"), start(t, "[[a, b]]")
+	line := fmt.Sprintf(`{"process":"b","seq":1,"time":%d,"offset":[%d,%[2]d],"state":{"channel":9}}`, time.Now().Add(40*year).UnixNano(), -40*year)
+	if got := call(t, cluster.Nodes[0], "POST /v1/events", line); got.status != http.StatusOK && got.status != http.StatusBadRequest {
+		t.Fatalf("it was answered %d %s", got.status, got.body)
+	}
+	clashNow(t, cluster)
+	for end := time.Now().Add(15 * time.Second); !clashIsReported(t, cluster); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) {
+			bug.Shows("the next run's clash is not reported")
+		}
 	}
 }
 
