@@ -110,7 +110,7 @@ func TestACountWhoseStreamsShareNoTimeIsAGap(t *testing.T) {
 	for rule, want := range map[string]string{
 		listed + "at_least: 2, when: p.held": "[a b c] gap from 10s to 10.65s",
 		// A member that has yet to begin may have any term.
-		listed + `sum: "p.held ? 1 : 0", above: 1`: "[a b c] gap from 9s to 10s",
+		listed + `sum: "p.held ? 1 : 0", above: 1`: "[a b c] gap from 9s to 10.65s",
 	} {
 		if got := judge(t, rule, trace); got != want {
 			t.Errorf("%s gives %q", rule, got)

@@ -77,11 +77,11 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 	}
 }
 
-// reportUnsharedCount covers a count that got no verdict, since its spans would have begun after a stream had stopped.
+// reportUnsharedCount covers a count whose verdicts stop with its first stream, as when another begins only after that.
 // Otherwise the judge goes on without the streams that stop.
 func (c *checker) reportUnsharedCount(r *rules.Rule, members []member, epsilon time.Duration) {
 	if gap, found := unjudged(members); found && len(r.Patterns) == 0 {
-		if before := c.covered.find(r.Name, r.Processes, epsilon); before.until == math.MinInt64 {
+		if before := c.covered.find(r.Name, r.Processes, epsilon); before.until <= gap.From {
 			c.reportGap(gap, before)
 		}
 	}

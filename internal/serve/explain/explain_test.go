@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/judge/check"
 	"github.com/skewmon/skewmon/internal/judge/detect"
@@ -144,6 +145,23 @@ func TestEveryVerdictOfTheCasesIsReproduced(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The tests around this one leave out these verdicts of a cluster's judge.
+func TestAClustersVerdictOnADraggedClockIsReproduced(t *testing.T) {
+	bug := knownbug.Open(t, "explain-replays-another-judge")
+	const dir = "../../../testdata/cases/hour-long-step/"
+	source, rulesErr := os.ReadFile(dir + "rules.yaml")
+	trace, err := os.ReadFile(dir + "events.jsonl")
+	if err := errors.Join(rulesErr, err); err != nil {
+		t.Fatal(err)
+	}
+	m := newMonitor(t, source, trace)
+	for i := range m.verdicts {
+		if e := m.explain(t, i); !e.Reproduced {
+			bug.Shows("%s is not reproduced", e.Verdict)
+		}
+	}
 }
 
 func TestEveryGeneratedViolationIsReproduced(t *testing.T) {

@@ -1,0 +1,8 @@
+# Open: `explain` replays a cluster's verdict on another judge
+
+A second reader of [the change of `check`'s judge](check-on-the-new-judge.md) pointed this out. `explain` says `reproduced` if `check` gives the verdict from its export. Shards still run the old judge, and [the two differ](two-judges-compared.md) where a clock is in doubt, and where epsilon proves between a measured clock and one that gives offsets.
+It then says that the trace does not give the verdict. That is true, but its note blames evidence outside the trace.
+
+To replay on the old judge would make `reproduced` untrue of the command that `explain` prints. It ends when shards run the new one. `monitor.asChecked` should then leave the tests.
+
+`TestAClustersVerdictOnADraggedClockIsReproduced` is expected to fail.
