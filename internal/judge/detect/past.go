@@ -72,9 +72,6 @@ func (d *Detector) Excerpt(process string, s past.Selection, nearFrom, nearTo ui
 				x.Marks = append(x.Marks, past.Mark{First: x.First, Last: x.First, Standing: event.Standing{Since: s.From}})
 			}
 		}
-		for from, lead := range t.Examinable {
-			x.Unsearched = append(x.Unsearched, past.Unsearched{From: from, Lead: lead})
-		}
 	})
 	return x, holes
 }

@@ -92,15 +92,6 @@ func (t *Track) Unexaminable(before, epsilon int64) bool {
 	return t.Unsearched(before, epsilon) && u.gone(t)
 }
 
-// Examinable yields the first label and the greatest lead of each span of unsearched receipts that is kept whole.
-func (t *Track) Examinable(yield func(from, lead int64) bool) {
-	for _, u := range t.passedOver {
-		if !u.gone(t) && !yield(u.from, u.lead) {
-			return
-		}
-	}
-}
-
 func (u *unsearched) gone(t *Track) bool { return u.inherited || u.first < t.floor }
 
 // ExaminableFrom returns the label from which a rule that is dated at another can follow chains: after receipts that have already expired unsearched.

@@ -27,7 +27,6 @@ type Excerpt struct {
 	First, End uint64
 	Time       int64
 	Marks      []Mark
-	Unsearched []Unsearched
 	// Opener may hold the event that set the state in force at First, if that event has expired.
 	Opener *event.Frame
 }
@@ -52,10 +51,6 @@ func (x *Excerpt) Convict(convictions []event.Shown) {
 	}
 	x.Marks[i].Doubt = x.Marks[i].Doubt.With(convictions)
 }
-
-// Unsearched says that from a time on, whose events are kept, the cluster has not followed all
-// the chains of messages to a process. They may have been early by up to Lead.
-type Unsearched struct{ From, Lead int64 }
 
 // Mark is a standing that an export of a process's events must show, if it has any from position First to Last.
 type Mark struct {
@@ -83,19 +78,6 @@ func (p *Plan) Events() (n uint64) {
 		n += x.End - x.First
 	}
 	return n
-}
-
-// FirstUnsearched returns the time from which an unsearched chain may have been over epsilon early, or Latest.
-func (p *Plan) FirstUnsearched(epsilon time.Duration) int64 {
-	first := int64(Latest)
-	for _, x := range p.Excerpts {
-		for _, u := range x.Unsearched {
-			if u.Lead > int64(epsilon) {
-				first = min(first, u.From)
-			}
-		}
-	}
-	return first
 }
 
 // Ask is a request for the chunks that hold some consecutive events.
