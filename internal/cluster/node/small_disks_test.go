@@ -233,7 +233,7 @@ type boundless struct{ vfs.FS }
 func (boundless) Space(string) (free, total int64, _ error) { return 1 << 50, 1 << 50, nil }
 
 func TestVolumesThatABacklogHasAlreadyFilledClearByThemselves(t *testing.T) {
-	bug, s := knownbug.Sometimes(t, "full-before-upgrade"), newDiskStory(t, 10<<30)
+	bug, s := knownbug.Open(t, "full-before-upgrade"), newDiskStory(t, 10<<30)
 	for _, m := range s.members {
 		m.config.FS = boundless{m.config.FS}
 	}

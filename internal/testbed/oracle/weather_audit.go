@@ -178,7 +178,7 @@ func (a *dayAudit) checkViolations() {
 		switch {
 		case v.Proven && !c.happened() && (exposed || !a.day.misleads(intervals)):
 			a.failf("proven but did not happen", "%s", Describe(v))
-		case exposed && x.Lo <= a.day.seemsToOpen(intervals, x):
+		case exposed && x.Lo <= c.trueFrom && (v.Proven || x.Lo <= a.day.seemsToOpen(intervals, x)):
 			a.failf("violated under skew", "%s, though %s showed skew from %s to %s", Describe(v), x.by, show(x.Lo), show(x.Hi))
 		}
 	}
@@ -186,6 +186,7 @@ func (a *dayAudit) checkViolations() {
 
 // seemsToOpen returns the true time of the last opening, or the earlier one that a slow clock gives it if nothing else dates it.
 // Only the error that the clock had before the exposure counts, as its own step back may be what is exposed.
+// A right clock that opened then would send the same, and is owed the violation. That excuses no proof.
 func (d *Day) seemsToOpen(intervals []interval, x exposure) (last int64) {
 	for _, v := range intervals {
 		e := v.open()
