@@ -128,6 +128,35 @@ func TestASlowerMessageClearsNoViolationOfAClockThatAnEarlyOneExposed(t *testing
 	}
 }
 
+// a and b have right clocks, and hold from 1 to 2 s. a's HLC is dragged by a relay whose events are not saved.
+func TestAFastPeerThatIsCutOffHidesNoViolationOfGoodClocks(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "late-relay-hides-violations")
+	reported := func(ahead int64) bool {
+		s := newLive(t, rulesAround(bothHold))
+		for ms := int64(0); ms < 20_000; ms += 100 {
+			state, heard := idle, fmt.Sprintf(`"hlc":[%d,0]`, storyTime(ms))
+			if 1000 <= ms && ms < 2000 {
+				state = holding
+			}
+			if 500 <= ms && ms < 2500 {
+				stamp := fmt.Sprintf(`{"process":"peer","seq":%d,"time":%d,"hlc":[%d,0]}`, ms, storyTime(ms-1), storyTime(ms-1+ahead))
+				heard = fmt.Sprintf(`"hlc":[%d,1],"received":[%s]`, storyTime(max(ms, ms-1+ahead)), stamp)
+			}
+			s.post(s.measuredAt("a", ms, 50*time.Microsecond), s.draft("a", ms, state, heard))
+			s.post(arrivedAt(ms+21), s.draft("b", ms+20, state, trueOffset, fmt.Sprintf(`"hlc":[%d,0]`, storyTime(ms+20))))
+			s.beat(storyBeat)
+		}
+		return len(s.told(violated)) > 0
+	}
+	if !reported(0) {
+		t.Fatal("the violation is not reported though no HLC is ahead")
+	}
+	if !reported(40) {
+		bug.Shows("an HLC that is 40 ms ahead hides a violation of 1 s")
+	}
+}
+
 func TestAVerdictOnClaimedOffsetsIsNotCalledMeasured(t *testing.T) {
 	t.Parallel()
 	bug, s := knownbug.Open(t, "offset-called-measured"), newLive(t, rulesAround(bothHold))
