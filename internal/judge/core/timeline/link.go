@@ -24,6 +24,9 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 	o := t.Out
 	o.later, o.links = c.Parts(&f.Witness, o.later[:0]), o.links[:0]
 	for i := range g.tips {
+		if g.tips[i].endsBefore(t, f.From) {
+			continue
+		}
 		o.parts = c.Parts(&g.tips[i].witness, o.parts[:0])
 		result, follows := compare(t, o.parts, o.later, intervals)
 		// Some member that neither cites may have stood in for one of a count's.
@@ -37,6 +40,12 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 		}
 	}
 	return o.links, need
+}
+
+// endsBefore reports whether a plain `all` rule failed between a tip and a later witness of other members.
+// Comparing the two cannot show that, since the member that failed it may be missing from either.
+func (k *tip[W]) endsBefore(t *Turn, label int64) bool {
+	return t.Terms.Form == All && k.renamed && k.end < label
 }
 
 // compare tests whether the later of two witnesses began before the earlier one ended. It may overwrite the earlier.

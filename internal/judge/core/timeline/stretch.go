@@ -36,6 +36,8 @@ type tip[W any] struct {
 	grows, fresh, spare bool
 	stretch             *stretch
 	chain               chain
+	// renamed says that the group's members have changed since it was found.
+	renamed bool
 }
 
 // stretch is a run of time in which the condition may have held.
@@ -353,7 +355,7 @@ func (g *lasting[W]) stop(t *Turn, c Court[W], goesOn bool) {
 func (g *lasting[W]) rename(at int64) {
 	for i := range g.tips {
 		k := &g.tips[i]
-		k.end, k.grows, k.fresh = min(k.end, at), false, false
+		k.end, k.grows, k.fresh, k.renamed = min(k.end, at), false, false, true
 	}
 	for _, s := range g.stretches {
 		i := g.newest(s)
