@@ -42,6 +42,8 @@ The oracle audits 30 worlds against true time. Another test judges each story on
 | An empty span can carry `Held` at a trace's end | It was out of order after a violation past that end | Only a version's end has one. |
 | A group needs only its four longest tips | **A true stretch was `clear`** in 1 of about 18,000 stories: four short ones pushed it out before it was weighed | A tip is weighed as it goes, and a stretch's last one stays. |
 | Two stretches that a witness joins can stay two | One true stretch had two verdicts, in 1 of about 7,500 | The later is absorbed, unless it is proven or published. |
+| Comparing two witnesses shows whether `all` held between them | **False proofs** over a pattern, in 4 of 929 traces from a separate simulator. A member that joins or leaves while it fails the condition is missing from one of the two. | Across a change of members, they are joined only if no label lies between them. |
+| Every stretch ends at a trace's limit | **A true stretch was `clear`** in 2 of those: a count goes on past its first member's end, but was cut if a window ended just there | A count's stretch goes on too. |
 
 The oracle asks for no proof and no tight length where a clock may be doubted. There offsets prove nothing, and bounds may be wider than epsilon.
 It called a `possible` "too short" in 2 of about 18,000 further stories. In `unsteady` with seed 1523 its own chain does not look across states that are alike.

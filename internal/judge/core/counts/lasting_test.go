@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -101,4 +102,13 @@ func TestAMemberWhoseClockProvesNothingSpoilsNoProof(t *testing.T) {
 			t.Errorf("%v is not proven", holds)
 		}
 	}
+}
+
+func TestACountsStretchGoesOnPastAListedMembersEnd(t *testing.T) {
+	s := newStory(t, "processes: [a, b], at_least: 1, for: 500ms")
+	for _, ev := range []*event.Event{s.Draft("a", 0, on), s.Draft("b", 0, off), s.Draft("b", 300, 0), s.Draft("a", 1000, 0)} {
+		s.Put(coretest.FrameOf(ev))
+	}
+	s.Finish()
+	s.expectViolations("r proven 0 by a")
 }
