@@ -34,11 +34,13 @@ func (m *Machine) Streams() []event.Stream { return m.streams.List() }
 func (m *Machine) Horizon() int64 {
 	horizon := int64(math.MaxInt64)
 	m.inspect(func(d *detect.Detector) { horizon = d.Horizon() })
+	m.lookAtCore(func(j *coreJudge) { horizon = j.horizon() })
 	return horizon
 }
 
 // SavedFor returns for how long the shard's own processes have been saving events from a time or later.
 func (m *Machine) SavedFor(from int64) (age time.Duration) {
 	m.recall(func(d *detect.Detector) { age = d.SavedFor(from) })
+	m.lookAtCore(func(j *coreJudge) { age = j.savedFor(from) })
 	return age
 }

@@ -66,6 +66,7 @@ func (m *Machine) Beyond(s event.Stream, seq uint64) (pos uint64) {
 // It is not sure while a predicate has yet to begin.
 func (m *Machine) Undecided() (from int64, sure bool) {
 	m.inspect(func(d *detect.Detector) { from, sure = d.Undecided() })
+	m.lookAtCore(func(j *coreJudge) { from = j.horizon() })
 	return from, sure
 }
 

@@ -15,6 +15,7 @@ func (m *Machine) Reached(processes []string) []uint64 {
 // Lacks lists what the predicates that wait for relays lack.
 func (m *Machine) Lacks() (lacks []detect.Lack) {
 	m.inspect(func(d *detect.Detector) { lacks = d.Lacks() })
+	m.lookAtCore(func(j *coreJudge) { lacks = j.lacks() })
 	return lacks
 }
 

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -12,15 +11,21 @@ import (
 // Overdue lists the copied processes that the shard would give up on, or fears that
 // nobody copies. Each comes with the silence after which its home should seal it.
 func (m *Machine) Overdue() (overdue []entry.Silence) {
-	m.inspect(func(d *detect.Detector) {
+	m.look(func() {
+		var silent []admission.Silence
+		if j, is := m.judge.(*coreJudge); is {
+			silent = j.overdue()
+		} else {
+			silent = m.detector.Overdue()
+		}
 		obstructing := maps.Clone(m.laggards())
-		for _, s := range d.Overdue() {
+		for _, s := range silent {
 			overdue = append(overdue, entry.Silence(s))
 			delete(obstructing, s.Process)
 		}
 		// A full shard is brought no other copies, so it does not wait for these to fall silent.
 		for process := range obstructing {
-			if s, awaited := d.Silence(process); awaited && m.share.Copied != nil && m.share.Copied(process) {
+			if s, awaited := m.senders.Silence(process); awaited && m.copies(process) {
 				s.For = math.MaxInt64
 				overdue = append(overdue, entry.Silence(s))
 			}

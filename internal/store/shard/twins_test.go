@@ -40,7 +40,7 @@ func (w twins) share(set *rules.Set, placement []byte) Share {
 		return Share{Shards: 1}
 	}
 	owns := func(name string, processes []string) bool {
-		if slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Name == name && r.Over == rules.All }) {
+		if len(processes) == 0 || slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Name == name && r.Over == rules.All }) {
 			return w.shard == 0
 		}
 		return halfOf(processes[0])*halfOf(processes[len(processes)-1]) == w.shard
@@ -110,7 +110,7 @@ func (w twins) handOver(restsAllBut uint64) {
 
 func (w twins) disturb(l *twinlog.Log) {
 	switch n := l.IntN(40); {
-	case n == 0:
+	case n == 0 && !w.steady.config.Judge.Core:
 		w.handOver(twinlog.OneOf[uint64](l.Rand, 1, 1, 3))
 	case n < 4:
 		w.restless.copyFrom(w.steady)
@@ -127,13 +127,18 @@ func TestOneLogGivesEveryReplicaTheSameThroughSplitsCopiesAndHandovers(t *testin
 	for seed := range *twinSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			playTwins(t, twinlog.New(seed))
+			playTwins(t, twinlog.New(seed), builtJudge)
+		})
+		t.Run(fmt.Sprint("core-", seed), func(t *testing.T) {
+			t.Parallel()
+			playTwins(t, twinlog.New(seed), CoreJudge)
 		})
 	}
 }
 
-func playTwins(t *testing.T, l *twinlog.Log) {
+func playTwins(t *testing.T, l *twinlog.Log, judge Judge) {
 	shards, splitAt := []twins{newTwins(t, 0)}, l.IntN(twinlog.Ticks/4)
+	shards[0].steady.config.Judge, shards[0].restless.config.Judge = judge, judge
 	everywhere := func(fill func(*entry.Builder)) {
 		for _, w := range shards {
 			w.write(false, fill)
