@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -36,7 +35,7 @@ func (r reading) goesOnAsOnTheOldJudge(m *member, x *oracle.Execution) {
 		m.t.Errorf("%d violations were read, %d of them before, and the old judge finds %d", len(got), before, len(want))
 	}
 	for _, finding := range x.Audit(joined, true) {
-		if !strings.HasPrefix(fmt.Sprint(finding), "hole: ") {
+		if finding.Kind != "hole" {
 			m.t.Error(finding)
 		}
 	}

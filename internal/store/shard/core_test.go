@@ -220,6 +220,35 @@ func (p *pair) sizeOfTracks() int {
 	return len(sections[slices.IndexFunc(sections, func(s core.Section) bool { return s.Name == "processes" })].Data)
 }
 
+func TestTheNewJudgeLeavesTheTimeOfLostRulesUnjudged(t *testing.T) {
+	p := newPair(t)
+	second, began := int64(time.Second), p.now
+	next := p.Rules().Rules
+	next.Version, next.From, next.Final, next.Skips, next.SkipsFrom = 3, began+4*second, true, true, began+2*second
+	p.propose(func(b *entry.Builder) { b.Rules(next) })
+	for i := range 7 {
+		p.send("a", 1, p.now, "channel")
+		p.send("b", 1, p.now, [...]string{"other", "channel"}[i%2])
+		p.now += second
+		p.checkpoint()
+		p.restart()
+	}
+	var violated []int64
+	var lost []event.Range
+	p.read(func(v *verdict.Verdict) {
+		if verdict.IsLost(v.Rule, v.Processes) {
+			lost = append(lost, event.Range{Lo: v.From - began, Hi: v.To - began})
+		} else if v.Status == verdict.Violated {
+			violated = append(violated, v.From-began)
+		}
+	})
+	unjudged := event.Range{Lo: 2 * second, Hi: 4 * second}
+	within := func(at int64) bool { return unjudged.Lo < at && at < unjudged.Hi }
+	if !slices.Equal(lost, []event.Range{unjudged}) || slices.ContainsFunc(violated, within) || !slices.Contains(violated, second) || !slices.Contains(violated, 5*second) {
+		t.Errorf("%v is lost, and violations begin at %v", lost, violated)
+	}
+}
+
 func TestAContestedNameIsAGapOnTheNewJudge(t *testing.T) {
 	p := newPair(t)
 	began := p.now
