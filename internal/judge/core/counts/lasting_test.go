@@ -112,3 +112,15 @@ func TestACountsStretchGoesOnPastAListedMembersEnd(t *testing.T) {
 	s.Finish()
 	s.expectViolations("r proven 0 by a")
 }
+
+// How long a count goes on after its last member has left depends on the reach, which the first window finds.
+func TestATraceOfOneWindowIsJudgedToItsEnd(t *testing.T) {
+	s := newStory(t, "processes: ['*'], at_least: 2, for: 0s")
+	for _, name := range []string{"a", "b"} {
+		first, last := s.Draft(name, 0, on), s.Draft(name, 3, 0)
+		last.Last = true
+		s.Put(coretest.FrameOf(first), coretest.FrameOf(last))
+	}
+	s.Finish()
+	s.expectViolations("r possible 0 by a b")
+}

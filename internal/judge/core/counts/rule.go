@@ -82,7 +82,8 @@ func (r *rule) Plan(chunks []int32) (_ []int32, more bool) {
 	}
 	if front.Old > column.Dawn && goal > front.Old {
 		front.New = r.stride(r.main, goal)
-		more = front.New < goal
+		// The goal grows with the reach that this window finds, and no later step is due after a trace.
+		more = front.New < goal || r.Finished
 		r.updateRoll(front.New)
 	}
 	r.moveMarks()
