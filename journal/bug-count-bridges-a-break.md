@@ -14,4 +14,4 @@ A separate simulator with a true clock found such proofs in 7 of about 1,300 tra
 
 **Tried.** To refuse a link beyond the window's reach changed nothing, because of that floor. A fix needs the clocks' own reach beside it, kept for each stretch and in the checkpoint.
 
-**Why the other tests pass.** The timeline's test against true time drops "too short" for every proven verdict. The plays on bad clocks ask only that a stretch lasted at some time before the next span, and a bridged break has no span.
+**The other tests.** The plays on bad clocks ask only that a stretch lasted at some time before the next span, and a bridged break has no span. The timeline's test against true time drops "too short" for every proven verdict, but its default seeds pass without that.
