@@ -239,7 +239,7 @@ func (n *Node) settleDoubts(ctx context.Context) {
 		}
 		r := take
 		if v.missed(newer) {
-			r = n.rule(ctx, v, newer)
+			r = n.ruleAtRest(ctx, v, newer)
 		}
 		if r == takeIfLatest && n.hearsOfLater(ctx, newer) {
 			continue

@@ -51,7 +51,7 @@ func (m *member) startBridged() {
 	var running sync.WaitGroup
 	running.Go(func() {
 		err := n.Run(ctx)
-		if err != nil && killing.Err() == nil && (!m.mayBeRefused || !strings.Contains(err.Error(), "older backups")) {
+		if killing.Err() == nil && m.isFailure(err) {
 			m.t.Error(err)
 		}
 	})

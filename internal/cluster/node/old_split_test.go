@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 )
@@ -156,39 +154,12 @@ func (m *member) hasEveryViolation() bool {
 func TestARestoreAcrossNestedSplitsGivesEachViolation(t *testing.T) {
 	t.Parallel()
 	members, awaitNewestRoster := nestedSplits(t)
-	moveToMemory(members[:6])
 	restoreTrusting(members[3:6], members[6:])
 	awaitNewestRoster(members[3:6]...)
 	restoreTrusting(members[:3], nil)
 	awaitNewestRoster(members[:3]...)
 	members[0].fill(8, 1, 27)
 	await.Until(t, "every violation", members[0].hasEveryViolation)
-}
-
-func TestARestoreAcrossNestedSplitsGivesEachViolationOnRealDisks(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Sometimes(t, "nested-restore-lacks-violations")
-	members, _ := nestedSplits(t)
-	expect := func(what string, holds func() bool) {
-		for end := time.Now().Add(time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
-			if time.Now().After(end) {
-				bug.Shows("a minute has not brought %s", what)
-			}
-		}
-	}
-	logged := map[*member]int{}
-	for _, m := range members {
-		m.mayBeRefused, logged[m] = true, len(m.log.String())
-	}
-	restoreTrusting(nil, members[6:])
-	for _, older := range [][]*member{members[3:6], members[:3]} {
-		restoreTrusting(older, nil)
-		for _, m := range older {
-			expect("the newest roster", func() bool { return strings.Contains(m.log.String()[logged[m]:], "nodes=9") })
-		}
-	}
-	members[0].fill(8, 1, 27)
-	expect("every violation", members[0].hasEveryViolation)
 }
 
 func TestNestedSplitsLoseNoViolationIfTheNewestArchivesStartLast(t *testing.T) {

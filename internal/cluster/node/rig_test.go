@@ -115,10 +115,15 @@ func (m *member) start() {
 	go func(config node.Config) { done <- node.Run(ctx, listener, config) }(m.config)
 	m.stop = sync.OnceFunc(func() {
 		cancel()
-		if err := <-done; err != nil {
+		if err := <-done; m.isFailure(err) {
 			m.t.Error(err)
 		}
 	})
+}
+
+// isFailure reports whether a node should not have ended so.
+func (m *member) isFailure(err error) bool {
+	return err != nil && (!m.mayBeRefused || !strings.Contains(err.Error(), "older backups"))
 }
 
 func (m *member) awaitReady() {

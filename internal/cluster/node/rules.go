@@ -105,5 +105,5 @@ func (h *held) wasAway() bool {
 
 // lacksRules reports whether the shard may have versions or a split yet to take.
 func (h *held) lacksRules(m *shard.Machine) bool {
-	return h.wasAway() || h.lacksSplit(m) || m.Rules().Version < h.n.view.Load().rules.Version
+	return h.wasAway() || h.mayLackSplit(m) || m.Rules().Version < h.n.view.Load().rules.Version
 }

@@ -121,10 +121,21 @@ func missingChild(m *shard.Machine, parent int, roster *placement.Roster) int {
 }
 
 // lacksSplit reports whether the machine would judge predicates that a running child has taken over.
-func (h *held) lacksSplit(m *shard.Machine) bool {
-	roster := h.n.view.Load().roster
+func (h *held) lacksSplit(m *shard.Machine) bool { return h.lacksSplitIn(m, h.n.view.Load().roster) }
+
+func (h *held) lacksSplitIn(m *shard.Machine, roster *placement.Roster) bool {
 	child := missingChild(m, h.shard, roster)
 	return child > 0 && child < roster.Born()
+}
+
+// mayLackSplit also goes by a roster that the node has yet to rule on or to store. The child may have
+// a copy of its own, and would then never get the events that the parent saved after the ruling.
+func (h *held) mayLackSplit(m *shard.Machine) bool {
+	// The doubt ends after the view has changed, so it is read first.
+	newer := h.n.doubted.Load()
+	own := h.n.view.Load().roster
+	mayTake := newer != nil && newer.Version > own.Version && !h.n.deferred.Load()
+	return h.lacksSplitIn(m, own) || mayTake && h.lacksSplitIn(m, newer)
 }
 
 func (h *held) twin() int {
