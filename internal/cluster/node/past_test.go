@@ -184,7 +184,8 @@ func TestAViolationThatGoesOnCountsAsFarAsItIsDecided(t *testing.T) {
 	if events := m.ask("/v1/events", p, "process", "t1"); len(events.lines) != 201 || !events.noted(jsonl.NoteUndecided) {
 		t.Errorf("there are %d events, with the notes %q", len(events.lines), events.notes)
 	}
-	if got := fmt.Sprint(m.states(second(250))); got != "[{t0 proven  [{1}]} {t1 uncertain undecided [{1}]} {t2 proven  [{1}]}]" {
+	// Epsilon proves no state while its time is undecided.
+	if got := fmt.Sprint(m.states(second(250))); got != "[{t0 possible  [{1}]} {t1 uncertain undecided [{1}]} {t2 possible  [{1}]}]" {
 		t.Errorf("the states are %s", got)
 	}
 }

@@ -184,8 +184,8 @@ func (m *member) settle(request func(context.Context) error) (err error) {
 	await.Until(m.t, "a final answer", func() bool {
 		err = request(ctx)
 		refusal, ok := errors.AsType[*api.Error](err)
-		// Nothing listens while a bridge starts or ends.
-		between := m.bridged && err != nil && strings.Contains(err.Error(), "no answer")
+		// Nothing listens while a bridge starts or ends, and it marks its answers only once it has found its cluster.
+		between := m.bridged && err != nil && (strings.Contains(err.Error(), "no answer") || strings.Contains(err.Error(), "not as a skewmon node"))
 		final = !between && (!ok || !refusal.Code.Temporary())
 		return final
 	})

@@ -178,8 +178,9 @@ func TestEveryGeneratedViolationIsReproduced(t *testing.T) {
 			trace = jsonl.AppendEvent(trace, &ev.Event)
 		}
 		m := newMonitor(t, x.Rules(), trace)
-		if x.Bounds == oracle.Mixed {
-			// In a file, epsilon proves between a measured clock and one that gives offsets.
+		if x.Bounds == oracle.Mixed || x.Wide {
+			// In a file, epsilon proves between a measured clock and one that gives offsets. And the two
+			// judges may cite different witnesses of an `all` rule. Both are explain-replays-another-judge.
 			m = m.asChecked(t, trace)
 		}
 		for i, v := range m.verdicts {
