@@ -1,75 +1,203 @@
 """Sorts the differences between two judges' transcripts of the recorded stories."""
-import sys,glob,re,collections,os,bisect
-def parse(text,wide):
-    T=collections.defaultdict(lambda:([],[]))
-    for l in text.splitlines():
-        w=l.split(' ')
-        if len(w)<4: continue
-        rule=w[0].split('/')[0]; late='/' in w[0]
-        key=(rule,'' if rule in wide else w[1])
-        if w[3] in('proven','possible'): T[key][0].append((float(w[2].split('..')[0]),w[3],tuple(w[4:]),late,'..' in w[2]))
+
+import collections
+import itertools
+import os
+import re
+import sys
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+# Comparing the spans of a longer timeline would take too long.
+MOST_VERDICTS = 1500
+
+
+class Violation(NamedTuple):
+    at: float
+    certainty: str
+    cited: tuple[str, ...]
+    late: bool
+    folded: bool
+
+
+class Span(NamedTuple):
+    start: float
+    end: float
+    status: str
+    late: bool
+
+
+class Story(NamedTuple):
+    size: int
+    name: str
+    where: str
+    family: str
+
+
+@dataclass
+class Timeline:
+    violations: list[Violation] = field(default_factory=list)
+    spans: list[Span] = field(default_factory=list)
+
+    def status(self, at: float) -> str:
+        if covering := [s.status for s in self.spans if s.start <= at < s.end]:
+            return next((status for status in covering if status != "clear"), "clear")
+        begun = [v.at for v in self.violations if v.at <= at and not v.late]
+        if not begun:
+            return "none"
+        ended = any(max(begun) < s.end <= at and not s.late for s in self.spans)
+        follows = any(s.start > at for s in self.spans) or any(
+            v.at > at for v in self.violations
+        )
+        if follows and not ended:
+            return "violated"
+        return "none" if any(max(begun) < s.end for s in self.spans) else "tail"
+
+    def counterpart(self, v: Violation, epsilon: float) -> Violation | None:
+        """Finds another witness of the same moment."""
+        near = [x for x in self.violations if abs(x.at - v.at) <= 2 * epsilon]
+        if not near and self.status(v.at + 1e-3) in ("violated", "tail"):
+            return max((x for x in self.violations if x.at <= v.at), default=None)
+        return max(near, key=lambda x: x.certainty, default=None)
+
+
+def parse(transcript: str, wide: set[str]) -> dict[tuple[str, str], Timeline]:
+    timelines: dict[tuple[str, str], Timeline] = collections.defaultdict(Timeline)
+    for words in (line.split(" ") for line in transcript.splitlines()):
+        if len(words) < 4:
+            continue
+        rule, late, _ = words[0].partition("/")
+        start, folded, end = words[2].partition("..")
+        timeline = timelines[rule, "" if rule in wide else words[1]]
+        if words[3] in ("proven", "possible"):
+            timeline.violations.append(
+                Violation(
+                    float(start), words[3], tuple(words[4:]), bool(late), bool(folded)
+                )
+            )
         else:
-            a,b=w[2].split('..'); T[key][1].append((float(a),float(b),w[3],late))
-    return T
-def status(spans,viol,t):
-    s=[x for x in spans if x[0]<=t<x[1]]
-    u=[x[2] for x in s if x[2]!='clear']
-    if u: return u[0]
-    if s: return 'clear'
-    before=[v[0] for v in viol if v[0]<=t and not v[3]]
-    if before and not any(max(before)<x[1]<=t and not x[3] for x in spans) and (any(x[0]>t for x in spans) or any(v[0]>t for v in viol)): return 'violated'
-    return 'tail' if before and not any(max(before)<x[1] for x in spans) else 'none'
-def diff(rules,old,new):
-    m=re.search(r'epsilon"?: *"?([\d.]+)(ms|us|µs|s)',rules); eps=float(m[1])*{'ms':1,'s':1000}.get(m[2],.001)
-    chunks=re.split(r'name: *',rules)[1:]
-    name=lambda c:re.match(r'"?([\w-]+)',c)[1]
-    wide={name(c) for c in chunks if 'over: all' in c}
-    if 'over: all' in rules and not wide: wide={name(c) for c in chunks}
-    loose=wide|{name(c) for c in chunks if 'for:' in rules}
-    O,N=parse(old,wide),parse(new,wide); out={}
-    for key in sorted(set(O)|set(N)):
-        (ov,os_),(nv,ns)=O[key],N[key]
-        if len(os_)+len(ns)+len(ov)+len(nv)>1500: os_=ns=[]
-        def note(k,t): out.setdefault(k,f"{key[0]} {key[1]} {t}")
-        oc,nc={v[2]:v for v in ov},{v[2]:v for v in nv}
-        for mine,theirs,tv,ts,word in((ov,nc,nv,ns,'lost'),(nv,oc,ov,os_,'new')):
-            for v in mine:
-                o=theirs.get(v[2])
-                if o is None and key[0] in loose:
-                    near=[x for x in tv if abs(x[0]-v[0])<=2*eps] or ([max((x for x in tv if x[0]<=v[0]),default=None)] if status(ts,tv,v[0]+1e-3) in('violated','tail') else [])
-                    if near: o=max(near,key=lambda x:x[1])
-                    if o and v[1]=='possible': continue
-                if o is None and any(x[4] for x in tv): continue
-                if o is None: note(f"{word} {v[1]} in {status(ts,tv,v[0]+1e-3)}",v[0])
-                elif v[1]=='proven' and o[1]!='proven': note(f"{word} proof",v[0])
-        cuts=sorted({t for x in os_+ns for t in x[:2]}|{v[0] for v in (ov+nv if os_ or ns else [])})
-        for a,b in zip(cuts,cuts[1:]):
-            if b-a<=2*eps+.01: continue
-            x,y=status(os_,ov,(a+b)/2),status(ns,nv,(a+b)/2)
-            if x!=y and {x,y}!={'tail','violated'}: note(f"{x}->{y}",f"{a}..{b}")
-    return out
-def load(p):
-    parts=open(p).read().split('====\n'); n=p[:-6]+'.new'
-    return parts,open(n).read().split('====\n') if os.path.exists(n) else ['FAILED hang']
-def family(parts):
-    r=parts[0]
-    k='count' if 'at_least' in r or 'sum:' in r else 'all' if 'over: all' in r else 'pair'
-    return k+('+for' if 'for:' in r else '')
-if __name__=='__main__':
-    C=collections.defaultdict(list); n=same=alike=0
-    for p in sorted(glob.glob(os.environ.get('D','stories')+'/*.story')):
-        parts,new=load(p); b=os.path.basename(p)[:-6]; n+=1
-        if new[0].startswith('FAILED'): C['FAILED '+('change' if 'change at' in parts[1] else new[0][7:50].split('\n')[0])].append((len(parts[1]),b,'',family(parts))); continue
-        if new[0]==parts[2]: same+=1; continue
-        d=diff(parts[0],parts[2],new[0])
-        alike+=not d
-        sk='S ' if ' skew' in parts[2]+new[0] else '  '
-        for k,where in d.items(): C[sk+k].append((len(parts[1]),b,where,family(parts)))
-    print(n,'stories',same,'same',alike,'alike')
-    for k in sorted(C):
-        tests={}
-        for x in sorted(C[k]): tests.setdefault(x[1].rsplit('.',1)[0],x)
-        if len(sys.argv)>1 and not re.search(sys.argv[1],k): continue
-        print(f"{k:28} {len(C[k]):4} in {len(tests):3} tests",dict(collections.Counter(x[3] for x in tests.values())))
-        if len(sys.argv)>1:
-            for x in list(tests.values())[:int(sys.argv[2])]: print('     ',x[0],x[3],x[1],'@',x[2])
+            timeline.spans.append(Span(float(start), float(end), words[3], bool(late)))
+    return timelines
+
+
+def unmatched(
+    mine: Timeline, theirs: Timeline, word: str, loose: bool, epsilon: float
+) -> Iterator[tuple[str, str]]:
+    """Yields the kind and time of each violation or proof that the other judge lacks."""
+    by_citation = {v.cited: v for v in theirs.violations}
+    for v in mine.violations:
+        other = by_citation.get(v.cited)
+        if other is None and loose:
+            other = theirs.counterpart(v, epsilon)
+        if other is None:
+            if not any(x.folded for x in theirs.violations):
+                yield f"{word} {v.certainty} in {theirs.status(v.at + 1e-3)}", str(v.at)
+        elif v.certainty == "proven" and other.certainty != "proven":
+            yield f"{word} proof", str(v.at)
+
+
+def changed_spans(
+    old: Timeline, new: Timeline, epsilon: float
+) -> Iterator[tuple[str, str]]:
+    spans = old.spans + new.spans
+    cuts = {at for s in spans for at in (s.start, s.end)} | {
+        v.at for v in old.violations + new.violations if spans
+    }
+    for start, end in itertools.pairwise(sorted(cuts)):
+        was, now = old.status((start + end) / 2), new.status((start + end) / 2)
+        if (
+            end - start > 2 * epsilon + 0.01
+            and was != now
+            and {was, now} != {"tail", "violated"}
+        ):
+            yield f"{was}->{now}", f"{start}..{end}"
+
+
+def differences(rules: str, old_text: str, new_text: str) -> dict[str, str]:
+    """Gives the first place of each kind of difference."""
+    number, unit = re.findall(r'epsilon"?: *"?([\d.]+)(ms|us|µs|s)', rules)[0]
+    epsilon = float(number) * {"ms": 1, "s": 1000}.get(unit, 0.001)
+    named = [
+        (re.findall(r"[\w-]+", text)[0], text)
+        for text in re.split(r"name: *", rules)[1:]
+    ]
+    names = {name for name, _ in named}
+    wide = {name for name, text in named if "over: all" in text} or (
+        names if "over: all" in rules else set()
+    )
+    loose = names if "for:" in rules else wide
+    olds, news = parse(old_text, wide), parse(new_text, wide)
+    found: dict[str, str] = {}
+    for key in sorted(olds.keys() | news.keys()):
+        old, new = olds[key], news[key]
+        if sum(len(t.spans) + len(t.violations) for t in (old, new)) > MOST_VERDICTS:
+            old.spans, new.spans = [], []
+        for kind, where in itertools.chain(
+            unmatched(old, new, "lost", key[0] in loose, epsilon),
+            unmatched(new, old, "new", key[0] in loose, epsilon),
+            changed_spans(old, new, epsilon),
+        ):
+            found.setdefault(kind, f"{key[0]} {key[1]} {where}")
+    return found
+
+
+def family(rules: str) -> str:
+    kind = (
+        "count"
+        if "at_least" in rules or "sum:" in rules
+        else "all"
+        if "over: all" in rules
+        else "pair"
+    )
+    return kind + ("+for" if "for:" in rules else "")
+
+
+def classify(folder: Path) -> dict[str, list[Story]]:
+    kinds: dict[str, list[Story]] = collections.defaultdict(list)
+    paths, same, alike = sorted(folder.glob("[!.]*.story")), 0, 0
+    for path in paths:
+        rules, events, old = path.read_text().split("====\n")[:3]
+        replayed = path.with_suffix(".new")
+        new = (
+            replayed.read_text().split("====\n")[0]
+            if replayed.exists()
+            else "FAILED hang"
+        )
+        if new.startswith("FAILED"):
+            cause = "change" if "change at" in events else new[7:50].split("\n")[0]
+            kinds[f"FAILED {cause}"].append(
+                Story(len(events), path.stem, "", family(rules))
+            )
+        elif new == old:
+            same += 1
+        else:
+            found = differences(rules, old, new)
+            alike += not found
+            for kind, where in found.items():
+                skew = "S " if " skew" in old + new else "  "
+                kinds[skew + kind].append(
+                    Story(len(events), path.stem, where, family(rules))
+                )
+    print(len(paths), "stories", same, "same", alike, "alike")
+    return kinds
+
+
+def main(pattern: str = "", examples: str = "0") -> None:
+    for kind, stories in sorted(classify(Path(os.environ.get("D", "stories"))).items()):
+        if not re.search(pattern, kind):
+            continue
+        shortest: dict[str, Story] = {}
+        for story in sorted(stories):
+            shortest.setdefault(story.name.rsplit(".", 1)[0], story)
+        families = dict(
+            collections.Counter(story.family for story in shortest.values())
+        )
+        print(f"{kind:28} {len(stories):4} in {len(shortest):3} tests", families)
+        for story in list(shortest.values())[: int(examples)]:
+            print("     ", story.size, story.family, story.name, "@", story.where)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
