@@ -100,3 +100,6 @@ They stand in for the SDK, so they now give measured bounds of the same width, a
 | `TestAFoldedVerdictListsWhatItCovers` | Violations of one moment come in any order. | Only `from` is ordered. |
 
 `TestASlowClockProvesNothingAndIsNamed` kept its answer, and now posts its events. Its helper had marked them as a file, which the old judge overruled by a guess.
+
+**A test that turned on the time of day.** `TestAnExportByTimeProvesNothingThatEarlierEvidenceForbids` demanded `skew` with no violation, and failed when its export began late in one of the follower's periods of 5 s.
+An old export's lead lasts only for that period. One sign is then left, and "With one sign, violations are still reported". The test now plays both phases, and allows a proof in neither.

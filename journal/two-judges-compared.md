@@ -11,6 +11,7 @@ The old judge's 847 tests hold most of what was learnt about hard cases. They ar
 | **Recording what each test gives its detector** | Chosen. A hook wrote each frame, tick, seal, contest and change of rules as text, with the old transcript. |
 
 That gave 1,981 stories, at most 40 from one test. 482 more used shards, expiry or restores, or had over 20,000 events. The 1,688 of up to 3,000 lines, from 436 tests, were played on the new judge.
+The folder had 852 more whose names begin with a dot, which `classify.py` passes over. Their differences have not been read: one test, of offsets that a message contradicts, has `clear` in place of a `possible` violation.
 `experiments/two-judges` has the recorder and the comparison.
 
 `internal/testbed/scenario` keeps 414 short ones, from 300 tests, with loops found mechanically. Their transcripts are the new judge's. 62 differ from the old by more than is listed as alike below, and say how.

@@ -18,8 +18,13 @@ func TestAnExportByTimeProvesNothingThatEarlierEvidenceForbids(t *testing.T) {
 		fast, delay int64
 		more        string
 	}
+	// An export's lead over arrivals is a second sign of skew until the next multiple of 5 s. After that, violations are reported.
+	const recent, forgotten = "readings ahead of their arrival", "readings that were ahead in the period before"
+	intoPeriod := map[string]time.Duration{recent: 100 * time.Millisecond, forgotten: 4 * time.Second}
+	ahead := func(seq int64) clock { return clock{fast: 200, delay: min(seq/4, 1) * 250} }
 	for name, b := range map[string]func(seq int64) clock{
-		"readings ahead of their arrival": func(seq int64) clock { return clock{fast: 200, delay: min(seq/4, 1) * 250} },
+		recent:    ahead,
+		forgotten: ahead,
 		"a measurement": func(seq int64) clock {
 			if seq < 4 {
 				return clock{200, 250, `,"measured":{"wall":0,"bounds":[{"ref":1,"lo":199900000,"hi":200100000}]}`}
@@ -38,6 +43,9 @@ func TestAnExportByTimeProvesNothingThatEarlierEvidenceForbids(t *testing.T) {
 			t.Parallel()
 			cluster, rules := startSharded(t, clashRules("[[a, b]]"))
 			began := time.Now().Add(-time.Minute)
+			if into, ok := intoPeriod[name]; ok {
+				began = began.Truncate(5 * time.Second).Add(into - 12*time.Second)
+			}
 			var events []string
 			add := func(process string, seq int64, c clock, holds bool, idle int) {
 				at, channel := began.UnixNano()+seq*100*ms, idle
@@ -58,7 +66,7 @@ func TestAnExportByTimeProvesNothingThatEarlierEvidenceForbids(t *testing.T) {
 				return strings.Count(export, `"last":true`) == 2
 			})
 			status := 3
-			if b(12).fast == 2000 {
+			if b(12).fast == 2000 || name == forgotten {
 				status = 1
 			}
 			if got := run(t, command(t, nil, "check", "--json", "--rules", rules, writeFile(t, "export.jsonl", export)), status); strings.Contains(got, `"certainty":"proven"`) {

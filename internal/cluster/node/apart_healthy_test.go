@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -98,7 +97,7 @@ func TestANodeThatSavesElsewhereRejoinsThoughOneShardsFellowsWereReplaced(t *tes
 	away.stop()
 	later := replaceAll(staying, leaving)
 	for _, m := range leaving {
-		listener, err := net.Listen("tcp", m.config.Address)
+		listener, err := listen(m.config.Address)
 		if err != nil {
 			t.Fatal(err)
 		}

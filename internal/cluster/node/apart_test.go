@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +17,7 @@ import (
 // startDoomed starts a node, and returns a check that it stops by itself, for a reason.
 func (m *member) startDoomed() (wantsEnd func(reason string)) {
 	m.t.Helper()
-	listener, err := net.Listen("tcp", m.config.Address)
+	listener, err := listen(m.config.Address)
 	if err != nil {
 		m.t.Fatal(err)
 	}

@@ -3,7 +3,6 @@ package node_test
 import (
 	"context"
 	"errors"
-	"net"
 	"os"
 	"path"
 	"slices"
@@ -82,7 +81,7 @@ func TestANodeDoesNotStartOnHalfARestore(t *testing.T) {
 	}
 	config := plan(t, 1, 0, ring(3))[0].config
 	config.FS = vfs.OS{}
-	listener, err := net.Listen("tcp", config.Address)
+	listener, err := listen(config.Address)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,7 +22,7 @@ import (
 func (m *member) startBridged() {
 	m.t.Helper()
 	config, bridge := m.config, released.Bridge(m.t)
-	listen := config.DialVia[config.Address]
+	address := config.DialVia[config.Address]
 	if config.TrustDisk {
 		// The order is for one start, which may be the bridge's.
 		config.TrustDisk = false
@@ -34,12 +33,12 @@ func (m *member) startBridged() {
 	killing, kill := context.WithCancel(context.Background())
 	n := &upgrade.Node{Config: config}
 	n.Bridge = func() (*exec.Cmd, error) {
-		cmd := exec.CommandContext(killing, bridge, append([]string{"node", "--listen", listen}, flagsOf(config)...)...)
+		cmd := exec.CommandContext(killing, bridge, append([]string{"node", "--listen", address}, flagsOf(config)...)...)
 		cmd.Stdout, cmd.Stderr = &m.log, &m.log
 		return cmd, nil
 	}
 	n.Serve = func(ctx context.Context, config node.Config) error {
-		listener, err := net.Listen("tcp", listen)
+		listener, err := listen(address)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -106,7 +107,7 @@ func (m *member) start() {
 		m.startBridged()
 		return
 	}
-	listener, err := net.Listen("tcp", cmp.Or(m.config.DialVia[m.config.Address], m.config.Address))
+	listener, err := listen(cmp.Or(m.config.DialVia[m.config.Address], m.config.Address))
 	if err != nil {
 		m.t.Fatal(err)
 	}
@@ -124,6 +125,17 @@ func (m *member) start() {
 // isFailure reports whether a node should not have ended so.
 func (m *member) isFailure(err error) bool {
 	return err != nil && (!m.mayBeRefused || !strings.Contains(err.Error(), "older backups"))
+}
+
+// listen waits for a port that was closed a moment ago. While another test starts a bridge, the child
+// has a copy of every socket between its fork and its exec.
+func listen(address string) (net.Listener, error) {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		listener, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return listener, err
+		}
+	}
 }
 
 func (m *member) awaitReady() {

@@ -316,7 +316,7 @@ func TestNodesOfDifferentReleasesSayWhyTheyRefuseEachOther(t *testing.T) {
 	t.Parallel()
 	c := openKilled(t, "first/one-shard")
 	upgraded, ports := c.members[0], c.members[0].config.DialVia
-	old, err := net.Listen("tcp", ports[c.members[1].config.Address])
+	old, err := listen(ports[c.members[1].config.Address])
 	if err != nil {
 		t.Fatal(err)
 	}
