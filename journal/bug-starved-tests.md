@@ -88,3 +88,6 @@ an ordinary build. `.ci/run` now gives eight of them a racing one, and found no 
 Their intervals were open at the backup, and [a violation waits only 5 s for its proof](../docs/verdicts.md). The test now leaves out the certainty of those that had begun, and were not closed, at one of its two pauses. That was 319 of them, which the oracle still audits. It passes with 7 s in both pauses.
 
 `TestAfterASplitAStandingViolationIsGivenOrCalledExpired` filled its budget, by 750 requests in turn, inside a wait of one minute. History expired at 13/16 of the budget, as it should, after 31 s on a busy machine. The requests are the same, but the minute now begins once all of `--disk` has been sent.
+
+**Under the race detector,** `TestAReplyReadsLittleMoreHistoryThanItHolds` gave up after its minute on a busy host. Alone it passed, in 88 s and 16 minutes of CPU. It now skips under `-short`, and still runs without the detector.
+Whether it was as dear at bc6d8532 is not known: that run had not ended after 100 s, its build included.

@@ -21,6 +21,9 @@ func bulky(s event.Stream, states uint64) *event.Frame {
 }
 
 func TestAReplyReadsLittleMoreHistoryThanItHolds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it copies 60 MB of states, which takes over a minute under the race detector")
+	}
 	t.Parallel()
 	const processes, states = 32, 128
 	c, behind := newCrossing(t, webPairs), places{}
