@@ -23,10 +23,7 @@ import (
 
 func newCoreMember(tb testing.TB) *member {
 	tb.Helper()
-	m := newMember(tb)
-	m.config.Judge = CoreJudge
-	m.restart()
-	return m
+	return newMemberOn(tb, CoreJudge)
 }
 
 // cited lists the violations by the intervals that they cite, whatever their certainty.
@@ -42,7 +39,7 @@ func (m *member) cited() map[string]int {
 
 func TestAShardFindsTheSameViolationsOnEitherJudge(t *testing.T) {
 	t.Parallel()
-	old, young := newMember(t), newCoreMember(t)
+	old, young := newOldMember(t), newCoreMember(t)
 	n := newNetwork(topology.Ring(5), 16, old, young)
 	n.run(time.Second, old, young)
 	n.towers[1].paused = true
@@ -272,7 +269,7 @@ func TestEitherJudgeAdmitsTheSameFrames(t *testing.T) {
 	t.Parallel()
 	seen := map[admission.Status]int{}
 	for seed := range uint64(30) {
-		rng, old, young := rand.New(rand.NewPCG(seed, 0)), newMember(t), newCoreMember(t)
+		rng, old, young := rand.New(rand.NewPCG(seed, 0)), newOldMember(t), newCoreMember(t)
 		newNetwork(topology.Ring(3), 2, old, young)
 		now := int64(1_790_000_000e9)
 		for range 40 {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -56,10 +57,22 @@ type member struct {
 	onFourth bool
 }
 
+// newMember has this build's judge.
 func newMember(tb testing.TB) *member {
 	tb.Helper()
+	return newMemberOn(tb, Judge{})
+}
+
+// newOldMember is for tests of package detect's own machinery, and of handovers from it.
+func newOldMember(tb testing.TB) *member {
+	tb.Helper()
+	return newMemberOn(tb, Judge{Version: detect.Version})
+}
+
+func newMemberOn(tb testing.TB, judge Judge) *member {
+	tb.Helper()
 	m := &member{TB: tb, disk: vfs.NewMem(1), log: &memoryLog{entries: map[uint64][]byte{}}}
-	m.Machine = New(Config{Applied: func(o *Outcome) { m.outcome = *o }})
+	m.Machine = New(Config{Judge: judge, Applied: func(o *Outcome) { m.outcome = *o }})
 	m.restart()
 	return m
 }

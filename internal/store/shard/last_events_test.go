@@ -121,7 +121,7 @@ func TestACrowdThatHasLeftBarsNoNewNameThoughAnotherIsSilent(t *testing.T) {
 func TestACrowdThatStaysHasNobodySealed(t *testing.T) {
 	t.Parallel()
 	for _, leaving := range []int{0, 1} {
-		if info, _ := leaveBesideSilence(t, leaving).detector.Process("b"); info.Sealed {
+		if info, _ := leaveBesideSilence(t, leaving).Process("b"); info.Sealed {
 			t.Errorf("b was sealed to be rid of %d", leaving)
 		}
 	}
@@ -156,7 +156,7 @@ func TestATinyLeaverHasNobodySealed(t *testing.T) {
 	if !m.crowded() {
 		t.Fatalf("it is not crowded: %+v", m.Usage())
 	}
-	if info, _ := m.detector.Process("b"); info.Sealed {
+	if info, _ := m.Process("b"); info.Sealed {
 		t.Error("b was sealed, which frees nothing")
 	}
 }
