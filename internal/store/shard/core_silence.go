@@ -39,7 +39,9 @@ func (j *coreJudge) giveUp(s *senders.Sender) {
 	ended := s.Info().Sealed
 	s.GiveUp()
 	if !ended {
-		j.engine.Leave(s.Name, s.Newest+1+int64(min(j.senders.SilenceOf(s), j.leastSilence())))
+		until := s.Newest + 1 + int64(min(j.senders.SilenceOf(s), j.leastSilence()))
+		j.engine.Leave(s.Name, until)
+		s.NoteLeft(until)
 	}
 }
 
@@ -90,6 +92,7 @@ func (j *coreJudge) followContest(process string) {
 func (j *coreJudge) contestUpTo(s *senders.Sender, label int64) {
 	if from := max(s.Began, s.ContestedTo); from < label {
 		j.engine.Contest(s.Name, from, label)
+		s.NoteContest(from, label)
 		s.ContestedTo = label
 	}
 }

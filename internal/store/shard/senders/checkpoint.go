@@ -32,6 +32,7 @@ func (s *Sender) visit(c *serial.Codec) {
 	serial.Ints(c, &s.heard, &s.contestedUntil)
 	serial.Ints(c, &s.First, &s.Began, &s.Newest, &s.ContestedTo)
 	serial.Slice(c, &s.runs, func(r *run) { serial.Ints(c, &r.incarnation, &r.pos, &r.opening) })
+	s.Marks.visit(c)
 	if s.spent < 0 || s.spent >= len(s.runs) {
 		c.Fail(errors.New("a process has no events"))
 	}

@@ -13,6 +13,7 @@ const mostSpent = 64
 // Expire says that a process's events before a position are gone.
 func (t *Table) Expire(id uint32, first uint64) {
 	s := t.all[id]
+	s.expireMarks(first)
 	for s.spent+1 < len(s.runs) && s.runs[s.spent+1].pos <= first {
 		s.spent++
 	}

@@ -44,6 +44,7 @@ type Sender struct {
 	// Another process holds its name until contestedUntil. ContestedTo is the label up to which the judge has been told so.
 	contestedUntil time.Duration
 	ContestedTo    int64
+	Marks          Marks
 }
 
 // run is the events of one incarnation, the first of which has a position.
