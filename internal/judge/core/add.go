@@ -14,6 +14,10 @@ type Offer struct {
 	Frame *event.Frame
 	// Turn asks that it begin a page, if it is a key frame.
 	Turn bool
+	// Memo, if set, is that of a page which the frame began in another judge. Unless the frame follows what is saved here,
+	// the process goes on from there, after a gap. Since, unless it is 0, is a label from which it was a member before that.
+	Memo  []byte
+	Since int64
 
 	// Err says why it was not saved.
 	Err error
@@ -81,18 +85,23 @@ func (j *Judge) addChunk(w *worker, chunk int32, offers []Offer) {
 }
 
 func (w *worker) take(id int32, p *process, o *Offer) {
-	o.Err = p.track.Take(o.Frame, o.Turn, w.Reader)
+	if o.Memo == nil || p.track.Follows(o.Frame) {
+		o.Err = p.track.Take(o.Frame, o.Turn, w.Reader)
+	} else {
+		o.Err = p.track.Join(o.Frame, o.Memo, o.Since, w.Reader)
+	}
 	if o.Err == nil {
 		o.Head, o.Watermark, o.Last = p.track.Began(o.Frame), p.track.Watermark(), p.track.Ended()
-		w.noteMoves(id, p)
+		w.noteMoves(id, p, cmp.Or(o.Since, column.Dusk))
 	}
 }
 
 // noteMoves lists the return and the leaving that a frame has brought.
-func (w *worker) noteMoves(id int32, p *process) {
+func (w *worker) noteMoves(id int32, p *process, since int64) {
 	if p.left < column.Dusk {
-		p.away, p.left = append(p.away, event.Range{Lo: p.left, Hi: max(p.left, p.track.Resumed())}), column.Dusk
-		w.moves = append(w.moves, move{id, p.track.Resumed(), true})
+		back := max(p.left, min(since, p.track.Resumed()))
+		p.away, p.left = append(p.away, event.Range{Lo: p.left, Hi: back}), column.Dusk
+		w.moves = append(w.moves, move{id, back, true})
 	}
 	if p.track.Ended() {
 		p.left = p.track.Watermark()

@@ -60,10 +60,13 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 		r.offers, r.offered = r.offers[:0], r.offered[:0]
 		for _, i := range round {
 			f := &frames[i]
+			offer := core.Offer{Frame: &f.Frame}
+			offer.Memo, offer.Since = joinOf(f)
 			var first int64
-			results[i], first = j.admit(&f.Frame)
+			results[i], first = j.admit(&f.Frame, offer.Memo != nil)
 			if results[i].Status == admission.Saved {
-				r.offers = append(r.offers, core.Offer{Frame: &f.Frame, Turn: f.Key && j.m.outlivedChunk(f) != 0})
+				offer.Turn = f.Key && j.m.outlivedChunk(f) != 0
+				r.offers = append(r.offers, offer)
 				r.offered = append(r.offered, offered{i, first})
 			}
 		}
@@ -84,8 +87,8 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 }
 
 // admit also refuses an incarnation that begins in time which can no longer be judged, and otherwise returns its first label.
-func (j *coreJudge) admit(f *event.Frame) (r admission.Result, first int64) {
-	r = j.senders.Admit(f)
+func (j *coreJudge) admit(f *event.Frame, joins bool) (r admission.Result, first int64) {
+	r = j.senders.Admit(f, joins)
 	if r.Status != admission.Saved || f.Seq != 1 {
 		return r, 0
 	}
@@ -106,6 +109,9 @@ func (j *coreJudge) admit(f *event.Frame) (r admission.Result, first int64) {
 
 // save completes the result of a frame that the engine has taken.
 func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, first int64) error {
+	if o.Memo != nil && o.Head != nil && f.Seq > 1 {
+		first = min(o.Head.Label, cmp.Or(o.Since, column.Dusk))
+	}
 	info := j.senders.Save(&f.Frame, senders.Span{First: first, Last: o.Watermark}, o.Last).Info()
 	r.Process, r.Incarnation, r.NextSeq = info.ID, info.Incarnation, info.NextSeq
 	if o.Head != nil {

@@ -5,8 +5,13 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Resumed returns the label of the first event of the newest incarnation. It is for the time right after the frame that had it.
-func (t *Track) Resumed() int64 { return t.page.Runs[0].First }
+// Resumed returns the label from which the newest page tells of the process. It is for the time right after a frame that ended an absence.
+func (t *Track) Resumed() int64 {
+	if t.page.head.Resumes {
+		return t.page.Label
+	}
+	return t.page.Runs[0].First
+}
 
 // Unbegun reports whether a spell is the first state of an incarnation that may have had it before its first
 // event here, and began no earlier than a label.

@@ -159,21 +159,22 @@ func (r *Reader) Clip(v *Interval, label int64, good func(*clock.Clock) bool) bo
 	return true
 }
 
-// PageOf returns the page that has one of an incarnation's events, or nil if that is from before its first.
+// PageOf returns the page that has one of an incarnation's events, or nil if that has expired or is in a hole.
 func (r *Reader) PageOf(s *Stream, seq uint64) *Page {
 	if s.open != nil && seq >= s.open.Seq {
 		return s.open
 	}
-	if n := Search(s.seqs, int64(seq)+1); n > 0 {
+	if n := Search(s.seqs, int64(seq)+1); n > 0 && seq < s.slots[n-1].Seq+uint64(s.slots[n-1].count) {
 		return s.slots[n-1].load(r)
 	}
 	return nil
 }
 
-// Expired returns the newest of its events that is in no page, or nil if that is not known.
-func (s *Stream) Expired() *Point {
-	if len(s.slots) == 0 || s.slots[0].Last.Stream != s {
+// Missing returns the event before the first page that follows one which is in no page, or nil if that is not known.
+func (s *Stream) Missing(seq uint64) *Point {
+	n := Search(s.seqs, int64(seq)+1)
+	if n == len(s.slots) || s.slots[n].Last.Stream != s {
 		return nil
 	}
-	return &s.slots[0].Last
+	return &s.slots[n].Last
 }

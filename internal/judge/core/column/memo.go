@@ -23,21 +23,53 @@ func (h *Head) Memo() []byte {
 // ReadPage decodes a page from its memo and its first frames. No rule classifies it.
 func ReadPage(memo []byte, frames []event.Frame) (*Page, error) {
 	r := NewStore(Config{}).NewReader()
+	head, err := r.readMemo(memo)
+	if err != nil {
+		return nil, err
+	}
+	b, err := r.readPage(head, frames)
+	return b.page, err
+}
+
+// MemoAfter returns the memo of a page that would begin with the key frame which follows a page's first frames.
+func MemoAfter(memo []byte, frames []event.Frame) ([]byte, error) {
+	r := NewStore(Config{}).NewReader()
+	head, err := r.readMemo(memo)
+	if err != nil || len(frames) == 0 {
+		return memo, err
+	}
+	b, err := r.readPage(head, frames)
+	if err != nil {
+		return nil, err
+	}
+	next := b.page.next()
+	next.Follower, next.Epsilon, next.Before = b.follower, head.Epsilon, b.page.Hull
+	next.Before.Include(&head.Before)
+	return next.Memo(), nil
+}
+
+// ReadHead decodes a memo.
+func ReadHead(memo []byte) (*Head, error) { return NewStore(Config{}).NewReader().readMemo(memo) }
+
+func (r *Reader) readMemo(memo []byte) (*Head, error) {
 	var head Head
 	c := serial.Reader(memoVersion, memoVersion, memo)
 	r.visitHead(c, &head)
 	if err := c.Close(); err != nil {
 		return nil, fmt.Errorf("reading a memo: %w", err)
 	}
-	var b builder
+	return &head, nil
+}
+
+func (r *Reader) readPage(head *Head, frames []event.Frame) (b builder, _ error) {
 	var t Track
-	b.start(&t, &head, &Page{}, r)
+	b.start(&t, head, &Page{}, r)
 	for i := range frames {
 		if err := b.add(&t, &frames[i], r); err != nil {
-			return nil, err
+			return builder{}, err
 		}
 	}
-	return b.page, nil
+	return b, nil
 }
 
 // FirstLabel returns that of the first event of a key frame which begins an incarnation, unless an earlier incarnation's would raise it.

@@ -14,7 +14,9 @@ var (
 )
 
 // Admit says what is to become of a frame, by its head alone. It changes nothing. A frame that is to be Saved must also decode.
-func (t *Table) Admit(f *event.Frame) admission.Result {
+//
+// One that joins comes from another shard with a memo. It may leave out events, and go on after a seal.
+func (t *Table) Admit(f *event.Frame, joins bool) admission.Result {
 	s := t.byName[f.Process]
 	var info admission.Info
 	if s != nil {
@@ -29,13 +31,16 @@ func (t *Table) Admit(f *event.Frame) admission.Result {
 	switch {
 	case i >= 0 && i >= s.spent:
 		r.Status, r.Pos = admission.Duplicate, pos
-	case same && info.Sealed, known && f.Incarnation < info.Incarnation:
+	case same && info.Sealed && (!joins || f.Seq < info.NextSeq), known && f.Incarnation < info.Incarnation:
 		r.Status = admission.Sealed
-	case same && f.Seq > info.NextSeq, !same && f.Seq > 1:
+	case !joins && (same && f.Seq > info.NextSeq || !same && f.Seq > 1):
 		r.Status = admission.Skipped
 	case f.Seq == 0:
 		r.Status, r.Err = admission.Malformed, errSeq
-	case !f.Key && (!same || s.keyEvents >= event.KeyEvents || s.keyFrames >= event.KeyFrames):
+	case same && f.Seq < info.NextSeq:
+		// The copy has skipped it.
+		r.Status = admission.Duplicate
+	case !f.Key && (joins || !same || s.keyEvents >= event.KeyEvents || s.keyFrames >= event.KeyFrames):
 		r.Status, r.Err = admission.Malformed, errKeyDue
 	case !f.Measured.Valid():
 		r.Status, r.Err = admission.Malformed, errBounds
@@ -45,7 +50,7 @@ func (t *Table) Admit(f *event.Frame) admission.Result {
 	return r
 }
 
-// Span is the labels of a frame's first and last events. First is asked for only if the frame begins an incarnation.
+// Span is the labels of a frame's first and last events. First is asked for only if the frame begins a run.
 type Span struct{ First, Last int64 }
 
 // Save takes a frame that Admit has just allowed, and that ends its incarnation if last is set.
@@ -55,8 +60,11 @@ func (t *Table) Save(f *event.Frame, labels Span, last bool) *Sender {
 		s = &Sender{Name: f.Process, First: labels.First, ContestedTo: labels.First, info: admission.Info{ID: uint32(len(t.all))}}
 		t.all, t.byName[s.Name] = append(t.all, s), s
 	}
-	if f.Seq == 1 {
-		s.runs = append(s.runs, run{f.Incarnation, s.info.Events, admission.Opening(f)})
+	fresh := len(s.runs) == 0 || f.Incarnation != s.info.Incarnation
+	if fresh || f.Seq != s.info.NextSeq {
+		s.runs = append(s.runs, run{f.Incarnation, f.Seq, s.info.Events, admission.Opening(f), labels.First})
+	}
+	if fresh {
 		s.info.Incarnation, s.info.Asked, s.Began = f.Incarnation, f.Asked, labels.First
 	}
 	if f.Key {

@@ -31,7 +31,10 @@ func (s *Sender) visit(c *serial.Codec) {
 	serial.Ints(c, &s.spent, &s.keyEvents, &s.keyFrames)
 	serial.Ints(c, &s.heard, &s.contestedUntil)
 	serial.Ints(c, &s.First, &s.Began, &s.Newest, &s.ContestedTo)
-	serial.Slice(c, &s.runs, func(r *run) { serial.Ints(c, &r.incarnation, &r.pos, &r.opening) })
+	serial.Slice(c, &s.runs, func(r *run) {
+		serial.Ints(c, &r.incarnation, &r.seq, &r.pos, &r.opening)
+		serial.Ints(c, &r.first)
+	})
 	s.Marks.visit(c)
 	if s.spent < 0 || s.spent >= len(s.runs) {
 		c.Fail(errors.New("a process has no events"))

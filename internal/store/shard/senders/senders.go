@@ -47,11 +47,18 @@ type Sender struct {
 	Marks          Marks
 }
 
-// run is the events of one incarnation, the first of which has a position.
+// run is consecutive events of one incarnation, the first of which has a seq and a position.
+// An incarnation has one run, from seq 1, unless it is copied from another shard.
 type run struct {
-	incarnation, pos uint64
-	// opening is that event's fingerprint.
+	incarnation, seq, pos uint64
+	// opening is that event's fingerprint, and first its label.
 	opening uint64
+	first   int64
+}
+
+// follows reports whether all of the run comes after an event.
+func (r run) follows(incarnation, seq uint64) bool {
+	return r.incarnation > incarnation || r.incarnation == incarnation && r.seq > seq
 }
 
 // New returns an empty table.
@@ -84,10 +91,10 @@ func (s *Sender) locate(incarnation, seq uint64) (index int, pos uint64) {
 	}
 	end := s.info.Events
 	for i, r := range slices.Backward(s.runs) {
-		if r.incarnation == incarnation && seq > 0 && seq <= end-r.pos {
-			return i, r.pos + seq - 1
+		if r.incarnation == incarnation && seq >= r.seq && seq-r.seq < end-r.pos {
+			return i, r.pos + seq - r.seq
 		}
-		if r.incarnation <= incarnation {
+		if !r.follows(incarnation, seq) {
 			break
 		}
 		end = r.pos
@@ -121,9 +128,7 @@ func (t *Table) Beyond(stream event.Stream, seq uint64) uint64 {
 		return pos + 1
 	}
 	kept := s.runs[s.spent:]
-	later := slices.IndexFunc(kept, func(r run) bool {
-		return r.incarnation > stream.Incarnation || r.incarnation == stream.Incarnation && seq == 0
-	})
+	later := slices.IndexFunc(kept, func(r run) bool { return r.follows(stream.Incarnation, seq) })
 	switch later {
 	case -1:
 		return s.info.Events
@@ -132,6 +137,15 @@ func (t *Table) Beyond(stream event.Stream, seq uint64) uint64 {
 		return 0
 	}
 	return kept[later].pos
+}
+
+// RanSince returns a label before which the sender had begun no incarnation after the given one.
+func (s *Sender) RanSince(incarnation uint64) int64 {
+	later := slices.IndexFunc(s.runs, func(r run) bool { return r.incarnation > incarnation })
+	if later <= 0 {
+		return s.First
+	}
+	return s.runs[later].first
 }
 
 // Opens reports whether an event is the first that its incarnation saved, if that is known.
