@@ -58,7 +58,9 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 	}
 	oldest, end := h.Machine.Extent(q.Process)
 	if reply.Pos, reply.End = q.Pos, end; q.Marks {
-		reply.Marks = h.Machine.Marks(q.Process)
+		if reply.Marks, err = h.Machine.Marks(q.Process); err != nil {
+			return reply, err
+		}
 	}
 	if q.Seq != 0 || q.Incarnation != 0 {
 		stream, seq := event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)

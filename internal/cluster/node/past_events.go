@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
+	"github.com/skewmon/skewmon/internal/store/shard/memos"
 )
 
 const (
@@ -203,7 +203,6 @@ func (h *held) chunks(ctx context.Context, asks []past.Ask) ([][]past.Chunk, err
 		kept = h.Machine.Kept(asks)
 	}
 	r, answers := chunkReader{held: h, pace: h.n.Pace(ctx)}, make([][]past.Chunk, len(asks))
-	var joining []shard.Joining
 	for i, ask := range asks {
 		var err error
 		answers[i], err = r.read(ask, &kept[i])
@@ -216,12 +215,7 @@ func (h *held) chunks(ctx context.Context, asks []past.Ask) ([][]past.Chunk, err
 			return nil, api.Errorf(api.CodeExpired, "events of process %q expired while they were being read; start at a later time", ask.Process)
 		case err != nil:
 			return nil, err
-		case ask.Joins && len(answers[i]) > 0 && len(answers[i][0].Frames) > 0:
-			joining = append(joining, shard.Joining{Process: ask.Process, Chunk: &answers[i][0]})
 		}
-	}
-	for i, memo := range h.Machine.Handoffs(joining) {
-		joining[i].Memo = memo
 	}
 	return answers, nil
 }
@@ -266,11 +260,8 @@ func (r *chunkReader) read(ask past.Ask, kept *shard.Kept) (chunks []past.Chunk,
 			return nil, err
 		}
 		chunk := past.Chunk{Pos: c.Pos, End: c.End, After: past.Earliest, Frames: c.Frames}
-		if label, ok := track.LabelBefore(c.Memo); ok {
+		if label, ok := memos.LabelBefore(c.Memo); ok {
 			chunk.After = label
-		}
-		if ask.Joins && chunks == nil {
-			chunk.Memo = c.Memo
 		}
 		chunks, pos, r.size = append(chunks, chunk), c.End, r.size+chunk.Size()
 	}

@@ -5,19 +5,11 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 )
 
 // Ending is how far an interval is known to reach.
-type Ending struct {
-	// Known is false if the events that would tell have expired. Open says that
-	// the interval reaches its process's newest event, and may go on.
-	Known, Open bool
-	// Final is the seq of the interval's last event, if no new state closed it and it is not open. Unless
-	// that event ended its incarnation, the state is unknown from there on.
-	Final uint64
-	// Time is the process's own reading, and Label the same as verdicts give times.
-	Time, Label int64
-}
+type Ending = past.Ending
 
 // Ending finds the end of the interval that an event opened. It reads few events
 // however long the interval is, and changes no later verdict.

@@ -57,7 +57,7 @@ func AppendProcess(b []byte, p *past.Process) []byte {
 func AppendStateAt(b []byte, s *past.State) []byte {
 	b = appendKnown(AppendString(append(b, `{"process":`...), s.Process), `,"certainty":"`, s.Certainty())
 	if s.Doubt == "" {
-		b = appendKnown(b, `,"basis":"`, Basis(s.Measured))
+		b = appendKnown(b, `,"basis":"`, basis(s.Measured, s.Reported))
 	}
 	b = append(appendWord(b, `,"reason":`, string(s.Doubt)), `,"intervals":[`...)
 	for i := range s.Intervals {

@@ -28,11 +28,13 @@ func Basis(measured bool) string {
 const reported = "reported"
 
 // BasisOf is a verdict's Basis, or "reported" if it rests on offsets.
-func BasisOf(v *verdict.Verdict) string {
-	if v.Reported {
+func BasisOf(v *verdict.Verdict) string { return basis(v.Measured, v.Reported) }
+
+func basis(measured, byOffsets bool) string {
+	if byOffsets {
 		return reported
 	}
-	return Basis(v.Measured)
+	return Basis(measured)
 }
 
 // AppendVerdict appends v as one line, with its newline. An empty cursor is

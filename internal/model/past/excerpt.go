@@ -62,8 +62,6 @@ type Mark struct {
 type Plan struct {
 	Excerpts []Excerpt
 	Holes    Holes
-	// Joins makes Read ask for the Memo of each excerpt's first chunk.
-	Joins bool
 }
 
 // Include adds another plan.
@@ -86,8 +84,6 @@ type Ask struct {
 	// The first is the one with that Incarnation and Seq, if Seq is set, and otherwise the one at Pos.
 	Pos, Incarnation, Seq uint64
 	Events                uint64
-	// Joins asks for the first chunk's Memo.
-	Joins bool
 }
 
 // MostAsks is how many one request may have.
@@ -98,9 +94,7 @@ type Chunk struct {
 	// Its events are those from position Pos up to End. After is the time of the one before, or Earliest.
 	Pos, End uint64
 	After    int64
-	// Memo is what a detector must be offered with the first frame, to go on as if it had seen all before.
-	Memo   []byte
-	Frames []event.Frame
+	Frames   []event.Frame
 }
 
 // Size is about the memory that it takes.
@@ -165,7 +159,7 @@ func (p *Plan) Read(ctx context.Context, from Source) iter.Seq2[[]Piece, error] 
 		var idle cursors
 		for i := range p.Excerpts {
 			if x := &p.Excerpts[i]; x.First < x.End {
-				heap.Push(&idle, &cursor{of: x, pos: x.First, time: x.Time, size: event.KeyEvents, joins: p.Joins})
+				heap.Push(&idle, &cursor{of: x, pos: x.First, time: x.Time, size: event.KeyEvents})
 			}
 		}
 		var underWay []*fetch
@@ -194,7 +188,6 @@ type cursor struct {
 	of        *Excerpt
 	pos, size uint64
 	time      int64
-	joins     bool
 }
 
 // cursors is a heap, with the earliest on top.
@@ -226,7 +219,7 @@ func (h *cursors) fetch(ctx context.Context, from Source, each uint64) *fetch {
 	var asks []Ask
 	for events := uint64(0); len(*h) > 0 && events < batchEvents && len(asks) < MostAsks && (*h)[0].time-f.time <= abreast; {
 		c := heap.Pop(h).(*cursor)
-		ask := Ask{Process: c.of.Process, Pos: c.pos, Events: min(each, c.of.End-c.pos), Joins: c.joins && c.pos == c.of.First}
+		ask := Ask{Process: c.of.Process, Pos: c.pos, Events: min(each, c.of.End-c.pos)}
 		f.cursors, asks, events = append(f.cursors, c), append(asks, ask), events+max(ask.Events, c.size)
 	}
 	go func() {

@@ -20,8 +20,8 @@ type State struct {
 	// Intervals are those that may cover it. Unless there is Doubt, one of them does.
 	Intervals []verdict.Interval
 	Doubt     Doubt
-	// Measured says that this rests on clock bounds, and not on the declared epsilon.
-	Measured bool
+	// Measured says that this rests on clock bounds, and not on the declared epsilon. Reported says that some of those are the process's own offsets.
+	Measured, Reported bool
 	// Assumed says that it rests on epsilon though the process is live or its time is undecided, which proves nothing.
 	Assumed bool
 }

@@ -17,7 +17,7 @@ func EncodeChunks(answers [][]Chunk) []byte {
 	for _, chunks := range answers {
 		b = varint.AppendUints(b, uint64(len(chunks)))
 		for _, c := range chunks {
-			b = varint.AppendBytes(varint.AppendInts(varint.AppendUints(b, c.Pos, c.End), c.After), c.Memo)
+			b = varint.AppendInts(varint.AppendUints(b, c.Pos, c.End), c.After)
 			b = varint.AppendUints(b, uint64(len(c.Frames)))
 			for i := range c.Frames {
 				b = AppendFrame(b, &c.Frames[i])
@@ -32,7 +32,7 @@ func DecodeChunks(data []byte, asks []Ask) ([][]Chunk, error) {
 	r, answers := varint.NewReader(data), make([][]Chunk, len(asks))
 	for i, ask := range asks {
 		for range r.Count() {
-			c := Chunk{r.Uint(), r.Uint(), r.Int(), r.Bytes(), make([]event.Frame, r.Count())}
+			c := Chunk{r.Uint(), r.Uint(), r.Int(), make([]event.Frame, r.Count())}
 			for j := range c.Frames {
 				c.Frames[j] = ReadFrame(&r, ask.Process)
 			}

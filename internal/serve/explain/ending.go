@@ -7,8 +7,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -129,12 +129,12 @@ func shownLength(nanoseconds int64) time.Duration {
 }
 
 // breaksOff reports whether an interval stops at a gap, a crash or a seal, none of which shows that its state ended.
-func breaksOff(ctx context.Context, source Source, stream event.Stream, end detect.Ending) (bool, error) {
+func breaksOff(ctx context.Context, source Source, stream event.Stream, end past.Ending) (bool, error) {
 	if end.Final == 0 {
 		return false, nil
 	}
 	x, g := excerpt{process: stream.Process}, gathering{source: source, limit: 1}
-	err := g.take(ctx, &x, detect.Place{Stream: stream}, end.Final, nil)
+	err := g.take(ctx, &x, past.Place{Stream: stream}, end.Final, nil)
 	return len(x.events) == 0 || !x.events[0].Last, err
 }
 

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-func (m *monitor) Ending(_ context.Context, stream event.Stream, seq uint64) (detect.Ending, error) {
+func (m *monitor) Ending(_ context.Context, stream event.Stream, seq uint64) (past.Ending, error) {
 	return m.detector.Ending(stream, seq)
 }
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"sort"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -142,7 +142,7 @@ var errEnough = errors.New("enough events")
 
 // take appends events from a seq up to the one that final accepts, unless they
 // have expired. The first is given the offset that was in force at the place.
-func (g *gathering) take(ctx context.Context, x *excerpt, at detect.Place, seq uint64, final func(*event.Event) bool) error {
+func (g *gathering) take(ctx context.Context, x *excerpt, at past.Place, seq uint64, final func(*event.Event) bool) error {
 	err := g.source.Events(ctx, api.EventQuery{Process: x.process, Incarnation: at.Incarnation, Seq: seq}, func(saved *event.Event) error {
 		ev := saved.Clone()
 		if ev.Seq == seq && !ev.HasOffset {

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/skewmon/skewmon/internal/cluster/secure"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -46,9 +46,9 @@ type Source interface {
 	// Verdict passes to look the verdict that a cursor was given with.
 	Verdict(ctx context.Context, cursor string, look func(*verdict.Verdict)) error
 	// Place finds a process's last event at or before a time, or else its oldest.
-	Place(ctx context.Context, process string, label int64) (detect.Place, error)
+	Place(ctx context.Context, process string, label int64) (past.Place, error)
 	// Ending finds the end of the interval that an event opened.
-	Ending(ctx context.Context, stream event.Stream, seq uint64) (detect.Ending, error)
+	Ending(ctx context.Context, stream event.Stream, seq uint64) (past.Ending, error)
 	Events(ctx context.Context, q api.EventQuery, yield func(*event.Event) error) error
 	Subscribe(after string, filter api.Filter) (api.Subscription, error)
 	// RulesAt returns the rules that applied at a time where the cursor's verdict was decided,

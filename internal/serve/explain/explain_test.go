@@ -20,6 +20,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -91,7 +92,7 @@ func (m *monitor) Verdict(_ context.Context, cursor string, look func(*verdict.V
 	return err
 }
 
-func (m *monitor) Place(_ context.Context, process string, label int64) (detect.Place, error) {
+func (m *monitor) Place(_ context.Context, process string, label int64) (past.Place, error) {
 	place, _, err := m.detector.Place(process, label)
 	return place, err
 }

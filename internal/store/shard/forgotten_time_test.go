@@ -9,6 +9,14 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
+func unpaced() func() error { return func() error { return nil } }
+
+func (m *member) stateAt(process string, at int64) past.State {
+	states, err := m.StatesAt([]string{process}, at, unpaced)
+	m.must(err)
+	return states[0]
+}
+
 func TestTheTimeOfAForgottenProcessIsExpiredThoughItHadNoVerdict(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"job-1", "in no rule"} {
@@ -25,11 +33,12 @@ func TestTheTimeOfAForgottenProcessIsExpiredThoughItHadNoVerdict(t *testing.T) {
 		}
 
 		m.save(event.Event{Stream: event.Stream{Process: name, Incarnation: 2}, Seq: 1, Time: s.now, HasState: true})
-		_, holes := m.detector.Excerpt(name, past.Selection{Period: life}, 0, 0)
-		if state := m.detector.StateAt(name, life.From, 0); holes.Expired != life || state.Doubt != past.Expired || !m.Forgot(stream) {
+		plan, err := m.Plan(past.Selection{Period: life, Processes: []string{name}}, unpaced)
+		m.must(err)
+		if state, holes := m.stateAt(name, life.From), plan.Holes; holes.Expired != life || state.Doubt != past.Expired || !m.Forgot(stream) {
 			t.Errorf("once %s is back, its first run has the holes %+v and the state %+v", name, holes, state)
 		}
-		if state := m.detector.StateAt(name, life.To+1e9, 0); state.Doubt != past.Absent {
+		if state := m.stateAt(name, life.To+1e9); state.Doubt != past.Absent {
 			t.Errorf("between its runs, %s is %+v", name, state)
 		}
 	}

@@ -2,15 +2,8 @@ package shard
 
 import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
-
-// Ending finds the end of the interval that an event opened.
-func (m *Machine) Ending(stream event.Stream, seq uint64) (end detect.Ending, err error) {
-	m.recall(func(d *detect.Detector) { end, err = d.Ending(stream, seq) })
-	return end, err
-}
 
 // LastVerdict returns the ordinal of the newest verdict whose predicate the filter accepts.
 func (m *Machine) LastVerdict(filter verdictlog.Filter) (ordinal uint64) {

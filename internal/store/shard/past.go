@@ -1,17 +1,17 @@
 package shard
 
 import (
-	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"cmp"
+
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
+	"github.com/skewmon/skewmon/internal/store/shard/pages"
 )
 
-// A busy shard holds its lock for many milliseconds at a time, so a question about many processes must take it seldom.
-// To decode a chunk for each of lookedAtOnce takes about a millisecond.
-const lookedAtOnce = 64
+// mostReads bounds the tries of a question whose chunks expire or move while it reads them.
+const mostReads = 4
 
 // Pace is called before a short spell of work, and what it returns after. An error ends the work.
 type Pace func() (rest func() error)
@@ -43,94 +43,124 @@ func (m *Machine) Kept(asks []past.Ask) []Kept {
 	return all
 }
 
-// sought is a process, with a position near each end of a period.
-type sought struct {
-	process  string
-	from, to uint64
-}
-
-// lookBack looks at each process, after reading its chunks at the ends of a period without the lock.
-func lookBack[Seen any](m *Machine, processes []string, p past.Period, pace Pace, look func(*detect.Detector, sought) Seen) ([]Seen, error) {
-	asks, found := make([]past.Ask, len(processes)), make([]sought, len(processes))
-	for i, name := range processes {
-		asks[i].Process, found[i].process = name, name
-	}
-	kept, seen := m.Kept(asks), make([]Seen, 0, len(processes))
-	for from := 0; from < len(processes); from += lookedAtOnce {
-		r, end := &recollection{chunks: map[uint32][]*recalled{}}, min(from+lookedAtOnce, len(processes))
-		for i := from; i < end; i++ {
-			rest := pace()
-			found[i].from = r.readNear(&kept[i], p.From)
-			if p.Length() > 1 && p.To < past.Latest {
-				found[i].to = r.readNear(&kept[i], p.To)
-			}
-			if err := rest(); err != nil {
-				return nil, err
-			}
-		}
-		seen = append(seen, recallEachWith(m, r, found[from:end], look)...)
-	}
-	err := history.ErrClosed
-	m.inspect(func(d *detect.Detector) { err = d.Err() })
-	return seen, err
-}
-
-// readNear reads the chunk that likely holds a time, and returns a position in it. If that fails, the look asks for it again.
-func (r *recollection) readNear(k *Kept, time int64) (pos uint64) {
-	if k.Snapshot == nil {
-		return 0
-	}
-	pos = k.Near(time, track.LabelBefore)
-	lookup := k.Locate(pos)
-	chunk, err := lookup.Read()
-	if err == nil {
-		r.chunks[k.ID] = append(r.chunks[k.ID], &recalled{pos, lookup, chunk})
-	}
-	return pos
-}
-
-// Joining is a process's chunk with which a copy begins.
-type Joining struct {
-	Process string
-	*past.Chunk
-}
-
-// Handoffs is Handoff for each chunk's memo.
-func (m *Machine) Handoffs(chunks []Joining) [][]byte {
-	return recallEach(m, chunks, func(d *detect.Detector, c Joining) []byte { return d.Handoff(c.Process, c.Pos, c.Memo) })
-}
-
-// Convictions returns those that held at a time, for the processes that have any.
-func (m *Machine) Convictions(processes []string, at int64) map[string][]event.Shown {
-	all := map[string][]event.Shown{}
-	m.inspect(func(d *detect.Detector) {
-		for _, name := range processes {
-			if shown := d.Convictions(name, at); shown != nil {
-				all[name] = shown
+// snapshots takes the lock once, since a busy shard holds it for many milliseconds at a time. A process with no events has no History.
+func (m *Machine) snapshots(processes ...string) ([]pages.Process, error) {
+	all, err := make([]pages.Process, len(processes)), history.ErrClosed
+	m.lookAtCore(func(j *coreJudge) {
+		err = nil
+		for i, name := range processes {
+			if s := j.senders.Find(name); s != nil {
+				all[i] = pages.Process{
+					Name: name, History: m.history.Snapshot(s.Info().ID), Info: s.Info(), Marks: s.Marks.Clone(),
+					Forgotten: j.senders.ForgottenUntil(name), Epsilon: int64(j.newest.Epsilon),
+				}
 			}
 		}
 	})
-	return all
+	return all, err
+}
+
+// readPages sets an answer from a process's snapshot, or from a newer one if that has gone stale. It leaves it if there are no events.
+func readPages[Answer any](m *Machine, p *pages.Process, answer *Answer, ask func(*pages.Reader) Answer) error {
+	for try := 1; p.History != nil; try++ {
+		r := pages.NewReader(*p)
+		found := ask(r)
+		if r.Err() == nil {
+			*answer = found
+		}
+		if r.Err() == nil || try == mostReads {
+			return r.Err()
+		}
+		newer, err := m.snapshots(p.Name)
+		if err != nil {
+			return err
+		}
+		p = &newer[0]
+	}
+	return nil
+}
+
+// readOne gives the zero answer for a process that has no events, or a shard that has no rules yet.
+func readOne[Answer any](m *Machine, process string, ask func(*pages.Reader) Answer) (answer Answer, err error) {
+	all, _ := m.snapshots(process)
+	err = readPages(m, &all[0], &answer, ask)
+	return answer, err
+}
+
+// readEach asks about each process in turn. One that has been forgotten meanwhile gets the answer that none gives.
+func readEach[Answer any](m *Machine, processes []string, pace Pace, none func(string) Answer, ask func(*pages.Reader) Answer) ([]Answer, error) {
+	all, err := m.snapshots(processes...)
+	answers := make([]Answer, len(processes))
+	for i := 0; i < len(all) && err == nil; i++ {
+		answers[i] = none(processes[i])
+		rest := pace()
+		err = cmp.Or(readPages(m, &all[i], &answers[i], ask), rest())
+	}
+	return answers, err
 }
 
 // Lives says when each process has events.
 func (m *Machine) Lives(processes []string, pace Pace) ([]past.Process, error) {
-	return lookBack(m, processes, past.Always, pace, func(d *detect.Detector, s sought) past.Process { return d.Describe(s.process) })
+	if m.onOldJudge() {
+		return m.oldLives(processes, pace)
+	}
+	return readEach(m, processes, pace, func(name string) past.Process { return past.Process{Name: name} }, (*pages.Reader).Describe)
 }
 
 // StatesAt finds each process's state at an instant.
 func (m *Machine) StatesAt(processes []string, at int64, pace Pace) ([]past.State, error) {
-	return lookBack(m, processes, past.Instant(at), pace, func(d *detect.Detector, s sought) past.State { return d.StateAt(s.process, at, s.from) })
+	if m.onOldJudge() {
+		return m.oldStatesAt(processes, at, pace)
+	}
+	expired := func(name string) past.State { return past.State{Process: name, Doubt: past.Expired} }
+	return readEach(m, processes, pace, expired, func(r *pages.Reader) past.State { return r.StateAt(at) })
 }
 
 // Plan finds the events of a selection, whose processes must be names.
 func (m *Machine) Plan(of past.Selection, pace Pace) (plan past.Plan, _ error) {
-	parts, err := lookBack(m, of.Processes, of.Period, pace, func(d *detect.Detector, s sought) past.Plan {
-		excerpt, holes := d.Excerpt(s.process, of, s.from, s.to)
-		return past.Plan{Excerpts: []past.Excerpt{excerpt}, Holes: holes}
-	})
+	parts, err := m.plans(of, pace)
 	for _, part := range parts {
 		plan.Include(part)
 	}
 	return plan, err
+}
+
+func (m *Machine) plans(of past.Selection, pace Pace) ([]past.Plan, error) {
+	if m.onOldJudge() {
+		return m.oldPlans(of, pace)
+	}
+	empty := func(name string) past.Plan { return past.Plan{Excerpts: []past.Excerpt{{Process: name}}} }
+	return readEach(m, of.Processes, pace, empty, func(r *pages.Reader) past.Plan {
+		excerpt, holes := r.Excerpt(of)
+		return past.Plan{Excerpts: []past.Excerpt{excerpt}, Holes: holes}
+	})
+}
+
+// Place finds a process's last event at or before a time, as verdicts give it, or
+// else its oldest. It is the zero Place if the process has no events.
+func (m *Machine) Place(process string, label int64) (past.Place, error) {
+	if m.onOldJudge() {
+		return m.oldPlace(process, label)
+	}
+	return readOne(m, process, func(r *pages.Reader) past.Place { return r.Place(label) })
+}
+
+// Ending finds the end of the interval that an event opened.
+func (m *Machine) Ending(stream event.Stream, seq uint64) (past.Ending, error) {
+	if m.onOldJudge() {
+		return m.oldEnding(stream, seq)
+	}
+	pos, saved := m.Position(stream, seq)
+	if !saved {
+		return past.Ending{}, nil
+	}
+	return readOne(m, stream.Process, func(r *pages.Reader) past.Ending { return r.Ending(stream, seq, pos) })
+}
+
+// Marks lists what an export of a process's events must show beside them.
+func (m *Machine) Marks(process string) ([]past.Mark, error) {
+	if m.onOldJudge() {
+		return m.oldMarks(process), nil
+	}
+	return readOne(m, process, (*pages.Reader).Standings)
 }

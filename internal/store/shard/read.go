@@ -10,7 +10,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
@@ -107,13 +106,6 @@ func (m *Machine) Report(limit int) detect.Report {
 	return r
 }
 
-// Place finds a process's last event at or before a time, as verdicts give it, or
-// else its oldest. It is the zero Place if the process has no events.
-func (m *Machine) Place(process string, label int64) (place detect.Place, err error) {
-	m.recall(func(d *detect.Detector) { place, _, err = d.Place(process, label) })
-	return place, err
-}
-
 // Extent returns the positions of a process's oldest kept event, and of the
 // event that it will save next.
 func (m *Machine) Extent(process string) (first, end uint64) {
@@ -160,12 +152,6 @@ func (m *Machine) locate(process string, pos uint64) (history.Lookup, error) {
 		}
 	}
 	return history.Lookup{}, io.EOF
-}
-
-// Marks lists what an export of a process's events must show beside them.
-func (m *Machine) Marks(process string) (marks []past.Mark) {
-	m.recall(func(d *detect.Detector) { marks = d.Marks(process) })
-	return marks
 }
 
 // Events passes a process's events to yield, from a position up to the last one

@@ -20,6 +20,17 @@ func (h *Head) Memo() []byte {
 	return c.Bytes()
 }
 
+// IsMemo reports whether a chunk's memo is a Head's.
+func IsMemo(memo []byte) bool { return len(memo) > 0 && memo[0] >= memoVersion }
+
+// Reached returns the label of the event before the page, which a seal leaves below Label. It is Dawn if there was none.
+func (h *Head) Reached() int64 {
+	if h.Label == h.Sealed.Hi {
+		return h.Sealed.Lo
+	}
+	return h.Label
+}
+
 // ReadPage decodes a page from its memo and its first frames. No rule classifies it.
 func ReadPage(memo []byte, frames []event.Frame) (*Page, error) {
 	r := NewStore(Config{}).NewReader()
@@ -46,6 +57,21 @@ func MemoAfter(memo []byte, frames []event.Frame) ([]byte, error) {
 	next.Follower, next.Epsilon, next.Before = b.follower, head.Epsilon, b.page.Hull
 	next.Before.Include(&head.Before)
 	return next.Memo(), nil
+}
+
+// DoubtBefore returns what an export must carry if it begins at a row of the page that ReadPage gives.
+func DoubtBefore(memo []byte, frames []event.Frame, row int) (*event.Doubt, error) {
+	r := NewStore(Config{}).NewReader()
+	head, err := r.readMemo(memo)
+	if err != nil {
+		return nil, err
+	}
+	b, t := builder{limit: row}, new(Track)
+	b.start(t, head, &Page{}, r)
+	for i := 0; len(b.page.Records) < row && err == nil; i++ {
+		err = b.add(t, &frames[i], r)
+	}
+	return b.follower.Doubt(), err
 }
 
 // ReadHead decodes a memo.
