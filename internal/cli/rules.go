@@ -110,6 +110,11 @@ func (c *rulesApplyCommand) Run(ctx context.Context) error {
 		err = json.NewEncoder(os.Stdout).Encode(applied)
 	default:
 		fmt.Printf("%s: %s.\n", describeVersion(applied), describeRules(set))
+		for _, s := range applied.Shards {
+			if s.From != applied.From {
+				fmt.Printf("Shard %d had judged further, and applies it from %v.\n", s.Shard, s.From)
+			}
+		}
 		for _, shard := range applied.Unreached {
 			fmt.Printf("Shard %d was not reached. It takes this version when it is back.\n", shard)
 		}

@@ -65,6 +65,9 @@ func TestAShardThatIsBehindAppliesAChangeFromTheStatedTime(t *testing.T) {
 		if shown, err := m.Rules(t.Context()); err != nil || shown.Version != made.Version || shown.From != made.From || made.From < origin+7e9 {
 			t.Errorf("the change is said to be %+v, and then %+v: %v", made, shown.RulesVersion, err)
 		}
+		if want := []api.ShardTime{{Shard: 0, From: made.From}, {Shard: 1, From: made.From}}; !slices.Equal(made.Shards, want) {
+			t.Errorf("the shards' times are %v, not %v", made.Shards, want)
+		}
 		m.send(tuned(behind, 3, 1, 0, 2, 0, 0, 0, 0, 1, 0, 2, 0, 0))
 		m.expectViolatedAt(behind, 3, 12)
 	}

@@ -19,7 +19,7 @@ import (
 
 // A change of rules is decided once, by one entry of the control shard: its size, its date, and
 // whether it replaces a pending one. Before that entry the other shards say what members they
-// have, and then every shard stops judging and says how far it has come. It is refused unless all do.
+// have, and how far they have judged. They go on judging, so each applies it from that date or a little later.
 
 const (
 	// controlShard is where changes to the rules and the roster are committed.
@@ -74,28 +74,11 @@ type rulesChange struct {
 	// Wide says of each rule whether it is over all, and Forgotten is as in survey.
 	Wide      map[string]bool
 	Forgotten []string
-	// Of the Shards, the Held must stop judging. The others are left out, and had come to Floor.
+	// Floor is how far the shards had judged.
+	Floor int64
+	// Of the Shards, the answer waits for the Held. The fifth release also stops their judging.
 	Shards int
 	Held   []int
-	Floor  int64
-	// Unchanged names the rules that the version Since has too. The node that was asked has read
-	// both, and a large source takes longer to read again than a change may last.
-	Unchanged []string
-	Since     rulesID
-}
-
-// rulesID tells a version from one of the same number that a restore has undone.
-type rulesID struct{ Version, Request uint64 }
-
-func changeOf(current shard.Rules, set *rules.Set) rulesChange {
-	c := rulesChange{
-		Source: set.Marshal(), Request: entry.HeldRequest(rand.Uint64()), Held: []int{controlShard}, KeepFrom: math.MaxUint64,
-		Wide: (&shard.Rules{Set: set}).Wide(), Floor: math.MinInt64,
-	}
-	if current.Set != nil {
-		c.Unchanged, c.Since = current.Set.Unchanged(set), rulesID{current.Version, current.Request}
-	}
-	return c
 }
 
 // ApplyRules implements api.Backend.
@@ -103,8 +86,12 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 	if _, err := n.routable(ctx); err != nil {
 		return api.RulesVersion{}, err
 	}
-	surveys, change := n.surveyShards(ctx, set), changeOf(n.view.Load().rules, set)
-	change.From, change.IfVersion, change.Shards = from, ifVersion, len(surveys)
+	change := rulesChange{
+		Source: set.Marshal(), From: from, IfVersion: ifVersion, Request: max(rand.Uint64(), 1), KeepFrom: math.MaxUint64,
+		Wide: (&shard.Rules{Set: set}).Wide(), Floor: math.MinInt64, Held: []int{controlShard},
+	}
+	surveys := n.surveyShards(ctx, set)
+	change.Shards = len(surveys)
 	if slices.ContainsFunc(without, func(shard int) bool { return shard <= controlShard || shard >= len(surveys) }) {
 		return api.RulesVersion{}, api.Errorf(api.CodeBadInput, "only a shard above 0 and below %d can be left out", len(surveys))
 	}
@@ -112,17 +99,17 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 	for shard, s := range surveys {
 		members, change.KeepFrom = append(members, s.Members...), min(change.KeepFrom, s.Version+1)
 		change.Forgotten = append(change.Forgotten, s.Forgotten...)
+		if s.Version > 0 {
+			change.Floor = max(change.Floor, s.Floor)
+		}
 		switch {
 		case shard == controlShard:
 		case s.Ready:
 			change.Held = append(change.Held, shard)
 		case !slices.Contains(without, shard):
-			// No shard is held for a change that is bound to fail.
 			return api.RulesVersion{}, &api.Error{Code: api.CodeNoQuorum, Outcome: api.Refused, Message: fmt.Sprintf(
 				"shard %d is out of reach, and could go on judging by the old rules; try again when it is back, or if it is lost, "+
 					"leave it out with --without-shard %[1]d (over HTTP, without_shard=%[1]d)", shard)}
-		case s.Version > 0:
-			change.Floor = max(change.Floor, s.Floor)
 		}
 	}
 	if err := set.CheckSize(members); err != nil {
@@ -188,7 +175,7 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if err := h.catchUpWithRules(ctx); err != nil {
 			return api.RulesVersion{}, err
 		}
-		fence, current := h.fence(), h.Machine.Rules()
+		current := h.Machine.Rules()
 		if made, done := current.MadeBy(change.Request); done {
 			h.report()
 			version := versionOf(made)
@@ -209,13 +196,8 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if err := cmp.Or(checkKinds(current, change.Wide, change.Forgotten), checkFits(next)); err != nil {
 			return api.RulesVersion{}, err
 		}
-		floor, err := h.holdAll(ctx, &change, entry.Hold{Version: next.Version, Unchanged: change.unchanged(current)})
-		if err != nil {
-			return api.RulesVersion{}, err
-		}
-		next.Held = true
-		h.n.date(&next, current, max(floor, change.Floor))
-		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Put(fence); b.Rules(next) }); err != nil {
+		h.n.date(&next, current, change.Floor)
+		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil {
 			return api.RulesVersion{}, err
 		}
 	}
@@ -224,31 +206,6 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 // others is Held without the control shard.
 func (c *rulesChange) others() []int {
 	return slices.DeleteFunc(slices.Clone(c.Held), func(shard int) bool { return shard == controlShard })
-}
-
-// holdAll is holdShards, for the control shard too. That comes last, so that it does not wait for a change which fails.
-func (h *held) holdAll(ctx context.Context, change *rulesChange, hold entry.Hold) (int64, error) {
-	others, err := h.n.holdShards(ctx, change.others(), hold)
-	if err == nil {
-		err = h.checkUnsplit(ctx, change.Shards)
-	}
-	if err != nil {
-		return 0, err
-	}
-	own, err := h.holdJudging(ctx, hold)
-	return max(others, own), err
-}
-
-// unchanged names the rules that the change leaves as they are. A source that cannot be read is refused later.
-func (c *rulesChange) unchanged(current shard.Rules) []string {
-	if c.Since == (rulesID{current.Version, current.Request}) {
-		return c.Unchanged
-	}
-	next, err := rules.ParseSaved(c.Source)
-	if err != nil || current.Set == nil {
-		return nil
-	}
-	return current.Set.Unchanged(next)
 }
 
 // date proposes when a version applies, given how far the other shards have decided.
@@ -260,17 +217,6 @@ func (n *Node) date(next *entry.Rules, current shard.Rules, floor int64) {
 	} else {
 		next.Outgoing = n.clockLimits(current)
 	}
-}
-
-// checkUnsplit fails if a shard may have been split off before its parent was held. A later one inherits the hold.
-func (h *held) checkUnsplit(ctx context.Context, shards int) error {
-	if err := h.Barrier(ctx); err != nil {
-		return err
-	}
-	if kept, _ := h.storedRoster(); kept != nil && len(kept.Shards) > shards {
-		return api.Errorf(api.CodeNoQuorum, "a shard is being split")
-	}
-	return nil
 }
 
 // spread gives the node's rules to the shards, and waits a while for them to be taken.

@@ -38,7 +38,7 @@ func TestAChangeIsRefusedWhileAShardCouldGoOnWithoutIt(t *testing.T) {
 	}
 }
 
-func TestARuleThatAMissedChangeAddsIsJudgedFromItsDate(t *testing.T) {
+func TestARuleThatAMissedChangeAddsIsJudgedFromTheShardsOwnTime(t *testing.T) {
 	t.Parallel()
 	const when = "a.channel + b.channel == 4"
 	members, pair := startAll(plan(t, 6, 2, forbidding(1))), pairsByShard(t)[1]
@@ -55,12 +55,13 @@ func TestARuleThatAMissedChangeAddsIsJudgedFromItsDate(t *testing.T) {
 	}
 	second[0].send(tuned(pair, 3, 0, 2, 0, 0, 2, 0, 0, 0, 0))
 	startAll(first)
-	var cursors []string
-	await.Until(t, "a violation", func() bool {
-		_, cursors = second[0].verdicts(client.Query{Status: "violated"})
-		return len(cursors) > 0
-	})
-	second[0].expectViolatedAt(pair, 7)
+	times := second[0].timesOf(made)
+	if times[0] != made.From || times[1] < origin+10e9 || times[1] > origin+11e9+5e8 {
+		t.Errorf("the change is dated %v, and the shards apply it from %v", made.From, times)
+	}
+	second[0].send(tuned(pair, 12, 0, 2, 0, 0))
+	_, cursors := second[0].verdicts(client.Query{Status: "violated"})
+	second[0].expectViolatedAt(pair, 13)
 	for _, cursor := range cursors {
 		var e explain.Explanation
 		if second[0].read("/v1/explain?cursor="+url.QueryEscape(cursor), &e); e.When != when {

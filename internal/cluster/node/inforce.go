@@ -37,6 +37,32 @@ func (n *Node) RulesInForce() (*rules.Set, api.RulesVersion) {
 	return v.rules.Set, versionOf(v.rules.Rules)
 }
 
+var sinceCall = shardCall[uint64, int64]{"since", surveyWait}
+
+// since returns the time from which the shard applies a version, once it has taken that.
+func (h *held) since(ctx context.Context, version uint64) (int64, error) {
+	if err := h.catchUp(ctx); err != nil {
+		return 0, err
+	}
+	taken := h.Machine.Rules()
+	if since, has := taken.SinceOf(version); has {
+		return since, nil
+	}
+	return 0, errNotServing
+}
+
+// ShardTimes implements api.Backend.
+func (n *Node) ShardTimes(ctx context.Context, version uint64) []api.ShardTime {
+	ctx, cancel := n.briefly(ctx, surveyWait)
+	defer cancel()
+	return slices.Concat(inParallel(len(n.view.Load().held), func(shard int) []api.ShardTime {
+		if since, err := sinceCall.ask(ctx, n, shard, version); err == nil {
+			return []api.ShardTime{{Shard: shard, From: api.Time(since)}}
+		}
+		return nil
+	})...)
+}
+
 var delaysCall = shardCall[none, shard.Delays]{"delays", quickWait}
 
 func (h *held) delays(context.Context, none) (shard.Delays, error) {
@@ -58,7 +84,7 @@ func (n *Node) RulesAt(ctx context.Context, cursor string, time int64) (*rules.S
 	if applied == nil || len(delays) == 0 {
 		return applied, nil
 	}
-	// A shard that takes a change late may still judge the rules that it adds from its date.
+	// A shard of the fifth release that took a change late still judged the rules that it adds from its date.
 	set := *applied
 	if stated := rulesAt(&newest, time, nil); stated != nil {
 		set.Rules = slices.Concat(set.Rules, slices.DeleteFunc(slices.Clone(stated.Rules), func(r rules.Rule) bool {

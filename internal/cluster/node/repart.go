@@ -66,8 +66,8 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, 
 	}
 	wide := h.addKinds(kept.Narrow).WideRules()
 	// The last verdict must stay the last until the split.
-	if _, err := h.holdJudging(ctx, entry.Hold{Version: h.Machine.Rules().Version + 1}); err != nil {
-		return nil, err
+	if won, err := h.awaitControl(ctx, func(b *entry.Builder) { b.Hold(entry.Hold{Version: h.Machine.Rules().Version + 1}) }); !won {
+		return nil, cmp.Or(err, errNotServing)
 	}
 	last, seconded := h.SecondedEnd(ctx)
 	if !seconded {

@@ -122,7 +122,7 @@ func (e *Engine) startCluster(ctx context.Context, config Config) ([]string, err
 func applyRules(ctx context.Context, cluster *client.Client, s *scenario.Scenario) error {
 	applied, err := cluster.ApplyRules(ctx, s.Rules.Marshal(), 0, 0)
 	if err == nil {
-		time.Sleep(min(time.Until(time.Unix(0, int64(applied.From))), patience))
+		time.Sleep(min(time.Until(time.Unix(0, int64(applied.Everywhere()))), patience))
 	}
 	return err
 }

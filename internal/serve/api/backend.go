@@ -64,8 +64,10 @@ type Backend interface {
 	RuleNames(ctx context.Context) ([]string, error)
 	// ApplyRules replaces the rules, if ifVersion is 0 or the newest version.
 	// The change applies from the given Unix nanoseconds, or as soon after as is
-	// later than everything published. It needs every shard but those that it may do without.
+	// later than everything published when it was asked for. It needs every shard but those that it may do without.
 	ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64, without ...int) (RulesVersion, error)
+	// ShardTimes leaves out a shard that does not answer, or has yet to take the version.
+	ShardTimes(ctx context.Context, version uint64) []ShardTime
 }
 
 // QuorumTimeout is how long a request waits for the cluster before it is answered 503.

@@ -22,6 +22,9 @@ func (s *server) getRules(w http.ResponseWriter, r *http.Request) error {
 	if set == nil {
 		return Errorf(CodeNoQuorum, "the cluster has no rules yet")
 	}
+	if version.Version > 1 {
+		version.Shards = s.backend.ShardTimes(r.Context(), version.Version)
+	}
 	WriteJSON(w, Rules{version, string(set.Marshal())})
 	return nil
 }
@@ -58,6 +61,7 @@ func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return markUnknown(classify(err))
 		}
+		version.Shards = s.backend.ShardTimes(r.Context(), version.Version)
 		WriteJSON(w, version)
 		return nil
 	})

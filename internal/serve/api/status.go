@@ -176,8 +176,25 @@ type RulesVersion struct {
 	Version uint64 `json:"version"`
 	// From is when that version applies from, unless it is the first.
 	From Time `json:"from,omitempty"`
+	// Shards gives, in the answers of /v1/rules, each time from which a shard was seen to apply it. None is before From.
+	Shards []ShardTime `json:"shards,omitempty"`
 	// Unreached lists, in the answer to a change, the shards that were not seen to take it.
 	Unreached []int `json:"unreached_shards,omitempty"`
+}
+
+// ShardTime is when a shard applies a version of the rules from.
+type ShardTime struct {
+	Shard int  `json:"shard"`
+	From  Time `json:"from"`
+}
+
+// Everywhere returns the time from which all the Shards apply it.
+func (v *RulesVersion) Everywhere() Time {
+	from := v.From
+	for _, s := range v.Shards {
+		from = max(from, s.From)
+	}
+	return from
 }
 
 // Rules is the answer to GET /v1/rules.

@@ -25,8 +25,7 @@ type Rules struct {
 	entry.Rules
 	// Set is nil until the shard is given its first rules.
 	Set *rules.Set
-	// Since is the time from which the shard applies them. It is later than From only if
-	// the shard was out of reach when that was chosen, and had decided further.
+	// Since is the time from which the shard applies them. It is later than From if the shard had judged further when it took them.
 	Since int64
 	// Earlier holds the versions before, oldest first.
 	Earlier []Past
@@ -121,6 +120,16 @@ func (r *Rules) MadeBy(request uint64) (entry.Rules, bool) {
 		}
 	}
 	return entry.Rules{}, false
+}
+
+// SinceOf returns the time from which the shard applies a version, if it has taken and kept that.
+func (r *Rules) SinceOf(version uint64) (int64, bool) {
+	for _, p := range r.all() {
+		if p.Version == version {
+			return p.Since, true
+		}
+	}
+	return 0, false
 }
 
 // At returns the version that applies at a time, unless that is no longer kept.

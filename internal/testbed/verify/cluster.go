@@ -47,7 +47,7 @@ func (r *run) replaceRules(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("replacing the cluster's rules: %w", err)
 	}
-	ctxtime.Sleep(ctx, time.Until(time.Unix(0, int64(version.From)))+2*r.config.Slack)
+	ctxtime.Sleep(ctx, time.Until(time.Unix(0, int64(version.Everywhere())))+2*r.config.Slack)
 	return nil
 }
 

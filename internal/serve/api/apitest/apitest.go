@@ -167,6 +167,9 @@ func (b *Backend) ApplyRules(_ context.Context, set *rules.Set, from int64, ifVe
 	return api.RulesVersion{Version: b.State().Version, From: api.Time(from)}, nil
 }
 
+// ShardTimes implements api.Backend.
+func (b *Backend) ShardTimes(context.Context, uint64) []api.ShardTime { return nil }
+
 // Newest implements api.Backend. It finds at most one verdict.
 func (b *Backend) Newest(_ context.Context, search api.Search) (found api.Found, _ error) {
 	for _, v := range b.State().Verdicts {

@@ -16,7 +16,7 @@ import (
 )
 
 // The node that dates the change has a replica of the other shard, which has just lost its leader and does not know it yet.
-func TestAChangeIsDatedAfterAllThatAShardPublishedBehindACutLink(t *testing.T) {
+func TestAShardsTimeIsAfterAllThatItPublishedBehindACutLink(t *testing.T) {
 	t.Parallel()
 	members, pair := plan(t, 3, 2, forbidding(1)), pairsByShard(t)[1]
 	var cut atomic.Bool
@@ -42,7 +42,7 @@ func TestAChangeIsDatedAfterAllThatAShardPublishedBehindACutLink(t *testing.T) {
 }
 
 // The other shard comes back after the change has asked for its members, and before shard 0 can date it.
-func TestAChangeIsDatedAfterAllThatAShardPublishedAsBothRestart(t *testing.T) {
+func TestAShardsTimeIsAfterAllThatItPublishedAsBothRestart(t *testing.T) {
 	t.Parallel()
 	members, pair := startAll(plan(t, 6, 2, forbidding(1))), pairsByShard(t)[1]
 	first, second := holders(members, 0), holders(members, 1)
@@ -73,44 +73,24 @@ func stall(members []*member) (mend func()) {
 	return mend
 }
 
-// heldWithoutShard0 leaves shard 1 held for a change from forbidding(1), and shard 0 stopped. Shard 1 has then been sent
-// a pair's events, of which the second is on channel 2 and the fourth on channel 1.
-func heldWithoutShard0(t *testing.T, change string) (first, second []*member, pair string) {
-	t.Helper()
+func TestAShardJudgesOnWhenShard0IsLostInAChange(t *testing.T) {
+	t.Parallel()
 	members, pair := plan(t, 6, 2, forbidding(1)), pairsByShard(t)[1]
 	for _, m := range members {
 		m.config.FS = &slowDisk{FS: m.config.FS}
 	}
 	startAll(members)[0].send(tuned(pair, 1, 0))
-	first, second = holders(members, 0), holders(members, 1)
+	first, second := holders(members, 0), holders(members, 1)
 	// This waits for the roll call.
 	first[0].putRules(forbidding(1))
-	// The hold is committed only once shard 0 has given up on it, and has gone.
-	mend := stall(second)
-	if err := first[0].Call(t.Context(), "PUT", "/v1/rules", []byte(change), new(any)); refusal(t, err).Outcome != api.Unknown {
+	mend := stall(first)
+	if err := second[0].Call(t.Context(), "PUT", "/v1/rules?from="+api.Time(origin+100e9).String(), []byte(forbidding(2)), new(any)); refusal(t, err).Outcome != api.Unknown {
 		t.Fatalf("the change was not begun: %v", err)
 	}
-	stopAll(first)
-	mend()
 	second[0].send(tuned(pair, 2, 2, 0, 1, 0, 0))
-	await.Until(t, "the shard to ask in vain", func() bool {
-		return slices.ContainsFunc(second, func(m *member) bool { return strings.Contains(m.log.String(), "not judged until shard 0") })
-	})
-	return first, second, pair
-}
-
-func TestAHeldShardWaitsUntilShard0SaysThatTheChangeHasFailed(t *testing.T) {
-	t.Parallel()
-	first, _, pair := heldWithoutShard0(t, forbidding(2))
-	startAll(first)
-	await.Until(t, "a violation", func() bool { found, _ := first[0].verdicts(client.Query{Status: "violated"}); return len(found) > 0 })
-	first[0].expectViolatedAt(pair, 4)
-}
-
-func TestAHeldShardJudgesTheRulesThatDoNotChange(t *testing.T) {
-	t.Parallel()
-	_, second, _ := heldWithoutShard0(t, strings.Replace(forbidding(1), "rules: [", "rules: [{name: added, over: neighbours, when: a.channel == 9}, ", 1))
 	await.Until(t, "the violation", func() bool { return second[0].metric(`skewmon_verdicts_total{certainty="proven"`) > 0 })
+	mend()
+	first[0].expectViolatedAt(pair, 4)
 }
 
 // putRules asks for the change at once. The client's own call would first read the rules, and so wait out a fault.
@@ -126,12 +106,29 @@ func (m *member) putRules(source string) (made api.RulesVersion) {
 	return made
 }
 
-// expectNothingClearAfter is for a pair that has been on the newly forbidden channel from its second event to its sixth.
+// expectNothingClearAfter is for shard 1's pair, which has been on the newly forbidden channel from its second event to its sixth.
 func (m *member) expectNothingClearAfter(made api.RulesVersion, pair string) {
 	m.t.Helper()
 	m.send(tuned(pair, 7, 2, 2))
+	since := m.timesOf(made)[1]
 	spans, _ := m.verdicts(client.Query{Status: "clear"})
-	if last := spans[len(spans)-1]; last.To > max(int64(made.From), origin+2e9) {
-		m.t.Errorf("the change applies from %v, but its violation is clear until %v", made.From, api.Time(last.To))
+	if last := spans[len(spans)-1]; last.To > max(int64(since), origin+2e9) {
+		m.t.Errorf("the change applies from %v, but its violation is clear until %v", since, api.Time(last.To))
 	}
+}
+
+// timesOf returns the two shards' times for the newest version. Those in the answer to the change must be the same.
+func (m *member) timesOf(made api.RulesVersion) [2]api.Time {
+	m.t.Helper()
+	var shown api.Rules
+	await.Until(m.t, "both shards' times", func() bool {
+		shown, _ = m.Rules(m.t.Context())
+		return len(shown.Shards) == 2
+	})
+	for _, s := range made.Shards {
+		if s != shown.Shards[s.Shard] || s.From < made.From {
+			m.t.Errorf("the change was answered with %+v, and is shown as %+v", made, shown.RulesVersion)
+		}
+	}
+	return [2]api.Time{shown.Shards[0].From, shown.Shards[1].From}
 }
