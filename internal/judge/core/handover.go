@@ -79,7 +79,21 @@ func (j *Judge) handOver(r *rule) (more bool) {
 // reachedEnd reports whether a rule has no more windows for a process, but those that wait for another.
 func (r *rule) reachedEnd(p *process) bool {
 	s := p.seatIn(r)
-	return s == nil || s.member == released || r.Marks[s.member].Old >= r.Until
+	return s == nil || s.member == released || r.Marks[s.member].Old >= r.Until || r.cameAfterEnd(s.member)
+}
+
+// cameAfterEnd reports whether a member began too late to have a window.
+func (r *rule) cameAfterEnd(m int32) bool {
+	return r.Until <= r.Marks[m].Begin && r.Marks[m].Begin < column.Dusk
+}
+
+func (r *rule) allCameAfterEnd() bool {
+	for m := range r.Everyone {
+		if !r.cameAfterEnd(m) {
+			return false
+		}
+	}
+	return true
 }
 
 // waitingIn names the members of those lines that have had all their windows, and have yet to publish.
@@ -111,7 +125,7 @@ func (j *Judge) handOverWhole(r *rule) (more bool) {
 		}
 		switch {
 		case published >= old.Until:
-		case j.now >= old.movedAt+stalled:
+		case j.now >= old.movedAt+stalled, r.AtFront && old.allCameAfterEnd():
 			old.overtaken = true
 		case !j.finished || old.budget.behind:
 			waits = true

@@ -239,3 +239,25 @@ var changingWorlds = []coretest.World{
 func TestChangesOfEpsilonAgreeWithOracle(t *testing.T) {
 	coretest.ForAll(t, changingWorlds, coretest.Agrees)
 }
+
+func TestMembersThatBeginAfterAChangeDoNotWaitForTheOldVersion(t *testing.T) {
+	for _, rule := range []string{
+		"over: neighbours, when: a.ch + b.ch == 2 * %d", "over: pairs, processes: [a, b], when: a.ch + b.ch == 2 * %d",
+		"over: pairs, processes: [a*, b*], when: a.ch + b.ch == 2 * %d", "over: all, processes: [a, b], when: p.ch == %d",
+		"over: all, processes: [a, b], at_least: 2, when: p.ch == %d", "over: all, processes: [a*, b*], size: 2, when: p.ch == %d",
+	} {
+		for _, early := range [][]string{nil, {"a"}} {
+			s := coretest.NewStory(t, ruleOf("topology: [[a, b]]", fmt.Sprintf(rule, 1)))
+			for _, name := range early {
+				s.Send(name, 0, 3)
+			}
+			s.SetRules(ruleOf("topology: [[a, b]]", fmt.Sprintf(rule, 2)), label(500))
+			s.Send("a", 2000, 2)
+			s.Send("b", 2000, 2)
+			beat(s, 2100, "a", "b")
+			if got := timelines(s)["clash ab"]; !strings.Contains(got, "proven 2000") {
+				t.Errorf("%s, with %q before the change: %q", rule, early, got)
+			}
+		}
+	}
+}

@@ -185,7 +185,7 @@ type RulesVersion struct {
 // ShardTime is when a shard applies a version of the rules from.
 type ShardTime struct {
 	Shard int  `json:"shard"`
-	From  Time `json:"from"`
+	From  Time `json:"from,omitempty"`
 }
 
 // Everywhere returns the time from which all the Shards apply it.
