@@ -1,8 +1,8 @@
-# Open: a count's stretch bridges a break that the bounds show
+# Fixed: a count's stretch bridged a break that the bounds show
 
 Under `at_least: 1` and `for: 500ms`, a counts from 0 to 450 ms and b from 457 ms on. Their bounds are exact, and epsilon is 5 ms.
 
-| b counts until | Right, and what the old judge says | The new judge says |
+| b counts until | Right, and what the old judge says | The new judge said |
 |---|---|---|
 | 800 ms | `clear` | `possible` from 0 |
 | 1,000 ms | `proven` from 457 | `proven` from 0, citing a's 450 ms |
@@ -10,8 +10,20 @@ Under `at_least: 1` and `for: 500ms`, a counts from 0 to 450 ms and b from 457 m
 The length that is proven is real, but the verdict is dated by another stretch, and cites that. If the members change, the proof is published again for the new group, though the condition may never last there.
 A separate simulator with a true clock found such proofs in 7 of about 1,300 traces, whose `for` was mostly a few epsilons. `TestABreakThatBoundsShowEndsACountsStretch` shows it.
 
-**Cause.** `link` joins any two witnesses of a count while the earlier is still a tip, since a member that neither cites may have stood in. A tip is kept for at least two epsilons, and `view` raises the reach of a count with `for` to as much.
+**Cause.** `link` joined any two witnesses of a count while the earlier was still a tip, since a member that neither cites may have stood in. A tip is kept for at least two epsilons.
 
-**Tried.** To refuse a link beyond the window's reach changed nothing, because of that floor. A fix needs the clocks' own reach beside it, kept for each stretch and in the checkpoint.
+| Option | Outcome |
+|---|---|
+| Refuse a link beyond the window's reach | Tried. It changed nothing, since a count with `for` raises that reach to two epsilons. |
+| The same, by the reach of the clocks at the break | Not built. One member with wide bounds, which need not even satisfy the rule, would bridge everyone's breaks. |
+| Test the earlier witness against the later | Wrong on paper. A spare member with wide bounds may have outlasted the cited one, and one that seems to begin later may have begun first. |
+| **Ask the whole group, wherever the labels show a lapse** | Chosen. |
 
-**The other tests.** The plays on bad clocks ask only that a stretch lasted at some time before the next span, and a bridged break has no span. The timeline's test against true time drops "too short" for every proven verdict, but its default seeds pass without that.
+**Fix.** Take the first member that truly enters a counting state, of those whose labels are at or after the lapse. Until then only earlier spells can make up the total.
+So the break is sure if too few of those pass the tests of a violation against any such entry. Messages count, and an entry that is not saved yet is waited for, so batching changes nothing.
+
+A stretch's greatest length now goes by the clocks of each member's events on both sides of its two ends, and no longer by the windows' reach. Its other events are further off, whatever their clocks.
+
+**A wrong guess.** Members that counted already seemed not to matter as entries. But a new state of theirs makes a witness, which may lie before the break, and one stretch then had two verdicts (the oracle's seed 2).
+
+**What is left.** Where the labels show no lapse, nothing is asked. So a break that only a message shows, against the labels' order, is bridged.

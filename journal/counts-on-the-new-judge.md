@@ -78,7 +78,7 @@ The oracle had passed each of these. It found one more, in 1 of 3,750 fresh exec
 - A sum keeps the term that dates its verdict, even if the rest suffice. To know that no witness needs it is a problem of subset sums. The oracle no longer demands a witness that pads a term which suffices alone ("no more of them than it needs").
 - A reader takes a violation to last until the next verdict. So a `possible` witness is reported again when a short proof within it ends, and the oracle forbids only a repeat with nothing between.
 - The oracle allows for widened gaps ("A `gap` is widened to cover that uncertainty"), and for `clear` time between two changes that a message orders against their dates ("A span's ends are dated to within the clocks' uncertainty").
-- A break that is shorter than two epsilons, or than the reach, does not end a count's stretch. Under wide bounds a `proven` stretch may therefore cite a first witness that is only possible. The plays ask that it lasted at some time.
+- Only [a sure break](bug-count-bridges-a-break.md) ends a count's stretch. Under wide bounds a `proven` stretch may therefore cite a first witness that is only possible.
 - A late stretch gets one verdict. What a late member adds to it after a pause stays `uncertain` ("One mechanism serves every event that comes after its time was published").
 - Unmeasured members that a fast clock drags are still blamed ("Only measured bounds can clear such a bystander"). The plays of bad clocks demand reports and recovery only of measured ones, and truth only of proofs ("With one sign, violations are still reported").
 - Between a dragged measured clock and one with true offsets, either choice of blame hides something. To blame the offsets lost 38 of 405 proofs in a cluster's export. To blame the dragged one, as now, lost a violation in 2 of 3,000 plays of bad clocks (seeds 1716 and 2825). A search that took only a skewed pair as a conflict would need neither.

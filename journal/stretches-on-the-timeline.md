@@ -12,7 +12,7 @@ What is found behind an undecided stretch waits in a list of bounded length.
 
 | Question | Answer |
 |---|---|
-| May a witness continue a tip? | Each member has the same spell or the next, and no test refutes that the new began before the old ended. A count's witnesses join if they are within reach, since another member may have stood in. |
+| May a witness continue a tip? | Each member has the same spell or the next, and no test refutes that the new began before the old ended. A count's witnesses join unless [the whole group shows a break](bug-count-bridges-a-break.md), since another member may have stood in. |
 | Does it surely? | The trial proves that. Then the time from the chain's first start to its last end is covered. |
 | Is it `proven`? | Every member has an event over D and drift after the chain's start, by the worst case of the clocks. |
 | Is it `possible`? | It lasted D by labels, or by the best case of the clocks. |
@@ -25,7 +25,7 @@ What is found behind an undecided stretch waits in a list of bounded length.
 | Join witnesses that are near in time | Wrong, as the old tracker's first version was: a state that is false for 0.1 ms surely breaks a stretch. |
 | Require each witness of a chain to be proven | If both sides change another field each millisecond, none ever is, and a standing fault is only `possible`. It is not needed either: sure links alone cover the time. |
 | Merge each process's equal states first | "Equal for what?" stopped the old design. The answer here is the fields that the rule reads, and it is asked only when two witnesses are compared. Without it the oracle missed a proof in 1 of about 1,200 stories, whose states seldom repeat. |
-| Measure by labels and the window's reach | Simple, but a reach depends on the batches. Counts do it, since members that no witness cites may begin or end their stretches. So whether a count's stretch within the reach of D is `possible` or `clear` may depend on batching. |
+| Measure by labels and the window's reach | Simple, but a reach depends on the batches. Counts did it, since members that no witness cites may begin or end their stretches, and batching then chose between `possible` and `clear`. They now take the reach of the clocks at the two ends. |
 
 ## What the tests found
 
@@ -69,5 +69,4 @@ On `lasting` the new judge reports 25,132 stretches and the old 24,898. The diff
 
 - Messages never prove a length, so a live sender with no bounds or offset is only `possible`, at once. Under `for: 0s` they do prove.
 - Drift counts even for offsets, so with the default a `for` of over 83 minutes is `possible` first, and is proven under `RULE/via/proof`.
-- A count's stretch across a break shorter than the reach is `possible`.
 - A stretch whose every witness lacks a relay is `uncertain`. If the relay comes, it is `possible` at best.

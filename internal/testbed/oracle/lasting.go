@@ -176,7 +176,7 @@ func (a *lastingAudit) checkStretches(believed func(v *verdict.Verdict, during e
 		if s < 0 || strings.Contains(v.Rule, "/") || len(v.Processes) < len(a.processes) {
 			continue
 		}
-		if a.followsInstantDoubt(&v) {
+		if a.followsInstantDoubt(&v) || a.Count != nil && a.late && v.From > a.spansEnd() {
 			clear(reported)
 		}
 		// A proof that comes just after a group's stretch has ended is news.
@@ -185,6 +185,16 @@ func (a *lastingAudit) checkStretches(believed func(v *verdict.Verdict, during e
 		}
 		reported[s] = v.Proven
 	}
+}
+
+// spansEnd returns the first final reading of any member. No span shows the doubt about a late member after that.
+func (a *lastingAudit) spansEnd() int64 {
+	end := int64(math.MaxInt64)
+	for _, process := range a.processes {
+		events := a.saved(process)
+		end = min(end, events[len(events)-1].Time)
+	}
+	return end
 }
 
 // followsInstantDoubt reports whether a count's witness comes after a state that took no time on its clock, while

@@ -22,7 +22,8 @@ type worker struct {
 	near  []int32
 	views []column.View
 	hull  clock.Hull
-	reach int64
+	// sharp is the reach by those clocks alone, whoever is missing.
+	reach, sharp int64
 
 	// These are the sieve's.
 	findings       []finding

@@ -124,3 +124,52 @@ func TestATraceOfOneWindowIsJudgedToItsEnd(t *testing.T) {
 	s.Finish()
 	s.expectViolations("r possible 0 by a b")
 }
+
+// No member counts from 450 to 457 ms, as bounds of 0.1 ms show. Only the stretch after that may last.
+func TestABreakThatBoundsShowEndsACountsStretch(t *testing.T) {
+	for until, want := range map[int64][]string{800: nil, 950: nil, 1000: {"r proven 457 by b"}} {
+		s := newStory(t, "processes: [a, b, wide], at_least: 1, for: 500ms")
+		s.margins = map[string]int64{"a": 100, "b": 100, "wide": 100}
+		s.set("a", 0, on)
+		s.set("b wide", 0, off)
+		s.set("wide", 100, 0)
+		s.margins["wide"] = 4000
+		s.set("wide", 452, off)
+		s.set("wide", 458, off)
+		s.margins["wide"] = 100
+		s.set("wide", 700, 0)
+		s.set("a", 450, off)
+		s.set("b", 457, on)
+		s.set("a b wide", until, off)
+		s.Finish()
+		s.expectViolations(want...)
+	}
+}
+
+// By the labels nobody counts from 450 to 452 ms. But c may have begun before a ended.
+func TestAMemberThatSeemsToBeginLaterMayBridgeACountsBreak(t *testing.T) {
+	for margin, want := range map[int64][]string{100: nil, 4000: {"r possible 0 by a"}} {
+		s := newStory(t, "processes: [a, b, c], at_least: 1, for: 500ms")
+		s.margins = map[string]int64{"a": 100, "b": 100, "c": margin}
+		s.set("a", 0, on)
+		s.set("b c", 0, off)
+		s.set("a", 450, off)
+		s.set("b", 452, on)
+		s.set("c", 453, on)
+		s.set("a b c", 800, off)
+		s.Finish()
+		s.expectViolations(want...)
+	}
+}
+
+func TestAHandoverByMessageEndsACountsStretch(t *testing.T) {
+	s := newStory(t, "processes: [a, b], at_least: 1, for: 500ms")
+	s.set("a", 0, on)
+	s.set("b", 0, off)
+	released := s.Draft("a", 450, off)
+	s.save(released)
+	s.save(s.Draft("b", 451, on, released))
+	s.set("a b", 800, off)
+	s.Finish()
+	s.expectViolations()
+}

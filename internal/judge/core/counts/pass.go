@@ -168,7 +168,7 @@ func (r *rule) view(w *worker, from, to int64) {
 		least = 2 * w.Trial.Epsilon
 	}
 	w.hull, w.reach = r.ViewAll(w.Worker, w.near, w.views, from-least, to)
-	w.reach = max(w.reach, least)
+	w.reach, w.sharp = max(w.reach, least), w.reach
 }
 
 // gather lists the terms of a part of the viewed window, member by member.

@@ -243,6 +243,9 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 			}
 			findings[uncertain].To = next
 		}
+		if t.most >= need && kinds&(1<<opens) != 0 && r.Lasts && r.Counts() {
+			findings = append(findings, finding{From: at, Lapse: true, Witness: witness{sheet: sheet{from, to}, anchored: true}})
+		}
 		candidate := finding{From: at, Witness: witness{sheet: sheet{from, to}}}
 		if t.now >= need {
 			candidate.Witness.grew = kinds&(1<<opens|1<<retries) != 0

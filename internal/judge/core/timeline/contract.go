@@ -11,6 +11,7 @@ import (
 	"hash/fnv"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -23,7 +24,7 @@ const Patience = 5 * time.Second
 // Unprovable is a Slack that no length makes up for.
 const Unprovable = column.Dusk / 8
 
-// Finding is a candidate for a violation, unless it has a Reason, or is Away, Ends or a Rename. W names its spells.
+// Finding is a candidate for a violation, unless it has a Reason, or is Away, Ends, a Rename or a Lapse. W names its spells.
 type Finding[W any] struct {
 	// To is 0 if the finding lasts as long as its witness.
 	From, To int64
@@ -39,8 +40,8 @@ type Finding[W any] struct {
 	// Both cut off what violations cover, so a witness that goes on must be found again.
 	Ends   bool
 	Rename *verdict.Predicate
-	// Breaks says that the condition has surely failed since the candidate before. Only `for` needs to know.
-	Breaks bool
+	// Lapse says that a count may rise at From. Under `for`, if no witness lasts until then, its Counter is asked whether it surely failed.
+	Lapse bool
 	// Spare says that its witness only helps to prove a length, since another covers its time. It replaces the spare before it.
 	Spare bool
 	// Slack is by how much the labels at which its witness begins and ends may be wrong, if those are not its own events'.
@@ -71,6 +72,14 @@ type Court[W any] interface {
 // Completer is a Court that has something to add to each violation.
 type Completer[W any] interface {
 	Complete(v *verdict.Verdict, w *W)
+}
+
+// Counter is the Court of a count, in which members that no witness cites may begin, keep up or end a stretch.
+type Counter[W any] interface {
+	// Lapse gives Refuted if the condition surely failed just before a finding.
+	Lapse(f *Finding[W]) trial.Result
+	// Clocks covers those that date the group's changes at a label.
+	Clocks(label int64) clock.Hull
 }
 
 // Part is one member's share of a witness: consecutive spells, any of which serves.

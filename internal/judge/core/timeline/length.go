@@ -182,8 +182,11 @@ func (k *tip[W]) mayHaveLasted(t *Turn, c Court[W], reached int64) bool {
 	s, need := k.stretch, t.Terms.Length-t.Terms.Drift
 	byLabels := k.end-s.from+s.reach >= need
 	switch {
-	case t.Terms.Form == Count, len(s.starts) == mostStarts:
+	case t.Terms.Form == Count && byLabels:
 		// A witness that is not known here may have begun or ended it.
+		last := c.(Counter[W]).Clocks(k.end)
+		return k.end-s.from+clock.Reach(s.clocks, &last, t.Judge.Epsilon, t.Judge.Refute) >= need
+	case t.Terms.Form == Count, len(s.starts) == mostStarts:
 		return byLabels
 	case t.Terms.Form == All && !byLabels:
 		// The witness may end before its intervals do, as at a change of members.

@@ -1,6 +1,8 @@
 package timeline
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
@@ -18,13 +20,10 @@ const mostTests = 1 << 16
 
 // link lists the tips that a witness continues, and names an event that may change that.
 func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) (links []link, need cause.Need) {
-	if f.Breaks {
-		return nil, need
-	}
 	o := t.Out
 	o.later, o.links = c.Parts(&f.Witness, o.later[:0]), o.links[:0]
 	for i := range g.tips {
-		if g.tips[i].endsBefore(t, f.From) {
+		if g.tips[i].broken || g.tips[i].endsBefore(t, f.From) {
 			continue
 		}
 		o.parts = c.Parts(&g.tips[i].witness, o.parts[:0])
@@ -40,6 +39,24 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 		}
 	}
 	return o.links, need
+}
+
+// lapse lets no witness follow the tips if a count surely failed after them. It reports whether that is known yet.
+func (g *lasting[W]) lapse(t *Turn, c Court[W], f *Finding[W]) (known bool) {
+	if g == nil || g.covered() >= f.From || !slices.ContainsFunc(g.tips, func(k tip[W]) bool { return !k.broken }) {
+		return true
+	}
+	patient := t.patient(f.due)
+	if !patient || f.wait.Need.Met() {
+		f.wait = c.(Counter[W]).Lapse(f)
+	}
+	if patient && !f.wait.Need.Met() {
+		return false
+	}
+	for i := 0; f.wait.Kind == trial.Refuted && i < len(g.tips); i++ {
+		g.tips[i].broken = true
+	}
+	return true
 }
 
 // endsBefore reports whether a plain `all` rule failed between a tip and a later witness of other members.

@@ -36,8 +36,8 @@ type tip[W any] struct {
 	grows, fresh, spare bool
 	stretch             *stretch
 	chain               chain
-	// renamed says that the group's members have changed since it was found.
-	renamed bool
+	// renamed says that the group's members have changed since it was found, and broken that the condition has surely failed.
+	renamed, broken bool
 }
 
 // stretch is a run of time in which the condition may have held.
@@ -45,6 +45,8 @@ type stretch struct {
 	from, end int64
 	// starts has that of its first witness, and of those that may have begun earlier though their labels are later.
 	starts []start
+	// clocks covers those of a count's members at its start.
+	clocks *clock.Hull
 	// reach is the greatest of its windows'.
 	reach int64
 	// open says that it has tips. freshTo is how far those of its newest entry last with no break, from the first that is not Known, or Dawn.
@@ -165,6 +167,9 @@ func (g *lasting[W]) absorb(s, later *stretch) {
 // begin returns a new stretch.
 func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stretch {
 	s := &stretch{from: f.From, starts: []start{own}, open: true, freshTo: column.Dawn, dated: column.Dusk, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
+	if t.Terms.Form == Count {
+		s.clocks = new(c.(Counter[W]).Clocks(f.From))
+	}
 	s.linked = g.doubt != nil && f.From <= g.doubt.doubtTo+t.Reach
 	since := f.From
 	if s.linked {

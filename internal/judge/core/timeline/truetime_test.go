@@ -75,12 +75,32 @@ func TestBatchingChangesNoStretch(t *testing.T) {
 	coretest.ForAll(t, allWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d = withFor(d)
 		verdicts := d.Judge(t, x)
-		want, got := stretchesOfPairs(coretest.Delivery{Batch: 1, Lasting: d.Lasting}.Judge(t, x)), stretchesOfPairs(verdicts)
-		if !slices.Equal(want, got) {
-			return []oracle.Finding{{Kind: "delivery matters", Detail: fmt.Sprintf("only one by one: %q; only otherwise: %q", coretest.Without(want, got), coretest.Without(got, want))}}, verdicts
-		}
-		return nil, nil
+		return sameList(stretchesOfPairs(coretest.Delivery{Batch: 1, Lasting: d.Lasting}.Judge(t, x)), stretchesOfPairs(verdicts)), verdicts
 	})
+}
+
+func TestBatchingChangesNoStretchOfACount(t *testing.T) {
+	stretches := func(verdicts []verdict.Verdict) (list []string) {
+		for _, v := range verdicts {
+			if v.Status == verdict.Violated {
+				list = append(list, fmt.Sprintf("%d proven=%t", v.From, v.Proven))
+			}
+		}
+		return list
+	}
+	coretest.ForAll(t, coretest.CountWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+		d = withFor(coretest.Counting(x, d))
+		verdicts := d.Judge(t, x)
+		return sameList(stretches(coretest.Delivery{Batch: 1, Count: d.Count, Lasting: d.Lasting}.Judge(t, x)), stretches(verdicts)), verdicts
+	})
+}
+
+func sameList(oneByOne, otherwise []string) []oracle.Finding {
+	if slices.Equal(oneByOne, otherwise) {
+		return nil
+	}
+	detail := fmt.Sprintf("only one by one: %q; only otherwise: %q", coretest.Without(oneByOne, otherwise), coretest.Without(otherwise, oneByOne))
+	return []oracle.Finding{{Kind: "delivery matters", Detail: detail}}
 }
 
 func TestMain(m *testing.M) { coretest.Main(m, 40, 7) }

@@ -1,0 +1,129 @@
+package counts
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Two witnesses of a count do not show whether it failed between them, since members that neither cites may have stood in.
+// So the whole group is asked, wherever by the labels no witness lasts. The answers do not depend on the windows.
+
+// riser is the first event from some label on at which a member takes a state that adds to the total.
+type riser struct {
+	member int32
+	column.Interval
+	// unsaved, unless it is met, says that this is only the member's newest event.
+	unsaved cause.Need
+}
+
+// Lapse tests whether the total may have sufficed until the first rise at or after a finding's label.
+// Whichever member that truly is, only spells that began before the label can have made up the total.
+func (c *court) Lapse(f *finding) trial.Result {
+	c.rule.turnTo(c.worker, f.Witness.sheet)
+	items := c.rule.itemsAt(c.worker, c.pass, f)
+	var risers []riser
+	var pending []cause.Need
+	lack := c.rule.need
+	c.round++
+	for _, x := range items {
+		if x.start >= f.From || x.end+c.sharp < f.From || c.chosenIn[x.member] == c.round {
+			continue
+		}
+		if x.end < f.From {
+			if risers == nil {
+				risers = c.risers(f.From)
+			}
+			result := c.lastedUntilAny(x, risers)
+			if !result.Need.Met() {
+				pending = append(pending, result.Need)
+			}
+			if result.Kind == trial.Refuted {
+				continue
+			}
+		}
+		c.chosenIn[x.member] = c.round
+		if lack -= x.weight; lack > 0 {
+			continue
+		}
+		if len(pending) > 0 {
+			return trial.Result{Kind: trial.Possible, Need: pending[0]}
+		}
+		return trial.Result{Kind: trial.Possible}
+	}
+	return trial.Result{Kind: trial.Refuted}
+}
+
+// lastedUntilAny tests whether a spell that has ended may have lasted until one of some events, which are in order.
+func (c *court) lastedUntilAny(x *item, risers []riser) (result trial.Result) {
+	for i := 0; i < len(risers) && risers[i].Open.Label() <= x.end+c.sharp; i++ {
+		y := &risers[i]
+		if y.member == x.member {
+			continue
+		}
+		c.Work.Trials++
+		switch tested := c.Trial.Lasted(&x.interval, &y.Interval, false); {
+		case tested.Kind == trial.Refuted:
+		case !y.unsaved.Met():
+			result = trial.Result{Kind: trial.Possible, Need: y.unsaved}
+		case tested.Kind < trial.Possible && !tested.Need.Met():
+			result = trial.Result{Kind: trial.Possible, Need: tested.Need}
+		default:
+			return trial.Result{Kind: trial.Possible}
+		}
+	}
+	return result
+}
+
+// risers lists those that lie within the reach of a label, in order.
+func (c *court) risers(label int64) []riser {
+	risers, v, last := []riser{}, &c.view, label+c.sharp
+	for _, m := range c.seats {
+		member := &c.rule.Members[m]
+		if c.rule.Marks[m].Begin > last {
+			continue
+		}
+		c.Reader.View(member.Track, member.Slot, label-1, last+1, v)
+		spell := v.At(label - 1)
+		if v.Starts[spell] < label {
+			spell++
+		}
+		for spell < len(v.Classes) && v.Classes[spell] == rules.Never {
+			spell++
+		}
+		y := riser{member: m}
+		if spell < len(v.Classes) {
+			c.Reader.Interval(member.Track, v.First+int64(spell), &y.Interval)
+		} else if _, known := v.State(spell - 1); known && label <= v.Starts[spell] && v.Starts[spell] <= last {
+			c.Reader.Interval(member.Track, v.First+int64(spell-1), &y.Interval)
+			y.Open, y.unsaved = y.Close, cause.Need{Stream: y.Close.Stream, Seq: y.Close.Seq + 1}
+		} else {
+			continue
+		}
+		risers = append(risers, y)
+	}
+	slices.SortStableFunc(risers, func(a, b riser) int { return cmp.Compare(a.Open.Label(), b.Open.Label()) })
+	return risers
+}
+
+// Clocks covers those of each member's events on both sides of a label. Its other events are further off, whatever their clocks.
+func (c *court) Clocks(label int64) (hull clock.Hull) {
+	for _, m := range c.seats {
+		member := &c.rule.Members[m]
+		if c.rule.Marks[m].Begin > label || !c.rule.belongs(m, label-1, label) || kernel.Within(c.pass.members[m].excluded, label) {
+			continue
+		}
+		c.Reader.View(member.Track, member.Slot, label, label+1, &c.view)
+		c.covers = c.view.Covers(c.covers[:0], label-1, label+1)
+		for _, cover := range c.covers {
+			hull.Add(cover.Clock, 0)
+		}
+	}
+	return hull
+}
