@@ -87,6 +87,9 @@ func showBench(r *bench.Result) {
 		row("delay", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, worst %.1f ms", r.P50, r.P99, r.P999, r.Max)
 		row("generator", "late by %.2f ms at p99 and %.1f ms at worst, on %.1f cores", r.LagP99, r.LagMax, r.LoadCores)
 	}
+	if r.P99LessLag > 0 {
+		row("", "without that lateness, the delay's p99 is %.1f ms", r.P99LessLag)
+	}
 	row("answers", "%d true violations, %d missed; %d wrong, %d unchecked", r.Violations, r.Missed, r.Wrong, r.Unchecked)
 	row("alarms", "%d: %.1f%% real, %.1f%% proven, %.1f%% possible; %.4f%% of the time uncertain",
 		r.Alarms, 100*r.RealShare, 100*r.ProvenShare, 100*r.PossibleShare, 100*r.UncertainShare)

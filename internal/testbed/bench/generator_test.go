@@ -33,6 +33,9 @@ func (discard) Submit(f *event.Frame, _ time.Duration, r ingest.Receipt) {
 
 func (discard) Status() ingest.Status { return ingest.Status{Ready: true, Epsilon: towers.Epsilon} }
 
+// Wish asks for the flush interval that nodes choose near their peak. An idle sink's would make six times the frames.
+func (discard) Wish(time.Duration) time.Duration { return 30 * time.Millisecond }
+
 func startDiscarding(b *testing.B) (address string) {
 	listener, err := net.Listen("tcp", local.Loopback(0))
 	if err != nil {

@@ -29,6 +29,8 @@ type Result struct {
 	P99                float64 `json:"p99_ms"`
 	P999               float64 `json:"p999_ms"`
 	Max                float64 `json:"max_ms"`
+	// P99LessLag runs from the violation's true start, so it leaves out how late the towers made their changes.
+	P99LessLag float64 `json:"p99_less_lag_ms,omitempty"`
 	// NarrowP99 is at the subscribers to a few towers.
 	NarrowP99 float64 `json:"narrow_p99_ms"`
 	referee.Counts
@@ -142,6 +144,7 @@ func (p *plan) newResult(cores *Cores) *Result {
 
 func (r *Result) takeScore(s *referee.Score, phaseMemory []float64) {
 	r.Counts, r.Faults, r.Predicates, r.NarrowP99 = s.Counts, s.Faults, s.Predicates, s.Narrow.Millis(99)
+	r.P99LessLag = s.LessLag.Millis(99)
 	r.PairsCaughtUp, r.WideCaughtUp = round(s.PairsCaughtUp.Seconds(), 2), round(s.WideCaughtUp.Seconds(), 2)
 	r.OverlapErrorP50, r.OverlapErrorP99 = s.OverlapError.ValueAtPercentile(50), s.OverlapError.ValueAtPercentile(99)
 	r.UncertainSeconds = map[string]float64{}
@@ -240,6 +243,7 @@ func (r *Result) add(o *Result) {
 	}
 	r.NarrowP99, r.PeakRSS, r.PairsCaughtUp = max(r.NarrowP99, o.NarrowP99), max(r.PeakRSS, o.PeakRSS), max(r.PairsCaughtUp, o.PairsCaughtUp)
 	r.LagP99, r.LagMax, r.LoadCores = max(r.LagP99, o.LagP99), max(r.LagMax, o.LagMax), max(r.LoadCores, o.LoadCores)
+	r.P99LessLag = max(r.P99LessLag, o.P99LessLag)
 	r.BoundP50, r.BoundP99 = max(r.BoundP50, o.BoundP50), max(r.BoundP99, o.BoundP99)
 	r.OverlapErrorP50, r.OverlapErrorP99 = max(r.OverlapErrorP50, o.OverlapErrorP50), max(r.OverlapErrorP99, o.OverlapErrorP99)
 	r.Applied, r.FlushIntervals = r.Applied+o.Applied, append(r.FlushIntervals, o.FlushIntervals...)

@@ -87,6 +87,8 @@ type Score struct {
 	// the others. Predicates that include a paused tower are left out of both.
 	Phases []*Phase
 	Narrow Delays
+	// LessLag has the phases' delays from when each violation truly began, so without the towers' lateness.
+	LessLag Delays
 	// OverlapError holds how far each estimate of an overlap was from the truth.
 	OverlapError Delays
 	// UncertainTime sums, by reason, the pair predicates' measured time that was uncertain.
