@@ -238,7 +238,7 @@ func TestStaleClocksShowInTheBounds(t *testing.T) {
 	save(t, p, 1)
 	wake.Store(true)
 	save(t, p, 2)
-	stale := p.Status().StateSeq
+	_, stale, _ := p.LastState()
 	eventually(t, "a frame that follows the acknowledgement", func() bool {
 		events := c.events("a")
 		m := events[len(events)-1].Measured

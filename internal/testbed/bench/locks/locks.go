@@ -100,7 +100,10 @@ func (w *worker) toggle(key string) {
 	}
 }
 
-func (w *worker) interval() interval { return interval{w.name, w.process.Status().StateSeq} }
+func (w *worker) interval() interval {
+	_, seq, _ := w.process.LastState()
+	return interval{w.name, seq}
+}
 
 func (l *Load) report(w *worker) {
 	if w.process.Set(sdk.Strings("keys", w.keys)) != nil {

@@ -164,6 +164,9 @@ func TestDelayCountsFromTheScheduledMoment(t *testing.T) {
 	if got := score.Delays(); got.TotalCount() != 1 || got.Millis(100) != 1.5 || score.Alarms != 2 || score.Real != 1 || score.Proven != 1 {
 		t.Errorf("%d delays up to %v ms, and %+v; want one of 1.5 ms, and one real of two alarms", got.TotalCount(), got.Millis(100), score.Counts)
 	}
+	if got := score.LessLag.Millis(100); got != 1.4 {
+		t.Errorf("without the tower's lateness the delay is %v ms, want 1.4", got)
+	}
 }
 
 func TestDeadlineWaitsForAPausedTower(t *testing.T) {
