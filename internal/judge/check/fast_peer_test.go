@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -35,7 +34,6 @@ func TestAFastPeerHidesNoViolationOfGoodClocks(t *testing.T) {
 		"count": "over: all, processes: [a, b, c], at_least: 2, when: p.on",
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Open(t, "fast-peer-hides-violations")
 			set, err := rules.Parse([]byte("epsilon: 5ms\nrules: [{name: on, "+rule+"}]"), "")
 			if err != nil {
 				t.Fatal(err)
@@ -54,7 +52,7 @@ func TestAFastPeerHidesNoViolationOfGoodClocks(t *testing.T) {
 				t.Error("a peer that is 40 ms fast hides a violation of senders that give offsets")
 			}
 			if !reported(40, "") {
-				bug.Shows("a peer that is 40 ms fast hides a violation of 1 s")
+				t.Error("a peer that is 40 ms fast hides a violation of 1 s")
 			}
 		})
 	}

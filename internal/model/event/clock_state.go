@@ -29,6 +29,17 @@ type ClockState struct {
 	DraggedUntil int64 `json:"dragged_until,omitempty,string"`
 	// Draggers has a bit for the hash of each sender whose newest message was early, if an offset stood then.
 	Draggers uint64 `json:"draggers,omitempty,string"`
+	// Early has the senders whose own stamps have lately shown them to be over epsilon ahead, the newest first.
+	Early [MostEarly]EarlySender `json:"early,omitzero"`
+}
+
+// MostEarly is how many early senders a clock names.
+const MostEarly = 4
+
+// EarlySender is the hash of a process's name, or zero, and the label until which its early message is recent.
+type EarlySender struct {
+	Name  uint32 `json:"name,omitempty"`
+	Until int64  `json:"until,omitempty,string"`
 }
 
 // Times lists the fields that are times or their differences.

@@ -218,7 +218,13 @@ func (a *audit) checkDisputes() {
 				r.Hi = min(r.Hi, events[len(events)-1].Time-1)
 			}
 		}
-		a.undecided(r.Lo, r.Hi, "a message has shown skew")
+		if !a.namesNobody(r.Lo) {
+			a.undecided(r.Lo, r.Hi, "a message has shown skew")
+			continue
+		}
+		if v, ok := a.during(verdict.Clear, r.Lo, r.Hi); ok {
+			a.failf("decided under skew", "%s, but a chain has shown skew from %s to %s", Describe(v), show(r.Lo), show(r.Hi))
+		}
 	}
 }
 

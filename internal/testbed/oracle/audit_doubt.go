@@ -34,6 +34,16 @@ func (a *audit) checkBystanders(candidates []*candidate) {
 	a.checkClearSpans(candidates)
 }
 
+// namesNobody reports whether no stamp that was received at a reading says itself that one of the predicate's processes is ahead.
+// A receiver cannot tell whose clock a chain began with, so that is one sign, and violations are still reported.
+func (a *audit) namesNobody(reading int64) bool {
+	named := false
+	a.eachChain(func(sent, received *Event, relayed bool, stamp event.Stamp) {
+		named = named || !relayed && stamp.Full && received.Time == reading && sent.Time-received.Time > a.epsilon
+	})
+	return a.Doubting && !named
+}
+
 // lateness is the most by which one of the predicate's events is misdated because its frame was late.
 // A freeze looks the same, and no verdict waits for the measurement that would tell them apart.
 func (a *audit) lateness() (most int64) {

@@ -48,8 +48,8 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 
 	dragA, dragB := a.drag(b), b.drag(a)
 	latelyA, latelyB := dragA > epsilon && a.Is(Dragged), dragB > epsilon && b.Is(Dragged)
-	if min(a.Traits&(Measured|Credible), b.Traits&(Measured|Credible)) == 0 && latelyA != latelyB {
-		// With no bounds to say otherwise, the one that is not dragged is the faster.
+	if min(a.Traits&(Measured|Credible), b.Traits&(Measured|Credible)) == 0 && (a.heardEarly(b) || b.heardEarly(a)) {
+		// With no bounds to say otherwise, a message between the two shows where they stand.
 		differ = true
 	}
 	// A range that is narrow, or lies wholly past epsilon, does not leave the excess to the network.

@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"hash/fnv"
 	"math"
 	"time"
 
@@ -22,6 +21,7 @@ type Follower event.ClockState
 
 // Events are consecutive ones of a frame.
 type Events struct {
+	Process Name
 	Records []event.Record
 	// Table has their stamps, from Row on.
 	Table *event.Table
@@ -37,7 +37,7 @@ type Events struct {
 // None but the first of them has a note.
 func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 	first, m := &e.Records[0], e.Measured
-	*c = Clock{}
+	*c = Clock{Name: e.Process}
 	jump := f.takeStep(e, epsilon)
 	f.takeOffset(&e.Note)
 	if m.N > 0 {
@@ -50,6 +50,9 @@ func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 	label := first.Time - c.Shift
 	f.hear(e, max(label, e.Watermark), epsilon)
 	c.Drag = f.Drag
+	if f.Early[0].Name != 0 {
+		f.nameEarly(max(label, e.Watermark), c)
+	}
 	c.set(Claims, f.Claims)
 	c.set(History, m.History || m.N > 0 && m.Arrived == 0)
 	c.set(Dragged, max(label, e.Watermark) < f.DraggedUntil && f.DraggedUntil != 0)
@@ -251,6 +254,9 @@ func (f *Follower) hear(e *Events, label, epsilon int64) {
 		if link.Full != 0 {
 			sent := &e.Table.Fulls[link.Full-1]
 			by = max(min(rose, sent.HLC.L-rec.Time), sent.Time-rec.Time)
+			if sent.Time-rec.Time > max(epsilon, event.HLCGrain) {
+				f.noteEarly(NameOf(e.Table.Peers[link.Peer].Process), label)
+			}
 		}
 		drag = max(drag, by)
 		if !f.Claims {
@@ -269,13 +275,6 @@ func (f *Follower) hear(e *Events, label, epsilon int64) {
 			f.DraggedUntil = label + memory
 		}
 	}
-}
-
-// bitOf stands for a process in a set of one word.
-func bitOf(process string) uint64 {
-	h := fnv.New32a()
-	h.Write([]byte(process))
-	return 1 << (h.Sum32() % 64)
 }
 
 // extend takes in the events after the first for as long as Next would give each the same clock, and counts them with the first.
@@ -312,6 +311,9 @@ func (f *Follower) sameClock(e *Events, epsilon int64, c *Clock) event.Range {
 	same := event.Range{Lo: max(e.earliest(c, epsilon), leastLabel), Hi: mostLabel}
 	if c.Is(Dragged) {
 		same.Hi = min(same.Hi, f.DraggedUntil-1)
+	}
+	for i := 0; i < len(f.Early) && f.Early[i].Name != 0; i++ {
+		same.Hi = min(same.Hi, f.Early[i].Until-1)
 	}
 	same = event.Range{Lo: limit(same.Lo + c.Shift), Hi: limit(same.Hi + c.Shift)}
 	if arrived := e.Measured.Arrived; arrived != 0 && !c.Is(Measured) {

@@ -60,13 +60,13 @@ func (d draw) measurement(kind int, now int64) (m event.Measurement) {
 
 // stream returns some frames of one incarnation, each a key frame.
 func (d draw) stream() (frames []event.Frame) {
-	kind, claims := d.IntN(3), d.chance(40)
+	kind, claims, name := d.IntN(3), d.chance(40), string(rune('o'+d.IntN(4)))
 	now, last := int64(origin), event.Event{Time: origin}
 	for range 1 + d.IntN(12) {
 		var encoder event.Encoder
 		for range 1 + d.IntN(12) {
 			passed := d.Int64N([]int64{ms, 20 * ms, 3000 * ms}[d.IntN(3)])
-			ev := event.Event{Stream: event.Stream{Process: "p", Incarnation: 1}, Seq: last.Seq + 1, Time: last.Time + passed}
+			ev := event.Event{Stream: event.Stream{Process: name, Incarnation: 1}, Seq: last.Seq + 1, Time: last.Time + passed}
 			now += passed
 			if d.chance(8) {
 				step := d.signed()
@@ -93,7 +93,7 @@ func (d draw) stamp(ev, last *event.Event) {
 	causes := []event.HLC{last.HLC}
 	if d.chance(20) {
 		at := min(max(ev.Time+d.signed(), 1), event.MaxTime)
-		sender := event.Stream{Process: []string{"q", "r"}[d.IntN(2)], Incarnation: 1}
+		sender := event.Stream{Process: string(rune('q' + d.IntN(6))), Incarnation: 1}
 		ev.Received = []event.Stamp{{Stream: sender, Seq: 1, Full: d.chance(50), Time: at, HLC: event.HLC{L: at}}}
 		causes = append(causes, ev.Received[0].HLC)
 	}
@@ -115,7 +115,7 @@ func follow(t *testing.T, frames []event.Frame, most int, between func(*Follower
 			t.Fatal(err)
 		}
 		for row, notes := 0, batch.Notes; row < len(batch.Records); between(&f) {
-			e := Events{Records: batch.Records[row:min(row+most, len(batch.Records))], Table: &table, Row: row, Measured: &frames[i].Measured, Watermark: watermark, Reached: watermark}
+			e := Events{Process: NameOf(frames[i].Process), Records: batch.Records[row:min(row+most, len(batch.Records))], Table: &table, Row: row, Measured: &frames[i].Measured, Watermark: watermark, Reached: watermark}
 			if e.Records[0].Facts&event.HasNote != 0 {
 				e.Note, notes = notes[0], notes[1:]
 			}
