@@ -46,7 +46,7 @@ type move struct {
 // ending is a process whose last event is saved, and whose watermark has yet to pass what that event may overlap.
 type ending struct {
 	process int32
-	// label is the watermark at its end.
+	// label is how far it must move.
 	label int64
 	due   time.Duration
 }
@@ -182,15 +182,29 @@ func (j *Judge) noteEnd(id int32) {
 	if slices.ContainsFunc(p.seats, func(s seat) bool { return s.rule.byPattern(p.track.Name) }) {
 		j.seal(id, p.left+1)
 	}
-	j.ended = append(j.ended, ending{id, j.watermarks[id], j.now + timeline.Patience})
+	j.passLater(id, j.watermarks[id]+4*int64(j.current.set.Epsilon))
+}
+
+func (j *Judge) passLater(id int32, label int64) {
+	j.ended = append(j.ended, ending{id, label, j.now + timeline.Patience})
+}
+
+// takeSought lets the leavers that a rule must search further than usual move on too.
+func (j *Judge) takeSought(r *rule) {
+	for _, m := range r.Sought {
+		if absence := r.Members[m].Absent(); absence != nil {
+			j.passLater(r.Members[m].Process, absence.Lo+1+absence.Reach)
+		}
+	}
+	r.Sought = r.Sought[:0]
 }
 
 // passEnds moves on the watermarks of the processes that ended and have not returned, since what begins just after an end must not wait for ever.
 func (j *Judge) passEnds() {
 	for ; len(j.ended) > 0 && j.ended[0].due <= j.now; j.ended = j.ended[1:] {
 		e := j.ended[0]
-		if j.watermarks[e.process] == e.label && j.processes[e.process].track.Ended() {
-			j.seal(e.process, e.label+4*int64(j.current.set.Epsilon))
+		if j.watermarks[e.process] < e.label && j.processes[e.process].track.Ended() {
+			j.seal(e.process, e.label)
 		}
 	}
 }

@@ -23,6 +23,7 @@ func (j *Judge) Step() (more bool, err error) {
 	for _, r := range j.rules {
 		if r.runs() {
 			r.kernel.Commit()
+			j.takeSought(r)
 			j.takeReleased(r)
 			more = r.budget.settle(r.Roster) || more
 		}

@@ -44,7 +44,7 @@ func (r *Roster) Visit(c *serial.Codec) {
 		r.Marks[m].Visit(c)
 		serial.Ints(c, &member.Since)
 		serial.Slice(c, &member.Away, func(a *Absence) {
-			serial.Ints(c, &a.Lo, &a.Hi)
+			serial.Ints(c, &a.Lo, &a.Hi, &a.Reach)
 			c.Bools(&a.Unlisted)
 		})
 	}

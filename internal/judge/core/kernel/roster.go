@@ -36,6 +36,8 @@ type Roster struct {
 	// free lists the seats that were released, and Released the processes that had them, until the judge has seen that.
 	free     []int32
 	Released []int32
+	// Sought lists the members whose absence has had its Reach raised in this step.
+	Sought []int32
 }
 
 // Member is a seat, and the process that has it.
@@ -55,6 +57,8 @@ type Absence struct {
 	Lo, Hi int64
 	// Unlisted says that a change of rules took the process out, so its track goes on. Otherwise that has a gap.
 	Unlisted bool
+	// Reach, unless it is 0, is how far past Lo vague clocks let a partner's state match the last one before it.
+	Reach int64
 }
 
 // Mark is a member's window in the current step. Between steps, old equals new.

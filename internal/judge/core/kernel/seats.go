@@ -54,7 +54,7 @@ func (m *Member) Absent() *Absence {
 // Leave begins an absence, unless one lasts.
 func (m *Member) Leave(at int64, unlisted bool) {
 	if m.Absent() == nil {
-		m.Away = append(m.Away, Absence{at, column.Dusk, unlisted})
+		m.Away = append(m.Away, Absence{Lo: at, Hi: column.Dusk, Unlisted: unlisted})
 	}
 }
 

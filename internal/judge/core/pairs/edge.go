@@ -94,7 +94,9 @@ func (r *rule) find(w *worker, e *edge, absorbs int64) {
 
 // raise gives an edge a timeline, which takes over where its quiet spans have reached.
 func (r *rule) raise(e *edge) {
-	cursor := max(r.begin(e), min(r.seats[e.owner].published, r.seats[e.partner].published))
+	// A member that has left counts as published as soon as it moves, but the timeline must hear of this window's absence.
+	from, _ := r.window(e.owner, e.partner)
+	cursor := max(r.begin(e), min(r.seats[e.owner].published, r.seats[e.partner].published, from))
 	e.line = &line{seen: cursor, flushed: cursor, clear: true, endedAt: column.Dusk, predicate: r.predicateOf(e)}
 	e.line.Reset(cursor)
 }

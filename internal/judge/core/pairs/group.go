@@ -57,6 +57,8 @@ type group struct {
 	covers   []column.Cover
 	gaps     []event.Range
 	surveyed []trouble
+	// surveyedReach is that of the member whose partners are being sought.
+	surveyedReach int64
 	// lacking remembers what required says.
 	required rules.Required
 	lacking  map[shapeAs]string
@@ -156,6 +158,10 @@ func (g *group) Plan(chunks []int32) (_ []int32, more bool) {
 // meetDuring has two members' window searched, if they are a pair and it touches some time.
 func (g *group) meetDuring(a, b int32, lo, hi int64) {
 	from, to := g.window(a, b)
+	if g.surveyedReach > 4*g.epsilon && to < hi && g.isPair(a, b) {
+		g.await(a, max(lo, g.Marks[b].Begin), g.surveyedReach)
+		g.await(b, max(lo, g.Marks[a].Begin), g.surveyedReach)
+	}
 	if from = max(from, g.forgotten); from < to && lo < to && hi >= from && g.isPair(a, b) {
 		g.met = append(g.met, keyOf(a, b))
 	}

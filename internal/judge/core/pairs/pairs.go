@@ -142,7 +142,7 @@ func (r *rule) commitMarks() {
 // pending returns the label from which a member has yet to be searched against its partners, or Dusk if that is over.
 func (r *rule) pending(m int32) int64 {
 	mark := &r.Marks[m]
-	if absence := r.Members[m].Absent(); absence != nil && mark.Old >= r.searchedUntil(absence) {
+	if absence := r.Members[m].Absent(); absence != nil && mark.Old >= r.awaitedUntil(absence) {
 		return column.Dusk
 	}
 	if mark.Begin == column.Dusk {
@@ -158,7 +158,7 @@ func (r *rule) viewOf(reader *column.Reader, m int32, from, to int64, v *column.
 
 // reach is that of some clocks against others.
 func (r *rule) reach(a, b *clock.Hull) int64 {
-	return max(clock.Reach(a, b, r.epsilon, r.Env.Rules.Refute), 1)
+	return max(clock.Reach(a, b, r.epsilon, r.Env.Rules.Refute), clock.Blur(a, b, r.epsilon), 1)
 }
 
 // worker is one core's scratch memory for pairs.

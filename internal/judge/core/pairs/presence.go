@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -31,7 +32,23 @@ func (r *rule) searchedUntil(a *kernel.Absence) int64 {
 	if a.Unlisted {
 		return a.Lo
 	}
-	return a.Lo + 1 + 4*r.epsilon
+	return a.Lo + 1 + clock.MostReach(r.epsilon)
+}
+
+// awaitedUntil returns the label that an absent member's watermark will reach by itself.
+func (r *rule) awaitedUntil(a *kernel.Absence) int64 {
+	if a.Unlisted {
+		return a.Lo
+	}
+	return a.Lo + 1 + max(4*r.epsilon, a.Reach)
+}
+
+// await asks that a member's watermark go a reach past its leaving, if it has left and is met before that.
+// That is not done for every leaver, since a return that arrives late cannot be dated before the watermark.
+func (r *rule) await(m int32, met, reach int64) {
+	if a := r.Members[m].Absent(); a != nil && !a.Unlisted && met <= a.Lo+reach && reach > max(4*r.epsilon, a.Reach) {
+		a.Reach, r.Sought = reach, append(r.Sought, m)
+	}
 }
 
 // absencesFrom returns those of a member that last until a label or longer.

@@ -95,6 +95,7 @@ func (g *group) lookAll(indexed int, windows []debt) {
 	}
 	for _, d := range windows {
 		reach := g.reachFrom(d.Lo - clock.MostReach(g.epsilon))
+		g.surveyedReach = reach
 		g.past[0].Reset()
 		for m := range g.around(d.Lo - reach) {
 			g.fill(&g.past[0], m, d.Lo-reach, min(d.Hi, g.Marks[m].Old), g.Marks[m].Old)

@@ -37,8 +37,13 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	if troubled {
 		w.findSkew(window, begins)
 	}
-	w.gaps = r.appendGaps(w.Worker, w.gaps[:0], e.owner, &w.a, window, w.reach)
-	w.gaps = r.appendGaps(w.Worker, w.gaps, e.partner, &w.b, window, w.reach)
+	widening := w.reach
+	if troubled {
+		// What skew blurs is uncertain already.
+		widening = min(widening, max(clock.Reach(w.a.Hull, w.b.Hull, r.epsilon, r.Env.Rules.Refute), 1))
+	}
+	w.gaps = r.appendGaps(w.Worker, w.gaps[:0], e.owner, &w.a, window, widening)
+	w.gaps = r.appendGaps(w.Worker, w.gaps, e.partner, &w.b, window, widening)
 	for _, gap := range w.gaps {
 		w.findings = append(w.findings, finding{From: gap.Lo, To: gap.Hi, Reason: verdict.Gap})
 	}
