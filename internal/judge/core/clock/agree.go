@@ -48,7 +48,7 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 
 	dragA, dragB := a.drag(b), b.drag(a)
 	latelyA, latelyB := dragA > epsilon && a.Is(Dragged), dragB > epsilon && b.Is(Dragged)
-	if min(a.Traits&(Measured|Credible), b.Traits&(Measured|Credible)) == 0 && (a.heardEarly(b) || b.heardEarly(a)) {
+	if min(a.Traits&(Measured|Credible), b.Traits&(Measured|Credible)) == 0 && (latelyA && a.heardEarly(b) || latelyB && b.heardEarly(a)) {
 		// With no bounds to say otherwise, a message between the two shows where they stand.
 		differ = true
 	}
