@@ -29,7 +29,10 @@ func (p *Process) refused(o *wire.Outcome, now int64) {
 		p.replace(o, err)
 	case o.Code == wire.TooOld:
 		// The next may be as old, if the clock is slow and unmeasured.
-		if p.beginAgain(p.ev.Incarnation + 1); !p.stopped {
+		if !p.resendAfter(o.TooOldBy) {
+			p.beginAgain(p.ev.Incarnation + 1)
+		}
+		if !p.stopped {
 			p.retry(err)
 		}
 	case o.Code == wire.Delayed:

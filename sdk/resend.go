@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -85,27 +86,73 @@ func (p *Process) resend(next uint64) bool {
 	for i := range first {
 		r.skip(&p.queue[i])
 	}
-	unsaved, capped, saved := p.queue[first:], max(p.capped-first, 0), next-1
-	p.beginIncarnation(p.ev.Incarnation + 1)
-	p.queue, p.capped, p.oldest = unsaved, capped, unsaved[0].mono
-	p.ev.Seq -= saved
-	p.stateSeq -= min(p.stateSeq, saved)
-	p.reportSeq -= min(p.reportSeq, saved)
-	p.losses.renumber(saved)
-	p.recode(&r, saved)
-	p.schedule()
+	p.carryOver(&r, first, 0)
 	return true
 }
 
-// recode numbers the queue from 1. A body has no numbers, so only the frames before the next key frame are written again.
-func (p *Process) recode(r *replay, saved uint64) {
+// resendAfter moves the events from some time after the first to a new incarnation, since the cluster can judge no earlier
+// ones. It reports false if there are none.
+func (p *Process) resendAfter(closed time.Duration) bool {
+	if p.cutFrame(); closed <= 0 || p.saved > 0 {
+		return false
+	}
+	// Readings less their steps follow the monotonic clock.
+	var began, steps int64
+	lost, r := false, replay{stream: p.ev.Stream}
+	for i := range p.queue {
+		r.open(&p.queue[i])
+		for n := 0; r.next(); n++ {
+			ev := r.Event()
+			if steps += ev.Step; ev.Seq == 1 {
+				began = ev.Time - steps
+			}
+			if ev.Time-steps-began >= int64(closed) {
+				p.dropBefore(i, n, lost)
+				return true
+			}
+			lost = lost || ev.Gap || len(ev.Received) > 0 || ev.HasState && (ev.Seq > 1 || !p.repeats)
+		}
+	}
+	return false
+}
+
+// dropBefore goes on from an event of a queued frame. lost says that the earlier ones are more than heartbeats.
+func (p *Process) dropBefore(first, skipped int, lost bool) {
+	if lost {
+		p.losses.lose(0)
+	}
+	r := replay{stream: p.ev.Stream}
+	for i := range first {
+		r.skip(&p.queue[i])
+	}
+	p.carryOver(&r, first, skipped)
+}
+
+// carryOver begins the next incarnation with the queue from a frame on, less some of its events. The replay has come to that frame.
+func (p *Process) carryOver(r *replay, first, skipped int) {
+	unsaved, capped := p.queue[first:], max(p.capped-first, 0)
+	left := unsaved[0].seq + uint64(skipped) - 1
+	p.beginIncarnation(p.ev.Incarnation + 1)
+	p.queue, p.capped, p.oldest = unsaved, capped, unsaved[0].mono
+	p.ev.Seq -= left
+	p.stateSeq -= min(p.stateSeq, left)
+	p.reportSeq -= min(p.reportSeq, left)
+	p.losses.renumber(left)
+	p.recode(r, skipped)
+	p.schedule()
+}
+
+// recode numbers the queue from 1, but for its first few events. A body has no numbers, so only the frames before the next key frame are written again.
+func (p *Process) recode(r *replay, skipped int) {
 	var encoder event.Encoder
-	rewrites := true
+	rewrites, next := true, uint64(1)
 	for i := range p.queue {
 		f := &p.queue[i]
-		f.seq, f.evidence.Acked = f.seq-saved, 0
+		f.seq, f.evidence.Acked = next, 0
 		if rewrites = rewrites && (i == 0 || !f.key); rewrites || p.cfg.observe != nil {
-			r.open(f)
+			for r.open(f); skipped > 0; skipped-- {
+				r.next()
+			}
 			for seq := f.seq; r.next(); seq++ {
 				ev := r.Event()
 				ev.Stream, ev.Seq = p.ev.Stream, seq
@@ -123,14 +170,16 @@ func (p *Process) recode(r *replay, saved uint64) {
 		}
 		if rewrites {
 			cut := encoder.Cut(nil)
-			f.key, f.body = cut.Key, cut.Body
+			f.key, f.count, f.body = cut.Key, cut.Count, cut.Body
 		}
+		next += uint64(f.count)
 		p.buffered += len(f.body) + frameOverhead
 	}
 }
 
 // repeatState has an incarnation's first event give the state that was in force.
 func (p *Process) repeatState(ev *event.Event, state event.State) {
+	p.repeats = !ev.HasState
 	if ev.HasState, ev.State = true, state; p.stateSeq == 0 {
 		p.stateSeq, p.stateTime = 1, ev.Time
 	}

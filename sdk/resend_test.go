@@ -6,7 +6,9 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -55,6 +57,41 @@ func TestASealedProcessResendsItsBuffer(t *testing.T) {
 			if got, shown := second(saved), second(observed); !reflect.DeepEqual(got, shown) || !slices.ContainsFunc(got, relayed) {
 				t.Errorf("%d events were saved, %d were observed, and they differ or lack the relay", len(got), len(shown))
 			}
+		})
+	}
+}
+
+// The process is sealed, and the time up to some event of its buffer is closed.
+func TestAResendLeavesOutOnlyWhatIsTooOld(t *testing.T) {
+	for _, test := range []struct{ dropped, kept int64 }{{0, 2}, {2, 2}, {2*event.MaxFrameEvents + 7, 2 * event.KeyEvents}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			c := newCluster(t, 1)
+			p, peer := c.connect("a", sdk.WithIncarnation(1)), c.connect("b")
+			save(t, p, 0)
+			c.cutOff(p)
+			for n := range test.dropped {
+				must(t, p.Set(sdk.Int("n", 1+n)))
+			}
+			p.Receive(peer.Stamp())
+			// The state in force opens the new incarnation.
+			closed, want := p.Stamp().Time(), []int64{0, test.dropped}
+			for n := range test.kept {
+				must(t, p.Set(sdk.Int("n", -1-n)))
+				want = append(want, -1-n)
+			}
+			c.change(func(all map[string]*history) { all["a"].sealed = true })
+			c.nodes[0].refuseWith(func(f *event.Frame) (o wire.Outcome) {
+				var d event.Decoder
+				if d.Open(f); f.Process == "a" && f.Seq == 1 && d.Next() && d.Head.Time < closed {
+					o.Code, o.TooOldBy = wire.TooOld, time.Duration(closed-d.Head.Time)
+				}
+				return o
+			})
+			if err := flush(p); errors.Is(err, sdk.ErrSealed) != (test.dropped > 0) {
+				t.Errorf("Flush returned %v", err)
+			}
+			save(t, p, 7)
+			c.wantStates("a", append(want, 7)...)
 		})
 	}
 }

@@ -45,6 +45,8 @@ class Failure:
     """The nanoseconds for which it has been running, at least."""
     line: int = 0
     """The request's line that is at fault, from 1."""
+    too_old_by: int = 0
+    """The nanoseconds by which a first event must be later."""
 
 
 class _Response(http.client.HTTPResponse):
@@ -275,6 +277,7 @@ class Link:
                 bool(position.get("sealed")) and not answer.get("given_up"),
                 int(answer.get("held_for_ns", 0)),
                 int(answer.get("line", 0)),
+                int(answer.get("too_old_by_ns", 0)),
             )
         except (ValueError, LookupError, TypeError, AttributeError):
             return unknown

@@ -309,7 +309,7 @@ class Process:
             if not ours or failure.next_seq <= events.saved:
                 return self._replace(failure)
         if code == "too_old":
-            return self._begin_again(failure, self._events.incarnation + 1)
+            return self._begin_later(failure)
         if code in ("bad_input", "too_large"):
             self._stop(Error(f"an event was refused: {failure.message}"))
             return str(self._closed)
@@ -358,6 +358,19 @@ class Process:
         self._losses.renumber(events.saved)
         events.resend()
         return f"resending in a new incarnation: {failure.message}"
+
+    def _begin_later(self, failure: Failure) -> str | None:
+        """Gives up the events that the cluster can no longer judge."""
+        events = self._events
+        count, reports = events.earliest(failure.too_old_by)
+        if events.saved or not 0 < count < events.seq:
+            return self._begin_again(failure, events.incarnation + 1)
+        if reports:
+            self._losses.note_loss(0, failure.message)
+        events.acknowledge(count)
+        self._losses.renumber(count)
+        events.resend()
+        return f"resending the later events in a new incarnation: {failure.message}"
 
     def _note_forgotten(self, kept: int, why: str) -> None:
         """Counts it as a loss if the cluster lacks reports that it acknowledged."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import replace
@@ -40,6 +41,8 @@ class Recorder:
         # and with the state in force after it, if known.
         self._queue: deque[tuple[bytes, bytes | None]] = deque()
         self._in_force: bytes | None = None
+        # Whether the first event only repeats the state of an earlier incarnation.
+        self._repeats = False
         self._hlc = (0, 0)
         # The newest stamp from each sender since the last event.
         self._inbox: dict[tuple[str, int], Stamp] = {}
@@ -149,6 +152,24 @@ class Recorder:
             lines.append(line)
         return lines
 
+    def earliest(self, lasting: int) -> tuple[int, bool]:
+        """Counts the unsaved events within some nanoseconds of the first.
+
+        It also says whether any of them is more than a heartbeat.
+        """
+        count, began, steps, reports = 0, 0, 0, False
+        for event, _ in self._queue:
+            fields = json.loads(b"{%b}" % event)
+            steps += fields.get("step", 0)
+            if count == 0:
+                began = fields["time"] - steps
+            if fields["time"] - steps - began >= lasting:
+                break
+            sets = "state" in fields and not (count == 0 and self._repeats)
+            reports = reports or sets or "gap" in fields or "received" in fields
+            count += 1
+        return count, reports
+
     def acknowledge(self, count: int) -> None:
         for _ in range(count):
             self.buffered -= len(self._queue.popleft()[0])
@@ -160,7 +181,9 @@ class Recorder:
         Stamps that were given out keep the old numbers, which are never saved.
         """
         event, state = self._queue[0]
-        if state and not event.endswith(field := b',"state":' + state):
+        field = b',"state":' + state if state else b""
+        self._repeats = not event.endswith(field)
+        if self._repeats:
             self._queue[0] = event + field, state
             self.buffered += len(field)
         self.incarnation += 1
@@ -169,7 +192,7 @@ class Recorder:
     def restart(self, incarnation: int) -> None:
         """Drops the unsaved events, and begins again with the current state."""
         self._queue.clear()
-        self._in_force = None
+        self._in_force, self._repeats = None, False
         self.incarnation, self._heard = incarnation, False
         self.saved = self.report_seq = self.buffered = 0
         # If the clock raises, the next heartbeat has to give the state.

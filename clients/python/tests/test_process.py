@@ -5,6 +5,7 @@ import itertools
 import logging
 import socket
 import threading
+import time
 import unittest
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -144,6 +145,29 @@ class ProcessTest(unittest.TestCase):
             self.assertEqual(resent[0]["state"], {"n": 1 + (stamp.seq == next_seq)})
             self.assertEqual(resent[stamp.seq - next_seq]["time"], stamp.time)
             self.assertTrue(resent[-1]["last"])
+
+    def test_a_resend_leaves_out_only_what_is_too_old(self) -> None:
+        p, first = self.started()
+        self.end(first, refusal(503, "no_quorum"))
+        until(lambda: p.status().trouble)
+        p.set(n=2)
+        p.set(n=3)
+        time.sleep(0.001)
+        p.set(n=4)
+        closed = p.stamp().time - 500_000
+        p.set(n=5)
+
+        def refuse(e: dict[str, Any]) -> tuple[int, object] | None:
+            if e["incarnation"] == first:
+                return refusal(409, "sealed", first, p.status().saved + 1)
+            if e["seq"] == 1 and e["time"] < closed:
+                return refusal(400, "too_old", first, too_old_by_ns=closed - e["time"])
+            return None
+
+        self.node.refuse = refuse
+        self.assertRaises(skewmon.SealedError, p.flush)
+        p.close()
+        self.assertEqual(self.node.states(), [{"n": 1}, {"n": 4}, {"n": 5}])
 
     def test_flush_says_once_that_a_seal_lost_states(self) -> None:
         p, first = self.started()

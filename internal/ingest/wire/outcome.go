@@ -1,6 +1,9 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Code says what became of a frame.
 type Code uint8
@@ -26,7 +29,7 @@ const (
 	// Delayed means that the frame should go again at once. Either it came before its stream's first
 	// frame was saved, or it is the last, came unusually late, and must be measured afresh.
 	Delayed
-	// TooOld means that a name's first frame is from a time whose names are forgotten.
+	// TooOld means that an incarnation's first frame is from a time that can no longer be judged.
 	TooOld
 	// Expired means that what is saved under the frame's seq has expired, and cannot be compared with it.
 	Expired
@@ -65,6 +68,8 @@ type Outcome struct {
 	Incarnation, NextSeq uint64
 	// Holder describes that incarnation, if the first frame of another is Sealed or in Conflict.
 	Holder Holder
+	// TooOldBy, unless it is 0, is how much later a first event must be after TooOld.
+	TooOldBy time.Duration
 	// Nodes lists the addresses to use after Moved.
 	Nodes []string
 	// Message explains a refusal to people. It may be empty.
@@ -75,7 +80,7 @@ type Outcome struct {
 func (o Outcome) Basic() Outcome {
 	o.Queued = false
 	if o.Holder = (Holder{}); o.Code == TooOld {
-		o.Code = Malformed
+		o.Code, o.TooOldBy = Malformed, 0
 	}
 	return o
 }

@@ -120,10 +120,15 @@ func (a *Ack) append(b []byte) []byte {
 	if b = varint.AppendUints(b, a.Lane, a.Saved); a.Code == Saved {
 		return append(b, byte(Saved)|varint.Bit(a.Queued, ackQueued))
 	}
-	held := a.Holder != Holder{}
+	holder := a.Holder
+	if a.Code == TooOld {
+		// It has none, and earlier clients pass over one.
+		holder = Holder{Since: int64(a.TooOldBy)}
+	}
+	held := holder != Holder{}
 	b = varint.AppendBytes(append(b, byte(a.Code)|varint.Bit(held, ackHolder)), a.Message)
 	if b = appendNodes(varint.AppendUints(b, a.Incarnation, a.NextSeq), a.Nodes); held {
-		b = a.Holder.append(b)
+		b = holder.append(b)
 	}
 	return b
 }
@@ -137,6 +142,9 @@ func (a *Ack) read(r *varint.Reader) {
 	}
 	if a.Message, a.Incarnation, a.NextSeq, a.Nodes = r.Text(), r.Uint(), r.Uint(), readNodes(r); code&ackHolder != 0 {
 		a.Holder = readHolder(r)
+	}
+	if a.Code == TooOld {
+		a.TooOldBy, a.Holder = time.Duration(a.Holder.Since), Holder{}
 	}
 }
 

@@ -3,6 +3,7 @@ package admission
 
 import (
 	"errors"
+	"fmt"
 	"hash/fnv"
 	"time"
 
@@ -54,6 +55,20 @@ type Result struct {
 
 // ErrTooOld is why a well-formed first frame is Malformed. One of the present time would be saved.
 var ErrTooOld = errors.New("it cannot be told from a resend")
+
+// Closed is the ErrTooOld of a first event that lies in time which can no longer be judged.
+type Closed struct {
+	// Until is the end of that time, and By how long after the event that is.
+	Until int64
+	By    time.Duration
+}
+
+func (c Closed) Error() string {
+	until := time.Unix(0, c.Until).UTC().Format(time.RFC3339Nano)
+	return fmt.Sprintf("events from before %s can no longer be judged; begin with one that is %v later than its first", until, c.By)
+}
+
+func (Closed) Unwrap() error { return ErrTooOld }
 
 // Info describes a process that has saved events.
 type Info struct {

@@ -105,6 +105,8 @@ type Error struct {
 	// HeldFor is how long, at least, the newest incarnation of that event's process has been
 	// running, in nanoseconds. The server works it out from Holder.
 	HeldFor int64 `json:"held_for_ns,omitempty"`
+	// TooOldBy is how much later than the event at fault an incarnation's first must be, in nanoseconds.
+	TooOldBy int64 `json:"too_old_by_ns,omitempty"`
 	// GivenUp says that that incarnation is sealed, and is not known to have ended by itself.
 	GivenUp bool   `json:"given_up,omitempty"`
 	Holder  Holder `json:"-"`

@@ -56,7 +56,8 @@ func (g *Group) explain(f *event.Frame, r *admission.Result) wire.Outcome {
 		if errors.Is(r.Err, admission.ErrTooOld) {
 			code = wire.TooOld
 		}
-		return wire.Outcome{Code: code, Message: fmt.Sprintf("process %q: %v", f.Process, r.Err)}
+		closed, _ := errors.AsType[admission.Closed](r.Err)
+		return wire.Outcome{Code: code, TooOldBy: closed.By, Message: fmt.Sprintf("process %q: %v", f.Process, r.Err)}
 	default:
 		return outbox.NoQuorum
 	}

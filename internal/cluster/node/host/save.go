@@ -244,7 +244,7 @@ var errorCodes = map[wire.Code]api.Code{
 }
 
 func refusalError(o wire.Outcome, f *event.Frame) *api.Error {
-	e := &api.Error{Code: errorCodes[o.Code], Message: o.Message}
+	e := &api.Error{Code: errorCodes[o.Code], Message: o.Message, TooOldBy: int64(o.TooOldBy)}
 	if o.Message == outbox.DiskFull.Message || o.Message == OverBudget.Message {
 		e.Code = api.CodeDiskFull
 	}
