@@ -119,6 +119,7 @@ func describeFindings(out io.Writer, s *api.Status, limit int) {
 	for _, name := range s.Contested[:min(len(s.Contested), limit)] {
 		fmt.Fprintf(out, "TWO LIVE PROCESSES are named %s. Nothing about it is clear until one stops.\n", printable(name))
 	}
+	describeDoubtedClocks(out, s.Doubted, limit)
 	describeSlowClocks(out, s.SlowClocks, limit)
 	if len(s.Skew) == 0 {
 		fmt.Fprintln(out, "\nNo clock is measured, so verdicts rest on the declared epsilon.")
@@ -132,6 +133,22 @@ func describeFindings(out io.Writer, s *api.Status, limit int) {
 		}
 		fmt.Fprintf(out, "  %s\t%v to %v%s\n", printable(skew.Process),
 			time.Duration(skew.Lo).Round(time.Microsecond), time.Duration(skew.Hi).Round(time.Microsecond), fault)
+	}
+}
+
+func describeDoubtedClocks(out io.Writer, clocks []api.DoubtedClock, limit int) {
+	if len(clocks) > 0 {
+		fmt.Fprintln(out, "\nClocks in doubt. Their predicates are not clear by epsilon:")
+	}
+	for _, clock := range clocks[:min(len(clocks), limit)] {
+		effect := "clear only by bounds"
+		if clock.Uncertain {
+			effect = "uncertain"
+		}
+		fmt.Fprintf(out, "  %s\t%s\t%s\n", printable(clock.Process), effect, clock.Cure())
+	}
+	if len(clocks) > limit {
+		fmt.Fprintln(out, "  and more; see --limit")
 	}
 }
 

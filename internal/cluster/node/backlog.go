@@ -9,8 +9,8 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/node/throttle"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/standing"
 )
 
 // A process may be judged in other shards than the one that saves it. So each node asks them all how far they are, and
@@ -28,7 +28,7 @@ var backlogCall = shardCall[[]string, backlogs]{"backlogs", slowWait}
 // backlogs are one shard's, under the rules that were asked about.
 type backlogs struct {
 	Slow []string
-	Of   []detect.Backlog
+	Of   []standing.Backlog
 }
 
 func (h *held) tellBacklogs(_ context.Context, rules []string) (backlogs, error) {

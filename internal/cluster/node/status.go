@@ -12,8 +12,8 @@ import (
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -286,6 +286,12 @@ func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ 
 			part.SlowClocks = append(part.SlowClocks, api.SlowClock{Process: clock.Process, By: api.Duration(clock.By)})
 		}
 	}
+	for _, clock := range report.Doubted {
+		if layout.Home(clock.Process) == h.shard {
+			part.Doubted = append(part.Doubted, api.DoubtedClock{Process: clock.Process, Measured: clock.Measured, Uncertain: clock.Skewed})
+		}
+	}
+	part.Doubted = worstDoubts(part.Doubted, limit)
 	part.Skew, part.SlowClocks = worstClocks(part.Skew, limit), slowestClocks(part.SlowClocks, limit)
 	return part, nil
 }
@@ -301,7 +307,7 @@ func (h *held) current(ctx context.Context) bool {
 }
 
 // listTroubled also returns the processes of predicates that are uncertain for skew.
-func listTroubled(part *api.Status, troubled []detect.Standing) (skewed map[string]bool) {
+func listTroubled(part *api.Status, troubled []standing.Predicate) (skewed map[string]bool) {
 	skewed = map[string]bool{}
 	for _, p := range troubled {
 		listed := api.PredicateStatus{Rule: p.Rule, Processes: p.Processes, Reason: p.Reason.String(), SilentFor: api.Duration(p.Silence)}
@@ -346,6 +352,11 @@ func slowestClocks(clocks []api.SlowClock, limit int) []api.SlowClock {
 	return firstOf(clocks, limit)
 }
 
+func worstDoubts(clocks []api.DoubtedClock, limit int) []api.DoubtedClock {
+	slices.SortStableFunc(clocks, func(a, b api.DoubtedClock) int { return oneIf(b.Uncertain) - oneIf(a.Uncertain) })
+	return firstOf(clocks, limit)
+}
+
 func firstOf[T any](list []T, limit int) []T { return list[:min(len(list), limit)] }
 
 func union(a, b []string) []string {
@@ -376,6 +387,7 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		status.Uncertain = firstOf(append(status.Uncertain, part.Uncertain...), limit)
 		status.Skew = append(status.Skew, part.Skew...)
 		status.SlowClocks = slowestClocks(append(status.SlowClocks, part.SlowClocks...), limit)
+		status.Doubted = worstDoubts(append(status.Doubted, part.Doubted...), limit)
 		status.Slow, status.Full = union(status.Slow, part.Slow), union(status.Full, part.Full)
 		status.Grouped = union(status.Grouped, part.Grouped)
 		for rule, at := range part.BrieflyClear {

@@ -84,8 +84,8 @@ rules:
 		before := r.Work().Evaluating
 		more = r.Steps(1)
 		longest = max(longest, r.Work().Evaluating-before)
-		p := r.Progress().Rules
-		if cheapDone == 0 && p[1].Decided >= label(99) {
+		p := r.Survey(core.Query{}).Paces
+		if cheapDone == 0 && r.Progress().Rules[1].Decided >= label(99) {
 			cheapDone = step
 			if !p[0].Slow || p[0].Lag == 0 || p[1].Slow {
 				t.Errorf("%+v", p)
@@ -95,7 +95,7 @@ rules:
 	if total := r.Work().Evaluating; cheapDone > 3 || longest > int(100*time.Millisecond) || total < 4*longest {
 		t.Errorf("the cheap rule took %d steps, and the longest step %v of %v", cheapDone, time.Duration(longest), time.Duration(total))
 	}
-	if p := r.Progress(); p.Decided < label(99) || p.Rules[0].Slow {
+	if p := r.Progress(); p.Decided < label(99) || r.Survey(core.Query{}).Paces[0].Slow {
 		t.Errorf("%+v", p)
 	}
 }

@@ -22,6 +22,8 @@ type process struct {
 	away []event.Range
 	// sealedTo is the end of the newest gap that Seal or Leave has made, and final the watermark at the end of a trace.
 	sealedTo, final int64
+	// known is when the judge first heard of it.
+	known time.Duration
 	// first and last are its frames among those being added.
 	first, last int32
 }
@@ -73,7 +75,7 @@ func (j *Judge) idOf(name string) int32 {
 }
 
 func (j *Judge) newProcess(name string) process {
-	return process{track: j.store.NewTrack(name, nil), left: column.Dusk, sealedTo: column.Dawn, final: column.Dusk}
+	return process{track: j.store.NewTrack(name, nil), left: column.Dusk, sealedTo: column.Dawn, final: column.Dusk, known: j.now}
 }
 
 // seat makes a process a member of a rule, from a label on.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
@@ -56,11 +55,6 @@ type RuleProgress struct {
 	// Until is the label at which it ends, or column.Dusk.
 	Until, Decided int64
 	Members        int
-	// Waiting counts the predicates that have found something which they cannot publish yet.
-	Waiting int
-	// Lag is how much saved time it has to catch up on. Slow says that it is held to short steps, since its work is costly.
-	Lag  time.Duration
-	Slow bool
 }
 
 // ProcessProgress is that of one process.
@@ -107,24 +101,20 @@ func (s seat) awaits(watermark int64) bool {
 }
 
 func (j *Judge) progressOf(r *rule) RuleProgress {
-	p := RuleProgress{Name: r.Name, Version: r.version.number, Until: r.Until, Decided: column.Dusk, Slow: r.budget.behind && r.budget.level > 0}
+	p := RuleProgress{Name: r.Name, Version: r.version.number, Until: r.Until, Decided: column.Dusk}
 	if r.seating != nil {
 		p.Decided = r.seating.version.from
 	}
 	r.pending(j.expired, func(_ int32, label int64) { p.Decided = min(p.Decided, label) })
 	r.kernel.Lines(func(s timeline.Status) {
 		if s.Holds {
-			p.Waiting, p.Decided = p.Waiting+1, min(p.Decided, s.Published)
+			p.Decided = min(p.Decided, s.Published)
 		}
 		p.Decided = min(p.Decided, s.Oldest)
 	})
 	for m := range r.Everyone {
-		member, mark := &r.Members[m], &r.Marks[m]
-		if member.Absent() == nil {
+		if r.Members[m].Absent() == nil {
 			p.Members++
-		}
-		if r.budget.behind && mark.Begin < column.Dusk {
-			p.Lag = max(p.Lag, time.Duration(min(j.watermarks[member.Process], r.Until)-max(mark.Old, mark.Begin)))
 		}
 	}
 	return p
@@ -144,16 +134,14 @@ type Want struct {
 func (j *Judge) Wants() []Want {
 	wants := map[event.Stream]Want{}
 	for _, r := range j.rules {
-		r.kernel.Lines(func(s timeline.Status) {
-			for _, need := range s.Needs {
-				stream := need.Stream.Stream
-				w, known := wants[stream]
-				if !known {
-					w = Want{Stream: stream, Saved: need.Stream.Saved, From: need.From, Late: true}
-				}
-				w.Seq, w.From, w.Late = max(w.Seq, need.Seq), min(w.From, need.From), w.Late && need.Late
-				wants[stream] = w
+		r.kernel.Needs(func(need timeline.Need) {
+			stream := need.Stream.Stream
+			w, known := wants[stream]
+			if !known {
+				w = Want{Stream: stream, Saved: need.Stream.Saved, From: need.From, Late: true}
 			}
+			w.Seq, w.From, w.Late = max(w.Seq, need.Seq), min(w.From, need.From), w.Late && need.Late
+			wants[stream] = w
 		})
 	}
 	return slices.SortedFunc(maps.Values(wants), func(a, b Want) int {

@@ -34,6 +34,8 @@ type rule struct {
 	handover
 	budget budget
 	storm  storm
+	// troubled is the label up to which its published verdicts have any violated or uncertain time.
+	troubled int64
 }
 
 // newRule returns one with no members. They need a kernel's Admit.
@@ -42,7 +44,7 @@ func (j *Judge) newRule(v *version, name string) *rule {
 	env := &kernel.Env{Host: host{j}, Rules: v.set, LargeGroup: j.config.LargeGroup, Shard: j.config.Shard, EmitGroup: j.config.EmitGroup}
 	j.shareOwnership(env, name)
 	base := kernel.Roster{Rule: compiled, Env: env, Index: j.store.AddRule(compiled), Hold: column.Dusk, Front: column.Dusk, Pace: kernel.Slice}
-	r := &rule{begins: column.Dawn, budget: newBudget(compiled)}
+	r := &rule{begins: column.Dawn, troubled: column.Dawn, budget: newBudget(compiled)}
 	base.Terms = termsOf(&base)
 	base.GoesOn, base.WentOn = r.goesOn, r.wentOn
 	if base.Over == rules.All {

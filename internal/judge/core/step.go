@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
@@ -67,7 +68,9 @@ func (j *Judge) emit() {
 		for k := range out.Verdicts {
 			j.renameIfOvertaken(t.rule, &out.Verdicts[k])
 			j.config.Emit(&out.Verdicts[k])
+			t.rule.noteTrouble(&out.Verdicts[k])
 		}
+		t.rule.troubled = max(t.rule.troubled, cmp.Or(out.Violated, column.Dawn))
 		t.rule.budget.spent += t.cost
 		t.rule.storm.count(out.Found)
 		out.Reset()

@@ -5,23 +5,11 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/standing"
 )
 
-// Backlog says how much of a process is saved, and waits only for its rules' credit.
-// That is the least over its predicates, since any that has come further needs its next events sooner.
-type Backlog struct {
-	Process              string
-	Incarnation, NextSeq uint64
-	// Reached is the label of its newest event.
-	Reached int64
-	// The backlog is no more than so many Events, and no longer than Span.
-	Events uint64
-	Span   int64
-	// Trails is how far it is behind another member of a count, which would soon go on without it.
-	Trails int64
-	// Needed says that another rule reads the process or such a member, or waits for it as a relay.
-	Needed bool
-}
+// Backlog says how much of a process waits only for its rules' credit.
+type Backlog = standing.Backlog
 
 // Backlogs describes the running processes that are judged here, under the rules of some names. It changes no later verdict.
 func (d *Detector) Backlogs(names []string) (all []Backlog) {

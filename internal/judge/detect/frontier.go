@@ -1,29 +1,13 @@
 package detect
 
 import (
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // Frontier is how far a running predicate has come.
-type Frontier struct {
-	Rule      string
-	Processes []string
-	// Group says that it stands for all the quiet pairs of one process.
-	Group bool
-	// Lingers says that its rule has ended, so that it only tells how far its last violation went.
-	Lingers bool
-	// Undecided is the time that it has yet to judge. Unpublished adds a clear span that is still growing.
-	Undecided, Unpublished past.Period
-	// Unwitnessed is violated time in which a count's next witness may yet be dated.
-	Unwitnessed past.Period
-	// If its newest verdict is a violation, that lasts up to ViolatedTo. Ongoing says that it may go on.
-	ViolatedTo int64
-	Ongoing    bool
-	// Held is what its next verdict's would be.
-	Held event.Range
-}
+type Frontier = standing.Frontier
 
 // Frontiers lists them. Its cost grows with the number of predicates.
 func (d *Detector) Frontiers() []Frontier {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/stretch"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -230,15 +231,14 @@ func messageOf(t verdict.Trouble) string {
 func (d *Detector) reportTrouble(r *Report, j *join, limit int) {
 	rest := slices.ContainsFunc(j.guests, func(g *guest) bool { return g.present() && !g.ongoing().Apart })
 	for _, g := range j.guests {
-		t, kind := g.ongoing(), Standing{Status: verdict.Uncertain}
+		t := g.ongoing()
 		if t.Reason == verdict.None || !g.present() || t.Apart && !rest {
 			continue
 		}
-		if r.Uncertain++; r.listed[kind] < limit {
-			r.listed[kind]++
-			name := &verdict.Predicate{Rule: verdict.MemberRule(j.rule.name, d.shard()), Processes: []string{g.Name}, Epsilon: time.Duration(j.rule.epsilon)}
-			r.Troubled = append(r.Troubled, Standing{Predicate: name, Status: verdict.Uncertain, Reason: t.Reason, Message: messageOf(t), Since: t.Lo, Until: g.label})
-		}
+		name := &verdict.Predicate{Rule: verdict.MemberRule(j.rule.name, d.shard()), Processes: []string{g.Name}, Epsilon: time.Duration(j.rule.epsilon)}
+		now := standing.Condition{Status: verdict.Uncertain, Reason: t.Reason, Message: messageOf(t), Since: t.Lo}
+		r.Uncertain++
+		r.List(Standing{Predicate: name, Condition: now, Until: g.label}, limit)
 	}
 }
 

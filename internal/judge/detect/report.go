@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -15,83 +15,27 @@ import (
 // Where little happens, heartbeats may be slow, and quietWait counts instead.
 const noticeableWait, quietWait = 250 * time.Millisecond, 2 * time.Second
 
-// longSilence is the silence of a process after which its predicates' conditions are no longer taken for the present.
-const longSilence = 5 * time.Second
+const longSilence = standing.LongSilence
 
-// Report is a snapshot of a detector for people to read.
-type Report struct {
-	// Violated counts the predicates that are violated now, of which Proven are
-	// proven, and Stalled those that wait for a process in Waits.
-	Predicates, Violated, Proven, Uncertain, Stalled int
-	// Likely counts the violated ones that are likely and not proven.
-	Likely int
-	// Lapsed counts those that were violated when last known, and are not among Violated.
-	Lapsed int
-	// Troubled lists predicates that are violated, lapsed or uncertain. The limit holds
-	// for each status, certainty and likelihood, so that many of one hide none of another.
-	Troubled []Standing
-	listed   map[Standing]int
-	// Grouped names the `all` rules that have a group to judge. One may do so for long before its first verdict.
-	Grouped []string
-	// BrieflyClear has, for such a rule, the start of the newest clear time that got no verdict because its set of members was brief.
-	BrieflyClear map[string]int64
-	// Waits lists the processes that are waited for, longest first.
-	Waits []Wait
-	// Clocks lists the newest bounds of each running process that has any.
-	Clocks []ClockBounds
-	// SlowClocks lists the running processes whose clocks may be slow by over epsilon.
-	SlowClocks []SlowClock
-	// Running counts those of Processes that have not ended, and are not copies.
-	Processes, Running int
-}
+// Report is package standing's.
+type Report = standing.Report
 
-// Standing is a predicate's condition at the end of its decided time.
-type Standing struct {
-	*verdict.Predicate
-	Status     verdict.Status
-	Reason     verdict.Reason
-	Proven     bool
-	Likelihood verdict.Likelihood
-	Message    string
-	// Since is when a violation began.
-	Since int64
-	// Silence is the longest of its processes', if that is at least longSilence. A violation has
-	// then lapsed, and is known to have held up to Until.
-	Silence time.Duration
-	Until   int64
-}
+// Standing is package standing's.
+type Standing = standing.Predicate
 
-// Wait says that predicates need more events from a process.
-type Wait struct {
-	Process    string
-	Silence    time.Duration
-	Predicates int
-	// Doubtful is how many counts go on without it. They are not among Predicates.
-	Doubtful int
-	// Unseen says that the process has never saved an event, and Closed that its
-	// last incarnation has ended.
-	Unseen, Closed bool
-	// Stuck says that it does send, but that its events have got no further in time for as long as Silence.
-	// Sending says that it has done so just now.
-	Stuck, Sending bool
-}
+// Wait is package standing's.
+type Wait = standing.Wait
 
-// ClockBounds limits a process's clock minus the time in which verdicts are given.
-type ClockBounds struct {
-	Process string
-	event.Range
-}
+// ClockBounds is package standing's.
+type ClockBounds = standing.ClockBounds
 
-// SlowClock is one that nothing measures, and whose events have never arrived sooner than By after their readings.
-type SlowClock struct {
-	Process string
-	By      int64
-}
+// SlowClock is package standing's.
+type SlowClock = standing.SlowClock
 
 // Report describes the detector, with a limit on Troubled and on
 // Waits. Its cost grows with the number of predicates.
 func (d *Detector) Report(limit int) Report {
-	r := Report{Processes: len(d.store.Saving()), listed: map[Standing]int{}, BrieflyClear: map[string]int64{}}
+	r := Report{Processes: len(d.store.Saving()), BrieflyClear: map[string]int64{}}
 	waiting, doubtful := make([]int, len(d.store.Tracks)), map[*track.Track]int{}
 	for p := range d.live {
 		if d.lingers(p) {
@@ -105,7 +49,7 @@ func (d *Detector) Report(limit int) Report {
 			continue
 		}
 		if p.rule.over == rules.All && !d.outlived(p.lastVersion()) {
-			r.addGroup(p)
+			addGroup(&r, p)
 		}
 		d.countDoubtful(p, doubtful)
 		if r.Predicates++; len(silent) > 0 {
@@ -122,7 +66,10 @@ func (d *Detector) Report(limit int) Report {
 	for i, t := range d.store.Tracks {
 		_, begun := t.Info()
 		if waiting[i]+doubtful[t] > 0 {
-			r.Waits = append(r.Waits, Wait{t.Name, t.Standstill(), waiting[i], doubtful[t], !begun, t.Closed(), t.Stuck(), t.Silence() < noticeableWait})
+			r.Waits = append(r.Waits, Wait{
+				Process: t.Name, Silence: t.Standstill(), Predicates: waiting[i], Doubtful: doubtful[t],
+				Unseen: !begun, Closed: t.Closed(), Stuck: t.Stuck(), Sending: t.Silence() < noticeableWait,
+			})
 		}
 		if !begun || t.Closed() {
 			continue
@@ -131,10 +78,10 @@ func (d *Detector) Report(limit int) Report {
 			r.Running++
 		}
 		if bounds, ok := t.LatestBounds(); ok {
-			r.Clocks = append(r.Clocks, ClockBounds{t.Name, bounds})
+			r.Clocks = append(r.Clocks, ClockBounds{Process: t.Name, Range: bounds})
 		}
 		if by := t.MayBeSlow(); by != 0 {
-			r.SlowClocks = append(r.SlowClocks, SlowClock{t.Name, by})
+			r.SlowClocks = append(r.SlowClocks, SlowClock{Process: t.Name, By: by})
 		}
 	}
 	slices.SortStableFunc(r.Waits, func(a, b Wait) int { return cmp.Compare(b.Silence, a.Silence) })
@@ -142,7 +89,7 @@ func (d *Detector) Report(limit int) Report {
 	return r
 }
 
-func (r *Report) addGroup(p *predicate) {
+func addGroup(r *Report, p *predicate) {
 	r.Grouped = append(r.Grouped, p.rule.name)
 	if w, all := p.body.(*wide); all && w.roster != nil && w.roster.brieflyClear > r.BrieflyClear[p.rule.name] {
 		r.BrieflyClear[p.rule.name] = w.roster.brieflyClear
@@ -260,23 +207,11 @@ func (d *Detector) count(r *Report, p *predicate, limit int) {
 		return
 	}
 	silence, over := p.silence()
-	switch {
-	case over && c.status == verdict.Violated, silence > 0 && d.outlived(p.lastVersion()):
+	if over && c.status == verdict.Violated || silence > 0 && d.outlived(p.lastVersion()) {
 		return
-	case c.status == verdict.Uncertain:
-		r.Uncertain++
-	case silence > 0:
-		r.Lapsed++
-	default:
-		if r.Violated++; c.proven {
-			r.Proven++
-		} else if c.likelihood() == verdict.Likely {
-			r.Likely++
-		}
 	}
-	kind := Standing{Status: c.status, Proven: c.proven, Likelihood: c.likelihood(), Silence: min(silence, longSilence)}
-	if r.listed[kind] < limit {
-		r.listed[kind]++
-		r.Troubled = append(r.Troubled, Standing{p.name, c.status, c.reason, c.proven, kind.Likelihood, c.message, p.violatedSince(), silence, p.at})
-	}
+	now := standing.Condition{Status: c.status, Reason: c.reason, Proven: c.proven, Likelihood: c.likelihood(), Message: c.message, Since: p.violatedSince()}
+	troubled := Standing{Predicate: p.name, Condition: now, Silence: silence, Until: p.at}
+	r.Count(&troubled)
+	r.List(troubled, limit)
 }

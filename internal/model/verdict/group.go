@@ -38,6 +38,8 @@ type Member struct {
 	// Its bounds on Reference have confirmed epsilon since MeasuredFrom.
 	Reference    uint64
 	MeasuredFrom int64
+	// For ReportedFor before that, it rested on the offsets that it gave.
+	ReportedFor int64
 	// Doubted says that its pairs are skewed from DoubtFrom to its End.
 	Doubted   bool
 	DoubtFrom int64
@@ -72,6 +74,11 @@ func (m *Member) Precedes(o *Member) bool {
 // MeasuredWith reports whether bounds have confirmed epsilon between two members since a time.
 func (m *Member) MeasuredWith(o *Member, time int64) bool {
 	return m.Reference == o.Reference && max(m.MeasuredFrom, o.MeasuredFrom) <= time
+}
+
+// ReportedWith reports whether offsets or bounds have confirmed epsilon between two members since a time.
+func (m *Member) ReportedWith(o *Member, time int64) bool {
+	return m.Reference == o.Reference && max(m.MeasuredFrom-m.ReportedFor, o.MeasuredFrom-o.ReportedFor) <= time
 }
 
 // A pair's time is cut into spans of up to a second, unless that would make over mostPieces.
@@ -143,6 +150,7 @@ func (g *GroupClear) span(a, b *StintView) (v Verdict, ok bool) {
 		v.From, v.To = since, since+1
 	}
 	v.Measured = a.MeasuredWith(&b.Member, v.From)
+	v.Reported = !v.Measured && a.ReportedWith(&b.Member, v.From)
 	if v.From >= v.To && (!v.Ended || since >= end) || !g.Owned[int(a.Place)*g.Places+int(b.Place)] {
 		return v, false
 	}

@@ -10,6 +10,7 @@ import (
 
 func TestAGroupsAlertStandsForAsLongAsItsViolationTrulyDoes(t *testing.T) {
 	for play := range truetime.Plays(54) {
+		play.Core = new(truetime.Core)
 		play.Perform(t, nil)
 		s, newest := newScene(t), play.RulesAt(past.Latest)
 		s.setRules(s.now, play.RulesAt(past.Earliest), newest)

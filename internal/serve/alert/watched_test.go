@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/testbed/truetime"
 )
 
 // statusOf has the parts of a judge's report that an `all` rule's alert depends on.
-func statusOf(report *detect.Report) *api.Status {
+func statusOf(report *standing.Report) *api.Status {
 	var violated, uncertain []api.PredicateStatus
 	for _, p := range report.Troubled {
 		if listed := (api.PredicateStatus{Rule: p.Rule, Processes: p.Processes}); p.Status == verdict.Violated {
@@ -37,6 +37,7 @@ func TestAShortHoldResolvesNoViolationThatTrulyGoesOn(t *testing.T) {
 	for play := range truetime.Plays(108) {
 		s, seen := newScene(t), 0
 		s.tracker = newTracker(&config)
+		play.Core = new(truetime.Core)
 		var held past.Period
 		play.Watch = func(now time.Time) {
 			s.now = now
@@ -47,7 +48,7 @@ func TestAShortHoldResolvesNoViolationThatTrulyGoesOn(t *testing.T) {
 					held = play.ViolationAt(v.From)
 				}
 			}
-			s.poll(statusOf(new(play.Detector.Report(listed))), false, now)
+			s.poll(statusOf(new(play.Report(listed))), false, now)
 			for _, line := range s.after(0) {
 				if strings.HasPrefix(line, "resolved: r is violated") && now.UnixNano() < held.To {
 					play.Fail("%q was sent at %d", line, now.UnixNano())

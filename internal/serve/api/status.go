@@ -54,6 +54,8 @@ type Status struct {
 	Skew []Skew `json:"skew"`
 	// SlowClocks lists the clocks that nothing measures and that may be slow by over epsilon, slowest first.
 	SlowClocks []SlowClock `json:"slow_clocks,omitempty"`
+	// Doubted lists the clocks that show a sign of skew, worst first.
+	Doubted []DoubtedClock `json:"doubted_clocks,omitempty"`
 }
 
 // WithEmptyLists returns the status with no nil list, so that JSON has [] for null.
@@ -168,6 +170,22 @@ type Skew struct {
 type SlowClock struct {
 	Process string   `json:"process"`
 	By      Duration `json:"by"`
+}
+
+// DoubtedClock is that of a process against which `clear` cannot rest on epsilon.
+type DoubtedClock struct {
+	Process string `json:"process"`
+	// Measured says that it has bounds, and Uncertain that even they leave its predicates so.
+	Measured  bool `json:"measured"`
+	Uncertain bool `json:"uncertain"`
+}
+
+// Cure says what ends the doubt.
+func (c DoubtedClock) Cure() string {
+	if c.Measured {
+		return "set its clock right, or restart it"
+	}
+	return "have its clock measured, or restart it"
 }
 
 // RulesVersion identifies one version of the rules.

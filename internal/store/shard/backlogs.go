@@ -1,9 +1,9 @@
 package shard
 
-import "github.com/skewmon/skewmon/internal/judge/detect"
+import "github.com/skewmon/skewmon/internal/model/standing"
 
-// Backlogs is the detector's.
-func (m *Machine) Backlogs(rules []string) (all []detect.Backlog) {
-	m.inspect(func(d *detect.Detector) { all = d.Backlogs(rules) })
+// Backlogs says how much of each process waits for some slow rules.
+func (m *Machine) Backlogs(rules []string) (all []standing.Backlog) {
+	m.look(func() { all = m.judge.backlogs(rules) })
 	return all
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -32,6 +33,7 @@ func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byt
 		serial.Ints(c, &v.number)
 		c.Blob(&v.source)
 	})
+	serial.Slice(c, (*[]event.Range)(&j.slews), func(r *event.Range) { serial.Ints(c, &r.Lo, &r.Hi) })
 	c.Blob(engine)
 }
 

@@ -112,7 +112,9 @@ func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, fir
 	if o.Memo != nil && o.Head != nil && f.Seq > 1 {
 		first = min(o.Head.Label, cmp.Or(o.Since, column.Dusk))
 	}
-	info := j.senders.Save(&f.Frame, senders.Span{First: first, Last: o.Watermark}, o.Last).Info()
+	labels := senders.Span{First: first, Last: o.Watermark}
+	j.noteSlew(&f.Frame, labels)
+	info := j.senders.Save(&f.Frame, labels, o.Last).Info()
 	r.Process, r.Incarnation, r.NextSeq = info.ID, info.Incarnation, info.NextSeq
 	if o.Head != nil {
 		r.Memo = o.Head.Memo()

@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/bytime"
 	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
@@ -31,6 +32,7 @@ type coreJudge struct {
 	patrolled time.Duration
 	expiry    coreExpiry
 	rounds    rounds
+	slews     bytime.Slews
 }
 
 type ruleVersion struct {

@@ -1,44 +1,69 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/standing"
+	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
-// longSilence is the least for which a process is shown as waited for.
-const longSilence = time.Second
+// slowLag is how far a costly rule must be behind to be named.
+const slowLag = time.Second
 
-// report tells of the processes alone, since the engine does not count its predicates.
-func (j *coreJudge) report(limit int) detect.Report {
-	r := detect.Report{Processes: len(j.senders.All())}
-	for _, name := range j.senders.Members() {
-		if !j.m.copies(name) {
+func (j *coreJudge) survey(q core.Query) core.Survey {
+	q.Copied = j.m.copies
+	return j.engine.Survey(q)
+}
+
+func (j *coreJudge) report(limit int) standing.Report {
+	silence := func(process string) (standing.Wait, bool) {
+		s := j.senders.Find(process)
+		if s == nil {
+			return standing.Wait{}, false
+		}
+		return j.senders.Standstill(s), !s.GivenUp
+	}
+	r := j.survey(core.Query{Report: &core.ReportQuery{Limit: limit, Silence: silence}}).Report
+	r.Processes = len(j.senders.All())
+	for _, s := range j.senders.All() {
+		if !s.Info().Sealed && !j.m.copies(s.Name) {
 			r.Running++
 		}
 	}
-	for _, p := range j.engine.Progress().Processes {
-		wait := detect.Wait{Process: p.Name, Silence: j.senders.Now(), Unseen: true, Closed: p.Ended}
-		s := j.senders.Find(p.Name)
-		if s != nil {
-			wait.Silence, wait.Unseen = j.senders.SilenceOf(s), false
-		}
-		if p.Awaited && wait.Silence >= longSilence && (s == nil || !s.GivenUp) {
-			r.Waits = append(r.Waits, wait)
-		}
-	}
-	slices.SortStableFunc(r.Waits, func(a, b detect.Wait) int { return cmp.Compare(b.Silence, a.Silence) })
-	r.Waits = r.Waits[:min(len(r.Waits), limit)]
 	return r
 }
 
+func (j *coreJudge) frontiers() ([]standing.Frontier, []event.Range) {
+	return j.survey(core.Query{Frontiers: true}).Frontiers, slices.Clone(j.slews)
+}
+
+// noteSlew takes in a frame that is about to be saved. If the cluster's time ran slow at it or at the one before, it may have all the while between.
+func (j *coreJudge) noteSlew(f *event.Frame, labels senders.Span) {
+	slewing := f.Measured.N > 0 && f.Measured.Slewing
+	if len(j.slews) == 0 && !slewing {
+		return
+	}
+	if s := j.senders.Find(f.Process); s != nil && s.Info().Incarnation == f.Incarnation {
+		labels.First, slewing = s.Newest, slewing || s.Slewing
+	}
+	if slewing {
+		j.slews = j.slews.With(event.Range{Lo: labels.First, Hi: labels.Last})
+	}
+}
+
+func (j *coreJudge) backlogs(rules []string) []standing.Backlog {
+	return j.survey(core.Query{Backlogs: rules}).Backlogs
+}
+
+func isSlow(p core.Pace) bool { return p.Slow && p.Lag >= slowLag }
+
 func (j *coreJudge) slow() (names []string) {
-	for _, r := range j.engine.Progress().Rules {
-		if r.Slow && r.Lag >= longSilence && !slices.Contains(names, r.Name) {
-			names = append(names, r.Name)
+	for _, p := range j.survey(core.Query{}).Paces {
+		if isSlow(p) && !slices.Contains(names, p.Rule) {
+			names = append(names, p.Rule)
 		}
 	}
 	return names
@@ -46,7 +71,6 @@ func (j *coreJudge) slow() (names []string) {
 
 // deciding is asked only while the engine has work left.
 func (j *coreJudge) deciding() bool {
-	all := j.engine.Progress().Rules
-	return !slices.ContainsFunc(all, func(r core.RuleProgress) bool { return r.Slow }) ||
-		slices.ContainsFunc(all, func(r core.RuleProgress) bool { return !r.Slow && r.Lag > 0 })
+	all := j.survey(core.Query{}).Paces
+	return !slices.ContainsFunc(all, isSlow) || slices.ContainsFunc(all, func(p core.Pace) bool { return !isSlow(p) && p.Lag > 0 })
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
@@ -38,7 +39,10 @@ type judge interface {
 	floor() int64
 	// leastSilence is the shortest for which it gives up on a process while there is room.
 	leastSilence() time.Duration
-	report(limit int) detect.Report
+	report(limit int) standing.Report
+	// frontiers also returns the times in which the cluster's ran slow.
+	frontiers() ([]standing.Frontier, []event.Range)
+	backlogs(rules []string) []standing.Backlog
 	// slow names the rules that lack the time to keep up, and deciding reports whether any other has work left.
 	slow() []string
 	deciding() bool

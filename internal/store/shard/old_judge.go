@@ -8,7 +8,9 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/admission"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -103,12 +105,19 @@ func (j *oldJudge) retire(process string)        { j.m.detector.Retire(process) 
 func (j *oldJudge) contest(process string, lasting time.Duration) {
 	j.m.detector.Contest(process, lasting)
 }
-func (j *oldJudge) divide(child bool)              { j.m.detector.Divide(!child) }
-func (j *oldJudge) floor() int64                   { return j.m.detector.Floor() }
-func (j *oldJudge) leastSilence() time.Duration    { return j.m.detector.LeastSilence() }
-func (j *oldJudge) report(limit int) detect.Report { return j.m.detector.Report(limit) }
-func (j *oldJudge) slow() []string                 { return j.m.detector.Slow() }
-func (j *oldJudge) deciding() bool                 { return j.m.detector.Deciding() }
+func (j *oldJudge) divide(child bool)           { j.m.detector.Divide(!child) }
+func (j *oldJudge) floor() int64                { return j.m.detector.Floor() }
+func (j *oldJudge) leastSilence() time.Duration { return j.m.detector.LeastSilence() }
+func (j *oldJudge) frontiers() ([]standing.Frontier, []event.Range) {
+	d := j.m.detector
+	return d.AppendLingering(d.Frontiers()), d.Slews()
+}
+
+func (j *oldJudge) backlogs(rules []string) []standing.Backlog { return j.m.detector.Backlogs(rules) }
+
+func (j *oldJudge) report(limit int) standing.Report { return j.m.detector.Report(limit) }
+func (j *oldJudge) slow() []string                   { return j.m.detector.Slow() }
+func (j *oldJudge) deciding() bool                   { return j.m.detector.Deciding() }
 
 func (j *oldJudge) checkpoint(b []byte) ([]byte, error) {
 	return j.m.detector.Checkpoint(b), j.m.detector.Err()

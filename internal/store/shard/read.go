@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
@@ -79,19 +80,19 @@ const (
 
 type sharedReport struct {
 	mu      sync.Mutex
-	report  detect.Report
+	report  standing.Report
 	limit   int
 	expires time.Time
 }
 
 // Report describes the predicates and clocks, with at most limit waits, and at least
 // that many troubled predicates of each kind. With many predicates it may be a few seconds old.
-func (m *Machine) Report(limit int) detect.Report {
+func (m *Machine) Report(limit int) standing.Report {
 	s := &m.report
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if limit > s.limit || time.Now().After(s.expires) {
-		s.report, s.limit = detect.Report{}, max(limit, reportLimit)
+		s.report, s.limit = standing.Report{}, max(limit, reportLimit)
 		m.look(func() {
 			began := time.Now()
 			s.report = m.judge.report(s.limit)

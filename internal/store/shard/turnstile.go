@@ -3,8 +3,6 @@ package shard
 import (
 	"sync"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/judge/detect"
 )
 
 // turnstile lets dear looks at the machine go one at a time, and leaves it to the log for as long again after each.
@@ -23,12 +21,12 @@ func (t *turnstile) pass(look func() time.Duration) {
 	took = look()
 }
 
-// inspectInTurn is inspect for a look whose cost grows with the number of predicates.
-func (m *Machine) inspectInTurn(look func(*detect.Detector)) {
+// lookInTurn is look for one whose cost grows with the number of predicates.
+func (m *Machine) lookInTurn(at func()) {
 	m.turnstile.pass(func() (took time.Duration) {
-		m.inspect(func(d *detect.Detector) {
+		m.look(func() {
 			began := time.Now()
-			look(d)
+			at()
 			took = time.Since(began)
 		})
 		return took

@@ -19,7 +19,7 @@ func (p *Play) Fault() error {
 
 // FaultOfStatus requires the verdicts to show each violation that the status does, and the status to date it by its start.
 func (p *Play) FaultOfStatus() error {
-	for _, now := range p.Detector.Report(10).Troubled {
+	for _, now := range p.Report(10).Troubled {
 		if now.Status != verdict.Violated {
 			continue
 		}

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/standing"
 )
 
 const (
@@ -50,15 +50,15 @@ func (g *Gauge) NoteSlow(rules []string, now time.Time) {
 func (g *Gauge) Rules() []string { return slices.Sorted(maps.Keys(g.slowAt)) }
 
 // Limits takes the backlogs of all shards.
-func (g *Gauge) Limits(backlogs []detect.Backlog, now time.Time) Limits {
-	byStream := map[event.Stream][]detect.Backlog{}
+func (g *Gauge) Limits(backlogs []standing.Backlog, now time.Time) Limits {
+	byStream := map[event.Stream][]standing.Backlog{}
 	for _, b := range backlogs {
 		s := event.Stream{Process: b.Process, Incarnation: b.Incarnation}
 		byStream[s] = append(byStream[s], b)
 	}
 	limits, streams := Limits{}, map[event.Stream]*pace{}
 	for s, inShards := range byStream {
-		if slices.ContainsFunc(inShards, func(b detect.Backlog) bool { return b.Needed }) {
+		if slices.ContainsFunc(inShards, func(b standing.Backlog) bool { return b.Needed }) {
 			continue
 		}
 		p := g.streams[s]
@@ -75,7 +75,7 @@ func (g *Gauge) Limits(backlogs []detect.Backlog, now time.Time) Limits {
 // pace follows how fast one stream is judged.
 type pace struct {
 	// first shows how many events a span of its time has.
-	first detect.Backlog
+	first standing.Backlog
 	// judged is a seq, and behind says that more were saved.
 	judged float64
 	behind bool
@@ -86,7 +86,7 @@ type pace struct {
 	limit          uint64
 }
 
-func (p *pace) update(inShards []detect.Backlog, elapsed time.Duration) {
+func (p *pace) update(inShards []standing.Backlog, elapsed time.Duration) {
 	judged, behind, saved, due := 0.0, true, uint64(0), uint64(0)
 	for _, b := range inShards {
 		waiting := p.eventsIn(b)
@@ -127,7 +127,7 @@ func (p *pace) advance(events float64, elapsed time.Duration) {
 
 func (p *pace) window() float64 { return max(p.events/p.seconds*Horizon.Seconds(), leastWindow) }
 
-func (p *pace) eventsIn(b detect.Backlog) float64 {
+func (p *pace) eventsIn(b standing.Backlog) float64 {
 	if b.Span == math.MaxInt64 {
 		return float64(b.Events)
 	}
@@ -135,7 +135,7 @@ func (p *pace) eventsIn(b detect.Backlog) float64 {
 }
 
 // density is the stream's events in a nanosecond.
-func (p *pace) density(b detect.Backlog) float64 {
+func (p *pace) density(b standing.Backlog) float64 {
 	return max(float64(b.NextSeq)-float64(p.first.NextSeq), 0) / float64(max(b.Reached-p.first.Reached, 1))
 }
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/standing"
 )
 
 const round = 250 * time.Millisecond
@@ -15,8 +15,8 @@ func frame(process string, seq int) event.Frame {
 	return event.Frame{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: uint64(seq), Count: 1}
 }
 
-func backlog(process string, saved, judged int) detect.Backlog {
-	return detect.Backlog{Process: process, Incarnation: 1, NextSeq: uint64(saved + 1), Reached: int64(saved), Events: uint64(saved - judged), Span: math.MaxInt64}
+func backlog(process string, saved, judged int) standing.Backlog {
+	return standing.Backlog{Process: process, Incarnation: 1, NextSeq: uint64(saved + 1), Reached: int64(saved), Events: uint64(saved - judged), Span: math.MaxInt64}
 }
 
 // A sender makes 1,000 events a round, and offers all that it has. After two minutes the judge becomes quick.
@@ -52,7 +52,7 @@ func overload(t *testing.T, capacity int, bySpan bool) {
 		if bySpan {
 			b.Events, b.Span = math.MaxUint64, int64(b.Events)
 		}
-		limits = g.Limits([]detect.Backlog{b}, time.Unix(0, int64(n)*int64(round)))
+		limits = g.Limits([]standing.Backlog{b}, time.Unix(0, int64(n)*int64(round)))
 	}
 	if len(savedIn) != 600_000 {
 		t.Errorf("in the end only %d were saved", len(savedIn))
@@ -65,7 +65,7 @@ func TestNothingIsRefusedThatAnyShardNeeds(t *testing.T) {
 	needed := backlog("shared", 1000, 1000)
 	needed.Needed = true
 	for n := range int64(20) {
-		limits = g.Limits([]detect.Backlog{
+		limits = g.Limits([]standing.Backlog{
 			backlog("own", 1000, 10), backlog("shared", 1000, 10), needed, backlog("awaited", 1000, 10), backlog("awaited", 1000, 1000),
 		}, time.Unix(0, n*int64(round)))
 	}
@@ -96,7 +96,7 @@ func TestALeapIsNotTakenForThePace(t *testing.T) {
 		if worked = min(worked+100, saved); worked == saved {
 			shown = saved
 		}
-		limits := g.Limits([]detect.Backlog{backlog("a", saved, shown)}, time.Unix(0, n*int64(round)))
+		limits := g.Limits([]standing.Backlog{backlog("a", saved, shown)}, time.Unix(0, n*int64(round)))
 		for n > 10 && saved < 1e6 && !limits.Refuses(new(frame("a", saved+1))) {
 			saved++
 		}
@@ -115,7 +115,7 @@ func TestAMemberMayCatchUpWithTheRestOfItsCount(t *testing.T) {
 	for n := range 20 {
 		b := backlog("a", 1000+n, 10)
 		b.Trails = 500
-		limits = g.Limits([]detect.Backlog{b}, time.Unix(0, int64(n)*int64(round)))
+		limits = g.Limits([]standing.Backlog{b}, time.Unix(0, int64(n)*int64(round)))
 	}
 	if limits.Refuses(new(frame("a", 1500))) || !limits.Refuses(new(frame("a", 1600))) {
 		t.Errorf("the limits are %v", limits)

@@ -32,6 +32,10 @@ type Kernel interface {
 	Pending(visit func(member int32, label int64))
 	// Lines gives the status of each line that is not idle.
 	Lines(visit func(timeline.Status))
+	// Needs gives the events that candidates lack. It takes time only for the lines that wait.
+	Needs(visit func(timeline.Need))
+	// Survey gives an entry for each predicate that has time to publish.
+	Survey(s *Survey)
 	// Visit saves or restores it, between steps.
 	Visit(c *serial.Codec)
 }

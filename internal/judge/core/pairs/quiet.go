@@ -113,4 +113,5 @@ const onBounds = 0
 // rest notes in a member on what its pairs' clear time rests.
 func (b basis) rest(member *verdict.Member) {
 	member.Reference, member.MeasuredFrom = onBounds, max(b.declared, b.reported)
+	member.ReportedFor = member.MeasuredFrom - b.declared
 }

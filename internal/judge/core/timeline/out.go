@@ -9,7 +9,9 @@ import (
 type Out struct {
 	Verdicts []verdict.Verdict
 	// Found lists the violations, whether or not they were folded.
-	Found     []Found
+	Found []Found
+	// Violated is the label up to which violations were found to last, or 0.
+	Violated  int64
 	intervals []verdict.Interval
 	// alike remembers what the task has compared.
 	alike map[spellOf]alikeRun
@@ -31,6 +33,7 @@ type Found struct {
 // Reset empties it.
 func (o *Out) Reset() {
 	o.Verdicts, o.Found, o.intervals = o.Verdicts[:0], o.Found[:0], o.intervals[:0]
+	o.Violated = 0
 	clear(o.alike)
 }
 

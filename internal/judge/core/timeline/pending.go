@@ -144,6 +144,10 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 	if e.ends {
 		for _, s := range l.lasting.stretches {
 			l.noteHeld(s, min(s.end, e.from))
+			if s.shown == layers {
+				// Reports count its earlier time under the earlier name.
+				s.since = e.from
+			}
 		}
 		l.rename(t, e.from, e.next)
 		return true
@@ -180,8 +184,8 @@ func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
 	if t.Late {
 		v.Until = cmp.Or(e.to, s.freshTo)
 	}
-	if t.Late && s.shown == layers && s.from < e.from {
-		v.Since = s.from
+	if since := max(s.from, s.since); t.Late && s.shown == layers && since < e.from {
+		v.Since = since
 	}
 	l.put(t, v)
 	l.violate(t, e.from)
@@ -223,13 +227,20 @@ func (l *Line[W]) confirm(t *Turn, s *stretch) {
 	v.Predicate = Named(own.Rule+verdict.Via+verdict.LateProof, own.Processes, own.Epsilon)
 }
 
-// noteHeld has the next verdict say for how long a proven stretch surely held, unless that was all its time up to a label.
+// noteHeld has the next verdict say for how long a proven stretch surely held.
 func (l *Line[W]) noteHeld(s *stretch, end int64) {
+	if held := s.heldUpTo(end); held != (event.Range{}) {
+		l.held, s.since = held, end
+	}
+}
+
+// heldUpTo returns that time, unless it is all of the stretch's up to a label.
+func (s *stretch) heldUpTo(end int64) event.Range {
 	if s.shown != violated || !s.proven || s.since >= end || s.sure.Lo <= s.since+s.reach && s.sure.Hi >= end-s.reach {
-		return
+		return event.Range{}
 	}
 	lo := min(max(s.sure.Lo+s.reach, s.since), end)
-	l.held, s.since = event.Range{Lo: lo, Hi: max(lo, min(s.sure.Hi-s.reach, end))}, end
+	return event.Range{Lo: lo, Hi: max(lo, min(s.sure.Hi-s.reach, end))}
 }
 
 // due returns when the wait for a stretch's proof ends, or a time that never comes.

@@ -88,9 +88,15 @@ type Need struct {
 func (l *Line[W]) Status(p *verdict.Predicate) Status {
 	s := Status{Predicate: l.predicate(p), Published: l.cursor, Oldest: l.Oldest(), Holds: len(l.queue) > 0 || l.fold != nil}
 	s.Holds = s.Holds || l.lasting != nil && len(l.lasting.pending) > 0
+	l.Needs(func(n Need) { s.Needs = append(s.Needs, n) })
+	return s
+}
+
+// Needs gives those of its Status.
+func (l *Line[W]) Needs(visit func(Need)) {
 	add := func(f *Finding[W]) {
 		if !f.wait.Need.Met() {
-			s.Needs = append(s.Needs, Need{f.wait.Need, f.From, f.Late})
+			visit(Need{f.wait.Need, f.From, f.Late})
 		}
 	}
 	if len(l.queue) > 0 {
@@ -101,5 +107,4 @@ func (l *Line[W]) Status(p *verdict.Predicate) Status {
 			add(&late.queue[i])
 		}
 	}
-	return s
 }

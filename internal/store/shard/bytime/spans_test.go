@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -172,7 +172,7 @@ func TestALateViolationThatIsReportedAgainCountsItsTimeOnce(t *testing.T) {
 			}
 			for _, p := range []past.Period{past.Always, past.Between(origin+ms, to+900*ms)} {
 				view := r.view()
-				view.Frontiers = []detect.Frontier{{Rule: own.Rule, Processes: group, ViolatedTo: to}}
+				view.Frontiers = []standing.Frontier{{Rule: own.Rule, Processes: group, ViolatedTo: to}}
 				report, err := view.Report(p, 0)
 				r.must(err)
 				got := report.Totals[0].Sums

@@ -25,7 +25,7 @@ func (a audience) look() *View {
 	a.catchUp()
 	a.reopen()
 	view := a.view()
-	view.Frontiers = a.play.Detector.Frontiers()
+	view.Frontiers = a.play.Frontiers()
 	return view
 }
 
@@ -89,6 +89,7 @@ func (a audience) checkReport(view *View, p past.Period) {
 
 func TestReadsAndReportsOfAGroupAgreeWithTrueTime(t *testing.T) {
 	for play := range truetime.Plays(100) {
+		play.Core = new(truetime.Core)
 		a, settled := audience{newRig(t, vfs.NewMem(1), "d"), play}, map[past.Period]int{}
 		play.Perform(t, func() {
 			view := a.look()

@@ -3,8 +3,8 @@ package bytime
 import (
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -16,7 +16,7 @@ func TestAQuietPairIsUndecidedWhileEitherMemberIs(t *testing.T) {
 	v := r.view()
 	for name, decided := range map[string]int64{"a": 900 * ms, "b": 700 * ms, "c": 100 * ms} {
 		rest := past.Between(origin+decided, past.Always.To)
-		v.Frontiers = append(v.Frontiers, detect.Frontier{Rule: own.Rule, Processes: []string{name}, Group: true, Undecided: rest})
+		v.Frontiers = append(v.Frontiers, standing.Frontier{Rule: own.Rule, Processes: []string{name}, Group: true, Undecided: rest})
 	}
 	report, err := v.Report(past.Between(origin, origin+1000*ms), origin+minute)
 	r.must(err)

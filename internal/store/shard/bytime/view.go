@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 )
@@ -46,7 +46,7 @@ type Scope struct {
 	Counts func(rule string, processes []string, inherited bool) bool
 	// Inherited is the last ordinal of those.
 	Inherited uint64
-	Frontiers []detect.Frontier
+	Frontiers []standing.Frontier
 	// Slews are the times in which the cluster's ran slow.
 	Slews []event.Range
 	// Summed holds any period that is to be reported.

@@ -72,6 +72,8 @@ func (t *Table) Save(f *event.Frame, labels Span, last bool) *Sender {
 	}
 	s.keyEvents, s.keyFrames = s.keyEvents+f.Count, s.keyFrames+1
 	s.info.NextSeq, s.info.Events, s.info.Sealed = f.Seq+uint64(f.Count), s.info.Events+uint64(f.Count), last
+	s.stride.note(labels.Last, t.SilenceOf(s))
+	s.Slewing = f.Measured.N > 0 && f.Measured.Slewing
 	s.heard, s.GivenUp, s.Newest = t.now, false, labels.Last
 	return s
 }

@@ -26,7 +26,8 @@ func (t *Table) Visit(c *serial.Codec) {
 
 func (s *Sender) visit(c *serial.Codec) {
 	c.String(&s.Name)
-	c.Bools(&s.info.Sealed, &s.GivenUp)
+	c.Bools(&s.info.Sealed, &s.GivenUp, &s.Slewing)
+	s.stride.visit(c)
 	serial.Ints(c, &s.info.Incarnation, &s.info.NextSeq, &s.info.Events, &s.info.Asked)
 	serial.Ints(c, &s.spent, &s.keyEvents, &s.keyFrames)
 	serial.Ints(c, &s.heard, &s.contestedUntil)

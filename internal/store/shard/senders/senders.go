@@ -36,7 +36,10 @@ type Sender struct {
 	// keyEvents and keyFrames count those since its newest key frame.
 	keyEvents, keyFrames int
 	// heard is when it last saved a frame.
-	heard time.Duration
+	heard  time.Duration
+	stride stride
+	// Slewing says that the cluster's time ran slow when that frame was measured.
+	Slewing bool
 	// GivenUp says that the shard has stopped waiting for it, until it returns.
 	GivenUp bool
 	// First is the label of its first event, Began that of its newest incarnation's, and Newest that of its newest event.

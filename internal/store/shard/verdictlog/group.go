@@ -31,6 +31,7 @@ const (
 	memberDoubted
 	memberReturned
 	memberTroubles
+	memberReported
 )
 
 // clearKind is that of their spans, unless a member has a trouble or leaves in doubt.
@@ -111,7 +112,7 @@ func appendGroup(b []byte, g *verdict.GroupClear) []byte {
 	var like verdict.Member
 	for _, m := range g.Members {
 		is := varint.Bit(m.GoesOn, memberGoesOn) | varint.Bit(m.Doubted, memberDoubted) | varint.Bit(len(m.Earlier) > 0, memberReturned) |
-			varint.Bit(len(m.Troubles) > 0, memberTroubles)
+			varint.Bit(len(m.Troubles) > 0, memberTroubles) | varint.Bit(m.ReportedFor != 0, memberReported)
 		b = varint.AppendUints(varint.AppendBytes(b, m.Name), uint64(m.Rank), uint64(is), uint64(m.Place), m.Reference^like.Reference)
 		b = varint.AppendInts(b, m.From-like.From, m.To-m.From, m.Since-like.Since, m.MeasuredFrom-like.MeasuredFrom, m.End-like.End, m.Settled-m.End)
 		if m.Doubted {
@@ -122,6 +123,9 @@ func appendGroup(b []byte, g *verdict.GroupClear) []byte {
 		}
 		if len(m.Troubles) > 0 {
 			b = appendTroubles(b, &m)
+		}
+		if m.ReportedFor != 0 {
+			b = varint.AppendInts(b, m.ReportedFor-like.ReportedFor)
 		}
 		like = m
 	}
@@ -157,6 +161,9 @@ func readGroup(r *varint.Reader) (*verdict.GroupClear, error) {
 		}
 		if is&memberTroubles != 0 {
 			readTroubles(r, &m)
+		}
+		if is&memberReported != 0 {
+			m.ReportedFor = like.ReportedFor + r.Int()
 		}
 		if m.Place < 0 || int(m.Place) >= g.Places {
 			r.Fail()

@@ -1,0 +1,44 @@
+package counts
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+)
+
+// Survey gives the main pass's predicate, unless the group has no members. Late passes go over time that is published.
+func (r *rule) Survey(s *kernel.Survey) {
+	p, front := r.main, r.main.front.New
+	entry := kernel.Entry{Until: r.Until, Begun: p.first != nil}
+	for m := range r.Everyone {
+		left, gone := r.left(m)
+		if gone && left < front || !r.begun(m) && r.members[m].rank == unlisted {
+			continue
+		}
+		entry.Members = append(entry.Members, m)
+		if gone || r.Counts() && r.Env.Watermark(r.Members[m].Process) < front {
+			entry.Passed.Add(m)
+		}
+	}
+	slices.SortFunc(entry.Members, r.compare)
+	if entry.Begun {
+		entry.Predicate, entry.Standing = p.line.Name(p.first), p.line.Standing(front)
+	} else {
+		since := max(r.Since, r.Env.Expired())
+		if first, _ := r.origin(); first < column.Dusk && !slices.ContainsFunc(entry.Members, func(m int32) bool { return !r.begun(m) }) {
+			since = first
+		}
+		entry.Standing = timeline.Quiet(since, since)
+	}
+	if len(entry.Members) > 0 || entry.Begun && (!p.vacant || p.line.Waits()) {
+		s.Visit(&entry)
+	}
+}
+
+func (r *rule) Needs(visit func(timeline.Need)) {
+	for _, p := range r.passes() {
+		p.line.Needs(visit)
+	}
+}

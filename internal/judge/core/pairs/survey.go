@@ -1,0 +1,185 @@
+package pairs
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// leftAt returns the label from which a process is no member, or Dusk.
+func (r *rule) leftAt(m int32) int64 {
+	if absence := r.Members[m].Absent(); absence != nil {
+		return absence.Lo
+	}
+	return column.Dusk
+}
+
+// describeEdge sets an entry to that of an edge, and reports whether it has any time left to publish.
+func (r *rule) describeEdge(entry *kernel.Entry, e *edge) bool {
+	a, b := e.owner, e.partner
+	if e.flipped {
+		a, b = b, a
+	}
+	begin := r.begin(e)
+	entry.Members, entry.Predicate, entry.Begun = append(entry.Members[:0], a, b), nil, begin < column.Dusk
+	entry.Until = min(r.limit(e), e.terms.last().Hi, r.leftAt(a), r.leftAt(b))
+	reached := min(max(begin, min(r.Marks[a].New, r.Marks[b].New)), entry.Until)
+	switch {
+	case !entry.Begun:
+		since := max(e.terms.begin(), r.Members[a].Since, r.Members[b].Since, r.Env.Expired())
+		entry.Standing = timeline.Quiet(since, since)
+	case e.line == nil:
+		entry.Standing = timeline.Quiet(max(begin, min(r.seats[a].published, r.seats[b].published)), reached)
+	default:
+		entry.Predicate, entry.Standing = e.line.predicate, e.line.Standing(reached)
+		return true
+	}
+	return entry.Published < entry.Until
+}
+
+// Survey implements kernel.Kernel.
+func (g *graph) Survey(s *kernel.Survey) {
+	var entry kernel.Entry
+	for i := range g.edges {
+		if g.describeEdge(&entry, &g.edges[i]) {
+			s.Visit(&entry)
+		}
+	}
+}
+
+// Needs implements kernel.Kernel.
+func (g *graph) Needs(visit func(timeline.Need)) {
+	for _, i := range g.waiting {
+		g.edges[i].line.Needs(visit)
+	}
+}
+
+// Needs implements kernel.Kernel.
+func (g *group) Needs(visit func(timeline.Need)) {
+	for _, key := range g.waiting {
+		g.live[key].line.Needs(visit)
+	}
+}
+
+// Survey implements kernel.Kernel.
+func (g *group) Survey(s *kernel.Survey) {
+	var entry kernel.Entry
+	for _, key := range slices.Sorted(maps.Keys(g.live)) {
+		if g.describeEdge(&entry, g.live[key]) {
+			s.Visit(&entry)
+		}
+	}
+	present, leavers := g.rollCall()
+	if len(present) > g.Env.LargeGroup {
+		g.surveyCrowd(s, present)
+		return
+	}
+	all := slices.Concat(present, leavers)
+	for i, a := range present {
+		for _, b := range all[i+1:] {
+			if !g.isPair(a, b) || g.live[keyOf(a, b)] != nil {
+				continue
+			}
+			if e := g.edgeOf(keyOf(a, b)); g.describeEdge(&entry, &e) {
+				g.addTold(&entry, a)
+				g.addTold(&entry, b)
+				s.Visit(&entry)
+			}
+		}
+	}
+}
+
+// rollCall lists the members, and those that have left but whose time some member has yet to publish.
+func (g *group) rollCall() (present, leavers []int32) {
+	slowest := int64(column.Dusk)
+	for m := range g.Everyone {
+		switch begun := g.Marks[m].Begin < column.Dusk; {
+		case !begun && g.members[m].rank == 0:
+		case g.leftAt(m) < column.Dusk:
+			leavers = append(leavers, m)
+		default:
+			present, slowest = append(present, m), min(slowest, max(g.seats[m].published, g.Marks[m].Begin))
+		}
+	}
+	return present, slices.DeleteFunc(leavers, func(m int32) bool { return g.leftAt(m) <= min(slowest, g.seats[m].published) })
+}
+
+// addTold takes into a quiet entry the troubles of a member that no sweep has published yet, or that last.
+func (g *group) addTold(entry *kernel.Entry, m int32) {
+	for _, t := range g.troublesFrom(m, entry.Published-1) {
+		if t.exact || t.Lo >= entry.Reached {
+			continue
+		}
+		entry.Decided, entry.Troubled = min(entry.Decided, max(t.Lo, entry.Published)), max(entry.Troubled, t.Hi)
+		if t.Hi >= entry.Reached {
+			entry.Status, entry.Reason, entry.Message = verdict.Uncertain, t.Reason, t.Message
+		}
+	}
+}
+
+// surveyCrowd counts each member's quiet pairs by kinds of partner, so that it takes no time for each pair.
+func (g *group) surveyCrowd(s *kernel.Survey, present []int32) {
+	type kind struct {
+		example     int32
+		all, silent int
+	}
+	var kinds []kind
+	var isPresent kernel.Set
+	for _, m := range present {
+		i := slices.IndexFunc(kinds, func(k kind) bool {
+			return g.members[k.example].place == g.members[m].place && g.seats[k.example].roles == g.seats[m].roles
+		})
+		if i < 0 {
+			i, kinds = len(kinds), append(kinds, kind{example: m})
+		}
+		isPresent.Add(m)
+		kinds[i].all++
+		if s.Silent.Has(m) {
+			kinds[i].silent++
+		}
+	}
+	// counted has the pairs that have entries of their own.
+	counted := make([]kind, len(g.members))
+	leaveOut := func(m, partner int32) {
+		counted[m].all++
+		if s.Silent.Has(partner) {
+			counted[m].silent++
+		}
+	}
+	for key := range g.live {
+		if a, b := key.members(); isPresent.Has(a) && isPresent.Has(b) {
+			leaveOut(a, b)
+			leaveOut(b, a)
+		}
+	}
+	pairs := func(a, b int32) bool {
+		return g.ways(a, b) != 0 && g.ownsPlaces(g.members[a].place, g.members[b].place)
+	}
+	entry := kernel.Entry{Crowd: true}
+	for _, m := range present {
+		if pairs(m, m) {
+			leaveOut(m, m)
+		}
+		entry.Pairs, entry.SilentPairs = -counted[m].all, -counted[m].silent
+		for _, k := range kinds {
+			if pairs(m, k.example) {
+				entry.Pairs, entry.SilentPairs = entry.Pairs+k.all, entry.SilentPairs+k.silent
+			}
+		}
+		mark := &g.Marks[m]
+		begin := max(g.Members[m].Since, g.Env.Expired())
+		if entry.Begun = mark.Begin < column.Dusk; entry.Begun {
+			begin = mark.Begin
+		}
+		entry.Members, entry.Until = append(entry.Members[:0], m), mark.Limit
+		entry.Standing = timeline.Quiet(max(begin, g.seats[m].published), max(begin, mark.New))
+		g.addTold(&entry, m)
+		if entry.Pairs > 0 {
+			s.Visit(&entry)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/standing"
+)
+
+// Query says what a Survey should have besides the rules' paces, which take little time.
+type Query struct {
+	// Report and Frontiers take time for each predicate.
+	Report    *ReportQuery
+	Frontiers bool
+	// Backlogs names the rules whose members' are wanted.
+	Backlogs []string
+	// Copied selects the processes that another judge has saved first. It may be nil.
+	Copied func(process string) bool
+}
+
+// Survey is what the judge can tell of the present.
+type Survey struct {
+	Paces     []Pace
+	Report    standing.Report
+	Frontiers []standing.Frontier
+	Backlogs  []standing.Backlog
+}
+
+// Pace says how well a rule keeps up. While an older version has time to judge, it has its own.
+type Pace struct {
+	Rule string
+	// Lag is how much saved time it has to catch up on. Slow says that it is held to short steps, since its work is costly.
+	Lag  time.Duration
+	Slow bool
+}
+
+// Survey changes nothing, and reads no history.
+func (j *Judge) Survey(q Query) (s Survey) {
+	if q.Copied == nil {
+		q.Copied = func(string) bool { return false }
+	}
+	for _, r := range j.rules {
+		s.Paces = append(s.Paces, j.paceOf(r))
+	}
+	if q.Report != nil {
+		s.Report = j.report(&q)
+	}
+	if q.Frontiers {
+		s.Frontiers = j.frontiers()
+	}
+	if len(q.Backlogs) > 0 {
+		s.Backlogs = j.backlogs(&q)
+	}
+	return s
+}
+
+func (j *Judge) paceOf(r *rule) Pace {
+	p := Pace{Rule: r.Name, Slow: r.budget.behind && r.budget.level > 0}
+	if !r.budget.behind {
+		return p
+	}
+	for m := range r.Everyone {
+		if mark := &r.Marks[m]; mark.Begin < column.Dusk {
+			p.Lag = max(p.Lag, time.Duration(min(j.watermarks[r.Members[m].Process], r.Until)-max(mark.Old, mark.Begin)))
+		}
+	}
+	return p
+}
+
+// role is what an entry counts as.
+type role uint8
+
+const (
+	// runs is that of a predicate which is in force, or has time left to judge.
+	runs role = iota
+	// over is that of one which has ended, or waits only for processes that may never come.
+	over
+	// queued is that of one whose earlier version runs.
+	queued
+)
+
+// walk visits the entries of all rules, older versions first. Silent selects processes by their indexes.
+func (j *Judge) walk(silent kernel.Set, visit func(*rule, *kernel.Entry, role)) {
+	type identity struct {
+		rule      string
+		processes [2]int32
+	}
+	running := map[identity]bool{}
+	for _, r := range j.rules {
+		identify := func(e *kernel.Entry) identity {
+			if r.Over == rules.All {
+				return identity{r.Name, [2]int32{-1, -1}}
+			}
+			a, b := r.Members[e.Members[0]].Process, r.Members[e.Members[len(e.Members)-1]].Process
+			return identity{r.Name, [2]int32{min(a, b), max(a, b)}}
+		}
+		s := kernel.Survey{Visit: func(e *kernel.Entry) {
+			switch {
+			case e.Until < column.Dusk && j.isOver(r, e):
+				visit(r, e, over)
+			case r.follows && running[identify(e)]:
+				visit(r, e, queued)
+			default:
+				if r.next != nil {
+					running[identify(e)] = true
+				}
+				visit(r, e, runs)
+			}
+		}}
+		for m := range r.Everyone {
+			if silent.Has(r.Members[m].Process) {
+				s.Silent.Add(m)
+			}
+		}
+		r.kernel.Survey(&s)
+	}
+}
+
+// isOver takes an entry that has an end.
+func (j *Judge) isOver(r *rule, e *kernel.Entry) bool {
+	if r.overtaken || e.Decided >= e.Until {
+		return true
+	}
+	behind, absent := false, true
+	for _, m := range e.Members {
+		if member := &r.Members[m]; j.watermarks[member.Process] < e.Until {
+			behind, absent = true, absent && (member.Track.Ended() || member.Track.Newest() == nil)
+		}
+	}
+	return behind && absent
+}
+
+func (r *rule) namesOf(e *kernel.Entry) []string {
+	if e.Predicate != nil {
+		return e.Predicate.Processes
+	}
+	names := make([]string, len(e.Members))
+	for i, m := range e.Members {
+		names[i] = r.Members[m].Track.Name
+	}
+	return names
+}
+
+// frontiers lists last those that only tell how far a violation went, so that a later version's comes first.
+func (j *Judge) frontiers() []standing.Frontier {
+	var all, lingering []standing.Frontier
+	j.walk(nil, func(r *rule, e *kernel.Entry, role role) {
+		if role == queued || role == over && e.Predicate == nil && e.Published >= e.Until {
+			return
+		}
+		f := standing.Frontier{Rule: r.Name, Processes: r.namesOf(e), Group: e.Crowd, ViolatedTo: e.Published, Held: e.Held}
+		if role == over {
+			f.Lingers = true
+			if e.Decided >= e.Until {
+				f.Unpublished = past.Between(e.Published, e.Until)
+			}
+			lingering = append(lingering, f)
+			return
+		}
+		until := e.Until
+		if r.next != nil && until == r.Until && r.next.rule(r.Name) != nil {
+			until = column.Dusk
+		}
+		f.Undecided, f.Unpublished, f.Ongoing = past.Between(timeOf(e.Decided), until), past.Between(timeOf(e.Published), until), e.Ongoing
+		all = append(all, f)
+	})
+	return slices.Concat(all, lingering)
+}
+
+// timeOf returns a label as readers take it.
+func timeOf(label int64) int64 {
+	if label <= column.Dawn {
+		return past.Earliest
+	}
+	return label
+}
