@@ -57,11 +57,7 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 		return reply, api.Errorf(api.CodeExpired, "process %q has left, and all its events have expired", q.Process)
 	}
 	oldest, end := h.Machine.Extent(q.Process)
-	if reply.Pos, reply.End = q.Pos, end; q.Marks {
-		if reply.Marks, err = h.Machine.Marks(q.Process); err != nil {
-			return reply, err
-		}
-	}
+	reply.Pos, reply.End = q.Pos, end
 	if q.Seq != 0 || q.Incarnation != 0 {
 		stream, seq := event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)
 		pos, saved := h.Machine.Position(stream, seq)
@@ -73,7 +69,11 @@ func (h *held) chunk(ctx context.Context, q chunkQuery) (reply chunkReply, err e
 	if q.Retained {
 		reply.Pos = max(reply.Pos, oldest)
 	}
-	switch reply.Chunk, err = h.Machine.Chunk(q.Process, reply.Pos); {
+	reply.Chunk, err = h.Machine.Chunk(q.Process, reply.Pos)
+	if err == nil && q.Marks {
+		reply.Marks, err = h.Machine.Marks(q.Process, reply.Pos)
+	}
+	switch {
 	case errors.Is(err, history.ErrExpired):
 		err = api.Errorf(api.CodeExpired, "the first %d events of process %q have expired", oldest, q.Process)
 	case errors.Is(err, io.EOF) && q.Pos == 0:

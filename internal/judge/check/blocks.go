@@ -43,8 +43,12 @@ type framer struct {
 }
 
 func (f *framer) add(ev *event.Event, line int, dated bool) error {
-	if ev.Doubt != nil && ev.Doubt.HasOffset && !ev.HasOffset {
-		ev.HasOffset, ev.Offset = true, ev.Doubt.Offset()
+	if ev.Doubt != nil {
+		// It is of the time before the event, which must then begin a frame.
+		f.events.Cut(ev.Process)
+		if ev.Doubt.HasOffset && !ev.HasOffset {
+			ev.HasOffset, ev.Offset = true, ev.Doubt.Offset()
+		}
 	}
 	if err := f.events.Add(ev, line); err != nil {
 		return err

@@ -36,6 +36,7 @@ func (c *checker) save(frames []frame) error {
 // admit takes a frame that may go on from the one before, start a stream, repeat some of one, or be a mistake.
 func (c *checker) admit(f *frame) error {
 	newest := c.newest[f.Process]
+	follows := newest != nil
 	switch {
 	case newest == nil || f.Incarnation > newest.Incarnation:
 		if err := c.beginStream(f); err != nil {
@@ -47,8 +48,11 @@ func (c *checker) admit(f *frame) error {
 	case f.Seq > newest.next:
 		return lineError(f.Process, f.Lines[0], fmt.Errorf("seq is %d, but %d comes next: %s", f.Seq, newest.next, inOrder))
 	}
+	if err := c.resume(f, follows); err != nil {
+		return err
+	}
 	m := &f.Measured
-	m.History = !newest.live && (m.History || m.N == 0 && m.Arrived == 0)
+	m.History = !newest.live && IsHistory(m)
 	newest.isHistory = newest.isHistory || m.History
 	c.Events += f.Count
 	c.admitted.frames = append(c.admitted.frames, f.Frame.Frame)
@@ -59,6 +63,23 @@ func (c *checker) admit(f *frame) error {
 	newest.reading, newest.left = f.end, 0
 	c.stand(newest, f)
 	return nil
+}
+
+// IsHistory reports whether epsilon may prove a trace's events. It may not if a cluster has taken them live.
+func IsHistory(m *event.Measurement) bool { return m.History || m.N == 0 && m.Arrived == 0 }
+
+// resume gives a clock what a cluster knew of it before a frame. Today's form is whole, so it serves wherever a trace leaves
+// events out. An earlier release's counts only where its process begins.
+func (c *checker) resume(f *frame, follows bool) (err error) {
+	if f.Doubt == nil || follows && f.Doubt.Clock == nil {
+		return nil
+	}
+	if follows {
+		err = c.flush()
+	}
+	c.judge.Suspect(f.Stream, f.Doubt)
+	c.newest[f.Process].live = f.Doubt.Live
+	return err
 }
 
 // beginStream prepares for the first frame of an incarnation.
@@ -75,10 +96,6 @@ func (c *checker) beginStream(f *frame) error {
 	switch {
 	case ended == nil:
 		c.leadIn.begin(f)
-		if f.Doubt != nil {
-			c.judge.Suspect(f.Stream, f.Doubt)
-			c.newest[f.Process].live = f.Doubt.Live
-		}
 	case ended.left != 0:
 		return c.leaveBefore(ended, f)
 	}

@@ -9,30 +9,48 @@ import (
 	"strings"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // sighting is an event of one of the predicate's processes.
 type sighting struct {
 	*event.Event
-	at track.At
-	// previous is nil for the first of an excerpt.
+	at *labelled
+	// previous and before are the event ahead of it, or nil for the first of an excerpt. final says that it is the last.
 	previous *event.Event
+	before   *labelled
+	final    bool
+}
+
+func (t *trace) sighting(lane, i int) sighting {
+	events := t.excerpts[lane].events
+	s := sighting{Event: &events[i], at: t.at(lane, i), final: i+1 == len(events)}
+	if i > 0 {
+		s.previous, s.before = &events[i-1], t.at(lane, i-1)
+	}
+	return s
 }
 
 func (t *trace) sightings() iter.Seq[sighting] {
 	return func(yield func(sighting) bool) {
 		for lane, x := range t.excerpts[:len(t.verdict.Processes)] {
-			var previous *event.Event
 			for i := range x.events {
-				if !yield(sighting{&x.events[i], t.at(lane, i), previous}) {
+				if !yield(t.sighting(lane, i)) {
 					return
 				}
-				previous = &x.events[i]
 			}
 		}
 	}
+}
+
+// jumps reports whether a clock's correction has moved by over epsilon since the event before.
+func (t *trace) jumps(s sighting) bool {
+	if s.previous == nil || s.previous.Incarnation != s.Incarnation {
+		return false
+	}
+	moved := s.at.Clock.Shift - s.before.Clock.Shift
+	return max(moved, -moved, s.previous.Time-s.Time) > int64(t.verdict.Epsilon)
 }
 
 // nearest returns the clause that describe gives for the event closest to the
@@ -40,7 +58,7 @@ func (t *trace) sightings() iter.Seq[sighting] {
 func (t *trace) nearest(describe func(sighting) string) (clause string) {
 	best := int64(math.MaxInt64)
 	for s := range t.sightings() {
-		if distance := max(t.verdict.From-s.at.Label(), s.at.Label()-t.verdict.To, 0); distance < best {
+		if distance := max(t.verdict.From-s.at.label, s.at.label-t.verdict.To, 0); distance < best {
 			if c := describe(s); c != "" {
 				clause, best = c, distance
 			}
@@ -58,7 +76,7 @@ func (t *trace) whyGap() string {
 			return fmt.Sprintf("%s saved nothing between seq %d and its restart as incarnation %d", s.Process, s.previous.Seq, s.Incarnation)
 		case s.Seq == 1 && !s.HasState:
 			return s.Process + " had not yet sent one"
-		case !s.at.Next().OK() && s.at.Label() <= t.verdict.From:
+		case s.final && s.at.label <= t.verdict.From:
 			return fmt.Sprintf("%s saved nothing after seq %d, and was sealed", s.Process, s.Seq)
 		}
 		return ""
@@ -79,17 +97,16 @@ func (t *trace) whyError() string {
 }
 
 func (t *trace) whySkew() string {
-	return cmp.Or(t.verdict.Message, t.nearest(describeStep), t.nearest(t.describeEarly), t.nearest(describeUnbounded), t.describeSpread(), t.describeLead(),
-		"of evidence that is not shown here: an earlier step, or an early message to or through any process, whose doubt nothing has ended. "+
-			"Or matching states lie further apart than epsilon while their clock bounds allow an overlap")
+	return cmp.Or(t.verdict.Message, t.nearest(t.describeStep), t.nearest(t.describeEarly), t.nearest(describeUnbounded), t.describeSpread(), t.describeLead(), t.nearest(t.describeSign),
+		"of evidence that is not shown here, or because matching states lie further apart than epsilon while their clock bounds allow an overlap")
 }
 
-func describeStep(s sighting) string {
-	if !s.at.Has(track.Stepped) || s.previous == nil {
+func (t *trace) describeStep(s sighting) string {
+	if s.previous == nil || s.Step == 0 && !t.jumps(s) {
 		return ""
 	}
 	step := cmp.Or(s.Step, min(s.Time-s.previous.Time, 0))
-	now, then := s.at.Clock(), s.at.Prev().Clock()
+	now, then := s.at.Clock, s.before.Clock
 	if step == 0 && now.Sure() && then.Sure() {
 		step = now.Shift - then.Shift
 	}
@@ -126,10 +143,18 @@ func (t *trace) describeEarly(s sighting) string {
 func unbounded(r event.Range) bool { return r.Width() > int64(365*24*time.Hour) }
 
 func describeUnbounded(s sighting) string {
-	if r, ok := s.at.Clock().Reported(); ok && unbounded(r) {
+	if c := s.at.Clock; c.Is(clock.Claims) && unbounded(c.Offset) {
 		return fmt.Sprintf("%s reported at seq %d that it has no bounds on its clock, as when chrony is not synchronised or does not answer", s.Process, s.Seq)
 	}
 	return ""
+}
+
+// boundsOf returns the range in which a measurement, or else the process itself, puts a clock.
+func boundsOf(c *clock.Clock) (_ event.Range, bounded bool) {
+	if c.Is(clock.Measured) {
+		return c.Span, true
+	}
+	return c.Offset, c.Is(clock.Claims)
 }
 
 // describeSpread looks for the two clocks whose bounds put them furthest apart.
@@ -140,12 +165,13 @@ func (t *trace) describeSpread() string {
 	}
 	extents := map[string]extent{}
 	for s := range t.sightings() {
-		high, low := s.at.Clock().Extent(int64(t.verdict.Epsilon))
+		bounds, bounded := boundsOf(s.at.Clock)
+		high, low := bounds.Hi, bounds.Lo
 		e, ok := extents[s.Process]
 		if ok {
 			high, low = max(high, e.high), min(low, e.low)
 		}
-		extents[s.Process] = extent{high, low, e.bounded || s.at.Clock().Bounded()}
+		extents[s.Process] = extent{high, low, e.bounded || bounded}
 	}
 	clause, widest := "", int64(t.verdict.Epsilon)
 	for _, ahead := range t.verdict.Processes {
@@ -172,6 +198,21 @@ func (t *trace) describeLead() (clause string) {
 		}
 	}
 	return clause
+}
+
+// describeSign names what the judge holds against a clock, whose cause may lie long before the trace.
+func (t *trace) describeSign(s sighting) string {
+	switch c, epsilon := s.at.Clock, int64(t.verdict.Epsilon); {
+	case c.Is(clock.Adrift):
+		return fmt.Sprintf("%s's seq %d is dated before events that it sent earlier", s.Process, s.Seq)
+	case max(c.Place, -c.Place) > epsilon:
+		return fmt.Sprintf("earlier steps or measurements put %s's clock off by %v, and nothing has shown it to be right since", s.Process, Offset(c.Place))
+	case c.Drag > epsilon:
+		return fmt.Sprintf("a message, or a chain of them, reached %s before it was sent, and no bounds have shown its clock to be right since", s.Process)
+	case c.Late > epsilon:
+		return fmt.Sprintf("%s's seq %d arrived %v late, as it would after a freeze", s.Process, s.Seq, rounded(c.Late))
+	}
+	return ""
 }
 
 func describeOffset(offset int64, known bool) string {

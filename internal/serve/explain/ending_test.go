@@ -13,7 +13,8 @@ import (
 )
 
 func (m *monitor) Ending(_ context.Context, stream event.Stream, seq uint64) (past.Ending, error) {
-	return m.detector.Ending(stream, seq)
+	r := m.saved.Reader(stream.Process)
+	return r.Ending(stream, seq, uint64(m.position(stream, seq))), r.Err()
 }
 
 func TestEvidenceSaysWhenAViolationEnded(t *testing.T) {

@@ -141,11 +141,11 @@ func (g *gathering) read(ctx context.Context, process string, cited *verdict.Int
 var errEnough = errors.New("enough events")
 
 // take appends events from a seq up to the one that final accepts, unless they
-// have expired. The first is given the offset that was in force at the place.
+// have expired. The first has what the cluster knew of its clock, or from an earlier release the offset in force at the place.
 func (g *gathering) take(ctx context.Context, x *excerpt, at past.Place, seq uint64, final func(*event.Event) bool) error {
 	err := g.source.Events(ctx, api.EventQuery{Process: x.process, Incarnation: at.Incarnation, Seq: seq}, func(saved *event.Event) error {
 		ev := saved.Clone()
-		if ev.Seq == seq && !ev.HasOffset {
+		if ev.Seq == seq && !ev.HasOffset && ev.Doubt == nil {
 			ev.HasOffset, ev.Offset = at.HasOffset, at.Offset
 		}
 		x.events = append(x.events, ev)

@@ -1,7 +1,7 @@
 // Package explain shows why a verdict holds.
 //
 // It reads a small excerpt of the saved events around the verdict, and runs the
-// real detector on it. If that does not give the verdict again, it reads more:
+// real judge on it. If that does not give the verdict again, it reads more:
 // relays first, and then a longer time.
 package explain
 

@@ -13,17 +13,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/judge/check"
-	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard/pages/pagestest"
 	"github.com/skewmon/skewmon/internal/testbed/cases"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -31,7 +31,7 @@ import (
 // monitor is a Source that has judged a whole trace. A cursor is an index.
 type monitor struct {
 	set      *rules.Set
-	detector *detect.Detector
+	saved    *pagestest.Shard
 	events   map[string][]event.Event
 	verdicts []*verdict.Verdict
 	// kept is the first seq that has not expired.
@@ -40,17 +40,8 @@ type monitor struct {
 
 func newMonitor(t *testing.T, source, trace []byte) *monitor {
 	t.Helper()
-	set, err := rules.Parse(source, "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var history track.MemoryHistory
-	m := &monitor{set: set, events: map[string][]event.Event{}}
-	m.detector = detect.New(detect.Config{Rules: set, History: &history, Emit: func(v *verdict.Verdict) {
-		kept, _, _ := jsonl.ParseVerdict(encode(v, ""))
-		m.verdicts = append(m.verdicts, kept)
-	}})
-	var framer jsonl.Framer
+	rig := coretest.NewRig(t, string(source), core.Config{Midway: true})
+	m := emptyMonitor(rig.Config.Rules)
 	for r, ev := jsonl.NewReader(bytes.NewReader(trace)), (event.Event{}); ; {
 		if err := r.Next(&ev); errors.Is(err, io.EOF) {
 			break
@@ -58,30 +49,35 @@ func newMonitor(t *testing.T, source, trace []byte) *monitor {
 			t.Fatal(err)
 		}
 		if saved := m.events[ev.Process]; len(saved) == 0 || before(saved[len(saved)-1].Incarnation, saved[len(saved)-1].Seq, &ev) {
-			m.events[ev.Process], err = append(saved, ev.Clone()), errors.Join(err, framer.Add(&ev, 0))
+			ev.Measured.History = check.IsHistory(&ev.Measured)
+			rig.Save(m.save(t, &ev))
 		}
 	}
-	for _, f := range framer.Flush() {
-		r := m.detector.Add(&f.Frame)
-		history.Record(f.Frame, r)
-		err = errors.Join(err, r.Err)
-	}
-	if err := errors.Join(err, m.detector.Finish()); err != nil {
-		t.Fatal(err)
+	m.saved.End()
+	for _, v := range rig.Finish() {
+		kept, _, _ := jsonl.ParseVerdict(encode(&v, ""))
+		m.verdicts = append(m.verdicts, kept)
 	}
 	return m
 }
 
-// asChecked returns a monitor that has published what `check` finds.
-func (m *monitor) asChecked(t *testing.T, trace []byte) *monitor {
+func emptyMonitor(set *rules.Set) *monitor {
+	return &monitor{set: set, saved: pagestest.New(int64(set.Epsilon), 64), events: map[string][]event.Event{}}
+}
+
+func (m *monitor) save(t *testing.T, ev *event.Event) event.Frame {
 	t.Helper()
-	checked := *m
-	checked.verdicts = nil
-	_, err := check.Run(t.Context(), m.set, bytes.NewReader(trace), func(v *verdict.Verdict) { checked.verdicts = append(checked.verdicts, v.Clone()) })
-	if err != nil {
+	f := coretest.FrameOf(ev)
+	if err := m.saved.Save(f); err != nil {
 		t.Fatal(err)
 	}
-	return &checked
+	m.events[ev.Process] = append(m.events[ev.Process], ev.Clone())
+	return f
+}
+
+// position is that of the first event which is not before the named one, or -1.
+func (m *monitor) position(stream event.Stream, seq uint64) int {
+	return slices.IndexFunc(m.events[stream.Process], func(ev event.Event) bool { return before(stream.Incarnation, seq-1, &ev) })
 }
 
 func (m *monitor) RulesAt(context.Context, string, int64) (*rules.Set, error) { return m.set, nil }
@@ -93,17 +89,26 @@ func (m *monitor) Verdict(_ context.Context, cursor string, look func(*verdict.V
 }
 
 func (m *monitor) Place(_ context.Context, process string, label int64) (past.Place, error) {
-	place, _, err := m.detector.Place(process, label)
-	return place, err
+	r := m.saved.Reader(process)
+	if r == nil {
+		return past.Place{}, nil
+	}
+	return r.Place(label), r.Err()
 }
 
 func (m *monitor) Events(_ context.Context, q api.EventQuery, yield func(*event.Event) error) error {
 	if q.Seq < m.kept {
 		return api.Errorf(api.CodeExpired, "expired")
 	}
-	events := m.events[q.Process]
-	for i := slices.IndexFunc(events, func(ev event.Event) bool { return before(q.Incarnation, q.Seq-1, &ev) }); i >= 0 && i < len(events); i++ {
-		if err := yield(&events[i]); err != nil {
+	events, first := m.events[q.Process], m.position(event.Stream{Process: q.Process, Incarnation: q.Incarnation}, q.Seq)
+	if first < 0 {
+		return nil
+	}
+	x := past.Excerpt{First: uint64(first), Marks: m.saved.Reader(q.Process).MarksFrom(uint64(first))}
+	for i := first; i < len(events); i++ {
+		ev := events[i]
+		x.Annotate(&ev, uint64(i))
+		if err := yield(&ev); err != nil {
 			return err
 		}
 	}
@@ -132,10 +137,6 @@ func TestEveryVerdictOfTheCasesIsReproduced(t *testing.T) {
 			t.Fatal(err)
 		}
 		m := newMonitor(t, set.Marshal(), trace)
-		if strings.Contains(c.Events, "hour-long-step") {
-			// A cluster still proves what check, after a drag, only reports.
-			m = m.asChecked(t, trace)
-		}
 		for i, v := range m.verdicts {
 			e := m.explain(t, i)
 			if v.Status != verdict.Clear {
@@ -146,23 +147,6 @@ func TestEveryVerdictOfTheCasesIsReproduced(t *testing.T) {
 			}
 		}
 	})
-}
-
-// The tests around this one leave out these verdicts of a cluster's judge.
-func TestAClustersVerdictOnADraggedClockIsReproduced(t *testing.T) {
-	bug := knownbug.Open(t, "explain-replays-another-judge")
-	const dir = "../../../testdata/cases/hour-long-step/"
-	source, rulesErr := os.ReadFile(dir + "rules.yaml")
-	trace, err := os.ReadFile(dir + "events.jsonl")
-	if err := errors.Join(rulesErr, err); err != nil {
-		t.Fatal(err)
-	}
-	m := newMonitor(t, source, trace)
-	for i := range m.verdicts {
-		if e := m.explain(t, i); !e.Reproduced {
-			bug.Shows("%s is not reproduced", e.Verdict)
-		}
-	}
 }
 
 func TestEveryGeneratedViolationIsReproduced(t *testing.T) {
@@ -179,11 +163,6 @@ func TestEveryGeneratedViolationIsReproduced(t *testing.T) {
 			trace = jsonl.AppendEvent(trace, &ev.Event)
 		}
 		m := newMonitor(t, x.Rules(), trace)
-		if x.Bounds == oracle.Mixed || x.Wide {
-			// In a file, epsilon proves between a measured clock and one that gives offsets. And the two
-			// judges may cite different witnesses of an `all` rule. Both are explain-replays-another-judge.
-			m = m.asChecked(t, trace)
-		}
 		for i, v := range m.verdicts {
 			if v.Status != verdict.Violated {
 				continue

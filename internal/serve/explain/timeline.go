@@ -3,7 +3,6 @@ package explain
 import (
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
@@ -46,18 +45,18 @@ func (t *trace) lane(lane int) Lane {
 }
 
 func (t *trace) point(lane, i int) Point {
-	events, at := t.excerpts[lane].events, t.at(lane, i)
-	ev, clock, origin := &events[i], at.Clock(), t.verdict.From
+	ev := t.sighting(lane, i)
+	clock, origin := ev.at.Clock, t.verdict.From
 	p := Point{Incarnation: ev.Incarnation, Seq: ev.Seq, Time: api.Time(ev.Time), At: Offset(ev.Time - clock.Shift - origin)}
-	if clock.Sure() && !unbounded(clock.Spread) {
-		p.Bounds = &[2]Offset{Offset(ev.Time - clock.Spread.Hi - origin), Offset(ev.Time - clock.Spread.Lo - origin)}
+	if clock.Sure() && !unbounded(clock.Span) {
+		p.Bounds = &[2]Offset{Offset(ev.Time - clock.Span.Hi - origin), Offset(ev.Time - clock.Span.Lo - origin)}
 	}
 	switch {
-	case i > 0 && events[i-1].Incarnation != ev.Incarnation:
+	case ev.previous != nil && ev.previous.Incarnation != ev.Incarnation:
 		p.Note = "restart"
 	case ev.Gap:
 		p.Note = "gap"
-	case at.Has(track.Stepped) && (ev.Step != 0 || i > 0 && !skips(&events[i-1], ev)):
+	case ev.Step != 0 || t.jumps(ev) && !skips(ev.previous, ev.Event):
 		p.Note = "clock step"
 	}
 	return p

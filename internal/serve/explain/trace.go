@@ -3,11 +3,10 @@ package explain
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/check"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -20,35 +19,30 @@ type trace struct {
 	excerpts []excerpt
 	lanes    map[string]int
 	text     []byte
-	// store holds the trace as the detector sees it. An event's position there
-	// is its index in its excerpt.
-	store *track.Store
+	// labels has each excerpt's events as the judge sees them in the trace.
+	labels [][]labelled
+	walker *cause.Walker
 }
 
 func newTrace(v *verdict.Verdict, excerpts []excerpt) (*trace, error) {
-	var history track.MemoryHistory
-	t := &trace{verdict: v, excerpts: excerpts, lanes: map[string]int{}, store: track.NewStore(&history, v.Epsilon)}
+	labeller := newLabeller(int64(v.Epsilon))
+	t := &trace{verdict: v, excerpts: excerpts, lanes: map[string]int{}, walker: cause.NewWalker(labeller.reader)}
 	for lane, x := range excerpts {
 		t.lanes[x.process] = lane
 	}
-	var framer jsonl.Framer
 	for lane := range excerpts {
-		for i := range excerpts[lane].events {
-			ev := t.renumber(&excerpts[lane], i)
-			t.text = jsonl.AppendEvent(t.text, &ev)
-			if err := framer.Add(&ev, 0); err != nil {
-				return nil, err
-			}
+		x := &excerpts[lane]
+		events := make([]event.Event, len(x.events))
+		for i := range events {
+			events[i] = t.renumber(x, i)
+			t.text = jsonl.AppendEvent(t.text, &events[i])
 		}
-	}
-	for _, f := range framer.Flush() {
-		r := track.Offer{Frame: &f.Frame}
-		t.store.Add(&r)
-		if history.Record(f.Frame, r.Result); r.Status != track.Saved {
-			return nil, fmt.Errorf("the excerpt of %q is %v at its event %d: %w", f.Process, r.Status, f.Seq, r.Err)
+		labels, err := labeller.label(x.process, events)
+		if err != nil {
+			return nil, err
 		}
+		t.labels = append(t.labels, labels)
 	}
-	t.store.Finish()
 	return t, nil
 }
 
@@ -88,9 +82,7 @@ func (t *trace) sender(s event.Stamp) (End, bool) {
 	return End{lane, i}, ok
 }
 
-func (t *trace) at(lane, i int) track.At {
-	return t.store.Lookup(t.excerpts[lane].process).At(uint64(i))
-}
+func (t *trace) at(lane, i int) *labelled { return &t.labels[lane][i] }
 
 // complete reports whether each of the predicate's processes has events, and
 // each cited interval its opening.

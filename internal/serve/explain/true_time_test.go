@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -24,13 +23,16 @@ func (p played) RulesAt(_ context.Context, _ string, at int64) (*rules.Set, erro
 
 func TestAGroupsViolationIsSaidToEndWhenItsConditionTrulyDid(t *testing.T) {
 	for play := range truetime.Plays(36) {
+		play.Core = new(truetime.Core)
 		play.Perform(t, nil)
-		m := &monitor{detector: play.Detector, verdicts: play.Verdicts, events: map[string][]event.Event{}}
-		for process, events := range play.Events {
+		m := emptyMonitor(play.RulesAt(0))
+		m.verdicts = play.Verdicts
+		for _, events := range play.Events {
 			for _, ev := range events {
-				m.events[process] = append(m.events[process], *ev)
+				m.save(t, ev)
 			}
 		}
+		m.saved.End()
 		for i, v := range play.Verdicts {
 			held := play.ViolationAt(v.From)
 			if v.Status != verdict.Violated || held.Empty() {
@@ -44,7 +46,7 @@ func TestAGroupsViolationIsSaidToEndWhenItsConditionTrulyDid(t *testing.T) {
 			case c == nil:
 			case c.Ended != nil && int64(*c.Ended) < held.To-1, v.From+int64(c.Lasted) > held.To+1:
 				play.Fail("the course is wrong for %d, which held until %d: %s", v.From, held.To, c.Text)
-			case c.Ended == nil && !past.Late(v) && play.Steady(past.Between(v.From, held.To+truetime.Slot+1)):
+			case c.Ended == nil && !past.Late(v) && play.Steady(past.Between(v.From-int64(v.Epsilon), held.To+truetime.Slot+1)):
 				play.Fail("no end is given for %d, which held until %d: %s", v.From, held.To, c.Text)
 			}
 		}

@@ -6,8 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/skew"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -37,6 +36,8 @@ func (t *trace) why(partial bool) string {
 	case v.Reason == verdict.Relay:
 		return fmt.Sprintf("Uncertain: the states match, but whether one ended before another began hinges on events of %s "+
 			"that were not saved in time, or that a stamp contradicts.", v.Message)
+	case v.Reported:
+		return "Clear: no states that satisfy the rule can have coexisted, if the offsets that the processes reported are true."
 	case v.Measured:
 		return "Clear: no states that satisfy the rule can have coexisted, and clock bounds confirmed epsilon."
 	default:
@@ -63,45 +64,37 @@ type proof uint8
 const (
 	unproven proof = iota
 	byDeclaration
+	byOffsets
 	byMessages
 	byBounds
 )
 
 // link is the end of one cited interval against the start of another.
 type link struct {
-	end, start track.At
+	end, start *labelled
 	proof      proof
 	// lead is by how much the end follows the start, on corrected clocks.
 	lead time.Duration
-	// needsBounds says that epsilon would prove it in a history, but a clock is live.
-	needsBounds bool
+	// lack says why the clocks do not prove it.
+	lack string
 }
 
 // weakestLinks returns the two links that a proof turns on, or none if the
 // cited events are gone.
-func (t *trace) weakestLinks() []link {
+func (t *trace) weakestLinks() (links []link) {
 	if !t.complete() {
 		return nil
 	}
-	var starts, ends []track.At
+	var starts, ends []*labelled
 	for lane := range t.verdict.Intervals {
 		opening, _ := t.opening(lane)
 		closing, _ := t.excerpts[lane].closing(opening)
 		starts, ends = append(starts, t.at(lane, opening)), append(ends, t.at(lane, closing))
 	}
-	links := t.weakestOf(starts, ends, slices.ContainsFunc(starts, func(e track.At) bool { return e.Clock().Live() }))
-	if !t.verdict.Proven && len(links) > 0 && links[0].proof != unproven {
-		// The excerpt may be too short to show that a sender is live.
-		return t.weakestOf(starts, ends, true)
-	}
-	return links
-}
-
-func (t *trace) weakestOf(starts, ends []track.At, live bool) (links []link) {
 	for h, end := range ends {
 		for g, start := range starts {
 			if h != g {
-				links = append(links, t.link(end, start, live))
+				links = append(links, t.link(end, start))
 				slices.SortFunc(links, func(a, b link) int { return cmp.Or(cmp.Compare(a.proof, b.proof), cmp.Compare(a.lead, b.lead)) })
 				links = links[:min(len(links), 2)]
 			}
@@ -110,27 +103,40 @@ func (t *trace) weakestOf(starts, ends []track.At, live bool) (links []link) {
 	return links
 }
 
-func (t *trace) link(end, start track.At, live bool) link {
-	l, order := link{end: end, start: start, lead: rounded(end.Label() - start.Label())}, track.Compare(end, start)
-	if order == skew.After {
-		l.proof = byBounds
-	} else if cause, _ := new(track.Walker).HappenedBefore(start, end); cause.Answer == track.Yes {
-		l.proof = byMessages
-	} else if order == skew.Incomparable {
-		reading, epsilon := end.Point().Time, int64(t.verdict.Epsilon)
-		if track.StartAt(start).Among(live).Precedes(reading, end.Clock(), epsilon) {
-			l.proof = byDeclaration
+// proofs has the one that each basis of an order gives.
+var proofs = map[clock.Basis]proof{clock.ByEpsilon: byDeclaration, clock.ByOffsets: byOffsets, clock.ByBounds: byBounds}
+
+func (t *trace) link(end, start *labelled) link {
+	l, epsilon := link{end: end, start: start, lead: rounded(end.label - start.label)}, int64(t.verdict.Epsilon)
+	order, basis := clock.Compare(end.Clock, start.Clock, end.Time-start.Time, epsilon)
+	if order == clock.After {
+		l.proof = proofs[basis]
+	}
+	if l.proof < byOffsets {
+		if heard, _ := t.walker.Precedes(&start.Point, &end.Point); heard {
+			l.proof = byMessages
 		}
-		l.needsBounds = live && reading-start.Point().Time > epsilon
+	}
+	switch {
+	case basis >= clock.ByOffsets:
+		l.lack = "their bounds leave the order in doubt"
+	case clock.Agree(end.Clock, start.Clock, epsilon) > clock.Declare:
+		l.lack = "there is a sign of skew between their clocks; have both measured"
+	case end.Time-start.Time > epsilon:
+		l.lack = "epsilon proves nothing of live clocks; have both measured, or have both give an offset"
+	default:
+		l.lack = "with no bounds to compare they may be epsilon apart"
 	}
 	return l
 }
 
 // margins says what a lead exceeds, for the proofs that rest on clocks.
-var margins = map[proof]string{byBounds: "more than the clock bounds can be off", byDeclaration: "more than the declared epsilon"}
+var margins = map[proof]string{
+	byBounds: "more than the clock bounds can be off", byOffsets: "more than their reported offsets can be off", byDeclaration: "more than the declared epsilon",
+}
 
 func (l link) fact() string {
-	holder, other := l.end.Track().Name, l.start.Track().Name
+	holder, other := l.end.Stream.Process, l.start.Stream.Process
 	if l.proof == byMessages {
 		return fmt.Sprintf("%s still held its state when a message reached it that %s sent after its own began", holder, other)
 	}
@@ -144,22 +150,16 @@ func (l link) String() string {
 	return l.fact() + ", which is " + margins[l.proof]
 }
 
-func (l link) doubt() string {
-	gap, doubt := fmt.Sprintf("only %v after", l.lead), "with no bounds to compare they may be epsilon apart"
-	if l.lead < 0 {
-		gap = fmt.Sprintf("%v before", -l.lead)
-	}
+func (l link) doubt(epsilon time.Duration) string {
+	gap := fmt.Sprintf("only %v after", l.lead)
 	switch {
-	case l.needsBounds:
+	case l.lead < 0:
+		gap = fmt.Sprintf("%v before", -l.lead)
+	case l.lead > epsilon:
 		gap = fmt.Sprintf("%v after", l.lead)
-		doubt = "epsilon proves nothing of live clocks; have both measured, or have both give an offset"
-	case track.Compare(l.end, l.start) != skew.Incomparable:
-		doubt = "their bounds leave the order in doubt"
-	case l.end.Clock().Bounded() || l.start.Clock().Bounded():
-		doubt += ", beyond what either's own bounds allow"
 	}
 	return fmt.Sprintf("no message shows that %s still held its state when %s's began: by the clocks it ended %s, and %s",
-		l.end.Track().Name, l.start.Track().Name, gap, doubt)
+		l.end.Stream.Process, l.start.Stream.Process, gap, l.lack)
 }
 
 func (t *trace) whyProven() string {
@@ -179,7 +179,7 @@ func (t *trace) whyProven() string {
 
 func (t *trace) whyUnproven() string {
 	if links := t.weakestLinks(); len(links) > 0 && links[0].proof == unproven {
-		return links[0].doubt()
+		return links[0].doubt(t.verdict.Epsilon)
 	}
 	return "neither messages nor clocks showed that each ended after every other began"
 }

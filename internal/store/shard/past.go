@@ -157,10 +157,10 @@ func (m *Machine) Ending(stream event.Stream, seq uint64) (past.Ending, error) {
 	return readOne(m, stream.Process, func(r *pages.Reader) past.Ending { return r.Ending(stream, seq, pos) })
 }
 
-// Marks lists what an export of a process's events must show beside them.
-func (m *Machine) Marks(process string) ([]past.Mark, error) {
+// Marks lists what an export of a process's events from a position on must show beside them.
+func (m *Machine) Marks(process string, pos uint64) ([]past.Mark, error) {
 	if m.onOldJudge() {
 		return m.oldMarks(process), nil
 	}
-	return readOne(m, process, (*pages.Reader).Standings)
+	return readOne(m, process, func(r *pages.Reader) []past.Mark { return r.MarksFrom(pos) })
 }

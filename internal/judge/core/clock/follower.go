@@ -150,6 +150,7 @@ func (f *Follower) measure(m *event.Measurement, epsilon int64, c *Clock) {
 		f.Unexplained, f.BeliedUntil = 0, 0
 	}
 	c.set(Measured, true)
+	c.set(Carried, m.Carried())
 	c.set(Estimated, m.Estimated || narrow && !m.Carried())
 	c.set(Slewing, m.Slewing)
 	c.set(Credible, f.credible(contradicted, m.Arrived))

@@ -24,6 +24,9 @@ func (s *Snapshot) Extent() (first, end uint64) { return s.index.Extent(0) }
 // Locate is Index.Locate. The read fails if the chunk has since expired or moved.
 func (s *Snapshot) Locate(pos uint64) Lookup { return s.index.Locate(0, pos) }
 
+// Read reads the chunk that holds a position.
+func (s *Snapshot) Read(pos uint64) (Chunk, error) { return s.Locate(pos).Read() }
+
 // Near returns a position in the last chunk that is dated no later than a time, or else in the oldest.
 // It is only a guess: a read that fails ends the search, and is met again by whoever reads the chunk.
 func (s *Snapshot) Near(time int64, date func(memo []byte) (int64, bool)) uint64 {

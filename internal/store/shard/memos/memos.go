@@ -119,6 +119,9 @@ func (o *opener) current(drag int64) *clock.Clock {
 	if old.measured > 0 || old.carried {
 		c.Traits, c.Span = c.Traits|clock.Measured, old.spread
 	}
+	if old.carried {
+		c.Traits |= clock.Carried
+	}
 	if o.flags&badFlag != 0 || old.astray && old.measured == 0 {
 		c.Traits |= clock.Adrift
 	}

@@ -51,13 +51,9 @@ func (r *Reader) Excerpt(s past.Selection) (x past.Excerpt, holes past.Holes) {
 // introduce adds what an excerpt's events do not show by themselves.
 func (r *Reader) introduce(x *past.Excerpt, s past.Selection) {
 	first := r.at(x.First)
-	opening := event.Standing{Doubt: r.doubtBefore(&first)}
-	if !s.Bracketed {
-		opening.Since = max(s.From, 0)
-	}
-	x.Time, x.Marks, x.Opener = first.label, r.Standings(), r.expiredOpener(&first)
-	if opening != (event.Standing{}) {
-		x.Marks = append(x.Marks, past.Mark{First: x.First, Last: x.First, Standing: opening})
+	x.Time, x.Marks, x.Opener = first.label, r.MarksFrom(x.First), r.expiredOpener(&first)
+	if !s.Bracketed && s.From > 0 {
+		x.Marks = append(x.Marks, past.Mark{First: x.First, Last: x.First, Standing: event.Standing{Since: s.From}})
 	}
 }
 
@@ -97,8 +93,11 @@ func (r *Reader) forgottenTime() past.Period {
 	return past.Between(past.Earliest, min(r.Forgotten+1, r.at(r.oldest).label))
 }
 
-// Standings lists what an export must show beside the events, in no order.
-func (r *Reader) Standings() (marks []past.Mark) {
+// MarksFrom lists what an export that begins at a position must show beside its events, in no order.
+func (r *Reader) MarksFrom(pos uint64) (marks []past.Mark) {
+	if doubt := r.doubtBefore(new(r.at(pos))); doubt != nil {
+		marks = append(marks, past.Mark{First: pos, Last: pos, Standing: event.Standing{Doubt: doubt}})
+	}
 	for _, l := range r.Marks.Lapses {
 		marks = append(marks, past.Mark{First: l.Events - 1, Last: l.Events - 1, Standing: event.Standing{Left: l.Until}})
 	}

@@ -15,10 +15,17 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
+// Chunks is one process's history, as a history.Snapshot has it.
+type Chunks interface {
+	Extent() (first, end uint64)
+	Near(time int64, date func(memo []byte) (int64, bool)) uint64
+	Read(pos uint64) (history.Chunk, error)
+}
+
 // Process is what a shard had of one, at one entry. It must have events.
 type Process struct {
 	Name    string
-	History *history.Snapshot
+	History Chunks
 	admission.Info
 	Marks senders.Marks
 	// Forgotten is the latest label of an earlier process of its name, which the shard has forgotten.
@@ -65,7 +72,7 @@ func (r *Reader) pageAt(pos uint64) *page {
 		}
 	}
 	p := new(page)
-	if r.err = p.read(r.History.Locate(pos), r.Epsilon); r.err != nil {
+	if r.err = p.read(r.History, pos, r.Epsilon); r.err != nil {
 		return nil
 	}
 	r.recent[r.loads%len(r.recent)] = p
@@ -73,9 +80,9 @@ func (r *Reader) pageAt(pos uint64) *page {
 	return p
 }
 
-func (p *page) read(l history.Lookup, epsilon int64) (err error) {
+func (p *page) read(from Chunks, pos uint64, epsilon int64) (err error) {
 	c := &p.chunk
-	if err = l.ReadInto(c); err != nil {
+	if *c, err = from.Read(pos); err != nil {
 		return err
 	}
 	if c.Memo, err = memos.Current(c.Memo, &c.Frames[0], epsilon, nil); err != nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/senders"
@@ -13,45 +12,11 @@ import (
 // mostNearby bounds the events that may have happened at an instant. A clock that allows more is as good as skewed.
 const mostNearby = 4096
 
-// perfect is the cluster's time, as a clock.
-var perfect = clock.Clock{Traits: clock.Measured | clock.Credible}
-
-// dating says when an event happened in the cluster's time, and what that rests on.
-type dating struct {
-	event.Range
-	basis clock.Basis
-	// skewed says that its clock is out, or may be and has no bounds.
-	skewed bool
-}
-
-func (e *saved) date() dating {
+func (e *saved) date() clock.Dating {
 	if !e.kept() {
-		return dating{}
+		return clock.Dating{}
 	}
-	c, epsilon := e.Clock, e.page.Epsilon()
-	agreement := clock.Agree(c, &perfect, epsilon)
-	d := dating{Range: event.Range{Lo: e.Time - c.Span.Hi, Hi: e.Time - c.Span.Lo}, skewed: agreement == clock.Skew}
-	switch measured := c.Is(clock.Measured); {
-	case measured && !e.measurement().Carried():
-		d.basis = clock.ByBounds
-		return d
-	case measured:
-		// What was carried back from a later measurement proves nothing.
-	case agreement > clock.Declare:
-		d.skewed = true
-	case c.Is(clock.Credible):
-		d.basis = clock.ByOffsets
-		return d
-	case c.Is(clock.History):
-		d.basis = clock.ByEpsilon
-	}
-	d.Range = event.Range{Lo: min(d.Lo, e.label) - epsilon, Hi: max(d.Hi, e.label) + epsilon}
-	return d
-}
-
-func (e *saved) measurement() *event.Measurement {
-	frames := e.page.chunk.Frames
-	return &frames[slices.IndexFunc(frames, func(f event.Frame) bool { return e.Seq < f.Seq+uint64(f.Count) })].Measured
+	return e.Clock.Date(e.Time, e.label, e.page.Epsilon())
 }
 
 // StateAt finds the intervals that may cover an instant.
@@ -61,7 +26,7 @@ func (r *Reader) StateAt(at int64) past.State {
 	for i := range nearby {
 		e := &nearby[i]
 		d := e.date()
-		s.Measured, s.Reported, s.Assumed = s.Measured && d.basis >= clock.ByOffsets, s.Reported || d.basis == clock.ByOffsets, s.Assumed || d.basis == clock.None
+		s.Measured, s.Reported, s.Assumed = s.Measured && d.Basis >= clock.ByOffsets, s.Reported || d.Basis == clock.ByOffsets, s.Assumed || d.Basis == clock.None
 		switch newest := i == len(nearby)-1; {
 		case newest && doubt != past.Undecided:
 		case r.inForceAfter(e):
@@ -69,7 +34,7 @@ func (r *Reader) StateAt(at int64) past.State {
 		case s.Doubt == "":
 			s.Doubt = past.Gap
 		}
-		if doubt == "" && d.skewed {
+		if doubt == "" && d.Skewed {
 			s.Doubt = past.Skew
 		}
 	}
