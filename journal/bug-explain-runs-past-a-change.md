@@ -1,4 +1,4 @@
-# Open: `explain` lets a late violation outlast its pair
+# Ended: `explain` lets a late violation outlast its pair
 
 Found at bc6d8532. 29ccf4dc has it too.
 
@@ -7,3 +7,5 @@ Found at bc6d8532. 29ccf4dc has it too.
 **Cause, by reading.** Older rules are kept without their names, so `stopWithRule` learns that a pair was dropped only from its last span. No span follows a late verdict.
 
 **Test.** `TestALateViolationEndsWithTheEdgeOfItsPair`. No fix was tried. It needs the judge to say where a late violation stops being watched.
+
+**How it ended.** The judge need say nothing new. The pair's own last span is in the log, but before the late verdict, and `explain` read only on from the cursor. It now reads the pair's verdicts by time. `TestALateViolationIsExplainedOnlyUpToTheRemovalOfItsEdge` failed before that with 12 s.

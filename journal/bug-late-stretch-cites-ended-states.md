@@ -1,4 +1,4 @@
-# Open: a late stretch cites states that had ended
+# Ended: a late stretch cites states that had ended
 
 Found at bc6d8532. 29ccf4dc does not show it.
 
@@ -7,3 +7,5 @@ Found at bc6d8532. 29ccf4dc does not show it.
 **Cause, a guess from reading.** `emitExtensions` moves `from` past what is published, and keeps the first intervals.
 
 **Test.** `TestALateStretchIsDatedWithinTheStatesThatItCites`. No fix was tried, since the judge that has it is being replaced.
+
+**How it ended.** The new judge [dates a late stretch by the witness that it cites](late-verdicts.md). In the story the sealed member's resend is now refused: SPEC.md, section 12, "An event that can no longer be judged, such as one from before a seal, ... may be refused instead". So the test also plays it with no seal, where the late events are judged.

@@ -66,7 +66,6 @@ func TestACountsProofEndsWithItsWitness(t *testing.T) {
 // a and b are on from 2 to 14 s, and their edge goes at 8 s. b is sealed at 1 s, and resends all as a new incarnation.
 func TestALateViolationEndsWithTheEdgeOfItsPair(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "explain-runs-past-a-change")
 	const source = "epsilon: 5ms\nrules: [{name: both, over: neighbours, when: a.on && b.on}]\ntopology:\n  - [a, c]\n  - [b, c]\n"
 	m := startAll(plan(t, 1, 1, source+"  - [a, b]\n"))[0]
 	a := switching{name: "a", on: 20, off: 140, more: exactly}
@@ -89,9 +88,7 @@ func TestALateViolationEndsWithTheEdgeOfItsPair(t *testing.T) {
 	})
 	var e struct{ Course explain.Course }
 	m.read("/v1/explain?cursor="+url.QueryEscape(cursors[0]), &e)
-	if lasted := time.Duration(e.Course.Lasted); lasted > 6100*time.Millisecond {
-		bug.Shows("the pair was in the rules for 6 s of it: %s", e.Course.Text)
-	} else if lasted < 5900*time.Millisecond {
+	if lasted := time.Duration(e.Course.Lasted); lasted > 6100*time.Millisecond || lasted < 5900*time.Millisecond {
 		t.Errorf("it lasted 6 s: %s", e.Course.Text)
 	}
 }

@@ -105,8 +105,7 @@ func (e *Explanation) stopWithRule(ctx context.Context, source Source, cursor st
 	if changed && err == nil && rule.Over != rules.All {
 		// Older rules are kept without their names, so only the pair's last span tells that it left them.
 		var next *verdict.Verdict
-		_, next, err = followVerdicts(ctx, source, cursor, v, func(next *verdict.Verdict) bool { return !next.Ended && next.From < v.From+lasted })
-		if next != nil && next.Ended && next.To < v.From+lasted {
+		if next, err = lastSpan(ctx, source, rule.Name, v, past.Between(v.From, v.From+lasted)); next != nil {
 			lasted, dropped = next.To-v.From, true
 		}
 	}
@@ -118,6 +117,18 @@ func (e *Explanation) stopWithRule(ctx context.Context, source Source, cursor st
 		Text: fmt.Sprintf("It still held at %v, after %v, when its rule was dropped or changed.", api.Time(v.From+lasted), shownLength(lasted)),
 	}
 	return err
+}
+
+// lastSpan returns the one with which a violation's pair ended within a period, or nil. It may precede a late violation in the log.
+func lastSpan(ctx context.Context, source Source, rule string, v *verdict.Verdict, p past.Period) (last *verdict.Verdict, _ error) {
+	pair := &verdict.Predicate{Rule: rule, Processes: v.Processes}
+	err := readVerdicts(ctx, source, "", pair, past.Window{Period: p}, func(next *verdict.Verdict) bool {
+		if next.Ended && p.From < next.To && next.To < p.To {
+			last = next.Clone()
+		}
+		return last == nil
+	})
+	return last, err
 }
 
 func shownLength(nanoseconds int64) time.Duration {

@@ -108,25 +108,36 @@ func followVerdicts(ctx context.Context, source Source, cursor string, v *verdic
 	if past.Late(v) {
 		return v, nil, nil
 	}
-	later, err := source.Subscribe(cursor, api.Filter{Rules: []string{v.Rule}, Processes: []string{v.Processes[0]}})
+	last = v
+	err := readVerdicts(ctx, source, cursor, v.Predicate, past.Window{}, func(next *verdict.Verdict) bool {
+		switch {
+		case !past.Ends(next, last.From):
+		case carriesOn(next):
+			last = next.Clone()
+		default:
+			end = next.Clone()
+		}
+		return end == nil
+	})
+	return last, end, err
+}
+
+// readVerdicts passes on a predicate's saved verdicts after a cursor, for as long as more are wanted.
+func readVerdicts(ctx context.Context, source Source, cursor string, of *verdict.Predicate, w past.Window, take func(*verdict.Verdict) (wanted bool)) error {
+	later, err := source.Subscribe(cursor, api.Filter{Rules: []string{of.Rule}, Processes: of.Processes[:1], Window: w})
 	if err != nil {
-		return v, nil, err
+		return err
 	}
 	defer later.Close()
 	later.Bound()
-	last = v
-	for more := true; more && end == nil && err == nil && ctx.Err() == nil; {
-		more, err = later.Read(func(next *verdict.Verdict) {
-			switch {
-			case end != nil || next.Rule != v.Rule || !slices.Equal(next.Processes, v.Processes) || !past.Ends(next, last.From):
-			case carriesOn(next):
-				last = next.Clone()
-			default:
-				end = next.Clone()
+	for more, wanted := true, true; more && wanted && err == nil && ctx.Err() == nil; {
+		more, err = later.Read(func(v *verdict.Verdict) {
+			if wanted && v.Rule == of.Rule && slices.Equal(v.Processes, of.Processes) {
+				wanted = take(v)
 			}
 		})
 	}
-	return last, end, err
+	return err
 }
 
 // endedBy returns the course of a violation, given the verdict that ends it, if any does.

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,7 +18,7 @@ type later struct {
 }
 
 func (m *monitor) Subscribe(after string, _ api.Filter) (api.Subscription, error) {
-	i, err := strconv.Atoi(after)
+	i, err := strconv.Atoi(cmp.Or(after, "-1"))
 	return later{verdicts: m.verdicts[i+1:]}, err
 }
 

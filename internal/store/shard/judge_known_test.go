@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -48,6 +50,11 @@ func (s *live) draft(process string, ms int64, fields ...string) *event.Event {
 
 // post saves one process's events as a frame.
 func (s *live) post(measured event.Measurement, events ...*event.Event) {
+	s.must(s.offer(measured, events...))
+}
+
+// offer is post for a frame that may be refused.
+func (s *live) offer(measured event.Measurement, events ...*event.Event) error {
 	var encoder event.Encoder
 	for _, ev := range events {
 		encoder.Add(ev)
@@ -55,7 +62,7 @@ func (s *live) post(measured event.Measurement, events ...*event.Event) {
 	f := encoder.Cut(nil)
 	f.Measured = measured
 	s.write(func(b *entry.Builder) { b.Frame(&f, 0, nil) })
-	s.must(s.outcome.Results[0].Err)
+	return s.outcome.Results[0].Err
 }
 
 func arrivedAt(ms int64) event.Measurement { return event.Measurement{Arrived: storyTime(ms)} }
@@ -213,10 +220,18 @@ func TestAMemberWithNoBoundsSpoilsNoProofOfACountsStretch(t *testing.T) {
 
 // n-a and n-b hold from 2.5 to 10.4 s, and set that state anew twice a second. n-b and n-c are cut off
 // at 2 s. n-b is back at 8.2 s. n-c closes at 3 s, is sealed, and resends at 11 s as a new incarnation.
+// n-c closes at 3 s and is heard again only at 11 s, with or without having been sealed meanwhile.
 func TestALateStretchIsDatedWithinTheStatesThatItCites(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "late-stretch-cites-ended-states")
-	s := newLive(t, "epsilon: 5ms\nmax_silence: 8s\nrules: [{name: two, over: all, processes: [n-*], at_least: 2, for: 1s, when: p.x == 1}]")
+	for _, sealed := range []bool{true, false} {
+		testLateStretch(t, sealed)
+	}
+}
+
+func testLateStretch(t *testing.T, sealed bool) {
+	t.Helper()
+	s := newLive(t, "epsilon: 5ms\nmax_silence: "+map[bool]string{true: "8s", false: "30s"}[sealed]+
+		"\nrules: [{name: two, over: all, processes: [n-*], at_least: 2, for: 1s, when: p.x == 1}]")
 	unsent := map[string][]*event.Event{}
 	back := map[string]int64{"n-b": 8200, "n-c": 11_000}
 	for ms := int64(0); ms <= 20_000; ms += 100 {
@@ -236,7 +251,10 @@ func TestALateStretchIsDatedWithinTheStatesThatItCites(t *testing.T) {
 		}
 		for _, process := range []string{"n-a", "n-b", "n-c"} {
 			if len(unsent[process]) > 0 && (ms < 2000 || ms >= back[process]) {
-				s.post(arrivedAt(ms+1), unsent[process]...)
+				err := s.offer(arrivedAt(ms+1), unsent[process]...)
+				if closed := sealed && process == "n-c" && ms >= 2000; errors.Is(err, admission.ErrTooOld) != closed || err != nil && !closed {
+					t.Fatalf("%s at %d ms: %v", process, ms, err)
+				}
 				unsent[process] = nil
 			}
 		}
@@ -249,7 +267,7 @@ func TestALateStretchIsDatedWithinTheStatesThatItCites(t *testing.T) {
 		return slices.ContainsFunc(v.Intervals, func(in verdict.Interval) bool { return !in.Open && v.From-in.End > 5e6 })
 	})
 	if len(misdated) > 0 {
-		bug.Shows("these cite a state that had ended: %q", misdated)
+		t.Errorf("these cite a state that had ended: %q", misdated)
 	}
 }
 
