@@ -100,7 +100,11 @@ func printNote(line []byte) {
 		when += " up to " + note.To
 	}
 	text := string(line)
-	switch {
+	switch ofRules, isOfRules := describeRulesNote(line); {
+	case isOfRules:
+		text = ofRules
+	case note.Note == jsonl.NoteUncertain:
+		text = "some predicates are uncertain in " + when + ", so violations may be missing there"
 	case note.Note == jsonl.NoteExpired:
 		text = "history of " + when + " has expired, so this may lack some of it"
 	case note.Note == jsonl.NoteRounded:

@@ -26,6 +26,7 @@ type reportCommand struct {
 	periodFlags
 	Rule    []string `sep:"none" placeholder:"NAME" help:"Only this rule. May be repeated."`
 	Process []string `sep:"none" placeholder:"NAME" help:"Only predicates that include this process. May be repeated."`
+	Whole   bool     `help:"List for each rule the spells in which any predicate was violated, with overlaps merged. --top keeps the longest."`
 	Top     *uint32  `placeholder:"N" help:"Only so many predicates, or all with 0. The default is 20 in a table, and otherwise all."`
 }
 
@@ -42,11 +43,40 @@ func (c *reportCommand) Run(ctx context.Context) error {
 	}
 	q := url.Values{"rule": c.Rule, "process": c.Process, "top": {strconv.Itoa(top)}}
 	client.SetPeriod(q, period)
-	lines, err := printListing[reportLine](ctx, &c.listingFlags, "/v1/report", q)
+	list, best := printListing[reportLine], "first"
+	if c.Whole {
+		q.Set("whole", "true")
+		list, best = printListing[spellLine], "longest"
+	}
+	lines, err := list(ctx, &c.listingFlags, "/v1/report", q)
 	if err == nil && c.Top == nil && top > 0 && lines == top {
-		fmt.Printf("These are the first %d. --top 0 shows all.\n", top)
+		fmt.Printf("These are the %s %d. --top 0 shows all.\n", best, top)
 	}
 	return err
+}
+
+type spellLine struct {
+	Rule, Certainty, From, To string
+	Violated                  int64 `json:"violated_ns"`
+	Ongoing                   bool
+}
+
+func (spellLine) header(exact bool) []string {
+	if exact {
+		return []string{"rule", "certainty", "from", "to", "violated_ns", "ongoing"}
+	}
+	return []string{"RULE", "CERTAINTY", "FROM", "TO", "VIOLATED"}
+}
+
+func (s spellLine) rows(exact bool) [][]string {
+	if exact {
+		return [][]string{fields(s.Rule, s.Certainty, s.From, s.To, s.Violated, s.Ongoing)}
+	}
+	length := fourDigits(time.Duration(s.Violated)).String()
+	if s.Ongoing {
+		length += " so far"
+	}
+	return [][]string{fields(s.Rule, s.Certainty, s.From, s.To, length)}
 }
 
 type reportLine struct {

@@ -13,10 +13,11 @@ import (
 
 func init() {
 	register("rules", "Check and test a rules file, and show or change a cluster's rules.", &struct {
-		Check rulesCheckCommand `cmd:"" help:"List every mistake in a rules file."`
-		Test  rulesTestCommand  `cmd:"" help:"Run rules against written examples, with no server. Exits 1 if any fails."`
-		Apply rulesApplyCommand `cmd:"" help:"Replace a running cluster's rules and topology, all or nothing."`
-		Show  rulesShowCommand  `cmd:"" help:"Print a running cluster's rules, as a rules file."`
+		Check  rulesCheckCommand  `cmd:"" help:"List every mistake in a rules file."`
+		Test   rulesTestCommand   `cmd:"" help:"Run rules against written examples, with no server. Exits 1 if any fails."`
+		Apply  rulesApplyCommand  `cmd:"" help:"Replace a running cluster's rules and topology, all or nothing."`
+		Status rulesStatusCommand `cmd:"" help:"Show for each rule whether all its predicates are clear, and since when."`
+		Show   rulesShowCommand   `cmd:"" help:"Print a running cluster's rules, as a rules file."`
 	}{})
 }
 

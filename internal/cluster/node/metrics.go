@@ -127,6 +127,7 @@ func (h *held) collect(s scrape) {
 	// One that has yet to part from its parent has that shard's counts.
 	if h.Serving() && h.Machine.Descent().Shard == h.shard {
 		h.collectVerdicts(s)
+		h.collectRules(s)
 	}
 }
 

@@ -22,6 +22,7 @@ const pastWait = transport.MaxCallTime
 var (
 	windowCall = shardCall[pastQuery, windowReply]{"window", pastWait}
 	totalsCall = shardCall[pastQuery, past.Report]{"totals", pastWait}
+	spellsCall = shardCall[pastQuery, spellsReply]{"spells", pastWait}
 )
 
 func (n *Node) handlePast() {
@@ -32,6 +33,7 @@ func (n *Node) handlePast() {
 	chunksCall.handle(n, (*held).chunks)
 	windowCall.handle(n, (*held).window)
 	totalsCall.handle(n, (*held).totals)
+	spellsCall.handle(n, (*held).spells)
 	estateCall.handle(n, (*held).estate)
 }
 
@@ -234,4 +236,40 @@ func (n *Node) Report(ctx context.Context, filter api.Filter, p past.Period, top
 		}
 		p = whole.Period
 	}
+}
+
+type spellsReply struct {
+	past.Spells
+	// TooMany is no error of the call, which would be made again.
+	TooMany bool
+}
+
+func (h *held) spells(ctx context.Context, q pastQuery) (reply spellsReply, _ error) {
+	err := h.byTime(ctx, &q, past.Period{}, func(view *bytime.View) (err error) {
+		reply.Spells, err = view.Spells(q.Period)
+		if reply.TooMany = errors.Is(err, bytime.ErrManySpells); reply.TooMany {
+			return nil
+		}
+		h.fillUnkept(q.Unkept, &reply.Holes)
+		return err
+	})
+	return reply, err
+}
+
+// Spells implements api.History.
+func (n *Node) Spells(ctx context.Context, filter api.Filter, p past.Period) (past.Spells, error) {
+	u := n.findUnkept(ctx)
+	parts, err := askAll(ctx, n, func(shard, shards int) (spellsReply, error) {
+		return spellsCall.ask(ctx, n, shard, pastQuery{Filter: filter, Period: p, Shards: shards, Unkept: u.among(shards)})
+	})
+	whole := past.Spells{Holes: n.future(p)}
+	for _, part := range parts {
+		if part.TooMany {
+			return whole, api.Errorf(api.CodeBadInput, "%v", bytime.ErrManySpells)
+		}
+		whole.List, whole.Uncertain = append(whole.List, part.List...), whole.Uncertain.Join(part.Uncertain)
+		whole.Holes.Include(part.Holes)
+	}
+	whole.Merge()
+	return whole, err
 }

@@ -194,7 +194,10 @@ func (n *Node) Status(ctx context.Context, limit int) api.Status {
 	go func() { members <- n.members(ctx, v) }()
 	if status.Shards = len(v.held); v.layout != nil {
 		n.describeRules(&status)
-		merge(&status, limit, inParallel(len(v.held), func(shard int) api.Status { return n.summarise(ctx, shard, limit) }))
+		parts := inParallel(len(v.held), func(shard int) api.Status { return n.summarise(ctx, shard, limit) })
+		merge(&status, limit, parts)
+		inForce, _ := n.RulesInForce()
+		mergeRules(&status, inForce, limit, parts)
 	}
 	status.Nodes = <-members
 	return status
@@ -253,6 +256,7 @@ func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ 
 		Violated: report.Violated, Proven: report.Proven, Likely: report.Likely, Uncertain: report.Uncertain, Waiting: report.Stalled,
 		LastViolated: report.Lapsed,
 	}
+	part.RuleParts, part.Unread = report.Rules, api.Unread{Count: len(report.Unread), Processes: firstOf(union(report.Unread, nil), limit)}
 	part.Kept = api.Duration(h.Machine.Usage().Age)
 	copies, copiedEvents := h.Machine.Copies()
 	part.Counts.Processes -= min(copies, part.Counts.Processes)

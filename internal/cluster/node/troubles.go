@@ -46,7 +46,7 @@ func (n *Node) Troubles(ctx context.Context) (troubles []alert.Trouble) {
 			troubles = append(troubles, alert.Trouble{Name: name, Unknown: true})
 		}
 	}
-	status := n.Status(ctx, 1)
+	status := n.Status(ctx, troubleNames)
 	if len(status.Stale) > 0 {
 		add("no-quorum", "it reaches no up-to-date replica of the shards %v; unless other nodes do, their violations cannot alert", status.Stale)
 	}
@@ -58,6 +58,34 @@ func (n *Node) Troubles(ctx context.Context) (troubles []alert.Trouble) {
 	}
 	if !status.Ready {
 		add("not-ready", "the node is not ready: %s", status.Reason)
+	}
+	if n.LeadsControl() {
+		troubles = append(troubles, blindSpots(&status)...)
+	}
+	return troubles
+}
+
+// troubleNames is how many a trouble's summary gives.
+const troubleNames = 5
+
+// blindSpots lists what the rules fail to watch. Every node would see the same, so only one reports them.
+func blindSpots(status *api.Status) (troubles []alert.Trouble) {
+	const empty, unread = "empty-rule", "unread-process"
+	if len(status.Stale) > 0 || status.Rules.Version == 0 {
+		return []alert.Trouble{{Name: empty, Unknown: true}, {Name: unread, Unknown: true}}
+	}
+	var names []string
+	for _, r := range status.ByRule {
+		if r.Warning == api.NoPredicate {
+			names = append(names, r.Rule)
+		}
+	}
+	if len(names) > 0 {
+		summary := fmt.Sprintf("%d of the rules have no predicate, so they judge nothing: %q", len(names), firstOf(names, troubleNames))
+		troubles = append(troubles, alert.Trouble{Name: empty, Summary: summary})
+	}
+	if u := status.Unread; u.Count > 0 {
+		troubles = append(troubles, alert.Trouble{Name: unread, Summary: fmt.Sprintf("no rule reads %d of the running processes: %q", u.Count, u.Processes)})
 	}
 	return troubles
 }

@@ -40,6 +40,8 @@ type reporter struct {
 	// waits is by the indexes of processes, and silent has those that hold up their predicates.
 	waits  []standing.Wait
 	silent kernel.Set
+	// read has the processes that a rule in force has here.
+	read kernel.Set
 	// A crowd's pairs are met from both their sides, so its counts are twice over.
 	twice []standing.Counts
 }
@@ -51,7 +53,7 @@ func (j *Judge) report(q *Query) standing.Report {
 	for _, r := range j.rules {
 		if _, listed := indexes[r.Name]; !listed {
 			indexes[r.Name] = len(p.Rules)
-			p.Rules, p.twice = append(p.Rules, standing.Rule{Name: r.Name, Decided: past.Latest, Untroubled: past.Earliest}), append(p.twice, standing.Counts{})
+			p.Rules, p.twice = append(p.Rules, standing.NewRule(r.Name)), append(p.twice, standing.Counts{})
 		}
 		p.describe(&p.Rules[indexes[r.Name]], r)
 	}
@@ -73,6 +75,7 @@ func (j *Judge) report(q *Query) standing.Report {
 	slices.SortStableFunc(p.Waits, func(a, b standing.Wait) int { return cmp.Compare(b.Silence, a.Silence) })
 	p.Waits = slices.Clone(p.Waits[:min(len(p.Waits), q.Report.Limit)])
 	p.describeClocks()
+	p.listUnread()
 	return p.Report
 }
 
@@ -111,7 +114,11 @@ func (p *reporter) describe(line *standing.Rule, r *rule) {
 		if !byPattern && begin < column.Dusk {
 			listed = max(listed, begin)
 		}
-		if r.next == nil && (r.Over == rules.All || !p.Copied(member.Track.Name)) {
+		if r.next != nil {
+			continue
+		}
+		p.read.Add(member.Process)
+		if r.Over == rules.All || !p.Copied(member.Track.Name) {
 			line.Members++
 		}
 	}
@@ -127,6 +134,9 @@ func (p *reporter) describe(line *standing.Rule, r *rule) {
 func (p *reporter) count(index int, r *rule, e *kernel.Entry) {
 	line, pairs := &p.Rules[index], max(e.Pairs, 1)
 	line.Decided, line.Untroubled = min(line.Decided, timeOf(e.Decided)), max(line.Untroubled, timeOf(e.Troubled))
+	if !e.Begun {
+		line.Decided = past.Earliest
+	}
 	if r.Over == rules.All {
 		p.Grouped = append(p.Grouped, r.Name)
 	}
@@ -188,6 +198,24 @@ func (p *reporter) countWaits(r *rule, e *kernel.Entry, predicates int) (stalled
 		p.waits[relay].Predicates, stalled = p.waits[relay].Predicates+1, true
 	}
 	return stalled, silence
+}
+
+// listUnread allows for the rules over all that other judges have.
+func (p *reporter) listUnread() {
+	all := p.current.set.Rules
+	for id := range int32(len(p.processes)) {
+		t := p.processes[id].track
+		if t == nil || p.read.Has(id) || t.Newest() == nil || t.Ended() || p.Copied(t.Name) {
+			continue
+		}
+		read := false
+		for i := 0; i < len(all) && !read; i++ {
+			read = inGroup(&all[i], t.Name)
+		}
+		if !read {
+			p.Unread = append(p.Unread, t.Name)
+		}
+	}
 }
 
 // describeClocks compares each running process's with the steadiest.

@@ -15,6 +15,7 @@ const (
 	NoteExpired   = "expired"
 	NoteUndecided = "undecided"
 	NoteRounded   = "rounded"
+	NoteUncertain = "uncertain"
 )
 
 // IsNote reports whether a line is one.
@@ -80,4 +81,14 @@ func AppendTotal(b []byte, t *past.Total) []byte {
 		b = strconv.AppendInt(append(AppendString(comma(b), name), ':'), t.Sums[c], 10)
 	}
 	return append(strconv.AppendInt(append(b, `,"undecided_ns":`...), t.Undecided, 10), "}\n"...)
+}
+
+// AppendSpell appends s as one line.
+func AppendSpell(b []byte, s *past.Spell) []byte {
+	b = appendKnown(AppendString(append(b, `{"rule":`...), s.Rule), `,"certainty":"`, Certainty(s.Proven))
+	b = appendInt(appendTimeField(appendTimeField(b, `,"from":"`, s.From), `,"to":"`, s.To), `,"violated_ns":`, s.Length())
+	if s.Ongoing {
+		b = append(b, `,"ongoing":true`...)
+	}
+	return append(b, "}\n"...)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -20,6 +21,8 @@ type Report struct {
 	listed   map[kind]int
 	// Rules describes those that are in force.
 	Rules []Rule
+	// Unread lists the running processes that no rule reads, but for copies.
+	Unread []string
 	// Grouped names the `all` rules that have a group to judge. One may do so for long before its first verdict.
 	Grouped []string
 	// BrieflyClear has, for such a rule, the start of the newest clear time that got no verdict because its set of members was brief.
@@ -76,6 +79,22 @@ type Rule struct {
 	Decided int64
 	// Untroubled is the time since which none has been violated or uncertain, as far as each is judged.
 	Untroubled int64
+}
+
+// NewRule returns one that has no predicates.
+func NewRule(name string) Rule {
+	return Rule{Name: name, Decided: past.Latest, Untroubled: past.Earliest}
+}
+
+// Include adds another part of the rule, such as another shard's.
+func (r *Rule) Include(o Rule) {
+	r.Add(o.Counts)
+	r.Members, r.Decided, r.Untroubled = r.Members+o.Members, min(r.Decided, o.Decided), max(r.Untroubled, o.Untroubled)
+}
+
+// Clear reports whether all its predicates are, from Untroubled to Decided, and none waits.
+func (r *Rule) Clear() bool {
+	return r.Predicates > 0 && r.Violated+r.Lapsed+r.Uncertain+r.Stalled == 0 && r.Untroubled < r.Decided
 }
 
 // Predicate is one's condition at the end of its decided time.

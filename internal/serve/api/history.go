@@ -26,6 +26,8 @@ type History interface {
 	SavedWindow(ctx context.Context, filter Filter, p past.Period) (past.Window, past.Holes, error)
 	// Report gives the top totals of a filter's predicates, or all if top is 0.
 	Report(ctx context.Context, filter Filter, p past.Period, top int) (past.Report, error)
+	// Spells gives the times at which any of a filter's predicates of one rule was violated.
+	Spells(ctx context.Context, filter Filter, p past.Period) (past.Spells, error)
 	// Pace returns what a long read must call between short spells of work, to leave the cores to live events.
 	Pace(ctx context.Context) func() error
 }
@@ -34,7 +36,7 @@ func (s *server) historyRoutes() []Route {
 	return []Route{
 		{"GET /v1/processes", secure.Read, s.getProcesses, []string{"process"}},
 		{"GET /v1/state", secure.Read, s.getState, []string{"at", "process"}},
-		{"GET /v1/report", secure.Read, s.getReport, []string{"from", "to", "rule", "process", "top"}},
+		{"GET /v1/report", secure.Read, s.getReport, []string{"from", "to", "rule", "process", "top", "whole"}},
 		{"POST " + PlanPath, secure.Read, s.postPlan, []string{BuildParameter}},
 		{"POST " + ChunksPath, secure.Read, s.postChunks, []string{BuildParameter}},
 	}
@@ -223,6 +225,7 @@ func (s *server) getReport(w http.ResponseWriter, r *http.Request) error {
 	const mostTop = 1 << 30
 	q := parseQuery(r)
 	period, top, filter := q.period(), int(min(q.number("top", 0), mostTop)), Filter{Rules: names(q.Values["rule"]), Processes: names(q.Values["process"])}
+	whole := q.flag("whole")
 	if i := slices.IndexFunc(filter.Rules, func(name string) bool { return strings.Contains(name, "/via/") }); i >= 0 {
 		q.fail("a report counts %q under its rule; name that", filter.Rules[i])
 	}
@@ -232,6 +235,9 @@ func (s *server) getReport(w http.ResponseWriter, r *http.Request) error {
 		}
 		if err := s.checkRules(ctx, filter.Rules); err != nil {
 			return err
+		}
+		if whole {
+			return s.writeSpells(ctx, out, filter, period, top)
 		}
 		report, err := s.backend.Report(ctx, filter, period, top)
 		if err == nil && len(report.Totals) == 0 {
@@ -247,6 +253,19 @@ func (s *server) getReport(w http.ResponseWriter, r *http.Request) error {
 		out.pending = jsonl.AppendHoles(out.pending, report.Holes)
 		return writeLines(out, report.Totals, jsonl.AppendTotal)
 	})
+}
+
+func (s *server) writeSpells(ctx context.Context, out *lineStream, filter Filter, p past.Period, top int) error {
+	spells, err := s.backend.Spells(ctx, filter, p)
+	if err == nil && len(spells.List) == 0 {
+		err = s.checkFilter(ctx, filter, false)
+	}
+	if err != nil {
+		return err
+	}
+	spells.Longest(top)
+	out.pending = jsonl.AppendNote(jsonl.AppendHoles(out.pending, spells.Holes), jsonl.NoteUncertain, spells.Uncertain, 0)
+	return writeLines(out, spells.List, jsonl.AppendSpell)
 }
 
 // narrow limits a filter to a period, and tells the reader what that lacks.

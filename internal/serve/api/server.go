@@ -96,6 +96,7 @@ func New(backend Backend, options Options) http.Handler {
 		{"GET /v1/verdicts", secure.Read, s.getVerdicts, []string{"follow", "after", "from", "to", "rule", "process", "status", "certainty", "likely", "progress", "waited"}},
 		{"GET /v1/status", secure.Read, s.getStatus, []string{"limit"}},
 		{"GET /v1/rules", secure.Read, s.getRules, nil},
+		{"GET /v1/rules/status", secure.Read, s.getRuleStatus, []string{"limit"}},
 		{"PUT /v1/rules", secure.Admin, s.putRules, []string{"from", "if_version", "without_shard"}},
 		{"GET /readyz", secure.Public, s.getReady, nil},
 		{"GET /metrics", secure.Read, func(w http.ResponseWriter, r *http.Request) error {
@@ -242,13 +243,17 @@ func (s *server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), statusWait)
+	WriteJSON(w, s.status(r.Context(), limit).WithEmptyLists())
+	return nil
+}
+
+func (s *server) status(asked context.Context, limit uint64) Status {
+	ctx, cancel := context.WithTimeout(asked, statusWait)
 	defer cancel()
 	if s.readable() == nil {
 		_ = s.backend.Sync(ctx) // A stale status is better than none.
 	}
-	ctx, cancel = context.WithTimeout(r.Context(), QuorumTimeout)
+	ctx, cancel = context.WithTimeout(asked, QuorumTimeout)
 	defer cancel()
-	WriteJSON(w, s.backend.Status(ctx, int(min(limit, maxStatusLimit))).WithEmptyLists())
-	return nil
+	return s.backend.Status(ctx, int(min(limit, maxStatusLimit)))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
+	"github.com/skewmon/skewmon/internal/model/standing"
 )
 
 // Status is the answer to GET /v1/status. Counts are whole; lists are cut to
@@ -56,6 +57,11 @@ type Status struct {
 	SlowClocks []SlowClock `json:"slow_clocks,omitempty"`
 	// Doubted lists the clocks that show a sign of skew, worst first.
 	Doubted []DoubtedClock `json:"doubted_clocks,omitempty"`
+
+	// ByRule and Unread are the answer to GET /v1/rules/status. RuleParts is one shard's share of ByRule.
+	ByRule    []RuleStatus    `json:"-"`
+	Unread    Unread          `json:"-"`
+	RuleParts []standing.Rule `json:"-"`
 }
 
 // WithEmptyLists returns the status with no nil list, so that JSON has [] for null.

@@ -162,7 +162,7 @@ func (r *reporter) addVerdicts(p past.Period) error {
 	if p.Empty() {
 		return nil
 	}
-	byKey, err := r.replay(p, func(stretch) {})
+	byKey, err := r.replay(p, func(string, stretch) {}, nil)
 	if err != nil {
 		return err
 	}

@@ -154,6 +154,7 @@ func (v *View) eachLong(p past.Period, visit func(key string, s stretch)) error 
 
 // replayed is a predicate whose verdicts are read again, and their sums in a period.
 type replayed struct {
+	key    string
 	open   stretch
 	within past.Period
 	sums   past.Sums
@@ -181,7 +182,8 @@ func (r *replayed) cover(c past.Column, p past.Period) {
 
 // replay reads the verdicts around a period again. It sums up all in that period but the listed and the open
 // stretches, and passes on the others. Spans count in full, even where they repeat others.
-func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed, error) {
+// Each, unless it is nil, gets the verdicts that count.
+func (v *View) replay(p past.Period, short func(key string, s stretch), each func(key string, next *verdict.Verdict)) (map[string]*replayed, error) {
 	around := past.Between(p.From-longStretch, p.To+longStretch)
 	byKey, byAddress := map[string]*replayed{}, map[*verdict.Predicate]*replayed{}
 	find := func(of *verdict.Predicate) *replayed {
@@ -190,7 +192,7 @@ func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed,
 		}
 		key := string(appendKey(nil, of.Rule, of.Processes))
 		if byKey[key] == nil {
-			byKey[key] = &replayed{within: p, own: v.counts(key, v.Inherited+1), inherited: v.counts(key, 0)}
+			byKey[key] = &replayed{key: key, within: p, own: v.counts(key, v.Inherited+1), inherited: v.counts(key, 0)}
 		}
 		byAddress[of] = byKey[key]
 		return byKey[key]
@@ -205,14 +207,17 @@ func (v *View) replay(p past.Period, short func(stretch)) (map[string]*replayed,
 		if counts(r, ordinal) {
 			count(r, next, late, &r.open)
 			r.cover(spanOf(next, late))
+			if each != nil {
+				each(r.key, next)
+			}
 		}
 		if s := r.open.relievedBy(next, late); s.ordinal != 0 && !s.long() && counts(r, s.ordinal) {
-			short(s)
+			short(r.key, s)
 		}
 		ended := r.open.follow(next, ordinal, late)
 		if ended.ordinal != 0 && !ended.long() && (!late || !ofGroup(next)) && counts(r, ended.ordinal) {
 			ended.count(r)
-			short(ended)
+			short(r.key, ended)
 		}
 	})
 }
@@ -238,10 +243,9 @@ func (v *View) checkKept() error {
 	return nil
 }
 
-// Lasting returns the ordinals of the kept violations that began before a period and last into it, or may yet,
-// and what the period lacks. WantsClear says that a clear span counts only once it is published.
-func (v *View) Lasting(p past.Period, wantsClear bool) (ordinals []uint64, holes past.Holes, err error) {
-	holes.Expired = v.Expired.Clip(p)
+// holes returns what a period lacks. WantsClear says that a clear span counts only once it is published.
+func (v *View) holes(p past.Period, wantsClear bool) past.Holes {
+	holes := past.Holes{Expired: v.Expired.Clip(p)}
 	for i := range v.Frontiers {
 		switch f := &v.Frontiers[i]; {
 		case !f.Unpublished.Join(f.Unwitnessed).Meets(p) || !v.Counts(f.Rule, f.Processes, false):
@@ -251,6 +255,12 @@ func (v *View) Lasting(p past.Period, wantsClear bool) (ordinals []uint64, holes
 			holes.Await(f.Undecided.Join(f.Unwitnessed).Clip(p))
 		}
 	}
+	return holes
+}
+
+// Lasting returns the ordinals of the kept violations that began before a period and last into it, or may yet, and the period's holes.
+func (v *View) Lasting(p past.Period, wantsClear bool) (ordinals []uint64, holes past.Holes, err error) {
+	holes = v.holes(p, wantsClear)
 	take := func(s stretch) {
 		switch {
 		case s.From > p.From || s.To <= p.From:
@@ -275,7 +285,7 @@ func (v *View) Lasting(p past.Period, wantsClear bool) (ordinals []uint64, holes
 		takeIfCounted(key, s)
 	})
 	if err = v.eachLong(past.Instant(p.From), takeIfCounted); err == nil {
-		_, err = v.replay(past.Instant(p.From), take)
+		_, err = v.replay(past.Instant(p.From), func(_ string, s stretch) { take(s) }, nil)
 	}
 	slices.Sort(ordinals)
 	return slices.Compact(ordinals), holes, err
