@@ -39,6 +39,9 @@ type checker struct {
 	towers     int
 	predicates []*predicate
 	byKey      map[string]*predicate
+	// changes has the time in which the shards took each change of rules. changing says that one more is not yet known.
+	changes  []window
+	changing bool
 	// periods and now are fixed for one round.
 	periods periods
 	now     int64
@@ -51,18 +54,21 @@ func predicateKey(rule string, processes []string) string {
 
 func newChecker(w *workload, found *findings, t *timeline, slack time.Duration, start int64) *checker {
 	c := &checker{record: newRecord(w.names, found), timeline: t, slack: int64(slack), towers: len(w.graph.Names), byKey: map[string]*predicate{}}
-	add := func(rule string, members ...int) {
+	add := func(rule string, t *threshold, members ...int) {
 		p := &predicate{
-			checker: c, members: members, wide: rule == wideRule, progress: start,
+			checker: c, members: members, threshold: t, wide: rule == wideRule, progress: start,
 			cursors: make([]int, len(members)), reported: map[citation]int64{}, relayed: map[citation]*relayed{}, viaFrom: map[string]int64{},
 		}
 		p.key = predicateKey(rule, w.namesOf(members))
 		c.predicates, c.byKey[p.key] = append(c.predicates, p), p
 	}
 	for _, e := range w.edges {
-		add(pairRule, e[0], e[1])
+		add(pairRule, nil, e[0], e[1])
 	}
-	add(wideRule, w.group...)
+	add(wideRule, nil, w.group...)
+	for _, r := range w.thresholds {
+		r.predicates(func(members []int, t *threshold) { add(r.name, t, members...) })
+	}
 	return c
 }
 
@@ -154,6 +160,9 @@ type Tally struct {
 	// the verdicts that stood for several.
 	Via    int64 `json:"via"`
 	Folded int64 `json:"folded"`
+	// Counted and Lasting count the violations of counts and sums, and of rules with `for`.
+	Counted int64 `json:"counted"`
+	Lasting int64 `json:"lasting"`
 	// Uncertain sums the predicates' uncertain time in seconds, by reason.
 	Uncertain map[string]float64 `json:"uncertain_seconds"`
 	// Unsaved and InDoubt count true violations that needed no report, since a
@@ -173,6 +182,7 @@ func (c *checker) tally() Tally {
 		t := &p.tally
 		sum.Proven, sum.Possible, sum.Via, sum.Folded = sum.Proven+t.Proven, sum.Possible+t.Possible, sum.Via+t.Via, sum.Folded+t.Folded
 		sum.Unsaved, sum.InDoubt, sum.Slowest = sum.Unsaved+t.Unsaved, sum.InDoubt+t.InDoubt, max(sum.Slowest, t.Slowest)
+		sum.Counted, sum.Lasting = sum.Counted+t.Counted, sum.Lasting+t.Lasting
 		for reason, d := range p.uncertain {
 			if d > 0 {
 				sum.Uncertain[verdict.Reason(reason).String()] += d.Seconds()

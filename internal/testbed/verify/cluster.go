@@ -22,7 +22,7 @@ const NodeCommand = "verify-node"
 // openCluster starts the nodes, or gives the run's rules to an existing cluster.
 func (r *run) openCluster(ctx context.Context) error {
 	rulesPath := filepath.Join(r.config.Dir, "rules.yaml")
-	if err := os.WriteFile(rulesPath, r.workload.rules(), 0o600); err != nil {
+	if err := os.WriteFile(rulesPath, r.workload.rules(0), 0o600); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
@@ -43,7 +43,7 @@ func (r *run) openCluster(ctx context.Context) error {
 func (r *run) replaceRules(ctx context.Context) error {
 	c := r.client(0)
 	defer c.Close()
-	version, err := c.ApplyRules(ctx, r.workload.rules(), 0, 0)
+	version, err := c.ApplyRules(ctx, r.workload.rules(0), 0, 0)
 	if err != nil {
 		return fmt.Errorf("replacing the cluster's rules: %w", err)
 	}

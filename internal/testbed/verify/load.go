@@ -36,6 +36,7 @@ type ack struct{ incarnation, seq uint64 }
 
 func (o *outbox) observe(ev *sdk.Event) {
 	f := fact{incarnation: ev.Incarnation, seq: ev.Seq, reading: ev.Time, at: towers.Now(), state: ev.HasState, gap: ev.Gap, last: ev.Last}
+	f.dragged = ev.HLC.L-ev.Time > int64(epsilon)
 	if f.state {
 		f.channel = channelOf(ev.State)
 	}
@@ -74,6 +75,7 @@ func (r *run) startLoad(ctx context.Context) (err error) {
 	config.Rate, config.Spread, config.PerConnection = c.Rate, spread, c.PerConnection
 	// Fewer channels keep violations frequent when changes are not.
 	config.Channels = min(max(int(c.Rate)/16, 8), config.Channels)
+	config.Parity = parityLasts
 	if c.Uneven {
 		config.TopRate, config.Bursts = c.Rate*min(float64(c.Towers)/4, 5), true
 	}

@@ -21,7 +21,12 @@ type predicate struct {
 	key     string
 	members []int
 	wide    bool
-	inbox   []*arrival
+	// threshold is nil for pairRule and wideRule.
+	threshold *threshold
+	inbox     []*arrival
+	// previous is the newest verdict that is not late, and unchecked has a threshold's clear spans that are yet to be checked.
+	previous  *arrival
+	unchecked []*arrival
 
 	// from is the last verdict's, and reached the furthest that any has reached.
 	// progress is the same, but no earlier than the start of the checker.
@@ -62,14 +67,21 @@ type clearSpan struct {
 }
 
 func (p *predicate) round() {
+	if p.changing && p.threshold != nil && p.threshold.terms[0] != p.threshold.terms[1] {
+		return
+	}
 	p.findings.checked(P4, len(p.inbox))
 	for _, a := range p.inbox {
 		p.take(a)
 	}
 	clear(p.inbox)
 	p.inbox = p.inbox[:0]
-	p.sweep()
-	p.collect(p.reached - 2*p.slack)
+	if p.threshold != nil {
+		p.checkThreshold()
+	} else {
+		p.sweep()
+		p.collect(p.reached - 2*p.slack)
+	}
 	p.checkDeadline()
 	p.prune()
 }
@@ -85,11 +97,15 @@ func (p *predicate) take(a *arrival) {
 	if a.Epsilon != epsilon && (a.Status == verdict.Violated || a.Epsilon != 0) {
 		p.findings.broken(P5, "epsilon changed by itself: %s", a.line)
 	}
-	if a.Rule != pairRule && a.Rule != wideRule {
+	if a.Late() {
 		p.takeVia(a)
 		return
 	}
 	p.checkOrder(a)
+	if p.threshold != nil {
+		p.checkTerms(a)
+		p.checkUncovered(a)
+	}
 	if max(a.From, a.To) > a.at+p.slackOf(a) {
 		p.findings.broken(P5, "a verdict that arrived at %s is labelled in the future: %s", clock(a.at), a.line)
 	}
@@ -103,12 +119,12 @@ func (p *predicate) take(a *arrival) {
 		p.takeClear(a)
 	}
 	p.reached = max(p.reached, min(max(a.From, a.To), a.at))
-	p.progress = max(p.progress, p.reached)
+	p.progress, p.previous = max(p.progress, p.reached), a
 }
 
 func (p *predicate) checkOrder(a *arrival) {
 	switch {
-	case a.Ended:
+	case a.Ended && !p.endsAt(a.To):
 		p.findings.broken(P4, "ended, though the rules list its processes: %s", a.line)
 	case a.From < p.from:
 		p.findings.broken(P4, "out of order, after one from %s: %s", clock(p.from), a.line)
@@ -121,6 +137,9 @@ func (p *predicate) checkOrder(a *arrival) {
 	// After an uncertain span, an earlier violation may still be covering the time.
 	if a.Status == verdict.Clear {
 		p.spanEnd, p.clearEnd = a.To, a.To
+	}
+	if a.Ended {
+		p.spanEnd = 0
 	}
 }
 
@@ -160,18 +179,34 @@ func (p *predicate) reachesInto(windows []window, a *arrival) bool {
 }
 
 func (p *predicate) takeClear(a *arrival) {
-	if a.To > a.From {
+	if p.threshold != nil {
+		p.unchecked = append(p.unchecked, a)
+	} else if a.To > a.From {
 		p.clears = append(p.clears, clearSpan{window{a.From, a.To}, a.Measured})
 	}
 	for _, m := range p.members {
-		if sender := p.processes[m]; !p.wide && p.reachesInto(sender.unknown, a) {
+		if sender := p.processes[m]; p.isPair() && p.reachesInto(sender.unknown, a) {
 			p.findings.broken(P6, "clear while the state of %s was unknown (%v): %s", sender.name, sender.unknown, a.line)
 		}
 	}
 }
 
+// isPair reports whether its verdicts need both members. Any one of a larger group may rule a violation out.
+func (p *predicate) isPair() bool { return len(p.members) == 2 }
+
+// draggedUnmeasured reports whether a member had heard from a fast clock, while bounds could not relate it to all the others.
+// Only those can clear such a bystander.
+func (p *predicate) draggedUnmeasured(a *arrival) bool {
+	dragged := func(m int) bool { return anyOverlaps(p.processes[m].dragged, a.From-coarsest, a.To+coarsest) }
+	return slices.ContainsFunc(p.members, dragged) && slices.Max(p.members) >= p.towers
+}
+
 func (p *predicate) takeUncertain(a *arrival) {
-	p.doubts = append(p.doubts, window{a.From, a.To})
+	// One sign of skew hides no violation, and healthy clocks give no more.
+	mayBeSkewed := p.mayLookSkewed(a.From) || p.periods.near(badClock, a.From, p.members...)
+	if a.Reason != verdict.Skew || mayBeSkewed {
+		p.doubts = append(p.doubts, window{a.From, a.To})
+	}
 	p.uncertain[a.Reason] += time.Duration(a.To - a.From)
 	switch a.Reason {
 	case verdict.Relay:
@@ -181,7 +216,7 @@ func (p *predicate) takeUncertain(a *arrival) {
 			p.skewRun.from = a.From
 		}
 		p.skewRun.to = a.To
-		if a.To-p.skewRun.from > needlessSkew && !p.mayLookSkewed(a.From) && !p.periods.near(badClock, a.From, p.members...) {
+		if a.To-p.skewRun.from > needlessSkew && !mayBeSkewed && !p.draggedUnmeasured(a) {
 			p.findings.broken(P5, "healthy clocks are called skewed since %s: %s", clock(p.skewRun.from), a.line)
 		}
 	default:
@@ -192,7 +227,15 @@ func (p *predicate) takeUncertain(a *arrival) {
 }
 
 // explainsGap reports whether a member crashed, was refused or stopped around then.
+// A count also goes on without a member that it cannot hear, and a change of rules may cut a stretch in two.
 func (p *predicate) explainsGap(a *arrival) bool {
+	if t := p.threshold; t != nil && a.Reason == verdict.Gap {
+		cut := t.length > 0 && t.terms[0] != t.terms[1] && anyOverlaps(p.changes, a.From, a.To)
+		unborn := slices.ContainsFunc(p.members, func(m int) bool { return a.To <= p.processes[m].began+p.slackOf(a) })
+		if cut || !p.isPair() && (unborn || p.periods.near(unreachable, a.From, p.members...)) {
+			return true
+		}
+	}
 	for _, m := range p.members {
 		if sender := p.processes[m]; !sender.open || anyOverlaps(sender.unknown, a.From-aftermath, a.To+aftermath) {
 			return a.Reason == verdict.Gap

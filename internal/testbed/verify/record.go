@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/towers"
 )
 
@@ -21,6 +22,8 @@ type fact struct {
 	reading, at             int64
 	channel                 int16
 	state, gap, last, exact bool
+	// dragged says that its HLC is over epsilon past its reading.
+	dragged bool
 }
 
 // earliest guards against an event having been noticed late: the reading of a
@@ -90,6 +93,8 @@ type process struct {
 	name    string
 	id      uint16
 	streams []stream
+	// began is the true time of its first event.
+	began int64
 	// intervals holds those from number forgotten on; heard likewise.
 	intervals      []interval
 	forgotten      int
@@ -100,6 +105,8 @@ type process struct {
 	refusedAt int64
 	// unknown lists when its state was not known to the monitor.
 	unknown []window
+	// dragged runs from the first such event of an incarnation to its end.
+	dragged []window
 	offsets offsets
 }
 
@@ -154,8 +161,21 @@ func (p *process) find(e eventID) *interval {
 	return nil
 }
 
+// find returns the interval that a verdict cites, or nil.
+func (r *record) find(cited verdict.Interval) *interval {
+	p := r.byName[cited.Process]
+	if p == nil {
+		return nil
+	}
+	if stream, known := p.streamOf(cited.Incarnation); known {
+		return p.find(eventID{p.id, uint16(stream), uint32(cited.Seq)})
+	}
+	return nil
+}
+
 // add takes a process's next event, and the messages that it had just received.
 func (r *record) add(p *process, f *fact, heard []towers.Heard) {
+	p.began = cmp.Or(p.began, f.at)
 	if len(p.streams) == 0 && !f.state {
 		// A message can make an event before the first state does.
 		p.unknown = append(p.unknown, window{f.earliest(), forever})
@@ -163,6 +183,12 @@ func (r *record) add(p *process, f *fact, heard []towers.Heard) {
 	if len(p.streams) == 0 || p.streams[len(p.streams)-1].incarnation != f.incarnation {
 		p.streams = append(p.streams, stream{incarnation: f.incarnation})
 		p.loseTrack()
+		if n := len(p.dragged); n > 0 {
+			p.dragged[n-1].to = min(p.dragged[n-1].to, f.at)
+		}
+	}
+	if f.dragged && !anyOverlaps(p.dragged, forever, forever) {
+		p.dragged = append(p.dragged, window{f.earliest(), forever})
 	}
 	s := &p.streams[len(p.streams)-1]
 	s.sent, s.lastAt = uint32(f.seq), f.at

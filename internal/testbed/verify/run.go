@@ -106,7 +106,7 @@ func (r *run) watch(ctx context.Context) *sync.WaitGroup {
 	all.Go(func() {
 		c := r.client(0)
 		defer c.Close()
-		r.feed.follow(ctx, c, r.findings)
+		r.feed.follow(ctx, c, r.workload.checked(), r.findings)
 	})
 	if r.workload.memberPrefix != "" {
 		r.groupFeed = newGroupFeed()

@@ -43,6 +43,7 @@ const (
 	onSenders
 	onSubscriber
 	onGroup
+	onRules
 )
 
 // kind describes one kind of fault.
@@ -109,6 +110,7 @@ var kinds = map[string]kind{
 	"lose-acks":            {target: onSenders, inject: (*injection).loseAcks},
 	"slow-senders":         {target: onSenders, inject: (*injection).slowSenders, sizes: []time.Duration{3 * ms, 50 * ms}},
 	deadMemberKind:         {target: onGroup, inject: (*injection).deadMember},
+	"change-rules":         {target: onRules, inject: (*injection).changeRules, sizes: []time.Duration{0, 0, time.Second}},
 	"stall-subscriber":     {target: onSubscriber, inject: (*injection).stallSubscriber},
 	"move-subscriber":      {target: onSubscriber, inject: (*injection).moveSubscriber},
 }

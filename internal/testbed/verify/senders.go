@@ -43,6 +43,7 @@ type senders struct {
 type sender struct {
 	last   event.Event
 	skew   int64
+	parity towers.Parity
 	outbox *outbox
 	// stamps and heard are the messages that have arrived since the last event.
 	stamps []event.Stamp
@@ -85,7 +86,7 @@ func (s *senders) play() {
 	for i := 0; i < 3 && !s.stopped; i++ {
 		from, to := s.random.IntN(len(s.all)), s.random.IntN(len(s.all))
 		one, other := s.all[from], s.all[to]
-		one.change(s.random.IntN(senderChannels), from%2 == 0)
+		one.change(2*s.random.IntN(senderChannels/2)+int(one.parity.At(towers.Now(), parityLasts, s.random)), from%2 == 0)
 		if from != to && len(other.stamps) < event.MaxStamps {
 			ev := &one.last
 			other.stamps = append(other.stamps, event.Stamp{Stream: ev.Stream, Seq: ev.Seq, Full: true, Time: ev.Time, HLC: ev.HLC})

@@ -61,7 +61,8 @@ func (p *predicate) leastSkew(w window) time.Duration {
 
 // checkSkew requires that nothing is decided while the members' clocks are too far apart.
 func (p *predicate) checkSkew(a *arrival) {
-	if !p.periods.near(badClock, a.From, p.members...) {
+	// A count's other members are judged without one whose clock is bad.
+	if !p.periods.near(badClock, a.From, p.members...) || p.threshold != nil && !p.isPair() {
 		return
 	}
 	p.findings.checked(P5, 1)

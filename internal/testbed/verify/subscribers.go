@@ -34,8 +34,8 @@ type feed struct {
 	arrivals []arrival
 }
 
-func (f *feed) follow(ctx context.Context, c *client.Client, found *findings) {
-	err := c.Verdicts(ctx, client.Query{Follow: true, Rules: []string{pairRule, wideRule}, Status: "all", Patience: subscriberPatience}, func(line []byte) error {
+func (f *feed) follow(ctx context.Context, c *client.Client, rules []string, found *findings) {
+	err := c.Verdicts(ctx, client.Query{Follow: true, Rules: rules, Status: "all", Patience: subscriberPatience}, func(line []byte) error {
 		if f.add(arrival{line: bytes.Clone(line), at: towers.Now()}) > maxUnchecked {
 			ctxtime.Sleep(ctx, roundEvery)
 		}

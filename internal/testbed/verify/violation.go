@@ -71,7 +71,10 @@ func (p *predicate) judge(a *arrival, c citation) judgement {
 	if !ok {
 		return judgement{flaw: "it cites an interval that was not sent, or was decided long ago", began: a.From}
 	}
-	var j judgement
+	return p.judgeIntervals(a, intervals)
+}
+
+func (p *predicate) judgeIntervals(a *arrival, intervals []*interval) (j judgement) {
 	surelyFrom := int64(0)
 	j.ended = forever
 	for _, v := range intervals {
@@ -116,7 +119,7 @@ func apart(intervals []*interval) time.Duration {
 }
 
 func (p *predicate) flaw(a *arrival, intervals []*interval) string {
-	if !p.matches(intervals) {
+	if p.threshold == nil && !p.matches(intervals) || p.threshold != nil && !p.suffice(a, intervals) {
 		return "their states do not match"
 	}
 	for _, x := range intervals {
@@ -142,7 +145,7 @@ func (p *predicate) flaw(a *arrival, intervals []*interval) string {
 func (p *predicate) misquote(a *arrival, intervals []*interval) string {
 	for _, cited := range a.Intervals {
 		sender := p.byName[cited.Process]
-		v := intervals[slices.Index(p.members, int(sender.id))]
+		v := intervals[slices.IndexFunc(intervals, func(v *interval) bool { return v.process == sender.id })]
 		// A stream that was sealed early lacks the events that gave the interval its end.
 		endKnown := !cited.Open && v.closeSeq <= sender.streams[v.stream].acked
 		if cited.Start != v.start || endKnown && cited.End != v.end || channelOf(cited.State) != v.channel {
@@ -157,6 +160,10 @@ func (p *predicate) takeViolation(a *arrival) {
 		p.doubts = append(p.doubts, window{a.From, a.To})
 		p.tally.Folded++
 	}
+	if p.threshold != nil {
+		p.takeThresholdViolation(a)
+		return
+	}
 	c, ok := p.citationOf(a)
 	if !ok {
 		p.findings.broken(P2, "a violation does not cite one sent interval of each process: %s", a.line)
@@ -164,6 +171,10 @@ func (p *predicate) takeViolation(a *arrival) {
 	}
 	j := p.judge(a, c)
 	p.accept(a, c, j, p.members...)
+	p.checkLabel(a, j)
+}
+
+func (p *predicate) checkLabel(a *arrival, j judgement) {
 	if slack := p.slackOf(a); j.flaw == "" && !a.Folded && !(window{j.began - slack, max(j.began, j.ended) + slack}).overlaps(a.From, a.From) {
 		p.findings.broken(P5, "labelled %v from when it truly began: %s", time.Duration(a.From-j.began), a.line)
 	}
@@ -186,16 +197,29 @@ func (p *predicate) accept(a *arrival, c citation, j judgement, involved ...int)
 		p.cited = append(p.cited, c[:len(p.members)]...)
 	}
 	p.reported[c] = j.began
+	p.count(a)
+	p.slowestLately = max(p.slowestLately, time.Duration(a.at-p.periods.reachable(max(j.began, a.From), involved...)))
+	p.tally.Slowest = max(p.tally.Slowest, p.slowestLately.Seconds())
+}
+
+func (p *predicate) count(a *arrival) {
 	if a.Proven {
 		p.tally.Proven++
 	} else {
 		p.tally.Possible++
 	}
-	p.slowestLately = max(p.slowestLately, time.Duration(a.at-p.periods.reachable(max(j.began, a.From), involved...)))
-	p.tally.Slowest = max(p.tally.Slowest, p.slowestLately.Seconds())
+	if p.threshold != nil && !p.isPair() {
+		p.tally.Counted++
+	}
+	if p.threshold != nil && p.threshold.length > 0 {
+		p.tally.Lasting++
+	}
 }
 
 func (p *predicate) takeRelayed(a *arrival) {
+	if p.threshold != nil {
+		return
+	}
 	if c, ok := p.citationOf(a); ok && p.relayed[c] == nil {
 		p.relayed[c] = &relayed{judgement: p.judge(a, c)}
 	}
@@ -211,6 +235,10 @@ func (p *predicate) takeVia(a *arrival) {
 		return
 	}
 	p.tally.Via++
+	if p.threshold != nil {
+		p.takeThresholdViolation(a)
+		return
+	}
 	c, _ := p.citationOf(a)
 	switch r := p.relayed[c]; {
 	case r == nil && p.wide:

@@ -21,6 +21,8 @@ const (
 	groupRule = "shared-key"
 	// httpSenders is how many processes send JSON, beside the towers.
 	httpSenders = 6
+	// parityLasts is the mean time for which a process keeps to the odd channels, or the even ones.
+	parityLasts = 250 * time.Millisecond
 )
 
 // workload says who sends, and which rules watch them. Processes are numbered
@@ -30,12 +32,14 @@ type workload struct {
 	names []string
 	edges [][2]int
 	group []int
+	// thresholds are the rules beside pairRule, wideRule and groupRule.
+	thresholds []thresholdRule
 	// memberPrefix begins the names of the large group, if the run has one.
 	memberPrefix string
 }
 
 func newWorkload(c *Config, prefix string) *workload {
-	w := &workload{graph: topology.Hexagonal(c.Towers)}
+	w := &workload{graph: topology.Hexagonal(c.Towers), thresholds: thresholdRules(c.Towers)}
 	if c.schedules(deadMemberKind) {
 		w.memberPrefix = prefix + "member-"
 	}
@@ -72,7 +76,17 @@ func (w *workload) namesOf(processes []int) []string {
 	return names
 }
 
-func (w *workload) rules() []byte {
+// checked names the rules whose verdicts go to the checker.
+func (w *workload) checked() []string {
+	names := []string{pairRule, wideRule}
+	for _, r := range w.thresholds {
+		names = append(names, r.name)
+	}
+	return names
+}
+
+// rules returns the first set of them, or the second.
+func (w *workload) rules(set int) []byte {
 	text := fmt.Appendf(nil, `epsilon: %v
 rules:
   - {name: %s, over: neighbours, when: a.channel == b.channel}
@@ -81,11 +95,22 @@ rules:
 	if w.memberPrefix != "" {
 		text = fmt.Appendf(text, "  - {name: %s, over: pairs, processes: [%s*], when: a.key == b.key}\n", groupRule, w.memberPrefix)
 	}
-	text = append(text, "topology:\n"...)
-	for _, e := range w.edges {
-		text = fmt.Appendf(text, "  - [%s, %s]\n", w.names[e[0]], w.names[e[1]])
+	topologies := []byte("topologies:\n")
+	for _, r := range w.thresholds {
+		text = fmt.Appendf(text, "  - %s\n", r.text(w, set))
+		if r.over == "neighbours" {
+			topologies = fmt.Appendf(topologies, "  %s:\n%s", r.name, w.list(r.edges[set]))
+		}
 	}
-	return text
+	return fmt.Appendf(text, "%stopology:\n%s", topologies, w.list(w.edges))
+}
+
+func (w *workload) list(edges [][2]int) string {
+	var text strings.Builder
+	for _, e := range edges {
+		fmt.Fprintf(&text, "    - [%s, %s]\n", w.names[e[0]], w.names[e[1]])
+	}
+	return text.String()
 }
 
 func channelState(channel int) event.State {
