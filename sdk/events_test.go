@@ -340,3 +340,18 @@ func widenedBySlew(t *testing.T, paused bool) bool {
 	}
 	return state.Measured.Bounds[0].Width() > slew/2
 }
+
+// A frame has one date, which would not fit both ends of an outage while the cluster's time slews.
+func TestABacklogIsCutIntoSeconds(t *testing.T) {
+	c := newCluster(t, 1)
+	c.nodes[0].kill()
+	p := c.connect("a", sdk.WithHeartbeat(time.Hour))
+	must(t, p.Set(sdk.Int("n", 1)))
+	time.Sleep(1100 * time.Millisecond)
+	must(t, p.Set(sdk.Int("n", 2)))
+	c.nodes[0].down.Store(false)
+	must(t, p.Close())
+	if events := c.events("a"); events[0].Measured == events[1].Measured {
+		t.Errorf("both events are measured as %+v", events[0].Measured)
+	}
+}

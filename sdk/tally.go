@@ -87,6 +87,12 @@ func (t *tally) slewedFar(g refclock.Glance) bool {
 	return elapsed > g.After-t.first.Before+widestSlew || elapsed < g.Before-t.first.After-widestSlew
 }
 
+// lastedLong reports whether a frame has been open for a second, as in an outage. It has one date, and
+// the cluster's time may slew meanwhile.
+func (t *tally) lastedLong(g refclock.Glance) bool {
+	return g.Reading-t.first.Reading > int64(time.Second)
+}
+
 // add covers an event.
 func (t *tally) add(wall, mono int64) {
 	t.epoch, t.latest = event.Range{Lo: min(t.epoch.Lo, wall-mono), Hi: max(t.epoch.Hi, wall-mono)}, mono

@@ -41,7 +41,7 @@ func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 	jump := f.takeStep(e, epsilon)
 	f.takeOffset(&e.Note)
 	if m.N > 0 {
-		f.measure(m, epsilon, c)
+		f.measure(m, jump, epsilon, c)
 	} else {
 		f.infer(m, first.Time, jump, epsilon, c)
 	}
@@ -128,10 +128,14 @@ func (f *Follower) credible(contradicted bool, arrived int64) bool {
 }
 
 // measure describes a clock by a measurement. One that is carried back dates events and shows skew, but gives no Bounds.
-func (f *Follower) measure(m *event.Measurement, epsilon int64, c *Clock) {
+func (f *Follower) measure(m *event.Measurement, jump, epsilon int64, c *Clock) {
 	wall := point(limit(m.Wall))
 	c.N, c.Span = int32(copy(c.Bounds[:], m.Proper())), minus(m.Bounds[0].Range, wall)
 	narrow := c.Span.Width() <= epsilon
+	if followsSlew(m, epsilon) {
+		gained := max(jump, 0) / event.SlewParts
+		f.Shift, f.Place = limit(f.Shift+gained), limit(f.Place+gained)
+	}
 	switch {
 	case m.Estimated:
 		c.Estimate = clamp(limit(m.Estimate)-wall.Lo, c.Span)
@@ -163,6 +167,12 @@ func (f *Follower) measure(m *event.Measurement, epsilon int64, c *Clock) {
 	default:
 		f.Place = clamp(f.Place, c.Span)
 	}
+}
+
+// followsSlew reports whether a frame's events are dated one by one. A backlog has one range for all the time
+// that the cluster's has lost meanwhile.
+func followsSlew(m *event.Measurement, epsilon int64) bool {
+	return m.Slewing && m.N > 0 && !m.Estimated && m.Bounds[0].Width() > epsilon
 }
 
 // infer describes a clock that nothing measures. Arrivals show how far it is ahead, and only its steps or offsets that it is behind.
@@ -306,7 +316,7 @@ func (f *Follower) extend(e *Events, epsilon int64, c *Clock) int {
 func (f *Follower) sameClock(e *Events, epsilon int64, c *Clock) event.Range {
 	unsettled := !c.Is(Measured) && f.Claims && (f.vague(epsilon) || f.Unexplained < 0)
 	label := e.Records[0].Time - c.Shift
-	if f.Draggers != 0 || c.Is(Adrift) || label == leastLabel || label == mostLabel || unsettled {
+	if f.Draggers != 0 || c.Is(Adrift) || label == leastLabel || label == mostLabel || unsettled || followsSlew(e.Measured, epsilon) {
 		return event.Range{Lo: math.MaxInt64}
 	}
 	same := event.Range{Lo: max(e.earliest(c, epsilon), leastLabel), Hi: mostLabel}

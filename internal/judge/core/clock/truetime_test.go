@@ -65,7 +65,7 @@ func TestNothingIsFalseUnlessAnAssumptionIs(t *testing.T) {
 	}
 }
 
-func TestKnownIssues(t *testing.T) {
+func TestTheStoriesOfEndedBugs(t *testing.T) {
 	for _, s := range clockworld.Known() {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
@@ -73,6 +73,17 @@ func TestKnownIssues(t *testing.T) {
 			c.Add(s, judge(t, pairRule, s))
 			t.Logf("\n%-28s%v", s.Name, &c)
 			failOnFaults(t, &c)
+			if s.Name == "long-chain-spares-offset" {
+				// Its offset is false, and every verdict that rests on it says so.
+				return
+			}
+			if c.True == 0 || c.Lost+c.Hidden+c.FalseClaims > 0 {
+				t.Errorf("of %d true violations, %d are in clear time and %d hidden on good clocks. %d proofs are false", c.True, c.Lost, c.Hidden, c.FalseClaims)
+			}
+			// There a fast third clock leaves a sign that nothing measures away.
+			if s.Name != "good-clock-blamed" && c.GoodUncertain > c.GoodTime/100 {
+				t.Errorf("good clocks are uncertain for %d of %d samples", c.GoodUncertain, c.GoodTime)
+			}
 		})
 	}
 }
