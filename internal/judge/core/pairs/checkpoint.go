@@ -154,6 +154,7 @@ func (g *group) Visit(c *serial.Codec) {
 	for m := range g.members {
 		member := &g.members[m]
 		serial.Ints(c, &member.rank)
+		serial.Near(c, &member.changed, g.Marks[m].Old)
 		c.Bools(&member.active, &member.queued)
 		member.basis.visit(c, like)
 		like = member.basis

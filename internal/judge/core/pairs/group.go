@@ -74,6 +74,8 @@ type member struct {
 	troubles []trouble
 	// vague has, in order, its windows in that tier, as far back as the index.
 	vague []event.Range
+	// changed is the latest label, up to its mark, at which a spell or a stay of it began, or a trouble ended.
+	changed int64
 	// active says that it has moved since the index last chose its horizon.
 	active bool
 	// queued says that it is in the backlog.
@@ -83,7 +85,7 @@ type member struct {
 // pairKey has the lower of two members, which owns their edge, above the other.
 type pairKey uint64
 
-var newMember = member{basis: measured}
+var newMember = member{basis: measured, changed: column.Dawn}
 
 func keyOf(a, b int32) pairKey          { return pairKey(min(a, b))<<32 | pairKey(max(a, b)) }
 func (k pairKey) members() (a, b int32) { return int32(k >> 32), int32(k) }
@@ -121,7 +123,7 @@ func (g *group) Admit(process int32, t *column.Track, slot int) kernel.Seat {
 		}
 	}
 	s := g.rule.Admit(process, t, slot)
-	g.members = put(g.members, s.Member, member{rank: g.ranks[t.Name], basis: measured})
+	g.members = put(g.members, s.Member, member{rank: g.ranks[t.Name], basis: measured, changed: column.Dawn})
 	g.place(s.Member)
 	return s
 }
@@ -167,7 +169,14 @@ func (g *group) meetDuring(a, b int32, lo, hi int64) {
 	}
 }
 
-// meetEveryone does that for each partner of a member.
+// rests reports whether two members' window can have nothing that the one before had not, and no timeline follows them.
+// Where no index serves the condition, every two idle members would otherwise be searched in each window.
+func (g *group) rests(a, b int32) bool {
+	from, _ := g.window(a, b)
+	return max(g.members[a].changed, g.members[b].changed, g.forgotten) < from && (len(g.live) == 0 || g.live[keyOf(a, b)] == nil)
+}
+
+// meetEveryone is meetDuring for each partner of a member.
 func (g *group) meetEveryone(m int32, lo, hi int64) {
 	for other := range g.around(max(lo, g.start(m))) {
 		g.meetDuring(m, other, lo, hi)

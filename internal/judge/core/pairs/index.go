@@ -165,7 +165,7 @@ func (g *group) look(m int32, tables []join.Table, reaches []int64) {
 	for t := range tables {
 		g.found = tables[t].Finish(g.found[:0])
 		for _, other := range g.found {
-			if own := g.spanOf(m, int(other.Tag), to); other.Of != m {
+			if own := g.spanOf(m, int(other.Tag), to); other.Of != m && !g.rests(m, other.Of) {
 				g.meetDuring(m, other.Of, max(own.Start, other.Start), min(own.End, other.End)+reaches[t])
 			}
 		}

@@ -217,3 +217,26 @@ func TestANewVersionOfAGroupKnowsWhatEndedJustBeforeIt(t *testing.T) {
 		t.Errorf("the violations are %q", got)
 	}
 }
+
+// No index serves the condition, so every two states have the same key.
+func TestIdlePairsAreNotSearchedAgain(t *testing.T) {
+	const members = 200
+	h := newHall(t, members, "w*", "a.ch > b.ch + 1000")
+	h.beat(1000, 2000)
+	before := h.Work().Hits
+	h.each(h.names, 2100, nil)
+	h.each(h.names, 2200, func(i int, ev *event.Event) {
+		if i == 0 {
+			h.withChannel(ev, 1002)
+		}
+	})
+	h.each(h.names[1:], 2300, nil)
+	h.each(h.names[:1], 2300, func(_ int, ev *event.Event) { h.withChannel(ev, 1003) })
+	h.each(h.names, 2400, nil)
+	if work := h.Work().Hits - before; work > 20*members {
+		t.Errorf("two changes among %d members took %d searches and hits", members, work)
+	}
+	if !slices.ContainsFunc(h.Verdicts, func(v verdict.Verdict) bool { return v.Proven && v.From == t0+2300*ms }) {
+		t.Errorf("the change of w0 is not found: %v", h.Verdicts)
+	}
+}

@@ -24,7 +24,8 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	} else {
 		w.hits = w.index.Join(w.hits[:0], &w.a, &w.b, span, r.classReach)
 	}
-	w.Work.Hits += len(w.hits)
+	// A search that finds nothing is work too.
+	w.Work.Hits += 1 + len(w.hits)
 	troubled := clock.Troubled(w.a.Hull, w.b.Hull, r.epsilon)
 	if w.absorbs > window.Lo && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
 		r.thin(w, e, link)

@@ -44,8 +44,20 @@ func (g *group) survey(m int32) (reaches [tiers]int64) {
 	if len(found) > 0 {
 		g.addTroubles(m, found, window)
 	}
+	g.noteChanges(m, window)
 	g.meetExact(m, window)
 	return reaches
+}
+
+func (g *group) noteChanges(m int32, window event.Range) {
+	member := &g.members[m]
+	member.changed = max(member.changed, g.Marks[m].Begin, g.view.Starts[g.view.At(window.Hi-1)])
+	if n := len(member.troubles); n > 0 {
+		member.changed = max(member.changed, member.troubles[n-1].Hi)
+	}
+	for _, absence := range g.absencesFrom(m, window.Lo) {
+		member.changed = max(member.changed, min(absence.Hi, window.Hi))
+	}
 }
 
 // findSkew appends the times at which a member's clock is not among the good ones.
