@@ -105,8 +105,7 @@ func witnesses(violations []verdict.Verdict) (names []string) {
 
 func TestCheckCitesTheWitnessThatTheClusterProved(t *testing.T) {
 	t.Parallel()
-	// Both begin at one moment, for which check needs only the proven one.
-	if live, checked := witnessesOfLateRestarts(t, "a"); len(live) != 2 || !slices.Equal(live[1:], checked) {
+	if live, checked := witnessesOfLateRestarts(t, "a"); len(live) == 0 || !slices.Equal(live, checked) {
 		t.Errorf("the cluster has the witnesses %q, and check %q", live, checked)
 	}
 }

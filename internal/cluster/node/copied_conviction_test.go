@@ -90,7 +90,14 @@ func TestAnExportKeepsTheDoubtThatALeaverShowedInAnotherShard(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		from := sendSlow("")
 		return slices.ContainsFunc(m.ask("/v1/events", past.Between(from, from+1), "process", "z").lines, func(line string) bool {
-			return strings.Contains(line, `"shown":[{"rule":"r","witness":"m"`)
+			var first struct {
+				Doubt struct {
+					Clock struct {
+						Drag int64 `json:",string"`
+					}
+				}
+			}
+			return json.Unmarshal([]byte(line), &first) == nil && first.Doubt.Clock.Drag > int64(slow/2)
 		})
 	})
 }

@@ -63,7 +63,7 @@ func TestACountsProofEndsWithItsWitness(t *testing.T) {
 	}
 }
 
-// a and b are on from 2 to 14 s, and their edge goes at 8 s. b is sealed at 1 s, and resends all as a new incarnation.
+// a and b are on from 2 to 14 s, and their edge goes at 8 s. b is sealed at 1 s. It cannot resend that time, and is back at 5 s.
 func TestALateViolationEndsWithTheEdgeOfItsPair(t *testing.T) {
 	t.Parallel()
 	const source = "epsilon: 5ms\nrules: [{name: both, over: neighbours, when: a.on && b.on}]\ntopology:\n  - [a, c]\n  - [b, c]\n"
@@ -78,9 +78,11 @@ func TestALateViolationEndsWithTheEdgeOfItsPair(t *testing.T) {
 		return err
 	})
 	m.send(a.events(70, 180) + c.events(70, 180))
+	b.incarnation, b.first = 1, 5
+	m.mustRefuse(b.events(5, 180))
+	b.incarnation, b.first = 2, 50
+	m.send(b.events(50, 180))
 	m.awaitDecided(past.Between(tenth(0), tenth(150)))
-	b.incarnation, b.first = 1, 10
-	m.send(b.events(10, 180))
 	var cursors []string
 	await.Until(t, "the late violation", func() bool {
 		_, cursors = m.verdicts(client.Query{Status: "violated"})
@@ -88,7 +90,7 @@ func TestALateViolationEndsWithTheEdgeOfItsPair(t *testing.T) {
 	})
 	var e struct{ Course explain.Course }
 	m.read("/v1/explain?cursor="+url.QueryEscape(cursors[0]), &e)
-	if lasted := time.Duration(e.Course.Lasted); lasted > 6100*time.Millisecond || lasted < 5900*time.Millisecond {
-		t.Errorf("it lasted 6 s: %s", e.Course.Text)
+	if lasted := time.Duration(e.Course.Lasted); lasted > 3100*time.Millisecond || lasted < 2900*time.Millisecond {
+		t.Errorf("it lasted 3 s: %s", e.Course.Text)
 	}
 }

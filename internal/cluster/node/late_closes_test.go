@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -16,8 +17,8 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/explain"
 )
 
-// lateCloses has members that close at second 3, with last frames that look like a freeze. Only t0 stays.
-func lateCloses(members int) string {
+// lateCloses has members that close at second 3, with last frames that look like a freeze of some length. Only t0 stays.
+func lateCloses(members int, freeze time.Duration) string {
 	var b strings.Builder
 	write := func(member, seq int, lo int64, rest string) {
 		fmt.Fprintf(&b, `{"process":"t%d","seq":%d,"time":%d,"measured":{"wall":0,"acked":%d,"bounds":[{"ref":7,"lo":%d,"hi":100000}]}%s}`+"\n",
@@ -28,7 +29,7 @@ func lateCloses(members int) string {
 		write(i, 2, -1e5, "")
 	}
 	for i := 1; i < members; i++ {
-		write(i, 3, -25e6, `,"last":true`)
+		write(i, 3, -int64(freeze), `,"last":true`)
 	}
 	write(0, 3, -1e5, "")
 	write(0, 4, -1e5, "")
@@ -51,7 +52,9 @@ func TestEveryReaderLearnsOfTheMembersThatLeftInDoubt(t *testing.T) {
 		return len(names)
 	}
 	m := startAll(plan(t, 1, 1, source))[0]
-	m.send(lateCloses(members))
+	// The bounds of a shorter one exclude every match, and leave no doubt.
+	trace := lateCloses(members, 900*time.Millisecond)
+	m.send(trace)
 	for _, processes := range [][]string{nil, {"t0"}} {
 		var got, checked []verdict.Verdict
 		await.Until(t, "each doubt", func() bool {
@@ -59,13 +62,12 @@ func TestEveryReaderLearnsOfTheMembersThatLeftInDoubt(t *testing.T) {
 			return doubted(got) == members-1
 		})
 		filter := api.Filter{Processes: processes}.WithoutClear()
-		_, err := check.RunShowing(t.Context(), parseRules(t, source), strings.NewReader(lateCloses(members)), filter.Accepts, func(v *verdict.Verdict) {
+		_, err := check.RunShowing(t.Context(), parseRules(t, source), strings.NewReader(trace), filter.Accepts, func(v *verdict.Verdict) {
 			if filter.Accepts(v) {
 				checked = append(checked, *v)
 			}
 		})
-		// For check, the late frames' bounds exclude every match, so their time is clear.
-		if err != nil || len(checked) > 0 || len(got) > 40*members {
+		if err != nil || doubted(checked) != members-1 || len(got) > 40*members {
 			t.Errorf("of %v, a node gives %d verdicts, and a check %d on %d members: %v", processes, len(got), len(checked), doubted(checked), err)
 		}
 	}

@@ -211,7 +211,8 @@ func TestDoubtFromBeforeARangeHoldsInIt(t *testing.T) {
 		events += steadily(name, 1, 9, i) + tenth + steadily(name, 11, 99, i) + hundredth + steadily(name, 101, 200, i)
 	}
 	m.send(events)
-	want := []string{"skew", "", "", "skew", "skew", "", "gap", ""}
+	// The judge keeps nothing for a pair, so either partner of t3 may have sent the early message.
+	want := []string{"skew", "", "skew", "skew", "skew", "", "gap", ""}
 	reasons := func() (all []string) {
 		for _, s := range m.states(second(150)) {
 			all = append(all, s.Reason)
@@ -219,8 +220,8 @@ func TestDoubtFromBeforeARangeHoldsInIt(t *testing.T) {
 		return all
 	}
 	for i, s := range m.states(second(150)) {
-		// The early message may be unjudged as yet, and then its two ends are only possible.
-		if unjudged := (i == 3 || i == 4) && s.Certainty == "possible"; s.Reason != want[i] && !unjudged {
+		// The early message may be unjudged as yet, and then those are only possible.
+		if unjudged := (i == 2 || i == 4) && s.Certainty == "possible"; s.Reason != want[i] && !unjudged {
 			t.Errorf("at once, the state is %+v, want the reason %q", s, want[i])
 		}
 	}

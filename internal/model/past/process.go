@@ -24,6 +24,8 @@ type State struct {
 	Measured, Reported bool
 	// Assumed says that it rests on epsilon though the process is live or its time is undecided, which proves nothing.
 	Assumed bool
+	// Dragged says that a message has reached the process before it was sent, so that its Skew may be the sender's.
+	Dragged bool
 }
 
 // Doubt says why a state is uncertain.

@@ -167,7 +167,7 @@ func (s *server) getState(w http.ResponseWriter, r *http.Request) error {
 func (s *server) heedSkew(ctx context.Context, states []past.State, at int64) error {
 	declared, bad := map[string]*past.State{}, map[string]bool{}
 	for i, state := range states {
-		bad[state.Process] = state.Doubt == past.Skew
+		bad[state.Process] = state.Doubt == past.Skew && !state.Dragged
 		if state.Doubt == "" && !state.Measured {
 			declared[state.Process] = &states[i]
 		}

@@ -1,11 +1,9 @@
 package column
 
 import (
-	"fmt"
 	"sort"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
-	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Cover is the time for which a clock counts: from the event before its run to the event after it.
@@ -75,22 +73,4 @@ func (r *Reader) ClockAt(t *Track, label int64) *clock.Clock {
 		return &p.Runs[i-1].Clock
 	}
 	return p.head.Last.Clock
-}
-
-// DoubtBefore returns what an export must carry if it begins at one of a track's kept events.
-func (r *Reader) DoubtBefore(t *Track, incarnation, seq uint64) (*event.Doubt, error) {
-	stream := r.store.stream(event.Stream{Process: t.Name, Incarnation: incarnation})
-	n := Search(stream.seqs, int64(seq)+1)
-	if n == 0 || seq > stream.Saved {
-		return nil, fmt.Errorf("seq %d of %s is not kept", seq, t.Name)
-	}
-	s := stream.slots[n-1]
-	b := builder{limit: int(seq - s.Seq)}
-	if b.limit == 0 {
-		return s.Follower.Doubt(), nil
-	}
-	if err := s.decode(&b, b.limit, r); err != nil {
-		return nil, err
-	}
-	return b.follower.Doubt(), nil
 }

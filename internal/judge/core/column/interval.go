@@ -45,11 +45,7 @@ func (r *Reader) Interval(t *Track, spell int64, v *Interval) {
 	}
 	p.point(from, &v.Open)
 	p.point(to, &v.Close)
-	v.Seq, v.End, v.State = v.Open.Seq, p.peak(from, to), p.state(i)
-	if v.End-v.Close.Time > p.head.Epsilon {
-		// The clock has stepped back since, and a reading from a bad clock is never an endpoint.
-		v.End = v.Close.Time
-	}
+	v.Seq, v.End, v.State = v.Open.Seq, p.ending(p.peak(from, to), v.Close.Time), p.state(i)
 }
 
 // Around yields an interval's last event before a range of labels, if it has one, and then those up to its first

@@ -225,15 +225,25 @@ func TestARuleThatIsAddedLaterClassifiesThePast(t *testing.T) {
 
 func TestAnExportFromAnyKeyFrameHasTheClocksOfTheWhole(t *testing.T) {
 	whole := newSender(t, 3, 16)
+	var memo []byte
+	var page []event.Frame
+	doubts := map[event.Stamp]*event.Doubt{}
 	for range 100 {
 		whole.send()
+		frames := whole.history[whole.last.Stream]
+		f := frames[len(frames)-1]
+		if head := whole.track.Began(&f); head != nil {
+			memo, page = head.Memo(), nil
+		}
+		page = append(page, f)
+		doubt, err := column.DoubtBefore(memo, page, int(f.Seq-page[0].Seq))
+		if doubts[event.Stamp{Stream: f.Stream, Seq: f.Seq}] = doubt; err != nil {
+			t.Fatal(err)
+		}
 	}
 	for stream, frames := range whole.history {
 		for i, first := range frames {
-			doubt, err := whole.reader.DoubtBefore(whole.track, stream.Incarnation, first.Seq)
-			if err != nil {
-				t.Fatal(err)
-			}
+			doubt := doubts[event.Stamp{Stream: stream, Seq: first.Seq}]
 			part := newSender(t, 0, 16)
 			part.track.Suspect(stream.Incarnation, doubt)
 			part.restore()

@@ -35,7 +35,7 @@ func (r *Reader) StateAt(at int64) past.State {
 			s.Doubt = past.Gap
 		}
 		if doubt == "" && d.Skewed {
-			s.Doubt = past.Skew
+			s.Doubt, s.Dragged = past.Skew, s.Dragged || e.Clock.Drag > e.page.Epsilon()
 		}
 	}
 	s.Reported = s.Reported && s.Measured
