@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -42,9 +43,23 @@ func (j *Judge) emitContests() {
 		j.contested++
 		name := fmt.Sprintf("%s%s%s/contest-%d-%d", c.rule, verdict.Via, c.process, j.config.Shard, j.contested)
 		p := timeline.Named(name, []string{c.process}, time.Duration(c.epsilon))
-		j.config.Emit(&verdict.Verdict{Predicate: p, Status: verdict.Uncertain, Reason: verdict.Gap, From: c.Lo, To: c.Hi, Ended: true, Message: twoHolders})
+		j.config.Emit(&verdict.Verdict{Predicate: p, Status: verdict.Uncertain, Reason: verdict.Gap, From: c.Lo, To: c.Hi, Ended: true, Message: twoHolders(c.process)})
 	}
 	j.contests = nil
 }
 
-const twoHolders = "two processes held this name"
+func twoHolders(name string) string { return "two live processes are named " + name }
+
+// nameContest gives a gap its cause, if that is a member's contest. A gap is widened by no more than the reach.
+func (j *Judge) nameContest(v *verdict.Verdict) {
+	if v.Reason != verdict.Gap || v.Message != "" {
+		return
+	}
+	reach := clock.MostReach(int64(v.Epsilon))
+	for _, name := range v.Processes {
+		if id, known := j.ids[name]; known && j.processes[id].track.ContestedIn(v.From-reach, v.To+reach) {
+			v.Message = twoHolders(name)
+			return
+		}
+	}
+}

@@ -67,6 +67,7 @@ func (j *Judge) emit() {
 		out := j.outs[i]
 		for k := range out.Verdicts {
 			j.renameIfOvertaken(t.rule, &out.Verdicts[k])
+			j.nameContest(&out.Verdicts[k])
 			j.config.Emit(&out.Verdicts[k])
 			t.rule.noteTrouble(&out.Verdicts[k])
 		}
