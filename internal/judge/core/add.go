@@ -18,6 +18,10 @@ type Offer struct {
 	// the process goes on from there, after a gap. Since, unless it is 0, is a label from which it was a member before that.
 	Memo  []byte
 	Since int64
+	// SkipTo, unless it is 0, makes the time up to there a gap, if it is a key frame that continues its incarnation.
+	SkipTo int64
+	// Archived says that Config.Archive will have its Head.
+	Archived bool
 
 	// Err says why it was not saved.
 	Err error
@@ -85,13 +89,19 @@ func (j *Judge) addChunk(w *worker, chunk int32, offers []Offer) {
 }
 
 func (w *worker) take(id int32, p *process, o *Offer) {
-	if o.Memo == nil || p.track.Follows(o.Frame) {
+	switch follows := p.track.Follows(o.Frame); {
+	case follows && o.Frame.Key && o.SkipTo != 0 && o.SkipTo > p.track.Watermark():
+		o.Err = p.track.Skip(o.Frame, o.SkipTo, w.Reader)
+	case follows || o.Memo == nil:
 		o.Err = p.track.Take(o.Frame, o.Turn, w.Reader)
-	} else {
+	default:
 		o.Err = p.track.Join(o.Frame, o.Memo, o.Since, w.Reader)
 	}
 	if o.Err == nil {
 		o.Head, o.Watermark, o.Last = p.track.Began(o.Frame), p.track.Watermark(), p.track.Ended()
+		if o.Archived && o.Head != nil {
+			p.track.Archived()
+		}
 		w.noteMoves(id, p, cmp.Or(o.Since, column.Dusk))
 	}
 }

@@ -16,19 +16,22 @@ type Position struct {
 	Watermark int64
 	// Ended says that its newest incarnation is sealed, and Left that it is no member of any pattern's group.
 	Ended, Left bool
+	// Listed says that a rule spells out its name.
+	Listed bool
 	// Floor is the label before which a new incarnation's events would not be judged. They should be refused.
 	Floor int64
 }
 
 // Position returns that of a process, which need not be known.
 func (j *Judge) Position(name string) Position {
-	floor := max(j.floor, j.expired)
+	floor := j.closedTo(name)
+	listed := slices.ContainsFunc(j.seatsOf(name), func(s seat) bool { return !s.rule.byPattern(name) })
 	id, known := j.ids[name]
 	if !known || j.watermarks[id] == column.Dawn {
-		return Position{Watermark: column.Dawn, Floor: floor}
+		return Position{Watermark: column.Dawn, Listed: listed, Floor: floor}
 	}
 	p := &j.processes[id]
-	at := Position{Watermark: j.watermarks[id], Ended: p.track.Ended(), Left: p.left < column.Dusk, Floor: p.sealedTo}
+	at := Position{Watermark: j.watermarks[id], Ended: p.track.Ended(), Left: p.left < column.Dusk, Listed: listed, Floor: p.sealedTo}
 	if at.Left {
 		at.Floor = max(at.Floor, floor)
 	}
@@ -63,10 +66,6 @@ type ProcessProgress struct {
 	Position
 	// Awaited says that some predicate cannot go beyond its watermark.
 	Awaited bool
-	// Needed is the label from which its own predicates may yet read it, or column.Dusk.
-	Needed int64
-	// Incarnation and Seq name the oldest event that History must keep. Seq is 0 if it has none.
-	Incarnation, Seq uint64
 }
 
 // Progress takes time for each process and edge, so it is for about once a second.
@@ -79,15 +78,14 @@ func (j *Judge) Progress() Progress {
 	if len(j.coming) > 0 {
 		p.Decided = min(p.Decided, j.coming[0].from)
 	}
-	for id, needed := range j.needs() {
+	for id := range j.processes {
 		process := &j.processes[id]
 		if process.track == nil {
 			continue
 		}
 		name := process.track.Name
-		stream, seq := process.track.Oldest()
 		awaited := slices.ContainsFunc(process.seats, func(s seat) bool { return s.awaits(j.watermarks[id]) })
-		p.Processes = append(p.Processes, ProcessProgress{name, j.Position(name), awaited, needed, stream.Incarnation, seq})
+		p.Processes = append(p.Processes, ProcessProgress{name, j.Position(name), awaited})
 	}
 	return p
 }
@@ -105,7 +103,7 @@ func (j *Judge) progressOf(r *rule) RuleProgress {
 	if r.seating != nil {
 		p.Decided = r.seating.version.from
 	}
-	r.pending(j.expired, func(_ int32, label int64) { p.Decided = min(p.Decided, label) })
+	r.pending(r.expired, func(_ int32, label int64) { p.Decided = min(p.Decided, label) })
 	r.kernel.Lines(func(s timeline.Status) {
 		if s.Holds {
 			p.Decided = min(p.Decided, s.Published)

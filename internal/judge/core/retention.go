@@ -3,79 +3,132 @@ package core
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
-	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-// Expire lets go of the history before a label, but for what some predicate still needs. Progress then says what is kept.
-//
-// A process that begins or returns is judged only from the label on. A candidate whose relay's events are gone stays `uncertain`.
-func (j *Judge) Expire(label int64) {
-	if len(j.coming) > 0 {
-		label = min(label, j.coming[0].from)
-	}
+// The judge's caller decides what expires. It asks what is needed, drops some of the rest from History, and says what is gone.
+
+// Expiry is what the judge is to let go of. Any field may be zero.
+type Expiry struct {
+	// Gone selects the events that History has dropped. None may be among the Needs.
+	//
+	// A process that begins or returns is judged only from where its rules' members are all kept, or from Present if that is earlier.
+	// A candidate whose relay's events are gone stays `uncertain`.
+	Gone    column.Selector
+	Present int64
+	// Leavers are forgotten, unless a rule lists them or has yet to judge their time.
+	Leavers []string
+	// Unbegun names processes that have saved nothing. Their rules keep no more history for any such member.
+	Unbegun []string
+	// Abandoned is the label before which no candidate whose time is published waits for a relay any longer.
+	Abandoned int64
+}
+
+// retained is what a rule knows of expiry.
+type retained struct {
+	// expired is the label before which some member's history may be gone.
+	expired int64
+	// despairsIn is one more than the number of the version in which it gave up on the members that have not begun.
+	despairsIn uint64
+}
+
+func (r *rule) visitRetained(c *serial.Codec) {
+	serial.Ints(c, &r.expired, &r.Abandoned)
+	serial.Ints(c, &r.despairsIn)
+}
+
+// Expire returns the leavers that it has forgotten. After an error the judge is spoiled.
+func (j *Judge) Expire(e Expiry) (forgotten []string, err error) {
+	defer column.Catch(&err)
 	for _, r := range j.rules {
-		if r.seating != nil {
-			label = min(label, r.seating.version.from)
-		}
+		r.Abandoned = max(r.Abandoned, e.Abandoned)
 		for m := range r.Everyone {
 			// That notes the beginning of one which has yet to be planned.
 			r.Watermark(m)
 		}
 	}
-	j.expired = max(j.expired, label)
+	for _, name := range e.Unbegun {
+		for _, s := range j.seatsOf(name) {
+			s.rule.despairsIn = s.rule.version.number + 1
+		}
+	}
+	for id := range j.processes {
+		if e.Gone != nil && j.watermarks[id] > column.Dawn {
+			j.expire(int32(id), e)
+		}
+	}
+	j.dismiss(e.Leavers)
 	j.retire()
-	for id, needed := range j.needs() {
-		p := &j.processes[id]
-		if p.track == nil {
-			continue
-		}
-		keep := min(needed, j.expired)
-		p.track.Expire(keep)
-		for _, s := range p.seats {
-			if s.member != released {
-				member, reach := &s.rule.Members[s.member], clock.MostReach(int64(s.rule.version.set.Epsilon))
-				member.Away = slices.DeleteFunc(member.Away, func(a kernel.Absence) bool { return a.Hi < keep-2*reach })
-			}
-		}
-	}
-}
-
-// needs returns, for each process, the least label from which one of its predicates may yet read it, or Dusk.
-func (j *Judge) needs() []int64 {
-	needs := slices.Repeat([]int64{column.Dusk}, len(j.processes))
 	for _, r := range j.rules {
-		need := func(id int32, label int64) { needs[id] = min(needs[id], label) }
-		r.pending(j.expired, func(m int32, label int64) { need(r.Members[m].Process, label) })
-		r.kernel.Lines(func(s timeline.Status) {
-			if s.Oldest == column.Dusk {
-				return
-			}
-			for _, name := range s.Predicate.Processes {
-				if id, known := j.ids[name]; known {
-					need(id, s.Oldest)
-				}
-			}
-		})
+		if k, can := r.kernel.(releaser); can && r.runs() && len(e.Leavers) > 0 {
+			k.ReleaseLeavers()
+			j.takeReleased(r)
+		}
 	}
-	return needs
+	return slices.DeleteFunc(slices.Clone(e.Leavers), func(name string) bool { return !j.Forget(name) }), nil
 }
 
-// pending gives the members that the rule has yet to search, and from where. A partner that has not begun will be judged from expired on.
-func (r *rule) pending(expired int64, visit func(member int32, label int64)) {
-	r.kernel.Pending(func(m int32, label int64) {
-		if label == column.Dawn {
-			label = expired
-		}
-		label = max(label, r.begins)
-		if label < r.Until && !r.Vacant(m) {
-			visit(m, label)
-		}
-	})
+// releaser is a kernel that would otherwise free its leavers' seats only when other members move.
+type releaser interface{ ReleaseLeavers() }
+
+func (j *Judge) seatsOf(name string) []seat {
+	if id, known := j.ids[name]; known {
+		return j.processes[id].seats
+	}
+	return nil
 }
+
+func (j *Judge) expire(id int32, e Expiry) {
+	p := &j.processes[id]
+	before := p.track.KeptFrom()
+	p.track.Expire(e.Gone, j.workers[0].Reader)
+	kept := p.track.KeptFrom()
+	if kept == before {
+		return
+	}
+	j.moved(id)
+	j.expired = max(j.expired, min(kept, e.Present))
+	for _, s := range p.seats {
+		r := s.rule
+		r.expired = max(r.expired, min(kept, e.Present)+r.leastMargin())
+		if s.member != released {
+			member := &r.Members[s.member]
+			member.Away = slices.DeleteFunc(member.Away, func(a kernel.Absence) bool { return a.Hi < kept-r.margin() })
+		}
+	}
+}
+
+// dismiss lets the rules release the processes that have left their patterns, once those can no longer be late for
+// a return. That closes their time, so a rule must have searched it.
+func (j *Judge) dismiss(leavers []string) {
+	if len(leavers) == 0 {
+		return
+	}
+	var ending kernel.Set
+	for _, e := range j.ended {
+		ending.Add(e.process)
+	}
+	for _, r := range j.rules {
+		searched := int64(column.Dusk)
+		r.pending(r.awaitsFrom(), func(_ int32, label int64) { searched = min(searched, label) })
+		for _, name := range leavers {
+			id, known := j.ids[name]
+			if !known || ending.Has(id) || j.processes[id].seatIn(r) == nil || !r.byPattern(name) {
+				continue
+			}
+			if closed := j.processes[id].left + r.margin() + 1; closed <= searched {
+				r.expired = max(r.expired, closed)
+			}
+		}
+	}
+}
+
+// margin is how far before a window or a candidate its spells can lie, whatever the clocks.
+func (r *rule) margin() int64 { return 2 * clock.MostReach(int64(r.version.set.Epsilon)) }
 
 // Forget drops all that is known of a process, and reports whether it could. It cannot while a rule lists
 // the process, or has yet to release it. That comes once it has left, and its time has expired.
@@ -88,11 +141,26 @@ func (j *Judge) Forget(name string) bool {
 	if slices.ContainsFunc(p.seats, func(s seat) bool { return s.member != released }) {
 		return false
 	}
+	j.expired = max(j.expired, min(j.watermarks[id], p.left))
 	p.track.Forget()
 	delete(j.ids, name)
 	*p, j.watermarks[id], j.forgotten = process{}, column.Dawn, append(j.forgotten, id)
 	j.ended = slices.DeleteFunc(j.ended, func(e ending) bool { return e.process == id })
 	return true
+}
+
+// closedTo returns the label before which the first events of a process, or those of its return, would not be judged.
+func (j *Judge) closedTo(name string) int64 {
+	floor, seats := j.floor, j.seatsOf(name)
+	begun := len(seats) > 0 && j.watermarks[j.ids[name]] > column.Dawn
+	for _, r := range j.rules {
+		member := inGroup(r.Rule, name) || slices.ContainsFunc(seats, func(s seat) bool { return s.rule == r })
+		// One that is listed keeps its partners' history while it is away.
+		if member && (!begun || r.byPattern(name)) {
+			floor = max(floor, r.expired)
+		}
+	}
+	return floor
 }
 
 // tidy puts away what is finished, so that the judge's state follows what is undecided and not what is kept.
@@ -106,16 +174,9 @@ func (j *Judge) tidy() {
 	seating := slices.ContainsFunc(j.rules, func(r *rule) bool { return r.seating != nil })
 	for id := range j.processes {
 		p := &j.processes[id]
-		if p.track == nil {
-			continue
+		if p.track != nil {
+			p.track.Compact()
+			p.away = slices.DeleteFunc(p.away, func(away event.Range) bool { return !seating && away.Hi < recent })
 		}
-		least := j.watermarks[id]
-		for _, s := range p.seats {
-			if s.member != released && s.rule.Marks[s.member].Old < s.rule.Until {
-				least = min(least, s.rule.Marks[s.member].Old)
-			}
-		}
-		p.track.Compact(least, (least-j.expired)/8)
-		p.away = slices.DeleteFunc(p.away, func(away event.Range) bool { return !seating && away.Hi < recent })
 	}
 }

@@ -32,6 +32,7 @@ type rule struct {
 	follows   bool
 	continues *version
 	handover
+	retained
 	budget budget
 	storm  storm
 	// troubled is the label up to which its published verdicts have any violated or uncertain time.
@@ -41,10 +42,10 @@ type rule struct {
 // newRule returns one with no members. They need a kernel's Admit.
 func (j *Judge) newRule(v *version, name string) *rule {
 	compiled := v.rule(name).Compiled()
-	env := &kernel.Env{Host: host{j}, Rules: v.set, LargeGroup: j.config.LargeGroup, Shard: j.config.Shard, EmitGroup: j.config.EmitGroup}
+	r := &rule{begins: column.Dawn, troubled: column.Dawn, retained: retained{expired: column.Dawn}, budget: newBudget(compiled)}
+	env := &kernel.Env{Host: host{j, r}, Rules: v.set, LargeGroup: j.config.LargeGroup, Shard: j.config.Shard, EmitGroup: j.config.EmitGroup}
 	j.shareOwnership(env, name)
 	base := kernel.Roster{Rule: compiled, Env: env, Index: j.store.AddRule(compiled), Hold: column.Dusk, Front: column.Dusk, Pace: kernel.Slice}
-	r := &rule{begins: column.Dawn, troubled: column.Dawn, budget: newBudget(compiled)}
 	base.Terms = termsOf(&base)
 	base.GoesOn, base.WentOn = r.goesOn, r.wentOn
 	if base.Over == rules.All {
@@ -79,7 +80,7 @@ func inGroup(r *rules.Rule, name string) bool { return r.Over != rules.Neighbour
 
 func termsOf(r *kernel.Roster) timeline.Terms {
 	set, index := r.Env.Rules, r.Index
-	t := timeline.Terms{Since: column.Dawn, Until: column.Dusk, Stretches: r.Lasts, Length: int64(r.For), Drift: int64(set.DriftIn(r.For))}
+	t := timeline.Terms{Abandoned: column.Dawn, Since: column.Dawn, Until: column.Dusk, Stretches: r.Lasts, Length: int64(r.For), Drift: int64(set.DriftIn(r.For))}
 	switch {
 	case r.Counts():
 		t.Form = timeline.Count

@@ -73,7 +73,14 @@ func randomCalls(t *testing.T, seed uint64) (source string, calls []call, sent [
 			next, from := randomRules(rng), at+int64(rng.IntN(200)-100)*coretest.Ms
 			calls = append(calls, func(r *coretest.Rig) { r.SetRules(next, from) })
 		case n < 11:
-			calls = append(calls, func(r *coretest.Rig) { r.Expire(at - 10*int64(time.Second)) })
+			before := at - 10*int64(time.Second)
+			for _, queue := range queues {
+				if len(queue) > 0 && seed%2 == 0 {
+					// As a shard does by refusing them, it saves no events that are too old. A copy may be.
+					before = min(before, queue[0].Time-2*int64(time.Second))
+				}
+			}
+			calls = append(calls, func(r *coretest.Rig) { r.Expire(before) })
 		case n < 90 && (name != "p2" || n < 16):
 			deliver(name)
 		}
@@ -108,6 +115,7 @@ func TestTheSameCallsGiveTheSameVerdictsAndCheckpoints(t *testing.T) {
 			if i%13 == 0 {
 				harsh.Progress()
 				harsh.Wants()
+				harsh.Needed()
 				compareCheckpoints(t, i, plain.Checkpoint(nil), harsh.Checkpoint(nil))
 				harsh.Restore()
 			}
@@ -212,9 +220,9 @@ func TestASilentProcessPinsOnlyItsPartnersHistory(t *testing.T) {
 	s.Send("b", 60_000, 1)
 	s.Expire(label(50_000))
 	p := s.Progress()
-	for _, process := range p.Processes {
-		if pinned := process.Name <= "b"; pinned != (process.Seq == 1) || pinned != (process.Needed == label(0)) {
-			t.Errorf("%+v", process)
+	for stream, frames := range s.History {
+		if pinned := stream.Process <= "b"; pinned != (frames[0].Seq == 1) {
+			t.Errorf("%s is kept from seq %d", stream.Process, frames[0].Seq)
 		}
 	}
 	if p.Decided != label(0) {
@@ -233,7 +241,7 @@ func TestALongStretchPinsNoHistory(t *testing.T) {
 		s.Send("b", 1000*second, 1)
 		s.Expire(label(1000 * second))
 	}
-	if oldest := s.Progress().Processes[0].Seq; oldest < 50 || s.Verdicts[0].Intervals[0].Seq != 1 {
+	if oldest := s.History[s.Verdicts[0].Intervals[0].Stream][0].Seq; oldest < 50 || s.Verdicts[0].Intervals[0].Seq != 1 {
 		t.Errorf("history is kept from seq %d, for %+v", oldest, s.Verdicts)
 	}
 	expect(s, "clash ab", "proven 0")
@@ -319,8 +327,8 @@ func TestAMemberThatNeverBeginsNeitherPinsHistoryNorHidesADeadOnesNeed(t *testin
 				s.Pass(time.Second)
 				s.Expire(label(1000 * (second - 10)))
 			}
-			if b := s.Progress().Processes[1]; dies != (b.Needed == label(0)) {
-				t.Errorf("%s, with a dead member = %t: %+v", form, dies, b)
+			if seq := s.History[event.Stream{Process: "b", Incarnation: 1}][0].Seq; dies != (seq == 1) {
+				t.Errorf("%s, with a dead member = %t: b is kept from seq %d", form, dies, seq)
 			}
 			s.Send("a", 40_000, 0)
 			s.Pass(2 * time.Second)
@@ -369,7 +377,8 @@ func violations(verdicts []verdict.Verdict) (list []string) {
 
 func TestTheHalvesOfADividedJudgePublishWhatTheWholeWould(t *testing.T) {
 	coretest.ForSeeds(t, func(t *testing.T, seed uint64) {
-		source, calls, _ := randomCalls(t, seed)
+		// The halves keep different histories, so they would differ on events that are too old.
+		source, calls, _ := randomCalls(t, 2*seed)
 		var lists [3][]verdict.Verdict
 		var dates [3][]int64
 		for shard := range lists {

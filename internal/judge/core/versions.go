@@ -183,7 +183,7 @@ const lingering = time.Minute
 func (j *Judge) retire() {
 	needed := map[string]bool{}
 	j.drop(func(r *rule) bool {
-		over := r.next != nil && !needed[r.Name] && (r.Until <= j.expired || j.now >= r.endedAt+lingering) && r.done()
+		over := r.next != nil && !needed[r.Name] && (r.Until <= r.expired || j.now >= r.endedAt+lingering) && r.done()
 		if over {
 			j.floor = max(j.floor, r.Until)
 		} else if r.overtaken {

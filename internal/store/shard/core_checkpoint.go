@@ -24,11 +24,8 @@ type storedVersion struct {
 func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byte) {
 	j.senders.Visit(c)
 	serial.Ints(c, &j.lost)
-	serial.Ints(c, &j.reached, (*int64)(&j.patrolled), &j.expiry.overshoot)
-	serial.Slice(c, &j.expiry.dates, func(d *markDate) {
-		serial.Ints(c, &d.epoch)
-		serial.Ints(c, &d.label)
-	})
+	serial.Ints(c, &j.reached, (*int64)(&j.patrolled))
+	j.expiry.visit(c)
 	serial.Slice(c, older, func(v *storedVersion) {
 		serial.Ints(c, &v.number)
 		c.Blob(&v.source)

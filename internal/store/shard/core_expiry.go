@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
@@ -12,102 +14,123 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
-// History expires by marks, which are places in the log, and the engine lets go of it by labels. So each mark gets a
-// date, and the engine then says which event of each process it still needs.
-
-type coreExpiry struct {
-	// dates has those of the marks that are kept, oldest first.
-	dates []markDate
-	// overshoot is how far past the oldest one's date the engine has been asked to let go.
-	overshoot int64
-}
-
-type markDate struct {
-	epoch uint64
-	label int64
-}
-
-func (j *coreJudge) dateMarks() {
-	e := &j.expiry
-	for _, k := range j.m.retention.marks {
-		if len(e.dates) == 0 || k.epoch > e.dates[len(e.dates)-1].epoch {
-			e.dates = append(e.dates, markDate{k.epoch, j.reached})
-		}
-	}
-}
+// History expires by marks, which are places in the log. The engine says which event of each process it still needs,
+// the history drops what it can, and the engine then lets go of the same.
 
 func (j *coreJudge) expire(k mark, t *entry.Tick) (history.Progress, error) {
-	m, e := j.m, &j.expiry
-	j.dateMarks()
-	// The engine keeps a margin before the label, and whole pages.
-	label := min(e.dates[0].label+column.Lookback+e.overshoot, j.reached)
-	j.engine.Expire(label)
-	j.forget(m.forgetAge(k, t))
-	processes := j.engine.Progress().Processes
-	progress, err := m.expireEvents(k, t, history.Expiry{
-		// What the engine needs comes to an end by itself, or when those that it waits for are sealed.
-		Yields:  func(uint32, uint64) bool { return true },
-		Needs:   func(func(uint32) uint64) iter.Seq2[uint32, uint64] { return j.needs(processes) },
-		Expired: j.senders.Expire,
+	m := j.m
+	if err := j.forget(m.forgetAge(k, t), t); err != nil {
+		return history.Partial, err
+	}
+	needs, overdue := j.engine.Needs(), m.isOverdue(k, t)
+	oldest, err := j.positions(needs)
+	if err != nil {
+		return history.Partial, err
+	}
+	var laggards []core.Laggard
+	// To wait helps only if some predicate will get further.
+	yields := func(process uint32, _ uint64) bool {
+		if overdue || m.usesBudget(expireAt) {
+			laggards, err = needs.Laggards(j.inTheWay(process, oldest, k), j.before(func(id uint32) uint64 { return m.history.Cut(id, k.epoch) }))
+		}
+		return !m.usesBudget(sealAt) || m.Backlog() || len(laggards) > 0
+	}
+	dropped := false
+	progress, failure := m.expireEvents(k, t, history.Expiry{
+		Yields: yields,
+		Needs:  func(func(uint32) uint64) iter.Seq2[uint32, uint64] { return numbered32(oldest) },
+		Expired: func(id uint32, first uint64) {
+			j.senders.Expire(id, first)
+			dropped = true
+		},
 	})
-	switch progress {
-	case history.Done:
-		e.dates, e.overshoot = e.dates[1:], 0
-	case history.Blocked:
-		e.overshoot = max(label-e.dates[0].label-column.Lookback, 0) + int64(blockedRest)
-		j.press(processes, label, m.retention.now-k.at)
+	err = cmp.Or(err, failure)
+	if dropped && err == nil {
+		_, err = j.engine.Expire(core.Expiry{Gone: j.before(j.firstKept), Present: j.present()})
+	}
+	if progress == history.Blocked && err == nil {
+		err = j.press(laggards, m.retention.now-k.at, overdue)
 	}
 	return progress, err
 }
 
-// needs yields the oldest position that each process must keep.
-func (j *coreJudge) needs(processes []core.ProcessProgress) iter.Seq2[uint32, uint64] {
-	return func(yield func(id uint32, pos uint64) bool) {
-		for _, p := range processes {
-			info, kept := j.senders.Process(p.Name)
-			if !kept {
-				continue
-			}
-			if !yield(info.ID, j.senders.Beyond(event.Stream{Process: p.Name, Incarnation: p.Incarnation}, p.Seq-1)) {
+// present is a label that no event's should have passed.
+func (j *coreJudge) present() int64 { return cmp.Or(j.m.clusterTime, column.Dusk) }
+
+// positions returns, by ID, the oldest that each process must keep.
+func (j *coreJudge) positions(needs *core.Needs) ([]uint64, error) {
+	oldest := make([]uint64, len(j.senders.All()))
+	return oldest, needs.Oldest(func(s event.Stream, seq uint64) {
+		if info, kept := j.senders.Process(s.Process); kept {
+			oldest[info.ID] = j.senders.Beyond(s, seq-1)
+		}
+	})
+}
+
+func numbered32(positions []uint64) iter.Seq2[uint32, uint64] {
+	return func(yield func(uint32, uint64) bool) {
+		for id, pos := range positions {
+			if !yield(uint32(id), pos) {
 				return
 			}
 		}
 	}
 }
 
-// press acts on the processes that are waited for before a label, and so keep history of some age from expiring.
-// They are the last to be refused, since their events are the cure, and are sealed if they stay silent.
-func (j *coreJudge) press(processes []core.ProcessProgress, label int64, age time.Duration) {
-	m, silence := j.m, max(age/2, minSilence)
-	if m.filled(steps) {
-		silence = min(silence, fullSilence)
+func (j *coreJudge) firstKept(id uint32) uint64 {
+	first, _ := j.m.history.Extent(id)
+	return first
+}
+
+// before selects the events that precede a position of each process.
+func (j *coreJudge) before(position func(id uint32) uint64) column.Selector {
+	return func(s event.Stream, seq uint64) bool {
+		info, known := j.senders.Process(s.Process)
+		pos, kept := j.senders.Position(s, seq)
+		return known && (!kept || pos < position(info.ID))
 	}
-	favoured := map[string]Next{}
-	for _, p := range processes {
-		s := j.senders.Find(p.Name)
-		if s == nil || !p.Awaited || p.Watermark >= label {
-			continue
-		}
-		favoured[s.Name] = Next{s.Info().Incarnation, s.Info().NextSeq}
-		if m.filled(sealAt) && j.senders.SilenceOf(s) >= silence && !m.copies(s.Name) {
-			j.giveUp(s)
-		}
-		if m.filled(sealAt) && s.GivenUp {
-			j.engine.Seal(s.Name, label)
+}
+
+// inTheWay names a process that keeps a mark from expiring, and all that have too much undecided before it to be moved.
+func (j *coreJudge) inTheWay(process uint32, oldest []uint64, k mark) (names []string) {
+	for id, pos := range numbered32(oldest) {
+		if id == process || j.m.history.Obstructs(id, pos, k.epoch) {
+			names = append(names, j.senders.All()[id].Name)
 		}
 	}
-	m.gauges.laggards.Store(&favoured)
+	return names
 }
 
 // forget removes the processes that left over the given time ago, and that the engine is done with.
-func (j *coreJudge) forget(age time.Duration) {
-	var ids []uint32
+func (j *coreJudge) forget(age time.Duration, _ *entry.Tick) error {
+	names, err := j.engine.Expire(core.Expiry{Leavers: j.leavers(age)})
+	if len(names) == 0 {
+		return err
+	}
+	m := j.m
+	slices.Sort(names)
 	gone := j.senders.Forget(func(s *senders.Sender) bool {
-		return s.Info().Sealed && j.senders.SilenceOf(s) > age && j.engine.Forget(s.Name)
+		_, chosen := slices.BinarySearch(names, s.Name)
+		return chosen
 	})
+	var ids []uint32
 	for _, s := range gone {
 		ids = append(ids, s.Info().ID)
-		j.m.noteGone(s.Name, s.Info().ID, event.Range{Lo: s.First, Hi: s.Newest})
+		m.noteGone(s.Name, s.Info().ID, event.Range{Lo: s.First, Hi: s.Newest})
 	}
-	j.m.history.Forget(ids)
+	m.history.Forget(ids)
+	m.retention.littered = m.retention.littered || m.overflows(m.retention.limit)
+	return err
 }
+
+// leavers names those that left over some time ago. To forget one closes its time, so that must not lie ahead.
+func (j *coreJudge) leavers(age time.Duration) (names []string) {
+	for _, s := range j.senders.All() {
+		if s.Info().Sealed && j.senders.SilenceOf(s) > age && s.Newest <= j.present() {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+func (j *coreJudge) lists(process string) bool { return j.engine.Position(process).Listed }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
@@ -65,6 +64,7 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 			var first int64
 			results[i], first = j.admit(&f.Frame, offer.Memo != nil)
 			if results[i].Status == admission.Saved {
+				offer.SkipTo, offer.Archived = j.skipTo(f), true
 				offer.Turn = f.Key && j.m.outlivedChunk(f) != 0
 				r.offers = append(r.offers, offer)
 				r.offered = append(r.offered, offered{i, first})
@@ -99,7 +99,7 @@ func (j *coreJudge) admit(f *event.Frame, joins bool) (r admission.Result, first
 	}
 	// A copy's home has acknowledged it.
 	if r.Err == nil && first < floor && !j.m.copies(f.Process) {
-		r.Err = fmt.Errorf("its first event is from before %s. That time is closed, so %w", time.Unix(0, floor).UTC().Format(time.RFC3339Nano), admission.ErrTooOld)
+		r.Err = admission.Closed{Until: floor, By: time.Duration(floor - first)}
 	}
 	if r.Err != nil {
 		r.Status = admission.Malformed

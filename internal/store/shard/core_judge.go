@@ -44,7 +44,7 @@ func (m *Machine) openCore(newest *Rules, checkpoint []byte) (err error) {
 	j := &coreJudge{m: m, senders: senders.New(), newest: newest.Set, reached: column.Dawn}
 	j.versions = map[uint64]ruleVersion{newest.Version: {slices.Clone(newest.Source), newest.Set}}
 	config := core.Config{
-		Rules: newest.Set, Version: newest.Version, History: coreHistory{j}, Ownership: j.ownership(), Cores: workerpool.Cores(),
+		Rules: newest.Set, Version: newest.Version, History: coreHistory{j}, Archive: coreArchive{j}, Ownership: j.ownership(), Cores: workerpool.Cores(),
 		Emit:      func(v *verdict.Verdict) { m.emit(v) },
 		EmitGroup: func(g *verdict.GroupClear) { m.emitGroup(g) },
 	}
@@ -106,10 +106,10 @@ func (j *coreJudge) floor() int64 { return j.engine.Progress().Floor }
 func (j *coreJudge) tick(elapsed time.Duration) {
 	j.senders.Tick(elapsed)
 	j.engine.Tick(elapsed)
-	j.dateMarks()
 	if now := j.senders.Now(); now-j.patrolled >= min(patrolEvery, j.leastSilence()) {
 		j.patrolled = now
 		j.patrol()
+		j.patrolUnbegun()
 	}
 }
 

@@ -34,6 +34,9 @@ type judge interface {
 	divide(child bool)
 	// expire tries to drop the events before a mark, and acts on those who keep it from that.
 	expire(k mark, t *entry.Tick) (history.Progress, error)
+	// sweep forgets those that have left a crowded shard. lists reports whether the rules spell out a name.
+	sweep(t *entry.Tick) error
+	lists(process string) bool
 
 	// floor is the earliest time from which it could apply a change of rules.
 	floor() int64

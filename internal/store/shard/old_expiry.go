@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -8,6 +9,31 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
+
+// obstacle is an event that cannot expire yet, and whom its predicates wait for.
+type obstacle struct {
+	process  uint32
+	pos      uint64
+	laggards []string
+}
+
+func (j *oldJudge) lists(process string) bool { return j.m.detector.Lists(process) }
+
+func (j *oldJudge) sweep(t *entry.Tick) error {
+	m := j.m
+	m.forget(sweepAfter, t)
+	lingering, newest, found := m.detector.Lingering(sweepAfter)
+	if !found {
+		return nil
+	}
+	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)
+	if awaited := slices.Concat(laggards, m.detector.Detainers(lingering)); m.isWorthSealing(awaited, lingering) {
+		for _, name := range awaited {
+			m.detector.GiveUp(name, fullSilence)
+		}
+	}
+	return nil
+}
 
 func (j *oldJudge) expire(k mark, t *entry.Tick) (history.Progress, error) {
 	m := j.m
@@ -47,14 +73,12 @@ func (m *Machine) press(in obstacle, age time.Duration, overdue bool) {
 		slices.Sort(in.laggards)
 		in.laggards = slices.Compact(in.laggards)
 	}
-	switch {
-	case m.filled(moveAt):
-		m.moveStragglers(in, silence)
-	case overdue:
-		m.moveStragglers(in, m.detector.LeastSilence())
-	default:
-		m.moveStragglers(in, 0)
+	var lags []lag
+	for _, name := range in.laggards {
+		l := m.detector.LagBehind(name, in.process, in.pos)
+		lags = append(lags, lag{name, l.Events, l.Label, l.Left, func(blameless bool) { m.detector.MovePast(name, in.process, in.pos, blameless) }})
 	}
+	m.moveStragglers(lags, m.patienceWithStragglers(silence, overdue))
 	favoured := map[string]Next{}
 	for _, name := range in.laggards {
 		info, _ := m.detector.Process(name)

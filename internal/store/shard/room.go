@@ -225,7 +225,7 @@ func (m *Machine) bars(process string) bool {
 }
 
 func (m *Machine) lists(process string) (listed bool) {
-	m.inspect(func(d *detect.Detector) { listed = d.Lists(process) })
+	m.look(func() { listed = m.judge.lists(process) })
 	return listed
 }
 

@@ -6,11 +6,14 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 )
 
-// obstacle is an event that cannot expire yet, and whom its predicates wait for.
-type obstacle struct {
-	process  uint32
-	pos      uint64
-	laggards []string
+// lag is where a process stands that the oldest step waits for.
+type lag struct {
+	process string
+	// events counts those that it has saved. label is that of its newest, and left how much further it must get.
+	events      uint64
+	label, left int64
+	// movePast stops waiting for it. Unless it is blameless, its clock is at fault.
+	movePast func(blameless bool)
 }
 
 // sighting is where a laggard stood when it was first found sending, and in the way of the oldest step.
@@ -23,10 +26,21 @@ type sighting struct {
 	latest uint64
 }
 
+// patienceWithStragglers is for how long one is waited for, given that for silent processes. It is 0 while that has no end.
+func (m *Machine) patienceWithStragglers(silence time.Duration, overdue bool) time.Duration {
+	switch {
+	case m.filled(moveAt):
+		return silence
+	case overdue:
+		return m.judge.leastSilence()
+	}
+	return 0
+}
+
 // moveStragglers goes on without the laggards that keep sending, but do not gain on the present, as on a clock that is far behind.
 // A patience of 0 only watches them. Each is judged only when it has just saved more: a pause says nothing of its pace,
 // and may be only that of its copies.
-func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
+func (m *Machine) moveStragglers(lags []lag, patience time.Duration) {
 	r, credit := &m.retention, max(patience, minSilence)
 	if m.filled(moveAt) {
 		credit = minSilence
@@ -36,20 +50,19 @@ func (m *Machine) moveStragglers(o obstacle, patience time.Duration) {
 		before[s.process] = s
 	}
 	r.sightings = nil
-	for _, name := range o.laggards {
-		lag := m.detector.LagBehind(name, o.process, o.pos)
-		s, seen := before[name]
-		if !seen || lag.Events == s.events {
-			s = sighting{name, r.now, lag.Events, lag.Label, lag.Events}
+	for _, lag := range lags {
+		s, seen := before[lag.process]
+		if !seen || lag.events == s.events {
+			s = sighting{lag.process, r.now, lag.events, lag.label, lag.events}
 		}
-		sends := lag.Events != s.latest
-		s.latest = lag.Events
+		sends := lag.events != s.latest
+		s.latest = lag.events
 		watched := r.now - s.at
 		// A good start excuses a pause, but not for long if the others are about to be refused.
-		s.label = max(s.label, lag.Label-gaining(watched)-int64(credit))
-		if patience > 0 && sends && watched >= minSilence && straggles(lag.Left, lag.Label-s.label, watched, patience) {
+		s.label = max(s.label, lag.label-gaining(watched)-int64(credit))
+		if patience > 0 && sends && watched >= minSilence && straggles(lag.left, lag.label-s.label, watched, patience) {
 			// The pace of one in a full shard may be the shard's doing.
-			m.detector.MovePast(name, o.process, o.pos, m.filled(steps) || lag.Label-s.label > gaining(watched))
+			lag.movePast(m.filled(steps) || lag.label-s.label > gaining(watched))
 		} else {
 			r.sightings = append(r.sightings, s)
 		}

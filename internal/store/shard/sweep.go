@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -26,32 +24,27 @@ func (r *retention) sweeping() bool {
 
 // sweep looks once a second for what a crowded shard could be rid of. It does so
 // also while an earlier sweep is under way, since that may be held up by a silent process.
-func (m *Machine) sweep(t *entry.Tick) {
+func (m *Machine) sweep(t *entry.Tick) error {
 	r := &m.retention
-	if m.detector == nil || !m.crowded() || r.now/time.Second == (r.now-t.Elapsed)/time.Second {
-		return
+	if !m.crowded() || r.now/time.Second == (r.now-t.Elapsed)/time.Second {
+		return nil
 	}
-	if m.forget(sweepAfter, t); r.littered && !r.sweeping() && len(r.marks) < maxMarks {
+	err := m.judge.sweep(t)
+	if r.littered && !r.sweeping() && len(r.marks) < maxMarks {
 		m.mark()
 		r.littered, r.sweptTo = false, r.now
 	}
-	m.pressForLeavers()
+	return err
 }
 
-// pressForLeavers seals the silent processes that keep those who have left from being forgotten, as a full
-// shard would. It does so only if that frees a step of the limit, and those that stay leave one free.
-func (m *Machine) pressForLeavers() {
-	lingering, newest, found := m.detector.Lingering(sweepAfter)
-	if !found {
-		return
-	}
-	laggards, _ := m.detector.Laggards(newest, math.MaxUint64)
-	awaited := slices.Concat(laggards, m.detector.Detainers(lingering))
+// isWorthSealing says whether to seal the silent processes that keep some who have left, flagged by their IDs, from being
+// forgotten, as a full shard would. That must free a step of the limit, and those that stay must leave one free.
+func (m *Machine) isWorthSealing(awaited []string, lingering []bool) bool {
 	// Those that are sealed are forgotten too, unless the rules list them.
 	sealed := map[uint32]bool{}
 	for _, name := range awaited {
-		if info, kept := m.detector.Process(name); kept {
-			sealed[info.ID] = !m.detector.Lists(name)
+		if info, kept := m.senders.Process(name); kept {
+			sealed[info.ID] = !m.judge.lists(name)
 		}
 	}
 	var staying, freed uint64
@@ -63,10 +56,6 @@ func (m *Machine) pressForLeavers() {
 			staying += size
 		}
 	}
-	if limit := m.retention.limit; freed < limit/steps || staying+limit/steps > limit {
-		return
-	}
-	for _, name := range awaited {
-		m.detector.GiveUp(name, fullSilence)
-	}
+	limit := m.retention.limit
+	return freed >= limit/steps && staying+limit/steps <= limit
 }

@@ -11,10 +11,10 @@ type Change struct {
 
 // Changes returns the spell of a track that is in force at a label, and each later one. They share no memory with its pages.
 func (r *Reader) Changes(t *Track, from int64) (changes []Change) {
-	for n, s := range t.slots[t.slotAt(from):] {
-		p := s.load(r)
+	skipped := 0
+	r.pagesOf(t.slots[t.slotAt(from):], reaching(from), func(p *Page) bool {
 		// A page's first spell is the last of the page before.
-		for i := min(n, 1); i < len(p.opens); i++ {
+		for i := skipped; i < len(p.opens); i++ {
 			if i+1 < len(p.opens) && p.Starts[i+1] <= from {
 				continue
 			}
@@ -24,7 +24,9 @@ func (r *Reader) Changes(t *Track, from int64) (changes []Change) {
 			}
 			changes = append(changes, change)
 		}
-	}
+		skipped = 1
+		return true
+	})
 	return changes
 }
 
@@ -34,5 +36,5 @@ func (r *Reader) Began(t *Track, incarnation uint64) int64 {
 	if len(stream.slots) == 0 {
 		return Dusk
 	}
-	return stream.slots[0].load(r).Runs[0].First
+	return stream.slots[0].find(r, holding(0)).load(r).Runs[0].First
 }

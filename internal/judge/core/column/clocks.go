@@ -68,7 +68,7 @@ func (p *Page) runsUpTo(label int64) int {
 
 // ClockAt returns the clock of a track's last event at or before a label, or nil if there is none.
 func (r *Reader) ClockAt(t *Track, label int64) *clock.Clock {
-	p := t.slots[t.slotAt(label+1)].load(r)
+	p := t.slots[t.slotAt(label+1)].find(r, reaching(label+1)).load(r)
 	if i := p.runsUpTo(label); i > 0 {
 		return &p.Runs[i-1].Clock
 	}

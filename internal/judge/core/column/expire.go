@@ -2,35 +2,82 @@ package column
 
 import (
 	"slices"
+	"sort"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // History is let go between steps, on the judge's own goroutine.
 
-// Lookback is how far from a candidate's label its events are searched for a proof, or for a good clock.
+// Lookback is how far from a candidate's label its events are searched for a proof, or for a good clock, if they are kept.
 const Lookback = int64(5 * time.Second)
 
-// A merged page has at most so many events and bytes, and lasts so long, which bounds the cost of reading one.
-const (
-	mergedEvents = 1 << 14
-	mergedBytes  = event.KeyBytes
-	mergedTime   = int64(10 * time.Minute)
-)
+// Selector says whether an event is among the oldest few of its process. It must select whole chunks of History.
+type Selector func(stream event.Stream, seq uint64) bool
 
-// margin is how far before a window or candidate its pages can lie.
-func (h *Head) margin() int64 { return Lookback + 2*clock.MostReach(h.Epsilon) }
+// KeptFrom returns the label after which it has every event, or Dawn.
+func (t *Track) KeptFrom() int64 {
+	if len(t.labels) == 0 {
+		return Dawn
+	}
+	return t.labels[0]
+}
 
-// Expire drops the pages that no window or candidate from a label on can read. The newest always stays.
-func (t *Track) Expire(label int64) {
+// Needed returns the first event of the page that has a label. The track must have begun.
+func (r *Reader) Needed(t *Track, label int64) (event.Stream, uint64) {
+	s := t.slots[t.slotAt(label)]
+	if s.volume == nil {
+		return s.Stream.Stream, s.Seq
+	}
+	return s.Stream.Stream, s.seqAt(label, r)
+}
+
+// after returns the index and the head of the first page that follows all those which begin with a selected event.
+// The index is that of no slot if there is no such page.
+func (t *Track) after(selected Selector, r *Reader) (int, *Head) {
 	n := 0
-	for n+1 < len(t.slots) && t.slots[n].end < label-t.slots[n].margin() {
-		n++
+	for i, s := range t.slots {
+		if s.count == 0 && i < len(t.slots)-1 {
+			continue
+		}
+		if i == len(t.slots)-1 && len(t.page.Records) == 0 || !selected(s.Stream.Stream, s.Seq) {
+			break
+		}
+		n = i + 1
+		if s.volume == nil {
+			continue
+		}
+		if taken := sort.Search(s.count, func(k int) bool { return !selected(s.Stream.Stream, s.Seq+uint64(k)) }); taken < s.count {
+			return i, r.headOf(s.Stream, s.Seq+uint64(taken))
+		}
+	}
+	if n == len(t.slots) {
+		return n, nil
+	}
+	return n, &t.slots[n].Head
+}
+
+// KeptAfter returns what KeptFrom would be without some events, or the watermark if that leaves none.
+func (r *Reader) KeptAfter(t *Track, goes Selector) int64 {
+	if _, h := t.after(goes, r); h != nil {
+		return h.Label
+	}
+	return t.Watermark()
+}
+
+// Expire drops the pages whose events History no longer has. The newest must not be among them.
+func (t *Track) Expire(gone Selector, r *Reader) {
+	n, h := t.after(gone, r)
+	if h == nil {
+		return
 	}
 	t.drop(n)
-	expired := func(r event.Range) bool { return len(t.slots) > 0 && r.Hi < t.slots[0].Label }
+	if first := t.slots[0]; h != &first.Head {
+		first.Head, first.count, first.volume = *h, first.count-int(h.Seq-first.Seq), &volume{}
+		t.labels[0], t.spells[0], first.Stream.seqs[0] = h.Label, h.Spell, int64(h.Seq)
+	}
+	expired := func(r event.Range) bool { return r.Hi < h.Label }
 	t.contested, t.misdated = slices.DeleteFunc(t.contested, expired), slices.DeleteFunc(t.misdated, expired)
 }
 
@@ -49,14 +96,6 @@ func (t *Track) drop(n int) {
 	t.slots, t.labels, t.spells, t.compacted = t.slots[n:], t.labels[n:], t.spells[n:], max(t.compacted-n, 0)
 }
 
-// Oldest returns the first event that History must keep, or would be if it had one. Its seq is 0 if the track has not begun.
-func (t *Track) Oldest() (event.Stream, uint64) {
-	if len(t.slots) == 0 {
-		return event.Stream{Process: t.Name}, 0
-	}
-	return t.slots[0].Stream.Stream, t.slots[0].Seq
-}
-
 // Forget leaves a track that has not begun, with the same rules.
 func (t *Track) Forget() {
 	newest := t.stream
@@ -67,42 +106,9 @@ func (t *Track) Forget() {
 	*t = Track{Name: t.Name, rules: t.rules, Begin: Dusk}
 }
 
-// Compact merges the pages that only windows before a label can read, so that few heads stand for much history.
-// A page expires as a whole, so none is made to last longer than the given time.
-func (t *Track) Compact(label, longest int64) {
-	for i := t.compacted; i+2 < len(t.slots); i = t.compacted {
-		first, n := t.slots[i], 1
-		merged := &slot{Head: first.Head, track: t, count: first.count, bytes: first.bytes, end: first.end, hull: first.hull}
-		full := false
-		for _, s := range t.slots[i+1 : len(t.slots)-1] {
-			full = !merged.continuedBy(s) || s.end-max(first.Label, t.Begin) > min(longest, mergedTime)
-			if full || s.end >= label-s.margin() {
-				break
-			}
-			merged.count, merged.bytes, merged.end, n = merged.count+s.count, merged.bytes+s.bytes, s.end, n+1
-			merged.hull.Include(&s.hull)
-		}
-		if n > 1 {
-			t.replace(i, n, merged)
-		}
-		if !full {
-			return
-		}
-		t.compacted++
-	}
-}
-
-// continuedBy reports whether the frames of the next slot can go into the same page.
-func (s *slot) continuedBy(next *slot) bool {
-	return s.count > 0 && next.count > 0 && next.Stream == s.Stream && !next.Cut && next.Epsilon == s.Epsilon &&
-		s.count+next.count <= mergedEvents && s.bytes+next.bytes <= mergedBytes
-}
-
-// replace puts one slot in the place of some, which are all in their stream's list too.
-func (t *Track) replace(i, n int, merged *slot) {
-	stream := merged.Stream
-	j := Search(stream.seqs, int64(merged.Seq))
-	stream.slots, stream.seqs = slices.Replace(stream.slots, j, j+n, merged), slices.Delete(stream.seqs, j+1, j+n)
-	t.slots = slices.Replace(t.slots, i, i+n, merged)
-	t.labels, t.spells = slices.Delete(t.labels, i+1, i+n), slices.Delete(t.spells, i+1, i+n)
+// Skip is Take for a key frame that Follows, if its process is no longer waited for before a label. The time up to there is a gap.
+func (t *Track) Skip(f *event.Frame, until int64, r *Reader) error {
+	h := &t.nextSlot(r.store.config.Epsilon).Head
+	h.Label, h.Sealed = until, event.Range{Lo: t.page.reached(), Hi: until}
+	return t.Join(f, h.Memo(), 0, r)
 }

@@ -24,7 +24,7 @@ type Interval struct {
 func (r *Reader) pageOfSpell(t *Track, spell int64) (*Page, int) {
 	p := t.page
 	if spell < p.Spell {
-		p = t.slots[Search(t.spells, spell+1)-1].load(r)
+		p = t.slots[Search(t.spells, spell+1)-1].find(r, func(p place) bool { return p.spell > spell }).load(r)
 	}
 	return p, int(spell - p.Spell)
 }
@@ -87,20 +87,21 @@ func (r *Reader) rowsFrom(s *Stream, seq uint64, label int64) iter.Seq2[*Page, i
 		if i < 0 {
 			return
 		}
-		if newest := s.slots[i]; newest.Seq > seq && newest.Label >= label {
-			i = sort.Search(i, func(i int) bool { return s.slots[i+1].Seq > seq && s.slots[i+1].Label >= label })
+		beyond := func(p place) bool { return p.seq > seq && p.label >= label }
+		if beyond(s.slots[i].place()) {
+			i = sort.Search(i, func(i int) bool { return beyond(s.slots[i+1].place()) })
 		}
-		for n, slot := range s.slots[i:] {
-			p, row := slot.load(r), 0
-			if n == 0 {
-				row = p.rowBefore(seq, label)
+		first := true
+		r.pagesOf(s.slots[i:], beyond, func(p *Page) bool {
+			row := 0
+			if first {
+				row, first = p.rowBefore(seq, label), false
 			}
-			for ; row < len(p.Records); row++ {
-				if !yield(p, row) {
-					return
-				}
+			for row < len(p.Records) && yield(p, row) {
+				row++
 			}
-		}
+			return row >= len(p.Records)
+		})
 	}
 }
 
@@ -161,7 +162,7 @@ func (r *Reader) PageOf(s *Stream, seq uint64) *Page {
 		return s.open
 	}
 	if n := Search(s.seqs, int64(seq)+1); n > 0 && seq < s.slots[n-1].Seq+uint64(s.slots[n-1].count) {
-		return s.slots[n-1].load(r)
+		return s.slots[n-1].find(r, holding(seq)).load(r)
 	}
 	return nil
 }

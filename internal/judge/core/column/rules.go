@@ -33,7 +33,7 @@ func occupy[T comparable](list *[]T, free, item T) int {
 func (t *Track) Classify(rule int, r *Reader) (slot int) {
 	slot = occupy(&t.rules, noRule, rule)
 	for _, s := range t.slots {
-		if p := s.page.Load(); p != nil {
+		for p := range s.inMemory {
 			if slot == len(p.Classes) {
 				p.Classes = append(p.Classes, Classes{})
 			}

@@ -23,6 +23,7 @@ type sender struct {
 	*rand.Rand
 	config  column.Config
 	history coretest.History
+	archive *coretest.Archive
 	store   *column.Store
 	reader  *column.Reader
 	track   *column.Track
@@ -39,9 +40,10 @@ rules:
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &sender{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), history: coretest.History{}, now: coretest.T0}
+	s := &sender{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), archive: coretest.NewArchive(), now: coretest.T0}
+	s.history = s.archive.History
 	s.rules = []*rules.Rule{set.Rules[0].Compiled(), set.Rules[1].Compiled()}
-	s.config = column.Config{Epsilon: 5 * ms, Rules: s.rules[:1], History: s.history, PageEvents: pageEvents, Midway: true}
+	s.config = column.Config{Epsilon: 5 * ms, Rules: s.rules[:1], History: s.history, Archive: s.archive, PageEvents: pageEvents, Midway: true}
 	s.last.Stream = event.Stream{Process: "p", Incarnation: 1}
 	s.open()
 	return s
@@ -71,6 +73,10 @@ func (s *sender) add(f event.Frame) {
 	s.Helper()
 	if err := s.track.Add(&f, s.reader); err != nil {
 		s.Fatal(err)
+	}
+	if head := s.track.Began(&f); head != nil {
+		s.archive.Keep(head)
+		s.track.Archived()
 	}
 	s.history[f.Stream] = append(s.history[f.Stream], f)
 }
@@ -130,10 +136,9 @@ func TestExpiryAndMergingChangeNothingThatIsStillRead(t *testing.T) {
 				whole.last, lean.last = restarted(whole.last), restarted(lean.last)
 			}
 			from := lean.now - int64(20*time.Second)
-			lean.track.Compact(lean.now, column.Dusk)
-			lean.track.Expire(from)
+			lean.track.Compact()
+			lean.expire(from - column.Lookback)
 			lean.store.Evict(0, -1, 0)
-			lean.dropHistory()
 			if round%3 == 0 {
 				lean.restore()
 			}
@@ -148,17 +153,11 @@ func restarted(last event.Event) event.Event {
 	return event.Event{Stream: event.Stream{Process: last.Process, Incarnation: last.Incarnation + 1}}
 }
 
-// dropHistory keeps only what the track says that it needs.
-func (s *sender) dropHistory() {
-	oldest, seq := s.track.Oldest()
-	for stream, frames := range s.history {
-		s.history[stream] = slices.DeleteFunc(frames, func(f event.Frame) bool {
-			return f.Incarnation < oldest.Incarnation || f.Incarnation == oldest.Incarnation && f.Seq < seq
-		})
-		if len(s.history[stream]) == 0 {
-			delete(s.history, stream)
-		}
-	}
+// expire keeps only what the track needs from a label on.
+func (s *sender) expire(label int64) {
+	stream, seq := s.reader.Needed(s.track, label)
+	s.archive.Drop(stream, seq, label)
+	s.track.Expire(s.archive.Gone, s.reader)
 }
 
 func TestMergedHeadsTakeFarLessOfACheckpoint(t *testing.T) {
@@ -167,7 +166,7 @@ func TestMergedHeadsTakeFarLessOfACheckpoint(t *testing.T) {
 		s.send()
 	}
 	before := len(s.checkpoint())
-	s.track.Compact(s.now, column.Dusk)
+	s.track.Compact()
 	// An incarnation lasts about 20 pages, and each needs a head.
 	if after := len(s.checkpoint()); after > before/8 {
 		t.Errorf("it has %d bytes of %d", after, before)
@@ -180,7 +179,7 @@ func TestChurnOfIncarnationsAndSendersTakesFlatMemory(t *testing.T) {
 		for range 300 {
 			s.send()
 		}
-		s.track.Expire(s.now)
+		s.expire(s.now)
 		s.store.Evict(0, -1, 0)
 		runtime.GC()
 	}
@@ -282,7 +281,8 @@ func TestAnIdleProcessKeepsLittleInMemory(t *testing.T) {
 			if err := track.Add(&f, s.reader); err != nil {
 				t.Fatal(err)
 			}
-			track.Compact(now, column.Dusk)
+			track.Archived()
+			track.Compact()
 		}
 		s.store.Evict(0, -1, 0)
 		all = append(all, track)

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"sort"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -36,6 +38,7 @@ type Rig struct {
 	*core.Judge
 	Config   core.Config
 	History  History
+	Archive  *Archive
 	Verdicts []verdict.Verdict
 	// Dates has those from which each later version of the rules was to apply.
 	Dates []int64
@@ -54,8 +57,9 @@ func Parse(t testing.TB, source string) *rules.Set {
 // NewRig starts a judge on the rules of a YAML text. It fills in the rules, history and outputs of the configuration.
 func NewRig(t testing.TB, source string, c core.Config) *Rig {
 	t.Helper()
-	r := &Rig{TB: t, History: History{}}
-	c.Rules, c.History = Parse(t, source), r.History
+	r := &Rig{TB: t, Archive: NewArchive()}
+	r.History = r.Archive.History
+	c.Rules, c.History, c.Archive = Parse(t, source), r.History, r.Archive
 	c.Emit = func(v *verdict.Verdict) { r.Verdicts = append(r.Verdicts, *v.Clone()) }
 	c.EmitGroup = func(g *verdict.GroupClear) {
 		everyone := make([]int32, len(g.Members))
@@ -99,11 +103,17 @@ func (r *Rig) Put(frames ...event.Frame) {
 		m := &frames[i].Measured
 		m.History = m.History || m.N == 0 && m.Arrived == 0
 	}
-	refusals := make([]error, len(frames))
-	r.Add(frames, refusals)
+	offers := make([]core.Offer, len(frames))
+	for i := range frames {
+		offers[i] = core.Offer{Frame: &frames[i], Archived: true}
+	}
+	r.Take(offers)
 	for i, f := range frames {
-		if refusals[i] != nil {
-			r.Fatalf("%v from seq %d: %v", f.Stream, f.Seq, refusals[i])
+		if offers[i].Err != nil {
+			r.Fatalf("%v from seq %d: %v", f.Stream, f.Seq, offers[i].Err)
+		}
+		if offers[i].Head != nil {
+			r.Archive.Keep(offers[i].Head)
 		}
 		r.History[f.Stream] = append(r.History[f.Stream], f)
 	}
@@ -137,19 +147,39 @@ func (r *Rig) SetRules(source string, from int64) (applies int64) {
 	return r.Dates[number-1]
 }
 
-// Expire lets history go, and deletes all that the judge says it does not need.
+// Expire deletes the history before a label that the judge does not need, and forgets those who had left a second earlier.
+// It waits for nobody to begin.
 func (r *Rig) Expire(label int64) {
-	r.Judge.Expire(label)
-	oldest := map[string]core.ProcessProgress{}
+	r.Helper()
+	var e core.Expiry
 	for _, p := range r.Progress().Processes {
-		oldest[p.Name] = p
+		if p.Watermark == column.Dawn {
+			e.Unbegun = append(e.Unbegun, p.Name)
+		} else if p.Left && p.Watermark < label-int64(time.Second) {
+			e.Leavers = append(e.Leavers, p.Name)
+		}
 	}
-	for stream, frames := range r.History {
-		p := oldest[stream.Process]
-		r.History[stream] = slices.DeleteFunc(frames, func(f event.Frame) bool {
-			return f.Incarnation < p.Incarnation || f.Incarnation == p.Incarnation && f.Seq < p.Seq
-		})
+	forgotten, err := r.Judge.Expire(e)
+	for _, name := range forgotten {
+		r.Archive.Forget(name)
 	}
+	for stream, seq := range r.Needed() {
+		r.Archive.Drop(stream, seq, label)
+	}
+	if _, failure := r.Judge.Expire(core.Expiry{Gone: r.Archive.Gone, Present: label}); err != nil || failure != nil {
+		r.Fatal(err, failure)
+	}
+}
+
+// Needed returns the oldest event that the judge needs of each process.
+func (r *Rig) Needed() map[event.Stream]uint64 {
+	r.Helper()
+	needed := map[event.Stream]uint64{}
+	err := r.Needs().Oldest(func(stream event.Stream, seq uint64) { needed[stream] = seq })
+	if err != nil {
+		r.Fatal(err)
+	}
+	return needed
 }
 
 // Finish ends the trace, and returns all its verdicts.

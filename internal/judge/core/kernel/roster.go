@@ -98,7 +98,7 @@ func (r *Roster) Stride(from, to int64, reads iter.Seq[int32]) int64 {
 	least := from + Slice
 	if to > least {
 		for m := range reads {
-			to = min(to, max(least, r.Members[m].Track.Horizon(from)))
+			to = min(to, max(least, r.Env.Reader().Horizon(r.Members[m].Track, from)))
 		}
 	}
 	return to

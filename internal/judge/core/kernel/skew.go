@@ -151,6 +151,10 @@ func (w *Worker) Gaps(list []event.Range, v *column.View, from, to, reach, limit
 	for _, r := range v.Contested {
 		add(r.Lo, r.Hi)
 	}
+	if v.Lost > column.Dawn {
+		// What has expired may have matched anything within reach.
+		add(column.Dawn, v.Lost+reach-by)
+	}
 	for i, end := v.Between(from-reach, to); i < end; i++ {
 		start, stop := v.Starts[i], v.Starts[i+1]
 		// A gap that has only just opened may be the end of a trace.

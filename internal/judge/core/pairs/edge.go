@@ -108,7 +108,7 @@ func (r *rule) publish(w *worker, e *edge) {
 	r.findAbsences(w, e, l.seen, to)
 	l.reach = cmp.Or(w.reach, l.reach)
 	// A busy line that waits has nothing to do with a window but to note how far it goes.
-	due := l.waits && l.wait.Over(r.Env.Now()) || l.busy && !l.waits && to > l.seen
+	due := l.waits && l.wait.Over(r.Env.Now(), &r.Terms) || l.busy && !l.waits && to > l.seen
 	crosses := to > l.seen && (to >= limit || timeline.Settled(to, l.reach) > l.flushed)
 	l.seen = to
 	if len(w.findings) == 0 && !due && !crosses {

@@ -84,7 +84,7 @@ func (g *graph) Plan(chunks []int32) (_ []int32, more bool) {
 		}
 	}
 	for _, i := range g.waiting {
-		if g.edges[i].line.wait.Over(g.Env.Now()) {
+		if g.edges[i].line.wait.Over(g.Env.Now(), &g.Terms) {
 			g.visit(i)
 		}
 	}

@@ -192,7 +192,7 @@ func (g *group) listVisits() {
 		keys = slices.AppendSeq(keys, maps.Keys(g.live))
 	}
 	for _, key := range g.waiting {
-		if g.live[key].line.wait.Over(g.Env.Now()) {
+		if g.live[key].line.wait.Over(g.Env.Now(), &g.Terms) {
 			keys = append(keys, key)
 		}
 	}

@@ -89,6 +89,10 @@ func (g *group) lookAll(indexed int, windows []debt) {
 	}
 	for i, m := range g.moved {
 		reaches := g.survey(m)
+		if expired := g.Env.Expired(); g.start(m) < expired {
+			// The index may or may not still have what its partners have lost. Their visits find that as a gap.
+			g.meetEveryone(m, g.start(m), expired)
+		}
 		if i < indexed {
 			g.look(m, g.recent[:], reaches[:])
 		}

@@ -21,7 +21,7 @@ func (r *rule) absorbs(w *worker, e *edge) int64 {
 		return column.Dawn
 	}
 	// The last candidates of a window mostly wait for the next.
-	if l.wait.Over(r.Env.Now()) {
+	if l.wait.Over(r.Env.Now(), &r.Terms) {
 		r.run(w, e, nil)
 	}
 	return l.Absorbs(&r.Terms)

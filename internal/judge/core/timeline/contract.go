@@ -113,6 +113,8 @@ type Terms struct {
 	Finished bool
 	// MaxSilence is how long a candidate is kept for a relay, once its time is published.
 	MaxSilence time.Duration
+	// Abandoned is the label before which none is kept any longer, since its history is in the way.
+	Abandoned int64
 	// Suffix ends the names of late verdicts, and keeps those of different versions apart.
 	Suffix string
 	// Since is the label at which the version takes over from another, or Dawn. Until is where it ends, or Dusk.

@@ -67,8 +67,9 @@ func (l *Line[W]) runLate(t *Turn, c Court[W]) {
 
 // retry reports whether a held candidate is done with. One that now lacks another relay moves to a longer name.
 func (l *Line[W]) retry(t *Turn, c Court[W], p *verdict.Predicate, f *Finding[W]) bool {
+	over := !t.patient(f.due) || f.From < t.Terms.Abandoned
 	if !f.wait.Need.Met() {
-		return !t.patient(f.due)
+		return over
 	}
 	relay := f.relay()
 	result, intervals := c.Try(f, false)
@@ -83,7 +84,7 @@ func (l *Line[W]) retry(t *Turn, c Court[W], p *verdict.Predicate, f *Finding[W]
 	case f.relay() != relay:
 		l.hold(t, p, f)
 	default:
-		return !t.patient(f.due)
+		return over
 	}
 	return true
 }

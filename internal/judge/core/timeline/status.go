@@ -18,11 +18,16 @@ func (l *Line[W]) Waits() bool {
 type Wait struct {
 	need cause.Need
 	due  time.Duration
+	// held is the least label of a candidate whose time is published, or Dusk.
+	held int64
 }
 
 // Wait returns what must happen before a line that Waits has anything to do, unless it gets a window.
 func (l *Line[W]) Wait() Wait {
-	w := Wait{due: l.lasting.due()}
+	w := Wait{due: l.lasting.due(), held: column.Dusk}
+	for _, late := range l.late {
+		w.held = min(w.held, late.queue[0].From)
+	}
 	if l.fold != nil {
 		w.due = l.fold.due
 	}
@@ -37,8 +42,8 @@ func (l *Line[W]) Wait() Wait {
 }
 
 // Over reports whether that may have happened.
-func (w Wait) Over(now time.Duration) bool {
-	return now >= w.due || w.need.Stream != nil && w.need.Met()
+func (w Wait) Over(now time.Duration, t *Terms) bool {
+	return now >= w.due || w.held < t.Abandoned || w.need.Stream != nil && w.need.Met()
 }
 
 // heads visits the first candidate of each queue.

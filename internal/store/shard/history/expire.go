@@ -173,6 +173,15 @@ func (x *Index) Forget(ids []uint32) {
 	x.processes = kept
 }
 
+// Cut returns the position before which a process's events go with an epoch.
+func (x *Index) Cut(id uint32, epoch uint64) uint64 { return x.processes[id].cut(epoch) }
+
+// Obstructs reports whether the events that a process needs from a position on are too many to be moved out of an epoch's way.
+func (x *Index) Obstructs(id uint32, need, epoch uint64) bool {
+	p := &x.processes[id]
+	return need < p.cut(epoch) && p.end-max(need, p.first) > tailEvents
+}
+
 // cut is the position of the first chunk started after the epoch.
 func (p *process) cut(epoch uint64) uint64 {
 	for _, b := range p.births {

@@ -75,13 +75,27 @@ func (l Lookup) Read() (c Chunk, err error) {
 	return c, nil
 }
 
+// record returns the chunk's, and the position of its first event.
+func (l Lookup) record() (pos uint64, _ []byte, _ error) {
+	if l.err != nil || l.open != nil {
+		return l.start, l.open, l.err
+	}
+	return l.path.Read()
+}
+
+// Memo reads the chunk's, and none of its frames.
+func (l Lookup) Memo() ([]byte, error) {
+	_, record, err := l.record()
+	if err != nil {
+		return nil, err
+	}
+	return readStoredMemo(new(varint.NewReader(record))).load(l.source.Spool)
+}
+
 // ReadInto is Read, into the memory of an earlier chunk.
 func (l Lookup) ReadInto(c *Chunk) (err error) {
-	c.Pos, err = l.start, l.err
-	record := l.open
-	if err == nil && record == nil {
-		c.Pos, record, err = l.path.Read()
-	}
+	var record []byte
+	c.Pos, record, err = l.record()
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (s *Sender) visit(c *serial.Codec) {
 	serial.Ints(c, &s.info.Incarnation, &s.info.NextSeq, &s.info.Events, &s.info.Asked)
 	serial.Ints(c, &s.spent, &s.keyEvents, &s.keyFrames)
 	serial.Ints(c, &s.heard, &s.contestedUntil)
-	serial.Ints(c, &s.First, &s.Began, &s.Newest, &s.ContestedTo)
+	serial.Ints(c, &s.First, &s.Began, &s.Newest, &s.ContestedTo, &s.SkipTo)
 	serial.Slice(c, &s.runs, func(r *run) {
 		serial.Ints(c, &r.incarnation, &r.seq, &r.pos, &r.opening)
 		serial.Ints(c, &r.first)

@@ -42,6 +42,8 @@ type Sender struct {
 	Slewing bool
 	// GivenUp says that the shard has stopped waiting for it, until it returns.
 	GivenUp bool
+	// SkipTo, unless it is 0, is a label before which the shard no longer waits for its events, though they still come.
+	SkipTo int64
 	// First is the label of its first event, Began that of its newest incarnation's, and Newest that of its newest event.
 	First, Began, Newest int64
 	// Another process holds its name until contestedUntil. ContestedTo is the label up to which the judge has been told so.

@@ -1,0 +1,224 @@
+package column
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// A track would need a head in memory, and in each checkpoint, for every page that History keeps. So one slot, a volume,
+// stands for all the old pages of a run of events. It has the first one's head, and finds the others among the memos.
+
+// Archive is a History that also keeps the heads of pages.
+type Archive interface {
+	// Memo returns that of the page which has an event, and Page all of that page's frames.
+	Memo(stream event.Stream, seq uint64) ([]byte, error)
+	Page(stream event.Stream, seq uint64) ([]event.Frame, error)
+}
+
+// volume is a cache, so nothing in it changes a result.
+type volume struct {
+	mu sync.Mutex
+	// leaves has, in order, the pages that were read lately.
+	leaves []*leaf
+	// needed is the last answer of seqAt, since a predicate that waits asks the same again and again.
+	needed place
+}
+
+type leaf struct {
+	slot
+	next place
+}
+
+// place is where a page begins. All three rise from page to page, though only the seq must.
+type place struct {
+	seq          uint64
+	label, spell int64
+}
+
+func (h *Head) place() place { return place{h.Seq, h.Label, h.Spell} }
+
+// Archived says that the Archive will have the head of the page that has just begun.
+func (t *Track) Archived() { t.slots[len(t.slots)-1].archived = true }
+
+// Compact makes volumes of the pages that the newest events have left well behind.
+func (t *Track) Compact() {
+	for i := t.compacted; i+2 < len(t.slots); i = t.compacted {
+		first, n := t.slots[i], 1
+		first.volume.tidy()
+		old := func(s *slot) bool { return s.end < t.Watermark()-Lookback-2*clock.MostReach(s.Epsilon) }
+		for i+n+1 < len(t.slots) && old(t.slots[i+n]) && t.slots[i+n-1].continuedBy(t.slots[i+n]) {
+			n++
+		}
+		if n > 1 {
+			t.bind(i, n)
+		}
+		if i+2 == len(t.slots) || !old(t.slots[i+1]) {
+			return
+		}
+		t.compacted++
+	}
+}
+
+func (s *slot) continuedBy(next *slot) bool {
+	return s.archived && next.archived && next.Stream == s.Stream && next.Seq == s.Seq+uint64(s.count) && !next.Cut && !next.Resumes
+}
+
+// bind puts a volume in the place of some slots, which are all in their stream's list too.
+func (t *Track) bind(i, n int) {
+	first := t.slots[i]
+	all := first
+	if first.volume == nil {
+		all = &slot{Head: first.Head, track: t, count: first.count, hull: first.hull, archived: true, volume: &volume{}}
+	}
+	for _, s := range t.slots[i+1 : i+n] {
+		all.count, all.end = all.count+s.count, s.end
+		all.hull.Include(&s.hull)
+	}
+	stream := all.Stream
+	j := Search(stream.seqs, int64(all.Seq))
+	stream.slots, stream.seqs = slices.Replace(stream.slots, j, j+n, all), slices.Delete(stream.seqs, j+1, j+n)
+	t.slots = slices.Replace(t.slots, i, i+n, all)
+	t.labels, t.spells = slices.Delete(t.labels, i+1, i+n), slices.Delete(t.spells, i+1, i+n)
+}
+
+// tidy drops the leaves whose pages were evicted.
+func (v *volume) tidy() {
+	if v != nil {
+		v.leaves = slices.DeleteFunc(v.leaves, func(l *leaf) bool { return l.page.Load() == nil })
+	}
+}
+
+// inMemory yields those of a slot's pages that are.
+func (s *slot) inMemory(yield func(*Page) bool) {
+	if p := s.page.Load(); p != nil {
+		yield(p)
+	}
+	if s.volume == nil {
+		return
+	}
+	for _, l := range s.volume.leaves {
+		if p := l.page.Load(); p != nil && !yield(p) {
+			return
+		}
+	}
+}
+
+// find returns the last of a slot's pages whose place is not beyond what is sought, or else its first.
+func (s *slot) find(r *Reader, beyond func(place) bool) *slot {
+	v := s.volume
+	if v == nil {
+		return s
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	lo, hi := s.Seq, s.Seq+uint64(s.count)
+	i := sort.Search(len(v.leaves), func(i int) bool { return v.leaves[i].Seq > s.Seq && beyond(v.leaves[i].place()) })
+	if i > 0 {
+		before := v.leaves[i-1]
+		if before.next.seq == hi || beyond(before.next) {
+			return &before.slot
+		}
+		lo = before.next.seq
+	}
+	if i < len(v.leaves) {
+		hi = v.leaves[i].Seq
+	}
+	// Most readers go on with the next page.
+	l := s.readLeaf(r.headOf(s.Stream, lo), r)
+	if l.next.seq < hi && !beyond(l.next) {
+		l = s.readLeaf(r.bisect(s.Stream, l.next.seq, hi, beyond), r)
+	}
+	v.leaves = slices.Insert(v.leaves, i, l)
+	v.tidy()
+	return &l.slot
+}
+
+// following returns the page of a volume that comes after one, or nil.
+func (s *slot) following(page *slot, r *Reader) *slot {
+	seq := page.Seq + uint64(page.count)
+	if s.volume == nil || seq == s.Seq+uint64(s.count) {
+		return nil
+	}
+	return s.find(r, holding(seq))
+}
+
+// pagesOf yields those of some slots, from the one that find gives for the first.
+func (r *Reader) pagesOf(slots []*slot, beyond func(place) bool, yield func(*Page) bool) {
+	for n, s := range slots {
+		if n == 1 {
+			beyond = func(place) bool { return true }
+		}
+		for page := s.find(r, beyond); page != nil; page = s.following(page, r) {
+			if !yield(page.load(r)) {
+				return
+			}
+		}
+	}
+}
+
+// seqAt returns that with which a volume's page at a label begins.
+func (s *slot) seqAt(label int64, r *Reader) uint64 {
+	needed := &s.volume.needed
+	if needed.seq == 0 || needed.label != label {
+		*needed = place{seq: r.bisect(s.Stream, s.Seq, s.Seq+uint64(s.count), reaching(label)).Seq, label: label}
+	}
+	return needed.seq
+}
+
+// reaching seeks the first page whose last label is at least the given one.
+func reaching(label int64) func(place) bool { return func(p place) bool { return p.label >= label } }
+
+// holding seeks the page that has an event.
+func holding(seq uint64) func(place) bool { return func(p place) bool { return p.seq > seq } }
+
+// bisect is find among the pages from one seq up to another, for the head alone.
+func (r *Reader) bisect(stream *Stream, lo, hi uint64, beyond func(place) bool) *Head {
+	found := r.headOf(stream, lo)
+	for lo+1 < hi {
+		middle := lo + (hi-lo)/2
+		if h := r.headOf(stream, middle); h.Seq > found.Seq && beyond(h.place()) {
+			hi = h.Seq
+		} else {
+			found, lo = h, middle
+		}
+	}
+	return found
+}
+
+// headOf reads that of the page which has an event.
+func (r *Reader) headOf(stream *Stream, seq uint64) *Head {
+	var h *Head
+	memo, err := r.store.config.Archive.Memo(stream.Stream, seq)
+	if err == nil {
+		h, err = r.readMemo(memo)
+	}
+	if err != nil {
+		panic(LoadError{fmt.Errorf("finding seq %d of %s: %w", seq, stream.Process, err)})
+	}
+	return h
+}
+
+func (s *slot) readLeaf(h *Head, r *Reader) *leaf {
+	l := &leaf{slot: slot{Head: *h, track: s.track}}
+	var b builder
+	b.start(s.track, &l.Head, r.store.newPage(true), r)
+	frames, err := r.store.config.Archive.Page(s.Stream.Stream, h.Seq)
+	for i := 0; i < len(frames) && err == nil; i++ {
+		err = b.add(s.track, &frames[i], r)
+	}
+	if err != nil {
+		panic(LoadError{fmt.Errorf("reading %s from seq %d: %w", s.track.Name, h.Seq, err)})
+	}
+	p := b.page
+	l.count, l.end = len(p.Records), p.End()
+	l.next = place{h.Seq + uint64(l.count), l.end, p.Spell + int64(len(p.opens)) - 1}
+	r.Loads++
+	l.page.Store(p)
+	r.store.keep(&l.slot)
+	return l
+}

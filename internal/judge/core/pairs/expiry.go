@@ -1,0 +1,21 @@
+package pairs
+
+import "iter"
+
+// Partners yields the members with which one has an edge.
+func (g *graph) Partners(m int32) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		for _, in := range g.incident[m] {
+			if !yield(in.partner) {
+				return
+			}
+		}
+	}
+}
+
+// ReleaseLeavers does between steps what the next sweep would, unless one is due.
+func (g *group) ReleaseLeavers() {
+	if g.crossings == 0 && len(g.eras) > 0 {
+		g.forget()
+	}
+}

@@ -1,0 +1,35 @@
+package shard
+
+import (
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/history"
+)
+
+// coreArchive gives the engine its old pages, which are the chunks of history. Its caller holds the machine's lock.
+type coreArchive struct{ j *coreJudge }
+
+func (a coreArchive) locate(stream event.Stream, seq uint64) (history.Lookup, error) {
+	pos, saved := a.j.senders.Position(stream, seq)
+	if !saved {
+		return history.Lookup{}, history.ErrExpired
+	}
+	info, _ := a.j.senders.Process(stream.Process)
+	return a.j.m.history.Locate(info.ID, pos), nil
+}
+
+func (a coreArchive) Memo(stream event.Stream, seq uint64) ([]byte, error) {
+	chunk, err := a.locate(stream, seq)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.Memo()
+}
+
+func (a coreArchive) Page(stream event.Stream, seq uint64) ([]event.Frame, error) {
+	lookup, err := a.locate(stream, seq)
+	if err != nil {
+		return nil, err
+	}
+	chunk, err := lookup.Read()
+	return chunk.Frames, err
+}
