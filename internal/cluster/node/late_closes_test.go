@@ -75,7 +75,7 @@ func TestEveryReaderLearnsOfTheMembersThatLeftInDoubt(t *testing.T) {
 	own := slices.IndexFunc(all, func(v verdict.Verdict) bool { return verdict.IsMember(v.Rule, v.Processes) })
 	var e explain.Explanation
 	m.read("/v1/explain?cursor="+url.QueryEscape(cursors[own]), &e)
-	if !strings.Contains(e.Why, "left with its clock in doubt") || len(e.Lanes) != 1 {
+	if !strings.Contains(e.Why, "as it would after a freeze") || len(e.Lanes) != 1 {
 		t.Errorf("it is explained by %q", e.Why)
 	}
 	totals := decodeAll[struct {
