@@ -97,8 +97,12 @@ func (j *coreJudge) admit(f *event.Frame, joins bool) (r admission.Result, first
 	if j.senders.Find(f.Process) == nil {
 		floor = max(floor, j.senders.ForgottenUntil(f.Process))
 	}
-	// A copy's home has acknowledged it.
-	if r.Err == nil && first < floor && !j.m.copies(f.Process) {
+	switch {
+	case r.Err != nil || first >= floor || j.m.copies(f.Process):
+		// A copy's home has acknowledged it.
+	case j.m.rehearsal != nil:
+		j.m.rehearseTooOld(event.Range{Lo: first, Hi: min(floor, j.engine.Position("").Floor)})
+	default:
 		r.Err = admission.Closed{Until: floor, By: time.Duration(floor - first)}
 	}
 	if r.Err != nil {
@@ -126,7 +130,7 @@ func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, fir
 // coreHistory serves the engine, whose caller holds the machine's lock.
 type coreHistory struct{ j *coreJudge }
 
-// Frames reads several chunks for a page that the engine has merged.
+// Frames allows for a page that is not a chunk, as in an earlier release's history.
 func (h coreHistory) Frames(stream event.Stream, seq uint64, count int) (frames []event.Frame, _ error) {
 	pos, saved := h.j.senders.Position(stream, seq)
 	if !saved {
@@ -138,7 +142,14 @@ func (h coreHistory) Frames(stream event.Stream, seq uint64, count int) (frames 
 		if err != nil {
 			return nil, err
 		}
-		frames, pos = append(frames, chunk.Frames...), chunk.End
+		at := chunk.Pos
+		for _, f := range chunk.Frames {
+			if pos <= at && at < end {
+				frames = append(frames, f)
+			}
+			at += uint64(f.Count)
+		}
+		pos = chunk.End
 	}
 	return frames, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/bytime"
+	"github.com/skewmon/skewmon/internal/store/shard/released"
 	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
@@ -48,9 +49,12 @@ func (m *Machine) openCore(newest *Rules, checkpoint []byte) (err error) {
 		Emit:      func(v *verdict.Verdict) { m.emit(v) },
 		EmitGroup: func(g *verdict.GroupClear) { m.emitGroup(g) },
 	}
-	if checkpoint == nil {
+	switch {
+	case checkpoint == nil:
 		j.engine, err = core.New(config)
-	} else {
+	case released.Holds(checkpoint):
+		err = j.inherit(config, checkpoint)
+	default:
 		err = j.restore(config, checkpoint)
 	}
 	if err == nil {
@@ -106,7 +110,8 @@ func (j *coreJudge) floor() int64 { return j.engine.Progress().Floor }
 func (j *coreJudge) tick(elapsed time.Duration) {
 	j.senders.Tick(elapsed)
 	j.engine.Tick(elapsed)
-	if now := j.senders.Now(); now-j.patrolled >= min(patrolEvery, j.leastSilence()) {
+	// A rehearsal must save whatever the judge in charge did, so it gives up on nobody.
+	if now := j.senders.Now(); j.m.rehearsal == nil && now-j.patrolled >= min(patrolEvery, j.leastSilence()) {
 		j.patrolled = now
 		j.patrol()
 		j.patrolUnbegun()

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -331,17 +330,5 @@ func TestAChunkOfTheNewJudgeIsReadWithoutIt(t *testing.T) {
 	j, _ := m.judge.(*coreJudge)
 	if want := j.engine.Position("tower-0").Watermark; label != want || chunks < 5 {
 		t.Errorf("%d chunks end at %d, and the judge's watermark is %d", chunks, label, want)
-	}
-}
-
-func TestTheNewJudgeDoesNotOpenTheOldOnesShard(t *testing.T) {
-	m := newMember(t)
-	newNetwork(topology.Ring(3), 16, m).run(round, m)
-	m.propose(func(b *entry.Builder) { b.Admitted(m.Admitted()) })
-	m.checkpoint()
-	m.Close()
-	m.config.Judge = CoreJudge
-	if err := m.Open(m.store, m.saved); err == nil || !strings.Contains(err.Error(), "new shard") {
-		t.Errorf("it opened with %v", err)
 	}
 }

@@ -14,11 +14,10 @@ type Judge struct {
 }
 
 // NextJudge stands in for the next release's.
-var NextJudge = Judge{Version: detect.Version + 1, Rests: func(index uint64) bool { return index%7 != 0 }, NextFormat: true}
+var NextJudge = Judge{Version: CoreJudge.Version + 1, Core: true, Rests: func(index uint64) bool { return index%7 != 0 }, NextFormat: true}
 
-// CoreJudge is the judge that is to replace this build's. It is not the default yet, since it takes over from no other,
-// and answers few questions about the past or from other shards. See journal/one-shard-two-judges.md.
-var CoreJudge = Judge{Version: detect.Version + 2, Core: true}
+// CoreJudge is package core's. It takes over from package detect's, and from the fifth release's: see inherit.go.
+var CoreJudge = Judge{Version: detect.Version + 1, Core: true}
 
 func (j Judge) rests(index uint64) bool { return j.Rests != nil && j.Rests(index) }
 

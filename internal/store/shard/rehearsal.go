@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/fence"
 )
@@ -32,6 +33,8 @@ type rehearsal struct {
 	fence  *fence.Fence
 	fenced uint64
 	found  fence.Queue
+	// lost has the times of the saved events that its judge cannot go back to.
+	lost []event.Range
 	pace
 }
 
@@ -144,6 +147,26 @@ func (m *Machine) checkAdmission() {
 	}
 }
 
+// rehearseTooOld is for events that the judge in charge has saved, from a time that this one cannot go back to.
+// A checkpoint from after them would lead it there. For want of one, that time is a gap.
+func (m *Machine) rehearseTooOld(period event.Range) {
+	if period.Lo >= period.Hi {
+		return
+	}
+	m.succession.doubt(m.outcome.Index)
+	m.rehearsal.lost = withLost(m.rehearsal.lost, period)
+}
+
+// withLost adds a period to a list, as part of one that ends there too.
+func withLost(lost []event.Range, period event.Range) []event.Range {
+	i := slices.IndexFunc(lost, func(r event.Range) bool { return r.Hi == period.Hi })
+	if i < 0 {
+		return append(lost, period)
+	}
+	lost[i].Lo = min(lost[i].Lo, period.Lo)
+	return lost
+}
+
 // failRehearsal stops any that is under way, until the replica has a checkpoint from after the present entry.
 func (m *Machine) failRehearsal(why string) {
 	if s, index := &m.succession, m.outcome.Index; m.rehearsal != nil {
@@ -236,12 +259,13 @@ func (m *Machine) endRehearsal(index uint64, handover []byte) error {
 	if err := cmp.Or(m.fenceUpTo(last), m.decoder.Open(handover)); err != nil {
 		return err
 	}
-	if m.detector != nil {
+	if m.judge != nil {
 		// After a restore, the old judge may have given out other verdicts under the ordinals that follow.
 		m.noteLeader(m.decoder.ID.Origin)
 	}
 	r := m.rehearsal
 	newest := &seam{fence: r.fence, index: index, last: last, at: m.retention.now}
+	m.oweGaps(r.fence, r.lost)
 	m.rehearsal, m.seams = nil, append(m.seams, newest)
 	m.routeVerdicts()
 	r.found.Drain(newest.before(m.verdicts.Append, m.verdicts.AppendGroup))

@@ -20,9 +20,9 @@ const (
 
 // catchUpFor has a rehearsal that is slower than the judge in charge work off its backlog before such a batch.
 func (m *Machine) catchUpFor(v *entry.Verdicts) (err error) {
-	more := m.rehearsal != nil && m.detector != nil && stretchOf(v).Summed() && !m.stopped() && !m.restsAsPlanned(m.outcome.Index)
-	for step := 0; more && step < mostCatchUpSteps; step++ {
-		more, err = m.detector.Step()
+	more := m.rehearsal != nil && m.judge != nil && stretchOf(v).Summed() && !m.stopped() && !m.restsAsPlanned(m.outcome.Index)
+	for step := 0; more && err == nil && step < mostCatchUpSteps; step++ {
+		more, err = m.judge.step(0)
 	}
 	return err
 }

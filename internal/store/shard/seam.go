@@ -7,12 +7,13 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/fence"
 )
 
 const (
-	seamVersion = 2
+	seamVersion = 3
 	// Some predicates never pass a fence, since they have ended. It is taken down once the
 	// verdicts before it have expired, and it has stood this long.
 	seamLasts = 10 * time.Minute
@@ -56,7 +57,7 @@ func (m *Machine) routeVerdicts() {
 // judgeCutFolds comes before any checkpoint, and before a fence is taken down.
 func (m *Machine) judgeCutFolds() {
 	for _, s := range m.seams {
-		if gaps := s.fence.TakeCut(); len(gaps) > 0 {
+		if gaps := s.fence.TakeCut(); len(gaps) > 0 && m.detector != nil {
 			m.detector.JudgeAgain(gaps)
 		}
 	}
@@ -65,12 +66,29 @@ func (m *Machine) judgeCutFolds() {
 // settleSeams looks at every predicate, and so only once a second.
 func (m *Machine) settleSeams() {
 	for _, s := range m.seams {
+		s.fence.Pay(s.emit)
 		if m.retention.now-s.settledAt < time.Second {
 			continue
 		}
 		if s.settledAt = m.retention.now; s.fence.Unsettled() {
-			s.fence.Settle(m.detector.Frontiers(), m.detectorConfig(nil).Owns, s.emit)
+			frontiers, _ := m.judge.frontiers()
+			s.fence.Settle(frontiers, m.owns, s.emit)
 		}
+	}
+}
+
+func (m *Machine) owns(rule string, processes []string) bool {
+	return m.share.Owns == nil || m.share.Owns(rule, processes)
+}
+
+// oweGaps is for times that the new judge cannot go back to. Each is a gap of all the shard's predicates, under a name of its own.
+func (m *Machine) oweGaps(f *fence.Fence, lost []event.Range) {
+	for _, r := range lost {
+		name := verdict.Predicate{Rule: verdict.LostRule(m.share.Shard, uint64(r.Lo)), Processes: []string{verdict.Anything}, Epsilon: m.Rules().Set.Epsilon}
+		f.Owe(verdict.Verdict{
+			Predicate: &name, Status: verdict.Uncertain, Reason: verdict.Gap, From: r.Lo, To: r.Hi, Ended: true,
+			Message: "an upgrade may have left some of this time unjudged",
+		})
 	}
 }
 
@@ -83,7 +101,9 @@ func (m *Machine) dropSeams() {
 	m.judgeCutFolds()
 	expired, _ := m.verdicts.Bounds()
 	m.seams = slices.DeleteFunc(m.seams, func(s *seam) bool {
-		return s.fence.Passed() || expired >= s.last && m.retention.now-s.at >= seamLasts
+		old := m.retention.now-s.at >= seamLasts
+		// Nothing tells when the judge is past the time that was decided.
+		return s.fence.Passed() && (old || !s.fence.Decides()) || old && expired >= s.last
 	})
 	m.routeVerdicts()
 }

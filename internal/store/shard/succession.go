@@ -139,9 +139,6 @@ func (m *Machine) putInCharge(judge int) error {
 	if predatesBridge(judge) {
 		return tooOld("judge %d is in charge", judge)
 	}
-	if m.config.Judge.Core && judge != 0 && judge < own {
-		return fmt.Errorf("judge %d is in charge, and judge %d can only begin a new shard", judge, own)
-	}
 	s.change(func() {
 		s.InCharge = judge
 		if judge != 0 && judge < own {

@@ -11,7 +11,7 @@ func (f *Fence) cutFold(p post, v *verdict.Verdict, via string, emit func(*verdi
 	}
 	rest := verdict.Verdict{
 		Predicate: v.Predicate, Status: verdict.Uncertain, Reason: verdict.Gap, From: p.published(), To: v.To,
-		Message: "an upgrade has cut a fold short, so this time is judged again",
+		Message: "an upgrade has cut a fold short",
 	}
 	if rest.From < rest.To {
 		f.cut = append(f.cut, rest)

@@ -113,7 +113,7 @@ func (f *Fence) trim(whole *verdict.GroupClear) (rest *verdict.GroupClear, spans
 	apart := map[[2]int32]bool{}
 	for _, two := range f.suspects(g, saved) {
 		own := spansOf(whole, two)
-		if len(own) == 0 || g.leavesOut(two) || clips(f.postOf(own[0].Predicate), own, spansOf(rest, two)) {
+		if len(own) == 0 || g.leavesOut(two) || clips(f.postOfSpans(own[0].Predicate), own, spansOf(rest, two)) {
 			continue
 		}
 		name := f.named(g.Rule, own[0].Predicate)
@@ -132,6 +132,7 @@ func (f *Fence) trim(whole *verdict.GroupClear) (rest *verdict.GroupClear, spans
 
 // PassGroup is Pass for the spans of quiet pairs.
 func (f *Fence) PassGroup(g *verdict.GroupClear, emit func(*verdict.Verdict), emitGroup func(*verdict.GroupClear)) {
+	f.Pay(emit)
 	rest, spans := f.trim(g)
 	for _, v := range spans {
 		f.Pass(&v, "", emit)
@@ -144,7 +145,10 @@ func (f *Fence) PassGroup(g *verdict.GroupClear, emit func(*verdict.Verdict), em
 
 // savedTo returns how far the saved groups have taken each member, under the same version of the rule.
 func (f *Fence) savedTo(g group) []int64 {
-	to := slices.Repeat([]int64{math.MinInt64}, len(g.Members))
+	to := make([]int64, len(g.Members))
+	for i := range to {
+		to[i] = f.DoneWith(g.Rule, []string{g.Members[i].Name}).Spans
+	}
 	for _, s := range f.groups {
 		for j := range s.Members {
 			if i, reached, shared := g.stint(s, j); shared {
@@ -185,6 +189,16 @@ func (f *Fence) suspects(g group, saved []int64) (pairs [][2]int32) {
 	for _, p := range f.posts {
 		add(p.rule, p.pair)
 	}
+	clipped := false
+	for i := range g.Members {
+		clipped = clipped || g.Members[i].From < saved[i]
+	}
+	for _, d := range f.done {
+		if !clipped {
+			break
+		}
+		add(d.rule, d.pair)
+	}
 	for _, s := range f.groups {
 		for _, two := range s.Pairs {
 			add(s.Rule, s.namesOf(two))
@@ -209,6 +223,13 @@ func (f *Fence) suspects(g group, saved []int64) (pairs [][2]int32) {
 	}
 	slices.SortFunc(pairs, verdict.ComparePairs)
 	return slices.Compact(pairs)
+}
+
+// postOfSpans is postOf with the time that is done with.
+func (f *Fence) postOfSpans(of *verdict.Predicate) post {
+	p := f.postOf(of)
+	p.reached = max(p.reached, f.DoneWith(of.Rule, of.Processes).Spans)
+	return p
 }
 
 // clips reports whether rest is just what a post leaves of a pair's spans.

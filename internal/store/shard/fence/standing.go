@@ -28,6 +28,11 @@ type leaves struct {
 
 func (l *leaves) unsaid() bool { return l.standing != nil && !l.violated }
 
+// unsaidUpTo is unsaid for a violation that the new judge ends at a label. Two judges may date one end a little apart.
+func (p *post) unsaidUpTo(label int64) bool {
+	return p.unsaid() && label > p.published()+int64(p.standing.Epsilon)
+}
+
 // published is the end of the saved verdicts, and of any gap after them.
 func (p *post) published() int64 { return max(p.reached, p.cutTo) }
 
@@ -50,7 +55,7 @@ func (f *Fence) noteEnding(p *post, v *verdict.Verdict) {
 
 // follow takes one of the new judge's verdicts, whose predicate has a post. A queue may show it older ones again.
 func (f *Fence) follow(p post, v *verdict.Verdict) {
-	to := end(v)
+	to := max(end(v), v.From+1)
 	if v.Folded {
 		// A violation that outlasts the fold comes after it, and is dated within it.
 		to = v.From + 1
@@ -106,7 +111,7 @@ func (f *Fence) Settle(frontiers []detect.Frontier, owns func(rule string, proce
 		to, runs := violatedTo[name]
 		reach, ruleRuns := rulesReach[p.rule]
 		switch {
-		case runs && p.unsaid() && to > p.published():
+		case runs && p.unsaidUpTo(to):
 			f.restate(&p, emit)
 		case !runs && p.ending != nil && (!ruleRuns || reach > p.reached):
 			if owns(p.rule, p.ending.Processes) {

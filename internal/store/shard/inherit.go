@@ -1,0 +1,180 @@
+package shard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/shard/history"
+	"github.com/skewmon/skewmon/internal/store/shard/memos"
+	"github.com/skewmon/skewmon/internal/store/shard/released"
+	"github.com/skewmon/skewmon/internal/store/shard/senders"
+)
+
+// The fifth release's judge left a state that this one cannot use. So the engine begins anew, and is given each process's
+// history from a little before what its predicates had yet to publish. A seam drops what it then repeats. Together they stand
+// for that judge at its checkpoint, and the rehearsal goes on from there. All of it follows from the checkpoint alone.
+
+// replayedAtOnce is about how many frames the engine is given in one call, to decode on all its cores.
+const replayedAtOnce = 1 << 12
+
+// inherit makes the judge from the fifth release's part of a checkpoint.
+func (j *coreJudge) inherit(config core.Config, part []byte) error {
+	m := j.m
+	old, err := released.Read(part)
+	if err != nil {
+		return err
+	}
+	j.senders = senders.Inherit(old, func(id uint32, pos uint64) (int64, bool) {
+		chunk, err := m.history.Locate(id, pos).Read()
+		if err != nil || chunk.Pos != pos {
+			return 0, false
+		}
+		if chunk.Frames[0].Seq > 1 {
+			return memos.LabelBefore(chunk.Memo)
+		}
+		label, err := column.FirstLabel(&chunk.Frames[0], int64(j.newest.Epsilon))
+		return label, err == nil
+	})
+	left := newUnfinished(old, int64(j.newest.Epsilon), cmp.Or(m.clusterTime, math.MaxInt64))
+	config.Floor = left.floor()
+	sets, lost, err := j.beginAt(config, left.from())
+	if err != nil {
+		return err
+	}
+	r := replayer{j: j}
+	starts, cutAt := left.starts(sets), map[string]int64{}
+	for id, p := range old.Processes {
+		if cutAt[p.Name], err = r.replay(p, uint32(id), starts[p.Name]); err != nil {
+			return err
+		}
+	}
+	r.flush()
+	j.slews = old.Slews
+	return cmp.Or(r.err, m.inheritSeam(left, cutAt, lost))
+}
+
+// beginAt makes the engine, and gives it the versions of the rules from a label on. It returns those, and the times of any that are no longer kept.
+func (j *coreJudge) beginAt(config core.Config, from int64) (sets []*rules.Set, lost []event.Range, err error) {
+	kept := j.m.Rules()
+	versions := kept.appliedFrom(from)
+	for i, v := range versions {
+		set, source := kept.Set, v.Source
+		switch {
+		case v.Version == kept.Version:
+		case len(source) == 0:
+			set, lost = kept.Set.Settings(), append(lost, event.Range{Lo: max(v.Since, from), Hi: versions[i+1].Since})
+			source = set.Marshal()
+		default:
+			if set, err = parseRules(v.Rules); err != nil {
+				return nil, nil, err
+			}
+		}
+		sets, j.versions[v.Version] = append(sets, set), ruleVersion{slices.Clone(source), set}
+		if i > 0 {
+			j.engine.SetRules(v.Version, set, v.Since)
+			continue
+		}
+		config.Rules, config.Version, config.From = set, v.Version, from
+		if v.Version > 1 && v.Since > from {
+			config.From, lost = v.Since, append(lost, event.Range{Lo: from, Hi: v.Since})
+		}
+		if j.engine, err = core.New(config); err != nil {
+			return nil, nil, err
+		}
+	}
+	return sets, lost, nil
+}
+
+// appliedFrom lists the kept versions that apply from a label on, oldest first.
+func (r *Rules) appliedFrom(label int64) (versions []Past) {
+	var after Past
+	for _, p := range slices.Backward(r.all()) {
+		replaced := after.Replaces && after.Previous() == p.Version
+		if after = p; replaced {
+			continue
+		}
+		if versions = append(versions, p); p.Since <= label {
+			break
+		}
+	}
+	slices.Reverse(versions)
+	return versions
+}
+
+// replayer gives the engine frames that are in the history already.
+type replayer struct {
+	j      *coreJudge
+	offers []core.Offer
+	err    error
+}
+
+// replay gives it a process's from a label on. If that leaves out any events, it returns the label of the last of those.
+func (r *replayer) replay(p *released.Process, id uint32, from int64) (cutAt int64, _ error) {
+	j := r.j
+	pos, cutAt := j.m.history.Snapshot(id).Near(from, memos.LabelBefore), int64(math.MinInt64)
+	for first := true; pos < p.Events; first = false {
+		chunk, err := j.m.history.Locate(id, pos).Read()
+		if err != nil {
+			return 0, err
+		}
+		var since int64
+		if label, dated := memos.LabelBefore(chunk.Memo); first && dated {
+			cutAt = label
+		}
+		if first && chunk.Pos > 0 {
+			// Events may have expired though their time was yet to be published. That is a gap, in which it was a member.
+			since = max(from, p.MemberSince(chunk.Pos))
+		}
+		if err := r.add(&chunk, since, &p.Doubt); err != nil {
+			return 0, err
+		}
+		pos = chunk.End
+		for i, stint := range p.Stints {
+			// A return from before that label has shown that it never left.
+			if stint.Silent && stint.Stop == pos && (i+1 == len(p.Stints) || stint.Until < p.Stints[i+1].Since) {
+				r.flush()
+				j.engine.Leave(p.Name, stint.Until)
+			}
+		}
+	}
+	for _, contest := range p.Contests {
+		r.flush()
+		j.engine.Contest(p.Name, contest.Lo, contest.Hi)
+	}
+	return cutAt, nil
+}
+
+// add has the chunk begin a page. Its memo counts only if the chunk does not follow the one before.
+func (r *replayer) add(chunk *history.Chunk, since int64, cast *event.Doubt) error {
+	first := &chunk.Frames[0]
+	if first.Incarnation != r.j.senders.Find(first.Process).Info().Incarnation {
+		cast = nil
+	}
+	memo, err := memos.Current(chunk.Memo, first, int64(r.j.newest.Epsilon), cast)
+	for i := range chunk.Frames {
+		r.offers = append(r.offers, core.Offer{Frame: &chunk.Frames[i], Turn: i == 0, Memo: memo, Since: since})
+		memo, since = nil, 0
+	}
+	if len(r.offers) >= replayedAtOnce {
+		r.flush()
+	}
+	return err
+}
+
+func (r *replayer) flush() {
+	j := r.j
+	j.engine.Take(r.offers)
+	for i := range r.offers {
+		o := &r.offers[i]
+		if r.err = cmp.Or(r.err, o.Err); o.Err == nil {
+			j.senders.Find(o.Frame.Process).Newest = o.Watermark
+			j.reached = max(j.reached, min(o.Watermark, cmp.Or(j.m.clusterTime, column.Dusk)))
+		}
+	}
+	r.offers = r.offers[:0]
+}

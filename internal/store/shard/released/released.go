@@ -1,0 +1,130 @@
+// Package released reads the judge's part of a checkpoint of the fifth release, bc6d8532.
+//
+// It runs nothing. It tells where each process's events stop, and how far each predicate was published, so that
+// another judge can go on from the history. See journal/taking-over-from-the-old-judge.md.
+package released
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/tombstone"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// version begins that part. The release converts older ones.
+const version = 22
+
+// Never is the label of what has not ended.
+const Never = math.MaxInt64
+
+// Judge is what outlasts the release's judge.
+type Judge struct {
+	// Now counts the time in which frames could be saved.
+	Now time.Duration
+	// Processes has those that have saved events, in the order of their IDs in the history.
+	Processes  []*Process
+	Tombstones tombstone.Set
+	// Slews are the times in which the cluster's ran slow.
+	Slews []event.Range
+	// Tasks lists all that was left to judge.
+	Tasks []Task
+}
+
+// Process is one that has saved events.
+type Process struct {
+	Name string
+	// Sealed says that its newest incarnation has ended, and GivenUp that nobody waits for another.
+	Sealed, GivenUp bool
+	// Events counts all that it has saved. Asked is that of its newest incarnation's first frame.
+	Events, Asked uint64
+	// Runs are oldest first. The events of the first Spent of them have all expired.
+	Runs  []Run
+	Spent int
+	// Heard is the Now at which it last saved a frame, and Newest within a millisecond of its newest label.
+	Heard  time.Duration
+	Newest int64
+	// First is the label of its first event. Stints are its latest memberships of the groups that name it by a pattern.
+	First  int64
+	Stints []Stint
+	// Two processes held its name in each of Contests, and may until Now reaches ContestedUntil.
+	Contests       []event.Range
+	ContestedUntil time.Duration
+	// Doubt has what messages have shown against its clock, and nothing has answered. Its own evidence is in its memos.
+	Doubt event.Doubt
+}
+
+// MemberSince returns the label at which the stint began that has an event.
+func (p *Process) MemberSince(pos uint64) int64 {
+	for _, s := range p.Stints {
+		if pos < s.Stop {
+			return s.Since
+		}
+	}
+	return p.First
+}
+
+// Run is consecutive events of one incarnation. The first has a seq and a position. Opening is the fingerprint of seq 1, or 0.
+type Run struct{ Incarnation, Seq, Pos, Opening uint64 }
+
+// Stint is a membership between two labels, with the events before position Stop. Silent says that it was ended by giving up.
+type Stint struct {
+	Since, Until int64
+	Stop         uint64
+	Silent       bool
+}
+
+// Task is a predicate with time left to judge, or one member's share of a large rule's quiet pairs.
+type Task struct {
+	Rule      string
+	Processes []string
+	Epsilon   time.Duration
+	// Wide says that the rule is over all, and Quiet that the task stands for the pairs of its one process.
+	Wide, Quiet bool
+	// Late says that it goes back to time that is published. It then stands for its rule's own name.
+	Late bool
+	// Nothing that is dated before From is left to publish. Unless it is Late, all before Reached is published.
+	From, Reached int64
+	// Owed, if set, is a span up to Reached that is decided, and has yet to be published. It lacks its Predicate.
+	Owed *verdict.Verdict
+	// Lead is the rule's `for`. A violation at From may rest on so much of the time before.
+	Lead int64
+	// Begun says that any time has been judged, and Said that a verdict has been published under its name.
+	Begun, Said bool
+	// Stands is the date of its last verdict, if that is a violation which may go on, or else math.MinInt64.
+	Stands int64
+}
+
+// Holds reports whether a judge's part of a checkpoint is of an earlier release than today's judge.
+func Holds(part []byte) bool { return len(part) > 0 && part[0] <= version }
+
+// Read decodes it.
+func Read(part []byte) (*Judge, error) {
+	c := checkpoint{reader: reader{serial.Reader(version, version, part)}, lanes: map[lane]bool{}}
+	c.Tombstones = tombstone.NewSet()
+	c.store()
+	c.detector()
+	if err := c.Close(); err != nil {
+		return nil, fmt.Errorf("reading the fifth release's judge: %w", err)
+	}
+	return &c.Judge, nil
+}
+
+// checkpoint is a read that is under way.
+type checkpoint struct {
+	reader
+	Judge
+	// tracks has every process that was named. Predicates refer to them, and to rules, by index.
+	tracks []*Process
+	rules  []*rule
+	lanes  map[lane]bool
+}
+
+// at returns the item that the next number refers to, or nil.
+func at[T any](r reader, table []*T) (item *T) {
+	serial.Ref(r.Codec, &item, table, nil)
+	return item
+}

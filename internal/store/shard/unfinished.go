@@ -1,0 +1,211 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/bytime"
+	"github.com/skewmon/skewmon/internal/store/shard/fence"
+	"github.com/skewmon/skewmon/internal/store/shard/released"
+)
+
+// unfinished is what the fifth release's judge had yet to publish at its checkpoint.
+//
+// Two judges may date a violation a reach apart. So the time from one reach before a task is compared, verdict by verdict,
+// and the engine begins another reach earlier, to know by then what is new and what was going on.
+type unfinished struct {
+	*released.Judge
+	reach int64
+	// front is as far as any predicate had come, and byRule the least label that each rule needs. A clock that is ahead raises neither.
+	front  int64
+	byRule earliest
+}
+
+func newUnfinished(old *released.Judge, epsilon, now int64) *unfinished {
+	u := &unfinished{Judge: old, reach: clock.MostReach(epsilon), front: math.MinInt64, byRule: earliest{}}
+	for i := range old.Tasks {
+		t := &old.Tasks[i]
+		t.From = min(t.From, now)
+		u.front = max(u.front, t.From)
+		u.byRule.lower(t.Rule, t.From-t.Lead)
+	}
+	for i := 0; len(old.Tasks) == 0 && i < len(old.Processes); i++ {
+		u.front = max(u.front, min(old.Processes[i].Newest, now))
+	}
+	return u
+}
+
+// from is the label at which the engine begins, or 0 if nothing was saved.
+func (u *unfinished) from() int64 {
+	if len(u.Processes) == 0 {
+		return 0
+	}
+	from := u.front
+	for _, least := range u.byRule {
+		from = min(from, least)
+	}
+	return from - 2*u.reach
+}
+
+// floor is the label from which the engine has every process's events, or 0 if nothing was saved.
+func (u *unfinished) floor() int64 {
+	if len(u.Processes) == 0 {
+		return 0
+	}
+	return u.front - u.reach
+}
+
+// earliest keeps the least label of each name.
+type earliest map[string]int64
+
+func (e earliest) lower(name string, label int64) {
+	if least, known := e[name]; !known || label < least {
+		e[name] = label
+	}
+}
+
+// starts returns the label from which the engine needs each process's events, under some versions of the rules.
+func (u *unfinished) starts(sets []*rules.Set) earliest {
+	starts := earliest{}
+	for _, p := range u.Processes {
+		starts[p.Name] = u.front
+	}
+	for _, t := range u.Tasks {
+		for _, process := range t.Processes {
+			starts.lower(process, t.From-t.Lead)
+		}
+	}
+	for _, set := range sets {
+		for i := range set.Rules {
+			u.addPartners(starts, set, &set.Rules[i])
+		}
+	}
+	for name := range starts {
+		starts[name] -= 2 * u.reach
+	}
+	return starts
+}
+
+// addPartners allows for the members that a rule's tasks do not name.
+func (u *unfinished) addPartners(starts earliest, set *rules.Set, r *rules.Rule) {
+	if r.Over != rules.Neighbours {
+		for _, p := range u.Processes {
+			if least, runs := u.byRule[r.Name]; runs && r.Includes(p.Name) {
+				starts.lower(p.Name, least)
+			}
+		}
+		return
+	}
+	quiet := earliest{}
+	for _, t := range u.Tasks {
+		if t.Quiet && t.Rule == r.Name {
+			quiet.lower(t.Processes[0], t.From-t.Lead)
+		}
+	}
+	for _, edge := range set.GraphOf(r).Edges {
+		for side, process := range edge {
+			if label, is := quiet[process]; is {
+				starts.lower(edge[1-side], label)
+			}
+		}
+	}
+}
+
+// decide tells a fence which time is done with, and returns the periods whose saved verdicts it needs.
+// Where verdicts have expired, or a process's events begin only at cutAt, less is compared.
+func (u *unfinished) decide(f *fence.Fence, expiredTo int64, cutAt map[string]int64) (compared []past.Period) {
+	if len(u.Processes) == 0 {
+		return nil
+	}
+	byRule := map[string]past.Period{}
+	for _, t := range u.Tasks {
+		done, members, end := fence.Done{Violations: t.From - u.reach, Spans: t.From - u.reach}, t.Processes, int64(past.Latest)
+		if t.Begun {
+			for _, process := range t.Processes {
+				if label, saved := cutAt[process]; saved {
+					done.Violations = max(done.Violations, label+1)
+				}
+			}
+			done.Violations = min(max(done.Violations, expiredTo), t.From)
+		}
+		switch {
+		case t.Late:
+			done.Spans = done.Violations
+		case t.Begun:
+			done.Spans = t.Reached
+		}
+		if t.Wide {
+			members = nil
+		}
+		if t.Wide && !t.Late {
+			// A group that is all dead may have stood still for days.
+			end = t.Reached + u.reach
+		}
+		f.Decide(t.Rule, members, done)
+		byRule[t.Rule] = byRule[t.Rule].Join(past.Between(done.Violations-u.reach, end))
+	}
+	// Any other predicate of these processes has ended.
+	f.DecideRest(min(max(u.floor(), expiredTo), u.front))
+	return append(slices.Collect(maps.Values(byRule)), past.Between(u.floor()-u.reach, past.Latest))
+}
+
+// inheritSeam puts up the seam between the verdicts so far and those of an engine that has begun before their end.
+// Any earlier seam goes, since the verdicts that it knew of are among those.
+func (m *Machine) inheritSeam(u *unfinished, cutAt map[string]int64, lost []event.Range) error {
+	expired, last := m.verdicts.Bounds()
+	f, expiredTo := m.newFence(), int64(math.MinInt64)
+	if gone := m.times.Expired(); !gone.Empty() {
+		expiredTo = gone.To
+	}
+	indexed := m.times.Runs()
+	runs := []bytime.Run{{After: indexed.Last, Last: last}}
+	for _, period := range u.decide(f, expiredTo, cutAt) {
+		some, err := indexed.In(period)
+		if err != nil {
+			return err
+		}
+		runs = append(runs, some...)
+	}
+	slices.SortFunc(runs, func(a, b bytime.Run) int { return cmp.Compare(a.After, b.After) })
+	saved := func(v *verdict.Verdict) {
+		if max(v.From, v.To) >= f.DoneWith(v.Rule, v.Processes).Violations-u.reach {
+			f.Saved(v)
+		}
+	}
+	savedGroup := func(g *verdict.GroupClear) {
+		// The members' tasks stand for the earlier ones, which may be many.
+		if slices.ContainsFunc(g.Members, func(m verdict.Member) bool { return m.From < m.To && m.To >= u.floor() }) {
+			f.SavedGroup(g)
+		}
+	}
+	read := expired
+	for _, run := range runs {
+		if err := m.verdicts.Each(max(run.After, read), run.Last, saved, savedGroup); err != nil {
+			return err
+		}
+		read = max(read, run.Last)
+	}
+	for _, t := range u.Tasks {
+		name := &verdict.Predicate{Rule: t.Rule, Processes: t.Processes, Epsilon: t.Epsilon}
+		switch {
+		case t.Owed != nil:
+			t.Owed.Predicate = name
+			f.Owe(*t.Owed)
+		case t.Said && !t.Late:
+			f.Published(name, t.Reached, t.Stands)
+		}
+	}
+	m.oweGaps(f, slices.DeleteFunc(lost, func(r event.Range) bool {
+		return !slices.ContainsFunc(u.Tasks, func(t released.Task) bool { return t.Reached < r.Hi })
+	}))
+	m.seams = []*seam{{fence: f, index: m.succession.From, last: last, at: m.retention.now}}
+	m.routeVerdicts()
+	return nil
+}
