@@ -1,4 +1,4 @@
-# Open: a gap ends a little early if its end crosses a partner's change
+# A gap ended a little early if its end crossed a partner's change
 
 This was found by trying [a count's fault](bug-count-edges-misdated.md) on other kinds of rule. `b`'s gap ends with a matching state, on hearing that `a` has moved from one matching state to another. `b`'s clock is behind, so its event has the earlier label.
 
@@ -19,4 +19,8 @@ That mended a gap's start and end under all five forms of rule. The judge's test
 
 **Left to try.** Find why the fold comes late. Or change only `all` rules, in `wide.uncross`.
 
-`TestNoTimeIsClearBetweenAGapsEndAndAChangeThatCrossedIt` is expected to fail for all but a count.
+`TestNoTimeIsClearBetweenAGapsEndAndAChangeThatCrossedIt` was expected to fail for all but a count.
+
+## Ended by the new judge
+
+A gap is widened by the uncertainty of its dates. `internal/testbed/scenario/testdata/clocks/known.txt` has both ends of one under all five forms of rule, and no time is `clear`.

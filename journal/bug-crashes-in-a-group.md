@@ -1,4 +1,4 @@
-# Members that crash together cost by their pairs (partly open)
+# Members that crashed together cost by their pairs
 
 It was found by repeating the test of [restarts](bug-restarts-in-a-group.md), with the 6,599 members starting again without having closed.
 Three nodes with one shard shared six cores of an overloaded host. Another rule reported 55 of its 124 violations in the next 20 s, the latest after 6 s, and nodes took up to 0.94 GB.
@@ -96,4 +96,8 @@ Each of these still costs all of a member's pairs:
 
 ## In the new judge
 
-[It](pairs-in-the-new-judge.md) has one kind of trouble for every cause, so none of these costs by pairs in a group of over 64. `core/pairs` tests crashes, seals, a change of the rule during a seal, errors under `||` or of type, steps and messages from a fast clock. The issue stays open while shards run the old judge.
+[It](pairs-in-the-new-judge.md) has one kind of trouble for every cause, so none of these costs by pairs in a group of over 64. `core/pairs` tests crashes, seals, a change of the rule during a seal, errors under `||` or of type, steps and messages from a fast clock.
+
+## Ended by the new judge
+
+`TestMembersInTroubleTogetherCostByTheirNumber`, in `core/pairs`, has the marked test's story as "seals at a change of the rule".

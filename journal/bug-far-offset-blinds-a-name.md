@@ -1,4 +1,4 @@
-# Open: an `offset` that dates an event over 73 years ahead hides its name's violations
+# An `offset` that dated an event over 73 years ahead hid its name's violations
 
 [The refusal of far times](bug-far-future-offset.md) looks only at `time`. An event from 60 years ahead with an `offset` of minus 20 is saved. The name's next run, on a right clock, then gets one `gap` that ends in seven years, and its violations are not reported. A clock that is 37 years fast, and gives its offset with the wrong sign, is as far out.
 
@@ -9,3 +9,7 @@
 **Meanwhile,** give that process another name.
 
 **Test.** `TestARunThatItsOffsetDatesFarAheadHidesNoLaterViolation`.
+
+## Ended by the new judge
+
+An offset that its own arrival contradicts is not used, so the event is dated by its arrival. The test passes on real nodes.

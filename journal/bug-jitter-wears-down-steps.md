@@ -1,4 +1,4 @@
-# Partly fixed: jitter on a changing path wears down steps that stand
+# Jitter on a changing path wore down steps that stood
 
 **Found** in the judge's test rig, while a fix for [the opposite fault](bug-recovered-path-undoes-steps.md) was tried. It was not shown on real nodes.
 
@@ -41,6 +41,10 @@ A memo may have no new field, so those three numbers use the places of two that 
 
 **What is left.** A path that has slowed both ways for good, and then keeps changing, shows nothing against the first. And if both directions change so that the range seems to fall, the doubt can pause, or end at the next step.
 
-**Tests.** `TestJitterWearsDownNoStepsThatStand` shows the fix. `TestJitterWearsDownNoStepsOnAPathThatNeverRecovers` is expected to fail.
+**Tests.** `TestJitterWearsDownNoStepsThatStand` shows the fix. `TestJitterWearsDownNoStepsOnAPathThatNeverRecovers` was expected to fail.
 
 **Second reading of the rewritten tests.** They are as strict: the same clock, path and seed, for as long or longer, with one more level of jitter. They also restore the judge now and then, so the two old tests were run unchanged on the fixed code, and neither bug showed.
+
+## Ended by the new judge
+
+Nothing wears a clock's record down but a narrow measurement. `TestTheStoriesOfEndedBugs` plays the story with the real gauge, against true time. None of its 2,373 violations is in `clear` time. Other time is `clear` where bounds exclude every match, since the contract says that with one sign "`clear` rests on bounds alone".

@@ -1,4 +1,4 @@
-# Partly fixed: a member's leaving ends the doubt that its message showed
+# A member's leaving ended the doubt that its message showed
 
 Attacking [the fix for a second bad clock](bug-second-fault-ends-doubt.md) found it. A measured member's message showed that an unmeasured one was 300 ms slow. Once the sender left the pattern's group, the slow one was trusted again. A trace with no arrivals then had a false `proven` violation. A fast sender whose receiver left was alike.
 
@@ -23,7 +23,7 @@ A dispute now remembers its last witness and where that stood, at a cost of two 
 
 **Left in backtests, exports and copies.** If the message lies before the range and the witness leaves within it, the conviction has to be made anew. That fails if the wrong clock's home never had the witness's events, or if the last message was in a slow frame.
 The second also holds for a shard that begins to copy the process then. A group whose members change reads a summary, which knows the witness only of the first and last messages, and of those that were saved one by one. That was seen on a real node, with carried bounds at both ends.
-`TestABacktestKeepsTheDoubtOfAWitnessThatLeavesInItsRange` shows the first, and is expected to fail.
+`TestABacktestKeepsTheDoubtOfAWitnessThatLeavesInItsRange` shows the first, and was expected to fail.
 
 **What is left.** The doubt still ends if the leaver was not narrowly measured. Say that c's message reaches a 300 ms early, c leaves, and a and b hold at equal readings. Nothing measures them, and their frames take over 300 ms or have no arrivals.
 
@@ -40,3 +40,8 @@ A change of rules also misses a message that is saved after it, for the time bef
 `TestASenderThatLeavesAcquitsNoSlowReceiver` and `TestAMeasuredMemberThatLeavesAcquitsNoClock` show the fix, and `TestAnUnmeasuredMemberThatLeavesAcquitsNoClock` the case that is left.
 
 **Cost of keeping the doubt past a slow frame.** In 2 of a tester's 600 stories, a witness that had itself gone fast on a slow path wrote to a good clock and left, and that clock stayed `skew`. The same change ended 12 false `clear`s there, so it was kept.
+
+## Ended by the new judge
+
+A drag belongs to the receiver, whoever leaves. In `internal/testbed/scenario/testdata/clocks/known.txt` the states at equal readings are `possible`, and those 300 ms apart are `uncertain`, under a count and under pairs.
+A fast sender whose frames are as late leaves the events of a good clock. Its receiver has the sign, and it has none: that is the first limit of an unmeasured clock, and its `clear` says `declared`.

@@ -1,4 +1,4 @@
-# Open in part: a chain of messages does not contradict a false offset
+# A chain of messages does not contradict a false offset
 
 **Found by** trying [a bound that had only been noted](bug-false-offset-by-order.md).
 
@@ -31,11 +31,24 @@ That stops at a relay whose own offset puts it before the receipt, since the rel
 **Cost.** On a real node, 20 HTTP senders with true offsets made 10,000 receipts a second. With all right, or one of them giving none and 3 or 50 ms fast, 2,210 violations were proven and 1,039 possible, just as at 29ccf4dc. The node used 3 to 10% more CPU than that release, in one run each.
 True offsets do lose their proofs of under epsilon, until their names are forgotten, if a fast clock's HLC reaches them through very busy relays that give no offset.
 
-## Open
+## Left in the first judge
 
 Chains that end at a measured Go sender are not followed within epsilon, since that would slow saving at its rates. Its measurements catch an offset that is false by more than their width.
-To withhold with no search would let one clock that is 1 ms fast end all of a fleet's proofs by chrony. `TestAChainToAMeasuredGoSenderContradictsOffsets` is expected to fail.
+To withhold with no search would let one clock that is 1 ms fast end all of a fleet's proofs by chrony. `TestAChainToAMeasuredGoSenderContradictsOffsets` was expected to fail.
 
-A receiver [waits for at most 64 senders](bug-hub-ends-offset-proofs.md), and follows no chain through another until one of those is saved. `TestAChainContradictsOffsetsWhileItsReceiverWaitsForManySenders` is expected to fail.
+A receiver [waits for at most 64 senders](bug-hub-ends-offset-proofs.md), and follows no chain through another until one of those is saved. `TestAChainContradictsOffsetsWhileItsReceiverWaitsForManySenders` was expected to fail.
 
 A cut search withholds proofs only in its own shard, and in those that begin to copy the process later. Refutations by such an offset are not withheld.
+
+## Ended by the new judge
+
+**It is not mended, but withdrawn.** The contract now says that "no chain of messages is searched for skew", and that an offset is true unless the process's own evidence contradicts it. The proof says `"basis":"reported"`. `internal/testbed/scenario/testdata/clocks/known.txt` has the story, and that answer.
+
+From the two processes' own events it is a limit. a and b claim ±0.1 ms. b hears from a relay whose HLC is 2.8 ms ahead of b's reading, and whose events are not saved. a then leaves a state 2 ms after b takes it, by their readings.
+
+| | Where that HLC came from | The states |
+|---|---|---|
+| b is 3 ms slow, and its offset false | a | Lay 1 ms apart |
+| All offsets are true | An unwatched clock that is 3 ms fast | Overlapped by 2 ms, which their offsets prove |
+
+Only `possible` is true of both. To give it would let any clock that is a millisecond fast end a whole fleet's short proofs, which was [a bug of its own](bug-hub-ends-offset-proofs.md). Once the relay's events are saved the two differ, so with those it is the contract's choice, and no limit.

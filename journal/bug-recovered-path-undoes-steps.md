@@ -30,7 +30,7 @@ See `TestSmallStepsDuringAChangeOfPathDoNotAddUp`.
 
 Each change of path can still misjudge the sum by one step. With a hundred such slowings in 20 minutes, that clock was in doubt four times for 3 s. Its evidence then fits steps that stood, on a path that changed by a little less.
 
-## Open: rare frames
+## Left in the first judge: rare frames
 
 The guard test has its frames 500 ms apart again, and passes. Played for 30 minutes, its clock is in doubt for this long:
 
@@ -44,4 +44,8 @@ Each slowing takes the drift of 16 measurements for a change of path. To credit 
 It needs one more field in a memo, which the fourth release must still read, and was not kept. The same runs showed that [jitter already wears down steps that stand](bug-jitter-wears-down-steps.md).
 
 **Partly fixed.** The sum now [goes back to that of the first path](bug-jitter-wears-down-steps.md#remember-the-first-path) whenever the path recovers. With frames 1 s apart the 820 s fell to 0, and at 2 s the 24 stayed.
-See `TestStepsThatUndoDriftDoNotAddUpBetweenRareFrames`. A path that never recovers is as it was, and `TestStepsThatUndoDriftDoNotAddUpOnAPathThatNeverRecovers` is expected to fail.
+See `TestStepsThatUndoDriftDoNotAddUpBetweenRareFrames`. A path that never recovers is as it was, and `TestStepsThatUndoDriftDoNotAddUpOnAPathThatNeverRecovers` was expected to fail.
+
+## Ended by the new judge
+
+Steps that add up are one sign, which hides nothing. `TestTheStoriesOfEndedBugs` plays the story with the real gauge, against true time. None of its 2,373 violations is hidden, and no time is `uncertain` but near misses.

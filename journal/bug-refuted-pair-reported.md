@@ -24,3 +24,16 @@ The monitor has the same evidence in both. `possible` says that this evidence al
 
 **Second opinion on 5 to 10 s.** It is no limit. The two executions differ at 8 s, and no answer is due before 10. A failover would have to be allowed for, which moves the boundary forward by its length, but nothing shows that to be 5 s.
 The wait is a choice between this `possible` and late true violations. To end the issue, the promise would have to say that test 4, like certainty, reads only what is saved within those 5 s.
+
+## In the new judge
+
+It waits the same 5 s, and both tests are now in `core/clock`. The case for a limit, which has had no second reader:
+
+A verdict is decided in the log, and read later. What lies between is not known when it is decided: a leader may die just then, or a shard's copies lag. So take any monitor, and the moment T, before 10 s, after which it no longer waits. Let the two executions above run alike until T.
+
+| | Just after T | Needed |
+|---|---|---|
+| a is idle, and the violation true | The cluster stalls for the rest of the 10 s | To have published by T |
+| a's request is delayed | The closing event is saved | To have waited |
+
+No T serves both, so every monitor has such a window, and only its width is a choice. This does not show that 5 s is the best width. A failover alone takes under a second, but P3 also holds through a backlog. The row stays until that is agreed, or the contract says that test 4 reads what is saved within 5 s.

@@ -1,4 +1,4 @@
-# Partly fixed: a pair that began on a slow path forgot its skew
+# A pair that began on a slow path forgot its skew
 
 [Comparing a swamped group with lone pairs](bug-crashes-in-a-group.md) left 4 of 300 logs with `clear` time where the lone pair kept `skew`. In those four the clocks were truly within epsilon. But of 500 further logs with slow paths, five had such time with clocks truly beyond it, by up to 12 ms against 6.
 
@@ -10,10 +10,14 @@
 
 `TestAPairThatBeginsOnASlowPathKeepsTrueSkew` compares with the true offsets.
 
-## Still open
+## Left in the first judge
 
 3 of 1,200 logs still have it. In two, a blanket is lifted while the partner drifts on a slow path, whose summary no longer says that it was ever measured well. So the pair is not raised. To sweep for each coarse partner would cost a distant group by its pairs. A pair also goes by the estimate if the path slowed before the events that it reads back.
 
 **Left to try.** Let a clock's summary keep the date of its last fine measurement, wherever it has drifted since.
 
-`TestAClockThatDriftsOnASlowPathKeepsItsSkewWhenABlanketLifts` is expected to fail.
+`TestAClockThatDriftsOnASlowPathKeepsItsSkewWhenABlanketLifts` was expected to fail.
+
+## Ended by the new judge
+
+A pair remembers nothing, so it does not matter when it began. The last narrow measurement stays in the clock's own record. In `internal/testbed/scenario/testdata/clocks/known.txt` a member joins after the drift, and their overlap of 1 ms is `uncertain`. `TestTheStoriesOfEndedBugs` loses none of 393 violations. Time with no match in reach is `clear`, by its bounds.

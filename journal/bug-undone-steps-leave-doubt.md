@@ -15,3 +15,7 @@ Now 1 of 1,000 has, under nodes that are 8 ms out. `TestAHomeIsNotTakenBackToAPl
 **Test.** `TestSmallStepsThatAreUndoneOneByOneLeaveNoDoubt`. The tester's script now shows it in no seed, on either path.
 
 **Cost.** A few comparisons for each reported step.
+
+## Ended by the new judge
+
+A record is a plain sum of steps. `TestTheStoriesOfEndedBugs` plays the story with the real gauge, against true time. None of its 1,013 violations is hidden, and 0.03% of the time on good clocks is `uncertain`.

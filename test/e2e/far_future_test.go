@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -60,7 +59,7 @@ func TestARunFromTheFarFutureHidesNoLaterViolation(t *testing.T) {
 // Neither the time nor the offset is 70 years out, but together they are.
 func TestARunThatItsOffsetDatesFarAheadHidesNoLaterViolation(t *testing.T) {
 	t.Parallel()
-	bug, cluster := knownbug.Open(t, "far-offset-blinds-a-name"), start(t, "[[a, b]]")
+	cluster := start(t, "[[a, b]]")
 	line := fmt.Sprintf(`{"process":"b","seq":1,"time":%d,"offset":[%d,%[2]d],"state":{"channel":9}}`, time.Now().Add(40*year).UnixNano(), -40*year)
 	if got := call(t, cluster.Nodes[0], "POST /v1/events", line); got.status != http.StatusOK && got.status != http.StatusBadRequest {
 		t.Fatalf("it was answered %d %s", got.status, got.body)
@@ -68,7 +67,7 @@ func TestARunThatItsOffsetDatesFarAheadHidesNoLaterViolation(t *testing.T) {
 	clashNow(t, cluster)
 	for end := time.Now().Add(15 * time.Second); !clashIsReported(t, cluster); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(end) {
-			bug.Shows("the next run's clash is not reported")
+			t.Fatalf("the next run's clash is not reported")
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -78,12 +77,5 @@ func TestClocksThatAreAllSlowNeedOnlyAgreeOnceTheirWitnessHasLeft(t *testing.T) 
 	r.send("a", 2002, heard(r.send("b", 2001, heard(r.send("a", 2000)))))
 	if !r.alarmsAtEqualReadings(3000) {
 		t.Errorf("no violation:\n%s", r.transcript())
-	}
-}
-
-func TestAnUnmeasuredMemberThatLeavesAcquitsNoClock(t *testing.T) {
-	bug, r := knownbug.Open(t, "leaver-ends-doubt"), groupRig(t, "processes: ['?'], at_least: 2")
-	if r.leaveAfterShowing(-300, offBy(0)); r.alarmsAtEqualReadings(3000) {
-		bug.Shows("states that never met:\n%s", r.transcript())
 	}
 }

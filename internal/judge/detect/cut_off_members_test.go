@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -226,14 +225,5 @@ func TestSealedMembersBacklogsCostByTheirNumber(t *testing.T) {
 				t.Errorf("each member cost %d verdicts and %d predicates", stored, raised)
 			}
 		})
-	}
-}
-
-func TestMembersThatAreSealedAtAChangeOfRuleCostByTheirNumber(t *testing.T) {
-	skipIfShort(t)
-	t.Parallel()
-	bug := knownbug.Open(t, "crashes-in-a-group")
-	if _, raised := (cutFleet{members: 260, channels: 30_000, listed: true, changeAt: 6500}).cost(t); raised >= 10 {
-		bug.Shows("each member cost %d predicates", raised)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/bounds"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -41,12 +40,6 @@ func TestAPairThatBeginsOnASlowPathKeepsTrueSkew(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-func TestAClockThatDriftsOnASlowPathKeepsItsSkewWhenABlanketLifts(t *testing.T) {
-	if bug, err := knownbug.Open(t, "slow-drift-loses-skew"), skewCalledClear(t, 1517, []string{"crash"}); err != nil {
-		bug.Shows("%v", err)
 	}
 }
 

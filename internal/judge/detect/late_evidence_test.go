@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -36,35 +35,6 @@ func TestAClosingEventRefutesAPairUntilThatIsDue(t *testing.T) {
 	}
 	if _, got := closed(992, 10*time.Second); slices.Contains(got, true) {
 		t.Error("the pair that looked the same until then is proven")
-	}
-}
-
-// a's state ends 8 ms before b's begins, which only its closing event shows.
-func TestALateClosingEventStillRefutesAPair(t *testing.T) {
-	bug := knownbug.Open(t, "refuted-pair-reported")
-	within := func(lo, hi int64) func(*event.Event) {
-		return func(ev *event.Event) { ev.HasOffset, ev.Offset = true, event.Range{Lo: lo * ms, Hi: hi * ms} }
-	}
-	closedAfter := func(wait time.Duration) []bool {
-		r := newRig(t, "epsilon: 100ms\nrules: [{name: clash, over: pairs, processes: [a, b], when: a.ch == b.ch}]")
-		r.send("a", 0, ch(1), within(-60, 20))
-		r.send("b", 0, ch(2), within(-1, 1))
-		r.send("a", 988)
-		r.send("b", 1000, ch(1))
-		r.send("b", 2000)
-		r.pass(wait)
-		r.send("a", 992, ch(3), within(-1, 1))
-		r.beat(3000, "a", "b")
-		r.finish()
-		return r.certainties()
-	}
-	if got := closedAfter(2 * time.Second); len(got) > 0 {
-		t.Fatalf("violations with a prompt closing event: %v", got)
-	}
-	if got := closedAfter(8 * time.Second); slices.Contains(got, true) {
-		t.Fatal("the pair is proven")
-	} else if len(got) > 0 {
-		bug.Shows("the pair is reported as possible")
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -106,18 +105,6 @@ func TestAChainWhoseReadingsAreInOrderContradictsOffsets(t *testing.T) {
 		if r.finish(); slices.Contains(r.certainties(), true) != proves {
 			t.Errorf("with a chain of %d ms:\n%s", takes, r.transcript())
 		}
-	}
-}
-
-func TestAChainToAMeasuredGoSenderContradictsOffsets(t *testing.T) {
-	t.Parallel()
-	distant := func(ev *event.Event) {
-		if untimed(ev); ev.Process == "b" {
-			measured(-4000, 700)(ev)
-		}
-	}
-	if bug := knownbug.Open(t, "long-chain-spares-offset"); (chainCase{events: 1, slow: 3, overlap: 2, stamps: distant}).proves(t) {
-		bug.Shows("offsets that a saved chain contradicts give a false proof")
 	}
 }
 

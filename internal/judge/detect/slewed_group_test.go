@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -111,26 +110,5 @@ func TestALoneNodeInASlewDoubtsNoFrameForBeingOffTime(t *testing.T) {
 				t.Errorf("%s, with %d ms of skew:\n%.400s", form, fast, r.transcript())
 			}
 		}
-	}
-}
-
-// a is cut off from 1 s to 3 s. Its backlog has one date, and a range that is widened by the slew in that time.
-func TestABacklogInASlewIsJudged(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "backlog-in-a-slew")
-	r, doubted := clashesInASlew(t, dueForms[0], func(ev *event.Event, at int64) int64 {
-		if ev.Process == "b" || at < 1000 || at > 3000 {
-			return at
-		}
-		const half = 1000 * ms / event.SlewParts
-		ev.Measured.N, ev.Measured.Bounds[0] = 2, event.Bound{Ref: event.CarriedRef, Range: event.Range{Lo: -half, Hi: half}}
-		ev.Measured.Bounds[1] = event.Bound{Ref: 7, Range: event.Range{Lo: -3 * ms, Hi: 3 * ms}}
-		return 2000
-	})
-	if len(r.certainties()) == 0 && !doubted {
-		t.Fatalf("the violation is not even in doubt:\n%s", r.transcript())
-	}
-	if doubted {
-		bug.Shows("good clocks are in doubt")
 	}
 }

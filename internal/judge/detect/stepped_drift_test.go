@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -56,19 +55,5 @@ func TestJitterWearsDownNoStepsThatStand(t *testing.T) {
 		if (steppingClock{every: 500, jitter: jitter}).has(t, verdict.Clear) {
 			t.Errorf("with %d µs of jitter, a clock that has reported 12 ms of steps is clear", jitter)
 		}
-	}
-}
-
-func TestStepsThatUndoDriftDoNotAddUpOnAPathThatNeverRecovers(t *testing.T) {
-	t.Parallel()
-	if bug := knownbug.Open(t, "recovered-path-undoes-steps"); (steppingClock{drifts: true, every: 1000, slowed: 8000}).has(t, verdict.Uncertain) {
-		bug.Shows("a clock that is never over 3 ms out is in doubt")
-	}
-}
-
-func TestJitterWearsDownNoStepsOnAPathThatNeverRecovers(t *testing.T) {
-	t.Parallel()
-	if bug := knownbug.Open(t, "jitter-wears-down-steps"); (steppingClock{every: 250, jitter: 1000, slowed: 8000}).has(t, verdict.Clear) {
-		bug.Shows("a clock that has reported 12 ms of steps is clear")
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -63,14 +62,6 @@ func TestSmallStepsThatAreUndoneOneByOneLeaveNoDoubt(t *testing.T) {
 		if (wanderer{trip: 10_000, jitter: 1000, slower: slower, moves: backAndForth}).endsAs(t, verdict.Uncertain) {
 			t.Errorf("on a path that was %d µs slower for a time, the clock is in doubt 5 minutes after it was set right", slower)
 		}
-	}
-}
-
-func TestUndoneStepsLeaveNoDoubtOnAClockThatBeganALittleFast(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "undone-steps-leave-doubt")
-	if (wanderer{fast: 3000, trip: 10_000, jitter: 1000, moves: backAndForth}).endsAs(t, verdict.Uncertain) {
-		bug.Shows("it is in doubt 5 minutes after it was set back where it began")
 	}
 }
 

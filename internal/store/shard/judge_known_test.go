@@ -76,7 +76,6 @@ func (s *live) measuredAt(process string, ms int64, took time.Duration) event.Me
 
 func TestAViolationInALateRequestIsReportedThoughItsSenderGoesQuiet(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "late-request-waits")
 	const prompt = 50 * time.Microsecond
 	reported := func(took time.Duration) bool {
 		s := newLive(t, rulesAround(bothHold))
@@ -94,14 +93,13 @@ func TestAViolationInALateRequestIsReportedThoughItsSenderGoesQuiet(t *testing.T
 		t.Fatal("a prompt request's violation has no verdict")
 	}
 	if !reported(30 * time.Millisecond) {
-		bug.Shows("a violation of 200 ms has no verdict 10 s after it was saved")
+		t.Fatalf("a violation of 200 ms has no verdict 10 s after it was saved")
 	}
 }
 
 // a is 15 ms fast, which only a message of 8 ms shows. Both hold from 2000 to 2008 ms.
 func TestASlowerMessageClearsNoViolationOfAClockThatAnEarlyOneExposed(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "slower-message-ends-doubt")
 	cleared := func(delays ...int64) []string {
 		s := newLive(t, rulesAround(bothHold))
 		hlc := func(ms, count int64) string { return fmt.Sprintf(`"hlc":[%d,%d]`, storyTime(ms), count) }
@@ -131,14 +129,13 @@ func TestASlowerMessageClearsNoViolationOfAClockThatAnEarlyOneExposed(t *testing
 		t.Fatalf("after the early message alone: %q", spans)
 	}
 	if spans := cleared(8, 12); spans != nil {
-		bug.Shows("the violation lies in %q", spans)
+		t.Fatalf("the violation lies in %q", spans)
 	}
 }
 
 // a and b have right clocks, and hold from 1 to 2 s. a's HLC is dragged by a relay whose events are not saved.
 func TestAFastPeerThatIsCutOffHidesNoViolationOfGoodClocks(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "late-relay-hides-violations")
 	reported := func(ahead int64) bool {
 		s := newLive(t, rulesAround(bothHold))
 		for ms := int64(0); ms < 20_000; ms += 100 {
@@ -160,13 +157,13 @@ func TestAFastPeerThatIsCutOffHidesNoViolationOfGoodClocks(t *testing.T) {
 		t.Fatal("the violation is not reported though no HLC is ahead")
 	}
 	if !reported(40) {
-		bug.Shows("an HLC that is 40 ms ahead hides a violation of 1 s")
+		t.Fatalf("an HLC that is 40 ms ahead hides a violation of 1 s")
 	}
 }
 
 func TestAVerdictOnClaimedOffsetsIsNotCalledMeasured(t *testing.T) {
 	t.Parallel()
-	bug, s := knownbug.Open(t, "offset-called-measured"), newLive(t, rulesAround(bothHold))
+	s := newLive(t, rulesAround(bothHold))
 	for i, fields := range []string{idle, holding, idle, `"last":true`} {
 		for _, process := range []string{"a", "b"} {
 			ms := 100 * int64(i)
@@ -181,7 +178,7 @@ func TestAVerdictOnClaimedOffsetsIsNotCalledMeasured(t *testing.T) {
 		return bytes.Contains(jsonl.AppendVerdict(nil, v, ""), []byte(`"basis":"measured"`))
 	})
 	if len(measured) > 0 {
-		bug.Shows("nothing was measured, but these say so: %q", measured)
+		t.Fatalf("nothing was measured, but these say so: %q", measured)
 	}
 }
 
@@ -321,37 +318,5 @@ func TestProcessesThatATopologyOnlyListsSlowNoEntry(t *testing.T) {
 	}
 	if few, many := cost(20), cost(20_000); many > 10*few {
 		bug.Shows("entries that only let time pass take %v among 20,000 listed processes, and %v among 20", many, few)
-	}
-}
-
-// The cells only send heartbeats. Entries are applied in order, so every rule's events wait for whatever a tick costs.
-func TestARuleThatEvaluatesEveryPairHoldsUpNoEntry(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it judges over 100,000 pairs")
-	}
-	bug := knownbug.Open(t, "costly-rule-stalls-others")
-	cost := func(when string) time.Duration {
-		s, cells := newLive(t, rulesAround(bothHold)), numbered("cell-", 500)
-		ms := int64(0)
-		ticksOfASecond := func() (took time.Duration) {
-			for end := ms + 1000; ms < end; ms += 100 {
-				for i, process := range cells {
-					state := ""
-					if ms == 0 {
-						state = fmt.Sprintf(`"state":{"x":%d,"up":true}`, i)
-					}
-					s.post(s.measuredAt(process, ms, 50*time.Microsecond), s.draft(process, ms, state))
-				}
-				took += timed(func() { s.beat(storyBeat) })
-			}
-			return took
-		}
-		ticksOfASecond()
-		s.rules(rulesAround(bothHold)+"  - {name: cells, over: pairs, processes: [cell-*], when: '"+when+"'}\n", storyTime(ms))
-		ticksOfASecond()
-		return quickest(ticksOfASecond)
-	}
-	if indexed, other := cost("a.x == b.x"), cost("a.x > b.x + 1000 || !a.up"); other > 20*indexed {
-		bug.Shows("a second's ticks hold up the log for %v, and for %v under an indexed rule", other, indexed)
 	}
 }
