@@ -12,10 +12,7 @@ func (h *held) answerSilence(ctx context.Context, q ferry.Inquiry) (ferry.Standi
 	if err := h.catchUp(ctx); err != nil {
 		return ferry.Standing{}, err
 	}
-	processes := make([]string, len(q.Overdue))
-	for i, s := range q.Overdue {
-		processes[i] = s.Process
-	}
+	processes := q.Processes()
 	if !h.homes(processes...) {
 		return ferry.Standing{}, errNotServing
 	}

@@ -14,8 +14,8 @@ type Offer struct {
 	Frame *event.Frame
 	// Turn asks that it begin a page, if it is a key frame.
 	Turn bool
-	// Memo, if set, is that of a page which the frame began in another judge. Unless the frame follows what is saved here,
-	// the process goes on from there, after a gap. Since, unless it is 0, is a label from which it was a member before that.
+	// Memo, if set, is that of a page which the frame began in another judge. The process goes on from there, after a gap.
+	// Since is a label from which it was a member before that. If that is 0, a frame that follows what is saved here just does so.
 	Memo  []byte
 	Since int64
 	// SkipTo, unless it is 0, makes the time up to there a gap, if it is a key frame that continues its incarnation.
@@ -92,7 +92,7 @@ func (w *worker) take(id int32, p *process, o *Offer) {
 	switch follows := p.track.Follows(o.Frame); {
 	case follows && o.Frame.Key && o.SkipTo != 0 && o.SkipTo > p.track.Watermark():
 		o.Err = p.track.Skip(o.Frame, o.SkipTo, w.Reader)
-	case follows || o.Memo == nil:
+	case follows && o.Since == 0 || o.Memo == nil:
 		o.Err = p.track.Take(o.Frame, o.Turn, w.Reader)
 	default:
 		o.Err = p.track.Join(o.Frame, o.Memo, o.Since, w.Reader)

@@ -43,6 +43,8 @@ type Progress struct {
 	// Decided is the label before which every violation of the known processes is published, or column.Dusk if nothing is undecided.
 	// History from then on may be needed for any process, as a relay.
 	Decided int64
+	// Searching is Decided, but for the predicates that wait for a process to begin.
+	Searching int64
 	// Floor is the earliest label from which SetRules would have a version apply.
 	Floor int64
 	// Versions lists those of the rules that a restore from a checkpoint of this moment needs.
@@ -66,13 +68,17 @@ type ProcessProgress struct {
 	Position
 	// Awaited says that some predicate cannot go beyond its watermark.
 	Awaited bool
+	// Needed is the label from which this judge has yet to search one of its predicates, or column.Dusk.
+	Needed int64
 }
 
 // Progress takes time for each process and edge, so it is for about once a second.
 func (j *Judge) Progress() Progress {
-	p := Progress{Decided: column.Dusk, Floor: j.judged() + 1, Versions: slices.Sorted(maps.Keys(j.versions()))}
+	needed := slices.Repeat([]int64{column.Dusk}, len(j.processes))
+	p := Progress{Decided: column.Dusk, Searching: j.comingFrom(0), Floor: j.judged() + 1, Versions: slices.Sorted(maps.Keys(j.versions()))}
 	for _, r := range j.rules {
-		own := j.progressOf(r)
+		own := r.progress(needed)
+		p.Searching = min(p.Searching, r.searching())
 		p.Rules, p.Decided = append(p.Rules, own), min(p.Decided, own.Decided)
 	}
 	if len(j.coming) > 0 {
@@ -85,7 +91,7 @@ func (j *Judge) Progress() Progress {
 		}
 		name := process.track.Name
 		awaited := slices.ContainsFunc(process.seats, func(s seat) bool { return s.awaits(j.watermarks[id]) })
-		p.Processes = append(p.Processes, ProcessProgress{name, j.Position(name), awaited})
+		p.Processes = append(p.Processes, ProcessProgress{name, j.Position(name), awaited, needed[id]})
 	}
 	return p
 }
@@ -98,12 +104,26 @@ func (s seat) awaits(watermark int64) bool {
 	return absence == nil || watermark < absence.Lo
 }
 
-func (j *Judge) progressOf(r *rule) RuleProgress {
+func (r *rule) searching() int64 {
+	least := int64(column.Dusk)
+	if r.seating != nil {
+		least = r.seating.version.from
+	}
+	r.pending(column.Dusk, func(_ int32, label int64) { least = min(least, label) })
+	r.kernel.Lines(func(s timeline.Status) { least = min(least, s.Oldest) })
+	return least
+}
+
+// progress also lowers the labels from which its members are needed, by process.
+func (r *rule) progress(needed []int64) RuleProgress {
 	p := RuleProgress{Name: r.Name, Version: r.version.number, Until: r.Until, Decided: column.Dusk}
 	if r.seating != nil {
 		p.Decided = r.seating.version.from
 	}
-	r.pending(r.expired, func(_ int32, label int64) { p.Decided = min(p.Decided, label) })
+	r.pending(r.expired, func(m int32, label int64) {
+		id := r.Members[m].Process
+		p.Decided, needed[id] = min(p.Decided, label), min(needed[id], label)
+	})
 	r.kernel.Lines(func(s timeline.Status) {
 		if s.Holds {
 			p.Decided = min(p.Decided, s.Published)
@@ -128,8 +148,17 @@ type Want struct {
 	Late bool
 }
 
-// Wants lists one for each incarnation, in the order of names.
-func (j *Judge) Wants() []Want {
+// Wants is what a judge needs of the others that share its rules.
+type Wants struct {
+	// Events has one for each incarnation, in the order of names.
+	Events []Want
+	Terms  []Term
+}
+
+// Wants is cheap enough to be asked after each step.
+func (j *Judge) Wants() Wants { return Wants{j.wanted(), j.terms()} }
+
+func (j *Judge) wanted() []Want {
 	wants := map[event.Stream]Want{}
 	for _, r := range j.rules {
 		r.kernel.Needs(func(need timeline.Need) {

@@ -45,7 +45,7 @@ func (j *Judge) newRule(v *version, name string) *rule {
 	r := &rule{begins: column.Dawn, troubled: column.Dawn, retained: retained{expired: column.Dawn}, budget: newBudget(compiled)}
 	env := &kernel.Env{Host: host{j, r}, Rules: v.set, LargeGroup: j.config.LargeGroup, Shard: j.config.Shard, EmitGroup: j.config.EmitGroup}
 	j.shareOwnership(env, name)
-	base := kernel.Roster{Rule: compiled, Env: env, Index: j.store.AddRule(compiled), Hold: column.Dusk, Front: column.Dusk, Pace: kernel.Slice}
+	base := kernel.Roster{Rule: compiled, Env: env, Index: j.store.AddRule(compiled), Hold: column.Dusk, Front: column.Dusk, Ready: column.Dawn, Heard: column.Dawn, Pace: kernel.Slice}
 	base.Terms = termsOf(&base)
 	base.GoesOn, base.WentOn = r.goesOn, r.wentOn
 	if base.Over == rules.All {

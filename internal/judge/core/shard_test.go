@@ -289,13 +289,13 @@ func TestWantsNamesTheRelayThatACandidateLacks(t *testing.T) {
 	beat(s, 100, "a", "b")
 	want := core.Want{Stream: relayed.Stream, Seq: 1, From: label(22)}
 	for _, want.Late = range []bool{false, true} {
-		if got := s.Wants(); !slices.Equal(got, []core.Want{want}) {
+		if got := s.Wants().Events; !slices.Equal(got, []core.Want{want}) {
 			t.Errorf("%+v", got)
 		}
 		s.Pass(5 * time.Second)
 	}
 	s.Pass(time.Hour)
-	if got := s.Wants(); len(got) > 0 {
+	if got := s.Wants().Events; len(got) > 0 {
 		t.Errorf("after max_silence: %+v", got)
 	}
 }

@@ -183,7 +183,7 @@ const lingering = time.Minute
 func (j *Judge) retire() {
 	needed := map[string]bool{}
 	j.drop(func(r *rule) bool {
-		over := r.next != nil && !needed[r.Name] && (r.Until <= r.expired || j.now >= r.endedAt+lingering) && r.done()
+		over := j.outlived(r) && !needed[r.Name] && r.heardOut() && r.done()
 		if over {
 			j.floor = max(j.floor, r.Until)
 		} else if r.overtaken {
@@ -191,6 +191,11 @@ func (j *Judge) retire() {
 		}
 		return over
 	})
+}
+
+// outlived reports whether a rule has ended, and need wait no longer for processes to begin.
+func (j *Judge) outlived(r *rule) bool {
+	return r.next != nil && (r.Until <= r.expired || j.now >= r.endedAt+lingering)
 }
 
 // done reports whether a rule that has ended has nothing left to judge, but for members that have not begun.

@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/model/copying"
 )
 
 // A member of an `all` rule's pattern is passed over only if it has yet to report. One that another
@@ -13,26 +15,17 @@ import (
 const hearingLasts = 3 * time.Second
 
 // Roll says what the detector had before the other shards were asked.
-type Roll struct {
-	// Searches counts those over patterns that had been started.
-	Searches uint64
-	// Events counts those of each member that has saved more since the last roll that was Heard.
-	Events map[string]uint64
-}
+type Roll = copying.Roll
 
 // Call is what to ask of the other shards.
-type Call struct {
-	Roll
-	// Urgent says that verdicts may wait for nothing else, and Older that some are under older rules.
-	Urgent, Older bool
-}
+type Call = copying.Call
 
 // Call takes the roll, and reports whether any rule depends on that. It changes nothing.
 func (d *Detector) Call() (call Call, needed bool) {
 	if len(d.searches) == 0 || !d.divided() {
 		return call, false
 	}
-	call.Roll = Roll{d.searchesMade, map[string]uint64{}}
+	call.Roll = Roll{Searches: d.searchesMade, Events: map[string]uint64{}}
 	for w := range d.searches {
 		waits := w.roster.number >= d.searchesHeard
 		for m := range w.everyone {

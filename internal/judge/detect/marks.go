@@ -13,7 +13,7 @@ func (d *Detector) Marks(process string) (marks []past.Mark) {
 	}
 	w, lapses := d.watchersOf(t), d.Lapses(process)
 	if info, _ := d.Process(process); t.Silenced() {
-		lapses = append(lapses, Lapse{info.Events, w.until})
+		lapses = append(lapses, Lapse{Pos: info.Events, Until: w.until})
 	}
 	for _, l := range lapses {
 		marks = append(marks, past.Mark{First: l.Pos - 1, Last: l.Pos - 1, Standing: event.Standing{Left: l.Until}})

@@ -4,18 +4,12 @@ import (
 	"math"
 
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 // Need says how much of another shard's process this one may come to judge.
-type Need struct {
-	// From is the earliest label that its predicates can read. It is math.MinInt64 if the copy has come that far.
-	From int64
-	// Named says that it is known here, by its events or by a rule.
-	Named bool
-	// Left is the label at which its copy left. It is math.MinInt64 if there was none, and math.MaxInt64 while that is a member.
-	Left int64
-}
+type Need = copying.Need
 
 // NeedOf works that out from the present and earlier rules, and from the earliest date of the next change.
 // pairs says that the pairs which it forms with a pattern's members can belong here.

@@ -2,24 +2,17 @@ package detect
 
 import (
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 // Owed describes the processes that older rules would still judge, if their first events came.
 // Each name or pattern maps to the time before which such a process must have begun.
-type Owed struct {
-	Names map[string]int64
-	// Pairs are the patterns of rules over pairs, and All those of the `all` rules judged here.
-	Pairs, All map[string]int64
-	// Left holds the copied processes that left before the newest rules, and may return before them too.
-	Left map[string]int64
-	// PairRules and AllRules name the rules that have those patterns.
-	PairRules, AllRules map[string]bool
-}
+type Owed = copying.Owed
 
 // Owed lists what older rules want of other shards. Those that have ended bring no copies unasked.
 func (d *Detector) Owed() Owed {
-	owed := Owed{map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string]bool{}, map[string]bool{}}
+	owed := copying.NewOwed()
 	note := func(list map[string]int64, name string, until int64) {
 		if before, listed := list[name]; !listed || before < until {
 			list[name] = until

@@ -1,17 +1,13 @@
 package shard
 
 import (
-	"math"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/admission"
-	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
-
-// On the new judge a copy of another shard's process has every event from its first on. It cannot yet skip ahead,
-// so a relay whose first events have expired at home is not copied, and what waits for it stays `uncertain`.
 
 // lookAtCore is look for what the new judge tells in its own way.
 func (m *Machine) lookAtCore(at func(*coreJudge)) {
@@ -22,41 +18,87 @@ func (m *Machine) lookAtCore(at func(*coreJudge)) {
 	})
 }
 
-// lacks has one for each incarnation whose events some candidate waits for.
-func (j *coreJudge) lacks() (lacks []detect.Lack) {
-	for _, w := range j.engine.Wants() {
-		lacks = append(lacks, detect.Lack{Stamps: []event.Stamp{{Stream: w.Stream, Seq: w.Seq}}})
+// lookAtEach looks at all the processes between the same two entries. The sender is nil for one that has no events.
+func lookAtEach[T any](m *Machine, processes []string, look func(*coreJudge, *senders.Sender) T) []T {
+	seen := make([]T, len(processes))
+	if len(processes) > 0 {
+		m.lookAtCore(func(j *coreJudge) {
+			for i, process := range processes {
+				seen[i] = look(j, j.senders.Find(process))
+			}
+		})
 	}
-	return lacks
+	return seen
 }
 
-// horizon is the earliest label at which an event of any process may still matter, or math.MaxInt64.
-func (j *coreJudge) horizon() int64 {
-	decided := j.engine.Progress().Decided
-	if decided == column.Dusk {
-		return math.MaxInt64
-	}
-	return decided - column.Lookback
+// inquiries is what a shard remembers in order to ask homes about their processes. No verdict depends on it, and no checkpoint has it.
+type inquiries struct {
+	// retired has the copies that an operator has asked to give up on, with the number of their events by then.
+	retired map[string]uint64
+	// awaited has those that predicates waited for, at the log time of a look.
+	awaited map[string]bool
+	looked  time.Duration
 }
 
-// savedFor takes the clocks to run at the true rate, so it errs on the long side for a backlog.
-func (j *coreJudge) savedFor(from int64) (age time.Duration) {
-	for _, s := range j.senders.All() {
-		if s.Newest >= from && !j.m.copies(s.Name) {
-			age = max(age, j.senders.SilenceOf(s)+time.Duration(s.Newest-max(from, s.First)))
+// awaits reports whether some predicate could not go on without a process, a moment ago.
+func (j *coreJudge) awaits(name string) bool {
+	q := &j.inquiries
+	if now := j.senders.Now(); q.awaited == nil || now-q.looked >= patrolEvery {
+		q.awaited, q.looked = map[string]bool{}, now
+		for _, p := range j.engine.Progress().Processes {
+			if p.Awaited && p.Needed < column.Dusk {
+				q.awaited[p.Name] = true
+			}
 		}
 	}
-	return age
+	return q.awaited[name]
 }
 
-// overdue lists the copied processes that would be given up on if they were the shard's own.
+// overdue lists the copies whose homes should be asked for more, each with the silence after which it should be sealed.
+// That is soon for one that is waited for, since nobody may be copying it.
 func (j *coreJudge) overdue() (overdue []admission.Silence) {
 	for _, s := range j.senders.All() {
-		if !s.GivenUp && j.senders.SilenceOf(s) >= j.leastSilence() && j.m.copies(s.Name) {
-			silence, _ := j.senders.Silence(s.Name)
-			silence.For = j.leastSilence()
-			overdue = append(overdue, silence)
+		events, retired := j.inquiries.retired[s.Name]
+		if retired = retired && events == s.Info().Events; !retired || s.GivenUp {
+			delete(j.inquiries.retired, s.Name)
 		}
+		if s.GivenUp || !retired && j.senders.SilenceOf(s) < min(lately, j.leastSilence()) || !j.m.copies(s.Name) {
+			continue
+		}
+		silence, _ := j.senders.Silence(s.Name)
+		switch {
+		case retired:
+			silence.For = 0
+		case silence.For >= j.leastSilence() || j.awaits(s.Name):
+			silence.For = j.leastSilence()
+		default:
+			continue
+		}
+		overdue = append(overdue, silence)
 	}
 	return overdue
+}
+
+// retireCopy leaves the decision to the process's home.
+func (j *coreJudge) retireCopy(s *senders.Sender) {
+	if j.inquiries.retired == nil {
+		j.inquiries.retired = map[string]uint64{}
+	}
+	j.inquiries.retired[s.Name] = s.Info().Events
+}
+
+// Gaps lists the copies that were given up on, and that predicates still wait for. Each is to be committed at its home, and then here.
+func (m *Machine) Gaps() (gaps []entry.Standing) {
+	m.lookAtCore(func(j *coreJudge) {
+		for _, s := range j.senders.All() {
+			if !s.GivenUp || !m.copies(s.Name) {
+				continue
+			}
+			if j.awaits(s.Name) && j.gapEnd(s) > j.engine.Position(s.Name).Watermark {
+				at, _ := j.senders.Silence(s.Name)
+				gaps = append(gaps, entry.Standing{Process: s.Name, Incarnation: at.Incarnation, NextSeq: at.NextSeq, Silence: at.For, Until: j.gapEnd(s)})
+			}
+		}
+	})
+	return gaps
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
@@ -102,7 +104,7 @@ func (j *coreJudge) inTheWay(process uint32, oldest []uint64, k mark) (names []s
 }
 
 // forget removes the processes that left over the given time ago, and that the engine is done with.
-func (j *coreJudge) forget(age time.Duration, _ *entry.Tick) error {
+func (j *coreJudge) forget(age time.Duration, t *entry.Tick) error {
 	names, err := j.engine.Expire(core.Expiry{Leavers: j.leavers(age)})
 	if len(names) == 0 {
 		return err
@@ -114,9 +116,13 @@ func (j *coreJudge) forget(age time.Duration, _ *entry.Tick) error {
 		return chosen
 	})
 	var ids []uint32
+	terms := sync.OnceValue(m.terms)
 	for _, s := range gone {
 		ids = append(ids, s.Info().ID)
-		m.noteGone(s.Name, s.Info().ID, event.Range{Lo: s.First, Hi: s.Newest})
+		own := m.noteGone(s.Name, s.Info().ID, event.Range{Lo: s.First, Hi: s.Newest})
+		if silence := j.senders.SilenceOf(s); own && silence < t.Uncopied {
+			m.lose(s.Name, copying.Stay{Range: event.Range{Lo: s.First, Hi: leftAt(s)}, Silence: silence}, terms())
+		}
 	}
 	m.history.Forget(ids)
 	m.retention.littered = m.retention.littered || m.overflows(m.retention.limit)

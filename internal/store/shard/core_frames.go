@@ -60,7 +60,7 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 		for _, i := range round {
 			f := &frames[i]
 			offer := core.Offer{Frame: &f.Frame}
-			offer.Memo, offer.Since = joinOf(f)
+			offer.Memo, offer.Since = j.joinOf(f)
 			var first int64
 			results[i], first = j.admit(&f.Frame, offer.Memo != nil)
 			if results[i].Status == admission.Saved {

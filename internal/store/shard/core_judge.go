@@ -33,6 +33,7 @@ type coreJudge struct {
 	patrolled time.Duration
 	expiry    coreExpiry
 	rounds    rounds
+	inquiries inquiries
 	slews     bytime.Slews
 }
 

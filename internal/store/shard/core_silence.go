@@ -24,7 +24,7 @@ func (j *coreJudge) patrol() {
 		if j.senders.SilenceOf(s) >= j.leastSilence() && !j.m.copies(s.Name) {
 			j.giveUp(s)
 		}
-		anyGivenUp = anyGivenUp || s.GivenUp
+		anyGivenUp = anyGivenUp || s.GivenUp && !j.m.copies(s.Name)
 	}
 	if anyGivenUp {
 		j.lengthenGaps()
@@ -33,31 +33,33 @@ func (j *coreJudge) patrol() {
 
 // giveUp seals a process. Its silence is a gap, after which it is no member of any pattern's group.
 func (j *coreJudge) giveUp(s *senders.Sender) {
+	j.giveUpAt(s, s.Newest+1+int64(min(j.senders.SilenceOf(s), j.leastSilence())))
+}
+
+func (j *coreJudge) giveUpAt(s *senders.Sender, until int64) {
 	if s.GivenUp {
 		return
 	}
-	ended := s.Info().Sealed
-	s.GiveUp()
-	if !ended {
-		until := s.Newest + 1 + int64(min(j.senders.SilenceOf(s), j.leastSilence()))
+	if s.GiveUp(); !j.engine.Position(s.Name).Left {
 		j.engine.Leave(s.Name, until)
 		s.NoteLeft(until)
 	}
 }
 
 // lengthenGaps keeps the processes that were given up on, and that a rule lists, from holding up their predicates.
-// Each goes by its own clock, so that one which is far behind can return.
+// A copy's gap must grow at its home first: see Gaps.
 func (j *coreJudge) lengthenGaps() {
 	for _, p := range j.engine.Progress().Processes {
 		s := j.senders.Find(p.Name)
-		if s == nil || !s.GivenUp || !p.Awaited {
-			continue
-		}
-		until := min(s.Newest+int64(j.senders.SilenceOf(s)-returnGrace), j.reached)
-		if until > p.Watermark {
-			j.engine.Seal(s.Name, until)
+		if s != nil && s.GivenUp && p.Awaited && j.gapEnd(s) > p.Watermark && !j.m.copies(s.Name) {
+			j.engine.Seal(s.Name, j.gapEnd(s))
 		}
 	}
+}
+
+// gapEnd goes by the process's own clock, so that one which is far behind can return.
+func (j *coreJudge) gapEnd(s *senders.Sender) int64 {
+	return min(s.Newest+int64(j.senders.SilenceOf(s)-returnGrace), j.reached)
 }
 
 func (j *coreJudge) seal(asked admission.Silence) {
@@ -68,7 +70,11 @@ func (j *coreJudge) seal(asked admission.Silence) {
 }
 
 func (j *coreJudge) retire(process string) {
-	if s := j.senders.Find(process); s != nil {
+	switch s := j.senders.Find(process); {
+	case s == nil:
+	case j.m.copies(process):
+		j.retireCopy(s)
+	default:
 		j.giveUp(s)
 	}
 }
@@ -76,6 +82,10 @@ func (j *coreJudge) retire(process string) {
 // contest makes a gap of the time from a takeover until some time after the process's newest event.
 func (j *coreJudge) contest(process string, lasting time.Duration) {
 	if s := j.senders.Find(process); s != nil {
+		if !s.TookOver() {
+			// Nothing shows that the other process is older than the newest event.
+			s.ContestedTo = max(s.ContestedTo, s.Newest)
+		}
 		j.senders.Contest(s, lasting)
 		j.contestUpTo(s, s.Newest+int64(lasting))
 	}

@@ -18,7 +18,9 @@ func (m *member) tickFrom(leader uint64) {
 // The shard's time stands still while it is down, and other shards save new members meanwhile.
 func TestANewLeaderDoesNotTakeTheCopiesToBeUpToDate(t *testing.T) {
 	m := newMember(t)
-	m.config.Share = func(*rules.Set, []byte) Share { return Share{Shards: 2} }
+	m.config.Share = func(*rules.Set, []byte) Share {
+		return Share{Shards: 2, Owns: func(string, []string) bool { return true }}
+	}
 	n := twoTowers(m)
 	m.changeTo(entry.Rules{Version: 2, Source: []byte("{epsilon: 5ms, rules: [{name: r, over: all, processes: [a*, b*], when: p.down}]}")})
 	gather := func() {
@@ -45,7 +47,9 @@ func TestANewLeaderDoesNotTakeTheCopiesToBeUpToDate(t *testing.T) {
 
 func TestASizedRuleGoesAsFarAsEachWordAcrossAChangeOfLeader(t *testing.T) {
 	m := newMember(t)
-	m.config.Share = func(*rules.Set, []byte) Share { return Share{Shards: 2} }
+	m.config.Share = func(*rules.Set, []byte) Share {
+		return Share{Shards: 2, Owns: func(string, []string) bool { return true }}
+	}
 	n := twoTowers(m)
 	m.changeTo(entry.Rules{Version: 2, Source: []byte("{epsilon: 5ms, rules: [{name: r, over: all, processes: [a*, b*], size: 2, when: p.down}]}")})
 	for leader := range uint64(2) {

@@ -82,13 +82,6 @@ func (m *Machine) Handoff(process string, pos uint64, memo []byte) []byte {
 	return handoff
 }
 
-// Preceding returns the position of a late event that certainly happened by a time, as verdicts give it,
-// or else of the process's oldest.
-func (m *Machine) Preceding(process string, time int64) (pos uint64) {
-	m.recall(func(d *detect.Detector) { pos = d.Preceding(process, time) })
-	return pos
-}
-
 // RelayStart returns where to copy a relay from, for a shard that wants the event at a position, has yet to decide a time, and has the given Lag.
 func (m *Machine) RelayStart(process string, wanted uint64, time, lag int64) (pos uint64) {
 	m.recall(func(d *detect.Detector) { pos = d.RelayStart(process, wanted, time, lag) })

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/copying"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -63,7 +66,7 @@ func (m *Machine) terms() []term {
 }
 
 // lose notes that one of the shard's own processes was forgotten too soon.
-func (m *Machine) lose(process string, stay detect.Stay, terms []term) {
+func (m *Machine) lose(process string, stay copying.Stay, terms []term) {
 	for _, t := range terms {
 		if t.from <= stay.Hi && stay.Lo < t.until {
 			m.loseUnder(t.rules(), process, stay)
@@ -71,7 +74,7 @@ func (m *Machine) lose(process string, stay detect.Stay, terms []term) {
 	}
 }
 
-func (m *Machine) loseUnder(applied []rules.Rule, process string, stay detect.Stay) {
+func (m *Machine) loseUnder(applied []rules.Rule, process string, stay copying.Stay) {
 	r := &m.retention
 	for _, rule := range applied {
 		if len(rule.Patterns) == 0 || !rule.Includes(process) {
@@ -94,7 +97,7 @@ func (m *Machine) dropLosses(t *entry.Tick) {
 
 // Losses lists those that concern a shard which last had all that it needs the given time ago.
 func (m *Machine) Losses(uncopied time.Duration) (losses []entry.Loss) {
-	m.inspect(func(*detect.Detector) {
+	m.look(func() {
 		for _, l := range m.retention.losses {
 			if l.Home == m.share.Shard && m.retention.now-l.savedAt < uncopied {
 				losses = append(losses, l.Loss)
@@ -107,8 +110,9 @@ func (m *Machine) Losses(uncopied time.Duration) (losses []entry.Loss) {
 // publishLoss gives a gap for another shard's loss, unless the last one covers it.
 func (m *Machine) publishLoss(l entry.Loss) {
 	r := &m.retention
+	j, judges := m.judge.(follower)
 	switch last := r.lossLike(l); {
-	case m.detector == nil || last != nil && last.Lo <= l.Lo && l.Hi <= last.Hi:
+	case !judges || last != nil && last.Lo <= l.Lo && l.Hi <= last.Hi:
 		return
 	case last != nil:
 		last.Loss = l
@@ -116,7 +120,16 @@ func (m *Machine) publishLoss(l entry.Loss) {
 		r.losses = append(r.losses, loss{Loss: l})
 	}
 	l.Hi = max(l.Hi, l.Lo+1)
-	m.detector.PublishLost(m.share.Shard, l.Range, fmt.Sprintf("shard %d forgot members of %s that may not have been judged in shard %d", l.Home, l.Rule, m.share.Shard))
+	j.publishLost(l.Range, fmt.Sprintf("shard %d forgot members of %s that may not have been judged in shard %d", l.Home, l.Rule, m.share.Shard))
+}
+
+// publishLost says that some of the shard's predicates were not judged in a time, and that which they were is not known.
+func (j *coreJudge) publishLost(time event.Range, why string) {
+	j.lost++
+	j.m.emit(&verdict.Verdict{
+		Predicate: timeline.Named(verdict.LostRule(j.m.share.Shard, j.lost), []string{verdict.Anything}, j.newest.Epsilon),
+		Status:    verdict.Uncertain, Reason: verdict.Gap, From: time.Lo, To: time.Hi, Ended: true, Message: why,
+	})
 }
 
 func appendLosses(b []byte, losses []loss) []byte {

@@ -4,24 +4,88 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
+// Needs says how much of each process's history is worth copying here. pairs selects those that may form pairs here.
+func (m *Machine) Needs(processes []string, pairs func(process string) bool) []copying.Need {
+	if m.OnOldJudge() || len(processes) == 0 {
+		return m.oldNeeds(processes, pairs)
+	}
+	needs := make([]copying.Need, len(processes))
+	m.lookAtCore(func(j *coreJudge) {
+		progress, terms := j.engine.Progress(), j.engine.Wants().Terms
+		needed := map[string]int64{}
+		for _, p := range progress.Processes {
+			needed[p.Name] = p.Needed
+		}
+		for i, process := range processes {
+			// The next change of rules may name any process.
+			from := min(max(progress.Floor, m.Rules().Floor), progress.Searching)
+			own, named := needed[process]
+			if named {
+				from = min(from, own)
+			}
+			for _, t := range terms {
+				if len(t.Rule.Patterns) > 0 && t.Rule.Includes(process) && (t.Rule.Over == rules.All || pairs(process)) {
+					from = min(from, t.From)
+				}
+			}
+			needs[i] = copying.Need{From: walkedFrom(from), Named: named, Left: j.senders.ForgottenUntil(process)}
+			if s := j.senders.Find(process); s != nil {
+				needs[i].Left = leftAt(s)
+			}
+		}
+	})
+	return needs
+}
+
 // Owed lists the processes of other shards that older rules would still judge.
-func (m *Machine) Owed() (owed detect.Owed) {
-	m.inspect(func(d *detect.Detector) { owed = d.Owed() })
+func (m *Machine) Owed() copying.Owed {
+	if m.OnOldJudge() {
+		return m.oldOwed()
+	}
+	owed := copying.NewOwed()
+	if m.Rules().Version <= 1 {
+		return owed
+	}
+	m.lookAtCore(func(j *coreJudge) {
+		for _, t := range j.engine.Wants().Terms {
+			patterns, names := owed.Pairs, owed.PairRules
+			if t.Rule.Over == rules.All {
+				patterns, names = owed.All, owed.AllRules
+			}
+			for _, pattern := range t.Rule.Patterns {
+				if t.Until < column.Dusk {
+					patterns[pattern], names[t.Rule.Name] = max(patterns[pattern], t.Until), true
+				}
+			}
+		}
+		// A rule over neighbours goes on through a change of its edges, so only the engine knows whom it still waits for.
+		for _, p := range j.engine.Progress().Processes {
+			if p.Watermark == column.Dawn && p.Needed < column.Dusk && m.copies(p.Name) {
+				owed.Left[p.Name] = math.MaxInt64
+			}
+		}
+	})
 	return owed
 }
 
 // BeganBefore lists those of the processes that have saved an event from before their given time.
 func (m *Machine) BeganBefore(times map[string]int64) (began []string) {
 	processes := slices.Collect(maps.Keys(times))
-	for i, before := range recallEach(m, processes, func(d *detect.Detector, process string) bool { return d.BeganBefore(process, times[process]) }) {
-		if before {
-			began = append(began, processes[i])
+	before := lookAtEach(m, processes, func(_ *coreJudge, s *senders.Sender) bool { return s != nil && s.First < times[s.Name] })
+	if m.OnOldJudge() {
+		before = m.oldBeganBefore(processes, times)
+	}
+	for i, process := range processes {
+		if before[i] {
+			began = append(began, process)
 		}
 	}
 	return began
@@ -29,18 +93,3 @@ func (m *Machine) BeganBefore(times map[string]int64) (began []string) {
 
 // Streams lists those that have events here, oldest first.
 func (m *Machine) Streams() []event.Stream { return m.streams.List() }
-
-// Horizon returns the earliest time at which an event of any process may still matter as a relay, or math.MaxInt64.
-func (m *Machine) Horizon() int64 {
-	horizon := int64(math.MaxInt64)
-	m.inspect(func(d *detect.Detector) { horizon = d.Horizon() })
-	m.lookAtCore(func(j *coreJudge) { horizon = j.horizon() })
-	return horizon
-}
-
-// SavedFor returns for how long the shard's own processes have been saving events from a time or later.
-func (m *Machine) SavedFor(from int64) (age time.Duration) {
-	m.recall(func(d *detect.Detector) { age = d.SavedFor(from) })
-	m.lookAtCore(func(j *coreJudge) { age = j.savedFor(from) })
-	return age
-}

@@ -62,14 +62,6 @@ func (m *Machine) Beyond(s event.Stream, seq uint64) (pos uint64) {
 	return pos
 }
 
-// Undecided is the earliest time at which an event of any process may still matter.
-// It is not sure while a predicate has yet to begin.
-func (m *Machine) Undecided() (from int64, sure bool) {
-	m.inspect(func(d *detect.Detector) { from, sure = d.Undecided() })
-	m.lookAtCore(func(j *coreJudge) { from = j.horizon() })
-	return from, sure
-}
-
 // A report stalls the shard for a time that grows with its predicates. One that
 // took long is shared for reportReuse times as long, however many ask.
 const (

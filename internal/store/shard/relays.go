@@ -1,39 +1,39 @@
 package shard
 
 import (
-	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"math"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/admission"
-	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
-// Reached returns, for each process, a number that changes whenever it is needed as a relay.
-func (m *Machine) Reached(processes []string) []uint64 {
-	return inspectEach(m, processes, (*detect.Detector).Reached)
-}
+// A relay is a process through which a chain of messages may order two others. Any may be one, so it is copied only once a walk lacks it.
 
-// Lacks lists what the predicates that wait for relays lack.
-func (m *Machine) Lacks() (lacks []detect.Lack) {
-	m.inspect(func(d *detect.Detector) { lacks = d.Lacks() })
-	m.lookAtCore(func(j *coreJudge) { lacks = j.lacks() })
-	return lacks
-}
+// lately is how long a process may have saved nothing, and still be present.
+const lately = time.Second
 
-// Trace follows chains of messages through the events that are saved here. It is nil while the machine is closed.
-func (m *Machine) Trace(legs []track.Leg) (trails []track.Trail) {
-	m.recall(func(d *detect.Detector) { trails = d.Trace(legs) })
-	return trails
-}
-
-func (m *Machine) answer(a *entry.Answer) {
-	if m.detector != nil {
-		m.detector.Answer(track.Reply{From: track.EventID{Stream: a.From, Seq: a.FromSeq}, To: track.EventID{Stream: a.To, Seq: a.ToSeq}, Via: a.Via})
-	}
+// Wanted names the newest event of each incarnation that some candidate lacks.
+func (m *Machine) Wanted() (stamps []event.Stamp) {
+	m.lookAtCore(func(j *coreJudge) {
+		for _, w := range j.engine.Wants().Events {
+			stamps = append(stamps, event.Stamp{Stream: w.Stream, Seq: w.Seq})
+		}
+	})
+	return stamps
 }
 
 // Present reports, for each process, whether it has saved events here lately.
 func (m *Machine) Present(processes []string) []bool {
-	return inspectEach(m, processes, (*detect.Detector).Present)
+	if m.OnOldJudge() {
+		return m.oldPresent(processes)
+	}
+	return lookAtEach(m, processes, func(j *coreJudge, s *senders.Sender) bool {
+		return s != nil && !s.Info().Sealed && j.senders.SilenceOf(s) < lately
+	})
 }
 
 // Describe is Process for many. One that has saved nothing has no Events.
@@ -49,15 +49,60 @@ func (m *Machine) Describe(processes []string) []admission.Info {
 	return infos
 }
 
-// inspectEach looks at all the processes between the same two entries.
-func inspectEach[T any](m *Machine, processes []string, look func(*detect.Detector, string) T) []T {
-	seen := make([]T, len(processes))
-	if len(processes) > 0 {
-		m.inspect(func(d *detect.Detector) {
-			for i, process := range processes {
-				seen[i] = look(d, process)
-			}
-		})
+// Undecided is the earliest time from which a walk may yet need a relay's events to refute a candidate, or math.MaxInt64.
+// It is not sure while a predicate waits for a process to begin.
+func (m *Machine) Undecided() (from int64, sure bool) {
+	if m.OnOldJudge() {
+		return m.oldUndecided()
 	}
-	return seen
+	m.lookAtCore(func(j *coreJudge) {
+		p := j.engine.Progress()
+		from, sure = math.MaxInt64, p.Searching <= p.Decided+clock.MostReach(int64(j.newest.Epsilon))
+		if p.Searching < column.Dusk {
+			from = p.Searching - clock.MostReach(int64(j.newest.Epsilon))
+		}
+	})
+	return from, sure
+}
+
+// Horizon returns the earliest time from which other shards must keep their events as relays, or math.MaxInt64.
+// A predicate that waits for a member keeps none, just as it keeps none of this shard's.
+func (m *Machine) Horizon() int64 {
+	if m.OnOldJudge() {
+		return m.oldHorizon()
+	}
+	from := int64(column.Dusk)
+	m.lookAtCore(func(j *coreJudge) {
+		for _, w := range j.engine.Wants().Events {
+			from = min(from, w.From)
+		}
+		if m.Backlog() {
+			from = min(from, j.engine.Progress().Searching)
+		}
+	})
+	return walkedFrom(from)
+}
+
+// walkedFrom returns the earliest time that a walk for a candidate from a label on can reach, or math.MaxInt64.
+func walkedFrom(label int64) int64 {
+	if label == column.Dusk {
+		return math.MaxInt64
+	}
+	return label - column.Lookback
+}
+
+// SavedFor returns for how long the shard's own processes have been saving events from a time or later.
+// It takes the clocks to run at the true rate, so it errs on the long side for a backlog.
+func (m *Machine) SavedFor(from int64) (age time.Duration) {
+	if m.OnOldJudge() {
+		return m.oldSavedFor(from)
+	}
+	m.lookAtCore(func(j *coreJudge) {
+		for _, s := range j.senders.All() {
+			if s.Newest >= from && !m.copies(s.Name) {
+				age = max(age, j.senders.SilenceOf(s)+time.Duration(s.Newest-max(from, s.First)))
+			}
+		}
+	})
+	return age
 }

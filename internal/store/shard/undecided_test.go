@@ -39,7 +39,7 @@ func TestFindingWhatIsUndecidedReadsNoHistory(t *testing.T) {
 	m, n, log := pausedLongAgo(t, 6, 3*time.Second)
 	log.before = func() { t.Fatal("history is read") }
 	from, _ := m.Undecided()
-	if lag := m.Lag(from); from > n.now-3e9 || lag <= 0 || lag > 5e6 {
-		t.Errorf("%v is undecided, with a lag of %v", time.Duration(n.now-from), time.Duration(lag))
+	if from > n.now-3e9 || from < n.now-10e9 {
+		t.Errorf("%v is undecided", time.Duration(n.now-from))
 	}
 }

@@ -4,22 +4,20 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
 
-const (
-	// relayLookback is the fewest events before the wanted one that a relay is
-	// copied from, while the importer may have predicates that have yet to begin.
-	relayLookback = 1 << 13
-	// frameCost is about what a frame takes in an entry beside its body and name.
-	frameCost = 64
-)
+// lateStart is how much later than its partners a process may first report, and still find the relays of its time.
+const lateStart = 5 * time.Second
+
+// frameCost is about what a frame takes in an entry beside its body and name.
+const frameCost = 64
 
 // sideBySide calls do for each item at once. Every look at a machine waits for the entry
 // that it is applying, and those that wait together are all let in before the next.
@@ -35,15 +33,14 @@ func sideBySide[T any](items []T, do func(T)) {
 type backlog struct {
 	machine *shard.Machine
 	process string
-	pos     uint64
-	// jump says that the importer lacks the event before pos, so that it must
-	// join at the start of a chunk. resume says that it has that event, but takes
-	// no more until the next chunk. If that event agrees with the home's, it goes on at once.
-	jump, resume, agrees bool
-	// keyDue says that the importer cannot read a frame that continues the one before.
-	keyDue bool
+	// pos is where the reading goes on, and next where the copy ended.
+	pos, next uint64
+	// jump says that the copy may skip ahead, to the start of the chunk that has pos. resume says that
+	// it cannot go on from its last event, but only at a key frame with a memo. It waits if there is none yet.
+	jump, resume, waits bool
+	oldBacklog
 	// need is the importer's, unless the process is a relay.
-	need *detect.Need
+	need *copying.Need
 
 	// frames have been read, and are in no entry yet. more says that others follow.
 	frames []pastFrame
@@ -51,7 +48,7 @@ type backlog struct {
 	err    error
 	// last is where the copy ends without those frames. lapses was read after them.
 	last   Mark
-	lapses []detect.Lapse
+	lapses []copying.Lapse
 	// into is its entry of the reply, once it has one.
 	into *pastEntry
 }
@@ -64,103 +61,110 @@ type pastFrame struct {
 }
 
 func (b *backlog) seek(from Place, undecided Undecided) {
-	oldest, end := b.machine.Extent(b.process)
-	next := b.machine.Beyond(event.Stream{Process: b.process, Incarnation: from.Last.Incarnation}, from.Last.Seq)
-	if b.pos = max(next, oldest); from.Relay {
-		// An event that this replica has not applied yet is beyond its end.
-		wanted := end
-		if pos, saved := b.machine.Position(event.Stream{Process: b.process, Incarnation: from.Wanted.Incarnation}, from.Wanted.Seq); saved {
-			wanted = pos + 1
-		}
-		b.pos = b.relayStart(wanted, undecided)
-	} else {
-		b.skipUnneeded(from, end, oldest > next)
-		b.need = from.Need
+	if b.waits {
+		return
 	}
-	b.jump, b.resume, b.keyDue, b.last = b.pos > next, from.Sealed, from.Recut, from.Last
+	oldest, end := b.machine.Extent(b.process)
+	b.next = b.machine.Beyond(from.Last.of(b.process).Stream, from.Last.Seq)
+	if b.pos = max(b.next, oldest); from.Relay {
+		b.skipRelay(from.Wanted, end, undecided)
+	} else {
+		b.skipUnneeded(from, end, oldest > b.next)
+	}
+	b.jump, b.resume, b.last, b.need = b.pos > b.next, b.resume || from.Sealed, from.Last, from.Need
 }
 
-// relayStart returns where to copy a relay from, which is not before pos. A copy
-// can only grow forwards, so it must start before all that a walk may come to need.
-func (b *backlog) relayStart(wanted uint64, undecided Undecided) uint64 {
-	lookback := uint64(relayLookback)
-	if undecided.Sure {
-		lookback = 1
+// skipRelay moves past the events that no walk will need. A copy can only grow forwards, so that goes by all that is undecided.
+func (b *backlog) skipRelay(wanted Mark, end uint64, undecided Undecided) {
+	if end-b.pos <= event.KeyEvents {
+		return
 	}
-	if wanted <= b.pos+max(lookback, event.KeyEvents) {
-		return b.pos
+	if !undecided.Sure {
+		undecided.From = max(undecided.From, 0) - int64(lateStart)
 	}
-	pos := b.machine.RelayStart(b.process, wanted-1, undecided.From, undecided.Lag)
-	// A jump goes to the start of a chunk, so a shorter one would repeat events.
-	if pos = min(pos, wanted-lookback); pos < b.pos+event.KeyEvents {
-		return b.pos
+	start := b.machine.Preceding(b.process, undecided.From)
+	if info, _ := b.machine.Process(b.process); wanted.Incarnation != info.Incarnation {
+		// Only a page of that incarnation shows that the event is too old to matter.
+		if pos, saved := b.machine.Position(wanted.of(b.process).Stream, wanted.Seq); saved {
+			start = min(start, pos)
+		}
 	}
-	return pos
+	b.pos = max(b.pos, start)
 }
 
 // read takes chunks until history ends or they have the given size, or admit refuses one.
 func (b *backlog) read(limit int, admit func(bytes int) bool) {
 	defer b.readLapses()
-	for size := 0; !b.more; b.more = size >= limit {
+	if b.machine.OnOldJudge() {
+		b.oldRead(limit, admit)
+		return
+	}
+	for size := 0; !b.more && !b.waits && b.err == nil; b.more = size >= limit {
 		chunk, err := b.machine.ChunkIf(b.process, b.pos, admit)
-		if err != nil {
-			if b.more = errors.Is(err, history.ErrNoRoom); !b.more && !errors.Is(err, io.EOF) {
-				b.err = err
-			}
+		switch {
+		case errors.Is(err, io.EOF):
+			b.waits = b.resume
+			return
+		case errors.Is(err, history.ErrNoRoom):
+			b.more = true
+			return
+		case err != nil:
+			b.err = err
 			return
 		}
-		if b.resume && !b.jump && chunk.Pos < b.pos {
-			if !b.agrees {
-				// Each round would otherwise spend its room on the chunks that it skips.
-				b.pos, admit = chunk.End, nil
-				continue
-			}
-			b.resume, b.keyDue = false, true
-			size += b.takeFrames(&chunk, track.Resumption())
-			continue
+		if b.jump {
+			b.pos, b.jump, b.resume = max(chunk.Pos, b.next), false, b.resume || chunk.Pos > b.next
 		}
-		if b.jump || chunk.Pos > b.pos {
-			b.standIn(&chunk)
-		}
-		var memo []byte
-		if b.jump || b.resume || chunk.Pos > b.pos {
-			if b.pos, b.jump, b.resume = chunk.Pos, false, false; chunk.Pos > 0 {
-				memo = chunk.Memo
-			}
-		}
-		if memo != nil || b.pos == 0 {
-			memo = b.machine.Handoff(b.process, b.pos, memo)
-		}
-		if size += b.takeFrames(&chunk, memo); b.err != nil {
-			return
+		size += b.takeFrames(&chunk)
+		if len(b.frames) == 0 {
+			// Each round would otherwise spend its room on the chunks that it skips.
+			admit = nil
 		}
 	}
 }
 
-// takeFrames takes a chunk's frames from pos on, and returns their size. The first bears the memo.
-func (b *backlog) takeFrames(chunk *history.Chunk, memo []byte) (size int) {
+// takeFrames takes a chunk's frames from pos on, and returns their size.
+func (b *backlog) takeFrames(chunk *history.Chunk) (size int) {
 	end := chunk.Pos
 	for i := range chunk.Frames {
-		f := &chunk.Frames[i]
-		if end += uint64(f.Count); end <= b.pos {
+		f, start := &chunk.Frames[i], end
+		end += uint64(f.Count)
+		var memo []byte
+		switch {
+		case end <= b.pos:
 			continue
+		case b.resume && (start < b.pos || !f.Key):
+			b.pos = end
+			continue
+		case b.resume:
+			memo, b.err = b.memoAt(chunk, i)
+		case start < b.pos:
+			f, b.err = recut(chunk, b.pos, end)
 		}
-		partial := end-b.pos < uint64(f.Count)
-		if b.keyDue = b.keyDue && (partial || !f.Key); b.keyDue {
-			memo = track.Recut()
-		}
-		if partial || b.keyDue {
-			if f, b.err = recut(chunk, b.pos, end); b.err != nil {
-				break
-			}
+		if b.err != nil {
+			break
 		}
 		b.frames, size = append(b.frames, pastFrame{f, memo, b.pos}), size+len(f.Body)+len(f.Process)+frameCost
-		b.pos, memo = end, nil
+		b.pos, b.resume = end, false
 	}
 	return size
 }
 
-// recut makes a key frame of one, or of the rest of one in which the copy ends. After a restore a copy can be
+// memoAt returns that with which the copy goes on at one of a chunk's frames. The time that it misses is a gap, as far as it is needed.
+func (b *backlog) memoAt(chunk *history.Chunk, frame int) ([]byte, error) {
+	memo, err := b.machine.MemoAt(chunk, frame)
+	f := &chunk.Frames[frame]
+	if b.need == nil && f.Incarnation != b.last.Incarnation {
+		return memo, err
+	}
+	since := b.machine.RanSince(b.last.of(b.process).Stream)
+	if b.need != nil {
+		since = max(since, b.need.From)
+	}
+	return shard.MemoSince(memo, since), err
+}
+
+// recut makes a key frame of one, or of the rest of one in which the copy ends. After a loss of disks a copy can be
 // ahead of its home, to which the same events are then sent again in other frames. Only HTTP
 // senders do that, and all their frames are key frames, so the next does not depend on this one.
 func recut(chunk *history.Chunk, from, end uint64) (*event.Frame, error) {

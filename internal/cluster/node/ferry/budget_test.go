@@ -23,7 +23,7 @@ func TestOverdueCopiesDoNotOverdrawTheDiskBudget(t *testing.T) {
 	c.hold(c.home, s, 11, 150_000, 8)
 	c.disk.Store(budget)
 	await.Until(t, "the budget", func() bool { return machine.Usage().Budget == budget })
-	if err := c.importer.settle(t.Context(), 0, []entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11}}); err != nil {
+	if err := c.importer.settle(t.Context(), 0, Inquiry{Overdue: []entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11}}}); err != nil {
 		t.Fatal(err)
 	}
 	if usage := machine.Usage(); usage.Events < 1000 || usage.Bytes > budget*17/16 {
@@ -82,7 +82,7 @@ func TestAFullShardIsBroughtAnOverdueCopyThatIsFarBehind(t *testing.T) {
 	c.hold(c.home, s, 11, 150_000, 8)
 	c.disk.Store(256 << 10)
 	await.Until(t, "the budget to fill", func() bool { return machine.Usage().Full })
-	if err := c.importer.settle(t.Context(), 0, []entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11}}); err != nil {
+	if err := c.importer.settle(t.Context(), 0, Inquiry{Overdue: []entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11}}}); err != nil {
 		t.Fatal(err)
 	}
 	if next := machine.Describe([]string{s.Process})[0].NextSeq; next <= 11 {
@@ -117,7 +117,7 @@ func (c *crossing) atHome(name string) event.Stream {
 func TestAFullHomeAdmitsAProcessFromTheFirstPlea(t *testing.T) {
 	t.Parallel()
 	c, s := fullHome(t, "other")
-	plea := Inquiry{[]entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11, For: time.Minute}}, map[string]bool{s.Process: true}}
+	plea := Inquiry{Overdue: []entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 11, For: time.Minute}}, Obstructing: map[string]bool{s.Process: true}}
 	if _, err := Answer(t.Context(), c.home, plea); err != nil {
 		t.Fatal(err)
 	}

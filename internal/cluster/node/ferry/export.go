@@ -22,8 +22,9 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/admission"
+	"github.com/skewmon/skewmon/internal/model/copying"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -88,7 +89,7 @@ type Request struct {
 // Undecided is the earliest time at which the importer may need a relay's event.
 type Undecided struct {
 	From int64
-	// Lag is the most that the importer's clocks are behind that time.
+	// Lag is the most that the importer's clocks are behind that time. Only the old judge uses it.
 	Lag int64
 	// Sure says that no predicate can begin, later on, at an earlier time.
 	Sure bool
@@ -100,7 +101,7 @@ type Place struct {
 	// Sealed says that the importer has ended Last's incarnation, perhaps only
 	// because the copies fell silent.
 	Sealed bool
-	// Recut says that Last came in a track.Recut.
+	// Recut is the old judge's.
 	Recut bool
 	// Relay says that no present or pending rule names the process, so that
 	// the copy may skip ahead: to shortly before Wanted, or before the end.
@@ -108,15 +109,19 @@ type Place struct {
 	Wanted Mark
 	// Need says from when any other process is wanted, if not whole. Undated says
 	// that the importer can tell, if the home lists the process as Behind.
-	Need    *detect.Need
+	Need    *copying.Need
 	Undated bool
 	// Print, if set, is that of Last. follows says that it need not be, since this session has brought Last.
-	Print   *Print
+	Print   *copying.Print
 	follows bool
 }
 
 // Mark names one event of a process, or none.
 type Mark struct{ Incarnation, Seq uint64 }
+
+func (m Mark) of(process string) event.Stamp {
+	return event.Stamp{Stream: event.Stream{Process: process, Incarnation: m.Incarnation}, Seq: m.Seq}
+}
 
 func (m Mark) before(other Mark) bool {
 	return m.Incarnation < other.Incarnation || m.Incarnation == other.Incarnation && m.Seq < other.Seq
@@ -182,6 +187,7 @@ func (e *Exporter) Applied(o *shard.Outcome) {
 			// A relay stays until its importer stops it, since it may restart meanwhile.
 			if !t.live[process] || e.owes(t.layout, t.importer, process) {
 				delete(t.live, process)
+				delete(t.awaited, process)
 			}
 		}
 		if t.builder.Len() > tapBytes || time.Since(t.asked) > tapIdle {

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -70,21 +70,9 @@ func (h *pastEntries) add(processes []string, from places, undecided Undecided) 
 		h.behind = append(h.behind, processes...)
 		return nil
 	}
-	all, copies, doubts := readGroup(h.machine, processes, from, undecided, room)
+	all, copies := readGroup(h.machine, processes, from, undecided, room)
 	defer h.addStandings(all, copies)
-	var group []*backlog
-	for _, b := range all {
-		switch d, doubted := doubts[b]; {
-		case !doubted || b.err != nil:
-		case len(b.frames) > 0:
-			b.mend(d)
-		default:
-			h.await(b)
-			continue
-		}
-		group = append(group, b)
-	}
-	group, err := h.take(group, h.room)
+	group, err := h.take(all, h.room)
 	if err != nil {
 		return err
 	}
@@ -103,23 +91,21 @@ func (h *pastEntries) add(processes []string, from places, undecided Undecided) 
 }
 
 // readGroup reads some of each process's history, as far as there is memory for that.
-func readGroup(m *shard.Machine, processes []string, from places, undecided Undecided, room int) (group []*backlog, copies []detect.Copy, doubts map[*backlog]doubt) {
+func readGroup(m *shard.Machine, processes []string, from places, undecided Undecided, room int) (group []*backlog, copies []copying.Copy) {
 	for _, process := range processes {
 		group = append(group, &backlog{machine: m, process: process})
 	}
 	var reading atomic.Int64
 	admit := func(bytes int) bool { return reading.Add(int64(bytes))-int64(bytes) < readBytes }
-	sideBySide(group, func(b *backlog) { b.seek(from[b.process], undecided) })
-	doubts = doubtCopies(m, group, from)
-	for _, b := range group {
-		copies = append(copies, beginCopy(b.process, from[b.process], b.pos))
+	read := func(b *backlog) { b.read(room/len(processes)+1, admit) }
+	if m.OnOldJudge() {
+		return group, oldReadGroup(m, group, from, undecided, read)
 	}
-	sideBySide(group, func(b *backlog) {
-		if d, doubted := doubts[b]; !doubted || d.other != nil {
-			b.read(room/len(processes)+1, admit)
-		}
-	})
-	return group, copies, doubts
+	comparePrints(m, group, from)
+	sideBySide(group, func(b *backlog) { b.seek(from[b.process], undecided) })
+	copies = beginCopies(group, from)
+	sideBySide(group, read)
+	return group, copies
 }
 
 // take adds what the group has read, and returns those of it that have no more.
@@ -127,6 +113,10 @@ func (h *pastEntries) take(group []*backlog, limit int) (complete []*backlog, _ 
 	for _, b := range group {
 		if b.err != nil {
 			return nil, b.err
+		}
+		if b.waits {
+			h.await(b)
+			continue
 		}
 		e := h.entryOf(b)
 		e.items += b.pour(&e.Builder, limit-h.size()+e.Len())

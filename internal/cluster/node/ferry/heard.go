@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -124,7 +124,7 @@ func (im *Importer) meetMembers(ctx context.Context, version uint64) error {
 			continue
 		}
 		searches.Go(func() error {
-			found, err := im.Search(ctx, home, Search{For: im.Shard, Owed: detect.Owed{All: patterns}})
+			found, err := im.Search(ctx, home, Search{For: im.Shard, Owed: copying.Owed{All: patterns}})
 			if err != nil {
 				return err
 			}
@@ -166,7 +166,7 @@ func (im *Importer) vouchAtOnce(ctx context.Context) error {
 }
 
 // vouch commits a roll, once the homes have given what the rules in force need, or needed at any time since it was taken.
-func (im *Importer) vouch(ctx context.Context, call detect.Call, version uint64) error {
+func (im *Importer) vouch(ctx context.Context, call copying.Call, version uint64) error {
 	if call.Older || im.Group.Machine.Rules().Version != version {
 		if err := im.copyOwed(ctx); err != nil {
 			return err

@@ -16,7 +16,6 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
-	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
@@ -35,19 +34,13 @@ const (
 type Importer struct {
 	Shard int
 	Group *host.Group
-	// Layout returns the newest layout, with the version of its rules. Fetch, Ask,
-	// Search and Confer call a replica of a home shard.
+	// Layout returns the newest layout, with the version of its rules. Fetch, Ask
+	// and Search call a replica of a home shard.
 	Layout func() (*placement.Layout, uint64)
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
 	Ask    func(ctx context.Context, home int, q Inquiry) (Standing, error)
 	Search func(ctx context.Context, home int, q Search) (Found, error)
-	Confer func(ctx context.Context, home int, r Rumours) (Findings, error)
-	// Trace calls a replica of any shard, and has a trail for each leg.
-	Trace func(ctx context.Context, shard int, legs []track.Leg) ([]track.Trail, error)
-	// Asks puts questions in place of most copies of relays, and not only during a long wait. Where messages are sparse, that saves 1.1
-	// events for each one sent, not 1.8. It is off by default because where they are dense, pairs
-	// fall behind their answers and do not catch up. See journal/questions.md.
-	Asks bool
+	OldJudge
 	// Twin returns the other half of a split of this shard that is under way, or -1.
 	Twin func() int
 	Log  *slog.Logger
@@ -80,19 +73,20 @@ func (im *Importer) runUntilSplit(ctx context.Context) {
 	defer stop()
 	sessions.Go(func() { im.inquire(ctx) })
 	sessions.Go(func() { im.keepSearching(ctx) })
-	sessions.Go(func() { im.keepConferring(ctx) })
 	sessions.Go(func() { im.keepVouching(ctx) })
 	var seen *placement.Layout
-	relays, asked := map[int]chan places{}, newQuestions()
+	relays, wanted, note := map[int]chan places{}, im.wanted, func(*Request) {}
+	if im.Group.Machine.OnOldJudge() {
+		asked := newQuestions()
+		sessions.Go(func() { im.keepConferring(ctx) })
+		wanted, note = func(layout *placement.Layout) map[int]places { return im.askOrWant(ctx, layout, asked, &sessions) }, asked.note
+	}
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
 		layout, _ := im.Layout()
 		if seen != nil && layout.Shards != seen.Shards {
 			return
 		}
-		needs, batch := im.sortLacks(layout, asked)
-		if len(batch) > 0 {
-			sessions.Go(func() { im.answer(ctx, layout.Plan, asked, batch) })
-		}
+		needs := wanted(layout)
 		if layout != seen {
 			needs, seen = im.needs(), layout
 			im.inherit(layout, needs)
@@ -101,7 +95,7 @@ func (im *Importer) runUntilSplit(ctx context.Context) {
 			if relays[home] == nil {
 				news := make(chan places, 1)
 				relays[home] = news
-				sessions.Go(func() { im.follow(ctx, home, news, asked) })
+				sessions.Go(func() { im.follow(ctx, home, news, note) })
 			}
 			select {
 			case unread := <-relays[home]:
@@ -129,28 +123,12 @@ func (im *Importer) inherit(layout *placement.Layout, byHome map[int]places) {
 // wanted lists, by home shard, the relays that predicates wait for.
 func (im *Importer) wanted(layout *placement.Layout) map[int]places {
 	byHome := map[int]places{}
+	stamps := im.Group.Machine.Wanted()
 	for _, lack := range im.Group.Machine.Lacks() {
-		want(byHome, layout, im.relaysAmong(layout, lack.Stamps))
+		stamps = append(stamps, lack.Stamps...)
 	}
+	want(byHome, layout, im.relaysAmong(layout, stamps))
 	return byHome
-}
-
-// sortLacks is wanted, but returns questions in place of the relays that need not be copied. While a
-// predicate waits long, a new relay's copy would start where that stands, and cost more the longer the wait.
-func (im *Importer) sortLacks(layout *placement.Layout, asked *questions) (byHome map[int]places, batch []track.Question) {
-	byHome = map[int]places{}
-	lacks := im.Group.Machine.Lacks()
-	asks := im.Asks || len(lacks) > 0 && im.stuckFor() >= pinnedAfter
-	for _, lack := range lacks {
-		copied := im.relaysAmong(layout, lack.Stamps)
-		if asks {
-			var ask []track.Question
-			ask, copied = asked.sort(lack, copied, time.Now())
-			batch = append(batch, ask...)
-		}
-		want(byHome, layout, copied)
-	}
-	return byHome, batch
 }
 
 // relaysAmong keeps the stamps of processes that are not saved or copied here anyway.
@@ -203,10 +181,10 @@ func of(byHome map[int]places, home int) places {
 }
 
 // follow copies from one home shard until ctx ends.
-func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, asked *questions) {
+func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, note func(*Request)) {
 	layout, _ := im.Layout()
 	held := newLeases(layout.Plan)
-	if im.Asks {
+	if im.Asks && im.Group.Machine.OnOldJudge() {
 		held.length = shortLease
 	}
 	for ; ctx.Err() == nil; time.Sleep(restartPause) {
@@ -218,7 +196,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, 
 		}
 		for held.renew(&q, q.Behind, time.Now()); ; {
 			began := time.Now()
-			asked.note(&q)
+			note(&q)
 			im.awaitRoom(ctx)
 			im.heard.put(&q)
 			q.Uncopied = im.complete.atMost(home)

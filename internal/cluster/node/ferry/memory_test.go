@@ -35,7 +35,7 @@ func TestAReplyReadsLittleMoreHistoryThanItHolds(t *testing.T) {
 		}
 	}
 	held := 0
-	group, _, _ := readGroup(c.home.Machine, slices.Collect(maps.Keys(behind)), behind, Undecided{}, historyBytes)
+	group, _ := readGroup(c.home.Machine, slices.Collect(maps.Keys(behind)), behind, Undecided{}, historyBytes)
 	for _, b := range group {
 		for _, f := range b.frames {
 			held += len(f.Body)

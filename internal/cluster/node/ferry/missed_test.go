@@ -27,26 +27,32 @@ func (c *crossing) holdWith(e *event.Encoder, g *host.Group, s event.Stream, fro
 	}
 }
 
-// verdictsTo waits for the importer's verdicts to pass a time in milliseconds, and returns the status and end of each.
-func (c *crossing) verdictsTo(end int64) (all []verdict.Verdict) {
+// span is a verdict's time, in milliseconds.
+type span struct {
+	Status   verdict.Status
+	From, To int64
+}
+
+// verdictsTo waits for the importer's verdicts to pass a time in milliseconds. Spans come once their members have passed a whole second.
+func (c *crossing) verdictsTo(end int64) (all []span) {
 	c.t.Helper()
 	reader := c.importer.Group.Machine.Verdicts().NewReader(0, nil, nil)
 	await.Until(c.t, "the copy to be judged", func() bool {
 		_, err := reader.Read(func(v *verdict.Verdict) {
-			all = append(all, verdict.Verdict{Status: v.Status, To: v.To / 1e6})
+			all = append(all, span{v.Status, v.From / 1e6, v.To / 1e6})
 		})
-		return err == nil && slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.To > end })
+		return err == nil && slices.ContainsFunc(all, func(v span) bool { return v.To > end })
 	})
 	return all
 }
 
-func unclear(v verdict.Verdict) bool { return v.Status != verdict.Clear }
+func unclear(v span) bool { return v.Status != verdict.Clear }
 
 func TestAShardThatWasAwayLearnsOfAProcessThatCameAndWent(t *testing.T) {
 	t.Parallel()
 	c := newCrossing(t, webPairs)
 	s, partner := event.Stream{Process: c.member(), Incarnation: 1}, event.Stream{Process: c.memberOf(1), Incarnation: 1}
-	c.hold(c.importer.Group, partner, 1, 3000, 7)
+	c.hold(c.importer.Group, partner, 1, 3100, 7)
 	c.hold(c.home, s, 1, 100, 7)
 	c.commit(c.home, func(b *entry.Builder) { b.Retire(entry.Retire{Process: s.Process, Incarnation: 1}) })
 	for range 10 {
@@ -55,7 +61,7 @@ func TestAShardThatWasAwayLearnsOfAProcessThatCameAndWent(t *testing.T) {
 		})
 	}
 	s.Incarnation = 3
-	c.hold(c.home, s, 1, 1000, 8)
+	c.hold(c.home, s, 1, 1100, 8)
 	c.catchUp()
 	if !slices.ContainsFunc(c.verdictsTo(3500), unclear) {
 		t.Error("nothing tells of the violation in the first run")
@@ -64,7 +70,7 @@ func TestAShardThatWasAwayLearnsOfAProcessThatCameAndWent(t *testing.T) {
 
 func TestACopyLeavesItsGroupWhereItsHomeSealedIt(t *testing.T) {
 	t.Parallel()
-	play := func(copiedBetween bool) []verdict.Verdict {
+	play := func(copiedBetween bool) []span {
 		c := newCrossing(t, webPairs)
 		s := event.Stream{Process: c.member(), Incarnation: 1}
 		c.hold(c.home, s, 1, 100, 8)
@@ -73,12 +79,12 @@ func TestACopyLeavesItsGroupWhereItsHomeSealedIt(t *testing.T) {
 			c.catchUp()
 		}
 		s.Incarnation = 3
-		c.hold(c.home, s, 1, 1000, 8)
+		c.hold(c.home, s, 1, 1100, 8)
 		c.catchUp()
-		c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 3000, 7)
+		c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 3100, 7)
 		return c.verdictsTo(3500)
 	}
-	doubted := func(v verdict.Verdict) bool { return unclear(v) && v.To > 3000 }
+	doubted := func(v span) bool { return unclear(v) && v.To > 3000 }
 	if all := play(true); slices.ContainsFunc(all, doubted) {
 		t.Fatalf("copied in time: %+v", all)
 	}

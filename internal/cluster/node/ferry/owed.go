@@ -11,7 +11,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/store/shard"
@@ -28,7 +28,7 @@ const searchEvery = time.Second
 // Search asks a home shard for the processes that older rules need.
 type Search struct {
 	For int
-	detect.Owed
+	copying.Owed
 	// After is where the last search with these patterns ended.
 	After Bookmark
 	// Uncopied is how long ago the last search that succeeded began.
@@ -184,7 +184,7 @@ func (im *Importer) search(ctx context.Context, version uint64, home int, q Sear
 }
 
 // commitLosses publishes those that concern older rules here. Sessions bring the rest.
-func (im *Importer) commitLosses(ctx context.Context, owed detect.Owed, losses []entry.Loss) error {
+func (im *Importer) commitLosses(ctx context.Context, owed copying.Owed, losses []entry.Loss) error {
 	layout, _ := im.Layout()
 	losses = slices.DeleteFunc(losses, func(l entry.Loss) bool {
 		judged := owed.AllRules[l.Rule] || owed.PairRules[l.Rule] && layout.OwnsBorder(im.Shard, l.Home)

@@ -11,8 +11,6 @@ const (
 	lookReuse = 100
 	// stuckAfter is how long the undecided time may stand still in a shard that advances.
 	stuckAfter = time.Second
-	// pinnedAfter is how long it may stand still before a relay is dear to copy from there.
-	pinnedAfter = 5 * time.Second
 )
 
 // progress is the newest look at how far the importing shard has decided.

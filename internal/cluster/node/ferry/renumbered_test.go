@@ -40,7 +40,7 @@ func TestACopyTakesUpTheStateThatWasSavedUnderItsNumbers(t *testing.T) {
 			rounds()
 			all := c.verdictsTo(1700)
 			has := func(status verdict.Status) bool {
-				return slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Status == status })
+				return slices.ContainsFunc(all, func(v span) bool { return v.Status == status })
 			}
 			if !has(verdict.Uncertain) || !has(verdict.Violated) {
 				t.Errorf("the verdicts are %+v", all)

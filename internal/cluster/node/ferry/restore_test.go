@@ -78,7 +78,7 @@ func TestACopyThatIsAheadIsSealedByItsHomesSilence(t *testing.T) {
 	c, s := restored(t)
 	overdue := []entry.Silence{{Process: s.Process, Incarnation: 1, NextSeq: 7, For: time.Hour}}
 	sealed := func() bool {
-		if err := c.importer.settle(t.Context(), 0, overdue); err != nil {
+		if err := c.importer.settle(t.Context(), 0, Inquiry{Overdue: overdue}); err != nil {
 			t.Fatal(err)
 		}
 		home, _ := c.home.Machine.Process(s.Process)

@@ -27,13 +27,13 @@ func returnFromPause(t *testing.T, before, after *event.Encoder) {
 		flooded += 500
 	}
 	c.homeDisk.Store(budget)
-	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 5000, 7)
+	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 5100, 7)
 	c.holdWith(before, c.home, s, 1, 10, 8)
 	c.catchUp()
 	for home.Usage().Bytes < budget*3/4 {
 		flood()
 	}
-	c.holdWith(after, c.home, s, 11, 5000, 8)
+	c.holdWith(after, c.home, s, 11, 5100, 8)
 	for first := uint64(0); first == 0; first, _ = home.Extent("flood") {
 		flood()
 	}

@@ -27,6 +27,7 @@ const webPairs = `{epsilon: 5ms, rules: [{name: r, over: pairs, processes: ['web
 // crossing is two shards of one replica each, of which the second copies from the first.
 type crossing struct {
 	t        *testing.T
+	judge    shard.Judge
 	layout   *placement.Layout
 	home     *host.Group
 	exporter *Exporter
@@ -41,13 +42,18 @@ type crossing struct {
 
 func newCrossing(t *testing.T, source string) *crossing {
 	t.Helper()
+	return newCrossingOn(t, shard.Judge{}, source)
+}
+
+func newCrossingOn(t *testing.T, judge shard.Judge, source string) *crossing {
+	t.Helper()
 	set, err := rules.Parse([]byte(source), "")
 	if err != nil {
 		t.Fatal(err)
 	}
 	plan := placement.NewPlan(set, 2)
 	plan.Wide = map[string]int{"r": 1, "at-home": 0}
-	c := &crossing{t: t, layout: placement.NewLayout(plan, set), exporter: NewExporter(0)}
+	c := &crossing{t: t, judge: judge, layout: placement.NewLayout(plan, set), exporter: NewExporter(0)}
 	c.layout.Version = 1
 	first := entry.Rules{Version: 1, Source: set.Marshal(), Placement: c.layout.Marshal()}
 	c.home = c.start(0, first, c.exporter.Applied)
@@ -60,7 +66,6 @@ func newCrossing(t *testing.T, source string) *crossing {
 		Ask: func(ctx context.Context, _ int, q Inquiry) (Standing, error) {
 			return Answer(ctx, c.home, q)
 		},
-		Confer: func(ctx context.Context, _ int, r Rumours) (Findings, error) { return Examine(ctx, c.home, r) },
 		Search: func(_ context.Context, _ int, q Search) (Found, error) {
 			return Find(c.home.Machine, 0, c.layout, q), nil
 		},
@@ -74,7 +79,7 @@ func (c *crossing) start(number int, first entry.Rules, applied func(*shard.Outc
 		Limits: func() entry.Tick {
 			return entry.Tick{Disk: []uint64{c.homeDisk.Load(), c.disk.Load()}[number], Uncopied: time.Duration(c.away.Load())}
 		},
-		Stages:  host.NewStages(time.Now().UnixNano),
+		Judge: c.judge, Stages: host.NewStages(time.Now().UnixNano),
 		Applied: applied, Withdrawn: func() {}, Starting: func() bool { return false },
 		Ask: func(context.Context, host.Question) map[uint64]host.Answer { return nil },
 	})
@@ -141,4 +146,32 @@ func frame(s event.Stream, from, to uint64) *event.Frame {
 func (c *crossing) save(g *host.Group, f *event.Frame) {
 	c.t.Helper()
 	c.commit(g, func(b *entry.Builder) { b.Frame(f, 0, nil) })
+}
+
+const (
+	ms     = int64(time.Millisecond)
+	origin = 1_790_000_000_000 * ms
+)
+
+// named returns a name with a prefix, whose home is the given shard.
+func (c *crossing) named(prefix string, home int) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint(prefix, i); c.layout.Home(name) == home {
+			return name
+		}
+	}
+}
+
+func frameOf(events ...*event.Event) *event.Frame {
+	var e event.Encoder
+	for _, ev := range events {
+		e.Add(ev)
+	}
+	return new(e.Cut(nil))
+}
+
+// eventAt has a time in milliseconds, and gives a state unless x is 0.
+func eventAt(s event.Stream, seq uint64, ms int64, x uint64) *event.Event {
+	state, _ := event.NewState(event.Field{Name: "x", Value: event.Value{Kind: event.Int, Bits: x}})
+	return &event.Event{Stream: s, Seq: seq, Time: ms * 1e6, HasState: x != 0, State: state}
 }

@@ -3,12 +3,14 @@ package ferry
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -19,6 +21,8 @@ import (
 
 const (
 	inquireEvery = 250 * time.Millisecond
+	// Gaps grow with one inquiry in gapsEvery, since that takes an entry in both shards.
+	gapsEvery = 4
 	// inquiryWait bounds one inquiry, with the copying that follows from it.
 	inquiryWait = 10 * time.Second
 	// fullRounds is the most rounds that follow from one inquiry of a full shard.
@@ -30,6 +34,25 @@ type Inquiry struct {
 	Overdue []entry.Silence
 	// Obstructing holds those of them that keep the asker's budget full.
 	Obstructing map[string]bool
+	// Gaps says how far the asker would make a gap of the silence of those that it has given up on.
+	Gaps []entry.Standing
+}
+
+// Processes lists those that it is about.
+func (q *Inquiry) Processes() (names []string) {
+	for _, s := range q.silences() {
+		names = append(names, s.Process)
+	}
+	return names
+}
+
+// silences lists the overdue processes, and then those of the gaps.
+func (q *Inquiry) silences() []entry.Silence {
+	all := slices.Clone(q.Overdue)
+	for _, gap := range q.Gaps {
+		all = append(all, entry.Silence{Process: gap.Process, Incarnation: gap.Incarnation, NextSeq: gap.NextSeq, For: math.MaxInt64})
+	}
+	return all
 }
 
 // Standing is a home shard's answer about processes that are overdue in another.
@@ -38,28 +61,38 @@ type Standing struct {
 	// until they restart.
 	Newer  []string
 	Sealed []entry.Silence
+	// Told says when those left, and has the gaps in which the home will take no event.
+	Told []entry.Standing
 }
 
 // Answer is the home shard's side. It first seals the processes that have been silent
 // there for as long as the importer will wait. The replica must be up to date.
 func Answer(ctx context.Context, home *host.Group, q Inquiry) (Standing, error) {
 	standing, due := compare(home.Machine, q)
-	if len(due) == 0 {
+	if len(due)+len(q.Gaps) == 0 {
 		return standing, nil
 	}
-	err := seal(ctx, home, due)
+	err := seal(ctx, home, q.Gaps, due)
 	standing, _ = compare(home.Machine, q)
 	return standing, err
 }
 
 func compare(home *shard.Machine, q Inquiry) (standing Standing, due []entry.Silence) {
-	for i, here := range home.Silences(q.Overdue) {
-		switch there := q.Overdue[i]; {
+	asked := q.silences()
+	var left []copying.Copy
+	for i, here := range home.Silences(asked) {
+		switch there := asked[i]; {
 		case here.Kept && (Mark{there.Incarnation, there.NextSeq}).before(Mark{here.Incarnation, here.NextSeq}):
 			standing.Newer = append(standing.Newer, there.Process)
+		case i >= len(q.Overdue):
+			if !here.Awaited {
+				standing.Told = append(standing.Told, q.Gaps[i-len(q.Overdue)])
+			}
 		case !here.Awaited:
 			there.For = 0
 			standing.Sealed = append(standing.Sealed, there)
+			info, _ := home.Process(there.Process)
+			left = append(left, copying.Copy{Process: there.Process, Incarnation: there.Incarnation, NextSeq: there.NextSeq, From: info.Events, To: info.Events, Whole: true})
 		case here.For >= there.For:
 			// After a restore the copy may be ahead.
 			here.For = there.For
@@ -72,11 +105,15 @@ func compare(home *shard.Machine, q Inquiry) (standing Standing, due []entry.Sil
 			due = append(due, entry.Silence(here.Silence))
 		}
 	}
+	standing.Told = append(standing.Told, home.Standings(left)...)
 	return standing, due
 }
 
-func seal(ctx context.Context, g *host.Group, silences []entry.Silence) error {
+func seal(ctx context.Context, g *host.Group, told []entry.Standing, silences []entry.Silence) error {
 	return g.Commit(ctx, g.Build(func(b *entry.Builder) {
+		for i := range told {
+			b.Standing(&told[i])
+		}
 		for _, s := range silences {
 			b.Silence(s)
 		}
@@ -85,11 +122,20 @@ func seal(ctx context.Context, g *host.Group, silences []entry.Silence) error {
 
 // inquire settles the overdue processes, until ctx ends.
 func (im *Importer) inquire(ctx context.Context) {
-	for ctxtime.Sleep(ctx, inquireEvery) {
+	for n := 0; ctxtime.Sleep(ctx, inquireEvery); n++ {
 		layout, _ := im.Layout()
-		byHome := map[int][]entry.Silence{}
+		byHome := map[int]Inquiry{}
 		for _, s := range im.Group.Machine.Overdue() {
-			byHome[layout.Home(s.Process)] = append(byHome[layout.Home(s.Process)], s)
+			q := byHome[layout.Home(s.Process)]
+			q.Overdue = append(q.Overdue, s)
+			byHome[layout.Home(s.Process)] = q
+		}
+		if n%gapsEvery == 0 {
+			for _, gap := range im.Group.Machine.Gaps() {
+				q := byHome[layout.Home(gap.Process)]
+				q.Gaps = append(q.Gaps, gap)
+				byHome[layout.Home(gap.Process)] = q
+			}
 		}
 		sideBySide(slices.Collect(maps.Keys(byHome)), func(home int) {
 			if err := im.settle(ctx, home, byHome[home]); err != nil {
@@ -99,18 +145,18 @@ func (im *Importer) inquire(ctx context.Context) {
 	}
 }
 
-func (im *Importer) settle(ctx context.Context, home int, overdue []entry.Silence) error {
+func (im *Importer) settle(ctx context.Context, home int, inquiry Inquiry) error {
 	ctx, cancel := context.WithTimeout(ctx, inquiryWait)
 	defer cancel()
-	inquiry := Inquiry{overdue, map[string]bool{}}
-	for _, s := range overdue {
+	inquiry.Obstructing = map[string]bool{}
+	for _, s := range inquiry.Overdue {
 		if im.Group.Machine.Obstructs(s.Process) {
 			inquiry.Obstructing[s.Process] = true
 		}
 	}
 	standing, err := im.Ask(ctx, home, inquiry)
-	if err == nil && len(standing.Sealed) > 0 {
-		err = seal(ctx, im.Group, standing.Sealed)
+	if err == nil && len(standing.Sealed)+len(standing.Told) > 0 {
+		err = seal(ctx, im.Group, standing.Told, standing.Sealed)
 	}
 	if err != nil {
 		return err

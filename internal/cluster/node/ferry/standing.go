@@ -1,22 +1,26 @@
 package ferry
 
 import (
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// beginCopy describes the reading of a process's history from a position.
-func beginCopy(process string, from Place, pos uint64) detect.Copy {
-	return detect.Copy{Process: process, Incarnation: from.Last.Incarnation, NextSeq: from.Last.Seq + 1, Sealed: from.Sealed, From: pos, Whole: !from.Relay}
+// beginCopies describes the readings of a group that has found its positions.
+func beginCopies(group []*backlog, from places) (copies []copying.Copy) {
+	for _, b := range group {
+		at := from[b.process]
+		copies = append(copies, copying.Copy{Process: b.process, Incarnation: at.Last.Incarnation, NextSeq: at.Last.Seq + 1, Sealed: at.Sealed, From: b.pos, Whole: !at.Relay})
+	}
+	return copies
 }
 
 // addStandings follows the group's frames with what they do not say of their processes.
 // Since they share an entry, nothing is judged in between.
-func (h *pastEntries) addStandings(group []*backlog, copies []detect.Copy) {
+func (h *pastEntries) addStandings(group []*backlog, copies []copying.Copy) {
 	of := map[string]*backlog{}
 	for i, b := range group {
 		of[b.process] = b
-		copies[i].To, copies[i].Whole = b.pos, copies[i].Whole && !b.more
+		copies[i].To, copies[i].Whole, copies[i].Stuck = b.pos, copies[i].Whole && !b.more, b.waits
 	}
 	for _, s := range h.machine.Standings(copies) {
 		e := h.entryOf(of[s.Process])

@@ -79,8 +79,8 @@ func TestACopyOfAContestedTimeIsNotClear(t *testing.T) {
 		b.Contest(entry.Contest{Process: contested.Process, For: 100 * time.Millisecond})
 		b.Tick(entry.Tick{Elapsed: time.Second})
 	})
-	c.save(c.home, frame(contested, 201, 1000))
-	c.save(c.importer.Group, frame(partner, 1, 1000))
+	c.hold(c.home, contested, 201, 1100, 8)
+	c.hold(c.importer.Group, partner, 1, 1100, 7)
 	c.catchUp()
 	var gaps []event.Range
 	reader, reached := c.importer.Group.Machine.Verdicts().NewReader(0, nil, nil), int64(0)
@@ -92,7 +92,8 @@ func TestACopyOfAContestedTimeIsNotClear(t *testing.T) {
 		})
 		return err == nil && reached > 15e8
 	})
-	if want := (event.Range{Lo: 1200, Hi: 1300}); len(gaps) != 1 || gaps[0] != want {
+	// A gap is widened by epsilon.
+	if want := (event.Range{Lo: 1195, Hi: 1305}); len(gaps) != 1 || gaps[0] != want {
 		t.Errorf("the uncertain times are %v, not %v", gaps, want)
 	}
 }

@@ -3,10 +3,8 @@ package ferry
 import (
 	"math"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
 
 // A new rule needs a process only from about its own date. To copy all that the home keeps would fill the
@@ -26,7 +24,7 @@ func (im *Importer) date(behind places) {
 }
 
 // needsOf allows for any process being a relay too.
-func (im *Importer) needsOf(processes []string) []detect.Need {
+func (im *Importer) needsOf(processes []string) []copying.Need {
 	layout, _ := im.Layout()
 	needs := im.Group.Machine.Needs(processes, func(process string) bool { return layout.MayPair(im.Shard, process) })
 	if len(needs) > 0 {
@@ -39,7 +37,7 @@ func (im *Importer) needsOf(processes []string) []detect.Need {
 }
 
 // needless reports whether a process that left at a time is of no concern.
-func needless(need detect.Need, leftAt int64) bool { return !need.Named && leftAt < need.From }
+func needless(need copying.Need, leftAt int64) bool { return !need.Named && leftAt < need.From }
 
 // skipUnneeded is the home's side. It moves past the events from before the need, or leaves the reading for the next round.
 func (b *backlog) skipUnneeded(from Place, end uint64, expired bool) {
@@ -55,17 +53,5 @@ func (b *backlog) skipUnneeded(from Place, end uint64, expired bool) {
 		if pos := b.machine.Preceding(b.process, need.From); pos >= b.pos+event.KeyEvents {
 			b.pos = pos
 		}
-	}
-}
-
-// standIn goes before the chunk that a copy jumps to, if the process became a member in time that has expired. That time is then a gap.
-func (b *backlog) standIn(next *history.Chunk) {
-	stream := next.Frames[0].Stream
-	if b.need == nil || len(b.frames) > 0 || b.last != (Mark{}) && stream.Incarnation <= b.last.Incarnation {
-		return
-	}
-	if label, expired := b.machine.ExpiredStart(b.process, *b.need); expired {
-		f, memo := track.StandIn(stream, label)
-		b.frames = append(b.frames, pastFrame{&f, memo, next.Pos - 1})
 	}
 }

@@ -62,3 +62,27 @@ func TestANewRuleCopiesNothingOfAProcessThatLeftLongBefore(t *testing.T) {
 	c.catchUp()
 	c.awaitCopy(s, 1000)
 }
+
+func TestARelayIsCopiedFromBeforeTheUndecidedTimeWhateverItsClockSays(t *testing.T) {
+	t.Parallel()
+	const events, undecided = 20_000, 15_000
+	for _, slow := range []int64{0, 60_000} {
+		c := newCrossing(t, webPairs)
+		s := event.Stream{Process: c.named("relay-", 0), Incarnation: 1}
+		for first := int64(1); first <= events; first += 500 {
+			var batch []*event.Event
+			for seq := first; seq < first+500; seq++ {
+				// It hears from a right clock all along.
+				batch = append(batch, &event.Event{Stream: s, Seq: uint64(seq), Time: origin + (seq-slow)*ms, HLC: event.HLC{L: origin + seq*ms}})
+			}
+			f := frameOf(batch...)
+			f.Measured.Arrived = origin + (first+500)*ms
+			c.save(c.home, f)
+		}
+		b := backlog{machine: c.home.Machine, process: s.Process}
+		b.seek(Place{Relay: true, Wanted: Mark{1, events}}, Undecided{From: origin + undecided*ms, Sure: true})
+		if b.pos > undecided || b.pos < undecided/4 {
+			t.Errorf("a relay that is %d ms slow is copied from %d, and is needed from %d", slow, b.pos, undecided)
+		}
+	}
+}

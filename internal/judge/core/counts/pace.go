@@ -73,6 +73,9 @@ func (r *rule) goal() int64 {
 		// Nothing tells of a member that has yet to report.
 		goal = min(goal, r.echo.label)
 	}
+	if len(r.Patterns) > 0 && r.Env.Owns != nil && !r.Finished {
+		r.Ready, goal = goal, min(goal, r.Heard)
+	}
 	r.AtFront = goal > r.Front
 	return min(goal, r.Front)
 }

@@ -31,6 +31,8 @@ type Roster struct {
 	Held        Set
 	// AtFront says that such a rule could go further.
 	AtFront bool
+	// Where judges share the rules, one over all of a pattern is Ready to go to a label, and stops at Heard: see core.Term.
+	Ready, Heard int64
 	// Pace is the longest window, if it is less than Slice. That keeps the steps of a costly rule short.
 	Pace int64
 	// free lists the seats that were released, and Released the processes that had them, until the judge has seen that.

@@ -43,6 +43,20 @@ func (t *Table) Excuse(elapsed time.Duration, refused func(process string) bool)
 	}
 }
 
+// SilentFor says that a copied process has saved nothing at its home for some time.
+func (t *Table) SilentFor(s *Sender, silence time.Duration) { s.heard = min(s.heard, t.now-silence) }
+
+// Seal has a copy take no more frames until one joins it.
+func (s *Sender) Seal() { s.info.Sealed = true }
+
+// Bury moves on the label before which a forgotten process cannot return.
+func (t *Table) Bury(name string, until int64) {
+	if stone, buried := t.tombstones.Find(name); buried && until > stone.Until {
+		stone.Until = until
+		t.tombstones.Add(name, stone)
+	}
+}
+
 // GiveUp seals its incarnation.
 func (s *Sender) GiveUp() { s.GivenUp, s.info.Sealed = true, true }
 
@@ -53,6 +67,9 @@ func (t *Table) Members() []string {
 
 // Contest says that another process holds a sender's name, and may for some time.
 func (t *Table) Contest(s *Sender, lasting time.Duration) { s.contestedUntil = t.now + lasting }
+
+// TookOver reports whether its newest incarnation may have had another before it.
+func (s *Sender) TookOver() bool { return len(s.runs) > 1 || s.runs[0].seq > 1 }
 
 // IsContested reports whether that time lasts.
 func (t *Table) IsContested(s *Sender) bool { return s.contestedUntil > t.now }

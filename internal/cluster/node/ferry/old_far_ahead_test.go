@@ -11,33 +11,6 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// eventAt has a time in milliseconds, and gives a state unless x is 0.
-func eventAt(s event.Stream, seq uint64, ms int64, x uint64) *event.Event {
-	state, _ := event.NewState(event.Field{Name: "x", Value: event.Value{Kind: event.Int, Bits: x}})
-	return &event.Event{Stream: s, Seq: seq, Time: ms * 1e6, HasState: x != 0, State: state}
-}
-
-// farAhead gives the home a stream's first events, and the copy 400, of which the last is at 1400 ms. The partner holds 7 throughout.
-func farAhead(t *testing.T, kept uint64) (*crossing, event.Stream) {
-	c := newCrossing(t, webPairs)
-	s := event.Stream{Process: c.member(), Incarnation: 1}
-	if kept > 0 {
-		c.save(c.home, frame(s, 1, kept))
-	}
-	c.save(c.importer.Group, frame(s, 1, 400))
-	c.hold(c.importer.Group, event.Stream{Process: c.memberOf(1), Incarnation: 1}, 1, 6000, 7)
-	return c, s
-}
-
-func violations(all []verdict.Verdict) (ends []int64) {
-	for _, v := range all {
-		if v.Status == verdict.Violated {
-			ends = append(ends, v.To)
-		}
-	}
-	return ends
-}
-
 // The home's next events are later than the copy's last, under far lower numbers. So they are no resends.
 func TestACopyThatIsFarAheadGoesOnOnceItsHomeHasLaterEvents(t *testing.T) {
 	t.Parallel()
@@ -48,7 +21,7 @@ func TestACopyThatIsFarAheadGoesOnOnceItsHomeHasLaterEvents(t *testing.T) {
 	}{"from history": {kept: 3}, "as they are saved": {kept: 3, live: true}, "from the first": {}, "before a restart": {kept: 3, restarts: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, s := farAhead(t, test.kept)
+			c, s := farAhead(newOldCrossing(t), test.kept)
 			if test.live {
 				c.run()
 			}
@@ -60,7 +33,7 @@ func TestACopyThatIsFarAheadGoesOnOnceItsHomeHasLaterEvents(t *testing.T) {
 			}
 			c.run()
 			all := c.verdictsTo(5000)
-			if len(violations(all)) != 2 || !slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Status == verdict.Uncertain }) {
+			if len(violations(all)) != 2 || !slices.ContainsFunc(all, func(v span) bool { return v.Status == verdict.Uncertain }) {
 				t.Errorf("the verdicts are %+v", all)
 			}
 			if info, _ := c.importer.Group.Machine.Process(s.Process); !test.restarts && info.Events != 405 {
@@ -72,7 +45,7 @@ func TestACopyThatIsFarAheadGoesOnOnceItsHomeHasLaterEvents(t *testing.T) {
 
 func TestACopyIsRenumberedOnceThoughTwoSessionsBringIt(t *testing.T) {
 	t.Parallel()
-	c, s := farAhead(t, 3)
+	c, s := farAhead(newOldCrossing(t), 3)
 	c.save(c.home, frameOf(eventAt(s, 4, 3000, 7), eventAt(s, 5, 3100, 8)))
 	q := Request{For: 1, Round: 1, Once: true, Behind: places{s.Process: {}}}
 	c.importer.locate(&q)
@@ -91,24 +64,10 @@ func TestACopyIsRenumberedOnceThoughTwoSessionsBringIt(t *testing.T) {
 	}
 }
 
-// The sender's clock was set back among the lost events, so a resend is later than the copy's last.
-func TestAResendFromBeforeASetbackIsNotCopiedAgain(t *testing.T) {
-	t.Parallel()
-	c := newCrossing(t, webPairs)
-	s := event.Stream{Process: c.member(), Incarnation: 1}
-	events := []*event.Event{eventAt(s, 1, 1000, 8), eventAt(s, 2, 5000, 0), eventAt(s, 3, 2000, 0)}
-	c.save(c.importer.Group, frameOf(events...))
-	c.save(c.home, frameOf(events[:2]...))
-	c.catchUp()
-	if info, _ := c.importer.Group.Machine.Process(s.Process); info.Events != 3 {
-		t.Errorf("the copy has %+v", info)
-	}
-}
-
 // A lost event's message ordered it before the partner's. That says nothing of the new events under lower numbers.
 func TestAMessageFromALostEventHidesNoViolation(t *testing.T) {
 	t.Parallel()
-	c := newCrossing(t, webPairs)
+	c := newOldCrossing(t)
 	a, b := event.Stream{Process: c.member(), Incarnation: 1}, event.Stream{Process: c.memberOf(1), Incarnation: 1}
 	timed := func(events ...*event.Event) *event.Frame {
 		for _, e := range events {
@@ -146,7 +105,7 @@ func TestASealedCopyGoesOnOnceItsRestoredHomeHasLaterEvents(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, s := farAhead(t, test.kept)
+			c, s := farAhead(newOldCrossing(t), test.kept)
 			if test.closed {
 				c.save(c.importer.Group, frameOf(&event.Event{Stream: s, Seq: 401, Time: 1401e6, Last: true}))
 			} else {
@@ -180,7 +139,7 @@ func TestASealedCopyGoesOnBetweenKeyFrames(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, s := farAhead(t, 400)
+			c, s := farAhead(newOldCrossing(t), 400)
 			var frames event.Encoder
 			frames.Add(eventAt(s, 401, 1500, 7))
 			key := frames.Cut(nil)
@@ -221,7 +180,7 @@ func TestASealedCopyGoesOnRightAfterItsLastEvent(t *testing.T) {
 	for name, live := range map[string]bool{"from history": false, "as they are saved": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, s := farAhead(t, 400)
+			c, s := farAhead(newOldCrossing(t), 400)
 			c.save(c.home, frameOf(eventAt(s, 401, 1500, 7)))
 			c.save(c.importer.Group, frameOf(eventAt(s, 401, 1500, 7)))
 			c.commit(c.importer.Group, func(b *entry.Builder) { b.Silence(entry.Silence{Process: s.Process, Incarnation: 1, NextSeq: 402}) })

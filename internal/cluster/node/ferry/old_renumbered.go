@@ -1,10 +1,9 @@
 package ferry
 
 import (
-	"hash/fnv"
-
 	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
@@ -14,46 +13,35 @@ import (
 // numbers. So an importer says what its last event was, and a home sends no more until it has one to
 // compare, or a later one. If they differ, the copy goes on after a gap, with the home's state and numbers.
 
-// Print stands for an event's time, and the state in force after it, or 0 if that is unknown.
-type Print struct {
-	Time  int64
-	State uint64
-}
-
-func printOf(l *detect.Likeness) *Print {
+func printOf(l *detect.Likeness) *copying.Print {
 	if l == nil {
 		return nil
 	}
-	p := &Print{Time: l.Time}
-	if l.Known {
-		h := fnv.New64a()
-		_, _ = h.Write(append([]byte(l.State.Shape), l.State.Values...)) // It takes any write.
-		p.State = h.Sum64() | 1
+	return copying.PrintOf(l.Time, l.State, l.Known)
+}
+
+func oldPrints(m *shard.Machine, lasts []event.Stamp) (prints []*copying.Print) {
+	for _, l := range m.Likenesses(lasts) {
+		prints = append(prints, printOf(l))
 	}
-	return p
+	return prints
 }
 
-func (p *Print) differs(other *Print) bool {
-	return p.Time != other.Time || p.State != other.State && p.State != 0 && other.State != 0
-}
-
-func (m Mark) of(process string) event.Stamp {
-	return event.Stamp{Stream: event.Stream{Process: process, Incarnation: m.Incarnation}, Seq: m.Seq}
-}
-
-// addPrints is the importer's side.
-func (im *Importer) addPrints(behind places) {
-	var lasts []event.Stamp
-	for process, place := range behind {
-		if !place.follows && place.Last != (Mark{}) {
-			lasts = append(lasts, place.Last.of(process))
+// oldReadGroup is readGroup, for backlogs that have read nothing.
+func oldReadGroup(m *shard.Machine, group []*backlog, from places, undecided Undecided, read func(*backlog)) (copies []copying.Copy) {
+	sideBySide(group, func(b *backlog) { b.oldSeek(from[b.process], undecided) })
+	doubts := doubtCopies(m, group, from)
+	copies = beginCopies(group, from)
+	sideBySide(group, func(b *backlog) {
+		d, doubted := doubts[b]
+		if !doubted || d.other != nil {
+			read(b)
 		}
-	}
-	for i, l := range im.Group.Machine.Likenesses(lasts) {
-		place := behind[lasts[i].Process]
-		place.Print = printOf(l)
-		behind[lasts[i].Process] = place
-	}
+		if b.waits = doubted && b.err == nil && len(b.frames) == 0; doubted && b.err == nil && !b.waits {
+			b.mend(d)
+		}
+	})
+	return copies
 }
 
 // doubt is a home's reason not to send a process's frames as they are.
@@ -89,7 +77,7 @@ func doubtCopies(m *shard.Machine, group []*backlog, from places) map[*backlog]d
 		case b.resume:
 			// Unless the two agree, the memo that it goes on from has the home's state.
 			b.agrees = own != nil && own.Pos+1 == b.pos && *printOf(own) == *place.Print
-		case own != nil && own.Pos+1 == b.pos && printOf(own).differs(place.Print):
+		case own != nil && own.Pos+1 == b.pos && printOf(own).Differs(place.Print):
 			doubts[b] = doubt{other: own}
 		}
 	}
@@ -120,14 +108,4 @@ func (b *backlog) mend(d doubt) {
 	measured := first.Measured
 	*first = mended.Cut(nil)
 	first.Measured = measured
-}
-
-// await has a process listed as Behind once it saves anything, in place of gathering that.
-func (h *pastEntries) await(b *backlog) {
-	h.exporter.mu.Lock()
-	h.tap.awaited[b.process] = true
-	h.exporter.mu.Unlock()
-	if _, end := h.machine.Extent(b.process); end > b.pos {
-		h.behind = append(h.behind, b.process)
-	}
 }

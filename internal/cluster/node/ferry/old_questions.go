@@ -184,3 +184,45 @@ func (im *Importer) commitAnswers(ctx context.Context, answers []entry.Answer) {
 		}
 	}), func(*shard.Outcome) {})
 }
+
+// sortLacks is wanted, but returns questions in place of the relays that need not be copied. While a
+// predicate waits long, a new relay's copy would start where that stands, and cost more the longer the wait.
+func (im *Importer) sortLacks(layout *placement.Layout, asked *questions) (byHome map[int]places, batch []track.Question) {
+	byHome = map[int]places{}
+	lacks := im.Group.Machine.Lacks()
+	asks := im.Asks || len(lacks) > 0 && im.stuckFor() >= pinnedAfter
+	for _, lack := range lacks {
+		copied := im.relaysAmong(layout, lack.Stamps)
+		if asks {
+			var ask []track.Question
+			ask, copied = asked.sort(lack, copied, time.Now())
+			batch = append(batch, ask...)
+		}
+		want(byHome, layout, copied)
+	}
+	return byHome, batch
+}
+
+// OldJudge is what an importer needs only on that.
+type OldJudge struct {
+	// Confer calls a replica of a home shard.
+	Confer func(ctx context.Context, home int, r Rumours) (Findings, error)
+	// Trace calls a replica of any shard, and has a trail for each leg.
+	Trace func(ctx context.Context, shard int, legs []track.Leg) ([]track.Trail, error)
+	// Asks puts questions in place of most copies of relays, and not only during a long wait. Where messages are sparse, that saves 1.1
+	// events for each one sent, not 1.8. It is off by default because where they are dense, pairs
+	// fall behind their answers and do not catch up. See journal/questions.md.
+	Asks bool
+}
+
+// pinnedAfter is how long the undecided time may stand still before a relay is dear to copy from there.
+const pinnedAfter = 5 * time.Second
+
+// askOrWant is wanted for the old judge. The questions that it asks end with ctx.
+func (im *Importer) askOrWant(ctx context.Context, layout *placement.Layout, asked *questions, sessions *sync.WaitGroup) map[int]places {
+	needs, batch := im.sortLacks(layout, asked)
+	if len(batch) > 0 {
+		sessions.Go(func() { im.answer(ctx, layout.Plan, asked, batch) })
+	}
+	return needs
+}

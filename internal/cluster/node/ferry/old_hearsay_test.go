@@ -1,37 +1,23 @@
 package ferry
 
 import (
-	"fmt"
+	"context"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
-const (
-	ms     = int64(time.Millisecond)
-	origin = 1_790_000_000_000 * ms
-)
-
-// named returns a name with a prefix, whose home is the given shard.
-func (c *crossing) named(prefix string, home int) string {
-	for i := 0; ; i++ {
-		if name := fmt.Sprint(prefix, i); c.layout.Home(name) == home {
-			return name
-		}
-	}
-}
-
-func frameOf(events ...*event.Event) *event.Frame {
-	var e event.Encoder
-	for _, ev := range events {
-		e.Add(ev)
-	}
-	return new(e.Cut(nil))
+func newOldCrossing(t *testing.T) *crossing {
+	t.Helper()
+	c := newCrossingOn(t, shard.Judge{Version: detect.Version}, webPairs)
+	c.importer.Confer = func(ctx context.Context, _ int, r Rumours) (Findings, error) { return Examine(ctx, c.home, r) }
+	return c
 }
 
 // exchange saves a message that by both ends' offsets takes the given time.
@@ -54,7 +40,7 @@ func beliedIn(g *host.Group, process string) bool {
 
 func TestAContradictedOffsetIsDistrustedInEveryShardThatHasIt(t *testing.T) {
 	t.Parallel()
-	c := newCrossing(t, webPairs)
+	c := newOldCrossing(t)
 	there, here := c.home, c.importer.Group
 	c.exchange(there, here, c.named("honest-", 0), c.named("believer-", 1), ms)
 	// The ends of this message never meet in one shard.
@@ -68,30 +54,6 @@ func TestAContradictedOffsetIsDistrustedInEveryShardThatHasIt(t *testing.T) {
 	await.Until(t, "the copy to be belied", func() bool { return beliedIn(here, c.member()) })
 	if beliedIn(there, c.named("honest-", 0)) || beliedIn(here, c.named("believer-", 1)) {
 		t.Error("a sound message has belied its ends")
-	}
-}
-
-func TestARelayIsCopiedFromBeforeTheUndecidedTimeWhateverItsClockSays(t *testing.T) {
-	t.Parallel()
-	const events, undecided = 20_000, 15_000
-	for _, slow := range []int64{0, 60_000} {
-		c := newCrossing(t, webPairs)
-		s := event.Stream{Process: c.named("relay-", 0), Incarnation: 1}
-		for first := int64(1); first <= events; first += 500 {
-			var batch []*event.Event
-			for seq := first; seq < first+500; seq++ {
-				// It hears from a right clock all along.
-				batch = append(batch, &event.Event{Stream: s, Seq: uint64(seq), Time: origin + (seq-slow)*ms, HLC: event.HLC{L: origin + seq*ms}})
-			}
-			f := frameOf(batch...)
-			f.Measured.Arrived = origin + (first+500)*ms
-			c.save(c.home, f)
-		}
-		b := backlog{machine: c.home.Machine, process: s.Process}
-		b.seek(Place{Relay: true, Wanted: Mark{1, events}}, Undecided{From: origin + undecided*ms, Sure: true})
-		if b.pos >= undecided || b.pos < undecided/4 {
-			t.Errorf("a relay that is %d ms slow is copied from %d, and is needed from %d", slow, b.pos, undecided)
-		}
 	}
 }
 
@@ -121,7 +83,7 @@ func (s *speakers) save(process string, time, arrived int64, received ...event.S
 func TestALeadThatOnlyAReceiptShowsIsDoubtedInEveryShardThatHasItsSender(t *testing.T) {
 	t.Parallel()
 	for _, receiverHome := range []int{0, 1} {
-		c := newCrossing(t, webPairs)
+		c := newOldCrossing(t)
 		groups := []*host.Group{c.home, c.importer.Group}
 		// Only shard 1 judges the members, and it has no copy of the stranger.
 		sender, judging := c.named("stranger-", 0), groups[:1]
@@ -162,7 +124,7 @@ func TestALeadCountsThatOnlyTwoRelaysInDifferentShardsShow(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCrossing(t, webPairs)
+			c := newOldCrossing(t)
 			s := newSpeakers(c)
 			far, next := c.named("far-", 0), c.named("next-", 1)
 			// The drag is an old one, so the chain does not raise the HLC.
@@ -187,7 +149,7 @@ func TestARelaysHomeIsToldOnlyOfAReceiptAtHomeThatMayShowALead(t *testing.T) {
 		"a drag within a second": {900, 1, false},
 		"a copy's receipt":       {20_000, 0, false},
 	} {
-		s := newSpeakers(newCrossing(t, webPairs))
+		s := newSpeakers(newOldCrossing(t))
 		s.hlc.L = origin + c.drag*ms
 		relay := s.named("relay-", 0)
 		sent := s.save(relay, 0, 1)

@@ -11,7 +11,7 @@ import (
 
 // lackingRelay has a pair whose match may be ordered through a process of the other shard, and a third member that is paused.
 func lackingRelay(t *testing.T) *crossing {
-	c := newCrossing(t, webPairs)
+	c := newOldCrossing(t)
 	var own []event.Stream
 	var relay event.Stream
 	for i := 0; len(own) < 3 || relay.Process == ""; i++ {

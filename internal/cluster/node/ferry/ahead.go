@@ -1,0 +1,58 @@
+package ferry
+
+import (
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard"
+)
+
+// A home that has lost its disks may lack events that a copy has, and a sender may then put others under their numbers.
+// So an importer says what its last event was, and a home sends no more until it has one to compare. If they differ,
+// the copy goes on at the next key frame, with the home's state. The home's time until then is a gap.
+
+// addPrints is the importer's side.
+func (im *Importer) addPrints(behind places) {
+	var lasts []event.Stamp
+	for process, place := range behind {
+		if !place.follows && place.Last != (Mark{}) {
+			lasts = append(lasts, place.Last.of(process))
+		}
+	}
+	prints := (*shard.Machine).Prints
+	if im.Group.Machine.OnOldJudge() {
+		prints = oldPrints
+	}
+	for i, p := range prints(im.Group.Machine, lasts) {
+		place := behind[lasts[i].Process]
+		place.Print = p
+		behind[lasts[i].Process] = place
+	}
+}
+
+// comparePrints is the home's side. It comes before the backlogs find their positions, which are then beyond what was compared.
+func comparePrints(m *shard.Machine, group []*backlog, from places) {
+	var asked []*backlog
+	var lasts []event.Stamp
+	var names []string
+	for _, b := range group {
+		if at := from[b.process]; at.Print != nil && !at.Sealed {
+			asked, lasts, names = append(asked, b), append(lasts, at.Last.of(b.process)), append(names, b.process)
+		}
+	}
+	infos := m.Describe(names)
+	for i, own := range m.Prints(lasts) {
+		b, at := asked[i], from[names[i]]
+		// This replica may only be behind the one that the copy came from.
+		b.waits = !at.Last.before(Mark{infos[i].Incarnation, infos[i].NextSeq})
+		b.resume, b.pos = own != nil && own.Differs(at.Print), infos[i].Events
+	}
+}
+
+// await has a process listed as Behind once it saves anything, in place of gathering that.
+func (h *pastEntries) await(b *backlog) {
+	h.exporter.mu.Lock()
+	h.tap.awaited[b.process] = true
+	h.exporter.mu.Unlock()
+	if _, end := h.machine.Extent(b.process); end > b.pos {
+		h.behind = append(h.behind, b.process)
+	}
+}

@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/copying"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
+)
+
+// Call says how far the rules would go, if the other shards had no more members for them, under a version of the rules.
+// The roll is to be committed once all that those had saved by now has been copied.
+func (m *Machine) Call() (call copying.Call, version uint64, needed bool) {
+	if m.OnOldJudge() {
+		return m.oldCall()
+	}
+	call.Events = map[string]uint64{}
+	m.lookAtCore(func(j *coreJudge) {
+		version = m.Rules().Version
+		for _, t := range j.engine.Wants().Terms {
+			if t.Unheard > column.Dawn {
+				call.Events[keyOf(t)] = uint64(t.Unheard)
+				// A rule with no size is seconds behind in any case.
+				call.Urgent, call.Older = call.Urgent || t.Rule.Size > 0, call.Older || t.Until < column.Dusk
+			}
+		}
+	})
+	return call, version, len(call.Events) > 0
+}
+
+// keyOf tells a rule from the other versions of its name, and from the keys of the earlier judge's rolls.
+func keyOf(t core.Term) string { return fmt.Sprint(t.Rule.Name, "\x00", t.From) }
+
+func (m *Machine) gathered(roll entry.Gathered) {
+	if j, is := m.judge.(follower); is {
+		j.heard(copying.Roll(roll))
+	}
+}
+
+func (j *coreJudge) heard(roll copying.Roll) {
+	var heard []core.Term
+	for _, t := range j.engine.Wants().Terms {
+		if label, called := roll.Events[keyOf(t)]; called {
+			t.Unheard = int64(label)
+			heard = append(heard, t)
+		}
+	}
+	j.engine.Heard(heard)
+}
