@@ -173,7 +173,6 @@ func (a *countAudit) run() {
 }
 
 // checkTotals holds each sum that gives its total to its terms, and then puts those in the order of the members.
-// Only the term that dates a violation may be one that it does not need.
 func (a *countAudit) checkTotals() {
 	a.verdicts = slices.Clone(a.verdicts)
 	for i := range a.verdicts {
@@ -182,7 +181,7 @@ func (a *countAudit) checkTotals() {
 			continue
 		}
 		var terms []int
-		total, spare := 0, 0
+		total := 0
 		for _, cited := range v.Intervals {
 			for field := range cited.State.Fields() {
 				if field.Name == "channel" {
@@ -191,11 +190,7 @@ func (a *countAudit) checkTotals() {
 				}
 			}
 		}
-		for n := len(terms) - 1; n >= 0 && total-terms[n] >= a.count.Need; n-- {
-			total, spare = total-terms[n], spare+1
-			v.Total -= float64(terms[n])
-		}
-		if spare > 1 || v.Total != float64(total) || !slices.IsSortedFunc(terms, func(x, y int) int { return y - x }) {
+		if total-terms[len(terms)-1] >= a.count.Need || v.Total != float64(total) || !slices.IsSortedFunc(terms, func(x, y int) int { return y - x }) {
 			a.failf("terms misquoted", "%s", Describe(*v))
 		}
 		v.Total, v.Intervals = 0, slices.SortedFunc(slices.Values(v.Intervals), func(x, y verdict.Interval) int {
@@ -204,9 +199,14 @@ func (a *countAudit) checkTotals() {
 	}
 }
 
-// padded reports whether a witness has other terms beside one that suffices alone. A sum cites no more than it needs.
+// padded reports whether a witness has a term that it does not need. A sum cites no such term.
 func (a *countAudit) padded(c *candidate) bool {
-	return a.Doubting && len(c.intervals) > 1 && slices.ContainsFunc(c.intervals, func(v interval) bool { return a.count.weight(v.open().channel) >= a.count.Need })
+	total, least := 0, math.MaxInt
+	for _, v := range c.intervals {
+		weight := a.count.weight(v.open().channel)
+		total, least = total+weight, min(least, weight)
+	}
+	return a.Doubting && total-least >= a.count.Need
 }
 
 // checkBeginning takes the clear time before all members have begun out of the verdicts. There must be none, except to end

@@ -19,6 +19,9 @@ func Plays(count uint64) iter.Seq[*Play] {
 // SkewedPlays is Plays for stories of bad clocks.
 func SkewedPlays(count uint64) iter.Seq[*Skewed] { return stories(count, DrawSkewed) }
 
+// TightPlays is Plays for stories that are too close for their clocks.
+func TightPlays(count uint64) iter.Seq[*Tight] { return stories(count, DrawTight) }
+
 func stories[Story any](count uint64, draw func(seed uint64) Story) iter.Seq[Story] {
 	return func(yield func(Story) bool) {
 		for i := range cmp.Or(*plays, count) {

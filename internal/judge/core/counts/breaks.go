@@ -89,24 +89,17 @@ func (c *court) risers(label int64) []riser {
 		if c.rule.Marks[m].Begin > last {
 			continue
 		}
-		c.Reader.View(member.Track, member.Slot, label-1, last+1, v)
-		spell := v.At(label - 1)
-		if v.Starts[spell] < label {
-			spell++
-		}
+		c.Reader.View(member.Track, member.Slot, label, last+1, v)
+		spell := column.Search(v.Starts[:len(v.Classes)], label)
 		for spell < len(v.Classes) && v.Classes[spell] == rules.Never {
 			spell++
 		}
-		y := riser{member: m}
 		if spell < len(v.Classes) {
-			c.Reader.Interval(member.Track, v.First+int64(spell), &y.Interval)
-		} else if _, known := v.State(spell - 1); known && label <= v.Starts[spell] && v.Starts[spell] <= last {
-			c.Reader.Interval(member.Track, v.First+int64(spell-1), &y.Interval)
-			y.Open, y.unsaved = y.Close, cause.Need{Stream: y.Close.Stream, Seq: y.Close.Seq + 1}
-		} else {
-			continue
+			risers = append(risers, riser{member: m})
+			c.Reader.Interval(member.Track, v.First+int64(spell), &risers[len(risers)-1].Interval)
+		} else if newest, found := c.newest(m, label, last); found {
+			risers = append(risers, riser{m, newest, growth(&newest)})
 		}
-		risers = append(risers, y)
 	}
 	slices.SortStableFunc(risers, func(a, b riser) int { return cmp.Compare(a.Open.Label(), b.Open.Label()) })
 	return risers

@@ -12,7 +12,7 @@ func (r *rule) Visit(c *serial.Codec) {
 	for m := range r.members {
 		serial.Ints(c, &r.members[m].watermark, (*int64)(&r.members[m].currentAt))
 	}
-	serial.Ints(c, &r.released, &r.first, &r.begin, &r.echo.label, (*int64)(&r.since))
+	serial.Ints(c, &r.released, &r.founded, &r.begin, &r.echo.label, (*int64)(&r.since))
 	serial.Ints(c, &r.opened)
 	c.Bools(&r.AtFront)
 	serial.Slice(c, &r.echo.samples, func(s *sample) { serial.Ints(c, (*int64)(&s.at), &s.label) })
@@ -30,7 +30,7 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 	c.String(&p.name)
 	p.front.Visit(c)
 	c.Bools(&p.late, &p.pays, &p.vacant)
-	serial.Ints(c, &p.span.Lo, &p.span.Hi, &p.keepsName, &p.reach, &p.blur, &p.declared, &p.reported)
+	serial.Ints(c, &p.span.Lo, &p.span.Hi, &p.keepsName, &p.turnover, &p.reach, &p.blur, &p.declared, &p.reported)
 	for _, predicate := range []**verdict.Predicate{&p.first, &p.predicate} {
 		serial.Optional(c, predicate, func(group *verdict.Predicate) {
 			serial.Slice(c, &group.Processes, c.String)
@@ -57,7 +57,7 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 
 func (w *witness) visit(c *serial.Codec) {
 	serial.Ints(c, &w.sheet.from, &w.sheet.to, &w.resumes, &w.from, &w.until)
-	c.Bools(&w.anchored, &w.grew, &w.departs, &w.final, &w.known, &w.folded)
+	c.Bools(&w.anchored, &w.grew, &w.departs, &w.outlasts, &w.final, &w.known, &w.folded)
 	serial.Slice(c, &w.cut, func(x *run) {
 		serial.Ints(c, &x.member)
 		serial.Ints(c, &x.spell, &x.last)

@@ -25,7 +25,8 @@ type witness struct {
 	// Otherwise all its spells are in force there, and grew says that some of those in force were not just before.
 	anchored, grew bool
 	// departs says that a member leaves there, which serves in place of a spell that begins.
-	departs bool
+	// outlasts says that one is about to, which may be the last of them all.
+	departs, outlasts bool
 
 	// If it is folded, it stands for the candidates before resumes.
 	resumes int64
@@ -59,6 +60,9 @@ func (r *rule) newCourt(w *worker, p *pass) *court {
 func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval) {
 	w, p := &f.Witness, c.pass
 	w.until = column.Dusk
+	if w.outlasts {
+		return c.tryLastMember(f, patient)
+	}
 	s := search{worker: c.worker, patient: patient, large: c.rule.large(p)}
 	levels := []trial.Kind{trial.Proven, trial.Possible, trial.TooShort, trial.NearMiss}
 	if len(w.cut) > 0 && !f.Late && !f.Spare && w.from == p.current.from && sameSpells(w.cut, p.current.cut) {
@@ -137,44 +141,24 @@ func (c *court) seek(s *search, items []*item, need int64, f *finding) ([]*item,
 	}
 	for _, s.anchor = range anchors {
 		// A term that suffices alone is a witness of its own.
-		s.items = slices.DeleteFunc(slices.Clone(items), func(x *item) bool {
+		beside := slices.DeleteFunc(slices.Clone(items), func(x *item) bool {
 			return x != s.anchor && (x.member == s.anchor.member || x.weight >= s.need)
 		})
-		if choice, result := c.search(s, f.From); choice != nil {
+		s.items = slices.Clone(beside)
+		choice, result := c.search(s, f.From)
+		if choice != nil && s.padded(choice) {
+			lean, leanResult, complete := s.needingAnchor(beside)
+			if !complete && s.least <= trial.Possible {
+				// The others have had their verdict. Whether this term makes another violation is not known.
+				return choice, trial.Result{Kind: trial.NearMiss}
+			}
+			choice, result = lean, leanResult
+		}
+		if choice != nil {
 			return choice, result
 		}
 	}
 	return nil, trial.Result{}
-}
-
-// seekWithoutJoiners leaves out of a plain `all` rule the members that may have joined later than they seem to.
-// Such a witness covers only its own label. The group's first members are taken to begin together.
-func (c *court) seekWithoutJoiners(s *search, items []*item, f *finding) ([]*item, trial.Result) {
-	r, earlier := c.rule, f.From-c.reach-1
-	if earlier < r.first {
-		return nil, trial.Result{}
-	}
-	c.round++
-	for _, x := range items {
-		if x.start == f.From {
-			c.chosenIn[x.member] = c.round
-		}
-	}
-	need, all := int64(0), c.need(f)
-	joiner := func(m int32) bool { return c.chosenIn[m] != c.round && !r.belongsThroughout(m, earlier, f.From+1) }
-	for _, m := range c.seats {
-		if r.belongs(m, f.From, f.From) && !joiner(m) {
-			need++
-		}
-	}
-	if need >= all {
-		return nil, trial.Result{}
-	}
-	choice, result := c.seek(s, slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return joiner(x.member) }), need, f)
-	if choice != nil {
-		f.Witness.until = f.From
-	}
-	return choice, result
 }
 
 // need is the total that violates the rule at a candidate's label.
@@ -215,6 +199,9 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 		return result, nil
 	}
 	again := len(w.cut) > 0
+	if w.until == f.From {
+		p.turnover = max(p.turnover, f.From)
+	}
 	slices.SortFunc(choice, func(a, b *item) int { return r.compare(a.member, b.member) })
 	w.cut, w.from, f.Known = make([]run, len(choice)), f.From, p.late && w.known
 	for i, x := range choice {

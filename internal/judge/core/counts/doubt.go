@@ -26,7 +26,7 @@ func (w *worker) doubt(m int32, reason verdict.Reason, ranges ...event.Range) {
 
 // findDoubts adds those of the viewed window that are not of clocks, and lists the labels at which a member begins or ceases to count.
 func (r *rule) findDoubts(w *worker, p *pass, from, to int64) {
-	w.retries, w.departures = w.retries[:0], w.departures[:0]
+	w.retries, w.departures, w.leavings = w.retries[:0], w.departures[:0], w.leavings[:0]
 	for _, m := range w.near {
 		r.findGaps(w, m, from, to)
 		if w.views[m].Wild {
@@ -168,26 +168,6 @@ func (r *rule) findSilence(w *worker, p *pass, m int32, from, to int64) {
 	for _, away := range r.Members[m].Away {
 		if away.Unlisted && away.Lo < to && from < away.Hi {
 			p.exclude(m, event.Range{Lo: away.Lo, Hi: min(away.Hi, to)})
-		}
-	}
-}
-
-// findBoundaries notes where a member of a plain `all` rule joins, which ends any witness, and where it leaves.
-// The rest may then make one. If nothing shows that it had left by then, they are proven once it is out of reach.
-func (r *rule) findBoundaries(w *worker, p *pass, m int32, from, to int64) {
-	if r.members[m].rank != unlisted && len(r.Members[m].Away) == 0 {
-		return
-	}
-	for stay := range r.stays(m) {
-		if from <= stay.Lo && stay.Lo < to {
-			p.breaks = append(p.breaks, stay.Lo)
-		}
-		if stay.Hi < to && from <= stay.Hi+r.mostReach() {
-			w.retries = append(w.retries, stay.Hi, stay.Hi+r.mostReach())
-		}
-		// One that did not satisfy the rule may have left sooner than it seems, before the others' overlap had ended.
-		if v := &w.views[m]; from <= stay.Hi && stay.Hi < to && v.Classes[v.At(stay.Hi-1)] == rules.Never && stay.Hi < r.trace.extent.Hi-w.reach {
-			w.departures = append(w.departures, stay.Hi)
 		}
 	}
 }

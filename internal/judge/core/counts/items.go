@@ -29,6 +29,7 @@ type worker struct {
 	findings       []finding
 	doubts         []doubt
 	departures     []int64
+	leavings       []int64
 	retries        []int64
 	covers         []column.Cover
 	skews          []kernel.Skews

@@ -32,7 +32,7 @@ func (r *rule) weighOutsiders(w *worker, choice []*item, label int64, result tri
 		}
 		// No event dates the leaving of a member that was given up, so the witness must outlast any error of labels.
 		if x.end <= o.givenUp+r.mostReach() {
-			note(trial.Result{Kind: trial.Unproven, Need: x.growth()})
+			note(trial.Result{Kind: trial.Unproven, Need: growth(&x.interval)})
 		}
 	}
 	for i := range o.joiners {
@@ -82,11 +82,11 @@ func (r *rule) outsidersOf(w *worker, choice []*item, label int64) (o outsiders,
 }
 
 // growth is the event that an open interval needs to last longer.
-func (x *item) growth() cause.Need {
-	if x.interval.Closed {
+func growth(x *column.Interval) cause.Need {
+	if x.Closed {
 		return cause.Need{}
 	}
-	return cause.Need{Stream: x.interval.Close.Stream, Seq: x.interval.Close.Seq + 1}
+	return cause.Need{Stream: x.Close.Stream, Seq: x.Close.Seq + 1}
 }
 
 // absence returns an interval that ends with the first event of a stay, or else begins with its last.

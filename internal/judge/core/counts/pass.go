@@ -37,6 +37,8 @@ type pass struct {
 	// and held the newest that came after its relay.
 	current, former, narrow, held witness
 	storm                         storm
+	// turnover is the label of the newest witness that lacks some of a plain `all` rule's members.
+	turnover int64
 	// reach is the newest window's, and blur is that without the doubted clocks, whose time is uncertain anyway.
 	reach, blur int64
 	// Bounds did not confirm epsilon up to declared, and offsets were relied on up to reported.
@@ -54,7 +56,7 @@ type standing struct {
 func (s *standing) blank() bool { return !s.named && len(s.excluded)+len(s.owed) == 0 }
 
 func newPass(name string) *pass {
-	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, vacant: true}
+	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, turnover: column.Dawn, vacant: true}
 }
 
 func (p *pass) owes(label int64) bool {
@@ -116,6 +118,7 @@ func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
 	r.shortenReach(w, p, from, to)
 	findings := append(r.appendNames(w.findings[:0], p, w.seats, from, to), skews...)
 	r.findDoubts(w, p, from, to)
+	findings = r.appendLastMembers(w, findings)
 	marked := len(findings)
 	for _, part := range r.narrow(w, r.settled(w, p, from), to) {
 		r.gather(w, part.Lo, part.Hi)
@@ -201,7 +204,7 @@ func (r *rule) stepsOf(w *worker, p *pass, from, to int64) []step {
 	}
 	if !r.Counts() || r.Size > 0 {
 		for m, stay := range r.presence(w.seats) {
-			if stay.Lo > r.first+w.reach && !r.Counts() {
+			if stay.Lo > r.founded && !r.Counts() {
 				// Until then it is not needed, since it may have joined later than it seems.
 				stay.Lo = min(stay.Lo+w.reach+1, stay.Hi)
 			}

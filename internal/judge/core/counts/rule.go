@@ -25,10 +25,10 @@ type rule struct {
 
 	main *pass
 	echo echo
-	// first is the group's first label. begin is where spans start: once the listed members have begun, or earlier to end a violation.
-	first, begin int64
-	trace        trace
-	roll         roll
+	// No member joined up to founded. begin is where spans start: once the listed members have begun, or earlier to end a violation.
+	founded, begin int64
+	trace          trace
+	roll           roll
 	// released is the label before which leavers have lost their seats.
 	released int64
 	arrears
@@ -95,7 +95,7 @@ func (r *rule) start(goal int64) {
 	first, last := r.origin()
 	if first < goal {
 		r.main.start(first)
-		r.first, r.begin = first, last
+		r.founded, r.begin = r.founding(first), last
 		if r.Since > column.Dawn {
 			// The version before has had spans up to here.
 			r.begin = first

@@ -49,6 +49,12 @@ func (s *search) choose(items []*item) []*item {
 	if need > 0 {
 		return nil
 	}
+	for i := len(choice) - 1; i >= 0 && need < 0; i-- {
+		// Unless the heaviest came first, some may be spare.
+		if x := choice[i]; x != s.anchor && need+x.weight <= 0 {
+			choice, need = slices.Delete(choice, i, i+1), need+x.weight
+		}
+	}
 	return choice
 }
 

@@ -37,6 +37,17 @@ func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
 	}
 }
 
+func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
+	for s := range truetime.TightPlays(1500) {
+		if err := s.Perform(t).Fault(); err != nil {
+			if !t.Failed() {
+				t.Log(s)
+			}
+			t.Errorf("seed %d: %v", s.Seed, err)
+		}
+	}
+}
+
 func TestMemoryCoresAndRestoresChangeNoPlay(t *testing.T) {
 	for p := range truetime.Plays(36) {
 		again := truetime.Draw(p.Seed).Unsettle()

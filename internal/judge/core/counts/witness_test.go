@@ -83,6 +83,64 @@ func TestAMemberThatMayHaveLeftSoonerHidesNoViolationOfTheRest(t *testing.T) {
 	s.expectViolations("r possible 103 by a b")
 }
 
+// If b's clock is 3 ms behind a's, b was the whole group for 1 ms, unless a's last event had heard of its end.
+func TestTheLastMemberOfAGroupMayBeEither(t *testing.T) {
+	for _, story := range []struct {
+		closes int64
+		hears  bool
+		want   []string
+	}{{100, false, []string{"r possible 97 by b"}}, {104, false, nil}, {100, true, nil}} {
+		s := newStory(t, "processes: ['*']")
+		s.set("a", 0, off)
+		s.set("b", 10, on)
+		var heard []*event.Event
+		if story.hears {
+			heard = append(heard, s.Draft("b", 97, off))
+			s.save(heard[0])
+		}
+		s.Close("b", 98)
+		s.save(s.Draft("a", 99, 0, heard...))
+		s.Pass(6 * time.Second)
+		s.Close("a", story.closes)
+		s.Pass(6 * time.Second)
+		s.expectViolations(story.want...)
+	}
+}
+
+func TestTheFirstMemberOfAGroupMayBeEither(t *testing.T) {
+	for _, story := range []struct {
+		joins int64
+		hears bool
+		want  []string
+	}{{3, false, []string{"r possible 3 by b"}}, {6, false, nil}, {3, true, nil}} {
+		s := newStory(t, "processes: ['*']")
+		heard := []*event.Event{s.Draft("a", 0, off)}
+		s.save(heard[0])
+		if !story.hears {
+			heard = nil
+		}
+		s.save(s.Draft("b", story.joins, on, heard...))
+		s.set("a b", 600, 0)
+		s.Finish()
+		s.expectViolations(story.want...)
+	}
+}
+
+// The four large terms have ended by the labels when the small one begins. It makes a violation only with three of them and w5.
+func TestASumCitesNoTermThatOnlyDatesIt(t *testing.T) {
+	for w5, want := range map[int64][]string{1: nil, 8: {"r possible 102 by w1 w2 w3 w5 w6 = 40"}} {
+		s := newStory(t, listed(numbered(6))+", sum: p.ch, above: 39")
+		s.set("w1 w2 w3 w4", 0, 10)
+		s.set("w5", 0, w5)
+		s.set("w6", 0, off)
+		s.set("w1 w2 w3 w4", 100, off)
+		s.set("w6", 102, 2)
+		s.set(numbered(6), 600, 0)
+		s.Finish()
+		s.expectViolations(append([]string{"r proven 0 by w1 w2 w3 w4 = 40"}, want...)...)
+	}
+}
+
 func TestNoViolationIsProvenBetweenALeavingAndAJoiningThatMayHaveCrossed(t *testing.T) {
 	for joins, want := range map[int64]string{103: "r possible 100 by a", 110: "r proven 100 by a"} {
 		s := newStory(t, "processes: ['*']")

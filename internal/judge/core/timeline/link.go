@@ -23,10 +23,10 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 	o := t.Out
 	o.later, o.links = c.Parts(&f.Witness, o.later[:0]), o.links[:0]
 	for i := range g.tips {
+		o.parts = c.Parts(&g.tips[i].witness, o.parts[:0])
 		if g.tips[i].broken || g.tips[i].endsBefore(t, f.From) {
 			continue
 		}
-		o.parts = c.Parts(&g.tips[i].witness, o.parts[:0])
 		result, follows := compare(t, o.parts, o.later, intervals)
 		// Some member that neither cites may have stood in for one of a count's.
 		if result.Kind == trial.Refuted && t.Terms.Form != Count {
@@ -62,7 +62,8 @@ func (g *lasting[W]) lapse(t *Turn, c Court[W], f *Finding[W]) (known bool) {
 // endsBefore reports whether a plain `all` rule failed between a tip and a later witness of other members.
 // Comparing the two cannot show that, since the member that failed it may be missing from either.
 func (k *tip[W]) endsBefore(t *Turn, label int64) bool {
-	return t.Terms.Form == All && k.renamed && k.end < label
+	sameTrack := func(x, y Part) bool { return x.Track == y.Track }
+	return t.Terms.Form == All && k.end < label && (k.renamed || !slices.EqualFunc(t.Out.parts, t.Out.later, sameTrack))
 }
 
 // compare tests whether the later of two witnesses began before the earlier one ended. It may overwrite the earlier.

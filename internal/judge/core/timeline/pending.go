@@ -126,7 +126,9 @@ func (l *Line[W]) showStretches(t *Turn) int64 {
 		if s.shown == layers {
 			continue
 		}
-		l.until[s.shown] = max(l.until[s.shown], s.end)
+		if !s.unshown {
+			l.until[s.shown] = max(l.until[s.shown], s.end)
+		}
 		if s.proven && s.unproven != nil {
 			l.confirm(t, s)
 		}
@@ -148,6 +150,7 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 				// Reports count its earlier time under the earlier name.
 				s.since = e.from
 			}
+			s.unshown = true
 		}
 		l.rename(t, e.from, e.next)
 		return true
@@ -175,7 +178,7 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 		l.publishStretch(t, s, e)
 	}
 	l.cover(t, by, message, e.from, s.end)
-	s.shown, s.since = by, e.from
+	s.shown, s.since, s.unshown = by, e.from, false
 	return true
 }
 

@@ -72,6 +72,8 @@ type stretch struct {
 	// shown is the layer as which its time is published, or layers, and since is from when.
 	cites, shown layer
 	since        int64
+	// unshown says that the predicate for which it was published has ended.
+	unshown bool
 	// unproven is its verdict, if that was published without a proof.
 	unproven *verdict.Verdict
 }

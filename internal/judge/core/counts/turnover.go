@@ -1,0 +1,204 @@
+package counts
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Labels date joinings and leavings no better than other events. So near one, a plain `all` rule may have had fewer members
+// than it seems, and those may have violated it. Such a witness is only possible, and covers only its own label.
+//
+// Only the author of a file gives a group's first members one date, or its last ones, and means that they came or went together.
+
+// findBoundaries notes where a member of a plain `all` rule joins, which ends any witness, and where it leaves.
+// The rest may then make one. If nothing shows that it had left by then, they are proven once it is out of reach.
+func (r *rule) findBoundaries(w *worker, p *pass, m int32, from, to int64) {
+	if r.members[m].rank != unlisted && len(r.Members[m].Away) == 0 {
+		return
+	}
+	for stay := range r.stays(m) {
+		if from <= stay.Lo && stay.Lo < to {
+			p.breaks = append(p.breaks, stay.Lo)
+		}
+		if stay.Hi < to && from <= stay.Hi+r.mostReach() {
+			w.retries = append(w.retries, stay.Hi, stay.Hi+r.mostReach())
+		}
+		// One that did not satisfy the rule may have left sooner than it seems, before the others' overlap had ended.
+		if v := &w.views[m]; from <= stay.Hi && stay.Hi < to && v.Classes[v.At(stay.Hi-1)] == rules.Never {
+			w.departures = append(w.departures, stay.Hi)
+		}
+		if from < stay.Hi && stay.Hi <= to && stay.Lo < stay.Hi && !p.late {
+			w.leavings = append(w.leavings, stay.Hi)
+		}
+	}
+}
+
+// appendLastMembers appends a candidate just before each leaving that may be the whole group's last.
+func (r *rule) appendLastMembers(w *worker, findings []finding) []finding {
+	slices.Sort(w.leavings)
+	for _, left := range slices.Compact(w.leavings) {
+		stays := func(m int32) bool {
+			return r.belongsThroughout(m, left-w.reach-1, left+w.reach+1) && r.members[m].watermark > left+w.reach
+		}
+		follows := func(m int32) bool { return r.belongsThroughout(m, left-1, left+1) }
+		if !slices.ContainsFunc(w.near, stays) && slices.ContainsFunc(w.near, follows) {
+			findings = append(findings, finding{From: left - 1, Witness: witness{sheet: sheet{left - 1, left}, anchored: true, outlasts: true}})
+		}
+	}
+	return findings
+}
+
+// stayAt returns the stay of a process that is a member at a label.
+func (r *rule) stayAt(m int32, label int64) (event.Range, bool) {
+	for stay := range r.stays(m) {
+		if stay.Lo <= label && label < stay.Hi {
+			return stay, true
+		}
+	}
+	return event.Range{}, false
+}
+
+// founding returns the label up to which stays are no joinings, given the group's first. They began together, or before this version of the rule.
+func (r *rule) founding(first int64) int64 {
+	founders := 0
+	for m := range r.Everyone {
+		if r.Marks[m].Begin != first {
+			continue
+		}
+		if founders++; founders > 1 || r.Members[m].Track.Begin < first {
+			return first
+		}
+	}
+	return first - 1
+}
+
+// justJoined reports whether a stay began within the reach of a label. The first saved event of a process that ran before is no joining.
+func (c *court) justJoined(m int32, stay event.Range, label int64) bool {
+	if stay.Lo < label-c.reach || stay.Lo <= c.rule.founded {
+		return false
+	}
+	v := &c.views[m]
+	spell := v.At(stay.Lo)
+	_, known := v.State(spell)
+	return !known || !c.Reader.Unbegun(c.rule.Members[m].Track, v.First+int64(spell), stay.Lo)
+}
+
+// mayJoinAfter reports whether a stay may have begun after a spell did.
+func (c *court) mayJoinAfter(m int32, stay event.Range, x *item) bool {
+	absence, known := c.rule.absence(c.worker, m, stay, true)
+	return !known || c.Trial.Lasted(&absence, &x.interval, false).Kind != trial.Refuted
+}
+
+// crowded reports whether a large group has just had a witness of this kind. Otherwise a crowd would have one for each member.
+func (c *court) crowded(label int64) bool {
+	return c.rule.large(c.pass) && c.pass.turnover < label && label <= c.pass.turnover+c.reach
+}
+
+// seekWithoutJoiners leaves out the members that may have joined later than they seem to.
+func (c *court) seekWithoutJoiners(s *search, items []*item, f *finding) ([]*item, trial.Result) {
+	if c.crowded(f.From) {
+		return nil, trial.Result{}
+	}
+	joiners := map[int32]event.Range{}
+	for _, m := range c.near {
+		if stay, belongs := c.rule.stayAt(m, f.From); belongs && c.justJoined(m, stay, f.From) {
+			joiners[m] = stay
+		}
+	}
+	for _, x := range items {
+		if x.start == f.From {
+			delete(joiners, x.member)
+		}
+	}
+	for len(joiners) > 0 {
+		rest := slices.DeleteFunc(slices.Clone(items), func(x *item) bool { _, joins := joiners[x.member]; return joins })
+		choice, result := c.seek(s, rest, c.need(f)-int64(len(joiners)), f)
+		if choice == nil {
+			break
+		}
+		latest, before := slices.MaxFunc(choice, func(a, b *item) int { return cmp.Compare(a.start, b.start) }), len(joiners)
+		for _, m := range c.near {
+			if stay, joins := joiners[m]; joins && !c.mayJoinAfter(m, stay, latest) {
+				delete(joiners, m)
+			}
+		}
+		if len(joiners) == before {
+			f.Witness.until = f.From
+			return choice, result
+		}
+	}
+	return nil, trial.Result{}
+}
+
+// tryLastMember seeks a spell of a member that is about to leave, and may have outlasted all the others.
+// If one that stays beyond them satisfied the rule too, the last of their departures has the witness.
+func (c *court) tryLastMember(f *finding, patient bool) (trial.Result, []*column.Interval) {
+	if !f.Late && (c.covered > f.From || c.crowded(f.From)) {
+		return trial.Result{}, nil
+	}
+	c.rule.turnTo(c.worker, f.Witness.sheet)
+	for _, x := range c.rule.itemsAt(c.worker, c.pass, f) {
+		if stay, _ := c.rule.stayAt(x.member, f.From); stay.Hi != f.From+1 {
+			continue
+		}
+		if result := c.alone(x, f.From); result.Kind != trial.Refuted {
+			f.Witness.until = f.From
+			return c.accept(f, []*item{x}, result, patient)
+		}
+	}
+	return trial.Result{}, nil
+}
+
+// alone tests whether each other member at a label may have left before a spell ended, or joined after it began.
+func (c *court) alone(x *item, label int64) (worst trial.Result) {
+	for _, m := range c.seats {
+		stay, belongs := c.rule.stayAt(m, label)
+		if !belongs || m == x.member {
+			continue
+		}
+		result := trial.Result{Kind: trial.Possible}
+		if !c.justJoined(m, stay, label) || !c.mayJoinAfter(m, stay, x) {
+			result = c.outlasted(x, m, stay, label)
+		}
+		if result.Kind == trial.Refuted {
+			return result
+		}
+		if worst.Kind == trial.Refuted || result.Worse(worst) {
+			worst = result
+		}
+	}
+	return worst
+}
+
+// outlasted tests whether a spell may have lasted until the end of a stay that has a label.
+func (c *court) outlasted(x *item, m int32, stay event.Range, label int64) trial.Result {
+	r, result := c.rule, trial.Result{Kind: trial.Possible}
+	leaving, known := r.absence(c.worker, m, stay, false)
+	if stay.Hi == column.Dusk && r.members[m].rank == unlisted && !r.Finished {
+		// Its next event may be its last.
+		leaving, known = c.newest(m, label, label+c.reach)
+		result = trial.Result{Kind: trial.TooShort, Need: growth(&leaving)}
+	}
+	if !known || c.Trial.Lasted(&x.interval, &leaving, false).Kind == trial.Refuted {
+		return trial.Result{}
+	}
+	return result
+}
+
+// newest returns an interval that opens with a member's newest event, if that lies in a range of labels and its state is known.
+func (c *court) newest(m int32, first, last int64) (x column.Interval, found bool) {
+	member, v := &c.rule.Members[m], &c.view
+	c.Reader.View(member.Track, member.Slot, first, last+1, v)
+	spell := len(v.Classes) - 1
+	if _, known := v.State(spell); !known || v.Starts[spell+1] < first || v.Starts[spell+1] > last {
+		return x, false
+	}
+	c.Reader.Interval(member.Track, v.First+int64(spell), &x)
+	x.Open = x.Close
+	return x, true
+}
