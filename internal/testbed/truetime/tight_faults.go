@@ -42,7 +42,7 @@ func (s *Tight) held(slack int64) (held []event.Range) {
 	times = slices.Compact(times)
 	for i, at := range times[:len(times)-1] {
 		switch last := len(held) - 1; {
-		case !s.holds(at-slack, at+slack):
+		case !s.holds(at-slack, at+slack, truly):
 		case last >= 0 && held[last].Hi == at:
 			held[last].Hi = times[i+1]
 		default:
@@ -52,12 +52,12 @@ func (s *Tight) held(slack int64) (held []event.Range) {
 	return held
 }
 
-func (s *Tight) holds(first, last int64) bool {
+func (s *Tight) holds(first, last int64, date func(*moment) int64) bool {
 	total, all := int64(0), true
 	for _, a := range s.members {
-		most, absent := int64(0), first < a.moments[0].at
+		most, absent := int64(0), first < date(a.moments[0])
 		for i, m := range a.moments {
-			if m.at <= last && (i+1 == len(a.moments) || first < a.moments[i+1].at) {
+			if date(m) <= last && (i+1 == len(a.moments) || first < date(a.moments[i+1])) {
 				most, absent = max(most, m.weight), absent || m.weight < 0
 			}
 		}
@@ -94,6 +94,7 @@ func (s *Tight) shared(v *verdict.Verdict, date func(*moment) int64) event.Range
 }
 
 func truly(m *moment) int64 { return m.at }
+func dated(m *moment) int64 { return m.label }
 
 func meet(a, b event.Range) bool { return max(a.Lo, b.Lo) < min(a.Hi, b.Hi) }
 
@@ -157,12 +158,14 @@ func (s *Tight) faultOfViolation(held event.Range) error {
 	reported := false
 	for i, v := range s.Verdicts {
 		switch {
-		case v.Status == verdict.Clear && meet(event.Range{Lo: v.From - t0 + s.blur/2, Hi: v.To - t0 - s.blur/2}, held):
+		case v.Status == verdict.Clear && meet(event.Range{Lo: v.From - t0 + s.blur, Hi: v.To - t0 - s.blur}, held):
 			// A span's ends are dated to within the clocks' uncertainty.
 			return fmt.Errorf("false clear")
-		case v.Reason == verdict.Skew && slices.ContainsFunc(s.members, func(a *actor) bool { return a.gauge == coarseBounds }):
+		case v.Status == verdict.Clear && v.From < v.To && s.holdsByLabels(v, held):
+			return fmt.Errorf("clear within a violation")
+		case v.Reason == verdict.Skew && s.coarse():
 			// Such bounds may put two clocks over epsilon apart.
-			reported = reported || meet(event.Range{Lo: v.From - t0, Hi: v.To - t0}, held)
+			reported = reported || meet(event.Range{Lo: v.From - t0 - s.blur, Hi: v.To - t0 + s.blur}, held)
 		case v.Status == verdict.Violated:
 			reported = reported || meet(s.extent(i, truly), event.Range{Lo: held.Lo - s.blur, Hi: held.Hi + s.blur})
 		}
@@ -173,20 +176,33 @@ func (s *Tight) faultOfViolation(held event.Range) error {
 	return nil
 }
 
+func (s *Tight) coarse() bool {
+	return slices.ContainsFunc(s.members, func(a *actor) bool { return a.gauge == coarseBounds })
+}
+
+// holdsByLabels reports whether a span lies well within a true violation, and the labels too say that the condition held there.
+func (s *Tight) holdsByLabels(v *verdict.Verdict, held event.Range) bool {
+	from := v.From - t0
+	if s.coarse() || from < held.Lo+s.blur || from > held.Hi-s.blur {
+		return false
+	}
+	return s.holds(from-1, from-1, dated) && s.holds(from, from, dated)
+}
+
 // faultOfCoverage requires a verdict for each label at which all the members run.
 func (s *Tight) faultOfCoverage() error {
+	if s.coarse() {
+		return nil
+	}
 	from, to := int64(math.MinInt64), int64(math.MaxInt64)
 	for _, a := range s.members {
-		if a.gauge == coarseBounds {
-			return nil
-		}
 		first := slices.IndexFunc(a.moments, func(m *moment) bool { return m.Last })
 		from, to = max(from, a.moments[0].label), min(to, a.moments[first].label)
 	}
 	for i, v := range s.Verdicts {
 		r := event.Range{Lo: v.From - t0, Hi: v.To - t0}
 		if v.Status == verdict.Violated {
-			r = s.extent(i, func(m *moment) int64 { return m.label })
+			r = s.extent(i, dated)
 		}
 		if r.Lo <= from {
 			from = max(from, r.Hi)

@@ -51,8 +51,9 @@ type court struct {
 func (r *rule) newCourt(w *worker, p *pass) *court {
 	c := &court{worker: w, rule: r, pass: p}
 	c.covered, _ = c.End(&p.current)
-	// Its end must be noted while its spells are kept.
+	// Their ends must be noted while their spells are kept.
 	c.End(&p.narrow)
+	c.End(&p.crossed)
 	return c
 }
 
@@ -110,7 +111,26 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 			return c.accept(f, choice, result, patient)
 		}
 	}
-	return trial.Result{}, nil
+	return c.tryCrossing(&s, items, f)
+}
+
+// tryCrossing doubts the time after a witness in which the labels still make the total, though the tests refute all that do.
+// Messages or bounds then order some changes against their labels, and the violation may well go on.
+func (c *court) tryCrossing(s *search, items []*item, f *finding) (trial.Result, []*column.Interval) {
+	w, p := &f.Witness, c.pass
+	crossedTo, _ := c.End(&p.crossed)
+	if w.anchored || f.Spare || f.Late || c.covered > f.From || c.covered != f.From && crossedTo != f.From {
+		return trial.Result{}, nil
+	}
+	w.known = false
+	s.anchor, s.need = nil, c.need(f)
+	choice := s.choose(items)
+	if len(choice) == 0 {
+		return trial.Result{}, nil
+	}
+	result, intervals := c.accept(f, choice, trial.Result{Kind: trial.NearMiss}, false)
+	f.Message, p.crossed = verdict.Crossed, *w
+	return result, intervals
 }
 
 func (c *court) withoutOwed(items []*item, label int64) []*item {

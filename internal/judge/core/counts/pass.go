@@ -34,9 +34,9 @@ type pass struct {
 	breaks  []int64
 
 	// current is the newest witness, and former the one before. narrow is the newest by the narrowest clocks,
-	// and held the newest that came after its relay.
-	current, former, narrow, held witness
-	storm                         storm
+	// and held the newest that came after its relay. crossed is the newest that only its labels make.
+	current, former, narrow, held, crossed witness
+	storm                                  storm
 	// turnover is the label of the newest witness that lacks some of a plain `all` rule's members.
 	turnover int64
 	// reach is the newest window's, and blur is that without the doubted clocks, whose time is uncertain anyway.

@@ -38,7 +38,10 @@ func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
 }
 
 func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
-	for s := range truetime.TightPlays(1500) {
+	t.Parallel()
+	// These found a stretch that a joiner had broken, a hole after a joining, and a crossing at one.
+	plays := []*truetime.Tight{truetime.DrawTight(816), truetime.DrawTight(4120), truetime.DrawTight(17331)}
+	for _, s := range slices.AppendSeq(plays, truetime.TightPlays(1200)) {
 		if err := s.Perform(t).Fault(); err != nil {
 			if !t.Failed() {
 				t.Log(s)
