@@ -10,7 +10,7 @@ It gave each late member a pass of its own over the whole group, and a sum cited
 | A predicate for each set of members | A timeline for each would cut every stretch at a change, so a count under churn and `for` would never be violated. | One timeline, which is renamed. Above 64 members a name lasts a second, and has those about to join. |
 | When to go on without a member | After 5 s of silence: a member that trickles then holds the others for ever. At the foremost label of 5 s ago: one clock that leaps makes all the rest late. | A member is late when it has lost 5 s against real time. Until it is 5 s behind the front, each label still waits 5 s for it. Without that, members that fell silent together made a 10 s `gap`. |
 | Late events | A pass for each member reads the group 200 times when 200 return. | Debts gather for 1 s, and one pass pays all that lie ahead of it. A witness is new if none can be made without a debtor. |
-| A joining or leaving that is dated wrongly | An earlier judge left out one member after another, which took over two minutes for a crowd of 400. My first version trusted the labels, which put a true violation in `clear` time. | One more search, without all who joined within the reach. A group's first members are taken to begin together. |
+| A joining or leaving that is dated wrongly | An earlier judge left out one member after another, which took over two minutes for a crowd of 400. My first version trusted the labels, which put a true violation in `clear` time. | One more search, without all who may have joined later, and [one for the last to leave](bug-last-member-misses-violation.md). |
 | Seats of leavers and of a backlog's joiners | Each step went over all: 14 s for a trace of 22,000 members, 200 at a time. | A cache of the seats near the front: 2.0 s. |
 
 ## The search
@@ -75,7 +75,8 @@ The oracle had passed each of these. It found one more, in 1 of 3,750 fresh exec
 
 ## Prices, and tests whose answers changed
 
-- A sum keeps the term that dates its verdict, even if the rest suffice. To know that no witness needs it is a problem of subset sums. The oracle no longer demands a witness that pads a term which suffices alone ("no more of them than it needs").
+- A sum first kept the term that dates its verdict, even if the rest sufficed: 75 of 1,000 tight stories had one. To know that no witness needs it is a problem of subset sums, which is now searched, largest terms first, for 4,096 steps. If that does not settle it, the moment is `uncertain`. The oracle demands no witness that has a spare term ("no more of them than it needs").
+- Where a witness ends, the labels still make the total, and messages refute every witness of that time, it was `clear` for some microseconds: hundreds of times in a run of `verify`. It is now `uncertain`, as on the old judge. So is the like time at a violation's true end, since to tell the two apart would need a wait.
 - A reader takes a violation to last until the next verdict. So a `possible` witness is reported again when a short proof within it ends, and the oracle forbids only a repeat with nothing between.
 - The oracle allows for widened gaps ("A `gap` is widened to cover that uncertainty"), and for `clear` time between two changes that a message orders against their dates ("A span's ends are dated to within the clocks' uncertainty").
 - Only [a sure break](bug-count-bridges-a-break.md) ends a count's stretch. Under wide bounds a `proven` stretch may therefore cite a first witness that is only possible.

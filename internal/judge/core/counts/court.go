@@ -218,7 +218,9 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 	if patient && !result.Need.Met() {
 		return result, nil
 	}
+	crossedTo, _ := c.End(&p.crossed)
 	again := len(w.cut) > 0
+	f.Adjoins = crossedTo >= f.From
 	if w.until == f.From {
 		p.turnover = max(p.turnover, f.From)
 	}

@@ -42,6 +42,8 @@ type Finding[W any] struct {
 	Rename *verdict.Predicate
 	// Lapse says that a count may rise at From. Under `for`, if no witness lasts until then, its Counter is asked whether it surely failed.
 	Lapse bool
+	// Adjoins says that by the labels the condition has held since the witness before, though that has ended.
+	Adjoins bool
 	// Spare says that its witness only helps to prove a length, since another covers its time. It replaces the spare before it.
 	Spare bool
 	// Slack is by how much the labels at which its witness begins and ends may be wrong, if those are not its own events'.

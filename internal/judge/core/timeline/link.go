@@ -24,7 +24,8 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 	o.later, o.links = c.Parts(&f.Witness, o.later[:0]), o.links[:0]
 	for i := range g.tips {
 		o.parts = c.Parts(&g.tips[i].witness, o.parts[:0])
-		if g.tips[i].broken || g.tips[i].endsBefore(t, f.From) {
+		apart := g.tips[i].endsBefore(t, f.From)
+		if g.tips[i].broken || apart && !f.Adjoins {
 			continue
 		}
 		result, follows := compare(t, o.parts, o.later, intervals)
@@ -32,7 +33,7 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 		if result.Kind == trial.Refuted && t.Terms.Form != Count {
 			continue
 		}
-		o.links = append(o.links, link{i, result.Kind == trial.Proven, follows})
+		o.links = append(o.links, link{i, result.Kind == trial.Proven && !apart, follows})
 		// A stretch that is proven need only know whether it goes on.
 		if need.Met() && (result.Kind <= trial.Possible || !g.tips[i].stretch.proven) {
 			need = result.Need
@@ -59,21 +60,11 @@ func (g *lasting[W]) lapse(t *Turn, c Court[W], f *Finding[W]) (known bool) {
 	return true
 }
 
-// bridge notes that by the labels the condition goes on from a finding, where no witness does.
-func (g *lasting[W]) bridge(c Court[W], f *Finding[W]) {
-	end, _ := c.End(&f.Witness)
-	for i := 0; g != nil && i < len(g.tips); i++ {
-		if k := &g.tips[i]; k.end+k.bridged == f.From {
-			k.bridged = end - k.end
-		}
-	}
-}
-
 // endsBefore reports whether a plain `all` rule failed between a tip and a later witness of other members.
 // Comparing the two cannot show that, since the member that failed it may be missing from either.
 func (k *tip[W]) endsBefore(t *Turn, label int64) bool {
 	sameTrack := func(x, y Part) bool { return x.Track == y.Track }
-	return t.Terms.Form == All && k.end+k.bridged < label && (k.renamed || !slices.EqualFunc(t.Out.parts, t.Out.later, sameTrack))
+	return t.Terms.Form == All && k.end < label && (k.renamed || !slices.EqualFunc(t.Out.parts, t.Out.later, sameTrack))
 }
 
 // compare tests whether the later of two witnesses began before the earlier one ended. It may overwrite the earlier.

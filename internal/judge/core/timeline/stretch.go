@@ -38,8 +38,6 @@ type tip[W any] struct {
 	chain               chain
 	// renamed says that the group's members have changed since it was found, and broken that the condition has surely failed.
 	renamed, broken bool
-	// bridged is for how long after its end only the labels say that the condition held.
-	bridged int64
 }
 
 // stretch is a run of time in which the condition may have held.
