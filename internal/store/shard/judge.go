@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -15,7 +14,7 @@ import (
 // release is set by the linker, in the builds that tests run as real processes.
 var release string
 
-var builtJudge = map[string]Judge{"": {Version: detect.Version}, "next": NextJudge, "core": CoreJudge}[release]
+var builtJudge = map[string]Judge{"": CoreJudge, "next": NextJudge}[release]
 
 // judge is all that applying the log needs of either judge. Its caller holds the machine's lock.
 type judge interface {
