@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -22,7 +23,7 @@ type Needs struct {
 
 // Needs takes time for each process and edge.
 func (j *Judge) Needs() *Needs {
-	n := &Needs{j, slices.Clone(j.watermarks)}
+	n := &Needs{j, slices.Repeat([]int64{column.Dusk}, len(j.processes))}
 	// Any process may be a member of a rule that is yet to begin.
 	common := int64(column.Dusk)
 	if len(j.coming) > 0 {
@@ -176,6 +177,14 @@ func (n *Needs) Laggards(of []string, goes column.Selector) (_ []Laggard, err er
 		})
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b Laggard) int { return cmp.Compare(a.Name, b.Name) }), nil
+}
+
+// Stalled returns a process as its own laggard, for one whose labels stand so still that many of its events stay needed.
+func (n *Needs) Stalled(name string) Laggard {
+	j := n.judge
+	watermark := j.Position(name).Watermark
+	until := watermark + 4*clock.MostReach(int64(j.current.set.Epsilon))
+	return Laggard{name, watermark, until, until, false}
 }
 
 // claimsIn returns those of a rule's members, given the labels from which they are to be kept, or Dusk if not at all. Both are by process.

@@ -19,6 +19,9 @@ import (
 // History expires by marks, which are places in the log. The engine says which event of each process it still needs,
 // the history drops what it can, and the engine then lets go of the same.
 
+// mostAtOneTime is how many events of a process may be needed though nobody is waited for. It then has a clock that stands still.
+const mostAtOneTime = 1 << 14
+
 func (j *coreJudge) expire(k mark, t *entry.Tick) (history.Progress, error) {
 	m := j.m
 	if err := j.forget(m.forgetAge(k, t), t); err != nil {
@@ -34,6 +37,9 @@ func (j *coreJudge) expire(k mark, t *entry.Tick) (history.Progress, error) {
 	yields := func(process uint32, _ uint64) bool {
 		if overdue || m.usesBudget(expireAt) {
 			laggards, err = needs.Laggards(j.inTheWay(process, oldest, k), j.before(func(id uint32) uint64 { return m.history.Cut(id, k.epoch) }))
+		}
+		if _, end := m.history.Extent(process); len(laggards) == 0 && end-oldest[process] > mostAtOneTime && !m.Backlog() {
+			laggards = append(laggards, needs.Stalled(j.senders.All()[process].Name))
 		}
 		return !m.usesBudget(sealAt) || m.Backlog() || len(laggards) > 0
 	}

@@ -86,7 +86,7 @@ func TestAHandleThatExpiresUnderWayIsNotAnotherStreams(t *testing.T) {
 	old := event.Stream{Process: "pod-old", Incarnation: 1}
 	offer(pod(old, 0, 0, true), 0)
 	handle := m.Handle(old)
-	(&network{limits: entry.Tick{Retain: time.Second}}).tick(5*time.Second, m)
+	(&network{limits: entry.Tick{Retain: time.Second}}).tick(10*time.Second, m)
 	m.checkpoint()
 	m.restart()
 	offer(pod(event.Stream{Process: "pod-new", Incarnation: 1}, 50, 0, false), 0)

@@ -201,9 +201,10 @@ func TestASilentProcessIsSealedBeforeAnyoneIsRefused(t *testing.T) {
 	}
 }
 
-func TestASilentProcessWithASlowNeighbourIsSealedToo(t *testing.T) {
+// The few events that wait for it are copied forward, so it is in nobody's way.
+func TestASilentProcessWithASlowNeighbourFillsNoBudget(t *testing.T) {
 	t.Parallel()
-	m := newMember(t)
+	m := newCoreMember(t)
 	n := newNetwork(topology.FromEdges([][2]string{{"busy", "eager"}, {"silent", "slow"}}), 16, m)
 	n.limits.Disk = 1 << 20
 	tower := func(name string) *tower { return &n.towers[slices.Index(n.graph.Names, name)] }
@@ -216,7 +217,7 @@ func TestASilentProcessWithASlowNeighbourIsSealedToo(t *testing.T) {
 			t.Fatalf("refused at %+v", m.Usage())
 		}
 	}
-	if info, _ := m.Process("silent"); !info.Sealed {
+	if info, _ := m.Process("silent"); info.Sealed {
 		t.Errorf("the silent process is %+v", info)
 	}
 }

@@ -61,7 +61,10 @@ func TestAFullShardSparesNoTimeForIngestionAsItMakesRoom(t *testing.T) {
 // tick passes log time in which nothing is sent.
 func (n *network) tick(d time.Duration, m *member) {
 	for n.limits.Elapsed = time.Second / 4; d > 0; d -= n.limits.Elapsed {
-		m.propose(func(b *entry.Builder) { b.Tick(n.limits) })
+		// A leader proposes more entries for as long as the judge has work.
+		for o := m.propose(func(b *entry.Builder) { b.Tick(n.limits) }); o.Backlog; {
+			o = m.propose(func(b *entry.Builder) { b.Steps(entry.MaxSteps) })
+		}
 	}
 }
 

@@ -206,9 +206,7 @@ func TestABacklogThatIsPassedOverIsAGapAndNoSkew(t *testing.T) {
 				for s.tick(time.Second); m.Backlog(); {
 					s.tick(time.Millisecond)
 				}
-				gaps := m.told(func(v *verdict.Verdict) bool {
-					return v.Reason == verdict.Gap && strings.Contains(v.Message, "backlog")
-				})
+				gaps := m.told(func(v *verdict.Verdict) bool { return v.Reason == verdict.Gap })
 				if doubts := m.told(inDoubt); len(gaps) == 0 || len(doubts) != len(gaps) {
 					t.Errorf("%d of %d doubts are gaps: %q", len(gaps), len(doubts), doubts[:min(len(doubts), 5)])
 				}
@@ -308,8 +306,11 @@ func TestWhatIsUncopiedOrUndeliveredIsKeptUpToTheLimit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newMember(t)
+			s := &plainSenders{story: newStory(t, entry.Version, rulesAround(`over: pairs, processes: [a, b], when: a.x == b.x`), m)}
+			// The first step must have a verdict to wait for.
+			s.play(2*time.Second, 0, []string{"a", "b", "c", "d"}, rightClock)
 			limits.Retain, limits.Disk, limits.Spare = time.Second, 256<<10, 2<<20
-			s := &plainSenders{story: newStory(t, entry.Version, rulesAround(`over: pairs, processes: [a, b], when: a.x == b.x`), m), limits: limits}
+			s.limits = limits
 			most := uint64(0)
 			for first := uint64(0); first == 0 && s.refused == 0; first, _ = m.Extent("a") {
 				most = m.Usage().Bytes

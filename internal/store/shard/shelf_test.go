@@ -69,10 +69,11 @@ func TestWaitingForARelayDoesNotGrowTheState(t *testing.T) {
 	size := func(turns int) int {
 		m := newMember(t)
 		waitingForRelays(t, turns, m)
-		return len(m.detector.Checkpoint(nil))
+		m.checkpoint()
+		return len(m.saved.State)
 	}
 	if few, many := size(2000), size(8000); many > few+6000*2 {
-		t.Errorf("the detector's state has %d bytes with 2,000 pairs waiting, and %d with 8,000", few, many)
+		t.Errorf("the state has %d bytes with 2,000 pairs waiting, and %d with 8,000", few, many)
 	}
 }
 
@@ -111,8 +112,7 @@ func TestGivingUpOnARelayEndsTheWaitOfThePairsOnDisk(t *testing.T) {
 	t.Parallel()
 	m := newMember(t)
 	s, _, _ := waitingForRelays(t, 2000, m)
-	m.detector.GiveUp("near", 0)
-	m.detector.GiveUp("far", 0)
+	s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: time.Hour, Retain: 2 * time.Second}) })
 	s.tick(10 * time.Second)
 	if left := m.Report(0).Predicates; left != 1 || m.Usage().Age > 5*time.Second {
 		t.Errorf("%d predicates are left, and %v of history", left, m.Usage().Age)

@@ -129,6 +129,21 @@ func TestALiveProcessOnAWrongClockFillsNoBudget(t *testing.T) {
 	}
 }
 
+// Nobody else is ahead of it, so only its own labels keep its events needed.
+func TestALoneProcessOnAFrozenClockFillsNoBudget(t *testing.T) {
+	t.Parallel()
+	m := newCoreMember(t)
+	s := newStory(t, entry.Version, rulesAround(`over: pairs, processes: ["a*"], when: a.x == b.x`), m)
+	values := slices.Repeat([]uint64{1 << 40, 1 << 50}, 100)
+	for range 3000 {
+		s.burst("a", values)
+		s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: storyBeat, Disk: 1 << 20}) })
+		if usage := m.Usage(); usage.Full || usage.Bytes > 2*usage.Budget {
+			t.Fatalf("it holds %+v", usage)
+		}
+	}
+}
+
 func TestALiveProcessOnAFastClockFillsNoBudget(t *testing.T) {
 	m := newMember(t)
 	s := plainSenders{story: newStory(t, entry.Version, rulesAround(`over: pairs, processes: [a, b], when: a.x == b.x`), m), limits: entry.Tick{Disk: 1 << 20}}

@@ -50,7 +50,7 @@ func (t *Track) Compact() {
 	for i := t.compacted; i+2 < len(t.slots); i = t.compacted {
 		first, n := t.slots[i], 1
 		first.volume.tidy()
-		old := func(s *slot) bool { return s.end < t.Watermark()-Lookback-2*clock.MostReach(s.Epsilon) }
+		old := func(s *slot) bool { return s.end < t.Watermark()-2*clock.MostReach(s.Epsilon) }
 		for i+n+1 < len(t.slots) && old(t.slots[i+n]) && t.slots[i+n-1].continuedBy(t.slots[i+n]) {
 			n++
 		}
