@@ -20,8 +20,7 @@ func onCore(members []*member) []*member {
 	return members
 }
 
-// goesOnAsOnTheOldJudge checks that what was read and the rest have each violation once. It allows holes
-// between spans, since the new judge gives those of a trace's last second only once max_silence has passed.
+// goesOnAsOnTheOldJudge checks that what was read and the rest have each violation once.
 func (r reading) goesOnAsOnTheOldJudge(m *member, x *oracle.Execution) {
 	m.t.Helper()
 	want := play(m.t, x, startAll(plan(m.t, 1, 1, string(x.Rules()))))
@@ -35,9 +34,7 @@ func (r reading) goesOnAsOnTheOldJudge(m *member, x *oracle.Execution) {
 		m.t.Errorf("%d violations were read, %d of them before, and the old judge finds %d", len(got), before, len(want))
 	}
 	for _, finding := range x.Audit(joined, true) {
-		if finding.Kind != "hole" {
-			m.t.Error(finding)
-		}
+		m.t.Error(finding)
 	}
 }
 

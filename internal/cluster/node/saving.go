@@ -244,7 +244,11 @@ func (h *held) decide(ctx context.Context) error {
 	}
 	deciding, cancel := context.WithTimeout(ctx, backlogWait)
 	defer cancel()
-	if err := decide(deciding); deciding.Err() == nil {
+	err := decide(deciding)
+	if err == nil && h.AwaitEnds(deciding) {
+		err = decide(deciding)
+	}
+	if deciding.Err() == nil {
 		return err
 	}
 	return ctx.Err()

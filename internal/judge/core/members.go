@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
@@ -178,13 +179,39 @@ func (j *Judge) apply(m move) {
 	}
 }
 
-// noteEnd lets the watermark of a process that has just ended pass that moment. It may return, so the rest must wait.
+// noteEnd lets the watermark of a process that has just ended pass all that its last state may overlap.
+//
+// A return within that time would have its first labels raised, so it is waited for. That is brief for a listed
+// member, since the time is a gap in any case. A pattern's member would be away, and its group judged without it.
 func (j *Judge) noteEnd(id int32) {
-	p := &j.processes[id]
-	if slices.ContainsFunc(p.seats, func(s seat) bool { return s.rule.byPattern(p.track.Name) }) {
+	p, overlap := &j.processes[id], 4*int64(j.current.set.Epsilon)
+	switch {
+	case slices.ContainsFunc(p.seats, func(s seat) bool { return s.rule.byPattern(p.track.Name) }):
 		j.seal(id, p.left+1)
+	case len(p.seats) > 0 && p.sealedTo < p.left:
+		e := ending{id, j.watermarks[id] + overlap, j.now + listedReturn}
+		j.ended = slices.Insert(j.ended, j.endsBy(e.due), e)
+		return
 	}
-	j.passLater(id, j.watermarks[id]+4*int64(j.current.set.Epsilon))
+	j.passLater(id, j.watermarks[id]+overlap)
+}
+
+// listedReturn is that brief wait.
+const listedReturn = time.Second
+
+// endsBy counts the endings that are due by a time.
+func (j *Judge) endsBy(due time.Duration) int {
+	return sort.Search(len(j.ended), func(i int) bool { return j.ended[i].due > due })
+}
+
+// endsWithin is how long it is until the listed members that have ended are passed.
+func (j *Judge) endsWithin() time.Duration {
+	for _, e := range slices.Backward(j.ended[:j.endsBy(j.now+listedReturn)]) {
+		if p := &j.processes[e.process]; len(p.seats) > 0 && p.track.Ended() && j.watermarks[e.process] == p.left {
+			return e.due - j.now
+		}
+	}
+	return 0
 }
 
 func (j *Judge) passLater(id int32, label int64) {

@@ -24,7 +24,9 @@ type Query struct {
 
 // Survey is what the judge can tell of the present.
 type Survey struct {
-	Paces     []Pace
+	Paces []Pace
+	// Ending is how much time must pass before the predicates of the listed members that have ended are judged to their ends.
+	Ending    time.Duration
 	Report    standing.Report
 	Frontiers []standing.Frontier
 	Backlogs  []standing.Backlog
@@ -46,6 +48,7 @@ func (j *Judge) Survey(q Query) (s Survey) {
 	for _, r := range j.rules {
 		s.Paces = append(s.Paces, j.paceOf(r))
 	}
+	s.Ending = j.endsWithin()
 	if q.Report != nil {
 		s.Report = j.report(&q)
 	}

@@ -74,3 +74,16 @@ func (j *coreJudge) deciding() bool {
 	all := j.survey(core.Query{}).Paces
 	return !slices.ContainsFunc(all, isSlow) || slices.ContainsFunc(all, func(p core.Pace) bool { return !isSlow(p) && p.Lag > 0 })
 }
+
+// Closing returns nil, unless a listed member has just ended. It then returns whether its predicates still wait for its return.
+func (m *Machine) Closing() (waits func() bool) {
+	m.lookAtCore(func(j *coreJudge) {
+		if due := j.senders.Now() + j.survey(core.Query{}).Ending; due > j.senders.Now() {
+			waits = func() (still bool) {
+				m.lookAtCore(func(j *coreJudge) { still = j.senders.Now() < due })
+				return still
+			}
+		}
+	})
+	return waits
+}

@@ -102,6 +102,10 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 	t := &w.Turn
 	t.Predicate, t.To, t.Limit, t.Late, t.Now = p.first, p.front.New, limit, p.late, r.Env.Now()
 	t.Reach, t.Declared, t.Reported = p.blur, p.declared, p.reported
+	t.Rest = column.Dawn
+	for _, m := range r.roll.seats {
+		t.Rest = max(t.Rest, r.Members[m].Rest(t.To))
+	}
 	p.line.Run(t, r.newCourt(w, p), findings)
 }
 

@@ -51,6 +51,14 @@ func (m *Member) Absent() *Absence {
 	return &m.Away[last]
 }
 
+// Rest returns the label of its last event, if it is a member that is sealed at another, and otherwise Dawn.
+func (m *Member) Rest(label int64) int64 {
+	if m.Track.Ended() && m.Track.Watermark() == label && m.Absent() == nil {
+		return m.Track.Reached()
+	}
+	return column.Dawn
+}
+
 // Leave begins an absence, unless one lasts.
 func (m *Member) Leave(at int64, unlisted bool) {
 	if m.Absent() == nil {

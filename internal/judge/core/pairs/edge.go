@@ -124,6 +124,7 @@ func (r *rule) publish(w *worker, e *edge) {
 func (r *rule) run(w *worker, e *edge, findings []finding) {
 	t, l := &w.Turn, e.line
 	t.Predicate, t.To, t.Limit, t.Reach, t.Now = l.predicate, l.seen, r.limit(e), l.reach, r.Env.Now()
+	t.Rest = max(r.Members[e.owner].Rest(l.seen), r.Members[e.partner].Rest(l.seen))
 	t.Declared, t.Reported = e.basis.declared, e.basis.reported
 	first := len(t.Out.Verdicts)
 	l.Run(t, r.courtOf(w, e), findings)

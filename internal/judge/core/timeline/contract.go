@@ -102,6 +102,8 @@ type Turn struct {
 	Reach int64
 	// Declared is the label up to which bounds did not confirm epsilon. Reported is the one up to which offsets were relied on.
 	Declared, Reported int64
+	// Rest is the last event's label of a member that is sealed at To, or Dawn. No window may follow for a long time.
+	Rest int64
 	// Late says that the line judges time which is published. It has no spans, and Limit is the end of that time.
 	Late bool
 	Now  time.Duration
