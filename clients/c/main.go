@@ -2,7 +2,8 @@
 package main
 
 // #include "skewmon.h"
-// int skewmonFail(int code, _GoString_ text);
+// void skewmonNote(const char *text, size_t length);
+// static void note(_GoString_ text) { skewmonNote(_GoStringPtr(text), _GoStringLen(text)); }
 import "C"
 
 import (
@@ -29,7 +30,8 @@ func result(err error, otherwise C.int) C.int {
 	case errors.Is(err, sdk.ErrClosed):
 		code = C.SKEWMON_CLOSED
 	}
-	return C.skewmonFail(code, "skewmon: "+strings.TrimPrefix(err.Error(), "skewmon: "))
+	C.note("skewmon: " + strings.TrimPrefix(err.Error(), "skewmon: "))
+	return code
 }
 
 func invalid(why string) C.int { return result(errors.New(why), C.SKEWMON_INVALID) }

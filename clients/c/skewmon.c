@@ -10,10 +10,7 @@ static int forked;
 
 const char *skewmon_error(void) { return message; }
 
-int skewmonFail(int code, _GoString_ text) {
-  snprintf(message, sizeof message, "%.*s", (int)_GoStringLen(text), _GoStringPtr(text));
-  return code;
-}
+void skewmonNote(const char *text, size_t length) { snprintf(message, sizeof message, "%.*s", (int)length, text); }
 
 static int refuse_child(void) {
   snprintf(message, sizeof message, "skewmon: the library does not work after fork; exec, or load it with dlopen afterwards");

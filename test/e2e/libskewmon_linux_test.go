@@ -169,7 +169,7 @@ func (l library) towersAgreeWithTrueTime(t *testing.T) {
 	}
 
 	var sure []clash
-	for _, edge := range [][2]string{{"t1", "t2"}, {"t2", "t3"}, {"t3", "t4"}, {"t1", "t4"}} {
+	for _, edge := range [][2]string{{"t1", "t2"}, {"t2", "t3"}, {"t3", "t4"}, {"t4", "t1"}} {
 		sure = append(sure, sureClashes(tunings, edge)...)
 	}
 	proven := map[clash]bool{}
