@@ -25,6 +25,7 @@ var (
 type process struct {
 	*sdk.Process
 	connection *connection
+	names      [32]atomic.Pointer[string]
 }
 
 // find returns nil if the process is not open.
@@ -69,7 +70,7 @@ func skewmonOpen(nodes, name *C.char, options *C.skewmon_options, number *C.skew
 		return result(err, C.SKEWMON_INVALID)
 	}
 	*number = C.skewmon_process(lastNumber.Add(1))
-	opened.Store(*number, &process{p, c})
+	opened.Store(*number, &process{Process: p, connection: c})
 	return C.SKEWMON_OK
 }
 

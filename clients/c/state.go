@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"unique"
+	"strings"
 	"unsafe"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -20,7 +20,7 @@ func skewmonSet(number C.skewmon_process, given *C.skewmon_field, count C.size_t
 	if p == nil {
 		return notOpen()
 	}
-	fields, err := appendFields(make([]sdk.Field, 0, 8), given, count)
+	fields, err := p.appendFields(make([]sdk.Field, 0, 8), given, count)
 	if err != nil {
 		// The old state must not be judged any longer. The SDK ends it when it refuses a field.
 		_ = p.Set(sdk.Float("refused", math.NaN()))
@@ -30,12 +30,12 @@ func skewmonSet(number C.skewmon_process, given *C.skewmon_field, count C.size_t
 }
 
 // appendFields copies no value, so the fields last only as long as the call from C.
-func appendFields(fields []sdk.Field, given *C.skewmon_field, count C.size_t) ([]sdk.Field, error) {
+func (p *process) appendFields(fields []sdk.Field, given *C.skewmon_field, count C.size_t) ([]sdk.Field, error) {
 	if given == nil && count > 0 || count > event.MaxStateBytes {
 		return nil, errors.New("the fields are NULL, or too many")
 	}
 	for i, f := range unsafe.Slice(given, count) {
-		field, err := fieldOf(&f)
+		field, err := p.fieldOf(&f, i)
 		if err != nil {
 			return nil, fmt.Errorf("field %d %w", i+1, err)
 		}
@@ -44,7 +44,7 @@ func appendFields(fields []sdk.Field, given *C.skewmon_field, count C.size_t) ([
 	return fields, nil
 }
 
-func fieldOf(f *C.skewmon_field) (sdk.Field, error) {
+func (p *process) fieldOf(f *C.skewmon_field, place int) (sdk.Field, error) {
 	switch list := f.kind >= C.SKEWMON_INTS; {
 	case f.name == nil:
 		return sdk.Field{}, errors.New("has no name")
@@ -55,8 +55,7 @@ func fieldOf(f *C.skewmon_field) (sdk.Field, error) {
 	case f.data == nil && (f.kind == C.SKEWMON_STRING || list && f.integer > 0):
 		return sdk.Field{}, errors.New("has NULL for its value")
 	}
-	// The SDK remembers names.
-	name := unique.Make(borrow(f.name)).Value()
+	name := p.keep(borrow(f.name), place)
 	switch f.kind {
 	case C.SKEWMON_INT:
 		return sdk.Int(name, int64(f.integer)), nil
@@ -79,6 +78,17 @@ func fieldOf(f *C.skewmon_field) (sdk.Field, error) {
 		texts[i] = borrow(text)
 	}
 	return sdk.Strings(name, texts), nil
+}
+
+// keep gives a copy of a field's name, since the SDK remembers names. It is most likely the one that was last in that place.
+func (p *process) keep(name string, place int) string {
+	slot := &p.names[place%len(p.names)]
+	if last := slot.Load(); last != nil && *last == name {
+		return *last
+	}
+	kept := strings.Clone(name)
+	slot.Store(&kept)
+	return kept
 }
 
 // borrow views a C string. It counts the bytes itself, since a call of strlen would cost more than most names do.
