@@ -27,6 +27,8 @@ type budget struct {
 	// spent is what this step has cost, and behind says that the last one left work.
 	spent  int64
 	behind bool
+	// caughtUp is when one last did not.
+	caughtUp time.Duration
 }
 
 const (
@@ -72,12 +74,15 @@ func (b *budget) settle(r *kernel.Roster) bool {
 			r.Behind.Add(m)
 		}
 	}
-	b.behind, b.deferred = b.behind || len(b.deferred) > 0, b.deferred[:0]
+	b.behind, b.deferred = b.behind || r.Owes || len(b.deferred) > 0, b.deferred[:0]
 	switch {
 	case b.spent > stepCost:
 		b.level = min(b.level+bits.Len64(uint64(b.spent/stepCost)), lastLevel)
 	case b.spent < stepCost/4 && b.behind:
 		b.level = max(b.level-1, 0)
+	}
+	if !b.behind {
+		b.caughtUp = r.Env.Now()
 	}
 	b.spent = 0
 	return b.behind

@@ -118,7 +118,7 @@ func TestAWalkIntoAHoleLacksItsRelay(t *testing.T) {
 			s.Send("a", 1100, 0)
 			s.Send("b", 1100, 0)
 			s.Pass(5 * time.Second)
-			s.Expect(test.want...)
+			s.Expect(append(test.want, "clash ab clear 1000-1090")...)
 		})
 	}
 }

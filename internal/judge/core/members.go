@@ -23,8 +23,9 @@ type process struct {
 	away []event.Range
 	// sealedTo is the end of the newest gap that Seal or Leave has made, and final the watermark at the end of a trace.
 	sealedTo, final int64
-	// known is when the judge first heard of it.
-	known time.Duration
+	// movedAt is when it was last heard of. It is paused once that is long ago.
+	movedAt time.Duration
+	paused  bool
 	// first and last are its frames among those being added.
 	first, last int32
 }
@@ -76,7 +77,7 @@ func (j *Judge) idOf(name string) int32 {
 }
 
 func (j *Judge) newProcess(name string) process {
-	return process{track: j.store.NewTrack(name, nil), left: column.Dusk, sealedTo: column.Dawn, final: column.Dusk, known: j.now}
+	return process{track: j.store.NewTrack(name, nil), left: column.Dusk, sealedTo: column.Dawn, final: column.Dusk, movedAt: j.now}
 }
 
 // seat makes a process a member of a rule, from a label on.
@@ -154,7 +155,13 @@ func (p *process) seatIn(r *rule) *seat {
 // moved tells a process's rules that its watermark may have risen.
 func (j *Judge) moved(id int32) {
 	j.newest = max(j.newest, j.watermarks[id])
-	for _, s := range j.processes[id].seats {
+	j.processes[id].movedAt, j.processes[id].paused = j.now, false
+	j.processes[id].wake()
+}
+
+// wake has its rules look at it.
+func (p *process) wake() {
+	for _, s := range p.seats {
 		if s.member != released {
 			s.rule.Behind.Add(s.member)
 		}

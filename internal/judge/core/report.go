@@ -88,7 +88,7 @@ func (p *reporter) hear() {
 		}
 		awaited := true
 		if process.track.Newest() == nil {
-			w.Silence, w.Unseen = p.now-process.known, true
+			w.Silence, w.Unseen = p.now-process.movedAt, true
 		} else {
 			*w, awaited = p.Query.Report.Silence(process.track.Name)
 		}

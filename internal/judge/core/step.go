@@ -35,6 +35,7 @@ func (j *Judge) Step() (more bool, err error) {
 	if j.now >= j.tidied+time.Second {
 		j.tidied = j.now
 		j.tidy()
+		more = j.notePauses() || more
 	}
 	j.evict()
 	return more, nil

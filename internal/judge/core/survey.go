@@ -35,7 +35,8 @@ type Survey struct {
 // Pace says how well a rule keeps up. While an older version has time to judge, it has its own.
 type Pace struct {
 	Rule string
-	// Lag is how much saved time it has to catch up on. Slow says that it is held to short steps, since its work is costly.
+	// Lag is how much saved time it has to catch up on, or for how long it has had any if that is more.
+	// Slow says that it is held to short steps, since its work is costly.
 	Lag  time.Duration
 	Slow bool
 }
@@ -66,6 +67,7 @@ func (j *Judge) paceOf(r *rule) Pace {
 	if !r.budget.behind {
 		return p
 	}
+	p.Lag = j.now - r.budget.caughtUp
 	for m := range r.Everyone {
 		if mark := &r.Marks[m]; mark.Begin < column.Dusk {
 			p.Lag = max(p.Lag, time.Duration(min(j.watermarks[r.Members[m].Process], r.Until)-max(mark.Old, mark.Begin)))
@@ -123,7 +125,7 @@ func (j *Judge) walk(silent kernel.Set, visit func(*rule, *kernel.Entry, role)) 
 	}
 }
 
-// isOver takes an entry that has an end.
+// isOver takes an entry that has an end. One that a later version goes on with is undecided for as long as anyone may report.
 func (j *Judge) isOver(r *rule, e *kernel.Entry) bool {
 	if r.overtaken || e.Decided >= e.Until {
 		return true
@@ -134,7 +136,15 @@ func (j *Judge) isOver(r *rule, e *kernel.Entry) bool {
 			behind, absent = true, absent && (member.Track.Ended() || member.Track.Newest() == nil)
 		}
 	}
-	return behind && absent
+	return behind && absent && !j.mayGoOn(r, e)
+}
+
+// mayGoOn reports whether a later version of an entry's rule has all its members.
+func (j *Judge) mayGoOn(r *rule, e *kernel.Entry) bool {
+	return slices.ContainsFunc(j.rules[slices.Index(j.rules, r)+1:], func(later *rule) bool {
+		lacks := func(m int32) bool { return j.processes[r.Members[m].Process].seatIn(later) == nil }
+		return later.Name == r.Name && !slices.ContainsFunc(e.Members, lacks)
+	})
 }
 
 func (r *rule) namesOf(e *kernel.Entry) []string {
@@ -165,7 +175,7 @@ func (j *Judge) frontiers() []standing.Frontier {
 			return
 		}
 		until := e.Until
-		if r.next != nil && until == r.Until && r.next.rule(r.Name) != nil {
+		if r.next != nil && until == r.Until && j.mayGoOn(r, e) {
 			until = column.Dusk
 		}
 		f.Undecided, f.Unpublished, f.Ongoing = past.Between(timeOf(e.Decided), until), past.Between(timeOf(e.Published), until), e.Ongoing

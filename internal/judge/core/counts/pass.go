@@ -96,11 +96,12 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 	var findings []finding
 	if p.front.Old < p.front.New {
 		findings = r.find(w, p, p.front.Old, p.front.New)
-	} else if !p.line.Waits() {
+	} else if !p.line.Waits() && !r.paused {
 		return
 	}
 	t := &w.Turn
 	t.Predicate, t.To, t.Limit, t.Late, t.Now = p.first, p.front.New, limit, p.late, r.Env.Now()
+	t.Paused = r.paused && !p.late
 	t.Reach, t.Declared, t.Reported = p.blur, p.declared, p.reported
 	t.Rest = column.Dawn
 	for _, m := range r.roll.seats {

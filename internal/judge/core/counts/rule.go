@@ -31,6 +31,8 @@ type rule struct {
 	roll           roll
 	// released is the label before which leavers have lost their seats.
 	released int64
+	// paused says that a member has fallen silent at the main pass's front.
+	paused bool
 	arrears
 }
 
@@ -87,6 +89,7 @@ func (r *rule) Plan(chunks []int32) (_ []int32, more bool) {
 		r.updateRoll(front.New)
 	}
 	r.moveMarks()
+	r.paused = r.main.first != nil && slices.ContainsFunc(r.roll.seats, func(m int32) bool { return r.PausesAt(m, front.New) })
 	return append(chunks, 0), r.planLate() || more
 }
 

@@ -69,6 +69,10 @@ func (x *KeyIndex) Join(hits []Hit, k *Keyer, a, b *column.View, roles [2]rules.
 			continue
 		}
 		from, to := b.Starts[j]-w.Reach, min(b.Starts[j+1]+w.Reach, w.To-1)
+		if b.Starts[j] < w.From {
+			// It has met all that began before the window.
+			from = w.From
+		}
 		x.keys = k.Append(x.keys[:0], b, j, roles[1])
 		x.found = x.found[:0]
 		if slices.ContainsFunc(x.keys, Key.Wild) {

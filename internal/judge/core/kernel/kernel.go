@@ -65,6 +65,8 @@ type Host interface {
 	Now() time.Duration
 	// Watermark returns a process's.
 	Watermark(process int32) int64
+	// Paused reports whether that has stood still for a while.
+	Paused(process int32) bool
 	// Finished reports whether no more events can come.
 	Finished() bool
 	// Expired is the label before which no event will be judged, or Dawn.

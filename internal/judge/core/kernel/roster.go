@@ -35,6 +35,8 @@ type Roster struct {
 	Ready, Heard int64
 	// Pace is the longest window, if it is less than Slice. That keeps the steps of a costly rule short.
 	Pace int64
+	// Owes says that the last step left work which the marks do not show.
+	Owes bool
 	// free lists the seats that were released, and Released the processes that had them, until the judge has seen that.
 	free     []int32
 	Released []int32
@@ -87,6 +89,12 @@ func (r *Roster) Watermark(m int32) int64 {
 		return min(watermark, r.Since)
 	}
 	return watermark
+}
+
+// PausesAt reports whether a member has fallen silent at a label.
+func (r *Roster) PausesAt(m int32, label int64) bool {
+	process := r.Members[m].Process
+	return process != nobody && r.Env.Watermark(process) == label && r.Env.Paused(process)
 }
 
 // Via returns the name of the rule's late verdicts of some cause, such as a member.

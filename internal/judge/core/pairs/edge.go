@@ -51,6 +51,8 @@ type line struct {
 	// busy, waits and wait are copies of the timeline's.
 	busy, waits bool
 	wait        timeline.Wait
+	// owes says that it has yet to be searched from seen to its members' marks. It then counts as one that waits.
+	owes bool
 	// listed says that its group has it among those that wait.
 	listed bool
 	// clear says that its newest verdict, if it has any, is a clear span. If that is its last, it ended at endedAt, or else that is Dusk.
@@ -60,7 +62,7 @@ type line struct {
 	timeline.Line[witness]
 }
 
-func (l *line) refresh() { l.busy, l.waits, l.wait = l.Busy(), l.Waits(), l.Wait() }
+func (l *line) refresh() { l.busy, l.waits, l.wait = l.Busy() || l.owes, l.Waits() || l.owes, l.Wait() }
 
 func (r *rule) predicateOf(e *edge) *verdict.Predicate {
 	names := []string{r.Members[e.owner].Track.Name, r.Members[e.partner].Track.Name}
@@ -85,8 +87,11 @@ func (r *rule) hasWindow(e *edge) bool {
 
 // find sets w.findings to those of an edge's window. It may leave out violations before the label absorbs.
 func (r *rule) find(w *worker, e *edge, absorbs int64) {
-	w.findings, w.reach, w.absorbs = w.findings[:0], 0, absorbs
+	w.findings, w.reach, w.cut, w.absorbs = w.findings[:0], 0, column.Dusk, absorbs
 	from, to := r.window(e.owner, e.partner)
+	if e.line != nil && e.line.owes {
+		from = e.line.seen
+	}
 	if from = max(from, r.forgotten); from < to {
 		r.searchWindow(w, e, from, to)
 	}
@@ -104,13 +109,14 @@ func (r *rule) raise(e *edge) {
 // publish hands w.findings to an edge's timeline, with the absences since it last had any.
 func (r *rule) publish(w *worker, e *edge) {
 	l, limit := e.line, r.limit(e)
-	to := max(l.seen, min(r.Marks[e.owner].New, r.Marks[e.partner].New))
+	to := max(l.seen, min(r.Marks[e.owner].New, r.Marks[e.partner].New, w.cut))
 	r.findAbsences(w, e, l.seen, to)
 	l.reach = cmp.Or(w.reach, l.reach)
 	// A busy line that waits has nothing to do with a window but to note how far it goes.
 	due := l.waits && l.wait.Over(r.Env.Now(), &r.Terms) || l.busy && !l.waits && to > l.seen
-	crosses := to > l.seen && (to >= limit || timeline.Settled(to, l.reach) > l.flushed)
-	l.seen = to
+	crosses := to > l.seen && (to >= limit || timeline.Settled(to, l.reach) > l.flushed) || to > l.flushed && r.pausesAt(e, to)
+	due = due || l.owes || w.cut < column.Dusk
+	l.seen, l.owes = to, w.cut < column.Dusk
 	if len(w.findings) == 0 && !due && !crosses {
 		return
 	}
@@ -125,12 +131,19 @@ func (r *rule) run(w *worker, e *edge, findings []finding) {
 	t, l := &w.Turn, e.line
 	t.Predicate, t.To, t.Limit, t.Reach, t.Now = l.predicate, l.seen, r.limit(e), l.reach, r.Env.Now()
 	t.Rest = max(r.Members[e.owner].Rest(l.seen), r.Members[e.partner].Rest(l.seen))
+	t.Paused = r.pausesAt(e, l.seen)
 	t.Declared, t.Reported = e.basis.declared, e.basis.reported
 	first := len(t.Out.Verdicts)
 	l.Run(t, r.courtOf(w, e), findings)
-	l.flushed = timeline.Settled(l.seen, l.reach)
+	if l.flushed = timeline.Settled(l.seen, l.reach); t.Paused {
+		l.flushed = l.seen
+	}
 	l.refresh()
 	l.noteNewest(t.Out.Verdicts[first:])
+}
+
+func (r *rule) pausesAt(e *edge, label int64) bool {
+	return r.PausesAt(e.owner, label) || r.PausesAt(e.partner, label)
 }
 
 func (l *line) noteNewest(verdicts []verdict.Verdict) {

@@ -69,9 +69,16 @@ func (g *graph) Plan(chunks []int32) (_ []int32, more bool) {
 	if g.connecting != nil && !g.connect(connectStep) {
 		return chunks, true
 	}
+	g.heldBack = g.holdBack(g.waitingEdges)
+	for _, m := range g.heldBack {
+		g.steady[m].known = false
+	}
 	g.behind = g.takeBehind(g.behind[:0])
 	for _, m := range g.behind {
 		g.steady[m].known = false
+		if g.settlePause(m) {
+			g.visitLines(m)
+		}
 	}
 	for _, m := range slices.DeleteFunc(g.behind, g.caughtUp) {
 		more = g.move(m, g.stride(m)) || more
@@ -84,7 +91,7 @@ func (g *graph) Plan(chunks []int32) (_ []int32, more bool) {
 		}
 	}
 	for _, i := range g.waiting {
-		if g.edges[i].line.wait.Over(g.Env.Now(), &g.Terms) {
+		if l := g.edges[i].line; l.owes || l.wait.Over(g.Env.Now(), &g.Terms) {
 			g.visit(i)
 		}
 	}
@@ -173,6 +180,14 @@ func (g *graph) visit(i int32) {
 	g.due.Add(i)
 }
 
+func (g *graph) visitLines(m int32) {
+	for _, in := range g.incident[m] {
+		if g.loud.Has(in.edge) && g.edges[in.edge].line != nil {
+			g.visit(in.edge)
+		}
+	}
+}
+
 // Run implements kernel.Kernel.
 func (g *graph) Run(shared *kernel.Worker, chunk int32) {
 	w := workerOf(shared)
@@ -185,7 +200,7 @@ func (g *graph) Run(shared *kernel.Worker, chunk int32) {
 	for i := range g.due.In(chunk) {
 		e := &g.edges[i]
 		g.find(w, e, g.absorbs(w, e))
-		if e.line == nil && g.hasWindow(e) && (len(w.findings) > 0 || !g.mayBeQuiet(e)) {
+		if e.line == nil && g.hasWindow(e) && (len(w.findings) > 0 || w.cut < column.Dusk || !g.mayBeQuiet(e)) {
 			g.raise(e)
 		}
 		if e.line == nil {
@@ -212,6 +227,7 @@ func (g *graph) Commit() {
 		g.sweep()
 		g.confirmed, g.round = clock.Hull{}, g.round+1
 	}
+	g.noteArrears(g.waitingEdges)
 	g.commitMarks()
 	g.tidy()
 }
@@ -229,6 +245,7 @@ func (g *graph) list(i int32) {
 
 // Pending implements kernel.Kernel. It also gives Dawn for a member that waits for a partner to begin.
 func (g *graph) Pending(yield func(member int32, label int64)) {
+	pendingArrears(g.waitingEdges, yield)
 	for m := range g.Everyone {
 		label, waits := int64(column.Dusk), false
 		if g.connecting != nil {
@@ -253,7 +270,7 @@ func (g *graph) Pending(yield func(member int32, label int64)) {
 func (g *graph) Lines(yield func(timeline.Status)) {
 	for i := range g.edges {
 		if l := g.edges[i].line; l != nil {
-			yield(l.Status(l.predicate))
+			yield(l.status())
 		}
 	}
 }

@@ -145,6 +145,7 @@ func (g *group) edgeOf(key pairKey) edge {
 // Plan implements kernel.Kernel.
 func (g *group) Plan(chunks []int32) (_ []int32, more bool) {
 	g.planner.Reader = g.Env.Reader()
+	g.heldBack = g.holdBack(g.waitingEdges)
 	more = g.moveAndMeet()
 	g.planSweep(more)
 	g.listVisits()
@@ -185,6 +186,11 @@ func (g *group) meetEveryone(m int32, lo, hi int64) {
 
 // listVisits lists, in order, the pairs that have met and the timelines that must run.
 func (g *group) listVisits() {
+	for _, key := range g.waiting {
+		if g.live[key].line.owes {
+			g.met = append(g.met, key)
+		}
+	}
 	slices.Sort(g.met)
 	g.met = slices.Compact(g.met)
 	keys := slices.Clone(g.met)
@@ -233,7 +239,7 @@ func (g *group) Run(shared *kernel.Worker, chunk int32) {
 }
 
 func (g *group) visit(w *worker, e *edge, search bool) {
-	w.findings, w.reach = w.findings[:0], 0
+	w.findings, w.reach, w.cut = w.findings[:0], 0, column.Dusk
 	if search {
 		absorbs := g.absorbs(w, e)
 		if absorbs > column.Dawn && len(g.troublesFrom(e.owner, e.line.seen))+len(g.troublesFrom(e.partner, e.line.seen)) > 0 {
@@ -242,7 +248,7 @@ func (g *group) visit(w *worker, e *edge, search bool) {
 		g.find(w, e, absorbs)
 	}
 	if e.line == nil {
-		if !slices.ContainsFunc(w.findings, func(f finding) bool { return !g.isTold(e, &f) }) {
+		if w.cut == column.Dusk && !slices.ContainsFunc(w.findings, func(f finding) bool { return !g.isTold(e, &f) }) {
 			return
 		}
 		g.raise(e)
@@ -275,6 +281,7 @@ func (g *group) Commit() {
 		}
 		return e == nil || !e.line.waits
 	})
+	g.noteArrears(g.waitingEdges)
 	clear(g.visits)
 	g.visits, g.told = g.visits[:0], g.told[:0]
 	if g.sweeping {
@@ -302,6 +309,7 @@ func (g *group) keep(key pairKey, e *edge) {
 
 // Pending implements kernel.Kernel. It also gives Dawn for a member that waits for a partner to begin.
 func (g *group) Pending(yield func(member int32, label int64)) {
+	pendingArrears(g.waitingEdges, yield)
 	type slowest struct {
 		label  int64
 		absent bool
@@ -335,6 +343,6 @@ func (g *group) Pending(yield func(member int32, label int64)) {
 func (g *group) Lines(yield func(timeline.Status)) {
 	for _, key := range slices.SortedFunc(maps.Keys(g.live), cmp.Compare) {
 		l := g.live[key].line
-		yield(l.Status(l.predicate))
+		yield(l.status())
 	}
 }

@@ -42,6 +42,8 @@ type rule struct {
 	forgotten int64
 	// moved lists the members whose marks move in this step.
 	moved []int32
+	// heldBack lists those that sit it out, since one of their edges owes.
+	heldBack []int32
 
 	// quiet says that a pair with nothing to report has no timeline.
 	quiet bool
@@ -115,6 +117,15 @@ func (r *rule) takeBehind(list []int32) []int32 {
 	return list
 }
 
+// settlePause reports whether a member has fallen silent at its mark, and if so lets its quiet pairs be published that far.
+func (r *rule) settlePause(m int32) bool {
+	pauses := r.PausesAt(m, r.Marks[m].New)
+	if pauses {
+		r.settle(m)
+	}
+	return pauses
+}
+
 // caughtUp reports whether a member has no window left.
 func (r *rule) caughtUp(m int32) bool { return r.Watermark(m) <= r.start(m) }
 
@@ -176,6 +187,9 @@ type worker struct {
 	// findings are those of the current edge, and reach is that of its search, or 0 if there was none.
 	findings []finding
 	reach    int64
+
+	// cut is the label at which that search stopped short, or Dusk.
+	cut int64
 
 	// absorbs is as for find.
 	absorbs      int64

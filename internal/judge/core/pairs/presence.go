@@ -116,6 +116,9 @@ func (r *rule) searchWindow(w *worker, e *edge, from, to int64) {
 	for _, p := range e.terms.periods {
 		for part, resumes := range outside(w.ranges, max(from, p.Lo), min(to, p.Hi)) {
 			r.search(w, e, p.link, part, resumes || part.Lo == p.Lo || part.Lo == begin)
+			if w.cut < column.Dusk {
+				return
+			}
 		}
 	}
 }

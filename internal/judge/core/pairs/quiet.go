@@ -28,6 +28,9 @@ func (r *rule) settle(m int32) {
 	}
 	s.present = present
 	settled := timeline.Settled(mark.New, max(2*r.epsilon, r.lag))
+	if r.PausesAt(m, mark.New) {
+		settled = mark.New - max(2*r.epsilon, r.lag)
+	}
 	if mark.New >= mark.Limit || !present && !later[0].Unlisted {
 		settled = mark.New
 	}

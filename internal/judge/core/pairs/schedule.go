@@ -49,7 +49,7 @@ func (b *backlog) Pop() any {
 
 // moveAndMeet moves the marks, and finds the pairs to search. It reports whether the marks could go further.
 func (g *group) moveAndMeet() (more bool) {
-	g.behind = slices.DeleteFunc(g.takeBehind(g.behind[:0]), func(m int32) bool { return g.members[m].queued || g.caughtUp(m) })
+	g.behind = slices.DeleteFunc(g.takeBehind(g.behind[:0]), func(m int32) bool { return g.members[m].queued || g.settlePause(m) || g.caughtUp(m) })
 	if len(g.behind)+len(g.backlog) == 0 {
 		return false
 	}

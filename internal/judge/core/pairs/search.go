@@ -16,6 +16,9 @@ import (
 // search adds the candidates and doubts of a window to w.findings. If the predicate begins there, so do the spells in force.
 func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, begins bool) {
 	w.reach = r.view(w, e, window)
+	if to := r.affordable(w, window); to < window.Hi {
+		window.Hi, w.cut = to, to
+	}
 	e.basis.note(w.a.Hull, w.b.Hull, r.epsilon, window.Hi)
 	span := join.Window{From: window.Lo, To: window.Hi, Reach: w.reach}
 	if w.a.Wild || w.b.Wild || r.keyer.HasItems() {

@@ -18,6 +18,14 @@ func (r *rule) leftAt(m int32) int64 {
 	return column.Dusk
 }
 
+// begins returns the label at which a member does, or else the earliest at which it may.
+func (r *rule) begins(m int32) int64 {
+	if begin := r.Marks[m].Begin; begin < column.Dusk {
+		return begin
+	}
+	return max(r.Members[m].Since, r.Env.Expired())
+}
+
 // describeEdge sets an entry to that of an edge, and reports whether it has any time left to publish.
 func (r *rule) describeEdge(entry *kernel.Entry, e *edge) bool {
 	a, b := e.owner, e.partner
@@ -35,6 +43,9 @@ func (r *rule) describeEdge(entry *kernel.Entry, e *edge) bool {
 	case e.line == nil:
 		entry.Standing = timeline.Quiet(max(begin, min(r.seats[a].published, r.seats[b].published)), reached)
 	default:
+		if e.line.owes {
+			reached = min(reached, e.line.seen)
+		}
 		entry.Predicate, entry.Standing = e.line.predicate, e.line.Standing(reached)
 		return true
 	}
@@ -73,13 +84,13 @@ func (g *group) Survey(s *kernel.Survey) {
 			s.Visit(&entry)
 		}
 	}
-	present, leavers := g.rollCall()
-	if len(present) > g.Env.LargeGroup {
-		g.surveyCrowd(s, present)
+	active, awaiting := g.rollCall()
+	if len(active) > g.Env.LargeGroup {
+		g.surveyCrowd(s, slices.DeleteFunc(active, func(m int32) bool { return g.leftAt(m) < column.Dusk }))
 		return
 	}
-	all := slices.Concat(present, leavers)
-	for i, a := range present {
+	all := slices.Concat(active, awaiting)
+	for i, a := range active {
 		for _, b := range all[i+1:] {
 			if !g.isPair(a, b) || g.live[keyOf(a, b)] != nil {
 				continue
@@ -93,19 +104,20 @@ func (g *group) Survey(s *kernel.Survey) {
 	}
 }
 
-// rollCall lists the members, and those that have left but whose time some member has yet to publish.
-func (g *group) rollCall() (present, leavers []int32) {
+// rollCall lists the members that have time left to publish, and the leavers that only wait for one of those.
+func (g *group) rollCall() (active, awaiting []int32) {
 	slowest := int64(column.Dusk)
 	for m := range g.Everyone {
-		switch begun := g.Marks[m].Begin < column.Dusk; {
-		case !begun && g.members[m].rank == 0:
-		case g.leftAt(m) < column.Dusk:
-			leavers = append(leavers, m)
+		published := max(g.seats[m].published, g.begins(m))
+		switch {
+		case g.Marks[m].Begin == column.Dusk && g.members[m].rank == 0:
+		case published >= g.leftAt(m):
+			awaiting = append(awaiting, m)
 		default:
-			present, slowest = append(present, m), min(slowest, max(g.seats[m].published, g.Marks[m].Begin))
+			active, slowest = append(active, m), min(slowest, published)
 		}
 	}
-	return present, slices.DeleteFunc(leavers, func(m int32) bool { return g.leftAt(m) <= min(slowest, g.seats[m].published) })
+	return active, slices.DeleteFunc(awaiting, func(m int32) bool { return g.leftAt(m) <= slowest })
 }
 
 // addTold takes into a quiet entry the troubles of a member that no sweep has published yet, or that last.
@@ -170,12 +182,8 @@ func (g *group) surveyCrowd(s *kernel.Survey, present []int32) {
 				entry.Pairs, entry.SilentPairs = entry.Pairs+k.all, entry.SilentPairs+k.silent
 			}
 		}
-		mark := &g.Marks[m]
-		begin := max(g.Members[m].Since, g.Env.Expired())
-		if entry.Begun = mark.Begin < column.Dusk; entry.Begun {
-			begin = mark.Begin
-		}
-		entry.Members, entry.Until = append(entry.Members[:0], m), mark.Limit
+		mark, begin := &g.Marks[m], g.begins(m)
+		entry.Members, entry.Begun, entry.Until = append(entry.Members[:0], m), mark.Begin < column.Dusk, mark.Limit
 		entry.Standing = timeline.Quiet(max(begin, g.seats[m].published), max(begin, mark.New))
 		g.addTold(&entry, m)
 		if entry.Pairs > 0 {

@@ -284,6 +284,7 @@ func (g *group) failsAlone(m int32, label int64) bool {
 // findTroubles adds those of an edge's members that are told, and that its timeline has not had.
 func (g *group) findTroubles(w *worker, e *edge) {
 	_, to := g.window(e.owner, e.partner)
+	to = min(to, w.cut)
 	for _, m := range [...]int32{e.owner, e.partner} {
 		if e.line.seen >= to {
 			return

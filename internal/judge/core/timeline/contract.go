@@ -104,6 +104,8 @@ type Turn struct {
 	Declared, Reported int64
 	// Rest is the last event's label of a member that is sealed at To, or Dawn. No window may follow for a long time.
 	Rest int64
+	// Paused says that a member has fallen silent at To, so that the spans should not wait for a whole second.
+	Paused bool
 	// Late says that the line judges time which is published. It has no spans, and Limit is the end of that time.
 	Late bool
 	Now  time.Duration

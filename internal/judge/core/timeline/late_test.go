@@ -77,5 +77,5 @@ func TestAMembersSilenceHoldsAViolationForFiveSecondsAtMost(t *testing.T) {
 	}
 	s.Verdicts = nil
 	s.Send("a", 200, 0)
-	s.Expect("clash/via/a ab proven 100")
+	s.Expect("clash ab uncertain relay 100-190", "clash/via/a ab proven 100")
 }

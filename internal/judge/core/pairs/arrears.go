@@ -1,0 +1,118 @@
+package pairs
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// A window's length does not bound its work: two bursts within reach of each other meet as the product of their sizes.
+// So one visit searches only as far as mostMeetings allow. The edge's line then owes the rest, from line.seen on,
+// and pays in the steps that follow. Its members stand still meanwhile, so their backlog shows.
+
+// mostMeetings is how many pairs of spells within reach a visit may have at the full pace.
+const mostMeetings = 1 << 18
+
+// affordable returns how far a viewed window can be searched in this step.
+func (r *rule) affordable(w *worker, window event.Range) int64 {
+	most := int(mostMeetings * r.Pace / kernel.Slice)
+	if len(w.a.Classes)*len(w.b.Classes) <= most {
+		return window.Hi
+	}
+	return cut(&w.a, &w.b, window, w.reach, most)
+}
+
+// cut returns the label of the first spell that would make too many meetings, unless that begins the window. Otherwise it returns the window's end.
+func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
+	// Each side's spells from first on are within reach, and those before next have begun.
+	type side struct {
+		starts      []int64
+		first, next int
+	}
+	var sides [2]side
+	for i, v := range [...]*column.View{a, b} {
+		first, end := v.Between(window.Lo-reach, window.Hi)
+		starts := v.Starts[first:end]
+		sides[i] = side{starts, 0, sort.Search(len(starts), func(n int) bool { return starts[n] >= window.Lo })}
+	}
+	if len(sides[0].starts)*len(sides[1].starts) <= most {
+		return window.Hi
+	}
+	for meetings := 0; ; {
+		own, other := &sides[0], &sides[1]
+		if own.next == len(own.starts) || other.next < len(other.starts) && other.starts[other.next] < own.starts[own.next] {
+			own, other = other, own
+		}
+		if own.next == len(own.starts) {
+			return window.Hi
+		}
+		at := own.starts[own.next]
+		for other.first+1 < other.next && other.starts[other.first+1] < at-reach {
+			other.first++
+		}
+		if meetings += other.next - other.first; meetings > most && at > window.Lo {
+			return at
+		}
+		own.next++
+	}
+}
+
+// holdBack takes out of Behind the members of the edges that owe, and returns them.
+func (r *rule) holdBack(waiting iter.Seq[*edge]) (held []int32) {
+	for e := range waiting {
+		for _, m := range [...]int32{e.owner, e.partner} {
+			if e.line.owes && r.Behind.Has(m) {
+				r.Behind.Remove(m)
+				held = append(held, m)
+			}
+		}
+	}
+	return held
+}
+
+// noteArrears ends a step in which some members were held back.
+func (r *rule) noteArrears(waiting iter.Seq[*edge]) {
+	for _, m := range r.heldBack {
+		r.Behind.Add(m)
+	}
+	r.Owes, r.heldBack = len(r.heldBack) > 0, nil
+	for e := range waiting {
+		r.Owes = r.Owes || e.line.owes
+	}
+}
+
+// pendingArrears gives the members of the edges that owe, and from where.
+func pendingArrears(waiting iter.Seq[*edge], yield func(member int32, label int64)) {
+	for e := range waiting {
+		if e.line.owes {
+			yield(e.owner, e.line.seen)
+			yield(e.partner, e.line.seen)
+		}
+	}
+}
+
+func (l *line) status() timeline.Status {
+	s := l.Status(l.predicate)
+	s.Holds = s.Holds || l.owes
+	return s
+}
+
+func (g *graph) waitingEdges(yield func(*edge) bool) {
+	for _, i := range g.waiting {
+		if !yield(&g.edges[i]) {
+			return
+		}
+	}
+}
+
+func (g *group) waitingEdges(yield func(*edge) bool) {
+	for _, key := range g.waiting {
+		if !yield(g.live[key]) {
+			return
+		}
+	}
+}

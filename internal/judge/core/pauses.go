@@ -1,0 +1,24 @@
+package core
+
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+)
+
+// pauseAfter is longer than the slowest heartbeat that is usual.
+const pauseAfter = 1250 * time.Millisecond
+
+// notePauses has the spans of the processes that have fallen silent published, without a wait for the next whole second.
+func (j *Judge) notePauses() (some bool) {
+	for id := range j.processes {
+		p := &j.processes[id]
+		if j.watermarks[id] > column.Dawn && !p.paused && !p.track.Ended() && j.now-p.movedAt >= pauseAfter {
+			p.paused, some = true, true
+			p.wake()
+		}
+	}
+	return some
+}
+
+func (h host) Paused(process int32) bool { return h.judge.processes[process].paused }
