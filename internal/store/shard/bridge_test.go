@@ -4,6 +4,7 @@ import (
 	"bytes"
 	_ "embed"
 	"encoding/gob"
+	"maps"
 	"os/exec"
 
 	"github.com/skewmon/skewmon/internal/store/replica"
@@ -24,9 +25,10 @@ var replaySource string
 type replay struct {
 	Saved replica.Checkpoint
 	Files map[string][]byte
-	// An entry with no data stands for a batch of that machine's verdicts.
+	// An entry with no data stands for a batch of that machine's verdicts. The result has those.
 	Entries map[uint64][]byte
-	Last    uint64
+	// The result has the checkpoint after entry SaveAt, or else after the Last.
+	Last, SaveAt uint64
 	// Child has the shard take every predicate at a split.
 	Child bool
 }
@@ -53,11 +55,16 @@ func (m *member) crossBridge(from replay) {
 	data := b.Bytes()
 	data[0] = bridgeEntries
 	m.record(data)
-	result := m.replayOn(released.Fifth, from)
+	m.openReplayed(m.replayOn(released.Fifth, from))
+}
+
+// openReplayed starts the member from a replay's checkpoint, and applies the rest of its log.
+func (m *member) openReplayed(result replay) {
 	m.Close()
+	maps.Copy(m.log.entries, result.Entries)
 	for name, content := range result.Files {
 		m.must(vfs.WriteFile(m.disk, "d/"+name, content))
 	}
-	m.saved, m.unbridged, m.onFourth = result.Saved, false, false
+	m.saved, m.unbridged, m.forBridge = result.Saved, false, false
 	m.restart()
 }

@@ -44,7 +44,7 @@ func TestAHeldShardCanApplyAChangeFromTheFloorThatItGave(t *testing.T) {
 }
 
 func TestTheRulesThatDoNotChangeJudgeOnInALongHold(t *testing.T) {
-	m := newMember(t)
+	m := newOldMember(t)
 	n := twoTowers(m)
 	beside := func(version uint64, name string) entry.Rules {
 		set, err := rules.ParseSaved(n.rules(1).Source)
@@ -90,7 +90,7 @@ func TestOnlyTheReleaseOfTheNewestHoldEndsIt(t *testing.T) {
 	m.checkpoint()
 	m.restart()
 	m.propose(func(b *entry.Builder) { b.Release(older) })
-	if n.run(5*time.Second, m); m.Floor() != floor {
+	if n.run(exemptAfter-round, m); m.Floor() != floor {
 		t.Error("the judging has gone on")
 	}
 	m.propose(func(b *entry.Builder) { b.Release(m.Holding()) })

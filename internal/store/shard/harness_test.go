@@ -53,8 +53,8 @@ type member struct {
 	batched bool
 	// unbridged says that its log has entries for the bridge. See bridge_test.go.
 	unbridged bool
-	// onFourth says that the entries to come are the fourth release's, though their format is the bridge's.
-	onFourth bool
+	// forBridge says that the entries to come are for it too, though this release can apply their format.
+	forBridge bool
 }
 
 // newMember has this build's judge.
@@ -101,7 +101,7 @@ func (m *member) record(data []byte) {
 }
 
 func (m *member) take(data []byte) {
-	if m.onFourth || len(data) > 0 && data[0] < bridgeEntries {
+	if m.forBridge || len(data) > 0 && data[0] < bridgeEntries {
 		m.record(data)
 		m.unbridged = true
 		return

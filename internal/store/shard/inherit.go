@@ -40,13 +40,17 @@ func (j *coreJudge) inherit(config core.Config, part []byte) error {
 		label, err := column.FirstLabel(&chunk.Frames[0], int64(j.newest.Epsilon))
 		return label, err == nil
 	})
-	left := newUnfinished(old, int64(j.newest.Epsilon), cmp.Or(m.clusterTime, math.MaxInt64))
+	expiredTo := int64(math.MinInt64)
+	if gone := m.times.Expired(); !gone.Empty() {
+		expiredTo = gone.To
+	}
+	left := newUnfinished(old, int64(j.newest.Epsilon), j.present(), expiredTo)
 	config.Floor = left.floor()
 	sets, lost, err := j.beginAt(config, left.from())
 	if err != nil {
 		return err
 	}
-	r := replayer{j: j}
+	r := replayer{j: j, sets: sets}
 	starts, cutAt := left.starts(sets), map[string]int64{}
 	for id, p := range old.Processes {
 		if cutAt[p.Name], err = r.replay(p, uint32(id), starts[p.Name]); err != nil {
@@ -109,6 +113,7 @@ func (r *Rules) appliedFrom(label int64) (versions []Past) {
 // replayer gives the engine frames that are in the history already.
 type replayer struct {
 	j      *coreJudge
+	sets   []*rules.Set
 	offers []core.Offer
 	err    error
 }
@@ -128,7 +133,7 @@ func (r *replayer) replay(p *released.Process, id uint32, from int64) (cutAt int
 		}
 		if first && chunk.Pos > 0 {
 			// Events may have expired though their time was yet to be published. That is a gap, in which it was a member.
-			since = max(from, p.MemberSince(chunk.Pos))
+			since = max(from, r.memberSince(p, chunk.Pos))
 		}
 		if err := r.add(&chunk, since, &p.Doubt); err != nil {
 			return 0, err
@@ -147,6 +152,15 @@ func (r *replayer) replay(p *released.Process, id uint32, from int64) (cutAt int
 		j.engine.Contest(p.Name, contest.Lo, contest.Hi)
 	}
 	return cutAt, nil
+}
+
+// memberSince returns the label from which a process has been in its groups, as of an event. Only a pattern's member leaves them.
+func (r *replayer) memberSince(p *released.Process, pos uint64) int64 {
+	byPattern := func(rule rules.Rule) bool { return len(rule.Patterns) > 0 && rule.Includes(p.Name) }
+	if slices.ContainsFunc(r.sets, func(set *rules.Set) bool { return slices.ContainsFunc(set.Rules, byPattern) }) {
+		return p.StintSince(pos)
+	}
+	return p.First
 }
 
 // add has the chunk begin a page. Its memo counts only if the chunk does not follow the one before.

@@ -8,14 +8,15 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/fence"
 )
 
 const (
 	seamVersion = 3
-	// Some predicates never pass a fence, since they have ended. It is taken down once the
-	// verdicts before it have expired, and it has stood this long.
+	// Some predicates never pass a fence, since they have ended. It is taken down once it has stood
+	// this long, if all that run have passed it or the verdicts before it have expired.
 	seamLasts = 10 * time.Minute
 )
 
@@ -54,15 +55,6 @@ func (m *Machine) routeVerdicts() {
 	}
 }
 
-// judgeCutFolds comes before any checkpoint, and before a fence is taken down.
-func (m *Machine) judgeCutFolds() {
-	for _, s := range m.seams {
-		if gaps := s.fence.TakeCut(); len(gaps) > 0 && m.detector != nil {
-			m.detector.JudgeAgain(gaps)
-		}
-	}
-}
-
 // settleSeams looks at every predicate, and so only once a second.
 func (m *Machine) settleSeams() {
 	for _, s := range m.seams {
@@ -70,9 +62,15 @@ func (m *Machine) settleSeams() {
 		if m.retention.now-s.settledAt < time.Second {
 			continue
 		}
-		if s.settledAt = m.retention.now; s.fence.Unsettled() {
-			frontiers, _ := m.judge.frontiers()
-			s.fence.Settle(frontiers, m.owns, s.emit)
+		mayEnd := m.retention.now-s.at >= seamLasts && m.retention.now/time.Minute > s.settledAt/time.Minute
+		if s.settledAt = m.retention.now; !mayEnd && !s.fence.Unsettled() {
+			continue
+		}
+		frontiers, _ := m.judge.frontiers()
+		s.fence.Settle(frontiers, m.owns, s.emit)
+		reached := s.fence.Reached()
+		if mayEnd && !slices.ContainsFunc(frontiers, func(f standing.Frontier) bool { return !f.Lingers && f.Unpublished.From < reached }) {
+			s.fence = m.newFence()
 		}
 	}
 }
@@ -98,12 +96,9 @@ func (m *Machine) dropSeams() {
 		return
 	}
 	m.settleSeams()
-	m.judgeCutFolds()
 	expired, _ := m.verdicts.Bounds()
 	m.seams = slices.DeleteFunc(m.seams, func(s *seam) bool {
-		old := m.retention.now-s.at >= seamLasts
-		// Nothing tells when the judge is past the time that was decided.
-		return s.fence.Passed() && (old || !s.fence.Decides()) || old && expired >= s.last
+		return s.fence.Passed() || expired >= s.last && m.retention.now-s.at >= seamLasts
 	})
 	m.routeVerdicts()
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
@@ -22,14 +21,15 @@ import (
 // and the engine begins another reach earlier, to know by then what is new and what was going on.
 type unfinished struct {
 	*released.Judge
-	reach int64
+	// expiredTo is the end of the time whose verdicts have expired.
+	reach, expiredTo int64
 	// front is as far as any predicate had come, and byRule the least label that each rule needs. A clock that is ahead raises neither.
 	front  int64
 	byRule earliest
 }
 
-func newUnfinished(old *released.Judge, epsilon, now int64) *unfinished {
-	u := &unfinished{Judge: old, reach: clock.MostReach(epsilon), front: math.MinInt64, byRule: earliest{}}
+func newUnfinished(old *released.Judge, epsilon, now, expiredTo int64) *unfinished {
+	u := &unfinished{Judge: old, reach: clock.MostReach(epsilon), front: min(expiredTo, now), expiredTo: expiredTo, byRule: earliest{}}
 	for i := range old.Tasks {
 		t := &old.Tasks[i]
 		t.From = min(t.From, now)
@@ -120,10 +120,12 @@ func (u *unfinished) addPartners(starts earliest, set *rules.Set, r *rules.Rule)
 
 // decide tells a fence which time is done with, and returns the periods whose saved verdicts it needs.
 // Where verdicts have expired, or a process's events begin only at cutAt, less is compared.
-func (u *unfinished) decide(f *fence.Fence, expiredTo int64, cutAt map[string]int64) (compared []past.Period) {
+func (u *unfinished) decide(f *fence.Fence, cutAt map[string]int64) (compared []past.Period) {
 	if len(u.Processes) == 0 {
 		return nil
 	}
+	// Any predicate of these processes that has no task has ended.
+	f.DecideRest(min(max(u.floor(), u.expiredTo), u.front))
 	byRule := map[string]past.Period{}
 	for _, t := range u.Tasks {
 		done, members, end := fence.Done{Violations: t.From - u.reach, Spans: t.From - u.reach}, t.Processes, int64(past.Latest)
@@ -133,16 +135,17 @@ func (u *unfinished) decide(f *fence.Fence, expiredTo int64, cutAt map[string]in
 					done.Violations = max(done.Violations, label+1)
 				}
 			}
-			done.Violations = min(max(done.Violations, expiredTo), t.From)
-		}
-		switch {
-		case t.Late:
-			done.Spans = done.Violations
-		case t.Begun:
-			done.Spans = t.Reached
+			done.Violations = min(max(done.Violations, u.expiredTo), t.From)
 		}
 		if t.Wide {
 			members = nil
+		}
+		switch {
+		case t.Late:
+			// It has no spans of its own, and comes after any task that has.
+			done.Spans = f.DoneWith(t.Rule, members).Spans
+		case t.Begun:
+			done.Spans = t.Reached
 		}
 		if t.Wide && !t.Late {
 			// A group that is all dead may have stood still for days.
@@ -151,8 +154,6 @@ func (u *unfinished) decide(f *fence.Fence, expiredTo int64, cutAt map[string]in
 		f.Decide(t.Rule, members, done)
 		byRule[t.Rule] = byRule[t.Rule].Join(past.Between(done.Violations-u.reach, end))
 	}
-	// Any other predicate of these processes has ended.
-	f.DecideRest(min(max(u.floor(), expiredTo), u.front))
 	return append(slices.Collect(maps.Values(byRule)), past.Between(u.floor()-u.reach, past.Latest))
 }
 
@@ -160,13 +161,9 @@ func (u *unfinished) decide(f *fence.Fence, expiredTo int64, cutAt map[string]in
 // Any earlier seam goes, since the verdicts that it knew of are among those.
 func (m *Machine) inheritSeam(u *unfinished, cutAt map[string]int64, lost []event.Range) error {
 	expired, last := m.verdicts.Bounds()
-	f, expiredTo := m.newFence(), int64(math.MinInt64)
-	if gone := m.times.Expired(); !gone.Empty() {
-		expiredTo = gone.To
-	}
-	indexed := m.times.Runs()
+	f, indexed := m.newFence(), m.times.Runs()
 	runs := []bytime.Run{{After: indexed.Last, Last: last}}
-	for _, period := range u.decide(f, expiredTo, cutAt) {
+	for _, period := range u.decide(f, cutAt) {
 		some, err := indexed.In(period)
 		if err != nil {
 			return err

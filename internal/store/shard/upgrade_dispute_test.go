@@ -2,6 +2,8 @@ package shard
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,11 +12,12 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// earlyMessage is a story in which a's clock is fast and b's may be slow. Each reports its steps, and its frames are prompt.
+// earlyMessage is a story in which a's clock may be fast and b's slow. Each reports its steps, and its frames are prompt.
 type earlyMessage struct {
 	*story
 	fast, stepped map[string]int64
-	hlc           event.HLC
+	hlcs          map[string]event.HLC
+	incarnation   uint64
 	retain        time.Duration
 }
 
@@ -26,13 +29,19 @@ func (s *earlyMessage) step(process string, by time.Duration) {
 // save returns the stamp of the process's next event.
 func (s *earlyMessage) save(process string, received ...event.Stamp) event.Stamp {
 	s.seqs[process]++
-	s.hlc.C++
+	reading, hlc := s.now+s.fast[process], s.hlcs[process]
+	for _, stamp := range append(received, event.Stamp{HLC: event.HLC{L: reading}}) {
+		if hlc.Less(stamp.HLC) {
+			hlc = stamp.HLC
+		}
+	}
+	hlc.C++
 	ev := event.Event{
-		Stream: event.Stream{Process: process, Incarnation: 1}, Seq: s.seqs[process], Time: s.now + s.fast[process], HLC: s.hlc,
+		Stream: event.Stream{Process: process, Incarnation: s.incarnation}, Seq: s.seqs[process], Time: reading, HLC: hlc,
 		Step: s.stepped[process], Received: received, HasState: true,
 	}
 	ev.State, _ = event.NewState(event.Field{Name: "down", Value: event.Value{Kind: event.Bool}})
-	s.stepped[process] = 0
+	s.stepped[process], s.hlcs[process] = 0, hlc
 	var encoder event.Encoder
 	encoder.Add(&ev)
 	f := encoder.Cut(nil)
@@ -50,53 +59,62 @@ func (s *earlyMessage) pass(d time.Duration) {
 	}
 }
 
-func TestADisputeThatIsOpenAtAnUpgradeEndsOnlyOnEvidence(t *testing.T) {
+// expect lets some seconds pass, and checks the status of all but the first.
+func (s *earlyMessage) expect(want verdict.Status, when string) {
+	m, from := s.members[0], s.now+int64(time.Second)
+	s.pass(3 * time.Second)
+	got := m.told(func(v *verdict.Verdict) bool { return v.From >= from && slices.Equal(v.Processes, []string{"a", "b"}) })
+	if len(got) == 0 || slices.ContainsFunc(got, func(v string) bool { return !strings.Contains(v, want.String()) }) {
+		m.Errorf("%s, the verdicts are %q", when, got)
+	}
+}
+
+// The evidence is a minute old, so the new judge never reads it.
+func TestAClockThatIsInDoubtAtAnUpgradeStaysSoUntilItRestarts(t *testing.T) {
 	t.Parallel()
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		// a begins fast, and leaps before its message. It steps back by both after the upgrade.
-		fast, leap, slow time.Duration
-		answered         bool
-		want             verdict.Status
+		// a begins fast, and leaps before its message. It may then step back.
+		fast, leap, slow, back time.Duration
+		want                   verdict.Status
 	}{
-		"nothing moves":                  {slow: 40 * ms, want: verdict.Uncertain},
-		"a later message is timely":      {slow: 40 * ms, answered: true, want: verdict.Clear},
-		"the sender is set right":        {fast: 400 * ms, want: verdict.Clear},
-		"and the receiver is still slow": {fast: 400 * ms, slow: 40 * ms, want: verdict.Uncertain},
-		"a leap is undone":               {leap: 400 * ms, want: verdict.Clear},
-		"and the receiver stays slow":    {leap: 400 * ms, slow: 40 * ms, want: verdict.Uncertain},
+		"both are right":              {want: verdict.Clear},
+		"the receiver is slow":        {slow: 40 * ms, want: verdict.Uncertain},
+		"the sender is fast":          {fast: 400 * ms, want: verdict.Uncertain},
+		"the sender has leapt":        {leap: 400 * ms, want: verdict.Uncertain},
+		"only the sender is put back": {fast: 2 * time.Second, slow: 40 * ms, back: 2 * time.Second, want: verdict.Uncertain},
 	} {
-		for kind, rule := range map[string]string{"pair": "over: pairs, when: a.down && b.down", "all": "over: all, when: p.down"} {
-			for _, retain := range []time.Duration{time.Hour, time.Second} {
-				t.Run(fmt.Sprint(name, "/", kind, "/", retain), func(t *testing.T) {
+		for kind, rule := range map[string]string{
+			"a pair":       "over: pairs, processes: [a, b], when: a.down && b.down",
+			"a quiet pair": "over: pairs, processes: [a, b, " + strings.Join(numbered("p", 30), ", ") + "], when: a.down && b.down",
+			"all":          "over: all, processes: [a, b], when: p.down",
+		} {
+			for version, retain := range map[byte]time.Duration{thirdEntries: time.Hour, bridgeEntries: time.Second} {
+				t.Run(fmt.Sprint(name, "/", kind, "/", version), func(t *testing.T) {
 					t.Parallel()
 					m := newMember(t)
+					m.forBridge = version == bridgeEntries
 					s := &earlyMessage{
-						story: newStory(t, thirdEntries, "{epsilon: 5ms, rules: [{name: r, processes: [a, b], "+rule+"}]}", m),
-						fast:  map[string]int64{"a": int64(c.fast), "b": -int64(c.slow)}, stepped: map[string]int64{},
-						hlc: event.HLC{L: storyStart + int64(time.Hour)}, retain: retain,
+						story: newStory(t, version, "{epsilon: 5ms, rules: [{name: r, "+rule+"}]}", m), incarnation: 1, retain: retain,
+						fast: map[string]int64{"a": int64(c.fast), "b": -int64(c.slow)}, stepped: map[string]int64{}, hlcs: map[string]event.HLC{},
 					}
 					s.pass(time.Second)
 					s.step("a", c.leap)
 					s.pass(time.Second)
-					sent := s.save("a")
-					s.save("b", sent)
+					s.save("b", s.save("a"))
+					s.pass(time.Second)
+					s.step("a", -c.back)
 					s.pass(time.Minute)
 					s.version = entry.Version
+					m.crossBridge(replay{})
+					s.expect(c.want, "after the upgrade")
+
+					s.incarnation++
+					clear(s.fast)
+					clear(s.seqs)
+					clear(s.hlcs)
 					s.pass(time.Second)
-					if first, _ := m.Extent("b"); first > sent.Seq != (retain == time.Second) {
-						t.Fatalf("b's events are kept from position %d", first)
-					}
-					s.step("a", -c.fast-c.leap)
-					if s.pass(time.Second); c.answered {
-						s.fast["b"] = 0
-						s.save("b", s.save("a"))
-					}
-					s.pass(4 * time.Second)
-					at := s.now - int64(2*time.Second)
-					if got := m.told(func(v *verdict.Verdict) bool { return v.From <= at && at < v.To && v.Status == c.want }); len(got) != 1 {
-						t.Errorf("want %v at the end of %q", c.want, m.told(func(v *verdict.Verdict) bool { return v.To > at }))
-					}
+					s.expect(verdict.Clear, "after a restart on right clocks")
 				})
 			}
 		}

@@ -39,7 +39,7 @@ func TestAWitnessWhoseVerdictHasExpiredIsNotReportedAgainAfterAnUpgrade(t *testi
 	bug := knownbug.Open(t, "upgrade-repeats-witness")
 	repeats := func(retain time.Duration) []string {
 		m := newMember(t)
-		m.onFourth = true
+		m.forBridge = true
 		s := newStory(t, bridgeEntries, "{epsilon: 5ms, rules: [{name: r, over: all, processes: [a, b], at_least: 2, when: p.on}]}", m)
 		s.send("a", s.now, `"state":{"on":true}`)
 		s.send("b", s.now, `"state":{"on":true}`)

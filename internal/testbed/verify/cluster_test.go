@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"testing"
@@ -41,7 +42,7 @@ func mustHold(t *testing.T, c verify.Config, tested ...string) *verify.Result {
 		t.Skip("runs a cluster for several seconds")
 	}
 	t.Parallel()
-	c.Seed, c.Binary, c.Dir, c.Progress = 1, localtest.Binary(t), t.TempDir(), t.Output()
+	c.Seed, c.Binary, c.Dir, c.Progress = 1, cmp.Or(c.Binary, localtest.Binary(t)), t.TempDir(), t.Output()
 	c.Towers, c.Rate, c.Uneven = 12, 100, true
 	// The default number of shards follows the machine's cores.
 	c.NodeArgs = append([]string{"--shards=2"}, c.NodeArgs...)

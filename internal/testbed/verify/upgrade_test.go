@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
+	"github.com/skewmon/skewmon/internal/testbed/released"
 	"github.com/skewmon/skewmon/internal/testbed/verify"
 )
 
@@ -13,10 +14,15 @@ func TestUpgradeToAnotherJudgeUnderLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds a second program")
 	}
-	for _, kind := range []string{"kill-while-upgrading", "upgrade-all-at-once"} {
-		t.Run(kind, func(t *testing.T) {
-			c := episodes([]verify.Fault{{Kind: kind, Leader: true, By: 10 * second}})
-			c.UpgradeTo = localtest.NextBinary(t)
+	last, this, next := released.Binary(t, released.Fifth), localtest.Binary(t), localtest.NextBinary(t)
+	for name, upgrade := range map[string]struct{ kind, from, to string }{
+		"from the last release in turn":     {"kill-while-upgrading", last, this},
+		"from the last release all at once": {"upgrade-all-at-once", last, this},
+		"to the next release":               {"kill-while-upgrading", this, next},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := episodes([]verify.Fault{{Kind: upgrade.kind, Leader: true, By: 10 * second}})
+			c.Binary, c.UpgradeTo = upgrade.from, upgrade.to
 			if effect := mustHold(t, c, "P8").Faults[0].Effect; strings.Contains(effect, " 0 replicas") {
 				t.Error(effect)
 			}

@@ -39,12 +39,9 @@ func (f *Fence) Decide(rule string, processes []string, done Done) {
 // DecideRest is Decide for the predicates that it has not covered.
 func (f *Fence) DecideRest(label int64) { f.Decide("", nil, Done{label, label}) }
 
-// Decides reports whether any time is done with.
-func (f *Fence) Decides() bool { return len(f.done) > 0 }
-
 // DoneWith returns what goes for a predicate, or for the one of which it is a late name.
 func (f *Fence) DoneWith(rule string, processes []string) Done {
-	if !f.Decides() {
+	if len(f.done) == 0 {
 		return Done{math.MinInt64, math.MinInt64}
 	}
 	rule = baseName(rule)

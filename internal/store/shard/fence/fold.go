@@ -14,7 +14,6 @@ func (f *Fence) cutFold(p post, v *verdict.Verdict, via string, emit func(*verdi
 		Message: "an upgrade has cut a fold short",
 	}
 	if rest.From < rest.To {
-		f.cut = append(f.cut, rest)
 		emit(&rest)
 	}
 	// If no verdict follows at once, the violation that it cites still stands.
@@ -22,10 +21,4 @@ func (f *Fence) cutFold(p post, v *verdict.Verdict, via string, emit func(*verdi
 	p.standing.Folded, p.standing.To = false, 0
 	p.newest, p.cutTo, p.violated = p.reached, max(p.cutTo, v.To), false
 	return p
-}
-
-// TakeCut returns the gaps that folds have left since the last call. Visit does not save them.
-func (f *Fence) TakeCut() (gaps []verdict.Verdict) {
-	gaps, f.cut = f.cut, nil
-	return gaps
 }

@@ -167,6 +167,10 @@ func (g group) stint(other group, member int) (index int32, reached int64, share
 		return 0, 0, false
 	}
 	own, reached := &g.Members[index], m.To
+	if own.End > m.Settled {
+		// One that has left counts as published for all time. This one goes on, and may have forgotten that it was away.
+		reached = min(reached, m.End)
+	}
 	for i := 1; i < own.Stints(); i++ {
 		// The other has not heard of that return.
 		if back := own.Stint(i).Since; back >= m.End {

@@ -7,9 +7,11 @@ package released
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/tombstone"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -30,7 +32,7 @@ type Judge struct {
 	Tombstones tombstone.Set
 	// Slews are the times in which the cluster's ran slow.
 	Slews []event.Range
-	// Tasks lists all that was left to judge.
+	// Tasks lists all that was left to judge, with the late ones last.
 	Tasks []Task
 }
 
@@ -57,8 +59,8 @@ type Process struct {
 	Doubt event.Doubt
 }
 
-// MemberSince returns the label at which the stint began that has an event.
-func (p *Process) MemberSince(pos uint64) int64 {
+// StintSince returns the label at which the stint began that has an event.
+func (p *Process) StintSince(pos uint64) int64 {
 	for _, s := range p.Stints {
 		if pos < s.Stop {
 			return s.Since
@@ -110,6 +112,7 @@ func Read(part []byte) (*Judge, error) {
 	if err := c.Close(); err != nil {
 		return nil, fmt.Errorf("reading the fifth release's judge: %w", err)
 	}
+	slices.SortStableFunc(c.Tasks, func(a, b Task) int { return int(varint.Bit(a.Late, 1)) - int(varint.Bit(b.Late, 1)) })
 	return &c.Judge, nil
 }
 
@@ -121,6 +124,8 @@ type checkpoint struct {
 	tracks []*Process
 	rules  []*rule
 	lanes  map[lane]bool
+	// patience is the longest max_silence of the rules that are in use.
+	patience int64
 }
 
 // at returns the item that the next number refers to, or nil.

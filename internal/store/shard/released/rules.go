@@ -3,6 +3,7 @@ package released
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -21,8 +22,13 @@ type rule struct {
 }
 
 func (c *checkpoint) detector() {
-	// Counters, free slots, a hold and limits of silence.
-	c.skip("3 [1] 5 (1 [s]) [2] 3")
+	// Counters, free slots and a hold.
+	c.skip("3 [1] 5 (1 [s])")
+	for range c.count() {
+		c.int()
+		c.patience = max(c.patience, c.int())
+	}
+	c.ints(3)
 	c.ints(3 * c.count())
 	c.skip("[1]")
 	for _, p := range c.Processes {
@@ -147,7 +153,7 @@ func (c *checkpoint) guest(r *rule) (_ Task, open bool) {
 	return task, !loose && p.Events > 0 && task.From < end
 }
 
-// retrial is a search of an `all` rule's past, for members that have returned.
+// retrial is a search of an `all` rule's past, for members whose events have come late, or may yet.
 func (c *checkpoint) retrial() {
 	r, from := c.ruleOf(), int64(Never)
 	c.skip("3 [s]")
@@ -155,7 +161,14 @@ func (c *checkpoint) retrial() {
 		c.skip("s 1")
 		from = min(from, c.span().Lo)
 	}
-	c.skip("[s 2] [1] 1")
+	// A count has gone on without these members.
+	for range c.count() {
+		name, owed := c.text(), c.span()
+		if slices.ContainsFunc(c.Processes, func(p *Process) bool { return p.Name == name }) {
+			from = min(from, max(owed.Lo, owed.Hi-c.patience))
+		}
+	}
+	c.skip("[1] 1")
 	if from != Never {
 		c.Tasks = append(c.Tasks, Task{Rule: r.Name, Wide: true, Late: true, From: from, Reached: from, Lead: r.length})
 	}

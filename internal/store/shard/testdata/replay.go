@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/gob"
 	"log"
 	"os"
@@ -18,6 +19,7 @@ type replay struct {
 	Files   map[string][]byte
 	Entries map[uint64][]byte
 	Last    uint64
+	SaveAt  uint64
 	Child   bool
 }
 
@@ -65,21 +67,29 @@ func main() {
 	m := shard.New(shard.Config{Share: r.share})
 	must(m.Open(replica.Store{FS: disk, Dir: "d", Log: &r}, r.Saved))
 	var batched uint64
+	result := replay{Entries: map[uint64][]byte{}, Files: map[string][]byte{}}
 	for index := r.Saved.Index + 1; index <= r.Last; index++ {
 		if len(r.Entries[index]) == 0 {
 			r.Entries[index], batched = batch(m, batched)
+			result.Entries[index] = r.Entries[index]
 		}
 		must(m.Apply(index, r.Entries[index]))
 		must(m.Flush())
-	}
-	saved, err := m.Checkpoint()
-	must(err)
-	saved.Index = r.Last
-	result := replay{Saved: saved, Files: map[string][]byte{}}
-	for _, f := range saved.Files {
-		content, err := vfs.ReadFile(disk, "d/"+f.Name)
-		must(err)
-		result.Files[f.Name] = content[:f.Size]
+		if index == cmp.Or(r.SaveAt, r.Last) {
+			result.save(m, disk, index)
+		}
 	}
 	must(gob.NewEncoder(os.Stdout).Encode(result))
+}
+
+func (r *replay) save(m *shard.Machine, disk vfs.FS, index uint64) {
+	var err error
+	r.Saved, err = m.Checkpoint()
+	must(err)
+	r.Saved.Index = index
+	for _, f := range r.Saved.Files {
+		content, err := vfs.ReadFile(disk, "d/"+f.Name)
+		must(err)
+		r.Files[f.Name] = content[:f.Size]
+	}
 }
