@@ -42,3 +42,7 @@ It compared each verdict with the senders' own record of true time, on three rea
 - **A resend is judged only against what is kept.** After a seal for `max_silence` that was all of it. After one at the limit much of the others' history had expired, and that time stays a `gap`.
 
 The search at a relay's home had the same fix as the walk, and no test. `TestARelaysHomeHandsOnTheStampOfAResentEvent` fails without it.
+
+## On the new judge
+
+A sealed gap is no longer searched again, so [only the part after it](expiry-on-the-new-judge.md#a-resend-into-closed-time) is resent.

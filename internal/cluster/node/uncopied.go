@@ -117,9 +117,9 @@ func expiredForRoom(was, now shard.Usage) bool {
 	return now.Age < was.Age && now.Limit > 0 && max(was.Bytes, now.Bytes) >= now.Limit/2
 }
 
-// savedFor returns for how long the shard has been saving events from a time or later.
+// savedFor returns for how long the shard has been saving events from a time or later, as far as relays are kept.
 func (h *held) savedFor(from int64) time.Duration {
-	age := h.Machine.SavedFor(from)
+	age := min(h.Machine.SavedFor(from), shard.RelayPatience)
 	if now := h.n.now(); 0 < from && from < now {
 		// One clock that is far ahead would otherwise keep everything.
 		age = min(age, time.Duration(now-from))

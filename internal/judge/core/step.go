@@ -51,6 +51,7 @@ func (j *Judge) plan() {
 		if !r.runs() {
 			continue
 		}
+		r.Newest = j.newest
 		r.forecast()
 		r.budget.ration(r.Roster)
 		chunks, r.budget.behind = r.kernel.Plan(chunks[:0])
@@ -60,6 +61,12 @@ func (j *Judge) plan() {
 	}
 	for len(j.outs) < len(j.tasks) {
 		j.outs = append(j.outs, &timeline.Out{})
+	}
+	if n := int64(len(j.tasks)); n > 0 && j.config.Room != nil {
+		room := j.config.Room()
+		for _, out := range j.outs[:n] {
+			out.Room = timeline.Room{Limited: room.Limited, Backlog: room.Backlog / n, Any: room.Any / n}
+		}
 	}
 }
 

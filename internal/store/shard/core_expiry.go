@@ -45,8 +45,9 @@ func (j *coreJudge) expire(k mark, t *entry.Tick) (history.Progress, error) {
 	}
 	dropped := false
 	progress, failure := m.expireEvents(k, t, history.Expiry{
-		Yields: yields,
-		Needs:  func(func(uint32) uint64) iter.Seq2[uint32, uint64] { return numbered32(oldest) },
+		Carries: m.carriable(k),
+		Yields:  yields,
+		Needs:   func(func(uint32) uint64) iter.Seq2[uint32, uint64] { return numbered32(oldest) },
 		Expired: func(id uint32, first uint64) {
 			j.senders.Expire(id, first)
 			dropped = true
@@ -60,6 +61,21 @@ func (j *coreJudge) expire(k mark, t *entry.Tick) (history.Progress, error) {
 		err = j.press(laggards, m.retention.now-k.at, overdue)
 	}
 	return progress, err
+}
+
+// RelayPatience is how long everyone's history outlasts its limits while a predicate waits, since any process may have relayed a message.
+const RelayPatience = 30 * time.Second
+
+// carriable is how many undecided events may be copied out of a mark's way, so that a long wait keeps only its own processes' history.
+// The copies may take a quarter of the limit, and half of what is free.
+func (m *Machine) carriable(k mark) uint64 {
+	r, kept := &m.retention, m.keptBytes()
+	limit := cmp.Or(r.limit, limitUnder(r.ceiling))
+	if r.now-k.at < RelayPatience || kept > limit/4*3 {
+		return 0
+	}
+	each := max(kept/max(m.history.Events(), 1), 1)
+	return min(limit/4, (limit-kept)/2) / each
 }
 
 // present is a label that no event's should have passed.

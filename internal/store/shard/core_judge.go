@@ -46,7 +46,7 @@ func (m *Machine) openCore(newest *Rules, checkpoint []byte) (err error) {
 	j := &coreJudge{m: m, senders: senders.New(), newest: newest.Set, reached: column.Dawn}
 	j.versions = map[uint64]ruleVersion{newest.Version: {slices.Clone(newest.Source), newest.Set}}
 	config := core.Config{
-		Rules: newest.Set, Version: newest.Version, History: coreHistory{j}, Archive: coreArchive{j}, Ownership: j.ownership(), Cores: workerpool.Cores(),
+		Rules: newest.Set, Version: newest.Version, History: coreHistory{j}, Archive: coreArchive{j}, Room: m.roomForVerdicts, Ownership: j.ownership(), Cores: workerpool.Cores(),
 		Emit:      func(v *verdict.Verdict) { m.emit(v) },
 		EmitGroup: func(g *verdict.GroupClear) { m.emitGroup(g) },
 	}

@@ -268,27 +268,6 @@ func testLateStretch(t *testing.T, sealed bool) {
 	}
 }
 
-// c shares no rule with the silent b, and no process has received a message.
-func TestADeadProcessKeepsNoUnrelatedHistoryFromExpiring(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "dead-process-pins-history")
-	expired := func(running ...string) uint64 {
-		m := newMember(t)
-		s := &plainSenders{story: newStory(t, entry.Version, rulesAround(bothHold), m), limits: entry.Tick{Retain: 5 * time.Second, Disk: 1 << 30}}
-		s.play(time.Second, 0, []string{"a", "b", "c", "d"}, rightClock)
-		s.play(2*time.Minute, 0, running, rightClock)
-		first, _ := m.Extent("c")
-		return first
-	}
-	all := expired("a", "b", "c", "d")
-	if all == 0 {
-		t.Fatal("nothing expires though all are running")
-	}
-	if some := expired("a", "c", "d"); some < all/2 {
-		bug.Shows("%d of c's events have expired, and %d if b goes on", some, all)
-	}
-}
-
 // quickest returns the least of a few timings. The tests below compare two such, which a bug puts a hundred times apart or more.
 func quickest(try func() time.Duration) time.Duration {
 	return min(try(), try(), try())

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
@@ -15,6 +16,19 @@ type obstacle struct {
 	process  uint32
 	pos      uint64
 	laggards []string
+}
+
+func (m *Machine) rationOldJudge(stepBytes int) {
+	if m.detector == nil {
+		return
+	}
+	shortage := detect.Room
+	if room := m.roomForVerdicts(); room.Any == 0 {
+		shortage = detect.NoRoom
+	} else if room.Backlog == 0 {
+		shortage = detect.LittleRoom
+	}
+	m.detector.Ration(shortage, stepBytes)
 }
 
 func (j *oldJudge) lists(process string) bool { return j.m.detector.Lists(process) }

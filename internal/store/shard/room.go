@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
@@ -119,32 +119,33 @@ func (m *Machine) pastBudget() bool {
 // One step of the judge may cite one of stepParts of the limit, and mostStepBytes.
 const stepParts, mostStepBytes = 32, 16 << 20
 
-// rationVerdicts tells the judge how little room it has, and returns how many extra steps it may take.
-// The verdicts that are not yet saved will take as much room again in the log.
-func (m *Machine) rationVerdicts() entry.Steps {
-	r, bytes, shortage := &m.retention, m.keptBytes()+m.unsavedBytes(), detect.Room
-	switch {
-	case m.judge == nil:
-		return 0
-	case m.verdictsReach(bytes, overdrawnAt):
-		shortage = detect.NoRoom
-	case m.verdictsReach(bytes, sealAt):
-		shortage = detect.LittleRoom
-	}
-	limit := cmp.Or(r.limit, limitUnder(r.ceiling))
-	stepBytes := min(limit/stepParts+1, mostStepBytes)
-	if m.detector != nil {
-		m.detector.Ration(shortage, int(stepBytes))
-	}
-	return entry.Steps((limit - min(limit, bytes)) / (2 * stepBytes))
+// roomForVerdicts is how much the judge may cite before it folds.
+func (m *Machine) roomForVerdicts() timeline.Room {
+	return timeline.Room{Limited: true, Backlog: m.citable(sealAt), Any: m.citable(overdrawnAt)}
 }
 
-// verdictsReach reports whether some bytes are so many steps of the limit. A backlog of events
-// may pass one that is far below the ceiling, so that counts only if much of it is verdicts.
-func (m *Machine) verdictsReach(bytes, n uint64) bool {
-	r := &m.retention
-	verdicts := 2 * (m.spools[verdictSpool].End() - r.expired.verdictEnd)
-	return r.nears(bytes, n) || r.limit > 0 && bytes >= r.limit/steps*n && verdicts >= r.limit/4
+// citable is how many bytes of verdicts take the shard to so many steps of its limit. Until they are saved, they will take as much again in the log.
+// A backlog of events may pass a limit that is far below the ceiling, so that counts only once a quarter of it is verdicts.
+func (m *Machine) citable(n uint64) int64 {
+	r, bytes := &m.retention, m.keptBytes()+m.unsavedBytes()
+	left := func(size, used uint64) uint64 { return size - min(size, used) }
+	free := left(limitUnder(r.ceiling)/steps*n, bytes)
+	if r.limit > 0 {
+		verdicts := 2 * (m.spools[verdictSpool].End() - r.expired.verdictEnd)
+		free = min(free, max(left(r.limit/steps*n, bytes), left(r.limit/4, verdicts)))
+	}
+	return int64(free / 2)
+}
+
+// rationVerdicts returns how many extra steps the judge may take.
+func (m *Machine) rationVerdicts() entry.Steps {
+	if m.judge == nil {
+		return 0
+	}
+	limit, bytes := cmp.Or(m.retention.limit, limitUnder(m.retention.ceiling)), m.keptBytes()+m.unsavedBytes()
+	stepBytes := min(limit/stepParts+1, mostStepBytes)
+	m.rationOldJudge(int(stepBytes))
+	return entry.Steps((limit - min(limit, bytes)) / (2 * stepBytes))
 }
 
 // unsavedBytes is the size of the verdicts since the last mark that has only saved ones before it, if any are unsaved.

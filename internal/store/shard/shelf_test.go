@@ -64,10 +64,11 @@ func waitingForRelays(t *testing.T, turns int, members ...*member) (s *story, sa
 	return s, save("near", 4, true), save("far", 1, false)
 }
 
+// The old judge keeps such pairs on disk. The new one bounds their number.
 func TestWaitingForARelayDoesNotGrowTheState(t *testing.T) {
 	t.Parallel()
 	size := func(turns int) int {
-		m := newMember(t)
+		m := newOldMember(t)
 		waitingForRelays(t, turns, m)
 		m.checkpoint()
 		return len(m.saved.State)

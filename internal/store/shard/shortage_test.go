@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -140,9 +139,8 @@ func wantNoStretchInDoubt(t *testing.T, m *member, rule string) {
 	if !strings.Contains(rule, "for:") {
 		return
 	}
-	bug := knownbug.Open(t, "full-disk-drops-stretches")
 	if gaps := m.told(inDoubt); len(gaps) > 0 {
-		bug.Shows("saved stretches lie in %q", gaps[0])
+		t.Errorf("saved stretches lie in %q", gaps[0])
 	}
 }
 

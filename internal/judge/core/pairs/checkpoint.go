@@ -18,7 +18,7 @@ func (r *rule) visitRule(c *serial.Codec) {
 	r.Visit(c)
 	c.Bools(&r.quiet)
 	serial.Ints(c, &r.present, &r.crossings)
-	serial.Ints(c, &r.forgotten, (*int64)(&r.crossedAt))
+	serial.Ints(c, &r.forgotten, &r.lag, (*int64)(&r.crossedAt))
 	for m := range r.seats {
 		s := &r.seats[m]
 		serial.Near(c, &s.published, r.Marks[m].Old)

@@ -68,6 +68,35 @@ func (g *group) renewEra() {
 	}
 	next.sharpest = g.sharpestOf(hulls)
 	g.eras = append(g.eras, next)
+	// So their number follows the changes of the clocks, and not the history that is kept.
+	for n := len(g.eras) - recentEras; n > 0 && g.joinEra(&g.eras[n-1], &g.eras[n]); n-- {
+		g.eras = slices.Delete(g.eras, n, n+1)
+	}
+}
+
+// recentEras is how many are left as they are, since most members that are late come within them.
+const recentEras = 10
+
+// joinEra has an era cover the next too, unless a member that comes late would fare worse by that.
+func (g *group) joinEra(e, next *era) bool {
+	both := *e
+	both.sharpest = max(e.sharpest, next.sharpest)
+	both.good.Include(&next.good)
+	both.confirmed.Include(&next.confirmed)
+	both.reported.Include(&next.reported)
+	for t := range both.tiers {
+		both.tiers[t].Include(&next.tiers[t])
+	}
+	none := clock.Hull{}
+	switch {
+	case both.good != none && clock.Troubled(&both.good, &both.good, g.epsilon),
+		both.confirmed != none && !clock.Confirmed(&both.confirmed, &both.confirmed, g.epsilon),
+		both.reported != none && !clock.Reported(&both.reported, &both.reported, g.epsilon),
+		g.reachIn(both) > 2*min(g.reachIn(*e), g.reachIn(*next))+g.epsilon:
+		return false
+	}
+	*e = both
+	return true
 }
 
 // sharpestOf returns a reach that is a few times the median of some clocks'.
@@ -113,9 +142,10 @@ func (b *basis) noteAmong(eras []era, h *clock.Hull, epsilon, to int64) {
 }
 
 // reachFrom bounds the reach of any two members from a label on.
-func (g *group) reachFrom(from int64) int64 {
+func (g *group) reachFrom(from int64) int64 { return g.reachIn(g.eras.from(from)...) }
+
+func (g *group) reachIn(eras ...era) int64 {
 	var all clock.Hull
-	eras := g.eras.from(from)
 	for i := range eras {
 		all.Include(&eras[i].tiers[sharp])
 		all.Include(&eras[i].tiers[vague])

@@ -111,6 +111,8 @@ type Turn struct {
 	Now  time.Duration
 	// due ends the wait for the proof of a stretch that proves long in this run. It counts the time for which the line was held up.
 	due time.Duration
+	// finds says that the line has findings to go through in this run.
+	finds bool
 }
 
 // Terms is what all the lines of one version of a rule share. It changes only between steps.
@@ -129,6 +131,8 @@ type Terms struct {
 	GoesOn, WentOn func(*verdict.Predicate) bool
 	// Violations that begin within Storm may fold. So may unlikely ones within Drizzle.
 	Storm, Drizzle event.Range
+	// Newest is the greatest label that is saved.
+	Newest int64
 	// Stretches says that the rule has `for`. Its condition must hold for Length, which clocks may mistake by Drift.
 	Stretches     bool
 	Length, Drift int64

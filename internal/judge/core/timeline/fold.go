@@ -13,6 +13,37 @@ const (
 	unlikelySpan = int64(time.Second)
 )
 
+// Verdicts can take many times the room of their events, and nothing of a backlog expires until it is judged. So for want
+// of room violations fold, late ones and stretches too. A fold takes one of backlogParts, so that their number follows a logarithm.
+const (
+	leastBacklog = int64(time.Second)
+	backlogParts = 4
+)
+
+// Room is how many bytes of verdicts fit before the violations of a backlog must fold, and before any must. The zero value is no limit.
+type Room struct {
+	Limited      bool
+	Backlog, Any int64
+}
+
+// scarce reports whether there is too little room for the verdicts at a label.
+func (t *Turn) scarce(label int64) bool {
+	room, cited := &t.Out.Room, t.Out.cited
+	return room.Limited && (cited >= room.Any || cited >= room.Backlog && label < t.Terms.Newest-leastBacklog)
+}
+
+// spanAt returns the longest that a fold may last from a label.
+func (t *Turn) spanAt(label int64, unlikely bool) int64 {
+	span := foldSpan
+	if unlikely {
+		span = unlikelySpan
+	}
+	if t.scarce(label) {
+		span = max(span, (t.Terms.Newest-label)/backlogParts)
+	}
+	return span
+}
+
 // fold is a violation that is held back, to stand for those that follow it in a storm.
 type fold struct {
 	// kept is Folded once it stands for more than itself.
@@ -31,8 +62,8 @@ func within(r event.Range, label int64) bool { return r.Lo <= label && label < r
 // foldNewest takes back the violation that was just published, if it may fold or must follow a fold.
 func (l *Line[W]) foldNewest(t *Turn, v *verdict.Verdict) {
 	unlikely := v.Likelihood() == verdict.Unlikely
-	storm := within(t.Terms.Storm, v.From)
-	folds := (storm || unlikely && within(t.Terms.Drizzle, v.From)) && l.until[away] <= v.From
+	storm := !t.Late && !t.Terms.Stretches && (within(t.Terms.Storm, v.From) || unlikely && within(t.Terms.Drizzle, v.From))
+	folds := (storm || t.scarce(v.From)) && l.until[away] <= v.From
 	if l.fold != nil && folds && l.fold.join(t, v, unlikely) {
 		return
 	}
@@ -40,24 +71,23 @@ func (l *Line[W]) foldNewest(t *Turn, v *verdict.Verdict) {
 		return
 	}
 	kept := t.Out.takeBack()
+	l.held = kept.Held
 	l.unfold(t)
 	l.advance(t, kept.From)
 	if !folds {
 		l.put(t, kept)
 		return
 	}
-	span := foldSpan
-	if unlikely {
-		span = unlikelySpan
-	}
-	l.fold = &fold{kept: kept, until: kept.From + span, due: t.Now + time.Duration(unlikelySpan)}
+	kept.Held, l.held = l.held, event.Range{}
+	l.fold = &fold{kept: kept, until: kept.From + t.spanAt(kept.From, unlikely), due: t.Now + time.Duration(unlikelySpan)}
 }
 
 // join takes in the newest verdict, unless that would make the fold too long. The fold cites the most certain.
 func (f *fold) join(t *Turn, v *verdict.Verdict, unlikely bool) bool {
 	from, until, to := f.kept.From, f.until, v.From+1
+	lasts, held := max(f.kept.Until, v.Until), f.kept.Held
 	if !unlikely {
-		until = min(until, from+foldSpan)
+		until = min(until, from+t.spanAt(from, false))
 	}
 	if v.From >= until {
 		return false
@@ -68,13 +98,19 @@ func (f *fold) join(t *Turn, v *verdict.Verdict, unlikely bool) bool {
 		t.Out.Verdicts = t.Out.Verdicts[:len(t.Out.Verdicts)-1]
 	}
 	f.kept.From, f.kept.To, f.kept.Folded, f.kept.Margins, f.until = from, to, true, verdict.Margins{}, until
+	f.kept.Since, f.kept.Until, f.kept.Held = 0, lasts, held
 	return true
 }
 
 // unfold publishes the fold, if there is one.
 func (l *Line[W]) unfold(t *Turn) {
-	if l.fold != nil {
-		l.put(t, l.fold.kept)
-		l.fold = nil
+	if l.fold == nil {
+		return
+	}
+	// What is noted as held is of the fold's own time, and is for the verdict after it.
+	kept, held := l.fold.kept, l.held
+	l.fold, l.held = nil, kept.Held
+	if l.put(t, kept); !kept.Folded {
+		l.held = held
 	}
 }

@@ -25,7 +25,9 @@ func (l *Line[W]) postpone(t *Turn, f *Finding[W], intervals []*column.Interval)
 
 func describeDoubt[W any](t *Turn, v *verdict.Verdict, f *Finding[W], intervals []*column.Interval) {
 	v.Reason, v.Message = verdict.Relay, f.relay()
-	t.Out.cite(v, intervals)
+	if !t.scarce(f.From) {
+		t.Out.cite(v, intervals)
+	}
 }
 
 func (l *Line[W]) postponeKept(t *Turn, f *Finding[W], kept *verdict.Verdict) {

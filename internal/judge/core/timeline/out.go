@@ -11,7 +11,10 @@ type Out struct {
 	// Found lists the violations, whether or not they were folded.
 	Found []Found
 	// Violated is the label up to which violations were found to last, or 0.
-	Violated  int64
+	Violated int64
+	// Room is the task's share, and cited how many bytes of that it has used.
+	Room      Room
+	cited     int64
 	intervals []verdict.Interval
 	// alike remembers what the task has compared.
 	alike map[spellOf]alikeRun
@@ -33,7 +36,7 @@ type Found struct {
 // Reset empties it.
 func (o *Out) Reset() {
 	o.Verdicts, o.Found, o.intervals = o.Verdicts[:0], o.Found[:0], o.intervals[:0]
-	o.Violated = 0
+	o.Violated, o.cited = 0, 0
 	clear(o.alike)
 }
 
@@ -55,6 +58,9 @@ func (o *Out) takeBack() *verdict.Verdict {
 // mostBlock is the most cited intervals that are allocated at once.
 const mostBlock = 1 << 14
 
+// citationBytes is about what an interval takes in the verdict log, besides its state.
+const citationBytes = 24
+
 func (o *Out) cite(v *verdict.Verdict, intervals []*column.Interval) {
 	// Earlier verdicts keep the old block alive, so it is not copied.
 	if need := len(o.intervals) + len(intervals); need > cap(o.intervals) {
@@ -65,6 +71,7 @@ func (o *Out) cite(v *verdict.Verdict, intervals []*column.Interval) {
 		o.intervals = append(o.intervals, verdict.Interval{})
 		cited := &o.intervals[len(o.intervals)-1]
 		cited.Stream, cited.Seq, cited.Start, cited.Open, cited.State = x.Open.Stream.Stream, x.Seq, x.Open.Time, !x.Closed, x.State
+		o.cited += citationBytes + int64(len(x.State.Values))
 		if x.Closed {
 			cited.End = x.End
 		}

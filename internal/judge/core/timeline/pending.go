@@ -89,6 +89,11 @@ func (s *stretch) outcome(t *Turn) (layer, bool) {
 	overdue := t.Now >= s.due && !t.Terms.Finished
 	switch {
 	case s.long:
+		// One folds only once it is over.
+		mayFold := t.scarce(s.from) && s.end-s.from < t.Terms.Length+unlikelySpan
+		if mayFold && s.open && (!overdue || t.finds) {
+			return violated, false
+		}
 		// No later verdict says when a late one ends, so it must know that itself.
 		return violated, !s.open || overdue || s.proven && !t.Late
 	case s.open:
@@ -143,6 +148,9 @@ func (l *Line[W]) showStretches(t *Turn) int64 {
 
 // publish reports whether an entry is done with.
 func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
+	if e.stretch == nil {
+		l.unfold(t)
+	}
 	if e.ends {
 		for _, s := range l.lasting.stretches {
 			l.noteHeld(s, min(s.end, e.from))
@@ -165,6 +173,9 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 		return false
 	}
 	message := s.message
+	if by != violated || e.layer == relayed || s.open {
+		l.unfold(t)
+	}
 	switch {
 	case by == layers:
 		by = gap
@@ -173,8 +184,9 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 		l.advance(t, e.from)
 		l.postponeKept(t, e.undecided, e.verdict)
 	case by == violated:
-		message = ""
-		l.advance(t, e.from)
+		if message = ""; l.fold == nil {
+			l.advance(t, e.from)
+		}
 		l.publishStretch(t, s, e)
 	}
 	l.cover(t, by, message, e.from, s.end)
@@ -190,10 +202,15 @@ func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
 	if since := max(s.from, s.since); t.Late && s.shown == layers && since < e.from {
 		v.Since = since
 	}
-	l.put(t, v)
+	if l.put(t, v); !s.open && (l.fold != nil || t.scarce(e.from)) {
+		l.foldNewest(t, &t.Out.Verdicts[len(t.Out.Verdicts)-1])
+	}
+	if l.fold != nil && l.fold.kept.Folded {
+		l.fold.kept.To = max(l.fold.kept.To, s.end)
+	}
 	l.violate(t, e.from)
 	s.unproven = nil
-	if !s.proven && !t.Late {
+	if !s.proven && !t.Late && l.fold == nil {
 		s.unproven = v
 	}
 }

@@ -17,6 +17,8 @@ const (
 	minFramesMoved = 512
 	// An urgent call moves so many times more, which takes about all the time until the next tick.
 	urgency = 16
+	// A long tail is moved so many times faster, since it keeps everything from expiring meanwhile.
+	carryingPace = 4
 )
 
 // Progress says how far Expire got.
@@ -51,6 +53,8 @@ type Expiry struct {
 	// Stint is how many bytes may be moved before the call ends. Room, if not 0, is how many fit on the disk.
 	// Neither applies if all is within Loan. That is moved at once, so that shards which borrow the same room can take turns.
 	Stint, Room, Loan uint64
+	// Carries, if not 0, is how many undecided events may be moved though they are much, so that the rest can expire.
+	Carries uint64
 	// Yields is asked when much would have to be moved, because of a process's events
 	// before a position. It says whether to change nothing instead.
 	Yields func(id uint32, pos uint64) bool
@@ -70,7 +74,7 @@ type tail struct {
 // When many processes have each gone on a little since an undecided time, to move
 // them would only double the log.
 func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
-	room, insists := tailEvents+2*uint64(len(x.processes)), false
+	room, insists := tailEvents+2*uint64(len(x.processes)), x.isWorthCarrying(e)
 	// worst has the most undecided events to move.
 	var worst tail
 	most := uint64(0)
@@ -106,6 +110,29 @@ func (x *Index) tails(e Expiry) (tails []tail, ok bool) {
 	return tails, true
 }
 
+// isWorthCarrying reports whether the undecided events that are in the way fit, and are at most twice all the others.
+// They are moved again each time that they are the oldest, so that bounds the work for each event that is saved.
+func (x *Index) isWorthCarrying(e Expiry) bool {
+	if e.Carries == 0 {
+		return false
+	}
+	var undecided uint64
+	for id, need := range e.Needs(func(id uint32) uint64 { return x.Cut(id, e.Epoch) }) {
+		if p := &x.processes[id]; need < p.cut(e.Epoch) {
+			undecided += p.end - max(need, p.first)
+		}
+	}
+	return undecided <= min(e.Carries, 2*(x.Events()-undecided))
+}
+
+// Events counts those that are kept.
+func (x *Index) Events() (events uint64) {
+	for i := range x.processes {
+		events += x.processes[i].end - x.processes[i].first
+	}
+	return events
+}
+
 // leastBytes returns a lower bound of what it takes to move some tails.
 func (x *Index) leastBytes(tails []tail) (bytes uint64) {
 	for _, t := range tails {
@@ -136,15 +163,21 @@ func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 	if e.Urgent {
 		most = max(most, urgency*minFramesMoved)
 	}
+	enough := func(frames int) bool { return moved+frames >= most || x.source.Spool.End()-began >= e.Stint }
+	if m := x.moving; m != nil {
+		// Another move would undo it.
+		if i := slices.IndexFunc(tails, func(t tail) bool { return t.id == m.id }); i > 0 {
+			tails[0], tails[i] = tails[i], tails[0]
+		}
+	}
 	for _, t := range tails {
-		if moved >= most || x.source.Spool.End()-began >= e.Stint {
+		if enough(0) {
 			return Partial, moved, nil
 		}
-		frames, err := x.move(t.id, t.from)
-		if err != nil {
+		frames, done, err := x.move(t, func(frames int) bool { return e.Carries > 0 && enough(frames/carryingPace) })
+		if moved += frames; !done {
 			return Partial, moved, err
 		}
-		moved += frames
 		e.Expired(t.id, x.processes[t.id].first)
 	}
 	for id := range x.processes {
@@ -154,6 +187,7 @@ func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 			e.Expired(uint32(id), cut)
 		}
 	}
+	x.moving = nil
 	return Done, moved, nil
 }
 
@@ -161,6 +195,12 @@ func (x *Index) Expire(e Expiry) (_ Progress, moved int, _ error) {
 func (x *Index) Forget(ids []uint32) {
 	if len(ids) == 0 {
 		return
+	}
+	if m := x.moving; m != nil {
+		earlier, goes := slices.BinarySearch(ids, m.id)
+		if m.id -= uint32(earlier); goes {
+			x.moving = nil
+		}
 	}
 	kept := make([]process, 0, len(x.processes)-len(ids))
 	for id := range x.processes {
@@ -190,23 +230,6 @@ func (p *process) cut(epoch uint64) uint64 {
 		}
 	}
 	return p.end
-}
-
-// move records the process afresh, in the present epoch, with copies of its
-// chunks from the one that holds a position.
-func (x *Index) move(id uint32, pos uint64) (frames int, _ error) {
-	var moved process
-	for end := x.processes[id].end; pos < end; {
-		c, err := x.Locate(id, pos).Read()
-		if err != nil {
-			return 0, err
-		}
-		frames += len(c.Frames)
-		x.startChunk(&moved, c.Pos, c.Memo)
-		moved.open, moved.end, pos = x.appendMoved(moved.open, &c), c.End, c.End
-	}
-	x.processes[id] = moved
-	return frames, nil
 }
 
 // Processes counts those that are not forgotten.

@@ -38,6 +38,8 @@ type Index struct {
 	processes []process
 	// epoch counts the calls to Mark.
 	epoch uint64
+	// moving is the copy that is being made of a process's history, if that has taken more than one call.
+	moving *move
 }
 
 type process struct {
@@ -61,26 +63,33 @@ func Open(source Source, r *varint.Reader) *Index {
 	source.templates = new(templateCache)
 	x := &Index{source: source, epoch: r.Uint(), processes: make([]process, r.Count())}
 	for i := range x.processes {
-		p := &x.processes[i]
-		p.first, p.start, p.end, p.lastEntry = r.Uint(), r.Uint(), r.Uint(), r.Uint()
-		p.open, p.closed, p.births = slices.Clone(r.Bytes()), spool.ReadIndex(r), make([]birth, r.Count())
-		for j := range p.births {
-			p.births[j] = birth{r.Uint(), r.Uint()}
-		}
+		x.processes[i].read(r)
 	}
 	return x
+}
+
+func (p *process) read(r *varint.Reader) {
+	p.first, p.start, p.end, p.lastEntry = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	p.open, p.closed, p.births = slices.Clone(r.Bytes()), spool.ReadIndex(r), make([]birth, r.Count())
+	for j := range p.births {
+		p.births[j] = birth{r.Uint(), r.Uint()}
+	}
 }
 
 // Checkpoint appends the state that is not in the spool.
 func (x *Index) Checkpoint(b []byte) []byte {
 	b = varint.AppendUints(b, x.epoch, uint64(len(x.processes)))
 	for i := range x.processes {
-		p := &x.processes[i]
-		b = varint.AppendBytes(varint.AppendUints(b, p.first, p.start, p.end, p.lastEntry), p.open)
-		b = varint.AppendUints(p.closed.Append(b), uint64(len(p.births)))
-		for _, born := range p.births {
-			b = varint.AppendUints(b, born.epoch, born.pos)
-		}
+		b = x.processes[i].append(b)
+	}
+	return b
+}
+
+func (p *process) append(b []byte) []byte {
+	b = varint.AppendBytes(varint.AppendUints(b, p.first, p.start, p.end, p.lastEntry), p.open)
+	b = varint.AppendUints(p.closed.Append(b), uint64(len(p.births)))
+	for _, born := range p.births {
+		b = varint.AppendUints(b, born.epoch, born.pos)
 	}
 	return b
 }
