@@ -162,7 +162,7 @@ func (s *Tight) faultOfViolation(held event.Range) error {
 			// A span's ends are dated to within the clocks' uncertainty.
 			return fmt.Errorf("false clear")
 		case v.Status == verdict.Clear && v.From < v.To && s.holdsByLabels(v, held):
-			return fmt.Errorf("clear within a violation")
+			return fmt.Errorf("clear within a violation at %v, held", time.Duration(v.From-t0))
 		case v.Reason == verdict.Skew && s.coarse():
 			// Such bounds may put two clocks over epsilon apart.
 			reported = reported || meet(event.Range{Lo: v.From - t0 - s.blur, Hi: v.To - t0 + s.blur}, held)

@@ -39,8 +39,8 @@ func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
 
 func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
-	// These found a stretch that a joiner had broken, and a hole after a joining.
-	plays := []*truetime.Tight{truetime.DrawTight(816), truetime.DrawTight(4120)}
+	// These found a stretch that a joiner had broken, a hole after a joining, and a crossing at one.
+	plays := []*truetime.Tight{truetime.DrawTight(816), truetime.DrawTight(4120), truetime.DrawTight(17331)}
 	for _, s := range slices.AppendSeq(plays, truetime.TightPlays(1200)) {
 		if err := s.Perform(t).Fault(); err != nil {
 			if !t.Failed() {

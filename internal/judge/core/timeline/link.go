@@ -30,7 +30,7 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 		}
 		result, follows := compare(t, o.parts, o.later, intervals)
 		// Some member that neither cites may have stood in for one of a count's.
-		if result.Kind == trial.Refuted && t.Terms.Form != Count {
+		if result.Kind == trial.Refuted && t.Terms.Form != Count && !f.Adjoins {
 			continue
 		}
 		o.links = append(o.links, link{i, result.Kind == trial.Proven && !apart, follows})

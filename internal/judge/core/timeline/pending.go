@@ -172,6 +172,10 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 	if !known && (len(l.lasting.pending) <= 2*mostPending || s.open && &l.lasting.pending[l.lasting.newest(s)] == e) {
 		return false
 	}
+	if s.unshown && s.shown == violated && by == violated {
+		// It went on under the new name before any witness of that did.
+		l.cover(t, doubted, verdict.Crossed, l.cursor, e.from)
+	}
 	message := s.message
 	if by != violated || e.layer == relayed || s.open {
 		l.unfold(t)
