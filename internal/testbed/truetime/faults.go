@@ -143,10 +143,10 @@ func (p *Play) faultOfTimeline() error {
 	return nil
 }
 
-// mayStayUncertain reports whether a slot of a stretch need not be shown as violated. Package core gives a stretch one
+// mayStayUncertain reports whether a slot of a stretch need not be shown as violated. The judge gives a stretch one
 // late verdict, for the time that a late member first adds to it.
 func (p *Play) mayStayUncertain(slot int64) bool {
-	return p.Core != nil && p.lasts > 0 && p.inDoubt(slot)
+	return p.lasts > 0 && p.inDoubt(slot)
 }
 
 // shownAt reports whether some violation's own extent holds a time, in nanoseconds from the start.
@@ -212,9 +212,6 @@ func (p *Play) repeats(v, known *verdict.Verdict, covered past.Period) bool {
 	case !past.Late(v):
 		return same && v.From == known.From && !past.Late(known)
 	}
-	if p.Core != nil {
-		// A late verdict may run on into time that is published, but must not begin there.
-		return (same || p.lasts > 0) && past.Instant(v.From).Within(covered)
-	}
-	return (same || p.lasts > 0) && past.Extent(v).Meets(covered)
+	// A late verdict may run on into time that is published, but must not begin there.
+	return (same || p.lasts > 0) && past.Instant(v.From).Within(covered)
 }

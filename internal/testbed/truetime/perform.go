@@ -78,7 +78,7 @@ func (p *Play) act(a *player, beat int, at int64) {
 		p.judge.save(a.unsent[0])
 	}
 	// The shard seals a listed member again for as long as it is silent.
-	if beat == a.retired || beat == retireBeat && p.Core != nil {
+	if beat == a.retired || beat == retireBeat {
 		p.judge.retire(a.name)
 	}
 }

@@ -53,9 +53,10 @@ type Skewed struct {
 	hidden *clocked
 	shown  map[string]int64
 	// need is how many of a predicate's members make a violation, or 0 for all.
-	form  string
-	need  int
-	lasts int64
+	form    string
+	pattern bool
+	need    int
+	lasts   int64
 	// reworded is the beat from which another version of the rule applies, or 0.
 	reworded int
 	// With arrivals, frames say when they came. One event in talksEvery has a message, which may be relayed.
@@ -77,7 +78,7 @@ func DrawSkewed(seed uint64) *Skewed {
 	if s.IntN(2) == 0 {
 		s.form += ", processes: [w0, w1, w2, w3]"
 	} else {
-		s.form += ", processes: ['w*']"
+		s.form, s.pattern = s.form+", processes: ['w*']", true
 		s.members[3].first = s.IntN(2) * s.IntN(settledBeat)
 	}
 	if s.IntN(4) == 0 {

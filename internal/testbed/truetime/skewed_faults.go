@@ -52,7 +52,7 @@ func (s *Skewed) faultOfWitness(v *verdict.Verdict) error {
 		return nil
 	}
 	together := s.together(v)
-	if s.Core != nil && s.lasts > 0 && s.lasted(v) {
+	if s.lasts > 0 && s.hidden != nil && s.lasted(v) {
 		return nil
 	}
 	if together.Lo >= together.Hi || s.held(v.Processes, together.Lo).Width() < s.lasts && v.Proven {
@@ -61,8 +61,8 @@ func (s *Skewed) faultOfWitness(v *verdict.Verdict) error {
 	return nil
 }
 
-// lasted reports whether the condition held for long enough at some time of a stretch. Under wide bounds, its first
-// witness may be only possible, and may be apart from the rest.
+// lasted reports whether the condition held for long enough at some time of a stretch. Nothing dates a hidden clock's
+// changes to within its fault, so the stretch's first witness may be only possible, and lie that far from the rest.
 func (s *Skewed) lasted(v *verdict.Verdict) bool {
 	end := int64(skewedBeats * playBeat)
 	for _, next := range s.Verdicts {
@@ -78,20 +78,17 @@ func (s *Skewed) lasted(v *verdict.Verdict) bool {
 	return false
 }
 
-// mustBeTrue reports whether a violation must have happened. One sign of skew hides none from package core, but every
-// proof of that judge must be true, except in a history of a clock that breaks epsilon unseen.
+// mustBeTrue reports whether a violation must have happened. One sign of skew hides none, but every
+// proof must be true, except in a history of a clock that breaks epsilon unseen.
 func (s *Skewed) mustBeTrue(v *verdict.Verdict) bool {
-	if s.Core == nil {
-		return s.evident(v.Processes, (v.From-t0)/ms)
-	}
 	return v.Proven && (s.arrivals || s.hidden == nil || s.lasts == 0 && !slices.Contains(v.Cited(), s.hidden.name))
 }
 
 // trusted returns those of some processes whose violations must not lie in clear time, at a slot.
-// Package core remembers nothing of a pair, so a count's other members trust a clock that has only dragged one.
+// The judge remembers nothing of a pair, so a count's other members trust a clock that has only dragged one.
 func (s *Skewed) trusted(processes []string, slot int64) []string {
 	switch {
-	case s.Core != nil && s.need > 0 && s.hidden != nil:
+	case s.need > 0 && s.hidden != nil:
 		return slices.DeleteFunc(slices.Clone(processes), func(p string) bool { return p == s.hidden.name })
 	case s.evident(processes, slot):
 		return processes
@@ -113,11 +110,8 @@ func (s *Skewed) together(v *verdict.Verdict) event.Range {
 }
 
 func (s *Skewed) faultOfSpan(v *verdict.Verdict) error {
-	recovered := s.hidden == nil && !slices.ContainsFunc(s.members, func(m *clocked) bool { return m.ahead[settledBeat] != 0 })
-	if s.Core != nil {
-		// Only bounds that confirm epsilon end its doubt.
-		recovered = recovered && !slices.ContainsFunc(s.members, func(m *clocked) bool { return !m.confirms() })
-	}
+	// Only bounds that confirm epsilon end a doubt.
+	recovered := s.hidden == nil && !slices.ContainsFunc(s.members, func(m *clocked) bool { return m.ahead[settledBeat] != 0 || !m.confirms() })
 	for slot := max(v.From-t0+Slot/2, 0) / Slot * playSlot; t0+slot*ms+Slot/2 < v.To; slot += playSlot {
 		trusted := s.trusted(v.Processes, slot)
 		switch {
@@ -130,38 +124,42 @@ func (s *Skewed) faultOfSpan(v *verdict.Verdict) error {
 	return nil
 }
 
-// undivided reports whether a time makes one stretch, with one set of members and one rule.
+// undivided reports whether a time makes one stretch, under one rule. A plain `all` rule's needs the members that join in it too.
 func (s *Skewed) undivided(r event.Range) bool {
 	within := func(at int) bool { return r.Lo < int64(at) && int64(at) < r.Hi }
-	return s.lasts == 0 || (r.Lo >= playBeat || s.Core == nil) && !within(s.reworded*playBeat) && !within(s.members[3].first*playBeat+3*playSlot)
+	for i, m := range s.members {
+		if s.lasts > 0 && s.pattern && s.need == 0 && !s.pairs() && within(m.first*playBeat+i*playSlot) {
+			return false
+		}
+	}
+	return s.lasts == 0 || !within(s.reworded*playBeat)
 }
 
-// faultOfBlame requires a count to report the violations of its good clocks, if the bad ones' own bounds give them away.
+// faultOfBlame requires a count to report the violations of its good clocks, whatever the others do.
 func (s *Skewed) faultOfBlame() error {
 	var good []string
 	for _, m := range s.members {
-		switch right := m.ahead == [skewedBeats]int64{}; {
-		case right && (s.Core == nil || m.confirms()):
-			// Only bounds clear a bystander of package core, since a fast clock drags it.
+		if m.ahead == [skewedBeats]int64{} {
 			good = append(good, m.name)
-		case !right && (m.gauge == unmeasured || m == s.hidden):
-			return nil
 		}
 	}
-	least := 3
-	if s.Core != nil {
-		least = s.need
-	}
-	for slot := int64(playBeat); s.need > 0 && len(good) >= least && slot < skewedBeats*playBeat; slot += playSlot {
+	for slot := int64(0); s.need > 0 && slot < skewedBeats*playBeat; slot += playSlot {
 		r := s.held(good, slot)
-		all := s.held([]string{"w0", "w1", "w2", "w3"}, slot)
-		if r.Lo == slot && r.Width() > s.lasts && s.undivided(r) && !slices.ContainsFunc(s.Verdicts, func(v *verdict.Verdict) bool {
-			return v.Status == verdict.Violated && s.together(v).Lo < all.Hi && all.Lo < s.together(v).Hi
-		}) {
+		if r.Lo == slot && r.Width() > s.lasts && s.undivided(r) && !s.reported(r) {
 			return fmt.Errorf("never reported at %d to %d", r.Lo, r.Hi)
 		}
 	}
 	return nil
+}
+
+// reported reports whether some violation stands at a time.
+func (s *Skewed) reported(r event.Range) bool {
+	for i, stands := range extents(s.Verdicts) {
+		if s.Verdicts[i].Status == verdict.Violated && meet(stands, event.Range{Lo: r.Lo * ms, Hi: r.Hi * ms}) {
+			return true
+		}
+	}
+	return false
 }
 
 // String tells the story and the verdicts.

@@ -1,11 +1,12 @@
 package truetime
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -18,47 +19,31 @@ const (
 
 // stage is a judge, with all that went in and came out.
 type stage struct {
-	// Core, if it is set before the story is performed, takes the place of the Detector.
+	// Core, if it is set before the story is performed, says how to run the judge.
 	Core     *Core
-	Detector *detect.Detector
 	Verdicts []*verdict.Verdict
 	// Events has each process's, in order.
 	Events map[string][]*event.Event
 
 	tb    testing.TB
-	judge judge
+	judge *shard
 	sets  []*rules.Set
 }
 
 func (s *stage) open(tb testing.TB, source string) {
 	tb.Helper()
 	s.tb, s.Events = tb, map[string][]*event.Event{}
-	set := s.parse(source)
-	if s.Core == nil {
-		s.judge = newDetector(s, set)
-	} else {
-		s.judge = newCoreJudge(tb, source, s.Core)
-	}
-}
-
-func (s *stage) must(err error) {
-	if err != nil {
-		s.tb.Fatal(err)
-	}
+	s.parse(source)
+	s.judge = newShard(tb, source, cmp.Or(s.Core, new(Core)))
 }
 
 // parse makes the next version of the rules.
-func (s *stage) parse(source string) *rules.Set {
-	set, err := rules.Parse([]byte(source), "")
-	s.must(err)
-	s.sets = append(s.sets, set)
-	return set
-}
+func (s *stage) parse(source string) { s.sets = append(s.sets, coretest.Parse(s.tb, source)) }
 
 // reword has another version of the rules apply from a time in milliseconds.
 func (s *stage) reword(source string, from int64) {
 	s.parse(source)
-	s.judge.setRules(source, t0+from*ms)
+	s.judge.SetRules(source, t0+from*ms)
 }
 
 // pass judges what is saved, and lets a beat go by.

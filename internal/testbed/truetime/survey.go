@@ -7,10 +7,7 @@ import (
 
 // Report is the judge's, with a limit on its lists.
 func (s *stage) Report(limit int) standing.Report {
-	j, isCore := s.judge.(*coreJudge)
-	if !isCore {
-		return s.Detector.Report(limit)
-	}
+	j := s.judge
 	silence := func(process string) (standing.Wait, bool) {
 		at := j.Position(process)
 		return standing.Wait{Silence: j.now - j.heard[process].at}, !at.Left || at.Watermark <= j.heard[process].time+1
@@ -18,7 +15,7 @@ func (s *stage) Report(limit int) standing.Report {
 	return j.Survey(core.Query{Report: &core.ReportQuery{Limit: limit, Silence: silence}}).Report
 }
 
-// Frontiers are the judge's. The story must have a Core.
+// Frontiers are the judge's.
 func (s *stage) Frontiers() []standing.Frontier {
-	return s.judge.(*coreJudge).Survey(core.Query{Frontiers: true}).Frontiers
+	return s.judge.Survey(core.Query{Frontiers: true}).Frontiers
 }

@@ -64,7 +64,7 @@ func (c *court) Lapse(f *finding) trial.Result {
 func (c *court) lastedUntilAny(x *item, risers []riser) (result trial.Result) {
 	for i := 0; i < len(risers) && risers[i].Open.Label() <= x.end+c.sharp; i++ {
 		y := &risers[i]
-		if y.member == x.member {
+		if y.member == x.member || clock.Skewed(x.interval.Close.Clock, y.Open.Clock, c.Trial.Epsilon) {
 			continue
 		}
 		c.Work.Trials++

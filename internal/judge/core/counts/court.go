@@ -197,7 +197,9 @@ func (c *court) need(f *finding) (total int64) {
 func (c *court) search(s *search, label int64) (choice []*item, result trial.Result) {
 	switch {
 	case s.least == trial.Proven && !s.large:
-		choice, result = s.proven()
+		choice, result = s.pairwise()
+	case slices.ContainsFunc(s.items, isDisputed):
+		choice, result = s.despiteDisputes()
 	case c.rule.Counts():
 		choice, result = s.heaviest()
 	default:
@@ -308,6 +310,9 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 		label = min(label, c.rule.extend(c.worker, x, label))
 		for _, excluded := range p.members[x.member].excluded {
 			stop(excluded.Lo)
+		}
+		for _, disputed := range p.members[x.member].disputed {
+			stop(disputed.Lo)
 		}
 		for _, owed := range p.members[x.member].owed {
 			if w.known {

@@ -44,7 +44,7 @@ func (r *rule) findDoubts(w *worker, p *pass, from, to int64) {
 		if !r.Counts() {
 			r.findBoundaries(w, p, m, from, to)
 		}
-		for _, ranges := range [...][]event.Range{p.members[m].excluded, p.members[m].owed} {
+		for _, ranges := range [...][]event.Range{p.members[m].excluded, p.members[m].disputed, p.members[m].owed} {
 			for _, time := range ranges {
 				w.retries = append(w.retries, time.Lo, time.Hi)
 			}
@@ -70,8 +70,14 @@ func (r *rule) findSkews(w *worker, p *pass, from, to int64) (findings []finding
 	for _, m := range w.near {
 		w.doubt(m, verdict.Skew, w.skews[m].Skewed...)
 		w.doubt(m, verdict.Skew, w.skews[m].Doubted...)
+		w.doubt(m, verdict.Skew, w.skews[m].Disputed...)
 		p.exclude(m, w.skews[m].Skewed...)
-		skewed, doubted = append(skewed, w.skews[m].Skewed...), append(doubted, w.skews[m].Doubted...)
+		if r.Counts() {
+			p.members[m].disputed = kernel.Union(append(p.members[m].disputed, w.skews[m].Disputed...))
+		} else {
+			p.exclude(m, w.skews[m].Disputed...)
+		}
+		skewed, doubted = append(append(skewed, w.skews[m].Skewed...), w.skews[m].Disputed...), append(doubted, w.skews[m].Doubted...)
 	}
 	if r.Counts() {
 		return findings
@@ -107,7 +113,7 @@ func (r *rule) shortenReach(w *worker, p *pass, from, to int64) {
 			}
 			lift := min(v.Hull.Slop(), w.reach)
 			all.Add(cover.Clock, lift)
-			if !troubled || len(w.skews[m].Doubted) == 0 {
+			if !troubled || len(w.skews[m].Doubted)+len(w.skews[m].Disputed) == 0 {
 				trusted.Add(cover.Clock, lift)
 			}
 		}

@@ -78,6 +78,9 @@ type item struct {
 	// interval is set if it is ready.
 	interval column.Interval
 	ready    bool
+	// If the group's clocks are troubled, now is its member's at the candidate's label.
+	now      *clock.Clock
+	disputed bool
 	// rank is its place in the order of preference under `for`.
 	rank int64
 
@@ -113,7 +116,7 @@ func (r *rule) itemsAt(w *worker, p *pass, f *finding) []*item {
 			w.items = append(w.items, x)
 		}
 	}
-	items := r.read(w, w.items, label)
+	items := r.read(w, p, w.items, label)
 	if r.Lasts && !candidate.anchored {
 		r.preferForProof(w, items, label, f.Spare)
 	}
@@ -154,13 +157,13 @@ func (w *worker) newItem(t term) *item {
 		return &item{term: t}
 	}
 	x := w.spare[len(w.spare)-1]
-	w.spare, x.term, x.ready = w.spare[:len(w.spare)-1], t, false
+	w.spare, x.term, x.ready, x.disputed = w.spare[:len(w.spare)-1], t, false, false
 	return x
 }
 
 // read gives items their intervals, clipped to the events whose clocks agree with the steadiest other member's at a label.
 // One that has no such event stays whole, since its member is not excluded: a wide offset may disagree even with itself.
-func (r *rule) read(w *worker, items []*item, label int64) []*item {
+func (r *rule) read(w *worker, p *pass, items []*item, label int64) []*item {
 	troubled := clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon)
 	if troubled {
 		clear(w.walked)
@@ -170,7 +173,9 @@ func (r *rule) read(w *worker, items []*item, label int64) []*item {
 	var best, second *clock.Clock
 	steadiest := int32(-1)
 	for _, x := range items {
-		switch now := w.Reader.ClockAt(r.Members[x.member].Track, label); {
+		now := w.Reader.ClockAt(r.Members[x.member].Track, label)
+		x.now, x.disputed = now, troubled && kernel.Within(p.members[x.member].disputed, label)
+		switch {
 		case x.member == steadiest:
 		case clock.Steadier(best, now) == now:
 			best, second, steadiest = now, best, x.member
@@ -188,6 +193,9 @@ func (r *rule) read(w *worker, items []*item, label int64) []*item {
 			if x.member == steadiest {
 				// A clock may move by over epsilon and still agree with all the others, so that no time is uncertain.
 				good = cmp.Or(second, best)
+			}
+			if x.disputed {
+				good = x.now
 			}
 			w.Reader.Interval(r.Members[x.member].Track, x.spell, &x.interval)
 			w.Clip(&x.interval, label, good)

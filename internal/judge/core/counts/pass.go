@@ -49,11 +49,12 @@ type pass struct {
 type standing struct {
 	// named says that the predicate has it.
 	named bool
-	// It is in no witness while excluded. While owed, no earlier pass has seen its events.
-	excluded, owed []event.Range
+	// It is in no witness while excluded, and while disputed in none that has a clock which is skewed against its own.
+	// While owed, no earlier pass has seen its events.
+	excluded, disputed, owed []event.Range
 }
 
-func (s *standing) blank() bool { return !s.named && len(s.excluded)+len(s.owed) == 0 }
+func (s *standing) blank() bool { return !s.named && len(s.excluded)+len(s.disputed)+len(s.owed) == 0 }
 
 func newPass(name string) *pass {
 	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, turnover: column.Dawn, vacant: true}
@@ -86,6 +87,7 @@ func (p *pass) commit(seats []int32, reach int64) {
 	for _, m := range seats {
 		s := &p.members[m]
 		s.excluded, s.owed = slices.DeleteFunc(s.excluded, over), slices.DeleteFunc(s.owed, over)
+		s.disputed = slices.DeleteFunc(s.disputed, over)
 	}
 	p.breaks = slices.DeleteFunc(p.breaks, func(label int64) bool { return label < oldest })
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/antichain"
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
 )
 
@@ -73,11 +74,10 @@ func (s *search) test(choice []*item) (worst trial.Result, failed []trial.Pair) 
 	}
 	if s.large {
 		s.set.Try(s.intervalsOf(choice), note)
-		return worst, failed
 	}
 	for i, x := range choice {
-		for j, y := range choice {
-			if i != j {
+		for j := 0; j < len(choice) && (!s.large || x.disputed); j++ {
+			if y := choice[j]; i != j {
 				note(trial.Pair{End: i, Start: j}, s.lasted(x, y))
 			}
 		}
@@ -87,6 +87,9 @@ func (s *search) test(choice []*item) (worst trial.Result, failed []trial.Pair) 
 
 // lasted tests whether x lasted until y began. It remembers the results that took a walk.
 func (w *worker) lasted(x, y *item) trial.Result {
+	if w.skewed(x, y) {
+		return trial.Result{}
+	}
 	key := [2]cited{x.cited, y.cited}
 	r, known := w.walked[key]
 	if known {
@@ -194,19 +197,19 @@ func describe(items []*item) []antichain.Item {
 	return described
 }
 
-// proven finds a choice of which each two provenly overlap. Lacking a proof is no order, since a short state
-// may lie inside two long ones, so it branches on the items that are in the way.
-func (s *search) proven() ([]*item, trial.Result) {
+// pairwise finds a choice of which each two pass, where failing is no order: a short state may lie provenly inside
+// two long ones that prove no overlap, and a clock may be skewed against only some. It branches on the items that are in the way.
+func (s *search) pairwise() ([]*item, trial.Result) {
 	if s.choose(s.items) == nil {
 		return nil, trial.Result{}
 	}
-	pairwise := antichain.Search{Need: s.need, Precedes: func(end, start int) bool { return s.fails(s.lasted(s.items[end], s.items[start])) }}
+	branching := antichain.Search{Need: s.need, Precedes: func(end, start int) bool { return s.fails(s.lasted(s.items[end], s.items[start])) }}
 	items := describe(s.items)
 	if s.anchor != nil {
-		pairwise.Need -= s.anchor.weight
-		items = pairwise.Beside(items[slices.Index(s.items, s.anchor)], items, pairwise.Need)
+		branching.Need -= s.anchor.weight
+		items = branching.Beside(items[slices.Index(s.items, s.anchor)], items, branching.Need)
 	}
-	found, ok := pairwise.Pairwise(items)
+	found, ok := branching.Pairwise(items)
 	if !ok {
 		return nil, trial.Result{}
 	}
@@ -218,4 +221,40 @@ func (s *search) proven() ([]*item, trial.Result) {
 	choice = s.choose(choice)
 	worst, _ := s.test(choice)
 	return choice, worst
+}
+
+func isDisputed(x *item) bool { return x.disputed }
+
+// mostTrusted is how many of a large group's disputed members one search tries to side with.
+const mostTrusted = 8
+
+// despiteDisputes first leaves out the disputed members. A large group then leaves out the rivals of one at a time, since to branch would cost too much.
+func (s *search) despiteDisputes() ([]*item, trial.Result) {
+	items := s.items
+	if s.anchor == nil || !s.anchor.disputed {
+		s.items = slices.DeleteFunc(slices.Clone(items), isDisputed)
+		if choice, result := s.heaviest(); choice != nil {
+			return choice, result
+		}
+	}
+	s.items = items
+	if !s.large {
+		return s.pairwise()
+	}
+	disputed := slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return !x.disputed })
+	if s.anchor != nil && s.anchor.disputed {
+		disputed = []*item{s.anchor}
+	}
+	for _, trusted := range disputed[:min(len(disputed), mostTrusted)] {
+		s.items = slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return x != s.anchor && s.skewed(x, trusted) })
+		if choice, result := s.heaviest(); choice != nil {
+			return choice, result
+		}
+	}
+	return nil, trial.Result{}
+}
+
+// skewed reports whether a dispute keeps two items apart.
+func (w *worker) skewed(x, y *item) bool {
+	return (x.disputed || y.disputed) && clock.Skewed(x.now, y.now, w.Trial.Epsilon)
 }

@@ -15,8 +15,18 @@ import (
 var forgetful = truetime.Core{Config: core.Config{PageEvents: 16, Keep: -1, Cores: 2}, Restores: true}
 
 func TestVerdictsAgreeWithTrueTime(t *testing.T) {
-	// In these the last member's leaving comes late.
-	plays := []*truetime.Play{truetime.Draw(1004341).Unsettle(), truetime.Draw(1005010).Unsettle()}
+	t.Parallel()
+	// These once showed rare faults.
+	var plays []*truetime.Play
+	for _, seed := range []uint64{704, 5092, 10925, 12275, 21360, 2002192, 2036879} {
+		plays = append(plays, truetime.Draw(seed))
+	}
+	for _, seed := range []uint64{
+		1187, 1246, 1996, 2003, 2231, 6349, 1004341, 1005010, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600,
+		8103407, 8110238, 8111608, 8210282, 8213504, 8214049, 8219333,
+	} {
+		plays = append(plays, truetime.Draw(seed).Unsettle())
+	}
 	for _, p := range slices.AppendSeq(plays, truetime.Plays(180)) {
 		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16}}
 		if err := p.Perform(t, nil).Fault(); err != nil {
@@ -26,8 +36,17 @@ func TestVerdictsAgreeWithTrueTime(t *testing.T) {
 }
 
 func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
-	for s := range truetime.SkewedPlays(120) {
+	t.Parallel()
+	// These once showed rare faults.
+	var plays []*truetime.Skewed
+	for _, seed := range []uint64{185, 389, 395, 736, 907, 979, 1197, 1571, 1582, 1716, 1808, 1931, 2825, 4019, 4621, 6160, 9888, 10863} {
+		plays = append(plays, truetime.DrawSkewed(seed))
+	}
+	for _, s := range slices.AppendSeq(plays, truetime.SkewedPlays(120)) {
 		s.Core = &truetime.Core{Config: core.Config{PageEvents: 16}}
+		if s.Seed%4 < 2 && s.Seed%5 == 0 {
+			s.Core.Config.LargeGroup = 1
+		}
 		if err := s.Perform(t).Fault(); err != nil {
 			if !t.Failed() {
 				t.Log(s)

@@ -14,11 +14,17 @@ import (
 type Skews struct {
 	// Skewed time has no violations. Doubted time has, and only the rest of it is uncertain. They may overlap.
 	Skewed, Doubted []event.Range
+	// In Disputed time a group's member is skewed against another, and either may be the wrong one.
+	Disputed []event.Range
 }
 
-func (s *Skews) reset() { s.Skewed, s.Doubted = s.Skewed[:0], s.Doubted[:0] }
+func (s *Skews) reset() {
+	s.Skewed, s.Doubted, s.Disputed = s.Skewed[:0], s.Doubted[:0], s.Disputed[:0]
+}
 
-func (s *Skews) join() { s.Skewed, s.Doubted = Union(s.Skewed), Union(s.Doubted) }
+func (s *Skews) join() {
+	s.Skewed, s.Doubted, s.Disputed = Union(s.Skewed), Union(s.Doubted), Union(s.Disputed)
+}
 
 func (s *Skews) add(a clock.Agreement, r event.Range) {
 	if a == clock.Skew {
@@ -115,7 +121,7 @@ func (w *Worker) Blame(skews []Skews, members []int32, views []column.View, from
 	for _, m := range members {
 		// What is left of a doubt must not depend on the order of the search.
 		if s := &skews[m]; len(s.Skewed) == 1 && s.Skewed[0] == (event.Range{Lo: from, Hi: to}) {
-			s.Doubted = s.Doubted[:0]
+			s.Doubted, s.Disputed = s.Doubted[:0], s.Disputed[:0]
 		}
 	}
 }
@@ -124,14 +130,22 @@ func (w *Worker) blamePair(a, b *Skews, coversA, coversB []column.Cover, from, t
 	w.disagreements(coversA, coversB, from, to, func(x, y *clock.Clock, agreement clock.Agreement, r event.Range) {
 		order := cmp.Compare(x.Suspicion(w.Trial.Epsilon), y.Suspicion(w.Trial.Epsilon))
 		if order >= 0 {
-			a.add(agreement, r)
+			a.blame(x, agreement, r, w.Trial.Epsilon)
 		}
 		if order <= 0 {
-			b.add(agreement, r)
+			b.blame(y, agreement, r, w.Trial.Epsilon)
 		}
 	})
 	a.join()
 	b.join()
+}
+
+func (s *Skews) blame(c *clock.Clock, a clock.Agreement, r event.Range, epsilon int64) {
+	if a == clock.Skew && !c.Astray(epsilon) {
+		s.Disputed = append(s.Disputed, r)
+	} else {
+		s.add(a, r)
+	}
 }
 
 // Gaps appends, in any order, a view's gaps and contested times that reach into a window, given that window's reach. Each is widened at both ends by the
