@@ -162,6 +162,11 @@ func (r *rule) rename(findings []finding, p *pass, seats []int32, at int64) []fi
 	p.predicate = timeline.Named(p.name, names, r.Env.Rules.Epsilon)
 	if p.first == nil {
 		p.first = p.predicate
+		if r.Size > 0 && !p.late && column.Dawn < r.Since && r.Since < at {
+			// The version before left the group empty, which is a gap that had no name until now.
+			p.line.Reset(r.Since)
+			return append(findings[:0], finding{From: r.Since, To: at, Reason: verdict.Gap})
+		}
 		return findings
 	}
 	return append(findings, finding{From: at, Rename: p.predicate})
