@@ -114,7 +114,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 	return c.tryCrossing(&s, items, f)
 }
 
-// tryCrossing doubts the time after a witness in which the labels still make the total, though the tests refute all that do.
+// tryCrossing finds the time after a witness in which the labels still make the total, though the tests refute all that do.
 // Messages or bounds then order some changes against their labels, and the violation may well go on.
 func (c *court) tryCrossing(s *search, items []*item, f *finding) (trial.Result, []*column.Interval) {
 	w, p := &f.Witness, c.pass
