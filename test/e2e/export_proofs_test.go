@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -18,13 +19,8 @@ func TestAnExportByTimeProvesNothingThatEarlierEvidenceForbids(t *testing.T) {
 		fast, delay int64
 		more        string
 	}
-	// An export's lead over arrivals is a second sign of skew until the next multiple of 5 s. After that, violations are reported.
-	const recent, forgotten = "readings ahead of their arrival", "readings that were ahead in the period before"
-	intoPeriod := map[string]time.Duration{recent: 100 * time.Millisecond, forgotten: 4 * time.Second}
-	ahead := func(seq int64) clock { return clock{fast: 200, delay: min(seq/4, 1) * 250} }
 	for name, b := range map[string]func(seq int64) clock{
-		recent:    ahead,
-		forgotten: ahead,
+		"readings ahead of their arrival": func(seq int64) clock { return clock{fast: 200, delay: min(seq/4, 1) * 250} },
 		"a measurement": func(seq int64) clock {
 			if seq < 4 {
 				return clock{200, 250, `,"measured":{"wall":0,"bounds":[{"ref":1,"lo":199900000,"hi":200100000}]}`}
@@ -43,9 +39,6 @@ func TestAnExportByTimeProvesNothingThatEarlierEvidenceForbids(t *testing.T) {
 			t.Parallel()
 			cluster, rules := startSharded(t, clashRules("[[a, b]]"))
 			began := time.Now().Add(-time.Minute)
-			if into, ok := intoPeriod[name]; ok {
-				began = began.Truncate(5 * time.Second).Add(into - 12*time.Second)
-			}
 			var events []string
 			add := func(process string, seq int64, c clock, holds bool, idle int) {
 				at, channel := began.UnixNano()+seq*100*ms, idle
@@ -65,9 +58,10 @@ func TestAnExportByTimeProvesNothingThatEarlierEvidenceForbids(t *testing.T) {
 				export = call(t, cluster.Nodes[0], "GET /v1/events?from="+began.Add(12*time.Second).UTC().Format(time.RFC3339Nano), "").body
 				return strings.Count(export, `"last":true`) == 2
 			})
-			status := 3
-			if b(12).fast == 2000 || name == forgotten {
-				status = 1
+			// Arrivals count for 10 s at most. After that, and after a step alone, the cluster too reports what may be a violation.
+			status := 1
+			if b(1).more != "" {
+				status = 3
 			}
 			if got := run(t, command(t, nil, "check", "--json", "--rules", rules, writeFile(t, "export.jsonl", export)), status); strings.Contains(got, `"certainty":"proven"`) {
 				t.Errorf("states that never coexisted are proven:\n%s", got)
@@ -76,27 +70,33 @@ func TestAnExportByTimeProvesNothingThatEarlierEvidenceForbids(t *testing.T) {
 	}
 }
 
-// Each process sends two files. The export holds only the second, in which their readings overlap.
-func TestAnExportAmidALiveSendersFilesIsNoHistory(t *testing.T) {
+// Each process sends two batches. The export holds only the second, in which their readings overlap.
+func TestAnExportIsAHistoryOnlyIfItsEventsWere(t *testing.T) {
 	t.Parallel()
-	cluster, rules := startSharded(t, clashRules("[[a, b]]"))
-	began := time.Now().Add(-time.Minute)
-	for _, seqs := range [][]int{{1}, {2, 3, 4, 5}} {
-		var file string
-		for i, process := range []string{"a", "b"} {
-			for _, seq := range seqs {
-				file += fmt.Sprintf(`{"process":%q,"seq":%d,"time":%d,"state":{"channel":%d},"last":%v}`+"\n",
-					process, seq, began.Add(time.Duration(seq)*time.Second).UnixNano(), i*(seq-4), seq == 5)
+	for _, history := range []bool{false, true} {
+		cluster, rules := startSharded(t, clashRules("[[a, b]]"))
+		began := time.Now().Add(-time.Minute)
+		for _, seqs := range [][]int{{1}, {2, 3, 4, 5}} {
+			var file string
+			for i, process := range []string{"a", "b"} {
+				for _, seq := range seqs {
+					file += fmt.Sprintf(`{"process":%q,"seq":%d,"time":%d,"state":{"channel":%d},"last":%v}`+"\n",
+						process, seq, began.Add(time.Duration(seq)*time.Second).UnixNano(), i*(seq-4), seq == 5)
+				}
+			}
+			if history {
+				run(t, command(t, cluster, "send", writeFile(t, "events.jsonl", file)), 0)
+			} else {
+				await.Until(t, "the events are saved", func() bool { return call(t, cluster.Nodes[0], "POST /v1/events", file).status == http.StatusOK })
 			}
 		}
-		run(t, command(t, cluster, "send", writeFile(t, "events.jsonl", file)), 0)
-	}
-	var export string
-	await.Until(t, "the events are exported", func() bool {
-		export = call(t, cluster.Nodes[0], "GET /v1/events?from="+began.Add(3500*time.Millisecond).UTC().Format(time.RFC3339Nano), "").body
-		return strings.Count(export, `"last":true`) == 2
-	})
-	if got := run(t, command(t, nil, "check", "--json", "--rules", rules, writeFile(t, "export.jsonl", export)), 1); strings.Contains(got, `"certainty":"proven"`) {
-		t.Errorf("clocks that may be a minute slow give a proof:\n%s", got)
+		var export string
+		await.Until(t, "the events are exported", func() bool {
+			export = call(t, cluster.Nodes[0], "GET /v1/events?from="+began.Add(3500*time.Millisecond).UTC().Format(time.RFC3339Nano), "").body
+			return strings.Count(export, `"last":true`) == 2
+		})
+		if got := run(t, command(t, nil, "check", "--json", "--rules", rules, writeFile(t, "export.jsonl", export)), 1); strings.Contains(got, `"certainty":"proven"`) != history {
+			t.Errorf("if they are a history: %t, clocks that may be a minute slow give:\n%s", history, got)
+		}
 	}
 }

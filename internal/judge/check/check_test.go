@@ -36,7 +36,6 @@ func byProcess(lines []string) []string {
 
 func TestCasesInAnyLayout(t *testing.T) {
 	cases.Each(t, func(t *testing.T, c cases.Case) {
-		c = c.Doubting(t)
 		set, err := rules.Load(c.Rules)
 		text, readErr := os.ReadFile(c.Events)
 		if err := errors.Join(err, readErr); err != nil {

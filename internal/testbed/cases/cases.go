@@ -51,12 +51,13 @@ func Each(t *testing.T, test func(*testing.T, Case)) {
 		dir := filepath.Dir(answer)
 		t.Run(filepath.Base(dir), func(t *testing.T) {
 			c := Case{Rules: filepath.Join(dir, "rules.yaml"), Events: filepath.Join(dir, "events.jsonl")}
-			test(t, c.answeredBy(t, answer))
+			test(t, c.AnsweredBy(t, answer))
 		})
 	}
 }
 
-func (c Case) answeredBy(t *testing.T, answer string) Case {
+// AnsweredBy returns the case with the answer in a file.
+func (c Case) AnsweredBy(t *testing.T, answer string) Case {
 	t.Helper()
 	c = Case{Rules: c.Rules, Events: c.Events}
 	text, err := os.ReadFile(answer)
@@ -67,16 +68,6 @@ func (c Case) answeredBy(t *testing.T, answer string) Case {
 		t.Fatal(err)
 	}
 	return c
-}
-
-// Doubting returns the case with the answer of the clock model in package core, where that differs.
-func (c Case) Doubting(t *testing.T) Case {
-	t.Helper()
-	answer := filepath.Join(filepath.Dir(c.Events), "expect-doubting.json")
-	if _, err := os.Stat(answer); err != nil {
-		return c
-	}
-	return c.answeredBy(t, answer)
 }
 
 // Judge compares all verdicts, clear ones included, with the answer.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 	"github.com/skewmon/skewmon/internal/store/shard/pages"
 )
@@ -70,6 +71,17 @@ func (s *Shard) Reader(name string) *pages.Reader {
 		return pages.NewReader(p.Process)
 	}
 	return nil
+}
+
+// Chunk returns the first that an ask wants, as a past.Source does.
+func (s *Shard) Chunk(ask past.Ask) past.Chunk {
+	for _, c := range s.processes[ask.Process].chunks {
+		first := &c.Frames[0]
+		if ask.Seq == 0 && ask.Pos < c.End || ask.Seq != 0 && first.Incarnation == ask.Incarnation && ask.Seq-first.Seq < c.End-c.Pos {
+			return past.Chunk{Pos: c.Pos, End: c.End, After: past.Earliest, Frames: c.Frames}
+		}
+	}
+	return past.Chunk{End: 1}
 }
 
 func (p *process) Extent() (first, end uint64) { return p.chunks[0].Pos, p.Events }
