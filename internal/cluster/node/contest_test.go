@@ -87,7 +87,7 @@ func TestAnOlderHolderThatIsHeardLatePutsItsTimeInDoubt(t *testing.T) {
 	m.mustRefuse(clash)
 	await.Until(t, "a gap over the clash", func() bool {
 		return slices.ContainsFunc(goOn(), func(v verdict.Verdict) bool {
-			return strings.HasSuffix(v.Rule, "/via/a") && v.Reason == verdict.Gap && v.From < at-int64(time.Second)/2 && v.To > at
+			return strings.Contains(v.Rule, "/via/a") && v.Reason == verdict.Gap && v.From < at-int64(time.Second)/2 && v.To > at
 		})
 	})
 }

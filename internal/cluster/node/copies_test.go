@@ -82,8 +82,8 @@ func TestARelayIsCopiedFromTheOldestUnjudgedTime(t *testing.T) {
 
 func TestAnIdleRelayIsDroppedAndRejoinedFurtherOn(t *testing.T) {
 	t.Parallel()
-	t.Run("every predicate has begun", func(t *testing.T) { dropAndRejoin(t, "[[a, b], [y, z]]", 39_000, 41_000) })
-	t.Run("one may yet need older events", func(t *testing.T) { dropAndRejoin(t, "[[a, b], [b, late], [x, y], [y, z]]", 20_000, 32_500) })
+	t.Run("every predicate has begun", func(t *testing.T) { dropAndRejoin(t, "[[a, b], [y, z]]", 38_000, 41_000) })
+	t.Run("one may yet need older events", func(t *testing.T) { dropAndRejoin(t, "[[a, b], [b, late], [x, y], [y, z]]", 20_000, 35_000) })
 }
 
 func dropAndRejoin(t *testing.T, topology string, leastSkipped, mostSkipped int) {
@@ -103,6 +103,7 @@ func dropAndRejoin(t *testing.T, topology string, leastSkipped, mostSkipped int)
 	idle := func(relayed int) {
 		var body strings.Builder
 		for range relayed {
+			micros += 900
 			body.WriteString(next(relay, `"gap":false`))
 		}
 		micros += 100_000

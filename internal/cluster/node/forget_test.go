@@ -23,7 +23,7 @@ const (
 // life is one incarnation of each pod, in which all share a channel.
 func life(incarnation int) (text string) {
 	for i := range pods {
-		process, at, rest := fmt.Sprint("pod-", i), incarnation*1_000_000, fmt.Sprintf(`"incarnation":%d,`, incarnation)
+		process, at, rest := fmt.Sprint("pod-", i), incarnation*2_000_000, fmt.Sprintf(`"incarnation":%d,`, incarnation)
 		text += event(process, 1, at, rest+`"state":{"channel":1}`) + event(process, 2, at+50_000, rest+`"last":true`)
 	}
 	return text

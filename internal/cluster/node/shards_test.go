@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -21,7 +23,7 @@ func execution(seed uint64) *oracle.Execution {
 		Processes: 6 + int(seed%4)*6, Actions: 600, Bounds: oracle.Bounds(seed % 4),
 		Hub: seed%5 == 4, Wide: seed%2 == 0, Restarts: seed%3 == 1, Unsteady: seed%7 == 3,
 	}).Run()
-	x.Sealed = true
+	x.Sealed, x.Doubting = true, true
 	return x
 }
 
@@ -75,23 +77,30 @@ func audit(t *testing.T, x *oracle.Execution, m *member) []string {
 }
 
 func TestShardCountDoesNotChangeTheViolations(t *testing.T) {
-	total := 0
-	for seed := range *seeds {
-		x := execution(seed)
-		var want []string
-		for _, shards := range []int{1, 3, 16} {
-			t.Run(fmt.Sprintf("seed %d on %d", seed, shards), func(t *testing.T) {
-				got := play(t, x, startAll(plan(t, 1, shards, string(x.Rules()))))
-				if shards == 1 {
-					want, total = got, total+len(got)
-				} else if !slices.Equal(got, want) {
-					t.Errorf("got %d violations, and %d on one shard:\n%q\n%q", len(got), len(want), got, want)
-				}
-			})
+	t.Parallel()
+	var total atomic.Int64
+	t.Cleanup(func() {
+		if total.Load() == 0 {
+			t.Error("the executions prove nothing")
 		}
-	}
-	if t.Log(total, "violations"); total == 0 {
-		t.Error("the executions prove nothing")
+	})
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			x := execution(seed)
+			var want []string
+			for _, shards := range []int{1, 3, 16} {
+				t.Run(fmt.Sprint("on ", shards), func(t *testing.T) {
+					got := play(t, x, startAll(plan(t, 1, shards, string(x.Rules()))))
+					if shards == 1 {
+						want = got
+						total.Add(int64(len(got)))
+					} else if !slices.Equal(got, want) {
+						t.Errorf("got %d violations, and %d on one shard:\n%q\n%q", len(got), len(want), got, want)
+					}
+				})
+			}
+		})
 	}
 }
 
@@ -132,5 +141,25 @@ func TestCopiesSurviveRestartsAndLostDisks(t *testing.T) {
 	}
 	if got := audit(t, x, members[0]); !slices.Equal(got, want) {
 		t.Errorf("got %d violations, and %d on one shard", len(got), len(want))
+	}
+}
+
+// A read that is not followed copies every relay that is lacked. A follower must get the same from the sessions.
+func TestFollowersOfManyShardsGetTheViolationsOfOne(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			x := execution(seed)
+			want := play(t, x, startAll(plan(t, 1, 1, string(x.Rules()))))
+			m := startAll(plan(t, 1, 5, string(x.Rules())))[0]
+			followed := follow(t, []string{m.config.Address}, client.Query{})
+			for _, body := range requests(x, 50) {
+				m.send(body)
+			}
+			await.Until(t, "the violations", func() bool { return len(violations(followed())) >= len(want) })
+			if got := audit(t, x, m); !slices.Equal(got, want) {
+				t.Errorf("got %d violations, and %d on one shard", len(got), len(want))
+			}
+		})
 	}
 }

@@ -27,7 +27,7 @@ func TestAListedMemberThatEndsIsJudgedToItsEndAfterASecond(t *testing.T) {
 			s.Send("a", 200, 3)
 		}
 		s.Pass(100 * time.Millisecond)
-		want := []string{"clash ab clear 0-95", "clash ab uncertain gap 95-102", "clash ab possible 102"}
+		want := []string{"clash ab clear 0-100", "clash ab uncertain gap 100-102", "clash ab possible 102"}
 		if returns {
 			// The return is dated by its own events.
 			want = append(want, "clash ab uncertain gap 102-110", "clash ab proven 110")

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
@@ -33,8 +34,8 @@ func lookAtEach[T any](m *Machine, processes []string, look func(*coreJudge, *se
 
 // inquiries is what a shard remembers in order to ask homes about their processes. No verdict depends on it, and no checkpoint has it.
 type inquiries struct {
-	// retired has the copies that an operator has asked to give up on, with the number of their events by then.
-	retired map[string]uint64
+	// abandoned has the copies that it would have given up on sooner than usual, until they go on.
+	abandoned map[string]admission.Silence
 	// awaited has those that predicates waited for, at the log time of a look.
 	awaited map[string]bool
 	looked  time.Duration
@@ -57,34 +58,38 @@ func (j *coreJudge) awaits(name string) bool {
 // overdue lists the copies whose homes should be asked for more, each with the silence after which it should be sealed.
 // That is soon for one that is waited for, since nobody may be copying it.
 func (j *coreJudge) overdue() (overdue []admission.Silence) {
+	maps.DeleteFunc(j.inquiries.abandoned, func(name string, asked admission.Silence) bool {
+		now, awaited := j.senders.Silence(name)
+		return !awaited || now.Incarnation != asked.Incarnation || now.NextSeq != asked.NextSeq
+	})
 	for _, s := range j.senders.All() {
-		events, retired := j.inquiries.retired[s.Name]
-		if retired = retired && events == s.Info().Events; !retired || s.GivenUp {
-			delete(j.inquiries.retired, s.Name)
-		}
-		if s.GivenUp || !retired && j.senders.SilenceOf(s) < min(lately, j.leastSilence()) || !j.m.copies(s.Name) {
-			continue
-		}
-		silence, _ := j.senders.Silence(s.Name)
+		asked, abandoned := j.inquiries.abandoned[s.Name]
+		silence := j.senders.SilenceOf(s)
 		switch {
-		case retired:
-			silence.For = 0
-		case silence.For >= j.leastSilence() || j.awaits(s.Name):
-			silence.For = j.leastSilence()
-		default:
-			continue
+		case abandoned:
+			overdue = append(overdue, asked)
+		case s.GivenUp || silence < min(lately, j.leastSilence()) || !j.m.copies(s.Name):
+		case silence >= j.leastSilence() || j.awaits(s.Name):
+			asked, _ = j.senders.Silence(s.Name)
+			asked.For = j.leastSilence()
+			overdue = append(overdue, asked)
 		}
-		overdue = append(overdue, silence)
 	}
 	return overdue
 }
 
-// retireCopy leaves the decision to the process's home.
-func (j *coreJudge) retireCopy(s *senders.Sender) {
-	if j.inquiries.retired == nil {
-		j.inquiries.retired = map[string]uint64{}
+// abandon gives up on a process. For a copy, it asks the home to, once that has seen a silence of the given length.
+func (j *coreJudge) abandon(s *senders.Sender, silence time.Duration) {
+	if !j.m.copies(s.Name) {
+		j.giveUp(s)
+		return
 	}
-	j.inquiries.retired[s.Name] = s.Info().Events
+	if j.inquiries.abandoned == nil {
+		j.inquiries.abandoned = map[string]admission.Silence{}
+	}
+	asked, _ := j.senders.Silence(s.Name)
+	asked.For = min(silence, j.leastSilence())
+	j.inquiries.abandoned[s.Name] = asked
 }
 
 // Gaps lists the copies that were given up on, and that predicates still wait for. Each is to be committed at its home, and then here.

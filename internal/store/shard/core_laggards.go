@@ -93,8 +93,8 @@ func (j *coreJudge) movePast(l core.Laggard, lets *core.Expiry) {
 // dismiss stops waiting for a laggard that has been silent for some time.
 func (j *coreJudge) dismiss(l core.Laggard, silence time.Duration, lets *core.Expiry) {
 	s := j.senders.Find(l.Name)
-	if s != nil && j.senders.SilenceOf(s) >= silence && !j.m.copies(s.Name) {
-		j.giveUp(s)
+	if s != nil && j.senders.SilenceOf(s) >= silence {
+		j.abandon(s, silence)
 	}
 	switch {
 	case s == nil && j.senders.Now()-j.expiry.ruledAt < silence, s != nil && !s.GivenUp:

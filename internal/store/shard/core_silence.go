@@ -70,12 +70,8 @@ func (j *coreJudge) seal(asked admission.Silence) {
 }
 
 func (j *coreJudge) retire(process string) {
-	switch s := j.senders.Find(process); {
-	case s == nil:
-	case j.m.copies(process):
-		j.retireCopy(s)
-	default:
-		j.giveUp(s)
+	if s := j.senders.Find(process); s != nil {
+		j.abandon(s, 0)
 	}
 }
 

@@ -25,17 +25,24 @@ func (c *crossing) squeeze(process string, past uint64) {
 	}
 }
 
+func (c *crossing) eachVerdict(visit func(*verdict.Verdict)) {
+	reader := c.importer.Group.Machine.Verdicts().NewReader(0, nil, nil)
+	for more := true; more; {
+		var err error
+		if more, err = reader.Read(visit); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
 // statusAt returns that of the span that covers a time in milliseconds, or "none".
 func (c *crossing) statusAt(ms int64) string {
 	status := "none"
-	_, err := c.importer.Group.Machine.Verdicts().NewReader(0, nil, nil).Read(func(v *verdict.Verdict) {
+	c.eachVerdict(func(v *verdict.Verdict) {
 		if v.From <= ms*1e6 && ms*1e6 < v.To {
 			status = strings.TrimSpace(fmt.Sprint(v.Status, " ", v.Reason))
 		}
 	})
-	if err != nil {
-		c.t.Fatal(err)
-	}
 	return status
 }
 
@@ -110,14 +117,11 @@ func (c *crossing) churn() {
 
 // namelessGaps returns their times.
 func (c *crossing) namelessGaps() (gaps []event.Range) {
-	_, err := c.importer.Group.Machine.Verdicts().NewReader(0, nil, nil).Read(func(v *verdict.Verdict) {
+	c.eachVerdict(func(v *verdict.Verdict) {
 		if verdict.IsLost(v.Rule, v.Processes) && v.Reason == verdict.Gap {
 			gaps = append(gaps, event.Range{Lo: v.From, Hi: v.To})
 		}
 	})
-	if err != nil {
-		c.t.Fatal(err)
-	}
 	return gaps
 }
 

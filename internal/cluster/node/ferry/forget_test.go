@@ -38,7 +38,7 @@ func (h *home) apply(fill func(*entry.Builder)) {
 func (h *home) live(incarnation uint64) {
 	var e event.Encoder
 	for seq := uint64(1); seq <= 2; seq++ {
-		e.Add(&event.Event{Stream: event.Stream{Process: "p", Incarnation: incarnation}, Seq: seq, Time: int64(10*incarnation + seq), Last: seq == 2})
+		e.Add(&event.Event{Stream: event.Stream{Process: "p", Incarnation: incarnation}, Seq: seq, Time: int64(10*incarnation+seq) * 1e9, Last: seq == 2})
 	}
 	h.apply(func(b *entry.Builder) { b.Frame(new(e.Cut(nil)), 0, nil) })
 }

@@ -55,3 +55,14 @@ func (r *Reader) Closed(t *Track) bool {
 	p := r.PageOf(t.stream, t.stream.Saved)
 	return p != nil && p.Records[len(p.Records)-1].Facts&event.IsLast != 0
 }
+
+// Ceased reports whether one of the view's gaps opened with the `last` of an incarnation.
+func (v *View) Ceased(spell int) bool {
+	for _, p := range v.pages {
+		if i := v.First + int64(spell) - p.Spell; i > 0 && i < int64(len(p.opens)) {
+			row := p.opens[i].row()
+			return row >= 0 && p.Records[row].Facts&event.IsLast != 0
+		}
+	}
+	return false
+}

@@ -176,6 +176,10 @@ func (w *Worker) Gaps(list []event.Range, v *column.View, from, to, reach, limit
 		if _, known := v.State(i); known || opened || start >= limit {
 			continue
 		}
+		if v.Ceased(i) {
+			// Nothing is unknown of the time before a process's end, however that is dated.
+			start += by
+		}
 		if start != column.Dawn || stop != v.Begin {
 			add(start, stop)
 		}

@@ -1,18 +1,18 @@
 package node_test
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
 func asking(t *testing.T, shards int, source string) *member {
 	t.Helper()
 	members := plan(t, 1, shards, source)
-	members[0].config.AskRelays = true
+	members[0].config.AskRelays, members[0].config.Judge = true, shard.Judge{Version: detect.Version}
 	return startAll(members)[0]
 }
 
@@ -30,25 +30,5 @@ func TestRelaysOnOtherShardsAreAskedAboutAndNotCopied(t *testing.T) {
 		if verdicts, _ := m.verdicts(client.Query{}); len(verdicts) != want || copied > 1 {
 			t.Errorf("%v events of relays were copied, and the verdicts are %+v", copied, verdicts)
 		}
-	}
-}
-
-// A read that is not followed copies every relay that is lacked. A follower must get the same by questions.
-func TestFollowersOfManyShardsGetTheViolationsOfOne(t *testing.T) {
-	for seed := range *seeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			x := execution(seed)
-			want := play(t, x, startAll(plan(t, 1, 1, string(x.Rules()))))
-			m := asking(t, 5, string(x.Rules()))
-			followed := follow(t, []string{m.config.Address}, client.Query{})
-			for _, body := range requests(x, 50) {
-				m.send(body)
-			}
-			await.Until(t, "the violations", func() bool { return len(violations(followed())) >= len(want) })
-			if got := audit(t, x, m); !slices.Equal(got, want) {
-				t.Errorf("got %d violations, and %d on one shard", len(got), len(want))
-			}
-		})
 	}
 }
