@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -102,20 +103,22 @@ func (w *worker) take(id int32, p *process, o *Offer) {
 		if o.Archived && o.Head != nil {
 			p.track.Archived()
 		}
-		w.noteMoves(id, p, cmp.Or(o.Since, column.Dusk))
+		w.noteMoves(id, p, o)
 	}
 }
 
 // noteMoves lists the return and the leaving that a frame has brought.
-func (w *worker) noteMoves(id int32, p *process, since int64) {
+func (w *worker) noteMoves(id int32, p *process, o *Offer) {
 	if p.left < column.Dusk {
-		back := max(p.left, min(since, p.track.Resumed()))
+		back := max(p.left, min(cmp.Or(o.Since, column.Dusk), p.track.Resumed()))
 		p.away, p.left = append(p.away, event.Range{Lo: p.left, Hi: back}), column.Dusk
-		w.moves = append(w.moves, move{id, back, true})
+		w.moves = append(w.moves, move{process: id, label: back, returns: true})
 	}
 	if p.track.Ended() {
 		p.left = p.track.Watermark()
-		w.moves = append(w.moves, move{id, p.left, false})
+		// A file's measured events say only by their age that they are a history.
+		m := &o.Frame.Measured
+		w.moves = append(w.moves, move{process: id, label: p.left, history: m.History || m.Arrived-p.left > int64(timeline.Patience)})
 	}
 }
 
@@ -129,7 +132,7 @@ func (j *Judge) applyMoves() {
 	for i, m := range moves {
 		j.apply(m)
 		if !m.returns && (i+1 == len(moves) || moves[i+1].process != m.process) {
-			j.noteEnd(m.process)
+			j.noteEnd(m.process, m.history)
 		}
 	}
 }

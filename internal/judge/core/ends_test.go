@@ -8,7 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 )
 
-func TestAListedMemberThatEndsIsJudgedToItsEndAfterASecond(t *testing.T) {
+func TestAListedMemberOfAHistoryIsJudgedToItsEndAfterASecond(t *testing.T) {
 	for _, returns := range []bool{false, true} {
 		s := coretest.NewStory(t, line)
 		s.Send("a", 0, 7)

@@ -45,6 +45,8 @@ type move struct {
 	process int32
 	label   int64
 	returns bool
+	// history says that it left with an event of one.
+	history bool
 }
 
 // ending is a process whose last event is saved, and whose watermark has yet to pass what that event may overlap.
@@ -188,14 +190,14 @@ func (j *Judge) apply(m move) {
 
 // noteEnd lets the watermark of a process that has just ended pass all that its last state may overlap.
 //
-// A return within that time would have its first labels raised, so it is waited for. That is brief for a listed
-// member, since the time is a gap in any case. A pattern's member would be away, and its group judged without it.
-func (j *Judge) noteEnd(id int32) {
+// A return within that time would have its first labels raised, so it is waited for. That is brief only for a listed
+// member of a history: its return would be in the next request, and the time is a gap in any case.
+func (j *Judge) noteEnd(id int32, history bool) {
 	p, overlap := &j.processes[id], 4*int64(j.current.set.Epsilon)
 	switch {
 	case slices.ContainsFunc(p.seats, func(s seat) bool { return s.rule.byPattern(p.track.Name) }):
 		j.seal(id, p.left+1)
-	case len(p.seats) > 0 && p.sealedTo < p.left:
+	case len(p.seats) > 0 && history:
 		e := ending{id, j.watermarks[id] + overlap, j.now + listedReturn}
 		j.ended = slices.Insert(j.ended, j.endsBy(e.due), e)
 		return
@@ -211,7 +213,7 @@ func (j *Judge) endsBy(due time.Duration) int {
 	return sort.Search(len(j.ended), func(i int) bool { return j.ended[i].due > due })
 }
 
-// endsWithin is how long it is until the listed members that have ended are passed.
+// endsWithin is how long it is until the listed members that are within that wait of being passed have been.
 func (j *Judge) endsWithin() time.Duration {
 	for _, e := range slices.Backward(j.ended[:j.endsBy(j.now+listedReturn)]) {
 		if p := &j.processes[e.process]; len(p.seats) > 0 && p.track.Ended() && j.watermarks[e.process] == p.left {
@@ -270,8 +272,8 @@ func (j *Judge) Leave(name string, until int64) {
 	p := &j.processes[id]
 	if p.left == column.Dusk {
 		p.left = j.watermarks[id]
-		j.apply(move{id, p.left, false})
-		j.noteEnd(id)
+		j.apply(move{process: id, label: p.left})
+		j.noteEnd(id, false)
 	}
 }
 

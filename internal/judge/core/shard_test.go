@@ -402,6 +402,8 @@ func violations(verdicts []verdict.Verdict) (list []string) {
 	return list
 }
 
+func unheard(t core.Term) bool { return t.Unheard > column.Dawn }
+
 func TestTheHalvesOfADividedJudgePublishWhatTheWholeWould(t *testing.T) {
 	coretest.ForSeeds(t, func(t *testing.T, seed uint64) {
 		// The halves keep different histories, so they would differ on events that are too old.
@@ -421,6 +423,11 @@ func TestTheHalvesOfADividedJudgePublishWhatTheWholeWould(t *testing.T) {
 				}
 				c(r)
 				r.Settle()
+				for terms := r.Wants().Terms; slices.ContainsFunc(terms, unheard); terms = r.Wants().Terms {
+					// Each half has every process.
+					r.Heard(terms)
+					r.Settle()
+				}
 			}
 			lists[shard], dates[shard] = r.Finish(), r.Dates
 		}

@@ -105,9 +105,9 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 	t.Predicate, t.To, t.Limit, t.Late, t.Now = p.first, p.front.New, limit, p.late, r.Env.Now()
 	t.Paused = r.paused && !p.late
 	t.Reach, t.Declared, t.Reported = p.blur, p.declared, p.reported
-	t.Rest = column.Dawn
+	t.Rest = column.Dusk
 	for _, m := range r.roll.seats {
-		t.Rest = max(t.Rest, r.Members[m].Rest(t.To))
+		t.Rest = min(t.Rest, r.Rest(m, t.To))
 	}
 	p.line.Run(t, r.newCourt(w, p), findings)
 }

@@ -51,12 +51,15 @@ func (m *Member) Absent() *Absence {
 	return &m.Away[last]
 }
 
-// Rest returns the label of its last event, if it is a member that is sealed at another, and otherwise Dawn.
-func (m *Member) Rest(label int64) int64 {
-	if m.Track.Ended() && m.Track.Watermark() == label && m.Absent() == nil {
-		return m.Track.Reached()
+// Rest returns the label of a member's last event, if a window ends in the time after that which is only searched for
+// overlaps with its last state. Otherwise it returns Dusk.
+func (r *Roster) Rest(m int32, to int64) int64 {
+	member := &r.Members[m]
+	t := member.Track
+	if t.Ended() && t.Reached() < to && to <= t.Watermark() && t.Watermark()-t.Reached() <= 4*int64(r.Env.Rules.Epsilon) && member.Absent() == nil {
+		return t.Reached()
 	}
-	return column.Dawn
+	return column.Dusk
 }
 
 // Leave begins an absence, unless one lasts.

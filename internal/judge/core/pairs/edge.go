@@ -130,7 +130,7 @@ func (r *rule) publish(w *worker, e *edge) {
 func (r *rule) run(w *worker, e *edge, findings []finding) {
 	t, l := &w.Turn, e.line
 	t.Predicate, t.To, t.Limit, t.Reach, t.Now = l.predicate, l.seen, r.limit(e), l.reach, r.Env.Now()
-	t.Rest = max(r.Members[e.owner].Rest(l.seen), r.Members[e.partner].Rest(l.seen))
+	t.Rest = min(r.Rest(e.owner, l.seen), r.Rest(e.partner, l.seen))
 	t.Paused = r.pausesAt(e, l.seen)
 	t.Declared, t.Reported = e.basis.declared, e.basis.reported
 	first := len(t.Out.Verdicts)

@@ -102,7 +102,7 @@ type Turn struct {
 	Reach int64
 	// Declared is the label up to which bounds did not confirm epsilon. Reported is the one up to which offsets were relied on.
 	Declared, Reported int64
-	// Rest is the last event's label of a member that is sealed at To, or Dawn. No window may follow for a long time.
+	// Rest is where a member has just ended, or Dusk. Spans go just so far, until it returns or is given up on.
 	Rest int64
 	// Paused says that a member has fallen silent at To, so that the spans should not wait for a whole second.
 	Paused bool
