@@ -77,6 +77,7 @@ func (s *Set) refuteByMessages() (fails bool, missing cause.Need, hangs Pair) {
 	s.endOf = append(s.endOf[:0], make([]int32, s.Reader.Streams())...)
 	s.ends.Reset()
 	var oldest column.Point
+	first := int64(column.Dusk)
 	for i, x := range s.intervals {
 		s.points = append(s.points, &x.Open)
 		basis := s.starts.Precede(x.Close.Time, x.Close.Clock, s.Epsilon)
@@ -92,7 +93,7 @@ func (s *Set) refuteByMessages() (fails bool, missing cause.Need, hangs Pair) {
 			}
 		default:
 			s.ends.Add(x.Close.Time, x.Close.Clock)
-			s.endOf[x.Close.Stream.ID] = int32(i + 1)
+			s.endOf[x.Close.Stream.ID], first = int32(i+1), min(first, x.Close.Label()-min(x.Close.Clock.Span.Hi-x.Close.Clock.Shift, clock.MostReach(s.Epsilon)))
 			if oldest.HLC.IsZero() || x.Close.HLC.Less(oldest.HLC) {
 				oldest.HLC, hangs.End = x.Close.HLC, i
 			}
@@ -102,6 +103,9 @@ func (s *Set) refuteByMessages() (fails bool, missing cause.Need, hangs Pair) {
 		return fails, missing, hangs
 	}
 	time, bounds := s.ends.Earliest()
+	// It is dated no later than any of the ends may be.
+	bounds.Shift = time - first
+	bounds.Span.Lo, bounds.Span.Hi = bounds.Shift, bounds.Shift
 	oldest.Time, oldest.Clock, oldest.HLC = time, &bounds, justBefore(oldest.HLC)
 	missing, hangs.Start = s.Walker.Past(&oldest, s.points, func(start int, sender column.Sender, seq uint64) {
 		end := int(s.endOf[sender.ID]) - 1
