@@ -32,7 +32,11 @@ type outbox struct {
 	acks  []ack
 }
 
-type ack struct{ incarnation, seq uint64 }
+type ack struct {
+	incarnation, seq uint64
+	// at is the true time at which it came.
+	at int64
+}
 
 func (o *outbox) observe(ev *sdk.Event) {
 	f := fact{incarnation: ev.Incarnation, seq: ev.Seq, reading: ev.Time, at: towers.Now(), state: ev.HasState, gap: ev.Gap, last: ev.Last}
@@ -48,10 +52,7 @@ func (o *outbox) observe(ev *sdk.Event) {
 func (o *outbox) acknowledge(incarnation, seq uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if n := len(o.acks); n > 0 && o.acks[n-1].incarnation == incarnation {
-		o.acks = o.acks[:n-1]
-	}
-	o.acks = append(o.acks, ack{incarnation, seq})
+	o.acks = append(o.acks, ack{incarnation, seq, towers.Now()})
 }
 
 // load is the traffic: towers that use the SDK, and senders that use HTTP.
@@ -183,8 +184,16 @@ func (l *load) drain(r *record, h *history, now int64) {
 		l.pending[tower] = facts[:copy(facts, facts[taken[tower]:])]
 	}
 	for i, p := range r.processes {
-		for _, a := range acks[i] {
-			p.acknowledge(a.incarnation, a.seq)
+		takeAcks(p, acks[i], h)
+		p.noteWait(now)
+	}
+}
+
+func takeAcks(p *process, acks []ack, h *history) {
+	for i, a := range acks {
+		p.noteWait(a.at)
+		p.acknowledge(a.incarnation, a.seq)
+		if i == len(acks)-1 || acks[i+1].incarnation != a.incarnation {
 			h.acknowledged(p, a)
 		}
 	}

@@ -194,11 +194,14 @@ func (p *predicate) takeClear(a *arrival) {
 // isPair reports whether its verdicts need both members. Any one of a larger group may rule a violation out.
 func (p *predicate) isPair() bool { return len(p.members) == 2 }
 
-// draggedUnmeasured reports whether a member had heard from a fast clock, while bounds could not relate it to all the others.
-// Only those can clear such a bystander.
-func (p *predicate) draggedUnmeasured(a *arrival) bool {
-	dragged := func(m int) bool { return anyOverlaps(p.processes[m].dragged, a.From-coarsest, a.To+coarsest) }
-	return slices.ContainsFunc(p.members, dragged) && slices.Max(p.members) >= p.towers
+// lacksBounds reports whether a member gave a sign of skew that only bounds can answer, and they may have been missing:
+// its events came very late, or it had heard from a fast clock while another member is not measured.
+func (p *predicate) lacksBounds(a *arrival) bool {
+	w := window{a.From, a.To}.widened(coarsest)
+	return slices.ContainsFunc(p.members, func(m int) bool {
+		sender := p.processes[m]
+		return m < p.towers && anyOverlaps(sender.late, w.from, w.to) || slices.Max(p.members) >= p.towers && anyOverlaps(sender.dragged, w.from, w.to)
+	})
 }
 
 func (p *predicate) takeUncertain(a *arrival) {
@@ -216,7 +219,7 @@ func (p *predicate) takeUncertain(a *arrival) {
 			p.skewRun.from = a.From
 		}
 		p.skewRun.to = a.To
-		if a.To-p.skewRun.from > needlessSkew && !mayBeSkewed && !p.draggedUnmeasured(a) {
+		if a.To-p.skewRun.from > needlessSkew && !mayBeSkewed && !p.lacksBounds(a) {
 			p.findings.broken(P5, "healthy clocks are called skewed since %s: %s", clock(p.skewRun.from), a.line)
 		}
 	default:
@@ -230,7 +233,7 @@ func (p *predicate) takeUncertain(a *arrival) {
 // A count also goes on without a member that it cannot hear, and a change of rules may cut a stretch in two.
 func (p *predicate) explainsGap(a *arrival) bool {
 	if t := p.threshold; t != nil && a.Reason == verdict.Gap {
-		cut := t.length > 0 && t.terms[0] != t.terms[1] && anyOverlaps(p.changes, a.From, a.To)
+		cut := t.length > 0 && t.terms[0] != t.terms[1] && anyOverlaps(p.changes, a.From-p.slackOf(a), a.To+p.slackOf(a))
 		unborn := slices.ContainsFunc(p.members, func(m int) bool { return a.To <= p.processes[m].began+p.slackOf(a) })
 		if cut || !p.isPair() && (unborn || p.periods.near(unreachable, a.From, p.members...)) {
 			return true

@@ -107,6 +107,8 @@ type process struct {
 	unknown []window
 	// dragged runs from the first such event of an incarnation to its end.
 	dragged []window
+	// late lists when its events had waited long to be acknowledged.
+	late    []window
 	offsets offsets
 }
 
@@ -249,6 +251,23 @@ func (p *process) refuse(seq uint64, at int64) {
 	}
 }
 
+// noteWait looks at how long the oldest event that is not acknowledged has waited by a true time.
+func (p *process) noteWait(at int64) {
+	n := len(p.streams) - 1
+	if n < 0 || len(p.intervals) == 0 || p.streams[n].acked >= p.streams[n].sent {
+		return
+	}
+	// The interval's start stands for a heartbeat's time.
+	since := p.intervals[max(p.search(eventID{p.id, uint16(n), p.streams[n].acked + 1}), 0)].from
+	switch last := len(p.late) - 1; {
+	case at-since <= coarsest:
+	case last >= 0 && p.late[last].to >= since:
+		p.late[last].to = max(p.late[last].to, at)
+	default:
+		p.late = append(p.late, window{since, at})
+	}
+}
+
 func (p *process) acknowledge(incarnation, seq uint64) {
 	if i, ok := p.streamOf(incarnation); ok {
 		p.streams[i].acked = max(p.streams[i].acked, uint32(seq))
@@ -265,6 +284,7 @@ func (p *process) forget(before int64) {
 	first := p.intervals[0].heard
 	p.heard, p.heardForgotten = p.heard[first-p.heardForgotten:], first
 	p.unknown = slices.DeleteFunc(p.unknown, func(w window) bool { return w.to < before })
+	p.late = slices.DeleteFunc(p.late, func(w window) bool { return w.to < before })
 	p.offsets.forget(before)
 }
 

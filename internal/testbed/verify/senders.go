@@ -111,7 +111,7 @@ func (s *sender) change(channel int, bounded bool) {
 		s.unsent = append(s.unsent, &batch{})
 	}
 	b := s.unsent[len(s.unsent)-1]
-	b.lines, b.through = jsonl.AppendEvent(b.lines, &ev), ack{ev.Incarnation, ev.Seq}
+	b.lines, b.through = jsonl.AppendEvent(b.lines, &ev), ack{incarnation: ev.Incarnation, seq: ev.Seq}
 
 	o := s.outbox
 	o.mu.Lock()
