@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/model/admission"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -45,12 +47,6 @@ func TestAnUpgradeBringsBackThePairsThatWereDropped(t *testing.T) {
 		}},
 		"silence during the change that listed it":     {pattern, silentUnder(listed)},
 		"silence during the change that gave it edges": {pattern, silentUnder("neighbours")},
-		"a pending change to a pattern": {listed, func(s *story) {
-			s.rules(source(pattern, "5ms"), s.now+int64(time.Hour))
-			s.version = entry.Version
-			closeFirst(s)
-			restart(s)
-		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, secondEntries, source(c.group, "5ms"), newMember(t))
@@ -67,5 +63,33 @@ func TestAnUpgradeBringsBackThePairsThatWereDropped(t *testing.T) {
 				t.Errorf("the violations are %q, want one", got)
 			}
 		})
+	}
+}
+
+// The second release kept only the text of its newest rules, so the guide has its pending changes apply before an upgrade.
+func TestTheRulesInForceOutlastAnUpgradeWhileAChangeIsPending(t *testing.T) {
+	const source = "{epsilon: 5ms, rules: [{name: r, over: pairs, processes: %s, when: a.leads && b.leads}]}"
+	for version, kept := range map[byte]bool{secondEntries: false, thirdEntries: true} {
+		m := newMember(t)
+		s := newStory(t, version, fmt.Sprintf(source, "[db-1, db-2]"), m)
+		s.send("db-1", s.now, `"state":{"leads":false}`)
+		s.send("db-2", s.now, `"state":{"leads":true}`)
+		s.beat(time.Second, "db-1", "db-2")
+		s.rules(fmt.Sprintf(source, "[db-*]"), s.now+int64(time.Hour))
+		s.version = entry.Version
+		s.send("db-1", s.now+1, `"last":true`)
+		s.beat(time.Second, "db-2")
+		s.seqs["db-1"] = 0
+		at := s.now + 1
+		if s.send("db-1", at, `"incarnation":2,"state":{"leads":true}`); m.outcome.Results[0].Status != admission.Saved {
+			t.Errorf("from entries of version %d, the restart gets %+v", version, m.outcome.Results[0])
+		}
+		s.beat(time.Second, "db-2")
+		s.send("db-1", s.now, `"incarnation":2`)
+		s.beat(time.Second, "db-2")
+		lost := m.told(func(v *verdict.Verdict) bool { return verdict.IsLost(v.Rule, v.Processes) && v.From <= at && at < v.To })
+		if got := m.told(violated); len(got)+len(lost) != 1 || kept != (len(got) == 1) {
+			t.Errorf("from entries of version %d the violations are %q, and the lost time %q", version, got, lost)
+		}
 	}
 }

@@ -22,7 +22,7 @@ func TestTheOracleAcceptsVerdictsWhoseJudgeKeepsChanging(t *testing.T) {
 			Processes: 4 + int(seed%4)*5, Actions: 300, Bounds: oracle.Bounds(seed / 4 % 4),
 			Hub: seed%5 == 4, Wide: seed%2 == 0, Restarts: seed%3 == 1, Unsteady: seed%7 == 3, Ends: seed%6 == 1, Errors: seed%11 == 5, BadClock: seed%7 == 2,
 		}).Run()
-		x.Sealed = true
+		x.Sealed, x.Doubting = true, true
 		m := newBatchedMember(t)
 		newOffice(string(x.Rules()), seed, m).play(x)
 		var all []verdict.Verdict
@@ -42,7 +42,7 @@ func TestTheOracleAcceptsVerdictsWhoseJudgeKeepsChanging(t *testing.T) {
 
 // play saves an execution's events, slowly enough for waits to run out, and now and then kills the judge for another.
 func (o *office) play(x *oracle.Execution) {
-	m, final := o.members[0], map[string]*oracle.Event{}
+	m, final, restarting := o.members[0], map[string]*oracle.Event{}, map[string]bool{}
 	saved := slices.DeleteFunc(slices.Clone(x.Events), func(ev *oracle.Event) bool { return !ev.Saved })
 	for _, ev := range saved {
 		final[ev.Process] = ev
@@ -59,13 +59,17 @@ func (o *office) play(x *oracle.Execution) {
 		frame := encoder.Cut(nil)
 		frame.Measured = ev.Measured
 		o.write(func(b *entry.Builder) { b.Frame(&frame, m.Handle(ev.Stream), nil) })
+		// A restart that takes seconds to be saved has its first epsilons raised, which the oracle does not allow for.
+		if restarting[ev.Process] = true; !ev.Last || final[ev.Process] == ev {
+			delete(restarting, ev.Process)
+		}
 		switch n := o.random.IntN(40); {
 		case n == 0:
 			m.upgradeJudge(1 + o.random.Uint64N(30))
 			o.take(m.handover())
 		case n == 1:
 			m.checkpoint()
-		case n < 8:
+		case n < 8 || len(restarting) > 0:
 			o.save()
 		default:
 			o.tick()

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
@@ -29,6 +30,12 @@ type unfinished struct {
 }
 
 func newUnfinished(old *released.Judge, epsilon, now, expiredTo int64) *unfinished {
+	// A rule may be dated beyond all events.
+	newest := int64(math.MinInt64)
+	for _, p := range old.Processes {
+		newest = max(newest, p.Newest)
+	}
+	now = min(now, newest)
 	u := &unfinished{Judge: old, reach: clock.MostReach(epsilon), front: min(expiredTo, now), expiredTo: expiredTo, byRule: earliest{}}
 	for i := range old.Tasks {
 		t := &old.Tasks[i]
@@ -36,8 +43,8 @@ func newUnfinished(old *released.Judge, epsilon, now, expiredTo int64) *unfinish
 		u.front = max(u.front, t.From)
 		u.byRule.lower(t.Rule, t.From-t.Lead)
 	}
-	for i := 0; len(old.Tasks) == 0 && i < len(old.Processes); i++ {
-		u.front = max(u.front, min(old.Processes[i].Newest, now))
+	if len(old.Tasks) == 0 {
+		u.front = now
 	}
 	return u
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,11 +34,11 @@ func TestSkewThatTheThirdReleaseCalledClearIsCorrected(t *testing.T) {
 	}
 }
 
-// The fourth release reports a violation, which ends in b's silence. b returns after the upgrade.
+// The fourth release reports a violation, which ends in b's silence. b returns after the upgrade, or while the bridge serves.
 func TestAWitnessWhoseVerdictHasExpiredIsNotReportedAgainAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Open(t, "upgrade-repeats-witness")
-	repeats := func(retain time.Duration) []string {
+	repeats := func(retain time.Duration, onBridge bool) []string {
 		m := newMember(t)
 		m.forBridge = true
 		s := newStory(t, bridgeEntries, "{epsilon: 5ms, rules: [{name: r, over: all, processes: [a, b], at_least: 2, when: p.on}]}", m)
@@ -50,16 +51,20 @@ func TestAWitnessWhoseVerdictHasExpiredIsNotReportedAgainAfterAnUpgrade(t *testi
 		}
 		left := s.now
 		s.beat(8*time.Second, "a")
-		m.crossBridge(m.replayOn(released.Fourth, replay{}))
-		s.version = entry.Version
+		fourth := m.replayOn(released.Fourth, replay{})
+		if !onBridge {
+			m.crossBridge(fourth)
+		}
 		s.send("b", left+1e9, `"state":{"on":false}`)
-		s.beat(8*time.Second, "a", "b")
+		if s.beat(8*time.Second, "a", "b"); onBridge {
+			m.crossBridge(fourth)
+		}
 		return m.told(func(v *verdict.Verdict) bool { return violated(v) && v.Rule != "r" && !v.Extends() })
 	}
-	if again := repeats(0); len(again) > 0 {
-		t.Fatalf("even with its verdict kept, it is repeated as %q", again)
+	if again := slices.Concat(repeats(0, false), repeats(0, true), repeats(2*time.Second, false)); len(again) > 0 {
+		t.Fatalf("it is repeated as %q", again)
 	}
-	if again := repeats(2 * time.Second); len(again) > 0 {
+	if again := repeats(2*time.Second, true); len(again) > 0 {
 		bug.Shows("it is repeated as %q", again)
 	}
 }
