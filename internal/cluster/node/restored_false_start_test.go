@@ -21,7 +21,7 @@ func (m *member) firstCalmSpan(from time.Time) verdict.Verdict {
 	var text []byte
 	for i := range 4 {
 		at := from.Add(time.Duration(i/2) * time.Millisecond)
-		text = fmt.Appendf(text, `{"process":"t%d","seq":%d,"time":%d,"state":{"channel":0}}`+"\n", i%2, 1+i/2, at.UnixNano())
+		text = fmt.Appendf(text, `{"process":"t%d","seq":%d,"time":%d,"state":{"channel":0},"last":%t}`+"\n", i%2, 1+i/2, at.UnixNano(), i >= 2)
 	}
 	m.send(string(text))
 	var all []verdict.Verdict

@@ -158,7 +158,7 @@ func (j *Judge) closedTo(name string) int64 {
 		member := inGroup(r.Rule, name) || slices.ContainsFunc(seats, func(s seat) bool { return s.rule == r })
 		// One that is listed keeps its partners' history while it is away.
 		if member && (!begun || r.byPattern(name)) {
-			floor = max(floor, r.expired)
+			floor = max(floor, r.expired, j.whole)
 		}
 	}
 	return floor

@@ -101,7 +101,10 @@ func (j *coreJudge) admit(f *event.Frame, joins bool) (r admission.Result, first
 	case r.Err != nil || first >= floor || j.m.copies(f.Process):
 		// A copy's home has acknowledged it.
 	case j.m.rehearsal != nil:
-		j.m.rehearseTooOld(event.Range{Lo: first, Hi: min(floor, j.engine.Position("").Floor)})
+		// The time up to a seal is a gap already.
+		if s := j.senders.Find(f.Process); s == nil || !s.GivenUp {
+			j.m.rehearseTooOld(event.Range{Lo: first, Hi: floor})
+		}
 	default:
 		r.Err = admission.Closed{Until: floor, By: time.Duration(floor - first)}
 	}

@@ -45,7 +45,7 @@ func (j *coreJudge) inherit(config core.Config, part []byte) error {
 		expiredTo = gone.To
 	}
 	left := newUnfinished(old, int64(j.newest.Epsilon), j.present(), expiredTo)
-	config.Floor = left.floor()
+	config.Whole = left.floor()
 	sets, lost, err := j.beginAt(config, left.from())
 	if err != nil {
 		return err

@@ -150,9 +150,6 @@ func (m *Machine) checkAdmission() {
 // rehearseTooOld is for events that the judge in charge has saved, from a time that this one cannot go back to.
 // A checkpoint from after them would lead it there. For want of one, that time is a gap.
 func (m *Machine) rehearseTooOld(period event.Range) {
-	if period.Lo >= period.Hi {
-		return
-	}
 	m.succession.doubt(m.outcome.Index)
 	m.rehearsal.lost = withLost(m.rehearsal.lost, period)
 }
