@@ -14,7 +14,7 @@ import (
 
 // otherRules returns the same towers under rules that the cluster never had.
 func (f *fleet) otherRules() *fleet {
-	other := &fleet{offline: true, towers: f.towers, byName: f.byName, edges: f.edges, rules: map[string]*rule{}, named: map[string]predicate{}}
+	other := &fleet{towers: f.towers, byName: f.byName, edges: f.edges, rules: map[string]*rule{}, named: map[string]predicate{}}
 	var towers []*tower
 	for _, name := range []string{"s-3", "s-13", "h-4", "h-5", "b-3", "n-0", "n-5"} {
 		towers = append(towers, f.byName[name])

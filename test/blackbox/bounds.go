@@ -29,6 +29,7 @@ func (refs references) narrow(t *tower, i int, bounds []bound) {
 			t.events[i].carried = true
 			continue
 		}
+		t.events[i].refs = append(t.events[i].refs, b.Ref)
 		lo, loErr := b.Lo.Int64()
 		hi, hiErr := b.Hi.Int64()
 		if refs[b.Ref] == nil {

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -260,18 +261,19 @@ func (f *fleet) checkOrder(timeline []*verdict) {
 }
 
 // mayRepeat reports whether a skew window or a change of its rule may lie between two reports.
-// `check` also cites a count's possible witness again, to end a proof that lay inside it.
+// A count also cites a possible witness again, once a proof inside it has ended.
 func (f *fleet) mayRepeat(first, again *verdict, timeline []*verdict) bool {
 	between := func(v *verdict) bool {
 		return v.Reason == "skew" && !v.From.Before(first.From) && !v.To.After(again.From)
 	}
-	if f.offline && f.rules[again.rule()].partial && again.Certainty == "possible" {
-		i := slices.Index(timeline, again)
-		if i > 0 && timeline[i-1].Certainty == "proven" {
+	if f.rules[again.rule()].partial && again.Certainty == "possible" {
+		since, until := slices.Index(timeline, first), slices.Index(timeline, again)
+		if 0 <= since && since < until && slices.ContainsFunc(timeline[since:until], func(v *verdict) bool { return v.Certainty == "proven" }) {
 			return true
 		}
 	}
-	return !f.offline && f.rules[again.rule()].changing && again.From.After(first.From) ||
+	// Only the cluster's verdicts have cursors, and only its rules change.
+	return again.Cursor != "" && f.rules[again.rule()].changing && again.From.After(first.From) ||
 		f.badClocks(again.Processes) != nil && slices.ContainsFunc(timeline, between)
 }
 
@@ -312,11 +314,8 @@ func (f *fleet) checkEnded(v *verdict) {
 	count("predicates that ended", 1)
 	left := func(name string) bool {
 		t := f.byName[name]
-		end := t.events[len(t.events)-1].truth
-		if f.offline {
-			// A file shows that the member will leave, though its partner has ended first.
-			end = f.common(v.Processes).to
-		}
+		// It may be known that the member will leave, though its partner has ended first.
+		end := f.common(v.Processes).to
 		return !slices.Contains(f.rules[v.rule()].listed, name) && t.late && end <= v.To.UnixNano()+epsilon
 	}
 	if v.Status == "violated" || f.rules[v.rule()].listed == nil || !slices.ContainsFunc(v.Processes, left) {
@@ -358,14 +357,18 @@ func (f *fleet) checkClocks(v *verdict) {
 	}
 }
 
-// mayDoubtOnOneSign reports whether a late frame or a fast peer can keep good clocks from being clear, as it does in
-// `check` unless all are measured at the time. Their violations are still owed.
+// mayDoubtOnOneSign reports whether a late frame or a fast peer can keep good clocks from being clear, as it does
+// unless all are measured against one reference at the time. Their violations are still owed.
 func (f *fleet) mayDoubtOnOneSign(v *verdict) bool {
-	return f.offline && slices.ContainsFunc(v.Processes, func(name string) bool {
+	var around []*record
+	for _, name := range v.Processes {
 		t := f.byName[name]
-		around := t.events[max(t.before(v.From.UnixNano())-1, 0):min(t.before(v.To.UnixNano())+1, len(t.events))]
-		return t.http || slices.ContainsFunc(around, func(r *record) bool { return r.carried })
-	})
+		around = append(around, t.events[max(t.before(v.From.UnixNano())-1, 0):min(t.before(v.To.UnixNano())+1, len(t.events))]...)
+	}
+	confirms := func(ref json.Number) bool {
+		return !slices.ContainsFunc(around, func(r *record) bool { return r.carried || !slices.Contains(r.refs, ref) })
+	}
+	return !slices.ContainsFunc(around[0].refs, confirms)
 }
 
 // checkViolation holds P2, and that a proven violation really happened.
@@ -559,7 +562,7 @@ func (f *fleet) checkFound(p predicate, timeline []*verdict, reported map[string
 	clears, doubts := split(timeline)
 	switch {
 	case p.partial:
-	case f.offline && p.over == "all":
+	case p.over == "all":
 		// It stays clear while another member rules it out.
 		f.checkDoubtful(p, clears)
 	default:

@@ -66,8 +66,6 @@ type fleet struct {
 	// upgraded is when an earlier release stopped, if the run began on one, and rolled when a rolling upgrade ended.
 	upgraded, rolled int64
 	stalls           []span
-	// offline says that the verdicts at hand are those of `check`, whose judge the manual allows some other answers.
-	offline bool
 	// progress has each violation that was dated later than all that were read before it.
 	progress []*verdict
 }

@@ -20,6 +20,8 @@ func (f *fleet) checkLength(timeline []*verdict, outages []span) {
 	}
 	switch {
 	case v.Status == "violated" || f.byOldJudge(v) || excess <= 500*time.Millisecond || slices.ContainsFunc(v.Processes, paused):
+	case f.savedAtOnce(v):
+		count("long spans whose events came together", 1)
 	case v.seen+epsilon < v.From.Add(time.Second+presentLasts).UnixNano():
 		fail("a long span was read before its first second was past", v)
 	case f.inBacklog(v):
@@ -31,6 +33,16 @@ func (f *fleet) checkLength(timeline []*verdict, outages []span) {
 	default:
 		fail("a span hides much over a second of progress", v, "read at", timeText(v.seen), "saved at", timeText(f.firstSecondSaved(v)), "judged at", timeText(f.firstSecondJudged(v)))
 	}
+}
+
+// savedAtOnce reports whether one of a span's own towers had not saved its first second until about the span's end.
+// There was then no progress to show in between.
+func (f *fleet) savedAtOnce(v *verdict) bool {
+	due := v.From.Add(time.Second).UnixNano()
+	return slices.ContainsFunc(v.Processes, func(name string) bool {
+		t := f.byName[name]
+		return v.To.Sub(t.savedAt(t.before(due)+1)) <= 500*time.Millisecond+f.rules[v.rule()].turn
+	})
 }
 
 // presentLasts is the age from which time is past, and need not be cut into seconds.

@@ -2,7 +2,11 @@
 
 package main
 
-import "os"
+import (
+	"os"
+	"slices"
+	"time"
+)
 
 // checkOffline holds `skewmon check` on the exported events to the record, as the cluster was, and then to the cluster.
 func (f *fleet) checkOffline(c *cluster, export []byte, reported map[string]*verdict) error {
@@ -13,7 +17,6 @@ func (f *fleet) checkOffline(c *cluster, export []byte, reported map[string]*ver
 	if err != nil {
 		return err
 	}
-	f.offline = true
 	offline, _ := f.checkVerdicts("check's verdicts:", convert(linesOf(out), f.parseVerdict), nil)
 	f.checkAgree(reported, offline)
 	return nil
@@ -30,6 +33,8 @@ func (f *fleet) checkAgree(live, offline map[string]*verdict) {
 		case !determined(v):
 		case other == nil:
 			fail("check found a violation that the cluster did not", v)
+		case v.Certainty == "proven" && other.Certainty != "proven" && f.outwaited(other):
+			count("proofs that came too late for the cluster", 1)
 		case other.Certainty != v.Certainty && !f.provenByEarlierRelease(other):
 			fail("check and the cluster differ on certainty", v, other)
 		}
@@ -39,4 +44,14 @@ func (f *fleet) checkAgree(live, offline map[string]*verdict) {
 			fail("the cluster found a violation that check did not", v)
 		}
 	}
+}
+
+// outwaited reports whether a violation waited the full 5 s for its proof, while the cluster stalled for some of that time.
+func (f *fleet) outwaited(v *verdict) bool {
+	var saved int64
+	for _, in := range v.Intervals {
+		saved = max(saved, f.byName[in.Process].savedAt(in.Seq).UnixNano())
+	}
+	// A sender hears of the saving a little after the judge does.
+	return v.seen-saved >= int64(4500*time.Millisecond) && slices.ContainsFunc(f.stalls, span{saved, v.seen}.meets)
 }

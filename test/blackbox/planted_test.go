@@ -202,12 +202,11 @@ func TestFaultsPlantedInStretchesAreCaught(t *testing.T) {
 	})
 }
 
-func TestFaultsPlantedInChecksVerdictsAreCaught(t *testing.T) {
+func TestRepeatsPlantedInACountsVerdictsAreCaught(t *testing.T) {
 	const twice = "P4: a violation was reported twice"
 	plant(t, func() *story {
 		s := newStory()
 		s.addCount("r", s.towers)
-		s.offline = true
 		return s.judged()
 	}, func(s *story) {
 		for _, v := range s.verdicts {

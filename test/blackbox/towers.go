@@ -38,6 +38,8 @@ type record struct {
 	past *[allTowers]int32
 	// carried says that its export has only a measurement that was carried back over an outage.
 	carried bool
+	// refs names the references of its bounds.
+	refs []json.Number
 }
 
 // ahead reports whether the event was read on a bad clock.
