@@ -95,7 +95,8 @@ func (a *audit) spansCrossing(v verdict.Verdict, candidates []*candidate) bool {
 	opens, closes := map[*Event]bool{}, map[*Event]bool{}
 	for _, c := range candidates {
 		for _, own := range c.intervals {
-			if c.violation != no || c.relayed {
+			// A stream may end before the states that follow the changes have met.
+			if c.violation != no || c.relayed || a.Doubting {
 				opens[own.open()], closes[own.close()] = true, true
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // witness names a spell of an edge's owner, and one of the partner.
@@ -16,6 +18,8 @@ type witness struct {
 // court tries the candidates of one edge.
 type court struct {
 	*worker
+	rule      *rule
+	terms     *terms
 	a, b      *column.Track
 	flipped   bool
 	intervals [2]column.Interval
@@ -24,6 +28,7 @@ type court struct {
 
 func (r *rule) courtOf(w *worker, e *edge) *court {
 	w.court.a, w.court.b, w.court.flipped = r.Members[e.owner].Track, r.Members[e.partner].Track, e.flipped
+	w.court.rule, w.court.terms = r, e.terms
 	return &w.court
 }
 
@@ -42,7 +47,44 @@ func (c *court) Try(f *finding, _ bool) (trial.Result, []*column.Interval) {
 	if f.Witness.partnerFirst {
 		x, y = y, x
 	}
-	return c.Trial.Try(x, y), c.cited[:]
+	result := c.Trial.Try(x, y)
+	if result.Kind == trial.Refuted && c.crossed(f) {
+		result.Kind, f.Message = trial.NearMiss, verdict.Crossed
+	}
+	return result, c.cited[:]
+}
+
+// crossed reports whether refuted spells overlap by their labels, and only two changes came in another order than that:
+// the condition holds both before the one and after the other. No violation covers the time between, yet it is not clear.
+func (c *court) crossed(f *finding) bool {
+	w := &f.Witness
+	end, grows := c.End(w)
+	if grows || end <= f.From {
+		return false
+	}
+	var link *rules.Link
+	for _, p := range c.terms.periods {
+		if p.Lo <= f.From {
+			link = p.link
+		}
+	}
+	holds := func(a, b int64) bool {
+		if !c.Reader.Keeps(c.a, a) || !c.Reader.Keeps(c.b, b) {
+			return false
+		}
+		x, known := c.Reader.State(c.a, a)
+		y, alsoKnown := c.Reader.State(c.b, b)
+		if !known || !alsoKnown {
+			return false
+		}
+		holds, _ := c.rule.holds(c.worker, link, x, y)
+		return holds
+	}
+	x, y := &c.intervals[0], &c.intervals[1]
+	if c.Trial.Lasted(x, y, false).Kind == trial.Refuted {
+		return holds(w.a, w.b-1) && holds(w.a+1, w.b)
+	}
+	return holds(w.a-1, w.b) && holds(w.a, w.b+1)
 }
 
 func (c *court) End(w *witness) (label int64, grows bool) {
