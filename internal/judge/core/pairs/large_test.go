@@ -240,3 +240,17 @@ func TestIdlePairsAreNotSearchedAgain(t *testing.T) {
 		t.Errorf("the change of w0 is not found: %v", h.Verdicts)
 	}
 }
+
+// In an outage, or at a lone node, bounds can be wider than any search.
+func TestWideBoundsAloneTroubleNoMember(t *testing.T) {
+	h := newHall(t, 70, "w*", "a.ch == b.ch")
+	for at := int64(1000); at <= 4000; at += 1000 {
+		h.each(h.names, at, func(_ int, ev *event.Event) {
+			ev.Measured.N = 2
+			ev.Measured.Bounds[0] = event.Bound{Ref: event.CarriedRef, Range: event.Range{Lo: -ms / 10, Hi: ms / 10}}
+			ev.Measured.Bounds[1] = event.Bound{Ref: 1, Range: event.Range{Lo: -2000 * ms, Hi: 2000 * ms}}
+		})
+		h.Pass(time.Second)
+	}
+	h.Expect()
+}
