@@ -75,19 +75,19 @@ Marking a frame's own range as carried took away more than its proofs.
 
 A flag of its own would have changed the entries and the export format. The tests are in the two `lone_jitter_test.go`.
 
-## Open: a trip that slows by just the pause
+## A trip that slows by just the pause
 
 **Second opinion.** What remains is a limit only if nothing shows the pause before the verdict. With a trip that slows by exactly the 60 ms, an event is still put 40 ms after one that followed it, though another sender shows the pause 6 ms later.
-`TestALoneNodesPauseThatShowsLaterCountsForAFrameThatSeemedOnTime` is expected to fail. It shows the bounds, and not a verdict. To correct saved bounds in the judge is left to try.
+`TestALoneNodesPauseThatShowsLaterCountsForAFrameThatSeemedOnTime` was expected to fail. It shows the bounds, and not a verdict. To correct saved bounds in the judge is left to try.
 
 Two more ways were weighed, and not built. To count a frame as on time only once a second sender has vouched for the same time would cost any two senders that post in turn all proofs shorter than their interval.
 To hold each frame until every other sender has posted would delay all saving by the rarest sender's interval.
 
 ## Proofs by order alone
 
-**Built, and held back.** Every frame at a lone node keeps as its bounds only the reply before it and its arrival, whose order no pause can change. Its own range is carried, to date it and show skew.
+**Fix.** Every frame at a lone node keeps as its bounds only the reply before it and its arrival, whose order no pause can change. Its own range is carried, to date it and show skew.
 That deletes `quickening.go` and `slowing.go`, and the open test passes. An earlier study of a plain gauge had 265 false proofs over pauses, and none this way. Its share of proofs fell from 28% to 0.3%, since a sender that posts every 400 ms then has bounds of 400 ms.
 
-**Why it is not in.** I had taken it for a change outside the judge. But the old judge treats a carried range as no narrow measurement in some twenty places. With all of a lone node's frames carried, a measured member no longer showed that another's clock was wrong:
+**Why it waited.** I had taken it for a change outside the judge. But the old judge treats a carried range as no narrow measurement in some twenty places. With all of a lone node's frames carried, a measured member no longer showed that another's clock was wrong:
 `TestAnExportKeepsTheDoubtThatALeaverShowedInAnotherShard` failed. That trades a false proof, which needs a pause and a trip that slows by as much to within 1 ms, for a false `clear` that needs only one bad clock.
-The new judge remembers no such witness, so [the patch](../experiments/lone-node-order) goes in with it.
+The new judge remembers no such witness, so the fix went in with it.

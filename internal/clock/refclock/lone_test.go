@@ -97,7 +97,23 @@ func TestALoneNodesPauseThatShowsJustAfterAFrameCountsForIt(t *testing.T) {
 	}
 }
 
-// No other sender shows the pause. The path stays slow, and its frames are sharp again once their floors are fresh.
+// The far sender's trip slows by just the pause's length. The near one shows the pause 6 ms after that frame arrives.
+func TestALoneNodesPauseThatShowsLaterCountsForAFrameThatSeemedOnTime(t *testing.T) {
+	sender := pausingNode()
+	near, far := sender(second), sender(second)
+	near(1500*ms, ms)
+	far(1500*ms, 100*ms)
+	partner := sender(3 * second)
+	partner(3500*ms, ms)
+	later := partner(4515*ms, ms)
+	earlier := far(4500*ms, 160*ms)
+	near(4665*ms, ms)
+	if earlier.Lo > later.Hi {
+		t.Errorf("an event is put %d ms after one that followed it", (earlier.Lo-later.Hi)/ms)
+	}
+}
+
+// No other sender shows the pause.
 func TestNoSlowerTripHidesALoneNodesPause(t *testing.T) {
 	for _, usual := range []int64{ms, 20 * ms, 100 * ms} {
 		for slower := 3 * ms; slower < 200*ms; slower += 10 * ms {
@@ -112,21 +128,16 @@ func TestNoSlowerTripHidesALoneNodesPause(t *testing.T) {
 					t.Errorf("with trips of %d ms and then %d more, %d ms is put at %d to %d", usual/ms, slower/ms, at/ms-60, got.Lo/ms, got.Hi/ms)
 				}
 			}
-			if got := far(4500*ms, usual+slower).Width(); got > usual+slower+2*ms {
-				t.Errorf("a trip of %d ms leaves bounds of %d", (usual+slower)/ms, got/ms)
-			}
 		}
 	}
 }
 
-func TestALateFrameStaysSharpIfAnotherShowsThatTheLoneNodeRan(t *testing.T) {
-	sender := pausingNode()
-	near, far := sender(3*second), sender(3*second)
-	near(3100*ms, ms)
+func TestALoneNodeBoundsAnEventByTheReplyBeforeItAndItsArrival(t *testing.T) {
+	far := pausingNode()(3 * second)
 	far(3200*ms, ms)
-	near(4010*ms, ms)
-	if got := far(4000*ms, 20*ms); got.Lo < 3915*ms {
-		t.Errorf("an event at 3940 ms by the node may have been at %d", got.Lo/ms)
+	// The node's clock is 60 ms behind since its pause.
+	if got := far(4000*ms, 20*ms); abs(got.Lo-3141*ms) > ms || abs(got.Hi-3960*ms) > ms {
+		t.Errorf("the event is put at %d to %d ms", got.Lo/ms, got.Hi/ms)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	ticketVersion = 3
+	ticketVersion = 4
 	// keptAnswers is how many a ticket recalls besides its own.
 	keptAnswers = 4
 	// The events of a request share a measurement while they span no more than
@@ -43,11 +43,8 @@ func (t *ticket) visit(c *serial.Codec) {
 	g := &t.gauge
 	serial.Ints(c, &g.ref, &t.trendRef)
 	serial.Ints(c, &g.ceiling, &g.ceilingAt, &g.usual, &g.usualAt, &g.distrustUntil, &t.left, &t.trend.period, &t.trend.end)
-	serial.Ints(c, &g.quickened.older.by, &g.quickened.older.at, &g.quickened.newer.by, &g.quickened.newer.at)
 	serial.Ints(c, &g.rate.epoch, &g.rate.at, &g.rate.ppm)
-	serial.Ints(c, &g.ceilingEpoch, &g.testimony.open.Lo, &g.testimony.open.Hi)
-	serial.Ints(c, &g.slowing.settled.at, &g.slowing.settled.offset, &g.slowing.slowed.at, &g.slowing.slowed.offset)
-	c.Bools(&g.rate.even, &g.testimony.refuted)
+	c.Bools(&g.rate.even)
 	var last sample
 	serial.Slice(c, &t.trend.periods, func(p *trips) {
 		for _, s := range []*sample{&p.out, &p.back} {

@@ -7,7 +7,7 @@ import "math"
 func SimulatedView(epsilon int64, lone bool) *View {
 	v := &View{
 		source: &Source{}, drift: NewDrift(0), epsilon: epsilon, refs: []reference{{ref: 1, own: true}},
-		heardMost: true, informed: true, confirmedAt: math.MaxInt64, shown: &shownPauses{}, ran: &unbroken{},
+		heardMost: true, informed: true, confirmedAt: math.MaxInt64,
 	}
 	if !lone {
 		v.refs = append(v.refs, reference{ref: 2, own: true})

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// sendersToALoneNode returns a maker of senders. One posts an event when its clocks have gained so much, and returns its bounds' width.
+// sendersToALoneNode returns a maker of senders. One posts an event when its clocks have gained so much, and returns the width of the range that dates it.
 func sendersToALoneNode() func() func(at, steadyGain, wallGain int64) int64 {
 	c := New(Config{Self: "a"})
 	c.SetReferences([]string{"a"})
@@ -19,7 +19,7 @@ func sendersToALoneNode() func() func(at, steadyGain, wallGain int64) int64 {
 			r.Arrive(c.View(), at+ms)
 			m := r.Measure(c.View(), run)
 			ticket, received = r.Ticket(c.View(), at+ms), steady+ms+50*us
-			return m.Proper()[0].Width()
+			return m.Bounds[0].Width()
 		}
 	}
 }
@@ -39,8 +39,8 @@ func TestAStrangersSteadyClockBlursNoOtherSender(t *testing.T) {
 	}
 }
 
-// Both of the stranger's clocks are 10% fast. That passes for a pause only until the good sender has come on time across it.
-func TestAStrangersFastClocksSoonBlurNoOtherSender(t *testing.T) {
+// Both of the stranger's clocks are 10% fast.
+func TestAStrangersFastClocksBlurNoOtherSender(t *testing.T) {
 	for _, every := range []int64{20 * ms, 200 * ms} {
 		sender := sendersToALoneNode()
 		good, stranger := sender(), sender()
@@ -51,7 +51,7 @@ func TestAStrangersFastClocksSoonBlurNoOtherSender(t *testing.T) {
 			if at%(100*ms) != 0 {
 				continue
 			}
-			if width := good(at+5*ms, 0, 0); at > 2*second && width > 2*ms {
+			if width := good(at+5*ms, 0, 0); width > 2*ms {
 				t.Fatalf("beside frames every %d ms, a good clock's bounds are %d ms wide at %d ms", every/ms, width/ms, at/ms)
 			}
 		}

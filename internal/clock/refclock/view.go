@@ -33,9 +33,8 @@ type View struct {
 	stoppedAt int64
 	// stopRef is the name that it had in a stop which has just ended, or 0.
 	stopRef uint64
-	// shown and ran are shared by all views.
-	shown *shownPauses
-	ran   *unbroken
+	// neverPauses is the Config's.
+	neverPauses bool
 	// replaced is closed when there is a newer view.
 	replaced chan struct{}
 }
@@ -67,7 +66,7 @@ func (v *View) first(now int64) *reference {
 }
 
 // lone reports whether the node has no other reference, whose probes would show its pauses.
-func (v *View) lone() bool { return len(v.refs) == 1 }
+func (v *View) lone() bool { return len(v.refs) == 1 && !v.neverPauses }
 
 // Informed reports whether the node is fit to measure clocks. Until it has heard a
 // second reference it may share none with other nodes, and cannot check its wall clock.

@@ -53,15 +53,18 @@ func (s *measuredSender) post(rest string) (stamp string) {
 	return head + "}"
 }
 
-// newestIsMeasured reports whether a process's newest event has one bound, well within a width. One that is carried back has two.
+// newestIsMeasured reports whether a process's newest event is measured well within a width. One that is carried back has no estimate.
 func (m *member) newestIsMeasured(process string, width time.Duration) bool {
 	lines := strings.Split(strings.TrimSpace(m.events(process)), "\n")
 	var newest struct {
-		Measured struct{ Bounds []struct{ Lo, Hi int64 } }
+		Measured struct {
+			Bounds   []struct{ Lo, Hi int64 }
+			Estimate *int64
+		}
 	}
 	err := json.Unmarshal([]byte(lines[len(lines)-1]), &newest)
 	bounds := newest.Measured.Bounds
-	return err == nil && len(bounds) == 1 && bounds[0].Hi-bounds[0].Lo < int64(width/2)
+	return err == nil && newest.Measured.Estimate != nil && bounds[0].Hi-bounds[0].Lo < int64(width/2)
 }
 
 // The measured m shows that z's clock is 3 s slow, and leaves. z is at home in another shard than the one that judges their rule.

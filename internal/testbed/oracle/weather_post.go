@@ -21,26 +21,12 @@ const boot = origin - 10*second
 // runs has enough for one restart.
 var runs = sync.OnceValue(func() (nodes [2]node) {
 	for i := range nodes {
-		clock := refclock.New(refclock.Config{})
+		clock := refclock.New(refclock.Config{NeverPauses: true})
 		clock.SetLimits(time.Duration(Epsilon), 0.001)
 		nodes[i] = node{clock.View(), clock.View().AppendReadings(nil, 0, 0)[0].At}
-		nodes[i].showRunning()
 	}
 	return nodes
 })
-
-// showRunning has a bystander come on time before and after all days. The node stands for one of three,
-// which need not allow for unseen pauses, and what one day's frames show of it must not change another day.
-func (n node) showRunning() {
-	ticket, received := new(refclock.Request).Ticket(n.View, 0), int64(0)
-	for _, at := range []int64{ms, int64(time.Hour)} {
-		request := refclock.NewRequest(ticket, received, at, n.Drift())
-		run := request.Add(nil, refclock.Glance{Before: at, Reading: n.base + at, After: at}, "", 0)
-		request.Arrive(n.View, at)
-		request.Measure(n.View, run)
-		ticket, received = request.Ticket(n.View, at), at
-	}
-}
 
 // sender posts a process's events over HTTP, one request at a time.
 type sender struct {

@@ -167,6 +167,10 @@ func (f *Follower) measure(m *event.Measurement, jump, epsilon int64, c *Clock) 
 	default:
 		f.Place = clamp(f.Place, c.Span)
 	}
+	if m.Carried() && m.Estimated && c.N > 0 {
+		// Only a lone node carries an estimate. Its one bound is on the same clock, and holds even if that has paused.
+		c.Span, c.Traits = cover(c.Span, minus(c.Bounds[0].Range, wall)), c.Traits&^Carried
+	}
 }
 
 // followsSlew reports whether a frame's events are dated one by one. A backlog has one range for all the time

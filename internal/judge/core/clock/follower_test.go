@@ -214,3 +214,15 @@ func TestAnEarlierReleasesDoubtIsNotTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneNodeDatesAnEventByItsBoundsAndLabelsItByItsOwnRange(t *testing.T) {
+	m := event.Measurement{N: 2, Estimated: true, Arrived: origin}
+	m.Bounds[0] = event.Bound{Ref: event.CarriedRef, Range: event.Range{Lo: -ms, Hi: ms}}
+	m.Bounds[1] = event.Bound{Ref: 1, Range: event.Range{Lo: -10 * ms, Hi: 30 * ms}}
+	var c Clock
+	new(Follower).Next(&Events{Records: []event.Record{{Time: origin}}, Table: &event.Table{Ends: []event.Ends{{}}}, Measured: &m}, epsilon, &c)
+	want := Dating{Range: event.Range{Lo: origin - 30*ms, Hi: origin + 10*ms}, Basis: ByBounds}
+	if got := c.Date(origin, origin, epsilon); got != want || c.Shift != 0 || c.Late != 0 {
+		t.Errorf("the date is %+v on the clock %+v", got, c)
+	}
+}

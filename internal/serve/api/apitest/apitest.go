@@ -45,7 +45,7 @@ type Backend struct {
 	changed chan struct{}
 }
 
-var clock = refclock.New(refclock.Config{})
+var clock = refclock.New(refclock.Config{NeverPauses: true})
 
 // Clock implements api.Backend. It is its own only reference.
 func (*Backend) Clock() *refclock.Clock { return clock }
