@@ -309,7 +309,7 @@ Late reports on a path that has slowed left good clocks in doubt for good. These
 ## Left open
 
 - On a slow network, a clock that slewed away and back can stay in doubt after its bounds show it good again: `slews-slow`, seed 23341, of `TestBadClocksAreSafeAndUncertain`. That was [fixed later](bug-k17-needless-doubt.md#a-clock-that-slews-away-and-back-and-then-closes).
-- A message does not end the doubt that a step began, so the good clocks in [the docs' table](../docs/clocks.md#arrival-times) need a measurement or an offset.
+- A message does not end the doubt that a step began, so the good clocks in the docs' table need a measurement or an offset.
 - A process whose offsets were contradicted is judged on the declaration or by measurements for as long as its name is kept, even if it was the honest end.
 - An offset that denies a step of under epsilon stays widened by it until a measurement comes, or the steps add up to epsilon and arrivals excuse them.
 - A clock that began wrong at a cluster whose time is off keeps the wrong home. A later fault of under about three epsilons then needs sharp bounds to be judged again.

@@ -105,7 +105,7 @@ A bystander that never hears from the fast clock again stays in doubt, as in the
 | A hull's reference | Every one that all its clocks have | With only the least, a node's restart made a large group's members unrelated. |
 | A proof | Any event of the interval may give it, and a later event may stand for an old start. | A clipped interval counted as closed, so batching changed certainty in 2 of 8,700 stories. Clipping now changes only what test 2 reads and what is cited. |
 | A proof by messages | Only stamps of the last 5 s | With no proof by epsilon, each violation of an hour-old state would walk an hour of stamps. An older chain leaves it `possible`. |
-| One clock is dragged, and the other is not | That is skew only if one of them has neither bounds nor a credible offset. | The study spared only two of a kind. A measured bystander beside true offsets then had half of its violations hidden in one cluster's export: 8,189 reported, and now 16,677. The other time stays `uncertain`. |
+| One clock is dragged, and the other is not | That is skew only if one of them has neither bounds nor a credible offset, and [the other's own stamp was early](bug-fast-peer-hides-violations.md). | The study spared only two of a kind. A measured bystander beside true offsets then had half of its violations hidden in one cluster's export: 8,189 reported, and now 16,677. The other time stays `uncertain`. |
 | Between two incarnations | A bad clock leaves the time in doubt, and hides no match. | As skew it hid the old run's last violation. With no cover at all, an `all` rule was `clear` beside a clock that was hours out. |
 
 ## Tests whose answers changed
@@ -136,5 +136,14 @@ Each but the last three is a story in `clockworld.Known`, and none loses a viola
 | slow-drift-loses-skew | None is lost, but 72% of the skewed time is `clear`, by its bounds. |
 | long-chain-spares-offset | **Wider.** A false offset is believed unless its own process shows it: 29 false proofs and 37 lost, all with the basis `reported` or `declared`. The first judge had none in that story. |
 | state-before-its-verdict, hub-ends-offset-proofs | Ended, by argument, since no chain is searched. |
-| backlog-in-a-slew | Violations within 500 ms by their labels are reported, and the rest is `uncertain`. Each event is not yet dated by the slew. |
-| lone-node-pause | Left. It lies in the gauge, and breaks the second assumption. |
+| backlog-in-a-slew, lone-node-pause | Ended later. Their own files say how. |
+
+## When clusters took it up
+
+| Found | Cause | Now |
+|---|---|---|
+| A black-box run dated a violation 20 ms late, so that its true time was `clear`. | A sender failed over, and its first trip took 41 ms. The middle of that was published as an estimate. With a drag beside it, that is skew on a good clock. | A connection's first 125 ms give no estimate unless a trip was within epsilon. The judge then keeps the clock where it was, and the frame counts as late. |
+| Spans of `skew` between measured clocks, of about 100 ms | Just after a node's restart, one clock had bounds on that node alone. The other had none there, and a fast peer had dragged both. | As it was. That is one sign and no shared bounds, so violations are reported. The checker now excuses it. |
+| Every member of a large group was in doubt through an outage. | Bounds beyond the search counted as trouble by themselves. | They do only beside another sign. |
+| A pair was `clear` between crossed changes, though it held throughout. | The first version made all such time `uncertain`, and was removed as needless. | It is `uncertain` only if the states also match before the one change and after the other. |
+| A lone node proved no past state, once all its ranges were carried. | A carried range is no bound. | The range by order is on the same clock, so it is used. |

@@ -32,7 +32,7 @@ In that pass two more good clocks had needless doubt: one with a single old read
 
 In the first pass, three left good clocks `uncertain` until the run ends:
 
-| Case | In [the docs' table](../docs/clocks.md#arrival-times)? |
+| Case | In the docs' table? |
 |---|---|
 | A restart overlaps by 20 ms, and frames then take 30 ms longer | Yes |
 | One reading is 30 ms old, on a path that became 20 ms slower | Nearly: the table's path is always slow |
