@@ -12,7 +12,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
-func TestReadersReadNoHistoryWhileTheyHoldTheLock(t *testing.T) {
+func TestTheOldJudgesReadersReadNoHistoryWhileTheyHoldTheLock(t *testing.T) {
 	t.Parallel()
 	const towers = recalledAtOnce + 4
 	for name, look := range map[string]func(m *Machine, all []event.Stamp, then int64) any{
@@ -46,7 +46,7 @@ func TestReadersReadNoHistoryWhileTheyHoldTheLock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m, n, log := pausedLongAgo(t, towers, time.Second/2)
+			m, n, log := pauseOn(newOldMember(t), towers, time.Second/2)
 			var all []event.Stamp
 			for _, tower := range n.towers[2:] {
 				all = append(all, event.Stamp{Stream: tower.last.Stream, Seq: 1100})
@@ -71,7 +71,7 @@ func TestReadersReadNoHistoryWhileTheyHoldTheLock(t *testing.T) {
 // A search goes on while events are saved, and what it has decoded is dropped.
 func TestASearchOfHistoryEndsWhileEntriesAreApplied(t *testing.T) {
 	t.Parallel()
-	m, n, log := pausedLongAgo(t, 6, 20*time.Second)
+	m, n, log := pauseOn(newOldMember(t), 6, 20*time.Second)
 	name, then := n.towers[3].last.Process, n.now-18e9
 	looks, got := 0, detect.Place{}
 	m.recall(func(d *detect.Detector) {
@@ -93,7 +93,7 @@ func TestASearchOfHistoryEndsWhileEntriesAreApplied(t *testing.T) {
 
 func TestAChunkThatGrowsWhileItIsReadIsReadAgain(t *testing.T) {
 	t.Parallel()
-	m, n, _ := pausedLongAgo(t, 6, 0)
+	m, n, _ := pauseOn(newOldMember(t), 6, 0)
 	info, _ := m.Process(n.towers[3].last.Process)
 	var r recollection
 	if _, err := r.chunk(m.history, info.ID, info.Events-1); err == nil || r.read() != nil {

@@ -23,7 +23,10 @@ func (l *watchedLog) ReadAt(p []byte, index uint64, off int) error {
 
 // pausedLongAgo plays some towers, of which the first paused at the start, and so pins the undecided time.
 func pausedLongAgo(t *testing.T, towers int, length time.Duration) (*member, *network, *watchedLog) {
-	m := newMember(t)
+	return pauseOn(newMember(t), towers, length)
+}
+
+func pauseOn(m *member, towers int, length time.Duration) (*member, *network, *watchedLog) {
 	log := &watchedLog{Log: m.log}
 	m.Close()
 	m.must(m.Open(replica.Store{FS: m.disk, Dir: "d", Log: log}, m.saved))
