@@ -1,10 +1,12 @@
-# Open: a restored holder that has not heard of a split may acknowledge its child's events
+# Fixed: a restored holder that had not heard of a split could acknowledge its child's events
 
-It is what [the fix for a restore across a split](bug-nested-restore-lacks-violations.md) leaves, and was found by reading.
+It is what [the fix for a restore across a split](bug-nested-restore-lacks-violations.md) left, and was found by reading. Its test never showed it.
 
-Two of a restored parent's holders take the newer roster while the third is paused or down. It returns with the old roster, and sends frames to the leader, which does not look at what it is sent.
-If that is before gossip reaches it, which takes about 100 ms, and before the parent has parted again, the parent saves and acknowledges events that the child never gets. A holder whose own ruling is put off may do the same.
+Two of a restored parent's holders took the newer roster while the third was paused or down. It returned with the old roster, and sent frames to the leader, which does not look at what it is sent.
+If that was before gossip reached it, and before the parent had parted again, the parent acknowledged events that the child never got.
 
-**Left to try.** A fence in the parent's log: an entry that has the machine refuse frames until it has split. It must be lifted if the roster is refused after all, and a parent with no quorum cannot write it.
+**Fix.** [Such archives are refused](archives-of-different-moments.md) unless the disks are trusted. Even then the roster is taken only once every holder that is still a member has been told, and so has stopped.
 
-`TestAHolderThatMissedTheNewerRosterAcknowledgesNothingOfTheChilds` plays that with a late start. It has not shown the fault in 5 runs. A pause is likelier to, and the tests of nodes have none.
+**What is left.** Under `trust-disk`, a holder that was told and cannot reach the newer nodes goes on saving, until it sees that a fellow has taken the roster. That needs a one-sided cut within about a second.
+
+**Tests.** `TestArchivesFromEitherSideOfASplitAreRefusedUntilTheyAreTrusted` and `TestTheNewerRosterWaitsForEveryHolderOfARestoredParent`.

@@ -30,4 +30,4 @@ Two moments are enough. A cluster that was not put back is safe: its parent's lo
 
 **Tests.** `TestARestoredParentSavesNothingOfItsChildsWhileItTakesTheRoster` and `TestEventsThatAreSentAsNewerArchivesStartAreKept`. `TestARestoreAcrossNestedSplitsGivesEachViolation` now runs on real disks, and replaces its marked twin.
 
-[A holder that cannot be told](bug-late-archive-loses-events.md) is still open.
+[A holder that cannot be told](bug-late-archive-loses-events.md) was fixed later.

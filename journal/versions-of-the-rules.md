@@ -51,6 +51,22 @@ Generated histories with a change every 50 events found three faults of order:
 
 An old version is kept for a minute after it ends, or until its time expires, for processes that have yet to report. `Position.Floor` then tells the shard what to refuse.
 
+A member that first reported after the date had no window in the old version, so its mark never reached the end, and the new version held it for a minute.
+No generated history had such a member. Three tests of nodes found it, since each changes the rules before anything is sent.
+
+## No holds
+
+The contract says: "A change of rules applies in each shard from the stated time, or from what that shard has already judged if that is later. The answer gives each shard's time."
+The node asks each shard how far it has judged, and states the latest of those. Shard 0 raises that to its own progress as it commits, so one shard keeps the stated time exactly.
+
+| Option | Why not |
+|---|---|
+| State a time a little ahead, so that all shards agree | The command would return before its rules apply, and a program that sends at once would be judged by the old ones. |
+| Let the node alone date it, so that any judge gives the same date | One shard would no longer keep the stated time. The price is that a later release's judge cannot take over a change that only a dead node has applied. |
+| Go on without a shard that is out of reach | The answer could not give its time. `--without-shard` stays. |
+
+A rule that a missed change adds is no longer judged from its date, out of history, and the node's test of that now asks for the shard's own time. Holds are still read, since the fifth release's leaders write them.
+
 ## A million edges
 
 `BenchmarkAddAMillionEdges` adds them among 100,000 new processes. Three runs each, on three cores of a machine with a load average of 50:

@@ -264,6 +264,7 @@ func (n *Node) settleDoubts(ctx context.Context) {
 			continue
 		}
 		n.doubted.CompareAndSwap(newer, nil)
+		n.mixed.Store(nil)
 	}
 }
 

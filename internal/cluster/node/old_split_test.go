@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // The parent's archives end at seq 4, and the child's verdicts begin at seq 20.
@@ -141,17 +142,34 @@ func nestedSplits(t *testing.T) (members []*member, awaitNewestRoster func(...*m
 	}
 }
 
-// hasEveryViolation reports whether a read gives all that 27 events of each tower decide.
-func (m *member) hasEveryViolation() bool {
-	found := map[string]bool{}
-	all, _ := m.verdicts(client.Query{Status: "violated"})
-	for _, v := range all {
-		found[fmt.Sprint(v.Processes, v.Intervals[0].Seq)] = true
-	}
-	return len(found) == 8*26
+// lostTime returns the spans that shards have called so.
+func (m *member) lostTime() []verdict.Verdict {
+	all, _ := m.verdicts(client.Query{Status: "uncertain"})
+	return slices.DeleteFunc(all, func(v verdict.Verdict) bool { return !verdict.IsLost(v.Rule, v.Processes) })
 }
 
-func TestARestoreAcrossNestedSplitsGivesEachViolation(t *testing.T) {
+// hidesNoViolation reports whether each that 27 events of each tower decide is read, or lies in lost time. The newest are not lost.
+func (m *member) hidesNoViolation() bool {
+	found := map[uint64]map[string]bool{}
+	all, _ := m.verdicts(client.Query{Status: "violated"})
+	for _, v := range all {
+		seq := v.Intervals[0].Seq
+		if found[seq] == nil {
+			found[seq] = map[string]bool{}
+		}
+		found[seq][fmt.Sprint(v.Processes)] = true
+	}
+	lost := m.lostTime()
+	for seq := range uint64(26) {
+		at := origin + int64(seq+1)*1e9
+		if len(found[seq+1]) < 8 && (seq >= 24 || !slices.ContainsFunc(lost, func(v verdict.Verdict) bool { return v.From <= at && at < v.To })) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestARestoreAcrossNestedSplitsHidesNoViolation(t *testing.T) {
 	t.Parallel()
 	members, awaitNewestRoster := nestedSplits(t)
 	restoreTrusting(members[3:6], members[6:])
@@ -159,24 +177,21 @@ func TestARestoreAcrossNestedSplitsGivesEachViolation(t *testing.T) {
 	restoreTrusting(members[:3], nil)
 	awaitNewestRoster(members[:3]...)
 	members[0].fill(8, 1, 27)
-	await.Until(t, "every violation", members[0].hasEveryViolation)
+	await.Until(t, "every violation", members[0].hidesNoViolation)
 }
 
-func TestNestedSplitsLoseNoViolationIfTheNewestArchivesStartLast(t *testing.T) {
+func TestNestedSplitsHideNoViolationIfTheNewestArchivesStartLast(t *testing.T) {
 	t.Parallel()
 	members, awaitNewestRoster := nestedSplits(t)
 	moveToMemory(members[:6])
 	m := members[0]
 	restoreTrusting(members[:3], members[3:6])
-	await.Until(t, "the time to be judged again", func() bool {
-		all, _ := m.verdicts(client.Query{Status: "violated"})
-		return len(all) > 8*12
-	})
+	await.Until(t, "the time to be called lost", func() bool { return len(m.lostTime()) > 0 })
 	gate := m.roster().Shards[1].Gate()
 	restoreTrusting(nil, members[6:])
 	awaitNewestRoster(members[:6]...)
 	m.fill(8, 1, 27)
-	await.Until(t, "every violation", m.hasEveryViolation)
+	await.Until(t, "every violation", m.hidesNoViolation)
 	if now := m.roster().Shards[1].Gate(); now != gate {
 		t.Errorf("the newest roster has moved the gate from %d to %d", gate, now)
 	}

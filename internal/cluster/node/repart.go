@@ -15,7 +15,7 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// A shard that is restored from before a split parts from its child again. If some node has a copy
+// A shard that is restored from before a split parts from its child again, once its disk is trusted. If some node has a copy
 // of the child, that goes on, and gives readers the verdicts that the parent has lost. If none has,
 // the parent founds it afresh. Until then the parent judges predicates that are not its own, so it is not read.
 
@@ -43,9 +43,13 @@ type forecast struct {
 }
 
 // repart prepares a split of which the child is already born, and returns the voters that it is to found, if any.
-func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, plan []byte) (voters []uint64, _ error) {
+func (h *held) repart(ctx context.Context, roster *placement.Roster, child int) (voters []uint64, _ error) {
 	n, parent := h.n, roster.Shards[h.shard]
 	if err := h.catchUp(ctx); err != nil || missingChild(h.Machine, h.shard, roster) != child {
+		return nil, errNotServing
+	}
+	if !n.trusts() {
+		n.refuseMixed(h.shard)
 		return nil, errNotServing
 	}
 	copied, err := n.anyCopy(ctx, roster.Addresses(slices.Concat(roster.Shards[child].All(), parent.All())), child)
@@ -77,7 +81,8 @@ func (h *held) repart(ctx context.Context, roster *placement.Roster, child int, 
 	if copied {
 		shared, after := h.Machine.Eras().Shared(kept.Ends.Eras, last), roster.Shards[child].After
 		if parting.Common = min(last, max(kept.Ends.Expired, shared), after); shared < min(kept.Ends.Expired, after) {
-			if err := h.askRejudging(ctx, parting, shared, plan); err != nil {
+			// Neither has the verdicts that follow.
+			if _, err := rejudgeCall.ask(ctx, n, child, entry.Rejudge{Shared: shared}); err != nil {
 				return nil, err
 			}
 		}
@@ -131,22 +136,7 @@ func (h *held) keepGates(ctx context.Context) {
 	}
 }
 
-// askRejudging tells a child that neither has the verdicts after the shared ones.
-func (h *held) askRejudging(ctx context.Context, p placement.Parting, shared uint64, plan []byte) error {
-	r := h.Machine.Judged()
-	if r.Shared, r.Placement = shared, plan; p.Common < p.Last {
-		// Those past the gate are hidden, so they must not count as judged.
-		r.Judged = nil
-	}
-	_, err := rejudgeCall.ask(ctx, h.n, p.Child, r)
-	return err
-}
-
-// rejudge waits until the shard has parted from the children that it knows of, since a parting says whether it has been asked.
 func (h *held) rejudge(ctx context.Context, r entry.Rejudge) (none, error) {
-	if h.lacksSplit(h.Machine) {
-		return false, errNotServing
-	}
 	_, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rejudge(r) })
 	return false, err
 }

@@ -104,7 +104,7 @@ func (h *held) dueSplit(ctx context.Context) *entry.Split {
 		return split
 	}
 	var err error
-	if split.Voters, err = h.repart(ctx, v.roster, child, split.Placement); err != nil {
+	if split.Voters, err = h.repart(ctx, v.roster, child); err != nil {
 		return nil
 	}
 	return split

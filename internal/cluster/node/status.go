@@ -31,7 +31,7 @@ func (n *Node) Ready() error {
 		return err
 	}
 	v := n.view.Load()
-	if why := cmp.Or(v.shortfall(), n.owesRoll(v)); why != "" {
+	if why := cmp.Or(n.whyUnparted(v), v.shortfall(), n.owesRoll(v)); why != "" {
 		return api.Impaired{Reason: &api.Error{Code: api.CodeNoQuorum, Message: why}}
 	}
 	for _, h := range v.held {
@@ -45,7 +45,7 @@ func (n *Node) Ready() error {
 // inStep returns nil once the node has caught up, for as long as it is in touch.
 // One shard that waits or loses its quorum does not take the node's others out of use.
 func (n *Node) inStep() error {
-	if why := cmp.Or(*n.obstacle.Load(), n.view.Load().lag(n.inEarshot())); why != "" {
+	if why := cmp.Or(n.whyRefused(), *n.obstacle.Load(), n.view.Load().lag(n.inEarshot())); why != "" {
 		return &api.Error{Code: api.CodeNoQuorum, Message: why}
 	}
 	return nil

@@ -73,8 +73,7 @@ package entry
 //	0x95  Knock: a process of a request that was refused for now. That ends its
 //	      silence.
 //	0x96  Rejudge: the last verdict that a child shares with its restored
-//	      parent, the version of the parent's rules, the placement, those rules,
-//	      and how far the parent has judged.
+//	      parent, and then a number and three strings that are not read.
 //	0x97  Reading: version of the rules, the reading before, and the cluster's
 //	      time. Only the third release wrote it.
 //	0x98  Loss: another shard, a rule, and a time in which that had members

@@ -65,7 +65,7 @@ func (f *Fence) undecided(v *verdict.Verdict) *verdict.Verdict {
 		label = done.Violations
 	}
 	switch {
-	case v.From >= label:
+	case v.From >= label, verdict.IsLost(v.Rule, v.Processes):
 		return v
 	case end(v) <= label:
 		f.follow(f.postOf(v.Predicate), v)
