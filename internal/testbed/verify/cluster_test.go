@@ -161,6 +161,16 @@ func TestShardsThatWereCutApartCatchUp(t *testing.T) {
 	mustHold(t, c)
 }
 
+func TestRulesChangeWhileNodesAndSendersFail(t *testing.T) {
+	result := mustHold(t, episodes(
+		[]verify.Fault{{Kind: "change-rules", Hold: 500 * ms}, {Kind: "pause", Process: 1, Hold: 2 * second}},
+		[]verify.Fault{{Kind: "change-rules", By: second, Hold: 500 * ms}, {Kind: "kill", Leader: true, Hold: second}},
+		[]verify.Fault{{Kind: "change-rules", Hold: second}, {Kind: "sender-crash", Process: 3, Hold: second}}))
+	if found := result.Violations; found.Counted == 0 || found.Lasting == 0 {
+		t.Errorf("counts had %d violations, and rules with `for` %d", found.Counted, found.Lasting)
+	}
+}
+
 func TestDeadMemberOfALargeGroupHoldsUpNobody(t *testing.T) {
 	mustHold(t, episodes([]verify.Fault{{Kind: "dead-member", Hold: second}}))
 }

@@ -200,7 +200,7 @@ func (p *predicate) lacksBounds(a *arrival) bool {
 	w := window{a.From, a.To}.widened(coarsest)
 	return slices.ContainsFunc(p.members, func(m int) bool {
 		sender := p.processes[m]
-		return m < p.towers && anyOverlaps(sender.late, w.from, w.to) || slices.Max(p.members) >= p.towers && anyOverlaps(sender.dragged, w.from, w.to)
+		return m < p.towers && sender.longestWait(w) > coarsest || slices.Max(p.members) >= p.towers && anyOverlaps(sender.dragged, w.from, w.to)
 	})
 }
 

@@ -107,8 +107,8 @@ type process struct {
 	unknown []window
 	// dragged runs from the first such event of an incarnation to its end.
 	dragged []window
-	// late lists when its events had waited long to be acknowledged.
-	late    []window
+	// waits lists the times for which its events had not been acknowledged, if over epsilon. No bounds are much wider than those.
+	waits   []window
 	offsets offsets
 }
 
@@ -259,13 +259,23 @@ func (p *process) noteWait(at int64) {
 	}
 	// The interval's start stands for a heartbeat's time.
 	since := p.intervals[max(p.search(eventID{p.id, uint16(n), p.streams[n].acked + 1}), 0)].from
-	switch last := len(p.late) - 1; {
-	case at-since <= coarsest:
-	case last >= 0 && p.late[last].to >= since:
-		p.late[last].to = max(p.late[last].to, at)
+	switch last := len(p.waits) - 1; {
+	case at-since <= int64(epsilon):
+	case last >= 0 && p.waits[last].from == since:
+		p.waits[last].to = max(p.waits[last].to, at)
 	default:
-		p.late = append(p.late, window{since, at})
+		p.waits = append(p.waits, window{since, at})
 	}
+}
+
+// longestWait returns that of the events in a window.
+func (p *process) longestWait(w window) (longest int64) {
+	for _, wait := range p.waits {
+		if wait.overlaps(w.from, w.to) {
+			longest = max(longest, wait.length())
+		}
+	}
+	return longest
 }
 
 func (p *process) acknowledge(incarnation, seq uint64) {
@@ -284,7 +294,7 @@ func (p *process) forget(before int64) {
 	first := p.intervals[0].heard
 	p.heard, p.heardForgotten = p.heard[first-p.heardForgotten:], first
 	p.unknown = slices.DeleteFunc(p.unknown, func(w window) bool { return w.to < before })
-	p.late = slices.DeleteFunc(p.late, func(w window) bool { return w.to < before })
+	p.waits = slices.DeleteFunc(p.waits, func(w window) bool { return w.to < before })
 	p.offsets.forget(before)
 }
 

@@ -135,20 +135,28 @@ func (p *predicate) suffice(a *arrival, intervals []*interval) bool {
 	})
 }
 
-// checkStretch requires that a violation under `for` lasted that long: truly if it is proven, and otherwise within epsilon.
+// checkStretch requires that a violation under `for` lasted that long: truly if it is proven, and otherwise as far as bounds can tell.
 func (p *predicate) checkStretch(a *arrival, parity int16) {
 	length, blur := int64(p.threshold.length), p.blur(a)
+	loose := blur
+	for _, m := range p.members {
+		loose = max(loose, p.processes[m].longestWait(window{a.From, a.From + length}))
+	}
 	around, start := window{a.From - p.memoryOfStretch(), a.at}, window{a.From, a.From}.widened(blur)
 	lasted := func(w window) bool { return w.length() >= length }
-	stretches := slices.DeleteFunc(between(around, p.surelyFailed(parity, around, blur)), func(w window) bool {
+	stretches := slices.DeleteFunc(between(around, p.surelyFailed(parity, around, loose)), func(w window) bool {
 		return !w.overlaps(start.from, start.to) || !lasted(w)
 	})
+	failures := func() []window {
+		all := p.surelyFailed(parity, start.widened(2*length), 0)
+		return all[:min(len(all), 8)]
+	}
 	truly := func(w window) bool { return slices.ContainsFunc(between(w, p.surelyFailed(parity, w, 0)), lasted) }
 	switch {
 	case len(stretches) == 0 && (a.Proven || !p.periods.near(badClock, a.From, p.members...)):
-		p.findings.broken(P2, "a stretch that was over too soon, as it did not hold from %v: %s", p.surelyFailed(parity, around, 0), a.line)
+		p.findings.broken(P2, "a stretch that was over too soon, as it did not hold from %v: %s", failures(), a.line)
 	case a.Proven && !slices.ContainsFunc(stretches, truly):
-		p.findings.broken(P2, "proven, but it never held for so long, as it did not from %v: %s", p.surelyFailed(parity, around, 0), a.line)
+		p.findings.broken(P2, "proven, but it never held for so long, as it did not from %v: %s", failures(), a.line)
 	}
 	if a.Late() || p.previous == nil || p.previous.Status != verdict.Violated {
 		return
