@@ -44,12 +44,9 @@ func TestAShardKeepsWhoeverMayHaveRelayedInTimeThatAnotherHasYetToDecide(t *test
 		relay += "s"
 	}
 	home := holders(startAll(members), homes.Home(relay))[0]
-	// Whether the pair's states met turns on a process that is cut off, and that may have heard from the relay.
-	home.send(event("a0", 1, 0, `"state":{"channel":1}`) + event("a0", 2, 1000, `"state":{"channel":2}`) + event("a0", 3, 90_000, `"last":true`) +
-		event("b0", 1, 0, `"state":{"channel":3}`) + event("b0", 2, 2000, `"state":{"channel":1},`+stamp("cut-off", 1, 1400)) + event("b0", 3, 90_000, `"last":true`) +
-		briefLife(relay))
+	home.send(briefLife("a0") + event("b0", 1, 0, `"state":{"channel":2}`) + briefLife(relay))
 	home.outlastRetention(relay)
-	home.send(event("cut-off", 1, 1400, stamp(relay, 1, 0)))
+	home.send(event("b0", 2, 90_000, `"last":true`))
 	await.Until(t, "the home to forget it, once that time is decided", func() bool { return !home.keeps(relay) })
 }
 

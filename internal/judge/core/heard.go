@@ -14,6 +14,8 @@ type Term struct {
 	Rule *rules.Rule
 	// Until is where it ends, or may with the next version.
 	From, Until int64
+	// Expired is the label before which it no longer judges a process that begins or returns.
+	Expired int64
 	// Unheard is the label to which it would go once the others are heard, or column.Dawn if it does not wait for that.
 	Unheard int64
 }
@@ -21,7 +23,7 @@ type Term struct {
 func (j *Judge) terms() []Term {
 	var terms []Term
 	for i, r := range j.rules {
-		terms = append(terms, Term{r.Rule, r.begins, min(r.Until, j.comingFrom(0)), column.Dawn})
+		terms = append(terms, Term{r.Rule, r.begins, min(r.Until, j.comingFrom(0)), r.expired, column.Dawn})
 		switch {
 		case r.Env.Owns == nil:
 		case j.outlived(r) && r.Heard < column.Dusk:
@@ -33,7 +35,7 @@ func (j *Judge) terms() []Term {
 	for n, v := range j.coming {
 		for i := range v.set.Rules {
 			if r := &v.set.Rules[i]; j.ownsWhole(r) {
-				terms = append(terms, Term{r, v.from, j.comingFrom(n + 1), column.Dawn})
+				terms = append(terms, Term{r, v.from, j.comingFrom(n + 1), column.Dawn, column.Dawn})
 			}
 		}
 	}

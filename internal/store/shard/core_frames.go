@@ -27,6 +27,8 @@ type offered struct {
 	frame int
 	// first is the label of the frame's first event, if that begins an incarnation.
 	first int64
+	// floor is the label before which it is not judged, if it begins a copy or ends that one's absence. Otherwise it is Dawn.
+	floor int64
 }
 
 // of returns the indexes of the frames that have no result yet, round by round.
@@ -67,7 +69,7 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 				offer.SkipTo, offer.Archived = j.skipTo(f), true
 				offer.Turn = f.Key && j.m.outlivedChunk(f) != 0
 				r.offers = append(r.offers, offer)
-				r.offered = append(r.offered, offered{i, first})
+				r.offered = append(r.offered, offered{i, first, j.floorOfCopy(&offer)})
 			}
 		}
 		j.engine.Take(r.offers)
@@ -76,7 +78,7 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 			if offer.Err != nil {
 				result.Status, result.Err = admission.Malformed, offer.Err
 			} else {
-				err = cmp.Or(err, j.save(&frames[o.frame], result, offer, o.first))
+				err = cmp.Or(err, j.save(&frames[o.frame], result, offer, o))
 			}
 		}
 		for n := range r.offers {
@@ -114,10 +116,24 @@ func (j *coreJudge) admit(f *event.Frame, joins bool) (r admission.Result, first
 	return r, first
 }
 
+func (j *coreJudge) floorOfCopy(o *core.Offer) int64 {
+	if o.Frame.Seq != 1 && o.Memo == nil || !j.m.copies(o.Frame.Process) {
+		return column.Dawn
+	}
+	if at := j.engine.Position(o.Frame.Process); at.Watermark == column.Dawn || at.Left && !at.Listed {
+		return at.Floor
+	}
+	return column.Dawn
+}
+
 // save completes the result of a frame that the engine has taken.
-func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, first int64) error {
+func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, was offered) error {
+	first := was.first
 	if o.Memo != nil && o.Head != nil && f.Seq > 1 {
 		first = min(o.Head.Label, cmp.Or(o.Since, column.Dusk))
+	}
+	if since := min(first, cmp.Or(o.Since, column.Dusk)); since < was.floor {
+		j.loseCopy(f.Process, since)
 	}
 	labels := senders.Span{First: first, Last: o.Watermark}
 	j.noteSlew(&f.Frame, labels)

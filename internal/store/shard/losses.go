@@ -109,6 +109,28 @@ func (m *Machine) Losses(uncopied time.Duration) (losses []entry.Loss) {
 
 // publishLoss gives a gap for another shard's loss, unless the last one covers it.
 func (m *Machine) publishLoss(l entry.Loss) {
+	m.publishOnce(l, fmt.Sprintf("shard %d forgot members of %s that may not have been judged in shard %d", l.Home, l.Rule, m.share.Shard))
+}
+
+// anyHome stands for the homes of the copies that came too late.
+const anyHome = math.MaxInt32
+
+// loseCopy follows a copy that begins or returns at a label before its floor. Its home has acknowledged that time.
+func (j *coreJudge) loseCopy(process string, first int64) {
+	m := j.m
+	if m.share.Gathers == nil || !m.share.Gathers(process) {
+		return
+	}
+	for _, t := range j.engine.Wants().Terms {
+		lost := event.Range{Lo: max(first, t.From), Hi: min(t.Expired, t.Until)}
+		if lost.Lo < lost.Hi && (t.Rule.Over == rules.Neighbours || t.Rule.Includes(process)) {
+			why := fmt.Sprintf("members of %s were copied to shard %d only after that time had expired there", t.Rule.Name, m.share.Shard)
+			m.publishOnce(entry.Loss{Home: anyHome, Rule: t.Rule.Name, Range: lost}, why)
+		}
+	}
+}
+
+func (m *Machine) publishOnce(l entry.Loss, why string) {
 	r := &m.retention
 	j, judges := m.judge.(follower)
 	switch last := r.lossLike(l); {
@@ -120,7 +142,7 @@ func (m *Machine) publishLoss(l entry.Loss) {
 		r.losses = append(r.losses, loss{Loss: l})
 	}
 	l.Hi = max(l.Hi, l.Lo+1)
-	j.publishLost(l.Range, fmt.Sprintf("shard %d forgot members of %s that may not have been judged in shard %d", l.Home, l.Rule, m.share.Shard))
+	j.publishLost(l.Range, why)
 }
 
 // publishLost says that some of the shard's predicates were not judged in a time, and that which they were is not known.

@@ -66,20 +66,12 @@ func (m *Machine) Undecided() (from int64, sure bool) {
 }
 
 // Horizon returns the earliest time from which other shards must keep their events as relays, or math.MaxInt64.
-// A predicate that waits for a member keeps none, just as it keeps none of this shard's.
 func (m *Machine) Horizon() int64 {
 	if m.OnOldJudge() {
 		return m.oldHorizon()
 	}
 	from := int64(column.Dusk)
-	m.lookAtCore(func(j *coreJudge) {
-		for _, w := range j.engine.Wants().Events {
-			from = min(from, w.From)
-		}
-		if m.Backlog() {
-			from = min(from, j.engine.Progress().Searching)
-		}
-	})
+	m.lookAtCore(func(j *coreJudge) { from = j.engine.Progress().Searching })
 	return walkedFrom(from)
 }
 

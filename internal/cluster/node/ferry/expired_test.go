@@ -179,3 +179,35 @@ func TestAShardThatWasAwayLearnsOfEveryNameThatCameAndWent(t *testing.T) {
 		t.Errorf("the first is known: %t, and the gaps are %v", known, c.namelessGaps())
 	}
 }
+
+// The home has acknowledged those events, so the importer cannot refuse them as it would its own.
+func TestACopyFromTimeThatHasExpiredHereIsLostTime(t *testing.T) {
+	t.Parallel()
+	for name, relay := range map[string]bool{"a member": false, "a relay": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrossing(t, webPairs)
+			own := event.Stream{Process: c.memberOf(1), Incarnation: 1}
+			c.hold(c.importer.Group, own, 1, 40_000, 7)
+			c.disk.Store(64 << 10)
+			await.Until(t, "the partner's time to expire", func() bool {
+				first, _ := c.importer.Group.Machine.Extent(own.Process)
+				return first > 1000
+			})
+			c.disk.Store(0)
+			s := event.Stream{Process: c.member(), Incarnation: 1}
+			if relay {
+				s.Process = c.named("relay-", 0)
+			}
+			c.hold(c.home, s, 1, 100, 7)
+			if _, err := c.importer.copyUnder(t.Context(), 0, places{s.Process: {Relay: relay}}); err != nil {
+				t.Fatal(err)
+			}
+			c.awaitCopy(s, 100)
+			gaps := c.namelessGaps()
+			if relay && len(gaps) > 0 || !relay && (len(gaps) != 1 || gaps[0].Lo != 1001e6 || gaps[0].Hi < 1100e6) {
+				t.Errorf("the gaps are %v", gaps)
+			}
+		})
+	}
+}
