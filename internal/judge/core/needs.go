@@ -179,12 +179,15 @@ func (n *Needs) Laggards(of []string, goes column.Selector) (_ []Laggard, err er
 	return slices.SortedFunc(maps.Values(found), func(a, b Laggard) int { return cmp.Compare(a.Name, b.Name) }), nil
 }
 
-// Stalled returns a process as its own laggard, for one whose labels stand so still that many of its events stay needed.
-func (n *Needs) Stalled(name string) Laggard {
+// Stalled returns a process as its own laggard, if its labels have not left the selected events behind.
+func (n *Needs) Stalled(name string, goes column.Selector) (_ []Laggard, err error) {
+	defer column.Catch(&err)
 	j := n.judge
-	watermark := j.Position(name).Watermark
-	until := watermark + 4*clock.MostReach(int64(j.current.set.Epsilon))
-	return Laggard{name, watermark, until, until, false}
+	t, margin := j.processes[j.ids[name]].track, 2*clock.MostReach(int64(j.current.set.Epsilon))
+	if until := j.workers[0].Reader.KeptAfter(t, goes) + margin + 1; t.Watermark() < until {
+		return []Laggard{{name, t.Watermark(), until, t.Watermark() + 2*margin, false}}, nil
+	}
+	return nil, nil
 }
 
 // claimsIn returns those of a rule's members, given the labels from which they are to be kept, or Dusk if not at all. Both are by process.
@@ -195,7 +198,12 @@ func (j *Judge) claimsIn(r *rule, kept map[int32]int64) map[int32]claim {
 		if s := p.seatIn(r); s == nil || s.member == released {
 			continue
 		}
-		c := claim{true, label + r.margin(), watermark, min(label+r.marginOf(p.track), watermark-4*int64(r.version.set.Epsilon))}
+		// A page that ends at a label is needed for it, and a late member of a rule over all is searched from a length before.
+		passed := label + 1
+		if r.Over == rules.All && r.Lasts {
+			passed += 2*r.Length + r.margin()
+		}
+		c := claim{true, passed + r.margin(), watermark, min(passed+r.marginOf(p.track), watermark-4*int64(r.version.set.Epsilon))}
 		if label == column.Dusk {
 			// Its partners must have published that time, which goes by whole seconds.
 			c.until = watermark + 3*r.margin()

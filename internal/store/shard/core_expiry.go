@@ -35,11 +35,13 @@ func (j *coreJudge) expire(k mark, t *entry.Tick) (history.Progress, error) {
 	var laggards []core.Laggard
 	// To wait helps only if some predicate will get further.
 	yields := func(process uint32, _ uint64) bool {
-		if overdue || m.usesBudget(expireAt) {
-			laggards, err = needs.Laggards(j.inTheWay(process, oldest, k), j.before(func(id uint32) uint64 { return m.history.Cut(id, k.epoch) }))
+		if !overdue && !m.usesBudget(expireAt) {
+			return true
 		}
-		if _, end := m.history.Extent(process); len(laggards) == 0 && end-oldest[process] > mostAtOneTime && !m.Backlog() {
-			laggards = append(laggards, needs.Stalled(j.senders.All()[process].Name))
+		goes := j.before(func(id uint32) uint64 { return m.history.Cut(id, k.epoch) })
+		laggards, err = needs.Laggards(j.inTheWay(process, oldest, k), goes)
+		if _, end := m.history.Extent(process); len(laggards) == 0 && err == nil && end-oldest[process] > mostAtOneTime {
+			laggards, err = needs.Stalled(j.senders.All()[process].Name, goes)
 		}
 		return !m.usesBudget(sealAt) || m.Backlog() || len(laggards) > 0
 	}

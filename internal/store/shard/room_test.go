@@ -301,6 +301,28 @@ func TestASilentProcessIsSealedOnlyNearTheLimit(t *testing.T) {
 	}
 }
 
+// Each page lasts minutes, and the dead process's gap does not lengthen by itself, since its clock is far behind.
+func TestADeadProcessOfAHistoryFillsNoBudget(t *testing.T) {
+	for _, rule := range []string{bothHold, "over: all, processes: [a, b], at_least: 2, for: 20m, when: p.x == 1"} {
+		t.Run(rule, func(t *testing.T) {
+			t.Parallel()
+			m := newMember(t)
+			s := newStory(t, entry.Version, "epsilon: 5ms\nrules: [{name: clash, "+rule+"}]", m)
+			s.send("a", s.now, `"state":{"x":0}`)
+			for range 600 {
+				for i := 0; i < 100 && m.Admits("b"); i++ {
+					s.now += 1e9
+					s.send("b", s.now, fmt.Sprintf(`"state":{"x":0,"n":%d}`, s.now))
+				}
+				s.write(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: storyBeat, Disk: 1 << 20}) })
+				if usage := m.Usage(); usage.Full {
+					t.Fatalf("it holds %+v", usage)
+				}
+			}
+		})
+	}
+}
+
 func TestWhatIsUncopiedOrUndeliveredIsKeptUpToTheLimit(t *testing.T) {
 	for name, limits := range map[string]entry.Tick{"uncopied": {Uncopied: time.Hour}, "undelivered": {Undelivered: 1}} {
 		t.Run(name, func(t *testing.T) {

@@ -70,8 +70,7 @@ func TestWaitingForARelayDoesNotGrowTheState(t *testing.T) {
 	size := func(turns int) int {
 		m := newOldMember(t)
 		waitingForRelays(t, turns, m)
-		m.checkpoint()
-		return len(m.saved.State)
+		return len(m.detector.Checkpoint(nil))
 	}
 	if few, many := size(2000), size(8000); many > few+6000*2 {
 		t.Errorf("the state has %d bytes with 2,000 pairs waiting, and %d with 8,000", few, many)

@@ -132,6 +132,7 @@ func (r *rule) run(w *worker, e *edge, findings []finding) {
 	t.Predicate, t.To, t.Limit, t.Reach, t.Now = l.predicate, l.seen, r.limit(e), l.reach, r.Env.Now()
 	t.Rest = min(r.Rest(e.owner, l.seen), r.Rest(e.partner, l.seen))
 	t.Paused = r.pausesAt(e, l.seen)
+	t.Saved = min(r.Env.Watermark(r.Members[e.owner].Process), r.Env.Watermark(r.Members[e.partner].Process))
 	t.Declared, t.Reported = e.basis.declared, e.basis.reported
 	first := len(t.Out.Verdicts)
 	l.Run(t, r.courtOf(w, e), findings)

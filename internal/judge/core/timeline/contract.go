@@ -98,6 +98,8 @@ type Turn struct {
 	Terms     *Terms
 	// To is the label before which all findings have been handed over. No span goes beyond Limit.
 	To, Limit int64
+	// Saved, unless it is 0, is how far all the predicate's processes have saved.
+	Saved int64
 	// Reach is that of the newest window: by how much the labels of two simultaneous events can differ.
 	Reach int64
 	// Declared is the label up to which bounds did not confirm epsilon. Reported is the one up to which offsets were relied on.

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -29,8 +30,11 @@ type Room struct {
 // scarce reports whether there is too little room for the verdicts at a label.
 func (t *Turn) scarce(label int64) bool {
 	room, cited := &t.Out.Room, t.Out.cited
-	return room.Limited && (cited >= room.Any || cited >= room.Backlog && label < t.Terms.Newest-leastBacklog)
+	return room.Limited && (cited >= room.Any || cited >= room.Backlog && t.backlog(label) > leastBacklog)
 }
+
+// backlog is how much time after a label is ready to be judged.
+func (t *Turn) backlog(label int64) int64 { return cmp.Or(t.Saved, t.Terms.Newest) - label }
 
 // spanAt returns the longest that a fold may last from a label.
 func (t *Turn) spanAt(label int64, unlikely bool) int64 {
@@ -39,7 +43,7 @@ func (t *Turn) spanAt(label int64, unlikely bool) int64 {
 		span = unlikelySpan
 	}
 	if t.scarce(label) {
-		span = max(span, (t.Terms.Newest-label)/backlogParts)
+		span = max(span, t.backlog(label)/backlogParts)
 	}
 	return span
 }
