@@ -145,5 +145,5 @@ Each but the last three is a story in `clockworld.Known`, and none loses a viola
 | A black-box run dated a violation 20 ms late, so that its true time was `clear`. | A sender failed over, and its first trip took 41 ms. The middle of that was published as an estimate. With a drag beside it, that is skew on a good clock. | A connection's first 125 ms give no estimate unless a trip was within epsilon. The judge then keeps the clock where it was, and the frame counts as late. |
 | Spans of `skew` between measured clocks, of about 100 ms | Just after a node's restart, one clock had bounds on that node alone. The other had none there, and a fast peer had dragged both. | As it was. That is one sign and no shared bounds, so violations are reported. The checker now excuses it. |
 | Every member of a large group was in doubt through an outage. | Bounds beyond the search counted as trouble by themselves. | They do only beside another sign. |
-| A pair was `clear` between crossed changes, though it held throughout. | The first version made all such time `uncertain`, and was removed as needless. | It is `uncertain` only if the states also match before the one change and after the other. |
+| A pair was `clear` between crossed changes, though it held throughout. | The first version made all such time `uncertain`, and was removed as needless. | It is `uncertain` only between two violations, and if the states also match before the one change and after the other. The first alone gave needless doubt in seven of the oracle's families. |
 | A lone node proved no past state, once all its ranges were carried. | A carried range is no bound. | The range by order is on the same clock, so it is used. |

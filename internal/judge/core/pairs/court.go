@@ -49,7 +49,7 @@ func (c *court) Try(f *finding, _ bool) (trial.Result, []*column.Interval) {
 	}
 	result := c.Trial.Try(x, y)
 	if result.Kind == trial.Refuted && c.crossed(f) {
-		result.Kind, f.Message = trial.NearMiss, verdict.Crossed
+		f.Message = verdict.Crossed
 	}
 	return result, c.cited[:]
 }
