@@ -51,7 +51,7 @@ func (m *Machine) snapshots(processes ...string) ([]pages.Process, error) {
 		for i, name := range processes {
 			if s := j.senders.Find(name); s != nil {
 				all[i] = pages.Process{
-					Name: name, History: m.history.Snapshot(s.Info().ID), Info: s.Info(), Marks: s.Marks.Clone(),
+					Name: name, History: m.history.Snapshot(s.Info().ID), Info: s.Info(), Marks: s.Marks.Clone(), Newest: s.Newest,
 					Forgotten: j.senders.ForgottenUntil(name), Epsilon: int64(j.newest.Epsilon),
 				}
 			}

@@ -10,7 +10,7 @@ import (
 func (r *Reader) Describe() past.Process {
 	return past.Process{
 		Name: r.Name, Incarnation: r.Incarnation, Ended: r.Sealed, Expired: r.oldest, Kept: r.end - r.oldest,
-		First: r.at(r.oldest).label, Newest: r.at(r.end - 1).label,
+		First: r.at(r.oldest).label, Newest: r.Newest,
 	}
 }
 
@@ -37,7 +37,7 @@ func (r *Reader) Excerpt(s past.Selection) (x past.Excerpt, holes past.Holes) {
 		x.End = max(r.after(s.To-1), x.First)
 	}
 	if x.End == r.end && !r.Sealed {
-		holes.Await(s.Clip(past.Between(r.at(r.end-1).label, past.Latest)))
+		holes.Await(s.Clip(past.Between(r.Newest, past.Latest)))
 	}
 	if s.Bracketed {
 		x.End = min(x.End+1, r.end)

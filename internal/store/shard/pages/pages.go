@@ -28,6 +28,8 @@ type Process struct {
 	History Chunks
 	admission.Info
 	Marks senders.Marks
+	// Newest is the label of its last event.
+	Newest int64
 	// Forgotten is the latest label of an earlier process of its name, which the shard has forgotten.
 	Forgotten int64
 	// Epsilon serves the chunks of earlier releases, whose memos lack it.

@@ -46,6 +46,7 @@ func (s *Shard) Save(f event.Frame) error {
 		p.chunks = append(p.chunks, history.Chunk{Pos: p.Events, Memo: head.Memo()})
 	}
 	p.Incarnation, p.Events, p.Sealed = f.Incarnation, p.Events+uint64(f.Count), p.track.Ended()
+	p.Newest = p.track.Watermark()
 	open := &p.chunks[len(p.chunks)-1]
 	open.Frames, open.End = append(open.Frames, f), p.Events
 	return nil
