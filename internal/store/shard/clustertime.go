@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/skewmon/skewmon/internal/base/varint"
-	"github.com/skewmon/skewmon/internal/judge/detect"
 )
 
 // ClusterTime returns the cluster's time at the newest tick that gave it, or 0.
@@ -14,7 +13,7 @@ func (m *Machine) ClusterTime() int64 {
 
 // KnowsRestore reports whether ticks have told it that a cluster was made from a backup, and when.
 func (m *Machine) KnowsRestore(cluster uint64) (knows bool) {
-	m.inspect(func(d *detect.Detector) { knows = d.KnowsRestore(cluster) })
+	m.lookAtCore(func(j *coreJudge) { knows = j.restored.knows(cluster) })
 	return knows
 }
 

@@ -26,6 +26,7 @@ func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byt
 	serial.Ints(c, &j.lost)
 	serial.Ints(c, &j.reached, (*int64)(&j.patrolled))
 	j.expiry.visit(c)
+	j.restored.visit(c)
 	j.m.history.VisitMove(c)
 	serial.Slice(c, older, func(v *storedVersion) {
 		serial.Ints(c, &v.number)

@@ -35,6 +35,7 @@ type coreJudge struct {
 	rounds    rounds
 	inquiries inquiries
 	slews     bytime.Slews
+	restored  restoredTime
 }
 
 type ruleVersion struct {
@@ -47,7 +48,7 @@ func (m *Machine) openCore(newest *Rules, checkpoint []byte) (err error) {
 	j.versions = map[uint64]ruleVersion{newest.Version: {slices.Clone(newest.Source), newest.Set}}
 	config := core.Config{
 		Rules: newest.Set, Version: newest.Version, History: coreHistory{j}, Archive: coreArchive{j}, Room: m.roomForVerdicts, Ownership: j.ownership(), Cores: workerpool.Cores(),
-		Emit:      func(v *verdict.Verdict) { m.emit(v) },
+		Emit:      j.emit,
 		EmitGroup: func(g *verdict.GroupClear) { m.emitGroup(g) },
 	}
 	switch {

@@ -9,6 +9,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 	"github.com/skewmon/skewmon/internal/store/shard/memos"
 	"github.com/skewmon/skewmon/internal/store/shard/released"
@@ -29,69 +30,90 @@ func (j *coreJudge) inherit(config core.Config, part []byte) error {
 	if err != nil {
 		return err
 	}
-	j.senders = senders.Inherit(old, func(id uint32, pos uint64) (int64, bool) {
-		chunk, err := m.history.Locate(id, pos).Read()
-		if err != nil || chunk.Pos != pos {
-			return 0, false
-		}
-		if chunk.Frames[0].Seq > 1 {
-			return memos.LabelBefore(chunk.Memo)
-		}
-		label, err := column.FirstLabel(&chunk.Frames[0], int64(j.newest.Epsilon))
-		return label, err == nil
-	})
-	expiredTo := int64(math.MinInt64)
-	if gone := m.times.Expired(); !gone.Empty() {
-		expiredTo = gone.To
-	}
-	left := newUnfinished(old, int64(j.newest.Epsilon), j.present(), expiredTo)
-	config.Whole = left.floor()
-	sets, lost, err := j.beginAt(config, left.from())
+	j.senders, j.slews, j.restored = senders.Inherit(old, j.labelAt), old.Slews, restoredTime{cluster: old.Restored, lost: old.Lost}
+	// A rule may be dated beyond all events, and a clock that is ahead must not close the present.
+	newest, err := j.newestLabel()
 	if err != nil {
 		return err
 	}
-	r := replayer{j: j, sets: sets}
-	starts, cutAt := left.starts(sets), map[string]int64{}
+	left := newUnfinished(old, int64(j.newest.Epsilon), min(newest, j.present()), m.times.Expired())
+	config.From, config.Whole = left.from(), left.floor()
+	r := replayer{j: j}
+	if r.sets, err = j.beginWith(config, left); err != nil {
+		return err
+	}
+	starts, cutAt := left.starts(r.sets), map[string]int64{}
 	for id, p := range old.Processes {
 		if cutAt[p.Name], err = r.replay(p, uint32(id), starts[p.Name]); err != nil {
 			return err
 		}
 	}
 	r.flush()
-	j.slews = old.Slews
-	return cmp.Or(r.err, m.inheritSeam(left, cutAt, lost))
+	return cmp.Or(r.err, m.inheritSeam(left, cutAt))
 }
 
-// beginAt makes the engine, and gives it the versions of the rules from a label on. It returns those, and the times of any that are no longer kept.
-func (j *coreJudge) beginAt(config core.Config, from int64) (sets []*rules.Set, lost []event.Range, err error) {
+// labelAt dates the event that begins a chunk, if that is kept.
+func (j *coreJudge) labelAt(id uint32, pos uint64) (int64, bool) {
+	chunk, err := j.m.history.Locate(id, pos).Read()
+	if err != nil || chunk.Pos != pos {
+		return 0, false
+	}
+	if chunk.Frames[0].Seq > 1 {
+		return memos.LabelBefore(chunk.Memo)
+	}
+	label, err := column.FirstLabel(&chunk.Frames[0], int64(j.newest.Epsilon))
+	return label, err == nil
+}
+
+// newestLabel returns the greatest of any event's.
+func (j *coreJudge) newestLabel() (int64, error) {
+	newest := int64(column.Dawn)
+	for _, s := range j.senders.All() {
+		chunk, err := j.m.history.Locate(s.Info().ID, s.Info().Events-1).Read()
+		if err != nil {
+			return 0, err
+		}
+		memo, err := memos.Current(chunk.Memo, &chunk.Frames[0], int64(j.newest.Epsilon), nil)
+		if err != nil {
+			return 0, err
+		}
+		page, err := column.ReadPage(memo, chunk.Frames)
+		if err != nil {
+			return 0, err
+		}
+		newest = max(newest, page.End())
+	}
+	return newest, nil
+}
+
+// beginWith makes the engine, gives it the versions of the rules that it needs, and returns those.
+func (j *coreJudge) beginWith(config core.Config, left *unfinished) (sets []*rules.Set, err error) {
 	kept := j.m.Rules()
-	versions := kept.appliedFrom(from)
+	versions := kept.appliedFrom(config.From)
+	if first := versions[0]; first.Version > 1 && first.Since > config.From {
+		versions = slices.Insert(versions, 0, Past{Rules: entry.Rules{Version: first.Version - 1}, Since: config.From})
+	}
 	for i, v := range versions {
-		set, source := kept.Set, v.Source
-		switch {
-		case v.Version == kept.Version:
-		case len(source) == 0:
-			set, lost = kept.Set.Settings(), append(lost, event.Range{Lo: max(v.Since, from), Hi: versions[i+1].Since})
-			source = set.Marshal()
-		default:
+		if len(v.Source) == 0 {
+			v.Source = left.standIn(kept.Set, event.Range{Lo: v.Since, Hi: versions[i+1].Since}).Marshal()
+		}
+		set := kept.Set
+		if v.Version != kept.Version {
 			if set, err = parseRules(v.Rules); err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 		}
-		sets, j.versions[v.Version] = append(sets, set), ruleVersion{slices.Clone(source), set}
+		sets, j.versions[v.Version] = append(sets, set), ruleVersion{slices.Clone(v.Source), set}
 		if i > 0 {
 			j.engine.SetRules(v.Version, set, v.Since)
 			continue
 		}
-		config.Rules, config.Version, config.From = set, v.Version, from
-		if v.Version > 1 && v.Since > from {
-			config.From, lost = v.Since, append(lost, event.Range{Lo: from, Hi: v.Since})
-		}
+		config.Rules, config.Version = set, v.Version
 		if j.engine, err = core.New(config); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	return sets, lost, nil
+	return sets, nil
 }
 
 // appliedFrom lists the kept versions that apply from a label on, oldest first.

@@ -27,16 +27,16 @@ type unfinished struct {
 	// front is as far as any predicate had come, and byRule the least label that each rule needs. A clock that is ahead raises neither.
 	front  int64
 	byRule earliest
+	// lost has the times that are left to rules which are no longer kept.
+	lost []event.Range
 }
 
-func newUnfinished(old *released.Judge, epsilon, now, expiredTo int64) *unfinished {
-	// A rule may be dated beyond all events.
-	newest := int64(math.MinInt64)
-	for _, p := range old.Processes {
-		newest = max(newest, p.Newest)
+func newUnfinished(old *released.Judge, epsilon, now int64, expired past.Period) *unfinished {
+	u := &unfinished{Judge: old, reach: clock.MostReach(epsilon), expiredTo: math.MinInt64, byRule: earliest{}}
+	if !expired.Empty() {
+		u.expiredTo = expired.To
 	}
-	now = min(now, newest)
-	u := &unfinished{Judge: old, reach: clock.MostReach(epsilon), front: min(expiredTo, now), expiredTo: expiredTo, byRule: earliest{}}
+	u.front = min(u.expiredTo, now)
 	for i := range old.Tasks {
 		t := &old.Tasks[i]
 		t.From = min(t.From, now)
@@ -67,6 +67,18 @@ func (u *unfinished) floor() int64 {
 		return 0
 	}
 	return u.front - u.reach
+}
+
+// standIn returns rules for a time whose own are no longer kept: those of the newest that were the same then.
+func (u *unfinished) standIn(newest *rules.Set, period event.Range) *rules.Set {
+	set, outgone := *newest, map[string]bool{}
+	for _, t := range u.Tasks {
+		if (t.Outgone || u.InForce[t.Rule] >= period.Hi) && t.From < period.Hi {
+			outgone[t.Rule], u.lost = true, withLost(u.lost, event.Range{Lo: max(t.From, period.Lo), Hi: period.Hi})
+		}
+	}
+	set.Rules = slices.DeleteFunc(slices.Clone(set.Rules), func(r rules.Rule) bool { return outgone[r.Name] || u.InForce[r.Name] >= period.Hi })
+	return &set
 }
 
 // earliest keeps the least label of each name.
@@ -166,7 +178,7 @@ func (u *unfinished) decide(f *fence.Fence, cutAt map[string]int64) (compared []
 
 // inheritSeam puts up the seam between the verdicts so far and those of an engine that has begun before their end.
 // Any earlier seam goes, since the verdicts that it knew of are among those.
-func (m *Machine) inheritSeam(u *unfinished, cutAt map[string]int64, lost []event.Range) error {
+func (m *Machine) inheritSeam(u *unfinished, cutAt map[string]int64) error {
 	expired, last := m.verdicts.Bounds()
 	f, indexed := m.newFence(), m.times.Runs()
 	runs := []bytime.Run{{After: indexed.Last, Last: last}}
@@ -206,9 +218,7 @@ func (m *Machine) inheritSeam(u *unfinished, cutAt map[string]int64, lost []even
 			f.Published(name, t.Reached, t.Stands)
 		}
 	}
-	m.oweGaps(f, slices.DeleteFunc(lost, func(r event.Range) bool {
-		return !slices.ContainsFunc(u.Tasks, func(t released.Task) bool { return t.Reached < r.Hi })
-	}))
+	m.oweGaps(f, u.lost)
 	m.seams = []*seam{{fence: f, index: m.succession.From, last: last, at: m.retention.now}}
 	m.routeVerdicts()
 	return nil

@@ -42,6 +42,8 @@ type checker struct {
 	// changes has the time in which the shards took each change of rules. changing says that one more is not yet known.
 	changes  []window
 	changing bool
+	// upgrades says that the first verdicts may be an earlier release's.
+	upgrades bool
 	// periods and now are fixed for one round.
 	periods periods
 	now     int64

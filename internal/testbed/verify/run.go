@@ -79,6 +79,7 @@ func (r *run) carryOut(outer context.Context) (_ *Result, err error) {
 	}
 	began := time.Now()
 	r.checker = newChecker(r.workload, r.findings, &r.timeline, c.Slack, towers.Now())
+	r.checker.upgrades = c.UpgradeTo != ""
 	watching := r.watch(ctx)
 	r.history.notef("seed %d: %d towers at %g changes a second, and %d HTTP senders, on %d nodes", c.Seed, c.Towers, c.Rate, httpSenders, c.Nodes)
 	r.runSchedule(ctx, began)

@@ -131,7 +131,9 @@ func (p *predicate) suffice(a *arrival, intervals []*interval) bool {
 			total += terms[len(terms)-1]
 		}
 		largestFirst := slices.IsSortedFunc(terms, func(a, b int) int { return b - a })
-		return total >= p.threshold.need && !slices.Contains(terms, 0) && (!p.threshold.summed || largestFirst && a.Total == float64(total))
+		// The fifth release gives no total, and cites in the group's order.
+		totalled := p.threshold.summed && (a.Total != 0 || !p.upgrades)
+		return total >= p.threshold.need && !slices.Contains(terms, 0) && (!totalled || largestFirst && a.Total == float64(total))
 	})
 }
 

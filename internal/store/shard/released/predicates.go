@@ -47,16 +47,13 @@ func (c *checkpoint) predicates() {
 		kinds[i] = c.int()
 	}
 	for _, kind := range kinds {
-		if kind == retiredKind {
-			continue
-		}
-		if task, open := c.predicate(kind); open {
-			c.Tasks = append(c.Tasks, task)
+		if kind != retiredKind {
+			c.predicate(kind)
 		}
 	}
 }
 
-func (c *checkpoint) predicate(kind int64) (Task, bool) {
+func (c *checkpoint) predicate(kind int64) {
 	r, f := c.ruleOf(), c.flags()
 	p := predicate{rule: r, begun: f.has(1), at: c.int(), pending: Never}
 	c.ints(4)
@@ -88,12 +85,14 @@ func (c *checkpoint) predicate(kind int64) (Task, bool) {
 	if c.ints(2); p.rule.lasts && c.present() {
 		c.stretches(&p)
 	}
-	return p.task(late, kind == viaKind)
+	if task, open := p.task(late, kind == viaKind); open {
+		c.add(task, r)
+	}
 }
 
 // task reports whether any time is left.
 func (p *predicate) task(late, onlyPending bool) (Task, bool) {
-	t := Task{Rule: p.rule.Name, Epsilon: p.rule.epsilon, Wide: p.rule.Over == rules.All, Late: late, Begun: p.begun, Said: p.begun && p.newest != math.MinInt64, Lead: p.rule.length, Stands: math.MinInt64}
+	t := Task{Wide: p.rule.Over == rules.All, Late: late, Begun: p.begun, Said: p.begun && p.newest != math.MinInt64, Stands: math.MinInt64}
 	if p.stands && !late {
 		t.Stands = p.newest
 	}

@@ -32,6 +32,11 @@ type Judge struct {
 	Tombstones tombstone.Set
 	// Slews are the times in which the cluster's ran slow.
 	Slews []event.Range
+	// Restored is the cluster that was last made from a backup, or 0, and Lost the time whose members that may lack.
+	Restored uint64
+	Lost     event.Range
+	// InForce gives the label since which each of the newest rules has been as it is.
+	InForce map[string]int64
 	// Tasks lists all that was left to judge, with the late ones last.
 	Tasks []Task
 }
@@ -46,9 +51,8 @@ type Process struct {
 	// Runs are oldest first. The events of the first Spent of them have all expired.
 	Runs  []Run
 	Spent int
-	// Heard is the Now at which it last saved a frame, and Newest within a millisecond of its newest label.
-	Heard  time.Duration
-	Newest int64
+	// Heard is the Now at which it last saved a frame.
+	Heard time.Duration
 	// First is the label of its first event. Stints are its latest memberships of the groups that name it by a pattern.
 	First  int64
 	Stints []Stint
@@ -92,6 +96,8 @@ type Task struct {
 	From, Reached int64
 	// Owed, if set, is a span up to Reached that is decided, and has yet to be published. It lacks its Predicate.
 	Owed *verdict.Verdict
+	// Outgone says that the newest rules have dropped or changed its rule.
+	Outgone bool
 	// Lead is the rule's `for`. A violation at From may rest on so much of the time before.
 	Lead int64
 	// Begun says that any time has been judged, and Said that a verdict has been published under its name.
@@ -106,9 +112,12 @@ func Holds(part []byte) bool { return len(part) > 0 && part[0] <= version }
 // Read decodes it.
 func Read(part []byte) (*Judge, error) {
 	c := checkpoint{reader: reader{serial.Reader(version, version, part)}, lanes: map[lane]bool{}}
-	c.Tombstones = tombstone.NewSet()
+	c.Tombstones, c.InForce = tombstone.NewSet(), map[string]int64{}
 	c.store()
 	c.detector()
+	for i, r := range c.ofTasks {
+		c.Tasks[i].Outgone = !r.inForce
+	}
 	if err := c.Close(); err != nil {
 		return nil, fmt.Errorf("reading the fifth release's judge: %w", err)
 	}
@@ -124,8 +133,15 @@ type checkpoint struct {
 	tracks []*Process
 	rules  []*rule
 	lanes  map[lane]bool
+	// ofTasks has the rule of each task.
+	ofTasks []*rule
 	// patience is the longest max_silence of the rules that are in use.
 	patience int64
+}
+
+func (c *checkpoint) add(t Task, r *rule) {
+	t.Rule, t.Epsilon, t.Lead = r.Name, r.epsilon, r.length
+	c.Tasks, c.ofTasks = append(c.Tasks, t), append(c.ofTasks, r)
 }
 
 // at returns the item that the next number refers to, or nil.

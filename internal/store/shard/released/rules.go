@@ -19,6 +19,9 @@ type rule struct {
 	length int64
 	// shares says that its condition needs a shared item, which adds to what is stored.
 	shares bool
+	// It applies since a label. inForce says that the newest version has it.
+	since   int64
+	inForce bool
 }
 
 func (c *checkpoint) detector() {
@@ -43,7 +46,10 @@ func (c *checkpoint) detector() {
 		c.rules = append(c.rules, r)
 	}
 	inForce := c.count()
-	c.ints(inForce)
+	for range inForce {
+		r := c.ruleOf()
+		r.inForce, c.InForce[r.Name] = true, r.since
+	}
 	c.skip("[1 [s] [s]]")
 	for range c.count() {
 		if at(c.reader, c.rules) != nil {
@@ -51,13 +57,14 @@ func (c *checkpoint) detector() {
 		}
 	}
 	tenures := c.count()
-	c.repeat(tenures, "1 "+tenure+"1 [s] [s] 1")
+	c.repeat(tenures, "1 [1] 4 [2] 1 [s] [s] 1")
 	// Time that is owed to the dead. Their events from then are refused now.
 	c.skip("[1 [1] 2]")
 	c.predicates()
 	c.ints(inForce + tenures)
-	// Predicates that have ended, and the time that a restore has lost.
-	c.skip("[2] 1 [s [s] [1] 4] 3")
+	// Predicates that have ended.
+	c.skip("[2] 1 [s [s] [1] 4]")
+	c.Restored, c.Lost = c.uint(), c.span()
 	c.Tombstones.Visit(c.Codec)
 	c.skip("[3]")
 	for range c.count() {
@@ -83,8 +90,10 @@ func (c *checkpoint) rule() *rule {
 	r.lasts, r.length = c.present(), c.int()+c.int()
 	c.ints(2)
 	r.AtLeast, r.Sum, r.Above = int(c.int()), c.text(), math.Float64frombits(c.uint())
-	// Its group, its meter of storms, and its newest witnesses.
-	c.skip(tenure + "192 [7]")
+	c.skip("[1]")
+	r.since = c.int()
+	// The rest of its group, its meter of storms, and its newest witnesses.
+	c.skip("3 [2] 192 [7]")
 	r.shares = r.When != "" && r.Compiled().NewSharing(rules.RoleA|rules.RoleB) != nil
 	if c.present() {
 		c.join(r)
@@ -117,7 +126,7 @@ func (c *checkpoint) join(r *rule) {
 	c.skip("8 " + recent + "[1] [1] [2]")
 	for _, task := range quiet {
 		if task.From < until {
-			c.Tasks = append(c.Tasks, task)
+			c.add(task, r)
 		}
 	}
 }
@@ -142,7 +151,7 @@ func (c *checkpoint) guest(r *rule) (_ Task, open bool) {
 	c.ints(3 * stints)
 	c.skip("(5)")
 	to = max(to, p.First)
-	task := Task{Rule: r.Name, Processes: []string{p.Name}, Quiet: true, From: to, Reached: to, Lead: r.length, Begun: f.has(0)}
+	task := Task{Processes: []string{p.Name}, Quiet: true, From: to, Reached: to, Begun: f.has(0)}
 	if missed := c.present(); missed {
 		_, back, _ := c.int(), c.int(), c.int()
 		task.From, task.Late = min(to, back), true
@@ -170,6 +179,6 @@ func (c *checkpoint) retrial() {
 	}
 	c.skip("[1] 1")
 	if from != Never {
-		c.Tasks = append(c.Tasks, Task{Rule: r.Name, Wide: true, Late: true, From: from, Reached: from, Lead: r.length})
+		c.add(Task{Wide: true, Late: true, From: from, Reached: from}, r)
 	}
 }

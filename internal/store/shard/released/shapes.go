@@ -32,7 +32,6 @@ const (
 	shown    = "11 "
 	sweep    = "9 1 (" + dispute + dispute + ") (" + shown + ") 1 "
 	inquiry  = "(q) 1 [" + stamp + "1] (2 [s 2] [" + dispute + "] [" + dispute + "]) 1 "
-	tenure   = "[1] 4 [2] "
 )
 
 // reader reads zeros after bad input.

@@ -13,7 +13,7 @@ func Inherit(old *released.Judge, began func(id uint32, pos uint64) (label int64
 		newest := p.Runs[len(p.Runs)-1]
 		s := &Sender{
 			Name: p.Name, spent: p.Spent, heard: p.Heard, GivenUp: p.GivenUp, contestedUntil: p.ContestedUntil,
-			First: p.First, Newest: p.Newest, ContestedTo: p.First,
+			First: p.First, ContestedTo: p.First,
 			info: admission.Info{
 				ID: uint32(id), Incarnation: newest.Incarnation, NextSeq: newest.Seq + p.Events - newest.Pos,
 				Sealed: p.Sealed, Events: p.Events, Asked: p.Asked,
