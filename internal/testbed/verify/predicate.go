@@ -194,6 +194,14 @@ func (p *predicate) takeClear(a *arrival) {
 // isPair reports whether its verdicts need both members. Any one of a larger group may rule a violation out.
 func (p *predicate) isPair() bool { return len(p.members) == 2 }
 
+// longestNeedlessSkew allows for the short stretches on both sides of a doubt, which may be long enough together.
+func (p *predicate) longestNeedlessSkew() int64 {
+	if p.threshold == nil {
+		return needlessSkew
+	}
+	return needlessSkew + 2*int64(p.threshold.length)
+}
+
 // lacksBounds reports whether a member gave a sign of skew that only bounds can answer, and they may have been missing:
 // its events came very late, or it had heard from a fast clock while another member is not measured.
 func (p *predicate) lacksBounds(a *arrival) bool {
@@ -219,7 +227,7 @@ func (p *predicate) takeUncertain(a *arrival) {
 			p.skewRun.from = a.From
 		}
 		p.skewRun.to = a.To
-		if a.To-p.skewRun.from > needlessSkew && !mayBeSkewed && !p.lacksBounds(a) {
+		if a.To-p.skewRun.from > p.longestNeedlessSkew() && !mayBeSkewed && !p.lacksBounds(a) {
 			p.findings.broken(P5, "healthy clocks are called skewed since %s: %s", clock(p.skewRun.from), a.line)
 		}
 	default:
