@@ -16,24 +16,28 @@ type Position struct {
 	Watermark int64
 	// Ended says that its newest incarnation is sealed, and Left that it is no member of any pattern's group.
 	Ended, Left bool
-	// Listed says that a rule spells out its name.
-	Listed bool
+	// Listed says that a rule spells out its name, and Awaited that some predicate cannot go beyond its watermark.
+	Listed, Awaited bool
 	// Floor is the label before which a new incarnation's events would not be judged. They should be refused.
 	Floor int64
 }
 
 // Position returns that of a process, which need not be known.
 func (j *Judge) Position(name string) Position {
-	floor := j.closedTo(name)
-	listed := slices.ContainsFunc(j.seatsOf(name), func(s seat) bool { return !s.rule.byPattern(name) })
+	at := Position{Watermark: column.Dawn, Floor: j.closedTo(name)}
 	id, known := j.ids[name]
-	if !known || j.watermarks[id] == column.Dawn {
-		return Position{Watermark: column.Dawn, Listed: listed, Floor: floor}
+	if !known {
+		return at
 	}
 	p := &j.processes[id]
-	at := Position{Watermark: j.watermarks[id], Ended: p.track.Ended(), Left: p.left < column.Dusk, Listed: listed, Floor: p.sealedTo}
+	at.Watermark, at.Ended, at.Left = j.watermarks[id], p.track.Ended(), p.left < column.Dusk
+	for _, s := range p.seats {
+		at.Listed, at.Awaited = at.Listed || !s.rule.byPattern(name), at.Awaited || s.awaits(at.Watermark)
+	}
 	if at.Left {
-		at.Floor = max(at.Floor, floor)
+		at.Floor = max(at.Floor, p.sealedTo)
+	} else if at.Watermark > column.Dawn {
+		at.Floor = p.sealedTo
 	}
 	return at
 }
@@ -66,8 +70,6 @@ type RuleProgress struct {
 type ProcessProgress struct {
 	Name string
 	Position
-	// Awaited says that some predicate cannot go beyond its watermark.
-	Awaited bool
 	// Needed is the label from which this judge has yet to search one of its predicates, or column.Dusk.
 	Needed int64
 }
@@ -90,8 +92,7 @@ func (j *Judge) Progress() Progress {
 			continue
 		}
 		name := process.track.Name
-		awaited := slices.ContainsFunc(process.seats, func(s seat) bool { return s.awaits(j.watermarks[id]) })
-		p.Processes = append(p.Processes, ProcessProgress{name, j.Position(name), awaited, needed[id]})
+		p.Processes = append(p.Processes, ProcessProgress{name, j.Position(name), needed[id]})
 	}
 	return p
 }

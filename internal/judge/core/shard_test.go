@@ -74,6 +74,10 @@ func randomCalls(t *testing.T, seed uint64) (source string, calls []call, sent [
 			calls = append(calls, func(r *coretest.Rig) { r.SetRules(next, from) })
 		case n < 11:
 			before := at - 10*int64(time.Second)
+			if seed%4 >= 2 {
+				// Only what is needed stays.
+				before = at
+			}
 			for _, queue := range queues {
 				if len(queue) > 0 && seed%2 == 0 {
 					// As a shard does by refusing them, it saves no events that are too old. A copy may be.

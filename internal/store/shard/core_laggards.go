@@ -68,7 +68,8 @@ func (j *coreJudge) press(laggards []core.Laggard, age time.Duration, overdue bo
 	}
 	m.moveStragglers(lags, m.patienceWithStragglers(silence, overdue))
 	for _, l := range laggards {
-		if s := j.senders.Find(l.Name); m.filled(sealAt) || s != nil && s.GivenUp {
+		// A copy's home may still take the events of the time that a seal here would close.
+		if s := j.senders.Find(l.Name); m.filled(sealAt) || s != nil && s.GivenUp && !m.copies(s.Name) {
 			j.dismiss(l, silence, &lets)
 		}
 	}

@@ -19,15 +19,13 @@ func (j *coreJudge) leastSilence() time.Duration { return j.newest.MaxSilence }
 
 // patrol gives up on the shard's own processes that have been silent for too long. A copy's silence may be only the ferry's.
 func (j *coreJudge) patrol() {
-	anyGivenUp := false
 	for _, s := range j.senders.All() {
-		if j.senders.SilenceOf(s) >= j.leastSilence() && !j.m.copies(s.Name) {
-			j.giveUp(s)
+		silent := j.senders.SilenceOf(s) >= j.leastSilence()
+		if !silent && !s.GivenUp || j.m.copies(s.Name) {
+			continue
 		}
-		anyGivenUp = anyGivenUp || s.GivenUp && !j.m.copies(s.Name)
-	}
-	if anyGivenUp {
-		j.lengthenGaps()
+		j.giveUp(s)
+		j.lengthenGap(s)
 	}
 }
 
@@ -46,14 +44,11 @@ func (j *coreJudge) giveUpAt(s *senders.Sender, until int64) {
 	}
 }
 
-// lengthenGaps keeps the processes that were given up on, and that a rule lists, from holding up their predicates.
+// lengthenGap keeps a process that was given up on, and that a rule lists, from holding up its predicates.
 // A copy's gap must grow at its home first: see Gaps.
-func (j *coreJudge) lengthenGaps() {
-	for _, p := range j.engine.Progress().Processes {
-		s := j.senders.Find(p.Name)
-		if s != nil && s.GivenUp && p.Awaited && j.gapEnd(s) > p.Watermark && !j.m.copies(s.Name) {
-			j.engine.Seal(s.Name, j.gapEnd(s))
-		}
+func (j *coreJudge) lengthenGap(s *senders.Sender) {
+	if at := j.engine.Position(s.Name); at.Awaited && j.gapEnd(s) > at.Watermark {
+		j.engine.Seal(s.Name, j.gapEnd(s))
 	}
 }
 
