@@ -266,6 +266,9 @@ func (f *fleet) mayRepeat(first, again *verdict, timeline []*verdict) bool {
 	between := func(v *verdict) bool {
 		return v.Reason == "skew" && !v.From.Before(first.From) && !v.To.After(again.From)
 	}
+	if again.provesAgain() && first.Certainty == "possible" {
+		return true
+	}
 	if f.rules[again.rule()].partial && again.Certainty == "possible" {
 		since, until := slices.Index(timeline, first), slices.Index(timeline, again)
 		if 0 <= since && since < until && slices.ContainsFunc(timeline[since:until], func(v *verdict) bool { return v.Certainty == "proven" }) {

@@ -293,6 +293,8 @@ func (f *fleet) checkCounted(a answer, p predicate, got total, verdicts []*verdi
 		case v.Status != "violated" || from < a.from:
 		case a.mayLack(p, v):
 			later++
+		case v.provesAgain():
+			want.Proven++
 		case v.Certainty == "proven":
 			want.Proven++
 			fallthrough

@@ -73,6 +73,11 @@ func (v *verdict) String() string {
 // late reports whether it is about time that was already published.
 func (v *verdict) late() bool { return v.Rule != v.rule() }
 
+// provesAgain reports whether it is the proof of a stretch that was reported before that came.
+func (v *verdict) provesAgain() bool {
+	return v.Rule == v.rule()+"/via/proof" && v.Certainty == "proven"
+}
+
 // parseVerdict reads a line, and gives its intervals the numbers that the towers' records use.
 func (f *fleet) parseVerdict(line []byte) *verdict {
 	v := parse[verdict](line)

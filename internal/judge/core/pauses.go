@@ -9,11 +9,11 @@ import (
 // pauseAfter is longer than the slowest heartbeat that is usual.
 const pauseAfter = 1250 * time.Millisecond
 
-// notePauses has the spans of the processes that have fallen silent published, without a wait for the next whole second.
+// notePauses has the spans of the processes that have fallen silent or ended published, without a wait for the next whole second.
 func (j *Judge) notePauses() (some bool) {
 	for id := range j.processes {
 		p := &j.processes[id]
-		if j.watermarks[id] > column.Dawn && !p.paused && !p.track.Ended() && j.now-p.movedAt >= pauseAfter {
+		if j.watermarks[id] > column.Dawn && !p.paused && j.now-p.movedAt >= pauseAfter {
 			p.paused, some = true, true
 			p.wake()
 		}

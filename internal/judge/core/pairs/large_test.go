@@ -254,3 +254,18 @@ func TestWideBoundsAloneTroubleNoMember(t *testing.T) {
 	}
 	h.Expect()
 }
+
+func TestAQuietPairEndsThoughTheMemberThatStaysClosesInTheSameSecond(t *testing.T) {
+	h := &hall{Story: coretest.NewStory(t, groupOf("w0, w1, w*", "a.ch == b.ch")), names: []string{"w0", "w1", "w2"}}
+	h.each(h.names, 0, func(i int, ev *event.Event) { h.withChannel(ev, int64(i+1)) })
+	h.beat(1100, 2100)
+	h.Close("w2", 2700)
+	h.Close("w0", 2900)
+	h.Close("w1", 2900)
+	for range 10 {
+		h.Pass(time.Second)
+	}
+	if !slices.ContainsFunc(h.Verdicts, func(v verdict.Verdict) bool { return v.Ended && v.To == t0+2700*ms && v.Processes[0] == "w0" }) {
+		t.Errorf("the pair of w0 and w2 does not end: %v", describe(h.Verdicts[len(h.Verdicts)-1]))
+	}
+}
