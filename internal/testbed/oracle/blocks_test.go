@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -17,7 +18,7 @@ import (
 // Comments in the middle of the trace put its parts into two of check's blocks.
 func TestContradictedOffsetsProveAlikeInAnyBlocks(t *testing.T) {
 	t.Parallel()
-	script, _ := draw(9, oracle.Features{Fault: oracle.Boasts, Bounds: oracle.Offsets, Wide: true})
+	script, _ := coretest.Draw(9, oracle.Features{Fault: oracle.Boasts, Bounds: oracle.Offsets, Wide: true})
 	x := script.Run()
 	set, err := rules.Parse(x.Rules(), "")
 	if err != nil {
@@ -25,10 +26,10 @@ func TestContradictedOffsetsProveAlikeInAnyBlocks(t *testing.T) {
 	}
 	violations := func(trace []byte) []string {
 		var verdicts []verdict.Verdict
-		if _, err := check.Run(t.Context(), set, bytes.NewReader(trace), func(v *verdict.Verdict) { verdicts = append(verdicts, keep(v)) }); err != nil {
+		if _, err := check.Run(t.Context(), set, bytes.NewReader(trace), func(v *verdict.Verdict) { verdicts = append(verdicts, *v.Clone()) }); err != nil {
 			t.Fatal(err)
 		}
-		return pairViolations(verdicts)
+		return coretest.PairViolations(verdicts)
 	}
 	var trace []byte
 	for _, e := range x.Events {
@@ -39,7 +40,7 @@ func TestContradictedOffsetsProveAlikeInAnyBlocks(t *testing.T) {
 	cut, comments := bytes.LastIndexByte(trace[:5000], '\n')+1, strings.Repeat(strings.Repeat("#", 1023)+"\n", 16<<10)
 	want, got := violations(trace), violations(slices.Concat(trace[:cut], []byte(comments), trace[cut:]))
 	if !slices.Equal(want, got) {
-		t.Errorf("only in one block: %q; only in two: %q", without(want, got), without(got, want))
+		t.Errorf("only in one block: %q; only in two: %q", coretest.Without(want, got), coretest.Without(got, want))
 	}
 }
 
@@ -47,12 +48,12 @@ func TestContradictedOffsetsProveAlikeInAnyBlocks(t *testing.T) {
 func TestContradictedOffsetsGiveTheSameVerdictsInAnyFrames(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{5, 9, 228, 246, 254, 313, 374, 400, 488, 1074, 1376, 2760, 3302, 5751} {
-		script, _ := draw(seed, oracle.Features{Fault: oracle.Boasts, Bounds: oracle.Offsets, Wide: true})
+		script, _ := coretest.Draw(seed, oracle.Features{Fault: oracle.Boasts, Bounds: oracle.Offsets, Wide: true})
 		x := script.Run()
 		want := checkedInBlocksOf(t, x, len(x.Events))
 		for _, lines := range []int{1, 7, 20} {
 			if got := checkedInBlocksOf(t, x, lines); !slices.Equal(want, got) {
-				t.Errorf("seed %d: only in one block: %q; only in blocks of %d lines: %q", seed, without(want, got), lines, without(got, want))
+				t.Errorf("seed %d: only in one block: %q; only in blocks of %d lines: %q", seed, coretest.Without(want, got), lines, coretest.Without(got, want))
 			}
 		}
 	}

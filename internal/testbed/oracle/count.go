@@ -439,11 +439,14 @@ func (c *Count) AuditDay(d *Day, published []Published, since int64) []Finding {
 		a.survey()
 		return a
 	}
+	totals := countAudit{audit: audit{Execution: d.Execution, predicate: c.over(c.Group), verdicts: verdicts}, count: c}
+	totals.checkTotals()
+	verdicts = totals.verdicts
 	whole := over(c.Group)
 	whole.checkOrderOfEach()
 	whole.checkMembers()
 	whole.checkProgress(published)
-	findings := whole.findings
+	findings := append(totals.findings, whole.findings...)
 	// Each part of the group is held to what an `all` rule over it would be.
 	for members := range c.parts {
 		a := over(members)

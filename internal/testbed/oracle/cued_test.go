@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -58,12 +59,9 @@ func violationsAndSkew(verdicts []verdict.Verdict) (violations []string, skewFro
 
 func TestACuedSendersFreezeGivesNoWrongVerdictLiveOrInAnExport(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*days; seed++ {
+	for seed := coretest.FirstSeed(); seed < coretest.FirstSeed()+*days; seed++ {
 		day, woke := freezeOnASlowPath(seed)
-		published, err := watch{}.follow(day)
-		if err != nil {
-			t.Fatal(err)
-		}
+		published := watch{}.follow(t, day)
 		var live, checked []verdict.Verdict
 		for _, v := range published {
 			live = append(live, v.Verdict)
@@ -78,22 +76,20 @@ func TestACuedSendersFreezeGivesNoWrongVerdictLiveOrInAnExport(t *testing.T) {
 		}
 		set, err := rules.Parse(day.Edition(0), "")
 		if err == nil {
-			_, err = check.Run(t.Context(), set, bytes.NewReader(export), func(v *verdict.Verdict) { checked = append(checked, keep(v)) })
+			_, err = check.Run(t.Context(), set, bytes.NewReader(export), func(v *verdict.Verdict) { checked = append(checked, *v.Clone()) })
 		}
 		if err != nil || !bytes.Contains(export, []byte(`"checked"`)) {
 			t.Fatalf("seed %d: the export has no closing measurement, or fails with %v", seed, err)
 		}
-		// check waits for no later measurement, so it also reports what the late frames' own bounds allow.
 		want, wantFrom := violationsAndSkew(live)
 		got, gotFrom := violationsAndSkew(checked)
-		if wantFrom == 0 || gotFrom == 0 || len(without(want, got)) > 0 {
-			t.Fatalf("seed %d: skew began at %d, and at %d in the export, which lost %q", seed, wantFrom, gotFrom, without(want, got))
+		if wantFrom == 0 || gotFrom != wantFrom || !slices.Equal(want, got) {
+			t.Fatalf("seed %d: skew began at %d, and at %d in the export, which lost %q", seed, wantFrom, gotFrom, coretest.Without(want, got))
 		}
 		published = published[:0]
 		for _, v := range checked {
 			published = append(published, oracle.Published{Verdict: v, At: max(v.From, v.To)})
 		}
-		day.Doubting = true
 		if findings := day.Audit(published, 0); len(findings) > 0 {
 			t.Fatalf("seed %d: in the export: %v", seed, findings)
 		}

@@ -18,7 +18,7 @@ func auditEach(t *testing.T, weathers map[string]oracle.Weather) {
 	for name, w := range weathers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+			if findings, _ := (watch{}).audited(t, w); len(findings) > 0 {
 				t.Fatal(findings[0])
 			}
 		})
@@ -48,7 +48,7 @@ func TestAKnownLeadHidesNoStep(t *testing.T) {
 func TestAClockThatReturnsToItsKnownLeadIsTrustedAgain(t *testing.T) {
 	for _, step := range []time.Duration{-time.Hour, -400 * time.Millisecond, 400 * time.Millisecond} {
 		for _, manner := range []oracle.Manner{{}, {Steps: true}} {
-			findings, published := watch{}.audited(onceMeasured(-3*time.Second, manner, step, -step))
+			findings, published := watch{}.audited(t, onceMeasured(-3*time.Second, manner, step, -step))
 			doubted := slices.ContainsFunc(published, func(v oracle.Published) bool {
 				return v.Status == verdict.Uncertain && v.At > oracle.Origin+int64(10*time.Second)
 			})

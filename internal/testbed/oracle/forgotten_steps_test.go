@@ -38,7 +38,7 @@ func TestAClocksStepsAreNotForgotten(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for w.Seed = range 6 {
-				if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+				if findings, _ := (watch{}).audited(t, w); len(findings) > 0 {
 					t.Fatalf("seed %d: %v", w.Seed, findings[0])
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -11,10 +12,8 @@ import (
 // An oracle that accepted anything would pass every other test here.
 func TestAuditCatchesSpoiledVerdicts(t *testing.T) {
 	x := oracle.Generate(1, oracle.Features{Processes: 4, Actions: 200}).Run()
-	right, err := delivery{batch: 1}.detect(x)
-	if err != nil {
-		t.Fatal(err)
-	}
+	x.Doubting = true
+	right := coretest.Delivery{Batch: 1}.Judge(t, x)
 	find := func(status verdict.Status, proven bool) int {
 		return slices.IndexFunc(right, func(v verdict.Verdict) bool { return v.Status == status && v.Proven == proven })
 	}

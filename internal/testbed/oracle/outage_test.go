@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -39,11 +40,11 @@ func TestNothingIsClearOnceAClockHasFailedAroundAnOutage(t *testing.T) {
 	// In this one, only a later frame shows the freeze.
 	seeds := []uint64{167}
 	for i := uint64(0); i < *days && !testing.Short(); i++ {
-		seeds = append(seeds, *firstSeed+i)
+		seeds = append(seeds, coretest.FirstSeed()+i)
 	}
 	for _, seed := range seeds {
 		w, wrongFrom := outageOnASlowPath(seed)
-		findings, published := watch{}.audited(w)
+		findings, published := watch{}.audited(t, w)
 		if len(findings) > 0 {
 			t.Fatalf("seed %d: %v\n%v", seed, findings[0], w)
 		}

@@ -9,7 +9,7 @@ import (
 // The nodes' clocks go back 3 s while a chain is under way.
 func TestAChainRefutesAfterTheNodesClocksHaveGoneBack(t *testing.T) {
 	t.Parallel()
-	findings, _ := watch{}.audited(oracle.Forecast(70430, climates["nodes"]))
+	findings, _ := watch{}.audited(t, oracle.Forecast(70430, climates["nodes"]))
 	for _, f := range findings {
 		t.Error(f)
 	}

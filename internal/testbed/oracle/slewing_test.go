@@ -23,7 +23,7 @@ func TestASlewHidesNoSkewOrViolationOfMeasuredClocks(t *testing.T) {
 	for _, seed := range []uint64{53, 71, 81, 103, 142, 222, 229, 266} {
 		w := oracle.Forecast(seed, climates["measured"])
 		w.Bystanders = 0
-		if findings, _ := (watch{}).audited(slewing(w)); len(findings) > 0 {
+		if findings, _ := (watch{}).audited(t, slewing(w)); len(findings) > 0 {
 			t.Errorf("seed %d: %v", seed, findings[0])
 		}
 	}
@@ -32,7 +32,7 @@ func TestASlewHidesNoSkewOrViolationOfMeasuredClocks(t *testing.T) {
 func TestASlewLeavesNoDoubtOfAPairOnASlowPath(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{83, 137, 291, 391} {
-		if findings, _ := (watch{}).audited(oracle.Forecast(seed, climates["nodes-measured"])); len(findings) > 0 {
+		if findings, _ := (watch{}).audited(t, oracle.Forecast(seed, climates["nodes-measured"])); len(findings) > 0 {
 			t.Errorf("seed %d: %v", seed, findings[0])
 		}
 	}
@@ -59,7 +59,7 @@ func TestASlewDoesNotExcuseAnUnmeasuredClocksStepBack(t *testing.T) {
 		Mishaps: []oracle.Mishap{{Kind: oracle.Step, At: int64(3 * time.Second), Size: -int64(50 * time.Millisecond)}},
 	}
 	for name, w := range map[string]oracle.Weather{"no slew": w, "all day": slewing(w), "one that ends": returning(w, time.Second/2)} {
-		if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+		if findings, _ := (watch{}).audited(t, w); len(findings) > 0 {
 			t.Errorf("%s: %v", name, findings[0])
 		}
 	}
@@ -68,7 +68,7 @@ func TestASlewDoesNotExcuseAnUnmeasuredClocksStepBack(t *testing.T) {
 func TestAStepInASlewThatSetsAClockRightIsExcusedWhenTheSlewEnds(t *testing.T) {
 	t.Parallel()
 	const lead = int64(400 * time.Millisecond)
-	_, published := watch{}.audited(returning(oracle.Weather{
+	_, published := watch{}.audited(t, returning(oracle.Weather{
 		Manners: []oracle.Manner{{Steps: true}, {Steps: true}},
 		Mishaps: []oracle.Mishap{{Kind: oracle.Offset, Size: lead}, {Kind: oracle.Step, At: int64(3 * time.Second), Size: -lead}},
 	}, time.Second/2))
@@ -94,16 +94,16 @@ func TestASlewMisleadsNothingThatIsKnownOfUnmeasuredClocks(t *testing.T) {
 		"a measured clock that the time passes": returning(day("clocks", 1010), time.Second/2),
 		"a lead as the slew ends":               returning(day("clocks", 192), time.Second/2),
 	} {
-		if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+		if findings, _ := (watch{}).audited(t, w); len(findings) > 0 {
 			t.Errorf("%s: %v", name, findings[0])
 		}
 	}
 }
 
 func TestRestoreChangesNoVerdictInASlew(t *testing.T) {
-	inAllWeathers(t, func(w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
+	inAllWeathers(t, func(t *testing.T, w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
 		w.Bystanders = 0
-		return restored(returning(w, time.Second/2))
+		return restored(t, returning(w, time.Second/2))
 	}, "clocks")
 }
 
@@ -113,14 +113,14 @@ func TestAMixedPairsTimeIsJudgedOnceWhenAMemberReturnsUnderFastNodes(t *testing.
 		Manners: []oracle.Manner{{Measured: true, Warm: true}, {}}, Pattern: true, Shift: int64(time.Hour),
 		Mishaps: []oracle.Mishap{{Kind: oracle.Close, Who: 1, At: int64(time.Second), Size: int64(20 * time.Millisecond)}},
 	}
-	if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+	if findings, _ := (watch{}).audited(t, w); len(findings) > 0 {
 		t.Fatal(findings[0])
 	}
 }
 
 func TestAMixedPairsFirstInstantIsJudgedOnceUnderFastNodes(t *testing.T) {
 	t.Parallel()
-	if findings, _ := (watch{}).audited(returning(day("fair", 355), time.Second/2)); len(findings) > 0 {
+	if findings, _ := (watch{}).audited(t, returning(day("fair", 355), time.Second/2)); len(findings) > 0 {
 		t.Fatal(findings[0])
 	}
 }
@@ -140,7 +140,7 @@ func TestTheAuditAsksNoMoreThanTheEvidenceShows(t *testing.T) {
 		"a crash while a frame is held up":          day("nodes-measured", 311),
 		"a step from an hour behind, on slow nodes": slewing(day("clocks", 280)),
 	} {
-		if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+		if findings, _ := (watch{}).audited(t, w); len(findings) > 0 {
 			t.Errorf("%s: %v", name, findings[0])
 		}
 	}
@@ -149,7 +149,7 @@ func TestTheAuditAsksNoMoreThanTheEvidenceShows(t *testing.T) {
 func TestAFalseOffsetExcusesNoSpanThatCameBeforeIt(t *testing.T) {
 	t.Parallel()
 	w := day("clocks", 390)
-	_, published := watch{}.audited(w)
+	_, published := watch{}.audited(t, w)
 	for i := range published {
 		published[i].At = oracle.Origin
 	}
@@ -174,7 +174,7 @@ func TestASlewThatPassesAMeasuredClockEndsNoDoubt(t *testing.T) {
 		"a large group":                {Manners: []oracle.Manner{measured, reports}, Bystanders: 16},
 	} {
 		w.Seed, w.Mishaps = 1, append(w.Mishaps, oracle.Mishap{Kind: oracle.Offset, Size: int64(300 * time.Millisecond)})
-		findings, published := watch{restores: 0.02}.audited(returning(w, time.Second/2))
+		findings, published := watch{restores: 0.02}.audited(t, returning(w, time.Second/2))
 		if len(findings) > 0 || len(published) == 0 {
 			t.Errorf("%s: %d verdicts, and the audit finds %v", name, len(published), findings)
 		}
@@ -188,7 +188,7 @@ func TestASlewThatPassesAMeasuredClockEndsNoDoubt(t *testing.T) {
 
 func TestAMeasuredClockAgreesWithAnOffsetOnceTheSlewEnds(t *testing.T) {
 	t.Parallel()
-	findings, published := watch{}.audited(returning(oracle.Weather{
+	findings, published := watch{}.audited(t, returning(oracle.Weather{
 		Manners: []oracle.Manner{{Measured: true, Warm: true}, {Offsets: true}},
 	}, time.Second/2))
 	if len(findings) > 0 {

@@ -102,6 +102,20 @@ func (a *dayAudit) blur(t int64) int64 {
 	return blur
 }
 
+const unmeasured = math.MaxInt64
+
+// widest returns the greatest width of the actors' bounds at a true time.
+func (a *dayAudit) widest(t int64) (width int64) {
+	for _, p := range a.actors {
+		e := a.day.newest(p, t)
+		if e == nil || e.Measured.N == 0 {
+			return unmeasured
+		}
+		width = max(width, e.Measured.Bounds[0].Width())
+	}
+	return width
+}
+
 // isClear reports whether a true time is clear, whichever label stands for it.
 func (a *dayAudit) isClear(t int64) bool {
 	labels, blur := a.labels(t), a.blur(t)
@@ -124,7 +138,7 @@ func (a *dayAudit) exposedIn(from, to int64) (exposure, bool) {
 func (a *dayAudit) checkExposures() {
 	for _, x := range a.exposed {
 		for t := x.Lo; t < x.Hi; t += 4 * Epsilon {
-			if a.isClear(t) && !a.misdated(x, t) {
+			if a.isClear(t) && !a.misdated(x, t) && (x.proves() || a.widest(t) == unmeasured) {
 				a.failf("clear under skew", "%s is clear, though %s showed skew from %s to %s", show(t), x.by, show(x.Lo), show(x.Hi))
 				return
 			}
@@ -178,7 +192,7 @@ func (a *dayAudit) checkViolations() {
 		switch {
 		case v.Proven && !c.happened() && (exposed || !a.day.misleads(intervals)):
 			a.failf("proven but did not happen", "%s", Describe(v))
-		case exposed && x.Lo <= c.trueFrom && (v.Proven || x.Lo <= a.day.seemsToOpen(intervals, x)):
+		case exposed && x.proves() && len(intervals) == len(a.processes) && x.Lo <= c.trueFrom && (v.Proven || x.Lo <= a.day.seemsToOpen(intervals, x)):
 			a.failf("violated under skew", "%s, though %s showed skew from %s to %s", Describe(v), x.by, show(x.Lo), show(x.Hi))
 		}
 	}
@@ -245,8 +259,8 @@ func (a *dayAudit) agreed(from, to int64) bool {
 	return len(skews) > 0 && slices.Max(skews)-slices.Min(skews) <= Epsilon/2
 }
 
-// checkTrueViolations requires that one on agreeing clocks is never clear, and that it is reported
-// in time unless it is uncertain.
+// checkTrueViolations requires that one is never clear if the clocks agree or have shown that they do not. On good
+// clocks it must be reported in time, unless it is uncertain.
 func (a *dayAudit) checkTrueViolations() {
 	came, fair := map[string]int64{}, a.day.fair()
 	for _, v := range slices.Backward(a.published) {
@@ -259,7 +273,8 @@ func (a *dayAudit) checkTrueViolations() {
 		for _, v := range c.intervals {
 			first, last, arrived = min(first, v.open().True), max(last, v.close().True), max(arrived, v.close().arrives)
 		}
-		if c.trueFrom >= c.trueTo || c.trueFrom < a.since || !a.agreed(first, last) {
+		x, exposed := a.exposedIn(first, last)
+		if c.trueFrom >= c.trueTo || c.trueFrom < a.since || !a.agreed(first, last) && (!exposed || a.misdated(x, c.trueFrom)) {
 			continue
 		}
 		at, reported := came[c.key()]
@@ -267,6 +282,8 @@ func (a *dayAudit) checkTrueViolations() {
 		case !reported && a.isClear(middle) && !a.wide(), c.trueTo-c.trueFrom > 4*a.blur(middle) && a.isClear(middle):
 			a.failf("violation in a clear span", "%s, from %s to %s", c.key(), show(c.trueFrom), show(c.trueTo))
 		case a.wide() || !fair || arrived+patience > origin+dusk:
+		case !reported && a.day.ClusterTime(middle) != middle && a.widest(middle) > Epsilon:
+			// Wide bounds are placed by the cluster's time, so if that is wrong they may give two signs of skew.
 		case !reported && !a.day.Excused(middle):
 			a.failf("missed", "%s, from %s to %s", c.key(), show(c.trueFrom), show(c.trueTo))
 		case at > arrived+patience:

@@ -16,6 +16,9 @@ type exposure struct {
 	lies []*Event
 }
 
+// proves reports whether it is more than one sign of skew. That hides no violation, and leaves time clear by measured bounds.
+func (x exposure) proves() bool { return x.by == "bounds" || x.by == "offsets" }
+
 // evidence is one kind of constraint on how far e's clock is ahead of that of f, which was the other's newest event.
 type evidence struct {
 	name string
@@ -176,7 +179,6 @@ func (d *Day) vouchesAnew(then, now, other *Event) bool {
 
 // acquittal returns the true time, up to a limit, before the first later event that would end a doubt.
 func (d *Day) acquittal(kind evidence, e, f *Event, until int64) int64 {
-	shown, _ := apart(e, f)
 	reached := max(e.True, f.True)
 	for _, now := range d.Events {
 		if now.True <= reached || now.Process != e.Process && now.Process != f.Process {
@@ -187,7 +189,7 @@ func (d *Day) acquittal(kind evidence, e, f *Event, until int64) int64 {
 		switch {
 		case now.True >= until, now.manner.Lies && now.Stream != e.Stream && now.Stream != f.Stream,
 			kind.name == "an arrival" && now.arrives > e.arrives+keepingPace,
-			kind.name == "bounds" && measured && r.Lo <= Epsilon && r.Width() <= 2*shown.Width(),
+			kind.name == "bounds" && (!measured || r.Lo <= Epsilon),
 			kind.name == "offsets" && (placedBeside(a, b) || placedBeside(b, a)),
 			kind.name == "a message" && (d.vouchesAnew(e, a, f) || d.vouchesAnew(f, b, e)),
 			kind.name == "a message" && slices.ContainsFunc(now.heard, func(sent *Event) bool { return sent.Time-now.Time <= Epsilon && now.Process == f.Process }):

@@ -28,7 +28,7 @@ type Post struct {
 
 // Run plays the weather.
 func (w Weather) Run() *Day {
-	d := &Day{Weather: w, Execution: &Execution{Eras: []Era{{Epsilon: Epsilon}}, epsilon: Epsilon}}
+	d := &Day{Weather: w, Execution: &Execution{Eras: []Era{{Epsilon: Epsilon}}, epsilon: Epsilon, Doubting: true}}
 	actors := len(w.Manners)
 	var actions []action
 	for p := range actors {

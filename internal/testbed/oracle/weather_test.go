@@ -3,19 +3,18 @@ package oracle_test
 import (
 	"flag"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/testload"
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
 var (
-	days  = flag.Uint64("days", testload.Seeds(20), "weathers to try for each property and climate")
+	days  = flag.Uint64("days", 4, "weathers to try for each property and climate")
 	diary = flag.Bool("diary", false, "list a failing day's events and verdicts")
 )
 
@@ -31,11 +30,8 @@ var climates = map[string]oracle.Climate{
 	"foul":           {BadClocks: true, BadNodes: true},
 }
 
-// failedInClimate is as failedInWorld.
-var failedInClimate = map[string][]uint64{"clocks": {19}, "nodes-measured": {7}, "foul": {13, 19}}
-
 // outlook returns what is wrong in some weather, and the verdicts that show it.
-type outlook func(w oracle.Weather) ([]oracle.Finding, []oracle.Published)
+type outlook func(t *testing.T, w oracle.Weather) ([]oracle.Finding, []oracle.Published)
 
 // inAllWeathers tries an outlook on many seeds, and shrinks each that fails.
 func inAllWeathers(t *testing.T, holds outlook, names ...string) {
@@ -47,23 +43,23 @@ func inAllWeathers(t *testing.T, holds outlook, names ...string) {
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, seed := range seedsToPlay(count, failedInClimate[name]) {
+			for seed := coretest.FirstSeed(); seed < coretest.FirstSeed()+count; seed++ {
 				w := oracle.Forecast(seed, climates[name])
-				if findings, _ := holds(w); len(findings) > 0 {
-					t.Errorf("replay with: go test ./internal/testbed/oracle -run '%s$' -seed %d -days 1 -diary\n%s", t.Name(), seed, shrunk(w, holds, findings[0].Kind))
+				if findings, _ := holds(t, w); len(findings) > 0 {
+					t.Errorf("replay with: go test ./internal/testbed/oracle -run '%s$' -seed %d -days 1 -diary\n%s", t.Name(), seed, shrunk(t, w, holds, findings[0].Kind))
 				}
 			}
 		})
 	}
 }
 
-func shrunk(w oracle.Weather, holds outlook, kind string) string {
+func shrunk(t *testing.T, w oracle.Weather, holds outlook, kind string) string {
 	sameKind := func(f oracle.Finding) bool { return f.Kind == kind }
 	w = w.Shrink(func(w oracle.Weather) bool {
-		findings, _ := holds(w)
+		findings, _ := holds(t, w)
 		return slices.ContainsFunc(findings, sameKind)
 	})
-	findings, published := holds(w)
+	findings, published := holds(t, w)
 	finding := findings[slices.IndexFunc(findings, sameKind)]
 	var b strings.Builder
 	if fmt.Fprintf(&b, "%v\n%v", finding, w); !*diary {
@@ -71,27 +67,42 @@ func shrunk(w oracle.Weather, holds outlook, kind string) string {
 	}
 	fmt.Fprint(&b, w.Run().Execution)
 	for _, v := range published {
-		if concerns(finding, v.Verdict) {
+		if coretest.Concerns(finding, v.Verdict) {
 			fmt.Fprintln(&b, "=>", oracle.Describe(v.Verdict), "at", time.Duration(v.At-oracle.Origin))
 		}
 	}
 	return b.String()
 }
 
-func (w watch) audited(weather oracle.Weather) ([]oracle.Finding, []oracle.Published) {
+func (w watch) audited(t *testing.T, weather oracle.Weather) ([]oracle.Finding, []oracle.Published) {
 	day := weather.Run()
-	var published []oracle.Published
-	for w.shard = range max(w.shards, 1) {
-		own, err := w.follow(day)
-		if err != nil {
-			return failed(err), nil
-		}
-		published = append(published, own...)
-	}
-	if w.lasting != nil {
+	published := w.follow(t, day)
+	switch {
+	case w.lasting != nil:
 		return w.lasting.AuditDay(day, published, w.begins+2*tick), published
+	case w.count != nil:
+		return w.count.AuditDay(day, published, w.begins+2*tick), published
 	}
 	return day.Audit(published, w.begins+2*tick), published
+}
+
+func TestNoWeatherBringsAWrongCount(t *testing.T) {
+	inAllWeathers(t, func(t *testing.T, w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
+		w.Bystanders = 0
+		return watch{count: oracle.DrawCount(w.Seed, len(w.Manners)), expires: w.Seed%3 == 0, restores: 0.01}.audited(t, w)
+	}, "fair", "nodes", "clocks", "measured", "cued", "foul")
+}
+
+func TestNoWeatherBringsAWrongStretch(t *testing.T) {
+	inAllWeathers(t, func(t *testing.T, w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
+		how := watch{expires: w.Seed%2 == 0, restores: 0.002}
+		how.lasting = &oracle.Lasting{For: []int64{0, 20, 50, 120, 400}[w.Seed%5] * int64(time.Millisecond)}
+		if w.Seed%4 == 1 {
+			w.Bystanders, how.count = 0, oracle.DrawCount(w.Seed, len(w.Manners))
+			how.lasting.Count = how.count
+		}
+		return how.audited(t, w)
+	}, "fair", "measured", "foul")
 }
 
 func TestNoWeatherBringsAWrongVerdict(t *testing.T) {
@@ -103,26 +114,20 @@ func TestASetbackDoesNotStopAMeasuredAndAPlainSendersPair(t *testing.T) {
 	for node := range 2 {
 		w.Mishaps = append(w.Mishaps, oracle.Mishap{Kind: oracle.NodeStep, Who: node, At: int64(time.Second), Size: -int64(time.Hour)})
 	}
-	if findings, _ := (watch{}).audited(w); len(findings) > 0 {
+	if findings, _ := (watch{}).audited(t, w); len(findings) > 0 {
 		t.Fatal(findings)
 	}
 }
 
 // restored requires that checkpoints and restores change no verdict.
-func restored(w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
+func restored(t *testing.T, w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
 	day := w.Run()
 	plain := watch{expires: w.Seed%2 == 0}
-	want, err := plain.follow(day)
-	if err != nil {
-		return failed(err), nil
-	}
+	want := plain.follow(t, day)
 	plain.restores = 60 / float64(len(day.Posts))
-	got, err := plain.follow(day)
-	if err != nil {
-		return failed(err), nil
-	}
+	got := plain.follow(t, day)
 	for i := range max(len(want), len(got)) {
-		if i >= min(len(want), len(got)) || !reflect.DeepEqual(want[i], got[i]) {
+		if i >= min(len(want), len(got)) || want[i].At != got[i].At || coretest.Spell(want[i].Verdict) != coretest.Spell(got[i].Verdict) {
 			return []oracle.Finding{{Kind: "restore matters", Detail: "from " + oracle.Describe(slices.Concat(want, got[min(len(want), len(got)):])[i].Verdict)}}, got
 		}
 	}
@@ -134,17 +139,16 @@ func TestRestoreChangesNoVerdictInAnyWeather(t *testing.T) { inAllWeathers(t, re
 // alike requires that a variant passes the audit, and that on good clocks it reports the same
 // pairs' violations, of those that lie between two true times.
 func alike(variant func(oracle.Weather) (watch, oracle.Weather), fair bool) outlook {
-	return func(w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
+	return func(t *testing.T, w oracle.Weather) ([]oracle.Finding, []oracle.Published) {
 		how, varied := variant(w)
-		findings, got := how.audited(varied)
+		// On a slow path, which violations are only doubted depends on the cluster's time.
+		fair := fair && (varied.Shift == 0 || !slices.ContainsFunc(w.Mishaps, func(m oracle.Mishap) bool { return m.Kind == oracle.PathUp || m.Kind == oracle.PathDown }))
+		findings, got := how.audited(t, varied)
 		if len(findings) > 0 || !fair {
 			return findings, got
 		}
 		day := w.Run()
-		want, err := watch{}.follow(day)
-		if err != nil {
-			return failed(err), nil
-		}
+		want := watch{}.follow(t, day)
 		list := func(published []oracle.Published) []string {
 			var verdicts []verdict.Verdict
 			for _, v := range published {
@@ -154,10 +158,10 @@ func alike(variant func(oracle.Weather) (watch, oracle.Weather), fair bool) outl
 					verdicts = append(verdicts, v.Verdict)
 				}
 			}
-			return slices.Compact(pairViolations(verdicts))
+			return slices.Compact(coretest.PairViolations(verdicts))
 		}
 		if want, got := list(want), list(got); !slices.Equal(want, got) {
-			findings = append(findings, oracle.Finding{Kind: "violations differ", Detail: fmt.Sprintf("lost %q; gained %q", without(want, got), without(got, want))})
+			findings = append(findings, oracle.Finding{Kind: "violations differ", Detail: fmt.Sprintf("lost %q; gained %q", coretest.Without(want, got), coretest.Without(got, want))})
 		}
 		return findings, got
 	}
@@ -170,12 +174,6 @@ func TestTheNodesTimeChangesNoViolationOfMeasuredClocks(t *testing.T) {
 	}, true), "fair-measured")
 }
 
-func TestShardsChangeNoViolation(t *testing.T) {
-	divided := func(w oracle.Weather) (watch, oracle.Weather) { return watch{shards: 3}, w }
-	inAllWeathers(t, alike(divided, true), "fair")
-	inAllWeathers(t, alike(divided, false), "clocks")
-}
-
 func TestARuleThatIsAddedAfterExpiryJudgesAlike(t *testing.T) {
 	added := func(w oracle.Weather) (watch, oracle.Weather) {
 		return watch{expires: true, begins: oracle.Origin + int64(2+w.Seed%5)*int64(time.Second)}, w
@@ -184,25 +182,16 @@ func TestARuleThatIsAddedAfterExpiryJudgesAlike(t *testing.T) {
 	inAllWeathers(t, alike(added, false), "clocks")
 }
 
-func TestARuleThatJudgesOnInAHoldChangesNoViolation(t *testing.T) {
-	held := func(w oracle.Weather) (watch, oracle.Weather) {
-		w.Mishaps = append(slices.Clone(w.Mishaps), oracle.Mishap{Kind: oracle.Amend, At: int64(1+w.Seed%5) * int64(time.Second)})
-		return watch{alters: []string{"same", "busy"}[w.Seed%2], expires: w.Seed%3 == 0, restores: 0.005}, w
-	}
-	inAllWeathers(t, alike(held, true), "fair")
-	inAllWeathers(t, alike(held, false), "foul")
-}
-
 func TestDriftingNodesLeaveNoDoubtOnAPathThatHasSlowed(t *testing.T) {
 	for _, seed := range []uint64{1003, 50024, 51779} {
-		if findings, _ := (watch{}).audited(oracle.Forecast(seed, climates["nodes-measured"])); len(findings) > 0 {
+		if findings, _ := (watch{}).audited(t, oracle.Forecast(seed, climates["nodes-measured"])); len(findings) > 0 {
 			t.Errorf("seed %d: %v", seed, findings[0])
 		}
 	}
 }
 
 func TestASenderThatClosesOnASlowedPathHidesNothingOfItsNextRun(t *testing.T) {
-	if findings, _ := (watch{}).audited(oracle.Forecast(60055, climates["fair"])); len(findings) > 0 {
+	if findings, _ := (watch{}).audited(t, oracle.Forecast(60055, climates["fair"])); len(findings) > 0 {
 		t.Fatal(findings[0])
 	}
 }

@@ -40,13 +40,16 @@ func Main(m *testing.M, sample, short uint64) {
 	m.Run()
 }
 
+// FirstSeed is the one that -seed gives.
+func FirstSeed() uint64 { return *firstSeed }
+
 // World is a kind of generated execution.
 type World struct {
 	Name string
 	oracle.Features
 }
 
-// GoodWorlds have good clocks. Of the oracle's own, those with changes of rules or live ends are missing.
+// GoodWorlds have good clocks. Package oracle's tests play some rarer ones.
 var GoodWorlds = []World{
 	{"declared", oracle.Features{}},
 	{"silent", oracle.Features{Silent: true, Bounds: oracle.Offsets}},
@@ -238,13 +241,29 @@ func shrink(t *testing.T, script oracle.Script, d Delivery, holds Property, kind
 	finding := findings[slices.IndexFunc(findings, sameKind)]
 	var text strings.Builder
 	fmt.Fprintf(&text, "%v\nbatch %d, burst %d, tick %v, count %+v\n%s", finding, d.Batch, d.Burst, d.Tick, d.Count, x)
-	rule, processes, _ := strings.Cut(finding.Predicate, " ")
 	for _, v := range verdicts {
-		if strings.HasPrefix(v.Rule, rule) && strings.Contains(strings.Join(slices.Sorted(slices.Values(v.Processes)), ","), processes) {
+		if Concerns(finding, v) {
 			fmt.Fprintln(&text, "=>", oracle.Describe(v))
 		}
 	}
 	return text.String()
+}
+
+// Concerns reports whether a verdict is of a finding's predicate.
+func Concerns(f oracle.Finding, v verdict.Verdict) bool {
+	rule, processes, _ := strings.Cut(f.Predicate, " ")
+	return strings.HasPrefix(v.Rule, rule) && strings.Contains(strings.Join(slices.Sorted(slices.Values(v.Processes)), ","), processes)
+}
+
+// PairViolations lists the violations of pair rules with their certainty. A wider rule may choose its witnesses.
+func PairViolations(verdicts []verdict.Verdict) (list []string) {
+	for _, v := range verdicts {
+		if v.Status == verdict.Violated && v.Rule != "busy" {
+			list = append(list, fmt.Sprintf("%s [%s] proven=%t", v.Rule, oracle.Cited(v), v.Proven))
+		}
+	}
+	slices.Sort(list)
+	return list
 }
 
 // Agrees is the property that the oracle finds no fault.

@@ -60,22 +60,11 @@ func TestLateEventsClearNoStretch(t *testing.T) {
 	})
 }
 
-// stretchesOfPairs lists them with their certainty. A wider rule may choose its witnesses.
-func stretchesOfPairs(verdicts []verdict.Verdict) (list []string) {
-	for _, v := range verdicts {
-		if v.Status == verdict.Violated && v.Rule != "busy" {
-			list = append(list, fmt.Sprintf("%s [%s] proven=%t", v.Rule, oracle.Cited(v), v.Proven))
-		}
-	}
-	slices.Sort(list)
-	return list
-}
-
 func TestBatchingChangesNoStretch(t *testing.T) {
 	coretest.ForAll(t, allWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		d = withFor(d)
 		verdicts := d.Judge(t, x)
-		return sameList(stretchesOfPairs(coretest.Delivery{Batch: 1, Lasting: d.Lasting}.Judge(t, x)), stretchesOfPairs(verdicts)), verdicts
+		return sameList(coretest.PairViolations(coretest.Delivery{Batch: 1, Lasting: d.Lasting}.Judge(t, x)), coretest.PairViolations(verdicts)), verdicts
 	})
 }
 
