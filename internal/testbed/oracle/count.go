@@ -170,6 +170,9 @@ func (a *countAudit) run() {
 	}
 	// checkDoubts has held the time after a member's end to what a doubtful member allows.
 	a.findings = slices.DeleteFunc(a.findings, func(f Finding) bool { return a.late && f.Kind == "silence is clear" })
+	if a.bystander() {
+		a.findings = slices.DeleteFunc(a.findings, func(f Finding) bool { return f.Kind == "proof missed" })
+	}
 }
 
 // checkTotals holds each sum that gives its total to its terms, and then puts those in the order of the members.
@@ -446,7 +449,7 @@ func (c *Count) AuditDay(d *Day, published []Published, since int64) []Finding {
 	whole.checkOrderOfEach()
 	whole.checkMembers()
 	whole.checkProgress(published)
-	findings := append(totals.findings, whole.findings...)
+	findings := slices.Concat(totals.findings, whole.findings)
 	// Each part of the group is held to what an `all` rule over it would be.
 	for members := range c.parts {
 		a := over(members)

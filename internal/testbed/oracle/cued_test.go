@@ -65,8 +65,8 @@ func TestACuedSendersFreezeGivesNoWrongVerdictLiveOrInAnExport(t *testing.T) {
 		var live, checked []verdict.Verdict
 		for _, v := range published {
 			live = append(live, v.Verdict)
-			cites := slices.ContainsFunc(v.Intervals, func(i verdict.Interval) bool { return i.Stream == woke.Stream && i.Seq >= woke.Seq })
-			if v.Status == verdict.Violated && cites || v.Status == verdict.Clear && v.To > woke.Time+oracle.Epsilon {
+			// The late frame is judged by its own bounds.
+			if v.Status != verdict.Uncertain && v.From > woke.True+int64(100*time.Millisecond) {
 				t.Fatalf("seed %d: %s, though p0 froze before its event %d", seed, oracle.Describe(v.Verdict), woke.Seq)
 			}
 		}

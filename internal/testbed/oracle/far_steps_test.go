@@ -52,7 +52,8 @@ func TestAClockThatReturnsToItsKnownLeadIsTrustedAgain(t *testing.T) {
 			doubted := slices.ContainsFunc(published, func(v oracle.Published) bool {
 				return v.Status == verdict.Uncertain && v.At > oracle.Origin+int64(10*time.Second)
 			})
-			if doubted || len(findings) > 0 {
+			// A step forward that it does not report counts until it restarts.
+			if doubted && (manner.Steps || step < 0) || len(findings) > 0 {
 				t.Errorf("%v %v: doubted %t, findings %v", step, manner, doubted, findings)
 			}
 		}

@@ -28,7 +28,7 @@ func TestTheAuditDatesAnUnmeasuredOpeningByItsReading(t *testing.T) {
 	w := oracle.Weather{Manners: []oracle.Manner{{}, {Measured: true, Steps: true}}, Mishaps: []oracle.Mishap{{Kind: oracle.Offset, Size: -int64(50 * time.Millisecond)}}}
 	_, heedless := watch{}.audited(t, w)
 	w.Mishaps = append(w.Mishaps, oracle.Mishap{Kind: oracle.Step, Who: 1, At: int64(time.Second), Size: -int64(3 * time.Second)})
-	if findings := w.Run().Audit(heedless, 0); !slices.ContainsFunc(findings, func(f oracle.Finding) bool { return f.Kind == "violated under skew" }) {
+	if findings := w.Run().Audit(heedless, 0); !slices.ContainsFunc(findings, func(f oracle.Finding) bool { return f.Kind == "clear under skew" }) {
 		t.Errorf("the audit finds only %v", findings)
 	}
 }

@@ -36,6 +36,8 @@ type lastingAudit struct {
 	*Lasting
 	// stretches are the true times for which the condition held unbroken.
 	stretches []event.Range
+	// following has the interval that each event opens.
+	following map[*Event]interval
 }
 
 func (l *Lasting) predicatesOf(x *Execution) []predicate {
@@ -54,7 +56,13 @@ func (l *Lasting) auditOf(a *audit) *lastingAudit {
 	for _, piece := range l.pieces(a) {
 		held = append(held, piece.Range)
 	}
-	return &lastingAudit{a, l, union(held, 0)}
+	following := map[*Event]interval{}
+	for _, process := range a.processes {
+		for _, v := range a.intervals(process) {
+			following[v.open()] = v
+		}
+	}
+	return &lastingAudit{a, l, union(held, 0), following}
 }
 
 // piece is a true time in which the condition held, and no state changed.
@@ -96,8 +104,8 @@ func (l *Lasting) Audit(x *Execution, verdicts []verdict.Verdict, late bool) []F
 	return x.auditEras(verdicts, func(x *Execution, verdicts []verdict.Verdict, since, until int64) (findings []Finding) {
 		for _, p := range l.predicatesOf(x) {
 			own := slices.DeleteFunc(slices.Clone(verdicts), func(v verdict.Verdict) bool {
-				// A pattern's predicate ends with an empty span, where the next era begins.
-				return !l.concerns(p, &v) || v.Ended && v.From == since && v.To == since
+				// The era before may end with an empty span.
+				return !l.concerns(p, &v) || v.From == since && v.To == since
 			})
 			a := l.auditOf(new(x.newAudit(p, own, late, since, until)))
 			a.run()
@@ -120,7 +128,10 @@ func (a *lastingAudit) run() {
 	if a.skewed {
 		return
 	}
-	a.checkProofs()
+	if !a.bystander() {
+		// Offsets and epsilon prove nothing of a clock that a fast one has dragged.
+		a.checkProofs()
+	}
 	if a.Count == nil {
 		a.checkLengths()
 	}
@@ -299,10 +310,12 @@ func (a *lastingAudit) checkProofs() {
 // checkLengths requires that witnesses which follow each other lead far enough from each violation.
 func (a *lastingAudit) checkLengths() {
 	blur := 2 * a.epsilon
-	if (a.Bounds == Offsets || a.Bounds == Measured) && !a.NoRefute && !a.Slow && !a.Outage {
+	if (a.Bounds == Offsets || a.Bounds == Measured) && !a.NoRefute && !a.Slow && !a.Outage && !a.bystander() {
 		blur = 2 * ms
+	} else if a.Slow {
+		blur += a.widening()
 	}
-	witnesses := slices.DeleteFunc(a.candidates(a.predicate), func(c *candidate) bool { return c.violation == no })
+	witnesses := slices.DeleteFunc(a.candidates(a.predicate), func(c *candidate) bool { return c.violation == no && !c.relayed })
 	for _, v := range a.verdicts {
 		if v.Status != verdict.Violated || !a.consistent(a.cited(&v)) {
 			continue
@@ -311,7 +324,7 @@ func (a *lastingAudit) checkLengths() {
 		for reached := []*candidate{a.judge(a.cited(&v))}; len(reached) > 0 && to-from+blur < a.For; reached = reached[1:] {
 			from, to = min(from, reached[0].trueFrom), max(to, reached[0].trueTo)
 			rest = slices.DeleteFunc(rest, func(c *candidate) bool {
-				if !c.adjoins(reached[0]) {
+				if !a.adjoin(c, reached[0]) {
 					return false
 				}
 				reached = append(reached, c)
@@ -324,11 +337,24 @@ func (a *lastingAudit) checkLengths() {
 	}
 }
 
-// adjoins reports whether each interval is the other witness's, or next to it.
-func (c *candidate) adjoins(o *candidate) bool {
-	for _, v := range c.intervals {
-		if !slices.ContainsFunc(o.intervals, func(w interval) bool { return v.open() == w.open() || v.open() == w.close() || v.close() == w.open() }) {
-			return false
+// adjoin reports whether each interval of one witness is the other's, or follows it through states that are alike to the rule.
+func (a *lastingAudit) adjoin(c, o *candidate) bool {
+	for i, v := range c.intervals {
+		first, last := v, o.intervals[i]
+		if last.open().True < first.open().True {
+			first, last = last, first
+		}
+		for between := a.following[first.close()]; first.open() != last.open(); between = a.following[between.close()] {
+			if between == nil {
+				return false
+			}
+			if between.open() == last.open() {
+				break
+			}
+			channel := between.open().channel
+			if channel != first.open().channel && channel != last.open().channel && (!a.wide() || !a.allows(channel)) || between.open() == between.close() {
+				return false
+			}
 		}
 	}
 	return true

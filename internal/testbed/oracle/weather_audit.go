@@ -87,6 +87,10 @@ func (a *dayAudit) labels(t int64) (labels []int64) {
 		if _, measured := e.proper(); !measured || e.HasOffset {
 			labels = append(labels, t+e.skew()-e.Offset.Mid())
 		}
+		if e.Measured.N == 0 && e.Time > e.Measured.Arrived {
+			// No event is dated later than it arrived.
+			labels = append(labels, e.Measured.Arrived)
+		}
 	}
 	return append(labels, d.ClusterTime(t))
 }

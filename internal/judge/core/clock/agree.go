@@ -58,6 +58,8 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	switch {
 	case differ && witnessed:
 		return Skew
+	case either.Is(Slewing) && both&(Measured|Credible) == 0:
+		// The cluster's time is all that relates them, and it may be passing a wrong clock.
 	case !differ && !witnessed && max(dragA, dragB, a.Late, b.Late) <= epsilon && abs(shifts) <= 2*epsilon:
 		return Declare
 	case related && !beyond(skew, epsilon) && within(minus(skew, point(shifts)), MostReach(epsilon)-mostLift(epsilon)):

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
@@ -312,7 +313,9 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 			stop(excluded.Lo)
 		}
 		for _, disputed := range p.members[x.member].disputed {
-			stop(disputed.Lo)
+			if w.from < disputed.Lo && disputed.Lo < label && c.parted(w, x.member, disputed.Lo) {
+				stop(disputed.Lo)
+			}
 		}
 		for _, owed := range p.members[x.member].owed {
 			if w.known {
@@ -331,6 +334,21 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 		w.until = label
 	}
 	return label, grows
+}
+
+// parted reports whether a member's clock is skewed against that of another of a witness's, once a dispute has begun.
+func (c *court) parted(w *witness, m int32, label int64) bool {
+	next := func(m int32) *clock.Clock {
+		member := &c.rule.Members[m]
+		c.Reader.View(member.Track, member.Slot, label, label+1, &c.view)
+		c.covers = c.view.Covers(c.covers[:0], label, label+1)
+		if len(c.covers) == 0 {
+			return c.Reader.ClockAt(member.Track, label)
+		}
+		return c.covers[len(c.covers)-1].Clock
+	}
+	own := next(m)
+	return slices.ContainsFunc(w.cut, func(x run) bool { return x.member != m && clock.Skewed(own, next(x.member), c.Trial.Epsilon) })
 }
 
 // Parts lists a witness's spells.

@@ -133,8 +133,9 @@ func (r *rule) findGaps(w *worker, m int32, from, to int64) {
 			continue
 		}
 		w.ranges = w.Gaps(w.ranges[:0], v, from, to, w.reach, min(stay.Hi, r.trace.limit))
+		_, returnsKnown := v.State(v.At(stay.Lo))
 		for _, gap := range w.ranges {
-			if gap.Hi > stay.Lo+w.reach+1 || stay.Lo == r.Marks[m].Begin {
+			if gap.Hi > stay.Lo+w.reach+1 || stay.Lo == r.Marks[m].Begin || !returnsKnown {
 				w.doubt(m, verdict.Gap, event.Range{Lo: max(gap.Lo, stay.Lo), Hi: min(gap.Hi, stay.Hi)})
 			}
 		}

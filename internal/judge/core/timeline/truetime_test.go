@@ -3,7 +3,6 @@ package timeline_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -18,35 +17,35 @@ func withFor(d coretest.Delivery) coretest.Delivery {
 	return d
 }
 
-// agrees asks for no proof or exact length where clocks may be in doubt. Their offsets then prove nothing, and epsilon limits nothing.
-func agrees(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
-	findings, verdicts := coretest.Agrees(t, x, d)
-	return slices.DeleteFunc(findings, func(f oracle.Finding) bool {
-		// The length of a proven stretch is checked by true time, and the oracle's chains do not skip states that are alike.
-		inexact := x.BadClock || x.Slow || strings.Contains(f.Detail, "proven=true")
-		return f.Kind == "proof missed" && x.BadClock || f.Kind == "too short" && inexact
-	}), verdicts
-}
-
 var allWorlds = slices.Concat(coretest.GoodWorlds, coretest.BadWorlds)
 
 func TestStretchesAgreeWithTrueTime(t *testing.T) {
 	coretest.ForAll(t, allWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
-		return agrees(t, x, withFor(d))
+		return coretest.Agrees(t, x, withFor(d))
 	})
 }
 
 // Two stretches begin apart, and a witness of the same label then continues both.
 func TestStretchesThatMeetHaveOneVerdict(t *testing.T) {
 	script, d := coretest.Draw(2032, oracle.Features{Lost: true})
-	if findings, _ := agrees(t, script.Run(), withFor(d)); len(findings) > 0 {
+	if findings, _ := coretest.Agrees(t, script.Run(), withFor(d)); len(findings) > 0 {
 		t.Error(findings)
+	}
+}
+
+// The first is long enough only across states that are alike, and the second through a relay that was never saved.
+func TestStretchesThatOnceSeemedTooShort(t *testing.T) {
+	for seed, name := range map[uint64]string{1523: "unsteady", 1405: "everything"} {
+		script, d := coretest.Draw(seed, allWorlds[slices.IndexFunc(allWorlds, func(w coretest.World) bool { return w.Name == name })].Features)
+		if findings, _ := coretest.Agrees(t, script.Run(), withFor(d)); len(findings) > 0 {
+			t.Error(findings)
+		}
 	}
 }
 
 func TestStretchesOfCountsAgreeWithTrueTime(t *testing.T) {
 	coretest.ForAll(t, coretest.CountWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
-		return agrees(t, x, withFor(coretest.Counting(x, d)))
+		return coretest.Agrees(t, x, withFor(coretest.Counting(x, d)))
 	})
 }
 
@@ -56,7 +55,7 @@ func TestLateEventsClearNoStretch(t *testing.T) {
 			d = coretest.Counting(x, d)
 		}
 		d.Tick, d.Burst = time.Second, 20
-		return agrees(t, x, withFor(d))
+		return coretest.Agrees(t, x, withFor(d))
 	})
 }
 
