@@ -13,12 +13,16 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// oldShard is a replica's folder that needs the bridge.
+// oldShard is a replica's folder that the bridge should convert.
 type oldShard struct {
 	dir string
 	// incomparable is the size of its log, if a peer's could take that one's place with no proof that it has the same events.
 	incomparable uint64
+	// optional says that the node can do without the bridge, though less well.
+	optional bool
 }
+
+func (s oldShard) needs() bool { return !s.optional }
 
 // inspect writes nothing, and may run beside the bridge or the node. A folder
 // that cannot be read is left to the node, which repairs it or says why not.
@@ -30,6 +34,8 @@ func inspect(dir string) (old []oldShard) {
 			if stored.Members != 1 && shard.Untraced(stored.Log) {
 				found.incomparable = uint64(stored.Log.BytesFrom(0))
 			}
+			old = append(old, found)
+		} else if found.optional = shard.PrefersBridge(stored); found.optional {
 			old = append(old, found)
 		}
 		stored.Close()

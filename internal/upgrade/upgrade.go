@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,7 +63,10 @@ func (n *Node) serveOrPrepare(ctx context.Context) (*exec.Cmd, error) {
 	defer unlock()
 	for {
 		if old := inspect(n.Config.Dir); len(old) > 0 {
-			return n.prepare(old)
+			bridge, err := n.prepare(old)
+			if err == nil || slices.ContainsFunc(old, oldShard.needs) {
+				return bridge, err
+			}
 		}
 		yielded, err := n.serve(ctx)
 		if !yielded || err != nil || ctx.Err() != nil {
@@ -113,7 +117,7 @@ func (n *Node) awaitNeed(ctx context.Context, lent <-chan struct{}) bool {
 		case <-lent:
 		}
 		old := inspect(n.Config.Dir)
-		if len(old) == 0 {
+		if !slices.ContainsFunc(old, oldShard.needs) {
 			continue
 		}
 		_, err := n.prepare(old)

@@ -209,3 +209,30 @@ func TestUpFindsTheBridgeBesideItself(t *testing.T) {
 		t.Errorf("the logs are %q", logs)
 	}
 }
+
+// Only the fifth release's judge knows how far it had come when it dated the change.
+func TestTheBridgeRedoesAChangeOfRulesThatNoCheckpointHas(t *testing.T) {
+	t.Parallel()
+	fifth := released.Binary(t, released.Fifth)
+	for name, bridge := range map[string]string{"with a bridge": released.Bridge(t), "with none": "missing"} {
+		t.Run(name, func(t *testing.T) {
+			cluster := localtest.Start(t, local.Config{Binary: fifth, Rules: writeFile(t, "rules.yaml", clashRules("[[a, b]]")), Nodes: 1})
+			n, apply := cluster.Nodes[0], command(t, cluster, "rules", "apply", writeFile(t, "more.yaml", clashRules("[[a, b], [b, c]]")))
+			apply.Path = fifth
+			run(t, apply, 0)
+			before, err := n.Client().Rules(patiently(t))
+			must(t, err)
+			n.Kill()
+			must(t, os.RemoveAll(filepath.Join(n.Dir, "shard-0", "checkpoint")))
+			n.Binary, n.Env = localtest.Binary(t), bridgeEnv(bridge)
+			must(t, n.Start())
+			awaitCrossed(t, cluster)
+			if ran := strings.Contains(readText(t, n.Log), "this program takes over"); ran != (bridge != "missing") {
+				t.Errorf("the bridge has run: %v", ran)
+			}
+			if after, err := n.Client().Rules(patiently(t)); err != nil || after.Version != 2 || after.From != before.From {
+				t.Errorf("the rules were %+v, and are %+v, %v", before, after, err)
+			}
+		})
+	}
+}

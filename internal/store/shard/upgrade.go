@@ -37,6 +37,28 @@ func NeedsBridge(s replica.Stored) bool {
 	return predatesBridge(judgeAt(s.Log, s.Checkpoint.Index))
 }
 
+// PrefersBridge reports whether the bridge's judge has done something since the checkpoint that no other is sure to do alike:
+// dated a change of rules, or found a verdict of which the log has only a checksum. It saves a checkpoint straight after either.
+func PrefersBridge(s replica.Stored) bool {
+	if lastJudge(s.Log, math.MaxUint64) != BridgeJudge {
+		return false
+	}
+	var d entry.Decoder
+	for data := range replica.ProposalsAfter(s.Log, s.Checkpoint.Index) {
+		if d.Open(data) != nil {
+			continue
+		}
+		for item := d.Next(); item != nil; item = d.Next() {
+			rules, changes := item.(*entry.Rules)
+			batch, saves := item.(*entry.Verdicts)
+			if changes && rules.Version > 1 || saves && stretchOf(batch).Summed() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // judgeAt returns the one that is in charge after an entry, or 0 if the log does not say.
 func judgeAt(log *wal.Log, index uint64) int {
 	before := lastJudge(log, index)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -103,6 +104,37 @@ func TestWhichFoldersNeedTheBridge(t *testing.T) {
 			t.Errorf("%s: it needs the bridge: %v, and can be replayed: %v", name, needs, replayable)
 		}
 		stored.Close()
+	}
+}
+
+func TestTheBridgeIsPreferredWhereOnlyItsJudgeIsSureToRepeatItself(t *testing.T) {
+	t.Parallel()
+	const summed = 1
+	for name, c := range map[string]struct {
+		fill    func(*entry.Builder)
+		prefers bool
+	}{
+		"the first rules":  {func(b *entry.Builder) { b.Rules(entry.Rules{Version: 1}) }, false},
+		"a change of them": {func(b *entry.Builder) { b.Rules(entry.Rules{Version: 2}) }, true},
+		"a batch":          {func(b *entry.Builder) { b.Verdicts(entry.Verdicts{Last: 1, Data: []byte{0}}) }, false},
+		"only a checksum":  {func(b *entry.Builder) { b.Verdicts(entry.Verdicts{Last: 1, Data: []byte{summed, 7}}) }, true},
+	} {
+		for _, ending := range []string{"5", ">7"} {
+			m := newMember(t)
+			log, err := wal.Open(m.disk, "log", wal.Options{SegmentBytes: 1 << 20})
+			m.must(err)
+			var b entry.Builder
+			b.Start(entry.ID{})
+			c.fill(&b)
+			for i, data := range slices.Concat(judgedBy("5"), [][]byte{b.Bytes()}, judgedBy(ending)) {
+				m.must(log.Append([]wal.Entry{{Index: uint64(i + 1), Term: 1, Data: data}}))
+			}
+			stored, saved := replica.Stored{Log: log}, replica.Stored{Log: log, Checkpoint: replica.Checkpoint{Index: 2}}
+			if got := PrefersBridge(stored); got != (c.prefers && ending == "5") || PrefersBridge(saved) {
+				t.Errorf("%s, and then %q: it prefers the bridge: %v, and after a checkpoint: %v", name, ending, got, PrefersBridge(saved))
+			}
+			stored.Close()
+		}
 	}
 }
 
