@@ -18,3 +18,6 @@ That release has no flag to say so, and a hold alone may be another request's. B
 **What is left.** For a change that was sent to one of its own nodes, the fourth release's shard 0 wrote no date. In one execution its judge had decided up to T, and in another up to T + 20 ms, with no verdict between.
 The logs are the same, and the answered dates differ. Only that judge's pace tells them apart, so a copy of it would, and this is no limit. The new judge's is now at least after the verdicts that were saved before the change.
 From the real 29ccf4dc the date stayed the same in 17 upgrades of 17, since the two judges keep nearly the same pace. `TestAChangeThatTheFourthReleaseProposedKeepsItsDate` is expected to fail.
+
+**With [the new judge](taking-over-from-the-old-judge.md).** A node that finds a change after the fifth release's checkpoint runs the bridge, which is that release, and so dates it as before (`TestTheBridgeRedoesAChangeOfRulesThatNoCheckpointHas`).
+The fourth release's changes are redone by the bridge's judge, which cannot be changed, so the bug stays for those. It also stays if no bridge is installed, for a change that was not held.

@@ -35,3 +35,5 @@ That is no limit, since the log shows the run once the node has caught up. To dr
 A node with no shard also took the mark away by announcing its roster, and then gave an early client the identity that was about to be replaced.
 
 A second reader checked the tests that were replaced, and found them no less strict.
+
+**[The new judge](taking-over-from-the-old-judge.md) does not end it.** Coming from the fourth release, the bridge leads first and publishes that gap, and the bridge cannot be changed.

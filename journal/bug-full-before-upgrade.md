@@ -25,3 +25,5 @@ The backlog's verdicts must enter the log before anything ahead of them may expi
 **Left to try.** A log entry that has every replica replace its unsaved verdicts by a fold. It needs a new format, and a replay that can reach it without spooling them.
 
 It is no limit: the folders hold all that a right answer needs, and only room is lacking.
+
+**[The new judge](taking-over-from-the-old-judge.md) does not end it.** The verdicts that do not fit are the old judge's, in its log or checkpoint, and a rehearsal must write them before anything may expire.

@@ -23,3 +23,6 @@ That is no limit, since a copy of that judge could replay the log, but the hando
 The old file was weighed again, by reading only. To keep its tail would not be enough: a verdict's record names its predicate by a number, and the spool that spells those is written only at 64 KiB or at a checkpoint.
 
 **Second opinion.** The test's changed last part is agreed. The slower judge, which was its expected failure, must now give the same verdicts. A flipped checksum stands for what is left.
+
+**With [the new judge](taking-over-from-the-old-judge.md).** From the fifth release, the node runs the bridge, whose judge gives the same bytes. From the fourth, the failing rehearsal is the bridge's own, and cannot be changed.
+With no bridge installed, the new judge's bytes always differ, but the fifth release saves a checkpoint straight after such a batch.

@@ -14,3 +14,5 @@ It also left out `all` rules and quiet pairs. Each span is shorter than epsilon 
 The third release published the same in both, and the disks then differ in nothing that is kept. While the events are kept the runs differ, so it stays a known issue.
 
 **Second opinion.** A second reader agreed that it is a limit only after expiry. They hold it unproven that the disks then differ in nothing, since a checkpoint may remember an early message.
+
+**[The new judge](taking-over-from-the-old-judge.md) does not end it.** It judges only what was unpublished, for the cost that is given above.

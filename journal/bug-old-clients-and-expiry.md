@@ -25,3 +25,5 @@ The Go one read the state 3 s after it was saved, under `--retain 2s`. Read at o
 
 The review found that the count also caught a later client whose answers were lost six times. Today's client now sends a `User-Agent`, and a refusal whose sender has hung up is not counted (`TestARefusalThatItsSenderCannotHearIsNoRepeat`).
 The fourth release's client can still be taken for an older one, if a proxy passes its greetings and swallows six such refusals.
+
+**[The new judge](taking-over-from-the-old-judge.md) does not end it.** It lies between those clients and admission, and the two runs above are the same to any judge.

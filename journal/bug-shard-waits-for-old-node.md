@@ -16,3 +16,6 @@ In another it had forked, and returns with a child from another entry, which its
 
 **What is left.** A split, a change that a shard missed, and on shard 0 a change that was sent to a node of the fourth release, or was held for 2 s. The dead node may have answered with a date, or have given a child shard its state, and only its judge can make those again.
 To guess after a time would trade a wait for a wrong answer, and a frozen copy of each judge is what the handover replaced. [Upgrading](../docs/upgrading.md) has the remedy. `TestAnHeirCanTakeOverAtASplitThatItHasRehearsed` is expected to fail.
+
+**With [the new judge](taking-over-from-the-old-judge.md) this has grown.** No shard is held for a change of rules that is sent to an upgraded node, so the shard waits after those too, and the guide asks for no changes during an upgrade.
+`TestAChangeOfRulesThatOnlyADeadJudgeHasAppliedKeepsItsDateOnceThatIsBack` has that wait. The two runs above still leave the heirs the same evidence, so no design of the new judge ends it.

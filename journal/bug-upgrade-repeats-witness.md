@@ -17,3 +17,5 @@ A tester found it, from 29ccf4dc. A count's violation had been reported, and end
 
 **Still open.** A witness is repeated once if its verdict lies before those 32 MiB, has expired, or is of an earlier version of its rule. None is lost. `TestAWitnessThatTheLastReleasePublishedLongAgoIsNotReportedAgain` is expected to fail.
 Left to try: mark a witness that still stands from the checkpoint itself, and find an older one through the index by time.
+
+**[The new judge](taking-over-from-the-old-judge.md) does not repeat it,** since it drops what the old one was done with. The test now requires that. It is still repeated if the member returns while the bridge serves, and the bridge cannot be changed.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -49,7 +48,7 @@ func (j *coreJudge) inherit(config core.Config, part []byte) error {
 		}
 	}
 	r.flush()
-	return cmp.Or(r.err, m.inheritSeam(left, cutAt))
+	return m.inheritSeam(left, cutAt)
 }
 
 // labelAt dates the event that begins a chunk, if that is kept.
@@ -137,13 +136,12 @@ type replayer struct {
 	j      *coreJudge
 	sets   []*rules.Set
 	offers []core.Offer
-	err    error
 }
 
 // replay gives it a process's from a label on. If that leaves out any events, it returns the label of the last of those.
 func (r *replayer) replay(p *released.Process, id uint32, from int64) (cutAt int64, _ error) {
 	j := r.j
-	pos, cutAt := j.m.history.Snapshot(id).Near(from, memos.LabelBefore), int64(math.MinInt64)
+	pos, cutAt := max(j.m.history.Snapshot(id).Near(from, memos.LabelBefore), p.RisesFrom()), int64(math.MinInt64)
 	for first := true; pos < p.Events; first = false {
 		chunk, err := j.m.history.Locate(id, pos).Read()
 		if err != nil {
@@ -202,14 +200,14 @@ func (r *replayer) add(chunk *history.Chunk, since int64, cast *event.Doubt) err
 	return err
 }
 
+// flush passes over a frame that the engine refuses, and the rest of its chunk. The next chunk joins after a gap.
 func (r *replayer) flush() {
 	j := r.j
 	j.engine.Take(r.offers)
 	for i := range r.offers {
-		o := &r.offers[i]
-		if r.err = cmp.Or(r.err, o.Err); o.Err == nil {
+		if o := &r.offers[i]; o.Err == nil {
 			j.senders.Find(o.Frame.Process).Newest = o.Watermark
-			j.reached = max(j.reached, min(o.Watermark, cmp.Or(j.m.clusterTime, column.Dusk)))
+			j.reached = max(j.reached, min(o.Watermark, j.present()))
 		}
 	}
 	r.offers = r.offers[:0]

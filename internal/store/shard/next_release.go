@@ -1,13 +1,11 @@
 package shard
 
-import "github.com/skewmon/skewmon/internal/judge/detect"
-
 // Judge lets a test stand in for another release's. The zero value is this build's.
 type Judge struct {
 	Version int
 	// Core has package core judge, in place of package detect.
 	Core bool
-	// Rests, if set, picks entries after which no predicate runs. That changes the verdicts' order and text.
+	// Rests, if set, picks entries after which no predicate runs. That changes the verdicts' order.
 	Rests func(index uint64) bool
 	// NextFormat has it write checkpoints that this release cannot read. It reads both kinds.
 	NextFormat bool
@@ -16,8 +14,18 @@ type Judge struct {
 // NextJudge stands in for the next release's.
 var NextJudge = Judge{Version: CoreJudge.Version + 1, Core: true, Rests: func(index uint64) bool { return index%7 != 0 }, NextFormat: true}
 
-// CoreJudge is package core's. It takes over from package detect's, and from the fifth release's: see inherit.go.
-var CoreJudge = Judge{Version: detect.Version + 1, Core: true}
+// CoreJudge is this release's. A shard's log says which version is in charge, and passes to a later one by a handover,
+// which needs no copy of the earlier judge. See succession.go, and inherit.go for the fifth release's.
+//
+// When you change the judge, once in a release:
+//
+//   - Raise Version if any log could give other verdicts, another order of them, or another checkpoint. If in doubt, raise it.
+//   - Go on reading the checkpoints, entries, memos and saved verdicts of every release since the fifth.
+//   - Go on saving every frame that those saved. A new reason to refuse one must yield to a rehearsal, or the handover stops.
+//   - Keep what names a verdict: its rule, its processes in their order, and the event that opens each interval that it cites.
+//     The fence goes by those.
+//   - If an entry, a copy between shards or the rules take a form that the last release cannot read, follow transport.Version.
+var CoreJudge = Judge{Version: 7, Core: true}
 
 func (j Judge) rests(index uint64) bool { return j.Rests != nil && j.Rests(index) }
 

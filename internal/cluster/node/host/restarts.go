@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/ingest/wire"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -30,17 +30,17 @@ func (r *restart) Done(_ uint64, o wire.Outcome) {
 
 // takeRestarts moves to restarts the next runs that may share an entry. A full shard decides anew after each.
 func (s *sender) takeRestarts(g *Group) {
-	var scratch *track.Scratch
+	var scratch *admission.Scratch
 	for last := s.finished; last != nil && len(s.runs) > 0 && len(s.restarts) < mostRestarts; {
 		if f := &s.runs[0][0]; f.Seq != 1 || f.Incarnation <= last.Incarnation || g.resent(f.Stream, 1) || g.Machine.Usage().Full {
 			return
 		}
 		if s.joinRepeats(g); scratch == nil {
-			scratch = new(track.Scratch)
+			scratch = new(admission.Scratch)
 		}
 		run := s.runs[0]
 		_, refused := g.refusal(&run[0], s)
-		if sound, _ := new(track.Form).Check(&run[0], scratch); !sound || refused || len(run) > 1 {
+		if sound, _ := new(admission.Form).Check(&run[0], scratch); !sound || refused || len(run) > 1 {
 			return
 		}
 		s.restarts, s.runs, last = append(s.restarts, restart{run: run, round: s.round}), s.runs[1:], &run[0].Stream

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
-	"github.com/skewmon/skewmon/internal/judge/detect"
+	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
@@ -95,7 +95,7 @@ func (f *Fence) Unsettled() bool {
 
 // Settle publishes what no verdict of the new judge will: that a violation goes on past the saved
 // verdicts, or that a group which only the old judge had is over. owns says which groups are the shard's.
-func (f *Fence) Settle(frontiers []detect.Frontier, owns func(rule string, processes []string) bool, emit func(*verdict.Verdict)) {
+func (f *Fence) Settle(frontiers []standing.Frontier, owns func(rule string, processes []string) bool, emit func(*verdict.Verdict)) {
 	violatedTo, rulesReach := map[uint64]int64{}, map[string]int64{}
 	for _, at := range frontiers {
 		violatedTo[f.nameOf(at.Rule, at.Processes)] = at.ViolatedTo

@@ -73,6 +73,17 @@ func (p *Process) StintSince(pos uint64) int64 {
 	return p.First
 }
 
+// RisesFrom returns the position from which no event's number is used twice. A restore of a copy's home can do that.
+func (p *Process) RisesFrom() (pos uint64) {
+	for i := 1; i < len(p.Runs); i++ {
+		before, r := p.Runs[i-1], p.Runs[i]
+		if r.Incarnation < before.Incarnation || r.Incarnation == before.Incarnation && r.Seq < before.Seq+r.Pos-before.Pos {
+			pos = r.Pos
+		}
+	}
+	return pos
+}
+
 // Run is consecutive events of one incarnation. The first has a seq and a position. Opening is the fingerprint of seq 1, or 0.
 type Run struct{ Incarnation, Seq, Pos, Opening uint64 }
 
