@@ -71,7 +71,7 @@ func TestPageNamesASlowClock(t *testing.T) {
 	a, b := &tower{name: "a"}, &tower{name: "b"}
 	page.do(chromedp.Navigate(cluster.URL()))
 	await.Until(t, "the slow clock is named", func() bool {
-		send(t, cluster.Client(), a.takes(presentMilliseconds(), 1), b.takes(presentMilliseconds()-20_000, 2))
+		postLive(t, cluster, a.takes(presentMilliseconds(), 1), b.takes(presentMilliseconds()-20_000, 2))
 		return strings.Contains(page.eval(`document.querySelector("#slow-clocks").textContent`), "b by 20")
 	})
 }

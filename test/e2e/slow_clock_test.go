@@ -12,6 +12,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
+	"github.com/skewmon/skewmon/internal/cluster/local"
 )
 
 // Two plain HTTP senders take channel 7 in turn, one 20 s after the other. The second one's clock is slow by just that.
@@ -134,7 +135,15 @@ func TestAFileThatIsSentInPiecesIsNoHistory(t *testing.T) {
 func TestThePageNamesAClockThatMayBeSlow(t *testing.T) {
 	t.Parallel()
 	page, cluster := newTab(t), start(t, "[[a, b]]")
-	send(t, cluster.Client(), fmt.Sprintf(`{"process":"b","seq":1,"time":%d,"state":{"channel":1}}`, time.Now().Add(-20*time.Second).UnixNano()))
+	postLive(t, cluster, fmt.Sprintf(`{"process":"b","seq":1,"time":%d,"state":{"channel":1}}`, time.Now().Add(-20*time.Second).UnixNano()))
 	page.do(chromedp.Navigate(cluster.URL()))
 	page.shows("#slow-clocks:not([hidden])", "May be slow", "b by 2")
+}
+
+// postLive sends events as a running process would. What `send` uploads is a history.
+func postLive(t *testing.T, cluster *local.Cluster, events ...string) {
+	t.Helper()
+	await.Until(t, "the request is saved", func() bool {
+		return call(t, cluster.Nodes[0], "POST /v1/events", strings.Join(events, "")).status == http.StatusOK
+	})
 }

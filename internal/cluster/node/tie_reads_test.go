@@ -26,7 +26,8 @@ func TestReadersGetTheSavedVerdictsDuringATie(t *testing.T) {
 	}
 	await.Until(t, "the last span, which comes once the senders are quiet", func() bool {
 		all, _ := members[0].verdicts(everything)
-		return len(all) > 0 && all[len(all)-1].To == origin+5*int64(time.Second)
+		// It stops short by the clocks' uncertainty, since the silence may become a gap.
+		return len(all) > 0 && all[len(all)-1].To > origin+int64(4900*time.Millisecond)
 	})
 	all, saved := members[0].verdicts(everything)
 	recent := client.Query{Status: "all", Period: past.Between(all[len(all)-1].From, past.Latest)}

@@ -58,7 +58,10 @@ func (j *Judge) Take(offers []Offer) {
 		} else {
 			j.next[p.last] = int32(i)
 		}
-		p.last = int32(i)
+		p.last, j.fed = int32(i), true
+		for _, s := range p.seats {
+			s.rule.budget.earn(eventEarns * int64(offers[i].Frame.Count))
+		}
 	}
 	chunks := j.arrived.Chunks(nil)
 	j.pool.Each(len(chunks), func(worker, task int) { j.addChunk(j.workers[worker], chunks[task], offers) })

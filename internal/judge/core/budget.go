@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -17,16 +18,29 @@ const (
 	stampCost = 5
 )
 
+// Short steps are not enough, since one follows each entry of the log. So a rule pays for those from what its members' events
+// and the passing time earn it, and sits them out while it is in debt. A step that follows neither is the caller's spare time, and is free.
+const (
+	eventEarns = int64(4 * time.Microsecond)
+	timeShares = 5
+	mostCredit = int64(250 * time.Millisecond)
+)
+
 // budget slows a costly rule, so that it takes many short steps and the others have their turns between them.
 type budget struct {
 	// Each level halves the rule's windows. Those from sparingLevel on also halve how many members move in a step.
 	level int
+	// byPages says that it classifies a page at a time, so that shorter windows would shorten no step.
+	byPages bool
 	// cursor is the member from which they are next chosen, and deferred has those that sit out this step.
 	cursor   int32
 	deferred []int32
 	// spent is what this step has cost, and behind says that the last one left work.
 	spent  int64
 	behind bool
+	// credit may be negative, and sitsOut says that this step goes without the rule for that.
+	credit  int64
+	sitsOut bool
 	// caughtUp is when one last did not.
 	caughtUp time.Duration
 }
@@ -39,16 +53,20 @@ const (
 // newBudget starts a costly condition slowly, since the first step cannot be taken back.
 func newBudget(r *rules.Rule) budget {
 	const ordinary = 2000
-	return budget{level: min(bits.Len(uint(r.NewMatcher().Cost()/ordinary)), lastLevel)}
+	return budget{credit: mostCredit, byPages: column.Defers(r), level: min(bits.Len(uint(r.NewMatcher().Cost()/ordinary)), lastLevel)}
 }
 
 func costOf(work kernel.Work) int64 {
 	return int64(work.Hits)*hitCost + int64(work.Trials)*trialCost + int64(work.Stamps)*stampCost + int64(work.Evaluating)
 }
 
+func (b *budget) earn(amount int64) { b.credit = min(b.credit+amount, mostCredit) }
+
 // ration sets how much of its work the rule may plan.
 func (b *budget) ration(r *kernel.Roster) {
-	r.Pace = kernel.Slice >> b.level
+	if r.Pace = kernel.Slice; !b.byPages {
+		r.Pace >>= b.level
+	}
 	if b.level <= sparingLevel || r.Over == rules.All {
 		return
 	}
@@ -68,7 +86,10 @@ func (b *budget) ration(r *kernel.Roster) {
 }
 
 // settle ends a step, and reports whether the rule can go further.
-func (b *budget) settle(r *kernel.Roster) bool {
+func (b *budget) settle(r *kernel.Roster, spare bool) bool {
+	if !spare {
+		b.credit -= b.spent
+	}
 	for _, m := range b.deferred {
 		if !r.Vacant(m) {
 			r.Behind.Add(m)

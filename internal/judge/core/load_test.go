@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -97,5 +98,33 @@ rules:
 	}
 	if p := r.Progress(); p.Decided < label(99) || r.Survey(core.Query{}).Paces[0].Slow {
 		t.Errorf("%+v", p)
+	}
+}
+
+// A shard steps once after each entry, so what those steps cost is what a costly rule takes from the others.
+func TestACostlyRuleTakesOnlyItsShareOfTheStepsThatFollowFrames(t *testing.T) {
+	items := strings.TrimSuffix(strings.Repeat("0, ", 50), ", ")
+	for _, rule := range []string{
+		"over: pairs, when: '[%s].exists(x, [%[1]s].exists(y, x + y + a.ch + b.ch == 6))'",
+		"over: all, when: '[%s].exists(x, [%[1]s].exists(y, x + y + p.ch == 3))'",
+	} {
+		r := coretest.NewRig(t, ruleOf("", "processes: [a, b], "+fmt.Sprintf(rule, items)), core.Config{})
+		var a, b uint64
+		const entries, last = 100, 99
+		for entry := range int64(entries) {
+			channel := func(n int64) int64 { return 1 + n%2 + entry/last }
+			r.Put(burst("a", &a, entry*10_000, 250, 40, channel), burst("b", &b, entry*10_000, 250, 40, channel))
+			r.Tick(10 * time.Millisecond)
+			r.Steps(1)
+		}
+		paid, slow := time.Duration(r.Work().Evaluating), r.Survey(core.Query{}).Paces[0].Slow
+		r.Settle()
+		if all := time.Duration(r.Work().Evaluating); paid > 600*time.Millisecond || all < time.Second || !slow {
+			t.Errorf("%s: in a second it took %v of %v, and slow is %t", rule, paid, all, slow)
+		}
+		i := slices.IndexFunc(r.Verdicts, func(v verdict.Verdict) bool { return v.Status == verdict.Violated })
+		if i < 0 || r.Verdicts[i].From != label(10*last)+250_000 {
+			t.Errorf("%s: the first violation is verdict %d of %v", rule, i, spellAll(r.Verdicts[:min(i+1, 3)]))
+		}
 	}
 }

@@ -22,11 +22,13 @@ func (j *Judge) Step() (more bool, err error) {
 	j.emit()
 	j.emitContests()
 	for _, r := range j.rules {
-		if r.runs() {
+		if r.budget.sitsOut {
+			r.budget.behind, more = true, true
+		} else if r.runs() {
 			r.kernel.Commit()
 			j.takeSought(r)
 			j.takeReleased(r)
-			more = r.budget.settle(r.Roster) || more
+			more = r.budget.settle(r.Roster, !j.fed) || more
 		}
 	}
 	for _, r := range j.rules {
@@ -37,6 +39,7 @@ func (j *Judge) Step() (more bool, err error) {
 		j.tidy()
 		more = j.notePauses() || more
 	}
+	j.fed = false
 	j.evict()
 	return more, nil
 }
@@ -48,7 +51,7 @@ func (j *Judge) plan() {
 	j.tasks = j.tasks[:0]
 	var chunks []int32
 	for _, r := range j.rules {
-		if !r.runs() {
+		if r.budget.sitsOut = j.fed && r.budget.credit < 0; r.budget.sitsOut || !r.runs() {
 			continue
 		}
 		r.Newest = j.newest

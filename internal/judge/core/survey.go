@@ -36,12 +36,25 @@ type Survey struct {
 type Pace struct {
 	Rule string
 	// Lag is how much saved time it has to catch up on, or for how long it has had any if that is more.
-	// Slow says that it is held to short steps, since its work is costly.
+	// Slow says that it is held to short steps or to spare time, since its work is costly.
 	Lag  time.Duration
 	Slow bool
 }
 
-// Survey changes nothing, and reads no history.
+// Late reports whether the rule is slow, and far enough behind to be named.
+func (p Pace) Late() bool { return p.Slow && p.Lag >= time.Second }
+
+// Slow names the rules that are late.
+func (s Survey) Slow() (names []string) {
+	for _, p := range s.Paces {
+		if p.Late() && !slices.Contains(names, p.Rule) {
+			names = append(names, p.Rule)
+		}
+	}
+	return names
+}
+
+// Survey changes no later verdict.
 func (j *Judge) Survey(q Query) (s Survey) {
 	if q.Copied == nil {
 		q.Copied = func(string) bool { return false }
@@ -63,7 +76,7 @@ func (j *Judge) Survey(q Query) (s Survey) {
 }
 
 func (j *Judge) paceOf(r *rule) Pace {
-	p := Pace{Rule: r.Name, Slow: r.budget.behind && r.budget.level > 0}
+	p := Pace{Rule: r.Name, Slow: r.budget.behind && (r.budget.level > 0 || r.budget.credit < 0)}
 	if !r.budget.behind {
 		return p
 	}
@@ -158,7 +171,7 @@ func (r *rule) namesOf(e *kernel.Entry) []string {
 	return names
 }
 
-// frontiers lists last those that only tell how far a violation went, so that a later version's comes first.
+// frontiers lists last those that are published to their ends, since a later version may know that their violations go on.
 func (j *Judge) frontiers() []standing.Frontier {
 	var all, lingering []standing.Frontier
 	j.walk(nil, func(r *rule, e *kernel.Entry, role role) {
@@ -171,7 +184,11 @@ func (j *Judge) frontiers() []standing.Frontier {
 			if e.Decided >= e.Until {
 				f.Unpublished = past.Between(e.Published, e.Until)
 			}
-			lingering = append(lingering, f)
+			if e.Published < e.Until {
+				all = append(all, f)
+			} else {
+				lingering = append(lingering, f)
+			}
 			return
 		}
 		until := e.Until

@@ -30,7 +30,9 @@ func reportOf(r *coretest.Rig, silent ...string) standing.Report {
 // everyKind has rules that all hold while a and b are both on channel 1.
 var everyKind = []string{
 	sameChannel, "over: pairs, processes: [a, b], when: a.ch == b.ch", "over: pairs, processes: ['a*', 'b*'], when: a.ch == b.ch",
-	sameChannel + ", for: 100ms", "over: all, processes: [a, b], when: p.ch == 1", "over: all, processes: [a, b], at_least: 2, for: 100ms, when: p.ch == 1",
+	sameChannel + ", for: 100ms", "over: all, processes: [a, b], when: p.ch == 1",
+	"over: all, processes: [a, b], at_least: 2, when: p.ch == 1", "over: all, processes: [a, b], sum: p.ch, above: 1, when: p.ch == 1",
+	"over: all, processes: [a, b], at_least: 2, for: 100ms, when: p.ch == 1",
 }
 
 func TestARuleIsClearOnlySinceItsLastViolationEnded(t *testing.T) {
@@ -57,7 +59,15 @@ func TestARuleIsClearOnlySinceItsLastViolationEnded(t *testing.T) {
 		beat(s, 2500, "a", "b")
 		expect(standing.Counts{Predicates: 1, Violated: 1, Proven: 1}, -1)
 		expect(standing.Counts{Predicates: 1, Lapsed: 1, Stalled: 1}, -1, "b")
+		// The newest events set the same states again, as a poller's do.
+		s.Send("a", 2550, 1)
+		s.Send("b", 2560, 1)
+		expect(standing.Counts{Predicates: 1, Violated: 1, Proven: 1}, -1)
+		beat(s, 2650, "a")
 		s.Send("b", 2600, 2)
+		if got := reportOf(s.Rig).Counts; got.Violated > 0 {
+			t.Errorf("%s: the newest event has ended it, and the counts are %+v", rule, got)
+		}
 		beat(s, 2700, "a", "b")
 		expect(standing.Counts{Predicates: 1}, 2600)
 		beat(s, 4500, "a", "b")
@@ -119,12 +129,20 @@ func TestNoVerdictComesBehindAFrontier(t *testing.T) {
 		source, calls, _ := randomCalls(t, seed)
 		r := coretest.NewRig(t, source, core.Config{PageEvents: 3})
 		frontiers := map[string]standing.Frontier{}
+		newest := map[string]verdict.Verdict{}
 		key := func(rule string, processes []string) string { return rule + " " + strings.Join(processes, " ") }
+		before := func(v verdict.Verdict, p past.Period) bool { return !p.Empty() && v.From < p.From }
 		for i, c := range calls {
 			c(r)
 			for _, v := range r.Verdicts {
 				f, known := frontiers[key(v.Rule, v.Processes)]
-				if known && v.Status == verdict.Violated && v.From < f.Undecided.From || known && v.From < v.To && v.From < f.Unpublished.From {
+				last := newest[key(v.Rule, v.Processes)]
+				// A group's frontier has only the name that it goes by now.
+				known = known && (!f.Lingers || len(v.Processes) == 2)
+				if newest[key(v.Rule, v.Processes)] = v; known && last.Status == verdict.Violated && last.From < v.From && v.From < f.ViolatedTo {
+					t.Fatalf("call %d ends a violation of %s %v by %s after %+v", i, v.Rule, v.Processes, coretest.Tell(v), f)
+				}
+				if v.Status == verdict.Violated && before(v, f.Undecided) || v.From < v.To && before(v, f.Unpublished) {
 					t.Fatalf("call %d gives %s %v %s after %+v", i, v.Rule, v.Processes, coretest.Tell(v), f)
 				}
 			}
@@ -132,9 +150,8 @@ func TestNoVerdictComesBehindAFrontier(t *testing.T) {
 			clear(frontiers)
 			for _, f := range r.Survey(core.Query{Frontiers: true}).Frontiers {
 				if running, known := frontiers[key(f.Rule, f.Processes)]; known {
-					f.Undecided, f.Unpublished = f.Undecided.Join(running.Undecided), f.Unpublished.Join(running.Unpublished)
-				} else if f.Lingers {
-					continue
+					running.Undecided, running.Unpublished = f.Undecided.Join(running.Undecided), f.Unpublished.Join(running.Unpublished)
+					f = running
 				}
 				frontiers[key(f.Rule, f.Processes)] = f
 			}

@@ -92,6 +92,9 @@ type view struct {
 	// Slowest has the first few of the SlowCount clocks that may be slow. Lo says by how much.
 	Slowest   []clock `json:"slowest"`
 	SlowCount int     `json:"slow_count"`
+	// Rules and Unread are those of Status.
+	Rules  []api.RuleStatus `json:"rules"`
+	Unread api.Unread       `json:"unread"`
 	// EpsilonNanos is Status.Epsilon as a number.
 	EpsilonNanos int64 `json:"epsilon_ns"`
 }
@@ -144,12 +147,13 @@ func (m *monitor) currentView(ctx context.Context) *view {
 		Edges: m.network.paint(&status, cited), Awaited: m.network.awaited(&status),
 		Chart: m.tally.chart(time.Now()), Clocks: sampleClocks(status.Skew), Skewed: skewed, EpsilonNanos: int64(status.Epsilon),
 		Slowest: slowest(status.SlowClocks), SlowCount: len(status.SlowClocks),
+		Rules: append([]api.RuleStatus{}, status.ByRule...), Unread: api.Unread{Count: status.Unread.Count, Processes: firstFew(status.Unread.Processes)},
 	}
 	if !m.skipped.IsZero() {
 		v.CountedSince = api.Time(m.skipped.UnixNano())
 	}
 	v.Status.Violated, v.Status.LastViolated, v.Status.Uncertain, v.Status.Skew, v.Status.Waiting = nil, nil, nil, nil, nil
-	v.Status.SlowClocks = nil
+	v.Status.SlowClocks, v.Status.Doubted = nil, firstFew(status.Doubted)
 	v.Status, v.Network = v.Status.WithEmptyLists(), m.network.version()
 	m.view = v
 	return v
@@ -182,9 +186,11 @@ func dropShortWaits(status *api.Status) {
 	}
 }
 
+func firstFew[T any](list []T) []T { return append([]T{}, list[:min(len(list), namedSlow)]...) }
+
 func slowest(slow []api.SlowClock) []clock {
 	clocks := []clock{}
-	for _, s := range slow[:min(len(slow), namedSlow)] {
+	for _, s := range firstFew(slow) {
 		clocks = append(clocks, clock{Process: s.Process, Lo: -int64(s.By)})
 	}
 	return clocks

@@ -2,16 +2,12 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
-
-// slowLag is how far a costly rule must be behind to be named.
-const slowLag = time.Second
 
 func (j *coreJudge) survey(q core.Query) core.Survey {
 	q.Copied = j.m.copies
@@ -58,21 +54,12 @@ func (j *coreJudge) backlogs(rules []string) []standing.Backlog {
 	return j.survey(core.Query{Backlogs: rules}).Backlogs
 }
 
-func isSlow(p core.Pace) bool { return p.Slow && p.Lag >= slowLag }
-
-func (j *coreJudge) slow() (names []string) {
-	for _, p := range j.survey(core.Query{}).Paces {
-		if isSlow(p) && !slices.Contains(names, p.Rule) {
-			names = append(names, p.Rule)
-		}
-	}
-	return names
-}
+func (j *coreJudge) slow() []string { return j.survey(core.Query{}).Slow() }
 
 // deciding is asked only while the engine has work left.
 func (j *coreJudge) deciding() bool {
 	all := j.survey(core.Query{}).Paces
-	return !slices.ContainsFunc(all, isSlow) || slices.ContainsFunc(all, func(p core.Pace) bool { return !isSlow(p) && p.Lag > 0 })
+	return !slices.ContainsFunc(all, core.Pace.Late) || slices.ContainsFunc(all, func(p core.Pace) bool { return !p.Late() && p.Lag > 0 })
 }
 
 // Closing returns nil, unless a listed member has just ended. It then returns whether its predicates still wait for its return.

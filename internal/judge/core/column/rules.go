@@ -53,14 +53,13 @@ func (r *Reader) Matcher(index int) *Matcher {
 	if index >= len(r.matchers) {
 		r.matchers = append(r.matchers, make([]*Matcher, index+1-len(r.matchers))...)
 	}
-	switch known := r.matchers[index]; {
-	case known != nil && known.rule == rule:
-	case rule.Sum != "":
-		r.matchers[index] = &Matcher{Matcher: rule.NewSummer(), rule: rule}
-	default:
-		r.matchers[index] = &Matcher{Matcher: rule.NewMatcher(), rule: rule}
-		if sharing := rule.NewSharing(rules.RoleA | rules.RoleB); sharing != nil {
-			r.matchers[index].elements = sharing.Borrow()
+	if known := r.matchers[index]; known == nil || known.rule != rule {
+		m := &Matcher{Matcher: newMatcher(rule), rule: rule}
+		m.price, r.matchers[index] = pricerOf(rule, m.Matcher), m
+		if rule.Sum == "" {
+			if sharing := rule.NewSharing(rules.RoleA | rules.RoleB); sharing != nil {
+				m.elements = sharing.Borrow()
+			}
 		}
 	}
 	return r.matchers[index]

@@ -115,6 +115,9 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 // find returns a window's findings, in order.
 func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
 	r.view(w, from, to)
+	for _, m := range w.near {
+		w.Reader.Matcher(r.Index).Charge(&w.views[m], from, to)
+	}
 	if clock.Reported(&w.hull, &w.hull, w.Trial.Epsilon) {
 		p.reported = to
 	} else if !clock.Confirmed(&w.hull, &w.hull, w.Trial.Epsilon) {

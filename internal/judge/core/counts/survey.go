@@ -6,6 +6,8 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // Survey gives the main pass's predicate, unless the group has no members. Late passes go over time that is published.
@@ -24,7 +26,12 @@ func (r *rule) Survey(s *kernel.Survey) {
 	}
 	slices.SortFunc(entry.Members, r.compare)
 	if entry.Begun {
-		entry.Predicate, entry.Standing = p.line.Name(p.first), p.line.Standing(front)
+		holds := func(label int64) bool { return r.holdsAt(entry.Members, label) }
+		entry.Predicate, entry.Standing = p.line.Name(p.first), p.line.Standing(front, holds)
+		// A witness that lasts to the front is taken to grow, though its end may be just there.
+		if entry.Status == verdict.Violated && entry.Reached == front && !holds(front) {
+			entry.Status = verdict.Clear
+		}
 	} else {
 		since := max(r.Since, r.Env.Expired())
 		if first, _ := r.origin(); first < column.Dusk && !slices.ContainsFunc(entry.Members, func(m int32) bool { return !r.begun(m) }) {
@@ -35,6 +42,24 @@ func (r *rule) Survey(s *kernel.Survey) {
 	if len(entry.Members) > 0 || entry.Begun && (!p.vacant || p.line.Waits()) {
 		s.Visit(&entry)
 	}
+}
+
+// holdsAt reports whether the states that some members have at a label make a witness.
+func (r *rule) holdsAt(members []int32, label int64) bool {
+	matcher, lacking := r.Env.Reader().Matcher(r.Index), r.need
+	if !r.Counts() {
+		lacking = int64(len(members))
+	}
+	for _, m := range members {
+		state, known := r.StateAt(m, label)
+		if summer, sums := matcher.Matcher.(*rules.Summer); known && sums {
+			weight, _ := summer.Weight(state)
+			lacking -= min(weight, lacking)
+		} else if known && satisfies(matcher.Class(state)) {
+			lacking--
+		}
+	}
+	return lacking <= 0
 }
 
 func (r *rule) Needs(visit func(timeline.Need)) {

@@ -1,6 +1,7 @@
 package counts_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -29,7 +30,9 @@ func TestVerdictsAgreeWithTrueTime(t *testing.T) {
 	}
 	for _, p := range slices.AppendSeq(plays, truetime.Plays(180)) {
 		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16}}
-		if err := p.Perform(t, nil).Fault(); err != nil {
+		var ofStatus error
+		p.Perform(t, func() { ofStatus = cmp.Or(ofStatus, p.FaultOfStatus()) })
+		if err := cmp.Or(p.Fault(), ofStatus); err != nil {
 			p.Fail("%v", err)
 		}
 	}

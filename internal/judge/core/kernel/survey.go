@@ -1,7 +1,9 @@
 package kernel
 
 import (
+	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -11,6 +13,18 @@ type Survey struct {
 	Silent Set
 	// Visit gets each entry, which is valid during the call.
 	Visit func(*Entry)
+}
+
+// StateAt returns the state that a member has at a label, up to its watermark. It is not known if its page cannot be read.
+func (r *Roster) StateAt(m int32, label int64) (state event.State, known bool) {
+	defer column.Catch(new(error))
+	member := &r.Members[m]
+	if label < member.Track.Begin || label > member.Track.Watermark() {
+		return state, false
+	}
+	var v column.View
+	r.Env.Reader().View(member.Track, member.Slot, label, label+1, &v)
+	return v.State(v.At(label))
 }
 
 // Entry is one predicate, or else all the quiet pairs of one member of a large group.

@@ -77,7 +77,7 @@ func (c *court) crossed(f *finding) bool {
 		if !known || !alsoKnown {
 			return false
 		}
-		holds, _ := c.rule.holds(c.worker, link, x, y)
+		holds, _ := c.rule.holds(c.Reader, link, x, y)
 		return holds
 	}
 	x, y := &c.intervals[0], &c.intervals[1]

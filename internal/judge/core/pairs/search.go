@@ -144,7 +144,7 @@ func (r *rule) evaluate(w *worker, link *rules.Link, hit join.Hit) {
 	if !known || !alsoKnown {
 		return
 	}
-	holds, err := r.holds(w, link, x, y)
+	holds, err := r.holds(w.Reader, link, x, y)
 	if !holds && (err == nil || min(w.a.Starts[a+1], w.b.Starts[b+1]) <= hit.From) {
 		return
 	}
@@ -156,8 +156,8 @@ func (r *rule) evaluate(w *worker, link *rules.Link, hit join.Hit) {
 	}
 }
 
-func (r *rule) holds(w *worker, link *rules.Link, a, b event.State) (holds bool, err error) {
-	matcher := w.Reader.Matcher(r.Index)
+func (r *rule) holds(reader *column.Reader, link *rules.Link, a, b event.State) (holds bool, err error) {
+	matcher := reader.Matcher(r.Index)
 	if link == nil {
 		return matcher.Pair(a, b)
 	}

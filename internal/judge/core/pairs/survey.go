@@ -46,10 +46,20 @@ func (r *rule) describeEdge(entry *kernel.Entry, e *edge) bool {
 		if e.line.owes {
 			reached = min(reached, e.line.seen)
 		}
-		entry.Predicate, entry.Standing = e.line.predicate, e.line.Standing(reached)
+		entry.Predicate, entry.Standing = e.line.predicate, e.line.Standing(reached, func(label int64) bool { return r.holdsAt(e, label) })
 		return true
 	}
 	return entry.Published < entry.Until
+}
+
+func (r *rule) holdsAt(e *edge, label int64) bool {
+	a, known := r.StateAt(e.owner, label)
+	b, alsoKnown := r.StateAt(e.partner, label)
+	if !known || !alsoKnown {
+		return false
+	}
+	holds, err := r.holds(r.Env.Reader(), e.terms.last().link, a, b)
+	return holds && err == nil
 }
 
 // Survey implements kernel.Kernel.

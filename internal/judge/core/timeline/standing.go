@@ -8,12 +8,11 @@ import (
 
 // claim is what the verdict of a violation said.
 type claim struct {
-	from       int64
 	proven     bool
 	likelihood verdict.Likelihood
 }
 
-func claimOf(v *verdict.Verdict) claim { return claim{v.From, v.Proven, v.Likelihood()} }
+func claimOf(v *verdict.Verdict) claim { return claim{v.Proven, v.Likelihood()} }
 
 func (c claim) outranks(o claim) bool {
 	if c.proven != o.proven {
@@ -52,7 +51,8 @@ func Quiet(published, reached int64) Standing {
 func (l *Line[W]) Name(first *verdict.Predicate) *verdict.Predicate { return l.predicate(first) }
 
 // Standing returns that of a line whose windows have reached a label. One with nothing to do need not have run since.
-func (l *Line[W]) Standing(reached int64) Standing {
+// Holds evaluates the states in force at a label. It is asked if a violation ends just there, since the next may begin at once.
+func (l *Line[W]) Standing(reached int64, holds func(label int64) bool) Standing {
 	s := Standing{Reached: reached, Held: l.held, Troubled: max(l.until[violated], l.doubted())}
 	for i := range l.standing {
 		s.Reached = min(s.Reached, l.until[l.standing[i].layer])
@@ -67,11 +67,15 @@ func (l *Line[W]) Standing(reached int64) Standing {
 		s.Reached = min(s.Reached, l.lasting.reached)
 	}
 	s.Reached = max(s.Reached, l.cursor)
-	now, violates := l.violation(s.Reached)
+	now, since, violates := l.violation(s.Reached)
 	s.Decided, s.Published = l.published(s.Reached)
 	s.Ongoing = violates && l.fold == nil && l.until[skewed] <= l.cursor
 	if l.lasting != nil {
 		l.lasting.describe(&s)
+	}
+	if !violates {
+		now, since, violates = l.violation(s.Reached - 1)
+		violates = violates && holds(s.Reached)
 	}
 	by := l.top(s.Reached - 1)
 	if by == violated && !violates {
@@ -81,7 +85,10 @@ func (l *Line[W]) Standing(reached int64) Standing {
 	}
 	switch {
 	case by > skewed && violates:
-		s.Status, s.Since, s.Proven, s.Likelihood = verdict.Violated, now.from, now.proven, now.likelihood
+		s.Status, s.Since, s.Proven, s.Likelihood = verdict.Violated, since, now.proven, now.likelihood
+	case by == doubted && l.messages[by] == verdict.Crossed:
+		// The condition holds, and no clock is at fault.
+		s.Status, s.Since = verdict.Violated, l.since
 	case by != away && by < layers:
 		s.Status, s.Reason, s.Message = verdict.Uncertain, reasonOf[by], l.messages[by]
 	}
@@ -107,29 +114,29 @@ func (l *Line[W]) published(reached int64) (decided, published int64) {
 }
 
 // violation returns the surest that is published, and that may last beyond a label.
-func (l *Line[W]) violation(at int64) (best claim, found bool) {
-	consider := func(c claim) {
+func (l *Line[W]) violation(at int64) (best claim, since int64, found bool) {
+	consider := func(c claim, from int64) {
 		if !found || c.outranks(best) {
-			best, found = c, true
+			best, since, found = c, from, true
 		}
 	}
 	if l.lasting != nil {
 		for i := range l.lasting.tips {
 			if k := &l.lasting.tips[i]; k.stretch.shown == violated && (k.grows || k.end > at) {
-				consider(claim{k.stretch.since, k.stretch.proven, k.stretch.likelihood()})
+				consider(claim{k.stretch.proven, k.stretch.likelihood()}, k.stretch.since)
 			}
 		}
-		return best, found
+		return best, since, found
 	}
 	if l.until[violated] > at && l.longest.end > at {
-		consider(l.longest.claim)
+		consider(l.longest.claim, l.since)
 	}
 	for i := range l.standing {
 		if s := &l.standing[i]; s.layer == violated {
-			consider(s.claim)
+			consider(s.claim, l.since)
 		}
 	}
-	return best, found
+	return best, since, found
 }
 
 // ended is a violation whose end is known.

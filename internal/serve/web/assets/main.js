@@ -7,10 +7,11 @@ import { explainAmong } from "./explain.js";
 import { choice, showStanding, updateVerdicts } from "./lists.js";
 import { NetworkMap } from "./network.js";
 import { get, reason } from "./request.js";
+import { showRules } from "./rules.js";
 
 /** @typedef {{address: string, up: boolean, leads: number, version?: string, detail?: string}} Member */
 /** @typedef {{running: number, predicates: number, violated: number, proven: number, likely: number, uncertain: number, waiting: number, events: number}} Counts */
-/** @typedef {{node: string, ready: boolean, reason?: string, nodes: Member[], shards: number, stale_shards?: number[], slow_rules?: string[], contested?: string[], rules: {version: number}, pending_rules?: {version: number, from: string}, counts: Counts}} Status */
+/** @typedef {{node: string, ready: boolean, reason?: string, nodes: Member[], shards: number, stale_shards?: number[], slow_rules?: string[], contested?: string[], doubted_clocks?: {process: string, measured: boolean}[], rules: {version: number}, pending_rules?: {version: number, from: string}, counts: Counts}} Status */
 /**
  * @typedef {object} View
  * @property {Status} status
@@ -27,6 +28,8 @@ import { get, reason } from "./request.js";
  * @property {string} [counted_since]
  * @property {import("./charts.js").Clock[]} clocks
  * @property {string[]} skewed
+ * @property {import("./rules.js").Rule[]} rules
+ * @property {import("./rules.js").Unread} unread
  * @property {number} epsilon_ns
  */
 
@@ -119,6 +122,7 @@ function showState() {
   if (!view) return;
   showNodes(view.status);
   showTiles(view.status.counts, live);
+  showRules(view.rules, view.unread, live);
   const none = { items: [], more: 0, partial: false };
   if (live || askedWith === JSON.stringify(choice())) showStanding(view.now, view.last, view.waits, live);
   else showStanding(none, none, none, false);
@@ -141,6 +145,14 @@ function show(view) {
   element("skew-note").textContent = summary;
   element("skew-caption").textContent = visible(caption);
   showSlowClocks(view);
+  showDoubtedClocks(status);
+}
+
+/** @param {Status} status */
+function showDoubtedClocks({ doubted_clocks: doubted = [] }) {
+  const cure = doubted.every((clock) => clock.measured) ? "Set each clock right" : "Have each clock measured";
+  element("doubted-clocks").textContent = `In doubt, worst first: ${doubted.map(({ process }) => visible(process)).join(", ")}. ${cure}, or restart its process.`;
+  element("doubted-clocks").hidden = doubted.length === 0;
 }
 
 /** @param {View} view */
