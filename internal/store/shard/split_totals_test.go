@@ -22,7 +22,7 @@ func TestTheHalvesOfASplitReportEachViolationOnce(t *testing.T) {
 					return Share{Shard: founder, Shards: 2}
 				}
 				owns := func(rule string, _ []string) bool { return (rule == set.Rules[0].Name) == (i == 0) }
-				return Share{Shard: []int{founder, 2}[i], Shards: 3, Owns: owns, Copied: func(string) bool { return false }}
+				return Share{Shard: []int{founder, 2}[i], Shards: 3, Owns: owns, Place: func(string) int { return 0 }, Copied: func(string) bool { return false }}
 			}
 		}
 		s := newStory(t, entry.Version, fmt.Sprintf(source, "r", "r"), halves...)

@@ -51,8 +51,8 @@ func (o *overload) change(process string, changes int, on bool) {
 	f := e.Cut(nil)
 	f.Measured = event.Measurement{N: 1, Arrived: coretest.T0 + int64(o.now+round)}
 	f.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -1000, Hi: 1000}}
-	queue := append(o.unsaved[process], f)
-	for ; len(queue) > 0 && !o.limits.Refuses(&queue[0]); queue = queue[1:] {
+	queue := o.unsaved[process]
+	for queue = append(queue, f); len(queue) > 0 && !o.limits.Refuses(&queue[0]); queue = queue[1:] {
 		o.Put(queue[0])
 	}
 	o.unsaved[process] = queue
