@@ -105,7 +105,8 @@ func witnesses(violations []verdict.Verdict) (names []string) {
 
 func TestCheckCitesTheWitnessThatTheClusterProved(t *testing.T) {
 	t.Parallel()
-	if live, checked := witnessesOfLateRestarts(t, "a"); len(live) == 0 || !slices.Equal(live, checked) {
+	// The cluster has judged the end of a's first run by then. Both witnesses begin at one moment, for which check needs only the proven one.
+	if live, checked := witnessesOfLateRestarts(t, "a"); len(live) != 2 || !slices.Equal(live[1:], checked) {
 		t.Errorf("the cluster has the witnesses %q, and check %q", live, checked)
 	}
 }

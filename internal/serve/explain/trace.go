@@ -28,6 +28,7 @@ func newTrace(v *verdict.Verdict, excerpts []excerpt) (*trace, error) {
 	labeller := newLabeller(int64(v.Epsilon))
 	t := &trace{verdict: v, excerpts: excerpts, lanes: map[string]int{}, walker: cause.NewWalker(labeller.reader)}
 	t.walker.Epsilon = int64(v.Epsilon)
+	t.walker.Epsilon = int64(v.Epsilon)
 	for lane, x := range excerpts {
 		t.lanes[x.process] = lane
 	}
