@@ -3,11 +3,14 @@ package e2e
 import (
 	"bufio"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"os/exec"
 	"slices"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
@@ -69,11 +72,17 @@ func TestALockPassesAmongGoPythonAndNodeWithAnAlarmOnlyForADoubleHold(t *testing
 	must(t, p.Close())
 
 	var alarms []*verdict.Verdict
-	for _, v := range verdicts(t, cluster.Client(), client.Query{}) {
-		if v.Status != verdict.Clear {
-			alarms = append(alarms, v)
+	// The last moments of a live process are judged only once it has had time to restart.
+	await.Until(t, "every pair to be judged up to an alarm", func() bool {
+		alarms = nil
+		reached := map[string]int64{}
+		for _, v := range verdicts(t, cluster.Client(), client.Query{Status: "all"}) {
+			if reached[fmt.Sprint(v.Processes)] = max(v.From, v.To); v.Status != verdict.Clear {
+				alarms = append(alarms, v)
+			}
 		}
-	}
+		return len(alarms) > 0 && len(reached) == 3 && slices.Min(slices.Collect(maps.Values(reached))) >= alarms[0].From
+	})
 	if len(alarms) != 1 {
 		t.Fatalf("got %d verdicts that are not clear, want the double hold alone: %+v", len(alarms), alarms[:min(len(alarms), 3)])
 	}
