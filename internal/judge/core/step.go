@@ -11,6 +11,8 @@ import (
 // Step judges a bounded amount of what is saved, and reports whether there is more. After an error the judge is spoiled.
 func (j *Judge) Step() (more bool, err error) {
 	defer column.Catch(&err)
+	// The workers would otherwise spin until the next entry.
+	defer j.pool.Dismiss()
 	more = j.changeRules()
 	j.plan()
 	j.pool.Each(len(j.tasks), func(worker, i int) { j.workers[worker].run(&j.tasks[i], j.outs[i]) })
