@@ -80,7 +80,7 @@ These were weighed and not built. Blaming clocks at the sweep would read every m
 | 0.9 to 1.15 | `loose` 0.92; `idle` 0.73, 1.07, 0.96; `bands` 0.92; `late` 0.97, 0.93, 0.89; `vagueclique` 0.94; `brisk` 1.01; `draggedoutage` 1.01; `small` 1.03; `churn` 0.92, 1.16; `peak` 1.01, 1.08; `longlists` 0.94, 1.23, 0.96; `outage` 1.10; `far` 1.11; `hubs` 1.23, 1.02; `fleeting` 1.13 |
 | **Slower** | `lasting` 1.25; `lists` 1.30, 1.50, 1.29; `murky` 1.37; `farlists` 1.27, 1.41, 1.70; `storm` 3.55, 3.54; `farstorm` 6.12 |
 
-- **Storms are not at parity.** A window still takes a join and several trials for each edge. In `farstorm` few folds have a proof, so every candidate is tried. The old judge leaps over a fold's time.
+- **Storms were not at parity,** until [edges rested within their folds](resting-in-a-storm.md).
 - **Lists are not either.** An owner's table is built again for each window.
 - `murky` has an `all` rule, and `lasting` has `for`. Each had one run, and neither was profiled.
 - The counts of violations in the timed second agree to 1%, except in `general`, `silent`, `farsilent` and the storms (5 to 16% fewer), and in `dragged` (11 times as many). Folding and waits may explain that, but it was not looked into.

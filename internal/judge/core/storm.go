@@ -31,9 +31,9 @@ func (s *storm) count(found []timeline.Found) {
 		if n <= s.newest-buckets || n < 0 {
 			continue
 		}
-		s.all[n%buckets]++
+		s.all[n%buckets] += f.Count
 		if !f.Unlikely {
-			s.likely[n%buckets]++
+			s.likely[n%buckets] += f.Count
 		}
 	}
 }

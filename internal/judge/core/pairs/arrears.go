@@ -65,7 +65,7 @@ func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 func (r *rule) holdBack(waiting iter.Seq[*edge]) (held []int32) {
 	for e := range waiting {
 		for _, m := range [...]int32{e.owner, e.partner} {
-			if e.line.owes && r.Behind.Has(m) {
+			if e.line.inArrears() && r.Behind.Has(m) {
 				r.Behind.Remove(m)
 				held = append(held, m)
 			}
@@ -81,7 +81,7 @@ func (r *rule) noteArrears(waiting iter.Seq[*edge]) {
 	}
 	r.Owes, r.heldBack = len(r.heldBack) > 0, nil
 	for e := range waiting {
-		r.Owes = r.Owes || e.line.owes
+		r.Owes = r.Owes || e.line.inArrears()
 	}
 }
 

@@ -48,11 +48,13 @@ type line struct {
 	seen, reach int64
 	// flushed is how far it could publish when it last ran.
 	flushed int64
-	// busy, waits and wait are copies of the timeline's.
+	// busy, waits, wait and foldEnds are copies of the timeline's.
 	busy, waits bool
 	wait        timeline.Wait
+	foldEnds    int64
 	// owes says that it has yet to be searched from seen to its members' marks. It then counts as one that waits.
-	owes bool
+	// It rests if it chose that, in a storm. Its members then move on.
+	owes, rests bool
 	// listed says that its group has it among those that wait.
 	listed bool
 	// clear says that its newest verdict, if it has any, is a clear span. If that is its last, it ended at endedAt, or else that is Dusk.
@@ -62,7 +64,12 @@ type line struct {
 	timeline.Line[witness]
 }
 
-func (l *line) refresh() { l.busy, l.waits, l.wait = l.Busy() || l.owes, l.Waits() || l.owes, l.Wait() }
+// inArrears reports whether it must be searched in the next step.
+func (l *line) inArrears() bool { return l.owes && !l.rests }
+
+func (l *line) refresh() {
+	l.busy, l.waits, l.wait, l.foldEnds = l.Busy() || l.owes, l.Waits() || l.owes, l.Wait(), l.FoldEnds()
+}
 
 func (r *rule) predicateOf(e *edge) *verdict.Predicate {
 	names := []string{r.Members[e.owner].Track.Name, r.Members[e.partner].Track.Name}
@@ -85,15 +92,18 @@ func (r *rule) hasWindow(e *edge) bool {
 	return from < to
 }
 
-// find sets w.findings to those of an edge's window. It may leave out violations before the label absorbs.
-func (r *rule) find(w *worker, e *edge, absorbs int64) {
+// find sets w.findings to those of an edge's window, as far as the label upTo. It may leave out violations before absorbs.
+func (r *rule) find(w *worker, e *edge, absorbs, upTo int64) {
 	w.findings, w.reach, w.cut, w.absorbs = w.findings[:0], 0, column.Dusk, absorbs
 	from, to := r.window(e.owner, e.partner)
 	if e.line != nil && e.line.owes {
 		from = e.line.seen
 	}
-	if from = max(from, r.forgotten); from < to {
-		r.searchWindow(w, e, from, to)
+	if from = max(from, r.forgotten); from < min(to, upTo) {
+		r.searchWindow(w, e, from, min(to, upTo))
+	}
+	if upTo < to {
+		w.cut = min(w.cut, upTo)
 	}
 }
 
@@ -116,7 +126,7 @@ func (r *rule) publish(w *worker, e *edge) {
 	due := l.waits && l.wait.Over(r.Env.Now(), &r.Terms) || l.busy && !l.waits && to > l.seen
 	crosses := to > l.seen && (to >= limit || timeline.Settled(to, l.reach) > l.flushed) || to > l.flushed && r.pausesAt(e, to)
 	due = due || l.owes || w.cut < column.Dusk
-	l.seen, l.owes = to, w.cut < column.Dusk
+	l.seen, l.owes, l.rests = to, w.cut < column.Dusk, false
 	if len(w.findings) == 0 && !due && !crosses {
 		return
 	}

@@ -91,7 +91,7 @@ func (g *graph) Plan(chunks []int32) (_ []int32, more bool) {
 		}
 	}
 	for _, i := range g.waiting {
-		if l := g.edges[i].line; l.owes || l.wait.Over(g.Env.Now(), &g.Terms) {
+		if l := g.edges[i].line; l.inArrears() || l.wait.Over(g.Env.Now(), &g.Terms) {
 			g.visit(i)
 		}
 	}
@@ -192,14 +192,18 @@ func (g *graph) visitLines(m int32) {
 func (g *graph) Run(shared *kernel.Worker, chunk int32) {
 	w := workerOf(shared)
 	for i := range g.due.In(chunk) {
-		if e := &g.edges[i]; g.hasWindow(e) {
+		if e := &g.edges[i]; g.hasWindow(e) && !g.mayRest(e) {
 			w.want(e)
 		}
 	}
 	g.prefetch(w)
 	for i := range g.due.In(chunk) {
 		e := &g.edges[i]
-		g.find(w, e, g.absorbs(w, e))
+		if g.inStorm(e) {
+			g.ride(w, e)
+			continue
+		}
+		g.find(w, e, column.Dawn, column.Dusk)
 		if e.line == nil && g.hasWindow(e) && (len(w.findings) > 0 || w.cut < column.Dusk || !g.mayBeQuiet(e)) {
 			g.raise(e)
 		}

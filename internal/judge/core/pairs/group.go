@@ -245,7 +245,7 @@ func (g *group) visit(w *worker, e *edge, search bool) {
 		if absorbs > column.Dawn && len(g.troublesFrom(e.owner, e.line.seen))+len(g.troublesFrom(e.partner, e.line.seen)) > 0 {
 			absorbs = column.Dawn
 		}
-		g.find(w, e, absorbs)
+		g.find(w, e, absorbs, column.Dusk)
 	}
 	if e.line == nil {
 		if w.cut == column.Dusk && !slices.ContainsFunc(w.findings, func(f finding) bool { return !g.isTold(e, &f) }) {

@@ -21,18 +21,11 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	}
 	e.basis.note(w.a.Hull, w.b.Hull, r.epsilon, window.Hi)
 	span := join.Window{From: window.Lo, To: window.Hi, Reach: w.reach}
-	if w.a.Wild || w.b.Wild || r.keyer.HasItems() {
-		roles := [2]rules.Role{r.seats[e.owner].roles, r.seats[e.partner].roles}
-		w.hits = w.keyIndex.Join(w.hits[:0], r.keyer, &w.a, &w.b, roles, span)
-	} else {
-		w.hits = w.index.Join(w.hits[:0], &w.a, &w.b, span, r.classReach)
-	}
-	// A search that finds nothing is work too.
-	w.Work.Hits += 1 + len(w.hits)
 	troubled := clock.Troubled(w.a.Hull, w.b.Hull, r.epsilon)
 	if w.absorbs > window.Lo && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
-		r.thin(w, e, link)
+		span.From = r.leap(w, e, link, span)
 	}
+	r.join(w, e, span)
 	w.prefetchHits()
 	w.dropParted()
 	if begins {
@@ -54,6 +47,18 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	for _, hit := range w.hits {
 		r.evaluate(w, link, hit)
 	}
+}
+
+// join sets w.hits to those of the views.
+func (r *rule) join(w *worker, e *edge, span join.Window) {
+	if w.a.Wild || w.b.Wild || r.keyer.HasItems() {
+		roles := [2]rules.Role{r.seats[e.owner].roles, r.seats[e.partner].roles}
+		w.hits = w.keyIndex.Join(w.hits[:0], r.keyer, &w.a, &w.b, roles, span)
+	} else {
+		w.hits = w.index.Join(w.hits[:0], &w.a, &w.b, span, r.classReach)
+	}
+	// A search that finds nothing is work too.
+	w.Work.Hits += 1 + len(w.hits)
 }
 
 // view sets w.a and w.b to the spells that a window may need, and returns its reach.

@@ -2,6 +2,7 @@ package pairs
 
 import (
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/join"
@@ -12,19 +13,63 @@ import (
 )
 
 // In a storm, a fold that cites a proof stands for all that lies between its first violation and its last. So only the last is tried.
+// And since nothing is published before the fold ends, a graph's edge rests until then, and is searched once.
+
+// firstSlice is how much of a storm is searched for a fold's proof. Each slice that has none is followed by one twice as long.
+const firstSlice = int64(500 * time.Microsecond)
+
+// inStorm reports whether an edge's next violations may fold, and it has no end in sight.
+func (r *rule) inStorm(e *edge) bool {
+	l := e.line
+	return l != nil && r.Storm.Lo <= l.seen && l.seen < r.Storm.Hi && !r.Stretches && len(e.terms.periods) == 1 && e.terms.last().Hi == column.Dusk &&
+		len(r.absencesFrom(e.owner, l.seen))+len(r.absencesFrom(e.partner, l.seen)) == 0
+}
+
+// mayRest reports whether an edge's window lies within its open fold. Only a new window lets it rest, so a silence is searched at the first wake.
+func (r *rule) mayRest(e *edge) bool {
+	from, to := r.window(e.owner, e.partner)
+	return r.inStorm(e) && from < to && to < min(e.line.foldEnds, r.limit(e)) && !e.line.wait.Over(r.Env.Now(), &r.Terms)
+}
+
+// ride judges the window of an edge that is in a storm, a fold at a time.
+func (r *rule) ride(w *worker, e *edge) {
+	l := e.line
+	for slice := firstSlice; ; {
+		r.decideWaiting(w, e)
+		if r.mayRest(e) {
+			l.owes, l.rests, l.busy, l.waits = true, true, true, true
+			return
+		}
+		absorbs := r.absorbs(w, e)
+		upTo := absorbs
+		if absorbs > l.seen {
+			slice = firstSlice
+		} else {
+			upTo, slice = l.seen+slice, 2*slice
+		}
+		r.find(w, e, absorbs, upTo)
+		// Where the storm is not yet known to go on, the rest waits for the next step's forecast.
+		if r.publish(w, e); !l.owes || l.seen < upTo || !r.inStorm(e) {
+			return
+		}
+	}
+}
 
 // absorbs returns the label before which an edge's fold takes in every violation, unless the search finds a doubt.
 func (r *rule) absorbs(w *worker, e *edge) int64 {
 	l := e.line
-	if l == nil || !l.waits || l.seen < r.Storm.Lo || l.seen >= r.Storm.Hi || len(e.terms.periods) > 1 || e.terms.last().Hi < column.Dusk ||
-		len(r.absencesFrom(e.owner, l.seen))+len(r.absencesFrom(e.partner, l.seen)) > 0 {
+	if !r.inStorm(e) || !l.waits {
 		return column.Dawn
 	}
-	// The last candidates of a window mostly wait for the next.
-	if l.wait.Over(r.Env.Now(), &r.Terms) {
+	r.decideWaiting(w, e)
+	return l.Absorbs(&r.Terms)
+}
+
+// decideWaiting tries the last candidates of the window before, which mostly wait for this one.
+func (r *rule) decideWaiting(w *worker, e *edge) {
+	if e.line.waits && e.line.wait.Over(r.Env.Now(), &r.Terms) {
 		r.run(w, e, nil)
 	}
-	return l.Absorbs(&r.Terms)
 }
 
 // lastViolation returns an overlap that is one, if that is among the last few before w.absorbs.
@@ -46,22 +91,20 @@ func (r *rule) lastViolation(w *worker, e *edge, link *rules.Link) (last join.Hi
 	return last, false
 }
 
-// thin drops the hits up to such a violation. None of them outlasts it.
-func (r *rule) thin(w *worker, e *edge, link *rules.Link) {
+// leap returns the label of such a violation, or else the span's start. No hit before it outlasts it, so the search may begin there.
+func (r *rule) leap(w *worker, e *edge, link *rules.Link, span join.Window) (to int64) {
+	// With wide bounds, overlaps are a small part of the hits.
+	r.join(w, e, join.Window{From: span.From, To: min(span.To, w.absorbs), Reach: 1})
 	last, found := r.lastViolation(w, e, link)
 	if !found {
-		return
+		return span.From
 	}
-	// The storm's rate must count those that are dropped. One of them is tried for all, which is right on average.
-	sample := w.hits[len(w.hits)/2]
-	before := len(w.hits)
-	w.hits = slices.DeleteFunc(w.hits, func(h join.Hit) bool { return h.From <= last.From && h != last })
-	if dropped := before - len(w.hits); dropped > 0 && r.violates(w, e, link, sample) {
-		counted := timeline.Found{From: sample.From, Unlikely: !w.isOverlap(sample)}
-		for range dropped {
-			w.Turn.Out.Found = append(w.Turn.Out.Found, counted)
-		}
+	// The storm's rate must count those that are passed over. One of them is tried for all, which is right on average.
+	w.hits = slices.DeleteFunc(w.hits, func(h join.Hit) bool { return h.From >= last.From })
+	if n := len(w.hits); n > 0 && r.violates(w, e, link, w.hits[n/2]) {
+		w.Turn.Out.Found = append(w.Turn.Out.Found, timeline.Found{From: w.hits[n/2].From, Count: int32(n), Unlikely: !w.isOverlap(w.hits[n/2])})
 	}
+	return last.From
 }
 
 // isOverlap reports whether a hit's spells overlap by their labels, and are both known to have ended.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
@@ -11,29 +12,85 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// storm has two processes take random channels every few microseconds, for 2.4 s. From 1.1 s on they have more channels to choose from.
+// The condition has no equality, so with several channels half or more of the hits are no violations.
+const (
+	stormRules = "epsilon: 5ms\ntopology: [[a, b]]\nrules:\n  - {name: clash, over: neighbours, when: a.ch - b.ch == 0}\n"
+	stormFrame = 5 * ms
+)
+
+// stormer takes a random channel every few microseconds.
+type stormer struct {
+	event.Event
+	random *rand.Rand
+}
+
+func newStormers() (both [2]stormer) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for i, name := range []string{"a", "b"} {
+		both[i] = stormer{event.Event{Stream: event.Stream{Process: name, Incarnation: 1}, Time: t0}, random}
+	}
+	return both
+}
+
+// frame has its events up to a time.
+func (s *stormer) frame(to int64, channels uint64) event.Frame {
+	var e event.Encoder
+	for s.Time < to {
+		s.Seq, s.Time, s.HasState = s.Seq+1, s.Time+1+s.random.Int64N(12_000), true
+		s.State, _ = event.NewState(event.Field{Name: "ch", Value: event.Value{Kind: event.Int, Bits: s.random.Uint64N(channels)}})
+		e.Add(&s.Event)
+	}
+	f := e.Cut(nil)
+	f.Measured.N, f.Measured.Bounds[0] = 1, event.Bound{Ref: 1, Range: event.Range{Lo: -100, Hi: 100}}
+	return f
+}
+
+// storm lasts 2.4 s. From 1.1 s on, there are more channels to choose from.
 func storm(t *testing.T, source string, later uint64) (verdicts []verdict.Verdict, trials int) {
-	const frame = 5 * ms
-	r, random := coretest.NewRig(t, source, core.Config{}), rand.New(rand.NewPCG(1, 2))
-	senders := []event.Event{{Stream: event.Stream{Process: "a", Incarnation: 1}, Time: t0}, {Stream: event.Stream{Process: "b", Incarnation: 1}, Time: t0}}
-	for to := t0 + frame; to < t0+2400*ms; to += frame {
+	r, senders := coretest.NewRig(t, source, core.Config{}), newStormers()
+	for to := t0 + stormFrame; to < t0+2400*ms; to += stormFrame {
 		channels := uint64(2)
 		if to > t0+1100*ms {
 			channels = later
 		}
 		for i := range senders {
-			var e event.Encoder
-			for ev := &senders[i]; ev.Time < to; {
-				ev.Seq, ev.Time, ev.HasState = ev.Seq+1, ev.Time+1+random.Int64N(12_000), true
-				ev.State, _ = event.NewState(event.Field{Name: "ch", Value: event.Value{Kind: event.Int, Bits: random.Uint64N(channels)}})
-				e.Add(ev)
-			}
-			f := e.Cut(nil)
-			f.Measured.N, f.Measured.Bounds[0] = 1, event.Bound{Ref: 1, Range: event.Range{Lo: -100, Hi: 100}}
-			r.Save(f)
+			r.Save(senders[i].frame(to, channels))
 		}
 	}
 	return r.Finish(), r.Work().Trials
+}
+
+// An edge rests within its fold, so a checkpoint must have that, and a silence must end it.
+func TestAStormGoesOnAfterRestoresAndEndsInASilence(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it judges a million events")
+	}
+	t.Parallel()
+	const end = t0 + 870*ms
+	play := func(restore bool) (spelt []string, last verdict.Verdict) {
+		r, senders := coretest.NewRig(t, stormRules, core.Config{}), newStormers()
+		for to := t0 + stormFrame; to <= end; to += stormFrame {
+			r.Save(senders[0].frame(to, 1), senders[1].frame(to, 1))
+			if restore && to%(7*stormFrame) == 0 {
+				r.Restore()
+			}
+		}
+		for range 5 {
+			r.Tick(time.Second / 2)
+			r.Settle()
+		}
+		for _, last = range r.Verdicts[len(r.Verdicts)-5:] {
+			spelt = append(spelt, coretest.Spell(last))
+		}
+		return spelt, last
+	}
+	want, last := play(false)
+	if !last.Folded || last.To < end-ms {
+		t.Errorf("after a silence, the last verdict is %s", coretest.Spell(last))
+	}
+	if got, _ := play(true); !slices.Equal(got, want) {
+		t.Errorf("with restores the last verdicts are %q, and without %q", got, want)
+	}
 }
 
 func TestAStormTriesFewViolationsAndHidesNone(t *testing.T) {
@@ -41,17 +98,16 @@ func TestAStormTriesFewViolationsAndHidesNone(t *testing.T) {
 		t.Skip("it judges a million events")
 	}
 	t.Parallel()
-	// The condition has no equality, so half or more of the hits are no violations.
-	const source = "epsilon: 5ms\ntopology: [[a, b]]\nrules:\n  - {name: clash, over: neighbours, when: a.ch - b.ch == 0}\n"
 	for _, later := range []uint64{2, 16} {
-		plain, allTrials := storm(t, source+"fold: false\n", later)
-		folded, trials := storm(t, source, later)
+		plain, allTrials := storm(t, stormRules+"fold: false\n", later)
+		folded, trials := storm(t, stormRules, later)
 		if later == 2 && trials > allTrials/2 {
 			t.Errorf("%d trials, and %d with no folds", trials, allTrials)
 		}
 		folded = slices.DeleteFunc(folded, func(v verdict.Verdict) bool { return v.Status != verdict.Violated })
-		if last := folded[len(folded)-1]; last.Folded != (later == 2) {
-			t.Errorf("with %d channels, the last violation is %s", later, coretest.Spell(last))
+		// Nothing folds once the trace has ended, which reaches back into the last fold's time.
+		if last := folded[slices.IndexFunc(folded, func(v verdict.Verdict) bool { return v.From > t0+2150*ms })]; last.Folded != (later == 2) {
+			t.Errorf("with %d channels, a late violation is %s", later, coretest.Spell(last))
 		}
 		for _, v := range plain {
 			for len(folded) > 0 && max(folded[0].From+1, folded[0].To) <= v.From {

@@ -15,3 +15,11 @@ func (l *Line[W]) Absorbs(terms *Terms) int64 {
 	}
 	return min(l.fold.until, terms.Storm.Hi)
 }
+
+// FoldEnds returns the label before which the open fold would not be published in a storm, or Dawn if there is none.
+func (l *Line[W]) FoldEnds() int64 {
+	if l.fold == nil {
+		return column.Dawn
+	}
+	return min(l.fold.until, l.fold.kept.From+foldSpan)
+}

@@ -27,9 +27,10 @@ type Out struct {
 	interval     column.Interval
 }
 
-// Found is what the rate of violations needs to know of one.
+// Found is what the rate of violations needs to know of one, or of some that are alike.
 type Found struct {
 	From     int64
+	Count    int32
 	Unlikely bool
 }
 
