@@ -16,6 +16,8 @@ type Query struct {
 	// Report and Frontiers take time for each predicate.
 	Report    *ReportQuery
 	Frontiers bool
+	// Wants asks what it needs of other judges, which takes little time.
+	Wants bool
 	// Backlogs names the rules whose members' are wanted.
 	Backlogs []string
 	// Copied selects the processes that another judge has saved first. It may be nil.
@@ -25,6 +27,7 @@ type Query struct {
 // Survey is what the judge can tell of the present.
 type Survey struct {
 	Paces []Pace
+	Wants Wants
 	// Ending is how much time must pass before the predicates of the listed members that have ended are judged to their ends.
 	Ending    time.Duration
 	Report    standing.Report
@@ -63,6 +66,9 @@ func (j *Judge) Survey(q Query) (s Survey) {
 		s.Paces = append(s.Paces, j.paceOf(r))
 	}
 	s.Ending = j.endsWithin()
+	if q.Wants {
+		s.Wants = j.Wants()
+	}
 	if q.Report != nil {
 		s.Report = j.report(&q)
 	}

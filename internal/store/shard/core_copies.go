@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -18,6 +19,8 @@ func (m *Machine) lookAtCore(at func(*coreJudge)) {
 		}
 	})
 }
+
+func (j *coreJudge) wants() core.Wants { return j.engine.Survey(core.Query{Wants: true}).Wants }
 
 // lookAtEach looks at all the processes between the same two entries. The sender is nil for one that has no events.
 func lookAtEach[T any](m *Machine, processes []string, look func(*coreJudge, *senders.Sender) T) []T {

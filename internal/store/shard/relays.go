@@ -19,7 +19,7 @@ const lately = time.Second
 // Wanted names the newest event of each incarnation that some candidate lacks.
 func (m *Machine) Wanted() (stamps []event.Stamp) {
 	m.lookAtCore(func(j *coreJudge) {
-		for _, w := range j.engine.Wants().Events {
+		for _, w := range j.wants().Events {
 			stamps = append(stamps, event.Stamp{Stream: w.Stream, Seq: w.Seq})
 		}
 	})
