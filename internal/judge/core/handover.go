@@ -70,10 +70,16 @@ func (j *Judge) handOver(r *rule) (more bool) {
 		}
 	}
 	for _, m := range ready {
+		r.noteHeld(j.watermarks[r.Members[m].Process])
 		r.Held.Remove(m)
 		r.Behind.Add(m)
 	}
 	return len(ready) > 0
+}
+
+// noteHeld notes that the time up to a label has waited for the version before.
+func (r *rule) noteHeld(label int64) {
+	r.Waited = max(r.Waited, min(label, r.begins+int64(stalled)))
 }
 
 // reachedEnd reports whether a rule has no more windows for a process, but those that wait for another.
@@ -133,6 +139,7 @@ func (j *Judge) handOverWhole(r *rule) (more bool) {
 	}
 	if !waits {
 		r.Front = column.Dusk
+		r.noteHeld(j.newest)
 	}
 	return !waits
 }

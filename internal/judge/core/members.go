@@ -243,6 +243,9 @@ func (j *Judge) passEnds() {
 		e := j.ended[0]
 		if j.watermarks[e.process] < e.label && j.processes[e.process].track.Ended() {
 			j.seal(e.process, e.label)
+			for _, s := range j.processes[e.process].seats {
+				s.rule.Waited = max(s.rule.Waited, e.label)
+			}
 		}
 	}
 }

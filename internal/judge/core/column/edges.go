@@ -1,6 +1,8 @@
 package column
 
 import (
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -75,3 +77,9 @@ func (*Reader) Keeps(t *Track, spell int64) bool { return spell >= t.spells[0] }
 
 // Reached returns the label of the newest event, which a seal leaves below the watermark. The track must have begun.
 func (t *Track) Reached() int64 { return t.page.reached() }
+
+// AmendedSince reports whether a contest or a misdated event has put any of its time after a label in doubt.
+func (t *Track) AmendedSince(label int64) bool {
+	after := func(r event.Range) bool { return r.Hi >= label }
+	return slices.ContainsFunc(t.contested, after) || slices.ContainsFunc(t.misdated, after)
+}

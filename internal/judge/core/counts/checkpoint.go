@@ -20,6 +20,12 @@ func (r *rule) Visit(c *serial.Codec) {
 		serial.Ints(c, &d.member)
 		serial.Ints(c, &d.Lo, &d.Hi, (*int64)(&d.came))
 	})
+	r.scout.front.Visit(c)
+	serial.Slice(c, &r.scout.clearings, func(x *clearing) {
+		serial.Ints(c, &x.Lo, &x.Hi, &x.reach)
+		x.members.Visit(c)
+		x.hull.Visit(c)
+	})
 	r.visitPass(c, r.main)
 	serial.Slice(c, &r.late, func(p **pass) {
 		serial.Optional(c, p, func(p *pass) { r.visitPass(c, p) })

@@ -1,9 +1,11 @@
 package counts_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -172,4 +174,49 @@ func TestAHandoverByMessageEndsACountsStretch(t *testing.T) {
 	s.set("a b", 800, off)
 	s.Finish()
 	s.expectViolations()
+}
+
+// Each of five members holds once, for about the rule's `for` or half of it, on a clock with bounds of its own width.
+func TestANarrowStretchIsProvenOnlyIfEveryTimingMakesItLongEnoughAndMostlyThen(t *testing.T) {
+	const length, micro = 60_000, int64(time.Microsecond)
+	missed := 0
+	for seed := range uint64(500) {
+		s, random := newStory(t, listed(numbered(5))+", at_least: 2, for: 60ms"), rand.New(rand.NewPCG(seed, 1))
+		var sure []event.Range
+		for name := range strings.FieldsSeq(numbered(5)) {
+			margin, start, end := 100+random.Int64N(2300), 500_000+random.Int64N(4000), 561_000+random.Int64N(4000)
+			if half := 528_000 + random.Int64N(8000); random.IntN(4) == 0 {
+				start = half
+			} else if random.IntN(3) == 0 {
+				end = half
+			}
+			s.margins[name] = margin
+			for _, change := range [][2]int64{{0, off}, {start, on}, {start + random.Int64N(3000)}, {end - random.Int64N(3000)}, {end, off}, {1_000_000}} {
+				ev := s.Draft(name, 0, change[1])
+				ev.Time += change[0] * micro
+				s.save(ev)
+			}
+			sure = append(sure, event.Range{Lo: start + margin, Hi: end - margin})
+		}
+		proven := slices.ContainsFunc(s.Finish(), func(v verdict.Verdict) bool { return v.Proven })
+		// The default drift is a thousandth.
+		if lasted := twoLast(sure, length+length/1000); proven && !lasted {
+			t.Errorf("seed %d is proven", seed)
+		} else if lasted && !proven {
+			missed++
+		}
+	}
+	if missed > 20 {
+		t.Errorf("%d proofs are missed", missed)
+	}
+}
+
+// twoLast reports whether two of some times overlap for so long without a break.
+func twoLast(times []event.Range, length int64) bool {
+	twoAt := func(at int64) bool {
+		return len(slices.DeleteFunc(slices.Clone(times), func(r event.Range) bool { return at < r.Lo || at >= r.Hi })) >= 2
+	}
+	return slices.ContainsFunc(times, func(first event.Range) bool {
+		return twoAt(first.Lo) && !slices.ContainsFunc(times, func(r event.Range) bool { return first.Lo < r.Hi && r.Hi <= first.Lo+length && !twoAt(r.Hi) })
+	})
 }

@@ -1,8 +1,15 @@
 package counts_test
 
 import (
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/scenario"
 )
 
 func TestADeadMemberHidesNoViolationOfTheOthers(t *testing.T) {
@@ -81,4 +88,43 @@ func TestAStretchThatALateMemberSendsInTwoPartsIsReported(t *testing.T) {
 	s.set("late", 3100, off)
 	s.beat("a", 21_000, 26_000)
 	s.expectViolations("r/via/late/2 proven 2200 by a late = 2")
+}
+
+// The first candidate lacks a relay, and the second is queued behind it.
+func TestTheWaitsForAnUnknownMemberAndForARelayStayUnderTenSeconds(t *testing.T) {
+	s := newStory(t, "processes: ['w*'], at_least: 2")
+	s.set("w1", 0, on)
+	s.set("w2", 0, off)
+	s.set("w1", 100, off)
+	s.save(s.Draft("w2", 102, on, s.Draft("relay", 101, off)))
+	s.set("w1", 200, on)
+	s.beat("w1 w2", 1000, 9000)
+	s.Verdicts = slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated })
+	s.expectViolations("r proven 200 by w1 w2")
+}
+
+// The others hold together only for the 100 ms after 20 s.
+func TestAReturningMemberHasOnlyTheTimeReadAgainThatTheOthersLeaveOpen(t *testing.T) {
+	const members, seconds = 20, 30
+	s := coretest.NewStory(t, "epsilon: 5ms\nrules: [{name: r, over: all, "+listed("silent "+numbered(members))+", when: p.ch > 0}]")
+	s.Send("silent", 0, on)
+	for at := int64(0); at <= 1000*seconds; at += 100 {
+		for name := range strings.FieldsSeq(numbered(members)) {
+			s.Put(coretest.FrameOf(s.Draft(name, at, map[bool]int64{true: on, false: off}[at == 20_000])))
+		}
+		s.Tick(100 * time.Millisecond)
+		s.Settle()
+		if at == 0 {
+			s.Send("silent", 1, 0)
+		}
+	}
+	s.Restore()
+	s.Save(coretest.FrameOf(s.Draft("silent", 1000*seconds, 0)))
+	if loads, pages := s.Work().Loads, members*seconds*10; loads > pages/3 {
+		t.Errorf("%d of %d pages are read again", loads, pages)
+	}
+	want := "r 0..20000 clear\nr 20000 proven\nr 20100..29000 clear\n"
+	if got := regexp.MustCompile(` (silent|w\d)\S*`).ReplaceAllString(scenario.Transcript(s.Verdicts), ""); got != want {
+		t.Errorf("got\n%s", got)
+	}
 }

@@ -35,6 +35,13 @@ func (e *echo) note(now time.Duration, label int64) {
 	}
 }
 
+func (e *echo) newest() int64 {
+	if len(e.samples) == 0 {
+		return e.label
+	}
+	return e.samples[len(e.samples)-1].label
+}
+
 // observe takes in a member's watermark. A rise makes up for only as much time as it covers,
 // so a member that is saved more slowly than it happens falls behind like a silent one.
 func (m *member) observe(watermark int64, now time.Duration) {

@@ -114,14 +114,30 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 
 // find returns a window's findings, in order.
 func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
-	r.view(w, from, to)
-	for _, m := range w.near {
-		w.Reader.Matcher(r.Index).Charge(&w.views[m], from, to)
+	var findings []finding
+	if !p.late && r.crossesClearing(w, from, to) {
+		p.reach, p.blur = w.reach, w.reach
+		findings = r.appendNames(w.findings[:0], p, w.seats, from, to)
+	} else {
+		findings = r.search(w, p, from, to)
 	}
 	if clock.Reported(&w.hull, &w.hull, w.Trial.Epsilon) {
 		p.reported = to
 	} else if !clock.Confirmed(&w.hull, &w.hull, w.Trial.Epsilon) {
 		p.declared = to
+	}
+	if !p.late && from < r.begin {
+		findings = r.hideStart(findings, from, to)
+	}
+	w.findings = findings
+	return findings
+}
+
+// search is find for a window in which all the members are read.
+func (r *rule) search(w *worker, p *pass, from, to int64) []finding {
+	r.view(w, from, to)
+	for _, m := range w.near {
+		w.Reader.Matcher(r.Index).Charge(&w.views[m], from, to)
 	}
 	w.doubts = w.doubts[:0]
 	skews := r.findSkews(w, p, from, to)
@@ -139,10 +155,6 @@ func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
 	if marked > 0 {
 		slices.SortStableFunc(findings, func(a, b finding) int { return cmp.Compare(a.From, b.From) })
 	}
-	if !p.late && from < r.begin {
-		findings = r.hideStart(findings, from, to)
-	}
-	w.findings = findings
 	return findings
 }
 
@@ -166,8 +178,8 @@ func (r *rule) hideStart(findings []finding, from, to int64) []finding {
 	return slices.Insert(findings, 0, finding{From: from, To: min(r.begin, to), Away: true})
 }
 
-// view gives the worker a view of each member that may have a spell within the reach of a window.
-func (r *rule) view(w *worker, from, to int64) {
+// listNear lists the members that may have a spell within the reach of a window.
+func (r *rule) listNear(w *worker, from, to int64) {
 	w.near, w.views = w.near[:0], grown(w.views, len(r.members))
 	earliest := from - r.mostReach() - 1
 	for _, m := range w.seats {
@@ -175,6 +187,11 @@ func (r *rule) view(w *worker, from, to int64) {
 			w.near = append(w.near, m)
 		}
 	}
+}
+
+// view gives the worker a view of each of those.
+func (r *rule) view(w *worker, from, to int64) {
+	r.listNear(w, from, to)
 	least := int64(0)
 	if r.Counts() && (r.Lasts || len(w.near) < max(r.Size, len(r.Processes))) {
 		// Nothing is known of a missing member's clock but the declaration. A stretch bridges as much, so its doubts must too.

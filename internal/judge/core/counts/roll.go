@@ -89,6 +89,7 @@ func (r *rule) stride(p *pass, goal int64) int64 {
 		switch begin := r.Marks[m].Begin; {
 		case begin > from+rollSpan:
 			goal = min(goal, begin)
+		case !p.late && r.scout.clearingAt(from).members.Has(m):
 		case !gone || left+r.mostReach() >= from:
 			reads = append(reads, m)
 		}

@@ -23,8 +23,9 @@ type rule struct {
 	need  int64
 	ranks map[string]int
 
-	main *pass
-	echo echo
+	main  *pass
+	echo  echo
+	scout scout
 	// No member joined up to founded. begin is where spans start: once the listed members have begun, or earlier to end a violation.
 	founded, begin int64
 	trace          trace
@@ -50,7 +51,7 @@ func New(base kernel.Roster) kernel.Kernel {
 	for i, name := range r.Processes {
 		r.ranks[name] = i
 	}
-	r.main = newPass(r.Name)
+	r.main, r.scout.front = newPass(r.Name), kernel.Mark{Old: column.Dawn, New: column.Dawn}
 	return r
 }
 
@@ -83,12 +84,14 @@ func (r *rule) Plan(chunks []int32) (_ []int32, more bool) {
 		r.start(goal)
 	}
 	if front.Old > column.Dawn && goal > front.Old {
-		front.New = r.stride(r.main, goal)
+		front.New = r.stride(r.main, min(goal, r.scout.limit(front.Old)))
 		// The goal grows with the reach that this window finds, and no later step is due after a trace.
 		more = front.New < goal || r.Finished
 		r.updateRoll(front.New)
 	}
 	r.moveMarks()
+	more = r.planScout() || more
+	r.Waited = max(r.Waited, r.echo.label)
 	r.paused = r.main.first != nil && slices.ContainsFunc(r.roll.seats, func(m int32) bool { return r.PausesAt(m, front.New) })
 	return append(chunks, 0), r.planLate() || more
 }
@@ -130,6 +133,9 @@ func (r *rule) origin() (first, last int64) {
 func (r *rule) Run(shared *kernel.Worker, _ int32) {
 	w := kernel.Scratch(shared, newWorker)
 	r.run(w, r.main, r.trace.limit)
+	if r.scout.front.Old < r.scout.front.New {
+		r.runScout(w)
+	}
 	for _, p := range r.late {
 		r.run(w, p, p.span.Hi+r.margin())
 	}

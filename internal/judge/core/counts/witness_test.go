@@ -35,8 +35,8 @@ func TestAPossibleWitnessIsReportedAgainWhenAShortProofWithinItEnds(t *testing.T
 	s.expectViolations("r possible 1000 by a b", "r proven 1500 by b c", "r possible 2000 by a b")
 }
 
-// Only bounds can tell a clock that a fast one has dragged from a slow one.
-func TestMeasuredMembersAreNotBlamedForTheClockThatDragsThem(t *testing.T) {
+// c is 300 ms fast. Without bounds a may as well be slow, but its round trips with b prove their violation.
+func TestNoMemberIsBlamedForTheClockThatDragsIt(t *testing.T) {
 	for _, measured := range []bool{true, false} {
 		s := newStory(t, "processes: [a, b, c], at_least: 2")
 		if measured {
@@ -48,16 +48,16 @@ func TestMeasuredMembersAreNotBlamedForTheClockThatDragsThem(t *testing.T) {
 			asked := s.Draft("a", at, channel, fast)
 			s.save(fast)
 			s.save(asked)
-			s.save(s.Draft("b", at+1, channel, asked))
+			answer := s.Draft("b", at+1, channel, asked)
+			s.save(answer)
+			s.save(s.Draft("a", at+2, 0, answer))
 		}
 		for _, v := range s.Finish() {
 			if v.Status == verdict.Clear && v.From <= coretest.T0+1650*coretest.Ms && coretest.T0+1650*coretest.Ms < v.To {
 				t.Errorf("measured %t: %s", measured, coretest.Tell(v))
 			}
 		}
-		if measured {
-			s.expectViolations("r proven 1401 by a b")
-		}
+		s.expectViolations("r proven 1401 by a b")
 	}
 }
 

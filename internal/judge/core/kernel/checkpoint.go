@@ -50,5 +50,5 @@ func (r *Roster) Visit(c *serial.Codec) {
 	}
 	r.Behind.Visit(c)
 	r.Held.Visit(c)
-	serial.Ints(c, &r.Hold, &r.Front, &r.Heard)
+	serial.Ints(c, &r.Waited, &r.Hold, &r.Front, &r.Heard)
 }

@@ -21,6 +21,9 @@ import (
 // Patience is how long a violation waits for a relay or a proof, from when it is found.
 const Patience = 5 * time.Second
 
+// lesserPatience takes its place once the time of a violation has been waited for already. Both together stay under 10 s.
+const lesserPatience = 3 * time.Second
+
 // Unprovable is a Slack that no length makes up for.
 const Unprovable = column.Dusk / 8
 
@@ -125,6 +128,8 @@ type Terms struct {
 	MaxSilence time.Duration
 	// Abandoned is the label before which none is kept any longer, since its history is in the way.
 	Abandoned int64
+	// Waited is the label before which time may have been held up, for a member or for the version before.
+	Waited int64
 	// Suffix ends the names of late verdicts, and keeps those of different versions apart.
 	Suffix string
 	// Since is the label at which the version takes over from another, or Dawn. Until is where it ends, or Dusk.
