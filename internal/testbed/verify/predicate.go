@@ -203,12 +203,16 @@ func (p *predicate) longestNeedlessSkew() int64 {
 }
 
 // lacksBounds reports whether a member gave a sign of skew that only bounds can answer, and they may have been missing:
-// its events came very late, or it had heard from a fast clock while another member is not measured.
+// its events came very late. Beside a member that is not measured, it is enough that they came late, or that it had heard from a fast clock.
 func (p *predicate) lacksBounds(a *arrival) bool {
-	w := window{a.From, a.To}.widened(coarsest)
+	w, unmeasured, late := window{a.From, a.To}.widened(coarsest), slices.Max(p.members) >= p.towers, coarsest
+	if unmeasured {
+		// An acknowledgement also waits for a flush and a commit, so a shorter wait does not show a late frame.
+		late = 8 * int64(epsilon)
+	}
 	return slices.ContainsFunc(p.members, func(m int) bool {
 		sender := p.processes[m]
-		return m < p.towers && sender.longestWait(w) > coarsest || slices.Max(p.members) >= p.towers && anyOverlaps(sender.dragged, w.from, w.to)
+		return m < p.towers && sender.longestWait(w) > late || unmeasured && anyOverlaps(sender.dragged, w.from, w.to)
 	})
 }
 

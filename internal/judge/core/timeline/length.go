@@ -169,11 +169,13 @@ func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
 		s.due = t.Now
 	}
 	// A late verdict may be dated near its stretch's end, and its proof must reach past that.
-	if end-k.chain.from >= t.Terms.Length+2*k.chain.slack && (s.dated == s.from || end-t.Reach > s.dated) {
+	if !k.tried && end-k.chain.from >= t.Terms.Length+2*k.chain.slack && (s.dated == s.from || end-t.Reach > s.dated) {
 		k.prove(t, c, end)
+		k.tried = !k.grows && k.end < reached
 	}
 	if !s.proven && end-k.chain.noted >= int64(time.Second) {
 		k.noteWaypoint(t, c, end)
+		k.tried = false
 	}
 }
 

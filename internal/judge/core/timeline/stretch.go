@@ -38,6 +38,8 @@ type tip[W any] struct {
 	chain               chain
 	// renamed says that the group's members have changed since it was found, and broken that the condition has surely failed.
 	renamed, broken bool
+	// tried says that it has ended, and given no proof. Wide bounds keep hundreds of such tips.
+	tried bool
 }
 
 // stretch is a run of time in which the condition may have held.
