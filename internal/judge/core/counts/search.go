@@ -96,7 +96,9 @@ func (w *worker) lasted(x, y *item) trial.Result {
 		return r
 	}
 	walks := w.Trial.Walker.Walks
-	r = w.Trial.Lasted(&x.interval, &y.interval, true)
+	// Wide bounds bring in states of long ago, from which a proof would be a long walk, and of no use if they fail test 2.
+	apart := y.interval.Closed && x.interval.Open.Time-y.interval.End > w.Trial.Epsilon
+	r = w.Trial.Lasted(&x.interval, &y.interval, !apart)
 	if w.Trial.Walker.Walks > walks {
 		w.walked[key] = r
 	}
