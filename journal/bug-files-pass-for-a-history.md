@@ -62,3 +62,8 @@ A tester agreed, against the second opinion above: `possible` for both is true, 
 
 I built the other choice: `send` marked a history only with a new flag. It passed its tests, and was taken out, because it breaks that requirement for every recent trace.
 To mark only files of several processes would leave the fault for hosts that run two.
+
+## On the new judge
+
+SPEC.md, section 12, says that a history "is a file given to `check` or `send`, or a post with `?history=true`. That is never guessed." So the rule about an incarnation's first file is gone.
+Slow clocks that keep running `send FILE` break the epsilon that a history is taken to keep, and get these proofs again. Such a sender must post its events, or pipe them to `send`. The test is now `TestAnExportIsAHistoryOnlyIfItsEventsWere`.

@@ -323,7 +323,9 @@ func TestTheNewJudgeTakesOverFromAnyCheckpointOfTheFifthRelease(t *testing.T) {
 					m := s.onFifth(t, s.checkpoint, s.killed, got.note)
 					s.lead(m, s.killed, got.note)
 					s.onFifth(t, len(s.acts), len(s.acts), old.note)
-					s.lead(newBatchedMemberOn(t, CoreJudge), 0, young.note)
+					born := newBatchedMemberOn(t, CoreJudge)
+					s.lead(born, 0, young.note)
+					m.wantsThePastOf(t, born, past.Between(storyStart, s.until))
 					s.compare(t, got, old, young)
 					if totals, _ := m.totals(past.Always); c.atLeast == 0 && totals[past.Violations] != int64(len(got.dates)) {
 						t.Errorf("of %d violations, the totals are %v", len(got.dates), totals)

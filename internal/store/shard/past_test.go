@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -108,5 +109,25 @@ func TestReadersKnowWhatTheShardDecidedOfAProcessForAsLongAsItsEventsAreKept(t *
 	}
 	if kept := m.marksOf("a"); kept.Contested != (event.Range{}) {
 		t.Errorf("long after its events have expired, a still has %+v", kept)
+	}
+}
+
+// wantsThePastOf compares the states and ranges of a few processes with those of a member that saved the same events.
+func (m *member) wantsThePastOf(t *testing.T, other *member, p past.Period) {
+	t.Helper()
+	const instants = 8
+	names := m.Processes()[:3]
+	for at := p.From + 1; at < p.To; at += p.Length() / instants {
+		var answers [2]string
+		for i, asked := range []*member{m, other} {
+			states, err := asked.StatesAt(names, at, unpaced)
+			m.must(err)
+			plan, err := asked.Plan(past.Selection{Period: past.Between(at, at+1e9), Processes: names}, unpaced)
+			m.must(err)
+			answers[i] = fmt.Sprintf("%+v, and a range of %d events", states, plan.Events())
+		}
+		if answers[0] != answers[1] {
+			t.Fatalf("at %d the states are\n%s\nand not\n%s", at, answers[0], answers[1])
+		}
 	}
 }
