@@ -1,4 +1,4 @@
-# `check` is very slow on some wide rules (partly fixed)
+# `check` is very slow on some wide rules (fixed)
 
 **Found by** the project's own [benchmarks](check-speed.md).
 
@@ -17,8 +17,6 @@ Each chance meeting still costs that comparison, about a fifth of the time at 48
 **Fixed: a witness cost as the square of the group.** With no clock bounds, each interval that ended within epsilon of the latest start was tested against every start. Now an end is passed over if its reading and HLC show that it can rule out none, and the search for a proof stops once there can be none. Violations were the same on seven random traces, three with messages. The fix costs nothing.
 `TestWitnessesOfAnUnmeasuredCrowdCostInProportion` shows it.
 
-**Open: members of a pattern that join within epsilon of each other.** Any of them may have joined later than it seems, so at each opening the search leaves out one after another, and judges the rest again. That is most of the 15 s. In a test in which all of them match, 400 members took over two minutes. No fix was tried.
+**Fixed: members of a pattern that join within epsilon of each other.** Any of them may have joined later than it seems, so at each opening the search leaves out one after another, and judges the rest again. That is most of the 15 s. In a test in which all of them match, 400 members took over two minutes. No fix was tried.
 
-`TestAnUnmeasuredCrowdThatJoinsWithinEpsilonCostsInProportion` is expected to fail.
-
-`check` has since [moved to the new judge](check-on-the-new-judge.md), which takes 0.4 s over 400 such members. The row remains for a cluster's judge.
+[The new judge](counts-on-the-new-judge.md) makes one search without all such joiners, and takes 0.4 s over 400. `TestAnUnmeasuredCrowdThatJoinsWithinEpsilonCostsInProportion` shows it.

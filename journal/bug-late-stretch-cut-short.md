@@ -1,4 +1,4 @@
-# Open: a pair's late stretch counts only for the length of `for`
+# Fixed: a pair's late stretch counted only for the length of `for`
 
 A tester found it, and 29ccf4dc has it too. A sealed member resent 15 s in which it and its partner had moved between matching states, under `for: 3s`. The report had at most 3 s, and reads of the rest were empty. A gap covered that time in most cases, but not once a pattern had become a list.
 
@@ -9,6 +9,5 @@ But the next stretch can be published before the first has concluded, so the ext
 
 To begin the extension no earlier than the verdict before it passed the oracle, and lost the whole extension on unmeasured clocks.
 
-**Left to try.** Conclude a stretch before the next is published, or have reads by time put extensions in order.
-
-**Test.** `TestALateStretchOfAPairCoversAllItsTime`, an expected failure.
+**Ended** with [the new judge](new-judge.md), which has no such stretch. Events from before a seal are refused, the sender is told, and their time stays a `gap` ("An event that can no longer be judged, such as one from before a seal, ... may be refused instead").
+See `TestTheShardSealsASilentProcessAndRefusesEventsFromItsGap`.

@@ -1,4 +1,4 @@
-# Partly fixed: slightly wider bounds spoil a narrow proof
+# Fixed: slightly wider bounds spoiled a narrow proof
 
 This is what [the further proofs](bug-bystanders-spoil-proof.md) left. Under `at_least: 2` and `for: 60ms`, two members with bounds 1.8 ms wide prove 60.2 ms. If a third with bounds 4.8 ms wide counts too, the stretch is only `possible`. Nothing false is published.
 
@@ -22,4 +22,7 @@ It now looks from when eight such falls would leave too little. All of 160,000 s
 
 To look at every fall would cost as the square of the group, so over eight ends within one blur may still leave a stretch `possible`. `TestAProofOutlastsManyEndsWithinOneBlur` has a proof with eight such ends, and is expected to fail with nine.
 
-[The new judge](counts-on-the-new-judge.md) proves it with any number of ends: see `TestAProofOutlastsAnyNumberOfEndsWithinOneBlur`. The row remains for a cluster's judge.
+[The new judge](counts-on-the-new-judge.md) proves it with any number of ends: see `TestAProofOutlastsAnyNumberOfEndsWithinOneBlur`.
+
+It pays for that elsewhere. It follows two chains of witnesses and sweeps no weights, so of 500 stories of five members with random widths, each within 4 ms of its `for`, it leaves 16 `possible` that the exact answer proves. The old judge missed none. It proves none too many.
+A sweep of the members' sure times, once a small group's stretch has ended unproven, would be exact. It was not built, since the contract asks only for chains, and `possible` is true.

@@ -1,4 +1,4 @@
-# Open: a member with no bounds spoils the proof of a count's stretch
+# Fixed: a member with no bounds spoiled the proof of a count's stretch
 
 `test/blackbox -seed 7101` found it, once [epsilon had stopped proving live senders](epsilon-proves-only-histories.md). Three members with offsets held for 62.8 ms under `for: 60ms`, and the stretch was only `possible`. Nothing false is published.
 
@@ -9,3 +9,5 @@
 **What failed.** Two stories that were made up to fit that guess were both proven. A random search through stories of three and four members found this one at once.
 
 **Test.** `TestAMemberWithNoBoundsSpoilsNoProofOfACountsStretch`.
+
+**Fix.** On [the new judge](counts-on-the-new-judge.md) a spare witness takes the narrowest clocks. Having no bounds had passed for having the narrowest, and now ranks last.

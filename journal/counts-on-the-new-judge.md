@@ -81,11 +81,31 @@ The oracle had passed each of these. It found one more, in 1 of 3,750 fresh exec
 - The oracle allows for widened gaps ("A `gap` is widened to cover that uncertainty"), and for `clear` time between two changes that a message orders against their dates ("A span's ends are dated to within the clocks' uncertainty").
 - Only [a sure break](bug-count-bridges-a-break.md) ends a count's stretch. Under wide bounds a `proven` stretch may therefore cite a first witness that is only possible.
 - A late stretch gets one verdict. What a late member adds to it after a pause stays `uncertain` ("One mechanism serves every event that comes after its time was published").
-- Unmeasured members that a fast clock drags are still blamed ("Only measured bounds can clear such a bystander"). The plays of bad clocks demand reports and recovery only of measured ones, and truth only of proofs ("With one sign, violations are still reported").
-- Between a dragged measured clock and one with true offsets, either choice of blame hides something. To blame the offsets lost 38 of 405 proofs in a cluster's export. To blame the dragged one, as now, lost a violation in 2 of 3,000 plays of bad clocks (seeds 1716 and 2825). A search that took only a skewed pair as a conflict would need neither.
+- The plays of bad clocks demand recovery only of measured members ("Only measured bounds can clear such a bystander"), and truth only of proofs ("With one sign, violations are still reported"). They demand the violations of [every right clock](bug-good-clock-blamed.md).
 
-## Left to do
+## A silent member of a plain `all` rule
 
-When a silent member of a plain `all` rule returns, every member's pages of that time are decoded again, in one task. The old judge moved its cut during the silence.
-At about 130 ns an event, a pause of 60 s at 1.2M events a second would take some 9 s to catch up. That is reckoned, and was not run.
-The cut of the other members could run ahead, and keep the few ranges that it leaves, with the hulls of their clocks.
+When it returned, every member's pages of that time were decoded again, in one task. At about 130 ns an event, a pause of 60 s at 1.2M events a second was reckoned to take 9 s.
+
+| Option | Outcome |
+|---|---|
+| Go on without it, as a count does | Not built. Its clock is unknown, so nothing could be `clear`, and the late pass would read as much. |
+| Decode on all cores | Not built. It gains at most twice on a node of two. |
+| **The others' cut runs ahead, and keeps the time that they rule out, with the hull of their clocks** | Chosen. The main pass then reads only the rest of the group there. |
+
+In `TestAReturningMemberHasOnlyTheTimeReadAgainThatTheOthersLeaveOpen` the return loaded 6,101 pages, and now under a third of that. The first version saved nothing, since choosing a window's length read every member's pages too.
+A rule that nearly holds all the time gains nothing, since a window of 64 ms is ruled out whole or not at all. The model load was not timed.
+
+## Tight stories
+
+`truetime.Tight` has changes, joinings and leavings closer together than the clocks can tell, and knows the true time of each. Its first 3,000 seeds, and then 18,000 more, found these.
+
+| Fault | Cause |
+|---|---|
+| **A false proof** under `for: 0s` | A witness that left out a joiner was continued by a later one that had it, across the time in which the joiner broke the rule. |
+| A violation of the first or last members was `clear` | [Their dates were believed.](bug-last-member-misses-violation.md) |
+| No verdict for 0.6 ms after a joining | A stretch went on under its old name. |
+| A stretch of 21 ms under `for: 20ms` was `clear` | A message ordered a leaving and a joining against their dates, and no witness lay between. |
+
+A cluster's export once had 3.5 ms with no verdict between two witnesses of 70 members, by true time. These stories demand a verdict for every label, searched as large groups too, and have no such hole.
+So it was probably one event, dated 3.5 ms late within its bounds, against a checker that allows 2.5. The record is lost, so that is not confirmed.

@@ -46,6 +46,7 @@ A contest is the exception. It is learnt only afterwards, and a `gap` over time 
 The prototype waited without end for an open interval that was too short so far, on the ground that a silent member holds up its pairs anyway. But violations behind it in the queue were complete, and were held too.
 Such a candidate now times out like one that lacks a relay, under the member's name. All waits count from when a candidate is found, so they do not add up. A stretch's wait for its proof counts the time for which its line was held up.
 
-Two delays come before a candidate is found, and can add to its wait: 5 s for what begins just after a partner's last event, and the wait of a rule's old version for the same pair.
+Three delays come before a candidate is found: 5 s for what begins just after a partner's last event, 5 s for a group's unknown or silent member, and the wait of a rule's old version. With the candidate's own wait they passed 10 s.
+To date each label by when it was saved would take a queue for each process. Instead a rule notes the label up to which it has been held, and a candidate before that waits 3 s. The price is a few more `relay` doubts in a backlog.
 
 A held candidate pins its members' history. It is dropped after `max_silence`, since a relay that never began can never be sealed.

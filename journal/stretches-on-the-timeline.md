@@ -45,9 +45,9 @@ The oracle audits 30 worlds against true time. Another test judges each story on
 | Comparing two witnesses shows whether `all` held between them | **False proofs** over a pattern, in 4 of 929 traces from a separate simulator. A member that joins or leaves while it fails the condition is missing from one of the two. | Across a change of members, they are joined only if no label lies between them. |
 | Every stretch ends at a trace's limit | **A true stretch was `clear`** in 2 of those: a count goes on past its first member's end, but was cut if a window ended just there | A count's stretch goes on too. |
 
-The oracle asks for no proof and no tight length where a clock may be doubted. There offsets prove nothing, and bounds may be wider than epsilon.
-It called a `possible` "too short" in 2 of about 18,000 further stories. In `unsteady` with seed 1523 its own chain does not look across states that are alike.
-In `everything` with seed 1405 the stretch is long enough only through a witness that depends on a relay which was never saved. Neither is mended.
+The oracle at first asked for no proof and no tight length wherever any clock was bad or slow, nor of any proven verdict. It now excuses only the proofs of a predicate whose own member was dragged, and allows for the bounds' real width.
+It called a `possible` "too short" in 2 of about 18,000 further stories, and both were its own fault. In `unsteady` with seed 1523 its chain did not look across states that are alike.
+In `everything` with seed 1405 the stretch is long enough only through a witness that depends on a relay which was never saved.
 
 A start of long ago may share no reference with today's clocks, as after a node's restart. So each second the chain banks what it has proven at a newer event, and falls back on that. It loses nothing while the start still serves.
 

@@ -185,7 +185,6 @@ func TestAVerdictOnClaimedOffsetsIsNotCalledMeasured(t *testing.T) {
 // a and b give offsets, and hold together for 65 ms. e has no bounds.
 func TestAMemberWithNoBoundsSpoilsNoProofOfACountsStretch(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "unbounded-member-spoils-proof")
 	proven := func(stateOfE string) bool {
 		s := newLive(t, rulesAround(`over: all, processes: [a, b, e], at_least: 2, for: 60ms, when: p.x == 1`))
 		for _, change := range []struct {
@@ -211,7 +210,7 @@ func TestAMemberWithNoBoundsSpoilsNoProofOfACountsStretch(t *testing.T) {
 		t.Fatal("a and b prove nothing by themselves")
 	}
 	if !proven(holding) {
-		bug.Shows("the stretch is only possible once e counts too")
+		t.Error("the stretch is only possible once e counts too")
 	}
 }
 
