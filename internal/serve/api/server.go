@@ -98,6 +98,7 @@ func New(backend Backend, options Options) http.Handler {
 		{"GET /v1/rules", secure.Read, s.getRules, nil},
 		{"GET /v1/rules/status", secure.Read, s.getRuleStatus, []string{"limit"}},
 		{"PUT /v1/rules", secure.Admin, s.putRules, []string{"from", "if_version", "without_shard"}},
+		{"GET /healthz", secure.Public, getHealth, nil},
 		{"GET /readyz", secure.Public, s.getReady, nil},
 		{"GET /metrics", secure.Read, func(w http.ResponseWriter, r *http.Request) error {
 			metrics.ServeHTTP(w, r)
@@ -172,6 +173,12 @@ func (s *server) noRoute(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("Allow", strings.Join(allowed, ", "))
 	return Errorf(CodeBadMethod, "%q takes %s", r.URL.Path, strings.Join(allowed, " or "))
+}
+
+// getHealth asks nothing of the backend, since a restart cures neither a lost quorum nor a backlog.
+func getHealth(w http.ResponseWriter, _ *http.Request) error {
+	_, _ = io.WriteString(w, "alive\n")
+	return nil
 }
 
 func (s *server) getReady(w http.ResponseWriter, _ *http.Request) error {

@@ -1,0 +1,15 @@
+# Build this in a full clone, since the bridge for old folders comes from the history. See docs/operations.md.
+FROM golang:1.26 AS build
+WORKDIR /source
+COPY . .
+ENV CGO_ENABLED=0
+RUN go build -trimpath -ldflags=-s -o /image/bin/ ./cmd/skewmon && scripts/build-bridge /image/bin && mkdir /empty
+
+FROM scratch
+COPY --from=build /image/bin /bin
+# Webhooks may need the public authorities.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build --chown=65532:65532 /empty /data
+USER 65532:65532
+EXPOSE 7411
+ENTRYPOINT ["/bin/skewmon"]
