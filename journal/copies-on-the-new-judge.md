@@ -32,7 +32,8 @@ A copy that still comes after its time has expired cannot be refused, so that ti
 ## Hearing the other shards
 
 The old roll counted each member's events, and an answer lasted 3 s. Now a rule says how far it would go, the importer copies all that the homes have, and that one label is committed.
-No answer needs a lifetime, and a new leader needs no special case. A rule that has ended is dropped on the same word.
+No answer needs a lifetime, and a new leader needs no special case. A rule that has ended is dropped on the same word, once the homes have agreed to refuse any process that begins before its end.
+Timers in each shard could not do that: a home may not have the rule, or may have been down.
 With a full disk, expiry once passed the front of a rule that waited so, and the rule was then judged without a member. A rule's expiry now stops at what it has yet to search.
 
 ## Relays

@@ -95,4 +95,6 @@ type Call struct {
 	Roll
 	// Urgent says that verdicts may wait for nothing else, and Older that some are under older rules.
 	Urgent, Older bool
+	// Closes, unless it is 0, is the end of some rules that are to be dropped. The others must first refuse any process that begins before it.
+	Closes int64
 }

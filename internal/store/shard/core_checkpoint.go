@@ -24,7 +24,7 @@ type storedVersion struct {
 func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byte) {
 	j.senders.Visit(c)
 	serial.Ints(c, &j.lost)
-	serial.Ints(c, &j.reached, (*int64)(&j.patrolled))
+	serial.Ints(c, &j.reached, &j.closed, (*int64)(&j.patrolled))
 	j.expiry.visit(c)
 	j.restored.visit(c)
 	j.m.history.VisitMove(c)

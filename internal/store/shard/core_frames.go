@@ -95,7 +95,11 @@ func (j *coreJudge) admit(f *event.Frame, joins bool) (r admission.Result, first
 		return r, 0
 	}
 	first, r.Err = column.FirstLabel(f, int64(j.newest.Epsilon))
-	floor := j.engine.Position(f.Process).Floor
+	at := j.engine.Position(f.Process)
+	floor := at.Floor
+	if j.closed != 0 && (at.Watermark == column.Dawn || at.Left) {
+		floor = max(floor, j.closed)
+	}
 	if j.senders.Find(f.Process) == nil {
 		floor = max(floor, j.senders.ForgottenUntil(f.Process))
 	}

@@ -29,6 +29,8 @@ type coreJudge struct {
 
 	// reached is the greatest label of any event, but not beyond the cluster's time when it was saved.
 	reached int64
+	// closed, unless it is 0, is the end of a rule that another shard has dropped.
+	closed int64
 	// patrolled is when silences were last looked at.
 	patrolled time.Duration
 	expiry    coreExpiry

@@ -24,9 +24,22 @@ func (m *Machine) Call() (call copying.Call, version uint64, needed bool) {
 				// A rule with no size is seconds behind in any case.
 				call.Urgent, call.Older = call.Urgent || t.Rule.Size > 0, call.Older || t.Until < column.Dusk
 			}
+			if t.Unheard == column.Dusk {
+				call.Closes = max(call.Closes, t.Until)
+			}
 		}
 	})
 	return call, version, len(call.Events) > 0
+}
+
+// CloseTo returns the item that has the shard refuse the processes which begin before a label, or nil if it does.
+func (m *Machine) CloseTo(label int64) (item *entry.Standing) {
+	m.lookAtCore(func(j *coreJudge) {
+		if min(label, j.present()) > j.closed {
+			item = &entry.Standing{Until: min(label, j.present())}
+		}
+	})
+	return item
 }
 
 // keyOf tells a rule from the other versions of its name, and from the keys of the earlier judge's rolls.

@@ -68,7 +68,7 @@ func (m *Machine) Owed() copying.Owed {
 		}
 		// A rule over neighbours goes on through a change of its edges, so only the engine knows whom it still waits for.
 		for _, p := range j.engine.Progress().Processes {
-			if p.Watermark == column.Dawn && p.Needed < column.Dusk && m.copies(p.Name) {
+			if isUnbegun(p) && m.copies(p.Name) {
 				owed.Left[p.Name] = math.MaxInt64
 			}
 		}

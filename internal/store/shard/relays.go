@@ -2,8 +2,10 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/admission"
@@ -57,12 +59,17 @@ func (m *Machine) Undecided() (from int64, sure bool) {
 	}
 	m.lookAtCore(func(j *coreJudge) {
 		p := j.engine.Progress()
-		from, sure = math.MaxInt64, p.Searching <= p.Decided+clock.MostReach(int64(j.newest.Epsilon))
+		from, sure = math.MaxInt64, !slices.ContainsFunc(p.Processes, isUnbegun)
 		if p.Searching < column.Dusk {
 			from = p.Searching - clock.MostReach(int64(j.newest.Epsilon))
 		}
 	})
 	return from, sure
+}
+
+// isUnbegun reports whether some predicate waits for a process's first event.
+func isUnbegun(p core.ProcessProgress) bool {
+	return p.Watermark == column.Dawn && p.Needed < column.Dusk
 }
 
 // Horizon returns the earliest time from which other shards must keep their events as relays, or math.MaxInt64.

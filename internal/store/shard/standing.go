@@ -106,6 +106,10 @@ func (m *Machine) adopt(s *entry.Standing) {
 }
 
 func (j *coreJudge) adopt(told *entry.Standing) {
+	if told.Process == "" {
+		j.closed = max(j.closed, told.Until)
+		return
+	}
 	s := j.senders.Find(told.Process)
 	if s != nil {
 		j.adoptContests(s, told.Contests)

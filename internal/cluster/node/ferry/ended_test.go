@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // unrelated gives the importer no reason to copy.
@@ -55,5 +57,29 @@ func TestAShardThatWasAwayHasAGapForTheForgottenNamesOfAnEndedRule(t *testing.T)
 	c.catchUp()
 	if gaps := c.namelessGaps(); len(gaps) != 1 {
 		t.Errorf("the gaps are %v", gaps)
+	}
+}
+
+// The home does not have the rule, so only the importer knows when it stops waiting for members.
+func TestAHomeRefusesAMemberOfARuleThatAnotherShardHasDropped(t *testing.T) {
+	t.Parallel()
+	c := newCrossing(t, `{epsilon: 5ms, rules: [{name: r, over: all, at_least: 2, processes: ['web-*'], when: p.x == 7}]}`)
+	c.change(unrelated, 2e9)
+	own := event.Stream{Process: c.memberOf(1), Incarnation: 1}
+	c.hold(c.importer.Group, own, 1, 3000, 7)
+	c.run()
+	await.Until(t, "the rule to be dropped", func() bool {
+		c.commit(c.importer.Group, func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: 10 * time.Second}) })
+		return len(c.importer.Group.Machine.Owed().All) == 0
+	})
+	late := event.Stream{Process: c.member(), Incarnation: 1}
+	c.hold(c.home, late, 1, 100, 7)
+	if _, saved := c.home.Machine.Process(late.Process); saved {
+		t.Error("its events are saved, and nobody will judge them")
+	}
+	late.Incarnation = 3
+	c.hold(c.home, late, 1, 100, 7)
+	if _, saved := c.home.Machine.Process(late.Process); !saved {
+		t.Error("events from after the rule's end are refused")
 	}
 }

@@ -80,12 +80,29 @@ func (im *Importer) keepVouching(ctx context.Context) {
 			continue
 		}
 		last = time.Now()
-		if err := im.hear(ctx, version); err != nil {
+		if err := im.closeHomes(ctx, call); err != nil {
+			im.Log.Debug("a rule that has ended is kept", "error", err)
+		} else if err := im.hear(ctx, version); err != nil {
 			im.Log.Debug("no answer about the members", "error", err)
 		} else if err := im.vouch(ctx, call, version); err != nil {
 			im.Log.Debug("the roll of the members is taken again", "error", err)
 		}
 	}
+}
+
+// closeHomes has the other shards take no more members for the rules that a roll will drop.
+func (im *Importer) closeHomes(ctx context.Context, call copying.Call) error {
+	layout, _ := im.Layout()
+	var asks errgroup.Group
+	for home := range layout.Shards {
+		if call.Closes != 0 && home != im.Shard {
+			asks.Go(func() error {
+				_, err := im.Ask(ctx, home, Inquiry{Closes: call.Closes})
+				return err
+			})
+		}
+	}
+	return asks.Wait()
 }
 
 // hear waits until the shard has every member that the homes had saved. The sessions stop
@@ -156,6 +173,9 @@ func (im *Importer) vouchAtOnce(ctx context.Context) error {
 	call, version, needed := im.Group.Machine.Call()
 	if !needed {
 		return nil
+	}
+	if err := im.closeHomes(ctx, call); err != nil {
+		return err
 	}
 	layout, _ := im.Layout()
 	sameRules, err := im.copyAll(ctx, im.needs(), version)

@@ -36,6 +36,8 @@ type Inquiry struct {
 	Obstructing map[string]bool
 	// Gaps says how far the asker would make a gap of the silence of those that it has given up on.
 	Gaps []entry.Standing
+	// Closes is as in a copying.Call.
+	Closes int64
 }
 
 // Processes lists those that it is about.
@@ -69,10 +71,14 @@ type Standing struct {
 // there for as long as the importer will wait. The replica must be up to date.
 func Answer(ctx context.Context, home *host.Group, q Inquiry) (Standing, error) {
 	standing, due := compare(home.Machine, q)
-	if len(due)+len(q.Gaps) == 0 {
+	told := slices.Clone(q.Gaps)
+	if closing := home.Machine.CloseTo(q.Closes); closing != nil {
+		told = append(told, *closing)
+	}
+	if len(due)+len(told) == 0 {
 		return standing, nil
 	}
-	err := seal(ctx, home, q.Gaps, due)
+	err := seal(ctx, home, told, due)
 	standing, _ = compare(home.Machine, q)
 	return standing, err
 }
