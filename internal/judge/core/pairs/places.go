@@ -31,6 +31,12 @@ func (g *group) ownsPlaces(p, q int32) bool {
 	return g.owned == nil || g.owned[int(p)*len(g.examples)+int(q)]
 }
 
+// mayPair reports whether this judge has any pair of a member's place. If not, it has the member only as a relay.
+func (g *group) mayPair(m int32) bool {
+	p, places := int(g.members[m].place), len(g.examples)
+	return g.owned == nil || slices.Contains(g.owned[p*places:(p+1)*places], true)
+}
+
 // Divide implements kernel.Divisible.
 func (g *group) Divide() {
 	g.owned, g.examples = nil, nil

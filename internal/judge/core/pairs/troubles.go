@@ -299,7 +299,7 @@ func (g *group) findTroubles(w *worker, e *edge) {
 func (g *group) tellTroubles() {
 	for m := range g.current.all {
 		s := &g.seats[m]
-		if s.settled == s.published || len(g.members[m].troubles) == 0 {
+		if s.settled == s.published || len(g.members[m].troubles) == 0 || !g.mayPair(m) {
 			continue
 		}
 		for _, t := range g.toldDuring(m, s.published, s.settled) {
