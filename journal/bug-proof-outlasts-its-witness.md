@@ -1,4 +1,4 @@
-# Open: a count's short proof is read as lasting
+# Fixed: a count's short proof was read as lasting
 
 `test/blackbox` found it at bc6d8532, as missing and foreign verdicts of a count, on good clocks after an outage. 29ccf4dc has it too.
 
@@ -6,4 +6,6 @@
 
 **Cause, by reading.** When the proven witness ends, `keepStanding` falls back to the possible one and publishes nothing. Readers end a violation only at the next verdict, or its `Until`.
 
-**Test.** `TestACountsProofEndsWithItsWitness`. No fix was tried, since the judge that has it is being replaced.
+**Test.** `TestACountsProofEndsWithItsWitness`.
+
+**Fix.** [The new judge](counts-on-the-new-judge.md) reports the `possible` witness again when the proof ends.

@@ -19,9 +19,9 @@ Each shard now applies it from the stated time, or from just after its own newes
 | Nothing in the rule, or only `max_silence` or `fold` | It goes on. |
 | Its topology, or a list with no pattern | It goes on. Edges and members get dates. |
 | Its condition, `for`, epsilon, `refute` or `max_drift`; or the group of an `all` rule | It ends at the date. A new one begins with the states in force, and reports what stands again. |
-| A `pairs` group with a pattern | A new one begins, but does not repeat what stands. Under `for` it does. |
+| A `pairs` group with a pattern | A new one begins, but does not repeat what stands. Under `for`, the old one hands it the pairs whose stretches it has reported. |
 
-The last row was to be done by dates too. But a member that lags may leave before the date and be heard of after it, so absences would come out of order. Patterns seldom change, and the price is one repeated stretch.
+The last row was to be done by dates too. But a member that lags may leave before the date and be heard of after it, so absences would come out of order. Patterns seldom change, and the price is that a stretch which is still too short begins again.
 
 A short stretch that touches the date is `uncertain`, on both sides, unless the rule is new or dropped there. Its two parts may be long enough together.
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -41,7 +40,6 @@ func (s switching) events(from, to int) (lines string) {
 // Only b and c are sure to have been on together, for 0.5 s. a has no bounds, so it may have been on at any time.
 func TestACountsProofEndsWithItsWitness(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "proof-outlasts-its-witness")
 	m := startAll(plan(t, 1, 1, "epsilon: 5ms\nrules: [{name: two, over: all, processes: [a, b, c], at_least: 2, when: p.on}]"))[0]
 	a := switching{name: "a", on: 10, off: 40}
 	b := switching{name: "b", on: 10, off: 39, more: exactly}
@@ -59,7 +57,7 @@ func TestACountsProofEndsWithItsWitness(t *testing.T) {
 		t.Fatalf("the report is %+v", line)
 	}
 	if line.Least > 500*time.Millisecond {
-		bug.Shows("0.5 s are proven, and the report says at least %v", line.Least)
+		t.Errorf("0.5 s are proven, and the report says at least %v", line.Least)
 	}
 }
 

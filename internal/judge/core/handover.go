@@ -77,6 +77,22 @@ func (j *Judge) handOver(r *rule) (more bool) {
 	return len(ready) > 0
 }
 
+// carry gives a rule's standing stretches to its successor, if that differs only in its group.
+func (j *Judge) carry(old *rule, stretches []timeline.Carried) {
+	for i := 0; i < len(j.rules) && len(stretches) > 0; i++ {
+		r := j.rules[i]
+		if r.Name != old.Name || r.continues == nil || r.Since != old.Until {
+			continue
+		}
+		if r.Carried == nil {
+			r.Carried = map[string]bool{}
+		}
+		for _, s := range stretches {
+			r.Carried[s.Key] = s.Proven
+		}
+	}
+}
+
 // noteHeld notes that the time up to a label has waited for the version before.
 func (r *rule) noteHeld(label int64) {
 	r.Waited = max(r.Waited, min(label, r.begins+int64(stalled)))

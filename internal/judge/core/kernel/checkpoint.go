@@ -1,6 +1,9 @@
 package kernel
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 )
@@ -48,6 +51,16 @@ func (r *Roster) Visit(c *serial.Codec) {
 			c.Bools(&a.Unlisted)
 		})
 	}
+	keys := slices.Sorted(maps.Keys(r.Carried))
+	if c.Reading() {
+		r.Carried = map[string]bool{}
+	}
+	serial.Slice(c, &keys, func(key *string) {
+		c.String(key)
+		proven := r.Carried[*key]
+		c.Bools(&proven)
+		r.Carried[*key] = proven
+	})
 	r.Behind.Visit(c)
 	r.Held.Visit(c)
 	serial.Ints(c, &r.Waited, &r.Hold, &r.Front, &r.Heard)

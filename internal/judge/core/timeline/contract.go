@@ -136,6 +136,8 @@ type Terms struct {
 	// GoesOn reports whether the next one has a predicate too, and WentOn whether the one before had it unchanged.
 	Since, Until   int64
 	GoesOn, WentOn func(*verdict.Predicate) bool
+	// Carried says, by their keys, whether the stretches that such predicates bring along are proven.
+	Carried map[string]bool
 	// Violations that begin within Storm may fold. So may unlikely ones within Drizzle.
 	Storm, Drizzle event.Range
 	// Newest is the greatest label that is saved.
