@@ -235,6 +235,8 @@ type followed struct {
 	// ends has how far each predicate has come, and holes where its verdicts overlap or do not meet.
 	ends  map[string]predicateEnd
 	holes []string
+	// endings counts the verdicts that end each.
+	endings map[string]int
 }
 
 type predicateEnd struct {
@@ -243,7 +245,7 @@ type predicateEnd struct {
 }
 
 func newFollowed() *followed {
-	return &followed{violations: map[string]int{}, ends: map[string]predicateEnd{}}
+	return &followed{violations: map[string]int{}, ends: map[string]predicateEnd{}, endings: map[string]int{}}
 }
 
 func (s *followed) note(v *verdict.Verdict) {
@@ -265,6 +267,9 @@ func (s *followed) note(v *verdict.Verdict) {
 		s.holes = append(s.holes, fmt.Sprintf("%s goes from %v to %v", name, time.Duration(before.at-storyStart), time.Duration(v.From-storyStart)))
 	}
 	s.ends[name] = predicateEnd{max(v.From, v.To), v.Status == verdict.Violated || v.Ended}
+	if v.Ended {
+		s.endings[name]++
+	}
 	if v.Status == verdict.Clear {
 		s.clear = append(s.clear, event.Range{Lo: v.From, Hi: v.To})
 	}
@@ -356,6 +361,11 @@ func (s *takeoverStory) compare(t *testing.T, got, old, young *followed) {
 	}
 	if len(got.holes) > len(old.holes)+len(young.holes) {
 		t.Errorf("verdicts do not meet: %q", got.holes)
+	}
+	for name, n := range got.endings {
+		if n > max(old.endings[name], young.endings[name]) {
+			t.Errorf("%s ends %d times; under the old judge %d times, and the new %d", name, n, old.endings[name], young.endings[name])
+		}
 	}
 	const slack = int64(time.Millisecond)
 	for _, held := range s.trulyViolated() {

@@ -67,12 +67,22 @@ func (m *Machine) settleSeams() {
 			continue
 		}
 		frontiers, _ := m.judge.frontiers()
-		s.fence.Settle(frontiers, m.owns, s.emit)
+		s.fence.Settle(frontiers, m.decidedByRule(), m.owns, s.emit)
 		reached := s.fence.Reached()
 		if mayEnd && !slices.ContainsFunc(frontiers, func(f standing.Frontier) bool { return !f.Lingers && f.Unpublished.From < reached }) {
 			s.fence = m.newFence()
 		}
 	}
+}
+
+func (m *Machine) decidedByRule() earliest {
+	decided := earliest{}
+	if j, is := m.judge.(*coreJudge); is {
+		for _, r := range j.engine.Progress().Rules {
+			decided.lower(r.Name, r.Decided)
+		}
+	}
+	return decided
 }
 
 func (m *Machine) owns(rule string, processes []string) bool {

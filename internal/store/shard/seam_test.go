@@ -98,3 +98,30 @@ func TestARehearsalThatStartsAgainAsksForNoCheckpoint(t *testing.T) {
 		t.Error("one would be saved before the machine knows that another judge is in charge")
 	}
 }
+
+// The first tick comes before the new judge has had a step, and so before it has any group.
+func TestAStandingViolationOfAGroupIsNeitherEndedNorRepeatedByATakeover(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, "{epsilon: 1ms, rules: [{name: r, over: all, processes: [p*], size: 2, when: p.channel == 0}]}")
+	var seq uint64
+	beat := func() {
+		for range 30 {
+			s.tick()
+			seq++
+			for _, process := range []string{"p0", "p1"} {
+				var encoder event.Encoder
+				encoder.Add(&event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: seq, Time: s.now, HasState: seq == 1, State: channelState(0)})
+				s.frame(encoder.Cut(nil))
+			}
+			s.save()
+		}
+	}
+	beat()
+	killed := len(s.acts)
+	beat()
+	m := s.onFifth(t, killed, killed, func(*verdict.Verdict) {})
+	s.lead(m, killed, func(*verdict.Verdict) {})
+	if got := m.told(anyVerdict); len(got) != 1 || len(m.told(violated)) != 1 {
+		t.Errorf("the verdicts are %q", got)
+	}
+}

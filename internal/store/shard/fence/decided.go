@@ -96,9 +96,14 @@ func (f *Fence) Published(of *verdict.Predicate, reached, since int64) {
 // Owe has the fence publish a verdict before any of the new judge's, and count it as saved.
 func (f *Fence) Owe(v verdict.Verdict) {
 	v.Predicate = f.named(v.Rule, v.Predicate)
-	if f.owed = append(f.owed, v); !v.Late() {
+	if !v.Late() {
+		// The judge that decided it may itself have been behind a fence.
+		if v.From = max(v.From, f.postOf(v.Predicate).reached); v.From >= v.To {
+			return
+		}
 		f.Saved(&v)
 	}
+	f.owed = append(f.owed, v)
 }
 
 // Pay publishes those.

@@ -208,6 +208,23 @@ func TestAMembersSavedEndHidesNothingOfItsReturn(t *testing.T) {
 	}
 }
 
+// A judge forgets an absence once that has expired.
+func TestAMembersSavedEndHidesNothingOnceItsAbsenceIsForgotten(t *testing.T) {
+	const forever = math.MaxInt64
+	group := func(a verdict.Member) *verdict.GroupClear {
+		b := verdict.Member{Name: "b", From: 50, To: 50, End: forever, Settled: forever}
+		return &verdict.GroupClear{Rule: "r", AllBut: true, Owned: []bool{true}, Places: 1, Members: []verdict.Member{a, b}}
+	}
+	f := New(func(string) bool { return false })
+	f.SavedGroup(group(verdict.Member{Name: "a", End: 10, Settled: 15, To: forever}))
+	var got []string
+	emit := func(v *verdict.Verdict) { got = append(got, fmt.Sprint(v.From, v.To)) }
+	f.PassGroup(group(verdict.Member{Name: "a", From: 40, To: 50, End: forever, Settled: forever}), emit, func(g *verdict.GroupClear) { g.Each(anyPredicate, emit) })
+	if !slices.Equal(got, []string{"40 50"}) {
+		t.Errorf("got %q", got)
+	}
+}
+
 // No change of rules may apply from before what a fence has reached.
 func TestTwoMembersThatHaveLeftReachOnlyAsFarAsTheirEnds(t *testing.T) {
 	const forever = math.MaxInt64

@@ -167,7 +167,7 @@ func (g group) stint(other group, member int) (index int32, reached int64, share
 		return 0, 0, false
 	}
 	own, reached := &g.Members[index], m.To
-	if own.End > m.Settled {
+	if own.Stint(0).End > m.Settled {
 		// One that has left counts as published for all time. This one goes on, and may have forgotten that it was away.
 		reached = min(reached, m.End)
 	}

@@ -95,8 +95,9 @@ func (f *Fence) Unsettled() bool {
 
 // Settle publishes what no verdict of the new judge will: that a violation goes on past the saved
 // verdicts, or that a group which only the old judge had is over. owns says which groups are the shard's.
-func (f *Fence) Settle(frontiers []standing.Frontier, owns func(rule string, processes []string) bool, emit func(*verdict.Verdict)) {
-	violatedTo, rulesReach := map[uint64]int64{}, map[string]int64{}
+// decided has how far each rule is, even one that has no frontier yet.
+func (f *Fence) Settle(frontiers []standing.Frontier, decided map[string]int64, owns func(rule string, processes []string) bool, emit func(*verdict.Verdict)) {
+	violatedTo, rulesReach := map[uint64]int64{}, maps.Clone(decided)
 	for _, at := range frontiers {
 		violatedTo[f.nameOf(at.Rule, at.Processes)] = at.ViolatedTo
 		if reach, known := rulesReach[at.Rule]; !known || at.Unpublished.From < reach {
@@ -110,15 +111,20 @@ func (f *Fence) Settle(frontiers []standing.Frontier, owns func(rule string, pro
 		}
 		to, runs := violatedTo[name]
 		reach, ruleRuns := rulesReach[p.rule]
+		end := p.published()
+		if p.ending != nil {
+			// A violation that stood has lasted for as long as it was judged.
+			end = max(end, f.DoneWith(p.rule, p.ending.Processes).Spans)
+		}
 		switch {
 		case runs && p.unsaidUpTo(to):
 			f.restate(&p, emit)
-		case !runs && p.ending != nil && (!ruleRuns || reach > p.reached):
+		case !runs && p.ending != nil && (!ruleRuns || reach > end):
 			if owns(p.rule, p.ending.Processes) {
-				emit(&verdict.Verdict{Predicate: f.named(p.rule, p.ending.Predicate), From: p.published(), To: p.published(), Ended: true})
+				emit(&verdict.Verdict{Predicate: f.named(p.rule, p.ending.Predicate), From: end, To: end, Ended: true})
 			}
 			p.ended, p.leaves = true, leaves{judged: p.judged, cutTo: p.cutTo}
-		case runs && to > p.reached:
+		case runs && to > end:
 			p.ending = nil
 		}
 		f.posts[name] = p
