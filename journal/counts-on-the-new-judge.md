@@ -8,7 +8,7 @@ It gave each late member a pass of its own over the whole group, and a sum cited
 | Question | Options | Choice |
 |---|---|---|
 | A predicate for each set of members | A timeline for each would cut every stretch at a change, so a count under churn and `for` would never be violated. | One timeline, which is renamed. Above 64 members a name lasts a second, and has those about to join. |
-| When to go on without a member | After 5 s of silence: a member that trickles then holds the others for ever. At the foremost label of 5 s ago: one clock that leaps makes all the rest late. | A member is late when it has lost 5 s against real time. Until it is 5 s behind the front, each label still waits 5 s for it. Without that, members that fell silent together made a 10 s `gap`. |
+| When to go on without a member | After 5 s of silence: a member that trickles then holds the others for ever. At the foremost label of 5 s ago: one clock that leaps makes all the rest late. | A member is late when it has lost 5 s against real time. Until it is 5 s behind the front, each label still waits 5 s for it. Without that, members that fell silent together made a 10 s `gap`. One whose clock was an hour slow lost nothing against real time, and held the others up for good. So over 5 s behind the foremost members, it must gain at four times real time. Those are enough to violate the count, or else half, and at least two of three. |
 | Late events | A pass for each member reads the group 200 times when 200 return. | Debts gather for 1 s, and one pass pays all that lie ahead of it. A witness is new if none can be made without a debtor. |
 | A joining or leaving that is dated wrongly | An earlier judge left out one member after another, which took over two minutes for a crowd of 400. My first version trusted the labels, which put a true violation in `clear` time. | One more search, without all who may have joined later, and [one for the last to leave](bug-last-member-misses-violation.md). |
 | Seats of leavers and of a backlog's joiners | Each step went over all: 14 s for a trace of 22,000 members, 200 at a time. | A cache of the seats near the front: 2.0 s. |

@@ -16,6 +16,8 @@ const (
 	skewedFor                = 325
 )
 
+var skewedNames = []string{"w0", "w1", "w2", "w3"}
+
 // gauge is what tells the monitor of a member's clock, beside the steps that it reports.
 type gauge int
 

@@ -55,7 +55,12 @@ func (s *Skewed) faultOfWitness(v *verdict.Verdict) error {
 	if s.lasts > 0 && s.hidden != nil && s.lasted(v) {
 		return nil
 	}
-	if together.Lo >= together.Hi || s.held(v.Processes, together.Lo).Width() < s.lasts && v.Proven {
+	group := v.Processes
+	if s.need > 0 {
+		// A count's stretch may go on through a member that has yet to join.
+		group = skewedNames
+	}
+	if together.Lo >= together.Hi || s.held(group, together.Lo).Width() < s.lasts && v.Proven {
 		return fmt.Errorf("false alarm at %d", at)
 	}
 	return nil

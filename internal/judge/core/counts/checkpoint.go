@@ -13,6 +13,7 @@ func (r *rule) Visit(c *serial.Codec) {
 		serial.Ints(c, &r.members[m].watermark, (*int64)(&r.members[m].currentAt))
 	}
 	serial.Ints(c, &r.released, &r.founded, &r.begin, &r.echo.label, (*int64)(&r.since))
+	serial.Ints(c, &r.vanguard.label, (*int64)(&r.vanguard.at))
 	serial.Ints(c, &r.opened)
 	c.Bools(&r.AtFront)
 	serial.Slice(c, &r.echo.samples, func(s *sample) { serial.Ints(c, (*int64)(&s.at), &s.label) })

@@ -128,3 +128,25 @@ func TestAReturningMemberHasOnlyTheTimeReadAgainThatTheOthersLeaveOpen(t *testin
 		t.Errorf("got\n%s", got)
 	}
 }
+
+// Nothing shows that its clock is an hour slow, so its events look like a backlog that never shrinks.
+func TestAMemberThatKeepsPaceFarBehindDelaysNoViolationOfTheOthers(t *testing.T) {
+	const hour = 3_600_000
+	s := newStory(t, "processes: [a, b, slow], at_least: 2")
+	for at := int64(0); at < 10_000; at += 500 {
+		s.set("a b", hour+at, map[int64]int64{0: off, 500: on}[at])
+		s.set("slow", at, off)
+		s.Pass(500 * time.Millisecond)
+	}
+	s.expectViolations("r proven 3600500 by a b")
+}
+
+func TestOneMemberFarAheadMakesNoOtherLate(t *testing.T) {
+	s := newStory(t, "processes: [a, b, fast], at_least: 2")
+	for at := int64(0); at < 30_000; at += 500 {
+		s.set("a b", at, map[int64]int64{0: off, 20_000: on}[at])
+		s.set("fast", 3_600_000+at, off)
+		s.Pass(500 * time.Millisecond)
+	}
+	s.expectViolations("r proven 20000 by a b")
+}

@@ -1,6 +1,7 @@
 package counts
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
@@ -42,20 +43,46 @@ func (e *echo) newest() int64 {
 	return e.samples[len(e.samples)-1].label
 }
 
-// observe takes in a member's watermark. A rise makes up for only as much time as it covers,
-// so a member that is saved more slowly than it happens falls behind like a silent one.
-func (m *member) observe(watermark int64, now time.Duration) {
-	if watermark > m.watermark {
-		m.currentAt += time.Duration(min(watermark-m.watermark, int64(now-m.currentAt)))
+// observe takes in a member's watermark. A rise makes up for only as much time as it covers, so a member that is
+// saved more slowly than it happens falls behind like a silent one. Far behind the rest, it must catch up quickly.
+func (r *rule) observe(m int32) {
+	const catchUp = 4
+	member, watermark := &r.members[m], r.Watermark(m)
+	if watermark > member.watermark {
+		rise := watermark - member.watermark
+		if watermark < r.vanguard.label-int64(timeline.Patience) {
+			rise /= catchUp
+		}
+		member.currentAt += time.Duration(min(rise, int64(r.Env.Now()-member.currentAt)))
 	}
-	m.watermark = watermark
+	member.watermark = watermark
+}
+
+// noteVanguard notes, twice a second, how far enough members have come to violate a count, or else half of them.
+// One clock that leaps must not leave all the others behind.
+func (r *rule) noteVanguard() {
+	now := r.Env.Now()
+	if !r.Counts() || now < r.vanguard.at {
+		return
+	}
+	var watermarks []int64
+	for m := range r.Everyone {
+		if r.Members[m].Absent() == nil {
+			watermarks = append(watermarks, r.Watermark(m))
+		}
+	}
+	r.vanguard = sample{now + time.Second/2, column.Dawn}
+	if n := int64(len(watermarks)); n > 0 {
+		slices.Sort(watermarks)
+		r.vanguard.label = watermarks[n-min(max(r.need, 2), (n+1)/2)]
+	}
 }
 
 // goal returns how far the main pass may go.
 func (r *rule) goal() int64 {
 	now, foremost, lastLeft, present := r.Env.Now(), r.roll.foremost, r.roll.lastLeft, r.roll.present
 	for _, m := range r.roll.seats {
-		r.members[m].observe(r.Watermark(m), now)
+		r.observe(m)
 		if left, gone := r.left(m); gone {
 			lastLeft = max(lastLeft, left)
 		} else if r.begun(m) {

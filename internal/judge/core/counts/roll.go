@@ -49,11 +49,11 @@ func (r *rule) updateRoll(to int64) {
 }
 
 func (r *rule) callRoll(to int64) {
-	front, oldest, now := r.main.front.Old, r.main.oldest(), r.Env.Now()
+	front, oldest := r.main.front.Old, r.main.oldest()
 	r.roll = roll{seats: r.roll.seats[:0], until: math.MaxInt64, called: front, terms: [2]int64{r.Until, r.Hold}, foremost: column.Dawn, lastLeft: column.Dawn}
 	l := &r.roll
 	for m := range r.Everyone {
-		r.members[m].observe(r.Watermark(m), now)
+		r.observe(m)
 		left, gone := r.left(m)
 		switch begin := r.Marks[m].Begin; {
 		case gone && r.Marks[m].Old > left && left+2*r.mostReach() < oldest && r.main.members[m].blank():

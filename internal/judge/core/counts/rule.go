@@ -26,6 +26,8 @@ type rule struct {
 	main  *pass
 	echo  echo
 	scout scout
+	// vanguard is how far the foremost members have come, and when that is next noted.
+	vanguard sample
 	// No member joined up to founded. begin is where spans start: once the listed members have begun, or earlier to end a violation.
 	founded, begin int64
 	trace          trace
@@ -75,6 +77,7 @@ func grown[T any](list []T, n int) []T { return append(list, make([]T, max(n-len
 
 func (r *rule) Plan(chunks []int32) (_ []int32, more bool) {
 	front := &r.main.front
+	r.noteVanguard()
 	r.updateRoll(front.Old + rollSpan)
 	goal := r.goal()
 	if !r.trace.measured {
