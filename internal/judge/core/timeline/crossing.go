@@ -17,11 +17,13 @@ func (l *Line[W]) cross(t *Turn, c Court[W], f *Finding[W]) {
 	end := int64(column.Dusk)
 	t.Out.parts = c.Parts(&f.Witness, t.Out.parts[:0])
 	for _, part := range t.Out.parts {
-		own, _ := t.Judge.Reader.End(part.Track, part.Last)
-		end = min(end, own)
+		// No later step looks at an open spell again, so it is taken to go on.
+		if own, closed := t.Judge.Reader.End(part.Track, part.Last); closed {
+			end = min(end, own)
+		}
 	}
 	switch {
-	case end <= f.From:
+	case end <= f.From, end == column.Dusk:
 	case l.crossing.Width() > 0 && f.From <= l.crossing.Hi:
 		l.crossing.Hi = max(l.crossing.Hi, end)
 	default:
