@@ -146,4 +146,7 @@ Each but the last three is a story in `clockworld.Known`, and none loses a viola
 | Spans of `skew` between measured clocks, of about 100 ms | Just after a node's restart, one clock had bounds on that node alone. The other had none there, and a fast peer had dragged both. | As it was. That is one sign and no shared bounds, so violations are reported. The checker now excuses it. |
 | Every member of a large group was in doubt through an outage. | Bounds beyond the search counted as trouble by themselves. | They do only beside another sign. |
 | A pair was `clear` between crossed changes, though it held throughout. | The first version made all such time `uncertain`, and was removed as needless. | It is `uncertain` only between two violations, and if the states also match before the one change and after the other. The first alone gave needless doubt in seven of the oracle's families. |
+| A jump of the cluster's time counted as time in violation again. | Clocks on either side of it were only doubted. | They are skewed, if their corrections differ by over 1 s. A rule with one member compares no clocks, and still counts the jump. |
+| Under nodes that were an hour fast, a measured process that restarted as a plain one was adrift for that hour. | A run began with no record. | If it reads earlier than the run before was dated, it takes that one's record. |
+| Small steps under an offset that never moved gave false proofs. | Each fitted the offset, and was forgotten. | They add up, less a thousandth of the time between. |
 | A lone node proved no past state, once all its ranges were carried. | A carried range is no bound. | The range by order is on the same clock, so it is used. |

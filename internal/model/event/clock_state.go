@@ -24,6 +24,9 @@ type ClockState struct {
 	// Unexplained sums the steps that the offsets do not account for. Bounds contradict the offset until the arrival BeliedUntil.
 	Unexplained int64 `json:"unexplained,omitempty,string"`
 	BeliedUntil int64 `json:"belied_until,omitempty,string"`
+	// Excused sums the steps that the offset was wide enough for, less what may have drifted, as of the reading ExcusedAt.
+	Excused   int64 `json:"excused,omitempty,string"`
+	ExcusedAt int64 `json:"excused_at,omitempty,string"`
 	// Drag is the most by which a message has been early. That is recent until the label DraggedUntil.
 	Drag         int64 `json:"drag,omitempty,string"`
 	DraggedUntil int64 `json:"dragged_until,omitempty,string"`
@@ -46,7 +49,7 @@ type EarlySender struct {
 func (s *ClockState) Times() []*int64 {
 	return []*int64{
 		&s.Place, &s.Shift, &s.High, &s.HLC, &s.Period, &s.Lead, &s.EarlierLead,
-		&s.OffsetLo, &s.OffsetHi, &s.Base, &s.Unexplained, &s.BeliedUntil, &s.Drag, &s.DraggedUntil,
+		&s.OffsetLo, &s.OffsetHi, &s.Base, &s.Unexplained, &s.BeliedUntil, &s.Excused, &s.ExcusedAt, &s.Drag, &s.DraggedUntil,
 	}
 }
 

@@ -31,8 +31,12 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 	skew, related := Between(a, b)
 	shifts := limit(a.Shift - b.Shift)
 	if related && within(skew, epsilon) {
-		if abs(shifts) > epsilon+mostLift(epsilon) {
-			// The cluster's time has jumped or slewed between them, so their labels may be out of each other's reach.
+		switch {
+		case abs(shifts) > 2*MostReach(epsilon):
+			// The cluster's time has jumped between them, and nothing lasted for the time that it skipped.
+			return Skew
+		case abs(shifts) > epsilon+mostLift(epsilon):
+			// It has slewed, so their labels may be out of each other's reach.
 			return Unbounded
 		}
 		return Confirm

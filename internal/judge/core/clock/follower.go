@@ -10,6 +10,8 @@ import (
 const (
 	// memory is how long a quick arrival, an early message or a contradiction counts as recent.
 	memory = int64(10 * time.Second)
+	// No working clock drifts by more than one part in driftParts.
+	driftParts = 1000
 	// Labels keep this far from the ends of time, so that a reach can be added to any.
 	leastLabel, mostLabel = -event.MaxTime / 4, event.MaxTime - event.MaxTime/8
 )
@@ -31,6 +33,8 @@ type Events struct {
 	Measured *event.Measurement
 	// Watermark is the greatest label before them, and Reached the greatest that is an event's and not a seal's.
 	Watermark, Reached int64
+	// Earlier is the last clock of the incarnation before, if they begin one.
+	Earlier *Clock
 }
 
 // Next sets c to the clock of the first event, and returns how many events it has taken in, which all have that clock.
@@ -38,6 +42,10 @@ type Events struct {
 func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 	first, m := &e.Records[0], e.Measured
 	*c = Clock{Name: e.Process}
+	if e.Earlier != nil && m.N == 0 && first.Time < e.Reached-epsilon {
+		// It reads earlier than the run before was dated, so it is still behind, and most likely as far.
+		f.Place = min(e.Earlier.Place, 0)
+	}
 	jump := f.takeStep(e, epsilon)
 	f.takeOffset(&e.Note)
 	if m.N > 0 {
@@ -114,9 +122,25 @@ func (f *Follower) takeOffset(n *event.Note) {
 	}
 	// A fall of the readings shows only part of a step, and a slew may go with one.
 	by, steps := moved.Mid(), f.Unexplained
-	if steps != 0 && (abs(steps) <= f.offset().Width() || clamp(steps, moved) == steps || n.HasOffset && (by < 0) == (steps < 0) && abs(by) > abs(steps)/2) {
+	if steps == 0 {
+		return
+	}
+	follows := n.HasOffset && (by < 0) == (steps < 0) && abs(by) > abs(steps)/2
+	switch {
+	case !follows && abs(steps) > f.offset().Width() && clamp(steps, moved) != steps:
+	case !follows && abs(f.excuse(steps-by)) > cover(f.offset(), old).Width():
+		f.Unexplained, f.Excused = f.Excused, 0
+	default:
 		f.Base, f.Unexplained = limit(f.Base+steps), 0
 	}
+}
+
+// excuse adds a step that the offset did not follow to the earlier ones, and returns what drift cannot account for.
+func (f *Follower) excuse(step int64) int64 {
+	drifted := max(f.High-f.ExcusedAt, 0) / driftParts
+	f.Excused -= clamp(f.Excused, event.Range{Lo: -drifted, Hi: drifted})
+	f.Excused, f.ExcusedAt = limit(f.Excused+limit(step)), f.High
+	return f.Excused
 }
 
 // credible notes whether the newest evidence contradicts the offset, and reports whether none does that is recent.
