@@ -110,13 +110,17 @@ func (s *senders) post(path, body string) (status int) {
 func (s *senders) save(want string, kinds ...string) {
 	for kind := range s.kinds {
 		await.Until(s.T, kind+" has saved "+want, func() bool {
-			var got []string
-			for _, match := range regexp.MustCompile(`"n":(\d)`).FindAllStringSubmatch(s.call("GET /v1/events?process="+kind, "").body, -1) {
-				got = append(got, match[1])
-			}
-			return kinds != nil && !slices.Contains(kinds, kind) || strings.Join(slices.Compact(got), " ") == want
+			return kinds != nil && !slices.Contains(kinds, kind) || s.saved(kind) == want
 		})
 	}
+}
+
+func (s *senders) saved(kind string) string {
+	var got []string
+	for _, match := range regexp.MustCompile(`"n":(\d)`).FindAllStringSubmatch(s.call("GET /v1/events?process="+kind, "").body, -1) {
+		got = append(got, match[1])
+	}
+	return strings.Join(slices.Compact(got), " ")
 }
 
 func (s *senders) says(kind, text string) {

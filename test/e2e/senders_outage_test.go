@@ -113,7 +113,15 @@ var outages = map[string]struct {
 		}
 		s.set(4)
 		link.mend()
-		s.save("1 2 3 4", selfNumbering...)
+		for _, kind := range selfNumbering {
+			// A state that was set before the seal, and not saved, lies in its gap. It may be lost, but not in silence.
+			await.Until(s.T, kind+" has saved 4", func() bool { return strings.HasSuffix(s.saved(kind), "4") })
+			if saved := s.saved(kind); saved == "1 2 4" {
+				s.says(kind, map[string]string{"go": s.kinds["go"].lost, "python": s.kinds["python"].lost, "poll": "too old"}[kind])
+			} else if saved != "1 2 3 4" {
+				s.Errorf("%s has saved %s", kind, saved)
+			}
+		}
 		s.says("send", "is sealed")
 	}},
 	"410 for numbers that another sender has used": {local.Config{Args: []string{"--retain=1s"}}, "", func(s *senders) {

@@ -250,6 +250,17 @@ func (s *stream) release(n int) {
 	s.sent, s.stuck = max(s.sent-n, 0), s.stuck && n == 0
 }
 
+// tooOld counts the reports within some time of the first, or those that were sent if the cluster gave no time.
+func (s *stream) tooOld(by int64) (n int) {
+	if by == 0 {
+		return s.sent
+	}
+	for n < len(s.unsaved) && s.unsaved[n].at.wall-s.unsaved[0].at.wall < by {
+		n++
+	}
+	return n
+}
+
 // caughtUp reports whether each stream that had to rest has been saved since.
 func (o *outbox) caughtUp() bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Values(o.streams)), func(s *stream) bool { return s.stuck })
@@ -312,7 +323,7 @@ func (o *outbox) resume(err error) error {
 		atFault = o.lines[refusal.Line-1]
 	}
 	if s := atFault; s != nil && refusal.Code == api.CodeTooOld {
-		s.incarnation, s.saved, s.unsaved = s.incarnation+1, 0, s.unsaved[s.sent:]
+		s.incarnation, s.saved, s.unsaved = s.incarnation+1, 0, s.unsaved[s.tooOld(refusal.TooOldBy):]
 		o.log.Printf("Some states are too old to be saved, and leave a gap: %v", refusal)
 		return nil
 	}

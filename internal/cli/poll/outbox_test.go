@@ -27,6 +27,7 @@ func TestWhatAPollerThatHasSavedNothingMakesOfARefusal(t *testing.T) {
 	}{
 		"expired":             {api.Error{Code: api.CodeExpired, Processes: at(7, 2, false)}, []string{"7/2 at 2 "}, false},
 		"too old":             {api.Error{Code: api.CodeTooOld}, nil, false},
+		"partly too old":      {api.Error{Code: api.CodeTooOld, TooOldBy: 1}, []string{"8/1 at 2 {}"}, false},
 		"a younger holder":    {api.Error{Code: api.CodeSealed, Processes: at(9, 5, false), HeldFor: 1}, nil, true},
 		"an older holder":     {api.Error{Code: api.CodeSealed, Processes: at(9, 5, false), HeldFor: int64(time.Hour)}, []string{"10/1 at 1 {}", "10/2 at 2 "}, false},
 		"a holder that ended": {api.Error{Code: api.CodeSealed, Processes: at(9, 5, true)}, []string{"10/1 at 1 {}", "10/2 at 2 "}, false},
