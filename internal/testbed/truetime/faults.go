@@ -152,7 +152,8 @@ func (p *Play) mayStayUncertain(slot int64) bool {
 // shownAt reports whether some violation's own extent holds a time, in nanoseconds from the start.
 func (p *Play) shownAt(at int64) bool {
 	return slices.ContainsFunc(p.Verdicts, func(v *verdict.Verdict) bool {
-		return v.Status == verdict.Violated && past.Extent(v).Meets(past.Instant(t0+at))
+		// A late proof lasts as long as the verdict that it confirms.
+		return v.Status == verdict.Violated && !past.Confirms(v) && past.Extent(v).Meets(past.Instant(t0+at))
 	})
 }
 

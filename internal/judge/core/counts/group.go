@@ -107,6 +107,13 @@ func (r *rule) appendNames(findings []finding, p *pass, seats []int32, from, to 
 			findings, p.breaks = r.rename(findings, p, seats, at), append(p.breaks, at)
 		}
 	}
+	if to == r.Until && !p.late && !p.vacant {
+		// The next version begins with the members of this label, and ends no predicate that has others.
+		p.keepsName = to
+		if r.outdated(p, seats, to) == to {
+			findings = r.rename(findings, p, seats, to)
+		}
+	}
 	return findings
 }
 

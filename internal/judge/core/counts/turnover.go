@@ -46,11 +46,27 @@ func (r *rule) appendLastMembers(w *worker, findings []finding) []finding {
 			return r.belongsThroughout(m, left-w.reach-1, left+w.reach+1) && r.members[m].watermark > left+w.reach
 		}
 		follows := func(m int32) bool { return r.belongsThroughout(m, left-1, left+1) }
-		if !slices.ContainsFunc(w.near, stays) && slices.ContainsFunc(w.near, follows) {
+		parting := func(m int32) bool { _, found := r.partingSpell(w, m, left); return found }
+		if !slices.ContainsFunc(w.near, stays) && (slices.ContainsFunc(w.near, follows) || slices.ContainsFunc(w.near, parting)) {
 			findings = append(findings, finding{From: left - 1, Witness: witness{sheet: sheet{left - 1, left}, anchored: true, outlasts: true}})
 		}
 	}
 	return findings
+}
+
+// partingSpell returns one that satisfies the rule, and begins at the very label at which its member leaves.
+func (r *rule) partingSpell(w *worker, m int32, left int64) (spell int64, found bool) {
+	if stay, _ := r.stayAt(m, left-1); stay.Hi != left {
+		return 0, false
+	}
+	v := &w.view
+	w.Reader.View(r.Members[m].Track, r.Members[m].Slot, left, left+1, v)
+	for i := v.At(left); i >= 0 && v.Starts[i] == left; i-- {
+		if satisfies(v.Classes[i]) {
+			return v.First + int64(i), true
+		}
+	}
+	return 0, false
 }
 
 // stayAt returns the stay of a process that is a member at a label.
@@ -142,7 +158,15 @@ func (c *court) tryLastMember(f *finding, patient bool) (trial.Result, []*column
 		return trial.Result{}, nil
 	}
 	c.rule.turnTo(c.worker, f.Witness.sheet)
-	for _, x := range c.rule.itemsAt(c.worker, c.pass, f) {
+	items := c.rule.itemsAt(c.worker, c.pass, f)
+	for _, m := range c.near {
+		if spell, found := c.rule.partingSpell(c.worker, m, f.From+1); found && !c.rule.Lasts {
+			x := &item{term: term{cited: cited{m, spell}}}
+			c.Reader.Interval(c.rule.Members[m].Track, spell, &x.interval)
+			items = append(items, x)
+		}
+	}
+	for _, x := range items {
 		if stay, _ := c.rule.stayAt(x.member, f.From); stay.Hi != f.From+1 {
 			continue
 		}
@@ -155,7 +179,8 @@ func (c *court) tryLastMember(f *finding, patient bool) (trial.Result, []*column
 }
 
 // alone tests whether each other member at a label may have left before a spell ended, or joined after it began.
-func (c *court) alone(x *item, label int64) (worst trial.Result) {
+func (c *court) alone(x *item, label int64) trial.Result {
+	worst := trial.Result{Kind: trial.Possible}
 	for _, m := range c.seats {
 		stay, belongs := c.rule.stayAt(m, label)
 		if !belongs || m == x.member {
@@ -168,7 +193,7 @@ func (c *court) alone(x *item, label int64) (worst trial.Result) {
 		if result.Kind == trial.Refuted {
 			return result
 		}
-		if worst.Kind == trial.Refuted || result.Worse(worst) {
+		if result.Worse(worst) {
 			worst = result
 		}
 	}
