@@ -12,4 +12,6 @@ It showed in trials of [refusing a backlog](refusing-a-backlog.md). One busy mem
 
 `TestACountReportsItsQuietMembersWhileABusyOneIsRefused` is expected to fail.
 
-[The new judge](counts-on-the-new-judge.md) goes on without a member that has lost 5 s against real time, and leaves its events to a late pass: see `TestAMemberThatIsSavedEverLaterDelaysNoViolationOfTheOthers`. That drives the judge alone, with no refusals. The row remains for a cluster's judge.
+[The new judge](status-on-the-new-judge.md) has it too: the test now runs on that one, in package `throttle`, and the violation waits 11.6 s.
+It goes on without a member that has lost 5 s against real time, but the quiet members are refused along with the busy one, so none pulls ahead.
+To mend it, refuse only the members that make the backlog, and count a late pass's debts as backlog.

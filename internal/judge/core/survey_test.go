@@ -251,3 +251,21 @@ func BenchmarkReportOfAMillionPredicates(b *testing.B) {
 		}
 	}
 }
+
+// Readers that follow a predicate skip the spans of quiet pairs.
+func TestAViolationThatAChangeOfRulesEndsHasItsOwnEnd(t *testing.T) {
+	for _, group := range []string{"[a, b]", "['a*', 'b*']"} {
+		s := coretest.NewStory(t, ruleOf("", "over: pairs, processes: "+group+", when: a.ch == b.ch"))
+		s.Send("a", 0, 1)
+		s.Send("b", 0, 1)
+		beat(s, 100, "a", "b")
+		s.SetRules(ruleOf("", "over: pairs, processes: "+group+", when: a.ch == b.ch + 1"), label(500))
+		for at := int64(600); at < 4000; at += 700 {
+			beat(s, at, "a", "b")
+		}
+		own := slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Quiet })
+		if len(own) < 2 || own[1].Status != verdict.Clear || own[1].From != label(500) {
+			t.Errorf("%s: %v", group, spellAll(own))
+		}
+	}
+}
