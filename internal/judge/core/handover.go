@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -51,6 +52,10 @@ func (j *Judge) handOver(r *rule) (more bool) {
 	if r.Front < column.Dusk {
 		return j.handOverWhole(r)
 	}
+	heir, inherits := r.kernel.(kernel.Heir)
+	if !inherits || !heir.Ready() {
+		return false
+	}
 	var ready []int32
 	for chunk := range int32(len(r.Held)) {
 		for m := range r.Held.In(chunk) {
@@ -74,7 +79,30 @@ func (j *Judge) handOver(r *rule) (more bool) {
 		r.Held.Remove(m)
 		r.Behind.Add(m)
 	}
+	if len(ready) > 0 {
+		j.bequeath(r, heir, ready)
+	}
 	return len(ready) > 0
+}
+
+// bequeath tells a rule of the pairs that its predecessors left standing, as the second of each pair's members goes on.
+func (j *Judge) bequeath(r *rule, heir kernel.Heir, ready []int32) {
+	var fresh kernel.Set
+	for _, m := range ready {
+		fresh.Add(m)
+	}
+	for _, old := range j.predecessors(r) {
+		old.kernel.Lines(func(s timeline.Status) {
+			if !s.Stands {
+				return
+			}
+			a, b := j.processes[j.ids[s.Predicate.Processes[0]]].seatIn(r), j.processes[j.ids[s.Predicate.Processes[1]]].seatIn(r)
+			free := func(s *seat) bool { return s != nil && s.member != released && !r.Held.Has(s.member) }
+			if free(a) && free(b) && (fresh.Has(a.member) || fresh.Has(b.member)) {
+				heir.Inherit(a.member, b.member)
+			}
+		})
+	}
 }
 
 // carry gives a rule's standing stretches to its successor, if that differs only in its group.

@@ -254,12 +254,15 @@ func BenchmarkReportOfAMillionPredicates(b *testing.B) {
 
 // Readers that follow a predicate skip the spans of quiet pairs.
 func TestAViolationThatAChangeOfRulesEndsHasItsOwnEnd(t *testing.T) {
-	for _, group := range []string{"[a, b]", "['a*', 'b*']"} {
-		s := coretest.NewStory(t, ruleOf("", "over: pairs, processes: "+group+", when: a.ch == b.ch"))
+	for _, group := range []string{"pairs, processes: [a, b]", "pairs, processes: ['a*', 'b*']", "neighbours"} {
+		const topology = "topology: [[a, b], [c, d]]"
+		source := ruleOf(topology, "over: "+group+", when: a.ch == b.ch")
+		s := coretest.NewStory(t, source)
+		s.Rig = coretest.NewRig(t, source, core.Config{LargeGroup: 1})
 		s.Send("a", 0, 1)
 		s.Send("b", 0, 1)
 		beat(s, 100, "a", "b")
-		s.SetRules(ruleOf("", "over: pairs, processes: "+group+", when: a.ch == b.ch + 1"), label(500))
+		s.SetRules(ruleOf(topology, "over: "+group+", when: a.ch == b.ch + 1"), label(500))
 		for at := int64(600); at < 4000; at += 700 {
 			beat(s, at, "a", "b")
 		}

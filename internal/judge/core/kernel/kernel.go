@@ -47,6 +47,15 @@ type Rewirable interface {
 	Rewire(graph rules.Graph, at int64)
 }
 
+// Heir is a kernel with quiet pairs. Readers that follow a predicate skip those, so a pair that the version before
+// has left violated or uncertain needs a line until it has had a verdict of its own.
+type Heir interface {
+	// Ready reports whether it can Inherit yet.
+	Ready() bool
+	// Inherit gives two members' pair such a line, if they make one. It must come before the pair's first window.
+	Inherit(a, b int32)
+}
+
 // Divisible is a kernel whose predicates several judges may share.
 type Divisible interface {
 	// Divide drops those that Env.Owns no longer selects, with no verdict.

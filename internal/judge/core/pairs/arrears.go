@@ -97,7 +97,7 @@ func pendingArrears(waiting iter.Seq[*edge], yield func(member int32, label int6
 
 func (l *line) status() timeline.Status {
 	s := l.Status(l.predicate)
-	s.Holds = s.Holds || l.owes
+	s.Holds, s.Stands = s.Holds || l.owes, l.stands()
 	return s
 }
 

@@ -77,6 +77,8 @@ type Status struct {
 	Published, Oldest int64
 	// Holds says that it has found something which it has yet to publish under the predicate's own name.
 	Holds bool
+	// Stands says that a pair's newest verdict is neither clear nor its last.
+	Stands bool
 	// Needs lists the events that its candidates lack. Those of all that are held are listed, so that they can be fetched at once.
 	Needs []Need
 }
