@@ -363,7 +363,8 @@ func (s *takeoverStory) compare(t *testing.T, got, old, young *followed) {
 		t.Errorf("verdicts do not meet: %q", got.holes)
 	}
 	for name, n := range got.endings {
-		if n > max(old.endings[name], young.endings[name]) {
+		// A rehearsal does not know whom the old judge seals in its time, and so may end that one's pairs again.
+		if !s.mortal && n > max(old.endings[name], young.endings[name]) {
 			t.Errorf("%s ends %d times; under the old judge %d times, and the new %d", name, n, old.endings[name], young.endings[name])
 		}
 	}

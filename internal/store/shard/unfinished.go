@@ -159,10 +159,11 @@ func (u *unfinished) decide(f *fence.Fence, cutAt map[string]int64) (compared []
 		if t.Wide {
 			members = nil
 		}
-		switch {
+		switch done.Timely = done.Violations; {
 		case t.Late:
 			// It has no spans of its own, and comes after any task that has.
-			done.Spans = f.DoneWith(t.Rule, members).Spans
+			main := f.DoneWith(t.Rule, members)
+			done.Timely, done.Spans = main.Timely, main.Spans
 		case t.Begun:
 			done.Spans = t.Reached
 		}

@@ -10,10 +10,12 @@ import (
 // A judge that cannot read the other's checkpoint begins earlier, from the history. What it says of the time that
 // the other was done with is dropped unseen. So the fence need be shown only the verdicts from there on.
 
-// Done says that the saved verdicts have every violation before one label, and every span before another.
-type Done struct{ Violations, Spans int64 }
+// Done says that the saved verdicts have every violation before one label, and every span before another. A new violation before Timely is late.
+type Done struct{ Violations, Timely, Spans int64 }
 
-func (d Done) least(o Done) Done { return Done{min(d.Violations, o.Violations), min(d.Spans, o.Spans)} }
+func (d Done) least(o Done) Done {
+	return Done{min(d.Violations, o.Violations), min(d.Timely, o.Timely), min(d.Spans, o.Spans)}
+}
 
 // decision names its pair, if it is of one, since a group's members do not tell how far that is done with.
 type decision struct {
@@ -37,12 +39,12 @@ func (f *Fence) Decide(rule string, processes []string, done Done) {
 }
 
 // DecideRest is Decide for the predicates that it has not covered.
-func (f *Fence) DecideRest(label int64) { f.Decide("", nil, Done{label, label}) }
+func (f *Fence) DecideRest(label int64) { f.Decide("", nil, Done{label, label, label}) }
 
 // DoneWith returns what goes for a predicate, or for the one of which it is a late name.
 func (f *Fence) DoneWith(rule string, processes []string) Done {
 	if len(f.done) == 0 {
-		return Done{math.MinInt64, math.MinInt64}
+		return Done{math.MinInt64, math.MinInt64, math.MinInt64}
 	}
 	rule = baseName(rule)
 	for _, members := range [...][]string{processes, nil} {
@@ -118,7 +120,7 @@ func (f *Fence) visitDone(c *serial.Codec) {
 	if c.Since(3) {
 		serial.Slice(c, &f.owed, func(v *verdict.Verdict) { visitVerdict(c, v) })
 		visitMap(c, f.done, func(d *decision) {
-			serial.Ints(c, &d.Violations, &d.Spans)
+			serial.Ints(c, &d.Violations, &d.Timely, &d.Spans)
 			c.String(&d.rule)
 			c.String(&d.pair[0])
 			c.String(&d.pair[1])
