@@ -120,8 +120,11 @@ func TestAReportOutlivesTheEvents(t *testing.T) {
 	n, m := newNight(6, 4), plan(t, 1, 1, ring(4))[0]
 	m.config.Retain = time.Second
 	startAll([]*member{m})
+	// Its own verdicts may expire before they are read.
+	keeper := startAll(plan(t, 1, 1, ring(4)))[0]
+	keeper.send(n.events(past.Always))
 	m.send(n.events(past.Always))
-	all, _ := m.verdicts(client.Query{})
+	all, _ := keeper.verdicts(client.Query{})
 	p := past.Between(wholeMinutes.From+5e9, wholeMinutes.From+100e9)
 	await.Until(t, "the night to expire", func() bool {
 		q, kept := url.Values{}, false
