@@ -48,10 +48,11 @@ type verifyCommand struct {
 	Uneven        bool    `group:"Load" default:"true" negatable:"" help:"Add hubs, bursts and rates that follow Zipf's law."`
 	PerConnection int     `group:"Load" default:"1" help:"Towers that share a connection."`
 
-	Nodes     int      `group:"A new cluster" default:"3" help:"Nodes to start."`
-	Founders  int      `group:"A new cluster" help:"Start with only this many, and add the rest under load while nodes fail."`
-	UpgradeTo string   `group:"A new cluster" type:"existingfile" placeholder:"PROGRAM" help:"First replace the nodes with this build of skewmon, one at a time and under load."`
-	NodeArg   []string `group:"A new cluster" sep:"none" placeholder:"ARG" help:"Add this to each node's command line, as in --node-arg=--shards=4."`
+	Nodes       int      `group:"A new cluster" default:"3" help:"Nodes to start."`
+	Founders    int      `group:"A new cluster" help:"Start with only this many, and add the rest under load while nodes fail."`
+	UpgradeTo   string   `group:"A new cluster" type:"existingfile" xor:"upgrade" placeholder:"PROGRAM" help:"First replace the nodes with this build of skewmon, one at a time and under load."`
+	UpgradeFrom string   `group:"A new cluster" type:"existingfile" xor:"upgrade" placeholder:"PROGRAM" help:"Start the nodes with this earlier release, and upgrade them to this program."`
+	NodeArg     []string `group:"A new cluster" sep:"none" placeholder:"ARG" help:"Add this to each node's command line, as in --node-arg=--shards=4."`
 
 	Cluster      []string      `group:"An existing cluster" placeholder:"HOST:PORT" and:"existing" help:"Check these nodes, all of the cluster's. Their faults must come from outside."`
 	ReplaceRules bool          `group:"An existing cluster" and:"existing" help:"Agree that the cluster's rules are replaced, and are not put back."`
@@ -76,6 +77,12 @@ func (c *verifyCommand) config() (config verify.Config, err error) {
 	}
 	if c.Schedule != "" {
 		if config.Schedule, err = verify.ReadSchedule(c.Schedule); err != nil {
+			return config, err
+		}
+	}
+	if c.UpgradeFrom != "" {
+		config.Binary = c.UpgradeFrom
+		if config.UpgradeTo, err = os.Executable(); err != nil {
 			return config, err
 		}
 	}
