@@ -37,7 +37,8 @@ checkpoint, and failing that publishes lost time. The first version refused ever
 One shape was wrong, an accusation's, and only one test reached it. Coverage then showed eight short branches of the format that no test writes. Those were compared by reading.
 
 **The takeover** is played on the real bc6d8532 (`inherit_test.go`): nine kinds of rule, with pauses, deaths, ends, changes of rules and 2 s of retention, cut at a random checkpoint.
-Its verdicts are compared with each judge's alone, and those of rules over all with the true times. `-takeovers 60` passed for seven kinds, 40 for a group of 20, and 8 for one of 66. It found these:
+Its verdicts are compared with each judge's alone, and those of rules over all with the true times. Of 60 seeds for seven kinds, 24 for a group of 20 and 4 for one of 66, one still fails:
+`a_count/17`, for the lost mark under Prices. The others found these:
 
 | Fault | Cause |
 |---|---|
@@ -47,11 +48,21 @@ Its verdicts are compared with each judge's alone, and those of rules over all w
 | A count lost late violations | The old judge kept the time that it owed a lagging member outside its predicates. |
 | A member's clear spans were dropped for minutes | One that has left counts as published for all time, and the new judge forgets an absence once that has expired. This was in the fence for any handover. |
 | A pair lost whole seconds | The new judge sums up quiet pairs even in small groups, and those were cut by their members. |
+| A late violation came out of order | Its group had ended, and that group's verdicts had expired. |
 
 A gap for every hole at the seam was tried, and undone: the fence does not follow a pair through a group's spans, so it filled time that was published.
 
+**Only real clusters showed the worst fault.** The first tick came before the engine's first step, so a pattern's standing violation was ended and reported again.
+The upgrades from the fourth release failed in 6 runs of 12 before the fix, and in none of 12 after it.
+
+**Under load,** `verify --upgrade-from` bc6d8532 held every promise that it tested: in turn, all at once, and on five nodes with three shards. The slowest violation took 0.28 s.
+bc6d8532's own `verify --upgrade-to` reports P1 as broken, since it refuses the new exports' `doubt.clock`. Hence the new flag.
+With 600 towers at 2,000 changes a second, opening a checkpoint took 0.62 s and catching up 0.22 s, in one run on four busy cores. The model load was not upgraded under `verify`.
+
 ## Prices
 
+- A rehearsal gives up on nobody. If the old judge did so after its last checkpoint, and the process returned before the handover, history lacks the mark that it left.
+  Saved verdicts stand. An export or a backtest takes it for a member with an unknown state until its return.
 - The rest of a fold that crosses the seam stays a `gap`. The old judge searched it again.
 - A standing violation is reported once more if its verdict has expired, and its kept events begin just where it was judged to.
 - The first two releases kept only their newest rules. Rules that are the same in those stand in, and the rest of that time is lost time.
