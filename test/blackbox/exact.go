@@ -102,7 +102,7 @@ func (f *fleet) checkPair(a, b interval, reported map[string]*verdict, cites str
 	case v == nil:
 	case !violates:
 		fail("P2: a pair that fails a test was reported", v)
-	case f.provenByEarlierRelease(v):
+	case f.provenByEarlierRelease(v), v.Certainty == "possible" && v.seen != 0 && f.outwaited(v):
 	case (v.Certainty == "proven") != (a.provenAfter(b) && b.provenAfter(a)):
 		fail("certainty does not follow from the evidence", v)
 	}

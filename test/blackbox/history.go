@@ -283,7 +283,7 @@ func (f *fleet) checkReport(a answer, verdicts map[string][]*verdict, truths [][
 // checkCounted compares a total with the verdicts.
 func (f *fleet) checkCounted(a answer, p predicate, got total, verdicts []*verdict) {
 	var want total
-	reached, later := a.from, 0
+	reached, later, laterProofs := a.from, 0, 0
 	for _, v := range verdicts {
 		switch from := v.From.UnixNano(); {
 		case from >= a.to:
@@ -291,6 +291,8 @@ func (f *fleet) checkCounted(a answer, p predicate, got total, verdicts []*verdi
 			want.Uncertain += span{from, v.To.UnixNano()}.within(span{reached, a.to}).length()
 			reached = max(reached, v.To.UnixNano())
 		case v.Status != "violated" || from < a.from:
+		case a.mayLack(p, v) && v.provesAgain():
+			laterProofs++
 		case a.mayLack(p, v):
 			later++
 		case v.provesAgain():
@@ -303,7 +305,7 @@ func (f *fleet) checkCounted(a answer, p predicate, got total, verdicts []*verdi
 		}
 	}
 	more, moreProven := got.Violations-want.Violations, got.Proven-want.Proven
-	if moreProven < 0 || moreProven > more || more > later {
+	if moreProven < 0 || moreProven > more+laterProofs || more < 0 || more > later {
 		fail("a report's counts are not those of the verdicts", a, p, got, want)
 	}
 	if got.Uncertain != want.Uncertain {

@@ -46,12 +46,15 @@ func (f *fleet) checkAgree(live, offline map[string]*verdict) {
 	}
 }
 
-// outwaited reports whether a violation waited the full 5 s for its proof, while the cluster stalled for some of that time.
+// outwaited reports whether a violation waited the full 5 s for its proof, while the cluster stalled, or a relay's events were unsaved.
 func (f *fleet) outwaited(v *verdict) bool {
-	var saved int64
+	var saved, ended int64
 	for _, in := range v.Intervals {
-		saved = max(saved, f.byName[in.Process].savedAt(in.Seq).UnixNano())
+		t := f.byName[in.Process]
+		saved, ended = max(saved, t.savedAt(in.Seq).UnixNano()), max(ended, t.during(in.Seq).to)
 	}
 	// A sender hears of the saving a little after the judge does.
-	return v.seen-saved >= int64(4500*time.Millisecond) && slices.ContainsFunc(f.stalls, span{saved, v.seen}.meets)
+	due := saved + int64(4500*time.Millisecond)
+	late := func(t *tower) bool { return t.before(ended) > 0 && t.savedAt(t.before(ended)).UnixNano() >= due }
+	return v.seen >= due && (slices.ContainsFunc(f.stalls, span{saved, v.seen}.meets) || slices.ContainsFunc(f.towers, late))
 }
