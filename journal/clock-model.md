@@ -149,4 +149,5 @@ Each but the last three is a story in `clockworld.Known`, and none loses a viola
 | A jump of the cluster's time counted as time in violation again. | Clocks on either side of it were only doubted. | They are skewed, if their corrections differ by over 1 s. A rule with one member compares no clocks, and still counts the jump. |
 | Under nodes that were an hour fast, a measured process that restarted as a plain one was adrift for that hour. | A run began with no record. | If it reads earlier than the run before was dated, it takes that one's record. |
 | Small steps under an offset that never moved gave false proofs. | Each fitted the offset, and was forgotten. | They add up, less a thousandth of the time between. |
+| In an outage, a count's stretch of 2 ms was `possible` under a `for` of 60. | Its length was allowed the whole reach of open bounds. | It is allowed what test 2 allows. With a sign of skew, the rest is `uncertain`. |
 | A lone node proved no past state, once all its ranges were carried. | A carried range is no bound. | The range by order is on the same clock, so it is used. |

@@ -187,7 +187,14 @@ func (k *tip[W]) mayHaveLasted(t *Turn, c Court[W], reached int64) bool {
 	case t.Terms.Form == Count && byLabels:
 		// A witness that is not known here may have begun or ended it.
 		last := c.(Counter[W]).Clocks(k.end)
-		return k.end-s.from+clock.Reach(s.clocks, &last, t.Judge.Epsilon, t.Judge.Refute) >= need
+		lacks := need - (k.end - s.from)
+		byReadings, doubtful := clock.Leeway(s.clocks, &last, t.Judge.Epsilon)
+		byBounds := lacks <= clock.Reach(s.clocks, &last, t.Judge.Epsilon, t.Judge.Refute)
+		if byBounds && lacks > byReadings && doubtful && s.excuse == layers {
+			// It is a near miss.
+			s.excuse = doubted
+		}
+		return byBounds && lacks <= byReadings
 	case t.Terms.Form == Count, len(s.starts) == mostStarts:
 		return byLabels
 	case t.Terms.Form == All && !byLabels:
