@@ -269,7 +269,8 @@ func PairViolations(verdicts []verdict.Verdict) (list []string) {
 // Agrees is the property that the oracle finds no fault.
 func Agrees(t *testing.T, x *oracle.Execution, d Delivery) ([]oracle.Finding, []verdict.Verdict) {
 	verdicts, late := d.Judge(t, x), d.Tick > 100*time.Microsecond
-	x.Doubting = true
+	// A member that returns after it was waited for has its first labels raised.
+	x.Doubting, x.Sealed = true, late && x.Ends
 	switch {
 	case d.Lasting != nil:
 		return d.Lasting.Audit(x, verdicts, late), verdicts

@@ -131,6 +131,7 @@ func (c *court) tryCrossing(s *search, items []*item, f *finding) (trial.Result,
 	}
 	result, intervals := c.accept(f, choice, trial.Result{Kind: trial.NearMiss}, false)
 	f.Message, p.crossed = verdict.Crossed, *w
+	c.End(&p.crossed)
 	return result, intervals
 }
 
@@ -223,7 +224,7 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 	}
 	crossedTo, _ := c.End(&p.crossed)
 	again := len(w.cut) > 0
-	f.Adjoins = crossedTo >= f.From
+	f.Adjoins = crossedTo >= f.From || !r.Counts() && p.vacated <= f.From && f.From <= p.vacated+c.reach
 	if w.until == f.From {
 		p.turnover = max(p.turnover, f.From)
 	}
@@ -249,6 +250,7 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 		p.held = *w
 	case f.Spare:
 		p.narrow = *w
+		c.End(&p.narrow)
 	default:
 		c.fold(w)
 		if end, _ := c.End(w); end > f.From {
@@ -330,7 +332,8 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 		// The last window of a trace may end just where a spell does.
 		grows = c.rule.extend(c.worker, &w.cut[i], label+1) > label
 	}
-	if !grows {
+	// Nothing keeps its spells once the rule's version is over.
+	if !grows || label >= c.rule.Until {
 		w.until = label
 	}
 	return label, grows

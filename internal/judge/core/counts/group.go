@@ -164,7 +164,11 @@ func (r *rule) rename(findings []finding, p *pass, seats []int32, at int64) []fi
 	p.vacant = len(names) == 0
 	if p.vacant {
 		// If it is a gap, that goes by the name of the group before it.
-		return append(findings, finding{From: at, Ends: true})
+		if p.predicate != nil {
+			p.vacated = at
+		}
+		rejoined := slices.ContainsFunc(seats, func(m int32) bool { return r.belongs(m, at, at+p.reach) })
+		return append(findings, finding{From: at, Ends: true, Adjoins: rejoined && !r.Counts()})
 	}
 	p.predicate = timeline.Named(p.name, names, r.Env.Rules.Epsilon)
 	if p.first == nil {

@@ -37,8 +37,8 @@ type pass struct {
 	// and held the newest that came after its relay. crossed is the newest that only its labels make.
 	current, former, narrow, held, crossed witness
 	storm                                  storm
-	// turnover is the label of the newest witness that lacks some of a plain `all` rule's members.
-	turnover int64
+	// turnover is the label of the newest witness that lacks some of a plain `all` rule's members. vacated is when the group last became empty.
+	turnover, vacated int64
 	// reach is the newest window's, and blur is that without the doubted clocks, whose time is uncertain anyway.
 	reach, blur int64
 	// Bounds did not confirm epsilon up to declared, and offsets were relied on up to reported.
@@ -57,7 +57,7 @@ type standing struct {
 func (s *standing) blank() bool { return !s.named && len(s.excluded)+len(s.disputed)+len(s.owed) == 0 }
 
 func newPass(name string) *pass {
-	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, turnover: column.Dawn, vacant: true}
+	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, turnover: column.Dawn, vacated: column.Dawn, vacant: true}
 }
 
 func (p *pass) owes(label int64) bool {

@@ -24,7 +24,7 @@ func TestVerdictsAgreeWithTrueTime(t *testing.T) {
 	}
 	for _, seed := range []uint64{
 		1187, 1246, 1996, 2003, 2231, 6349, 1004341, 1005010, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600,
-		8103407, 8110238, 8111608, 8210282, 8213504, 8214049, 8219333, 20000653, 20003253, 20005719,
+		8103407, 8110238, 8111608, 8210282, 8213504, 8214049, 8219333, 20000653, 20003253, 20005719, 30010859,
 	} {
 		plays = append(plays, truetime.Draw(seed).Unsettle())
 	}
@@ -61,9 +61,11 @@ func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
 
 func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
-	// These found a stretch that a joiner had broken, a hole after a joining, and a crossing at one.
-	// In the last, a state begins at the label at which its member leaves.
-	plays := []*truetime.Tight{truetime.DrawTight(816), truetime.DrawTight(4120), truetime.DrawTight(17331), truetime.DrawTight(1069116)}
+	// These once showed rare faults, where members join or leave.
+	var plays []*truetime.Tight
+	for _, seed := range []uint64{816, 4120, 17331, 1069116, 2024898, 2044326, 2053167} {
+		plays = append(plays, truetime.DrawTight(seed))
+	}
 	for _, s := range slices.AppendSeq(plays, truetime.TightPlays(1200)) {
 		if err := s.Perform(t).Fault(); err != nil {
 			if !t.Failed() {

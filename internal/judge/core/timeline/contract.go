@@ -45,7 +45,7 @@ type Finding[W any] struct {
 	Rename *verdict.Predicate
 	// Lapse says that a count may rise at From. Under `for`, if no witness lasts until then, its Counter is asked whether it surely failed.
 	Lapse bool
-	// Adjoins says that by the labels the condition has held since the witness before, though that has ended.
+	// Adjoins says that the condition may have held since the witness before, though that has ended. With Ends, it may go on as another predicate.
 	Adjoins bool
 	// Spare says that its witness only helps to prove a length, since another covers its time. It replaces the spare before it.
 	Spare bool

@@ -197,9 +197,9 @@ func (k *tip[W]) mayHaveLasted(t *Turn, c Court[W], reached int64) bool {
 		return byBounds && lacks <= byReadings
 	case t.Terms.Form == Count, len(s.starts) == mostStarts:
 		return byLabels
-	case t.Terms.Form == All && !byLabels:
-		// The witness may end before its intervals do, as at a change of members.
-		return false
+	case t.Terms.Form == All && (!byLabels || k.chain.slack > 0):
+		// At a change of members, the stretch may begin or end elsewhere than its witnesses' intervals do.
+		return byLabels
 	}
 	o := t.Out
 	o.parts, o.points = c.Parts(&k.witness, o.parts[:0]), o.points[:0]

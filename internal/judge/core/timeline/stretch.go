@@ -180,7 +180,7 @@ func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stret
 	if s.linked {
 		since = min(since, g.doubt.from)
 	}
-	cutOff := since <= t.Terms.Since+t.Reach
+	cutOff := since <= t.Terms.Since+t.Reach || f.Adjoins
 	t.Out.parts = c.Parts(&f.Witness, t.Out.parts[:0])
 	for _, part := range t.Out.parts {
 		cutOff = cutOff || t.Judge.Reader.Unbegun(part.Track, part.First, since-t.Reach)
