@@ -53,3 +53,5 @@ The price: if an unmeasured clock is over two epsilons ahead with no sign, all H
 
 It does not know which shard has a predicate, so it cannot hold each to its own shard's time. Counts have no check of P5 but for needless `skew`.
 A `possible` stretch may be as much too short as its members' events waited to be acknowledged.
+
+The planted skipped fsync was expected to break P1, and breaks P3, on the old judge too: after the blackout every node has lost its log and refuses to serve, also 20 s into a run. Its patch now says so.

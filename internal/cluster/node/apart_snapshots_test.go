@@ -79,7 +79,9 @@ func TestVeryOldSnapshotsThatRanApartLoseNothingIfTheyStartInTurn(t *testing.T) 
 		ends = append(ends, m.startDoomed())
 	}
 	// The third has saved nothing, and takes the newer roster.
+	logged := len(older[2].log.String())
 	ends = append(ends, older[2].startDoomed())
+	await.Until(t, "the third to take it", func() bool { return strings.Contains(older[2].log.String()[logged:], "shards=2") })
 	for _, m := range older[:2] {
 		time.Sleep(time.Second) // The last one hears of the newer roster, and asks its fellows.
 		m.start()
