@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
@@ -279,7 +278,6 @@ func timed(work func()) time.Duration {
 }
 
 func TestProcessesThatATopologyOnlyListsSlowNoEntry(t *testing.T) {
-	bug := knownbug.Open(t, "large-topology-stops-saving")
 	cost := func(listed int) time.Duration {
 		var source strings.Builder
 		source.WriteString(rulesAround(bothHold) + "  - {name: wide, over: neighbours, when: a.x == b.x}\ntopology:\n")
@@ -295,6 +293,6 @@ func TestProcessesThatATopologyOnlyListsSlowNoEntry(t *testing.T) {
 		return quickest(func() time.Duration { return timed(stall) })
 	}
 	if few, many := cost(20), cost(20_000); many > 10*few {
-		bug.Shows("entries that only let time pass take %v among 20,000 listed processes, and %v among 20", many, few)
+		t.Errorf("entries that only let time pass take %v among 20,000 listed processes, and %v among 20", many, few)
 	}
 }
