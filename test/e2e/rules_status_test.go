@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -36,4 +37,16 @@ rules:
 	page.do(chromedp.Navigate(cluster.URL()))
 	page.shows("#rules", "clash", "all 2 clear since", "misspelt", "no predicate")
 	page.shows("#unread", "No rule reads stray")
+}
+
+func TestStatusNamesAClockInDoubtAndTheCure(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := start(t, "[[a, b]]"), &tower{name: "a"}, &tower{name: "b"}
+	// By their clocks, b hears from a 100 ms before that has sent.
+	stamp := fmt.Sprintf(`,"hlc":[%d,1],"received":[{"process":"a","seq":2,"time":%[1]d,"hlc":[%[1]d,0]}]`, at(200))
+	send(t, cluster.Client(), a.takes(0, 1), b.takes(0, 2), a.event(200, fmt.Sprintf(`,"hlc":[%d,0]`, at(200))), b.event(100, stamp))
+	expectText(t, run(t, command(t, cluster, "status"), 0), "Clocks in doubt", "  b  uncertain  have its clock measured, or restart it")
+	page := newTab(t)
+	page.do(chromedp.Navigate(cluster.URL()))
+	page.shows("#doubted-clocks:not([hidden])", "In doubt, worst first: b.")
 }

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/model/past"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -133,4 +135,20 @@ rules:
 		edges := decodeAll[api.RuleStatus](m, m.ask("/v1/rules/status", past.Period{}))[0]
 		return edges.Waiting == 4 && edges.ClearSince == 0 && m.metric(`skewmon_predicates{rule="edges"`) == 4
 	})
+}
+
+func TestAQuietPairsClearTimeRestsOnItsOffsets(t *testing.T) {
+	t.Parallel()
+	m := startAll(plan(t, 1, 1, "epsilon: 5ms\nrules: [{name: shared, over: pairs, processes: [t*], when: a.channel == b.channel}]"))[0]
+	for seq := 1; seq <= 5; seq++ {
+		m.send(strings.ReplaceAll(line("t0", seq, 1)+line("t1", seq, 2), `"state"`, `"offset":[-1000,1000],"state"`))
+	}
+	var spans []verdict.Verdict
+	await.Until(t, "a span", func() bool {
+		spans, _ = m.verdicts(client.Query{Status: "clear"})
+		return len(spans) > 0
+	})
+	if slices.ContainsFunc(spans, func(v verdict.Verdict) bool { return !v.Reported || v.Measured }) {
+		t.Errorf("the spans are %+v", spans)
+	}
 }

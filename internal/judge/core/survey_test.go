@@ -195,7 +195,7 @@ func TestAClockThatWasDraggedIsNamed(t *testing.T) {
 func TestBurstsThatMeetAreSearchedInShortSteps(t *testing.T) {
 	const size = 1500
 	for _, over := range []string{"neighbours", "pairs, processes: [a, b]"} {
-		source := fmt.Sprintf("epsilon: 1s\nrefute: false\ntopology: [[a, b]]\nrules: [{name: r, over: %s, when: '(a.ch * b.ch) %% 100003 == 1'}]", over)
+		source := fmt.Sprintf("epsilon: 1s\nrefute: false\ntopology: [[a, b]]\nrules: [{name: r, over: %s, when: 'a.ch * b.ch %% 1009 == 1 && [a.ch].all(x, x > 0)'}]", over)
 		r := coretest.NewRig(t, source, core.Config{})
 		var a, b uint64
 		channel, want := func(n int64) int64 { return 1 + n }, 0
@@ -208,15 +208,15 @@ func TestBurstsThatMeetAreSearchedInShortSteps(t *testing.T) {
 		}
 		r.Put(burst("a", &a, 9e6, 1, 1, func(int64) int64 { return 0 }), burst("b", &b, 9e6, 1, 1, func(int64) int64 { return 0 }))
 		for x := range int64(size * size) {
-			if channel(x/size)*channel(x%size)%100003 == 1 {
+			if channel(x/size)*channel(x%size)%1009 == 1 {
 				want++
 			}
 		}
 		for step, more := 0, true; more; step++ {
-			before := r.Work().Hits
+			before := r.Work()
 			more = r.Steps(1)
-			if hits := r.Work().Hits - before; hits > size*size/6 {
-				t.Fatalf("%s: a step met %d pairs of states", over, hits)
+			if hits, cost := r.Work().Hits-before.Hits, time.Duration(r.Work().Evaluating-before.Evaluating); hits > size*size/6 || cost > 25*time.Millisecond {
+				t.Fatalf("%s: a step met %d pairs of states, at a cost of %v", over, hits, cost)
 			}
 			if step == 2 {
 				if decided := r.Progress().Decided; decided > label(2) || reportOf(r).Rules[0].Decided > label(2) {

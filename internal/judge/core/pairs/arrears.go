@@ -2,9 +2,12 @@ package pairs
 
 import (
 	"iter"
+	"slices"
 	"sort"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/join"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -16,6 +19,9 @@ import (
 
 // mostMeetings is how many pairs of spells within reach a visit may have at the full pace.
 const mostMeetings = 1 << 18
+
+// mostEvaluating is what the hits among those may cost, in estimated nanoseconds.
+const mostEvaluating = int(20 * time.Millisecond)
 
 // affordable returns how far a viewed window can be searched in this step.
 func (r *rule) affordable(w *worker, window event.Range) int64 {
@@ -59,6 +65,20 @@ func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 		}
 		own.next++
 	}
+}
+
+// dropLatest keeps about so many of the hits, and all of the earliest label. It returns where the window then ends.
+func (w *worker) dropLatest(most int, end int64) int64 {
+	labels := make([]int64, len(w.hits))
+	for i, h := range w.hits {
+		labels[i] = h.From
+	}
+	slices.Sort(labels)
+	if at := max(labels[most], labels[0]+1); at <= labels[len(labels)-1] {
+		w.hits, w.cut = slices.DeleteFunc(w.hits, func(h join.Hit) bool { return h.From >= at }), at
+		return at
+	}
+	return end
 }
 
 // holdBack takes out of Behind the members of the edges that owe, and returns them.

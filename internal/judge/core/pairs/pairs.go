@@ -24,7 +24,7 @@ import (
 // New returns the kernel of a rule over neighbours or pairs.
 func New(base kernel.Roster) kernel.Kernel {
 	r := &rule{Roster: base, keyer: join.NewKeyer(base.Rule), epsilon: int64(base.Env.Rules.Epsilon), forgotten: column.Dawn}
-	r.classReach = r.keyer.Reach()
+	r.classReach, r.mostHits = r.keyer.Reach(), mostEvaluating/max(base.NewMatcher().Cost(), 1)
 	if r.Over == rules.Pairs {
 		return newGroup(r)
 	}
@@ -37,7 +37,9 @@ type rule struct {
 	keyer      *join.Keyer
 	classReach rules.Class
 	epsilon    int64
-	seats      []seat
+	// mostHits is how many one visit may evaluate.
+	mostHits int
+	seats    []seat
 	// forgotten is the label before which nothing is searched, since members of that time may have been released.
 	forgotten int64
 	// moved lists the members whose marks move in this step.

@@ -26,6 +26,9 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 		span.From = r.leap(w, e, link, span)
 	}
 	r.join(w, e, span)
+	if len(w.hits) > r.mostHits {
+		window.Hi = w.dropLatest(r.mostHits, window.Hi)
+	}
 	w.prefetchHits()
 	w.dropParted()
 	if begins {

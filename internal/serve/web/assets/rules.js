@@ -15,7 +15,7 @@ const kinds = ["proven", "likely", "uncertain", "waiting", "unknown", "good"];
 function describe({ predicates, violated, last_violated: lapsed = 0, uncertain, waiting, clear_since: since, warning }, live) {
   if (warning) return { kind: "likely", text: warning };
   // An old "clear" would pass for good news.
-  if (since && live) return { kind: "good", text: `all ${count(predicates)} clear since ${since.slice(0, 19).replace("T", " ")} UTC` };
+  if (since && live) return { kind: "good", text: `all ${count(predicates)} clear since ${since.slice(0, 23).replace("T", " ")} UTC` };
   const counts = Object.entries({ violated, "violated when last known": lapsed, uncertain, waiting }).filter(([, n]) => n > 0);
   if (counts.length === 0) return { kind: "unknown", text: "not known to be clear" };
   const kind = violated + lapsed > 0 ? "proven" : uncertain > 0 ? "uncertain" : "waiting";
