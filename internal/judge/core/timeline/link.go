@@ -79,7 +79,8 @@ func compare(t *Turn, earlier, later []Part, intervals []*column.Interval) (resu
 		switch {
 		case x == nil:
 			o.changed = append(o.changed, i)
-		case y.First < x.First-1 && t.Terms.Form == Pair:
+		case y.First < x.First && t.Terms.Form == Pair:
+			// A pair's witnesses come in order, so its other spell is newer than the tip's, and no timing has both.
 			return trial.Result{Kind: trial.Refuted}, false
 		case y.First <= x.First:
 			follows = follows && y.First == x.First

@@ -64,3 +64,21 @@ func TestAMemberThatJoinsFalseEndsAProof(t *testing.T) {
 		t.Errorf("got %q", told)
 	}
 }
+
+// The two may have been on channel 2 together, and gone on to 1. But then b's first spell on 1 met none of a's,
+// so no timing makes that brief match the start of the long one.
+func TestAPairsStretchDoesNotGoBackToAnEarlierSpell(t *testing.T) {
+	s := coretest.NewStory(t, "epsilon: 5ms\ntopology: [[a, b]]\nrules:\n  - {name: clash, over: neighbours, for: 20ms, when: a.ch == b.ch}\n")
+	s.Send("a", 0, 3)
+	s.Send("b", 0, 4)
+	s.Send("a", 100, 2)
+	s.Send("a", 101, 1)
+	s.Send("b", 101, 1)
+	s.Send("b", 102, 2)
+	s.Send("b", 103, 1)
+	s.Close("a", 200)
+	s.Close("b", 200)
+	if told := violations(s); !slices.Equal(told, []string{"proven 102"}) {
+		t.Errorf("got %q", told)
+	}
+}
