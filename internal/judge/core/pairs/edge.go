@@ -122,8 +122,8 @@ func (r *rule) publish(w *worker, e *edge) {
 	to := max(l.seen, min(r.Marks[e.owner].New, r.Marks[e.partner].New, w.cut))
 	r.findAbsences(w, e, l.seen, to)
 	l.reach = cmp.Or(w.reach, l.reach)
-	// A busy line that waits has nothing to do with a window but to note how far it goes.
-	due := l.waits && l.wait.Over(r.Env.Now(), &r.Terms) || l.busy && !l.waits && to > l.seen
+	// A line that waits for something else has nothing to do with a window but to note how far it goes.
+	due := l.waits && l.wait.Over(r.Env.Now(), &r.Terms) || l.busy && (!l.waits || l.wait.ForWindow()) && to > l.seen
 	crosses := to > l.seen && (to >= limit || timeline.Settled(to, l.reach) > l.flushed) || to > l.flushed && r.pausesAt(e, to)
 	due = due || l.owes || w.cut < column.Dusk
 	l.seen, l.owes, l.rests = to, w.cut < column.Dusk, false

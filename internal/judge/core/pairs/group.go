@@ -198,7 +198,7 @@ func (g *group) listVisits() {
 		keys = slices.AppendSeq(keys, maps.Keys(g.live))
 	}
 	for _, key := range g.waiting {
-		if g.live[key].line.wait.Over(g.Env.Now(), &g.Terms) {
+		if e := g.live[key]; e.line.wait.Over(g.Env.Now(), &g.Terms) || e.line.wait.ForWindow() && g.hasWindow(e) {
 			keys = append(keys, key)
 		}
 	}

@@ -20,11 +20,16 @@ type Wait struct {
 	due  time.Duration
 	// held is the least label of a candidate whose time is published, or Dusk.
 	held int64
+	// window says that its stretches or its fold may end with any window, though nothing is found there.
+	window bool
 }
+
+// ForWindow reports whether any window may end it.
+func (w Wait) ForWindow() bool { return w.window }
 
 // Wait returns what must happen before a line that Waits has anything to do, unless it gets a window.
 func (l *Line[W]) Wait() Wait {
-	w := Wait{due: l.lasting.due(), held: column.Dusk}
+	w := Wait{due: l.lasting.due(), held: column.Dusk, window: len(l.queue) == 0 && (l.lasting != nil || l.fold != nil)}
 	for _, late := range l.late {
 		w.held = min(w.held, late.queue[0].From)
 	}

@@ -38,6 +38,20 @@ func TestAStretchIsClearPossibleOrProvenByItsLength(t *testing.T) {
 	}
 }
 
+func TestAStretchWithNoProofIsPublishedAsSoonAsItIsOver(t *testing.T) {
+	for _, over := range []string{"neighbours", "pairs, processes: [a, b]"} {
+		s := coretest.NewStory(t, "epsilon: 5ms\ntopology: [[a, b]]\nrules:\n  - {name: clash, over: "+over+", for: 20ms, when: a.ch == b.ch}\n")
+		s.Send("a", 0, 1)
+		s.Send("b", 0, 2)
+		s.Send("b", 100, 1)
+		s.Send("b", 122, 2)
+		beat(s, 125)
+		s.Expect()
+		beat(s, 150)
+		s.Expect("clash ab clear 0-100", "clash ab possible 100")
+	}
+}
+
 func TestAStandingFaultGetsOneProofHoweverOftenItsStatesAreSetAgain(t *testing.T) {
 	s := clashFor(t, "20ms")
 	for at := int64(100); at < 200; at++ {
