@@ -91,7 +91,8 @@ func (r *rule) lastViolation(w *worker, e *edge, link *rules.Link) (last join.Hi
 	return last, false
 }
 
-// leap returns the label of such a violation, or else the span's start. No hit before it outlasts it, so the search may begin there.
+// leap takes the fold to such a violation and returns its label, or else the span's start.
+// No hit before it outlasts it, so the search may begin there.
 func (r *rule) leap(w *worker, e *edge, link *rules.Link, span join.Window) (to int64) {
 	// With wide bounds, overlaps are a small part of the hits.
 	r.join(w, e, join.Window{From: span.From, To: min(span.To, w.absorbs), Reach: 1})
@@ -104,6 +105,7 @@ func (r *rule) leap(w *worker, e *edge, link *rules.Link, span join.Window) (to 
 	if n := len(w.hits); n > 0 && r.violates(w, e, link, w.hits[n/2]) {
 		w.Turn.Out.Found = append(w.Turn.Out.Found, timeline.Found{From: w.hits[n/2].From, Count: int32(n), Unlikely: !w.isOverlap(w.hits[n/2])})
 	}
+	e.line.Absorb(last.From)
 	return last.From
 }
 

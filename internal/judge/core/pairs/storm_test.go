@@ -40,7 +40,11 @@ func (s *stormer) frame(to int64, channels uint64) event.Frame {
 		s.State, _ = event.NewState(event.Field{Name: "ch", Value: event.Value{Kind: event.Int, Bits: s.random.Uint64N(channels)}})
 		e.Add(&s.Event)
 	}
-	f := e.Cut(nil)
+	return narrow(e.Cut(nil))
+}
+
+// narrow gives a frame bounds of 100 ns.
+func narrow(f event.Frame) event.Frame {
 	f.Measured.N, f.Measured.Bounds[0] = 1, event.Bound{Ref: 1, Range: event.Range{Lo: -100, Hi: 100}}
 	return f
 }
@@ -116,6 +120,40 @@ func TestAStormTriesFewViolationsAndHidesNone(t *testing.T) {
 			if v.Status == verdict.Violated && (len(folded) == 0 || folded[0].From > v.From) {
 				t.Fatalf("nothing stands for %s", describe(v))
 			}
+		}
+	}
+}
+
+// A leap lands on one of b's changes. The near miss that begins there too waits for a relay, and meanwhile the fold is published.
+func TestTheTimeThatAStormLeaptOverIsNotClear(t *testing.T) {
+	t.Parallel()
+	const relayed, period = t0 + 400*ms, 7_000
+	r, senders := coretest.NewRig(t, stormRules, core.Config{}), newStormers()
+	senders[1].Time += 50
+	for to := t0 + stormFrame; to <= relayed+150*ms; to += stormFrame {
+		for i := range senders {
+			var e event.Encoder
+			for s := &senders[i]; s.Time < to; e.Add(&s.Event) {
+				s.Seq, s.Time, s.HasState = s.Seq+1, s.Time+period, true
+				s.HLC.L = s.Time
+				s.State, _ = event.NewState(event.Field{Name: "ch", Value: event.Value{Kind: event.Int}})
+				if i == 1 && s.Time > relayed {
+					s.Received = []event.Stamp{{Stream: event.Stream{Process: "relay", Incarnation: 1}, Seq: s.Seq}}
+				}
+			}
+			r.Put(narrow(e.Cut(nil)))
+		}
+		r.Settle()
+	}
+	r.Tick(2 * time.Second)
+	r.Settle()
+	verdicts := r.Finish()
+	if !slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Folded && v.From < relayed && relayed < v.To }) {
+		t.Error("no fold reaches the relayed time")
+	}
+	for _, v := range verdicts {
+		if v.Status == verdict.Clear && v.To > v.From {
+			t.Fatalf("the rule was always violated, but got %s", describe(v))
 		}
 	}
 }

@@ -7,13 +7,20 @@ import (
 )
 
 // Absorbs returns the label before which a violation would only lengthen a fold that cites a proof already, or Dawn.
-// Of such violations the line needs only the last, as long as it is given nothing else before that.
+// Of such violations the line needs only the last, once it has been told to Absorb the rest.
 func (l *Line[W]) Absorbs(terms *Terms) int64 {
 	doubts := slices.ContainsFunc(l.standing, func(s standing[W]) bool { return s.layer != violated })
 	if l.fold == nil || !l.fold.kept.Proven || !within(terms.Storm, l.fold.kept.From) || len(l.queue) > 0 || doubts {
 		return column.Dawn
 	}
 	return min(l.fold.until, terms.Storm.Hi)
+}
+
+// Absorb has the fold stand for all violations before a label, which Absorbs must allow.
+// The one at the label cannot do that for them: it may wait behind another candidate until the fold is published.
+func (l *Line[W]) Absorb(label int64) {
+	l.fold.lengthen(label)
+	l.until[violated] = max(l.until[violated], label)
 }
 
 // FoldEnds returns the label before which the open fold would not be published in a storm, or Dawn if there is none.

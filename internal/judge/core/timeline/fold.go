@@ -101,9 +101,14 @@ func (f *fold) join(t *Turn, v *verdict.Verdict, unlikely bool) bool {
 	} else {
 		t.Out.Verdicts = t.Out.Verdicts[:len(t.Out.Verdicts)-1]
 	}
-	f.kept.From, f.kept.To, f.kept.Folded, f.kept.Margins, f.until = from, to, true, verdict.Margins{}, until
-	f.kept.Since, f.kept.Until, f.kept.Held = 0, lasts, held
+	f.kept.From, f.kept.Until, f.kept.Held, f.until = from, lasts, held, until
+	f.lengthen(to)
 	return true
+}
+
+// lengthen has it stand for the violations that begin before a label.
+func (f *fold) lengthen(to int64) {
+	f.kept.To, f.kept.Folded, f.kept.Margins, f.kept.Since = max(f.kept.To, to), true, verdict.Margins{}, 0
 }
 
 // unfold publishes the fold, if there is one.
