@@ -150,4 +150,5 @@ Each but the last three is a story in `clockworld.Known`, and none loses a viola
 | Under nodes that were an hour fast, a measured process that restarted as a plain one was adrift for that hour. | A run began with no record. | If it reads earlier than the run before was dated, it takes that one's record. |
 | Small steps under an offset that never moved gave false proofs. | Each fitted the offset, and was forgotten. | They add up, less a thousandth of the time between. |
 | In an outage, a count's stretch of 2 ms was `possible` under a `for` of 60. | Its length was allowed the whole reach of open bounds. | It is allowed what test 2 allows. With a sign of skew, the rest is `uncertain`. |
+| An `all` rule cited a state that came and went while its clock was 40 ms fast, beside an unmeasured member. | It had no good event to be clipped to, and stayed whole. | A state that lies wholly in its member's skew is in no witness. Only that export shows it: three small stories had too short a reach. |
 | A lone node proved no past state, once all its ranges were carried. | A carried range is no bound. | The range by order is on the same clock, so it is used. |

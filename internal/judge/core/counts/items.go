@@ -102,7 +102,11 @@ func (r *rule) itemsAt(w *worker, p *pass, f *finding) []*item {
 	r.advance(w, label)
 	w.items, w.chosenIn = w.items[:0], grown(w.chosenIn, len(r.members))
 	counts := func(x *item) bool {
-		return !kernel.Within(p.members[x.member].excluded, label) && (r.Counts() || r.belongs(x.member, label, label))
+		// A state that came and went on a bad clock has no reading that could be cited.
+		bad := func(r event.Range) bool {
+			return r.Lo <= label && label < r.Hi || x.end <= label && r.Lo <= x.start && x.end < r.Hi
+		}
+		return !slices.ContainsFunc(p.members[x.member].excluded, bad) && (r.Counts() || r.belongs(x.member, label, label))
 	}
 	// Of equal terms, those that have ended come last, newest first.
 	mixed := candidate.anchored && r.Sum != ""
