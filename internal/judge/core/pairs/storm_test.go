@@ -157,3 +157,36 @@ func TestTheTimeThatAStormLeaptOverIsNotClear(t *testing.T) {
 		}
 	}
 }
+
+// The storm ends with both on one channel for good. That is seen either at once, or a little at a time.
+func TestAViolationThatStandsAfterAStormIsCitedOnce(t *testing.T) {
+	t.Parallel()
+	const end = t0 + 570*ms
+	for _, piecemeal := range []bool{false, true} {
+		r, senders := coretest.NewRig(t, stormRules, core.Config{}), newStormers()
+		for to := t0 + stormFrame; to <= end; to += stormFrame {
+			r.Settle()
+			r.Put(senders[0].frame(to, 1), senders[1].frame(to, 1))
+		}
+		last := [2]uint64{senders[0].Seq, senders[1].Seq}
+		for at := end + 10*ms; at < end+2000*ms; at += 10 * ms {
+			if piecemeal {
+				r.Settle()
+				r.Restore()
+			}
+			for i := range senders {
+				s := &senders[i]
+				s.Seq, s.Time, s.HasState = s.Seq+1, at, false
+				r.Put(narrow(coretest.FrameOf(&s.Event)))
+			}
+		}
+		r.Settle()
+		cites := func(v verdict.Verdict) bool {
+			return len(v.Intervals) == 2 && [2]uint64{v.Intervals[0].Seq, v.Intervals[1].Seq} == last
+		}
+		i := slices.IndexFunc(r.Verdicts, cites)
+		if i < 1 || i != len(r.Verdicts)-1 || !r.Verdicts[i].Proven || r.Verdicts[i].From > end+ms || !r.Verdicts[i-1].Folded {
+			t.Errorf("piecemeal=%t: it is verdict %d of %d, and the last is %s", piecemeal, i+1, len(r.Verdicts), describe(r.Verdicts[len(r.Verdicts)-1]))
+		}
+	}
+}

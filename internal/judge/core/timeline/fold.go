@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -64,15 +66,18 @@ func (f *fold) over(t *Turn, reached int64) bool {
 func within(r event.Range, label int64) bool { return r.Lo <= label && label < r.Hi }
 
 // foldNewest takes back the violation that was just published, if it may fold or must follow a fold.
-func (l *Line[W]) foldNewest(t *Turn, v *verdict.Verdict) {
+// It reports whether no verdict will cite it.
+func (l *Line[W]) foldNewest(t *Turn, v *verdict.Verdict) (uncited bool) {
 	unlikely := v.Likelihood() == verdict.Unlikely
 	storm := !t.Late && !t.Terms.Stretches && (within(t.Terms.Storm, v.From) || unlikely && within(t.Terms.Drizzle, v.From))
 	folds := (storm || t.scarce(v.From)) && l.until[away] <= v.From
-	if l.fold != nil && folds && l.fold.join(t, v, unlikely) {
-		return
-	}
 	if l.fold == nil && !folds {
-		return
+		return false
+	}
+	if l.fold != nil && folds {
+		if cited := l.fold.kept; l.fold.join(t, v, unlikely) {
+			return l.fold.kept == cited
+		}
 	}
 	kept := t.Out.takeBack()
 	l.held = kept.Held
@@ -80,10 +85,27 @@ func (l *Line[W]) foldNewest(t *Turn, v *verdict.Verdict) {
 	l.advance(t, kept.From)
 	if !folds {
 		l.put(t, kept)
-		return
+		return false
 	}
 	kept.Held, l.held = l.held, event.Range{}
 	l.fold = &fold{kept: kept, until: kept.From + t.spanAt(kept.From, unlikely), due: t.Now + time.Duration(unlikelySpan)}
+	return false
+}
+
+// citeIfLong gives a pair's folded violation a verdict of its own, once it has lasted longer than a fold may.
+// A storm may end in a standing fault, and the fold would say nothing of that.
+func (l *Line[W]) citeIfLong(t *Turn, c Court[W], s *standing[W], end int64) {
+	if !s.uncited || t.Terms.Form != Pair || t.Late || end-s.from <= t.spanAt(s.from, false) {
+		return
+	}
+	s.uncited = false
+	f := &Finding[W]{From: s.from, Witness: s.witness}
+	var intervals []*column.Interval
+	if f.wait, intervals = c.Try(f, false); f.wait.Kind >= trial.Possible {
+		l.unfold(t)
+		l.advance(t, s.from)
+		describe(t, c, l.add(t, verdict.Violated, max(s.from, l.cursor), 0), f, intervals)
+	}
 }
 
 // join takes in the newest verdict, unless that would make the fold too long. The fold cites the most certain.

@@ -10,9 +10,11 @@ import (
 type claim struct {
 	proven     bool
 	likelihood verdict.Likelihood
+	// uncited says that a fold stands for it, and cites another.
+	uncited bool
 }
 
-func claimOf(v *verdict.Verdict) claim { return claim{v.Proven, v.Likelihood()} }
+func claimOf(v *verdict.Verdict) claim { return claim{proven: v.Proven, likelihood: v.Likelihood()} }
 
 func (c claim) outranks(o claim) bool {
 	if c.proven != o.proven {
@@ -126,7 +128,7 @@ func (l *Line[W]) violation(at int64) (best claim, since int64, found bool) {
 	if l.lasting != nil {
 		for i := range l.lasting.tips {
 			if k := &l.lasting.tips[i]; k.stretch.shown == violated && (k.grows || k.end > at) {
-				consider(claim{k.stretch.proven, k.stretch.likelihood()}, k.stretch.since)
+				consider(claim{proven: k.stretch.proven, likelihood: k.stretch.likelihood()}, k.stretch.since)
 			}
 		}
 		return best, since, found
