@@ -12,3 +12,5 @@ taken back, unless its members' events have already come that far. `TestAWithdra
 
 `TestAPostponedChangeDoesNotApplyAtItsFirstTime`, `TestAReplacedVersionNeverApplies` and `TestMaxSilenceChangesAtItsDate` show it.
 While a change is pending, each shard stores the version before it too.
+
+**It came back on the new judge,** whose shard read `max_silence` from the newest rules. An independent test found it again. The shard now keeps each value with its date, and has its own `TestMaxSilenceChangesAtItsDate`.

@@ -165,3 +165,35 @@ func TestVersionsAreKeptUntilEveryShardHasTakenThem(t *testing.T) {
 		t.Errorf("once no shard needs it, version 5 has become %d, of %d bytes", p.Version, len(p.Terms()))
 	}
 }
+
+func TestMaxSilenceChangesAtItsDate(t *testing.T) {
+	for _, c := range []struct {
+		name, before, after         string
+		from, awaitedAt, sealedFrom time.Duration
+	}{
+		{"lowered", "1h", "1s", 10 * time.Second, 9 * time.Second, 12 * time.Second},
+		{"raised too late", "3s", "1h", 10 * time.Second, 2 * time.Second, 5 * time.Second},
+		{"raised in time", "3s", "8s", 2 * time.Second, 7 * time.Second, 10 * time.Second},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			const source = "{epsilon: 5ms, max_silence: %s, rules: [{name: clash, over: pairs, processes: [a, b], when: a.x == b.x}]}"
+			m := newMember(t)
+			s := newStory(t, entry.Version, fmt.Sprintf(source, c.before), m)
+			s.send("a", s.now, `"state":{"x":1}`)
+			s.send("b", s.now, `"state":{"x":2}`)
+			s.rules(fmt.Sprintf(source, c.after), s.now+int64(c.from))
+			m.checkpoint()
+			m.restart()
+			sealed := func() bool {
+				info, _ := m.senders.Process("a")
+				return info.Sealed
+			}
+			if s.beat(c.awaitedAt, "b"); sealed() {
+				t.Fatalf("a is sealed after %v", c.awaitedAt)
+			}
+			if s.beat(c.sealedFrom-c.awaitedAt, "b"); !sealed() {
+				t.Fatalf("a is not sealed after %v", c.sealedFrom)
+			}
+		})
+	}
+}

@@ -25,6 +25,7 @@ func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byt
 	j.senders.Visit(c)
 	serial.Ints(c, &j.lost)
 	serial.Ints(c, &j.reached, &j.closed, (*int64)(&j.patrolled))
+	j.limits.visit(c)
 	j.expiry.visit(c)
 	j.restored.visit(c)
 	j.m.history.VisitMove(c)

@@ -71,10 +71,10 @@ func (j *coreJudge) overdue() (overdue []admission.Silence) {
 		switch {
 		case abandoned:
 			overdue = append(overdue, asked)
-		case s.GivenUp || silence < min(lately, j.leastSilence()) || !j.m.copies(s.Name):
-		case silence >= j.leastSilence() || j.awaits(s.Name):
+		case s.GivenUp || silence < min(lately, j.patienceWith(s)) || !j.m.copies(s.Name):
+		case silence >= j.patienceWith(s) || j.awaits(s.Name):
 			asked, _ = j.senders.Silence(s.Name)
-			asked.For = j.leastSilence()
+			asked.For = j.patienceWith(s)
 			overdue = append(overdue, asked)
 		}
 	}
@@ -91,7 +91,7 @@ func (j *coreJudge) abandon(s *senders.Sender, silence time.Duration) {
 		j.inquiries.abandoned = map[string]admission.Silence{}
 	}
 	asked, _ := j.senders.Silence(s.Name)
-	asked.For = min(silence, j.leastSilence())
+	asked.For = min(silence, j.patienceWith(s))
 	j.inquiries.abandoned[s.Name] = asked
 }
 

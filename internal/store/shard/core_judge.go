@@ -24,6 +24,7 @@ type coreJudge struct {
 	// versions has the rules that the engine may still refer to. newest is the last to be given.
 	versions map[uint64]ruleVersion
 	newest   *rules.Set
+	limits   silenceLimits
 	// lost counts the verdicts of lost time.
 	lost uint64
 
@@ -48,6 +49,7 @@ type ruleVersion struct {
 func (m *Machine) openCore(newest *Rules, checkpoint []byte) (err error) {
 	j := &coreJudge{m: m, senders: senders.New(), newest: newest.Set, reached: column.Dawn}
 	j.versions = map[uint64]ruleVersion{newest.Version: {slices.Clone(newest.Source), newest.Set}}
+	j.limits.set(column.Dawn, newest.Set.MaxSilence)
 	config := core.Config{
 		Rules: newest.Set, Version: newest.Version, History: coreHistory{j}, Archive: coreArchive{j}, Room: m.roomForVerdicts, Ownership: j.ownership(), Cores: workerpool.Cores(),
 		Emit:      j.emit,
@@ -89,7 +91,9 @@ func (j *coreJudge) setRules(next *dated) (since int64) {
 	}
 	j.m.share, j.newest = j.m.shareOf(next.set, next.Placement), next.set
 	j.versions[next.Version] = ruleVersion{slices.Clone(next.Source), next.set}
-	return j.engine.SetRules(next.Version, next.set, next.From)
+	since = j.engine.SetRules(next.Version, next.set, next.From)
+	j.limits.set(since, next.set.MaxSilence)
+	return since
 }
 
 // skip leaves the time of the lost versions before one unjudged, and says so.

@@ -30,7 +30,7 @@ func (j *coreJudge) patrolUnbegun() {
 	if version := j.m.Rules().Version; e.version != version {
 		*e = coreExpiry{version, now, now}
 	}
-	if now-e.despairedAt < j.leastSilence() {
+	if now-e.despairedAt < j.maxSilence() {
 		return
 	}
 	e.despairedAt = now

@@ -15,12 +15,10 @@ const (
 	returnGrace = timeline.Patience
 )
 
-func (j *coreJudge) leastSilence() time.Duration { return j.newest.MaxSilence }
-
 // patrol gives up on the shard's own processes that have been silent for too long. A copy's silence may be only the ferry's.
 func (j *coreJudge) patrol() {
 	for _, s := range j.senders.All() {
-		silent := j.senders.SilenceOf(s) >= j.leastSilence()
+		silent := j.senders.SilenceOf(s) >= j.patienceWith(s)
 		if !silent && !s.GivenUp || j.m.copies(s.Name) {
 			continue
 		}
@@ -31,7 +29,7 @@ func (j *coreJudge) patrol() {
 
 // giveUp seals a process. Its silence is a gap, after which it is no member of any pattern's group.
 func (j *coreJudge) giveUp(s *senders.Sender) {
-	j.giveUpAt(s, s.Newest+1+int64(min(j.senders.SilenceOf(s), j.leastSilence())))
+	j.giveUpAt(s, s.Newest+1+int64(min(j.senders.SilenceOf(s), j.patienceWith(s))))
 }
 
 func (j *coreJudge) giveUpAt(s *senders.Sender, until int64) {

@@ -104,9 +104,10 @@ func (j *coreJudge) beginWith(config core.Config, left *unfinished) (sets []*rul
 		}
 		sets, j.versions[v.Version] = append(sets, set), ruleVersion{slices.Clone(v.Source), set}
 		if i > 0 {
-			j.engine.SetRules(v.Version, set, v.Since)
+			j.limits.set(j.engine.SetRules(v.Version, set, v.Since), set.MaxSilence)
 			continue
 		}
+		j.limits.set(column.Dawn, set.MaxSilence)
 		config.Rules, config.Version = set, v.Version
 		if j.engine, err = core.New(config); err != nil {
 			return nil, err

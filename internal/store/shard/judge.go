@@ -41,6 +41,8 @@ type judge interface {
 	floor() int64
 	// leastSilence is the shortest for which it gives up on a process while there is room.
 	leastSilence() time.Duration
+	// maxSilence is that of the rules in force.
+	maxSilence() time.Duration
 	report(limit int) standing.Report
 	// frontiers also returns the times in which the cluster's ran slow.
 	frontiers() ([]standing.Frontier, []event.Range)

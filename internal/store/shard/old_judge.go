@@ -107,6 +107,7 @@ func (j *oldJudge) contest(process string, lasting time.Duration) {
 }
 func (j *oldJudge) divide(child bool)           { j.m.detector.Divide(!child) }
 func (j *oldJudge) floor() int64                { return j.m.detector.Floor() }
+func (j *oldJudge) maxSilence() time.Duration   { return j.leastSilence() }
 func (j *oldJudge) leastSilence() time.Duration { return j.m.detector.LeastSilence() }
 func (j *oldJudge) frontiers() ([]standing.Frontier, []event.Range) {
 	d := j.m.detector

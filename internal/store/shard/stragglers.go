@@ -32,7 +32,7 @@ func (m *Machine) patienceWithStragglers(silence time.Duration, overdue bool) ti
 	case m.filled(moveAt):
 		return silence
 	case overdue:
-		return m.judge.leastSilence()
+		return m.judge.maxSilence()
 	}
 	return 0
 }
