@@ -26,6 +26,7 @@ func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byt
 	serial.Ints(c, &j.lost)
 	serial.Ints(c, &j.reached, &j.closed, (*int64)(&j.patrolled))
 	j.limits.visit(c)
+	c.Bools(&j.behind)
 	j.expiry.visit(c)
 	j.restored.visit(c)
 	j.m.history.VisitMove(c)

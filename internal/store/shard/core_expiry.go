@@ -43,7 +43,7 @@ func (j *coreJudge) expire(k mark, t *entry.Tick) (history.Progress, error) {
 		if _, end := m.history.Extent(process); len(laggards) == 0 && err == nil && end-oldest[process] > mostAtOneTime {
 			laggards, err = needs.Stalled(j.senders.All()[process].Name, goes)
 		}
-		return !m.usesBudget(sealAt) || m.Backlog() || len(laggards) > 0
+		return !m.usesBudget(sealAt) || j.behind || len(laggards) > 0
 	}
 	dropped := false
 	progress, failure := m.expireEvents(k, t, history.Expiry{

@@ -32,6 +32,8 @@ type coreJudge struct {
 	reached int64
 	// closed, unless it is 0, is the end of a rule that another shard has dropped.
 	closed int64
+	// behind says that the last step left work. Expiry turns on that, so the machine's gauge, which a restart clears, will not do.
+	behind bool
 	// patrolled is when silences were last looked at.
 	patrolled time.Duration
 	expiry    coreExpiry
@@ -130,5 +132,6 @@ func (j *coreJudge) step(extra int) (more bool, err error) {
 	for more = true; more && extra >= 0; extra-- {
 		more, err = j.engine.Step()
 	}
+	j.behind = more
 	return more, err
 }
