@@ -54,6 +54,13 @@ func (n *Needs) add(r *rule) {
 		if s.Oldest == column.Dusk {
 			return
 		}
+		if r.Over == rules.All {
+			// Candidates may be queued behind a change of members, and so cite some that the predicate does not name yet.
+			for m := range r.Everyone {
+				need(r.Members[m].Process, s.Oldest-r.margin())
+			}
+			return
+		}
 		for _, name := range s.Predicate.Processes {
 			if id, known := n.judge.ids[name]; known {
 				need(id, s.Oldest-r.margin())

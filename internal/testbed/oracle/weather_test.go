@@ -105,6 +105,15 @@ func TestNoWeatherBringsAWrongStretch(t *testing.T) {
 	}, "fair", "measured", "foul")
 }
 
+// The first member's own stretch waits for 5 s, and the whole group's are queued behind it.
+func TestExpiryClearsNoStretchThatIsQueuedBehindAChangeOfMembers(t *testing.T) {
+	t.Parallel()
+	how := watch{expires: true, lasting: &oracle.Lasting{For: int64(20 * time.Millisecond)}}
+	if findings, _ := how.audited(t, oracle.Forecast(36, climates["fair"])); len(findings) > 0 {
+		t.Error(findings)
+	}
+}
+
 func TestNoWeatherBringsAWrongVerdict(t *testing.T) {
 	inAllWeathers(t, watch{}.audited, "fair", "nodes", "nodes-measured", "clocks", "measured", "foul")
 }
