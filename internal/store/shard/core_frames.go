@@ -139,6 +139,9 @@ func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, was
 	if since := min(first, cmp.Or(o.Since, column.Dusk)); since < was.floor {
 		j.loseCopy(f.Process, since)
 	}
+	if j.m.rehearsal != nil && f.Seq == 1 {
+		j.rehearseReturn(f.Process, first)
+	}
 	labels := senders.Span{First: first, Last: o.Watermark}
 	j.noteSlew(&f.Frame, labels)
 	info := j.senders.Save(&f.Frame, labels, o.Last).Info()

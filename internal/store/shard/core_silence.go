@@ -27,9 +27,21 @@ func (j *coreJudge) patrol() {
 	}
 }
 
+// rehearseReturn precedes the first frame of an incarnation. The log does not say whether the judge in charge had given up on
+// the one before, which can save no more now. So the rules decide, and history keeps the mark. What is published is up to that judge.
+func (j *coreJudge) rehearseReturn(process string, first int64) {
+	s := j.senders.Find(process)
+	if s == nil || s.Info().Sealed || j.m.copies(process) || j.senders.SilenceOf(s) < j.patienceWith(s) {
+		return
+	}
+	s.NoteLeft(min(j.waitedUntil(s), max(first, s.Newest+1)))
+}
+
 // giveUp seals a process. Its silence is a gap, after which it is no member of any pattern's group.
-func (j *coreJudge) giveUp(s *senders.Sender) {
-	j.giveUpAt(s, s.Newest+1+int64(min(j.senders.SilenceOf(s), j.patienceWith(s))))
+func (j *coreJudge) giveUp(s *senders.Sender) { j.giveUpAt(s, j.waitedUntil(s)) }
+
+func (j *coreJudge) waitedUntil(s *senders.Sender) int64 {
+	return s.Newest + 1 + int64(min(j.senders.SilenceOf(s), j.patienceWith(s)))
 }
 
 func (j *coreJudge) giveUpAt(s *senders.Sender, until int64) {

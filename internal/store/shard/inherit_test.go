@@ -157,7 +157,7 @@ type takeoverStory struct {
 	zero map[string][]event.Range
 	// The old judge saves a checkpoint after one act, and is killed after another. All is published up to a time.
 	checkpoint, killed int
-	until              int64
+	killedAt, until    int64
 }
 
 func (s *takeoverStory) beat() {
@@ -295,7 +295,7 @@ func (c takeoverCase) story(t *testing.T, seed uint64) *takeoverStory {
 	}
 	s.checkpoint = len(s.acts)
 	s.play(random.IntN(60))
-	s.killed = len(s.acts)
+	s.killed, s.killedAt = len(s.acts), s.now
 	s.play(160)
 	s.until = s.now
 	for range 120 {
@@ -327,7 +327,10 @@ func TestTheNewJudgeTakesOverFromAnyCheckpointOfTheFifthRelease(t *testing.T) {
 					s, got, old, young := c.story(t, seed), newFollowed(), newFollowed(), newFollowed()
 					m := s.onFifth(t, s.checkpoint, s.killed, got.note)
 					s.lead(m, s.killed, got.note)
-					s.onFifth(t, len(s.acts), len(s.acts), old.note)
+					whole := s.onFifth(t, len(s.acts), len(s.acts), old.note)
+					if s.retain == 0 {
+						m.wantsTheSealsOf(t, whole, s.killedAt)
+					}
 					born := newBatchedMemberOn(t, CoreJudge)
 					s.lead(born, 0, young.note)
 					m.wantsThePastOf(t, born, past.Between(storyStart, s.until))
@@ -336,6 +339,63 @@ func TestTheNewJudgeTakesOverFromAnyCheckpointOfTheFifthRelease(t *testing.T) {
 						t.Errorf("of %d violations, the totals are %v", len(got.dates), totals)
 					}
 				})
+			}
+		})
+	}
+}
+
+func (m *member) wantsTheSealsOf(t *testing.T, other *member, before int64) (seals int) {
+	t.Helper()
+	for _, process := range other.Processes() {
+		for _, lapse := range other.Lapses(process) {
+			if seals++; lapse.Until < before && !slices.Contains(m.Lapses(process), lapse) {
+				t.Errorf("%s has the lapses %v, and not %v", process, m.Lapses(process), lapse)
+			}
+		}
+	}
+	return seals
+}
+
+func TestASealFromAfterTheLastOldCheckpointStaysInHistory(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		// p1 is silent for some beats, and then sends as an incarnation. The shard is handed over just before that, or later.
+		beats       int
+		incarnation uint64
+		justBefore  bool
+		seals       int
+	}{
+		"back before the handover": {90, 2, false, 1},
+		"back before its tick":     {90, 2, true, 1},
+		"restarted in time":        {50, 2, false, 0},
+		"paused":                   {50, 1, false, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScript(t, "{epsilon: 100us, max_silence: 6001ms, rules: [{name: r, over: all, processes: [p*], at_least: 2, when: p.channel == 0}]}")
+			var seq uint64
+			beat := func(beats int) {
+				for range beats {
+					seq++
+					s.send("p0", seq, s.now, 0)
+					s.tick()
+				}
+			}
+			s.send("p1", 1, s.now, 1)
+			checkpoint := len(s.acts)
+			beat(c.beats)
+			killed := len(s.acts)
+			s.sendAs(event.Stream{Process: "p1", Incarnation: c.incarnation}, 3-c.incarnation, s.now, 1)
+			if beat(3); !c.justBefore {
+				killed = len(s.acts)
+			}
+			beat(3)
+			ignore := func(*verdict.Verdict) {}
+			m := s.onFifth(t, checkpoint, killed, ignore)
+			s.lead(m, killed, ignore)
+			m.restart()
+			if old := m.wantsTheSealsOf(t, s.onFifth(t, len(s.acts), len(s.acts), ignore), s.now); old != c.seals || len(m.Lapses("p1")) != old {
+				t.Errorf("the old judge has %d seals, and its heir %v", old, m.Lapses("p1"))
 			}
 		})
 	}
@@ -413,8 +473,12 @@ func (s *takeoverStory) trulyViolated() (times []event.Range) {
 }
 
 func (s *script) send(process string, seq uint64, at int64, channel uint64) {
+	s.sendAs(event.Stream{Process: process, Incarnation: 1}, seq, at, channel)
+}
+
+func (s *script) sendAs(stream event.Stream, seq uint64, at int64, channel uint64) {
 	var encoder event.Encoder
-	encoder.Add(&event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: seq, Time: at, HasState: true, State: channelState(channel)})
+	encoder.Add(&event.Event{Stream: stream, Seq: seq, Time: at, HasState: true, State: channelState(channel)})
 	s.frame(encoder.Cut(nil))
 }
 
