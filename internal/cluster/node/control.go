@@ -178,6 +178,9 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		current := h.Machine.Rules()
 		if made, done := current.MadeBy(change.Request); done {
 			h.report()
+			if err := h.AwaitRecordOfChange(ctx); err != nil {
+				return api.RulesVersion{}, err
+			}
 			version := versionOf(made)
 			version.Unreached = h.n.spread(ctx, change.others())
 			return version, nil
@@ -243,5 +246,8 @@ func (n *Node) spread(ctx context.Context, shards []int) (unreached []int) {
 
 func (h *held) takeRules(ctx context.Context, fresh news) (none, error) {
 	h.n.learn(fresh)
-	return false, h.catchUpWithRules(ctx)
+	if err := h.catchUpWithRules(ctx); err != nil {
+		return false, err
+	}
+	return false, h.AwaitRecordOfChange(ctx)
 }

@@ -87,7 +87,7 @@ func TestAShardGoesOnIfTheOnlyReplicaThatCouldTakeOverDies(t *testing.T) {
 	r.end()
 }
 
-func TestAChangeOfRulesThatOnlyADeadJudgeHasAppliedKeepsItsDateOnceThatIsBack(t *testing.T) {
+func TestTwoUpgradedNodesGoOnFromAChangeOfRulesThatOnlyADeadJudgeHasApplied(t *testing.T) {
 	t.Parallel()
 	r := startRollout(t, 1)
 	a, b, c := r.members[0], r.members[1], r.members[2]
@@ -106,13 +106,12 @@ func TestAChangeOfRulesThatOnlyADeadJudgeHasAppliedKeepsItsDateOnceThatIsBack(t 
 	for _, m := range []*member{a, b} {
 		m.disk().SetFault(nil)
 	}
-	a.awaitStatus("after the last split or change of rules")
-	c.start()
-	r.flows("with the old node back")
+	r.flows("without the old node")
 	if now, again := a.Rules(t.Context()); err != nil || again != nil || now.Version != stated.Version || now.From != stated.From {
 		t.Errorf("the rules were %+v, %v, and are %+v, %v", stated, err, now, again)
 	}
-	c.replaceJudge(shard.NextJudge)
+	c.config.Judge = shard.NextJudge
+	c.start()
 	r.end()
 }
 

@@ -10,6 +10,8 @@ import (
 // Whether a frame is saved may turn on the judge: on whom it has given up, whom it has forgotten, and whether a rule
 // has room. So the leader's ticks record its refusals, and a sender hears of one only once it is recorded. A later
 // judge that rehearses the log refuses just those frames, and saves the rest.
+//
+// The date of a change of rules turns on how far the judge had decided, so the ticks record that too.
 
 // mostRefusals is how many a tick records before it leaves later entries to the next.
 const mostRefusals = 1 << 14
@@ -29,7 +31,7 @@ func (m *Machine) noteRefusals() {
 			s.unrecorded, out.Refuses = append(s.unrecorded, entry.Refusal{Index: out.Index, Frame: frame}), true
 		}
 	}
-	s.From, out.Recorded, out.Unrecorded = out.Index, s.recorded, len(s.unrecorded) > 0
+	s.From, out.Recorded, out.Unrecorded = out.Index, s.recorded, len(s.unrecorded) > 0 || len(s.floors) > 0
 }
 
 // Admitted returns the item that a leader's next tick should begin with.
@@ -41,7 +43,10 @@ func (m *Machine) Admitted() entry.Admitted {
 	if len(s.unrecorded) > mostRefusals {
 		through = s.unrecorded[mostRefusals].Index
 	}
-	return entry.Admitted{Judge: m.config.Judge.Version, Through: through, Refused: slices.Clone(s.unrecorded[:s.countThrough(through)])}
+	return entry.Admitted{
+		Judge: m.config.Judge.Version, Through: through, Refused: slices.Clone(s.unrecorded[:s.countThrough(through)]),
+		Floors: slices.DeleteFunc(slices.Clone(s.floors), func(f entry.Floor) bool { return f.Index > through }),
+	}
 }
 
 func (s *succession) countThrough(index uint64) int {
@@ -53,7 +58,26 @@ func (s *succession) countThrough(index uint64) int {
 }
 
 func (s *succession) record(through uint64) {
-	s.change(func() { s.recorded, s.unrecorded = max(s.recorded, through), s.unrecorded[s.countThrough(through):] })
+	s.change(func() {
+		s.recorded, s.unrecorded = max(s.recorded, through), s.unrecorded[s.countThrough(through):]
+		s.floors = slices.DeleteFunc(s.floors, func(f entry.Floor) bool { return f.Index <= through })
+	})
+}
+
+// floorOfChange returns how far the judge in charge had decided at the present entry. If the log does not say, it is the machine's own floor.
+func (m *Machine) floorOfChange() (floor int64, exact bool) {
+	if m.rehearsal != nil {
+		if floor, exact = m.rehearsal.dated[m.outcome.Index]; !exact {
+			floor = m.floor()
+		}
+		return floor, exact
+	}
+	// The old judge's dates do not follow from one number.
+	if floor, exact = m.floor(), m.config.Judge.Core; exact {
+		s := &m.succession
+		s.change(func() { s.floors = append(s.floors, entry.Floor{Index: m.outcome.Index, Label: floor}) })
+	}
+	return floor, exact
 }
 
 // numberStreams gives out handles. Each frame that could be its stream's first takes a number, saved or
@@ -72,4 +96,12 @@ func (m *Machine) numberStreams(frames []entry.Frame, results []admission.Result
 			m.streams.Skip()
 		}
 	}
+}
+
+// IsRecorded reports whether a later judge can tell from the log what this one made of an entry.
+func (m *Machine) IsRecorded(index uint64) bool {
+	s := &m.succession
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.recorded >= index
 }

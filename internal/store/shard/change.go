@@ -34,7 +34,7 @@ func (m *Machine) setRules(item *entry.Rules) error {
 		return nil
 	}
 	set, err := parseRules(*item)
-	if err == nil && !item.Final {
+	if err == nil && !item.Final && !m.wasTaken() {
 		var members []string
 		if m.judge != nil {
 			members = m.senders.Members()
@@ -79,15 +79,17 @@ func (m *Machine) change(before, next *Rules) error {
 		// The judge in charge has stood still since it gave the date, and so has not raised it.
 		next.Held = true
 	}
+	decided, exact := m.floorOfChange()
 	if !next.Final {
 		// A shard that had decided the most may not have answered this time.
 		floor := before.Floor
 		if !next.Held {
-			floor = max(floor, m.floor())
+			floor = max(floor, decided)
 		}
 		next.Pending, next.Replaces = next.Pending && floor <= next.From, next.Replaces && floor <= before.From
 		next.From, next.Floor = max(next.From, floor), max(next.Floor, floor)
 	}
+	var versions []*dated
 	// A change undoes by itself what was to apply from its own date on.
 	if outgone, pending := before.Outgone(); pending && next.Replaces && next.Previous() == before.Version && before.Since < next.From {
 		set, err := parseRules(outgone.Rules)
@@ -95,14 +97,26 @@ func (m *Machine) change(before, next *Rules) error {
 			return err
 		}
 		back := entry.Rules{Version: outgone.Version, Source: outgone.Source, Placement: next.Placement, From: before.Since}
-		m.judge.setRules(&dated{Rules: back, set: set, exact: true})
+		versions = append(versions, &dated{Rules: back, set: set, exact: true})
 	}
 	// Its rules could not be ended at a newer one's date, if that has been passed too.
-	next.Since = m.judge.setRules(&dated{Rules: next.Rules, set: next.Set, exact: next.Superseded, due: !next.Pending})
-	next.Skips, next.SkipsFrom, next.Superseded = false, 0, false
+	versions = append(versions, &dated{Rules: next.Rules, set: next.Set, exact: next.Superseded, due: !next.Pending})
+	first := int64(math.MaxInt64)
+	for _, v := range versions {
+		if exact {
+			v.From, v.SkipsFrom = max(v.From, decided), max(v.SkipsFrom, decided)
+		}
+		if first = min(first, v.From); v.Skips {
+			first = min(first, v.SkipsFrom)
+		}
+	}
+	m.rehearseChange(first, exact || next.Dated() && m.held())
+	for _, v := range versions {
+		next.Since = m.judge.setRules(v)
+	}
+	next.Skips, next.SkipsFrom, next.Superseded, next.Held = false, 0, false, false
 	next.succeed(before)
-	m.noteChange(next)
-	next.Held = false
+	m.RequestCheckpoint()
 	return nil
 }
 

@@ -134,7 +134,7 @@ func (m *Machine) restore(state []byte) (err error) {
 		return err
 	}
 	m.batches.open(&r, &m.verdicts)
-	if err := m.readSuccession(&r); err != nil {
+	if err := m.readSuccession(&r, version); err != nil {
 		return err
 	}
 	m.times = bytime.Open(&m.verdicts, m.spools[verdictSpool], m.spools[totalsSpool], &r)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -50,7 +51,7 @@ func TestAChangeOfRulesThatNoCheckpointHasKeepsItsDateUnderTheNextJudge(t *testi
 		o.write(func(b *entry.Builder) {
 			b.Rules(entry.Rules{Version: 2, Source: renamed.Marshal(), From: date, Decision: entry.Decision{Held: true}})
 		})
-		o.tick()
+		o.tickAsReleased()
 
 		m.saved, m.config.Judge = before, Judge{Version: m.config.Judge.Version + 1, Core: true, Rests: dawdles}
 		if again := m.replayLog(); again != quicker || m.Succession().Unsure {
@@ -67,6 +68,74 @@ func TestAChangeOfRulesThatNoCheckpointHasKeepsItsDateUnderTheNextJudge(t *testi
 		if len(astray) > 0 || len(m.findings()) < 20 {
 			t.Errorf("of %d violations, these are on the wrong side of the date: %q", len(m.findings()), astray)
 		}
+	}
+}
+
+// Nothing holds the shard, so only the tick after the change says how far its judge had got.
+func TestAChangeOfRulesKeepsTheDateThatATickHasRecorded(t *testing.T) {
+	t.Parallel()
+	for name, decision := range map[string]entry.Decision{
+		"proposed":           {Request: 7},
+		"taken late":         {Final: true},
+		"after lost ones":    {Final: true, Skips: true, SkipsFrom: storyStart},
+		"across a restart":   {Request: 8},
+		"replacing the next": {Request: 7, Replaces: true},
+	} {
+		for _, quicker := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", quicker ", quicker), func(t *testing.T) {
+				t.Parallel()
+				rehearseRecordedChange(t, decision, quicker, name == "across a restart")
+			})
+		}
+	}
+}
+
+func rehearseRecordedChange(t *testing.T, decision entry.Decision, quicker, restarts bool) {
+	t.Helper()
+	renamed := []byte(strings.Replace(impatient, "name: r", "name: s", 1))
+	m := newBatchedMember(t)
+	dawdles := func(index uint64) bool { return index > 150 }
+	if quicker {
+		m.config.Judge.Rests, dawdles = dawdles, nil
+	}
+	o := newOffice(impatient, 1, m)
+	m.checkpoint()
+	before, change := m.saved, entry.Rules{Version: 2, Source: renamed, From: storyStart + 1, Decision: decision}
+	o.run(60, 2, "p0", "p1")
+	if decision.Replaces {
+		pending := entry.Rules{Version: 2, Source: renamed, From: o.now + int64(time.Second), Decision: entry.Decision{Pending: true}}
+		o.write(func(b *entry.Builder) { b.Rules(pending) })
+		change.Version, change.From = 3, o.now+int64(2*time.Second)
+	}
+	if decision.Skips {
+		change.From = o.now + int64(time.Second)
+	}
+	o.write(func(b *entry.Builder) { b.Rules(change) })
+	if restarts {
+		m.restart()
+	}
+	if m.IsRecorded(m.index) {
+		t.Error("the change counts as recorded before a tick")
+	}
+	o.run(3, 2, "p0", "p1")
+	o.save()
+	want, recorded := m.Rules(), m.IsRecorded(m.Succession().Changed)
+
+	m.saved, m.config.Judge = before, Judge{Version: m.config.Judge.Version + 1, Core: true, Rests: dawdles}
+	if m.replayLog(); m.Succession().Unsure || !recorded {
+		t.Errorf("the change is recorded (%v), and the rehearsal stands at %+v", recorded, m.Succession())
+	}
+	o.take(m.handover())
+	m.config.Judge.Rests = nil
+	o.run(50, 2, "p0", "p1")
+	o.save()
+	if got := m.Rules(); got.From != want.From || got.Since != want.Since || got.Decision != want.Decision {
+		t.Errorf("the date moves by %v, its time in the shard by %v, and %+v becomes %+v",
+			time.Duration(got.From-want.From), time.Duration(got.Since-want.Since), want.Decision, got.Decision)
+	}
+	astray := m.told(func(v *verdict.Verdict) bool { return violated(v) && (v.Rule == "s") != (v.From >= want.Since) })
+	if len(astray) > 0 || len(m.findings()) < 20 {
+		t.Errorf("of %d violations, these are on the wrong side of the date: %q", len(m.findings()), astray)
 	}
 }
 

@@ -26,6 +26,8 @@ type rehearsal struct {
 	// held lists the entries whose refusals are not yet recorded, and refused those that are.
 	held    []heldEntry
 	refused map[entry.Refusal]bool
+	// dated has the recorded floors of changes of rules, by entry.
+	dated map[uint64]int64
 	// newest is the last entry that has been applied, and began the log's time before the first.
 	newest uint64
 	began  time.Duration
@@ -53,7 +55,9 @@ func (m *Machine) beginRehearsal() {
 	defer m.mu.Unlock()
 	m.batches.disown()
 	_, last := m.verdicts.Bounds()
-	m.rehearsal = &rehearsal{refused: map[entry.Refusal]bool{}, newest: m.succession.From, began: m.retention.now, fence: m.newFence(), fenced: last}
+	m.rehearsal = &rehearsal{
+		refused: map[entry.Refusal]bool{}, dated: map[uint64]int64{}, newest: m.succession.From, began: m.retention.now, fence: m.newFence(), fenced: last,
+	}
 	m.routeVerdicts()
 }
 
@@ -86,6 +90,9 @@ func (m *Machine) rehearse(index uint64, data []byte, first any) error {
 		if refusal.Index > r.newest {
 			r.refused[refusal] = true
 		}
+	}
+	for _, floor := range admitted.Floors {
+		r.dated[floor.Index] = floor.Label
 	}
 	return m.rehearseThrough(admitted.Through)
 }
@@ -175,12 +182,19 @@ func (m *Machine) failRehearsal(why string) {
 // saves a checkpoint before it applies a split. So either there is one to copy, or nobody has split and the leader will ask again.
 func (m *Machine) skipSplit() { m.succession.doubt(m.rehearsal.newest) }
 
-// noteChange follows a change of rules. Unless it is dated, it depends on how far the judge had got, so a later judge should start after it.
-func (m *Machine) noteChange(next *Rules) {
-	if m.rehearsal != nil && (!next.Dated() || !m.held() || next.Since > next.From && !m.planRest(next.From)) {
+// rehearseChange precedes a change of rules that first matters at a label. Unless the log settles that, a later judge should start after the change.
+func (m *Machine) rehearseChange(first int64, settled bool) {
+	if m.rehearsal != nil && (!settled || m.judge.floor() > first && !m.planRest(first)) {
 		m.succession.doubt(m.outcome.Index)
 	}
-	m.RequestCheckpoint()
+}
+
+// wasTaken reports whether the judge in charge is known to have taken the rules of the entry that is being rehearsed.
+func (m *Machine) wasTaken() (taken bool) {
+	if m.rehearsal != nil {
+		_, taken = m.rehearsal.dated[m.outcome.Index]
+	}
+	return taken
 }
 
 // hasMetHold is held, with the entries that are yet to be rehearsed.

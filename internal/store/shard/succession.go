@@ -51,9 +51,10 @@ type Standing struct {
 type succession struct {
 	mu sync.Mutex
 	Standing
-	// unrecorded lists the refusals after entry recorded. See admitted.go.
+	// unrecorded lists the refusals after entry recorded, and floors the changes of rules. See admitted.go.
 	recorded   uint64
 	unrecorded []entry.Refusal
+	floors     []entry.Floor
 	// awaitsChange says that entry Changed is yet to be applied, and that what comes of it or of one before may turn on the judge.
 	awaitsChange bool
 }
@@ -155,20 +156,24 @@ func (m *Machine) outdated(format string, args ...any) error {
 
 func (m *Machine) appendSuccession(b []byte) []byte {
 	s := &m.succession
-	b = entry.Admitted{Judge: s.InCharge, Through: s.From, Refused: s.unrecorded}.Append(b)
+	a := entry.Admitted{Judge: s.InCharge, Through: s.From, Refused: s.unrecorded, Floors: s.floors}
+	b = a.AppendFloors(a.Append(b))
 	return m.appendSeams(varint.AppendUints(b, s.Since, s.Changed, s.recorded))
 }
 
 // readSuccession follows the opening of the batches.
-func (m *Machine) readSuccession(r *varint.Reader) error {
+func (m *Machine) readSuccession(r *varint.Reader, version byte) error {
 	s, a := &m.succession, entry.ReadAdmitted(r)
+	if version > bridgeState {
+		a.ReadFloors(r)
+	}
 	role := Judging
 	if a.Judge != 0 && a.Judge != m.config.Judge.Version {
 		role = Rehearsing
 	}
 	s.change(func() {
 		s.Standing = Standing{Role: role, From: a.Through, Since: r.Uint(), Changed: r.Uint()}
-		s.recorded, s.unrecorded, s.awaitsChange = r.Uint(), a.Refused, false
+		s.recorded, s.unrecorded, s.floors, s.awaitsChange = r.Uint(), a.Refused, a.Floors, false
 	})
 	m.batches.handOver(s.Since)
 	if err := m.putInCharge(a.Judge); err != nil {

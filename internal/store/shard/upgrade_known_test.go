@@ -113,7 +113,7 @@ func TestAChangeThatTheFourthReleaseWasAskedToHoldForKeepsItsDate(t *testing.T) 
 				b.Rules(entry.Rules{Version: 2, Source: m.Rules().Source, From: floor, Decision: entry.Decision{Request: c.request, Floor: floor}})
 			})
 			if rehearsed {
-				o.tick()
+				o.tickAsReleased()
 			}
 			if s := heir.Succession(); s.Unsure != c.unsure {
 				t.Errorf("%s, and rehearsed (%v), the heir stands at %+v", name, rehearsed, s)
@@ -134,6 +134,18 @@ func TestAnHeirCanTakeOverAtASplitThatItHasRehearsed(t *testing.T) {
 	o.run(5, 3, "p0", "p1")
 	o.write(func(b *entry.Builder) { b.Split(entry.Split{Child: 1, Voters: []uint64{1}, Placement: []byte("two")}) })
 	o.tick()
+	if heir.Succession().Unsure {
+		bug.Shows("it waits to hear from every replica")
+	}
+}
+
+func TestAnHeirCanTakeOverAtAChangeOfRulesThatNoTickHasFollowed(t *testing.T) {
+	t.Parallel()
+	bug, m, heir := knownbug.Open(t, "shard-waits-for-old-node"), newBatchedMember(t), newBatchedMember(t)
+	o := newOffice(impatient, 1, m, heir)
+	heir.upgradeJudge(1)
+	o.run(5, 3, "p0", "p1")
+	o.write(func(b *entry.Builder) { b.Rules(entry.Rules{Version: 2, Source: m.Rules().Source}) })
 	if heir.Succession().Unsure {
 		bug.Shows("it waits to hear from every replica")
 	}

@@ -18,9 +18,14 @@ func Appraise(data []byte) replica.Worth {
 		return replica.Data
 	}
 	for item := d.Next(); item != nil; item = d.Next() {
-		switch item.(type) {
+		switch item := item.(type) {
 		case *entry.Frame, *entry.Rules, *entry.Retire:
 			return replica.Data
+		case *entry.Admitted:
+			// They complete a change of rules. Nor can the fifth release read them, and all replicas must agree.
+			if len(item.Floors) > 0 {
+				return replica.Data
+			}
 		}
 	}
 	if d.Err() != nil {

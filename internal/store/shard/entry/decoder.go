@@ -125,7 +125,7 @@ func (d *Decoder) Next() (item any) {
 		case tagHandover:
 			item = readHandover(r)
 		case tagAdmitted:
-			item = ReadAdmitted(r)
+			item = readAdmittedItem(r)
 		case tagSplit:
 			item = readSplit(r)
 		default:

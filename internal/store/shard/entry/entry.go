@@ -83,6 +83,8 @@ const (
 	tagLoan
 	// tagDue gives the Due of the tick that follows.
 	tagDue
+	// tagFloors gives the Floors of the Admitted before it.
+	tagFloors
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others

@@ -110,3 +110,5 @@ package entry
 //	      can lend to an expiry.
 //	0xa6  Due: for the tick that follows, the entry before which history does not
 //	      fit some node's budget. Judges before the sixth are never given it.
+//	0xa7  Floors: for the Admitted before it, each change of rules up to there:
+//	      how many entries earlier, and how far the judge had then decided.

@@ -18,11 +18,18 @@ type Handover struct {
 }
 
 // Admitted says what a judge has made of the frames that senders offered, so that a later judge
-// saves the same. It lists those that it refused, from the last such item up to an entry.
+// saves the same. It lists those that it refused, from the last such item up to an entry, and the changes of rules that it took.
 type Admitted struct {
 	Judge   int
 	Through uint64
 	Refused []Refusal
+	Floors  []Floor
+}
+
+// Floor is the earliest Label from which the judge could apply the change of rules in an entry.
+type Floor struct {
+	Index uint64
+	Label int64
 }
 
 // Refusal names a frame by its entry, and its place among that one's frames.
@@ -41,9 +48,38 @@ func readHandover(r *varint.Reader) *Handover {
 }
 
 // Admitted adds one, which must be the entry's first item.
-func (b *Builder) Admitted(a Admitted) { b.b = a.Append(append(b.b, tagAdmitted)) }
+func (b *Builder) Admitted(a Admitted) {
+	if b.b = a.Append(append(b.b, tagAdmitted)); len(a.Floors) > 0 {
+		b.b = a.AppendFloors(append(b.b, tagFloors))
+	}
+}
 
-// Append appends the form that ReadAdmitted reads.
+func readAdmittedItem(r *varint.Reader) *Admitted {
+	a := ReadAdmitted(r)
+	if ahead := *r; ahead.Len() > 0 && ahead.Byte() == tagFloors {
+		r.Byte()
+		a.ReadFloors(r)
+	}
+	return a
+}
+
+// AppendFloors appends the form that ReadFloors reads.
+func (a Admitted) AppendFloors(b []byte) []byte {
+	b = varint.AppendUints(b, uint64(len(a.Floors)))
+	for _, f := range a.Floors {
+		b = varint.AppendInts(varint.AppendUints(b, a.Through-f.Index), f.Label)
+	}
+	return b
+}
+
+// ReadFloors reads what AppendFloors wrote.
+func (a *Admitted) ReadFloors(r *varint.Reader) {
+	for range r.Count() {
+		a.Floors = append(a.Floors, Floor{a.Through - r.Uint(), r.Int()})
+	}
+}
+
+// Append appends the form that ReadAdmitted reads. That is the fifth release's, and has no Floors.
 func (a Admitted) Append(b []byte) []byte {
 	b = varint.AppendUints(b, uint64(a.Judge), a.Through, uint64(len(a.Refused)))
 	for _, f := range a.Refused {
@@ -117,7 +153,7 @@ func Peek(data []byte) (item any) {
 	case tagHandover:
 		item = readHandover(&r)
 	case tagAdmitted:
-		item = ReadAdmitted(&r)
+		item = readAdmittedItem(&r)
 	case tagSplit:
 		item = readSplit(&r)
 	}
