@@ -37,8 +37,7 @@ checkpoint, and failing that publishes lost time. The first version refused ever
 One shape was wrong, an accusation's, and only one test reached it. Coverage then showed eight short branches of the format that no test writes. Those were compared by reading.
 
 **The takeover** is played on the real bc6d8532 (`inherit_test.go`): nine kinds of rule, with pauses, deaths, ends, changes of rules and 2 s of retention, cut at a random checkpoint.
-Its verdicts are compared with each judge's alone, and those of rules over all with the true times. Of 60 seeds for seven kinds, 24 for a group of 20 and 4 for one of 66, one still fails:
-`a_count/17`, for the lost mark under Prices. The others found these:
+Its verdicts are compared with each judge's alone, and those of rules over all with the true times. Of 60 seeds for seven kinds, 24 for a group of 20 and 4 for one of 66, these faults came:
 
 | Fault | Cause |
 |---|---|
@@ -48,9 +47,14 @@ Its verdicts are compared with each judge's alone, and those of rules over all w
 | A count lost late violations | The old judge kept the time that it owed a lagging member outside its predicates. |
 | A member's clear spans were dropped for minutes | One that has left counts as published for all time, and the new judge forgets an absence once that has expired. This was in the fence for any handover. |
 | A pair lost whole seconds | The new judge sums up quiet pairs even in small groups, and those were cut by their members. |
+| A seal's mark was lost | A rehearsal gives up on nobody, and the process was back before the handover. See below. |
 | A late violation came out of order | Its group had ended, and that group's verdicts had expired. |
 
 A gap for every hole at the seam was tried, and undone: the fence does not follow a pair through a group's spans, so it filled time that was published.
+
+**The log does not say whom a judge gave up on.** But once another incarnation begins, the last can save no more, so a rehearsal then marks it as having left if it was silent for `max_silence`.
+Both judges date that alike, by its last event. The engine is not told, so no verdict changes. A second case showed only in the new test: a return between the handover and its first tick. So the heir patrols at the handover.
+Reading the seals from the saved verdicts was rejected on paper, since only a pattern's group shows them. The takeover stories now also demand each of the old judge's marks, where nothing expires.
 
 **Only real clusters showed the worst fault.** The first tick came before the engine's first step, so a pattern's standing violation was ended and reported again.
 The upgrades from the fourth release failed in 6 runs of 12 before the fix, and in none of 12 after it.
@@ -61,13 +65,12 @@ With 600 towers at 2,000 changes a second, opening a checkpoint took 0.62 s and 
 
 ## Prices
 
-- A rehearsal gives up on nobody. If the old judge did so after its last checkpoint, and the process returned before the handover, history lacks the mark that it left.
-  Saved verdicts stand. An export or a backtest takes it for a member with an unknown state until its return.
+- Since the old judge's last checkpoint, marks go by `max_silence`. So a process that restarted after that long has one, even if the old judge had yet to seal it.
+  One that it sealed sooner, to let history expire, and that returned before the handover, has none. Saved verdicts stand, and a backtest takes that member's state for unknown until its return.
 - The rest of a fold that crosses the seam stays a `gap`. The old judge searched it again.
 - A standing violation is reported once more if its verdict has expired, and its kept events begin just where it was judged to.
 - The first two releases kept only their newest rules. Rules that are the same in those stand in, and the rest of that time is lost time.
-- [A change of rules holds no shard any more](versions-of-the-rules.md), so its date is not in its entry. The next handover must wait for a checkpoint after each, as this one does for a split.
-  The cure would be to record the date in the next tick, as refusals are, and to tell nobody before that. It was not built.
+- [A change of rules holds no shard any more](versions-of-the-rules.md), so its date is not in its entry. [The next tick records it](bug-shard-waits-for-old-node.md), but not in a shard that the old judge still has.
 
 ## Tests with a new right answer
 
