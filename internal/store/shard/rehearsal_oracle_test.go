@@ -42,7 +42,7 @@ func TestTheOracleAcceptsVerdictsWhoseJudgeKeepsChanging(t *testing.T) {
 
 // play saves an execution's events, slowly enough for waits to run out, and now and then kills the judge for another.
 func (o *office) play(x *oracle.Execution) {
-	m, final, restarting := o.members[0], map[string]*oracle.Event{}, map[string]bool{}
+	m, final := o.members[0], map[string]*oracle.Event{}
 	saved := slices.DeleteFunc(slices.Clone(x.Events), func(ev *oracle.Event) bool { return !ev.Saved })
 	for _, ev := range saved {
 		final[ev.Process] = ev
@@ -59,17 +59,13 @@ func (o *office) play(x *oracle.Execution) {
 		frame := encoder.Cut(nil)
 		frame.Measured = ev.Measured
 		o.write(func(b *entry.Builder) { b.Frame(&frame, m.Handle(ev.Stream), nil) })
-		// A restart that takes seconds to be saved has its first epsilons raised, which the oracle does not allow for.
-		if restarting[ev.Process] = true; !ev.Last || final[ev.Process] == ev {
-			delete(restarting, ev.Process)
-		}
 		switch n := o.random.IntN(40); {
 		case n == 0:
 			m.upgradeJudge(1 + o.random.Uint64N(30))
 			o.take(m.handover())
 		case n == 1:
 			m.checkpoint()
-		case n < 8 || len(restarting) > 0:
+		case n < 8:
 			o.save()
 		default:
 			o.tick()

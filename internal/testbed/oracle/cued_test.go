@@ -66,7 +66,7 @@ func TestACuedSendersFreezeGivesNoWrongVerdictLiveOrInAnExport(t *testing.T) {
 		for _, v := range published {
 			live = append(live, v.Verdict)
 			// The late frame is judged by its own bounds.
-			if v.Status != verdict.Uncertain && v.From > woke.True+int64(100*time.Millisecond) {
+			if v.Status != verdict.Uncertain && max(v.From, v.To) > woke.True+int64(100*time.Millisecond) {
 				t.Fatalf("seed %d: %s, though p0 froze before its event %d", seed, oracle.Describe(v.Verdict), woke.Seq)
 			}
 		}

@@ -51,7 +51,7 @@ func TestNothingIsClearOnceAClockHasFailedAroundAnOutage(t *testing.T) {
 			t.Fatalf("seed %d: %v\n%v", seed, findings[0], w)
 		}
 		for _, v := range published {
-			if v.Status == verdict.Clear && v.From > wrongFrom+settles {
+			if v.Status == verdict.Clear && v.To > wrongFrom+settles {
 				t.Fatalf("seed %d: %s\n%v", seed, oracle.Describe(v.Verdict), w)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -16,6 +17,14 @@ func slewing(w oracle.Weather) oracle.Weather {
 	}
 	w.Mishaps = slices.Concat([]oracle.Mishap{back(0), back(1)}, w.Mishaps)
 	return w
+}
+
+func TestASlewLeavesNoProofWhereBoundsShowSkew(t *testing.T) {
+	t.Parallel()
+	bug, w := knownbug.Open(t, "slew-hides-skew"), oracle.Forecast(229, climates["measured"])
+	w.Bystanders = 0
+	findings, _ := watch{}.audited(t, slewing(w))
+	showOnly(t, bug, findings, "violated under skew")
 }
 
 func TestASlewHidesNoSkewOrViolationOfMeasuredClocks(t *testing.T) {

@@ -131,6 +131,14 @@ func (a *dayAudit) isClear(t int64) bool {
 	return labels != nil && t > a.since
 }
 
+// isUncertain reports whether a true time is uncertain, by any label that stands for it.
+func (a *dayAudit) isUncertain(t int64) bool {
+	blur := a.blur(t)
+	return slices.ContainsFunc(a.labels(t), func(label int64) bool {
+		return slices.ContainsFunc(a.uncertain, func(r event.Range) bool { return r.Lo <= label+blur && label-blur <= r.Hi })
+	})
+}
+
 func (a *dayAudit) exposedIn(from, to int64) (exposure, bool) {
 	i := slices.IndexFunc(a.exposed, func(x exposure) bool { return x.Lo <= from && to <= x.Hi })
 	if i < 0 {
@@ -286,7 +294,7 @@ func (a *dayAudit) checkTrueViolations() {
 		case !reported && a.isClear(middle) && !a.wide(), c.trueTo-c.trueFrom > 4*a.blur(middle) && a.isClear(middle):
 			a.failf("violation in a clear span", "%s, from %s to %s", c.key(), show(c.trueFrom), show(c.trueTo))
 		case a.wide() || !fair || arrived+patience > origin+dusk:
-		case !reported && a.day.ClusterTime(middle) != middle && a.widest(middle) > Epsilon:
+		case !reported && a.day.ClusterTime(middle) != middle && a.widest(middle) > Epsilon && a.isUncertain(middle):
 			// Wide bounds are placed by the cluster's time, so if that is wrong they may give two signs of skew.
 		case !reported && !a.day.Excused(middle):
 			a.failf("missed", "%s, from %s to %s", c.key(), show(c.trueFrom), show(c.trueTo))

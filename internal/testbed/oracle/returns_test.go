@@ -1,0 +1,84 @@
+package oracle_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/oracle"
+)
+
+// endingWorlds have processes that close and return.
+var endingWorlds = slices.DeleteFunc(slices.Concat(coretest.GoodWorlds, rareWorlds), func(w coretest.World) bool {
+	return !w.Ends || !w.Wide || w.BadClock
+})
+
+func endingWorld(name string) oracle.Features {
+	return endingWorlds[slices.IndexFunc(endingWorlds, func(w coretest.World) bool { return w.Name == name })].Features
+}
+
+// showOnly takes one kind of finding for a known bug's symptom, and any other for a failure.
+func showOnly(t *testing.T, bug *knownbug.Bug, findings []oracle.Finding, kind string) {
+	t.Helper()
+	for _, f := range findings {
+		if f.Kind != kind {
+			t.Fatal(f)
+		}
+	}
+	if len(findings) > 0 {
+		bug.Shows("%v", findings[0])
+	}
+}
+
+// returningLate lets the wait for a closed process run out, half of the time. What it did just after may then be a gap.
+func returningLate(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+	r, random, ends := coretest.NewRig(t, string(x.Rules()), d.Config), rand.New(rand.NewPCG(d.Seed, 5)), map[event.Stream]uint64{}
+	for _, e := range x.Events {
+		if e.Last {
+			ends[e.Stream] = e.Seq + 1
+		}
+	}
+	for _, f := range d.Frames(x) {
+		if r.Save(f); ends[f.Stream] == f.Seq+uint64(f.Count) && random.IntN(2) == 0 {
+			for range 12 {
+				r.Tick(time.Second / 2)
+				r.Settle()
+			}
+		}
+	}
+	verdicts := r.Finish()
+	x.Sealed, x.Doubting = true, true
+	return slices.DeleteFunc(x.Audit(verdicts, true), func(f oracle.Finding) bool { return f.Kind == "needless uncertainty" }), verdicts
+}
+
+func TestGivingUpOnAProcessClearsNoViolation(t *testing.T) {
+	coretest.ForAll(t, endingWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+		findings, verdicts := returningLate(t, x, d)
+		// The next test has those.
+		return slices.DeleteFunc(findings, func(f oracle.Finding) bool { return f.Kind == "wrong from" }), verdicts
+	})
+}
+
+func TestARestartThatIsSavedLateKeepsTheDatesOfItsViolations(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "late-restart-dated-late")
+	script, d := coretest.Draw(2, endingWorld("ends-measured"))
+	findings, _ := returningLate(t, script.Run(), d)
+	showOnly(t, bug, findings, "wrong from")
+}
+
+// A return is dated before the close that it has heard of.
+func TestASizedCountIsNotClearWhileItsMembersAreAway(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "return-ends-gap-early")
+	script, d := coretest.Draw(7000011, endingWorld("ends-churn"))
+	x := script.Run()
+	d.Count = oracle.DrawCount(d.Seed, x.Processes)
+	findings, _ := coretest.Agrees(t, x, d)
+	showOnly(t, bug, findings, "unknown state is clear")
+}
