@@ -45,3 +45,6 @@ A change of rules also misses a message that is saved after it, for the time bef
 
 A drag belongs to the receiver, whoever leaves. In `internal/testbed/scenario/testdata/clocks/known.txt` the states at equal readings are `possible`, and those 300 ms apart are `uncertain`, under a count and under pairs.
 A fast sender whose frames are as late leaves the events of a good clock. Its receiver has the sign, and it has none: that is the first limit of an unmeasured clock, and its `clear` says `declared`.
+
+**Second opinion.** The evidence is the same: a clock that is 300 ms fast with frames 300 ms late, and a right one with prompt frames whose receiver is 300 ms slow. `uncertain` would be true of both.
+But the sender's own events are those of any good unmeasured clock, so it is the assumption of a declared epsilon, and its `clear` says so.

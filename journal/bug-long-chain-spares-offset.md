@@ -52,3 +52,8 @@ From the two processes' own events it is a limit. a and b claim ±0.1 ms. b hear
 | All offsets are true | An unwatched clock that is 3 ms fast | Overlapped by 2 ms, which their offsets prove |
 
 Only `possible` is true of both. To give it would let any clock that is a millisecond fast end a whole fleet's short proofs, which was [a bug of its own](bug-hub-ends-offset-proofs.md). Once the relay's events are saved the two differ, so with those it is the contract's choice, and no limit.
+
+**Second opinion.** The two executions do leave the same evidence, but only while the relay's events are not saved. Even then they do not need different answers, since `possible` is true of both and reports the violation.
+In this bug's own story, and in the scenario that now expects the proof, the relay's events are saved, and they contradict the offsets. So it is no limit. It is a false `proven` that the contract chose to accept, by assuming that offsets are true.
+
+The price is wider than long chains. The oracle's world of false offsets, `Boasts`, is no longer audited against true time. On the new judge 60 of its stories have 248 false proofs, all with the basis `reported`, and 518 missed violations.

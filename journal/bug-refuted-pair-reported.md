@@ -37,3 +37,6 @@ A verdict is decided in the log, and read later. What lies between is not known 
 | a's request is delayed | The closing event is saved | To have waited |
 
 No T serves both, so every monitor has such a window, and only its width is a choice. This does not show that 5 s is the best width. A failover alone takes under a second, but P3 also holds through a backlog. The row stays until that is agreed, or the contract says that test 4 reads what is saved within 5 s.
+
+**Second opinion on that case.** The two executions are alike until T, and need different answers. But the first needs its answer by T only if P3 holds through a stall that lasts from T to 10 s.
+So it shows a limit as wide as the longest such stall, and nothing shows that to be 5 s. The row should stay.
