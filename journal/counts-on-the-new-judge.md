@@ -94,7 +94,13 @@ When it returned, every member's pages of that time were decoded again, in one t
 | **The others' cut runs ahead, and keeps the time that they rule out, with the hull of their clocks** | Chosen. The main pass then reads only the rest of the group there. |
 
 In `TestAReturningMemberHasOnlyTheTimeReadAgainThatTheOthersLeaveOpen` the return loaded 6,101 pages, and now under a third of that. The first version saved nothing, since choosing a window's length read every member's pages too.
-A rule that nearly holds all the time gains nothing, since a window of 64 ms is ruled out whole or not at all. The model load was not timed.
+A rule that nearly holds all the time gains nothing, since a window of 64 ms is ruled out whole or not at all. On the model load it gained nothing: the others' p99 was 3.6 s.
+
+The cause was a ping under way at the pause, which left the member's bounds as wide as the pause was long. The whole group's reach was then 500 ms, so no clearing was used, the cut rested everywhere, and every start was searched.
+
+- A clearing is now crossed whatever the returning member's width, where it has no change that could date a witness and nothing else speaks against its clock. That time is `clear`, though a pass that read everyone might have said `skew`.
+- Elsewhere the narrower clocks' cut goes first, with their own reach. `BenchmarkTowers/all-vague` had not ended after 40 s, and now takes 4.4 µs an event, against 0.3 with no wide clock, on a busy machine. Each window still views 500 ms of every member.
+- Not mended: when most members' bounds are wide, as on an overloaded machine, a large `all` rule searches every start, which delays the node and widens the bounds further.
 
 ## Tight stories
 
@@ -109,3 +115,14 @@ A rule that nearly holds all the time gains nothing, since a window of 64 ms is 
 
 A cluster's export once had 3.5 ms with no verdict between two witnesses of 70 members, by true time. These stories demand a verdict for every label, searched as large groups too, and have no such hole.
 So it was probably one event, dated 3.5 ms late within its bounds, against a checker that allows 2.5. The record is lost, so that is not confirmed.
+
+## Fresh seeds
+
+These ran on commits of the same session, and not on its last. What they found is mended and pinned, but for the last column.
+
+| Test | Seeds | Left open |
+|---|---|---|
+| Tight stories | 185,000 | In about 12 of the last 160,000, `clear` for less than epsilon within a violation: 1025680, 1040271, 1044002, 1066930, 2020219. |
+| Plays of bad clocks | 40,000 | Five true violations that are only `skew`, not traced: 1008545, 1011276, 1016816, 2001408, 2006780. |
+| Plays | 30,000 | None. The last run ended at a panic (30010859), which is mended. |
+| The oracle | 100 a world for counts, 600 for stretches | None. |

@@ -94,6 +94,7 @@ func makers() []maker {
 		{"all-seldom", over(near, "when: p.ch < 32")},
 		{"all-nearly", over(near, "when: p.ch != 0")},
 		{"all-murky", over(murky, "when: p.ch >= 8")},
+		{"all-vague", over(field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, vague: 2000 * ms}, "when: p.ch >= 8")},
 		{"all-lasting", over(near, "for: 20ms, when: p.ch >= 0")},
 		{"count-near", over(near, "at_least: 19, when: p.ch == 0")},
 		{"count-far", over(far, "at_least: 19, when: p.ch == 0")},

@@ -3,11 +3,15 @@ package counts_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/scenario"
 )
 
 func crowdStory(t *testing.T, source string) *coretest.Story {
@@ -63,5 +67,58 @@ func TestALargeGroupsStormFoldsAndLeavesNoTimeClear(t *testing.T) {
 	}
 	if folds == 0 || len(folded) > len(plain)/3 {
 		t.Errorf("%d of %d verdicts are folded, in place of %d", folds, len(folded), len(plain))
+	}
+}
+
+// saveMeasured saves an event of a right clock, whose bounds are widened by some milliseconds each way.
+func saveMeasured(s *coretest.Story, process string, at, channel, slack int64) {
+	f := coretest.FrameOf(s.Draft(process, at, channel))
+	f.Measured.N, f.Measured.Acked, f.Measured.Estimated = 1, f.Seq-1, true
+	f.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -50_000 - slack*coretest.Ms, Hi: 50_000 + slack*coretest.Ms}}
+	s.Put(f)
+}
+
+// A ping that was under way when it paused leaves its bounds as wide as the pause was long.
+func TestAMemberThatReturnsWithWideBoundsHasLittleReadAgain(t *testing.T) {
+	const members, seconds = 20, 30
+	s := coretest.NewStory(t, "epsilon: 5ms\nrules: [{name: r, over: all, "+listed("silent "+numbered(members))+", when: p.ch > 0}]")
+	saveMeasured(s, "silent", 0, on, 0)
+	saveMeasured(s, "silent", 1, 0, 0)
+	for at := int64(0); at <= 1000*seconds; at += 100 {
+		for name := range strings.FieldsSeq(numbered(members)) {
+			saveMeasured(s, name, at, map[bool]int64{true: on, false: off}[at == 20_000], 0)
+		}
+		s.Tick(100 * time.Millisecond)
+		s.Settle()
+	}
+	s.Restore()
+	saveMeasured(s, "silent", 1000*seconds, 0, 1000*seconds)
+	s.Settle()
+	if loads, pages := s.Work().Loads, members*seconds*10; loads > pages/3 {
+		t.Errorf("%d of %d pages are read again", loads, pages)
+	}
+	s.Pass(10 * time.Second)
+	if got := scenario.Transcript(s.Verdicts); !strings.Contains(got, " 20000 p") {
+		t.Errorf("got\n%s", got)
+	}
+}
+
+func TestOneWideClockLeavesTheOthersToRuleOutAllButItsOwnWitness(t *testing.T) {
+	const members, end = 20, 810
+	s := crowdStory(t, "epsilon: 5ms\nrules: [{name: r, over: all, "+listed("wide "+numbered(members))+", when: p.ch > 0}]")
+	for at := int64(0); at <= end; at += 2 {
+		// The others take turns at being off, but for one moment.
+		for i, name := range strings.Fields(numbered(members)) {
+			saveMeasured(s, name, at, map[bool]int64{true: off, false: on}[at != 800 && (int64(i)+at/2)%4 != 0], 0)
+		}
+		saveMeasured(s, "wide", at, map[int64]int64{0: on, 700: off, 804: on}[at], 200)
+		s.Settle()
+	}
+	if trials := s.Work().Trials; trials > 2000*members {
+		t.Errorf("%d trials", trials)
+	}
+	s.Pass(10 * time.Second)
+	if got := scenario.Transcript(s.Verdicts); !strings.Contains(got, " 804 possible") {
+		t.Errorf("got\n%s", got)
 	}
 }

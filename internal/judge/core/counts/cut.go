@@ -3,6 +3,7 @@ package counts
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -17,6 +18,8 @@ import (
 // Any part of a group gives a valid cut, and a message that is overlooked only leaves it further back.
 type cut struct {
 	*worker
+	// reach covers the clocks of those that take part.
+	reach int64
 	// latest is that start, and to the end of the window.
 	latest, to    int64
 	places, saved []place
@@ -51,12 +54,41 @@ func (r *rule) narrow(w *worker, from, to int64) []event.Range {
 	for _, d := range w.doubts {
 		w.chosenIn[d.member] = w.round
 	}
-	c.place(w, from, to, func(m int32) bool { return w.chosenIn[m] != w.round && r.belongsThroughout(m, from-w.reach-1, to) })
+	takesPart := func(m int32) bool { return w.chosenIn[m] != w.round && r.belongsThroughout(m, from-w.reach-1, to) }
+	c.place(w, w.ruledOutUntil(from, to, takesPart), to, takesPart)
 	for c.settle() {
 		end := c.restsUntil()
 		c.live, c.latest = append(c.live, event.Range{Lo: c.latest, Hi: end}), end
 	}
 	return kernel.Union(c.live)
+}
+
+// ruledOutUntil returns the label before which the members with the narrower clocks leave no witness in a window.
+// One wide clock makes the group's reach long, and the whole cut would then rest everywhere.
+func (w *worker) ruledOutUntil(from, to int64, takesPart func(m int32) bool) int64 {
+	reach := w.reach
+	if reach <= 2*w.Trial.Epsilon || len(w.near) == 0 {
+		return from
+	}
+	reachOf := func(h *clock.Hull) int64 { return clock.Reach(h, h, w.Trial.Epsilon, w.Trial.Refute) }
+	reaches := make([]int64, len(w.near))
+	for i, m := range w.near {
+		reaches[i] = reachOf(w.views[m].Hull)
+	}
+	slices.Sort(reaches)
+	median := reaches[(len(reaches)-1)/2]
+	// A wide clock may date a witness up to a reach after the others' last start.
+	w.cut.place(w, from-reach, to, func(m int32) bool { return reachOf(w.views[m].Hull) <= 2*median && takesPart(m) })
+	var hull clock.Hull
+	for _, p := range w.cut.places {
+		hull.Include(p.view.Hull)
+	}
+	w.cut.reach = reachOf(&hull)
+	if w.cut.reach > reach/2 || clock.Troubled(&hull, &hull, w.Trial.Epsilon) {
+		return from
+	}
+	w.cut.settle()
+	return min(max(from, w.cut.latest), to)
 }
 
 // mayAnchor reports whether the cut allows a witness of a plain `all` rule with a spell that begins at a label of the sheet.
@@ -88,7 +120,7 @@ func (r *rule) mayAnchor(w *worker, p *pass, label int64) bool {
 
 // place begins a cut of the viewed members that take part.
 func (c *cut) place(w *worker, from, to int64, takesPart func(m int32) bool) {
-	c.worker, c.latest, c.to, c.tried = w, from, to, from
+	c.worker, c.reach, c.latest, c.to, c.tried = w, w.reach, from, to, from
 	c.places, c.moved, c.live, c.indexed = c.places[:0], c.moved[:0], c.live[:0], false
 	for _, m := range w.near {
 		if takesPart(m) {

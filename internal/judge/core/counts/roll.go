@@ -90,6 +90,8 @@ func (r *rule) stride(p *pass, goal int64) int64 {
 		case begin > from+rollSpan:
 			goal = min(goal, begin)
 		case !p.late && r.scout.clearingAt(from).members.Has(m):
+			// It is read after all if the returning member's clock is in doubt.
+			goal = min(goal, from+kernel.Slice)
 		case !gone || left+r.mostReach() >= from:
 			reads = append(reads, m)
 		}

@@ -19,7 +19,7 @@ type scout struct {
 	clearings []clearing
 }
 
-// clearing is time in which no witness can begin, if the whole group's clocks have no greater reach.
+// clearing is time in which no witness can begin, unless a member whose clock has a greater reach dates it.
 type clearing struct {
 	event.Range
 	members kernel.Set
@@ -125,5 +125,14 @@ func (r *rule) crossesClearing(w *worker, from, to int64) bool {
 	w.hull, _ = r.ViewAll(w.Worker, w.near, w.views, from-c.reach, to)
 	w.hull.Include(&c.hull)
 	w.reach = clock.Reach(&w.hull, &w.hull, w.Trial.Epsilon, w.Trial.Refute)
-	return w.reach <= c.reach && !clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon)
+	troubled := clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon)
+	if w.reach <= c.reach && !troubled {
+		return true
+	}
+	// A pause leaves bounds as wide as it was long. They do not matter where that member does nothing that could date a witness.
+	acts := func(m int32) bool {
+		v := &w.views[m]
+		return v.At(from-1) != v.At(to) || !r.belongsThroughout(m, from-w.reach-1, to)
+	}
+	return (!troubled || clock.Unsuspected(&w.hull, w.Trial.Epsilon)) && !slices.ContainsFunc(w.near, acts)
 }
