@@ -34,6 +34,19 @@ CPU ns an event in `BenchmarkTowers`, on one core of a busy machine. Each is one
 - I took `farstorm` for slow because its folds have no proof. They have, by messages. The cost was listing every near miss, only to drop it.
 - An edge that may rest whenever its fold is open never catches up in a silence: each wake opens a new fold. So only a new window lets it rest.
 
+## What a second reader found
+
+**Up to 100 ms of a storm was `clear`,** 3, 8 and 3 times in three runs with nodes of one core that fell behind. A leap trusted its last violation to lengthen the fold, since it had tried that one and it waited for nothing.
+But a near miss with the same label comes first in the queue, and may wait for a relay. The fold was then published for want of patience, with its old end, and nothing stood for the time that was leapt over.
+The leap now lengthens the fold itself. Four such runs then had no wrong verdict, nor had one that kept up.
+
+**A violation that stood after a storm was in no verdict,** if the last fold had taken it in. One of a pair's now gets its own once it has lasted longer than a fold may.
+
+| Not built | Why |
+|---|---|
+| Have the fold cite its newest violation | A proven fold could not cite a `possible` one. |
+| Publish each that outlasts its fold's end | In a storm the last one always does, so verdicts would double. |
+
 ## Limits
 
 - A fold with no proof still tries every candidate, since it must cite a proof if there is one.

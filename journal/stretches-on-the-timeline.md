@@ -51,6 +51,25 @@ In `everything` with seed 1405 the stretch is long enough only through a witness
 
 A start of long ago may share no reference with today's clocks, as after a node's restart. So each second the chain banks what it has proven at a newer event, and falls back on that. It loses nothing while the start still serves.
 
+## What the benchmark found
+
+`bench --rule lasting` gave one `proven` that did not last and one miss, in one run of three. With `--towers 200 --channels 16`, the first run had one and five in 210,000 verdicts.
+
+The wrong verdict and a miss were of one pair at one moment. A pair's witness could continue a tip while one of its spells was the one *before* the tip's. Witnesses come in order, so its other spell was then newer, and no timing has both.
+Where two towers matched on two channels within the clocks' bounds, a brief match was thus joined to a true stretch that it could not have begun. The proof was sound, but the verdict had the brief one's date and intervals, and the true one had none.
+The referee was right. Such a link is now refuted, and no older test needed it. Four runs with 8 or 16 channels then had no fault in 1.4 million verdicts.
+With 60 towers on 3 channels none of 900,000 was wrong, but the nodes fell over 10 s behind, on a busy machine.
+
+Its p99 was also 160 ms, against the old judge's 45. The guess was a wait for a proof. In fact a line with a long, unproven stretch counted as waiting, and a waiting line ran only for a finding or a new second.
+So the verdict came with the pair's *next* collision. Now any window runs a line that has a stretch or a fold, unless a candidate holds it up.
+
+| 60 towers, alternating on a busy machine | p99, ms | Worst, ms |
+|---|---|---|
+| Before | 186, 183, 173 | 519, 575, 394 |
+| After | 267, 73, 42 | 296, 93, 60 |
+
+The 267 looks like one stall of the machine, but that was not shown.
+
 ## Cost
 
 `BenchmarkTowers` on one core, in ns an event. Three runs of each, not alternating, under a load average of about 50, so trust only large differences.
