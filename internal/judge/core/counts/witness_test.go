@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -187,4 +188,21 @@ func TestAnOffsetWiderThanEpsilonHidesNoViolationWhileItAgreesWithTheOthers(t *t
 		s.save(b)
 	}
 	s.expectViolations("r proven 100 by wide")
+}
+
+// c's clock is 4 ms ahead. It takes over and tells b, which only then lets go.
+func TestACountIsNotClearAcrossAHandoverThatAMessageProves(t *testing.T) {
+	bug := knownbug.Open(t, "clear-across-handover")
+	s := newStory(t, "processes: [a, b, c], at_least: 2")
+	s.set("a b", 0, on)
+	s.set("c", 0, off)
+	took := s.Draft("c", 554, on)
+	s.save(took)
+	s.save(s.Draft("b", 550, off, took))
+	s.beat("a b c", 1000, 7000)
+	for _, v := range s.Verdicts {
+		if v.Status == verdict.Clear {
+			bug.Shows("%s", coretest.Tell(v))
+		}
+	}
 }
