@@ -35,8 +35,11 @@ The budget only shortened windows. Three loads showed that to be too little, eac
 | Load | Before | Mend | After |
 |---|---|---|---|
 | Two bursts of 10,000 states within epsilon | The node answered nothing for about a minute | One visit meets at most 2^18 pairs of spells and evaluates for an estimated 20 ms. The edge owes the rest. With the first limit alone, a step took 1.9 s. | The test passes in 10 s |
-| A pair under 900 turns of a loop, about 8,000 changes a second | A cheap rule's verdicts were 0.7 to 8.7 s late | A rule earns 4 µs an event and a fifth of the time, and in debt runs only in spare steps | 0.03 to 0.7 s |
+| A pair under 900 turns of a loop, about 8,000 changes a second | A cheap rule's verdicts were 0.7 to 8.7 s late | A rule earns 4 µs an event and a twentieth of the time, and in debt runs only in spare steps | 0.03 to 0.7 s |
 | An `all` rule under 8,100 turns, as fast | 0.4 to 6.6 s, and rising | A costly one classifies a page when it views it, and not as frames are saved | 0.1 to 1.1 s |
+
+The figures of the second and third rows are from a first version, which earned a fifth of the time and saved up to 250 ms. On starved cores, where work took six times its estimate, that put the log 1.5 s behind and every sender was refused.
+So did the leader, which timed a step that the rule had sat out and granted four more. A rule now saves 40 ms, and extra steps are granted by what the last extra ones took. The pair of the second row then delayed the cheap rule by 0.02 to 0.15 s.
 
 Limiting a window by its own member's events was dropped on paper: a heartbeat's window can hold all of a partner's burst.
 

@@ -22,8 +22,8 @@ const (
 // and the passing time earn it, and sits them out while it is in debt. A step that follows neither is the caller's spare time, and is free.
 const (
 	eventEarns = int64(4 * time.Microsecond)
-	timeShares = 5
-	mostCredit = int64(250 * time.Millisecond)
+	timeShares = 20
+	mostCredit = 2 * stepCost
 )
 
 // budget slows a costly rule, so that it takes many short steps and the others have their turns between them.

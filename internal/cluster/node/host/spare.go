@@ -24,6 +24,8 @@ type spareTime struct {
 	// steps were taken by the last tick that left a backlog, in the time took.
 	steps entry.Steps
 	took  time.Duration
+	// each is what a step took when a tick last had extra ones, or 0. A costly rule sits out the others, so they say nothing of it.
+	each time.Duration
 }
 
 // applied notes an entry that took some time, and the extra steps that were in it.
@@ -31,9 +33,12 @@ func (s *spareTime) applied(took time.Duration, tick bool, extra entry.Steps, ba
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.busy += took; !backlog {
-		s.steps = 0
+		s.steps, s.each = 0, 0
 	} else if tick {
 		s.steps, s.took = 1+extra, max(took, 1)
+		if extra > 0 {
+			s.each = max(took/time.Duration(s.steps), 1)
+		}
 	}
 }
 
@@ -46,7 +51,11 @@ func (s *spareTime) grant(elapsed time.Duration) entry.Steps {
 	if s.busy = 0; idle <= 0 || s.steps == 0 {
 		return 0
 	}
-	return entry.Steps(min(idle*time.Duration(s.steps)/s.took, 4*time.Duration(s.steps), entry.MaxSteps))
+	fit := time.Duration(1)
+	if s.each > 0 {
+		fit = max(idle/s.each, 1)
+	}
+	return entry.Steps(min(fit, idle*time.Duration(s.steps)/s.took, 4*time.Duration(s.steps), entry.MaxSteps))
 }
 
 // patience is how long a tick may be unapplied before the next follows it, while there is a backlog.

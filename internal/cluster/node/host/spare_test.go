@@ -49,3 +49,20 @@ func TestTicksThatAreNotAppliedComeNoFasterThanTheyCanBe(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleThatSitsOutATicksOwnStepGetsNoMoreThanFits(t *testing.T) {
+	const idle, step = 100 * time.Millisecond, 250 * time.Millisecond
+	var s spareTime
+	var extra, all entry.Steps
+	for range 10 {
+		took := time.Microsecond + step*time.Duration(extra)
+		s.applied(took, true, extra, true)
+		if extra = s.grant(took + idle); extra > 1 {
+			t.Fatalf("%d steps of %v in one tick", extra, step)
+		}
+		all += extra
+	}
+	if all < 5 {
+		t.Errorf("%d steps in 10 ticks", all)
+	}
+}
