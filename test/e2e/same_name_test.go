@@ -133,7 +133,8 @@ func TestRequestsThatWereInFlightAtARestartCauseNoDoubt(t *testing.T) {
 	time.Sleep(200 * time.Millisecond)
 	send(t, c, restarted(again.beats(5000)), b.beats(5000))
 	for _, v := range verdicts(t, c, client.Query{Status: "uncertain"}) {
-		if v.To > at(100) {
+		// The gap before the restart is widened by epsilon.
+		if v.To > at(105) {
 			t.Errorf("it is uncertain until %v", time.Duration(v.To-origin))
 		}
 	}
