@@ -10,7 +10,7 @@
 
 **First fix.** A drag was skew only beside a clock with neither bounds nor a credible offset. On the same export all 30 proofs came back, but 39,478 violations were still hidden.
 
-**Fix.** A drag shows that some clock is ahead, but not whose. Only a stamp's own `time` does. So a clock now names the last four senders whose stamps came over epsilon early in the last 10 s, and only their pairs have two signs. Every other pair reports its violations, and the rest of its time is `uncertain`.
+**Fix.** A drag shows that some clock is ahead, but not whose. Only a stamp's own `time` does. So a clock now names the last four senders whose stamps came over epsilon early in the last 10 s, and only their pairs have two signs. A clock to which four or more are early is taken to be the slow one, against any partner: with the oldest merely dropped, the oracle found violations under a message that showed skew. Otherwise every other pair reports its violations, and the rest of its time is `uncertain`.
 
 | Weighed | Why not |
 |---|---|

@@ -72,3 +72,18 @@ func (a *audit) spansNearMiss(v verdict.Verdict) bool {
 		return c.latestStart-c.earliestEnd > a.epsilon && c.violation != no && near.Lo <= v.From && v.To <= near.Hi
 	})
 }
+
+// spansOutage reports whether a span lies next to an event of an outage, on slow paths. A frame that looks late
+// is a sign of skew, and that event has no bounds that could clear it.
+func (a *audit) spansOutage(v verdict.Verdict) bool {
+	return a.Slow && slices.ContainsFunc(a.processes, func(process string) bool {
+		events := a.saved(process)
+		for i, e := range events {
+			before, after := events[max(i-1, 0)], events[min(i+1, len(events)-1)]
+			if e.Measured.Carried() && before.True-a.slack <= v.From && v.To <= after.True+a.slack {
+				return true
+			}
+		}
+		return false
+	})
+}

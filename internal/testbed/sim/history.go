@@ -104,6 +104,11 @@ func (w *World) Settle() error {
 	start := w.now
 	w.Await("the members to be ready", recoverWithin, w.AllReady)
 	w.Await("the work to finish", recoverWithin-(w.now-start), w.workload.Settled)
+	if t, judged := w.workload.(*Towers); judged {
+		// The judge waits for a process that has ended to return, and for relays, though never past what P3 allows.
+		due := t.logTime + reportWithin
+		w.Await("the verdicts to be due", reportWithin+recoverWithin, func() bool { return t.logTime >= due && t.Settled() })
+	}
 	acknowledged := w.history.applied
 	for _, id := range w.members {
 		n := w.Node(id)

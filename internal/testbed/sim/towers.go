@@ -39,7 +39,7 @@ type Towers struct {
 	newest  uint64
 }
 
-const tickEvery = 50 * ms
+const tickEvery, reportWithin = 50 * ms, 10 * time.Second
 
 type digest struct {
 	count uint64

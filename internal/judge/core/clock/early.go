@@ -24,12 +24,12 @@ func NameOf(process string) Name {
 func bitOf(process string) uint64 { return 1 << (NameOf(process) % 64) }
 
 // heardEarly reports whether a message from the other's process has lately come over epsilon before it was sent.
+// While the list is full, anyone may have been pushed out of it.
 func (c *Clock) heardEarly(other *Clock) bool {
-	return c.Early[0] != 0 && other.Name != 0 && slices.Contains(c.Early[:], other.Name)
+	return c.Early[len(c.Early)-1] != 0 || other.Name != 0 && slices.Contains(c.Early[:], other.Name)
 }
 
-// noteEarly remembers the sender of such a message. If there is no room, the one that was heard the longest ago gives way,
-// and its pair is left with one sign.
+// noteEarly remembers the sender of such a message. If there is no room, the one that was heard the longest ago gives way.
 func (f *Follower) noteEarly(sender Name, label int64) {
 	i := slices.IndexFunc(f.Early[:], func(e event.EarlySender) bool { return e.Name == sender })
 	if i < 0 {
