@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -66,6 +67,8 @@ func TestALockPassesAmongGoPythonAndNodeWithAnAlarmOnlyForADoubleHold(t *testing
 	for range 1000 {
 		lendAndTakeBack("/")
 	}
+	// Node's last event comes after this, but may come before the double hold. Its clock counts milliseconds.
+	lastLent := time.Now().Add(-5 * time.Millisecond).UnixNano()
 	doubled := lendAndTakeBack("/keep")
 	stopNode()
 	stopPython()
@@ -73,7 +76,7 @@ func TestALockPassesAmongGoPythonAndNodeWithAnAlarmOnlyForADoubleHold(t *testing
 
 	var alarms []*verdict.Verdict
 	// The last moments of a live process are judged only once it has had time to restart.
-	await.Until(t, "every pair to be judged up to an alarm", func() bool {
+	await.Until(t, "there is an alarm, and every pair is judged up to the last loan", func() bool {
 		alarms = nil
 		reached := map[string]int64{}
 		for _, v := range verdicts(t, cluster.Client(), client.Query{Status: "all"}) {
@@ -81,7 +84,7 @@ func TestALockPassesAmongGoPythonAndNodeWithAnAlarmOnlyForADoubleHold(t *testing
 				alarms = append(alarms, v)
 			}
 		}
-		return len(alarms) > 0 && len(reached) == 3 && slices.Min(slices.Collect(maps.Values(reached))) >= alarms[0].From
+		return len(alarms) > 0 && len(reached) == 3 && slices.Min(slices.Collect(maps.Values(reached))) >= lastLent
 	})
 	if len(alarms) != 1 {
 		t.Fatalf("got %d verdicts that are not clear, want the double hold alone: %+v", len(alarms), alarms[:min(len(alarms), 3)])
