@@ -57,8 +57,9 @@ A start of long ago may share no reference with today's clocks, as after a node'
 
 The wrong verdict and a miss were of one pair at one moment. A pair's witness could continue a tip while one of its spells was the one *before* the tip's. Witnesses come in order, so its other spell was then newer, and no timing has both.
 Where two towers matched on two channels within the clocks' bounds, a brief match was thus joined to a true stretch that it could not have begun. The proof was sound, but the verdict had the brief one's date and intervals, and the true one had none.
-The referee was right. Such a link is now refuted, and no older test needed it. Four runs with 8 or 16 channels then had no fault in 1.4 million verdicts.
+The referee was right. Such a link is now refuted. Four runs with 8 or 16 channels then had no fault in 1.4 million verdicts.
 With 60 towers on 3 channels none of 900,000 was wrong, but the nodes fell over 10 s behind, on a busy machine.
+One of the oracle's stories had needed that link: a near miss that lacked a relay became a stretch of its own, and its doubt seemed to end the proven one around it. Such a doubt is not published.
 
 Its p99 was also 160 ms, against the old judge's 45. The guess was a wait for a proof. In fact a line with a long, unproven stretch counted as waiting, and a waiting line ran only for a finding or a new second.
 So the verdict came with the pair's *next* collision. Now any window runs a line that has a stretch or a fold, unless a candidate holds it up.

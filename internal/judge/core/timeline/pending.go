@@ -185,8 +185,11 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 		by = gap
 	case by == violated && e.layer == relayed:
 		by, message = relayed, e.verdict.Message
-		l.advance(t, e.from)
-		l.postponeKept(t, e.undecided, e.verdict)
+		// Within a stretch that goes on, its verdict would seem to end that.
+		if l.until[violated] <= s.end {
+			l.advance(t, e.from)
+			l.postponeKept(t, e.undecided, e.verdict)
+		}
 	case by == violated:
 		if message = ""; l.fold == nil {
 			l.advance(t, e.from)

@@ -43,6 +43,14 @@ func TestStretchesThatOnceSeemedTooShort(t *testing.T) {
 	}
 }
 
+// A near miss that lacks a relay is a stretch of its own, and lies within a proven one.
+func TestADoubtWithinAStretchDoesNotEndIt(t *testing.T) {
+	script, d := coretest.Draw(91, allWorlds[slices.IndexFunc(allWorlds, func(w coretest.World) bool { return w.Name == "lost-relay" })].Features)
+	if findings, _ := coretest.Agrees(t, script.Run(), withFor(d)); len(findings) > 0 {
+		t.Error(findings)
+	}
+}
+
 func TestStretchesOfCountsAgreeWithTrueTime(t *testing.T) {
 	coretest.ForAll(t, coretest.CountWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
 		return coretest.Agrees(t, x, withFor(coretest.Counting(x, d)))
