@@ -84,14 +84,17 @@ func (r *rule) stride(p *pass, goal int64) int64 {
 		goal = min(goal, r.roll.until)
 	}
 	var reads []int32
+	sampled := false
 	for _, m := range r.seats(p) {
 		left, gone := r.left(m)
 		switch begin := r.Marks[m].Begin; {
 		case begin > from+rollSpan:
 			goal = min(goal, begin)
 		case !p.late && r.scout.clearingAt(from).members.Has(m):
-			// It is read after all if the returning member's clock is in doubt.
-			goal = min(goal, from+kernel.Slice)
+			// These are read after all if the returning member's clock is in doubt. One's pages set the pace for them all.
+			if !sampled {
+				reads, sampled = append(reads, m), true
+			}
 		case !gone || left+r.mostReach() >= from:
 			reads = append(reads, m)
 		}
