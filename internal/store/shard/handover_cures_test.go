@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -172,7 +173,7 @@ func (m *member) lastFold() (last verdict.Verdict) {
 
 func TestAFoldAcrossTheSeamCitesNoSavedViolationAndLeavesNoTimeClear(t *testing.T) {
 	t.Parallel()
-	m := newBatchedMember(t)
+	bug, m := knownbug.Open(t, "saved-events-become-gap"), newBatchedMember(t)
 	o := newOffice("{epsilon: 40ms, rules: [{name: r, processes: [p*], over: pairs, when: a.channel == b.channel}]}", 1, m)
 	for range 6 {
 		o.storm(100, numbered("p", 4)...)
@@ -192,4 +193,5 @@ func TestAFoldAcrossTheSeamCitesNoSavedViolationAndLeavesNoTimeClear(t *testing.
 	if len(news) != 1 || news[0].Reason != verdict.Gap || news[0].From != shorter.To || news[0].To != whole.To {
 		t.Fatalf("the rest of the fold gives %d verdicts, and not just its gap", len(news))
 	}
+	bug.Shows("the violations of the fold's last %v are only a gap", time.Duration(whole.To-shorter.To))
 }

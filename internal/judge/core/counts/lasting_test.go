@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -179,7 +180,7 @@ func TestAHandoverByMessageEndsACountsStretch(t *testing.T) {
 // Each of five members holds once, for about the rule's `for` or half of it, on a clock with bounds of its own width.
 func TestANarrowStretchIsProvenOnlyIfEveryTimingMakesItLongEnoughAndMostlyThen(t *testing.T) {
 	const length, micro = 60_000, int64(time.Microsecond)
-	missed := 0
+	bug, missed := knownbug.Open(t, "narrow-stretch-unproven"), 0
 	for seed := range uint64(500) {
 		s, random := newStory(t, listed(numbered(5))+", at_least: 2, for: 60ms"), rand.New(rand.NewPCG(seed, 1))
 		var sure []event.Range
@@ -208,6 +209,8 @@ func TestANarrowStretchIsProvenOnlyIfEveryTimingMakesItLongEnoughAndMostlyThen(t
 	}
 	if missed > 20 {
 		t.Errorf("%d proofs are missed", missed)
+	} else if missed > 0 && !t.Failed() {
+		bug.Shows("%d proofs are missed", missed)
 	}
 }
 

@@ -1,0 +1,105 @@
+package counts_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/truetime"
+)
+
+// By the labels, late begins 2 ms after a has ended. It returns with bounds that allow them to have overlapped.
+func TestALateWitnessLiesInNoClearTime(t *testing.T) {
+	bug := knownbug.Open(t, "late-witness-in-clear-time")
+	s := newStory(t, "processes: [a, b, late], at_least: 2")
+	s.margins = map[string]int64{"a": 100, "b": 100, "late": 100}
+	s.set("a b late", 0, off)
+	s.set("a", 1000, on)
+	s.set("b late", 1000, 0)
+	s.set("a b late", 2000, 0)
+	s.set("a", 3000, off)
+	s.beat("a b", 4000, 12_000)
+	s.margins["late"] = 2400
+	s.set("late", 3002, on)
+	s.set("late", 4000, off)
+	s.beat("a b late", 13_000, 22_000)
+	for _, v := range s.Verdicts {
+		for _, span := range s.Verdicts {
+			if v.Status == verdict.Violated && span.Status == verdict.Clear && span.From < v.From && v.From < span.To {
+				bug.Shows("%s lies in %s", coretest.Tell(v), coretest.Tell(span))
+			}
+		}
+	}
+	s.expectViolations("r/via/late/4 possible 3002 by a late")
+}
+
+func TestABadClockHidesNoViolationOfTheGoodOnes(t *testing.T) {
+	for _, seed := range []uint64{1008545, 1011276, 1016816, 2001408, 2006780} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			bug, s := knownbug.Open(t, "good-violation-only-skew"), truetime.DrawSkewed(seed)
+			s.Core = &truetime.Core{Config: core.Config{PageEvents: 16}}
+			if seed%4 < 2 && seed%5 == 0 {
+				s.Core.Config.LargeGroup = 1
+			}
+			if err := s.Perform(t).Fault(); err != nil && strings.HasPrefix(err.Error(), "never reported") {
+				bug.Shows("%v", err)
+			} else if err != nil {
+				t.Errorf("%v\n%v", err, s)
+			}
+		})
+	}
+}
+
+// Each member is on a third of the time, so that by the labels the rule never holds.
+func TestWideBoundsCostAnAllRuleLittleMoreThanNarrowOnes(t *testing.T) {
+	const members, changes = 70, 50
+	bug := knownbug.Open(t, "wide-bounds-stall-all-rule")
+	work := func(slack int64) int {
+		s := crowdStory(t, "epsilon: 5ms\nrules: [{name: r, over: all, "+listed(numbered(members))+", when: p.ch > 0}]")
+		random := rand.New(rand.NewPCG(1, 1))
+		for i := range int64(changes) {
+			for name := range strings.FieldsSeq(numbered(members)) {
+				saveMeasured(s, name, 2*i, []int64{on, off, off}[random.IntN(3)], slack)
+			}
+			s.Settle()
+		}
+		s.Finish()
+		return s.Work().Trials + s.Work().Hits
+	}
+	if narrow, wide := work(0), work(200); wide > narrow+2*members*changes {
+		bug.Shows("%d events take %d units of work, and %d with narrow bounds", members*changes, wide, narrow)
+	}
+}
+
+// The count goes on without c, which returns while its witness with b still stands at the front.
+func TestAWitnessOfALateMemberIsReportedOnce(t *testing.T) {
+	bug := knownbug.Open(t, "stall-repeats-witness")
+	s := newStory(t, "processes: [a, b, c], at_least: 2")
+	s.margins = map[string]int64{"a": 1, "b": 1, "c": 1}
+	s.set("a b c", 0, off)
+	for at := int64(500); at < 15_000; at += 500 {
+		s.set("a", at, 0)
+		s.set("b", at, map[int64]int64{1000: on, 7000: off}[at])
+		if at == 9000 {
+			s.set("c", 3500, on)
+			s.set("c", 5000, off)
+		}
+		if at < 1500 || at >= 9000 {
+			s.set("c", at, 0)
+		}
+		s.Pass(500 * time.Millisecond)
+	}
+	found := slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated })
+	if len(found) == 2 {
+		bug.Shows("one witness is %s and %s", coretest.Tell(found[0]), coretest.Tell(found[1]))
+	} else if len(found) != 1 {
+		t.Errorf("%d violations", len(found))
+	}
+}
