@@ -99,11 +99,15 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 			// No pair that was kept apart would pass now.
 			continue
 		}
+		among := items
+		if s.least == trial.Proven {
+			among = thinBursts(items)
+		}
 		w.known = true
-		choice, result := c.seek(&s, c.withoutOwed(items, f.From), c.need(f), f)
+		choice, result := c.seek(&s, c.withoutOwed(among, f.From), c.need(f), f)
 		if choice == nil && owes {
 			w.known = false
-			choice, result = c.seek(&s, items, c.need(f), f)
+			choice, result = c.seek(&s, among, c.need(f), f)
 		}
 		if choice == nil && s.least == trial.Possible && w.anchored && !c.rule.Counts() && !p.late {
 			choice, result = c.seekWithoutJoiners(&s, items, f)

@@ -127,6 +127,30 @@ func (r *rule) itemsAt(w *worker, p *pass, f *finding) []*item {
 	return items
 }
 
+// mostOfBurst is how many of a member's states that came and went at one label are tried for a proof.
+const mostOfBurst = 16
+
+// thinBursts keeps only the preferred few of such states. To find that two bursts prove nothing would take a test
+// of each pair, and no window can part them. Only a proof may be sought so: a violation is sought among all.
+func thinBursts(items []*item) []*item {
+	if len(items) <= mostOfBurst || !slices.ContainsFunc(items, func(x *item) bool { return x.start == x.end }) {
+		return items
+	}
+	type burst struct {
+		member int32
+		label  int64
+	}
+	seen := map[burst]int{}
+	return slices.DeleteFunc(slices.Clone(items), func(x *item) bool {
+		if x.start < x.end {
+			return false
+		}
+		b := burst{x.member, x.start}
+		seen[b]++
+		return seen[b] > mostOfBurst
+	})
+}
+
 // advance makes the terms within the reach of a label the active ones.
 func (r *rule) advance(w *worker, label int64) {
 	if !w.sorted || label < w.at {
