@@ -31,6 +31,8 @@ type Towers struct {
 	retain    time.Duration
 	// verdicts is what a subscriber got, moving to whichever node was ahead.
 	verdicts []verdict.Verdict
+	// cursor is the ordinal that it has passed. That is no count, since a group's spans leave some unused.
+	cursor uint64
 	// digests is the checksum of the verdicts after each entry, as first seen anywhere.
 	digests map[uint64]digest
 	hurry   bool
@@ -62,7 +64,7 @@ func NewTowers(w *World) Workload {
 		Processes: 3 + w.Rand.IntN(2), Actions: 500, Bounds: oracle.Bounds(w.Rand.IntN(4)),
 		Hub: coin(), Wide: w.chance(0.2), Errors: coin(), Unsteady: coin(), Restarts: coin(),
 	}).Run()
-	t.execution.Sealed = true
+	t.execution.Sealed, t.execution.Doubting = true, true
 	if t.senders = newSenders(t); w.chance(0.7) {
 		t.retain = time.Second
 	}
@@ -138,7 +140,7 @@ func (t *Towers) applied(m *monitor, o *shard.Outcome) {
 	if o.Index > t.newest {
 		t.follow(m.shard, o)
 	}
-	if log.Released() > uint64(len(t.verdicts)) {
+	if log.Released() > t.cursor {
 		t.subscribe(m)
 	}
 	m.outbox.Applied(o.ID, func(frame int) wire.Outcome {
@@ -153,7 +155,7 @@ func (t *Towers) applied(m *monitor, o *shard.Outcome) {
 }
 
 func (t *Towers) subscribe(m *monitor) {
-	r := m.shard.Verdicts().NewReleasedReader(uint64(len(t.verdicts)), nil, nil)
+	r := m.shard.Verdicts().NewReleasedReader(t.cursor, nil, nil)
 	defer r.Close()
 	// After a failed read, a later entry or another node supplies the rest.
 	for more := true; more; {
@@ -164,6 +166,7 @@ func (t *Towers) subscribe(m *monitor) {
 			t.world.Stats["verdicts"]++
 		})
 	}
+	t.cursor = r.Passed()
 }
 
 // Settled implements Workload.
@@ -175,7 +178,7 @@ func (t *Towers) Settled() bool {
 	return !slices.ContainsFunc(t.world.members, func(id uint64) bool {
 		m := t.monitors[id].shard
 		_, last := m.Verdicts().Bounds()
-		return m.Backlog() || last != uint64(len(t.verdicts))
+		return m.Backlog() || last != t.cursor
 	})
 }
 
