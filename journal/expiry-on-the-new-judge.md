@@ -77,3 +77,17 @@ A sealed client's buffer always begins there, so it lost all of it. The refusal 
 - A pair whose gap lay in a member's absence stayed busy for ever, and kept both members. That was a fifth of all names, with one crash in 200.
 - Leavers were released only by a sweep, and a group with nobody left has none.
 - Candidates that wait for a relay take 50 bytes each, for up to `max_silence`. The old judge kept them on disk. A rule now keeps the newest 65,536, and the others stay `uncertain`.
+
+## A relay that expired during the wait for a return
+
+`TestTowerStorms` failed 11 of its 100 seeds on the new judge, from three causes.
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 7, 17, 53, 65, 83 | Missed violations, each published as `uncertain` for a `relay` | The product. What begins just after a member's last event is searched 5 s later. The members' few undecided events were moved out of expiry's way, so the relays' went after the 1 s of `--retain`. |
+| 9 | Repeated verdicts | The test. Its subscriber resumed from a count of verdicts, and a group's spans left nine ordinals unused. It now resumes from the reader's cursor. |
+| 21, 82, 90; 35, 58 | Needless `gap`; needless `skew` | The test. It alone still audited by the old clock model. The gaps are widened, as the contract says: "A `gap` is widened to cover that uncertainty." The skews lie between changes that messages order against their dates. |
+
+A mark under 10 s old now waits while such a search is to come, unless room is short. The age bounds what churn can keep.
+My first try asked only whether the wait was still running, and mended no seed: a tick ends the wait and expires history before the next step searches.
+A shard that is over its budget still lets the relay go, and the pair stays `uncertain`.

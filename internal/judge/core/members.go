@@ -223,6 +223,21 @@ func (j *Judge) endsWithin() time.Duration {
 	return 0
 }
 
+// AwaitsReturn reports whether a rule has yet to search just past a member's last event. It takes time for each edge.
+func (j *Judge) AwaitsReturn() bool {
+	awaits := slices.ContainsFunc(j.ended, func(e ending) bool {
+		return len(j.processes[e.process].seats) > 0 && j.watermarks[e.process] < e.label
+	})
+	// A tick ends the wait, and only a later step searches.
+	for _, r := range j.rules {
+		r.pending(column.Dusk, func(m int32, label int64) {
+			member := &r.Members[m]
+			awaits = awaits || member.Track.Ended() && label < min(r.Waited, j.watermarks[member.Process])
+		})
+	}
+	return awaits
+}
+
 func (j *Judge) passLater(id int32, label int64) {
 	j.ended = append(j.ended, ending{id, label, j.now + timeline.Patience})
 }

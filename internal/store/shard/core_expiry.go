@@ -9,6 +9,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/copying"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -24,6 +25,11 @@ const mostAtOneTime = 1 << 14
 
 func (j *coreJudge) expire(k mark, t *entry.Tick) (history.Progress, error) {
 	m := j.m
+	// The search that follows that wait may need any relay. Its members have too little undecided to be in the way themselves.
+	if r := &m.retention; r.now-k.at < 2*timeline.Patience && !m.overBudget() && !m.needsRoom() && j.engine.AwaitsReturn() {
+		r.triedAt, r.rest = r.now, blockedRest
+		return history.Blocked, nil
+	}
 	if err := j.forget(m.forgetAge(k, t), t); err != nil {
 		return history.Partial, err
 	}
