@@ -63,6 +63,11 @@ The upgrades from the fourth release failed in 6 runs of 12 before the fix, and 
 bc6d8532's own `verify --upgrade-to` reports P1 as broken, since it refuses the new exports' `doubt.clock`. Hence the new flag.
 With 600 towers at 2,000 changes a second, opening a checkpoint took 0.62 s and catching up 0.22 s, in one run on four busy cores. The model load was not upgraded under `verify`.
 
+**The last old node answered `/v1/verdicts` with 500,** "malformed data". After the handover it only stores the log, and reads pages of verdicts from its peers. Their records had two new marks, for
+`reported` and for a sum's total. The old reader takes either for a state of 8 GiB, and so always fails, before it gives out that verdict or moves a cursor past it. So nothing was wrong or lost.
+`late` was suspected too, but follows from the rule's name. A query now says that it reads the marks, and one that does not gets none. It gets `declared`, and not `measured`, which claims more than an offset shows.
+A 503 was rejected on paper, since a reader with that one address would wait until the upgrade ended.
+
 ## Prices
 
 - Since the old judge's last checkpoint, marks go by `max_silence`. So a process that restarted after that long has one, even if the old judge had yet to seal it.

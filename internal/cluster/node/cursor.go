@@ -132,7 +132,7 @@ func (n *Node) Verdict(ctx context.Context, cursor string, look func(*verdict.Ve
 	}
 	shard, found := shardIn(cursor), false
 	if want := ordinals[shard]; want > 0 {
-		p, err := pageCall.insist(ctx, n, shard, pageQuery{After: want - 1, Filter: portable(api.Filter{Window: past.Window{Extensions: true}}), First: true, Latest: true})
+		p, err := n.askPage(ctx, shard, pageQuery{After: want - 1, Filter: portable(api.Filter{Window: past.Window{Extensions: true}}), First: true, Latest: true})
 		if err == nil {
 			err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {
 				if int64(ordinal) == want && !p.Eras.Denies(ordinal, eraIn(cursor, shard)) {

@@ -35,6 +35,8 @@ type pageQuery struct {
 	// SkipsExpired, Rejoins and Trail are the feed's.
 	SkipsExpired, Rejoins bool
 	Trail                 []uint32
+	// ReadsMarks is false only from the fifth release, which needs an unmarked batch.
+	ReadsMarks bool
 }
 
 // suitsTie reports whether a replica that is in a tie has saved verdicts for the query.
@@ -108,7 +110,7 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, pageWait)
 	defer cancel()
-	var batch verdictlog.Batch
+	batch := verdictlog.Batch{Unmarked: !q.ReadsMarks}
 	wake, found := make(chan struct{}, 1), q.First
 	reader := h.newReader(h.resume(q.After, q.SkipsExpired), filter, wake)
 	reader.window = filter.Window
@@ -140,6 +142,11 @@ func (h *held) readPage(ctx context.Context, q pageQuery) (page, error) {
 	return page{Batch: batch.Bytes(), After: reader.after, Last: max(reader.after, int64(h.Saved()))}, nil
 }
 
+func (n *Node) askPage(ctx context.Context, shard int, q pageQuery) (page, error) {
+	q.ReadsMarks = true
+	return pageCall.insist(ctx, n, shard, q)
+}
+
 // puller fetches one shard's pages, at most two ahead of its reader.
 type puller struct {
 	pages chan page
@@ -154,7 +161,7 @@ func (n *Node) pull(shard int, q pageQuery, wake chan<- struct{}) *puller {
 	go func() {
 		for whole := q.Filter; ; {
 			began := time.Now()
-			next, err := pageCall.insist(ctx, n, shard, q)
+			next, err := n.askPage(ctx, shard, q)
 			if next.Forgotten {
 				q.Filter = whole
 				continue

@@ -2,6 +2,7 @@ package verdictlog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -13,6 +14,9 @@ const batchVersion = 1
 // version byte, each has its ordinal, its record, and its slot if that is new.
 // The zero value is empty.
 type Batch struct {
+	// Unmarked leaves out reportedMark and totalFollows, which the fifth release cannot read.
+	Unmarked bool
+
 	b       []byte
 	slots   []*slot
 	numbers map[*verdict.Predicate]int
@@ -26,6 +30,9 @@ func (b *Batch) Add(ordinal uint64, v *verdict.Verdict) {
 	if b.numbers == nil {
 		b.numbers = map[*verdict.Predicate]int{}
 	}
+	if b.Unmarked {
+		v = unmarked(*v)
+	}
 	number, known := b.numbers[v.Predicate]
 	if known = known && b.slots[number].cites(v.Intervals); !known {
 		number = len(b.slots)
@@ -36,6 +43,20 @@ func (b *Batch) Add(ordinal uint64, v *verdict.Verdict) {
 		b.b = b.slots[number].append(b.b)
 	}
 	b.ordinal, b.from = ordinal, v.From
+}
+
+// unmarked claims no more than v does: reported offsets become the declared epsilon, and a sum has its terms but no total.
+func unmarked(v verdict.Verdict) *verdict.Verdict {
+	if v.Total != 0 {
+		place := make(map[string]int, len(v.Processes))
+		for i, name := range v.Processes {
+			place[name] = i
+		}
+		v.Intervals = slices.Clone(v.Intervals)
+		slices.SortStableFunc(v.Intervals, func(a, b verdict.Interval) int { return place[a.Process] - place[b.Process] })
+	}
+	v.Reported, v.Total = false, 0
+	return &v
 }
 
 // Bytes returns the batch so far.
