@@ -33,6 +33,7 @@ func newBatchedMemberOn(t *testing.T, judge Judge) *member {
 type script struct {
 	acts   []scriptAct
 	retain time.Duration
+	disk   uint64
 	now    int64
 }
 
@@ -74,7 +75,7 @@ func (s *script) entry(act scriptAct, admitted entry.Admitted) []byte {
 		act.fill(&b)
 	} else {
 		b.Admitted(admitted)
-		b.Tick(entry.Tick{Elapsed: storyBeat, Retain: s.retain})
+		b.Tick(entry.Tick{Elapsed: storyBeat, Retain: s.retain, Disk: s.disk})
 	}
 	return b.Bytes()
 }
