@@ -20,7 +20,10 @@ type doubt struct {
 
 func (w *worker) doubt(m int32, reason verdict.Reason, ranges ...event.Range) {
 	for _, r := range ranges {
-		w.doubts = append(w.doubts, doubt{Range: r, member: m, reason: reason})
+		// Clipping may leave one that ends before it begins. The sieve would count that against another member's.
+		if r.Lo < r.Hi {
+			w.doubts = append(w.doubts, doubt{Range: r, member: m, reason: reason})
+		}
 	}
 }
 
