@@ -113,6 +113,13 @@ The cause was a ping under way at the pause, which left the member's bounds as w
 | No verdict for 0.6 ms after a joining | A stretch went on under its old name. |
 | A stretch of 21 ms under `for: 20ms` was `clear` | A message ordered a leaving and a joining against their dates, and no witness lay between. |
 
+Running all seeds found two more:
+
+- **35 ms of a proven violation were `clear`** (`TestEachNameHasAnOrderAndNothingContradictsClear/54`). A member left during a gap and returned within the same window. Clipped to its new stay, the old gap ended before it began,
+  so the sieve counted minus one doubt, which cancelled another member's silence. Such ranges are now dropped. One short story of it was tried and did not show the fault, so only that seed pins it.
+- **15 µs of `skew` that the oracle called needless** (`errors`, seed 55). No error was involved. It lay between two witnesses of one unbroken violation, where the labels satisfy the rule and only a message refutes them.
+  `clear` would be the worse answer, so the judge stays, and the oracle's `joinsViolations` accepts that reason. It excuses nothing but such a span.
+
 A cluster's export once had 3.5 ms with no verdict between two witnesses of 70 members, by true time. These stories demand a verdict for every label, searched as large groups too, and have no such hole.
 So it was probably one event, dated 3.5 ms late within its bounds, against a checker that allows 2.5. The record is lost, so that is not confirmed.
 
