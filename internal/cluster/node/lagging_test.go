@@ -190,6 +190,8 @@ func TestAProcessThatOnlyOlderRulesNeedIsCopied(t *testing.T) {
 				_, err := m.ApplyRules(ctx, []byte(later), origin+4e9, 0)
 				return err
 			})
+			// A session from before the change would still bring it.
+			time.Sleep(time.Second)
 			m.send(lines("a", 1, 20) + lines("b", 1, 20))
 			m.expectViolation(2)()
 		})

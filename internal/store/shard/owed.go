@@ -65,6 +65,11 @@ func (m *Machine) Owed() copying.Owed {
 					patterns[pattern], names[t.Rule.Name] = max(patterns[pattern], t.Until), true
 				}
 			}
+			for _, name := range t.Rule.Processes {
+				if t.Until < column.Dusk && m.copies(name) && j.senders.Find(name) == nil {
+					owed.Left[name] = max(owed.Left[name], t.Until)
+				}
+			}
 		}
 		// A rule over neighbours goes on through a change of its edges, so only the engine knows whom it still waits for.
 		for _, p := range j.engine.Progress().Processes {
