@@ -1,6 +1,6 @@
 # Every known loss and wrong answer
 
-Speed work starts when no row here is open. A row that waits is open until new clusters run [the new judge](new-judge.md) by default.
+Speed work starts when no row here is open.
 A limit needs two executions that leave the same evidence and need different answers, and a second reader. Each name with no link has a file `bug-NAME.md`.
 [The known issues](../docs/known-issues.md) also list what only stalls.
 
@@ -17,16 +17,33 @@ A limit needs two executions that leave the same evidence and need different ans
 | Fixed | A backtest that cleared a slow clock, or whose doubt never ended | [`check` runs on the new judge](check-on-the-new-judge.md). |
 | No fault | resent-time-in-two-groups | Each line of the report is true. Two readers agreed. |
 | Limit | memory-rollback-unseen | Its file has both executions, and its second readers. |
-| Waits | slower-message-ends-doubt, late-relay-hides-violations, hub-ends-offset-proofs, recovered-path-undoes-steps, jitter-wears-down-steps, undone-steps-leave-doubt, leaver-ends-doubt, slow-drift-loses-skew, offset-called-measured, far-offset-blinds-a-name, late-request-waits | [The clock model](clock-model.md) |
-| Waits | proof-outlasts-its-witness, late-stretch-cites-ended-states, late-stretch-cut-short, narrow-proof-spoiled, clear-after-crossed-gap, contest-out-of-order, explain-runs-past-a-change, explain-replays-another-judge, full-disk-drops-stretches | The new judge's timeline, and the readers that are yet to be moved to it. Each must be shown to end there. |
-| Waits | lone-node-pause | The fix is built, and needs the new judge. |
-| Open, in the new judge | fast-peer-hides-violations, count-bridges-a-break, skewed-handover-unreported | The old judge gets these right, so they come before clusters switch. |
-| Open, in both judges | last-member-misses-violation, unbounded-member-spoils-proof | |
-| Open, in both judges | backlog-in-a-slew, good-clock-blamed | The new one mends each in part. |
-| Open, in both judges | long-chain-spares-offset | The new one believes a false `offset` more often, and says `reported`. That is an assumption of the model, and has yet to be argued as a limit. |
-| Open, in both judges | refuted-pair-reported | A limit from 10 s on. A second reader found that it is none from 5 to 10 s. |
-| Open | late-archive-loses-events | Found by reading. Its test has not shown it. |
+| Fixed | slower-message-ends-doubt, late-relay-hides-violations, hub-ends-offset-proofs, recovered-path-undoes-steps, jitter-wears-down-steps, undone-steps-leave-doubt, leaver-ends-doubt, slow-drift-loses-skew, offset-called-measured, far-offset-blinds-a-name, late-request-waits, backlog-in-a-slew, good-clock-blamed, lone-node-pause | Clusters run [the clock model](clock-model.md). |
+| Fixed | proof-outlasts-its-witness, late-stretch-cites-ended-states, narrow-proof-spoiled, clear-after-crossed-gap, contest-out-of-order, explain-runs-past-a-change, explain-replays-another-judge, full-disk-drops-stretches, unbounded-member-spoils-proof | [The new judge](new-judge.md), and its readers |
+| Fixed | fast-peer-hides-violations, count-bridges-a-break, skewed-handover-unreported | They came with the new judge. |
+| Fixed | last-member-misses-violation | It assumes that first or last members with the very same date come or go together. |
+| Refused | late-stretch-cut-short, late-archive-loses-events | The input is now refused. The second keeps a narrow race under `trust-disk`. |
+| **Withdrawn, and disputed** | long-chain-spares-offset | The contract believes an `offset`, and such a proof says `reported`. [A second reader](tests-changed-at-the-switch.md) found that it is no limit, and is a false `proven`. The same holds for slow clocks that keep sending files as histories. |
+| Open | refuted-pair-reported | A limit from 10 s on. A second reader found that it is none from 5 to 10 s. |
+| Open, `clear` for under epsilon | clear-across-handover, return-ends-gap-early, late-witness-in-clear-time | They came with the new judge. So did about 12 in 160,000 generated stories with such a `clear` inside a violation, which are not traced. |
+| Open, less than was known | saved-events-become-gap, good-violation-only-skew, narrow-stretch-unproven, late-restart-dated-late, early-seal-loses-mark | They came with the new judge. |
+| Open, more than was due | slew-hides-skew, stall-repeats-witness, empty-end-repeats | The same |
 | Open, in the bridge | old-clear-stands, upgrade-repeats-witness, change-date-moves, false-start-keeps-restore-mark, old-clients-and-expiry | The bridge is the fifth release, and keeps its faults. The last lies in old clients. |
+
+## Faults of the new judge that no release had
+
+These showed only once clusters ran on it, and are mended. Most had passed the default samples of the property tests.
+
+| Fault | Found by |
+|---|---|
+| A false proof under `for`, about 1 in 200,000: a stretch joined witnesses that exclude each other | The benchmark's `--rule lasting` |
+| Up to 100 ms `clear` in a storm, when a near miss waited for a relay | The benchmark, on a starved host. [The leap](resting-in-a-storm.md) was an hour old. |
+| Replicas parted, since expiry read a gauge that a restart clears | 5 of 100 logs of extreme input. Comparing the two machines field by field showed it, after three guesses at caches had failed. |
+| Stretches in `clear` time, when expiry dropped what a queued candidate needed | 100 weathers in place of 4 |
+| 39 ms `clear` over a count's violation, when a member left during a gap | One seed beyond the default |
+| Violations were `uncertain`, when a relay's history expired during the wait for a return | 5 of 100 simulated clusters |
+| A listed member that only an ended rule needed was never copied | The race detector, by slowing the node |
+| A pending `max_silence` applied at once, and events were refused | An earlier bug's script |
+| A changed `pairs` condition left a violation standing for ever | The alerts' plays |
 
 ## What the fixes cost
 
