@@ -54,7 +54,11 @@ func TestEveryReaderLearnsOfTheMembersThatLeftInDoubt(t *testing.T) {
 	m := startAll(plan(t, 1, 1, source))[0]
 	// The bounds of a shorter one exclude every match, and leave no doubt.
 	trace := lateCloses(members, 900*time.Millisecond)
-	m.send(trace)
+	// A node may save a trace in parts, each with all events of some members. Those that close before
+	// the rest have joined are a small group, whose doubts are its pairs'. So all join first.
+	lines := slices.Collect(strings.Lines(trace))
+	m.send(strings.Join(lines[:2*members], ""))
+	m.send(strings.Join(lines[2*members:], ""))
 	for _, processes := range [][]string{nil, {"t0"}} {
 		var got, checked []verdict.Verdict
 		await.Until(t, "each doubt", func() bool {
