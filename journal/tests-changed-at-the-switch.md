@@ -68,6 +68,16 @@ The promises named five tests that were gone or about to go. They now name livin
 
 The history has no merges. Ten hunks undo an earlier one exactly, each in a later commit on the same subject. One commit said that it ended the issue of large topologies and had lost that change, which came again later.
 
+## Three later changes
+
+Another reader, who wrote none of them, read these.
+
+| Change | Finding |
+|---|---|
+| The oracle's `joinsViolations` | It excuses under epsilon of `skew` between two violations of an `all` rule, and no proof or `clear`. |
+| The simulated towers are audited as `Doubting`, and resume from a cursor | The same audit as the node's and the shard's tests have |
+| `late_closes` sends the closes after the rest is saved | **It drops a case.** Sent at once to a slow node, that history gave 19,707 verdicts where `check` gives 1,290, probably since the group was still small. None was shown to be wrong. |
+
 ## Not read
 
 The scenarios' transcripts, but for `clocks/known.txt` and `differences/pairs.txt`. The new tests, such as `inherit_test.go` with its allowances, and `truetime.Tight`. The ferry's `ahead_test.go` and `old_` tests, `explain`'s `true_time_test.go`,
