@@ -214,6 +214,7 @@ func (s *server) withholdProofs(ctx context.Context, declared map[string]*past.S
 	if len(histories) == 0 {
 		return nil
 	}
+	slices.Sort(histories)
 	report, err := s.backend.Report(ctx, Filter{Processes: histories}, past.Instant(at), 1)
 	for _, name := range histories {
 		declared[name].Assumed = !report.Holes.Undecided.Empty()
