@@ -42,6 +42,7 @@ These showed only once clusters ran on it, and are mended. Most had passed the d
 | 39 ms `clear` over a count's violation, when a member left during a gap | One seed beyond the default |
 | Violations were `uncertain`, when a relay's history expired during the wait for a return | 5 of 100 simulated clusters |
 | A listed member that only an ended rule needed was never copied | The race detector, by slowing the node |
+| One read of `/v1/state` in eight called an undecided state `proven`, since a filter came in a map's order | A test that then failed as often |
 | A pending `max_silence` applied at once, and events were refused | An earlier bug's script |
 | A changed `pairs` condition left a violation standing for ever | The alerts' plays |
 

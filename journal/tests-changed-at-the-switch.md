@@ -78,6 +78,12 @@ Another reader, who wrote none of them, read these.
 | The simulated towers are audited as `Doubting`, and resume from a cursor | The same audit as the node's and the shard's tests have |
 | `late_closes` sends the closes after the rest is saved | **It drops a case.** Sent at once to a slow node, that history gave 19,707 verdicts where `check` gives 1,290, probably since the group was still small. None was shown to be wrong. |
 
+## A stretch's ends while senders are slow
+
+`TestDelayIsNotSkew` once found `clear`, on basis `declared`, for the first 28 ms of a stretch of 200, while senders' frames took 50 ms. The stretch had its verdict.
+The contract says: "A span's ends are dated to within the clocks' uncertainty, and a violation always has its own verdict." The check of pairs allows such a span 250 ms, and the new one of stretches allowed 10.
+It now allows as long as a member waited for an acknowledgement, and still nothing more for a span that has the whole stretch. That the labels were out by half the delay is inferred, since the run's data were not kept.
+
 ## Not read
 
 The scenarios' transcripts, but for `clocks/known.txt` and `differences/pairs.txt`. The new tests, such as `inherit_test.go` with its allowances, and `truetime.Tight`. The ferry's `ahead_test.go` and `old_` tests, `explain`'s `true_time_test.go`,

@@ -35,6 +35,19 @@ func (p *predicate) blur(a *arrival) int64 {
 	return p.slack
 }
 
+// blurBeside is that of a clear span which reaches into a stretch. Slow frames have bounds as wide as their wait,
+// and the stretch's ends are dated only that well. But nothing excuses a span that has all of it.
+func (p *predicate) blurBeside(a *arrival, held window) int64 {
+	blur := p.blur(a)
+	if a.From <= held.from+blur && held.to-blur <= a.To {
+		return blur
+	}
+	for _, m := range p.members {
+		blur = max(blur, min(p.processes[m].longestWait(held), p.slackOf(a)))
+	}
+	return blur
+}
+
 // epochsOf lists those that have the predicate, and to which all of a verdict may belong.
 func (p *predicate) epochsOf(a *arrival) []epoch {
 	return slices.DeleteFunc(p.epochs(true), func(e epoch) bool { return !e.watched || a.From < e.from || a.From > e.to })
@@ -86,7 +99,7 @@ func (p *predicate) checkClear(a *arrival) {
 			held = held.within(e.window)
 			// Where one member takes over from another, their dates may cross.
 			hidden := func(firm window) bool { return firm.within(held).within(span).length() > 0 }
-			if held.length() > length && hidden(held) && slices.ContainsFunc(p.surelyHeld(e.parity, span, p.blur(a)), hidden) {
+			if held.length() > length && hidden(held) && slices.ContainsFunc(p.surelyHeld(e.parity, span, p.blurBeside(a, held)), hidden) {
 				p.findings.broken(P3, "clear, though it held from %v: %s", held, a.line)
 			}
 		}
