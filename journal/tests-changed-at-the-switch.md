@@ -80,9 +80,10 @@ Another reader, who wrote none of them, read these.
 
 ## A stretch's ends while senders are slow
 
-`TestDelayIsNotSkew` once found `clear`, on basis `declared`, for the first 28 ms of a stretch of 200, while senders' frames took 50 ms. The stretch had its verdict.
+`TestDelayIsNotSkew` once found `clear`, on basis `declared`, for the first 28 ms of a stretch of 200, while senders' frames took 50 ms. That the stretch had its verdict is inferred from the span's end.
 The contract says: "A span's ends are dated to within the clocks' uncertainty, and a violation always has its own verdict." The check of pairs allows such a span 250 ms, and the new one of stretches allowed 10.
-It now allows as long as a member waited for an acknowledgement, and still nothing more for a span that has the whole stretch. That the labels were out by half the delay is inferred, since the run's data were not kept.
+It now allows as long as a member waited for an acknowledgement, if the stretch has its own verdict. A second reader agreed that the check was wrong, since a label can be out by the width of its bounds.
+They also found that my first change let two `clear` spans hide a whole stretch, and asked for that condition and its test. The run's data were not kept, so its bounds were not seen.
 
 ## Not read
 

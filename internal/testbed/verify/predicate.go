@@ -27,6 +27,8 @@ type predicate struct {
 	// previous is the newest verdict that is not late, and unchecked has a threshold's clear spans that are yet to be checked.
 	previous  *arrival
 	unchecked []*arrival
+	// onsets has the times of its violations around those.
+	onsets []int64
 
 	// from is the last verdict's, and reached the furthest that any has reached.
 	// progress is the same, but no earlier than the start of the checker.

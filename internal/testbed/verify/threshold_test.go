@@ -53,6 +53,13 @@ func TestCheckerCatchesWrongVerdictsOfCountsAndStretches(t *testing.T) {
 	}
 	type all = []verdict.Verdict
 	first, second := cite(true, 0, 0, 2, 1, 2), cite(true, 0, 0, 5, 1, 4)
+	vague := func(from, to int64) verdict.Verdict {
+		v := calm(from, to)
+		v.Measured = false
+		return v
+	}
+	late := first
+	late.From, late.Measured = at(230), false
 	for name, c := range map[string]struct {
 		rule     thresholdRule
 		verdicts all
@@ -73,6 +80,9 @@ func TestCheckerCatchesWrongVerdictsOfCountsAndStretches(t *testing.T) {
 		"too short":               {long, all{calm(0, 200), first, calm(500, 800), cite(false, 0, 0, 5, 1, 4)}, nil, "P2 over too soon"},
 		"a short one is clear":    {long, all{calm(0, 200), first, calm(500, 1000)}, nil, ""},
 		"a missed stretch":        {long, all{calm(0, 1000)}, nil, "P3 though it held"},
+		"slow, and dated late":    {long, all{vague(0, 230), late, calm(500, 1000)}, nil, ""},
+		"slow, and missed":        {long, all{vague(0, 350), vague(350, 1000)}, nil, "P3 though it held"},
+		"prompt, and dated late":  {long, all{vague(0, 230), late, calm(500, 1000)}, nil, "P3 though it held"},
 		"a repeated stretch":      {brief, all{calm(0, 200), first, cite(true, 0, 0, 3, 1, 2)}, nil, "P4 reported twice"},
 		"by the old rules":        {flipping, all{calm(0, 200), first}, []window{{at(190), at(195)}}, "P2 do not match"},
 		"while they change":       {flipping, all{calm(0, 200), first}, []window{{at(190), at(210)}}, ""},
@@ -81,6 +91,9 @@ func TestCheckerCatchesWrongVerdictsOfCountsAndStretches(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			checker := oddScene(c.rule)
 			checker.changes = c.changes
+			if strings.HasPrefix(name, "slow") {
+				checker.processes[0].waits = []window{{at(200), at(400)}}
+			}
 			var arrivals []arrival
 			for _, v := range c.verdicts {
 				arrivals = append(arrivals, arrival{line: jsonl.AppendVerdict(nil, &v, "0"), at: at(1500)})

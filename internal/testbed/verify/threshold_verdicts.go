@@ -13,8 +13,12 @@ import (
 func (p *predicate) checkThreshold() {
 	// Whether a clear span hides a stretch shows only later.
 	n := 0
-	for ; n < len(p.unchecked) && p.unchecked[n].To+p.memoryOfStretch() < p.now; n++ {
-		p.checkClear(p.unchecked[n])
+	for n < len(p.unchecked) && p.unchecked[n].To+p.memoryOfStretch() < p.now && p.checkClear(p.unchecked[n]) {
+		n++
+	}
+	if n > 0 {
+		passed := p.unchecked[n-1].From - 2*p.memoryOfStretch()
+		p.onsets = slices.DeleteFunc(p.onsets, func(from int64) bool { return from < passed })
 	}
 	p.unchecked = p.unchecked[n:]
 	for _, e := range p.epochs(true) {
@@ -35,13 +39,9 @@ func (p *predicate) blur(a *arrival) int64 {
 	return p.slack
 }
 
-// blurBeside is that of a clear span which reaches into a stretch. Slow frames have bounds as wide as their wait,
-// and the stretch's ends are dated only that well. But nothing excuses a span that has all of it.
-func (p *predicate) blurBeside(a *arrival, held window) int64 {
+// blurOfEnds is that of the ends of a stretch, since slow frames have bounds as wide as their wait.
+func (p *predicate) blurOfEnds(a *arrival, held window) int64 {
 	blur := p.blur(a)
-	if a.From <= held.from+blur && held.to-blur <= a.To {
-		return blur
-	}
 	for _, m := range p.members {
 		blur = max(blur, min(p.processes[m].longestWait(held), p.slackOf(a)))
 	}
@@ -86,10 +86,11 @@ func (p *predicate) checkUncovered(a *arrival) {
 	}
 }
 
-func (p *predicate) checkClear(a *arrival) {
+// checkClear reports whether it could, which may take a verdict that is yet to come.
+func (p *predicate) checkClear(a *arrival) (checked bool) {
 	span, length := window{a.From, a.To}, int64(p.threshold.length)
 	if p.unmeasuredDrift(a.From, a.Measured) {
-		return
+		return true
 	}
 	for _, e := range p.epochs(false) {
 		if span.within(e.window).length() <= 0 {
@@ -99,16 +100,29 @@ func (p *predicate) checkClear(a *arrival) {
 			held = held.within(e.window)
 			// Where one member takes over from another, their dates may cross.
 			hidden := func(firm window) bool { return firm.within(held).within(span).length() > 0 }
-			if held.length() > length && hidden(held) && slices.ContainsFunc(p.surelyHeld(e.parity, span, p.blurBeside(a, held)), hidden) {
+			hides := func(blur int64) bool { return slices.ContainsFunc(p.surelyHeld(e.parity, span, blur), hidden) }
+			if held.length() <= length || !hidden(held) || !hides(p.blur(a)) {
+				continue
+			}
+			// Only a stretch that has its own verdict may be dated so loosely.
+			loose := p.blurOfEnds(a, held)
+			own := func(from int64) bool { return held.widened(loose).overlaps(from, from) }
+			switch misdated := !hides(loose); {
+			case misdated && slices.ContainsFunc(p.onsets, own):
+			case misdated && p.reached <= held.to:
+				return false
+			default:
 				p.findings.broken(P3, "clear, though it held from %v: %s", held, a.line)
 			}
 		}
 	}
+	return true
 }
 
 func (p *predicate) takeThresholdViolation(a *arrival) {
 	p.findings.checked(P2, 1)
 	p.count(a)
+	p.onsets = append(p.onsets, a.From)
 	var intervals []*interval
 	for _, cited := range a.Intervals {
 		v := p.find(cited)
