@@ -42,17 +42,19 @@ func AtOnce(n int) {
 	}
 }
 
-// RunInTurn runs a package's tests. On a small machine it first waits for every other package that
-// calls it, since together they would starve the fault tests past their real-time limits.
+// RunInTurn runs a package's tests. On a small machine it first waits for every other package that calls
+// it and shares a core, since together they would starve the fault tests past their real-time limits.
 func RunInTurn(m *testing.M) {
 	if small {
-		f, err := os.Create(filepath.Join(os.TempDir(), fmt.Sprint("skewmon-test-turn-", os.Getuid())))
-		if err == nil {
-			defer f.Close()
-			err = lock(f)
-		}
-		if err != nil {
-			panic(err)
+		for _, core := range cores() {
+			f, err := os.Create(filepath.Join(os.TempDir(), fmt.Sprintf("skewmon-test-turn-%d-%d", os.Getuid(), core)))
+			if err == nil {
+				defer f.Close()
+				err = lock(f)
+			}
+			if err != nil {
+				panic(err)
+			}
 		}
 	}
 	m.Run()

@@ -42,8 +42,9 @@ func mustHold(t *testing.T, c verify.Config, tested ...string) *verify.Result {
 		t.Skip("runs a cluster for several seconds")
 	}
 	t.Parallel()
-	c.Seed, c.Binary, c.Dir, c.Progress = 1, cmp.Or(c.Binary, localtest.Binary(t)), t.TempDir(), t.Output()
-	c.Towers, c.Rate, c.Uneven = 12, 100, true
+	// With -artifacts the run's record outlasts the test.
+	c.Seed, c.Binary, c.Dir, c.Progress = 1, cmp.Or(c.Binary, localtest.Binary(t)), t.ArtifactDir(), t.Output()
+	c.Towers, c.Rate, c.Uneven, c.HistoryBytes = 12, 100, true, 64<<20
 	// The default number of shards follows the machine's cores.
 	c.NodeArgs = append([]string{"--shards=2"}, c.NodeArgs...)
 	result, err := verify.Run(t.Context(), c)
