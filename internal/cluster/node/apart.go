@@ -10,7 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/vfs"
@@ -72,7 +72,7 @@ func (v *view) hasSaved() bool {
 }
 
 func savesData(o *shard.Outcome) bool {
-	return o.Ordered || slices.ContainsFunc(o.Results, func(r track.Result) bool { return r.Status == track.Saved })
+	return o.Ordered || slices.ContainsFunc(o.Results, func(r admission.Result) bool { return r.Status == admission.Saved })
 }
 
 // shuns reports whether a replica may lead a history which the node has doubts about.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -35,15 +34,12 @@ var (
 type selectQuery struct {
 	Processes []string
 	Shards    int
-	From      int64
 }
 
 // selected is those of a shard's own processes, and the time in which it may have forgotten others.
 type selected struct {
 	Names   []string
 	Expired past.Period
-	// Convictions are those of the processes that it only copies, at the query's From. Their homes do not know of them.
-	Convictions map[string][]event.Shown
 }
 
 func (h *held) selectProcesses(ctx context.Context, q selectQuery) (selected, error) {
@@ -54,17 +50,8 @@ func (h *held) selectProcesses(ctx context.Context, q selectQuery) (selected, er
 	if err := h.catchUp(ctx); err != nil {
 		return selected{}, err
 	}
-	var own, copied []string
-	for _, name := range h.Machine.Processes() {
-		switch {
-		case !wanted(name):
-		case h.homes(name):
-			own = append(own, name)
-		default:
-			copied = append(copied, name)
-		}
-	}
-	return selected{own, h.Machine.Expired(), h.Machine.Convictions(copied, q.From)}, h.checkShards(q.Shards)
+	own := slices.DeleteFunc(slices.Clone(h.Machine.Processes()), func(name string) bool { return !wanted(name) || !h.homes(name) })
+	return selected{own, h.Machine.Expired()}, h.checkShards(q.Shards)
 }
 
 // askOfProcesses puts a question about the selected processes to their homes. It also joins what all shards
@@ -75,7 +62,7 @@ func askOfProcesses[Reply any](ctx context.Context, n *Node, call shardCall[past
 		replies []Reply
 	}
 	answers, err := askAll(ctx, n, func(shard, shards int) (a answer, err error) {
-		a.selected, err = selectCall.ask(ctx, n, shard, selectQuery{of.Processes, shards, of.From})
+		a.selected, err = selectCall.ask(ctx, n, shard, selectQuery{of.Processes, shards})
 		for some := range slices.Chunk(a.Names, processesAtOnce) {
 			reply, err := call.ask(ctx, n, shard, past.Selection{Period: of.Period, Processes: some, Bracketed: of.Bracketed})
 			if err != nil {
@@ -86,12 +73,8 @@ func askOfProcesses[Reply any](ctx context.Context, n *Node, call shardCall[past
 		return a, err
 	})
 	unfound := slices.Clone(of.Processes)
-	all.Convictions = map[string][]event.Shown{}
 	for _, a := range answers {
 		replies, all.Expired = append(replies, a.replies...), all.Expired.Join(a.Expired.Clip(of.Period))
-		for name, shown := range a.Convictions {
-			all.Convictions[name] = append(all.Convictions[name], shown...)
-		}
 		unfound = slices.DeleteFunc(unfound, func(name string) bool { return slices.Contains(a.Names, name) })
 	}
 	if len(unfound) == 0 && len(of.Processes) > 0 {
@@ -157,9 +140,6 @@ func (n *Node) Plan(ctx context.Context, of past.Selection) (past.Plan, error) {
 	plan := past.Plan{Holes: past.Holes{Expired: selection.Expired}}
 	for _, part := range parts {
 		plan.Include(part)
-	}
-	for i, x := range plan.Excerpts {
-		plan.Excerpts[i].Convict(selection.Convictions[x.Process])
 	}
 	// A range with no end stops where the running processes have got to, unless any is further behind than its heartbeats explain.
 	if of.To == past.Latest && plan.Holes.Undecided.From > max(of.From, n.present()-int64(heartbeatsLag)) {

@@ -11,7 +11,6 @@ import (
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/node/ferry"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
-	"github.com/skewmon/skewmon/internal/judge/track"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -257,10 +256,8 @@ func (n *Node) handleCalls() {
 	uncopiedCall.handle(n, (*held).tellUncopied)
 	horizonCall.handle(n, (*held).tellHorizon)
 	copyCall.handle(n, (*held).export)
-	traceCall.handle(n, (*held).trace)
 	silenceCall.handle(n, (*held).answerSilence)
 	searchCall.handle(n, (*held).find)
-	hearsayCall.handle(n, (*held).examine)
 	locateCall.handle(n, (*held).locate)
 	retireCall.handle(n, (*held).retire)
 	contestCall.handle(n, (*held).contest)
@@ -291,19 +288,6 @@ func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error)
 		return ferry.Reply{}, errNotServing
 	}
 	return reply, err
-}
-
-var traceCall = shardCall[[]track.Leg, []track.Trail]{"trace", quickWait}
-
-func (h *held) trace(_ context.Context, legs []track.Leg) ([]track.Trail, error) {
-	if !h.fresh() {
-		return nil, errNotServing
-	}
-	trails := h.Machine.Trace(legs)
-	if trails == nil {
-		return nil, errNotServing
-	}
-	return trails, nil
 }
 
 var searchCall = shardCall[ferry.Search, ferry.Found]{"search", slowWait}

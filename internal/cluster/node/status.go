@@ -261,7 +261,7 @@ func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ 
 	copies, copiedEvents := h.Machine.Copies()
 	part.Counts.Processes -= min(copies, part.Counts.Processes)
 	part.Counts.Events -= min(copiedEvents, part.Counts.Events)
-	part.Slow, part.Full, part.Contested = h.Machine.Slow(), h.Machine.Full(), firstOf(h.Machine.Contested(), limit)
+	part.Slow, part.Contested = h.Machine.Slow(), firstOf(h.Machine.Contested(), limit)
 	part.Grouped, part.BrieflyClear = report.Grouped, map[string]api.Time{}
 	for rule, at := range report.BrieflyClear {
 		part.BrieflyClear[rule] = api.Time(at)

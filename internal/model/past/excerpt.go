@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -38,18 +37,6 @@ func (x *Excerpt) Annotate(ev *event.Event, pos uint64) {
 			ev.Include(m.Standing)
 		}
 	}
-}
-
-// Convict adds to the doubt with which the excerpt begins.
-func (x *Excerpt) Convict(convictions []event.Shown) {
-	if x.First == x.End || len(convictions) == 0 {
-		return
-	}
-	i := slices.IndexFunc(x.Marks, func(m Mark) bool { return m.Doubt != nil })
-	if i < 0 {
-		i, x.Marks = len(x.Marks), append(x.Marks, Mark{First: x.First, Last: x.First})
-	}
-	x.Marks[i].Doubt = x.Marks[i].Doubt.With(convictions)
 }
 
 // Mark is a standing that an export of a process's events must show, if it has any from position First to Last.

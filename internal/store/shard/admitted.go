@@ -72,12 +72,9 @@ func (m *Machine) floorOfChange() (floor int64, exact bool) {
 		}
 		return floor, exact
 	}
-	// The old judge's dates do not follow from one number.
-	if floor, exact = m.floor(), m.config.Judge.Core; exact {
-		s := &m.succession
-		s.change(func() { s.floors = append(s.floors, entry.Floor{Index: m.outcome.Index, Label: floor}) })
-	}
-	return floor, exact
+	floor, s := m.floor(), &m.succession
+	s.change(func() { s.floors = append(s.floors, entry.Floor{Index: m.outcome.Index, Label: floor}) })
+	return floor, true
 }
 
 // numberStreams gives out handles. Each frame that could be its stream's first takes a number, saved or

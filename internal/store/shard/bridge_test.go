@@ -31,6 +31,8 @@ type replay struct {
 	Last, SaveAt uint64
 	// Child has the shard take every predicate at a split.
 	Child bool
+	// Results says what became of each frame.
+	Results []struct{ Status, Incarnation, NextSeq, Pos uint64 }
 }
 
 // replayOn has a release's machine go on from an earlier replay to the end of the member's log.

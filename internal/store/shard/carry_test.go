@@ -92,9 +92,7 @@ func TestTheCheckpointDoesNotGrowWithTheHistoryThatIsKept(t *testing.T) {
 			}
 			size := func(d time.Duration) int {
 				n.run(d, m)
-				state, err := m.judge.checkpoint(nil)
-				m.must(err)
-				return len(state)
+				return len(m.judge.checkpoint(nil))
 			}
 			if early, late := size(30*time.Second), size(120*time.Second); late > early*5/4 {
 				t.Errorf("the judge's state grows from %d to %d bytes", early, late)

@@ -54,7 +54,6 @@ func (m *Machine) setRules(item *entry.Rules) error {
 		return err
 	}
 	m.storeRules(next)
-	m.endHold()
 	return nil
 }
 

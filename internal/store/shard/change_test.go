@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -40,43 +39,6 @@ func TestAHeldShardCanApplyAChangeFromTheFloorThatItGave(t *testing.T) {
 	}
 	if n.run(100*time.Millisecond, m); m.Floor() < next.From+int64(time.Second) {
 		t.Error("the judging has not caught up")
-	}
-}
-
-func TestTheRulesThatDoNotChangeJudgeOnInALongHold(t *testing.T) {
-	m := newOldMember(t)
-	n := twoTowers(m)
-	beside := func(version uint64, name string) entry.Rules {
-		set, err := rules.ParseSaved(n.rules(1).Source)
-		m.must(err)
-		set.Rules = append(set.Rules, rules.Rule{Name: name, When: "a.channel == b.channel"})
-		return entry.Rules{Version: version, Source: set.Marshal(), From: m.Floor(), Decision: entry.Decision{Final: true}}
-	}
-	reached := map[string]int64{}
-	run := func(d time.Duration) {
-		n.run(d, m)
-		m.checkpoint()
-		m.restart()
-		m.read(func(v *verdict.Verdict) { reached[v.Rule] = max(reached[v.Rule], v.To) })
-	}
-	m.changeTo(beside(2, "old"))
-	run(time.Second)
-	// Either of two changes may come.
-	m.propose(func(b *entry.Builder) { b.Hold(entry.Hold{Version: 3, Unchanged: []string{"shared-1"}}) })
-	both := func(b *entry.Builder) { b.Hold(entry.Hold{Version: 3, Unchanged: []string{"shared-1", "old"}}) }
-	m.propose(both)
-	next := beside(3, "new")
-	if run(5 * time.Second); reached["shared-1"] < next.From+int64(3*time.Second) || reached["old"] > next.From {
-		t.Errorf("the hold began at %d, and the verdicts reach %v", next.From, reached)
-	}
-	if !m.propose(both).Stale {
-		t.Error("another hold is taken, though a rule has judged on")
-	}
-	if m.changeTo(next); m.Rules().Since != next.From {
-		t.Errorf("the change applies %v late", time.Duration(m.Rules().Since-next.From))
-	}
-	if run(2 * time.Second); reached["old"] != next.From || min(reached["shared-1"], reached["new"]) < next.From+int64(5*time.Second) {
-		t.Errorf("the change applies from %d, and the verdicts reach %v", next.From, reached)
 	}
 }
 

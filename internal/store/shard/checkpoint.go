@@ -54,7 +54,7 @@ func (m *Machine) Checkpoint() (c replica.Checkpoint, err error) {
 	b = m.verdicts.Checkpoint(m.history.Checkpoint(m.Eras().append(m.retention.append(b))))
 	b = m.appendSuccession(m.batches.append(b))
 	if c.State = m.storedRules.Checkpoint(m.times.Checkpoint(b)); m.judge != nil {
-		c.State, err = m.judge.checkpoint(c.State)
+		c.State = m.judge.checkpoint(c.State)
 	}
 	for _, s := range m.spools {
 		files, failure := s.Files()

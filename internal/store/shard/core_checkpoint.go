@@ -38,7 +38,7 @@ func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byt
 	c.Blob(engine)
 }
 
-func (j *coreJudge) checkpoint(b []byte) ([]byte, error) {
+func (j *coreJudge) checkpoint(b []byte) []byte {
 	used, newest := j.engine.Progress().Versions, j.m.Rules().Version
 	maps.DeleteFunc(j.versions, func(number uint64, _ ruleVersion) bool { return number != newest && !slices.Contains(used, number) })
 	var older []storedVersion
@@ -49,7 +49,7 @@ func (j *coreJudge) checkpoint(b []byte) ([]byte, error) {
 	}
 	c, engine := serial.Writer(coreVersion, b), j.engine.Checkpoint(nil)
 	j.visit(c, &older, &engine)
-	return c.Bytes(), nil
+	return c.Bytes()
 }
 
 func (j *coreJudge) restore(config core.Config, checkpoint []byte) (err error) {

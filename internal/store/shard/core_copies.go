@@ -11,14 +11,8 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
-// lookAtCore is look for what the new judge tells in its own way.
-func (m *Machine) lookAtCore(at func(*coreJudge)) {
-	m.look(func() {
-		if j, is := m.judge.(*coreJudge); is {
-			at(j)
-		}
-	})
-}
+// lookAtCore is look for a function that takes the judge.
+func (m *Machine) lookAtCore(at func(*coreJudge)) { m.look(func() { at(m.judge) }) }
 
 func (j *coreJudge) wants() core.Wants { return j.engine.Survey(core.Query{Wants: true}).Wants }
 

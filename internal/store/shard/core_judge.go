@@ -48,7 +48,7 @@ type ruleVersion struct {
 	set    *rules.Set
 }
 
-func (m *Machine) openCore(newest *Rules, checkpoint []byte) (err error) {
+func (m *Machine) openJudge(newest *Rules, checkpoint []byte) (err error) {
 	j := &coreJudge{m: m, senders: senders.New(), newest: newest.Set, reached: column.Dawn}
 	j.versions = map[uint64]ruleVersion{newest.Version: {slices.Clone(newest.Source), newest.Set}}
 	j.limits.set(column.Dawn, newest.Set.MaxSilence)

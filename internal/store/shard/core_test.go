@@ -18,6 +18,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/testbed/released"
 )
 
 func newCoreMember(tb testing.TB) *member {
@@ -36,30 +37,32 @@ func (m *member) cited() map[string]int {
 	return found
 }
 
-func TestAShardFindsTheSameViolationsOnEitherJudge(t *testing.T) {
+func TestAShardFindsTheSameViolationsAsTheFifthRelease(t *testing.T) {
 	t.Parallel()
-	old, young := newOldMember(t), newCoreMember(t)
-	n := newNetwork(topology.Ring(5), 16, old, young)
-	n.run(time.Second, old, young)
+	old, young := newMember(t), newMember(t)
+	old.forBridge = true
+	n := newNetwork(topology.Ring(5), 16, young, old)
+	n.run(time.Second, young, old)
 	n.towers[1].paused = true
-	n.run(3*time.Second, old, young)
+	n.run(3*time.Second, young, old)
 	young.checkpoint()
-	n.run(time.Second, old, young)
+	n.run(time.Second, young, old)
 	young.restart()
 	n.towers[1].paused = false
-	n.run(time.Second, old, young)
+	n.run(time.Second, young, old)
 	for _, m := range []*member{old, young} {
 		m.propose(func(b *entry.Builder) {
 			for _, tower := range n.towers {
 				b.Frame(scripted(tower.last.Stream, tower.last.Seq+1, n.now+int64(time.Second), "last"), 0, nil)
 			}
 		})
-		for m.propose(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: time.Second}) }).Backlog {
-			continue
+		for range 20 {
+			m.propose(func(b *entry.Builder) { b.Tick(entry.Tick{Elapsed: time.Second}) })
 		}
 	}
+	old.openReplayed(old.replayOn(released.Fifth, replay{}))
 	if want, got := old.cited(), young.cited(); len(want) < 1000 || !maps.Equal(got, want) {
-		t.Errorf("the old judge found %d violations, and the new one %d", len(want), len(got))
+		t.Errorf("the fifth release found %d violations, and this one %d", len(want), len(got))
 	}
 }
 
@@ -210,7 +213,7 @@ func TestTheShardSealsASilentProcessAndRefusesEventsFromItsGap(t *testing.T) {
 }
 
 func (p *pair) sizeOfTracks() int {
-	j, _ := p.judge.(*coreJudge)
+	j := p.judge
 	sections, err := core.Sections(j.engine.Checkpoint(nil))
 	p.must(err)
 	return len(sections[slices.IndexFunc(sections, func(s core.Section) bool { return s.Name == "processes" })].Data)
@@ -263,31 +266,34 @@ func TestAContestedNameIsAGapOnTheNewJudge(t *testing.T) {
 	}
 }
 
-// The old judge's admission is what today's clients were built against.
-func TestEitherJudgeAdmitsTheSameFrames(t *testing.T) {
+// Today's clients were built against the fifth release's admission.
+func TestAShardAdmitsTheSameFramesAsTheFifthRelease(t *testing.T) {
 	t.Parallel()
 	seen := map[admission.Status]int{}
 	for seed := range uint64(30) {
-		rng, old, young := rand.New(rand.NewPCG(seed, 0)), newOldMember(t), newCoreMember(t)
-		newNetwork(topology.Ring(3), 2, old, young)
+		rng, m := rand.New(rand.NewPCG(seed, 0)), newMember(t)
+		newNetwork(topology.Ring(3), 2, m)
 		now := int64(1_790_000_000e9)
+		var results []admission.Result
 		for range 40 {
-			var b entry.Builder
-			b.Start(entry.ID{})
-			for range 1 + rng.IntN(8) {
-				now += int64(time.Millisecond)
-				b.Frame(strayFrame(rng, old, now), 0, nil)
-			}
-			old.take(b.Bytes())
-			young.take(b.Bytes())
-			for i, want := range old.outcome.Results {
-				got := young.outcome.Results[i]
-				placed := want.Status == admission.Saved || want.Status == admission.Duplicate
-				if got.Status != want.Status || got.Incarnation != want.Incarnation || got.NextSeq != want.NextSeq || placed && got.Pos != want.Pos {
-					t.Fatalf("seed %d: %+v got %+v, and from the old judge %+v", seed, old.outcome.Frames[i].Frame, got, want)
+			results = append(results, m.propose(func(b *entry.Builder) {
+				for range 1 + rng.IntN(8) {
+					now += int64(time.Millisecond)
+					b.Frame(strayFrame(rng, m, now), 0, nil)
 				}
-				seen[want.Status]++
+			}).Results...)
+		}
+		wanted := m.replayOn(released.Fifth, replay{}).Results
+		if len(wanted) != len(results) {
+			t.Fatalf("seed %d: %d results, and from the fifth release %d", seed, len(results), len(wanted))
+		}
+		for i, want := range wanted {
+			got, status := results[i], admission.Status(want.Status)
+			placed := status == admission.Saved || status == admission.Duplicate
+			if got.Status != status || got.Incarnation != want.Incarnation || got.NextSeq != want.NextSeq || placed && got.Pos != want.Pos {
+				t.Fatalf("seed %d: frame %d got %+v, and from the fifth release %+v", seed, i, got, want)
 			}
+			seen[status]++
 		}
 	}
 	if len(seen) < 5 {
@@ -327,7 +333,7 @@ func TestAChunkOfTheNewJudgeIsReadWithoutIt(t *testing.T) {
 		label, pos = page.End(), chunk.End
 		t.Logf("a memo of %d bytes for %d events", len(chunk.Memo), len(page.Records))
 	}
-	j, _ := m.judge.(*coreJudge)
+	j := m.judge
 	if want := j.engine.Position("tower-0").Watermark; label != want || chunks < 5 {
 		t.Errorf("%d chunks end at %d, and the judge's watermark is %d", chunks, label, want)
 	}

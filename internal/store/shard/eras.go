@@ -123,10 +123,6 @@ func (m *Machine) noteLeader(origin uint64) {
 	if n := len(eras); id == 0 || n > 0 && eras[n-1].ID == id {
 		return
 	}
-	if m.detector != nil {
-		// The shard may have been down for any time.
-		m.detector.DoubtCopies()
-	}
 	m.verdicts.Publish()
 	expired, last := m.verdicts.Bounds()
 	// One that has no verdicts is forgotten.

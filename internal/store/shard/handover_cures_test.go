@@ -54,7 +54,7 @@ func TestAChangeOfRulesThatNoCheckpointHasKeepsItsDateUnderTheNextJudge(t *testi
 		})
 		o.tickAsReleased()
 
-		m.saved, m.config.Judge = before, Judge{Version: m.config.Judge.Version + 1, Core: true, Rests: dawdles}
+		m.saved, m.config.Judge = before, Judge{Version: m.config.Judge.Version + 1, Rests: dawdles}
 		if again := m.replayLog(); again != quicker || m.Succession().Unsure {
 			t.Errorf("with a judge that is quicker (%v), the rehearsal began again (%v), and stands at %+v", quicker, again, m.Succession())
 		}
@@ -122,7 +122,7 @@ func rehearseRecordedChange(t *testing.T, decision entry.Decision, quicker, rest
 	o.save()
 	want, recorded := m.Rules(), m.IsRecorded(m.Succession().Changed)
 
-	m.saved, m.config.Judge = before, Judge{Version: m.config.Judge.Version + 1, Core: true, Rests: dawdles}
+	m.saved, m.config.Judge = before, Judge{Version: m.config.Judge.Version + 1, Rests: dawdles}
 	if m.replayLog(); m.Succession().Unsure || !recorded {
 		t.Errorf("the change is recorded (%v), and the rehearsal stands at %+v", recorded, m.Succession())
 	}

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
@@ -61,12 +60,6 @@ type member struct {
 func newMember(tb testing.TB) *member {
 	tb.Helper()
 	return newMemberOn(tb, Judge{})
-}
-
-// newOldMember is for tests of package detect's own machinery, and of handovers from it.
-func newOldMember(tb testing.TB) *member {
-	tb.Helper()
-	return newMemberOn(tb, Judge{Version: detect.Version})
 }
 
 func newMemberOn(tb testing.TB, judge Judge) *member {

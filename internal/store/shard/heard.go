@@ -12,9 +12,6 @@ import (
 // Call says how far the rules would go, if the other shards had no more members for them, under a version of the rules.
 // The roll is to be committed once all that those had saved by now has been copied.
 func (m *Machine) Call() (call copying.Call, version uint64, needed bool) {
-	if m.OnOldJudge() {
-		return m.oldCall()
-	}
 	call.Events = map[string]uint64{}
 	m.lookAtCore(func(j *coreJudge) {
 		version = m.Rules().Version
@@ -46,8 +43,8 @@ func (m *Machine) CloseTo(label int64) (item *entry.Standing) {
 func keyOf(t core.Term) string { return fmt.Sprint(t.Rule.Name, "\x00", t.From) }
 
 func (m *Machine) gathered(roll entry.Gathered) {
-	if j, is := m.judge.(follower); is {
-		j.heard(copying.Roll(roll))
+	if m.judge != nil {
+		m.judge.heard(copying.Roll(roll))
 	}
 }
 

@@ -32,10 +32,7 @@ func (m *Machine) held() bool { return m.hold.number > 0 && m.hold.Version > m.R
 
 // stopped reports whether no rule judges.
 func (m *Machine) stopped() bool {
-	if m.detector != nil {
-		return m.held() && !m.detector.Exempts()
-	}
-	// The new judge then goes on with every rule, and a change applies from where it has got to.
+	// After that the judge goes on with every rule, and a change applies from where it has got to.
 	return m.held() && (m.judge == nil || m.hold.lasted < exemptAfter)
 }
 
@@ -51,30 +48,12 @@ func (m *Machine) addHold(h entry.Hold) bool {
 	default:
 		return false
 	}
-	if m.held() && m.detector != nil {
-		m.detector.Hold()
-	}
 	return true
-}
-
-// ageHold passes time in a hold.
-func (m *Machine) ageHold(elapsed time.Duration) {
-	if m.hold.lasted += elapsed; m.hold.lasted >= exemptAfter && m.stopped() && m.detector != nil {
-		m.detector.Exempt(m.hold.Unchanged)
-	}
 }
 
 func (m *Machine) release(r entry.Release) {
 	if uint64(r) == m.hold.number {
 		m.hold.Hold = entry.Hold{}
-	}
-	m.endHold()
-}
-
-// endHold follows whatever may have ended the hold.
-func (m *Machine) endHold() {
-	if !m.held() && m.detector != nil {
-		m.detector.Release()
 	}
 }
 

@@ -64,9 +64,6 @@ func (m *Machine) RanSince(s event.Stream) int64 {
 
 // Preceding returns the position of a late chunk before which no event can follow any from a label on, or else that of the oldest.
 func (m *Machine) Preceding(process string, label int64) uint64 {
-	if m.OnOldJudge() {
-		return m.oldPreceding(process, label)
-	}
 	all, _ := m.snapshots(process)
 	if all[0].History == nil {
 		return 0

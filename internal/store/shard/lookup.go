@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
@@ -14,12 +13,6 @@ func (m *Machine) LastVerdict(filter verdictlog.Filter) (ordinal uint64) {
 // Running lists the processes that have saved events and have not left.
 func (m *Machine) Running() (names []string) {
 	m.look(func() { names = m.senders.Members() })
-	return names
-}
-
-// Full names the rules that have no room for more pairs.
-func (m *Machine) Full() (names []string) {
-	m.inspect(func(d *detect.Detector) { names = d.Full() })
 	return names
 }
 

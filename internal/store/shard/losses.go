@@ -132,9 +132,8 @@ func (j *coreJudge) loseCopy(process string, first int64) {
 
 func (m *Machine) publishOnce(l entry.Loss, why string) {
 	r := &m.retention
-	j, judges := m.judge.(follower)
 	switch last := r.lossLike(l); {
-	case !judges || last != nil && last.Lo <= l.Lo && l.Hi <= last.Hi:
+	case m.judge == nil || last != nil && last.Lo <= l.Lo && l.Hi <= last.Hi:
 		return
 	case last != nil:
 		last.Loss = l
@@ -142,7 +141,7 @@ func (m *Machine) publishOnce(l entry.Loss, why string) {
 		r.losses = append(r.losses, loss{Loss: l})
 	}
 	l.Hi = max(l.Hi, l.Lo+1)
-	j.publishLost(l.Range, why)
+	m.judge.publishLost(l.Range, why)
 }
 
 // publishLost says that some of the shard's predicates were not judged in a time, and that which they were is not known.

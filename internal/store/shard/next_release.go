@@ -3,8 +3,6 @@ package shard
 // Judge lets a test stand in for another release's. The zero value is this build's.
 type Judge struct {
 	Version int
-	// Core has package core judge, in place of package detect.
-	Core bool
 	// Rests, if set, picks entries after which no predicate runs. That changes the verdicts' order.
 	Rests func(index uint64) bool
 	// NextFormat has it write checkpoints that this release cannot read. It reads both kinds.
@@ -12,7 +10,7 @@ type Judge struct {
 }
 
 // NextJudge stands in for the next release's.
-var NextJudge = Judge{Version: CoreJudge.Version + 1, Core: true, Rests: func(index uint64) bool { return index%7 != 0 }, NextFormat: true}
+var NextJudge = Judge{Version: CoreJudge.Version + 1, Rests: func(index uint64) bool { return index%7 != 0 }, NextFormat: true}
 
 // CoreJudge is this release's. A shard's log says which version is in charge, and passes to a later one by a handover,
 // which needs no copy of the earlier judge. See succession.go, and inherit.go for the fifth release's.
@@ -25,7 +23,7 @@ var NextJudge = Judge{Version: CoreJudge.Version + 1, Core: true, Rests: func(in
 //   - Keep what names a verdict: its rule, its processes in their order, and the event that opens each interval that it cites.
 //     The fence goes by those.
 //   - If an entry, a copy between shards or the rules take a form that the last release cannot read, follow transport.Version.
-var CoreJudge = Judge{Version: 7, Core: true}
+var CoreJudge = Judge{Version: 7}
 
 func (j Judge) rests(index uint64) bool { return j.Rests != nil && j.Rests(index) }
 

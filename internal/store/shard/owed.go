@@ -14,8 +14,8 @@ import (
 
 // Needs says how much of each process's history is worth copying here. pairs selects those that may form pairs here.
 func (m *Machine) Needs(processes []string, pairs func(process string) bool) []copying.Need {
-	if m.OnOldJudge() || len(processes) == 0 {
-		return m.oldNeeds(processes, pairs)
+	if len(processes) == 0 {
+		return nil
 	}
 	needs := make([]copying.Need, len(processes))
 	m.lookAtCore(func(j *coreJudge) {
@@ -47,9 +47,6 @@ func (m *Machine) Needs(processes []string, pairs func(process string) bool) []c
 
 // Owed lists the processes of other shards that older rules would still judge.
 func (m *Machine) Owed() copying.Owed {
-	if m.OnOldJudge() {
-		return m.oldOwed()
-	}
 	owed := copying.NewOwed()
 	if m.Rules().Version <= 1 {
 		return owed
@@ -85,9 +82,6 @@ func (m *Machine) Owed() copying.Owed {
 func (m *Machine) BeganBefore(times map[string]int64) (began []string) {
 	processes := slices.Collect(maps.Keys(times))
 	before := lookAtEach(m, processes, func(_ *coreJudge, s *senders.Sender) bool { return s != nil && s.First < times[s.Name] })
-	if m.OnOldJudge() {
-		before = m.oldBeganBefore(processes, times)
-	}
 	for i, process := range processes {
 		if before[i] {
 			began = append(began, process)

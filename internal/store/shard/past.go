@@ -101,17 +101,11 @@ func readEach[Answer any](m *Machine, processes []string, pace Pace, none func(s
 
 // Lives says when each process has events.
 func (m *Machine) Lives(processes []string, pace Pace) ([]past.Process, error) {
-	if m.onOldJudge() {
-		return m.oldLives(processes, pace)
-	}
 	return readEach(m, processes, pace, func(name string) past.Process { return past.Process{Name: name} }, (*pages.Reader).Describe)
 }
 
 // StatesAt finds each process's state at an instant.
 func (m *Machine) StatesAt(processes []string, at int64, pace Pace) ([]past.State, error) {
-	if m.onOldJudge() {
-		return m.oldStatesAt(processes, at, pace)
-	}
 	expired := func(name string) past.State { return past.State{Process: name, Doubt: past.Expired} }
 	return readEach(m, processes, pace, expired, func(r *pages.Reader) past.State { return r.StateAt(at) })
 }
@@ -126,9 +120,6 @@ func (m *Machine) Plan(of past.Selection, pace Pace) (plan past.Plan, _ error) {
 }
 
 func (m *Machine) plans(of past.Selection, pace Pace) ([]past.Plan, error) {
-	if m.onOldJudge() {
-		return m.oldPlans(of, pace)
-	}
 	empty := func(name string) past.Plan { return past.Plan{Excerpts: []past.Excerpt{{Process: name}}} }
 	return readEach(m, of.Processes, pace, empty, func(r *pages.Reader) past.Plan {
 		excerpt, holes := r.Excerpt(of)
@@ -139,17 +130,11 @@ func (m *Machine) plans(of past.Selection, pace Pace) ([]past.Plan, error) {
 // Place finds a process's last event at or before a time, as verdicts give it, or
 // else its oldest. It is the zero Place if the process has no events.
 func (m *Machine) Place(process string, label int64) (past.Place, error) {
-	if m.onOldJudge() {
-		return m.oldPlace(process, label)
-	}
 	return readOne(m, process, func(r *pages.Reader) past.Place { return r.Place(label) })
 }
 
 // Ending finds the end of the interval that an event opened.
 func (m *Machine) Ending(stream event.Stream, seq uint64) (past.Ending, error) {
-	if m.onOldJudge() {
-		return m.oldEnding(stream, seq)
-	}
 	pos, saved := m.Position(stream, seq)
 	if !saved {
 		return past.Ending{}, nil
@@ -159,8 +144,5 @@ func (m *Machine) Ending(stream event.Stream, seq uint64) (past.Ending, error) {
 
 // Marks lists what an export of a process's events from a position on must show beside them.
 func (m *Machine) Marks(process string, pos uint64) ([]past.Mark, error) {
-	if m.onOldJudge() {
-		return m.oldMarks(process), nil
-	}
 	return readOne(m, process, func(r *pages.Reader) []past.Mark { return r.MarksFrom(pos) })
 }

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/detect"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/standing"
@@ -28,15 +27,6 @@ func (m *Machine) look(at func()) {
 	defer m.mu.Unlock()
 	if m.judge != nil {
 		at()
-	}
-}
-
-// inspect is look for what only the old judge can tell. A look that may need old events is for recall.
-func (m *Machine) inspect(look func(*detect.Detector)) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.detector != nil {
-		look(m.detector)
 	}
 }
 

@@ -280,7 +280,7 @@ func (m *Machine) endRehearsal(index uint64, handover []byte) error {
 	m.rehearsal, m.seams = nil, append(m.seams, newest)
 	m.routeVerdicts()
 	r.found.Drain(newest.before(m.verdicts.Append, m.verdicts.AppendGroup))
-	if j, is := m.judge.(*coreJudge); is {
+	if j := m.judge; j != nil {
 		// One whom the old judge has sealed may return before the first tick.
 		j.patrol()
 	}

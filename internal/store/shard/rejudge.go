@@ -30,9 +30,8 @@ func (m *Machine) HasRejudged() bool {
 
 // loseInherited makes a gap of the time that a parent has told of. It may do so again, until it has parted.
 func (m *Machine) loseInherited(parent *entry.Rejudge) {
-	j, isCore := m.judge.(*coreJudge)
-	if !isCore || m.unkept() == 0 || parent.Shared >= m.lineage.inherited || !m.control.put(&entry.Put{Key: fmt.Sprint("lost/", m.share.Shard, "/", parent.Shared)}, m.outcome.Index) {
+	if m.judge == nil || m.unkept() == 0 || parent.Shared >= m.lineage.inherited || !m.control.put(&entry.Put{Key: fmt.Sprint("lost/", m.share.Shard, "/", parent.Shared)}, m.outcome.Index) {
 		return
 	}
-	j.publishLost(event.Range{Hi: max(m.floor(), 1)}, "some verdicts of this time were in no archive of the restore")
+	m.judge.publishLost(event.Range{Hi: max(m.floor(), 1)}, "some verdicts of this time were in no archive of the restore")
 }

@@ -30,9 +30,6 @@ func (m *Machine) Wanted() (stamps []event.Stamp) {
 
 // Present reports, for each process, whether it has saved events here lately.
 func (m *Machine) Present(processes []string) []bool {
-	if m.OnOldJudge() {
-		return m.oldPresent(processes)
-	}
 	return lookAtEach(m, processes, func(j *coreJudge, s *senders.Sender) bool {
 		return s != nil && !s.Info().Sealed && j.senders.SilenceOf(s) < lately
 	})
@@ -54,9 +51,6 @@ func (m *Machine) Describe(processes []string) []admission.Info {
 // Undecided is the earliest time from which a walk may yet need a relay's events to refute a candidate, or math.MaxInt64.
 // It is not sure while a predicate waits for a process to begin.
 func (m *Machine) Undecided() (from int64, sure bool) {
-	if m.OnOldJudge() {
-		return m.oldUndecided()
-	}
 	m.lookAtCore(func(j *coreJudge) {
 		p := j.engine.Progress()
 		from, sure = math.MaxInt64, !slices.ContainsFunc(p.Processes, isUnbegun)
@@ -74,9 +68,6 @@ func isUnbegun(p core.ProcessProgress) bool {
 
 // Horizon returns the earliest time from which other shards must keep their events as relays, or math.MaxInt64.
 func (m *Machine) Horizon() int64 {
-	if m.OnOldJudge() {
-		return m.oldHorizon()
-	}
 	from := int64(column.Dusk)
 	m.lookAtCore(func(j *coreJudge) { from = j.engine.Progress().Searching })
 	return walkedFrom(from)
@@ -93,9 +84,6 @@ func walkedFrom(label int64) int64 {
 // SavedFor returns for how long the shard's own processes have been saving events from a time or later.
 // It takes the clocks to run at the true rate, so it errs on the long side for a backlog.
 func (m *Machine) SavedFor(from int64) (age time.Duration) {
-	if m.OnOldJudge() {
-		return m.oldSavedFor(from)
-	}
 	m.lookAtCore(func(j *coreJudge) {
 		for _, s := range j.senders.All() {
 			if s.Newest >= from && !m.copies(s.Name) {

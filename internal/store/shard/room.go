@@ -144,7 +144,6 @@ func (m *Machine) rationVerdicts() entry.Steps {
 	}
 	limit, bytes := cmp.Or(m.retention.limit, limitUnder(m.retention.ceiling)), m.keptBytes()+m.unsavedBytes()
 	stepBytes := min(limit/stepParts+1, mostStepBytes)
-	m.rationOldJudge(int(stepBytes))
 	return entry.Steps((limit - min(limit, bytes)) / (2 * stepBytes))
 }
 

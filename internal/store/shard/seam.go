@@ -77,7 +77,7 @@ func (m *Machine) settleSeams() {
 
 func (m *Machine) decidedByRule() earliest {
 	decided := earliest{}
-	if j, is := m.judge.(*coreJudge); is {
+	if j := m.judge; j != nil {
 		for _, r := range j.engine.Progress().Rules {
 			decided.lower(r.Name, r.Decided)
 		}

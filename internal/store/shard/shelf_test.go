@@ -64,19 +64,6 @@ func waitingForRelays(t *testing.T, turns int, members ...*member) (s *story, sa
 	return s, save("near", 4, true), save("far", 1, false)
 }
 
-// The old judge keeps such pairs on disk. The new one bounds their number.
-func TestWaitingForARelayDoesNotGrowTheState(t *testing.T) {
-	t.Parallel()
-	size := func(turns int) int {
-		m := newOldMember(t)
-		waitingForRelays(t, turns, m)
-		return len(m.detector.Checkpoint(nil))
-	}
-	if few, many := size(2000), size(8000); many > few+6000*2 {
-		t.Errorf("the state has %d bytes with 2,000 pairs waiting, and %d with 8,000", few, many)
-	}
-}
-
 // With the shorter wait, the events are few enough to be copied forward, so the files with the first pages expire.
 func TestEveryPairThatWaitedOnDiskIsJudged(t *testing.T) {
 	t.Parallel()

@@ -12,14 +12,8 @@ import (
 // nobody copies. Each comes with the silence after which its home should seal it.
 func (m *Machine) Overdue() (overdue []entry.Silence) {
 	m.look(func() {
-		var silent []admission.Silence
-		if j, is := m.judge.(*coreJudge); is {
-			silent = j.overdue()
-		} else {
-			silent = m.detector.Overdue()
-		}
 		obstructing := maps.Clone(m.laggards())
-		for _, s := range silent {
+		for _, s := range m.judge.overdue() {
 			overdue = append(overdue, entry.Silence(s))
 			delete(obstructing, s.Process)
 		}

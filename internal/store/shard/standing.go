@@ -15,9 +15,6 @@ import (
 // Standings lists what there is to tell of the copied processes, beside their events.
 func (m *Machine) Standings(copies []copying.Copy) (news []entry.Standing) {
 	var told []*entry.Standing
-	if m.OnOldJudge() {
-		told = m.oldStandings(copies)
-	}
 	m.lookAtCore(func(j *coreJudge) {
 		for _, c := range copies {
 			told = append(told, j.standingOf(c))
@@ -71,17 +68,11 @@ func leftAt(s *senders.Sender) int64 {
 
 // LeftAt returns the time at which each process left, or math.MaxInt64.
 func (m *Machine) LeftAt(processes ...string) []int64 {
-	if m.OnOldJudge() {
-		return m.oldLeftAt(processes)
-	}
 	return lookAtEach(m, processes, func(_ *coreJudge, s *senders.Sender) int64 { return leftAt(s) })
 }
 
 // Lapses lists where in its history a process returned after it was given up on.
 func (m *Machine) Lapses(process string) (lapses []copying.Lapse) {
-	if m.OnOldJudge() {
-		return m.oldLapses(process)
-	}
 	m.lookAtCore(func(j *coreJudge) {
 		if s := j.senders.Find(process); s != nil {
 			for _, l := range s.Marks.Lapses {
@@ -92,16 +83,9 @@ func (m *Machine) Lapses(process string) (lapses []copying.Lapse) {
 	return lapses
 }
 
-// follower is a judge that takes other shards' word.
-type follower interface {
-	adopt(*entry.Standing)
-	heard(copying.Roll)
-	publishLost(time event.Range, why string)
-}
-
 func (m *Machine) adopt(s *entry.Standing) {
-	if j, is := m.judge.(follower); is {
-		j.adopt(s)
+	if m.judge != nil {
+		m.judge.adopt(s)
 	}
 }
 

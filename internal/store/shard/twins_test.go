@@ -110,7 +110,7 @@ func (w twins) handOver(restsAllBut uint64) {
 
 func (w twins) disturb(l *twinlog.Log) {
 	switch n := l.IntN(40); {
-	case n == 0 && !w.steady.config.Judge.Core:
+	case n == 0 && w.steady.config.Judge.Version == CoreJudge.Version:
 		w.handOver(twinlog.OneOf[uint64](l.Rand, 1, 1, 3))
 	case n < 4:
 		w.restless.copyFrom(w.steady)
@@ -128,10 +128,6 @@ func TestOneLogGivesEveryReplicaTheSameThroughSplitsCopiesAndHandovers(t *testin
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			playTwins(t, twinlog.New(seed), builtJudge)
-		})
-		t.Run(fmt.Sprint("core-", seed), func(t *testing.T) {
-			t.Parallel()
-			playTwins(t, twinlog.New(seed), CoreJudge)
 		})
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
-	"github.com/skewmon/skewmon/internal/judge/track"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/replica"
@@ -145,9 +145,9 @@ func (t *Towers) applied(m *monitor, o *shard.Outcome) {
 	}
 	m.outbox.Applied(o.ID, func(frame int) wire.Outcome {
 		switch r := o.Results[frame]; r.Status {
-		case track.Saved, track.Duplicate:
+		case admission.Saved, admission.Duplicate:
 			return wire.Outcome{Code: wire.Saved}
-		case track.Malformed:
+		case admission.Malformed:
 			w.Failf("node %d refused a good frame: %v", m.ID, r.Err)
 		}
 		return wire.Outcome{Code: wire.Skipped}

@@ -17,11 +17,7 @@ func (im *Importer) addPrints(behind places) {
 			lasts = append(lasts, place.Last.of(process))
 		}
 	}
-	prints := (*shard.Machine).Prints
-	if im.Group.Machine.OnOldJudge() {
-		prints = oldPrints
-	}
-	for i, p := range prints(im.Group.Machine, lasts) {
+	for i, p := range im.Group.Machine.Prints(lasts) {
 		place := behind[lasts[i].Process]
 		place.Print = p
 		behind[lasts[i].Process] = place

@@ -38,7 +38,6 @@ type backlog struct {
 	// jump says that the copy may skip ahead, to the start of the chunk that has pos. resume says that
 	// it cannot go on from its last event, but only at a key frame with a memo. It waits if there is none yet.
 	jump, resume, waits bool
-	oldBacklog
 	// need is the importer's, unless the process is a relay.
 	need *copying.Need
 
@@ -95,10 +94,6 @@ func (b *backlog) skipRelay(wanted Mark, end uint64, undecided Undecided) {
 // read takes chunks until history ends or they have the given size, or admit refuses one.
 func (b *backlog) read(limit int, admit func(bytes int) bool) {
 	defer b.readLapses()
-	if b.machine.OnOldJudge() {
-		b.oldRead(limit, admit)
-		return
-	}
 	for size := 0; !b.more && !b.waits && b.err == nil; b.more = size >= limit {
 		chunk, err := b.machine.ChunkIf(b.process, b.pos, admit)
 		switch {

@@ -89,8 +89,6 @@ type Request struct {
 // Undecided is the earliest time at which the importer may need a relay's event.
 type Undecided struct {
 	From int64
-	// Lag is the most that the importer's clocks are behind that time. Only the old judge uses it.
-	Lag int64
 	// Sure says that no predicate can begin, later on, at an earlier time.
 	Sure bool
 }
@@ -101,8 +99,6 @@ type Place struct {
 	// Sealed says that the importer has ended Last's incarnation, perhaps only
 	// because the copies fell silent.
 	Sealed bool
-	// Recut is the old judge's.
-	Recut bool
 	// Relay says that no present or pending rule names the process, so that
 	// the copy may skip ahead: to shortly before Wanted, or before the end.
 	Relay  bool

@@ -98,9 +98,6 @@ func readGroup(m *shard.Machine, processes []string, from places, undecided Unde
 	var reading atomic.Int64
 	admit := func(bytes int) bool { return reading.Add(int64(bytes))-int64(bytes) < readBytes }
 	read := func(b *backlog) { b.read(room/len(processes)+1, admit) }
-	if m.OnOldJudge() {
-		return group, oldReadGroup(m, group, from, undecided, read)
-	}
 	comparePrints(m, group, from)
 	sideBySide(group, func(b *backlog) { b.seek(from[b.process], undecided) })
 	copies = beginCopies(group, from)

@@ -40,7 +40,6 @@ type Importer struct {
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
 	Ask    func(ctx context.Context, home int, q Inquiry) (Standing, error)
 	Search func(ctx context.Context, home int, q Search) (Found, error)
-	OldJudge
 	// Twin returns the other half of a split of this shard that is under way, or -1.
 	Twin func() int
 	Log  *slog.Logger
@@ -75,18 +74,13 @@ func (im *Importer) runUntilSplit(ctx context.Context) {
 	sessions.Go(func() { im.keepSearching(ctx) })
 	sessions.Go(func() { im.keepVouching(ctx) })
 	var seen *placement.Layout
-	relays, wanted, note := map[int]chan places{}, im.wanted, func(*Request) {}
-	if im.Group.Machine.OnOldJudge() {
-		asked := newQuestions()
-		sessions.Go(func() { im.keepConferring(ctx) })
-		wanted, note = func(layout *placement.Layout) map[int]places { return im.askOrWant(ctx, layout, asked, &sessions) }, asked.note
-	}
+	relays := map[int]chan places{}
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
 		layout, _ := im.Layout()
 		if seen != nil && layout.Shards != seen.Shards {
 			return
 		}
-		needs := wanted(layout)
+		needs := im.wanted(layout)
 		if layout != seen {
 			needs, seen = im.needs(), layout
 			im.inherit(layout, needs)
@@ -95,7 +89,7 @@ func (im *Importer) runUntilSplit(ctx context.Context) {
 			if relays[home] == nil {
 				news := make(chan places, 1)
 				relays[home] = news
-				sessions.Go(func() { im.follow(ctx, home, news, note) })
+				sessions.Go(func() { im.follow(ctx, home, news) })
 			}
 			select {
 			case unread := <-relays[home]:
@@ -123,11 +117,7 @@ func (im *Importer) inherit(layout *placement.Layout, byHome map[int]places) {
 // wanted lists, by home shard, the relays that predicates wait for.
 func (im *Importer) wanted(layout *placement.Layout) map[int]places {
 	byHome := map[int]places{}
-	stamps := im.Group.Machine.Wanted()
-	for _, lack := range im.Group.Machine.Lacks() {
-		stamps = append(stamps, lack.Stamps...)
-	}
-	want(byHome, layout, im.relaysAmong(layout, stamps))
+	want(byHome, layout, im.relaysAmong(layout, im.Group.Machine.Wanted()))
 	return byHome
 }
 
@@ -181,12 +171,9 @@ func of(byHome map[int]places, home int) places {
 }
 
 // follow copies from one home shard until ctx ends.
-func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, note func(*Request)) {
+func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) {
 	layout, _ := im.Layout()
 	held := newLeases(layout.Plan)
-	if im.Asks && im.Group.Machine.OnOldJudge() {
-		held.length = shortLease
-	}
 	for ; ctx.Err() == nil; time.Sleep(restartPause) {
 		q := Request{For: im.Shard, Session: rand.Uint64(), Behind: of(im.needs(), home)}
 		for process := range held.of {
@@ -196,7 +183,6 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, 
 		}
 		for held.renew(&q, q.Behind, time.Now()); ; {
 			began := time.Now()
-			note(&q)
 			im.awaitRoom(ctx)
 			im.heard.put(&q)
 			q.Uncopied = im.complete.atMost(home)
@@ -212,7 +198,7 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places, 
 				held.renew(&q, relays, time.Now())
 			default:
 			}
-			held.expire(&q, time.Now(), im)
+			held.expire(&q, time.Now(), im.advancing)
 		}
 	}
 }
@@ -295,7 +281,7 @@ func (im *Importer) locate(q *Request) {
 				// It has left since it was dated.
 				place.Need = nil
 			}
-			place.Last, place.Sealed, place.Recut = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed, info.Recut
+			place.Last, place.Sealed = Mark{info.Incarnation, info.NextSeq - 1}, info.Sealed
 		}
 		place.Undated = place.Need == nil
 		q.Behind[process], relays = place, relays || place.Relay

@@ -35,13 +35,13 @@ func (im *Importer) undecided() Undecided {
 		if from != p.From {
 			p.moved = began
 		}
-		p.Undecided, p.rules = Undecided{from, im.Group.Machine.Lag(from), sure}, version
+		p.Undecided, p.rules = Undecided{from, sure}, version
 		p.horizon = im.Group.Machine.Horizon()
 		p.expires = began.Add(min(lookReuse*time.Since(began), stuckAfter))
 	}
 	layout, newest := im.Layout()
 	// The patterns of older rules may bring new predicates too.
-	return Undecided{p.From, p.Lag, p.Sure && version == newest && !layout.Open() && (version == 1 || p.From > taken.Since)}
+	return Undecided{p.From, p.Sure && version == newest && !layout.Open() && (version == 1 || p.From > taken.Since)}
 }
 
 // Horizon returns the earliest time from which the other shards must keep their events, since any may have relayed a message.
@@ -62,5 +62,3 @@ func (im *Importer) stuckFor() time.Duration {
 
 // advancing reports whether no predicate is stuck, and only the newest rules apply.
 func (im *Importer) advancing() bool { return im.stuckFor() < stuckAfter && !im.olderRulesApply() }
-
-func (im *Importer) reached(processes []string) []uint64 { return im.Group.Machine.Reached(processes) }

@@ -21,7 +21,10 @@ type replay struct {
 	Last    uint64
 	SaveAt  uint64
 	Child   bool
+	Results []outcome
 }
+
+type outcome struct{ Status, Incarnation, NextSeq, Pos uint64 }
 
 func (r *replay) ReadAt(p []byte, index uint64, off int) error {
 	copy(p, r.Entries[index][off:])
@@ -64,10 +67,14 @@ func main() {
 	for name, content := range r.Files {
 		must(vfs.WriteFile(disk, "d/"+name, content))
 	}
-	m := shard.New(shard.Config{Share: r.share})
+	result := replay{Entries: map[uint64][]byte{}, Files: map[string][]byte{}}
+	m := shard.New(shard.Config{Share: r.share, Applied: func(o *shard.Outcome) {
+		for _, of := range o.Results {
+			result.Results = append(result.Results, outcome{uint64(of.Status), of.Incarnation, of.NextSeq, of.Pos})
+		}
+	}})
 	must(m.Open(replica.Store{FS: disk, Dir: "d", Log: &r}, r.Saved))
 	var batched uint64
-	result := replay{Entries: map[uint64][]byte{}, Files: map[string][]byte{}}
 	for index := r.Saved.Index + 1; index <= r.Last; index++ {
 		if len(r.Entries[index]) == 0 {
 			r.Entries[index], batched = batch(m, batched)
