@@ -127,7 +127,11 @@ func TestADrainPicksTheReceiversThatHaveRoom(t *testing.T) {
 	f.fillBudget(60, 0)
 	f.fillBudget(10, 1)
 	f.fillBudget(60, 2)
-	f.to.change(node.Change{Drain: holders(members, 2)[0].config.Address})
+	// A node sees its own drain through, and then serves no events.
+	drained := holders(members, 2)[0]
+	drained.change(node.Change{Drain: drained.config.Address})
+	drained.awaitReason("not a member")
+	f.to = holders(members, 0)[0]
 	wantNoneOverBudget(t, members)
 	f.wantAllKept(0, 1, 2)
 }
