@@ -74,6 +74,9 @@ func newChecker(w *workload, found *findings, t *timeline, slack time.Duration, 
 	return c
 }
 
+// lastLabel is how long after a violation's end its verdict may still be dated.
+func (c *checker) lastLabel() int64 { return 2*c.slack + coarsest }
+
 // inParallel calls f for each index below n, on all cores.
 func inParallel(n int, f func(i int)) {
 	var wg sync.WaitGroup

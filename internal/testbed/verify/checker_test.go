@@ -65,6 +65,11 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 	widened, doubt := violation(false, 6, 6), clearSpan(200, 1000)
 	widened.Predicate = &verdict.Predicate{Rule: pairRule, Processes: pair.Processes, Epsilon: 2 * epsilon}
 	doubt.Status, doubt.Reason = verdict.Uncertain, verdict.Skew
+	datedLate := func(millis int64) []verdict.Verdict {
+		v, before := violation(true, 2, 2), clearSpan(0, millis)
+		v.From, before.Measured = at(millis), false
+		return []verdict.Verdict{before, v, clearSpan(millis+1, 603), violation(false, 6, 6), clearSpan(604, 1000)}
+	}
 
 	for name, c := range map[string]struct {
 		verdicts []verdict.Verdict
@@ -83,6 +88,10 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 		"retracted":              {then(clearSpan(200, 700), violation(false, 6, 6)), 1000, "P4 retracts"},
 		"lost":                   {then(clearSpan(200, 300), clearSpan(400, 1000)), 1000, "P4 nothing was said"},
 		"epsilon changed":        {then(widened), 1000, "P5 epsilon changed"},
+		"prompt, and dated late": {datedLate(230), 1000, "P5 labelled"},
+		"slow, and dated late":   {datedLate(230), 1000, ""},
+		"slow, and far too late": {datedLate(260), 1000, "P5 labelled"},
+		"slow, and missed":       {[]verdict.Verdict{clearSpan(0, 1000)}, 1000, "P3 never reported"},
 		"healthy clocks doubted": {then(doubt), 1000, "P5 healthy clocks"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -91,7 +100,14 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 			for _, v := range c.verdicts {
 				arrivals = append(arrivals, arrival{line: jsonl.AppendVerdict(nil, &v, "0"), at: at(1000)})
 			}
-			checker.round(arrivals, at(c.now))
+			if strings.HasPrefix(name, "slow") {
+				checker.towers, checker.processes[1].waits = 2, []window{{at(150), at(200)}}
+			}
+			// A round may end between any two verdicts.
+			for i := range arrivals {
+				checker.round(arrivals[i:i+1], at(1000))
+			}
+			checker.round(nil, at(c.now))
 			broken := (&Result{Promises: checker.findings.outcomes()}).Broken()
 			promise, phrase, _ := strings.Cut(c.want, " ")
 			if c.want == "" && len(broken) > 0 || c.want != "" && (len(broken) != 1 || broken[0].Name != promise || !strings.Contains(broken[0].Evidence[0], phrase)) {
@@ -178,7 +194,7 @@ func TestViolationsFromBeforeTheCheckerStartedAreOwedOnlyOnceDecided(t *testing.
 	if c.round(nil, at(1000)); c.findings.anyBroken() {
 		t.Errorf("before any verdict it found %+v", c.findings.outcomes())
 	}
-	v := verdict.Verdict{Predicate: &verdict.Predicate{Rule: pairRule, Processes: []string{"a", "b"}}, Status: verdict.Clear, From: at(0), To: at(400)}
+	v := verdict.Verdict{Predicate: &verdict.Predicate{Rule: pairRule, Processes: []string{"a", "b"}}, Status: verdict.Clear, From: at(0), To: at(500)}
 	if c.round([]arrival{{line: jsonl.AppendVerdict(nil, &v, "0"), at: at(1100)}}, at(1100)); !c.findings.anyBroken() {
 		t.Error("a violation in a clear span went unnoticed")
 	}

@@ -13,6 +13,8 @@ const (
 	needlessSkew = int64(100 * time.Millisecond)
 	// coarsest is how far coarse clock bounds may move a label.
 	coarsest = int64(250 * time.Millisecond)
+	// slowWait is the least that shows a slow frame, since an acknowledgement also waits for a flush and a commit.
+	slowWait = 8 * int64(epsilon)
 )
 
 // predicate checks the verdicts about one rule and one set of processes.
@@ -82,7 +84,7 @@ func (p *predicate) round() {
 		p.checkThreshold()
 	} else {
 		p.sweep()
-		p.collect(p.reached - 2*p.slack)
+		p.collect(p.reached - p.lastLabel())
 	}
 	p.checkDeadline()
 	p.prune()
@@ -169,6 +171,26 @@ func (p *predicate) slackOf(a *arrival) int64 {
 	return p.slack + coarsest
 }
 
+// widestBounds is how far the members' events in a window may be misdated, since a slow frame has bounds as wide as
+// its wait, and its date may lie anywhere in those. The dates of HTTP senders do not follow their delays.
+func (p *predicate) widestBounds(w window) (widest int64) {
+	for _, m := range p.members {
+		if m < p.towers {
+			widest = max(widest, p.processes[m].longestWait(w))
+		}
+	}
+	return min(widest, coarsest)
+}
+
+// misdating is what slow frames add to the slack even of a measured verdict. Wide bounds prove a short state that lies
+// well within a long one. And dates never fall, so those that follow a late one are late too, however narrow their bounds.
+func (p *predicate) misdating(w window) int64 {
+	if widest := p.widestBounds(w.widened(coarsest)); widest > slowWait {
+		return widest
+	}
+	return 0
+}
+
 // reachesInto reports whether a verdict lies in a window by more than its label can be out.
 func (p *predicate) reachesInto(windows []window, a *arrival) bool {
 	slack := p.slackOf(a)
@@ -209,8 +231,7 @@ func (p *predicate) longestNeedlessSkew() int64 {
 func (p *predicate) lacksBounds(a *arrival) bool {
 	w, unmeasured, late := window{a.From, a.To}.widened(coarsest), slices.Max(p.members) >= p.towers, coarsest
 	if unmeasured {
-		// An acknowledgement also waits for a flush and a commit, so a shorter wait does not show a late frame.
-		late = 8 * int64(epsilon)
+		late = slowWait
 	}
 	return slices.ContainsFunc(p.members, func(m int) bool {
 		sender := p.processes[m]

@@ -204,7 +204,7 @@ func (r *run) finish(ctx context.Context) {
 		return
 	}
 	// The load goes on meanwhile, since only later events close the last intervals.
-	r.settle(ctx, stopped+4*int64(r.config.Slack))
+	r.settle(ctx, stopped+2*int64(r.config.Slack)+r.checker.lastLabel())
 	r.load.fleet.Stop()
 	r.load.senders.stop()
 	// A stopped sender is silent, which the checker must not hold against the monitor.

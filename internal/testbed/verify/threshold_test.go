@@ -83,6 +83,9 @@ func TestCheckerCatchesWrongVerdictsOfCountsAndStretches(t *testing.T) {
 		"slow, and dated late":    {long, all{vague(0, 230), late, calm(500, 1000)}, nil, ""},
 		"slow, and missed":        {long, all{vague(0, 350), vague(350, 1000)}, nil, "P3 though it held"},
 		"prompt, and dated late":  {long, all{vague(0, 230), late, calm(500, 1000)}, nil, "P3 though it held"},
+		"slow, and ended late":    {long, all{calm(0, 200), first, vague(540, 1000)}, nil, ""},
+		"prompt, and ended late":  {long, all{calm(0, 200), first, vague(540, 1000)}, nil, "P4 nothing was said"},
+		"slow, and a span lost":   {brief, all{calm(0, 200), first, vague(1400, 1450)}, nil, "P4 nothing was said"},
 		"a repeated stretch":      {brief, all{calm(0, 200), first, cite(true, 0, 0, 3, 1, 2)}, nil, "P4 reported twice"},
 		"by the old rules":        {flipping, all{calm(0, 200), first}, []window{{at(190), at(195)}}, "P2 do not match"},
 		"while they change":       {flipping, all{calm(0, 200), first}, []window{{at(190), at(210)}}, ""},
@@ -92,6 +95,7 @@ func TestCheckerCatchesWrongVerdictsOfCountsAndStretches(t *testing.T) {
 			checker := oddScene(c.rule)
 			checker.changes = c.changes
 			if strings.HasPrefix(name, "slow") {
+				checker.towers = 1
 				checker.processes[0].waits = []window{{at(200), at(400)}}
 			}
 			var arrivals []arrival

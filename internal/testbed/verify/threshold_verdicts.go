@@ -39,13 +39,9 @@ func (p *predicate) blur(a *arrival) int64 {
 	return p.slack
 }
 
-// blurOfEnds is that of the ends of a stretch, since slow frames have bounds as wide as their wait.
+// blurOfEnds is that of the ends of a stretch.
 func (p *predicate) blurOfEnds(a *arrival, held window) int64 {
-	blur := p.blur(a)
-	for _, m := range p.members {
-		blur = max(blur, min(p.processes[m].longestWait(held), p.slackOf(a)))
-	}
-	return blur
+	return max(p.blur(a), min(p.widestBounds(held), p.slackOf(a)), p.misdating(held))
 }
 
 // epochsOf lists those that have the predicate, and to which all of a verdict may belong.
@@ -69,15 +65,17 @@ func (p *predicate) endsAt(at int64) bool { return p.mayEnd() && anyOverlaps(p.c
 
 // checkUncovered requires that the condition held in the time before a verdict of which no span speaks.
 func (p *predicate) checkUncovered(a *arrival) {
-	if p.reached == 0 {
+	if p.reached == 0 || a.From <= p.reached {
 		return
 	}
+	uncovered := window{p.reached, a.From}
+	blur := max(p.blurOfEnds(p.previous, uncovered), p.blurOfEnds(a, uncovered))
 	for _, e := range p.epochs(false) {
-		w := window{p.reached, a.From}.widened(-p.blur(a)).within(e.window)
+		w := uncovered.widened(-blur).within(e.window)
 		if !e.watched || w.length() <= 0 {
 			continue
 		}
-		for _, failed := range p.surelyFailed(e.parity, w, p.blur(a)) {
+		for _, failed := range p.surelyFailed(e.parity, w, blur) {
 			if failed = failed.within(w); failed.length() > 0 {
 				p.findings.broken(P4, "nothing was said from %s, though it did not hold from %v, until: %s", clock(p.reached), failed, a.line)
 				return
@@ -190,6 +188,7 @@ func (p *predicate) checkStretch(a *arrival, parity int16) {
 	if a.Late() || p.previous == nil || p.previous.Status != verdict.Violated {
 		return
 	}
+	blur = p.blurOfEnds(a, window{p.previous.From, a.From})
 	both := window{p.previous.From + 2*blur, a.From}
 	covers := func(w window) bool { return w.from <= both.from && both.to <= w.to }
 	if both.length() > 0 && !anyOverlaps(p.changes, p.previous.From, a.From) && slices.ContainsFunc(p.surelyHeld(parity, both, blur), covers) {

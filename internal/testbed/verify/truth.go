@@ -134,7 +134,9 @@ func (p *predicate) maybeUnsaved(v *interval) bool {
 	return sender.ended(v.eventID) && v.closeSeq > sender.streams[v.stream].acked
 }
 
-func (p *predicate) inDoubt(t truth) bool { return anyOverlaps(p.doubts, t.from-p.slack, t.to+p.slack) }
+func (p *predicate) inDoubt(t truth) bool {
+	return anyOverlaps(p.doubts, t.from-p.slack, t.to+p.slack) || anyOverlaps(p.doubts, t.from, t.to+p.misdating(t.window))
+}
 
 // checkWitnessed holds a wide rule to its weaker duty: it need not report every
 // set of intervals, but none may lie within a clear span.

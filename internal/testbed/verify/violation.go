@@ -175,7 +175,9 @@ func (p *predicate) takeViolation(a *arrival) {
 }
 
 func (p *predicate) checkLabel(a *arrival, j judgement) {
-	if slack := p.slackOf(a); j.flaw == "" && !a.Folded && !(window{j.began - slack, max(j.began, j.ended) + slack}).overlaps(a.From, a.From) {
+	held := window{j.began, max(j.began, j.ended)}
+	within := func(slack int64) bool { return held.widened(slack).overlaps(a.From, a.From) }
+	if j.flaw == "" && !a.Folded && !within(p.slackOf(a)) && !within(p.misdating(window{j.began, j.began})) {
 		p.findings.broken(P5, "labelled %v from when it truly began: %s", time.Duration(a.From-j.began), a.line)
 	}
 }
