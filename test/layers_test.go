@@ -15,10 +15,10 @@ var layers = [][]string{
 	{"base"},
 	{"model", "clock", "ingest/wire", "cluster/secure", "testbed/cases"},
 	{"judge"},
-	{"store"},
+	{"store", "check"},
 	{"ingest", "serve", "cluster/transport", "cluster/placement", "cli/client"},
 	{"cluster/node"},
-	{"cluster/local", "upgrade", "cli/demo", "testbed", "judge/core/coretest", "lab"},
+	{"cluster/local", "upgrade", "cli/demo", "testbed", "lab"},
 	{"cli"},
 }
 
@@ -79,12 +79,9 @@ func TestTheSDKNeedsOnlyTheStandardLibrary(t *testing.T) {
 	}
 }
 
-func TestTheDetectorDoesNoIO(t *testing.T) {
+func TestTheJudgeDoesNoIO(t *testing.T) {
 	pure := []string{"cmp", "container/heap", "errors", "fmt", "hash/fnv", "hash/maphash", "iter", "maps", "math", "math/bits", "slices", "sort", "strings", "sync", "sync/atomic", "time", "weak"}
 	for path, imports := range list(t, "Imports", "internal/judge/...") {
-		if within(path, "judge/check") || within(path, "judge/core/coretest") {
-			continue
-		}
 		for _, imported := range imports {
 			if layerOf(imported) < 0 && !slices.Contains(pure, imported) {
 				t.Errorf("%s imports %s", path, imported)
@@ -93,7 +90,7 @@ func TestTheDetectorDoesNoIO(t *testing.T) {
 	}
 }
 
-func TestCheckersShareNoCodeWithTheDetector(t *testing.T) {
+func TestCheckersShareNoCodeWithTheJudge(t *testing.T) {
 	for _, name := range []string{"oracle", "verify", "bench"} {
 		for path, deps := range list(t, "Deps", "internal/testbed/"+name+"/...") {
 			if i := slices.IndexFunc(deps, func(dep string) bool { return within(dep, "judge") }); i >= 0 {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/check"
 )
 
 // backtest fills in the rest of b, and runs it. It reports whether some of the period has expired or is yet to be saved,

@@ -113,9 +113,6 @@ func describeFindings(out io.Writer, s *api.Status, limit int) {
 	if len(s.Slow) > 0 {
 		fmt.Fprintf(out, "Late, because judging them lags: %s\n", printable(strings.Join(s.Slow, ", ")))
 	}
-	for _, name := range s.Full {
-		fmt.Fprintf(out, "  %s: %s.\n", printable(name), whyFull)
-	}
 	for _, name := range s.Contested[:min(len(s.Contested), limit)] {
 		fmt.Fprintf(out, "TWO LIVE PROCESSES are named %s. Nothing about it is clear until one stops.\n", printable(name))
 	}
@@ -181,6 +178,3 @@ func describePredicates(out io.Writer, listed []api.PredicateStatus, total, limi
 		fmt.Fprintf(out, "  and %d more; see --limit\n", more)
 	}
 }
-
-// whyFull explains a rule that has reached rules.MaxRaisedPairs.
-const whyFull = "two million of its pairs match or are in doubt, so the rest wait and new members are refused"

@@ -154,11 +154,7 @@ func warnOfDelays(status *api.Status, warned map[string]bool) map[string]bool {
 		}
 	}
 	for _, rule := range status.Slow {
-		why := "judging it lags behind the events"
-		if slices.Contains(status.Full, rule) {
-			why = whyFull
-		}
-		warn("rule "+printable(rule)+" is late", why)
+		warn("rule "+printable(rule)+" is late", "judging it lags behind the events")
 	}
 	for _, name := range status.Contested {
 		warn("two live processes are named "+printable(name), "nothing about it is clear until one stops")

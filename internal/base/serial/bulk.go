@@ -2,9 +2,6 @@ package serial
 
 import (
 	"encoding/binary"
-	"sync"
-
-	"github.com/skewmon/skewmon/internal/base/workerpool"
 )
 
 // Record is one item's place in what Records visits.
@@ -31,15 +28,6 @@ func Word[T ~int64 | ~uint64](r Record, i int, v *T) {
 	}
 }
 
-// Words is Records for items of one word.
-func Words[T ~int64 | ~uint64](c *Codec, s *[]T) {
-	r := Record{block(c, s, 8), c.reading}
-	items := *s
-	for i := range items {
-		Word(r, i, &items[i])
-	}
-}
-
 // block visits the length of a slice, and returns the bytes that stand for its items.
 func block[T any](c *Codec, s *[]T, size int) []byte {
 	n := c.Len(len(*s)) * size
@@ -51,42 +39,4 @@ func block[T any](c *Codec, s *[]T, size int) []byte {
 	c.Grow(n)
 	c.b = c.b[:len(c.b)+n]
 	return c.b[len(c.b)-n:]
-}
-
-// A part has partItems. Each worker writes roundParts before they are joined, which bounds the memory that they take.
-const partItems, roundParts = 64, 16
-
-// part is padded, so that two workers do not write to one cache line.
-type part struct {
-	Codec
-	_ [64]byte
-}
-
-var spareParts = sync.Pool{New: func() any { return new([]part) }}
-
-// Parts visits n items, a range at a time. In writing, the pool's workers take different ranges at once, each with a codec
-// of its own, so no two items may change the same thing. The bytes are as if one had written them all in order.
-func Parts(c *Codec, pool *workerpool.Pool, n int, visit func(c *Codec, from, to int)) {
-	if c.reading || pool.Size() == 1 {
-		visit(c, 0, n)
-		return
-	}
-	most := roundParts * pool.Size()
-	spare, _ := spareParts.Get().(*[]part)
-	defer spareParts.Put(spare)
-	if len(*spare) < most {
-		*spare = make([]part, most)
-	}
-	for first := 0; first < n; first += most * partItems {
-		items := min(n-first, most*partItems)
-		parts := (*spare)[:(items+partItems-1)/partItems]
-		pool.Each(len(parts), func(_, i int) {
-			own, from := &parts[i].Codec, first+i*partItems
-			own.b, own.version = own.b[:0], c.version
-			visit(own, from, min(from+partItems, n))
-		})
-		for i := range parts {
-			c.b = append(c.b, parts[i].b...)
-		}
-	}
 }

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/check"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
-	"github.com/skewmon/skewmon/internal/judge/check"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 

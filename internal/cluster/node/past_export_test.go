@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/check"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )

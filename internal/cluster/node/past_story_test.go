@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/check"
 	"github.com/skewmon/skewmon/internal/cli/client"
-	"github.com/skewmon/skewmon/internal/judge/check"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"

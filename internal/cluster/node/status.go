@@ -262,10 +262,7 @@ func (h *held) summary(ctx context.Context, q summaryQuery) (part api.Status, _ 
 	part.Counts.Processes -= min(copies, part.Counts.Processes)
 	part.Counts.Events -= min(copiedEvents, part.Counts.Events)
 	part.Slow, part.Contested = h.Machine.Slow(), firstOf(h.Machine.Contested(), limit)
-	part.Grouped, part.BrieflyClear = report.Grouped, map[string]api.Time{}
-	for rule, at := range report.BrieflyClear {
-		part.BrieflyClear[rule] = api.Time(at)
-	}
+	part.Grouped = report.Grouped
 	skewed := listTroubled(&part, report.Troubled)
 	part.Violated, part.Uncertain = worstViolations(part.Violated, limit), firstOf(part.Uncertain, limit)
 	part.LastViolated = worstViolations(part.LastViolated, limit)
@@ -370,7 +367,6 @@ func union(a, b []string) []string {
 // merge adds the shards' parts to the status.
 func merge(status *api.Status, limit int, parts []api.Status) {
 	total, waitOf := &status.Counts, map[string]int{}
-	status.BrieflyClear = map[string]api.Time{}
 	for shard, part := range parts {
 		if status.Kept == 0 || part.Kept > 0 && part.Kept < status.Kept {
 			status.Kept = part.Kept
@@ -392,11 +388,8 @@ func merge(status *api.Status, limit int, parts []api.Status) {
 		status.Skew = append(status.Skew, part.Skew...)
 		status.SlowClocks = slowestClocks(append(status.SlowClocks, part.SlowClocks...), limit)
 		status.Doubted = worstDoubts(append(status.Doubted, part.Doubted...), limit)
-		status.Slow, status.Full = union(status.Slow, part.Slow), union(status.Full, part.Full)
+		status.Slow = union(status.Slow, part.Slow)
 		status.Grouped = union(status.Grouped, part.Grouped)
-		for rule, at := range part.BrieflyClear {
-			status.BrieflyClear[rule] = max(status.BrieflyClear[rule], at)
-		}
 		status.Contested = firstOf(union(status.Contested, part.Contested), limit)
 		for _, wait := range part.Waiting {
 			if i, listed := waitOf[wait.Process]; listed {

@@ -7,10 +7,10 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-func TestStatusNamesEachRuleThatIsFullOnAnyShardOnce(t *testing.T) {
+func TestStatusNamesEachRuleThatIsSlowOnAnyShardOnce(t *testing.T) {
 	var status api.Status
-	merge(&status, 1, []api.Status{{Full: []string{"twins"}}, {}, {Full: []string{"clash", "twins"}}})
-	if !slices.Equal(status.Full, []string{"clash", "twins"}) {
-		t.Errorf("%v are full", status.Full)
+	merge(&status, 1, []api.Status{{Slow: []string{"twins"}}, {}, {Slow: []string{"clash", "twins"}}})
+	if !slices.Equal(status.Slow, []string{"clash", "twins"}) {
+		t.Errorf("%v are slow", status.Slow)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 // A node with no time to spare does only the work that events pay for. This load needs more.

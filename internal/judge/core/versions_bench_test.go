@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 // BenchmarkAddAMillionEdges reports the longest step of a change, since other rules wait for each.

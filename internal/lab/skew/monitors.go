@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/check"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/schedule"
 	"github.com/skewmon/skewmon/internal/lab/sim"

@@ -79,8 +79,6 @@ type Info struct {
 	Events uint64
 	// Asked is the number that the program gave to the newest incarnation, if that is lower, or 0.
 	Asked uint64
-	// Recut says that the newest frame is one, so that only a key frame may follow.
-	Recut bool
 }
 
 // Silence says that a process has saved nothing for some time, and where its events stop.

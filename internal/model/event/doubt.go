@@ -2,7 +2,6 @@ package event
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -60,9 +59,6 @@ type EarlyMessage struct {
 // Offset returns the offset in force, if HasOffset.
 func (d *Doubt) Offset() Range { return Range{Lo: d.OffsetLo, Hi: d.OffsetHi} }
 
-// OfClock reports whether it has evidence besides messages.
-func (d *Doubt) OfClock() bool { return d.Stepped|d.Gained|d.Ahead|d.OutLo|d.OutHi != 0 || d.Live }
-
 // AppendJSON appends the doubt, which may be nil.
 func (d *Doubt) AppendJSON(b []byte) []byte {
 	text, _ := json.Marshal(d) // It has only numbers and text.
@@ -86,18 +82,4 @@ func ReadDoubt(b []byte) (d *Doubt, n int, err error) {
 		return nil, 0, errors.New("a process is missing, or a number is out of range")
 	}
 	return d, int(in.InputOffset()), nil
-}
-
-// With returns a doubt that has those convictions too. d may be nil, and stays as it is.
-func (d *Doubt) With(convictions []Shown) *Doubt {
-	if len(convictions) == 0 {
-		return d
-	}
-	with := *cmp.Or(d, &Doubt{})
-	for _, shown := range convictions {
-		if !slices.Contains(with.Shown, shown) {
-			with.Shown = append(slices.Clip(with.Shown), shown)
-		}
-	}
-	return &with
 }

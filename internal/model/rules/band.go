@@ -17,8 +17,6 @@ type band struct {
 	slot int
 	// distance is the limit, whose kind the field is expected to share.
 	distance value
-	// limits are the parts of the condition that limit a difference.
-	limits []term
 }
 
 // findBand looks among a condition's parts for limits on both a.f - b.f and
@@ -31,7 +29,6 @@ func findBand(l *lowering, parts []ast.Expr, greatest event.State) (b band, foun
 		if minuends == 0 {
 			continue
 		}
-		b.limits = append(b.limits, l.lower(part))
 		if old, ok := limits[slot]; !ok || float(limit) > float(old) {
 			limits[slot] = limit
 		}

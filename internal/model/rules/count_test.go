@@ -46,11 +46,11 @@ func TestEachCountOrSumIsAVersionOfItsOwn(t *testing.T) {
 			t.Fatal(err)
 		}
 		again, err := Parse(set.Marshal(), "")
-		if err != nil || !bytes.Equal(again.Marshal(), set.Marshal()) || len(set.Unchanged(again)) != 1 {
+		if err != nil || !bytes.Equal(again.Marshal(), set.Marshal()) || !set.Rules[0].SameCondition(&again.Rules[0]) {
 			t.Errorf("%s is not read back as it was written: %v", keys, err)
 		}
 		for _, other := range before {
-			if len(set.Unchanged(other)) > 0 {
+			if set.Rules[0].SameCondition(&other.Rules[0]) {
 				t.Errorf("%s is taken for %s", keys, other.Marshal())
 			}
 		}

@@ -16,11 +16,11 @@ func TestEachForIsSavedAndMakesAnotherVersion(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if saved, err := ParseSaved(set.Marshal()); err != nil || len(set.Unchanged(saved)) != 1 {
+		if saved, err := ParseSaved(set.Marshal()); err != nil || !set.Rules[0].SameCondition(&saved.Rules[0]) {
 			t.Errorf("%q is saved as %s: %v", line, set.Marshal(), err)
 		}
 		for _, other := range sets {
-			if len(set.Unchanged(other)) > 0 {
+			if set.Rules[0].SameCondition(&other.Rules[0]) {
 				t.Errorf("%q is taken for %s", line, other.Marshal())
 			}
 		}

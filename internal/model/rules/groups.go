@@ -42,21 +42,6 @@ func (g *Groups) append(b []byte) []byte {
 	return appendList(append(b, "    b: "...), slices.Concat(g.b.Processes, g.b.Patterns))
 }
 
-// ParseGroups reads what String wrote.
-func ParseGroups(text string) (*Groups, error) {
-	if text == "" {
-		return nil, nil //nolint:nilnil // nil means that there are no groups
-	}
-	root, err := yamlfile.Root([]byte(text))
-	if err != nil {
-		return nil, err
-	}
-	var p parser
-	var r Rule
-	p.Mapping(root, "groups", p.groupKeys(&r))
-	return r.Groups, p.Err()
-}
-
 func newGroups() *Groups { return &Groups{Rule{Over: Pairs}, Rule{Over: Pairs}} }
 
 // groupKeys reads a rule's two groups.

@@ -59,21 +59,3 @@ func (s *Set) OnePair(original *Rule, x, y string) *Set {
 	narrow.Rules = []Rule{r}
 	return narrow
 }
-
-// SharedWith returns the rules and pairs that another set judges in the same way. The result cannot be marshalled.
-func (s *Set) SharedWith(other *Set) *Set {
-	both := s.Settings()
-	for _, r := range s.Rules {
-		i := slices.IndexFunc(other.Rules, r.equal)
-		if i < 0 || s.Epsilon != other.Epsilon || s.Refute != other.Refute {
-			continue
-		}
-		own, kept := s.GraphOf(&r), map[[2]string]bool{}
-		for _, e := range other.GraphOf(&other.Rules[i]).Edges {
-			kept[e] = r.LinkOf(e[0], e[1]).Edge.Equal(other.Rules[i].LinkOf(e[0], e[1]).Edge)
-		}
-		r.graph = &Graph{slices.DeleteFunc(slices.Clone(own.Edges), func(e [2]string) bool { return !kept[e] }), own.Links}
-		both.Rules = append(both.Rules, r)
-	}
-	return both
-}

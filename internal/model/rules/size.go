@@ -7,10 +7,10 @@ import "fmt"
 const (
 	// MaxPairGroup is the most members of a rule over pairs.
 	MaxPairGroup = 50_000
-	// MaxRaisedPairs is how many of its pairs may match or be in doubt at once. Only those take memory.
-	MaxRaisedPairs = 2_000_000
-	maxTwoHops     = 2_000_000
-	maxPredicates  = 8_000_000
+	// raisedPairs is how many of its pairs are taken to match or be in doubt at once. Only those take memory.
+	raisedPairs   = 2_000_000
+	maxTwoHops    = 2_000_000
+	maxPredicates = 8_000_000
 )
 
 // CheckSize says whether the rules make too many predicates, when their patterns
@@ -26,7 +26,7 @@ func (s *Set) CheckSize(processes []string) error {
 			if n > MaxPairGroup {
 				return fmt.Errorf("a rule over pairs may have %d processes, and %q would have %d", MaxPairGroup, r.Name, n)
 			}
-			total += min(n*(n-1)/2, MaxRaisedPairs)
+			total += min(n*(n-1)/2, raisedPairs)
 		case All:
 			total++
 		}

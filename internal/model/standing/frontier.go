@@ -15,8 +15,6 @@ type Frontier struct {
 	Lingers bool
 	// Undecided is the time that it has yet to judge. Unpublished adds a clear span that is still growing.
 	Undecided, Unpublished past.Period
-	// Unwitnessed is violated time in which a count's next witness may yet be dated.
-	Unwitnessed past.Period
 	// If its newest verdict is a violation, that lasts up to ViolatedTo. Ongoing says that it may go on.
 	ViolatedTo int64
 	Ongoing    bool

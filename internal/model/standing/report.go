@@ -25,8 +25,6 @@ type Report struct {
 	Unread []string
 	// Grouped names the `all` rules that have a group to judge. One may do so for long before its first verdict.
 	Grouped []string
-	// BrieflyClear has, for such a rule, the start of the newest clear time that got no verdict because its set of members was brief.
-	BrieflyClear map[string]int64
 	// Waits lists the processes that are waited for, longest first.
 	Waits []Wait
 	// Clocks lists the newest bounds of each running process that has any.

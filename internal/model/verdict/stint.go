@@ -2,7 +2,6 @@ package verdict
 
 import (
 	"math"
-	"slices"
 )
 
 // Stint is a time for which a process was a member, before it closed and returned. The fields are as in Member.
@@ -39,15 +38,6 @@ func (m *Member) During(i int) StintView {
 	only.From, only.wasSettled = m.progress(i, m.From)
 	only.To, only.Settled = m.progress(i, m.To)
 	return only
-}
-
-// EndBy cuts the member's stints off where its rule's version ends. goesOn says that it is in the next.
-func (m *Member) EndBy(until int64, goesOn bool) {
-	m.GoesOn, m.End, m.Settled, m.Earlier = goesOn && m.End > until, min(m.End, until), min(m.Settled, until), slices.Clone(m.Earlier)
-	for i := range m.Earlier {
-		s := &m.Earlier[i]
-		s.GoesOn, s.End, s.Settled = goesOn && s.End > until, min(s.End, until), min(s.Settled, until)
-	}
 }
 
 // progress returns how far a stint is published, and where it is settled, when the member is published to a time.

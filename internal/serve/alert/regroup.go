@@ -43,9 +43,6 @@ func (b *book) pollUndecided(status *api.Status, whole bool, now time.Time) {
 	if len(b.undecided) == 0 {
 		return
 	}
-	for rule, from := range status.BrieflyClear {
-		b.decide(rule, int64(from), now)
-	}
 	troubled := map[string]bool{}
 	for _, p := range slices.Concat(status.Violated, status.LastViolated, status.Uncertain) {
 		troubled[p.Rule] = true

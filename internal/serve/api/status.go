@@ -43,12 +43,8 @@ type Status struct {
 	Waiting []Wait `json:"waiting"`
 	// Grouped names the `all` rules that have a group to judge.
 	Grouped []string `json:"grouped_rules,omitempty"`
-	// BrieflyClear says when each of those was last clear for a set of members that was too brief for a verdict, if it has been.
-	BrieflyClear map[string]Time `json:"briefly_clear,omitempty"`
 	// Slow names the rules whose verdicts are late for want of time to judge them.
 	Slow []string `json:"slow_rules,omitempty"`
-	// Full names those of them that have no room for more pairs that match or are in doubt.
-	Full []string `json:"full_rules,omitempty"`
 	// Contested lists the names that two live processes hold.
 	Contested []string `json:"contested,omitempty"`
 	// Skew lists measured clocks, furthest from the reference first.

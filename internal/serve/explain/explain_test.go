@@ -14,9 +14,8 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/testload"
-	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/check"
 	"github.com/skewmon/skewmon/internal/judge/core"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -25,6 +24,7 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard/pages/pagestest"
 	"github.com/skewmon/skewmon/internal/testbed/cases"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 

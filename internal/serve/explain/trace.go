@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/check"
 	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"

@@ -51,13 +51,13 @@ func Each(t *testing.T, test func(*testing.T, Case)) {
 		dir := filepath.Dir(answer)
 		t.Run(filepath.Base(dir), func(t *testing.T) {
 			c := Case{Rules: filepath.Join(dir, "rules.yaml"), Events: filepath.Join(dir, "events.jsonl")}
-			test(t, c.AnsweredBy(t, answer))
+			test(t, c.answeredBy(t, answer))
 		})
 	}
 }
 
-// AnsweredBy returns the case with the answer in a file.
-func (c Case) AnsweredBy(t *testing.T, answer string) Case {
+// answeredBy returns the case with the answer in a file.
+func (c Case) answeredBy(t *testing.T, answer string) Case {
 	t.Helper()
 	c = Case{Rules: c.Rules, Events: c.Events}
 	text, err := os.ReadFile(answer)

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 // closedAfter has b take a's channel at 1000. Only a's closing event, which is saved after a wait, shows whether a still held it.

@@ -3,9 +3,9 @@ package clock_test
 import (
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 // The cluster's time runs slow throughout. a is cut off for a minute, and its backlog is one frame, whose range

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 	"github.com/skewmon/skewmon/internal/testbed/scenario"
 )
 

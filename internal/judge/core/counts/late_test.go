@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 	"github.com/skewmon/skewmon/internal/testbed/scenario"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 // A member satisfies a story's rule on any channel but off.

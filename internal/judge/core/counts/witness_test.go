@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 func TestASumCitesItsLargestTermsFirstAndNoMoreThanItNeeds(t *testing.T) {

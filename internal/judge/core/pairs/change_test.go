@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 // drawEdges returns a version with some of the pairs as a topology.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 // a takes a channel three times and closes. Its bounds are so wide that each may have met b's later use of it.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/judge/core/pairs"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 var crowds = flag.Uint64("crowds", 70, "generated crowds to try for each property")

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 const allFor500ms = "epsilon: 5ms\nrules:\n  - {name: r, over: all, processes: ['*'], for: 500ms, when: p.ch == 1}\n"

@@ -42,7 +42,7 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 		if f.Lingers || !v.Counts(f.Rule, f.Processes, false) {
 			continue
 		}
-		report.Holes.Await(undecided.Join(f.Unwitnessed.Clip(p)))
+		report.Holes.Await(undecided)
 		if !f.Group {
 			line := r.line(string(appendKey(nil, f.Rule, f.Processes)))
 			running[line], line.Undecided = true, max(line.Undecided, undecided.Clip(sinceFirst).Length())

@@ -248,11 +248,11 @@ func (v *View) holes(p past.Period, wantsClear bool) past.Holes {
 	holes := past.Holes{Expired: v.Expired.Clip(p)}
 	for i := range v.Frontiers {
 		switch f := &v.Frontiers[i]; {
-		case !f.Unpublished.Join(f.Unwitnessed).Meets(p) || !v.Counts(f.Rule, f.Processes, false):
+		case !f.Unpublished.Meets(p) || !v.Counts(f.Rule, f.Processes, false):
 		case wantsClear:
-			holes.Await(f.Unpublished.Join(f.Unwitnessed).Clip(p))
+			holes.Await(f.Unpublished.Clip(p))
 		default:
-			holes.Await(f.Undecided.Join(f.Unwitnessed).Clip(p))
+			holes.Await(f.Undecided.Clip(p))
 		}
 	}
 	return holes

@@ -169,42 +169,6 @@ func (b *Builder) Split(s Split) {
 	b.b = varint.AppendBytes(b.b, deflate(s.Placement))
 }
 
-// Answer adds what other shards know of a chain of messages.
-func (b *Builder) Answer(a Answer) {
-	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagAnswer), a.From.Process), a.From.Incarnation)
-	b.b = varint.AppendUints(varint.AppendBytes(b.b, a.To.Process), a.To.Incarnation, a.FromSeq, a.ToSeq, a.Via)
-}
-
-// Belie adds word of a contradicted offset.
-func (b *Builder) Belie(at Belie) {
-	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagBelie), at.Process), at.Incarnation, at.Seq)
-}
-
-// Sighting adds word of a receipt in another shard.
-func (b *Builder) Sighting(s Sighting) {
-	var timely uint64
-	if s.Timely {
-		timely = 1
-	}
-	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagSighting), s.Process), s.Incarnation, s.Seq, uint64(s.Time), uint64(s.By), timely)
-}
-
-// Deadline adds word of a time by which a message had left.
-func (b *Builder) Deadline(d Deadline) {
-	var full uint64
-	if d.Sent.Full {
-		full = 1
-	}
-	s := &d.Sent
-	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagDeadline), s.Process), s.Incarnation, s.Seq, full, uint64(s.Time), uint64(s.HLC.L), s.HLC.C)
-	b.b = varint.AppendUints(b.b, uint64(d.By), uint64(d.Until), uint64(d.Lead))
-}
-
-// Delivered adds word that deadlines have reached their home.
-func (b *Builder) Delivered(d Delivered) {
-	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagDelivered), d.Process), d.Incarnation, d.Serial)
-}
-
 // Contest adds a contest for a name.
 func (b *Builder) Contest(c Contest) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagContest), c.Process), uint64(c.For))

@@ -202,6 +202,8 @@ type Split struct {
 	Placement []byte
 }
 
+// Only the fifth release writes the next five items. They are read, and passed over.
+
 // Answer says whether a chain of messages leads from one event to another. Via is the seq
 // with which it leaves the first one's process, or 0 if there is none.
 type Answer struct {
@@ -223,7 +225,7 @@ type Sighting struct {
 	Timely   bool
 }
 
-// Deadline is another shard's word of a time of the cluster by which a message had left. See track.Deadline.
+// Deadline is another shard's word of a time of the cluster by which a message had left.
 type Deadline struct {
 	Sent            event.Stamp
 	By, Until, Lead int64

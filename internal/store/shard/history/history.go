@@ -9,7 +9,6 @@ package history
 import (
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -106,18 +105,6 @@ func (x *Index) Record(id uint32, pos uint64, memo []byte, index uint64, f *entr
 	}
 	p.open = varint.AppendUints(p.open, index-p.lastEntry+1, uint64(f.Offset), uint64(f.Size))
 	p.lastEntry, p.end = index, pos+uint64(f.Count)
-}
-
-// Prefetch fetches what Record will write for a process, a level of pointers at a time.
-func (x *Index) Prefetch(id uint32, depth int) {
-	switch {
-	case int(id) >= len(x.processes):
-	case depth == 0:
-		prefetch.Object(&x.processes[id])
-	default:
-		prefetch.Next(x.processes[id].open)
-		prefetch.Slice(x.processes[id].births)
-	}
 }
 
 // startChunk moves the open chunk to the spool, and opens the next.

@@ -47,11 +47,6 @@ func (l Lookup) If(admit func(bytes int) bool) Lookup {
 	return l
 }
 
-// Equal reports whether two lookups of one position would read the same.
-func (l Lookup) Equal(other Lookup) bool {
-	return l.source == other.source && l.path == other.path && l.start == other.start && slices.Equal(l.open, other.open)
-}
-
 // Locate prepares to read the chunk that holds a position.
 func (x *Index) Locate(id uint32, pos uint64) Lookup {
 	first, end := x.Extent(id)

@@ -9,9 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/check"
+	"github.com/skewmon/skewmon/internal/check"
 	"github.com/skewmon/skewmon/internal/judge/core"
-	"github.com/skewmon/skewmon/internal/judge/core/coretest"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
@@ -19,6 +18,7 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/export"
 	"github.com/skewmon/skewmon/internal/store/shard/pages/pagestest"
 	"github.com/skewmon/skewmon/internal/testbed/clockworld"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 var seeds = flag.Uint64("stories", 1, "stories to play of each kind")

@@ -3,8 +3,8 @@ package senders
 import (
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/tombstone"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/tombstone"
 )
 
 // mostSpent bounds the expired incarnations that are remembered, so that a resend of one can be told from another run.

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/tombstone"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/store/shard/tombstone"
 )
 
 // Table has the processes that have saved events, and are not forgotten.

@@ -6,7 +6,6 @@ import (
 	"time"
 	"unique"
 
-	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
@@ -120,8 +119,6 @@ type table struct {
 	current map[uint32]usage
 	// recent has copies of those, by the low bits of the ID.
 	recent []usage
-	// foreseen is the ID that foresee was given last.
-	foreseen uint32
 	// stored holds the number and form of every slot.
 	stored  *spool.Blob
 	encoded []byte
@@ -158,19 +155,6 @@ func (t *table) use(v *verdict.Verdict, ordinal uint64) (u *usage, isNew bool) {
 	}
 	t.lastUsed[u.number] = ordinal
 	return u, isNew
-}
-
-// foresee fetches a predicate's usage, and what that of the one before points to.
-func (t *table) foresee(id uint32) {
-	if len(t.recent) == 0 {
-		return
-	}
-	prefetch.Object(t.recentAt(id))
-	if u := t.recentAt(t.foreseen); u.slot != nil && u.number < len(t.lastUsed) {
-		prefetch.Within[pairSlot](u.slot)
-		prefetch.Object(&t.lastUsed[u.number])
-	}
-	t.foreseen = id
 }
 
 func (t *table) recentAt(id uint32) *usage { return &t.recent[id&uint32(len(t.recent)-1)] }

@@ -137,7 +137,7 @@ func TestAPatternMeansEveryProcessOfTheFile(t *testing.T) {
 }
 
 func TestExamples(t *testing.T) {
-	set, examples, err := LoadExamples("../../../examples/rules/rules_test.yaml", "")
+	set, examples, err := LoadExamples("../../examples/rules/rules_test.yaml", "")
 	if err != nil || len(examples) == 0 {
 		t.Fatal(err)
 	}
@@ -159,7 +159,7 @@ func TestMistakesInExamples(t *testing.T) {
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	_, _, err := LoadExamples(path, "../../../examples/rules/rules.yaml")
+	_, _, err := LoadExamples(path, "../../examples/rules/rules.yaml")
 	for _, want := range []string{`line 4: "b" has no event`, `line 5: state field "x"`, `line 6: the rules have none`, `line 6: the outcome`} {
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -29,7 +29,7 @@ type Set struct {
 	byName map[uint64]Tombstone
 	// floor is the latest until of those that were dropped.
 	floor int64
-	// lastLeft is the latest label at which a membership that is no longer known ended.
+	// lastLeft is only a place in the format, which the fifth release's checkpoints share.
 	lastLeft int64
 }
 
@@ -72,12 +72,6 @@ func (s *Set) Add(name string, stone Tombstone) {
 	}
 	s.byName[hashName(name)] = stone
 }
-
-// NoteLeft notes that a membership which ended at a label is no longer known.
-func (s *Set) NoteLeft(until int64) { s.lastLeft = max(s.lastLeft, until) }
-
-// LastLeft returns the latest label given to NoteLeft.
-func (s *Set) LastLeft() int64 { return s.lastLeft }
 
 // Until returns the latest label at which a forgotten process of that name can have left.
 func (s *Set) Until(name string) int64 {
