@@ -1,9 +1,11 @@
-# Open: a pair that has ended repeats an empty verdict
+# Fixed: a pair that had ended repeated an empty verdict
 
 **Found by** a tester, after an outage. One pair got three identical `uncertain` verdicts, of no length and with `ended`.
 
-**How it shows.** a takes a channel three times and closes, with bounds far wider than epsilon. b takes that channel 80 ms later. The pair gets `skew` from 180 to 180, three times.
+**How it showed.** a takes a channel three times and closes, with bounds far wider than epsilon. b takes that channel 80 ms later. The pair got `skew` from 180 to 180, three times.
 
-**Cause,** by reading: `spans.endAgain` publishes a last span for each match whose members were not there together by their dates, and does not compare it with the one before.
+**Cause.** `spans.endAgain` published a last span for each near miss whose members were not there together by their dates. All three have the date of b's state.
 
-**Test.** `TestAPairThatHasEndedRepeatsNoVerdict`. No fix was tried.
+**Fix.** A line keeps the label of that span, and publishes no other there until another verdict has come between.
+
+**Test.** `TestAPairThatHasEndedRepeatsNoVerdict`.

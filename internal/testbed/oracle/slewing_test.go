@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -19,12 +18,22 @@ func slewing(w oracle.Weather) oracle.Weather {
 	return w
 }
 
-func TestASlewLeavesNoProofWhereBoundsShowSkew(t *testing.T) {
+// In each, a skewed member sets a state with the last event before it closes or crashes.
+func TestAStateOfAnIncarnationsLastInstantIsNotReportedUnderSkew(t *testing.T) {
 	t.Parallel()
-	bug, w := knownbug.Open(t, "slew-hides-skew"), oracle.Forecast(229, climates["measured"])
-	w.Bystanders = 0
-	findings, _ := watch{}.audited(t, slewing(w))
-	showOnly(t, bug, findings, "violated under skew")
+	counted := day("measured", 93)
+	for name, test := range map[string]struct {
+		watch
+		oracle.Weather
+	}{
+		"a close":                {Weather: slewing(day("measured", 229))},
+		"a crash, in a count":    {watch{count: oracle.DrawCount(counted.Seed, len(counted.Manners))}, counted},
+		"a crash, among offsets": {Weather: oracle.Forecast(36, climates["clocks"])},
+	} {
+		if findings, _ := test.audited(t, test.Weather); len(findings) > 0 {
+			t.Errorf("%s: %v", name, findings[0])
+		}
+	}
 }
 
 func TestASlewHidesNoSkewOrViolationOfMeasuredClocks(t *testing.T) {

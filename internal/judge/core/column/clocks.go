@@ -32,7 +32,8 @@ func (v *View) Covers(covers []Cover, from, to int64) []Cover {
 	}
 	for _, p := range v.pages {
 		if p.head.Cut && !current.Between {
-			end(last)
+			// An incarnation's last event may set a state, which lasts for that instant.
+			end(max(last, p.head.Reached()+1))
 			current = Cover{From: last, Clock: current.Clock, Between: true}
 		}
 		runs := p.Runs

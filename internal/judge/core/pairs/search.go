@@ -118,11 +118,7 @@ func (w *worker) findSkew(window event.Range, begins bool) {
 		from--
 	}
 	w.Skews(&w.skews, &w.a, &w.b, from, window.Hi)
-	w.hits = slices.DeleteFunc(w.hits, func(h join.Hit) bool {
-		// Skew stops where a stream does, since no clock counts in a gap. That does not clear its last instant.
-		stops := inGap(&w.a, h.From) || inGap(&w.b, h.From)
-		return kernel.Within(w.skews.Skewed, h.From) || stops && kernel.Within(w.skews.Skewed, h.From-1)
-	})
+	w.hits = slices.DeleteFunc(w.hits, func(h join.Hit) bool { return kernel.Within(w.skews.Skewed, h.From) })
 	add := func(r event.Range, overrides bool) {
 		if r.Hi > window.Lo {
 			w.findings = append(w.findings, finding{From: max(r.Lo, window.Lo), To: r.Hi, Reason: verdict.Skew, Overrides: overrides})
@@ -137,11 +133,6 @@ func (w *worker) findSkew(window event.Range, begins bool) {
 			w.hitInForce(skew.Hi)
 		}
 	}
-}
-
-func inGap(v *column.View, label int64) bool {
-	_, known := v.State(v.At(label))
-	return !known
 }
 
 // evaluate is test 1.

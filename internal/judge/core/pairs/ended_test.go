@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 // a takes a channel three times and closes. Its bounds are so wide that each may have met b's later use of it.
 func TestAPairThatHasEndedRepeatsNoVerdict(t *testing.T) {
-	bug := knownbug.Open(t, "empty-end-repeats")
 	s := coretest.NewStory(t, "epsilon: 5ms\nrules:\n  - {name: r, over: pairs, processes: ['*'], when: a.ch == b.ch}\n")
 	save := func(process string, at, channel, margin int64, last bool) {
 		ev := s.Draft(process, at, channel)
@@ -28,7 +26,7 @@ func TestAPairThatHasEndedRepeatsNoVerdict(t *testing.T) {
 	s.Pass(10 * time.Second)
 	for i := 1; i < len(s.Verdicts); i++ {
 		if told := coretest.Tell(s.Verdicts[i]); told == coretest.Tell(s.Verdicts[i-1]) {
-			bug.Shows("%q comes again", told)
+			t.Errorf("%q comes again", told)
 		}
 	}
 }
