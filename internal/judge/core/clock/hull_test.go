@@ -83,3 +83,20 @@ func TestAFewBadClocksAreTheOnlySuspects(t *testing.T) {
 		t.Errorf("the suspects are %v", got)
 	}
 }
+
+func TestAnOutageWidensNoSearch(t *testing.T) {
+	carried := func(shift, width int64) *Hull {
+		span := event.Range{Lo: shift - width/2, Hi: shift + width/2}
+		c := Clock{Shift: shift, Estimate: shift, Place: shift, Span: span, Traits: Measured | Carried, N: 1}
+		c.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -30_000 * ms, Hi: event.MaxTime / 2}}
+		h := &Hull{}
+		h.Add(&c, 0)
+		return h
+	}
+	// The wider spans leave the pair in doubt, but then no bounds can clear it.
+	for _, width := range []int64{ms / 10, 2 * ms} {
+		if reach := Reach(carried(0, width), carried(4*ms, width), epsilon, true); reach != epsilon+4*ms {
+			t.Errorf("with spans of %d ns the reach is %d ns", width, reach)
+		}
+	}
+}
