@@ -36,13 +36,17 @@ func (v *View) Spells(p past.Period) (past.Spells, error) {
 		}
 	}
 	addStretch := func(key string, s stretch, ongoing bool) {
-		if v.counts(key, s.ordinal) {
+		if v.counts(key, s.ordinal) && !s.onlyPossible() {
 			add(key, s.Period, s.proven || s.proof != 0, ongoing)
 		}
 	}
 	ended := func(key string, s stretch) { addStretch(key, s, false) }
 	v.eachOpen(addStretch)
 	_, err := v.replay(p, ended, func(key string, next *verdict.Verdict) {
+		if next.Status == verdict.Violated && past.Late(next) && ofGroup(next) {
+			// Its stretches have only the time that no other verdict has covered, and not its certainty.
+			add(key, past.Period{From: next.From, To: past.Extent(next).To}, next.Proven, false)
+		}
 		switch column, span := spanOf(next, past.Late(next)); {
 		case span.Empty():
 		case column == past.Folded:

@@ -150,6 +150,9 @@ func (s *stretch) least() past.Period {
 	return past.Period{}
 }
 
+// onlyPossible reports whether it is a part of a group's late violation that adds to nothing but the most. Its date means nothing.
+func (s *stretch) onlyPossible() bool { return s.Empty() && s.broken && !s.proven }
+
 // extent holds all the time in which an ended stretch counts.
 func (s *stretch) extent() past.Period { return s.Join(s.most()) }
 
