@@ -110,11 +110,13 @@ func (m *Machine) change(before, next *Rules) error {
 		}
 	}
 	m.rehearseChange(first, exact || next.Dated() && m.held())
+	until := int64(math.MaxInt64)
 	for _, v := range versions {
 		next.Since = m.judge.setRules(v)
+		until = min(until, next.Since)
 	}
 	next.Skips, next.SkipsFrom, next.Superseded, next.Held = false, 0, false, false
-	next.succeed(before)
+	next.succeed(before, until)
 	m.RequestCheckpoint()
 	return nil
 }

@@ -99,6 +99,31 @@ func TestAReplacedVersionNeverApplies(t *testing.T) {
 	}
 }
 
+func TestAShardThatHearsLateOfAReplacementKnowsWhichVersionItApplied(t *testing.T) {
+	for name, later := range map[string]time.Duration{"an earlier date": -time.Second / 2, "a date that it has passed": time.Second / 2, "one to come": 3 * time.Second} {
+		m := newMember(t)
+		n := twoTowers(m)
+		n.run(100*time.Millisecond, m)
+		pending, replacement := n.rules(2), n.rules(3)
+		pending.From, pending.Decision = n.now+int64(time.Second), entry.Decision{Final: true, Pending: true}
+		replacement.From, replacement.Decision = pending.From+int64(later), entry.Decision{Final: true, Pending: true, Replaces: true}
+		m.changeTo(pending)
+		n.run(2*time.Second, m)
+		m.changeTo(replacement)
+		n.run(4*time.Second, m)
+		newest, applied := m.Rules(), map[string]bool{}
+		m.read(func(v *verdict.Verdict) {
+			applied[v.Rule] = true
+			if p, _ := newest.Delayed(v.From, newest.Delays()); v.From < v.To && v.Rule != fmt.Sprint("shared-", p.Version) {
+				t.Errorf("%s: version %d is said to apply at %d, where there is a verdict of %s", name, p.Version, v.From, v.Rule)
+			}
+		})
+		if len(applied) != 3 {
+			t.Errorf("%s: there are verdicts of %v", name, applied)
+		}
+	}
+}
+
 func TestVersionsAreKeptUntilEveryShardHasTakenThem(t *testing.T) {
 	m := newMember(t)
 	var edges [][2]string

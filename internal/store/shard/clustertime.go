@@ -17,6 +17,9 @@ func (m *Machine) KnowsRestore(cluster uint64) (knows bool) {
 	return knows
 }
 
+// emptyCalendar is one in which no date has moved.
+const emptyCalendar = "\x00\x00\x00"
+
 // readCalendar reads what the third release stored after the rules: the latest date of a change that
 // had come, and how far the dates had moved when its time was set back.
 func (r *Rules) readCalendar(from *varint.Reader) {

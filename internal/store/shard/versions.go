@@ -37,8 +37,9 @@ type Past struct {
 	// Outline is set for a large version, whose Source may be dropped once no shard needs it.
 	// It has the settings and conditions, and hardly any names.
 	Outline []byte
-	// Since is as in Rules, and so is the one part that differs between shards.
-	Since int64
+	// Since is as in Rules. Until, unless it is 0, is how far the shard had applied the version when it heard that
+	// another replaced it. Only these two differ between shards.
+	Since, Until int64
 }
 
 // Terms returns the shortest source that has the version's settings and conditions.
@@ -136,6 +137,7 @@ func (r *Rules) SinceOf(version uint64) (int64, bool) {
 func (r *Rules) At(time int64) (Past, bool) { return r.Delayed(time, nil) }
 
 // Delays gives the time from which a shard applies each version that it took after passing its date.
+// Under the complement of its number, it has the Until of a version.
 type Delays map[uint64]int64
 
 // Delays returns the shard's own.
@@ -144,6 +146,9 @@ func (r *Rules) Delays() Delays {
 	for _, p := range r.all() {
 		if p.Since != p.From {
 			delays[p.Version] = p.Since
+		}
+		if p.Until != 0 {
+			delays[^p.Version] = p.Until
 		}
 	}
 	return delays
@@ -157,7 +162,7 @@ func (r *Rules) Delayed(time int64, delays Delays) (Past, bool) {
 		if !late {
 			since = p.From
 		}
-		if replaced := after.Replaces && after.Previous() == p.Version; !replaced && (since <= time || p.Version == 1) {
+		if replaced := after.Replaces && after.Previous() == p.Version && time >= delays[^p.Version]; !replaced && (since <= time || p.Version == 1) {
 			return p, true
 		}
 		after = p
@@ -174,9 +179,12 @@ func (r *Rules) Outgone() (Past, bool) {
 	return p, ok && len(p.Source) > 0
 }
 
-// succeed makes r the version after another, and drops what it need not keep of the older ones.
-func (r *Rules) succeed(before *Rules) {
+// succeed makes r the version after another, which the shard applies up to a time. It drops what it need not keep of the older ones.
+func (r *Rules) succeed(before *Rules, until int64) {
 	last := Past{Rules: before.Rules, Since: before.Since}
+	if r.Replaces && until > before.Since {
+		last.Until = until
+	}
 	if last.Placement = nil; len(last.Source) >= outlineFrom {
 		last.Outline = before.Set.Outline()
 	}
@@ -213,6 +221,12 @@ func (r *Rules) appendStored(b []byte) []byte {
 	for _, p := range r.all() {
 		b = varint.AppendInts(varint.AppendBytes(varint.AppendBytes(p.Decision.Append(b), p.Append(nil)), p.Outline), p.Since)
 	}
+	if slices.ContainsFunc(r.Earlier, func(p Past) bool { return p.Until != 0 }) {
+		b = append(b, emptyCalendar...)
+		for _, p := range r.Earlier {
+			b = varint.AppendInts(b, p.Until)
+		}
+	}
 	return b
 }
 
@@ -234,6 +248,9 @@ func readStored(stored []byte) (Rules, error) {
 	newest := Rules{Rules: last.Rules, Since: last.Since, Earlier: all[:len(all)-1]}
 	if r.Len() > 0 {
 		newest.readCalendar(&r)
+	}
+	for i := 0; i < len(newest.Earlier) && r.Len() > 0; i++ {
+		newest.Earlier[i].Until = r.Int()
 	}
 	return newest, r.Err()
 }
