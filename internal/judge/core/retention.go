@@ -31,14 +31,15 @@ type Expiry struct {
 
 // retained is what a rule knows of expiry.
 type retained struct {
-	// expired is the label before which some member's history may be gone.
-	expired int64
+	// lost is the label before which some member's history may be gone. Newcomers are judged from expired, which
+	// is the same unless that member's labels ran ahead of the cluster's time.
+	expired, lost int64
 	// despairsIn is one more than the number of the version in which it gave up on the members that have not begun.
 	despairsIn uint64
 }
 
 func (r *rule) visitRetained(c *serial.Codec) {
-	serial.Ints(c, &r.expired, &r.Abandoned)
+	serial.Ints(c, &r.expired, &r.lost, &r.Abandoned)
 	serial.Ints(c, &r.despairsIn)
 }
 
@@ -95,7 +96,7 @@ func (j *Judge) expire(id int32, e Expiry) {
 	j.expired = max(j.expired, min(kept, e.Present))
 	for _, s := range p.seats {
 		r := s.rule
-		r.expired = max(r.expired, min(kept, e.Present)+r.leastMargin())
+		r.expired, r.lost = max(r.expired, min(kept, e.Present)+r.leastMargin()), max(r.lost, kept+r.leastMargin())
 		if s.member != released {
 			member := &r.Members[s.member]
 			member.Away = slices.DeleteFunc(member.Away, func(a kernel.Absence) bool { return a.Hi < kept-r.margin() })

@@ -42,7 +42,7 @@ type rule struct {
 // newRule returns one with no members. They need a kernel's Admit.
 func (j *Judge) newRule(v *version, name string) *rule {
 	compiled := v.rule(name).Compiled()
-	r := &rule{begins: column.Dawn, troubled: column.Dawn, retained: retained{expired: column.Dawn}, budget: newBudget(compiled)}
+	r := &rule{begins: column.Dawn, troubled: column.Dawn, retained: retained{expired: column.Dawn, lost: column.Dawn}, budget: newBudget(compiled)}
 	env := &kernel.Env{Host: host{j, r}, Rules: v.set, LargeGroup: j.config.LargeGroup, Shard: j.config.Shard, EmitGroup: j.config.EmitGroup}
 	j.shareOwnership(env, name)
 	base := kernel.Roster{Rule: compiled, Env: env, Index: j.store.AddRule(compiled), Hold: column.Dusk, Front: column.Dusk, Ready: column.Dawn, Heard: column.Dawn, Pace: kernel.Slice}

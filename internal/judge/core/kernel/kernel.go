@@ -80,6 +80,8 @@ type Host interface {
 	Finished() bool
 	// Expired is the label before which no event will be judged, or Dawn.
 	Expired() int64
+	// Lost is the one before which a member's history may be gone. It is later only if labels ran ahead of the cluster's time.
+	Lost() int64
 	// Reader reads pages. It is not for Run, which may share the judge with other goroutines.
 	Reader() *column.Reader
 }

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
@@ -87,11 +88,17 @@ func (g *group) lookAll(indexed int, windows []debt) {
 	if len(g.eras) == 0 {
 		g.renewEra()
 	}
+	ahead := sync.OnceValue(g.expiredAhead)
 	for i, m := range g.moved {
 		reaches := g.survey(m)
+		// The index may or may not still have what its partners have lost. Their visits find that as a gap.
 		if expired := g.Env.Expired(); g.start(m) < expired {
-			// The index may or may not still have what its partners have lost. Their visits find that as a gap.
 			g.meetEveryone(m, g.start(m), expired)
+		}
+		if lost := g.Env.Lost(); g.start(m) < lost {
+			for _, other := range ahead() {
+				g.meetDuring(m, other, g.start(m), lost)
+			}
 		}
 		if i < indexed {
 			g.look(m, g.recent[:], reaches[:])
@@ -112,6 +119,16 @@ func (g *group) lookAll(indexed int, windows []debt) {
 	if len(windows) == 0 {
 		g.past[0] = join.Table{Reach: g.classReach}
 	}
+}
+
+// expiredAhead lists the members that have lost history from which others are still judged.
+func (g *group) expiredAhead() (members []int32) {
+	for m := range g.Everyone {
+		if g.Members[m].Track.KeptFrom()+clock.MostReach(g.epsilon) > g.Env.Expired() {
+			members = append(members, m)
+		}
+	}
+	return members
 }
 
 // moveBacklog moves the earliest members of the backlog, as far as the busiest of them allows, or else by a second.
