@@ -1,4 +1,4 @@
-# Open: a count is `clear` across a handover that a message proves
+# Fixed: a count is `clear` across a handover that a message proves
 
 **Found by** a tester, at a9b6a489. The old judge said `skew` there.
 
@@ -7,4 +7,6 @@
 **Cause.** A crossing is noted only where the labels make the total and a message refutes it. Here the labels fall short, so there is no candidate between the two witnesses.
 The few [tight stories](counts-on-the-new-judge.md#fresh-seeds) with a short `clear` within a violation may be the same. They were not traced.
 
-**Test.** `TestACountIsNotClearAcrossAHandoverThatAMessageProves`. No fix was tried. One is to doubt the time from a witness's end up to the latest label that its closing event has heard of.
+**Test.** `TestACountIsNotClearAcrossAHandoverThatAMessageProves`.
+
+**Fix.** [A hole between two violations is `clear` only if the condition lapsed.](holes-between-violations.md) The tight stories were the same kind.

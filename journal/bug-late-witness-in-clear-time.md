@@ -1,4 +1,4 @@
-# Open: a late `possible` witness lies in `clear` time
+# Fixed: a late `possible` witness lies in `clear` time
 
 **Found by** a tester, on a cluster. The contract says "A late verdict does not contradict a `clear`".
 
@@ -7,4 +7,6 @@ It returns with a state from 3,002, and bounds of 2.4 ms each way that allow an 
 
 **Cause,** by the verdicts and not traced: the `clear` begins at the label of a's end, but a late witness may be dated up to epsilon after that.
 
-**Test.** `TestALateWitnessLiesInNoClearTime`. No fix was tried. One is to keep an absent member's doubt for epsilon longer.
+**Test.** `TestALateWitnessLiesInNoClearTime`.
+
+**Fix.** The guess was near: the doubt ended a reach after a, but the reach covered only the clocks that had been seen. See [holes between violations](holes-between-violations.md#gaps).

@@ -1,4 +1,4 @@
-# Open: a return ends a sized count's `gap` early
+# Fixed: a return ends a sized count's `gap` early
 
 **Found by** [a second reader](tests-changed-at-the-switch.md), who played the seeds of the deleted tests on the new judge. The old judge passed this one.
 
@@ -6,4 +6,6 @@
 
 It is [clear-after-crossed-gap](bug-clear-after-crossed-gap.md) for a vacancy. The contract says that "a `gap` is widened to cover that uncertainty", and this one is not.
 
-**Test.** `TestASizedCountIsNotClearWhileItsMembersAreAway`. No fix was tried.
+**Test.** `TestASizedCountIsNotClearWhileItsMembersAreAway`.
+
+**Fix.** A member that joins is missing from `size` until it is out of reach, as one of a plain `all` rule was already. See [holes between violations](holes-between-violations.md#gaps).

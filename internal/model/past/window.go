@@ -47,7 +47,7 @@ func Clears(v *verdict.Verdict) bool { return v != nil && v.Status == verdict.Cl
 
 // Continues reports whether a group's condition holds on into a verdict, if it held before.
 func Continues(v *verdict.Verdict) bool {
-	return v.Status == verdict.Violated && !v.Folded || v.Message == verdict.Crossed && !v.Ended
+	return v.Status == verdict.Violated && !v.Folded || v.Crosses() && !v.Ended
 }
 
 // Reach tells which lasts longest of the violations that a predicate begins at one time.

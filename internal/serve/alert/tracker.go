@@ -118,8 +118,8 @@ func (t *tracker) observeFrom(side *sideReader, v *verdict.Verdict, cursor func(
 	if side != nil {
 		return
 	}
-	// Between crossed changes the condition is known to hold.
-	doubts := v.Status == verdict.Uncertain && v.Message != verdict.Crossed
+	// Between crossed changes the violation may go on, and no clock is at fault.
+	doubts := v.Status == verdict.Uncertain && !v.Crosses()
 	switch {
 	case verdict.IsMember(v.Rule, v.Processes):
 		// No clear span follows under a member's name.

@@ -190,7 +190,7 @@ func (s *server) heedSkew(ctx context.Context, states []past.State, at int64) er
 			return ctx.Err()
 		}
 		more, err = verdicts.Read(func(v *verdict.Verdict) {
-			if v.Reason != verdict.Skew || v.Message == verdict.Crossed || slices.ContainsFunc(v.Processes, func(name string) bool { return bad[name] }) {
+			if v.Reason != verdict.Skew || v.Crosses() || slices.ContainsFunc(v.Processes, func(name string) bool { return bad[name] }) {
 				return
 			}
 			for _, name := range v.Processes {

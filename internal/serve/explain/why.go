@@ -23,7 +23,7 @@ func (t *trace) why(partial bool) string {
 	case v.Status == verdict.Violated:
 		return fmt.Sprintf("Possible: the states lie within epsilon (%v) and nothing puts one before another, but %s%s.",
 			v.Epsilon, t.whyUnproven(), whyLikely(v))
-	case v.Message == verdict.Crossed:
+	case v.Crosses():
 		return "Uncertain: " + v.Message + "."
 	case v.Reason == verdict.Skew:
 		return fmt.Sprintf("Uncertain: the clocks cannot be trusted to agree within epsilon (%v), because %s.", v.Epsilon, t.whySkew())

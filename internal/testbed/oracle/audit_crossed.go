@@ -121,7 +121,9 @@ func (a *audit) joinsViolations(v verdict.Verdict, candidates []*candidate) bool
 	fails := func(own interval) bool {
 		return own.start() <= v.From && v.From < own.end() && !a.allows(own.open().channel)
 	}
-	ends := func(c *candidate) bool { return c.violation != no && abs(c.earliestEnd-v.From) <= a.slack }
+	ends := func(c *candidate) bool {
+		return c.violation != no && abs(max(c.earliestEnd, c.latestStart+1)-v.From) <= a.slack
+	}
 	follows := func(c *candidate) bool {
 		return c.violation != no && v.To-a.slack <= c.latestStart && c.latestStart <= v.From+a.epsilon
 	}

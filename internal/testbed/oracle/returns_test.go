@@ -75,10 +75,10 @@ func TestARestartThatIsSavedLateKeepsTheDatesOfItsViolations(t *testing.T) {
 // A return is dated before the close that it has heard of.
 func TestASizedCountIsNotClearWhileItsMembersAreAway(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "return-ends-gap-early")
 	script, d := coretest.Draw(7000011, endingWorld("ends-churn"))
 	x := script.Run()
 	d.Count = oracle.DrawCount(d.Seed, x.Processes)
-	findings, _ := coretest.Agrees(t, x, d)
-	showOnly(t, bug, findings, "unknown state is clear")
+	if findings, _ := coretest.Agrees(t, x, d); len(findings) > 0 {
+		t.Error(findings)
+	}
 }

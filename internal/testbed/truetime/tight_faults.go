@@ -161,7 +161,8 @@ func (s *Tight) faultOfViolation(held event.Range) error {
 		case v.Status == verdict.Clear && meet(event.Range{Lo: v.From - t0 + s.blur, Hi: v.To - t0 - s.blur}, held):
 			// A span's ends are dated to within the clocks' uncertainty.
 			return fmt.Errorf("false clear")
-		case v.Status == verdict.Clear && v.From < v.To && s.holdsByLabels(v, held):
+		case v.Status == verdict.Clear && v.From < v.To && held.Lo+s.blur <= v.From-t0 && v.To-t0 <= held.Hi-s.blur:
+			// However short it is, the condition must have failed at some time for which it can stand.
 			return fmt.Errorf("clear within a violation at %v, held", time.Duration(v.From-t0))
 		case v.Reason == verdict.Skew && s.coarse():
 			// Such bounds may put two clocks over epsilon apart.
@@ -178,15 +179,6 @@ func (s *Tight) faultOfViolation(held event.Range) error {
 
 func (s *Tight) coarse() bool {
 	return slices.ContainsFunc(s.members, func(a *actor) bool { return a.gauge == coarseBounds })
-}
-
-// holdsByLabels reports whether a span lies well within a true violation, and the labels too say that the condition held there.
-func (s *Tight) holdsByLabels(v *verdict.Verdict, held event.Range) bool {
-	from := v.From - t0
-	if s.coarse() || from < held.Lo+s.blur || from > held.Hi-s.blur {
-		return false
-	}
-	return s.holds(from-1, from-1, dated) && s.holds(from, from, dated)
 }
 
 // faultOfCoverage requires a verdict for each label at which all the members run.

@@ -12,7 +12,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
-// Two witnesses of a count do not show whether it failed between them, since members that neither cites may have stood in.
+// Two witnesses of a group do not show whether it failed between them, since members that neither cites may have stood in.
 // So the whole group is asked, wherever by the labels no witness lasts. The answers do not depend on the windows.
 
 // riser is the first event from some label on at which a member takes a state that adds to the total.
@@ -26,8 +26,14 @@ type riser struct {
 // Lapse tests whether the total may have sufficed until the first rise at or after a finding's label.
 // Whichever member that truly is, only spells that began before the label can have made up the total.
 func (c *court) Lapse(f *finding) trial.Result {
-	c.rule.turnTo(c.worker, f.Witness.sheet)
-	items := c.rule.itemsAt(c.worker, c.pass, f)
+	if !c.rule.Counts() {
+		if c.unbroken(c.pass.line.Covered(), f.From) {
+			return trial.Result{Kind: trial.Possible}
+		}
+		return trial.Result{Kind: trial.Refuted}
+	}
+	c.rule.turnTo(c.worker, cmp.Or(f.Witness.sheet, sheet{f.From, f.From + 1}))
+	items := c.rule.itemsAt(c.worker, c.pass, &finding{From: f.From, Witness: witness{anchored: true}})
 	var risers []riser
 	var pending []cause.Need
 	lack := c.rule.need
@@ -58,6 +64,26 @@ func (c *court) Lapse(f *finding) trial.Result {
 		return trial.Result{Kind: trial.Possible}
 	}
 	return trial.Result{Kind: trial.Refuted}
+}
+
+// unbroken reports whether a plain `all` rule may have held between two witnesses. One member's failing is a lapse, whenever it truly came.
+func (c *court) unbroken(from, to int64) bool {
+	if to > from+c.reach {
+		return false
+	}
+	for _, m := range c.seats {
+		member, v := &c.rule.Members[m], &c.view
+		if c.rule.Marks[m].Begin >= to || !c.rule.belongs(m, from, to-1) {
+			continue
+		}
+		c.Reader.View(member.Track, member.Slot, from, to, v)
+		for i := v.At(from); i < len(v.Classes) && v.Starts[i] < to; i++ {
+			if !satisfies(v.Classes[i]) && c.rule.belongs(m, max(from, v.Starts[i]), min(to, v.Starts[i+1])-1) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // lastedUntilAny tests whether a spell that has ended may have lasted until one of some events, which are in order.

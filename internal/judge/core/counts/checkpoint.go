@@ -56,7 +56,7 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 	}
 	serial.Slice(c, &p.breaks, func(label *int64) { serial.Ints(c, label) })
 	serial.Ints(c, &p.storm)
-	for _, w := range []*witness{&p.current, &p.former, &p.narrow, &p.held, &p.crossed} {
+	for _, w := range []*witness{&p.current, &p.former, &p.narrow, &p.held} {
 		w.visit(c)
 	}
 	p.line.Visit(c, r.Env.Reader(), p.first, func(w *witness) { w.visit(c) })

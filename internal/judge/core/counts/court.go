@@ -52,9 +52,8 @@ type court struct {
 func (r *rule) newCourt(w *worker, p *pass) *court {
 	c := &court{worker: w, rule: r, pass: p}
 	c.covered, _ = c.End(&p.current)
-	// Their ends must be noted while their spells are kept.
+	// Its end must be noted while its spells are kept.
 	c.End(&p.narrow)
-	c.End(&p.crossed)
 	return c
 }
 
@@ -116,27 +115,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 			return c.accept(f, choice, result, patient)
 		}
 	}
-	return c.tryCrossing(&s, items, f)
-}
-
-// tryCrossing finds the time after a witness in which the labels still make the total, though the tests refute all that do.
-// Messages or bounds then order some changes against their labels, and the violation may well go on.
-func (c *court) tryCrossing(s *search, items []*item, f *finding) (trial.Result, []*column.Interval) {
-	w, p := &f.Witness, c.pass
-	crossedTo, _ := c.End(&p.crossed)
-	if w.anchored || f.Spare || f.Late || c.covered > f.From || c.covered != f.From && crossedTo != f.From {
-		return trial.Result{}, nil
-	}
-	w.known = false
-	s.anchor, s.need = nil, c.need(f)
-	choice := s.choose(items)
-	if len(choice) == 0 {
-		return trial.Result{}, nil
-	}
-	result, intervals := c.accept(f, choice, trial.Result{Kind: trial.NearMiss}, false)
-	f.Message, p.crossed = verdict.Crossed, *w
-	c.End(&p.crossed)
-	return result, intervals
+	return trial.Result{}, nil
 }
 
 func (c *court) withoutOwed(items []*item, label int64) []*item {
@@ -226,9 +205,8 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 	if patient && !result.Need.Met() {
 		return result, nil
 	}
-	crossedTo, _ := c.End(&p.crossed)
 	again := len(w.cut) > 0
-	f.Adjoins = crossedTo >= f.From || !r.Counts() && p.vacated <= f.From && f.From <= p.vacated+c.reach
+	f.Adjoins = r.Lasts && !r.Counts() && (p.vacated <= f.From && f.From <= p.vacated+c.reach || c.covered < f.From && c.unbroken(c.covered, f.From))
 	if w.until == f.From {
 		p.turnover = max(p.turnover, f.From)
 	}

@@ -16,6 +16,8 @@ type doubt struct {
 	member  int32
 	reason  verdict.Reason
 	message string
+	// silent says that its events of that time have yet to come.
+	silent bool
 }
 
 func (w *worker) doubt(m int32, reason verdict.Reason, ranges ...event.Range) {
@@ -153,7 +155,7 @@ func (r *rule) findErrors(w *worker, m int32, from, to int64) {
 			continue
 		}
 		if _, err := r.weigh(w, v, i); err != nil {
-			w.doubts = append(w.doubts, doubt{event.Range{Lo: v.Starts[i], Hi: v.Starts[i+1] + w.reach + 1}, m, verdict.Error, err.Error()})
+			w.doubts = append(w.doubts, doubt{event.Range{Lo: v.Starts[i], Hi: v.Starts[i+1] + w.reach + 1}, m, verdict.Error, err.Error(), false})
 		}
 	}
 }
@@ -169,7 +171,7 @@ func (r *rule) findSilence(w *worker, p *pass, m int32, from, to int64) {
 	}
 	if left, gone := r.left(m); mark < to && (!gone || mark < left) {
 		unsaved := event.Range{Lo: max(mark, from), Hi: to}
-		w.doubt(m, verdict.Gap, unsaved)
+		w.doubts = append(w.doubts, doubt{Range: unsaved, member: m, reason: verdict.Gap, silent: true})
 		p.exclude(m, unsaved)
 	}
 	if begin > from {

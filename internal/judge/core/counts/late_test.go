@@ -150,3 +150,27 @@ func TestOneMemberFarAheadMakesNoOtherLate(t *testing.T) {
 	}
 	s.expectViolations("r proven 20000 by a b")
 }
+
+// By the labels, late begins 2 ms after a has ended. It returns with bounds that allow them to have overlapped.
+func TestALateWitnessLiesInNoClearTime(t *testing.T) {
+	s := newStory(t, "processes: [a, b, late], at_least: 2")
+	s.margins = map[string]int64{"a": 100, "b": 100, "late": 100}
+	s.set("a b late", 0, off)
+	s.set("a", 1000, on)
+	s.set("b late", 1000, 0)
+	s.set("a b late", 2000, 0)
+	s.set("a", 3000, off)
+	s.beat("a b", 4000, 12_000)
+	s.margins["late"] = 2400
+	s.set("late", 3002, on)
+	s.set("late", 4000, off)
+	s.beat("a b late", 13_000, 22_000)
+	for _, v := range s.Verdicts {
+		for _, span := range s.Verdicts {
+			if v.Status == verdict.Violated && span.Status == verdict.Clear && span.From < v.From && v.From < span.To {
+				t.Errorf("%s lies in %s", coretest.Tell(v), coretest.Tell(span))
+			}
+		}
+	}
+	s.expectViolations("r/via/late/1 possible 3002 by a late")
+}

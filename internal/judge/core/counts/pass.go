@@ -34,9 +34,9 @@ type pass struct {
 	breaks  []int64
 
 	// current is the newest witness, and former the one before. narrow is the newest by the narrowest clocks,
-	// and held the newest that came after its relay. crossed is the newest that only its labels make.
-	current, former, narrow, held, crossed witness
-	storm                                  storm
+	// and held the newest that came after its relay.
+	current, former, narrow, held witness
+	storm                         storm
 	// turnover is the label of the newest witness that lacks some of a plain `all` rule's members. vacated is when the group last became empty.
 	turnover, vacated int64
 	// reach is the newest window's, and blur is that without the doubted clocks, whose time is uncertain anyway.
@@ -231,8 +231,8 @@ func (r *rule) stepsOf(w *worker, p *pass, from, to int64) []step {
 	}
 	if !r.Counts() || r.Size > 0 {
 		for m, stay := range r.presence(w.seats) {
-			if stay.Lo > r.founded && !r.Counts() {
-				// Until then it is not needed, since it may have joined later than it seems.
+			if stay.Lo > r.founded {
+				// Until then it is not needed, or still missing, since it may have joined later than it seems.
 				stay.Lo = min(stay.Lo+w.reach+1, stay.Hi)
 			}
 			during(stay, step{member: m, kind: joins}, leaves)

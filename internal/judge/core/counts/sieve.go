@@ -221,7 +221,8 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 	steps = w.sortSteps(steps, from, to)
 	w.parts = append(w.parts[:0], make([]part, len(r.members))...)
 	t, full, need := tally{parts: w.parts}, r.coarsen(r.Heaviest()), r.coarsen(r.need)
-	uncertain := -1
+	uncertain, uncertainTo := -1, from
+	silence := slices.ContainsFunc(w.doubts, func(d doubt) bool { return d.silent })
 	for at := from; at < to; {
 		var kinds uint
 		for ; len(steps) > 0 && steps[0].at == at; steps = steps[1:] {
@@ -238,10 +239,10 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 		}
 		if (missing > 0 || t.doubts != [verdict.Relay]int{}) && t.most+t.unsure+missing*full >= need {
 			reason, message := t.reason(w.doubts)
-			if uncertain < 0 || kinds&(1<<retries) != 0 || !goesOn(&findings[uncertain], at, reason, message) {
+			if uncertain < 0 || kinds&(1<<retries) != 0 || uncertainTo < at || findings[uncertain].Reason != reason || findings[uncertain].Message != message {
 				uncertain, findings = len(findings), append(findings, finding{From: at, Reason: reason, Message: message})
 			}
-			findings[uncertain].To = next
+			findings[uncertain].To, uncertainTo = next+w.overhang(silence || missing > 0), next
 		}
 		if t.most >= need && kinds&(1<<opens) != 0 && r.Lasts && r.Counts() {
 			findings = append(findings, finding{From: at, Lapse: true, Witness: witness{sheet: sheet{from, to}, anchored: true}})
@@ -263,6 +264,11 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 	return findings
 }
 
-func goesOn(f *finding, at int64, reason verdict.Reason, message string) bool {
-	return f.To == at && f.Reason == reason && f.Message == message
+// overhang is how much longer a doubt lasts if a member's clock is unseen. The reach does not cover that one,
+// which may date its witness as late as the declaration allows.
+func (w *worker) overhang(unseen bool) int64 {
+	if !unseen {
+		return 0
+	}
+	return max(2*w.Trial.Epsilon-w.reach, 0)
 }

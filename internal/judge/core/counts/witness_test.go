@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
@@ -192,7 +191,6 @@ func TestAnOffsetWiderThanEpsilonHidesNoViolationWhileItAgreesWithTheOthers(t *t
 
 // c's clock is 4 ms ahead. It takes over and tells b, which only then lets go.
 func TestACountIsNotClearAcrossAHandoverThatAMessageProves(t *testing.T) {
-	bug := knownbug.Open(t, "clear-across-handover")
 	s := newStory(t, "processes: [a, b, c], at_least: 2")
 	s.set("a b", 0, on)
 	s.set("c", 0, off)
@@ -202,7 +200,7 @@ func TestACountIsNotClearAcrossAHandoverThatAMessageProves(t *testing.T) {
 	s.beat("a b c", 1000, 7000)
 	for _, v := range s.Verdicts {
 		if v.Status == verdict.Clear {
-			bug.Shows("%s", coretest.Tell(v))
+			t.Error(coretest.Tell(v))
 		}
 	}
 }

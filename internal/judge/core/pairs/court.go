@@ -5,7 +5,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/rules"
-	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // witness names a spell of an edge's owner, and one of the partner.
@@ -47,44 +46,61 @@ func (c *court) Try(f *finding, _ bool) (trial.Result, []*column.Interval) {
 	if f.Witness.partnerFirst {
 		x, y = y, x
 	}
-	result := c.Trial.Try(x, y)
-	if result.Kind == trial.Refuted && c.crossed(f) {
-		f.Message = verdict.Crossed
-	}
-	return result, c.cited[:]
+	return c.Trial.Try(x, y), c.cited[:]
 }
 
-// crossed reports whether refuted spells overlap by their labels, and only two changes came in another order than that:
-// the condition holds both before the one and after the other. No violation covers the time between, yet it is not clear.
-func (c *court) crossed(f *finding) bool {
-	w := &f.Witness
-	end, grows := c.End(w)
-	if grows || end <= f.From {
-		return false
+// Lapse finds none if the change that begins a witness came before one of the partner's that is dated earlier,
+// as messages or bounds show, and the condition holds before, between and after the two.
+// The witness is the first of its label, so it has the oldest of the partner's spells that may have lasted.
+func (c *court) Lapse(f *finding) (result trial.Result) {
+	if f.Ends {
+		return result
 	}
+	w, opener, partner := f.Witness, c.a, c.b
+	own, other := &w.a, &w.b
+	if end, _ := c.Reader.End(c.a, w.a); end < f.From {
+		opener, partner, own, other = c.b, c.a, other, own
+	}
+	ended := func() bool { end, closed := c.Reader.End(partner, *other); return closed && end < f.From }
+	if *own--; !ended() || !c.Reader.Keeps(opener, *own) || !c.holds(w, f.From) {
+		return result
+	}
+	var x, y column.Interval
+	c.Reader.Interval(opener, *own, &x)
+	for first := *other; ; *other++ {
+		if _, known := c.Reader.State(partner, *other); !known {
+			return result
+		}
+		c.Reader.Interval(partner, *other, &y)
+		switch tested := c.Trial.Lasted(&x, &y, false); {
+		case tested.Kind == trial.Relayed:
+			return trial.Result{Need: tested.Need}
+		case tested.Kind == trial.Refuted:
+			if *own++; *other > first && c.holds(w, f.From) {
+				result.Kind = trial.Possible
+			}
+			return result
+		case !ended() || !c.holds(w, f.From):
+			return result
+		}
+	}
+}
+
+// holds reports whether two spells match at a label.
+func (c *court) holds(w witness, label int64) bool {
 	var link *rules.Link
 	for _, p := range c.terms.periods {
-		if p.Lo <= f.From {
+		if p.Lo <= label {
 			link = p.link
 		}
 	}
-	holds := func(a, b int64) bool {
-		if !c.Reader.Keeps(c.a, a) || !c.Reader.Keeps(c.b, b) {
-			return false
-		}
-		x, known := c.Reader.State(c.a, a)
-		y, alsoKnown := c.Reader.State(c.b, b)
-		if !known || !alsoKnown {
-			return false
-		}
-		holds, _ := c.rule.holds(c.Reader, link, x, y)
-		return holds
+	x, known := c.Reader.State(c.a, w.a)
+	y, alsoKnown := c.Reader.State(c.b, w.b)
+	if !known || !alsoKnown {
+		return false
 	}
-	x, y := &c.intervals[0], &c.intervals[1]
-	if c.Trial.Lasted(x, y, false).Kind == trial.Refuted {
-		return holds(w.a, w.b-1) && holds(w.a+1, w.b)
-	}
-	return holds(w.a-1, w.b) && holds(w.a, w.b+1)
+	holds, _ := c.rule.holds(c.Reader, link, x, y)
+	return holds
 }
 
 func (c *court) End(w *witness) (label int64, grows bool) {

@@ -43,7 +43,7 @@ type Finding[W any] struct {
 	// Both cut off what violations cover, so a witness that goes on must be found again.
 	Ends   bool
 	Rename *verdict.Predicate
-	// Lapse says that a count may rise at From. Under `for`, if no witness lasts until then, its Counter is asked whether it surely failed.
+	// Lapse says that a count may rise at From. Under `for`, if no witness lasts until then, its Court is asked whether it surely failed.
 	Lapse bool
 	// Adjoins says that the condition may have held since the witness before, though that has ended. With Ends, it may go on as another predicate.
 	Adjoins bool
@@ -66,12 +66,15 @@ type Finding[W any] struct {
 type Court[W any] interface {
 	// Try tests a candidate, and may complete its witness. Unless it is patient, it settles for the best that is saved.
 	// The intervals are in the order of the predicate's processes, and are valid until the next call.
-	// Under `for`, one that has passed may have to wait for the witness before it, and is then tried again.
+	// One that has passed may have to wait for the witness before it, and is then tried again.
 	Try(f *Finding[W], patient bool) (trial.Result, []*column.Interval)
 	// End returns the label at which the first of a witness's spells ends, and whether that may grow.
 	End(w *W) (label int64, grows bool)
 	// Parts appends the spells of a witness, in the order of Try's intervals.
 	Parts(w *W, parts []Part) []Part
+	// Lapse gives Refuted if the condition failed just before a finding, in whichever order the changes there came.
+	// It leaves Try's intervals valid.
+	Lapse(f *Finding[W]) trial.Result
 }
 
 // Completer is a Court that has something to add to each violation.
@@ -81,8 +84,6 @@ type Completer[W any] interface {
 
 // Counter is the Court of a count, in which members that no witness cites may begin, keep up or end a stretch.
 type Counter[W any] interface {
-	// Lapse gives Refuted if the condition surely failed just before a finding.
-	Lapse(f *Finding[W]) trial.Result
 	// Clocks covers those that date the group's changes at a label.
 	Clocks(label int64) clock.Hull
 }

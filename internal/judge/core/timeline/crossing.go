@@ -1,51 +1,47 @@
 package timeline
 
 import (
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
-	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// Messages or bounds may order two changes against their labels. The spells that seem to be in force between those then
-// never coexisted, so no witness covers that time. If one violation comes just before and another just after, it is not clear.
+// Changes may have come in another order than their labels. A condition that holds throughout can then have no witness
+// between two of those labels, though for no longer than the reach. So such a hole is clear only if its court finds a lapse.
 
-// cross notes a refuted candidate, if its spells are in force together and carry a violation on.
-func (l *Line[W]) cross(t *Turn, c Court[W], f *Finding[W]) {
-	if t.Terms.Stretches || t.Late || f.From > max(l.until[violated], l.crossing.Hi) {
-		return
+// adjoins returns the last label at which a violation may carry on the one before.
+func (l *Line[W]) adjoins(t *Turn) int64 {
+	if t.Terms.Stretches || t.Late {
+		return column.Dawn
 	}
-	end := int64(column.Dusk)
-	t.Out.parts = c.Parts(&f.Witness, t.Out.parts[:0])
-	for _, part := range t.Out.parts {
-		// No later step looks at an open spell again, so it is taken to go on.
-		if own, closed := t.Judge.Reader.End(part.Track, part.Last); closed {
-			end = min(end, own)
-		}
-	}
-	switch {
-	case end <= f.From, end == column.Dusk:
-	case l.crossing.Width() > 0 && f.From <= l.crossing.Hi:
-		l.crossing.Hi = max(l.crossing.Hi, end)
-	default:
-		l.crossing = event.Range{Lo: f.From, Hi: end}
-	}
+	return l.until[violated] + t.Reach
 }
 
-// showCrossing publishes the crossing up to a violation that follows it, unless that time is folded or in doubt already.
-func (l *Line[W]) showCrossing(t *Turn, to int64) {
-	from := max(l.crossing.Lo, l.cursor)
-	if from < to && to <= l.crossing.Hi && l.fold == nil && l.doubted() <= from {
-		l.cover(t, doubted, verdict.Crossed, from, to)
+// bridge doubts the hole before a violation or a change of members, unless it is folded. It returns what it must wait for first.
+func (l *Line[W]) bridge(t *Turn, c Court[W], f *Finding[W]) cause.Need {
+	if f.From > l.adjoins(t) || l.fold != nil {
+		return cause.Need{}
 	}
+	from := max(l.until[violated], l.until[away], l.doubted(), l.cursor)
+	if from >= f.From {
+		return cause.Need{}
+	}
+	result := c.Lapse(f)
+	if !result.Need.Met() && t.patient(f.due) {
+		return result.Need
+	}
+	if result.Kind != trial.Refuted {
+		l.cover(t, doubted, verdict.Crossed, from, f.From)
+	}
+	return cause.Need{}
 }
 
-// holdCrossing returns how far spans may be published, once all findings before a label are in.
-func (l *Line[W]) holdCrossing(t *Turn, reached int64) int64 {
-	if reached > l.crossing.Hi || reached >= t.Limit {
-		l.crossing = event.Range{}
+// holdHole returns how far spans may be published, once all findings before a label are in.
+func (l *Line[W]) holdHole(t *Turn, reached int64) int64 {
+	l.bridges = l.adjoins(t)
+	if reached > l.bridges || reached >= t.Limit || t.Terms.Form == Pair {
+		return reached
 	}
-	if l.crossing.Width() > 0 {
-		return min(reached, l.crossing.Lo)
-	}
-	return reached
+	return min(reached, max(l.until[violated], l.doubted()))
 }

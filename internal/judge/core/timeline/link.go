@@ -49,7 +49,7 @@ func (g *lasting[W]) lapse(t *Turn, c Court[W], f *Finding[W]) (known bool) {
 	}
 	patient := t.patient(f.due)
 	if !patient || f.wait.Need.Met() {
-		f.wait = c.(Counter[W]).Lapse(f)
+		f.wait = c.Lapse(f)
 	}
 	if patient && !f.wait.Need.Met() {
 		return false

@@ -88,7 +88,7 @@ func (l *Line[W]) Standing(reached int64, holds func(label int64) bool) Standing
 	switch {
 	case by > skewed && violates:
 		s.Status, s.Since, s.Proven, s.Likelihood = verdict.Violated, since, now.proven, now.likelihood
-	case by == doubted && l.messages[by] == verdict.Crossed, by == layers && l.crossing.Width() > 0 && l.crossing.Hi >= s.Reached:
+	case by == doubted && l.messages[by] == verdict.Crossed, by == layers && s.Reached <= l.bridges && holds(s.Reached):
 		// The condition holds, and no clock is at fault.
 		s.Status, s.Since = verdict.Violated, l.since
 	case by != away && by < layers:
@@ -105,8 +105,8 @@ func (l *Line[W]) published(reached int64) (decided, published int64) {
 	if g := l.lasting; g != nil && len(g.pending) > 0 {
 		reached = max(min(reached, g.pending[0].from), l.cursor)
 	}
-	if l.crossing.Width() > 0 {
-		reached = max(min(reached, l.crossing.Lo), l.cursor)
+	if reached <= l.bridges {
+		reached = max(min(reached, l.until[violated]), l.cursor)
 	}
 	published = max(l.cursor, min(l.until[away], reached))
 	if l.until[skewed] <= published {
