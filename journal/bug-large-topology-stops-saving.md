@@ -4,7 +4,7 @@ Found at bc6d8532. A million edges among 250,000 processes that send nothing wer
 
 **Cause, from stack dumps of two nodes.** `Store.Stall` and `heedDrags` visit every listed process, for each stall entry and each round. So the entries that pile up during the change seem to prolong it.
 
-**Test.** `TestProcessesThatATopologyOnlyListsSlowNoEntry` shows that cause, and not the whole stall: a hundred such entries took 38 and 52 ms among 20,000 listed processes, and 0.4 ms among 20.
+**Benchmark.** `BenchmarkStallAmongListedProcesses` was a test that compared two timings. It shows that cause, and not the whole stall: a hundred such entries took 38 and 52 ms among 20,000 listed processes, and 0.4 ms among 20.
 
 **On the new judge** members are seated and edges connected in steps, and a stall entry visits nobody. The same million edges, with three nodes on four cores of a busy machine, stopped saving for 4.0 s at the longest, in one run. `rules apply` took 25 s.
 

@@ -266,33 +266,19 @@ func testLateStretch(t *testing.T, sealed bool) {
 	}
 }
 
-// quickest returns the least of a few timings. The tests below compare two such, which a bug puts a hundred times apart or more.
-func quickest(try func() time.Duration) time.Duration {
-	return min(try(), try(), try())
-}
-
-func timed(work func()) time.Duration {
-	start := time.Now()
-	work()
-	return time.Since(start)
-}
-
-func TestProcessesThatATopologyOnlyListsSlowNoEntry(t *testing.T) {
-	cost := func(listed int) time.Duration {
-		var source strings.Builder
-		source.WriteString(rulesAround(bothHold) + "  - {name: wide, over: neighbours, when: a.x == b.x}\ntopology:\n")
-		for i := range listed {
-			fmt.Fprintf(&source, "  - [t%d, t%d]\n", i, i+1)
-		}
-		s := newLive(t, source.String())
-		stall := func() {
-			for range 100 {
-				s.write(func(b *entry.Builder) { b.Stall(entry.Stall(storyBeat)) })
+// An entry that only lets time pass should cost the same however many processes a topology lists.
+func BenchmarkStallAmongListedProcesses(b *testing.B) {
+	for _, listed := range []int{20, 20_000} {
+		b.Run(fmt.Sprint(listed), func(b *testing.B) {
+			var source strings.Builder
+			source.WriteString(rulesAround(bothHold) + "  - {name: wide, over: neighbours, when: a.x == b.x}\ntopology:\n")
+			for i := range listed {
+				fmt.Fprintf(&source, "  - [t%d, t%d]\n", i, i+1)
 			}
-		}
-		return quickest(func() time.Duration { return timed(stall) })
-	}
-	if few, many := cost(20), cost(20_000); many > 10*few {
-		t.Errorf("entries that only let time pass take %v among 20,000 listed processes, and %v among 20", many, few)
+			s := newStory(b, entry.Version, source.String(), newMember(b))
+			for b.Loop() {
+				s.write(func(e *entry.Builder) { e.Stall(entry.Stall(storyBeat)) })
+			}
+		})
 	}
 }

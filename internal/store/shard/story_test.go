@@ -29,8 +29,8 @@ type story struct {
 	now          int64
 }
 
-func newStory(t *testing.T, version byte, source string, members ...*member) *story {
-	t.Helper()
+func newStory(tb testing.TB, version byte, source string, members ...*member) *story {
+	tb.Helper()
 	s := &story{members: members, version: version, seqs: map[string]uint64{}, now: storyStart}
 	s.rules(source, 0)
 	return s
