@@ -37,6 +37,9 @@ func TestFrozenProcessStops(t *testing.T) {
 	if err := p.Freeze(); err != nil {
 		t.Error(err)
 	}
+	if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID())); !strings.Contains(string(status), "State:\tT") {
+		t.Errorf("it has not stopped (%v):\n%s", err, status)
+	}
 	if p.Stop(); p.Running() || !strings.Contains(p.Wait().Error(), "terminated") {
 		t.Errorf("the process ended with %v", p.Wait())
 	}

@@ -10,8 +10,11 @@ import (
 	"time"
 )
 
-// stopGrace is how long a process gets to end by itself before it is killed.
-const stopGrace = 5 * time.Second
+const (
+	// stopGrace is how long a process gets to end by itself before it is killed.
+	stopGrace = 5 * time.Second
+	stopPoll  = 100 * time.Microsecond
+)
 
 // Process is a child that does not outlive this process: on Linux the kernel
 // kills it even if this process is killed. It is in a process group of its own,
@@ -68,8 +71,14 @@ func (p *Process) Wait() error {
 	return p.err
 }
 
-// Freeze suspends the process.
-func (p *Process) Freeze() error { return p.cmd.Process.Signal(syscall.SIGSTOP) }
+// Freeze suspends the process, and returns once it has stopped. The signal goes to one thread, and the others run on while that waits for a disk.
+func (p *Process) Freeze() error {
+	err := p.cmd.Process.Signal(syscall.SIGSTOP)
+	for end := time.Now().Add(stopGrace); err == nil && !hasStopped(p.PID()) && time.Now().Before(end); {
+		time.Sleep(stopPoll)
+	}
+	return err
+}
 
 // Thaw resumes a frozen process.
 func (p *Process) Thaw() error { return p.cmd.Process.Signal(syscall.SIGCONT) }

@@ -9,6 +9,9 @@ import (
 
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
+// hasStopped cannot tell here.
+func hasStopped(int) bool { return true }
+
 func pinThread(cores []int) error {
 	if len(cores) > 0 {
 		return errors.New("pinning to cores needs Linux")

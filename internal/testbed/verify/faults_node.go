@@ -84,11 +84,7 @@ func (in *injection) restart() (string, error) { return in.downAndUp("stopped", 
 func (in *injection) freeze() (string, error) {
 	node := in.victim()
 	var failure error
-	err := in.down(node, func(n *local.Node) {
-		failure = n.Freeze()
-		// The signal takes a moment to stop every thread.
-		ctxtime.Sleep(in.ctx, pollEvery)
-	})
+	err := in.down(node, func(n *local.Node) { failure = n.Freeze() })
 	in.hold()
 	return fmt.Sprintf("node %d was frozen and stopped answering", node), errors.Join(failure, err, in.node(node).Thaw())
 }
