@@ -82,7 +82,14 @@ func (r *rule) findSkews(w *worker, p *pass, from, to int64) (findings []finding
 		} else {
 			p.exclude(m, w.skews[m].Disputed...)
 		}
-		skewed, doubted = append(append(skewed, w.skews[m].Skewed...), w.skews[m].Disputed...), append(doubted, w.skews[m].Doubted...)
+		doubted = append(doubted, w.skews[m].Doubted...)
+		// A leaver's clock counts at its last instant, when the group is already without it.
+		for _, time := range slices.Concat(w.skews[m].Skewed, w.skews[m].Disputed) {
+			if !r.belongs(m, time.Hi-1, time.Hi-1) {
+				time.Hi--
+			}
+			skewed = append(skewed, time)
+		}
 	}
 	if r.Counts() {
 		return findings
