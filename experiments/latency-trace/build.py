@@ -13,7 +13,7 @@ IMPORT = f'import st "github.com/skewmon/skewmon/{PACKAGE}"'
 # Each probe is a folder, a text that one of its lines has, and the code that follows that line.
 PROBES = [
     ("sdk", "f := p.encoder.Cut(p.takeSpare())", "st.Sample('S', st.Key(p.ev.Process, p.ev.Seq), 0, 0, 0)"),
-    ("internal/ingest", "it.Evidence.Follows = f.Seq - 1", "st.Sample('R', st.Key(l.stream.Process, lastSeq), 0, socktime.Now()-arrived, int64(set.FlushEvery))"),
+    ("internal/ingest", "admitted, early := l.admit(lastSeq)", "st.Sample('R', st.Key(l.stream.Process, lastSeq), 0, socktime.Now()-arrived, int64(set.FlushEvery))"),
     ("internal/ingest", "r.pollUntilQuiet(every, began)", "st.Note('B', 0, 0, 0, 0)"),
     ("internal/ingest", "func (p *pacer) interval() time.Duration {", 'if ms := st.Knob("f"); ms > 0 { return time.Duration(ms) * time.Millisecond }'),
     ("internal/store/replica", "func (r *Replica) Propose(data []byte) error {", "st.Note('P', st.Name(data), 0, 0, 0)"),

@@ -18,7 +18,6 @@ type cluster struct {
 	queued func(interval, at time.Duration) time.Duration
 	busy   func(interval time.Duration) float64
 	stuck  bool
-	cued   bool
 }
 
 // paced is a pacer on two cores, on a clock of its own.
@@ -40,9 +39,6 @@ func (p *paced) run(c cluster, length time.Duration) map[time.Duration]float64 {
 		p.now, p.frames = p.now+pollEvery, p.frames+c.clients*float64(pollEvery)/float64(interval)
 		p.sum.batches, p.sum.frames = uint64(p.frames), uint64(p.frames)
 		p.sum.events += uint64(c.clients * c.rate * pollEvery.Seconds())
-		if c.cued {
-			p.sum.cues = p.sum.frames
-		}
 		if !c.stuck {
 			p.sum.settled = p.sum.frames
 		}
@@ -243,15 +239,6 @@ func TestPacerComesBackSoonAfterSeveralIntervalsHaveFailedOnce(t *testing.T) {
 	settled := p.interval()
 	if spent := p.run(load, 9*time.Second); settled > 20*ms || p.interval() > settled {
 		t.Errorf("from %v, the time was spent at %v", settled, spent)
-	}
-}
-
-func TestPacerForeseesWhatCuesCostAtAShorterInterval(t *testing.T) {
-	p, load := newPaced(), working(12*ms, 0.27, new(300*ms))
-	load.cued = true
-	p.run(load, time.Second)
-	if spent := p.run(load, time.Minute); spent[30*ms]+spent[40*ms] < 0.999 {
-		t.Errorf("the time was spent at %v", spent)
 	}
 }
 

@@ -185,7 +185,7 @@ func (r *backlogRig) send(e *Evidence, up int64) event.Range {
 	r.run(r.now + 100*ms)
 	n := r.nodes[0]
 	arrived := n.read(r.now)
-	r.path.Note(n.View(), arrived-up+r.offset, -r.offset-ms, 0, arrived)
+	r.path.Note(n.View(), arrived-up+r.offset, -r.offset-ms, arrived)
 	return r.gauge.Measure(n.View(), e, &r.path).Bounds[0].Range
 }
 
@@ -392,7 +392,7 @@ func TestAbsurdEvidenceGivesNoBounds(t *testing.T) {
 	floors := new(Floors).Heard(c.View().AppendReadings(nil, 1, 1), 0, 1, c.View().Drift())
 	e := floors.Begin(Glance{2, math.MaxInt64, 5}, 0)
 	var path Path
-	path.Note(c.View(), 10, 890, 0, 1000)
+	path.Note(c.View(), 10, 890, 1000)
 	if m := new(Gauge).Measure(c.View(), &e, &path); m.N != 0 {
 		t.Errorf("measured %+v", m)
 	}

@@ -7,8 +7,7 @@
 // tightened by steady time that is known to have passed, less the drift that
 // the rules allow. A clock that runs slow or stops only loosens such a bound.
 //
-// Beside the bounds, a Path estimates the clock from the quickest trips each way,
-// and checks by the newest reply that it has not stood still.
+// Beside the bounds, a Path estimates the clock from the quickest trips each way.
 //
 // A Clock is the node's side. It probes the reference nodes, so that the node
 // can say what each of their clocks reads at least and at most. Those bounds allow

@@ -76,8 +76,8 @@ type Evidence struct {
 	First, Span int64
 	// Epoch covers wall minus steady time at every event.
 	Epoch event.Range
-	// Acked is the least that event.Measurement.Acked will be. Follows is the seq before the frame's first, which the node fills in.
-	Acked, Follows uint64
+	// Acked becomes event.Measurement.Acked.
+	Acked uint64
 	// CappedAge is 0 until Cap has given ceilings.
 	CappedAge int64
 }
@@ -99,17 +99,6 @@ func (f *Floors) Begin(first Glance, acked uint64) Evidence {
 		e.Floors[i] = Floor{Ref: h.ref, Tight: max(h.best+f.drift.atLeast(now-h.bestAt), h.newest) - tick, Loose: h.newest - tick}
 	}
 	return e
-}
-
-// Outdate reports whether a reply since the frame began was so quick that it cannot be told from a short freeze.
-// A node takes such a reply as a closing measurement only for a frame that begins after it.
-func (f *Floors) Outdate(e *Evidence, epsilon time.Duration) bool {
-	for i, h := range f.refs[:min(f.n, e.N)] {
-		if floor := e.Floors[i]; floor.Ref == h.ref && h.best-(h.bestAt-e.First)+f.drift.gain(h.bestAt-e.First)-floor.Tight > int64(epsilon/fallShare) {
-			return true
-		}
-	}
-	return false
 }
 
 // Cap gives a finished frame the ceilings of a batch that left after it was cut,

@@ -53,7 +53,7 @@ type Reply struct {
 	Left int64
 	// Wall is the cluster's time then.
 	Wall int64
-	// Cue, unless it is 0, asks for a flush now, and is its Batch.Flush. More will follow, one for each flush.
+	// Cue comes only from nodes of the fifth release and before, and asks for a flush now. A client may pass over it.
 	Cue uint32
 	// Clients is how many connections the node has. Few cannot be what fills a network.
 	Clients int64

@@ -78,12 +78,11 @@ func (l *link) measure(view *refclock.View, f *frame) event.Measurement {
 	for _, r := range f.replies {
 		l.floors, l.acked = l.floors.Heard(view.AppendReadings(nil, r.left, r.left), 0, r.heard, view.Drift()), r.acked
 	}
-	l.path.Note(view, f.sent, refclock.Lead(f.latest.left, f.latest.heard), f.latest.left, f.arrived)
+	l.path.Note(view, f.sent, refclock.Lead(f.latest.left, f.latest.heard), f.arrived)
 	glance := func(e *happening) refclock.Glance {
 		return refclock.Glance{Before: e.steady, Reading: e.Time, After: e.steady}
 	}
 	evidence := l.floors.Begin(glance(f.events[0]), l.acked)
-	evidence.Follows = f.events[0].Seq - 1
 	for _, e := range f.events {
 		evidence.Add(glance(e))
 	}

@@ -13,7 +13,7 @@ const (
 	catchUpPace = 2
 )
 
-// streamer sends a process's events as the SDK does when its node cues each flush.
+// streamer sends a process's events over the SDK's protocol, in a batch for each reply, which is its cue.
 type streamer struct {
 	sender
 	node
@@ -88,7 +88,7 @@ func (s *streamer) flush(c *cued, left int64) {
 	// Every second actor has none, so that its fine bounds can show a slight skew of the others.
 	jitter := s.rng(int(left), 7).Int64N(cuedJitter) * int64(1-s.who%2)
 	s.arrives = max(s.arrives+1, s.free+s.delay(PathUp, s.free)+jitter+s.stall(events))
-	s.path.Note(s.View, sent, refclock.Lead(left-boot, sent), left-boot, s.arrives-boot)
+	s.path.Note(s.View, sent, refclock.Lead(left-boot, sent), s.arrives-boot)
 	for from, to := 0, 1; from < len(events); from, to = to, to+1 {
 		for to < len(events) && events[to].Seq > 1 && events[to].Step == 0 && abs(s.epoch(events[to])-s.epoch(events[from])) < ms/2 {
 			to++
@@ -108,13 +108,9 @@ func (s *streamer) sendFrame(c *cued, events []*Event) {
 		acked = c.acked.Seq
 	}
 	evidence := c.floors.Begin(s.glance(first, s.node), acked)
-	evidence.Follows = first.Seq - 1
 	for _, e := range events {
 		evidence.Add(s.glance(e, s.node))
 	}
 	m := s.gauge.Measure(s.View, &evidence, &s.path)
-	if m.Checked != 0 {
-		m.Checked -= s.base
-	}
 	s.save(events, s.dated(m, s.run, first.True, events[len(events)-1].True, s.arrives), s.arrives)
 }
