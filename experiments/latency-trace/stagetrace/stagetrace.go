@@ -1,3 +1,5 @@
+//go:build unix
+
 // Package stagetrace notes when some towers' events pass each stage, in the folder that STAGE_TRACE names.
 // Only a program from build.py calls it.
 package stagetrace
@@ -11,9 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
-
-	"github.com/skewmon/skewmon/internal/base/workerpool"
 )
 
 const (
@@ -94,7 +95,7 @@ func write() {
 	var out []byte
 	for {
 		time.Sleep(time.Duration(spell/4 - time.Now().UnixNano()%(spell/4)))
-		Note('U', int64(workerpool.Used())*int64(workerpool.Cores()), 0, 0, 0)
+		Note('U', used(), 0, 0, 0)
 		mu.Lock()
 		out, notes = notes, out[:0]
 		mu.Unlock()
@@ -108,4 +109,10 @@ func noteCollections() {
 		Note('G', 0, 0, 0, 0)
 		noteCollections()
 	}, 0)
+}
+
+func used() int64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
+	return usage.Utime.Nano() + usage.Stime.Nano()
 }
