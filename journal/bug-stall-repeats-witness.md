@@ -1,4 +1,4 @@
-# Open: a count's witness is reported again after a stall
+# Fixed: a count's witness is reported again after a stall
 
 **Found by** a tester. After a stall of 7.5 s, 10 of 129 witnesses came two or three times. The promises allow a repeat "perhaps after a slow return from silence", but here each copy has another date.
 
@@ -7,4 +7,17 @@ The same two intervals are then reported at 4,000 under the rule's name, and at 
 
 **Cause,** by the verdicts and not traced: the main pass and the late pass each report their side of the point at which the member was taken back.
 
-**Test.** `TestAWitnessOfALateMemberIsReportedOnce`. No fix was tried.
+**Test.** `TestAWitnessOfALateMemberIsReportedOnce`.
+
+| Option | Outcome |
+|---|---|
+| The main pass leaves the witness to the late one | Not built. The rule's own name would stay `uncertain` while the violation stands. |
+| The late pass drops it | Not built. The time from 3,500 to 4,000 would stay a `gap`. |
+| The late pass predicts what the main one will report | Not built. If that cites other members, a witness is never shown. |
+| **The late verdict is an extension** | Chosen. Readers still had those, for the fifth release's verdicts: they count as time, and `watch` leaves them out. |
+
+**Fix.** The rule remembers a hash of each published witness that adjoins a doubt or the end of a debt (`counts/seams.go`). A late verdict with the same intervals, and no better proof, extends that one.
+This also ends the repeat of a witness that was reported before its member fell silent.
+
+**What remains** is no extension, since it is under the rule's own name: a witness that still stands when its member is taken back is reported at the end of the `gap`, even if it was reported before or by a late pass.
+A reader would otherwise keep `uncertain` as the predicate's state. A skew window does the same, and the promises now say so. The tester's script has 1 of 129 witnesses twice, of that kind, where it had 10.

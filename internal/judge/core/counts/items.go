@@ -204,7 +204,8 @@ func (r *rule) read(w *worker, p *pass, items []*item, label int64) []*item {
 		now := w.Reader.ClockAt(r.Members[x.member].Track, label)
 		x.now, x.disputed = now, troubled && kernel.Within(p.members[x.member].disputed, label)
 		switch {
-		case x.member == steadiest:
+		case x.member == steadiest, x.disputed:
+			// A disputed clock may be the wrong one, and would clip the right ones' intervals away.
 		case clock.Steadier(best, now) == now:
 			best, second, steadiest = now, best, x.member
 		default:

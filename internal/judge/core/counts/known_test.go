@@ -1,37 +1,14 @@
 package counts_test
 
 import (
-	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
-	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
-	"github.com/skewmon/skewmon/internal/testbed/truetime"
 )
-
-func TestABadClockHidesNoViolationOfTheGoodOnes(t *testing.T) {
-	for _, seed := range []uint64{1008545, 1011276, 1016816, 2001408, 2006780} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			bug, s := knownbug.Open(t, "good-violation-only-skew"), truetime.DrawSkewed(seed)
-			s.Core = &truetime.Core{Config: core.Config{PageEvents: 16}}
-			if seed%4 < 2 && seed%5 == 0 {
-				s.Core.Config.LargeGroup = 1
-			}
-			if err := s.Perform(t).Fault(); err != nil && strings.HasPrefix(err.Error(), "never reported") {
-				bug.Shows("%v", err)
-			} else if err != nil {
-				t.Errorf("%v\n%v", err, s)
-			}
-		})
-	}
-}
 
 // Each member is on a third of the time, so that by the labels the rule never holds.
 func TestWideBoundsCostAnAllRuleLittleMoreThanNarrowOnes(t *testing.T) {
@@ -59,31 +36,5 @@ func TestWideBoundsCostAnAllRuleLittleMoreThanNarrowOnes(t *testing.T) {
 	// Late frames put the clocks in doubt, so that only bounds can rule a match out.
 	if late := work(100, 200); late > narrow+2*members*changes {
 		bug.Shows("%d late events take %d units of work, and %d with narrow bounds", members*changes, late, narrow)
-	}
-}
-
-// The count goes on without c, which returns while its witness with b still stands at the front.
-func TestAWitnessOfALateMemberIsReportedOnce(t *testing.T) {
-	bug := knownbug.Open(t, "stall-repeats-witness")
-	s := newStory(t, "processes: [a, b, c], at_least: 2")
-	s.margins = map[string]int64{"a": 1, "b": 1, "c": 1}
-	s.set("a b c", 0, off)
-	for at := int64(500); at < 15_000; at += 500 {
-		s.set("a", at, 0)
-		s.set("b", at, map[int64]int64{1000: on, 7000: off}[at])
-		if at == 9000 {
-			s.set("c", 3500, on)
-			s.set("c", 5000, off)
-		}
-		if at < 1500 || at >= 9000 {
-			s.set("c", at, 0)
-		}
-		s.Pass(500 * time.Millisecond)
-	}
-	found := slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated })
-	if len(found) == 2 {
-		bug.Shows("one witness is %s and %s", coretest.Tell(found[0]), coretest.Tell(found[1]))
-	} else if len(found) != 1 {
-		t.Errorf("%d violations", len(found))
 	}
 }

@@ -174,3 +174,39 @@ func TestALateWitnessLiesInNoClearTime(t *testing.T) {
 	}
 	s.expectViolations("r/via/late/1 possible 3002 by a late")
 }
+
+// The count goes on without c, which returns while its witness with b still stands at the front.
+func TestAWitnessOfALateMemberIsReportedOnce(t *testing.T) {
+	s := newStory(t, "processes: [a, b, c], at_least: 2")
+	s.margins = map[string]int64{"a": 1, "b": 1, "c": 1}
+	s.set("a b c", 0, off)
+	for at := int64(500); at < 15_000; at += 500 {
+		s.set("a", at, 0)
+		s.set("b", at, map[int64]int64{1000: on, 7000: off}[at])
+		if at == 9000 {
+			s.set("c", 3500, on)
+			s.set("c", 5000, off)
+		}
+		if at < 1500 || at >= 9000 {
+			s.set("c", at, 0)
+		}
+		s.Pass(500 * time.Millisecond)
+	}
+	found := slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated })
+	if len(found) != 2 || found[0].Extends() || found[1].Message != verdict.BeganEarlier || found[1].Until != found[0].From {
+		t.Errorf("the violations are\n%s", scenario.Transcript(found))
+	}
+}
+
+func TestAWitnessThatWentOnThroughASilenceIsReportedOnce(t *testing.T) {
+	s := newStory(t, "processes: [a, b], at_least: 2")
+	s.set("a b", 0, on)
+	s.set("b", 2000, 0)
+	s.beat("a", 1000, 12_000)
+	s.set("b", 3000, off)
+	s.beat("a b", 13_000, 16_000)
+	found := slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated })
+	if len(found) != 2 || found[0].Extends() || found[1].Message != verdict.WentOn || found[1].Until != coretest.T0+3000*coretest.Ms {
+		t.Errorf("the violations are\n%s", scenario.Transcript(found))
+	}
+}

@@ -109,7 +109,9 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 	for _, m := range r.roll.seats {
 		t.Rest = min(t.Rest, r.Rest(m, t.To))
 	}
+	first := len(t.Out.Verdicts)
 	p.line.Run(t, r.newCourt(w, p), findings)
+	r.joinSeams(p, t.Out.Verdicts[first:])
 }
 
 // find returns a window's findings, in order.

@@ -154,6 +154,10 @@ func (r *rule) Commit() {
 		}
 	}
 	r.late = slices.DeleteFunc(r.late, func(p *pass) bool { return r.done(p) && !p.line.Waits() })
+	if len(r.seams) > 0 && len(r.late) == 0 {
+		oldest := r.oldest() - r.mostReach()
+		r.seams = slices.DeleteFunc(r.seams, func(s seam) bool { return max(s.Lo, s.Hi) < oldest })
+	}
 	r.release(min(r.oldest(), r.Env.Expired()) - r.mostReach())
 }
 

@@ -42,7 +42,10 @@ func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
 	// These once showed rare faults.
 	var plays []*truetime.Skewed
-	for _, seed := range []uint64{185, 389, 395, 736, 907, 979, 1197, 1571, 1582, 1716, 1808, 1931, 2825, 4019, 4621, 6160, 9888, 10863} {
+	for _, seed := range []uint64{
+		185, 389, 395, 736, 907, 979, 1197, 1571, 1582, 1716, 1808, 1931, 2825, 4019, 4621, 6160, 9888, 10863,
+		1008545, 1011276, 1016816, 2001408, 2006780,
+	} {
 		plays = append(plays, truetime.DrawSkewed(seed))
 	}
 	for _, s := range slices.AppendSeq(plays, truetime.SkewedPlays(120)) {
@@ -63,7 +66,7 @@ func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
 	// These once showed rare faults, where members join or leave.
 	var plays []*truetime.Tight
-	for _, seed := range []uint64{816, 4120, 17331, 1069116, 2024898, 2044326, 2053167} {
+	for _, seed := range []uint64{816, 4120, 17331, 1025680, 1040271, 1069116, 2020219, 2024898, 2044326, 2053167, 4004198} {
 		plays = append(plays, truetime.DrawTight(seed))
 	}
 	for _, s := range slices.AppendSeq(plays, truetime.TightPlays(1200)) {
