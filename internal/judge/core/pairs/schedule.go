@@ -250,19 +250,29 @@ func (g *group) blankUntil(m int32) int64 {
 
 // isLarge reports whether the group has more than Env.LargeGroup members at some time of this step.
 func (g *group) isLarge() bool {
-	still := g.present
+	still, time := g.present, event.Range{Lo: column.Dusk, Hi: column.Dawn}
 	for _, m := range g.moved {
 		if g.seats[m].present {
 			still--
 		}
+		time = event.Range{Lo: min(time.Lo, g.start(m)), Hi: max(time.Hi, g.Marks[m].New)}
 	}
-	if still > g.Env.LargeGroup || still+len(g.moved) <= g.Env.LargeGroup {
+	if still > g.Env.LargeGroup || len(g.Members) <= g.Env.LargeGroup {
 		return still > g.Env.LargeGroup
 	}
 	var joins, leaves []int64
-	for _, m := range g.moved {
-		for stay := range g.stays(m, g.start(m), g.Marks[m].New) {
+	note := func(m int32, from, to int64) {
+		for stay := range g.stays(m, from, to) {
 			joins, leaves = append(joins, stay.Lo), append(leaves, max(stay.Lo, min(stay.Hi, g.Marks[m].Limit)))
+		}
+	}
+	for _, m := range g.moved {
+		note(m, g.start(m), g.Marks[m].New)
+	}
+	// Where a history comes in parts, members of the same time have already left.
+	for m := range g.around(time.Lo) {
+		if !g.seats[m].present && g.Marks[m].Old == g.Marks[m].New {
+			note(m, time.Lo, time.Hi)
 		}
 	}
 	slices.Sort(joins)

@@ -72,12 +72,26 @@ func (g *group) findSkew(found []trouble, m int32, window event.Range) []trouble
 			continue
 		}
 		g.members[m].basis.declared = during.Hi
-		found = append(found, trouble{verdict.Trouble{Range: during, Reason: verdict.Skew}, !g.large})
+		found = g.appendSkew(found, m, during)
 	}
 	for _, r := range g.view.Misdated {
 		if r.Lo < window.Hi && r.Hi > window.Lo {
 			during := event.Range{Lo: max(r.Lo, window.Lo), Hi: min(r.Hi, window.Hi)}
 			found = append(found, trouble{verdict.Trouble{Range: during, Reason: verdict.Skew}, !g.large})
+		}
+	}
+	return found
+}
+
+// appendSkew makes no exact trouble of the time for which a member is away. A large group whose members have
+// all left would otherwise have each of its pairs searched, since it is then a small one.
+func (g *group) appendSkew(found []trouble, m int32, during event.Range) []trouble {
+	if g.large {
+		return append(found, trouble{Trouble: verdict.Trouble{Range: during, Reason: verdict.Skew}})
+	}
+	for stay := range g.stays(m, during.Lo, during.Hi) {
+		if part := (event.Range{Lo: max(during.Lo, stay.Lo), Hi: min(during.Hi, stay.Hi)}); part.Lo < part.Hi {
+			found = append(found, trouble{verdict.Trouble{Range: part, Reason: verdict.Skew}, true})
 		}
 	}
 	return found
