@@ -57,3 +57,5 @@ Only `possible` is true of both. To give it would let any clock that is a millis
 In this bug's own story, and in the scenario that now expects the proof, the relay's events are saved, and they contradict the offsets. So it is no limit. It is a false `proven` that the contract chose to accept, by assuming that offsets are true.
 
 The price is wider than long chains. The oracle's world of false offsets, `Boasts`, is no longer audited against true time. On the new judge 60 of its stories have 248 false proofs, all with the basis `reported`, and 518 missed violations.
+
+A proof that must outlast the receiver's drag [was built, and halves them](proofs-that-rest-on-claims.md).

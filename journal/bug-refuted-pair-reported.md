@@ -1,4 +1,4 @@
-# Open: a pair that only a late event refutes is `possible`
+# Withdrawn: a pair that only a late event refutes is `possible`
 
 **Found by** a tester of the fixes, at ccd68905.
 
@@ -16,7 +16,7 @@ The monitor has the same evidence in both. `possible` says that this evidence al
 
 `TestAClosingEventRefutesAPairUntilThatIsDue` plays both. A second tester agreed.
 
-**From 5 to 10 s it is open.** The whole was first called a limit, but the reported event came at 8 s, before any answer was due. `TestALateClosingEventStillRefutesAPair` shows it.
+**From 5 to 10 s it is open.** The whole was first called a limit, but the reported event came at 8 s, before any answer was due. A test showed it.
 
 **The only fix in sight.** Let a refutable match wait about 8 s. Each true violation whose sender goes quiet on coarse bounds would then have under 2 s of slack, which a failover or a backlog uses up.
 
@@ -40,3 +40,12 @@ No T serves both, so every monitor has such a window, and only its width is a ch
 
 **Second opinion on that case.** The two executions are alike until T, and need different answers. But the first needs its answer by T only if P3 holds through a stall that lasts from T to 10 s.
 So it shows a limit as wide as the longest such stall, and nothing shows that to be 5 s. The row should stay.
+
+## Withdrawn by the contract
+
+Both opinions end the issue if the contract says that test 4 reads only what is saved in time. SPEC.md, section 12, does: **"No violation waits for a later measurement of a clock."** Nobody had applied that sentence here.
+
+The pair is `possible` because the bounds of a's newest event let it lie after b's start. a's closing event comes later still. So it can refute the pair only with bounds that put a's clock further ahead than those did, and that is a later measurement.
+By the contract the judge need not wait for it at all. It waits 5 s, since it is waiting for a proof anyway. P2 holds: the cited intervals are saved, causally consistent, and overlap within epsilon.
+
+The promises said that a pair is reported "exactly if it passes the four tests", and now say on which evidence. The test keeps its story, as `TestAClosingEventThatIsSavedAfterTheWaitLeavesAPairPossible`. This reading has had no second reader.

@@ -126,7 +126,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | E3 | P3: spare capacity, and a late start under `for` | Known issues, as K62. |
 | E4 | P3: skew windows, uncaught clocks, and events after a seal | By design, and K27. |
 | E5 | A very late process is judged only by kept history and rules | By design for history. Fixed for rules, which now leave a gap: [old-groups-dropped](bug-old-groups-dropped.md). |
-| E6 | Certainty is that of the evidence when the report is due, within 5 s | As K67. Known issue: [refuted-pair-reported](bug-refuted-pair-reported.md). |
+| E6 | Certainty is that of the evidence when the report is due, within 5 s | As K67. See [refuted-pair-reported](bug-refuted-pair-reported.md). |
 | E7 | A count's search has limits | As K15 and K55. A missed proof by messages was not reproduced among up to 90 intervals that end together (`TestAWitnessThatOnlyMessagesProveIsFoundAmongManyNearOnes`). The search is for a clique, so it stays bounded. |
 | E8 | A violation is reported again after a skew window, a change of rule or a slow return | By design for the first two. Also for a violation that outlasts the return: the time after the `gap` needs a verdict, and only `violated` is true. One that ended in the gap is [only extended](bug-violation-cut-at-silence.md). A second reader agreed: verdicts must cover all time. |
 | E9 | Certainty may rest on an `offset` that is contradicted later | Unknowable, as K27. |

@@ -51,11 +51,39 @@ func TestAClosingEventRefutesAPairUntilThatIsDue(t *testing.T) {
 	}
 }
 
-func TestALateClosingEventStillRefutesAPair(t *testing.T) {
-	bug := knownbug.Open(t, "refuted-pair-reported")
-	if _, got := closedAfter(t, 992, 8*time.Second); slices.Contains(got, true) {
-		t.Fatal("the pair is proven")
-	} else if len(got) > 0 {
+// The closing event brings a later measurement of a's clock, and no violation waits longer than 5 s for that.
+func TestAClosingEventThatIsSavedAfterTheWaitLeavesAPairPossible(t *testing.T) {
+	if due, got := closedAfter(t, 992, 8*time.Second); !slices.Equal(due, []bool{false}) || !slices.Equal(got, due) {
+		t.Errorf("the violations are proven as in %v before that event, and as in %v after it", due, got)
+	}
+}
+
+// a is 50 ms fast, and nothing shows that. It leaves a channel, and tells b through a relay, which a far faster clock has dragged.
+func TestAChainThroughADraggedRelayRefutesAPair(t *testing.T) {
+	violations := func(between int) (n int) {
+		s := newStory(t)
+		s.send("a", 0, 7)
+		s.send("b", 0, 2)
+		s.receive(s.send("z", 3_600_000, 0), "relay", 500, 0)
+		s.receive(s.send("a", 1050, 1), "relay", 1001, 0)
+		for range between {
+			s.Save(coretest.FrameOf(s.Draft("relay", 1002, 0)))
+		}
+		s.receive(s.send("relay", 1003, 0), "b", 1004, 7)
+		s.both(2000)
+		for _, v := range s.Finish() {
+			if v.Proven {
+				t.Fatal("the pair is proven")
+			} else if v.Status == verdict.Violated {
+				n++
+			}
+		}
+		return n
+	}
+	if violations(500) > 0 {
+		t.Fatal("a short chain refutes nothing")
+	}
+	if bug := knownbug.Open(t, "dragged-chain-refutes-nothing"); violations(600) > 0 {
 		bug.Shows("the pair is reported as possible")
 	}
 }
