@@ -36,8 +36,13 @@ func CollectSeldom() {
 }
 
 // AtOnce raises the default of -parallel to n, for tests that mostly wait. Call it first in TestMain.
-func AtOnce(n int) {
-	if err := flag.Set("test.parallel", strconv.Itoa(max(n, runtime.GOMAXPROCS(0)))); err != nil {
+func AtOnce(n int) { setParallel(max(n, runtime.GOMAXPROCS(0))) }
+
+// CoresEach lowers it, for tests that each keep so many cores busy and have deadlines.
+func CoresEach(cores int) { setParallel(max(runtime.GOMAXPROCS(0)/cores, 1)) }
+
+func setParallel(n int) {
+	if err := flag.Set("test.parallel", strconv.Itoa(n)); err != nil {
 		panic(err)
 	}
 }

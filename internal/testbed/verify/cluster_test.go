@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -14,6 +15,8 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	// With one core each, clusters fall behind, their bounds widen, and judging then costs more.
+	testload.CoresEach(2)
 	// This process is the network of every cluster. With a thread for each of few cores, it would
 	// get less of them than the nodes together, and stall the links that the tests leave whole.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 8))
