@@ -11,7 +11,7 @@ func TestListsAreJudgedAcrossShards(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			x := oracle.Generate(seed, oracle.Features{Lists: true, Processes: 6, Actions: 300, Bounds: oracle.Bounds(seed % 4), Restarts: seed%2 == 1}).Run()
-			x.Sealed = true
+			x.Sealed, x.Doubting = true, true
 			if len(play(t, x, startAll(plan(t, 1, 3, string(x.Rules()))))) == 0 {
 				t.Error("the execution proves nothing")
 			}
