@@ -2,6 +2,7 @@ package field
 
 import (
 	"context"
+	"errors"
 	"math"
 	"runtime"
 	"runtime/debug"
@@ -37,7 +38,9 @@ func Bench(b *testing.B, prepare func(set *rules.Set, batches [][]event.Frame) S
 	for _, m := range makers() {
 		b.Run(m.name, func(b *testing.B) {
 			l, err := m.make()
-			if err != nil {
+			if errors.Is(err, errNoFile) {
+				b.Skip(err)
+			} else if err != nil {
 				b.Fatal(err)
 			}
 			l.bench(b, prepare(l.rules, l.batches))

@@ -1,12 +1,15 @@
 package field
 
 import (
+	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/topology"
+	"github.com/skewmon/skewmon/internal/testbed/towers"
 )
 
 // load is some rules, and the frames that arrive in each millisecond. The first warmUp of those fill a judge's pools.
@@ -26,12 +29,32 @@ func (f field) load() (load, error) {
 	return load{set, f.frames(2000 * ms), 1000}, err
 }
 
+var topologyFile = flag.String("topology", "", "a file with the graph of the load `topology`")
+
+// fromFile is the model load on a user's graph, with ten channels for each neighbour that a tower has on average.
+func fromFile() (load, error) {
+	if *topologyFile == "" {
+		return load{}, errNoFile
+	}
+	edges, err := topology.Load(*topologyFile)
+	if err != nil {
+		return load{}, err
+	}
+	graph := topology.FromEdges(edges)
+	return field{graph: graph, channels: 20 * len(graph.Edges()) / len(graph.Names), talk: 1, flush: 10 * ms}.load()
+}
+
+var errNoFile = errors.New("it needs -topology")
+
 func makers() []maker {
 	const day, intersects = 86_400_000 * ms, "sets.intersects(a.keys, b.keys)"
 	grid, hubs, ring := topology.Hexagonal(600), topology.Hexagonal(600).WithHubs(4, 300, 1), topology.Ring(500)
+	threeHubs := grid.WithHubs(3, 300, 1)
 	zipf := func(tower int) float64 {
 		return min(50_000, 60_000*float64(len(hubs.Neighbours[tower]))/300/float64(1+tower%3))
 	}
+	rates := (&towers.Config{Graph: threeHubs, Rate: 2000, TopRate: 50_000, Seed: 1}).Rates()
+	uneven := func(tower int) float64 { return rates[tower] }
 	slow := func(int) float64 { return 200 }
 	everyThirdLags := func(tower int) int64 { return int64(max(tower*7919%1800-1200, 0)) * ms }
 	near := field{graph: grid, channels: 64, talk: 1, flush: 10 * ms}
@@ -60,6 +83,8 @@ func makers() []maker {
 		{"behind", field{graph: grid, channels: 64, talk: 1, flush: 40 * ms}.load},
 		{"peak", field{graph: topology.Hexagonal(2500), channels: 4096, talk: 0.1, flush: 40 * ms}.load},
 		{"hubs", field{graph: hubs, channels: 4096, talk: 0.02, flush: 10 * ms, rate: zipf}.load},
+		{"uneven", field{graph: threeHubs, channels: 4096, talk: 1, flush: 10 * ms, rate: uneven}.load},
+		{"topology", fromFile},
 		{"unbounded", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, unbounded: true}.load},
 		{"dragged", field{graph: grid, channels: 64, talk: 0.1, flush: 10 * ms, unbounded: true, fast: 60_000 * ms}.load},
 		{"draggednear", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, dragged: day}.load},
