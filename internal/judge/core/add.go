@@ -49,6 +49,7 @@ func (j *Judge) Add(frames []event.Frame, refusals []error) {
 // Take saves frames. History must have those that were saved before the next call of any method.
 func (j *Judge) Take(offers []Offer) {
 	j.evict()
+	j.taken += len(offers)
 	j.next = append(j.next[:0], make([]int32, len(offers))...)
 	for i := range offers {
 		id := j.idOf(offers[i].Frame.Process)
@@ -88,7 +89,7 @@ func (j *Judge) addChunk(w *worker, chunk int32, offers []Offer) {
 				break
 			}
 		}
-		j.watermarks[id] = p.track.Watermark()
+		j.watermarks[id], j.changes[id] = p.track.Watermark(), p.track.Changed()
 	})
 }
 

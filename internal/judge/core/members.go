@@ -23,9 +23,8 @@ type process struct {
 	away []event.Range
 	// sealedTo is the end of the newest gap that Seal or Leave has made, and final the watermark at the end of a trace.
 	sealedTo, final int64
-	// movedAt is when it was last heard of. It is paused once that is long ago.
+	// movedAt is when it was last heard of.
 	movedAt time.Duration
-	paused  bool
 	// first and last are its frames among those being added.
 	first, last int32
 }
@@ -69,6 +68,7 @@ func (j *Judge) idOf(name string) int32 {
 	} else {
 		id, j.processes, j.watermarks = int32(len(j.processes)), append(j.processes, process{}), append(j.watermarks, column.Dawn)
 	}
+	j.changes = append(j.changes, slices.Repeat([]int64{column.Dawn}, len(j.processes)-len(j.changes))...)
 	j.ids[name], j.processes[id] = id, j.newProcess(name)
 	for _, r := range j.rules {
 		if inGroup(r.Rule, name) {
@@ -157,7 +157,8 @@ func (p *process) seatIn(r *rule) *seat {
 // moved tells a process's rules that its watermark may have risen.
 func (j *Judge) moved(id int32) {
 	j.newest = max(j.newest, j.watermarks[id])
-	j.processes[id].movedAt, j.processes[id].paused = j.now, false
+	j.processes[id].movedAt = j.now
+	j.paused.Remove(id)
 	j.processes[id].wake()
 }
 

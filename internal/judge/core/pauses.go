@@ -13,12 +13,12 @@ const pauseAfter = 1250 * time.Millisecond
 func (j *Judge) notePauses() (some bool) {
 	for id := range j.processes {
 		p := &j.processes[id]
-		if j.watermarks[id] > column.Dawn && !p.paused && j.now-p.movedAt >= pauseAfter {
-			p.paused, some = true, true
+		if j.watermarks[id] > column.Dawn && j.now-p.movedAt >= pauseAfter && j.paused.Add(int32(id)) {
+			some = true
 			p.wake()
 		}
 	}
 	return some
 }
 
-func (h host) Paused(process int32) bool { return h.judge.processes[process].paused }
+func (h host) Paused(process int32) bool { return h.judge.paused.Has(process) }

@@ -146,6 +146,8 @@ func (j *Judge) Forget(name string) bool {
 	j.expired = max(j.expired, min(j.watermarks[id], p.left))
 	p.track.Forget()
 	delete(j.ids, name)
+	j.paused.Remove(id)
+	j.changes[id] = column.Dawn
 	*p, j.watermarks[id], j.forgotten = process{}, column.Dawn, append(j.forgotten, id)
 	j.ended = slices.DeleteFunc(j.ended, func(e ending) bool { return e.process == id })
 	return true

@@ -42,6 +42,7 @@ func (j *Judge) Step() (more bool, err error) {
 		more = j.notePauses() || more
 	}
 	j.fed = false
+	j.notePassed()
 	j.evict()
 	return more, nil
 }
@@ -92,11 +93,29 @@ func (j *Judge) emit() {
 	}
 }
 
+// notePassed finds the label that all live members have left well behind. To keep pages that end before it for all of
+// Keep would double a busy node's memory. It looks at every seat, and so waits until the frames have paid for that.
+func (j *Judge) notePassed() {
+	const margin = int64(32 * time.Millisecond)
+	if j.taken < len(j.processes) {
+		return
+	}
+	least := j.newest
+	for _, r := range j.rules {
+		for m := range r.Everyone {
+			if j.now-j.processes[r.Members[m].Process].movedAt < j.config.Keep {
+				least = min(least, r.Marks[m].Old)
+			}
+		}
+	}
+	j.taken, j.passed = 0, least-margin
+}
+
 func (j *Judge) evict() {
 	most := j.config.MostPages
 	// Until a task has run, as while a whole trace is added, the newest pages are the last that will be read.
 	if len(j.outs) > 0 {
 		most += 2 * len(j.processes)
 	}
-	j.store.Evict(j.now, j.config.Keep, most)
+	j.store.Evict(j.now, j.config.Keep, j.passed, most)
 }

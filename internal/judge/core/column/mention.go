@@ -27,8 +27,6 @@ func (v *View) Closing(spell int) Mention {
 // Heard appends the newest few of the stamps that had been received when one of the view's spells began.
 // It leaves out most that had been when an earlier one did, if that is not -1.
 func (v *View) Heard(list []Mention, earlier, spell int) []Mention {
-	// A busy process hears from each neighbour well within so many.
-	const stamps = 32
 	if spell == 0 {
 		return list
 	}
@@ -38,7 +36,7 @@ func (v *View) Heard(list []Mention, earlier, spell int) []Mention {
 		return list
 	}
 	end := p.Table.Ends[row].Links
-	first := end - min(end, stamps)
+	first := end - min(end, heardStamps)
 	if i := before + 1 - (spell - earlier); earlier >= 0 && i > 0 && p.opens[i].row() >= 0 {
 		first = max(first, p.Table.Ends[p.opens[i].row()].Links)
 	}

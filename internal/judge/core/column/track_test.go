@@ -138,7 +138,7 @@ func TestExpiryAndMergingChangeNothingThatIsStillRead(t *testing.T) {
 			from := lean.now - int64(20*time.Second)
 			lean.track.Compact()
 			lean.expire(from - column.Lookback)
-			lean.store.Evict(0, -1, 0)
+			lean.store.Evict(0, -1, column.Dawn, 0)
 			if round%3 == 0 {
 				lean.restore()
 			}
@@ -180,7 +180,7 @@ func TestChurnOfIncarnationsAndSendersTakesFlatMemory(t *testing.T) {
 			s.send()
 		}
 		s.expire(s.now)
-		s.store.Evict(0, -1, 0)
+		s.store.Evict(0, -1, column.Dawn, 0)
 		runtime.GC()
 	}
 	// Some 45,000 senders were named.
@@ -208,7 +208,7 @@ func TestARuleThatIsAddedLaterClassifiesThePast(t *testing.T) {
 		early.send()
 		late.send()
 		if i == 100 {
-			late.store.Evict(0, -1, 0)
+			late.store.Evict(0, -1, column.Dawn, 0)
 		}
 	}
 	// It takes the index and slot of one that has gone.
@@ -284,7 +284,7 @@ func TestAnIdleProcessKeepsLittleInMemory(t *testing.T) {
 			track.Archived()
 			track.Compact()
 		}
-		s.store.Evict(0, -1, 0)
+		s.store.Evict(0, -1, column.Dawn, 0)
 		all = append(all, track)
 	}
 	each := (heap() - before) / tracks

@@ -219,6 +219,6 @@ func (s *slot) readLeaf(h *Head, r *Reader) *leaf {
 	l.next = place{h.Seq + uint64(l.count), l.end, p.Spell + int64(len(p.opens)) - 1}
 	r.Loads++
 	l.page.Store(p)
-	r.store.keep(&l.slot)
+	r.store.keep(&l.slot, true)
 	return l
 }

@@ -74,6 +74,8 @@ type Host interface {
 	Now() time.Duration
 	// Watermark returns a process's.
 	Watermark(process int32) int64
+	// Changed returns a label at or before the start of its newest spell. It may differ between replicas.
+	Changed(process int32) int64
 	// Paused reports whether that has stood still for a while.
 	Paused(process int32) bool
 	// Finished reports whether no more events can come.

@@ -28,10 +28,10 @@ type basis struct{ declared, reported int64 }
 var measured = basis{column.Dawn, column.Dawn}
 
 // note takes in the clocks of a window.
-func (b *basis) note(x, y *clock.Hull, epsilon, to int64) {
+func (b *basis) note(clocks *clock.Meeting, to int64) {
 	switch {
-	case clock.Confirmed(x, y, epsilon):
-	case clock.Reported(x, y, epsilon):
+	case clocks.Confirmed():
+	case clocks.Reported():
 		b.reported = to
 	default:
 		b.declared = to
@@ -44,6 +44,16 @@ func (b *basis) include(o basis) {
 
 // line is the timeline of a pair that is not quiet.
 type line struct {
+	progress
+	// clear says that its newest verdict, if it has any, is a clear span. If that is its last, it ended at endedAt, or else that is Dusk.
+	clear     bool
+	endedAt   int64
+	predicate *verdict.Predicate
+	timeline.Line[witness]
+}
+
+// progress is all that a visit reads of a line, if it finds nothing.
+type progress struct {
 	// seen is the label up to which it has had its findings, and reach that of the newest window that was searched.
 	seen, reach int64
 	// flushed is how far it could publish when it last ran.
@@ -57,11 +67,6 @@ type line struct {
 	owes, rests bool
 	// listed says that its group has it among those that wait.
 	listed bool
-	// clear says that its newest verdict, if it has any, is a clear span. If that is its last, it ended at endedAt, or else that is Dusk.
-	clear     bool
-	endedAt   int64
-	predicate *verdict.Predicate
-	timeline.Line[witness]
 }
 
 // inArrears reports whether it must be searched in the next step.
@@ -112,7 +117,7 @@ func (r *rule) raise(e *edge) {
 	// A member that has left counts as published as soon as it moves, but the timeline must hear of this window's absence.
 	from, _ := r.window(e.owner, e.partner)
 	cursor := max(r.begin(e), min(r.seats[e.owner].published, r.seats[e.partner].published, from))
-	e.line = &line{seen: cursor, flushed: cursor, clear: true, endedAt: column.Dusk, predicate: r.predicateOf(e)}
+	e.line = &line{progress: progress{seen: cursor, flushed: cursor}, clear: true, endedAt: column.Dusk, predicate: r.predicateOf(e)}
 	e.line.Reset(cursor)
 }
 

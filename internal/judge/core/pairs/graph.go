@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
@@ -28,6 +29,8 @@ type graph struct {
 	// due has the edges to visit, and chunks lists its chunks that are not empty.
 	due    kernel.Set
 	chunks []int32
+	// unlisted has those of them that belong in waiting or loud, so that Commit need not fetch the rest again.
+	unlisted kernel.Set
 	// waiting lists the edges whose timelines do, and loud has those that are not quiet.
 	waiting []int32
 	loud    kernel.Set
@@ -85,7 +88,7 @@ func (g *graph) Plan(chunks []int32) (_ []int32, more bool) {
 	}
 	for _, m := range g.moved {
 		for _, in := range g.incident[m] {
-			if g.needsVisit(m, in) {
+			if !g.due.Has(in.edge) && g.needsVisit(m, in) {
 				g.visit(in.edge)
 			}
 		}
@@ -97,6 +100,7 @@ func (g *graph) Plan(chunks []int32) (_ []int32, more bool) {
 	}
 	g.planSweep(more)
 	slices.Sort(g.chunks)
+	g.unlisted = slices.Grow(g.unlisted[:0], len(g.due))[:len(g.due)]
 	return append(chunks, g.chunks...), more
 }
 
@@ -140,19 +144,24 @@ func (g *graph) needsVisit(m int32, in incidence) bool {
 	}
 	e := &g.edges[in.edge]
 	if g.loud.Has(in.edge) || from <= g.rewiredAt {
-		return e.terms.begin() < to && from <= e.terms.last().Hi
+		return from > g.rewiredAt && !g.untidy || e.terms.begin() < to && from <= e.terms.last().Hi
 	}
 	// A candidate lies where one of its spells begins.
+	if max(g.Env.Changed(g.Members[m].Process), g.Env.Changed(g.Members[in.partner].Process)) >= from {
+		return true
+	}
 	a, b := g.steadiness(m), g.steadiness(in.partner)
 	switch {
 	case max(a.since, b.since) >= from:
 		return true
 	case g.isConfirmed(a) && g.isConfirmed(b):
 		return false
-	case clock.Troubled(&a.hull, &b.hull, g.epsilon):
+	}
+	clocks := new(clock.Meeting).Meet(&a.hull, &b.hull, g.epsilon)
+	if clocks.Troubled() {
 		return true
 	}
-	e.basis.note(&a.hull, &b.hull, g.epsilon, to)
+	e.basis.note(clocks, to)
 	return false
 }
 
@@ -191,29 +200,40 @@ func (g *graph) visitLines(m int32) {
 // Run implements kernel.Kernel.
 func (g *graph) Run(shared *kernel.Worker, chunk int32) {
 	w := workerOf(shared)
+	first := int(chunk) * kernel.ChunkSize
+	prefetch.Slice(g.edges[first:min(first+kernel.ChunkSize, len(g.edges))])
 	for i := range g.due.In(chunk) {
 		if e := &g.edges[i]; g.hasWindow(e) && !g.mayRest(e) {
-			w.want(e)
+			g.want(w, e)
 		}
 	}
-	g.prefetch(w)
+	w.fetch()
+	unlisted := uint32(0)
 	for i := range g.due.In(chunk) {
 		e := &g.edges[i]
-		if g.inStorm(e) {
-			g.ride(w, e)
-			continue
+		g.judge(w, e)
+		if e.line == nil && !g.mayBeQuiet(e) || e.line != nil && (e.line.waits || !g.loud.Has(i)) {
+			unlisted |= 1 << (i % kernel.ChunkSize)
 		}
-		g.find(w, e, column.Dawn, column.Dusk)
-		if e.line == nil && g.hasWindow(e) && (len(w.findings) > 0 || w.cut < column.Dusk || !g.mayBeQuiet(e)) {
-			g.raise(e)
-		}
-		if e.line == nil {
-			continue
-		}
-		g.publish(w, e)
-		if periods := e.terms.periods; len(periods) > 1 && periods[1].Lo < e.line.seen {
-			e.terms = &terms{periods[1:]}
-		}
+	}
+	g.unlisted[chunk] = unlisted
+}
+
+func (g *graph) judge(w *worker, e *edge) {
+	if g.inStorm(e) {
+		g.ride(w, e)
+		return
+	}
+	g.find(w, e, column.Dawn, column.Dusk)
+	if e.line == nil && (len(w.findings) > 0 || w.cut < column.Dusk || !g.mayBeQuiet(e)) && g.hasWindow(e) {
+		g.raise(e)
+	}
+	if e.line == nil {
+		return
+	}
+	g.publish(w, e)
+	if periods := e.terms.periods; len(periods) > 1 && periods[1].Lo < e.line.seen {
+		e.terms = &terms{periods[1:]}
 	}
 }
 
@@ -221,7 +241,7 @@ func (g *graph) Run(shared *kernel.Worker, chunk int32) {
 func (g *graph) Commit() {
 	g.waiting = slices.DeleteFunc(g.waiting, g.due.Has)
 	for _, chunk := range g.chunks {
-		for i := range g.due.In(chunk) {
+		for i := range g.unlisted.In(chunk) {
 			g.list(i)
 		}
 		g.due[chunk] = 0

@@ -229,10 +229,10 @@ func (g *group) Run(shared *kernel.Worker, chunk int32) {
 	visits = visits[:min(len(visits), visitsInChunk)]
 	for i := range visits {
 		if visits[i].search {
-			w.want(&visits[i].edge)
+			g.want(w, &visits[i].edge)
 		}
 	}
-	g.prefetch(w)
+	w.fetch()
 	for i := range visits {
 		g.visit(w, &visits[i].edge, visits[i].search)
 	}

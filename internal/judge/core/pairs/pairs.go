@@ -44,6 +44,8 @@ type rule struct {
 	forgotten int64
 	// moved lists the members whose marks move in this step.
 	moved []int32
+	// steps only tells one from the next.
+	steps int
 	// heldBack lists those that sit it out, since one of their edges owes.
 	heldBack []int32
 
@@ -150,6 +152,7 @@ func (r *rule) commitMarks() {
 		r.Marks[m].Old = r.Marks[m].New
 	}
 	r.moved = r.moved[:0]
+	r.steps++
 }
 
 // pending returns the label from which a member has yet to be searched against its partners, or Dusk if that is over.
@@ -170,8 +173,11 @@ func (r *rule) viewOf(reader *column.Reader, m int32, from, to int64, v *column.
 }
 
 // reach is that of some clocks against others.
-func (r *rule) reach(a, b *clock.Hull) int64 {
-	return max(clock.Reach(a, b, r.epsilon, r.Env.Rules.Refute), clock.Blur(a, b, r.epsilon), 1)
+func (r *rule) reach(a, b *clock.Hull) int64 { return r.reachAt(new(clock.Meeting), a, b) }
+
+// reachAt is reach, and sets their meeting.
+func (r *rule) reachAt(m *clock.Meeting, a, b *clock.Hull) int64 {
+	return max(m.Meet(a, b, r.epsilon).Reach(r.Env.Rules.Refute), clock.Blur(a, b, r.epsilon), 1)
 }
 
 // worker is one core's scratch memory for pairs.
@@ -179,7 +185,8 @@ type worker struct {
 	*kernel.Worker
 	court court
 
-	a, b column.View
+	a, b   column.View
+	clocks clock.Meeting
 	// owner is the member of the view a and of both indexes, and viewed the time for which that view serves.
 	owner    int32
 	viewed   event.Range
@@ -198,9 +205,7 @@ type worker struct {
 	hits         []join.Hit
 	skews        kernel.Skews
 	gaps, ranges []event.Range
-	// fetched has the members in ids.
-	ids     []int32
-	fetched kernel.Set
+	fetcher
 }
 
 type finding = timeline.Finding[witness]

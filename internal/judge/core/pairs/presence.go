@@ -112,6 +112,10 @@ func outside(ranges []event.Range, from, to int64) iter.Seq2[event.Range, bool] 
 // searchWindow searches the parts of a window in which an edge can have candidates.
 func (r *rule) searchWindow(w *worker, e *edge, from, to int64) {
 	begin := max(r.begin(e), r.forgotten)
+	if p := &e.terms.periods[0]; r.unbroken(e, from) && p.Lo <= from {
+		r.search(w, e, p.link, event.Range{Lo: from, Hi: to}, from == p.Lo || from == begin)
+		return
+	}
 	w.ranges = kernel.Union(r.appendUnsearched(r.appendUnsearched(w.ranges[:0], e.owner, from), e.partner, from))
 	for _, p := range e.terms.periods {
 		for part, resumes := range outside(w.ranges, max(from, p.Lo), min(to, p.Hi)) {
@@ -123,8 +127,16 @@ func (r *rule) searchWindow(w *worker, e *edge, from, to int64) {
 	}
 }
 
+// unbroken reports whether an edge has one period, which has no end, and no absence from a label on.
+func (r *rule) unbroken(e *edge, from int64) bool {
+	return e.terms.periods[0].Hi == column.Dusk && len(r.absencesFrom(e.owner, from))+len(r.absencesFrom(e.partner, from)) == 0
+}
+
 // findAbsences adds the times within a window at which a predicate does not exist.
 func (r *rule) findAbsences(w *worker, e *edge, from, to int64) {
+	if r.unbroken(e, from) {
+		return
+	}
 	w.ranges = w.ranges[:0]
 	for _, m := range [...]int32{e.owner, e.partner} {
 		for _, absence := range r.absencesFrom(m, from) {

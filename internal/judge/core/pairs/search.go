@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/join"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
@@ -19,17 +18,20 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	if to := r.affordable(w, window); to < window.Hi {
 		window.Hi, w.cut = to, to
 	}
-	e.basis.note(w.a.Hull, w.b.Hull, r.epsilon, window.Hi)
+	e.basis.note(&w.clocks, window.Hi)
 	span := join.Window{From: window.Lo, To: window.Hi, Reach: w.reach}
-	troubled := clock.Troubled(w.a.Hull, w.b.Hull, r.epsilon)
+	troubled := w.clocks.Troubled()
 	if w.absorbs > window.Lo && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
 		span.From = r.leap(w, e, link, span)
 	}
 	r.join(w, e, span)
+	if len(w.hits) == 0 && !begins && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
+		return
+	}
 	if len(w.hits) > r.mostHits {
 		window.Hi = w.dropLatest(r.mostHits, window.Hi)
 	}
-	w.prefetchHits()
+	w.fetchHits(e)
 	w.dropParted()
 	if begins {
 		w.hitInForce(window.Lo)
@@ -40,7 +42,7 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	widening := w.reach
 	if troubled {
 		// What skew blurs is uncertain already.
-		widening = min(widening, max(clock.Reach(w.a.Hull, w.b.Hull, r.epsilon, r.Env.Rules.Refute), 1))
+		widening = min(widening, max(w.clocks.Reach(r.Env.Rules.Refute), 1))
 	}
 	w.gaps = r.appendGaps(w.Worker, w.gaps[:0], e.owner, &w.a, window, widening)
 	w.gaps = r.appendGaps(w.Worker, w.gaps, e.partner, &w.b, window, widening)
@@ -64,7 +66,7 @@ func (r *rule) join(w *worker, e *edge, span join.Window) {
 	w.Work.Hits += 1 + len(w.hits)
 }
 
-// view sets w.a and w.b to the spells that a window may need, and returns its reach.
+// view sets w.a and w.b to the spells that a window may need and w.clocks to theirs, and returns its reach.
 func (r *rule) view(w *worker, e *edge, window event.Range) (reach int64) {
 	const slack = int64(time.Millisecond)
 	if w.owner != e.owner {
@@ -81,7 +83,7 @@ func (r *rule) view(w *worker, e *edge, window event.Range) (reach int64) {
 			w.viewed = event.Range{Lo: since - slack, Hi: w.a.Starts[len(w.a.Starts)-1]}
 		}
 		r.viewOf(w.Reader, e.partner, since, window.Hi, &w.b)
-		reach = max(reach, r.reach(w.a.Hull, w.b.Hull))
+		reach = max(reach, r.reachAt(&w.clocks, w.a.Hull, w.b.Hull))
 		if covered := max(w.a.From, w.b.From); window.Lo-reach > covered || covered == column.Dawn {
 			return reach
 		}

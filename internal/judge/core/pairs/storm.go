@@ -21,8 +21,7 @@ const firstSlice = int64(500 * time.Microsecond)
 // inStorm reports whether an edge's next violations may fold, and it has no end in sight.
 func (r *rule) inStorm(e *edge) bool {
 	l := e.line
-	return l != nil && r.Storm.Lo <= l.seen && l.seen < r.Storm.Hi && !r.Stretches && len(e.terms.periods) == 1 && e.terms.last().Hi == column.Dusk &&
-		len(r.absencesFrom(e.owner, l.seen))+len(r.absencesFrom(e.partner, l.seen)) == 0
+	return r.Storm.Lo < r.Storm.Hi && l != nil && r.Storm.Lo <= l.seen && l.seen < r.Storm.Hi && !r.Stretches && r.unbroken(e, l.seen)
 }
 
 // mayRest reports whether an edge's window lies within its open fold. Only a new window lets it rest, so a silence is searched at the first wake.
