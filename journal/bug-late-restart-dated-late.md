@@ -12,4 +12,18 @@ The old judge did the like only after `max_silence`.
 
 **What holds.** In 180 stories with such returns the oracle found no missed violation, none in `clear` time, and no false proof. 122 of them had a wrong date.
 
-**Test.** `TestARestartThatIsSavedLateKeepsTheDatesOfItsViolations`. No fix was tried.
+**Test.** `TestARestartThatIsSavedLateKeepsTheDatesOfItsViolations`.
+
+## What would end it
+
+It is no limit: the verdict could be published late, with its true date. These were weighed by reading the code, and none was built.
+
+| Option | What it leaves, or costs |
+|---|---|
+| Refuse the restart's first events, as the contract allows after a seal | The violation is then not reported at all, released clients drop their whole buffer, and `send` fails on the second file. That is worse than a date that is 20 ms late. |
+| Move the watermark only by the clocks' reach, or only when a match lies there | One vague partner, or one near match, still misdates the other pairs. A partner that is saved later needs a second move and a second wait, and a mistake there misses violations. |
+| Keep the raised labels, and correct the date as the verdict is published | It serves single violations. A stretch under `for` is measured by labels, and a violation that outlasts the raised time needs two verdicts. |
+| Take the mark back when the return comes | Counts would need little, since a late pass already pays such a debt. Pairs have no late pass. Their lines, sweeps and frontiers all assume that marks never fall, and the last state's matches would be found twice. |
+| **Date a match with a last state at that state's end, and move no watermark** | It ends the bug, and deletes the 5 s wait, `Rest` and `Sought`. But the window that holds an end must then wait until each partner is a reach further, in all three kernels. |
+
+The last is the one to build.
