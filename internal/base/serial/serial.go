@@ -159,6 +159,22 @@ func (c *Codec) Blob(b *[]byte) {
 	}
 }
 
+// Repeat writes the values that another Writer has.
+func (c *Codec) Repeat(written []byte) { c.b = append(c.b, written[1:]...) }
+
+// AppendBlob writes what Blob would for the bytes that fill appends, without copying them.
+func (c *Codec) AppendBlob(fill func([]byte) []byte) {
+	// The length is padded to a fixed width, since it comes first.
+	const width = 6
+	at := len(c.b)
+	c.b = fill(append(c.b, make([]byte, width)...))
+	length := uint64(len(c.b)-at-width) << 1
+	for i := range width {
+		c.b[at+i], length = byte(length)|0x80, length>>7
+	}
+	c.b[at+width-1] &^= 0x80
+}
+
 // Slice visits each item of a slice.
 func Slice[T any](c *Codec, s *[]T, visit func(*T)) {
 	if n := c.Len(len(*s)); c.reading {

@@ -45,3 +45,18 @@ func TestWholeWordsAreReadBackUnlessCutShort(t *testing.T) {
 		}
 	}
 }
+
+func TestBytesThatAreWrittenInPlaceReadAsABlob(t *testing.T) {
+	for _, size := range []int{0, 63, 64, 1 << 20} {
+		want, after := bytes.Repeat([]byte{0xff}, size), int64(-7)
+		w := serial.Writer(1, nil)
+		w.AppendBlob(func(b []byte) []byte { return append(b, want...) })
+		serial.Ints(w, &after)
+		var got []byte
+		r := serial.Reader(1, 1, w.Bytes())
+		r.Blob(&got)
+		if serial.Ints(r, &after); r.Close() != nil || !bytes.Equal(got, want) || after != -7 {
+			t.Errorf("%d bytes read as %d and then %d: %v", size, len(got), after, r.Close())
+		}
+	}
+}

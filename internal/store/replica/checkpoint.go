@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,23 +41,26 @@ func (m manifest) withoutState() manifest {
 	return m
 }
 
-func (m manifest) append(b []byte) []byte {
+func (m manifest) append(b []byte) []byte { return m.appendTail(append(m.appendHead(b), m.State...)) }
+
+// appendHead appends what comes before the bytes of the State.
+func (m manifest) appendHead(b []byte) []byte {
 	b = varint.AppendUints(b, manifestVersion, m.Index, m.term, m.Oldest, uint64(len(m.Files)))
 	for _, f := range m.Files {
 		b = varint.AppendInts(varint.AppendBytes(b, f.Name), f.Size)
 	}
-	lineage := m.lineage.append(nil)
-	// A large state is not copied once more for its checksum.
-	const room = 32
-	b = varint.AppendBytes(slices.Grow(b, len(m.State)+len(m.Files)*(2*binary.MaxVarintLen32+blockBytes)+len(lineage)+room), m.State)
-	// The sums, parities and lineage come last, where an earlier release passes over them if it is put back.
+	return varint.AppendUints(b, uint64(len(m.State)))
+}
+
+// appendTail appends the sums, parities and lineage. An earlier release passes over them if it is put back.
+func (m manifest) appendTail(b []byte) []byte {
 	for _, f := range m.Files {
 		b = varint.AppendUints(b, uint64(f.Sum))
 	}
 	for _, f := range m.Files {
 		b = varint.AppendBytes(b, f.Parity)
 	}
-	return append(b, lineage...)
+	return m.lineage.append(b)
 }
 
 func readManifest(r *varint.Reader) (m manifest, err error) {
@@ -178,7 +180,7 @@ func (s shelf) save(m manifest, synced []File) error {
 	if err := s.fs.SyncDir(s.path("")); err != nil {
 		return err
 	}
-	return vfs.WriteFile(s.fs, s.manifestPath(), vfs.Seal(m.append(nil)))
+	return vfs.WriteFile(s.fs, s.manifestPath(), vfs.SealParts(m.appendHead(nil), m.State, m.appendTail(nil))...)
 }
 
 func (s shelf) remove(names []string) (trash vfs.Trash, err error) {

@@ -21,7 +21,7 @@ type storedVersion struct {
 	source []byte
 }
 
-func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byte) {
+func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion) {
 	j.senders.Visit(c)
 	serial.Ints(c, &j.lost)
 	serial.Ints(c, &j.reached, &j.closed, (*int64)(&j.patrolled))
@@ -35,7 +35,6 @@ func (j *coreJudge) visit(c *serial.Codec, older *[]storedVersion, engine *[]byt
 		c.Blob(&v.source)
 	})
 	serial.Slice(c, (*[]event.Range)(&j.slews), func(r *event.Range) { serial.Ints(c, &r.Lo, &r.Hi) })
-	c.Blob(engine)
 }
 
 func (j *coreJudge) checkpoint(b []byte) []byte {
@@ -47,8 +46,9 @@ func (j *coreJudge) checkpoint(b []byte) []byte {
 			older = append(older, storedVersion{number, j.versions[number].source})
 		}
 	}
-	c, engine := serial.Writer(coreVersion, b), j.engine.Checkpoint(nil)
-	j.visit(c, &older, &engine)
+	c := serial.Writer(coreVersion, b)
+	j.visit(c, &older)
+	c.AppendBlob(j.engine.Checkpoint)
 	return c.Bytes()
 }
 
@@ -56,7 +56,8 @@ func (j *coreJudge) restore(config core.Config, checkpoint []byte) (err error) {
 	var older []storedVersion
 	var engine []byte
 	c := serial.Reader(coreVersion, coreVersion, checkpoint)
-	j.visit(c, &older, &engine)
+	j.visit(c, &older)
+	c.Blob(&engine)
 	if err := c.Close(); err != nil {
 		return fmt.Errorf("reading the judge's state: %w", err)
 	}

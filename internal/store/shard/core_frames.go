@@ -17,7 +17,10 @@ import (
 // became of the one before, which is known only once the engine has decoded that. Most entries are one round.
 type rounds struct {
 	frames [][]int
-	counts map[string]int
+	// counts is by the senders' IDs, and is zero but for those in counted. strangers has the names that have no ID yet.
+	counts    []int32
+	counted   []uint32
+	strangers map[string]int32
 	// offers are those of the present round, and offered says more of each.
 	offers  []core.Offer
 	offered []offered
@@ -25,6 +28,8 @@ type rounds struct {
 
 type offered struct {
 	frame int
+	// sender is nil until its process has saved something.
+	sender *senders.Sender
 	// first is the label of the frame's first event, if that begins an incarnation.
 	first int64
 	// floor is the label before which it is not judged, if it begins a copy or ends that one's absence. Otherwise it is Dawn.
@@ -32,18 +37,19 @@ type offered struct {
 }
 
 // of returns the indexes of the frames that have no result yet, round by round.
-func (r *rounds) of(frames []entry.Frame, results []admission.Result) [][]int {
-	if r.counts == nil {
-		r.counts = map[string]int{}
+func (r *rounds) of(table *senders.Table, frames []entry.Frame, results []admission.Result) [][]int {
+	if r.strangers == nil {
+		r.strangers = map[string]int32{}
 	}
-	clear(r.counts)
+	clear(r.strangers)
+	r.counts = append(r.counts, make([]int32, max(len(table.All())-len(r.counts), 0))...)
+	r.counted = r.counted[:0]
 	used := 0
 	for i := range frames {
 		if results[i].Status != admission.Saved {
 			continue
 		}
-		round := r.counts[frames[i].Process]
-		r.counts[frames[i].Process] = round + 1
+		round := r.count(senderOf(table, &frames[i]), frames[i].Process)
 		if round == len(r.frames) {
 			r.frames = append(r.frames, nil)
 		}
@@ -52,28 +58,47 @@ func (r *rounds) of(frames []entry.Frame, results []admission.Result) [][]int {
 		}
 		r.frames[round] = append(r.frames[round], i)
 	}
+	for _, id := range r.counted {
+		r.counts[id] = 0
+	}
 	return r.frames[:used]
+}
+
+// count returns how many frames of a process it has been shown before.
+func (r *rounds) count(s *senders.Sender, name string) int {
+	if s == nil {
+		r.strangers[name]++
+		return int(r.strangers[name] - 1)
+	}
+	id := s.Info().ID
+	r.counts[id], r.counted = r.counts[id]+1, append(r.counted, id)
+	return int(r.counts[id] - 1)
+}
+
+func senderOf(table *senders.Table, f *entry.Frame) *senders.Sender {
+	return table.Recall(f.Process, uint64(f.Handle))
 }
 
 func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err error) {
 	r := &j.rounds
-	for _, round := range r.of(frames, results) {
+	for _, round := range r.of(j.senders, frames, results) {
 		r.offers, r.offered = r.offers[:0], r.offered[:0]
 		for _, i := range round {
 			f := &frames[i]
-			offer := core.Offer{Frame: &f.Frame}
+			offer, s := core.Offer{Frame: &f.Frame}, senderOf(j.senders, f)
 			offer.Memo, offer.Since = j.joinOf(f)
 			var first int64
-			results[i], first = j.admit(&f.Frame, offer.Memo != nil)
+			results[i], first = j.admit(s, &f.Frame, offer.Memo != nil)
 			if results[i].Status == admission.Saved {
-				offer.SkipTo, offer.Archived = j.skipTo(f), true
-				offer.Turn = f.Key && j.m.outlivedChunk(f) != 0
+				offer.SkipTo, offer.Archived = skipOf(s), true
+				offer.Turn = f.Key && s != nil && j.m.outlivedChunk(s.Info().ID, f)
 				r.offers = append(r.offers, offer)
-				r.offered = append(r.offered, offered{i, first, j.floorOfCopy(&offer)})
+				r.offered = append(r.offered, offered{i, s, first, j.floorOfCopy(&offer)})
 			}
 		}
 		j.engine.Take(r.offers)
-		for n, o := range r.offered {
+		for n := range r.offered {
+			o := &r.offered[n]
 			result, offer := &results[o.frame], &r.offers[n]
 			if offer.Err != nil {
 				result.Status, result.Err = admission.Malformed, offer.Err
@@ -81,16 +106,16 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 				err = cmp.Or(err, j.save(&frames[o.frame], result, offer, o))
 			}
 		}
-		for n := range r.offers {
-			j.followContest(r.offers[n].Frame.Process)
+		for _, o := range r.offered {
+			j.followContest(o.sender)
 		}
 	}
 	return err
 }
 
 // admit also refuses an incarnation that begins in time which can no longer be judged, and otherwise returns its first label.
-func (j *coreJudge) admit(f *event.Frame, joins bool) (r admission.Result, first int64) {
-	r = j.senders.Admit(f, joins)
+func (j *coreJudge) admit(s *senders.Sender, f *event.Frame, joins bool) (r admission.Result, first int64) {
+	r = j.senders.Admit(s, f, joins)
 	if r.Status != admission.Saved || f.Seq != 1 {
 		return r, 0
 	}
@@ -100,7 +125,7 @@ func (j *coreJudge) admit(f *event.Frame, joins bool) (r admission.Result, first
 	if j.closed != 0 && (at.Watermark == column.Dawn || at.Left) {
 		floor = max(floor, j.closed)
 	}
-	if j.senders.Find(f.Process) == nil {
+	if s == nil {
 		floor = max(floor, j.senders.ForgottenUntil(f.Process))
 	}
 	switch {
@@ -108,7 +133,7 @@ func (j *coreJudge) admit(f *event.Frame, joins bool) (r admission.Result, first
 		// A copy's home has acknowledged it.
 	case j.m.rehearsal != nil:
 		// The time up to a seal is a gap already.
-		if s := j.senders.Find(f.Process); s == nil || !s.GivenUp {
+		if s == nil || !s.GivenUp {
 			j.m.rehearseTooOld(event.Range{Lo: first, Hi: floor})
 		}
 	default:
@@ -131,7 +156,7 @@ func (j *coreJudge) floorOfCopy(o *core.Offer) int64 {
 }
 
 // save completes the result of a frame that the engine has taken.
-func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, was offered) error {
+func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, was *offered) error {
 	first := was.first
 	if o.Memo != nil && o.Head != nil && f.Seq > 1 {
 		first = min(o.Head.Label, cmp.Or(o.Since, column.Dusk))
@@ -144,7 +169,8 @@ func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, was
 	}
 	labels := senders.Span{First: first, Last: o.Watermark}
 	j.noteSlew(&f.Frame, labels)
-	info := j.senders.Save(&f.Frame, labels, o.Last).Info()
+	was.sender = j.senders.Save(was.sender, &f.Frame, labels, o.Last)
+	info := was.sender.Info()
 	r.Process, r.Incarnation, r.NextSeq = info.ID, info.Incarnation, info.NextSeq
 	if o.Head != nil {
 		r.Memo = o.Head.Memo()

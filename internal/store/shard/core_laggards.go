@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
+	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
 // coreExpiry is what the shard remembers of those that history has waited for.
@@ -109,9 +110,9 @@ func (j *coreJudge) dismiss(l core.Laggard, silence time.Duration, lets *core.Ex
 	}
 }
 
-// skipTo returns the label at which a frame's process is to go on, or 0.
-func (j *coreJudge) skipTo(f *entry.Frame) int64 {
-	if s := j.senders.Find(f.Process); s != nil && s.SkipTo > s.Newest {
+// skipOf returns the label at which a frame's process is to go on, or 0.
+func skipOf(s *senders.Sender) int64 {
+	if s != nil && s.SkipTo > s.Newest {
 		return s.SkipTo
 	}
 	return 0

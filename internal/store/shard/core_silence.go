@@ -93,8 +93,8 @@ func (j *coreJudge) contest(process string, lasting time.Duration) {
 }
 
 // followContest adds what a process has just saved to the contest of its name, if there is one.
-func (j *coreJudge) followContest(process string) {
-	if s := j.senders.Find(process); s != nil && j.senders.IsContested(s) {
+func (j *coreJudge) followContest(s *senders.Sender) {
+	if s != nil && j.senders.IsContested(s) {
 		j.contestUpTo(s, s.Newest)
 	}
 }

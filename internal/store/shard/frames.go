@@ -52,11 +52,8 @@ func (m *Machine) record(f *entry.Frame, r *admission.Result) error {
 	return err
 }
 
-// outlivedChunk returns the position that follows the chunk before a key frame, if that is to end because of a mark, or else 0.
-func (m *Machine) outlivedChunk(f *entry.Frame) (end uint64) {
-	info, kept := m.senders.Process(f.Process)
-	if kept && m.history.Outlived(info.ID, f.Size) {
-		_, end = m.history.Extent(info.ID)
-	}
-	return end
+// outlivedChunk reports whether the chunk before a key frame is to end because of a mark.
+func (m *Machine) outlivedChunk(id uint32, f *entry.Frame) bool {
+	_, end := m.history.Extent(id)
+	return end != 0 && m.history.Outlived(id, f.Size)
 }

@@ -16,6 +16,15 @@ import (
 // Seal appends b's checksum to b.
 func Seal(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, varint.Sum(0, b)) }
 
+// SealParts is Seal for the concatenation of parts, which it does not copy.
+func SealParts(parts ...[]byte) [][]byte {
+	var sum uint32
+	for _, part := range parts {
+		sum = varint.Sum(sum, part)
+	}
+	return append(parts, binary.LittleEndian.AppendUint32(nil, sum))
+}
+
 // Unseal checks and strips what Seal added.
 func Unseal(b []byte) (data []byte, ok bool) {
 	n := len(b) - crc32.Size
@@ -74,13 +83,16 @@ func ReadSealed(fsys FS, name string) ([]byte, error) {
 
 // WriteFile durably replaces the named file. A crash leaves the old contents
 // or the new.
-func WriteFile(fsys FS, name string, data []byte) error {
+func WriteFile(fsys FS, name string, parts ...[]byte) error {
 	temp := name + ".tmp"
 	f, err := fsys.Create(temp)
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(data, 0); err == nil {
+	for at := 0; len(parts) > 0 && err == nil; at, parts = at+len(parts[0]), parts[1:] {
+		_, err = f.WriteAt(parts[0], int64(at))
+	}
+	if err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {

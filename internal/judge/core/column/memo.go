@@ -13,10 +13,14 @@ import (
 // memoVersion is above those of the earlier judge's memos, which begin with theirs too.
 const memoVersion = 64
 
-// Memo returns the form that ReadPage reads.
+// Memo returns the form that ReadPage reads. The caller must not change it.
 func (h *Head) Memo() []byte {
-	c := serial.Writer(memoVersion, nil)
-	new(Reader).visitHead(c, h)
+	if h.memo != nil {
+		return h.memo
+	}
+	const usual = 640
+	c := serial.Writer(memoVersion, make([]byte, 0, usual+len(h.State.Values)))
+	(*Reader).visitHead(nil, c, h)
 	return c.Bytes()
 }
 

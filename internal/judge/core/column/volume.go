@@ -43,7 +43,10 @@ type place struct {
 func (h *Head) place() place { return place{h.Seq, h.Label, h.Spell} }
 
 // Archived says that the Archive will have the head of the page that has just begun.
-func (t *Track) Archived() { t.slots[len(t.slots)-1].archived = true }
+func (t *Track) Archived() {
+	s := t.slots[len(t.slots)-1]
+	s.archived, s.memo = true, s.Memo()
+}
 
 // Compact makes volumes of the pages that the newest events have left well behind.
 func (t *Track) Compact() {

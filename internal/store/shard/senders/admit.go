@@ -13,11 +13,11 @@ var (
 	errBounds = errors.New("the measured clock bounds are out of range")
 )
 
-// Admit says what is to become of a frame, by its head alone. It changes nothing. A frame that is to be Saved must also decode.
+// Admit says what is to become of a frame, by its head alone, given what Find says of its process.
+// It changes nothing. A frame that is to be Saved must also decode.
 //
 // One that joins comes from another shard with a memo. It may leave out events, and go on after a seal.
-func (t *Table) Admit(f *event.Frame, joins bool) admission.Result {
-	s := t.byName[f.Process]
+func (t *Table) Admit(s *Sender, f *event.Frame, joins bool) admission.Result {
 	var info admission.Info
 	if s != nil {
 		info = s.info
@@ -54,8 +54,7 @@ func (t *Table) Admit(f *event.Frame, joins bool) admission.Result {
 type Span struct{ First, Last int64 }
 
 // Save takes a frame that Admit has just allowed, and that ends its incarnation if last is set.
-func (t *Table) Save(f *event.Frame, labels Span, last bool) *Sender {
-	s := t.byName[f.Process]
+func (t *Table) Save(s *Sender, f *event.Frame, labels Span, last bool) *Sender {
 	if s == nil {
 		s = &Sender{Name: f.Process, First: labels.First, ContestedTo: labels.First, info: admission.Info{ID: uint32(len(t.all))}}
 		t.all, t.byName[s.Name] = append(t.all, s), s

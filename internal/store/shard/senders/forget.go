@@ -32,6 +32,9 @@ func (t *Table) Forget(chosen func(*Sender) bool) (gone []*Sender) {
 		t.tombstones.Add(s.Name, tombstone.Tombstone{Incarnation: s.info.Incarnation, NextSeq: s.info.NextSeq, Until: s.Newest})
 		return true
 	})
+	if len(gone) > 0 {
+		clear(t.recent[:])
+	}
 	for id, s := range t.all {
 		s.info.ID = uint32(id)
 	}

@@ -22,6 +22,8 @@ type Table struct {
 	all        []*Sender
 	byName     map[string]*Sender
 	tombstones tombstone.Set
+	// recent has some of byName, each at the remainder of a hint.
+	recent [1 << 14]*Sender
 	// now counts the time in which frames could be saved.
 	now time.Duration
 }
@@ -76,6 +78,15 @@ func (t *Table) All() []*Sender { return t.all }
 
 // Find returns a sender, or nil.
 func (t *Table) Find(name string) *Sender { return t.byName[name] }
+
+// Recall is Find, but quicker if a name is always given the same hint, and few others are.
+func (t *Table) Recall(name string, hint uint64) *Sender {
+	s := &t.recent[hint%uint64(len(t.recent))]
+	if *s == nil || (*s).Name != name {
+		*s = t.byName[name]
+	}
+	return *s
+}
 
 // Info says where its events stop.
 func (s *Sender) Info() admission.Info { return s.info }
