@@ -56,7 +56,7 @@ func (h *held) admitLate(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for h.late.Step(h.Replica.Unapplied(), socktime.Now()) && ctxtime.Sleep(ctx, host.BatchEvery) {
+		for h.late.Step(h.Replica.Unapplied(), h.JudgeLag(), socktime.Now()) && ctxtime.Sleep(ctx, host.BatchEvery) {
 			if now := socktime.Now(); now-toldAt >= int64(tellEvery) && !h.outpaced.Load() {
 				h.tellPeers(ctx, now)
 				toldAt = now

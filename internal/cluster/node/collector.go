@@ -16,56 +16,83 @@ const (
 	// A small heap may triple, and a large one may grow by a third.
 	mostGrowth, leastGrowth = 200, 33
 	paceEvery               = 250 * time.Millisecond
+	// Under a heavy load, that would leave less and less time between collections that take longer and longer. So
+	// the heap may also grow by the garbage of restFor, and by that of leastRest even if it then passes modestMemory.
+	restFor, leastRest = 4 * time.Second, time.Second
+	// The pace of garbage that counts follows a change within about smoothing looks.
+	smoothing = 4
 	// A node that is behind has a full cache, and that headroom would take it far past 512 MB. So the runtime is held
 	// to modestMemory, which leaves room for the program itself, unless the heap could not then grow by one part in modestGrowth.
 	modestMemory, modestGrowth = 440 << 20, 6
 )
 
-// PaceCollector sets the whole program's GOGC and memory limit from the size of its heap, until ctx
-// ends. No fixed value suits both: a busy node wants few collections, since they
+// PaceCollector sets the whole program's GOGC and memory limit from the size of its heap and its garbage,
+// until ctx ends. No fixed value suits both: a busy node wants few collections, since they
 // delay verdicts, and one with a million predicates cannot afford to triple.
 func PaceCollector(ctx context.Context) {
 	current, limit := 0, debug.SetMemoryLimit(-1)
 	// GOMEMLIMIT may have set one.
 	setsLimit := limit == math.MaxInt64
+	var h heap
 	for alive := true; alive; alive = ctxtime.Sleep(ctx, paceEvery) {
-		live, overhead := readMemory()
-		// Setting it stops the world, so it moves only in steps.
-		const step = 25
-		if percent := int(min(max(100*headroom/(1+live)/step*step, leastGrowth), mostGrowth)); percent != current {
+		h.read()
+		if percent := h.growth(); percent != current {
 			current = percent
 			debug.SetGCPercent(percent)
 		}
-		if wanted := memoryLimit(live, overhead); setsLimit && wanted != limit {
+		if wanted := h.memoryLimit(); setsLimit && wanted != limit {
 			limit = wanted
 			debug.SetMemoryLimit(limit)
 		}
 	}
 }
 
+// heap is what is known of the program's memory.
+type heap struct {
+	// overhead is what the runtime holds besides objects and free pages, and garbage the bytes that are allocated in a second.
+	live, overhead, garbage uint64
+	// allocated counts all bytes until readAt.
+	allocated uint64
+	readAt    time.Time
+}
+
+func (h *heap) garbageIn(d time.Duration) uint64 { return uint64(float64(h.garbage) * d.Seconds()) }
+
+// growth is the GOGC. Setting that stops the world, so it moves only in steps.
+func (h *heap) growth() int {
+	const step = 25
+	room := max(headroom, h.garbageIn(restFor))
+	return int(min(max(100*room/(1+h.live)/step*step, leastGrowth), mostGrowth))
+}
+
 // memoryLimit yields by steps to a heap that needs more, and gives up on one that is large for good reason.
-func memoryLimit(live, overhead uint64) int64 {
+func (h *heap) memoryLimit() int64 {
 	const step = 40 << 20
-	needed := live + live/modestGrowth + overhead
+	needed := h.live + max(h.live/modestGrowth, h.garbageIn(leastRest)) + h.overhead
 	if needed > modestMemory+2*step {
 		return math.MaxInt64
 	}
 	return int64(max(modestMemory, (needed+step-1)/step*step))
 }
 
-// readMemory returns the size of the live heap, and of what the runtime holds besides objects and free pages.
-func readMemory() (live, overhead uint64) {
+func (h *heap) read() {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
-	overhead = samples[1].Value.Uint64()
-	for _, part := range samples[2:] {
-		overhead -= part.Value.Uint64()
+	h.live, h.overhead = samples[0].Value.Uint64(), samples[2].Value.Uint64()
+	for _, part := range samples[3:] {
+		h.overhead -= part.Value.Uint64()
 	}
-	return samples[0].Value.Uint64(), overhead
+	allocated, now := samples[1].Value.Uint64(), time.Now()
+	if h.allocated > 0 {
+		lately := uint64(float64(allocated-h.allocated) / now.Sub(h.readAt).Seconds())
+		h.garbage = (h.garbage*(smoothing-1) + lately) / smoothing
+	}
+	h.allocated, h.readAt = allocated, now
 }

@@ -78,7 +78,7 @@ func TestACommittedBatchDoesNotWaitForTheEntriesBeforeIt(t *testing.T) {
 	n.run(100*time.Millisecond, leader)
 	data, last := leader.batch(0, math.MaxUint64)
 	for _, m := range []*member{leader, behind} {
-		NewLedger(m.Machine, 1).Read(leader.index+1000, data)
+		NewLedger(m.Machine, fromFirstOrigin).Read(leader.index+1000, data)
 	}
 	if leader.Verdicts().Released() != last || behind.Verdicts().Released() != 0 {
 		t.Errorf("of %d verdicts, the leader releases %d, and one that lacks them %d", last, leader.Verdicts().Released(), behind.Verdicts().Released())

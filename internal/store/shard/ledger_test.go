@@ -114,7 +114,7 @@ func TestAFrameThatTheLedgerIsCertainOfIsSaved(t *testing.T) {
 	}
 	for seed := range seeds {
 		rng, ahead, behind := rand.New(rand.NewPCG(seed, 1)), newMember(t), newMember(t)
-		ledger, processes := NewLedger(behind.Machine, 1), make([]sloppy, 3)
+		ledger, processes := NewLedger(behind.Machine, fromFirstOrigin), make([]sloppy, 3)
 		for i := range processes {
 			processes[i].last = event.Event{Stream: event.Stream{Process: fmt.Sprint("p", i), Incarnation: 1}, Time: 1_790_000_000e9}
 			processes[i].hlc = processes[i].last.Time
@@ -170,7 +170,7 @@ type ledgerRig struct {
 
 func newLedgerRig(t *testing.T) *ledgerRig {
 	r := &ledgerRig{member: newMember(t)}
-	r.ledger = NewLedger(r.Machine, 1)
+	r.ledger = NewLedger(r.Machine, fromFirstOrigin)
 	r.commit(1, func(b *entry.Builder) {
 		b.Rules(entry.Rules{Version: 1, Source: []byte("epsilon: 5ms\nrules: [{name: r, over: pairs, processes: [a, b], when: has(a.x)}]")})
 	})
@@ -226,3 +226,5 @@ func TestTheLedgerAllowsForASealByTheDiskBudget(t *testing.T) {
 		t.Errorf("a frame that is %v was certain: %t", status, certain)
 	}
 }
+
+func fromFirstOrigin(id entry.ID) bool { return id.Origin == 1 }

@@ -58,7 +58,9 @@ type Log struct {
 	segments   []*segment
 	cache      []Entry
 	cacheBytes int
-	damage     *DamageError
+	// awaited is set by WillRead.
+	awaited uint64
+	damage  *DamageError
 	// cutShort says that opening stopped at damage.
 	cutShort bool
 }

@@ -400,3 +400,19 @@ func TestWhatAFailedSyncLeftIsDurableOnceItIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCacheKeepsWhatIsYetToBeReadWithinALimit(t *testing.T) {
+	const size, room = 1000, 10
+	l, err := Open(vfs.OS{}, t.TempDir(), Options{SegmentBytes: 1 << 20, CacheBytes: room * cachedBytes(Entry{Data: make([]byte, size)})})
+	must(t, err)
+	defer l.Close()
+	last := uint64(0)
+	for _, c := range []struct{ awaited, upTo, oldest uint64 }{{0, 20, 11}, {15, 40, 15}, {15, 100, 61}, {100, 101, 92}} {
+		for l.WillRead(c.awaited); last < c.upTo; last++ {
+			must(t, l.Append([]Entry{{Index: last + 1, Term: 1, Data: make([]byte, size)}}))
+		}
+		if oldest := l.cache[0].Index; oldest != c.oldest {
+			t.Errorf("with %d awaited and %d entries, the cache begins at %d", c.awaited, last, oldest)
+		}
+	}
+}

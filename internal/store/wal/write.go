@@ -17,6 +17,8 @@ const (
 	zeroBytes = 512 << 10
 	// A large batch is written in pieces of about this size.
 	bufferBytes = 1 << 20
+	// The cache may grow to awaitedShare times its size for entries that are yet to be read.
+	awaitedShare = 4
 )
 
 // Append durably adds consecutive entries with one sync a segment, replacing any from
@@ -113,11 +115,19 @@ func (l *Log) publish(entries []Entry) {
 		l.cacheBytes += cachedBytes(e)
 	}
 	l.cache = append(l.cache, entries...)
-	for l.cacheBytes > l.opts.CacheBytes {
+	for l.cacheBytes > l.opts.CacheBytes && (l.awaited == 0 || l.cache[0].Index < l.awaited || l.cacheBytes > awaitedShare*l.opts.CacheBytes) {
 		l.cacheBytes -= cachedBytes(l.cache[0])
 		l.cache[0] = Entry{}
 		l.cache = l.cache[1:]
 	}
+}
+
+// WillRead says that the entries from an index on are yet to be read, or with 0 that none is.
+// A reader that falls behind would be slower still without the cache.
+func (l *Log) WillRead(index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.awaited = index
 }
 
 func cachedBytes(e Entry) int { return len(e.Data) + 256 }

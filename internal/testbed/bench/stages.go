@@ -11,6 +11,8 @@ import (
 type Stage struct {
 	Name string  `json:"name"`
 	Mean float64 `json:"mean_ms"`
+	// Samples is how many all the nodes took. Of detect, they take one for each entry with frames.
+	Samples float64 `json:"samples"`
 	// P99Under is the edge of the bucket that holds the 99th percentile, or 0
 	// if that is past the last.
 	P99Under float64 `json:"p99_under_ms"`
@@ -47,7 +49,7 @@ func (s stageTotals) since(earlier stageTotals) (stages []Stage) {
 		if count <= 0 {
 			continue
 		}
-		stage := Stage{Name: name, Mean: round(1000*(now.seconds-then.seconds)/count, 2)}
+		stage := Stage{Name: name, Samples: count, Mean: round(1000*(now.seconds-then.seconds)/count, 2)}
 		edges := slices.Sorted(maps.Keys(now.within))
 		// The last edge is infinite.
 		for _, edge := range edges[:max(0, len(edges)-1)] {

@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
 // Saving does not wait for judging. A goroutine of its own takes each entry as it is
@@ -133,6 +134,16 @@ func (g *Group) readNext(upTo uint64) bool {
 		g.outbox.Committed(id, certain)
 	}
 	return true
+}
+
+// answersEarly spares the ledger a backlog, whose frames it would decode for nothing while time is shortest.
+func (g *Group) answersEarly(id entry.ID) bool {
+	if id.Origin != g.origin {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.outbox.AllRationed(id)
 }
 
 // confirm shows the ledger an entry's outcome. It first reads that far, if the machine was quicker.

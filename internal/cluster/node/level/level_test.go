@@ -78,7 +78,7 @@ func (w *world) step(frames int) {
 		}
 	}
 	for i, q := range w.queues {
-		q.Step(int64(len(w.log))*bodyBytes, w.now)
+		q.Step(int64(len(w.log))*bodyBytes, time.Second, w.now)
 		if age, crowded := q.Behind(w.now); crowded && w.now%(20*ms) == 0 {
 			for _, peer := range w.queues {
 				if peer != q {
@@ -140,7 +140,7 @@ func TestOneLateSenderDelaysNoOther(t *testing.T) {
 	// Its own next frame must wait, however young its clock makes it.
 	late.send(0)
 	late.send(2 * w.now)
-	w.queues[0].Step(0, w.now)
+	w.queues[0].Step(0, time.Second, w.now)
 	if w.apply(len(w.log), wire.Saved); late.saved != 3 || w.queues[0].Bytes() != 0 {
 		t.Errorf("%d of 3 frames were saved, and %d bytes are held", late.saved, w.queues[0].Bytes())
 	}
@@ -149,10 +149,10 @@ func TestOneLateSenderDelaysNoOther(t *testing.T) {
 func TestALateFramePassesPromptOnesWhileTheLogIsLong(t *testing.T) {
 	w := newWorld(t, 60_000*ms, 2)
 	late, prompt, q := w.senders[0], w.senders[1], w.queues[0]
-	q.Step(pressedAbove+1, w.now)
+	q.Step(pressedAbove+1, time.Second, w.now)
 	prompt.send(0)
 	late.send(w.now)
-	if q.Step(pressedAbove+1, w.now); len(w.log) != 2 || w.log[0].receipt.(*frame).receipt != late {
+	if q.Step(pressedAbove+1, time.Second, w.now); len(w.log) != 2 || w.log[0].receipt.(*frame).receipt != late {
 		t.Errorf("the log has %+v", w.log)
 	}
 }
@@ -161,11 +161,11 @@ func TestAReplicaThatTrailsHoldsOnlyLateFrames(t *testing.T) {
 	w := newWorld(t, 60_000*ms, 2*leastWindow/bodyBytes)
 	q := w.queues[0]
 	holds := func(age int64) bool {
-		q.Step(pressedAbove+1, w.now)
+		q.Step(pressedAbove+1, time.Second, w.now)
 		for _, s := range w.senders {
 			s.send(age)
 		}
-		return q.Step(pressedAbove+1, w.now)
+		return q.Step(pressedAbove+1, time.Second, w.now)
 	}
 	if !holds(0) {
 		t.Fatal("a backlog of all the replicas held no frame")
@@ -184,10 +184,10 @@ func TestAPeerThatFallsSilentHoldsNobodyBack(t *testing.T) {
 	q := w.queues[0]
 	q.Hear(2, time.Minute, w.now)
 	w.senders[0].send(0)
-	if !q.Step(idleBelow, w.now+newsLasts) {
+	if !q.Step(idleBelow, time.Second, w.now+newsLasts) {
 		t.Fatal("a frame went ahead of a peer's older ones")
 	}
-	if q.Step(idleBelow, w.now+newsLasts+1) {
+	if q.Step(idleBelow, time.Second, w.now+newsLasts+1) {
 		t.Error("the frame is still held")
 	}
 }
@@ -197,10 +197,10 @@ func TestANodeThatIsAheadFillsOnlyALogThatStaysIdle(t *testing.T) {
 	q := w.queues[0]
 	q.Hear(2, time.Minute, w.now)
 	w.senders[0].send(0)
-	if !q.Step(idleBelow, w.now) || !q.Step(0, w.now+idleFor) {
+	if !q.Step(idleBelow, time.Second, w.now) || !q.Step(0, time.Second, w.now+idleFor) {
 		t.Fatal("a frame went ahead of a peer's older ones")
 	}
-	if q.Step(0, w.now+idleFor+1) {
+	if q.Step(0, time.Second, w.now+idleFor+1) {
 		t.Error("the log stands idle while a frame is held")
 	}
 }
@@ -209,10 +209,10 @@ func TestARefusalReachesTheFramesHeldBehindIt(t *testing.T) {
 	w := newWorld(t, 60_000*ms, 1)
 	s, q := w.senders[0], w.queues[0]
 	s.send(w.now)
-	q.Step(0, w.now)
+	q.Step(0, time.Second, w.now)
 	s.send(w.now)
 	w.apply(1, wire.Overloaded)
-	if q.Step(0, w.now); !slices.Equal(s.refused, []uint64{1, 2}) || len(w.log) > 0 || q.Bytes() > 0 {
+	if q.Step(0, time.Second, w.now); !slices.Equal(s.refused, []uint64{1, 2}) || len(w.log) > 0 || q.Bytes() > 0 {
 		t.Errorf("frames %v were refused, %d went on, and %d bytes are held", s.refused, len(w.log), q.Bytes())
 	}
 }
@@ -244,5 +244,13 @@ func TestAQuickDetectorGetsAsMuchTimeInHandAsASlowOne(t *testing.T) {
 		if inHand := int64(len(w.log)/applied) * ms; inHand < windowSpan || inHand > 2*windowSpan {
 			t.Errorf("a log that applies %d frames a millisecond has %v of work", applied, time.Duration(inHand))
 		}
+	}
+}
+
+func TestALargeFlushThatIsAppliedInTimeHoldsNoFrame(t *testing.T) {
+	w := newWorld(t, 60_000*ms, 1)
+	w.queues[0].Step(4*pressedAbove, pressedAfter, w.now)
+	if w.senders[0].send(0); len(w.log) != 1 {
+		t.Error("a prompt frame was held")
 	}
 }

@@ -20,9 +20,9 @@ func TestOnlyAFrameThatWaitedForItsTurnIsQueued(t *testing.T) {
 	for r, age := range map[*outcomes]time.Duration{&ahead: time.Second, &last: time.Minute} {
 		q.Submit(&event.Frame{Seq: 1, Count: 1}, age, r, func() int64 { return w.now })
 	}
-	q.Step(idleBelow, w.now)
+	q.Step(idleBelow, time.Second, w.now)
 	// The log is slow for both.
-	q.Step(idleBelow, w.now+newsLasts+1)
+	q.Step(idleBelow, time.Second, w.now+newsLasts+1)
 	if w.apply(2, wire.Saved); !ahead[0].Queued || last[0].Queued {
 		t.Errorf("the sender that is ahead hears %+v, and the last one %+v", ahead, last)
 	}
