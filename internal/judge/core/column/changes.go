@@ -36,5 +36,5 @@ func (r *Reader) Began(t *Track, incarnation uint64) int64 {
 	if len(stream.slots) == 0 {
 		return Dusk
 	}
-	return stream.slots[0].find(r, holding(0)).load(r).Runs[0].First
+	return stream.slots[0].holding(r, 0).load(r).Runs[0].First
 }

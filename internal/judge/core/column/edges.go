@@ -36,7 +36,7 @@ func (r *Reader) Unbegun(t *Track, spell, since int64) bool {
 	if spell != firstState {
 		return false
 	}
-	return first.Seq > 1 || first.find(r, holding(1)).load(r).Records[0].Facts&event.HasGap != 0
+	return first.Seq > 1 || first.holding(r, 1).load(r).Records[0].Facts&event.HasGap != 0
 }
 
 // Unfinished reports whether a spell is the last state of an incarnation that does not say that it ended in a known state.
@@ -48,7 +48,7 @@ func (r *Reader) Unfinished(t *Track, spell int64) bool {
 	if len(slots) == 0 {
 		return false
 	}
-	p := slots[len(slots)-1].find(r, holding(v.Open.Stream.Saved)).load(r)
+	p := slots[len(slots)-1].holding(r, v.Open.Stream.Saved).load(r)
 	newest := p.Spell + int64(len(p.opens)) - 1
 	if newest > spell+1 || newest == spell+1 && !p.inGap() {
 		return false

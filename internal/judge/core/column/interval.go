@@ -162,7 +162,7 @@ func (r *Reader) PageOf(s *Stream, seq uint64) *Page {
 		return s.open
 	}
 	if n := Search(s.seqs, int64(seq)+1); n > 0 && seq < s.slots[n-1].Seq+uint64(s.slots[n-1].count) {
-		return s.slots[n-1].find(r, holding(seq)).load(r)
+		return s.slots[n-1].holding(r, seq).load(r)
 	}
 	return nil
 }

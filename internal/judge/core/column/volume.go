@@ -40,6 +40,11 @@ type place struct {
 	label, spell int64
 }
 
+// past returns the place that lies as far beyond this one as another lies before it.
+func (p place) past(before place) place {
+	return place{2*p.seq - before.seq, p.label + min(p.label-before.label, Dusk-p.label), 2*p.spell - before.spell}
+}
+
 func (h *Head) place() place { return place{h.Seq, h.Label, h.Spell} }
 
 // Archived says that the Archive will have the head of the page that has just begun.
@@ -112,7 +117,15 @@ func (s *slot) inMemory(yield func(*Page) bool) {
 }
 
 // find returns the last of a slot's pages whose place is not beyond what is sought, or else its first.
-func (s *slot) find(r *Reader, beyond func(place) bool) *slot {
+func (s *slot) find(r *Reader, beyond func(place) bool) *slot { return s.findNear(r, beyond, 0) }
+
+// holding returns the one of a slot's pages that has an event.
+func (s *slot) holding(r *Reader, seq uint64) *slot {
+	return s.findNear(r, func(p place) bool { return p.seq > seq }, max(seq, 1))
+}
+
+// findNear is find. Unless seq is 0, the page has that event.
+func (s *slot) findNear(r *Reader, beyond func(place) bool, seq uint64) *slot {
 	v := s.volume
 	if v == nil {
 		return s
@@ -127,14 +140,21 @@ func (s *slot) find(r *Reader, beyond func(place) bool) *slot {
 			return &before.slot
 		}
 		lo = before.next.seq
+		if seq == 0 && beyond(before.next.past(before.place())) {
+			// Most readers go on with the next page, and that is likely to be as long.
+			seq = lo
+		}
 	}
 	if i < len(v.leaves) {
 		hi = v.leaves[i].Seq
 	}
-	// Most readers go on with the next page.
-	l := s.readLeaf(r.headOf(s.Stream, lo), r)
-	if l.next.seq < hi && !beyond(l.next) {
-		l = s.readLeaf(r.bisect(s.Stream, l.next.seq, hi, beyond), r)
+	var l *leaf
+	if seq > 0 {
+		l = s.readLeaf(r.headOf(s.Stream, max(seq, lo)), r)
+		lo = l.next.seq
+	}
+	if l == nil || lo < hi && !beyond(l.next) {
+		l = s.readLeaf(r.bisect(s.Stream, lo, hi, beyond), r)
 	}
 	v.leaves = slices.Insert(v.leaves, i, l)
 	v.tidy()
@@ -147,7 +167,7 @@ func (s *slot) following(page *slot, r *Reader) *slot {
 	if s.volume == nil || seq == s.Seq+uint64(s.count) {
 		return nil
 	}
-	return s.find(r, holding(seq))
+	return s.holding(r, seq)
 }
 
 // pagesOf yields those of some slots, from the one that find gives for the first.
@@ -175,9 +195,6 @@ func (s *slot) seqAt(label int64, r *Reader) uint64 {
 
 // reaching seeks the first page whose last label is at least the given one.
 func reaching(label int64) func(place) bool { return func(p place) bool { return p.label >= label } }
-
-// holding seeks the page that has an event.
-func holding(seq uint64) func(place) bool { return func(p place) bool { return p.seq > seq } }
 
 // bisect is find among the pages from one seq up to another, for the head alone.
 func (r *Reader) bisect(stream *Stream, lo, hi uint64, beyond func(place) bool) *Head {
@@ -222,6 +239,6 @@ func (s *slot) readLeaf(h *Head, r *Reader) *leaf {
 	l.next = place{h.Seq + uint64(l.count), l.end, p.Spell + int64(len(p.opens)) - 1}
 	r.Loads++
 	l.page.Store(p)
-	r.store.keep(&l.slot, true)
+	r.store.lease(&l.slot)
 	return l
 }
