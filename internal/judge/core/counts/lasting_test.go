@@ -207,7 +207,7 @@ func TestANarrowStretchIsProvenOnlyIfEveryTimingMakesItLongEnoughAndMostlyThen(t
 			missed++
 		}
 	}
-	if missed > 20 {
+	if missed > 4 {
 		t.Errorf("%d proofs are missed", missed)
 	} else if missed > 0 && !t.Failed() {
 		bug.Shows("%d proofs are missed", missed)

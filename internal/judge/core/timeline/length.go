@@ -136,6 +136,16 @@ type chain struct {
 	noted    int64
 }
 
+// began is about the label by which it had surely begun. That may be sooner for one that is dated later, on narrower clocks.
+func (c *chain) began() int64 {
+	label := c.from
+	for i := range c.start.points {
+		p := &c.start.points[i]
+		label = max(label, p.Time-p.Clock.Span.Lo)
+	}
+	return label
+}
+
 // until returns the time that has surely passed from its start to an event, and on what that rests.
 func (c *chain) until(t *Turn, p *column.Point) (int64, clock.Basis) {
 	length, basis := c.start.until(t, p)
@@ -168,8 +178,7 @@ func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
 	if k.chain.slack == Unprovable && t.Terms.Length > 0 {
 		s.due = t.Now
 	}
-	// A late verdict may be dated near its stretch's end, and its proof must reach past that.
-	if !k.tried && end-k.chain.from >= t.Terms.Length+2*k.chain.slack && (s.dated == s.from || end-t.Reach > s.dated) {
+	if !k.tried && k.mayProve(t, end) {
 		k.prove(t, c, end)
 		k.tried = !k.grows && k.end < reached
 	}
@@ -177,6 +186,13 @@ func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
 		k.noteWaypoint(t, c, end)
 		k.tried = false
 	}
+}
+
+// mayProve reports whether its stretch lacks a proof that a tip may give by a label.
+// A late verdict may be dated near its stretch's end, and its proof must reach past that.
+func (k *tip[W]) mayProve(t *Turn, end int64) bool {
+	s := k.stretch
+	return !s.proven && end-k.chain.from >= t.Terms.Length+2*k.chain.slack && (s.dated == s.from || end-t.Reach > s.dated)
 }
 
 // mayHaveLasted reports whether some timing makes the stretch long enough by the end of a tip.

@@ -112,7 +112,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		if next.stretch == nil || before.stretch.from < next.stretch.from {
 			next.stretch = before.stretch
 		}
-		if k.sure && before.chain.from <= next.chain.from && max(before.chain.slack, f.Slack) < Unprovable {
+		if k.sure && before.chain.began() <= next.chain.began() && max(before.chain.slack, f.Slack) < Unprovable {
 			next.chain = before.chain
 			next.chain.slack = max(before.chain.slack, f.Slack)
 		}
@@ -273,7 +273,14 @@ func (g *lasting[W]) measure(t *Turn, c Court[W], reached int64) {
 
 // retire weighs a tip that no witness will follow. Every end that may come before its own is saved by now.
 func (g *lasting[W]) retire(t *Turn, c Court[W], k *tip[W]) {
-	if k.stretch.long || k.grows || k.end > g.reached {
+	if k.grows || k.end > g.reached {
+		return
+	}
+	if k.mayProve(t, k.end) {
+		// A member with wide bounds may have had only a heartbeat next, and surely lasted by a later event.
+		k.prove(t, c, min(g.reached, k.end+2*t.Judge.Epsilon))
+	}
+	if k.stretch.long {
 		return
 	}
 	if k.mayHaveLasted(t, c, g.reached) {
