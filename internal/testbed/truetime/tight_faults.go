@@ -29,7 +29,7 @@ func (s *Tight) Fault() error {
 			return fmt.Errorf("%w at %v to %v", err, time.Duration(r.Lo), time.Duration(r.Hi))
 		}
 	}
-	return s.faultOfCoverage()
+	return cmp.Or(s.faultOfCoverage(), s.faultOfProofs(fineOffsets), s.faultOfProofs(fineBounds))
 }
 
 // held lists the times for which the condition held, if each member may take its best state within some time either way.
@@ -204,4 +204,39 @@ func (s *Tight) faultOfCoverage() error {
 		return fmt.Errorf("no verdict at %v", time.Duration(from))
 	}
 	return nil
+}
+
+// faultOfProofs requires one of a small count's stretch, wherever the members of one gauge suffice for long enough with no change among them.
+func (s *Tight) faultOfProofs(g gauge) error {
+	if s.need == 0 || s.lasts <= 0 || s.large || s.coarse() {
+		return nil
+	}
+	weights, since := map[*actor]int64{}, int64(0)
+	for _, m := range s.moments {
+		if m.gauge != g || !m.HasState && !m.Last {
+			continue
+		}
+		total := int64(0)
+		for _, weight := range weights {
+			total += weight
+		}
+		// The default drift is a thousandth.
+		held := event.Range{Lo: since, Hi: m.at}
+		if total >= s.need && held.Width() > s.lasts+s.lasts/1000+2*m.width && !s.provenIn(held) {
+			return fmt.Errorf("never proven at %v to %v", time.Duration(held.Lo), time.Duration(held.Hi))
+		}
+		if weights[m.actor], since = max(m.weight, 0), m.at; !s.sum {
+			weights[m.actor] = min(weights[m.actor], 1)
+		}
+	}
+	return nil
+}
+
+func (s *Tight) provenIn(held event.Range) bool {
+	for i, v := range s.Verdicts {
+		if v.Proven && meet(s.extent(i, truly), held) {
+			return true
+		}
+	}
+	return false
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
@@ -120,5 +121,30 @@ func TestOneWideClockLeavesTheOthersToRuleOutAllButItsOwnWitness(t *testing.T) {
 	s.Pass(10 * time.Second)
 	if got := scenario.Transcript(s.Verdicts); !strings.Contains(got, " 804 possible") {
 		t.Errorf("got\n%s", got)
+	}
+}
+
+// The room is spent, so that all violations fold. The last of them stands, and is seen either at once or a little at a time.
+func TestAViolationThatStandsAfterAFoldIsCited(t *testing.T) {
+	for _, form := range []string{"", ", at_least: 2"} {
+		for _, piecemeal := range []bool{false, true} {
+			s := newStory(t, "processes: [a, b]"+form)
+			s.Config.Room = func() timeline.Room { return timeline.Room{Limited: true} }
+			s.Restore()
+			put := func(at, channel int64) {
+				s.Put(coretest.FrameOf(s.Draft("a", at, 0)), coretest.FrameOf(s.Draft("b", at, channel)))
+				if piecemeal {
+					s.Pass(10 * time.Millisecond)
+				}
+			}
+			s.set("a b", 0, on)
+			for at := int64(10); at <= 900; at += 10 {
+				put(at, map[int64]int64{20: off, 30: on, 50: off, 60: on}[at])
+			}
+			s.Pass(2 * time.Second)
+			if last := s.Verdicts[len(s.Verdicts)-1]; last.Folded || len(last.Intervals) == 0 || last.Intervals[1].Start != coretest.T0+60*coretest.Ms {
+				t.Errorf("%q, piecemeal %t:\n%s", form, piecemeal, scenario.Transcript(s.Verdicts))
+			}
+		}
 	}
 }

@@ -223,3 +223,28 @@ func twoLast(times []event.Range, length int64) bool {
 		return twoAt(first.Lo) && !slices.ContainsFunc(times, func(r event.Range) bool { return first.Lo < r.Hi && r.Hi <= first.Lo+length && !twoAt(r.Hi) })
 	})
 }
+
+// A message links the witness of a and other to that of a and b, whose offsets prove the length. Nothing relates other's clock to theirs.
+func TestAMemberThatBeginsAStretchOnAnUnrelatedClockSpoilsNoProof(t *testing.T) {
+	for _, margin := range []int64{0, 100} {
+		s := newStory(t, "processes: [other, a, b], at_least: 2, for: 60ms")
+		s.margins["other"] = margin
+		send := func(name string, at, channel int64, heard ...*event.Event) *event.Event {
+			ev := s.Draft(name, at, channel, heard...)
+			ev.HasOffset, ev.Measured.Arrived = name != "other", ev.Time+coretest.Ms
+			s.save(ev)
+			return ev
+		}
+		send("b", 0, off)
+		send("other", 0, on)
+		send("a", 0, on)
+		send("other", 20, off, send("b", 10, on))
+		for _, at := range []int64{100, 1000} {
+			for _, name := range []string{"other", "a", "b"} {
+				send(name, at, off)
+			}
+		}
+		s.Finish()
+		s.expectViolations("r proven 0 by other a")
+	}
+}

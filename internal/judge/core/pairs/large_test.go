@@ -269,3 +269,17 @@ func TestAQuietPairEndsThoughTheMemberThatStaysClosesInTheSameSecond(t *testing.
 		t.Errorf("the pair of w0 and w2 does not end: %v", describe(h.Verdicts[len(h.Verdicts)-1]))
 	}
 }
+
+func TestALargeGroupsStretchIsPublishedAsSoonAsItIsLong(t *testing.T) {
+	for _, when := range []string{"a.ch == b.ch", "a.ch + b.ch == 2"} {
+		h := newHall(t, 70, "LISTED", when+"', for: '300ms")
+		h.Send("w1", 100, 1)
+		for at := int64(150); at <= 450; at += 50 {
+			h.each(h.names, at, func(int, *event.Event) {})
+			h.Pass(50 * time.Millisecond)
+		}
+		if !slices.ContainsFunc(h.Verdicts, func(v verdict.Verdict) bool { return v.Proven }) {
+			t.Errorf("%s has no verdict yet", when)
+		}
+	}
+}

@@ -92,13 +92,22 @@ func (l *Line[W]) foldNewest(t *Turn, v *verdict.Verdict) (uncited bool) {
 	return false
 }
 
-// citeIfLong gives a pair's folded violation a verdict of its own, once it has lasted longer than a fold may.
+// citeIfLong gives a folded violation a verdict of its own, once it has lasted longer than a fold may.
 // A storm may end in a standing fault, and the fold would say nothing of that.
 func (l *Line[W]) citeIfLong(t *Turn, c Court[W], s *standing[W], end int64) {
-	if !s.uncited || t.Terms.Form != Pair || t.Late || end-s.from <= t.spanAt(s.from, false) {
+	if !s.uncited || t.Late || end-s.from <= t.spanAt(s.from, false) {
 		return
 	}
-	s.uncited = false
+	own := s.own
+	if s.uncited, s.own = false, nil; own != nil {
+		l.unfold(t)
+		l.advance(t, s.from)
+		own.From = max(s.from, l.cursor)
+		l.put(t, own)
+	}
+	if t.Terms.Form != Pair {
+		return
+	}
 	f := &Finding[W]{From: s.from, Witness: s.witness}
 	var intervals []*column.Interval
 	if f.wait, intervals = c.Try(f, false); f.wait.Kind >= trial.Possible {

@@ -136,14 +136,18 @@ type chain struct {
 	noted    int64
 }
 
-// began is about the label by which it had surely begun. That may be sooner for one that is dated later, on narrower clocks.
-func (c *chain) began() int64 {
-	label := c.from
-	for i := range c.start.points {
-		p := &c.start.points[i]
-		label = max(label, p.Time-p.Clock.Span.Lo)
+// outdoes reports whether it proves at least as much time as another, up to an event. One that is dated later may prove more,
+// on narrower clocks or on ones that bounds relate to the event's. An old chain stays, since one event may be out of its reach by chance.
+func (c *chain) outdoes(t *Turn, o *chain, p *column.Point) bool {
+	length, basis := c.until(t, p)
+	other, otherBasis := o.until(t, p)
+	switch {
+	case c.waypoint != nil, o.waypoint != nil, basis == clock.None && otherBasis == clock.None:
+		return c.from <= o.from
+	case basis == clock.None || otherBasis == clock.None:
+		return basis != clock.None
 	}
-	return label
+	return length >= other
 }
 
 // until returns the time that has surely passed from its start to an event, and on what that rests.

@@ -172,6 +172,13 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 	if !known && (len(l.lasting.pending) <= 2*mostPending || s.open && &l.lasting.pending[l.lasting.newest(s)] == e) {
 		return false
 	}
+	if by == violated && e.layer == violated && !s.open && !s.proven && !t.Late && l.fold == nil && l.until[violated] > s.end+2*t.Judge.Epsilon {
+		// It lies within a stretch that goes on, and a reader takes the newest verdict of a name for the one that stands.
+		own, v := l.predicate(t.Predicate), t.Out.add(nil, verdict.Violated, 0, 0)
+		*v = *s.complete(t, e.verdict, e.from)
+		v.Predicate, v.Until = Named(t.Terms.Via(own.Rule, "within"), own.Processes, own.Epsilon), s.end
+		return true
+	}
 	if s.unshown && s.shown == violated && by == violated {
 		// It went on under the new name before any witness of that did.
 		l.cover(t, doubted, verdict.Crossed, l.cursor, e.from)

@@ -11,7 +11,9 @@ type claim struct {
 	proven     bool
 	likelihood verdict.Likelihood
 	// uncited says that a fold stands for it, and cites another.
+	// A group's witness cannot be tried again, so own has its verdict, if it may last long.
 	uncited bool
+	own     *verdict.Verdict
 }
 
 func claimOf(v *verdict.Verdict) claim { return claim{proven: v.Proven, likelihood: v.Likelihood()} }
@@ -153,7 +155,7 @@ type ended struct {
 // noteEnd remembers a violation whose witness has stopped growing, since its end may lie beyond the windows so far.
 func (l *Line[W]) noteEnd(s *standing[W], end int64) {
 	if s.layer == violated && end >= l.longest.end {
-		l.longest = ended{s.claim, end}
+		l.longest = ended{claim{proven: s.proven, likelihood: s.likelihood}, end}
 	}
 }
 

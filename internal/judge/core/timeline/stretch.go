@@ -112,7 +112,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		if next.stretch == nil || before.stretch.from < next.stretch.from {
 			next.stretch = before.stretch
 		}
-		if k.sure && before.chain.began() <= next.chain.began() && max(before.chain.slack, f.Slack) < Unprovable {
+		if k.sure && max(before.chain.slack, f.Slack) < Unprovable && before.chain.outdoes(t, &next.chain, &own.points[0]) {
 			next.chain = before.chain
 			next.chain.slack = max(before.chain.slack, f.Slack)
 		}

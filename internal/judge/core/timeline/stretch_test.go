@@ -246,3 +246,15 @@ func TestAGroupsStretchIsWeighedThoughManyOthersFollowAtOnce(t *testing.T) {
 	beat(s, 1100)
 	s.Expect("clash ab clear 0-100", "clash ab possible 100", "clash ab clear 103-1000")
 }
+
+// If a moved before b did, they met on channel 2 just before. No timing has both that and the stretch's first witness.
+func TestAStretchWithinAnotherLeavesThatOneStanding(t *testing.T) {
+	s := clashFor(t, "1ms")
+	s.Send("b", 100, 1)
+	s.Send("a", 102, 2)
+	s.Send("b", 103, 2)
+	beat(s, 500)
+	s.Send("b", 900, 1)
+	beat(s, 1100)
+	s.Expect("clash ab clear 0-100", "clash ab proven 100", "clash/via/within ab possible 102", "clash ab clear 900-1000")
+}
