@@ -77,7 +77,7 @@ Each got a test first. Three were real.
 
 | Risk | Outcome |
 |---|---|
-| A `possible` verdict within a proven stretch | Real, under a `for` shorter than the bounds. Readers then took the short one to stand for the rest of the long one. It now goes under `RULE/via/within`. To drop it would lose a stretch that may have been the true one, and to report the long one again would count it twice. I first did so for every stretch that another outlasted at all, but whether a proven one is still open when it is published depends on the batches. |
+| A `possible` verdict within a proven stretch | Real, under a `for` shorter than the bounds. Readers then took the short one to stand for the rest of the long one. It now goes under `RULE/via/within`. To drop it would lose a stretch that may have been the true one, and to report the long one again would count it twice. A proven one keeps the name, since it may be published before its end is known. To ask that the other outlast it by two epsilons made the name depend on the batches. |
 | A group's fold hides a long violation | Real. A pair's is tried again for its own verdict. A group's cannot be, so the line keeps its verdict while it may last. |
 | A pair of a group is revisited only at the sweep | Not real. Its open spells meet in each window. |
 | A count's stretch that offsets prove stays `possible` | Real, though the record that showed it is lost. A witness took on the oldest chain that it surely continued, even if that began on a clock which nothing relates to its own. It now takes the chain that proves the most. The tight stories now demand such proofs. |

@@ -172,7 +172,7 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 	if !known && (len(l.lasting.pending) <= 2*mostPending || s.open && &l.lasting.pending[l.lasting.newest(s)] == e) {
 		return false
 	}
-	if by == violated && e.layer == violated && !s.open && !s.proven && !t.Late && l.fold == nil && l.until[violated] > s.end+2*t.Judge.Epsilon {
+	if by == violated && e.layer == violated && !s.open && !s.proven && !t.Late && l.fold == nil && l.until[violated] > s.end {
 		// It lies within a stretch that goes on, and a reader takes the newest verdict of a name for the one that stands.
 		own, v := l.predicate(t.Predicate), t.Out.add(nil, verdict.Violated, 0, 0)
 		*v = *s.complete(t, e.verdict, e.from)
