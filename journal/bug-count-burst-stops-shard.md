@@ -13,4 +13,4 @@ That tested each state of one burst against each of the other, with a walk that 
 
 A proof is now sought among 16 of a member's states that came and went at one label, and all its others (`thinBursts`). The search for a `possible` witness has them all, so no time becomes `clear`.
 The price is a proof that only one of the rest could give. With 40,000 changes each, as a count or a sum, others wait 0.2 s to save. `counts/burst_test.go` counts the work.
-[A burst of close readings](bug-dense-burst-stops-shard.md) is still open.
+[A burst of close readings](bug-dense-burst-stops-shard.md) has its own entry, whose cure replaced this one.

@@ -7,10 +7,7 @@
 // A test of two intervals may be dear. Both searches therefore test only those of a choice that is heavy enough.
 package antichain
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // Item is an interval.
 type Item struct {
@@ -19,10 +16,6 @@ type Item struct {
 	Weight    int64
 	// End is about when it ended.
 	End int64
-	// Lasts says that it precedes no other owner's item, and Early that none precedes it.
-	Lasts, Early bool
-	// Unparted is Lasts for one Search. It has no say in which items are preferred.
-	Unparted bool
 }
 
 // Search looks for items that weigh Need together. It takes them in the
@@ -31,36 +24,6 @@ type Search struct {
 	Need int64
 	// Precedes reports whether one item's end keeps it from being chosen with another's start.
 	Precedes func(end, start int) bool
-	// Recent makes it keep those that end last instead, which are the likeliest to overlap and the cheapest to test.
-	Recent bool
-	// Steps counts its work, apart from those tests.
-	Steps int
-}
-
-// Heaviest finds a choice, unless each has two items with a chain of Precedes between them.
-func (s *Search) Heaviest(items []Item) (choice []Item, found bool) {
-	if choice, found = s.enough(s.bestOfEach(items), s.Need); !found || s.firstToEnd(choice) < 0 {
-		return choice, found
-	}
-	order, place := newNetwork(items), make(map[int]int, len(items))
-	for i, item := range items {
-		place[item.ID] = i
-	}
-	defer func() { s.Steps += order.steps }()
-	for ordered := true; ordered && found; {
-		choice, found = s.enough(order.antichain(items), s.Need)
-		ordered = false
-		late := without(choice, isEarly)
-		for _, end := range choice {
-			for j := 0; j < len(late) && !end.Lasts; j++ {
-				if s.precedes(end, late[j]) {
-					order.link(place[end.ID], place[late[j].ID])
-					ordered = true
-				}
-			}
-		}
-	}
-	return choice, found
 }
 
 // spareTries is how many choices Pairwise tries, beyond one for each item. It covers all those of ten items.
@@ -76,7 +39,7 @@ func (s *Search) Pairwise(items []Item) (choice []Item, found bool) {
 // branch takes an item that is in the way of the best choice, and tries with it and without it.
 func (s *Search) branch(items []Item, need int64, tries *int) ([]Item, bool) {
 	for ; *tries > 0; *tries-- {
-		choice, found := s.enough(s.bestOfEach(items), need)
+		choice, found := enough(bestOfEach(items), need)
 		i := s.firstToEnd(choice)
 		if i < 0 {
 			return choice, found
@@ -101,7 +64,7 @@ func (s *Search) Beside(kept Item, items []Item, need int64) []Item {
 		switch {
 		case spare < 0:
 			return nil
-		case s.Allows(item, kept):
+		case item.Owner != kept.Owner && !s.precedes(item, kept) && !s.precedes(kept, item):
 			beside = append(beside, item)
 		case spare < unlimited/2:
 			spare -= item.Weight
@@ -110,30 +73,16 @@ func (s *Search) Beside(kept Item, items []Item, need int64) []Item {
 	return beside
 }
 
-// Allows reports whether two items can be chosen together.
-func (s *Search) Allows(a, b Item) bool {
-	return a.Owner != b.Owner && !s.precedes(a, b) && !s.precedes(b, a)
-}
-
-// Reaches reports whether the items would weigh enough if none preceded another.
-func (s *Search) Reaches(items []Item) bool {
-	_, found := s.enough(s.bestOfEach(items), s.Need)
-	return found
-}
-
-func isEarly(item Item) bool { return item.Early }
-
 func without(items []Item, drop func(Item) bool) []Item {
 	return slices.DeleteFunc(slices.Clone(items), drop)
 }
 
 func (s *Search) precedes(end, start Item) bool {
-	return !end.Lasts && !start.Early && end.ID != start.ID && s.Precedes(end.ID, start.ID)
+	return end.ID != start.ID && s.Precedes(end.ID, start.ID)
 }
 
 // bestOfEach keeps each owner's heaviest item, and of equals the latest.
-func (s *Search) bestOfEach(items []Item) []Item {
-	s.Steps += len(items)
+func bestOfEach(items []Item) []Item {
 	owners := 0
 	for i := range items {
 		owners = max(owners, items[i].Owner+1)
@@ -148,18 +97,8 @@ func (s *Search) bestOfEach(items []Item) []Item {
 	return without(items, func(item Item) bool { return items[best[item.Owner]-1].ID != item.ID })
 }
 
-// enough returns as many of the items as it takes. It may reorder them.
-func (s *Search) enough(items []Item, need int64) ([]Item, bool) {
-	if s.Recent {
-		lasting := 0
-		for i := range items {
-			if items[i].Lasts {
-				items[lasting], items[i] = items[i], items[lasting]
-				lasting++
-			}
-		}
-		slices.SortFunc(items[lasting:], func(a, b Item) int { return cmp.Or(cmp.Compare(b.End, a.End), a.ID-b.ID) })
-	}
+// enough returns as many of the items as it takes.
+func enough(items []Item, need int64) ([]Item, bool) {
 	n := 0
 	for ; need > 0; n++ {
 		if n == len(items) {
@@ -172,12 +111,12 @@ func (s *Search) enough(items []Item, need int64) ([]Item, bool) {
 
 // firstToEnd returns the index of the earliest item to end that precedes another, or -1.
 func (s *Search) firstToEnd(choice []Item) int {
-	first, late := -1, without(choice, isEarly)
+	first := -1
 	for i, end := range choice {
-		if end.Lasts || end.Unparted || first >= 0 && choice[first].End <= end.End {
+		if first >= 0 && choice[first].End <= end.End {
 			continue
 		}
-		if slices.ContainsFunc(late, func(start Item) bool { return s.precedes(end, start) }) {
+		if slices.ContainsFunc(choice, func(start Item) bool { return s.precedes(end, start) }) {
 			first = i
 		}
 	}

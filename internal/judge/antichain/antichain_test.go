@@ -62,7 +62,7 @@ func TestSearchesAgreeWithTryingEverySubset(t *testing.T) {
 				r[i][j] = rng.IntN(4) == 0
 			}
 		}
-		s := &Search{Recent: seed%2 == 0, Precedes: func(end, start int) bool { return r[end][start] }}
+		s := &Search{Precedes: func(end, start int) bool { return r[end][start] }}
 		check := func(name string, find func([]Item) ([]Item, bool), best int64) {
 			for _, s.Need = range []int64{1, best/2 + 1, best, best + 1} {
 				choice, found := find(items)
@@ -71,7 +71,15 @@ func TestSearchesAgreeWithTryingEverySubset(t *testing.T) {
 				}
 			}
 		}
-		check("Heaviest", s.Heaviest, heaviestOfAll(items, r.withChains(items)))
+		order := NewOrder(items)
+		for end := range items {
+			for start := range items {
+				if r[end][start] {
+					order.Link(end, start)
+				}
+			}
+		}
+		check("Heaviest", func([]Item) ([]Item, bool) { return enough(order.Heaviest(), s.Need) }, heaviestOfAll(items, r.withChains(items)))
 		check("Pairwise", s.Pairwise, heaviestOfAll(items, r))
 	}
 }

@@ -13,7 +13,6 @@ type network struct {
 	out  [][]int
 	// depth is a node's distance from the source plus one, or 0. tried counts the arcs that it has used up at that depth.
 	depth, tried []int
-	steps        int
 }
 
 type arc struct {
@@ -63,8 +62,8 @@ func (n *network) link(i, j int) { n.add(endOf(i), startOf(j), unlimited) }
 // antichain returns a heaviest one under the links so far. The flow is found by Dinitz's method.
 func (n *network) antichain(items []Item) (chosen []Item) {
 	for n.survey() {
-		for n.push(source, unlimited) > 0 {
-			n.steps++
+		for sent := int64(1); sent > 0; {
+			sent = n.push(source, unlimited)
 		}
 	}
 	for i, item := range items {
@@ -82,7 +81,6 @@ func (n *network) survey() bool {
 	n.depth[source] = 1
 	for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
 		from := queue[0]
-		n.steps += len(n.out[from])
 		for _, i := range n.out[from] {
 			if a := n.arcs[i]; a.room > 0 && n.depth[a.to] == 0 {
 				n.depth[a.to], queue = n.depth[from]+1, append(queue, a.to)

@@ -10,13 +10,8 @@ import (
 )
 
 // A step waits for all its rules, so each must keep its part short. Work is counted and never timed, so that
-// replicas agree. These are estimates, in nanoseconds.
-const (
-	stepCost  = int64(20 * time.Millisecond)
-	hitCost   = 20
-	trialCost = 300
-	stampCost = 5
-)
+// replicas agree. Costs are estimates, in nanoseconds.
+const stepCost = int64(20 * time.Millisecond)
 
 // Short steps are not enough, since one follows each entry of the log. So a rule pays for those from what its members' events
 // and the passing time earn it, and sits them out while it is in debt. A step that follows neither is the caller's spare time, and is free.
@@ -54,10 +49,6 @@ const (
 func newBudget(r *rules.Rule) budget {
 	const ordinary = 2000
 	return budget{credit: mostCredit, byPages: column.Defers(r), level: min(bits.Len(uint(r.NewMatcher().Cost()/ordinary)), lastLevel)}
-}
-
-func costOf(work kernel.Work) int64 {
-	return int64(work.Hits)*hitCost + int64(work.Trials)*trialCost + int64(work.Stamps)*stampCost + int64(work.Evaluating)
 }
 
 func (b *budget) earn(amount int64) { b.credit = min(b.credit+amount, mostCredit) }

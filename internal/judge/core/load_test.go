@@ -128,3 +128,39 @@ func TestACostlyRuleTakesOnlyItsShareOfTheStepsThatFollowFrames(t *testing.T) {
 		}
 	}
 }
+
+// Two bursts make as many violations as the product of their sizes, whether they are at one reading or a microsecond apart.
+func TestNoStepOfABurstIsLongAndNoneIsLostBetweenSteps(t *testing.T) {
+	for _, c := range []struct {
+		rule                       string
+		changes, every, violations int64
+	}{
+		{"over: pairs, when: a.ch == b.ch && a.ch < 20", 1000, 0, 20 * 20 * 19},
+		{"over: pairs, when: a.ch == b.ch", 2000, 0, 40 * 40 * 50},
+		{"over: pairs, for: 0s, when: a.ch == b.ch", 300, 1, 1},
+		{"over: all, at_least: 2, when: p.ch % 2 == 0", 20_000, 1, 10_000},
+		{"over: all, for: 0s, when: p.ch % 2 == 0", 2000, 1, 1000},
+	} {
+		r := coretest.NewRig(t, ruleOf("fold: false", "processes: [a, b], "+c.rule), core.Config{})
+		for i, name := range []string{"a", "b"} {
+			var seq uint64
+			for n := int64(0); n < c.changes; n += 100 {
+				r.Put(burst(name, &seq, n*c.every, c.every, 100, func(n int64) int64 { return 1 + n%50 }))
+			}
+			r.Put(burst(name, &seq, c.changes*c.every, 1e6, 2, func(int64) int64 { return int64(101 + 2*i) }))
+		}
+		cost := func() time.Duration {
+			return time.Duration(20*r.Work().Hits + 300*r.Work().Trials + 5*r.Work().Stamps)
+		}
+		for more := true; more; r.Restore() {
+			before := cost()
+			if more = r.Steps(1); cost()-before > 25*time.Millisecond {
+				t.Fatalf("%s: a step takes %v", c.rule, cost()-before)
+			}
+		}
+		violations := slices.DeleteFunc(r.Finish(), func(v verdict.Verdict) bool { return v.Status != verdict.Violated })
+		if len(violations) != int(c.violations) {
+			t.Errorf("%s: %d violations, and not %d", c.rule, len(violations), c.violations)
+		}
+	}
+}

@@ -33,7 +33,7 @@ func (c *court) Lapse(f *finding) trial.Result {
 		return trial.Result{Kind: trial.Refuted}
 	}
 	c.rule.turnTo(c.worker, cmp.Or(f.Witness.sheet, sheet{f.From, f.From + 1}))
-	items := c.rule.itemsAt(c.worker, c.pass, &finding{From: f.From, Witness: witness{anchored: true}})
+	items := c.withHeavierBuried(c.rule.itemsAt(c.worker, c.pass, &finding{From: f.From, Witness: witness{anchored: true}}))
 	var risers []riser
 	var pending []cause.Need
 	lack := c.rule.need

@@ -2,10 +2,11 @@ package counts_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
 	"github.com/skewmon/skewmon/internal/testbed/scenario"
 )
@@ -59,10 +60,45 @@ func TestTheStatesThatOutlastABurstAreProven(t *testing.T) {
 }
 
 func TestABurstOfCloseReadingsCostsInProportion(t *testing.T) {
-	bug := knownbug.Open(t, "dense-burst-stops-shard")
-	few, _ := burst(t, burstForms["count"], 50, 100)
-	many, _ := burst(t, burstForms["count"], 200, 100)
-	if many > 5*few {
-		bug.Shows("50 changes take %d units of work, and 200 take %d", few, many)
+	for name, form := range burstForms {
+		few, _ := burst(t, form, 500, 100)
+		many, got := burst(t, form, 2000, 100)
+		if many > 5*few || strings.Count(got, " possible") != 1000 {
+			t.Errorf("%s: 500 changes take %d units of work, and 2000 take %d for %d violations", name, few, many, strings.Count(got, " possible"))
+		}
+	}
+}
+
+// w2's clock is 4 ms fast, so that w1 has had a hundred other states by the label at which their witness begins.
+func TestAWitnessIsFoundAndProvenDeepInABurst(t *testing.T) {
+	for name, form := range burstForms {
+		for _, overlaps := range []bool{true, false} {
+			s := crowdStory(t, fmt.Sprintf("epsilon: 5ms\nrules: [{name: r, over: all, %s, %s}]", listed(numbered(3)), form))
+			put := func(name string, at, micros, channel int64, heard ...*event.Event) *event.Event {
+				ev := s.Draft(name, at, channel, heard...)
+				ev.Time += micros * 1000
+				s.Put(coretest.FrameOf(ev))
+				return ev
+			}
+			put("w1", 0, 0, off)
+			put("w2", 0, 0, off)
+			ready := put("w3", 0, 0, on)
+			said := put("w1", 1000, 0, on, ready)
+			if !overlaps {
+				said = put("w1", 1000, 1, off)
+			}
+			said = put("w2", 1004, 2, on, said)
+			said = put("w2", 1004, 4, off, put("w1", 1000, 3, 0, said))
+			for i := range int64(201) {
+				said = put("w1", 1000, 5+i, [...]int64{off, on}[i%2], slices.DeleteFunc([]*event.Event{said}, func(ev *event.Event) bool { return ev.Process == "w1" })...)
+			}
+			put("w3", 2000, 0, 0, said)
+			put("w1", 2000, 0, 0)
+			put("w2", 2000, 0, 0)
+			got := scenario.Transcript(s.Finish())
+			if strings.Contains(got, " proven") != overlaps || strings.Contains(got, "possible") || strings.Contains(got, "skew") && !overlaps {
+				t.Errorf("%s: with an overlap %t, got\n%s", name, overlaps, got)
+			}
+		}
 	}
 }

@@ -98,15 +98,11 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 			// No pair that was kept apart would pass now.
 			continue
 		}
-		among := items
-		if s.least == trial.Proven {
-			among = thinBursts(items)
-		}
 		w.known = true
-		choice, result := c.seek(&s, c.withoutOwed(among, f.From), c.need(f), f)
+		choice, result := c.seek(&s, c.withoutOwed(items, f.From), c.need(f), f)
 		if choice == nil && owes {
 			w.known = false
-			choice, result = c.seek(&s, among, c.need(f), f)
+			choice, result = c.seek(&s, items, c.need(f), f)
 		}
 		if choice == nil && s.least == trial.Possible && w.anchored && !c.rule.Counts() && !p.late {
 			choice, result = c.seekWithoutJoiners(&s, items, f)
@@ -135,35 +131,48 @@ func (c *court) seek(s *search, items []*item, need int64, f *finding) ([]*item,
 	if !f.Witness.anchored {
 		return c.search(s, f.From)
 	}
-	begins := func(x *item) bool { return x.start == f.From }
-	anchors := slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return !begins(x) })
-	if len(anchors) > 1 || f.Witness.departs {
+	burrows := c.burrows(items)
+	if f.Witness.departs {
+		return c.searchDeep(s, items, burrows)
+	}
+	most := mostAnchors
+	if s.least == trial.Proven {
+		most = 0
+	}
+	anchors, all := c.anchorsAt(items, burrows, most)
+	if len(anchors) > 1 && (len(burrows) == 0 || len(anchors) > mostActive) {
 		// A crowd that begins together would cost a search for each.
 		choice, result := c.search(s, f.From)
-		if choice == nil || f.Witness.departs || slices.ContainsFunc(choice, begins) {
+		if choice == nil && len(burrows) == 0 || slices.ContainsFunc(choice, func(x *item) bool { return x.start == f.From }) {
 			return choice, result
 		}
 	}
 	for _, s.anchor = range anchors {
-		// A term that suffices alone is a witness of its own.
-		beside := slices.DeleteFunc(slices.Clone(items), func(x *item) bool {
-			return x != s.anchor && (x.member == s.anchor.member || x.weight >= s.need)
-		})
-		s.items = slices.Clone(beside)
-		choice, result := c.search(s, f.From)
-		if choice != nil && s.padded(choice) {
-			lean, leanResult, complete := s.needingAnchor(beside)
-			if !complete && s.least <= trial.Possible {
-				// The others have had their verdict. Whether this term makes another violation is not known.
-				return choice, trial.Result{Kind: trial.NearMiss}
-			}
-			choice, result = lean, leanResult
-		}
-		if choice != nil {
+		if choice, result := c.searchDeep(s, items, burrows); choice != nil {
 			return choice, result
 		}
 	}
-	return nil, trial.Result{}
+	if s.anchor = nil; all || s.least == trial.Proven {
+		return nil, trial.Result{}
+	}
+	items, _ = c.deepen(s, items, burrows, 1)
+	return s.giveUp(items)
+}
+
+// searchBeside returns a choice of some items that needs the anchor, if there is one.
+func (c *court) searchBeside(s *search, items []*item) ([]*item, trial.Result) {
+	s.keepBeside(items)
+	choice, result := c.search(s, c.at)
+	if choice == nil || s.anchor == nil || !s.padded(choice) {
+		return choice, result
+	}
+	s.keepBeside(items)
+	lean, leanResult, complete := s.needingAnchor(s.items)
+	if !complete && s.least <= trial.Possible {
+		// The others have had their verdict. Whether this term makes another violation is not known.
+		return choice, trial.Result{Kind: trial.NearMiss}
+	}
+	return lean, leanResult
 }
 
 // need is the total that violates the rule at a candidate's label.

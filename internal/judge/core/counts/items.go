@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
@@ -42,7 +43,7 @@ type worker struct {
 
 	// terms are those of a sheet. Once they are sorted by their starts, the first few are taken.
 	// Those that are still within the reach of the label at are active, in the order of preference.
-	// The cut is the sheet's if it is placed.
+	// rows has each member's that were taken. The cut is the sheet's if it is placed.
 	placed bool
 	sheet  sheet
 	terms  []term
@@ -51,6 +52,7 @@ type worker struct {
 	at     int64
 	active []*item
 	spare  []*item
+	rows   [][]term
 
 	// These are the search's. A new round voids the marks that have the number of an old one.
 	items     []*item
@@ -78,9 +80,9 @@ type item struct {
 	// interval is set if it is ready.
 	interval column.Interval
 	ready    bool
-	// If the group's clocks are troubled, now is its member's at the candidate's label.
-	now      *clock.Clock
-	disputed bool
+	// If the group's clocks are troubled, now is its member's at the candidate's label. The interval is clipped by good.
+	now, good *clock.Clock
+	disputed  bool
 	// rank is its place in the order of preference under `for`.
 	rank int64
 
@@ -92,6 +94,8 @@ func (r *rule) turnTo(w *worker, s sheet) {
 	if w.sheet != s {
 		r.view(w, s.from, s.to)
 		r.gather(w, s.from, s.to)
+		// Each visit must do this again, and sort the terms, so it may take some times as long for the rest.
+		w.Turn.Allowance += int64(len(w.terms)) * int64(time.Microsecond) / 2
 	}
 }
 
@@ -102,12 +106,9 @@ func (r *rule) itemsAt(w *worker, p *pass, f *finding) []*item {
 	r.advance(w, label)
 	w.items, w.chosenIn = w.items[:0], grown(w.chosenIn, len(r.members))
 	counts := func(x *item) bool {
-		// A state that came and went on a bad clock has no reading that could be cited.
-		bad := func(r event.Range) bool {
-			return r.Lo <= label && label < r.Hi || x.end <= label && r.Lo <= x.start && x.end < r.Hi
-		}
-		return !slices.ContainsFunc(p.members[x.member].excluded, bad) && (r.Counts() || r.belongs(x.member, label, label))
+		return p.counts(&x.term, label) && (r.Counts() || r.belongs(x.member, label, label))
 	}
+	w.Work.Hits += len(w.active)
 	// Of equal terms, those that have ended come last, newest first.
 	mixed := candidate.anchored && r.Sum != ""
 	for _, x := range w.active {
@@ -127,27 +128,10 @@ func (r *rule) itemsAt(w *worker, p *pass, f *finding) []*item {
 	return items
 }
 
-// mostOfBurst is how many of a member's states that came and went at one label are tried for a proof.
-const mostOfBurst = 16
-
-// thinBursts keeps only the preferred few of such states. To find that two bursts prove nothing would take a test
-// of each pair, and no window can part them. Only a proof may be sought so: a violation is sought among all.
-func thinBursts(items []*item) []*item {
-	if len(items) <= mostOfBurst || !slices.ContainsFunc(items, func(x *item) bool { return x.start == x.end }) {
-		return items
-	}
-	type burst struct {
-		member int32
-		label  int64
-	}
-	seen := map[burst]int{}
-	return slices.DeleteFunc(slices.Clone(items), func(x *item) bool {
-		if x.start < x.end {
-			return false
-		}
-		b := burst{x.member, x.start}
-		seen[b]++
-		return seen[b] > mostOfBurst
+// counts reports whether a term may be cited at a label. A state that came and went on a bad clock has no reading that could be.
+func (p *pass) counts(t *term, label int64) bool {
+	return !slices.ContainsFunc(p.members[t.member].excluded, func(r event.Range) bool {
+		return r.Lo <= label && label < r.Hi || t.end <= label && r.Lo <= t.start && t.end < r.Hi
 	})
 }
 
@@ -156,27 +140,36 @@ func (r *rule) advance(w *worker, label int64) {
 	if !w.sorted || label < w.at {
 		slices.SortStableFunc(w.terms, func(a, b term) int { return cmp.Compare(a.start, b.start) })
 		w.sorted, w.taken, w.spare, w.active = true, 0, append(w.spare, w.active...), w.active[:0]
+		w.rows = grown(w.rows, len(r.members))
+		for _, m := range w.near {
+			w.rows[m] = w.rows[m][:0]
+		}
 		clear(w.walked)
 	}
 	w.at = label
-	w.active = slices.DeleteFunc(w.active, func(x *item) bool {
-		over := x.end < label-w.reach
-		if over {
-			w.spare = append(w.spare, x)
-		}
-		return over
-	})
+	first := w.taken
 	for ; w.taken < len(w.terms) && w.terms[w.taken].start <= label; w.taken++ {
-		t := w.terms[w.taken]
-		if t.end < label-w.reach {
-			continue
+		if t := &w.terms[w.taken]; t.end >= label-w.reach {
+			if r.Sum != "" {
+				v := &w.views[t.member]
+				t.weight, _ = r.weigh(w, v, int(t.spell-v.First))
+			}
+			w.take(*t)
 		}
-		if r.Sum != "" {
-			v := &w.views[t.member]
-			t.weight, _ = r.weigh(w, v, int(t.spell-v.First))
+	}
+	over := func(t *term) bool { return t.end < label-w.reach || w.isBuried(t) }
+	w.active = slices.DeleteFunc(w.active, func(x *item) bool {
+		if !over(&x.term) {
+			return false
 		}
-		place := sort.Search(len(w.active), func(i int) bool { return w.active[i].weight < t.weight })
-		w.active = slices.Insert(w.active, place, w.newItem(t))
+		w.spare = append(w.spare, x)
+		return true
+	})
+	for _, t := range w.terms[first:w.taken] {
+		if !over(&t) {
+			place := sort.Search(len(w.active), func(i int) bool { return w.active[i].weight < t.weight })
+			w.active = slices.Insert(w.active, place, w.newItem(t))
+		}
 	}
 }
 
@@ -226,12 +219,18 @@ func (r *rule) read(w *worker, p *pass, items []*item, label int64) []*item {
 			if x.disputed {
 				good = x.now
 			}
-			w.Reader.Interval(r.Members[x.member].Track, x.spell, &x.interval)
-			w.Clip(&x.interval, label, good)
-			x.ready = true
+			x.good = good
+			r.readItem(w, x, label)
 		}
 	}
 	return items
+}
+
+func (r *rule) readItem(w *worker, x *item, label int64) {
+	w.Reader.Interval(r.Members[x.member].Track, x.spell, &x.interval)
+	w.Clip(&x.interval, label, x.good)
+	x.ready = true
+	w.Work.Hits += testHits
 }
 
 // intervalsOf returns a list that is valid until the next call.

@@ -80,6 +80,9 @@ func (r *rule) seats(p *pass) []int32 {
 // stride returns how far a pass's next window may run towards a goal. It does not run into a crowd that is still far off.
 func (r *rule) stride(p *pass, goal int64) int64 {
 	from := p.front.Old
+	if p.line.Yielded() {
+		return from
+	}
 	if !p.late {
 		goal = min(goal, r.roll.until)
 	}

@@ -153,6 +153,7 @@ func (r *rule) Commit() {
 			p.commit(r.seats(p), r.mostReach())
 		}
 	}
+	r.Owes = slices.ContainsFunc(r.passes(), func(p *pass) bool { return p.line.Yielded() })
 	r.late = slices.DeleteFunc(r.late, func(p *pass) bool { return r.done(p) && !p.line.Waits() })
 	if len(r.seams) > 0 && len(r.late) == 0 {
 		oldest := r.oldest() - r.mostReach()

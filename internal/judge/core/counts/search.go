@@ -35,6 +35,20 @@ func (s *search) fails(r trial.Result) bool {
 	return true
 }
 
+// mayJoin reports whether a term may be chosen with the anchor. One that suffices alone is a witness of its own.
+func (s *search) mayJoin(t *term) bool {
+	return s.anchor == nil || t.member != s.anchor.member && t.weight < s.need
+}
+
+// keepBeside takes the anchor, and those of some items that may join it.
+func (s *search) keepBeside(items []*item) {
+	s.items = slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return !s.mayJoin(&x.term) })
+	if s.anchor != nil {
+		s.items = append(s.items, s.anchor)
+	}
+	s.Work.Hits += len(items)
+}
+
 // choose takes the anchor, and then each member's first item, until they weigh enough. It returns nil if they do not.
 func (s *search) choose(items []*item) []*item {
 	s.round++
@@ -85,8 +99,12 @@ func (s *search) test(choice []*item) (worst trial.Result, failed []trial.Pair) 
 	return worst, failed
 }
 
+// testHits is the work of reading an interval, or of testing two.
+const testHits = 3
+
 // lasted tests whether x lasted until y began. It remembers the results that took a walk.
 func (w *worker) lasted(x, y *item) trial.Result {
+	w.Work.Hits += testHits
 	if w.skewed(x, y) {
 		return trial.Result{}
 	}
@@ -148,6 +166,7 @@ func (s *search) heaviest() ([]*item, trial.Result) {
 		if order == nil {
 			order, nodes = s.newOrder()
 		}
+		s.Work.Hits += testHits * len(nodes)
 		for _, p := range failed {
 			order.Link(choice[p.End].node, choice[p.Start].node)
 		}

@@ -19,6 +19,8 @@ type term struct {
 	start, end int64
 	// weight is an upper bound.
 	weight int64
+	// heavier is, in its member's row, the index of the newest term before it that weighs more, or -1.
+	heavier int
 }
 
 // step is a change of one member's part.
@@ -84,7 +86,7 @@ func (r *rule) appendTerms(w *worker, terms []term, m int32, from, to int64) []t
 			weight = class.MostWeight()
 		}
 		if weight > 0 {
-			terms = append(terms, term{cited{m, v.First + int64(i)}, v.Starts[i], v.Starts[i+1], weight})
+			terms = append(terms, term{cited{m, v.First + int64(i)}, v.Starts[i], v.Starts[i+1], weight, -1})
 		}
 	}
 	return terms

@@ -14,6 +14,9 @@ import (
 // Slice is how far a mark may move in one step, whatever lies there. Longer moves are cut by the number of events.
 const Slice = int64(64 * time.Millisecond)
 
+// Allowance is the work that one visit of a predicate may do at the full pace, in estimated nanoseconds.
+const Allowance = int64(10 * time.Millisecond)
+
 // Roster is the members of one version of a rule, and how far each is judged.
 type Roster struct {
 	*rules.Rule

@@ -22,6 +22,15 @@ type Worker struct {
 // Loads depends on memory, and so may differ between replicas.
 type Work struct{ Hits, Trials, Walks, Stamps, Loads, Evaluating int }
 
+// Charge counts some hits.
+func (w *Worker) Charge(hits int) { w.Work.Hits += hits }
+
+// Spent estimates the nanoseconds of all its work.
+func (w *Worker) Spent() int64 {
+	const hit, trial, stamp = 20, 300, 5
+	return int64(w.Work.Hits*hit + w.Work.Trials*trial + w.Trial.Walker.Stamps*stamp + w.Work.Evaluating)
+}
+
 // NewWorker returns one that reads a store.
 func NewWorker(store *column.Store) *Worker {
 	w := &Worker{Reader: store.NewReader()}

@@ -23,13 +23,39 @@ const mostMeetings = 1 << 18
 // mostEvaluating is what the hits among those may cost, in estimated nanoseconds.
 const mostEvaluating = int(20 * time.Millisecond)
 
-// affordable returns how far a viewed window can be searched in this step.
-func (r *rule) affordable(w *worker, window event.Range) int64 {
-	most := int(mostMeetings * r.Pace / kernel.Slice)
-	if len(w.a.Classes)*len(w.b.Classes) <= most {
-		return window.Hi
+// affordable returns how far a viewed window can be searched in this step. No label parts the spells that begin at one,
+// so if those are too many, it also returns which of the owner's have their turn. The line then stays at that label.
+func (r *rule) affordable(w *worker, e *edge, window event.Range) (to int64, turn event.Range) {
+	most, resumes := int(mostMeetings*r.Pace/kernel.Slice), e.line != nil && e.line.turn > 0 && e.line.seen == window.Lo
+	if w.turn = 0; len(w.a.Classes)*len(w.b.Classes) <= most && !resumes {
+		return window.Hi, turn
 	}
-	return cut(&w.a, &w.b, window, w.reach, most)
+	firstA, endA := w.a.Between(window.Lo-w.reach, window.Lo+1)
+	firstB, endB := w.b.Between(window.Lo-w.reach, window.Lo+1)
+	oldA, oldB := column.Search(w.a.Starts[:endA], window.Lo)-firstA, column.Search(w.b.Starts[:endB], window.Lo)-firstB
+	if resumes {
+		firstA = max(firstA, int(e.line.turn-w.a.First))
+	} else if (endA-firstA)*(endB-firstB)-oldA*oldB <= max(most, endA-firstA+endB-firstB) {
+		return cut(&w.a, &w.b, window, w.reach, most), turn
+	}
+	turn = event.Range{Lo: int64(firstA), Hi: int64(min(firstA+most/max(endB-firstB, 1)+1, endA))}
+	if turn.Hi < int64(endA) {
+		w.turn, w.cut = w.a.First+turn.Hi, window.Lo
+	}
+	return window.Lo + 1, turn
+}
+
+// joinTurn is join for some of the owner's spells.
+func (r *rule) joinTurn(w *worker, e *edge, span join.Window, turn event.Range) {
+	whole := w.a
+	w.a.First, w.a.Starts, w.a.Classes = whole.First+turn.Lo, whole.Starts[turn.Lo:turn.Hi+1], whole.Classes[turn.Lo:turn.Hi]
+	w.resetIndexes()
+	r.join(w, e, span)
+	w.resetIndexes()
+	w.a = whole
+	for i := range w.hits {
+		w.hits[i].A += int32(turn.Lo)
+	}
 }
 
 // cut returns the label of the first spell that would make too many meetings, unless that begins the window. Otherwise it returns the window's end.

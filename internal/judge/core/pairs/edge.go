@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -56,6 +57,8 @@ type line struct {
 type progress struct {
 	// seen is the label up to which it has had its findings, and reach that of the newest window that was searched.
 	seen, reach int64
+	// turn, unless it is 0, is the first of the owner's spells that has yet to meet those which begin at seen.
+	turn int64
 	// flushed is how far it could publish when it last ran.
 	flushed int64
 	// busy, waits, wait and foldEnds are copies of the timeline's.
@@ -102,7 +105,9 @@ func (r *rule) find(w *worker, e *edge, absorbs, upTo int64) {
 	w.findings, w.reach, w.cut, w.absorbs = w.findings[:0], 0, column.Dusk, absorbs
 	from, to := r.window(e.owner, e.partner)
 	if e.line != nil && e.line.owes {
-		from = e.line.seen
+		if from = e.line.seen; e.line.Yielded() {
+			upTo = min(upTo, from)
+		}
 	}
 	if from = max(from, r.forgotten); from < min(to, upTo) {
 		r.searchWindow(w, e, from, min(to, upTo))
@@ -125,8 +130,12 @@ func (r *rule) raise(e *edge) {
 func (r *rule) publish(w *worker, e *edge) {
 	l, limit := e.line, r.limit(e)
 	to := max(l.seen, min(r.Marks[e.owner].New, r.Marks[e.partner].New, w.cut))
-	r.findAbsences(w, e, l.seen, to)
-	l.reach = cmp.Or(w.reach, l.reach)
+	if !l.Yielded() {
+		r.findAbsences(w, e, l.seen, to)
+	}
+	if w.reach > 0 {
+		l.reach, l.turn = w.reach, w.turn
+	}
 	// A line that waits for something else has nothing to do with a window but to note how far it goes.
 	due := l.waits && l.wait.Over(r.Env.Now(), &r.Terms) || l.busy && (!l.waits || l.wait.ForWindow()) && to > l.seen
 	crosses := to > l.seen && (to >= limit || timeline.Settled(to, l.reach) > l.flushed) || to > l.flushed && r.pausesAt(e, to)
@@ -146,11 +155,14 @@ func (r *rule) run(w *worker, e *edge, findings []finding) {
 	t, l := &w.Turn, e.line
 	t.Predicate, t.To, t.Limit, t.Reach, t.Now = l.predicate, l.seen, r.limit(e), l.reach, r.Env.Now()
 	t.Rest = min(r.Rest(e.owner, l.seen), r.Rest(e.partner, l.seen))
-	t.Paused = r.pausesAt(e, l.seen)
+	t.Paused, t.Owes = r.pausesAt(e, l.seen), l.owes
 	t.Saved = min(r.Env.Watermark(r.Members[e.owner].Process), r.Env.Watermark(r.Members[e.partner].Process))
 	t.Declared, t.Reported = e.basis.declared, e.basis.reported
+	t.Allowance = max(kernel.Allowance/(kernel.Slice/max(r.Pace, 1)), 1)
 	first := len(t.Out.Verdicts)
-	l.Run(t, r.courtOf(w, e), findings)
+	if l.Run(t, r.courtOf(w, e), findings); l.Yielded() {
+		l.owes, l.rests = true, false
+	}
 	if l.flushed = timeline.Settled(l.seen, l.reach); t.Paused {
 		l.flushed = l.seen
 	}

@@ -111,7 +111,7 @@ func (g *group) fill(t *join.Table, m int32, from, to, mark int64) {
 		span := g.spanOf(m, i, mark)
 		g.keys = g.keys[:0]
 		g.appendKeys(span, i)
-		t.Insert(g.keys, span)
+		t.Insert(g.keys, rounded(span))
 	}
 }
 
@@ -136,6 +136,12 @@ func (g *group) appendKeys(span join.Span, spell int) {
 // spanOf returns the time of one of the spells of g.view, as far as a mark.
 func (g *group) spanOf(m int32, spell int, mark int64) join.Span {
 	return join.Span{Start: g.view.Starts[spell], End: min(g.view.Starts[spell+1], mark), Of: m}
+}
+
+// rounded widens a span to a grid, so that those of a burst touch and become one. Two bursts would otherwise meet as their product.
+func rounded(s join.Span) join.Span {
+	const grid = 1 << 14
+	return join.Span{Start: s.Start &^ (grid - 1), End: s.End&^(grid-1) + grid, Of: s.Of}
 }
 
 // look finds whose spells may match those of a member's window, which are in g.view, and then adds its own.
@@ -195,10 +201,10 @@ func seek(tables []join.Table, reaches []int64, keys []join.Key, span join.Span,
 // add puts a spell's keys in the index, if that must have them, and in the table of a debt, if that is what is searched.
 func (g *group) add(searched []join.Table, keys []join.Key, span join.Span) {
 	if &searched[0] == &g.past[0] {
-		g.past[0].Insert(keys, span)
+		g.past[0].Insert(keys, rounded(span))
 	}
 	if span.End >= g.horizon-clock.MostReach(g.epsilon) {
-		g.recent[g.tierOf(span.Of)].Insert(keys, span)
+		g.recent[g.tierOf(span.Of)].Insert(keys, rounded(span))
 	}
 	g.sinceChosen += 1 + len(keys)
 }

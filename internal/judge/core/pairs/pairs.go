@@ -197,8 +197,8 @@ type worker struct {
 	findings []finding
 	reach    int64
 
-	// cut is the label at which that search stopped short, or Dusk.
-	cut int64
+	// cut is the label at which that search stopped short, or Dusk. turn is as for a line.
+	cut, turn int64
 
 	// absorbs is as for find.
 	absorbs      int64

@@ -15,16 +15,21 @@ import (
 // search adds the candidates and doubts of a window to w.findings. If the predicate begins there, so do the spells in force.
 func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, begins bool) {
 	w.reach = r.view(w, e, window)
-	if to := r.affordable(w, window); to < window.Hi {
-		window.Hi, w.cut = to, to
+	to, turn := r.affordable(w, e, window)
+	if to < window.Hi {
+		window.Hi, w.cut = to, min(w.cut, to)
 	}
 	e.basis.note(&w.clocks, window.Hi)
 	span := join.Window{From: window.Lo, To: window.Hi, Reach: w.reach}
 	troubled := w.clocks.Troubled()
-	if w.absorbs > window.Lo && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
+	if w.absorbs > window.Lo && turn.Hi == 0 && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
 		span.From = r.leap(w, e, link, span)
 	}
-	r.join(w, e, span)
+	if turn.Hi > 0 {
+		r.joinTurn(w, e, span, turn)
+	} else {
+		r.join(w, e, span)
+	}
 	if len(w.hits) == 0 && !begins && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
 		return
 	}
@@ -71,8 +76,7 @@ func (r *rule) view(w *worker, e *edge, window event.Range) (reach int64) {
 	const slack = int64(time.Millisecond)
 	if w.owner != e.owner {
 		w.owner, w.viewed = e.owner, event.Range{Lo: column.Dusk}
-		w.index.Reset()
-		w.keyIndex.Reset()
+		w.resetIndexes()
 	}
 	// The reach follows from the clocks of the pages, and which pages are needed from the reach.
 	for reach = 1; ; {
@@ -88,6 +92,11 @@ func (r *rule) view(w *worker, e *edge, window event.Range) (reach int64) {
 			return reach
 		}
 	}
+}
+
+func (w *worker) resetIndexes() {
+	w.index.Reset()
+	w.keyIndex.Reset()
 }
 
 // dropParted drops the hits whose spells do not overlap, and whose later one began after a message from the other's end.

@@ -47,6 +47,9 @@ func (r *rule) describeEdge(entry *kernel.Entry, e *edge) bool {
 			reached = min(reached, e.line.seen)
 		}
 		entry.Predicate, entry.Standing = e.line.predicate, e.line.Standing(reached, func(label int64) bool { return r.holdsAt(e, label) })
+		if e.line.turn > 0 {
+			entry.StopAt(e.line.seen)
+		}
 		return true
 	}
 	return entry.Published < entry.Until

@@ -94,6 +94,13 @@ type Part struct {
 	First, Last int64
 }
 
+// Meter counts work in fixed units, so that replicas agree.
+type Meter interface {
+	Charge(hits int)
+	// Spent estimates the nanoseconds of all work so far.
+	Spent() int64
+}
+
 // Turn is what a line is told each time that it runs.
 type Turn struct {
 	Predicate *verdict.Predicate
@@ -110,11 +117,17 @@ type Turn struct {
 	Declared, Reported int64
 	// Rest is where a member has just ended, or Dusk. Spans go just so far, until it returns or is given up on.
 	Rest int64
+	// Owes says that To is only how far the kernel could afford to search.
+	Owes bool
 	// Paused says that a member has fallen silent at To, so that the spans should not wait for a whole second.
 	Paused bool
 	// Late says that the line judges time which is published. It has no spans, and Limit is the end of that time.
 	Late bool
 	Now  time.Duration
+	// A run yields once the Meter has advanced by the Allowance, unless that is 0, and keeps the rest of its findings.
+	Meter     Meter
+	Allowance int64
+	began     int64
 	// due ends the wait for the proof of a stretch that proves long in this run. It counts the time for which the line was held up.
 	due time.Duration
 	// finds says that the line has findings to go through in this run.

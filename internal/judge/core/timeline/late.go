@@ -61,7 +61,9 @@ func (l *Line[W]) runLate(t *Turn, c Court[W]) {
 	for i := 0; i < len(l.late); i++ { //nolint:intrange // hold appends to the list.
 		late := l.late[i]
 		for len(late.queue) > 0 && l.retry(t, c, late.predicate, &late.queue[0]) {
-			late.queue = late.queue[1:]
+			if late.queue = late.queue[1:]; len(late.queue) > 0 && l.yields(t) {
+				break
+			}
 		}
 	}
 	l.late = slices.DeleteFunc(l.late, func(late *lateLine[W]) bool { return len(late.queue) == 0 })

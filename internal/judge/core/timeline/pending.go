@@ -116,6 +116,7 @@ func (l *Line[W]) release(t *Turn) int64 {
 	for len(g.pending) > 0 && g.pending[0].from <= limit && l.publish(t, &g.pending[0]) {
 		g.pending = slices.Delete(g.pending, 0, 1)
 		limit = l.showStretches(t)
+		g.stretches = slices.DeleteFunc(g.stretches, func(s *stretch) bool { return s.shown != layers && !s.open && g.newest(s) < 0 })
 	}
 	g.stretches = slices.DeleteFunc(g.stretches, func(s *stretch) bool { return !s.open && g.newest(s) < 0 })
 	if len(g.pending) > 0 {

@@ -46,6 +46,11 @@ type Standing struct {
 	Since int64
 }
 
+// StopAt notes a label that may have more violations, though it may have had one already.
+func (s *Standing) StopAt(label int64) {
+	s.Decided, s.Published = min(s.Decided, label), min(s.Published, label)
+}
+
 // Quiet returns the standing of a predicate that has no line.
 func Quiet(published, reached int64) Standing {
 	return Standing{Reached: reached, Decided: reached, Published: published, Troubled: column.Dawn}
@@ -73,6 +78,9 @@ func (l *Line[W]) Standing(reached int64, holds func(label int64) bool) Standing
 	s.Reached = max(s.Reached, l.cursor)
 	now, since, violates := l.violation(s.Reached)
 	s.Decided, s.Published = l.published(s.Reached)
+	if len(l.queue) > 0 {
+		s.StopAt(l.queue[0].From)
+	}
 	s.Ongoing = violates && l.fold == nil && l.until[skewed] <= l.cursor
 	if l.lasting != nil {
 		l.lasting.describe(&s)

@@ -205,7 +205,8 @@ func (g *lasting[W]) keep(t *Turn, c Court[W], next tip[W]) {
 	first := -1
 	for i := range g.tips[:len(g.tips)-1] {
 		k := &g.tips[i]
-		if (first < 0 || k.end < g.tips[first].end) && g.hasOtherTip(k) {
+		// Those of other stretches were weighed when they came, unless there were few then.
+		if (i < mostTips || k.stretch == next.stretch) && (first < 0 || k.end < g.tips[first].end) && g.hasOtherTip(k) {
 			first = i
 		}
 	}
