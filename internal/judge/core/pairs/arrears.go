@@ -71,7 +71,12 @@ func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 		starts := v.Starts[first:end]
 		sides[i] = side{starts, 0, sort.Search(len(starts), func(n int) bool { return starts[n] >= window.Lo })}
 	}
-	if len(sides[0].starts)*len(sides[1].starts) <= most {
+	x, y := sides[0].starts, sides[1].starts
+	if len(x)*len(y) <= most {
+		return window.Hi
+	}
+	// A backlog's windows are long, but each spell meets few.
+	if each := most / (len(x) + len(y)); sparse(x, reach, each) && sparse(y, reach, each) {
 		return window.Hi
 	}
 	for meetings := 0; ; {
@@ -91,6 +96,17 @@ func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 		}
 		own.next++
 	}
+}
+
+// sparse reports whether it is plain that fewer than so many spells begin within any reach.
+func sparse(starts []int64, reach int64, count int) bool {
+	stride := count / 2
+	for i := stride; i < len(starts); i += stride {
+		if starts[i]-reach <= starts[i-stride] {
+			return false
+		}
+	}
+	return true
 }
 
 // dropLatest keeps about so many of the hits, and all of the earliest label. It returns where the window then ends.
