@@ -52,23 +52,27 @@ func (j *Judge) Take(offers []Offer) {
 	j.taken += len(offers)
 	j.next = append(j.next[:0], make([]int32, len(offers))...)
 	for i := range offers {
-		id := j.idOf(offers[i].Frame.Process)
+		j.next[i] = j.idOf(offers[i].Frame.Process)
+		prefetch.Object(&j.processes[j.next[i]])
+	}
+	for i, id := range j.next {
 		p := &j.processes[id]
 		if j.arrived.Add(id) {
-			p.first = int32(i)
+			p.first, p.events = int32(i), 0
 		} else {
 			j.next[p.last] = int32(i)
 		}
-		p.last, j.fed = int32(i), true
-		for _, s := range p.seats {
-			s.rule.budget.earn(eventEarns * int64(offers[i].Frame.Count))
-		}
+		p.last, p.events, j.fed = int32(i), p.events+offers[i].Frame.Count, true
+		prefetch.Slice(p.seats)
 	}
 	chunks := j.arrived.Chunks(nil)
 	j.pool.Each(len(chunks), func(worker, task int) { j.addChunk(j.workers[worker], chunks[task], offers) })
 	for _, chunk := range chunks {
 		for id := range j.arrived.In(chunk) {
 			j.moved(id)
+			for _, s := range j.processes[id].seats {
+				s.rule.budget.earn(eventEarns * int64(j.processes[id].events))
+			}
 		}
 		j.arrived[chunk] = 0
 	}
@@ -77,6 +81,12 @@ func (j *Judge) Take(offers []Offer) {
 
 func (j *Judge) addChunk(w *worker, chunk int32, offers []Offer) {
 	w.ids = slices.AppendSeq(w.ids[:0], j.arrived.In(chunk))
+	for _, id := range w.ids {
+		prefetch.Object(&j.processes[id])
+	}
+	for _, id := range w.ids {
+		prefetch.Object(&offers[j.processes[id].first])
+	}
 	prefetch.Pipeline(len(w.ids), column.Depths, 1, func(n, depth int) {
 		p := &j.processes[w.ids[n]]
 		p.track.PrefetchAdd(offers[p.first].Frame, depth)

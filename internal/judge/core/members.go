@@ -25,8 +25,9 @@ type process struct {
 	sealedTo, final int64
 	// movedAt is when it was last heard of.
 	movedAt time.Duration
-	// first and last are its frames among those being added.
+	// first and last are its frames among those being added, which have so many events.
 	first, last int32
+	events      int
 }
 
 // seat is a process's place in one version of a rule.

@@ -24,7 +24,8 @@ type Stream struct {
 // forgetIfExpired makes one that has no pages left like one that never had events. It must not be its track's newest.
 func (s *Stream) forgetIfExpired() {
 	if len(s.slots) == 0 {
-		*s = Stream{Stream: s.Stream, ID: s.ID}
+		// Other workers may be reading its name and ID.
+		s.Saved, s.open, s.Sealed, s.slots, s.seqs = 0, nil, false, nil, nil
 	}
 }
 

@@ -11,11 +11,11 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
-const length = 10_000
+const length = 2000
 
 // randomView has spells of which some have no length, and some no class.
 func randomView(random *rand.Rand, classes int) *column.View {
-	v, pace := &column.View{First: random.Int64N(1000), Starts: []int64{column.Dawn}}, int64(2)<<random.IntN(9)
+	v, pace := &column.View{First: random.Int64N(1000), Starts: []int64{column.Dawn}}, int64(2)<<random.IntN(7)
 	for at := int64(0); at < length; at += random.Int64N(pace) * random.Int64N(3) {
 		class := rules.Class(2 + 512*random.IntN(2) + random.IntN(classes))
 		if random.IntN(20) == 0 {

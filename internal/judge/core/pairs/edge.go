@@ -144,8 +144,11 @@ func (r *rule) publish(w *worker, e *edge) {
 	if len(w.findings) == 0 && !due && !crosses {
 		return
 	}
-	if len(w.findings) > 1 {
-		slices.SortFunc(w.findings, compareFindings)
+	for i := 1; i < len(w.findings); i++ {
+		if w.findings[i-1].From >= w.findings[i].From {
+			slices.SortFunc(w.findings, compareFindings)
+			break
+		}
 	}
 	r.run(w, e, w.findings)
 }

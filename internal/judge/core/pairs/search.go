@@ -1,9 +1,11 @@
 package pairs
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/join"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
@@ -54,6 +56,8 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	for _, gap := range w.gaps {
 		w.findings = append(w.findings, finding{From: gap.Lo, To: gap.Hi, Reason: verdict.Gap})
 	}
+	// Findings are far larger, and are then mostly in order already.
+	slices.SortFunc(w.hits, func(x, y join.Hit) int { return cmp.Compare(x.From, y.From) })
 	for _, hit := range w.hits {
 		r.evaluate(w, link, hit)
 	}
@@ -102,15 +106,17 @@ func (w *worker) resetIndexes() {
 // dropParted drops the hits whose spells do not overlap, and whose later one began after a message from the other's end.
 // Trials would refute them too, but with wide bounds most hits are such.
 func (w *worker) dropParted() {
-	kept := w.hits[:0]
+	// Which ended first, and whether it was heard of, come at random. So this does not branch on them.
+	views, kept := [2]*column.View{&w.a, &w.b}, 0
 	for _, h := range w.hits {
-		a, b := int(h.A), int(h.B)
-		if w.a.Starts[a+1] <= h.From && w.b.HeardOfEnd(b, &w.a, a) || w.b.Starts[b+1] <= h.From && w.a.HeardOfEnd(a, &w.b, b) {
-			continue
-		}
-		kept = append(kept, h)
+		spells := [2]int{int(h.A), int(h.B)}
+		ends := [2]int64{w.a.Starts[h.A+1], w.b.Starts[h.B+1]}
+		first := varint.Bit(ends[1] < ends[0], 1) & 1
+		parted := ends[first] <= h.From && views[first^1].HeardOfEnd(spells[first^1], views[first], spells[first])
+		w.hits[kept] = h
+		kept += int(varint.Bit(!parted, 1))
 	}
-	w.hits = kept
+	w.hits = w.hits[:kept]
 }
 
 // hitInForce adds the spells that are in force at a label, unless the join has them since one begins there.
