@@ -58,18 +58,20 @@ func (r *rule) joinTurn(w *worker, e *edge, span join.Window, turn event.Range) 
 	}
 }
 
-// cut returns the label of the first spell that would make too many meetings, unless that begins the window. Otherwise it returns the window's end.
+// cut returns the label of about the first spell that would make too many meetings, unless that begins the window. Otherwise it returns the window's end.
 func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 	// Each side's spells from first on are within reach, and those before next have begun.
 	type side struct {
 		starts      []int64
 		first, next int
+		// stride is how many it takes at once. A backlog's windows are long, and seldom need a cut.
+		stride int
 	}
 	var sides [2]side
 	for i, v := range [...]*column.View{a, b} {
 		first, end := v.Between(window.Lo-reach, window.Hi)
 		starts := v.Starts[first:end]
-		sides[i] = side{starts, 0, sort.Search(len(starts), func(n int) bool { return starts[n] >= window.Lo })}
+		sides[i] = side{starts, 0, sort.Search(len(starts), func(n int) bool { return starts[n] >= window.Lo }), min(1+len(starts)/128, 8)}
 	}
 	x, y := sides[0].starts, sides[1].starts
 	if len(x)*len(y) <= most {
@@ -88,13 +90,14 @@ func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 			return window.Hi
 		}
 		at := own.starts[own.next]
-		for other.first+1 < other.next && other.starts[other.first+1] < at-reach {
-			other.first++
+		for other.first+other.stride < other.next && other.starts[other.first+other.stride] < at-reach {
+			other.first += other.stride
 		}
-		if meetings += other.next - other.first; meetings > most && at > window.Lo {
+		taken := min(own.stride, len(own.starts)-own.next)
+		if meetings += taken * (other.next - other.first); meetings > most && at > window.Lo {
 			return at
 		}
-		own.next++
+		own.next += taken
 	}
 }
 
