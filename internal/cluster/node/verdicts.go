@@ -141,7 +141,12 @@ func (v *view) shows(shard int, ordinal uint64, p *verdict.Predicate) bool {
 // feeds reports whether a reader at an ordinal should read this replica. One that has lost its
 // leader, or is in a tie, still gives what is saved, but another may have more.
 func (h *held) feeds(after int64) bool {
-	return (h.Serving() || h.Tied()) && !h.misgated() && !h.outpaced.Load() && !h.trails.Load() && h.reached(after) && (h.fresh() || after < int64(h.Saved()))
+	return (h.Serving() || h.Tied()) && !h.misgated() && !h.outpaced.Load() && !h.trails.Load() && h.follows(after) && (h.fresh() || after < int64(h.Saved()))
+}
+
+// follows is reached for a reader that may have read previews.
+func (h *held) follows(after int64) bool {
+	return h.reached(after) || h.reached(0) && after <= int64(h.Machine.Verdicts().Previewed())
 }
 
 // attach reads from this node's replica whenever that is serving and keeps up. A cursor that it
@@ -155,7 +160,9 @@ func (s *subscription) attach(f *feed) {
 		f.after, f.skipsExpired = h.resume(f.after, f.skipsExpired), false
 		f.eras = h.Machine.Eras()
 		f.local = h.newReader(f.after, s.filter, s.wake)
-		f.local.window = s.filter.Window
+		if f.local.window = s.filter.Window; s.filter.Window.Empty() {
+			f.local.log.AllowPreviews()
+		}
 	case !serving && f.remote == nil:
 		s.pull(f)
 	}

@@ -86,6 +86,21 @@ func (m *Machine) noteCommitted(index uint64, v *entry.Verdicts) {
 	defer b.mu.Unlock()
 	b.committed = append(b.committed, committedBatch{index, v})
 	m.releaseCommitted()
+	m.previewCommitted()
+}
+
+// previewCommitted shows followers the batches that are certain to be saved, though the judge has yet to reach them.
+func (m *Machine) previewCommitted() {
+	b := &m.batches
+	for _, next := range b.committed {
+		switch {
+		case next.Verdicts == nil:
+			return
+		case next.After < m.verdicts.Previewed() || next.Since != b.since:
+		case next.After < b.oldLast || !m.Eras().cover(next.Verdicts) || !m.verdicts.Preview(stretchOf(next.Verdicts)):
+			return
+		}
+	}
 }
 
 // noteOutput follows each entry.

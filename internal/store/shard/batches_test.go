@@ -91,6 +91,31 @@ func TestACommittedBatchDoesNotWaitForTheEntriesBeforeIt(t *testing.T) {
 	}
 }
 
+func TestOnlyABatchThatIsCertainToBeSavedHasAPreview(t *testing.T) {
+	t.Parallel()
+	leader, behind := newBatchedMember(t), newBatchedMember(t)
+	n := newNetwork(topology.Ring(4), 4, leader, behind)
+	// Both are then in one era.
+	n.run(100*time.Millisecond, leader, behind)
+	leader.saveAll(behind)
+	n.run(200*time.Millisecond, leader)
+	ledger, saved := NewLedger(behind.Machine, fromFirstOrigin), behind.Verdicts().Released()
+	_, judged := behind.Verdicts().Bounds()
+	for i, step := range []struct {
+		after, upTo, want uint64
+		missed            bool
+	}{{0, 10, 10, false}, {0, 15, 10, false}, {10, 20, 20, false}, {20, 30, 20, true}} {
+		if step.missed {
+			ledger.Forget()
+		}
+		data, _ := leader.batch(saved+step.after, saved+step.upTo)
+		ledger.Read(leader.index+uint64(10+2*i), data)
+		if log := behind.Verdicts(); log.Previewed() != saved+step.want || log.Released() != judged {
+			t.Fatalf("after batch %d, there are previews up to %d, not %d, and %d verdicts are released", i, log.Previewed(), saved+step.want, log.Released())
+		}
+	}
+}
+
 // somePairs makes another judge of a member.
 func somePairs(*rules.Set, []byte) Share {
 	return Share{Owns: func(_ string, processes []string) bool { return processes[0] == topology.Ring(4).Names[0] }}
