@@ -41,7 +41,6 @@ class Violation(NamedTuple):
     delay: int
     due: int
     stages: list[int]
-    flush: int
 
 
 def quick_trip(sender: Trace, receiver: Trace) -> int:
@@ -91,7 +90,7 @@ def follow(bench: Trace, nodes: list[Trace]) -> list[Violation]:
         if (key >> 32) % SAMPLED != 1:
             continue
         try:
-            (taken, _, _, age, flush), node = frames[
+            (taken, _, _, age, _), node = frames[
                 bisect_left(frames, key, key=lambda frame: frame[0][1])
             ]
             logged, _, _, ordinal, _ = one.logged[frozenset((key, other))]
@@ -104,7 +103,7 @@ def follow(bench: Trace, nodes: list[Trace]) -> list[Violation]:
         except (KeyError, IndexError, ValueError):
             continue
         stages = [b - a for a, b in pairwise(times)]
-        violations.append(Violation(arrived - due, due, stages, flush))
+        violations.append(Violation(arrived - due, due, stages))
     return sorted(violations)
 
 
@@ -197,6 +196,40 @@ def report_stalls(
     print()
 
 
+def report_episodes(violations: list[Violation], nodes: list[Trace]) -> None:
+    """The slowest 1%, by when they began: the second, their share, the worst delay, its longest stage, and what ended then on which node."""
+    start, slowest = min(v.due for v in violations), between(violations, 0.99, 1)
+    episodes: list[list[Violation]] = []
+    for v in sorted(slowest, key=lambda v: v.due):
+        if not episodes or v.due - episodes[-1][-1].due > 50e6:
+            episodes.append([])
+        episodes[-1].append(v)
+    for episode in sorted(episodes, key=len)[:-5:-1]:
+        worst = max(episode)
+        stalls = {
+            f"{kind}{i}"
+            for i, node in enumerate(nodes)
+            for kind in "KGW"
+            for note in node.notes[kind]
+            if episode[0].due - 20e6 < note[0] < worst.due + worst.delay
+            if kind == "G" or note[1] > 4e6
+        }
+        print(
+            f"{(worst.due - start) / 1e9:.1f}s {len(episode) / len(slowest):.0%} {worst.delay / 1e6:.0f}",
+            STAGES.split()[worst.stages.index(max(worst.stages))],
+            "".join(sorted(stalls)),
+            end="; ",
+        )
+    print()
+
+
+def report_flushes(violations: list[Violation], node: Trace) -> None:
+    """Each flush interval, and the second of the measured time from which it held."""
+    start, frames = min(v.due for v in violations), sorted(node.notes["R"])
+    changes = [b for a, b in pairwise(frames) if a[4] != b[4]]
+    print("flush", *(f"{n[4] // 10**6}@{(n[0] - start) / 1e9:.1f}" for n in changes))
+
+
 def report(folder: Path) -> None:
     bench = Trace(next(folder.glob("bench-*")))
     nodes = [Trace(path) for path in sorted(folder.glob("node-*"))]
@@ -206,12 +239,12 @@ def report(folder: Path) -> None:
     if variants := os.environ.get("STAGE_SPELLS", "").split():
         report_spells(variants, violations, nodes)
     else:
-        flushes = Counter(v.flush // 10**6 for v in violations).most_common(2)
-        print("flush", *(f"{ms}:{n / len(violations):.0%}" for ms, n in flushes))
+        report_flushes(violations, nodes[0])
         print("p50", means(between(violations, 0.45, 0.55)))
         print("p90", means(between(violations, 0.88, 0.92)))
         print("top", means(between(violations, 0.99, 1)))
         report_shares(violations, nodes)
+        report_episodes(violations, nodes)
     report_stalls(violations, bench, nodes)
 
 

@@ -15,7 +15,7 @@ PROBES = [
     ("sdk", "f := p.encoder.Cut(p.takeSpare())", "st.Sample('S', st.Key(p.ev.Process, p.ev.Seq), 0, 0, 0)"),
     ("internal/ingest", "admitted, early := l.admit(lastSeq)", "st.Sample('R', st.Key(l.stream.Process, lastSeq), 0, socktime.Now()-arrived, int64(set.FlushEvery))"),
     ("internal/ingest", "r.pollUntilQuiet(every, began)", "st.Note('B', 0, 0, 0, 0)"),
-    ("internal/ingest", "func (p *pacer) interval() time.Duration {", 'if ms := st.Knob("f"); ms > 0 { return time.Duration(ms) * time.Millisecond }'),
+    ("internal/ingest", "func (p *pacer) interval() time.Duration {", 'if ms := st.Knob("f"); ms > 0 && p.behind { return fullFlush } else if ms > 0 { return time.Duration(ms) * time.Millisecond }'),
     ("internal/store/replica", "func (r *Replica) Propose(data []byte) error {", "st.Note('P', st.Name(data), 0, 0, 0)"),
     ("internal/store/wal", "func (l *Log) write(entries []Entry) error {", "defer st.Time('W')()"),
     ("internal/cluster/node/host", "func (g *Group) committed(index uint64, data []byte) {", "st.Note('C', int64(index), 0, 0, 0)"),
