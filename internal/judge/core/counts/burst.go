@@ -23,10 +23,11 @@ const (
 // buried returns a member's terms that are within the reach of the worker's label and not active, oldest first.
 func (w *worker) buried(m int32) []term {
 	row := w.rows[m][:max(len(w.rows[m])-mostActive, 0)]
-	if len(row) == 0 || row[len(row)-1].end < w.at-w.reach {
+	serves := func(i int) bool { return row[i].end >= w.at-w.reach && w.aboveFloor(&row[i]) }
+	if len(row) == 0 || !serves(len(row)-1) {
 		return nil
 	}
-	return row[sort.Search(len(row), func(i int) bool { return row[i].end >= w.at-w.reach }):]
+	return row[sort.Search(len(row), serves):]
 }
 
 // take adds a term to its member's row.

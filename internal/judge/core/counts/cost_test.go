@@ -148,3 +148,57 @@ func TestAViolationThatStandsAfterAFoldIsCited(t *testing.T) {
 		}
 	}
 }
+
+// Each member is on a third of the time, so that by the labels the rule never holds.
+func TestWideBoundsCostAnAllRuleLittleMoreThanNarrowOnes(t *testing.T) {
+	const members, changes = 70, 50
+	work := func(early, late int64) int {
+		s := crowdStory(t, "epsilon: 5ms\nrules: [{name: r, over: all, "+listed(numbered(members))+", when: p.ch > 0}]")
+		random := rand.New(rand.NewPCG(1, 1))
+		for i := range int64(changes) {
+			for name := range strings.FieldsSeq(numbered(members)) {
+				f := coretest.FrameOf(s.Draft(name, 2*i, []int64{on, off, off}[random.IntN(3)]))
+				f.Measured.N, f.Measured.Acked, f.Measured.Estimated = 1, f.Seq-1, true
+				f.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -50_000 - late*coretest.Ms, Hi: 50_000 + early*coretest.Ms}}
+				s.Put(f)
+			}
+			s.Settle()
+		}
+		s.Finish()
+		return s.Work().Trials + s.Work().Hits
+	}
+	narrow := work(0, 0)
+	if wide := work(200, 200); wide > narrow+2*members*changes {
+		t.Errorf("%d events take %d units of work, and %d with narrow bounds", members*changes, wide, narrow)
+	}
+	// Late frames put the clocks in doubt, so that only bounds can rule a match out.
+	if late := work(100, 200); late > narrow+2*members*changes {
+		t.Errorf("%d late events take %d units of work, and %d with narrow bounds", members*changes, late, narrow)
+	}
+}
+
+// Two of the members take turns, 12 ms on and 28 ms off, and at 200 ms both are on. All frames are late, so only bounds could rule out the rest.
+func TestALargeGroupInDoubtHasItsViolationAndNoClearNearMiss(t *testing.T) {
+	s := crowdStory(t, "epsilon: 5ms\nrules: [{name: r, over: all, "+listed(numbered(70))+", when: p.ch > 0}]")
+	for at := int64(0); at <= 400; at += 2 {
+		for i, name := range strings.Fields(numbered(70)) {
+			holds := i > 1 || (at+20*int64(i))%40 < 12 || at == 200
+			f := coretest.FrameOf(s.Draft(name, at, map[bool]int64{true: on, false: off}[holds]))
+			f.Measured.N, f.Measured.Acked, f.Measured.Estimated = 1, f.Seq-1, true
+			f.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -200 * coretest.Ms, Hi: 100 * coretest.Ms}}
+			s.Put(f)
+		}
+		s.Settle()
+	}
+	found := false
+	for _, v := range s.Finish() {
+		at := (v.From - coretest.T0) / coretest.Ms
+		found = found || v.Status == verdict.Violated && at == 200
+		if v.Status == verdict.Clear && at >= 20 && at < 380 || v.Status == verdict.Violated && (at < 200 || at > 207) {
+			t.Error(coretest.Tell(v))
+		}
+	}
+	if !found {
+		t.Error("the violation is missing")
+	}
+}

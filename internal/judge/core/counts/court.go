@@ -60,7 +60,7 @@ func (r *rule) newCourt(w *worker, p *pass) *court {
 // Try seeks a witness where none stands, and a proven one where the one that stands is not.
 func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval) {
 	w, p := &f.Witness, c.pass
-	w.until = column.Dusk
+	w.until, c.floors = column.Dusk, c.floors[:0]
 	if w.outlasts {
 		return c.tryLastMember(f, patient)
 	}

@@ -2,12 +2,15 @@ package counts
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // cut is the first sieve of a plain `all` rule, in the manner of Garg and Waldecker. It has a spell for each member,
@@ -32,22 +35,29 @@ type cut struct {
 	moved    []int32
 	mentions []column.Mention
 	live     []event.Range
+	// spells has the places' intervals, and failed those that a test has found to end too soon.
+	spells []column.Interval
+	failed []int
 }
 
 type place struct {
-	view *column.View
+	view   *column.View
+	member int32
 	// spell is an index in the view, and followed that of the last spell whose messages have been followed.
 	spell, followed int
+	// read is that of the spell whose interval the cut has.
+	read int
 	// closing is the event that ends the spell, if it has been looked up.
 	closing column.Mention
 	listed  bool
 }
 
 // narrow returns the parts of the viewed window outside which no witness begins, and no doubt matters.
-func (r *rule) narrow(w *worker, from, to int64) []event.Range {
+// It adds to some findings the time in which a large group may have near misses, which are then not sought one by one.
+func (r *rule) narrow(w *worker, findings []finding, from, to int64) ([]event.Range, []finding) {
 	c := &w.cut
 	if r.Counts() {
-		return append(c.live[:0], event.Range{Lo: from, Hi: to})
+		return append(c.live[:0], event.Range{Lo: from, Hi: to}), findings
 	}
 	w.round++
 	w.chosenIn = grown(w.chosenIn, len(r.members))
@@ -56,11 +66,91 @@ func (r *rule) narrow(w *worker, from, to int64) []event.Range {
 	}
 	takesPart := func(m int32) bool { return w.chosenIn[m] != w.round && r.belongsThroughout(m, from-w.reach-1, to) }
 	c.place(w, w.ruledOutUntil(from, to, takesPart), to, takesPart)
-	for c.settle() {
-		end := c.restsUntil()
-		c.live, c.latest = append(c.live, event.Range{Lo: c.latest, Hi: end}), end
+	leeway, _ := clock.Leeway(&w.hull, &w.hull, w.Trial.Epsilon)
+	coarse := len(w.near) > r.Env.LargeGroup && w.reach > leeway
+	whole, start := len(c.places) == len(w.near), c.latest
+	for {
+		rests, worst := c.settleExactly(r.Members, trial.NearMiss)
+		if !rests {
+			break
+		}
+		part := c.rest()
+		if coarse && whole && worst == trial.NearMiss {
+			findings = append(findings, finding{From: part.Lo, To: part.Hi, Reason: verdict.Skew})
+		}
+		c.live = append(c.live, part)
 	}
-	return kernel.Union(c.live)
+	var uncertain []event.Range
+	for i := 0; coarse && i < len(findings); i++ {
+		if f := &findings[i]; f.Reason == verdict.Skew {
+			uncertain = append(uncertain, event.Range{Lo: f.From, Hi: f.To})
+		}
+	}
+	if len(uncertain) == 0 || len(c.live) == 0 {
+		return kernel.Union(c.live), findings
+	}
+	// In time that is uncertain anyway only violations matter, and those pass test 2 however wide the bounds are.
+	var live []event.Range
+	uncertain = kernel.Union(uncertain)
+	for _, part := range c.live {
+		for sure := range kernel.Outside(uncertain, part.Lo, part.Hi) {
+			live = append(live, sure)
+		}
+	}
+	for _, d := range w.doubts {
+		if d.reason == verdict.Skew && !slices.ContainsFunc(w.doubts, func(o doubt) bool { return o.member == d.member && o.reason != verdict.Skew }) {
+			w.chosenIn[d.member] = 0
+		}
+	}
+	c.place(w, start, to, takesPart)
+	for c.reach = leeway; ; live = append(live, c.rest()) {
+		if rests, _ := c.settleExactly(r.Members, trial.TooShort); !rests {
+			return kernel.Union(live), findings
+		}
+	}
+}
+
+// settleExactly is settle, but where bounds are too wide to rule much out, the cut must also pass the tests as well as
+// least. It gives the worst result of those. Every spell that begins where the cut rests costs a search of the group, and a test costs one.
+func (c *cut) settleExactly(members []kernel.Member, least trial.Kind) (rests bool, worst trial.Kind) {
+	if c.reach < c.Trial.Epsilon || len(c.places) < 2 || clock.Troubled(&c.hull, &c.hull, c.Trial.Epsilon) {
+		return c.settle(), trial.Proven
+	}
+	c.spells = grown(c.spells, len(c.places))
+	for c.settle() {
+		c.intervals, c.failed, worst = c.intervals[:0], c.failed[:0], trial.Proven
+		for i := range c.places {
+			if p := &c.places[i]; p.read != p.spell {
+				if _, known := p.view.State(p.spell); !known {
+					return true, trial.Proven
+				}
+				p.read = p.spell
+				c.Reader.Interval(members[p.member].Track, p.view.First+int64(p.spell), &c.spells[i])
+			}
+			c.intervals = append(c.intervals, &c.spells[i])
+		}
+		c.Work.Trials += len(c.places)
+		c.set.Try(c.intervals, func(p trial.Pair, r trial.Result) (fails bool) {
+			if worst, fails = min(worst, r.Kind), r.Kind < least; fails {
+				c.failed = append(c.failed, p.End)
+			}
+			return fails
+		})
+		if len(c.failed) == 0 {
+			return true, worst
+		}
+		for _, i := range c.failed {
+			c.move(int32(i), c.places[i].read+1)
+		}
+	}
+	return false, worst
+}
+
+// rest returns the time for which a cut that rests need not be tried again, and goes past that.
+func (c *cut) rest() event.Range {
+	part := event.Range{Lo: c.latest, Hi: c.restsUntil()}
+	c.latest = part.Hi
+	return part
 }
 
 // ruledOutUntil returns the label before which the members with the narrower clocks leave no witness in a window.
@@ -101,21 +191,28 @@ func (r *rule) mayAnchor(w *worker, p *pass, label int64) bool {
 		})
 		w.placed = true
 	}
-	c.latest, c.tried = max(c.latest, label), label
+	c.latest, c.tried, w.Work.Hits = max(c.latest, label), label, w.Work.Hits+len(c.places)/4
 	if !c.settle() || c.latest > label {
 		return false
 	}
-	anchors := 0
-	r.advance(w, label)
-	for i := w.taken - 1; i >= 0 && w.terms[i].start == label; i-- {
-		anchors++
+	w.sortTerms()
+	first := sort.Search(len(w.terms), func(i int) bool { return w.terms[i].start >= label })
+	anchors, least := w.terms[first:], c.places
+	if len(anchors) == 0 || anchors[0].start > label {
+		return false
 	}
-	if anchors != 1 {
-		return anchors > 0
+	i := slices.IndexFunc(c.places, func(p place) bool { return p.member == anchors[0].member })
+	if i >= 0 && (len(anchors) == 1 || anchors[1].start > label) {
+		if !c.admits(int32(i), int(anchors[0].spell-c.places[i].view.First)) {
+			return false
+		}
+		least = c.saved
 	}
-	anchor := w.terms[w.taken-1]
-	i := slices.IndexFunc(c.places, func(p place) bool { return p.view == &w.views[anchor.member] })
-	return i < 0 || c.admits(int32(i), int(anchor.spell-c.places[i].view.First))
+	w.floors = grown(w.floors, len(r.members))
+	for _, p := range least {
+		w.floors[p.member] = p.view.First + int64(p.spell)
+	}
+	return true
 }
 
 // place begins a cut of the viewed members that take part.
@@ -124,12 +221,12 @@ func (c *cut) place(w *worker, from, to int64, takesPart func(m int32) bool) {
 	c.places, c.moved, c.live, c.indexed = c.places[:0], c.moved[:0], c.live[:0], false
 	for _, m := range w.near {
 		if takesPart(m) {
-			c.places = append(c.places, place{view: &w.views[m], spell: -1, followed: -1})
+			c.places = append(c.places, place{view: &w.views[m], member: m, spell: -1, followed: -1, read: -1})
 		}
 	}
 }
 
-// admits reports whether a cut that rests can have a member's spell, and none that begins later. It leaves the cut as it was.
+// admits reports whether a cut that rests can have a member's spell, and none that begins later. It leaves the cut as it was, and the least such one saved.
 func (c *cut) admits(i int32, spell int) bool {
 	if spell < c.places[i].spell {
 		return false
@@ -194,7 +291,7 @@ func (c *cut) followMessages() {
 		p := &c.places[c.moved[last]]
 		c.moved, p.listed = c.moved[:last], false
 		c.mentions = p.view.Heard(c.mentions[:0], p.followed, p.spell)
-		p.followed = p.spell
+		p.followed, c.Work.Hits = p.spell, c.Work.Hits+len(c.mentions)
 		for _, sent := range c.mentions {
 			c.push(sent)
 		}

@@ -54,6 +54,9 @@ type worker struct {
 	spare  []*item
 	rows   [][]term
 
+	// floors, unless it is empty, has each member's first spell that a witness of the current candidate can have.
+	floors []int64
+
 	// These are the search's. A new round voids the marks that have the number of an old one.
 	items     []*item
 	intervals []*column.Interval
@@ -106,7 +109,7 @@ func (r *rule) itemsAt(w *worker, p *pass, f *finding) []*item {
 	r.advance(w, label)
 	w.items, w.chosenIn = w.items[:0], grown(w.chosenIn, len(r.members))
 	counts := func(x *item) bool {
-		return p.counts(&x.term, label) && (r.Counts() || r.belongs(x.member, label, label))
+		return w.aboveFloor(&x.term) && p.counts(&x.term, label) && (r.Counts() || r.belongs(x.member, label, label))
 	}
 	w.Work.Hits += len(w.active)
 	// Of equal terms, those that have ended come last, newest first.
@@ -135,11 +138,20 @@ func (p *pass) counts(t *term, label int64) bool {
 	})
 }
 
+func (w *worker) sortTerms() {
+	if !w.sorted {
+		slices.SortStableFunc(w.terms, func(a, b term) int { return cmp.Compare(a.start, b.start) })
+		w.sorted, w.at = true, column.Dusk
+	}
+}
+
+// aboveFloor reports whether the cut leaves a term a place in the current candidate's witness.
+func (w *worker) aboveFloor(t *term) bool { return len(w.floors) == 0 || t.spell >= w.floors[t.member] }
+
 // advance makes the terms within the reach of a label the active ones.
 func (r *rule) advance(w *worker, label int64) {
-	if !w.sorted || label < w.at {
-		slices.SortStableFunc(w.terms, func(a, b term) int { return cmp.Compare(a.start, b.start) })
-		w.sorted, w.taken, w.spare, w.active = true, 0, append(w.spare, w.active...), w.active[:0]
+	if w.sortTerms(); label < w.at {
+		w.taken, w.spare, w.active = 0, append(w.spare, w.active...), w.active[:0]
 		w.rows = grown(w.rows, len(r.members))
 		for _, m := range w.near {
 			w.rows[m] = w.rows[m][:0]

@@ -94,7 +94,7 @@ func (p *pass) commit(seats []int32, reach int64) {
 
 // run judges a pass's window. No span goes beyond the limit.
 func (r *rule) run(w *worker, p *pass, limit int64) {
-	w.sheet, w.seats = sheet{}, r.seats(p)
+	w.sheet, w.seats, w.floors = sheet{}, r.seats(p), w.floors[:0]
 	var findings []finding
 	if p.front.Old < p.front.New {
 		findings = r.find(w, p, p.front.Old, p.front.New)
@@ -147,8 +147,9 @@ func (r *rule) search(w *worker, p *pass, from, to int64) []finding {
 	findings := append(r.appendNames(w.findings[:0], p, w.seats, from, to), skews...)
 	r.findDoubts(w, p, from, to)
 	findings = r.appendLastMembers(w, findings)
+	parts, findings := r.narrow(w, findings, r.settled(w, p, from), to)
 	marked := len(findings)
-	for _, part := range r.narrow(w, r.settled(w, p, from), to) {
+	for _, part := range parts {
 		r.gather(w, part.Lo, part.Hi)
 		before := len(findings)
 		findings = r.sweep(w, findings, r.stepsOf(w, p, part.Lo, part.Hi), part.Lo, part.Hi)

@@ -6,6 +6,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -70,7 +71,10 @@ func (r *rule) runScout(w *worker) {
 	for _, m := range w.near {
 		w.Reader.Matcher(r.Index).Charge(&w.views[m], from, to)
 	}
-	if clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon) || w.cut.settle() {
+	if clock.Troubled(&w.hull, &w.hull, w.Trial.Epsilon) {
+		return
+	}
+	if rests, _ := w.cut.settleExactly(r.Members, trial.NearMiss); rests {
 		return
 	}
 	next := clearing{Range: event.Range{Lo: from, Hi: to}, hull: w.hull, reach: w.reach}

@@ -126,9 +126,9 @@ func (w *worker) lasted(x, y *item) trial.Result {
 // leastCut is Garg and Waldecker's search for an item of every member. It begins with each one's oldest. One that
 // ended before another began did so before that member's later ones too, so it is dropped for good.
 func (s *search) leastCut() ([]*item, trial.Result) {
-	items := slices.SortedFunc(slices.Values(s.items), func(a, b *item) int {
-		return cmp.Or(cmp.Compare(a.member, b.member), cmp.Compare(a.spell, b.spell))
-	})
+	// Each member's are preferred newest first.
+	items := slices.Clone(s.items)
+	slices.Reverse(items)
 	for {
 		choice := s.choose(items)
 		if choice == nil {

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -199,6 +200,25 @@ func Union(ranges []event.Range) []event.Range {
 		}
 	}
 	return joined
+}
+
+// Outside yields the parts of a window that lie in none of some sorted ranges, each with whether it begins where one ends.
+func Outside(ranges []event.Range, from, to int64) iter.Seq2[event.Range, bool] {
+	return func(yield func(event.Range, bool) bool) {
+		resumes := false
+		for _, r := range ranges {
+			if r.Hi < from {
+				continue
+			}
+			if from < min(r.Lo, to) && !yield(event.Range{Lo: from, Hi: min(r.Lo, to)}, resumes) {
+				return
+			}
+			from, resumes = r.Hi, true
+		}
+		if from < to {
+			yield(event.Range{Lo: from, Hi: to}, resumes)
+		}
+	}
 }
 
 // Within reports whether any half-open range holds a label.

@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/join"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -90,7 +91,7 @@ func (g *group) refill() {
 			}
 			g.fill(&g.recent[t], m, max(r.Lo, from), r.Hi, r.Hi)
 		}
-		for r := range outside(windows, begin, g.Marks[m].Old) {
+		for r := range kernel.Outside(windows, begin, g.Marks[m].Old) {
 			read(sharp, r)
 		}
 		for _, r := range windows {

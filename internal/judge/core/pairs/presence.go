@@ -90,25 +90,6 @@ func (r *rule) appendUnsearched(list []event.Range, m int32, from int64) []event
 	return list
 }
 
-// outside yields the parts of a window that lie in none of some sorted ranges, each with whether it begins where one ends.
-func outside(ranges []event.Range, from, to int64) iter.Seq2[event.Range, bool] {
-	return func(yield func(event.Range, bool) bool) {
-		resumes := false
-		for _, r := range ranges {
-			if r.Hi < from {
-				continue
-			}
-			if from < min(r.Lo, to) && !yield(event.Range{Lo: from, Hi: min(r.Lo, to)}, resumes) {
-				return
-			}
-			from, resumes = r.Hi, true
-		}
-		if from < to {
-			yield(event.Range{Lo: from, Hi: to}, resumes)
-		}
-	}
-}
-
 // searchWindow searches the parts of a window in which an edge can have candidates.
 func (r *rule) searchWindow(w *worker, e *edge, from, to int64) {
 	begin := max(r.begin(e), r.forgotten)
@@ -118,7 +99,7 @@ func (r *rule) searchWindow(w *worker, e *edge, from, to int64) {
 	}
 	w.ranges = kernel.Union(r.appendUnsearched(r.appendUnsearched(w.ranges[:0], e.owner, from), e.partner, from))
 	for _, p := range e.terms.periods {
-		for part, resumes := range outside(w.ranges, max(from, p.Lo), min(to, p.Hi)) {
+		for part, resumes := range kernel.Outside(w.ranges, max(from, p.Lo), min(to, p.Hi)) {
 			r.search(w, e, p.link, part, resumes || part.Lo == p.Lo || part.Lo == begin)
 			if w.cut < column.Dusk {
 				return

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -193,7 +194,7 @@ func layered(troubles []trouble, from, to int64) (parts []trouble) {
 		reached := from
 		for _, t := range layer {
 			first := sort.Search(len(taken), func(i int) bool { return taken[i].Hi > t.Lo })
-			for part := range outside(taken[first:], max(t.Lo, reached), min(t.Hi, to)) {
+			for part := range kernel.Outside(taken[first:], max(t.Lo, reached), min(t.Hi, to)) {
 				parts = append(parts, t)
 				parts[len(parts)-1].Range = part
 			}
