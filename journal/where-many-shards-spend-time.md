@@ -1,0 +1,6 @@
+# Where a cluster of many shards spends its time
+
+## The question
+
+What limits nine nodes of eight cores on the new judge: computing, packets, the disk, or waiting for one another? Nine such nodes and their load need
+over 130 cores, and one machine has neither the cost of a packet nor unequal hosts. Three nodes run beside them, to show what one shard bears.
