@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -37,8 +36,8 @@ func TestRelayOnAnotherShardOrdersAPair(t *testing.T) {
 			m.send(event("c", 1, 1200, c.heard) + event("d", 1, 1400, stamp("c", 1, 1200)) +
 				event("a", 1, 0, `"state":{"channel":1}`) + event("a", 2, 1000, `"state":{"channel":2}`) + event("a", 3, 90000, `"last":true`) +
 				event("b", 1, 0, `"state":{"channel":3}`) + event("b", 2, 2000, `"state":{"channel":1},`+stamp("d", 1, 1400)) + event("b", 3, 90000, `"last":true`))
-			// Reading verdicts would fetch the relays, but the leader must do so unasked.
-			await.Until(t, "both relays to be copied", func() bool { return m.metric("skewmon_shard_events_total") >= 8+3+2 })
+			// Reading verdicts would answer the question, but the leader must do so unasked.
+			await.Until(t, "the answer", func() bool { return m.metric("skewmon_shard_answers_total") > 0 })
 			verdicts, _ := m.verdicts(client.Query{})
 			if len(verdicts) != c.violations || len(violations(verdicts)) != c.violations {
 				t.Errorf("got %+v", verdicts)
@@ -47,9 +46,8 @@ func TestRelayOnAnotherShardOrdersAPair(t *testing.T) {
 	}
 }
 
-// The pair e, f makes the shard join a long-running relay near its end, while a, b
-// still wait at the relay's start.
-func TestARelayIsCopiedFromTheOldestUnjudgedTime(t *testing.T) {
+// The pair e, f needs a long-running relay near its end, and a, b later need its start.
+func TestARelayIsAskedAboutTheOldestUnjudgedTime(t *testing.T) {
 	const (
 		source = "epsilon: 5ms\ntopology: [[a, b], [e, f], [b, e], [w, x], [x, y], [y, z]]\n" +
 			"rules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
@@ -80,14 +78,9 @@ func TestARelayIsCopiedFromTheOldestUnjudgedTime(t *testing.T) {
 	}
 }
 
-func TestAnIdleRelayIsDroppedAndRejoinedFurtherOn(t *testing.T) {
+func TestARelayIsNeverCopied(t *testing.T) {
 	t.Parallel()
-	t.Run("every predicate has begun", func(t *testing.T) { dropAndRejoin(t, "[[a, b], [y, z]]", 38_000, 41_000) })
-	t.Run("one may yet need older events", func(t *testing.T) { dropAndRejoin(t, "[[a, b], [b, late], [x, y], [y, z]]", 20_000, 35_000) })
-}
-
-func dropAndRejoin(t *testing.T, topology string, leastSkipped, mostSkipped int) {
-	source := "epsilon: 5ms\ntopology: " + topology + "\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+	source := "epsilon: 5ms\ntopology: [[a, b], [y, z]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
 	homes, relay := placement.NewPlan(parseRules(t, source), 2), "c"
 	for homes.Home(relay) == homes.Home("a") {
 		relay += "1"
@@ -113,28 +106,37 @@ func dropAndRejoin(t *testing.T, topology string, leastSkipped, mostSkipped int)
 		m.send(next("a", channel(1)) + next("a", channel(2)) + next(relay, latest("a")) + next("b", channel(1)+","+latest(relay)) + next("b", channel(3)))
 		idle(0)
 	}
-	copies := func() int { return int(m.metric("skewmon_shard_events_total")) - sent }
 
 	idle(1)
 	handOver()
-	await.Until(t, "the relay to be copied", func() bool { return copies() > 0 })
-	copied, movedAt := 0, time.Now()
-	await.Until(t, "the copying to stop, and not just to lag", func() bool {
-		idle(1)
-		if now := copies(); now > copied {
-			copied, movedAt = now, time.Now()
-		}
-		return seqs[relay]-copied > 50 && time.Since(movedAt) > 2*time.Second
-	})
-	// What was skipped while that was confirmed does not count towards the least.
-	leastSkipped += seqs[relay] - copied - 51
 	idle(40_000)
-	idle(1)
-	// Events are acknowledged before they are applied, and a home can skip only those that it has applied. A read waits for that.
-	m.verdicts(client.Query{})
 	handOver()
 	verdicts, _ := m.verdicts(client.Query{})
-	if skipped := seqs[relay] - copies(); len(verdicts) > 0 || skipped < leastSkipped || skipped > mostSkipped {
-		t.Errorf("%d of the relay's events were skipped, and the verdicts are %+v", skipped, verdicts)
+	if copies := int(m.metric("skewmon_shard_events_total")) - sent; len(verdicts) > 0 || copies > 0 {
+		t.Errorf("%d events were copied, and the verdicts are %+v", copies, verdicts)
 	}
+}
+
+// The pair's shard sees only d, which is healthy. It must blame c, and decide once that reports.
+func TestASilentRelayBehindAnotherIsNamedAndDecidesLate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it outlasts the wait for a relay")
+	}
+	t.Parallel()
+	const source = "epsilon: 5ms\ntopology: [[a, b]]\nrules: [{name: shared, over: neighbours, when: a.channel == b.channel}]"
+	m := startAll(plan(t, 1, 16, source))[0]
+	m.send(event("d", 1, 1400, stamp("c", 1, 1200)) +
+		event("a", 1, 0, `"state":{"channel":1}`) + event("a", 2, 1000, `"state":{"channel":2}`) + event("a", 3, 90000, `"last":true`) +
+		event("b", 1, 0, `"state":{"channel":3}`) + event("b", 2, 2000, `"state":{"channel":1},`+stamp("d", 1, 1400)) + event("b", 3, 90000, `"last":true`))
+	has := func(status verdict.Status, rule, message string) func() bool {
+		return func() bool {
+			verdicts, _ := m.verdicts(client.Query{Status: "all"})
+			return slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Status == status && v.Rule == rule && v.Message == message })
+		}
+	}
+	await.Until(t, "a doubt that names c", has(verdict.Uncertain, "shared", "c"))
+	answers := m.metric("skewmon_shard_answers_total")
+	m.send(event("c", 1, 1200, stamp("a", 1, 0)))
+	await.Until(t, "the leader to ask again", func() bool { return m.metric("skewmon_shard_answers_total") > answers })
+	await.Until(t, "the late violation", has(verdict.Violated, "shared/via/c", ""))
 }

@@ -117,6 +117,7 @@ func (h *held) collect(s scrape) {
 	put(s, "shard_judge_lag_seconds", "How long the oldest saved entry has waited for the judge.", h.JudgeLag().Seconds())
 	put(s, "shard_detector_backlog", "1 while the detector has work left over.", oneIf(h.Machine.Backlog()))
 	put(s, "shard_export_queue_bytes", "Bytes of frames that wait to be copied to other shards.", h.exporter.Queued())
+	put(s, "shard_answers_total", "Questions about other shards' relays that the replica has had answered.", h.importer.Answered())
 	put(s, "shard_log_bytes", "Size of the write-ahead log on disk.", raft.LogBytes)
 	put(s, "shard_history_bytes", "Size of the history.", usage.Bytes)
 	put(s, "shard_budget_bytes", "The most decided history that the shard may keep. Its node's other shards use the same budget.", usage.Budget)

@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/node/ferry"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -256,6 +257,7 @@ func (n *Node) handleCalls() {
 	uncopiedCall.handle(n, (*held).tellUncopied)
 	horizonCall.handle(n, (*held).tellHorizon)
 	copyCall.handle(n, (*held).export)
+	traceCall.handle(n, (*held).trace)
 	silenceCall.handle(n, (*held).answerSilence)
 	searchCall.handle(n, (*held).find)
 	locateCall.handle(n, (*held).locate)
@@ -288,6 +290,29 @@ func (h *held) export(ctx context.Context, q ferry.Request) (ferry.Reply, error)
 		return ferry.Reply{}, errNotServing
 	}
 	return reply, err
+}
+
+// traceCall has another name than the fifth release's, whose legs are not these.
+var traceCall = shardCall[ferry.Tracing, []cause.Trail]{"legs", slowWait}
+
+func (h *held) traceAt(ctx context.Context, shard int, q ferry.Tracing) ([]cause.Trail, error) {
+	trace := func() ([]cause.Trail, error) { return traceCall.through(h)(ctx, shard, q) }
+	if q.Fresh {
+		return persist(ctx, trace)
+	}
+	return trace()
+}
+
+func (h *held) trace(ctx context.Context, q ferry.Tracing) ([]cause.Trail, error) {
+	if !h.fresh() {
+		return nil, errNotServing
+	}
+	if q.Fresh {
+		if err := h.catchUp(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return h.Machine.Trace(q.Legs)
 }
 
 var searchCall = shardCall[ferry.Search, ferry.Found]{"search", slowWait}

@@ -138,19 +138,6 @@ func (h *held) mayLackSplit(m *shard.Machine) bool {
 	return h.lacksSplitIn(m, own) || mayTake && h.lacksSplitIn(m, newer)
 }
 
-func (h *held) twin() int {
-	roster := h.n.view.Load().roster
-	switch child := len(roster.Shards) - 1; {
-	case roster.Shards[child].Split == nil || !roster.Shards[child].Young && !roster.Shards[child].Moving():
-		return -1
-	case child == h.shard:
-		return roster.Shards[child].Split.Parent
-	case roster.Shards[child].Split.Parent == h.shard:
-		return child
-	}
-	return -1
-}
-
 // grow takes the next step towards the wanted number of shards.
 func (n *Node) grow(ctx context.Context, v *view) {
 	r, room := v.roster, n.room(ctx)

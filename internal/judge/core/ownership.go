@@ -15,6 +15,8 @@ type Ownership struct {
 	// Place puts each process in one of so many Places. Owns must treat those of one place alike.
 	Place  func(process string) int32
 	Places int
+	// Elsewhere selects the processes whose events only other judges get. Its answer may also change with the rules.
+	Elsewhere func(process string) bool
 }
 
 func (j *Judge) ownsWhole(r *rules.Rule) bool {
@@ -33,6 +35,9 @@ func (j *Judge) shareOwnership(env *kernel.Env, rule string) {
 // are restored from one checkpoint, and each keeps its part. Together they publish what the one would have.
 func (j *Judge) Divide(o Ownership) {
 	j.config.Ownership = o
+	for _, w := range j.workers {
+		w.Trial.Walker.Elsewhere = o.Elsewhere
+	}
 	j.drop(func(r *rule) bool { return !j.ownsWhole(r.Rule) })
 	for _, r := range j.rules {
 		j.shareOwnership(r.Env, r.Name)

@@ -1,13 +1,11 @@
 package core
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
-	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Position is where a process stands.
@@ -137,42 +135,4 @@ func (r *rule) progress(needed []int64) RuleProgress {
 		}
 	}
 	return p
-}
-
-// Want is events that some candidates lack. If another shard has saved them, they should be copied here.
-type Want struct {
-	event.Stream
-	// Saved is the incarnation's newest seq here, and Seq the newest that is wanted.
-	Saved, Seq uint64
-	// From is the label of the oldest candidate. Late says that all their time is already published as uncertain.
-	From int64
-	Late bool
-}
-
-// Wants is what a judge needs of the others that share its rules.
-type Wants struct {
-	// Events has one for each incarnation, in the order of names.
-	Events []Want
-	Terms  []Term
-}
-
-// Wants is cheap enough to be asked after each step.
-func (j *Judge) Wants() Wants { return Wants{j.wanted(), j.terms()} }
-
-func (j *Judge) wanted() []Want {
-	wants := map[event.Stream]Want{}
-	for _, r := range j.rules {
-		r.kernel.Needs(func(need timeline.Need) {
-			stream := need.Stream.Stream
-			w, known := wants[stream]
-			if !known {
-				w = Want{Stream: stream, Saved: need.Stream.Saved, From: need.From, Late: true}
-			}
-			w.Seq, w.From, w.Late = max(w.Seq, need.Seq), min(w.From, need.From), w.Late && need.Late
-			wants[stream] = w
-		})
-	}
-	return slices.SortedFunc(maps.Values(wants), func(a, b Want) int {
-		return cmp.Or(cmp.Compare(a.Process, b.Process), cmp.Compare(a.Incarnation, b.Incarnation))
-	})
 }

@@ -183,6 +183,7 @@ func (r *rule) limitHeld(most int) {
 
 // tidy puts away what is finished, so that the judge's state follows what is undecided and not what is kept.
 func (j *Judge) tidy() {
+	j.forgetAnswers()
 	j.retire()
 	for _, r := range j.rules {
 		r.limitHeld(j.config.MostHeld)

@@ -199,7 +199,7 @@ func TestARestoreNamesWhatItLacks(t *testing.T) {
 	for _, section := range sections {
 		names = append(names, section.Name)
 	}
-	if err != nil || !slices.Equal(names, []string{"time", "rules", "processes", "rule/clash/0"}) {
+	if err != nil || !slices.Equal(names, []string{"time", "rules", "answers", "processes", "rule/clash/0"}) {
 		t.Errorf("%q, %v", names, err)
 	}
 	for n := range checkpoint {
@@ -291,15 +291,19 @@ func TestWantsNamesTheRelayThatACandidateLacks(t *testing.T) {
 	s.Send("a", 20, 1)
 	s.Send("b", 22, 7, relayed)
 	beat(s, 100, "a", "b")
-	want := core.Want{Stream: relayed.Stream, Seq: 1, From: label(22)}
-	for _, want.Late = range []bool{false, true} {
-		if got := s.Wants().Events; !slices.Equal(got, []core.Want{want}) {
+	if got := s.Wants().Lists; len(got) > 0 {
+		t.Errorf("of its own relay: %+v", got)
+	}
+	// A split takes the relay away.
+	s.Divide(core.Ownership{Elsewhere: func(process string) bool { return process == "r" }})
+	for range 2 {
+		if got := slices.Concat(s.Wants().Lists...); len(got) != 1 || got[0].Lacks != (event.Stamp{Stream: relayed.Stream, Seq: 1}) {
 			t.Errorf("%+v", got)
 		}
 		s.Pass(5 * time.Second)
 	}
 	s.Pass(time.Hour)
-	if got := s.Wants().Events; len(got) > 0 {
+	if got := s.Wants().Lists; len(got) > 0 {
 		t.Errorf("after max_silence: %+v", got)
 	}
 }
@@ -427,7 +431,7 @@ func TestTheHalvesOfADividedJudgePublishWhatTheWholeWould(t *testing.T) {
 				}
 				c(r)
 				r.Settle()
-				for terms := r.Wants().Terms; slices.ContainsFunc(terms, unheard); terms = r.Wants().Terms {
+				for terms := r.Survey(core.Query{Terms: true}).Terms; slices.ContainsFunc(terms, unheard); terms = r.Survey(core.Query{Terms: true}).Terms {
 					// Each half has every process.
 					r.Heard(terms)
 					r.Settle()

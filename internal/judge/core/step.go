@@ -23,6 +23,7 @@ func (j *Judge) Step() (more bool, err error) {
 	}
 	j.emit()
 	j.emitContests()
+	j.raise()
 	for _, r := range j.rules {
 		if r.budget.sitsOut {
 			r.budget.behind, more = true, true

@@ -16,8 +16,8 @@ type Query struct {
 	// Report and Frontiers take time for each predicate.
 	Report    *ReportQuery
 	Frontiers bool
-	// Wants asks what it needs of other judges, which takes little time.
-	Wants bool
+	// Terms and Wants ask what it needs of other judges.
+	Terms, Wants bool
 	// Backlogs names the rules whose members' are wanted.
 	Backlogs []string
 	// Copied selects the processes that another judge has saved first. It may be nil.
@@ -27,6 +27,7 @@ type Query struct {
 // Survey is what the judge can tell of the present.
 type Survey struct {
 	Paces []Pace
+	Terms []Term
 	Wants Wants
 	// Ending is how much time must pass before the predicates of the listed members that have ended are judged to their ends.
 	Ending    time.Duration
@@ -66,6 +67,9 @@ func (j *Judge) Survey(q Query) (s Survey) {
 		s.Paces = append(s.Paces, j.paceOf(r))
 	}
 	s.Ending = j.endsWithin()
+	if q.Terms {
+		s.Terms = j.terms()
+	}
 	if q.Wants {
 		s.Wants = j.Wants()
 	}

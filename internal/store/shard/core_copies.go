@@ -14,7 +14,7 @@ import (
 // lookAtCore is look for a function that takes the judge.
 func (m *Machine) lookAtCore(at func(*coreJudge)) { m.look(func() { at(m.judge) }) }
 
-func (j *coreJudge) wants() core.Wants { return j.engine.Survey(core.Query{Wants: true}).Wants }
+func (j *coreJudge) terms() []core.Term { return j.engine.Survey(core.Query{Terms: true}).Terms }
 
 // lookAtEach looks at all the processes between the same two entries. The sender is nil for one that has no events.
 func lookAtEach[T any](m *Machine, processes []string, look func(*coreJudge, *senders.Sender) T) []T {

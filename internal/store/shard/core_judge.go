@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/workerpool"
 	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -55,6 +56,7 @@ func (m *Machine) openJudge(newest *Rules, checkpoint []byte) (err error) {
 	config := core.Config{
 		Rules: newest.Set, Version: newest.Version, History: coreHistory{j}, Archive: coreArchive{j}, Room: m.roomForVerdicts, Ownership: j.ownership(), Cores: workerpool.Cores(),
 		Emit:      j.emit,
+		Ask:       func(legs []cause.Leg) { m.outcome.Questions = append(m.outcome.Questions, legs...) },
 		EmitGroup: func(g *verdict.GroupClear) { m.emitGroup(g) },
 	}
 	switch {
@@ -78,6 +80,9 @@ func (j *coreJudge) ownership() core.Ownership {
 		return core.Ownership{Shard: share.Shard}
 	}
 	o := core.Ownership{Shard: share.Shard, Owns: func(rule string, processes []string) bool { return share.Owns(rule, processes) }}
+	if share.Copied != nil && share.Gathers != nil {
+		o.Elsewhere = func(process string) bool { return share.Copied(process) && !share.Gathers(process) }
+	}
 	if share.Place != nil {
 		// A shard's hubs have a place of their own.
 		o.Place, o.Places = func(process string) int32 { return int32(share.Place(process)) }, 2*share.Shards

@@ -15,7 +15,7 @@ func (m *Machine) Call() (call copying.Call, version uint64, needed bool) {
 	call.Events = map[string]uint64{}
 	m.lookAtCore(func(j *coreJudge) {
 		version = m.Rules().Version
-		for _, t := range j.wants().Terms {
+		for _, t := range j.terms() {
 			if t.Unheard > column.Dawn {
 				call.Events[keyOf(t)] = uint64(t.Unheard)
 				// A rule with no size is seconds behind in any case.
@@ -50,7 +50,7 @@ func (m *Machine) gathered(roll entry.Gathered) {
 
 func (j *coreJudge) heard(roll copying.Roll) {
 	var heard []core.Term
-	for _, t := range j.wants().Terms {
+	for _, t := range j.terms() {
 		if label, called := roll.Events[keyOf(t)]; called {
 			t.Unheard = int64(label)
 			heard = append(heard, t)

@@ -121,7 +121,7 @@ func (j *coreJudge) loseCopy(process string, first int64) {
 	if m.share.Gathers == nil || !m.share.Gathers(process) {
 		return
 	}
-	for _, t := range j.wants().Terms {
+	for _, t := range j.terms() {
 		lost := event.Range{Lo: max(first, t.From), Hi: min(t.Expired, t.Until)}
 		if lost.Lo < lost.Hi && (t.Rule.Over == rules.Neighbours || t.Rule.Includes(process)) {
 			why := fmt.Sprintf("members of %s were copied to shard %d only after that time had expired there", t.Rule.Name, m.share.Shard)

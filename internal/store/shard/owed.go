@@ -19,7 +19,7 @@ func (m *Machine) Needs(processes []string, pairs func(process string) bool) []c
 	}
 	needs := make([]copying.Need, len(processes))
 	m.lookAtCore(func(j *coreJudge) {
-		progress, terms := j.engine.Progress(), j.wants().Terms
+		progress, terms := j.engine.Progress(), j.terms()
 		needed := map[string]int64{}
 		for _, p := range progress.Processes {
 			needed[p.Name] = p.Needed
@@ -52,7 +52,7 @@ func (m *Machine) Owed() copying.Owed {
 		return owed
 	}
 	m.lookAtCore(func(j *coreJudge) {
-		for _, t := range j.wants().Terms {
+		for _, t := range j.terms() {
 			patterns, names := owed.Pairs, owed.PairRules
 			if t.Rule.Over == rules.All {
 				patterns, names = owed.All, owed.AllRules

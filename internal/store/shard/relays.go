@@ -1,38 +1,59 @@
 package shard
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/store/shard/senders"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// A relay is a process through which a chain of messages may order two others. Any may be one, so it is copied only once a walk lacks it.
+// A relay is a process through which a chain of messages may order two others. Any may be one, so none is copied for that.
+// A walk that leads to another shard's process goes on at its home, and only the answer is committed here.
 
-// lately is how long a process may have saved nothing, and still be present.
+// lately is how long a process may have saved nothing before its home is asked.
 const lately = time.Second
 
-// Wanted names the newest event of each incarnation that some candidate lacks.
-func (m *Machine) Wanted() (stamps []event.Stamp) {
-	m.lookAtCore(func(j *coreJudge) {
-		for _, w := range j.wants().Events {
-			stamps = append(stamps, event.Stamp{Stream: w.Stream, Seq: w.Seq})
-		}
-	})
-	return stamps
+// Wants lists the questions that candidates wait on.
+func (m *Machine) Wants() (wants core.Wants) {
+	m.lookAtCore(func(j *coreJudge) { wants = j.engine.Survey(core.Query{Wants: true}).Wants })
+	return wants
 }
 
-// Present reports, for each process, whether it has saved events here lately.
-func (m *Machine) Present(processes []string) []bool {
-	return lookAtEach(m, processes, func(j *coreJudge, s *senders.Sender) bool {
-		return s != nil && !s.Info().Sealed && j.senders.SilenceOf(s) < lately
+var errNoJudge = errors.New("the shard has no rules yet")
+
+// Trace takes the shard's legs of some walks.
+func (m *Machine) Trace(legs []cause.Leg) (trails []cause.Trail, err error) {
+	err = errNoJudge
+	m.lookAtCore(func(j *coreJudge) {
+		trails, err = j.engine.Trace(legs)
+		for i := range trails {
+			t := &trails[i]
+			// What a copy lacks for good, its home may have.
+			t.Lost = slices.DeleteFunc(t.Lost, func(s event.Stamp) bool {
+				if m.copies(s.Process) {
+					t.Unsaved = append(t.Unsaved, s)
+				}
+				return m.copies(s.Process)
+			})
+		}
 	})
+	return trails, err
+}
+
+func (m *Machine) answer(item entry.Answers) error {
+	answers, err := cause.DecodeAnswers(item)
+	if err == nil && m.judge != nil {
+		m.judge.engine.Answer(answers)
+	}
+	return err
 }
 
 // Describe is Process for many. One that has saved nothing has no Events.

@@ -1,14 +1,14 @@
 // Package ferry copies saved frames from a process's home shard into the logs of
-// other shards that need them: for predicates that span shards, and for relays.
-// Each shard thus stays a pure function of its own log.
+// other shards that need them for their predicates, and brings those the answers to
+// their questions about relays. Each shard thus stays a pure function of its own log.
 //
 // The importing leader pulls. It says how far it has each process, reads the rest
 // from the home shard's history, and is then sent frames as they are applied
 // there. All of that lives in memory: after any failure a new session starts
 // from what the importer's log holds.
 //
-// A relay is copied only while walks keep reaching it. When it is wanted again
-// its copy may skip ahead, but never past the time that is still undecided.
+// The copy of a process that only older rules name may skip ahead, but never past the
+// time that is still undecided. The fifth release's shards copy their relays that way.
 package ferry
 
 import (

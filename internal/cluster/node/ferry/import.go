@@ -16,13 +16,14 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
 const (
-	// lookEvery is how often the importer looks for the relays that are wanted.
+	// lookEvery is how often the importer looks for new rules.
 	lookEvery = 5 * time.Millisecond
 	// One round brings no more than this fraction of the shard's limit.
 	limitRounds = 32
@@ -40,10 +41,13 @@ type Importer struct {
 	Fetch  func(ctx context.Context, home int, q Request) (Reply, error)
 	Ask    func(ctx context.Context, home int, q Inquiry) (Standing, error)
 	Search func(ctx context.Context, home int, q Search) (Found, error)
-	// Twin returns the other half of a split of this shard that is under way, or -1.
-	Twin func() int
-	Log  *slog.Logger
+	// Trace calls a replica of any shard, this one included.
+	Trace func(ctx context.Context, shard int, q Tracing) ([]cause.Trail, error)
+	Log   *slog.Logger
 
+	// desk is set while Run takes questions.
+	desk     atomic.Pointer[desk]
+	answered atomic.Uint64
 	progress progress
 	searched bookmarks
 	heard    hearings
@@ -73,67 +77,23 @@ func (im *Importer) runUntilSplit(ctx context.Context) {
 	sessions.Go(func() { im.inquire(ctx) })
 	sessions.Go(func() { im.keepSearching(ctx) })
 	sessions.Go(func() { im.keepVouching(ctx) })
+	sessions.Go(func() { im.keepAsking(ctx) })
 	var seen *placement.Layout
-	relays := map[int]chan places{}
+	followed := map[int]bool{}
 	for looks := time.Tick(lookEvery); ctx.Err() == nil; <-looks {
 		layout, _ := im.Layout()
+		if layout == seen {
+			continue
+		}
 		if seen != nil && layout.Shards != seen.Shards {
 			return
 		}
-		needs := im.wanted(layout)
-		if layout != seen {
-			needs, seen = im.needs(), layout
-			im.inherit(layout, needs)
-		}
-		for home, wanted := range needs {
-			if relays[home] == nil {
-				news := make(chan places, 1)
-				relays[home] = news
-				sessions.Go(func() { im.follow(ctx, home, news) })
+		seen = layout
+		for home := range im.needs() {
+			if !followed[home] {
+				followed[home] = true
+				sessions.Go(func() { im.follow(ctx, home) })
 			}
-			select {
-			case unread := <-relays[home]:
-				maps.Copy(wanted, unread)
-			default:
-			}
-			relays[home] <- wanted
-		}
-	}
-}
-
-// inherit adds the relays that were lately copied. A new leader would otherwise have
-// to find them again, one ring after another. Those that a split has just moved were no relays.
-func (im *Importer) inherit(layout *placement.Layout, byHome map[int]places) {
-	processes, twin := im.Group.Machine.Processes(), im.Twin()
-	for i, present := range im.Group.Machine.Present(processes) {
-		process := processes[i]
-		home := layout.Home(process)
-		if _, listed := byHome[home][process]; present && !listed && home != im.Shard && home != twin && !layout.Copies(im.Shard, process) {
-			of(byHome, home)[process] = Place{Relay: true}
-		}
-	}
-}
-
-// wanted lists, by home shard, the relays that predicates wait for.
-func (im *Importer) wanted(layout *placement.Layout) map[int]places {
-	byHome := map[int]places{}
-	want(byHome, layout, im.relaysAmong(layout, im.Group.Machine.Wanted()))
-	return byHome
-}
-
-// relaysAmong keeps the stamps of processes that are not saved or copied here anyway.
-func (im *Importer) relaysAmong(layout *placement.Layout, stamps []event.Stamp) []event.Stamp {
-	return slices.DeleteFunc(stamps, func(s event.Stamp) bool {
-		return layout.Home(s.Process) == im.Shard || layout.Copies(im.Shard, s.Process)
-	})
-}
-
-// want lists each relay from its earliest stamp.
-func want(byHome map[int]places, layout *placement.Layout, stamps []event.Stamp) {
-	for _, s := range stamps {
-		wanted := of(byHome, layout.Home(s.Process))
-		if before, listed := wanted[s.Process]; !listed || s.Seq < before.Wanted.Seq {
-			wanted[s.Process] = Place{Relay: true, Wanted: Mark{s.Incarnation, s.Seq}}
 		}
 	}
 }
@@ -142,13 +102,13 @@ func want(byHome map[int]places, layout *placement.Layout, stamps []event.Stamp)
 // needed. While older rules still apply, that is any that has been copied before.
 func (im *Importer) needs() map[int]places {
 	layout, _ := im.Layout()
-	byHome, older := im.wanted(layout), im.olderRulesApply()
+	byHome, older := map[int]places{}, im.olderRulesApply()
 	for _, home := range layout.Sources(im.Shard) {
 		of(byHome, home)
 	}
 	for _, process := range im.Group.Machine.Processes() {
 		home, named := layout.Home(process), layout.Copies(im.Shard, process)
-		if _, listed := byHome[home][process]; home != im.Shard && !listed && (named || older) {
+		if home != im.Shard && (named || older) {
 			of(byHome, home)[process] = Place{Relay: !named}
 		}
 	}
@@ -171,17 +131,16 @@ func of(byHome map[int]places, home int) places {
 }
 
 // follow copies from one home shard until ctx ends.
-func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) {
-	layout, _ := im.Layout()
-	held := newLeases(layout.Plan)
+func (im *Importer) follow(ctx context.Context, home int) {
 	for ; ctx.Err() == nil; time.Sleep(restartPause) {
 		q := Request{For: im.Shard, Session: rand.Uint64(), Behind: of(im.needs(), home)}
-		for process := range held.of {
-			if _, listed := q.Behind[process]; !listed {
-				q.Behind[process] = Place{Relay: true}
+		var older []string
+		for process, place := range q.Behind {
+			if place.Relay {
+				older = append(older, process)
 			}
 		}
-		for held.renew(&q, q.Behind, time.Now()); ; {
+		for {
 			began := time.Now()
 			im.awaitRoom(ctx)
 			im.heard.put(&q)
@@ -193,12 +152,10 @@ func (im *Importer) follow(ctx context.Context, home int, wanted <-chan places) 
 			im.heard.note(home, &q)
 			im.complete.note(home, &q, began)
 			time.Sleep(host.BatchEvery - time.Since(began))
-			select {
-			case relays := <-wanted:
-				held.renew(&q, relays, time.Now())
-			default:
+			if len(older) > 0 && !im.olderRulesApply() {
+				maps.DeleteFunc(q.Behind, func(_ string, p Place) bool { return p.Relay })
+				q.Stop, older = older, nil
 			}
-			held.expire(&q, time.Now(), im.advancing)
 		}
 	}
 }
@@ -291,35 +248,21 @@ func (im *Importer) locate(q *Request) {
 	}
 }
 
-// CatchUp copies all that the other shards had saved when it was called, then the
-// relays that this brings to light, and lets the detector decide what it can.
+// CatchUp copies all that the other shards had saved when it was called, answers the
+// questions that this brings to light, and lets the detector decide what it can.
 func (im *Importer) CatchUp(ctx context.Context) error {
 	if err := im.copyOwed(ctx); err != nil {
 		return err
 	}
-	layout, version := im.Layout()
-	for needs, copied, first := im.needs(), map[string]bool{}, true; ; first = false {
-		for _, behind := range needs {
-			for process := range behind {
-				copied[process] = true
-			}
-		}
-		_, err := im.copyAll(ctx, needs, version)
-		if err == nil && first {
-			err = im.vouchAtOnce(ctx)
-		}
-		if err := cmp.Or(err, im.Group.Drain(ctx)); err != nil {
-			return err
-		}
-		needs = im.wanted(layout)
-		maps.DeleteFunc(needs, func(_ int, wanted places) bool {
-			maps.DeleteFunc(wanted, func(process string, _ Place) bool { return copied[process] })
-			return len(wanted) == 0
-		})
-		if len(needs) == 0 {
-			return im.Group.Drain(ctx)
-		}
+	_, version := im.Layout()
+	_, err := im.copyAll(ctx, im.needs(), version)
+	if err == nil {
+		err = im.vouchAtOnce(ctx)
 	}
+	if err := cmp.Or(err, im.Group.Drain(ctx)); err != nil {
+		return err
+	}
+	return im.answerAtOnce(ctx)
 }
 
 // copyAll copies from several homes at once, and reports whether each went by the given version of the rules.

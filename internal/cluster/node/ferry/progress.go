@@ -9,8 +9,8 @@ const (
 	// Finding what is undecided stalls the shard for a time that grows with its
 	// predicates, so the answer is used for lookReuse times as long.
 	lookReuse = 100
-	// stuckAfter is how long the undecided time may stand still in a shard that advances.
-	stuckAfter = time.Second
+	// longestReuse bounds that.
+	longestReuse = time.Second
 )
 
 // progress is the newest look at how far the importing shard has decided.
@@ -19,8 +19,8 @@ type progress struct {
 	Undecided
 	horizon int64
 	// rules is the version that the shard then had.
-	rules          uint64
-	moved, expires time.Time
+	rules   uint64
+	expires time.Time
 }
 
 // undecided may be a little out of date, which only makes copies start earlier.
@@ -32,12 +32,9 @@ func (im *Importer) undecided() Undecided {
 	version := taken.Version
 	if began := time.Now(); began.After(p.expires) || version != p.rules {
 		from, sure := im.Group.Machine.Undecided()
-		if from != p.From {
-			p.moved = began
-		}
 		p.Undecided, p.rules = Undecided{from, sure}, version
 		p.horizon = im.Group.Machine.Horizon()
-		p.expires = began.Add(min(lookReuse*time.Since(began), stuckAfter))
+		p.expires = began.Add(min(lookReuse*time.Since(began), longestReuse))
 	}
 	layout, newest := im.Layout()
 	// The patterns of older rules may bring new predicates too.
@@ -51,14 +48,3 @@ func (im *Importer) Horizon() int64 {
 	defer im.progress.mu.Unlock()
 	return im.progress.horizon
 }
-
-// stuckFor is how long the undecided time has stood still.
-func (im *Importer) stuckFor() time.Duration {
-	im.undecided()
-	im.progress.mu.Lock()
-	defer im.progress.mu.Unlock()
-	return time.Since(im.progress.moved)
-}
-
-// advancing reports whether no predicate is stuck, and only the newest rules apply.
-func (im *Importer) advancing() bool { return im.stuckFor() < stuckAfter && !im.olderRulesApply() }

@@ -58,7 +58,7 @@ func newCrossingOn(t *testing.T, judge shard.Judge, source string) *crossing {
 	first := entry.Rules{Version: 1, Source: set.Marshal(), Placement: c.layout.Marshal()}
 	c.home = c.start(0, first, c.exporter.Applied)
 	c.importer = &Importer{
-		Shard: 1, Group: c.start(1, first, func(*shard.Outcome) {}), Log: slog.New(slog.DiscardHandler), Twin: func() int { return -1 },
+		Shard: 1, Group: c.start(1, first, func(*shard.Outcome) {}), Log: slog.New(slog.DiscardHandler),
 		Layout: func() (*placement.Layout, uint64) { return c.layout, 1 },
 		Fetch: func(ctx context.Context, _ int, q Request) (Reply, error) {
 			return c.exporter.Serve(ctx, c.home.Machine, c.layout, q)

@@ -3,24 +3,34 @@ package cause
 import "github.com/skewmon/skewmon/internal/judge/core/column"
 
 // Past walks back from each of several events in turn, as far as events can follow an old one, and reads no stamp twice.
-// It reports how far it has reached into a stream, and from which of the events, whenever that is further than before.
+// It reports how far it has reached into a stream that has events here, and from which of the events, at least whenever that is further than before.
 // If stamps that are not saved may lead further, it names a missing event, and one of those that it hangs on.
 func (w *Walker) Past(old *column.Point, events []*column.Point, reached func(from int, s column.Sender, seq uint64)) (missing Need, from int) {
 	w.Walks++
-	w.missing, w.since = Need{}, column.Dawn
+	w.since = column.Dawn
 	for i, f := range events {
 		if !old.HLC.Less(f.HLC) {
 			continue
 		}
-		first, before := len(w.queue), w.missing
+		first := len(w.queue)
+		w.missing, w.leads = Need{}, w.leads[:0]
 		w.walk(old, f)
 		for _, s := range w.queue[first:] {
 			reached(i, s, w.marks[s.ID].want)
 		}
-		if w.missing != before {
-			from = i
+		if w.missing.Stream == nil {
+			continue
+		}
+		answer, lacked := w.ask(old, f, w.missing, w.leads)
+		for _, stamp := range answer.Reached {
+			if s := w.reader.Stream(stamp.Stream); s.Saved > 0 {
+				reached(i, column.Sender{Stream: s, ID: s.ID}, stamp.Seq)
+			}
+		}
+		if lacked.Stream != nil && missing.Met() {
+			missing, from = lacked, i
 		}
 	}
 	w.forget()
-	return w.missing, from
+	return missing, from
 }

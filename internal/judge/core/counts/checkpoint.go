@@ -61,7 +61,7 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 	for _, w := range []*witness{&p.current, &p.former, &p.narrow, &p.held} {
 		w.visit(c)
 	}
-	p.line.Visit(c, r.Env.Reader(), p.first, func(w *witness) { w.visit(c) })
+	p.line.Visit(c, r.Env.Trial(), func(w *witness) { w.visit(c) })
 }
 
 func (w *witness) visit(c *serial.Codec) {

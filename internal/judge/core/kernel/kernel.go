@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -86,6 +87,8 @@ type Host interface {
 	Lost() int64
 	// Reader reads pages. It is not for Run, which may share the judge with other goroutines.
 	Reader() *column.Reader
+	// Trial is for the same times as Reader.
+	Trial() *trial.Judge
 }
 
 // Env is what the kernels of one version of the rules share.

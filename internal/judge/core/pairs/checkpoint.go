@@ -44,7 +44,7 @@ func (r *rule) visitLine(c *serial.Codec, e *edge) {
 		serial.Near(c, &l.endedAt, column.Dusk)
 		c.Bools(&l.owes, &l.rests, &l.clear)
 		serial.Ints(c, &l.turn)
-		l.Visit(c, r.Env.Reader(), l.predicate, func(w *witness) {
+		l.Visit(c, r.Env.Trial(), func(w *witness) {
 			serial.Ints(c, &w.a, &w.b)
 			c.Bools(&w.partnerFirst)
 		})

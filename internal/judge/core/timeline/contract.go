@@ -60,6 +60,8 @@ type Finding[W any] struct {
 	// due is when a candidate's patience ends, and wait the result of its last trial if it waits.
 	due  time.Duration
 	wait trial.Result
+	// foreseen says that it has been tried before its turn.
+	foreseen bool
 }
 
 // Court is what a line needs of its kind of rule.

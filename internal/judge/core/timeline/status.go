@@ -94,6 +94,8 @@ type Need struct {
 	From int64
 	// Late says that the time is published as uncertain.
 	Late bool
+	// Due is when its patience ends.
+	Due time.Duration
 }
 
 // Status returns that of the line of a predicate.
@@ -108,11 +110,11 @@ func (l *Line[W]) Status(p *verdict.Predicate) Status {
 func (l *Line[W]) Needs(visit func(Need)) {
 	add := func(f *Finding[W]) {
 		if !f.wait.Need.Met() {
-			visit(Need{f.wait.Need, f.From, f.Late})
+			visit(Need{f.wait.Need, f.From, f.Late, f.due})
 		}
 	}
-	if len(l.queue) > 0 {
-		add(&l.queue[0])
+	for i := range min(len(l.queue), mostForeseen) {
+		add(&l.queue[i])
 	}
 	for _, late := range l.late {
 		for i := range late.queue {

@@ -155,6 +155,9 @@ func (b *Builder) Silence(s Silence) {
 	b.b = varint.AppendUints(varint.AppendBytes(append(b.b, tagSilence), s.Process), s.Incarnation, s.NextSeq, uint64(s.For))
 }
 
+// Answers adds some.
+func (b *Builder) Answers(a Answers) { b.b = varint.AppendBytes(append(b.b, tagAnswers), []byte(a)) }
+
 // Knock adds a sign of life.
 func (b *Builder) Knock(k Knock) { b.b = varint.AppendBytes(append(b.b, tagKnock), string(k)) }
 

@@ -38,7 +38,7 @@ func (d *Decoder) Open(data []byte) error {
 func (d *Decoder) Err() error { return d.r.Err() }
 
 // Next returns a *Frame, *Tick, Stall, Steps, Hold, Release, *Rules, *Put, *Silence, *Retire, *Contest, *Split, *Answer,
-// *Belie, *Sighting, *Deadline, *Delivered, *Rejudge, *Verdicts, *Handover, *Admitted, *Standing, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
+// *Belie, *Sighting, *Deadline, *Delivered, *Rejudge, *Verdicts, *Handover, *Admitted, *Standing, Answers, Loss, Knock or Gathered that is valid until the next call, or nil at the end.
 func (d *Decoder) Next() (item any) {
 	var asked uint64
 	d.tick = Tick{}
@@ -118,6 +118,8 @@ func (d *Decoder) Next() (item any) {
 		case tagAnswer:
 			from, to := event.Stream{Process: r.Text(), Incarnation: r.Uint()}, event.Stream{Process: r.Text(), Incarnation: r.Uint()}
 			item = &Answer{from, to, r.Uint(), r.Uint(), r.Uint()}
+		case tagAnswers:
+			item = Answers(r.Bytes())
 		case tagRejudge:
 			item = readRejudge(r)
 		case tagVerdicts:

@@ -85,6 +85,7 @@ const (
 	tagDue
 	// tagFloors gives the Floors of the Admitted before it.
 	tagFloors
+	tagAnswers
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others
@@ -204,7 +205,10 @@ type Split struct {
 
 // Only the fifth release writes the next five items. They are read, and passed over.
 
-// Answer says whether a chain of messages leads from one event to another. Via is the seq
+// Answers holds those to a shard's questions about relays, in its judge's own form.
+type Answers []byte
+
+// Answer is the fifth release's. It says whether a chain of messages leads from one event to another. Via is the seq
 // with which it leaves the first one's process, or 0 if there is none.
 type Answer struct {
 	From, To            event.Stream

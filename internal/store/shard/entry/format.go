@@ -112,3 +112,5 @@ package entry
 //	      fit some node's budget. Judges before the sixth are never given it.
 //	0xa7  Floors: for the Admitted before it, each change of rules up to there:
 //	      how many entries earlier, and how far the judge had then decided.
+//	0xa8  Answers: what other shards have found of some chains of messages, as
+//	      package cause writes it. Only the seventh judge is given them.

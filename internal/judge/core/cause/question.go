@@ -1,0 +1,265 @@
+package cause
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// A walk may lead to events that only other judges have. It then becomes a Question, of which each of those takes a Leg.
+// Only the Answer comes back, as an input, so a judge stays a function of its calls.
+
+// Question asks whether a chain of messages leads from an old event to a later one. It holds all that a walk needs of the two.
+type Question struct {
+	// From has the old event's Time and HLC. If it has no Stream, the question is which events can follow that moment and precede To.
+	From, To event.Stamp
+	Clock    clock.Clock
+	// Since is as for PrecedesSince.
+	Since, Epsilon int64
+}
+
+// Leg is the part of a walk that starts from some stamps.
+type Leg struct {
+	Question
+	Stamps []event.Stamp
+}
+
+// Trail is where a leg has led.
+type Trail struct {
+	Yes bool
+	// Unsaved lists the stamps that it could not follow yet, and Lost those that this judge never can.
+	Unsaved, Lost []event.Stamp
+	// Reached has the newest event of each stream on the way, if the question has no From.
+	Reached []event.Stamp
+}
+
+// Answer is the outcome of all a question's legs.
+type Answer struct {
+	Question
+	Yes     bool
+	Reached []event.Stamp
+	// Missing, if it has a Stream, is an event on which the outcome hangs. If it is Awaited, a better answer may follow.
+	Missing event.Stamp
+	Awaited bool
+}
+
+// Answers holds those that were given lately. It changes only between steps. The zero value has none.
+type Answers struct{ of map[Question]*given }
+
+type given struct {
+	Answer
+	at time.Duration
+}
+
+// Add takes an answer at a time. One that awaits an event replaces none that is final.
+func (all *Answers) Add(a Answer, now time.Duration) {
+	if all.of == nil {
+		all.of = map[Question]*given{}
+	}
+	if old := all.of[a.Question]; old == nil || old.Awaited || !a.Awaited {
+		all.of[a.Question] = &given{a, now}
+	}
+}
+
+// Len counts them.
+func (all *Answers) Len() int { return len(all.of) }
+
+// Forget drops those from before a time. A walk that needs one again asks again.
+func (all *Answers) Forget(before time.Duration) {
+	maps.DeleteFunc(all.of, func(_ Question, g *given) bool { return g.at < before })
+}
+
+// Visit saves or restores them.
+func (all *Answers) Visit(c *serial.Codec) {
+	var saved []string
+	visit := func(c *serial.Codec, g *given) {
+		serial.Ints(c, &g.at)
+		g.Visit(c)
+	}
+	for _, g := range all.of {
+		one := serial.Writer(answerVersion, nil)
+		visit(one, g)
+		saved = append(saved, string(one.Bytes()))
+	}
+	slices.Sort(saved)
+	serial.Slice(c, &saved, c.String)
+	for i := 0; c.Reading() && i < len(saved); i++ {
+		one, g := serial.Reader(answerVersion, answerVersion, []byte(saved[i])), given{}
+		if visit(one, &g); one.Close() != nil {
+			c.Fail(one.Close())
+		}
+		all.Add(g.Answer, g.at)
+	}
+}
+
+const answerVersion = 1
+
+// EncodeAnswers gives the form in which a log holds them.
+func EncodeAnswers(answers []Answer) []byte {
+	c := serial.Writer(answerVersion, nil)
+	serial.Slice(c, &answers, func(a *Answer) { a.Visit(c) })
+	return c.Bytes()
+}
+
+// DecodeAnswers undoes EncodeAnswers.
+func DecodeAnswers(data []byte) (answers []Answer, _ error) {
+	c := serial.Reader(answerVersion, answerVersion, data)
+	serial.Slice(c, &answers, func(a *Answer) { a.Visit(c) })
+	return answers, c.Close()
+}
+
+// Visit saves or restores it.
+func (a *Answer) Visit(c *serial.Codec) {
+	a.visit(c)
+	c.Bools(&a.Yes, &a.Awaited)
+	visitStamp(c, &a.Missing)
+	serial.Slice(c, &a.Reached, func(s *event.Stamp) { visitStamp(c, s) })
+}
+
+func (q *Question) visit(c *serial.Codec) {
+	visitStamp(c, &q.From)
+	serial.Ints(c, &q.From.Time, &q.Epsilon)
+	serial.Near(c, &q.From.HLC.L, q.From.Time)
+	serial.Ints(c, &q.From.HLC.C)
+	visitStamp(c, &q.To)
+	serial.Near(c, &q.Since, column.Dawn)
+	serial.Ints(c, &q.Clock.Shift, &q.Clock.Span.Lo, &q.Clock.Span.Hi)
+	bounds := q.Clock.Bounds[:min(max(q.Clock.N, 0), event.MaxBounds)]
+	serial.Slice(c, &bounds, func(b *event.Bound) {
+		serial.Ints(c, &b.Ref)
+		serial.Ints(c, &b.Lo, &b.Hi)
+	})
+	if c.Reading() {
+		q.Clock.N = int32(copy(q.Clock.Bounds[:], bounds))
+	}
+}
+
+func visitStamp(c *serial.Codec, s *event.Stamp) {
+	c.String(&s.Process)
+	serial.Ints(c, &s.Incarnation, &s.Seq)
+}
+
+// Asked is a question that a walk has come to.
+type Asked struct {
+	Question
+	// Elsewhere says that the event which it lacks will not be saved here.
+	Elsewhere bool
+	answers   *Answers
+}
+
+// answered reports whether an answer says more than that an event is awaited.
+func (a *Asked) answered(s *column.Stream, seq uint64) bool {
+	g := a.answers.of[a.Question]
+	return g != nil && (!g.Awaited || g.Missing.Stream != s.Stream || g.Missing.Seq != seq)
+}
+
+// VisitNeed saves or restores one.
+func (w *Walker) VisitNeed(c *serial.Codec, n *Need) {
+	w.reader.VisitStream(c, &n.Stream)
+	serial.Ints(c, &n.Seq)
+	serial.Optional(c, &n.Asked, func(a *Asked) {
+		a.visit(c)
+		if c.Bools(&a.Elsewhere); c.Reading() {
+			a.answers = w.Answers
+		}
+	})
+}
+
+func (w *Walker) question(e, f *column.Point) Question {
+	q := Question{From: event.Stamp{Time: e.Time, HLC: e.HLC}, To: event.Stamp{Stream: f.Stream.Stream, Seq: f.Seq}, Since: w.since, Epsilon: w.Epsilon}
+	if e.Stream != nil {
+		q.From.Stream, q.From.Seq = e.Stream.Stream, e.Seq
+	}
+	// This is all that limitOf reads.
+	q.Clock.Shift, q.Clock.Span = e.Clock.Shift, e.Clock.Span
+	q.Clock.N = int32(copy(q.Clock.Bounds[:], e.Clock.Bounds[:e.Clock.N]))
+	return q
+}
+
+// ask follows a walk from f that lacks an event, and has left some leads. It returns the answer, if there is one, and what is still missing.
+func (w *Walker) ask(e, f *column.Point, missing Need, leads []lead) (Answer, Need) {
+	q := w.question(e, f)
+	elsewhere := func(s *column.Stream) bool { return w.Elsewhere != nil && w.Elsewhere(s.Process) }
+	need := func(s *column.Stream, seq uint64) Need { return Need{s, seq, &Asked{q, elsewhere(s), w.Answers}} }
+	if g := w.Answers.of[q]; g != nil {
+		if g.Missing.Process == "" {
+			return g.Answer, Need{}
+		}
+		lost := need(w.reader.Stream(g.Missing.Stream), g.Missing.Seq)
+		if !g.Awaited || !lost.Met() {
+			return g.Answer, lost
+		}
+	}
+	if i := slices.IndexFunc(leads, func(l lead) bool { return elsewhere(l.stream) }); i >= 0 {
+		leg := Leg{q, []event.Stamp{q.To}}
+		// One of Past's walks passes over what the others have seen, so its leads are not all that the question has.
+		if e.Stream != nil {
+			leg.Stamps = make([]event.Stamp, len(leads))
+			for i, l := range leads {
+				leg.Stamps[i] = l.stamp()
+			}
+		}
+		w.Raised = append(w.Raised, leg)
+		if missing.Met() {
+			// Only its home knows that an event is lost.
+			missing = Need{Stream: leads[i].stream, Seq: leads[i].seq}
+		}
+	}
+	return Answer{}, need(missing.Stream, missing.Seq)
+}
+
+// lead is a stamp that a walk could not follow. If it is full, it has yet to be checked against the event that it names.
+type lead struct {
+	stream *column.Stream
+	seq    uint64
+	full   *event.Reading
+}
+
+func (l lead) stamp() event.Stamp {
+	s := event.Stamp{Stream: l.stream.Stream, Seq: l.seq}
+	if l.full != nil {
+		s.Full, s.Time, s.HLC = true, l.full.Time, l.full.HLC
+	}
+	return s
+}
+
+// Take takes a leg of another judge's walk.
+func (w *Walker) Take(leg *Leg) (t Trail) {
+	e := column.Point{Seq: leg.From.Seq, Time: leg.From.Time, HLC: leg.From.HLC, Clock: &leg.Clock}
+	if leg.From.Process != "" {
+		e.Stream = w.reader.Stream(leg.From.Stream)
+	}
+	w.Epsilon, w.since = leg.Epsilon, leg.Since
+	t.Yes = w.search(func() bool {
+		w.defers = false
+		for _, s := range leg.Stamps {
+			stream, full := w.reader.Stream(s.Stream), &event.Reading{Time: s.Time, HLC: s.HLC}
+			if !s.Full {
+				full = nil
+			}
+			if w.arrive(column.Sender{Stream: stream, ID: stream.ID}, s.Seq, full, &e) {
+				return true
+			}
+		}
+		w.defers = true
+		yes := w.drain(0, &e)
+		for i := 0; e.Stream == nil && i < len(w.queue); i++ {
+			t.Reached = append(t.Reached, event.Stamp{Stream: w.queue[i].Stream.Stream, Seq: w.marks[w.queue[i].ID].want})
+		}
+		return yes
+	})
+	w.defers = false
+	for _, l := range w.leads {
+		if l.stream != e.Stream && (Need{Stream: l.stream, Seq: l.seq}).Met() || l.stream.Saved >= l.seq {
+			t.Lost = append(t.Lost, l.stamp())
+		} else {
+			t.Unsaved = append(t.Unsaved, l.stamp())
+		}
+	}
+	return t
+}

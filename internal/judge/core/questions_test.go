@@ -1,0 +1,161 @@
+package core_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
+)
+
+// ownedBy is the share of a judge that has only the processes whose names begin with a letter.
+func ownedBy(letter byte) core.Config {
+	return core.Config{PageEvents: 3, Keep: -1, Ownership: core.Ownership{Elsewhere: func(process string) bool { return process[0] != letter }}}
+}
+
+// answer takes a leg's stamps to their homes one by one, until none is left.
+func answer(t *testing.T, homes map[byte]*coretest.Rig, leg cause.Leg) cause.Answer {
+	t.Helper()
+	a := cause.Answer{Question: leg.Question}
+	for i, stamps := 0, slices.Clone(leg.Stamps); i < len(stamps) && !a.Yes; i++ {
+		trails, err := homes[stamps[i].Process[0]].Trace([]cause.Leg{{Question: leg.Question, Stamps: stamps[i : i+1]}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.Yes, a.Reached = trails[0].Yes, append(a.Reached, trails[0].Reached...)
+		for _, s := range trails[0].Unsaved {
+			if !slices.Contains(stamps, s) {
+				stamps = append(stamps, s)
+			}
+		}
+		for _, s := range trails[0].Lost {
+			a.Missing = s
+		}
+	}
+	decoded, err := cause.DecodeAnswers(cause.EncodeAnswers([]cause.Answer{a}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return decoded[0]
+}
+
+// chatter has members and relays talk, with readings so close that only messages order them. With an even seed, the stamps are full.
+func chatter(t *testing.T, source string, seed uint64) (sent []*event.Event) {
+	t.Helper()
+	rng, drafts := rand.New(rand.NewPCG(seed, 3)), coretest.NewStory(t, source)
+	names := []string{"p0", "p1", "p2", "q0", "q1", "r0", "r1"}
+	for i := range 400 {
+		name, heard := names[rng.IntN(len(names))], []*event.Event(nil)
+		if from := len(sent) - 1 - rng.IntN(3); from >= 0 && sent[from].Process != name {
+			heard = []*event.Event{sent[from]}
+		}
+		ev := drafts.Draft(name, int64(i/3), int64(1+rng.IntN(2)), heard...)
+		if len(heard) > 0 && seed%2 == 0 {
+			ev.Received[0].Full, ev.Received[0].Time, ev.Received[0].HLC = true, heard[0].Time, heard[0].HLC
+		}
+		sent = append(sent, ev)
+	}
+	for _, name := range names {
+		sent = append(sent, drafts.Draft(name, 3000, 3+int64(len(sent))))
+	}
+	return sent
+}
+
+func TestAskingOtherJudgesGivesTheVerdictsOfOneThatHasEverything(t *testing.T) {
+	const source = `epsilon: 5ms
+topology: [[p0, p1], [p1, p2]]
+rules:
+  - {name: edge, over: neighbours, when: a.ch == b.ch}
+  - {name: lasting, over: neighbours, for: 3ms, when: a.ch == b.ch}
+  - {name: every, over: all, processes: [p0, p1, p2], when: p.ch == 1}
+  - {name: count, over: all, processes: [p0, p1, p2], at_least: 2, when: p.ch == 2}
+`
+	coretest.ForSeeds(t, func(t *testing.T, seed uint64) {
+		var raised []cause.Leg
+		config := ownedBy('p')
+		config.Ask = func(legs []cause.Leg) { raised = append(raised, legs...) }
+		whole, asker := coretest.NewRig(t, source, core.Config{PageEvents: 3}), coretest.NewRig(t, source, config)
+		homes := map[byte]*coretest.Rig{'p': asker, 'q': coretest.NewRig(t, source, ownedBy('q')), 'r': coretest.NewRig(t, source, ownedBy('r'))}
+		for _, ev := range chatter(t, source, seed) {
+			whole.Put(coretest.FrameOf(ev))
+			homes[ev.Process[0]].Put(coretest.FrameOf(ev))
+		}
+		whole.Settle()
+		asked := 0
+		for asker.Settle(); len(asker.Wants().Lists) > 0; asker.Settle() {
+			if seed%3 == 0 {
+				// A new leader has heard of none of them.
+				raised = nil
+			}
+			for _, w := range slices.Concat(asker.Wants().Lists...) {
+				if !slices.ContainsFunc(raised, func(l cause.Leg) bool { return l.Question == *w.Question }) {
+					raised = append(raised, cause.Leg{Question: *w.Question, Stamps: []event.Stamp{w.To}})
+				}
+			}
+			for _, leg := range raised {
+				asker.Answer([]cause.Answer{answer(t, homes, leg)})
+			}
+			if asked, raised = asked+len(raised), nil; asked%4 == 0 {
+				asker.Restore()
+			}
+		}
+		// A count may cite other members, if their answers come first. Its spans show that it covers the same time.
+		cited := func(v verdict.Verdict) bool { return v.Rule == "count" && v.Status == verdict.Violated }
+		want, got := spellAll(slices.DeleteFunc(whole.Finish(), cited)), spellAll(slices.DeleteFunc(asker.Finish(), cited))
+		if extra, lacking := coretest.Without(got, want), coretest.Without(want, got); len(extra)+len(lacking) > 0 || asked == 0 {
+			t.Errorf("after %d questions, it has\n%q\nin place of\n%q", asked, extra, lacking)
+		}
+	})
+}
+
+func TestAPairAsksAllItsQuestionsAtOnceAndNamesTheRelayThatIsAwaited(t *testing.T) {
+	s := coretest.NewStory(t, line)
+	s.Config.Elsewhere = func(process string) bool { return process == "r" || process == "silent" }
+	s.Send("a", 0, 1)
+	s.Send("b", 0, 2)
+	for _, at := range []int64{20, 40, 60} {
+		s.Send("a", at-10, 7)
+		s.Send("a", at, 1)
+		s.Send("b", at+2, 7, s.Draft("r", at+1, 0))
+		s.Send("b", at+3, 2)
+	}
+	beat(s, 100, "a", "b")
+	wants := slices.Concat(s.Wants().Lists...)
+	if len(wants) != 3 {
+		t.Fatalf("it wants %+v", wants)
+	}
+	silent := event.Stamp{Stream: event.Stream{Process: "silent", Incarnation: 1}, Seq: 9}
+	s.Answer([]cause.Answer{{Question: *wants[0].Question, Missing: silent, Awaited: true}, {Question: *wants[1].Question, Yes: true}, {Question: *wants[2].Question}})
+	told := func() (all []string) {
+		for _, v := range s.Verdicts {
+			if v.Status != verdict.Clear && len(v.Intervals) > 0 {
+				all = append(all, fmt.Sprint(v.Rule, " ", v.Status, " ", (v.From-coretest.T0)/coretest.Ms, " ", v.Message))
+			}
+		}
+		return all
+	}
+	// The answers outlast the wait before them.
+	for range 6 {
+		s.Pass(time.Second)
+		s.Restore()
+	}
+	wants = slices.Concat(s.Wants().Lists...)
+	if len(wants) != 1 || wants[0].Lacks != silent {
+		t.Fatalf("it then wants %+v", wants)
+	}
+	s.Answer([]cause.Answer{{Question: *wants[0].Question}})
+	s.Settle()
+	if want := []string{"clash uncertain 22 silent", "clash violated 62 ", "clash/via/silent violated 22 "}; !slices.Equal(told(), want) || len(s.Wants().Lists) > 0 {
+		t.Errorf("it has published %q", told())
+	}
+	s.Pass(2 * time.Second)
+	if sections, _ := core.Sections(s.Checkpoint(nil)); !slices.ContainsFunc(sections, func(s core.Section) bool { return s.Name == "answers" && len(s.Data) <= 2 }) {
+		t.Error("it keeps the answers")
+	}
+}
