@@ -30,23 +30,39 @@ def counters(path: Path) -> Row:
         elif kind == "process":
             totals["user"], totals["system"] = map(float, fields)
         elif kind == "cpu":
-            user, nice, system, idle, disk, irq, softirq, stolen = map(float, fields[:8])
-            totals.update(busy=user + nice + system + irq + softirq, idle=idle, disk=disk, stolen=stolen)
+            user, nice, system, idle, disk, irq, softirq, stolen = map(
+                float, fields[:8]
+            )
+            totals.update(
+                busy=user + nice + system + irq + softirq,
+                idle=idle,
+                disk=disk,
+                stolen=stolen,
+            )
         elif kind == "net" and fields[0] != "lo":
-            totals["sent " + fields[0]], totals["packets " + fields[0]] = float(fields[9]), float(fields[10])
+            totals["sent " + fields[0]], totals["packets " + fields[0]] = (
+                float(fields[9]),
+                float(fields[10]),
+            )
         elif kind == "disk":
             totals["written " + fields[2]] = 512 * float(fields[9])
     return totals
 
 
 def machine(folder: Path) -> Row:
-    before, after = counters(folder / "before.counters"), counters(folder / "after.counters")
+    before, after = (
+        counters(folder / "before.counters"),
+        counters(folder / "after.counters"),
+    )
     spent = {name: after[name] - before[name] for name in after}
     whole = sum(spent[name] for name in ("busy", "idle", "disk", "stolen")) / 100
 
     def busiest(prefix: str) -> float:
         """A tunnel or a partition counts the same bytes as the device under it."""
-        return max((n for name, n in spent.items() if name.startswith(prefix)), default=0) / spent["time"]
+        return (
+            max((n for name, n in spent.items() if name.startswith(prefix)), default=0)
+            / spent["time"]
+        )
 
     return {
         "computing %": spent["user"] / whole,
@@ -64,37 +80,65 @@ def machine(folder: Path) -> Row:
 
 
 def metrics(path: Path) -> Row:
-    return {m[1]: float(m[2]) for m in re.finditer(r"^(skewmon_\S+) (\S+)$", path.read_text(), re.MULTILINE)}
+    return {
+        m[1]: float(m[2])
+        for m in re.finditer(r"^(skewmon_\S+) (\S+)$", path.read_text(), re.MULTILINE)
+    }
 
 
 def node(folder: Path) -> Row:
     row = machine(folder)
     seconds = row.pop("seconds")
-    before, after = metrics(folder / "before.metrics"), metrics(folder / "after.metrics")
+    before, after = (
+        metrics(folder / "before.metrics"),
+        metrics(folder / "after.metrics"),
+    )
 
     def now(prefix: str) -> list[float]:
         return [n for name, n in after.items() if name.startswith("skewmon_" + prefix)]
 
     def rate(prefix: str) -> float:
-        return sum(n - before.get(name, 0) for name, n in after.items() if name.startswith("skewmon_" + prefix)) / seconds
+        return (
+            sum(
+                n - before.get(name, 0)
+                for name, n in after.items()
+                if name.startswith("skewmon_" + prefix)
+            )
+            / seconds
+        )
 
     row["replicas"], row["leads"] = len(now("shard_leader")), sum(now("shard_leader"))
-    row["taken M/s"], row["applied M/s"] = rate("sdk_events_total") / 1e6, rate("shard_events_total") / 1e6
+    row["taken M/s"], row["applied M/s"] = (
+        rate("sdk_events_total") / 1e6,
+        rate("shard_events_total") / 1e6,
+    )
     row["ns an event"] = 1e3 * row["cores"] / max(row["applied M/s"], 1e-6)
     row["entries/s"] = rate("shard_applied_index")
-    row["judging %"] = 100 * rate('stage_seconds_sum{stage="detect"}') / max(row["replicas"], 1)
+    row["judging %"] = (
+        100 * rate('stage_seconds_sum{stage="detect"}') / max(row["replicas"], 1)
+    )
     row["interval ms"] = 1e3 * sum(now("sdk_flush_interval"))
     row["judge lag ms"] = 1e3 * max(now("shard_judge_lag"), default=0)
     for stage in STAGES:
         label = f'{{stage="{stage}"}}'
-        row[stage + " ms"] = 1e3 * rate("stage_seconds_sum" + label) / max(rate("stage_seconds_count" + label), 1e-9)
+        row[stage + " ms"] = (
+            1e3
+            * rate("stage_seconds_sum" + label)
+            / max(rate("stage_seconds_count" + label), 1e-9)
+        )
     return row
 
 
 def load(folder: Path, result: Row) -> Row:
     row = machine(folder)
-    shown = {name: row[name] for name in ("cores", "rest of machine %", "stolen %", "idle %", "sent MB/s")}
-    return shown | {name: result.get(name, math.nan) for name in ("p50_ms", "p99_ms", "max_ms", "generator_lag_p99_ms")}
+    shown = {
+        name: row[name]
+        for name in ("cores", "rest of machine %", "stolen %", "idle %", "sent MB/s")
+    }
+    return shown | {
+        name: result.get(name, math.nan)
+        for name in ("p50_ms", "p99_ms", "max_ms", "generator_lag_p99_ms")
+    }
 
 
 def table(rows: dict[str, Row]) -> None:
@@ -103,8 +147,16 @@ def table(rows: dict[str, Row]) -> None:
     print("|---" * (4 + len(rows)) + "|")
     for figure in next(iter(rows.values()), {}):
         each = [row[figure] for row in rows.values()]
-        ranked = [sorted(each)[round(share * (len(each) - 1))] for share in (0.5, 0.9, 1)]
-        print("|", figure, "|", " | ".join(f"{n:.{0 if abs(n) >= 10 else 1}f}" for n in ranked + each), "|")
+        ranked = [
+            sorted(each)[round(share * (len(each) - 1))] for share in (0.5, 0.9, 1)
+        ]
+        print(
+            "|",
+            figure,
+            "|",
+            " | ".join(f"{n:.{0 if abs(n) >= 10 else 1}f}" for n in ranked + each),
+            "|",
+        )
     print()
 
 
@@ -112,7 +164,9 @@ def summary(results: list[str]) -> None:
     text = "".join(results)
     if len(results) > 1:
         merge = [os.environ.get("SKEWMON", "skewmon"), "bench", "--merge", "--json"]
-        text = subprocess.run(merge, input=text, capture_output=True, text=True, check=False).stdout
+        text = subprocess.run(
+            merge, input=text, capture_output=True, text=True, check=False
+        ).stdout
     if not all(results) or not text:
         print("Some towers gave no result: see their logs.\n")
         return
@@ -128,11 +182,21 @@ def summary(results: list[str]) -> None:
 
 
 def main(folders: list[Path]) -> None:
-    results = {f: (f / "result.json").read_text() for f in folders if (f / "result.json").exists()}
+    results = {
+        f: (f / "result.json").read_text()
+        for f in folders
+        if (f / "result.json").exists()
+    }
     summary(list(results.values()))
     measured = [f for f in folders if (f / "after.counters").exists()]
     table({f.name: node(f) for f in measured if f not in results})
-    table({f.name: load(f, json.loads(results[f] or "{}")) for f in measured if f in results})
+    table(
+        {
+            f.name: load(f, json.loads(results[f] or "{}"))
+            for f in measured
+            if f in results
+        }
+    )
 
 
 if __name__ == "__main__":
