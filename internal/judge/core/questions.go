@@ -81,7 +81,7 @@ func (j *Judge) raise() {
 // forgetAnswers keeps those that may be for candidates behind one that still waits.
 func (j *Judge) forgetAnswers() {
 	const least = 500 * time.Millisecond
-	if j.answers.Len() == 0 {
+	if j.answers.Empty() {
 		return
 	}
 	before := j.now - least

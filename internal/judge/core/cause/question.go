@@ -49,29 +49,49 @@ type Answer struct {
 }
 
 // Answers holds those that were given lately. It changes only between steps. The zero value has none.
-type Answers struct{ of map[Question]*given }
+type Answers struct{ byKey map[int64][]*given }
 
 type given struct {
 	Answer
 	at time.Duration
 }
 
+// key tells nearly all questions apart. Each step looks up every one that waits, and a hash of all its fields took a tenth of the judge's time.
+func (q *Question) key() int64 { return q.From.Time + int64(q.To.Seq)<<40 }
+
+func (all *Answers) to(q *Question) *given {
+	for _, g := range all.byKey[q.key()] {
+		if g.Question == *q {
+			return g
+		}
+	}
+	return nil
+}
+
 // Add takes an answer at a time. One that awaits an event replaces none that is final.
 func (all *Answers) Add(a Answer, now time.Duration) {
-	if all.of == nil {
-		all.of = map[Question]*given{}
+	if all.byKey == nil {
+		all.byKey = map[int64][]*given{}
 	}
-	if old := all.of[a.Question]; old == nil || old.Awaited || !a.Awaited {
-		all.of[a.Question] = &given{a, now}
+	if old := all.to(&a.Question); old == nil {
+		all.byKey[a.key()] = append(all.byKey[a.key()], &given{a, now})
+	} else if old.Awaited || !a.Awaited {
+		*old = given{a, now}
 	}
 }
 
-// Len counts them.
-func (all *Answers) Len() int { return len(all.of) }
+// Empty reports whether there are none.
+func (all *Answers) Empty() bool { return len(all.byKey) == 0 }
 
 // Forget drops those from before a time. A walk that needs one again asks again.
 func (all *Answers) Forget(before time.Duration) {
-	maps.DeleteFunc(all.of, func(_ Question, g *given) bool { return g.at < before })
+	for key, list := range all.byKey {
+		if list = slices.DeleteFunc(list, func(g *given) bool { return g.at < before }); len(list) == 0 {
+			delete(all.byKey, key)
+		} else {
+			all.byKey[key] = list
+		}
+	}
 }
 
 // Visit saves or restores them.
@@ -81,7 +101,7 @@ func (all *Answers) Visit(c *serial.Codec) {
 		serial.Ints(c, &g.at)
 		g.Visit(c)
 	}
-	for _, g := range all.of {
+	for _, g := range slices.Concat(slices.Collect(maps.Values(all.byKey))...) {
 		one := serial.Writer(answerVersion, nil)
 		visit(one, g)
 		saved = append(saved, string(one.Bytes()))
@@ -154,7 +174,7 @@ type Asked struct {
 
 // answered reports whether an answer says more than that an event is awaited.
 func (a *Asked) answered(s *column.Stream, seq uint64) bool {
-	g := a.answers.of[a.Question]
+	g := a.answers.to(&a.Question)
 	return g != nil && (!g.Awaited || g.Missing.Stream != s.Stream || g.Missing.Seq != seq)
 }
 
@@ -186,7 +206,7 @@ func (w *Walker) ask(e, f *column.Point, missing Need, leads []lead) (Answer, Ne
 	q := w.question(e, f)
 	elsewhere := func(s *column.Stream) bool { return w.Elsewhere != nil && w.Elsewhere(s.Process) }
 	need := func(s *column.Stream, seq uint64) Need { return Need{s, seq, &Asked{q, elsewhere(s), w.Answers}} }
-	if g := w.Answers.of[q]; g != nil {
+	if g := w.Answers.to(&q); g != nil {
 		if g.Missing.Process == "" {
 			return g.Answer, Need{}
 		}
