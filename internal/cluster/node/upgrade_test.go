@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -297,6 +298,15 @@ func TestAnUpgradeSurvivesKills(t *testing.T) {
 }
 
 func (c *killedCluster) upgradeAmidKills() {
+	// These stand for the nodes' own folders. Copies that are killed when only one has been ready look as if two had been put back.
+	for _, m := range c.members {
+		births, _ := filepath.Glob(filepath.Join(m.config.Dir, "shard-*", "birth"))
+		for _, file := range births {
+			if err := os.Remove(file); err != nil {
+				c.t.Fatal(err)
+			}
+		}
+	}
 	// The kills fall during the replay, and on both sides of the handover and of the bridge's end.
 	for wait := time.Millisecond; wait < 2*time.Second; wait *= 2 {
 		for _, m := range c.members {
