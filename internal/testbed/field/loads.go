@@ -81,6 +81,7 @@ func makers() []maker {
 		{"backlog", field{graph: ring, channels: 16384, flush: 330 * ms, everyPair: true}.load},
 		{"small", field{graph: topology.Hexagonal(49), channels: 64, talk: 1, flush: 10 * ms}.load},
 		{"behind", field{graph: grid, channels: 64, talk: 1, flush: 40 * ms}.load},
+		{"recovery", field{graph: grid, channels: 64, talk: 1, slack: 2 * ms, flush: 250 * ms}.load},
 		{"peak", field{graph: topology.Hexagonal(2500), channels: 4096, talk: 0.1, flush: 40 * ms}.load},
 		{"hubs", field{graph: hubs, channels: 4096, talk: 0.02, flush: 10 * ms, rate: zipf}.load},
 		{"uneven", field{graph: threeHubs, channels: 4096, talk: 1, flush: 10 * ms, rate: uneven}.load},
