@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/antichain"
+	"github.com/skewmon/skewmon/internal/base/antichain"
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
 )

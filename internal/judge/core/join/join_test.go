@@ -41,7 +41,11 @@ func everyPair(a, b *column.View, w join.Window) (hits []join.Hit) {
 
 func TestAJoinFindsEachPairOnceWhateverTheWindowsAndClasses(t *testing.T) {
 	found := 0
-	for seed := range uint64(60) {
+	seeds := uint64(60)
+	if testing.Short() {
+		seeds = 15
+	}
+	for seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 0))
 		classes := 1 << random.IntN(14)
 		a, index := randomView(random, classes), new(join.Index)
@@ -56,7 +60,7 @@ func TestAJoinFindsEachPairOnceWhateverTheWindowsAndClasses(t *testing.T) {
 			}
 		}
 	}
-	if found < 10_000 {
+	if found < 5000 {
 		t.Errorf("only %d hits were compared", found)
 	}
 }

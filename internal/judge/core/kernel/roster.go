@@ -97,7 +97,7 @@ func (r *Roster) Watermark(m int32) int64 {
 // PausesAt reports whether a member has fallen silent at a label.
 func (r *Roster) PausesAt(m int32, label int64) bool {
 	process := r.Members[m].Process
-	return process != nobody && r.Env.Watermark(process) == label && r.Env.Paused(process)
+	return process != nobody && r.Env.Paused(process) && r.Env.Watermark(process) == label
 }
 
 // Via returns the name of the rule's late verdicts of some cause, such as a member.

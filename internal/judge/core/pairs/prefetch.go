@@ -41,7 +41,7 @@ func (r *rule) want(w *worker, e *edge) {
 	for _, m := range [...]int32{e.owner, e.partner} {
 		if member := &r.Members[m]; f.fetched.Add(m) {
 			f.all = append(f.all, m)
-			f.wanted = append(f.wanted, column.Fetch{Track: member.Track, Slot: member.Slot, From: from - r.epsilon, To: r.Env.Watermark(member.Process)})
+			f.wanted = append(f.wanted, column.Fetch{Track: member.Track, Slot: member.Slot, From: from - r.epsilon, To: r.Marks[m].New})
 		}
 	}
 }
