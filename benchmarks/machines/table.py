@@ -117,6 +117,7 @@ def node(folder: Path) -> Row:
     row["judging %"] = (
         100 * rate('stage_seconds_sum{stage="detect"}') / max(row["replicas"], 1)
     )
+    row["answers/s"] = rate("shard_answers_total")
     row["interval ms"] = 1e3 * sum(now("sdk_flush_interval"))
     row["judge lag ms"] = 1e3 * max(now("shard_judge_lag"), default=0)
     for stage in STAGES:
@@ -175,7 +176,7 @@ def summary(results: list[str]) -> None:
     print(
         f"{r['nodes']} nodes, {r['shards']} shards, {rate / 1e6:.1f}M intervals/s:",
         f"p50 {r['p50_ms']:.0f} ms, p99 {r['p99_ms']:.0f}, worst {r['max_ms']:.0f}; towers {r['generator_lag_p99_ms']:.0f} late.",
-        f"{r['applied_per_second'] / rate:.2f} saved for each sent; {r['alarms']} alarms, {r['missed']} missed, {r['wrong']} wrong.",
+        f"{r['alarms']} alarms, {r['missed']} missed, {r['wrong']} wrong.",
         *r.get("failures", []),
         "\n",
     )
@@ -189,7 +190,14 @@ def main(folders: list[Path]) -> None:
     }
     summary(list(results.values()))
     measured = [f for f in folders if (f / "after.counters").exists()]
-    table({f.name: node(f) for f in measured if f not in results})
+    nodes = {f.name: node(f) for f in measured if f not in results}
+    applied, taken = (
+        sum(n[k] for n in nodes.values()) for k in ("applied M/s", "taken M/s")
+    )
+    print(
+        f"{applied / min(len(nodes), 3) / taken:.2f} events saved for each one sent.\n"
+    )
+    table(nodes)
     table(
         {
             f.name: load(f, json.loads(results[f] or "{}"))
