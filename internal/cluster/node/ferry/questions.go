@@ -28,7 +28,7 @@ const (
 	// Reviews take at most one part in reviewRest of the shard's time.
 	reviewEvery, reviewRest = 50 * time.Millisecond, 20
 	// answersEvery is the least time between two entries of them.
-	answersEvery = 2 * time.Millisecond
+	answersEvery = 4 * time.Millisecond
 	// A home applies nothing while it takes a call's legs, so mostLegs bounds those. mostOpen bounds the searches, and with them an entry.
 	mostLegs, mostOpen = 256, 4096
 )
