@@ -21,7 +21,9 @@ Nothing bounds one visit of a count, as `pairs/arrears.go` does for a pair, so t
 | **Those 16, and then the states that pass against the anchor** | Chosen (`counts/burst.go`). Such states are consecutive, so two bisections find them. |
 
 That is exact for two busy members. With three, of which two exclude each other by messages, every state of the third would have to refute the others' whole bursts again.
-So a search takes at most 128 more of each, and then calls its moment `uncertain`. Of the anchors at one label it takes 1,024 more.
+The first version took at most 128 more of each, and then called its moment `uncertain`. That was wrong: running out of budget may make a verdict late, never uncertain.
+So the search now takes them all, links two members' states in one merge, and needs a flow for each pair of members where it needed one for each link. Such a candidate is about linear in the burst, and the visit ends after it.
+Anchors that share a label come as one candidate for each 16, so that a visit can end between them.
 
 ## The visit
 

@@ -2,23 +2,19 @@ package counts
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
+	"github.com/skewmon/skewmon/internal/base/antichain"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
 )
 
 // A member may have any number of terms within the reach of a label, and each is a candidate. So that a burst does not
 // cost as its square, only the newest few are active, and the rest are buried. A search that fails digs out those that
 // pass the tests against its anchor. They are consecutive: if a spell ended too soon, so did all before it,
-// and if it began too late, so did all after it.
-const (
-	mostActive = 16
-	// mostDug is how many of one member's a search takes at last. If there are more, the candidate's time is uncertain.
-	mostDug = 128
-	// So it is if a member has more than mostAnchors buried at one label, and none of the newest makes a witness.
-	mostAnchors = 1024
-)
+// and if it began too late, so did all after it. Buried terms that begin at the label have a candidate for each batch of as many.
+const mostActive = 16
 
 // buried returns a member's terms that are within the reach of the worker's label and not active, oldest first.
 func (w *worker) buried(m int32) []term {
@@ -62,20 +58,34 @@ func (c *court) dig(t term, beside *item) *item {
 	return x
 }
 
-// anchorsAt returns the items that begin at the worker's label, with up to so many buried ones of each member, and whether that is all.
-func (c *court) anchorsAt(items, burrows []*item, most int) (anchors []*item, all bool) {
-	anchors, all = slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return x.start != c.at }), true
+// appendBatches appends a candidate for each batch that some steps bury.
+func appendBatches(findings []finding, steps []step, of sheet) []finding {
+	for _, s := range steps {
+		if s.kind == bursts {
+			findings = append(findings, finding{From: s.at, Witness: witness{sheet: of, anchored: true, batch: s.doubt, burster: s.member}})
+		}
+	}
+	return findings
+}
+
+// anchorsOf returns a candidate's: the active items that begin at its label, or else its batch of buried terms.
+func (c *court) anchorsOf(w *witness, items, burrows []*item) (anchors []*item) {
+	if w.batch == 0 {
+		return slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return x.start != c.at })
+	}
 	for _, beside := range burrows {
-		terms := c.buried(beside.member)
-		terms = terms[sort.Search(len(terms), func(i int) bool { return terms[i].start >= c.at }):]
-		all = all && len(terms) <= most
-		for _, t := range slices.Backward(terms[max(len(terms)-most, 0):]) {
-			if c.pass.counts(&t, c.at) {
+		if beside.member != w.burster {
+			continue
+		}
+		row := c.rows[w.burster]
+		row = row[sort.Search(len(row), func(i int) bool { return row[i].start >= c.at }):]
+		for _, t := range row[min(int(w.batch-1)*mostActive, len(row)):min(int(w.batch)*mostActive, len(row))] {
+			if c.isBuried(&t) && c.aboveFloor(&t) && c.pass.counts(&t, c.at) {
 				anchors = append(anchors, c.dig(t, beside))
 			}
 		}
 	}
-	return anchors, all
+	return anchors
 }
 
 // deepen returns some items with up to so many buried terms of each member, and whether that is all which may serve.
@@ -113,14 +123,18 @@ func (c *court) besideAnchor(s *search, terms []term, beside *item) []term {
 	return terms[sort.Search(len(terms)-1, lasts):]
 }
 
-// heaviestOf returns so many of a member's terms, and of equals the newest.
+// heaviestOf returns so many of a member's terms, and of equals the newest first.
 func (c *court) heaviestOf(s *search, terms []term, most int) (kept []term) {
 	if c.rule.Sum == "" {
 		terms = terms[max(len(terms)-most, 0):]
 	}
 	c.Work.Hits += len(terms) / 8
 	for _, t := range slices.Backward(terms) {
-		if (len(kept) < most || t.weight > kept[most-1].weight) && s.mayJoin(&t) {
+		switch {
+		case !s.mayJoin(&t):
+		case len(terms) <= most:
+			kept = append(kept, t)
+		case len(kept) < most || t.weight > kept[most-1].weight:
 			place := sort.Search(len(kept), func(i int) bool { return kept[i].weight < t.weight })
 			kept = slices.Insert(kept[:min(len(kept), most-1)], place, t)
 		}
@@ -128,28 +142,37 @@ func (c *court) heaviestOf(s *search, terms []term, most int) (kept []term) {
 	return kept
 }
 
-// searchDeep is searchBeside, first among some items and then with ever more buried terms.
+// searchDeep is searchBeside: among some items, then with a few buried terms of each member, and but for a proof with all.
 func (c *court) searchDeep(s *search, items, burrows []*item) (choice []*item, result trial.Result) {
 	choice, result = c.searchBeside(s, items)
-	for most := mostActive; choice == nil && len(burrows) > 0; most = mostDug {
-		deeper, all := c.deepen(s, items, burrows, most)
-		if len(deeper) > len(items) {
-			choice, result = c.searchBeside(s, deeper)
-		}
-		if choice != nil || all || s.least == trial.Proven {
-			break
-		}
-		if heaviest, unknown := s.giveUp(deeper); heaviest == nil || most == mostDug {
-			return heaviest, unknown
-		}
+	if choice != nil || len(burrows) == 0 {
+		return choice, result
 	}
+	deeper, all := c.deepen(s, items, burrows, mostActive)
+	if len(deeper) > len(items) {
+		choice, result = c.searchBeside(s, deeper)
+	}
+	if s.keepBeside(deeper); choice != nil || all || s.least == trial.Proven || s.choose(s.items) == nil {
+		return choice, result
+	}
+	deeper, _ = c.deepen(s, items, burrows, math.MaxInt)
+	s.deep = true
+	choice, result = c.searchBeside(s, deeper)
+	s.deep = false
 	return choice, result
 }
 
-// giveUp returns a choice that is not known to pass the tests, unless none is heavy enough.
-func (s *search) giveUp(items []*item) ([]*item, trial.Result) {
-	s.keepBeside(items)
-	return s.choose(s.items), trial.Result{Kind: trial.NearMiss}
+// linkRows links each item of one member to the first of another's that it precedes. A flow for each link would cost as their square.
+func (s *search) linkRows(order *antichain.Order, nodes []*item, ends, starts int32) {
+	next := 0
+	for _, x := range nodes {
+		for ; x.member == ends && next < len(nodes); next++ {
+			if y := nodes[next]; y.member == starts && s.fails(s.lasted(x, y)) {
+				order.Link(x.node, y.node)
+				break
+			}
+		}
+	}
 }
 
 // withHeavierBuried adds to some items each buried term that began before the worker's label, and is heavier than all that have since.

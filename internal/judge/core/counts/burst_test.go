@@ -102,3 +102,39 @@ func TestAWitnessIsFoundAndProvenDeepInABurst(t *testing.T) {
 		}
 	}
 }
+
+// w1 and w2 hand a lock back and forth, while w3 comes and goes unheard. Only once, long before the end, does w2 not wait for its turn.
+func TestNoBurstIsTooLongToBeSearchedWhole(t *testing.T) {
+	const turns = 300
+	for name, form := range burstForms {
+		for _, c := range []struct{ apart, slip int64 }{{100, 20}, {100, -1}, {0, 20}, {0, -1}} {
+			s := crowdStory(t, fmt.Sprintf("epsilon: 5ms\nrules: [{name: r, over: all, %s, %s}]", listed(numbered(3)), form))
+			put := func(name string, at, nanos, channel int64, heard ...*event.Event) *event.Event {
+				ev := s.Draft(name, at, channel, heard...)
+				ev.Time += nanos
+				s.Put(coretest.FrameOf(ev))
+				return ev
+			}
+			put("w1", 0, 0, off)
+			put("w3", 0, 0, off)
+			lock := put("w2", 0, 0, off)
+			for i := range int64(turns) {
+				took := put("w1", 1000, 4*i*c.apart, on, lock)
+				if lock = put("w1", 1000, (4*i+1)*c.apart, off); i == c.slip {
+					lock = took
+				}
+				put("w2", 1000, (4*i+2)*c.apart, on, lock)
+				lock = put("w2", 1000, (4*i+3)*c.apart, off)
+			}
+			put("w3", 1001, 0, on)
+			put("w3", 1002, 0, off)
+			for name := range strings.FieldsSeq(numbered(3)) {
+				put(name, 2000, 0, 0)
+			}
+			got := scenario.Transcript(s.Finish())
+			if strings.Contains(got, "possible") != (c.slip >= 0) || c.slip < 0 && strings.Contains(got, "skew") {
+				t.Errorf("%s %+v: got\n%s", name, c, got)
+			}
+		}
+	}
+}

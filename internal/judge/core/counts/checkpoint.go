@@ -66,6 +66,7 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 
 func (w *witness) visit(c *serial.Codec) {
 	serial.Ints(c, &w.sheet.from, &w.sheet.to, &w.resumes, &w.from, &w.until)
+	serial.Ints(c, &w.batch, &w.burster)
 	c.Bools(&w.anchored, &w.grew, &w.departs, &w.outlasts, &w.final, &w.known, &w.folded)
 	serial.Slice(c, &w.cut, func(x *run) {
 		serial.Ints(c, &x.member)

@@ -28,6 +28,8 @@ type witness struct {
 	// departs says that a member leaves there, which serves in place of a spell that begins.
 	// outlasts says that one is about to, which may be the last of them all.
 	departs, outlasts bool
+	// batch, unless it is 0, says which of the burster's many spells that begin there are its anchors.
+	batch, burster int32
 
 	// If it is folded, it stands for the candidates before resumes.
 	resumes int64
@@ -135,15 +137,11 @@ func (c *court) seek(s *search, items []*item, need int64, f *finding) ([]*item,
 	if f.Witness.departs {
 		return c.searchDeep(s, items, burrows)
 	}
-	most := mostAnchors
-	if s.least == trial.Proven {
-		most = 0
-	}
-	anchors, all := c.anchorsAt(items, burrows, most)
+	anchors := c.anchorsOf(&f.Witness, items, burrows)
 	if len(anchors) > 1 && (len(burrows) == 0 || len(anchors) > mostActive) {
 		// A crowd that begins together would cost a search for each.
-		choice, result := c.search(s, f.From)
-		if choice == nil && len(burrows) == 0 || slices.ContainsFunc(choice, func(x *item) bool { return x.start == f.From }) {
+		choice, result := c.searchDeep(s, items, burrows)
+		if choice == nil || slices.ContainsFunc(choice, func(x *item) bool { return x.start == f.From }) {
 			return choice, result
 		}
 	}
@@ -152,11 +150,7 @@ func (c *court) seek(s *search, items []*item, need int64, f *finding) ([]*item,
 			return choice, result
 		}
 	}
-	if s.anchor = nil; all || s.least == trial.Proven {
-		return nil, trial.Result{}
-	}
-	items, _ = c.deepen(s, items, burrows, 1)
-	return s.giveUp(items)
+	return nil, trial.Result{}
 }
 
 // searchBeside returns a choice of some items that needs the anchor, if there is one.
@@ -194,7 +188,7 @@ func (c *court) search(s *search, label int64) (choice []*item, result trial.Res
 		choice, result = s.pairwise()
 	case slices.ContainsFunc(s.items, isDisputed):
 		choice, result = s.despiteDisputes()
-	case c.rule.Counts():
+	case c.rule.Counts(), s.deep:
 		choice, result = s.heaviest()
 	default:
 		choice, result = s.leastCut()

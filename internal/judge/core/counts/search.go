@@ -23,6 +23,8 @@ type search struct {
 	patient bool
 	// large groups are tested as sets, and not pair by pair.
 	large bool
+	// deep says that it has all of some members' bursts.
+	deep bool
 	// below has a bit for each kind of result that has kept a pair apart.
 	below uint
 }
@@ -154,6 +156,7 @@ func (s *search) leastCut() ([]*item, trial.Result) {
 func (s *search) heaviest() ([]*item, trial.Result) {
 	var order *antichain.Order
 	var nodes []*item
+	linked := map[[2]int32]bool{}
 	for choice := s.choose(s.items); choice != nil; {
 		worst, failed := s.test(choice)
 		if len(failed) == 0 {
@@ -169,6 +172,10 @@ func (s *search) heaviest() ([]*item, trial.Result) {
 		s.Work.Hits += testHits * len(nodes)
 		for _, p := range failed {
 			order.Link(choice[p.End].node, choice[p.Start].node)
+			if rows := [2]int32{choice[p.End].member, choice[p.Start].member}; s.deep && !linked[rows] {
+				linked[rows] = true
+				s.linkRows(order, nodes, rows[0], rows[1])
+			}
 		}
 		s.round++
 		for _, node := range order.Heaviest() {

@@ -30,7 +30,7 @@ type step struct {
 	now, most int64
 	member    int32
 	kind      stepKind
-	// doubt is an index among the window's doubts.
+	// doubt is an index among the window's doubts, or the number of a batch.
 	doubt int32
 }
 
@@ -43,6 +43,8 @@ const (
 	retries
 	// departs is where a member leaves that did not satisfy a plain `all` rule.
 	departs
+	// bursts buries a batch of terms that begin at one label.
+	bursts
 	doubtBegins
 	doubtEnds
 	joins
@@ -112,7 +114,13 @@ func (r *rule) appendSteps(w *worker, steps []step, terms []term, from, to int64
 			most = rest
 		}
 	}
+	first := 0
 	for i, t := range terms {
+		if t.start > terms[first].start {
+			first = i
+		} else if t.start >= from && i > first && (i-first)%mostActive == 0 {
+			add(t.start, step{kind: bursts, doubt: int32((i - first) / mostActive)})
+		}
 		expire(t.start)
 		t.weight = r.coarsen(t.weight)
 		for len(heaviest) > 0 && heaviest[len(heaviest)-1].weight <= t.weight {
@@ -217,6 +225,13 @@ func (w *worker) sortSteps(steps []step, from, to int64) []step {
 	return w.ordered[:len(steps)]
 }
 
+func nextStep(steps []step, to int64) int64 {
+	if len(steps) == 0 {
+		return to
+	}
+	return min(steps[0].at, to)
+}
+
 // sweep appends the findings of a window whose steps are given: a candidate wherever the total may suffice
 // and a term begins or ends, and uncertain time wherever it would with the doubtful members counted in full.
 func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64) []finding {
@@ -227,14 +242,12 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 	silence := slices.ContainsFunc(w.doubts, func(d doubt) bool { return d.silent })
 	for at := from; at < to; {
 		var kinds uint
+		here := steps
 		for ; len(steps) > 0 && steps[0].at == at; steps = steps[1:] {
 			t.apply(&steps[0], w.doubts, full)
 			kinds |= 1 << steps[0].kind
 		}
-		next := to
-		if len(steps) > 0 {
-			next = min(steps[0].at, to)
-		}
+		next := nextStep(steps, to)
 		missing := int64(max(r.Size-t.present, 0))
 		if !r.Counts() {
 			need, missing = int64(max(t.present, 1)), 0
@@ -260,6 +273,9 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 		if t.most >= need && kinds&(1<<opens|1<<departs) != 0 {
 			candidate.Witness.anchored, candidate.Witness.departs = true, kinds&(1<<departs) != 0
 			findings = append(findings, candidate)
+		}
+		if t.most >= need && kinds&(1<<bursts) != 0 {
+			findings = appendBatches(findings, here[:len(here)-len(steps)], sheet{from, to})
 		}
 		at = next
 	}
