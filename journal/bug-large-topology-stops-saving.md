@@ -8,5 +8,15 @@ Found at bc6d8532. A million edges among 250,000 processes that send nothing wer
 
 **On the new judge** members are seated and edges connected in steps, and a stall entry visits nobody. The same million edges, with three nodes on four cores of a busy machine, stopped saving for 4.0 s at the longest, in one run. `rules apply` took 25 s.
 
-**What is left** is reading the rules. A replica parses them as it applies the entry, and a node did so about four times, for 12 of the 27 s of CPU in one profile: for the request, for its replica, after copying a checkpoint, and for its view.
-To parse once, and before the entry is proposed, would end that pause. It was not tried.
+**That pause was reading the rules.** A replica parsed them as it applied the entry, and a node did so about four times, for 12 of the 27 s of CPU in one profile.
+
+| Option | Outcome |
+|---|---|
+| Parse an entry when it is appended | Not built: it is committed a few milliseconds later |
+| Apply the entry, and take the rules up once they are parsed | Not built: replicas must agree on when that is, which takes a second entry and a new state to recover |
+| **Have every node parse them before they are proposed** | Chosen. `ParseSaved` gives one set to all who hold it, so a node's replicas and its view share that, and its memory. A node that missed the call parses as before. |
+
+With three nodes on three busy cores and one shard, the longest wait for a post fell from 2.9 s to 0.7 s, and `rules apply` took 12 s. Each is one run.
+
+**What is left.** On several shards each replica still works out its share of the edges, in about 0.5 s, and the questions that shards ask each other visit all 250,000 listed processes.
+One node with three shards on three cores paused for 0.8 s. Three such nodes on the same three cores paused for 7 and 17 s, and took 37 s to answer.

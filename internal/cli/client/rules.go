@@ -82,7 +82,9 @@ func (c *Client) putRules(ctx context.Context, source []byte, from api.Time, ifV
 	if from != 0 {
 		query.Set("from", from.String())
 	}
-	err = c.Call(ctx, http.MethodPut, "/v1/rules?"+query.Encode(), source, &version)
+	// The nodes parse them first, and another request would have that done again.
+	parsing := time.Duration(len(source)>>20) * time.Second
+	err = c.call(ctx, http.MethodPut, "/v1/rules?"+query.Encode(), source, &version, answerTimeout+parsing)
 	return version, err
 }
 

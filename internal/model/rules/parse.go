@@ -43,11 +43,6 @@ func Load(path string) (*Set, error) {
 // What is wrong with the file comes back as yamlfile.Mistakes.
 func Parse(src []byte, dir string) (*Set, error) { return parse(src, parser{dir: dir}) }
 
-// ParseSaved reads rules that a cluster has already accepted. It takes any
-// condition, since an earlier version's limits may have been looser and the node
-// must still start. One that has Problems fails each time it is evaluated.
-func ParseSaved(src []byte) (*Set, error) { return parse(src, parser{saved: true}) }
-
 func parse(src []byte, p parser) (*Set, error) {
 	if len(src) > MaxFileBytes {
 		return nil, fmt.Errorf("the rules take %d bytes; the limit is %d", len(src), MaxFileBytes)

@@ -66,6 +66,8 @@ type Backend interface {
 	// The change applies from the given Unix nanoseconds, or as soon after as is
 	// later than everything published when it was asked for. It needs every shard but those that it may do without.
 	ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64, without ...int) (RulesVersion, error)
+	// PrepareRules does what it can before ApplyRules, so that saving does not stop for that.
+	PrepareRules(ctx context.Context, set *rules.Set)
 	// ShardTimes leaves out a shard that does not answer, or has yet to take the version.
 	ShardTimes(ctx context.Context, version uint64) []ShardTime
 }

@@ -55,6 +55,7 @@ func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return Errorf(CodeBadInput, "%v", err)
 		}
+		s.backend.PrepareRules(r.Context(), set)
 		ctx, cancel := context.WithTimeout(r.Context(), QuorumTimeout)
 		defer cancel()
 		version, err := s.backend.ApplyRules(ctx, set, int64(from), ifVersion, without...)

@@ -158,6 +158,9 @@ func (b *Backend) RuleNames(context.Context) (names []string, _ error) {
 	return names, nil
 }
 
+// PrepareRules has nothing to do.
+func (b *Backend) PrepareRules(context.Context, *rules.Set) {}
+
 // ApplyRules implements api.Backend.
 func (b *Backend) ApplyRules(_ context.Context, set *rules.Set, from int64, ifVersion uint64, _ ...int) (api.RulesVersion, error) {
 	if inForce := b.State().Version; ifVersion != 0 && ifVersion != inForce {
