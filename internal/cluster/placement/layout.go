@@ -17,6 +17,8 @@ type Layout struct {
 	wide map[string]int
 	// acrossEdges lists the shards that own an edge of a process from elsewhere, or a pair of a hub.
 	acrossEdges map[string][]int
+	// edgeSources lists, for each of those shards, the homes of such processes.
+	edgeSources map[int][]int
 	// groupHomes lists, for each rule with a group, the shards that may hold members.
 	groupHomes map[string][]int
 	// InForce is the layout of the rules that apply while these are pending, or nil. Shards copy for both.
@@ -25,7 +27,7 @@ type Layout struct {
 
 // NewLayout works out who owns what under the rules.
 func NewLayout(plan *Plan, set *rules.Set) *Layout {
-	l := &Layout{plan, 0, set, map[string]int{}, map[string][]int{}, map[string][]int{}, nil}
+	l := &Layout{plan, 0, set, map[string]int{}, map[string][]int{}, map[int][]int{}, map[string][]int{}, nil}
 	if plan.Shards == 1 {
 		return l
 	}
@@ -54,8 +56,8 @@ func NewLayout(plan *Plan, set *rules.Set) *Layout {
 
 func (l *Layout) copyTo(process string, shards ...int) {
 	for _, shard := range shards {
-		if shard != l.Home(process) {
-			l.acrossEdges[process] = with(l.acrossEdges[process], shard)
+		if home := l.Home(process); shard != home {
+			l.acrossEdges[process], l.edgeSources[shard] = with(l.acrossEdges[process], shard), with(l.edgeSources[shard], home)
 		}
 	}
 }
@@ -147,10 +149,8 @@ func (l *Layout) Sources(shard int) (sources []int) {
 	if l.InForce != nil {
 		sources = l.InForce.Sources(shard)
 	}
-	for process, owners := range l.acrossEdges {
-		if slices.Contains(owners, shard) {
-			sources = with(sources, l.Home(process))
-		}
+	for _, home := range l.edgeSources[shard] {
+		sources = with(sources, home)
 	}
 	for rule, homes := range l.groupHomes {
 		for _, home := range homes {

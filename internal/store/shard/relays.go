@@ -69,29 +69,23 @@ func (m *Machine) Describe(processes []string) []admission.Info {
 	return infos
 }
 
-// Undecided is the earliest time from which a walk may yet need a relay's events to refute a candidate, or math.MaxInt64.
-// It is not sure while a predicate waits for a process to begin.
-func (m *Machine) Undecided() (from int64, sure bool) {
+// Undecided gives the earliest time from which a walk may yet need a relay's events to refute a candidate, and the horizon from which
+// other shards must keep theirs for its proofs. Both may be math.MaxInt64. It is not sure while a predicate waits for a process to begin.
+func (m *Machine) Undecided() (from, horizon int64, sure bool) {
+	horizon = math.MaxInt64
 	m.lookAtCore(func(j *coreJudge) {
 		p := j.engine.Progress()
-		from, sure = math.MaxInt64, !slices.ContainsFunc(p.Processes, isUnbegun)
+		from, horizon, sure = math.MaxInt64, walkedFrom(p.Searching), !slices.ContainsFunc(p.Processes, isUnbegun)
 		if p.Searching < column.Dusk {
 			from = p.Searching - clock.MostReach(int64(j.newest.Epsilon))
 		}
 	})
-	return from, sure
+	return from, horizon, sure
 }
 
 // isUnbegun reports whether some predicate waits for a process's first event.
 func isUnbegun(p core.ProcessProgress) bool {
 	return p.Watermark == column.Dawn && p.Needed < column.Dusk
-}
-
-// Horizon returns the earliest time from which other shards must keep their events as relays, or math.MaxInt64.
-func (m *Machine) Horizon() int64 {
-	from := int64(column.Dusk)
-	m.lookAtCore(func(j *coreJudge) { from = j.engine.Progress().Searching })
-	return walkedFrom(from)
 }
 
 // walkedFrom returns the earliest time that a walk for a candidate from a label on can reach, or math.MaxInt64.

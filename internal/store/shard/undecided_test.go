@@ -41,7 +41,7 @@ func TestFindingWhatIsUndecidedReadsNoHistory(t *testing.T) {
 	t.Parallel()
 	m, n, log := pausedLongAgo(t, 6, 3*time.Second)
 	log.before = func() { t.Fatal("history is read") }
-	from, _ := m.Undecided()
+	from, _, _ := m.Undecided()
 	if from > n.now-3e9 || from < n.now-10e9 {
 		t.Errorf("%v is undecided", time.Duration(n.now-from))
 	}

@@ -31,9 +31,9 @@ func (im *Importer) undecided() Undecided {
 	taken := im.Group.Machine.Rules()
 	version := taken.Version
 	if began := time.Now(); began.After(p.expires) || version != p.rules {
-		from, sure := im.Group.Machine.Undecided()
+		from, horizon, sure := im.Group.Machine.Undecided()
 		p.Undecided, p.rules = Undecided{from, sure}, version
-		p.horizon = im.Group.Machine.Horizon()
+		p.horizon = horizon
 		p.expires = began.Add(min(lookReuse*time.Since(began), longestReuse))
 	}
 	layout, newest := im.Layout()
