@@ -21,11 +21,9 @@ func (a *audit) checkUnbroken() {
 		}
 		from, to := v.From-most, v.From+most
 		if a.Doubting {
-			// Each end may be wrong by epsilon, so only what lies further in is surely called clear.
-			if v.To-v.From <= 2*a.epsilon {
-				continue
-			}
-			from, to = from+a.epsilon, to+a.epsilon
+			// Each end may be wrong by epsilon, but however short the span is, it must stand for some lapse.
+			inset := min(a.epsilon, (v.To-v.From)/2)
+			from, to = from+inset, to+inset
 		} else if a.slack == 0 && !a.late {
 			if closed, opened, crossed := crossedAt(columns, v.From); crossed {
 				from, to = closed, opened

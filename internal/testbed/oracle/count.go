@@ -404,24 +404,12 @@ func (a *countAudit) totals(from, to int64) (least, most int) {
 	return least, most
 }
 
-// crossed reports whether every state near a time is known. If those always make the total, and yet the time is clear,
-// then a message has ordered two changes against their dates.
-func (a *countAudit) crossed(at int64) bool {
-	near := func(r event.Range) bool { return r.Lo <= at+a.epsilon && at-a.epsilon <= r.Hi }
-	fails := func(v interval) bool {
-		return v.open().channel == noChannel && near(event.Range{Lo: v.open().True, Hi: v.close().True})
-	}
-	return a.Doubting && !slices.ContainsFunc(a.processes, func(process string) bool {
-		return slices.ContainsFunc(a.unknown(process), near) || slices.ContainsFunc(a.intervals(process), fails)
-	})
-}
-
 // checkDoubts requires that no time is clear in which doubtful members may make a witness, and none uncertain in which they cannot.
 // After an outage the bounds may be so wide that they can.
 func (a *countAudit) checkDoubts() {
 	for _, v := range a.verdicts {
 		for at := v.From; at < v.To; at += Epsilon {
-			if least, _ := a.totals(at-a.epsilon, at+a.epsilon); v.Status == verdict.Clear && least >= a.count.Need && !a.crossed(at) {
+			if least, _ := a.totals(at-a.epsilon, at+a.epsilon); v.Status == verdict.Clear && least >= a.count.Need {
 				a.failf("unknown state is clear", "%s, at %s", Describe(v), show(at))
 			}
 			if _, most := a.totals(at-6*a.epsilon-a.widening(), at+a.epsilon+2*a.widening()); v.Status == verdict.Uncertain && most < a.count.Need && !a.late && (!a.Outage || !a.Doubting) {

@@ -155,7 +155,8 @@ func (s *Tight) faultOfViolation(held event.Range) error {
 	if held.Width() < s.lasts {
 		return nil
 	}
-	reported := false
+	// Such bounds may put two clocks over epsilon apart. No span says so once a listed member has ended.
+	reported := s.coarse() && !s.pattern && !slices.ContainsFunc(s.Verdicts, func(v *verdict.Verdict) bool { return v.To-t0 > held.Lo })
 	for i, v := range s.Verdicts {
 		switch {
 		case v.Status == verdict.Clear && meet(event.Range{Lo: v.From - t0 + s.blur, Hi: v.To - t0 - s.blur}, held):
@@ -165,7 +166,6 @@ func (s *Tight) faultOfViolation(held event.Range) error {
 			// However short it is, the condition must have failed at some time for which it can stand.
 			return fmt.Errorf("clear within a violation at %v, held", time.Duration(v.From-t0))
 		case v.Reason == verdict.Skew && s.coarse():
-			// Such bounds may put two clocks over epsilon apart.
 			reported = reported || meet(event.Range{Lo: v.From - t0 - s.blur, Hi: v.To - t0 + s.blur}, held)
 		case v.Status == verdict.Violated:
 			reported = reported || meet(s.extent(i, truly), event.Range{Lo: held.Lo - s.blur, Hi: held.Hi + s.blur})

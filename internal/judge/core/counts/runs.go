@@ -49,7 +49,8 @@ func (r *rule) extend(w *worker, x *run, label int64) int64 {
 func (r *rule) runStart(w *worker, x *item, label int64) int64 {
 	v := &w.views[x.member]
 	i := int(x.spell - v.First)
-	for r.runs() && i > 0 && v.Starts[i] >= label-w.reach && satisfies(v.Classes[i-1]) {
+	// A parting spell may lie beyond the view.
+	for r.runs() && i > 0 && i < len(v.Classes) && v.Starts[i] >= label-w.reach && satisfies(v.Classes[i-1]) {
 		i--
 	}
 	return v.First + int64(i)

@@ -66,7 +66,9 @@ func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
 	// These once showed rare faults, where members join or leave.
 	var plays []*truetime.Tight
-	for _, seed := range []uint64{816, 4120, 17331, 1025680, 1040271, 1069116, 2020219, 2024898, 2044326, 2053167, 4004198} {
+	for _, seed := range []uint64{
+		816, 4120, 17331, 1025680, 1040271, 1069116, 2020219, 2024898, 2044326, 2053167, 4004198, 60004688, 60021952, 60056214, 60060416,
+	} {
 		plays = append(plays, truetime.DrawTight(seed))
 	}
 	for _, s := range slices.AppendSeq(plays, truetime.TightPlays(1200)) {

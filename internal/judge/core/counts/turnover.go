@@ -160,7 +160,7 @@ func (c *court) tryLastMember(f *finding, patient bool) (trial.Result, []*column
 	c.rule.turnTo(c.worker, f.Witness.sheet)
 	items := c.rule.itemsAt(c.worker, c.pass, f)
 	for _, m := range c.near {
-		if spell, found := c.rule.partingSpell(c.worker, m, f.From+1); found && (!c.rule.Lasts || spell < c.views[m].First+int64(len(c.views[m].Classes))) {
+		if spell, found := c.rule.partingSpell(c.worker, m, f.From+1); found {
 			x := &item{term: term{cited: cited{m, spell}}}
 			c.Reader.Interval(c.rule.Members[m].Track, spell, &x.interval)
 			items = append(items, x)

@@ -154,6 +154,7 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 	}
 	if e.ends {
 		for _, s := range l.lasting.stretches {
+			l.showCarried(t, s, min(s.end, e.from))
 			l.noteHeld(s, min(s.end, e.from))
 			if s.shown == layers {
 				// Reports count its earlier time under the earlier name.
@@ -180,9 +181,8 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 		v.Predicate, v.Until = Named(t.Terms.Via(own.Rule, "within"), own.Processes, own.Epsilon), s.end
 		return true
 	}
-	if s.unshown && s.shown == violated && by == violated {
-		// It went on under the new name before any witness of that did.
-		l.cover(t, doubted, verdict.Crossed, l.cursor, e.from)
+	if by == violated {
+		l.showCarried(t, s, e.from)
 	}
 	message := s.message
 	if by != violated || e.layer == relayed || s.open {
@@ -207,6 +207,13 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 	l.cover(t, by, message, e.from, s.end)
 	s.shown, s.since, s.unshown = by, e.from, false
 	return true
+}
+
+// showCarried doubts the time for which a violation went on under a new name, before any witness of that did.
+func (l *Line[W]) showCarried(t *Turn, s *stretch, to int64) {
+	if s.unshown && s.shown == violated {
+		l.cover(t, doubted, verdict.Crossed, l.cursor, to)
+	}
 }
 
 func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {

@@ -122,6 +122,10 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		next.stretch, follows = g.begin(t, c, f, own), true
 	}
 	s := next.stretch
+	if t.Terms.Form == Count && next.chain.from == f.From {
+		// Its spells may have been in force for long, while other members were cited.
+		next.chain.from = min(f.From, max(own.points[0].Label(), s.from))
+	}
 	for _, k := range links {
 		other := g.tips[k.tip].stretch
 		if other != s {
