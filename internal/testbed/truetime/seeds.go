@@ -1,7 +1,6 @@
 package truetime
 
 import (
-	"cmp"
 	"flag"
 	"iter"
 )
@@ -11,21 +10,31 @@ var (
 	firstPlay = flag.Uint64("first-play", 0, "the seed of the first of those")
 )
 
-// Plays yields so many stories, unless the test's flags ask for others.
-func Plays(count uint64) iter.Seq[*Play] {
-	return stories(count, func(seed uint64) *Play { return Draw(seed).Unsettle() })
+// Plays yields the stories of some seeds and so many more, unless the test's flags ask for others.
+func Plays(count uint64, seeds ...uint64) iter.Seq[*Play] {
+	return stories(count, seeds, func(seed uint64) *Play { return Draw(seed).Unsettle() })
 }
 
 // SkewedPlays is Plays for stories of bad clocks.
-func SkewedPlays(count uint64) iter.Seq[*Skewed] { return stories(count, DrawSkewed) }
+func SkewedPlays(count uint64, seeds ...uint64) iter.Seq[*Skewed] {
+	return stories(count, seeds, DrawSkewed)
+}
 
 // TightPlays is Plays for stories that are too close for their clocks.
-func TightPlays(count uint64) iter.Seq[*Tight] { return stories(count, DrawTight) }
+func TightPlays(count uint64, seeds ...uint64) iter.Seq[*Tight] {
+	return stories(count, seeds, DrawTight)
+}
 
-func stories[Story any](count uint64, draw func(seed uint64) Story) iter.Seq[Story] {
+func stories[Story any](count uint64, seeds []uint64, draw func(seed uint64) Story) iter.Seq[Story] {
+	if *plays > 0 {
+		count, seeds = *plays, nil
+	}
+	for i := range count {
+		seeds = append(seeds, *firstPlay+i)
+	}
 	return func(yield func(Story) bool) {
-		for i := range cmp.Or(*plays, count) {
-			if !yield(draw(*firstPlay + i)) {
+		for _, seed := range seeds {
+			if !yield(draw(seed)) {
 				return
 			}
 		}

@@ -18,17 +18,11 @@ var forgetful = truetime.Core{Config: core.Config{PageEvents: 16, Keep: -1, Core
 func TestVerdictsAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
 	// These once showed rare faults.
-	var plays []*truetime.Play
-	for _, seed := range []uint64{704, 5092, 10925, 12275, 21360, 2002192, 2036879} {
-		plays = append(plays, truetime.Draw(seed))
-	}
-	for _, seed := range []uint64{
+	seeds := []uint64{
 		1187, 1246, 1996, 2003, 2231, 6349, 1004341, 1005010, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600,
 		8103407, 8110238, 8111608, 8210282, 8213504, 8214049, 8219333, 20000653, 20003253, 20005719, 30010859,
-	} {
-		plays = append(plays, truetime.Draw(seed).Unsettle())
 	}
-	for _, p := range slices.AppendSeq(plays, truetime.Plays(180)) {
+	check := func(p *truetime.Play) {
 		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16}}
 		var ofStatus error
 		p.Perform(t, func() { ofStatus = cmp.Or(ofStatus, p.FaultOfStatus()) })
@@ -36,19 +30,22 @@ func TestVerdictsAgreeWithTrueTime(t *testing.T) {
 			p.Fail("%v", err)
 		}
 	}
+	for _, seed := range []uint64{704, 5092, 10925, 12275, 21360, 2002192, 2036879} {
+		check(truetime.Draw(seed))
+	}
+	for p := range truetime.Plays(180, seeds...) {
+		check(p)
+	}
 }
 
 func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
 	// These once showed rare faults.
-	var plays []*truetime.Skewed
-	for _, seed := range []uint64{
+	seeds := []uint64{
 		185, 389, 395, 736, 907, 979, 1197, 1571, 1582, 1716, 1808, 1931, 2825, 4019, 4621, 6160, 9888, 10863,
 		1008545, 1011276, 1016816, 2001408, 2006780,
-	} {
-		plays = append(plays, truetime.DrawSkewed(seed))
 	}
-	for _, s := range slices.AppendSeq(plays, truetime.SkewedPlays(120)) {
+	for s := range truetime.SkewedPlays(120, seeds...) {
 		s.Core = &truetime.Core{Config: core.Config{PageEvents: 16}}
 		if s.Seed%4 < 2 && s.Seed%5 == 0 {
 			s.Core.Config.LargeGroup = 1
@@ -65,13 +62,10 @@ func TestVerdictsOnBadClocksAgreeWithTrueTime(t *testing.T) {
 func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
 	// These once showed rare faults, where members join or leave.
-	var plays []*truetime.Tight
-	for _, seed := range []uint64{
+	seeds := []uint64{
 		816, 4120, 17331, 1025680, 1040271, 1069116, 2020219, 2024898, 2044326, 2053167, 4004198, 60004688, 60021952, 60056214, 60060416,
-	} {
-		plays = append(plays, truetime.DrawTight(seed))
 	}
-	for _, s := range slices.AppendSeq(plays, truetime.TightPlays(1200)) {
+	for s := range truetime.TightPlays(1200, seeds...) {
 		if err := s.Perform(t).Fault(); err != nil {
 			if !t.Failed() {
 				t.Log(s)
