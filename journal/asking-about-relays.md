@@ -68,3 +68,9 @@ In that last run, two of the nine machines lost a third of their time to their h
 
 A shard on the fifth release's judge still copies its relays from one on the new judge, but cannot take a leg. Six nodes and two shards were upgraded one by one under load, with the shards on different judges for 15 s.
 No event was refused and no verdict missed or wrong. Five candidates of 1,525 alarms waited 5 s and were `uncertain`, and two of those came as late violations.
+
+## A miss that only a fault showed
+
+`recovery --faults relay` on three shards left a true violation with no verdict, in two runs of three. A walk had left the shard and come back to a silent relay of its own, which the first answer named.
+When that relay's events came, the walk again lacked the foreign one. The old answer named another event than that, so it counted as news, and the need as lost for good.
+A need now remembers what its answer had said. The property test had no answers that await anything, and has a story beside it now.

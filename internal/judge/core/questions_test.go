@@ -159,3 +159,26 @@ func TestAPairAsksAllItsQuestionsAtOnceAndNamesTheRelayThatIsAwaited(t *testing.
 		t.Error("it keeps the answers")
 	}
 }
+
+// The walk leaves by r, and comes back to a relay of the judge's own, which is late.
+func TestAQuestionIsAskedAgainOnceTheOwnRelayThatItAwaitedHasCome(t *testing.T) {
+	s := coretest.NewStory(t, line)
+	s.Config.Elsewhere = func(process string) bool { return process == "r" }
+	s.Send("a", 10, 7)
+	s.Send("b", 0, 2)
+	s.Send("a", 20, 1)
+	own := s.Draft("own", 21, 0)
+	s.Send("b", 22, 7, s.Draft("r", 21, 0, own))
+	beat(s, 100, "a", "b")
+	question := *s.Wants().Lists[0][0].Question
+	s.Answer([]cause.Answer{{Question: question, Missing: event.Stamp{Stream: own.Stream, Seq: own.Seq}, Awaited: true}})
+	s.Settle()
+	s.Save(coretest.FrameOf(own))
+	s.Restore()
+	if wants := slices.Concat(s.Wants().Lists...); len(wants) != 1 || *wants[0].Question != question {
+		t.Fatalf("it wants %+v", wants)
+	}
+	s.Answer([]cause.Answer{{Question: question}})
+	s.Settle()
+	s.Expect("clash ab clear 10-22", "clash ab possible 22")
+}

@@ -58,9 +58,10 @@ type desk struct {
 	queued  map[int][]leg
 	calling map[int]bool
 	// found have yet to be proposed, and resting says that some were a moment ago.
-	found    []*search
-	resting  bool
-	answered int
+	found   []*search
+	resting bool
+	// answered is kept only if it is fresh, and err is the first.
+	answered []*search
 	err      error
 }
 
@@ -123,16 +124,23 @@ func (im *Importer) keepAsking(ctx context.Context) {
 
 // answerAtOnce answers the questions of the candidates that have been found, as far as the homes can now.
 func (im *Importer) answerAtOnce(ctx context.Context) error {
-	wants := im.Group.Machine.Wants()
+	type attempt struct {
+		cause.Question
+		lacks event.Stamp
+	}
+	wants, made := im.Group.Machine.Wants(), map[attempt]bool{}
 	for asOf := wants.Now; ; wants = im.Group.Machine.Wants() {
 		for i, list := range wants.Lists {
-			wants.Lists[i] = slices.DeleteFunc(list, func(w core.Want) bool { return w.Since > asOf })
+			wants.Lists[i] = slices.DeleteFunc(list, func(w core.Want) bool { return w.Since > asOf || made[attempt{*w.Question, w.Lacks}] })
 		}
 		d := im.newDesk(ctx, true)
 		d.do(func() { d.review(wants.Lists) })
 		d.work.Wait()
-		if err := cmp.Or(ctx.Err(), d.err, im.Group.Drain(ctx)); err != nil || d.answered == 0 {
+		if err := cmp.Or(ctx.Err(), d.err, im.Group.Drain(ctx)); err != nil || len(d.answered) == 0 {
 			return err
+		}
+		for _, s := range d.answered {
+			made[attempt{s.Question, s.known}] = true
 		}
 	}
 }
@@ -329,7 +337,9 @@ func (d *desk) commit(found []*search) {
 	err := g.Commit(d.ctx, g.Build(func(b *entry.Builder) { b.Answers(cause.EncodeAnswers(answers)) }), func(*shard.Outcome) {})
 	d.im.answered.Add(uint64(len(found)))
 	d.do(func() {
-		d.answered, d.err = d.answered+len(found), cmp.Or(d.err, err)
+		if d.err = cmp.Or(d.err, err); d.fresh {
+			d.answered = append(d.answered, found...)
+		}
 		for _, s := range found {
 			d.close(s)
 		}

@@ -169,13 +169,14 @@ type Asked struct {
 	Question
 	// Elsewhere says that the event which it lacks will not be saved here.
 	Elsewhere bool
-	answers   *Answers
+	// awaited is the event that an answer would have to get past, to tell the walk anything new.
+	awaited event.Stamp
+	answers *Answers
 }
 
-// answered reports whether an answer says more than that an event is awaited.
-func (a *Asked) answered(s *column.Stream, seq uint64) bool {
+func (a *Asked) answered() bool {
 	g := a.answers.to(&a.Question)
-	return g != nil && (!g.Awaited || g.Missing.Stream != s.Stream || g.Missing.Seq != seq)
+	return g != nil && (!g.Awaited || g.Missing != a.awaited)
 }
 
 // VisitNeed saves or restores one.
@@ -184,6 +185,7 @@ func (w *Walker) VisitNeed(c *serial.Codec, n *Need) {
 	serial.Ints(c, &n.Seq)
 	serial.Optional(c, &n.Asked, func(a *Asked) {
 		a.visit(c)
+		visitStamp(c, &a.awaited)
 		if c.Bools(&a.Elsewhere); c.Reading() {
 			a.answers = w.Answers
 		}
@@ -205,8 +207,15 @@ func (w *Walker) question(e, f *column.Point) Question {
 func (w *Walker) ask(e, f *column.Point, missing Need, leads []lead) (Answer, Need) {
 	q := w.question(e, f)
 	elsewhere := func(s *column.Stream) bool { return w.Elsewhere != nil && w.Elsewhere(s.Process) }
-	need := func(s *column.Stream, seq uint64) Need { return Need{s, seq, &Asked{q, elsewhere(s), w.Answers}} }
-	if g := w.Answers.to(&q); g != nil {
+	g := w.Answers.to(&q)
+	need := func(s *column.Stream, seq uint64) Need {
+		asked := &Asked{q, elsewhere(s), event.Stamp{Stream: s.Stream, Seq: seq}, w.Answers}
+		if g != nil {
+			asked.awaited = g.Missing
+		}
+		return Need{s, seq, asked}
+	}
+	if g != nil {
 		if g.Missing.Process == "" {
 			return g.Answer, Need{}
 		}
