@@ -236,7 +236,7 @@ def report(folder: Path) -> None:
     if os.environ.get("STAGE_APART"):
         nodes = on_one_clock(bench, nodes)
     violations = follow(bench, nodes)
-    if variants := os.environ.get("STAGE_SPELLS", "").split():
+    if len(variants := os.environ.get("STAGE_SPELLS", "").split()) > 1:
         report_spells(variants, violations, nodes)
     else:
         report_flushes(violations, nodes[0])
