@@ -138,3 +138,8 @@ The run of 297 ms was not traced. On the tests' model, a sudden overload leaves 
 [The manual](../docs/scale.md#the-main-job) has every run. The two that count had a p99 of 165 and 134 ms, the third release 227 and 248, and NATS 68 and 100. **So the target is missed, and NATS is still quicker.**
 One node lost 29% of its time to its host in the first run. The load machine lost 22 to 38% in every run that does not count, and in the one in which the third release fell behind. We should have exchanged that machine.
 Our own time limit cut off the second run of NATS. Power was lost in one run only, once on each node.
+
+## On the new judge
+
+It holds no frame for a closing measurement, and followers now read a saved batch without their replica's judge. Is p99 then under NATS's, and where does the rest go?
+One machine cannot say: it has no tunnels, and no host that slows one node alone. The same four machines are the fewest that can. [Where the time goes](where-the-time-goes.md) has the answer.
