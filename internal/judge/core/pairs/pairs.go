@@ -187,6 +187,8 @@ type worker struct {
 
 	a, b   column.View
 	clocks clock.Meeting
+	// near covers those of their clocks that a join can meet.
+	near [2]clock.Hull
 	// owner is the member of the view a and of both indexes, and viewed the time for which that view serves.
 	owner    int32
 	viewed   event.Range

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/join"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
@@ -24,7 +25,11 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	e.basis.note(&w.clocks, window.Hi)
 	span := join.Window{From: window.Lo, To: window.Hi, Reach: w.reach}
 	troubled := w.clocks.Troubled()
-	if w.absorbs > window.Lo && turn.Hi == 0 && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
+	calm := !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach
+	if calm && w.reach > r.epsilon && r.Env.Rules.Refute {
+		span.Reach = w.narrow(span, r.epsilon)
+	}
+	if w.absorbs > window.Lo && turn.Hi == 0 && calm {
 		span.From = r.leap(w, e, link, span)
 	}
 	if turn.Hi > 0 {
@@ -32,7 +37,7 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	} else {
 		r.join(w, e, span)
 	}
-	if len(w.hits) == 0 && !begins && !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach {
+	if len(w.hits) == 0 && !begins && calm {
 		return
 	}
 	if len(w.hits) > r.mostHits {
@@ -61,6 +66,17 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	for _, hit := range w.hits {
 		r.evaluate(w, link, hit)
 	}
+}
+
+// narrow returns a window's reach by the clocks of only the events within it. Those of the
+// views are of whole pages, so one late frame would widen a second's worth of joins.
+func (w *worker) narrow(span join.Window, epsilon int64) int64 {
+	const fewSpells = 4
+	from, a, b := span.From-span.Reach, &w.near[0], &w.near[1]
+	if first, end := w.a.Between(from, span.To); end-first <= fewSpells || !w.a.Clocks(from, span.To, a) || !w.b.Clocks(from, span.To, b) {
+		return span.Reach
+	}
+	return max(min(span.Reach, new(clock.Meeting).Meet(a, b, epsilon).Overlap()), 1)
 }
 
 // join sets w.hits to those of the views.
