@@ -44,3 +44,21 @@ func TestNoBurstWaitsForAFewClientsThatSendNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstWaitsForTheStragglersThatSentLastTime(t *testing.T) {
+	r := &reader{}
+	r.clients.Store(200)
+	for i, batches := range [][]int{{120, 79}, {120, 75, 0, 4}, {120, 80}, {195, 0, 0, 5}} {
+		r.poller = &scriptedPoller{batches: batches, hear: func() {
+			r.paced = true
+			r.count(&conn{batch: wire.Batch{Flush: uint32(1 + i)}})
+		}}
+		// A lull must last 2.5 ms to end it, which a test that is kept waiting may see.
+		began := socktime.Now()
+		if r.pollUntilQuiet(time.Second, began); r.heard < 199 && socktime.Now()-began < int64(longestBurst/4) {
+			t.Errorf("burst %d ended with %d clients", i, r.heard)
+		} else if r.heard < 199 {
+			return
+		}
+	}
+}
