@@ -11,3 +11,14 @@ But it only moved the wait into the senders, and made the healthy rule share it.
 `TestACostlyRuleIsInTimeThoughACheapOneReadsItsProcesses` is expected to fail.
 
 [The new judge](status-on-the-new-judge.md) has it too, by the same choice. The test now runs on that one, in package `throttle`.
+
+## The case that it is a limit
+
+Take a costly rule that needs twice the cores that there are, and a cheap one over the same processes. Two executions have the same events up to some time. In the first, the next event violates only the cheap rule, and in the second only the costly one.
+When that event arrives, the node cannot tell which it is without judging it by the costly rule, for which it has no time.
+
+- If it refuses the event, the first execution's verdict waits for the costly rule, and no longer does "a costly rule delay only itself".
+- If it saves the event, the same holds for each one that follows. The costly rule's backlog then grows without bound, and the second execution's verdict is over 10 s late.
+- If it saves the event and skips some of that backlog, a violation there is lost, or `uncertain` for want of budget. Judging the newest first only chooses which verdicts are late.
+
+So one promise must give, and the product takes the choice in which the costly rule alone is late, nothing is lost, and `status` names the rule. The row stays until a second reader has weighed this.

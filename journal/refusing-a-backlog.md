@@ -36,7 +36,7 @@ Four SDK senders made five times what a rule could judge, on three nodes that sh
 
 - Those senders' events wait in their own memory, and are lost with it. Once the SDK's buffer is full, that time is a `gap`. `Flush` and `send` may time out.
 - The first refusal comes about 3 s into an overload. What is saved by then, or in one large request, may still be late.
-- A count waits for a refused member, so a violation of its quieter members was up to 28 s late. One with unmeasured or copied members may be relieved little, and the Python client's large requests overshoot.
+- A count waits for a refused member, so a violation of its quieter members was up to 28 s late, until [it went on without](bug-count-waits-for-refused.md). One with unmeasured or copied members may be relieved little, and the Python client's large requests overshoot.
 - A costly rule whose processes another rule reads is never relieved. Nor is one that has a change scheduled.
 
 `TestWhatIsSavedIsJudgedInTimeAndTheJudgeStaysBusy`, `TestNothingIsRefusedThatAnyShardNeeds` and `TestOnlyTheProcessesOfARuleThatIsFarBehindAreRefused` show it.

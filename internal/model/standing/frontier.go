@@ -34,6 +34,8 @@ type Backlog struct {
 	Span   int64
 	// Trails is how far it is behind another member of a count, which would soon go on without it.
 	Trails int64
-	// Needed says that another rule reads the process or such a member, or waits for it as a relay.
+	// Blocks says that a count's quiet members wait until all of this backlog is judged.
+	Blocks bool
+	// Needed says that another rule reads the process or such a member, or waits for it as a relay, or that it is such a quiet one.
 	Needed bool
 }

@@ -114,7 +114,6 @@ func TestACostlyRuleIsInTimeThoughACheapOneReadsItsProcesses(t *testing.T) {
 func TestACountReportsItsQuietMembersWhileABusyOneIsRefused(t *testing.T) {
 	t.Parallel()
 	count := fmt.Sprintf("{name: costly, over: all, processes: [a, b, c], at_least: 2, when: '[%s].exists(x, [%[1]s].exists(y, (x + y + p.n) %% 2 == 1))'}", zeros(30))
-	bug := knownbug.Open(t, "count-waits-for-refused")
 	if calm := newOverload(t, count); !calm.reportsInTime([3]int{1, 1, 1}, time.Millisecond) || calm.now > 20*time.Second {
 		t.Fatal("the count is late with no busy member")
 	}
@@ -124,6 +123,20 @@ func TestACountReportsItsQuietMembersWhileABusyOneIsRefused(t *testing.T) {
 		t.Fatal("the busy member is not refused")
 	}
 	if !inTime || o.now > 20*time.Second {
-		bug.Shows("the others' violation has waited for %v", o.now-10*time.Second)
+		t.Errorf("the others' violation has waited for %v", o.now-10*time.Second)
+	}
+	// By now the count goes on without c, whose events must still be judged, and wait no longer for that than any others.
+	const again = 26 * time.Second
+	for ; o.now < again+time.Second; o.endRound(int(25 * time.Millisecond)) {
+		o.change("a", 1, o.now >= again)
+		o.change("b", 1, o.now >= again)
+		o.change("c", 900, false)
+	}
+	if last := o.Verdicts[len(o.Verdicts)-1]; last.Status != verdict.Violated || last.From < coretest.T0+int64(again) {
+		t.Errorf("a second later, the newest verdict is %s", coretest.Tell(last))
+	}
+	// The judge gets through about 4,000 of them a second.
+	if b := o.Survey(core.Query{Backlogs: []string{"costly"}}).Backlogs[2]; b.NextSeq < 100_000 || b.Events == 0 || b.Events > 30_000 {
+		t.Errorf("the busy member has %+v", b)
 	}
 }

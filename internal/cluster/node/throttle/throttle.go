@@ -76,9 +76,9 @@ func (g *Gauge) Limits(backlogs []standing.Backlog, now time.Time) Limits {
 type pace struct {
 	// first shows how many events a span of its time has.
 	first standing.Backlog
-	// judged is a seq, and behind says that more were saved.
-	judged float64
-	behind bool
+	// judged is a seq, and behind says that more were saved. While it blocks, its window is shut.
+	judged         float64
+	behind, blocks bool
 	// So many events were judged in so many seconds. Both fade.
 	events, seconds float64
 	// spell is how long it has been behind, and stalled for how much of that nothing more was judged.
@@ -102,7 +102,7 @@ func (p *pace) update(inShards []standing.Backlog, elapsed time.Duration) {
 		// Brief backlogs do not add up.
 		p.events, p.seconds = 0, 0
 	}
-	if !behind && saved >= p.limit && p.spell < Horizon/2 {
+	if !behind && !p.blocks && saved >= p.limit && p.spell < Horizon/2 {
 		// The judge has soon run dry, so only the window has set its pace.
 		p.events = 2 * p.window() * p.seconds / Horizon.Seconds()
 	}
@@ -111,7 +111,10 @@ func (p *pace) update(inShards []standing.Backlog, elapsed time.Duration) {
 	}
 	if p.judged, p.behind = judged, behind; p.seconds >= leastWatch.Seconds() {
 		// A resend adds no work.
-		p.limit = max(uint64(judged+p.window()), saved, due)
+		p.limit = max(saved, due)
+		if p.blocks = slices.ContainsFunc(inShards, func(b standing.Backlog) bool { return b.Blocks }); !p.blocks {
+			p.limit = max(p.limit, uint64(judged+p.window()))
+		}
 	}
 }
 

@@ -173,6 +173,24 @@ func (r *rule) assign(p *pass) {
 	r.debts = slices.DeleteFunc(r.debts, func(d debt) bool { return d.Lo == d.Hi })
 }
 
+// Unpaid implements kernel.Debtor.
+func (r *rule) Unpaid(m int32) int64 {
+	least := int64(column.Dusk)
+	for _, d := range r.debts {
+		if d.member == m {
+			least = min(least, d.Lo)
+		}
+	}
+	for _, p := range r.late {
+		for _, owed := range p.members[m].owed {
+			if p.front.New < min(owed.Hi, p.span.Hi) {
+				least = min(least, max(owed.Lo, p.front.New))
+			}
+		}
+	}
+	return least
+}
+
 // margin is how far a late pass must go beyond a debt, on both sides, to tell whether a stretch through it lasted.
 func (r *rule) margin() int64 {
 	if !r.Lasts {

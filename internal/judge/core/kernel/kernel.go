@@ -57,6 +57,12 @@ type Heir interface {
 	Inherit(a, b int32)
 }
 
+// Debtor is a kernel whose marks may pass events that it has yet to search.
+type Debtor interface {
+	// Unpaid returns the least label of a member's, or Dusk.
+	Unpaid(member int32) int64
+}
+
 // Divisible is a kernel whose predicates several judges may share.
 type Divisible interface {
 	// Divide drops those that Env.Owns no longer selects, with no verdict.
