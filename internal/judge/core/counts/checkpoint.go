@@ -39,7 +39,7 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 	c.String(&p.name)
 	p.front.Visit(c)
 	c.Bools(&p.late, &p.pays, &p.vacant)
-	serial.Ints(c, &p.span.Lo, &p.span.Hi, &p.keepsName, &p.turnover, &p.vacated, &p.reach, &p.blur, &p.declared, &p.reported)
+	serial.Ints(c, &p.span.Lo, &p.span.Hi, &p.keepsName, &p.turnover, &p.vacated, &p.found, &p.reach, &p.blur, &p.declared, &p.reported)
 	for _, predicate := range []**verdict.Predicate{&p.first, &p.predicate} {
 		serial.Optional(c, predicate, func(group *verdict.Predicate) {
 			serial.Slice(c, &group.Processes, c.String)

@@ -74,7 +74,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 		c.covered, _ = c.End(&p.current)
 	}
 	switch covered := !f.Late && c.covered > f.From; {
-	case f.Spare && !covered:
+	case f.Spare && !covered, w.batch > 0 && !covered && !f.Late && len(w.cut) == 0 && p.found == f.From:
 		return trial.Result{}, nil
 	case f.Spare:
 		levels = levels[:2]
@@ -237,6 +237,7 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 		p.narrow = *w
 		c.End(&p.narrow)
 	default:
+		p.found = f.From
 		c.fold(w)
 		if end, _ := c.End(w); end > f.From {
 			p.former, p.current, c.covered = p.current, *w, end

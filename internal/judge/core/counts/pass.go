@@ -39,6 +39,8 @@ type pass struct {
 	storm                         storm
 	// turnover is the label of the newest witness that lacks some of a plain `all` rule's members. vacated is when the group last became empty.
 	turnover, vacated int64
+	// found is the label of the newest witness. The batches of a burst there need no other.
+	found int64
 	// reach is the newest window's, and blur is that without the doubted clocks, whose time is uncertain anyway.
 	reach, blur int64
 	// Bounds did not confirm epsilon up to declared, and offsets were relied on up to reported.
@@ -57,7 +59,7 @@ type standing struct {
 func (s *standing) blank() bool { return !s.named && len(s.excluded)+len(s.disputed)+len(s.owed) == 0 }
 
 func newPass(name string) *pass {
-	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, turnover: column.Dawn, vacated: column.Dawn, vacant: true}
+	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, turnover: column.Dawn, vacated: column.Dawn, found: column.Dawn, vacant: true}
 }
 
 func (p *pass) owes(label int64) bool {
