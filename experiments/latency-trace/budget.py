@@ -84,7 +84,7 @@ def follow(bench: Trace, nodes: list[Trace]) -> list[Violation]:
     one, violations = nodes[0], []
 
     def second(kind: str, key: int) -> int:
-        return sorted(node.first(kind, key)[0] for node in nodes)[1]
+        return sorted(node.first(kind, key)[0] for node in nodes)[len(nodes) // 2]
 
     for _, key, other, due, arrived in bench.notes["V"]:
         if (key >> 32) % SAMPLED != 1:
