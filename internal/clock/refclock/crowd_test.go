@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 )
 
 type countedProbes struct {
@@ -36,5 +38,15 @@ func TestEachNodeOfALargeClusterProbesLessOften(t *testing.T) {
 	}
 	if took := time.Since(began); took < 400*time.Millisecond || !c.Peers()[0].Usable {
 		t.Errorf("ten probes took %v, and the reference is %+v", took, c.Peers()[0])
+	}
+}
+
+func TestARegularProbeGivesWayToOneThatIsExpectedButNotForEver(t *testing.T) {
+	t.Parallel()
+	c, began := New(Config{}), time.Now()
+	left := socktime.Now() - 1
+	c.ExpectProbes()
+	if c.pause(left); time.Since(began) < 2*probeEvery {
+		t.Errorf("it left after %v", time.Since(began))
 	}
 }
