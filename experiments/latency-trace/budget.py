@@ -128,7 +128,7 @@ def between(ranked: list[Violation], low: float, high: float) -> list[Violation]
 def report_spells(
     variants: list[str], violations: list[Violation], nodes: list[Trace]
 ) -> None:
-    """For each variant: p50, the median spell's p99, p99, a node's cores, and the stages from p90 to p99."""
+    """For each variant: p50, the median spell's p99, p99, a node's cores, and the stages from p10 to p90."""
     cores = defaultdict(list)
     for node in nodes:
         for a, b in pairwise(node.notes["U"]):
@@ -146,7 +146,7 @@ def report_spells(
             variant,
             *(f"{delay / 1e6:.0f}" for delay in delays),
             f"c{mean(c for n in own for c in cores[n]):.2f}",
-            means(between(whole, 0.9, 0.99)),
+            means(between(whole, 0.1, 0.9)),
         )
 
 
