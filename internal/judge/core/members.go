@@ -49,12 +49,11 @@ type move struct {
 	history bool
 }
 
-// ending is a process whose last event is saved, and whose watermark has yet to pass what that event may overlap.
+// ending is a process that has left at a label, and is waited for until it is due.
 type ending struct {
 	process int32
-	// label is how far it must move.
-	label int64
-	due   time.Duration
+	left    int64
+	due     time.Duration
 }
 
 // idOf returns a process's index, and seats a new one in its groups.
@@ -111,7 +110,7 @@ func (j *Judge) admit(id int32, s *seat, since int64) *kernel.Member {
 	s.member = r.kernel.Admit(id, p.track, int(s.slot)).Member
 	r.Members[s.member].Since = max(since, r.begins)
 	r.Marks[s.member].Limit = min(r.Until, p.final)
-	r.Behind.Add(s.member)
+	r.wakeMember(s.member, p.passed())
 	if r.follows && r.Over != rules.All {
 		r.Held.Add(s.member)
 	}
@@ -165,11 +164,25 @@ func (j *Judge) moved(id int32) {
 
 // wake has its rules look at it.
 func (p *process) wake() {
+	passed := p.passed()
 	for _, s := range p.seats {
 		if s.member != released {
-			s.rule.Behind.Add(s.member)
+			s.rule.wakeMember(s.member, passed)
 		}
 	}
+}
+
+func (r *rule) wakeMember(m int32, passed bool) {
+	if r.Behind.Add(m); passed {
+		r.Passed.Add(m)
+	} else {
+		r.Passed.Remove(m)
+	}
+}
+
+// passed reports whether it has ended, and is no longer waited for.
+func (p *process) passed() bool {
+	return p.left < column.Dusk && p.track.Watermark() >= p.left+kernel.Passing
 }
 
 // apply tells the rules that name a process by a pattern of its leaving or return.
@@ -190,21 +203,17 @@ func (j *Judge) apply(m move) {
 	}
 }
 
-// noteEnd lets the watermark of a process that has just ended pass all that its last state may overlap.
-//
-// A return within that time would have its first labels raised, so it is waited for. That is brief only for a listed
-// member of a history: its return would be in the next request, and the time is a gap in any case.
+// noteEnd begins the wait for a process that has just ended. If it returns in time, no verdict is late or raised.
+// The wait is brief for a listed member of a history: its return would be in the next request, and the time is a gap in any case.
 func (j *Judge) noteEnd(id int32, history bool) {
-	p, overlap := &j.processes[id], 4*int64(j.current.set.Epsilon)
-	switch {
-	case slices.ContainsFunc(p.seats, func(s seat) bool { return s.rule.byPattern(p.track.Name) }):
+	p := &j.processes[id]
+	e := ending{id, p.left, j.now + timeline.Patience}
+	if slices.ContainsFunc(p.seats, func(s seat) bool { return s.rule.byPattern(p.track.Name) }) {
 		j.seal(id, p.left+1)
-	case len(p.seats) > 0 && history:
-		e := ending{id, j.watermarks[id] + overlap, j.now + listedReturn}
-		j.ended = slices.Insert(j.ended, j.endsBy(e.due), e)
-		return
+	} else if len(p.seats) > 0 && history {
+		e.due = j.now + listedReturn
 	}
-	j.passLater(id, j.watermarks[id]+overlap)
+	j.ended = slices.Insert(j.ended, j.endsBy(e.due), e)
 }
 
 // listedReturn is that brief wait.
@@ -218,7 +227,7 @@ func (j *Judge) endsBy(due time.Duration) int {
 // endsWithin is how long it is until the listed members that are within that wait of being passed have been.
 func (j *Judge) endsWithin() time.Duration {
 	for _, e := range slices.Backward(j.ended[:j.endsBy(j.now+listedReturn)]) {
-		if p := &j.processes[e.process]; len(p.seats) > 0 && p.track.Ended() && j.watermarks[e.process] == p.left {
+		if p := &j.processes[e.process]; len(p.seats) > 0 && p.left == e.left && j.watermarks[e.process] == p.left {
 			return e.due - j.now
 		}
 	}
@@ -227,10 +236,8 @@ func (j *Judge) endsWithin() time.Duration {
 
 // AwaitsReturn reports whether a rule has yet to search just past a member's last event. It takes time for each edge.
 func (j *Judge) AwaitsReturn() bool {
-	awaits := slices.ContainsFunc(j.ended, func(e ending) bool {
-		return len(j.processes[e.process].seats) > 0 && j.watermarks[e.process] < e.label
-	})
-	// A tick ends the wait, and only a later step searches.
+	awaits := slices.ContainsFunc(j.ended, func(e ending) bool { return len(j.processes[e.process].seats) > 0 && j.awaits(e) })
+	// The wait may be over while the search is not.
 	for _, r := range j.rules {
 		r.pending(column.Dusk, func(m int32, label int64) {
 			member := &r.Members[m]
@@ -240,28 +247,27 @@ func (j *Judge) AwaitsReturn() bool {
 	return awaits
 }
 
-func (j *Judge) passLater(id int32, label int64) {
-	j.ended = append(j.ended, ending{id, label, j.now + timeline.Patience})
+func (j *Judge) awaits(e ending) bool {
+	p := &j.processes[e.process]
+	return p.left == e.left && !p.passed()
 }
 
-// takeSought lets the leavers that a rule must search further than usual move on too.
-func (j *Judge) takeSought(r *rule) {
-	for _, m := range r.Sought {
-		if absence := r.Members[m].Absent(); absence != nil {
-			j.passLater(r.Members[m].Process, absence.Lo+1+absence.Reach)
-		}
-	}
-	r.Sought = r.Sought[:0]
-}
-
-// passEnds moves on the watermarks of the processes that ended and have not returned, since what begins just after an end must not wait for ever.
+// passEnds stops waiting for the processes that ended and have not returned, since what begins just after an end must not wait for ever.
 func (j *Judge) passEnds() {
 	for ; len(j.ended) > 0 && j.ended[0].due <= j.now; j.ended = j.ended[1:] {
 		e := j.ended[0]
-		if j.watermarks[e.process] < e.label && j.processes[e.process].track.Ended() {
-			j.seal(e.process, e.label)
-			for _, s := range j.processes[e.process].seats {
-				s.rule.Waited = max(s.rule.Waited, e.label)
+		if !j.awaits(e) {
+			continue
+		}
+		p, overlap := &j.processes[e.process], e.left+kernel.Overlap(j.current.set.Epsilon)
+		j.seal(e.process, e.left+kernel.Passing)
+		for _, s := range p.seats {
+			s.rule.Waited = max(s.rule.Waited, overlap)
+		}
+		for _, v := range j.versions() {
+			// A version can judge only those that have reached it. A return from before then is refused.
+			if e.left <= v.from && v.from < overlap {
+				j.Seal(p.track.Name, v.from+kernel.Passing)
 			}
 		}
 	}

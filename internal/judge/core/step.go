@@ -13,6 +13,7 @@ func (j *Judge) Step() (more bool, err error) {
 	defer column.Catch(&err)
 	// The workers would otherwise spin until the next entry.
 	defer j.pool.Dismiss()
+	j.passEnds()
 	more = j.changeRules()
 	j.plan()
 	j.pool.Each(len(j.tasks), func(worker, i int) { j.workers[worker].run(&j.tasks[i], j.outs[i]) })
@@ -29,7 +30,6 @@ func (j *Judge) Step() (more bool, err error) {
 			r.budget.behind, more = true, true
 		} else if r.runs() {
 			r.kernel.Commit()
-			j.takeSought(r)
 			j.takeReleased(r)
 			more = r.budget.settle(r.Roster, !j.fed) || more
 		}

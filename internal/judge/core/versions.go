@@ -49,7 +49,7 @@ func (j *Judge) judged() int64 {
 	label := max(j.current.from, j.expired)
 	for _, r := range j.rules {
 		for m := range r.Marks {
-			label = max(label, r.Marks[m].Old)
+			label = max(label, r.Marks[m].Old, r.Passable(int32(m)))
 		}
 	}
 	return label

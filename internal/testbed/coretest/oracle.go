@@ -171,17 +171,19 @@ func (d Delivery) Frames(x *oracle.Execution) (frames []event.Frame) {
 	return mixed
 }
 
+// RulesOf returns those of an execution's era.
+func (d Delivery) RulesOf(x *oracle.Execution, era oracle.Era) string {
+	if d.Count != nil {
+		return string(d.Lasting.Rewrite(d.Count.RulesOf(x, era)))
+	}
+	return string(d.Lasting.Rewrite(x.RulesOf(era)))
+}
+
 // Judge returns the verdicts of an execution.
 func (d Delivery) Judge(t *testing.T, x *oracle.Execution) []verdict.Verdict {
-	rulesOf := func(era oracle.Era) string {
-		if d.Count != nil {
-			return string(d.Lasting.Rewrite(d.Count.RulesOf(x, era)))
-		}
-		return string(d.Lasting.Rewrite(x.RulesOf(era)))
-	}
-	r := NewRig(t, rulesOf(x.Eras[0]), d.Config)
+	r := NewRig(t, d.RulesOf(x, x.Eras[0]), d.Config)
 	for _, era := range x.Eras[1:] {
-		r.SetRules(rulesOf(era), era.Since)
+		r.SetRules(d.RulesOf(x, era), era.Since)
 	}
 	for i, f := range d.Frames(x) {
 		r.Save(f)
@@ -269,15 +271,20 @@ func PairViolations(verdicts []verdict.Verdict) (list []string) {
 // Agrees is the property that the oracle finds no fault.
 func Agrees(t *testing.T, x *oracle.Execution, d Delivery) ([]oracle.Finding, []verdict.Verdict) {
 	verdicts, late := d.Judge(t, x), d.Tick > 100*time.Microsecond
-	// A member that returns after it was waited for has its first labels raised.
+	// A member may return after its time was published as a gap.
 	x.Doubting, x.Sealed = true, late && x.Ends
+	return d.Audit(x, verdicts, late), verdicts
+}
+
+// Audit has the oracle of its kind of rule check the verdicts.
+func (d Delivery) Audit(x *oracle.Execution, verdicts []verdict.Verdict, late bool) []oracle.Finding {
 	switch {
 	case d.Lasting != nil:
-		return d.Lasting.Audit(x, verdicts, late), verdicts
+		return d.Lasting.Audit(x, verdicts, late)
 	case d.Count != nil:
-		return d.Count.Audit(x, verdicts, late), verdicts
+		return d.Count.Audit(x, verdicts, late)
 	}
-	return x.Audit(verdicts, late), verdicts
+	return x.Audit(verdicts, late)
 }
 
 // CountWorlds serve counts and sums.

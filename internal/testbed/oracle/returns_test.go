@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
@@ -22,22 +21,9 @@ func endingWorld(name string) oracle.Features {
 	return endingWorlds[slices.IndexFunc(endingWorlds, func(w coretest.World) bool { return w.Name == name })].Features
 }
 
-// showOnly takes one kind of finding for a known bug's symptom, and any other for a failure.
-func showOnly(t *testing.T, bug *knownbug.Bug, findings []oracle.Finding, kind string) {
-	t.Helper()
-	for _, f := range findings {
-		if f.Kind != kind {
-			t.Fatal(f)
-		}
-	}
-	if len(findings) > 0 {
-		bug.Shows("%v", findings[0])
-	}
-}
-
 // returningLate lets the wait for a closed process run out, half of the time. What it did just after may then be a gap.
 func returningLate(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
-	r, random, ends := coretest.NewRig(t, string(x.Rules()), d.Config), rand.New(rand.NewPCG(d.Seed, 5)), map[event.Stream]uint64{}
+	r, random, ends := coretest.NewRig(t, d.RulesOf(x, x.Eras[0]), d.Config), rand.New(rand.NewPCG(d.Seed, 5)), map[event.Stream]uint64{}
 	for _, e := range x.Events {
 		if e.Last {
 			ends[e.Stream] = e.Seq + 1
@@ -49,27 +35,38 @@ func returningLate(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]or
 				r.Tick(time.Second / 2)
 				r.Settle()
 			}
+			r.Restore()
 		}
 	}
 	verdicts := r.Finish()
 	x.Sealed, x.Doubting = true, true
-	return slices.DeleteFunc(x.Audit(verdicts, true), func(f oracle.Finding) bool { return f.Kind == "needless uncertainty" }), verdicts
+	return slices.DeleteFunc(d.Audit(x, verdicts, true), func(f oracle.Finding) bool { return f.Kind == "needless uncertainty" }), verdicts
 }
 
 func TestGivingUpOnAProcessClearsNoViolation(t *testing.T) {
+	coretest.ForAll(t, endingWorlds, returningLate)
+}
+
+func TestGivingUpOnAProcessClearsNoCount(t *testing.T) {
 	coretest.ForAll(t, endingWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
-		findings, verdicts := returningLate(t, x, d)
-		// The next test has those.
-		return slices.DeleteFunc(findings, func(f oracle.Finding) bool { return f.Kind == "wrong from" }), verdicts
+		d.Count = oracle.DrawCount(d.Seed, x.Processes)
+		return returningLate(t, x, d)
+	})
+}
+
+func TestGivingUpOnAProcessClearsNoStretch(t *testing.T) {
+	coretest.ForAll(t, endingWorlds, func(t *testing.T, x *oracle.Execution, d coretest.Delivery) ([]oracle.Finding, []verdict.Verdict) {
+		d.Lasting = &oracle.Lasting{For: int64(d.Seed%4) * 3 * coretest.Ms}
+		return returningLate(t, x, d)
 	})
 }
 
 func TestARestartThatIsSavedLateKeepsTheDatesOfItsViolations(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "late-restart-dated-late")
 	script, d := coretest.Draw(2, endingWorld("ends-measured"))
-	findings, _ := returningLate(t, script.Run(), d)
-	showOnly(t, bug, findings, "wrong from")
+	if findings, _ := returningLate(t, script.Run(), d); len(findings) > 0 {
+		t.Error(findings)
+	}
 }
 
 // A return is dated before the close that it has heard of.

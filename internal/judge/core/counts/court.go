@@ -175,7 +175,7 @@ func (c *court) need(f *finding) (total int64) {
 		return c.rule.need
 	}
 	for _, m := range c.seats {
-		if c.rule.belongs(m, f.From, f.From) && (!f.Witness.known || !kernel.Within(c.pass.members[m].owed, f.From)) {
+		if c.rule.belongs(m, f.From, f.From) && (!f.Witness.known || c.rule.members[m].rank != unlisted || !kernel.Within(c.pass.members[m].owed, f.From)) {
 			total++
 		}
 	}

@@ -179,7 +179,9 @@ func (r *rule) findSilence(w *worker, p *pass, m int32, from, to int64) {
 	if left, gone := r.left(m); mark < to && (!gone || mark < left) {
 		unsaved := event.Range{Lo: max(mark, from), Hi: to}
 		w.doubts = append(w.doubts, doubt{Range: unsaved, member: m, reason: verdict.Gap, silent: true})
-		p.exclude(m, unsaved)
+		if !r.Passed.Has(m) || mark < r.members[m].watermark {
+			p.exclude(m, unsaved)
+		}
 	}
 	if begin > from {
 		p.exclude(m, event.Range{Lo: from, Hi: begin})

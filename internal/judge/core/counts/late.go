@@ -51,6 +51,8 @@ func (r *rule) moveMarks() {
 		if left, gone := r.left(m); gone && saved > left {
 			// Its last interval may meet one that begins after it has left.
 			saved, matters = left+1, left+r.mostReach()
+		} else if r.Passed.Has(m) {
+			matters = max(saved, r.Members[m].Track.Reached()+r.mostReach())
 		}
 		if mark.Old < front.Old && mark.Old < saved {
 			r.owe(m, max(mark.Old, mark.Begin), min(matters, front.Old))

@@ -86,7 +86,7 @@ func (r *rule) goal() int64 {
 		if left, gone := r.left(m); gone {
 			lastLeft = max(lastLeft, left)
 		} else if r.begun(m) {
-			foremost, present = max(foremost, r.members[m].watermark), present+1
+			foremost, present = max(foremost, r.members[m].watermark, r.Passable(m)), present+1
 		}
 	}
 	if lastLeft > column.Dawn {
@@ -101,7 +101,7 @@ func (r *rule) goal() int64 {
 	r.echo.note(now, foremost)
 	goal := min(foremost, r.Until, r.Hold)
 	for _, m := range r.roll.seats {
-		goal = min(goal, r.allows(m, now))
+		goal = min(goal, max(r.allows(m, now), r.Passable(m)))
 	}
 	if len(r.Patterns) > 0 && (r.Size == 0 || present < r.Size) && !r.Finished {
 		// Nothing tells of a member that has yet to report.

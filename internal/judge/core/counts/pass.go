@@ -107,7 +107,7 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 	t.Predicate, t.To, t.Limit, t.Late, t.Now = p.first, p.front.New, limit, p.late, r.Env.Now()
 	t.Paused = r.paused && !p.late
 	t.Reach, t.Declared, t.Reported = p.blur, p.declared, p.reported
-	t.Rest, t.Allowance = column.Dusk, kernel.Allowance
+	t.Rest, t.Searched, t.Allowance = column.Dusk, column.Dawn, kernel.Allowance
 	for _, m := range r.roll.seats {
 		t.Rest = min(t.Rest, r.Rest(m, t.To))
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// seam is a published witness that adjoins a doubt or the end of a debt, so that a late pass may find it on the other side too.
+// seam is a published witness that adjoins a doubt or the end of a debt, or follows a member's end, so that a late pass may find it again.
 type seam struct {
 	event.Range
 	// cited is a hash of its intervals, or 0 if it stands for a doubt.
@@ -30,6 +30,9 @@ func (r *rule) joinSeams(p *pass, verdicts []verdict.Verdict) {
 		}
 		switch known := slices.IndexFunc(r.seams, own.repeats); {
 		case v.Rule != p.name:
+			if v.Status == verdict.Violated && r.followsEnd(v.From) {
+				keep(own)
+			}
 		case v.Status == verdict.Uncertain && !v.Crosses():
 			if before := r.newest; before.cited != 0 {
 				before.Hi = v.From
@@ -39,16 +42,21 @@ func (r *rule) joinSeams(p *pass, verdicts []verdict.Verdict) {
 		case v.Status != verdict.Violated:
 			r.newest = seam{}
 		case !p.late:
-			if r.newest.cited == 0 && r.newest.Hi == v.From {
+			if r.newest.cited == 0 && r.newest.Hi == v.From || r.followsEnd(v.From) {
 				keep(own)
 			}
 			r.newest = own
 		case known >= 0:
 			v.Message = r.seams[known].extend(own.Range)
-		case slices.ContainsFunc(p.members, owedUntil):
+		case slices.ContainsFunc(p.members, owedUntil), r.followsEnd(v.From):
 			keep(own)
 		}
 	}
+}
+
+// followsEnd reports whether a label lies just after the end of a member that may yet return.
+func (r *rule) followsEnd(label int64) bool {
+	return len(r.Passed) > 0 && slices.ContainsFunc(r.roll.seats, func(m int32) bool { return label < r.Passable(m) && r.Marks[m].New <= label })
 }
 
 func (s seam) repeats(o seam) bool { return s.cited == o.cited && (o.proven || !s.proven) }

@@ -47,7 +47,7 @@ func (r *Roster) Visit(c *serial.Codec) {
 		r.Marks[m].Visit(c)
 		serial.Ints(c, &member.Since)
 		serial.Slice(c, &member.Away, func(a *Absence) {
-			serial.Ints(c, &a.Lo, &a.Hi, &a.Reach)
+			serial.Ints(c, &a.Lo, &a.Hi)
 			c.Bools(&a.Unlisted)
 		})
 	}
@@ -63,5 +63,6 @@ func (r *Roster) Visit(c *serial.Codec) {
 	})
 	r.Behind.Visit(c)
 	r.Held.Visit(c)
+	r.Passed.Visit(c)
 	serial.Ints(c, &r.Waited, &r.Hold, &r.Front, &r.Heard)
 }

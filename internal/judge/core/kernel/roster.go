@@ -28,6 +28,8 @@ type Roster struct {
 	Marks   []Mark
 	// Behind has the members whose watermarks may be past their marks.
 	Behind Set
+	// Passed has those that have ended, and are no longer waited for. What begins just after their ends is then searched.
+	Passed Set
 	// No watermark counts beyond Hold, while a change of rules is taken up. Those of the Held members count up to Since,
 	// and the front of a rule over all stops at Front, while the version before is still publishing.
 	Hold, Front int64
@@ -43,8 +45,6 @@ type Roster struct {
 	// free lists the seats that were released, and Released the processes that had them, until the judge has seen that.
 	free     []int32
 	Released []int32
-	// Sought lists the members whose absence has had its Reach raised in this step.
-	Sought []int32
 }
 
 // Member is a seat, and the process that has it.
@@ -64,8 +64,6 @@ type Absence struct {
 	Lo, Hi int64
 	// Unlisted says that a change of rules took the process out, so its track goes on. Otherwise that has a gap.
 	Unlisted bool
-	// Reach, unless it is 0, is how far past Lo vague clocks let a partner's state match the last one before it.
-	Reach int64
 }
 
 // Mark is a member's window in the current step. Between steps, old equals new.

@@ -1,6 +1,8 @@
 package kernel
 
 import (
+	"time"
+
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 )
 
@@ -37,6 +39,7 @@ func (r *Roster) Release(m int32) {
 	r.Members[m], r.Marks[m] = vacantSeat()
 	r.Behind.Remove(m)
 	r.Held.Remove(m)
+	r.Passed.Remove(m)
 }
 
 // Vacant reports whether a seat is free.
@@ -51,12 +54,26 @@ func (m *Member) Absent() *Absence {
 	return &m.Away[last]
 }
 
+// Passing is how far past its end a process's watermark moves once it has been waited for, so that its rules look at it again.
+const Passing = 2
+
+// Overlap is how long after an end a state may begin and still match the last one, unless bounds are wide.
+func Overlap(epsilon time.Duration) int64 { return 4 * int64(epsilon) }
+
+// Passable returns how far a member that is Passed lets its predicates go, or Dawn for any other.
+func (r *Roster) Passable(m int32) int64 {
+	if !r.Passed.Has(m) {
+		return column.Dawn
+	}
+	return r.Members[m].Track.Reached() + Overlap(r.Env.Rules.Epsilon)
+}
+
 // Rest returns the label of a member's last event, if a window ends in the time after that which is only searched for
 // overlaps with its last state. Otherwise it returns Dusk.
 func (r *Roster) Rest(m int32, to int64) int64 {
 	member := &r.Members[m]
 	t := member.Track
-	if t.Ended() && t.Reached() < to && to <= t.Watermark() && t.Watermark()-t.Reached() <= 4*int64(r.Env.Rules.Epsilon) && member.Absent() == nil {
+	if t.Ended() && t.Reached() < to && max(to, t.Watermark())-t.Reached() <= Overlap(r.Env.Rules.Epsilon) && member.Absent() == nil {
 		return t.Reached()
 	}
 	return column.Dusk

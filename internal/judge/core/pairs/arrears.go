@@ -26,7 +26,7 @@ const mostEvaluating = int(20 * time.Millisecond)
 // affordable returns how far a viewed window can be searched in this step. No label parts the spells that begin at one,
 // so if those are too many, it also returns which of the owner's have their turn. The line then stays at that label.
 func (r *rule) affordable(w *worker, e *edge, window event.Range) (to int64, turn event.Range) {
-	most, resumes := int(mostMeetings*r.Pace/kernel.Slice), e.line != nil && e.line.turn > 0 && e.line.seen == window.Lo
+	most, resumes := int(mostMeetings*r.Pace/kernel.Slice), e.line != nil && e.line.turn > 0 && e.line.searched() == window.Lo
 	if w.turn = 0; len(w.a.Classes)*len(w.b.Classes) <= most && !resumes {
 		return window.Hi, turn
 	}
@@ -154,8 +154,8 @@ func (r *rule) noteArrears(waiting iter.Seq[*edge]) {
 func pendingArrears(waiting iter.Seq[*edge], yield func(member int32, label int64)) {
 	for e := range waiting {
 		if e.line.owes {
-			yield(e.owner, e.line.seen)
-			yield(e.partner, e.line.seen)
+			yield(e.owner, e.line.searched())
+			yield(e.partner, e.line.searched())
 		}
 	}
 }

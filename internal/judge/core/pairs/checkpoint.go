@@ -44,6 +44,7 @@ func (r *rule) visitLine(c *serial.Codec, e *edge) {
 		serial.Near(c, &l.endedAt, column.Dusk)
 		c.Bools(&l.owes, &l.rests, &l.clear)
 		serial.Ints(c, &l.turn)
+		serial.Optional(c, &l.tail, func(t *tail) { serial.Ints(c, &t.searched, &t.had.a, &t.had.b, &t.has.a, &t.has.b) })
 		l.Visit(c, r.Env.Trial(), func(w *witness) {
 			serial.Ints(c, &w.a, &w.b)
 			c.Bools(&w.partnerFirst)

@@ -59,6 +59,8 @@ type progress struct {
 	seen, reach int64
 	// turn, unless it is 0, is the first of the owner's spells that has yet to meet those which begin at seen.
 	turn int64
+	// tail is nil unless it has been searched past its members' marks.
+	tail *tail
 	// flushed is how far it could publish when it last ran.
 	flushed int64
 	// busy, waits, wait and foldEnds are copies of the timeline's.
@@ -102,10 +104,14 @@ func (r *rule) hasWindow(e *edge) bool {
 
 // find sets w.findings to those of an edge's window, as far as the label upTo. It may leave out violations before absorbs.
 func (r *rule) find(w *worker, e *edge, absorbs, upTo int64) {
-	w.findings, w.reach, w.cut, w.absorbs = w.findings[:0], 0, column.Dusk, absorbs
-	from, to := r.window(e.owner, e.partner)
-	if e.line != nil && e.line.owes {
-		if from = e.line.seen; e.line.Yielded() {
+	w.forget()
+	from, marks := r.window(e.owner, e.partner)
+	to := marks
+	if r.hasTail(e.owner, e.partner) {
+		_, to = r.windowWithTail(e.owner, e.partner)
+	}
+	if w.absorbs = absorbs; e.line != nil && e.line.owes {
+		if from = e.line.searched(); e.line.Yielded() {
 			upTo = min(upTo, from)
 		}
 	}
@@ -115,6 +121,14 @@ func (r *rule) find(w *worker, e *edge, absorbs, upTo int64) {
 	if upTo < to {
 		w.cut = min(w.cut, upTo)
 	}
+	if w.trimmed = to > marks || e.line != nil && e.line.tail != nil; w.trimmed {
+		r.trimTail(w, e, marks)
+	}
+}
+
+// forget drops what the worker has found for the edge before.
+func (w *worker) forget() {
+	w.findings, w.reach, w.cut, w.ahead, w.trimmed = w.findings[:0], 0, column.Dusk, column.Dawn, false
 }
 
 // raise gives an edge a timeline, which takes over where its quiet spans have reached.
@@ -128,8 +142,8 @@ func (r *rule) raise(e *edge) {
 
 // publish hands w.findings to an edge's timeline, with the absences since it last had any.
 func (r *rule) publish(w *worker, e *edge) {
-	l, limit := e.line, r.limit(e)
-	to := max(l.seen, min(r.Marks[e.owner].New, r.Marks[e.partner].New, w.cut))
+	l, limit, marks := e.line, r.limit(e), min(r.Marks[e.owner].New, r.Marks[e.partner].New)
+	to := max(l.seen, min(marks, w.cut), w.ahead)
 	if !l.Yielded() {
 		r.findAbsences(w, e, l.seen, to)
 	}
@@ -139,8 +153,9 @@ func (r *rule) publish(w *worker, e *edge) {
 	// A line that waits for something else has nothing to do with a window but to note how far it goes.
 	due := l.waits && l.wait.Over(r.Env.Now(), &r.Terms) || l.busy && (!l.waits || l.wait.ForWindow()) && to > l.seen
 	crosses := to > l.seen && (to >= limit || timeline.Settled(to, l.reach) > l.flushed) || to > l.flushed && r.pausesAt(e, to)
-	due = due || l.owes || w.cut < column.Dusk
+	due = due || l.owes || w.cut < column.Dusk || l.busy && r.Stretches && r.hasTail(e.owner, e.partner)
 	l.seen, l.owes, l.rests = to, w.cut < column.Dusk, false
+	l.noteTail(w, marks)
 	if len(w.findings) == 0 && !due && !crosses {
 		return
 	}
@@ -158,7 +173,10 @@ func (r *rule) run(w *worker, e *edge, findings []finding) {
 	t, l := &w.Turn, e.line
 	t.Predicate, t.To, t.Limit, t.Reach, t.Now = l.predicate, l.seen, r.limit(e), l.reach, r.Env.Now()
 	t.Rest = min(r.Rest(e.owner, l.seen), r.Rest(e.partner, l.seen))
-	t.Paused, t.Owes = r.pausesAt(e, l.seen), l.owes
+	t.Paused, t.Owes, t.Searched = r.pausesAt(e, l.seen), l.owes, column.Dawn
+	if !l.owes && r.hasTail(e.owner, e.partner) {
+		_, t.Searched = r.windowWithTail(e.owner, e.partner)
+	}
 	t.Saved = min(r.Env.Watermark(r.Members[e.owner].Process), r.Env.Watermark(r.Members[e.partner].Process))
 	t.Declared, t.Reported = e.basis.declared, e.basis.reported
 	t.Allowance = max(kernel.Allowance/(kernel.Slice/max(r.Pace, 1)), 1)
@@ -215,6 +233,10 @@ func (r *rule) mayQuieten(e *edge) bool {
 	l, cursor := e.line, min(r.seats[e.owner].settled, r.seats[e.partner].settled)
 	if l.stands() && r.Until < column.Dusk && l.seen >= r.Until {
 		// The next version must hear of it.
+		return false
+	}
+	if l.tail != nil && l.seen > r.forgotten {
+		// A return would find the tail's matches again.
 		return false
 	}
 	return !l.busy && (cursor >= min(l.seen, r.limit(e)) || cursor > l.endedAt || l.clear && l.endedAt == column.Dusk && l.Idle(cursor))

@@ -138,6 +138,10 @@ func (g *graph) steadiness(m int32) *steadiness {
 // needsVisit reports whether an edge has a window in which something may be found, or must be published.
 // It reads no quiet edge whose clocks are confirmed, since those of one member lie far apart.
 func (g *graph) needsVisit(m int32, in incidence) bool {
+	if g.hasTail(m, in.partner) {
+		from, to := g.windowWithTail(m, in.partner)
+		return from < to
+	}
 	from, to := g.window(m, in.partner)
 	if from >= to {
 		return false
@@ -225,14 +229,14 @@ func (g *graph) judge(w *worker, e *edge) {
 		return
 	}
 	g.find(w, e, column.Dawn, column.Dusk)
-	if e.line == nil && (len(w.findings) > 0 || w.cut < column.Dusk || !g.mayBeQuiet(e)) && g.hasWindow(e) {
+	if e.line == nil && (len(w.findings) > 0 || w.cut < column.Dusk || !g.mayBeQuiet(e) && g.hasWindow(e)) {
 		g.raise(e)
 	}
 	if e.line == nil {
 		return
 	}
 	g.publish(w, e)
-	if periods := e.terms.periods; len(periods) > 1 && periods[1].Lo < e.line.seen {
+	if periods := e.terms.periods; len(periods) > 1 && periods[1].Lo < e.line.seen && e.line.tail == nil {
 		e.terms = &terms{periods[1:]}
 	}
 }

@@ -57,8 +57,6 @@ type group struct {
 	covers   []column.Cover
 	gaps     []event.Range
 	surveyed []trouble
-	// surveyedReach is that of the member whose partners are being sought.
-	surveyedReach int64
 	// lacking remembers what required says.
 	required rules.Required
 	lacking  map[shapeAs]string
@@ -161,9 +159,8 @@ func (g *group) Plan(chunks []int32) (_ []int32, more bool) {
 // meetDuring has two members' window searched, if they are a pair and it touches some time.
 func (g *group) meetDuring(a, b int32, lo, hi int64) {
 	from, to := g.window(a, b)
-	if g.surveyedReach > 4*g.epsilon && to < hi && g.isPair(a, b) {
-		g.await(a, max(lo, g.Marks[b].Begin), g.surveyedReach)
-		g.await(b, max(lo, g.Marks[a].Begin), g.surveyedReach)
+	if g.hasTail(a, b) {
+		from, to = g.windowWithTail(a, b)
 	}
 	if from = max(from, g.forgotten); from < to && lo < to && hi >= from && g.isPair(a, b) {
 		g.met = append(g.met, keyOf(a, b))
@@ -239,8 +236,7 @@ func (g *group) Run(shared *kernel.Worker, chunk int32) {
 }
 
 func (g *group) visit(w *worker, e *edge, search bool) {
-	w.findings, w.reach, w.cut = w.findings[:0], 0, column.Dusk
-	if search {
+	if w.forget(); search {
 		absorbs := g.absorbs(w, e)
 		if absorbs > column.Dawn && len(g.troublesFrom(e.owner, e.line.seen))+len(g.troublesFrom(e.partner, e.line.seen)) > 0 {
 			absorbs = column.Dawn

@@ -158,7 +158,7 @@ func (r *rule) commitMarks() {
 // pending returns the label from which a member has yet to be searched against its partners, or Dusk if that is over.
 func (r *rule) pending(m int32) int64 {
 	mark := &r.Marks[m]
-	if absence := r.Members[m].Absent(); absence != nil && mark.Old >= r.awaitedUntil(absence) {
+	if absence := r.Members[m].Absent(); absence != nil && mark.Old >= awaitedUntil(absence) {
 		return column.Dusk
 	}
 	if mark.Begin == column.Dusk {
@@ -201,6 +201,11 @@ type worker struct {
 
 	// cut is the label at which that search stopped short, or Dusk. turn is as for a line.
 	cut, turn int64
+
+	// If they are trimmed, tail is the line's next, and ahead how far it must run for its matches past the marks.
+	trimmed bool
+	tail    tail
+	ahead   int64
 
 	// absorbs is as for find.
 	absorbs      int64

@@ -36,19 +36,11 @@ func (r *rule) searchedUntil(a *kernel.Absence) int64 {
 }
 
 // awaitedUntil returns the label that an absent member's watermark will reach by itself.
-func (r *rule) awaitedUntil(a *kernel.Absence) int64 {
+func awaitedUntil(a *kernel.Absence) int64 {
 	if a.Unlisted {
 		return a.Lo
 	}
-	return a.Lo + 1 + max(4*r.epsilon, a.Reach)
-}
-
-// await asks that a member's watermark go a reach past its leaving, if it has left and is met before that.
-// That is not done for every leaver, since a return that arrives late cannot be dated before the watermark.
-func (r *rule) await(m int32, met, reach int64) {
-	if a := r.Members[m].Absent(); a != nil && !a.Unlisted && met <= a.Lo+reach && reach > max(4*r.epsilon, a.Reach) {
-		a.Reach, r.Sought = reach, append(r.Sought, m)
-	}
+	return a.Lo + kernel.Passing
 }
 
 // absencesFrom returns those of a member that last until a label or longer.

@@ -106,10 +106,13 @@ func (g *group) lookAll(indexed int, windows []debt) {
 	}
 	for _, d := range windows {
 		reach := g.reachFrom(d.Lo - clock.MostReach(g.epsilon))
-		g.surveyedReach = reach
+		end := d.Hi
+		if slices.ContainsFunc(d.debtors, g.Passed.Has) {
+			end += reach
+		}
 		g.past[0].Reset()
 		for m := range g.around(d.Lo - reach) {
-			g.fill(&g.past[0], m, d.Lo-reach, min(d.Hi, g.Marks[m].Old), g.Marks[m].Old)
+			g.fill(&g.past[0], m, d.Lo-reach, min(end, g.Marks[m].Old), g.Marks[m].Old)
 		}
 		for _, m := range d.debtors {
 			g.viewOf(g.planner.Reader, m, g.start(m)-reach, g.Marks[m].New, &g.view)

@@ -29,7 +29,6 @@ func (g *group) survey(m int32) (reaches [tiers]int64) {
 	reaches = g.viewWindow(m)
 	reach := max(reaches[sharp], reaches[vague], g.reach(g.view.Hull, g.view.Hull))
 	found := g.surveyed[:0]
-	g.surveyedReach = reach
 	if window.Lo < g.forgotten {
 		// Its partners of that time may be gone.
 		lost := event.Range{Lo: window.Lo, Hi: min(window.Hi, g.forgotten)}

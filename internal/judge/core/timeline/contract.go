@@ -111,6 +111,8 @@ type Turn struct {
 	Terms     *Terms
 	// To is the label before which all findings have been handed over. No span goes beyond Limit.
 	To, Limit int64
+	// Searched, if it is past To, is how far there is no match with the last state of a member that has ended.
+	Searched int64
 	// Saved, unless it is 0, is how far all the predicate's processes have saved.
 	Saved int64
 	// Reach is that of the newest window: by how much the labels of two simultaneous events can differ.

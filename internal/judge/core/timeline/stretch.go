@@ -261,6 +261,11 @@ func (g *lasting[W]) refresh(c Court[W]) {
 // measure takes the stretches as far as a label, before which all findings are in.
 func (g *lasting[W]) measure(t *Turn, c Court[W], reached int64) {
 	g.reached = max(g.reached, reached)
+	g.measureTips(t, c)
+	g.close(t)
+}
+
+func (g *lasting[W]) measureTips(t *Turn, c Court[W]) {
 	kept := g.tips[:0]
 	for i := range g.tips {
 		k := &g.tips[i]
@@ -273,7 +278,6 @@ func (g *lasting[W]) measure(t *Turn, c Court[W], reached int64) {
 		}
 	}
 	g.tips = kept
-	g.close(t)
 }
 
 // retire weighs a tip that no witness will follow. Every end that may come before its own is saved by now.

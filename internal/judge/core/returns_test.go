@@ -1,0 +1,100 @@
+package core_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/testbed/coretest"
+)
+
+// returning is a story whose clocks claim to be right within 0.1 ms, but for those of the vague processes.
+type returning struct {
+	*coretest.Story
+	vague string
+}
+
+func (s returning) send(process string, at, channel int64) {
+	ev := s.Draft(process, at, channel)
+	ev.HasOffset, ev.Offset = process != s.vague, event.Range{Lo: -coretest.Ms / 10, Hi: coretest.Ms / 10}
+	s.Save(coretest.FrameOf(ev))
+	s.Restore()
+}
+
+func (s returning) wait() {
+	for range 12 {
+		s.Pass(time.Second / 2)
+	}
+}
+
+func (s returning) violations() (list []string) {
+	for _, v := range s.Verdicts {
+		if v.Status == verdict.Violated {
+			list = append(list, fmt.Sprint(v.Processes, " ", coretest.Tell(v)))
+		}
+	}
+	slices.Sort(list)
+	return list
+}
+
+// b closes at 100 and restarts at 101, which is saved 6 s later. It clashes with a from 102 to 109.
+func TestALateRestartIsJudgedByItsOwnDates(t *testing.T) {
+	const clash, both = "when: a.ch == b.ch", "when: p.ch == 7"
+	for _, rule := range []string{
+		"over: neighbours, " + clash,
+		"over: pairs, processes: [a, b], " + clash,
+		"over: pairs, processes: ['*'], " + clash,
+		"over: all, processes: [a, b], " + both,
+		"over: all, at_least: 2, processes: [a, b], " + both,
+		"over: all, at_least: 2, processes: ['*'], " + both,
+	} {
+		for _, length := range []string{"", ", for: 5ms"} {
+			t.Run(rule+length, func(t *testing.T) {
+				s := returning{Story: coretest.NewStory(t, "{epsilon: 5ms, topology: [[a, b]], rules: [{name: r, "+rule+length+"}]}")}
+				s.send("a", 0, 7)
+				s.send("b", 0, 2)
+				s.Close("b", 100)
+				s.send("a", 2000, 0)
+				s.wait()
+				s.send("b", 101, 3)
+				s.send("b", 102, 7)
+				s.send("b", 109, 3)
+				s.send("b", 2000, 0)
+				s.wait()
+				if got := s.violations(); !slices.Equal(got, []string{"[a b] proven 102"}) {
+					t.Error(got)
+				}
+			})
+		}
+	}
+}
+
+// v's state at 104 may have met b's last. That is published first, and delays only what b's return has with v.
+func TestAMatchWithALastStateRaisesNoOtherPair(t *testing.T) {
+	for _, over := range []string{"neighbours", "pairs, processes: [a, b, v]", "pairs, processes: ['*']"} {
+		t.Run(over, func(t *testing.T) {
+			s := returning{coretest.NewStory(t, "{epsilon: 5ms, topology: [[a, b], [b, v]], rules: [{name: r, over: "+over+", when: a.ch == b.ch}]}"), "v"}
+			s.send("a", 0, 7)
+			s.send("b", 0, 2)
+			s.send("v", 0, 3)
+			s.Close("b", 100)
+			s.send("a", 2000, 0)
+			s.send("v", 104, 2)
+			s.send("v", 2000, 0)
+			s.wait()
+			if got := s.violations(); !slices.Equal(got, []string{"[b v] possible 104"}) {
+				t.Fatal(got)
+			}
+			s.send("b", 101, 3)
+			s.send("b", 102, 7)
+			s.send("b", 2000, 0)
+			s.wait()
+			if got := s.violations(); !slices.Equal(got, []string{"[a b] proven 102", "[b v] possible 104", "[b v] possible 104"}) {
+				t.Error(got)
+			}
+		})
+	}
+}
