@@ -41,7 +41,7 @@ The watermark moves by 2 ns after the wait, and not by four epsilons. That only 
 | 300 stories of churn, in which half of the closes are waited out | Before | After |
 |---|---|---|
 | With a wrong date | 300 | 0 |
-| With a count's violation in `clear` time | 17 | 5, which were another bug |
+| With a count's violation in `clear` time | 17 | 5, which were [another bug](bug-leaver-named-in-clear.md) |
 
 The second row is new: "What holds" above had been checked only for pairs and plain `all` rules.
 

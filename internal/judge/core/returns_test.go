@@ -98,3 +98,31 @@ func TestAMatchWithALastStateRaisesNoOtherPair(t *testing.T) {
 		})
 	}
 }
+
+// b closes at 100, and is back on the channel from 102 to 104. That is saved long after the count has gone on.
+func TestACountIsNotClearOfAMemberThatHasLeft(t *testing.T) {
+	for _, last := range []int64{2, 7} {
+		s := returning{Story: coretest.NewStory(t, "{epsilon: 5ms, rules: [{name: r, over: all, at_least: 2, processes: ['*'], when: p.ch == 7}]}")}
+		s.Send("a", 0, 3)
+		s.Send("b", 0, last)
+		told := s.Draft("b", 100, 0)
+		told.Last = true
+		s.Save(coretest.FrameOf(told))
+		s.Restart("b")
+		s.Send("a", 101, 7, told)
+		s.Send("a", 2000, 0)
+		s.wait()
+		s.Send("b", 102, 7)
+		s.Send("b", 104, 2)
+		s.Send("b", 2000, 0)
+		s.wait()
+		if got := s.violations(); !slices.Equal(got, []string{"[a b] possible 102"}) {
+			t.Error(got)
+		}
+		for _, v := range s.Verdicts {
+			if at := coretest.T0 + 103*coretest.Ms; v.Status == verdict.Clear && len(v.Processes) == 2 && v.From <= at && at < v.To {
+				t.Errorf("after %d: %v are %s", last, v.Processes, coretest.Tell(v))
+			}
+		}
+	}
+}

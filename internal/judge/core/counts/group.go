@@ -12,6 +12,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -81,6 +82,45 @@ func (r *rule) linger(reach int64) int64 {
 	return 0
 }
 
+// mayReturn reports whether a member of a small count has left, and may yet be found to have come back at once.
+func (r *rule) mayReturn(p *pass, m int32) bool {
+	absence := r.Members[m].Absent()
+	return absence != nil && !absence.Unlisted && r.Counts() && !r.Finished && !r.large(p)
+}
+
+// namedUntil returns how far verdicts name a member for one of its stays. No span may call it clear once it has left,
+// since a late return would contradict that. So it is then doubted, and named only while a witness can cite it.
+func (r *rule) namedUntil(w *worker, p *pass, m int32, stay event.Range) int64 {
+	if stay.Hi == column.Dusk {
+		return column.Dusk
+	}
+	if !r.mayReturn(p, m) || stay.Hi != r.Members[m].Absent().Lo {
+		return stay.Hi + r.linger(p.reach)
+	}
+	v := new(column.View)
+	w.Reader.View(r.Members[m].Track, r.Members[m].Slot, stay.Hi-p.reach, stay.Hi+1, v)
+	for first, i := v.Between(stay.Hi-p.reach, stay.Hi+1); i > first; i-- {
+		if v.Classes[i-1] != rules.Never {
+			return v.Starts[i] + r.linger(p.reach)
+		}
+	}
+	return stay.Hi
+}
+
+// namedStays yields the times for which verdicts name a member, as far as they last beyond a label.
+func (r *rule) namedStays(w *worker, p *pass, m int32, from int64) iter.Seq[event.Range] {
+	return func(yield func(event.Range) bool) {
+		for stay := range r.stays(m) {
+			if stay.Hi <= from-r.linger(p.reach) {
+				continue
+			}
+			if stay.Hi = r.namedUntil(w, p, m, stay); stay.Hi > max(from, stay.Lo) && !yield(stay) {
+				return
+			}
+		}
+	}
+}
+
 // large reports whether a pass's group has too many members to be tested pair by pair.
 func (r *rule) large(p *pass) bool {
 	return p.predicate != nil && len(p.predicate.Processes) > r.Env.LargeGroup
@@ -92,9 +132,9 @@ func (r *rule) compare(a, b int32) int {
 }
 
 // appendNames appends a finding for each change of the predicate's members in a window, and for time in which it has none.
-func (r *rule) appendNames(findings []finding, p *pass, seats []int32, from, to int64) []finding {
+func (r *rule) appendNames(w *worker, findings []finding, p *pass, from, to int64) []finding {
 	for at := from; at < to; {
-		next := min(r.outdated(p, seats, at), to)
+		next := min(r.outdated(w, p, at), to)
 		if p.vacant && at < next {
 			vacancy := finding{From: at, To: next, Away: true}
 			if r.Size > 0 && p.predicate != nil && at < r.trace.extent.Hi {
@@ -104,28 +144,28 @@ func (r *rule) appendNames(findings []finding, p *pass, seats []int32, from, to 
 		}
 		at = next
 		if at < to {
-			findings, p.breaks = r.rename(findings, p, seats, at), append(p.breaks, at)
+			findings, p.breaks = r.rename(w, findings, p, at), append(p.breaks, at)
 		}
 	}
 	if to == r.Until && !p.late && !p.vacant {
 		// The next version begins with the members of this label, and ends no predicate that has others.
 		p.keepsName = to
-		if r.outdated(p, seats, to) == to {
-			findings = r.rename(findings, p, seats, to)
+		if r.outdated(w, p, to) == to {
+			findings = r.rename(w, findings, p, to)
 		}
 	}
 	return findings
 }
 
 // outdated returns the first label, from a given one on, at which a pass's predicate lacks a member or has one too many.
-func (r *rule) outdated(p *pass, seats []int32, from int64) int64 {
-	first, linger := int64(column.Dusk), r.linger(p.reach)
-	for _, m := range seats {
+func (r *rule) outdated(w *worker, p *pass, from int64) int64 {
+	first := int64(column.Dusk)
+	for _, m := range w.seats {
 		named, until := p.members[m].named, max(from, p.keepsName)
-		for stay := range r.stays(m) {
+		for stay := range r.namedStays(w, p, m, from) {
 			if named && stay.Lo <= until {
-				until = max(until, min(stay.Hi, column.Dusk-linger)+linger)
-			} else if !named && from-linger < stay.Hi && stay.Lo < stay.Hi+linger {
+				until = max(until, stay.Hi)
+			} else if !named {
 				first = min(first, max(from, stay.Lo))
 			}
 		}
@@ -138,11 +178,14 @@ func (r *rule) outdated(p *pass, seats []int32, from int64) int64 {
 
 // rename gives a pass the predicate of the members at a label. That of a large group lasts for a moment if it can:
 // it has those that are about to join, and keeps those that leave. Otherwise churn would cost as the square of the group.
-func (r *rule) rename(findings []finding, p *pass, seats []int32, at int64) []finding {
+func (r *rule) rename(w *worker, findings []finding, p *pass, at int64) []finding {
 	within := func(last int64) (members []int32) {
-		for _, m := range seats {
-			if r.belongs(m, at-r.linger(p.reach), last) {
-				members = append(members, m)
+		for _, m := range w.seats {
+			for stay := range r.namedStays(w, p, m, at) {
+				if stay.Lo <= last {
+					members = append(members, m)
+				}
+				break
 			}
 		}
 		return members
@@ -153,7 +196,7 @@ func (r *rule) rename(findings []finding, p *pass, seats []int32, at int64) []fi
 		p.keepsName = at + moment
 		members = within(p.keepsName)
 	}
-	for _, m := range seats {
+	for _, m := range w.seats {
 		p.members[m].named = false
 	}
 	slices.SortFunc(members, r.compare)
@@ -167,7 +210,7 @@ func (r *rule) rename(findings []finding, p *pass, seats []int32, at int64) []fi
 		if p.predicate != nil {
 			p.vacated = at
 		}
-		rejoined := slices.ContainsFunc(seats, func(m int32) bool { return r.belongs(m, at, at+p.reach) })
+		rejoined := slices.ContainsFunc(w.seats, func(m int32) bool { return r.belongs(m, at, at+p.reach) })
 		return append(findings, finding{From: at, Ends: true, Adjoins: rejoined && !r.Counts()})
 	}
 	p.predicate = timeline.Named(p.name, names, r.Env.Rules.Epsilon)

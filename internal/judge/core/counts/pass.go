@@ -121,7 +121,7 @@ func (r *rule) find(w *worker, p *pass, from, to int64) []finding {
 	var findings []finding
 	if !p.late && r.crossesClearing(w, from, to) {
 		p.reach, p.blur = w.reach, w.reach
-		findings = r.appendNames(w.findings[:0], p, w.seats, from, to)
+		findings = r.appendNames(w, w.findings[:0], p, from, to)
 	} else {
 		findings = r.search(w, p, from, to)
 	}
@@ -146,7 +146,7 @@ func (r *rule) search(w *worker, p *pass, from, to int64) []finding {
 	w.doubts = w.doubts[:0]
 	skews := r.findSkews(w, p, from, to)
 	r.shortenReach(w, p, from, to)
-	findings := append(r.appendNames(w.findings[:0], p, w.seats, from, to), skews...)
+	findings := append(r.appendNames(w, w.findings[:0], p, from, to), skews...)
 	r.findDoubts(w, p, from, to)
 	findings = r.appendLastMembers(w, findings)
 	parts, findings := r.narrow(w, findings, r.settled(w, p, from), to)
