@@ -383,7 +383,7 @@ func (l *Lasting) AuditDay(d *Day, published []Published, since int64) (findings
 		})
 		for _, s := range a.stretches {
 			if s.Width() >= l.For && s.Lo >= since && day.agreed(s.Lo-near, s.Hi+near) {
-				day.checkReported(s, l.For)
+				day.checkReported(s, l)
 			}
 		}
 		findings = append(findings, day.findings...)
@@ -399,12 +399,26 @@ func (d *Day) measuredThroughout() bool {
 }
 
 // checkReported requires that a stretch which lasted is not clear, and on good clocks that its verdict comes in time.
-func (a *dayAudit) checkReported(s event.Range, length int64) {
+func (a *dayAudit) checkReported(s event.Range, l *Lasting) {
 	if a.isClear(s.Mid()) {
 		a.failf("violation in a clear span", "it held from %s to %s", show(s.Lo), show(s.Hi))
 	}
-	due := s.Lo + length + patience
+	due := s.Lo + l.For + patience
+	if l.Count != nil && a.standsAt(s.Lo, due) {
+		// A count's stretch goes on through time in which other members may have kept it up.
+		return
+	}
 	if due < origin+dusk && a.day.fair() && !slices.ContainsFunc(a.published, func(v Published) bool { return v.At <= due && max(v.From, v.To) >= s.Lo-a.blur(s.Lo) }) {
 		a.failf("late", "it held from %s to %s", show(s.Lo), show(s.Hi))
 	}
+}
+
+// standsAt reports whether the last timely verdict before a true time is a violation that came when due.
+func (a *dayAudit) standsAt(t, due int64) bool {
+	for _, v := range slices.Backward(a.published) {
+		if !v.Late() && v.From < t {
+			return v.Status == verdict.Violated && v.At <= due
+		}
+	}
+	return false
 }

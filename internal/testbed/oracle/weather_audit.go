@@ -158,13 +158,13 @@ func (a *dayAudit) checkExposures() {
 	}
 }
 
-// misdated reports whether a true time may be clear because a false offset gives its label to later events.
-// That explains no span which was published before the offset arrived.
+// misdated reports whether a true time may be clear because a restart's clock gives its label to later events.
+// That explains no span which was published before the restart arrived.
 func (a *dayAudit) misdated(x exposure, t int64) bool {
 	labels := a.labels(t)
-	return slices.ContainsFunc(x.lies, func(lie *Event) bool {
-		return t >= lie.Time && slices.ContainsFunc(a.published, func(v Published) bool {
-			return v.Status == verdict.Clear && v.At >= lie.arrives &&
+	return slices.ContainsFunc(x.misdated, func(first *Event) bool {
+		return t >= first.Time && slices.ContainsFunc(a.published, func(v Published) bool {
+			return v.Status == verdict.Clear && v.At >= first.arrives &&
 				slices.ContainsFunc(labels, func(label int64) bool { return v.From <= label+a.blur(t) && label-a.blur(t) < v.To })
 		})
 	})

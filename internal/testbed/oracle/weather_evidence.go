@@ -12,8 +12,8 @@ import (
 type exposure struct {
 	event.Range
 	by string
-	// lies are the events with which either process next restarts, if they falsely claim to be right.
-	lies []*Event
+	// misdated are the events with which either process next restarts, if nothing can show that their dates are wrong.
+	misdated []*Event
 }
 
 // proves reports whether it is more than one sign of skew. That hides no violation, and leaves time clear by measured bounds.
@@ -145,22 +145,23 @@ func (d *Day) exposures(a, b int) (list []exposure) {
 			until := d.steadyUntil(min(e.True, f.True), a, b, append([]MishapKind{Step, Slew, Freeze}, kind.upset...)...)
 			if until > now.True && kind.ahead(d, e, f) > 2*Epsilon {
 				reached = d.acquittal(kind, e, f, until)
-				list = append(list, exposure{event.Range{Lo: now.True, Hi: reached}, kind.name, d.nextLies(e, f)})
+				list = append(list, exposure{event.Range{Lo: now.True, Hi: reached}, kind.name, d.nextMisdated(e, f)})
 			}
 		}
 	}
 	return list
 }
 
-// nextLies returns the first event of the incarnation after each event's, if it has a false offset.
-func (d *Day) nextLies(events ...*Event) (lies []*Event) {
+// nextMisdated returns the first event of the incarnation after each event's, if it has a false offset or an unmeasured clock that is slow.
+func (d *Day) nextMisdated(events ...*Event) (firsts []*Event) {
 	for _, e := range events {
 		life := d.lives[d.index(e)]
-		if i := slices.IndexFunc(life, func(next *Event) bool { return next.True > e.True && next.Seq == 1 }); i >= 0 && life[i].believedLie() {
-			lies = append(lies, life[i])
+		i := slices.IndexFunc(life, func(next *Event) bool { return next.True > e.True && next.Seq == 1 })
+		if i >= 0 && (life[i].believedLie() || life[i].Measured.N == 0 && !life[i].HasOffset && life[i].skew() < -Epsilon) {
+			firsts = append(firsts, life[i])
 		}
 	}
-	return lies
+	return firsts
 }
 
 // placedBeside reports whether a clock that reports no offset is measured to be where another's offset puts that one.
@@ -191,6 +192,8 @@ func (d *Day) acquittal(kind evidence, e, f *Event, until int64) int64 {
 			kind.name == "an arrival" && now.arrives > e.arrives+keepingPace,
 			kind.name == "bounds" && (!measured || r.Lo <= Epsilon),
 			kind.name == "offsets" && (placedBeside(a, b) || placedBeside(b, a)),
+			// Only the receiver's incarnation remembers an early message.
+			kind.name == "a message" && b.Stream != f.Stream,
 			kind.name == "a message" && (d.vouchesAnew(e, a, f) || d.vouchesAnew(f, b, e)),
 			kind.name == "a message" && slices.ContainsFunc(now.heard, func(sent *Event) bool { return sent.Time-now.Time <= Epsilon && now.Process == f.Process }):
 			return reached

@@ -204,3 +204,18 @@ func TestASenderThatClosesOnASlowedPathHidesNothingOfItsNextRun(t *testing.T) {
 		t.Fatal(findings[0])
 	}
 }
+
+// The first two restart on a slow clock that nothing measures. In the third, a sum's stretch goes on while two members restart.
+func TestTheAuditAsksNothingOfARestartThatNothingShows(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{125, 191} {
+		if findings, _ := (watch{}).audited(t, oracle.Forecast(seed, climates["clocks"])); len(findings) > 0 {
+			t.Errorf("seed %d: %v", seed, findings[0])
+		}
+	}
+	w, count := oracle.Forecast(137, climates["fair"]), oracle.DrawCount(137, 3)
+	w.Bystanders = 0
+	if findings, _ := (watch{count: count, lasting: &oracle.Lasting{For: int64(50 * time.Millisecond), Count: count}}).audited(t, w); len(findings) > 0 {
+		t.Error(findings[0])
+	}
+}
