@@ -9,7 +9,7 @@
 | A restore from archives of different moments, across nested splits | `TestARestoreAcrossNestedSplitsHidesNoViolation` |
 | Such a restore leaves a copy ahead of its home | `TestACopyThatIsFarAheadHasAGapUntilItCanGoOn` |
 | A copy comes from time that has expired in the shard that takes it | `TestACopyFromTimeThatHasExpiredHereIsLostTime` |
-| The new judge takes over, and its fold is longer than the last that the old one saved | `TestAFoldAcrossTheSeamCitesNoSavedViolationAndLeavesNoTimeClear` |
+| The new judge takes over, and its fold is longer than the last that the old one saved | `TestAFoldAcrossTheSeamGoesOnWithAViolationThatIsNotSaved` |
 
 **Test.** Only the last is marked, since it is quick and needs no cluster. The row stands until all four are judged.
 

@@ -100,6 +100,8 @@ type Verdict struct {
 	// Intervals follow the order of Processes, or with a Total that of their terms, largest first.
 	// Violations have them, and so do spans that are uncertain because of a relay. A count's leave out the processes that it does not need.
 	Intervals []Interval
+	// Last is the newest of a fold's violations, in case a handover cuts the fold. It is neither stored nor shown.
+	Last *Verdict
 }
 
 // Cited returns the processes that the verdict cites, or all of them if it cites none.
@@ -147,6 +149,9 @@ func (v *Verdict) Clone() *Verdict {
 	kept.Intervals = slices.Clone(v.Intervals)
 	for i := range kept.Intervals {
 		kept.Intervals[i].State = kept.Intervals[i].State.Clone()
+	}
+	if v.Last != nil {
+		kept.Last = v.Last.Clone()
 	}
 	return &kept
 }

@@ -3,12 +3,10 @@ package shard
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -158,40 +156,38 @@ func (o *office) storm(times int64, processes ...string) {
 	o.tick()
 }
 
-func (m *member) lastFold() (last verdict.Verdict) {
-	m.read(func(v *verdict.Verdict) {
-		if v.Folded {
-			last = *v
-			last.Intervals = slices.Clone(v.Intervals)
-		}
-	})
-	if !last.Folded {
-		m.Fatal("nothing has folded")
-	}
-	return last
-}
-
-func TestAFoldAcrossTheSeamCitesNoSavedViolationAndLeavesNoTimeClear(t *testing.T) {
+func TestAFoldAcrossTheSeamGoesOnWithAViolationThatIsNotSaved(t *testing.T) {
 	t.Parallel()
-	bug, m := knownbug.Open(t, "saved-events-become-gap"), newBatchedMember(t)
+	m := newBatchedMember(t)
 	o := newOffice("{epsilon: 40ms, rules: [{name: r, processes: [p*], over: pairs, when: a.channel == b.channel}]}", 1, m)
+	var folds []*verdict.Verdict
 	for range 6 {
+		m.emit = func(v *verdict.Verdict) {
+			if m.verdicts.Append(v); v.Folded {
+				folds = append(folds, v.Clone())
+			}
+		}
 		o.storm(100, numbered("p", 4)...)
 		for m.outcome.Backlog {
 			o.write(func(*entry.Builder) {})
 		}
 	}
-	o.save()
-	// The next judge has found the same, but for a last fold that is longer.
-	whole, s := m.lastFold(), &seam{fence: m.newFence(), at: m.retention.now}
-	shorter := whole
-	shorter.To = (whole.From + whole.To) / 2
-	s.fence.Saved(&shorter)
-	var news []verdict.Verdict
-	emit, _ := s.before(func(v *verdict.Verdict) { news = append(news, *v) }, nil)
-	emit(&whole)
-	if len(news) != 1 || news[0].Reason != verdict.Gap || news[0].From != shorter.To || news[0].To != whole.To {
-		t.Fatalf("the rest of the fold gives %d verdicts, and not just its gap", len(news))
+	if len(folds) == 0 {
+		t.Fatal("nothing has folded")
 	}
-	bug.Shows("the violations of the fold's last %v are only a gap", time.Duration(whole.To-shorter.To))
+	for _, whole := range folds {
+		// The judge before has found the same, but its last fold was shorter.
+		shorter, s := *whole, &seam{fence: m.newFence(), at: m.retention.now}
+		shorter.To = (whole.From + whole.To) / 2
+		s.fence.Saved(&shorter)
+		var news []verdict.Verdict
+		emit, _ := s.before(func(v *verdict.Verdict) { news = append(news, *v) }, nil)
+		emit(whole)
+		if len(news) != 1 || news[0].Status != verdict.Violated || !news[0].Folded || news[0].From != shorter.To || news[0].To != whole.To {
+			t.Fatalf("the rest of the fold from %d to %d is %+v", shorter.To, whole.To, news)
+		}
+		if cited := news[0].Intervals; max(cited[0].Start, cited[1].Start) < shorter.To {
+			t.Fatalf("the rest, from %d, cites %+v", shorter.To, cited)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -68,8 +69,9 @@ func TestACopyThatIsFarAheadHasAGapUntilItCanGoOn(t *testing.T) {
 			}
 			c.save(c.home, frameOf(eventAt(s, next, 4000, 9), eventAt(s, next+1, 4500, 7), eventAt(s, next+2, 4600, 8), eventAt(s, next+3, 6900, 0)))
 			if all := c.verdictsTo(5500); len(violations(all)) != 1 || c.statusAt(2050) != "uncertain gap" || c.statusAt(5000) != "clear" {
-				t.Errorf("the verdicts are %+v", all)
+				t.Fatalf("the verdicts are %+v", all)
 			}
+			knownbug.Open(t, "saved-events-become-gap").Shows("the violation at 2000 ms is only a gap")
 		})
 	}
 }

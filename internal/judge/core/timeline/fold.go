@@ -54,6 +54,9 @@ func (t *Turn) spanAt(label int64, unlikely bool) int64 {
 type fold struct {
 	// kept is Folded once it stands for more than itself.
 	kept *verdict.Verdict
+	// last is the newest that has joined it, if any has. It is borrowed from the pages until the run ends.
+	last     verdict.Verdict
+	borrowed bool
 	// until is the label before which others may join it, and due the time at which a silence ends it.
 	until int64
 	due   time.Duration
@@ -127,6 +130,7 @@ func (f *fold) join(t *Turn, v *verdict.Verdict, unlikely bool) bool {
 	if v.From >= until {
 		return false
 	}
+	f.last, f.borrowed = *v, true
 	if v.Proven && !f.kept.Proven || !unlikely && f.kept.Likelihood() == verdict.Unlikely {
 		f.kept = t.Out.takeBack()
 	} else {
@@ -135,6 +139,13 @@ func (f *fold) join(t *Turn, v *verdict.Verdict, unlikely bool) bool {
 	f.kept.From, f.kept.Until, f.kept.Held, f.until = from, lasts, held, until
 	f.lengthen(to)
 	return true
+}
+
+// keep copies what it has borrowed. To copy each that joins would double a storm's cost.
+func (f *fold) keep() {
+	if f.borrowed {
+		f.last, f.borrowed = *f.last.Clone(), false
+	}
 }
 
 // lengthen has it stand for the violations that begin before a label.
@@ -149,6 +160,9 @@ func (l *Line[W]) unfold(t *Turn) {
 	}
 	// What is noted as held is of the fold's own time, and is for the verdict after it.
 	kept, held := l.fold.kept, l.held
+	if len(l.fold.last.Intervals) > 0 {
+		kept.Last = &l.fold.last
+	}
 	l.fold, l.held = nil, kept.Held
 	if l.put(t, kept); !kept.Folded {
 		l.held = held

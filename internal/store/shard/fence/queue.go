@@ -1,8 +1,6 @@
 package fence
 
 import (
-	"slices"
-
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -24,17 +22,7 @@ type queued struct {
 }
 
 // Add copies a verdict.
-func (q *Queue) Add(v *verdict.Verdict) { q.waiting = append(q.waiting, queued{Verdict: copyOf(v)}) }
-
-// copyOf lets a verdict outlive the call that it was given in.
-func copyOf(v *verdict.Verdict) verdict.Verdict {
-	c := *v
-	c.Intervals = slices.Clone(v.Intervals)
-	for i := range c.Intervals {
-		c.Intervals[i].State = c.Intervals[i].State.Clone()
-	}
-	return c
-}
+func (q *Queue) Add(v *verdict.Verdict) { q.waiting = append(q.waiting, queued{Verdict: *v.Clone()}) }
 
 // AddGroup copies a group. That may be large, so the next Sift is not put off.
 func (q *Queue) AddGroup(g *verdict.GroupClear) {

@@ -17,7 +17,7 @@ import (
 type leaves struct {
 	// violated says that the last of the saved verdicts is a violation that may stand. A fold says so only of the one that it cites.
 	violated bool
-	// cutTo ends the gap that follows them, if a fold has left one.
+	// cutTo ends the rest of a fold that they have cut.
 	cutTo int64
 	// judged is the end of the new judge's last verdict that begins by then, and standing that verdict, if it is a violation.
 	judged   int64
@@ -33,7 +33,7 @@ func (p *post) unsaidUpTo(label int64) bool {
 	return p.unsaid() && label > p.published()+int64(p.standing.Epsilon)
 }
 
-// published is the end of the saved verdicts, and of any gap after them.
+// published is the end of the saved verdicts, and of any such rest after them.
 func (p *post) published() int64 { return max(p.reached, p.cutTo) }
 
 // noteSaid is for the violation that a fold cites, if that is the last of its predicate's saved verdicts.
@@ -69,7 +69,7 @@ func (f *Fence) follow(p post, v *verdict.Verdict) {
 		return
 	}
 	if p.judged, p.standing = to, nil; stands {
-		p.standing = new(copyOf(v))
+		p.standing = v.Clone()
 	}
 	f.posts[name] = p
 }
@@ -149,7 +149,7 @@ func visitVerdict(c *serial.Codec, v *verdict.Verdict) {
 	if c.String(&stored); !c.Reading() {
 		return
 	}
-	if err := verdictlog.ReadBatch([]byte(stored), func(_ uint64, read *verdict.Verdict) { *v = copyOf(read) }); err != nil {
+	if err := verdictlog.ReadBatch([]byte(stored), func(_ uint64, read *verdict.Verdict) { *v = *read.Clone() }); err != nil {
 		c.Fail(err)
 	}
 }
