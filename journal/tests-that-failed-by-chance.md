@@ -46,6 +46,9 @@ The waits of HTTP senders no longer loosen the ends of a stretch, since their da
 | `TestAnUpgradeSurvivesKills`, once | Its folders are unpacked, and so are copies. By the log, a kill came when one replica of three had been ready. That one then counts as original, and the others as [put back](bug-two-old-backups.md). | The folders stand for the nodes' own, so the test deletes their records of birth. |
 | `TestProcessesThatATopologyOnlyListsSlowNoEntry` | It compared two timings, and the first 200 entries do cost 70 times more, while members are seated. | It is a benchmark. No count of work would show a loop that someone adds without counting it. |
 
+**Not explained:** `TestNoNodesShardsKeepMoreThanItsDisk` once found that the newer shard kept 887 kB, where 1,270 to 1,540 are usual and 944 are required. It then passed 88 runs, up to 32 at once.
+I guessed that one shard's ticks had left out a stall, so that its history seemed the newer. To take 0.3 s from them changed nothing, so the test is as it was, but now names the phase that fails.
+
 **The upgrade's case can befall a user:** all nodes are restored from archives, and all lose power just as the first is ready. The shard then waits and names `trust-disk`, and nothing is lost.
 To end that, a replica that joins a group of copies would have to note so on disk before it votes. It was not built.
 

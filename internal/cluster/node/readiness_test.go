@@ -53,6 +53,7 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 		}
 	}
 	wantFull := func() {
+		t.Helper()
 		for _, m := range members {
 			await.Until(t, "the node's shards to fit its budget", func() bool { return m.metric("skewmon_shard_history_bytes") <= disk/10*9 })
 		}
