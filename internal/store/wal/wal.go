@@ -49,6 +49,8 @@ type Log struct {
 	// These belong to the writer.
 	meta   meta
 	buffer []byte
+	// usualWrite is a running mean of the bytes for each sync.
+	usualWrite int64
 	// untidy says that the files may hold more than segments describes.
 	untidy bool
 

@@ -13,7 +13,8 @@ const (
 	// to record a new size and an idle log stays small.
 	allocateBytes = 8 << 20
 	// The first write to a preallocated block must also sync a change to the file's
-	// extents. So small writes go to blocks that were zeroed this much at a time.
+	// extents. So small writes go to blocks that were zeroed this much at a time. Among
+	// large writes, that would double the bytes to spare few syncs.
 	zeroBytes = 512 << 10
 	// A large batch is written in pieces of about this size.
 	bufferBytes = 1 << 20
@@ -78,7 +79,8 @@ func (l *Log) write(entries []Entry) error {
 		}
 		off += uint32(len(b))
 	}
-	if off-s.end() < zeroBytes/8 {
+	l.usualWrite += (min(int64(off-s.end()), zeroBytes) - l.usualWrite) / 16
+	if l.usualWrite < zeroBytes/12 && off-s.end() < zeroBytes/8 {
 		s.zeroAhead(int64(off))
 	}
 	return s.file.Sync()
