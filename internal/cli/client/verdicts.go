@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	defaultPatience = 120 * time.Millisecond
+	defaultPatience = 90 * time.Millisecond
 	longestPatience = 4 * time.Second
 	// progressLines is how many signs of life a node is asked for within one patience.
-	progressLines = 4
+	progressLines = 3
 	// A node that was followed for steadyFor patiences shows that the patience was enough.
 	steadyFor       = 16
 	maxVerdictBytes = 256 << 20
@@ -55,7 +55,7 @@ type Query struct {
 	// Likely leaves out the violations that are marked unlikely.
 	Likely bool
 	// Patience is how long a followed node may say nothing before it is left.
-	// It defaults to 120 ms, and grows by itself while no node meets it.
+	// It defaults to 90 ms, and grows by itself while no node meets it.
 	Patience time.Duration
 	// Left, if set, is told each time a node is left, and why.
 	Left func(node string, err error)
