@@ -18,7 +18,7 @@ const (
 	paceEvery               = 250 * time.Millisecond
 	// Under a heavy load, that would leave less and less time between collections that take longer and longer. So
 	// the heap may also grow by the garbage of restFor, and by that of leastRest even if it then passes modestMemory.
-	restFor, leastRest = 4 * time.Second, time.Second
+	restFor, leastRest = 2 * time.Second, time.Second
 	// The pace of garbage that counts follows a change within about smoothing looks.
 	smoothing = 4
 	// A node that is behind has a full cache, and that headroom would take it far past 512 MB. So the runtime is held

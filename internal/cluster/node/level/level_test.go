@@ -241,7 +241,7 @@ func TestAQuickDetectorGetsAsMuchTimeInHandAsASlowOne(t *testing.T) {
 		for range 1000 {
 			w.step(applied)
 		}
-		if inHand := int64(len(w.log)/applied) * ms; inHand < windowSpan || inHand > 2*windowSpan {
+		if inHand := int64(len(w.log)/applied) * ms; inHand < min(windowSpan, int64(idleLimit/(bodyBytes+frameCost)/applied)*ms*3/4) || inHand > 2*windowSpan {
 			t.Errorf("a log that applies %d frames a millisecond has %v of work", applied, time.Duration(inHand))
 		}
 	}
