@@ -91,6 +91,7 @@ func makers() []maker {
 		{"draggednear", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, dragged: day}.load},
 		{"draggedfar", field{graph: grid, channels: 64, talk: 1, slack: 2 * ms, flush: 10 * ms, dragged: day}.load},
 		{"draggedoutage", field{graph: grid, channels: 64, talk: 1, slack: 20 * ms, flush: 10 * ms, dragged: day}.load},
+		{"doubt", field{graph: topology.Hexagonal(49), channels: 64, talk: 1, slack: 150 * ms, flush: 100 * ms, dragged: day}.load},
 		{"draggedsparse", field{graph: grid, channels: 4096, talk: 0.1, slack: 4 * ms, flush: 30 * ms, dragged: day}.load},
 		{"draggedhubs", field{graph: hubs, channels: 4096, talk: 0.02, slack: 4 * ms, flush: 10 * ms, rate: zipf, dragged: day}.load},
 		{"fastfar", field{graph: grid, channels: 64, talk: 1, slack: 2 * ms, flush: 10 * ms, fast: 50 * ms}.load},

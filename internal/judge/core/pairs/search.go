@@ -25,9 +25,13 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	e.basis.note(&w.clocks, window.Hi)
 	span := join.Window{From: window.Lo, To: window.Hi, Reach: w.reach}
 	troubled := w.clocks.Troubled()
-	calm := !troubled && max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach
+	gapless := max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach
+	calm := gapless && !troubled
 	if calm && w.reach > r.epsilon && r.Env.Rules.Refute {
 		span.Reach = w.narrow(span, r.epsilon)
+	}
+	if gapless && turn.Hi == 0 && span.Reach > 4*r.epsilon {
+		span.Reach = max(unheard(&w.a, &w.b, span, r.epsilon), unheard(&w.b, &w.a, span, r.epsilon))
 	}
 	if w.absorbs > window.Lo && turn.Hi == 0 && calm {
 		span.From = r.leap(w, e, link, span)
@@ -117,6 +121,23 @@ func (r *rule) view(w *worker, e *edge, window event.Range) (reach int64) {
 func (w *worker) resetIndexes() {
 	w.index.Reset()
 	w.keyIndex.Reset()
+}
+
+// unheard returns a reach for the spells of a view that begin in a window, beyond which they had heard of the other's ends.
+// Doubted clocks reach for up to half a second, and processes that talk then refute nearly all their hits.
+// It asks at every few spells, of an end that was well before. Neither view may have a gap, and so a restart.
+func unheard(v, other *column.View, span join.Window, epsilon int64) (reach int64) {
+	starts, ends, heard := v.Starts[:len(v.Classes)], other.Starts[1:], 0
+	// An answer from before the window stands in for a first one that is missed.
+	for i := column.Search(starts, span.From-epsilon); i < len(starts) && starts[i] < span.To && reach < span.Reach; {
+		if n := column.Search(ends[:len(ends)-1], starts[i]-3*epsilon/2); n > heard && v.HeardOfEnd(i, other, n-1) {
+			heard = n
+		}
+		if i = column.Search(starts, starts[i]+epsilon/2+1); starts[i-1] >= span.From {
+			reach = max(reach, starts[i-1]-ends[heard])
+		}
+	}
+	return min(max(reach, 1), span.Reach)
 }
 
 // dropParted drops the hits whose spells do not overlap, and whose later one began after a message from the other's end.
