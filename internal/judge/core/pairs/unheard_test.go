@@ -10,6 +10,8 @@ import (
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
+const talkersEpsilon = 5e6
+
 // talker is a process whose every event sets a state, so that its spell i is that of seq i.
 type talker struct {
 	track *column.Track
@@ -19,16 +21,16 @@ type talker struct {
 }
 
 func TestSpellsBeyondTheUnheardReachWereHeardToEnd(t *testing.T) {
-	const origin, length, epsilon = 1_790_000_000e9, 400e6, 5e6
+	const origin, length = 1_790_000_000e9, 400e6
 	set, err := rules.Parse([]byte("{epsilon: 5ms, rules: [{name: r, over: pairs, processes: [a, b], when: a.ch == b.ch}]}"), "")
 	if err != nil {
 		t.Fatal(err)
 	}
 	state, _ := event.NewState(event.Field{Name: "ch", Value: event.Value{Kind: event.Int}})
 	narrowed := 0
-	for seed := range uint64(200) {
+	for seed := range uint64(80) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		store := column.NewStore(column.Config{Epsilon: epsilon, Rules: []*rules.Rule{set.Rules[0].Compiled()}, PageEvents: 8 << random.IntN(6)})
+		store := column.NewStore(column.Config{Epsilon: talkersEpsilon, Rules: []*rules.Rule{set.Rules[0].Compiled()}, PageEvents: 8 << random.IntN(6)})
 		reader, pace, deafness := store.NewReader(), int64(100e3)<<random.IntN(7), 1<<random.IntN(7)
 		var both [2]talker
 		for i, name := range []string{"a", "b"} {
@@ -49,25 +51,33 @@ func TestSpellsBeyondTheUnheardReachWereHeardToEnd(t *testing.T) {
 			}
 			p.heard = append(p.heard, heard)
 		}
-		from := origin + 200e6 + random.Int64N(100e6)
-		span := join.Window{From: from, To: from + 1 + random.Int64N(50e6), Reach: 150e6}
-		var a, b column.View
-		reader.View(both[0].track, 0, from-span.Reach, span.To, &a)
-		reader.View(both[1].track, 0, from-span.Reach, span.To, &b)
-		reach := unheard(&a, &b, span, epsilon)
-		if reach < span.Reach/4 {
-			narrowed++
-		}
-		for i, start := range a.Starts[:len(a.Classes)] {
-			for j, end := range b.Starts[1:len(b.Classes)] {
-				skipped := span.From <= start && start < span.To && start-span.Reach <= end && end < start-reach
-				if closing := uint64(b.First) + uint64(j) + 1; skipped && both[0].heard[a.First+int64(i)] < closing {
-					t.Fatalf("seed %d: a reach of %d leaves out an end %d before a start that had not heard of it", seed, reach, start-end)
-				}
+		for range 100 {
+			from := origin + 200e6 + random.Int64N(100e6)
+			span := join.Window{From: from, To: from + 1 + random.Int64N(50e6)>>random.IntN(6), Reach: 150e6}
+			if reach := checkUnheard(t, reader, &both, span); reach > 1 && reach < span.Reach/4 {
+				narrowed++
 			}
 		}
 	}
-	if narrowed < 50 {
+	if narrowed < 1000 {
 		t.Errorf("only %d reaches were narrowed", narrowed)
 	}
+}
+
+func checkUnheard(t *testing.T, reader *column.Reader, both *[2]talker, span join.Window) (reach int64) {
+	var a, b column.View
+	reader.View(both[0].track, 0, span.From-span.Reach, span.To, &a)
+	reader.View(both[1].track, 0, span.From-span.Reach, span.To, &b)
+	reach = unheard(&a, &b, span, talkersEpsilon)
+	first, end := a.Between(span.From, span.To)
+	for i := first; i < end; i++ {
+		start := a.Starts[i]
+		for j, ended := range b.Starts[1:len(b.Classes)] {
+			skipped := span.From <= start && start-span.Reach <= ended && ended < start-reach
+			if closing := uint64(b.First) + uint64(j) + 1; skipped && both[0].heard[a.First+int64(i)] < closing {
+				t.Fatalf("%+v: a reach of %d leaves out an end %d before a start that had not heard of it", span, reach, start-ended)
+			}
+		}
+	}
+	return reach
 }
