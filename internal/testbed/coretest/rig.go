@@ -204,6 +204,10 @@ func FrameOf(ev *event.Event) event.Frame {
 func Spell(v verdict.Verdict) string {
 	p := *v.Predicate
 	v.Predicate = nil
+	if last := v.Last; last != nil {
+		v.Last = nil
+		return fmt.Sprintf("%+v %+v up to %d %+v", p, v, last.From, last.Intervals)
+	}
 	return fmt.Sprintf("%+v %+v", p, v)
 }
 
