@@ -19,6 +19,8 @@ type storm struct {
 	// newest is the last bucket's number, and each has the place of its number's last digit.
 	newest      int64
 	all, likely [buckets]int32
+	// raged is the newest time for which the likely ones passed the rate with no break. Pairs that lag may fold there too.
+	raged event.Range
 }
 
 func (s *storm) count(found []timeline.Found) {
@@ -35,6 +37,14 @@ func (s *storm) count(found []timeline.Found) {
 		if !f.Unlikely {
 			s.likely[n%buckets] += f.Count
 		}
+	}
+	if len(found) == 0 {
+		return
+	}
+	if now := s.during(&s.likely); now.Lo > s.raged.Hi {
+		s.raged = now
+	} else {
+		s.raged.Hi = max(s.raged.Hi, now.Hi)
 	}
 }
 
@@ -54,6 +64,6 @@ func (s *storm) during(counts *[buckets]int32) event.Range {
 func (r *rule) forecast() {
 	r.Storm, r.Drizzle = event.Range{}, event.Range{}
 	if r.version.set.Fold && !r.Finished {
-		r.Storm, r.Drizzle = r.storm.during(&r.storm.likely), r.storm.during(&r.storm.all)
+		r.Storm, r.Drizzle = r.storm.raged, r.storm.during(&r.storm.all)
 	}
 }

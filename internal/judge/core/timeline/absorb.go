@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
 )
 
 // Absorbs returns the label before which a violation would only lengthen a fold that cites a proof already, or Dawn.
@@ -21,6 +22,13 @@ func (l *Line[W]) Absorbs(terms *Terms) int64 {
 func (l *Line[W]) Absorb(label int64) {
 	l.fold.lengthen(label)
 	l.until[violated] = max(l.until[violated], label)
+}
+
+// needsNoProof reports whether a violation that may yet be proven is taken as it is, since its pair is in a storm.
+// To wait would hold up thousands, which must then all be kept and tried. Its fold cites a proof if any of those has one.
+func (l *Line[W]) needsNoProof(t *Turn, f *Finding[W]) bool {
+	storms := t.Terms.Form == Pair && !t.Terms.Stretches && within(t.Terms.Storm, f.From)
+	return storms && f.wait.Kind == trial.Unproven && l.fold != nil && f.From < l.fold.until
 }
 
 // FoldEnds returns the label before which the open fold would not be published in a storm, or Dawn if there is none.
