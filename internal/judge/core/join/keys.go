@@ -15,6 +15,9 @@ func newKey(value uint32, roles rules.Role) Key { return Key(value<<2) | Key(rol
 func (k Key) value() uint32                     { return uint32(k >> 2) }
 func (k Key) roles() rules.Role                 { return rules.Role(k) & bothRoles }
 
+// meets reports whether two items' keys do.
+func (k Key) meets(o Key) bool { return k.value() == o.value() && (k|o).roles() == bothRoles }
+
 // Wild reports whether the key meets every state, even one that has no key.
 func (k Key) Wild() bool { return k.value() == uint32(rules.Wild) }
 
