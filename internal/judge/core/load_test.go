@@ -164,3 +164,21 @@ func TestNoStepOfABurstIsLongAndNoneIsLostBetweenSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestAPairThatLagsFoldsInTheTimeOfAStorm(t *testing.T) {
+	r := coretest.NewRig(t, ruleOf("topology: [[a, b], [c, d]]", sameChannel), core.Config{})
+	play := func(steady, busy string, until, every int64) (violations int) {
+		var seq uint64
+		r.Verdicts = nil
+		r.Save(burst(steady, new(uint64), 0, 4_000_000, 2, func(int64) int64 { return 1 }))
+		for at := int64(0); at < until; at += 500 * every {
+			r.Save(burst(busy, &seq, at, every, 500, func(n int64) int64 { return 1 + n%2 }))
+		}
+		return len(slices.DeleteFunc(r.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated }))
+	}
+	play("a", "b", 2_500_000, 4)
+	r.Restore()
+	if violations := play("c", "d", 1_000_000, 100); violations == 0 || violations > 20 {
+		t.Errorf("5,000 violations have %d verdicts", violations)
+	}
+}
