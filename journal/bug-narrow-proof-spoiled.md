@@ -25,4 +25,4 @@ To look at every fall would cost as the square of the group, so over eight ends 
 [The new judge](counts-on-the-new-judge.md) proves it with any number of ends: see `TestAProofOutlastsAnyNumberOfEndsWithinOneBlur`.
 
 It pays for that elsewhere. It follows two chains of witnesses and sweeps no weights, so of 500 stories of five members with random widths, each within 4 ms of its `for`, it leaves 16 `possible` that the exact answer proves. The old judge missed none. It proves none too many.
-A sweep of the members' sure times, once a small group's stretch has ended unproven, would be exact. It was not built, since the contract asks only for chains, and `possible` is true.
+A sweep of the members' sure times, once a small group's stretch has ended unproven, would be exact. It was not built. [Heirs](bug-narrow-stretch-unproven.md#the-fix) have since made the chains exact for those stories.

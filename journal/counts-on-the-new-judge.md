@@ -57,7 +57,7 @@ So `sum-sparse` is still about a sixth slower, mostly in walks, and `count-major
 ## Under `for`
 
 A witness for each change costs the group's size each time, and no chain of short states is proven. So a witness of a count is made of runs of satisfying spells.
-One witness cannot both link up with the one before and have the narrowest clocks. A small group therefore offers a spare one, which ends [narrow-proof-spoiled](bug-narrow-proof-spoiled.md) for any number of ends.
+One witness cannot both link up with the one before and have the narrowest clocks. A small group therefore offers a spare one, and [an heir](bug-narrow-stretch-unproven.md#the-fix) to one that has ended, which ends [narrow-proof-spoiled](bug-narrow-proof-spoiled.md) for any number of ends.
 
 ## What true time found
 

@@ -25,6 +25,11 @@ func TightPlays(count uint64, seeds ...uint64) iter.Seq[*Tight] {
 	return stories(count, seeds, DrawTight)
 }
 
+// Seeds is Plays for a test that makes up its own stories.
+func Seeds(count uint64, seeds ...uint64) iter.Seq[uint64] {
+	return stories(count, seeds, func(seed uint64) uint64 { return seed })
+}
+
 func stories[Story any](count uint64, seeds []uint64, draw func(seed uint64) Story) iter.Seq[Story] {
 	if *plays > 0 {
 		count, seeds = *plays, nil

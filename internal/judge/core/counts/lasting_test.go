@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
+	"github.com/skewmon/skewmon/internal/testbed/truetime"
 )
 
 func TestAStretchThatEndsWithATracesLastWindowIsNotClear(t *testing.T) {
@@ -178,10 +178,9 @@ func TestAHandoverByMessageEndsACountsStretch(t *testing.T) {
 }
 
 // Each of five members holds once, for about the rule's `for` or half of it, on a clock with bounds of its own width.
-func TestANarrowStretchIsProvenOnlyIfEveryTimingMakesItLongEnoughAndMostlyThen(t *testing.T) {
+func TestANarrowStretchIsProvenJustIfEveryTimingMakesItLongEnough(t *testing.T) {
 	const length, micro = 60_000, int64(time.Microsecond)
-	bug, missed := knownbug.Open(t, "narrow-stretch-unproven"), 0
-	for seed := range uint64(500) {
+	for seed := range truetime.Seeds(500, 15134, 112520) {
 		s, random := newStory(t, listed(numbered(5))+", at_least: 2, for: 60ms"), rand.New(rand.NewPCG(seed, 1))
 		var sure []event.Range
 		for name := range strings.FieldsSeq(numbered(5)) {
@@ -201,26 +200,22 @@ func TestANarrowStretchIsProvenOnlyIfEveryTimingMakesItLongEnoughAndMostlyThen(t
 		}
 		proven := slices.ContainsFunc(s.Finish(), func(v verdict.Verdict) bool { return v.Proven })
 		// The default drift is a thousandth.
-		if lasted := twoLast(sure, length+length/1000); proven && !lasted {
-			t.Errorf("seed %d is proven", seed)
-		} else if lasted && !proven {
-			missed++
+		if proven != twoLast(sure, length+length/1000) {
+			t.Errorf("seed %d: proven is %t", seed, proven)
 		}
-	}
-	if missed > 4 {
-		t.Errorf("%d proofs are missed", missed)
-	} else if missed > 0 && !t.Failed() {
-		bug.Shows("%d proofs are missed", missed)
 	}
 }
 
 // twoLast reports whether two of some times overlap for so long without a break.
 func twoLast(times []event.Range, length int64) bool {
-	twoAt := func(at int64) bool {
-		return len(slices.DeleteFunc(slices.Clone(times), func(r event.Range) bool { return at < r.Lo || at >= r.Hi })) >= 2
+	twoAt := func(begun, at int64) bool {
+		return len(slices.DeleteFunc(slices.Clone(times), func(r event.Range) bool { return begun < r.Lo || at >= r.Hi })) >= 2
 	}
 	return slices.ContainsFunc(times, func(first event.Range) bool {
-		return twoAt(first.Lo) && !slices.ContainsFunc(times, func(r event.Range) bool { return first.Lo < r.Hi && r.Hi <= first.Lo+length && !twoAt(r.Hi) })
+		return twoAt(first.Lo, first.Lo) && !slices.ContainsFunc(times, func(r event.Range) bool {
+			// An heir must begin before the end, and not just at it.
+			return first.Lo < r.Hi && r.Hi <= first.Lo+length && !twoAt(r.Hi-1, r.Hi)
+		})
 	})
 }
 

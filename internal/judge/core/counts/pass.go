@@ -33,7 +33,7 @@ type pass struct {
 	members []standing
 	breaks  []int64
 
-	// current is the newest witness, and former the one before. narrow is the newest by the narrowest clocks,
+	// current is the newest witness, and former the one before. narrow is the newest spare,
 	// and held the newest that came after its relay.
 	current, former, narrow, held witness
 	storm                         storm

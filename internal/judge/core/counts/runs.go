@@ -6,6 +6,8 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -78,24 +80,75 @@ func (r *rule) runIntervals(w *worker, choice []*item, label int64) []*column.In
 }
 
 // preferForProof orders items of equal weight by how soon they had surely begun, so that the witness links up with the one before.
-// With narrowest it orders all by the widths of their bounds, since those may prove a length that others do not.
-func (r *rule) preferForProof(w *worker, items []*item, label int64, narrowest bool) {
+// For a spare it orders all so, since the first of them may prove a length that others do not.
+func (r *rule) preferForProof(w *worker, items []*item, label int64, spare bool) {
 	for _, x := range items {
 		opening := r.opening(w, x, label).Open
-		x.rank = opening.Time - opening.Clock.Span.Lo
-		switch {
-		case !opening.Clock.Orders():
-			x.rank = column.Dusk
-		case narrowest && !opening.Clock.Is(clock.Measured) && !opening.Clock.Is(clock.Credible):
-			x.rank = 2 * w.Trial.Epsilon
-		case narrowest:
-			x.rank = opening.Clock.Span.Width()
-		}
+		x.rank = w.truly(&opening).Hi
 	}
 	slices.SortStableFunc(items, func(a, b *item) int {
-		if a.weight != b.weight && !narrowest {
+		if a.weight != b.weight && !spare {
 			return cmp.Compare(b.weight, a.weight)
 		}
 		return cmp.Compare(a.rank, b.rank)
 	})
+}
+
+// truly is about when an event happened, for a choice among several. No proof rests on it.
+func (w *worker) truly(p *column.Point) event.Range {
+	switch c := p.Clock; {
+	case c.Is(clock.Measured), c.Is(clock.Credible):
+		return event.Range{Lo: p.Time - c.Span.Hi, Hi: p.Time - c.Span.Lo}
+	case c.Orders():
+		return event.Range{Lo: p.Time - w.Trial.Epsilon, Hi: p.Time + w.Trial.Epsilon}
+	}
+	return event.Range{Lo: column.Dawn, Hi: column.Dusk}
+}
+
+// Heir puts, in place of a small group's witness that has ended, the runs that had surely begun by then and surely last longest.
+// Which those are shows only afterwards. It reports whether they outlast it, by what is known up to a label.
+func (c *court) Heir(w *witness, label int64) bool {
+	r := c.rule
+	if r.large(c.pass) || c.pass.late {
+		return false
+	}
+	var last column.Interval
+	lasts := func(x *run) int64 {
+		if r.extend(c.worker, x, label) >= label {
+			return column.Dusk
+		}
+		c.Reader.Interval(r.Members[x.member].Track, x.last, &last)
+		return c.truly(&last.Close).Lo
+	}
+	at, _ := c.End(w)
+	surely := int64(column.Dusk)
+	for _, x := range w.cut {
+		surely = min(surely, lasts(&x))
+	}
+	r.turnTo(c.worker, sheet{at, at + 1})
+	items := c.withoutOwed(r.itemsAt(c.worker, c.pass, &finding{From: at, Witness: witness{anchored: true}}), at)
+	items = slices.DeleteFunc(items, func(x *item) bool {
+		if x.rank = lasts(&run{x.cited, x.spell}); x.rank <= surely || x.disputed {
+			return true
+		}
+		if i := slices.IndexFunc(w.cut, func(y run) bool { return y.member == x.member }); i >= 0 && x.spell <= w.cut[i].last {
+			return false
+		}
+		opening := r.opening(c.worker, x, at)
+		return slices.ContainsFunc(w.cut, func(y run) bool {
+			c.Work.Trials++
+			c.Reader.Interval(r.Members[y.member].Track, y.last, &last)
+			return y.member != x.member && c.Trial.Lasted(&last, &opening, true).Kind != trial.Proven || y.member == x.member && x.spell > y.last+1
+		})
+	})
+	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(b.rank, a.rank) })
+	choice := (&search{worker: c.worker, need: r.need}).choose(items)
+	if choice == nil {
+		return false
+	}
+	*w = witness{from: at, until: column.Dusk, known: true}
+	for _, x := range choice {
+		w.cut = append(w.cut, run{x.cited, x.spell})
+	}
+	return true
 }

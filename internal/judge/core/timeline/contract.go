@@ -86,6 +86,8 @@ type Completer[W any] interface {
 
 // Counter is the Court of a count, in which members that no witness cites may begin, keep up or end a stretch.
 type Counter[W any] interface {
+	// Heir replaces a witness that has ended with one that surely took over from it, if what is saved before a label shows any.
+	Heir(w *W, label int64) bool
 	// Clocks covers those that date the group's changes at a label.
 	Clocks(label int64) clock.Hull
 }

@@ -198,7 +198,7 @@ func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stret
 
 // keep adds a tip. If a group has too many, it drops the first to end of those whose stretches have another.
 func (g *lasting[W]) keep(t *Turn, c Court[W], next tip[W]) {
-	spare := slices.IndexFunc(g.tips, func(k tip[W]) bool { return k.spare })
+	spare := slices.IndexFunc(g.tips, func(k tip[W]) bool { return k.spare && (k.grows || k.end > g.reached) })
 	if spare >= 0 && (next.spare || len(g.tips) >= mostTips) {
 		g.tips = slices.Delete(g.tips, spare, spare+1)
 	}
@@ -266,18 +266,37 @@ func (g *lasting[W]) measure(t *Turn, c Court[W], reached int64) {
 }
 
 func (g *lasting[W]) measureTips(t *Turn, c Court[W]) {
-	kept := g.tips[:0]
-	for i := range g.tips {
+	for i := 0; i < len(g.tips); {
 		k := &g.tips[i]
 		k.measure(t, c, g.reached)
 		// Clocks that are yet to come may have wider bounds, so that only test 2 parts a witness from it.
 		if k.grows || g.reached <= k.end+max(t.Reach, 2*t.Judge.Epsilon) {
-			kept = append(kept, *k)
-		} else {
-			g.retire(t, c, k)
+			i++
+		} else if g.retire(t, c, k); !g.passOn(t, c, k) {
+			g.tips = slices.Delete(g.tips, i, i+1)
 		}
 	}
-	g.tips = kept
+}
+
+// passOn gives the chain of a count's tip that has retired to an heir, unless one that is as good goes on. It reports whether the heir does.
+func (g *lasting[W]) passOn(t *Turn, c Court[W], k *tip[W]) bool {
+	s, end, label := k.stretch, k.end, k.end+2*t.Judge.Epsilon
+	rival := func(o tip[W]) bool {
+		return o.stretch == s && o.end >= label && o.chain.outdoes(t, &k.chain, &o.chain.start.points[0])
+	}
+	useful := !k.renamed && !k.broken && k.chain.start.points[0].Clock.Orders() && (s.end > end || k.mayProve(t, label))
+	if t.Terms.Form != Count || !useful || slices.ContainsFunc(g.tips, rival) {
+		return false
+	}
+	// An heir may surely last longer, though not by its labels. It then has heirs in turn.
+	for !s.proven && c.(Counter[W]).Heir(&k.witness, label) {
+		k.end, k.grows = c.End(&k.witness)
+		if k.spare, k.tried = false, false; k.end > end {
+			return true
+		}
+		g.retire(t, c, k)
+	}
+	return false
 }
 
 // retire weighs a tip that no witness will follow. Every end that may come before its own is saved by now.
