@@ -22,7 +22,7 @@ So the verdicts of an unbroken violation are never over a reach apart. Only a ho
 | Doubt up to the latest label that the closing event has heard of | Not built. Most stamps have no time, and it misses holes that no message shows. |
 | **Ask the court whether the condition surely lapsed** | Chosen. A count already had that test for [its stretches](bug-count-bridges-a-break.md). |
 
-`Line.bridge` asks before a violation or a change of members that follows a violation within the reach. It replaces both special cases.
+`Line.bridge` asks before a violation, a doubt or a change of members that follows a violation within the reach. It replaces both special cases.
 
 - **A count or sum** has lapsed if the spells that began before the label cannot have lasted until the first rise after it. The violation may wait for that rise to be saved, which takes a reach of the other members' time.
 - **A plain `all` rule** has lapsed if any member failed it in the hole, whenever that truly was.
@@ -40,3 +40,18 @@ The other two were gaps that were not widened.
 - A member that returned filled its place in `size` at its label. It now does so a reach later.
 - The doubt of a silent or missing member ended a reach after the others ceased to suffice. But the reach comes from the clocks in view, and that member's is not. Such a doubt now lasts two epsilons.
   Raising the reach itself would have been one line, but a large count would then search 10 ms back, in place of 0.2, for as long as any member is silent.
+
+## Fresh seeds
+
+With that checker, and one that demands a small count's proofs, 200,000 fresh tight stories had 11 faults. Each run was on the code of its hour.
+
+| Seeds | Fault | Now |
+|---|---|---|
+| 60060416 | A stretch went on through two changes of members, and the name between them was `clear` | That time is doubted at each change. |
+| 80013062, 80032283 | A hole ended at a `gap`, and not at a violation | A doubt is bridged too. |
+| 60056214 | Under `for`, a last member's state that began at its leaving's label was found only if it lay in the same page | It is always found. |
+| 60004688, 60021952, 60029506 | A proof counted a witness's length from when it was cited, and not from when its spells began | From the latter, within its stretch |
+| 80025657, 80092275 | A `possible` stretch of the members before a joiner, though the joiner left it no room | Such a witness begins no stretch. |
+| 60074829, 60088501 | Bounds that allow skew hid a violation after a listed member had ended, where no span is published | The checker allows it: that time has no verdict at all. |
+
+102,000 plays of bad clocks and 100,000 plays had none.

@@ -120,9 +120,13 @@ func (c *court) seekWithoutJoiners(s *search, items []*item, f *finding) ([]*ite
 	if c.crowded(f.From) {
 		return nil, trial.Result{}
 	}
-	joiners := map[int32]event.Range{}
+	joiners, label := map[int32]event.Range{}, f.From
+	if c.rule.Lasts && c.pass.line.Covered() < label-c.reach {
+		// A stretch that begins here ends when they join, and must have room before that.
+		label += max(c.rule.Length-c.rule.Drift, 0)
+	}
 	for _, m := range c.near {
-		if stay, belongs := c.rule.stayAt(m, f.From); belongs && c.justJoined(m, stay, f.From) {
+		if stay, belongs := c.rule.stayAt(m, f.From); belongs && stay.Lo >= label-c.reach && c.justJoined(m, stay, f.From) {
 			joiners[m] = stay
 		}
 	}

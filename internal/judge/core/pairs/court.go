@@ -5,6 +5,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // witness names a spell of an edge's owner, and one of the partner.
@@ -53,7 +54,7 @@ func (c *court) Try(f *finding, _ bool) (trial.Result, []*column.Interval) {
 // as messages or bounds show, and the condition holds before, between and after the two.
 // The witness is the first of its label, so it has the oldest of the partner's spells that may have lasted.
 func (c *court) Lapse(f *finding) (result trial.Result) {
-	if f.Ends {
+	if f.Ends || f.Reason != verdict.None {
 		return result
 	}
 	w, opener, partner := f.Witness, c.a, c.b

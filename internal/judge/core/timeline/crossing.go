@@ -18,7 +18,7 @@ func (l *Line[W]) adjoins(t *Turn) int64 {
 	return l.until[violated] + t.Reach
 }
 
-// bridge doubts the hole before a violation or a change of members, unless it is folded. It returns what it must wait for first.
+// bridge doubts the hole before a violation, a doubt or a change of members, unless it is folded. It returns what it must wait for first.
 func (l *Line[W]) bridge(t *Turn, c Court[W], f *Finding[W]) cause.Need {
 	if f.From > l.adjoins(t) || l.fold != nil {
 		return cause.Need{}
