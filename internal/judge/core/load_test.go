@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -180,5 +181,22 @@ func TestAPairThatLagsFoldsInTheTimeOfAStorm(t *testing.T) {
 	r.Restore()
 	if violations := play("c", "d", 1_000_000, 100); violations == 0 || violations > 20 {
 		t.Errorf("5,000 violations have %d verdicts", violations)
+	}
+}
+
+func TestAGroupWhoseMembersAllMatchIsJudgedInShortSteps(t *testing.T) {
+	const members = 400
+	bug := knownbug.Open(t, "all-pairs-match-at-once")
+	r := coretest.NewRig(t, ruleOf("", "processes: ['p*'], over: pairs, when: a.ch == b.ch"), core.Config{})
+	for i := range members {
+		r.Put(burst(fmt.Sprint("p", i), new(uint64), 0, 10_000, 2, func(int64) int64 { return 1 }))
+	}
+	longest := 0
+	for more := true; more; r.Verdicts = nil {
+		more = r.Steps(1)
+		longest = max(longest, len(r.Verdicts))
+	}
+	if longest >= members*(members-1)/2 {
+		bug.Shows("one step has %d verdicts", longest)
 	}
 }
