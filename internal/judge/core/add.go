@@ -19,6 +19,8 @@ type Offer struct {
 	// Since is a label from which it was a member before that. If that is 0, a frame that follows what is saved here just does so.
 	Memo  []byte
 	Since int64
+	// Anew is set if a frame with a Memo has numbers that are saved here.
+	Anew column.Anew
 	// SkipTo, unless it is 0, makes the time up to there a gap, if it is a key frame that continues its incarnation.
 	SkipTo int64
 	// Archived says that Config.Archive will have its Head.
@@ -110,7 +112,7 @@ func (w *worker) take(id int32, p *process, o *Offer) {
 	case follows && o.Since == 0 || o.Memo == nil:
 		o.Err = p.track.Take(o.Frame, o.Turn, w.Reader)
 	default:
-		o.Err = p.track.Join(o.Frame, o.Memo, o.Since, w.Reader)
+		o.Err = p.track.Join(o.Frame, o.Memo, o.Since, o.Anew, w.Reader)
 	}
 	if o.Err == nil {
 		o.Head, o.Watermark, o.Last = p.track.Began(o.Frame), p.track.Watermark(), p.track.Ended()

@@ -36,6 +36,8 @@ type Copy struct {
 type Print struct {
 	Time  int64
 	State uint64
+	// Label is 0 in that of an earlier release.
+	Label int64
 }
 
 // PrintOf returns that of an event.

@@ -86,9 +86,14 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 		for _, i := range round {
 			f := &frames[i]
 			offer, s := core.Offer{Frame: &f.Frame}, senderOf(j.senders, f)
-			offer.Memo, offer.Since = j.joinOf(f)
-			var first int64
-			results[i], first = j.admit(s, &f.Frame, offer.Memo != nil)
+			offer.Memo, offer.Since, offer.Anew.From = j.joinOf(f)
+			first := offer.Anew.From
+			if first != 0 {
+				results[i], offer.Anew.Shift = s.AdmitAnew(&f.Frame, first)
+			}
+			if offer.Anew.Shift == 0 {
+				results[i], first = j.admit(s, &f.Frame, offer.Memo != nil)
+			}
 			if results[i].Status == admission.Saved {
 				offer.SkipTo, offer.Archived = skipOf(s), true
 				offer.Turn = f.Key && s != nil && j.m.outlivedChunk(s.Info().ID, f)
@@ -169,6 +174,9 @@ func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, was
 	}
 	labels := senders.Span{First: first, Last: o.Watermark}
 	j.noteSlew(&f.Frame, labels)
+	if o.Anew.Shift != 0 {
+		was.sender.SetAside(o.Anew.Shift)
+	}
 	was.sender = j.senders.Save(was.sender, &f.Frame, labels, o.Last)
 	info := was.sender.Info()
 	r.Process, r.Incarnation, r.NextSeq = info.ID, info.Incarnation, info.NextSeq

@@ -25,22 +25,45 @@ func MemoSince(memo []byte, label int64) []byte {
 	return slices.Concat(varint.AppendInts([]byte{sinceMark}, label), memo)
 }
 
-// joinOf returns what a copied frame gives a core.Offer. A memo that cannot be read is as good as none.
-func (j *coreJudge) joinOf(f *entry.Frame) (memo []byte, since int64) {
-	memo = f.Memo
-	if len(memo) == 0 {
-		return nil, 0
+// anewMark is like sinceMark, and comes before it.
+const anewMark = 0xf1
+
+// MemoAnew adds to a memo that its frame is not among the events that the copy has under its numbers, and begins at a later label.
+func MemoAnew(memo []byte, label int64) []byte {
+	return slices.Concat(varint.AppendInts([]byte{anewMark}, label), memo)
+}
+
+// cutMark returns the label of a memo's mark, or 0 if it lacks that one, and the rest.
+func cutMark(memo []byte, mark byte) (label int64, rest []byte) {
+	if len(memo) == 0 || memo[0] != mark {
+		return 0, memo
 	}
-	if memo[0] == sinceMark {
-		r := varint.NewReader(memo[1:])
-		since = r.Int()
-		memo = memo[len(memo)-r.Len():]
+	r := varint.NewReader(memo[1:])
+	label = r.Int()
+	return label, memo[len(memo)-r.Len():]
+}
+
+// joinOf returns what a copied frame gives a core.Offer. A memo that cannot be read is as good as none.
+func (j *coreJudge) joinOf(f *entry.Frame) (memo []byte, since, anew int64) {
+	anew, memo = cutMark(f.Memo, anewMark)
+	if since, memo = cutMark(memo, sinceMark); len(memo) == 0 {
+		return nil, 0, 0
 	}
 	memo, err := memos.Current(memo, &f.Frame, int64(j.newest.Epsilon), nil)
 	if err != nil {
-		return nil, 0
+		return nil, 0, 0
 	}
-	return memo, since
+	return memo, since, anew
+}
+
+// After returns the position and the label of a process's first event that is later than a copy's last, unless its label is 0.
+func (m *Machine) After(process string, last *copying.Print) (pos uint64, label int64) {
+	// A read that fails is met again by whoever copies the chunk.
+	label, _ = readOne(m, process, func(r *pages.Reader) (label int64) {
+		pos, label = r.After(last)
+		return label
+	})
+	return pos, label
 }
 
 // MemoAt returns the memo with which a copy can go on at one of a chunk's key frames.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -31,7 +30,7 @@ func violations(all []span) (ends []int64) {
 }
 
 // The home's next events are later than the copy's last, under numbers that the copy has used.
-func TestACopyThatIsFarAheadHasAGapUntilItCanGoOn(t *testing.T) {
+func TestACopyThatIsFarAheadGoesOnOnceItsHomeHasLaterEvents(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		kept                   uint64
@@ -54,9 +53,7 @@ func TestACopyThatIsFarAheadHasAGapUntilItCanGoOn(t *testing.T) {
 			if !test.live {
 				c.run()
 			}
-			if !test.sealed {
-				c.verdictsTo(2500)
-			}
+			c.verdictsTo(2500)
 			var beats []*event.Event
 			for seq := n + 4; seq <= 400 && !test.restarts; seq++ {
 				beats = append(beats, eventAt(s, seq, 3500+int64(seq), 0))
@@ -68,10 +65,9 @@ func TestACopyThatIsFarAheadHasAGapUntilItCanGoOn(t *testing.T) {
 				c.save(c.home, frameOf(beats...))
 			}
 			c.save(c.home, frameOf(eventAt(s, next, 4000, 9), eventAt(s, next+1, 4500, 7), eventAt(s, next+2, 4600, 8), eventAt(s, next+3, 6900, 0)))
-			if all := c.verdictsTo(5500); len(violations(all)) != 1 || c.statusAt(2050) != "uncertain gap" || c.statusAt(5000) != "clear" {
-				t.Fatalf("the verdicts are %+v", all)
+			if all := c.verdictsTo(5500); len(violations(all)) != 2 || c.statusAt(1700) == "clear" || c.statusAt(2700) != "clear" || c.statusAt(5000) != "clear" {
+				t.Errorf("the verdicts are %+v", all)
 			}
-			knownbug.Open(t, "saved-events-become-gap").Shows("the violation at 2000 ms is only a gap")
 		})
 	}
 }

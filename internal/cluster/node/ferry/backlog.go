@@ -38,6 +38,8 @@ type backlog struct {
 	// jump says that the copy may skip ahead, to the start of the chunk that has pos. resume says that
 	// it cannot go on from its last event, but only at a key frame with a memo. It waits if there is none yet.
 	jump, resume, waits bool
+	// anew, unless it is 0, is the label at pos. The copy has had other events under the numbers from there on.
+	anew int64
 	// need is the importer's, unless the process is a relay.
 	need *copying.Need
 
@@ -63,6 +65,9 @@ func (b *backlog) seek(from Place, undecided Undecided) {
 	if b.waits {
 		return
 	}
+	if b.last, b.need = from.Last, from.Need; b.anew != 0 {
+		return
+	}
 	oldest, end := b.machine.Extent(b.process)
 	b.next = b.machine.Beyond(from.Last.of(b.process).Stream, from.Last.Seq)
 	if b.pos = max(b.next, oldest); from.Relay {
@@ -70,7 +75,7 @@ func (b *backlog) seek(from Place, undecided Undecided) {
 	} else {
 		b.skipUnneeded(from, end, oldest > b.next)
 	}
-	b.jump, b.resume, b.last, b.need = b.pos > b.next, b.resume || from.Sealed, from.Last, from.Need
+	b.jump, b.resume = b.pos > b.next, b.resume || from.Sealed
 }
 
 // skipRelay moves past the events that no walk will need. A copy can only grow forwards, so that goes by all that is undecided.
@@ -156,7 +161,10 @@ func (b *backlog) memoAt(chunk *history.Chunk, frame int) ([]byte, error) {
 	if b.need != nil {
 		since = max(since, b.need.From)
 	}
-	return shard.MemoSince(memo, since), err
+	if memo = shard.MemoSince(memo, since); b.anew != 0 {
+		memo = shard.MemoAnew(memo, b.anew)
+	}
+	return memo, err
 }
 
 // recut makes a key frame of one, or of the rest of one in which the copy ends. After a loss of disks a copy can be

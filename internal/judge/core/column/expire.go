@@ -28,9 +28,9 @@ func (t *Track) KeptFrom() int64 {
 func (r *Reader) Needed(t *Track, label int64) (event.Stream, uint64) {
 	s := t.slots[t.slotAt(label)]
 	if s.volume == nil {
-		return s.Stream.Stream, s.Seq
+		return s.Stream.Stream, s.Seq + s.Stream.shift
 	}
-	return s.Stream.Stream, s.seqAt(label, r)
+	return s.Stream.Stream, s.seqAt(label, r) + s.Stream.shift
 }
 
 // after returns the index and the head of the first page that follows all those which begin with a selected event.
@@ -41,14 +41,15 @@ func (t *Track) after(selected Selector, r *Reader) (int, *Head) {
 		if s.count == 0 && i < len(t.slots)-1 {
 			continue
 		}
-		if i == len(t.slots)-1 && len(t.page.Records) == 0 || !selected(s.Stream.Stream, s.Seq) {
+		seq := s.Seq + s.Stream.shift
+		if i == len(t.slots)-1 && len(t.page.Records) == 0 || !selected(s.Stream.Stream, seq) {
 			break
 		}
 		n = i + 1
 		if s.volume == nil {
 			continue
 		}
-		if taken := sort.Search(s.count, func(k int) bool { return !selected(s.Stream.Stream, s.Seq+uint64(k)) }); taken < s.count {
+		if taken := sort.Search(s.count, func(k int) bool { return !selected(s.Stream.Stream, seq+uint64(k)) }); taken < s.count {
 			return i, r.headOf(s.Stream, s.Seq+uint64(taken))
 		}
 	}
@@ -110,5 +111,5 @@ func (t *Track) Forget() {
 func (t *Track) Skip(f *event.Frame, until int64, r *Reader) error {
 	h := &t.nextSlot(r.store.config.Epsilon).Head
 	h.Label, h.Sealed = until, event.Range{Lo: t.page.reached(), Hi: until}
-	return t.Join(f, h.Memo(), 0, r)
+	return t.Join(f, h.Memo(), 0, Anew{}, r)
 }

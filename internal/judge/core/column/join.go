@@ -12,9 +12,17 @@ func (t *Track) Follows(f *event.Frame) bool {
 	return s != nil && !s.Sealed && f.Incarnation == s.Incarnation && f.Seq == s.Saved+1
 }
 
+// Anew says that a frame has numbers which the track has had, since the judge that it came from has lost those events.
+// They stay for their own time, as a stream that no stamp names. History must then add Shift to their seqs.
+type Anew struct {
+	// From is a label after all of them, up to which the state is unknown.
+	From  int64
+	Shift uint64
+}
+
 // Join takes a key frame with the memo of the page that it began elsewhere, or changes nothing.
 // Unless since is 0, the process has run from that label on, and the track begins no later.
-func (t *Track) Join(f *event.Frame, memo []byte, since int64, r *Reader) error {
+func (t *Track) Join(f *event.Frame, memo []byte, since int64, anew Anew, r *Reader) error {
 	from, err := r.readMemo(memo)
 	switch {
 	case err != nil:
@@ -23,13 +31,16 @@ func (t *Track) Join(f *event.Frame, memo []byte, since int64, r *Reader) error 
 		return ErrKey
 	case from.Stream == nil || from.Stream.Stream != f.Stream || from.Seq != f.Seq:
 		return ErrSeq
-	case t.stream != nil && (f.Incarnation < t.stream.Incarnation || f.Incarnation == t.stream.Incarnation && f.Seq <= t.stream.Saved):
+	case t.stream != nil && (f.Incarnation < t.stream.Incarnation || f.Incarnation == t.stream.Incarnation && f.Seq <= t.stream.Saved && anew.Shift == 0):
 		return ErrSeq
 	}
 	if _, err := r.readPage(from, []event.Frame{*f}); err != nil {
 		return err
 	}
-	t.Seal(from.Label, r)
+	if t.Seal(from.Label, r); anew.Shift != 0 {
+		t.Seal(anew.From, r)
+		t.setAside(r.store.named(streamName{f.Stream, anew.Shift}))
+	}
 	s := t.nextSlot(r.store.config.Epsilon)
 	s.takeOver(from)
 	if err := t.openPage(s, f, r); err != nil {
@@ -40,6 +51,35 @@ func (t *Track) Join(f *event.Frame, memo []byte, since int64, r *Reader) error 
 		t.Begin = min(t.Begin, max(since, Dawn+1))
 	}
 	return nil
+}
+
+// setAside gives the events of the newest incarnation, which must be sealed, to another stream.
+func (t *Track) setAside(aside *Stream) {
+	old := t.stream
+	aside.slots, aside.seqs, aside.Saved, aside.Sealed = old.slots, old.seqs, old.Saved, true
+	old.slots, t.stream = nil, aside
+	old.forgetIfExpired()
+	for _, s := range t.slots {
+		if s.Stream != old {
+			continue
+		}
+		s.rename(aside)
+		if s.memo = nil; s.volume != nil {
+			s.volume = &volume{}
+		}
+		if p := s.page.Load(); p != nil {
+			p.stream = aside
+		}
+	}
+}
+
+// rename has a head that was written for an incarnation refer to some of its events that were set aside.
+func (h *Head) rename(aside *Stream) {
+	for _, s := range []**Stream{&h.Stream, &h.Last.Stream, &h.Opener.Stream} {
+		if *s != nil && (*s).shift == 0 && (*s).Stream == aside.Stream {
+			*s = aside
+		}
+	}
 }
 
 // takeOver makes the head that follows a gap into one for the events of another judge's page.

@@ -18,7 +18,15 @@ type Stream struct {
 	// slots has its pages, and seqs their first seqs.
 	slots []*slot
 	seqs  []int64
+	// shift is 0, but for events that were set aside. History adds it to their seqs.
+	shift uint64
 	event.Stream
+}
+
+// streamName tells apart an incarnation's events from those that it has had before under the same numbers.
+type streamName struct {
+	event.Stream
+	shift uint64
 }
 
 // forgetIfExpired makes one that has no pages left like one that never had events. It must not be its track's newest.
@@ -34,7 +42,7 @@ func (s *Stream) forgetIfExpired() {
 // One that has events is held by its track. Any other is only a name, so nobody can tell it from a new one,
 // and when the collector frees it changes no verdict.
 type streams struct {
-	byName map[event.Stream]weakStream
+	byName map[streamName]weakStream
 	// ids counts those ever given out, and free lists those whose streams are gone.
 	ids  int32
 	free []int32
@@ -47,7 +55,7 @@ type weakStream struct {
 	id int32
 }
 
-func (s *streams) find(name event.Stream) *Stream {
+func (s *streams) find(name streamName) *Stream {
 	entry, known := s.byName[name]
 	if stream := entry.Value(); stream != nil {
 		return stream
@@ -55,7 +63,7 @@ func (s *streams) find(name event.Stream) *Stream {
 	if !known {
 		entry.id = s.newID()
 	}
-	stream := &Stream{Stream: name, ID: entry.id}
+	stream := &Stream{Stream: name.Stream, shift: name.shift, ID: entry.id}
 	s.byName[name] = weakStream{weak.Make(stream), entry.id}
 	return stream
 }
@@ -75,7 +83,7 @@ func (s *streams) newID() int32 {
 
 func (s *streams) sweep() {
 	const least = 1024
-	live := map[event.Stream]weakStream{}
+	live := map[streamName]weakStream{}
 	for name, entry := range s.byName {
 		if entry.Value() != nil {
 			live[name] = entry
@@ -93,7 +101,9 @@ func (s *Store) Streams() int {
 	return int(s.streams.ids)
 }
 
-func (s *Store) stream(name event.Stream) *Stream {
+func (s *Store) stream(name event.Stream) *Stream { return s.named(streamName{Stream: name}) }
+
+func (s *Store) named(name streamName) *Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.streams.find(name)

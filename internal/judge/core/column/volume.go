@@ -213,13 +213,14 @@ func (r *Reader) bisect(stream *Stream, lo, hi uint64, beyond func(place) bool) 
 // headOf reads that of the page which has an event.
 func (r *Reader) headOf(stream *Stream, seq uint64) *Head {
 	var h *Head
-	memo, err := r.store.config.Archive.Memo(stream.Stream, seq)
+	memo, err := r.store.config.Archive.Memo(stream.Stream, seq+stream.shift)
 	if err == nil {
 		h, err = r.readMemo(memo)
 	}
 	if err != nil {
 		panic(LoadError{fmt.Errorf("finding seq %d of %s: %w", seq, stream.Process, err)})
 	}
+	h.rename(stream)
 	return h
 }
 
@@ -227,7 +228,7 @@ func (s *slot) readLeaf(h *Head, r *Reader) *leaf {
 	l := &leaf{slot: slot{Head: *h, track: s.track}}
 	var b builder
 	b.start(s.track, &l.Head, r.store.newPage(true), r)
-	frames, err := r.store.config.Archive.Page(s.Stream.Stream, h.Seq)
+	frames, err := r.store.config.Archive.Page(s.Stream.Stream, h.Seq+s.Stream.shift)
 	for i := 0; i < len(frames) && err == nil; i++ {
 		err = b.add(s.track, &frames[i], r)
 	}

@@ -110,7 +110,7 @@ func (s *Sender) locate(incarnation, seq uint64) (index int, pos uint64) {
 		if r.incarnation == incarnation && seq >= r.seq && seq-r.seq < end-r.pos {
 			return i, r.pos + seq - r.seq
 		}
-		if !r.follows(incarnation, seq) {
+		if !r.follows(incarnation, seq) && seq < asideStep {
 			break
 		}
 		end = r.pos
