@@ -48,4 +48,7 @@ Both opinions end the issue if the contract says that test 4 reads only what is 
 The pair is `possible` because the bounds of a's newest event let it lie after b's start. a's closing event comes later still. So it can refute the pair only with bounds that put a's clock further ahead than those did, and that is a later measurement.
 By the contract the judge need not wait for it at all. It waits 5 s, since it is waiting for a proof anyway. P2 holds: the cited intervals are saved, causally consistent, and overlap within epsilon.
 
-The promises said that a pair is reported "exactly if it passes the four tests", and now say on which evidence. The test keeps its story, as `TestAClosingEventThatIsSavedAfterTheWaitLeavesAPairPossible`. This reading has had no second reader.
+The promises said that a pair is reported "exactly if it passes the four tests", and now say on which evidence. The test keeps its story, as `TestAClosingEventThatIsSavedAfterTheWaitLeavesAPairPossible`.
+
+**A second reader upholds it,** and had written none of this. I looked for a closing event that refutes the pair with no new bounds. There is none: under the same `offset` a later reading only moves the end later, and a chain from the closing event passes the newest saved one too, which fails test 3 already.
+So every such refutation is a later measurement. Section 2 says the rest outright: an open interval's tests "treat that event as its closing event", and the monitor waits for more only "if they fail". The two earlier readers asked whether the wait is a limit, which it need not be.

@@ -24,13 +24,14 @@ A limit needs two executions that leave the same evidence and need different ans
 | Fixed | slew-hides-skew, empty-end-repeats | They came with the new judge. |
 | Fixed | whole-misplaces-late-violations, replaced-change-misexplained, expiry-ahead-parts-replicas, history-in-parts-doubts-each-pair | They came with the new judge, and had been seen with no test. |
 | Fixed | late-restart-dated-late, leaver-named-in-clear | They came with the new judge. |
-| Withdrawn, with no second reader yet | refuted-pair-reported | "No violation waits for a later measurement of a clock." Only such a measurement can refute that pair. |
+| Fixed | saved-events-become-gap | One of its four causes is a limit, and one is withdrawn. |
+| Withdrawn | refuted-pair-reported | "No violation waits for a later measurement of a clock." Only such a measurement can refute that pair. |
 | Refused | late-stretch-cut-short, late-archive-loses-events | The input is now refused. The second keeps a narrow race under `trust-disk`. |
 | **Withdrawn, and disputed** | long-chain-spares-offset | The contract believes an `offset`, and such a proof says `reported`. [A second reader](tests-changed-at-the-switch.md) found that it is no limit, and is a false `proven`. The same holds for slow clocks that keep sending files as histories. [A later case](proofs-that-rest-on-claims.md) says which of them are limits, and has had no second reader. |
 | Open, more than was due | dragged-chain-refutes-nothing | A `possible` that a long chain refutes |
 | Fixed | good-violation-only-skew, narrow-stretch-unproven, stall-repeats-witness | A witness that outlasts its member's silence is still reported again at the end of the `gap`. |
 | Fixed | clear-across-handover, return-ends-gap-early, late-witness-in-clear-time; a short `clear` inside a violation | [Holes between violations](holes-between-violations.md) |
-| Open, less than was known | saved-events-become-gap, early-seal-loses-mark | They came with the new judge. |
+| Open, less than was known | early-seal-loses-mark | It came with the new judge. |
 | Open, in the bridge | old-clear-stands, upgrade-repeats-witness, change-date-moves, false-start-keeps-restore-mark, old-clients-and-expiry | The bridge is the fifth release, and keeps its faults. The last lies in old clients. |
 
 ## Faults of the new judge that no release had

@@ -120,3 +120,13 @@ The bystander that shows the shared node to run loosens nothing, but leaves a lo
 - One node measures, and the nodes' median is worked out by the oracle. Probes and frozen nodes are left to the tests of `refclock`.
 - Its three shards each get every frame, some of them late. The ferry's choice of what to copy is tested in `node`.
 - Epsilon stays at 5 ms, every stamp has its time, and nobody is retired.
+
+## Three seeds at 200 days
+
+A first reader put these down to a strict audit. A second traced each, and agrees. Each excuse is as narrow as its story, and `TestTheAuditAsksNothingOfARestartThatNothingShows` has all three.
+
+| Seed | What happened | The audit now |
+|---|---|---|
+| 125 | An early message shows a clock 12 ms slow. Its time is `skew` until it restarts, unmeasured, and then `clear`. | Ends that exposure with the receiver's incarnation: "Doubt lasts at most for the incarnation." |
+| 191 | A measured clock is 50 ms slow, and restarts unmeasured. Its first events are dated before they happened, so a moment between its runs seems `clear`. | Allows for that, as for a restart with a false offset, in spans that came after it |
+| 137 | Two of a sum's three members restart, and their states are unknown for 19 ms. The evidence lets one's last state reach the other's first, so the stretch goes on. | Takes a count's standing violation for the report of a stretch within it |

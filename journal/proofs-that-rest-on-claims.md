@@ -1,7 +1,7 @@
 # Proofs that rest on a claim
 
 A proof by offsets says `reported`, and one by epsilon in a history says `declared`. Each is false if its claim is. Three such cases had been seen, and had no row in the known issues.
-The question was whether a small change ends any of them within the contract. None does. The cases below have had no second reader.
+The question was whether a small change ends any of them within the contract. None does. A second reader's ruling is at the end.
 
 ## A false offset that a third process shows
 
@@ -49,3 +49,17 @@ Bytes and arrivals are the same. The first needs its proof since a history "is a
 ## What was done
 
 [Promises](../docs/promises.md#what-a-proof-assumes) now has the assumptions under their own heading. A program that wants no proof on a claim can ask for `"basis":"measured"`.
+
+## A second reader's ruling
+
+A false proof needs a row unless it is a limit, or lies outside the model's stated assumptions. The clock model is part of the contract, and its third assumption is: "An `offset` is true unless the process's own bounds contradict it. What rests on it says `basis: reported`."
+
+| Case | Ruling |
+|---|---|
+| A false offset that a third process shows | Outside that assumption, and a limit too. No row. |
+| A false offset that a chain between the two shows | No limit, but outside that assumption. The model names this very case, as "long-chain-spares-offset: Wider. It becomes assumption 3". No row. |
+| A history that breaks epsilon | A limit. The two executions have the same bytes and arrivals, and section 4 demands the first one's proof. No row. |
+| A history that sent an early message to a third process | A limit, since the receiver may be the slow one. That `check` withholds the proof is safe. No row. |
+
+Each ruling holds only while such a proof says `reported` or `declared`, and while a chain from one state's end to the other's start still overrules it. `TestWhatAProofRestsOn` has the first, and `trial.Lasted` walks before it accepts either basis.
+A false proof that says `measured` is excused by nothing here.

@@ -72,7 +72,6 @@ A 503 was rejected on paper, since a reader with that one address would wait unt
 
 - Since the old judge's last checkpoint, marks go by `max_silence`. So a process that restarted after that long has one, even if the old judge had yet to seal it.
   One that it sealed sooner, to let history expire, and that returned before the handover, has none. Saved verdicts stand, and a backtest takes that member's state for unknown until its return.
-- The rest of a fold that crosses the seam stays a `gap`. The old judge searched it again.
 - A standing violation is reported once more if its verdict has expired, and its kept events begin just where it was judged to.
 - The first two releases kept only their newest rules. Rules that are the same in those stand in, and the rest of that time is lost time.
 - [A change of rules holds no shard any more](versions-of-the-rules.md), so its date is not in its entry. [The next tick records it](bug-shard-waits-for-old-node.md), but not in a shard that the old judge still has.

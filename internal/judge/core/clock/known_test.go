@@ -58,18 +58,18 @@ func TestAClosingEventThatIsSavedAfterTheWaitLeavesAPairPossible(t *testing.T) {
 	}
 }
 
-// a is 50 ms fast, and nothing shows that. It leaves a channel, and tells b through a relay, which a far faster clock has dragged.
+// a leaves a channel, and tells b through a relay, which a far faster clock has dragged. Nothing shows a's or the relay's error.
 func TestAChainThroughADraggedRelayRefutesAPair(t *testing.T) {
-	violations := func(between int) (n int) {
+	violations := func(between int, aFast, relaySlow int64) (n int) {
 		s := newStory(t)
 		s.send("a", 0, 7)
 		s.send("b", 0, 2)
 		s.receive(s.send("z", 3_600_000, 0), "relay", 500, 0)
-		s.receive(s.send("a", 1050, 1), "relay", 1001, 0)
+		s.receive(s.send("a", 1000+aFast, 1), "relay", 1001-relaySlow, 0)
 		for range between {
-			s.Save(coretest.FrameOf(s.Draft("relay", 1002, 0)))
+			s.Save(coretest.FrameOf(s.Draft("relay", 1002-relaySlow, 0)))
 		}
-		s.receive(s.send("relay", 1003, 0), "b", 1004, 7)
+		s.receive(s.send("relay", 1003-relaySlow, 0), "b", 1004, 7)
 		s.both(2000)
 		for _, v := range s.Finish() {
 			if v.Proven {
@@ -80,10 +80,13 @@ func TestAChainThroughADraggedRelayRefutesAPair(t *testing.T) {
 		}
 		return n
 	}
-	if violations(500) > 0 {
+	if violations(500, 50, 0)+violations(500, 0, 50) > 0 {
 		t.Fatal("a short chain refutes nothing")
 	}
-	if bug := knownbug.Open(t, "dragged-chain-refutes-nothing"); violations(600) > 0 {
+	if violations(3000, 0, 0)+violations(3000, 5, 0)+violations(3000, 0, 5) > 0 {
+		t.Fatal("a long chain refutes nothing, though the clocks are within epsilon")
+	}
+	if bug := knownbug.Open(t, "dragged-chain-refutes-nothing"); violations(600, 50, 0)+violations(600, 0, 50) > 0 {
 		bug.Shows("the pair is reported as possible")
 	}
 }
