@@ -1,4 +1,4 @@
-# Open in part: the second and third releases' clients mishandle a resend of expired events
+# A limit in part: the second and third releases' clients mishandle a resend of expired events
 
 A tester showed both halves at 29ccf4dc. Their Python client retried the 410 for ever. Their Go SDK was told `saved` for a frame that was not compared, which is false if a second writer has used its incarnation.
 
@@ -12,7 +12,7 @@ With the third release's real SDK, an honest resend of 20,000 expired events los
 The sixth such refusal of a measured sender with no `User-Agent` is `sealed` (`api/repeats.go`, `TestOnlyAPythonClientThatIgnoresExpiredIsToldToStartAgain`). Both real clients then raised `SealedError` once, and went on.
 
 **Cost, and what is left.** After `sealed` a client drops its buffer, and says so. That is new for an honest Go sender whose window, which restarts at 250 ms of history, ends before its kept frames.
-`TestAnOldSDKKeepsItsBufferThoughAllThatItResendsHasExpired` is expected to fail. Two executions leave the node the same bytes and the same request:
+See `TestAnOldSDKIsToldToStartAgainIfAllThatItResendsHasExpired`. Two executions leave the node the same bytes and the same request:
 
 | Run | The expired events were | "Saved" is |
 |---|---|---|
@@ -27,3 +27,6 @@ The review found that the count also caught a later client whose answers were lo
 The fourth release's client can still be taken for an older one, if a proxy passes its greetings and swallows six such refusals.
 
 **[The new judge](taking-over-from-the-old-judge.md) does not end it.** It lies between those clients and admission, and the two runs above are the same to any judge.
+
+**A second reader rules it a limit,** for both clients. The two runs leave the same evidence, and the first needs `saved` where the second forbids it. The contract's own answer for what "cannot be compared" is a 410, which these clients do not understand.
+The node cannot wait for better evidence, since the client sends no more until it is answered. Of the answers that they know only `sealed` is safe in both runs, and the client reports what it drops. The row is gone, and the test now demands that answer.

@@ -32,7 +32,8 @@ A limit needs two executions that leave the same evidence and need different ans
 | Fixed | good-violation-only-skew, narrow-stretch-unproven, stall-repeats-witness | A witness that outlasts its member's silence is still reported again at the end of the `gap`. |
 | Fixed | clear-across-handover, return-ends-gap-early, late-witness-in-clear-time; a short `clear` inside a violation | [Holes between violations](holes-between-violations.md) |
 | Open, less than was known | early-seal-loses-mark | It came with the new judge. |
-| Open, in the bridge | old-clear-stands, upgrade-repeats-witness, change-date-moves, false-start-keeps-restore-mark, old-clients-and-expiry | The bridge is the fifth release, and keeps its faults. The last lies in old clients. |
+| Open, in the bridge | old-clear-stands, upgrade-repeats-witness, change-date-moves, false-start-keeps-restore-mark | The bridge is the fifth release, and keeps its faults. |
+| A limit | old-clients-and-expiry | It lies in old clients. |
 
 ## Faults of the new judge that no release had
 

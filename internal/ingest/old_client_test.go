@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
@@ -49,9 +48,9 @@ func TestAnOldSDKIsToldThatExpiredFramesAreSavedOnlyIfTheNextIsItsOwn(t *testing
 	}
 }
 
-func TestAnOldSDKKeepsItsBufferThoughAllThatItResendsHasExpired(t *testing.T) {
+// A second writer would send the same, and must not be told that its events are saved.
+func TestAnOldSDKIsToldToStartAgainIfAllThatItResendsHasExpired(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "old-clients-and-expiry")
 	c := dialThrough(t, func(conn net.Conn) net.Conn { return versioned{conn, 7} }, newServer(t), socktime.Wrap)
 	c.send(1, "a", 1)
 	(<-c.sink).Done(1, wire.Outcome{Code: wire.Expired})
@@ -61,7 +60,7 @@ func TestAnOldSDKKeepsItsBufferThoughAllThatItResendsHasExpired(t *testing.T) {
 	if ack.Saved > 0 {
 		t.Errorf("it is told %+v of a frame that was not compared", ack)
 	}
-	if ack.Code == wire.Sealed {
-		bug.Shows("it is told to start a new incarnation")
+	if ack.Code != wire.Sealed {
+		t.Errorf("it is told %+v, and not to start a new incarnation", ack)
 	}
 }
