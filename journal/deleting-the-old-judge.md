@@ -13,6 +13,9 @@ Commit 1f30fdab is the last that has it. The patches in `experiments/` that name
 `coretest` (716) is a test aid, and tombstones (98) are the shard's. Counting `check`, as the aim first did, the judge has 22,012.
 `trial` sounds like a test aid, but is tests 2 to 4 of a violation, and stays.
 
+**It did not stay under 20,000.** The same day's fixes and speed work took it to about 21,700, though `antichain` (251) also moved, to `base`.
+I read the engine, the columns and most of the kernel of pairs for duplication, and found tens of lines, not the 1,700 that would be needed. Moving `column` or `clock` out would meet the number and change nothing.
+
 ## What went with it
 
 The shard's interface of 19 methods, and its 20 branches on which judge it had. The ferry's hearsay, deadlines and questions. The status fields `full_rules` and `briefly_clear`.
