@@ -126,3 +126,36 @@ func TestACountIsNotClearOfAMemberThatHasLeft(t *testing.T) {
 		}
 	}
 }
+
+// b's last states and a's next are too many for one search. Every hundredth of each is on channel 7.
+func TestTwoBurstsAroundAnEndMeetOnce(t *testing.T) {
+	const states, matches = 1000, 10 * 10
+	for _, over := range []string{"neighbours", "pairs, processes: ['*']"} {
+		for _, apart := range []int64{0, 1000} {
+			s := returning{Story: coretest.NewStory(t, "{epsilon: 5ms, topology: [[a, b]], rules: [{name: r, over: "+over+", when: a.ch == b.ch}]}")}
+			burst := func(process string, at, other int64) {
+				var frame event.Encoder
+				for i := range int64(states) {
+					ev := s.Draft(process, at, map[bool]int64{true: 7, false: other}[i%100 == 0])
+					ev.Time, ev.HLC = ev.Time+i*apart, event.HLC{}
+					frame.Add(ev)
+				}
+				s.Save(frame.Cut(nil))
+			}
+			s.Send("a", 0, 1)
+			s.Send("b", 0, 2)
+			burst("b", 99, 2)
+			s.Close("b", 100)
+			burst("a", 101, 1)
+			s.Send("a", 2000, 0)
+			s.wait()
+			before := len(s.violations())
+			s.Send("b", 100, 2)
+			s.Send("b", 2000, 0)
+			s.wait()
+			if after := len(s.violations()); before != matches || after != matches {
+				t.Errorf("%s, %d ns apart: %d violations before the return, and %d after it", over, apart, before, after)
+			}
+		}
+	}
+}
