@@ -31,6 +31,8 @@ So the verdicts of an unbroken violation are never over a reach apart. Only a ho
 
 The tight stories' checker no longer asks what the labels say. No `clear` span, however short, may lie further than the clocks' uncertainty inside a true violation.
 
+A pair's lapse was also taken from two states that a message keeps apart, where several of one member's changes came before one of the other's (`group-ends`, seed 55). Such states are now passed over.
+
 A wrong turn: I first let an error count as no lapse of a plain `all` rule. A stretch then went on through it (`errors`, seed 368).
 
 ## Gaps

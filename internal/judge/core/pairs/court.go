@@ -77,11 +77,34 @@ func (c *court) Lapse(f *finding) (result trial.Result) {
 		case tested.Kind == trial.Relayed:
 			return trial.Result{Need: tested.Need}
 		case tested.Kind == trial.Refuted:
-			if *own++; *other > first && c.holds(w, f.From) {
-				result.Kind = trial.Possible
+			if *other == first {
+				return result
 			}
-			return result
+			return c.overtakes(&w, own, other, first, opener, &y, f.From)
 		case !ended() || !c.holds(w, f.From):
+			return result
+		}
+	}
+}
+
+// overtakes goes on with Lapse, once a spell of the opener has ended before the partner's spell y began. More of its
+// spells may have, and those never met y. Each must match the partner's from the first, and the one that did meet y must match that.
+func (c *court) overtakes(w *witness, own, other *int64, first int64, opener *column.Track, y *column.Interval, label int64) (result trial.Result) {
+	var x column.Interval
+	for last := *other; ; {
+		*own++
+		if *other = last; c.holds(*w, label) {
+			return trial.Result{Kind: trial.Possible}
+		}
+		for *other = first; *other < last; *other++ {
+			if !c.holds(*w, label) {
+				return result
+			}
+		}
+		c.Reader.Interval(opener, *own, &x)
+		if tested := c.Trial.Lasted(&x, y, false); tested.Kind == trial.TooShort || tested.Kind == trial.Relayed {
+			return trial.Result{Need: tested.Need}
+		} else if tested.Kind != trial.Refuted {
 			return result
 		}
 	}
