@@ -112,8 +112,8 @@ func (a *audit) spansCrossing(v verdict.Verdict, candidates []*candidate) bool {
 	return v.Message == verdict.Crossed && slices.ContainsFunc(union(crossings, 0), func(r event.Range) bool { return r.Lo <= v.From && v.To <= r.Hi })
 }
 
-// joinsViolations reports whether a span lies between one violation's end and the next one's start, within epsilon,
-// where the states in force by the readings satisfy a rule over all and only messages set them apart.
+// joinsViolations reports whether a span lies between one violation's end and the start of the next one or of a doubt,
+// within epsilon, where the states in force by the readings satisfy a rule over all and only messages set them apart.
 func (a *audit) joinsViolations(v verdict.Verdict, candidates []*candidate) bool {
 	columns := a.columns()
 	fails := func(own interval) bool {
@@ -125,7 +125,10 @@ func (a *audit) joinsViolations(v verdict.Verdict, candidates []*candidate) bool
 	follows := func(c *candidate) bool {
 		return c.violation != no && v.To-a.slack <= c.latestStart && c.latestStart <= v.From+a.epsilon
 	}
+	doubts := func(o verdict.Verdict) bool {
+		return o.Status == verdict.Uncertain && o.Message != verdict.Crossed && o.From == v.To && v.To <= v.From+a.epsilon+a.slack
+	}
 	_, _, crossed := crossedAt(columns, v.From)
 	return a.wide() && v.Message == verdict.Crossed && crossed && !slices.ContainsFunc(slices.Concat(columns...), fails) &&
-		slices.ContainsFunc(candidates, ends) && slices.ContainsFunc(candidates, follows)
+		slices.ContainsFunc(candidates, ends) && (slices.ContainsFunc(candidates, follows) || slices.ContainsFunc(a.verdicts, doubts))
 }
