@@ -49,16 +49,21 @@ func (j *Judge) Wants() Wants {
 }
 
 // Trace takes this judge's legs of some walks, which may be another's. It changes no verdict.
-func (j *Judge) Trace(legs []cause.Leg) (trails []cause.Trail, err error) {
-	defer column.Catch(&err)
-	walker := j.tracer
-	// A read that fails leaves its marks behind.
-	j.tracer = cause.NewWalker(j.workers[0].Reader)
-	for i := range legs {
-		trails = append(trails, walker.Take(&legs[i]))
-	}
-	j.tracer = walker
-	return trails, nil
+func (j *Judge) Trace(legs []cause.Leg) ([]cause.Trail, error) {
+	defer j.pool.Dismiss()
+	trails, errs := make([]cause.Trail, len(legs)), make([]error, len(legs))
+	j.pool.Each(len(legs), func(worker, i int) {
+		defer column.Catch(&errs[i])
+		w := j.workers[worker]
+		walker := w.tracer
+		if walker == nil {
+			walker = cause.NewWalker(w.Reader)
+		}
+		// A read that fails leaves its marks behind.
+		w.tracer = nil
+		trails[i], w.tracer = walker.Take(&legs[i]), walker
+	})
+	return trails, cmp.Or(errs...)
 }
 
 // Answer gives it the answers to some questions. The next step tries their candidates again.

@@ -30,7 +30,8 @@ func answer(t *testing.T, homes map[byte]*coretest.Rig, leg cause.Leg) cause.Ans
 		}
 		a.Yes, a.Reached = trails[0].Yes, append(a.Reached, trails[0].Reached...)
 		for _, s := range trails[0].Unsaved {
-			if !slices.Contains(stamps, s) {
+			covers := func(c event.Stamp) bool { return c.Stream == s.Stream && c.Seq >= s.Seq && !s.Full }
+			if !slices.Contains(stamps, s) && !slices.ContainsFunc(leg.Covered, covers) {
 				stamps = append(stamps, s)
 			}
 		}

@@ -97,6 +97,9 @@ func (im *Importer) Applied(o *shard.Outcome) {
 			for _, l := range raised {
 				if s := d.begin(&l.Question); s != nil {
 					d.follow(s, l.Stamps)
+					for _, c := range l.Covered {
+						s.followed[c.Stream] = max(s.followed[c.Stream], c.Seq)
+					}
 				}
 			}
 		})

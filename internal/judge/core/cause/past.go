@@ -21,7 +21,10 @@ func (w *Walker) Past(old *column.Point, events []*column.Point, reached func(fr
 		if w.missing.Stream == nil {
 			continue
 		}
-		answer, lacked := w.ask(old, f, w.missing, w.leads)
+		answer, lacked, has := w.recall(old, f)
+		if !has {
+			answer, lacked = &Answer{}, w.ask(old, f)
+		}
 		for _, stamp := range answer.Reached {
 			if s := w.reader.Stream(stamp.Stream); s.Saved > 0 {
 				reached(i, column.Sender{Stream: s, ID: s.ID}, stamp.Seq)

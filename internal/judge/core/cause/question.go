@@ -27,6 +27,8 @@ type Question struct {
 type Leg struct {
 	Question
 	Stamps []event.Stamp
+	// Covered, in the leg that a walk raises, has the events from which no other need set out. All that they lead to is among the Stamps.
+	Covered []event.Stamp
 }
 
 // Trail is where a leg has led.
@@ -57,7 +59,9 @@ type given struct {
 }
 
 // key tells nearly all questions apart. Each step looks up every one that waits, and a hash of all its fields took a tenth of the judge's time.
-func (q *Question) key() int64 { return q.From.Time + int64(q.To.Seq)<<40 }
+func (q *Question) key() int64 { return keyOf(q.From.Time, q.To.Seq) }
+
+func keyOf(from int64, to uint64) int64 { return from + int64(to)<<40 }
 
 func (all *Answers) to(q *Question) *given {
 	for _, g := range all.byKey[q.key()] {
@@ -203,43 +207,58 @@ func (w *Walker) question(e, f *column.Point) Question {
 	return q
 }
 
-// ask follows a walk from f that lacks an event, and has left some leads. It returns the answer, if there is one, and what is still missing.
-func (w *Walker) ask(e, f *column.Point, missing Need, leads []lead) (Answer, Need) {
+// need returns that of a question for an event.
+func (w *Walker) need(q *Question, s *column.Stream, seq uint64) Need {
+	asked := &Asked{*q, w.isElsewhere(s), event.Stamp{Stream: s.Stream, Seq: seq}, w.Answers}
+	if g := w.Answers.to(q); g != nil {
+		asked.awaited = g.Missing
+	}
+	return Need{s, seq, asked}
+}
+
+func (w *Walker) isElsewhere(s *column.Stream) bool {
+	return w.Elsewhere != nil && w.Elsewhere(s.Process)
+}
+
+// recall returns the answer that spares it the walk from f, and what that still lacks.
+func (w *Walker) recall(e, f *column.Point) (_ *Answer, missing Need, has bool) {
+	if w.Answers.byKey[keyOf(e.Time, f.Seq)] == nil {
+		return nil, Need{}, false
+	}
 	q := w.question(e, f)
-	elsewhere := func(s *column.Stream) bool { return w.Elsewhere != nil && w.Elsewhere(s.Process) }
 	g := w.Answers.to(&q)
-	need := func(s *column.Stream, seq uint64) Need {
-		asked := &Asked{q, elsewhere(s), event.Stamp{Stream: s.Stream, Seq: seq}, w.Answers}
-		if g != nil {
-			asked.awaited = g.Missing
-		}
-		return Need{s, seq, asked}
+	if g == nil {
+		return nil, Need{}, false
 	}
-	if g != nil {
-		if g.Missing.Process == "" {
-			return g.Answer, Need{}
-		}
-		lost := need(w.reader.Stream(g.Missing.Stream), g.Missing.Seq)
-		if !g.Awaited || !lost.Met() {
-			return g.Answer, lost
-		}
+	if g.Missing.Process != "" {
+		missing = w.need(&q, w.reader.Stream(g.Missing.Stream), g.Missing.Seq)
 	}
-	if i := slices.IndexFunc(leads, func(l lead) bool { return elsewhere(l.stream) }); i >= 0 {
-		leg := Leg{q, []event.Stamp{q.To}}
-		// One of Past's walks passes over what the others have seen, so its leads are not all that the question has.
-		if e.Stream != nil {
-			leg.Stamps = make([]event.Stamp, len(leads))
-			for i, l := range leads {
-				leg.Stamps[i] = l.stamp()
-			}
-		}
-		w.Raised = append(w.Raised, leg)
-		if missing.Met() {
-			// Only its home knows that an event is lost.
-			missing = Need{Stream: leads[i].stream, Seq: leads[i].seq}
-		}
+	return &g.Answer, missing, !g.Awaited || !missing.Met()
+}
+
+// ask follows a walk from f that lacks an event. It raises a question if that has led elsewhere, and returns what to wait for.
+func (w *Walker) ask(e, f *column.Point) Need {
+	q := w.question(e, f)
+	away := slices.IndexFunc(w.leads, func(l lead) bool { return w.isElsewhere(l.stream) })
+	if away < 0 {
+		return w.need(&q, w.missing.Stream, w.missing.Seq)
 	}
-	return Answer{}, need(missing.Stream, missing.Seq)
+	leg := Leg{Question: q, Stamps: []event.Stamp{q.To}}
+	// One of Past's walks passes over what the others have seen, so its leads are not all that the question has.
+	if e.Stream != nil {
+		leg.Stamps, leg.Covered = stampsOf(w.leads), stampsOf(w.covered)
+	}
+	w.Raised = append(w.Raised, leg)
+	// The answer allows for this judge's own events too, so it need not walk again as each of those comes.
+	return w.need(&q, w.leads[away].stream, w.leads[away].seq)
+}
+
+func stampsOf(leads []lead) []event.Stamp {
+	stamps := make([]event.Stamp, len(leads))
+	for i, l := range leads {
+		stamps[i] = l.stamp()
+	}
+	return stamps
 }
 
 // lead is a stamp that a walk could not follow. If it is full, it has yet to be checked against the event that it names.
