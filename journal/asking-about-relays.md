@@ -47,7 +47,7 @@ One machine of 32 cores, with `--network --spread 3ms --per-connection 50` and n
 | | Asking | 1.34 | 189, 160, 194 | 5.9 to 6.8 | 780 to 810 |
 | `scale`, 4.8M/s on nine nodes of two cores | Both | | Over 10,000, three times each | | |
 
-Those counts include heartbeats. Between machines they do not. Nine nodes of eight cores, one run each:
+Those counts include heartbeats. Between machines they do not. Nine nodes of eight cores, one run each unless said:
 
 | Load | | Saved for each sent | p50, p99 ms |
 |---|---|---|---|
@@ -56,13 +56,27 @@ Those counts include heartbeats. Between machines they do not. Nine nodes of eig
 | `scale`, 9.6M/s on 12 | Asking | 1.13 | 95, 237 |
 | `uneven`, 1M/s on 6 | Copying | 4.1 | Over 3 s behind when the run was cut off |
 | | Asking | 1.19 | 103, 534 |
-| `tidewell`, 2.4M/s on 6 | Copying | 1.9, while behind | 8,757, 14,295 |
-| | Asking | | Over 10,000 |
+| `tidewell` from one machine, 1.2M/s on 3, two runs in turn | Copying | 2.8 | 45, 159; 46, 263 |
+| | Asking | 1.18 | 26, 55; 32, 194 |
+| `tidewell` from five machines, 1.2M/s on 3 | Copying | | 7,266, 12,132; 11,960 violations over 10 s late |
+| | Asking | | 7,041, 14,787; 72,662 over 10 s late |
+| | One shard | | 1,485, 3,437 |
+| The same at 2.4M/s on 6 | Both | | Over 10,000 |
 
-So asking stays, and [copying](../experiments/copying-relays) is an experiment. **Its price is the tail of a load that both can hold:** an answer takes a search and a commit.
+So asking stays, and [copying](../experiments/copying-relays) is an experiment. **It has a price:** an answer takes a search and a commit, and where both ways fall behind, asking falls further.
 With dense messages on one busy machine, a search took 1.5 ms at the median and 45 at p99, and the commit 14. Only 2% of answers were yes, and 62% of the questions sought a proof.
 
-In that last run, two of the nine machines lost a third of their time to their hosts. But 11% of the others' CPU went on asking whether an answer had come, which hashed the whole question for every candidate that waited, at every step. A short key mended that.
+### The load that neither holds
+
+With the towers on five machines, a shard asked up to 10,000 questions a second, of 4 to 10 legs each, and hardly any answer was yes. We infer that pairs which span two machines hear of each other late, so that their walks go back for milliseconds through everyone.
+We took that for the old fault of asking, and made four changes before we ran the controls, which fell behind too. They stay, since each removes work, but none was timed alone.
+
+| Seen in profiles | Change | Afterwards |
+|---|---|---|
+| 11% of a node's CPU hashed the question of each waiting candidate, at every step. | A short key | 3 to 4% |
+| Legs took 13%, on one core and under the shard's lock. | They run on the judge's workers. | 4%, with the next two |
+| A leg that came back to the asker went over the same events again. | The walk tells the leader what it has covered. | |
+| A candidate walked again as each of its own relays came, and once more for its answer. | It waits only for the answer, and looks that up first. | |
 
 ## During an upgrade
 

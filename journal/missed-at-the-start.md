@@ -44,3 +44,11 @@ the first violation gives 0 missed and 1 uncertain. One before it gives 1 missed
 
 If it happens again, keep the `--json` result, which names the first missed pairs and their seqs, and the output of
 `skewmon watch --status all --no-follow` for those towers.
+
+## Again, on nine nodes
+
+Two of three runs of `scale` on nine nodes and seven load machines, at 71eb758d with d644cedb, each missed one violation. Both were between two towers' **first states,** seq 1 of each, in the first instant of the load, and in no uncertain span.
+Neither pair was on the first load machine, by which the others steer their clocks. The runs of earlier builds that kept up missed none. The clusters' verdicts were not kept.
+
+A first event has received nothing, so no walk or question can have refuted them. Ten short runs on one machine, with 8 to 16 channels and so some hundreds of such pairs, missed none:
+on one and three shards, with delays of up to 100 ms, and with three load processes. **The cause is still unknown.** The next run between machines should use `--channels 16 --rate 200`, and keep the nodes' folders.
