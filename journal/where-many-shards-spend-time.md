@@ -37,7 +37,7 @@ Build A is the first that asks about relays. B is ea40cefd, with the changes to 
 **So 40M/s within 100 ms is missed by far, and was not tried.** Nine nodes keep up with 9.6M/s at a p99 of 0.2 to 0.3 s at best, and are at their edge at 14M/s. Two runs of C each [missed one violation at the very start](missed-at-the-start.md#again-on-nine-nodes).
 
 **The limit is about 30M/s on nine, and the links set it.** A node sends 31 MB/s for each million intervals a second that it takes, and a tunnel carries [47 to 192 MB/s](scale.md#what-limits-three-large-nodes) while all send. We count 100.
-At the judge's roofline of 37 ns an event, on three replicas and with a tenth of copies, 72 cores could judge 590M/s. The least p99 on such a network is [13 ms](where-the-time-goes.md). So we are at a third to a half of the rate, and 16 times the delay.
+At the judge's roofline of 37 ns an event, on three replicas and with a tenth of copies, 72 cores could judge 590M/s. The least p99 on such a network is [13 ms](where-the-time-goes.md). So we are at a third to a half of the rate, and about 20 times the delay.
 
 ## What the nodes did
 
@@ -63,7 +63,7 @@ The median node, the one at 90%, and the highest. Shares are of the machine's ei
 At 14M/s a node's CPU goes 34% to finding and trying candidates, 14% to decoding frames, 10% to system calls, 8% to calls between nodes with their legs, and 3% to subscribers. So merging verdicts is no limit yet,
 though each load machine read only its own towers'. A typical verdict at 9.6M/s waits 40 ms for its flush, 16 for the commit and the judge, 18 for its partner's copy or an answer, and 7 for delivery. The flush is that long because the pacer finds the nodes busy.
 
-**The last were last because their hosts robbed them.** In each column the node with the longest lag is the one that lost most time. A node over 0.3 s behind loses its senders and its leads to its two peers, which then take up to 3.1M/s where the mean is 1.1.
+**The last were last because their hosts robbed them.** At 14M/s and 19.2M/s the node with the longest lag is the one that lost most time. At 9.6M/s the last was a load machine that lost 62%. A node over 0.3 s behind loses its senders and its leads to its two peers, which then take up to 3.1M/s where the mean is 1.1.
 With one such node of nine, 2.9 s behind, p99 was 237 ms. With five of eighteen it was 2.3 s. Every replica judges everything, so a robbed node cannot be given less. And one that is under 0.3 s behind keeps its senders, who are a ninth of all, and so sets p99.
 
 ## What each change gained
@@ -75,7 +75,7 @@ With one such node of nine, 2.9 s behind, p99 was 237 ms. With five of eighteen 
 | The same alone: four shards on one node of a busy machine, two runs | 2.73 and 2.55 cores; p99 25 and 24 ms | 2.46 and 2.38; 17 and 19 |
 
 What did not pay, at 9.6M/s on A: two workers for each of 12 shards gave a p99 of 333 ms, one for each of 18 shards 560, and three for each of 6 shards fell 3 s behind. One shard's entries are applied in turn, and it is full at 3 to 4M/s.
-Three nodes did better on one shard than on four while no host robbed them, and worse when one did, so the default stays.
+At 2.8M/s three nodes did best on one shard while no host robbed them, and far better on four when one did. At 4M/s only four ever held. The default of one shard up to 2,000 processes is probably too high now, but the runs are too few to move it.
 
 ## A machine lost, and six gained
 
