@@ -64,14 +64,14 @@ type worker struct {
 	runs     []column.Interval
 	tested   []int64
 	view     column.View
-	walked   map[[2]cited]trial.Result
+	walked   map[[4]int64]trial.Result
 	set      trial.Set
 	round    int
 	chosenIn []int
 }
 
 func newWorker(shared *kernel.Worker) *worker {
-	return &worker{Worker: shared, set: trial.Set{Judge: &shared.Trial}, walked: map[[2]cited]trial.Result{}}
+	return &worker{Worker: shared, set: trial.Set{Judge: &shared.Trial}, walked: map[[4]int64]trial.Result{}}
 }
 
 // sheet is a part of a window, whose terms are gathered at once.

@@ -91,6 +91,15 @@ func (s *search) test(choice []*item) (worst trial.Result, failed []trial.Pair) 
 	if s.large {
 		s.set.Try(s.intervalsOf(choice), note)
 	}
+	// Most choices fail since a spell ended before the anchor began, and that takes only a test for each.
+	for i := 1; !s.large && i < len(choice) && choice[0] == s.anchor; i++ {
+		if choice[i].end <= s.anchor.start {
+			note(trial.Pair{End: i}, s.lasted(choice[i], s.anchor))
+		}
+	}
+	if !s.large && len(failed) > 0 {
+		return worst, failed
+	}
 	for i, x := range choice {
 		for j := 0; j < len(choice) && (!s.large || x.disputed); j++ {
 			if y := choice[j]; i != j {
@@ -110,15 +119,14 @@ func (w *worker) lasted(x, y *item) trial.Result {
 	if w.skewed(x, y) {
 		return trial.Result{}
 	}
-	key := [2]cited{x.cited, y.cited}
-	r, known := w.walked[key]
-	if known {
+	key := [4]int64{int64(x.member), x.spell, int64(y.member), y.spell}
+	if r, known := w.walked[key]; known {
 		return r
 	}
 	walks := w.Trial.Walker.Walks
 	// Wide bounds bring in states of long ago, from which a proof would be a long walk, and of no use if they fail test 2.
 	apart := y.interval.Closed && x.interval.Open.Time-y.interval.End > w.Trial.Epsilon
-	r = w.Trial.Lasted(&x.interval, &y.interval, !apart)
+	r := w.Trial.Lasted(&x.interval, &y.interval, !apart)
 	if w.Trial.Walker.Walks > walks {
 		w.walked[key] = r
 	}
