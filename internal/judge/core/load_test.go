@@ -200,3 +200,40 @@ func TestAGroupWhoseMembersAllMatchIsJudgedInShortSteps(t *testing.T) {
 		bug.Shows("one step has %d verdicts", longest)
 	}
 }
+
+// In the midst of a storm, b may hear of a's changes from a relay, whose own events come a second late.
+func TestAStormBehindACandidateThatWaitsIsNotKept(t *testing.T) {
+	r := coretest.NewRig(t, ruleOf("topology: [[a, b]]", sameChannel), core.Config{})
+	var a, b uint64
+	same := func(int64) int64 { return 1 }
+	play := func(from, to int64) {
+		for at := from; at < to; at += 5000 {
+			r.Save(burst("a", &a, at, 10, 500, same), burst("b", &b, at+5, 10, 500, same))
+		}
+	}
+	play(0, 700_000)
+	at := coretest.T0 + 700*coretest.Ms
+	state, _ := event.NewState(event.Field{Name: "ch", Value: event.Value{Kind: event.Int, Bits: 1}})
+	save := func(process string, seq uint64, after int64, heard ...event.Stamp) {
+		ev := event.Event{Stream: event.Stream{Process: process, Incarnation: 1}, Seq: seq, Time: at + after, HLC: event.HLC{L: at, C: uint64(after)}, HasState: true, State: state, Received: heard}
+		f := coretest.FrameOf(&ev)
+		f.Measured = event.Measurement{N: 1, Arrived: at + after}
+		f.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: -1000, Hi: 1000}}
+		r.Save(f)
+	}
+	for range 300 {
+		a, b, at = a+1, b+1, at+400_000
+		save("a", a, 1)
+		save("b", b, 3, event.Stamp{Stream: event.Stream{Process: "relay", Incarnation: 1}, Seq: 1})
+	}
+	play(821_000, 1_820_000)
+	at = coretest.T0
+	before := r.Work().Trials
+	save("relay", 1, 2)
+	if trials := r.Work().Trials - before; trials == 0 || trials > 5000 {
+		t.Errorf("the 200,000 violations behind it take %d trials", trials)
+	}
+	if last := r.Verdicts[len(r.Verdicts)-1]; last.Status != verdict.Violated || last.To < label(1700) {
+		t.Errorf("the newest verdict is %s, to %d", coretest.Tell(last), last.To)
+	}
+}

@@ -25,10 +25,17 @@ func (r *rule) inStorm(e *edge) bool {
 		l.tail == nil && !r.hasTail(e.owner, e.partner)
 }
 
+// mostRest is how much of a storm an edge leaves unsearched while a candidate waits. What it finds then may have to wait too.
+const mostRest = int64(2 * time.Second)
+
 // mayRest reports whether an edge's window lies within its open fold. Only a new window lets it rest, so a silence is searched at the first wake.
+// It also rests behind a candidate that waits. No fold could take in what it found meanwhile, so all that would be kept and tried.
 func (r *rule) mayRest(e *edge) bool {
+	if !r.inStorm(e) || e.line.wait.Over(r.Env.Now(), &r.Terms) {
+		return false
+	}
 	from, to := r.window(e.owner, e.partner)
-	return r.inStorm(e) && from < to && to < min(e.line.foldEnds, r.limit(e)) && !e.line.wait.Over(r.Env.Now(), &r.Terms)
+	return to < r.limit(e) && (from < to && to < e.line.foldEnds || e.line.Blocked() && e.line.seen < to && to < e.line.seen+mostRest)
 }
 
 // ride judges the window of an edge that is in a storm, a fold at a time.

@@ -31,6 +31,9 @@ func (l *Line[W]) needsNoProof(t *Turn, f *Finding[W]) bool {
 	return storms && f.wait.Kind == trial.Unproven && l.fold != nil && f.From < l.fold.until
 }
 
+// Blocked reports whether new findings would have to queue.
+func (l *Line[W]) Blocked() bool { return len(l.queue) > 0 }
+
 // FoldEnds returns the label before which the open fold would not be published in a storm, or Dawn if there is none.
 func (l *Line[W]) FoldEnds() int64 {
 	if l.fold == nil {
