@@ -55,7 +55,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	if inForce, err := cluster.Client().Rules(ctx); err == nil && inForce.Source != string(set.Marshal()) {
+	if inForce, err := cluster.Client().RulesOf(ctx, 0, rules.DefaultPart); err == nil && inForce.Source != string(set.Part(rules.DefaultPart).Marshal()) {
 		fmt.Fprintf(os.Stderr, "warning: the cluster in %s keeps its own rules, version %d, which differ from %s. Change them with 'skewmon rules apply'.\n",
 			c.Data, inForce.Version, c.Rules)
 	}

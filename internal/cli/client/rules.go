@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,22 +27,63 @@ func (c *Client) Rules(ctx context.Context) (api.Rules, error) {
 	return inForce, err
 }
 
-// ApplyRules replaces the rules with source, whose topology must be inline.
-// The change applies from the given time, or if that is 0 as soon as it can.
-// If ifVersion is not 0, it must be the newest version. The shards that are named need not be in reach.
+// RulesOf returns one version, or with 0 the newest, and one set of it, or with "" the whole.
+func (c *Client) RulesOf(ctx context.Context, version uint64, set string) (api.Rules, error) {
+	query := url.Values{}
+	if version != 0 {
+		query.Set("version", strconv.FormatUint(version, 10))
+	}
+	if set != "" {
+		query.Set("set", set)
+	}
+	var found api.Rules
+	err := c.Call(ctx, http.MethodGet, "/v1/rules?"+query.Encode(), nil, &found)
+	// The fifth release ignores both.
+	if err == nil && (found.Set != set || version != 0 && found.Version != version) {
+		return api.Rules{}, errEarlierRelease
+	}
+	return found, err
+}
+
+// unknownBefore matches an earlier release's refusal of what it does not know.
+var unknownBefore = regexp.MustCompile(`^there is no parameter|a rule has no key "(set|labels|annotations)"`)
+
+var errEarlierRelease = api.Errorf(api.CodeBadInput, "the node runs an earlier release, which has no sets of rules, labels, annotations, dry runs or earlier versions; upgrade every node first")
+
+// Change says how rules are applied. The zero value replaces the default set, as soon as it can.
+type Change struct {
+	Set  string
+	From api.Time
+	// IfVersion, unless it is 0, must be the newest version.
+	IfVersion uint64
+	// Without lists the shards that need not be in reach.
+	Without []int
+	DryRun  bool
+}
+
+// ApplyRules is ApplySet for the default set.
+func (c *Client) ApplyRules(ctx context.Context, source []byte, from api.Time, ifVersion uint64, without ...int) (api.RulesVersion, error) {
+	applied, err := c.ApplySet(ctx, source, Change{From: from, IfVersion: ifVersion, Without: without})
+	return applied.RulesVersion, err
+}
+
+// ApplySet replaces one set of rules with source, whose topology must be inline.
 //
 // A request that times out may still be committed. So each names the version that it
 // replaces, which makes it safe to repeat, and a conflict is checked for being with itself.
-func (c *Client) ApplyRules(ctx context.Context, source []byte, from api.Time, ifVersion uint64, without ...int) (api.RulesVersion, error) {
+func (c *Client) ApplySet(ctx context.Context, source []byte, change Change) (api.Applied, error) {
+	if change.Set = cmp.Or(change.Set, rules.DefaultPart); change.DryRun {
+		return c.putRules(ctx, source, change, change.IfVersion)
+	}
 	before, err := c.versionOfRules(ctx)
 	if err != nil {
-		return api.RulesVersion{}, err
+		return api.Applied{}, err
 	}
-	if ifVersion != 0 && ifVersion != before {
-		return c.putRules(ctx, source, from, ifVersion, without)
+	if change.IfVersion != 0 && change.IfVersion != before {
+		return c.putRules(ctx, source, change, change.IfVersion)
 	}
 	for began, unsure := time.Now(), false; ; {
-		applied, err := c.putRules(ctx, source, from, before, without)
+		applied, err := c.putRules(ctx, source, change, before)
 		if err == nil || Final(err) && !conflicts(err) {
 			return applied, err
 		}
@@ -51,17 +94,28 @@ func (c *Client) ApplyRules(ctx context.Context, source []byte, from api.Time, i
 		inForce, readErr := c.Rules(ctx)
 		switch {
 		case readErr != nil:
-		case inForce.Version > before && sameRules(source, inForce.Source):
-			return inForce.RulesVersion, nil
-		case ifVersion == 0:
-			before = inForce.Version
-		case conflicts(err):
+		case inForce.Version > before && hasSet(inForce.Source, change.Set, source):
+			return api.Applied{RulesVersion: inForce.RulesVersion, Changes: c.changesSince(ctx, before, inForce.Source, change.Set)}, nil
+		case conflicts(err) && (change.IfVersion != 0 || inForce.Version == before):
 			return applied, err
+		case change.IfVersion == 0:
+			before = inForce.Version
 		}
 		if time.Since(began) > applyPatience || !ctxtime.Sleep(ctx, longestPause/4) {
 			return applied, fmt.Errorf("it is not known whether the rules have changed; see `skewmon rules show`: %w", err)
 		}
 	}
+}
+
+// changesSince makes up for an answer that was lost. It returns nil if it cannot.
+func (c *Client) changesSince(ctx context.Context, version uint64, inForce, set string) []rules.Change {
+	earlier, err := c.RulesOf(ctx, version, "")
+	before, errBefore := rules.ParseSaved([]byte(earlier.Source))
+	after, errAfter := rules.ParseSaved([]byte(inForce))
+	if errors.Join(err, errBefore, errAfter) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(rules.Compare(before, after), func(c rules.Change) bool { return c.Part != set })
 }
 
 // versionOfRules returns the newest version, unless no node is ready to tell.
@@ -74,18 +128,28 @@ func (c *Client) versionOfRules(ctx context.Context) (uint64, error) {
 	return inForce.Version, err
 }
 
-func (c *Client) putRules(ctx context.Context, source []byte, from api.Time, ifVersion uint64, without []int) (version api.RulesVersion, err error) {
+func (c *Client) putRules(ctx context.Context, source []byte, change Change, ifVersion uint64) (applied api.Applied, err error) {
 	query := url.Values{"if_version": {strconv.FormatUint(ifVersion, 10)}}
-	for _, shard := range without {
+	for _, shard := range change.Without {
 		query.Add("without_shard", strconv.Itoa(shard))
 	}
-	if from != 0 {
-		query.Set("from", from.String())
+	if change.From != 0 {
+		query.Set("from", change.From.String())
+	}
+	// Earlier releases refuse these two.
+	if change.Set != rules.DefaultPart {
+		query.Set("set", change.Set)
+	}
+	if change.DryRun {
+		query.Set("dry_run", "true")
 	}
 	// The nodes parse them first, and another request would have that done again.
 	parsing := time.Duration(len(source)>>20) * time.Second
-	err = c.call(ctx, http.MethodPut, "/v1/rules?"+query.Encode(), source, &version, answerTimeout+parsing)
-	return version, err
+	err = c.call(ctx, http.MethodPut, "/v1/rules?"+query.Encode(), source, &applied, answerTimeout+parsing)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && unknownBefore.MatchString(refusal.Message) {
+		err = errEarlierRelease
+	}
+	return applied, err
 }
 
 func conflicts(err error) bool {
@@ -93,7 +157,13 @@ func conflicts(err error) bool {
 	return ok && refusal.Code == api.CodeConflict
 }
 
-func sameRules(sent []byte, inForce string) bool {
-	set, err := rules.Parse(sent, "")
-	return err == nil && string(set.Marshal()) == inForce
+// hasSet reports whether applying what was sent would leave the rules as they are.
+func hasSet(inForce, set string, sent []byte) bool {
+	whole, errWhole := rules.ParseSaved([]byte(inForce))
+	file, errFile := rules.ParsePart(sent, "", set)
+	if errWhole != nil || errFile != nil {
+		return false
+	}
+	next, err := whole.With(set, file)
+	return err == nil && string(next.Marshal()) == inForce
 }

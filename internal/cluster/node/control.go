@@ -83,17 +83,49 @@ type rulesChange struct {
 
 // ApplyRules implements api.Backend.
 func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64, without ...int) (api.RulesVersion, error) {
-	if _, err := n.routable(ctx); err != nil {
+	change, err := n.planChange(ctx, set, without)
+	if err != nil {
 		return api.RulesVersion{}, err
 	}
+	change.From, change.IfVersion = from, ifVersion
+	made, err := rulesCall.insist(ctx, n, controlShard, change)
+	if err == nil && n.view.Load().rules.Version < made.Version {
+		_ = n.SyncRules(ctx) // Gossip makes up for a failure.
+	}
+	return made, err
+}
+
+// CheckRules implements api.Backend.
+func (n *Node) CheckRules(ctx context.Context, set *rules.Set, without ...int) error {
+	ctx, cancel := context.WithTimeout(ctx, api.QuorumTimeout)
+	defer cancel()
+	change, err := n.planChange(ctx, set, without)
+	if err != nil {
+		return err
+	}
+	current := n.view.Load().rules
+	return cmp.Or(checkKinds(current, change.Wide, change.Forgotten), checkFits(entry.Rules{Source: change.Source, Placement: current.Placement}))
+}
+
+// planChange asks the shards what the control shard must know of them.
+func (n *Node) planChange(ctx context.Context, set *rules.Set, without []int) (rulesChange, error) {
+	if _, err := n.routable(ctx); err != nil {
+		return rulesChange{}, err
+	}
+	// Once the cluster has such rules, all its nodes have read them.
+	if current, _ := n.Rules(); set.NeedsSixthRelease() && (current == nil || !current.NeedsSixthRelease()) {
+		if err := n.checkUpgraded(ctx, "sets of rules, labels or annotations"); err != nil {
+			return rulesChange{}, err
+		}
+	}
 	change := rulesChange{
-		Source: set.Marshal(), From: from, IfVersion: ifVersion, Request: max(rand.Uint64(), 1), KeepFrom: math.MaxUint64,
+		Source: set.Marshal(), Request: max(rand.Uint64(), 1), KeepFrom: math.MaxUint64,
 		Wide: (&shard.Rules{Set: set}).Wide(), Floor: math.MinInt64, Held: []int{controlShard},
 	}
 	surveys := n.surveyShards(ctx, set)
 	change.Shards = len(surveys)
 	if slices.ContainsFunc(without, func(shard int) bool { return shard <= controlShard || shard >= len(surveys) }) {
-		return api.RulesVersion{}, api.Errorf(api.CodeBadInput, "only a shard above 0 and below %d can be left out", len(surveys))
+		return change, api.Errorf(api.CodeBadInput, "only a shard above 0 and below %d can be left out", len(surveys))
 	}
 	var members []string
 	for shard, s := range surveys {
@@ -107,19 +139,15 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 		case s.Ready:
 			change.Held = append(change.Held, shard)
 		case !slices.Contains(without, shard):
-			return api.RulesVersion{}, &api.Error{Code: api.CodeNoQuorum, Outcome: api.Refused, Message: fmt.Sprintf(
+			return change, &api.Error{Code: api.CodeNoQuorum, Outcome: api.Refused, Message: fmt.Sprintf(
 				"shard %d is out of reach, and could go on judging by the old rules; try again when it is back, or if it is lost, "+
 					"leave it out with --without-shard %[1]d (over HTTP, without_shard=%[1]d)", shard)}
 		}
 	}
 	if err := set.CheckSize(members); err != nil {
-		return api.RulesVersion{}, api.Errorf(api.CodeBadInput, "%v", err)
+		return change, api.Errorf(api.CodeBadInput, "%v", err)
 	}
-	made, err := rulesCall.insist(ctx, n, controlShard, change)
-	if err == nil && n.view.Load().rules.Version < made.Version {
-		_ = n.SyncRules(ctx) // Gossip makes up for a failure.
-	}
-	return made, err
+	return change, nil
 }
 
 // surveyQuery has the patterns of the new rules over pairs, and the names of all.

@@ -28,7 +28,7 @@ func outgoneOf(newest shard.Rules) func() (*rules.Set, api.RulesVersion) {
 // pending reports whether the view's newest rules have yet to apply.
 func (n *Node) pending(v *view) bool { return v.rules.Pending && n.now() < v.rules.From }
 
-// RulesInForce implements web.Backend.
+// RulesInForce implements api.Backend.
 func (n *Node) RulesInForce() (*rules.Set, api.RulesVersion) {
 	v := n.view.Load()
 	if n.pending(v) {

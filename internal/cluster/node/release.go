@@ -1,18 +1,40 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
+	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 // releaseFile tells the bridge which peer protocol every member has spoken. Without it, the bridge waits for them all.
 const releaseFile = "release"
+
+// askSixth is a call that the fifth release does not know.
+const askSixth = transport.Method[none, none]("sixth")
+
+// checkUpgraded refuses the first use of what a member of the fifth release could not read. One that is down may come back as that.
+func (n *Node) checkUpgraded(ctx context.Context, feature string) error {
+	ctx, cancel := context.WithTimeout(ctx, newsWait)
+	defer cancel()
+	members := n.view.Load().roster.Members
+	return cmp.Or(inParallel(len(members), func(i int) error {
+		if members[i].Address == n.cfg.Address {
+			return nil
+		}
+		if _, err := askSixth.Call(ctx, n.calls, members[i].Address, false); err != nil {
+			return &api.Error{Code: api.CodeConflict, Outcome: api.Refused, Message: fmt.Sprintf(
+				"%s runs an earlier release, or does not answer; the first use of %s needs every node upgraded and up", members[i].Address, feature)}
+		}
+		return nil
+	})...)
+}
 
 // CheckPeersUpgraded returns nil if every other node that holds a shard answers, and runs the bridge
 // or a later release. It is for a node that is not running, and goes by the roster in its folder.

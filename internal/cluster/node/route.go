@@ -218,6 +218,7 @@ func (n *Node) handleCalls() {
 	askStanding.Handle(n.calls, n.tellStanding)
 	tellBehind.Handle(n.calls, n.hearBehind)
 	askSpare.Handle(n.calls, n.tellSpare)
+	askSixth.Handle(n.calls, func(context.Context, none) (none, error) { return false, nil })
 	askPrepare.Handle(n.calls, n.prepare)
 	soundCall.handle(n, func(*held, context.Context, none) (none, error) { return false, nil })
 	progressCall.handle(n, (*held).progress)

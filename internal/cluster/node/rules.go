@@ -26,6 +26,28 @@ func (n *Node) Rules() (*rules.Set, api.RulesVersion) {
 	return newest.Set, versionOf(newest.Rules)
 }
 
+// RulesOf implements api.Backend.
+func (n *Node) RulesOf(version uint64) (*rules.Set, api.RulesVersion, error) {
+	newest := n.view.Load().rules
+	if version == newest.Version {
+		return newest.Set, versionOf(newest.Rules), nil
+	}
+	if version == 0 || version > newest.Version {
+		return nil, api.RulesVersion{}, api.Errorf(api.CodeNotFound, "the rules have no version %d; the newest is %d", version, newest.Version)
+	}
+	oldest := newest.Version
+	for _, p := range newest.Earlier {
+		if len(p.Source) == 0 {
+			continue
+		}
+		if oldest = min(oldest, p.Version); p.Version == version {
+			set, err := rules.ParseSaved(p.Source)
+			return set, versionOf(p.Rules), err
+		}
+	}
+	return nil, api.RulesVersion{}, api.Errorf(api.CodeExpired, "version %d of the rules is not kept; the oldest that is kept whole is %d", version, oldest)
+}
+
 func versionOf(r entry.Rules) api.RulesVersion {
 	return api.RulesVersion{Version: r.Version, From: api.Time(r.From)}
 }

@@ -23,26 +23,47 @@ const blockEdges = 1000
 // Marshal writes the set as a rules file that needs no other file. Parse reads
 // it back as an equal set, and equal sets give equal bytes.
 func (s *Set) Marshal() []byte {
-	b := fmt.Appendf(nil, "epsilon: %v\nmax_drift: %v\nmax_silence: %v\nrefute: %t\nfold: %t\n",
-		s.Epsilon, s.MaxDrift, s.MaxSilence, s.Refute, s.Fold)
+	var b []byte
+	for _, setting := range s.settings() {
+		if setting.key != "epsilon" || s.Epsilon > 0 {
+			b = fmt.Appendf(b, "%s: %s\n", setting.key, setting.value)
+		}
+	}
 	b = appendKey(b, "rules", len(s.Rules))
 	for _, r := range s.Rules {
-		b = fmt.Appendf(b, "  - name: %q\n    over: %v\n", r.Name, r.Over)
-		b = r.appendMembers(b)
-		b = r.appendCount(b)
-		if r.Lasts {
-			b = fmt.Appendf(b, "    for: %v\n", r.For)
-		}
-		if r.Size > 0 {
-			b = fmt.Appendf(b, "    size: %d\n", r.Size)
-		}
-		b = fmt.Appendf(b, "    when: %q\n", r.When)
+		b = r.append(b)
 	}
 	whole := s.appendTopologies(b, false)
 	if yamlfile.CheckDensity(whole) != nil {
 		return s.appendTopologies(b, true)
 	}
 	return whole
+}
+
+type setting struct{ key, value string }
+
+func (s *Set) settings() []setting {
+	return []setting{
+		{"epsilon", s.Epsilon.String()}, {"max_drift", fmt.Sprint(s.MaxDrift)}, {"max_silence", s.MaxSilence.String()},
+		{"refute", strconv.FormatBool(s.Refute)}, {"fold", strconv.FormatBool(s.Fold)},
+	}
+}
+
+// append writes a line for each key.
+func (r *Rule) append(b []byte) []byte {
+	b = fmt.Appendf(b, "  - name: %q\n", r.Name)
+	if r.part != "" {
+		b = fmt.Appendf(b, "    set: %q\n", r.part)
+	}
+	b = r.appendCount(r.appendMembers(fmt.Appendf(b, "    over: %v\n", r.Over)))
+	if r.Lasts {
+		b = fmt.Appendf(b, "    for: %v\n", r.For)
+	}
+	if r.Size > 0 {
+		b = fmt.Appendf(b, "    size: %d\n", r.Size)
+	}
+	b = fmt.Appendf(b, "    when: %q\n", r.When)
+	return appendLabels(appendLabels(b, "labels", r.Labels), "annotations", r.Annotations)
 }
 
 func (r *Rule) appendMembers(b []byte) []byte {

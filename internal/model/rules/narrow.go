@@ -36,7 +36,7 @@ func first[T any](list []T, n int) []T { return list[:min(len(list), n)] }
 // OnePair returns a set whose only predicate is that of a rule over two processes.
 func (s *Set) OnePair(original *Rule, x, y string) *Set {
 	narrow, r, link := s.Settings(), *original, original.LinkOf(x, y)
-	r.Over, r.Topology, r.Hops, r.graph = Neighbours, "", 0, nil
+	r.Over, r.Topology, r.Hops, r.graph, r.part = Neighbours, "", 0, nil, ""
 	r.Groups, r.Processes, r.Patterns, r.members = nil, nil, nil, nil
 	switch t := (topology.Table{Edges: [][2]string{{x, y}}}); {
 	case link.First == RoleA || link.First == RoleB:

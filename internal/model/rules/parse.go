@@ -26,12 +26,15 @@ const (
 )
 
 // Load reads the rules file at path.
-func Load(path string) (*Set, error) {
+func Load(path string) (*Set, error) { return LoadPart(path, DefaultPart) }
+
+// LoadPart is Load for the file of a named set of rules.
+func LoadPart(path, part string) (*Set, error) {
 	src, err := yamlfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	set, err := Parse(src, filepath.Dir(path))
+	set, err := ParsePart(src, filepath.Dir(path), part)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -42,6 +45,13 @@ func Load(path string) (*Set, error) {
 // empty no file is ever opened, as is right for rules that came over the network.
 // What is wrong with the file comes back as yamlfile.Mistakes.
 func Parse(src []byte, dir string) (*Set, error) { return parse(src, parser{dir: dir}) }
+
+// ParsePart is Parse for the file of a named set of rules. Any but the default one may leave out epsilon, which is then 0.
+func ParsePart(src []byte, dir, part string) (*Set, error) {
+	return parse(src, parser{dir: dir, inherits: part != DefaultPart})
+}
+
+func defaults() *Set { return &Set{MaxDrift: 0.001, MaxSilence: time.Hour, Refute: true, Fold: true} }
 
 func parse(src []byte, p parser) (*Set, error) {
 	if len(src) > MaxFileBytes {
@@ -55,7 +65,10 @@ func parse(src []byte, p parser) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	set := &Set{MaxDrift: 0.001, MaxSilence: time.Hour, Refute: true, Fold: true}
+	set, required := defaults(), []string{"epsilon", "rules"}
+	if p.inherits {
+		required = []string{"rules"}
+	}
 	p.set, p.names, p.topologies = set, map[string]int{}, map[string]*yamlfile.Node{}
 	p.Mapping(root, "a rules file", yamlfile.Keys{
 		"epsilon":     p.Duration("epsilon", &set.Epsilon, time.Nanosecond, time.Hour),
@@ -66,7 +79,7 @@ func parse(src []byte, p parser) (*Set, error) {
 		"topology":    func(n *yamlfile.Node) { p.topologies[""] = n },
 		"topologies":  p.namedTopologies,
 		"rules":       p.rules,
-	}, "epsilon", "rules")
+	}, required...)
 	p.readTopologies()
 	if err := p.Err(); err != nil {
 		return nil, err
@@ -83,12 +96,15 @@ type parser struct {
 	dir string
 	// saved says that conditions are not checked.
 	saved bool
+	// inherits says that the file needs no settings.
+	inherits bool
 	// runes counts those of the conditions and sums so far.
 	runes int
 	// names holds the line of each rule's name.
 	names map[string]int
 	// topologies has the default one under "".
 	topologies  map[string]*yamlfile.Node
+	named       *yamlfile.Node
 	neighbourly []neighbourly
 }
 
@@ -119,12 +135,15 @@ func (p *parser) rules(n *yamlfile.Node) {
 func (p *parser) rule(n *yamlfile.Node) (r Rule) {
 	var over string
 	keys := yamlfile.Keys{
-		"name":      func(n *yamlfile.Node) { r.Name = p.ruleName(n) },
-		"over":      func(n *yamlfile.Node) { over = p.scope(n) },
-		"when":      p.String("when", &r.When),
-		"processes": func(n *yamlfile.Node) { p.group(n, &r) },
-		"for":       p.Duration("for", &r.For, 0, maxFor),
-		"size":      p.Int("size", &r.Size, 1, math.MaxInt32),
+		"name":        func(n *yamlfile.Node) { r.Name = p.ruleName(n) },
+		"over":        func(n *yamlfile.Node) { over = p.scope(n) },
+		"when":        p.String("when", &r.When),
+		"processes":   func(n *yamlfile.Node) { p.group(n, &r) },
+		"for":         p.Duration("for", &r.For, 0, maxFor),
+		"size":        p.Int("size", &r.Size, 1, math.MaxInt32),
+		"set":         p.part(&r),
+		"labels":      p.labels("labels", &r.Labels, ownLabels, maxLabelBytes),
+		"annotations": p.labels("annotations", &r.Annotations, ownAnnotations, maxAnnotationBytes),
 	}
 	maps.Copy(keys, p.topologyKeys(&r))
 	maps.Copy(keys, p.countKeys(&r))

@@ -79,7 +79,11 @@ type Rule struct {
 	Hops     int
 	// Greatest holds the greatest number of each column that the condition reads.
 	Greatest event.State
+	// Labels and Annotations go on its alerts.
+	Labels, Annotations map[string]string
 
+	// part is empty for DefaultPart.
+	part string
 	// members indexes Processes, in a rule that was parsed.
 	members map[string]bool
 	// graph is nil if its pairs are just the default topology's edges.

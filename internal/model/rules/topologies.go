@@ -52,25 +52,41 @@ func (p *parser) noteTopology(r *Rule, found map[string]*yamlfile.Node) {
 }
 
 func (p *parser) namedTopologies(n *yamlfile.Node) {
-	count := 0
+	p.named = n
 	p.Entries(n, "topologies", func(key, value *yamlfile.Node) {
-		name, ok := p.Text(key, "a topology's name")
-		if count++; ok && count <= maxTopologies {
+		if name, ok := p.Text(key, "a topology's name"); ok {
 			p.topologies[name] = value
 		}
 	})
-	if count > maxTopologies {
-		p.Fail(n, "there are %d topologies; the limit is %d", count, maxTopologies)
+}
+
+// fewTopologies checks how many named ones each part has.
+func (p *parser) fewTopologies() bool {
+	counts, most := map[string]int{}, 0
+	for whole := range p.topologies {
+		if owner, name := p.set.ownerOf(whole); name != "" {
+			counts[owner]++
+			most = max(most, counts[owner])
+		}
 	}
+	if most > maxTopologies {
+		p.Fail(p.named, "there are %d topologies; the limit is %d", most, maxTopologies)
+	}
+	return most <= maxTopologies
 }
 
 // readTopologies reads each with the columns that its rules use, and gives those their pairs.
 func (p *parser) readTopologies() {
+	if !p.fewTopologies() {
+		return
+	}
 	columns := map[string][]string{}
 	for _, use := range p.neighbourly {
-		name := p.set.Rules[use.index].Topology
+		name, part := p.set.Rules[use.index].Topology, p.set.Rules[use.index].Part()
 		columns[name] = append(columns[name], use.columns...)
-		switch {
+		switch owner, _ := p.set.ownerOf(name); {
+		case owner != part:
+			p.Fail(use.node, `a rule of the set %q cannot use a topology of the set %q; leave "set" out, and apply each set from its own file with --set`, part, owner)
 		case p.topologies[name] != nil:
 		case name != "":
 			p.Fail(use.node, `"topologies" has none named %q`, name)

@@ -226,6 +226,12 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 	if len(due) == 0 {
 		return false, nil
 	}
+	for _, e := range due {
+		// A stray is another leader's, and has its labels.
+		if e.Status == firing && !e.Announced && !e.Labelled {
+			e.Labels, e.Labelled = t.tracker.scope.rule(e.Rule).Labels, true
+		}
+	}
 	// A successor must know of every episode that the receiver may, or it would never resolve it.
 	write := t.takeTurn
 	if slices.ContainsFunc(due, func(e *episode) bool { return !e.Announced && e.failed.IsZero() }) {
@@ -240,7 +246,10 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 		episodes[i].URL = e.link(t.pageURL(t.cluster))
 	}
 	// Even one that fails may have arrived.
-	t.unconfirmed = episodes
+	t.unconfirmed = slices.Clone(episodes)
+	for i, e := range due {
+		episodes[i].Annotations = t.tracker.scope.rule(e.Rule).Annotations
+	}
 	err := t.deliver(ctx, t.to, episodes)
 	t.nextSend = time.Now().Add(sendEvery)
 	t.batch.adapt(due, err, now)

@@ -56,6 +56,10 @@ type Episode struct {
 	Cursor string `json:"cursor,omitempty"`
 	// URL opens the live page on that verdict's evidence.
 	URL string `json:"url"`
+	// Labels are the rule's when the episode was first sent. They never change, since Alertmanager
+	// knows an alert by them. Annotations are the rule's now, and are not saved.
+	Labels      map[string]string `json:"labels,omitempty"`
+	Annotations map[string]string `json:"annotations,omitempty"`
 }
 
 const (
@@ -69,6 +73,8 @@ type episode struct {
 	// Announced says that the receiver has been told of it, and ToldProven that
 	// it has been told of a proven violation.
 	Announced, ToldProven bool
+	// Labelled says that it has its Labels, which a message that seemed to fail may have delivered.
+	Labelled bool `json:",omitempty"`
 	// Wide says that its subjects are the groups of an `all` rule.
 	Wide bool `json:",omitempty"`
 	// Undecided says that one of those ended in violation or doubt, and that none has been clear since.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -110,6 +111,8 @@ func (c *Config) alertmanagerBody(episodes []Episode, now time.Time) any {
 		if e.Status == resolved {
 			a.EndsAt = now
 		}
+		maps.Copy(a.Labels, e.Labels)
+		maps.Copy(a.Annotations, e.Annotations)
 		alerts[i] = a
 	}
 	return alerts

@@ -80,6 +80,16 @@ func (s scope) wide(of subject) bool {
 	return all
 }
 
+// rule returns the first version that there is of a rule, or an empty one.
+func (s scope) rule(name string) *rules.Rule {
+	for _, v := range s {
+		if r := v.named[name]; r != nil {
+			return r
+		}
+	}
+	return &rules.Rule{}
+}
+
 // counts reports whether part of a rule's group can violate it.
 func (s scope) counts(rule string) bool {
 	return slices.ContainsFunc(s, func(v *version) bool { return v.named[rule] != nil && v.named[rule].Counts() })

@@ -189,6 +189,7 @@ func TestEachTokenHasItsRole(t *testing.T) {
 		t.Fatal(err)
 	}
 	backend := new(apitest.Backend)
+	backend.Update(func(s *apitest.State) { s.Version = 1 })
 	h := api.New(backend, api.Options{Credentials: node})
 	requests := []string{"GET /readyz", "POST /v1/events", "GET /v1/events?process=a", "GET /v1/verdicts", "GET /v1/status", "GET /metrics", "PUT /v1/rules"}
 	const someRules = "{epsilon: 5ms, topology: [[a, b]], rules: [{name: r, over: neighbours, when: a.x == b.x}]}"

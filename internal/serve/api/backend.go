@@ -60,12 +60,18 @@ type Backend interface {
 
 	// Rules returns the newest rules, which may be pending, or nil before the cluster has formed.
 	Rules() (*rules.Set, RulesVersion)
+	// RulesInForce is Rules, but passes over a version whose time has yet to come.
+	RulesInForce() (*rules.Set, RulesVersion)
+	// RulesOf returns any version that is kept.
+	RulesOf(version uint64) (*rules.Set, RulesVersion, error)
 	// RuleNames lists the rules in force, and all former ones that had a verdict.
 	RuleNames(ctx context.Context) ([]string, error)
 	// ApplyRules replaces the rules, if ifVersion is 0 or the newest version.
 	// The change applies from the given Unix nanoseconds, or as soon after as is
 	// later than everything published when it was asked for. It needs every shard but those that it may do without.
 	ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64, without ...int) (RulesVersion, error)
+	// CheckRules says why ApplyRules would refuse them.
+	CheckRules(ctx context.Context, set *rules.Set, without ...int) error
 	// PrepareRules does what it can before ApplyRules, so that saving does not stop for that.
 	PrepareRules(ctx context.Context, set *rules.Set)
 	// ShardTimes leaves out a shard that does not answer, or has yet to take the version.

@@ -16,8 +16,8 @@ func TestEveryRouteRefusesAParameterThatItDoesNotTake(t *testing.T) {
 	for _, route := range []string{"GET /v1/rules", "PUT /v1/rules", "POST /v1/events", "GET /v1/events", "GET /v1/status", "GET /v1/report", added.Pattern} {
 		method, path, _ := strings.Cut(route, " ")
 		answer := httptest.NewRecorder()
-		node.ServeHTTP(answer, httptest.NewRequest(method, path+"?version=1", nil))
-		if answer.Code != http.StatusBadRequest || !strings.Contains(answer.Body.String(), `no parameter \"version\"`) {
+		node.ServeHTTP(answer, httptest.NewRequest(method, path+"?edition=1", nil))
+		if answer.Code != http.StatusBadRequest || !strings.Contains(answer.Body.String(), `no parameter \"edition\"`) {
 			t.Errorf("%s gave %d %s", route, answer.Code, answer.Body)
 		}
 	}

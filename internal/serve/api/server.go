@@ -74,7 +74,7 @@ type server struct {
 	refusals                  *prometheus.CounterVec
 	savedEvents, sentVerdicts prometheus.Counter
 	uploadBytes               prometheus.Gauge
-	// parsing is held by parseRules.
+	// parsing is held while rules are parsed or merged.
 	parsing sync.Mutex
 }
 
@@ -95,9 +95,9 @@ func New(backend Backend, options Options) http.Handler {
 		{"GET /v1/events", secure.Read, s.getEvents, []string{"process", "from", "to", "incarnation", "seq", "retained"}},
 		{"GET /v1/verdicts", secure.Read, s.getVerdicts, []string{"follow", "after", "from", "to", "rule", "process", "status", "certainty", "likely", "progress", "waited"}},
 		{"GET /v1/status", secure.Read, s.getStatus, []string{"limit"}},
-		{"GET /v1/rules", secure.Read, s.getRules, nil},
+		{"GET /v1/rules", secure.Read, s.getRules, []string{"set", "version"}},
 		{"GET /v1/rules/status", secure.Read, s.getRuleStatus, []string{"limit"}},
-		{"PUT /v1/rules", secure.Admin, s.putRules, []string{"from", "if_version", "without_shard"}},
+		{"PUT /v1/rules", secure.Admin, s.putRules, []string{"from", "if_version", "without_shard", "set", "dry_run"}},
 		{"GET /healthz", secure.Public, getHealth, nil},
 		{"GET /readyz", secure.Public, s.getReady, nil},
 		{"GET /metrics", secure.Read, func(w http.ResponseWriter, r *http.Request) error {

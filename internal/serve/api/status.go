@@ -220,6 +220,8 @@ func (v *RulesVersion) Everywhere() Time {
 // Rules is the answer to GET /v1/rules.
 type Rules struct {
 	RulesVersion
+	// Set names the one set of rules that was asked for, if any.
+	Set string `json:"set,omitempty"`
 	// Source is a rules file with its topology inline.
 	Source string `json:"source"`
 }

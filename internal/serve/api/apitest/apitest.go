@@ -147,8 +147,26 @@ func (b *Backend) Events(_ context.Context, q api.EventQuery, yield func(*event.
 // Rules implements api.Backend.
 func (b *Backend) Rules() (*rules.Set, api.RulesVersion) {
 	s := b.State()
+	if s.Rules == nil && s.Version > 0 {
+		s.Rules = new(rules.Set)
+	}
 	return s.Rules, api.RulesVersion{Version: s.Version}
 }
+
+// RulesInForce implements api.Backend.
+func (b *Backend) RulesInForce() (*rules.Set, api.RulesVersion) { return b.Rules() }
+
+// RulesOf implements api.Backend. It keeps only the newest.
+func (b *Backend) RulesOf(version uint64) (*rules.Set, api.RulesVersion, error) {
+	set, newest := b.Rules()
+	if version != newest.Version {
+		return nil, newest, api.Errorf(api.CodeExpired, "version %d is not kept", version)
+	}
+	return set, newest, nil
+}
+
+// CheckRules takes any.
+func (b *Backend) CheckRules(context.Context, *rules.Set, ...int) error { return nil }
 
 // RuleNames implements api.Backend.
 func (b *Backend) RuleNames(context.Context) (names []string, _ error) {
