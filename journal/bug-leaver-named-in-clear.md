@@ -16,4 +16,6 @@ The contract says: "A late verdict does not contradict a `clear` of the same mem
 **Fix.** A leaver is named only while one of its states that count is within reach, and is doubted meanwhile. So the time is a `gap` only just after a close in such a state, and only where the rest would make up the total.
 A trace can have no late return, and is judged as before. So is a group of over 64, whose names are those of a whole second and do not say who is present.
 
+A tester found a like fault in `rules status`. A pair that had ended, but whose last span was not yet published, was left out of `clear_since`, which so lay within its violation for up to a second. It now counts (`TestARuleIsNotClearSinceBeforeTheEndOfALeaversViolation`).
+
 **Test.** `TestACountIsNotClearOfAMemberThatHasLeft`, and `TestGivingUpOnAProcessClearsNoCount`.

@@ -65,6 +65,9 @@ func (j *Judge) report(q *Query) standing.Report {
 		}
 		if role == runs {
 			p.count(index, r, e)
+		} else if line := &p.Rules[index]; role == over {
+			// Its last span may not be published yet.
+			line.Untroubled = max(line.Untroubled, timeOf(min(e.Troubled, e.Until)))
 		}
 	})
 	for i := range p.Rules {

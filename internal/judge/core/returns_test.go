@@ -159,3 +159,23 @@ func TestTwoBurstsAroundAnEndMeetOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleIsNotClearSinceBeforeTheEndOfALeaversViolation(t *testing.T) {
+	for _, length := range []string{"", ", for: 50ms"} {
+		s := coretest.NewStory(t, "{epsilon: 5ms, rules: [{name: r, over: pairs, processes: ['*'], when: a.ch == b.ch"+length+"}]}")
+		s.Send("a", 0, 1)
+		s.Send("b", 0, 2)
+		s.Send("c", 0, 3)
+		s.Send("c", 100, 1)
+		beat(s, 300, "a", "b", "c")
+		s.Send("a", 600, 4)
+		s.Send("a", 610, 0)
+		s.Close("c", 620)
+		for _, at := range []int64{650, 900, 2000} {
+			beat(s, at, "a", "b")
+			if got := reportOf(s.Rig).Rules[0]; got.Clear() && got.Untroubled < label(600) || at == 2000 && !got.Clear() {
+				t.Errorf("%q at %d: %+v", length, at, got)
+			}
+		}
+	}
+}
