@@ -49,10 +49,77 @@ On the network those are 11, 16, 14 and 59%. **So it mostly waits, but only beca
 ### Why the slowest were slowest
 
 They waited for a judge that had stopped. Over loopback, 57% of them met a checkpoint, against 7% of all, and 40% a collection, against 10%.
-A checkpoint stops the applier for 15 to 48 ms, where bc6d8532's took 6 to 12, and all three replicas take theirs at the same entry. On the network the longest stall was neither of those.
+A checkpoint stops the applier for 15 to 48 ms, where bc6d8532's took 6 to 12, and the three replicas take theirs at about the same time. On the network the longest stall was neither of those: [one late frame](waits-on-the-new-judge.md#a-late-frame-widened-a-seconds-joins) is our best guess.
 
 bc6d8532 ran beside another cluster, which slows both. Its typical stages were the same, at the same cores: 51 ms on the network, with 5.4 for judging. So the regression is in the stalls, and in the longer flush with which the pacer answers them.
 
 ### What failed in measuring
 
-Two clusters side by side on that machine gave a p99 of 68 and 132 ms at best. When its host also withheld 9% of the time, both fell seconds behind. Sixteen runs were lost to that, so only one cluster runs at a time.
+Two clusters side by side on that machine gave a p99 of 68 and 132 ms at best. When its host also withheld 9% of the time, both fell seconds behind. Twelve runs were lost to that, so only one cluster runs at a time.
+
+## At b685edf3
+
+This has [the changes to waits](waits-on-the-new-judge.md), a checkpoint of 10 ms and a cheaper judge. It took three turns with bc6d8532, one cluster at a time, for 10 s after a ramp and 8 s. Both had the trace's probes.
+
+| ms | p50 | p99 | Proven | bc6d8532: p50 | p99 | Proven | Aim |
+|---|---|---|---|---|---|---|---|
+| Loopback | 18, 17, 18 | **33, 34, 31** | 81 to 82% | 20, 18, 17 | 40, 32, 29 | 80 to 81% | 18 |
+| `--network` | 47, 41, 41 | **115, 79, 63** | 49 to 50% | 52, 46, 46 | 250 (its towers ran late), 87, 95 | 49% | 40 |
+
+**The regression is gone on one machine, and both aims are missed.** The stages are those of the run with the middle p99.
+
+| Stage | Loopback: typical | Slowest 1% | `--network`: typical | Slowest 1% |
+|---|---|---|---|---|
+| In the tower's buffer | 8.3 | 9.8 | 12.1 | 12.8 |
+| Sending: the trip | 0.0 | 0.7 | 1.4 | 2.1 |
+| The rest of the node's burst | 2.1 | 5.0 | 4.5 | 4.6 |
+| Measuring the clock, with its probe | 0.1 | 0.3 | 4.1 | 8.6 |
+| Waiting for the partner's events | 0.6 | 1.7 | 2.0 | 5.0 |
+| Raft and fsync | 1.6 | 4.7 | 4.1 | 6.0 |
+| Waiting for the judge | 0.3 | 1.8 | 0.9 | 11.1 |
+| Judging | 2.6 | 3.6 | 4.2 | 6.4 |
+| A second replica | 0.4 | 2.3 | 1.3 | 3.9 |
+| Saving the verdict | 1.5 | 5.5 | 3.6 | 9.2 |
+| Delivery | 0.8 | 1.5 | 3.0 | 19.2 |
+| In all | 18.3 | 36.9 | 41.3 | 88.9 |
+| p90; p99, against the limit | 25 | 33, against 6 | 59 | 79, against 13 |
+| Flush interval | 15 | | Mostly 20 | |
+| Cores in use | 1.37 to 1.49 | | 1.45 to 1.60 | |
+| Share of the time applying; writing the log | 58 to 61%; 29 to 33% | | 68 to 73%; 27 to 31% | |
+
+The slowest no longer share one stage. In these two runs 52 and 83% of them met a collection, against 7 and 16% of all. Over loopback, p99 without a sync of over 4 ms was 28 to 29.
+The network's run of 115 ms had one spell in which the judge's queue reached 65 ms, with no checkpoint or collection. We did not find its cause.
+
+### Between machines
+
+Three nodes of four cores and a load machine of eight ran 64b703ee, NATS JetStream at a flush of 20 ms, and bc6d8532 in turn, for 12 s each. No finished run had a wrong or missed verdict.
+**The hosts were starved,** so the turns are not alike. *Stolen* is the cores that the worst node and the load machine lost. Runs marked \* had towers over 10 ms late, and do not count. The load machine was replaced after the first turn.
+
+| Turn | This build: p50, p99 | Stolen | NATS: p50, p99 | Stolen | bc6d8532: p50, p99 | Stolen |
+|---|---|---|---|---|---|---|
+| 1 | 218, 821\* | 0.7, 2.3 | 44, 85 | 0.4, 1.3 | 117, 279\* | 0.3, 1.5 |
+| 2 | 47, 117\* | 0.2, 0.9 | 34, 80 | 0.2, 0.3 | 112, 343\* | 0.6, 0.5 |
+| 3 | 123, 1,139\* | 0.7, 1.0 | 35, 154 | 0.7, 0.4 | 97, 378\* | 0.8, 0.9 |
+| 4 | 90, 1,010 | 0.7, 0.7 | Did not finish in time | 0.6, 1.1 | Did not finish in time | 0.4, 1.1 |
+| 40 towers to a connection | 47, 224\* | 0.2, 0.7 | | | | |
+| A fixed flush of 30 ms, among variants, for 30 s | 52, 88 | 0.4, 0.5 | | | | |
+
+**NATS was quicker in every turn.** Half an hour before, on other machines and without the narrower join, this judge gave 174 (and 815 to 4,500 in three more runs), NATS 142, and bc6d8532 171 and 198\*.
+
+| Stage, in turn 2 | Buffer | Trip | Burst | Probe | Partner | Commit | Queue | Judge | Second | Save | Delivery | In all |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Typical | 15.4 | 2.2 | 2.2 | 4.0 | 2.3 | 6.0 | 0.6 | 4.3 | 1.0 | 5.0 | 4.2 | 47 |
+| Slowest 1% | 23.9 | 4.2 | 4.4 | 5.2 | 3.9 | 8.4 | **48.8** | 6.3 | 0.3 | 10.1 | 9.8 | 125 |
+| bc6d8532's typical, on those other machines | 20.3 | 1.8 | 2.5 | 6.0 | **9.4** | 8.0 | 1.0 | 5.8 | 3.4 | 6.6 | 3.3 | 68 |
+
+The nodes used 1.7 to 1.8 of their four cores, applied entries 59 to 68% of the time, and wrote their logs 44 to 50% of it. The wait for closing measurements is gone.
+
+**A node that loses 0.7 cores to its host makes this build fall a second behind, where bc6d8532 stayed under 0.4 s.** Its applier is then over 80% busy, with half the cores idle, and an entry takes 17 to 23 ms in place of 9.
+In a profile of such a run, the applier spent 22% of the time on serial work, and we infer that it waited about 25% for workers whose cores were taken. Late frames have wide bounds too, which make more candidates and longer walks.
+
+## What stands in the way
+
+- **CPU for a flush.** p90 is the interval and about 10 ms, or 30 on the network. A p99 of 18 needs a flush of 7 ms, and 40 one of 10. A flush costs a node about 8 ms of CPU besides its events, which take 0.85 cores. At 10 ms over loopback, two cores fall behind.
+- **That cost is spread.** At a flush of 15 ms over loopback, applying took 0.66 of 1.35 cores, reading senders 0.13, replies 0.08, delivery 0.10, and links, log, ledger and scheduler 0.05 to 0.07 each.
+- **More cores do not help the judge.** Two workers are as quick as four, and one is only 15% slower than two, since a burst is a few milliseconds of work on memory that has left the caches.
+- **Collections and slow syncs** each touch several percent of violations, and stop a whole node, so that previews cannot hide them.
