@@ -1,5 +1,7 @@
 # Verdicts are over 10 s late where load passes capacity (open)
 
+[The new judge's figures](one-shard-at-its-limits.md#after-an-outage) are elsewhere. What follows is of the judge before it.
+
 The project's own benchmarks found it, in five settings: after all nodes were down for 30 s, after a hub was cut off for as long, under a costly rule with wide bounds,
 while nodes were added or relays asked about, and with 997 tower machines or wide skew. Saved events are judged oldest first and none is skipped, so a verdict waits for all the work before it. No verdict is lost.
 
