@@ -1,4 +1,4 @@
-# Fixed: a count's witness is reported again after a stall
+# Partly fixed: a count's witness is reported again after a stall
 
 **Found by** a tester. After a stall of 7.5 s, 10 of 129 witnesses came two or three times. The promises allow a repeat "perhaps after a slow return from silence", but here each copy has another date.
 
@@ -20,4 +20,9 @@ The same two intervals are then reported at 4,000 under the rule's name, and at 
 This also ends the repeat of a witness that was reported before its member fell silent.
 
 **What remains** is no extension, since it is under the rule's own name: a witness that still stands when its member is taken back is reported at the end of the `gap`, even if it was reported before or by a late pass.
-A reader would otherwise keep `uncertain` as the predicate's state. A skew window does the same, and the promises now say so. The tester's script has 1 of 129 witnesses twice, of that kind, where it had 10.
+A reader would otherwise keep `uncertain` as the predicate's state. A skew window does the same. The tester's script has 1 of 129 witnesses twice, of that kind, where it had 10.
+
+**A second reader put the row back.** The contract says "A violation is reported once", and section 12 does not withdraw that. What remains has the symptom of the old row: the same two intervals, another date, and no mark of an extension.
+`TestAWitnessThatOutlastsASilenceIsReportedOnce` is expected to fail. The oracle's `goesOn` excuses the same repeat after a late restart, and should go with the fix.
+
+**Left to try.** Publish the verdict at the end of the `gap` as an extension too, and have readers take an extension under the rule's own name as the predicate's state. `watch` would have to show that the doubt has ended.

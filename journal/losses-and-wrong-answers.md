@@ -29,7 +29,8 @@ A limit needs two executions that leave the same evidence and need different ans
 | Refused | late-stretch-cut-short, late-archive-loses-events | The input is now refused. The second keeps a narrow race under `trust-disk`. |
 | **Withdrawn, and disputed** | long-chain-spares-offset | The contract believes an `offset`, and such a proof says `reported`. [A second reader](tests-changed-at-the-switch.md) found that it is no limit, and is a false `proven`. The same holds for slow clocks that keep sending files as histories. [A later case](proofs-that-rest-on-claims.md) says which of them are limits, and has had no second reader. |
 | Open, more than was due | dragged-chain-refutes-nothing | A `possible` that a long chain refutes |
-| Fixed | good-violation-only-skew, narrow-stretch-unproven, stall-repeats-witness | A witness that outlasts its member's silence is still reported again at the end of the `gap`. |
+| Fixed | good-violation-only-skew, narrow-stretch-unproven | |
+| Open, more than was due | stall-repeats-witness | The late copies are gone. A witness that outlasts its member's silence is still reported again at the end of the `gap`. |
 | Fixed | clear-across-handover, return-ends-gap-early, late-witness-in-clear-time; a short `clear` inside a violation | [Holes between violations](holes-between-violations.md) |
 | Open, less than was known | early-seal-loses-mark | It came with the new judge. |
 | Open, in the bridge | old-clear-stands, upgrade-repeats-witness, change-date-moves, false-start-keeps-restore-mark | The bridge is the fifth release, and keeps its faults. |

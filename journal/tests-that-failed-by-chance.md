@@ -50,7 +50,7 @@ The waits of HTTP senders no longer loosen the ends of a stretch, since their da
 I guessed that one shard's ticks had left out a stall, so that its history seemed the newer. To take 0.3 s from them changed nothing, so the test is as it was, but now names the phase that fails.
 
 **The upgrade's case can befall a user:** all nodes are restored from archives, and all lose power just as the first is ready. The shard then waits and names `trust-disk`, and nothing is lost.
-To end that, a replica that joins a group of copies would have to note so on disk before it votes. It was not built.
+To end that, a replica that joins a group of copies would have to note so on disk before it votes. It was not built, and is [a known issue](bug-cut-restore-waits.md).
 
 ## The race step
 

@@ -298,7 +298,7 @@ func TestAnUpgradeSurvivesKills(t *testing.T) {
 }
 
 func (c *killedCluster) upgradeAmidKills() {
-	// These stand for the nodes' own folders. Copies that are killed when only one has been ready look as if two had been put back.
+	// These stand for the nodes' own folders. Copies would sometimes meet the known bug cut-restore-waits.
 	for _, m := range c.members {
 		births, _ := filepath.Glob(filepath.Join(m.config.Dir, "shard-*", "birth"))
 		for _, file := range births {

@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -62,6 +66,38 @@ func TestBackupsThatAreUnpackedOneAtATimeOrAllAtOnceNeedNoOperator(t *testing.T)
 			p.Run(100 * ms)
 		}
 	})
+}
+
+// One member has recorded its new folder as its own, and the others' slow disks have not.
+func TestARestoredGroupGoesOnAfterAPowerCutAsItBecomesReady(t *testing.T) {
+	bug, waiting := knownbug.Open(t, "cut-restore-waits"), ""
+	script(t, func(p play) {
+		restore := func() {
+			for _, n := range p.Nodes {
+				unpack(n, n.Disk.Crash())
+			}
+			p.startAll()
+		}
+		p.date()
+		p.b.pace[replica.UpkeepLane], p.c.pace[replica.UpkeepLane] = time.Hour, time.Hour
+		restore()
+		p.Await("a member to be ready", recoverWithin, func() bool { return p.a.Status().Ready })
+		p.Run(100 * ms)
+		for _, n := range p.Nodes {
+			n.CutPower()
+			n.pace = healthyPace
+		}
+		p.startAll()
+		p.Run(recoverWithin)
+		if why := p.a.Status().Waiting; strings.Contains(why, "put back to copies") {
+			// To copy all the folders again ends the wait, and must lose nothing.
+			waiting = why
+			restore()
+		}
+	})
+	if waiting != "" {
+		bug.Shows("the group says: %s", waiting)
+	}
 }
 
 // waitsForDisk starts all, requires that they wait, and then gives a node its own disk back.

@@ -155,8 +155,9 @@ func (s *Tight) faultOfViolation(held event.Range) error {
 	if held.Width() < s.lasts {
 		return nil
 	}
-	// Such bounds may put two clocks over epsilon apart. No span says so once a listed member has ended.
-	reported := s.coarse() && !s.pattern && !slices.ContainsFunc(s.Verdicts, func(v *verdict.Verdict) bool { return v.To-t0 > held.Lo })
+	// Such bounds may put two clocks over epsilon apart. No span says so after a listed member's final event in a file.
+	ended := slices.ContainsFunc(s.members, func(a *actor) bool { return a.moments[len(a.moments)-1].at <= held.Lo+s.blur })
+	reported := s.coarse() && s.file && !s.pattern && ended && !slices.ContainsFunc(s.Verdicts, func(v *verdict.Verdict) bool { return v.To-t0 > held.Lo })
 	for i, v := range s.Verdicts {
 		switch {
 		case v.Status == verdict.Clear && meet(event.Range{Lo: v.From - t0 + s.blur, Hi: v.To - t0 - s.blur}, held):

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
 	"github.com/skewmon/skewmon/internal/testbed/scenario"
@@ -208,5 +209,20 @@ func TestAWitnessThatWentOnThroughASilenceIsReportedOnce(t *testing.T) {
 	found := slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated })
 	if len(found) != 2 || found[0].Extends() || found[1].Message != verdict.WentOn || found[1].Until != coretest.T0+3000*coretest.Ms {
 		t.Errorf("the violations are\n%s", scenario.Transcript(found))
+	}
+}
+
+// Neither member ever changes its state, so there is one violation.
+func TestAWitnessThatOutlastsASilenceIsReportedOnce(t *testing.T) {
+	bug, s := knownbug.Open(t, "stall-repeats-witness"), newStory(t, "processes: [a, b], at_least: 2")
+	s.set("a b", 0, on)
+	s.set("b", 2000, 0)
+	s.beat("a", 1000, 12_000)
+	s.beat("a b", 13_000, 22_000)
+	found := slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated || v.Extends() })
+	if len(found) == 0 || len(found) > 2 {
+		t.Fatalf("the violations are\n%s", scenario.Transcript(found))
+	} else if len(found) == 2 {
+		bug.Shows("the violations are\n%s", scenario.Transcript(found))
 	}
 }

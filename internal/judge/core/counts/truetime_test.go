@@ -64,7 +64,7 @@ func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 	// These once showed rare faults, where members join or leave.
 	seeds := []uint64{
 		816, 4120, 17331, 1025680, 1040271, 1069116, 2020219, 2024898, 2044326, 2053167, 4004198, 60004688, 60021952, 60056214, 60060416,
-		80013062, 80025657, 80032283, 80092275,
+		60074829, 60088501, 80013062, 80025657, 80032283, 80092275,
 	}
 	for s := range truetime.TightPlays(1200, seeds...) {
 		if err := s.Perform(t).Fault(); err != nil {
