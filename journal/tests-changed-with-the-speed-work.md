@@ -1,0 +1,63 @@
+# Tests that changed with the speed work
+
+A fault test may be replaced only by one as strict, unless the contract withdraws what it demands. Nothing excuses a lost event, a false `proven` or a violation in `clear` time.
+This is a second reading of the changes after 1f30fdab, by one who wrote none of them. [The reading before](tests-changed-at-the-switch.md) ends there. A ruling is by reading alone, unless it gives figures.
+
+## Changes that hid a bug
+
+| Change | What it hid | Now |
+|---|---|---|
+| `TestAnUpgradeSurvivesKills` deletes the `birth` files | A restored shard waits for an operator after a power cut. The simulation shows it. | [A known issue](bug-cut-restore-waits.md), with a test that always shows it. The upgrade's test stays as it is, since it would meet that bug only by chance. |
+| stall-repeats-witness was unlisted, and the promise was reworded | Two members that never change their state are reported at 0 and again at 13 s, after one was silent. "A violation is reported once" is not withdrawn. | [The row is back](bug-stall-repeats-witness.md), with a test. The promise allows no repeat after a silence. |
+| The oracle's `goesOn` | The same repeat, after a late restart | It stays until that bug is fixed. |
+| The tight stories excuse a miss under coarse bounds | No bug was found. But it never asked whether a member had ended, so a judge that just stopped would have passed. | Only in a file, after a member's final event: "In a trace file that stops at the earliest of their final events." Both seeds are pinned. The live one, 60074829, needs no excuse any more. |
+
+## Changes that the contract allows
+
+| Change | The sentence, and what was checked |
+|---|---|
+| `verify` allows late dates after a sender's wait | "A span's ends are dated to within the clocks' uncertainty." The slack is a tower's recorded wait, and at most 250 ms. The tests of proofs and of lost events did not change, and a missed violation is still found, 250 ms later. |
+| A pair's hole of under a reach may be `clear` | The same sentence, which goes on: "and a violation always has its own verdict". See below. |
+| A count of 48 near its threshold is slow | "It may make a verdict late, never uncertain." The limits say so, and late-under-load is its row. But it has got worse: 9,600 events of 0.2 s took `check` 0.63 s of CPU, and the fifth release 0.22 s, in one run each. |
+| refuted-pair-reported is withdrawn | "No violation waits for a later measurement of a clock." The test still forbids a proof. |
+| An old client's expired resend gets `sealed` | "An event that can no longer be judged ... may be refused instead, before it is acknowledged." |
+| The weather's audit, at restarts | "Each run of a process's events gets its clock once, from that process's own evidence." And a stretch "gets one verdict", which `standsAt` follows. A stretch in `clear` time is still a fault. |
+| `joinsViolations`, and `Doubting` in the test of lists | They admit a short `skew` where the time was `clear`, and no proof. |
+| The scenarios' new transcripts | Most gaps grew, and three `clear` spans became `skew`. The gaps that shrank lie at a close or a restart, and "a `gap` is widened to cover that uncertainty" still holds for the two whose stories I read. |
+
+**One reservation about `verify`.** It also lets a violation's own `from` be late, by an earlier frame's wide bounds. The contract raises a `from` "only by what those bounds allow", but also says that it never decreases. Both cannot always hold, and the docs now say which gives way.
+
+**The pairs' holes.** I ran the tight stories on a pair that either member satisfies. Of 2,333 in which both members run throughout, 49 had a `clear` span within an unbroken violation. None was longer than the clocks' uncertainty, and no violation lacked a verdict.
+In the two such holes that I read, no message ordered the changes. In another story, a hole lay before the first witness, at the member's first event. Five handovers by message, four of them with a third change, all gave `skew`. One through a relay that never reported gave 4 ms of `clear`.
+So pairs get no row, but they are less careful than counts. The promise now names the uncertainty of a span's ends, as the contract does.
+
+## Changes that are as strict, or went with their machinery
+
+- Stricter: the tests of relays, of a copy that is ahead of its home, of a fold across an upgrade, of bursts, and of `clear` spans within a violation.
+- Gone with what they tested: leases, cues, closing measurements and full rules. The test of a short freeze was kept.
+- The drain's test reads from a node that is still a member, and checks the same events. The queue's test of work in hand allows for the queue's limit in bytes.
+- A test that compared two timings is a benchmark. So nothing in CI now notices work for each listed process in an idle entry.
+
+## Three simulations that pass only on some schedules
+
+Staggered checkpoints shifted the seeded schedules, and three tests failed. a0e0b3df moved the stagger to a default that the simulation does not use. That brought the old schedules back, and mended nothing. None of the three lost an entry.
+
+| Test | On other schedules |
+|---|---|
+| `TestAReluctantMemberDoesNotWaitForOneThatCannotWin` | 11 waits in 200 seeds passed its 40 ms. Nine took up to 62 ms, and two took 135 and 153 ms, which is an election's timeout. So the quick handover does sometimes fail. |
+| `TestACrashedAbsenteeSetsAsideWhatAnOverrideGaveUp` | By the log, the commit index had been saved, which the story means to avoid. The copy was then kept and named, as the docs say. It passes 60 seeds now. |
+| `TestLeadersThatOftenStallCostAtMostOneElection` | Two elections, where it allows none. It passes 60 seeds now. |
+
+They cannot fail by chance, but any change to a replica's timing may make them fail again.
+
+## No merge undid a fix
+
+The history has no merge commits. A script listed each commit that puts back a line of Go, of over 25 characters, which an earlier one had removed. It found five, of one line each.
+Three were read and are deliberate, and the other two were not. It would miss a fix that only added lines and was then dropped, but that fix's test would not.
+
+## Not reached
+
+- The tests that went with the old judge's packages, and the sixteen stories that were ported from them.
+- Whether count-waits-for-refused is mended on real nodes, and whether the contract's sentence on archives covers nested splits.
+- The cases that shared-process-never-refused and the false proofs by offsets are limits.
+- The list of fields that no checkpoint saves, and whether `verify` still catches its planted bugs.
