@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/grant"
 	"github.com/skewmon/skewmon/sdk"
 )
 
@@ -165,11 +165,11 @@ func (c *cluster) add() *node {
 	must(c.t, err)
 	c.t.Cleanup(func() { listener.Close() })
 	n, token, secure := &node{addr: listener.Addr().String(), store: c.store}, c.token, c.tls
-	n.server = ingest.New(ingest.Config{Sink: n, Clock: refclock.New(refclock.Config{}), Authorize: func(given string) error {
+	n.server = ingest.New(ingest.Config{Sink: n, Clock: refclock.New(refclock.Config{}), Authorize: func(given string) (limits *grant.Grant, err error) {
 		if given != token {
-			return errors.New("wrong token")
+			err = &wire.RejectionError{Reason: "wrong token"}
 		}
-		return nil
+		return limits, err
 	}})
 	go n.server.Run(c.t.Context())
 	go func() {

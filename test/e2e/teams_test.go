@@ -94,9 +94,9 @@ func TestTeamsThatApplyAtOnceLoseNoRules(t *testing.T) {
 	}
 }
 
-func TestSetsAndLabelsWaitForTheLastOldNode(t *testing.T) {
+func TestSetsLabelsAndTokensWaitForTheLastOldNode(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.Start(t, local.Config{Binary: released.Binary(t, released.Fifth), Rules: writeFile(t, "rules.yaml", clashRules("[[a, b]]"))})
+	cluster := startSecured(t, local.Config{Binary: released.Binary(t, released.Fifth)})
 	upgrade := func(n *local.Node) {
 		n.Kill()
 		n.Binary, n.Env = localtest.Binary(t), bridgeEnv("missing")
@@ -106,16 +106,19 @@ func TestSetsAndLabelsWaitForTheLastOldNode(t *testing.T) {
 	upgrade(cluster.Nodes[0])
 	upgrade(cluster.Nodes[1])
 	radio, labelled := writeFile(t, "radio.yaml", radioRules), writeFile(t, "labelled.yaml", "epsilon: 5ms"+radioRules)
-	refused := [][]string{{"apply", "--set", "radio", radio}, {"apply", labelled}, {"apply", "--dry-run", labelled}}
+	refused := [][]string{
+		{"rules", "apply", "--set", "radio", radio}, {"rules", "apply", labelled}, {"rules", "apply", "--dry-run", labelled}, {"token", "add", "radio", "--set", "radio"},
+	}
 	for _, n := range cluster.Nodes[1:] {
 		await.Until(t, "the node is ready", func() bool { return n.Client().Ready(t.Context()) == nil })
 		for _, args := range refused {
-			expectText(t, run(t, command(t, nil, append(append([]string{"rules"}, args...), "--cluster", n.Address)...), 2), "runs an earlier release")
+			expectText(t, cluster.as("admin", 2, append(args, "--cluster", n.Address)...), "runs an earlier release")
 		}
-		refused = append(refused, []string{"show", "--set", "radio"}, []string{"show", "--version", "7"})
+		refused = append(refused, []string{"rules", "show", "--set", "radio"}, []string{"rules", "show", "--version", "7"})
 	}
 	upgrade(cluster.Nodes[2])
-	expectText(t, run(t, command(t, cluster, "rules", "apply", "--set", "radio", radio), 0), "Version 2")
+	cluster.as("admin", 0, "token", "add", "radio", "--set", "radio")
+	expectText(t, cluster.as("radio", 0, "rules", "apply", "--set", "radio", radio), "Version 2")
 	cluster.Nodes[2].Kill()
 	await.Until(t, "two nodes take another set", func() bool {
 		_, err := cluster.Client().ApplySet(t.Context(), []byte("rules: [{name: n, over: all, processes: [a], when: p.x}]"), client.Change{Set: "other"})

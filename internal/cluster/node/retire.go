@@ -35,6 +35,9 @@ func (n *Node) locate(ctx context.Context, w http.ResponseWriter, r *http.Reques
 	if err := readJSON(w, r, &named, `{"process":"NAME"}`); err != nil {
 		return at, 0, err
 	}
+	if err := api.CheckSender(r, named.Process); err != nil {
+		return at, 0, err
+	}
 	at, err := locateCall.insistHome(ctx, n, named.Process, named.Process)
 	if err != nil {
 		return at, 0, err

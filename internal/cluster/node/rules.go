@@ -35,17 +35,13 @@ func (n *Node) RulesOf(version uint64) (*rules.Set, api.RulesVersion, error) {
 	if version == 0 || version > newest.Version {
 		return nil, api.RulesVersion{}, api.Errorf(api.CodeNotFound, "the rules have no version %d; the newest is %d", version, newest.Version)
 	}
-	oldest := newest.Version
 	for _, p := range newest.Earlier {
-		if len(p.Source) == 0 {
-			continue
-		}
-		if oldest = min(oldest, p.Version); p.Version == version {
+		if p.Version == version && len(p.Source) > 0 {
 			set, err := rules.ParseSaved(p.Source)
 			return set, versionOf(p.Rules), err
 		}
 	}
-	return nil, api.RulesVersion{}, api.Errorf(api.CodeExpired, "version %d of the rules is not kept; the oldest that is kept whole is %d", version, oldest)
+	return nil, api.RulesVersion{}, api.Errorf(api.CodeExpired, "version %d of the rules is no longer kept; of large ones, only the last few are", version)
 }
 
 func versionOf(r entry.Rules) api.RulesVersion {

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -51,14 +52,45 @@ func Create(dir string, hosts []string) error {
 	hashes := tokenHashes{Version: hashesVersion, SHA256: map[Role][]string{}}
 	for _, role := range []Role{Send, Read, Admin} {
 		token := "skewmon-" + string(role) + "-" + rand.Text()
-		hashes.SHA256[role] = []string{hashToken(token)}
-		files[filepath.Join(string(role), AuthorityFile)] = authority
-		files[filepath.Join(string(role), tokenFile)] = []byte(token + "\n")
-		files[filepath.Join(string(role), HeaderFile)] = []byte("Authorization: Bearer " + token + "\n")
+		hashes.SHA256[role] = []string{HashToken(token)}
+		maps.Copy(files, clientFiles(string(role), authority, token))
 	}
 	if files[filepath.Join(NodeFolder, hashesFile)], err = json.MarshalIndent(hashes, "", "  "); err != nil {
 		return err
 	}
+	return writeFiles(dir, files)
+}
+
+const teamPrefix = "skewmon-team-"
+
+// IsTeamToken reports whether a token has the form of those that the cluster itself keeps.
+func IsTeamToken(token string) bool { return strings.HasPrefix(token, teamPrefix) }
+
+// CreateTeam writes a new token into a new folder, with the authority of another folder, and returns its hash.
+func CreateTeam(dir, like string) (hash string, err error) {
+	if _, err := loadAuthority(like); err != nil {
+		return "", err
+	}
+	authority, err := os.ReadFile(filepath.Join(like, AuthorityFile))
+	if err != nil {
+		return "", err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return "", fmt.Errorf("%w; name a new folder with --dir", err)
+	}
+	token := teamPrefix + rand.Text()
+	return HashToken(token), writeFiles(dir, clientFiles("", authority, token))
+}
+
+func clientFiles(folder string, authority []byte, token string) map[string][]byte {
+	return map[string][]byte{
+		filepath.Join(folder, AuthorityFile): authority,
+		filepath.Join(folder, tokenFile):     []byte(token + "\n"),
+		filepath.Join(folder, HeaderFile):    []byte("Authorization: Bearer " + token + "\n"),
+	}
+}
+
+func writeFiles(dir string, files map[string][]byte) error {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		path := filepath.Join(dir, name)
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {

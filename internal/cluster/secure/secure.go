@@ -31,6 +31,8 @@ const (
 	Send   Role = "send"
 	Read   Role = "read"
 	Admin  Role = "admin"
+	// Apply is for changing rules. It has no token of its own: the admin's does, and a team's for its set.
+	Apply Role = "apply"
 )
 
 // The files in a folder of credentials.
@@ -57,7 +59,8 @@ type tokenHashes struct {
 	SHA256  map[Role][]string `json:"sha256"`
 }
 
-func hashToken(token string) string {
+// HashToken returns what is kept of a token.
+func HashToken(token string) string {
 	sum := sha256.Sum256([]byte(token))
 	return hex.EncodeToString(sum[:])
 }
@@ -145,7 +148,7 @@ func (n *Node) Allows(token string, role Role) bool {
 	if n == nil || role == Public {
 		return true
 	}
-	given, matches := []byte(hashToken(token)), 0
+	given, matches := []byte(HashToken(token)), 0
 	for _, r := range []Role{role, Admin} {
 		for _, hash := range n.hashes.SHA256[r] {
 			matches += subtle.ConstantTimeCompare(given, []byte(hash))

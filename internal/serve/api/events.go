@@ -13,6 +13,7 @@ import (
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/grant"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -101,10 +102,25 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return s.explainRefusal(r.Context(), classify(err), nil)
 	}
+	team := grantOf(r)
+	if err := team.Take(max(r.ContentLength, 0), time.Now); err != nil {
+		return &Error{Code: CodeOverloaded, Outcome: Refused, Message: err.Error()}
+	}
 	var frames []jsonl.Frame
 	count := 0
 	err = s.upload(w, r, func(body io.Reader) (err error) {
-		if frames, count, err = readFrames(body, meter); err != nil {
+		if r.ContentLength < 0 {
+			body = chargedBody{body, team}
+		}
+		frames, count, err = readFrames(body, meter)
+		for _, f := range frames {
+			if err := CheckSender(r, f.Process); err != nil {
+				// A refusal would otherwise tell where the others' processes stand.
+				frames = nil
+				return err
+			}
+		}
+		if err != nil {
 			return badBody(err)
 		}
 		return s.save(r.Context(), frames, meter)
@@ -117,6 +133,18 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 	meter.answer(w.Header())
 	WriteJSON(w, Saved{count})
 	return nil
+}
+
+// chargedBody charges a token for a body of unknown length as that arrives.
+type chargedBody struct {
+	io.Reader
+	team *grant.Grant
+}
+
+func (b chargedBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	b.team.Owe(int64(n), time.Now())
+	return n, err
 }
 
 // readFrames also returns, with an error, the frames of the lines before it.

@@ -93,6 +93,13 @@ func (s *server) putRules(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
+	switch team := grantOf(r); {
+	case team == nil:
+	case team.Set != c.part:
+		return Errorf(CodeForbidden, "the token %s may change only the set %q, not %q", team.Name, team.Set, c.part)
+	case len(c.without) > 0:
+		return Errorf(CodeForbidden, "leaving out a shard needs the admin token")
+	}
 	return s.upload(w, r, func(body io.Reader) error {
 		source, err := io.ReadAll(body)
 		if err != nil {

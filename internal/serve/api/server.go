@@ -18,6 +18,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
+	"github.com/skewmon/skewmon/internal/model/grant"
 )
 
 const (
@@ -36,6 +37,8 @@ const (
 type Options struct {
 	// Credentials, if not nil, make every route demand a token for its role.
 	Credentials *secure.Node
+	// Grants returns what a team's token allows, or nil if it is none. It fails if it cannot tell.
+	Grants func(token string) (*grant.Grant, error)
 	// AnyHost accepts any Host header. Set it if the node listens beyond loopback.
 	AnyHost bool
 	// Cluster returns the node's cluster, or 0 while it has none.
@@ -83,6 +86,9 @@ func New(backend Backend, options Options) http.Handler {
 	if options.Registry == nil {
 		options.Registry = prometheus.NewRegistry()
 	}
+	if options.Grants == nil {
+		options.Grants = func(string) (none *grant.Grant, _ error) { return none, nil }
+	}
 	if options.Cluster == nil {
 		options.Cluster = func() clusterid.ID { return 0 }
 	}
@@ -97,7 +103,7 @@ func New(backend Backend, options Options) http.Handler {
 		{"GET /v1/status", secure.Read, s.getStatus, []string{"limit"}},
 		{"GET /v1/rules", secure.Read, s.getRules, []string{"set", "version"}},
 		{"GET /v1/rules/status", secure.Read, s.getRuleStatus, []string{"limit"}},
-		{"PUT /v1/rules", secure.Admin, s.putRules, []string{"from", "if_version", "without_shard", "set", "dry_run"}},
+		{"PUT /v1/rules", secure.Apply, s.putRules, []string{"from", "if_version", "without_shard", "set", "dry_run"}},
 		{"GET /healthz", secure.Public, getHealth, nil},
 		{"GET /readyz", secure.Public, s.getReady, nil},
 		{"GET /metrics", secure.Read, func(w http.ResponseWriter, r *http.Request) error {
@@ -128,7 +134,7 @@ func (s *server) serve(route Route, w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout)) // Not every writer has deadlines.
 	}
 	own := s.nameCluster(w)
-	err := s.guard(route.Role, r)
+	r, err := s.guard(route.Role, r)
 	if err == nil && strings.Contains(route.Pattern, " /v1/") {
 		err = checkParameters(r, route.Parameters)
 	}
