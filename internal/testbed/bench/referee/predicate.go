@@ -40,6 +40,10 @@ type predicate struct {
 	// only a predicate that was skewed at some time may do.
 	clipped string
 	skewed  bool
+	// resumes is where its newest skew span ends, until a verdict is dated there. A violation that outlasts it is cited again.
+	resumes instant
+	// firstDoubt describes its first uncertain span, for whoever traces a miss.
+	firstDoubt string
 	// pause is set if one of its towers is ever paused.
 	pause *pause
 	// caughtUp says that a verdict has come on a time after that pause.
