@@ -1,4 +1,6 @@
-# Eight violations counted as missed at the start of one run (not reproduced)
+# Violations counted as missed at the start of a run
+
+The sign is now reproduced, and [its cause](#the-cause) was an uncertain span that the referee misplaced. The earlier sections are as they were written.
 
 Between machines, `skewmon bench --cluster A,B,C --ramp --warmup 10s` once counted 8 missed violations beside 2.3 million alarms,
 with nothing wrong or uncertain. That run alone began about 2 s after three fresh nodes, which took 2.5 s to form their cluster.
@@ -52,3 +54,53 @@ Neither pair was on the first load machine, by which the others steer their cloc
 
 A first event has received nothing, so no walk or question can have refuted them. Ten short runs on one machine, with 8 to 16 channels and so some hundreds of such pairs, missed none:
 on one and three shards, with delays of up to 100 ms, and with three load processes. **The cause is still unknown.** The next run between machines should use `--channels 16 --rate 200`, and keep the nodes' folders.
+
+A run of `tidewell` on that morning's main, which still copied relays, missed a pair of first states too. So neither asking nor that day's other changes began it. All three were on one set of machines.
+
+## The cause
+
+It takes two things at once, and each earlier try had only one or was too short of first frames:
+
+- The cluster's time is over 5 ms **behind** the towers' clocks. All towers follow the first load machine, so that is a property of a set of machines.
+- A first frame has wide bounds and no estimate, because the first trips of its connection were slow.
+
+These two frames are from a run with nodes 22 ms slow. Both states were channel 61, and they overlapped.
+
+| Process | Bounds, ms | Estimate | The judge's estimate and record |
+|---|---|---|---|
+| tower-151 | 22.3 to 24.4 | 23.4 | 23.4 |
+| tower-186 | 6.9 to 21.6 | None | 6.9: zero, kept within the bounds |
+
+The estimates differ by over epsilon, and so do the records. By [the model](clock-model.md) that is two signs, so the pair was `uncertain` for skew and the violation had no verdict of its own.
+The span was the pair's first, and began at tower-186's label: 14 ms after the truth, which its bounds allow. The referee allowed 5 ms, and counted a miss.
+**No time was falsely `clear`.** All 11 such misses that were looked up, from three runs, lay just before their pair's first span, which was `uncertain` for skew.
+With the nodes ahead, zero is kept to the high end of the bounds. One slow trip out does not move that end, which is why the tries at +22 ms showed nothing.
+
+The verdicts of the runs between machines were not kept, so **for them this is an inference.** It fits: the misses were first states, the nodes' own clocks were up to 16 ms apart, and other load machines counted single violations as uncertain.
+The first eight, on the old judge, stay unexplained.
+
+To see it, start three nodes with `--clock offset=-22ms,apart`, and run `bench --cluster` with `--profile scale --towers 300 --rate 20 --channels 8 --warmup 0s --duration 100ms --delay 12ms` on a busy machine.
+
+| Referee | Nodes | Runs | Runs with misses | With "reported before" | With "clipped, but never uncertain" |
+|---|---|---|---|---|---|
+| Before | 22 ms slow | 6 | 2 (7 and 33) | 3 | 0 |
+| After | 22 ms slow | 6 | 0 | 0 | 3 |
+| After | 22 ms fast | 6 | 0 | 0 | 0 |
+
+### What changed
+
+- In a pair's first 250 ms, the referee lets an uncertain span start as early as its label would mean if it were a tower's reading (`backdate`). Where the cluster shares the true clock, that is at most half the spread.
+- A violation that outlasts skew is cited again, clipped, from the span's end. The referee called that a repeat, and now allows it once.
+- A miss now says how far the cluster's time was ahead, and when the pair was first uncertain.
+
+### What is left
+
+The judge is as it was, and it is needlessly unsure: one guess, that a new clock shows the cluster's time, counts as both signs. That lasts until the connection has an estimate, some 125 ms.
+If both towers guess alike they are never skewed, but an interval from that time is clipped against the partner's later clock. The citation then lies inside the true interval, and **the referee still calls that wrong.** Neither option was tried:
+
+| Option | Against it |
+|---|---|
+| A record that no narrow measurement or step has set is no second sign. | It changes the model, and the follower's saved state needs a mark. It is the likely cure: the pair would be doubted, and its violations reported. |
+| `Path.estimate` gives a new process the middle of its first trips, however slow. | After one slow trip, a clock that is right would seem apart. |
+
+Wrong guesses: that a subscriber lost a shard's first verdicts, and that a copy began after seq 1. It happens on one shard, and the cluster's own log has no such verdict.

@@ -70,7 +70,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | K54 | The order of work changes verdicts | A late close is fixed: [return-before-a-doubt](bug-return-before-a-doubt.md). Which violation begins a fold, and how far a lost relay's doubt reaches, follow the order of work, which replicas share. Both were forced, and hid no violation ([calm-path](calm-path.md)). A second reader agreed that the fold is by design. **Not settled:** the doubt. One execution has two answers, and since other pairs' searches decide, the number of shards may too. |
 | K55 | A count's proof is missed, or comes too late | Fixed: [bystanders-spoil-proof](bug-bystanders-spoil-proof.md). Partly fixed: [narrow-proof-spoiled](bug-narrow-proof-spoiled.md). |
 | K56 | Planned work was unfinished, and targets of speed were missed | Its faults are the other rows. **Not settled:** the targets, on which no work was done. |
-| K57 | Eight violations were missed as a cluster formed | The referee is fixed: `TestASpanBeforeTheFirstViolationIsPlacedByIt`. It does not happen on one machine, with a simulated network and offset nodes ([missed-at-the-start](missed-at-the-start.md)). **Not settled** between real machines. |
+| K57 | Eight violations were missed as a cluster formed | The referee is fixed: `TestASpanBeforeTheFirstViolationIsPlacedByIt`. It does not happen on one machine, with a simulated network and offset nodes ([missed-at-the-start](missed-at-the-start.md)). **Not settled** between real machines, though the same sign on the new judge is [reproduced and explained](missed-at-the-start.md#the-cause). |
 | K58 | 31 s were `clear` under skew | Unknowable for a sender that is idle while it is cut off. With events, the time is `skew`. Both were forced ([outside-scenarios](outside-scenarios.md)), and a second reader agreed. That the first span was this case remains an inference. |
 | K59 | Four seeds of clock tests fail | Fixed: [kept-place-excuses-lateness](bug-kept-place-excuses-lateness.md). In two the audit was wrong: [oracle-weather](oracle-weather.md). Unknowable: 70310, in [closing-measurement](closing-measurement.md). |
 | K60 | Stray `skew` on good clocks | Unknowable after a frozen `poll`: [polling](polling.md). **Not settled:** after cuts between shards, and at the disk limit. |
