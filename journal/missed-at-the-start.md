@@ -59,7 +59,7 @@ A run of `tidewell` on that morning's main, which still copied relays, missed a 
 
 ## The cause
 
-It takes two things at once, and each earlier try had only one or was too short of first frames:
+It takes two things at once:
 
 - The cluster's time is over 5 ms **behind** the towers' clocks. All towers follow the first load machine, so that is a property of a set of machines.
 - A first frame has wide bounds and no estimate, because the first trips of its connection were slow.
@@ -83,7 +83,7 @@ To see it, start three nodes with `--clock offset=-22ms,apart`, and run `bench -
 
 | Referee | Nodes | Runs | Runs with misses | With "reported before" | With "clipped, but never uncertain" |
 |---|---|---|---|---|---|
-| Before | 22 ms slow | 6 | 2 (7 and 33) | 3 | 0 |
+| Before | 22 ms slow | 6 | 2 (7 and 33) | 3 | 0, but once in a like run |
 | After | 22 ms slow | 6 | 0 | 0 | 3 |
 | After | 22 ms fast | 6 | 0 | 0 | 0 |
 
