@@ -56,6 +56,8 @@ All of that was found, kept and tried, which put the relays further behind. A lo
 | Not kept: pass over a waiting candidate whose time is violated anyway, and try a label's overlap first | No gain: the overlaps themselves waited | 43 MB |
 | 3. **An edge rests behind a candidate that waits,** for up to 2 s of events, and then leaps | **1.1** | **2 MB** |
 
+With step 3, nine runs of `storm` at the model load all kept up, with a p99 of 147 to 167 ms and 427 to 452 MB. In turn with them bc6d8532 had 411, 409 and 158 ms, and 341 to 421 MB.
+
 The first guess was that the new yielding of visits had broken the leaps. No visit yielded at all. A group `over: pairs` does not rest, and so keeps this weakness.
 The patch that was not kept is in [experiments](../experiments/storm-pass-over).
 
@@ -70,7 +72,8 @@ Both are single runs on a busy machine.
 
 ## What stands in the way
 
-- `lists` still costs 2.5 times the plain rule. Before the change, reading the items of each state was 15% of it.
+- **`lists` is now the worst gap.** In those last turns its p99 was 1,096, 75 and 73 ms, against 35, 43 and 52, on a host that withheld little. That is worse than before its change, and the cause is not known: other changes came between.
+  In the judge alone it costs 2.5 times the plain rule. Before the change, reading the items of each state was 15% of it.
 - `locks` is half as slow again as bc6d8532, and was not profiled. Nor was `idle`, which takes 200 MB more.
 - A pair under `for` compares each finding with each tip, so a burst there costs as the square of its violations.
 - A count at its threshold seeks a proof pair by pair for each start.
