@@ -17,12 +17,14 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/experiment"
 	"github.com/skewmon/skewmon/internal/lab/live"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
+	"github.com/skewmon/skewmon/internal/lab/sim"
+	"github.com/skewmon/skewmon/internal/model/jsonl"
 )
 
 func init() {
 	register("lab", "Measure what tolerating inconsistency costs, against locking.", &struct {
 		Run    labRunCommand    `cmd:"" help:"Run a scenario, and write its schedule, results and report."`
-		Replay labReplayCommand `cmd:"" help:"Run a folder's experiment again. Exits 1 if what should repeat does not."`
+		Replay labReplayCommand `cmd:"" help:"Run a folder's experiment again, or explain one trial of it. Exits 1 if what should repeat does not."`
 		Host   labHostCommand   `cmd:"" help:"Run towers on this machine for a live experiment on another."`
 		Towers labTowersCommand `cmd:"" hidden:"" help:"Be one process of towers."`
 	}{})
@@ -88,10 +90,45 @@ func (c *labRunCommand) Run(ctx context.Context) error {
 type labReplayCommand struct {
 	Dir string `arg:"" help:"A folder that 'skewmon lab run' wrote."`
 	Out string `placeholder:"DIR" help:"The folder to write to. The default is replay, inside the first."`
+
+	Trial *int     `group:"One run" placeholder:"N" help:"Run only this trial again, and say what held up its convergence."`
+	Mode  string   `group:"One run" placeholder:"MODE" help:"lock-free or locking."`
+	Rate  *float64 `group:"One run" placeholder:"N" help:"Its rate in results.csv. The default is the scenario's own."`
+	Row   *float64 `group:"One run" placeholder:"N" help:"Its towers or second_rate in results.csv, if two things are swept."`
+	Trace string   `group:"One run" placeholder:"OUT" help:"Write its rules and events to this folder, for 'skewmon check'."`
 	labLiveFlags
 }
 
+func (c *labReplayCommand) runOne(ctx context.Context) error {
+	switch {
+	case c.Trial == nil || c.Mode == "":
+		return errors.New("to run one trial again, give both --trial and --mode")
+	case c.Out != "" || c.Credentials != "" || len(c.Cluster)+len(c.Hosts)+int(c.Port) > 0:
+		return errors.New("--out and the live engine's flags are for a whole experiment; one trial takes --trace")
+	}
+	again, err := experiment.Rerun(ctx, c.Dir, experiment.Choice{Trial: *c.Trial, Mode: c.Mode, Rate: c.Rate, Row: c.Row}, c.Trace)
+	if ctx.Err() != nil {
+		return errors.New("interrupted, so there are no results")
+	} else if err != nil {
+		return err
+	}
+	fmt.Println(again.Story)
+	if c.Trace != "" {
+		fmt.Printf("Its events start at %s: skewmon check --rules %s %s\n",
+			jsonl.FormatTime(sim.Origin), filepath.Join(c.Trace, experiment.RulesFile), filepath.Join(c.Trace, experiment.TraceFile))
+	}
+	if !again.Same {
+		fmt.Println("Its row of", experiment.ResultsFile, "DIFFERS from the original, so this is not the same run.")
+		return exitStatus(1)
+	}
+	fmt.Println("Its row of", experiment.ResultsFile, "is identical.")
+	return nil
+}
+
 func (c *labReplayCommand) Run(ctx context.Context) error {
+	if c.Trial != nil || c.Mode != "" || c.Rate != nil || c.Row != nil || c.Trace != "" {
+		return c.runOne(ctx)
+	}
 	e, err := experiment.Load(c.Dir)
 	if err != nil {
 		return err

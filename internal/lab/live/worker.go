@@ -172,7 +172,7 @@ func (r *run) halt(f schedule.Fault) error {
 	if err := r.note(true); err != nil {
 		return err
 	}
-	r.world.Pause(r.Process, r.sitOut(f))
+	r.world.Pause(r.Process, f.Start, r.sitOut(f))
 	r.Ended(world.FaultEnd{Kind: f.Kind})
 	return nil
 }

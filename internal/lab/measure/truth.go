@@ -81,6 +81,27 @@ func trueSpans(s *scenario.Scenario, changes []Change) (edges, unsettled []span,
 	return j.spans, settler.spans, nil
 }
 
+// Conflict is a time in which two neighbours were truly in conflict. A crash does not end one.
+type Conflict struct {
+	// Edge indexes the scenario's Rules.Edges.
+	Edge     int
+	From, To time.Duration
+}
+
+// Conflicts lists a run's, in order of their start.
+func Conflicts(s *scenario.Scenario, changes []Change) (conflicts []Conflict, err error) {
+	spans, _, err := trueSpans(s, changes)
+	newest := map[int]int{}
+	for _, x := range filter(spans, func(x span) bool { return x.standing == proven }) {
+		if i, ok := newest[x.edge]; ok && conflicts[i].To == x.from {
+			conflicts[i].To = x.to
+		} else {
+			newest[x.edge], conflicts = len(conflicts), append(conflicts, Conflict{x.edge, x.from, x.to})
+		}
+	}
+	return conflicts, err
+}
+
 // update judges an edge again, after one of its towers has changed.
 func (j *judge) update(a, b int, at time.Duration) error {
 	i, _ := slices.BinarySearch(j.s.Graph.Neighbours[a], b)

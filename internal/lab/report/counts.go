@@ -127,3 +127,8 @@ func upperEnd(r measure.Reading) any {
 	}
 	return r[measure.All].X
 }
+
+// Row is the line that one run has in the CSV file.
+func Row(s *scenario.Scenario, seed uint64, engine string, r measure.Result) []string {
+	return (&comparison{s: s, results: []measure.Result{r}}).rows(seed, engine)[1]
+}

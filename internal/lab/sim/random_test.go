@@ -178,7 +178,7 @@ func TestWithoutAReplayTheRangeHoldsWhatOneWouldShow(t *testing.T) {
 		run, want := play(t, labtest.Scenario(t, text), r.IntN(1000), world.LockFree)
 		recording := Record(run, world.LockFree)
 		recording.Replay = nil
-		got, err := recording.judge(run.Scenario)
+		got, err := recording.Judge(run.Scenario)
 		if seen := newTrace(t, run, world.LockFree, recording.Record).figures(recording.Record)["convergence"]; !agrees(got.Convergence, seen) {
 			t.Errorf("got %v, and the trace alone gives %v", got.Convergence, seen)
 		}

@@ -31,6 +31,7 @@ type engine struct {
 	Recording
 	trial  *schedule.Trial
 	world  *world.World
+	log    *world.Log
 	now    time.Duration
 	encode func(lab.State) event.State
 	// outages are those still to come.
@@ -41,10 +42,11 @@ type engine struct {
 
 // Run plays a schedule at one rate, and measures it.
 func Run(trial *schedule.Trial, mode world.Mode) (measure.Result, error) {
-	return Record(trial, mode).judge(trial.Scenario)
+	return Record(trial, mode).Judge(trial.Scenario)
 }
 
-func (recording Recording) judge(s *scenario.Scenario) (measure.Result, error) {
+// Judge gives the events to the detector, and measures the run.
+func (recording Recording) Judge(s *scenario.Scenario) (measure.Result, error) {
 	observer := measure.NewObserver(s, Origin)
 	if err := check.Frames(s.Rules, recording.Frames, observer.Take); err != nil {
 		return measure.Result{}, err
@@ -54,9 +56,12 @@ func (recording Recording) judge(s *scenario.Scenario) (measure.Result, error) {
 }
 
 // Record plays a schedule at one rate.
-func Record(trial *schedule.Trial, mode world.Mode) Recording {
+func Record(trial *schedule.Trial, mode world.Mode) Recording { return RecordWith(trial, mode, nil) }
+
+// RecordWith is Record, and fills the log.
+func RecordWith(trial *schedule.Trial, mode world.Mode, log *world.Log) Recording {
 	s := trial.Scenario
-	e := &engine{trial: trial, encode: s.Encoder(), reporters: make([]*reporter, len(s.Graph.Names))}
+	e := &engine{trial: trial, log: log, encode: s.Encoder(), reporters: make([]*reporter, len(s.Graph.Names))}
 	e.start(mode)
 	e.play(s.End())
 	for _, r := range e.reporters {
@@ -70,6 +75,7 @@ func Record(trial *schedule.Trial, mode world.Mode) Recording {
 func (e *engine) start(mode world.Mode) {
 	s := e.trial.Scenario
 	e.world, e.outages = world.New(e.trial, mode, e), e.trial.Outages()
+	e.world.Log = e.log
 	// The towers are up as long before the run as after it.
 	e.now = s.Duration - s.End()
 	for process := range s.Processes() + 1 {
@@ -105,7 +111,7 @@ func (e *engine) apply(o schedule.Outage) {
 	case o.Over:
 		e.Ended(world.FaultEnd{Kind: o.Kind})
 	case o.Kind == scenario.Pause:
-		e.world.Pause(o.Target, o.End)
+		e.world.Pause(o.Target, e.now, o.End)
 	default:
 		e.world.Crash(o.Target)
 		for tower, end := e.trial.Scenario.Towers(o.Target); tower < end; tower++ {

@@ -14,6 +14,7 @@ import (
 func (w *World) Fork(now time.Duration, engine Engine) *World {
 	fork := new(*w)
 	fork.engine, fork.faults, fork.weather, fork.agenda.tasks = engine, nil, nil, nil
+	fork.Log = nil
 	fork.service = &lockService{fork, w.service.random.fork(), slices.Clone(w.service.locks)}
 	for _, f := range w.weather {
 		if f.Start <= now && now < f.End {

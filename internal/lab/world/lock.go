@@ -32,6 +32,7 @@ type lockClient struct {
 
 func (t *tower) acquire() {
 	t.lock.wanted, t.lock.ticket = true, t.rise(t.lock.ticket)
+	t.w.Log.asked(t)
 	t.askAfresh()
 }
 
@@ -141,11 +142,16 @@ func (s *lockService) free(tower int) {
 // that wait for somebody else, which keeps many at work, but not one that has
 // waited a whole lease, or a hub would starve.
 func (s *lockService) consider(tower int) {
-	l := &s.locks[tower]
-	if l.waiting && !slices.ContainsFunc(s.w.Graph.Neighbours[tower], func(n int) bool {
+	l, neighbours := &s.locks[tower], s.w.Graph.Neighbours[tower]
+	if !l.waiting {
+		return
+	}
+	if i := slices.IndexFunc(neighbours, func(n int) bool {
 		other := &s.locks[n]
 		return other.held || other.waiting && other.queued < min(l.queued, s.w.now-s.w.Locking.Lease)
-	}) {
+	}); i >= 0 {
+		s.w.Log.blocked(tower, neighbours[i])
+	} else {
 		s.grant(tower)
 	}
 }
@@ -162,6 +168,11 @@ func (s *lockService) grant(tower int) {
 	s.w.send(m, s.random.Rand)
 	s.w.at(expires, func(w *World) {
 		if l := &w.service.locks[tower]; l.held && l.expires == expires {
+			for _, n := range w.Graph.Neighbours[tower] {
+				if w.service.locks[n].waiting {
+					w.Log.hindered(n, Hindrance{Obstacle: ByLease, At: expires, Until: expires, Peer: tower})
+				}
+			}
 			w.service.free(tower)
 		}
 	})

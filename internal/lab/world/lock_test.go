@@ -88,7 +88,7 @@ faults:
 			}
 			// Some holders sleep on their grant, perhaps past its lease.
 			if t := r.towers[m.To]; t.Rand.IntN(20) == 0 {
-				r.Pause(m.To, r.now+time.Duration(t.Rand.Int64N(int64(2*r.Locking.Lease))))
+				r.Pause(m.To, r.now, r.now+time.Duration(t.Rand.Int64N(int64(2*r.Locking.Lease))))
 			}
 			return false
 		}
@@ -133,7 +133,7 @@ func TestLeasesOutliveTheirHolder(t *testing.T) {
 	const victim = 7
 	for name, fell := range map[string]func(*rig){
 		"crashed": func(r *rig) { r.Crash(victim) },
-		"paused":  func(r *rig) { r.Pause(victim, 100*time.Millisecond) },
+		"paused":  func(r *rig) { r.Pause(victim, r.now, 100*time.Millisecond) },
 	} {
 		r := newRig(t, busy, 1, Locking)
 		var granted, first, back time.Duration

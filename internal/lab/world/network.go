@@ -87,6 +87,10 @@ func (w *World) send(m Message, random *rand.Rand) {
 	delay, lost := n.Delay/2+exponential(random, n.Delay/2), random.Float64() < n.Loss
 	if random.Float64() < n.SlowShare {
 		delay += n.SlowDelay
+		w.Log.hinderedMessage(&m, BySlowness, 0)
+	}
+	if lost {
+		w.Log.hinderedMessage(&m, ByLoss, 0)
 	}
 	for i := range w.weather {
 		f := &w.weather[i]
@@ -94,6 +98,7 @@ func (w *World) send(m Message, random *rand.Rand) {
 			continue
 		}
 		delay, lost = delay+f.By, lost || f.Kind != scenario.Delay
+		w.Log.hinderedMessage(&m, ByFault, f.Kind)
 		if !f.struck {
 			f.struck = true
 			w.engine.Struck(Strike{At: w.now, Spell: f.Seed})

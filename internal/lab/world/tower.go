@@ -46,6 +46,7 @@ func (w *World) startTower(id int, state lab.State, seed uint64) *tower {
 	}
 	w.towers[id] = t
 	t.set(state)
+	w.Log.moved(t, Restarted, nil)
 	t.at(max(w.now, 0), func(t *tower) {
 		t.after(time.Duration(t.Rand.Int64N(int64(w.Refresh))), (*tower).refresh)
 		t.planHop()
@@ -97,10 +98,11 @@ func (t *tower) refresh() {
 
 func (t *tower) receive(m *Message) {
 	learned := false
-	for _, news := range m.News {
+	for k, news := range m.News {
 		i, ok := slices.BinarySearch(t.Neighbours, news.Tower)
 		if ok && news.Version > t.versions[i] {
 			t.remember(i)
+			t.w.Log.prompted(t, &m.News[k])
 			t.View[i], t.versions[i], learned = news.State, news.Version, true
 			t.monitor.Receive(news.Stamp)
 		}
@@ -131,11 +133,14 @@ func (t *tower) suffer(f *schedule.Fault) {
 	switch f.Kind {
 	case scenario.StaleRead:
 		t.stale = append(t.stale, f.By)
+		t.w.Log.prompted(t, nil)
+		t.w.Log.hindered(t.ID, Hindrance{ByFault, f.Kind, t.w.now, t.w.now, t.ID})
 	case scenario.Perturb:
 		t.w.Tally.Delivered[f.Kind]++
 		before := t.State
 		if next := schedule.Arbitrary(t.w.Scenario, t.ID, f.Seed); next != before {
 			t.change(next)
+			t.w.Log.moved(t, Perturbed, nil)
 		}
 		t.ended(f.Kind, t.State != before)
 	default:
@@ -223,14 +228,15 @@ func (t *tower) act() {
 
 // step runs the program on what the tower has seen.
 func (t *tower) step(seen *lab.Tower) {
-	next, counter := t.State, &t.w.Tally.Steps
+	next, counter, kind := t.State, &t.w.Tally.Steps, Stepped
 	if t.hopping {
-		next, counter, t.hopping = t.w.Program.Hop(seen), &t.w.Tally.Hops, false
+		next, counter, kind, t.hopping = t.w.Program.Hop(seen), &t.w.Tally.Hops, Hopped, false
 	} else if t.w.Program.Enabled(seen) {
 		next = t.w.Program.Step(seen)
 	}
 	if next != t.State {
 		t.w.count(counter)
 		t.change(next)
+		t.w.Log.moved(t, kind, seen.View)
 	}
 }

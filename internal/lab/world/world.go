@@ -109,6 +109,8 @@ func (t *Tally) Add(o Tally) {
 // World is some or all of a run. Times are true times from the run's start.
 type World struct {
 	Tally Tally
+	// Log, if it is set before any tower starts, learns why each one moves.
+	Log *Log
 
 	*scenario.Scenario
 	trial  *schedule.Trial
@@ -176,10 +178,11 @@ func (w *World) Restart(now time.Duration, crash schedule.Fault) {
 	w.engine.Ended(FaultEnd{Kind: scenario.Crash})
 }
 
-// Pause holds back all that a process's towers would do before the given time.
-func (w *World) Pause(process int, until time.Duration) {
+// Pause holds back all that a process's towers would do from now until the given time.
+func (w *World) Pause(process int, now, until time.Duration) {
 	for id, end := w.Towers(process); id < end; id++ {
 		w.towers[id].pausedUntil = until
+		w.Log.hindered(id, Hindrance{ByFault, scenario.Pause, now, until, id})
 	}
 }
 

@@ -1,0 +1,19 @@
+# How the lab explains one run
+
+A user saw runs of one scenario converge in 3.9 ms and in 11.5 ms, and could not learn why.
+
+## Play it again, and keep the causes
+
+| Option | Outcome |
+|---|---|
+| Write every run's events during `lab run` | Rejected. One run of 600 towers has about 6,500 events, an experiment up to 400,000 runs, and few are ever read. |
+| Infer the causes from the events | Rejected. Stamps show what a tower had received, but not a view that a fault had aged, a lost message or a queue at the lock service. |
+| Play the run again with a log in `world` | Chosen. A simulated run depends only on its scenario, seed, trial, rate and mode. |
+
+The log draws no random number and never calls the program, since a user's `Enabled` may draw one. The replay's row is compared with `results.csv`, so a story of some other run does not pass for this one's. A live run is refused: its simulated twin has the same faults, but other delays and so another story.
+
+## What counts as a cause
+
+A step's cause is the move whose news woke the idle tower, or else its own last move. One cause for each step makes a chain that can be read. All the news that a tower had heard would soon be the whole network. What is off the chain is noted beside the step: outdated views, the neighbours ahead at the lock service, and the faults that touched the tower, its lock or that news.
+
+These are facts, not counterfactuals. Whether a stale read changed a step would take another call of the program, with the same random numbers. Nor does the chain follow a lock's holder to learn why that one was slow.
