@@ -17,3 +17,7 @@ The log draws no random number and never calls the program, since a user's `Enab
 A step's cause is the move whose news woke the idle tower, or else its own last move. One cause for each step makes a chain that can be read. All the news that a tower had heard would soon be the whole network. What is off the chain is noted beside the step: outdated views, the neighbours ahead at the lock service, and the faults that touched the tower, its lock or that news.
 
 These are facts, not counterfactuals. Whether a stale read changed a step would take another call of the program, with the same random numbers. Nor does the chain follow a lock's holder to learn why that one was slow.
+
+## The worst trial
+
+The report draws the trial with the slowest run of either mode, at the scenario's own rate. A run's timelines take 48 KB, and a live run cannot be played again. So the experiment keeps those of the worst trial so far, and drops the others as each pair ends. Ties go to the earlier trial, which keeps the report the same on any number of cores.

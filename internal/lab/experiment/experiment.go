@@ -200,13 +200,15 @@ func (e *Experiment) compare(ctx context.Context, s *scenario.Scenario, progress
 	defer func() { _ = runs.Wait() }() // drawing a schedule calls the program, which may panic
 	results := make([]measure.Result, s.Trials*len(s.Rates)*len(world.Modes))
 	failures, first := make([]error, len(results)), 0
+	worst := worstTrial{halfDone: map[int]bool{}}
 	for number := 1; number <= s.Trials && running.Err() == nil; number++ {
 		trial := schedule.New(s, e.Seed, number)
 		for _, rate := range s.Rates {
+			pair := results[first : first+len(world.Modes)]
 			for i := range world.Modes {
 				// The modes take turns to go first, so that neither always meets a warmer machine.
 				mode := world.Modes[(i+number)%2]
-				r, failure := &results[first+int(mode)], &failures[first+int(mode)]
+				r, failure := &pair[mode], &failures[first+int(mode)]
 				runs.Go(func() (err error) {
 					if running.Err() != nil {
 						return nil // the cause is returned below
@@ -219,8 +221,10 @@ func (e *Experiment) compare(ctx context.Context, s *scenario.Scenario, progress
 						return err
 					}
 					r.Trial, r.Rate, r.Mode, r.Planned = number, rate, mode, run.Planned()
-					if number > 1 {
-						r.DropTimelines() // only the first is drawn
+					if rate == s.OwnRate() {
+						worst.ended(number, pair)
+					} else {
+						r.DropTimelines()
 					}
 					return nil
 				})

@@ -76,7 +76,7 @@ func TestReplayIsIdenticalOnAnyNumberOfCores(t *testing.T) {
 func TestAnswers(t *testing.T) {
 	const towers = "name: <script>x</script>\ntopology: {kind: hexagonal, towers: 49}\nduration: 100ms\n"
 	for text, want := range map[string]string{
-		"trials: 10\nnetwork: {delay: 1ms}\noptions: {channels: 20}":                 `lock-free does better on time in violation and convergence`,
+		"trials: 10\nnetwork: {delay: 1ms}\noptions: {channels: 20}":                 `lock-free does better on convergence and time in violation`,
 		"trials: 20\nfaults: [{kind: stale-read, age: 10ms, rate: 500, sweep: [0]}]": `(?s)locking does better on .*recovery from stale reads.*cross over on time in violation: lock-free is ahead at 0 .* locking at 500`,
 		"trials: 2":                         "show no winner.*needs 6 trials",
 		"trials: 2\noptions: {channels: 2}": `(?s)no winner.*2 lock-free and 2 locking had not converged`,

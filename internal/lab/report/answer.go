@@ -71,8 +71,12 @@ func (c *comparison) headline() string {
 		if faults != nil {
 			won = append(won, recoveryFrom+series(faults))
 		}
-		if won != nil {
-			claims = append(claims, fmt.Sprintf("%v does better on %s", mode, series(won)))
+		if won == nil {
+			continue
+		}
+		claims = append(claims, fmt.Sprintf("%v does better on %s", mode, series(won)))
+		if won[0] == c.figures[0].name {
+			slices.Reverse(claims) // convergence leads
 		}
 	}
 	if claims == nil {

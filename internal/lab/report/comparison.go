@@ -8,7 +8,6 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/chart"
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	"github.com/skewmon/skewmon/internal/lab/scenario"
-	"github.com/skewmon/skewmon/internal/lab/schedule"
 	"github.com/skewmon/skewmon/internal/lab/world"
 )
 
@@ -36,9 +35,8 @@ func Comparison(s *scenario.Scenario, seed uint64, engine string, results []meas
 		Title: s.Name, Source: s.Source.Text, Answer: c.answer(), Terms: c.terms(), rows: c.rows(seed, engine),
 		Setting: fmt.Sprintf("Program %s on %d towers and %d edges. %d runs of %v on the %s engine, seed %d.",
 			s.ProgramName, len(s.Graph.Names), len(s.Rules.Edges), len(results), s.Duration, engine, seed),
-		Sections: slices.Concat(c.sweep(), c.recoveries(), []Section{
-			c.distribution(), c.timeline(schedule.New(s, seed, 1).At(s.OwnRate())), c.ranges(), c.effort(), c.faults(),
-		}),
+		Sections: slices.Concat(
+			[]Section{c.distribution(), c.timeline(seed, engine)}, c.sweep(), c.recoveries(), []Section{c.ranges(), c.effort(), c.faults()}),
 	}
 }
 

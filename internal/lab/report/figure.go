@@ -57,11 +57,11 @@ func figures(s *scenario.Scenario, levels []measure.Level) (list []*figure) {
 		f.own = &f.levels[own]
 		list = append(list, f)
 	}
+	add("convergence", milliseconds, measure.Convergence, "")
 	for _, kind := range kinds(s) {
 		add(recoveryFrom+nouns[kind][1], milliseconds, measure.RecoveryFrom(kind), mostlyHarmless(&levels[own], kind))
 	}
 	add("time in violation", share, measure.ViolatedShare(s.Duration), "")
-	add("convergence", milliseconds, measure.Convergence, "")
 	return list
 }
 

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -42,13 +43,20 @@ func (c *comparison) horizon(last float64) float64 {
 	return min(math.Ceil(last*1.15+1), ms(c.s.Duration))
 }
 
-func (c *comparison) timeline(trial *schedule.Trial) Section {
+// timeline draws the trial whose run was the slowest to converge, in either mode.
+func (c *comparison) timeline(seed uint64, engine string) Section {
+	worst := slices.MaxFunc(slices.Concat(c.own.Runs[:]...), measure.BySlowness)
+	trial := schedule.New(c.s, seed, worst.Trial).At(worst.Rate)
 	section := Section{
-		Title: "Timeline of the first trial",
-		Note:  "Edges in conflict" + c.at() + ". Both modes start from the same states and get the same faults, which are marked below each plot.",
+		Title: "Timeline of the worst trial",
+		Note: fmt.Sprintf("Edges in conflict in trial %d%s. No run was slower to converge than its %v one. "+
+			"Both modes start from the same states and get the same faults, which are marked below each plot.", worst.Trial, c.at(), worst.Mode),
+	}
+	if engine == "sim" {
+		section.Note += fmt.Sprintf(" To learn what held it up, run: skewmon lab replay DIR --trial %d --mode %v", worst.Trial, worst.Mode)
 	}
 	binWidth := ms(c.s.Duration) / measure.Bins
-	runs, last, most := []measure.Result{c.own.Runs[0][0], c.own.Runs[1][0]}, 0.0, 1.0
+	runs, last, most := []measure.Result{c.own.Runs[0][worst.Trial-1], c.own.Runs[1][worst.Trial-1]}, 0.0, 1.0
 	for _, f := range trial.Faults {
 		if f.Kind != scenario.StaleRead {
 			last = max(last, ms(f.End))
