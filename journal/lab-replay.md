@@ -21,3 +21,11 @@ These are facts, not counterfactuals. Whether a stale read changed a step would 
 ## The worst trial
 
 The report draws the trial with the slowest run of either mode, at the scenario's own rate. A run's timelines take 48 KB, and a live run cannot be played again. So the experiment keeps those of the worst trial so far, and drops the others as each pair ends. Ties go to the earlier trial, which keeps the report the same on any number of cores.
+
+## On a shared cluster
+
+The lab used to replace all rules. It now adds one set, and removes it.
+
+- **One fixed name, not one for each run.** Two labs would share the towers' names anyway. With a fixed name the second is refused, and so is one that follows a killed lab, with the way to clean up. Random names would pile up unseen.
+- **Another epsilon is refused, not adopted.** The scenario's clocks, the length of its runs and its report all depend on it.
+- **A fold fails the run.** The lab's own cluster has `fold: false`, but a shared one's setting is not the lab's to change, and a fold would pass for one long violation.

@@ -30,10 +30,10 @@ func init() {
 	}{})
 }
 
-// labLiveFlags take nothing from the environment, because the lab replaces the
-// rules of the cluster that it is given.
+// labLiveFlags take nothing from the environment, because the lab adds a
+// rule and made-up processes to the cluster that it is given.
 type labLiveFlags struct {
-	Cluster     []string `group:"Live engine" placeholder:"HOST:PORT" help:"Use this cluster, and REPLACE ITS RULES. The default is to start one."`
+	Cluster     []string `group:"Live engine" placeholder:"HOST:PORT" help:"Use this cluster, and add the set of rules skewmon-lab to it meanwhile. The default is to start one."`
 	Hosts       []string `group:"Live engine" placeholder:"HOST:PORT" help:"Run the towers on these machines, where 'skewmon lab host' listens."`
 	Credentials string   `group:"Live engine" placeholder:"DIR" help:"The admin folder from 'skewmon secure', for the cluster and the hosts."`
 	Port        uint16   `group:"Live engine" placeholder:"N" help:"Use ports from this one up: three for the nodes, then one for each process of towers and for the locks. The default is any that are free."`
@@ -50,6 +50,7 @@ func (f labLiveFlags) run(ctx context.Context, e *experiment.Experiment, dir str
 		defer stop()
 	}
 	e.Live = live.Config{Cluster: f.Cluster, Hosts: f.Hosts, Credentials: f.Credentials, Port: int(f.Port)}
+	e.Live.Warn = func(err error) { fmt.Fprintln(os.Stderr, "Warning:", err) }
 	start, shown := time.Now(), time.Now()
 	e.Progress = func(done, total int) {
 		if elapsed := time.Since(start); time.Since(shown) > min(time.Second+elapsed/5, 30*time.Second) {

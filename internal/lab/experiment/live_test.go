@@ -66,7 +66,7 @@ func TestLiveOnOneMachine(t *testing.T) { checkLive(t, live.Config{Binary: local
 func TestLiveOnSecuredHosts(t *testing.T) {
 	dir := t.TempDir()
 	secrets, rules := filepath.Join(dir, "secrets"), filepath.Join(dir, "rules.yaml")
-	if err := errors.Join(secure.Create(secrets, nil), os.WriteFile(rules, []byte("epsilon: 1ms\nrules: []"), 0o600)); err != nil {
+	if err := errors.Join(secure.Create(secrets, nil), os.WriteFile(rules, []byte("epsilon: 50ms\nrules: []"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	guard, err := secure.LoadNode(filepath.Join(secrets, secure.NodeFolder))

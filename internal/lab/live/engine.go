@@ -37,8 +37,10 @@ const nodes = 3
 type Config struct {
 	// Binary is the program for local nodes and towers. It defaults to the running one.
 	Binary string
-	// Cluster is a running cluster, whose rules are replaced.
+	// Cluster is a running cluster, which has the lab's set of rules for as long as the engine is open.
 	Cluster []string
+	// Warn, if set, is told if that set could not be removed. The results stand all the same.
+	Warn func(error)
 	// Hosts are the machines that run the towers. They need Cluster.
 	Hosts []string
 	// Credentials is an admin folder, for the cluster and the hosts.
@@ -88,12 +90,14 @@ func (e *Engine) open(ctx context.Context, seed uint64, config Config) error {
 	}
 	cluster := client.New(config.Cluster, credentials)
 	e.undo = append(e.undo, cluster.Close)
+	rule := e.scenario.Rules.Rules[0].Name
 	if given {
-		if err := applyRules(ctx, cluster, e.scenario); err != nil {
+		if err := e.addRules(ctx, cluster, config.Warn); err != nil {
 			return err
 		}
+		rule = ownSet
 	}
-	e.monitor = follow(ctx, cluster)
+	e.monitor = follow(ctx, cluster, rule)
 	e.undo = append(e.undo, e.monitor.stop)
 	if err := e.connect(ctx, config, credentials); err != nil {
 		return err
@@ -117,14 +121,6 @@ func (e *Engine) startCluster(ctx context.Context, config Config) ([]string, err
 	}
 	e.undo = append(e.undo, cluster.Close)
 	return cluster.Addresses(), nil
-}
-
-func applyRules(ctx context.Context, cluster *client.Client, s *scenario.Scenario) error {
-	applied, err := cluster.ApplyRules(ctx, s.Rules.Marshal(), 0, 0)
-	if err == nil {
-		time.Sleep(min(time.Until(time.Unix(0, int64(applied.Everywhere()))), patience))
-	}
-	return err
 }
 
 // connect dials the hosts, or serves as the only one.

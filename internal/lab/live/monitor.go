@@ -34,11 +34,11 @@ type monitor struct {
 	done     chan *measure.Observer
 }
 
-func follow(ctx context.Context, cluster *client.Client) *monitor {
+func follow(ctx context.Context, cluster *client.Client, rule string) *monitor {
 	ctx, stop := context.WithCancel(ctx)
 	m := &monitor{cluster: cluster, stop: stop, failed: make(chan error, 1), done: make(chan *measure.Observer, 1)}
 	go func() {
-		m.failed <- cluster.Verdicts(ctx, client.Query{After: api.Now, Follow: true, Status: "all"}, m.take)
+		m.failed <- cluster.Verdicts(ctx, client.Query{After: api.Now, Follow: true, Rules: []string{rule}, Status: "all"}, m.take)
 	}()
 	return m
 }

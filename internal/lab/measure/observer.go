@@ -2,6 +2,7 @@ package measure
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -78,6 +79,9 @@ func (o *Observer) Take(v *verdict.Verdict) {
 	}
 	if v.Reason == verdict.Error {
 		o.failure = cmp.Or(o.failure, o.s.ConflictError(v.Processes[0], v.Processes[1], v.Message))
+	}
+	if v.Folded { // a shared cluster may have `fold: true`
+		o.failure = cmp.Or(o.failure, errors.New("the cluster folded a storm of violations, which hides their times: use fewer towers, or a cluster with `fold: false`"))
 	}
 	o.advance(e, from)
 	switch {
