@@ -90,6 +90,17 @@ This has [the changes to waits](waits-on-the-new-judge.md), a checkpoint of 10 m
 The slowest no longer share one stage. In these two runs 52 and 83% of them met a collection, against 7 and 16% of all. Over loopback, p99 without a sync of over 4 ms was 28 to 29.
 The network's run of 115 ms had one spell in which the judge's queue reached 65 ms, with no checkpoint or collection. We did not find its cause.
 
+### With 40 towers to a connection
+
+Commit 87dbfed4 ran three times for 8 s, after a ramp and 6 s. Both aims are missed here too.
+
+| ms | p50 | p99 | Aim | Usual flush |
+|---|---|---|---|---|
+| Loopback | 12, 14, 13 | **24, 29, 28** | 15 | 10 |
+| `--network` | 34, 39, 35 | **63, 77, 62** | 30 | 15 to 20 |
+
+In five of the six, the pacer answered some stall with an interval up to three times as long, and in one of those that made most of the slowest 1%. We did not try a gentler answer.
+
 ### Between machines
 
 Three nodes of four cores and a load machine of eight ran 64b703ee, NATS JetStream at a flush of 20 ms, and bc6d8532 in turn, for 12 s each. No finished run had a wrong or missed verdict.
