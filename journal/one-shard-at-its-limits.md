@@ -68,7 +68,10 @@ They were not traced. Without the stagger the second fails too, at seed 10 of 60
 | Long windows are joined in tiles, and their meetings are not counted one by one. A backlog is admitted in lumps. | 16.0 s |
 | With entries that grow | No better: it had not ended after 78 s, where the row above took 75 |
 | A node keeps 100 ms of work in hand, not 50, and may be 300 ms ahead of its peers, not 100. Spare threads at all times. | 11.5 s, in 1.65 GB |
-| The same without spare threads, and with half the room for garbage | 17.1 s, in 775 MB |
+| **As shipped:** the same without spare threads, and with half the room for garbage | **17.1 s,** in 775 MB |
+| That, with spare threads while many senders are over 2 s behind. Not kept. | About 26 s, on a host that withheld 5 s of CPU |
+
+So the run of 11.5 s is unexplained. It may have been the room for garbage, or luck: no setting was run twice.
 
 **The first cause.** An outage's events have bounds that are seconds wide, so each search reached the full 500 ms, and met a hundred times as many intervals. But test 2 refutes all beyond epsilon unless the clocks are in doubt,
 and doubted clocks with such bounds are `uncertain` anyway. `clock.Reach` now says so.
