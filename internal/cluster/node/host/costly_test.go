@@ -26,6 +26,9 @@ func sameMoment(process string, states int) (frames []event.Frame) {
 }
 
 func TestACostlyRuleHoldsUpNeitherAnEntryNorARead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow under the race detector to share the machine")
+	}
 	t.Parallel()
 	g := startAlone(t, vfs.NewMem(1), false, func(*shard.Outcome) {})
 	defer g.Close()
