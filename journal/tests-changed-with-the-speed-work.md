@@ -23,12 +23,12 @@ This is a second reading of the changes after 1f30fdab, by one who wrote none of
 | An old client's expired resend gets `sealed` | "An event that can no longer be judged ... may be refused instead, before it is acknowledged." |
 | The weather's audit, at restarts | "Each run of a process's events gets its clock once, from that process's own evidence." And a stretch "gets one verdict", which `standsAt` follows. A stretch in `clear` time is still a fault. |
 | `joinsViolations`, and `Doubting` in the test of lists | They admit a short `skew` where the time was `clear`, and no proof. |
-| The scenarios' new transcripts | Most gaps grew, and three `clear` spans became `skew`. The gaps that shrank lie at a close or a restart, and "a `gap` is widened to cover that uncertainty" still holds for the two whose stories I read. |
+| The scenarios' new transcripts | Most gaps grew, and three `clear` spans became `skew`. The gaps that shrank lie at a close or a restart, and "a `gap` is widened to cover that uncertainty" still holds for the three whose stories I read. |
 
 **One reservation about `verify`.** It also lets a violation's own `from` be late, by an earlier frame's wide bounds. The contract raises a `from` "only by what those bounds allow", but also says that it never decreases. Both cannot always hold, and the docs now say which gives way.
 
-**The pairs' holes.** I ran the tight stories on a pair that either member satisfies. Of 2,333 in which both members run throughout, 49 had a `clear` span within an unbroken violation. None was longer than the clocks' uncertainty, and no violation lacked a verdict.
-In the two such holes that I read, no message ordered the changes. In another story, a hole lay before the first witness, at the member's first event. Five handovers by message, four of them with a third change, all gave `skew`. One through a relay that never reported gave 4 ms of `clear`.
+**The pairs' holes.** I ran the tight stories on a pair that either member satisfies. Of 2,333 in which both members run throughout, 49 had a `clear` span within an unbroken violation. The checker found no `clear` time further than the clocks' uncertainty from a span's ends, and no violation without a verdict.
+In the two holes that I read, no message ordered the changes. In another story, a hole lay before the first witness, at the member's first event. Five handovers by message, four of them with a third change, all gave `skew`. One through a relay that never reported gave 4 ms of `clear`.
 So pairs get no row, but they are less careful than counts. The promise now names the uncertainty of a span's ends, as the contract does.
 
 ## Changes that are as strict, or went with their machinery
@@ -53,7 +53,7 @@ They cannot fail by chance, but any change to a replica's timing may make them f
 ## No merge undid a fix
 
 The history has no merge commits. A script listed each commit that puts back a line of Go, of over 25 characters, which an earlier one had removed. It found five, of one line each.
-Three were read and are deliberate, and the other two were not. It would miss a fix that only added lines and was then dropped, but that fix's test would not.
+All are deliberate. It would miss a fix that only added lines and was then dropped, but that fix's test would not.
 
 ## Not reached
 
