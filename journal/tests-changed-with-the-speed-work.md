@@ -23,6 +23,8 @@ This is a second reading of the changes after 1f30fdab, by one who wrote none of
 | An old client's expired resend gets `sealed` | "An event that can no longer be judged ... may be refused instead, before it is acknowledged." |
 | The weather's audit, at restarts | "Each run of a process's events gets its clock once, from that process's own evidence." And a stretch "gets one verdict", which `standsAt` follows. A stretch in `clear` time is still a fault. |
 | `joinsViolations`, and `Doubting` in the test of lists | They admit a short `skew` where the time was `clear`, and no proof. |
+| The benchmark's referee dates a pair's first `uncertain` span earlier | "A span's ends are dated to within the clocks' uncertainty." It holds for 250 ms, by the towers' true offsets, and does not touch `clear` spans or proofs. It does count a true violation as `uncertain` that [the judge need not have doubted](missed-at-the-start.md). |
+| The referee lets a pair be cited again at a skew span's end | "A violation that outlasts the window is reported at the window's end." Only once, clipped, and at that very date. |
 | The scenarios' new transcripts | Most gaps grew, and three `clear` spans became `skew`. The gaps that shrank lie at a close or a restart, and "a `gap` is widened to cover that uncertainty" still holds for the three whose stories I read. |
 
 **One reservation about `verify`.** It also lets a violation's own `from` be late, by an earlier frame's wide bounds. The contract raises a `from` "only by what those bounds allow", but also says that it never decreases. Both cannot always hold, and the docs now say which gives way.
@@ -34,7 +36,7 @@ So pairs get no row, but they are less careful than counts. The promise now name
 ## Changes that are as strict, or went with their machinery
 
 - Stricter: the tests of relays, of a copy that is ahead of its home, of a fold across an upgrade, of bursts, and of `clear` spans within a violation.
-- Gone with what they tested: leases, cues, closing measurements and full rules. The test of a short freeze was kept.
+- Gone with what they tested: leases, cues, closing measurements and full rules. The test of a short freeze was kept, and a cued sender's export is still compared with its live verdicts.
 - The drain's test reads from a node that is still a member, and checks the same events. The queue's test of work in hand allows for the queue's limit in bytes.
 - A test that compared two timings is a benchmark. So nothing in CI now notices work for each listed process in an idle entry.
 
@@ -52,12 +54,13 @@ They cannot fail by chance, but any change to a replica's timing may make them f
 
 ## No merge undid a fix
 
-The history has no merge commits. A script listed each commit that puts back a line of Go, of over 25 characters, which an earlier one had removed. It found five, of one line each.
-All are deliberate. It would miss a fix that only added lines and was then dropped, but that fix's test would not.
+The history has no merge commits. A script listed each commit that puts back a line of Go, of over 25 characters, which an earlier one had removed. It found six, of one line each.
+All are deliberate, a0e0b3df among them. It would miss a fix that only added lines and was then dropped, but that fix's test would not.
 
 ## Not reached
 
 - The tests that went with the old judge's packages, and the sixteen stories that were ported from them.
 - Whether count-waits-for-refused is mended on real nodes, and whether the contract's sentence on archives covers nested splits.
 - The cases that shared-process-never-refused and the false proofs by offsets are limits.
+- Whether `mayDoubt` covers every doubt, now that a search stops at epsilon by it, and the followers' previews of verdicts. Those are changes of code that asked for a reader.
 - The list of fields that no checkpoint saves, and whether `verify` still catches its planted bugs.
