@@ -14,7 +14,7 @@ The log draws no random number and never calls the program, since a user's `Enab
 
 ## What counts as a cause
 
-A step's cause is the move whose news woke the idle tower, or else its own last move. One cause for each step makes a chain that can be read. All the news that a tower had heard would soon be the whole network. What is off the chain is noted beside the step: outdated views, the neighbours ahead at the lock service, and the faults that touched the tower, its lock or that news.
+A step's cause is the move whose news woke the idle tower, or else its own last move. A first version blamed a stale read for any step that it had woken the tower for, even one on a true view, which cut the chain short. Such a step now goes to the news that came meanwhile. One cause for each step makes a chain that can be read. All the news that a tower had heard would soon be the whole network. What is off the chain is noted beside the step: outdated views, the neighbours ahead at the lock service, and the faults that touched the tower, its lock or that news.
 
 These are facts, not counterfactuals. Whether a stale read changed a step would take another call of the program, with the same random numbers. Nor does the chain follow a lock's holder to learn why that one was slow.
 

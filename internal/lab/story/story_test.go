@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/lab/labtest"
 	"github.com/skewmon/skewmon/internal/lab/measure"
 	_ "github.com/skewmon/skewmon/internal/lab/programs"
+	"github.com/skewmon/skewmon/internal/lab/scenario"
 	"github.com/skewmon/skewmon/internal/lab/schedule"
 	"github.com/skewmon/skewmon/internal/lab/sim"
 	"github.com/skewmon/skewmon/internal/lab/world"
@@ -57,7 +58,12 @@ func TestTheStoryNamesWhatHeldARunUp(t *testing.T) {
 }
 
 func TestTheLogAgreesWithTheTrueStates(t *testing.T) {
-	s := labtest.Scenario(t, "hop_rate: 20"+labtest.Storm)
+	for _, program := range []string{"hop_rate: 20", "program: matching"} {
+		checkLog(t, labtest.Scenario(t, program+labtest.Storm))
+	}
+}
+
+func checkLog(t *testing.T, s *scenario.Scenario) {
 	for _, mode := range world.Modes {
 		log, made := world.NewLog(len(s.Graph.Names)), make([]int, len(s.Graph.Names))
 		for _, c := range sim.RecordWith(schedule.New(s, 1, 1).At(200), mode, log).Changes {
@@ -69,14 +75,26 @@ func TestTheLogAgreesWithTheTrueStates(t *testing.T) {
 			if m.At != c.At || m.To != c.State || (m.Lock != nil) != (mode == world.Locking && m.Kind >= world.Stepped) {
 				t.Fatalf("%v: %+v is logged as %+v", mode, c, m)
 			}
-			if x := m.Cause; x != nil && (x.At > m.Woke || m.Woke > m.At || x.Tower != m.Tower && !slices.Contains(s.Graph.Neighbours[m.Tower], x.Tower)) {
-				t.Fatalf("%v: %+v cannot have caused %+v", mode, x, m)
-			}
+			checkBlame(t, s, mode, m)
 			for _, read := range m.Stale {
 				if n := read.Missed.Tower; read.Missed != log.Moves[n][made[n]-1] || read.Saw == read.Missed.To {
 					t.Fatalf("%v: %+v of %+v was not stale", mode, read, m)
 				}
 			}
 		}
+	}
+}
+
+func checkBlame(t *testing.T, s *scenario.Scenario, mode world.Mode, m *world.Move) {
+	if x := m.Cause; x != nil && (x.At > m.Woke || m.Woke > m.At || x.Tower != m.Tower && !slices.Contains(s.Graph.Neighbours[m.Tower], x.Tower)) {
+		t.Fatalf("%v: %+v cannot have caused %+v", mode, x, m)
+	}
+	if m.Kind == world.Stepped && m.Cause == nil && len(m.Stale) == 0 {
+		t.Fatalf("%v: %+v saw the truth, and is blamed on a stale read", mode, m)
+	}
+	if slices.ContainsFunc(m.Hindrances, func(h world.Hindrance) bool {
+		return h.At < h.Until && h.Until <= m.Woke && m.Lock == nil && m.At > m.Woke
+	}) {
+		t.Fatalf("%v: %+v is blamed on a pause that was over", mode, m)
 	}
 }

@@ -89,14 +89,14 @@ type Hindrance struct {
 type Log struct {
 	// Moves has each tower's, in order.
 	Moves [][]*Move
-	// next gathers what is known of each tower's next move.
-	next       []Move
-	hindrances [][]Hindrance
+	// next gathers what is known of each tower's next move, and heard has its latest news as a cause.
+	next, heard []Move
+	hindrances  [][]Hindrance
 }
 
 // NewLog returns an empty one.
 func NewLog(towers int) *Log {
-	return &Log{make([][]*Move, towers), make([]Move, towers), make([][]Hindrance, towers)}
+	return &Log{make([][]*Move, towers), make([]Move, towers), make([]Move, towers), make([][]Hindrance, towers)}
 }
 
 // Latest returns a tower's last move by the given time.
@@ -107,13 +107,17 @@ func (l *Log) Latest(tower int, by time.Duration) *Move {
 
 // prompted notes what an idle tower may now wake for: some news, or with nil a fault.
 func (l *Log) prompted(t *tower, news *News) {
-	if l == nil || t.waking || t.lock.wanted {
+	if l == nil {
 		return
 	}
-	l.next[t.ID] = Move{Woke: t.w.now}
+	prompt := Move{Woke: t.w.now}
 	if news != nil {
 		moves := l.Moves[news.Tower]
-		l.next[t.ID].Cause = moves[sort.Search(len(moves), func(i int) bool { return moves[i].version >= news.Version })]
+		prompt.Cause = moves[sort.Search(len(moves), func(i int) bool { return moves[i].version >= news.Version })]
+		l.heard[t.ID] = prompt
+	}
+	if !t.waking && !t.lock.wanted {
+		l.next[t.ID] = prompt
 	}
 }
 
@@ -167,6 +171,10 @@ func (l *Log) moved(t *tower, kind MoveKind, seen []lab.State) {
 	}
 	if kind == Stepped {
 		m.Cause, m.Woke = next.Cause, next.Woke
+		// A stale read that only woke it is not to blame for a step on its true view.
+		if heard := l.heard[t.ID]; m.Cause == nil && heard.Woke >= m.Woke && slices.Equal(seen, t.View) {
+			m.Cause, m.Woke = heard.Cause, heard.Woke
+		}
 	}
 	if kind >= Stepped {
 		if m.Lock, next.Lock = next.Lock, nil; m.Lock != nil {
@@ -205,7 +213,7 @@ func (l *Log) behind(m *Move) []Hindrance {
 		case h.Obstacle == ByLease:
 			return m.Lock != nil && h.At >= m.Lock.Asked
 		case h.Peer == m.Tower:
-			return h.Until >= own
+			return h.Until > own || h.At == own
 		}
 		return m.Cause != nil && h.Peer == m.Cause.Tower && h.At < m.Woke
 	})
