@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -40,6 +41,14 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 		m.config.Disk = disk
 	}
 	startAll(members)
+	// A shard counts age in its log's time, which stands still while it has no leader. So its
+	// history is the older only with a start that no change of leader takes away.
+	letAge := func(shard int) {
+		const seconds = 3
+		holder, age := holders(members, shard)[0], fmt.Sprintf(`skewmon_shard_history_seconds{shard="%d"}`, shard)
+		began := holder.metric(age)
+		await.Until(t, "the shard's history to age", func() bool { return holder.metric(age) >= began+seconds })
+	}
 	// Each process's last events outlast --disk, so each shard gets only one.
 	fill := func(from int) {
 		for shard := range 2 {
@@ -49,6 +58,9 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 			}
 			for seq := from; seq < from+20_000; seq += 1000 {
 				members[0].send(bulky(process, seq+1, seq+1000, 100))
+			}
+			if shard == 0 {
+				letAge(shard)
 			}
 		}
 	}
