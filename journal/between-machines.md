@@ -135,7 +135,7 @@ The run of 297 ms was not traced. On the tests' model, a sudden overload leaves 
 
 ## The last answer, at 5947345d
 
-[The manual](../docs/scale.md#the-main-job) has every run. The two that count had a p99 of 165 and 134 ms, the third release 227 and 248, and NATS 68 and 100. **So the target is missed, and NATS is still quicker.**
+[The table below](#at-5947345d-on-the-old-judge) has every run. The two that count had a p99 of 165 and 134 ms, the third release 227 and 248, and NATS 68 and 100. **So the target is missed, and NATS is still quicker.**
 One node lost 29% of its time to its host in the first run. The load machine lost 22 to 38% in every run that does not count, and in the one in which the third release fell behind. We should have exchanged that machine.
 Our own time limit cut off the second run of NATS. Power was lost in one run only, once on each node.
 
@@ -143,3 +143,22 @@ Our own time limit cut off the second run of NATS. Power was lost in one run onl
 
 It holds no frame for a closing measurement, and followers now read a saved batch without their replica's judge. Is p99 then under NATS's, and where does the rest go?
 One machine cannot say: it has no tunnels, and no host that slows one node alone. The same four machines are the fewest that can. [Where the time goes](where-the-time-goes.md) has the answer.
+
+## At 5947345d, on the old judge
+
+Three nodes of 4 cores, and 600 towers at 1.2M intervals/s on one machine of 8: `skewmon bench --cluster ... --ramp --warmup 10s`. The first three rows took turns on the same machines.
+
+| | Length | p50 ms | p99 ms | Worst ms | Aim |
+|---|---|---|---|---|---|
+| `tidewell` | 60 s | 72, 49, 68\* | **165, 134, 688\*** | 271, 305, 1,230\* | p99 50, and under NATS's |
+| The third release | 60 s | 144, fell behind, 164 | 227, over 10 s, 248 | 324, over 10 s, 403 | |
+| NATS JetStream, which only stores. A third run was cut off. | 60 s | 30, 34 | 68, 100 | 268, 279 | |
+| `--per-connection 50` | 12 s | 77\*, 38\*, 36 | **277\*, 133\*, 68** | 374\*, 206\*, 106 | p99 25 |
+| The leader killed for 3 s | 14 s | 50, 242\*, 99\* | 221, 991\*, 405\* | **319, 1,570\*, 824\*** | Worst 150 |
+| The leader frozen for 3 s | 14 s | 100\*, 261\*, 49 | 858\*, 1,320\*, 207 | **1,670\*, 1,900\*, 302** | Worst 300 |
+| Each node losing power in turn | 50 s | 48 | 223 | **386** | Worst 150 |
+
+In `tidewell`, 83 to 84% of alarms were real, 47 to 48% proven, and 94% of likely ones real. A node took 417 to 457 MB.
+The last run does not count: it [missed 8 violations](missed-at-the-start.md) as its cluster formed, before any fault; its cause was not known then. The others missed none.
+
+A star marks a run whose towers ran late, and bold misses its aim.

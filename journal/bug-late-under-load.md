@@ -1,6 +1,10 @@
 # Verdicts are over 10 s late where load passes capacity (open)
 
-[The new judge's figures](one-shard-at-its-limits.md#after-an-outage) are elsewhere. What follows is of the judge before it.
+[The new judge's figures](one-shard-at-its-limits.md#after-an-outage) are elsewhere. It is worse than bc6d8532 after a hub's return, and on starved hosts.
+[Between machines](where-the-time-goes.md#between-machines), with a node that lost 0.7 of its four cores, its p99 was 821, 1,139 and 1,010 ms, against 279, 343 and 378. Its applier was over 80% busy while half the cores were idle.
+Only the 1,010 counts, since the towers ran late in the others. The runs lasted 12 s, so we do not know whether it would fall further behind. No test shows this.
+
+What follows is of the judge before it.
 
 The project's own benchmarks found it, in five settings: after all nodes were down for 30 s, after a hub was cut off for as long, under a costly rule with wide bounds,
 while nodes were added or relays asked about, and with 997 tower machines or wide skew. Saved events are judged oldest first and none is skipped, so a verdict waits for all the work before it. No verdict is lost.

@@ -1,6 +1,6 @@
 # The final figures, run by run
 
-Every run behind [docs/performance.md](../docs/performance.md), in order, at commit 5947345d. Each table had a fresh 32-vCPU AMD EPYC virtual machine (family 25, ext4, Go 1.26.8).
+Every published run of commit 5947345d, in order. It had the old judge, and [docs/performance.md](../docs/performance.md) has the new one's figures. Each table had a fresh 32-vCPU AMD EPYC virtual machine (family 25, ext4, Go 1.26.8).
 Delays are p50 / p99 / worst. Cores are the busiest node's. Lag is the towers' own lateness at p99. "Waited" is how long the machine's CPUs waited for their host, summed over all 32.
 
 ## Side by side
@@ -93,3 +93,18 @@ The share of time waited covers its row and those down to the next.
 |  | `Set` |  |  |  |  |  | 209 ns |
 | 4% | uneven, network | 51.4/81.2/98.7 | 67/19 | 385 | 1.56 | 3.2 |  |
 |  | peak 2000 | 238/939/1010 | 74/51 | 545 | 1.59 | 1.1 |  |
+
+## What the docs drew from them
+
+The median p99 was 0.73 of ddd3f41's, and 0.87 of NATS's. Of likely alarms, over 99.9% were real over loopback, and 98% on the network (aim 95%). A node took 1.5 TB of disk a day, at 17 MB/s.
+
+### Loads that were not held
+
+Nodes of two cores did not hold these:
+
+- The model load after all nodes were down for 30 s, or a hub was cut off as long. They caught up in time after about 15 s down.
+- Five times that load for 10 s.
+- `no-messages --network`, which was 1 to 2 s behind.
+- The model load on a host that withheld a quarter of the CPU time.
+
+[Earlier builds](second-release-figures.md#loads-that-are-not-held) also did not hold the model load with `--rule pairs`, or with `at-least` or `sum` on a network, nor `churn --network`.

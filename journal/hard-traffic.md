@@ -70,6 +70,20 @@ The patch that was not kept is in [experiments](../experiments/storm-pass-over).
 
 Both are single runs on a busy machine.
 
+## Lists and `for`, once more
+
+Commit 8b747daa took three turns with bc6d8532 at the model load, each of `--ramp --warmup 3s --duration 4s`, one cluster at a time. The host withheld under 1 s of CPU time in a turn. Every run counts, with nothing missed, wrong or uncertain.
+
+| ms | p50 | p99 | MB | bc6d8532: p50 | p99 | MB |
+|---|---|---|---|---|---|---|
+| `lists` | 40, 52, 42 | **69, 87, 72** | 365 to 389 | 27, 23, 24 | 55, 41, 40 | 355 to 377 |
+| `lasting` | 24, 25, 20 | 44, 44, 39 | 371 to 377 | 18, 18, 19 | 34, 33, 37 | 330 to 340 |
+| `tidewell` | 17, 18, 15 | 32, 42, 30 | 347 to 350 | 17, 18, 18 | 29, 34, 33 | 337 to 352 |
+
+The p99 of 1,096 did not come again, but the gap is real: `lists` takes 1.8 times as long as on bc6d8532, and `lasting` 1.3 times, and neither's range meets that release's. The median is as much worse, so it is no rare stall. Nothing was profiled.
+
+At the earlier e0ad1bba, with two loads at a time, `lasting` gave 67, 82 and 47 against 48, 35 and 31, and `storm` 155, 151 and 147 against 130, 129 and 129.
+
 ## What stands in the way
 
 - **`lists` is now the worst gap.** In those last turns its p99 was 1,096, 75 and 73 ms, against 35, 43 and 52, on a host that withheld little. That is worse than before its change, and the cause is not known: other changes came between.

@@ -1,7 +1,7 @@
 # A thousand towers
 
 [Two runs with 948 machines](scale.md#the-runs-with-948-towers) had collapsed for lack of packets. That fault was reproduced and fixed. The next
-run, with 997, failed in another way. [docs/towers.md](../docs/towers.md) has the results. Figures are single runs, and those from one machine
+run, with 997, failed in another way. [The last section](#at-5947345d-on-the-old-judge) has the newest results. Figures are single runs, and those from one machine
 were taken at a load average of 15 to 45.
 
 ## What kept the network full
@@ -133,7 +133,7 @@ and the time was `clear`. Where we worked it out, the pair's range was wider tha
 
 ## 300 machines again
 
-[docs/towers.md](../docs/towers.md#results) has the two runs, at 14f0e36. Each node's counters were logged every second.
+The two runs were at 14f0e36. Each node's counters were logged every second.
 
 | | Clocks within 3 ms | Spread over 14 ms |
 |---|---|---|
@@ -157,7 +157,7 @@ An audit of a cluster that has no events used to pass, and is now refused.
 A thousand machines were started for this code, and no run was made on them. They idled for some minutes, and the run's fixed start time had then passed before its command reached them.
 They were released before that was noticed, and there was no budget to start as many again. The start time should come from the machines: the next run took it from the first node's `process_start_time_seconds`.
 
-That run had 600 towers, the model user's number, and [held](../docs/towers.md#results). Its p99 was three times that of 300 machines, and its bounds 40% wider. The flush interval was mostly 30 ms,
+That run had 600 towers, the model user's number, and held. Its p99 was three times that of 300 machines, and its bounds 40% wider. The flush interval was mostly 30 ms,
 and 40 after the kill. The nodes used two of their eight cores, so we suspect their tunnels, which had twice the peers. The towers' own generators ran 84 ms late at p99. Neither was traced.
 
 ## A thousand processes
@@ -168,7 +168,7 @@ As processes they send about 7M messages a second by UDP, which 32 cores cannot 
 At 2b82dd9b they held it, in one run of 30 s with all three faults: p50 277 ms, p99 1,380, worst 3,640. The audit found none of 276,129 alarms wrong, and none missed outside an uncertain span.
 The towers themselves ran 164 ms late at p99, so the benchmark does not count the run. Bounds were 15 ms wide. The default gave two shards, which saved 1.6 events for each sent, and took up to 980 MB.
 
-At 5947345d, with one shard, [three runs](../docs/towers.md#results) had a p99 of 454 to 811 ms in half the memory. They were on other machines, so the gain is not of the shards alone.
+At 5947345d, with one shard, [three runs](#at-5947345d-on-the-old-judge) had a p99 of 454 to 811 ms in half the memory. They were on other machines, so the gain is not of the shards alone.
 
 ## Figures before the second release
 
@@ -185,3 +185,21 @@ These are the runs that the sections on 300 and 600 machines refer to.
 | Width of the bounds: p50, p99 | 8.0, 21 ms | 5.7, 14 ms | |
 | Time that was uncertain | 0.02% | 0.03% | 32% |
 | Cores busy on a node | 2.0 | 2.1 | 2.6 |
+
+## At 5947345d, on the old judge
+
+Commit 5947345d, on [shared virtual machines](../docs/scale.md). The towers ran on 22 machines, and three nodes had one each, all of 8 cores. Each tower has a drifting clock, a connection and a subscriber, and tells its neighbours by UDP.
+In each run of 30 s, one tower pauses for 10 s, one clock steps by 50 ms for 2 s, and the leader is killed for 3 s.
+
+| On 4,096 channels | Three runs |
+|---|---|
+| Delay at p50, apart from the paused tower's pairs | 112, 108, 126 ms |
+| At p99 | **454, 539, 811 ms** |
+| Worst | 1.4, 1.6, 2.1 s |
+| The towers' own lateness at p99, for which the benchmark counts none of the runs | 70, 70, 214 ms |
+| Wrong or missed, by an audit of all 712,089 alarms | 0 |
+| Proven; likely | 1.2 to 1.4%; 23 to 24% |
+| A node's cores; memory | 2.3 to 3.0; 466 to 477 MB |
+
+States last under 1 ms here, and bounds are 8 to 9 ms wide, so go by [`likely`](../docs/clocks.md#likely-violations). Separate machines share no true clock, so the audit applies [the four tests](../docs/verdicts.md#what-counts-as-a-violation), and cannot say which alarms were real.
+Earlier builds were run with [a machine for each of 600 towers](#figures-before-the-second-release).
