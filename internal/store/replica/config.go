@@ -104,7 +104,7 @@ type Config struct {
 	// MaxBacklogBytes bounds the entries that are not yet applied, committed
 	// or not, beyond which proposals are refused. Default 32 MiB.
 	MaxBacklogBytes int64
-	// A checkpoint follows CheckpointBytes of entries (default about 32 MiB), or
+	// A checkpoint follows CheckpointBytes of entries (default 32 MiB), or
 	// CheckpointEvery if any were applied (default 10 s), or a tenth of that spent applying them. Large ones are rarer.
 	CheckpointBytes int64
 	CheckpointEvery time.Duration
@@ -115,8 +115,7 @@ func (c Config) withDefaults() Config {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 120*time.Millisecond)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
 	c.MaxBacklogBytes = cmp.Or(c.MaxBacklogBytes, 32<<20)
-	// Members differ a little, so that they seldom pause at the same entry. A verdict needs only two of them.
-	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 32<<20-int64(c.ID%8)<<19)
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 32<<20)
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
 	if c.Age == nil {
 		c.Age = func() Age { return UnknownAge }
