@@ -11,7 +11,6 @@ import (
 // an unseeded source, and waits out a lease even when the leader is known dead.
 // Campaigns start with a pre-vote, which disturbs nobody, so they can be eager.
 type election struct {
-	role raft.StateType
 	// leaderAt is when a leader last spoke.
 	leaderAt   ticks
 	campaignAt ticks
@@ -28,6 +27,11 @@ type election struct {
 	// reluctant says that another member would lead better. It gets until yieldUntil to be elected.
 	reluctant  bool
 	yieldUntil ticks
+	// outrunUntil is how long a candidate with a shorter log is remembered. It may notice a dead leader first.
+	outrunUntil ticks
+	// broken is the leader whose link last broke. It is remembered until brokenUntil.
+	broken      uint64
+	brokenUntil ticks
 }
 
 const maxDoublings = 4
@@ -82,6 +86,7 @@ func (c *Core) PeerDown(id uint64) {
 		case c.leads():
 			c.raft.ReportUnreachable(id)
 		case c.leader == id:
+			c.election.broken, c.election.brokenUntil = id, c.now+c.timeout()/2
 			c.suspectLeader()
 		}
 	})
@@ -89,7 +94,9 @@ func (c *Core) PeerDown(id uint64) {
 
 func (c *Core) suspectLeader() {
 	_ = c.raft.ForgetLeader() // cannot fail
-	c.election.yieldUntil = c.now + c.timeout()/2 + 2*c.election.roundTrip
+	if e := &c.election; c.now >= e.outrunUntil {
+		e.yieldUntil = c.now + c.timeout()/2 + 2*e.roundTrip
+	}
 	c.campaign()
 }
 
@@ -115,15 +122,19 @@ func (c *Core) considerCandidate(m *pb.Message) bool {
 	}
 	if theirs.before(c.end) {
 		// It cannot win without this member's vote, so its head start is of no use.
-		c.election.yieldUntil = 0
+		c.election.yieldUntil, c.election.outrunUntil = 0, c.now+c.timeout()/2
+	}
+	e := &c.election
+	if m.GetType() == pb.MsgPreVote && c.leader == e.broken && c.now < e.brokenUntil {
+		// A dead leader's last messages can arrive after its link broke. Now another member has lost it too.
+		c.suspectLeader()
 	}
 	// Two followers notice a dead leader at the same moment. So that they do
 	// not split the vote, the better one asks again rather than answer.
 	better := theirs.before(c.end) || theirs == c.end && c.cfg.ID < m.GetFrom()
 	// It insists only for a while, in case it cannot win.
-	e := &c.election
 	insists := c.now < max(e.leaderAt, e.ballotUntil)+2*c.timeout()<<min(e.ballots, maxDoublings)
-	if better && insists && e.role == raft.StatePreCandidate && m.GetType() == pb.MsgPreVote && m.GetTerm() == c.state.term+1 {
+	if better && insists && c.raft.BasicStatus().RaftState == raft.StatePreCandidate && m.GetType() == pb.MsgPreVote && m.GetTerm() == c.state.term+1 {
 		c.campaign()
 		return false
 	}
@@ -148,7 +159,6 @@ func (c *Core) noteBallot(newTerm bool) {
 }
 
 func (c *Core) noteRole(s *raft.SoftState) {
-	c.election.role = s.RaftState
 	if s.Lead == c.leader {
 		return
 	}

@@ -45,3 +45,19 @@ func TestAReluctantMemberDoesNotWaitForOneThatCannotWin(t *testing.T) {
 		p.a.Start()
 	})
 }
+
+func TestAReluctantMemberThatHearsOfTheDeathLastDoesNotWaitEither(t *testing.T) {
+	script(t, func(p play) {
+		p.b.Do(makeReluctant)
+		p.Cut(p.a.ID, p.c.ID, true)
+		p.commits(p.b, 40*ms)
+		p.Cut(p.a.ID, p.c.ID, false)
+		p.a.CutPower()
+		p.c.Do(func(c *replica.Core) { c.PeerDown(p.a.ID) })
+		p.Run(2 * ms) // Its request for a vote arrives meanwhile.
+		p.b.Do(func(c *replica.Core) { c.PeerDown(p.a.ID) })
+		// That is too soon for c to ask again.
+		p.commits(p.b, 10*ms)
+		p.a.Start()
+	})
+}
