@@ -76,21 +76,15 @@ func TestACrashedAbsenteeSetsAsideWhatAnOverrideGaveUp(t *testing.T) {
 	for name, away := range map[string]time.Duration{"overwritten": 0, "expired": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(p play) {
-				// Just after a checkpoint, nothing saves the commit index for a while.
+				// After a checkpoint, and the expiry that follows it within 100 ms, nothing saves the commit index for a while.
 				p.rest()
 				p.commits(p.a, time.Second)
 				p.Await("a checkpoint", 25*time.Second, func() bool { return p.a.Status().Checkpoint == p.a.Status().Last })
-				p.Run(20 * ms)
+				p.Run(150 * ms)
 				p.Isolate(p.c.ID, true)
 				_ = p.a.Propose([]byte("acknowledged"))
 				p.Run(20 * ms)
-				p.a.Kill()
-				p.b.Wipe()
-				p.Isolate(p.c.ID, false)
-				p.history.forced = true
-				p.restartTrusted(p.b)
-				p.resume()
-				p.commits(p.b, 3*time.Second)
+				p.overrideWithoutLeader()
 				p.Run(away)
 				p.a.Start()
 				p.Await("its return", 5*time.Second, p.AllReady)
@@ -98,6 +92,36 @@ func TestACrashedAbsenteeSetsAsideWhatAnOverrideGaveUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACrashedAbsenteeThatSavedItsCommitIndexKeepsItsCopy(t *testing.T) {
+	script(t, func(p play) {
+		p.rest()
+		p.Isolate(p.c.ID, true)
+		_ = p.a.Propose([]byte("acknowledged"))
+		p.Run(20 * ms)
+		p.Await("a checkpoint", 25*time.Second, func() bool { return p.a.Status().Checkpoint == p.a.Status().Last })
+		p.Run(20 * ms) // The commit index is saved next.
+		p.overrideWithoutLeader()
+		p.a.Start()
+		p.Run(5 * time.Second)
+		if s := p.a.Status(); s.Ready || !strings.Contains(s.Waiting, "has saved events apart") || len(filesWith(p.a, "data/log/", "acknowledged")) == 0 {
+			p.Failf("the copy is not kept: %+v", s)
+		}
+		p.a.Wipe()
+		p.a.Start()
+	})
+}
+
+// overrideWithoutLeader kills a, empties b, and has the group go on from what the isolated c holds.
+func (p play) overrideWithoutLeader() {
+	p.a.Kill()
+	p.b.Wipe()
+	p.Isolate(p.c.ID, false)
+	p.history.forced = true
+	p.restartTrusted(p.b)
+	p.resume()
+	p.commits(p.b, 3*time.Second)
 }
 
 func TestWhatWasNeverCommittedIsNotSetAside(t *testing.T) {
