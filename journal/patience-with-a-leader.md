@@ -15,7 +15,7 @@ A killed leader is replaced in 10 ms, since its sockets close.
 Only a silence that ended counts, and only one of up to 480 ms: after a longer one the election was not needless, and the next freeze should be met as quickly.
 The deposed leader's own return counts too, or a needless election would teach nothing. A member is fully patient for its first 2 s.
 
-In the simulation a frozen leader's successor commits within 95 ms. Twelve stalls of 85 ms cost one election at most, and none if they build up from 30 ms.
+In the simulation a frozen leader's successor commits within 95 ms. Twelve stalls of 85 ms cost one election at most, and none if the silences build up from 48 ms by 10 at a time. [A silence is up to 20 ms longer than its stall](tests-that-failed-by-chance.md#the-script-a-stall-is-not-a-silence).
 
 ## A second cause
 

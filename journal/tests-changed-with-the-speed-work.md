@@ -50,7 +50,7 @@ Staggered checkpoints shifted the seeded schedules, and three tests failed. a0e0
 | `TestACrashedAbsenteeSetsAsideWhatAnOverrideGaveUp` | By the log, the commit index had been saved, which the story means to avoid. The copy was then kept and named, as the docs say. It passes 60 seeds now. |
 | `TestLeadersThatOftenStallCostAtMostOneElection` | Two elections, where it allows none. It passes 60 seeds now. |
 
-They cannot fail by chance, but any change to a replica's timing may make them fail again.
+They have since been [traced and mended](tests-that-failed-by-chance.md#three-simulations-that-depended-on-their-schedule), and the simulation has the stagger again.
 
 ## No merge undid a fix
 

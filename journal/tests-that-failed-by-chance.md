@@ -46,11 +46,46 @@ The waits of HTTP senders no longer loosen the ends of a stretch, since their da
 | `TestAnUpgradeSurvivesKills`, once | Its folders are unpacked, and so are copies. By the log, a kill came when one replica of three had been ready. That one then counts as original, and the others as [put back](bug-two-old-backups.md). | The folders stand for the nodes' own, so the test deletes their records of birth. |
 | `TestProcessesThatATopologyOnlyListsSlowNoEntry` | It compared two timings, and the first 200 entries do cost 70 times more, while members are seated. | It is a benchmark. No count of work would show a loop that someone adds without counting it. |
 
-**Not explained:** `TestNoNodesShardsKeepMoreThanItsDisk` once found that the newer shard kept 887 kB, where 1,270 to 1,540 are usual and 944 are required. It then passed 88 runs, up to 32 at once.
-I guessed that one shard's ticks had left out a stall, so that its history seemed the newer. To take 0.3 s from them changed nothing, so the test is as it was, but now names the phase that fails.
+`TestNoNodesShardsKeepMoreThanItsDisk` was [a wrong test](age-across-shards.md): log time stops without a leader, so the older shard could seem the newer.
 
 **The upgrade's case can befall a user:** all nodes are restored from archives, and all lose power just as the first is ready. The shard then waits and names `trust-disk`, and nothing is lost.
 To end that, a replica that joins a group of copies would have to note so on disk before it votes. It was not built, and is [a known issue](bug-cut-restore-waits.md).
+
+## Three simulations that depended on their schedule
+
+Staggered checkpoints shifted every seeded schedule, and three tests of `testbed/sim` failed at 8ffbb604. a0e0b3df hid that, by moving the stagger to a default that the simulation overrides. It is undone, so the simulation staggers as real nodes do.
+Each failure was traced at 8ffbb604. One was the replica's fault, and two were the scripts'. None lost an entry.
+
+### The replica: news of a dead leader came in another order
+
+`TestAReluctantMemberDoesNotWaitForOneThatCannotWin` failed in 16 of 360 seeds, so five seeds had passed by luck. The test is unchanged. There were two causes, and real nodes can meet both.
+
+| Order | What followed | Fix |
+|---|---|---|
+| The member with the shorter log asked for a vote 0.4 ms before the reluctant one saw its own link break (seed 3). | The request ended a head start that had not begun. It then began, and lasted until the next request, 20 to 50 ms later. | Such a candidate is remembered for 60 ms. |
+| The leader's last message arrived after the link to it broke (seed 165). Those are two connections. | The member followed the dead leader again, and ignored requests until its patience ran out, after 60 to 120 ms. That needs no reluctance. | For 60 ms after the break, another member's request for a pre-vote renews the suspicion. |
+
+With the first fix 3 of 600 seeds failed, and with both none of 1,000. Each order has a test that forces it, and that failed in 20 of 20 seeds before its fix.
+To suspect the leader again a tick after every break would be simpler, but would also disturb a live leader whose one link broke. It was not built.
+If the last messages come late to both followers, they still wait as for a frozen leader.
+
+### The script: a stall is not a silence
+
+In `TestLeadersThatOftenStallCostAtMostOneElection/worse_and_worse`, seed 4, followers saw the stall of 30 ms as a silence of 30, and so kept their patience at 60. The stall of 40 ms began almost 20 ms after a heartbeat, and made a silence of 60.
+The silence had doubled, so they suspected the leader, [as designed](patience-with-a-leader.md). It woke in the middle of the ballot, one follower went back to it, and a second ballot was needed after 90 ms. Those were the "2 elections".
+
+Each stall now begins as the leader speaks, and is 18 ms longer. So the silences grow from 48 to 103 ms, each near the longest that the old stall could make, and no election is allowed, as before.
+It no longer meets the shortest silence followed by the longest, which the design does not promise to bear. A patience of once the longest silence, in place of twice, fails all five seeds.
+We did not add a heartbeat's 20 ms to the patience, since every frozen leader could then cost that much more.
+
+### The script: expiry saves the commit index
+
+`TestACrashedAbsenteeSetsAsideWhatAnOverrideGaveUp` needs a leader that dies before it has saved that its last entry is committed. It waited 20 ms after a checkpoint. But old segments are dropped up to 100 ms later, and that saves the commit index too.
+In seed 4 it fell between the entry and the kill. The member then knew that it held acknowledged data, kept its copy and asked the operator, [as documented](../docs/recovery.md#a-copy-that-has-saved-events-apart).
+
+The script now lets the expiry pass first, and demands the same. With nothing set aside, it fails in all ten runs. The schedule of seed 4 has its own test, `TestACrashedAbsenteeThatSavedItsCommitIndexKeepsItsCopy`.
+
+All of these tests pass 60 seeds with the stagger, and 60 without.
 
 ## The race step
 
