@@ -8,6 +8,8 @@ type ClockState struct {
 	// Place is the clock less the cluster's time by its own record, and Shift what the newest reading was corrected by.
 	Place int64 `json:"place,omitempty,string"`
 	Shift int64 `json:"shift,omitempty,string"`
+	// Placed says that an estimate, a narrow measurement or a step has told where the clock is. Until then both are a guess.
+	Placed bool `json:"placed,omitempty"`
 	// High is the greatest reading, moved by the steps since, and HLC the greatest l.
 	High int64 `json:"high,omitempty,string"`
 	HLC  int64 `json:"hlc,omitempty,string"`

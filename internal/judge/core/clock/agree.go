@@ -50,17 +50,19 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		differ = false
 	}
 
+	// A guess that sets them apart is a reason for doubt. But it is no evidence, unless any other guess would do so too.
+	seemApart := differ && (!either.Is(Guessed) || beyond(spans, epsilon))
 	dragA, dragB := a.drag(b), b.drag(a)
 	latelyA, latelyB := dragA > epsilon && a.Is(Dragged), dragB > epsilon && b.Is(Dragged)
 	if min(a.Traits&(Measured|Credible), b.Traits&(Measured|Credible)) == 0 && (latelyA && a.heardEarly(b) || latelyB && b.heardEarly(a)) {
 		// With no bounds to say otherwise, a message between the two shows where they stand.
-		differ = true
+		seemApart = true
 	}
 	// A range that is narrow, or lies wholly past epsilon, does not leave the excess to the network.
 	tells := func(r event.Range) bool { return beyond(r, epsilon) || r.Width() <= epsilon && !within(r, epsilon) }
 	witnessed := both.Is(Measured) && tells(spans) || related && tells(skew) || abs(a.Place-b.Place) > epsilon || latelyA || latelyB
 	switch {
-	case differ && witnessed:
+	case seemApart && witnessed:
 		return Skew
 	case either.Is(Slewing) && both&(Measured|Credible) == 0:
 		// The cluster's time is all that relates them, and it may be passing a wrong clock.

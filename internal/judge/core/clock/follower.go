@@ -100,6 +100,7 @@ func (f *Follower) takeStep(e *Events, epsilon int64) (jump int64) {
 	}
 	f.High = limit(reading - min(jump, 0))
 	if step != 0 {
+		f.Placed = f.Placed || abs(step) > epsilon
 		f.Place, f.Shift = limit(f.Place+step), limit(f.Shift+step)
 		f.Lead, f.EarlierLead = limit(f.Lead+step), limit(f.EarlierLead+step)
 		if f.Claims {
@@ -177,7 +178,9 @@ func (f *Follower) measure(m *event.Measurement, jump, epsilon int64, c *Clock) 
 	if narrow && !contradicted {
 		f.Unexplained, f.BeliedUntil = 0, 0
 	}
+	f.Placed = f.Placed || m.Estimated || narrow
 	c.set(Measured, true)
+	c.set(Guessed, !f.Placed)
 	c.set(Carried, m.Carried())
 	c.set(Estimated, m.Estimated || narrow && !m.Carried())
 	c.set(Slewing, m.Slewing)

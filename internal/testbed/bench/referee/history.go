@@ -73,14 +73,12 @@ type history struct {
 	restarted bool
 	// slowest and fastest bound the true offsets of its clock so far.
 	slowest, fastest int64
-	// began is the true time of its first change, and firstOffset that of its clock then.
-	began, firstOffset int64
 }
 
 func (h *history) add(c *towers.Change, heard []towers.Heard) {
 	offset := c.Reading - c.At
 	if h.changes.end == 0 {
-		h.slowest, h.fastest, h.began, h.firstOffset = offset, offset, c.At, offset
+		h.slowest, h.fastest = offset, offset
 	}
 	h.slowest, h.fastest = min(h.slowest, offset), max(h.fastest, offset)
 	item := change{at: c.At, reading: c.Reading, seq: c.Seq, heardFrom: h.heard.end, channel: c.Channel}

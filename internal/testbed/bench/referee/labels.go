@@ -49,14 +49,3 @@ func (r *Referee) place(l *line, use func(from, to int64)) {
 func (l *labels) span(v *verdict) (from, to int64) {
 	return int64(v.From) - l.ahead, int64(max(v.From, v.To)) - l.ahead
 }
-
-// backdate returns the earliest true time that a pair's span may start at, given its label and where that was placed.
-// Until a new connection's clock has an estimate, frames with wide bounds are dated as near to their readings as those allow.
-// On a cluster whose time is behind the towers', that can be later than slack. See journal/missed-at-the-start.md.
-func (r *Referee) backdate(p *predicate, label instant, from int64) int64 {
-	a, b := &r.histories[p.towers[0]], &r.histories[p.towers[1]]
-	if r.isWide(p) || from-max(a.began, b.began) > coarsest {
-		return from
-	}
-	return min(from, int64(label)-max(a.firstOffset, b.firstOffset))
-}

@@ -219,23 +219,6 @@ func TestASpanBeforeTheFirstViolationIsPlacedByIt(t *testing.T) {
 	}
 }
 
-// A real cluster, 22 ms behind its towers, dated a pair's first span 14 ms late. One first frame had bounds that wide.
-func TestAPairsFirstSpanMayBeDatedAsLateAsItsReadings(t *testing.T) {
-	for _, test := range []struct{ ahead, late, missed int64 }{
-		{-22_000, 14_000, 0}, {-22_000, 22_000, 0}, {-22_000, 28_000, 1}, {0, 14_000, 1}, {22_000, 14_000, 1}, {-900_000, 300_000, 1},
-	} {
-		s := play(func(config *Config) { config.Remote = true })
-		s.take(b, 5, 500_000)
-		from := 100 + test.ahead + test.late
-		s.all.Take([]byte(uncertain(from, from+10_000)), micros(400_000))
-		later := strings.Replace(s.violated("pair", "proven", 5, 5), `"from":"`+stamp(micros(500_000)), `"from":"`+stamp(micros(500_000+test.ahead)), 1)
-		s.all.Take([]byte(later), micros(600_000))
-		if score := s.advance(11_000_000); score.Missed != test.missed || score.Uncertain != 1-test.missed || score.Wrong != 0 {
-			t.Errorf("with %+v, %d are uncertain, and the faults are %q", test, score.Uncertain, score.Faults)
-		}
-	}
-}
-
 func TestAViolationThatOutlastsSkewMayBeCitedAgainFromItsEnd(t *testing.T) {
 	s := play()
 	whole := s.violated("pair", "proven", 1, 1)
