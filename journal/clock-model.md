@@ -151,4 +151,5 @@ Each but the last three is a story in `clockworld.Known`, and none loses a viola
 | Small steps under an offset that never moved gave false proofs. | Each fitted the offset, and was forgotten. | They add up, less a thousandth of the time between. |
 | In an outage, a count's stretch of 2 ms was `possible` under a `for` of 60. | Its length was allowed the whole reach of open bounds. | It is allowed what test 2 allows. With a sign of skew, the rest is `uncertain`. |
 | An `all` rule cited a state that came and went while its clock was 40 ms fast, beside an unmeasured member. | It had no good event to be clipped to, and stayed whole. | A state that lies wholly in its member's skew is in no witness. Only that export shows it: three small stories had too short a reach. |
+| A new process's first 125 ms were `skew` on good clocks, under nodes that were 22 ms slow. | Its estimate and its record were one guess. | [A guess is one sign](missed-at-the-start.md#a-guess-is-one-sign). |
 | A lone node proved no past state, once all its ranges were carried. | A carried range is no bound. | The range by order is on the same clock, so it is used. |

@@ -1,6 +1,6 @@
 # Violations counted as missed at the start of a run
 
-The sign is now reproduced, and [its cause](#the-cause) was an uncertain span that the referee misplaced. The earlier sections are as they were written.
+The sign is now reproduced, and [its cause](#the-cause) was an uncertain span that the referee misplaced. The judge [no longer gives that span](#a-guess-is-one-sign). The earlier sections are as they were written.
 
 Between machines, `skewmon bench --cluster A,B,C --ramp --warmup 10s` once counted 8 missed violations beside 2.3 million alarms,
 with nothing wrong or uncertain. That run alone began about 2 s after three fresh nodes, which took 2.5 s to form their cluster.
@@ -93,7 +93,7 @@ To see it, start three nodes with `--clock offset=-22ms,apart`, and run `bench -
 - A violation that outlasts skew is cited again, clipped, from the span's end. The referee called that a repeat, and now allows it once.
 - A miss now says how far the cluster's time was ahead, and when the pair was first uncertain.
 
-### What is left
+### What was left
 
 The judge is as it was, and it is needlessly unsure: one guess, that a new clock shows the cluster's time, counts as both signs. That lasts until the connection has an estimate, some 125 ms.
 If both towers guess alike they are never skewed, but an interval from that time is clipped against the partner's later clock. The citation then lies inside the true interval, and **the referee still calls that wrong.** Neither option was tried:
@@ -104,3 +104,42 @@ If both towers guess alike they are never skewed, but an interval from that time
 | `Path.estimate` gives a new process the middle of its first trips, however slow. | After one slow trip, a clock that is right would seem apart. |
 
 Wrong guesses: that a subscriber lost a shard's first verdicts, and that a copy began after seq 1. It happens on one shard, and the cluster's own log has no such verdict.
+
+## A guess is one sign
+
+The contract makes time `uncertain` where "two signs of skew agree", and says that "with one sign, violations are still reported". One guess is not two signs.
+
+A measured clock is now `Guessed` until it has an estimate, a narrow measurement or a step of over epsilon. Beside such a clock, estimates that differ are a reason for doubt.
+They count towards skew only if the two ranges lie over epsilon apart, so that any other guess would differ too. The follower saves one more flag, `placed`. State without it opens as a guess, until the next estimate.
+
+| Option | Outcome |
+|---|---|
+| A guessed record is no second sign (the first above) | Not tried. On a far path no measurement is ever narrow, so a real step beside such a partner would never be skew. A guess and a drag would also still be two signs. |
+| No clock without an estimate seems apart | Not tried. It needs no flag, but forgets what is known of a clock in each backlog and failover. |
+| **A guess does not seem apart, unless its whole range does** | Taken. `guess_test.go` has two stories that fail without it, and three that must stay skew. |
+
+The recipe above, with nodes 22 ms slow, on a busy machine:
+
+| Judge | Referee | Runs | Missed | Runs with "clipped, but never uncertain" | True violations in uncertain spans | Skew spans of over 1 ms |
+|---|---|---|---|---|---|---|
+| Before | With `backdate` | 6 | 0 | 3 | 26 of 45,131 | 647 |
+| After | Without | 12 | 0 | 0 | 4 of 89,328 | 15 |
+
+Those 15 were at most 6 ms long, and were not traced. Near misses in doubted time still give spans of 1 ns, some hundreds in a run.
+**One guess remains:** once a clock has an estimate but only wide bounds, its record is still zero kept within those. That can be the second sign beside an estimate that a lopsided path has moved.
+
+Six written stories give bounds and never an estimate, so their clocks are guessed throughout. They keep their events, and have new answers by the sentence above.
+
+| File in `scenario/testdata` | Stories | New answer |
+|---|---|---|
+| `differences/counts.txt`, `differences/pairs.txt` | 3 | Violations between clocks that agree are reported. They were hidden as skew, against the stories' own titles. |
+| `differences/counts.txt` | 1 | A clock that was stepped right leaves no skew beside its partners' violations. |
+| `clocks/pairs.txt` | 1 | Once the clock is right, its bounds make the time `clear`. |
+| `clocks/counts.txt` | 1 | Two clocks are truly 15 ms apart, but their bounds allow them to be equal. Their violations are reported, and proven only by those bounds. |
+
+### A second reading of the referee's two allowances
+
+| Allowance | Ruling |
+|---|---|
+| `backdate` | **Removed,** with its test. It excused exactly the span that the judge should not have given, and would hide that fault's return. |
+| A violation may be cited again at a skew span's end | **Stands.** The contract says that "a violation that outlasts the window is reported at the window's end". It is allowed once, only clipped, and only at that very instant, and each other check of the verdict still applies. |
