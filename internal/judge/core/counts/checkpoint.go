@@ -52,7 +52,7 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 	for m := range p.members {
 		s := &p.members[m]
 		c.Bools(&s.named)
-		for _, ranges := range []*[]event.Range{&s.excluded, &s.disputed, &s.owed} {
+		for _, ranges := range []*[]event.Range{&s.excluded, &s.disputed, &s.owed, &s.joining} {
 			serial.Slice(c, ranges, func(time *event.Range) { serial.Ints(c, &time.Lo, &time.Hi) })
 		}
 	}

@@ -313,6 +313,9 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 			}
 		}
 	}
+	if !c.rule.Counts() && !p.late {
+		label = c.joinersEnd(w, label)
+	}
 	grows = label >= p.front.New
 	for i := 0; grows && c.rule.Finished && i < len(w.cut); i++ {
 		// The last window of a trace may end just where a spell does.

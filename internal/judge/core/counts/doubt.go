@@ -49,7 +49,7 @@ func (r *rule) findDoubts(w *worker, p *pass, from, to int64) {
 		if !r.Counts() {
 			r.findBoundaries(w, p, m, from, to)
 		}
-		for _, ranges := range [...][]event.Range{p.members[m].excluded, p.members[m].disputed, p.members[m].owed} {
+		for _, ranges := range [...][]event.Range{p.members[m].excluded, p.members[m].disputed, p.members[m].owed, p.members[m].joining} {
 			for _, time := range ranges {
 				w.retries = append(w.retries, time.Lo, time.Hi)
 			}

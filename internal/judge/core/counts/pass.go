@@ -54,9 +54,13 @@ type standing struct {
 	// It is in no witness while excluded, and while disputed in none that has a clock which is skewed against its own.
 	// While owed, no earlier pass has seen its events.
 	excluded, disputed, owed []event.Range
+	// While it is joining, a witness from before may stand for it.
+	joining []event.Range
 }
 
-func (s *standing) blank() bool { return !s.named && len(s.excluded)+len(s.disputed)+len(s.owed) == 0 }
+func (s *standing) blank() bool {
+	return !s.named && len(s.excluded)+len(s.disputed)+len(s.owed)+len(s.joining) == 0
+}
 
 func newPass(name string) *pass {
 	return &pass{name: name, front: kernel.Mark{Old: column.Dawn, New: column.Dawn}, declared: column.Dawn, reported: column.Dawn, turnover: column.Dawn, vacated: column.Dawn, found: column.Dawn, vacant: true}
@@ -89,7 +93,7 @@ func (p *pass) commit(seats []int32, reach int64) {
 	for _, m := range seats {
 		s := &p.members[m]
 		s.excluded, s.owed = slices.DeleteFunc(s.excluded, over), slices.DeleteFunc(s.owed, over)
-		s.disputed = slices.DeleteFunc(s.disputed, over)
+		s.disputed, s.joining = slices.DeleteFunc(s.disputed, over), slices.DeleteFunc(s.joining, over)
 	}
 	p.breaks = slices.DeleteFunc(p.breaks, func(label int64) bool { return label < oldest })
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -15,7 +16,7 @@ import (
 //
 // Only the author of a file gives a group's first members one date, or its last ones, and means that they came or went together.
 
-// findBoundaries notes where a member of a plain `all` rule joins, which ends any witness, and where it leaves.
+// findBoundaries notes where a member of a plain `all` rule joins, and where it leaves.
 // The rest may then make one. If nothing shows that it had left by then, they are proven once it is out of reach.
 func (r *rule) findBoundaries(w *worker, p *pass, m int32, from, to int64) {
 	if r.members[m].rank != unlisted && len(r.Members[m].Away) == 0 {
@@ -23,7 +24,7 @@ func (r *rule) findBoundaries(w *worker, p *pass, m int32, from, to int64) {
 	}
 	for stay := range r.stays(m) {
 		if from <= stay.Lo && stay.Lo < to {
-			p.breaks = append(p.breaks, stay.Lo)
+			r.noteJoining(p, m, stay.Lo)
 		}
 		if stay.Hi < to && from <= stay.Hi+r.mostReach() {
 			w.retries = append(w.retries, stay.Hi, stay.Hi+r.mostReach())
@@ -36,6 +37,43 @@ func (r *rule) findBoundaries(w *worker, p *pass, m int32, from, to int64) {
 			w.leavings = append(w.leavings, stay.Hi)
 		}
 	}
+}
+
+// noteJoining ends a pass's witnesses where a member joins. Those of a large group may stand for it until the second is over.
+// Otherwise a crowd that joins a violation would cite the square of its states.
+func (r *rule) noteJoining(p *pass, m int32, at int64) {
+	if !r.large(p) || r.Lasts || p.late {
+		p.breaks = append(p.breaks, at)
+		return
+	}
+	p.members[m].joining = append(p.members[m].joining, event.Range{Lo: at, Hi: timeline.Second(at) + moment})
+}
+
+// joinersEnd lowers the end of a witness to where it ceases to stand for those that have joined since it began.
+// Each must still be in its first state, satisfy the rule by it, and be in no doubt.
+func (c *court) joinersEnd(w *witness, label int64) int64 {
+	for _, m := range c.rule.roll.seats {
+		s := &c.pass.members[m]
+		for _, joining := range s.joining {
+			if joining.Lo <= w.from || joining.Lo >= label {
+				continue
+			}
+			label = min(label, joining.Hi)
+			v := &c.view
+			c.Reader.View(c.rule.Members[m].Track, c.rule.Members[m].Slot, joining.Lo, label, v)
+			if spell := v.At(joining.Lo); spell >= 0 && spell < len(v.Classes) && satisfies(v.Classes[spell]) {
+				label = min(label, v.Starts[spell+1])
+			} else {
+				label = joining.Lo
+			}
+			for _, doubt := range slices.Concat(s.excluded, s.disputed, s.owed) {
+				if doubt.Hi > joining.Lo {
+					label = min(label, max(doubt.Lo, joining.Lo))
+				}
+			}
+		}
+	}
+	return label
 }
 
 // appendLastMembers appends a candidate just before each leaving that may be the whole group's last.
