@@ -238,7 +238,7 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 		c.End(&p.narrow)
 	default:
 		p.found = f.From
-		c.fold(w)
+		c.fold(w, choice)
 		if end, _ := c.End(w); end > f.From {
 			p.former, p.current, c.covered = p.current, *w, end
 		}
@@ -256,9 +256,9 @@ func (c *court) repeats(w, earlier *witness) bool {
 }
 
 // fold lets a large group's witness stand for the next candidates, if there is a storm.
-func (c *court) fold(w *witness) {
+func (c *court) fold(w *witness, choice []*item) {
 	r, p := c.rule, c.pass
-	if !r.large(p) || !r.Env.Rules.Fold || r.Finished || r.Lasts || p.late || !p.storm.note(w.from, len(w.cut)) {
+	if !r.large(p) || !r.Env.Rules.Fold || r.Finished || r.Lasts || p.late || !p.storm.note(w.from, weightOf(c.intervalsOf(choice))) {
 		return
 	}
 	w.resumes = min(w.resumes, p.nextBreak(w.from))

@@ -1,6 +1,10 @@
 package counts
 
-import "time"
+import (
+	"time"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+)
 
 // A large group's witnesses cite up to all of it, and near the limit every change makes one. So such a rule is in a storm
 // once they cite as many intervals as a storm of pairs does. One search then stands for the candidates that follow it.
@@ -8,6 +12,8 @@ const (
 	foldSpan = int64(100 * time.Millisecond)
 	// citeTime is the share of a storm's time that one cited interval has.
 	citeTime = int64(5 * time.Microsecond)
+	// citeBytes is how much of a state counts as one interval more.
+	citeBytes = 256
 	// burst is how far ahead of that rate witnesses may run before they fold.
 	burst = int64(300 * time.Millisecond)
 )
@@ -20,6 +26,14 @@ func (s *storm) note(label int64, cites int) bool {
 	level := min(max(int64(*s)-label, 0), 2*burst)
 	*s = storm(label + level + citeTime*int64(cites))
 	return level > burst
+}
+
+// weightOf returns as how many intervals of small states a witness counts.
+func weightOf(intervals []*column.Interval) (cites int) {
+	for _, x := range intervals {
+		cites += 1 + len(x.State.Values)/citeBytes
+	}
+	return cites
 }
 
 // planFolds gives each candidate of a sheet the label at which the search would resume if it folded.

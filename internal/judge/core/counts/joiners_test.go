@@ -2,9 +2,12 @@ package counts_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
 	"github.com/skewmon/skewmon/internal/testbed/scenario"
@@ -69,5 +72,49 @@ func TestAJoinerThatNoWitnessCitesStillEndsTheViolation(t *testing.T) {
 		if !clear || !again {
 			t.Errorf("%s:\n%s", name, scenario.Transcript(verdicts))
 		}
+	}
+}
+
+// citedAsCrowdLeaves has members with states of 15 KB leave a violation, some milliseconds apart.
+func citedAsCrowdLeaves(t *testing.T, members int, apart int64) (cited int) {
+	s := crowdStory(t, "epsilon: 5ms\nrules: [{name: r, over: all, processes: ['w*'], when: p.ch > 0}]")
+	state, err := event.NewState(
+		event.Field{Name: "ch", Value: event.Value{Kind: event.Int, Bits: on}},
+		event.Field{Name: "config", Value: event.Value{Kind: event.String, Text: strings.Repeat("x", 15_000)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range members {
+		first := s.Draft(fmt.Sprint("w", i), 0, on)
+		last := s.Draft(fmt.Sprint("w", i), 500+apart*int64(i), 0)
+		first.State, last.Last = state, true
+		s.Put(coretest.FrameOf(first), coretest.FrameOf(last))
+	}
+	emptied := coretest.T0 + (500+apart*int64(members-1))*coretest.Ms
+	for range 20 {
+		s.Pass(time.Second)
+	}
+	for _, v := range s.Verdicts {
+		if cited += len(v.Intervals); v.Status == verdict.Clear && v.From < min(v.To, emptied) {
+			t.Error(coretest.Tell(v))
+		}
+	}
+	if cited < members {
+		t.Error("the violation is missing")
+	}
+	return cited
+}
+
+func TestACrowdWithLargeStatesThatLeavesAViolationFolds(t *testing.T) {
+	if cited := citedAsCrowdLeaves(t, crowd, 1); cited > 20*crowd {
+		t.Errorf("%d states are cited", cited)
+	}
+}
+
+// They take 5 s, so to cite the group once a second would take 5 times its states.
+func TestACrowdThatLeavesSlowlyIsCitedAboutOnceASecond(t *testing.T) {
+	const members = 100
+	if bug, cited := knownbug.Open(t, "leavers-cite-the-rest"), citedAsCrowdLeaves(t, members, 50); cited > 10*members {
+		bug.Shows("%d states are cited", cited)
 	}
 }
