@@ -18,7 +18,7 @@ const crowd = 300
 // joinCrowd has members join 5 ms apart, and all satisfy the rule. Each millisecond, more may happen.
 func joinCrowd(t *testing.T, size string, more func(s *coretest.Story, at int64)) []verdict.Verdict {
 	s := crowdStory(t, "epsilon: 5ms\nrules: [{name: r, over: all, processes: ['w*'], "+size+"when: p.ch > 0}]")
-	for at := int64(0); at <= 9000; at++ {
+	for at := range int64(9000) {
 		if at%5 == 0 && at/5 < crowd {
 			s.Put(coretest.FrameOf(s.Draft(fmt.Sprint("w", at/5), at, on)))
 		}
@@ -60,16 +60,16 @@ func TestAJoinerThatNoWitnessCitesStillEndsTheViolation(t *testing.T) {
 				s.Put(coretest.FrameOf(s.Draft("wx", at, channel)))
 			}
 		})
-		clear, again := false, false
+		ended, again := false, false
 		for _, v := range verdicts {
 			from, to := (v.From-coretest.T0)/coretest.Ms, (v.To-coretest.T0)/coretest.Ms
-			clear = clear || v.Status == verdict.Clear && from <= 720 && to >= 780
+			ended = ended || v.Status == verdict.Clear && from <= 720 && to >= 780
 			again = again || v.Status == verdict.Violated && from == 802
 			if v.Status == verdict.Clear && from < to && (from < 702 || to > 802) {
 				t.Errorf("%s: %s", name, coretest.Tell(v))
 			}
 		}
-		if !clear || !again {
+		if !ended || !again {
 			t.Errorf("%s:\n%s", name, scenario.Transcript(verdicts))
 		}
 	}
