@@ -43,10 +43,22 @@ So did the leader, which timed a step that the rule had sat out and granted four
 
 Limiting a window by its own member's events was dropped on paper: a heartbeat's window can hold all of a partner's burst.
 
+A loop over a state's list escaped all this. Four members with 100 keys each made 2,000 changes a second, under an `all` rule that looked for a key held twice, at about 2 ms a state.
+Each row is one run of up to 45 s, with three nodes on three or four cores of a busy machine.
+
+| Build | An unrelated pair was late by up to | `status` named the rule |
+|---|---|---|
+| Before. The estimate that chose what to put off is for states without lists, so the rule was classified as frames were saved, and charged nothing. | 20.1 s, and rising | no |
+| Every loop is put off | 12.3 s, since a step took a whole page of each member | no |
+| Also, a view classifies only up to its window's end, and the budget shortens those windows like any other | 1.9 s | yes |
+
+Such a view ends there even if more classes are known, or replicas with different caches would see different views.
+To check the cut, the tests of `core` and `counts` were run with every `all` rule put off. They found that `View.Closing` looked beyond the view's end.
+
 What remains:
 
 - Spells that begin at one label are searched in one visit, however many they are.
-- A costly `all` rule classifies whole pages, so one step may take a page's cost for each member: seconds, at the dearest condition that is allowed. Its pages may be dropped and classified again.
+- A costly `all` rule classifies a page from its start. So a view that begins in the middle of one, as after a restart or once it was dropped, may take a page's cost for each member: seconds, at the dearest condition that is allowed.
 - [A shared process is never refused](bug-shared-process-never-refused.md), and [a count waits for one that is](bug-count-waits-for-refused.md).
 - The old judge refused new members at two million live pairs. The new one has no such limit.
 

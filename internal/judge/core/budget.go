@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -25,8 +24,6 @@ const (
 type budget struct {
 	// Each level halves the rule's windows. Those from sparingLevel on also halve how many members move in a step.
 	level int
-	// byPages says that it classifies a page at a time, so that shorter windows would shorten no step.
-	byPages bool
 	// cursor is the member from which they are next chosen, and deferred has those that sit out this step.
 	cursor   int32
 	deferred []int32
@@ -48,16 +45,14 @@ const (
 // newBudget starts a costly condition slowly, since the first step cannot be taken back.
 func newBudget(r *rules.Rule) budget {
 	const ordinary = 2000
-	return budget{credit: mostCredit, byPages: column.Defers(r), level: min(bits.Len(uint(r.NewMatcher().Cost()/ordinary)), lastLevel)}
+	return budget{credit: mostCredit, level: min(bits.Len(uint(r.NewMatcher().Cost()/ordinary)), lastLevel)}
 }
 
 func (b *budget) earn(amount int64) { b.credit = min(b.credit+amount, mostCredit) }
 
 // ration sets how much of its work the rule may plan.
 func (b *budget) ration(r *kernel.Roster) {
-	if r.Pace = kernel.Slice; !b.byPages {
-		r.Pace >>= b.level
-	}
+	r.Pace = kernel.Slice >> b.level
 	if b.level <= sparingLevel || r.Over == rules.All {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 // It is safe for concurrent use.
 type Pricer func(event.State) (_ Class, cost int)
 
-// PricerOf takes a shared matcher or a Summer. It returns nil if no state costs much more to evaluate than to decode.
+// PricerOf takes a shared matcher or a Summer. It returns nil unless some state may be dear to evaluate.
 func PricerOf(m Matcher) Pricer {
 	s, sums := m.(*Summer)
 	switch {
@@ -27,14 +27,16 @@ func PricerOf(m Matcher) Pricer {
 	}
 }
 
-// mayBeDear reports whether a matcher has a loop, or costs as much as any use of CEL's interpreter.
+// mayBeDear reports whether a matcher is costly on ordinary states, or has a loop.
+// Cost is for states without lists, so it says nothing of a loop over one.
 func mayBeDear(of any) (dear bool) {
+	const ordinary = 4000
 	switch m := of.(type) {
 	case *shared:
 		return mayBeDear(m.borrow())
 	case *matcher:
 		ast.PreOrderVisit(m.tree, ast.NewExprVisitor(func(e ast.Expr) { dear = dear || e.Kind() == ast.ComprehensionKind }))
-		return dear || m.Cost() >= startCost
+		return dear || m.Cost() > ordinary
 	}
 	return false
 }

@@ -1,13 +1,14 @@
 package column
 
-import "github.com/skewmon/skewmon/internal/model/rules"
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
 
 // A rule over all evaluates its whole condition to classify a state. If that were done as frames are saved, a costly one
-// would hold up every other rule. So it is put off until the rule views the page, in its own share of a step.
+// would hold up every other rule. So it is put off until the rule views the state, in its own share of a step.
 // Such a rule has one task, so no two workers write its classes.
-
-// Defers reports whether a rule's classes are put off.
-func Defers(rule *rules.Rule) bool { return pricerOf(rule, newMatcher(rule)) != nil }
 
 func newMatcher(rule *rules.Rule) rules.Matcher {
 	if rule.Sum != "" {
@@ -16,18 +17,30 @@ func newMatcher(rule *rules.Rule) rules.Matcher {
 	return rule.NewMatcher()
 }
 
-// pricerOf returns nil unless they are.
+// pricerOf returns nil unless the rule's classes are put off.
 func pricerOf(rule *rules.Rule, m rules.Matcher) rules.Pricer {
-	const ordinary = 4000
-	if rule.Over != rules.All || m.Cost() <= ordinary {
+	if rule.Over != rules.All {
 		return nil
 	}
 	return rules.PricerOf(m)
 }
 
-// classifyLate is classify for a rule that defers.
-func (m *Matcher) classifyLate(p *Page, c *Classes) {
-	for i := len(c.Of); i < len(p.opens); i++ {
+// spellsTo counts the page's spells up to the first that begins at or after a label, which shows that the one before has ended.
+func (p *Page) spellsTo(label int64) int {
+	return min(Search(p.Starts[:len(p.opens)], label)+1, len(p.opens))
+}
+
+// endAt cuts a view of deferred classes, as if its last page ended just past a label. How many more are known depends on the cache.
+func (v *View) endAt(label int64) {
+	p := v.pages[len(v.pages)-1]
+	n := int(p.Spell-v.First) + p.spellsTo(label)
+	v.Starts, v.Classes = v.Starts[:n+1], v.Classes[:n]
+	v.Wild = v.Wild && slices.Contains(v.Classes, rules.Wild)
+}
+
+// classifyLate is classify for a rule that defers. It takes only the first spells, since a whole page may take seconds.
+func (m *Matcher) classifyLate(p *Page, c *Classes, spells int) {
+	for i := len(c.Of); i < spells; i++ {
 		class, cost := rules.Never, 0
 		if !p.opens[i].gap() {
 			class, cost = m.price(p.state(i))

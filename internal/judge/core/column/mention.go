@@ -18,7 +18,7 @@ func (v *View) StreamID() int32 { return v.pages[len(v.pages)-1].stream.ID }
 // Closing returns the event that ended one of the view's spells. If the view lacks that, no stream has its ID.
 func (v *View) Closing(spell int) Mention {
 	p, i := v.page(spell)
-	if i+1 == len(p.opens) || p.opens[i+1].row() < 0 {
+	if spell+1 == len(v.Classes) || i+1 == len(p.opens) || p.opens[i+1].row() < 0 {
 		return Mention{-1, math.MaxUint64}
 	}
 	return Mention{p.stream.ID, p.Seq + uint64(p.opens[i+1].row())}
