@@ -25,6 +25,7 @@ A limit needs two executions that leave the same evidence and need different ans
 | Fixed | whole-misplaces-late-violations, replaced-change-misexplained, expiry-ahead-parts-replicas, history-in-parts-doubts-each-pair | They came with the new judge, and had been seen with no test. |
 | Fixed | late-restart-dated-late, leaver-named-in-clear | They came with the new judge. |
 | Fixed | saved-events-become-gap | One of its four causes is a limit, and one is withdrawn. |
+| **Open** | reworded-group-never-ends | A group of over 64 that gains a member just after a change of rules |
 | Withdrawn | refuted-pair-reported | "No violation waits for a later measurement of a clock." Only such a measurement can refute that pair. |
 | Refused | late-stretch-cut-short, late-archive-loses-events | The input is now refused. The second keeps a narrow race under `trust-disk`. |
 | **Withdrawn, and disputed** | long-chain-spares-offset | The contract believes an `offset`, and such a proof says `reported`. [A second reader](tests-changed-at-the-switch.md) found that it is no limit, and is a false `proven`. The same holds for slow clocks that keep sending files as histories. [A later case](proofs-that-rest-on-claims.md) says which of them are limits, and has had no second reader. |

@@ -52,6 +52,31 @@ Staggered checkpoints shifted the seeded schedules, and three tests failed. a0e0
 
 They have since been [traced and mended](tests-that-failed-by-chance.md#three-simulations-that-depended-on-their-schedule), and the simulation has the stagger again.
 
+## A guess as one sign of skew: six stories
+
+All six new answers stand (a8fe54b6). "With one sign, violations are still reported, and `clear` rests on bounds alone." I worked each out from its bounds.
+No proof is false, and no violation lacks its verdict. But a violation's edge can now lie in `clear` time, by more than epsilon, where it was `skew`. "A span's ends are dated to within the clocks' uncertainty" allows that, and each is within its members' bounds.
+
+| Story | Least overlap of a proof | Most of a violation in `clear` time | Widest bounds |
+|---|---|---|---|
+| A coarsely measured clock that steps to a wrong partner | 83 ms | 16 ms, and 8 ms if the clocks are 15 ms apart | 16 ms |
+| A coarsely measured clock that is stepped right | 83 ms | 8 ms | 16 ms |
+| A step that a coarse member cannot show | 60 ms | 23 ms | 40 ms |
+| An open dispute that blames nobody | 60 ms | 28 ms | 40 ms |
+| A clock that began wrong | No proof | None, since the channels never match | 8 ms |
+| An overlap of a first moment with a last | Only `possible` | No `clear` span. It is dated 50 ms before it can have begun. | 80 ms |
+
+The same commit takes back the referee's earlier date for a pair's first `uncertain` span, which is stricter.
+
+## Two scripts, an election and a disk
+
+| Change | Ruling |
+|---|---|
+| The absentee waits 150 ms before its fault (91426ce5) | As strict. The fault and the demands are the same, and the schedule that failed has its own test, which requires the entry to be kept. |
+| Stalls that grow begin as the leader speaks (cae10478) | It stands, but is narrower. The silences are about as long as the longest before, and still no election is allowed. They now grow by an even 10 ms, so it no longer meets one that doubles. That costs an election by design, which the case "out of the blue" limits to one. |
+| Remembering a broken link and a shorter log (cae10478) | Sound. It changes only when a member forgets its leader and asks for pre-votes, and no rule of voting. A link that breaks to a live leader, with another's pre-vote soon after, can cost an election but no entry. |
+| Shard 0 ages 3 s before shard 1 is filled (6f47f1b3, 4ce61575) | As strict. No bound changed, and the wait makes true what the test assumed. [The docs now say](../docs/storage.md) that age leaves out time with no leader. Nothing tests the order of steps that are under 3 s apart. |
+
 ## No merge undid a fix
 
 The history has no merge commits. A script listed each commit that puts back a line of Go, of over 25 characters, which an earlier one had removed. It found six, of one line each.
