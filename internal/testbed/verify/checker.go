@@ -59,7 +59,7 @@ func newChecker(w *workload, found *findings, t *timeline, slack time.Duration, 
 	add := func(rule string, t *threshold, members ...int) {
 		p := &predicate{
 			checker: c, members: members, threshold: t, wide: rule == wideRule, progress: start,
-			cursors: make([]int, len(members)), reported: map[citation]int64{}, relayed: map[citation]*relayed{}, viaFrom: map[string]int64{},
+			cursors: make([]int, len(members)), reported: map[citation]int64{}, reportedEarlier: map[citation]int64{}, behindFence: map[citation]bool{}, relayed: map[citation]*relayed{}, viaFrom: map[string]int64{},
 		}
 		p.key = predicateKey(rule, w.namesOf(members))
 		c.predicates, c.byKey[p.key] = append(c.predicates, p), p

@@ -65,6 +65,14 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 	widened, doubt := violation(false, 6, 6), clearSpan(200, 1000)
 	widened.Predicate = &verdict.Predicate{Rule: pairRule, Processes: pair.Processes, Epsilon: 2 * epsilon}
 	doubt.Status, doubt.Reason = verdict.Uncertain, verdict.Skew
+	handedOver := func(v verdict.Verdict) verdict.Verdict {
+		v.Predicate = &verdict.Predicate{Rule: pairRule + "/via/handover-7", Processes: pair.Processes, Epsilon: epsilon}
+		return v
+	}
+	behind := func(more ...verdict.Verdict) []verdict.Verdict { return append(then(clearSpan(200, 604)), more...) }
+	nearMiss, restated, relayed := violation(false, 6, 6), violation(false, 6, 6), violation(false, 6, 6)
+	restated.From = at(604)
+	relayed.Predicate = &verdict.Predicate{Rule: pairRule + "/via/c", Processes: pair.Processes, Epsilon: epsilon}
 	datedLate := func(millis int64) []verdict.Verdict {
 		v, before := violation(true, 2, 2), clearSpan(0, millis)
 		v.From, before.Measured = at(millis), false
@@ -92,6 +100,14 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 		"slow, and dated late":   {datedLate(230), 1000, ""},
 		"slow, and far too late": {datedLate(260), 1000, "P5 labelled"},
 		"slow, and missed":       {[]verdict.Verdict{clearSpan(0, 1000)}, 1000, "P3 never reported"},
+		"relayed, never doubted": {behind(relayed), 1000, "P2 no uncertain span"},
+		"handover, new":          {behind(handedOver(nearMiss)), 1000, ""},
+		"handover, restated":     {behind(handedOver(nearMiss), restated), 1000, ""},
+		"handover, thrice":       {behind(handedOver(nearMiss), restated, restated), 1000, "P4 reported twice"},
+		"handover, twice":        {behind(handedOver(nearMiss), handedOver(nearMiss)), 1000, "P4 again at a handover"},
+		"handover, a repeat":     {behind(handedOver(violation(true, 2, 2))), 1000, "P4 again at a handover"},
+		"handover, ordered":      {behind(handedOver(violation(false, 4, 4))), 1000, "P2 messages show"},
+		"handover, false proof":  {behind(handedOver(violation(true, 6, 6))), 1000, "P2 did not happen"},
 		"healthy clocks doubted": {then(doubt), 1000, "P5 healthy clocks"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -41,6 +41,13 @@ func episodes(sets ...[]verify.Fault) verify.Config {
 // fault took effect, no promise broke, and the named ones were put to the test.
 func mustHold(t *testing.T, c verify.Config, tested ...string) *verify.Result {
 	t.Helper()
+	result := mustRun(t, c)
+	checkHeld(t, result, tested...)
+	return result
+}
+
+func mustRun(t *testing.T, c verify.Config) *verify.Result {
+	t.Helper()
 	if testing.Short() && t.Name() != "TestShortVerify" {
 		t.Skip("runs a cluster for several seconds")
 	}
@@ -54,6 +61,11 @@ func mustHold(t *testing.T, c verify.Config, tested ...string) *verify.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return result
+}
+
+func checkHeld(t *testing.T, result *verify.Result, tested ...string) {
+	t.Helper()
 	for _, p := range result.Broken() {
 		t.Errorf("%s (%s) broke %d times, first: %s", p.Name, p.Claim, p.Broken, p.Evidence[0])
 	}
@@ -65,7 +77,6 @@ func mustHold(t *testing.T, c verify.Config, tested ...string) *verify.Result {
 			t.Errorf("%s was not put to the test", p.Name)
 		}
 	}
-	return result
 }
 
 func TestShortVerify(t *testing.T) { mustHold(t, verify.Config{Duration: 12 * time.Second}) }

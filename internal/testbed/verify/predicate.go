@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -47,6 +48,10 @@ type predicate struct {
 	reported map[citation]int64
 	relayed  map[citation]*relayed
 	cited    []eventID
+	// reportedEarlier keeps older ones, since a handover goes back further.
+	reportedEarlier map[citation]int64
+	// behindFence has those that only a handover has reported. One that lasts is reported again, under the rule's own name.
+	behindFence map[citation]bool
 
 	// cursors and owed belong to the search for true violations.
 	cursors []int
@@ -318,8 +323,11 @@ func (p *predicate) prune() {
 	}
 	for c, began := range p.reported {
 		if began < before {
+			p.reportedEarlier[c] = began
 			delete(p.reported, c)
+			delete(p.behindFence, c)
 		}
 	}
+	maps.DeleteFunc(p.reportedEarlier, func(_ citation, began int64) bool { return began < before-patience })
 	p.expireRelayed(before)
 }

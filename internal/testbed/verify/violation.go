@@ -187,7 +187,8 @@ func (p *predicate) accept(a *arrival, c citation, j judgement, involved ...int)
 	p.findings.checked(P2, 1)
 	// A violation that outlasts a skew window is reported anew at the window's end.
 	_, repeated := p.reported[c]
-	repeated = repeated && !p.skewRun.overlaps(j.began-p.slack, a.From)
+	repeated = repeated && !p.skewRun.overlaps(j.began-p.slack, a.From) && !p.behindFence[c]
+	delete(p.behindFence, c)
 	switch {
 	case repeated:
 		p.findings.broken(P4, "reported twice: %s", a.line)
@@ -227,7 +228,7 @@ func (p *predicate) takeRelayed(a *arrival) {
 	}
 }
 
-// takeVia checks a violation that was published once its relay had been saved.
+// takeVia checks a violation that was published once its relay had been saved, or at a handover.
 func (p *predicate) takeVia(a *arrival) {
 	if a.From < p.viaFrom[a.Rule] {
 		p.findings.broken(P4, "out of order, after one from %s: %s", clock(p.viaFrom[a.Rule]), a.line)
@@ -242,11 +243,16 @@ func (p *predicate) takeVia(a *arrival) {
 		return
 	}
 	c, _ := p.citationOf(a)
+	handover := strings.Contains(a.Rule, verdict.Via+"handover-")
 	switch r := p.relayed[c]; {
 	case r == nil && p.wide:
 		// A wide rule may settle on a witness other than the one that it cited.
 	case r == nil && p.now > p.relayDeadline(a.From)+patience-coarsest:
 		// It is so late that its citation has been forgotten.
+	case handover && (p.wasReported(c) && !p.wide || r != nil && r.reported):
+		p.findings.broken(P4, "reported again at a handover: %s", a.line)
+	case handover && r == nil:
+		p.takeBehindFence(a, c)
 	case r == nil:
 		p.findings.broken(P2, "no uncertain span had cited this pair: %s", a.line)
 	case r.reported:
@@ -255,6 +261,18 @@ func (p *predicate) takeVia(a *arrival) {
 		r.reported = true
 		p.accept(a, c, r.judgement, anyone)
 	}
+}
+
+func (p *predicate) wasReported(c citation) bool {
+	_, lately := p.reported[c]
+	_, earlier := p.reportedEarlier[c]
+	return lately || earlier
+}
+
+// takeBehindFence checks a violation that a new judge has found in time which the old one had published.
+func (p *predicate) takeBehindFence(a *arrival, c citation) {
+	p.takeViolation(a)
+	p.behindFence[c] = true
 }
 
 // awaitsRelay reports whether a true violation from before a time is still owed.
