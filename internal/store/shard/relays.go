@@ -43,6 +43,15 @@ func (m *Machine) Trace(legs []cause.Leg) (trails []cause.Trail, err error) {
 				}
 				return m.copies(s.Process)
 			})
+			// A judge that began anew knows nothing of the incarnations that had ended by then, and none of those can save more.
+			t.Unsaved = slices.DeleteFunc(t.Unsaved, func(s event.Stamp) bool {
+				info, _ := m.senders.Process(s.Process)
+				ended := s.Incarnation < info.Incarnation && !m.copies(s.Process)
+				if ended {
+					t.Lost = append(t.Lost, s)
+				}
+				return ended
+			})
 		}
 	})
 	return trails, err
