@@ -21,7 +21,4 @@ It demanded an `uncertain relay` span before every late verdict of a pair, and s
 One that the old judge never published is legal. It now gets the tests of any other violation, and may come once more under the rule's own name, as the guide says.
 The checker does not test that such a one lasted over epsilon beyond the fence.
 
-## Also seen once
-
-In the same runs, nothing was said of a pair for 138 µs between two `clear` spans. The test does not excuse that, so it can still fail under load.
-A guess: `unsaidUpTo` restates a violation only if it outlasts the saved verdicts by over epsilon, and nothing covers a shorter rest.
+The same runs showed [a hole](bug-handover-leaves-hole.md).

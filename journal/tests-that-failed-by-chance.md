@@ -41,7 +41,7 @@ The waits of HTTP senders no longer loosen the ends of a stretch, since their da
 | Test | Cause | Change |
 |---|---|---|
 | Any `freeze` of `verify`, once in 12 such runs | The node still answered 20 ms after SIGSTOP. Linux gives the signal to one thread, which probably was in `fdatasync`. | `Freeze` returns once the process has stopped. Tests of the page and of Python had not waited at all. |
-| `verify`'s clusters, four at once on four cores | In 10 of about 55 runs verdicts came far too late, some by over 30 s. A starved cluster's bounds widen, and its counts then search more. | Two cores for each. On 32 cores all had run at once. |
+| `verify`'s clusters, four at once on four cores | In 10 of about 55 runs verdicts came far too late, some by over 30 s. A starved cluster's bounds widen, and its counts then search more. | Two cores for each. On 32 cores all had run at once. With two, over a dozen still failed together beside other work, at a load of 100, and passed a minute later. So each now has four. |
 | `TestVeryOldSnapshotsThatRanApartLoseNothingIfTheyStartInTurn` | Its log shows that the third node had not yet taken the newer roster, and so rightly joined its fellows. The test has since been made to wait for that. | None. It passed 100 runs, ten at once. |
 | `TestAnUpgradeSurvivesKills`, once | Its folders are unpacked, and so are copies. By the log, a kill came when one replica of three had been ready. That one then counts as original, and the others as [put back](bug-two-old-backups.md). | The folders stand for the nodes' own, so the test deletes their records of birth. |
 | `TestProcessesThatATopologyOnlyListsSlowNoEntry` | It compared two timings, and the first 200 entries do cost 70 times more, while members are seated. | It is a benchmark. No count of work would show a loop that someone adds without counting it. |
