@@ -1,7 +1,7 @@
 # Every known loss and wrong answer
 
-Speed work starts when no row here is open.
-A limit needs two executions that leave the same evidence and need different answers, and a second reader. Each name with no link has a file `bug-NAME.md`.
+Speed work was to wait until no row here was open. The owner has since let it go on beside these, and it began with eleven open.
+A limit needs two executions that leave the same evidence and need different answers, and a second reader. Each name with no link has a file `NAME.md` in this folder.
 [The known issues](../docs/known-issues.md) also list what only stalls.
 
 | State | Bug | Note |
@@ -26,6 +26,8 @@ A limit needs two executions that leave the same evidence and need different ans
 | Fixed | late-restart-dated-late, leaver-named-in-clear | They came with the new judge. |
 | Fixed | saved-events-become-gap | One of its four causes is a limit, and one is withdrawn. |
 | **Open** | reworded-group-never-ends | A group of over 64 that gains a member just after a change of rules |
+| **Open** | handover-repeats, handover-leaves-hole | At the handover from the fifth release |
+| Fixed | ended-relay-awaited | It came with asking about relays. Its file names two like cases that are untested. |
 | Withdrawn | refuted-pair-reported | "No violation waits for a later measurement of a clock." Only such a measurement can refute that pair. |
 | Refused | late-stretch-cut-short, late-archive-loses-events | The input is now refused. The second keeps a narrow race under `trust-disk`. |
 | **Withdrawn, and disputed** | long-chain-spares-offset | The contract believes an `offset`, and such a proof says `reported`. [A second reader](tests-changed-at-the-switch.md) found that it is no limit, and is a false `proven`. The same holds for slow clocks that keep sending files as histories. [A later case](proofs-that-rest-on-claims.md) says which of them are limits, and has had no second reader. |
