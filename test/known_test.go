@@ -37,10 +37,10 @@ func TestEachKnownIssueHasATestAndAJournalEntry(t *testing.T) {
 		t.Fatal(err)
 	}
 	marked := names(`knownbug\.(?:Open|Sometimes)\([\w.]+, "([^"]+)"\)`, tests.String())
-	if listed := names(`\| \[([\w-]+)\]\(\.\./journal/bug-`, string(page)); !slices.Equal(marked, listed) {
+	if listed := names(`\| \[([\w-]+)\]\(\.\./journal/bugs/`, string(page)); !slices.Equal(marked, listed) {
 		t.Errorf("tests are marked with the bugs\n%q\nand the known issues list\n%q", marked, listed)
 	}
-	for _, path := range names(`\(\.\./(journal/bug-[^)]+)\)`, string(page)) {
+	for _, path := range names(`\(\.\./(journal/bugs/[^)]+)\)`, string(page)) {
 		if _, err := fs.Stat(root, path); err != nil {
 			t.Error(err)
 		}

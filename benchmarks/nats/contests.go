@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// The best settings known for NATS. journal/peer.md lists the others that were tried.
+// The best settings known for NATS. journal/measurements/peer.md lists the others that were tried.
 const (
 	quickestNATS = "--flush 10ms --aligned --window 1 --republish"
 	// In the peak profile, towers share connections, and an interval is smaller.

@@ -1,6 +1,6 @@
 //go:build experiment
 
-// Command cursor weighs ways to write a cursor over many shards. See journal/cursor.md.
+// Command cursor weighs ways to write a cursor over many shards. See journal/decisions/cursor.md.
 //
 //	go run -tags experiment ./experiments/cursor
 package main

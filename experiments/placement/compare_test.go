@@ -1,6 +1,6 @@
 //go:build ignore
 
-// This compares the ways of placing processes that journal/placement.md lists.
+// This compares the ways of placing processes that journal/decisions/placement.md lists.
 // Copy it into internal/cluster/placement without the line above, and run
 //
 //	go test ./internal/cluster/placement -run Compare -v [-topology FILE]

@@ -85,7 +85,7 @@ func realShare(errors []int64) (share float64) {
 	return share
 }
 
-// With -v -seeds 600 this prints the table of journal/likely.md.
+// With -v -seeds 600 this prints the table of journal/decisions/likely.md.
 func TestEstimatesAreAsGoodAsThePathsAreEven(t *testing.T) {
 	skipIfShort(t)
 	for _, want := range []struct {

@@ -10,7 +10,7 @@ import (
 
 // A replica may fall behind in its judge, its disk or its link, and only the others can show it all three.
 // Its readers are then served from another. If it falls further, its senders are turned away too:
-// they would hold up their neighbours' predicates. See journal/worst-verdict-at-a-fault.md.
+// they would hold up their neighbours' predicates. See journal/measurements/worst-verdict-at-a-fault.md.
 
 const (
 	// A replica trails if it has not released the verdicts that another had trailsAfter ago,

@@ -11,7 +11,7 @@ import (
 )
 
 // Questions about the past can keep any number of cores busy, and Go has no priorities. So they work in short spells,
-// and rest after each, to keep together to the cores that live events can spare. See journal/history-beside-live-load.md.
+// and rest after each, to keep together to the cores that live events can spare. See journal/decisions/history-beside-live-load.md.
 
 const (
 	// A core is left for each liveEvents a second. It could save four times as many, but only with longer flush intervals.

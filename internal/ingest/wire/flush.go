@@ -3,7 +3,7 @@ package wire
 import "time"
 
 // Phase is how far into each interval a node's clients flush, in parts of wholePhase. Nodes take
-// turns, so that one's frames are saved and judged while the next one's arrive. See journal/taking-turns.md.
+// turns, so that one's frames are saved and judged while the next one's arrive. See journal/decisions/taking-turns.md.
 type Phase uint8
 
 const wholePhase = 256

@@ -26,7 +26,7 @@ type Family struct {
 	path, fault string
 }
 
-// Families are those of journal/clock-model.md.
+// Families are those of journal/decisions/clock-model.md.
 var Families = []Family{
 	{"no fault, loopback", Measured, "near", "none"},
 	{"no fault, network", Measured, "network", "none"},

@@ -44,7 +44,7 @@ func TestContradictedOffsetsProveAlikeInAnyBlocks(t *testing.T) {
 	}
 }
 
-// The seeds stand for the causes in journal/bug-false-offset-by-order.md.
+// The seeds stand for the causes in journal/bugs/false-offset-by-order.md.
 func TestContradictedOffsetsGiveTheSameVerdictsInAnyFrames(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{5, 9, 228, 246, 254, 313, 374, 400, 488, 1074, 1376, 2760, 3302, 5751} {

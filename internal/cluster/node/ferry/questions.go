@@ -17,7 +17,7 @@ import (
 )
 
 // Most relays are needed a few times a second, and then for a few events. So none is copied. The leader has the relays'
-// homes go on with the walk, outside the log, and commits only the answer. See journal/asking-about-relays.md.
+// homes go on with the walk, outside the log, and commits only the answer. See journal/decisions/asking-about-relays.md.
 //
 // It hears of a question from the step that raises it. Any that it misses, or whose events are long in coming, it finds in a review.
 

@@ -2,7 +2,7 @@
 //
 // Each gets a sliding window: it may save as many events past those that are judged as the judge has lately got
 // through in Horizon. So the events that a verdict waits for are always within it. A process that any other
-// rule needs has no window, or the slow rule would delay that one too. See journal/refusing-a-backlog.md.
+// rule needs has no window, or the slow rule would delay that one too. See journal/decisions/refusing-a-backlog.md.
 //
 // It has no goroutines and reads no clock.
 package throttle

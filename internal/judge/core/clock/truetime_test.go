@@ -53,7 +53,7 @@ func failOnFaults(t *testing.T, c *clockworld.Score) {
 	}
 }
 
-// With -v this prints the table of journal/clock-model.md.
+// With -v this prints the table of journal/decisions/clock-model.md.
 func TestNothingIsFalseUnlessAnAssumptionIs(t *testing.T) {
 	for kind, rules := range map[string]string{"pair": pairRule, "all": allRule} {
 		for _, f := range clockworld.Families {

@@ -1,7 +1,7 @@
 // Package released reads the judge's part of a checkpoint of the fifth release, bc6d8532.
 //
 // It runs nothing. It tells where each process's events stop, and how far each predicate was published, so that
-// another judge can go on from the history. See journal/taking-over-from-the-old-judge.md.
+// another judge can go on from the history. See journal/decisions/taking-over-from-the-old-judge.md.
 package released
 
 import (

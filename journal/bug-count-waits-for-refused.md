@@ -1,28 +1,0 @@
-# Fixed: a count waited for a member that was refused
-
-It showed in trials of [refusing a backlog](refusing-a-backlog.md). One busy member overloaded a count, and a violation of the quiet members alone was 28 s late. In the test it comes 26 s after it happened.
-
-**Cause.** A count takes all its members' events in order of time. A refusal is no silence, so it does not go on without the busy one. The quiet members' events then wait as a backlog, and in the test they are refused too.
-
-**A wrong guess.** The first test counted from when the violation was saved, and passed: most of the wait is in the senders.
-
-**Tried, and not kept.** The count went on without a member that the others had long outrun, as without a silent one. The violation then waited 52 s. The likely reason is that the search still pays for the member's unread events before it judges, and the retrial pays for them again.
-
-On [the new judge](status-on-the-new-judge.md) the violation waited 11.6 s, and ever longer as the overload went on. That judge goes on without a member that has lost 5 s, and judges it in a late pass. But it never got to that.
-
-## The cure
-
-It is all in what is refused. The test's busy member makes 2.2 times what the judge can do.
-
-| Step, each on top of the last | The quiet members' violation at 10 s |
-|---|---|
-| Refuse no member that makes under a quarter of the mean, and count a late pass's debts as backlog | Still 11.6 s late. The busy one's window is refilled, so the main pass never comes to its last event. |
-| Shut that window until the main pass has gone past all that it has saved | The same. "Quiet" went by the backlog, so nobody was quiet at the moment when that was empty. |
-| Go by the last 5 s of events | 10 s late. The judge idled while the window was shut, which the gauge took for a sign to double it. |
-| Do not double a shut window | **5.3 s late.** From 22 s into the overload, 0.2 s. |
-
-The price is that the count's time is a `gap` while it goes without the busy member, whose own violations are late verdicts. So this is done only if the quiet members could violate the count by themselves.
-The longest wait is at the change: the 5 s of patience, and up to 5 s of work for the busy member's last window before it.
-
-**What stays.** A busy member that is unmeasured or a copy [must keep up with the rest](refusing-a-backlog.md), so the count's members are then refused together as before. That falls under [late-under-load](bug-late-under-load.md).
-This was tested on the judge and the gauge together, and not on real nodes: `TestACountReportsItsQuietMembersWhileABusyOneIsRefused`.

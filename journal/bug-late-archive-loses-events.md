@@ -1,12 +1,0 @@
-# Fixed: a restored holder that had not heard of a split could acknowledge its child's events
-
-It is what [the fix for a restore across a split](bug-nested-restore-lacks-violations.md) left, and was found by reading. Its test never showed it.
-
-Two of a restored parent's holders took the newer roster while the third was paused or down. It returned with the old roster, and sent frames to the leader, which does not look at what it is sent.
-If that was before gossip reached it, and before the parent had parted again, the parent acknowledged events that the child never got.
-
-**Fix.** [Such archives are refused](archives-of-different-moments.md) unless the disks are trusted. Even then the roster is taken only once every holder that is still a member has been told, and so has stopped.
-
-**What is left.** Under `trust-disk`, a holder that was told and cannot reach the newer nodes goes on saving, until it sees that a fellow has taken the roster. That needs a one-sided cut within about a second.
-
-**Tests.** `TestArchivesFromEitherSideOfASplitAreRefusedUntilTheyAreTrusted` and `TestTheNewerRosterWaitsForEveryHolderOfARestoredParent`.
