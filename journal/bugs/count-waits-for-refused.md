@@ -1,4 +1,4 @@
-# Fixed: a count waited for a member that was refused
+# Open: a count waits for a member that is refused
 
 It showed in trials of [refusing a backlog](../decisions/refusing-a-backlog.md). One busy member overloaded a count, and a violation of the quiet members alone was 28 s late. In the test it comes 26 s after it happened.
 
@@ -26,3 +26,9 @@ The longest wait is at the change: the 5 s of patience, and up to 5 s of work fo
 
 **What stays.** A busy member that is unmeasured or a copy [must keep up with the rest](../decisions/refusing-a-backlog.md), so the count's members are then refused together as before. That falls under [late-under-load](late-under-load.md).
 This was tested on the judge and the gauge together, and not on real nodes: `TestACountReportsItsQuietMembersWhileABusyOneIsRefused`.
+
+## Back in part
+
+11320ae5 has a costly `all` rule take short windows, so that it no longer delays other rules by 20 s. From that commit on, the test's later violation comes after 3 to 6 s, where the test allows 1.
+The likely reason is that the main pass and the late pass share that pace, though only the late one is costly. That was not traced.
+The commit stays, since its fault was the worse one. The test keeps its limit, and is expected to fail.

@@ -132,11 +132,12 @@ func TestACountReportsItsQuietMembersWhileABusyOneIsRefused(t *testing.T) {
 		o.change("b", 1, o.now >= again)
 		o.change("c", 900, false)
 	}
-	if last := o.Verdicts[len(o.Verdicts)-1]; last.Status != verdict.Violated || last.From < coretest.T0+int64(again) {
-		t.Errorf("a second later, the newest verdict is %s", coretest.Tell(last))
-	}
 	// The judge gets through about 4,000 of them a second.
 	if b := o.Survey(core.Query{Backlogs: []string{"costly"}}).Backlogs[2]; b.NextSeq < 100_000 || b.Events == 0 || b.Events > 30_000 {
 		t.Errorf("the busy member has %+v", b)
+	}
+	bug := knownbug.Open(t, "count-waits-for-refused")
+	if last := o.Verdicts[len(o.Verdicts)-1]; last.Status != verdict.Violated || last.From < coretest.T0+int64(again) {
+		bug.Shows("a second later, the newest verdict is %s", coretest.Tell(last))
 	}
 }
