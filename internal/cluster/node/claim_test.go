@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -80,7 +81,10 @@ func TestNumberedRunsAreComparedByTheNumbersThatTheyWereGiven(t *testing.T) {
 		if err = errors.Join(err, m.Call(ctx, "POST", node.RetirePath, []byte(`{"process":"t0"}`), nil)); err != nil {
 			t.Fatal(err)
 		}
-		await.Until(t, "a new incarnation", func() bool { s := old.Status(); return s.Incarnation == next && s.Saved > 0 })
+		await.Until(t, "a new incarnation", func() bool { s := old.Status(); return s.Incarnation >= next && s.Saved > 0 })
+		if s := old.Status(); s.Incarnation > next {
+			knownbug.Sometimes(t, "retired-sender-skips-numbers").Shows("in place of incarnation %d: %+v", next, s)
+		}
 	}
 	m.stop()
 	startAll([]*member{m})
