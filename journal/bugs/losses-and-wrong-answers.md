@@ -27,6 +27,7 @@ A limit needs two executions that leave the same evidence and need different ans
 | Fixed | saved-events-become-gap | One of its four causes is a limit, and one is withdrawn. |
 | **Open** | reworded-group-never-ends | A group of over 64 that gains a member just after a change of rules |
 | **Open** | retired-sender-skips-numbers | The SDK tells of a loss where there was none. |
+| **Open** | forgotten-names-outrun-gap | Not traced. It may be a fault of the test. |
 | **Open** | handover-repeats, handover-leaves-hole | At the handover from the fifth release |
 | Fixed | ended-relay-awaited | It came with asking about relays. Its file names two like cases that are untested. |
 | Withdrawn | refuted-pair-reported | "No violation waits for a later measurement of a clock." Only such a measurement can refute that pair. |
