@@ -1,4 +1,4 @@
-# Build this in a full clone, since the bridge for old folders comes from the history. See docs/operations.md.
+# Build this in a full clone, since the bridge for old folders comes from the history. See deploy/README.md.
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY . .

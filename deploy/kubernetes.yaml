@@ -1,4 +1,4 @@
-# Three skewmon nodes. docs/operations.md says how to make the image, the secret and the rules that they need.
+# Three skewmon nodes. deploy/README.md says how to make the image, the secret and the rules that they need.
 apiVersion: v1
 kind: Service
 metadata:

@@ -63,9 +63,11 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 ### From a change to its verdict
 
 - [Waits on the new judge](decisions/waits-on-the-new-judge.md)
+- [Gentle collections, and other causes of the tail](decisions/gentle-collections.md)
 - [Ingestion](decisions/ingestion.md)
 - [Frames as columns](decisions/frames-as-columns.md)
 - [The node: batching, overload and memory](decisions/node.md)
+- [Taking parts out of the node](decisions/parts-of-the-node.md)
 - [Acknowledging before judging](decisions/early-acknowledgement.md)
 - [A pacer that finds its interval soon](decisions/pacer.md)
 - [Nodes take turns to have their clients flush](decisions/taking-turns.md)
@@ -77,6 +79,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [A profile-guided build](decisions/profile-guided-build.md)
 - [Refusing what a rule cannot judge in time](decisions/refusing-a-backlog.md)
 - [A backlog that waited for its own end](decisions/backlog-on-a-slow-network.md)
+- [A cheaper recovery](decisions/cheaper-recovery.md)
 - [Flushing in step, and a steadier pacer](decisions/flushing-in-step.md) (**superseded** by [taking-turns](decisions/taking-turns.md))
 
 ### Replication and recovery
@@ -113,6 +116,13 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Copies on the new judge](decisions/copies-on-the-new-judge.md)
 - [Splitting shards](decisions/splitting.md)
 - [The cursor's length](decisions/cursor.md)
+- [Reading the shards apart](decisions/reading-shards-apart.md)
+- [A large count on a lone node](decisions/large-count-on-a-lone-node.md)
+- [Sharding a rule over all processes](decisions/sharding-a-count.md) (not built)
+- [A newcomer takes a seat only once it is on time](decisions/late-newcomers.md)
+- [How many shards a new cluster gets](decisions/how-many-shards.md)
+- [Sparing a slow machine](decisions/slow-machine.md)
+- [Copies, answers and verdicts share a Raft round](decisions/shared-rounds.md)
 - [Asking about relays](decisions/asking-about-relays.md)
 - [Asking about relays](decisions/questions.md) (**superseded** by [asking-about-relays](decisions/asking-about-relays.md))
 
@@ -145,7 +155,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Sweeping two things at once](decisions/lab-sweeps.md)
 - [How the lab explains one run](decisions/lab-replay.md)
 
-### Checkers and benchmarks
+### Checkers, benchmarks and docs
 
 - [`verify` on the new judge](decisions/verify-on-the-new-judge.md)
 - [Testing groups against true time](decisions/groups-against-true-time.md)
@@ -154,6 +164,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [A load that is cheap enough to find the peak](decisions/cheaper-load.md)
 - [Keeping the load and the simulated network on time](decisions/punctual-load.md)
 - [Tests that failed by chance](decisions/tests-that-failed-by-chance.md)
+- [A short manual](decisions/a-short-manual.md)
 
 ### The first judge
 
@@ -195,7 +206,10 @@ That judge has been deleted. These entries still say what was tried, and what it
 - [Where the time goes](measurements/where-the-time-goes.md)
 - [One shard at its limits](measurements/one-shard-at-its-limits.md)
 - [Where a cluster of many shards spends its time](measurements/where-many-shards-spend-time.md)
+- [The final figures between machines](measurements/final-curve.md)
 - [Traffic that the new judge handled badly](measurements/hard-traffic.md)
+- [A count that is always near its limit](measurements/counts-near-their-limit.md)
+- [Each interface, timed](measurements/each-interface.md)
 
 ### Delay
 
@@ -235,11 +249,13 @@ That judge has been deleted. These entries still say what was tried, and what it
 ### Checks from outside
 
 - [The closing check](measurements/closing-check.md)
+- [The first five checks](measurements/first-five-checks.md)
 - [A sixth check](measurements/sixth-check.md)
 - [A seventh check](measurements/seventh-check.md)
 - [An eighth check](measurements/eighth-check.md)
 - [A ninth check](measurements/ninth-check.md)
 - [The last check of the fifth release's fixes](measurements/tenth-check.md)
+- [The judge against true time, on fresh seeds](measurements/fresh-seeds.md)
 - [Outside scenarios at 5947345d](measurements/outside-scenarios.md)
 - [What an independent reading found](measurements/review.md)
 - [The two judges on the old tests' stories](measurements/two-judges-compared.md)

@@ -38,7 +38,8 @@ func (p *Process) refused(o *wire.Outcome, now int64) {
 	case o.Code == wire.Delayed:
 		p.schedule()
 	case o.Code == wire.Malformed:
-		p.stop(fmt.Errorf("skewmon: %w", err))
+		// The code also stands for a name that the token does not allow, so only the message says why.
+		p.stop(fmt.Errorf("skewmon: a node refused events for good: %q", o.Message))
 	default:
 		p.retry(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
@@ -94,6 +95,23 @@ func TestAResendLeavesOutOnlyWhatIsTooOld(t *testing.T) {
 			c.wantStates("a", append(want, 7)...)
 		})
 	}
+}
+
+// A retirement can close time that is yet to come, so that several incarnations in turn are too old.
+func TestAStateThatIsOnlyRepeatedIsNoLoss(t *testing.T) {
+	c := newCluster(t, 1)
+	p := c.connect("a", sdk.WithIncarnation(1))
+	save(t, p, 1)
+	c.nodes[0].refuseWith(func(f *event.Frame) (o wire.Outcome) {
+		if f.Incarnation > 1 && f.Incarnation < 5 {
+			o.Code, o.TooOldBy = wire.TooOld, time.Hour
+		}
+		return o
+	})
+	c.change(func(all map[string]*history) { all["a"].sealed = true })
+	await.Until(t, "an incarnation that is saved", func() bool { s := p.Status(); return s.Incarnation > 1 && s.Saved > 0 })
+	must(t, flush(p))
+	c.wantStates("a", 1, 1)
 }
 
 func TestCloseResendsWhatASealRefused(t *testing.T) {

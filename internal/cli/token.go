@@ -18,6 +18,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/node/keyring"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/grant"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -32,7 +33,7 @@ func init() {
 }
 
 // callTokens makes one request about tokens, and returns the list as it then is.
-func (f *clusterFlags) callTokens(ctx context.Context, method, path string, body []byte) (list node.Tokens, err error) {
+func (f *clusterFlags) callTokens(ctx context.Context, method, path string, body []byte) (list keyring.List, err error) {
 	cluster, err := f.connect()
 	if err != nil {
 		return list, err
@@ -80,7 +81,7 @@ func (c *tokenAddCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	body, _ := json.Marshal(node.Token{Terms: terms, SHA256: hash}) // Text and numbers always marshal.
+	body, _ := json.Marshal(keyring.Token{Terms: terms, SHA256: hash}) // Text and numbers always marshal.
 	switch _, err = c.callTokens(ctx, http.MethodPost, "", body); {
 	case client.Final(err):
 		return errors.Join(err, os.RemoveAll(dir))

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/node/volume"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -17,9 +17,9 @@ type trustDiskCommand struct {
 }
 
 func (c *trustDiskCommand) Run(context.Context) error {
-	if err := node.TrustOnce(vfs.OS{}, c.Data); err != nil {
+	if err := volume.TrustOnce(vfs.OS{}, c.Data); err != nil {
 		return err
 	}
-	fmt.Printf("Start or restart the node within %.0f minutes. It will trust %s at that start, and at no other.\n", node.TrustLasts.Minutes(), c.Data)
+	fmt.Printf("Start or restart the node within %.0f minutes. It will trust %s at that start, and at no other.\n", volume.TrustLasts.Minutes(), c.Data)
 	return nil
 }

@@ -47,7 +47,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	}
 	return c.advise(printVerdicts(ctx, cluster, c.JSON, client.Query{
 		Period: period, Noted: printNote, After: c.After, Follow: c.Follow && !c.To.set,
-		Rules: c.Rule, Processes: c.Process, Status: c.Status, Certainty: c.Certainty, Likely: c.Likely,
+		Rules: c.Rule, Processes: c.Process, Status: c.Status, Certainty: c.Certainty, Likely: c.Likely, BusyAt: client.Busy,
 	}))
 }
 

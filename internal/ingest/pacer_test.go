@@ -255,3 +255,14 @@ func TestPacerShortensAnIntervalDespiteRegularBusyMoments(t *testing.T) {
 		t.Errorf("the last second was spent at %v", spent)
 	}
 }
+
+// The other two replicas hide one's stall, but a longer interval would delay every verdict.
+func TestPacerLetsTheQueueOfAStallDrain(t *testing.T) {
+	var backlog time.Duration
+	p, load := newPaced(), working(4*ms, 0.4, &backlog)
+	p.run(load, 20*time.Second)
+	backlog = 120 * ms
+	if spent := p.run(load, 5*time.Second); len(spent) != 1 || p.interval() != 15*ms || backlog > 0 {
+		t.Errorf("the time was spent at %v, and %v is left", spent, backlog)
+	}
+}

@@ -49,15 +49,15 @@ func checkRoom(old []oldShard, config node.Config) error {
 	if err != nil {
 		total = 0
 	}
-	return volume{uint64(free), uint64(total), max(config.VolumeSharers, 1)}.checkRoom(old, config.Disk)
+	return space{uint64(free), uint64(total), max(config.VolumeSharers, 1)}.checkRoom(old, config.Disk)
 }
 
-// volume has a total of 0 if the system does not say.
-type volume struct{ free, total, sharers uint64 }
+// space is a volume's. It has a total of 0 if the system does not say.
+type space struct{ free, total, sharers uint64 }
 
 // checkRoom errs on the safe side of the bridge's own test, which sets such a log aside only
 // if it is a fifth of the volume's reserve at most, or all of --disk fits beside it.
-func (v volume) checkRoom(old []oldShard, disk uint64) error {
+func (v space) checkRoom(old []oldShard, disk uint64) error {
 	reserve := min(v.total/20, 1<<30)
 	// Each of the node's shards may write a checkpoint and start a segment before the bridge decides.
 	needed := disk*v.sharers + 2*reserve

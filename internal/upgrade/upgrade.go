@@ -18,6 +18,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/node/volume"
 )
 
 const (
@@ -56,7 +57,7 @@ func (n *Node) Run(ctx context.Context) error {
 
 // serveOrPrepare returns the bridge's command once the folder needs it, or nil if the node has ended.
 func (n *Node) serveOrPrepare(ctx context.Context) (*exec.Cmd, error) {
-	unlock, err := node.LockFolder(n.Config.Dir)
+	unlock, err := volume.Lock(n.Config.Dir)
 	if err != nil {
 		return nil, err
 	}

@@ -63,17 +63,17 @@ func TestOnlyTheFirstThreeReleasesLogsMayBeIncomparable(t *testing.T) {
 func TestAnOldLogNeedsRoomToBeSetAside(t *testing.T) {
 	const gib = 1 << 30
 	for name, c := range map[string]struct {
-		volume
+		space
 		log, disk uint64
 		refused   bool
 	}{
-		"twice the budget fits":                   {volume{22 * gib, 30 * gib, 1}, 8 * gib, 10 * gib, false},
-		"but not for each node of the volume":     {volume{22 * gib, 30 * gib, 3}, 2 * gib, 10 * gib, true},
-		"the log is over half of the volume":      {volume{4 * gib, 12 * gib, 1}, 8 * gib, 10 * gib, true},
-		"it is small, but its successor is large": {volume{9 * gib, 12 * gib, 1}, 3 * gib, 10 * gib, true},
-		"only the volume bounds the history":      {volume{22 * gib, 30 * gib, 1}, 8 * gib, 0, true},
-		"it is too small to matter":               {volume{gib, 4 * gib, 1}, 1 << 20, 0, false},
-		"the volume's size is unknown":            {volume{0, 0, 1}, 8 * gib, 10 * gib, false},
+		"twice the budget fits":                   {space{22 * gib, 30 * gib, 1}, 8 * gib, 10 * gib, false},
+		"but not for each node of the volume":     {space{22 * gib, 30 * gib, 3}, 2 * gib, 10 * gib, true},
+		"the log is over half of the volume":      {space{4 * gib, 12 * gib, 1}, 8 * gib, 10 * gib, true},
+		"it is small, but its successor is large": {space{9 * gib, 12 * gib, 1}, 3 * gib, 10 * gib, true},
+		"only the volume bounds the history":      {space{22 * gib, 30 * gib, 1}, 8 * gib, 0, true},
+		"it is too small to matter":               {space{gib, 4 * gib, 1}, 1 << 20, 0, false},
+		"the volume's size is unknown":            {space{0, 0, 1}, 8 * gib, 10 * gib, false},
 	} {
 		if err := c.checkRoom([]oldShard{{incomparable: c.log}}, c.disk); (err != nil) != c.refused {
 			t.Errorf("%s: %v", name, err)

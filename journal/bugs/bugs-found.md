@@ -32,7 +32,7 @@ Causes are as given by the commit that fixed each. Bugs that the simulation foun
 | P3 | At 1.2M a second (seed 12, minute 17, at ed7d8d2), one pair of an HTTP sender and a tower was 11.7 s late after lost acknowledgements. | Their clocks share no reference and the HLCs were dragged, so each walk took thousands of steps. A predicate that is behind got about one such walk for each tick. | 01a744d |
 | P5 | Healthy clocks were called skewed for 190 ms, once, in `TestDamagedDisksLoseNothing` on a starved machine. | Probably a restarted node's lopsided first probes, which moved its labels; see `clock-bounds.md`. | `TestLopsidedProbesDoNotMoveTheWallTime` |
 | P5 | A clock that had stepped by 12 ms was decided for up to 45 ms, as 50 ms of delay ended (seed 530702). | Its own fine bounds ended the doubt, while its partner's were still coarse. | 09dec6e |
-| P3 | Hubs' pairs, and those of an HTTP sender and a tower, are up to 40 s late after lost acknowledgements, a cut-off relay or an overload. | Their long walks read every process's chunks back; see `closing-check.md`. | Not fixed |
+| P3 | Hubs' pairs, and those of an HTTP sender and a tower, are up to 40 s late after lost acknowledgements, a cut-off relay or an overload. | Their long walks read every process's chunks back; see `first-five-checks.md`. | Not fixed |
 
 One bug got past `verify`: a drifted clock was taken to be right while every node was down, which gave `proven` violations that never
 happened (fixed in 7a6d867). The checker then excused any verdict that rested on the declaration near a drift. It now excuses a false proof only if the clocks

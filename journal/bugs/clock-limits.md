@@ -1,7 +1,7 @@
 # Clock faults that no monitor can tell from good clocks
 
 In each case below, two different worlds leave the same events, arrivals and probes. A rule that caught the fault would therefore
-misjudge its twin, so the judge takes one side and the case is a limit. [docs/clocks.md](../../docs/clocks.md#what-cannot-be-caught) sums them up.
+misjudge its twin, so the judge takes one side and the case is a limit. [docs/clocks.md](../../internal/judge/README.md#what-cannot-be-caught) sums them up.
 This file has the exact conditions, and the twin of each. [What is known about a clock](../decisions/clock-doubt.md) has the options that were tried,
 and [smaller limits](../decisions/clock-doubt.md#left-open).
 

@@ -1,4 +1,4 @@
-# Open: a count waits for a member that is refused
+# A count waited for a member that was refused
 
 It showed in trials of [refusing a backlog](../decisions/refusing-a-backlog.md). One busy member overloaded a count, and a violation of the quiet members alone was 28 s late. In the test it comes 26 s after it happened.
 
@@ -30,5 +30,8 @@ This was tested on the judge and the gauge together, and not on real nodes: `Tes
 ## Back in part
 
 11320ae5 has a costly `all` rule take short windows, so that it no longer delays other rules by 20 s. From that commit on, the test's later violation comes after 3 to 6 s, where the test allows 1.
-The likely reason is that the main pass and the late pass share that pace, though only the late one is costly. That was not traced.
-The commit stays, since its fault was the worse one. The test keeps its limit, and is expected to fail.
+
+**Traced.** The main pass and the late pass shared the rule's pace. The late one cost 17 ms a step, which set that to 32 ms. The test's judge has 14.5 such steps a second, so the main pass, which cost under 1 µs, covered 0.46 s in each.
+
+**Fix.** While a late pass runs, each window of the main pass that costs under 2.5 ms doubles the next, up to 250 ms. A dearer one, or a member that has caught up with it, puts it back to the rule's pace.
+A budget for each pass would do the same with more state. The test passes with its limit unchanged. It is still not run on real nodes.

@@ -1,4 +1,4 @@
-# Open: a long chain through a dragged relay refutes nothing
+# Fixed: a long chain through a dragged relay refutes nothing
 
 **Found by** reading `cause/walk.go`.
 
@@ -39,4 +39,41 @@ Nor is it a limit, since the chain is saved. These were weighed too, by reading,
 
 What bounds the walk exactly is how far a's error can be, and only a search forwards from a shows that. So a fix needs an index of receipts by sender, in every shard, or the memory for pairs above. Both cost the common path, for a wrong answer that is never more than `possible`.
 
-**Test.** `TestAChainThroughADraggedRelayRefutesAPair`.
+## The cure: say so, but only where a chain can be
+
+We stopped seeking an exact walk. One that gives up now leaves its candidate `uncertain`, with the reason `relay`, like one whose relay has expired.
+
+Alone, that would break P3 in `verify`. Its HTTP senders talk only to each other, and are paired with towers. After one step of 8 h, every walk from a tower to such a sender gives up.
+So three things come first.
+
+| Step | What it settles |
+|---|---|
+| Dates end a walk only if both clocks are measured. | Every walk between the clients' processes. These no longer look 512 events further. An `offset` is only a claim, and does not serve. |
+| **Circles**: a union-find of the processes that have ever exchanged a stamp | No chain leads from one circle to another, so such a walk ends at once, and exactly. It is one name for each process, and a lookup for each sender of each page. |
+| Within a circle, the walk goes on for 4,096 events. | Nearly all that talk both ways, since their HLCs' counters then end it. |
+
+A link is seen only in its receiver's shard. So a walk that gives up asks the homes of its circle's foreign processes, by a stamp with incarnation 0, and they ask on.
+The one walk of a large group has many old events. It had not looked past its dates at all, and now has 4,096 events for each start, and no circles.
+
+**A wrong turn.** At first each shard's leg spent its 4,096 events before it looked at circles. `verify` on three shards was then 37 s late after the step. Now the circles are asked first, and only if they link the two is the question put again, as `linked`.
+It then held, with its slowest violation after 3.4 s, as before the change. And at first an expired event past the dates counted as lacking, so a backtest doubted what the cluster had reported. Such an event refutes nothing, and is passed over.
+
+**A second wrong turn.** Each candidate had its own question about circles, which [overloaded three shards](questions-outrun-answers.md) under a drag of 40 ms. One now serves a pair for 100 ms, and the walk's own is asked beside it, on the guess that they are apart.
+
+**What that leaves.** Circles go by the stamps that are saved when they are asked, which on several shards may be 100 ms before a candidate. If the very first message ever between two circles is the chain, lies past the dates, and is saved only later, the pair is still `possible`.
+
+### The price
+
+`BenchmarkTowers`, both builds at once on one core of a busy machine, in one run. The violations that are lost were true or possible ones, and are now `uncertain`.
+
+| Load | Violations before | After | CPU ns an event before | After |
+|---|---|---|---|---|
+| `tidewell`, `network`, `hubs`, `uneven`, `busy`, `unbounded`, `draggedfar`, `draggedhubs`, `doubt` | | The same | | Within the noise of one run. Noting circles is about 1% of the judge, by profiles of three loads. |
+| `dragged`: 600 unmeasured towers, one a minute fast | 281,472 | 281,467 | 6,113 | 6,793 |
+| `draggedblind`: all unmeasured, and dragged by a day | 52,616 | 52,616 | 848 | 901 |
+| `draggedblindhubs`: the same with hubs, and few messages | 90,277 | 90,210 | 3,564 | 3,389 |
+
+**What still pays in full** is an unmeasured process that writes to a busy, dragged one and never hears back. Its pairs with those are `uncertain` in place of `possible`, until the drag has passed or both are measured.
+So is a large group with such a member, even one that writes to nobody. Past 16,384 names in a shard, all are taken for one circle.
+
+**Test.** `TestAWalkUnderADragRefutesOrSaysThatItGaveUp` has pairs and a large group, on one judge and on three. Twelve of its 22 cases were wrong before.

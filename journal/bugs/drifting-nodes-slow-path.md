@@ -17,7 +17,7 @@ An independent test of the clocks showed the doubt again, with nodes that drift 
 The kept range now also follows a coarse one that creeps (`drift.creep`). That takes four ranges in a row of about the least width, parts of at most a quarter of epsilon, and a sum of over half of it.
 `TestAChangingPathPassesForNoDrift` tries jitter, a sudden change and a path that slows one way.
 
-**Cost.** A path whose one direction gradually gains what the other loses passes for drift, as [the docs](../../docs/clocks.md#what-cannot-be-caught) say.
+**Cost.** A path whose one direction gradually gains what the other loses passes for drift, as [the docs](../../internal/judge/README.md#what-cannot-be-caught) say.
 
 **What that left open.** A path that is never calm is not followed. With trips of 5 to 30 ms, real processes had 13 s of doubt in 38 s, and 9 s before the fix, in one run each.
 Under such jitter, one range's ends say too little of a move, and following them could end a true doubt.

@@ -8,3 +8,6 @@ The heir then has no lapse for it. Saved verdicts stand, and by reading, a backt
 **Cause.** A rehearsal gives up on nobody. `rehearseReturn` marks a lapse only when a return follows `max_silence`, and the log does not say whom the old judge sealed sooner.
 
 **Test.** `TestAnEarlySealFromAfterTheLastOldCheckpointStaysInHistory` compares the heir's lapses with the old judge's. No fix was tried.
+
+**Weighed, by reading.** A rehearsal could doubt itself at every return after a silence, and ask for a newer checkpoint. But if the old node has died, the shard then waits for it.
+That trades a backtest's needless `gap` for a stall, so the row stays.

@@ -14,8 +14,14 @@ The home's judge had no such stream, and so took its events for yet to come. Lat
 
 **Test.** `TestAHomeAwaitsNoIncarnationBeforeARelaysNewest` fails without it. With one seed, the record's check of pairs found 34 unreported and one true pair missed before, and none after.
 
-**Not looked into.**
+## A relay of the shard's own
 
-- A home also answers "lost" for events that are in its history, but from before its judge began. A candidate that the old judge had left in doubt may so keep its doubt. The run showed no such pair.
-- A walk to a relay of the shard's own does not pass through `Trace`. By reading, it still awaits an incarnation of which its judge has nothing.
+Such a walk does not pass through `Trace`, and awaited the ended incarnation too. That needs no upgrade: a relay need only die with none of its events saved, or have them expire.
+Its next incarnation's late violations then waited behind that candidate for `max_silence`.
+
+A need is now met once a later incarnation of its process has an event in the judge. `TestARelaysEndedRunHoldsUpNoLateViolation` failed before.
+
+## What is left
+
+- A home answers "lost" for events that are in its history, but from before its judge began. By reading, that holds nobody up, and gives `uncertain`, as for a relay that has expired. It has no test.
 - That record's check of counts complained 161 times, both before and after. It may misread the old judge's late verdicts.

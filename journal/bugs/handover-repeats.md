@@ -1,19 +1,18 @@
-# A handover publishes a few violations again
+# A handover published a few violations again
 
-Open. At the handover from the fifth release's judge, a violation that was already published can appear again under `RULE/via/handover-N`, citing the same intervals.
-[The upgrade guide](../../docs/upgrading.md) says that the fence drops such repeats. Two loaded runs had 2 and 9 of them in about 24,000 violations. One was a plain pair, `proven` and then `possible`.
+At the handover from the fifth release's judge, a violation that was already published could appear again under `RULE/via/handover-N`, citing the same intervals.
+Two loaded runs had 2 and 9 of them in about 24,000 violations, and `TestUpgradeToAnotherJudgeUnderLoad` showed it in 1 of 8 upgrades.
 
-`TestUpgradeToAnotherJudgeUnderLoad` showed it in 1 of 8 upgrades in turn on an overloaded machine: a pair of HTTP senders, repeated 7 s after its date.
-It marks just that finding as known. Any other still fails it.
+**Traced** by logging what each fence changed, in live upgrades. The fifth run had one. A takeover has two fences: one for the verdicts up to the old judge's checkpoint, and one for those saved since.
 
-## The likely cause
+1. At its checkpoint the old judge had called a pair `clear` up to the very start of a violation, which it saved a moment later.
+2. The new judge dated that violation 111 µs earlier, and so in published time. The first fence gave it a late name, and gave it again under its own, since it lasted 6.7 ms.
+3. The second fence matched the first copy with the saved violation, which covers only one. It took the second copy for news.
 
-It is not traced. `Fence.Pass` gives a violation the late name only if `find` has no saved finding for it. Either the fence was never shown the saved verdict, or its finding was used up:
+**Fix.** What a fence gives again is marked `Restated`, and a later fence never takes that for news. It still goes out if it outlasts that fence's own verdicts.
+To let a late copy leave the saved violation for the next would have mended this case. It would not mend a violation from before the checkpoint, of which the second fence knows nothing.
 
-- `inheritSeam` shows the fence only the verdicts from one reach before the time that is compared. Two judges may date a violation further apart than that when frames are slow.
-- A saved finding covers one verdict and is then deleted, in `Queue.sift` too. If the new judge gives the violation twice, the second passes.
-
-The repeat above was dated soon after the upgrade began, which fits the first. The next step is to log both dates and `DoneWith` for a repeat.
+**A wrong guess** was that the judges date a violation more than a reach apart when frames are slow. The repeat came 7 s after its date only because the second fence holds everything until the handover.
 
 ## The checker was wrong too
 
@@ -21,4 +20,4 @@ It demanded an `uncertain relay` span before every late verdict of a pair, and s
 One that the old judge never published is legal. It now gets the tests of any other violation, and may come once more under the rule's own name, as the guide says.
 The checker does not test that such a one lasted over epsilon beyond the fence.
 
-The same runs showed [a hole](handover-leaves-hole.md).
+The same runs showed [a hole](handover-leaves-hole.md). One test covers both.

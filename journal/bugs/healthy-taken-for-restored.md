@@ -35,7 +35,7 @@ and started before it did, which they cannot be after a restore. And a restore n
 A pair that was replaced after `--trust-disk` stopped the live members if it returned on wrong clocks. Its folders are the same as those of backups that ran apart, and the roster lists no runs of theirs.
 Letting the ready side win would silently drop what such backups have confirmed.
 
-**Tried and undone.** The pair [stood aside](../../docs/recovery.md#a-copy-that-has-saved-events-apart) unless the roster's runs proved that it had run apart. An independent test of that restored such a pair on right clocks:
+**Tried and undone.** The pair [stood aside](../../internal/store/README.md#a-copy-that-has-saved-events-apart) unless the roster's runs proved that it had run apart. An independent test of that restored such a pair on right clocks:
 acknowledged events vanished from the cluster, and with a late third node all of shard 0 was stopped. That is worse, and plainer (`TestBackupsOfAReplacedPairThatHaveSavedTurnTheMembersAway`).
 So a pair stands aside only if its clocks show no saving since. `TestNodesWhoseClocksWereAheadStopNobodyWhenTheyReturnAfterReplacement` and `TestOnceRestoredNodesOnEarlyClocksStopNobodyWhenTheyReturn` are expected failures.
 

@@ -20,3 +20,12 @@ With three nodes on three busy cores and one shard, the longest wait for a post 
 
 **What is left.** On several shards each replica still works out its share of the edges, in about 0.5 s, and the questions that shards ask each other visit all 250,000 listed processes.
 One node with three shards on three cores paused for 0.8 s. Three such nodes on the same three cores paused for 7 and 17 s, and took 37 s to answer.
+
+**A profile then blamed something else.** With three nodes of three shards on four busy cores, 6.6 s of a node's 28 went on inflating the entry of rules. Five readers each did so, in every replica, and one of them held Raft's lock, which caused elections.
+Four need only the entry's kind and its decision, and now skim it. One run each:
+
+| | Longest wait for a post | `rules apply` |
+|---|---|---|
+| Before | 6.6 s, then 3.4 and 2.9 | 39 s |
+| Skimming, a `Progress` that looks up no names (2.5 s of CPU to 0.2), and half the lookups for each edge | 3.1 s | 16 s |
+| A node lays the edges out once, as it parses them beforehand | 1.0 s | 12 s |

@@ -1,6 +1,8 @@
 # Verdicts are over 10 s late where load passes capacity (open)
 
-[The new judge's figures](../measurements/one-shard-at-its-limits.md#after-an-outage) are elsewhere. It is worse than bc6d8532 after a hub's return, and on starved hosts.
+At the model load on two cores, the latest verdict comes 10.6 to 13.2 s after 30 s down, 7.1 to 15.3 s after a hub's cut, and 12.6 s after a surge. [A cheaper recovery](../decisions/cheaper-recovery.md) has the runs, and what stands in the way.
+
+On starved hosts the new judge was worse than bc6d8532.
 [Between machines](../measurements/where-the-time-goes.md#between-machines), with a node that lost 0.7 of its four cores, its p99 was 821, 1,139 and 1,010 ms, against 279, 343 and 378. Its applier was over 80% busy while half the cores were idle.
 Only the 1,010 counts, since the towers ran late in the others. The runs lasted 12 s, so we do not know whether it would fall further behind. No test shows this.
 
@@ -79,3 +81,8 @@ A third of 600 towers were cut off for 25 s, at 50,000 changes a second under `-
 ## Ten thousand members join at once
 
 They joined within 6 s, on three nodes with three shards, and made 2,000 changes a second. All shared four cores of a busy host, perhaps with other tests. From about 4 s on, an unrelated pair got no verdict for the remaining 36 s, and 9,298 `Flush` calls had not returned after 15 s. The nodes used 2 to 2.5 cores, and up to 1.2 GB. [The cause of that hang](early-return-raises-pairs.md) is fixed.
+
+## A large count on a lone node
+
+`skewmon bench --profile scale --towers 900 --rate 400 --channels 512 --rule at-least --nodes 1` fell over 10 s behind in every run on three busy cores, on 1 and 4 shards. bc6d8532 had a p99 of 47 to 73 ms there, so this is a regression.
+A lone node's bounds widen with its delay, and wide bounds with late frames make the count dearer. [Its cost was cut by a half to two thirds](../decisions/large-count-on-a-lone-node.md), which was not enough. No test shows it.

@@ -14,8 +14,25 @@ The contract says: "A late verdict does not contradict a `clear` of the same mem
 | Rename at once, and give a witness that cites the leaver a name of its own | A stretch would keep that name for as long as it lasts. |
 
 **Fix.** A leaver is named only while one of its states that count is within reach, and is doubted meanwhile. So the time is a `gap` only just after a close in such a state, and only where the rest would make up the total.
-A trace can have no late return, and is judged as before. So is a group of over 64, whose names are those of a whole second and do not say who is present.
+A trace can have no late return, and is judged as before.
 
 A tester found a like fault in `rules status`. A pair that had ended, but whose last span was not yet published, was left out of `clear_since`, which so lay within its violation for up to a second. It now counts (`TestARuleIsNotClearSinceBeforeTheEndOfALeaversViolation`).
 
 **Test.** `TestACountIsNotClearOfAMemberThatHasLeft`, and `TestGivingUpOnAProcessClearsNoCount`.
+
+## In a group of over 64
+
+That fix left out large groups, whose name kept a leaver for the rest of its second. The same fault was suspected there, and showed at the first try: of 100 members one closes at 2,000 ms and another at 2,100, and the second was named in `clear` up to 3,005 though it was back and violated the count from 2,101.
+A plain `all` rule cannot have it, since the rest are violated wherever they and the leaver are.
+
+| Weighed | Outcome |
+|---|---|
+| Doubt a leaver for the rest of the second | Beside one leader, a rolling restart would be a `gap` throughout. |
+| Rename at each leaving | 10,000 leavers would publish 50 million names. |
+| No span for that time | Verdicts must cover it. |
+| **Rename at a leaving once the name is 50 µs old for each member, and doubt the leaver until then** | Chosen. That is 5 ms for 100 members, and at most 20,000 names a second. |
+
+The price is a `gap` while members leave faster than that, and only where they could make up the total. With half of 1,000 members leaving in 3 s beside one leader, 2.7 s were a `gap` and 61,000 names were published, against none and 3,500. The judge's time was the same, and 10% more for 10,000 members (one run each).
+Thirty of 100 that leave 20 ms apart give no doubt.
+
+**Test.** `TestALargeCountIsNotClearOfAMemberThatHasLeft`, `TestMembersThatLeaveALargeCountInTurnPutItInNoDoubt`.

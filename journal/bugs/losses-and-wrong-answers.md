@@ -25,18 +25,22 @@ A limit needs two executions that leave the same evidence and need different ans
 | Fixed | whole-misplaces-late-violations, replaced-change-misexplained, expiry-ahead-parts-replicas, history-in-parts-doubts-each-pair | They came with the new judge, and had been seen with no test. |
 | Fixed | late-restart-dated-late, leaver-named-in-clear | They came with the new judge. |
 | Fixed | saved-events-become-gap | One of its four causes is a limit, and one is withdrawn. |
-| **Open** | reworded-group-never-ends | A group of over 64 that gains a member just after a change of rules |
-| **Open** | retired-sender-skips-numbers | The SDK tells of a loss where there was none. |
-| **Open** | forgotten-names-outrun-gap | Not traced. It may be a fault of the test. |
-| **Open** | handover-repeats, handover-leaves-hole | At the handover from the fifth release |
-| Fixed | ended-relay-awaited | It came with asking about relays. Its file names two like cases that are untested. |
+| Fixed | reworded-group-never-ends | A group of over 64 that gains a member just after a change of rules |
+| Fixed | retired-sender-skips-numbers | Both clients told of a loss where there was none. |
+| No fault | forgotten-names-outrun-gap | The home had refused those names, and the test did not look. |
+| Fixed | handover-repeats, handover-leaves-hole, handover-mistakes-witnesses | The two judges date one event a little apart, and cite different witnesses. |
+| Fixed | contest-skips-a-run | It came with the new judge. |
+| Fixed | proof-across-a-last-instant, labels-outside-their-bounds | They came with the new judge. |
+| Fixed | ended-relay-awaited | It came with asking about relays, and held for a shard's own too. |
 | Withdrawn | refuted-pair-reported | "No violation waits for a later measurement of a clock." Only such a measurement can refute that pair. |
 | Refused | late-stretch-cut-short, late-archive-loses-events | The input is now refused. The second keeps a narrow race under `trust-disk`. |
 | **Withdrawn, and disputed** | long-chain-spares-offset | The contract believes an `offset`, and such a proof says `reported`. [A second reader](../measurements/tests-changed-at-the-switch.md) found that it is no limit, and is a false `proven`. The same holds for slow clocks that keep sending files as histories. [A later case](proofs-that-rest-on-claims.md) says which of them are limits, and has had no second reader. |
-| Open, more than was due | dragged-chain-refutes-nothing | A `possible` that a long chain refutes |
+| Fixed | dragged-chain-refutes-nothing | A walk that gives up is `uncertain`, which can hide a true violation of unmeasured processes. |
 | Fixed | good-violation-only-skew, narrow-stretch-unproven | |
-| Open, more than was due | stall-repeats-witness | The late copies are gone. A witness that outlasts its member's silence is still reported again at the end of the `gap`. |
+| Fixed | stall-repeats-witness | The verdict at the end of the `gap` is marked, and counts only as time. |
+| Fixed | two-relays-repeat-witness | |
 | Fixed | clear-across-handover, return-ends-gap-early, late-witness-in-clear-time; a short `clear` inside a violation | [Holes between violations](../decisions/holes-between-violations.md) |
+| Open, more than was due | turnover-lengthens-stretch, late-member-repeats | They came with the new judge. |
 | Open, less than was known | early-seal-loses-mark | It came with the new judge. |
 | Open, in the bridge | old-clear-stands, upgrade-repeats-witness, change-date-moves, false-start-keeps-restore-mark | The bridge is the fifth release, and keeps its faults. |
 | A limit | old-clients-and-expiry | It lies in old clients. |

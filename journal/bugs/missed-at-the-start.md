@@ -127,6 +127,8 @@ The recipe above, with nodes 22 ms slow, on a busy machine:
 
 Those 15 were at most 6 ms long, and were not traced. Near misses in doubted time still give spans of 1 ns, some hundreds in a run.
 **One guess remains:** once a clock has an estimate but only wide bounds, its record is still zero kept within those. That can be the second sign beside an estimate that a lopsided path has moved.
+A story later confirmed that. With the cluster's time 23 ms behind, bounds of 7 to 24 ms and an estimate 6 ms too low, two right clocks are `uncertain` for skew. With the cluster's time right, or the estimate, their violation is proven.
+It is not mended: the answer is safe, and the cure is the first option below, which would weaken the sign of a real step. The 15 live spans were not traced to it.
 
 Six written stories give bounds and never an estimate, so their clocks are guessed throughout. They keep their events, and have new answers by the sentence above.
 

@@ -44,7 +44,7 @@ It was dropped for two reasons.
 
 ## What no monitor could know
 
-This fault is not beyond knowing, since the other nodes' answers show it. Only a stop that [no probe shows](../../docs/clocks.md#what-cannot-be-caught) is: that of a lone node, of all nodes together, or one that a quicker path makes up for.
+This fault is not beyond knowing, since the other nodes' answers show it. Only a stop that [no probe shows](../../internal/judge/README.md#what-cannot-be-caught) is: that of a lone node, of all nodes together, or one that a quicker path makes up for.
 A clock that crawls can be known too, but a test for a probe that takes no time would miss it. That was not simulated.
 
 ## The fix

@@ -57,7 +57,7 @@ In the first the older side must be kept. In the second it must give way, or all
 
 A roster with every run of every member that there has ever been would tell more apart. It would grow with each restart, and would still lack the runs of a member since it was last asked.
 
-So in both the older side now [stands aside](../../docs/recovery.md#a-copy-that-has-saved-events-apart), and the operator chooses. That takes a quorum with the old roster, which healthy nodes never are.
+So in both the older side now [stands aside](../../internal/store/README.md#a-copy-that-has-saved-events-apart), and the operator chooses. That takes a quorum with the old roster, which healthy nodes never are.
 The tests are in `apart_unlisted_test.go`.
 
 The cost: such backups ask even if they have saved nothing. And a node that has missed a split or a move waits for a silent fellow if the roster lists neither, until it is given `--trust-disk`.
@@ -79,7 +79,7 @@ So the folder's mark now names each run's first saved entry by its index and che
 
 A healthy node's entry is in the cluster's log, so it goes on. `TestUnlistedSnapshotsLoseNothingThoughTheReplacedOneStartsLast` and the rest of `apart_landmark_test.go` show it, with `landmark_test.go` in the simulation.
 
-The cost: the two histories are not merged, so the operator [chooses one](../../docs/recovery.md#a-copy-that-has-saved-events-apart), and until then the newer nodes answer without those events.
+The cost: the two histories are not merged, so the operator [chooses one](../../internal/store/README.md#a-copy-that-has-saved-events-apart), and until then the newer nodes answer without those events.
 A dead node that was replaced keeps its folder if it returns after its entries have expired. The replicas' queries and reports are a few bytes longer.
 
 ## Two small moves

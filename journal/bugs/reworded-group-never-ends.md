@@ -1,4 +1,4 @@
-# Open: a large group's violation has no end after a change of rules
+# A large group's violation had no end after a change of rules
 
 **Found** by running `truetime.Draw` with `LargeGroup: 1`, which no test does. Seeds 33, 85, 240 and 619, of the first 700, give "violated for too long".
 In all four, the rule changes during a violation, and a member joins within the next second.
@@ -11,11 +11,9 @@ In seed 240 the rule changes at 3,600 ms, and w1 joins at 4,250. The violation o
 **Why it is no limit.** Each witness is true. But a predicate's verdicts leave no holes, so readers take it for violated until its next one. The contract's sentence on groups of over 64 allows only fewer proofs and shared doubts.
 By the code, the index of the past keeps that stretch open. What `report`, `verdicts` and alerts then show was not run, and neither was the fifth release.
 
-`TestAViolationEndsThoughAMemberJoinsJustAfterAChangeOfRules` is expected to fail. It shows this with 65 members and the default settings. With 64, or a joiner 1.3 s after the change, the violation ends.
-
-| Option, neither tried | Cost |
+| Option | Outcome |
 |---|---|
-| A version's first predicate names only the members at the change | One more name for each change of rules. It looks the smallest. |
-| The old version looks a second ahead too | It may not know of the joiner yet. |
+| **A version's first predicate names only the members at the change** | Chosen: one condition. It costs one more name for each change of rules. |
+| The old version looks a second ahead too | Not built. It may not know of the joiner yet. |
 
-With the fix, `TestVerdictsAgreeWithTrueTime` should run these four seeds, and a share of the rest, as large groups.
+**Test.** `TestAViolationEndsThoughAMemberJoinsJustAfterAChangeOfRules`, with 65 members and the default settings. `TestVerdictsAgreeWithTrueTime` now runs those four seeds, and a quarter of the rest, as large groups too. All five failed before.

@@ -1,4 +1,4 @@
-# Open: a costly rule falls behind if a healthy one reads its processes
+# A limit: a costly rule falls behind if a healthy one reads its processes
 
 [Refusing a backlog](../decisions/refusing-a-backlog.md) left it. By itself, an overloaded rule reports a violation within 10 s of its being saved. With a cheap rule over the same processes, nothing is refused, and it does not.
 
@@ -8,9 +8,7 @@
 
 But it only moved the wait into the senders, and made the healthy rule share it. Four SDK senders made about four times what the costly rule could judge, on three nodes. The cheap rule was 14 s behind after 24 s, and 40 s behind half a minute after the load had fallen, when events were still refused. A longer overload would fill the senders' buffers, and lose that rule's violations for good. So the fix keeps the promise about saved events by breaking the one that a costly rule delays only itself. No way was found to keep both without a faster judge.
 
-`TestACostlyRuleIsInTimeThoughACheapOneReadsItsProcesses` is expected to fail.
-
-[The new judge](../decisions/status-on-the-new-judge.md) has it too, by the same choice. The test now runs on that one, in package `throttle`.
+[The new judge](../decisions/status-on-the-new-judge.md) has it too, by the same choice.
 
 ## The case that it is a limit
 
@@ -21,4 +19,23 @@ When that event arrives, the node cannot tell which it is without judging it by 
 - If it saves the event, the same holds for each one that follows. The costly rule's backlog then grows without bound, and the second execution's verdict is over 10 s late.
 - If it saves the event and skips some of that backlog, a violation there is lost, or `uncertain` for want of budget. Judging the newest first only chooses which verdicts are late.
 
-So one promise must give, and the product takes the choice in which the costly rule alone is late, nothing is lost, and `status` names the rule. The row stays until a second reader has weighed this.
+So one promise must give, and the product takes the choice in which the costly rule alone is late, nothing is lost, and `status` names the rule.
+
+## Second opinion
+
+A reader who wrote none of this agrees. The three cases are all that a node can do with an event, and none depends on how fast the judge is: some condition is always too dear.
+
+The reader also weighed the other side, since P3 and P6 are the brief's own promises and refusing would keep both to the letter.
+
+| Choice, at four times what the costly rule can judge | The cheap rule | The costly rule | Ends when |
+|---|---|---|---|
+| Refuse at 5 s of work | 40 s behind in the run above. Once the senders' buffers are full, three quarters of its time is a `gap`, for good. | In time for a quarter of its events, and a `gap` for the rest | The rule is changed |
+| Refuse at, say, 10 minutes of work (not built) | The same, from 200 s on | 10 minutes late, and the same `gap` | The same |
+| **Refuse nothing** | In time, and whole | Ever later, and whole | The rule is changed, or its backlog [fills the disk](../../docs/storage.md#as-the-disk-fills), where events are refused |
+
+Only the last loses nothing, and only there can one team's rule not blind another's. The contract makes the same choice in so many words: work that is too large "may make a verdict late, never uncertain", and "a costly rule delays only itself, and `status` names it".
+So it is a limit, and its row has moved to [the limits](../../docs/limits.md).
+
+One thing was a fault: nothing paged anybody, so a rule could be days behind and look quiet. A rule that `status` has named for 30 s now raises the alert `slow-rule`.
+
+The test that was expected to fail asked for the first choice. `TestACostlyRuleIsInTimeUnlessThatWouldDelayACheapOne` keeps its story and its first half. It then requires the cheap rule's verdict within 1 s, no refusal, the costly rule's name, and its verdict in the end.

@@ -17,7 +17,7 @@ Its partner is right and says so in its `offset`, and nothing measures it. The p
 The earlier fix withheld that in a slew only from partners with no bounds at all, by borrowing the limit that steps put on a partner's blur. An offset is a bound, so it passed.
 
 **A monitor could know.** Each frame says that the time was slewing, and so was wrong. Against the node's steady clock the fast clock never moved, so nothing showed that the two had come to agree.
-Beside nodes that stay as far out there is no such sign, and that is [a limit](../../docs/clocks.md#what-cannot-be-caught).
+Beside nodes that stay as far out there is no such sign, and that is [a limit](../../internal/judge/README.md#what-cannot-be-caught).
 
 **Fix.** A clock now says that it was measured in a slew (`Clock.Slewing`). It then agrees with no unmeasured clock, and its place excuses no partner whose `offset` reaches past epsilon.
 Pairs, `all` rules and the envelopes of large groups each follow that, and the borrowed limit is gone.

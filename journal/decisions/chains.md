@@ -79,7 +79,7 @@ The allowance was [later removed](../bugs/k1-chains.md), in favour of one search
 
 ## Left open
 
-- [The docs](../../docs/clocks.md#what-cannot-be-caught) list the cases in which a chain still does not count.
+- [The docs](../../internal/judge/README.md#what-cannot-be-caught) list the cases in which a chain still does not count.
 - A hub's counter runs ahead of neighbours that seldom hear from it, so under a drag and coarse bounds each of its receipts is searched for each pair. `draggedhubs` takes about 1.3 times as long as before.
   Searching inside the slab would spare the step around each search.
 - A new rule over processes that exchange no direct messages reviews all their kept events that were dragged, and is late by as much.

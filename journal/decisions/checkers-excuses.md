@@ -38,7 +38,7 @@
 | `verify` did not look for `clear` time inside a violation that was reported | **Removed** |
 | `--audit` took every file for a history | **Removed.** Only the first is one. |
 | A `--spread` past epsilon excused all `skew` | **Narrowed** to pairs whose clocks were over 4 ms apart |
-| P5 passed until one clock was twice epsilon from true time | **Narrowed** to the true skew between the members: [epsilon for a measured verdict](../../docs/verify.md#what-it-allows). `TestNothingIsDecidedOnClocksOverEpsilonApart` plants 50 µs more. An allowance for a clock that breaks `max_drift` is needed: at eight times that, on a path of 2.5 ms, 5.5 ms of skew was briefly `clear` and `measured`. |
+| P5 passed until one clock was twice epsilon from true time | **Narrowed** to the true skew between the members: [epsilon for a measured verdict](../../internal/testbed/README.md#what-it-allows). `TestNothingIsDecidedOnClocksOverEpsilonApart` plants 50 µs more. An allowance for a clock that breaks `max_drift` is needed: at eight times that, on a path of 2.5 ms, 5.5 ms of skew was briefly `clear` and `measured`. |
 | `misled` | Kept by reading, and [later](#the-second-reading) **removed** |
 | `--audit` passes an unreported violation that is still open, or within 100 ms of a doubt | Kept, by reading. It has no true clock. |
 | Bounds may be 1.42 times the least round trips | Kept. [The narrower ones were unsound.](../bugs/short-pause-of-a-node.md) |

@@ -206,7 +206,7 @@ The figures above were taken before these remedies. On a slow network, frames no
 
 ### Which of the uncaught cases are inherent
 
-| Case in [clocks.md](../../docs/clocks.md#what-cannot-be-caught) | Inherent? |
+| Case in [clocks.md](../../internal/judge/README.md#what-cannot-be-caught) | Inherent? |
 |---|---|
 | A rate or a freeze within the bounds' width | Yes. The packets are those of another, lawful execution. |
 | Two VMs paused together | No. Every frame could wait for a probe, at 5 ms a verdict. |

@@ -1,6 +1,6 @@
 # The cursor's length
 
-A cursor holds an ordinal for each shard, and is on every verdict. After a day that is seven characters a shard. **Its length is not mended.** The work of writing it no longer follows the number of shards.
+A cursor holds an ordinal for each shard, and is on every verdict. After a day that is seven characters a shard. **Its length is not mended,** except for a reader that [follows the shards apart](reading-shards-apart.md). The work of writing it no longer follows the number of shards.
 
 ## Why it cannot be of fixed size
 

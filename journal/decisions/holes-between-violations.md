@@ -35,6 +35,22 @@ A pair's lapse was also taken from two states that a message keeps apart, where 
 
 A wrong turn: I first let an error count as no lapse of a plain `all` rule. A stretch then went on through it (`errors`, seed 368).
 
+### A pair's hole that the evidence closes
+
+That left two suspicions: a third change, and a relay that is missing. Both were true.
+`TestAPairThatMessagesKeepViolatedIsNeverClear` gives each state the list of the partner's that messages do not keep apart from it, so that the rule is violated under every timing. 2 of 200 stories had a `clear` span, and 18 of 200 whose relay was late.
+
+A hole is now `clear` only if two states near it fail the condition, and may have met. That is asked only if the witness also holds with one of its states' predecessors, which an equality almost never does. 5,000 stories then had none.
+
+| Tried | Outcome |
+|---|---|
+| Only the states of the hole itself, in place of the old rule | The oracle called many doubts needless: the real lapse lay just outside. |
+| Those and the ones just before | A lapse of 8 ms earlier cleared a hole, and some doubts were still needless. |
+| **The old rule, and then eight states on each side, within a reach and an epsilon** | Chosen. It may wait that long for the members' next events. |
+
+The oracle knew only the old rule's doubts, and called one of the new ones needless. It now also allows a short one for all of which the condition truly held, by one member's clock.
+A hole that no evidence orders is still `clear`. It is shorter than the uncertainty of its own ends.
+
 ## Gaps
 
 The other two were gaps that were not widened.

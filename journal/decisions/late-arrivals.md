@@ -1,6 +1,6 @@
 # Events that arrive after the monitor has moved on
 
-The third [closing check](../measurements/closing-check.md#found) left four faults with one shape: a predicate ended, or was given up on, and saved events from its time came afterwards.
+The third [closing check](../measurements/first-five-checks.md#found) left four faults with one shape: a predicate ended, or was given up on, and saved events from its time came afterwards.
 
 ## A process that begins before a change, and is saved after it
 

@@ -23,10 +23,21 @@ The node merges into the newest version that it knows, and commits only in place
 again and merges again. Merging at the control shard's leader would save those retries, but the size of the whole must be surveyed on all shards
 before the entry, and that happens at the node that was asked. A refusal is also tried again if the node's copy proves to be old.
 
+## While a change is pending
+
 The first design missed pending changes. A new version replaces a pending one. So a merge into the newest would have made another team's change,
-dated for tonight, apply now, and a merge into the one in force would have dropped it. A queue of pending versions would be right, and is
-much more work. Instead the second change is refused, with the set and the time. That lets one team hold up the others, which is visible
-and can be undone, where the alternatives were silent.
+dated for tonight, apply now, and a merge into the one in force would have dropped it. The second design refused the other sets meanwhile. A team's token could then stop all others, with a date in the next century.
+
+| Option | Why not, or why |
+|---|---|
+| Tokens may not postpone | It takes away a feature, and an admin's pending change would still stop every team. |
+| A queue of pending versions | Right in every case. But copying, clock limits, status and restores all assume that only the newest is pending. |
+| The node applies the set, and then the pending change again | A crash between the two drops that change silently. |
+| **Both versions in one entry** | Chosen. Shards see a pending version replaced, and another postponed, as they could before. |
+
+If the pending change comes due before that entry is proposed, only the later version is made.
+**Two changes still cannot both be postponed,** so a token can deny others `--from` until an admin applies its set again.
+At first each of the two versions was also checked for size as it was applied. Had a pattern's group passed its limit in the milliseconds since the survey, the second would have been refused alone, and the pending change gone. Now only the first is.
 
 ## Settings
 
@@ -51,5 +62,15 @@ client checks that the answer names the set and version that it asked for.
 ## Earlier versions
 
 Shards already kept them, for `explain` and for shards that were away: 256 versions within 256 KiB, and large ones whole within 1 MiB.
-`rules show --version` reads those. With 13,817 edges that is only the last few versions, which is less than "while their history is kept".
-Keeping more would grow every checkpoint and every piece of gossip about rules. Storing each topology once, by its hash, would mend that.
+With 13,817 edges that was only the last two or three, which is less than "while their history is kept".
+
+We meant to store each topology once, by its hash. But the usual change of large rules adds a tower, and so makes a new topology. So each version is kept as its difference from the next, compressed, in a list of its own that no shard's judging reads.
+
+| Each change of 13,817 edges (450 kB) | Bytes a version | Versions in 2 MiB |
+|---|---|---|
+| 6 edits | 103 | About 15,000 |
+| 500 scattered edits | 3,550 | 580 |
+| A new topology | 97,000 | 21 |
+
+These are from `TestFormerVersionsAreRecalledExactly`. The bound is by size and not by age, since the list travels with each new version. So 22 wholly new topologies within the kept history still lose the oldest, and a hash would do better for two that alternate.
+Reading rebuilds each version on the way, so the list also ends at 8 GiB of sources: 270 versions of a million edges. Versions that an earlier release replaced are kept as before.

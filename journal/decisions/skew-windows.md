@@ -53,7 +53,7 @@ Staying behind causes that in 1753, and not in 1827. The rest was not traced.
 Ten SDK towers then ran for 35 s on three real nodes, 2 or 4 ms away. Their clocks were up to 24 ms apart, were mended, went up to 35 ms apart, and were mended again, through five changes of the rules.
 Each of the two logs was replayed with the judges from just before and after this design. They agreed in every count of violations and every phase's doubt, and no proof was false.
 
-Both left the same 4 of 8,394 true violations in `clear` time. Those clocks were 6 or 7 ms apart, had never stepped, and exchanged no messages, which is [within their bounds' width](../../docs/clocks.md#what-cannot-be-caught).
+Both left the same 4 of 8,394 true violations in `clear` time. Those clocks were 6 or 7 ms apart, had never stepped, and exchanged no messages, which is [within their bounds' width](../../internal/judge/README.md#what-cannot-be-caught).
 Such pairs were in doubt most of the time, but it lapsed for up to a few tenths of a second at once.
 
 ### The differences, traced

@@ -49,7 +49,7 @@ The waits of HTTP senders no longer loosen the ends of a stretch, since their da
 `TestNoNodesShardsKeepMoreThanItsDisk` was [a wrong test](../bugs/age-across-shards.md): log time stops without a leader, so the older shard could seem the newer.
 
 **The upgrade's case can befall a user:** all nodes are restored from archives, and all lose power just as the first is ready. The shard then waits and names `trust-disk`, and nothing is lost.
-To end that, a replica that joins a group of copies would have to note so on disk before it votes. It was not built, and is [a known issue](../bugs/cut-restore-waits.md).
+To end that, a replica that joins a group of copies would have to note so on disk before it votes. That was [built later](../bugs/cut-restore-waits.md).
 
 ## Three simulations that depended on their schedule
 
@@ -81,7 +81,7 @@ We did not add a heartbeat's 20 ms to the patience, since every frozen leader co
 ### The script: expiry saves the commit index
 
 `TestACrashedAbsenteeSetsAsideWhatAnOverrideGaveUp` needs a leader that dies before it has saved that its last entry is committed. It waited 20 ms after a checkpoint. But old segments are dropped up to 100 ms later, and that saves the commit index too.
-In seed 4 it fell between the entry and the kill. The member then knew that it held acknowledged data, kept its copy and asked the operator, [as documented](../../docs/recovery.md#a-copy-that-has-saved-events-apart).
+In seed 4 it fell between the entry and the kill. The member then knew that it held acknowledged data, kept its copy and asked the operator, [as documented](../../internal/store/README.md#a-copy-that-has-saved-events-apart).
 
 The script now lets the expiry pass first, and demands the same. With nothing set aside, it fails in all ten runs. The schedule of seed 4 has its own test, `TestACrashedAbsenteeThatSavedItsCommitIndexKeepsItsCopy`.
 

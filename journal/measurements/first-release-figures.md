@@ -46,7 +46,7 @@ These profiles had not been run since the scheduler was replaced.
 The aims in this part are those of the time.
 
 Three nodes with two cores each, fsync on, default settings, and every verdict checked against the true clock.
-[Running the benchmark](../../docs/benchmark.md) describes the loads and the checks, and `benchmarks/run` repeats the runs.
+[Running the benchmark](../../benchmarks/README.md) describes the loads and the checks, and `benchmarks/run` repeats the runs.
 The figures are for commit 5b61089, unless they name another. No run in this part reported a wrong verdict. Runs last 60 s unless they say otherwise.
 
 All ran on fresh 32-vCPU AMD EPYC virtual machines, with nodes and towers on loopback and one disk. Detecting took about 0.7 ms an entry in `tidewell`.

@@ -57,9 +57,11 @@ and a tower sends 25 frames a second whatever the load. Only a longer flush woul
 | Only two replicas judge | Not built. Each of those two has as much to do, so the peak is the same. |
 
 Staggering was first put into the count itself. That moved the seeded simulation's schedules, and three of its scripts then failed: by a needless election, a slow one, and a returning member that kept its copy apart.
-They were not traced. Without the stagger the second fails too, at seed 10 of 60, and the others pass.
+They were [traced and mended later](../decisions/tests-that-failed-by-chance.md#three-simulations-that-depended-on-their-schedule). Without the stagger the second fails too, at seed 10 of 60, and the others pass.
 
 ## After an outage
+
+This section and the next are [superseded](../decisions/cheaper-recovery.md).
 
 | Latest verdict after all nodes were down for 30 s, at the model load | |
 |---|---|

@@ -61,7 +61,7 @@ Each failure was repeated at most once, and both runs are here.
 | `sabotage` | 50,000 | Failed P1 to P4, as it must | |
 
 The `clear` span in `clocks` lasted 31 s, from when the load stopped until the backlog was saved. One clock drifted away and back at five times `max_drift`, and by its formula agreed with its partner at both ends.
-That fits [a clock that is wrong only between measurements](../../docs/clocks.md#what-cannot-be-caught), but its events were not kept, so it is an inference.
+That fits [a clock that is wrong only between measurements](../../internal/judge/README.md#what-cannot-be-caught), but its events were not kept, so it is an inference.
 A clock that kept right in between has the same readings and measurements at both ends, and there `clear` is owed.
 A second reader agreed with that twin, but not that it settles this span. A wall clock that strays from its steady one shows that in its events, and nobody can now look.
 

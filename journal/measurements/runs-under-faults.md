@@ -1,10 +1,10 @@
 # Earlier runs under faults
 
-The manual once gave these figures. They are of earlier builds, so they are kept here. [The closing check](closing-check.md) has the method, and the runs before them.
+The manual once gave these figures. They are of earlier builds, so they are kept here. [The closing check](first-five-checks.md) has the method, and the runs before them.
 
 ## Long runs of verify
 
-**`verify` found no promise broken in these runs,** which are of builds before the [second release](../../docs/upgrading.md#releases). "Slowest" is the longest that a violation took, from when it began or its processes were reachable again.
+**`verify` found no promise broken in these runs,** which are of builds before the [second release](../../internal/upgrade/README.md#releases). "Slowest" is the longest that a violation took, from when it began or its processes were reachable again.
 Five seconds of that is the wait for a relay that is cut off.
 
 ```sh

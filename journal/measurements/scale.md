@@ -77,7 +77,7 @@ more of the widest frames now wait for a second measurement. That was not traced
 ## The last curve in full
 
 Eighteen nodes of eight cores held **9M intervals/s with a p99 of 120 ms**, and 13.5M/s through a node's crash with 373 ms. The aim, 40M/s from 20,000 processes
-with a p99 of 100 ms, is **not met**. No run in this section reported a wrong verdict. [Towers](../../docs/towers.md) has the runs with one machine for each tower.
+with a p99 of 100 ms, is **not met**. No run in this section reported a wrong verdict. [Towers](../../benchmarks/README.md#a-process-for-each-tower) has the runs with one machine for each tower.
 
 The machines are AMD EPYC virtual machines whose speeds differ by up to two times. Their traffic passes through tunnels that use their own cores, and a
 round trip takes 2 to 3 ms. Clock bounds were 4 to 7 ms wide there, against 0.07 ms over loopback, so **under 1% of alarms were proven and a fifth were real**

@@ -2,7 +2,7 @@
 
 These were published until the [final figures](final-figures.md) replaced them. Each section names its builds. Current figures are in [docs/performance.md](../../docs/performance.md).
 
-Three nodes, fsync on, default settings, and every verdict checked against the true clock. [Running the benchmark](../../docs/benchmark.md) describes the loads and the checks.
+Three nodes, fsync on, default settings, and every verdict checked against the true clock. [Running the benchmark](../../benchmarks/README.md) describes the loads and the checks.
 Bold figures miss their aim, and each cell gives three runs in order. In the runs of these tables no verdict was wrong or missed, and no change was refused.
 
 The machines are AMD EPYC virtual machines on hosts with other tenants. The same work can take three times as long on one as on another.
@@ -47,7 +47,7 @@ Give nodes more cores than this. The limit is the judge, which takes about 1 µs
 | `--per-connection 50` | 81, 77, 81% | 40, 32, 41% | 98, 98, 98% | 97, 95, 97% |
 | `no-messages` | 41, 42, 44% | 0.1 to 0.2% | **84, 85, 89%** | **84**, 85, 89% |
 
-Clock bounds were 4.4 to 5.8 ms wide at the median. [Towers](../../docs/towers.md) has figures with a machine for each tower.
+Clock bounds were 4.4 to 5.8 ms wide at the median. [Towers](../../benchmarks/README.md#a-process-for-each-tower) has figures with a machine for each tower.
 
 ## On one machine
 
@@ -131,7 +131,7 @@ Nodes that are seconds behind have taken [up to 493 MB](quicker-recovery.md) at 
 | `churn --network` | 8,000 members, of which 400 join a second: p99 1.8 s | 14,000 and 700, with nodes and load on six shared cores, and packets 4.5 ms late | Each two clocks that may be epsilon apart are judged as a pair. |
 | `--towers 997 --spread 14ms --delay 2.5ms`, whose clocks break epsilon | 100,000: p99 0.6 s (see below) | 300,000 | Chains of early messages are followed. |
 
-Leave a cluster [spare capacity](../../docs/failures.md#working-off-a-backlog). With the last row's clocks and 200 towers, about 0.2% of the true violations lie in `clear` time, since bounds there are [too wide to show a skew near epsilon](../../docs/clocks.md#what-cannot-be-caught).
+Leave a cluster [spare capacity](../../docs/failures.md#working-off-a-backlog). With the last row's clocks and 200 towers, about 0.2% of the true violations lie in `clear` time, since bounds there are [too wide to show a skew near epsilon](../../internal/judge/README.md#what-cannot-be-caught).
 
 ## Not measured
 

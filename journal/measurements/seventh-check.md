@@ -70,4 +70,4 @@ From 29980c8 to f802ed9, and the pacer's in 749f040.
 A second check ran the same script once on e16924c: 347 of 348 cases passed, with no false `proven` or `clear`, and no lost event. The large `all` rules now pass. The one failure was needless doubt, for 0.34 s before two processes closed.
 `verify` held every promise in [two runs](runs-under-faults.md#long-runs-of-verify).
 
-That check rejected one case that the first had loosened. With its original limit, two cases of a frozen Python clock fail: the last span ends 58 and 11 ms before a true overlap, which no verdict covers. That is [an open fault](../../docs/clocks.md#what-cannot-be-caught).
+That check rejected one case that the first had loosened. With its original limit, two cases of a frozen Python clock fail: the last span ends 58 and 11 ms before a true overlap, which no verdict covers. That is [an open fault](../../internal/judge/README.md#what-cannot-be-caught).

@@ -88,7 +88,7 @@ tower pauses for a third of it, one clock steps by 50 ms for 2 s, and one node i
 | Width of the bounds, p50 and p99 | 2.7 and 5.6 ms | 4.0 and 9.5 ms | 5.3–5.5 and 14–17 ms |
 | Delay, apart from the paused tower's pairs: p50, p99, worst | 20, 52, 137 ms | 180, 241, 349 ms | 187, 553, 2,875 ms |
 
-The first two runs were made before the SDK [paced itself](../../docs/sdk.md#a-crowded-network), and the third at bf1997a. In the third, towers that share
+The first two runs were made before the SDK [paced itself](../../docs/sdk.md#batching-and-failover), and the third at bf1997a. In the third, towers that share
 a machine hear each other sooner, so more of its alarms are real. Its ranges are over the three parts of the audit.
 
 With one tower on each of 997 one-core machines, the same code and flags **failed**. The towers made 1.21M intervals/s, but the nodes fell

@@ -86,6 +86,8 @@ The first four splits cost at most 0.6 s. The delay came in two spells, and the 
 
 ## What stands in the way
 
+The first two have since been looked into: see [the cost of an event](../decisions/how-many-shards.md) and [shared rounds](../decisions/shared-rounds.md).
+
 1. **A node spends 0.8 to 1 µs on an event, three times over.** Eighteen nodes would have to apply 7.4M/s each, and apply 5.1M at most. If the third replica only kept the log, it would need two thirds of that.
 2. **A quarter of each machine goes on packets,** at any rate. A shard commits 1,000 entries a second. By their spacing, most are copies from each neighbour and answers, which could share one entry. Not built.
 3. **Deep walks.** With `tidewell`'s towers on five machines, messages between those are slow, and walks take a third of a node's CPU. Even one shard then falls behind at 1.2M/s, and three shards far more, by asking or by copying.

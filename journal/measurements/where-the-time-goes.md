@@ -134,3 +134,52 @@ In a profile of such a run, the applier spent 22% of the time on serial work, an
 - **That cost is spread.** At a flush of 15 ms over loopback, applying took 0.66 of 1.35 cores, reading senders 0.13, replies 0.08, delivery 0.10, and links, log, ledger and scheduler 0.05 to 0.07 each.
 - **More cores do not help the judge.** Two workers are as quick as four, and one is only 15% slower than two, since a burst is a few milliseconds of work on memory that has left the caches.
 - **Collections and slow syncs** each touch several percent of violations, and stop a whole node, so that previews cannot hide them.
+
+## At fe7c551b
+
+This has [the changes against the tail](../decisions/gentle-collections.md). Runs lasted 14 s, on a host that withheld nothing. A second run over loopback had a p99 of 39, of which half was one spell of slow syncs.
+
+| Stage | Loopback: typical | Slowest 1% | Limit | `--network`: typical | Slowest 1% | Limit |
+|---|---|---|---|---|---|---|
+| In the tower's buffer | 6.6 | 10.2 | 2.0 | 11.0 | 10.5 | 2.0 |
+| Sending: the trip | 0.0 | 0.0 | 0.0 | 1.4 | 1.6 | 3.9 |
+| The rest of the node's burst | 1.8 | 2.1 | 0.7 | 4.5 | 5.2 | 0.7 |
+| Measuring the clock, with its probe | 0.1 | 0.2 | 0.0 | 3.8 | 5.1 | 1.3 |
+| Waiting for the partner's events | 0.5 | 1.7 | 0.0 | 1.8 | 2.5 | 0.0 |
+| Raft and fsync | 1.2 | 3.3 | 3.0 | 3.7 | 6.1 | 1.8 |
+| Waiting for the judge | 0.3 | 1.3 | 0.0 | 0.9 | **48.0** | 0.0 |
+| Judging | 1.9 | 2.5 | 0.1 | 3.6 | 6.5 | 0.1 |
+| A second replica | 0.3 | 2.8 | 0.0 | 1.1 | 3.4 | 0.7 |
+| Saving the verdict | 1.2 | 2.9 | 0.5 | 3.1 | 5.9 | 1.1 |
+| Delivery | 0.9 | 2.3 | 0.1 | 2.2 | 3.9 | 1.3 |
+| p50, p90, p99 | 15, 21, **27** | | **6** | 37, 53, **89** | | **13** |
+| Flush interval | 15, then 10 | | 2 | 15 to 25 | | 2 |
+| Cores in use | 1.34 to 1.41 | | | 1.51 to 1.54 | | |
+| Share of the time applying; writing the log | 53 to 56%; 26% | | | 68 to 73%; 28% | | |
+
+A third of the slowest met a collection over loopback, where 52% had. On the network, one spell made 99% of them.
+
+### The runs of 60 s
+
+[docs/performance.md](../../docs/performance.md) has their p50 and p99. A probe of 4 s found the host calm, and it starved from the second run on. There was no time to repeat them, so **they cannot rank the builds.**
+Only three runs lost under a second: this build's 36 ms over loopback and 55 on the network, and NATS's 31. So the day's changes show no gain in a whole run that we can tell from the hosts' differences.
+
+| In order | Worst verdict, ms | Towers' lateness at p99, ms | MB |
+|---|---|---|---|
+| This build | 70, 198, 67 | 0.4, 5.1, 1.1 | 353, 357, 362 |
+| bc6d8532 | 292, 177, 69 | 112, 6.1, 1.3 | 400, 379, 374 |
+| 88b8e7a, which has no ramp or network | 11,305, 5,353, 213 | 1,055, 84, 3.9 | 1,864, 933, 412 |
+| NATS | 87, 50, 64 | | 270, 246, 251 |
+| This build, `--network` | 814, 85, 134 | 4.0, 0.2, 0.4 | 454, 355, 369 |
+| bc6d8532, `--network` | 497, 155, 129 | 296, 10.1, 2.1 | 410, 392, 376 |
+
+88b8e7a's first run left 3.6M violations with no verdict in 10 s. No other run missed one. We did not trace the kill that cost 486 ms, in a run that lost 10 s to its host, nor `peak`'s 930.
+
+### What stands in the way
+
+The figures for four cores and for a lighter load are of dd2160c0.
+
+- **CPU, spread thin.** With four cores and a flush of 7 ms, p99 was 17 over loopback, on 2.3 cores. Two cores hold 10 ms at best. No function of ours has 4% of a node, and system calls and the scheduler together have a third.
+- **No slack on the network.** The usual p99 is 49 at a flush of 20 ms, and 36 with four cores. But a node has only a quarter to spare, so a few slow tenths of a second make a queue, and one such spell sets a run's p99. A longer flush barely helps, since most of that work goes with the events.
+- **The protocol.** A sixth of the load, at a flush of 3 ms, still takes 10 ms over loopback and 26 on the network. Of a typical 19 there, 10 are the burst, the probe and the two commits.
+- **Lists** still cost more than in bc6d8532. Their join was a fifth of a node, against 3% for equal values.

@@ -60,8 +60,12 @@ func TestTeamsApplyTheirOwnSetsOfRules(t *testing.T) {
 	expectText(t, run(t, command(t, cluster, "explain", e.Cursor), 0), "a.channel == b.channel")
 
 	rules(0, "apply", "--set", "radio", "--from", time.Now().Add(time.Hour).Format(time.RFC3339), writeFile(t, "none.yaml", "rules: []"))
-	expectText(t, rules(2, "apply", writeFile(t, "narrow.yaml", clashRules("[[a, b]]"))), `a change of the set "radio" is pending`)
-	expectText(t, rules(0, "apply", "--set", "radio", radio), "Version 5")
+	narrow := writeFile(t, "narrow.yaml", clashRules("[[a, b]]"))
+	expectText(t, rules(2, "apply", "--from", time.Now().Add(2*time.Hour).Format(time.RFC3339), narrow), `a change of the set "radio" is pending`)
+	expectText(t, rules(0, "apply", narrow), "Version 5")
+	expectText(t, rules(0, "show", "--set", "radio", "--version", "5"), "radio-clash")
+	expectText(t, rules(2, "show", "--set", "radio"), `version 6 of the rules has no set named "radio"`)
+	expectText(t, rules(0, "apply", "--set", "radio", radio), "Version 7")
 }
 
 func TestTeamsThatApplyAtOnceLoseNoRules(t *testing.T) {

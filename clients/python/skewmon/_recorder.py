@@ -196,5 +196,8 @@ class Recorder:
         self.incarnation, self._heard = incarnation, False
         self.saved = self.report_seq = self.buffered = 0
         # If the clock raises, the next heartbeat has to give the state.
-        self._gap = True
+        owed, self._gap = self._gap or bool(self._inbox), True
         self._record(self._state, gap=False)
+        if not owed:
+            # That state was saved, or has been counted as lost.
+            self.report_seq, self._repeats = 0, True

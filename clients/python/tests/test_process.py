@@ -169,6 +169,21 @@ class ProcessTest(unittest.TestCase):
         p.close()
         self.assertEqual(self.node.states(), [{"n": 1}, {"n": 4}, {"n": 5}])
 
+    def test_a_state_that_is_only_repeated_is_no_loss(self) -> None:
+        p, first = self.started()
+
+        def refuse(e: dict[str, Any]) -> tuple[int, object] | None:
+            if e["incarnation"] == first:
+                return refusal(409, "sealed", first, p.status().saved + 1)
+            if e["incarnation"] < first + 4:
+                return refusal(400, "too_old", first, too_old_by_ns=3600 * 10**9)
+            return None
+
+        self.node.refuse = refuse
+        until(lambda: self.node.saved[-1]["incarnation"] > first)
+        p.close()
+        self.assertEqual(self.node.states(), [{"n": 1}, {"n": 1}])
+
     def test_flush_says_once_that_a_seal_lost_states(self) -> None:
         p, first = self.started()
         self.end(first, refusal(503, "no_quorum"))

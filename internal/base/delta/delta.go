@@ -15,14 +15,33 @@ const (
 	anchorBytes = 32
 	// mostSearches bounds the time spent on bytes that have little in common.
 	mostSearches = 64
+	// AppendEdits does not count a search that succeeds within nearBytes. Beyond fewestSearches, its others read mostScanned bytes at most.
+	nearBytes, fewestSearches, mostScanned = 64 << 10, 4, 64 << 20
 )
 
 // Append appends the delta that makes target of base.
-func Append(b, base, target []byte) []byte {
+func Append(b, base, target []byte) []byte { return appendSteps(b, base, target, 0, mostSearches) }
+
+// AppendEdits is Append for a text of many megabytes, with any number of small edits.
+func AppendEdits(b, base, target []byte) []byte {
+	return appendSteps(b, base, target, nearBytes, min(mostSearches, fewestSearches+mostScanned/(1+len(base))))
+}
+
+func appendSteps(b, base, target []byte, near, searches int) []byte {
 	// The next run most often lies a little after the last.
 	copied, skip := 0, 0
-	for searches := 0; searches < mostSearches && skip+anchorBytes <= len(target); searches++ {
-		at := indexFrom(base, target[skip:skip+anchorBytes], copied)
+	for searches > 0 && skip+anchorBytes <= len(target) {
+		anchor := target[skip : skip+anchorBytes]
+		at := bytes.Index(base[copied:min(copied+near, len(base))], anchor)
+		switch {
+		case at >= 0:
+			at += copied
+		case near == 0 || skip >= near/anchorBytes:
+			if at, searches = indexFrom(base, anchor, copied), searches-1; at < 0 && near > 0 {
+				// Few searches must get past a long run that the base lacks.
+				skip *= 4
+			}
+		}
 		if at < 0 {
 			skip = max(2*skip, anchorBytes)
 			continue

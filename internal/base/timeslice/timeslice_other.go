@@ -2,5 +2,7 @@
 
 package timeslice
 
+import "context"
+
 // ShortenAll does nothing on this system.
-func ShortenAll() {}
+func ShortenAll(context.Context) {}

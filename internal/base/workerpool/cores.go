@@ -2,6 +2,7 @@ package workerpool
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 )
 
@@ -27,9 +28,42 @@ func OwnThreads() { owned.Store(int64(Cores())) }
 // holds up all messages until it is done. But a pool that is short of time should not
 // share its cores. A change stops the world for a moment.
 func LeaveRoom(room bool) {
+	threads.Lock()
+	defer threads.Unlock()
+	threads.room = room
+	setThreads()
+}
+
+// HasRoom gives what LeaveRoom was last told, if that had any effect.
+func HasRoom() bool {
+	threads.Lock()
+	defer threads.Unlock()
+	return threads.room && owned.Load() > 0
+}
+
+// Collect collects garbage with no room left. The runtime would put every spare thread to that, and the
+// kernel give them the same share as those with real work. Without them, it takes mostly the cores' idle time.
+func Collect() {
+	collecting := func(is bool) {
+		threads.Lock()
+		defer threads.Unlock()
+		threads.collecting = is
+		setThreads()
+	}
+	collecting(true)
+	defer collecting(false)
+	runtime.GC()
+}
+
+var threads struct {
+	sync.Mutex
+	room, collecting bool
+}
+
+func setThreads() {
 	switch cores := int(owned.Load()); {
 	case cores == 0:
-	case room:
+	case threads.room && !threads.collecting:
 		runtime.GOMAXPROCS(cores + spareThreads)
 	default:
 		runtime.GOMAXPROCS(cores)

@@ -56,6 +56,8 @@ type Client struct {
 	memberScheme atomic.Pointer[string]
 	// remote asks for compression over loopback too, where it gains nothing.
 	remote bool
+	// spreads is set by its first follower that may read the shards apart.
+	spreads atomic.Bool
 	// current indexes the node that is tried first.
 	current atomic.Int64
 	// Requests for frames go to the nodes by turns, which spreads their cost, until one has failed.
@@ -142,6 +144,9 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 	}
 	if id := c.cluster.ID(); id != 0 {
 		request.Header.Set(api.ClusterHeader, id.String())
+	}
+	if c.spreads.Load() && strings.HasPrefix(path, verdictsPath) {
+		request.Header.Set(api.ShardsHeader, "true")
 	}
 	if c.remote || !secure.IsLoopback(request.URL.Host) {
 		request.Header.Set("Accept-Encoding", api.Snappy)
@@ -253,7 +258,7 @@ func (c *Client) Send(ctx context.Context, events []byte) (int, error) {
 	return c.save(ctx, func(node string) (io.ReadCloser, error) { return c.post(ctx, node, eventsPath, events) })
 }
 
-const eventsPath, statusPath = "/v1/events", "/v1/status"
+const eventsPath, statusPath, verdictsPath = "/v1/events", "/v1/status", "/v1/verdicts"
 
 func (c *Client) post(ctx context.Context, node, path string, events []byte) (io.ReadCloser, error) {
 	return c.ask(ctx, node, http.MethodPost, path, events, answerTimeout)

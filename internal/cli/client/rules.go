@@ -95,7 +95,7 @@ func (c *Client) ApplySet(ctx context.Context, source []byte, change Change) (ap
 		switch {
 		case readErr != nil:
 		case inForce.Version > before && hasSet(inForce.Source, change.Set, source):
-			return api.Applied{RulesVersion: inForce.RulesVersion, Changes: c.changesSince(ctx, before, inForce.Source, change.Set)}, nil
+			return api.Applied{RulesVersion: c.firstWith(ctx, before, inForce, change.Set, source), Changes: c.changesSince(ctx, before, inForce.Source, change.Set)}, nil
 		case conflicts(err) && (change.IfVersion != 0 || inForce.Version == before):
 			return applied, err
 		case change.IfVersion == 0:
@@ -105,6 +105,16 @@ func (c *Client) ApplySet(ctx context.Context, source []byte, change Change) (ap
 			return applied, fmt.Errorf("it is not known whether the rules have changed; see `skewmon rules show`: %w", err)
 		}
 	}
+}
+
+// firstWith returns the version that a lost answer named. The newest has the set too, but may be another set's pending change, with that one's date.
+func (c *Client) firstWith(ctx context.Context, before uint64, newest api.Rules, set string, source []byte) api.RulesVersion {
+	if newest.Version > before+1 {
+		if next, err := c.RulesOf(ctx, before+1, ""); err == nil && hasSet(next.Source, set, source) {
+			return next.RulesVersion
+		}
+	}
+	return newest.RulesVersion
 }
 
 // changesSince makes up for an answer that was lost. It returns nil if it cannot.

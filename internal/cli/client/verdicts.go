@@ -11,6 +11,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
@@ -33,6 +35,7 @@ var (
 	progressPrefix    = []byte(`{"cursor":"`)
 	provisionalSuffix = []byte(`,"provisional":true}`)
 	endSuffix         = []byte(`","end":true}`)
+	shardsKey         = []byte(`","shards":`)
 	errorPrefix       = []byte(`{"code":"`)
 	// cursorKey first occurs at the top level: in a text its quotes would be
 	// escaped, and cited states come after it.
@@ -61,7 +64,12 @@ type Query struct {
 	Left func(node string, err error)
 	// Idle, if set, is called before each wait for the network.
 	Idle func()
+	// BusyAt, if not 0, is the rate of verdicts from which a follower reads each shard at one of its holders. Busy suits most.
+	BusyAt int
 }
+
+// lively reports whether a node always has something to say at once.
+func (q Query) lively() bool { return q.Follow && (q.Period.Empty() || q.Period == past.Always) }
 
 // Verdicts passes each selected verdict to handle as one line of JSON, without
 // its newline and valid only during the call. It resumes on another node when
@@ -72,14 +80,26 @@ func (c *Client) Verdicts(ctx context.Context, q Query, handle func(line []byte)
 		return errNoNodes
 	}
 	s := subscriber{client: c, query: q, cursor: []byte(q.After), handle: handle}
-	patience := cmp.Or(q.Patience, defaultPatience)
-	if !q.Follow || !q.Period.Empty() && q.Period != past.Always {
+	if q.BusyAt > 0 && q.lively() {
+		return (&spreader{subscriber: &s}).run(ctx)
+	}
+	return s.readMerged(ctx)
+}
+
+func (s *subscriber) readMerged(ctx context.Context) error {
+	return s.readFrom(ctx, s.client.known, int(s.client.current.Load()))
+}
+
+// readFrom asks the nodes in turn, beginning at an index.
+func (s *subscriber) readFrom(ctx context.Context, known func() []string, index int) error {
+	q, patience := s.query, cmp.Or(s.query.Patience, defaultPatience)
+	if !q.lively() {
 		patience = answerTimeout
 	}
-	index, failures, setbacks := int(c.current.Load()), 0, 0
+	failures, setbacks := 0, 0
 	var others strangers
 	for ; ; index++ {
-		nodes := c.known()
+		nodes := known()
 		index, others.nodes = index%len(nodes), len(nodes)
 		rounds, began := min(failures/len(nodes), 8), time.Now()
 		allowed := max(patience, min(patience<<min(max(rounds, setbacks-1), 8), longestPatience))
@@ -129,6 +149,10 @@ type subscriber struct {
 	stopped error
 	// ended says that the node has marked the end of its answer, as a proxy would not.
 	ended bool
+	// strand is nil unless it reads one shard.
+	strand *strand
+	// apart is how many shards can be read apart from the cursor on, as far as the node has said.
+	apart, handled atomic.Int64
 }
 
 func (s *subscriber) path(patience time.Duration) string {
@@ -140,6 +164,10 @@ func (s *subscriber) path(patience time.Duration) string {
 	if string(s.cursor) == api.Now && !s.firstAsked.IsZero() {
 		q.Set("waited", time.Since(s.firstAsked).String())
 	}
+	if s.strand != nil {
+		q.Set("shard", strconv.Itoa(s.strand.shard))
+		q.Set("after", s.strand.after())
+	}
 	SetPeriod(q, s.query.Period)
 	if s.query.Likely {
 		q.Set("likely", "true")
@@ -147,22 +175,27 @@ func (s *subscriber) path(patience time.Duration) string {
 	if s.query.Follow {
 		q.Set("follow", "true")
 	}
-	return "/v1/verdicts?" + q.Encode()
+	return verdictsPath + "?" + q.Encode()
 }
 
 // read takes what one node has to give.
 func (s *subscriber) read(ctx context.Context, node string, patience time.Duration) error {
 	s.heard = false
-	from := string(s.cursor)
+	s.apart.Store(0)
+	from, path := string(s.cursor), s.path(patience)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer alarm.Stop()
-	body, err := s.client.ask(ctx, node, http.MethodGet, s.path(patience), nil, patience)
+	body, err := s.client.ask(ctx, node, http.MethodGet, path, nil, patience)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
+	if s.strand != nil {
+		// The other shards must not wait while this one looks for a node.
+		defer s.strand.release()
+	}
 	if s.buffer == nil {
 		s.buffer = make([]byte, 128<<10)
 	}
@@ -203,11 +236,19 @@ func (s *subscriber) take(line []byte) error {
 		s.cursor = append(s.cursor[:0], cursor...)
 	}
 	if !bytes.HasPrefix(line, progressPrefix) {
-		s.stopped = s.handle(line)
+		s.deliver(line)
+	} else if _, shards, found := bytes.Cut(line, shardsKey); found {
+		count, _ := strconv.Atoi(string(bytes.TrimSuffix(shards, []byte("}")))) // 0 keeps it to this stream.
+		s.apart.Store(int64(count))
 	} else {
 		s.ended = bytes.HasSuffix(line, endSuffix)
 	}
 	return s.stopped
+}
+
+func (s *subscriber) deliver(line []byte) {
+	s.handled.Add(1)
+	s.stopped = s.handle(line)
 }
 
 var errCutOff = errors.New("the answer was cut off")

@@ -11,13 +11,13 @@ import (
 )
 
 // misjudge changes a rule in a stopped member's checkpoint, as a flipped bit in memory
-// would have. Every checksum on its disk still holds.
-func (m *member) misjudge() {
+// would have. Every checksum on its disk still holds. The new condition must be as long as the old.
+func (m *member) misjudge(condition string) {
 	m.t.Helper()
 	name := path.Join(m.config.Dir, "shard-0", "checkpoint")
 	saved, err := vfs.ReadSealed(m.config.FS, name)
 	if err == nil {
-		err = vfs.WriteFile(m.config.FS, name, vfs.Seal(bytes.ReplaceAll(saved, []byte("p.channel < 4"), []byte("p.channel < 5"))))
+		err = vfs.WriteFile(m.config.FS, name, vfs.Seal(bytes.ReplaceAll(saved, []byte("p.channel < 4"), []byte(condition))))
 	}
 	if err != nil {
 		m.t.Fatal(err)
@@ -34,7 +34,7 @@ func TestAReplicaThatJudgesDifferentlyServesNothingWrongAndIsRepaired(t *testing
 	c := openKilled(t, "first/one-shard")
 	odd := c.members[0]
 	stopAll(startAll(c.members))
-	odd.misjudge()
+	odd.misjudge("p.channel < 5")
 	startAll(c.members)[1].send(c.file("after.jsonl"))
 	odd.awaitLog("so it is copying theirs")
 	for _, m := range c.members {
@@ -54,10 +54,11 @@ func TestTwoReplicasThatDifferWaitForTheThird(t *testing.T) {
 	c := openKilled(t, "first/one-shard")
 	odd, sound, third := c.members[1], c.members[0], c.members[2]
 	stopAll(startAll(c.members))
-	odd.misjudge()
+	// Only channel 9 shows this, so the restart cannot have it outvoted for what it judges again.
+	odd.misjudge("p.channel%9<4")
 	startAll(c.members)
 	third.stop()
-	sound.send(c.file("after.jsonl"))
+	sound.send(strings.ReplaceAll(c.file("after.jsonl"), `"channel":4}`, `"channel":9}`))
 	for _, m := range []*member{odd, sound} {
 		m.awaitReason("verdicts differ from those of")
 		if status, err := m.Status(t.Context(), 1); err != nil || !strings.Contains(status.Reason, "verdicts differ") {

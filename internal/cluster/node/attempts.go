@@ -40,6 +40,10 @@ func (n *Node) reaches(ctx context.Context, shard int) bool {
 func (c shardCall[Request, Reply]) try(ctx context.Context, n *Node, q addressed[Request]) (reply Reply, _ error) {
 	var refused error
 	problem, replicas := errors.New("none is in touch"), n.replicasOf(q.Shard)
+	urgent := isUrgent(q.Request)
+	if urgent {
+		favour(replicas, q.Shard)
+	}
 	for _, q.IfSound = range []bool{true, false} {
 		var declined []*peer
 		for _, p := range replicas {
@@ -51,6 +55,9 @@ func (c shardCall[Request, Reply]) try(ctx context.Context, n *Node, q addressed
 			case out.Declined:
 				declined = append(declined, p)
 			case out.Refusal == nil:
+				if urgent && p != nil && p != replicas[0] {
+					p.stoodIn[q.Shard].Store(socktime.Now())
+				}
 				return out.Reply, nil
 			case !out.Refusal.Code.Temporary():
 				return reply, out.Refusal
@@ -66,6 +73,16 @@ func (c shardCall[Request, Reply]) try(ctx context.Context, n *Node, q addressed
 		}
 	}
 	return reply, unavailableError{api.Errorf(api.CodeNoQuorum, "no replica of shard %d answers: %v", q.Shard, problem)}
+}
+
+// favour puts first the peer that has last stood in for another, unless that is in doubt or this node has a replica.
+// Each call would otherwise go by way of the one that declines, or that lacks the session.
+func favour(replicas []*peer, shard int) {
+	for i, p := range replicas {
+		if first := replicas[0]; first != nil && p.stoodIn[shard].Load() > first.stoodIn[shard].Load() && !p.suspect() && p.link.State().Lively {
+			replicas[0], replicas[i] = p, first
+		}
+	}
 }
 
 // attempt is askAt, but gives up on a replica that is no longer sound once another is.

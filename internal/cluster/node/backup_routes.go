@@ -122,7 +122,7 @@ func (n *Node) getPiece(w http.ResponseWriter, r *http.Request) error {
 
 func (n *Node) openPiece(ctx context.Context, p backup.Piece) (io.Reader, error) {
 	if p.Node == n.cfg.Address {
-		return n.lentPiece(p)
+		return n.loans.Open(p)
 	}
 	if roster := n.view.Load().roster; roster == nil || roster.ID(p.Node) == 0 {
 		return nil, api.Errorf(api.CodeNotFound, "%q is not a member", p.Node)

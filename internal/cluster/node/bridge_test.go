@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/node/volume"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 	"github.com/skewmon/skewmon/internal/testbed/released"
 	"github.com/skewmon/skewmon/internal/upgrade"
@@ -26,7 +27,7 @@ func (m *member) startBridged() {
 	if config.TrustDisk {
 		// The order is for one start, which may be the bridge's.
 		config.TrustDisk = false
-		if err := node.TrustOnce(vfs.OS{}, config.Dir); err != nil {
+		if err := volume.TrustOnce(vfs.OS{}, config.Dir); err != nil {
 			m.t.Fatal(err)
 		}
 	}

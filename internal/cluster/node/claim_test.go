@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -77,13 +76,15 @@ func TestNumberedRunsAreComparedByTheNumbersThatTheyWereGiven(t *testing.T) {
 		return p, errors.Join(p.Set(sdk.Int("channel", 1)), p.Flush(ctx))
 	}
 	old, err := run(2)
-	for next := uint64(3); next <= 4; next++ {
+	for range 2 {
+		before := old.Status().Incarnation
 		if err = errors.Join(err, m.Call(ctx, "POST", node.RetirePath, []byte(`{"process":"t0"}`), nil)); err != nil {
 			t.Fatal(err)
 		}
-		await.Until(t, "a new incarnation", func() bool { s := old.Status(); return s.Incarnation >= next && s.Saved > 0 })
-		if s := old.Status(); s.Incarnation > next {
-			knownbug.Sometimes(t, "retired-sender-skips-numbers").Shows("in place of incarnation %d: %+v", next, s)
+		// Each refusal of a first event as too old takes another number.
+		await.Until(t, "a new incarnation", func() bool { s := old.Status(); return s.Incarnation > before && s.Saved > 0 })
+		if s := old.Status(); errors.Is(s.Err, sdk.ErrSealed) {
+			t.Errorf("its only state was saved, and it says %+v", s)
 		}
 	}
 	m.stop()

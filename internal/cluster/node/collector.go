@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/workerpool"
 )
 
 const (
@@ -29,13 +30,16 @@ const (
 // PaceCollector sets the whole program's GOGC and memory limit from the size of its heap and its garbage,
 // until ctx ends. No fixed value suits both: a busy node wants few collections, since they
 // delay verdicts, and one with a million predicates cannot afford to triple.
+// A busy node also begins each collection itself, in a way that delays them less. See journal/decisions/gentle-collections.md.
 func PaceCollector(ctx context.Context) {
 	current, limit := 0, debug.SetMemoryLimit(-1)
 	// GOMEMLIMIT may have set one.
 	setsLimit := limit == math.MaxInt64
 	var h heap
 	for alive := true; alive; alive = ctxtime.Sleep(ctx, paceEvery) {
-		h.read()
+		if h.read(); h.due() && workerpool.HasRoom() {
+			workerpool.Collect()
+		}
 		if percent := h.growth(); percent != current {
 			current = percent
 			debug.SetGCPercent(percent)
@@ -51,12 +55,21 @@ func PaceCollector(ctx context.Context) {
 type heap struct {
 	// overhead is what the runtime holds besides objects and free pages, and garbage the bytes that are allocated in a second.
 	live, overhead, garbage uint64
+	// The runtime begins a collection shortly before the objects reach goal.
+	objects, goal uint64
 	// allocated counts all bytes until readAt.
 	allocated uint64
 	readAt    time.Time
 }
 
 func (h *heap) garbageIn(d time.Duration) uint64 { return uint64(float64(h.garbage) * d.Seconds()) }
+
+// due reports whether the runtime may begin a collection before the next look, and is unlikely to have begun it.
+// Where collections are frequent, to be so early would add too many.
+func (h *heap) due() bool {
+	room, left := h.goal-min(h.live, h.goal), h.goal-min(h.objects, h.goal)
+	return h.garbageIn(leastRest) < room && room/14 < left && left < room/8+h.garbageIn(paceEvery*3/2)
+}
 
 // growth is the GOGC. Setting that stops the world, so it moves only in steps.
 func (h *heap) growth() int {
@@ -79,14 +92,16 @@ func (h *heap) read() {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
-	h.live, h.overhead = samples[0].Value.Uint64(), samples[2].Value.Uint64()
-	for _, part := range samples[3:] {
+	h.live, h.goal = samples[0].Value.Uint64(), samples[2].Value.Uint64()
+	h.overhead, h.objects = samples[3].Value.Uint64(), samples[4].Value.Uint64()
+	for _, part := range samples[4:] {
 		h.overhead -= part.Value.Uint64()
 	}
 	allocated, now := samples[1].Value.Uint64(), time.Now()

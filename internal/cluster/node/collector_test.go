@@ -29,3 +29,17 @@ func TestAHeavyLoadLeavesTimeBetweenCollections(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeCollectsShortlyBeforeTheRuntimeWould(t *testing.T) {
+	const mb = 1 << 20
+	for garbage := uint64(mb); garbage < 1000*mb; garbage += mb {
+		h := heap{live: 100 * mb, objects: 100 * mb, goal: 300 * mb, garbage: garbage}
+		// The runtime begins with a twentieth of the room left, or a little more.
+		for h.objects < 290*mb && !h.due() {
+			h.objects += h.garbageIn(paceEvery)
+		}
+		if asked := h.due() && h.objects < 290*mb; asked != (garbage < 200*mb) || asked && h.objects < 200*mb {
+			t.Fatalf("at %d MB a second, it stops at %d MB, and asked is %v", garbage/mb, h.objects/mb, asked)
+		}
+	}
+}

@@ -57,16 +57,24 @@ func firstRules(seed *rules.Set, shards int) entry.Rules {
 }
 
 // checkFits refuses rules that no entry has room for.
-func checkFits(r entry.Rules) error {
+func checkFits(versions ...entry.Rules) error {
 	var b entry.Builder
-	if b.Rules(r); b.Len() > replica.MaxEntryBytes-1<<10 {
+	if addRules(&b, versions); b.Len() > replica.MaxEntryBytes-1<<10 {
 		return errRulesTooLarge
 	}
 	return nil
 }
 
+func addRules(b *entry.Builder, versions []entry.Rules) {
+	for _, r := range versions {
+		b.Rules(r)
+	}
+}
+
 type rulesChange struct {
-	Source    []byte
+	Source []byte
+	// Meanwhile is set if Source has another set's pending change.
+	Meanwhile *interim
 	From      int64
 	IfVersion uint64
 	// Request and KeepFrom are as in entry.Decision.
@@ -88,6 +96,10 @@ func (n *Node) ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVer
 		return api.RulesVersion{}, err
 	}
 	change.From, change.IfVersion = from, ifVersion
+	return n.makeChange(ctx, change)
+}
+
+func (n *Node) makeChange(ctx context.Context, change rulesChange) (api.RulesVersion, error) {
 	made, err := rulesCall.insist(ctx, n, controlShard, change)
 	if err == nil && n.view.Load().rules.Version < made.Version {
 		_ = n.SyncRules(ctx) // Gossip makes up for a failure.
@@ -224,11 +236,12 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 			next.Version, next.Leap = next.Version+unheardVersions, unheardVersions
 		}
 		next.Request, next.KeepFrom = change.Request, max(change.KeepFrom, current.KeepFrom)
-		if err := cmp.Or(checkKinds(current, change.Wide, change.Forgotten), checkFits(next)); err != nil {
+		h.n.date(&next, current, change.Floor)
+		proposed, err := change.Meanwhile.precede(next, current)
+		if err := cmp.Or(err, checkKinds(current, change.Wide, change.Forgotten), checkFits(proposed...)); err != nil {
 			return api.RulesVersion{}, err
 		}
-		h.n.date(&next, current, change.Floor)
-		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil {
+		if _, err := h.commitControl(ctx, func(b *entry.Builder) { addRules(b, proposed) }); err != nil {
 			return api.RulesVersion{}, err
 		}
 	}

@@ -1,23 +1,16 @@
 package node
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/cluster/node/volume"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
-
-// Each of rosterFiles holds the node's own address on a line, and then the roster. A node
-// that is alone has nobody to ask if one of them is damaged.
-var rosterFiles = []string{"roster", "roster.spare"}
 
 // folder is what the node found on its disk when it started.
 type folder struct {
@@ -31,7 +24,8 @@ type folder struct {
 }
 
 func openFolder(cfg *Config) (f folder, err error) {
-	if err := cfg.useTrust(); err != nil {
+	trusted, err := volume.UseTrust(cfg.FS, cfg.Dir, cfg.Log)
+	if cfg.TrustDisk = cfg.TrustDisk || trusted; err != nil {
 		return f, err
 	}
 	if _, err := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, restoringFile)); err == nil {
@@ -62,31 +56,18 @@ func openFolder(cfg *Config) (f folder, err error) {
 	return f, err
 }
 
+// trusts reports whether an order of this start still holds. The operator knew nothing of later faults.
+func (n *Node) trusts() bool { return n.cfg.TrustDisk && time.Since(n.began) < volume.TrustLasts }
+
 // readRoster writes nothing.
-func (f *folder) readRoster(cfg *Config) (err error) {
-	var copies [][]byte
-	for _, name := range rosterFiles {
-		switch data, err := vfs.ReadSealed(cfg.FS, path.Join(cfg.Dir, name)); {
-		case err == nil:
-			copies = append(copies, data)
-		case errors.Is(err, vfs.ErrDamaged):
-			cfg.Log.Warn("a stored roster is damaged", "file", name)
-			f.used = true
-		case !errors.Is(err, fs.ErrNotExist):
-			return err
-		}
-	}
-	if len(copies) == 0 {
-		return nil
-	}
-	owner, stored, _ := bytes.Cut(copies[0], []byte("\n"))
-	if string(owner) != cfg.Address {
-		return fmt.Errorf("%s is the data of node %s, not of %s; to change a node's address, start it on an empty folder and run `skewmon cluster replace`",
-			cfg.Dir, owner, cfg.Address)
-	}
-	f.used, f.intact = true, len(copies) == len(rosterFiles) && bytes.Equal(copies[0], copies[1])
-	f.opened, err = placement.ParseRoster(stored)
+func (f *folder) readRoster(cfg *Config) error {
+	found, err := volume.ReadRoster(cfg.FS, cfg.Dir, cfg.Address, cfg.Log)
+	f.opened, f.intact, f.used = found.Roster, found.Intact, found.Used
 	return err
+}
+
+func (c *Config) storeRoster(roster *placement.Roster) error {
+	return volume.StoreRoster(c.FS, c.Dir, c.Address, roster)
 }
 
 // ShardDir returns a replica's folder, within its node's.
@@ -134,30 +115,4 @@ func (n *Node) noteStored(roster *placement.Roster, err error) {
 	} else {
 		n.stored = roster
 	}
-}
-
-func (c *Config) storeRoster(roster *placement.Roster) error {
-	data := vfs.Seal(append([]byte(c.Address+"\n"), roster.Marshal()...))
-	names := rosterFiles
-	if roster.Unstarted {
-		// Without its spare, any release stores the roster again as it starts. The fourth thereby drops Unstarted, which it does not know.
-		if err := vfs.RemoveIfExists(c.FS, path.Join(c.Dir, names[1])); err != nil {
-			return err
-		}
-		names = names[:1]
-	}
-	for _, name := range names {
-		if err := vfs.WriteFile(c.FS, path.Join(c.Dir, name), data); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// HasJoined reports whether a folder is that of a node that has been in a cluster.
-func HasJoined(dir string) bool {
-	return slices.ContainsFunc(rosterFiles, func(name string) bool {
-		_, err := vfs.ReadFile(vfs.OS{}, path.Join(dir, name))
-		return err == nil
-	})
 }

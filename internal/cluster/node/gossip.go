@@ -29,8 +29,9 @@ type versions struct{ Roster, Rules uint64 }
 type news struct {
 	Roster *placement.Roster
 	Rules  entry.Rules
-	// Earlier comes with Rules.
+	// Earlier and Formers come with Rules.
 	Earlier []shard.Past
+	Formers []shard.Former
 	// parsed saves parsing the rules again, within one node.
 	parsed *rules.Set
 	// confirmed ends the node's own wait for a newer roster.
@@ -71,7 +72,7 @@ func (n *Node) tellNews(_ context.Context, has versions) (fresh news, _ error) {
 	}
 	fresh.Behind = v.roster != nil && v.roster.Version < has.Roster
 	if v.rules.Version > has.Rules {
-		fresh.Rules, fresh.Earlier = v.rules.Rules, v.rules.Earlier
+		fresh.Rules, fresh.Earlier, fresh.Formers = v.rules.Rules, v.rules.Earlier, v.rules.Formers
 	}
 	return fresh, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/node/tenancy"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 )
@@ -23,7 +24,7 @@ func (v *view) movesInBeside(shard int) bool {
 
 // expectHistory reports on the disk whenever surveyRoom does not.
 func (h *held) expectHistory(ctx context.Context) {
-	meter := newMeter()
+	meter := tenancy.NewMeter(h.n.cfg.Dir)
 	for again := true; again; again = ctxtime.Sleep(ctx, settleEvery) {
 		if h.Serving() {
 			h.expected.Store(nil)
@@ -37,14 +38,14 @@ func (h *held) expectHistory(ctx context.Context) {
 // awaitRoom holds back only a replica that is blank, and whose shard answers. Any other may be needed for a quorum.
 func (h *held) awaitRoom(ctx context.Context) {
 	defer h.awaitsRoom.Store(false)
-	var last *footprint
+	var last *tenancy.Space
 	began, warned := time.Now(), false
 	for answered := began; h.awaitsRoom.Load() && h.Replica.Status().Blank && time.Since(answered) < electionWait && ctxtime.Sleep(ctx, tendEvery); {
 		v, peers := h.n.view.Load(), h.expected.Load()
 		if peers == last {
 			continue
 		}
-		if last, answered = peers, time.Now(); h.n.hasRoomFor(v, append(v.tenantsBeside(h.shard), h.tenant(v))) {
+		if last, answered = peers, time.Now(); tenancy.HasRoomFor(append(v.tenantsBeside(h.shard), h.tenant(v)), h.n.diskIn(v)) {
 			return
 		}
 		if !warned && time.Since(began) > roomPatience {
@@ -54,26 +55,16 @@ func (h *held) awaitRoom(ctx context.Context) {
 	}
 }
 
-// hasRoomFor reports whether the free space takes what the awaited ones of some replicas lack.
-func (n *Node) hasRoomFor(v *view, tenants []tenant) bool {
-	disk := n.diskOf(v, tenants)
-	needed, present := disk.Stored(), n.diskOf(v, only(tenants, func(t tenant) bool { return !t.awaited })).Stored()
-	for _, t := range only(tenants, func(t tenant) bool { return t.awaited }) {
-		needed, present = needed+max(t.Logged, t.Kept)-t.Kept, present+t.copied
-	}
-	return disk.Takes(needed - min(needed, present))
-}
-
-const askSpare = transport.Method[footprint, bool]("spare")
+const askSpare = transport.Method[tenancy.Space, bool]("spare")
 
 // tellSpare reports whether the volume can take another replica beside all that it has, with no expiry.
-func (n *Node) tellSpare(_ context.Context, f footprint) (bool, error) {
+func (n *Node) tellSpare(_ context.Context, f tenancy.Space) (bool, error) {
 	v := n.view.Load()
 	if f.Shard < 0 || f.Shard >= len(v.held) {
 		return false, errNotServing
 	}
-	all := append(v.tenantsBeside(f.Shard), tenant{footprint: f, awaited: true})
-	return n.hasRoomFor(v, all) && n.diskOf(v, all).Holds(), nil
+	all := append(v.tenantsBeside(f.Shard), tenancy.Tenant{Space: f, Awaited: true})
+	return tenancy.HasRoomFor(all, n.diskIn(v)) && n.diskOf(v, all).Holds(), nil
 }
 
 // affords reports whether the next roster's moves fit. Each node of a swap holds both shards for a while, which is no reason to expire anything.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/skewmon/skewmon/internal/cluster/node/reading"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/api"
 	"github.com/skewmon/skewmon/internal/store/shard"
@@ -72,10 +73,10 @@ func (h *held) delays(context.Context, none) (shard.Delays, error) {
 
 // RulesAt implements explain.Source.
 func (n *Node) RulesAt(ctx context.Context, cursor string, time int64) (*rules.Set, error) {
-	if _, err := n.parseCursor(ctx, cursor); err != nil {
+	if _, err := n.readers.ParseCursor(ctx, cursor); err != nil {
 		return nil, err
 	}
-	delays, err := delaysCall.insist(ctx, n, shardIn(cursor), false)
+	delays, err := delaysCall.insist(ctx, n, reading.ShardIn(cursor), false)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,8 @@ import (
 // A replica may fall behind in its judge, its disk or its link, and only the others can show it all three.
 // Its readers are then served from another. If it falls further, its senders are turned away too:
 // they would hold up their neighbours' predicates. See journal/measurements/worst-verdict-at-a-fault.md.
+//
+// One that is only slow gives the other two its lead, its senders and the calls that verdicts wait for. See journal/decisions/slow-machine.md.
 
 const (
 	// A replica trails if it has not released the verdicts that another had trailsAfter ago,
@@ -28,19 +30,30 @@ type progress struct {
 	Applied, Saved uint64
 	// Candidate says that it is a follower, and fit to lead.
 	Candidate bool
+	// Delay is nil from the fifth release.
+	Delay *lag.Standing
 }
 
 func (h *held) progress(context.Context, none) (progress, error) {
 	if !h.Ready() {
 		return progress{}, errNotServing
 	}
-	return progress{h.Replica.Status().Applied, h.Saved(), h.keepsPace() && !h.Leads()}, nil
+	return progress{h.Replica.Status().Applied, h.Saved(), h.keepsPace() && !h.Leads(), h.delay.Load()}, nil
+}
+
+// slow reports whether the shard does better with its other replicas alone.
+func (h *held) slow() bool {
+	own := h.delay.Load()
+	return own != nil && own.Slow
 }
 
 // lagWatch is the state of watchLag.
 type lagWatch struct {
 	*held
 	entries, verdicts lag.Gauge
+	delays            lag.Delay
+	// told has the newest answer of each peer that gave one when last asked.
+	told map[*peer]*lag.Standing
 	// Each peer is asked by itself, so that a frozen one hides nothing. asked has those that have yet to answer.
 	asked   map[*peer]bool
 	askedAt time.Time
@@ -59,14 +72,16 @@ type peerProgress struct {
 func (h *held) watchLag(ctx context.Context) {
 	w := lagWatch{
 		held: h, entries: lag.Gauge{Limit: outpacedAfter}, verdicts: lag.Gauge{Limit: trailsAfter},
-		asked: map[*peer]bool{}, answers: make(chan peerProgress),
+		asked: map[*peer]bool{}, told: map[*peer]*lag.Standing{}, answers: make(chan peerProgress),
 	}
 	for checks := time.Tick(compareEvery); ; {
 		select {
 		case answer := <-w.answers:
 			w.hear(answer, time.Now())
-		case <-checks:
-			w.compare(time.Now())
+		case due := <-checks:
+			now := time.Now()
+			w.compare(now)
+			w.weigh(now.Sub(due), now)
 			if w.due() {
 				w.ask(ctx)
 			}
@@ -77,7 +92,7 @@ func (h *held) watchLag(ctx context.Context) {
 }
 
 func (w *lagWatch) due() bool {
-	busy := w.ownWish.Load() != 0
+	busy := w.ownWish.Load() != 0 || w.slow()
 	return busy || time.Since(w.askedAt) >= doubtEvery && (w.Replica.Lags() || !w.keepsPace())
 }
 
@@ -100,6 +115,7 @@ func (w *lagWatch) ask(ctx context.Context) {
 
 func (w *lagWatch) hear(answer peerProgress, now time.Time) {
 	delete(w.asked, answer.from)
+	w.told[answer.from] = answer.Delay
 	life := 2*outpacedAfter + w.roundTrip()
 	w.entries.Hear(answer.Applied, now, life)
 	w.verdicts.Hear(answer.Saved, now, life)
@@ -121,4 +137,38 @@ func (w *lagWatch) compare(now time.Time) {
 	w.late.SetTrailing(trails)
 	// A head start that nobody takes only lengthens an election.
 	w.Replica.SetReluctant(outpaced || !w.keepsPace() && now.Before(w.candidateUntil))
+}
+
+// weigh keeps slow up to date. Under a light load nobody is asked, and nobody is slow.
+func (w *lagWatch) weigh(overslept time.Duration, now time.Time) {
+	if down := !w.Ready() || overslept > outpacedAfter; down || w.outpaced.Load() {
+		w.delays.Excuse(down, now)
+	}
+	if now.Sub(w.askedAt) > outpacedAfter {
+		clear(w.told)
+	}
+	was := w.slow()
+	// A machine that stands still for a moment sees no other get ahead, but its timers are late.
+	w.delays.Look(max(overslept, w.entries.Late(now)), w.others(), now)
+	w.delay.Store(new(w.delays.Standing))
+	if w.slow() && !was {
+		w.log.Info("this replica is slower than the others, and leaves them what it can", "late_by", w.delays.Mean.Round(time.Millisecond))
+		// A session of copies would stay with the replica that has its frames.
+		w.exporter.Reset()
+	}
+}
+
+// others returns the standings of the shard's other holders, or nothing unless all have given theirs.
+func (w *lagWatch) others() (standings []lag.Standing) {
+	v := w.n.view.Load()
+	for _, id := range w.seats(v).Holders {
+		switch p := v.peers[id]; {
+		case id == w.id:
+		case w.told[p] == nil || !p.link.State().Lively:
+			return nil
+		default:
+			standings = append(standings, *w.told[p])
+		}
+	}
+	return standings
 }

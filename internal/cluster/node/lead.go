@@ -85,5 +85,5 @@ func (h *held) fresh() bool { return h.Following() && !h.outpaced.Load() }
 
 func (h *held) keepsPace() bool {
 	at := h.outpacedAt.Load()
-	return at == 0 || socktime.Now()-at > int64(unfitFor)
+	return !h.slow() && (at == 0 || socktime.Now()-at > int64(unfitFor))
 }

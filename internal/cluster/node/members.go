@@ -50,6 +50,7 @@ func (n *Node) clusterRoutes() []api.Route {
 			}
 			return n.answerChange(w, r, change)
 		}},
+		{Pattern: "GET " + api.ShardsPath, Role: secure.Read, Handle: n.getShards},
 		{Pattern: "POST " + RetirePath, Role: secure.Admin, Handle: n.postRetire},
 		{Pattern: "POST /v1/superseded", Role: secure.Send, Handle: n.postSuperseded},
 	}

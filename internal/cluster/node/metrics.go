@@ -9,6 +9,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/build"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
+	"github.com/skewmon/skewmon/internal/cluster/node/tenancy"
 	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -59,9 +60,9 @@ func (r readouts) Collect(out chan<- prometheus.Metric) {
 	put(scrape{out, prometheus.Labels{"version": build.Version()}}, "build_info", "Always 1. Its label is the program's version.", 1)
 	put(s, "rules_version", "Newest version of the rules, which may be pending.", v.rules.Version)
 	put(s, "roster_version", "Version of the list of members.", v.rosterVersion())
-	put(s, "history_bytes", "Size of all the node's history. What two shards have from before a split counts once.", v.historiesOf(v.tenantsBeside(-1)).Stored())
+	put(s, "history_bytes", "Size of all the node's history. What two shards have from before a split counts once.", tenancy.Histories(v.roster, v.tenantsBeside(-1)).Stored())
 	put(s, "budget_bytes", "How much decided history all the node's shards may keep.", r.n.budget(v))
-	put(s, "aside_bytes", "Size of the shard-N.aside-* folders, which only an operator deletes.", r.n.asideBytes.Load())
+	put(s, "aside_bytes", "Size of the shard-N.aside-* folders, which only an operator deletes.", r.n.volume.Aside())
 	collectSDK(s, r.sdk.Stats())
 	for _, p := range v.peers {
 		s, link := scrape{out, prometheus.Labels{"peer": p.address}}, p.link.State()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/skewmon/skewmon/internal/cluster/node/tenancy"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/store/shard"
 )
@@ -22,15 +23,15 @@ func (n *Node) askFootprints(ctx context.Context) placement.Room {
 	defer cancel()
 	v, budget := n.view.Load(), n.diskFlags().Unmeasured().Node
 	answered := make([]bool, len(v.roster.Shards))
-	tenants := inParallel(len(answered), func(i int) tenant {
+	tenants := inParallel(len(answered), func(i int) tenancy.Tenant {
 		f, err := footprintCall.ask(ctx, n, i, false)
 		f.Shard, answered[i] = i, err == nil
-		return tenant{footprint: f}
+		return tenancy.Tenant{Space: f}
 	})
 	for _, t := range tenants {
 		budget = min(budget, cmp.Or(t.Budget, budget))
 	}
-	all := v.historiesOf(tenants)
+	all := tenancy.Histories(v.roster, tenants)
 	keeps, reach := float64(max(shard.Keeps(budget), 1)), all.Reach()
 	return func(shards []int) placement.Fill {
 		known := slices.DeleteFunc(slices.Clone(shards), func(i int) bool { return i >= len(answered) || !answered[i] })

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -38,9 +39,12 @@ func (n *Node) PrepareRules(ctx context.Context, set *rules.Set) {
 	})
 }
 
-// prepare holds a source's set for a while, so that rules.ParseSaved gives it again.
+// prepare holds a source's set for a while, so that rules.ParseSaved gives it again, and placement.NewLayout finds its work done.
 func (n *Node) prepare(_ context.Context, source []byte) (none, error) {
 	set, err := rules.ParseSaved(source)
+	if layout := n.view.Load().layout; err == nil && layout != nil {
+		placement.NewLayout(layout.Plan, set)
+	}
 	time.AfterFunc(keepPrepared, func() { runtime.KeepAlive(set) })
 	return false, err
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/skewmon/skewmon/internal/cluster/node/reading"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/store/replica"
@@ -32,7 +33,7 @@ var (
 
 // heritage describes a child's verdicts, and the rules that they may be of.
 type heritage struct {
-	Ends   logEnds
+	Ends   reading.Ends
 	Narrow placement.Narrow
 }
 

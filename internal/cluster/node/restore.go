@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/skewmon/skewmon/internal/cluster/node/backup"
+	"github.com/skewmon/skewmon/internal/cluster/node/volume"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/store/replica"
@@ -61,7 +62,7 @@ func (r *Restore) Run(ctx context.Context, progress func(bytes int)) error {
 	if err := cfg.Check(); err != nil {
 		return err
 	}
-	unlock, err := LockFolder(r.Dir)
+	unlock, err := volume.Lock(r.Dir)
 	if err != nil {
 		return err
 	}

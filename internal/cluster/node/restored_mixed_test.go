@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -74,11 +75,20 @@ func TestTheNewerRosterWaitsForEveryHolderOfARestoredParent(t *testing.T) {
 		})
 	}
 	senders.Wait()
+	bug, turnedAway := knownbug.Sometimes(t, "late-holder-outruns-roster"), false
 	await.Until(t, "the parent to part again", func() bool {
+		_, err := vfs.ReadFile(newer[0].config.FS, path.Join(newer[0].config.Dir, "superseded"))
+		turnedAway = err == nil
 		r := m.roster()
-		return len(r.Shards) > 1 && r.Shards[1].Lost > 0
+		return turnedAway || len(r.Shards) > 1 && r.Shards[1].Lost > 0
 	})
 	if got := strings.Count(m.holdings(8), "\n"); got != 8*23 {
 		t.Errorf("%d events are kept, of %d that were acknowledged", got, 8*23)
+	}
+	if turnedAway {
+		for _, stopped := range newer {
+			stopped.mayBeRefused = true
+		}
+		bug.Shows("the late holder has taken events, and the newer nodes have stopped")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/cluster/node/volume"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -122,7 +123,7 @@ func (n *Node) checkRoll(ctx context.Context) (partial bool, _ error) {
 	unheard := n.unheard()
 	if partial = len(unheard) > 0; partial && !n.trusts() {
 		return true, api.Errorf(api.CodeNoQuorum, "shard %d may have newer rules or members, and has not answered since the nodes of shard 0 all started; "+
-			"start its nodes, or if it is lost for good, restart those of shard 0 after `skewmon trust-disk`, and ask again within %.0f minutes", unheard[0], TrustLasts.Minutes())
+			"start its nodes, or if it is lost for good, restart those of shard 0 after `skewmon trust-disk`, and ask again within %.0f minutes", unheard[0], volume.TrustLasts.Minutes())
 	}
 	return partial, nil
 }

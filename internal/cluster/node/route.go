@@ -75,7 +75,7 @@ func (c shardCall[Request, Reply]) handle(n *Node, serve func(*held, context.Con
 		if !h.Serving() && !h.answersAnyway(q.Request) {
 			return out, errNotServing
 		}
-		if out.Declined = q.IfSound && !h.sound(); out.Declined {
+		if out.Declined = q.IfSound && (!h.sound() || h.slow() && isUrgent(q.Request)); out.Declined {
 			return out, nil
 		}
 		if out.Reply, err = serve(h, ctx, q.Request); h.Epoch() != epoch || q.Process != "" && !h.homes(q.Process) {
@@ -95,6 +95,15 @@ func (h *held) answersAnyway(request any) bool {
 	}
 	_, ok := request.(diskQuery)
 	return ok
+}
+
+// isUrgent reports whether verdicts wait for a request, and any replica would answer it alike.
+func isUrgent(request any) bool {
+	switch request.(type) {
+	case ferry.Request, ferry.Tracing, pageQuery:
+		return true
+	}
+	return false
 }
 
 // ask tries the shard's replicas in turn, this node's first.

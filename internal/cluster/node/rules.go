@@ -35,20 +35,20 @@ func (n *Node) RulesOf(version uint64) (*rules.Set, api.RulesVersion, error) {
 	if version == 0 || version > newest.Version {
 		return nil, api.RulesVersion{}, api.Errorf(api.CodeNotFound, "the rules have no version %d; the newest is %d", version, newest.Version)
 	}
-	for _, p := range newest.Earlier {
-		if p.Version == version && len(p.Source) > 0 {
-			set, err := rules.ParseSaved(p.Source)
-			return set, versionOf(p.Rules), err
-		}
+	if former, kept := newest.Recall(version); kept {
+		set, err := rules.ParseSaved(former.Source)
+		return set, versionOf(former), err
 	}
-	return nil, api.RulesVersion{}, api.Errorf(api.CodeExpired, "version %d of the rules is no longer kept; of large ones, only the last few are", version)
+	return nil, api.RulesVersion{}, api.Errorf(api.CodeExpired, "version %d of the rules is no longer kept", version)
 }
 
 func versionOf(r entry.Rules) api.RulesVersion {
 	return api.RulesVersion{Version: r.Version, From: api.Time(r.From)}
 }
 
-func newsOf(r shard.Rules) news { return news{Rules: r.Rules, Earlier: r.Earlier, parsed: r.Set} }
+func newsOf(r shard.Rules) news {
+	return news{Rules: r.Rules, Earlier: r.Earlier, Formers: r.Formers, parsed: r.Set}
+}
 
 // catchUpWithRules commits the versions that the node knows of and the shard lacks.
 func (h *held) catchUpWithRules(ctx context.Context) error {

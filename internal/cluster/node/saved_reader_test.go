@@ -84,10 +84,10 @@ func TestNoVerdictIsReadUntilASecondReplicaHasReachedIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u, wake := startUnheard(t), make(chan struct{}, 1)
-			r := u.newReader(0, nil, wake)
-			defer r.close()
+			r := u.readable().NewReader(0, nil, wake)
+			defer r.Close()
 			read := func() (verdicts int) {
-				if _, err := r.read(func(*verdict.Verdict) { verdicts++ }); err != nil {
+				if _, err := r.Read(func(*verdict.Verdict) { verdicts++ }); err != nil {
 					t.Fatal(err)
 				}
 				return verdicts
@@ -100,8 +100,8 @@ func TestNoVerdictIsReadUntilASecondReplicaHasReachedIt(t *testing.T) {
 			}
 			comparisons := u.asked.Load() + 3
 			await.Until(t, "three comparisons", func() bool { return u.asked.Load() >= comparisons })
-			if n := read(); n > 0 || r.after > 0 || len(wake) > 0 {
-				t.Fatalf("%d verdicts were read, up to %d", n, r.after)
+			if n := read(); n > 0 || r.After() > 0 || len(wake) > 0 {
+				t.Fatalf("%d verdicts were read, up to %d", n, r.After())
 			}
 			confirm(u)
 			await.Until(t, "the reader to be woken", func() bool { return len(wake) > 0 })

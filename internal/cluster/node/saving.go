@@ -94,6 +94,10 @@ func (s sink) Status() ingest.Status {
 		}
 	}
 	status.Busy /= max(replicas, 1)
+	// No shard has two slow replicas, so the clients have somewhere to go.
+	if status.Ready && replicas > 0 && !slices.ContainsFunc(v.held, func(h *held) bool { return h != nil && !h.slow() }) {
+		status.Ready, status.SitsOut = false, true
+	}
 	return status
 }
 

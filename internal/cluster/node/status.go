@@ -157,7 +157,7 @@ func (h *held) waiting() string {
 const askHealth = transport.Method[none, api.NodeStatus]("health")
 
 func (n *Node) tellHealth(context.Context, none) (api.NodeStatus, error) {
-	v, status := n.view.Load(), api.NodeStatus{Address: n.cfg.Address, Up: true, Version: build.Version(), AsideBytes: n.asideBytes.Load()}
+	v, status := n.view.Load(), api.NodeStatus{Address: n.cfg.Address, Up: true, Version: build.Version(), AsideBytes: n.volume.Aside()}
 	var unchecked []int
 	for _, h := range v.held {
 		if h != nil && h.Leads() {

@@ -70,9 +70,9 @@ const troubleNames = 5
 
 // blindSpots lists what the rules fail to watch. Every node would see the same, so only one reports them.
 func blindSpots(status *api.Status) (troubles []alert.Trouble) {
-	const empty, unread = "empty-rule", "unread-process"
+	const empty, slow, unread = "empty-rule", "slow-rule", "unread-process"
 	if len(status.Stale) > 0 || status.Rules.Version == 0 {
-		return []alert.Trouble{{Name: empty, Unknown: true}, {Name: unread, Unknown: true}}
+		return []alert.Trouble{{Name: empty, Unknown: true}, {Name: slow, Unknown: true}, {Name: unread, Unknown: true}}
 	}
 	var names []string
 	for _, r := range status.ByRule {
@@ -83,6 +83,10 @@ func blindSpots(status *api.Status) (troubles []alert.Trouble) {
 	if len(names) > 0 {
 		summary := fmt.Sprintf("%d of the rules have no predicate, so they judge nothing: %q", len(names), firstOf(names, troubleNames))
 		troubles = append(troubles, alert.Trouble{Name: empty, Summary: summary})
+	}
+	if len(status.Slow) > 0 {
+		summary := fmt.Sprintf("%d of the rules are late, because judging them lags: %q", len(status.Slow), firstOf(status.Slow, troubleNames))
+		troubles = append(troubles, alert.Trouble{Name: slow, Summary: summary})
 	}
 	if u := status.Unread; u.Count > 0 {
 		troubles = append(troubles, alert.Trouble{Name: unread, Summary: fmt.Sprintf("no rule reads %d of the running processes: %q", u.Count, u.Processes)})

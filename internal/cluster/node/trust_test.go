@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/cluster/node/volume"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 func (m *member) trustOnce() {
 	m.t.Helper()
-	if err := node.TrustOnce(m.config.FS, m.config.Dir); err != nil {
+	if err := volume.TrustOnce(m.config.FS, m.config.Dir); err != nil {
 		m.t.Fatal(err)
 	}
 }
@@ -60,7 +60,7 @@ func TestABackupDoesNotBringTrustBack(t *testing.T) {
 	for _, restore := range []func(){
 		func() { m.disk().SetBirth(7) },
 		func() { rewrite(1, 12345) },
-		func() { rewrite(2, time.Now().Add(-node.TrustLasts).UnixNano()) },
+		func() { rewrite(2, time.Now().Add(-volume.TrustLasts).UnixNano()) },
 	} {
 		m.trustOnce()
 		restore()

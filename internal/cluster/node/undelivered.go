@@ -35,7 +35,7 @@ func (h *held) surveyDeliveries(ctx context.Context) {
 func (h *held) tellDelivered(ctx context.Context, shard int) (uint64, error) {
 	least := int64(math.MaxInt64)
 	for _, cursor := range h.n.cfg.Alerts.SavedCursors(h.Machine.Get) {
-		ordinals, err := h.n.parseCursor(ctx, cursor)
+		ordinals, err := h.n.readers.ParseCursor(ctx, cursor)
 		if err != nil || shard >= len(ordinals) {
 			return 0, errNotServing
 		}

@@ -298,7 +298,7 @@ func TestAnUpgradeSurvivesKills(t *testing.T) {
 }
 
 func (c *killedCluster) upgradeAmidKills() {
-	// These stand for the nodes' own folders. Copies would sometimes meet the known bug cut-restore-waits.
+	// These stand for the nodes' own folders. The bridge may wait for an operator if copies are killed as they become ready.
 	for _, m := range c.members {
 		births, _ := filepath.Glob(filepath.Join(m.config.Dir, "shard-*", "birth"))
 		for _, file := range births {

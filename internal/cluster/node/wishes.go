@@ -7,8 +7,12 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 )
 
-// wishEvery is how often a busy replica asks the others what flush interval they wish for.
-const wishEvery = 100 * time.Millisecond
+const (
+	// wishEvery is how often a busy replica asks the others what flush interval they wish for.
+	wishEvery = 100 * time.Millisecond
+	// Among several shards, a flush has flushBeats of the host's beats. A verdict waits for up to three.
+	flushBeats, longestBeat = 5, 8 * time.Millisecond
+)
 
 var wishCall = shardCall[none, time.Duration]{"wish", quickWait}
 
@@ -33,9 +37,16 @@ func (h *held) gatherWishes(ctx context.Context) {
 			}
 		}
 		h.othersWish.Store(int64(longest))
+		if len(h.n.view.Load().held) > 1 {
+			h.SetBeat(min(max(longest, time.Duration(h.ownWish.Load()))/flushBeats, longestBeat))
+		}
 	}
 }
 
 func (h *held) wish(context.Context, none) (time.Duration, error) {
+	if h.slow() {
+		// No verdict needs it, and all would wait for its flush.
+		return 0, nil
+	}
 	return time.Duration(h.ownWish.Load()), nil
 }

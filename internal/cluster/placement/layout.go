@@ -15,19 +15,24 @@ type Layout struct {
 	set     *rules.Set
 	// wide holds the owner of each `all` rule.
 	wide map[string]int
-	// acrossEdges lists the shards that own an edge of a process from elsewhere, or a pair of a hub.
-	acrossEdges map[string][]int
-	// edgeSources lists, for each of those shards, the homes of such processes.
-	edgeSources map[int][]int
+	borders
 	// groupHomes lists, for each rule with a group, the shards that may hold members.
 	groupHomes map[string][]int
 	// InForce is the layout of the rules that apply while these are pending, or nil. Shards copy for both.
 	InForce *Layout
 }
 
+// borders says which processes are copied for edges and hubs. It never changes.
+type borders struct {
+	// acrossEdges lists the shards that own an edge of a process from elsewhere, or a pair of a hub.
+	acrossEdges map[string][]int
+	// edgeSources lists, for each of those shards, the homes of such processes.
+	edgeSources map[int][]int
+}
+
 // NewLayout works out who owns what under the rules.
 func NewLayout(plan *Plan, set *rules.Set) *Layout {
-	l := &Layout{plan, 0, set, map[string]int{}, map[string][]int{}, map[int][]int{}, map[string][]int{}, nil}
+	l := &Layout{Plan: plan, set: set, wide: map[string]int{}, groupHomes: map[string][]int{}}
 	if plan.Shards == 1 {
 		return l
 	}
@@ -38,26 +43,39 @@ func NewLayout(plan *Plan, set *rules.Set) *Layout {
 		if rule.Over != rules.Neighbours {
 			l.groupHomes[rule.Name] = plan.homesOf(&rule)
 		}
-		for hub := range plan.Hubs {
-			if rule.Over == rules.Pairs && rule.Includes(hub) {
-				l.copyTo(hub, l.groupHomes[rule.Name]...)
-			}
-		}
 	}
-	if slices.ContainsFunc(set.Rules, func(r rules.Rule) bool { return r.Over == rules.Neighbours }) {
-		for _, edge := range set.AllEdges() {
-			owner := plan.edgeOwner(edge[0], edge[1])
-			l.copyTo(edge[0], owner)
-			l.copyTo(edge[1], owner)
-		}
-	}
+	l.borders = bordersOnce(plan, set, l.findBorders)
 	return l
 }
 
-func (l *Layout) copyTo(process string, shards ...int) {
+func (l *Layout) findBorders() borders {
+	found := borders{map[string][]int{}, map[int][]int{}}
+	for _, rule := range l.set.Rules {
+		for hub := range l.Hubs {
+			if rule.Over == rules.Pairs && rule.Includes(hub) {
+				found.copyTo(hub, l.Home(hub), l.groupHomes[rule.Name]...)
+			}
+		}
+	}
+	if !slices.ContainsFunc(l.set.Rules, func(r rules.Rule) bool { return r.Over == rules.Neighbours }) {
+		return found
+	}
+	for _, edge := range l.set.AllEdges() {
+		switch a, b := l.Home(edge[0]), l.Home(edge[1]); {
+		case a == b:
+		case l.edgeOwner(edge[0], edge[1], a, b) == a:
+			found.copyTo(edge[1], b, a)
+		default:
+			found.copyTo(edge[0], a, b)
+		}
+	}
+	return found
+}
+
+func (b borders) copyTo(process string, home int, shards ...int) {
 	for _, shard := range shards {
-		if home := l.Home(process); shard != home {
-			l.acrossEdges[process], l.edgeSources[shard] = with(l.acrossEdges[process], shard), with(l.edgeSources[shard], home)
+		if known := b.acrossEdges[process]; shard != home && !slices.Contains(known, shard) {
+			b.acrossEdges[process], b.edgeSources[shard] = append(known, shard), with(b.edgeSources[shard], home)
 		}
 	}
 }
@@ -110,16 +128,18 @@ func (p *Plan) borderOwner(a, b int) int {
 	return b
 }
 
+func (p *Plan) ownerOf(a, b string) int { return p.edgeOwner(a, b, p.Home(a), p.Home(b)) }
+
 // edgeOwner gives a hub's edges to its neighbours' shards. Each of those then copies
 // one process, and the hub's own shard neither copies nor judges hundreds.
-func (p *Plan) edgeOwner(a, b string) int {
+func (p *Plan) edgeOwner(a, b string, homeOfA, homeOfB int) int {
 	switch {
 	case p.Hubs[a] == p.Hubs[b]:
-		return p.borderOwner(p.Home(a), p.Home(b))
+		return p.borderOwner(homeOfA, homeOfB)
 	case p.Hubs[a]:
-		return p.Home(b)
+		return homeOfB
 	default:
-		return p.Home(a)
+		return homeOfA
 	}
 }
 
@@ -141,7 +161,7 @@ func (l *Layout) Owner(rule string, processes []string) int {
 	if shard, ok := l.wide[rule]; ok || len(processes) != 2 {
 		return shard
 	}
-	return l.edgeOwner(processes[0], processes[1])
+	return l.ownerOf(processes[0], processes[1])
 }
 
 // Sources lists the other shards from which a shard may need copies.

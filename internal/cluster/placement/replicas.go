@@ -16,9 +16,9 @@ const (
 	mostPerNode   = 8
 	// processesPerShard is the fewest processes worth a shard of their own. A smaller
 	// shard spends most of its time on copies of its neighbours.
-	processesPerShard = 350
-	// A lone shard copies nothing, and judges up to processesAlone sooner than several do: see journal/measurements/scale.md.
-	processesAlone = 2000
+	processesPerShard = 500
+	// A lone shard copies nothing, and judges up to processesAlone sooner than several do: see journal/decisions/how-many-shards.md.
+	processesAlone = 1500
 	// A node of up to fewCores has none to spare for those copies, so it needs more.
 	fewCores, processesPerTightShard = 4, 1500
 )

@@ -284,7 +284,7 @@ func (r *Roster) Shows(plan *Plan, shard int, ordinal uint64, rule string, proce
 	rule, _, late := strings.Cut(rule, "/via/")
 	var lineage []int
 	if len(processes) == 2 {
-		lineage = r.Lineage(plan.edgeOwner(processes[0], processes[1]))
+		lineage = r.Lineage(plan.ownerOf(processes[0], processes[1]))
 	}
 	wide := func(s Seats) bool {
 		_, found := slices.BinarySearch(s.Wide, rule)

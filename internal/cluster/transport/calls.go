@@ -1,9 +1,9 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -35,11 +35,25 @@ type Calls struct {
 // line is a connection that carries one call at a time.
 type line struct {
 	net.Conn
-	in  *gob.Decoder
-	out *gob.Encoder
+	in     *gob.Decoder
+	out    *gob.Encoder
+	unsent *bufio.Writer
 }
 
-func newLine(conn net.Conn) *line { return &line{conn, gob.NewDecoder(conn), gob.NewEncoder(conn)} }
+func newLine(conn net.Conn) *line {
+	unsent := bufio.NewWriterSize(conn, 16<<10)
+	return &line{conn, gob.NewDecoder(conn), gob.NewEncoder(unsent), unsent}
+}
+
+// send writes some values at once, since each write takes a packet.
+func (l *line) send(values ...any) error {
+	for _, v := range values {
+		if err := l.out.Encode(v); err != nil {
+			return err
+		}
+	}
+	return l.unsent.Flush()
+}
 
 // NewCalls offers the call service. Every Handle must come before Run.
 func (p *Port) NewCalls() *Calls {
@@ -102,9 +116,9 @@ func (m Method[Request, Reply]) Handle(c *Calls, handle func(context.Context, Re
 		defer cancel()
 		reply, err := handle(ctx, request)
 		if err != nil {
-			return l.out.Encode(answer[Reply]{Err: RemoteError(err.Error())})
+			return l.send(answer[Reply]{Err: RemoteError(err.Error())})
 		}
-		return l.out.Encode(answer[Reply]{Reply: reply})
+		return l.send(answer[Reply]{Reply: reply})
 	}
 }
 
@@ -123,7 +137,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, c *Calls, addr string,
 		return a.Reply, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = l.Close() })
-	if err = errors.Join(l.out.Encode(string(m)), l.out.Encode(request)); err == nil {
+	if err = l.send(string(m), request); err == nil {
 		err = l.in.Decode(&a)
 	}
 	if !stop() {

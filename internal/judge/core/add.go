@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/prefetch"
+	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -78,6 +79,12 @@ func (j *Judge) Take(offers []Offer) {
 		}
 		j.arrived[chunk] = 0
 	}
+	for _, w := range j.workers {
+		for _, two := range w.heard {
+			j.circles.Join(two[0], two[1])
+		}
+		w.heard = nil
+	}
 	j.applyMoves()
 }
 
@@ -96,7 +103,9 @@ func (j *Judge) addChunk(w *worker, chunk int32, offers []Offer) {
 		id := w.ids[n]
 		p := &j.processes[id]
 		for i := p.first; ; i = j.next[i] {
+			known := len(p.track.Senders())
 			w.take(id, p, &offers[i])
+			w.noteSenders(&j.circles, p.track, &offers[i], known)
 			if i == p.last {
 				break
 			}
@@ -120,6 +129,21 @@ func (w *worker) take(id int32, p *process, o *Offer) {
 			p.track.Archived()
 		}
 		w.noteMoves(id, p, o)
+	}
+}
+
+// noteSenders lists the strangers of whom a frame has stamps. Its track's newest page had so many senders before it.
+func (w *worker) noteSenders(circles *cause.Circles, t *column.Track, o *Offer, known int) {
+	if o.Err != nil {
+		return
+	}
+	if o.Head != nil {
+		known = 0
+	}
+	for _, s := range t.Senders()[known:] {
+		if !circles.Together(t.Name, s.Process) {
+			w.heard = append(w.heard, [2]string{t.Name, s.Process})
+		}
 	}
 }
 

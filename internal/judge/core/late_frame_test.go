@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
@@ -46,5 +48,20 @@ func TestALateFrameWidensOnlyTheJoinsNearIt(t *testing.T) {
 	}
 	if atOnce, _ := afterALateFrame(t, 30, false); !slices.Equal(live, atOnce) || len(live) <= len(usual) {
 		t.Errorf("there are %d violations, %d if all is judged at once, and %d with no late frame", len(live), len(atOnce), len(usual))
+	}
+}
+
+func TestTwoBusyProcessesOfManyStatesMoveAWholeSliceInEachStep(t *testing.T) {
+	t.Parallel()
+	r := coretest.NewRig(t, ruleOf("topology: [[a, b]]\n", sameChannel), core.Config{})
+	const every, count, frames = 20, 1000, 64
+	var a, b uint64
+	for frame := range int64(frames) {
+		own := burst("a", &a, frame*every*count, every, count, func(n int64) int64 { return 2 * n })
+		own.Measured.Bounds[0].Range = event.Range{Lo: -4 * coretest.Ms, Hi: 4 * coretest.Ms}
+		r.Put(own, burst("b", &b, frame*every*count, every, count, func(n int64) int64 { return 2*n + 1 }))
+	}
+	if steps := frames * every * count * 1000 / kernel.Slice; r.Steps(int(steps) + 2) {
+		t.Errorf("there is more to judge after a step for each of %d slices", steps)
 	}
 }

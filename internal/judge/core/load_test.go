@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -186,18 +185,17 @@ func TestAPairThatLagsFoldsInTheTimeOfAStorm(t *testing.T) {
 
 func TestAGroupWhoseMembersAllMatchIsJudgedInShortSteps(t *testing.T) {
 	const members = 400
-	bug := knownbug.Open(t, "all-pairs-match-at-once")
 	r := coretest.NewRig(t, ruleOf("", "processes: ['p*'], over: pairs, when: a.ch == b.ch"), core.Config{})
 	for i := range members {
 		r.Put(burst(fmt.Sprint("p", i), new(uint64), 0, 10_000, 2, func(int64) int64 { return 1 }))
 	}
-	longest := 0
+	longest, violations := 0, 0
 	for more := true; more; r.Verdicts = nil {
 		more = r.Steps(1)
-		longest = max(longest, len(r.Verdicts))
+		longest, violations = max(longest, len(r.Verdicts)), violations+len(r.Verdicts)
 	}
-	if longest >= members*(members-1)/2 {
-		bug.Shows("one step has %d verdicts", longest)
+	if pairs := members * (members - 1) / 2; longest > pairs/2 || violations != pairs {
+		t.Errorf("one step has %d of %d verdicts", longest, violations)
 	}
 }
 

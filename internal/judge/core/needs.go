@@ -172,15 +172,15 @@ func (n *Needs) Laggards(of []string, goes column.Selector) (_ []Laggard, err er
 		r.kernel.Lines(func(s timeline.Status) {
 			var c claim
 			for _, name := range s.Predicate.Processes {
-				if id, known := j.ids[name]; known && len(s.Needs) > 0 {
+				if id, known := j.ids[name]; known {
 					c = c.with(claims[id])
 				}
 			}
-			for _, need := range s.Needs {
+			s.Line.Needs(func(need timeline.Need) {
 				if c.asks && need.From < c.until {
 					add(need.Stream.Process, c, true)
 				}
-			}
+			})
 		})
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b Laggard) int { return cmp.Compare(a.Name, b.Name) }), nil

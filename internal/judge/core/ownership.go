@@ -16,7 +16,8 @@ type Ownership struct {
 	Place  func(process string) int32
 	Places int
 	// Elsewhere selects the processes whose events only other judges get. Its answer may also change with the rules.
-	Elsewhere func(process string) bool
+	// Copied selects those too, and all others whose home is another judge.
+	Elsewhere, Copied func(process string) bool
 }
 
 func (j *Judge) ownsWhole(r *rules.Rule) bool {
@@ -36,7 +37,7 @@ func (j *Judge) shareOwnership(env *kernel.Env, rule string) {
 func (j *Judge) Divide(o Ownership) {
 	j.config.Ownership = o
 	for _, w := range j.workers {
-		w.Trial.Walker.Elsewhere = o.Elsewhere
+		w.Trial.Walker.Elsewhere, w.Trial.Walker.Copied = o.Elsewhere, o.Copied
 	}
 	j.drop(func(r *rule) bool { return !j.ownsWhole(r.Rule) })
 	for _, r := range j.rules {

@@ -67,7 +67,9 @@ type RuleProgress struct {
 // ProcessProgress is that of one process.
 type ProcessProgress struct {
 	Name string
-	Position
+	// These three are as in Position.
+	Watermark     int64
+	Left, Awaited bool
 	// Needed is the label from which this judge has yet to search one of its predicates, or column.Dusk.
 	Needed int64
 }
@@ -84,13 +86,15 @@ func (j *Judge) Progress() Progress {
 	if len(j.coming) > 0 {
 		p.Decided = min(p.Decided, j.coming[0].from)
 	}
+	p.Processes = make([]ProcessProgress, 0, len(j.processes))
 	for id := range j.processes {
 		process := &j.processes[id]
 		if process.track == nil {
 			continue
 		}
-		name := process.track.Name
-		p.Processes = append(p.Processes, ProcessProgress{name, j.Position(name), needed[id]})
+		watermark := j.watermarks[id]
+		awaited := slices.ContainsFunc(process.seats, func(s seat) bool { return s.awaits(watermark) })
+		p.Processes = append(p.Processes, ProcessProgress{process.track.Name, watermark, process.left < column.Dusk, awaited, needed[id]})
 	}
 	return p
 }

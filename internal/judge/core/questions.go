@@ -59,11 +59,19 @@ func (j *Judge) Trace(legs []cause.Leg) ([]cause.Trail, error) {
 		if walker == nil {
 			walker = cause.NewWalker(w.Reader)
 		}
+		walker.Circles, walker.Copied = &j.circles, j.config.Copied
 		// A read that fails leaves its marks behind.
 		w.tracer = nil
 		trails[i], w.tracer = walker.Take(&legs[i]), walker
 	})
 	return trails, cmp.Or(errs...)
+}
+
+func (j *Judge) incarnationOf(process string) uint64 {
+	if id, known := j.ids[process]; known {
+		return j.processes[id].track.Incarnation()
+	}
+	return 0
 }
 
 // Answer gives it the answers to some questions. The next step tries their candidates again.
@@ -94,6 +102,9 @@ func (j *Judge) forgetAnswers() {
 		r.kernel.Needs(func(n timeline.Need) {
 			if !n.Late {
 				before = min(before, n.Due-timeline.Patience)
+			} else if n.Asked != nil && n.Asked.Elsewhere {
+				// It may need a second answer, and must not lose the first meanwhile.
+				before = min(before, j.now-timeline.Patience)
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -16,7 +17,8 @@ import (
 
 // ownedBy is the share of a judge that has only the processes whose names begin with a letter.
 func ownedBy(letter byte) core.Config {
-	return core.Config{PageEvents: 3, Keep: -1, Ownership: core.Ownership{Elsewhere: func(process string) bool { return process[0] != letter }}}
+	foreign := func(process string) bool { return process[0] != letter }
+	return core.Config{PageEvents: 3, Keep: -1, Ownership: core.Ownership{Elsewhere: foreign, Copied: foreign}}
 }
 
 // answer takes a leg's stamps to their homes one by one, until none is left.
@@ -182,4 +184,62 @@ func TestAQuestionIsAskedAgainOnceTheOwnRelayThatItAwaitedHasCome(t *testing.T) 
 	s.Answer([]cause.Answer{{Question: question}})
 	s.Settle()
 	s.Expect("clash ab clear 10-22", "clash ab possible 22")
+}
+
+// The first run of r died with its stamp unsaved. Its second is late, which is no fault of the first's.
+func TestARelaysEndedRunHoldsUpNoLateViolation(t *testing.T) {
+	s := coretest.NewStory(t, line)
+	s.Send("a", 10, 7)
+	s.Send("b", 0, 2)
+	s.Send("a", 20, 1)
+	s.Send("b", 22, 7, s.Draft("r", 21, 0))
+	s.Send("b", 23, 2)
+	s.Send("a", 50, 7)
+	s.Send("a", 60, 1)
+	s.Restart("r")
+	late := s.Draft("r", 61, 0)
+	s.Send("b", 62, 7, late)
+	beat(s, 100, "a", "b")
+	s.Pass(6 * time.Second)
+	s.Verdicts = nil
+	s.Save(coretest.FrameOf(late))
+	s.Pass(time.Second)
+	s.Expect("clash/via/r ab possible 62")
+}
+
+// After an outage, a pair finds many candidates at once. Their relay is well, but its home answers only so many in a second.
+func TestABacklogOfQuestionsDoubtsNoRelayThatIsWell(t *testing.T) {
+	const candidates, answersInASecond = 600, 50
+	s, asked := coretest.NewStory(t, line), 0
+	s.Config.Elsewhere = func(process string) bool { return process == "r" }
+	s.Config.Ask = func(legs []cause.Leg) { asked += len(legs) }
+	s.Send("b", 0, 2)
+	for at := int64(20); at <= 20*candidates; at += 20 {
+		for _, ev := range []*event.Event{s.Draft("a", at-10, 7), s.Draft("a", at, 1), s.Draft("b", at+2, 7, s.Draft("r", at+1, 0)), s.Draft("b", at+3, 2)} {
+			s.Put(coretest.FrameOf(ev))
+		}
+	}
+	beat(s, 20*candidates+100, "a", "b")
+	for i := 0; i < candidates && len(s.Wants().Lists) > 0; i++ {
+		wants := slices.Concat(s.Wants().Lists...)
+		for _, w := range wants[:min(len(wants), answersInASecond)] {
+			s.Answer([]cause.Answer{{Question: *w.Question}})
+		}
+		s.Tick(time.Second)
+		s.Settle()
+	}
+	violated, doubted := 0, 0
+	for _, v := range s.Verdicts {
+		if v.Status == verdict.Violated {
+			violated++
+		} else if v.Reason == verdict.Relay {
+			doubted++
+		}
+	}
+	if violated != candidates {
+		t.Fatalf("it has reported %d of %d violations", violated, candidates)
+	}
+	if bug := knownbug.Open(t, "questions-outrun-answers"); doubted > 0 {
+		bug.Shows("%d were first published as uncertain, and %d questions were asked", doubted, asked)
+	}
 }

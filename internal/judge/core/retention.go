@@ -146,6 +146,9 @@ func (j *Judge) Forget(name string) bool {
 	j.expired = max(j.expired, min(j.watermarks[id], p.left))
 	p.track.Forget()
 	delete(j.ids, name)
+	if j.config.Copied == nil || !j.config.Copied(name) {
+		j.circles.Forget(name)
+	}
 	j.paused.Remove(id)
 	j.changes[id] = column.Dawn
 	*p, j.watermarks[id], j.forgotten = process{}, column.Dawn, append(j.forgotten, id)

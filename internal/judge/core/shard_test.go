@@ -199,7 +199,7 @@ func TestARestoreNamesWhatItLacks(t *testing.T) {
 	for _, section := range sections {
 		names = append(names, section.Name)
 	}
-	if err != nil || !slices.Equal(names, []string{"time", "rules", "answers", "processes", "rule/clash/0"}) {
+	if err != nil || !slices.Equal(names, []string{"time", "rules", "answers", "circles", "processes", "rule/clash/0"}) {
 		t.Errorf("%q, %v", names, err)
 	}
 	for n := range checkpoint {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 )
@@ -77,7 +78,25 @@ func (j *Judge) plan() {
 	}
 }
 
+// foresee has the first of a step's verdicts wait for memory together.
+func (j *Judge) foresee() {
+	const most = 512
+	w := j.workers[0]
+	w.foreseen = w.foreseen[:0]
+	for _, out := range j.outs[:len(j.tasks)] {
+		for k := range min(len(out.Verdicts), most-len(w.foreseen)) {
+			w.foreseen = append(w.foreseen, out.Verdicts[k].ID)
+			prefetch.Object(&out.Verdicts[k])
+			prefetch.Slice(out.Verdicts[k].Intervals)
+		}
+	}
+	j.config.Foresee(w.foreseen)
+}
+
 func (j *Judge) emit() {
+	if j.config.Foresee != nil {
+		j.foresee()
+	}
 	for i, t := range j.tasks {
 		out := j.outs[i]
 		for k := range out.Verdicts {
@@ -95,10 +114,10 @@ func (j *Judge) emit() {
 }
 
 // notePassed finds the label that all live members have left well behind. To keep pages that end before it for all of
-// Keep would double a busy node's memory. It looks at every seat, and so waits until the frames have paid for that.
+// Keep would double a busy node's memory. It looks at every seat, and so waits until frames, or pages that were read back, have paid for that.
 func (j *Judge) notePassed() {
 	const margin = int64(32 * time.Millisecond)
-	if j.taken < len(j.processes) {
+	if j.taken+2*j.store.Leased() < len(j.processes) {
 		return
 	}
 	least := j.newest

@@ -202,7 +202,11 @@ func (j *Judge) outlived(r *rule) bool {
 func (r *rule) done() bool {
 	done := r.seating == nil
 	r.pending(column.Dusk, func(int32, int64) { done = false })
-	r.kernel.Lines(func(s timeline.Status) { done = done && !s.Holds && len(s.Needs) == 0 })
+	r.kernel.Lines(func(s timeline.Status) {
+		if done = done && !s.Holds; done {
+			s.Line.Needs(func(timeline.Need) { done = false })
+		}
+	})
 	return done
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/skewmon/skewmon/lab"
 )
 
-// trace works out a run's figures as docs/lab.md defines them, by looking at all the
+// trace works out a run's figures as internal/lab/README.md defines them, by looking at all the
 // towers at every moment. It shares no code with the measure package.
 type trace struct {
 	s       *scenario.Scenario

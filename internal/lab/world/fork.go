@@ -1,7 +1,6 @@
 package world
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,7 +12,7 @@ import (
 // The two share nothing that changes, and draw the same numbers.
 func (w *World) Fork(now time.Duration, engine Engine) *World {
 	fork := new(*w)
-	fork.engine, fork.faults, fork.weather, fork.agenda.tasks = engine, nil, nil, nil
+	fork.engine, fork.faults, fork.weather, fork.agenda.tasks = engine, nil, nil, make([]task, 0, len(w.agenda.tasks))
 	fork.Log = nil
 	fork.service = &lockService{fork, w.service.random.fork(), slices.Clone(w.service.locks)}
 	for _, f := range w.weather {
@@ -32,12 +31,10 @@ func (w *World) Fork(now time.Duration, engine Engine) *World {
 		if t := next.tower; t != nil && w.towers[t.ID] != t {
 			continue // it died with its tower
 		} else if t != nil {
-			next = new(*next)
 			next.tower = fork.towers[t.ID]
 		}
-		fork.agenda.tasks = append(fork.agenda.tasks, next)
+		fork.agenda.push(next)
 	}
-	heap.Init(&fork.agenda)
 	return fork
 }
 

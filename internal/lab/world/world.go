@@ -6,7 +6,6 @@
 package world
 
 import (
-	"container/heap"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -207,7 +206,7 @@ func (w *World) Step(now time.Duration) {
 		w.strike(f)
 		return
 	}
-	next := heap.Pop(&w.agenda).(*task)
+	next := w.agenda.pop()
 	if next.tower == nil {
 		next.do(w)
 	} else {

@@ -109,7 +109,7 @@ func CitedEnd(v *verdict.Verdict) int64 {
 	return max(Began(v)+overlap, v.From)
 }
 
-// Window selects the verdicts that cover any of a period. The zero value selects all but extensions.
+// Window selects the verdicts that cover any of a period. The zero value selects all but late extensions.
 type Window struct {
 	Period
 	// Extensions selects those too. Otherwise one stands in for the verdict that it extends, where the period lacks that.
@@ -131,7 +131,7 @@ func (w *Window) LastingIn(shard int) []uint64 {
 // Covers reports whether a shard's verdict is selected.
 func (w *Window) Covers(shard int, ordinal uint64, v *verdict.Verdict) bool {
 	switch {
-	case v.Extends() && !w.Extensions:
+	case v.Extends() && Late(v) && !w.Extensions:
 		return Extent(v).Meets(w.Period) && (v.Message != verdict.WentOn || v.From <= w.From) && (v.Message != verdict.BeganEarlier || w.To <= v.Until)
 	case w.Empty() || Extent(v).Meets(w.Period):
 		return true

@@ -9,7 +9,10 @@ const (
 	AlsoHeld = "this violation was reported with another date, and a late member has shown that it held at this one too"
 )
 
+// Resumed marks an extension that is not late. It is published as any other verdict is, since it ends the one before.
+const Resumed = "this violation was reported with an earlier date, and still stands now that a silent member is back"
+
 // Extends reports whether v is an extension.
 func (v *Verdict) Extends() bool {
-	return v.Status == Violated && (v.Message == WentOn || v.Message == BeganEarlier || v.Message == AlsoHeld)
+	return v.Status == Violated && (v.Message == WentOn || v.Message == BeganEarlier || v.Message == AlsoHeld || v.Message == Resumed)
 }

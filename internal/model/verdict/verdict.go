@@ -82,8 +82,10 @@ type Verdict struct {
 	Folded    bool
 	// Ended marks the last span of a predicate that ends, and is not replaced by another
 	// version. That span may be empty.
-	Ended  bool
-	Reason Reason
+	Ended bool
+	// Restated marks a violation that a handover gives again, since it goes on. It is neither stored nor shown.
+	Restated bool
+	Reason   Reason
 	// Margins belong to an estimate, unless it is Folded. They are stored, for totals, and not shown.
 	Margins Margins
 	// Held is set on the verdict that follows a proven one of a rule with `for`, whose condition may have been broken
@@ -103,6 +105,9 @@ type Verdict struct {
 	// Last is the newest of a fold's violations, in case a handover cuts the fold. It is neither stored nor shown.
 	Last *Verdict
 }
+
+// DatedApart is the message of a gap at a handover, between the old judge's end of a violation and the new one's.
+const DatedApart = "an upgrade has moved the end of a violation"
 
 // Cited returns the processes that the verdict cites, or all of them if it cites none.
 func (v *Verdict) Cited() []string {

@@ -70,6 +70,9 @@ type Backend interface {
 	// The change applies from the given Unix nanoseconds, or as soon after as is
 	// later than everything published when it was asked for. It needs every shard but those that it may do without.
 	ApplyRules(ctx context.Context, set *rules.Set, from int64, ifVersion uint64, without ...int) (RulesVersion, error)
+	// ApplyBeforePending is ApplyRules from now on, while the newest version is pending. It makes
+	// two versions together: now applies at once, and later from the date of the one that was pending.
+	ApplyBeforePending(ctx context.Context, now, later *rules.Set, ifVersion uint64, without ...int) (RulesVersion, error)
 	// CheckRules says why ApplyRules would refuse them.
 	CheckRules(ctx context.Context, set *rules.Set, without ...int) error
 	// PrepareRules does what it can before ApplyRules, so that saving does not stop for that.
@@ -114,6 +117,8 @@ type Subscription interface {
 	Cursor() string
 	// Placed reports whether it will give just what a new subscription from its cursor would.
 	Placed() bool
+	// Apart returns the number of shards, if each could be read from its cursor on as a Strand. Otherwise it is 0.
+	Apart() int
 	// Wait returns when Read may have something new, or with the context's error.
 	Wait(ctx context.Context) error
 	Close()

@@ -64,6 +64,8 @@ type batch struct {
 	cursor    string
 	verdicts  int
 	unwritten int
+	// apart is the subscription's Apart at the cursor.
+	apart int
 	// slight says that it is not worth a write by itself.
 	slight bool
 }
@@ -76,15 +78,23 @@ type ticket struct {
 	// next is the number of the first batch that it has not written, and cursor follows the one before.
 	next   int
 	cursor string
+	// apart is that batch's too. began is the cursor that the reader gave.
+	apart int
+	began string
 }
 
 func (fs *feeds) open(after string, s selection) (*ticket, error) {
-	t := &ticket{feeds: fs, selection: s, cursor: after}
+	t := &ticket{feeds: fs, selection: s, cursor: after, began: after}
 	return t, t.startFeed()
 }
 
 func (t *ticket) startFeed() error {
-	subscription, err := t.backend.Subscribe(t.cursor, t.filter)
+	after := t.cursor
+	if strand := t.filter.Strand; strand.Of > 0 && t.feed != nil {
+		head, tail := PlacesOf(t.began).Around(strand.Shard)
+		after = head + t.cursor + tail
+	}
+	subscription, err := t.backend.Subscribe(after, t.filter)
 	if err != nil {
 		return err
 	}
@@ -155,7 +165,8 @@ func (t *ticket) written(batches []*batch) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(batches) > 0 {
-		t.cursor = batches[len(batches)-1].cursor
+		last := batches[len(batches)-1]
+		t.cursor, t.apart = last.cursor, last.apart
 		t.passTo(t.next + len(batches))
 	}
 }
@@ -255,7 +266,7 @@ func (t *ticket) extend(due context.Context) {
 		more, err = f.subscription.Read(emit)
 	}
 	b.cursor, b.slight = f.subscription.Cursor(), len(f.text) < busyWrite && !more
-	if b.verdicts > 0 {
+	if b.apart = f.subscription.Apart(); b.verdicts > 0 {
 		b.data = t.encode()
 	}
 	t.mu.Lock()

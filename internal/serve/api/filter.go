@@ -20,6 +20,8 @@ type Filter struct {
 	Hidden kind
 	// Window is for the reader of a shard to apply, since it goes by ordinals too.
 	Window past.Window
+	// Strand is for the subscription to apply. Its cursors are then only that shard's place.
+	Strand Strand
 }
 
 // kind is a bit for each status, with violations split by certainty and likelihood.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -150,40 +151,55 @@ func (s *server) replaceRules(ctx context.Context, c *rulesChange, current *rule
 	if c.ifVersion != 0 && c.ifVersion != base.Version {
 		return Applied{}, Errorf(CodeConflict, "the rules are at version %d, not %d", base.Version, c.ifVersion)
 	}
-	next, changes, err := s.mergeRules(c, current, base)
+	sets, changes, err := s.mergeRules(c, current, base)
 	if err != nil {
 		return Applied{}, err
 	}
 	if c.dryRun {
-		return Applied{base, changes, true}, s.backend.CheckRules(ctx, next, c.without...)
+		for _, set := range sets {
+			err = cmp.Or(err, s.backend.CheckRules(ctx, set, c.without...))
+		}
+		return Applied{base, changes, true}, err
 	}
-	s.backend.PrepareRules(ctx, next)
+	for _, set := range sets {
+		s.backend.PrepareRules(ctx, set)
+	}
 	applying, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()
-	version, err := s.backend.ApplyRules(applying, next, int64(c.from), base.Version, c.without...)
+	var version RulesVersion
+	if len(sets) == 1 {
+		version, err = s.backend.ApplyRules(applying, sets[0], int64(c.from), base.Version, c.without...)
+	} else {
+		version, err = s.backend.ApplyBeforePending(applying, sets[0], sets[1], base.Version, c.without...)
+	}
 	if err == nil {
 		version.Shards = s.backend.ShardTimes(ctx, version.Version)
 	}
 	return Applied{RulesVersion: version, Changes: changes}, err
 }
 
-func (s *server) mergeRules(c *rulesChange, current *rules.Set, base RulesVersion) (*rules.Set, []rules.Change, error) {
+// mergeRules returns the whole that the change makes. While another set's change is pending, that is preceded by the whole without it.
+func (s *server) mergeRules(c *rulesChange, current *rules.Set, base RulesVersion) (sets []*rules.Set, _ []rules.Change, err error) {
 	s.parsing.Lock()
 	defer s.parsing.Unlock()
-	// A new version replaces a pending one, whose changes would then apply at the wrong time.
+	sets = []*rules.Set{current}
 	if inForce, version := s.backend.RulesInForce(); version.Version < base.Version {
-		for _, pending := range rules.Compare(inForce, current) {
-			if pending.Part != c.part {
-				return nil, nil, Errorf(CodeConflict, "a change of the set %q is pending until %v, and there can be only one; "+
-					"wait for it, or have that set applied without a time", pending.Part, base.From)
-			}
+		pending := rules.Compare(inForce, current)
+		switch other := slices.IndexFunc(pending, func(p rules.Change) bool { return p.Part != c.part }); {
+		case other < 0:
+		case c.from != 0:
+			return nil, nil, Errorf(CodeConflict, "a change of the set %q is pending until %v, and there can be only one; "+
+				"wait for it, or apply either set without a time", pending[other].Part, base.From)
+		default:
+			sets = []*rules.Set{inForce, current}
 		}
 	}
-	next, err := current.With(c.part, c.file)
-	if err != nil {
-		return nil, nil, Errorf(CodeBadInput, "%v", err)
+	for i := range sets {
+		if sets[i], err = sets[i].With(c.part, c.file); err != nil {
+			return nil, nil, Errorf(CodeBadInput, "%v", err)
+		}
 	}
-	return next, rules.Compare(current, next), nil
+	return sets, rules.Compare(current, sets[len(sets)-1]), nil
 }
 
 // parseRules takes one request's at a time, since a parse can take a hundred times the memory that its upload is charged.

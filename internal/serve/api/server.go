@@ -99,7 +99,7 @@ func New(backend Backend, options Options) http.Handler {
 	for _, route := range slices.Concat([]Route{
 		{"POST /v1/events", secure.Send, s.postEvents, []string{HistoryParameter}},
 		{"GET /v1/events", secure.Read, s.getEvents, []string{"process", "from", "to", "incarnation", "seq", "retained"}},
-		{"GET /v1/verdicts", secure.Read, s.getVerdicts, []string{"follow", "after", "from", "to", "rule", "process", "status", "certainty", "likely", "progress", "waited"}},
+		{"GET /v1/verdicts", secure.Read, s.getVerdicts, []string{"follow", "after", "from", "to", "rule", "process", "status", "certainty", "likely", "progress", "waited", "shard"}},
 		{"GET /v1/status", secure.Read, s.getStatus, []string{"limit"}},
 		{"GET /v1/rules", secure.Read, s.getRules, []string{"set", "version"}},
 		{"GET /v1/rules/status", secure.Read, s.getRuleStatus, []string{"limit"}},

@@ -15,6 +15,8 @@ const (
 	maxBarriers     = 64
 	// A member lags if it takes longer than this to apply what a barrier names.
 	lagLimit = second / 10
+	// A learner that is near, but has never been level, counts as ready after this long. It may be no slower than the voters.
+	learnerPatience = 10 * second
 )
 
 // barrier is the leader's commit index, confirmed by a quorum after askedAt.
@@ -36,6 +38,9 @@ type barriers struct {
 	// outdated were asked for before a pause, and show nothing.
 	level    bool
 	outdated uint64
+	// arrived says that the member has been level, or has passed fresh ones from nearAt until learnerPatience later.
+	arrived bool
+	nearAt  ticks
 }
 
 // forget takes back the member's readiness.
@@ -111,6 +116,10 @@ func (c *Core) passBarriers() {
 	for a.open && !a.mustClose && len(b.waiting) > 0 && b.waiting[0].index <= a.applied {
 		b.passed, b.waiting = b.waiting[0], b.waiting[1:]
 		b.level = b.passed.ticket > b.outdated && c.now-b.passed.answeredAt <= lagLimit
+		if b.nearAt == 0 && c.now-b.passed.askedAt < barrierFreshFor {
+			b.nearAt = c.now
+		}
+		b.arrived = b.arrived || b.level || b.nearAt != 0 && c.now-b.nearAt >= learnerPatience
 	}
 }
 

@@ -15,6 +15,10 @@ import (
 // birthFile holds the folder's vfs.Birth, as of when the member was last ready.
 const birthFile = "birth"
 
+// restoredFile holds the folder's vfs.Birth if, as a copy, it has joined a group of which no member had kept its own.
+// Members become ready one by one, and after a power cut the first would otherwise take the rest for old copies.
+const restoredFile = "restored"
+
 // No folder was born at adoptedBirth, so a member that AdoptCopy has made knows that it has been put back.
 const unknownBirth, adoptedBirth = "0", "1"
 
@@ -33,6 +37,8 @@ type birth struct {
 	// unwritten is what birthFile should hold and does not, or nil.
 	unwritten []byte
 	writeAt   ticks
+	// restored is what restoredFile should hold and does not, or nil.
+	restored []byte
 }
 
 func (c *Core) readBirth() {
@@ -46,13 +52,35 @@ func (c *Core) readBirth() {
 	}
 	actual := strconv.AppendInt(nil, born, 10)
 	switch recorded, err := vfs.ReadSealed(c.cfg.FS, path.Join(c.cfg.Dir, birthFile)); {
-	case err != nil, string(recorded) == unknownBirth:
-		c.birth = birth{unwritten: actual}
-	case string(recorded) != string(actual):
-		c.birth = birth{origin: unpacked, unwritten: actual}
-	default:
+	case err == nil && string(recorded) == string(actual):
 		c.birth = birth{origin: original}
+	case err != nil, string(recorded) == unknownBirth, c.wasRestoredAt(actual):
+		c.birth = birth{unwritten: actual}
+	default:
+		c.birth = birth{origin: unpacked, unwritten: actual}
 	}
+}
+
+func (c *Core) wasRestoredAt(born []byte) bool {
+	recorded, err := vfs.ReadSealed(c.cfg.FS, path.Join(c.cfg.Dir, restoredFile))
+	return err == nil && string(recorded) == string(born)
+}
+
+// noteRestore is for a member that joins. If the whole group is restored, its folder has from now on all that it acknowledges.
+func (c *Core) noteRestore(reports []*report) {
+	if b := &c.birth; b.origin == unpacked && !anyKept(reports) {
+		b.origin, b.restored = 0, b.unwritten
+	}
+}
+
+// restoreRecorder returns what precedes a write of the log. So a quorum has restoredFile before any member is ready.
+func (c *Core) restoreRecorder() func() {
+	born, cfg := c.birth.restored, c.cfg
+	if c.birth.restored = nil; born == nil {
+		return func() {}
+	}
+	// Its lack can only make the group wait.
+	return func() { _ = vfs.WriteFile(cfg.FS, path.Join(cfg.Dir, restoredFile), vfs.Seal(slices.Clone(born))) }
 }
 
 // AsAdopted reports whether a member that is not running was made by AdoptCopy, and has logged no proposal since.
@@ -91,13 +119,17 @@ func (c *Core) birthJob() *Job {
 
 // putBack counts the members that have been put back to a copy. An unpacked one counts only if another has kept its own data.
 func putBack(reports []*report) (count int) {
-	kept := slices.ContainsFunc(reports, func(r *report) bool { return r.lost != unknownEnd && r.origin == original })
+	kept := anyKept(reports)
 	for _, r := range reports {
 		if kept && r.lost != unknownEnd && r.origin == unpacked || r.belowMark(reports) {
 			count++
 		}
 	}
 	return count
+}
+
+func anyKept(reports []*report) bool {
+	return slices.ContainsFunc(reports, func(r *report) bool { return r.lost != unknownEnd && r.origin == original })
 }
 
 const mostPutBack = "most members have been emptied or put back to copies, so saved events may be missing from the rest; " +

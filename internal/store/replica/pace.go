@@ -26,10 +26,10 @@ func (p *pace) add(bytes int64, took ticks) {
 	p.bytes, p.took = p.bytes+bytes, p.took+took
 }
 
-// replayCost goes by the measured pace only for a member that is not ready. A copy closes the Machine, which would turn away the clients of one that serves.
+// replayCost goes by the measured pace only for a member that is not near. A copy closes the Machine, which would turn away the clients of one that serves.
 func (c *Core) replayCost(bytes int64) float64 {
 	p, slowness := c.applier.pace, 1.0
-	if p.took >= paceKnownAfter && !c.ready() {
+	if p.took >= paceKnownAfter && !c.near() {
 		slowness = max(1, float64(p.took)/float64(second)*float64(c.cfg.MaxBacklogBytes)/float64(p.bytes+1))
 	}
 	return float64(bytes) * slowness

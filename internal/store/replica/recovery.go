@@ -407,6 +407,7 @@ func (c *Core) join(floor position, reports []*report) {
 		c.recovery.waiting = err.Error()
 		return
 	}
+	c.noteRestore(reports)
 	c.raft, c.writer.next.saveState = node, true
 	c.recovery.floor, c.trust.toJoin, c.trust.overrode = floor, false, false
 	c.election.leaderAt = c.now

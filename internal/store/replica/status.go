@@ -71,9 +71,14 @@ func (c *Core) takesPart() bool {
 	return c.leader != 0 && c.recovery.whole && c.writer.err == nil && !c.stalled()
 }
 
-func (c *Core) ready() bool {
+func (c *Core) near() bool {
 	a := &c.applier
 	return c.takesPart() && a.open && !a.mustClose && c.now-c.barriers.passed.askedAt < barrierFreshFor
+}
+
+// ready asks more of a learner, since that then takes the place of a voter, and of its clients and its judge.
+func (c *Core) ready() bool {
+	return c.near() && (c.barriers.arrived || c.state.members.votes(c.cfg.ID))
 }
 
 func (c *Core) whyNotReady() string {

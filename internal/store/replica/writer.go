@@ -133,8 +133,10 @@ func (c *Core) writeJob() *Job {
 	w := &c.writer
 	w.current, w.next, w.startedAt = w.next, batch{}, c.now
 	b, state, boot, keep := w.current, c.state, c.boot, c.keeperFor(&w.current)
+	recordRestore := c.restoreRecorder()
 	return &Job{
 		run: func() error {
+			recordRestore()
 			if err := keep(); err != nil {
 				return err
 			}

@@ -28,13 +28,16 @@ func (m *Machine) floor() int64 {
 
 func (m *Machine) setRules(item *entry.Rules) error {
 	before := m.Rules()
-	// A proposal is void if a write before it in its entry has lost.
-	if item.Version <= before.Version || !item.Final && (item.Previous() < before.Version || m.outcome.Stale) {
+	// A proposal is void if a write before it in its entry has lost, or was refused.
+	void := m.outcome.Stale || m.outcome.Err != nil
+	if item.Version <= before.Version || !item.Final && (item.Previous() < before.Version || void) {
 		m.outcome.Stale = true
 		return nil
 	}
 	set, err := parseRules(*item)
-	if err == nil && !item.Final && !m.wasTaken() {
+	// A request's second version postpones another set's change again. To refuse that now would drop it.
+	postponedAgain := item.Request != 0 && item.Request == before.Request
+	if err == nil && !item.Final && !m.wasTaken() && !postponedAgain {
 		var members []string
 		if m.judge != nil {
 			members = m.senders.Members()

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync"
+
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/history"
 )
@@ -25,11 +27,17 @@ func (a coreArchive) Memo(stream event.Stream, seq uint64) ([]byte, error) {
 	return chunk.Memo()
 }
 
-func (a coreArchive) Page(stream event.Stream, seq uint64) ([]event.Frame, error) {
+func (a coreArchive) Page(stream event.Stream, seq uint64, read func(memo []byte, frames []event.Frame) error) error {
 	lookup, err := a.locate(stream, seq)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	chunk, err := lookup.Read()
-	return chunk.Frames, err
+	chunk := spareChunks.Get().(*history.Chunk)
+	defer spareChunks.Put(chunk)
+	if err := lookup.ReadInto(chunk); err != nil {
+		return err
+	}
+	return read(chunk.Memo, chunk.Frames)
 }
+
+var spareChunks = sync.Pool{New: func() any { return new(history.Chunk) }}

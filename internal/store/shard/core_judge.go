@@ -56,6 +56,7 @@ func (m *Machine) openJudge(newest *Rules, checkpoint []byte) (err error) {
 	config := core.Config{
 		Rules: newest.Set, Version: newest.Version, History: coreHistory{j}, Archive: coreArchive{j}, Room: m.roomForVerdicts, Ownership: j.ownership(), Cores: workerpool.Cores(),
 		Emit:      j.emit,
+		Foresee:   m.verdicts.Foresee,
 		Ask:       func(legs []cause.Leg) { m.outcome.Questions = append(m.outcome.Questions, legs...) },
 		EmitGroup: func(g *verdict.GroupClear) { m.emitGroup(g) },
 	}
@@ -82,6 +83,7 @@ func (j *coreJudge) ownership() core.Ownership {
 	o := core.Ownership{Shard: share.Shard, Owns: func(rule string, processes []string) bool { return share.Owns(rule, processes) }}
 	if share.Copied != nil && share.Gathers != nil {
 		o.Elsewhere = func(process string) bool { return share.Copied(process) && !share.Gathers(process) }
+		o.Copied = j.m.copies
 	}
 	if share.Place != nil {
 		// A shard's hubs have a place of their own.

@@ -101,7 +101,7 @@ func (j *coreJudge) followContest(s *senders.Sender) {
 
 // contestUpTo tells the engine of no time twice, since it would publish that again.
 func (j *coreJudge) contestUpTo(s *senders.Sender, label int64) {
-	if from := max(s.Began, s.ContestedTo); from < label {
+	if from := max(s.RivalledSince(), s.ContestedTo); from < label {
 		j.engine.Contest(s.Name, from, label)
 		s.NoteContest(from, label)
 		s.ContestedTo = label

@@ -151,6 +151,8 @@ type takeoverStory struct {
 	senders map[string]*event.Event
 	group   []string
 	mortal  bool
+	// blurred gives the clocks bounds of some width, within which two judges date an event differently.
+	blurred bool
 	away    map[string]int
 	dead    map[string]bool
 	backlog map[string][]event.Frame
@@ -160,6 +162,8 @@ type takeoverStory struct {
 	checkpoint, killed int
 	killedAt, until    int64
 }
+
+const mostBlur = int64(40 * time.Microsecond)
 
 func (s *takeoverStory) beat() {
 	for i, process := range s.group {
@@ -206,6 +210,11 @@ func (s *takeoverStory) change(process string, now int64) {
 	encoder.Add(ev)
 	f := encoder.Cut(nil)
 	f.Measured = event.Measurement{N: 1, Bounds: [event.MaxBounds]event.Bound{{Ref: 1}}}
+	if s.blurred {
+		bound := &f.Measured.Bounds[0]
+		bound.Lo, bound.Hi = -s.random.Int64N(mostBlur), s.random.Int64N(mostBlur)
+		f.Measured.Estimate, f.Measured.Estimated = bound.Lo+s.random.Int64N(bound.Hi-bound.Lo+1), true
+	}
 	s.backlog[process] = append(s.backlog[process], f)
 }
 
@@ -276,7 +285,7 @@ func (s *followed) note(v *verdict.Verdict) {
 	}
 }
 
-func (c takeoverCase) story(t *testing.T, seed uint64) *takeoverStory {
+func (c takeoverCase) story(t *testing.T, seed uint64, blurred bool) *takeoverStory {
 	t.Helper()
 	random, mortal := rand.New(rand.NewPCG(seed, 3)), seed%2 == 1
 	source := "{epsilon: 100us, topology: [[p0, p1], [p1, p2], [p2, p3], [p3, p4], [p4, p0]], rules: [{name: r, " + c.rule + "}]}"
@@ -287,7 +296,7 @@ func (c takeoverCase) story(t *testing.T, seed uint64) *takeoverStory {
 		script: newScript(t, source), takeoverCase: c, random: random, group: numbered("p", c.processes), mortal: mortal, senders: map[string]*event.Event{},
 		away: map[string]int{}, dead: map[string]bool{}, backlog: map[string][]event.Frame{}, zero: map[string][]event.Range{},
 	}
-	if seed%4 >= 2 {
+	if s.blurred = blurred; seed%4 >= 2 {
 		s.retain = 2 * time.Second
 	}
 	if s.play(random.IntN(250)); random.IntN(3) == 0 {
@@ -325,7 +334,7 @@ func TestTheNewJudgeTakesOverFromAnyCheckpointOfTheFifthRelease(t *testing.T) {
 			t.Parallel()
 			for seed := range *takeovers {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
-					s, got, old, young := c.story(t, seed), newFollowed(), newFollowed(), newFollowed()
+					s, got, old, young := c.story(t, seed, false), newFollowed(), newFollowed(), newFollowed()
 					m := s.onFifth(t, s.checkpoint, s.killed, got.note)
 					s.lead(m, s.killed, got.note)
 					whole := s.onFifth(t, len(s.acts), len(s.acts), old.note)
@@ -342,6 +351,29 @@ func TestTheNewJudgeTakesOverFromAnyCheckpointOfTheFifthRelease(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+func TestATakeoverJoinsTheVerdictsOfJudgesThatDateEventsApart(t *testing.T) {
+	t.Parallel()
+	const same = "when: a.channel == b.channel"
+	for name, c := range map[string]takeoverCase{
+		"neighbours":  {"over: neighbours, " + same, 5, 3, 3, 0},
+		"long states": {"over: neighbours, " + same, 5, 2, 150, 0},
+		"for":         {"over: neighbours, for: 1510ms, " + same, 5, 2, 60, 0},
+		"pairs":       {"over: pairs, processes: [p*], " + same, 4, 4, 2, 0},
+		"a count":     {"over: all, processes: [p*], at_least: 3, when: p.channel == 0", 4, 3, 20, 3},
+	} {
+		for seed := range *takeovers {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				s, got, old, young := c.story(t, 4+seed, true), newFollowed(), newFollowed(), newFollowed()
+				s.lead(s.onFifth(t, s.checkpoint, s.killed, got.note), s.killed, got.note)
+				s.onFifth(t, len(s.acts), len(s.acts), old.note)
+				s.lead(newBatchedMemberOn(t, CoreJudge), 0, young.note)
+				s.compare(t, got, old, young)
+			})
+		}
 	}
 }
 
@@ -425,7 +457,8 @@ func (s *takeoverStory) compare(t *testing.T, got, old, young *followed) {
 	}
 	for name, n := range got.endings {
 		// A rehearsal does not know whom the old judge seals in its time, and so may end that one's pairs again.
-		if !s.mortal && n > max(old.endings[name], young.endings[name]) {
+		// So may a judge that dates an end a little later.
+		if !s.mortal && !s.blurred && n > max(old.endings[name], young.endings[name]) {
 			t.Errorf("%s ends %d times; under the old judge %d times, and the new %d", name, n, old.endings[name], young.endings[name])
 		}
 	}

@@ -289,6 +289,24 @@ func TestAPatternThatMatchesTooManyProcessesIsRefused(t *testing.T) {
 	}
 }
 
+func TestAPendingChangeThatIsPostponedAgainIsNotRefusedForItsSize(t *testing.T) {
+	m := newMember(t)
+	newNetwork(topology.Ring(3), 2, m)
+	o := m.propose(func(b *entry.Builder) {
+		for i := range rules.MaxPairGroup + 1 {
+			b.Frame(visitor(fmt.Sprint("v", i)), 0, nil)
+		}
+		now := entry.Rules{Version: 2, Source: []byte("{epsilon: 5ms, rules: [{name: q, over: pairs, processes: [w*], when: a.x == b.x}]}")}
+		later := entry.Rules{Version: 3, From: 1 << 62, Source: []byte("{epsilon: 5ms, rules: [{name: r, over: pairs, processes: [v*], when: a.x == b.x}]}")}
+		now.Request, later.Request, later.Pending = 7, 7, true
+		b.Rules(now)
+		b.Rules(later)
+	})
+	if o.Err != nil || m.Rules().Version != 3 {
+		t.Errorf("the rules are at version %d: %v", m.Rules().Version, o.Err)
+	}
+}
+
 func TestDamageToTheIndexStopsTheMachine(t *testing.T) {
 	m := newMember(t)
 	newNetwork(topology.Ring(3), 16, m).run(time.Second, m)

@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/fence"
@@ -116,14 +117,32 @@ func (m *Machine) dropSeams() {
 func (m *Machine) newFence() *fence.Fence {
 	var (
 		version uint64
-		wide    map[string]bool
+		forms   map[string]fence.Form
 	)
-	return fence.New(func(rule string) bool {
+	return fence.New(func(rule string) fence.Form {
 		if kept := m.Rules(); kept.Version != version {
-			version, wide = kept.Version, kept.Wide()
+			version, forms = kept.Version, formsOf(kept.Sets())
 		}
-		return wide[rule]
+		return forms[rule]
 	})
+}
+
+// formsOf goes by the newest rule of each name.
+func formsOf(sets []*rules.Set) map[string]fence.Form {
+	forms := map[string]fence.Form{}
+	for _, set := range sets {
+		for _, rule := range set.Rules {
+			switch {
+			case rule.Over == rules.All:
+				forms[rule.Name] = fence.Wide
+			case rule.For > 0:
+				forms[rule.Name] = fence.Stretch
+			default:
+				forms[rule.Name] = fence.Pair
+			}
+		}
+	}
+	return forms
 }
 
 func (m *Machine) visitSeams(c *serial.Codec) {

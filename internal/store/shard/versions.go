@@ -29,6 +29,8 @@ type Rules struct {
 	Since int64
 	// Earlier holds the versions before, oldest first.
 	Earlier []Past
+	// Formers has the sources of many more, newest first.
+	Formers []Former
 }
 
 // Past is an earlier version of the rules, without its placement.
@@ -188,7 +190,7 @@ func (r *Rules) succeed(before *Rules, until int64) {
 	if last.Placement = nil; len(last.Source) >= outlineFrom {
 		last.Outline = before.Set.Outline()
 	}
-	r.Earlier = append(slices.Clone(before.Earlier), last)
+	r.Earlier, r.Formers = append(slices.Clone(before.Earlier), last), before.formersAfter(r.Source)
 	needed := r.KeepFrom
 	if p, pending := r.Outgone(); pending {
 		needed = min(needed, p.Version)
@@ -221,13 +223,13 @@ func (r *Rules) appendStored(b []byte) []byte {
 	for _, p := range r.all() {
 		b = varint.AppendInts(varint.AppendBytes(varint.AppendBytes(p.Decision.Append(b), p.Append(nil)), p.Outline), p.Since)
 	}
-	if slices.ContainsFunc(r.Earlier, func(p Past) bool { return p.Until != 0 }) {
+	if len(r.Formers) > 0 || slices.ContainsFunc(r.Earlier, func(p Past) bool { return p.Until != 0 }) {
 		b = append(b, emptyCalendar...)
 		for _, p := range r.Earlier {
 			b = varint.AppendInts(b, p.Until)
 		}
 	}
-	return b
+	return appendFormers(b, r.Formers)
 }
 
 // readStored leaves Set to the caller.
@@ -252,5 +254,6 @@ func readStored(stored []byte) (Rules, error) {
 	for i := 0; i < len(newest.Earlier) && r.Len() > 0; i++ {
 		newest.Earlier[i].Until = r.Int()
 	}
+	newest.Formers = readFormers(&r)
 	return newest, r.Err()
 }

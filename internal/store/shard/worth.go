@@ -13,7 +13,7 @@ func Appraise(data []byte) replica.Worth {
 	if data[0] < firstTracedFormat {
 		return replica.OldData
 	}
-	var d entry.Decoder
+	d := entry.Decoder{Skims: true}
 	if d.Open(data) != nil {
 		return replica.Data
 	}
@@ -36,7 +36,7 @@ func Appraise(data []byte) replica.Worth {
 
 // Date is a replica.Config's. Copies do not count, since they may be made long after their events arrived.
 func Date(data []byte) (latest int64) {
-	var d entry.Decoder
+	d := entry.Decoder{Skims: true}
 	if d.Open(data) != nil {
 		return 0
 	}

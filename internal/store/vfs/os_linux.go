@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"syscall"
@@ -33,6 +34,19 @@ func (f osFile) Allocate(size int64) error {
 		return f.grow(size)
 	}
 	return err
+}
+
+// unlinked asks for no times. Once those have been read, Linux gives the next write a new one, which
+// some file systems save with each sync. That made a sync a sixth slower.
+func (f osFile) unlinked() bool {
+	var named, open unix.Statx_t
+	err := f.control("statx", func(fd int) error {
+		return cmp.Or(unix.Statx(unix.AT_FDCWD, f.Name(), 0, unix.STATX_INO, &named), unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_INO, &open))
+	})
+	if err == nil && named.Ino == open.Ino && named.Dev_major == open.Dev_major && named.Dev_minor == open.Dev_minor && named.Mask&open.Mask&unix.STATX_INO != 0 {
+		return false
+	}
+	return f.unlinkedByStat()
 }
 
 func (OS) birth(dir string) int64 {

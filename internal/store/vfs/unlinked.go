@@ -13,7 +13,7 @@ func Unlinked(f File) bool {
 	return able && named.unlinked()
 }
 
-func (f osFile) unlinked() bool {
+func (f osFile) unlinkedByStat() bool {
 	named, err := os.Stat(f.Name())
 	if err != nil {
 		return errors.Is(err, fs.ErrNotExist)

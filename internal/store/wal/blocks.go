@@ -13,8 +13,8 @@ const (
 	pageBytes  = pageBlocks * blockBytes
 	// smallRead is the most bytes that a read may have to use the cache.
 	smallRead = pageBytes / 2
-	// The cache spans cachedLines * lineBytes of the log, and holds about as much.
-	cachedLines = 1 << 16
+	// The cache spans cachedLines * lineBytes of the log, and holds about as much. That is seconds of a heavy load, as a slow process's page is.
+	cachedLines = 3 << 16
 	lineBytes   = 256
 )
 

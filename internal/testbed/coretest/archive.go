@@ -49,16 +49,20 @@ func (a *Archive) Memo(stream event.Stream, seq uint64) ([]byte, error) {
 }
 
 // Page implements column.Archive. It must not be the newest.
-func (a *Archive) Page(stream event.Stream, seq uint64) ([]event.Frame, error) {
+func (a *Archive) Page(stream event.Stream, seq uint64, read func(memo []byte, frames []event.Frame) error) error {
 	heads, err := a.from(stream, seq)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	count := 1 << 40
 	if len(heads) > 1 {
 		count = int(heads[1].seq - heads[0].seq)
 	}
-	return a.History.Frames(stream, heads[0].seq, count)
+	frames, err := a.History.Frames(stream, heads[0].seq, count)
+	if err != nil {
+		return err
+	}
+	return read(heads[0].memo, frames)
 }
 
 // Drop deletes a process's pages that end before a label, and begin before the one which has a needed event. The newest stays.

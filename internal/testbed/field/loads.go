@@ -88,6 +88,8 @@ func makers() []maker {
 		{"topology", fromFile},
 		{"unbounded", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, unbounded: true}.load},
 		{"dragged", field{graph: grid, channels: 64, talk: 0.1, flush: 10 * ms, unbounded: true, fast: 60_000 * ms}.load},
+		{"draggedblind", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, unbounded: true, dragged: day}.load},
+		{"draggedblindhubs", field{graph: hubs, channels: 4096, talk: 0.02, flush: 10 * ms, rate: zipf, unbounded: true, dragged: day}.load},
 		{"draggednear", field{graph: grid, channels: 64, talk: 1, flush: 10 * ms, dragged: day}.load},
 		{"draggedfar", field{graph: grid, channels: 64, talk: 1, slack: 2 * ms, flush: 10 * ms, dragged: day}.load},
 		{"draggedoutage", field{graph: grid, channels: 64, talk: 1, slack: 20 * ms, flush: 10 * ms, dragged: day}.load},

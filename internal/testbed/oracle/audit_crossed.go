@@ -112,6 +112,15 @@ func (a *audit) spansCrossing(v verdict.Verdict, candidates []*candidate) bool {
 	return v.Message == verdict.Crossed && slices.ContainsFunc(union(crossings, 0), func(r event.Range) bool { return r.Lo <= v.From && v.To <= r.Hi })
 }
 
+// spansViolation reports whether a pair's condition truly held for all of a short span, as one of its members' clocks dates that.
+func (a *audit) spansViolation(v verdict.Verdict) bool {
+	columns := a.columns()
+	return !a.wide() && v.Message == verdict.Crossed && v.To-v.From <= a.epsilon+a.slack && slices.ContainsFunc(slices.Concat(columns...), func(own interval) bool {
+		ahead := own.open().skew()
+		return own.start() <= v.From && v.From <= own.end() && a.heldThroughout(columns, v.From-ahead, v.To-ahead-1)
+	})
+}
+
 // joinsViolations reports whether a span lies between one violation's end and the start of the next one or of a doubt,
 // within epsilon, where the states in force by the readings satisfy a rule over all and only messages set them apart.
 func (a *audit) joinsViolations(v verdict.Verdict, candidates []*candidate) bool {

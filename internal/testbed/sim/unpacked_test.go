@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -70,17 +68,13 @@ func TestBackupsThatAreUnpackedOneAtATimeOrAllAtOnceNeedNoOperator(t *testing.T)
 
 // One member has recorded its new folder as its own, and the others' slow disks have not.
 func TestARestoredGroupGoesOnAfterAPowerCutAsItBecomesReady(t *testing.T) {
-	bug, waiting := knownbug.Open(t, "cut-restore-waits"), ""
 	script(t, func(p play) {
-		restore := func() {
-			for _, n := range p.Nodes {
-				unpack(n, n.Disk.Crash())
-			}
-			p.startAll()
-		}
 		p.date()
 		p.b.pace[replica.UpkeepLane], p.c.pace[replica.UpkeepLane] = time.Hour, time.Hour
-		restore()
+		for _, n := range p.Nodes {
+			unpack(n, n.Disk.Crash())
+		}
+		p.startAll()
 		p.Await("a member to be ready", recoverWithin, func() bool { return p.a.Status().Ready })
 		p.Run(100 * ms)
 		for _, n := range p.Nodes {
@@ -88,16 +82,26 @@ func TestARestoredGroupGoesOnAfterAPowerCutAsItBecomesReady(t *testing.T) {
 			n.pace = healthyPace
 		}
 		p.startAll()
-		p.Run(recoverWithin)
-		if why := p.a.Status().Waiting; strings.Contains(why, "put back to copies") {
-			// To copy all the folders again ends the wait, and must lose nothing.
-			waiting = why
-			restore()
-		}
+		p.Await("the group to be ready", recoverWithin, p.AllReady)
 	})
-	if waiting != "" {
-		bug.Shows("the group says: %s", waiting)
-	}
+}
+
+// The archives hold the note that their folders took part in a restore.
+func TestTwoUnpackedBackupsOfARestoredGroupMakeItWait(t *testing.T) {
+	script(t, func(p play) {
+		p.date()
+		for _, n := range p.Nodes {
+			unpack(n, n.Disk.Crash())
+		}
+		p.startAll()
+		p.Await("the group to be ready", recoverWithin, p.AllReady)
+		p.Run(100 * ms)
+		oldA, oldB := p.a.Disk.Crash(), p.b.Disk.Crash()
+		p.saveWithout(p.c)
+		own := unpack(p.a, oldA)
+		unpack(p.b, oldB)
+		p.waitsForDisk(p.a, own)
+	})
 }
 
 // waitsForDisk starts all, requires that they wait, and then gives a node its own disk back.

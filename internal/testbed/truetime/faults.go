@@ -207,9 +207,16 @@ func (s *stage) appendVerdicts(text []byte) []byte {
 // repeats reports whether a violation says again what an earlier verdict did of the time that it covers, for any group.
 func (p *Play) repeats(v, known *verdict.Verdict, covered past.Period) bool {
 	same := slices.EqualFunc(v.Intervals, known.Intervals, func(a, b verdict.Interval) bool { return a.Stream == b.Stream && a.Seq == b.Seq })
-	switch {
-	case known.Status != verdict.Violated || v.Proven && !known.Proven:
+	if known.Status != verdict.Violated || v.Proven && !known.Proven {
 		return false
+	}
+	// A change of members or of the rule has it reported again, and a doubt begins a new stretch.
+	first, last := min(known.From, v.From), max(known.From, v.From)
+	anew := p.lasts > 0 || first < t0+p.reworded*ms && t0+p.reworded*ms <= last ||
+		slices.ContainsFunc(p.Verdicts, func(o *verdict.Verdict) bool { return o.Ended && first <= o.To && o.To <= last })
+	switch {
+	case same && !v.Extends() && !anew:
+		return true
 	case !past.Late(v):
 		return same && v.From == known.From && !past.Late(known)
 	}

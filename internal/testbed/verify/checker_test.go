@@ -70,6 +70,9 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 		return v
 	}
 	behind := func(more ...verdict.Verdict) []verdict.Verdict { return append(then(clearSpan(200, 604)), more...) }
+	datedApart := func(millis int64) verdict.Verdict {
+		return verdict.Verdict{Predicate: pair, Status: verdict.Uncertain, Reason: verdict.Gap, From: at(604), To: at(millis), Message: verdict.DatedApart}
+	}
 	nearMiss, restated, relayed := violation(false, 6, 6), violation(false, 6, 6), violation(false, 6, 6)
 	restated.From = at(604)
 	relayed.Predicate = &verdict.Predicate{Rule: pairRule + "/via/c", Processes: pair.Processes, Epsilon: epsilon}
@@ -108,6 +111,8 @@ func TestCheckerCatchesWrongVerdicts(t *testing.T) {
 		"handover, a repeat":     {behind(handedOver(violation(true, 2, 2))), 1000, "P4 again at a handover"},
 		"handover, ordered":      {behind(handedOver(violation(false, 4, 4))), 1000, "P2 messages show"},
 		"handover, false proof":  {behind(handedOver(violation(true, 6, 6))), 1000, "P2 did not happen"},
+		"handover, dated apart":  {behind(datedApart(605), clearSpan(605, 1000)), 1000, ""},
+		"handover, far apart":    {behind(datedApart(700), clearSpan(700, 1000)), 1000, "P3 every state was sent"},
 		"healthy clocks doubted": {then(doubt), 1000, "P5 healthy clocks"},
 	} {
 		t.Run(name, func(t *testing.T) {

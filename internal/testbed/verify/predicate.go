@@ -271,7 +271,11 @@ func (p *predicate) takeUncertain(a *arrival) {
 
 // explainsGap reports whether a member crashed, was refused or stopped around then.
 // A count also goes on without a member that it cannot hear, and a change of rules may cut a stretch in two.
+// Two judges may end a violation up to epsilon apart.
 func (p *predicate) explainsGap(a *arrival) bool {
+	if a.Message == verdict.DatedApart {
+		return a.To-a.From <= int64(epsilon)
+	}
 	if t := p.threshold; t != nil && a.Reason == verdict.Gap {
 		cut := t.length > 0 && t.terms[0] != t.terms[1] && anyOverlaps(p.changes, a.From-p.slackOf(a), a.To+p.slackOf(a))
 		unborn := slices.ContainsFunc(p.members, func(m int) bool { return a.To <= p.processes[m].began+p.slackOf(a) })

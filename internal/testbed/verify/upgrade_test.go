@@ -1,11 +1,9 @@
 package verify_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 	"github.com/skewmon/skewmon/internal/testbed/released"
 	"github.com/skewmon/skewmon/internal/testbed/verify"
@@ -25,34 +23,13 @@ func TestUpgradeToAnotherJudgeUnderLoad(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := episodes([]verify.Fault{{Kind: upgrade.kind, Leader: true, By: 10 * second}})
 			c.Binary, c.UpgradeTo = upgrade.from, upgrade.to
-			// The known bug must not cut the run short.
-			c.KeepGoing = upgrade.from == last
 			result := mustRun(t, c)
-			var repeats []string
-			if upgrade.from == last {
-				repeats = takeHandoverRepeats(result)
-			}
 			checkHeld(t, result, "P8")
 			if effect := result.Faults[0].Effect; strings.Contains(effect, " 0 replicas") {
 				t.Error(effect)
 			}
-			if len(repeats) > 0 && !t.Failed() {
-				knownbug.Sometimes(t, "handover-repeats").Shows("%q", repeats)
-			}
 		})
 	}
-}
-
-// takeHandoverRepeats takes that one finding out of a result, unless its promise has other breaches too.
-func takeHandoverRepeats(result *verify.Result) []string {
-	other := func(evidence string) bool { return !strings.Contains(evidence, "reported again at a handover") }
-	for i, p := range result.Promises {
-		if p.Broken > 0 && p.Broken == int64(len(p.Evidence)) && !slices.ContainsFunc(p.Evidence, other) {
-			result.Promises[i].Broken = 0
-			return p.Evidence
-		}
-	}
-	return nil
 }
 
 func TestAScheduleThatWouldUpgradeNothingIsRefused(t *testing.T) {

@@ -39,9 +39,7 @@ func comparePrints(m *shard.Machine, group []*backlog, from places) {
 		b, at := asked[i], from[names[i]]
 		// This replica may only be behind the one that the copy came from.
 		ahead, differs := !at.Last.before(Mark{infos[i].Incarnation, infos[i].NextSeq}), own != nil && own.Differs(at.Print)
-		if !at.Sealed {
-			b.waits, b.resume, b.pos = ahead, differs, infos[i].Events
-		}
+		b.waits, b.resume, b.pos = ahead, differs, infos[i].Events
 		if own == nil || differs {
 			b.findAnew(at)
 		}

@@ -1,15 +1,17 @@
 package ferry
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -101,19 +103,35 @@ func TestAShardThatWasAwayHasAGapWhereAProcessCameAndWent(t *testing.T) {
 }
 
 // churn has so many come and go that their last events alone would outgrow the home's budget.
-func (c *crossing) churn() {
+// It returns the time of each that was saved. The first few of a crowd may lie in time that was closed when the last one was forgotten.
+func (c *crossing) churn() (saved map[string]int64) {
+	saved = map[string]int64{}
 	for crowd := range 4 {
-		c.commit(c.home, func(b *entry.Builder) {
+		times := map[string]int64{}
+		data := c.home.Build(func(b *entry.Builder) {
 			for i := 2000 * crowd; i < 2000*(crowd+1); i++ {
 				if s := (event.Stream{Process: fmt.Sprint("web-", i), Incarnation: 1}); c.layout.Home(s.Process) == 0 {
 					only := eventAt(s, 1, int64(100*i), uint64(i+1))
-					only.Last = true
+					only.Last, times[s.Process] = true, only.Time
 					b.Frame(frameOf(only), 0, nil)
 				}
 			}
 		})
+		err := c.home.Commit(c.t.Context(), data, func(o *shard.Outcome) {
+			for i, r := range o.Results {
+				if name := o.Frames[i].Process; r.Status == admission.Saved {
+					saved[name] = times[name]
+				} else if !errors.Is(r.Err, admission.ErrTooOld) {
+					c.t.Errorf("%s got %+v", name, r)
+				}
+			}
+		})
+		if err != nil || len(saved) < 950*(crowd+1) {
+			c.t.Fatalf("%d names are saved after crowd %d: %v", len(saved), crowd, err)
+		}
 		c.squeeze(c.member(), 0)
 	}
+	return saved
 }
 
 // namelessGaps returns their times.
@@ -141,7 +159,7 @@ func TestAShardThatWasAwayHasOneGapForTheNamesThatWereForgotten(t *testing.T) {
 	t.Parallel()
 	c := newCrossing(t, webPairs)
 	c.away.Store(int64(time.Hour))
-	c.churn()
+	saved := c.churn()
 	c.copyOnce()
 	// So would a new leader begin.
 	c.importer.complete.at = nil
@@ -150,10 +168,9 @@ func TestAShardThatWasAwayHasOneGapForTheNamesThatWereForgotten(t *testing.T) {
 	if len(gaps) != 1 {
 		t.Fatalf("the gaps are %v", gaps)
 	}
-	for i := range 8000 {
-		name, at := fmt.Sprint("web-", i), int64(100*i)*1e6
-		if _, known := c.importer.Group.Machine.Process(name); !known && c.layout.Home(name) == 0 && (at < gaps[0].Lo || at > gaps[0].Hi) {
-			knownbug.Sometimes(t, "forgotten-names-outrun-gap").Shows("nothing tells of %s, since the gap is %v", name, gaps[0])
+	for name, at := range saved {
+		if _, known := c.importer.Group.Machine.Process(name); !known && (at < gaps[0].Lo || at > gaps[0].Hi) {
+			t.Fatalf("nothing tells of %s, since the gap is %v", name, gaps[0])
 		}
 	}
 }

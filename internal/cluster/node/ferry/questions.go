@@ -270,7 +270,7 @@ func (d *desk) call(home int, legs []leg) {
 			return
 		}
 		// The newest sets the pace, since its events are the likeliest to come.
-		d.after(max(unsavedPause, time.Since(early[len(early)-1].began)/8), func() { d.queued[home] = append(d.queued[home], early...) })
+		d.after(max(unsavedPause, d.im.Group.Beat(), time.Since(early[len(early)-1].began)/8), func() { d.queued[home] = append(d.queued[home], early...) })
 	})
 }
 

@@ -28,6 +28,14 @@ func (g *Gauge) Hear(count uint64, now time.Time, life time.Duration) {
 	g.unreached = append(g.unreached, report{count, now, now.Add(life)})
 }
 
+// Late is for how long the replica had lacked what another has, at the last call of Behind.
+func (g *Gauge) Late(now time.Time) time.Duration {
+	if len(g.unreached) == 0 {
+		return 0
+	}
+	return now.Sub(g.unreached[0].at)
+}
+
 // Behind takes the replica's own count. Once past the limit, it is behind until it is within half of that.
 func (g *Gauge) Behind(own uint64, now time.Time) bool {
 	g.unreached = slices.DeleteFunc(g.unreached, func(r report) bool { return r.count <= own || now.After(r.until) })

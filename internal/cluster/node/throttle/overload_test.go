@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/node/throttle"
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -98,16 +97,27 @@ func (o *overload) reportsInTime(changes [3]int, allowance time.Duration) bool {
 
 func zeros(n int) string { return strings.TrimSuffix(strings.Repeat("0, ", n), ", ") }
 
-func TestACostlyRuleIsInTimeThoughACheapOneReadsItsProcesses(t *testing.T) {
+// No judge can keep both rules in time. The contract has a costly rule delay only itself.
+func TestACostlyRuleIsInTimeUnlessThatWouldDelayACheapOne(t *testing.T) {
 	t.Parallel()
 	costly := fmt.Sprintf("{name: costly, over: pairs, processes: [a, b], when: '[%s].all(x, [%[1]s].all(y, x + y + a.n + b.n >= 0)) && a.n * b.n %% 2 == 1'}", zeros(30))
-	bug, load := knownbug.Open(t, "shared-process-never-refused"), [3]int{400, 400, 1}
+	load := [3]int{400, 400, 1}
 	alone := newOverload(t, costly)
 	if !alone.reportsInTime(load, 20*time.Millisecond) || len(alone.unsaved["a"]) == 0 {
 		t.Errorf("by itself the costly rule is late, or has %d frames refused", len(alone.unsaved["a"]))
 	}
-	if !newOverload(t, costly+", {name: cheap, over: all, processes: [a, b], when: p.n < 0}").reportsInTime(load, 20*time.Millisecond) {
-		bug.Shows("a saved violation has no verdict after 10 s")
+	o := newOverload(t, costly+", {name: cheap, over: all, processes: [a, b], when: p.n % 2 == 1}")
+	if !o.reportsInTime(load, 20*time.Millisecond) || o.now > 11*time.Second || len(o.unsaved["a"]) > 0 {
+		t.Errorf("the cheap rule has taken until %v, and %d frames are refused", o.now, len(o.unsaved["a"]))
+	}
+	if slow := o.Survey(core.Query{}).Slow(); !slices.Equal(slow, []string{"costly"}) {
+		t.Errorf("the slow rules are %v", slow)
+	}
+	reports := func(v verdict.Verdict) bool { return v.Rule == "costly" && v.Status == verdict.Violated }
+	for !slices.ContainsFunc(o.Verdicts, reports) {
+		if o.endRound(int(time.Second)); o.now > time.Minute {
+			t.Fatal("the costly rule has lost its violation")
+		}
 	}
 }
 
@@ -136,8 +146,7 @@ func TestACountReportsItsQuietMembersWhileABusyOneIsRefused(t *testing.T) {
 	if b := o.Survey(core.Query{Backlogs: []string{"costly"}}).Backlogs[2]; b.NextSeq < 100_000 || b.Events == 0 || b.Events > 30_000 {
 		t.Errorf("the busy member has %+v", b)
 	}
-	bug := knownbug.Open(t, "count-waits-for-refused")
 	if last := o.Verdicts[len(o.Verdicts)-1]; last.Status != verdict.Violated || last.From < coretest.T0+int64(again) {
-		bug.Shows("a second later, the newest verdict is %s", coretest.Tell(last))
+		t.Errorf("a second later, the newest verdict is %s", coretest.Tell(last))
 	}
 }

@@ -7,14 +7,17 @@ import "github.com/skewmon/skewmon/internal/judge/core/column"
 // If stamps that are not saved may lead further, it names a missing event, and one of those that it hangs on.
 func (w *Walker) Past(old *column.Point, events []*column.Point, reached func(from int, s column.Sender, seq uint64)) (missing Need, from int) {
 	w.Walks++
-	w.since = column.Dawn
+	w.since, w.tie = column.Dawn, unasked
 	for i, f := range events {
 		if !old.HLC.Less(f.HLC) {
 			continue
 		}
 		first := len(w.queue)
-		w.missing, w.leads = Need{}, w.leads[:0]
+		w.missing, w.leads, w.cut, w.spare = Need{}, w.leads[:0], nil, w.spare+spareEvents
 		w.walk(old, f)
+		if w.cut != nil {
+			w.giveUp(old, w.cut)
+		}
 		for _, s := range w.queue[first:] {
 			reached(i, s, w.marks[s.ID].want)
 		}
@@ -35,5 +38,6 @@ func (w *Walker) Past(old *column.Point, events []*column.Point, reached func(fr
 		}
 	}
 	w.forget()
+	w.spare = 0
 	return missing, from
 }

@@ -21,6 +21,7 @@ type Question struct {
 	Clock    clock.Clock
 	// Since is as for PrecedesSince.
 	Since, Epsilon int64
+	Tie            Tie
 }
 
 // Leg is the part of a walk that starts from some stamps.
@@ -152,6 +153,8 @@ func (q *Question) visit(c *serial.Codec) {
 	serial.Ints(c, &q.From.HLC.C)
 	visitStamp(c, &q.To)
 	serial.Near(c, &q.Since, column.Dawn)
+	serial.Ints(c, &q.Tie)
+	serial.Ints(c, &q.Clock.Traits)
 	serial.Ints(c, &q.Clock.Shift, &q.Clock.Span.Lo, &q.Clock.Span.Hi)
 	bounds := q.Clock.Bounds[:min(max(q.Clock.N, 0), event.MaxBounds)]
 	serial.Slice(c, &bounds, func(b *event.Bound) {
@@ -176,6 +179,7 @@ type Asked struct {
 	// awaited is the event that an answer would have to get past, to tell the walk anything new.
 	awaited event.Stamp
 	answers *Answers
+	newest  func(process string) uint64
 }
 
 func (a *Asked) answered() bool {
@@ -191,32 +195,38 @@ func (w *Walker) VisitNeed(c *serial.Codec, n *Need) {
 		a.visit(c)
 		visitStamp(c, &a.awaited)
 		if c.Bools(&a.Elsewhere); c.Reading() {
-			a.answers = w.Answers
+			a.answers, a.newest = w.Answers, w.Newest
 		}
 	})
 }
 
 func (w *Walker) question(e, f *column.Point) Question {
-	q := Question{From: event.Stamp{Time: e.Time, HLC: e.HLC}, To: event.Stamp{Stream: f.Stream.Stream, Seq: f.Seq}, Since: w.since, Epsilon: w.Epsilon}
+	q := Question{From: event.Stamp{Time: e.Time, HLC: e.HLC}, To: event.Stamp{Stream: f.Stream.Stream, Seq: f.Seq}, Since: w.since, Epsilon: w.Epsilon, Tie: w.tie}
 	if e.Stream != nil {
 		q.From.Stream, q.From.Seq = e.Stream.Stream, e.Seq
 	}
 	// This is all that limitOf reads.
-	q.Clock.Shift, q.Clock.Span = e.Clock.Shift, e.Clock.Span
+	q.Clock.Shift, q.Clock.Span, q.Clock.Traits = e.Clock.Shift, e.Clock.Span, e.Clock.Traits&clock.Measured
 	q.Clock.N = int32(copy(q.Clock.Bounds[:], e.Clock.Bounds[:e.Clock.N]))
 	return q
 }
 
 // need returns that of a question for an event.
 func (w *Walker) need(q *Question, s *column.Stream, seq uint64) Need {
-	asked := &Asked{*q, w.isElsewhere(s), event.Stamp{Stream: s.Stream, Seq: seq}, w.Answers}
+	asked := &Asked{*q, w.isElsewhere(s), event.Stamp{Stream: s.Stream, Seq: seq}, w.Answers, w.Newest}
 	if g := w.Answers.to(q); g != nil {
 		asked.awaited = g.Missing
 	}
 	return Need{s, seq, asked}
 }
 
+func (w *Walker) isCopied(process string) bool { return w.Copied != nil && w.Copied(process) }
+
 func (w *Walker) isElsewhere(s *column.Stream) bool {
+	if isAnyChain(s.Stream) {
+		// A copy lacks what its process received before the copying began.
+		return w.isCopied(s.Process)
+	}
 	return w.Elsewhere != nil && w.Elsewhere(s.Process)
 }
 
@@ -282,10 +292,15 @@ func (w *Walker) Take(leg *Leg) (t Trail) {
 	if leg.From.Process != "" {
 		e.Stream = w.reader.Stream(leg.From.Stream)
 	}
-	w.Epsilon, w.since = leg.Epsilon, leg.Since
-	t.Yes = w.search(func() bool {
-		w.defers = false
+	w.Epsilon, w.since, w.tie = leg.Epsilon, leg.Since, leg.Tie
+	var short []string
+	t.Yes = w.search(&e, func() bool {
+		w.defers, short = false, nil
 		for _, s := range leg.Stamps {
+			if isAnyChain(s.Stream) {
+				short = append(short, s.Process)
+				continue
+			}
 			stream, full := w.reader.Stream(s.Stream), &event.Reading{Time: s.Time, HLC: s.HLC}
 			if !s.Full {
 				full = nil
@@ -301,9 +316,12 @@ func (w *Walker) Take(leg *Leg) (t Trail) {
 		}
 		return yes
 	})
-	w.defers = false
+	if w.defers = false; !t.Yes && short != nil {
+		w.giveUp(&e, short)
+	}
 	for _, l := range w.leads {
-		if l.stream != e.Stream && (Need{Stream: l.stream, Seq: l.seq}).Met() || l.stream.Saved >= l.seq {
+		ended := (Need{Stream: l.stream, Seq: l.seq}).Met() && (!isAnyChain(l.stream.Stream) || !w.isElsewhere(l.stream))
+		if l.stream != e.Stream && ended || l.stream.Saved >= l.seq {
 			t.Lost = append(t.Lost, l.stamp())
 		} else {
 			t.Unsaved = append(t.Unsaved, l.stamp())

@@ -100,3 +100,61 @@ func TestAnOutageWidensNoSearch(t *testing.T) {
 		}
 	}
 }
+
+// Two nodes that differ on the cluster's time can date clocks alike which their bounds set apart.
+func TestAHullSearchesAsFarAsBoundsThatItsLabelsContradict(t *testing.T) {
+	on := func(bounds event.Range) (Clock, *Hull) {
+		c, h := Clock{Span: event.Range{Lo: -bounds.Width() / 2, Hi: bounds.Width() / 2}, Traits: Measured, N: 1}, &Hull{}
+		c.Bounds[0] = event.Bound{Ref: 1, Range: bounds}
+		h.Add(&c, 0)
+		return c, h
+	}
+	for _, bounds := range []event.Range{{Lo: 4 * ms, Hi: 7 * ms}, {Lo: 20 * ms, Hi: 21 * ms}} {
+		x, a := on(event.Range{})
+		y, b := on(bounds)
+		if _, doubtful := Leeway(a, b, epsilon); Agree(&x, &y, epsilon) < Doubt || Reach(a, b, epsilon, true) < bounds.Hi || !doubtful {
+			t.Errorf("with bounds %v the reach is %d ns", bounds, Reach(a, b, epsilon, true))
+		}
+	}
+}
+
+// Clocks up to 4 ms apart are in doubt if both have narrow spans, and at a lone node most have wide ones.
+func TestDoubtOfNarrowClocksWidensNoSearchOfWideOnes(t *testing.T) {
+	doubted := 0
+	for seed := range uint64(2000) {
+		random, loosened := rand.New(rand.NewPCG(seed, 3)), seed%2 == 0
+		clocks, h := make([]Clock, 8), &Hull{}
+		for i := range clocks {
+			shift, most := random.Int64N(4*ms), []int64{2 * ms, 50 * ms}[i%2]
+			span := event.Range{Lo: shift - random.Int64N(most), Hi: shift + random.Int64N(most)}
+			if loosened {
+				// Only a lone node's span is off centre, and that one covers its bounds.
+				span.Lo = 2*shift - span.Hi
+			}
+			clocks[i] = Clock{Shift: shift, Estimate: shift, Place: shift, Span: span, Traits: Measured, N: 1}
+			if loosened {
+				span.Hi += 30 * ms
+			}
+			clocks[i].Bounds[0] = event.Bound{Ref: 1, Range: span}
+			h.Add(&clocks[i], 0)
+		}
+		reach := Reach(h, h, epsilon, true)
+		if !loosened && reach > 2*epsilon+4*ms {
+			t.Fatalf("seed %d: the reach is %d ns", seed, reach)
+		}
+		for _, x := range clocks {
+			for _, y := range clocks {
+				agreement := Agree(&x, &y, epsilon)
+				if agreement > Doubt || furthest(&x, &y, agreement, true) > reach {
+					t.Fatalf("seed %d: agreement %d is out of reach:\n%+v\n%+v", seed, agreement, x, y)
+				}
+				if agreement == Doubt {
+					doubted++
+				}
+			}
+		}
+	}
+	if doubted == 0 {
+		t.Error("no clocks were in doubt")
+	}
+}

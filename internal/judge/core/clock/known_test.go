@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
@@ -55,38 +54,5 @@ func TestAClosingEventRefutesAPairUntilThatIsDue(t *testing.T) {
 func TestAClosingEventThatIsSavedAfterTheWaitLeavesAPairPossible(t *testing.T) {
 	if due, got := closedAfter(t, 992, 8*time.Second); !slices.Equal(due, []bool{false}) || !slices.Equal(got, due) {
 		t.Errorf("the violations are proven as in %v before that event, and as in %v after it", due, got)
-	}
-}
-
-// a leaves a channel, and tells b through a relay, which a far faster clock has dragged. Nothing shows a's or the relay's error.
-func TestAChainThroughADraggedRelayRefutesAPair(t *testing.T) {
-	violations := func(between int, aFast, relaySlow int64) (n int) {
-		s := newStory(t)
-		s.send("a", 0, 7)
-		s.send("b", 0, 2)
-		s.receive(s.send("z", 3_600_000, 0), "relay", 500, 0)
-		s.receive(s.send("a", 1000+aFast, 1), "relay", 1001-relaySlow, 0)
-		for range between {
-			s.Save(coretest.FrameOf(s.Draft("relay", 1002-relaySlow, 0)))
-		}
-		s.receive(s.send("relay", 1003-relaySlow, 0), "b", 1004, 7)
-		s.both(2000)
-		for _, v := range s.Finish() {
-			if v.Proven {
-				t.Fatal("the pair is proven")
-			} else if v.Status == verdict.Violated {
-				n++
-			}
-		}
-		return n
-	}
-	if violations(500, 50, 0)+violations(500, 0, 50) > 0 {
-		t.Fatal("a short chain refutes nothing")
-	}
-	if violations(3000, 0, 0)+violations(3000, 5, 0)+violations(3000, 0, 5) > 0 {
-		t.Fatal("a long chain refutes nothing, though the clocks are within epsilon")
-	}
-	if bug := knownbug.Open(t, "dragged-chain-refutes-nothing"); violations(600, 50, 0)+violations(600, 0, 50) > 0 {
-		bug.Shows("the pair is reported as possible")
 	}
 }

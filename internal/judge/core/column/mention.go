@@ -48,6 +48,22 @@ func (v *View) Heard(list []Mention, earlier, spell int) []Mention {
 	return list
 }
 
+// Incarnation is that of its newest event, or 0.
+func (t *Track) Incarnation() uint64 {
+	if t.stream == nil {
+		return 0
+	}
+	return t.stream.Incarnation
+}
+
+// Senders lists those whose stamps its newest page has, in the order in which they came.
+func (t *Track) Senders() []Sender {
+	if t.page == nil {
+		return nil
+	}
+	return t.page.Senders
+}
+
 // Closed reports whether a track's newest event is the `last` of its incarnation.
 func (r *Reader) Closed(t *Track) bool {
 	p := r.PageOf(t.stream, t.stream.Saved)

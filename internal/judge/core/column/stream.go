@@ -23,6 +23,17 @@ type Stream struct {
 	event.Stream
 }
 
+// NewestHLC returns that of its last saved event. It may be too high, unless the incarnation goes on.
+func (s *Stream) NewestHLC() event.HLC {
+	switch {
+	case s.Saved == 0:
+		return event.HLC{}
+	case s.open == nil || len(s.open.Records) == 0:
+		return event.HLC{L: event.MaxTime}
+	}
+	return s.open.Records[len(s.open.Records)-1].HLC
+}
+
 // streamName tells apart an incarnation's events from those that it has had before under the same numbers.
 type streamName struct {
 	event.Stream

@@ -1,10 +1,12 @@
 package column
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/model/event"
@@ -15,9 +17,9 @@ import (
 
 // Archive is a History that also keeps the heads of pages.
 type Archive interface {
-	// Memo returns that of the page which has an event, and Page all of that page's frames.
+	// Memo returns that of the page which has an event. Page lends that, and all of the page's frames, to read.
 	Memo(stream event.Stream, seq uint64) ([]byte, error)
-	Page(stream event.Stream, seq uint64) ([]event.Frame, error)
+	Page(stream event.Stream, seq uint64, read func(memo []byte, frames []event.Frame) error) error
 }
 
 // volume is a cache, so nothing in it changes a result.
@@ -25,6 +27,10 @@ type volume struct {
 	mu sync.Mutex
 	// leaves has, in order, the pages that were read lately.
 	leaves []*leaf
+	// recent is the one that was last found. A hub's walks ask each of its neighbours for the same page again and again.
+	recent atomic.Pointer[leaf]
+	// usual is the size of the last to be read.
+	usual room
 	// needed is the last answer of seqAt, since a predicate that waits asks the same again and again.
 	needed place
 }
@@ -121,6 +127,12 @@ func (s *slot) find(r *Reader, beyond func(place) bool) *slot { return s.findNea
 
 // holding returns the one of a slot's pages that has an event.
 func (s *slot) holding(r *Reader, seq uint64) *slot {
+	if s.volume == nil {
+		return s
+	}
+	if l := s.volume.recent.Load(); l != nil && seq-l.Seq < uint64(l.count) && l.page.Load() != nil {
+		return &l.slot
+	}
 	return s.findNear(r, func(p place) bool { return p.seq > seq }, max(seq, 1))
 }
 
@@ -137,6 +149,7 @@ func (s *slot) findNear(r *Reader, beyond func(place) bool, seq uint64) *slot {
 	if i > 0 {
 		before := v.leaves[i-1]
 		if before.next.seq == hi || beyond(before.next) {
+			v.recent.Store(before)
 			return &before.slot
 		}
 		lo = before.next.seq
@@ -150,11 +163,11 @@ func (s *slot) findNear(r *Reader, beyond func(place) bool, seq uint64) *slot {
 	}
 	var l *leaf
 	if seq > 0 {
-		l = s.readLeaf(r.headOf(s.Stream, max(seq, lo)), r)
+		l = s.readLeaf(max(seq, lo), r)
 		lo = l.next.seq
 	}
 	if l == nil || lo < hi && !beyond(l.next) {
-		l = s.readLeaf(r.bisect(s.Stream, lo, hi, beyond), r)
+		l = s.readLeaf(r.bisect(s.Stream, lo, hi, beyond).Seq, r)
 	}
 	v.leaves = slices.Insert(v.leaves, i, l)
 	v.tidy()
@@ -224,19 +237,28 @@ func (r *Reader) headOf(stream *Stream, seq uint64) *Head {
 	return h
 }
 
-func (s *slot) readLeaf(h *Head, r *Reader) *leaf {
-	l := &leaf{slot: slot{Head: *h, track: s.track}}
-	var b builder
-	b.start(s.track, &l.Head, r.store.newPage(true), r)
-	frames, err := r.store.config.Archive.Page(s.Stream.Stream, h.Seq+s.Stream.shift)
-	for i := 0; i < len(frames) && err == nil; i++ {
-		err = b.add(s.track, &frames[i], r)
-	}
+// readLeaf decodes the one of a volume's pages that has an event.
+func (s *slot) readLeaf(seq uint64, r *Reader) *leaf {
+	l := &leaf{slot: slot{track: s.track}}
+	h, b := &l.Head, builder{}
+	err := r.store.config.Archive.Page(s.Stream.Stream, seq+s.Stream.shift, func(memo []byte, frames []event.Frame) error {
+		read, err := r.readMemo(memo)
+		if err != nil {
+			return err
+		}
+		read.rename(s.Stream)
+		*h = *read
+		b.start(s.track, h, r.store.spares.get(cmp.Or(s.volume.usual, s.track.usual)), r)
+		for i := 0; i < len(frames) && err == nil; i++ {
+			err = b.add(s.track, &frames[i], r)
+		}
+		return err
+	})
 	if err != nil {
-		panic(LoadError{fmt.Errorf("reading %s from seq %d: %w", s.track.Name, h.Seq, err)})
+		panic(LoadError{fmt.Errorf("reading %s at seq %d: %w", s.track.Name, seq, err)})
 	}
 	p := b.page
-	l.count, l.end = len(p.Records), p.End()
+	l.count, l.end, s.volume.usual = len(p.Records), p.End(), p.used()
 	l.next = place{h.Seq + uint64(l.count), l.end, p.Spell + int64(len(p.opens)) - 1}
 	r.Loads++
 	l.page.Store(p)

@@ -34,17 +34,38 @@ func (c *court) Lapse(f *finding) trial.Result {
 	}
 	c.rule.turnTo(c.worker, cmp.Or(f.Witness.sheet, sheet{f.From, f.From + 1}))
 	items := c.withHeavierBuried(c.rule.itemsAt(c.worker, c.pass, &finding{From: f.From, Witness: witness{anchored: true}}))
-	var risers []riser
+	if c.rule.large(c.pass) {
+		// Any riser can show that it may have sufficed, and the first are the likeliest. To list all would read the whole group.
+		if result := c.sufficedUntilAny(items, c.nextToRise(f.From), f.From); result.Kind != trial.Refuted && result.Need.Met() {
+			return result
+		}
+	}
+	return c.sufficedUntilAny(items, c.seats, f.From)
+}
+
+// nextToRise returns the members of the sheet's first few terms from a label on. The terms must be sorted.
+func (c *court) nextToRise(label int64) (members []int32) {
+	const few = 8
+	first, _ := slices.BinarySearchFunc(c.terms, label, func(t term, label int64) int { return cmp.Compare(t.start, label) })
+	for _, t := range c.terms[first:min(first+few, len(c.terms))] {
+		members = append(members, t.member)
+	}
+	return members
+}
+
+// sufficedUntilAny is Lapse for the rises of some members.
+func (c *court) sufficedUntilAny(items []*item, members []int32, label int64) trial.Result {
+	var risers []*riser
 	var pending []cause.Need
 	lack := c.rule.need
 	c.round++
 	for _, x := range items {
-		if x.start >= f.From || x.end+c.sharp < f.From || c.chosenIn[x.member] == c.round {
+		if x.start >= label || x.end+c.sharp < label || c.chosenIn[x.member] == c.round {
 			continue
 		}
-		if x.end < f.From {
+		if x.end < label {
 			if risers == nil {
-				risers = c.risers(f.From)
+				risers = c.risers(members, label)
 			}
 			result := c.lastedUntilAny(x, risers)
 			if !result.Need.Met() {
@@ -87,14 +108,20 @@ func (c *court) unbroken(from, to int64) bool {
 }
 
 // lastedUntilAny tests whether a spell that has ended may have lasted until one of some events, which are in order.
-func (c *court) lastedUntilAny(x *item, risers []riser) (result trial.Result) {
+func (c *court) lastedUntilAny(x *item, risers []*riser) (result trial.Result) {
+	large := c.rule.large(c.pass)
 	for i := 0; i < len(risers) && risers[i].Open.Label() <= x.end+c.sharp; i++ {
-		y := &risers[i]
+		y := risers[i]
 		if y.member == x.member || clock.Skewed(x.interval.Close.Clock, y.Open.Clock, c.Trial.Epsilon) {
 			continue
 		}
 		c.Work.Trials++
-		switch tested := c.Trial.Lasted(&x.interval, &y.Interval, false); {
+		// To refute a near miss takes a long walk to each riser, so a large group leaves it in doubt.
+		tested := trial.Result{Kind: trial.NearMiss}
+		if _, near := c.Trial.EndedEarly(&x.interval, &y.Interval); !near || !large {
+			tested = c.Trial.Lasted(&x.interval, &y.Interval, false)
+		}
+		switch {
 		case tested.Kind == trial.Refuted:
 		case !y.unsaved.Met():
 			result = trial.Result{Kind: trial.Possible, Need: y.unsaved}
@@ -107,10 +134,10 @@ func (c *court) lastedUntilAny(x *item, risers []riser) (result trial.Result) {
 	return result
 }
 
-// risers lists those that lie within the reach of a label, in order.
-func (c *court) risers(label int64) []riser {
-	risers, v, last := []riser{}, &c.view, label+c.sharp
-	for _, m := range c.seats {
+// risers lists those of some members that lie within the reach of a label, in order.
+func (c *court) risers(members []int32, label int64) []*riser {
+	risers, v, last := []*riser{}, &c.view, label+c.sharp
+	for _, m := range members {
 		member := &c.rule.Members[m]
 		if c.rule.Marks[m].Begin > last {
 			continue
@@ -121,13 +148,14 @@ func (c *court) risers(label int64) []riser {
 			spell++
 		}
 		if spell < len(v.Classes) {
-			risers = append(risers, riser{member: m})
-			c.Reader.Interval(member.Track, v.First+int64(spell), &risers[len(risers)-1].Interval)
+			y := &riser{member: m}
+			c.Reader.Interval(member.Track, v.First+int64(spell), &y.Interval)
+			risers = append(risers, y)
 		} else if newest, found := c.newest(m, label, last); found {
-			risers = append(risers, riser{m, newest, growth(&newest)})
+			risers = append(risers, &riser{m, newest, growth(&newest)})
 		}
 	}
-	slices.SortStableFunc(risers, func(a, b riser) int { return cmp.Compare(a.Open.Label(), b.Open.Label()) })
+	slices.SortStableFunc(risers, func(a, b *riser) int { return cmp.Compare(a.Open.Label(), b.Open.Label()) })
 	return risers
 }
 

@@ -19,7 +19,7 @@ const mostActive = 16
 // buried returns a member's terms that are within the reach of the worker's label and not active, oldest first.
 func (w *worker) buried(m int32) []term {
 	row := w.rows[m][:max(len(w.rows[m])-mostActive, 0)]
-	serves := func(i int) bool { return row[i].end >= w.at-w.reach && w.aboveFloor(&row[i]) }
+	serves := func(i int) bool { return row[i].end >= w.at-w.meets() && w.aboveFloor(&row[i]) }
 	if len(row) == 0 || !serves(len(row)-1) {
 		return nil
 	}
@@ -180,7 +180,7 @@ func (c *court) withHeavierBuried(items []*item) []*item {
 	burrows := c.burrows(items)
 	for _, beside := range burrows {
 		row := c.rows[beside.member]
-		for i := len(row) - mostActive - 1; i >= 0 && row[i].end >= c.at-c.reach; i-- {
+		for i := len(row) - mostActive - 1; i >= 0 && row[i].end >= c.at-c.meets(); i-- {
 			if t := &row[i]; t.start < c.at && c.pass.counts(t, c.at) {
 				items, i = append(slices.Clip(items), c.dig(*t, beside)), t.heavier+1
 			}

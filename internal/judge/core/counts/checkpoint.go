@@ -12,7 +12,7 @@ func (r *rule) Visit(c *serial.Codec) {
 	for m := range r.members {
 		serial.Ints(c, &r.members[m].watermark, (*int64)(&r.members[m].currentAt))
 	}
-	serial.Ints(c, &r.released, &r.founded, &r.begin, &r.echo.label, (*int64)(&r.since))
+	serial.Ints(c, &r.released, &r.founded, &r.begin, &r.haste, &r.echo.label, (*int64)(&r.since))
 	serial.Ints(c, &r.vanguard.label, (*int64)(&r.vanguard.at))
 	serial.Ints(c, &r.opened)
 	c.Bools(&r.AtFront)
@@ -58,9 +58,10 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 	}
 	serial.Slice(c, &p.breaks, func(label *int64) { serial.Ints(c, label) })
 	serial.Ints(c, &p.storm)
-	for _, w := range []*witness{&p.current, &p.former, &p.narrow, &p.held} {
+	for _, w := range []*witness{&p.current, &p.former, &p.narrow} {
 		w.visit(c)
 	}
+	serial.Slice(c, &p.held, func(w *witness) { w.visit(c) })
 	p.line.Visit(c, r.Env.Trial(), func(w *witness) { w.visit(c) })
 }
 

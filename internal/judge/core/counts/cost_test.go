@@ -202,3 +202,36 @@ func TestALargeGroupInDoubtHasItsViolationAndNoClearNearMiss(t *testing.T) {
 		t.Error("the violation is missing")
 	}
 }
+
+// The clocks are up to 4 ms apart. By the labels a little under the limit are on, so that witnesses come and go.
+func TestWideBoundsCostALargeCountLittleMoreThanNarrowOnes(t *testing.T) {
+	const members, changes = 200, 100
+	play := func(early, late int64) (trials, violations int) {
+		s := crowdStory(t, "epsilon: 5ms\nfold: false\nrules: [{name: r, over: all, "+listed(numbered(members))+", at_least: 6, when: p.ch > 0}]")
+		random := rand.New(rand.NewPCG(1, 1))
+		for change := range int64(changes) {
+			for i, name := range strings.Fields(numbered(members)) {
+				ev, offset := s.Draft(name, 4*change, map[bool]int64{true: on, false: off}[random.IntN(members) < 2]), int64(i%5-2)*coretest.Ms
+				ev.Time += offset + random.Int64N(4*coretest.Ms)
+				f := coretest.FrameOf(ev)
+				f.Measured.N, f.Measured.Acked, f.Measured.Estimated, f.Measured.Estimate = 1, f.Seq-1, true, offset
+				f.Measured.Bounds[0] = event.Bound{Ref: 1, Range: event.Range{Lo: offset - 50_000 - late*coretest.Ms, Hi: offset + 50_000 + early*coretest.Ms}}
+				s.Put(f)
+			}
+			s.Settle()
+		}
+		for _, v := range s.Finish() {
+			if v.Status == verdict.Violated {
+				violations++
+			}
+		}
+		return s.Work().Trials, violations
+	}
+	narrow, want := play(4, 4)
+	// The second's frames are late, which puts the clocks in doubt.
+	for _, late := range []int64{100, 200} {
+		if trials, got := play(100, late); trials > 6*narrow || got != want || got == 0 {
+			t.Errorf("late by %d ms, %d violations take %d trials. With narrow bounds %d take %d", late, got, trials, want, narrow)
+		}
+	}
+}

@@ -202,6 +202,26 @@ func (c *court) search(s *search, label int64) (choice []*item, result trial.Res
 	return choice, result
 }
 
+// mostHeld is how many late witnesses are kept anyway. An older one stays only for another candidate of its moment.
+const mostHeld = 32
+
+func (p *pass) hold(w *witness) {
+	if i := len(p.held) - mostHeld; i >= 0 && !p.line.Holds(p.held[i].from) {
+		p.held = slices.Delete(p.held, i, i+1)
+	}
+	p.held = append(p.held, *w)
+}
+
+// released reports whether a witness has been published after a relay's wait.
+func (p *pass) released(w *witness) bool {
+	for i := range p.held {
+		if held := &p.held[i]; (held.from == w.from || i >= len(p.held)-mostHeld) && sameSpells(w.cut, held.cut) {
+			return true
+		}
+	}
+	return false
+}
+
 // accept completes a candidate's witness.
 func (c *court) accept(f *finding, choice []*item, result trial.Result, patient bool) (trial.Result, []*column.Interval) {
 	w, r, p := &f.Witness, c.rule, c.pass
@@ -228,11 +248,14 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 	w.final = result.Kind == trial.Proven || r.large(p) && r.Counts() || r.For > 0 && r.Sum == "" && f.Slack < timeline.Unprovable
 	switch {
 	case result.Kind < trial.Possible:
-	case f.Late && sameSpells(w.cut, p.held.cut), f.Spare && !again && (c.repeats(w, &p.current) || c.repeats(w, &p.narrow)):
+	case f.Late && p.released(w), f.Spare && !again && (c.repeats(w, &p.current) || c.repeats(w, &p.narrow)):
 		// Candidates of one moment may come to the same witness.
 		return trial.Result{}, nil
+	case !f.Late && !f.Spare && !r.Lasts && r.Counts() && c.covered > f.From && sameSpells(w.cut, p.current.cut):
+		// Its proof came after its verdict, which stands. A plain `all` rule does prove the rest anew, once a leaver is out of reach.
+		return trial.Result{}, nil
 	case f.Late:
-		p.held = *w
+		p.hold(w)
 	case f.Spare:
 		p.narrow = *w
 		c.End(&p.narrow)
@@ -282,7 +305,7 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 	label = p.front.New
 	if p.late && !c.rule.Lasts {
 		// A late verdict gives its own end, which must not be past that of its predicate.
-		label = max(label, min(p.span.Hi, c.rule.outdated(c.worker, p, label)))
+		label = max(label, c.rule.outdated(c.worker, p, label, p.span.Hi))
 	}
 	stop := func(at int64) {
 		if at > w.from {

@@ -183,9 +183,6 @@ func (r *rule) findSilence(w *worker, p *pass, m int32, from, to int64) {
 			p.exclude(m, unsaved)
 		}
 	}
-	if left, _ := r.left(m); r.mayReturn(p, m) && left < to && from < left+r.linger(p.reach) {
-		w.doubt(m, verdict.Gap, event.Range{Lo: left, Hi: r.namedUntil(w, p, m, event.Range{Hi: left})})
-	}
 	if begin > from {
 		p.exclude(m, event.Range{Lo: from, Hi: begin})
 	}

@@ -82,19 +82,26 @@ func (r *rule) linger(reach int64) int64 {
 	return 0
 }
 
-// mayReturn reports whether a member of a small count has left, and may yet be found to have come back at once.
-func (r *rule) mayReturn(p *pass, m int32) bool {
+// mayReturn reports whether a member of a count has left, and may yet be found to have come back at once.
+func (r *rule) mayReturn(m int32) bool {
 	absence := r.Members[m].Absent()
-	return absence != nil && !absence.Unlisted && r.Counts() && !r.Finished && !r.large(p)
+	return absence != nil && !absence.Unlisted && r.Counts() && !r.Finished
+}
+
+// keepsLeavers returns the label before which no leaver changes a pass's predicate. A count's is in doubt
+// meanwhile, so it is kept only for as long as bounds the names that are published, to 20,000 a second.
+func (r *rule) keepsLeavers(p *pass) int64 {
+	const nameTime = int64(50 * time.Microsecond)
+	if !r.Counts() || r.Finished || !r.large(p) {
+		return p.keepsName
+	}
+	return p.keepsName - max(moment-nameTime*int64(len(p.predicate.Processes)), 0)
 }
 
 // namedUntil returns how far verdicts name a member for one of its stays. No span may call it clear once it has left,
 // since a late return would contradict that. So it is then doubted, and named only while a witness can cite it.
 func (r *rule) namedUntil(w *worker, p *pass, m int32, stay event.Range) int64 {
-	if stay.Hi == column.Dusk {
-		return column.Dusk
-	}
-	if !r.mayReturn(p, m) || stay.Hi != r.Members[m].Absent().Lo {
+	if !r.mayReturn(m) || stay.Hi != r.Members[m].Absent().Lo {
 		return stay.Hi + r.linger(p.reach)
 	}
 	v := new(column.View)
@@ -107,14 +114,17 @@ func (r *rule) namedUntil(w *worker, p *pass, m int32, stay event.Range) int64 {
 	return stay.Hi
 }
 
-// namedStays yields the times for which verdicts name a member, as far as they last beyond a label.
-func (r *rule) namedStays(w *worker, p *pass, m int32, from int64) iter.Seq[event.Range] {
+// namedStays yields the times for which verdicts name a member, as far as they last beyond from. No end past to is exact.
+func (r *rule) namedStays(w *worker, p *pass, m int32, from, to int64) iter.Seq[event.Range] {
 	return func(yield func(event.Range) bool) {
 		for stay := range r.stays(m) {
 			if stay.Hi <= from-r.linger(p.reach) {
 				continue
 			}
-			if stay.Hi = r.namedUntil(w, p, m, stay); stay.Hi > max(from, stay.Lo) && !yield(stay) {
+			if stay.Hi <= to {
+				stay.Hi = r.namedUntil(w, p, m, stay)
+			}
+			if stay.Hi > max(from, stay.Lo) && !yield(stay) {
 				return
 			}
 		}
@@ -134,7 +144,8 @@ func (r *rule) compare(a, b int32) int {
 // appendNames appends a finding for each change of the predicate's members in a window, and for time in which it has none.
 func (r *rule) appendNames(w *worker, findings []finding, p *pass, from, to int64) []finding {
 	for at := from; at < to; {
-		next := min(r.outdated(w, p, at), to)
+		next := r.outdated(w, p, at, to)
+		r.doubtLeavers(w, p, at, next)
 		if p.vacant && at < next {
 			vacancy := finding{From: at, To: next, Away: true}
 			if r.Size > 0 && p.predicate != nil && at < r.trace.extent.Hi {
@@ -150,20 +161,29 @@ func (r *rule) appendNames(w *worker, findings []finding, p *pass, from, to int6
 	if to == r.Until && !p.late && !p.vacant {
 		// The next version begins with the members of this label, and ends no predicate that has others.
 		p.keepsName = to
-		if r.outdated(w, p, to) == to {
+		if r.outdated(w, p, to, to+1) == to {
 			findings = r.rename(w, findings, p, to)
 		}
 	}
 	return findings
 }
 
-// outdated returns the first label, from a given one on, at which a pass's predicate lacks a member or has one too many.
-func (r *rule) outdated(w *worker, p *pass, from int64) int64 {
-	first := int64(column.Dusk)
+// doubtLeavers doubts those that a pass's predicate still names in some time.
+func (r *rule) doubtLeavers(w *worker, p *pass, from, to int64) {
 	for _, m := range w.seats {
-		named, until := p.members[m].named, max(from, p.keepsName)
-		for stay := range r.namedStays(w, p, m, from) {
-			if named && stay.Lo <= until {
+		if left, _ := r.left(m); p.members[m].named && r.mayReturn(m) {
+			w.doubt(m, verdict.Gap, event.Range{Lo: max(left, from), Hi: to})
+		}
+	}
+}
+
+// outdated returns the first label of some time at which a pass's predicate lacks a member or has one too many, or else its end.
+func (r *rule) outdated(w *worker, p *pass, from, to int64) int64 {
+	first, kept := to, max(from, r.keepsLeavers(p))
+	for _, m := range w.seats {
+		named, until := p.members[m].named, kept
+		for stay := range r.namedStays(w, p, m, from, to) {
+			if named && stay.Lo <= max(until, p.keepsName) {
 				until = max(until, stay.Hi)
 			} else if !named {
 				first = min(first, max(from, stay.Lo))
@@ -181,7 +201,7 @@ func (r *rule) outdated(w *worker, p *pass, from int64) int64 {
 func (r *rule) rename(w *worker, findings []finding, p *pass, at int64) []finding {
 	within := func(last int64) (members []int32) {
 		for _, m := range w.seats {
-			for stay := range r.namedStays(w, p, m, at) {
+			for stay := range r.namedStays(w, p, m, at, at) {
 				if stay.Lo <= last {
 					members = append(members, m)
 				}
@@ -192,7 +212,8 @@ func (r *rule) rename(w *worker, findings []finding, p *pass, at int64) []findin
 	}
 	members := within(at)
 	p.keepsName = at
-	if len(members) > r.Env.LargeGroup {
+	// The version before has left its predicate to go on as this one, if it had just these members.
+	if len(members) > r.Env.LargeGroup && at != r.Since {
 		p.keepsName = at + moment
 		members = within(p.keepsName)
 	}

@@ -66,6 +66,7 @@ type worker struct {
 	view     column.View
 	walked   map[[4]int64]trial.Result
 	set      trial.Set
+	starts   clock.Moments
 	round    int
 	chosenIn []int
 }
@@ -73,6 +74,9 @@ type worker struct {
 func newWorker(shared *kernel.Worker) *worker {
 	return &worker{Worker: shared, set: trial.Set{Judge: &shared.Trial}, walked: map[[4]int64]trial.Result{}}
 }
+
+// meets is how long after its end a term can meet another. The reach may be far longer, for the sake of doubts.
+func (w *worker) meets() int64 { return min(w.reach, w.sharp) }
 
 // sheet is a part of a window, whose terms are gathered at once.
 type sheet struct{ from, to int64 }
@@ -90,6 +94,8 @@ type item struct {
 	rank int64
 
 	node, droppedIn, keptIn int
+	// It surely lasted until each item began whose beginsIn is its outlastsIn.
+	beginsIn, outlastsIn int
 }
 
 // turnTo makes a sheet the worker's.
@@ -161,7 +167,7 @@ func (r *rule) advance(w *worker, label int64) {
 	w.at = label
 	first := w.taken
 	for ; w.taken < len(w.terms) && w.terms[w.taken].start <= label; w.taken++ {
-		if t := &w.terms[w.taken]; t.end >= label-w.reach {
+		if t := &w.terms[w.taken]; t.end >= label-w.meets() {
 			if r.Sum != "" {
 				v := &w.views[t.member]
 				t.weight, _ = r.weigh(w, v, int(t.spell-v.First))
@@ -169,7 +175,7 @@ func (r *rule) advance(w *worker, label int64) {
 			w.take(*t)
 		}
 	}
-	over := func(t *term) bool { return t.end < label-w.reach || w.isBuried(t) }
+	over := func(t *term) bool { return t.end < label-w.meets() || w.isBuried(t) }
 	w.active = slices.DeleteFunc(w.active, func(x *item) bool {
 		if !over(&x.term) {
 			return false
@@ -241,7 +247,7 @@ func (r *rule) read(w *worker, p *pass, items []*item, label int64) []*item {
 func (r *rule) readItem(w *worker, x *item, label int64) {
 	w.Reader.Interval(r.Members[x.member].Track, x.spell, &x.interval)
 	w.Clip(&x.interval, label, x.good)
-	x.ready = true
+	x.ready, x.beginsIn, x.outlastsIn = true, 0, 0
 	w.Work.Hits += testHits
 }
 

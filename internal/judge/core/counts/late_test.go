@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
 	"github.com/skewmon/skewmon/internal/testbed/scenario"
@@ -212,17 +211,60 @@ func TestAWitnessThatWentOnThroughASilenceIsReportedOnce(t *testing.T) {
 	}
 }
 
+// expectResumed requires one violation of a and b, and then one verdict of the rule's own name which says that it stands again.
+func (s *story) expectResumed() {
+	s.Helper()
+	found := slices.DeleteFunc(slices.Clone(s.Verdicts), func(v verdict.Verdict) bool {
+		return v.Status != verdict.Violated || !slices.Equal(v.Cited(), []string{"a", "b"}) || v.Late() && v.Extends()
+	})
+	if len(found) != 2 || found[0].Extends() || found[1].Message != verdict.Resumed || found[1].Late() {
+		s.Errorf("the verdicts are\n%s", scenario.Transcript(s.Verdicts))
+	}
+}
+
 // Neither member ever changes its state, so there is one violation.
 func TestAWitnessThatOutlastsASilenceIsReportedOnce(t *testing.T) {
-	bug, s := knownbug.Open(t, "stall-repeats-witness"), newStory(t, "processes: [a, b], at_least: 2")
+	s := newStory(t, "processes: [a, b], at_least: 2")
 	s.set("a b", 0, on)
 	s.set("b", 2000, 0)
 	s.beat("a", 1000, 12_000)
+	s.Restore()
 	s.beat("a b", 13_000, 22_000)
-	found := slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated || v.Extends() })
-	if len(found) == 0 || len(found) > 2 {
-		t.Fatalf("the violations are\n%s", scenario.Transcript(found))
-	} else if len(found) == 2 {
-		bug.Shows("the violations are\n%s", scenario.Transcript(found))
+	s.expectResumed()
+}
+
+// While b is silent and for long after, c makes up the count.
+func TestAWitnessThatAnotherRelievedInASilenceIsReportedOnce(t *testing.T) {
+	s := newStory(t, "processes: [a, b, c], at_least: 2")
+	s.set("a b", 0, on)
+	s.set("c", 0, off)
+	s.set("c", 500, on)
+	s.set("b", 2000, 0)
+	s.beat("a c", 1000, 12_000)
+	s.beat("a b c", 13_000, 22_000)
+	s.set("c", 22_500, off)
+	s.beat("a b c", 23_000, 25_000)
+	s.expectResumed()
+}
+
+// When b is back the count has got to 4,000, and another witness stands there.
+func TestAWitnessOfALateMemberThatTakesOverLaterIsReportedOnce(t *testing.T) {
+	s := newStory(t, "processes: [a, b, c], at_least: 2")
+	s.margins = map[string]int64{"a": 1, "b": 1, "c": 1}
+	s.set("a", 0, on)
+	s.set("b c", 0, off)
+	for at := int64(500); at < 15_000; at += 500 {
+		s.set("a", at, 0)
+		s.set("c", at, map[int64]int64{3500: on, 5000: off}[at])
+		if at == 9000 {
+			s.set("b", 3000, on)
+		}
+		if at < 1500 || at >= 9000 {
+			s.set("b", at, 0)
+		}
+		s.Pass(500 * time.Millisecond)
+	}
+	if found := slices.DeleteFunc(s.Verdicts, func(v verdict.Verdict) bool { return v.Status != verdict.Violated || v.Extends() }); len(found) != 2 {
+		t.Errorf("the violations are\n%s", scenario.Transcript(found))
 	}
 }

@@ -23,7 +23,7 @@ type pass struct {
 	late, pays bool
 	span       event.Range
 
-	// predicate names the members at the front, unless there are none. No leaver changes it before keepsName.
+	// predicate names the members at the front, unless there are none. It has those that join up to keepsName.
 	// The timeline began with first.
 	predicate, first *verdict.Predicate
 	vacant           bool
@@ -34,9 +34,10 @@ type pass struct {
 	breaks  []int64
 
 	// current is the newest witness, and former the one before. narrow is the newest spare,
-	// and held the newest that came after its relay.
-	current, former, narrow, held witness
-	storm                         storm
+	// and held has the newest that came after their relays.
+	current, former, narrow witness
+	held                    []witness
+	storm                   storm
 	// turnover is the label of the newest witness that lacks some of a plain `all` rule's members. vacated is when the group last became empty.
 	turnover, vacated int64
 	// found is the label of the newest witness. The batches of a burst there need no other.
@@ -96,6 +97,9 @@ func (p *pass) commit(seats []int32, reach int64) {
 		s.disputed, s.joining = slices.DeleteFunc(s.disputed, over), slices.DeleteFunc(s.joining, over)
 	}
 	p.breaks = slices.DeleteFunc(p.breaks, func(label int64) bool { return label < oldest })
+	if n := len(p.held) - mostHeld; n > 0 {
+		p.held = append(slices.DeleteFunc(p.held[:n], func(w witness) bool { return w.from < oldest }), p.held[n:]...)
+	}
 }
 
 // run judges a pass's window. No span goes beyond the limit.

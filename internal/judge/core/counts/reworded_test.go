@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
@@ -35,11 +34,11 @@ func TestAViolationEndsThoughAMemberJoinsJustAfterAChangeOfRules(t *testing.T) {
 		}
 		return last.Status == verdict.Violated
 	}
-	bug := knownbug.Open(t, "reworded-group-never-ends")
-	if unended(64, 7500) || unended(65, 8500) {
-		t.Fatal("a violation does not end in a small group, or though the member joins over a second later")
-	}
-	if unended(65, 7500) {
-		bug.Shows("the last verdict of the first 65 members is a violation")
+	for _, size := range []int{64, 65} {
+		for _, joinsAt := range []int64{7200, 7500, 8500} {
+			if unended(size, joinsAt) {
+				t.Errorf("the last verdict of the first %d members is a violation, if another joins at %d", size, joinsAt)
+			}
+		}
 	}
 }

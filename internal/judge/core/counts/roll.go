@@ -102,5 +102,24 @@ func (r *rule) stride(p *pass, goal int64) int64 {
 			reads = append(reads, m)
 		}
 	}
-	return r.Stride(from, goal, slices.Values(reads))
+	to := r.Stride(from, goal, slices.Values(reads))
+	rejoins := func(m int32) bool { return r.Marks[m].Old < from && r.members[m].watermark > from }
+	if !p.late && r.haste > 0 && !slices.ContainsFunc(reads, rejoins) {
+		return max(to, min(goal, from+r.haste))
+	}
+	return to
+}
+
+// spent estimates the nanoseconds of a worker's work so far.
+func (r *rule) spent(w *worker) int64 { return w.Spent() + int64(w.Reader.Matcher(r.Index).Spent) }
+
+// noteCost lets the main pass's windows double while they are cheap. The rule's pace is then set by a late pass,
+// which has the busy member's events, and would make the other members' violations ever later.
+func (r *rule) noteCost(cost int64) {
+	switch window := r.main.front.New - r.main.front.Old; {
+	case len(r.late) == 0 || r.Pace == kernel.Slice || cost > kernel.Allowance/4:
+		r.haste = 0
+	case window > 0:
+		r.haste = min(max(r.haste, 2*window), moment/4)
+	}
 }

@@ -36,6 +36,8 @@ type rule struct {
 	released int64
 	// paused says that a member has fallen silent at the main pass's front.
 	paused bool
+	// haste is how long its next window may be, whatever the rule's pace.
+	haste int64
 	arrears
 }
 
@@ -135,7 +137,9 @@ func (r *rule) origin() (first, last int64) {
 
 func (r *rule) Run(shared *kernel.Worker, _ int32) {
 	w := kernel.Scratch(shared, newWorker)
+	before := r.spent(w)
 	r.run(w, r.main, r.trace.limit)
+	r.noteCost(r.spent(w) - before)
 	if r.scout.front.Old < r.scout.front.New {
 		r.runScout(w)
 	}
@@ -155,10 +159,6 @@ func (r *rule) Commit() {
 	}
 	r.Owes = slices.ContainsFunc(r.passes(), func(p *pass) bool { return p.line.Yielded() })
 	r.late = slices.DeleteFunc(r.late, func(p *pass) bool { return r.done(p) && !p.line.Waits() })
-	if len(r.seams) > 0 && len(r.late) == 0 {
-		oldest := r.oldest() - r.mostReach()
-		r.seams = slices.DeleteFunc(r.seams, func(s seam) bool { return max(s.Lo, s.Hi) < oldest })
-	}
 	r.release(min(r.oldest(), r.Env.Expired()) - r.mostReach())
 }
 

@@ -44,11 +44,21 @@ func (s *search) mayJoin(t *term) bool {
 
 // keepBeside takes the anchor, and those of some items that may join it.
 func (s *search) keepBeside(items []*item) {
-	s.items = slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return !s.mayJoin(&x.term) })
+	s.items = slices.DeleteFunc(slices.Clone(items), func(x *item) bool { return !s.mayJoin(&x.term) || s.missesAnchor(x) })
 	if s.anchor != nil {
 		s.items = append(s.items, s.anchor)
 	}
 	s.Work.Hits += len(items)
+}
+
+// missesAnchor reports whether clocks alone keep an item of a large group from the anchor. Doubt brings in hundreds
+// that ended long before. The search would drop a few at a time, each after a walk that only tells how it fails.
+func (s *search) missesAnchor(x *item) bool {
+	if !s.large || s.anchor == nil {
+		return false
+	}
+	early, near := s.Trial.EndedEarly(&x.interval, &s.anchor.interval)
+	return early && (!near || s.fails(trial.Result{Kind: trial.NearMiss}))
 }
 
 // choose takes the anchor, and then each member's first item, until they weigh enough. It returns nil if they do not.
@@ -100,6 +110,7 @@ func (s *search) test(choice []*item) (worst trial.Result, failed []trial.Pair) 
 	if !s.large && len(failed) > 0 {
 		return worst, failed
 	}
+	s.markOutlasting(choice)
 	for i, x := range choice {
 		for j := 0; j < len(choice) && (!s.large || x.disputed); j++ {
 			if y := choice[j]; i != j {
@@ -113,8 +124,34 @@ func (s *search) test(choice []*item) (worst trial.Result, failed []trial.Pair) 
 // testHits is the work of reading an interval, or of testing two.
 const testHits = 3
 
+// markOutlasting notes the items that, by bounds, lasted until all had begun. Most do, and then need no test against each.
+func (s *search) markOutlasting(items []*item) {
+	if s.large || len(items) < fewItems || clock.Troubled(&s.hull, &s.hull, s.Trial.Epsilon) {
+		return
+	}
+	s.round++
+	s.starts.Reset()
+	for _, y := range items {
+		s.starts.Add(y.interval.Open.Time, y.interval.Open.Clock)
+		y.beginsIn = s.round
+	}
+	for _, x := range items {
+		if end := &x.interval.Close; s.starts.Precede(end.Time, end.Clock, s.Trial.Epsilon) == clock.ByBounds {
+			x.outlastsIn = s.round
+		}
+	}
+	s.Work.Hits += testHits * len(items)
+}
+
+// fewItems are tested sooner pair by pair.
+const fewItems = 5
+
 // lasted tests whether x lasted until y began. It remembers the results that took a walk.
 func (w *worker) lasted(x, y *item) trial.Result {
+	if x.outlastsIn != 0 && x.outlastsIn == y.beginsIn {
+		w.Work.Hits++
+		return trial.Result{Kind: trial.Proven}
+	}
 	w.Work.Hits += testHits
 	if w.skewed(x, y) {
 		return trial.Result{}
@@ -239,6 +276,7 @@ func (s *search) pairwise() ([]*item, trial.Result) {
 	if s.choose(s.items) == nil {
 		return nil, trial.Result{}
 	}
+	s.markOutlasting(s.items)
 	branching := antichain.Search{Need: s.need, Precedes: func(end, start int) bool { return s.fails(s.lasted(s.items[end], s.items[start])) }}
 	items := describe(s.items)
 	if s.anchor != nil {

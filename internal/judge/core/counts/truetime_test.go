@@ -2,10 +2,13 @@ package counts_test
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
@@ -19,11 +22,11 @@ func TestVerdictsAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
 	// These once showed rare faults.
 	seeds := []uint64{
-		1187, 1246, 1996, 2003, 2231, 6349, 1004341, 1005010, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600,
+		271, 289, 1187, 1246, 1996, 2003, 2231, 6349, 1004341, 1005010, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600,
 		8103407, 8110238, 8111608, 8210282, 8213504, 8214049, 8219333, 20000653, 20003253, 20005719, 30010859,
 	}
-	check := func(p *truetime.Play) {
-		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16}}
+	check := func(p *truetime.Play, largeGroup int) {
+		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16, LargeGroup: largeGroup}}
 		var ofStatus error
 		p.Perform(t, func() { ofStatus = cmp.Or(ofStatus, p.FaultOfStatus()) })
 		if err := cmp.Or(p.Fault(), ofStatus); err != nil {
@@ -31,10 +34,15 @@ func TestVerdictsAgreeWithTrueTime(t *testing.T) {
 		}
 	}
 	for _, seed := range []uint64{704, 5092, 10925, 12275, 21360, 2002192, 2036879} {
-		check(truetime.Draw(seed))
+		check(truetime.Draw(seed), 0)
+	}
+	for _, seed := range []uint64{33, 85, 240, 619} {
+		check(truetime.Draw(seed), 1)
 	}
 	for p := range truetime.Plays(180, seeds...) {
-		check(p)
+		if check(p, 0); p.Seed%4 == 0 {
+			check(truetime.Draw(p.Seed).Unsettle(), 1)
+		}
 	}
 }
 
@@ -64,7 +72,8 @@ func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 	// These once showed rare faults, where members join or leave.
 	seeds := []uint64{
 		816, 4120, 17331, 1025680, 1040271, 1069116, 2020219, 2024898, 2044326, 2053167, 4004198, 60004688, 60021952, 60056214, 60060416,
-		60074829, 60088501, 80013062, 80025657, 80032283, 80092275,
+		60074829, 60088501, 80013062, 80025657, 80032283, 80092275, 300000754, 300030682, 300153400, 300167823,
+		320099414, 320128518, 320294841, 340099383,
 	}
 	for s := range truetime.TightPlays(1200, seeds...) {
 		if err := s.Perform(t).Fault(); err != nil {
@@ -73,6 +82,45 @@ func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 			}
 			t.Errorf("seed %d: %v", s.Seed, err)
 		}
+	}
+}
+
+// Some members may have been alone for a few milliseconds, as others joined or left. That is less than the rule's `for`.
+func TestAChangeOfMembersMakesNoStretchLong(t *testing.T) {
+	for _, seed := range []uint64{400051353, 400060815, 400071504} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			bug := knownbug.Open(t, "turnover-lengthens-stretch")
+			if err := truetime.DrawTight(seed).Perform(t).Fault(); err != nil && strings.HasPrefix(err.Error(), "false alarm") {
+				bug.Shows("%v", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestALateWitnessCountsOnceThroughAChangeOfMembers(t *testing.T) {
+	t.Parallel()
+	for seed, largeGroup := range map[uint64]int{400012780: 1, 400038791: 0, 400067050: 0, 400090001: 0} {
+		p := truetime.Draw(seed).Unsettle()
+		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16, LargeGroup: largeGroup}}
+		if err := p.Perform(t, nil).Fault(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestALateMemberRepeatsNoViolation(t *testing.T) {
+	for seed, largeGroup := range map[uint64]int{400060552: 1, 400082810: 0, 400094878: 0} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			bug, p := knownbug.Open(t, "late-member-repeats"), truetime.Draw(seed).Unsettle()
+			p.Core = &truetime.Core{Config: core.Config{PageEvents: 16, LargeGroup: largeGroup}}
+			if err := p.Perform(t, nil).Fault(); err != nil && strings.HasPrefix(err.Error(), "repeat") {
+				bug.Shows("%v", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 

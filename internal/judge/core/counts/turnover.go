@@ -173,6 +173,10 @@ func (c *court) seekWithoutJoiners(s *search, items []*item, f *finding) ([]*ite
 			delete(joiners, x.member)
 		}
 	}
+	if len(items) > 0 && int64(len(joiners)) == c.need(f) {
+		// They are all new. One must have been there, and the first to satisfy the rule leaves the others the most room.
+		delete(joiners, slices.MinFunc(items, func(a, b *item) int { return cmp.Compare(a.start, b.start) }).member)
+	}
 	for len(joiners) > 0 {
 		rest := slices.DeleteFunc(slices.Clone(items), func(x *item) bool { _, joins := joiners[x.member]; return joins })
 		choice, result := c.seek(s, rest, c.need(f)-int64(len(joiners)), f)

@@ -27,11 +27,15 @@ func randomView(random *rand.Rand, classes int) *column.View {
 	return v
 }
 
-func everyPair(a, b *column.View, w join.Window) (hits []join.Hit) {
-	for i, x := range a.Classes {
-		for j, y := range b.Classes {
+func everyPair(a, b *column.View, w join.Window) []join.Hit {
+	return pairsWhere(a, b, w, func(i, j int) bool { return a.Classes[i] == b.Classes[j] && a.Classes[i] != rules.Never })
+}
+
+func pairsWhere(a, b *column.View, w join.Window, match func(i, j int) bool) (hits []join.Hit) {
+	for i := range a.Classes {
+		for j := range b.Classes {
 			from, to := max(a.Starts[i], b.Starts[j]), min(a.Starts[i+1], b.Starts[j+1])
-			if x == y && x != rules.Never && w.From <= from && from < w.To && from <= to+w.Reach {
+			if w.From <= from && from < w.To && from <= to+w.Reach && match(i, j) {
 				hits = append(hits, join.Hit{From: from, A: int32(i), B: int32(j)})
 			}
 		}
@@ -62,5 +66,24 @@ func TestAJoinFindsEachPairOnceWhateverTheWindowsAndClasses(t *testing.T) {
 	}
 	if found < 5000 {
 		t.Errorf("only %d hits were compared", found)
+	}
+}
+
+func TestAHubsIndexServesPartnersWhoseWindowsDiffer(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, spells := range []int64{3000, 12_000, 30_000} {
+		hub, index := &column.View{First: 7, Starts: []int64{column.Dawn}}, new(join.Index)
+		for i := range spells {
+			hub.Starts, hub.Classes = append(hub.Starts, (i+1)*length/spells), append(hub.Classes, rules.Class(2+random.IntN(1<<12)))
+		}
+		index.Reset()
+		for range 12 {
+			b, from := randomView(random, 1<<12), random.Int64N(length/2)
+			w := join.Window{From: from, To: from + length/2, Reach: 1 << random.IntN(8)}
+			got, want := index.Join(nil, hub, b, w, 0), join.Merge(nil, hub, b, w, 0)
+			if len(got) != len(want) || len(without(got, want)) > 0 {
+				t.Fatalf("%d spells, %+v: %d hits, and not the %d of a merge", spells, w, len(got), len(want))
+			}
+		}
 	}
 }

@@ -20,20 +20,31 @@ type KeyIndex struct {
 	// met has, for each of the indexed spells, the last probe that met it.
 	met    []int
 	probes int
-	// has is a Bloom filter of the keys' values, which spares most of a partner's items the table.
-	has [filterWords]uint64
+	// has is a Bloom filter of the items' values, and sifted has those of a partner's spell that pass it.
+	has    []uint64
+	sifted []rules.Element
+	// credit is how many more items may be scanned before a table would have been cheaper.
+	credit int
 }
 
-const filterWords = 128
+const (
+	// The filter has a word for each item of a spell, between these. One spell's items are mostly the last one's.
+	leastWords, mostWords = 1 << 7, 1 << 14
+	// To put an item in the table costs as much as scansPerInsert looks at it, and to search that as much as scansPerSearch.
+	scansPerInsert, scansPerSearch = 12, 256
+)
 
-// mayHave reports whether any of some items may be in the table.
-func (x *KeyIndex) mayHave(items []rules.Element) bool {
-	var found uint64
+func (x *KeyIndex) wordOf(value uint32) *uint64 { return &x.has[value/64&uint32(len(x.has)-1)] }
+
+// sift returns those of some items that a covered spell may have. The loop does not branch on that.
+func (x *KeyIndex) sift(items []rules.Element) []rules.Element {
+	x.sifted = slices.Grow(x.sifted[:0], len(items))
+	sifted, n := x.sifted[:len(items)], 0
 	for _, item := range items {
-		value := valueOf(item)
-		found |= x.has[value/64%filterWords] >> (value % 64)
+		sifted[n] = item
+		n += int(*x.wordOf(valueOf(item)) >> (valueOf(item) % 64) & 1)
 	}
-	return found&1 != 0
+	return sifted[:n]
 }
 
 // Reset empties the index.
@@ -49,11 +60,20 @@ func (x *KeyIndex) cover(a *column.View, from, to int64, filtered bool) {
 	if first > 0 {
 		x.from = min(from, a.Starts[first]+1)
 	}
-	clear(x.has[:])
-	for i := first; filtered && i < end; i++ {
-		for _, item := range a.Items(i) {
-			x.has[valueOf(item)/64%filterWords] |= 1 << (valueOf(item) % 64)
+	if !filtered {
+		return
+	}
+	words := leastWords
+	for first < end && words < min(len(a.Items(end-1)), mostWords) {
+		words *= 2
+	}
+	x.has, x.credit = append(x.has[:0], make([]uint64, words)...), 0
+	for i := first; i < end; i++ {
+		items := a.Items(i)
+		for _, item := range items {
+			*x.wordOf(valueOf(item)) |= 1 << (valueOf(item) % 64)
 		}
+		x.credit += scansPerInsert * len(items)
 	}
 }
 
@@ -71,19 +91,32 @@ func (x *KeyIndex) fill(k *Keyer, a *column.View, roles rules.Role, w Window) {
 
 // compare appends the hits of one of b's spells, whose keys are x.keys, with some of a's. It reports whether those were few enough.
 func (x *KeyIndex) compare(hits []Hit, k *Keyer, a *column.View, roles rules.Role, own Span, w Window) ([]Hit, bool) {
-	const most = 256
+	var sought uint64
+	for _, key := range x.keys {
+		sought |= 1 << (key.value() % 64)
+	}
 	first, end := a.Between(max(own.Start, w.From)-w.Reach, min(own.End+w.Reach+1, w.To))
-	before, work := len(hits), 0
-	meets := func(key Key) bool { return slices.ContainsFunc(x.own, key.meets) }
+	before, credit := len(hits), x.credit+scansPerSearch
+	meets := func(key Key) bool { return slices.ContainsFunc(x.keys, key.meets) }
 	for i := first; i < end; i++ {
-		x.own = k.Append(x.own[:0], a, i, roles)
-		if work += (1 + len(x.own)) * len(x.keys); work > most {
+		later, items := max(a.Starts[i], own.Start), a.Items(i)
+		if later < w.From || a.Classes[i] == rules.Never {
+			continue
+		}
+		x.own = x.own[:0]
+		for n, item := range items {
+			if sought>>(valueOf(item)%64)&1 != 0 {
+				x.own = k.appendItems(x.own, items[n:n+1], roles)
+			}
+		}
+		if credit -= 1 + len(items) + len(x.own)*len(x.keys); credit < 0 {
 			return hits[:before], false
 		}
-		if later := max(a.Starts[i], own.Start); later >= w.From && slices.ContainsFunc(x.keys, meets) {
+		if slices.ContainsFunc(x.own, meets) {
 			hits = append(hits, Hit{later, int32(i), own.Of})
 		}
 	}
+	x.credit = min(x.credit, credit)
 	return hits, true
 }
 
@@ -94,7 +127,9 @@ func (x *KeyIndex) Join(hits []Hit, k *Keyer, a, b *column.View, roles [2]rules.
 	}
 	filtered := k.HasItems() && !a.Wild && !b.Wild
 	for j, end := b.Between(w.From-w.Reach, w.To); j < end; j++ {
-		if filtered && !x.mayHave(b.Items(j)) {
+		if !filtered {
+			x.keys = k.Append(x.keys[:0], b, j, roles[1])
+		} else if x.keys = k.appendItems(x.keys[:0], x.sift(b.Items(j)), roles[1]); len(x.keys) == 0 || b.Classes[j] == rules.Never {
 			continue
 		}
 		from, to := b.Starts[j]-w.Reach, min(b.Starts[j+1]+w.Reach, w.To-1)
@@ -102,10 +137,9 @@ func (x *KeyIndex) Join(hits []Hit, k *Keyer, a, b *column.View, roles [2]rules.
 			// It has met all that began before the window.
 			from = w.From
 		}
-		x.keys = k.Append(x.keys[:0], b, j, roles[1])
 		var few bool
 		if filtered && !x.filled {
-			// Most spells have a few items, and are within reach of a few others.
+			// Most spells have a few items that pass the filter, and are within reach of a few others.
 			hits, few = x.compare(hits, k, a, roles[0], Span{b.Starts[j], b.Starts[j+1], int32(j)}, w)
 		}
 		if few {

@@ -36,13 +36,37 @@ func (r *rule) affordable(w *worker, e *edge, window event.Range) (to int64, tur
 	if resumes {
 		firstA = max(firstA, int(e.line.turn-w.a.First))
 	} else if (endA-firstA)*(endB-firstB)-oldA*oldB <= max(most, endA-firstA+endB-firstB) {
-		return cut(&w.a, &w.b, window, w.reach, most), turn
+		if to = cut(&w.a, &w.b, window, w.reach, most); to < window.Hi && r.fewAlike(w, window, most) {
+			to = cut(&w.a, &w.b, window, w.reach, most*unlikeMeetings)
+		}
+		return to, turn
 	}
 	turn = event.Range{Lo: int64(firstA), Hi: int64(min(firstA+most/max(endB-firstB, 1)+1, endA))}
 	if turn.Hi < int64(endA) {
 		w.turn, w.cut = w.a.First+turn.Hi, window.Lo
 	}
 	return window.Lo + 1, turn
+}
+
+// unlikeMeetings is how many times as many meetings a visit may have if few can be hits. An index passes over the rest.
+// Two hubs would otherwise take several steps for each slice of a backlog, and all their other edges would wait.
+const unlikeMeetings = 32
+
+// fewAlike reports whether at most so many pairs of a viewed window's spells have classes that meet, whatever their times.
+func (r *rule) fewAlike(w *worker, window event.Range, most int) bool {
+	if w.a.Wild || w.b.Wild || r.classReach > 0 || r.keyer.HasItems() {
+		return false
+	}
+	var counts [1 << 10]int32
+	first, end := w.a.Between(window.Lo-w.reach, window.Hi)
+	for _, class := range w.a.Classes[first:end] {
+		counts[int(class)%len(counts)]++
+	}
+	first, end = w.b.Between(window.Lo-w.reach, window.Hi)
+	for _, class := range w.b.Classes[first:end] {
+		most -= int(counts[int(class)%len(counts)])
+	}
+	return most >= 0
 }
 
 // joinTurn is join for some of the owner's spells.
@@ -80,6 +104,15 @@ func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 	// A backlog's windows are long, but each spell meets few.
 	if each := most / (len(x) + len(y)); sparse(x, reach, each) && sparse(y, reach, each) {
 		return window.Hi
+	}
+	// A hub has many within any reach, but its partner has few to meet them.
+	if few, many := x, y; len(x)+len(y) < most/3 {
+		if len(x) > len(y) {
+			few, many = y, x
+		}
+		if sparse(many, reach, most/3/len(few)) {
+			return window.Hi
+		}
 	}
 	for meetings := 0; ; {
 		own, other := &sides[0], &sides[1]

@@ -6,3 +6,10 @@ func SetGeneration(spells int) (undo func()) {
 	generation = spells
 	return func() { generation = old }
 }
+
+// SetMostLive lets a small crowd fill a group's room. It returns a function that undoes that.
+func SetMostLive(pairs int) (undo func()) {
+	old := mostLive
+	mostLive = pairs
+	return func() { mostLive = old }
+}

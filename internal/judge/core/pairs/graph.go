@@ -56,6 +56,7 @@ type steadiness struct {
 
 func newGraph(r *rule) *graph {
 	g := &graph{rule: r, round: 1}
+	g.Backlogs = map[string]int64{}
 	g.Rewire(r.Env.Rules.GraphOf(r.Rule), column.Dawn)
 	return g
 }
@@ -86,6 +87,7 @@ func (g *graph) Plan(chunks []int32) (_ []int32, more bool) {
 	for _, m := range slices.DeleteFunc(g.behind, g.caughtUp) {
 		more = g.move(m, g.stride(m)) || more
 	}
+	g.noteBacklogs()
 	for _, m := range g.moved {
 		for _, in := range g.incident[m] {
 			if !g.due.Has(in.edge) && g.needsVisit(m, in) {
@@ -102,6 +104,16 @@ func (g *graph) Plan(chunks []int32) (_ []int32, more bool) {
 	slices.Sort(g.chunks)
 	g.unlisted = slices.Grow(g.unlisted[:0], len(g.due))[:len(g.due)]
 	return append(chunks, g.chunks...), more
+}
+
+// noteBacklogs lists the members that this step leaves far behind. Another step follows for as long as there are any.
+func (g *graph) noteBacklogs() {
+	clear(g.Backlogs)
+	for _, m := range slices.Concat(g.moved, g.heldBack) {
+		if mark := g.Marks[m].New; mark < g.Watermark(m)-kernel.Slice {
+			g.Backlogs[g.Members[m].Track.Name] = mark
+		}
+	}
 }
 
 // stride returns how far a member moves in this step.

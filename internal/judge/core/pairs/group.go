@@ -43,16 +43,20 @@ type group struct {
 	// live has the edges that are not quiet, and waiting those whose timelines wait.
 	live    map[pairKey]*edge
 	waiting []pairKey
+	// doubted is how many of live had neither a violation nor a wait at the last sweep.
+	doubted int
 
-	// met lists the pairs that must be searched in this step.
-	met    []pairKey
-	visits []visit
+	// met lists the pairs that must be searched in this step. The members that it has crowded out cost as much as passedOver more.
+	met        []pairKey
+	passedOver int
+	visits     []visit
 	// told has the verdicts of whole members that the step publishes.
 	told []verdict.Verdict
 
 	// planner is scratch memory for Plan.
 	planner  *kernel.Worker
 	behind   []int32
+	unmoved  []seat
 	view     column.View
 	covers   []column.Cover
 	gaps     []event.Range
@@ -74,6 +78,8 @@ type member struct {
 	vague []event.Range
 	// changed is the latest label, up to its mark, at which a spell or a stay of it began, or a trouble ended.
 	changed int64
+	// crowded is how far it is in doubt for want of room. That is Dusk while the spell at its mark is the cause.
+	crowded int64
 	// active says that it has moved since the index last chose its horizon.
 	active bool
 	// queued says that it is in the backlog.
@@ -83,7 +89,7 @@ type member struct {
 // pairKey has the lower of two members, which owns their edge, above the other.
 type pairKey uint64
 
-var newMember = member{basis: measured, changed: column.Dawn}
+var newMember = member{basis: measured, changed: column.Dawn, crowded: column.Dawn}
 
 func keyOf(a, b int32) pairKey          { return pairKey(min(a, b))<<32 | pairKey(max(a, b)) }
 func (k pairKey) members() (a, b int32) { return int32(k >> 32), int32(k) }
@@ -121,7 +127,7 @@ func (g *group) Admit(process int32, t *column.Track, slot int) kernel.Seat {
 		}
 	}
 	s := g.rule.Admit(process, t, slot)
-	g.members = put(g.members, s.Member, member{rank: g.ranks[t.Name], basis: measured, changed: column.Dawn})
+	g.members = put(g.members, s.Member, member{rank: g.ranks[t.Name], basis: measured, changed: column.Dawn, crowded: column.Dawn})
 	g.place(s.Member)
 	return s
 }
@@ -213,7 +219,7 @@ func (g *group) listVisits() {
 		}
 		g.visits = append(g.visits, v)
 	}
-	g.met = g.met[:0]
+	g.met, g.passedOver = g.met[:0], 0
 }
 
 // Run implements kernel.Kernel.
@@ -259,6 +265,9 @@ func (g *group) visit(w *worker, e *edge, search bool) {
 // Commit implements kernel.Kernel.
 func (g *group) Commit() {
 	var apart []pairKey
+	if g.sweeping {
+		g.doubted = 0
+	}
 	for i := range g.visits {
 		e := &g.visits[i].edge
 		if e.line == nil {
@@ -268,7 +277,9 @@ func (g *group) Commit() {
 		if g.sweeping {
 			apart = append(apart, key)
 		}
-		g.keep(key, e)
+		if g.keep(key, e); g.sweeping && !e.line.waits && e.line.Covered() < e.line.seen && g.live[key] != nil {
+			g.doubted++
+		}
 	}
 	g.waiting = slices.DeleteFunc(g.waiting, func(key pairKey) bool {
 		e := g.live[key]

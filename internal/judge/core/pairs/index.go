@@ -157,29 +157,44 @@ func (g *group) look(m int32, tables []join.Table, reaches []int64) {
 		g.viewOf(g.planner.Reader, m, fresh, to, v)
 	}
 	first, end := v.Between(min(fresh, from-reach), to)
-	wild := event.Range{Lo: column.Dusk}
+	wild, seeks := event.Range{Lo: column.Dusk}, !g.staysCrowded(m, reach)
+	s := seeker{member: m, first: len(g.met), until: column.Dawn, full: g.full()}
 	g.keys, g.keyEnds = g.keys[:0], g.keyEnds[:0]
 	for i := first; i < end; i++ {
 		span, before := g.spanOf(m, i, to), len(g.keys)
 		g.appendKeys(span, i)
 		g.keyEnds = append(g.keyEnds, len(g.keys))
-		if keys := g.keys[before:]; slices.ContainsFunc(keys, join.Key.Wild) {
-			wild = event.Range{Lo: min(wild.Lo, span.Start), Hi: span.End + reach}
-		} else {
+		switch keys := g.keys[before:]; {
+		case !seeks:
+		case slices.ContainsFunc(keys, join.Key.Wild):
+			wild, s.until = event.Range{Lo: min(wild.Lo, span.Start), Hi: span.End + reach}, span.End
+		default:
 			seek(tables, reaches, keys, span, from, int32(i))
 		}
 	}
 	for t := range tables {
 		g.found = tables[t].Finish(g.found[:0])
 		for _, other := range g.found {
-			if own := g.spanOf(m, int(other.Tag), to); other.Of != m && !g.rests(m, other.Of) {
-				g.meetDuring(m, other.Of, max(own.Start, other.Start), min(own.End, other.End)+reaches[t])
+			if other.Of == m {
+				continue
+			}
+			own := g.spanOf(m, int(other.Tag), to)
+			if s.until = max(s.until, own.End); !s.crowded() && !g.rests(m, other.Of) {
+				g.meet(&s, other.Of, max(own.Start, other.Start), min(own.End, other.End)+reaches[t])
 			}
 		}
 	}
 	if wild.Lo < column.Dusk {
-		g.meetEveryone(m, wild.Lo, wild.Hi)
+		for other := range g.around(max(wild.Lo, from)) {
+			if !s.crowded() {
+				g.meet(&s, other, wild.Lo, wild.Hi)
+			}
+		}
 	}
+	// How often the index has each partner depends on when it was filled.
+	slices.Sort(g.met[s.first:])
+	g.met = g.met[:s.first+len(slices.Compact(g.met[s.first:]))]
+	g.doubtCrowded(&s, reach)
 	before := 0
 	for n, after := range g.keyEnds {
 		if span := g.spanOf(m, first+n, to); span.End >= fresh {

@@ -25,6 +25,7 @@ import (
 func New(base kernel.Roster) kernel.Kernel {
 	r := &rule{Roster: base, keyer: join.NewKeyer(base.Rule), epsilon: int64(base.Env.Rules.Epsilon), forgotten: column.Dawn}
 	r.classReach, r.mostHits = r.keyer.Reach(), mostEvaluating/max(base.NewMatcher().Cost(), 1)
+	r.equates = r.OnlyEquates() && !r.keyer.HasItems() && r.classReach == 0
 	if r.Over == rules.Pairs {
 		return newGroup(r)
 	}
@@ -37,6 +38,8 @@ type rule struct {
 	keyer      *join.Keyer
 	classReach rules.Class
 	epsilon    int64
+	// equates says that only equal classes meet, and that no evaluation of such can fail.
+	equates bool
 	// mostHits is how many one visit may evaluate.
 	mostHits int
 	seats    []seat
@@ -187,13 +190,12 @@ type worker struct {
 
 	a, b   column.View
 	clocks clock.Meeting
-	// near covers those of their clocks that a join can meet.
-	near [2]clock.Hull
 	// owner is the member of the view a and of both indexes, and viewed the time for which that view serves.
 	owner    int32
 	viewed   event.Range
 	index    join.Index
 	keyIndex join.KeyIndex
+	talk     join.Talk
 
 	// findings are those of the current edge, and reach is that of its search, or 0 if there was none.
 	findings []finding

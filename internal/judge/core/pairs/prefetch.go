@@ -4,6 +4,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // A load that must wait for memory costs as much as a whole visit, and twenty that are asked for together cost little more than one.
@@ -37,7 +38,11 @@ func (r *rule) want(w *worker, e *edge) {
 		prefetch.Object(&e.line.progress)
 	}
 	f.visits++
-	from, _ := r.window(e.owner, e.partner)
+	from, to := r.window(e.owner, e.partner)
+	if to-from >= kernel.Slice {
+		// The processor follows a backlog's long columns by itself, and its hits lie far apart.
+		return
+	}
 	for _, m := range [...]int32{e.owner, e.partner} {
 		if member := &r.Members[m]; f.fetched.Add(m) {
 			f.all = append(f.all, m)
@@ -66,14 +71,21 @@ func (f *fetcher) detail() column.Detail {
 }
 
 // fetchHits fetches what their trials will read.
-func (w *worker) fetchHits(e *edge) {
+func (w *worker) fetchHits(e *edge, window event.Range) {
 	if len(w.hits) == 0 {
 		return
 	}
 	if e.line != nil {
 		prefetch.Object(e.line)
 	}
-	if w.withHits++; w.detail() == column.Rows {
+	if w.withHits++; window.Width() >= kernel.Slice {
+		for _, h := range w.hits[:min(len(w.hits), mostFetched)] {
+			w.a.FetchSpell(int(h.A))
+			w.b.FetchSpell(int(h.B))
+		}
+		return
+	}
+	if w.detail() == column.Rows {
 		return
 	}
 	first, last := w.hits[0], w.hits[0]

@@ -75,12 +75,12 @@ func (g *group) moveAndMeet() (more bool) {
 	more = g.moveBacklog() || more
 	indexed := len(g.moved)
 	windows, left := g.moveDebtors(debtors)
-	g.lookAll(indexed, windows)
-	return more || left
+	return g.lookAll(indexed, windows) || more || left
 }
 
 // lookAll surveys the members that move, and looks them up: so many in the index, and the rest in the windows of debtors.
-func (g *group) lookAll(indexed int, windows []debt) {
+// It reports whether it has left some to the next step.
+func (g *group) lookAll(indexed int, windows []debt) (more bool) {
 	for _, m := range g.moved {
 		g.current.Add(m)
 	}
@@ -90,6 +90,11 @@ func (g *group) lookAll(indexed int, windows []debt) {
 	}
 	ahead := sync.OnceValue(g.expiredAhead)
 	for i, m := range g.moved {
+		if len(g.met)+g.passedOver >= mostMet && i <= indexed {
+			g.keepMoves(i)
+			windows, more = nil, true
+			break
+		}
 		reaches := g.survey(m)
 		// The index may or may not still have what its partners have lost. Their visits find that as a gap.
 		if expired := g.Env.Expired(); g.start(m) < expired {
@@ -122,6 +127,7 @@ func (g *group) lookAll(indexed int, windows []debt) {
 	if len(windows) == 0 {
 		g.past[0] = join.Table{Reach: g.classReach}
 	}
+	return more
 }
 
 // expiredAhead lists the members that have lost history from which others are still judged.

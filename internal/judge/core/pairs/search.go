@@ -28,7 +28,7 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	gapless := max(w.a.GapUntil, w.b.GapUntil) <= window.Lo-w.reach
 	calm := gapless && !troubled
 	if calm && w.reach > r.epsilon && r.Env.Rules.Refute {
-		span.Reach = w.narrow(span, r.epsilon)
+		span.Reach = w.narrow(span)
 	}
 	if gapless && turn.Hi == 0 && span.Reach > 4*r.epsilon {
 		span.Reach = max(unheard(&w.a, &w.b, span, r.epsilon), unheard(&w.b, &w.a, span, r.epsilon))
@@ -36,9 +36,10 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	if w.absorbs > window.Lo && turn.Hi == 0 && calm {
 		span.From = r.leap(w, e, link, span)
 	}
-	if turn.Hi > 0 {
+	switch {
+	case turn.Hi > 0:
 		r.joinTurn(w, e, span, turn)
-	} else {
+	case !calm || !r.joinByMessages(w, span):
 		r.join(w, e, span)
 	}
 	if len(w.hits) == 0 && !begins && calm {
@@ -47,7 +48,7 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	if len(w.hits) > r.mostHits {
 		window.Hi = w.dropLatest(r.mostHits, window.Hi)
 	}
-	w.fetchHits(e)
+	w.fetchHits(e, window)
 	w.dropParted()
 	if begins {
 		w.hitInForce(window.Lo)
@@ -74,13 +75,14 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 
 // narrow returns a window's reach by the clocks of only the events within it. Those of the
 // views are of whole pages, so one late frame would widen a second's worth of joins.
-func (w *worker) narrow(span join.Window, epsilon int64) int64 {
+func (w *worker) narrow(span join.Window) int64 {
 	const fewSpells = 4
-	from, a, b := span.From-span.Reach, &w.near[0], &w.near[1]
-	if first, end := w.a.Between(from, span.To); end-first <= fewSpells || !w.a.Clocks(from, span.To, a) || !w.b.Clocks(from, span.To, b) {
+	var a, b clock.Errors
+	from := span.From - span.Reach
+	if first, end := w.a.Between(from, span.To); end-first <= fewSpells || !w.a.Errors(from, span.To, &a) || !w.b.Errors(from, span.To, &b) {
 		return span.Reach
 	}
-	return max(min(span.Reach, new(clock.Meeting).Meet(a, b, epsilon).Overlap()), 1)
+	return max(min(span.Reach, a.Overlap(&b)), 1)
 }
 
 // join sets w.hits to those of the views.
@@ -93,6 +95,18 @@ func (r *rule) join(w *worker, e *edge, span join.Window) {
 	}
 	// A search that finds nothing is work too.
 	w.Work.Hits += 1 + len(w.hits)
+}
+
+// joinByMessages is join less the hits that a message between the two parts, if that is the quicker way. It reports whether it was.
+// An evaluation that fails is a finding even for such a hit, so the rule must have none.
+func (r *rule) joinByMessages(w *worker, span join.Window) (done bool) {
+	if !r.equates || w.a.Wild || w.b.Wild {
+		return false
+	}
+	if w.hits, done = w.talk.Join(w.hits[:0], &w.a, &w.b, span); done {
+		w.Work.Hits += 1 + len(w.hits)
+	}
+	return done
 }
 
 // view sets w.a and w.b to the spells that a window may need and w.clocks to theirs, and returns its reach.

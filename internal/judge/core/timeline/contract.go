@@ -64,6 +64,9 @@ type Finding[W any] struct {
 	foreseen bool
 }
 
+// Last returns the result of its last trial, if it has waited since.
+func (f *Finding[W]) Last() trial.Result { return f.wait }
+
 // Court is what a line needs of its kind of rule.
 type Court[W any] interface {
 	// Try tests a candidate, and may complete its witness. Unless it is patient, it settles for the best that is saved.
@@ -150,6 +153,8 @@ type Terms struct {
 	Abandoned int64
 	// Waited is the label before which time may have been held up, for a member or for the version before.
 	Waited int64
+	// Backlogs has, by name, the marks of the members whose saved events are still far from judged.
+	Backlogs map[string]int64
 	// Suffix ends the names of late verdicts, and keeps those of different versions apart.
 	Suffix string
 	// Since is the label at which the version takes over from another, or Dawn. Until is where it ends, or Dusk.

@@ -37,6 +37,9 @@ func (l *Line[W]) bridge(t *Turn, c Court[W], f *Finding[W]) cause.Need {
 	return cause.Need{}
 }
 
+// Passed reports whether a candidate's last trial left no doubt that it is a violation.
+func (f *Finding[W]) Passed() bool { return f.wait.Kind >= trial.Possible }
+
 // holdHole returns how far spans may be published, once all findings before a label are in.
 func (l *Line[W]) holdHole(t *Turn, reached int64) int64 {
 	l.bridges = l.adjoins(t)

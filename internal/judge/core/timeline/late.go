@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
@@ -56,6 +57,14 @@ func (l *Line[W]) hold(t *Turn, parent *verdict.Predicate, f *Finding[W]) {
 	l.late[i].queue = append(l.late[i].queue, held)
 }
 
+// Holds reports whether a candidate of a label waits for a relay.
+func (l *Line[W]) Holds(label int64) bool {
+	return slices.ContainsFunc(l.late, func(late *lateLine[W]) bool {
+		i := sort.Search(len(late.queue), func(i int) bool { return late.queue[i].From >= label })
+		return i < len(late.queue) && late.queue[i].From == label
+	})
+}
+
 // runLate tries again the candidates whose relays have come, and gives up those whose relays have been silent for too long.
 func (l *Line[W]) runLate(t *Turn, c Court[W]) {
 	for i := 0; i < len(l.late); i++ { //nolint:intrange // hold appends to the list.
@@ -76,6 +85,10 @@ func (l *Line[W]) retry(t *Turn, c Court[W], p *verdict.Predicate, f *Finding[W]
 		return over
 	}
 	relay := f.relay()
+	if mark, behind := t.Terms.Backlogs[relay]; behind && mark < f.From && !over {
+		// The relay's own pairs are about to read the same pages back. To run ahead of them would read all twice.
+		return false
+	}
 	result, intervals := c.Try(f, false)
 	f.wait = result
 	switch {

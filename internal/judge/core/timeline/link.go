@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/cause"
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
 )
@@ -22,15 +23,19 @@ const mostTests = 1 << 16
 func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) (links []link, need cause.Need) {
 	o := t.Out
 	o.later, o.links = c.Parts(&f.Witness, o.later[:0]), o.links[:0]
+	covered := g.covered()
 	for i := range g.tips {
 		o.parts = c.Parts(&g.tips[i].witness, o.parts[:0])
 		apart := g.tips[i].endsBefore(t, f.From)
-		if g.tips[i].broken || apart && !f.Adjoins {
+		// Only the last to end can adjoin it. Another may be from before a lapse.
+		adjoins := f.Adjoins && g.tips[i].end >= covered
+		if g.tips[i].broken || apart && !adjoins {
 			continue
 		}
+		apart = apart || g.tips[i].failsAt(t, f.From)
 		result, follows := compare(t, o.parts, o.later, intervals)
 		// Some member that neither cites may have stood in for one of a count's.
-		if result.Kind == trial.Refuted && t.Terms.Form != Count && !f.Adjoins {
+		if result.Kind == trial.Refuted && t.Terms.Form != Count && !adjoins {
 			continue
 		}
 		o.links = append(o.links, link{i, result.Kind == trial.Proven && !apart, follows})
@@ -63,8 +68,68 @@ func (g *lasting[W]) lapse(t *Turn, c Court[W], f *Finding[W]) (known bool) {
 // endsBefore reports whether a plain `all` rule failed between a tip and a later witness of other members.
 // Comparing the two cannot show that, since the member that failed it may be missing from either.
 func (k *tip[W]) endsBefore(t *Turn, label int64) bool {
+	return k.end < label && k.regroups(t)
+}
+
+// partedBefore reports whether a pair's tip has ended, and each member has an event that came after that and is dated before a label.
+// Whatever took over from the tip is then dated before the label too, so it has been found.
+func (k *tip[W]) partedBefore(t *Turn, c Court[W], label int64) bool {
+	if t.Terms.Form != Pair || t.Late || !t.Judge.Refute || k.grows || k.end >= label {
+		return false
+	}
+	o, r := t.Out, t.Judge.Reader
+	o.parts = c.Parts(&k.witness, o.parts[:0])
+	for _, first := range o.parts {
+		if end, closed := r.End(first.Track, first.Last); closed && end == k.end {
+			r.Interval(first.Track, first.Last, &o.interval)
+			left := detach(o.interval.Close)
+			return heardAfter(t, o.parts[0], &left, label) && heardAfter(t, o.parts[1], &left, label)
+		}
+	}
+	return false
+}
+
+// heardAfter reports whether bounds show that a member has an event after a given one, and dated before a label.
+func heardAfter(t *Turn, member Part, p *column.Point, label int64) bool {
+	r := t.Judge.Reader
+	for spell := member.Last; ; spell++ {
+		if _, known := r.State(member.Track, spell); !known {
+			return false
+		}
+		r.Interval(member.Track, spell, &t.Out.interval)
+		q := eventBefore(t, &t.Out.interval, label-1)
+		if order, basis := clock.Compare(p.Clock, q.Clock, p.Time-q.Time, t.Judge.Epsilon); order == clock.Before && basis == clock.ByBounds {
+			return true
+		}
+		if end, closed := r.End(member.Track, spell); !closed || end >= label {
+			return false
+		}
+	}
+}
+
+func (k *tip[W]) regroups(t *Turn) bool {
 	sameTrack := func(x, y Part) bool { return x.Track == y.Track }
-	return t.Terms.Form == All && k.end < label && (k.renamed || !slices.EqualFunc(t.Out.parts, t.Out.later, sameTrack))
+	return t.Terms.Form == All && (k.renamed || !slices.EqualFunc(t.Out.parts, t.Out.later, sameTrack))
+}
+
+// failsAt is endsBefore for a member that failed the rule for so short a time that it has one label, with its leaving or joining.
+func (k *tip[W]) failsAt(t *Turn, label int64) bool {
+	r := t.Judge.Reader
+	fails := func(track *column.Track, spell, step int64) bool {
+		for ; r.Keeps(track, spell); spell += step {
+			end, closed := r.End(track, spell)
+			state, known := r.State(track, spell)
+			if !closed || end != label || !known {
+				break
+			}
+			if !t.Terms.Serves(r, state, state) {
+				return true
+			}
+		}
+		return false
+	}
+	return k.end == label && k.regroups(t) && (slices.ContainsFunc(t.Out.parts, func(p Part) bool { return fails(p.Track, p.Last, 1) }) ||
+		slices.ContainsFunc(t.Out.later, func(p Part) bool { return fails(p.Track, p.First-1, -1) }))
 }
 
 // compare tests whether the later of two witnesses began before the earlier one ended. It may overwrite the earlier.

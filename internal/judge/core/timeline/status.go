@@ -16,8 +16,9 @@ func (l *Line[W]) Waits() bool {
 
 // Wait is what a line waits for.
 type Wait struct {
-	need cause.Need
-	due  time.Duration
+	// sooner is what some candidate lacks besides a relay that is cut off.
+	need, sooner cause.Need
+	due          time.Duration
 	// held is the least label of a candidate whose time is published, or Dusk.
 	held int64
 	// window says that its stretches or its fold may end with any window, though nothing is found there.
@@ -43,12 +44,19 @@ func (l *Line[W]) Wait() Wait {
 		}
 		w.need, w.due = f.wait.Need, min(w.due, f.due)
 	})
+	for i := 0; i < min(len(l.queue), mostForeseen) && w.sooner.Stream == nil && l.awaitsAbsent(); i++ {
+		if r := &l.queue[i].wait; r.Sooner.Stream != nil {
+			w.sooner = r.Sooner
+		} else if !r.Firm {
+			w.sooner = r.Need
+		}
+	}
 	return w
 }
 
 // Over reports whether that may have happened.
 func (w Wait) Over(now time.Duration, t *Terms) bool {
-	return now >= w.due || w.held < t.Abandoned || w.need.Stream != nil && w.need.Met()
+	return now >= w.due || w.held < t.Abandoned || w.need.Stream != nil && w.need.Met() || w.sooner.Stream != nil && w.sooner.Met()
 }
 
 // heads visits the first candidate of each queue.
@@ -84,8 +92,8 @@ type Status struct {
 	Holds bool
 	// Stands says that a pair's newest verdict is neither clear nor its last.
 	Stands bool
-	// Needs lists the events that its candidates lack. Those of all that are held are listed, so that they can be fetched at once.
-	Needs []Need
+	// Line gives the events that its candidates lack. That takes time for each one that is held, so it is left to those who ask.
+	Line interface{ Needs(visit func(Need)) }
 }
 
 // Need is an event that a candidate of some time lacks.
@@ -102,11 +110,11 @@ type Need struct {
 func (l *Line[W]) Status(p *verdict.Predicate) Status {
 	s := Status{Predicate: l.predicate(p), Published: l.cursor, Oldest: l.Oldest(), Holds: len(l.queue) > 0 || l.fold != nil}
 	s.Holds = s.Holds || l.lasting != nil && len(l.lasting.pending) > 0
-	l.Needs(func(n Need) { s.Needs = append(s.Needs, n) })
+	s.Line = l
 	return s
 }
 
-// Needs gives those of its Status.
+// Needs gives the events that its candidates lack. It has those of all that are held, so that they can be fetched at once.
 func (l *Line[W]) Needs(visit func(Need)) {
 	add := func(f *Finding[W]) {
 		if !f.wait.Need.Met() {

@@ -98,8 +98,9 @@ func (l *Line[W]) stage() *lasting[W] {
 // join adds a candidate that has passed its trial, or lacks only a relay, to a stretch. It returns what it must wait for first.
 func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) cause.Need {
 	g := l.stage()
-	next := tip[W]{witness: f.Witness, spare: f.Spare}
-	next.end, next.grows = c.End(&f.Witness)
+	// End extends a witness's runs, so the tip takes its copy afterwards.
+	end, grows := c.End(&f.Witness)
+	next := tip[W]{witness: f.Witness, spare: f.Spare, end: end, grows: grows}
 	links, need := g.link(t, c, f, intervals)
 	if !need.Met() && t.patient(f.due) {
 		return need
@@ -198,19 +199,22 @@ func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stret
 
 // keep adds a tip. If a group has too many, it drops the first to end of those whose stretches have another.
 func (g *lasting[W]) keep(t *Turn, c Court[W], next tip[W]) {
-	spare := slices.IndexFunc(g.tips, func(k tip[W]) bool { return k.spare && (k.grows || k.end > g.reached) })
-	if spare >= 0 && (next.spare || len(g.tips) >= mostTips) {
-		g.tips = slices.Delete(g.tips, spare, spare+1)
+	// A spare that stands is not sought again, so it has a place of its own.
+	stands, most := func(k tip[W]) bool { return k.spare && (k.grows || k.end > g.reached) }, mostTips
+	if next.spare {
+		g.tips = slices.DeleteFunc(g.tips, stands)
 	}
-	g.tips = append(g.tips, next)
-	if t.Terms.Form == Pair || len(g.tips) <= mostTips {
+	if g.tips = append(g.tips, next); slices.ContainsFunc(g.tips, stands) {
+		most++
+	}
+	if t.Terms.Form == Pair || len(g.tips) <= most {
 		return
 	}
 	first := -1
 	for i := range g.tips[:len(g.tips)-1] {
 		k := &g.tips[i]
 		// Those of other stretches were weighed when they came, unless there were few then.
-		if (i < mostTips || k.stretch == next.stretch) && (first < 0 || k.end < g.tips[first].end) && g.hasOtherTip(k) {
+		if (i < most || k.stretch == next.stretch) && !stands(*k) && (first < 0 || k.end < g.tips[first].end) && g.hasOtherTip(k) {
 			first = i
 		}
 	}
@@ -385,8 +389,10 @@ func (g *lasting[W]) endDoubt() {
 // stop ends all that is going on, since the predicate or its rule does. With goesOn, another version takes over.
 func (g *lasting[W]) stop(t *Turn, c Court[W], goesOn bool) {
 	for i := range g.tips {
-		if goesOn {
-			g.leaveOpen(t, g.tips[i].stretch)
+		// Only a short stretch with no doubt beside it is worth the search.
+		s := g.tips[i].stretch
+		if goesOn && (s.long || s.linked || s.excuse != layers || !g.tips[i].partedBefore(t, c, t.Terms.Until)) {
+			g.leaveOpen(t, s)
 		}
 	}
 	if goesOn && g.doubt != nil && g.reached <= g.doubt.doubtTo+t.Reach {

@@ -41,12 +41,12 @@ func (s *Set) Try(intervals []*column.Interval, note func(Pair, Result) (fails b
 		return
 	}
 	if missing.Stream != nil {
-		note(hangs, Result{Relayed, missing})
+		note(hangs, Result{Kind: Relayed, Need: missing})
 	}
 	for _, i := range s.unsure {
 		if x := intervals[i]; !x.Closed && s.Refute && (x.Close.Clock.N > 0 || x.Close.Clock.Is(clock.Credible)) {
 			// Its closing event may have narrower bounds.
-			note(Pair{i, s.latest[0]}, Result{Possible, next(x)})
+			note(Pair{i, s.latest[0]}, Result{Kind: Possible, Need: next(x)})
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (s *Set) refuteByMessages() (fails bool, missing cause.Need, hangs Pair) {
 	s.endOf = append(s.endOf[:0], make([]int32, s.Reader.Streams())...)
 	s.ends.Reset()
 	var oldest column.Point
-	first := int64(column.Dusk)
+	first, measured := int64(column.Dusk), clock.Measured
 	for i, x := range s.intervals {
 		s.points = append(s.points, &x.Open)
 		basis := s.starts.Precede(x.Close.Time, x.Close.Clock, s.Epsilon)
@@ -93,6 +93,9 @@ func (s *Set) refuteByMessages() (fails bool, missing cause.Need, hangs Pair) {
 			}
 		default:
 			s.ends.Add(x.Close.Time, x.Close.Clock)
+			if measured &= x.Close.Clock.Traits; x.Close.Clock.Span.Hi-x.Close.Clock.Shift > clock.MostReach(s.Epsilon) {
+				measured = 0
+			}
 			s.endOf[x.Close.Stream.ID], first = int32(i+1), min(first, x.Close.Label()-min(x.Close.Clock.Span.Hi-x.Close.Clock.Shift, clock.MostReach(s.Epsilon)))
 			if oldest.HLC.IsZero() || x.Close.HLC.Less(oldest.HLC) {
 				oldest.HLC, hangs.End = x.Close.HLC, i
@@ -104,7 +107,7 @@ func (s *Set) refuteByMessages() (fails bool, missing cause.Need, hangs Pair) {
 	}
 	time, bounds := s.ends.Earliest()
 	// It is dated no later than any of the ends may be.
-	bounds.Shift = time - first
+	bounds.Shift, bounds.Traits = time-first, measured
 	bounds.Span.Lo, bounds.Span.Hi = bounds.Shift, bounds.Shift
 	oldest.Time, oldest.Clock, oldest.HLC = time, &bounds, justBefore(oldest.HLC)
 	missing, hangs.Start = s.Walker.Past(&oldest, s.points, func(start int, sender column.Sender, seq uint64) {

@@ -188,6 +188,11 @@ func (b *Backend) ApplyRules(_ context.Context, set *rules.Set, from int64, ifVe
 	return api.RulesVersion{Version: b.State().Version, From: api.Time(from)}, nil
 }
 
+// ApplyBeforePending implements api.Backend. Nothing is ever pending here.
+func (b *Backend) ApplyBeforePending(ctx context.Context, _, later *rules.Set, ifVersion uint64, _ ...int) (api.RulesVersion, error) {
+	return b.ApplyRules(ctx, later, 0, ifVersion)
+}
+
 // ShardTimes implements api.Backend.
 func (b *Backend) ShardTimes(context.Context, uint64) []api.ShardTime { return nil }
 
@@ -266,4 +271,5 @@ func (s *subscription) BoundToSaved()  { s.Bound() }
 func (s *subscription) Bound()         { s.end = len(s.backend.State().Verdicts) }
 func (s *subscription) Cursor() string { return strconv.Itoa(s.next) }
 func (*subscription) Placed() bool     { return true }
+func (*subscription) Apart() int       { return 0 }
 func (s *subscription) Close()         { s.backend.Update(func(s *State) { s.Open-- }) }

@@ -115,9 +115,3 @@ func ReadDecision(r *varint.Reader) Decision {
 	}
 	return d
 }
-
-func readDecidedRules(r *varint.Reader) *Rules {
-	decision, rules := ReadDecision(r), readDeflatedRules(r)
-	rules.Decision = decision
-	return rules
-}

@@ -16,6 +16,8 @@ type Decoder struct {
 	ID ID
 	// Copies says that the frames which Next has given were saved in another shard first.
 	Copies bool
+	// Skims leaves compressed Rules empty but for their Decision. A million edges take a quarter of a second to inflate.
+	Skims bool
 
 	size      int
 	r         varint.Reader
@@ -60,9 +62,9 @@ func (d *Decoder) Next() (item any) {
 		case tagRules:
 			item = new(ReadRules(r))
 		case tagDeflatedRules:
-			item = readDeflatedRules(r)
+			item = d.readRules(Decision{})
 		case tagDecidedRules:
-			item = readDecidedRules(r)
+			item = d.readRules(ReadDecision(r))
 		case tagBareHold:
 			item = Hold{Version: r.Uint()}
 		case tagHold:
@@ -140,6 +142,16 @@ func (d *Decoder) Next() (item any) {
 		return nil
 	}
 	return item
+}
+
+func (d *Decoder) readRules(decision Decision) *Rules {
+	if d.Skims {
+		d.r.Bytes()
+		return &Rules{Decision: decision}
+	}
+	rules := readDeflatedRules(&d.r)
+	rules.Decision = decision
+	return rules
 }
 
 func (d *Decoder) findTemplate(offset int) *Template {

@@ -133,8 +133,9 @@ func AskedHeld(data []byte) bool {
 	return rules != nil && rules.AskedHeld()
 }
 
+// rulesIn may give only their Decision.
 func rulesIn(data []byte) *Rules {
-	var d Decoder
+	d := Decoder{Skims: true}
 	if d.Open(data) != nil {
 		return nil
 	}

@@ -44,11 +44,21 @@ func gap(from, to int64) verdict.Verdict {
 	return v
 }
 
-func isWide(rule string) bool { return rule == "all" }
+func wideSpan(from, to int64) verdict.Verdict {
+	return verdict.Verdict{Predicate: predicate("all"), From: from, To: to}
+}
+
+func witness(from int64, seq uint64, lasts int64) verdict.Verdict {
+	v := violation("all", from, seq)
+	v.Estimated, v.Overlap = true, lasts
+	return v
+}
+
+func formOf(rule string) Form { return map[string]Form{"all": Wide, "for": Stretch}[rule] }
 
 func restored(t *testing.T, f *Fence) *Fence {
 	t.Helper()
-	w, again := serial.Writer(2, nil), New(isWide)
+	w, again := serial.Writer(2, nil), New(formOf)
 	f.Visit(w)
 	r := serial.Reader(2, 2, w.Bytes())
 	again.Visit(r)
@@ -83,17 +93,62 @@ func TestOnlyNewsPassesTheFence(t *testing.T) {
 		"another witness": {
 			list{violation("all", 10, 1)}, list{violation("all", 11, 2), violation("all", 40, 3)}, list{violation("all", 40, 3)},
 		},
+		"a stretch that cites other intervals": {list{violation("for", 10, 1)}, list{violation("for", 10, 2)}, nil},
+		"a standing witness that takes over from another": {
+			list{violation("all", 10, 1)}, list{violation("all", 10, 2), violation("all", 20, 1), wideSpan(30, 40)}, list{wideSpan(30, 40)},
+		},
+		"a witness of one that a late verdict has followed": {
+			list{violation("all", 10, 1), violation("all/via/c", 2, 3), wideSpan(20, 30)}, list{violation("all", 16, 2), wideSpan(20, 30)}, nil,
+		},
+		"one that begins just before their end": {
+			list{wideSpan(0, 30)}, list{witness(29, 1, 10), wideSpan(39, 50)}, list{violation("all", 30, 1), wideSpan(39, 50)},
+		},
+		"a witness that outlasts the saved one": {
+			list{violation("all", 10, 1), wideSpan(11, 30)}, list{witness(10, 2, 12), wideSpan(22, 30)}, list{violation("all/via/late", 10, 2)},
+		},
+		"one that lasts as long as two": {
+			list{violation("all", 10, 1), violation("all", 14, 3), wideSpan(22, 30)}, list{witness(10, 2, 12), wideSpan(22, 30)}, nil,
+		},
+		"a group that only the new judge has broken off": {
+			list{wideSpan(0, 20), violation("all", 20, 1)},
+			list{{Predicate: predicate("all"), To: 5, Ended: true}, wideSpan(8, 20), violation("all", 20, 1), wideSpan(30, 40)}, list{wideSpan(30, 40)},
+		},
+		"witnesses in the time of a saved one": {
+			list{violation("all", 10, 1), wideSpan(20, 30)}, list{violation("all", 10, 1), violation("all", 13, 2), violation("all", 16, 1), wideSpan(20, 40)}, list{wideSpan(30, 40)},
+		},
+		"a witness just after a saved one": {
+			list{violation("all", 10, 1), wideSpan(20, 30)}, list{violation("all", 21, 2), wideSpan(25, 30)}, list{violation("all/via/late", 21, 2)},
+		},
+		"a witness just before one": {
+			list{violation("all", 10, 1), wideSpan(20, 30)}, list{witness(8, 2, 2), wideSpan(20, 30)}, list{violation("all/via/late", 8, 2)},
+		},
+		"one that goes on into it": {list{violation("all", 10, 1), wideSpan(20, 30)}, list{witness(8, 2, 12), wideSpan(20, 30)}, nil},
+		"a saved witness that is cited again later": {
+			list{violation("all", 10, 1), wideSpan(20, 30)}, list{violation("all", 10, 1), wideSpan(20, 40), violation("all", 40, 1)}, list{wideSpan(30, 40), violation("all", 40, 1)},
+		},
 		"one that outlasts the saved verdicts": {
 			list{span(0, 30)}, list{violation("r", 10, 1), span(40, 50)}, list{violation("r/via/late", 10, 1), violation("r", 30, 1), span(40, 50)},
 		},
 		"one that the old judge ended too soon": {
 			list{violation("r", 10, 1), span(20, 30)}, list{violation("r", 10, 1), span(40, 50)}, list{violation("r", 30, 1), span(40, 50)},
 		},
+		"one that just outlasts them": {
+			list{violation("r", 10, 1), span(20, 30)}, list{violation("r", 10, 1), span(31, 50)}, list{gap(30, 31), span(31, 50)},
+		},
+		"a short one that is dated after them": {
+			list{violation("r", 10, 1), span(11, 12)}, list{span(0, 13), violation("r", 13, 1), span(14, 50)}, list{span(12, 13), gap(13, 14), span(14, 50)},
+		},
+		"a long one that is dated after them": {
+			list{violation("r", 10, 1), span(11, 12)}, list{span(0, 13), violation("r", 13, 1), span(40, 50)}, list{span(12, 13), violation("r", 13, 1), span(40, 50)},
+		},
+		"a standing one that is dated later": {
+			list{violation("r", 10, 1)}, list{span(0, 12), gap(12, 13), violation("r", 13, 1), span(40, 50)}, list{span(40, 50)},
+		},
 		"one that ends with them": {list{span(0, 30)}, list{violation("r", 10, 1), span(30, 50)}, list{violation("r/via/late", 10, 1), span(30, 50)}},
 		"a saved end":             {list{ending(0, 20)}, list{span(0, 10), ending(10, 20)}, nil},
 		"a new end":               {list{span(0, 30)}, list{ending(0, 30)}, list{ending(30, 30)}},
 	} {
-		f := New(isWide)
+		f := New(formOf)
 		for _, v := range c.saved {
 			f.Saved(&v)
 		}
@@ -168,7 +223,7 @@ func TestEachQuietPairsTimeIsPublishedOnce(t *testing.T) {
 		publishGroup := func(g *verdict.GroupClear) { g.Each(anyPredicate, publish) }
 		old := quietJudge{random: random, allBut: seed%3 > 0, published: map[[2]int32]int64{}}
 		heir := quietJudge{random: random, allBut: old.allBut, published: map[[2]int32]int64{}}
-		f, found := New(isWide), Queue{}
+		f, found := New(formOf), Queue{}
 		for range random.IntN(16) {
 			if random.IntN(2) == 0 {
 				old.step(false, func(v *verdict.Verdict) { publish(v); f.Saved(v) }, func(g *verdict.GroupClear) { publishGroup(g); f.SavedGroup(g) })
@@ -197,7 +252,7 @@ func TestAMembersSavedEndHidesNothingOfItsReturn(t *testing.T) {
 		b := verdict.Member{Name: "b", To: to, End: forever, Settled: forever}
 		return &verdict.GroupClear{Rule: "r", AllBut: true, Owned: []bool{true}, Places: 1, Members: []verdict.Member{a, b}}
 	}
-	f := New(func(string) bool { return false })
+	f := New(formOf)
 	f.SavedGroup(group(verdict.Member{Name: "a", End: 10, Settled: 15, To: forever}, 20))
 	var got []string
 	emit := func(v *verdict.Verdict) { got = append(got, fmt.Sprint(v.From, v.To)) }
@@ -215,7 +270,7 @@ func TestAMembersSavedEndHidesNothingOnceItsAbsenceIsForgotten(t *testing.T) {
 		b := verdict.Member{Name: "b", From: 50, To: 50, End: forever, Settled: forever}
 		return &verdict.GroupClear{Rule: "r", AllBut: true, Owned: []bool{true}, Places: 1, Members: []verdict.Member{a, b}}
 	}
-	f := New(func(string) bool { return false })
+	f := New(formOf)
 	f.SavedGroup(group(verdict.Member{Name: "a", End: 10, Settled: 15, To: forever}))
 	var got []string
 	emit := func(v *verdict.Verdict) { got = append(got, fmt.Sprint(v.From, v.To)) }
@@ -228,7 +283,7 @@ func TestAMembersSavedEndHidesNothingOnceItsAbsenceIsForgotten(t *testing.T) {
 // No change of rules may apply from before what a fence has reached.
 func TestTwoMembersThatHaveLeftReachOnlyAsFarAsTheirEnds(t *testing.T) {
 	const forever = math.MaxInt64
-	f := New(func(string) bool { return false })
+	f := New(formOf)
 	f.SavedGroup(&verdict.GroupClear{Rule: "r", AllBut: true, Owned: []bool{true}, Places: 1, Members: []verdict.Member{
 		{Name: "a", End: 10, Settled: 15, To: forever},
 		{Name: "b", End: 20, Settled: 25, To: forever},

@@ -113,7 +113,11 @@ func (f *Fence) trim(whole *verdict.GroupClear) (rest *verdict.GroupClear, spans
 	apart := map[[2]int32]bool{}
 	for _, two := range f.suspects(g, saved) {
 		own := spansOf(whole, two)
-		if len(own) == 0 || g.leavesOut(two) || clips(f.postOfSpans(own[0].Predicate), own, spansOf(rest, two)) {
+		if len(own) == 0 || g.leavesOut(two) {
+			continue
+		}
+		if p := f.postOf(own[0].Predicate); clips(f.withDone(p, own[0].Predicate), own, spansOf(rest, two)) {
+			f.follow(p, &own[0])
 			continue
 		}
 		name := f.named(g.Rule, own[0].Predicate)
@@ -229,9 +233,8 @@ func (f *Fence) suspects(g group, saved []int64) (pairs [][2]int32) {
 	return slices.Compact(pairs)
 }
 
-// postOfSpans is postOf with the time that is done with.
-func (f *Fence) postOfSpans(of *verdict.Predicate) post {
-	p := f.postOf(of)
+// withDone extends a predicate's post by the time that is done with.
+func (f *Fence) withDone(p post, of *verdict.Predicate) post {
 	p.reached = max(p.reached, f.DoneWith(of.Rule, of.Processes).Spans)
 	return p
 }
@@ -239,6 +242,9 @@ func (f *Fence) postOfSpans(of *verdict.Predicate) post {
 // clips reports whether rest is just what a post leaves of a pair's spans.
 func clips(p post, whole, rest []verdict.Verdict) bool {
 	last := whole[len(whole)-1]
+	if p.mayLack() && whole[0].From > p.reached {
+		return false
+	}
 	if last.To <= p.reached {
 		return len(rest) == 0 && (p.ended || !last.Ended)
 	}

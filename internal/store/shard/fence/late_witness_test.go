@@ -17,13 +17,28 @@ func TestAGroupsLateWitnessCountsOnlyInPublishedTime(t *testing.T) {
 		"its intervals end first":   {span(0, 90), 0, 70},
 		"it took over from another": {span(0, 90), 15, 70},
 	} {
-		f, found := New(isWide), violation("all", 10, 1)
+		f, found := New(formOf), violation("all", 10, 1)
 		c.saved.Predicate, found.Estimated, found.Overlap, found.Until = found.Predicate, true, 60, c.tookOver
 		f.Saved(&c.saved)
 		var got past.Period
 		f.Pass(&found, "late", func(v *verdict.Verdict) { got = past.Extent(v) })
 		if got != past.Between(10, c.want) {
 			t.Errorf("%s: it counts for %v", name, got)
+		}
+	}
+}
+
+func TestAWitnessWaitsUntilTheSavedOneHasEnded(t *testing.T) {
+	for end, want := range map[int64]int{11: 1, 22: 0} {
+		f, first, next := New(formOf), violation("all", 10, 1), wideSpan(end, 30)
+		var found Queue
+		found.Add(new(witness(10, 2, 12)))
+		for _, saved := range []*verdict.Verdict{&first, &next} {
+			f.Saved(saved)
+			found.sift(f)
+		}
+		if len(found.waiting) != want {
+			t.Errorf("the saved one ends at %d, and %d are news", end, len(found.waiting))
 		}
 	}
 }

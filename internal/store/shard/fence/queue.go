@@ -1,6 +1,9 @@
 package fence
 
 import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -57,7 +60,7 @@ func (q *Queue) sift(f *Fence) {
 	// behind holds the rules with verdicts left, which may yet need the saved groups.
 	behind := map[string]bool{}
 	keep := func(v verdict.Verdict) {
-		if !f.covers(&v) {
+		if f.mayOutlast(&v) || !f.covers(&v) {
 			left, behind[v.Rule] = append(left, queued{Verdict: v}), true
 		}
 	}
@@ -79,6 +82,16 @@ func (q *Queue) sift(f *Fence) {
 		}
 	}
 	q.waiting, q.sifted = left, len(left)
+}
+
+// mayOutlast reports whether a witness is news if the saved violation that stands, which cites another, turns out to be short.
+func (f *Fence) mayOutlast(v *verdict.Verdict) bool {
+	if v.Status != verdict.Violated || f.form(baseRule(v)) == Pair {
+		return false
+	}
+	name, cites := f.nameOf(baseRule(v), v.Processes), f.citesOf(v)
+	saved := f.openFinding(name, f.posts[name])
+	return saved != nil && past.CitedEnd(v) > saved.to+int64(v.Epsilon) && !slices.ContainsFunc(f.findings[name], func(s finding) bool { return s.cites == cites })
 }
 
 // Drain passes on all that waits, in the order in which it came.

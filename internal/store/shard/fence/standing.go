@@ -2,6 +2,7 @@ package fence
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
@@ -28,6 +29,12 @@ type leaves struct {
 
 func (l *leaves) unsaid() bool { return l.standing != nil && !l.violated }
 
+// unheard is a post's judged until the new judge has said anything of it. A violation may stand since before the checkpoint.
+const unheard = math.MinInt64 + 1
+
+// mayLack reports whether the new judge's next verdict may begin later than a reader expects one.
+func (p *post) mayLack() bool { return p.unsaid() || p.judged == unheard && !p.violated && !p.ended }
+
 // unsaidUpTo is unsaid for a violation that the new judge ends at a label. Two judges may date one end a little apart.
 func (p *post) unsaidUpTo(label int64) bool {
 	return p.unsaid() && label > p.published()+int64(p.standing.Epsilon)
@@ -48,7 +55,7 @@ func (f *Fence) noteSaid(name uint64) {
 func (f *Fence) noteEnding(p *post, v *verdict.Verdict) {
 	if v.Ended {
 		p.ending = nil
-	} else if p.ending == nil && f.wide(v.Rule) {
+	} else if p.ending == nil && f.form(v.Rule) == Wide {
 		p.ending = &verdict.Verdict{Predicate: v.Predicate, Ended: true}
 	}
 }
@@ -78,9 +85,38 @@ func (f *Fence) follow(p post, v *verdict.Verdict) {
 func (f *Fence) restate(p *post, emit func(*verdict.Verdict)) {
 	v := *p.standing
 	// Margins are counted from a verdict's start.
-	v.Predicate, v.From, v.Margins = f.named(v.Rule, v.Predicate), p.published(), verdict.Margins{}
+	v.Predicate, v.From, v.Margins, v.Restated = f.named(v.Rule, v.Predicate), p.published(), verdict.Margins{}, true
 	emit(&v)
 	p.extend(&v)
+}
+
+// sayUpTo covers any time between the saved verdicts and the new judge's next, in which a violation stood for that judge.
+func (f *Fence) sayUpTo(p *post, next *verdict.Verdict, emit func(*verdict.Verdict)) {
+	from := max(p.published(), f.DoneWith(next.Rule, next.Processes).Spans)
+	if p.unsaidUpTo(next.From) {
+		f.restate(p, emit)
+	} else if p.mayLack() && from < next.From {
+		// It is too short to be worth a second report, or there is none to give again. Neither is it clear.
+		emit(&verdict.Verdict{Predicate: next.Predicate, Status: verdict.Uncertain, Reason: verdict.Gap, From: from, To: next.From, Message: verdict.DatedApart})
+	}
+}
+
+// holdBack is for a saved violation that the new judge dates after the saved verdicts. Unless a violation stands already, its time is unsaid.
+func (f *Fence) holdBack(p post, v *verdict.Verdict) {
+	if !p.violated {
+		p.newest, p.reached, p.judged, p.standing = v.From, v.From, end(v), v.Clone()
+	}
+	f.posts[f.nameOf(v.Rule, v.Processes)] = p
+}
+
+// precedesRepeat reports whether a short span would end a standing violation that the new judge may be about to find, with a later date.
+func (f *Fence) precedesRepeat(p post, v *verdict.Verdict) bool {
+	short := v.Status != verdict.Violated && len(v.Intervals) == 0 && !v.Ended && v.To <= p.reached+int64(v.Epsilon)
+	if !short || !p.violated {
+		return false
+	}
+	saved := f.openFinding(f.nameOf(v.Rule, v.Processes), p)
+	return saved != nil && !saved.cited
 }
 
 // Unsettled reports whether Settle may have something to publish.

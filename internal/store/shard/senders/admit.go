@@ -61,7 +61,8 @@ func (t *Table) Save(s *Sender, f *event.Frame, labels Span, last bool) *Sender 
 	}
 	fresh := len(s.runs) == 0 || f.Incarnation != s.info.Incarnation
 	if fresh || f.Seq != s.info.NextSeq {
-		s.runs = append(s.runs, run{f.Incarnation, f.Seq, s.info.Events, admission.Opening(f), labels.First})
+		ousts := fresh && len(s.runs) > 0 && (!s.info.Sealed || s.GivenUp)
+		s.runs = append(s.runs, run{f.Incarnation, f.Seq, s.info.Events, admission.Opening(f), labels.First, ousts})
 	}
 	if fresh {
 		s.info.Incarnation, s.info.Asked, s.Began = f.Incarnation, f.Asked, labels.First

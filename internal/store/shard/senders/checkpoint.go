@@ -35,6 +35,7 @@ func (s *Sender) visit(c *serial.Codec) {
 	serial.Slice(c, &s.runs, func(r *run) {
 		serial.Ints(c, &r.incarnation, &r.seq, &r.pos, &r.opening)
 		serial.Ints(c, &r.first)
+		c.Bools(&r.ousts)
 	})
 	s.Marks.visit(c)
 	if s.spent < 0 || s.spent >= len(s.runs) {

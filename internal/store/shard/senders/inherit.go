@@ -24,8 +24,9 @@ func Inherit(old *released.Judge, began func(id uint32, pos uint64) (label int64
 			if label, dated := began(uint32(id), r.Pos); dated {
 				first = max(first, label)
 			}
-			s.runs = append(s.runs, run{r.Incarnation, r.Seq, r.Pos, r.Opening, first})
-			if i == 0 || r.Incarnation != p.Runs[i-1].Incarnation {
+			// How its incarnations ended is not read, so any of them may live on.
+			fresh := i == 0 || r.Incarnation != p.Runs[i-1].Incarnation
+			if s.runs = append(s.runs, run{r.Incarnation, r.Seq, r.Pos, r.Opening, first, fresh && i > 0}); fresh {
 				s.Began = first
 			}
 		}

@@ -61,6 +61,8 @@ type run struct {
 	// opening is that event's fingerprint, and first its label.
 	opening uint64
 	first   int64
+	// ousts says that the incarnation before it had not ended by itself, and so may live on.
+	ousts bool
 }
 
 // follows reports whether all of the run comes after an event.

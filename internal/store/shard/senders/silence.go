@@ -1,6 +1,7 @@
 package senders
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/admission"
@@ -70,6 +71,18 @@ func (t *Table) Contest(s *Sender, lasting time.Duration) { s.contestedUntil = t
 
 // TookOver reports whether its newest incarnation may have had another before it.
 func (s *Sender) TookOver() bool { return len(s.runs) > 1 || s.runs[0].seq > 1 }
+
+// rivalsLast is how long an incarnation that has lost its name may be the one that is then heard.
+// Without a bound, one crash would put all the time since in doubt.
+const rivalsLast = int64(time.Hour)
+
+// RivalledSince returns the label from which another incarnation may have lived beside the saved ones. No sign says which.
+func (s *Sender) RivalledSince() int64 {
+	if i := slices.IndexFunc(s.runs, func(r run) bool { return r.ousts && r.first >= s.Newest-rivalsLast }); i >= 0 {
+		return min(s.runs[i].first, s.Began)
+	}
+	return s.Began
+}
 
 // IsContested reports whether that time lasts.
 func (t *Table) IsContested(s *Sender) bool { return s.contestedUntil > t.now }

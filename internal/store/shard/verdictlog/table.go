@@ -6,6 +6,7 @@ import (
 	"time"
 	"unique"
 
+	"github.com/skewmon/skewmon/internal/base/prefetch"
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
@@ -155,6 +156,19 @@ func (t *table) use(v *verdict.Verdict, ordinal uint64) (u *usage, isNew bool) {
 	}
 	t.lastUsed[u.number] = ordinal
 	return u, isNew
+}
+
+// Foresee fetches what Append will need for some predicates, by their IDs.
+func (l *Log) Foresee(ids []uint32) {
+	t := &l.table
+	for _, id := range ids {
+		prefetch.Object(t.recentAt(id))
+	}
+	for _, id := range ids {
+		u := t.recentAt(id)
+		prefetch.Within[pairSlot](u.slot)
+		prefetch.Lines(prefetch.Item(t.lastUsed, u.number), 0, 0, 0, 0, 0)
+	}
 }
 
 func (t *table) recentAt(id uint32) *usage { return &t.recent[id&uint32(len(t.recent)-1)] }

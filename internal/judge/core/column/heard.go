@@ -1,0 +1,136 @@
+package column
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
+
+// Dialogue is what some spells of one process tell of its messages with another. A spell ended before one of the other's
+// began if its entry in Closes is at most that one's in Heard. Both count events from just before the first that closes one.
+type Dialogue struct {
+	// Closes rises, and is Unclosed for a spell that goes on. Heard never falls, and may miss a stamp.
+	Closes, Heard []int16
+
+	view          *View
+	first, end    int
+	stream        *Stream
+	origin        uint64
+	newest, ended []int16
+}
+
+// Unclosed is above every entry of Heard.
+const Unclosed = math.MaxInt16
+
+// Set finds the Closes of a view's spells from first up to end. It reports false if they are not of one run of events, or too many.
+// None may be a gap.
+func (d *Dialogue) Set(v *View, first, end int) bool {
+	d.view, d.first, d.end, d.stream, d.Closes = v, first, end, nil, slices.Grow(d.Closes[:0], end-first)
+	for spell := first + 1; spell <= end && spell < len(v.Classes); {
+		p, i, n := v.opened(spell, end+1)
+		if i == 0 || p.opens[i].row() < 0 || d.stream != nil && d.stream != p.stream {
+			return false
+		}
+		if d.stream == nil {
+			d.stream, d.origin = p.stream, p.Seq+uint64(p.opens[i].row())-1
+		}
+		if p.Seq+uint64(p.opens[i+n-1].row())-d.origin >= Unclosed {
+			return false
+		}
+		shift, opens := int(p.Seq-d.origin), p.opens[i:][:n]
+		if spell += n; opens[n-1].row()-opens[0].row() == n-1 {
+			// Each event has opened one, as is usual for a busy process.
+			d.Closes = append(d.Closes, counting()[opens[0].row()+shift:][:n]...)
+			continue
+		}
+		for _, o := range opens {
+			d.Closes = append(d.Closes, int16(o.row()+shift))
+		}
+	}
+	if len(d.Closes) < end-first {
+		d.Closes = append(d.Closes, Unclosed)
+	}
+	return d.stream != nil
+}
+
+var counting = sync.OnceValue(func() []int16 {
+	numbers := make([]int16, Unclosed)
+	for i := range numbers {
+		numbers[i] = int16(i)
+	}
+	return numbers
+})
+
+// Ended returns, for each count of events up to the last that closes a spell, how many spells they have closed.
+func (d *Dialogue) Ended() []int16 {
+	closes := d.Closes
+	if closes[len(closes)-1] == Unclosed {
+		closes = closes[:len(closes)-1]
+	}
+	if int(closes[len(closes)-1]) == len(closes) {
+		return counting()[:len(closes)+1]
+	}
+	d.ended = d.ended[:0]
+	for spell, closed := range closes {
+		for len(d.ended) < int(closed) {
+			d.ended = append(d.ended, int16(spell))
+		}
+	}
+	d.ended = append(d.ended, int16(len(closes)))
+	return d.ended
+}
+
+// opened returns the first of the view's pages that has a spell, the spell's index there, and how many it has from there up to end.
+func (v *View) opened(spell, end int) (p *Page, i, n int) {
+	if p, i = v.page(spell - 1); i+1 == len(p.opens) {
+		return p, 0, 0
+	}
+	return p, i + 1, min(len(p.opens)-i-1, min(end, len(v.Classes))-spell)
+}
+
+// Hear finds what its spells had Heard of the other's, once both are Set. It reports false if a stamp is not what it seems.
+func (d *Dialogue) Hear(other *Dialogue) bool {
+	d.Heard = append(slices.Grow(d.Heard[:0], d.end-d.first), 0)
+	for spell := d.first + 1; spell < d.end; {
+		p, i, n := d.view.opened(spell, d.end)
+		t, opens, heard := &p.Table, p.opens[i:][:n], d.Heard[len(d.Heard):][:n]
+		from, to := t.Ends[opens[0].row()].Links, t.Ends[opens[n-1].row()].Links
+		from -= min(from, heardStamps)
+		// newest has what was heard before each stamp, and after the last.
+		d.newest = slices.Grow(d.newest[:0], int(to-from)+1)[:to-from+1]
+		newest, ends, peer := d.newest, t.Ends, p.peerOf(other.stream)
+		if newest[0] = d.Heard[len(d.Heard)-1]; peer < 0 {
+			return false
+		}
+		for link := range t.Unusual(uint32(peer), from, to) {
+			if !other.bearsOut(t, link) {
+				return false
+			}
+		}
+		t.Newest(newest[1:], uint32(peer), from, to, other.origin, newest[0])
+		for k, o := range opens {
+			heard[k] = newest[ends[o.row()].Links-from]
+		}
+		d.Heard, spell = d.Heard[:len(d.Heard)+n], spell+n
+	}
+	// Nothing can have heard of the end of a spell that goes on.
+	for i := len(d.Heard) - 1; d.Heard[i] == Unclosed; i-- {
+		d.Heard[i]--
+	}
+	return true
+}
+
+// bearsOut reports whether a full stamp of its process agrees with the event that it names, or is too old to matter.
+func (d *Dialogue) bearsOut(t *event.Table, link uint32) bool {
+	return t.Link(link).Seq <= d.origin || slices.ContainsFunc(d.view.pages, func(p *Page) bool { return p.stream == d.stream && p.isNamed(t, link, 0) })
+}
+
+// mostSenders bounds a search among a page's.
+const mostSenders = 1 << 10
+
+// peerOf returns a stream's place among the page's first senders, or -1.
+func (p *Page) peerOf(s *Stream) int {
+	return slices.IndexFunc(p.Senders[:min(len(p.Senders), mostSenders)], func(sender Sender) bool { return sender.Stream == s })
+}

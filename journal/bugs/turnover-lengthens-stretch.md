@@ -1,0 +1,17 @@
+# Open: a change of members makes a short stretch `possible`
+
+**Found by** [100,000 fresh tight stories](../measurements/fresh-seeds.md), in three: 400051353, 400060815 and 400071504. dd2160c0 fails the first two alike.
+
+**How it shows.** A plain `all` rule over a pattern has `for: 8ms`, and epsilon is 5 ms. As others join or leave, one member that satisfies it may have been alone, for 5 ms at most. That is reported as a `possible` stretch.
+No such verdict was `proven`.
+
+**Cause, by reading.** A witness that leaves out joiners or leavers covers only its own label. Its stretch is then measured by labels, plus a whole reach.
+But those labels have used up the uncertainty already, and for mixed clocks the reach alone is over 8 ms. So it needs a `for` of no more than a few epsilons.
+
+| Weighed | Why not |
+|---|---|
+| Add no reach to such a witness | A stretch may have only such witnesses, and would then be too short. That gives a false `clear`, which is worse. |
+| Measure it between the joining or leaving and the member's own events | Exact, but the timeline is not told of those events. Not built. |
+| Measure it by its member's own events alone, as `mayHaveLasted` does where members are fixed | By reading only. A stretch can begin when a member that fails the rule leaves, and end when one joins, and the witness cites neither event. So those events still need their clocks carried into the timeline, and into its checkpoint. |
+
+**Test.** `TestAChangeOfMembersMakesNoStretchLong`.
