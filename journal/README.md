@@ -268,7 +268,7 @@ That judge has been deleted. These entries still say what was tried, and what it
 
 ## Bugs
 
-[bugs/](bugs) has a file for each bug, by its name: how it showed, its cause and its fix. [The known issues](../docs/known-issues.md) are those still open. These entries survey several, or argue that one is a limit:
+[bugs/](bugs) has a file for each bug, by its name: how it showed, its cause and its fix. [The known issues](../README.md#known-issues) are those still open. These entries survey several, or argue that one is a limit:
 
 - [Every known loss and wrong answer](bugs/losses-and-wrong-answers.md)
 - [Bugs that the oracle and `skewmon verify` found](bugs/bugs-found.md)

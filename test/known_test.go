@@ -32,15 +32,15 @@ func TestEachKnownIssueHasATestAndAJournalEntry(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, err := fs.ReadFile(root, "docs/known-issues.md")
+	page, err := fs.ReadFile(root, "README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	marked := names(`knownbug\.(?:Open|Sometimes)\([\w.]+, "([^"]+)"\)`, tests.String())
-	if listed := names(`\| \[([\w-]+)\]\(\.\./journal/bugs/`, string(page)); !slices.Equal(marked, listed) {
+	if listed := names(`(?m)^- \[([\w-]+)\]\(journal/bugs/`, string(page)); !slices.Equal(marked, listed) {
 		t.Errorf("tests are marked with the bugs\n%q\nand the known issues list\n%q", marked, listed)
 	}
-	for _, path := range names(`\(\.\./(journal/bugs/[^)]+)\)`, string(page)) {
+	for _, path := range names(`\((journal/bugs/[^)]+)\)`, string(page)) {
 		if _, err := fs.Stat(root, path); err != nil {
 			t.Error(err)
 		}

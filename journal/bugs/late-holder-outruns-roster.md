@@ -12,3 +12,7 @@ By reading, calls that time out make the shard not look like an older archive. T
 **A cure, not tried.** Such a node could ask its fellow holders for a roster that they are holding back, before it saves anything. Or the leader could refuse forwarded frames while it doubts. It was found too late to change how nodes start.
 
 **Test.** That test now reports this outcome as the known bug, and still requires every acknowledged event.
+
+## For users
+
+Archives from either side of a split are started after `trust-disk`, and a sender reaches the last of the older nodes just as it starts. The newer nodes stop, and say why. On a starved machine the others may also not wait for it. No loss was seen. Restore again, and start all nodes before any sender.

@@ -37,3 +37,7 @@ Three nodes shared three cores of a busy machine. 500 members of 15 KB left over
 
 **The charge was not kept.** The two bad runs were also the slowest, so the machine's load may explain them, and a test of the judge alone found its steps short without it.
 It also does harm. A costly rule gets shorter windows, and a fold ends with its window, so 300 members that leave 1 ms apart cited 22,921 states where the test allows 6,000.
+
+## For users
+
+Hundreds of members with states of many KB leave a violated `all` rule over a pattern, one by one for many seconds. The rest are cited at each leaving, or every 100 ms. For 500 members of 15 KB that took over 4 GB of each disk, and the shard's other verdicts took 0.5 s, and at worst 9 s.

@@ -2,7 +2,7 @@
 
 Speed work was to wait until no row here was open. The owner has since let it go on beside these, and it began with eleven open.
 A limit needs two executions that leave the same evidence and need different answers, and a second reader. Each name with no link has a file `NAME.md` in this folder.
-[The known issues](../../docs/known-issues.md) also list what only stalls.
+[The known issues](../../README.md#known-issues) also list what only stalls.
 
 | State | Bug | Note |
 |---|---|---|

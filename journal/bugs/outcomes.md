@@ -9,7 +9,7 @@ The outcomes were read from the journal and the tests, by a model that made none
 | Does not happen | The case was forced, and the answer was right. |
 | Unknowable | Two executions leave the same evidence and need different answers, and a second reader agreed. |
 | By design | The specification asks for it, or promises nothing else. |
-| Known issue | [The README](../../docs/known-issues.md) lists it, and its test is expected to fail. |
+| Known issue | [The README](../../README.md#known-issues) lists it, and its test is expected to fail. |
 | **Not settled** | None of those. A fault that merely did not show again is not settled. |
 
 | Row | What | Outcome |

@@ -32,3 +32,7 @@ Each is one run of that seed, on three or four cores of a busy machine.
 The likeliest cure is to copy a relay that most of a shard's walks need, as [the earlier design](../../experiments/copying-relays) did for all. Or a pair could stop searching while its questions wait, so that the backlog stays on disk.
 
 **Test.** `TestABacklogOfQuestionsDoubtsNoRelayThatIsWell` shows the first step: 350 of 600 candidates are doubted and tried again, though their relay is well. Only the command above shows the rest.
+
+## For users
+
+Several shards have thousands of candidates a second each, among processes that exchange stamps across shards, and their cores are nearly full. Then the nodes are down for some seconds. The cluster does not catch up while that load lasts. Events get 429, pairs are `uncertain relay`, memory triples, and a restarted node is not ready. The fifth release held that load. Add cores, or use one shard.

@@ -39,3 +39,7 @@ Such a tick counts as data in a replica's lineage. The fifth release cannot read
 
 The heirs could date the last kind themselves only if nobody had heard the date. But gossip tells it to other shards, and a batch of verdicts that is already on its way may be committed between the change and its tick.
 Both would have to wait for the record, and the ledger releases batches ahead of the machine. That was not built, and the shard waits instead of guessing.
+
+## For users
+
+The last old node dies just after a split, or after a change of rules whose date is not in the log. Up to the fifth release, that is one for which the shard was not held. From this one on, it is one that is yet to be answered. The shard saves nothing until an old node is back.

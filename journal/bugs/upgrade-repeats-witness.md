@@ -19,3 +19,7 @@ A tester found it, from 29ccf4dc. A count's violation had been reported, and end
 Left to try: mark a witness that still stands from the checkpoint itself, and find an older one through the index by time.
 
 **[The new judge](../decisions/taking-over-from-the-old-judge.md) does not repeat it,** since it drops what the old one was done with. The test now requires that. It is still repeated if the member returns while the bridge serves, and the bridge cannot be changed.
+
+## For users
+
+An earlier release reported an `all` rule's violation over 32 MiB of verdicts ago, it ends while a member is silent, and that member returns while the bridge serves. It is reported once more, under `RULE/via/MEMBER`.

@@ -114,7 +114,7 @@ With `--network` on an idle machine it had [80 to 98 ms](../decisions/distance-s
 
 ## Loads that are not held
 
-These are the [known issue](../../docs/known-issues.md) `late-under-load`. Each figure is one run, with nodes of **two cores** on a machine that other work kept busy. Loads are in changes a second.
+These are the [known issue](../../README.md#known-issues) `late-under-load`. Each figure is one run, with nodes of **two cores** on a machine that other work kept busy. Loads are in changes a second.
 A load is held if no verdict is over 10 s late, counted from the end of any fault. Past it, the judge worked for 70 to 100% of the time, and a node used 1.4 to 1.9 of its cores.
 Nodes that are seconds behind have taken [up to 493 MB](quicker-recovery.md) at 1.2M.
 

@@ -1,7 +1,7 @@
 // Package knownbug marks a test as expected to fail, until the bug that it shows is fixed.
 //
 // The test runs as any other, and reports the bug's own symptom through Shows. Every other
-// failure still fails it. docs/known-issues.md lists each bug by the same name.
+// failure still fails it. The README lists each bug by the same name.
 package knownbug
 
 import (
