@@ -21,6 +21,9 @@ import (
 const (
 	// surveyEvery is how often the replicas ask about each other, while their judges differ.
 	surveyEvery = 50 * time.Millisecond
+	// goneAfter is how many surveys in a row a replica must miss to count as gone, which takes 3 s or more.
+	// Surveys are counted, and not time, since the silence may be the asker's own pause.
+	goneAfter = 60
 	// A rehearsal lasts restsPerCopy times as long as it took to catch up, or longestRest, before a newer checkpoint is copied only to shorten it.
 	restsPerCopy, longestRest = 10, 10 * time.Minute
 	// Nothing expires in a rehearsal, so only a newer checkpoint frees room. It is copied once one of roomParts of
@@ -101,6 +104,8 @@ type survey struct {
 	free   int64
 	voters int
 	silent []uint64
+	// awaited says that a silent voter does not count as gone yet.
+	awaited bool
 	// learner says that the replica itself is no voter.
 	learner bool
 }
@@ -153,7 +158,7 @@ func (s survey) handoverDue() bool {
 	}
 	if s.own.InCharge == s.own.Own {
 		// It is too late for the old judge, so this is due only if the heirs are gone.
-		return s.find(func(o Standing) bool { return o.Own == s.own.Own && (!o.Role.LogOnly() || o.Since < s.own.Since) }) == 0
+		return !s.awaited && s.find(func(o Standing) bool { return o.Own == s.own.Own && (!o.Role.LogOnly() || o.Since < s.own.Since) }) == 0
 	}
 	return s.alike(always) >= s.quorum()
 }
@@ -217,6 +222,19 @@ type succession struct {
 	// mostFree is the most that the volume has had during the rehearsal that follows entry from.
 	from     uint64
 	mostFree int64
+	// missed counts the surveys in a row that each silent voter has missed.
+	missed map[uint64]int
+}
+
+// noteSilence returns the survey, with what the earlier ones say of its silent voters.
+func (w *succession) noteSilence(s survey) survey {
+	missed := map[uint64]int{}
+	for _, id := range s.silent {
+		missed[id] = w.missed[id] + 1
+		s.awaited = s.awaited || missed[id] < goneAfter
+	}
+	w.missed = missed
+	return s
 }
 
 // needsRoom goes by the volume, since the node's other rehearsals fill it too.
@@ -262,7 +280,7 @@ func (g *Group) watchSuccession(ctx context.Context) {
 		unsaved := g.Serving() && g.Saved() < w.found
 		_, w.found = g.Machine.Verdicts().Bounds()
 		if unsaved || g.sole.Load() || g.LogOnly() || w.rehearsed {
-			g.heedSurvey(g.survey(ctx), &w)
+			g.heedSurvey(w.noteSilence(g.survey(ctx)), &w)
 		}
 	}
 }

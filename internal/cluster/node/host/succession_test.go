@@ -61,6 +61,32 @@ func TestWhoProposesAHandoverAndWhoSavesAlone(t *testing.T) {
 	}
 }
 
+func TestAnHeirIsGoneOnlyAfterALongSilence(t *testing.T) {
+	heir := Standing{shard.Standing{Role: shard.Judging, Own: 5, InCharge: 5, Since: 80, From: 90}, true, true, 85}
+	wiped := rehearsing(0)
+	wiped.InCharge, wiped.Since = 5, 80
+	answered, unanswered := surveyOf(wiped, heir), surveyOf(wiped)
+	answered.silent, unanswered.silent = []uint64{2}, []uint64{1, 2}
+	var w succession
+	proposes := func(s survey) bool {
+		s = w.noteSilence(s)
+		return s.handoverDue() && s.inherits()
+	}
+	for range 3 {
+		if proposes(answered) {
+			t.Fatal("it takes the shard from an heir that answers")
+		}
+		for missed := 1; missed < goneAfter; missed++ {
+			if proposes(unanswered) {
+				t.Fatalf("it takes the shard from an heir that has missed %d surveys", missed)
+			}
+		}
+	}
+	if !proposes(unanswered) {
+		t.Error("it never takes the shard from an heir that has died")
+	}
+}
+
 // A split straight after a checkpoint is judged, and not rehearsed.
 func TestAnHeirCopiesTheCheckpointThatTheNewestHasOnDisk(t *testing.T) {
 	split := rehearsing(21)
