@@ -137,6 +137,19 @@ func TestAReplicaThatLagsIsNotSentItsBacklogAgain(t *testing.T) {
 	}
 }
 
+func TestABatchThatTheLogHoldsIsNotProposedAgainWhileItsCommitIsSlow(t *testing.T) {
+	r := newRig()
+	r.add(100_000, false)
+	r.step(0)
+	r.backlog = int64(len(r.proposed[0]))
+	for r.now < laggingRetry {
+		r.step(10 * time.Millisecond)
+	}
+	if len(r.proposed) != 1 {
+		t.Errorf("it was proposed %d times", len(r.proposed))
+	}
+}
+
 func TestABatchThatIsCommittedIsNotProposedAgain(t *testing.T) {
 	r := newRig()
 	r.add(1, false)
