@@ -14,7 +14,7 @@ import (
 )
 
 // stateVersion covers a checkpoint's state, and the files that it lists. Those from bridgeState on are read.
-const stateVersion = 10
+const stateVersion = 11
 
 // replayBytes of verdicts call for a checkpoint, however few entries led to them.
 const replayBytes = 128 << 20

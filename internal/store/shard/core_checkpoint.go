@@ -12,8 +12,8 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
-// coreVersion begins the new judge's part of a checkpoint. The old judge's versions are all lower.
-const coreVersion = 64
+// coreVersion begins the judge's part of a checkpoint. The sixth release wrote oldestCore, and those before it less.
+const oldestCore, coreVersion = 64, serial.Seventh
 
 // storedVersion is a version of the rules that the engine still refers to. The machine keeps only the newest for sure.
 type storedVersion struct {
@@ -55,7 +55,7 @@ func (j *coreJudge) checkpoint(b []byte) []byte {
 func (j *coreJudge) restore(config core.Config, checkpoint []byte) (err error) {
 	var older []storedVersion
 	var engine []byte
-	c := serial.Reader(coreVersion, coreVersion, checkpoint)
+	c := serial.Reader(oldestCore, coreVersion, checkpoint)
 	j.visit(c, &older)
 	c.Blob(&engine)
 	if err := c.Close(); err != nil {

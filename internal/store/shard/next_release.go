@@ -18,12 +18,12 @@ var NextJudge = Judge{Version: CoreJudge.Version + 1, Rests: func(index uint64) 
 // When you change the judge, once in a release:
 //
 //   - Raise Version if any log could give other verdicts, another order of them, or another checkpoint. If in doubt, raise it.
-//   - Go on reading the checkpoints, entries, memos and saved verdicts of every release since the fifth.
+//   - Go on reading the checkpoints, entries, memos and saved verdicts of every release since the fifth. See serial.Seventh.
 //   - Go on saving every frame that those saved. A new reason to refuse one must yield to a rehearsal, or the handover stops.
 //   - Keep what names a verdict: its rule, its processes in their order, and the event that opens each interval that it cites.
 //     The fence goes by those.
 //   - If an entry, a copy between shards or the rules take a form that the last release cannot read, follow transport.Version.
-var CoreJudge = Judge{Version: 7}
+var CoreJudge = Judge{Version: 8}
 
 func (j Judge) rests(index uint64) bool { return j.Rests != nil && j.Rests(index) }
 

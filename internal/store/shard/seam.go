@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	seamVersion = 3
+	seamVersion = serial.Seventh
 	// Some predicates never pass a fence, since they have ended. It is taken down once it has stood
 	// this long, if all that run have passed it or the verdicts before it have expired.
 	seamLasts = 10 * time.Minute

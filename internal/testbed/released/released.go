@@ -17,6 +17,7 @@ import (
 const (
 	Fourth = "29ccf4dc"
 	Fifth  = "bc6d8532"
+	Sixth  = "dd2160c0"
 )
 
 // Bridge returns the path of the program that scripts/build-bridge makes.

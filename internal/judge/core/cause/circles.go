@@ -17,7 +17,13 @@ type Circles struct {
 	of map[string]*circle
 	// overflowed puts all processes in one.
 	overflowed bool
+	// If they are partial, they lack the messages that were received up to the label began.
+	partial bool
+	began   int64
 }
+
+// BeginAfter is for a judge that takes over from one which kept no circles. Any chain may lead from an event up to the label.
+func (all *Circles) BeginAfter(label int64) { all.partial, all.began = true, label }
 
 // circle is a node of a union-find.
 type circle struct {
@@ -72,7 +78,8 @@ func (all *Circles) Forget(process string) { delete(all.of, process) }
 
 // Visit saves or restores them, as each name with the number of its circle.
 func (all *Circles) Visit(c *serial.Codec) {
-	c.Bools(&all.overflowed)
+	c.Bools(&all.overflowed, &all.partial)
+	serial.Ints(c, &all.began)
 	names, numbers, restored := slices.Sorted(maps.Keys(all.of)), map[*circle]int{}, map[int]*circle{}
 	serial.Slice(c, &names, func(name *string) {
 		own := all.find(*name)
@@ -141,7 +148,7 @@ func (w *Walker) tieOf(e, f *column.Point) (Tie, Need) {
 
 // mayHear reports whether this judge knows of messages that may carry an event to a process. One with no Stream stands for many.
 func (w *Walker) mayHear(process string, e *column.Point) bool {
-	return e.Stream == nil || w.Circles.Together(e.Stream.Process, process)
+	return e.Stream == nil || w.Circles.partial && e.Label() <= w.Circles.began || w.Circles.Together(e.Stream.Process, process)
 }
 
 // giveUp ends a walk that has stopped short in some processes. Where a chain from e may lead to one, the walk lacks that for good.

@@ -114,7 +114,7 @@ func (all *Answers) Visit(c *serial.Codec) {
 	slices.Sort(saved)
 	serial.Slice(c, &saved, c.String)
 	for i := 0; c.Reading() && i < len(saved); i++ {
-		one, g := serial.Reader(answerVersion, answerVersion, []byte(saved[i])), given{}
+		one, g := serial.Reader(oldestAnswers, answerVersion, []byte(saved[i])), given{}
 		if visit(one, &g); one.Close() != nil {
 			c.Fail(one.Close())
 		}
@@ -122,7 +122,7 @@ func (all *Answers) Visit(c *serial.Codec) {
 	}
 }
 
-const answerVersion = 1
+const oldestAnswers, answerVersion = 1, serial.Seventh
 
 // EncodeAnswers gives the form in which a log holds them.
 func EncodeAnswers(answers []Answer) []byte {
@@ -133,7 +133,7 @@ func EncodeAnswers(answers []Answer) []byte {
 
 // DecodeAnswers undoes EncodeAnswers.
 func DecodeAnswers(data []byte) (answers []Answer, _ error) {
-	c := serial.Reader(answerVersion, answerVersion, data)
+	c := serial.Reader(oldestAnswers, answerVersion, data)
 	serial.Slice(c, &answers, func(a *Answer) { a.Visit(c) })
 	return answers, c.Close()
 }
@@ -153,8 +153,10 @@ func (q *Question) visit(c *serial.Codec) {
 	serial.Ints(c, &q.From.HLC.C)
 	visitStamp(c, &q.To)
 	serial.Near(c, &q.Since, column.Dawn)
-	serial.Ints(c, &q.Tie)
-	serial.Ints(c, &q.Clock.Traits)
+	if c.Since(serial.Seventh) {
+		serial.Ints(c, &q.Tie)
+		serial.Ints(c, &q.Clock.Traits)
+	}
 	serial.Ints(c, &q.Clock.Shift, &q.Clock.Span.Lo, &q.Clock.Span.Hi)
 	bounds := q.Clock.Bounds[:min(max(q.Clock.N, 0), event.MaxBounds)]
 	serial.Slice(c, &bounds, func(b *event.Bound) {

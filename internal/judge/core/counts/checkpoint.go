@@ -12,7 +12,10 @@ func (r *rule) Visit(c *serial.Codec) {
 	for m := range r.members {
 		serial.Ints(c, &r.members[m].watermark, (*int64)(&r.members[m].currentAt))
 	}
-	serial.Ints(c, &r.released, &r.founded, &r.begin, &r.haste, &r.echo.label, (*int64)(&r.since))
+	serial.Ints(c, &r.released, &r.founded, &r.begin, &r.echo.label, (*int64)(&r.since))
+	if c.Since(serial.Seventh) {
+		serial.Ints(c, &r.haste)
+	}
 	serial.Ints(c, &r.vanguard.label, (*int64)(&r.vanguard.at))
 	serial.Ints(c, &r.opened)
 	c.Bools(&r.AtFront)
@@ -61,7 +64,14 @@ func (r *rule) visitPass(c *serial.Codec, p *pass) {
 	for _, w := range []*witness{&p.current, &p.former, &p.narrow} {
 		w.visit(c)
 	}
-	serial.Slice(c, &p.held, func(w *witness) { w.visit(c) })
+	if c.Since(serial.Seventh) {
+		serial.Slice(c, &p.held, func(w *witness) { w.visit(c) })
+	} else {
+		var newest witness
+		if newest.visit(c); len(newest.cut) > 0 {
+			p.held = []witness{newest}
+		}
+	}
 	p.line.Visit(c, r.Env.Trial(), func(w *witness) { w.visit(c) })
 }
 

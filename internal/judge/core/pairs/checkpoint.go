@@ -143,7 +143,10 @@ func (t *terms) visit(c *serial.Codec) {
 func (g *group) Visit(c *serial.Codec) {
 	g.visitRule(c)
 	serial.Ints(c, &g.horizon, &g.median, &g.reached)
-	serial.Ints(c, &g.sinceChosen, &g.inGeneration, &g.doubted)
+	serial.Ints(c, &g.sinceChosen, &g.inGeneration)
+	if c.Since(serial.Seventh) {
+		serial.Ints(c, &g.doubted)
+	}
 	serial.Slice(c, (*[]era)(&g.eras), func(e *era) {
 		serial.Ints(c, &e.from, &e.sharpest)
 		e.tiers[sharp].Visit(c)
@@ -157,7 +160,11 @@ func (g *group) Visit(c *serial.Codec) {
 		member := &g.members[m]
 		serial.Ints(c, &member.rank)
 		serial.Near(c, &member.changed, g.Marks[m].Old)
-		serial.Near(c, &member.crowded, column.Dawn)
+		if c.Since(serial.Seventh) {
+			serial.Near(c, &member.crowded, column.Dawn)
+		} else {
+			member.crowded = column.Dawn
+		}
 		c.Bools(&member.active, &member.queued)
 		member.basis.visit(c, like)
 		like = member.basis

@@ -35,8 +35,14 @@ func (s *Sender) visit(c *serial.Codec) {
 	serial.Slice(c, &s.runs, func(r *run) {
 		serial.Ints(c, &r.incarnation, &r.seq, &r.pos, &r.opening)
 		serial.Ints(c, &r.first)
-		c.Bools(&r.ousts)
+		if c.Since(serial.Seventh) {
+			c.Bools(&r.ousts)
+		}
 	})
+	// The sixth release did not note how an incarnation ended, so any of them may live on.
+	for i := 1; !c.Since(serial.Seventh) && i < len(s.runs); i++ {
+		s.runs[i].ousts = s.runs[i].incarnation != s.runs[i-1].incarnation
+	}
 	s.Marks.visit(c)
 	if s.spent < 0 || s.spent >= len(s.runs) {
 		c.Fail(errors.New("a process has no events"))
