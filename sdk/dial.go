@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
@@ -17,17 +18,17 @@ const dialTimeout = 5 * time.Second
 // dialSession connects to a node and waits until it is ready, and if picky
 // also not behind. It calls notReady if the node says that it is not yet.
 func dialSession(ctx context.Context, l *link, addr string, picky bool, notReady func()) (*session, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := dialtime.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := l.cfg.dial(ctx, addr)
 	if err != nil {
-		return nil, err
+		return nil, dialtime.Explain(ctx, err)
 	}
 	s := newSession(l, addr, conn)
 	keep := context.AfterFunc(ctx, s.stop)
 	err = s.greet(picky, notReady)
 	if !keep() {
-		return nil, ctx.Err()
+		return nil, context.Cause(ctx)
 	}
 	if err != nil {
 		s.stop()

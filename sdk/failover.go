@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
@@ -110,8 +111,9 @@ func (l *link) watch(ctx context.Context, s *session, homing time.Duration) *ses
 	ailing := func() bool { return s.untilAiling() <= 0 }
 	// glance looks for a while, unless s comes to need a successor first.
 	glance := func(look search) *session {
-		giveUp := time.Now().Add(time.Second)
-		look.wanted = func() bool { return !ailing() && time.Now().Before(giveUp) }
+		ctx, cancel := dialtime.WithTimeout(ctx, time.Second)
+		defer cancel()
+		look.wanted = func() bool { return !ailing() }
 		return l.find(ctx, look)
 	}
 	for homeAt := time.Now().Add(homing + rand.N(homing)); sleep(ctx, max(s.untilAiling(), time.Millisecond)); {

@@ -20,6 +20,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 	"github.com/skewmon/skewmon/internal/base/newcomers"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
@@ -69,7 +70,7 @@ type Client struct {
 // which it prefers in that order.
 func New(addresses []string, credentials secure.Client) *Client {
 	c := &Client{token: credentials.Token, cluster: new(clusterid.Pin), http: &http.Client{CheckRedirect: followSameRequest, Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         dialtime.Dialer(dialTimeout),
 		TLSClientConfig:     credentials.TLS,
 		TLSHandshakeTimeout: dialTimeout,
 		IdleConnTimeout:     time.Minute,
@@ -113,7 +114,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 func (c *Client) ask(ctx context.Context, node, method, path string, body []byte, timeout time.Duration) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	// This also covers sending the body, which a frozen node never finishes taking.
-	alarm := time.AfterFunc(timeout+time.Duration(len(body))*slowestByte, func() { cancel(errSilent) })
+	ctx, alarm := dialtime.AfterFunc(ctx, timeout+time.Duration(len(body))*slowestByte, errSilent, cancel)
 	defer alarm.Stop()
 	answer, err := c.exchange(ctx, node, method, path, body)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 	"github.com/skewmon/skewmon/internal/base/newcomers"
 )
 
@@ -49,7 +50,7 @@ func (c *Client) known() []string {
 func (c *Client) Fill(ctx context.Context, address, path string, into []byte) error {
 	fill := func(node string) (io.ReadCloser, error) {
 		// This covers the body too, which a frozen node never finishes.
-		ctx, cancel := context.WithTimeoutCause(ctx, answerTimeout+time.Duration(len(into))*slowestByte, errSilent)
+		ctx, cancel := dialtime.WithTimeoutCause(ctx, answerTimeout+time.Duration(len(into))*slowestByte, errSilent)
 		defer cancel()
 		answer, err := c.exchange(ctx, node, http.MethodGet, path, nil)
 		if err != nil {

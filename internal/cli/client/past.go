@@ -13,6 +13,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/build"
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -78,7 +79,7 @@ func (c *Client) askFrames(ctx context.Context, path string, request any, decode
 	}
 	path += "?" + url.Values{api.BuildParameter: {build.Version()}}.Encode()
 	ask := func(node string) (io.ReadCloser, error) {
-		ctx, cancel := context.WithTimeoutCause(ctx, pastTimeout, errSilent)
+		ctx, cancel := dialtime.WithTimeoutCause(ctx, pastTimeout, errSilent)
 		defer cancel()
 		answer, err := c.exchange(ctx, node, http.MethodPost, path, body)
 		if err != nil {

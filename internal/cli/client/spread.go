@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
@@ -145,7 +146,7 @@ func (s *spreader) survey(ctx context.Context) sources {
 
 // askHolders adds the answer, or else nil, of each node that has not been asked.
 func (c *Client) askHolders(ctx context.Context, nodes []string, answers map[string]*api.Holders) {
-	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
+	ctx, cancel := dialtime.WithTimeout(ctx, surveyEvery)
 	defer cancel()
 	nodes = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(nodes))), func(node string) bool {
 		_, asked := answers[node]

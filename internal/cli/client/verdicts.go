@@ -185,13 +185,13 @@ func (s *subscriber) read(ctx context.Context, node string, patience time.Durati
 	from, path := string(s.cursor), s.path(patience)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
-	defer alarm.Stop()
 	body, err := s.client.ask(ctx, node, http.MethodGet, path, nil, patience)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
+	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
+	defer alarm.Stop()
 	if s.strand != nil {
 		// The other shards must not wait while this one looks for a node.
 		defer s.strand.release()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 )
 
 // Dial opens a connection.
@@ -15,7 +17,7 @@ type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 func Redial(dial Dial, every, timeout time.Duration) Dial {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		// A Transport lets a dial outlive its request. This one ends a little later, so that the request's own timeout is what shows.
-		ctx, cancel := context.WithTimeout(ctx, timeout+every)
+		ctx, cancel := dialtime.WithTimeout(ctx, timeout+every)
 		defer cancel()
 		opened, failure := make(chan net.Conn), make(chan error, 1)
 		attempt := func(within context.Context) error {
@@ -40,8 +42,10 @@ func Redial(dial Dial, every, timeout time.Duration) Dial {
 				return nil, err
 			case <-ticks:
 				go func() {
-					period, end := context.WithTimeout(ctx, every)
+					// Its lookup must not put off the request's timeout, which the first attempt is using.
+					period, end := context.WithTimeout(context.Background(), every)
 					defer end()
+					defer context.AfterFunc(ctx, end)()
 					_ = attempt(period)
 				}()
 			}

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 )
 
 const maxAnswerBytes = 4 << 20
@@ -33,7 +35,7 @@ type Probe struct {
 
 // ask returns a state, or none, and why it is not one that an answer gave.
 func (p *Probe) ask(ctx context.Context, url string) (state string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
+	ctx, cancel := dialtime.WithTimeout(ctx, p.Timeout)
 	defer cancel()
 	var seen signs
 	a, err := p.fetch(seen.watch(ctx), url)
@@ -41,6 +43,8 @@ func (p *Probe) ask(ctx context.Context, url string) (state string, err error) {
 	case err == nil:
 	case seen.spoke.Load():
 		return "", fmt.Errorf("the answer cannot be read: %w", cause(err))
+	case errors.Is(context.Cause(ctx), dialtime.ErrLookup):
+		return "", dialtime.ErrLookup
 	case ctx.Err() != nil:
 		return p.NoAnswer, fmt.Errorf("%w within %v", errTimedOut, p.Timeout)
 	case seen.wantsCertificate.Load():

@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 )
 
 const (
@@ -161,11 +163,40 @@ func (c *Calls) take(ctx context.Context, addr string) (*line, error) {
 		return idle[len(idle)-1], nil
 	}
 	c.mu.Unlock()
-	conn, err := c.port.Dial(ctx, addr, callService)
-	if err != nil {
+	return c.dial(ctx, addr)
+}
+
+// dial goes on for the sake of later calls if its caller gives up during the lookup, which may outlast every caller.
+func (c *Calls) dial(ctx context.Context, addr string) (*line, error) {
+	dialing, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	dialing, timer := dialtime.AfterFunc(dialing, dialTimeout, context.DeadlineExceeded, cancel)
+	opened, failed := make(chan *line), make(chan error, 1)
+	go func() {
+		defer cancel(nil)
+		defer timer.Stop()
+		conn, err := c.port.Dial(dialing, addr, callService)
+		if err != nil {
+			failed <- err
+			return
+		}
+		l := newLine(conn)
+		select {
+		case opened <- l:
+		case <-ctx.Done():
+			c.release(addr, l, true)
+		}
+	}()
+	select {
+	case l := <-opened:
+		return l, nil
+	case err := <-failed:
 		return nil, err
+	case <-ctx.Done():
+		if !timer.LookingUp() {
+			cancel(nil)
+		}
+		return nil, fmt.Errorf("peer %s: %w", addr, context.Cause(ctx))
 	}
-	return newLine(conn), nil
 }
 
 // release keeps a healthy line for the next call. A broken one suggests that

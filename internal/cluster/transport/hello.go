@@ -10,6 +10,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 )
 
 // Version numbers everything that peers say to each other, the log's entries included. A node talks to any peer with which
@@ -81,11 +83,11 @@ func (p *Port) identify(conn net.Conn) uint64 {
 
 // Dial opens a connection of its own to a service of the peer at addr.
 func (p *Port) Dial(ctx context.Context, addr, service string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := dialtime.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(p.cfg.Via[addr], addr))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("peer %s: %w", addr, dialtime.Explain(ctx, err))
 	}
 	conn := p.cfg.Wrap(raw)
 	if p.cfg.PeerTLS != nil {
@@ -97,7 +99,7 @@ func (p *Port) Dial(ctx context.Context, addr, service string) (net.Conn, error)
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	err = greet(conn, hello{Version, Oldest, p.identify(raw), p.cfg.Self, addr, service})
 	if !stop() {
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		_ = raw.Close()

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 	"github.com/skewmon/skewmon/internal/cli/client"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
@@ -141,7 +142,7 @@ func (e *Engine) connect(ctx context.Context, config Config, credentials secure.
 		add(ours)
 	}
 	for _, address := range config.Hosts {
-		conn, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", address)
+		conn, err := dialtime.Dialer(patience)(ctx, "tcp", address)
 		if err != nil {
 			return fmt.Errorf("is `skewmon lab host` running there? %w", err)
 		}

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/skewmon/skewmon/internal/base/dialtime"
 )
 
 const (
@@ -32,11 +34,12 @@ const (
 	passOnHolds = 8
 )
 
+var errNoAnswer = fmt.Errorf("no answer within %v", postTimeout)
+
 // A redirect would turn the POST into a GET, whose success would mean nothing.
 var client = &http.Client{
 	// Messages are seldom close enough together for a connection to be worth keeping.
 	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true},
-	Timeout:       postTimeout,
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 
@@ -208,6 +211,8 @@ func (r *receiver) now(ctx context.Context) (time.Time, error) {
 }
 
 func exchange(ctx context.Context, method, address string, body []byte) (status int, _ http.Header, _ error) {
+	ctx, cancel := dialtime.WithTimeoutCause(ctx, postTimeout, errNoAnswer)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, withoutURL(err)
