@@ -104,6 +104,9 @@ func (g *Grant) CheckProcess(process string) error {
 // burst is for how long an idle token saves up.
 const burst = time.Second
 
+// longestDebt keeps one charge from overflowing. It is more than the largest request costs at the least rate.
+const longestDebt = 24 * time.Hour
+
 // Take charges for some bytes, unless the token is in debt. It may then owe for them: otherwise
 // a request of more than a second's worth could never pass, and clients resend theirs whole.
 func (g *Grant) Take(bytes int64, now func() time.Time) error {
@@ -153,5 +156,5 @@ func (g *Grant) charge(bytes int64, now time.Time) {
 	if full := now.Add(-burst); g.paidAt.Before(full) {
 		g.paidAt = full
 	}
-	g.paidAt = g.paidAt.Add(time.Duration(float64(bytes) / float64(g.Rate) * float64(time.Second)))
+	g.paidAt = g.paidAt.Add(time.Duration(min(float64(bytes)/float64(g.Rate)*float64(time.Second), float64(longestDebt))))
 }

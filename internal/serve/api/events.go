@@ -103,7 +103,12 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 		return s.explainRefusal(r.Context(), classify(err), nil)
 	}
 	team := grantOf(r)
-	if err := team.Take(max(r.ContentLength, 0), time.Now); err != nil {
+	// One that is too large is refused unread, and costs nothing.
+	charge := r.ContentLength
+	if charge < 0 || charge > MaxBodyBytes {
+		charge = 0
+	}
+	if err := team.Take(charge, time.Now); err != nil {
 		return &Error{Code: CodeOverloaded, Outcome: Refused, Message: err.Error()}
 	}
 	var frames []jsonl.Frame
