@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/ingest/wire"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -73,7 +74,7 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 	case <-l.tried.Done():
 	case <-time.After(firstContactWait):
 	}
-	if _, err := l.status(); isRefusal(err) {
+	if _, err := l.status(); wire.IsRefusal(err) {
 		return nil, errors.Join(fmt.Errorf("skewmon: %w", err), c.Close())
 	}
 	return c, nil

@@ -2,7 +2,6 @@ package sdk
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/dialtime"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
-	"github.com/skewmon/skewmon/internal/ingest/wire"
 )
 
 const (
@@ -36,13 +34,6 @@ const (
 )
 
 var errNotReady = errors.New("the node is not ready: it has no quorum, or is catching up")
-
-// isRefusal reports whether trying again cannot help without a change of settings.
-func isRefusal(err error) bool {
-	_, rejected := errors.AsType[*wire.RejectionError](err)
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return rejected || untrusted
-}
 
 func unreachable(failures map[string]error) error {
 	errs := []error{errors.New("not connected")}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/sdk"
 )
@@ -50,21 +51,27 @@ func skewmonOpen(nodes, name *C.char, options *C.skewmon_options, number *C.skew
 	if options.incarnation > event.MaxTime || options.buffer_bytes > math.MaxInt || options.heartbeat_ms > math.MaxUint32 {
 		return invalid("an option is out of range")
 	}
-	to := destination{strings.ReplaceAll(C.GoString(nodes), " ", ""), C.GoString(options.credentials), time.Duration(options.heartbeat_ms) * time.Millisecond}
+	to := destination{nodes: strings.ReplaceAll(C.GoString(nodes), " ", ""), heartbeat: time.Duration(options.heartbeat_ms) * time.Millisecond}
 	for node := range strings.SplitSeq(to.nodes, ",") {
 		if _, _, err := net.SplitHostPort(node); err != nil || strings.Contains(node, "/") {
 			return invalid(`nodes must be as "HOST:PORT,HOST:PORT"`)
 		}
 	}
-	c, err := connect(to)
+	var err error
+	if to.credentials, err = secure.LoadClient(C.GoString(options.credentials)); err != nil {
+		return result(err, C.SKEWMON_REFUSED)
+	}
+	c := connect(to)
+	client, err := c.client()
 	if err != nil {
+		c.release()
 		return result(err, C.SKEWMON_REFUSED)
 	}
 	own := []sdk.Option{sdk.WithIncarnation(uint64(options.incarnation))}
 	if options.buffer_bytes > 0 {
 		own = append(own, sdk.WithBuffer(int(options.buffer_bytes)))
 	}
-	p, err := c.client.Process(C.GoString(name), own...)
+	p, err := client.Process(C.GoString(name), own...)
 	if err != nil {
 		c.release()
 		return result(err, C.SKEWMON_INVALID)

@@ -182,6 +182,11 @@ func LoadClient(dir string) (Client, error) {
 	return Client{TLS: clientTLS(authority), Token: strings.TrimSpace(string(token))}, nil
 }
 
+// Equal reports whether two that were loaded have the same token and authority.
+func (c Client) Equal(other Client) bool {
+	return c.Token == other.Token && (c.TLS == other.TLS || c.TLS != nil && other.TLS != nil && c.TLS.RootCAs.Equal(other.TLS.RootCAs))
+}
+
 // IsLoopback reports whether HOST or HOST:PORT can only mean this machine.
 // It looks up no name, because whoever owns a name can point it anywhere.
 func IsLoopback(address string) bool {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,6 +42,13 @@ type RejectionError struct{ Reason string }
 
 func (r *RejectionError) Error() string {
 	return fmt.Sprintf("the node refused the connection: %q", r.Reason)
+}
+
+// IsRefusal reports whether trying again cannot help without a change of settings.
+func IsRefusal(err error) bool {
+	_, rejected := errors.AsType[*RejectionError](err)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return rejected || untrusted
 }
 
 // Append appends the message.
