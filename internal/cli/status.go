@@ -82,8 +82,10 @@ func describeCluster(out io.Writer, s *api.Status) {
 		if n.AsideBytes > 0 {
 			notes = append(notes, fmt.Sprintf("%.1f MiB set aside in shard-*.aside-*", float64(n.AsideBytes)/(1<<20)))
 		}
-		if n.Detail != "" {
-			notes = append(notes, printable(n.Detail))
+		for _, note := range []string{n.Detail, n.AlertsFailing} {
+			if note != "" {
+				notes = append(notes, printable(note))
+			}
 		}
 		fmt.Fprintf(out, "  %s\t%s\n", printable(n.Address), strings.Join(notes, ", "))
 	}

@@ -178,6 +178,7 @@ func (n *Node) tellHealth(context.Context, none) (api.NodeStatus, error) {
 	if wait := n.splitWait.Load(); wait != nil && wait.roster == v.rosterVersion() {
 		status.Detail = strings.TrimPrefix(status.Detail+"; "+wait.why, "; ")
 	}
+	status.AlertsFailing = n.alerts.Failure()
 	return status, nil
 }
 

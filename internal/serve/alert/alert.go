@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -83,7 +84,7 @@ func New(config Config, registry prometheus.Registerer, log *slog.Logger) (a *Al
 	a = &Alerter{config: config, log: log, messages: prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "skewmon_alert_messages_total", Help: "Attempts to send alerts, by receiver and result.",
 	}, []string{"receiver", "result"}), undelivered: prometheus.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "skewmon_alert_failing", Help: "Above 0 while this node has alerts that the receiver does not take.",
+		Name: "skewmon_alert_failing", Help: "Above 0 while this node has alerts that it cannot get to the receiver.",
 	}, []string{"receiver"})}
 	if a.receivers, err = a.config.receivers(); err != nil {
 		return nil, err
@@ -118,6 +119,17 @@ func (a *Alerter) Run(ctx context.Context, cluster Cluster) {
 	couriers.Wait()
 	close(kept.changed)
 	writer.Wait()
+}
+
+// Failure says why this node's alerts cannot go out, or nothing.
+func (a *Alerter) Failure() string {
+	var failures []string
+	for _, r := range a.receivers {
+		if failure := r.failure.Load(); failure != nil {
+			failures = append(failures, *failure)
+		}
+	}
+	return strings.Join(failures, "; ")
 }
 
 func (a *Alerter) pageURL(cluster Cluster) string { return cmp.Or(a.config.PageURL, cluster.PageURL()) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -37,8 +38,8 @@ type courier struct {
 	log     *slog.Logger
 	// unsettled is what ended terms may have sent after a successor had taken over.
 	unsettled []Episode
-	// failing makes an outage of the receiver one line of the log.
-	failing bool
+	// stalled is why the last term ended, until one has saved. refused is why the receiver lacks some episodes.
+	stalled, refused error
 }
 
 // term is a courier's state while its node leads.
@@ -61,25 +62,33 @@ func (c *courier) run(ctx context.Context) {
 	for last := ""; next(ctx, ticker); {
 		c.leaveNote(ctx)
 		if set, _ := c.cluster.Rules(); set == nil || !c.cluster.LeadsControl() {
-			c.setFailing(false)
+			c.noteFailure(nil, nil)
 			continue
 		}
-		if err := c.lead(ctx, ticker); err != nil && ctx.Err() == nil && err.Error() != last {
+		err := c.lead(ctx, ticker)
+		if err == nil || ctx.Err() != nil {
+			continue
+		}
+		if c.noteFailure(err, c.refused); err.Error() != last {
 			last = err.Error()
 			c.log.Warn("alerting starts again from its saved state", "error", err)
 		}
 	}
 }
 
-// setFailing adds to the gauge, which receivers on one host share.
-func (c *courier) setFailing(failing bool) {
-	switch gauge := c.undelivered.WithLabelValues(c.to.name); {
-	case failing && !c.failing:
+// noteFailure tells the status and the gauge, which receivers on one host share.
+func (c *courier) noteFailure(stalled, undelivered error) {
+	c.stalled, c.refused = stalled, undelivered
+	var failure *string
+	if err := cmp.Or(stalled, undelivered); err != nil {
+		failure = new(fmt.Sprintf("alerts to %s cannot go out: %v", c.to.name, err))
+	}
+	switch was, gauge := c.to.failure.Swap(failure), c.undelivered.WithLabelValues(c.to.name); {
+	case failure != nil && was == nil:
 		gauge.Inc()
-	case !failing && c.failing:
+	case failure == nil && was != nil:
 		gauge.Dec()
 	}
-	c.failing = failing
 }
 
 func next(ctx context.Context, ticker *time.Ticker) bool {
@@ -256,22 +265,30 @@ func (t *term) send(ctx context.Context, now time.Time) (bool, error) {
 	switch {
 	case err == nil:
 		t.tracker.delivered(due, now)
-	case !t.failing && ctx.Err() == nil:
+	case t.refused == nil && ctx.Err() == nil:
 		t.log.Warn("alerts cannot be delivered, and will be retried", "error", err)
 	}
-	t.setFailing(slices.ContainsFunc(all, func(e *episode) bool { return !e.failed.IsZero() }))
+	if slices.ContainsFunc(all, (*episode).hasFailed) {
+		t.noteFailure(nil, cmp.Or(err, t.refused))
+	} else {
+		t.noteFailure(nil, nil)
+	}
 	return err == nil, nil
 }
 
 // save also takes a turn. Under load each write waits long, so the two wait together.
 func (t *term) save(ctx context.Context) error {
 	state, err := t.tracker.save(t.verdicts.Cursor(), time.Now())
-	if err != nil {
+	if errors.Is(err, errOverBudget) {
+		return t.takeTurn(ctx)
+	} else if err != nil {
 		return err
 	}
 	saved := make(chan error)
 	go func() { saved <- t.put(ctx, t.to.key(), state, t.version) }()
 	err = cmp.Or(t.takeTurn(ctx), <-saved)
-	t.version++
+	if t.version++; err == nil {
+		t.noteFailure(nil, t.refused)
+	}
 	return err
 }

@@ -49,7 +49,7 @@ func (c *courier) leaveNote(ctx context.Context) {
 		return
 	}
 	earlier, version := c.readNote()
-	if note, err := json.Marshal(slices.Concat(earlier, c.unsettled)); err == nil && c.put(ctx, c.to.noteKey(), note, version) == nil {
+	if note, err := encodeNote(slices.Concat(earlier, c.unsettled)); err == nil && c.put(ctx, c.to.noteKey(), note, version) == nil {
 		c.unsettled = nil
 	}
 }

@@ -54,6 +54,8 @@ type receiver struct {
 	passOn time.Duration
 	// restUntil is when it has asked to be tried again.
 	restUntil atomic.Pointer[time.Time]
+	// failure says why this node's alerts do not reach it, if they do not.
+	failure atomic.Pointer[string]
 }
 
 // Message is the body of a webhook's request.

@@ -9,7 +9,7 @@ import (
 	"github.com/skewmon/skewmon/internal/serve/api"
 )
 
-// All books are saved in one entry of the log, and nothing is announced unless that succeeds. So each is bounded.
+// These keep storms and large groups from using up stateBudget.
 const (
 	// savedMembers is how many of a book's subjects are saved before those of storms get only
 	// a fingerprint, and savedPrints how many get that.
@@ -51,7 +51,9 @@ func (b *book) save(now time.Time) []savedEpisode {
 	saved, room, prints, nameBytes := make([]savedEpisode, len(b.episodes)), savedMembers, 0, 0
 	byEpisode := map[*episode]*savedEpisode{}
 	for i, e := range b.episodes {
-		saved[i], byEpisode[e] = savedEpisode{State: e, Idle: now.Sub(e.lively), Whole: !e.partial}, &saved[i]
+		state := *e
+		state.Summary = "" // Each message makes it anew.
+		saved[i], byEpisode[e] = savedEpisode{State: &state, Idle: now.Sub(e.lively), Whole: !e.partial}, &saved[i]
 	}
 	named := func(key string, m *member) savedSubject {
 		for i := 0; i < len(m.Processes) && nameBytes <= savedNameBytes; i++ {

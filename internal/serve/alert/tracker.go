@@ -334,7 +334,7 @@ func (t *tracker) save(cursor string, now time.Time) ([]byte, error) {
 	for _, b := range t.books() {
 		state.Episodes = append(state.Episodes, b.save(now)...)
 	}
-	return json.Marshal(state)
+	return state.encode(t.scope)
 }
 
 // parseState takes what save gave, or nothing.

@@ -98,6 +98,8 @@ type NodeStatus struct {
 	AsideBytes uint64 `json:"aside_bytes,omitempty"`
 	// Detail says anything unusual, such as that it is catching up.
 	Detail string `json:"detail,omitempty"`
+	// AlertsFailing says why its alerts cannot go out, if they cannot.
+	AlertsFailing string `json:"alerts_failing,omitempty"`
 }
 
 // Counts are totals over the cluster.
