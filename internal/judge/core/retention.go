@@ -7,7 +7,6 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
-	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -170,27 +169,10 @@ func (j *Judge) closedTo(name string) int64 {
 	return floor
 }
 
-// limitHeld gives up the oldest of the candidates that wait for relays, if there are too many. Their time stays `uncertain`.
-func (r *rule) limitHeld(most int) {
-	var held []int64
-	r.kernel.Needs(func(need timeline.Need) {
-		if need.Late {
-			held = append(held, need.From)
-		}
-	})
-	if len(held) > most {
-		slices.Sort(held)
-		r.Abandoned = max(r.Abandoned, held[len(held)-most])
-	}
-}
-
 // tidy puts away what is finished, so that the judge's state follows what is undecided and not what is kept.
 func (j *Judge) tidy() {
 	j.forgetAnswers()
 	j.retire()
-	for _, r := range j.rules {
-		r.limitHeld(j.config.MostHeld)
-	}
 	judged := j.judged()
 	if len(j.coming) > 0 {
 		judged = min(judged, j.coming[0].from)

@@ -308,33 +308,6 @@ func TestWantsNamesTheRelayThatACandidateLacks(t *testing.T) {
 	}
 }
 
-func TestOnlySoManyCandidatesWaitForARelay(t *testing.T) {
-	const turns, most = 400, 50
-	s := coretest.NewStory(t, line)
-	s.Rig = coretest.NewRig(t, line, core.Config{MostHeld: most})
-	s.Send("b", 0, 2)
-	var relayed []event.Frame
-	var sizes []int
-	for turn := range int64(turns) {
-		at := 1000 * turn
-		s.Send("a", at+1, 7)
-		relay := s.Draft("r", at+2, 0)
-		s.Send("a", at+20, 1)
-		s.Send("b", at+22, 7, relay)
-		s.Send("b", at+100, 2)
-		s.Pass(time.Second)
-		relayed, sizes = append(relayed, coretest.FrameOf(relay)), append(sizes, len(s.Checkpoint(nil)))
-	}
-	if early, late := slices.Max(sizes[:turns/2]), slices.Max(sizes[turns/2:]); late > early*11/10 {
-		t.Errorf("the checkpoint grows from %d to %d bytes", early, late)
-	}
-	s.Verdicts = nil
-	s.Save(relayed...)
-	if late := violations(s.Verdicts); len(late) < most || len(late) > most+10 {
-		t.Errorf("%d were judged once the relay came", len(late))
-	}
-}
-
 func TestAJudgeThatStartsMidwayPublishesOnlyFromThere(t *testing.T) {
 	s := coretest.NewStory(t, line)
 	s.Rig = coretest.NewRig(t, line, core.Config{Midway: true, From: label(500)})

@@ -202,11 +202,7 @@ func (j *Judge) outlived(r *rule) bool {
 func (r *rule) done() bool {
 	done := r.seating == nil
 	r.pending(column.Dusk, func(int32, int64) { done = false })
-	r.kernel.Lines(func(s timeline.Status) {
-		if done = done && !s.Holds; done {
-			s.Line.Needs(func(timeline.Need) { done = false })
-		}
-	})
+	r.kernel.Lines(func(s timeline.Status) { done = done && !s.Holds && s.Oldest == column.Dusk })
 	return done
 }
 

@@ -7,3 +7,8 @@ func (w *Walker) AppendLacks(needs []Need) []Need {
 	}
 	return needs
 }
+
+// Unanswered reports whether it is that of a question to other judges, which have said nothing yet.
+func (n Need) Unanswered() bool {
+	return n.Asked != nil && n.Asked.Elsewhere && n.Asked.answers.to(&n.Asked.Question) == nil
+}

@@ -84,3 +84,11 @@ func (w *witness) visit(c *serial.Codec) {
 		serial.Ints(c, &x.spell, &x.last)
 	})
 }
+
+// Pack keeps only where to look, since Try seeks the witness again.
+func (*court) Pack(c *serial.Codec, w, before *witness) {
+	serial.Near(c, &w.sheet.from, before.sheet.from)
+	serial.Near(c, &w.sheet.to, w.sheet.from)
+	serial.Ints(c, &w.batch, &w.burster)
+	c.Bools(&w.anchored, &w.grew, &w.departs, &w.outlasts)
+}

@@ -225,11 +225,13 @@ func (p *pass) released(w *witness) bool {
 // accept completes a candidate's witness.
 func (c *court) accept(f *finding, choice []*item, result trial.Result, patient bool) (trial.Result, []*column.Interval) {
 	w, r, p := &f.Witness, c.rule, c.pass
-	if patient && !result.Need.Met() {
+	if patient && !result.Need.Met() || f.Tentative {
 		return result, nil
 	}
 	again := len(w.cut) > 0
-	f.Adjoins = r.Lasts && !r.Counts() && (p.vacated <= f.From && f.From <= p.vacated+c.reach || c.covered < f.From && c.unbroken(c.covered, f.From))
+	if !f.Late {
+		f.Adjoins = r.Lasts && !r.Counts() && (p.vacated <= f.From && f.From <= p.vacated+c.reach || c.covered < f.From && c.unbroken(c.covered, f.From))
+	}
 	if w.until == f.From {
 		p.turnover = max(p.turnover, f.From)
 	}
@@ -247,7 +249,7 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 	// A length is proven by the runs, whatever the spells come to.
 	w.final = result.Kind == trial.Proven || r.large(p) && r.Counts() || r.For > 0 && r.Sum == "" && f.Slack < timeline.Unprovable
 	switch {
-	case result.Kind < trial.Possible:
+	case result.Kind < trial.Possible, f.Late && r.Lasts:
 	case f.Late && p.released(w), f.Spare && !again && (c.repeats(w, &p.current) || c.repeats(w, &p.narrow)):
 		// Candidates of one moment may come to the same witness.
 		return trial.Result{}, nil

@@ -158,6 +158,7 @@ func (w *worker) lasted(x, y *item) trial.Result {
 	}
 	key := [4]int64{int64(x.member), x.spell, int64(y.member), y.spell}
 	if r, known := w.walked[key]; known {
+		w.Trial.Note(trial.Lack{Need: r.Need, Proves: r.Kind >= trial.Possible})
 		return r
 	}
 	walks := w.Trial.Walker.Walks

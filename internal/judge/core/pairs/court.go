@@ -1,6 +1,7 @@
 package pairs
 
 import (
+	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
@@ -56,6 +57,12 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 	a, aClosed := c.Reader.End(c.a, w.a)
 	b, bClosed := c.Reader.End(c.b, w.b)
 	return min(a, b), (!aClosed || a > b) && (!bClosed || b > a)
+}
+
+func (*court) Pack(c *serial.Codec, w, before *witness) {
+	serial.Near(c, &w.a, before.a)
+	serial.Near(c, &w.b, before.b)
+	c.Bools(&w.partnerFirst)
 }
 
 func (c *court) Parts(w *witness, parts []timeline.Part) []timeline.Part {

@@ -11,6 +11,7 @@ import (
 	"hash/fnv"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
@@ -57,10 +58,14 @@ type Finding[W any] struct {
 	Known bool
 	// Late says that its time is published, and that it is being tried again.
 	Late bool
+	// Tentative says that it is tried only to learn what it lacks, so its court must remember nothing of that.
+	Tentative bool
+	// partial says that it is of a stretch that was long enough, and of which not all witnesses are tried again.
+	partial bool
 	// due is when a candidate's patience ends, and wait the result of its last trial if it waits.
 	due  time.Duration
 	wait trial.Result
-	// foreseen says that it has been tried before its turn.
+	// foreseen says that it has been tried before its turn. If it is Late, it then lacked nothing.
 	foreseen bool
 }
 
@@ -80,6 +85,8 @@ type Court[W any] interface {
 	// Lapse gives Refuted if the condition failed just before a finding, in whichever order the changes there came.
 	// It leaves Try's intervals valid.
 	Lapse(f *Finding[W]) trial.Result
+	// Pack saves or restores what Try needs of a witness, in few bytes if it is much like the one before.
+	Pack(c *serial.Codec, w, before *W)
 }
 
 // Completer is a Court that has something to add to each violation.
@@ -141,6 +148,8 @@ type Turn struct {
 	due time.Duration
 	// finds says that the line has findings to go through in this run.
 	finds bool
+	// retries says that its findings have waited for a relay already.
+	retries bool
 }
 
 // Terms is what all the lines of one version of a rule share. It changes only between steps.

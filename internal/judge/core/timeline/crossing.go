@@ -28,7 +28,7 @@ func (l *Line[W]) bridge(t *Turn, c Court[W], f *Finding[W]) cause.Need {
 		return cause.Need{}
 	}
 	result := c.Lapse(f)
-	if !result.Need.Met() && t.patient(f.due) {
+	if t.awaits(result, f.due) {
 		return result.Need
 	}
 	if result.Kind != trial.Refuted {

@@ -193,10 +193,11 @@ func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
 }
 
 // mayProve reports whether its stretch lacks a proof that a tip may give by a label.
+// Witnesses that have waited for a relay give none, since the doubts between them are not kept.
 // A late verdict may be dated near its stretch's end, and its proof must reach past that.
 func (k *tip[W]) mayProve(t *Turn, end int64) bool {
 	s := k.stretch
-	return !s.proven && end-k.chain.from >= t.Terms.Length+2*k.chain.slack && (s.dated == s.from || end-t.Reach > s.dated)
+	return !s.proven && !t.retries && end-k.chain.from >= t.Terms.Length+2*k.chain.slack && (s.dated == s.from || end-t.Reach > s.dated)
 }
 
 // mayHaveLasted reports whether some timing makes the stretch long enough by the end of a tip.

@@ -3,7 +3,6 @@ package timeline
 import (
 	"slices"
 
-	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
@@ -20,7 +19,7 @@ type link struct {
 const mostTests = 1 << 16
 
 // link lists the tips that a witness continues, and names an event that may change that.
-func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) (links []link, need cause.Need) {
+func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) (links []link, wait trial.Result) {
 	o := t.Out
 	o.later, o.links = c.Parts(&f.Witness, o.later[:0]), o.links[:0]
 	covered := g.covered()
@@ -40,11 +39,11 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 		}
 		o.links = append(o.links, link{i, result.Kind == trial.Proven && !apart, follows})
 		// A stretch that is proven need only know whether it goes on.
-		if need.Met() && (result.Kind <= trial.Possible || !g.tips[i].stretch.proven) {
-			need = result.Need
+		if (wait.Need.Met() || result.Need.Unanswered()) && (result.Kind <= trial.Possible || !g.tips[i].stretch.proven) {
+			wait = result
 		}
 	}
-	return o.links, need
+	return o.links, wait
 }
 
 // lapse lets no witness follow the tips if a count surely failed after them. It reports whether that is known yet.
@@ -52,11 +51,10 @@ func (g *lasting[W]) lapse(t *Turn, c Court[W], f *Finding[W]) (known bool) {
 	if g == nil || g.covered() >= f.From || !slices.ContainsFunc(g.tips, func(k tip[W]) bool { return !k.broken }) {
 		return true
 	}
-	patient := t.patient(f.due)
-	if !patient || f.wait.Need.Met() {
+	if !t.awaits(f.wait, f.due) {
 		f.wait = c.Lapse(f)
 	}
-	if patient && !f.wait.Need.Met() {
+	if t.awaits(f.wait, f.due) {
 		return false
 	}
 	for i := 0; f.wait.Kind == trial.Refuted && i < len(g.tips); i++ {

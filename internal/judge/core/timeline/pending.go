@@ -22,9 +22,9 @@ type entry[W any] struct {
 	next     *verdict.Predicate
 
 	stretch *stretch
-	// verdict cites the stretch's first witness. While each one lacks a relay, undecided is the first.
+	// verdict cites the stretch's first witness. While each one lacks a relay they are all undecided, in that entry and in others with no verdict.
 	verdict   *verdict.Verdict
-	undecided *Finding[W]
+	undecided []Finding[W]
 }
 
 // mostPending bounds the entries. Past it doubts are joined, and the oldest stretch is uncertain if it is not yet long.
@@ -37,12 +37,18 @@ func (g *lasting[W]) cite(t *Turn, c Court[W], s *stretch, f *Finding[W], interv
 		e.layer = relayed
 	}
 	switch {
-	case s.cites <= e.layer, f.Known:
+	case f.Known:
 		// Known time may have been published as clear, so a late verdict is dated by the first witness that is not, and cites that.
+		s.partial = true
+		return
+	case s.cites == relayed && e.layer == relayed:
+		g.keepUndecided(s, f)
+		return
+	case s.cites <= e.layer:
 		return
 	case e.layer == relayed:
 		describeDoubt(t, t.Out.add(nil, verdict.Uncertain, f.From, f.From+1), f, intervals)
-		e.verdict, e.undecided = t.Out.takeBack(), new(*f)
+		e.verdict, s.relay = t.Out.takeBack(), f.relay()
 	default:
 		describe(t, c, t.Out.add(nil, verdict.Violated, f.From, 0), f, intervals)
 		e.verdict = t.Out.takeBack()
@@ -54,17 +60,24 @@ func (g *lasting[W]) cite(t *Turn, c Court[W], s *stretch, f *Finding[W], interv
 	} else {
 		g.pending = append(g.pending, e)
 	}
-	s.cites, s.dated = e.layer, min(s.dated, e.from)
+	if s.cites, s.dated = e.layer, min(s.dated, e.from); e.layer == relayed {
+		g.keepUndecided(s, f)
+	}
 }
 
-// newest returns the index of a stretch's last entry, or -1.
+// newest returns the index of a stretch's last entry with a verdict, or -1.
 func (g *lasting[W]) newest(s *stretch) int {
 	for i := range slices.Backward(g.pending) {
-		if g.pending[i].stretch == s {
+		if g.pending[i].stretch == s && g.pending[i].verdict != nil {
 			return i
 		}
 	}
 	return -1
+}
+
+// over reports whether a stretch has neither tips nor entries.
+func (g *lasting[W]) over(s *stretch) bool {
+	return !s.open && !slices.ContainsFunc(g.pending, func(e entry[W]) bool { return e.stretch == s })
 }
 
 // addLayer queues a layer on some time.
@@ -86,7 +99,7 @@ func (g *lasting[W]) addLayer(by layer, message string, from, to int64) {
 // outcome returns the layer as which a stretch is published, or layers if it is clear. It reports whether that is known yet.
 func (s *stretch) outcome(t *Turn) (layer, bool) {
 	// A trace has no deadline.
-	overdue := t.Now >= s.due && !t.Terms.Finished
+	overdue := t.Now >= s.due && !t.Terms.Finished && (!t.retries || t.Now >= s.due+answerPatience)
 	switch {
 	case s.long:
 		// One folds only once it is over.
@@ -103,7 +116,7 @@ func (s *stretch) outcome(t *Turn) (layer, bool) {
 }
 
 // release publishes the entries that are decided. It returns the label up to which spans may follow.
-func (l *Line[W]) release(t *Turn) int64 {
+func (l *Line[W]) release(t *Turn, c Court[W]) int64 {
 	g := l.lasting
 	g.pending = slices.DeleteFunc(g.pending, func(e entry[W]) bool {
 		if e.stretch == nil {
@@ -113,12 +126,12 @@ func (l *Line[W]) release(t *Turn) int64 {
 		return known && by == layers
 	})
 	limit := l.showStretches(t)
-	for len(g.pending) > 0 && g.pending[0].from <= limit && l.publish(t, &g.pending[0]) {
+	for len(g.pending) > 0 && g.pending[0].from <= limit && l.publish(t, c, &g.pending[0]) {
 		g.pending = slices.Delete(g.pending, 0, 1)
 		limit = l.showStretches(t)
-		g.stretches = slices.DeleteFunc(g.stretches, func(s *stretch) bool { return s.shown != layers && !s.open && g.newest(s) < 0 })
+		g.stretches = slices.DeleteFunc(g.stretches, func(s *stretch) bool { return s.shown != layers && g.over(s) })
 	}
-	g.stretches = slices.DeleteFunc(g.stretches, func(s *stretch) bool { return !s.open && g.newest(s) < 0 })
+	g.stretches = slices.DeleteFunc(g.stretches, g.over)
 	if len(g.pending) > 0 {
 		return min(limit, g.pending[0].from)
 	}
@@ -148,7 +161,7 @@ func (l *Line[W]) showStretches(t *Turn) int64 {
 }
 
 // publish reports whether an entry is done with.
-func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
+func (l *Line[W]) publish(t *Turn, c Court[W], e *entry[W]) bool {
 	if e.stretch == nil {
 		l.unfold(t)
 	}
@@ -168,6 +181,10 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 	s := e.stretch
 	if s == nil {
 		l.cover(t, e.layer, e.message, e.from, e.to)
+		return true
+	}
+	if e.verdict == nil {
+		l.holdUndecided(t, c, e)
 		return true
 	}
 	by, known := s.outcome(t)
@@ -196,7 +213,7 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 		// Within a stretch that goes on, its verdict would seem to end that.
 		if l.until[violated] <= s.end {
 			l.advance(t, e.from)
-			l.postponeKept(t, e.undecided, e.verdict)
+			l.putDoubt(t, e.verdict)
 		}
 	case by == violated:
 		if message = ""; l.fold == nil {
@@ -205,7 +222,8 @@ func (l *Line[W]) publish(t *Turn, e *entry[W]) bool {
 		l.publishStretch(t, s, e)
 	}
 	l.cover(t, by, message, e.from, s.end)
-	s.shown, s.since, s.unshown = by, e.from, false
+	s.shown, s.since, s.unshown, s.deadline = by, e.from, false, 0
+	l.holdUndecided(t, c, e)
 	return true
 }
 
@@ -285,7 +303,7 @@ func (s *stretch) heldUpTo(end int64) event.Range {
 	return event.Range{Lo: lo, Hi: max(lo, min(s.sure.Hi-s.reach, end))}
 }
 
-// due returns when the wait for a stretch's proof ends, or a time that never comes.
+// due returns when the first of its stretches' waits ends, or a time that never comes.
 func (g *lasting[W]) due() time.Duration {
 	due := time.Duration(math.MaxInt64)
 	if g == nil {
@@ -293,8 +311,11 @@ func (g *lasting[W]) due() time.Duration {
 	}
 	for _, e := range g.pending {
 		s := e.stretch
-		if s != nil && s.long && s.open {
+		if e.verdict != nil && s.long && s.open {
 			due = min(due, s.due)
+		}
+		if e.verdict != nil && s.deadline > 0 {
+			due = min(due, s.deadline)
 		}
 	}
 	return due

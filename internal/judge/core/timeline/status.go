@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -31,11 +32,16 @@ func (w Wait) ForWindow() bool { return w.window }
 // Wait returns what must happen before a line that Waits has anything to do, unless it gets a window.
 func (l *Line[W]) Wait() Wait {
 	w := Wait{due: l.lasting.due(), held: column.Dusk, window: len(l.queue) == 0 && (l.lasting != nil || l.fold != nil)}
-	for _, late := range l.late {
-		w.held = min(w.held, late.queue[0].From)
-	}
 	if l.fold != nil {
 		w.due = l.fold.due
+	}
+	for _, late := range l.late {
+		if len(late.queue) > 0 {
+			w.held = min(w.held, late.queue[0].From)
+		}
+		if len(late.queue) != 1 || len(late.blocks) > 0 || late.stretches != nil || late.queue[0].wait.Sooner.Stream != nil {
+			w.due = min(w.due, late.looksAt)
+		}
 	}
 	l.heads(func(f *Finding[W]) {
 		if w.need.Stream != nil {
@@ -65,17 +71,34 @@ func (l *Line[W]) heads(visit func(*Finding[W])) {
 		visit(&l.queue[0])
 	}
 	for _, late := range l.late {
-		visit(&late.queue[0])
+		if len(late.queue) > 0 {
+			visit(&late.queue[0])
+		}
+		if late.stretches != nil {
+			late.stretches.heads(visit)
+		}
 	}
 }
 
 // Oldest returns the least label of a candidate that it has yet to try, or Dusk.
 func (l *Line[W]) Oldest() int64 {
 	oldest := int64(column.Dusk)
-	l.heads(func(f *Finding[W]) { oldest = min(oldest, f.From) })
+	if len(l.queue) > 0 {
+		oldest = l.queue[0].From
+	}
+	for _, late := range l.late {
+		if len(late.queue) > 0 {
+			oldest = min(oldest, late.queue[0].From)
+		}
+		if again := late.stretches; again != nil {
+			if oldest = min(oldest, again.Oldest()); again.lasting != nil {
+				oldest = min(oldest, again.lasting.reached)
+			}
+		}
+	}
 	if l.lasting != nil {
 		for _, e := range l.lasting.pending {
-			if e.undecided != nil {
+			if len(e.undecided) > 0 {
 				oldest = min(oldest, e.from)
 			}
 		}
@@ -92,7 +115,7 @@ type Status struct {
 	Holds bool
 	// Stands says that a pair's newest verdict is neither clear nor its last.
 	Stands bool
-	// Line gives the events that its candidates lack. That takes time for each one that is held, so it is left to those who ask.
+	// Line gives the events that its candidates lack. That takes time for those that are held, so it is left to those who ask.
 	Line interface{ Needs(visit func(Need)) }
 }
 
@@ -114,19 +137,30 @@ func (l *Line[W]) Status(p *verdict.Predicate) Status {
 	return s
 }
 
-// Needs gives the events that its candidates lack. It has those of all that are held, so that they can be fetched at once.
+// Needs gives the events that its candidates lack. It has those of all that are held, so that they can be fetched at once, but only the earliest of a block.
 func (l *Line[W]) Needs(visit func(Need)) {
-	add := func(f *Finding[W]) {
-		if !f.wait.Need.Met() {
-			visit(Need{f.wait.Need, f.From, f.Late, f.due})
+	add := func(r *trial.Result, n Need) {
+		if n.Need = r.Need; !n.Met() {
+			visit(n)
+		}
+		if n.Need = r.Sooner; n.Late && !n.Met() {
+			visit(n)
 		}
 	}
-	for i := range min(len(l.queue), mostForeseen) {
-		add(&l.queue[i])
+	addAll := func(findings []Finding[W]) {
+		for i := range findings {
+			f := &findings[i]
+			add(&f.wait, Need{From: f.From, Late: f.Late, Due: f.due})
+		}
 	}
+	addAll(l.queue[:min(len(l.queue), mostForeseen)])
 	for _, late := range l.late {
-		for i := range late.queue {
-			add(&late.queue[i])
+		addAll(late.queue)
+		for _, b := range late.blocks {
+			add(&b.wait, Need{From: b.from, Late: true, Due: time.Duration(b.last.due) * time.Second})
+		}
+		if late.stretches != nil {
+			late.stretches.Needs(visit)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/judge/core/cause"
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
@@ -78,6 +77,11 @@ type stretch struct {
 	unshown bool
 	// unproven is its verdict, if that was published without a proof.
 	unproven *verdict.Verdict
+	// relay is the one that its verdict names, if it lacks any. partial says that some of its witnesses are not kept for that.
+	relay   string
+	partial bool
+	// deadline, unless it is 0, is when it stops waiting for what may follow its own tips or those before it.
+	deadline time.Duration
 }
 
 // doubtRun is doubts and stretches that adjoin each other.
@@ -96,14 +100,14 @@ func (l *Line[W]) stage() *lasting[W] {
 }
 
 // join adds a candidate that has passed its trial, or lacks only a relay, to a stretch. It returns what it must wait for first.
-func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) cause.Need {
+func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) trial.Result {
 	g := l.stage()
 	// End extends a witness's runs, so the tip takes its copy afterwards.
 	end, grows := c.End(&f.Witness)
 	next := tip[W]{witness: f.Witness, spare: f.Spare, end: end, grows: grows}
-	links, need := g.link(t, c, f, intervals)
-	if !need.Met() && t.patient(f.due) {
-		return need
+	links, wait := g.link(t, c, f, intervals)
+	if t.awaits(wait, f.due) {
+		return wait
 	}
 	own := startOf(t, intervals, f.From)
 	next.chain = chain{from: f.From, start: own, noted: f.From, slack: f.Slack}
@@ -139,7 +143,12 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	if !follows {
 		s.allowFor(t, own)
 	}
-	s.end = max(s.end, f.From+1)
+	if s.end = max(s.end, f.From+1); f.partial {
+		s.lengthen(f.due)
+	}
+	if !s.long {
+		s.deadline = 0
+	}
 	if t.Terms.Length == 0 {
 		s.lengthen(f.due)
 		s.proven = s.proven || f.wait.Kind == trial.Proven && !f.Known
@@ -151,7 +160,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	g.cite(t, c, s, f, intervals)
 	g.carryOn(t, s)
 	g.keep(t, c, next)
-	return cause.Need{}
+	return trial.Result{}
 }
 
 // absorb makes one stretch of two that a witness continues, unless the later one is published or about to be.
@@ -159,7 +168,12 @@ func (g *lasting[W]) absorb(s, later *stretch) {
 	if later.proven || later.shown != layers || later.dated < s.dated {
 		return
 	}
-	if later.long {
+	if s.cites == relayed && later.cites == violated {
+		// The relay may refute all of the first.
+		s.partial = true
+		return
+	}
+	if s.partial = s.partial || later.partial; later.long {
 		s.lengthen(later.due)
 	}
 	if s.excuse == layers {
@@ -171,7 +185,12 @@ func (g *lasting[W]) absorb(s, later *stretch) {
 			g.tips[i].stretch = s
 		}
 	}
-	g.pending = slices.DeleteFunc(g.pending, func(e entry[W]) bool { return e.stretch == later })
+	g.pending = slices.DeleteFunc(g.pending, func(e entry[W]) bool { return e.stretch == later && e.undecided == nil })
+	for i := range g.pending {
+		if e := &g.pending[i]; e.stretch == later {
+			e.stretch, e.verdict = s, nil
+		}
+	}
 }
 
 // begin returns a new stretch.
@@ -413,7 +432,7 @@ func (g *lasting[W]) rename(at int64) {
 		if i >= 0 && s.freshTo > column.Dawn {
 			g.pending[i].to = s.freshTo
 		}
-		s.cites, s.freshTo = layers, column.Dawn
+		s.cites, s.freshTo, s.partial = layers, column.Dawn, true
 	}
 }
 

@@ -47,5 +47,6 @@ func (j *Judge) precedes(e, f *column.Point, since int64) (yes bool, missing cau
 	if yes, missing = j.Walker.PrecedesSince(e, f, since); j.notesLacks && missing.Stream != nil {
 		j.lacks = j.Walker.AppendLacks(j.lacks)
 	}
+	j.Note(Lack{missing, since > column.Dawn})
 	return yes, missing
 }

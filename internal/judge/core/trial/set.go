@@ -118,6 +118,7 @@ func (s *Set) refuteByMessages() (fails bool, missing cause.Need, hangs Pair) {
 		s.endOf[sender.ID] = 0
 		fails = s.note(Pair{end, start}, failure(s.intervals[end], Refuted)) || fails
 	})
+	s.Note(Lack{Need: missing})
 	return fails, missing, hangs
 }
 
