@@ -153,7 +153,11 @@ func (b *book) violate(key []byte, s subject, v *verdict.Verdict, late bool, cur
 		return
 	}
 	m := b.raise(key, s, v.From, !late, now)
-	if m.episode.count(v.Proven, cursor); m.episode.Wide {
+	// An extension counts only where the violation that it extends has not.
+	if e := m.episode; !v.Extends() || e.Proven+e.Possible == 0 {
+		e.count(v.Proven, cursor)
+	}
+	if m.episode.Wide {
 		m.episode.Latest = max(m.episode.Latest, v.From)
 	}
 	if late && !m.active {
