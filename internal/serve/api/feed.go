@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -17,6 +19,10 @@ import (
 
 // A feed keeps up to these for its slower readers. One that is further behind starts a feed of its own.
 const keptBytes, keptBatches = 4 << 20, 256
+
+// Feeds that have been behind for over behindAfter take turns of about catchUpTurn, a few at a time. So a crowd
+// that asks for old verdicts leaves the cores to saving and to live followers, and holds no memory while it waits.
+const behindAfter, catchUpTurn = time.Second, 10 * time.Millisecond
 
 // selection is what a reader asks for.
 type selection struct {
@@ -35,6 +41,8 @@ type feeds struct {
 	backend  Backend
 	mu       sync.Mutex
 	caughtUp map[place]*feed
+	// catchingUp has a token for each feed that is having its turn.
+	catchingUp chan struct{}
 }
 
 type feed struct {
@@ -42,6 +50,8 @@ type feed struct {
 	turn         chan struct{}
 	subscription Subscription
 	text         []byte
+	// level is when it last had all that was decided.
+	level time.Time
 
 	// place follows the newest batch. more says that other verdicts are decided, and err that none will come.
 	place
@@ -81,6 +91,10 @@ type ticket struct {
 	// apart is that batch's too. began is the cursor that the reader gave.
 	apart int
 	began string
+}
+
+func newFeeds(backend Backend) *feeds {
+	return &feeds{backend: backend, caughtUp: map[place]*feed{}, catchingUp: make(chan struct{}, max(runtime.GOMAXPROCS(0), 2))}
 }
 
 func (fs *feeds) open(after string, s selection) (*ticket, error) {
@@ -256,14 +270,21 @@ func (t *ticket) extend(due context.Context) {
 	f, b := t.feed, &batch{}
 	if !f.more {
 		_ = f.subscription.Wait(due) // Once that has ended, the reader needs a fresh cursor.
+		f.level = time.Now()
 	}
 	emit := func(v *verdict.Verdict) {
 		f.text = jsonl.AppendVerdict(f.text, v, f.subscription.Cursor())
 		b.verdicts++
 	}
-	more, err := f.subscription.Read(emit)
-	for more && err == nil && len(f.text) < writeSize && due.Err() == nil {
-		more, err = f.subscription.Read(emit)
+	var more bool
+	var err error
+	for again := true; again; {
+		endTurn, began := t.awaitCatchUp(), time.Now()
+		for again && time.Since(began) < catchUpTurn {
+			more, err = f.subscription.Read(emit)
+			again = more && err == nil && len(f.text) < writeSize && due.Err() == nil
+		}
+		endTurn()
 	}
 	b.cursor, b.slight = f.subscription.Cursor(), len(f.text) < busyWrite && !more
 	if b.apart = f.subscription.Apart(); b.verdicts > 0 {
@@ -279,6 +300,23 @@ func (t *ticket) extend(due context.Context) {
 	}
 	close(f.grown)
 	f.grown = make(chan struct{})
+}
+
+// awaitCatchUp returns at once unless the feed is behind.
+func (t *ticket) awaitCatchUp() (endTurn func()) {
+	f := t.feed
+	if time.Since(f.level) < behindAfter {
+		return func() {}
+	}
+	select {
+	case t.catchingUp <- struct{}{}:
+	default:
+		t.mu.Lock()
+		f.text, f.spare = append([]byte(nil), f.text...), nil
+		t.mu.Unlock()
+		t.catchingUp <- struct{}{}
+	}
+	return func() { <-t.catchingUp }
 }
 
 // encode takes the feed's text, and returns it as it is sent.

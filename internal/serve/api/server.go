@@ -71,7 +71,8 @@ type server struct {
 	streams atomic.Int64
 
 	exports, chunkAnswers atomic.Int64
-	feeds                 feeds
+	feeds                 *feeds
+	stalls                stalls
 	repeats               repeats
 
 	refusals                  *prometheus.CounterVec
@@ -93,7 +94,7 @@ func New(backend Backend, options Options) http.Handler {
 		options.Cluster = func() clusterid.ID { return 0 }
 	}
 	s := &server{backend: backend, options: options, mux: http.NewServeMux(), uploads: semaphore.NewWeighted(uploadBudget)}
-	s.feeds.backend, s.feeds.caughtUp = backend, map[place]*feed{}
+	s.feeds = newFeeds(backend)
 	s.registerMetrics(promauto.With(options.Registry))
 	metrics := promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{})
 	for _, route := range slices.Concat([]Route{

@@ -20,6 +20,7 @@ const (
 type lineStream struct {
 	w       http.ResponseWriter
 	control *http.ResponseController
+	stalls  *stalls
 	// conn is nil unless the server has a Listener.
 	conn *gatherer
 	// pending holds whole lines that are not written yet.
@@ -38,7 +39,7 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request, produce func(*li
 	if s.streams.Add(1) > maxStreams {
 		return Errorf(CodeOverloaded, "this node is serving %d readers, which is its limit", maxStreams)
 	}
-	out := &lineStream{w: w, control: http.NewResponseController(w)}
+	out := &lineStream{w: w, control: http.NewResponseController(w), stalls: &s.stalls}
 	out.conn, _ = r.Context().Value(connKey{}).(*gatherer)
 	if asked := r.Header.Get("Accept-Encoding"); compressors[asked] != nil {
 		out.coding = asked
@@ -72,11 +73,13 @@ func (out *lineStream) flush() error {
 		out.frame = compressors[out.coding](data, out.frame[:0])
 		data = out.frame
 	}
-	err := out.write(data)
-	if out.pending = out.pending[:0]; err != nil {
-		return err
-	}
-	return out.control.Flush()
+	out.pending = out.pending[:0]
+	return out.stalls.during(out, cap(out.pending)+cap(out.frame), func() error {
+		if err := out.write(data); err != nil {
+			return err
+		}
+		return out.control.Flush()
+	})
 }
 
 // write takes whole lines that are in the answer's coding already.
