@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/base/await"
+	"github.com/skewmon/skewmon/internal/cluster/node"
+	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
@@ -24,6 +26,18 @@ func (m *member) misjudge(condition string) {
 	}
 }
 
+// stopOnceHandedOver stops the members of an old cluster, once one has saved a checkpoint that this program's judge goes on from as it is.
+func stopOnceHandedOver(members []*member, saver *member) {
+	saver.t.Helper()
+	const bridgeFormat = 9
+	await.Until(saver.t, "a checkpoint from after the handover", func() bool {
+		stored := replica.Inspect(saver.config.FS, node.ShardDir(saver.config.Dir, 0))
+		defer stored.Close()
+		return len(stored.Checkpoint.State) > 0 && stored.Checkpoint.State[0] > bridgeFormat
+	})
+	stopAll(members)
+}
+
 func (m *member) awaitLog(part string) {
 	m.t.Helper()
 	await.Until(m.t, "the log to say "+part, func() bool { return strings.Contains(m.log.String(), part) })
@@ -33,7 +47,7 @@ func TestAReplicaThatJudgesDifferentlyServesNothingWrongAndIsRepaired(t *testing
 	t.Parallel()
 	c := openKilled(t, "first/one-shard")
 	odd := c.members[0]
-	stopAll(startAll(c.members))
+	stopOnceHandedOver(startAll(c.members), odd)
 	odd.misjudge("p.channel < 5")
 	startAll(c.members)[1].send(c.file("after.jsonl"))
 	odd.awaitLog("so it is copying theirs")
@@ -53,7 +67,7 @@ func TestTwoReplicasThatDifferWaitForTheThird(t *testing.T) {
 	t.Parallel()
 	c := openKilled(t, "first/one-shard")
 	odd, sound, third := c.members[1], c.members[0], c.members[2]
-	stopAll(startAll(c.members))
+	stopOnceHandedOver(startAll(c.members), odd)
 	// Only channel 9 shows this, so the restart cannot have it outvoted for what it judges again.
 	odd.misjudge("p.channel%9<4")
 	startAll(c.members)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -20,17 +21,22 @@ func onCore(members []*member) []*member {
 	return members
 }
 
-// goesOnAsOnTheOldJudge checks that what was read and the rest have each violation once.
-func (r reading) goesOnAsOnTheOldJudge(m *member, x *oracle.Execution) {
+// goesOnAsOnTheOldJudge checks that what was read and the rest have each violation once. The sending paused after each of some runs of requests.
+func (r reading) goesOnAsOnTheOldJudge(m *member, x *oracle.Execution, sent ...[]string) {
 	m.t.Helper()
-	want := play(m.t, x, startAll(plan(m.t, 1, 1, string(x.Rules()))))
+	var pauses []pause
+	for _, bodies := range sent {
+		pauses = append(pauses, pauseAfter(m.t, strings.Join(bodies, "")))
+	}
+	want := across(pauses, play(m.t, x, startAll(plan(m.t, 1, 1, string(x.Rules())))))
 	var joined []verdict.Verdict
 	await.Until(m.t, "as many violations as the old judge finds", func() bool {
+		began := time.Now()
 		rest, _ := m.verdicts(client.Query{After: r.cursor, Status: "all"})
 		joined = slices.Concat(r.verdicts, rest)
-		return len(violations(joined)) >= len(want)
+		return len(violations(joined)) >= len(want) && isWhole(x, joined, began)
 	})
-	if got, before := violations(joined), len(violations(r.verdicts)); !slices.Equal(got, want) || before == 0 || before == len(want) {
+	if got, before := across(pauses, violations(joined)), len(violations(r.verdicts)); !slices.Equal(got, want) || before == 0 || before == len(want) {
 		m.t.Errorf("%d violations were read, %d of them before, and the old judge finds %d", len(got), before, len(want))
 	}
 	for _, finding := range x.Audit(joined, true) {
@@ -51,7 +57,7 @@ func TestShardsOnTheNewJudgeGoOnAfterAPowerCutOfAllNodes(t *testing.T) {
 		m.config.FS = disk
 	}
 	startAll(members)[0].send(strings.Join(bodies[9:], ""))
-	read.goesOnAsOnTheOldJudge(members[2], x)
+	read.goesOnAsOnTheOldJudge(members[2], x, bodies[:8], bodies[:9])
 }
 
 func TestShardsOnTheNewJudgeGoOnFromABackup(t *testing.T) {
@@ -62,7 +68,7 @@ func TestShardsOnTheNewJudgeGoOnFromABackup(t *testing.T) {
 	read := old[0].readAll()
 	members := onCore(restored(t, takeBackup(t, clientOf(old), backup.Options{}), 3))
 	startAll(members)[0].send(strings.Join(bodies[10:], ""))
-	read.goesOnAsOnTheOldJudge(members[1], x)
+	read.goesOnAsOnTheOldJudge(members[1], x, bodies[:10])
 }
 
 func TestAShardOnTheNewJudgeGoesOnThroughASplit(t *testing.T) {
@@ -78,5 +84,5 @@ func TestAShardOnTheNewJudgeGoesOnThroughASplit(t *testing.T) {
 	first[0].beginAdding(later)
 	first[0].awaitShards(2)
 	first[0].send(strings.Join(bodies[8:], ""))
-	read.goesOnAsOnTheOldJudge(later[0], x)
+	read.goesOnAsOnTheOldJudge(later[0], x, bodies[:8])
 }

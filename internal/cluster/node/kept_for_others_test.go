@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard"
 )
 
 func TestAShardKeepsWhatAnotherHasYetToCopyForARuleThatEnds(t *testing.T) {
@@ -44,10 +45,19 @@ func TestAShardKeepsWhoeverMayHaveRelayedInTimeThatAnotherHasYetToDecide(t *test
 		relay += "s"
 	}
 	home := holders(startAll(members), homes.Home(relay))[0]
-	home.send(briefLife("a0") + event("b0", 1, 0, `"state":{"channel":2}`) + briefLife(relay))
+	// Both end well after the relay, since a listed process may restart at any time after its end.
+	const end = 60_000_000
+	home.send(event("a0", 1, 0, `"state":{"channel":1}`) + event("a0", 2, end, `"last":true`) + event("b0", 1, 0, `"state":{"channel":2}`) + briefLife(relay))
 	home.outlastRetention(relay)
-	home.send(event("b0", 2, 90_000, `"last":true`))
-	await.Until(t, "the home to forget it, once that time is decided", func() bool { return !home.keeps(relay) })
+	home.send(event("b0", 2, end, `"last":true`))
+	await.Until(t, "the home to forget it, once that time is decided", func() bool {
+		age := time.Duration(home.metric("skewmon_shard_history_seconds") * 1e9)
+		kept := home.keeps(relay)
+		if kept && age >= shard.RelayPatience {
+			t.Fatal("it is kept for as long as if that time were undecided")
+		}
+		return !kept
+	})
 }
 
 func TestASplitCountsTheEventsOfForgottenProcessesOnce(t *testing.T) {

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -24,16 +23,19 @@ func padded(process string, seq, channel int) string {
 	return strings.Replace(line(process, seq, channel), `"state":{`, fmt.Sprintf(`"state":{"pad":"%d%s",`, seq, strings.Repeat("x", 12_000)), 1)
 }
 
+// aWeekLater moves the line of a seq past all that a test sends.
+func aWeekLater(line string, seq int) string {
+	at := origin + int64(seq)*1e9
+	return strings.Replace(line, fmt.Sprint(at), fmt.Sprint(at+int64(7*24*time.Hour)), 1)
+}
+
 // crowdOut keeps an edge busy and clear until its violation at a seq has expired, and returns its next seq.
-// It retires the other edge, for whose undecided time every shard would keep its history.
+// It first has the other edge run far ahead, since every shard would keep its history for that one's undecided time.
 func (m *member) crowdOut(edge string, violation, seq int) int {
 	m.t.Helper()
 	other := map[string]string{"0": "1", "1": "0"}[edge]
-	for _, process := range []string{"a" + other, "b" + other} {
-		m.must(func(ctx context.Context) error {
-			return m.Call(ctx, http.MethodPost, "/v1/retire", fmt.Appendf(nil, `{"process":%q}`, process), new(json.RawMessage))
-		})
-	}
+	next := strings.Count(m.events("a"+other), "\n") + 1
+	m.send(aWeekLater(line("a"+other, next, -1), next) + aWeekLater(line("b"+other, next, -2), next))
 	await.Until(m.t, "a violation to expire", func() bool {
 		var body strings.Builder
 		for range 40 {

@@ -43,8 +43,7 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 	startAll(members)
 	// A shard counts age in its log's time, which stands still while it has no leader. So its
 	// history is the older only with a start that no change of leader takes away.
-	letAge := func(shard int) {
-		const seconds = 3
+	letAge := func(shard int, seconds float64) {
 		holder, age := holders(members, shard)[0], fmt.Sprintf(`skewmon_shard_history_seconds{shard="%d"}`, shard)
 		began := holder.metric(age)
 		await.Until(t, "the shard's history to age", func() bool { return holder.metric(age) >= began+seconds })
@@ -60,7 +59,7 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 				members[0].send(bulky(process, seq+1, seq+1000, 100))
 			}
 			if shard == 0 {
-				letAge(shard)
+				letAge(shard, 3)
 			}
 		}
 	}
@@ -84,12 +83,15 @@ func TestNoNodesShardsKeepMoreThanItsDisk(t *testing.T) {
 	for _, m := range members {
 		await.Until(t, "what is undecided to pass the budget", func() bool { return m.metric("skewmon_shard_history_bytes") > disk })
 	}
+	// A shard keeps what it saved in the 5 s before undecided time, for the relays in it.
+	letAge(1, 8)
 	for seq := 3; seq <= 5; seq++ {
 		members[0].send(lines("t0", seq, seq) + lines("t2", seq, seq))
 	}
+	// The time after a listed process's end stays undecided, so they end after all that fills the shards.
 	for _, process := range []string{"t0", "t1", "t2", "t3"} {
 		seq := 6 - int(process[1]-'0')%2
-		members[0].send(strings.Replace(line(process, seq, -seq), "}}", `},"last":true}`, 1))
+		members[0].send(strings.Replace(aWeekLater(line(process, seq, -seq), seq), "}}", `},"last":true}`, 1))
 	}
 	wantFull()
 }

@@ -98,8 +98,15 @@ func holder(t *testing.T, members []*member, name string, fast time.Duration) *s
 	return p
 }
 
-// By every clock, p-2 begins to hold the channel before p-1 has let it go.
 func TestTheTimeGoesOnFromWhereItWasWhenAllClocksAreSetBackAndTheNodesRestart(t *testing.T) {
+	t.Parallel()
+	t.Run("into a state", func(t *testing.T) { restartOnClocksSetBack(t, 0) })
+	t.Run("by more than a restart takes", func(t *testing.T) { restartOnClocksSetBack(t, 5*time.Minute) })
+}
+
+// restartOnClocksSetBack sets them back to soon after p-1 took the channel, and by extra more.
+// So by every clock, p-2 begins to hold it before p-1 has let it go.
+func restartOnClocksSetBack(t *testing.T, extra time.Duration) {
 	t.Parallel()
 	const fast = time.Hour
 	members := plan(t, 3, 2, "epsilon: 5ms\nrules:\n  - {name: shared, over: pairs, processes: [p-*], when: a.channel == b.channel}\n")
@@ -119,7 +126,7 @@ func TestTheTimeGoesOnFromWhereItWasWhenAllClocksAreSetBackAndTheNodesRestart(t 
 	for _, m := range members {
 		m.stop()
 	}
-	back := time.Since(began) - 200*time.Millisecond
+	back := time.Since(began) - 200*time.Millisecond + extra
 	for _, m := range members {
 		m.config.Clock = &refclock.Source{Offset: fast - back}
 	}
@@ -129,7 +136,8 @@ func TestTheTimeGoesOnFromWhereItWasWhenAllClocksAreSetBackAndTheNodesRestart(t 
 		t.Errorf("the time has fallen by %v", closed.Add(fast).Sub(arrived))
 	}
 	for _, m := range members {
-		if ahead := m.status().TimeAhead; ahead <= 0 || m.metric("skewmon_time_ahead_seconds") <= 0 {
+		// The clocks may have made up for the setback while the nodes were down.
+		if ahead := m.status().TimeAhead; (ahead <= 0 || m.metric("skewmon_time_ahead_seconds") <= 0) && time.Since(closed) < back-time.Second {
 			t.Errorf("%s says that the time is %v ahead", m.config.Address, ahead)
 		}
 	}

@@ -5,10 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -152,11 +156,17 @@ func (m *member) awaitReason(part string) {
 	})
 }
 
-// plan returns the unstarted members of a new cluster.
+var roleSeed = flag.Uint64("role-seed", 0, "shuffles which members found a cluster and hold each shard")
+
+// plan returns the unstarted members of a new cluster. The order of addresses decides their roles, so it is not left to the ports.
 func plan(t *testing.T, nodes, shards int, source string) (members []*member) {
 	t.Helper()
 	for range nodes {
 		members = append(members, newMember(t, node.Config{Rules: parseRules(t, source), Shards: shards}))
+	}
+	slices.SortFunc(members, func(a, b *member) int { return strings.Compare(a.config.Address, b.config.Address) })
+	if *roleSeed != 0 {
+		rand.New(rand.NewPCG(*roleSeed, 0)).Shuffle(nodes, reflect.Swapper(members))
 	}
 	for _, m := range members {
 		m.config.Peers = addresses(members)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
 	"github.com/skewmon/skewmon/internal/cli/client"
@@ -67,9 +68,22 @@ func play(t *testing.T, x *oracle.Execution, members []*member) []string {
 	return audit(t, x, members[0])
 }
 
+// readPatience is how long a read waits for a judge with a backlog, before it gives what is decided.
+const readPatience = 3 * time.Second
+
+// isWhole reports whether a read that has just ended cannot have stopped waiting for the judge, or lacks nothing even so.
+func isWhole(x *oracle.Execution, read []verdict.Verdict, began time.Time) bool {
+	return time.Since(began) < readPatience || len(x.Audit(read, true)) == 0
+}
+
 func audit(t *testing.T, x *oracle.Execution, m *member) []string {
 	t.Helper()
-	verdicts, _ := m.verdicts(client.Query{Status: "all"})
+	var verdicts []verdict.Verdict
+	await.Until(t, "a read that outlasts the judge's backlog", func() bool {
+		began := time.Now()
+		verdicts, _ = m.verdicts(client.Query{Status: "all"})
+		return isWhole(x, verdicts, began)
+	})
 	for _, finding := range x.Audit(verdicts, true) {
 		t.Error(finding)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,15 @@ func (s *diskStory) ofB(channel int) string {
 func (s *diskStory) load(percent int) {
 	for range s.allowed / 100 * percent / (100 * noteBytes) {
 		s.members[0].send(s.ofA() + s.ofB(2))
+	}
+}
+
+// loadUpTo saves at least one request, and more until the history takes so many hundredths of what is allowed.
+// It goes by the nodes' measure, since a slow log may store a request twice.
+func (s *diskStory) loadUpTo(percent int) {
+	for full := false; !full; {
+		s.members[0].send(s.ofA() + s.ofB(2))
+		full = slices.ContainsFunc(s.members, func(m *member) bool { return m.metric("skewmon_history_bytes") >= float64(s.allowed/100*percent) })
 	}
 }
 

@@ -18,13 +18,13 @@ import (
 func TestFilesThatCameLaterDeleteNothingAfterARestart(t *testing.T) {
 	s := newDiskStory(t, 10<<30)
 	s.start()
-	s.load(50)
+	s.loadUpTo(50)
 	for _, m := range s.members {
 		m.stop()
 	}
 	s.takeAThirdOfEachVolume()
 	s.start()
-	s.load(3)
+	s.loadUpTo(53)
 	s.check("a restart")
 }
 
