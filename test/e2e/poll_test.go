@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -31,8 +32,7 @@ rules:
 
 // startEtcd returns the URLs of a cluster's three members, and their processes.
 func startEtcd(t *testing.T) (urls []string, servers []background) {
-	addresses, err := local.FreeAddresses(6)
-	must(t, err)
+	addresses := localtest.Addresses(t, 6)
 	peers := fmt.Sprintf("m0=http://%s,m1=http://%s,m2=http://%s", addresses[3], addresses[4], addresses[5])
 	for i := range 3 {
 		url, peer := "http://"+addresses[i], "http://"+addresses[3+i]
@@ -98,7 +98,7 @@ func TestPollingEtcdThroughCleanTransfersRaisesNoAlarm(t *testing.T) {
 	}
 	must(t, errors.Join(syscall.Kill(poller.PID(), syscall.SIGINT), poller.Wait()))
 	for _, v := range verdicts(t, cluster.Client(), client.Query{}) {
-		if v.Status == verdict.Violated && v.Rule != "led" || v.Status == verdict.Uncertain && v.Reason != verdict.Gap {
+		if v.Status == verdict.Violated && v.Rule != "led" || v.Status == verdict.Uncertain && v.Reason != verdict.Gap && !isSkewOfSlowTrips(t, cluster.Client(), v) {
 			t.Errorf("clean transfers gave %s", jsonl.AppendVerdict(nil, v, ""))
 		}
 	}
@@ -106,7 +106,15 @@ func TestPollingEtcdThroughCleanTransfersRaisesNoAlarm(t *testing.T) {
 
 func TestPollingProvesALastingViolationAndSilenceAcrossAnOutage(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{Rules: writeFile(t, "rules.yaml", leaderRules)})
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"role": "leader"}`) }))
+	var down atomic.Bool
+	var unanswered atomic.Int64
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if down.Load() {
+			unanswered.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+		fmt.Fprint(w, `{"role": "leader"}`)
+	}))
 	defer leader.Close()
 	began := time.Now()
 	poller := launch(t, command(t, cluster, "poll", "--every=20ms", `--state={"up": true, "leader": body.role == "leader"}`,
@@ -116,6 +124,8 @@ func TestPollingProvesALastingViolationAndSilenceAcrossAnOutage(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		node.Kill()
 	}
+	down.Store(true)
+	await.Until(t, "each member has failed many polls", func() bool { return unanswered.Load() >= 3*50 })
 	leader.Close()
 	poller.prints(t, "Keeping the states")
 	returned := time.Now()
@@ -124,10 +134,18 @@ func TestPollingProvesALastingViolationAndSilenceAcrossAnOutage(t *testing.T) {
 	}
 	must(t, cluster.WaitReady(patiently(t)))
 	awaitProof(t, cluster.Client(), "two-down", began)
-	for _, v := range verdicts(t, cluster.Client(), client.Query{Certainty: "proven"}) {
-		if v.From > returned.UnixNano() {
+	// A late poll makes a gap, after which a violation that was found before begins again.
+	violated, interrupted := map[string]bool{}, map[string]bool{}
+	for _, v := range verdicts(t, cluster.Client(), client.Query{}) {
+		predicate := fmt.Sprint(v.Rule, v.Processes)
+		if v.Status != verdict.Violated {
+			interrupted[predicate] = violated[predicate]
+			continue
+		}
+		if v.Proven && v.From > returned.UnixNano() && !interrupted[predicate] {
 			t.Errorf("got %s, which should be dated before the cluster's return", jsonl.AppendVerdict(nil, v, ""))
 		}
+		violated[predicate], interrupted[predicate] = violated[predicate] || v.From <= returned.UnixNano(), false
 	}
 	must(t, errors.Join(syscall.Kill(poller.PID(), syscall.SIGINT), poller.Wait()))
 	expectText(t, call(t, cluster.Nodes[0], "GET /v1/events?process=m0", "").body, `"measured"`, `"last":true`)

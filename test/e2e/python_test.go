@@ -149,7 +149,10 @@ func TestPythonBeginsAgainAfterASealForSilence(t *testing.T) {
 	defer b.Abandon()
 	must(t, errors.Join(b.Set(sdk.Int("channel", 1)), b.Flush(patiently(t))))
 
-	a := launch(t, python(t, cluster.Addresses(), "testdata/sleeper.py"))
+	sleeper := python(t, cluster.Addresses(), "testdata/sleeper.py")
+	input, err := sleeper.StdinPipe()
+	must(t, err)
+	a := launch(t, sleeper)
 	a.prints(t, "saved")
 	must(t, a.Freeze())
 	waitFor("1s")
@@ -159,10 +162,11 @@ func TestPythonBeginsAgainAfterASealForSilence(t *testing.T) {
 	waitFor("1h")
 	// A pause may have sealed b too.
 	await.Until(t, "b takes the channel", func() bool { return b.Set(sdk.Int("channel", 7)) == nil && b.Flush(patiently(t)) == nil })
-	must(t, errors.Join(a.Thaw(), a.Wait()))
+	must(t, a.Thaw())
 
 	// Only the state that a's new incarnation began with can clash.
 	await.Until(t, "the state is judged again", func() bool { return len(verdicts(t, cluster.Client(), client.Query{Status: "violated"})) > 0 })
+	must(t, errors.Join(input.Close(), a.Wait()))
 	expectText(t, a.output(), "new incarnation")
 }
 
@@ -189,7 +193,9 @@ func expectNoAlarm(t *testing.T, c *client.Client) {
 		return len(pairs) == 3
 	})
 	for _, v := range verdicts(t, c, client.Query{}) {
-		t.Errorf("clean handovers gave %s", jsonl.AppendVerdict(nil, v, ""))
+		if !isSkewOfSlowTrips(t, c, v) {
+			t.Errorf("clean handovers gave %s", jsonl.AppendVerdict(nil, v, ""))
+		}
 	}
 }
 

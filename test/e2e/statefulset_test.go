@@ -11,7 +11,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/cluster/local"
+	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 )
 
@@ -45,8 +45,7 @@ func statefulSetContainer(t *testing.T) container {
 func TestTheStatefulSetsPodsAreAliveAloneAndReadyTogether(t *testing.T) {
 	pod, keys := statefulSetContainer(t), filepath.Join(t.TempDir(), "keys")
 	must(t, secure.Create(keys, []string{"127.0.0.1"}))
-	addresses, err := local.FreeAddresses(3)
-	must(t, err)
+	addresses := localtest.Addresses(t, 3)
 	startPod := func(i int) {
 		places := []string{
 			"0.0.0.0:7411", addresses[i], "/data", t.TempDir(), "/credentials", filepath.Join(keys, secure.NodeFolder),

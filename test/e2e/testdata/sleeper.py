@@ -1,5 +1,6 @@
-"""Reports one state as the process "a", and ends once it has a new incarnation."""
+"""Reports one state as "a", and ends after a new incarnation and its input."""
 
+import sys
 import time
 
 import skewmon
@@ -11,4 +12,5 @@ first = p.status().incarnation
 print("saved", flush=True)
 while p.status().incarnation == first:
     time.sleep(0.01)
+sys.stdin.read()
 p.close(timeout=None)

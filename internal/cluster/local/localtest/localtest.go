@@ -69,6 +69,20 @@ func built(tb testing.TB, build func() (string, error)) string {
 	return path
 }
 
+// Addresses returns n loopback addresses for TCP, which no other test gets until this one ends.
+func Addresses(tb testing.TB, n int) (addresses []string) {
+	tb.Helper()
+	for range n {
+		port, err := local.Reserve("")
+		if err != nil {
+			tb.Fatal(err)
+		}
+		tb.Cleanup(port.Release)
+		addresses = append(addresses, port.Address)
+	}
+	return addresses
+}
+
 // Start runs a cluster until the test ends, and shows the nodes' logs if it
 // fails. It fills in the config's Dir, and its Binary if that is empty.
 func Start(tb testing.TB, config local.Config) *local.Cluster {
