@@ -106,6 +106,15 @@ func (m *Machine) Chunk(process string, pos uint64) (history.Chunk, error) {
 	return m.ChunkIf(process, pos, nil)
 }
 
+// ChunkOf is Chunk, for a position that was saved when the given incarnation was the newest. It has expired if the name was forgotten since.
+func (m *Machine) ChunkOf(process string, newest, pos uint64) (history.Chunk, error) {
+	c, err := m.Chunk(process, pos)
+	if errors.Is(err, io.EOF) || err == nil && c.Postdates(newest) {
+		return history.Chunk{}, history.ErrExpired
+	}
+	return c, err
+}
+
 // ChunkIf is Chunk, but fails with history.ErrNoRoom unless admit accepts the chunk's size.
 func (m *Machine) ChunkIf(process string, pos uint64, admit func(bytes int) bool) (history.Chunk, error) {
 	lookup, err := m.locate(process, pos)
@@ -143,10 +152,10 @@ func (m *Machine) Events(process string, pos uint64, yield func(*event.Event) er
 	if _, err := m.locate(process, pos); errors.Is(err, history.ErrClosed) {
 		return err
 	}
-	for _, end := m.Extent(process); pos < end; {
-		c, err := m.Chunk(process, pos)
+	for info, _ := m.Process(process); pos < info.Events; {
+		c, err := m.ChunkOf(process, info.Incarnation, pos)
 		if err == nil {
-			err = c.Events(pos, end, yield)
+			err = c.Events(pos, info.Events, yield)
 		}
 		if err != nil {
 			return err

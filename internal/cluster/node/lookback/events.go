@@ -27,6 +27,8 @@ type ChunkQuery struct {
 	Shard   int
 	// Marks asks for those of the process too.
 	Marks bool
+	// Newest, in a reader's later queries, repeats its first answer's.
+	Newest uint64
 }
 
 // ChunkReply has the event's position, and the end of the process's history.
@@ -37,6 +39,8 @@ type ChunkReply struct {
 	// Shard is the one whose log Applied counts in.
 	Shard int
 	Marks []past.Mark
+	// Newest is the process's newest incarnation up to End. Earlier releases leave it 0.
+	Newest uint64
 }
 
 // Chunk answers one query of History.Events.
@@ -52,11 +56,9 @@ func (h Replica) Chunk(ctx context.Context, q ChunkQuery) (reply ChunkReply, err
 		return reply, h.NotServing
 	}
 	reply.Applied = cmp.Or(q.Applied, applied)
-	if h.forgot(q.EventQuery) {
-		return reply, api.Errorf(api.CodeExpired, "process %q has left, and all its events have expired", q.Process)
-	}
 	oldest, end := h.Machine.Extent(q.Process)
-	reply.Pos, reply.End = q.Pos, end
+	info, _ := h.Machine.Process(q.Process)
+	reply.Pos, reply.End, reply.Newest = q.Pos, end, cmp.Or(q.Newest, info.Incarnation)
 	if q.Seq != 0 || q.Incarnation != 0 {
 		stream, seq := event.Stream{Process: q.Process, Incarnation: q.Incarnation}, max(q.Seq, 1)
 		pos, saved := h.Machine.Position(stream, seq)
@@ -68,13 +70,19 @@ func (h Replica) Chunk(ctx context.Context, q ChunkQuery) (reply ChunkReply, err
 	if q.Retained {
 		reply.Pos = max(reply.Pos, oldest)
 	}
-	reply.Chunk, err = h.Machine.Chunk(q.Process, reply.Pos)
+	if q.Newest != 0 {
+		reply.Chunk, err = h.Machine.ChunkOf(q.Process, q.Newest, reply.Pos)
+	} else {
+		reply.Chunk, err = h.Machine.Chunk(q.Process, reply.Pos)
+	}
 	if err == nil && q.Marks {
 		reply.Marks, err = h.Machine.Marks(q.Process, reply.Pos)
 	}
 	switch {
+	case h.forgot(q.EventQuery):
+		err = api.Errorf(api.CodeExpired, "process %q has left, and all its events have expired", q.Process)
 	case errors.Is(err, history.ErrExpired):
-		err = api.Errorf(api.CodeExpired, "the first %d events of process %q have expired", oldest, q.Process)
+		err = api.Errorf(api.CodeExpired, "the first %d events of process %q have expired", max(oldest, reply.Pos+1), q.Process)
 	case errors.Is(err, io.EOF) && q.Pos == 0:
 		err = nil
 	}
@@ -109,7 +117,7 @@ func (hist *History) Events(ctx context.Context, query api.EventQuery, yield fun
 		if err != nil {
 			return err
 		}
-		q = ChunkQuery{EventQuery: api.EventQuery{Process: q.Process}, Pos: reply.Chunk.End, Applied: reply.Applied, Shard: reply.Shard}
+		q = ChunkQuery{EventQuery: api.EventQuery{Process: q.Process}, Pos: reply.Chunk.End, Applied: reply.Applied, Shard: reply.Shard, Newest: reply.Newest}
 	}
 	return nil
 }

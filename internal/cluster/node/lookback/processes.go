@@ -231,7 +231,7 @@ func (r *chunkReader) read(ask past.Ask, kept *shard.Kept) (chunks []past.Chunk,
 	for end = pos + min(max(ask.Events, 1), end-pos); pos < end && r.size < chunkBytes; {
 		c, err := kept.Locate(pos).Read()
 		if err != nil {
-			c, err = r.Machine.Chunk(ask.Process, pos)
+			c, err = r.Machine.ChunkOf(ask.Process, kept.Incarnation, pos)
 		}
 		if err := cmp.Or(err, r.pace()); err != nil {
 			return nil, err

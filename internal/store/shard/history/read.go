@@ -15,7 +15,7 @@ import (
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
-// Chunk is a run of frames that starts with a key frame.
+// Chunk is a run of frames that starts with a key frame. A read that succeeds gives at least that one.
 type Chunk struct {
 	// Pos is the position of its first event, and End follows its last so far.
 	Pos, End uint64
@@ -115,7 +115,21 @@ func (l Lookup) ReadInto(c *Chunk) (err error) {
 	for i := range c.Frames {
 		c.End += uint64(c.Frames[i].Count)
 	}
+	if err == nil && len(c.Frames) == 0 {
+		return fmt.Errorf("the chunk at %d has no frames: %w", c.Pos, vfs.ErrDamaged)
+	}
 	return err
+}
+
+// resolve fills in a frame's stream. Expiry forgets streams at once, while their frames stay on disk until a later checkpoint.
+func (s Source) resolve(f *entry.Frame) error {
+	switch {
+	case s.Streams.Resolve(f):
+		return nil
+	case s.Streams.Issued(f.Handle):
+		return ErrExpired
+	}
+	return fmt.Errorf("no stream has had the handle %d: %w", f.Handle, vfs.ErrDamaged)
 }
 
 // place is where a frame is in an entry. With index 0, it is a record of the spool.
@@ -168,8 +182,11 @@ func (s Source) readLogged(c *Chunk, run []place) error {
 			t, err = s.template(p, offset)
 			return t
 		})
-		if err == nil && (malformed != nil || !s.Streams.Resolve(&f)) {
+		if err == nil && malformed != nil {
 			err = fmt.Errorf("entry %d has no frame at byte %d: %w", p.index, p.offset, vfs.ErrDamaged)
+		}
+		if err == nil {
+			err = s.resolve(&f)
 		}
 		c.Frames = append(c.Frames, f.Frame)
 	}
@@ -221,12 +238,19 @@ func (s Source) readMoved(c *Chunk, ref spool.Ref) error {
 	}
 	for {
 		f, ok := d.Next().(*entry.Frame)
-		if !ok || !s.Streams.Resolve(f) {
+		if !ok {
 			return d.Err()
+		}
+		if err := s.resolve(f); err != nil {
+			return err
 		}
 		c.Frames = append(c.Frames, f.Frame)
 	}
 }
+
+// Postdates reports whether it was saved after a time at which the given incarnation was its process's newest. A name that is
+// forgotten and returns counts its positions from 0 again, so a position from that time then names other events.
+func (c *Chunk) Postdates(newest uint64) bool { return c.Frames[0].Incarnation > newest }
 
 // Events is past.Chunk.Events.
 func (c *Chunk) Events(pos, end uint64, yield func(*event.Event) error) error {
