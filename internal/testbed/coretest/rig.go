@@ -35,7 +35,7 @@ func (h History) Frames(stream event.Stream, seq uint64, count int) ([]event.Fra
 // Rig keeps a judge's history and verdicts.
 type Rig struct {
 	testing.TB
-	*core.Judge
+	*Judge
 	Config   core.Config
 	History  History
 	Archive  *Archive
@@ -70,22 +70,15 @@ func NewRig(t testing.TB, source string, c core.Config) *Rig {
 			c.Emit(v)
 		}
 	}
-	var err error
-	if r.Judge, err = core.New(c); err != nil {
-		t.Fatal(err)
-	}
-	r.Config = c
-	r.Config.Versions = map[uint64]*rules.Set{}
+	c.Versions = map[uint64]*rules.Set{}
+	r.Config, r.Judge = c, start(t, c, core.New)
 	return r
 }
 
-// Restore replaces the judge with one from its checkpoint.
+// Restore replaces the judge with one from its checkpoint, which goes by the present Config.
 func (r *Rig) Restore() {
 	r.Helper()
-	var err error
-	if r.Judge, err = core.Restore(r.Config, r.Checkpoint(nil)); err != nil {
-		r.Fatal(err)
-	}
+	r.restore(r.Config)
 }
 
 // Save adds frames, and judges all that it can.
@@ -142,7 +135,6 @@ func (r *Rig) Steps(n int) (more bool) {
 func (r *Rig) SetRules(source string, from int64) (applies int64) {
 	r.Helper()
 	number, set := uint64(len(r.Config.Versions)+1), Parse(r, source)
-	r.Config.Versions[number] = set
 	r.Dates = append(r.Dates, r.Judge.SetRules(number, set, from))
 	return r.Dates[number-1]
 }
