@@ -19,7 +19,9 @@ func (w *Walker) Past(old *column.Point, events []*column.Point, reached func(fr
 			w.giveUp(old, w.cut)
 		}
 		for _, s := range w.queue[first:] {
-			reached(i, s, w.marks[s.ID].want)
+			if m := &w.marks[s.ID]; !m.belied {
+				reached(i, s, m.want)
+			}
 		}
 		if w.missing.Stream == nil {
 			continue

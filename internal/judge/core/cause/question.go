@@ -297,7 +297,7 @@ func (w *Walker) Take(leg *Leg) (t Trail) {
 	w.Epsilon, w.since, w.tie = leg.Epsilon, leg.Since, leg.Tie
 	var short []string
 	t.Yes = w.search(&e, func() bool {
-		w.defers, short = false, nil
+		w.start, short = event.HLC{}, nil
 		for _, s := range leg.Stamps {
 			if isAnyChain(s.Stream) {
 				short = append(short, s.Process)
@@ -311,19 +311,18 @@ func (w *Walker) Take(leg *Leg) (t Trail) {
 				return true
 			}
 		}
-		w.defers = true
 		yes := w.drain(0, &e)
 		for i := 0; e.Stream == nil && i < len(w.queue); i++ {
 			t.Reached = append(t.Reached, event.Stamp{Stream: w.queue[i].Stream.Stream, Seq: w.marks[w.queue[i].ID].want})
 		}
 		return yes
 	})
-	if w.defers = false; !t.Yes && short != nil {
+	if !t.Yes && short != nil {
 		w.giveUp(&e, short)
 	}
 	for _, l := range w.leads {
 		ended := (Need{Stream: l.stream, Seq: l.seq}).Met() && (!isAnyChain(l.stream.Stream) || !w.isElsewhere(l.stream))
-		if l.stream != e.Stream && ended || l.stream.Saved >= l.seq {
+		if ended || l.stream.Saved >= l.seq {
 			t.Lost = append(t.Lost, l.stamp())
 		} else {
 			t.Unsaved = append(t.Unsaved, l.stamp())

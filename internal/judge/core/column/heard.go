@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-
-	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Dialogue is what some spells of one process tell of its messages with another. A spell ended before one of the other's
@@ -105,13 +103,16 @@ func (d *Dialogue) Hear(other *Dialogue) bool {
 			return false
 		}
 		for link := range t.Unusual(uint32(peer), from, to) {
-			if !other.bearsOut(t, link) {
+			if stamp := p.mention(link, opens[n-1].row()); stamp.Seq > other.origin && !other.view.BearsOut(&stamp) {
 				return false
 			}
 		}
 		t.Newest(newest[1:], uint32(peer), from, to, other.origin, newest[0])
 		for k, o := range opens {
 			heard[k] = newest[ends[o.row()].Links-from]
+		}
+		if !other.bearsOut(heard, p, opens) {
+			return false
 		}
 		d.Heard, spell = d.Heard[:len(d.Heard)+n], spell+n
 	}
@@ -122,9 +123,22 @@ func (d *Dialogue) Hear(other *Dialogue) bool {
 	return true
 }
 
-// bearsOut reports whether a full stamp of its process agrees with the event that it names, or is too old to matter.
-func (d *Dialogue) bearsOut(t *event.Table, link uint32) bool {
-	return t.Link(link).Seq <= d.origin || slices.ContainsFunc(d.view.pages, func(p *Page) bool { return p.stream == d.stream && p.isNamed(t, link, 0) })
+// bearsOut reports whether its view has the events that some spells of a page had heard of, and those can have come first.
+func (d *Dialogue) bearsOut(heard []int16, receiver *Page, opens []opening) bool {
+	pages, checked := d.view.pages, int16(0)
+	for k, count := range heard {
+		if count == checked {
+			continue
+		}
+		stamp := Mention{Seq: d.origin + uint64(count), heardBy: receiver.Records[opens[k].row()].HLC}
+		for len(pages) > 0 && (pages[0].stream != d.stream || pages[0].Seq+uint64(len(pages[0].Records)) <= stamp.Seq) {
+			pages = pages[1:]
+		}
+		if checked = count; len(pages) == 0 || !pages[0].bearsOut(&stamp) {
+			return false
+		}
+	}
+	return true
 }
 
 // mostSenders bounds a search among a page's.

@@ -2,6 +2,7 @@ package column
 
 import (
 	"math"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -10,6 +11,34 @@ import (
 type Mention struct {
 	ID  int32
 	Seq uint64
+	// If it is a stamp, its receiver had it by the HLC heardBy, and full may have its reading.
+	heardBy event.HLC
+	full    *event.Reading
+}
+
+// mention returns one of the page's links that is Packed, and that had been received by a row.
+func (p *Page) mention(n uint32, row int) Mention {
+	t := &p.Table
+	m := Mention{ID: p.Senders[t.Links[n].Peer()].ID, Seq: t.Seq(t.Links[n]), heardBy: p.Records[row].HLC}
+	if !t.Plain(n) {
+		m.full = &t.Fulls[t.Link(n).Full-1]
+	}
+	return m
+}
+
+// BearsOut reports whether the view has the event that a stamp names, and that agrees with it. Any other stamp is left to a walk.
+func (v *View) BearsOut(stamp *Mention) bool {
+	for _, p := range slices.Backward(v.pages) {
+		if p.stream.ID == stamp.ID && p.Seq <= stamp.Seq {
+			return p.bearsOut(stamp)
+		}
+	}
+	return false
+}
+
+func (p *Page) bearsOut(stamp *Mention) bool {
+	row := stamp.Seq - p.Seq
+	return row < uint64(len(p.Records)) && !stamp.heardBy.Less(p.Records[row].HLC) && (stamp.full == nil || !p.Contradicts(stamp.Seq, stamp.full))
 }
 
 // StreamID is that of the incarnation with which the view ends.
@@ -19,12 +48,12 @@ func (v *View) StreamID() int32 { return v.pages[len(v.pages)-1].stream.ID }
 func (v *View) Closing(spell int) Mention {
 	p, i := v.page(spell)
 	if spell+1 == len(v.Classes) || i+1 == len(p.opens) || p.opens[i+1].row() < 0 {
-		return Mention{-1, math.MaxUint64}
+		return Mention{ID: -1, Seq: math.MaxUint64}
 	}
-	return Mention{p.stream.ID, p.Seq + uint64(p.opens[i+1].row())}
+	return Mention{ID: p.stream.ID, Seq: p.Seq + uint64(p.opens[i+1].row())}
 }
 
-// Heard appends the newest few of the stamps that had been received when one of the view's spells began.
+// Heard appends the newest few of the stamps that had been received when one of the view's spells began. They may be false.
 // It leaves out most that had been when an earlier one did, if that is not -1.
 func (v *View) Heard(list []Mention, earlier, spell int) []Mention {
 	if spell == 0 {
@@ -41,8 +70,8 @@ func (v *View) Heard(list []Mention, earlier, spell int) []Mention {
 		first = max(first, p.Table.Ends[p.opens[i].row()].Links)
 	}
 	for n := end; n > first; n-- {
-		if link := p.Table.Links[n-1]; link.Packed() {
-			list = append(list, Mention{p.Senders[link.Peer()].ID, p.Table.Seq(link)})
+		if p.Table.Links[n-1].Packed() {
+			list = append(list, p.mention(n-1, row))
 		}
 	}
 	return list

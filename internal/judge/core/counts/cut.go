@@ -292,14 +292,14 @@ func (c *cut) followMessages() {
 		c.moved, p.listed = c.moved[:last], false
 		c.mentions = p.view.Heard(c.mentions[:0], p.followed, p.spell)
 		p.followed, c.Work.Hits = p.spell, c.Work.Hits+len(c.mentions)
-		for _, sent := range c.mentions {
-			c.push(sent)
+		for i := range c.mentions {
+			c.push(&c.mentions[i])
 		}
 	}
 }
 
 // push moves a member beyond the spells that had ended when it sent a message.
-func (c *cut) push(sent column.Mention) {
+func (c *cut) push(sent *column.Mention) {
 	if int(sent.ID) >= len(c.placeOf) || c.placeOf[sent.ID] == 0 || c.latest >= c.to {
 		return
 	}
@@ -312,7 +312,7 @@ func (c *cut) push(sent column.Mention) {
 	for closing := p.closing; closing.ID == sent.ID && closing.Seq <= sent.Seq; closing = p.view.Closing(spell) {
 		spell++
 	}
-	if spell > p.spell {
+	if spell > p.spell && p.view.BearsOut(sent) {
 		c.move(i, spell)
 	}
 }
