@@ -158,8 +158,12 @@ func (l *Layout) Open() bool {
 
 // Owner returns the shard that decides a predicate.
 func (l *Layout) Owner(rule string, processes []string) int {
-	if shard, ok := l.wide[rule]; ok || len(processes) != 2 {
+	if shard, ok := l.wide[rule]; ok {
 		return shard
+	}
+	if len(processes) != 2 {
+		// It is of an `all` rule that these rules lack, which may still be in force or have late members.
+		return l.find(l.Wide, rule)
 	}
 	return l.ownerOf(processes[0], processes[1])
 }
