@@ -23,8 +23,11 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	rate, err := humanize.ParseBytes(c.Rate)
-	if err != nil || rate > 0 && rate < 1<<10 || rate > math.MaxInt64 {
+	rate, err := parseSize("--rate", c.Rate)
+	if err != nil {
+		return err
+	}
+	if rate > 0 && rate < 1<<10 || rate > math.MaxInt64 {
 		return fmt.Errorf("--rate is %q; give a size such as 20MB or 1GiB, or 0", c.Rate)
 	}
 	cluster, err := c.connect()

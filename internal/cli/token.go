@@ -58,8 +58,11 @@ type tokenAddCommand struct {
 func (c *tokenAddCommand) terms() (grant.Terms, error) {
 	terms := grant.Terms{Name: c.Name, Processes: c.Processes, Set: c.Set}
 	if c.Rate != nil {
-		rate, err := humanize.ParseBytes(strings.TrimSuffix(*c.Rate, "/s"))
-		if err != nil || rate == 0 || rate > math.MaxInt64 {
+		rate, err := parseSize("--rate", strings.TrimSuffix(*c.Rate, "/s"))
+		if err != nil {
+			return terms, err
+		}
+		if rate == 0 || rate > math.MaxInt64 {
 			return terms, fmt.Errorf("--rate is %q; give a size such as 20MB or 1GiB, or leave it out", *c.Rate)
 		}
 		terms.Rate = int64(rate)
