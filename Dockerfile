@@ -10,6 +10,8 @@ COPY --from=build /image/bin /bin
 # Webhooks may need the public authorities.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build --chown=65532:65532 /empty /data
+# `check`, `demo`, `lab` and `bench` need a temporary folder.
+COPY --from=build --chown=65532:65532 /empty /tmp
 USER 65532:65532
 EXPOSE 7411
 ENTRYPOINT ["/bin/skewmon"]

@@ -27,8 +27,10 @@ metadata:
 spec:
   serviceName: skewmon
   replicas: 3
-  # The first pod would otherwise wait for the second, which waits for it. Updates still take one pod at a time.
+  # The first pod would otherwise wait for the second, which waits for it.
   podManagementPolicy: Parallel
+  # Under that policy a rolling update would delete a pod while another is away. deploy/README.md has the steps.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: skewmon}
   template:
@@ -88,9 +90,12 @@ spec:
             seccompProfile: {type: RuntimeDefault}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: tmp, mountPath: /tmp}
             - {name: rules, mountPath: /rules, readOnly: true}
             - {name: credentials, mountPath: /credentials, readOnly: true}
       volumes:
+        - name: tmp
+          emptyDir: {}
         - name: rules
           configMap: {name: skewmon-rules}
         - name: credentials
