@@ -43,6 +43,12 @@ type Arbiter interface {
 	Superseded(s event.Stream)
 }
 
+// Listener is a Sink that wants to know of the frames that are refused before they reach it, so that it takes none for silence.
+type Listener interface {
+	// HeldUp takes one that its sender will resend. It never blocks.
+	HeldUp(f event.Frame)
+}
+
 // Receipt takes the outcomes of one stream's frames.
 type Receipt interface {
 	// Done reports on the frame whose last event is lastSeq. It never blocks,

@@ -123,7 +123,13 @@ func (n *Node) askBacklogs(ctx context.Context, rules []string) (all backlogs) {
 	return all
 }
 
-// excuseRefused keeps the gate's refusals from being taken for silence.
+// HeldUp implements api.Backend.
+func (n *Node) HeldUp(f event.Frame) { n.gate.note(f) }
+
+// HeldUp implements ingest.Listener.
+func (s sink) HeldUp(f event.Frame) { s.n.HeldUp(f) }
+
+// excuseRefused keeps the refusals of the gate, and those for a token's rate, from being taken for silence.
 func (n *Node) excuseRefused(ctx context.Context) {
 	for ctxtime.Sleep(ctx, strainedEvery) {
 		refused, layout := n.gate.takeRefused(), n.view.Load().layout

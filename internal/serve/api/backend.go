@@ -28,6 +28,8 @@ type Backend interface {
 	// Each stream's frames are in order and start with a key frame. Save owns
 	// the frames. An error about one event names it in Error.At.
 	Save(ctx context.Context, frames []event.Frame) error
+	// HeldUp takes a frame that is refused for now without a Save, so that its process does not count as silent. It must not block.
+	HeldUp(f event.Frame)
 	// Nodes lists the addresses of the cluster's members.
 	Nodes() []string
 	// Clock dates the events that arrive, and measures their senders' clocks.

@@ -109,6 +109,7 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 		charge = 0
 	}
 	if err := team.Take(charge, time.Now); err != nil {
+		s.holdUp(w, r, meter)
 		return &Error{Code: CodeOverloaded, Outcome: Refused, Message: err.Error()}
 	}
 	var frames []jsonl.Frame
@@ -138,6 +139,22 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 	meter.answer(w.Header())
 	WriteJSON(w, Saved{count})
 	return nil
+}
+
+// holdUp tells the shards who sent a request that is over its rate. It reads only the start, so that a flood stays cheap to refuse.
+func (s *server) holdUp(w http.ResponseWriter, r *http.Request, meter *meter) {
+	const mostRead = 1 << 20
+	if !s.uploads.TryAcquire(mostRead) {
+		return
+	}
+	defer s.uploads.Release(mostRead)
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardWait)) // Not every writer has deadlines.
+	frames, _, _ := readFrames(io.LimitReader(r.Body, mostRead), meter)            // Its faults are told once it is let in.
+	for _, f := range frames {
+		if CheckSender(r, f.Process) == nil {
+			s.backend.HeldUp(f.Frame)
+		}
+	}
 }
 
 // chargedBody charges a token for a body of unknown length as that arrives.

@@ -99,6 +99,9 @@ func (b *Backend) SyncRules(context.Context) error { return nil }
 // Status implements api.Backend.
 func (b *Backend) Status(context.Context, int) api.Status { return b.State().Status }
 
+// HeldUp implements api.Backend.
+func (*Backend) HeldUp(event.Frame) {}
+
 // Save implements api.Backend. It keeps every event, resent or not.
 func (b *Backend) Save(_ context.Context, frames []event.Frame) (err error) {
 	b.Update(func(s *State) {
