@@ -165,20 +165,23 @@ func startTickers(t *testing.T, source string, cluster *local.Cluster) (finish f
 	}
 }
 
-func TestTheLastTwoReleasesAreUpgradedUnderLoad(t *testing.T) {
+func TestTheLastThreeReleasesAreUpgradedUnderLoad(t *testing.T) {
 	t.Parallel()
 	needs(t, "python3")
-	for _, commit := range []string{released.Fourth, released.Fifth} {
-		for _, way := range []string{"in turn", "all at once", "from a backup"} {
+	for _, way := range []string{"in turn", "all at once", "from a backup"} {
+		for _, commit := range []string{released.Fourth, released.Fifth} {
 			t.Run(commit+" "+way, func(t *testing.T) { upgradeRelease(t, commit, way) })
+		}
+		for _, shards := range []string{"1", "3"} {
+			t.Run(released.Sixth+" on "+shards+" "+way, func(t *testing.T) { upgradeRelease(t, released.Sixth, way, "--shards", shards) })
 		}
 	}
 }
 
-func upgradeRelease(t *testing.T, commit, way string) {
+func upgradeRelease(t *testing.T, commit, way string, flags ...string) {
 	last, hook := released.Binary(t, commit), newInbox(t)
 	cluster := localtest.Start(t, local.Config{
-		Binary: last, Rules: writeFile(t, "rules.yaml", everyKind), Nodes: 4, Founders: 3, Args: []string{"--webhook", hook.url, "--alert-hold", "1s"},
+		Binary: last, Rules: writeFile(t, "rules.yaml", everyKind), Nodes: 4, Founders: 3, Args: append(flags, "--webhook", hook.url, "--alert-hold", "1s"),
 	})
 	order := func(args ...string) {
 		cmd := command(t, cluster, args...)

@@ -31,6 +31,8 @@ type replay struct {
 	Last, SaveAt uint64
 	// Child has the shard take every predicate at a split.
 	Child bool
+	// Leads has that machine record its own refusals in the ticks. The result then has every entry.
+	Leads bool
 	// Results says what became of each frame.
 	Results []struct{ Status, Incarnation, NextSeq, Pos uint64 }
 }

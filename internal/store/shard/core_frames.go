@@ -120,7 +120,9 @@ func (j *coreJudge) add(frames []entry.Frame, results []admission.Result) (err e
 
 // admit also refuses an incarnation that begins in time which can no longer be judged, and otherwise returns its first label.
 func (j *coreJudge) admit(s *senders.Sender, f *event.Frame, joins bool) (r admission.Result, first int64) {
-	r = j.senders.Admit(s, f, joins)
+	if r = j.senders.Admit(s, f, joins); r.Status == admission.Sealed {
+		j.m.rehearseSealed(f.Stream)
+	}
 	if r.Status != admission.Saved || f.Seq != 1 {
 		return r, 0
 	}
@@ -137,9 +139,11 @@ func (j *coreJudge) admit(s *senders.Sender, f *event.Frame, joins bool) (r admi
 	case r.Err != nil || first >= floor || j.m.copies(f.Process):
 		// A copy's home has acknowledged it.
 	case j.m.rehearsal != nil:
-		// The time up to a seal is a gap already.
 		if s == nil || !s.GivenUp {
 			j.m.rehearseTooOld(event.Range{Lo: first, Hi: floor})
+		} else {
+			// If the judge in charge has sealed it too, that time is a gap already.
+			j.m.rehearseSealed(event.Stream{Process: s.Name, Incarnation: s.Info().Incarnation})
 		}
 	default:
 		r.Err = admission.Closed{Until: floor, By: time.Duration(floor - first)}
@@ -169,7 +173,7 @@ func (j *coreJudge) save(f *entry.Frame, r *admission.Result, o *core.Offer, was
 	if since := min(first, cmp.Or(o.Since, column.Dusk)); since < was.floor {
 		j.loseCopy(f.Process, since)
 	}
-	if j.m.rehearsal != nil && f.Seq == 1 {
+	if f.Seq == 1 && j.m.mayMissGiveUps() {
 		j.rehearseReturn(f.Process, first)
 	}
 	labels := senders.Span{First: first, Last: o.Watermark}

@@ -127,8 +127,7 @@ func (j *coreJudge) floor() int64 { return j.engine.Progress().Floor }
 func (j *coreJudge) tick(elapsed time.Duration) {
 	j.senders.Tick(elapsed)
 	j.engine.Tick(elapsed)
-	// A rehearsal must save whatever the judge in charge did, so it gives up on nobody.
-	if now := j.senders.Now(); j.m.rehearsal == nil && now-j.patrolled >= min(patrolEvery, j.leastSilence()) {
+	if now := j.senders.Now(); j.m.mayGiveUp() && now-j.patrolled >= min(patrolEvery, j.leastSilence()) {
 		j.patrolled = now
 		j.patrol()
 		j.patrolUnbegun()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/admission"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
@@ -27,7 +28,7 @@ func (j *coreJudge) patrol() {
 	}
 }
 
-// rehearseReturn precedes the first frame of an incarnation. The log does not say whether the judge in charge had given up on
+// rehearseReturn precedes the first frame of an incarnation. The judge in charge may have given up on
 // the one before, which can save no more now. So the rules decide, and history keeps the mark. What is published is up to that judge.
 func (j *coreJudge) rehearseReturn(process string, first int64) {
 	s := j.senders.Find(process)
@@ -47,6 +48,9 @@ func (j *coreJudge) waitedUntil(s *senders.Sender) int64 {
 func (j *coreJudge) giveUpAt(s *senders.Sender, until int64) {
 	if s.GivenUp {
 		return
+	}
+	if r := j.m.rehearsal; r != nil && !s.Info().Sealed && !j.m.copies(s.Name) {
+		r.gaveUp[event.Stream{Process: s.Name, Incarnation: s.Info().Incarnation}] = true
 	}
 	if s.GiveUp(); !j.engine.Position(s.Name).Left {
 		j.engine.Leave(s.Name, until)

@@ -103,7 +103,11 @@ func (m *member) take(data []byte) {
 		m.crossBridge(replay{})
 	}
 	m.record(data)
-	m.must(errors.Join(m.Apply(m.index, data), m.Flush()))
+	if err := m.Apply(m.index, data); errors.Is(err, errOverrun) {
+		m.restart()
+	} else {
+		m.must(errors.Join(err, m.Flush()))
+	}
 	if m.CheckpointDue() {
 		m.checkpoint()
 	}
@@ -142,7 +146,12 @@ func (m *member) restart() {
 	}
 	m.must(m.Open(replica.Store{FS: m.disk, Dir: "d", Log: m.log}, m.saved))
 	for index := m.saved.Index + 1; index <= m.index; index++ {
-		m.must(m.Apply(index, m.log.entries[index]))
+		err := m.Apply(index, m.log.entries[index])
+		if errors.Is(err, errOverrun) {
+			m.restart()
+			return
+		}
+		m.must(err)
 	}
 }
 

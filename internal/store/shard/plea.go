@@ -28,7 +28,7 @@ type pleas struct {
 
 // silence seals a process, or takes a plea for it.
 func (m *Machine) silence(s *entry.Silence) {
-	if m.judge == nil || m.rehearsal != nil && (m.share.Copied == nil || !m.share.Copied(s.Process)) {
+	if m.judge == nil || !m.mayGiveUp() && !m.copies(s.Process) {
 		return
 	}
 	m.judge.seal(admission.Silence(*s))

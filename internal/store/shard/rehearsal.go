@@ -14,7 +14,7 @@ import (
 
 // A rehearsal applies entries of which another judge is in charge, so as to be ready to take over. It publishes nothing, and
 // saves no checkpoint. Its verdict log takes the saved batches as they are, while its own verdicts wait behind a fence.
-// It saves the frames that the other judge saved: so it gives up on nobody, forgets nobody, and lets nothing expire.
+// It saves the frames that the other judge saved: so it forgets nobody, and lets nothing expire. For silences, see rehearsal_silence.go.
 //
 // Rehearsals from different checkpoints end in different states. So a handover names one. A machine that
 // began elsewhere goes on rehearsing, in case the heir dies, until its replica has copied the heir's checkpoint.
@@ -28,6 +28,9 @@ type rehearsal struct {
 	refused map[entry.Refusal]bool
 	// dated has the recorded floors of changes of rules, by entry.
 	dated map[uint64]int64
+	// gaveUp has the shard's own streams that it has sealed. former is the version of the judge whose entries it applies.
+	gaveUp map[event.Stream]bool
+	former int
 	// newest is the last entry that has been applied, and began the log's time before the first.
 	newest uint64
 	began  time.Duration
@@ -57,6 +60,7 @@ func (m *Machine) beginRehearsal() {
 	_, last := m.verdicts.Bounds()
 	m.rehearsal = &rehearsal{
 		refused: map[entry.Refusal]bool{}, dated: map[uint64]int64{}, newest: m.succession.From, began: m.retention.now, fence: m.newFence(), fenced: last,
+		gaveUp: map[event.Stream]bool{},
 	}
 	m.routeVerdicts()
 }
@@ -82,6 +86,7 @@ func (m *Machine) rehearse(index uint64, data []byte, first any) error {
 	}
 	r := m.rehearsal
 	r.held = append(r.held, heldEntry{index, data})
+	m.noteFormer(m.succession.InCharge)
 	admitted, records := first.(*entry.Admitted)
 	if !records {
 		return nil
@@ -95,6 +100,12 @@ func (m *Machine) rehearse(index uint64, data []byte, first any) error {
 		r.dated[floor.Index] = floor.Label
 	}
 	return m.rehearseThrough(admitted.Through)
+}
+
+func (m *Machine) noteFormer(judge int) {
+	if m.rehearsal.former = judge; judge == BridgeJudge {
+		m.rehearsal.fence.AllowForOtherDates()
+	}
 }
 
 // allHeld stands for the entries before a handover, whose refusals nobody has been told of.
@@ -237,10 +248,12 @@ func (s *succession) doubt(floor uint64) {
 // handOver takes an entry that puts a judge in charge, and reports whether this machine is an heir.
 func (m *Machine) handOver(index uint64, data []byte, h *entry.Handover) (inherits bool, err error) {
 	s := &m.succession
+	former := s.InCharge
 	if err := m.putInCharge(h.Judge); err != nil {
 		return false, err
 	}
 	m.beginRehearsal()
+	m.noteFormer(former)
 	if err := m.rehearseThrough(allHeld); err != nil {
 		return false, err
 	}
@@ -277,10 +290,11 @@ func (m *Machine) endRehearsal(index uint64, handover []byte) error {
 	r := m.rehearsal
 	newest := &seam{fence: r.fence, index: index, last: last, at: m.retention.now}
 	m.oweGaps(r.fence, r.lost)
+	patrols := m.mayMissGiveUps()
 	m.rehearsal, m.seams = nil, append(m.seams, newest)
 	m.routeVerdicts()
 	r.found.Drain(newest.before(m.verdicts.Append, m.verdicts.AppendGroup))
-	if j := m.judge; j != nil {
+	if j := m.judge; j != nil && patrols {
 		// One whom the old judge has sealed may return before the first tick.
 		j.patrol()
 	}

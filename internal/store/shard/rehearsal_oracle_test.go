@@ -24,7 +24,7 @@ func TestTheOracleAcceptsVerdictsWhoseJudgeKeepsChanging(t *testing.T) {
 		}).Run()
 		x.Sealed, x.Doubting = true, true
 		m := newBatchedMember(t)
-		newOffice(string(x.Rules()), seed, m).play(x)
+		newOffice(string(x.Rules()), seed, m).play(x, (*office).passToNextJudge)
 		var all []verdict.Verdict
 		m.read(func(v *verdict.Verdict) {
 			all = append(all, *v)
@@ -40,8 +40,13 @@ func TestTheOracleAcceptsVerdictsWhoseJudgeKeepsChanging(t *testing.T) {
 	}
 }
 
+func (o *office) passToNextJudge(every uint64) {
+	o.members[0].upgradeJudge(every)
+	o.take(o.members[0].handover())
+}
+
 // play saves an execution's events, slowly enough for waits to run out, and now and then kills the judge for another.
-func (o *office) play(x *oracle.Execution) {
+func (o *office) play(x *oracle.Execution, upgrade func(o *office, every uint64)) {
 	m, final := o.members[0], map[string]*oracle.Event{}
 	saved := slices.DeleteFunc(slices.Clone(x.Events), func(ev *oracle.Event) bool { return !ev.Saved })
 	for _, ev := range saved {
@@ -61,8 +66,7 @@ func (o *office) play(x *oracle.Execution) {
 		o.write(func(b *entry.Builder) { b.Frame(&frame, m.Handle(ev.Stream), nil) })
 		switch n := o.random.IntN(40); {
 		case n == 0:
-			m.upgradeJudge(1 + o.random.Uint64N(30))
-			o.take(m.handover())
+			upgrade(o, 1+o.random.Uint64N(30))
 		case n == 1:
 			m.checkpoint()
 		case n < 8:

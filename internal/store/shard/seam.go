@@ -132,14 +132,14 @@ func formsOf(sets []*rules.Set) map[string]fence.Form {
 	forms := map[string]fence.Form{}
 	for _, set := range sets {
 		for _, rule := range set.Rules {
-			switch {
-			case rule.Over == rules.All:
-				forms[rule.Name] = fence.Wide
-			case rule.For > 0:
-				forms[rule.Name] = fence.Stretch
-			default:
-				forms[rule.Name] = fence.Pair
+			form := fence.Pair
+			if rule.Over == rules.All {
+				form |= fence.Wide
 			}
+			if rule.For > 0 {
+				form |= fence.Stretch
+			}
+			forms[rule.Name] = form
 		}
 	}
 	return forms

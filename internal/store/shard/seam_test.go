@@ -40,8 +40,7 @@ func (m *member) newest() map[string]verdict.Verdict {
 	return newest
 }
 
-// Seals for silence are not in the log, so in these tests only the old judge knows of one.
-
+// The old judge has sealed b, and dies before it has recorded that it refused its return.
 func TestAViolationThatBeganInASavedGapStandsUnderItsOwnName(t *testing.T) {
 	t.Parallel()
 	m := newBatchedMember(t)
@@ -79,6 +78,9 @@ func TestAGroupThatOnlyTheOldJudgeHadIsEnded(t *testing.T) {
 	}
 	o.resume("p0", 1, 0)
 	m.upgradeJudge(1)
+	// As after a rehearsal that gave up too soon on another process.
+	m.patientAfter = []uint64{m.Succession().From}
+	m.restart()
 	o.take(m.handover())
 	m.checkpoint()
 	m.restart()

@@ -182,6 +182,7 @@ func (u *unfinished) decide(f *fence.Fence, cutAt map[string]int64) (compared []
 func (m *Machine) inheritSeam(u *unfinished, cutAt map[string]int64) error {
 	expired, last := m.verdicts.Bounds()
 	f, indexed := m.newFence(), m.times.Runs()
+	f.AllowForOtherDates()
 	runs := []bytime.Run{{After: indexed.Last, Last: last}}
 	for _, period := range u.decide(f, cutAt) {
 		some, err := indexed.In(period)

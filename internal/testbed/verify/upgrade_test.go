@@ -14,10 +14,12 @@ func TestUpgradeToAnotherJudgeUnderLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds a second program")
 	}
-	last, this, next := released.Binary(t, released.Fifth), localtest.Binary(t), localtest.NextBinary(t)
+	fifth, last, this, next := released.Binary(t, released.Fifth), released.Binary(t, released.Sixth), localtest.Binary(t), localtest.NextBinary(t)
 	for name, upgrade := range map[string]struct{ kind, from, to string }{
 		"from the last release in turn":     {"kill-while-upgrading", last, this},
 		"from the last release all at once": {"upgrade-all-at-once", last, this},
+		"from the fifth in turn":            {"kill-while-upgrading", fifth, this},
+		"from the fifth all at once":        {"upgrade-all-at-once", fifth, this},
 		"to the next release":               {"kill-while-upgrading", this, next},
 	} {
 		t.Run(name, func(t *testing.T) {

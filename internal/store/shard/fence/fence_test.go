@@ -58,9 +58,9 @@ func formOf(rule string) Form { return map[string]Form{"all": Wide, "for": Stret
 
 func restored(t *testing.T, f *Fence) *Fence {
 	t.Helper()
-	w, again := serial.Writer(2, nil), New(formOf)
+	w, again := serial.Writer(serial.Seventh, nil), New(formOf)
 	f.Visit(w)
-	r := serial.Reader(2, 2, w.Bytes())
+	r := serial.Reader(serial.Seventh, serial.Seventh, w.Bytes())
 	again.Visit(r)
 	if err := r.Close(); err != nil {
 		t.Fatal(err)
@@ -149,6 +149,7 @@ func TestOnlyNewsPassesTheFence(t *testing.T) {
 		"a new end":               {list{span(0, 30)}, list{ending(0, 30)}, list{ending(30, 30)}},
 	} {
 		f := New(formOf)
+		f.AllowForOtherDates()
 		for _, v := range c.saved {
 			f.Saved(&v)
 		}

@@ -55,7 +55,7 @@ func (f *Fence) noteSaid(name uint64) {
 func (f *Fence) noteEnding(p *post, v *verdict.Verdict) {
 	if v.Ended {
 		p.ending = nil
-	} else if p.ending == nil && f.form(v.Rule) == Wide {
+	} else if p.ending == nil && f.form(v.Rule)&Wide != 0 {
 		p.ending = &verdict.Verdict{Predicate: v.Predicate, Ended: true}
 	}
 }

@@ -21,6 +21,7 @@ type replay struct {
 	Last    uint64
 	SaveAt  uint64
 	Child   bool
+	Leads   bool
 	Results []outcome
 }
 
@@ -60,6 +61,26 @@ func batch(m *shard.Machine, after uint64) ([]byte, uint64) {
 	return b.Bytes(), last
 }
 
+// lead returns an entry as the machine would have proposed it: a tick begins with its own record of what it admitted.
+func lead(m *shard.Machine, data []byte) []byte {
+	if _, records := entry.Peek(data).(*entry.Admitted); !records {
+		return data
+	}
+	var (
+		d entry.Decoder
+		b entry.Builder
+	)
+	must(d.Open(data))
+	b.Start(d.ID)
+	b.Admitted(m.Admitted())
+	for item := d.Next(); item != nil; item = d.Next() {
+		if tick, is := item.(*entry.Tick); is {
+			b.Tick(*tick)
+		}
+	}
+	return b.Bytes()
+}
+
 func main() {
 	var r replay
 	must(gob.NewDecoder(os.Stdin).Decode(&r))
@@ -78,6 +99,9 @@ func main() {
 	for index := r.Saved.Index + 1; index <= r.Last; index++ {
 		if len(r.Entries[index]) == 0 {
 			r.Entries[index], batched = batch(m, batched)
+			result.Entries[index] = r.Entries[index]
+		} else if r.Leads {
+			r.Entries[index] = lead(m, r.Entries[index])
 			result.Entries[index] = r.Entries[index]
 		}
 		must(m.Apply(index, r.Entries[index]))
