@@ -8,6 +8,8 @@
 
 **Fix.** Both now take that same path. Over HTTP the names are in the body, so a refused request's first MiB is read, and only names that the token may use count.
 
+**A first fix that failed.** It passed its own test, and not the original case. The Python client greets each node with an empty request, and that was refused too, so it never named its process. An empty request now always passes.
+
 **An option that lost.** Excusing every process that the token covers needs no reading, but would keep a dead one from ever being sealed while its team is over its rate.
 
 **Cost.** A refused request is parsed. A process that is named only after its first MiB still counts as silent.

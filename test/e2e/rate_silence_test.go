@@ -40,7 +40,10 @@ func TestAProcessThatIsRefusedForItsRateIsNotSealed(t *testing.T) {
 	must(t, p.Set(sdk.Int("channel", 2)))
 	second, status := event("t-http", 2, ""), 0
 	await.Until(t, "the debt is paid", func() bool {
-		status, _ = s.ask("radio", 0, "POST /v1/events", second)
+		// The Python client sends no events until a request without any has been answered.
+		if status, _ = s.ask("radio", 0, "POST /v1/events", ""); status == http.StatusOK {
+			status, _ = s.ask("radio", 0, "POST /v1/events", second)
+		}
 		return status != http.StatusTooManyRequests
 	})
 	if err := p.Flush(patiently(t)); status != http.StatusOK || err != nil || p.Status().Incarnation != run {

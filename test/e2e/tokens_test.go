@@ -162,7 +162,7 @@ func TestATokenThatIsOverItsRateIsRefusedEverywhereAndHoldsUpNoOther(t *testing.
 	}
 	for node := range s.Nodes {
 		await.Until(t, "the token is over its rate", func() bool {
-			status, refusal := s.ask("flood", node, "POST /v1/events", "")
+			status, refusal := s.ask("flood", node, "POST /v1/events", "\n")
 			return status == http.StatusTooManyRequests && strings.Contains(refusal.Message, "over its rate of 1000 bytes")
 		})
 	}

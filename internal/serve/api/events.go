@@ -103,14 +103,12 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 		return s.explainRefusal(r.Context(), classify(err), nil)
 	}
 	team := grantOf(r)
-	// One that is too large is refused unread, and costs nothing.
-	charge := r.ContentLength
-	if charge < 0 || charge > MaxBodyBytes {
-		charge = 0
-	}
-	if err := team.Take(charge, time.Now); err != nil {
-		s.holdUp(w, r, meter)
-		return &Error{Code: CodeOverloaded, Outcome: Refused, Message: err.Error()}
+	// One that is too large is refused unread, and costs nothing. An empty one is how a client greets a node, before it names its process.
+	if r.ContentLength != 0 && r.ContentLength <= MaxBodyBytes {
+		if err := team.Take(max(r.ContentLength, 0), time.Now); err != nil {
+			s.holdUp(w, r, meter)
+			return &Error{Code: CodeOverloaded, Outcome: Refused, Message: err.Error()}
+		}
 	}
 	var frames []jsonl.Frame
 	count := 0
