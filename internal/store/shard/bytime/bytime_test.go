@@ -215,11 +215,11 @@ func (r *rig) fill(pairs, count int, limits Limits) {
 	}
 	for m := range int64(count) {
 		for _, key := range keys {
-			if r.byKey[key] == nil {
+			if r.byKey[identityOf(key)] == nil {
 				r.enter(key)
 			}
 			violated := 280*ms + rng.Int64N(40*ms)
-			own := &r.byKey[key].rows[minutes]
+			own := &r.byKey[identityOf(key)].rows[minutes]
 			own.list = append(own.list, row{own.slots(origin/minute+m, 1), past.Sums{1200, 900, violated, violated * 3 / 4, violated * 2}})
 		}
 		r.Tick(time.Duration(m+1)*time.Minute, origin+m*minute+minute/2, limits)

@@ -35,7 +35,7 @@ type Index struct {
 
 	// predicates holds those that have an open stretch, or totals that are not in the spool, oldest first.
 	predicates []*predicate
-	byKey      map[string]*predicate
+	byKey      map[identity]*predicate
 	key        []byte
 	// recent spares most verdicts the making of a key.
 	recent  []named
@@ -60,6 +60,7 @@ type named struct {
 
 type predicate struct {
 	key  string
+	id   identity
 	open stretch
 	// most is the newest time that counts as that.
 	most periods
@@ -139,7 +140,7 @@ const droppedKey = ""
 
 // Open starts from what Checkpoint wrote, or, if r is empty, from nothing. The totals need a spool to themselves.
 func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) *Index {
-	x := &Index{log: log, spool: verdicts, byKey: map[string]*predicate{}}
+	x := &Index{log: log, spool: verdicts, byKey: map[identity]*predicate{}}
 	x.runs, x.open, x.verdicts = readTree(r), node{Period: readPeriod(r), Run: Run{r.Uint(), r.Uint()}}, int(r.Uint())
 	x.long, x.repeats, x.forgotten = readListing(r), readListing(r), readPeriod(r)
 	x.forgottenPairs, x.covered, x.marks = readViolatedEnds(r), readPeriod(r), readNodes(r)
@@ -149,6 +150,7 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 			x.dropped.sweeps = readTree(r)
 			continue
 		}
+		twin := x.byKey[identityOf(key)]
 		p := x.enter(key)
 		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
 		p.coverage, p.spans, p.pair = readCoverage(r), readSpans(r), readPairMemory(r)
@@ -156,6 +158,12 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 		for tier := range tiers {
 			p.rows[tier].read(r, 0)
 			x.totals[tier].unwritten += len(p.rows[tier].list)
+		}
+		// Up to the sixth release, each order of the names had its own. The one with the newer violation goes on.
+		if twin != nil && twin.open.ordinal > p.open.ordinal {
+			x.byKey[p.id], p.open = twin, stretch{}
+		} else if twin != nil {
+			twin.open = stretch{}
 		}
 	}
 	x.shard, x.totals[fine].tier = int(r.Uint()), fine
@@ -181,9 +189,9 @@ func (x *Index) Checkpoint(b []byte) []byte {
 }
 
 func (x *Index) enter(key string) *predicate {
-	p := &predicate{key: key, rows: [tiers]rows{{grain: grains[minutes]}, {grain: grains[fine]}}}
+	p := &predicate{key: key, id: identityOf(key), rows: [tiers]rows{{grain: grains[minutes]}, {grain: grains[fine]}}}
 	p.pair = pairMemory{unjudgedTo: past.Latest, forgotten: x.forgottenPairs}
-	x.predicates, x.byKey[key] = append(x.predicates, p), p
+	x.predicates, x.byKey[p.id] = append(x.predicates, p), p
 	return p
 }
 
@@ -291,13 +299,13 @@ func (x *Index) find(v *verdict.Verdict) *predicate {
 	if recent.name == v.Predicate {
 		return recent.predicate
 	}
-	x.key = appendKey(x.key[:0], v.Rule, v.Processes)
-	p := x.byKey[string(x.key)]
+	x.key = appendIdentity(x.key[:0], v.Rule, v.Processes)
+	p := x.byKey[identity(x.key)]
 	if p == nil && v.Status == verdict.Clear {
 		return nil
 	}
 	if p == nil {
-		p = x.enter(string(x.key))
+		p = x.enter(string(appendKey(x.key[:0], v.Rule, v.Processes)))
 	}
 	recent.name, recent.predicate = v.Predicate, p
 	return p
@@ -365,6 +373,7 @@ func (x *Index) forgetIdle() {
 	expired, _ := x.log.Bounds()
 	groupRoom, pairRoom := idleCoverageBytes, idleCoverageBytes
 	var unexpired []*predicate
+	gone := map[*predicate]bool{}
 	for _, p := range slices.Backward(x.predicates) {
 		if p.open.ordinal != 0 || !p.newest.Empty() || len(p.rows[minutes].list)+len(p.rows[fine].list) > 0 {
 			continue
@@ -383,12 +392,14 @@ func (x *Index) forgetIdle() {
 			}
 		}
 		x.forgottenPairs = x.forgottenPairs.join(p.pair.counted)
-		delete(x.byKey, p.key)
+		if gone[p] = true; x.byKey[p.id] == p {
+			delete(x.byKey, p.id)
+		}
 		if p.spans != nil && p.spans.ordinal > expired {
 			unexpired = append(unexpired, p)
 		}
 	}
 	x.dropped.add(x.spool, unexpired)
-	x.predicates = slices.DeleteFunc(x.predicates, func(p *predicate) bool { return x.byKey[p.key] == nil })
+	x.predicates = slices.DeleteFunc(x.predicates, func(p *predicate) bool { return gone[p] })
 	clear(x.recent)
 }

@@ -23,7 +23,7 @@ func Round(p, expired past.Period) past.Period {
 // Report sums up a period, in no order: its whole slots from the totals, and the rest from the verdicts.
 // It lists each predicate that runs, or that was violated or uncertain.
 func (v *View) Report(p past.Period, present int64) (past.Report, error) {
-	r := reporter{View: v, lines: map[string]*past.Total{}}
+	r := reporter{View: v, lines: map[identity]*past.Total{}}
 	slewed, err := v.inSlews(p)
 	if err := cmp.Or(err, r.add(p)); err != nil {
 		return past.Report{}, err
@@ -48,13 +48,13 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 			running[line], line.Undecided = true, max(line.Undecided, undecided.Clip(sinceFirst).Length())
 		}
 	}
-	for key, line := range r.lines {
+	for id, line := range r.lines {
 		for _, c := range []past.Column{past.ViolatedMost, past.Violated, past.ViolatedLeast, past.Uncertain} {
 			line.Sums[c] = min(line.Sums[c], p.Length())
 		}
 		// The estimate is placed less exactly than the bounds are.
 		line.Sums[past.Violated] = min(max(line.Sums[past.Violated], line.Sums[past.ViolatedLeast]), line.Sums[past.ViolatedMost])
-		if part := slewed[key]; part != nil {
+		if part := slewed[id]; part != nil {
 			// That time truly took longer, if its processes were dated by the cluster's.
 			line.Sums[past.ViolatedMost] += min(part.Sums[past.ViolatedMost], line.Sums[past.ViolatedMost]) / (event.SlewParts - 1)
 		}
@@ -69,8 +69,8 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 }
 
 // inSlews sums up the parts of a period in which the cluster's time ran slow.
-func (v *View) inSlews(p past.Period) (map[string]*past.Total, error) {
-	r := reporter{View: v, lines: map[string]*past.Total{}}
+func (v *View) inSlews(p past.Period) (map[identity]*past.Total, error) {
+	r := reporter{View: v, lines: map[identity]*past.Total{}}
 	for _, slew := range v.Slews {
 		if part := Round(past.Between(slew.Lo, slew.Hi), v.Expired).Clip(p); !part.Empty() {
 			if err := r.add(part); err != nil {
@@ -99,15 +99,20 @@ func (m undecidedMembers) ofPair(line *past.Total) int64 {
 
 type reporter struct {
 	*View
-	lines map[string]*past.Total
+	lines map[identity]*past.Total
 }
 
 func (r *reporter) line(key string) *past.Total {
-	line := r.lines[key]
-	if line == nil {
+	// Most keys are their own identities.
+	line := r.lines[identity(key)]
+	if line != nil {
+		return line
+	}
+	id := identityOf(key)
+	if line = r.lines[id]; line == nil {
 		line = new(past.Total)
 		line.Rule, line.Processes = parseKey(key)
-		r.lines[key] = line
+		r.lines[id] = line
 	}
 	return line
 }
@@ -167,16 +172,17 @@ func (r *reporter) addVerdicts(p past.Period) error {
 		return err
 	}
 	err = r.eachLong(p, func(key string, s stretch) {
-		if byKey[key] == nil {
-			byKey[key] = &replayed{within: p}
+		id := identityOf(key)
+		if byKey[id] == nil {
+			byKey[id] = &replayed{key: key, within: p}
 		}
 		if r.counts(key, s.ordinal) {
-			s.count(byKey[key])
+			s.count(byKey[id])
 		}
 	})
-	for key, each := range byKey {
+	for _, each := range byKey {
 		each.sums[past.ViolatedMost] = each.most.length()
-		r.line(key).Add(&each.sums, 1)
+		r.line(each.key).Add(&each.sums, 1)
 	}
 	return cmp.Or(err, r.removeRepeats(p), r.checkKept())
 }
@@ -196,7 +202,7 @@ func (r *reporter) addOpen(key string, s stretch, p past.Period) {
 	if r.counts(key, s.ordinal) {
 		part := replayed{within: p, counted: r.index.countedOf(key, &s)}
 		s.count(&part)
-		counted := r.index.byKey[key].most
+		counted := r.index.byKey[identityOf(key)].most
 		part.sums[past.ViolatedMost] = slices.Clone(counted).with(s.most().Clip(p)).length() - counted.length()
 		r.line(key).Add(&part.sums, 1)
 	}

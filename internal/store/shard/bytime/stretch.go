@@ -1,7 +1,6 @@
 package bytime
 
 import (
-	"strings"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -235,25 +234,4 @@ func readStretch(r *varint.Reader) stretch {
 		s.proof = r.Uint()
 	}
 	return s
-}
-
-// appendKey names a predicate across the versions of its rule. RULE/via/C has the key of RULE.
-// A member's doubt keeps its shard's name, since another shard may count the same time.
-func appendKey(b []byte, rule string, processes []string) []byte {
-	if !verdict.IsMember(rule, processes) {
-		rule, _, _ = strings.Cut(rule, "/via/")
-	}
-	b = varint.AppendBytes(b, rule)
-	for _, name := range processes {
-		b = varint.AppendBytes(b, name)
-	}
-	return b
-}
-
-func parseKey(key string) (rule string, processes []string) {
-	r := varint.NewReader([]byte(key))
-	for rule = r.Text(); r.Len() > 0; {
-		processes = append(processes, r.Text())
-	}
-	return rule, processes
 }

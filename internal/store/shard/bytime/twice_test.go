@@ -67,7 +67,7 @@ func (r *rig) forgetPairs() {
 	}
 	r.catchUp()
 	r.Tick(time.Hour, 0, Limits{})
-	if r.byKey[first.key] != nil {
+	if r.byKey[first.id] != nil {
 		r.Fatal("the first pair is still remembered")
 	}
 	r.reopen()

@@ -19,24 +19,24 @@ func (v *View) Unended(saved uint64, at int64) (ordinals []uint64, err error) {
 		}, nil)
 		err = cmp.Or(err, v.Pace())
 	}
-	open := map[string]stretch{}
+	open := map[identity]stretch{}
 	begin := func(key string, s stretch) {
-		if s.ordinal <= saved && s.ordinal > open[key].ordinal && !s.relieved {
-			open[key] = s
+		if id := identityOf(key); s.ordinal <= saved && s.ordinal > open[id].ordinal && !s.relieved {
+			open[id] = s
 		}
 	}
 	for _, p := range v.index.predicates {
 		begin(p.key, p.open)
 	}
 	err = cmp.Or(err, v.eachLong(doubted, begin), v.read(doubted, func(next *verdict.Verdict, ordinal uint64) {
-		key := string(appendKey(nil, next.Rule, next.Processes))
-		if s := open[key]; s.ordinal < ordinal && ordinal <= saved {
+		id := identity(appendIdentity(nil, next.Rule, next.Processes))
+		if s := open[id]; s.ordinal < ordinal && ordinal <= saved {
 			s.follow(next, ordinal, past.Late(next))
-			open[key] = s
+			open[id] = s
 		}
 	}))
-	for key, s := range open {
-		if s.ordinal > v.expired && s.From <= at && at < s.possible.To && v.counts(key, s.ordinal) {
+	for id, s := range open {
+		if s.ordinal > v.expired && s.From <= at && at < s.possible.To && v.counts(string(id), s.ordinal) {
 			ordinals = append(ordinals, s.ordinal)
 		}
 	}

@@ -101,9 +101,11 @@ func (x *Index) View(scope Scope) *View {
 // Complete takes in the verdicts up to Last that the index had yet to follow. It must precede any other use.
 func (v *View) Complete() error {
 	x := v.index
-	x.reader, x.byKey = x.log.NewReader(x.open.Last, nil, nil), make(map[string]*predicate, len(x.predicates))
+	x.reader, x.byKey = x.log.NewReader(x.open.Last, nil, nil), make(map[identity]*predicate, len(x.predicates))
 	for _, p := range x.predicates {
-		x.byKey[p.key] = p
+		if twin := x.byKey[p.id]; twin == nil || twin.open.ordinal <= p.open.ordinal {
+			x.byKey[p.id] = p
+		}
 	}
 	err := x.Follow(v.Last)
 	for _, p := range x.predicates {
@@ -125,19 +127,15 @@ func (v *View) counts(key string, ordinal uint64) bool {
 
 // eachOpen passes on the stretches that no verdict has ended, as far as they are decided.
 func (v *View) eachOpen(visit func(key string, s stretch, ongoing bool)) {
-	open := map[string]stretch{}
-	for _, p := range v.index.predicates {
-		if p.open.ordinal != 0 {
-			open[p.key] = p.open
-		}
-	}
-	var key []byte
+	seen := map[*predicate]bool{}
+	var id []byte
 	for i := range v.Frontiers {
 		f := &v.Frontiers[i]
-		key = appendKey(key[:0], f.Rule, f.Processes)
-		if s, found := open[string(key)]; found {
-			delete(open, string(key))
-			visit(string(key), s.until(f.ViolatedTo).heldFor(f.Held), f.Ongoing)
+		id = appendIdentity(id[:0], f.Rule, f.Processes)
+		if p := v.index.byKey[identity(id)]; p != nil && p.open.ordinal != 0 && !seen[p] {
+			seen[p] = true
+			s := p.open
+			visit(p.key, s.until(f.ViolatedTo).heldFor(f.Held), f.Ongoing)
 		}
 	}
 }
@@ -183,19 +181,20 @@ func (r *replayed) cover(c past.Column, p past.Period) {
 // replay reads the verdicts around a period again. It sums up all in that period but the listed and the open
 // stretches, and passes on the others. Spans count in full, even where they repeat others.
 // Each, unless it is nil, gets the verdicts that count.
-func (v *View) replay(p past.Period, short func(key string, s stretch), each func(key string, next *verdict.Verdict)) (map[string]*replayed, error) {
+func (v *View) replay(p past.Period, short func(key string, s stretch), each func(key string, next *verdict.Verdict)) (map[identity]*replayed, error) {
 	around := past.Between(p.From-longStretch, p.To+longStretch)
-	byKey, byAddress := map[string]*replayed{}, map[*verdict.Predicate]*replayed{}
+	byKey, byAddress := map[identity]*replayed{}, map[*verdict.Predicate]*replayed{}
 	find := func(of *verdict.Predicate) *replayed {
 		if known := byAddress[of]; known != nil {
 			return known
 		}
-		key := string(appendKey(nil, of.Rule, of.Processes))
-		if byKey[key] == nil {
-			byKey[key] = &replayed{key: key, within: p, own: v.counts(key, v.Inherited+1), inherited: v.counts(key, 0)}
+		id := identity(appendIdentity(nil, of.Rule, of.Processes))
+		if byKey[id] == nil {
+			key := string(appendKey(nil, of.Rule, of.Processes))
+			byKey[id] = &replayed{key: key, within: p, own: v.counts(key, v.Inherited+1), inherited: v.counts(key, 0)}
 		}
-		byAddress[of] = byKey[key]
-		return byKey[key]
+		byAddress[of] = byKey[id]
+		return byKey[id]
 	}
 	counts := func(r *replayed, ordinal uint64) bool { return r.own && ordinal > v.Inherited || r.inherited }
 	return byKey, v.read(around, func(next *verdict.Verdict, ordinal uint64) {
