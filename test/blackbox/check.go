@@ -309,7 +309,7 @@ func (f *fleet) checkCover(p predicate, timeline []*verdict) {
 	}
 }
 
-// checkEnded lets a predicate end only in a span, and only with the last event of a member that a pattern names.
+// checkEnded lets a predicate end only in a span, and only with the last event of a member that a pattern names, or as its rule is reworded.
 func (f *fleet) checkEnded(v *verdict) {
 	if !v.Ended {
 		return
@@ -321,7 +321,7 @@ func (f *fleet) checkEnded(v *verdict) {
 		end := f.common(v.Processes).to
 		return !slices.Contains(f.rules[v.rule()].listed, name) && t.late && end <= v.To.UnixNano()+epsilon
 	}
-	if v.Status == "violated" || f.rules[v.rule()].listed == nil || !slices.ContainsFunc(v.Processes, left) {
+	if r := f.rules[v.rule()]; v.Status == "violated" || !r.changing && (r.listed == nil || !slices.ContainsFunc(v.Processes, left)) {
 		fail("a predicate ended though no member had left", v)
 	}
 }

@@ -115,6 +115,7 @@ func (j *Judge) addChunk(w *worker, chunk int32, offers []Offer) {
 }
 
 func (w *worker) take(id int32, p *process, o *Offer) {
+	begun := p.track.Begin < column.Dusk
 	switch follows := p.track.Follows(o.Frame); {
 	case follows && o.Frame.Key && o.SkipTo != 0 && o.SkipTo > p.track.Watermark():
 		o.Err = p.track.Skip(o.Frame, o.SkipTo, w.Reader)
@@ -127,6 +128,9 @@ func (w *worker) take(id int32, p *process, o *Offer) {
 		o.Head, o.Watermark, o.Last = p.track.Began(o.Frame), p.track.Watermark(), p.track.Ended()
 		if o.Archived && o.Head != nil {
 			p.track.Archived()
+		}
+		if !begun {
+			w.moves = append(w.moves, move{process: id, label: p.track.Begin, returns: true})
 		}
 		w.noteMoves(id, p, o)
 	}

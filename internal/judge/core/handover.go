@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
-	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -18,8 +17,6 @@ import (
 
 // handover is what a rule that has ended keeps for its successors.
 type handover struct {
-	// keepsEdges says that the next version has the same topology.
-	keepsEdges bool
 	// published is how far a rule over all has come, and has been since movedAt.
 	published int64
 	movedAt   time.Duration
@@ -52,8 +49,7 @@ func (j *Judge) handOver(r *rule) (more bool) {
 	if r.Front < column.Dusk {
 		return j.handOverWhole(r)
 	}
-	heir, inherits := r.kernel.(kernel.Heir)
-	if !inherits || !heir.Ready() {
+	if r.Over == rules.All {
 		return false
 	}
 	var ready []int32
@@ -79,46 +75,7 @@ func (j *Judge) handOver(r *rule) (more bool) {
 		r.Held.Remove(m)
 		r.Behind.Add(m)
 	}
-	if len(ready) > 0 {
-		j.bequeath(r, heir, ready)
-	}
 	return len(ready) > 0
-}
-
-// bequeath tells a rule of the pairs that its predecessors left standing, as the second of each pair's members goes on.
-func (j *Judge) bequeath(r *rule, heir kernel.Heir, ready []int32) {
-	var fresh kernel.Set
-	for _, m := range ready {
-		fresh.Add(m)
-	}
-	for _, old := range j.predecessors(r) {
-		old.kernel.Lines(func(s timeline.Status) {
-			if !s.Stands {
-				return
-			}
-			a, b := j.processes[j.ids[s.Predicate.Processes[0]]].seatIn(r), j.processes[j.ids[s.Predicate.Processes[1]]].seatIn(r)
-			free := func(s *seat) bool { return s != nil && s.member != released && !r.Held.Has(s.member) }
-			if free(a) && free(b) && (fresh.Has(a.member) || fresh.Has(b.member)) {
-				heir.Inherit(a.member, b.member)
-			}
-		})
-	}
-}
-
-// carry gives a rule's standing stretches to its successor, if that differs only in its group.
-func (j *Judge) carry(old *rule, stretches []timeline.Carried) {
-	for i := 0; i < len(j.rules) && len(stretches) > 0; i++ {
-		r := j.rules[i]
-		if r.Name != old.Name || r.continues == nil || r.Since != old.Until {
-			continue
-		}
-		if r.Carried == nil {
-			r.Carried = map[string]bool{}
-		}
-		for _, s := range stretches {
-			r.Carried[s.Key] = s.Proven
-		}
-	}
 }
 
 // noteHeld notes that the time up to a label has waited for the version before.

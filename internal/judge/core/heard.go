@@ -18,12 +18,15 @@ type Term struct {
 	Expired int64
 	// Unheard is the label to which it would go once the others are heard, or column.Dawn if it does not wait for that.
 	Unheard int64
+	// Since returns the label from which a process is a member, or column.Dusk if it is none. It is valid until the judge's next call.
+	Since func(process string) int64
 }
 
 func (j *Judge) terms() []Term {
 	var terms []Term
-	for i, r := range j.rules {
-		terms = append(terms, Term{r.Rule, r.begins, min(r.Until, j.comingFrom(0)), r.expired, column.Dawn})
+	for _, r := range j.rules {
+		i, since := len(terms), func(process string) int64 { return j.memberSince(r, process) }
+		terms = append(terms, Term{r.Rule, r.begins, min(r.Until, j.comingFrom(0)), r.expired, column.Dawn, since})
 		switch {
 		case r.Env.Owns == nil:
 		case j.outlived(r) && r.Heard < column.Dusk:
@@ -31,15 +34,45 @@ func (j *Judge) terms() []Term {
 		case r.Ready > r.Heard:
 			terms[i].Unheard = r.Ready
 		}
+		for _, p := range r.patterns {
+			// The rule that it has now lacks those that were taken out, or that it is taking up.
+			if p.Hi < column.Dusk || p.Lo > r.amendedAt {
+				alone := &rules.Rule{Name: r.Name, Over: r.Over, Patterns: []string{p.pattern}}
+				terms = append(terms, termOf(alone, max(p.Lo, r.begins), min(p.Hi, r.Until), r.expired))
+			}
+		}
 	}
 	for n, v := range j.coming {
 		for i := range v.set.Rules {
 			if r := &v.set.Rules[i]; j.ownsWhole(r) {
-				terms = append(terms, Term{r, v.from, j.comingFrom(n + 1), column.Dawn, column.Dawn})
+				terms = append(terms, termOf(r, v.from, j.comingFrom(n+1), column.Dawn))
 			}
 		}
 	}
 	return terms
+}
+
+// termOf returns one that waits for no other judge, and whose members all count from its start.
+func termOf(r *rules.Rule, from, until, expired int64) Term {
+	return Term{r, from, until, expired, column.Dawn, func(process string) int64 {
+		if r.Includes(process) {
+			return from
+		}
+		return column.Dusk
+	}}
+}
+
+// memberSince returns the label from which a process is a member of a rule, or Dusk.
+func (j *Judge) memberSince(r *rule, process string) int64 {
+	for _, s := range j.seatsOf(process) {
+		if s.rule == r && s.member != released {
+			return r.Members[s.member].Since
+		}
+	}
+	if namings := r.patterns.namings(process, column.Dawn); len(namings) > 0 {
+		return max(namings[0].From, r.begins)
+	}
+	return column.Dusk
 }
 
 // comingFrom returns the date of one of the versions that have yet to apply, or Dusk if there are not so many.

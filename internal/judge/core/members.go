@@ -40,7 +40,7 @@ type seat struct {
 // released marks the seat of a process that left and has been judged. It gets another if it returns.
 const released = -1
 
-// move is a process's leaving or return.
+// move is a process's leaving, or else its beginning or return.
 type move struct {
 	process int32
 	label   int64
@@ -71,8 +71,11 @@ func (j *Judge) idOf(name string) int32 {
 	j.changes = append(j.changes, slices.Repeat([]int64{column.Dawn}, len(j.processes)-len(j.changes))...)
 	j.ids[name], j.processes[id] = id, j.newProcess(name)
 	for _, r := range j.rules {
-		if inGroup(r.Rule, name) {
-			j.seat(id, r, r.begins)
+		// A rule that runs has seated all whom it lists.
+		if !r.runs() && inGroup(r.Rule, name) {
+			j.seat(id, r, []kernel.Naming{kernel.NamingIn(r.Rule, name, column.Dawn)})
+		} else if namings := r.patterns.namings(name, column.Dawn); len(namings) > 0 {
+			j.seat(id, r, namings)
 		}
 	}
 	return id
@@ -82,39 +85,52 @@ func (j *Judge) newProcess(name string) process {
 	return process{track: j.store.NewTrack(name, nil), left: column.Dusk, sealedTo: column.Dawn, final: column.Dusk, movedAt: j.now}
 }
 
-// seat makes a process a member of a rule, from a label on.
-func (j *Judge) seat(id int32, r *rule, since int64) *seat {
+// runs reports whether it has begun, and has not left.
+func (p *process) runs() bool { return p.track.Begin < column.Dusk && p.left == column.Dusk }
+
+// seat makes a process a member of a rule, from its first naming on.
+func (j *Judge) seat(id int32, r *rule, namings []kernel.Naming) *seat {
 	p := &j.processes[id]
 	p.seats = append(p.seats, seat{r, released, int32(p.track.Classify(r.Index, j.workers[0].Reader))})
-	s, leaves := &p.seats[len(p.seats)-1], r.byPattern(p.track.Name)
+	s, since := &p.seats[len(p.seats)-1], max(namings[0].From, r.begins)
 	// What ended just before may still overlap what begins.
-	recent := since - clock.MostReach(int64(r.version.set.Epsilon))
-	if leaves && p.left < recent {
-		return s
-	}
-	member := j.admit(id, s, since)
-	for _, away := range p.away {
-		if leaves && away.Hi > since {
-			member.Away = append(member.Away, kernel.Absence{Lo: away.Lo, Hi: away.Hi})
-		}
-	}
-	if leaves && p.left < column.Dusk {
-		member.Leave(p.left, false)
+	if namings[0].Listed || p.left >= since-clock.MostReach(int64(r.version.set.Epsilon)) {
+		j.admit(id, s, since, namings)
 	}
 	return s
 }
 
 // admit gives a process a place in a rule's roster, from a label on.
-func (j *Judge) admit(id int32, s *seat, since int64) *kernel.Member {
+func (j *Judge) admit(id int32, s *seat, since int64, namings []kernel.Naming) {
 	p, r := &j.processes[id], s.rule
-	s.member = r.kernel.Admit(id, p.track, int(s.slot)).Member
-	r.Members[s.member].Since = max(since, r.begins)
+	since = max(since, r.begins, namings[0].From)
+	s.member = r.kernel.Admit(kernel.Member{Track: p.track, Process: id, Slot: int(s.slot), Since: since, Namings: namings}).Member
 	r.Marks[s.member].Limit = min(r.Until, p.final)
 	r.wakeMember(s.member, p.passed())
 	if r.follows && r.Over != rules.All {
 		r.Held.Add(s.member)
 	}
-	return &r.Members[s.member]
+	member := &r.Members[s.member]
+	member.Follow(since, true)
+	for _, away := range p.away {
+		if away.Hi > since {
+			member.Follow(away.Lo, false)
+			member.Follow(away.Hi, true)
+		}
+	}
+	if p.left < column.Dusk {
+		member.Follow(p.left, false)
+	}
+}
+
+// listedAfter reports whether the rule spells out the process's name at any time from a label on.
+func (s seat) listedAfter(label int64) bool {
+	return s.member != released && s.rule.Members[s.member].ListedAfter(label)
+}
+
+// leavesAt reports whether the process is a member only by a pattern at a label, and so leaves if it ends there.
+func (s seat) leavesAt(label int64) bool {
+	return s.member == released || !s.rule.Members[s.member].NamingAt(label).Listed
 }
 
 // unseat has a process forget a rule.
@@ -131,7 +147,7 @@ func (j *Judge) takeReleased(r *rule) {
 	for _, id := range r.Released {
 		p := &j.processes[id]
 		p.seatIn(r).member = released
-		if !r.byPattern(p.track.Name) {
+		if !r.patterns.match(p.track.Name) {
 			p.unseat(r)
 		}
 	}
@@ -185,20 +201,17 @@ func (p *process) passed() bool {
 	return p.left < column.Dusk && p.track.Watermark() >= p.left+kernel.Passing
 }
 
-// apply tells the rules that name a process by a pattern of its leaving or return.
+// apply tells a process's rules of its beginning, leaving or return.
 func (j *Judge) apply(m move) {
 	p := &j.processes[m.process]
 	for i := range p.seats {
-		s := &p.seats[i]
-		switch {
-		case !s.rule.byPattern(p.track.Name):
-		case s.member == released && m.returns:
-			j.admit(m.process, s, m.label)
-		case s.member == released:
+		switch s := &p.seats[i]; {
+		case s.member != released:
+			s.rule.Members[s.member].Follow(m.label, m.returns)
 		case m.returns:
-			s.rule.Members[s.member].Return(m.label)
-		default:
-			s.rule.Members[s.member].Leave(m.label, false)
+			if namings := s.rule.patterns.namings(p.track.Name, m.label); len(namings) > 0 {
+				j.admit(m.process, s, m.label, namings)
+			}
 		}
 	}
 }
@@ -208,7 +221,7 @@ func (j *Judge) apply(m move) {
 func (j *Judge) noteEnd(id int32, history bool) {
 	p := &j.processes[id]
 	e := ending{id, p.left, j.now + timeline.Patience}
-	if slices.ContainsFunc(p.seats, func(s seat) bool { return s.rule.byPattern(p.track.Name) }) {
+	if slices.ContainsFunc(p.seats, func(s seat) bool { return s.leavesAt(p.left) }) {
 		j.seal(id, p.left+1)
 	} else if len(p.seats) > 0 && history {
 		e.due = j.now + listedReturn

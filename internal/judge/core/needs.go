@@ -92,11 +92,11 @@ func (r *rule) awaitsFrom() int64 {
 	return r.expired
 }
 
-// pending gives the members that the rule has yet to search, and from where. Those that wait for a partner to begin get the given label.
+// pending gives the members that the rule has yet to search, and from where. Those that wait for a partner to begin get no less than the given label.
 func (r *rule) pending(unbegun int64, visit func(member int32, label int64)) {
-	r.kernel.Pending(func(m int32, label int64) {
-		if label == column.Dawn {
-			label = unbegun
+	r.kernel.Pending(func(m int32, label int64, waits bool) {
+		if waits || label == column.Dawn {
+			label = max(label, unbegun)
 		}
 		label = max(label, r.begins)
 		if label < r.Until && !r.Vacant(m) {

@@ -30,7 +30,7 @@ func (j *Judge) Position(name string) Position {
 	p := &j.processes[id]
 	at.Watermark, at.Ended, at.Left = j.watermarks[id], p.track.Ended(), p.left < column.Dusk
 	for _, s := range p.seats {
-		at.Listed, at.Awaited = at.Listed || !s.rule.byPattern(name), at.Awaited || s.awaits(at.Watermark)
+		at.Listed, at.Awaited = at.Listed || s.listedAfter(at.Watermark), at.Awaited || s.awaits(at.Watermark)
 	}
 	if at.Left {
 		at.Floor = max(at.Floor, p.sealedTo)

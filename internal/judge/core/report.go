@@ -109,7 +109,7 @@ func (p *reporter) describe(line *standing.Rule, r *rule) {
 	line.Members = 0
 	for m := range r.Everyone {
 		member, begin := &r.Members[m], r.Marks[m].Begin
-		byPattern := r.byPattern(member.Track.Name)
+		byPattern := !member.NamingAt(column.Dusk).Listed
 		earliest = min(earliest, begin)
 		if member.Absent() != nil || byPattern && begin == column.Dusk {
 			continue
@@ -185,7 +185,7 @@ func (p *reporter) countWaits(r *rule, e *kernel.Entry, predicates int) (stalled
 		w, awaited := &p.waits[id], p.silent.Has(id) && p.watermarks[id] < e.Until
 		relayed = relayed && id != relay
 		switch {
-		case r.byPattern(w.Process) && w.Closed:
+		case w.Closed && !r.Members[m].ListedAfter(p.watermarks[id]):
 			// The group goes on without it.
 		case e.Passed.Has(m) && awaited:
 			w.Doubtful++

@@ -99,6 +99,7 @@ func (j *Judge) expire(id int32, e Expiry) {
 		if s.member != released {
 			member := &r.Members[s.member]
 			member.Away = slices.DeleteFunc(member.Away, func(a kernel.Absence) bool { return a.Hi < kept-r.margin() })
+			member.Namings = member.NamingsFrom(min(kept, r.expired) - r.margin())
 		}
 	}
 }
@@ -118,7 +119,10 @@ func (j *Judge) dismiss(leavers []string) {
 		r.pending(r.awaitsFrom(), func(_ int32, label int64) { searched = min(searched, label) })
 		for _, name := range leavers {
 			id, known := j.ids[name]
-			if !known || ending.Has(id) || j.processes[id].seatIn(r) == nil || !r.byPattern(name) {
+			if !known || ending.Has(id) {
+				continue
+			}
+			if s := j.processes[id].seatIn(r); s == nil || s.listedAfter(j.processes[id].left) {
 				continue
 			}
 			if closed := j.processes[id].left + r.margin() + 1; closed <= searched {
@@ -158,11 +162,14 @@ func (j *Judge) Forget(name string) bool {
 // closedTo returns the label before which the first events of a process, or those of its return, would not be judged.
 func (j *Judge) closedTo(name string) int64 {
 	floor, seats := j.floor, j.seatsOf(name)
-	begun := len(seats) > 0 && j.watermarks[j.ids[name]] > column.Dawn
+	watermark := int64(column.Dawn)
+	if len(seats) > 0 {
+		watermark = j.watermarks[j.ids[name]]
+	}
 	for _, r := range j.rules {
-		member := inGroup(r.Rule, name) || slices.ContainsFunc(seats, func(s seat) bool { return s.rule == r })
+		i := slices.IndexFunc(seats, func(s seat) bool { return s.rule == r })
 		// One that is listed keeps its partners' history while it is away.
-		if member && (!begun || r.byPattern(name)) {
+		if i >= 0 && (watermark == column.Dawn || seats[i].leavesAt(watermark)) || i < 0 && (inGroup(r.Rule, name) || r.patterns.match(name)) {
 			floor = max(floor, r.expired, j.whole)
 		}
 	}
@@ -173,6 +180,9 @@ func (j *Judge) closedTo(name string) int64 {
 func (j *Judge) tidy() {
 	j.forgetAnswers()
 	j.retire()
+	for _, r := range j.rules {
+		j.forgetAmendments(r)
+	}
 	judged := j.judged()
 	if len(j.coming) > 0 {
 		judged = min(judged, j.coming[0].from)

@@ -19,18 +19,18 @@ type rule struct {
 	*kernel.Roster
 	kernel kernel.Kernel
 	// version is that of its newest definition, and begins the label from which it judges, or Dawn.
-	version *version
-	begins  int64
-	// listed has the names that it gives, if it has patterns too.
-	listed map[string]bool
+	version  *version
+	begins   int64
+	patterns patterns
+	// amendedAt is the date of the newest change of its members or edges, or Dawn.
+	amendedAt int64
 	// seating is set until all its members have their seats.
 	seating *seating
 	// next is the version at which it ends, if there is one. It has been ending since endedAt.
 	next    *version
 	endedAt time.Duration
-	// follows says that it began while another of its name was kept. continues, if set, is the version before, which differed only in its group.
-	follows   bool
-	continues *version
+	// follows says that it began while another of its name was kept.
+	follows bool
 	handover
 	retained
 	budget budget
@@ -42,12 +42,12 @@ type rule struct {
 // newRule returns one with no members. They need a kernel's Admit.
 func (j *Judge) newRule(v *version, name string) *rule {
 	compiled := v.rule(name).Compiled()
-	r := &rule{begins: column.Dawn, troubled: column.Dawn, retained: retained{expired: column.Dawn, lost: column.Dawn}, budget: newBudget(compiled)}
+	r := &rule{begins: column.Dawn, amendedAt: column.Dawn, troubled: column.Dawn, retained: retained{expired: column.Dawn, lost: column.Dawn}, budget: newBudget(compiled)}
 	env := &kernel.Env{Host: host{j, r}, Rules: v.set, LargeGroup: j.config.LargeGroup, Shard: j.config.Shard, EmitGroup: j.config.EmitGroup}
 	j.shareOwnership(env, name)
 	base := kernel.Roster{Rule: compiled, Env: env, Index: j.store.AddRule(compiled), Hold: column.Dusk, Front: column.Dusk, Ready: column.Dawn, Heard: column.Dawn, Pace: kernel.Slice}
 	base.Terms = termsOf(&base)
-	base.GoesOn, base.WentOn = r.goesOn, r.wentOn
+	base.GoesOn = r.goesOn
 	if base.Over == rules.All {
 		r.kernel = counts.New(base)
 	} else {
@@ -55,25 +55,20 @@ func (j *Judge) newRule(v *version, name string) *rule {
 	}
 	r.Roster = r.kernel.Base()
 	r.define(v)
+	r.patterns.change(compiled, column.Dawn)
 	return r
 }
 
 // define has the rule go by a version, in which its condition must be the same.
 func (r *rule) define(v *version) {
 	if r.version != nil {
+		// The classes of states stay as they are.
+		greatest := r.Greatest
 		r.Rule = v.rule(r.Name).Compiled()
+		r.Greatest = greatest
 	}
-	r.version, r.Env.Rules, r.MaxSilence, r.listed = v, v.set, v.set.MaxSilence, nil
-	if len(r.Patterns) > 0 {
-		r.listed = make(map[string]bool, len(r.Processes))
-		for _, name := range r.Processes {
-			r.listed[name] = true
-		}
-	}
+	r.version, r.Env.Rules, r.MaxSilence = v, v.set, v.set.MaxSilence
 }
-
-// byPattern reports whether one of its members can leave.
-func (r *rule) byPattern(name string) bool { return r.listed != nil && !r.listed[name] }
 
 // inGroup reports whether a process is a member, unless the rule has a topology.
 func inGroup(r *rules.Rule, name string) bool { return r.Over != rules.Neighbours && r.Includes(name) }
@@ -100,20 +95,13 @@ func termsOf(r *kernel.Roster) timeline.Terms {
 	return t
 }
 
-// goesOn reports whether the next version may have one of its predicates. One of a single process stands for that member's pairs.
+// goesOn reports whether the next version may have the members of one of its predicates, under other terms.
 func (r *rule) goesOn(p *verdict.Predicate) bool {
 	if r.next == nil {
 		return true
 	}
 	next := r.next.rule(r.Name)
-	switch {
-	case next == nil || next.Over != r.Over:
-		return false
-	case r.Over == rules.Neighbours:
-		// Otherwise all its predicates end, and those that remain begin again.
-		return r.keepsEdges
-	}
-	return mayHave(next, p)
+	return next != nil && next.Over == r.Over && (r.Over == rules.Neighbours || mayHave(next, p))
 }
 
 // mayHave reports whether a rule over a group allows a predicate's members, and those alone.
@@ -125,11 +113,6 @@ func mayHave(r *rules.Rule, p *verdict.Predicate) bool {
 		return hasAll(p.Processes, r.Processes)
 	}
 	return len(p.Processes) == 1 || r.Groups.Pairs(p.Processes[0], p.Processes[1])
-}
-
-// wentOn reports whether the version before had one of its predicates just as it is.
-func (r *rule) wentOn(p *verdict.Predicate) bool {
-	return r.continues != nil && mayHave(r.continues.rule(r.Name), p)
 }
 
 func hasAll(names, wanted []string) bool {

@@ -108,7 +108,6 @@ func (j *Judge) emit() {
 		t.rule.troubled = max(t.rule.troubled, cmp.Or(out.Violated, column.Dawn))
 		t.rule.budget.spent += t.cost
 		t.rule.storm.count(out.Found)
-		j.carry(t.rule, out.Carried)
 		out.Reset()
 	}
 }

@@ -34,8 +34,8 @@ func (v *version) agrees(o *version, name string) bool {
 // SetRules has a new version of the rules apply from a label, or from what is already judged if that is later, and
 // returns which. It takes the place of any version that has yet to apply, and would from no earlier.
 //
-// A rule whose condition stays the same goes on, and so do those of its predicates that stay. Any other ends there,
-// and its successor begins with the states that are in force.
+// A rule whose condition stays the same goes on, whatever becomes of its members, and so do those of its predicates that stay.
+// Any other ends there with all its predicates, and its successor begins with the states that are in force.
 func (j *Judge) SetRules(number uint64, set *rules.Set, from int64) (applies int64) {
 	// Each predicate must have a window left, in which it can end.
 	applies = max(from, j.judged()+1)
@@ -116,29 +116,25 @@ func (j *Judge) takeUp(v *version) {
 
 // carryOn reports whether the rule goes on under a version, and if so has it do that.
 func (r *rule) carryOn(v *version) bool {
-	was, next := r.version.set, v.rule(r.Name)
-	if !r.version.agrees(v, r.Name) || !r.Greatest.Equal(next.Greatest) {
+	if !r.version.agrees(v, r.Name) {
 		return false
 	}
-	if r.SameGroup(next) && was.GraphOf(r.Rule).Equal(v.set.GraphOf(next)) {
+	next := v.rule(r.Name)
+	if r.SameGroup(next) && r.version.set.GraphOf(r.Rule).Equal(v.set.GraphOf(next)) {
 		r.define(v)
 		return true
 	}
-	// Who leaves a pattern may do so before the date and be heard of after it, so such a group begins anew.
-	if r.Over != rules.All && len(r.Patterns)+len(next.Patterns) == 0 {
-		r.seating = &seating{version: v, amends: true}
-		return true
+	r.seating = &seating{version: v, amends: true}
+	if r.patterns.change(next, v.from) {
+		// What the other judges have said was of the old patterns.
+		r.Heard = min(r.Heard, v.from)
 	}
-	return false
+	return true
 }
 
 func (r *rule) endAt(v *version, now time.Duration) {
 	r.next, r.endedAt, r.Until = v, now, v.from
 	r.handover = handover{published: column.Dawn, movedAt: now}
-	next := v.rule(r.Name)
-	if next != nil {
-		r.keepsEdges = r.version.set.GraphOf(r.Rule).SameEdges(v.set.GraphOf(next))
-	}
 	for m := range r.Everyone {
 		r.Marks[m].Limit = min(r.Marks[m].Limit, v.from)
 	}
@@ -157,9 +153,6 @@ func (j *Judge) begin(v, previous *version, name string) {
 	if previous != nil {
 		r.Suffix = fmt.Sprint("/v", v.number)
 		r.follows = slices.ContainsFunc(j.rules, func(old *rule) bool { return old.Name == name })
-	}
-	if previous != nil && r.Over == rules.Pairs && previous.agrees(v, name) {
-		r.continues = previous
 	}
 	j.rules = append(j.rules, r)
 	if r.Over == rules.All && r.follows {

@@ -77,7 +77,7 @@ func TestAChangedRuleEndsUnderItsOldTermsAndReportsWhatStandsAgain(t *testing.T)
 	}
 	s.Send("b", 700, 2)
 	beat(s, 1100, "a", "b")
-	expect(s, "clash ab", "proven 0, proven 500, proven 700")
+	expect(s, "clash ab", "proven 0, clear 500-500 ended, proven 500, proven 700")
 }
 
 func TestAChangeAppliesNoEarlierThanWhatIsJudged(t *testing.T) {
@@ -89,7 +89,7 @@ func TestAChangeAppliesNoEarlierThanWhatIsJudged(t *testing.T) {
 		t.Errorf("it applies from %d", at)
 	}
 	beat(s, 2100, "a", "b")
-	expect(s, "clash ab", "clear 0-1500, proven 1500")
+	expect(s, "clash ab", "clear 0-1500 ended, proven 1500")
 }
 
 func TestAChangeThatHasYetToApplyIsReplacedByAnEarlierOne(t *testing.T) {
@@ -146,7 +146,7 @@ func TestAStretchThatAChangeOfEpsilonCutsIsNotClear(t *testing.T) {
 	s.Send("b", 100, 1)
 	s.Send("b", 800, 2)
 	beat(s, 1100, "a", "b")
-	expect(s, "clash ab", "clear 0-100, uncertain gap 100-500, possible 500, clear 800-1000")
+	expect(s, "clash ab", "clear 0-100, uncertain gap 100-500 ended, possible 500, clear 800-1000")
 }
 
 func TestADeadMemberDelaysOnlyItsOwnPairsThroughAChange(t *testing.T) {
@@ -157,12 +157,12 @@ func TestADeadMemberDelaysOnlyItsOwnPairsThroughAChange(t *testing.T) {
 	}
 	s.SetRules(ruleOf(edges, "over: neighbours, when: a.ch != b.ch"), label(500))
 	beat(s, 1100, "a", "b")
-	expect(s, "clash ab", "clear 0-500, proven 500")
+	expect(s, "clash ab", "clear 0-500 ended, proven 500")
 	s.Pass(time.Hour)
 	s.Send("c", 100, 1)
 	s.Send("c", 200, 3)
 	beat(s, 1100, "c")
-	expect(s, "clash ac", "clear 0-100, proven 100, clear 200-500, proven 500")
+	expect(s, "clash ac", "clear 0-100, proven 100, clear 200-500 ended, proven 500")
 	s.Pass(time.Second)
 	if p := s.Progress(); len(p.Rules) != 1 || !slices.Equal(p.Versions, []uint64{1}) || s.Position("new").Floor != label(500) {
 		t.Errorf("the old version is kept: %+v", p)
@@ -181,21 +181,28 @@ func TestANewVersionWaitsForACandidateOfTheOldOne(t *testing.T) {
 	s.Send("b", 600, 1)
 	beat(s, 1100, "a", "b")
 	s.Save(coretest.FrameOf(relayed))
-	expect(s, "clash ab", "clear 0-22, possible 22, clear 22-600, proven 600")
+	expect(s, "clash ab", "clear 0-22, possible 22, clear 22-500 ended, clear 500-600, proven 600")
 }
 
 func TestARuleOverAllDoesNotWaitForADeadMemberThatAChangeHasDropped(t *testing.T) {
-	s := coretest.NewStory(t, ruleOf("", "over: all, processes: [a*, b*, d*], size: 3, when: p.ch == 1"))
-	for _, name := range []string{"a", "b", "d"} {
-		s.Send(name, 0, 2)
+	play := func(when string) *coretest.Story {
+		s := coretest.NewStory(t, ruleOf("", "over: all, processes: [a*, b*, d*], size: 3, when: p.ch == 1"))
+		for _, name := range []string{"a", "b", "d"} {
+			s.Send(name, 0, 2)
+		}
+		s.SetRules(ruleOf("", "over: all, processes: [a*, b*], size: 2, when: "+when), label(500))
+		s.Send("a", 600, 1)
+		s.Send("b", 600, 1)
+		for at := int64(1000); at <= 8000; at += 1000 {
+			beat(s, at, "a", "b")
+			s.Pass(time.Second)
+		}
+		return s
 	}
-	s.SetRules(ruleOf("", "over: all, processes: [a*, b*], size: 2, when: p.ch == 1"), label(500))
-	s.Send("a", 600, 1)
-	s.Send("b", 600, 1)
-	for at := int64(1000); at <= 8000; at += 1000 {
-		beat(s, at, "a", "b")
-		s.Pass(time.Second)
-	}
+	// The others rule out a violation of the old group.
+	expect(play("p.ch == 1"), "clash abd", "clear 0-500 ended", "clash ab", "clear 500-600, proven 600")
+
+	s := play("p.ch < 2")
 	expect(s, "clash ab", "clear 500-600, proven 600")
 	s.Leave("d", label(100))
 	s.Pass(time.Minute)

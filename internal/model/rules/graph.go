@@ -18,11 +18,8 @@ type Graph struct {
 
 // Equal reports whether two graphs have the same edges in the same order, with the same values.
 func (g Graph) Equal(o Graph) bool {
-	return g.SameEdges(o) && maps.EqualFunc(g.Links, o.Links, func(a, b *Link) bool { return a.Edge.Equal(b.Edge) })
+	return slices.Equal(g.Edges, o.Edges) && maps.EqualFunc(g.Links, o.Links, func(a, b *Link) bool { return a.Edge.Equal(b.Edge) })
 }
-
-// SameEdges is Equal, but for the values.
-func (g Graph) SameEdges(o Graph) bool { return slices.Equal(g.Edges, o.Edges) }
 
 // GraphOf returns the pairs of one of the set's rules, which has none unless it is over neighbours.
 func (s *Set) GraphOf(r *Rule) Graph {
@@ -123,4 +120,20 @@ func linksOf(t topology.Table, columns []string) (_ map[[2]string]*Link, greates
 	}
 	greatest, err := event.NewState(slices.DeleteFunc(most, func(f event.Field) bool { return !numeric(f.Value) })...)
 	return links, greatest, err
+}
+
+// GreatestOfBoth returns the Greatest of two topologies together, given that of each.
+func GreatestOfBoth(a, b event.State) event.State {
+	most := slices.Collect(a.Fields())
+	for f := range b.Fields() {
+		i := slices.IndexFunc(most, func(o event.Field) bool { return o.Name == f.Name })
+		if i < 0 {
+			most = append(most, f)
+		} else if sign, _ := order(f.Value, most[i].Value); sign > 0 {
+			most[i] = f
+		}
+	}
+	// Their names are distinct, and each was in a state.
+	both, _ := event.NewState(most...)
+	return both
 }

@@ -20,6 +20,32 @@ func (g *Groups) Role(process string) (role Role) {
 	return role
 }
 
+// Lists reports whether the rule spells out a process's name in its group.
+func (r *Rule) Lists(process string) bool {
+	return r.members[process] || r.members == nil && slices.Contains(r.Processes, process)
+}
+
+// RolesOfPattern returns what the processes that one of the rule's patterns matches may be. It is 0 if the rule has no such pattern.
+func (r *Rule) RolesOfPattern(pattern string) (roles Role) {
+	a, b := r, r
+	if r.Groups != nil {
+		a, b = &r.Groups.a, &r.Groups.b
+	}
+	if slices.Contains(a.Patterns, pattern) {
+		roles |= RoleA
+	}
+	if slices.Contains(b.Patterns, pattern) {
+		roles |= RoleB
+	}
+	return roles
+}
+
+// Matches reports whether a pattern names a process.
+func Matches(pattern, process string) bool {
+	matched, _ := matchGlob(pattern, process)
+	return matched
+}
+
 // Ways returns what the first of two processes may be, while the second is the other. With 0 they are no pair.
 func (g *Groups) Ways(first, second string) Role {
 	other := Link{First: g.Role(second)}.Reversed()

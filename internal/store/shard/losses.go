@@ -122,8 +122,8 @@ func (j *coreJudge) loseCopy(process string, first int64) {
 		return
 	}
 	for _, t := range j.terms() {
-		lost := event.Range{Lo: max(first, t.From), Hi: min(t.Expired, t.Until)}
-		if lost.Lo < lost.Hi && (t.Rule.Over == rules.Neighbours || t.Rule.Includes(process)) {
+		lost := event.Range{Lo: max(first, t.Since(process)), Hi: min(t.Expired, t.Until)}
+		if lost.Lo < lost.Hi {
 			why := fmt.Sprintf("members of %s were copied to shard %d only after that time had expired there", t.Rule.Name, m.share.Shard)
 			m.publishOnce(entry.Loss{Home: anyHome, Rule: t.Rule.Name, Range: lost}, why)
 		}

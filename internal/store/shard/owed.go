@@ -33,7 +33,7 @@ func (m *Machine) Needs(processes []string, pairs func(process string) bool) []c
 			}
 			for _, t := range terms {
 				if len(t.Rule.Patterns) > 0 && t.Rule.Includes(process) && (t.Rule.Over == rules.All || pairs(process)) {
-					from = min(from, t.From)
+					from = min(from, t.Since(process))
 				}
 			}
 			needs[i] = copying.Need{From: walkedFrom(from), Named: named, Left: j.senders.ForgottenUntil(process)}

@@ -16,6 +16,9 @@ func (s *Store) AddRule(rule *rules.Rule) int {
 	return occupy(&s.config.Rules, nil, rule)
 }
 
+// ReplaceRule gives an index to another form of its rule. Each track that it classifies must then Reclassify.
+func (s *Store) ReplaceRule(index int, rule *rules.Rule) { s.config.Rules[index] = rule }
+
 // DropRule frees a rule's index. No track may still be classified by it.
 func (s *Store) DropRule(index int) { s.config.Rules[index] = nil }
 
@@ -32,16 +35,21 @@ func occupy[T comparable](list *[]T, free, item T) int {
 // Classify has a rule classify all the track's states, past ones too, and returns its slot.
 func (t *Track) Classify(rule int, r *Reader) (slot int) {
 	slot = occupy(&t.rules, noRule, rule)
+	t.Reclassify(slot, r)
+	return slot
+}
+
+// Reclassify has a slot's rule classify the states that are in memory.
+func (t *Track) Reclassify(slot int, r *Reader) {
 	for _, s := range t.slots {
 		for p := range s.inMemory {
 			if slot == len(p.Classes) {
 				p.Classes = append(p.Classes, Classes{})
 			}
 			p.Classes[slot] = Classes{}
-			r.Matcher(rule).classify(p, &p.Classes[slot])
+			r.Matcher(t.rules[slot]).classify(p, &p.Classes[slot])
 		}
 	}
-	return slot
 }
 
 // Unclassify frees a slot.

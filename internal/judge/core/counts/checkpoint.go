@@ -9,6 +9,9 @@ import (
 
 func (r *rule) Visit(c *serial.Codec) {
 	r.Roster.Visit(c)
+	if c.Since(serial.Seventh) {
+		r.visitLineups(c)
+	}
 	for m := range r.members {
 		serial.Ints(c, &r.members[m].watermark, (*int64)(&r.members[m].currentAt))
 	}

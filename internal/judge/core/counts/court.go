@@ -100,8 +100,11 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 			// No pair that was kept apart would pass now.
 			continue
 		}
-		w.known = true
-		choice, result := c.seek(&s, c.withoutOwed(items, f.From), c.need(f), f)
+		var choice []*item
+		var result trial.Result
+		if w.known = true; !owes || !c.passedOver(f.From) {
+			choice, result = c.seek(&s, c.withoutOwed(items, f.From), c.need(f), f)
+		}
 		if choice == nil && owes {
 			w.known = false
 			choice, result = c.seek(&s, items, c.need(f), f)
@@ -175,11 +178,24 @@ func (c *court) need(f *finding) (total int64) {
 		return c.rule.need
 	}
 	for _, m := range c.seats {
-		if c.rule.belongs(m, f.From, f.From) && (!f.Witness.known || c.rule.members[m].rank != unlisted || !kernel.Within(c.pass.members[m].owed, f.From)) {
+		if c.rule.belongs(m, f.From, f.From) && (!f.Witness.known || !c.overlooked(m, f.From)) {
 			total++
 		}
 	}
 	return total
+}
+
+// overlooked reports whether the main pass went over a label without knowing that a process was a member.
+func (c *court) overlooked(m int32, label int64) bool {
+	return kernel.Within(c.pass.members[m].owed, label) && !c.rule.Members[m].NamingAt(label).Listed
+}
+
+// passedOver reports whether the main pass of a plain `all` rule could have no witness at a label, for want of a member that is owed.
+func (c *court) passedOver(label int64) bool {
+	return slices.ContainsFunc(c.seats, func(m int32) bool {
+		lacked := c.rule.members[m].lacked
+		return lacked.Lo <= label && label < lacked.Hi && kernel.Within(c.pass.members[m].owed, label)
+	})
 }
 
 func (c *court) search(s *search, label int64) (choice []*item, result trial.Result) {
@@ -240,7 +256,7 @@ func (c *court) accept(f *finding, choice []*item, result trial.Result, patient 
 	for i, x := range choice {
 		w.cut[i] = run{x.cited, x.spell}
 	}
-	if r.Lasts && !r.Counts() && len(r.Patterns) > 0 {
+	if r.Lasts && !r.Counts() && r.lineupAt(f.From).open {
 		f.Slack = c.reach
 		if r.weighOutsiders(c.worker, choice, f.From, trial.Result{Kind: trial.Proven}).Kind < trial.Unproven {
 			f.Slack = timeline.Unprovable

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
@@ -170,15 +171,25 @@ func (r *rule) findErrors(w *worker, m int32, from, to int64) {
 // findSilence doubts a member that has yet to begin, and leaves out one whose events are not saved or do not count.
 func (r *rule) findSilence(w *worker, p *pass, m int32, from, to int64) {
 	begin, mark := r.Marks[m].Begin, r.Marks[m].New
-	if begin > from && r.members[m].rank != unlisted {
-		w.doubt(m, verdict.Gap, event.Range{Lo: from, Hi: begin})
+	if begin > from && r.Members[m].ListedSince() < begin {
+		for stay := range r.stays(m) {
+			w.doubt(m, verdict.Gap, event.Range{Lo: max(from, stay.Lo), Hi: min(begin, stay.Hi)})
+			if begin == column.Dusk {
+				r.noteLacked(p, m, stay, event.Range{Lo: max(from, stay.Lo), Hi: min(to, stay.Hi)})
+			}
+		}
 	}
 	if begin >= to {
 		return
 	}
 	if left, gone := r.left(m); mark < to && (!gone || mark < left) {
 		unsaved := event.Range{Lo: max(mark, from), Hi: to}
-		w.doubts = append(w.doubts, doubt{Range: unsaved, member: m, reason: verdict.Gap, silent: true})
+		for stay := range r.stays(m) {
+			if part := (event.Range{Lo: max(unsaved.Lo, stay.Lo), Hi: min(to, stay.Hi)}); part.Lo < part.Hi {
+				w.doubts = append(w.doubts, doubt{Range: part, member: m, reason: verdict.Gap, silent: true})
+				r.noteLacked(p, m, stay, part)
+			}
+		}
 		if !r.Passed.Has(m) || mark < r.members[m].watermark {
 			p.exclude(m, unsaved)
 		}
@@ -186,9 +197,26 @@ func (r *rule) findSilence(w *worker, p *pass, m int32, from, to int64) {
 	if begin > from {
 		p.exclude(m, event.Range{Lo: from, Hi: begin})
 	}
-	for _, away := range r.Members[m].Away {
-		if away.Unlisted && away.Lo < to && from < away.Hi {
-			p.exclude(m, event.Range{Lo: away.Lo, Hi: min(away.Hi, to)})
+	namings := r.Members[m].NamingsFrom(from)
+	for i, n := range namings {
+		unnamed := event.Range{Lo: n.From, Hi: to}
+		if i+1 < len(namings) {
+			unnamed.Hi = min(to, namings[i+1].From)
+		}
+		if n.Roles == 0 && unnamed.Lo < unnamed.Hi {
+			p.exclude(m, unnamed)
 		}
 	}
+}
+
+// noteLacked takes a part of a member's stay that a pass goes over without its events.
+func (r *rule) noteLacked(p *pass, m int32, stay, part event.Range) {
+	if r.Counts() || p.late || part.Lo >= part.Hi || !r.Members[m].RenamedAt(stay.Hi) {
+		return
+	}
+	lacked := &r.members[m].lacked
+	if *lacked == (event.Range{}) {
+		lacked.Lo = part.Lo
+	}
+	lacked.Hi = part.Hi
 }

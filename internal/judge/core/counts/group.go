@@ -16,7 +16,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
-// unlisted is the rank of a member that only a pattern names.
+// unlisted is the rank of a member that joined by a pattern.
 const unlisted = math.MaxInt
 
 // moment is how close members' beginnings or ends must be to count as one: those of a large group, and those of a trace.
@@ -26,24 +26,22 @@ func (r *rule) mostReach() int64 { return clock.MostReach(int64(r.Env.Rules.Epsi
 
 func (r *rule) begun(m int32) bool { return r.Marks[m].Begin < column.Dusk }
 
-// left returns when a member did, if it is not back.
+// left returns when a member did, if it is not back. One that a change of the rules took out counts until its time before that is judged.
 func (r *rule) left(m int32) (label int64, gone bool) {
-	if absence := r.Members[m].Absent(); absence != nil {
-		return absence.Lo, true
+	absence, mark := r.Members[m].Absent(), &r.Marks[m]
+	if absence == nil {
+		return 0, false
 	}
-	return 0, false
+	return absence.Lo, !absence.Unlisted || min(max(mark.Old, mark.Begin), r.main.front.Old) >= absence.Lo
 }
 
-// stays yields the times for which a process is a member, in order. A listed one is from the start.
+// stays yields the times for which a process is a member, in order. A listed one is from the date of its listing.
 func (r *rule) stays(m int32) iter.Seq[event.Range] {
 	return func(yield func(event.Range) bool) {
-		from := r.Marks[m].Begin
-		if r.members[m].rank != unlisted {
-			from = column.Dawn
-		}
+		from := min(r.Marks[m].Begin, r.Members[m].ListedSince())
 		for _, away := range r.Members[m].Away {
 			// One that left just before this version of the rule began has an empty stay.
-			if !yield(event.Range{Lo: min(from, away.Lo), Hi: away.Lo}) {
+			if (from < away.Lo || !away.Unlisted) && !yield(event.Range{Lo: min(from, away.Lo), Hi: away.Lo}) {
 				return
 			}
 			from = max(from, away.Hi)
@@ -101,6 +99,9 @@ func (r *rule) keepsLeavers(p *pass) int64 {
 // namedUntil returns how far verdicts name a member for one of its stays. No span may call it clear once it has left,
 // since a late return would contradict that. So it is then doubted, and named only while a witness can cite it.
 func (r *rule) namedUntil(w *worker, p *pass, m int32, stay event.Range) int64 {
+	if r.Members[m].RenamedAt(stay.Hi) {
+		return stay.Hi
+	}
 	if !r.mayReturn(m) || stay.Hi != r.Members[m].Absent().Lo {
 		return stay.Hi + r.linger(p.reach)
 	}
@@ -148,7 +149,7 @@ func (r *rule) appendNames(w *worker, findings []finding, p *pass, from, to int6
 		r.doubtLeavers(w, p, at, next)
 		if p.vacant && at < next {
 			vacancy := finding{From: at, To: next, Away: true}
-			if r.Size > 0 && p.predicate != nil && at < r.trace.extent.Hi {
+			if r.lineupAt(at).size > 0 && p.predicate != nil && at < r.trace.extent.Hi {
 				vacancy.Away, vacancy.Reason = false, verdict.Gap
 			}
 			findings = append(findings, vacancy)
@@ -158,12 +159,9 @@ func (r *rule) appendNames(w *worker, findings []finding, p *pass, from, to int6
 			findings, p.breaks = r.rename(w, findings, p, at), append(p.breaks, at)
 		}
 	}
-	if to == r.Until && !p.late && !p.vacant {
-		// The next version begins with the members of this label, and ends no predicate that has others.
-		p.keepsName = to
-		if r.outdated(w, p, to, to+1) == to {
-			findings = r.rename(w, findings, p, to)
-		}
+	if to == r.nextLineup(from) && to < r.Until && !p.late && !p.vacant && r.outdated(w, p, to, to+1) == to {
+		// The next window may have to wait for a new member, and the old group's end must not.
+		findings, p.breaks = r.rename(w, findings, p, to), append(p.breaks, to)
 	}
 	return findings
 }
@@ -212,8 +210,7 @@ func (r *rule) rename(w *worker, findings []finding, p *pass, at int64) []findin
 	}
 	members := within(at)
 	p.keepsName = at
-	// The version before has left its predicate to go on as this one, if it had just these members.
-	if len(members) > r.Env.LargeGroup && at != r.Since {
+	if len(members) > r.Env.LargeGroup {
 		p.keepsName = at + moment
 		members = within(p.keepsName)
 	}
@@ -237,7 +234,7 @@ func (r *rule) rename(w *worker, findings []finding, p *pass, at int64) []findin
 	p.predicate = timeline.Named(p.name, names, r.Env.Rules.Epsilon)
 	if p.first == nil {
 		p.first = p.predicate
-		if r.Size > 0 && !p.late && column.Dawn < r.Since && r.Since < at {
+		if r.lineupAt(r.Since).size > 0 && !p.late && column.Dawn < r.Since && r.Since < at {
 			// The version before left the group empty, which is a gap that had no name until now.
 			p.line.Reset(r.Since)
 			return append(findings[:0], finding{From: r.Since, To: at, Reason: verdict.Gap})

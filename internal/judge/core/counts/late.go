@@ -51,6 +51,10 @@ func (r *rule) moveMarks() {
 		if left, gone := r.left(m); gone && saved > left {
 			// Its last interval may meet one that begins after it has left.
 			saved, matters = left+1, left+r.mostReach()
+			if lacked := r.members[m].lacked; lacked.Lo <= left && left < lacked.Hi {
+				// The rest may have violated the rule without it.
+				matters = max(matters, lacked.Hi)
+			}
 		} else if r.Passed.Has(m) {
 			matters = max(saved, r.Members[m].Track.Reached()+r.mostReach())
 		}
@@ -78,7 +82,7 @@ func (r *rule) owe(m int32, from, to int64) {
 	}
 	var v column.View
 	r.Env.Reader().View(r.Members[m].Track, r.Members[m].Slot, to-1, to, &v)
-	if last := v.At(to - 1); v.Classes[last] == rules.Never {
+	if last := v.At(to - 1); v.Classes[last] == rules.Never && (r.Counts() || r.belongs(m, to-1, to-1) || to > r.members[m].lacked.Hi+r.mostReach()) {
 		to = min(to, v.Starts[last]+r.mostReach())
 	}
 	if from >= to {

@@ -11,7 +11,7 @@ import (
 // A proof must show that none of them was a member: each had left before its end, or joined after its start.
 func (r *rule) weighOutsiders(w *worker, choice []*item, label int64, result trial.Result) trial.Result {
 	unprovable := trial.Result{Kind: trial.Possible}
-	if len(r.Patterns) > 0 && (r.Size == 0 && !r.Finished || len(choice) < r.Size) {
+	if group := r.lineupAt(label); group.open && (group.size == 0 && !r.Finished || len(choice) < group.size) {
 		return unprovable
 	}
 	o, known := r.outsidersOf(w, choice, label)
@@ -66,6 +66,9 @@ func (r *rule) outsidersOf(w *worker, choice []*item, label int64) (o outsiders,
 				continue
 			}
 			joins := stay.Lo > label
+			if joins && r.Members[m].RenamedAt(stay.Lo) || stay.Hi <= label && r.Members[m].RenamedAt(stay.Hi) {
+				continue
+			}
 			switch absence, known := r.absence(w, m, stay, joins); {
 			case joins && known:
 				o.joiners = append(o.joiners, absence)

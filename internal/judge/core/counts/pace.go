@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // echo tells how far the foremost member had come one Patience ago.
@@ -103,11 +104,16 @@ func (r *rule) goal() int64 {
 	for _, m := range r.roll.seats {
 		goal = min(goal, max(r.allows(m, now), r.Passable(m)))
 	}
-	if len(r.Patterns) > 0 && (r.Size == 0 || present < r.Size) && !r.Finished {
+	group := r.lineupAt(r.main.front.Old)
+	if r.main.front.Old == column.Dawn {
+		first, _ := r.origin()
+		group = r.lineupAt(first)
+	}
+	if group.open && (group.size == 0 || present < group.size) && !r.Finished {
 		// Nothing tells of a member that has yet to report.
 		goal = min(goal, r.echo.label)
 	}
-	if len(r.Patterns) > 0 && r.Env.Owns != nil && !r.Finished {
+	if group.open && r.Env.Owns != nil && !r.Finished {
 		r.Ready, goal = goal, min(goal, r.Heard)
 	}
 	r.AtFront = goal > r.Front
@@ -115,22 +121,35 @@ func (r *rule) goal() int64 {
 }
 
 // allows returns how far the main pass may go for a member's sake. A count goes on without one that is late.
+// So does a plain `all` rule if a change has taken that member out, as is done with one that is dead.
 func (r *rule) allows(m int32, now time.Duration) int64 {
 	member, front := &r.members[m], r.main.front.Old
-	_, gone := r.left(m)
-	switch {
-	case gone, member.rank == unlisted && !r.begun(m):
+	saved, stay := r.savedUpTo(m, front)
+	switch _, gone := r.left(m); {
+	case gone, saved == column.Dusk:
 		return column.Dusk
-	case member.rank == unlisted && front > column.Dawn && r.Marks[m].Begin > front+rollSpan:
+	case front > column.Dawn && r.Marks[m].Begin > front+rollSpan && r.Members[m].ListedSince() == column.Dusk:
 		// The next window ends before it joins.
 		return column.Dusk
-	case !r.Counts():
-		return member.watermark
-	case r.Finished, member.watermark < front-int64(timeline.Patience):
+	case !r.Counts() && !r.Members[m].RenamedAt(stay.Hi):
+		return saved
+	case r.Finished, saved < front-int64(timeline.Patience):
 		return column.Dusk
-	case member.watermark < front, now-member.currentAt >= timeline.Patience:
+	case saved < front, now-member.currentAt >= timeline.Patience:
 		// Until it is far behind, each of the others' labels waits for it. They may all have been silent, and it may be back next.
-		return max(member.watermark, r.echo.label)
+		return max(saved, r.echo.label)
 	}
-	return member.watermark
+	return saved
+}
+
+// savedUpTo returns the label up to which nothing more of a member can come, in its first stay that lasts beyond a given label
+// and its watermark, and that stay. It returns Dusk if there is none.
+func (r *rule) savedUpTo(m int32, front int64) (int64, event.Range) {
+	watermark := r.members[m].watermark
+	for stay := range r.stays(m) {
+		if stay.Hi > max(front, watermark, stay.Lo) {
+			return max(watermark, stay.Lo), stay
+		}
+	}
+	return column.Dusk, event.Range{}
 }

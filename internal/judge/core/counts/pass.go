@@ -206,7 +206,7 @@ func (r *rule) listNear(w *worker, from, to int64) {
 func (r *rule) view(w *worker, from, to int64) {
 	r.listNear(w, from, to)
 	least := int64(0)
-	if r.Counts() && (r.Lasts || len(w.near) < max(r.Size, len(r.Processes))) {
+	if group := r.lineupAt(from); r.Counts() && (r.Lasts || len(w.near) < max(group.size, group.listed)) {
 		// Nothing is known of a missing member's clock but the declaration. A stretch bridges as much, so its doubts must too.
 		least = 2 * w.Trial.Epsilon
 	}
@@ -242,9 +242,9 @@ func (r *rule) stepsOf(w *worker, p *pass, from, to int64) []step {
 	for i, d := range w.doubts {
 		during(d.Range, step{member: d.member, kind: doubtBegins, doubt: int32(i)}, doubtEnds)
 	}
-	if !r.Counts() || r.Size > 0 {
+	if !r.Counts() || r.lineupAt(from).size > 0 {
 		for m, stay := range r.presence(w.seats) {
-			if stay.Lo > r.founded {
+			if stay.Lo > r.founded && !r.Members[m].RenamedAt(stay.Lo) {
 				// Until then it is not needed, or still missing, since it may have joined later than it seems.
 				stay.Lo = min(stay.Lo+w.reach+1, stay.Hi)
 			}

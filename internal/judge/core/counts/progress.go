@@ -5,20 +5,22 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 )
 
-func (r *rule) Pending(visit func(member int32, label int64)) {
-	unsearched, started, waits := r.unsearched(r.Everyone), r.main.front.Old > column.Dawn, false
+func (r *rule) Pending(visit func(member int32, label int64, waits bool)) {
+	unsearched, started, awaited := r.unsearched(r.Everyone), r.main.front.Old > column.Dawn, int64(column.Dusk)
 	if !started {
 		unsearched, _ = r.origin()
 	}
 	for m := range r.Everyone {
-		waits = waits || !r.begun(m)
+		if !r.begun(m) {
+			awaited = min(awaited, r.Members[m].Since)
+		}
 	}
 	for m := range r.Everyone {
-		if waits {
-			visit(m, column.Dawn)
+		if awaited < column.Dusk {
+			visit(m, max(awaited, r.Members[m].Since), true)
 		}
-		if started || !waits || r.Counts() {
-			visit(m, unsearched)
+		if started || awaited == column.Dusk || r.Counts() {
+			visit(m, max(unsearched, r.Members[m].Since), false)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (r *rule) callRoll(to int64) {
 		left, gone := r.left(m)
 		switch begin := r.Marks[m].Begin; {
 		case gone && r.Marks[m].Old > left && left+2*r.mostReach() < oldest && r.main.members[m].blank():
-		case front == column.Dawn || begin == column.Dusk || r.members[m].rank != unlisted || begin <= to+rollSpan+r.lookahead():
+		case front == column.Dawn || begin == column.Dusk || r.Members[m].ListedSince() < column.Dusk || begin <= to+rollSpan+r.lookahead():
 			l.seats = append(l.seats, m)
 		case gone:
 			l.upcoming.Add(m)
@@ -83,7 +83,7 @@ func (r *rule) stride(p *pass, goal int64) int64 {
 	if p.line.Yielded() {
 		return from
 	}
-	if !p.late {
+	if goal = min(goal, r.nextLineup(from)); !p.late {
 		goal = min(goal, r.roll.until)
 	}
 	var reads []int32

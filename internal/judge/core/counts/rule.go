@@ -13,6 +13,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // rule is the kernel. A member's mark is the least of its watermark and the main pass's front.
@@ -22,6 +23,8 @@ type rule struct {
 	// need is the total of a count or sum, and ranks has the places of the listed names.
 	need  int64
 	ranks map[string]int
+	// lineups is in order, and has at least one.
+	lineups []lineup
 
 	main  *pass
 	echo  echo
@@ -42,31 +45,27 @@ type rule struct {
 }
 
 type member struct {
-	// rank is its place among the listed names.
+	// rank orders the names. It is its place among the listed ones when it joined.
 	rank int
 	// currentAt is when it would have reached its watermark, had it kept pace with time.
 	watermark int64
 	currentAt time.Duration
+	// lacked covers the time in which the main pass of a plain `all` rule went on without it, since a change of the rules had taken it out.
+	lacked event.Range
 }
 
 // New returns the kernel of an `all` rule, a count or a sum.
 func New(base kernel.Roster) kernel.Kernel {
-	r := &rule{Roster: base, need: base.Need(), ranks: map[string]int{}, released: column.Dawn}
-	for i, name := range r.Processes {
-		r.ranks[name] = i
-	}
+	r := &rule{Roster: base, need: base.Need(), released: column.Dawn}
+	r.Amend(column.Dawn)
 	r.main, r.scout.front = newPass(r.Name), kernel.Mark{Old: column.Dawn, New: column.Dawn}
 	return r
 }
 
-func (r *rule) Admit(process int32, t *column.Track, slot int) kernel.Seat {
-	seat := r.Roster.Admit(process, t, slot)
-	rank, listed := r.ranks[t.Name]
-	if !listed {
-		rank = unlisted
-	}
+func (r *rule) Admit(m kernel.Member) kernel.Seat {
+	seat := r.Roster.Admit(m)
 	r.members = grown(r.members, len(r.Members))
-	r.members[seat.Member] = member{rank: rank, watermark: column.Dawn, currentAt: r.Env.Now()}
+	r.members[seat.Member] = member{rank: r.rankOf(m.Track.Name), watermark: column.Dawn, currentAt: r.Env.Now()}
 	for _, p := range r.passes() {
 		p.members = grown(p.members, len(r.members))
 		p.members[seat.Member] = standing{}
@@ -121,7 +120,13 @@ func (r *rule) origin() (first, last int64) {
 	needless := int64(column.Dawn)
 	for m := range r.Everyone {
 		first = min(first, r.Marks[m].Begin)
-		if r.members[m].rank == unlisted {
+		member := &r.Members[m]
+		if member.ListedSince() > column.Dawn {
+			continue
+		}
+		if len(member.Away) > 0 && member.Away[0].Unlisted && member.Away[0].Lo <= r.Marks[m].Begin {
+			// A change of the rules took it out before it began.
+			needless, last = max(needless, member.Away[0].Lo), max(last, member.Away[0].Lo)
 			continue
 		}
 		needless = max(needless, min(r.Marks[m].Begin, r.Env.Expired()))
@@ -168,7 +173,7 @@ func (r *rule) release(before int64) {
 	if before < r.released+moment {
 		return
 	}
-	r.released = before
+	r.released, r.lineups = before, r.lineupsFrom(before)
 	for m := range r.Everyone {
 		if left, gone := r.left(m); gone && left < before && !r.named(m) {
 			r.Release(m)

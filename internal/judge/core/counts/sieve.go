@@ -238,7 +238,7 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 	steps = w.sortSteps(steps, from, to)
 	w.parts = append(w.parts[:0], make([]part, len(r.members))...)
 	t, full, need := tally{parts: w.parts}, r.coarsen(r.Heaviest()), r.coarsen(r.need)
-	uncertain, uncertainTo := -1, from
+	uncertain, uncertainTo, size := -1, from, r.lineupAt(from).size
 	silence := slices.ContainsFunc(w.doubts, func(d doubt) bool { return d.silent })
 	for at := from; at < to; {
 		var kinds uint
@@ -248,7 +248,7 @@ func (r *rule) sweep(w *worker, findings []finding, steps []step, from, to int64
 			kinds |= 1 << steps[0].kind
 		}
 		next := nextStep(steps, to)
-		missing := int64(max(r.Size-t.present, 0))
+		missing := int64(max(size-t.present, 0))
 		if !r.Counts() {
 			need, missing = int64(max(t.present, 1)), 0
 		}

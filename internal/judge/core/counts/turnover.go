@@ -19,18 +19,23 @@ import (
 // findBoundaries notes where a member of a plain `all` rule joins, and where it leaves.
 // The rest may then make one. If nothing shows that it had left by then, they are proven once it is out of reach.
 func (r *rule) findBoundaries(w *worker, p *pass, m int32, from, to int64) {
-	if r.members[m].rank != unlisted && len(r.Members[m].Away) == 0 {
+	if r.Members[m].ListedSince() == column.Dawn && len(r.Members[m].Away) == 0 {
 		return
 	}
 	for stay := range r.stays(m) {
 		if from <= stay.Lo && stay.Lo < to {
 			r.noteJoining(p, m, stay.Lo)
 		}
+		if r.Members[m].RenamedAt(stay.Hi) {
+			// The rest may make a witness from that very label.
+			w.retries = append(w.retries, stay.Hi)
+			continue
+		}
 		if stay.Hi < to && from <= stay.Hi+r.mostReach() {
 			w.retries = append(w.retries, stay.Hi, stay.Hi+r.mostReach())
 		}
 		// One that did not satisfy the rule may have left sooner than it seems, before the others' overlap had ended.
-		if v := &w.views[m]; from <= stay.Hi && stay.Hi < to && v.Classes[v.At(stay.Hi-1)] == rules.Never {
+		if v := &w.views[m]; from <= stay.Hi && stay.Hi < to && r.Marks[m].Begin < to && v.Classes[v.At(stay.Hi-1)] == rules.Never {
 			w.departures = append(w.departures, stay.Hi)
 		}
 		if from < stay.Hi && stay.Hi <= to && stay.Lo < stay.Hi && !p.late {
@@ -42,7 +47,7 @@ func (r *rule) findBoundaries(w *worker, p *pass, m int32, from, to int64) {
 // noteJoining ends a pass's witnesses where a member joins. Those of a large group may stand for it until the second is over.
 // Otherwise a crowd that joins a violation would cite the square of its states.
 func (r *rule) noteJoining(p *pass, m int32, at int64) {
-	if !r.large(p) || r.Lasts || p.late {
+	if !r.large(p) || r.Lasts || p.late || r.Members[m].RenamedAt(at) {
 		p.breaks = append(p.breaks, at)
 		return
 	}
@@ -133,7 +138,7 @@ func (r *rule) founding(first int64) int64 {
 
 // justJoined reports whether a stay began within the reach of a label. The first saved event of a process that ran before is no joining.
 func (c *court) justJoined(m int32, stay event.Range, label int64) bool {
-	if stay.Lo < label-c.reach || stay.Lo <= c.rule.founded {
+	if stay.Lo < label-c.reach || stay.Lo <= c.rule.founded || c.rule.Members[m].RenamedAt(stay.Lo) {
 		return false
 	}
 	v := &c.views[m]
@@ -250,7 +255,7 @@ func (c *court) alone(x *item, label int64) trial.Result {
 func (c *court) outlasted(x *item, m int32, stay event.Range, label int64) trial.Result {
 	r, result := c.rule, trial.Result{Kind: trial.Possible}
 	leaving, known := r.absence(c.worker, m, stay, false)
-	if stay.Hi == column.Dusk && r.members[m].rank == unlisted && !r.Finished {
+	if stay.Hi == column.Dusk && !r.Members[m].NamingAt(label).Listed && !r.Finished {
 		// Its next event may be its last.
 		leaving, known = c.newest(m, label, label+c.reach)
 		result = trial.Result{Kind: trial.TooShort, Need: growth(&leaving)}

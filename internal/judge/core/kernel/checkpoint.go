@@ -1,9 +1,6 @@
 package kernel
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 )
@@ -35,7 +32,7 @@ func VisitSeats(c *serial.Codec, k Kernel, place func(process int32) (*column.Tr
 		if member.Process != nobody {
 			member.Track, member.Slot = place(member.Process)
 		}
-		k.Admit(member.Process, member.Track, member.Slot)
+		k.Admit(member)
 	}
 	serial.Slice(c, &r.free, func(m *int32) { serial.Ints(c, m) })
 }
@@ -50,17 +47,16 @@ func (r *Roster) Visit(c *serial.Codec) {
 			serial.Ints(c, &a.Lo, &a.Hi)
 			c.Bools(&a.Unlisted)
 		})
+		if c.Since(serial.Seventh) {
+			member.visitNamings(c)
+		} else {
+			member.inferNamings(r.Rule)
+		}
 	}
-	keys := slices.Sorted(maps.Keys(r.Carried))
-	if c.Reading() {
-		r.Carried = map[string]bool{}
+	if !c.Since(serial.Seventh) {
+		// It listed the stretches that one version of a rule handed to the next.
+		serial.Slice(c, new([]string), func(key *string) { c.String(key); c.Bools(new(bool)) })
 	}
-	serial.Slice(c, &keys, func(key *string) {
-		c.String(key)
-		proven := r.Carried[*key]
-		c.Bools(&proven)
-		r.Carried[*key] = proven
-	})
 	r.Behind.Visit(c)
 	r.Held.Visit(c)
 	r.Passed.Visit(c)

@@ -21,7 +21,10 @@ type Kernel interface {
 	// Base returns the roster that it was made with.
 	Base() *Roster
 	// Admit seats a member. The seat may be one that was released.
-	Admit(process int32, t *column.Track, slot int) Seat
+	Admit(m Member) Seat
+	// Amend takes up a change of members or edges from a label, which no mark has reached. The predicates that stay go on.
+	// The roster has the new rule, and the members' new namings and absences.
+	Amend(at int64)
 	// Plan moves the marks, and lists the chunks that have work. It reports whether the marks could go further.
 	Plan(chunks []int32) (_ []int32, more bool)
 	// Run judges one chunk. Different chunks may run at once.
@@ -29,8 +32,8 @@ type Kernel interface {
 	// Commit ends the step.
 	Commit()
 	// Pending gives, for each member, the least label from which one of its predicates has yet to be searched.
-	// It gives a member again, with Dawn, if one of its predicates waits for a process to begin.
-	Pending(visit func(member int32, label int64))
+	// It gives a member again if some of its predicates wait for a process to begin, with the label from which those would be.
+	Pending(visit func(member int32, label int64, waits bool))
 	// Lines gives the status of each line that is not idle.
 	Lines(visit func(timeline.Status))
 	// Needs gives the events that candidates lack. It takes time only for the lines that wait.
@@ -41,20 +44,10 @@ type Kernel interface {
 	Visit(c *serial.Codec)
 }
 
-// Rewirable is the kernel of a rule over neighbours.
-type Rewirable interface {
-	// Rewire takes up another topology from a label, which no mark has reached. Edges that stay go on.
-	// The roster has the new rule, and its members have joined and left.
-	Rewire(graph rules.Graph, at int64)
-}
-
-// Heir is a kernel with quiet pairs. Readers that follow a predicate skip those, so a pair that the version before
-// has left violated or uncertain needs a line until it has had a verdict of its own.
-type Heir interface {
-	// Ready reports whether it can Inherit yet.
-	Ready() bool
-	// Inherit gives two members' pair such a line, if they make one. It must come before the pair's first window.
-	Inherit(a, b int32)
+// Keyed is a kernel that finds candidates by the classes of states.
+type Keyed interface {
+	// Rekey follows a change of the roster's rule that gives states other classes.
+	Rekey()
 }
 
 // Debtor is a kernel whose marks may pass events that it has yet to search.

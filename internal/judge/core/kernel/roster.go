@@ -55,7 +55,9 @@ type Member struct {
 	Slot int
 	// Since is the label before which the seat has nothing to do with the track, or Dawn.
 	Since int64
-	// Away lists the times for which the process was no member, oldest first.
+	// Namings is in order, and has at least one.
+	Namings []Naming
+	// Away lists the times for which the process was no member, oldest first. Follow keeps it.
 	Away []Absence
 }
 

@@ -13,14 +13,13 @@ const nobody = -1
 var vacancy = &column.Track{Begin: column.Dusk}
 
 func vacantSeat() (Member, Mark) {
-	return Member{Track: vacancy, Process: nobody, Since: column.Dawn},
+	return Member{Track: vacancy, Process: nobody, Since: column.Dawn, Namings: unnamed},
 		Mark{Old: column.Dawn, New: column.Dawn, Begin: column.Dusk, Limit: column.Dusk}
 }
 
 // Admit seats a member, where one was last released if there is such a seat.
-func (r *Roster) Admit(process int32, t *column.Track, slot int) Seat {
-	member, mark := vacantSeat()
-	member.Track, member.Process, member.Slot = t, process, slot
+func (r *Roster) Admit(member Member) Seat {
+	_, mark := vacantSeat()
 	mark.Limit = r.Until
 	last := len(r.free) - 1
 	if last < 0 {

@@ -184,18 +184,18 @@ func (r *rule) noteArrears(waiting iter.Seq[*edge]) {
 }
 
 // pendingArrears gives the members of the edges that owe, and from where.
-func pendingArrears(waiting iter.Seq[*edge], yield func(member int32, label int64)) {
+func pendingArrears(waiting iter.Seq[*edge], yield func(member int32, label int64, waits bool)) {
 	for e := range waiting {
 		if e.line.owes {
-			yield(e.owner, e.line.searched())
-			yield(e.partner, e.line.searched())
+			yield(e.owner, e.line.searched(), false)
+			yield(e.partner, e.line.searched(), false)
 		}
 	}
 }
 
 func (l *line) status() timeline.Status {
 	s := l.Status(l.predicate)
-	s.Holds, s.Stands = s.Holds || l.owes, l.stands()
+	s.Holds = s.Holds || l.owes
 	return s
 }
 

@@ -19,7 +19,6 @@ type batch struct {
 type likeness struct {
 	period event.Range
 	basis  basis
-	goesOn bool
 }
 
 // sweep publishes the quiet edges' spans, and lets edges with nothing to report become quiet.
@@ -40,7 +39,7 @@ func (g *graph) sweep() {
 		case !g.mayBeQuiet(e):
 			g.raise(e)
 		default:
-			like := g.likenessOf(e, published, settled)
+			like := g.likenessOf(e, published)
 			n := slices.IndexFunc(batches, func(b *batch) bool { return b.likeness == like })
 			if n < 0 {
 				n, batches = len(batches), append(batches, g.newBatch(like, len(batches) == 0))
@@ -68,7 +67,7 @@ func (g *graph) newBatch(like likeness, first bool) *batch {
 	return b
 }
 
-func (g *graph) likenessOf(e *edge, from, to int64) likeness {
+func (g *graph) likenessOf(e *edge, from int64) likeness {
 	like := likeness{period: e.terms.last().Range, basis: measured}
 	switch {
 	case e.basis.declared > from:
@@ -76,7 +75,6 @@ func (g *graph) likenessOf(e *edge, from, to int64) likeness {
 	case e.basis.reported > from:
 		like.basis.reported = column.Dusk
 	}
-	like.goesOn = to >= g.Until && g.Until < column.Dusk && g.GoesOn(g.predicateOf(e))
 	return like
 }
 
@@ -85,7 +83,7 @@ func (g *graph) addTo(b *batch, e *edge, from int64) {
 	for i, m := range pair {
 		if b.index[m] == 0 {
 			b.index[m] = -1
-			if member, ok := g.describe(m, from, b.period, b.goesOn); ok {
+			if member, ok := g.describe(m, from, b.period); ok {
 				b.basis.rest(&member)
 				b.Members = append(b.Members, member)
 				b.index[m] = int32(len(b.Members))

@@ -231,10 +231,6 @@ func compareFindings(x, y finding) int {
 // Readers that follow a predicate skip quiet spans, so its own must have left it clear, or ended it.
 func (r *rule) mayQuieten(e *edge) bool {
 	l, cursor := e.line, min(r.seats[e.owner].settled, r.seats[e.partner].settled)
-	if l.stands() && r.Until < column.Dusk && l.seen >= r.Until {
-		// The next version must hear of it.
-		return false
-	}
 	if l.tail != nil && l.seen > r.forgotten {
 		// A return would find the tail's matches again.
 		return false

@@ -57,13 +57,13 @@ type steadiness struct {
 func newGraph(r *rule) *graph {
 	g := &graph{rule: r, round: 1}
 	g.Backlogs = map[string]int64{}
-	g.Rewire(r.Env.Rules.GraphOf(r.Rule), column.Dawn)
+	g.Amend(column.Dawn)
 	return g
 }
 
 // Admit implements kernel.Kernel.
-func (g *graph) Admit(process int32, t *column.Track, slot int) kernel.Seat {
-	s := g.rule.Admit(process, t, slot)
+func (g *graph) Admit(member kernel.Member) kernel.Seat {
+	s := g.rule.Admit(member)
 	g.steady, g.incident = put(g.steady, s.Member, steadiness{}), put(g.incident, s.Member, nil)
 	return s
 }
@@ -283,26 +283,26 @@ func (g *graph) list(i int32) {
 	}
 }
 
-// Pending implements kernel.Kernel. It also gives Dawn for a member that waits for a partner to begin.
-func (g *graph) Pending(yield func(member int32, label int64)) {
+// Pending implements kernel.Kernel.
+func (g *graph) Pending(yield func(member int32, label int64, waits bool)) {
 	pendingArrears(g.waitingEdges, yield)
 	for m := range g.Everyone {
-		label, waits := int64(column.Dusk), false
+		label, awaited := int64(column.Dusk), int64(column.Dusk)
 		if g.connecting != nil {
 			label = max(g.pending(m), g.connecting.at)
 		}
 		for _, in := range g.incident[m] {
 			e := &g.edges[in.edge]
 			if g.begin(e) == column.Dusk {
-				waits = true
+				awaited = min(awaited, e.terms.begin())
 			} else if from := max(min(g.Marks[m].Old, g.Marks[in.partner].Old), g.begin(e)); from <= e.terms.last().Hi {
 				label = min(label, from)
 			}
 		}
-		if waits {
-			yield(m, column.Dawn)
+		if awaited < column.Dusk {
+			yield(m, awaited, true)
 		}
-		yield(m, label)
+		yield(m, label, false)
 	}
 }
 

@@ -112,6 +112,7 @@ func newGroup(r *rule) *group {
 			g.terms[ways].periods[0].link = &rules.Link{First: role}
 		}
 	}
+	g.terms[0].periods[0].Hi = column.Dawn
 	g.current.retired, g.reached = column.Dawn, column.Dawn
 	g.planner = &kernel.Worker{}
 	g.planner.Trial.Epsilon = r.epsilon
@@ -119,22 +120,34 @@ func newGroup(r *rule) *group {
 }
 
 // Admit implements kernel.Kernel.
-func (g *group) Admit(process int32, t *column.Track, slot int) kernel.Seat {
+func (g *group) Admit(m kernel.Member) kernel.Seat {
+	s := g.rule.Admit(m)
+	g.members = put(g.members, s.Member, member{rank: g.rankOf(m.Track.Name), basis: measured, changed: column.Dawn, crowded: column.Dawn})
+	g.place(s.Member)
+	return s
+}
+
+func (g *group) rankOf(name string) int32 {
 	if g.listed != g.Rule {
 		g.listed, g.ranks = g.Rule, map[string]int32{}
 		for i, name := range g.Processes {
 			g.ranks[name] = int32(i + 1)
 		}
 	}
-	s := g.rule.Admit(process, t, slot)
-	g.members = put(g.members, s.Member, member{rank: g.ranks[t.Name], basis: measured, changed: column.Dawn, crowded: column.Dawn})
-	g.place(s.Member)
-	return s
+	return g.ranks[name]
 }
 
-// ways returns the roles that one member may have against another. With none they make no predicate.
-func (g *group) ways(a, b int32) rules.Role {
-	return g.seats[a].roles & rules.Link{First: g.seats[b].roles}.Reversed().First
+// Amend implements kernel.Kernel. A member keeps its rank, so that its pairs keep the order of their names.
+func (g *group) Amend(at int64) {
+	for m := range g.Everyone {
+		if g.Members[m].Since == at {
+			g.members[m].rank = g.rankOf(g.Members[m].Track.Name)
+		}
+		if roles := allRoles(g.Members[m].Namings); roles != g.seats[m].roles {
+			// The index has its spells by their roles.
+			g.seats[m].roles, g.filled = roles, false
+		}
+	}
 }
 
 // edgeOf returns that of a quiet pair.
@@ -143,7 +156,7 @@ func (g *group) edgeOf(key pairKey) edge {
 	name := func(m int32) *verdict.Member {
 		return &verdict.Member{Name: g.Members[m].Track.Name, Rank: g.members[m].rank}
 	}
-	return edge{owner: a, partner: b, flipped: name(b).Precedes(name(a)), terms: g.terms[g.ways(a, b)], basis: measured}
+	return edge{owner: a, partner: b, flipped: name(b).Precedes(name(a)), terms: g.termsOf(a, b), basis: measured}
 }
 
 // Plan implements kernel.Kernel.
@@ -168,7 +181,7 @@ func (g *group) meetDuring(a, b int32, lo, hi int64) {
 	if g.hasTail(a, b) {
 		from, to = g.windowWithTail(a, b)
 	}
-	if from = max(from, g.forgotten); from < to && lo < to && hi >= from && g.isPair(a, b) {
+	if from = max(from, g.forgotten); from < to && lo < to && hi >= from && g.isPair(a, b) && !g.unlisted(a, from, to) && !g.unlisted(b, from, to) {
 		g.met = append(g.met, keyOf(a, b))
 	}
 }
@@ -214,6 +227,7 @@ func (g *group) listVisits() {
 		}
 		if e := g.live[key]; e != nil {
 			v.edge = *e
+			v.terms = g.termsOf(key.members())
 		} else {
 			v.edge = g.edgeOf(key)
 		}
@@ -314,35 +328,32 @@ func (g *group) keep(key pairKey, e *edge) {
 	}
 }
 
-// Pending implements kernel.Kernel. It also gives Dawn for a member that waits for a partner to begin.
-func (g *group) Pending(yield func(member int32, label int64)) {
+// Pending implements kernel.Kernel.
+func (g *group) Pending(yield func(member int32, label int64, waits bool)) {
 	pendingArrears(g.waitingEdges, yield)
-	type slowest struct {
-		label  int64
-		absent bool
-	}
-	byPlace := slices.Repeat([]slowest{{label: column.Dusk}}, max(len(g.examples), 1))
+	type slowest struct{ label, awaited int64 }
+	byPlace := slices.Repeat([]slowest{{column.Dusk, column.Dusk}}, max(len(g.examples), 1))
 	for m := range g.Everyone {
 		if s, label := &byPlace[g.members[m].place], g.pending(m); label == column.Dawn {
-			s.absent = true
+			s.awaited = min(s.awaited, g.Members[m].Since)
 		} else {
 			s.label = min(s.label, label)
 		}
 	}
 	for m := range g.Everyone {
-		label, waits := int64(column.Dusk), false
+		label, awaited := int64(column.Dusk), int64(column.Dusk)
 		for place, s := range byPlace {
 			if g.ownsPlaces(g.members[m].place, int32(place)) {
-				label, waits = min(label, s.label, max(g.pending(m), g.Marks[m].Begin)), waits || s.absent
+				label, awaited = min(label, s.label, max(g.pending(m), g.Marks[m].Begin)), min(awaited, s.awaited)
 			}
 		}
-		if waits {
-			yield(m, column.Dawn)
+		if awaited < column.Dusk {
+			yield(m, max(awaited, g.Members[m].Since), true)
 		}
 		if absence := g.Members[m].Absent(); absence != nil && g.searchedUntil(absence) <= label {
 			label = column.Dusk
 		}
-		yield(m, max(label, g.Marks[m].Begin))
+		yield(m, max(label, g.Marks[m].Begin), false)
 	}
 }
 

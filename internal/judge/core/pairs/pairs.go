@@ -23,13 +23,19 @@ import (
 
 // New returns the kernel of a rule over neighbours or pairs.
 func New(base kernel.Roster) kernel.Kernel {
-	r := &rule{Roster: base, keyer: join.NewKeyer(base.Rule), epsilon: int64(base.Env.Rules.Epsilon), forgotten: column.Dawn}
-	r.classReach, r.mostHits = r.keyer.Reach(), mostEvaluating/max(base.NewMatcher().Cost(), 1)
-	r.equates = r.OnlyEquates() && !r.keyer.HasItems() && r.classReach == 0
+	r := &rule{Roster: base, epsilon: int64(base.Env.Rules.Epsilon), forgotten: column.Dawn}
+	r.Rekey()
 	if r.Over == rules.Pairs {
 		return newGroup(r)
 	}
 	return newGraph(r)
+}
+
+// Rekey implements kernel.Keyed. Only the values of edges can change the classes, so a group's index never has old ones.
+func (r *rule) Rekey() {
+	r.keyer = join.NewKeyer(r.Rule)
+	r.classReach, r.mostHits = r.keyer.Reach(), mostEvaluating/max(r.NewMatcher().Cost(), 1)
+	r.equates = r.OnlyEquates() && !r.keyer.HasItems() && r.classReach == 0
 }
 
 // rule is what graphs and groups share.
@@ -68,15 +74,16 @@ type rule struct {
 type seat struct {
 	// published is how far its quiet pairs' spans have gone out, if the partner's have. The next sweep takes that to settled.
 	published, settled int64
-	roles              rules.Role
+	// roles has all that its namings give it.
+	roles rules.Role
 	// present says that it has begun, and at its mark is neither away nor past its limit.
 	present bool
 }
 
 // Admit implements kernel.Kernel.
-func (r *rule) Admit(process int32, t *column.Track, slot int) kernel.Seat {
-	s := r.Roster.Admit(process, t, slot)
-	r.seats = put(r.seats, s.Member, seat{published: column.Dawn, settled: column.Dawn, roles: r.Groups.Role(t.Name)})
+func (r *rule) Admit(member kernel.Member) kernel.Seat {
+	s := r.Roster.Admit(member)
+	r.seats = put(r.seats, s.Member, seat{published: column.Dawn, settled: column.Dawn, roles: allRoles(member.Namings)})
 	return s
 }
 

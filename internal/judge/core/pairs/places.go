@@ -37,18 +37,25 @@ func (g *group) mayPair(m int32) bool {
 	return g.owned == nil || slices.Contains(g.owned[p*places:(p+1)*places], true)
 }
 
-// Divide implements kernel.Divisible.
-func (g *group) Divide() {
+// placeAll notes everyone's anew. Only the places of present members may count, as after a restore.
+func (g *group) placeAll() {
 	g.owned, g.examples = nil, nil
 	for m := range g.Everyone {
 		g.members[m].place = 0
 		g.place(m)
 	}
-	maps.DeleteFunc(g.live, func(_ pairKey, e *edge) bool { return !g.isPair(e.owner, e.partner) })
+}
+
+// Divide implements kernel.Divisible.
+func (g *group) Divide() {
+	g.placeAll()
+	maps.DeleteFunc(g.live, func(_ pairKey, e *edge) bool {
+		return !g.ownsPlaces(g.members[e.owner].place, g.members[e.partner].place)
+	})
 	g.waiting = slices.DeleteFunc(g.waiting, func(key pairKey) bool { return g.live[key] == nil })
 }
 
 // isPair reports whether two members make a predicate of this judge.
 func (g *group) isPair(a, b int32) bool {
-	return a != b && g.ways(a, b) != 0 && g.ownsPlaces(g.members[a].place, g.members[b].place)
+	return a != b && g.termsOf(a, b) != g.terms[0] && g.ownsPlaces(g.members[a].place, g.members[b].place)
 }

@@ -27,6 +27,16 @@ var always = event.Range{Lo: column.Dawn, Hi: column.Dusk}
 func (t *terms) begin() int64 { return t.periods[0].Lo }
 func (t *terms) last() period { return t.periods[len(t.periods)-1] }
 
+// changesAt reports whether the edge has other values or roles from a label on. Its condition may hold on through that.
+func (t *terms) changesAt(label int64) bool {
+	for i := 1; i < len(t.periods); i++ {
+		if t.periods[i-1].Hi == label && t.periods[i].Lo == label {
+			return true
+		}
+	}
+	return false
+}
+
 // searchedUntil returns the label up to which a member's last spell may match one that begins in its absence.
 func (r *rule) searchedUntil(a *kernel.Absence) int64 {
 	if a.Unlisted {
@@ -130,7 +140,7 @@ func (r *rule) findAbsences(w *worker, e *edge, from, to int64) {
 		}
 		earlier := func(other event.Range) bool { return other.Lo < absence.Lo && absence.Lo <= other.Hi }
 		ends := absence.Lo >= from && absence.Lo > r.begin(e) && !slices.ContainsFunc(w.ranges, earlier)
-		w.findings = append(w.findings, finding{From: max(absence.Lo, from), To: min(absence.Hi, to), Away: true, Ends: ends})
+		w.findings = append(w.findings, finding{From: max(absence.Lo, from), To: min(absence.Hi, to), Away: true, Ends: ends, Adjoins: e.terms.changesAt(absence.Lo)})
 	}
 }
 

@@ -82,7 +82,7 @@ func (r *rule) newGroupClear() *verdict.GroupClear {
 
 // describe returns a member as a sweep from a label shows it, for pairs that are in the rule for some time.
 // It reports whether any of those can have a span.
-func (r *rule) describe(m int32, from int64, within event.Range, goesOn bool) (member verdict.Member, ok bool) {
+func (r *rule) describe(m int32, from int64, within event.Range) (member verdict.Member, ok bool) {
 	s, limit := &r.seats[m], r.Marks[m].Limit
 	if s.settled <= from {
 		return member, false
@@ -95,7 +95,7 @@ func (r *rule) describe(m int32, from int64, within event.Range, goesOn bool) (m
 			// As on a timeline, a pair ends once its windows have passed that label.
 			stint.Settled = stint.End + 1
 		case limit == r.Until && limit < column.Dusk:
-			stint.End, stint.Settled, stint.GoesOn = limit, limit, goesOn
+			stint.End, stint.Settled = limit, limit
 		default:
 			stint.End, stint.Settled = limit, math.MaxInt64
 		}
@@ -105,7 +105,7 @@ func (r *rule) describe(m int32, from int64, within event.Range, goesOn bool) (m
 		if ok {
 			member.Earlier = append(member.Earlier, member.Stint(len(member.Earlier)))
 		}
-		member.Since, member.End, member.Settled, member.GoesOn, ok = stint.Since, stint.End, stint.Settled, stint.GoesOn, true
+		member.Since, member.End, member.Settled, ok = stint.Since, stint.End, stint.Settled, true
 	}
 	return member, ok
 }

@@ -123,7 +123,7 @@ func (g *group) rollCall() (active, awaiting []int32) {
 	for m := range g.Everyone {
 		published := max(g.seats[m].published, g.begins(m))
 		switch {
-		case g.Marks[m].Begin == column.Dusk && g.members[m].rank == 0:
+		case g.Marks[m].Begin == column.Dusk && !g.Members[m].NamingAt(column.Dusk).Listed:
 		case published >= g.leftAt(m):
 			awaiting = append(awaiting, m)
 		default:
@@ -156,7 +156,7 @@ func (g *group) surveyCrowd(s *kernel.Survey, present []int32) {
 	var isPresent kernel.Set
 	for _, m := range present {
 		i := slices.IndexFunc(kinds, func(k kind) bool {
-			return g.members[k.example].place == g.members[m].place && g.seats[k.example].roles == g.seats[m].roles
+			return g.members[k.example].place == g.members[m].place && g.newestRoles(k.example) == g.newestRoles(m)
 		})
 		if i < 0 {
 			i, kinds = len(kinds), append(kinds, kind{example: m})
@@ -182,7 +182,7 @@ func (g *group) surveyCrowd(s *kernel.Survey, present []int32) {
 		}
 	}
 	pairs := func(a, b int32) bool {
-		return g.ways(a, b) != 0 && g.ownsPlaces(g.members[a].place, g.members[b].place)
+		return ways(g.newestRoles(a), g.newestRoles(b)) != 0 && g.ownsPlaces(g.members[a].place, g.members[b].place)
 	}
 	entry := kernel.Entry{Crowd: true}
 	for _, m := range present {

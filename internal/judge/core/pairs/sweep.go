@@ -6,42 +6,51 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/rules"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
 // sweep publishes the spans of all pairs but some, which are in order.
 func (g *group) sweep(apart []pairKey) {
 	all, from := g.newGroupClear(), g.sweptFrom(g.current.all)
 	all.AllBut = true
-	var shown, examples []int32
-	// There a place is one of Env.Place together with some roles.
-	places := map[[2]int32]int32{}
-	for m := range g.around(from) {
-		member, ok := g.describe(m, from, always, g.goesOn(m))
-		if !ok {
-			continue
-		}
-		place := [2]int32{g.members[m].place, int32(g.seats[m].roles)}
-		if _, known := places[place]; !known {
-			places[place], examples = int32(len(examples)), append(examples, m)
-		}
-		member.Rank, member.Place, member.Troubles = g.members[m].rank, places[place], g.toldDuring(m, from, member.To)
-		g.members[m].basis.rest(&member)
-		all.Members, shown = append(all.Members, member), append(shown, m)
+	// There a place is one of Env.Place together with some roles. A member whose roles have changed is shown once for each.
+	type place struct {
+		of    int32
+		roles rules.Role
 	}
-	all.Places, all.Owned = len(examples), nil
-	for _, a := range examples {
-		for _, b := range examples {
-			all.Owned = append(all.Owned, g.ways(a, b) != 0 && g.ownsPlaces(g.members[a].place, g.members[b].place))
+	var shown []int32
+	var places []place
+	for m := range g.around(from) {
+		for within, roles := range g.rolesOf(m) {
+			member, ok := g.describe(m, from, within)
+			if !ok || within.Hi < from {
+				continue
+			}
+			own := place{g.members[m].place, roles}
+			if !slices.Contains(places, own) {
+				places = append(places, own)
+			}
+			member.Rank, member.Place, member.Troubles = g.members[m].rank, int32(slices.Index(places, own)), g.toldDuring(m, from, member.To)
+			g.members[m].basis.rest(&member)
+			all.Members, shown = append(all.Members, member), append(shown, m)
+		}
+	}
+	all.Places, all.Owned = len(places), nil
+	for _, a := range places {
+		for _, b := range places {
+			all.Owned = append(all.Owned, ways(a.roles, b.roles) != 0 && g.ownsPlaces(a.of, b.of))
 		}
 	}
 	for _, key := range apart {
 		a, b := key.members()
-		i, hasA := slices.BinarySearch(shown, a)
-		j, hasB := slices.BinarySearch(shown, b)
-		if hasA && hasB {
-			all.Pairs = append(all.Pairs, [2]int32{int32(i), int32(j)})
+		for i, _ := slices.BinarySearch(shown, a); i < len(shown) && shown[i] == a; i++ {
+			for j, _ := slices.BinarySearch(shown, b); j < len(shown) && shown[j] == b; j++ {
+				all.Pairs = append(all.Pairs, [2]int32{int32(i), int32(j)})
+			}
 		}
 	}
+	slices.SortFunc(all.Pairs, verdict.ComparePairs)
 	if n := len(all.Members); n*(n-1)/2 > len(all.Pairs) {
 		g.Env.EmitGroup(all)
 	}
@@ -49,11 +58,6 @@ func (g *group) sweep(apart []pairKey) {
 	g.retire(from)
 	g.forget()
 	g.renewEra()
-}
-
-// goesOn reports whether the rule's next version has a member too, once that has reached the end of this one.
-func (g *group) goesOn(m int32) bool {
-	return g.Until < column.Dusk && g.GoesOn(g.NewPredicate([]string{g.Members[m].Track.Name}))
 }
 
 // forget lets go of what only a member could need whose events are from before the history that is kept.
@@ -86,11 +90,14 @@ func (g *group) forget() {
 		gone := absence != nil && g.pending(m) == column.Dusk && absence.Lo+2*clock.MostReach(g.epsilon) < before
 		if gone && !member.queued && needed.Add(m) {
 			// The index may have newer spells of one whose track goes on.
-			g.filled = g.filled && !absence.Unlisted
+			g.filled = g.filled && g.Marks[m].Old <= absence.Lo+kernel.Passing && !absence.Unlisted
 			g.release(m)
 			g.current.Remove(m)
 			*member = newMember
 		}
+	}
+	if len(g.Released) > 0 {
+		g.placeAll()
 	}
 	g.listExact()
 }

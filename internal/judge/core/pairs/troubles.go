@@ -55,6 +55,7 @@ func (g *group) noteChanges(m int32, window event.Range) {
 	if n := len(member.troubles); n > 0 {
 		member.changed = max(member.changed, member.troubles[n-1].Hi)
 	}
+	member.changed = max(member.changed, min(g.Members[m].NamingAt(window.Hi).From, window.Hi))
 	for _, absence := range g.absencesFrom(m, window.Lo) {
 		member.changed = max(member.changed, min(absence.Hi, window.Hi))
 	}

@@ -72,6 +72,9 @@ type change struct {
 	dropped bool
 }
 
+// Amend implements kernel.Kernel.
+func (g *graph) Amend(at int64) { g.Rewire(g.Env.Rules.GraphOf(g.Rule), at) }
+
 // Rewire gives the rule another topology from a label on, which no mark may have passed. Edges that are in both go on
 // as they were. All its processes must be seated before the next step.
 func (g *graph) Rewire(topology rules.Graph, at int64) {

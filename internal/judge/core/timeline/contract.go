@@ -167,11 +167,9 @@ type Terms struct {
 	// Suffix ends the names of late verdicts, and keeps those of different versions apart.
 	Suffix string
 	// Since is the label at which the version takes over from another, or Dawn. Until is where it ends, or Dusk.
-	// GoesOn reports whether the next one has a predicate too, and WentOn whether the one before had it unchanged.
-	Since, Until   int64
-	GoesOn, WentOn func(*verdict.Predicate) bool
-	// Carried says, by their keys, whether the stretches that such predicates bring along are proven.
-	Carried map[string]bool
+	Since, Until int64
+	// GoesOn reports whether the next one may have a predicate's members too, so that a stretch which is cut short may go on under it.
+	GoesOn func(*verdict.Predicate) bool
 	// Violations that begin within Storm may fold. So may unlikely ones within Drizzle.
 	Storm, Drizzle event.Range
 	// Newest is the greatest label that is saved.

@@ -218,7 +218,7 @@ func (k *tip[W]) mayHaveLasted(t *Turn, c Court[W], reached int64) bool {
 		return byBounds && lacks <= byReadings
 	case t.Terms.Form == Count, len(s.starts) == mostStarts:
 		return byLabels
-	case t.Terms.Form == All && (!byLabels || k.chain.slack > 0):
+	case t.Terms.Form == All && (!byLabels || k.chain.slack > 0), t.Terms.Form == Pair && k.renamed:
 		// At a change of members, the stretch may begin or end elsewhere than its witnesses' intervals do.
 		return byLabels
 	}

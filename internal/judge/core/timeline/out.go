@@ -10,8 +10,6 @@ type Out struct {
 	Verdicts []verdict.Verdict
 	// Found lists the violations, whether or not they were folded.
 	Found []Found
-	// Carried lists the stretches that reach the end of the rule's version.
-	Carried []Carried
 	// Violated is the label up to which violations were found to last, or 0.
 	Violated int64
 	// Room is the task's share, and cited how many bytes of that it has used.
@@ -39,7 +37,7 @@ type Found struct {
 // Reset empties it.
 func (o *Out) Reset() {
 	o.Verdicts, o.Found, o.intervals = o.Verdicts[:0], o.Found[:0], o.intervals[:0]
-	o.Carried, o.Violated, o.cited = nil, 0, 0
+	o.Violated, o.cited = 0, 0
 	clear(o.alike)
 }
 

@@ -113,8 +113,6 @@ type Status struct {
 	Published, Oldest int64
 	// Holds says that it has found something which it has yet to publish under the predicate's own name.
 	Holds bool
-	// Stands says that a pair's newest verdict is neither clear nor its last.
-	Stands bool
 	// Line gives the events that its candidates lack. That takes time for those that are held, so it is left to those who ask.
 	Line interface{ Needs(visit func(Need)) }
 }

@@ -158,7 +158,6 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		s.freshTo = max(s.freshTo, f.From+1)
 	}
 	g.cite(t, c, s, f, intervals)
-	g.carryOn(t, s)
 	g.keep(t, c, next)
 	return trial.Result{}
 }
