@@ -130,27 +130,22 @@ func appendMeeting(found []*life, filed map[rules.Class][]*life, class, reach ru
 }
 
 // hidesFromAll reports whether a member enters a state after another's stream has stopped,
-// with which the newest state of each would satisfy an `all` rule.
+// with which the newest state of each would violate an `all` rule, a count or a sum.
 func (t tails) hidesFromAll(r *rules.Rule, members []member) bool {
 	type turn struct {
 		label int64
-		// against is by how much the number of members that rule a violation out changes.
-		against int
+		// adds is by how much the total weight changes. The weights of a large group could overflow an integer.
+		adds float64
 	}
-	matcher, stop := r.NewMatcher(), int64(math.MaxInt64)
+	weigh, stop := weigher(r), int64(math.MaxInt64)
 	var turns []turn
 	for _, m := range members {
 		if !m.ended {
 			stop = min(stop, m.last)
 		}
-		before := 0
+		before := 0.0
 		for _, change := range t[m.name] {
-			now := 0
-			if change.Known {
-				if holds, err := matcher.One(change.State); !holds && err == nil {
-					now = 1
-				}
-			}
+			now := weigh(change)
 			turns, before = append(turns, turn{change.Label, now - before}), now
 		}
 		if m.leaves {
@@ -158,11 +153,36 @@ func (t tails) hidesFromAll(r *rules.Rule, members []member) bool {
 		}
 	}
 	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.label, b.label) })
-	against := 0
+	total := 0.0
 	for i, each := range turns {
-		if against += each.against; against == 0 && each.label > stop && (i == len(turns)-1 || turns[i+1].label > each.label) {
+		if total += each.adds; total >= float64(r.Need()) && each.label > stop && (i == len(turns)-1 || turns[i+1].label > each.label) {
 			return true
 		}
 	}
 	return false
+}
+
+// weigher gives what a state adds towards the rule's Need, or the most that it could if that is not known.
+// A plain `all` rule needs 0, and each state that rules it out weighs -1.
+func weigher(r *rules.Rule) func(column.Change) float64 {
+	matcher := r.NewMatcher()
+	if r.Sum != "" {
+		matcher = r.NewSummer()
+	}
+	return func(change column.Change) float64 {
+		weight := r.Heaviest()
+		if summer, sums := matcher.(*rules.Summer); change.Known && sums {
+			if own, err := summer.Weight(change.State); err == nil {
+				weight = own
+			}
+		} else if change.Known {
+			if holds, err := matcher.One(change.State); !holds && err == nil {
+				weight = 0
+			}
+		}
+		if !r.Counts() {
+			weight--
+		}
+		return float64(weight)
+	}
 }

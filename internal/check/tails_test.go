@@ -117,3 +117,20 @@ func TestACountWhoseStreamsShareNoTimeIsAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortTailThatMayCompleteACountIsUncertain(t *testing.T) {
+	holder, taker, idle := changes("a", 1, true, 0, 100), changes("b", 1, false, 0, 400, 700), changes("c", 1, false, 0, 700)
+	for _, group := range []string{"[a, b, c]", `["?"]`} {
+		for _, two := range []string{"at_least: 2, when: p.held", `sum: "p.held ? 3 : 1", above: 6`} {
+			for _, c := range []struct{ name, trace, want string }{
+				{"another takes it", holder + taker + idle, "[a b c] gap from 100ms to 700ms"},
+				{"the holder let go", changes("a", 1, true, 0, 50, 100) + taker + idle, ""},
+				{"nobody does", holder + changes("b", 1, false, 0, 700) + idle, ""},
+			} {
+				if got := judge(t, "over: all, processes: "+group+", "+two, c.trace); got != c.want {
+					t.Errorf("%s, %s, %s: got %q, want %q", group, two, c.name, got, c.want)
+				}
+			}
+		}
+	}
+}

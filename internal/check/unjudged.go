@@ -55,7 +55,7 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 	for i := range set.Rules {
 		r := &set.Rules[i]
 		if r.Counts() {
-			c.reportUnsharedCount(r, group(r, lives), set.Epsilon)
+			c.reportUnjudgedCount(r, group(r, lives), tails, set.Epsilon)
 			continue
 		}
 		var hiding map[[2]string]bool
@@ -77,11 +77,12 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 	}
 }
 
-// reportUnsharedCount covers a count whose verdicts stop with its first stream, as when another begins only after that.
-// Otherwise the judge goes on without the streams that stop.
-func (c *checker) reportUnsharedCount(r *rules.Rule, members []member, epsilon time.Duration) {
-	if gap, found := unjudged(members); found && len(r.Patterns) == 0 {
-		if before := c.covered.find(r.Name, r.Processes, epsilon); before.until <= gap.From {
+// reportUnjudgedCount covers a count whose verdicts stop with its first stream, as when another begins only after that,
+// or the rest end soon after. Otherwise the judge goes on without the streams that stop.
+func (c *checker) reportUnjudgedCount(r *rules.Rule, members []member, tails tails, epsilon time.Duration) {
+	if gap, found := unjudged(members); found && len(r.Patterns) == 0 || tails.hidesFromAll(r, members) {
+		members = slices.DeleteFunc(members, func(m member) bool { return m.leaves && m.last <= gap.From })
+		if before := c.covered.find(r.Name, names(members), epsilon); before.until <= gap.From {
 			c.reportGap(gap, before)
 		}
 	}
