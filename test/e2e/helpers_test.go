@@ -28,7 +28,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testload.AtOnce(4)
+	testload.CoresEach(3, 4)
 	localtest.Main(m)
 }
 

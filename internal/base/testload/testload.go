@@ -35,13 +35,10 @@ func CollectSeldom() {
 	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) << 29)
 }
 
-// AtOnce raises the default of -parallel to n, for tests that mostly wait. Call it first in TestMain.
-func AtOnce(n int) { setParallel(max(n, runtime.GOMAXPROCS(0))) }
-
-// CoresEach lowers it, for tests that each keep so many cores busy and have deadlines.
-func CoresEach(cores int) { setParallel(max(runtime.GOMAXPROCS(0)/cores, 1)) }
-
-func setParallel(n int) {
+// CoresEach sets the default of -parallel so that each test has so many cores, since it has deadlines in real time.
+// Tests that mostly wait may still run least at once, or a small machine would take too long. Call it first in TestMain.
+func CoresEach(cores, least int) {
+	n := max(runtime.GOMAXPROCS(0)/cores, least)
 	if err := flag.Set("test.parallel", strconv.Itoa(n)); err != nil {
 		panic(err)
 	}

@@ -142,6 +142,12 @@ func (c *Cluster) choosePorts() error {
 			return err
 		}
 	}
+	if c.config.Port == 0 {
+		// The order of addresses decides which nodes found the cluster and hold each shard, so it is not left to chance.
+		for i, address := range slices.Sorted(slices.Values(c.Addresses())) {
+			c.Nodes[i].Address = address
+		}
+	}
 	return nil
 }
 

@@ -7,6 +7,6 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testload.AtOnce(5)
+	testload.CoresEach(2, 5)
 	m.Run()
 }

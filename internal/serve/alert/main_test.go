@@ -7,6 +7,6 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testload.AtOnce(4)
+	testload.CoresEach(1, 4)
 	m.Run()
 }

@@ -9,11 +9,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/skewmon/skewmon/internal/base/testload"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/local/localtest"
 )
 
-func TestMain(m *testing.M) { localtest.Main(m) }
+func TestMain(m *testing.M) {
+	testload.CoresEach(4, 1)
+	localtest.Main(m)
+}
 
 // small is a load that any machine holds. Its many cores keep the test unpinned.
 func small(t *testing.T, profile string) Options {

@@ -16,7 +16,7 @@ import (
 
 func TestMain(m *testing.M) {
 	// With one core each, clusters fall behind, their bounds widen, and judging then costs more. Two are too few on a shared host.
-	testload.CoresEach(4)
+	testload.CoresEach(4, 1)
 	// This process is the network of every cluster. With a thread for each of few cores, it would
 	// get less of them than the nodes together, and stall the links that the tests leave whole.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 8))
