@@ -30,6 +30,10 @@ func (j *Judge) Contest(name string, from, to int64) {
 		}
 		mark := &s.rule.Marks[s.member]
 		judged := event.Range{Lo: max(from, mark.Begin), Hi: min(to, mark.Old)}
+		if mark.Begin <= j.whole {
+			// Another judge has published the time before this one began.
+			judged.Lo = from
+		}
 		if judged.Lo < judged.Hi {
 			s.rule.troubled = max(s.rule.troubled, judged.Hi)
 			j.contests = append(j.contests, lateContest{s.rule.Name, name, int64(s.rule.version.set.Epsilon), judged})

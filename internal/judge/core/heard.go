@@ -26,7 +26,7 @@ func (j *Judge) terms() []Term {
 	var terms []Term
 	for _, r := range j.rules {
 		i, since := len(terms), func(process string) int64 { return j.memberSince(r, process) }
-		terms = append(terms, Term{r.Rule, r.begins, min(r.Until, j.comingFrom(0)), r.expired, column.Dawn, since})
+		terms = append(terms, Term{r.Rule, r.begins, min(r.Until, j.comingFrom(0)), max(r.expired, j.whole), column.Dawn, since})
 		switch {
 		case r.Env.Owns == nil:
 		case j.outlived(r) && r.Heard < column.Dusk:
@@ -38,7 +38,7 @@ func (j *Judge) terms() []Term {
 			// The rule that it has now lacks those that were taken out, or that it is taking up.
 			if p.Hi < column.Dusk || p.Lo > r.amendedAt {
 				alone := &rules.Rule{Name: r.Name, Over: r.Over, Patterns: []string{p.pattern}}
-				terms = append(terms, termOf(alone, max(p.Lo, r.begins), min(p.Hi, r.Until), r.expired))
+				terms = append(terms, termOf(alone, max(p.Lo, r.begins), min(p.Hi, r.Until), max(r.expired, j.whole)))
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
@@ -31,11 +32,13 @@ func (j *coreJudge) inherit(config core.Config, part []byte) error {
 	}
 	j.senders, j.slews, j.restored = senders.Inherit(old, j.labelAt), old.Slews, restoredTime{cluster: old.Restored, lost: old.Lost}
 	// A rule may be dated beyond all events, and a clock that is ahead must not close the present.
-	newest, err := j.newestLabel()
+	newest, greatest, err := j.newestLabels()
 	if err != nil {
 		return err
 	}
-	left := newUnfinished(old, int64(j.newest.Epsilon), min(newest, j.present()), m.times.Expired())
+	left := newUnfinished(old, newest, int64(j.newest.Epsilon), min(greatest, j.present()), m.times.Expired())
+	left.addLateMembers(j.newest)
+	left.whole = j.furthestBack(left)
 	config.From, config.Whole = left.from(), left.floor()
 	r := replayer{j: j}
 	if r.sets, err = j.beginWith(config, left); err != nil {
@@ -48,7 +51,7 @@ func (j *coreJudge) inherit(config core.Config, part []byte) error {
 		}
 	}
 	r.flush()
-	return m.inheritSeam(left, cutAt)
+	return m.inheritSeam(left, j.senders, cutAt)
 }
 
 // labelAt dates the event that begins a chunk, if that is kept.
@@ -64,25 +67,48 @@ func (j *coreJudge) labelAt(id uint32, pos uint64) (int64, bool) {
 	return label, err == nil
 }
 
-// newestLabel returns the greatest of any event's.
-func (j *coreJudge) newestLabel() (int64, error) {
-	newest := int64(column.Dawn)
+// A newcomer's backlog may be as long as max_silence. So the engine begins up to that much earlier than
+// it must, as far as mostRejudged events reach. Those take it about a second.
+const mostRejudged = 1 << 21
+
+// furthestBack returns the label from which the engine can afford every process's events.
+func (j *coreJudge) furthestBack(u *unfinished) (label int64) {
+	label = u.front
+	goal := max(min(u.earliest(), u.front-int64(j.newest.MaxSilence)), u.expiredTo)
+	if j.m.history.Events() <= mostRejudged {
+		return min(goal, label)
+	}
+	for back := int64(time.Second); label > goal; back *= 2 {
+		next, events := max(u.front-back, goal), uint64(0)
+		for id, p := range u.Processes {
+			if events += p.Events - j.m.history.Snapshot(uint32(id)).Near(next-2*u.reach, memos.LabelBefore); events > mostRejudged {
+				return label
+			}
+		}
+		label = next
+	}
+	return label
+}
+
+// newestLabels returns that of each process's last event, and the greatest.
+func (j *coreJudge) newestLabels() (newest map[string]int64, greatest int64, _ error) {
+	newest, greatest = map[string]int64{}, column.Dawn
 	for _, s := range j.senders.All() {
 		chunk, err := j.m.history.Locate(s.Info().ID, s.Info().Events-1).Read()
 		if err != nil {
-			return 0, err
+			return nil, 0, err
 		}
 		memo, err := memos.Current(chunk.Memo, &chunk.Frames[0], int64(j.newest.Epsilon), nil)
 		if err != nil {
-			return 0, err
+			return nil, 0, err
 		}
 		page, err := column.ReadPage(memo, chunk.Frames)
 		if err != nil {
-			return 0, err
+			return nil, 0, err
 		}
-		newest = max(newest, page.End())
+		newest[s.Name], greatest = page.End(), max(greatest, page.End())
 	}
-	return newest, nil
+	return newest, greatest, nil
 }
 
 // beginWith makes the engine, gives it the versions of the rules that it needs, and returns those.

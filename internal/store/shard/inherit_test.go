@@ -542,7 +542,7 @@ func TestSavedTimeThatTheNewJudgeCannotGoBackToIsAGap(t *testing.T) {
 		s.send("p1", seq+1, s.now, 1)
 		s.tick()
 	}
-	checkpoint, longAgo := len(s.acts), s.now-int64(time.Hour)
+	checkpoint, longAgo := len(s.acts), s.now-int64(2*time.Hour)
 	s.send("p2", 1, longAgo, 5)
 	s.send("p3", 1, longAgo, 5)
 	m := s.onFifth(t, checkpoint, len(s.acts), func(*verdict.Verdict) {})
@@ -553,7 +553,7 @@ func TestSavedTimeThatTheNewJudgeCannotGoBackToIsAGap(t *testing.T) {
 	s.tick()
 	s.lead(m, killed, nil)
 	lost := m.told(func(v *verdict.Verdict) bool {
-		return verdict.IsLost(v.Rule, v.Processes) && v.From == longAgo && v.To > storyStart
+		return verdict.IsLost(v.Rule, v.Processes) && v.From == longAgo && v.To > storyStart-int64(time.Hour)
 	})
 	if len(lost) != 1 || len(m.positions()) != 4 {
 		t.Errorf("of the events up to %q, the gaps are %q", m.positions(), lost)

@@ -68,7 +68,7 @@ func (m *Machine) settleSeams() {
 			continue
 		}
 		frontiers, _ := m.judge.frontiers()
-		s.fence.Settle(frontiers, m.decidedByRule(), m.owns, s.emit)
+		s.fence.Settle(frontiers, m.decidedByRule(), s.emit)
 		reached := s.fence.Reached()
 		if mayEnd && !slices.ContainsFunc(frontiers, func(f standing.Frontier) bool { return !f.Lingers && f.Unpublished.From < reached }) {
 			s.fence = m.newFence()
@@ -119,12 +119,14 @@ func (m *Machine) newFence() *fence.Fence {
 		version uint64
 		forms   map[string]fence.Form
 	)
-	return fence.New(func(rule string) fence.Form {
+	f := fence.New(func(rule string) fence.Form {
 		if kept := m.Rules(); kept.Version != version {
 			version, forms = kept.Version, formsOf(kept.Sets())
 		}
 		return forms[rule]
 	})
+	f.Owns = m.owns
+	return f
 }
 
 // formsOf goes by the newest rule of each name.

@@ -14,6 +14,7 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/bytime"
 	"github.com/skewmon/skewmon/internal/store/shard/fence"
 	"github.com/skewmon/skewmon/internal/store/shard/released"
+	"github.com/skewmon/skewmon/internal/store/shard/senders"
 )
 
 // unfinished is what the fifth release's judge had yet to publish at its checkpoint.
@@ -27,12 +28,16 @@ type unfinished struct {
 	// front is as far as any predicate had come, and byRule the least label that each rule needs. A clock that is ahead raises neither.
 	front  int64
 	byRule earliest
+	// whole is the label from which the engine is given every process's events. A relay or a newcomer may need any.
+	whole int64
+	// newest has the label of each process's last event.
+	newest map[string]int64
 	// lost has the times that are left to rules which are no longer kept.
 	lost []event.Range
 }
 
-func newUnfinished(old *released.Judge, epsilon, now int64, expired past.Period) *unfinished {
-	u := &unfinished{Judge: old, reach: clock.MostReach(epsilon), expiredTo: math.MinInt64, byRule: earliest{}}
+func newUnfinished(old *released.Judge, newest map[string]int64, epsilon, now int64, expired past.Period) *unfinished {
+	u := &unfinished{Judge: old, newest: newest, reach: clock.MostReach(epsilon), expiredTo: math.MinInt64, byRule: earliest{}}
 	if !expired.Empty() {
 		u.expiredTo = expired.To
 	}
@@ -46,7 +51,26 @@ func newUnfinished(old *released.Judge, epsilon, now int64, expired past.Period)
 	if len(old.Tasks) == 0 {
 		u.front = now
 	}
+	u.whole = u.front
 	return u
+}
+
+// addLateMembers is for counts that have gone on without some. Their tasks need not say so, since that judge found it out at a member's return.
+func (u *unfinished) addLateMembers(set *rules.Set) {
+	for i := range set.Rules {
+		r := &set.Rules[i]
+		least, runs := u.byRule[r.Name]
+		for _, p := range u.Processes {
+			if runs && r.Counts() && !p.GivenUp && !p.Sealed && r.Includes(p.Name) {
+				u.byRule.lower(r.Name, max(u.newest[p.Name], least-int64(set.MaxSilence), u.InForce[r.Name], u.expiredTo)-int64(r.For))
+			}
+		}
+	}
+}
+
+// earliest is the least label that any rule needs.
+func (u *unfinished) earliest() int64 {
+	return slices.Min(append(slices.Collect(maps.Values(u.byRule)), u.front))
 }
 
 // from is the label at which the engine begins, or 0 if nothing was saved.
@@ -54,20 +78,19 @@ func (u *unfinished) from() int64 {
 	if len(u.Processes) == 0 {
 		return 0
 	}
-	from := u.front
-	for _, least := range u.byRule {
-		from = min(from, least)
-	}
-	return from - 2*u.reach
+	return min(u.earliest(), u.whole) - 2*u.reach
 }
 
-// floor is the label from which the engine has every process's events, or 0 if nothing was saved.
+// floor is the label from which a newcomer can be judged, or 0 if nothing was saved.
 func (u *unfinished) floor() int64 {
 	if len(u.Processes) == 0 {
 		return 0
 	}
-	return u.front - u.reach
+	return u.whole - u.reach
 }
+
+// recent is the label from which a predicate with no task is compared.
+func (u *unfinished) recent() int64 { return u.front - u.reach }
 
 // standIn returns rules for a time whose own are no longer kept: those of the newest that were the same then.
 func (u *unfinished) standIn(newest *rules.Set, period event.Range) *rules.Set {
@@ -94,7 +117,7 @@ func (e earliest) lower(name string, label int64) {
 func (u *unfinished) starts(sets []*rules.Set) earliest {
 	starts := earliest{}
 	for _, p := range u.Processes {
-		starts[p.Name] = u.front
+		starts[p.Name] = u.whole
 	}
 	for _, t := range u.Tasks {
 		for _, process := range t.Processes {
@@ -144,7 +167,7 @@ func (u *unfinished) decide(f *fence.Fence, cutAt map[string]int64) (compared []
 		return nil
 	}
 	// Any predicate of these processes that has no task has ended.
-	f.DecideRest(min(max(u.floor(), u.expiredTo), u.front))
+	f.DecideRest(min(max(u.recent(), u.expiredTo), u.front))
 	byRule := map[string]past.Period{}
 	for _, t := range u.Tasks {
 		done, members, end := fence.Done{Violations: t.From - u.reach, Spans: t.From - u.reach}, t.Processes, int64(past.Latest)
@@ -174,15 +197,23 @@ func (u *unfinished) decide(f *fence.Fence, cutAt map[string]int64) (compared []
 		f.Decide(t.Rule, members, done)
 		byRule[t.Rule] = byRule[t.Rule].Join(past.Between(done.Violations-u.reach, end))
 	}
-	return append(slices.Collect(maps.Values(byRule)), past.Between(u.floor()-u.reach, past.Latest))
+	return append(slices.Collect(maps.Values(byRule)), past.Between(u.recent()-u.reach, past.Latest))
 }
 
 // inheritSeam puts up the seam between the verdicts so far and those of an engine that has begun before their end.
 // Any earlier seam goes, since the verdicts that it knew of are among those.
-func (m *Machine) inheritSeam(u *unfinished, cutAt map[string]int64) error {
+func (m *Machine) inheritSeam(u *unfinished, senders *senders.Table, cutAt map[string]int64) error {
 	expired, last := m.verdicts.Bounds()
 	f, indexed := m.newFence(), m.times.Runs()
 	f.AllowForOtherDates()
+	for _, s := range senders.All() {
+		info := s.Info()
+		had := fence.Events{Incarnation: info.Incarnation, NextSeq: info.NextSeq, Newest: u.newest[s.Name]}
+		if info.Sealed {
+			had.Newest = math.MaxInt64
+		}
+		f.Had(s.Name, had)
+	}
 	runs := []bytime.Run{{After: indexed.Last, Last: last}}
 	for _, period := range u.decide(f, cutAt) {
 		some, err := indexed.In(period)
@@ -199,7 +230,7 @@ func (m *Machine) inheritSeam(u *unfinished, cutAt map[string]int64) error {
 	}
 	savedGroup := func(g *verdict.GroupClear) {
 		// The members' tasks stand for the earlier ones, which may be many.
-		if slices.ContainsFunc(g.Members, func(m verdict.Member) bool { return m.From < m.To && m.To >= u.floor() }) {
+		if slices.ContainsFunc(g.Members, func(m verdict.Member) bool { return m.From < m.To && m.To >= u.recent() }) {
 			f.SavedGroup(g)
 		}
 	}

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"math"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -38,13 +39,38 @@ func (f *Fence) Decide(rule string, processes []string, done Done) {
 	f.done[name] = d
 }
 
-// DecideRest is Decide for the predicates that it has not covered.
+// DecideRest is Decide for the predicates that it has not covered, if the judge Had all their processes.
 func (f *Fence) DecideRest(label int64) { f.Decide("", nil, Done{label, label, label}) }
+
+// Events says how many a process had saved when the other judge stopped. Newest is the last one's label, or math.MaxInt64 if that ends its incarnation.
+type Events struct {
+	Incarnation, NextSeq uint64
+	Newest               int64
+}
+
+// Had notes all that the other judge could know of a process.
+func (f *Fence) Had(process string, events Events) { f.had[f.nameOf(process, nil)] = events }
+
+var nothingDone = Done{math.MinInt64, math.MinInt64, math.MinInt64}
+
+// isNewcomer takes none for one in a fence of the sixth release, which did not note them.
+func (f *Fence) isNewcomer(process string) bool {
+	_, had := f.had[f.nameOf(process, nil)]
+	return !had && len(f.had) > 0
+}
+
+// needsNewEvents reports whether a violation rests on events that the other judge never had, however far it had gone without them.
+func (f *Fence) needsNewEvents(v *verdict.Verdict) bool {
+	return v.Status == verdict.Violated && len(f.had) > 0 && slices.ContainsFunc(v.Intervals, func(in verdict.Interval) bool {
+		had := f.had[f.nameOf(in.Process, nil)]
+		return in.Incarnation > had.Incarnation || in.Incarnation == had.Incarnation && (in.Seq >= had.NextSeq || v.From > had.Newest)
+	})
+}
 
 // DoneWith returns what goes for a predicate, or for the one of which it is a late name.
 func (f *Fence) DoneWith(rule string, processes []string) Done {
 	if len(f.done) == 0 {
-		return Done{math.MinInt64, math.MinInt64, math.MinInt64}
+		return nothingDone
 	}
 	rule = baseName(rule)
 	for _, members := range [...][]string{processes, nil} {
@@ -52,7 +78,10 @@ func (f *Fence) DoneWith(rule string, processes []string) Done {
 			return done.Done
 		}
 	}
-	if len(processes) == 2 {
+	switch {
+	case slices.ContainsFunc(processes, f.isNewcomer):
+		return nothingDone
+	case len(processes) == 2:
 		// A quiet pair goes by its slower member.
 		return f.DoneWith(rule, processes[:1]).least(f.DoneWith(rule, processes[1:]))
 	}
@@ -63,20 +92,26 @@ func (f *Fence) DoneWith(rule string, processes []string) Done {
 func (f *Fence) undecided(v *verdict.Verdict) *verdict.Verdict {
 	done := f.DoneWith(v.Rule, v.Processes)
 	label := done.Spans
-	if v.Status == verdict.Violated || v.Late() {
+	if v.Status == verdict.Violated {
 		label = done.Violations
 	}
 	switch {
-	case v.From >= label, verdict.IsLost(v.Rule, v.Processes):
+	case v.From >= label, f.needsNewEvents(v):
+		return v
+	case v.Late() && (v.Status != verdict.Violated || v.Extends()):
+		// Only what has come since gives rise to those.
 		return v
 	case end(v) <= label:
 		f.follow(f.postOf(v.Predicate), v)
 		return nil
-	case v.Folded:
-		return v
 	}
 	rest := *v
-	rest.From = label
+	if v.Folded {
+		// The violation that it cites is saved.
+		rest.Restated = true
+	} else {
+		rest.From = label
+	}
 	return &rest
 }
 
@@ -108,10 +143,12 @@ func (f *Fence) Owe(v verdict.Verdict) {
 	f.owed = append(f.owed, v)
 }
 
-// Pay publishes those.
+// Pay publishes those, but for the predicates that a split has given to another shard.
 func (f *Fence) Pay(emit func(*verdict.Verdict)) {
 	for i := range f.owed {
-		emit(&f.owed[i])
+		if v := &f.owed[i]; v.Late() || f.Owns(v.Rule, v.Processes) {
+			emit(v)
+		}
 	}
 	f.owed = nil
 }
@@ -124,6 +161,12 @@ func (f *Fence) visitDone(c *serial.Codec) {
 			c.String(&d.rule)
 			c.String(&d.pair[0])
 			c.String(&d.pair[1])
+		})
+	}
+	if c.Since(serial.Seventh) {
+		visitMap(c, f.had, func(e *Events) {
+			serial.Ints(c, &e.Incarnation, &e.NextSeq)
+			serial.Ints(c, &e.Newest)
 		})
 	}
 }

@@ -14,7 +14,7 @@ func (f *Fence) cutFold(p post, v *verdict.Verdict, via string, emit func(*verdi
 		rest = *v.Last
 		rest.Folded, rest.Until, rest.Since, rest.Margins, rest.Held = true, v.Until, 0, verdict.Margins{}, event.Range{}
 	}
-	if f.find(found, v) < 0 && f.citesOf(v) != f.citesOf(&rest) {
+	if !v.Restated && f.find(found, v) < 0 && f.citesOf(v) != f.citesOf(&rest) {
 		head := *v
 		head.Predicate, head.To = f.named(v.Rule+"/via/"+via, v.Predicate), p.reached
 		emit(&head)

@@ -130,9 +130,9 @@ func (f *Fence) Unsettled() bool {
 }
 
 // Settle publishes what no verdict of the new judge will: that a violation goes on past the saved
-// verdicts, or that a group which only the old judge had is over. owns says which groups are the shard's.
+// verdicts, or that a group which only the old judge had is over.
 // decided has how far each rule is, even one that has no frontier yet.
-func (f *Fence) Settle(frontiers []standing.Frontier, decided map[string]int64, owns func(rule string, processes []string) bool, emit func(*verdict.Verdict)) {
+func (f *Fence) Settle(frontiers []standing.Frontier, decided map[string]int64, emit func(*verdict.Verdict)) {
 	violatedTo, rulesReach := map[uint64]int64{}, maps.Clone(decided)
 	for _, at := range frontiers {
 		violatedTo[f.nameOf(at.Rule, at.Processes)] = at.ViolatedTo
@@ -156,7 +156,7 @@ func (f *Fence) Settle(frontiers []standing.Frontier, decided map[string]int64, 
 		case runs && p.unsaidUpTo(to):
 			f.restate(&p, emit)
 		case !runs && p.ending != nil && (!ruleRuns || reach > end):
-			if owns(p.rule, p.ending.Processes) {
+			if f.Owns(p.rule, p.ending.Processes) {
 				emit(&verdict.Verdict{Predicate: f.named(p.rule, p.ending.Predicate), From: end, To: end, Ended: true})
 			}
 			p.ended, p.leaves = true, leaves{judged: p.judged, cutTo: p.cutTo}
