@@ -289,9 +289,7 @@ func (d *desk) take(home int, s *search, t *cause.Trail) (early []event.Stamp) {
 	})
 	s.Yes, s.Reached = t.Yes, append(s.Reached, t.Reached...)
 	d.follow(s, onward)
-	if len(t.Lost) > 0 && s.Missing.Process == "" {
-		s.Missing = t.Lost[0]
-	}
+	s.Lose(t.Lost)
 	if len(early) > 0 && (d.fresh || time.Since(s.began) > searchPatience) {
 		for _, stamp := range early {
 			// To name another of the events that it awaits would be no news.

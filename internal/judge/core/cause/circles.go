@@ -114,6 +114,8 @@ const (
 	unasked Tie = iota
 	apart
 	linked
+	// dated stands in for any of those, in a walk that must stop at its dates.
+	dated
 )
 
 // tieEvery is for how long one question about two processes' circles serves their candidates. It costs several times what a walk's does.
@@ -122,7 +124,7 @@ const tieEvery = int64(100 * time.Millisecond)
 // tieOf asks that in advance, where a walk is likely to come to it. Until the answer it gives the question to wait for, and guesses
 // that they are apart, so that the walk's own question is under way too. A pair would otherwise judge one candidate in each round trip.
 func (w *Walker) tieOf(e, f *column.Point) (Tie, Need) {
-	likely := w.Copied != nil && w.since == column.Dawn && !e.Clock.Is(clock.Measured) && f.HLC.L-e.Time > 2*w.Epsilon
+	likely := w.Copied != nil && !e.Clock.Is(clock.Measured) && f.HLC.L-e.Time > 2*w.Epsilon && (w.since == column.Dawn || f.HLC.L-f.Time > 2*w.Epsilon)
 	if !likely || w.mayHear(f.Stream.Process, e) {
 		return unasked, Need{}
 	}

@@ -51,8 +51,21 @@ type Answer struct {
 	Awaited bool
 }
 
+// Lose notes the events that a leg can never follow. A walk that gave up counts for more than an event that is lost, and one that is awaited for most.
+func (a *Answer) Lose(lost []event.Stamp) {
+	for _, s := range lost {
+		if a.Missing.Process == "" || !a.Awaited && isAnyChain(s.Stream) {
+			a.Missing = s
+		}
+	}
+}
+
 // Answers holds those that were given lately. It changes only between steps. The zero value has none.
-type Answers struct{ byKey map[int64][]*given }
+type Answers struct {
+	byKey map[int64][]*given
+	// proofs has, by the reading of From, those that found a proof's chain.
+	proofs map[int64][]*given
+}
 
 type given struct {
 	Answer
@@ -73,15 +86,27 @@ func (all *Answers) to(q *Question) *given {
 	return nil
 }
 
+// prove reports whether one has led from e to f, or to an earlier event of f's stream. An open interval may grow faster than answers come.
+func (all *Answers) prove(e, f *column.Point) bool {
+	return slices.ContainsFunc(all.proofs[e.Time], func(g *given) bool {
+		return g.Yes && g.From.Stream == e.Stream.Stream && g.From.Seq == e.Seq && g.To.Stream == f.Stream.Stream && g.To.Seq <= f.Seq
+	})
+}
+
 // Add takes an answer at a time. One that awaits an event replaces none that is final.
 func (all *Answers) Add(a Answer, now time.Duration) {
 	if all.byKey == nil {
-		all.byKey = map[int64][]*given{}
+		all.byKey, all.proofs = map[int64][]*given{}, map[int64][]*given{}
 	}
-	if old := all.to(&a.Question); old == nil {
-		all.byKey[a.key()] = append(all.byKey[a.key()], &given{a, now})
-	} else if old.Awaited || !a.Awaited {
-		*old = given{a, now}
+	g := all.to(&a.Question)
+	if g == nil {
+		g = &given{}
+		all.byKey[a.key()] = append(all.byKey[a.key()], g)
+	} else if a.Awaited && !g.Awaited {
+		return
+	}
+	if *g = (given{a, now}); a.Yes && a.Since > column.Dawn && !slices.Contains(all.proofs[a.From.Time], g) {
+		all.proofs[a.From.Time] = append(all.proofs[a.From.Time], g)
 	}
 }
 
@@ -90,11 +115,13 @@ func (all *Answers) Empty() bool { return len(all.byKey) == 0 }
 
 // Forget drops those from before a time. A walk that needs one again asks again.
 func (all *Answers) Forget(before time.Duration) {
-	for key, list := range all.byKey {
-		if list = slices.DeleteFunc(list, func(g *given) bool { return g.at < before }); len(list) == 0 {
-			delete(all.byKey, key)
-		} else {
-			all.byKey[key] = list
+	for _, index := range [...]map[int64][]*given{all.byKey, all.proofs} {
+		for key, list := range index {
+			if list = slices.DeleteFunc(list, func(g *given) bool { return g.at < before }); len(list) == 0 {
+				delete(index, key)
+			} else {
+				index[key] = list
+			}
 		}
 	}
 }
@@ -215,7 +242,7 @@ func (w *Walker) question(e, f *column.Point) Question {
 
 // need returns that of a question for an event.
 func (w *Walker) need(q *Question, s *column.Stream, seq uint64) Need {
-	asked := &Asked{*q, w.isElsewhere(s), event.Stamp{Stream: s.Stream, Seq: seq}, w.Answers, w.Newest}
+	asked := &Asked{*q, w.isAway(lead{stream: s, seq: seq}), event.Stamp{Stream: s.Stream, Seq: seq}, w.Answers, w.Newest}
 	if g := w.Answers.to(q); g != nil {
 		asked.awaited = g.Missing
 	}
@@ -230,6 +257,11 @@ func (w *Walker) isElsewhere(s *column.Stream) bool {
 		return w.isCopied(s.Process)
 	}
 	return w.Elsewhere != nil && w.Elsewhere(s.Process)
+}
+
+// isAway reports whether only another judge can follow a lead. What a copy lacks for good, its home may have.
+func (w *Walker) isAway(l lead) bool {
+	return w.isElsewhere(l.stream) || w.isCopied(l.stream.Process) && !w.awaits(l)
 }
 
 // recall returns the answer that spares it the walk from f, and what that still lacks.
@@ -251,7 +283,7 @@ func (w *Walker) recall(e, f *column.Point) (_ *Answer, missing Need, has bool) 
 // ask follows a walk from f that lacks an event. It raises a question if that has led elsewhere, and returns what to wait for.
 func (w *Walker) ask(e, f *column.Point) Need {
 	q := w.question(e, f)
-	away := slices.IndexFunc(w.leads, func(l lead) bool { return w.isElsewhere(l.stream) })
+	away := slices.IndexFunc(w.leads, w.isAway)
 	if away < 0 {
 		return w.need(&q, w.missing.Stream, w.missing.Seq)
 	}

@@ -85,9 +85,9 @@ func (s *Set) refuteByMessages() (fails bool, missing cause.Need, hangs Pair) {
 			s.unsure = append(s.unsure, i)
 		}
 		switch {
-		case basis == clock.ByBounds || x.Close.HLC.IsZero():
-		case x.Close.Seq == x.Open.Seq:
-			// The walk could not tell a stamp of this end from its own start.
+		case basis == clock.ByBounds || x.Close.HLC.IsZero() && s.Walker.Stampable(&x.Close).HLC.IsZero():
+		case x.Close.Seq == x.Open.Seq || x.Close.HLC.IsZero():
+			// The walk could not tell a stamp of this end from its own start, or where to stop.
 			for start := range s.intervals {
 				fails = s.test(i, start) || fails
 			}
