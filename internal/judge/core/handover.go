@@ -147,7 +147,13 @@ func (j *Judge) handOverWhole(r *rule) (more bool) {
 
 // renameIfOvertaken makes a verdict late if its predicate may already have later ones.
 func (j *Judge) renameIfOvertaken(r *rule, v *verdict.Verdict) {
-	if !r.overtaken || v.Late() {
+	if !r.overtaken {
+		return
+	}
+	if v.Rule == r.Name+verdict.Via+verdict.LateProof {
+		v.Predicate = timeline.Named(verdict.ProofApart(r.Name, v.From), v.Processes, v.Epsilon)
+	}
+	if v.Late() {
 		return
 	}
 	shares := func(later *rule) bool { return later.Name == r.Name && mayHave(later.Rule, v.Predicate) }

@@ -16,13 +16,15 @@ type Position struct {
 	Ended, Left bool
 	// Listed says that a rule spells out its name, and Awaited that some predicate cannot go beyond its watermark.
 	Listed, Awaited bool
+	// Holds is the label from which it holds those up. That is after its watermark if it is no member until then.
+	Holds int64
 	// Floor is the label before which a new incarnation's events would not be judged. They should be refused.
 	Floor int64
 }
 
 // Position returns that of a process, which need not be known.
 func (j *Judge) Position(name string) Position {
-	at := Position{Watermark: column.Dawn, Floor: j.closedTo(name)}
+	at := Position{Watermark: column.Dawn, Holds: column.Dusk, Floor: j.closedTo(name)}
 	id, known := j.ids[name]
 	if !known {
 		return at
@@ -31,6 +33,7 @@ func (j *Judge) Position(name string) Position {
 	at.Watermark, at.Ended, at.Left = j.watermarks[id], p.track.Ended(), p.left < column.Dusk
 	for _, s := range p.seats {
 		at.Listed, at.Awaited = at.Listed || s.listedAfter(at.Watermark), at.Awaited || s.awaits(at.Watermark)
+		at.Holds = min(at.Holds, s.holds(at.Watermark))
 	}
 	if at.Left {
 		at.Floor = max(at.Floor, p.sealedTo)
@@ -105,6 +108,21 @@ func (s seat) awaits(watermark int64) bool {
 	}
 	absence := s.rule.Members[s.member].Absent()
 	return absence == nil || watermark < absence.Lo
+}
+
+// holds returns the first label, from a watermark on, at which the seat has predicates that need more events. It is Dusk if there is none.
+func (s seat) holds(watermark int64) int64 {
+	if !s.awaits(watermark) {
+		return column.Dusk
+	}
+	member := &s.rule.Members[s.member]
+	label := max(watermark, member.Since)
+	for _, away := range member.Away {
+		if away.Lo <= label && label < away.Hi {
+			label = away.Hi
+		}
+	}
+	return label
 }
 
 func (r *rule) searching() int64 {

@@ -161,7 +161,7 @@ func (j *Judge) Forget(name string) bool {
 
 // closedTo returns the label before which the first events of a process, or those of its return, would not be judged.
 func (j *Judge) closedTo(name string) int64 {
-	floor, seats := j.floor, j.seatsOf(name)
+	floor, seats := max(j.floor, j.closed.to(name)), j.seatsOf(name)
 	watermark := int64(column.Dawn)
 	if len(seats) > 0 {
 		watermark = j.watermarks[j.ids[name]]

@@ -125,7 +125,13 @@ func (j *Judge) classify(r *rule, greatest event.State) {
 
 // forgetAmendments lets go of what a rule kept for the time before its changes of members, once that can no longer be judged.
 func (j *Judge) forgetAmendments(r *rule) {
-	r.patterns = slices.DeleteFunc(r.patterns, func(p datedPattern) bool { return p.Hi <= r.expired })
+	r.patterns = slices.DeleteFunc(r.patterns, func(p datedPattern) bool {
+		if p.Hi <= r.expired {
+			closeTo(j.closed.patterns, p.pattern, p.Hi)
+			j.limitClosed()
+		}
+		return p.Hi <= r.expired
+	})
 	if r.seating != nil || r.Greatest.Shape == "" {
 		return
 	}

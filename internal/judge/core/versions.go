@@ -40,7 +40,9 @@ func (j *Judge) SetRules(number uint64, set *rules.Set, from int64) (applies int
 	// Each predicate must have a window left, in which it can end.
 	applies = max(from, j.judged()+1)
 	j.coming = slices.DeleteFunc(j.coming, func(v *version) bool { return v.from >= applies })
-	j.coming = append(j.coming, &version{number, set, applies})
+	next := &version{number, set, applies}
+	j.noteChange(next)
+	j.coming = append(j.coming, next)
 	return applies
 }
 
@@ -178,7 +180,7 @@ func (j *Judge) retire() {
 	j.drop(func(r *rule) bool {
 		over := j.outlived(r) && !needed[r.Name] && r.heardOut() && r.done()
 		if over {
-			j.floor = max(j.floor, r.Until)
+			j.closeDropped(r)
 		} else if r.overtaken {
 			needed[r.Name] = true
 		}

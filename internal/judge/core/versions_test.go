@@ -164,7 +164,7 @@ func TestADeadMemberDelaysOnlyItsOwnPairsThroughAChange(t *testing.T) {
 	beat(s, 1100, "c")
 	expect(s, "clash ac", "clear 0-100, proven 100, clear 200-500 ended, proven 500")
 	s.Pass(time.Second)
-	if p := s.Progress(); len(p.Rules) != 1 || !slices.Equal(p.Versions, []uint64{1}) || s.Position("new").Floor != label(500) {
+	if p := s.Progress(); len(p.Rules) != 1 || !slices.Equal(p.Versions, []uint64{1}) || s.Position("new").Floor >= label(0) {
 		t.Errorf("the old version is kept: %+v", p)
 	}
 }

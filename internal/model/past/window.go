@@ -17,7 +17,9 @@ func Late(v *verdict.Verdict) bool { return strings.IndexByte(v.Rule, '/') >= 0 
 // Confirms reports whether a verdict is the late proof of a stretch. It covers all the time that the stretch's own verdict does.
 func Confirms(v *verdict.Verdict) bool {
 	_, via, _ := strings.Cut(v.Rule, "/via/")
-	return v.Proven && via == verdict.LateProof
+	cause, _, _ := strings.Cut(via, "/")
+	// A relay or a late member may have that name too. Their verdicts give their own ends.
+	return v.Proven && cause == verdict.LateProof && v.Until == 0
 }
 
 // Extent is the time that a verdict shows by itself. A violation lasts on until its predicate's

@@ -96,7 +96,7 @@ func (m *Machine) Gaps() (gaps []entry.Standing) {
 			if !s.GivenUp || !m.copies(s.Name) {
 				continue
 			}
-			if j.awaits(s.Name) && j.gapEnd(s) > j.engine.Position(s.Name).Watermark {
+			if j.awaits(s.Name) && j.gapEnd(s) > j.engine.Position(s.Name).Holds {
 				at, _ := j.senders.Silence(s.Name)
 				gaps = append(gaps, entry.Standing{Process: s.Name, Incarnation: at.Incarnation, NextSeq: at.NextSeq, Silence: at.For, Until: j.gapEnd(s)})
 			}

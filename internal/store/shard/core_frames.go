@@ -127,11 +127,7 @@ func (j *coreJudge) admit(s *senders.Sender, f *event.Frame, joins bool) (r admi
 		return r, 0
 	}
 	first, r.Err = column.FirstLabel(f, int64(j.newest.Epsilon))
-	at := j.engine.Position(f.Process)
-	floor := at.Floor
-	if j.closed != 0 && (at.Watermark == column.Dawn || at.Left) {
-		floor = max(floor, j.closed)
-	}
+	floor := j.engine.Position(f.Process).Floor
 	if s == nil {
 		floor = max(floor, j.senders.ForgottenUntil(f.Process))
 	}

@@ -59,9 +59,10 @@ func (j *coreJudge) giveUpAt(s *senders.Sender, until int64) {
 }
 
 // lengthenGap keeps a process that was given up on, and that a rule lists, from holding up its predicates.
+// It closes no time before that would help, since a late return could still be judged there.
 // A copy's gap must grow at its home first: see Gaps.
 func (j *coreJudge) lengthenGap(s *senders.Sender) {
-	if at := j.engine.Position(s.Name); at.Awaited && j.gapEnd(s) > at.Watermark {
+	if at := j.engine.Position(s.Name); j.gapEnd(s) > at.Holds {
 		j.engine.Seal(s.Name, j.gapEnd(s))
 	}
 }

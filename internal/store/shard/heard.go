@@ -29,7 +29,7 @@ func (m *Machine) Call() (call copying.Call, version uint64, needed bool) {
 	return call, version, len(call.Events) > 0
 }
 
-// CloseTo returns the item that has the shard refuse the processes which begin before a label, or nil if it does.
+// CloseTo returns the item that has the shard refuse the members of ended rules which begin before a label, or nil if it does.
 func (m *Machine) CloseTo(label int64) (item *entry.Standing) {
 	m.lookAtCore(func(j *coreJudge) {
 		if min(label, j.present()) > j.closed {

@@ -92,6 +92,7 @@ func (m *Machine) adopt(s *entry.Standing) {
 func (j *coreJudge) adopt(told *entry.Standing) {
 	if told.Process == "" {
 		j.closed = max(j.closed, told.Until)
+		j.engine.Close(told.Until)
 		return
 	}
 	s := j.senders.Find(told.Process)

@@ -266,6 +266,9 @@ func (j *Judge) Suspect(stream event.Stream, doubt *event.Doubt) {
 // Tick is the judge's.
 func (j *Judge) Tick(d time.Duration) { j.tell(func(c *core.Judge) { c.Tick(d) }) }
 
+// Close is the judge's.
+func (j *Judge) Close(label int64) { j.tell(func(c *core.Judge) { c.Close(label) }) }
+
 // Heard is the judge's.
 func (j *Judge) Heard(terms []core.Term) { j.tell(func(c *core.Judge) { c.Heard(terms) }) }
 

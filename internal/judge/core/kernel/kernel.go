@@ -12,6 +12,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -34,6 +35,9 @@ type Kernel interface {
 	// Pending gives, for each member, the least label from which one of its predicates has yet to be searched.
 	// It gives a member again if some of its predicates wait for a process to begin, with the label from which those would be.
 	Pending(visit func(member int32, label int64, waits bool))
+	// Judged gives each predicate of a member that has been searched in some time, and the part of that in which it has.
+	// It reports false instead if the group is a large one.
+	Judged(member int32, during event.Range, visit func(processes []string, part event.Range)) bool
 	// Lines gives the status of each line that is not idle.
 	Lines(visit func(timeline.Status))
 	// Needs gives the events that candidates lack. It takes time only for the lines that wait.

@@ -231,6 +231,10 @@ func compareFindings(x, y finding) int {
 // Readers that follow a predicate skip quiet spans, so its own must have left it clear, or ended it.
 func (r *rule) mayQuieten(e *edge) bool {
 	l, cursor := e.line, min(r.seats[e.owner].settled, r.seats[e.partner].settled)
+	if r.Finished && !l.clear && l.endedAt == column.Dusk {
+		// A violation may be dated just after the last event of a trace, where a sweep would put the pair's end.
+		return false
+	}
 	if l.tail != nil && l.seen > r.forgotten {
 		// A return would find the tail's matches again.
 		return false

@@ -31,6 +31,10 @@ func (r *rule) settle(m int32) {
 	if r.PausesAt(m, mark.New) {
 		settled = mark.New - max(2*r.epsilon, r.lag)
 	}
+	if rest := r.Rest(m, mark.New); rest < column.Dusk {
+		// It has ended and been waited for. As on a timeline, the spans go up to its last event.
+		settled = max(settled, rest)
+	}
 	if mark.New >= mark.Limit || !present && !later[0].Unlisted {
 		settled = mark.New
 	}
