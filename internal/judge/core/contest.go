@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
@@ -15,10 +16,13 @@ type lateContest struct {
 	rule, process string
 	epsilon       int64
 	event.Range
+	// processes has the predicate's, or nothing if the verdict stands for all the process's predicates.
+	processes []string
 }
 
 // Contest says that two processes held a name for some time, so that its state is not known for sure.
-// That time is a gap. What is already judged of it is published again as one, for all the process's predicates at once.
+// That time is a gap. What is already judged of it is published again as one, for each of the process's predicates.
+// In a large group one verdict stands for them all.
 func (j *Judge) Contest(name string, from, to int64) {
 	id := j.idOf(name)
 	p := &j.processes[id]
@@ -28,16 +32,28 @@ func (j *Judge) Contest(name string, from, to int64) {
 		if s.member == released {
 			continue
 		}
-		mark := &s.rule.Marks[s.member]
-		judged := event.Range{Lo: max(from, mark.Begin), Hi: min(to, mark.Old)}
-		if mark.Begin <= j.whole {
-			// Another judge has published the time before this one began.
-			judged.Lo = from
+		j.contestIn(s, event.Range{Lo: from, Hi: to})
+	}
+}
+
+func (j *Judge) contestIn(s seat, during event.Range) {
+	r, mark := s.rule, &s.rule.Marks[s.member]
+	late := lateContest{rule: r.Name, process: r.Members[s.member].Track.Name, epsilon: int64(r.version.set.Epsilon)}
+	precedes := func(old *rule) bool { return old.Name == r.Name && old.Until == r.Since }
+	add := func(processes []string, judged event.Range) {
+		if judged.Lo <= j.whole || judged.Lo == r.Since && !slices.ContainsFunc(j.rules, precedes) {
+			// The time before was published by another judge, or by a version that has been dropped. That most likely had this predicate too.
+			judged.Lo = during.Lo
 		}
-		if judged.Lo < judged.Hi {
-			s.rule.troubled = max(s.rule.troubled, judged.Hi)
-			j.contests = append(j.contests, lateContest{s.rule.Name, name, int64(s.rule.version.set.Epsilon), judged})
+		if judged.Hi = min(judged.Hi, during.Hi); judged.Lo < judged.Hi {
+			late.processes, late.Range, r.troubled = processes, judged, max(r.troubled, judged.Hi)
+			j.contests = append(j.contests, late)
 		}
+	}
+	// It reaches the member's start even if it lies wholly before that.
+	judged := event.Range{Lo: max(during.Lo, mark.Begin), Hi: min(max(during.Hi, min(mark.Begin, mark.Old)+1), mark.Old)}
+	if judged.Lo < judged.Hi && !r.kernel.Judged(s.member, judged, add) {
+		add(nil, judged)
 	}
 }
 
@@ -46,7 +62,10 @@ func (j *Judge) emitContests() {
 	for _, c := range j.contests {
 		j.contested++
 		name := fmt.Sprintf("%s%s%s/contest-%d-%d", c.rule, verdict.Via, c.process, j.config.Shard, j.contested)
-		p := timeline.Named(name, []string{c.process}, time.Duration(c.epsilon))
+		if len(c.processes) == 0 {
+			c.processes = []string{c.process}
+		}
+		p := timeline.Named(name, c.processes, time.Duration(c.epsilon))
 		j.config.Emit(&verdict.Verdict{Predicate: p, Status: verdict.Uncertain, Reason: verdict.Gap, From: c.Lo, To: c.Hi, Ended: true, Message: twoHolders(c.process)})
 	}
 	j.contests = nil

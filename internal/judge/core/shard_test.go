@@ -356,7 +356,7 @@ func TestContestedTimeIsAGapEvenIfItWasJudged(t *testing.T) {
 	s.Restore()
 	beat(s, 2500, "a", "b")
 	got := timelines(s)
-	if got["clash/via/a/contest-0-1 a"] != "uncertain gap 700-1500 ended" || !strings.HasSuffix(got["clash ab"], "-1805, clear 1805-2000") {
+	if got["clash/via/a/contest-0-1 ab"] != "uncertain gap 700-1500 ended" || !strings.HasSuffix(got["clash ab"], "-1805, clear 1805-2000") {
 		t.Errorf("%q", got)
 	}
 }
