@@ -11,6 +11,7 @@ func (r *rule) Visit(c *serial.Codec) {
 	r.Roster.Visit(c)
 	if c.Since(serial.Seventh) {
 		r.visitLineups(c)
+		r.roll.visit(c)
 	}
 	for m := range r.members {
 		serial.Ints(c, &r.members[m].watermark, (*int64)(&r.members[m].currentAt))
@@ -39,6 +40,13 @@ func (r *rule) Visit(c *serial.Codec) {
 	serial.Slice(c, &r.late, func(p **pass) {
 		serial.Optional(c, p, func(p *pass) { r.visitPass(c, p) })
 	})
+}
+
+func (l *roll) visit(c *serial.Codec) {
+	serial.Slice(c, &l.seats, func(m *int32) { serial.Ints(c, m) })
+	serial.Ints(c, &l.until, &l.called, &l.terms[0], &l.terms[1], &l.foremost, &l.lastLeft)
+	serial.Ints(c, &l.present)
+	l.upcoming.Visit(c)
 }
 
 func (r *rule) visitPass(c *serial.Codec, p *pass) {

@@ -9,7 +9,7 @@ import (
 )
 
 // roll lists the seats that the main pass can meet. Leavers keep theirs for as long as their history, and a backlog
-// has its joiners seated long before their time, so the rest may be far more. It is a cache, and changes no verdict.
+// has its joiners seated long before their time, so the rest may be far more. When it is called is input to much else, so it is saved.
 type roll struct {
 	// seats is in order. It has all that begin before until, but for some that have long left.
 	seats []int32

@@ -115,7 +115,12 @@ func (r *rule) fellSilent(label int64) bool {
 
 // followsEnd reports whether a label lies just after the end of a member that may yet return.
 func (r *rule) followsEnd(label int64) bool {
-	return len(r.Passed) > 0 && slices.ContainsFunc(r.roll.seats, func(m int32) bool { return label < r.Passable(m) && r.Marks[m].New <= label })
+	follows := func(m int32) bool { return r.Marks[m].New <= label && label < r.Passable(m) }
+	if label >= r.roll.called {
+		return len(r.Passed) > 0 && slices.ContainsFunc(r.roll.seats, follows)
+	}
+	// The roll may have dropped those that left so early.
+	return slices.ContainsFunc(r.Passed.Chunks(nil), func(chunk int32) bool { return slices.ContainsFunc(slices.Collect(r.Passed.In(chunk)), follows) })
 }
 
 func (s seam) repeats(o seam) bool { return s.cited == o.cited && (o.proven || !s.proven) }
