@@ -187,3 +187,12 @@ func TestALateMembersBacklogIsJudgedAfterAnUpgradeFromTheFourthRelease(t *testin
 	s.beat(8*time.Second, "a", "b", "c")
 	expectViolationsAt(t, m.all(), 3)
 }
+
+// In this story a member's first events have expired, and its first state is still in force. The judge once found no clock for it, and panicked.
+func TestAMemberIsJudgedFromAStateThatIsOlderThanItsKeptEvents(t *testing.T) {
+	t.Parallel()
+	s, got := takeoverCase{"over: all, processes: [p*], when: p.channel == 0", 3, 2, 40, 3}.story(t, 19, false), newFollowed()
+	if s.lead(s.onFifth(t, s.checkpoint, s.killed, got.note), s.killed, got.note); len(got.holes) > 0 || len(got.violations) == 0 {
+		t.Errorf("the violations are %v, and the holes %q", got.violations, got.holes)
+	}
+}

@@ -213,6 +213,11 @@ func (r *rule) read(w *worker, p *pass, items []*item, label int64) []*item {
 	steadiest := int32(-1)
 	for _, x := range items {
 		now := w.Reader.ClockAt(r.Members[x.member].Track, label)
+		if now == nil {
+			// The track has joined midway through this interval.
+			w.Reader.Interval(r.Members[x.member].Track, x.spell, &x.interval)
+			now, x.ready = x.interval.Open.Clock, false
+		}
 		x.now, x.disputed = now, troubled && kernel.Within(p.members[x.member].disputed, label)
 		switch {
 		case x.member == steadiest, x.disputed:

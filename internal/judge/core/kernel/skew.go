@@ -238,5 +238,5 @@ func (w *Worker) ClipPair(a, b *column.Track, x, y *column.Interval, label int64
 	if epsilon := w.Trial.Epsilon; !clock.Skewed(x.Close.Clock, y.Open.Clock, epsilon) && !clock.Skewed(y.Close.Clock, x.Open.Clock, epsilon) {
 		return true
 	}
-	return w.Clip(x, label, w.Reader.ClockAt(b, label)) && w.Clip(y, label, w.Reader.ClockAt(a, label))
+	return w.Clip(x, label, cmp.Or(w.Reader.ClockAt(b, label), y.Open.Clock)) && w.Clip(y, label, cmp.Or(w.Reader.ClockAt(a, label), x.Open.Clock))
 }
