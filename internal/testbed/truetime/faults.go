@@ -130,7 +130,7 @@ func (p *Play) faultOfTimeline() error {
 		switch {
 		case violated && said[verdict.Clear]:
 			return fmt.Errorf("false clear at %d", slot)
-		case violated && !said[verdict.Violated] && !p.shownAt(middle) && p.ownsStretch(slot) && !p.mayStayUncertain(slot):
+		case violated && !said[verdict.Violated] && !p.shownAt(middle) && p.ownsStretch(slot):
 			return fmt.Errorf("only doubt at %d", slot)
 		case !violated && (said[verdict.Violated] || p.shownAt(middle)):
 			return fmt.Errorf("violated for too long at %d", slot)
@@ -141,12 +141,6 @@ func (p *Play) faultOfTimeline() error {
 		}
 	}
 	return nil
-}
-
-// mayStayUncertain reports whether a slot of a stretch need not be shown as violated. The judge gives a stretch one
-// late verdict, for the time that a late member first adds to it.
-func (p *Play) mayStayUncertain(slot int64) bool {
-	return p.lasts > 0 && p.inDoubt(slot)
 }
 
 // shownAt reports whether some violation's own extent holds a time, in nanoseconds from the start.
@@ -221,5 +215,6 @@ func (p *Play) repeats(v, known *verdict.Verdict, covered past.Period) bool {
 		return same && v.From == known.From && !past.Late(known)
 	}
 	// A late verdict may run on into time that is published, but must not begin there.
-	return (same || p.lasts > 0) && past.Instant(v.From).Within(covered)
+	// The rest of a late stretch may, since that is an extension of it.
+	return (same && p.lasts == 0 || p.lasts > 0 && !v.Extends()) && past.Instant(v.From).Within(covered)
 }

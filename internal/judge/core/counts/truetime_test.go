@@ -101,7 +101,7 @@ func TestAChangeOfMembersMakesNoStretchLong(t *testing.T) {
 
 func TestALateWitnessCountsOnceThroughAChangeOfMembers(t *testing.T) {
 	t.Parallel()
-	for seed, largeGroup := range map[uint64]int{400012780: 1, 400038791: 0, 400067050: 0, 400090001: 0} {
+	for seed, largeGroup := range map[uint64]int{400012780: 1, 400038791: 0, 400067050: 0, 400082810: 0, 400090001: 0} {
 		p := truetime.Draw(seed).Unsettle()
 		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16, LargeGroup: largeGroup}}
 		if err := p.Perform(t, nil).Fault(); err != nil {
@@ -111,7 +111,7 @@ func TestALateWitnessCountsOnceThroughAChangeOfMembers(t *testing.T) {
 }
 
 func TestALateMemberRepeatsNoViolation(t *testing.T) {
-	for seed, largeGroup := range map[uint64]int{400060552: 1, 400082810: 0, 400094878: 0} {
+	for seed, largeGroup := range map[uint64]int{400060552: 1, 400094878: 0} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			bug, p := knownbug.Open(t, "late-member-repeats"), truetime.Draw(seed).Unsettle()
 			p.Core = &truetime.Core{Config: core.Config{PageEvents: 16, LargeGroup: largeGroup}}

@@ -8,6 +8,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -237,6 +238,10 @@ func (r *rule) mayQuieten(e *edge) bool {
 	}
 	if l.tail != nil && l.seen > r.forgotten {
 		// A return would find the tail's matches again.
+		return false
+	}
+	for range r.together(e, event.Range{Lo: l.endedAt, Hi: cursor}) {
+		// It has begun again, and has yet to publish any of that.
 		return false
 	}
 	return !l.busy && (cursor >= min(l.seen, r.limit(e)) || cursor > l.endedAt || l.clear && l.endedAt == column.Dusk && l.Idle(cursor))

@@ -1,6 +1,10 @@
 package pairs
 
-import "github.com/skewmon/skewmon/internal/model/event"
+import (
+	"iter"
+
+	"github.com/skewmon/skewmon/internal/model/event"
+)
 
 // Judged implements kernel.Kernel.
 func (g *graph) Judged(m int32, during event.Range, visit func(processes []string, part event.Range)) bool {
@@ -33,12 +37,21 @@ func (g *group) Judged(m int32, during event.Range, visit func(processes []strin
 // judged gives the parts of some time in which an edge was a predicate, and has been searched.
 func (r *rule) judged(e *edge, during event.Range, visit func(processes []string, part event.Range)) {
 	during.Hi = min(during.Hi, r.Marks[e.owner].Old, r.Marks[e.partner].Old)
-	for own := range r.stays(e.owner, during.Lo, during.Hi) {
-		for other := range r.stays(e.partner, during.Lo, during.Hi) {
-			// A graph forgets an edge's earlier periods once they are searched, so all the time before its last may be one.
-			part := event.Range{Lo: max(during.Lo, own.Lo, other.Lo), Hi: min(during.Hi, own.Hi, other.Hi, e.terms.last().Hi)}
-			if part.Lo < part.Hi {
-				visit(r.predicateOf(e).Processes, part)
+	for part := range r.together(e, during) {
+		visit(r.predicateOf(e).Processes, part)
+	}
+}
+
+// together yields the parts of some time in which both of an edge's processes are members, up to the end of its last period.
+// A graph forgets the earlier periods once they are searched.
+func (r *rule) together(e *edge, during event.Range) iter.Seq[event.Range] {
+	return func(yield func(event.Range) bool) {
+		for own := range r.stays(e.owner, during.Lo, during.Hi) {
+			for other := range r.stays(e.partner, during.Lo, during.Hi) {
+				part := event.Range{Lo: max(during.Lo, own.Lo, other.Lo), Hi: min(during.Hi, own.Hi, other.Hi, e.terms.last().Hi)}
+				if part.Lo < part.Hi && !yield(part) {
+					return
+				}
 			}
 		}
 	}

@@ -55,6 +55,10 @@ func (l *Line[W]) putDoubt(t *Turn, kept *verdict.Verdict) {
 // lateLine returns the one with the name PARENT/via/RELAY, which must be given a candidate.
 func (l *Line[W]) lateLine(t *Turn, parent *verdict.Predicate, relay string) *lateLine[W] {
 	rule := t.Terms.Via(parent.Rule, relay)
+	if relay == verdict.LateProof || relay == withinAnother {
+		// The line has other verdicts of that name, in an order of their own.
+		rule = t.Terms.Via(parent.Rule, relay+"/relay")
+	}
 	for _, late := range l.late {
 		if late.predicate.Rule == rule && slices.Equal(late.predicate.Processes, parent.Processes) {
 			return late

@@ -20,12 +20,17 @@ type entry[W any] struct {
 	message  string
 	ends     bool
 	next     *verdict.Predicate
+	// Once the members have changed, a stretch of any length has a proof for each set of them. So this has its own, if it is fixed.
+	fixed, proven bool
 
 	stretch *stretch
 	// verdict cites the stretch's first witness. While each one lacks a relay they are all undecided, in that entry and in others with no verdict.
 	verdict   *verdict.Verdict
 	undecided []Finding[W]
 }
+
+// withinAnother follows RULE/via/ in the name of a short stretch that lies within another.
+const withinAnother = "within"
 
 // mostPending bounds the entries. Past it doubts are joined, and the oldest stretch is uncertain if it is not yet long.
 const mostPending = 256
@@ -151,6 +156,9 @@ func (l *Line[W]) showStretches(t *Turn) int64 {
 		if s.proven && s.unproven != nil {
 			l.confirm(t, s)
 		}
+		if !s.open {
+			l.tellRest(t, s, s.end)
+		}
 		if s.open {
 			limit = min(limit, s.end)
 		} else if l.lasting.newest(s) < 0 {
@@ -165,15 +173,21 @@ func (l *Line[W]) publish(t *Turn, c Court[W], e *entry[W]) bool {
 	if e.stretch == nil {
 		l.unfold(t)
 	}
+	for _, s := range l.lasting.stretches {
+		if e.ends || e.verdict != nil {
+			// The line's verdicts are in order.
+			l.tellRest(t, s, min(s.end, e.from))
+		}
+	}
 	if e.ends {
 		for _, s := range l.lasting.stretches {
 			l.showCarried(t, s, min(s.end, e.from))
 			l.noteHeld(s, min(s.end, e.from))
-			if s.shown == layers {
+			if s.shown == layers || t.Late {
 				// Reports count its earlier time under the earlier name.
 				s.since = e.from
 			}
-			s.unshown = true
+			s.unshown, s.unproven, s.told = true, nil, nil
 		}
 		l.rename(t, e.from, e.next)
 		return true
@@ -188,14 +202,14 @@ func (l *Line[W]) publish(t *Turn, c Court[W], e *entry[W]) bool {
 		return true
 	}
 	by, known := s.outcome(t)
-	if !known && (len(l.lasting.pending) <= 2*mostPending || s.open && &l.lasting.pending[l.lasting.newest(s)] == e) {
+	if known = known || e.fixed; !known && (len(l.lasting.pending) <= 2*mostPending || s.open && &l.lasting.pending[l.lasting.newest(s)] == e) {
 		return false
 	}
 	if by == violated && e.layer == violated && !s.open && !s.proven && !t.Late && l.fold == nil && l.until[violated] > s.end {
 		// It lies within a stretch that goes on, and a reader takes the newest verdict of a name for the one that stands.
 		own, v := l.predicate(t.Predicate), t.Out.add(nil, verdict.Violated, 0, 0)
 		*v = *s.complete(t, e.verdict, e.from)
-		v.Predicate, v.Until = Named(t.Terms.Via(own.Rule, "within"), own.Processes, own.Epsilon), s.end
+		v.Predicate, v.Until = Named(t.Terms.Via(own.Rule, withinAnother), own.Processes, own.Epsilon), s.end
 		return true
 	}
 	if by == violated {
@@ -235,11 +249,19 @@ func (l *Line[W]) showCarried(t *Turn, s *stretch, to int64) {
 }
 
 func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
-	v := s.complete(t, e.verdict, e.from)
-	if t.Late {
-		v.Until = cmp.Or(e.to, s.freshTo)
+	certain := *s
+	if e.fixed {
+		certain.proven = e.proven
 	}
-	if since := max(s.from, s.since); t.Late && s.shown == layers && since < e.from {
+	v := certain.complete(t, e.verdict, e.from)
+	if t.Late {
+		// That includes any time for which it needed no late member. The predicate's own line may have had too little of that to go by.
+		v.Until = cmp.Or(e.to, s.end)
+	}
+	if s.told = nil; t.Late && s.open && e.to == 0 {
+		s.told = v
+	}
+	if since := max(s.from, s.since); t.Late && (s.shown == layers || s.unshown) && since < e.from {
 		v.Since = since
 	}
 	if l.put(t, v); !s.open && (l.fold != nil || t.scarce(e.from)) {
@@ -250,9 +272,20 @@ func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
 	}
 	l.violate(t, e.from)
 	s.unproven = nil
-	if !s.proven && !t.Late && l.fold == nil {
+	if !s.proven && !e.fixed && !t.Late && l.fold == nil {
 		s.unproven = v
 	}
+}
+
+// tellRest extends a late stretch's verdict by the time that it has gained since, up to a label.
+func (l *Line[W]) tellRest(t *Turn, s *stretch, to int64) {
+	if s.told == nil || s.told.Until >= to {
+		return
+	}
+	rest := *s.told
+	rest.From, rest.Since, rest.Until, rest.Message = s.told.Until, 0, to, verdict.WentOn
+	s.told = &rest
+	l.put(t, s.told)
 }
 
 // complete returns the verdict of a stretch, given that of its first witness.
@@ -278,13 +311,15 @@ func (s *stretch) complete(t *Turn, first *verdict.Verdict, from int64) *verdict
 func (l *Line[W]) confirm(t *Turn, s *stretch) {
 	first, g, own := s.unproven, l.lasting, l.predicate(t.Predicate)
 	s.unproven = nil
+	name := own.Rule + verdict.Via + verdict.LateProof
 	if first.From < g.confirmed {
-		return
+		// A later stretch had its proof first, and each name has an order.
+		name = verdict.ProofApart(own.Rule, first.From)
 	}
-	g.confirmed = first.From
+	g.confirmed = max(g.confirmed, first.From)
 	v := t.Out.add(nil, verdict.Violated, 0, 0)
 	*v = *s.complete(t, first, first.From)
-	v.Predicate = Named(own.Rule+verdict.Via+verdict.LateProof, own.Processes, own.Epsilon)
+	v.Predicate = Named(name, own.Processes, own.Epsilon)
 }
 
 // noteHeld has the next verdict say for how long a proven stretch surely held.

@@ -30,11 +30,11 @@ type lasting[W any] struct {
 const mostTips = 4
 
 type tip[W any] struct {
-	witness             W
-	end                 int64
-	grows, fresh, spare bool
-	stretch             *stretch
-	chain               chain
+	witness      W
+	end          int64
+	grows, spare bool
+	stretch      *stretch
+	chain        chain
 	// renamed says that the group's members have changed since it was found, and broken that the condition has surely failed.
 	renamed, broken bool
 	// tried says that it has ended, and given no proof. Wide bounds keep hundreds of such tips.
@@ -50,9 +50,8 @@ type stretch struct {
 	clocks *clock.Hull
 	// reach is the greatest of its windows'.
 	reach int64
-	// open says that it has tips. freshTo is how far those of its newest entry last with no break, from the first that is not Known, or Dawn.
-	open    bool
-	freshTo int64
+	// open says that it has tips.
+	open bool
 	// dated is the From of its first entry, or Dusk.
 	dated int64
 	// long says that it may have lasted long enough. Its proof is awaited until due, and rests on basis.
@@ -77,6 +76,8 @@ type stretch struct {
 	unshown bool
 	// unproven is its verdict, if that was published without a proof.
 	unproven *verdict.Verdict
+	// told is its verdict, if that is late and was due before the stretch had ended.
+	told *verdict.Verdict
 	// relay is the one that its verdict names, if it lacks any. partial says that some of its witnesses are not kept for that.
 	relay   string
 	partial bool
@@ -153,10 +154,6 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		s.lengthen(f.due)
 		s.proven = s.proven || f.wait.Kind == trial.Proven && !f.Known
 	}
-	next.fresh = !f.Known && (s.freshTo == column.Dawn || f.From <= s.freshTo)
-	if next.fresh {
-		s.freshTo = max(s.freshTo, f.From+1)
-	}
 	g.cite(t, c, s, f, intervals)
 	g.keep(t, c, next)
 	return trial.Result{}
@@ -194,7 +191,7 @@ func (g *lasting[W]) absorb(s, later *stretch) {
 
 // begin returns a new stretch.
 func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stretch {
-	s := &stretch{from: f.From, starts: []start{own}, open: true, freshTo: column.Dawn, dated: column.Dusk, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
+	s := &stretch{from: f.From, starts: []start{own}, open: true, dated: column.Dusk, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
 	if t.Terms.Form == Count {
 		s.clocks = new(c.(Counter[W]).Clocks(f.From))
 	}
@@ -421,17 +418,27 @@ func (g *lasting[W]) stop(t *Turn, c Court[W], goesOn bool) {
 }
 
 // rename lets the stretches go on, if witnesses of the next predicate follow. They are then published again.
-func (g *lasting[W]) rename(at int64) {
+func (g *lasting[W]) rename(t *Turn, at int64) {
 	for i := range g.tips {
 		k := &g.tips[i]
-		k.end, k.grows, k.fresh, k.renamed = min(k.end, at), false, false, true
+		k.end, k.grows, k.renamed = min(k.end, at), false, true
 	}
 	for _, s := range g.stretches {
 		i := g.newest(s)
-		if i >= 0 && s.freshTo > column.Dawn {
-			g.pending[i].to = s.freshTo
+		if i >= 0 && g.pending[i].to == 0 {
+			g.pending[i].to = s.end
 		}
-		s.cites, s.freshTo, s.partial = layers, column.Dawn, true
+		s.cites, s.partial = layers, true
+		if !s.proven {
+			// A proof that comes from here on is of other members.
+			s.unproven = nil
+		}
+		if t.Terms.Length == 0 && s.open {
+			if i >= 0 && !g.pending[i].fixed {
+				g.pending[i].fixed, g.pending[i].proven = true, s.proven
+			}
+			s.proven, s.due = s.proven && s.unproven != nil, t.due
+		}
 	}
 }
 
