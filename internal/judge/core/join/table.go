@@ -40,7 +40,7 @@ type entry struct {
 	key                 Key
 }
 
-const leastBuckets, mostBuckets = 1 << 8, 1 << 20
+const leastBuckets, mostBuckets = 1 << 8, 1 << 22
 
 // Len counts the spans.
 func (t *Table) Len() int { return len(t.entries) }
@@ -111,6 +111,16 @@ func (t *Table) Drop(before int64) {
 	}
 }
 
+// DropOf removes the spans of some things. The table's spans must all end after math.MinInt64.
+func (t *Table) DropOf(gone func(of int32) bool) {
+	for i := range t.entries {
+		if e := &t.entries[i]; gone(e.of) {
+			e.end = math.MinInt64
+		}
+	}
+	t.Drop(math.MinInt64 + 1)
+}
+
 // Reset empties the table.
 func (t *Table) Reset() {
 	t.unlink()
@@ -136,16 +146,21 @@ func (t *Table) Seek(keys []Key, from, to int64, tag int32) {
 	}
 	t.seek(search{from: from, to: to, tag: tag, key: newKey(uint32(rules.Wild), 0)})
 	for _, key := range keys {
-		for roles := rules.RoleA; roles <= bothRoles; roles++ {
-			if t.roles&(1<<roles) == 0 || roles == key.roles() && roles != bothRoles {
-				continue
-			}
-			s := search{from: from, to: to, tag: tag, key: newKey(key.value(), roles)}
-			if t.Reach == 0 {
-				t.seek(s)
-			} else {
-				t.seekBands(s)
-			}
+		t.SeekKey(key, from, to, tag)
+	}
+}
+
+// SeekKey is Seek for one key, and leaves out the spans that are Wild.
+func (t *Table) SeekKey(key Key, from, to int64, tag int32) {
+	for roles := rules.RoleA; roles <= bothRoles; roles++ {
+		if t.roles&(1<<roles) == 0 || roles == key.roles() && roles != bothRoles {
+			continue
+		}
+		s := search{from: from, to: to, tag: tag, key: newKey(key.value(), roles)}
+		if t.Reach == 0 {
+			t.seek(s)
+		} else {
+			t.seekBands(s)
 		}
 	}
 }
@@ -181,6 +196,7 @@ func (t *Table) seek(s search) {
 type Match struct {
 	Span
 	Tag int32
+	Key Key
 }
 
 // Finish appends what the searches since its last call find, in any order. A span is there for each key that it meets.
@@ -195,7 +211,7 @@ func (t *Table) Finish(found []Match) []Match {
 		for _, s := range searches {
 			e := &t.entries[s.at-1]
 			if e.end >= s.from && e.start <= s.to && (e.key == s.key || s.key.Wild()) {
-				found = append(found, Match{Span{e.start, e.end, e.of}, s.tag})
+				found = append(found, Match{Span{e.start, e.end, e.of}, s.tag, e.key})
 			}
 			if e.next != 0 && e.nextEnd >= s.from {
 				s.at = e.next

@@ -165,7 +165,7 @@ func (g *group) Visit(c *serial.Codec) {
 		} else {
 			member.crowded = column.Dawn
 		}
-		c.Bools(&member.active, &member.queued)
+		c.Bools(&member.active, &member.queued, &member.sound)
 		member.basis.visit(c, like)
 		like = member.basis
 		serial.Slice(c, &member.vague, func(r *event.Range) { serial.Ints(c, &r.Lo, &r.Hi) })

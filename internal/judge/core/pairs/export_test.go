@@ -13,3 +13,10 @@ func SetMostLive(pairs int) (undo func()) {
 	mostLive = pairs
 	return func() { mostLive = old }
 }
+
+// SetManyKeys has short lists kept as long ones are. It returns a function that undoes that.
+func SetManyKeys(keys int) (undo func()) {
+	old := manyKeys
+	manyKeys = keys
+	return func() { manyKeys = old }
+}

@@ -80,6 +80,10 @@ type member struct {
 	changed int64
 	// crowded is how far it is in doubt for want of room. That is Dusk while the spell at its mark is the cause.
 	crowded int64
+	// long is its newest spell, if the index keeps that as a long one.
+	long *longSpell
+	// sound says that the spell at its mark is known not to fail by itself.
+	sound bool
 	// active says that it has moved since the index last chose its horizon.
 	active bool
 	// queued says that it is in the backlog.
@@ -145,7 +149,7 @@ func (g *group) Amend(at int64) {
 		}
 		if roles := allRoles(g.Members[m].Namings); roles != g.seats[m].roles {
 			// The index has its spells by their roles.
-			g.seats[m].roles, g.filled = roles, false
+			g.seats[m].roles, g.filled, g.members[m].sound = roles, false, false
 		}
 	}
 }

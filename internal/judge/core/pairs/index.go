@@ -35,6 +35,7 @@ type index struct {
 	// horizon is state, since it decides who moves when. recent is a cache, and unless it is filled must be read again.
 	horizon int64
 	recent  [tiers]join.Table
+	long    longSpells
 	filled  bool
 	// These count what it has taken in since the horizon was chosen, and in this generation.
 	sinceChosen, inGeneration int
@@ -47,11 +48,13 @@ type index struct {
 	keys    []join.Key
 	found   []join.Match
 	keyEnds []int
+	// foundLong has what the searches of each tier have found in long.
+	foundLong [tiers][]join.Match
 }
 
 func newIndex(reach rules.Class) index {
 	empty := join.Table{Reach: reach}
-	return index{horizon: column.Dawn, median: column.Dawn, recent: [...]join.Table{empty, empty}, past: [...]join.Table{empty}, filled: true}
+	return index{horizon: column.Dawn, median: column.Dawn, recent: [...]join.Table{empty, empty}, long: longSpells{table: empty}, past: [...]join.Table{empty}, filled: true}
 }
 
 // enter notes the tier of a member's window.
@@ -82,6 +85,10 @@ func (g *group) tierOf(m int32) tier {
 func (g *group) refill() {
 	g.recent[sharp].Reset()
 	g.recent[vague].Reset()
+	g.long = longSpells{table: join.Table{Reach: g.classReach}}
+	for m := range g.members {
+		g.members[m].long = nil
+	}
 	from := g.horizon - clock.MostReach(g.epsilon)
 	for m := range g.around(from) {
 		begin, windows := g.Marks[m].Begin, g.members[m].vague
@@ -159,58 +166,102 @@ func (g *group) look(m int32, tables []join.Table, reaches []int64) {
 	first, end := v.Between(min(fresh, from-reach), to)
 	wild, seeks := event.Range{Lo: column.Dusk}, !g.staysCrowded(m, reach)
 	s := seeker{member: m, first: len(g.met), until: column.Dawn, full: g.full()}
+	var long *longSpell
+	if &tables[0] != &g.past[0] && first < end && v.Starts[end-1] < fresh && v.Starts[end] >= to {
+		long = g.keepLong(m, end-1)
+	}
 	g.keys, g.keyEnds = g.keys[:0], g.keyEnds[:0]
 	for i := first; i < end; i++ {
 		span, before := g.spanOf(m, i, to), len(g.keys)
-		g.appendKeys(span, i)
+		if long != nil && i == end-1 {
+			g.keys = append(g.keys, long.shared...)
+		} else {
+			g.appendKeys(span, i)
+		}
 		g.keyEnds = append(g.keyEnds, len(g.keys))
 		switch keys := g.keys[before:]; {
 		case !seeks:
 		case slices.ContainsFunc(keys, join.Key.Wild):
 			wild, s.until = event.Range{Lo: min(wild.Lo, span.Start), Hi: span.End + reach}, span.End
 		default:
-			seek(tables, reaches, keys, span, from, int32(i))
+			g.seek(tables, reaches, keys, span, from, int32(i))
 		}
 	}
-	for t := range tables {
-		g.found = tables[t].Finish(g.found[:0])
-		for _, other := range g.found {
-			if other.Of == m {
-				continue
-			}
-			own := g.spanOf(m, int(other.Tag), to)
-			if s.until = max(s.until, own.End); !s.crowded() && !g.rests(m, other.Of) {
-				g.meet(&s, other.Of, max(own.Start, other.Start), min(own.End, other.End)+reaches[t])
-			}
-		}
-	}
-	if wild.Lo < column.Dusk {
-		for other := range g.around(max(wild.Lo, from)) {
-			if !s.crowded() {
-				g.meet(&s, other, wild.Lo, wild.Hi)
-			}
-		}
-	}
+	g.meetFound(&s, tables, reaches)
+	g.meetAround(&s, wild)
 	// How often the index has each partner depends on when it was filled.
 	slices.Sort(g.met[s.first:])
 	g.met = g.met[:s.first+len(slices.Compact(g.met[s.first:]))]
 	g.doubtCrowded(&s, reach)
-	before := 0
+	g.members[m].active = true
+	if long != nil {
+		long.ends[g.tierOf(m)] = to
+		g.sinceChosen++
+	} else {
+		g.addWindow(m, tables, first, fresh)
+	}
+}
+
+// addWindow indexes the spells of g.view from the first on, whose keys are in g.keys, unless they ended before a label.
+func (g *group) addWindow(m int32, searched []join.Table, first int, fresh int64) {
+	to, before := g.Marks[m].New, 0
+	if long := g.members[m].long; long != nil && long.number < g.view.First+int64(first+len(g.keyEnds)-1) {
+		g.members[m].long = nil
+	}
 	for n, after := range g.keyEnds {
 		if span := g.spanOf(m, first+n, to); span.End >= fresh {
-			g.add(tables, g.keys[before:after], span)
+			g.add(searched, g.keys[before:after], span)
+			// No horizon could spare the index a long spell that goes on.
+			if g.sinceChosen++; after-before < manyKeys || n+1 < len(g.keyEnds) {
+				g.sinceChosen += after - before
+			}
 		}
 		before = after
 	}
-	g.members[m].active = true
+}
+
+// meetAround meets everyone in some time, for a member whose spells are Wild then.
+func (g *group) meetAround(s *seeker, wild event.Range) {
+	if wild.Lo == column.Dusk {
+		return
+	}
+	for other := range g.around(max(wild.Lo, g.start(s.member))) {
+		if !s.crowded() {
+			g.meet(s, other, wild.Lo, wild.Hi)
+		}
+	}
+}
+
+// meetFound finishes a member's searches, and meets those whose spells they find.
+func (g *group) meetFound(s *seeker, tables []join.Table, reaches []int64) {
+	for t := range tables {
+		g.found = tables[t].Finish(append(g.found[:0], g.foundLong[t]...))
+		g.foundLong[t] = g.foundLong[t][:0]
+		for _, other := range g.found {
+			if other.Of == s.member {
+				continue
+			}
+			own := g.spanOf(s.member, int(other.Tag), g.Marks[s.member].New)
+			if s.until = max(s.until, own.End); !s.crowded() && !g.rests(s.member, other.Of) {
+				g.meet(s, other.Of, max(own.Start, other.Start), min(own.End, other.End)+reaches[t])
+			}
+		}
+	}
 }
 
 // seek begins a spell's search of each table in which it can reach a window that starts at a label.
-func seek(tables []join.Table, reaches []int64, keys []join.Key, span join.Span, from int64, tag int32) {
+func (g *group) seek(tables []join.Table, reaches []int64, keys []join.Key, span join.Span, from int64, tag int32) {
+	var long []join.Match
+	if len(g.long.spells) > 0 && &tables[0] != &g.past[0] {
+		long = g.long.matching(&g.long.table, keys, column.Dawn)
+	}
 	for t, reach := range reaches {
-		if span.End+reach >= from {
-			tables[t].Seek(keys, max(span.Start, from)-reach, span.End+reach, tag)
+		if span.End+reach < from {
+			continue
 		}
+		lo, hi := max(span.Start, from)-reach, span.End+reach
+		tables[t].Seek(keys, lo, hi, tag)
+		g.findLong(tier(t), long, lo, hi, tag)
 	}
 }
 
@@ -221,8 +272,10 @@ func (g *group) add(searched []join.Table, keys []join.Key, span join.Span) {
 	}
 	if span.End >= g.horizon-clock.MostReach(g.epsilon) {
 		g.recent[g.tierOf(span.Of)].Insert(keys, rounded(span))
+		if len(g.long.spells) > 0 {
+			g.noteShared(span.Of, keys)
+		}
 	}
-	g.sinceChosen += 1 + len(keys)
 }
 
 // trim raises the horizon now and then: to the slowest member, but no further back than a generation ago.
@@ -255,6 +308,7 @@ func (g *group) trim() {
 		g.horizon, g.median, g.inGeneration = max(g.horizon, min(g.median, median)), median, 0
 	}
 	before := g.horizon - clock.MostReach(g.epsilon)
+	g.dropLong(before)
 	for t := range g.recent {
 		if table := &g.recent[t]; table.Len() > g.kept[t]+g.kept[t]/2 {
 			table.Drop(before)

@@ -18,9 +18,13 @@ import (
 var crowds = flag.Uint64("crowds", 70, "generated crowds to try for each property")
 
 // forCrowds tries a property on each. An index that is soon outgrown gives every member that is slow or silent a debt.
+// The third kind keeps every state that outlasts a window as it does long lists.
 func forCrowds(t *testing.T, holds func(t *testing.T, c *crowd)) {
-	for name, spells := range map[string]int{"debts": 8, "index": 1 << 20} {
-		undo := pairs.SetGeneration(spells)
+	for name, spells := range map[string]int{"debts": 8, "index": 1 << 20, "long": 60} {
+		undo, undoKeys := pairs.SetGeneration(spells), func() {}
+		if name == "long" {
+			undoKeys = pairs.SetManyKeys(1)
+		}
 		t.Run(name, func(t *testing.T) {
 			for seed := range *crowds {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -30,6 +34,7 @@ func forCrowds(t *testing.T, holds func(t *testing.T, c *crowd)) {
 			}
 		})
 		undo()
+		undoKeys()
 	}
 }
 

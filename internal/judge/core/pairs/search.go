@@ -87,10 +87,14 @@ func (w *worker) narrow(span join.Window) int64 {
 
 // join sets w.hits to those of the views.
 func (r *rule) join(w *worker, e *edge, span join.Window) {
-	if w.a.Wild || w.b.Wild || r.keyer.HasItems() {
+	switch {
+	case r.keyer.HasItems() && max(w.a.Starts[w.a.At(span.To-1)], w.b.Starts[w.b.At(span.To-1)]) < span.From:
+		// A hit begins with one of its spells, so lists that stay the same need no look.
+		w.hits = w.hits[:0]
+	case w.a.Wild || w.b.Wild || r.keyer.HasItems():
 		roles := [2]rules.Role{r.seats[e.owner].roles, r.seats[e.partner].roles}
 		w.hits = w.keyIndex.Join(w.hits[:0], r.keyer, &w.a, &w.b, roles, span)
-	} else {
+	default:
 		w.hits = w.index.Join(w.hits[:0], &w.a, &w.b, span, r.classReach)
 	}
 	// A search that finds nothing is work too.

@@ -101,12 +101,16 @@ func (g *group) appendSkew(found []trouble, m int32, during event.Range) []troub
 // findErrors appends the times at which a member's state fails with almost any partner's. Other errors are their
 // pairs', which the index finds. A pair finds one only as it begins, so one that is told stays so even if the group shrinks.
 func (g *group) findErrors(found []trouble, m int32, window event.Range) []trouble {
-	v := &g.view
+	v, member := &g.view, &g.members[m]
 	for i, end := v.Between(window.Lo+1, window.Hi); i < end; i++ {
-		if !g.large && (v.Starts[i] >= window.Lo || !g.failsAlone(m, window.Lo-1)) {
+		if member.sound && v.Starts[i] < window.Lo && v.Starts[i] <= member.changed {
+			continue
+		}
+		if member.sound = false; !g.large && (v.Starts[i] >= window.Lo || !g.failsAlone(m, window.Lo-1)) {
 			break
 		}
-		if message := g.failure(m, i); message != "" {
+		message := g.failure(m, i)
+		if member.sound = message == ""; message != "" {
 			during := event.Range{Lo: max(v.Starts[i], window.Lo), Hi: min(v.Starts[i+1], window.Hi)}
 			found = append(found, trouble{Trouble: verdict.Trouble{Range: during, Reason: verdict.Error, Message: message}})
 		}
