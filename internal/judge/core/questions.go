@@ -18,6 +18,8 @@ type Want struct {
 	Lacks event.Stamp
 	// Since is at most the judge's time when the candidate was found.
 	Since time.Duration
+	// Unanswered says that the candidate's time is not published, and that it waits to hear even that the event is awaited.
+	Unanswered bool
 }
 
 // Wants has all the questions that are open, in a list for each incarnation that they lack, with its earliest event first.
@@ -36,7 +38,7 @@ func (j *Judge) Wants() Wants {
 			if n.Asked != nil && (n.Asked.Elsewhere || j.config.Elsewhere != nil && j.config.Elsewhere(n.Stream.Process)) {
 				w := Want{Question: &n.Asked.Question, Lacks: event.Stamp{Stream: n.Stream.Stream, Seq: n.Seq}}
 				if !n.Late {
-					w.Since = n.Due - timeline.Patience
+					w.Since, w.Unanswered = n.Due-timeline.Patience, n.Unanswered()
 				}
 				byStream[n.Stream] = append(byStream[n.Stream], w)
 			}

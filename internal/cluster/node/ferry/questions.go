@@ -78,7 +78,9 @@ type search struct {
 	known  event.Stamp
 	behind []core.Want
 	probes bool
-	over   bool
+	// first says that the judge has had no answer, so that any is news.
+	first bool
+	over  bool
 }
 
 type leg struct {
@@ -195,12 +197,18 @@ func (d *desk) begin(q *cause.Question) *search {
 	return s
 }
 
-// review asks the first question of each list. Thousands may await one silent relay, so the others follow only if that gets further.
+// review asks the first question of each list. Thousands may await one silent relay, so the others follow only if that gets further,
+// or if they were missed when they were raised.
 func (d *desk) review(lists [][]core.Want) {
 	for _, list := range lists {
 		for i := 0; i < len(list) && !d.probed[list[i].Lacks.Stream]; i++ {
 			if s := d.restart(list[i]); s != nil {
 				s.probes, s.behind, d.probed[s.known.Stream] = true, list[i+1:], true
+			}
+		}
+		for _, w := range list {
+			if w.Unanswered && !d.fresh {
+				d.restart(w)
 			}
 		}
 	}
@@ -210,7 +218,7 @@ func (d *desk) review(lists [][]core.Want) {
 func (d *desk) restart(w core.Want) *search {
 	s := d.begin(w.Question)
 	if s != nil {
-		s.known = w.Lacks
+		s.known, s.first = w.Lacks, w.Unanswered && !d.fresh
 		d.queue(d.im.Shard, leg{s, []event.Stamp{w.To}})
 	}
 	return s
@@ -313,8 +321,10 @@ func (d *desk) finish(s *search) {
 		s.Missing, s.Awaited = event.Stamp{}, false
 	}
 	if s.Awaited && s.Missing == s.known {
-		d.close(s)
-		return
+		if s.behind = nil; !s.first {
+			d.close(s)
+			return
+		}
 	}
 	d.found = append(d.found, s)
 	for _, w := range s.behind {

@@ -104,15 +104,17 @@ func (s *shards) run(restartEvery time.Duration) []verdict.Verdict {
 	return s.asker.Verdicts
 }
 
-// review asks the first question that lacks each stream, and the rest if that gets further.
+// review asks the first question that lacks each stream, and the rest if that gets further or they have no answer.
 func (s *shards) review() {
 	for _, list := range s.asker.Wants().Lists {
+		legOf := func(w core.Want) cause.Leg { return cause.Leg{Question: *w.Question, Stamps: []event.Stamp{w.To}} }
+		first := s.follow(&search{Leg: legOf(list[0]), known: list[0].Lacks})
 		for _, want := range list {
-			first := &search{Leg: cause.Leg{Question: *want.Question, Stamps: []event.Stamp{want.To}}, known: want.Lacks}
-			if want == list[0] && s.follow(first).Awaited && s.follow(first).Missing == want.Lacks {
-				break
+			if want.Unanswered {
+				s.begin(legOf(want), event.Stamp{})
+			} else if !first.Awaited || first.Missing != list[0].Lacks {
+				s.begin(legOf(want), want.Lacks)
 			}
-			s.begin(first.Leg, want.Lacks)
 		}
 	}
 }
