@@ -124,6 +124,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Sparing a slow machine](decisions/slow-machine.md)
 - [Copies, answers and verdicts share a Raft round](decisions/shared-rounds.md)
 - [Asking about relays](decisions/asking-about-relays.md)
+- [What waits for a relay is packed, and never given up](decisions/waiting-for-relays.md)
 - [Asking about relays](decisions/questions.md) (**superseded** by [asking-about-relays](decisions/asking-about-relays.md))
 
 ### Upgrades
