@@ -165,6 +165,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [A load that is cheap enough to find the peak](decisions/cheaper-load.md)
 - [Keeping the load and the simulated network on time](decisions/punctual-load.md)
 - [Tests that failed by chance](decisions/tests-that-failed-by-chance.md)
+- [Making CI steady](decisions/steady-ci.md)
 - [A short manual](decisions/a-short-manual.md)
 
 ### The first judge

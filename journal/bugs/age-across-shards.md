@@ -25,4 +25,4 @@ The old test ran only its first phase. The new one ran whole, 28 at once on thre
 | Bound only the nodes that hold both | No. That would pass if the newer shard expired first. |
 | Order steps by the cluster's time | Not built. Marks would need a second time, in checkpoints too, to reorder only what lies within an outage's length. |
 
-**Not traced:** the second phase takes 30 s, as long as `RelayPatience`, though all four towers have left by then. The test waits up to 60 s.
+The second phase took 30 s, as long as `RelayPatience`, though all four towers had left by then. That was [traced later](../decisions/steady-ci.md#four-tests-that-waited-30-s-of-their-60).
