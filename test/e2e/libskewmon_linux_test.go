@@ -41,6 +41,7 @@ func TestLibskewmon(t *testing.T) {
 	t.Run("static", func(t *testing.T) { lib.answersEachCall(t, staticFlags) })
 	t.Run("C towers through a killed node", lib.towersAgreeWithTrueTime)
 	t.Run("Rust", lib.rustTowerClashesWithC)
+	t.Run("hosts", lib.harmsNoHost)
 	t.Run("a replaced token", lib.opensWithTheTokenThatTheFolderHasNow)
 	t.Run("benchmark", func(t *testing.T) { lib.compile(t, strictC+"../../benchmarks/c/calls.c"+sharedFlags) })
 	t.Run("C++", func(t *testing.T) {
