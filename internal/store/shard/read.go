@@ -117,19 +117,23 @@ func (m *Machine) ChunkOf(process string, newest, pos uint64) (history.Chunk, er
 
 // ChunkIf is Chunk, but fails with history.ErrNoRoom unless admit accepts the chunk's size.
 func (m *Machine) ChunkIf(process string, pos uint64, admit func(bytes int) bool) (history.Chunk, error) {
-	lookup, err := m.locate(process, pos)
-	if err != nil {
-		return history.Chunk{}, err
+	var tried history.Lookup
+	var failure error
+	for attempt := 0; ; attempt++ {
+		lookup, err := m.locate(process, pos)
+		if err != nil {
+			return history.Chunk{}, err
+		}
+		// The chunk may have expired, or been moved, during any read.
+		if attempt >= 2 && lookup.Includes(tried) {
+			return history.Chunk{}, failure
+		}
+		c, err := lookup.If(admit).Read()
+		if err == nil || errors.Is(err, io.EOF) || errors.Is(err, history.ErrNoRoom) {
+			return c, err
+		}
+		tried, failure = lookup, err
 	}
-	c, err := lookup.If(admit).Read()
-	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, history.ErrNoRoom) {
-		return c, err
-	}
-	// The chunk may have expired, or been moved, during the read.
-	if lookup, err = m.locate(process, pos); err != nil {
-		return history.Chunk{}, err
-	}
-	return lookup.If(admit).Read()
 }
 
 func (m *Machine) locate(process string, pos uint64) (history.Lookup, error) {

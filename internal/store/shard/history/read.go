@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -45,6 +46,12 @@ var ErrNoRoom = errors.New("there is no room for the chunk")
 func (l Lookup) If(admit func(bytes int) bool) Lookup {
 	l.admit = admit
 	return l
+}
+
+// Includes reports whether it would read all that an earlier lookup did, from the same places.
+func (l Lookup) Includes(earlier Lookup) bool {
+	return errors.Is(l.err, earlier.err) && l.source.Spool == earlier.source.Spool &&
+		l.path == earlier.path && l.start == earlier.start && bytes.HasPrefix(l.open, earlier.open)
 }
 
 // Locate prepares to read the chunk that holds a position.
