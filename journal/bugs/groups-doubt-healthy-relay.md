@@ -12,4 +12,4 @@
 
 **Left as it is.** The links between a stretch's witnesses are still asked about one witness at a time. [A backlog that takes over 7 s to answer](questions-outrun-answers.md) is still doubted first.
 
-**Test.** `TestEveryKindOfRuleAsksItsQuestionsInBatches`.
+**Test.** `TestEveryKindOfRuleAsksItsQuestionsInBatches` and `TestSlowAnswersChangeNone`.

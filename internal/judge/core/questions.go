@@ -16,7 +16,7 @@ import (
 type Want struct {
 	*cause.Question
 	Lacks event.Stamp
-	// Since is at most the judge's time when the candidate was found.
+	// Since is at most the judge's time when the candidate was found. It is 0 once that time is published.
 	Since time.Duration
 	// Unanswered says that the candidate's time is not published, and that it waits to hear even that the event is awaited.
 	Unanswered bool

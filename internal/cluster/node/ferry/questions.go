@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/judge/core/cause"
+	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/store/shard"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -27,6 +28,8 @@ const (
 	unsavedPause, searchPatience = 2 * time.Millisecond, 500 * time.Millisecond
 	// Reviews take at most one part in reviewRest of the shard's time.
 	reviewEvery, reviewRest = 50 * time.Millisecond, 20
+	// lastLook is how long a candidate has waited when it is looked at again, a second before it is due.
+	lastLook = timeline.Patience - time.Second
 	// answersEvery is the least time between two entries of them.
 	answersEvery = 4 * time.Millisecond
 	// A home applies nothing while it takes a call's legs, so mostLegs bounds those. mostOpen bounds the searches, and with them an entry.
@@ -54,6 +57,8 @@ type desk struct {
 	open map[cause.Question]*search
 	// probed has the incarnations for which a review's first search is under way.
 	probed map[event.Stream]bool
+	// lookedAgain is the judge's time up to which the candidates that it found have had their last look.
+	lookedAgain time.Duration
 	// queued and calling are by shard.
 	queued  map[int][]leg
 	calling map[int]bool
@@ -118,7 +123,10 @@ func (im *Importer) keepAsking(ctx context.Context) {
 	for pause := time.Duration(0); ctxtime.Sleep(ctx, pause); {
 		began := time.Now()
 		wants := im.Group.Machine.Wants()
-		d.do(func() { d.review(wants.Lists) })
+		d.do(func() {
+			d.review(wants.Lists)
+			d.lookAgain(wants)
+		})
 		pause = min(max(reviewEvery, reviewRest*time.Since(began)), time.Second)
 	}
 	im.desk.Store(nil)
@@ -212,6 +220,23 @@ func (d *desk) review(lists [][]core.Want) {
 			}
 		}
 	}
+}
+
+// lookAgain makes one more search for each candidate whose patience is nearly over. An answer names only one
+// event that it awaits, and another relay's may have brought a chain since.
+func (d *desk) lookAgain(wants core.Wants) {
+	upTo := wants.Now - lastLook
+	for _, list := range wants.Lists {
+		for _, w := range list {
+			if w.Since == 0 || w.Since <= d.lookedAgain || w.Since > upTo {
+				continue
+			}
+			if s := d.restart(w); s != nil {
+				s.began = s.began.Add(-searchPatience)
+			}
+		}
+	}
+	d.lookedAgain = upTo
 }
 
 // restart begins a search at the later of its events, which is in this shard.

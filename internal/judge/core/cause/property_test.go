@@ -89,28 +89,46 @@ func TestRelaysAndShardsChangeNoAnswer(t *testing.T) {
 	for seed := range truetime.Seeds(24, 56, 85, 1541, 2798) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := drawWorld(seed)
-			whole := coretest.NewRig(t, w.rules(), w.config())
-			for _, h := range w.bySaving() {
-				whole.Put(coretest.FrameOf(h.Event))
-			}
-			restartEvery := []time.Duration{never, 2975 * time.Millisecond}[seed%2]
-			runs := map[string][]verdict.Verdict{"the trace": whole.Finish()}
-			runs["one shard"], runs["three shards"] = newShards(t, w, false).run(restartEvery), newShards(t, w, true).run(restartEvery)
-			want := outcomesOf(t, runs["the trace"])
-			for _, name := range slices.Sorted(maps.Keys(runs)) {
-				w.checkChains(t, name, runs[name])
-				got := outcomesOf(t, runs[name])
-				for _, f := range forms {
-					w.checkTruth(t, name, f, got)
-					w.compare(t, name, f, got, want)
-				}
-				w.show(t, name, runs[name])
-			}
-			if t.Failed() {
-				t.Logf("-run RelaysAndShards -plays 1 -first-play %d -episode N shows more of %v", seed, w)
-			}
+			drawWorld(seed).check(t, []time.Duration{never, 2975 * time.Millisecond}[seed%2])
 		})
+	}
+}
+
+// A rule that asked one question at a time would fall behind by more than its patience.
+func TestSlowAnswersChangeNone(t *testing.T) {
+	for seed := range truetime.Seeds(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := drawWorld(seed)
+			for _, s := range w.senders {
+				s.cut, s.returns, s.restarts = int64(never), 0, false
+			}
+			w.prompt, w.episodes, w.roundTrip = true, 100, 200*time.Millisecond
+			w.check(t, never)
+		})
+	}
+}
+
+func (w *world) check(t *testing.T, restartEvery time.Duration) {
+	w.play()
+	whole := coretest.NewRig(t, w.rules(), w.config())
+	for _, h := range w.bySaving() {
+		whole.Put(coretest.FrameOf(h.Event))
+	}
+	runs := map[string][]verdict.Verdict{"the trace": whole.Finish()}
+	runs["one shard"], runs["three shards"] = newShards(t, w, false).run(restartEvery), newShards(t, w, true).run(restartEvery)
+	want := outcomesOf(t, runs["the trace"])
+	for _, name := range slices.Sorted(maps.Keys(runs)) {
+		w.checkChains(t, name, runs[name])
+		got := outcomesOf(t, runs[name])
+		for _, f := range forms {
+			w.checkTruth(t, name, f, got)
+			w.compare(t, name, f, got, want)
+		}
+		w.show(t, name, runs[name])
+	}
+	if t.Failed() {
+		t.Logf("-plays 1 -first-play SEED -episode N shows more of %v", w)
 	}
 }
 

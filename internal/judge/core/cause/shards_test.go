@@ -18,7 +18,7 @@ const (
 	searchPatience = 500 * time.Millisecond
 )
 
-// shards is one judge for each home, or one for all. Questions are answered as a shard's leader would, a tick after they are raised.
+// shards is one judge for each home, or one for all. Questions are answered as a shard's leader would, a tick or more after they are raised.
 type shards struct {
 	t     *testing.T
 	world *world
@@ -121,6 +121,9 @@ func (s *shards) review() {
 
 // answer reports whether a search is over.
 func (s *shards) answer(o *search) bool {
+	if s.now-o.began < s.world.roundTrip {
+		return false
+	}
 	a := s.follow(o)
 	if a.Awaited && s.now-o.began < searchPatience {
 		return false

@@ -61,6 +61,8 @@ type world struct {
 	fullStamps bool
 	// prompt says that every relay saves everything at once.
 	prompt bool
+	// roundTrip is how long an answer takes at least.
+	roundTrip time.Duration
 	// large says that every group counts as one of over 64, and copies that a relay of another shard is copied, as another rule's member.
 	large, copies bool
 }
@@ -77,6 +79,7 @@ func (w *world) String() string {
 	return text
 }
 
+// drawWorld returns one that has yet to be played.
 func drawWorld(seed uint64) *world {
 	rng := rand.New(rand.NewPCG(seed, 71))
 	w := &world{rng: rng, senders: map[string]*sender{}, episodes: 10 + rng.Int64N(30), fullStamps: rng.IntN(2) == 0, prompt: rng.IntN(4) == 0}
@@ -96,7 +99,6 @@ func drawWorld(seed uint64) *world {
 			w.befall(s)
 		}
 	}
-	w.play()
 	return w
 }
 

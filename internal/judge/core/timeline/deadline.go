@@ -11,6 +11,10 @@ import (
 // releaseInTime is release for the end of a run.
 func (l *Line[W]) releaseInTime(t *Turn, c Court[W]) int64 {
 	g, limit := l.lasting, l.release(t, c)
+	if t.Terms.Finished {
+		// The findings of a trace go on to its end.
+		return limit
+	}
 	last := -1
 	for i := range g.pending {
 		if s := g.pending[i].stretch; g.pending[i].verdict != nil && l.meetsDeadline(t, c, s) {
@@ -33,7 +37,7 @@ func (l *Line[W]) meetsDeadline(t *Turn, c Court[W], s *stretch) bool {
 		} else if s.deadline == 0 || s.deadline == math.MaxInt64 {
 			s.deadline = t.Now + lesserPatience
 		}
-		return s.deadline > 0 && !t.patient(s.deadline)
+		return s.deadline > 0 && t.Now >= s.deadline
 	}
 	nearlyLong := func(k *tip[W]) bool {
 		return k.stretch == s && !k.grows && k.end-s.from+s.reach >= t.Terms.Length-t.Terms.Drift
