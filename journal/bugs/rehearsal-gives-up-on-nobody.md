@@ -15,12 +15,13 @@ If it then meets a frame that its seal shuts out, and that the log does not list
 
 | Not chosen | Why |
 |---|---|
-| Record each seal in the log | The sixth release's logs have no such record, so the rule was needed anyway. |
+| Record every seal in the log | The sixth release's logs have no such record, so the rule was needed anyway. |
 | Fail the rehearsal at such a frame | After `kill -9` of all nodes no newer checkpoint can come, and the shard would stop. |
 | Spare only that process, and try again | A full shard excuses thousands of silences, and each would cost a replay. |
 
 **A first try** watched only for frames of the sealed incarnation. A test then lost a new incarnation's first state, which was dated within the sealed time.
 
-**What is left.** A full shard also seals the processes that keep its history from expiring. A rehearsal lets nothing expire, so it does not follow those seals, and the old fault can show there.
+**A full shard** also seals the processes that keep its history from expiring, and no rule can tell which. So the ticks now record those seals, beside the refusals. Such a tick counts as data, since earlier releases cannot read it.
+Their logs have no such record, which is [a known issue](early-seal-loses-mark.md).
 
-**Tests.** `TestAMemberThatIsGivenUpOnBeforeAHandoverChangesNoViolation`, from this release and from the sixth's own program, and `TestARehearsalGivesUpOnNobodyWhomTheOldJudgeWaitedFor`.
+**Tests.** `TestAMemberThatIsGivenUpOnBeforeAHandoverChangesNoViolation`, from this release and from the sixth's own program, `TestARehearsalGivesUpOnNobodyWhomTheOldJudgeWaitedFor` and `TestARehearsalSealsWhomAFullShardHasSealed`.

@@ -11,7 +11,8 @@ import (
 // has room. So the leader's ticks record its refusals, and a sender hears of one only once it is recorded. A later
 // judge that rehearses the log refuses just those frames, and saves the rest.
 //
-// The date of a change of rules turns on how far the judge had decided, so the ticks record that too.
+// The date of a change of rules turns on how far the judge had decided, so the ticks record that too. So they do
+// a seal for want of room, which turns on what the judge still needed.
 
 // mostRefusals is how many a tick records before it leaves later entries to the next.
 const mostRefusals = 1 << 14
@@ -31,7 +32,7 @@ func (m *Machine) noteRefusals() {
 			s.unrecorded, out.Refuses = append(s.unrecorded, entry.Refusal{Index: out.Index, Frame: frame}), true
 		}
 	}
-	s.From, out.Recorded, out.Unrecorded = out.Index, s.recorded, len(s.unrecorded) > 0 || len(s.floors) > 0
+	s.From, out.Recorded, out.Unrecorded = out.Index, s.recorded, len(s.unrecorded) > 0 || len(s.floors)+len(s.seals) > 0
 }
 
 // Admitted returns the item that a leader's next tick should begin with.
@@ -43,9 +44,13 @@ func (m *Machine) Admitted() entry.Admitted {
 	if len(s.unrecorded) > mostRefusals {
 		through = s.unrecorded[mostRefusals].Index
 	}
+	if len(s.seals) > mostRefusals {
+		through = min(through, s.seals[mostRefusals].Index)
+	}
 	return entry.Admitted{
 		Judge: m.config.Judge.Version, Through: through, Refused: slices.Clone(s.unrecorded[:s.countThrough(through)]),
 		Floors: slices.DeleteFunc(slices.Clone(s.floors), func(f entry.Floor) bool { return f.Index > through }),
+		Seals:  slices.DeleteFunc(slices.Clone(s.seals), func(seal entry.Seal) bool { return seal.Index > through }),
 	}
 }
 
@@ -61,7 +66,13 @@ func (s *succession) record(through uint64) {
 	s.change(func() {
 		s.recorded, s.unrecorded = max(s.recorded, through), s.unrecorded[s.countThrough(through):]
 		s.floors = slices.DeleteFunc(s.floors, func(f entry.Floor) bool { return f.Index <= through })
+		s.seals = slices.DeleteFunc(s.seals, func(seal entry.Seal) bool { return seal.Index <= through })
 	})
+}
+
+func (m *Machine) noteSeal(process string) {
+	s := &m.succession
+	s.change(func() { s.seals = append(s.seals, entry.Seal{Index: m.outcome.Index, Process: process}) })
 }
 
 // floorOfChange returns how far the judge in charge had decided at the present entry. If the log does not say, it is the machine's own floor.

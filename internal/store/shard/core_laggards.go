@@ -96,6 +96,9 @@ func (j *coreJudge) movePast(l core.Laggard, lets *core.Expiry) {
 func (j *coreJudge) dismiss(l core.Laggard, silence time.Duration, lets *core.Expiry) {
 	s := j.senders.Find(l.Name)
 	if s != nil && j.senders.SilenceOf(s) >= silence {
+		if !s.GivenUp && !j.m.copies(s.Name) {
+			j.m.noteSeal(s.Name)
+		}
 		j.abandon(s, silence)
 	}
 	switch {

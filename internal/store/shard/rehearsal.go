@@ -28,6 +28,8 @@ type rehearsal struct {
 	refused map[entry.Refusal]bool
 	// dated has the recorded floors of changes of rules, by entry.
 	dated map[uint64]int64
+	// sealed has the recorded seals, by entry.
+	sealed map[uint64][]string
 	// gaveUp has the shard's own streams that it has sealed. former is the version of the judge whose entries it applies.
 	gaveUp map[event.Stream]bool
 	former int
@@ -60,7 +62,7 @@ func (m *Machine) beginRehearsal() {
 	_, last := m.verdicts.Bounds()
 	m.rehearsal = &rehearsal{
 		refused: map[entry.Refusal]bool{}, dated: map[uint64]int64{}, newest: m.succession.From, began: m.retention.now, fence: m.newFence(), fenced: last,
-		gaveUp: map[event.Stream]bool{},
+		sealed: map[uint64][]string{}, gaveUp: map[event.Stream]bool{},
 	}
 	m.routeVerdicts()
 }
@@ -98,6 +100,11 @@ func (m *Machine) rehearse(index uint64, data []byte, first any) error {
 	}
 	for _, floor := range admitted.Floors {
 		r.dated[floor.Index] = floor.Label
+	}
+	for _, seal := range admitted.Seals {
+		if seal.Index > r.newest {
+			r.sealed[seal.Index] = append(r.sealed[seal.Index], seal.Process)
+		}
 	}
 	return m.rehearseThrough(admitted.Through)
 }
@@ -288,7 +295,7 @@ func (m *Machine) endRehearsal(index uint64, handover []byte) error {
 		m.noteLeader(m.decoder.ID.Origin)
 	}
 	r := m.rehearsal
-	newest := &seam{fence: r.fence, index: index, last: last, at: m.retention.now}
+	newest := &seam{fence: r.fence, index: index, at: m.retention.now}
 	m.oweGaps(r.fence, r.lost)
 	patrols := m.mayMissGiveUps()
 	m.rehearsal, m.seams = nil, append(m.seams, newest)

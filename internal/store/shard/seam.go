@@ -9,7 +9,6 @@ import (
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
-	"github.com/skewmon/skewmon/internal/model/standing"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/fence"
 )
@@ -17,16 +16,16 @@ import (
 const (
 	seamVersion = serial.Seventh
 	// Some predicates never pass a fence, since they have ended. It is taken down once it has stood
-	// this long, if all that run have passed it or the verdicts before it have expired.
+	// this long, if all that run have passed it.
 	seamLasts = 10 * time.Minute
 )
 
 // seam is where a handover has joined two judges' verdicts.
 type seam struct {
 	fence *fence.Fence
-	// index is the handover's entry, last the verdict before it, and at the log's time then.
-	index, last uint64
-	at          time.Duration
+	// index is the handover's entry, and at the log's time then.
+	index uint64
+	at    time.Duration
 	// settledAt is when the fence last saw how far the judge had come.
 	settledAt time.Duration
 	// emit takes what the fence lets through.
@@ -69,8 +68,7 @@ func (m *Machine) settleSeams() {
 		}
 		frontiers, _ := m.judge.frontiers()
 		s.fence.Settle(frontiers, m.decidedByRule(), s.emit)
-		reached := s.fence.Reached()
-		if mayEnd && !slices.ContainsFunc(frontiers, func(f standing.Frontier) bool { return !f.Lingers && f.Unpublished.From < reached }) {
+		if mayEnd && !s.fence.Awaits(frontiers) {
 			s.fence = m.newFence()
 		}
 	}
@@ -107,10 +105,7 @@ func (m *Machine) dropSeams() {
 		return
 	}
 	m.settleSeams()
-	expired, _ := m.verdicts.Bounds()
-	m.seams = slices.DeleteFunc(m.seams, func(s *seam) bool {
-		return s.fence.Passed() || expired >= s.last && m.retention.now-s.at >= seamLasts
-	})
+	m.seams = slices.DeleteFunc(m.seams, func(s *seam) bool { return s.fence.Passed() })
 	m.routeVerdicts()
 }
 
@@ -153,7 +148,9 @@ func (m *Machine) visitSeams(c *serial.Codec) {
 			*at = &seam{fence: m.newFence()}
 		}
 		s := *at
-		serial.Ints(c, &s.index, &s.last)
+		if serial.Ints(c, &s.index); !c.Since(serial.Seventh) {
+			serial.Ints(c, new(uint64))
+		}
 		serial.Ints(c, &s.at)
 		if c.Since(2) {
 			serial.Ints(c, &s.settledAt)

@@ -51,10 +51,11 @@ type Standing struct {
 type succession struct {
 	mu sync.Mutex
 	Standing
-	// unrecorded lists the refusals after entry recorded, and floors the changes of rules. See admitted.go.
+	// unrecorded lists the refusals after entry recorded, floors the changes of rules, and seals the early seals. See admitted.go.
 	recorded   uint64
 	unrecorded []entry.Refusal
 	floors     []entry.Floor
+	seals      []entry.Seal
 	// awaitsChange says that entry Changed is yet to be applied, and that what comes of it or of one before may turn on the judge.
 	awaitsChange bool
 }
@@ -156,10 +157,13 @@ func (m *Machine) outdated(format string, args ...any) error {
 
 func (m *Machine) appendSuccession(b []byte) []byte {
 	s := &m.succession
-	a := entry.Admitted{Judge: s.InCharge, Through: s.From, Refused: s.unrecorded, Floors: s.floors}
-	b = a.AppendFloors(a.Append(b))
+	a := entry.Admitted{Judge: s.InCharge, Through: s.From, Refused: s.unrecorded, Floors: s.floors, Seals: s.seals}
+	b = a.AppendSeals(a.AppendFloors(a.Append(b)))
 	return m.appendSeams(varint.AppendUints(b, s.Since, s.Changed, s.recorded))
 }
+
+// sixthState is the sixth release's stateVersion.
+const sixthState = 10
 
 // readSuccession follows the opening of the batches.
 func (m *Machine) readSuccession(r *varint.Reader, version byte) error {
@@ -167,13 +171,16 @@ func (m *Machine) readSuccession(r *varint.Reader, version byte) error {
 	if version > bridgeState {
 		a.ReadFloors(r)
 	}
+	if version > sixthState {
+		a.ReadSeals(r)
+	}
 	role := Judging
 	if a.Judge != 0 && a.Judge != m.config.Judge.Version {
 		role = Rehearsing
 	}
 	s.change(func() {
 		s.Standing = Standing{Role: role, From: a.Through, Since: r.Uint(), Changed: r.Uint()}
-		s.recorded, s.unrecorded, s.floors, s.awaitsChange = r.Uint(), a.Refused, a.Floors, false
+		s.recorded, s.unrecorded, s.floors, s.seals, s.awaitsChange = r.Uint(), a.Refused, a.Floors, a.Seals, false
 	})
 	m.batches.handOver(s.Since)
 	if err := m.putInCharge(a.Judge); err != nil {

@@ -252,7 +252,7 @@ func (m *Machine) inheritSeam(u *unfinished, senders *senders.Table, cutAt map[s
 		}
 	}
 	m.oweGaps(f, u.lost)
-	m.seams = []*seam{{fence: f, index: m.succession.From, last: last, at: m.retention.now}}
+	m.seams = []*seam{{fence: f, index: m.succession.From, at: m.retention.now}}
 	m.routeVerdicts()
 	return nil
 }

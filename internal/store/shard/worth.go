@@ -22,8 +22,8 @@ func Appraise(data []byte) replica.Worth {
 		case *entry.Frame, *entry.Rules, *entry.Retire:
 			return replica.Data
 		case *entry.Admitted:
-			// They complete a change of rules. Nor can the fifth release read them, and all replicas must agree.
-			if len(item.Floors) > 0 {
+			// Earlier releases cannot read these, and all replicas must agree. Floors also complete a change of rules.
+			if len(item.Floors)+len(item.Seals) > 0 {
 				return replica.Data
 			}
 		}

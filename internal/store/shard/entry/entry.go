@@ -86,6 +86,8 @@ const (
 	// tagFloors gives the Floors of the Admitted before it.
 	tagFloors
 	tagAnswers
+	// tagSeals gives the Seals of the Admitted before it.
+	tagSeals
 )
 
 // Grain is the step, in nanoseconds, to which bounds are best rounded. Others

@@ -113,4 +113,6 @@ package entry
 //	0xa7  Floors: for the Admitted before it, each change of rules up to there:
 //	      how many entries earlier, and how far the judge had then decided.
 //	0xa8  Answers: what other shards have found of some chains of messages, as
-//	      package cause writes it. Only the seventh judge is given them.
+//	      package cause writes it. Judges before the seventh are never given them.
+//	0xa9  Seals: for the Admitted before it, the processes that were sealed for want
+//	      of room: how many entries earlier, and which. From the eighth judge on.

@@ -24,6 +24,13 @@ type Admitted struct {
 	Through uint64
 	Refused []Refusal
 	Floors  []Floor
+	Seals   []Seal
+}
+
+// Seal names a process on which the judge gave up at an entry's tick, before max_silence, since it kept history from expiring.
+type Seal struct {
+	Index   uint64
+	Process string
 }
 
 // Floor is the earliest Label from which the judge could apply the change of rules in an entry.
@@ -52,15 +59,42 @@ func (b *Builder) Admitted(a Admitted) {
 	if b.b = a.Append(append(b.b, tagAdmitted)); len(a.Floors) > 0 {
 		b.b = a.AppendFloors(append(b.b, tagFloors))
 	}
+	if len(a.Seals) > 0 {
+		b.b = a.AppendSeals(append(b.b, tagSeals))
+	}
 }
 
 func readAdmittedItem(r *varint.Reader) *Admitted {
 	a := ReadAdmitted(r)
-	if ahead := *r; ahead.Len() > 0 && ahead.Byte() == tagFloors {
-		r.Byte()
+	if takeTag(r, tagFloors) {
 		a.ReadFloors(r)
 	}
+	if takeTag(r, tagSeals) {
+		a.ReadSeals(r)
+	}
 	return a
+}
+
+// takeTag reads a tag, if it is next.
+func takeTag(r *varint.Reader, tag byte) bool {
+	ahead := *r
+	return ahead.Len() > 0 && ahead.Byte() == tag && r.Byte() == tag
+}
+
+// AppendSeals appends the form that ReadSeals reads.
+func (a Admitted) AppendSeals(b []byte) []byte {
+	b = varint.AppendUints(b, uint64(len(a.Seals)))
+	for _, s := range a.Seals {
+		b = varint.AppendBytes(varint.AppendUints(b, a.Through-s.Index), s.Process)
+	}
+	return b
+}
+
+// ReadSeals reads what AppendSeals wrote.
+func (a *Admitted) ReadSeals(r *varint.Reader) {
+	for range r.Count() {
+		a.Seals = append(a.Seals, Seal{a.Through - r.Uint(), r.Text()})
+	}
 }
 
 // AppendFloors appends the form that ReadFloors reads.
@@ -79,7 +113,7 @@ func (a *Admitted) ReadFloors(r *varint.Reader) {
 	}
 }
 
-// Append appends the form that ReadAdmitted reads. That is the fifth release's, and has no Floors.
+// Append appends the form that ReadAdmitted reads. That is the fifth release's, and has no Floors or Seals.
 func (a Admitted) Append(b []byte) []byte {
 	b = varint.AppendUints(b, uint64(a.Judge), a.Through, uint64(len(a.Refused)))
 	for _, f := range a.Refused {

@@ -119,6 +119,33 @@ func (f *Fence) precedesRepeat(p post, v *verdict.Verdict) bool {
 	return saved != nil && !saved.cited
 }
 
+// Awaits reports whether any running predicate may yet publish time that is saved.
+func (f *Fence) Awaits(frontiers []standing.Frontier) bool {
+	// A group may go on under other members, and a member's quiet pairs have no posts.
+	ofGroups, ofMembers := map[string]int64{}, map[[2]string]int64{}
+	for _, p := range f.posts {
+		if reached, known := ofGroups[p.rule]; f.form(p.rule)&Wide != 0 && (!known || p.reached > reached) {
+			ofGroups[p.rule] = p.reached
+		}
+	}
+	for _, g := range f.groups {
+		for _, m := range g.Members {
+			if reached, known := ofMembers[[2]string{g.Rule, m.Name}]; !known || min(m.To, m.Settled) > reached {
+				ofMembers[[2]string{g.Rule, m.Name}] = min(m.To, m.Settled)
+			}
+		}
+	}
+	return slices.ContainsFunc(frontiers, func(at standing.Frontier) bool {
+		of := &verdict.Predicate{Rule: at.Rule, Processes: at.Processes}
+		reached, known := ofGroups[at.Rule]
+		if at.Group {
+			reached, known = ofMembers[[2]string{at.Rule, at.Processes[0]}]
+		}
+		from := at.Unpublished.From
+		return !at.Lingers && (known && from < reached || from < f.withDone(f.postOf(of), of).reached)
+	})
+}
+
 // Unsettled reports whether Settle may have something to publish.
 func (f *Fence) Unsettled() bool {
 	for _, p := range f.posts {
