@@ -178,7 +178,9 @@ func (j *Judge) closedTo(name string) int64 {
 
 // tidy puts away what is finished, so that the judge's state follows what is undecided and not what is kept.
 func (j *Judge) tidy() {
-	j.forgetAnswers()
+	if j.forgetAnswers(); j.now > earlierKept {
+		clear(j.earlier)
+	}
 	j.retire()
 	for _, r := range j.rules {
 		j.forgetAmendments(r)

@@ -48,6 +48,7 @@ func (j *Judge) newRule(v *version, name string) *rule {
 	base := kernel.Roster{Rule: compiled, Env: env, Index: j.store.AddRule(compiled), Hold: column.Dusk, Front: column.Dusk, Ready: column.Dawn, Heard: column.Dawn, Pace: kernel.Slice}
 	base.Terms = termsOf(&base)
 	base.GoesOn = r.goesOn
+	base.HeldSince = func(p *verdict.Predicate, label int64) int64 { return j.earlier.heldSince(compiled, p, label) }
 	if base.Over == rules.All {
 		r.kernel = counts.New(base)
 	} else {

@@ -70,9 +70,9 @@ func (s *succession) record(through uint64) {
 	})
 }
 
-func (m *Machine) noteSeal(process string) {
+func (m *Machine) noteSeal(process string, until int64) {
 	s := &m.succession
-	s.change(func() { s.seals = append(s.seals, entry.Seal{Index: m.outcome.Index, Process: process}) })
+	s.change(func() { s.seals = append(s.seals, entry.Seal{Index: m.outcome.Index, Process: process, Until: until}) })
 }
 
 // floorOfChange returns how far the judge in charge had decided at the present entry. If the log does not say, it is the machine's own floor.

@@ -97,7 +97,7 @@ func (j *coreJudge) dismiss(l core.Laggard, silence time.Duration, lets *core.Ex
 	s := j.senders.Find(l.Name)
 	if s != nil && j.senders.SilenceOf(s) >= silence {
 		if !s.GivenUp && !j.m.copies(s.Name) {
-			j.m.noteSeal(s.Name)
+			j.m.noteSeal(s.Name, j.waitedUntil(s))
 		}
 		j.abandon(s, silence)
 	}

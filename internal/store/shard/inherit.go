@@ -40,6 +40,14 @@ func (j *coreJudge) inherit(config core.Config, part []byte) error {
 	left.addLateMembers(j.newest)
 	left.whole = j.furthestBack(left)
 	config.From, config.Whole = left.from(), left.floor()
+	for _, t := range old.Tasks {
+		for _, held := range t.Short {
+			if t.Wide {
+				t.Processes = nil
+			}
+			config.Stretches = append(config.Stretches, core.Stretch{Rule: t.Rule, Pair: t.Processes, Range: held})
+		}
+	}
 	r := replayer{j: j}
 	if r.sets, err = j.beginWith(config, left); err != nil {
 		return err

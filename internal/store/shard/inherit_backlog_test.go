@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -194,5 +195,38 @@ func TestAMemberIsJudgedFromAStateThatIsOlderThanItsKeptEvents(t *testing.T) {
 	s, got := takeoverCase{"over: all, processes: [p*], when: p.channel == 0", 3, 2, 40, 3}.story(t, 19, false), newFollowed()
 	if s.lead(s.onFifth(t, s.checkpoint, s.killed, got.note), s.killed, got.note); len(got.holes) > 0 || len(got.violations) == 0 {
 		t.Errorf("the violations are %v, and the holes %q", got.violations, got.holes)
+	}
+}
+
+func TestAStretchOutlastsItsFirstEventsAndAnUpgradeFromTheFifthRelease(t *testing.T) {
+	t.Parallel()
+	for name, rule := range map[string]string{
+		"pair":  "over: pairs, when: a.channel > 0 && b.channel > 0",
+		"all":   "over: all, when: p.channel > 0",
+		"count": "over: all, at_least: 2, when: p.channel > 0",
+	} {
+		for seconds, want := range map[int]int{58: 0, 62: 1} {
+			t.Run(fmt.Sprint(name, " for ", seconds), func(t *testing.T) {
+				t.Parallel()
+				s, killed := newBacklogStory(t, "1h", "{name: r, processes: [a, b], for: 60s, "+rule+"}"), 0
+				s.retain = 2 * time.Second
+				hold := func(channel uint64) {
+					s.set("a", channel)
+					s.set("b", min(channel, 1))
+					s.pass(time.Second)
+				}
+				hold(0)
+				for second := range seconds {
+					if hold(uint64(1 + second)); second == 45 {
+						killed = len(s.acts)
+					}
+				}
+				hold(0)
+				s.pass(10 * time.Second)
+				if got := slices.DeleteFunc(s.upgraded(t, killed, killed), func(v verdict.Verdict) bool { return !violated(&v) }); len(got) != want {
+					t.Errorf("there are %d violations, want %d", len(got), want)
+				}
+			})
+		}
 	}
 }

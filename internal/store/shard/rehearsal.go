@@ -29,7 +29,7 @@ type rehearsal struct {
 	// dated has the recorded floors of changes of rules, by entry.
 	dated map[uint64]int64
 	// sealed has the recorded seals, by entry.
-	sealed map[uint64][]string
+	sealed map[uint64][]entry.Seal
 	// gaveUp has the shard's own streams that it has sealed. former is the version of the judge whose entries it applies.
 	gaveUp map[event.Stream]bool
 	former int
@@ -62,7 +62,7 @@ func (m *Machine) beginRehearsal() {
 	_, last := m.verdicts.Bounds()
 	m.rehearsal = &rehearsal{
 		refused: map[entry.Refusal]bool{}, dated: map[uint64]int64{}, newest: m.succession.From, began: m.retention.now, fence: m.newFence(), fenced: last,
-		sealed: map[uint64][]string{}, gaveUp: map[event.Stream]bool{},
+		sealed: map[uint64][]entry.Seal{}, gaveUp: map[event.Stream]bool{},
 	}
 	m.routeVerdicts()
 }
@@ -103,7 +103,7 @@ func (m *Machine) rehearse(index uint64, data []byte, first any) error {
 	}
 	for _, seal := range admitted.Seals {
 		if seal.Index > r.newest {
-			r.sealed[seal.Index] = append(r.sealed[seal.Index], seal.Process)
+			r.sealed[seal.Index] = append(r.sealed[seal.Index], seal)
 		}
 	}
 	return m.rehearseThrough(admitted.Through)

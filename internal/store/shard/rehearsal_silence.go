@@ -28,9 +28,9 @@ func (m *Machine) repeatSeals() {
 	if r == nil {
 		return
 	}
-	for _, process := range r.sealed[m.outcome.Index] {
-		if s := m.senders.Find(process); s != nil {
-			m.judge.giveUp(s)
+	for _, seal := range r.sealed[m.outcome.Index] {
+		if s := m.senders.Find(seal.Process); s != nil {
+			m.judge.giveUpAt(s, seal.Until)
 		}
 	}
 	delete(r.sealed, m.outcome.Index)

@@ -170,6 +170,8 @@ type Terms struct {
 	Since, Until int64
 	// GoesOn reports whether the next one may have a predicate's members too, so that a stretch which is cut short may go on under it.
 	GoesOn func(*verdict.Predicate) bool
+	// HeldSince, if set, returns the label from which an earlier judge had a stretch that is found at another, or else the same.
+	HeldSince func(p *verdict.Predicate, label int64) int64
 	// Violations that begin within Storm may fold. So may unlikely ones within Drizzle.
 	Storm, Drizzle event.Range
 	// Newest is the greatest label that is saved.

@@ -208,6 +208,9 @@ func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stret
 	if cutOff {
 		s.origin, s.excuse = f.From-t.Terms.Length, gap
 	}
+	if t.Terms.HeldSince != nil && !t.Late {
+		s.from = t.Terms.HeldSince(t.Predicate, s.from)
+	}
 	g.stretches = append(g.stretches, s)
 	return s
 }

@@ -115,4 +115,5 @@ package entry
 //	0xa8  Answers: what other shards have found of some chains of messages, as
 //	      package cause writes it. Judges before the seventh are never given them.
 //	0xa9  Seals: for the Admitted before it, the processes that were sealed for want
-//	      of room: how many entries earlier, and which. From the eighth judge on.
+//	      of room: how many entries earlier, which, and until when. From the eighth
+//	      judge on.

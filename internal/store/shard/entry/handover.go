@@ -31,6 +31,8 @@ type Admitted struct {
 type Seal struct {
 	Index   uint64
 	Process string
+	// Until is the label at which its gap ends.
+	Until int64
 }
 
 // Floor is the earliest Label from which the judge could apply the change of rules in an entry.
@@ -85,7 +87,7 @@ func takeTag(r *varint.Reader, tag byte) bool {
 func (a Admitted) AppendSeals(b []byte) []byte {
 	b = varint.AppendUints(b, uint64(len(a.Seals)))
 	for _, s := range a.Seals {
-		b = varint.AppendBytes(varint.AppendUints(b, a.Through-s.Index), s.Process)
+		b = varint.AppendInts(varint.AppendBytes(varint.AppendUints(b, a.Through-s.Index), s.Process), s.Until)
 	}
 	return b
 }
@@ -93,7 +95,7 @@ func (a Admitted) AppendSeals(b []byte) []byte {
 // ReadSeals reads what AppendSeals wrote.
 func (a *Admitted) ReadSeals(r *varint.Reader) {
 	for range r.Count() {
-		a.Seals = append(a.Seals, Seal{a.Through - r.Uint(), r.Text()})
+		a.Seals = append(a.Seals, Seal{a.Through - r.Uint(), r.Text(), r.Int()})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -31,6 +32,7 @@ type predicate struct {
 	pending, newest int64
 	// stands says that the latter is a violation that may go on.
 	stands bool
+	short  []event.Range
 	// partial says that it can judge while some member has yet to begin.
 	partial bool
 }
@@ -92,7 +94,7 @@ func (c *checkpoint) predicate(kind int64) {
 
 // task reports whether any time is left.
 func (p *predicate) task(late, onlyPending bool) (Task, bool) {
-	t := Task{Wide: p.rule.Over == rules.All, Late: late, Begun: p.begun, Said: p.begun && p.newest != math.MinInt64, Stands: math.MinInt64}
+	t := Task{Wide: p.rule.Over == rules.All, Late: late, Begun: p.begun, Said: p.begun && p.newest != math.MinInt64, Stands: math.MinInt64, Short: p.short}
 	if p.stands && !late {
 		t.Stands = p.newest
 	}
@@ -257,11 +259,13 @@ func (c *checkpoint) stretches(p *predicate) {
 	for range c.count() {
 		violated := verdict.Status(c.int()) == verdict.Violated
 		c.skip("1 s")
-		from := c.int()
-		c.ints(8)
+		from, to := c.int(), c.int()
+		c.ints(7)
 		const live, published = 3, 6
 		if f := c.flags(); !f.has(published) {
-			p.pending = min(p.pending, from)
+			if p.pending = min(p.pending, from); f.has(live) && violated {
+				p.short = append(p.short, event.Range{Lo: from, Hi: to})
+			}
 		} else if f.has(live) && violated {
 			p.stands = true
 		}

@@ -115,6 +115,8 @@ type Task struct {
 	Begun, Said bool
 	// Stands is the date of its last verdict, if that is a violation which may go on, or else math.MinInt64.
 	Stands int64
+	// Short has the time of each stretch that goes on, and is too short to be published yet.
+	Short []event.Range
 }
 
 // Holds reports whether a judge's part of a checkpoint is of an earlier release than today's judge.
