@@ -26,11 +26,10 @@ func checkKinds(current shard.Rules, next map[string]bool, forgotten []string) e
 
 // forgottenAmong lists the names whose verdicts have outlived all the versions that had them.
 func (h *held) forgottenAmong(names []string) (forgotten []string) {
-	known, log := new(h.Machine.Rules()).Wide(), h.Machine.Verdicts()
-	expired, _ := log.Bounds()
-	for _, count := range log.Counts() {
+	known := new(h.Machine.Rules()).Wide()
+	for _, count := range h.Machine.Verdicts().Counts() {
 		_, kept := known[count.Rule]
-		if !kept && slices.Contains(names, count.Rule) && h.Machine.LastVerdict(api.Filter{Rules: []string{count.Rule}}) > expired {
+		if !kept && slices.Contains(names, count.Rule) && h.Machine.KeepsVerdictsOf(count.Rule) {
 			forgotten = append(forgotten, count.Rule)
 		}
 	}

@@ -130,7 +130,11 @@ func (m *Machine) restore(state []byte) (err error) {
 	m.retention.read(&r)
 	m.gauges.eras.Store(new(readEras(&r)))
 	m.history = history.Open(history.Source{Log: m.store.Log, Spool: m.spools[historySpool], Streams: &m.streams}, &r)
-	if err := m.verdicts.Open(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {
+	openVerdicts := m.verdicts.OpenSixth
+	if version > 10 {
+		openVerdicts = m.verdicts.Open
+	}
+	if err := openVerdicts(m.spools[verdictSpool], m.spools[predicateSpool], &r); err != nil {
 		return err
 	}
 	m.batches.open(&r, &m.verdicts)

@@ -13,9 +13,9 @@ package shard
 //	             over the violations that lasted more than 250 ms. The newest 32
 //	             blocks also stay in memory, shared by all subscribers. A large
 //	             group's quiet pairs are one block a second, which takes a range
-//	             of ordinals.
-//	predicates-  What verdicts repeat: the rule, processes, epsilon,
-//	             incarnations and field names.
+//	             of ordinals. The sealed tables of predicates, in pages.
+//	predicates-  The open table of what verdicts repeat: the rule, processes,
+//	             epsilon, incarnations and field names.
 //	totals-      Pages of each predicate's sums for a minute, their lists of
 //	             names, and a tree over their times whose nodes have the sums of
 //	             32 children.
@@ -26,4 +26,4 @@ package shard
 // version of them all. It holds cursors and the right edge of each B-tree, and
 // no events, so neither it nor memory grows with the length of the history.
 // They follow the names that are not yet forgotten, and the predicates that run
-// or have a verdict that is kept.
+// or have lately had a verdict.

@@ -4,10 +4,16 @@ import (
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
-// LastVerdict returns the ordinal of the newest verdict whose predicate the filter accepts.
+// LastVerdict returns the ordinal of the newest verdict whose predicate the filter accepts, or a later one.
 func (m *Machine) LastVerdict(filter verdictlog.Filter) (ordinal uint64) {
 	m.look(func() { ordinal = m.verdicts.LastUse(filter) })
 	return ordinal
+}
+
+// KeepsVerdictsOf reports whether any of a rule's have yet to expire.
+func (m *Machine) KeepsVerdictsOf(rule string) (keeps bool) {
+	m.look(func() { keeps = m.verdicts.KeepsRule(rule) })
+	return keeps
 }
 
 // Running lists the processes that have saved events and have not left.

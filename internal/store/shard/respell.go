@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -29,8 +27,7 @@ func (m *Machine) catchUpFor(v *entry.Verdicts) (err error) {
 
 // respell writes the rehearsal's findings in the place of a stretch, and fails unless the checksum agrees.
 func (m *Machine) respell(s verdictlog.Stretch, replaced uint64) error {
-	nothing, err := m.verdicts.Export(s.After, s.After, 0)
-	if err := cmp.Or(err, m.verdicts.Overwrite(nothing, replaced)); err != nil {
+	if err := m.verdicts.MakeWayFor(s, replaced); err != nil {
 		return err
 	}
 	missing := func() uint64 {

@@ -368,10 +368,20 @@ func (x *Index) Divide(shard int, leaves func(rule string, processes []string) b
 // Idle groups may take idleCoverageBytes to remember what they have counted, and idle pairs as much. Each takes about predicateBytes besides.
 const idleCoverageBytes, predicateBytes = 1 << 20, 512
 
+// shedCoverageBytes takes its place in Shed, which comes sooner, while more late verdicts are still to be expected.
+const shedCoverageBytes = 64 << 20
+
+// Shed writes all the totals and drops the idle predicates, for when many have come and gone since Tick last did.
+func (x *Index) Shed() {
+	x.write(minutes, past.Period{})
+	x.write(fine, past.Period{})
+	x.forgetIdle(shedCoverageBytes)
+}
+
 // forgetIdle drops the idle predicates for which there is no need or no room.
-func (x *Index) forgetIdle() {
+func (x *Index) forgetIdle(room int) {
 	expired, _ := x.log.Bounds()
-	groupRoom, pairRoom := idleCoverageBytes, idleCoverageBytes
+	groupRoom, pairRoom := room, room
 	var unexpired []*predicate
 	gone := map[*predicate]bool{}
 	for _, p := range slices.Backward(x.predicates) {

@@ -65,7 +65,7 @@ func (x *Index) Tick(now time.Duration, present int64, limits Limits) {
 		t.roll(limits)
 		x.write(minutes, unsettled)
 		x.write(fine, unsettled)
-		x.forgetIdle()
+		x.forgetIdle(idleCoverageBytes)
 	}
 	if now-x.totals[fine].wrote >= writeFineEvery && x.totals[fine].unwritten > 0 {
 		x.totals[fine].wrote = now

@@ -29,8 +29,13 @@ type counters struct {
 	rules map[string]*tally
 }
 
-func (c *counters) tally(rule string) *tally {
+func countedAs(rule string) string {
 	rule, _, _ = strings.Cut(rule, "/via/")
+	return rule
+}
+
+func (c *counters) tally(rule string) *tally {
+	rule = countedAs(rule)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.rules[rule] == nil {

@@ -17,21 +17,52 @@ type Found struct {
 	Verdict verdict.Verdict
 }
 
-// LastUse returns the ordinal of the newest verdict, of any kind, whose predicate
-// the filter accepts. It must not run at the same time as the writer.
-func (l *Log) LastUse(filter Filter) (ordinal uint64) {
-	for number, s := range l.table.slots {
-		if s != nil && l.table.lastUsed[number] > ordinal && filter.Predicate(s.predicate) {
-			ordinal = l.table.lastUsed[number]
+// LastUse returns the ordinal of the newest verdict, of any kind, whose predicate the filter accepts, or else
+// that at which the sealed generations end. It must not run at the same time as the writer.
+func (l *Log) LastUse(filter Filter) uint64 {
+	return lastUse(l.table.slots, l.table.lastUsed, l.generation, filter.Predicate)
+}
+
+// KeepsRule reports whether any verdict of a rule has yet to expire, but for the spans of quiet pairs.
+// It must not run at the same time as the writer.
+func (l *Log) KeepsRule(rule string) bool {
+	t := &l.table
+	return lastUse(t.slots, t.lastUsed, t.sealedRules[rule], func(p *verdict.Predicate) bool { return countedAs(p.Rule) == rule }) > l.expired
+}
+
+// lastUse returns the newest use of an accepted slot, or an ordinal if that is later.
+func lastUse(slots []*slot, lastUsed []uint64, ordinal uint64, accepts func(*verdict.Predicate) bool) uint64 {
+	for number, s := range slots {
+		if s != nil && lastUsed[number] > ordinal && accepts(s.predicate) {
+			ordinal = lastUsed[number]
 		}
 	}
 	return ordinal
+}
+
+// lastSealedUse is LastUse for the sealed generation of a verdict, and also returns that generation. It may stop early if ctx ends.
+func (l *Log) lastSealedUse(ctx context.Context, filter Filter, ordinal uint64) (last, generation uint64, _ error) {
+	_, slots, err := l.blockAfter(ordinal - 1)
+	if err != nil || slots.sealed == nil {
+		return ordinal, slots.generation, err
+	}
+	last = slots.generation
+	for i := range slots.sealed.pages {
+		p, err := slots.sealed.readPage(i)
+		if err != nil || ctx.Err() != nil {
+			return ordinal, slots.generation, err
+		}
+		last = lastUse(p.slots, p.lastUsed, last, filter.Predicate)
+	}
+	return last, slots.generation, nil
 }
 
 // Newest returns up to limit of the verdicts that the filter accepts, newest first,
 // from those after one ordinal and up to another. When ctx ends it returns what it
 // has, and says that the search was cut short. It leaves out extensions, and the spans of quiet pairs.
 func (l *Log) Newest(ctx context.Context, filter Filter, after, upTo uint64, limit int) (found []Found, cut bool, err error) {
+	// The tables after this ordinal have been searched.
+	searched := upTo
 	for stretch := uint64(shortestStretch); len(found) < limit; stretch = min(2*stretch, longestStretch) {
 		expired, _ := l.Bounds()
 		floor := max(after, expired)
@@ -42,6 +73,15 @@ func (l *Log) Newest(ctx context.Context, filter Filter, after, upTo uint64, lim
 		case <-ctx.Done():
 			return found, true, nil
 		default:
+		}
+		if stretch == longestStretch && upTo <= searched {
+			// Such verdicts are rare, so a table may show that there are none for a long way.
+			last, generation, err := l.lastSealedUse(ctx, filter, upTo)
+			if err != nil && !errors.Is(err, ErrExpired) {
+				return nil, false, err
+			}
+			upTo, searched = min(upTo, last), generation
+			continue
 		}
 		from := upTo - min(stretch, upTo-floor)
 		some, from, err := l.lastOf(filter, from, upTo, limit-len(found))

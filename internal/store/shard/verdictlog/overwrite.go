@@ -2,6 +2,7 @@ package verdictlog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -15,25 +16,69 @@ const mostSlots = 1 << 28
 // Overwrite puts a stretch in the place of the verdicts from its start up to ordinal replaced. The later ones
 // then follow it. None of them may be released. It changes nothing if it returns varint.ErrMalformed.
 func (l *Log) Overwrite(s Stretch, replaced uint64) error {
-	l.Publish()
 	c, err := s.read()
-	if err != nil || !l.table.resolves(&c) {
+	if err != nil {
 		return varint.ErrMalformed
 	}
-	var own []piece
-	collect := func(p *piece, _ []*slot) bool {
-		own = append(own, *p)
+	return l.overwrite(s.After, &c, replaced)
+}
+
+// MakeWayFor is Overwrite with none of the stretch's verdicts, which Append is to add. The stretch may be Summed.
+func (l *Log) MakeWayFor(s Stretch, replaced uint64) error {
+	_, generation := readForm(new(varint.NewReader(s.Data)))
+	if generation > s.After {
+		return varint.ErrMalformed
+	}
+	return l.overwrite(s.After, &contents{generation: generation}, replaced)
+}
+
+// ownPiece is one that is cut off the log, with a slot for each of its labels.
+type ownPiece struct {
+	piece
+	slots []*slot
+}
+
+// collect appends the pieces after one ordinal and up to another, and returns the ordinal at which they end.
+func (l *Log) collect(own []ownPiece, after, upTo uint64) (_ []ownPiece, last uint64, unread error) {
+	last, err := l.walk(after, upTo, func(p *piece, all *slotView) bool {
+		slots := make([]*slot, len(p.labels))
+		for i, v := range p.labels {
+			if slots[i] = all.at(uint64(v.slot)); slots[i] == nil {
+				unread = all.failure()
+				return false
+			}
+		}
+		own = append(own, ownPiece{*p, slots})
 		return true
-	}
-	if replaced, err = l.walk(s.After, replaced, collect); err != nil {
+	})
+	return own, last, cmp.Or(err, unread)
+}
+
+func (l *Log) overwrite(after uint64, c *contents, replaced uint64) error {
+	l.Publish()
+	known, back, err := l.prepareFor(c.generation, after)
+	if err != nil {
 		return err
 	}
-	dropped, ownSlots, sum := len(own), l.table.slots, l.sum
-	if _, err := l.walk(replaced, l.head.ordinal, collect); err != nil {
+	if !c.resolves(known) {
+		return varint.ErrMalformed
+	}
+	own, replaced, err := l.collect(nil, after, replaced)
+	if err != nil {
 		return err
 	}
-	if err := l.truncate(s.After); err != nil {
+	dropped, sum := len(own), l.sum
+	if own, _, err = l.collect(own, replaced, l.head.ordinal); err != nil {
 		return err
+	}
+	if err = l.truncate(after); err == nil && back != nil {
+		err = l.reopen(back)
+	}
+	if err != nil {
+		return err
+	}
+	if l.generation != c.generation {
+		l.sealTable()
 	}
 	for _, p := range own {
 		l.table.uncount(&p)
@@ -42,14 +87,14 @@ func (l *Log) Overwrite(s Stretch, replaced uint64) error {
 		// The stretch may have given their slots' numbers to others.
 		l.Expire(c.expired)
 	}
-	l.table.adopt(&c)
+	l.table.adopt(c)
 	for _, p := range c.pieces {
 		l.appendPiece(&p)
 	}
 	l.Publish()
 	l.table.marked = l.head.ordinal
 	for _, p := range own[dropped:] {
-		l.appendAgain(&p, ownSlots)
+		l.appendAgain(&p)
 	}
 	l.Publish()
 	l.mu.Lock()
@@ -86,6 +131,7 @@ func (l *Log) truncate(after uint64) error {
 	for number, ordinal := range l.table.lastUsed {
 		l.table.lastUsed[number] = min(ordinal, after)
 	}
+	l.table.aged = min(l.table.aged, after)
 	l.opens++
 	l.wakeAll()
 	return nil
@@ -115,26 +161,26 @@ func (l *Log) appendPiece(p *piece) {
 }
 
 // appendAgain adds verdicts that were cut off, whose slots may since have other numbers.
-func (l *Log) appendAgain(p *piece, slots []*slot) {
+func (l *Log) appendAgain(p *ownPiece) {
 	if p.isGroup() {
-		l.appendPiece(p)
+		l.appendPiece(&p.piece)
 		return
 	}
 	base, _ := binary.Varint(p.base)
 	var v verdict.Verdict
-	for in := varint.NewReader(p.records); in.Len() > 0; {
-		rec := readRecord(&in)
-		_ = rec.decode(&v, slots[rec.slot], base) // Append wrote it.
+	in := varint.NewReader(p.records)
+	for _, s := range p.slots {
+		_ = readRecord(&in).decode(&v, s, base) // Append wrote it.
 		l.Append(&v)
 	}
 }
 
-// resolves labels a stretch's pieces, and reports whether each slot that they use is spelt there or is in the table.
-func (t *table) resolves(c *contents) bool {
+// resolves labels a stretch's pieces, and reports whether each slot that they use is spelt there or is known.
+func (c *contents) resolves(known []*slot) bool {
 	numbers := slices.Sorted(slices.Values(c.numbers))
 	unknown := func(v label) bool {
 		_, isSpelt := slices.BinarySearch(numbers, uint64(v.slot))
-		return !isSpelt && (int(v.slot) >= len(t.slots) || t.slots[v.slot] == nil)
+		return !isSpelt && (int(v.slot) >= len(known) || known[v.slot] == nil)
 	}
 	for i, p := range c.pieces {
 		if p.isGroup() {
@@ -165,7 +211,7 @@ func (t *table) adopt(c *contents) {
 }
 
 // uncount stops at zero, since the counts may have been reset.
-func (t *table) uncount(p *piece) {
+func (t *table) uncount(p *ownPiece) {
 	lower := func(rule string, k kind) {
 		n := &t.tally(rule)[k]
 		n.Store(max(n.Load(), 1) - 1)
@@ -174,7 +220,7 @@ func (t *table) uncount(p *piece) {
 		_, rule := groupHead(p.records)
 		lower(rule, clearKind)
 	}
-	for _, v := range p.labels {
-		lower(t.slots[v.slot].predicate.Rule, v.kind)
+	for i, v := range p.labels {
+		lower(p.slots[i].predicate.Rule, v.kind)
 	}
 }

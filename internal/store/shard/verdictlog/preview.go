@@ -26,7 +26,9 @@ type preview struct {
 	slots []*slot
 	last  uint64
 	base  int64
-	spelt map[uint32]*slot
+	// spelt has the slots that its stretch spells, by their numbers in this generation.
+	spelt      map[uint32]*slot
+	generation uint64
 }
 
 // Previewed returns the newest ordinal that is released or has a preview. Any goroutine may call it.
@@ -60,7 +62,7 @@ func (l *Log) Preview(s Stretch) bool {
 	}
 	fresh, after := make([]*preview, len(c.pieces)), s.After
 	for i, p := range c.pieces {
-		if fresh[i] = l.newPreview(after, p, spelt); fresh[i] == nil {
+		if fresh[i] = l.newPreview(after, p, spelt, c.generation); fresh[i] == nil {
 			return false
 		}
 		after += p.count
@@ -71,8 +73,8 @@ func (l *Log) Preview(s Stretch) bool {
 }
 
 // newPreview needs the lock. It returns nil if the piece makes no sense.
-func (l *Log) newPreview(after uint64, from piece, spelt map[uint32]*slot) *preview {
-	p := &preview{block: block{first: after + 1, data: from.records}, last: after + from.count, spelt: spelt}
+func (l *Log) newPreview(after uint64, from piece, spelt map[uint32]*slot, generation uint64) *preview {
+	p := &preview{block: block{first: after + 1, data: from.records}, last: after + from.count, spelt: spelt, generation: generation}
 	if from.isGroup() {
 		p.data = slices.Concat(groupMark, from.records)
 		return p
@@ -85,12 +87,12 @@ func (l *Log) newPreview(after uint64, from piece, spelt map[uint32]*slot) *prev
 	p.slots = make([]*slot, len(p.labels))
 	for i, v := range p.labels {
 		s := spelt[v.slot]
-		for k := len(l.previews) - 1; k >= 0 && s == nil; k-- {
+		for k := len(l.previews) - 1; k >= 0 && s == nil && l.previews[k].generation == generation; k-- {
 			s = l.previews[k].spelt[v.slot]
 		}
 		if s != nil {
 			p.labels[i].slot = unnumbered
-		} else if int(v.slot) < len(l.slots) {
+		} else if l.generation == generation && int(v.slot) < len(l.slots) {
 			s = l.slots[v.slot]
 		}
 		if p.slots[i] = s; s == nil {
@@ -126,7 +128,7 @@ func (r *Reader) wantsAny(p *preview) bool {
 	if p.labels == nil {
 		return r.kinds&groupKinds(p.data) != 0
 	}
-	r.checkAnswers()
+	r.checkAnswers(p.generation, r.log.expiries)
 	return r.nextWanted(p, 0) < len(p.labels)
 }
 

@@ -31,14 +31,15 @@ func (r *Reader) replay(upTo uint64, emit func(*verdict.Verdict), emitGroup func
 	if r.at.ordinal >= upTo {
 		return false, nil
 	}
-	b, slots, err := r.fetch()
+	b, err := r.fetch()
+	defer r.slots.release()
 	if err != nil || len(b.data) == 0 {
 		return false, err
 	}
 	defer func() { r.passed = r.at.ordinal }()
 	if !bytes.HasPrefix(b.data, groupMark) {
 		r.limit = upTo
-		err = r.scan(b, slots, emit)
+		err = r.scan(b, emit)
 		return err == nil && r.at.ordinal < upTo, err
 	}
 	in := varint.NewReader(b.data[len(groupMark):])

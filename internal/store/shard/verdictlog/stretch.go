@@ -2,6 +2,7 @@ package verdictlog
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -19,17 +20,37 @@ const (
 	spelt = iota
 	// summed is followed by a checksum of the pieces. It is for one verdict or group that is too large to spell.
 	summed
+	// generationFollows is added to either, unless the stretch is of the first generation. That then comes before the rest.
+	generationFollows = 2
 )
+
+func appendForm(b []byte, form byte, generation uint64) []byte {
+	if generation == 0 {
+		return append(b, form)
+	}
+	return varint.AppendUints(append(b, form|generationFollows), generation)
+}
+
+func readForm(r *varint.Reader) (form byte, generation uint64) {
+	if form = r.Byte(); form&generationFollows != 0 {
+		generation = r.Uint()
+	}
+	return form &^ generationFollows, generation
+}
 
 // Stretch is the verdicts after one ordinal and up to another, in the bytes that the log stores. It spells
 // each slot at its first use after a Mark, so the stretches from any Mark on can be read by themselves.
+// It lies within one generation.
 type Stretch struct {
 	After, Last uint64
 	Data        []byte
 }
 
 // Summed reports whether the stretch has only a checksum of its verdicts.
-func (s Stretch) Summed() bool { return len(s.Data) > 0 && s.Data[0] == summed }
+func (s Stretch) Summed() bool {
+	form, _ := readForm(new(varint.NewReader(s.Data)))
+	return form == summed
+}
 
 // piece is consecutive records of one block, or a whole block of quiet pairs.
 type piece struct {
@@ -84,14 +105,15 @@ func (b block) cut(after, upTo uint64) (_ piece, err error) {
 	return piece{uint64(len(labels)), base, b.data[start:labels[len(labels)-1].end], labels}, nil
 }
 
-func (l *Log) blockAfter(ordinal uint64) (block, []*slot, error) {
+func (l *Log) blockAfter(ordinal uint64) (block, *slotView, error) {
 	r := Reader{log: l, at: position{ordinal: ordinal}, passed: ordinal}
-	return r.fetch()
+	b, err := r.fetch()
+	return b, &r.slots, err
 }
 
 // walk visits the published verdicts after one ordinal and up to another, while visit returns true.
 // It returns the ordinal at which the last piece that it visited ends.
-func (l *Log) walk(after, upTo uint64, visit func(*piece, []*slot) bool) (uint64, error) {
+func (l *Log) walk(after, upTo uint64, visit func(*piece, *slotView) bool) (uint64, error) {
 	for more := true; more && after < upTo; {
 		b, slots, err := l.blockAfter(after)
 		if err != nil || len(b.data) == 0 {
@@ -107,7 +129,7 @@ func (l *Log) walk(after, upTo uint64, visit func(*piece, []*slot) bool) (uint64
 	return after, nil
 }
 
-// Export returns the verdicts after one ordinal and up to another, or as many as first reach a size.
+// Export returns the verdicts after one ordinal and up to another, or as many as first reach a size, or end a generation.
 // Any goroutine may call it.
 func (l *Log) Export(after, upTo uint64, size int) (Stretch, error) {
 	var (
@@ -115,50 +137,61 @@ func (l *Log) Export(after, upTo uint64, size int) (Stretch, error) {
 		names  []byte
 		named  = map[uint32]bool{}
 		total  int
+		unread error
 	)
-	last, err := l.walk(after, upTo, func(p *piece, slots []*slot) bool {
+	last, generation := after, uint64(0)
+	_, err := l.walk(after, upTo, func(p *piece, slots *slotView) bool {
+		if len(pieces) > 0 && slots.generation != generation {
+			return false
+		}
 		for _, v := range p.labels {
-			if s := slots[v.slot]; s != nil && s.since.Load() > after && !named[v.slot] {
+			if s := slots.at(uint64(v.slot)); s == nil {
+				unread = slots.failure()
+				return false
+			} else if s.since.Load() > after && !named[v.slot] {
 				named[v.slot], names = true, s.append(varint.AppendUints(names, uint64(v.slot)))
 			}
 		}
 		pieces, total = append(pieces, *p), total+pieceHead+len(p.records)
+		last, generation = last+p.count, slots.generation
 		return total+len(names) < size
 	})
+	err = cmp.Or(err, unread)
 	total += len(names)
 	if total > largestStretch {
-		return Stretch{after, last, sumUp(pieces)}, err
+		return Stretch{after, last, sumUp(pieces, generation)}, err
 	}
 	expired, _ := l.Bounds()
-	data := varint.AppendBytes(varint.AppendUints(make([]byte, 0, total+pieceHead), spelt, expired), names)
+	data := varint.AppendBytes(varint.AppendUints(appendForm(make([]byte, 0, total+pieceHead), spelt, generation), expired), names)
 	for _, p := range pieces {
 		data = p.append(data)
 	}
 	return Stretch{after, last, data}, err
 }
 
-func sumUp(pieces []piece) []byte {
+func sumUp(pieces []piece, generation uint64) []byte {
 	var sum uint32
 	for _, p := range pieces {
 		sum = varint.Sum(varint.Sum(sum, p.base), p.records)
 	}
-	return varint.AppendUints(nil, summed, uint64(sum))
+	return varint.AppendUints(appendForm(nil, summed, generation), uint64(sum))
 }
 
 // contents is what a stretch spells.
 type contents struct {
-	expired uint64
-	numbers []uint64
-	slots   []*slot
-	pieces  []piece
+	generation, expired uint64
+	numbers             []uint64
+	slots               []*slot
+	pieces              []piece
 }
 
 func (s Stretch) read() (c contents, _ error) {
 	r := varint.NewReader(s.Data)
-	if r.Byte() != spelt {
+	form, generation := readForm(&r)
+	if form != spelt {
 		return c, varint.ErrMalformed
 	}
-	c.expired = r.Uint()
+	c.generation, c.expired = generation, r.Uint()
 	names, last := varint.NewReader(r.Bytes()), s.After
 	for names.Len() > 0 {
 		c.numbers = append(c.numbers, names.Uint())
@@ -168,7 +201,7 @@ func (s Stretch) read() (c contents, _ error) {
 		p := readPiece(&r)
 		c.pieces, last = append(c.pieces, p), last+p.count
 	}
-	if names.Err() != nil || last != s.Last || c.expired > s.After {
+	if names.Err() != nil || last != s.Last || max(c.generation, c.expired) > s.After {
 		r.Fail()
 	}
 	return c, r.Err()
@@ -178,21 +211,23 @@ func (s Stretch) read() (c contents, _ error) {
 func (l *Log) Holds(s Stretch) bool {
 	var (
 		pieces []piece
-		slots  []*slot
+		slots  slotView
 	)
-	last, err := l.walk(s.After, s.Last, func(p *piece, all []*slot) bool {
-		pieces, slots = append(pieces, *p), all
-		return true
+	_, slots.generation = readForm(new(varint.NewReader(s.Data)))
+	generation := slots.generation
+	last, err := l.walk(s.After, s.Last, func(p *piece, all *slotView) bool {
+		pieces, slots = append(pieces, *p), *all
+		return slots.generation == generation
 	})
-	if err != nil || last != s.Last {
+	if err != nil || last != s.Last || slots.generation != generation {
 		return false
 	}
 	c, err := s.read()
 	if err != nil {
-		return bytes.Equal(s.Data, sumUp(pieces))
+		return bytes.Equal(s.Data, sumUp(pieces, generation))
 	}
 	for i, number := range c.numbers {
-		if number >= uint64(len(slots)) || !c.slots[i].equals(slots[number]) {
+		if !c.slots[i].equals(slots.at(number)) {
 			return false
 		}
 	}

@@ -74,7 +74,7 @@ func TestStretchesPutOneLogsVerdictsInThePlaceOfAnothers(t *testing.T) {
 		_, sum := other.Digest()
 		for after := uint64(0); after < last; {
 			s, replaced := export(t, source, after, after+1+rng.Uint64N(800)), after+rng.Uint64N(300)
-			replaced, _ = other.walk(after, replaced, func(*piece, []*slot) bool { return true })
+			replaced, _ = other.walk(after, replaced, func(*piece, *slotView) bool { return true })
 			if other.Holds(s) {
 				t.Fatal("other verdicts are taken for the same")
 			}

@@ -1,6 +1,7 @@
 package verdictlog
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,19 @@ func (s *slot) cites(intervals []verdict.Interval) bool {
 	return true
 }
 
+// bytes is about the memory that it takes, with its place in a table.
+func (s *slot) bytes() int {
+	const slotBytes, nameBytes, partyBytes = 200, 16, 24
+	n := slotBytes + len(s.predicate.Rule)
+	for _, name := range s.predicate.Processes {
+		n += nameBytes + len(name)
+	}
+	for _, p := range s.parties {
+		n += partyBytes + len(p.shape)
+	}
+	return n
+}
+
 func samePredicate(a, b *verdict.Predicate) bool {
 	return a == b || a.ID == b.ID && a.Rule == b.Rule && a.Epsilon == b.Epsilon && slices.Equal(a.Processes, b.Processes)
 }
@@ -104,7 +118,7 @@ func readSlot(r *varint.Reader) *slot {
 	return s
 }
 
-// table numbers the slots of a log. Only expiry frees a number, and makes a new slice
+// table numbers the slots of the newest generation. Only expiry frees a number, and makes a new slice
 // of slots. So a reader may keep the slice that it got with a block.
 type table struct {
 	// slots has nil for those that no kept verdict uses.
@@ -113,6 +127,10 @@ type table struct {
 	lastUsed []uint64
 	// marked is the ordinal of the newest Mark, or a later one.
 	marked uint64
+	// aged is the newest ordinal at the last call of Age.
+	aged uint64
+	// sealedRules has the ordinal of each rule's newest verdict in the earlier generations, until that expires.
+	sealedRules map[string]uint64
 	// free lists the numbers of the nil slots in rising order, if the table recycles them.
 	free     []int
 	recycles bool
@@ -219,18 +237,25 @@ func (t *table) set(number int, s *slot) {
 
 // expire drops the slots that only verdicts up to that ordinal use.
 func (t *table) expire(ordinal uint64) {
-	old, dead := t.slots, false
-	for number, s := range old {
-		dead = dead || s != nil && t.lastUsed[number] <= ordinal
+	maps.DeleteFunc(t.sealedRules, func(_ string, last uint64) bool { return last <= ordinal })
+	kept, dead := slices.Clone(t.slots), false
+	for number, s := range kept {
+		if s != nil && t.lastUsed[number] <= ordinal {
+			kept[number], dead = nil, true
+		}
 	}
-	if !dead {
-		return
+	if dead {
+		t.restart(kept, t.lastUsed)
 	}
-	t.slots, t.current = make([]*slot, len(old)), map[uint32]usage{}
+}
+
+// restart replaces all the slots.
+func (t *table) restart(slots []*slot, lastUsed []uint64) {
+	t.slots, t.lastUsed, t.current = make([]*slot, len(slots)), lastUsed, map[uint32]usage{}
 	t.stored.Reset()
 	clear(t.recent)
-	for number, s := range old {
-		if s != nil && t.lastUsed[number] > ordinal {
+	for number, s := range slots {
+		if s != nil {
 			t.add(number, s)
 		}
 	}
