@@ -105,6 +105,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Forgetting names](decisions/forgetting-names.md)
 - [Reading the past without the judge](decisions/reading-the-past.md)
 - [Finding verdicts, events and states by time](decisions/verdicts-by-time.md)
+- [Generations of the verdict log's table](decisions/generations-of-the-table.md)
 - [Totals for each minute](decisions/totals-by-minute.md)
 - [Reading the past beside live events](decisions/history-beside-live-load.md)
 - [Readers and the shard's lock](decisions/readers-and-the-lock.md)
