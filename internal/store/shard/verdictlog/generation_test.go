@@ -160,44 +160,45 @@ func TestSavedStretchesPrevailAcrossGenerations(t *testing.T) {
 	t.Parallel()
 	list := passing(12_000)
 	for seed := range uint64(24) {
-		rng, astray := rand.New(rand.NewPCG(seed, 1)), 20*int(seed%2)
-		source, own := newBriefLog(t), newBriefLog(t)
-		readers := []*wokenReader{newWokenReader(own, source, nil), newWokenReader(own, source, naming("p7"))}
-		ages := make([]bool, 60)
-		for i := range ages {
-			ages[i] = rng.IntN(2) == 0
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playTwoJudges(t, list, seed) })
+	}
+}
+
+func playTwoJudges(t *testing.T, list []verdict.Verdict, seed uint64) {
+	const rounds = 60
+	rng, astray, misages := rand.New(rand.NewPCG(seed, 1)), 20*int(seed%2), seed%4 > 1
+	source, own := newBriefLog(t), newBriefLog(t)
+	readers := []*wokenReader{newWokenReader(own, source, nil), newWokenReader(own, source, naming("p7"))}
+	ages := rng.Uint64()
+	judge := func(l *Log, round, astray int, misaged bool) {
+		if judgeRound(l, list, round+astray); (ages>>round&1 == 1) != misaged {
+			l.Age()
 		}
-		var saved []Stretch
-		for round, judged := 0, 0; round < len(ages); round++ {
-			if judgeRound(source, list, round); ages[round] {
-				source.Age()
-			}
-			for round%3 == 2 && source.Released() < source.head.ordinal {
-				s := export(t, source, source.Released(), min(source.Released()+1+rng.Uint64N(200), source.head.ordinal))
-				saved = append(saved, s)
-				source.Release(s.Last)
-				own.Preview(s)
-			}
-			for ; judged < min(round+8, len(ages)) && rng.IntN(9) > 3; judged++ {
-				if judgeRound(own, list, judged+astray); ages[judged] != (seed%4 > 1 && rng.IntN(4) == 0) {
-					own.Age()
-				}
-			}
-			for ; len(saved) > 0 && (rng.IntN(5) > 0 || round == len(ages)-1); saved = saved[1:] {
-				if s := saved[0]; !own.Holds(s) {
-					overwriteAndCheck(t, own, s, s.After+rng.Uint64N(200))
-				}
-				own.Release(saved[0].Last)
-			}
-			for i, r := range readers {
-				if own.Previewed() == source.Released() && !r.isUpToDate(t) {
-					t.Fatalf("seed %d: after round %d, reader %d has not had just the saved verdicts", seed, round, i)
-				}
-			}
+	}
+	var saved []Stretch
+	for round, judged := 0, 0; round < rounds; round++ {
+		judge(source, round, 0, false)
+		for round%3 == 2 && source.Released() < source.head.ordinal {
+			s := export(t, source, source.Released(), min(source.Released()+1+rng.Uint64N(200), source.head.ordinal))
+			saved = append(saved, s)
+			source.Release(s.Last)
+			own.Preview(s)
 		}
-		if !slices.Equal(spell(t, own.NewReleasedReader(0, nil, nil)), spell(t, source.NewReader(0, nil, nil))) || source.generation == 0 {
-			t.Errorf("seed %d: the logs differ in the end, in generation %d", seed, source.generation)
+		for ; judged < min(round+8, rounds) && rng.IntN(9) > 3; judged++ {
+			judge(own, judged, astray, misages && rng.IntN(4) == 0)
 		}
+		for ; len(saved) > 0 && (rng.IntN(5) > 0 || round == rounds-1); saved = saved[1:] {
+			if s := saved[0]; !own.Holds(s) {
+				overwriteAndCheck(t, own, s, s.After+rng.Uint64N(200))
+			}
+			own.Release(saved[0].Last)
+		}
+		if own.Previewed() == source.Released() && (!readers[0].isUpToDate(t) || !readers[1].isUpToDate(t)) {
+			t.Fatalf("after round %d, a reader has not had just the saved verdicts", round)
+		}
+	}
+	if !slices.Equal(spell(t, own.NewReleasedReader(0, nil, nil)), spell(t, source.NewReader(0, nil, nil))) || source.generation == 0 {
+		t.Errorf("the logs differ in the end, in generation %d", source.generation)
 	}
 }
 
