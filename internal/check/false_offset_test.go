@@ -10,8 +10,8 @@ import (
 )
 
 // a's clock is 2 ms fast, which its offset admits until round falseFrom. Only the chains through r, which has no offset,
-// contradict it then, by less than epsilon. No chain is searched, so the proofs must say that they rest on the offsets.
-func TestAProofByAFalseOffsetSaysThatItIsReported(t *testing.T) {
+// contradict it then, by less than epsilon. The states never overlap, so none may be proven.
+func TestAFalseOffsetThatAChainContradictsProvesNothing(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	set, err := rules.Parse([]byte("epsilon: 5ms\nrules: [{name: r, "+listed+"}]"), "")
 	if err != nil {
@@ -39,11 +39,11 @@ func TestAProofByAFalseOffsetSaysThatItIsReported(t *testing.T) {
 	defer func(size int) { blockBytes = size }(blockBytes)
 	for _, blockBytes = range []int{16 << 20, 100_000} {
 		found, err := Run(t.Context(), set, strings.NewReader(trace.String()), func(v *verdict.Verdict) {
-			if v.Status == verdict.Violated && (!v.Reported || v.From < falseFrom*20_000*us) {
+			if v.Status == verdict.Violated && (v.Proven || v.From < falseFrom*20_000*us) {
 				t.Fatalf("in blocks of %d bytes: %+v", blockBytes, v)
 			}
 		})
-		if err != nil || found.Proven != 500 {
+		if err != nil || found.Possible != 500 {
 			t.Errorf("in blocks of %d bytes: %+v, %v", blockBytes, found, err)
 		}
 	}

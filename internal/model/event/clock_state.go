@@ -23,7 +23,8 @@ type ClockState struct {
 	OffsetLo int64 `json:"offset_lo,omitempty,string"`
 	OffsetHi int64 `json:"offset_hi,omitempty,string"`
 	Base     int64 `json:"base,omitempty,string"`
-	// Unexplained sums the steps that the offsets do not account for. Bounds contradict the offset until the arrival BeliedUntil.
+	// Unexplained sums the steps that the offsets do not account for. BeliedUntil is 0 unless bounds or arrivals have
+	// contradicted the offset, and nothing has mended that. Earlier releases believe it again from that arrival on.
 	Unexplained int64 `json:"unexplained,omitempty,string"`
 	BeliedUntil int64 `json:"belied_until,omitempty,string"`
 	// Excused sums the steps that the offset was wide enough for, less what may have drifted, as of the reading ExcusedAt.
@@ -35,6 +36,7 @@ type ClockState struct {
 	// Draggers has a bit for the hash of each sender whose newest message was early, if an offset stood then.
 	Draggers uint64 `json:"draggers,omitempty,string"`
 	// Early has the senders whose own stamps have lately shown them to be over epsilon ahead, the newest first.
+	// While an offset stands, it has those that have ever been furthest ahead, and the low half of each name says how far.
 	Early [MostEarly]EarlySender `json:"early,omitzero"`
 }
 

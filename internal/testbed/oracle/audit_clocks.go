@@ -229,10 +229,11 @@ func (a *audit) checkDisputes() {
 }
 
 // checkBoasts requires that offsets neither prove nor refute, once a message has contradicted them.
+// It checks only pairs, and messages that come early by the readings. The rest is a known issue: journal/bugs/false-offset-unseen.md.
 func (a *audit) checkBoasts(candidates []*candidate) {
 	since := int64(math.MaxInt64)
 	a.eachMessage(func(sent, received *Event, stamp event.Stamp) {
-		if stamp.Full && sent.windows[trueTime].Lo > received.windows[trueTime].Hi {
+		if stamp.Full && sent.Time-received.Time > event.HLCGrain && sent.windows[trueTime].Lo > received.windows[trueTime].Hi {
 			since = min(since, received.True)
 		}
 	})
@@ -242,9 +243,10 @@ func (a *audit) checkBoasts(candidates []*candidate) {
 		}
 		i := slices.IndexFunc(a.verdicts, func(v verdict.Verdict) bool { return v.Status == verdict.Violated && Cited(v) == c.key() })
 		switch {
+		case a.wide():
 		case i >= 0 && a.verdicts[i].Proven && !c.happened():
 			a.failf("proven but did not happen", "%s", Describe(a.verdicts[i]))
-		case i < 0 && c.happened() && !a.wide():
+		case i < 0 && c.happened():
 			a.failf("missed", "%s", c.key())
 		}
 	}

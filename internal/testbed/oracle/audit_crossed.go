@@ -104,7 +104,7 @@ func (a *audit) spansCrossing(v verdict.Verdict, candidates []*candidate) bool {
 	for i, first := range changes {
 		for _, second := range changes[i+1:] {
 			between := event.Range{Lo: second.Time - a.slack, Hi: first.Time + a.slack}
-			if between.Lo < between.Hi && first.Process != second.Process && (second.whole.includes(first) || endedBefore(interval{first}, second) != no) {
+			if between.Lo < between.Hi && first.Process != second.Process && (second.whole.includes(first) || a.endedBefore(interval{first}, second) != no) {
 				crossings = append(crossings, between)
 			}
 		}

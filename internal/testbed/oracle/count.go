@@ -340,7 +340,7 @@ func (a *countAudit) chained(c *candidate) bool {
 		before, count := reached[0], len(reached)
 		near = slices.DeleteFunc(near, func(v interval) bool {
 			follows := v.open().Process == before.open().Process && v.open().True > before.open().True ||
-				v.open() != before.open() && (v.start()-before.end() > a.epsilon || v.open().whole.includes(before.close()) || !a.NoRefute && endedBefore(before, v.open()) != no)
+				v.open() != before.open() && (v.start()-before.end() > a.epsilon || v.open().whole.includes(before.close()) || !a.NoRefute && a.endedBefore(before, v.open()) != no)
 			if follows {
 				reached = append(reached, v)
 			}

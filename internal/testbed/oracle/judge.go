@@ -132,7 +132,7 @@ func (x *Execution) judge(intervals []interval) *candidate {
 				c.violation = no
 			}
 			if !x.NoRefute {
-				c.violation = min(c.violation, yes-endedBefore(a, b.open()))
+				c.violation = min(c.violation, yes-x.endedBefore(a, b.open()))
 			}
 			if follows != yes && mayHinge(a.close(), b.open()) {
 				c.relayed, c.violation = true, min(c.violation, either)
@@ -153,12 +153,12 @@ func mayHinge(end, start *Event) bool {
 }
 
 // endedBefore says whether bounds show that v ended before start.
-func endedBefore(v interval, start *Event) answer {
+func (x *Execution) endedBefore(v interval, start *Event) answer {
 	var must, may bool
 	for ref, begin := range start.windows {
 		if end, ok := v.close().windows[ref]; ok {
 			may = may || end.Hi <= begin.Lo
-			must = must || end.Hi+v.end()-v.close().Time < begin.Lo
+			must = must || end.Hi+v.end()-v.close().Time < begin.Lo && (ref != trueTime || x.offsetsStand(v.close(), start))
 		}
 	}
 	return answerOf(must, may)
@@ -171,7 +171,7 @@ func (x *Execution) endFollowsStart(v interval, start *Event) answer {
 	for ref, begin := range start.windows {
 		if end, ok := v.close().windows[ref]; ok {
 			bounded = true
-			must = must || end.Lo > begin.Hi
+			must = must || end.Lo > begin.Hi && (ref != trueTime || x.offsetsStand(start, v.close()) && x.offsetsProve(start, v.close()))
 		}
 		for _, e := range v {
 			window, ok := e.windows[ref]
@@ -180,6 +180,30 @@ func (x *Execution) endFollowsStart(v interval, start *Event) answer {
 	}
 	spare := v.end() - start.Time - x.epsilon
 	return answerOf(must || spare > 0 && !bounded && !x.mayBeLive(), may || spare > 0 && !start.live() && slices.ContainsFunc(v, notLive))
+}
+
+// offsetsStand reports whether two events' offsets allow every early message that their processes had exchanged.
+// A clock that has wandered since then cannot be told from one whose offset is false.
+func (x *Execution) offsetsStand(a, b *Event) bool {
+	shown := func(receiver, sender *Event) bool {
+		allowed := sender.Time - sender.windows[trueTime].Lo
+		return slices.ContainsFunc(x.Events, func(e *Event) bool {
+			return e.Stream == receiver.Stream && e.Seq <= receiver.Seq && slices.ContainsFunc(e.Received, func(s event.Stamp) bool {
+				return s.Full && s.Process == sender.Process && s.Time > e.Time && s.Time-e.windows[trueTime].Hi > allowed
+			})
+		})
+	}
+	return !shown(a, b) && !shown(b, a)
+}
+
+// offsetsProve reports whether the order that two events' offsets give must be believed. It need not within epsilon,
+// if the first one's process has heard of a reading that was later than they allow the second's to be.
+func (x *Execution) offsetsProve(first, second *Event) bool {
+	lead := second.Time - first.Time
+	allowed := max(lead-second.windows[trueTime].Lo+first.windows[trueTime].Hi, 0)
+	return lead > x.epsilon || !slices.ContainsFunc(x.Events, func(e *Event) bool {
+		return e.Stream == first.Stream && e.Seq <= first.Seq && e.HLC.L-e.Time > allowed
+	})
 }
 
 // live reports whether an event was sent as it happened. Epsilon proves only in a history.

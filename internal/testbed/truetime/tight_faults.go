@@ -13,7 +13,7 @@ import (
 
 // Fault returns the first way in which the verdicts differ from what happened.
 func (s *Tight) Fault() error {
-	held, mayHaveHeld := s.held(0), s.held(s.blur)
+	held, mayHaveHeld := s.held(0), s.held(s.leeway())
 	for _, v := range s.Verdicts {
 		if v.Status != verdict.Violated {
 			continue
@@ -30,6 +30,16 @@ func (s *Tight) Fault() error {
 		}
 	}
 	return cmp.Or(s.faultOfCoverage(), s.faultOfProofs(fineOffsets), s.faultOfProofs(fineBounds))
+}
+
+// leeway is how far a possible violation may move events. Once a member with an offset has had an early message, a group is searched by epsilon.
+func (s *Tight) leeway() int64 {
+	for _, m := range s.moments {
+		if m.gauge == fineOffsets && slices.ContainsFunc(m.Received, func(sent event.Stamp) bool { return sent.Full && sent.Time-m.Time > event.HLCGrain }) {
+			return max(s.blur, 5*ms+2*m.width)
+		}
+	}
+	return s.blur
 }
 
 // held lists the times for which the condition held, if each member may take its best state within some time either way.

@@ -52,9 +52,9 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 
 	// A guess that sets them apart is a reason for doubt. But it is no evidence, unless any other guess would do so too.
 	seemApart := differ && (!either.Is(Guessed) || beyond(spans, epsilon))
-	dragA, dragB := a.drag(b), b.drag(a)
+	dragA, dragB := a.drag(b, epsilon), b.drag(a, epsilon)
 	latelyA, latelyB := dragA > epsilon && a.Is(Dragged), dragB > epsilon && b.Is(Dragged)
-	if min(a.Traits&(Measured|Credible), b.Traits&(Measured|Credible)) == 0 && (latelyA && a.heardEarly(b) || latelyB && b.heardEarly(a)) {
+	if min(a.Traits&(Measured|Credible), b.Traits&(Measured|Credible)) == 0 && (latelyA && a.heardEarly(b, epsilon) || latelyB && b.heardEarly(a, epsilon)) {
 		// With no bounds to say otherwise, a message between the two shows where they stand.
 		seemApart = true
 	}
@@ -75,9 +75,9 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 }
 
 // drag returns the Drag that counts against another clock. Between two credible offsets it only suggests that
-// one is false. That is taken back once it has stopped, and each sender that was early has been heard in time.
-func (c *Clock) drag(other *Clock) int64 {
-	if (c.Traits & other.Traits).Is(Credible) && c.Traits&(Dragged|Unanswered) == 0 {
+// one is false, unless it came from the other. That is taken back once it has stopped, and each sender that was early has been heard in time.
+func (c *Clock) drag(other *Clock, epsilon int64) int64 {
+	if (c.Traits & other.Traits).Is(Credible) && c.Traits&(Dragged|Unanswered) == 0 && !c.heardEarly(other, epsilon) {
 		return 0
 	}
 	return c.Drag
@@ -120,13 +120,13 @@ func Compare(a, b *Clock, lead, epsilon int64) (Order, Basis) {
 	if !both.Is(Credible) && !trace || Agree(a, b, epsilon) > Declare {
 		return Unsure, basis
 	}
-	if claimed := minus(a.Offset, b.Offset); both.Is(Credible) && !disjoint(claimed, skew) {
+	if claimed, stands := claim(a, b, skew, epsilon); stands {
 		if o := order(claimed.Lo, claimed.Hi, lead); o != Unsure {
 			return o, ByOffsets
 		}
 		return Unsure, max(basis, ByOffsets)
 	}
-	if trace && lead > epsilon {
+	if trace && !both.Is(Credible) && lead > epsilon {
 		return After, ByEpsilon
 	}
 	return Unsure, basis
@@ -139,8 +139,8 @@ func Difference(a, b *Clock, epsilon int64) (event.Range, Basis) {
 	skew.Lo, skew.Hi = min(skew.Lo, skew.Hi), max(skew.Lo, skew.Hi)
 	both, declared := a.Traits&b.Traits, event.Range{Lo: -epsilon, Hi: epsilon}
 	trusted := Agree(a, b, epsilon) <= Declare
-	switch claimed := minus(a.Offset, b.Offset); {
-	case trusted && both.Is(Credible) && !disjoint(claimed, skew) && claimed.Width() < skew.Width():
+	switch claimed, stands := claim(a, b, skew, epsilon); {
+	case trusted && stands && claimed.Width() < skew.Width():
 		return claimed, ByOffsets
 	case related && trusted:
 		// The low end proves nothing, so an open one gives way to the declaration.
@@ -151,6 +151,21 @@ func Difference(a, b *Clock, epsilon int64) (event.Range, Basis) {
 		return declared, ByEpsilon
 	}
 	return declared, None
+}
+
+// claim returns what offsets say of a's reading less b's, and whether that stands against their bounds and their messages to each other.
+// Proofs rest on its high end. If b has a drag that this does not allow, some chain may have brought that from a, and only epsilon is left.
+func claim(a, b *Clock, bounds event.Range, epsilon int64) (claimed event.Range, stands bool) {
+	claimed = minus(a.Offset, b.Offset)
+	stands = (a.Traits & b.Traits).Is(Credible) && !disjoint(claimed, bounds)
+	if !stands || a.Drag|b.Drag == 0 || a.Name == b.Name {
+		return claimed, stands
+	}
+	stands = !a.belies(b) && !b.belies(a)
+	if b.Drag > max(claimed.Hi, 0) {
+		claimed.Hi = max(claimed.Hi, epsilon)
+	}
+	return claimed, stands
 }
 
 func order(lo, hi, lead int64) Order {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// memory is how long a quick arrival, an early message or a contradiction counts as recent.
+	// memory is how long a quick arrival or an early message counts as recent.
 	memory = int64(10 * time.Second)
 	// No working clock drifts by more than one part in driftParts.
 	driftParts = 1000
@@ -46,12 +46,21 @@ func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 		// It reads earlier than the run before was dated, so it is still behind, and most likely as far.
 		f.Place = min(e.Earlier.Place, 0)
 	}
+	claimed, wasAhead := f.offset(), f.Place > f.OffsetHi
 	jump := f.takeStep(e, epsilon)
 	f.takeOffset(&e.Note)
+	if wasAhead && f.Place <= f.OffsetHi {
+		// A step or an offset has made up for what contradicted it.
+		f.BeliedUntil = 0
+	}
+	if f.BeliedUntil == 0 && beyond(minus(f.offset(), claimed), 0) {
+		// The clock has moved, so earlier arrivals no longer say where it is.
+		f.Period = 0
+	}
 	if m.N > 0 {
 		f.measure(m, jump, epsilon, c)
 	} else {
-		f.infer(m, first.Time, jump, epsilon, c)
+		f.infer(m, first.Time, jump, epsilon, f.offset() != claimed, c)
 	}
 	c.Shift = min(max(c.Shift, first.Time-mostLabel), first.Time-leastLabel)
 	c.Place, c.Offset, f.Shift = f.Place, f.offset(), c.Shift
@@ -80,6 +89,11 @@ func (e *Events) earliest(c *Clock, epsilon int64) int64 {
 
 func (f *Follower) offset() event.Range { return event.Range{Lo: f.OffsetLo, Hi: f.OffsetHi} }
 
+// allows reports whether an error of the clock is within some distance of its offset.
+func (f *Follower) allows(err, distance int64) bool {
+	return abs(err-clamp(err, f.offset())) <= distance
+}
+
 // takeStep moves all that is known of the clock by a reported step, or by the fall of a reading. Readings that are
 // out of order by less than epsilon are no step. It returns how far the reading is past all earlier ones.
 func (f *Follower) takeStep(e *Events, epsilon int64) (jump int64) {
@@ -90,10 +104,13 @@ func (f *Follower) takeStep(e *Events, epsilon int64) (jump int64) {
 	if jump < -epsilon {
 		// The time that passed hides some of that step, so earlier arrivals no longer say where the clock is.
 		step, jump, f.Period = limit(step+jump), 0, 0
-		if m := e.Measured; m.Arrived != 0 && !m.History && !f.Claims {
+		if m := e.Measured; m.Arrived != 0 && !m.History {
 			// If that time can be all that it is still ahead by, new arrivals must show the rest.
-			ahead, passed := limit(f.Place+step), limit(m.Arrived-e.Watermark)
-			if 0 < ahead && ahead <= passed {
+			switch ahead, passed := limit(f.Place+step), limit(m.Arrived-e.Watermark); {
+			case ahead <= 0 || ahead > passed:
+			case f.Claims:
+				f.BeliedUntil = 0
+			default:
 				step = -f.Place
 			}
 		}
@@ -117,10 +134,6 @@ func (f *Follower) takeOffset(n *event.Note) {
 		f.Claims, f.OffsetLo, f.OffsetHi = true, n.Offset.Lo, n.Offset.Hi
 	}
 	moved := minus(f.offset(), old)
-	if beyond(moved, 0) {
-		// What contradicted the old claim says nothing of this one.
-		f.BeliedUntil, f.Period = 0, 0
-	}
 	// A fall of the readings shows only part of a step, and a slew may go with one.
 	by, steps := moved.Mid(), f.Unexplained
 	if steps == 0 {
@@ -144,12 +157,13 @@ func (f *Follower) excuse(step int64) int64 {
 	return f.Excused
 }
 
-// credible notes whether the newest evidence contradicts the offset, and reports whether none does that is recent.
+// credible notes whether the newest evidence contradicts the offset, and reports whether none has that still stands.
+// Time mends nothing: a backlog or a slow path hides a clock's error, and does not end it.
 func (f *Follower) credible(contradicted bool, arrived int64) bool {
 	if f.Claims && contradicted {
 		f.BeliedUntil = limit(arrived + memory)
 	}
-	return f.Claims && f.Unexplained == 0 && (f.BeliedUntil == 0 || arrived >= f.BeliedUntil)
+	return f.Claims && f.Unexplained == 0 && f.BeliedUntil == 0
 }
 
 // measure describes a clock by a measurement. One that is carried back dates events and shows skew, but gives no Bounds.
@@ -177,6 +191,9 @@ func (f *Follower) measure(m *event.Measurement, jump, epsilon int64, c *Clock) 
 	contradicted := disjoint(f.offset(), c.Span)
 	if narrow && !contradicted {
 		f.Unexplained, f.BeliedUntil = 0, 0
+	}
+	if f.allows(clamp(f.Place, c.Span), 0) || m.Estimated && f.allows(c.Estimate, epsilon/2) {
+		f.BeliedUntil = 0
 	}
 	f.Placed = f.Placed || m.Estimated || narrow
 	c.set(Measured, true)
@@ -207,7 +224,7 @@ func followsSlew(m *event.Measurement, epsilon int64) bool {
 }
 
 // infer describes a clock that nothing measures. Arrivals show how far it is ahead, and only its steps or offsets that it is behind.
-func (f *Follower) infer(m *event.Measurement, reading, jump, epsilon int64, c *Clock) {
+func (f *Follower) infer(m *event.Measurement, reading, jump, epsilon int64, claimsAnew bool, c *Clock) {
 	offset, lead := f.offset(), int64(-event.MaxTime)
 	if m.Arrived != 0 {
 		lead = limit(reading - m.Arrived)
@@ -215,9 +232,15 @@ func (f *Follower) infer(m *event.Measurement, reading, jump, epsilon int64, c *
 	if f.Claims {
 		f.settle(jump, lead, epsilon)
 	}
-	c.set(Credible, f.credible(lead > offset.Hi, m.Arrived))
-	lead = f.quickest(lead, m.Arrived)
-	if f.Claims {
+	own := lead
+	lead = f.quickest(own, m.Arrived)
+	// A slight contradiction may have been the nodes' error. A new offset outweighs it, once prompt arrivals have agreed for a period.
+	confirmed := claimsAnew && f.allows(f.Place, epsilon) && lead <= offset.Hi && f.allows(own, epsilon) && f.allows(f.EarlierLead, epsilon)
+	if confirmed || f.allows(max(f.Place, lead), 0) {
+		f.BeliedUntil = 0
+	}
+	c.set(Credible, f.credible(own > offset.Hi, m.Arrived))
+	if f.Claims && f.BeliedUntil == 0 {
 		if c.Is(Credible) && !f.vague(epsilon) {
 			lead = -event.MaxTime
 		} else if c.Is(Credible) {
@@ -296,7 +319,10 @@ func (f *Follower) hear(e *Events, label, epsilon int64) {
 		if link.Full != 0 {
 			sent := &e.Table.Fulls[link.Full-1]
 			by = max(min(rose, sent.HLC.L-rec.Time), sent.Time-rec.Time)
-			if sent.Time-rec.Time > max(epsilon, event.HLCGrain) {
+			switch by := limit(sent.Time - rec.Time); {
+			case f.Claims && min(by, by+f.OffsetLo) > event.HLCGrain:
+				f.noteLead(NameOf(e.Table.Peers[link.Peer].Process), by+f.OffsetLo)
+			case !f.Claims && by > max(epsilon, event.HLCGrain):
 				f.noteEarly(NameOf(e.Table.Peers[link.Peer].Process), label)
 			}
 		}
@@ -332,6 +358,9 @@ func (f *Follower) extend(e *Events, epsilon int64, c *Clock) int {
 			break
 		}
 		if rec.HLC.L-rec.Time > heeded && (rec.HLC.L > hlc || rec.Facts&event.HasFull != 0) {
+			break
+		}
+		if f.Claims && rec.Facts&event.HasFull != 0 && rec.HLC.L-rec.Time > event.HLCGrain {
 			break
 		}
 		high, hlc, top = max(high, rec.Time), max(hlc, rec.HLC.L), max(top, rec.Time)

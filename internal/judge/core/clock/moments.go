@@ -96,6 +96,8 @@ func (m *Moments) Precede(time int64, c *Clock, epsilon int64) Basis {
 	own.Add(c, 0)
 	switch {
 	case !Calm(&m.hull, &own, epsilon):
+	case (m.hull.some | own.some).Is(disputed):
+		// Only Compare knows what is left of their offsets.
 	case c.Is(Credible) && m.claimed.count == m.count && time-c.Offset.Hi > m.claimed.Hi:
 		return ByOffsets
 	case (m.hull.all & c.Traits).Is(History) && (m.claimed.count == 0 || !c.Is(Credible)) && time-m.reading.Hi > epsilon:

@@ -16,6 +16,7 @@ var faultyWorlds = []coretest.World{
 	{Name: "delays", Features: oracle.Features{Processes: 3, Actions: 240, BadClock: true, Delays: true, Bounds: oracle.Measured, Restarts: true, Wide: true}},
 	{Name: "outage", Features: oracle.Features{BadClock: true, Bounds: oracle.Measured, Outage: true, Wide: true}},
 	{Name: "slow", Features: oracle.Features{BadClock: true, Slow: true, Bounds: oracle.Measured, Wide: true}},
+	{Name: "boasts", Features: oracle.Features{Fault: oracle.Boasts, Bounds: oracle.Offsets, Wide: true}},
 	{Name: "denies", Features: oracle.Features{BadClock: true, Fault: oracle.Denies, Slow: true, Bounds: oracle.Measured, Wide: true}},
 	{Name: "feigns", Features: oracle.Features{BadClock: true, Fault: oracle.Feigns, Bounds: oracle.Offsets, Wide: true}},
 	{Name: "frozen", Features: oracle.Features{BadClock: true, Frozen: true, Bounds: oracle.Measured, Wide: true}},

@@ -1,0 +1,44 @@
+# What mends a contradicted offset
+
+**The problem.** [Contradictions lapsed with time](../bugs/contradicted-offset-lapses.md), and a message that came under epsilon early contradicted nothing. Both gave false proofs.
+
+An arrival or a message bounds a clock's error on one side only. So a later one that shows nothing is no evidence: it may just have been slower.
+
+## Arrivals and bounds
+
+The clock's record keeps the error that was shown. The offset is believed again after one of these:
+
+- A step, or a new offset, that puts the record within it.
+- A narrow measurement, or an estimate, that agrees with it.
+- A restart.
+- If it was out by at most epsilon: a different offset, once prompt arrivals have agreed for a period of 5 s. The nodes' own error can be that large.
+
+| Tried | Outcome |
+|---|---|
+| Prompt arrivals alone mend | Not built. An error of 8 ms would be mended by any path of 6 to 15 ms. |
+| A different offset and prompt arrivals mend any error | A false proof in the test with rare posts. A backlog's lead rises through zero, and twice a post ended just there. |
+| A disjoint offset mends, as before | A wavering daemon mended itself each second. |
+
+**Cost.** If the nodes' clocks fall behind by more than a sender's offset and its path allow, an unmeasured sender with a true offset has no proofs until it restarts. It used to have them 10 s after the nodes were set right.
+
+## Messages
+
+A receiver's drag is the most by which any reading has reached it early. If two offsets do not allow that much:
+
+- They prove and refute nothing, if a stamp shows that the partner itself sent an early message. That lasts until the receiver restarts, as it does with no offsets. Over epsilon, the pair is in doubt for as long.
+- Otherwise the reading may be a third clock's. They then prove and refute only what epsilon would.
+
+No format changed: the clock's list of early senders is used, and its entries do not expire.
+
+| 200 generated stories of pairs | Proofs with true offsets | False proofs beside one false offset |
+|---|---|---|
+| Before | 3,886 | 451 |
+| A proof must outlast the drag itself ([tried earlier](../bugs/proofs-that-rest-on-claims.md), where the count before was 431) | 3,637 | 201 |
+| **As above** | 3,492 | 147 |
+
+A drag is the error less the message's trip, so to outlast only that leaves false proofs of up to a trip. It also left refutations alone.
+
+**Cost.** 10% of the proofs by true offsets in these stories, all of whose clocks are up to 2.5 ms apart and talk. Where no message has come early, nothing changes.
+The oracle now accepts either certainty in those cases. Three stories and one test of `check` had expected a false proof, and now forbid it.
+
+The false proofs that stay are [those that no early message between the two precedes](../bugs/false-offset-unseen.md).
