@@ -41,6 +41,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 ### Clocks
 
 - [One clock model](decisions/clock-model.md)
+- [What mends a contradicted offset](decisions/what-mends-an-offset.md)
 - [Epsilon proves only histories](decisions/epsilon-proves-only-histories.md)
 - [Clock bounds](decisions/clock-bounds.md)
 - [The cluster's time never falls](decisions/cluster-time.md)

@@ -1,7 +1,7 @@
 # Proofs that rest on a claim
 
 A proof by offsets says `reported`, and one by epsilon in a history says `declared`. Each is false if its claim is. Three such cases had been seen, and had no row in the known issues.
-The question was whether a small change ends any of them within the contract. None does. A second reader's ruling is at the end.
+The question was whether a small change ends any of them within the contract. None does. A second reader's ruling is at the end. The first two were [taken up again](../decisions/what-mends-an-offset.md).
 
 ## A false offset that a third process shows
 

@@ -23,22 +23,30 @@ The clock's record keeps the error that was shown. The offset is believed again 
 
 ## Messages
 
-A receiver's drag is the most by which any reading has reached it early. If two offsets do not allow that much:
+A receiver with an offset keeps, for the four senders that were furthest ahead, how far an early message has shown each to be past true time. Its drag is the most by which any reading has reached it early, by any chain.
 
-- They prove and refute nothing, if a stamp shows that the partner itself sent an early message. That lasts until the receiver restarts, as it does with no offsets. Over epsilon, the pair is in doubt for as long.
-- Otherwise the reading may be a third clock's. They then prove and refute only what epsilon would.
+- If a partner's lead is more than that one's offset allows, the two offsets prove and refute nothing, until the receiver restarts. Over epsilon, the pair is in doubt for as long.
+- If only the drag is more than the two offsets allow, it may be a third clock's. They still refute, but prove only what epsilon would.
 
-No format changed: the clock's list of early senders is used, and its entries do not expire.
+No format changed. The leads take the places of the early senders' names, each as half a name and a float of 16 bits, since an earlier release must read the memos during an upgrade.
 
 | 200 generated stories of pairs | Proofs with true offsets | False proofs beside one false offset |
 |---|---|---|
 | Before | 3,886 | 451 |
 | A proof must outlast the drag itself ([tried earlier](../bugs/proofs-that-rest-on-claims.md), where the count before was 431) | 3,637 | 201 |
-| **As above** | 3,492 | 147 |
+| Any drag that the offsets do not allow also ends their refutations, and voids them if the partner was ever early | 3,492 | 147 |
+| **As above** | 3,508 | 147 |
 
-A drag is the error less the message's trip, so to outlast only that leaves false proofs of up to a trip. It also left refutations alone.
+A drag is the error less the message's trip, so to outlast only that leaves false proofs of up to a trip.
 
-**Cost.** 10% of the proofs by true offsets in these stories, all of whose clocks are up to 2.5 ms apart and talk. Where no message has come early, nothing changes.
-The oracle now accepts either certainty in those cases. Three stories and one test of `check` had expected a false proof, and now forbid it.
+| Also tried | Outcome |
+|---|---|
+| The third row, which keeps only names | True offsets gave `possible` for states that they had refuted, since a third's drag was put down to the partner. |
+| A full list of senders voids every partner's offset | A hub with four fast senders lost all its proofs. |
+| The lead by readings, against both present offsets | Clocks that wandered, and said so, stayed void. By true time, only a sender's own wandering does that. |
+
+**Cost.** 10% of the proofs by true offsets in these stories, whose clocks are up to 2.5 ms apart and talk. Where no message has come early, nothing changes.
+A sender that was ahead and said so, and has since been set right, cannot be told from a liar. And once a member with an offset has had an early message, its group is searched by epsilon, so a stretch that is up to epsilon short of its `for` can be `possible`.
+The oracle now accepts either answer in just those cases. Three stories and one test of `check` had expected a false proof, and now forbid it.
 
 The false proofs that stay are [those that no early message between the two precedes](../bugs/false-offset-unseen.md).

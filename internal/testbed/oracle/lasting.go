@@ -320,6 +320,10 @@ func (a *lastingAudit) checkLengths() {
 		if v.Status != verdict.Violated || !a.consistent(a.cited(&v)) {
 			continue
 		}
+		blur := blur
+		if a.citesVoidOffsets(&v) {
+			blur = max(blur, 2*a.epsilon)
+		}
 		from, to, rest := int64(math.MaxInt64), int64(0), slices.Clone(witnesses)
 		for reached := []*candidate{a.judge(a.cited(&v))}; len(reached) > 0 && to-from+blur < a.For; reached = reached[1:] {
 			from, to = min(from, reached[0].trueFrom), max(to, reached[0].trueTo)
@@ -335,6 +339,16 @@ func (a *lastingAudit) checkLengths() {
 			a.failf("too short", "%s, which reaches only from %s to %s", Describe(v), show(from), show(to))
 		}
 	}
+}
+
+func (a *lastingAudit) citesVoidOffsets(v *verdict.Verdict) bool {
+	var ends []*Event
+	for _, cited := range a.cited(v) {
+		ends = append(ends, cited.open(), cited.close())
+	}
+	return a.Bounds == Offsets && slices.ContainsFunc(ends, func(e *Event) bool {
+		return slices.ContainsFunc(ends, func(o *Event) bool { return !a.offsetsStand(e, o) })
+	})
 }
 
 // adjoin reports whether each interval of one witness is the other's, or follows it through states that are alike to the rule.
