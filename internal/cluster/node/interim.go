@@ -10,7 +10,8 @@ import (
 )
 
 // Only the newest version can be pending, and the next replaces it. So a change of one set while another's is pending
-// makes two versions: one without that other change, and one that postpones it again. They share an entry, so no crash parts them.
+// makes two versions: one without that other change, and one that postpones it again. They share an entry
+// in every shard, so no crash parts them, and nothing is judged between them.
 
 // interim is the rules that apply until a pending change does.
 type interim struct {

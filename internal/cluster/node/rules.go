@@ -53,14 +53,27 @@ func newsOf(r shard.Rules) news {
 // catchUpWithRules commits the versions that the node knows of and the shard lacks.
 func (h *held) catchUpWithRules(ctx context.Context) error {
 	for {
-		next, due := h.n.view.Load().rules.Next(h.Machine.Rules().Version)
-		if !due {
+		due := h.dueRules()
+		if len(due) == 0 {
 			return nil
 		}
-		if _, err := h.commitControl(ctx, func(b *entry.Builder) { b.Rules(next) }); err != nil {
+		if _, err := h.commitControl(ctx, func(b *entry.Builder) { addRules(b, due) }); err != nil {
 			return err
 		}
 	}
+}
+
+// dueRules returns the versions for the shard's next entry.
+func (h *held) dueRules() []entry.Rules {
+	due := h.n.view.Load().rules.Due(h.Machine.Rules().Version)
+	if len(due) < 2 || checkFits(due...) == nil {
+		return due
+	}
+	// The first request's versions have fitted one entry of the control shard.
+	if due[1].Request != 0 && due[1].Request == due[0].Request && checkFits(due[:2]...) == nil {
+		return due[:2]
+	}
+	return due[:1]
 }
 
 // SyncRules implements api.Backend.

@@ -18,6 +18,8 @@ const (
 	// One of outlineFrom bytes or more counts only in outline. A restored shard may need it again,
 	// so the newest of those that fit in wholeBytes are kept whole too.
 	outlineFrom, wholeBytes = 8 << 10, 1 << 20
+	// An entry that has dueBytes of versions takes those of no further request.
+	dueBytes = 1 << 20
 )
 
 // Rules is the newest version that a shard has taken. Its From is the date that the cluster stated.
@@ -67,6 +69,16 @@ func (r *Rules) Sets() (sets []*rules.Set) {
 		return sets
 	}
 	return append(sets, r.Set)
+}
+
+// Due returns the versions that a shard takes in one entry after the given one. It judges between entries, so it could
+// otherwise pass a version's date under an older one. That matters most for the two of one request, which are never parted.
+func (r *Rules) Due(version uint64) (due []entry.Rules) {
+	size, request := 0, uint64(0)
+	for next, ok := r.Next(version); ok && (size < dueBytes || request != 0 && next.Request == request); next, ok = r.Next(next.Version) {
+		due, size, request = append(due, next), size+len(next.Source)+len(next.Placement), next.Request
+	}
+	return due
 }
 
 // Next returns the version that a shard takes after the given one, if there is any. It passes over
