@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -66,7 +67,7 @@ func termOf(r *rules.Rule, from, until, expired int64) Term {
 func (j *Judge) memberSince(r *rule, process string) int64 {
 	for _, s := range j.seatsOf(process) {
 		if s.rule == r && s.member != released {
-			return r.Members[s.member].Since
+			return r.judgedSince(s.member)
 		}
 	}
 	if namings := r.patterns.namings(process, column.Dawn); len(namings) > 0 {
@@ -96,3 +97,17 @@ func (j *Judge) Heard(terms []Term) {
 
 // heardOut reports whether no other judge can have a member for a rule that has ended.
 func (r *rule) heardOut() bool { return r.Env.Owns == nil || r.Heard == column.Dusk }
+
+// judgedSince allows for every judge seating all of a topology's processes, even those whose edges are other judges'.
+func (r *rule) judgedSince(m int32) int64 {
+	since := r.Members[m].Since
+	sparse, is := r.kernel.(kernel.Sparse)
+	if !is {
+		return since
+	}
+	paired := sparse.PairedSince(m)
+	if r.seating != nil {
+		paired = min(paired, r.seating.version.from)
+	}
+	return max(since, paired)
+}

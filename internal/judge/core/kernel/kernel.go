@@ -60,6 +60,12 @@ type Debtor interface {
 	Unpaid(member int32) int64
 }
 
+// Sparse is a kernel whose members may have no predicate in this judge, or none until a later change of the rules.
+type Sparse interface {
+	// PairedSince returns a label before which a member has none, or Dusk.
+	PairedSince(member int32) int64
+}
+
 // Divisible is a kernel whose predicates several judges may share.
 type Divisible interface {
 	// Divide drops those that Env.Owns no longer selects, with no verdict.

@@ -160,6 +160,18 @@ func (g *graph) tidy() {
 	}
 }
 
+// PairedSince implements kernel.Sparse.
+func (g *graph) PairedSince(m int32) int64 {
+	since := int64(column.Dusk)
+	if g.connecting != nil {
+		since = g.connecting.at
+	}
+	for _, in := range g.incident[m] {
+		since = min(since, g.edges[in.edge].terms.begin())
+	}
+	return since
+}
+
 // Divide implements kernel.Divisible.
 func (g *graph) Divide() {
 	g.filter(func(e *edge) bool { return !g.owns(e.owner, e.partner) })
