@@ -12,4 +12,6 @@
 
 **Fix.** A shard takes all the versions that it lacks in one entry (`Rules.Due`). That also keeps one which was away from judging by a version that has been replaced. An entry stops growing at 1 MiB of rules, since each version must be parsed, but never between the two of one request.
 
-**Test.** `TestAnotherSetsChangeLeavesAPendingOneItsDate` has a shard hear of the request at each moment around the date. With one version to an entry, it shows all three symptoms.
+**That was not enough.** The script still failed in 3 tries of 30. A node reads shard 0's rules every 20 ms, under a lock of their own, and could do so between the entry's two versions. It then passed the first on alone. It now reads new ones as of a whole entry (`Machine.SettledRules`).
+
+**Tests.** `TestAnotherSetsChangeLeavesAPendingOneItsDate` has a shard hear of the request at each moment around the date. With one version to an entry, it shows all three symptoms. `TestAnEntrysFirstVersionIsNeverPassedOnAlone` reads between the two.

@@ -215,7 +215,7 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 		if err := h.catchUpWithRules(ctx); err != nil {
 			return api.RulesVersion{}, err
 		}
-		current := h.Machine.Rules()
+		current := h.Machine.SettledRules()
 		if made, done := current.MadeBy(change.Request); done {
 			h.report()
 			if err := h.AwaitRecordOfChange(ctx); err != nil {

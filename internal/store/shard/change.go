@@ -14,6 +14,14 @@ func (m *Machine) Floor() int64 {
 	return floor
 }
 
+// SettledRules is Rules as of a whole entry, so it waits for the one under way. Only those rules may be
+// passed on, since the first version of a request is wrong without its second.
+func (m *Machine) SettledRules() Rules {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Rules()
+}
+
 // floor allows for an earlier judge that had decided more than this one has.
 func (m *Machine) floor() int64 {
 	floor := m.judge.floor()

@@ -58,6 +58,28 @@ func TestAnotherSetsChangeLeavesAPendingOneItsDate(t *testing.T) {
 	}
 }
 
+func TestAnEntrysFirstVersionIsNeverPassedOnAlone(t *testing.T) {
+	m := newMember(t)
+	n := twoTowers(m)
+	seen := make(chan uint64, 1)
+	// Each version asks for its share before it applies.
+	m.config.Share = func(*rules.Set, []byte) Share {
+		if m.Rules().Version == 2 {
+			go func() { seen <- m.SettledRules().Version }()
+			// A reader that did not wait would be done by then.
+			time.Sleep(50 * time.Millisecond)
+		}
+		return Share{}
+	}
+	m.propose(func(b *entry.Builder) {
+		b.Rules(n.rules(2))
+		b.Rules(n.rules(3))
+	})
+	if version := <-seen; version != 3 {
+		t.Errorf("a reader got version %d", version)
+	}
+}
+
 // clashRules has a rule of each name, which a and b violate while they agree.
 func clashRules(names ...string) string {
 	source := "epsilon: 5ms\nrules:\n"
