@@ -84,6 +84,11 @@ func (s *script) entry(act scriptAct, admitted entry.Admitted) []byte {
 // Another rehearses it all, and passes on the verdicts as they are saved.
 func (s *script) onFifth(t *testing.T, checkpoint, killed int, read func(*verdict.Verdict)) *member {
 	t.Helper()
+	return s.onRelease(t, released.Fifth, checkpoint, killed, read)
+}
+
+func (s *script) onRelease(t *testing.T, release string, checkpoint, killed int, read func(*verdict.Verdict)) *member {
+	t.Helper()
 	m, reader := newBatchedMemberOn(t, CoreJudge), newBatchedMemberOn(t, CoreJudge)
 	for i, act := range s.acts[:killed] {
 		var data []byte
@@ -93,7 +98,7 @@ func (s *script) onFifth(t *testing.T, checkpoint, killed int, read func(*verdic
 		m.record(data)
 	}
 	m.record(s.entry(scriptAct{}, entry.Admitted{Judge: BridgeJudge, Through: uint64(killed)}))
-	m.openReplayed(m.replayOn(released.Fifth, replay{SaveAt: uint64(checkpoint)}))
+	m.openReplayed(m.replayOn(release, replay{SaveAt: uint64(checkpoint), Leads: release != released.Fifth}))
 	reader.config.Judge.Rests = func(uint64) bool { return true }
 	for index := range m.index {
 		seen := reader.Verdicts().Released()
@@ -318,6 +323,15 @@ func (c takeoverCase) story(t *testing.T, seed uint64, blurred bool) *takeoverSt
 
 func TestTheNewJudgeTakesOverFromAnyCheckpointOfTheFifthRelease(t *testing.T) {
 	t.Parallel()
+	testTakeoversFrom(t, released.Fifth)
+}
+
+func TestTheNewJudgeTakesOverFromAnyCheckpointOfTheSixthRelease(t *testing.T) {
+	t.Parallel()
+	testTakeoversFrom(t, released.Sixth)
+}
+
+func testTakeoversFrom(t *testing.T, release string) {
 	const same = "when: a.channel == b.channel"
 	for name, c := range map[string]takeoverCase{
 		"neighbours":     {"over: neighbours, " + same, 5, 3, 3, 0},
@@ -335,9 +349,9 @@ func TestTheNewJudgeTakesOverFromAnyCheckpointOfTheFifthRelease(t *testing.T) {
 			for seed := range *takeovers {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					s, got, old, young := c.story(t, seed, false), newFollowed(), newFollowed(), newFollowed()
-					m := s.onFifth(t, s.checkpoint, s.killed, got.note)
+					m := s.onRelease(t, release, s.checkpoint, s.killed, got.note)
 					s.lead(m, s.killed, got.note)
-					whole := s.onFifth(t, len(s.acts), len(s.acts), old.note)
+					whole := s.onRelease(t, release, len(s.acts), len(s.acts), old.note)
 					if s.retain == 0 {
 						m.wantsTheSealsOf(t, whole, s.killedAt)
 					}

@@ -148,7 +148,7 @@ func coveredBy(all []verdict.Verdict) func(*verdict.Verdict) bool {
 
 func neverCovered(*verdict.Verdict) bool { return false }
 
-var storyKinds = []string{"plain", "count", "for", "count for"}
+var storyKinds = []string{"plain", "count", "for", "count for", "troubled"}
 
 // seededStory is an execution under one kind of rule, with the check of its verdicts against true time.
 type seededStory struct {
@@ -160,7 +160,12 @@ type seededStory struct {
 }
 
 func newSeededStory(kind string, seed uint64) seededStory {
-	x := oracle.Generate(seed, oracle.Features{Processes: 3 + int(seed%3), Actions: 150, Bounds: oracle.Bounds(seed / 4 % 4), Wide: true, Restarts: seed%3 == 1}).Run()
+	f := oracle.Features{Processes: 3 + int(seed%3), Actions: 150, Bounds: oracle.Bounds(seed / 4 % 4), Wide: true, Restarts: seed%3 == 1}
+	if kind == "troubled" {
+		f.Processes, f.Hub, f.Lists, f.Links = 4+int(seed%4)*5, seed%5 == 4, seed%3 == 0, seed%4 == 2
+		f.Unsteady, f.Ends, f.Errors, f.BadClock = seed%7 == 3, seed%6 == 1, seed%5 == 0, seed%2 == 1
+	}
+	x := oracle.Generate(seed, f).Run()
 	x.Sealed, x.Doubting = true, true
 	s := seededStory{x, seed, strings.HasPrefix(kind, "count"), string(x.Rules()), func(all []verdict.Verdict) []oracle.Finding { return x.Audit(all, true) }}
 	var count *oracle.Count
