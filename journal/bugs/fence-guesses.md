@@ -7,6 +7,7 @@
 | A proof of a violation that was saved as `possible` | Dropped it | Publishes it. A stretch's goes under `RULE/via/proof`, with the saved date. |
 | A saved violation of a pair, twice in published time | Used the saved one up, and repeated it | Drops both |
 | A late member's witness within epsilon of a saved one | Dropped it, and left its time a `gap` | Drops a late witness only if the same intervals are saved |
+| A late extension of a saved witness | Dropped it for citing the same intervals, by reading | Drops it only if its time is saved |
 | A group's witness that began or ended within epsilon of a saved one | The same | Drops it only if saved violations that are as certain cover all its time |
 
 **Numbers.** Of 400 stories from the sixth release, 3 lost a witness. None of 800 does now.
@@ -17,4 +18,4 @@ Without it, one has two witnesses of one date, which the checker takes for a hol
 
 **A wrong guess.** The first form of the test demanded every citation of an undisturbed judge, and failed a quarter of the stories of counts. A judge that steps at other moments finds other members late, and rightly cites others. The test now asks that their time is violated.
 
-**Tests.** `TestASavedViolationComesAgainOnlyWithANewProof`, `TestAnotherWitnessIsDroppedOnlyIfAllItsTimeIsSaved`, `TestTheSixthReleaseIsUpgradedWithNothingLostOrRepeated` and `TestEveryKindOfRuleSurvivesManyHandovers`.
+**Tests.** `TestALateExtensionIsNewsUnlessItsTimeIsSaved`, `TestASavedViolationComesAgainOnlyWithANewProof`, `TestAnotherWitnessIsDroppedOnlyIfAllItsTimeIsSaved`, `TestTheSixthReleaseIsUpgradedWithNothingLostOrRepeated` and `TestEveryKindOfRuleSurvivesManyHandovers`.

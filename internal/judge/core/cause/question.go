@@ -145,7 +145,9 @@ func (all *Answers) Visit(c *serial.Codec) {
 		if visit(one, &g); one.Close() != nil {
 			c.Fail(one.Close())
 		}
-		all.Add(g.Answer, g.at)
+		if all.Add(g.Answer, g.at); !one.Since(serial.Seventh) {
+			all.Add(g.asMeasured(), g.at)
+		}
 	}
 }
 
@@ -162,7 +164,19 @@ func EncodeAnswers(answers []Answer) []byte {
 func DecodeAnswers(data []byte) (answers []Answer, _ error) {
 	c := serial.Reader(oldestAnswers, answerVersion, data)
 	serial.Slice(c, &answers, func(a *Answer) { a.Visit(c) })
+	if !c.Since(serial.Seventh) {
+		for _, a := range answers {
+			answers = append(answers, a.asMeasured())
+		}
+	}
 	return answers, c.Close()
+}
+
+// asMeasured is for an answer of the sixth release, whose questions did not say whether a clock is measured. It holds in either case.
+// A rehearsal can ask nothing, so without it each candidate of measured clocks would wait out its patience.
+func (a Answer) asMeasured() Answer {
+	a.Clock.Traits = clock.Measured
+	return a
 }
 
 // Visit saves or restores it.

@@ -37,6 +37,10 @@ func TestASavedViolationComesAgainOnlyWithANewProof(t *testing.T) {
 		"such a proof of a stretch that stands": {
 			list{violation("for", 10, 1)}, list{proven(violation("for", 10, 1)), stretchSpan(50, 60)}, []string{"for/via/proof 10 true"},
 		},
+		"such a proof before a saved one": {
+			list{violation("for", 10, 1), stretchSpan(20, 30), violation("for", 30, 2), proven(violation("for/via/proof", 30, 2))},
+			list{proven(violation("for", 10, 1))}, []string{"for/via/proof/10 10 true"},
+		},
 		"a late proof of a saved stretch": {
 			list{violation("for", 10, 1)}, list{violation("for", 10, 1), proven(violation("for/via/proof", 10, 1))}, []string{"for/via/proof 10 true"},
 		},
@@ -93,6 +97,25 @@ func TestAnotherWitnessIsDroppedOnlyIfAllItsTimeIsSaved(t *testing.T) {
 		restored(t, f).Pass(&c.found, "late", func(*verdict.Verdict) { news = true })
 		if news != c.news {
 			t.Errorf("%s: it is published: %t", name, news)
+		}
+	}
+}
+
+func TestALateExtensionIsNewsUnlessItsTimeIsSaved(t *testing.T) {
+	extension := func(until int64) verdict.Verdict {
+		v := violation("all/via/c/1", 20, 1)
+		v.Message, v.Until = verdict.WentOn, until
+		return v
+	}
+	for savedTo, want := range map[int64]bool{0: true, 25: true, 28: false} {
+		f, news := New(formOf), false
+		f.Saved(new(violation("all", 10, 1)))
+		f.Saved(new(wideSpan(20, 30)))
+		if savedTo > 0 {
+			f.Saved(new(extension(savedTo)))
+		}
+		if f.Pass(new(extension(28)), "late", func(*verdict.Verdict) { news = true }); news != want {
+			t.Errorf("with one saved up to %d, it is published: %t", savedTo, news)
 		}
 	}
 }

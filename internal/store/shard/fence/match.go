@@ -18,6 +18,10 @@ func (f *Fence) find(found []finding, v *verdict.Verdict) int {
 		return -1
 	}
 	cites := f.citesOf(v)
+	if v.Late() && v.Extends() {
+		// It cites a saved violation on purpose. Its time is the news.
+		return slices.IndexFunc(found, func(s finding) bool { return s.cites == cites && s.from <= v.From && v.Until <= s.to })
+	}
 	i := slices.IndexFunc(found, func(s finding) bool { return s.cites == cites && s.isAsCertainAs(v) })
 	if i < 0 {
 		i = slices.IndexFunc(found, func(s finding) bool { return s.folded && s.from <= v.From && v.From < s.to })
@@ -25,7 +29,7 @@ func (f *Fence) find(found []finding, v *verdict.Verdict) int {
 	switch {
 	case i >= 0, f.form(baseRule(v)) == Pair:
 		return i
-	case v.Late() && v.Rule != baseRule(v)+verdict.Via+verdict.LateProof:
+	case v.Late() && !namesProof(v):
 		// It needs a member or a relay that the saved ones lacked.
 		return -1
 	case !f.datesApart && !f.is(Stretch, v):
@@ -35,6 +39,12 @@ func (f *Fence) find(found []finding, v *verdict.Verdict) int {
 		return -1
 	}
 	return i
+}
+
+func namesProof(v *verdict.Verdict) bool {
+	proof := *v
+	proof.Proven = true
+	return past.Confirms(&proof)
 }
 
 // containing returns the first of some saved violations that have ended, and leave none of a witness's time uncovered, or -1.
@@ -122,13 +132,14 @@ func (f *Fence) confirm(v *verdict.Verdict, emit func(*verdict.Verdict)) {
 		return
 	}
 	proof.Predicate, proof.From, proof.Proven = f.named(baseRule(v)+verdict.Via+verdict.LateProof, v.Predicate), found[i].from, true
-	if proof.From != v.From {
+	if proof.Until = 0; proof.From != v.From {
 		// Margins are counted from a verdict's start.
 		proof.Margins = verdict.Margins{}
 	}
-	if proof.From >= f.postOf(proof.Predicate).newest {
-		found[i].possible = false
-		f.Saved(&proof)
-		emit(&proof)
+	if proof.From < f.postOf(proof.Predicate).newest {
+		proof.Predicate = f.named(verdict.ProofApart(baseRule(v), proof.From), v.Predicate)
 	}
+	found[i].possible = false
+	f.Saved(&proof)
+	emit(&proof)
 }
