@@ -10,6 +10,8 @@
 
 **A first fix that failed.** It passed its own test, and not the original case. The Python client greets each node with an empty request, and that was refused too, so it never named its process. An empty request now always passes.
 
+**A relative.** An independent test of the fix restarted a tower during the refusals. Only the run that the shard knew could end its silence, so that run was sealed, and the new one's states were too old. A later run now ends it too, under overload as well.
+
 **An option that lost.** Excusing every process that the token covers needs no reading, but would keep a dead one from ever being sealed while its team is over its rate.
 
 **Cost.** A refused request is parsed. A process that is named only after its first MiB still counts as silent.

@@ -54,10 +54,34 @@ func WithTimeout(ctx context.Context, d time.Duration) (context.Context, context
 func WithTimeoutCause(ctx context.Context, d time.Duration, cause error) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	ctx, timer := AfterFunc(ctx, d, cause, cancel)
-	return ctx, func() {
+	return timed{ctx, timer}, func() {
 		timer.Stop()
 		cancel(nil)
 	}
+}
+
+// timed has a deadline that moves, unlike other contexts'. A net.Dialer asks for it after its lookup, and
+// shares out what is left between the name's addresses, so that a dead one does not hide the next.
+type timed struct {
+	context.Context
+	timer *Timer
+}
+
+func (c timed) Deadline() (time.Time, bool) {
+	own := c.timer.expiry()
+	if outer, ok := c.Context.Deadline(); ok && outer.Before(own) {
+		return outer, true
+	}
+	return own, true
+}
+
+func (t *Timer) expiry() time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.lookups > 0 || t.deadline.After(t.limit) {
+		return t.limit
+	}
+	return t.deadline
 }
 
 // Dialer is like the DialContext of a net.Dialer with that timeout.

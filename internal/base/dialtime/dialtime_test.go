@@ -9,6 +9,21 @@ import (
 	"time"
 )
 
+// A net.Dialer shares out the time that is left after the lookup between a name's addresses. With no deadline, a dead first one takes it all.
+func TestADialerSeesTheDeadlineAsItIsAfterItsLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		trace := httptrace.ContextClientTrace(ctx)
+		trace.DNSStart(httptrace.DNSStartInfo{})
+		time.Sleep(5 * time.Second)
+		trace.DNSDone(httptrace.DNSDoneInfo{})
+		if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) != 4*time.Second {
+			t.Errorf("the deadline is %v: %t", deadline, ok)
+		}
+	})
+}
+
 func TestOnlyLookupsPutATimeoutOff(t *testing.T) {
 	const s = time.Second
 	for name, c := range map[string]struct {

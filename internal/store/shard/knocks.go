@@ -13,12 +13,13 @@ import (
 const knockAfter = minSilence / 4
 
 // Knocks picks the processes of a refused request that seem silent, given where each goes on after it.
-// One that is further has another sender. One that keeps the shard full cannot be waited for.
+// A later run counts too, since a seal would close the time of its events. One that is further has another sender. One that keeps the shard full cannot be waited for.
 func (m *Machine) Knocks(ends map[string]Next) (knocks []entry.Knock) {
 	m.look(func() {
 		for process, end := range ends {
 			s, awaited := m.senders.Silence(process)
-			if awaited && s.For >= knockAfter && s.Incarnation == end.Incarnation && s.NextSeq <= end.Seq && !m.Obstructs(process) {
+			goesOn := s.Incarnation < end.Incarnation || s.Incarnation == end.Incarnation && s.NextSeq <= end.Seq
+			if awaited && s.For >= knockAfter && goesOn && !m.Obstructs(process) {
 				knocks = append(knocks, entry.Knock(process))
 			}
 		}
