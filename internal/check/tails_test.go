@@ -124,6 +124,7 @@ func TestAShortTailThatMayCompleteACountIsUncertain(t *testing.T) {
 		for _, two := range []string{"at_least: 2, when: p.held", `sum: "p.held ? 3 : 1", above: 6`} {
 			for _, c := range []struct{ name, trace, want string }{
 				{"another takes it", holder + taker + idle, "[a b c] gap from 100ms to 700ms"},
+				{"a third stops in between", holder + changes("b", 1, false, 0, 2500, 3000) + changes("c", 1, false, 0, 2000), "[a b c] gap from 2s to 3s"},
 				{"the holder let go", changes("a", 1, true, 0, 50, 100) + taker + idle, ""},
 				{"nobody does", holder + changes("b", 1, false, 0, 700) + idle, ""},
 			} {

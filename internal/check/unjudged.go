@@ -80,9 +80,10 @@ func (c *checker) reportUnjudged(set *rules.Set, lives map[string]*life, tails t
 // reportUnjudgedCount covers a count whose verdicts stop with its first stream, as when another begins only after that,
 // or the rest end soon after. Otherwise the judge goes on without the streams that stop.
 func (c *checker) reportUnjudgedCount(r *rules.Rule, members []member, tails tails, epsilon time.Duration) {
-	if gap, found := unjudged(members); found && len(r.Patterns) == 0 || tails.hidesFromAll(r, members) {
+	hides := tails.hidesFromAll(r, members)
+	if gap, found := unjudged(members); found && len(r.Patterns) == 0 || hides {
 		members = slices.DeleteFunc(members, func(m member) bool { return m.leaves && m.last <= gap.From })
-		if before := c.covered.find(r.Name, names(members), epsilon); before.until <= gap.From {
+		if before := c.covered.find(r.Name, names(members), epsilon); before.until <= gap.From || hides && before.until < gap.To {
 			c.reportGap(gap, before)
 		}
 	}

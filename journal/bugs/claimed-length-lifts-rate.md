@@ -7,6 +7,6 @@ An honest request of 33 MiB got 413, and cost its token 58 minutes.
 
 **Cause.** The claimed length was charged before it was checked, and its cost overflowed to a negative duration.
 
-**Fix.** A request that is too large costs nothing. One charge is at most a day, since a node of the last release still passes such claims on.
+**Fix.** A request that says that it is too large costs nothing. One that gives no length is still charged for the 32 MiB that are read. One charge is at most a day, since a node of the last release still passes such claims on.
 
 **Test.** `TestARequestThatIsTooLargeIsNotChargedToItsToken`.
