@@ -121,10 +121,11 @@ func TestACountWhoseStreamsShareNoTimeIsAGap(t *testing.T) {
 func TestAShortTailThatMayCompleteACountIsUncertain(t *testing.T) {
 	holder, taker, idle := changes("a", 1, true, 0, 100), changes("b", 1, false, 0, 400, 700), changes("c", 1, false, 0, 700)
 	for _, group := range []string{"[a, b, c]", `["?"]`} {
-		for _, two := range []string{"at_least: 2, when: p.held", `sum: "p.held ? 3 : 1", above: 6`} {
+		// A silent member may have any term, so the judge doubts a sum from the start of its silence.
+		for two, doubted := range map[string]string{"at_least: 2, when: p.held": "2s", `sum: "p.held ? 3 : 1", above: 6`: "95ms"} {
 			for _, c := range []struct{ name, trace, want string }{
 				{"another takes it", holder + taker + idle, "[a b c] gap from 100ms to 700ms"},
-				{"a third stops in between", holder + changes("b", 1, false, 0, 2500, 3000) + changes("c", 1, false, 0, 2000), "[a b c] gap from 2s to 3s"},
+				{"a third stops in between", holder + changes("b", 1, false, 0, 2500, 3000) + changes("c", 1, false, 0, 2000), "[a b c] gap from " + doubted + " to 3s"},
 				{"the holder let go", changes("a", 1, true, 0, 50, 100) + taker + idle, ""},
 				{"nobody does", holder + changes("b", 1, false, 0, 700) + idle, ""},
 			} {
