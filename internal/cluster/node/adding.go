@@ -74,6 +74,8 @@ func (n *Node) checkAdding(ctx context.Context, added []string) error {
 		case c.Aside:
 			return api.Errorf(api.CodeConflict, "%s keeps a folder that may have events which the cluster lacks; its log says how to read them. "+
 				"To add it, empty the folder and start it again", asked[i])
+		case !slices.Contains(addressesIn(roster), asked[i]):
+			return n.checkNewcomersRelease(ctx, asked[i])
 		}
 		return nil
 	})...)

@@ -36,6 +36,14 @@ func (n *Node) checkUpgraded(ctx context.Context, feature string) error {
 	})...)
 }
 
+// checkNewcomersRelease keeps out a node that checkUpgraded would have waited for, since the cluster may use by now what it cannot read.
+func (n *Node) checkNewcomersRelease(ctx context.Context, address string) error {
+	if _, err := askSixth.Call(ctx, n.calls, address, false); err != nil {
+		return api.Errorf(api.CodeConflict, "%s runs an earlier release, or does not answer; upgrade it before you add it", address)
+	}
+	return nil
+}
+
 // CheckPeersUpgraded returns nil if every other node that holds a shard answers, and runs the bridge
 // or a later release. It is for a node that is not running, and goes by the roster in its folder.
 // One that is giving up its replica counts too, since it votes until the move has ended.
