@@ -97,7 +97,7 @@ type rulesApplyCommand struct {
 	File      string   `arg:"" help:"The rules file. Its topology is sent with it."`
 	Set       string   `placeholder:"NAME" default:"default" help:"Replace only this set's rules and topologies. Without it, the set ${default}, which also has the cluster's settings."`
 	DryRun    bool     `help:"Only list what would be added, changed and removed."`
-	From      api.Time `placeholder:"TIME" help:"Apply from this RFC 3339 time. The default is as soon as possible."`
+	From      api.Time `placeholder:"TIME" help:"Apply from this RFC 3339 time. The default is now."`
 	IfVersion uint64   `placeholder:"N" help:"Refuse unless this is the newest version, pending or not."`
 	Without   []int    `name:"without-shard" placeholder:"N" help:"Go on though this shard is lost. If it runs after all, it judges by the old rules until it hears of the change."`
 	JSON      bool     `help:"Print the answer as JSON."`

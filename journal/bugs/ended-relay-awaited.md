@@ -23,5 +23,5 @@ A need is now met once a later incarnation of its process has an event in the ju
 
 ## What is left
 
-- A home answers "lost" for events that are in its history, but from before its judge began. By reading, that holds nobody up, and gives `uncertain`, as for a relay that has expired. It has no test.
+- A home answers "lost" for events that are in its history, but from before its judge began. That gives `uncertain`, as for a relay that has expired. The judge now [begins up to `max_silence` earlier](upgrade-drops-undecided-work.md), as far as two million events reach.
 - That record's check of counts complained 161 times, both before and after. It may misread the old judge's late verdicts.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/serve/api"
@@ -82,8 +83,9 @@ type rulesChange struct {
 	// Wide says of each rule whether it is over all, and Forgotten is as in survey.
 	Wide      map[string]bool
 	Forgotten []string
-	// Floor is how far the shards had judged.
-	Floor int64
+	// Floor is how far the shards had judged. Historical says that each has answered so, as in survey.
+	Floor      int64
+	Historical bool
 	// Of the Shards, the answer waits for the Held. The fifth release also stops their judging.
 	Shards int
 	Held   []int
@@ -135,7 +137,7 @@ func (n *Node) planChange(ctx context.Context, set *rules.Set, without []int) (r
 		Wide: (&shard.Rules{Set: set}).Wide(), Floor: math.MinInt64, Held: []int{controlShard},
 	}
 	surveys := n.surveyShards(ctx, set)
-	change.Shards = len(surveys)
+	change.Shards, change.Historical = len(surveys), !slices.ContainsFunc(surveys, func(s survey) bool { return !s.Historical })
 	if slices.ContainsFunc(without, func(shard int) bool { return shard <= controlShard || shard >= len(surveys) }) {
 		return change, api.Errorf(api.CodeBadInput, "only a shard above 0 and below %d can be left out", len(surveys))
 	}
@@ -175,6 +177,8 @@ type survey struct {
 	// Floor is as its replica has it, which is Ready if it is in touch with a quorum.
 	Floor int64
 	Ready bool
+	// Historical says that it has no live sender: only histories, or no events at all.
+	Historical bool
 }
 
 func (n *Node) surveyShards(ctx context.Context, set *rules.Set) []survey {
@@ -196,6 +200,7 @@ func (n *Node) surveyShards(ctx context.Context, set *rules.Set) []survey {
 // survey needs no quorum.
 func (h *held) survey(_ context.Context, q surveyQuery) (survey, error) {
 	s := survey{Version: h.Machine.Rules().Version, Forgotten: h.forgottenAmong(q.Names), Floor: h.Machine.Floor(), Ready: h.Ready()}
+	s.Historical = !h.Machine.HasLiveSender()
 	if group := (rules.Rule{Over: rules.Pairs, Patterns: q.Patterns}); len(q.Patterns) > 0 {
 		s.Members = slices.DeleteFunc(h.Machine.Running(), func(process string) bool { return !group.Includes(process) || !h.homes(process) })
 	}
@@ -236,6 +241,9 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 			next.Version, next.Leap = next.Version+unheardVersions, unheardVersions
 		}
 		next.Request, next.KeepFrom = change.Request, max(change.KeepFrom, current.KeepFrom)
+		if next.From == 0 && !change.Historical {
+			next.From = h.n.present(current)
+		}
 		h.n.date(&next, current, change.Floor)
 		proposed, err := change.Meanwhile.precede(next, current)
 		if err := cmp.Or(err, checkKinds(current, change.Wide, change.Forgotten), checkFits(proposed...)); err != nil {
@@ -250,6 +258,12 @@ func (h *held) changeRules(ctx context.Context, change rulesChange) (api.RulesVe
 // others is Held without the control shard.
 func (c *rulesChange) others() []int {
 	return slices.DeleteFunc(slices.Clone(c.Held), func(shard int) bool { return shard == controlShard })
+}
+
+// present dates a change that states no time. Senders that are cut off may have yet to deliver the time before it.
+// It is not before the newest version, if the node takes that to have come due.
+func (n *Node) present(current shard.Rules) int64 {
+	return max(n.clock.View().Wall(socktime.Now()), min(current.From, n.now()))
 }
 
 // date proposes when a version applies, given how far the other shards have decided.

@@ -14,7 +14,7 @@ func TestAVerdictIsExplainedByItsRulesThoughItsShardMissedTheNextChange(t *testi
 	stays.send(tuned(pair, 1, 0, 1, 0, 0))
 	stays.verdicts(client.Query{})
 	stopAll(away)
-	stays.changeRules(forbidding(2), 0, 1)
+	stays.changeRules(forbidding(2), earliestDate, 1)
 	for _, m := range away {
 		m.start()
 	}

@@ -125,7 +125,7 @@ func TestAShardThatWasTakenForLostTakesTheRulesThatChangedWithoutIt(t *testing.T
 					m.changeRules(forbidding(2), 0)
 				}
 			})
-			startTrusting(older)[0].changeRules(forbidding(3), 0, 1)
+			startTrusting(older)[0].changeRules(forbidding(3), earliestDate, 1)
 			startAll(newer)
 			m.send(tuned(pair, 3, 0, 2, 0, 3, 0, 0))
 			m.expectViolatedAt(pair, 6)

@@ -50,7 +50,7 @@ func TestANewAllRuleWaitsForTheMembersOfAShardThatIsAway(t *testing.T) {
 	}
 	m.send(lines(here, 1, 20) + healthy.String())
 	stopAll(away)
-	m.changeRules(source, 0, 1)
+	m.changeRules(source, earliestDate, 1)
 	m.outlastMemberPatience()
 	startAll(away)
 	await.Until(t, "the rule to be judged", func() bool {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
 )
@@ -16,6 +17,8 @@ type Position struct {
 	Ended, Left bool
 	// Listed says that a rule spells out its name, and Awaited that some predicate cannot go beyond its watermark.
 	Listed, Awaited bool
+	// History says that its newest event was sent as one of a history.
+	History bool
 	// Holds is the label from which it holds those up. That is after its watermark if it is no member until then.
 	Holds int64
 	// Floor is the label before which a new incarnation's events would not be judged. They should be refused.
@@ -31,6 +34,9 @@ func (j *Judge) Position(name string) Position {
 	}
 	p := &j.processes[id]
 	at.Watermark, at.Ended, at.Left = j.watermarks[id], p.track.Ended(), p.left < column.Dusk
+	if c := p.track.Clock(); c != nil {
+		at.History = c.Is(clock.History)
+	}
 	for _, s := range p.seats {
 		at.Listed, at.Awaited = at.Listed || s.listedAfter(at.Watermark), at.Awaited || s.awaits(at.Watermark)
 		at.Holds = min(at.Holds, s.holds(at.Watermark))

@@ -14,6 +14,18 @@ func (m *Machine) Floor() int64 {
 	return floor
 }
 
+// HasLiveSender reports whether any process that it keeps, running or not, has last sent events as they happened.
+func (m *Machine) HasLiveSender() (live bool) {
+	m.lookAtCore(func(j *coreJudge) {
+		for _, s := range j.senders.All() {
+			if live = !j.engine.Position(s.Name).History; live {
+				return
+			}
+		}
+	})
+	return live
+}
+
 // SettledRules is Rules as of a whole entry, so it waits for the one under way. Only those rules may be
 // passed on, since the first version of a request is wrong without its second.
 func (m *Machine) SettledRules() Rules {
