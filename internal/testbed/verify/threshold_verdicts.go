@@ -61,7 +61,10 @@ func (p *predicate) mayEnd() bool {
 	return p.threshold != nil && p.threshold.terms[0].watched != p.threshold.terms[1].watched
 }
 
-func (p *predicate) endsAt(at int64) bool { return p.mayEnd() && anyOverlaps(p.changes, at, at) }
+// endsAt reports whether a change drops the predicate then, or gives it another condition, which makes it a new one.
+func (p *predicate) endsAt(at int64) bool {
+	return p.threshold != nil && p.threshold.terms[0] != p.threshold.terms[1] && anyOverlaps(p.changes, at, at)
+}
 
 // checkUncovered requires that the condition held in the time before a verdict of which no span speaks.
 func (p *predicate) checkUncovered(a *arrival) {
