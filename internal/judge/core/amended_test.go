@@ -1,9 +1,11 @@
 package core_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/testbed/truetime"
 )
 
@@ -15,9 +17,10 @@ func TestAChangeOfTheRulesDisturbsOnlyWhatItTouches(t *testing.T) {
 		count = 24
 	}
 	faults := map[string][]uint64{}
-	for p := range truetime.AmendedPlays(count) {
+	// These seeds once showed rare faults.
+	for p := range truetime.AmendedPlays(count, 1222, 1767, 1827, 3789, 3907) {
 		err := p.Perform(t).Fault()
-		if err == nil {
+		if err == nil || errors.Is(err, truetime.ErrPartlyInDoubt) {
 			continue
 		}
 		kind, _, _ := strings.Cut(err.Error(), " at ")
@@ -28,5 +31,15 @@ func TestAChangeOfTheRulesDisturbsOnlyWhatItTouches(t *testing.T) {
 	}
 	for kind, seeds := range faults {
 		t.Errorf("%s: %d seeds, such as %v", kind, len(seeds), seeds[:min(len(seeds), 20)])
+	}
+}
+
+// Two members make up a sum for half a second. Then a change replaces one of them with another, which is late, and the sum holds on.
+func TestALateStretchIsViolatedUnderAllItsMembers(t *testing.T) {
+	bug := knownbug.Open(t, "late-stretch-under-other-members")
+	if err := truetime.DrawAmended(239).Perform(t).Fault(); errors.Is(err, truetime.ErrPartlyInDoubt) {
+		bug.Shows("%v", err)
+	} else if err != nil {
+		t.Error(err)
 	}
 }

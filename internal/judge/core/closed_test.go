@@ -94,3 +94,26 @@ func TestATracesLastSpanIsInOrder(t *testing.T) {
 		newest[key] = v.From
 	}
 }
+
+// A shard copies a member from the label at which it is needed, and calls what it cannot copy of a member's time lost.
+func TestANewPredicateNeedsHistoryOnlyFromItsOwnDate(t *testing.T) {
+	for _, c := range []struct{ before, after string }{
+		{ruleOf("topology: [[a, b]]", sameChannel), ruleOf("topology: [[a, b], [a, c]]", sameChannel)},
+		{ruleOf("", "over: pairs, processes: [a, b], when: a.ch == b.ch"), ruleOf("", "over: pairs, processes: [a, b, c], when: a.ch == b.ch")},
+		{ruleOf("", "over: all, processes: [a, b], when: p.ch == 1"), ruleOf("", "over: all, processes: [a, b, c], when: p.ch == 1")},
+	} {
+		s := coretest.NewStory(t, c.before)
+		s.Send("a", 0, 1)
+		s.Send("b", 0, 2)
+		s.SetRules(c.after, label(60_000))
+		beat(s, 61_000, "a", "b")
+		for _, p := range s.Progress().Processes {
+			if p.Needed < label(59_000) {
+				t.Errorf("%s%s is needed from %d", c.after, p.Name, p.Needed)
+			}
+		}
+		if term := s.Survey(core.Query{Terms: true}).Terms[0]; term.Since("c") != label(60_000) || term.Since("d") < label(61_000) {
+			t.Errorf("%sc is a member since %d, and d since %d", c.after, term.Since("c"), term.Since("d"))
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type handover struct {
 	movedAt   time.Duration
 	// overtaken says that a successor has stopped waiting for it.
 	overtaken bool
+	// taken has the hashes of the sets of members for which a successor has published meanwhile.
+	taken []uint32
 }
 
 // stalled is longer than any wait of a rule whose members all go on.
@@ -145,19 +148,61 @@ func (j *Judge) handOverWhole(r *rule) (more bool) {
 	return !waits
 }
 
-// renameIfOvertaken makes a verdict late if its predicate may already have later ones.
+// noteTaken tells the earlier versions of a rule over all for which members it publishes in this step.
+func (j *Judge) noteTaken(r *rule, verdicts []verdict.Verdict) {
+	if !r.follows || r.Over != rules.All {
+		return
+	}
+	for _, old := range j.rules[:slices.Index(j.rules, r)] {
+		for k := 0; k < len(verdicts) && old.Name == r.Name; k++ {
+			if v := &verdicts[k]; !v.Late() && (k == 0 || v.Predicate != verdicts[k-1].Predicate) {
+				hash := hashOfMembers(v.Processes)
+				if i, known := slices.BinarySearch(old.taken, hash); !known {
+					old.taken = slices.Insert(old.taken, i, hash)
+				}
+			}
+		}
+	}
+}
+
+// hashOfMembers does not depend on their order. If two sets have the same, a verdict is needlessly late.
+func hashOfMembers(processes []string) (hash uint32) {
+	for _, name := range processes {
+		hash += crc32.ChecksumIEEE([]byte(name)) * 0x9e3779b1 >> 1
+	}
+	return hash
+}
+
+// renameIfOvertaken makes a verdict of an earlier version late if its members have later ones, or are about to.
+// Any other keeps its name, since only a verdict of that name can end the one before it.
 func (j *Judge) renameIfOvertaken(r *rule, v *verdict.Verdict) {
-	if !r.overtaken {
+	if r.next == nil || r.Over != rules.All {
 		return
 	}
-	if v.Rule == r.Name+verdict.Via+verdict.LateProof {
+	proof := v.Rule == r.Name+verdict.Via+verdict.LateProof
+	if v.Late() && !proof {
+		return
+	}
+	hash := hashOfMembers(v.Processes)
+	_, taken := slices.BinarySearch(r.taken, hash)
+	goesBy := func(later *rule) (does bool) {
+		if later.Name != r.Name || later.Over != rules.All || !r.overtaken {
+			return false
+		}
+		// Until it has begun, readers know it by the members that it may have.
+		does = mayHave(later.Rule, v.Predicate)
+		later.kernel.Lines(func(s timeline.Status) {
+			if !s.Predicate.Late() {
+				does = hashOfMembers(s.Predicate.Processes) == hash
+			}
+		})
+		return does
+	}
+	switch {
+	case !taken && !slices.ContainsFunc(j.rules[slices.Index(j.rules, r)+1:], goesBy):
+	case proof:
 		v.Predicate = timeline.Named(verdict.ProofApart(r.Name, v.From), v.Processes, v.Epsilon)
-	}
-	if v.Late() {
-		return
-	}
-	shares := func(later *rule) bool { return later.Name == r.Name && mayHave(later.Rule, v.Predicate) }
-	if slices.ContainsFunc(j.rules[slices.Index(j.rules, r)+1:], shares) {
+	default:
 		v.Predicate = timeline.Named(r.Via("earlier-rules"), v.Processes, v.Epsilon)
 	}
 }

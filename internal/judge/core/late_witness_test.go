@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
 	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
@@ -36,15 +35,12 @@ func TestALateProofRepeatsNoWitness(t *testing.T) {
 // One member's witness stands through its own silence, while the others are late too.
 func TestALateMembersOwnWitnessCountsOnce(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{7400578, 7402756} {
+	for _, seed := range []uint64{7400578, 7402756, 7601557} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			bug := knownbug.Open(t, "late-member-repeats")
 			script, d := coretest.Draw(seed, oracle.Features{})
 			d.Tick, d.Burst = time.Second, 20
 			x := script.Run()
-			if findings, _ := coretest.Agrees(t, x, coretest.Counting(x, d)); len(findings) == 1 && findings[0].Kind == "repeated" {
-				bug.Shows("%v", findings)
-			} else if len(findings) > 0 {
+			if findings, _ := coretest.Agrees(t, x, coretest.Counting(x, d)); len(findings) > 0 {
 				t.Error(findings)
 			}
 		})

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -85,8 +86,19 @@ func (j *Judge) newProcess(name string) process {
 	return process{track: j.store.NewTrack(name, nil), left: column.Dusk, sealedTo: column.Dawn, final: column.Dusk, movedAt: j.now}
 }
 
-// runs reports whether it has begun, and has not left.
-func (p *process) runs() bool { return p.track.Begin < column.Dusk && p.left == column.Dusk }
+// moves yields the labels at which it has left and returned, for the absences that last beyond a given one, and whether it runs from each.
+func (p *process) moves(after int64) iter.Seq2[int64, bool] {
+	return func(yield func(int64, bool) bool) {
+		for _, away := range p.away {
+			if away.Hi > after && (!yield(away.Lo, false) || !yield(away.Hi, true)) {
+				return
+			}
+		}
+		if p.left < column.Dusk {
+			yield(p.left, false)
+		}
+	}
+}
 
 // seat makes a process a member of a rule, from its first naming on.
 func (j *Judge) seat(id int32, r *rule, namings []kernel.Naming) *seat {
@@ -112,14 +124,8 @@ func (j *Judge) admit(id int32, s *seat, since int64, namings []kernel.Naming) {
 	}
 	member := &r.Members[s.member]
 	member.Follow(since, true)
-	for _, away := range p.away {
-		if away.Hi > since {
-			member.Follow(away.Lo, false)
-			member.Follow(away.Hi, true)
-		}
-	}
-	if p.left < column.Dusk {
-		member.Follow(p.left, false)
+	for label, runs := range p.moves(since) {
+		member.Follow(label, runs)
 	}
 }
 

@@ -62,7 +62,7 @@ func (j *Judge) enrol(r *rule, next *rules.Rule, id int32) {
 		s = j.seat(id, r, []kernel.Naming{n})
 	case s.member != released:
 		j.rename(r, s.member, n)
-	case n.Listed || p.left == column.Dusk:
+	case n.Listed || p.left >= n.From:
 		// One that has left may yet return in the time before the change, in which a pattern named it.
 		since := min(p.left, n.From)
 		j.admit(id, s, since, kernel.Rename(r.patterns.namings(p.track.Name, since), n))
@@ -80,7 +80,15 @@ func (j *Judge) rename(r *rule, m int32, n kernel.Naming) {
 		return
 	}
 	member.Namings = namings
-	member.Follow(n.From, j.processes[member.Process].runs())
+	p := &j.processes[member.Process]
+	// It may have come or gone since that date, before the rule took the change up.
+	member.Follow(n.From, p.track.Begin <= n.From)
+	if n.From < p.track.Begin && p.track.Begin < column.Dusk {
+		member.Follow(p.track.Begin, true)
+	}
+	for label, runs := range p.moves(n.From) {
+		member.Follow(max(label, n.From), runs)
+	}
 }
 
 // finishSeating has an amended rule's other members leave, and the kernel take up its new definition.

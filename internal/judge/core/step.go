@@ -98,6 +98,9 @@ func (j *Judge) emit() {
 		j.foresee()
 	}
 	for i, t := range j.tasks {
+		j.noteTaken(t.rule, j.outs[i].Verdicts)
+	}
+	for i, t := range j.tasks {
 		out := j.outs[i]
 		for k := range out.Verdicts {
 			j.renameIfOvertaken(t.rule, &out.Verdicts[k])

@@ -155,7 +155,9 @@ func (j *Judge) isOver(r *rule, e *kernel.Entry) bool {
 	}
 	behind, absent := false, true
 	for _, m := range e.Members {
-		if member := &r.Members[m]; j.watermarks[member.Process] < e.Until {
+		// A rule over all goes on without one that a change has taken out.
+		member := &r.Members[m]
+		if dropped := r.Over == rules.All && member.NamingAt(column.Dusk).Roles == 0; !dropped && j.watermarks[member.Process] < e.Until {
 			behind, absent = true, absent && (member.Track.Ended() || member.Track.Newest() == nil)
 		}
 	}

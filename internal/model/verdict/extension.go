@@ -10,7 +10,7 @@ const (
 )
 
 // Resumed marks an extension that is not late. It is published as any other verdict is, since it ends the one before.
-const Resumed = "this violation was reported with an earlier date, and still stands now that a silent member is back"
+const Resumed = "this violation was reported with an earlier date, and still stands"
 
 // Extends reports whether v is an extension.
 func (v *Verdict) Extends() bool {

@@ -314,7 +314,7 @@ func (a *audit) checkRepeats() {
 			starts = append(starts, cited.Start)
 		}
 		key := fmt.Sprint(v.Rule, v.Processes, Cited(v), starts)
-		if v.Status == verdict.Violated && reported[key] && v.Rule == a.rule {
+		if v.Status == verdict.Violated && reported[key] && v.Rule == a.rule && !v.Extends() {
 			a.failf("repeated", "%s", Describe(v))
 		}
 		if a.Doubting && v.Rule == a.rule {

@@ -28,8 +28,7 @@ func (r *rule) Visit(c *serial.Codec) {
 		serial.Ints(c, &d.member)
 		serial.Ints(c, &d.Lo, &d.Hi, (*int64)(&d.came))
 	})
-	serial.Slice(c, &r.seams, func(s *seam) { s.visit(c) })
-	r.newest.visit(c)
+	r.record.visit(c)
 	r.scout.front.Visit(c)
 	serial.Slice(c, &r.scout.clearings, func(x *clearing) {
 		serial.Ints(c, &x.Lo, &x.Hi, &x.reach)

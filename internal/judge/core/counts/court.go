@@ -323,7 +323,7 @@ func (c *court) End(w *witness) (label int64, grows bool) {
 	label = p.front.New
 	if p.late && !c.rule.Lasts {
 		// A late verdict gives its own end, which must not be past that of its predicate.
-		label = max(label, c.rule.outdated(c.worker, p, label, p.span.Hi))
+		label = max(label, c.rule.outdated(c.worker, p, label, min(p.span.Hi, c.regroups(w, label))))
 	}
 	stop := func(at int64) {
 		if at > w.from {

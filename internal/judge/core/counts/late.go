@@ -25,9 +25,7 @@ type arrears struct {
 	// opened counts the late passes, and since is when the newest of them last took on a debt.
 	opened int
 	since  time.Duration
-	// newest is the main pass's newest verdict, if that is a violation or a doubt.
-	seams  []seam
-	newest seam
+	record record
 }
 
 type debt struct {

@@ -121,7 +121,7 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 	}
 	first := len(t.Out.Verdicts)
 	p.line.Run(t, r.newCourt(w, p), findings)
-	r.joinSeams(p, t.Out.Verdicts[first:])
+	r.note(p, t.Out.Verdicts[first:])
 }
 
 // find returns a window's findings, in order.

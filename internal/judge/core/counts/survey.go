@@ -16,7 +16,7 @@ func (r *rule) Survey(s *kernel.Survey) {
 	entry := kernel.Entry{Until: r.Until, Begun: p.first != nil}
 	for m := range r.Everyone {
 		left, gone := r.left(m)
-		if gone && left < front || !r.begun(m) && !r.Members[m].ListedAfter(front) || r.Members[m].Since > front && p.first != nil {
+		if gone && left < front || r.Members[m].NamingAt(front).Roles == 0 || !r.begun(m) && !r.Members[m].ListedAfter(front) || r.Members[m].Since > front && p.first != nil {
 			continue
 		}
 		entry.Members = append(entry.Members, m)

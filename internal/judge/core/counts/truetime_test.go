@@ -22,7 +22,7 @@ func TestVerdictsAgreeWithTrueTime(t *testing.T) {
 	t.Parallel()
 	// These once showed rare faults.
 	seeds := []uint64{
-		271, 289, 1187, 1246, 1996, 2003, 2231, 6349, 1004341, 1005010, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600,
+		32, 271, 289, 391, 661, 788, 1187, 1246, 1996, 2003, 2231, 6349, 1004341, 1005010, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600,
 		8103407, 8110238, 8111608, 8210282, 8213504, 8214049, 8219333, 20000653, 20003253, 20005719, 30010859,
 	}
 	check := func(p *truetime.Play, largeGroup int) {
@@ -101,26 +101,12 @@ func TestAChangeOfMembersMakesNoStretchLong(t *testing.T) {
 
 func TestALateWitnessCountsOnceThroughAChangeOfMembers(t *testing.T) {
 	t.Parallel()
-	for seed, largeGroup := range map[uint64]int{400012780: 1, 400038791: 0, 400067050: 0, 400082810: 0, 400090001: 0} {
+	for seed, largeGroup := range map[uint64]int{400012780: 1, 400038791: 0, 400067050: 0, 400060552: 1, 400082810: 0, 400090001: 0, 400094878: 0} {
 		p := truetime.Draw(seed).Unsettle()
 		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16, LargeGroup: largeGroup}}
 		if err := p.Perform(t, nil).Fault(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
-	}
-}
-
-func TestALateMemberRepeatsNoViolation(t *testing.T) {
-	for seed, largeGroup := range map[uint64]int{400060552: 1, 400094878: 0} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			bug, p := knownbug.Open(t, "late-member-repeats"), truetime.Draw(seed).Unsettle()
-			p.Core = &truetime.Core{Config: core.Config{PageEvents: 16, LargeGroup: largeGroup}}
-			if err := p.Perform(t, nil).Fault(); err != nil && strings.HasPrefix(err.Error(), "repeat") {
-				bug.Shows("%v", err)
-			} else if err != nil {
-				t.Error(err)
-			}
-		})
 	}
 }
 

@@ -278,3 +278,19 @@ func (c *court) newest(m int32, first, last int64) (x column.Interval, found boo
 	x.Open = x.Close
 	return x, true
 }
+
+// regroups returns the first label, from a given one on, at which a change of members ends a witness, or Dusk. A large group keeps its name through that.
+func (c *court) regroups(w *witness, from int64) int64 {
+	first := int64(column.Dusk)
+	for _, m := range c.rule.seats(c.pass) {
+		for stay := range c.rule.stays(m) {
+			if stay.Lo >= from && !c.rule.Counts() {
+				first = min(first, stay.Lo)
+			}
+			if from <= stay.Hi && stay.Hi < first && c.rule.Members[m].RenamedAt(stay.Hi) && slices.ContainsFunc(w.cut, func(x run) bool { return x.member == m }) {
+				first = stay.Hi
+			}
+		}
+	}
+	return first
+}

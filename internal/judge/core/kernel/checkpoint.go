@@ -46,6 +46,9 @@ func (r *Roster) Visit(c *serial.Codec) {
 		serial.Slice(c, &member.Away, func(a *Absence) {
 			serial.Ints(c, &a.Lo, &a.Hi)
 			c.Bools(&a.Unlisted)
+			if c.Since(serial.Seventh) {
+				serial.Ints(c, &a.Dropped)
+			}
 		})
 		if c.Since(serial.Seventh) {
 			member.visitNamings(c)

@@ -78,13 +78,19 @@ func (m *Member) Follow(from int64, runs bool) {
 	}
 	if n := len(m.Away) - 1; n >= 0 && m.Away[n].Hi > from {
 		m.Away[n].Hi = column.Dusk
+		if m.Away[n].Dropped >= from {
+			m.Away[n].Dropped = 0
+		}
 	}
 	for _, n := range m.NamingsFrom(from) {
 		at := max(from, n.From)
 		if n.Listed || n.Roles != 0 && runs {
 			m.Return(at)
-		} else {
-			m.Leave(at, n.Roles == 0 || at == n.From)
+			continue
+		}
+		m.Leave(at, n.Roles == 0 || at == n.From)
+		if a := m.Absent(); n.Roles == 0 && !a.Unlisted && a.Dropped == 0 {
+			a.Dropped = at
 		}
 	}
 }

@@ -66,6 +66,8 @@ type Absence struct {
 	Lo, Hi int64
 	// Unlisted says that a change of rules took the process out, so its track goes on. Otherwise that has a gap.
 	Unlisted bool
+	// Dropped, unless it is 0, is the date of a change that took the process out after it had left. Its track may go on from there.
+	Dropped int64
 }
 
 // Mark is a member's window in the current step. Between steps, old equals new.

@@ -1,6 +1,7 @@
 package pairs
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -42,7 +43,7 @@ func (r *rule) searchedUntil(a *kernel.Absence) int64 {
 	if a.Unlisted {
 		return a.Lo
 	}
-	return a.Lo + 1 + clock.MostReach(r.epsilon)
+	return min(a.Lo+1+clock.MostReach(r.epsilon), cmp.Or(a.Dropped, column.Dusk))
 }
 
 // awaitedUntil returns the label that an absent member's watermark will reach by itself.

@@ -47,6 +47,10 @@ func (r *rule) describeEdge(entry *kernel.Entry, e *edge) bool {
 			reached = min(reached, e.line.seen)
 		}
 		entry.Predicate, entry.Standing = e.line.predicate, e.line.Standing(reached, func(label int64) bool { return r.holdsAt(e, label) })
+		if !e.line.clear && e.line.endedAt == column.Dusk && entry.Until < column.Dusk {
+			// Its last span has yet to come.
+			entry.StopAt(entry.Until - 1)
+		}
 		if e.line.turn > 0 {
 			entry.StopAt(e.line.seen)
 		}

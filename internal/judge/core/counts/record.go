@@ -1,0 +1,214 @@
+package counts
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// Several passes, and the late lines of each, may find one witness. All their verdicts go by one record of what is published,
+// and one that says nothing new but more time becomes an extension. So a witness is reported once, whoever finds it first.
+
+// record has the published witnesses that may be found again, the most recently found last.
+type record struct {
+	witnesses []published
+	// standing is the hash of the main pass's newest verdict, if that is a violation. The next one gives its end.
+	standing uint64
+}
+
+// published is a witness, and the time that its verdicts cover.
+type published struct {
+	event.Range
+	// cited is a hash of its intervals, and names has a bit for each of their processes.
+	cited, names uint64
+	proven       bool
+	// resumes says that the main pass may take it up again. After a skew window or a change of members it reports it anew.
+	resumes bool
+	// late says that its newest verdict is.
+	late bool
+}
+
+// The record keeps so many of the newest witnesses. It keeps as many again that are late, and as many that cite a member
+// whose time has yet to be judged again, however many others follow. So it does not grow in a storm or a silence.
+const mostPublished = 64
+
+// note takes a pass's new verdicts.
+func (r *rule) note(p *pass, verdicts []verdict.Verdict) {
+	// Those that have waited for a relay come last in a run, but are of earlier time than the pass's own.
+	for i := range verdicts {
+		if v := &verdicts[i]; v.Rule != p.name && v.Status == verdict.Violated && v.Until != 0 {
+			// Its wait for a proof is over, so one that comes now makes no new violation.
+			r.noteLate(v, v.Proven || !r.Lasts)
+		}
+	}
+	for i := range verdicts {
+		switch v := &verdicts[i]; {
+		case v.Rule != p.name:
+		case !p.late:
+			r.noteOwn(v)
+		case v.Status == verdict.Violated:
+			r.noteLate(v, v.Proven)
+		}
+	}
+}
+
+// noteOwn takes a verdict of the main pass.
+func (r *rule) noteOwn(v *verdict.Verdict) {
+	all := &r.record
+	if last := all.find(all.standing); last != nil {
+		last.Hi = max(last.Hi, v.From)
+		// A count gives that reason whenever a clock is bad, also where a silence ended the witness.
+		last.resumes = last.resumes && (v.Reason != verdict.Skew || v.Crosses() || r.fellSilent(v.From))
+	}
+	all.standing = 0
+	for i := 0; i < len(all.witnesses) && v.Ended; i++ {
+		all.witnesses[i].resumes = false
+	}
+	if v.Status != verdict.Violated || v.Folded {
+		return
+	}
+	own := publishedOf(v, v.Proven)
+	// Uncertain time starts a new stretch, unless a late verdict has filled that.
+	if known := all.find(own.cited); known.covers(v) && known.resumes && (!r.Lasts || known.late) {
+		v.Message, own.proven = verdict.Resumed, known.proven
+	}
+	own.resumes, all.standing = true, own.cited
+	r.keep(own)
+}
+
+// noteLate takes a late violation, and whether a later proof of it would be no news.
+func (r *rule) noteLate(v *verdict.Verdict, final bool) {
+	if v.Folded {
+		return
+	}
+	own := publishedOf(v, final)
+	if known := r.record.find(own.cited); known.covers(v) {
+		if message := known.extend(own.Range); !v.Extends() {
+			v.Message = message
+		}
+		own.Range, own.proven, own.resumes = known.Range, final || known.proven, known.resumes
+	}
+	if group := r.main.first; group != nil && slices.Equal(r.main.line.Name(group).Processes, v.Processes) {
+		own.resumes = true
+	}
+	own.late = true
+	r.keep(own)
+}
+
+func publishedOf(v *verdict.Verdict, proven bool) published {
+	own := published{Range: event.Range{Lo: v.From, Hi: max(v.From, v.Until)}, proven: proven}
+	for i := range v.Intervals {
+		x := &v.Intervals[i]
+		name := hashOf(x.Process)
+		// A sum does not depend on the order, which for a sum's terms is not that of the members.
+		own.cited, own.names = own.cited+mix(mix(name^x.Incarnation)^x.Seq), own.names|1<<(name%64)
+	}
+	return own
+}
+
+func (all *record) find(cited uint64) *published {
+	for i := len(all.witnesses) - 1; i >= 0 && cited != 0; i-- {
+		if all.witnesses[i].cited == cited {
+			return &all.witnesses[i]
+		}
+	}
+	return nil
+}
+
+// covers reports whether a witness is published, and at least as certain as a new verdict of it.
+func (w *published) covers(v *verdict.Verdict) bool { return w != nil && (w.proven || !v.Proven) }
+
+// extend takes in more of its time, and returns the message that says so.
+func (w *published) extend(more event.Range) string {
+	switch {
+	case more.Lo == w.Hi:
+		w.Hi = more.Hi
+		return verdict.WentOn
+	case more.Hi == w.Lo:
+		w.Lo = more.Lo
+		return verdict.BeganEarlier
+	}
+	return verdict.AlsoHeld
+}
+
+// keep puts a witness last in the record, and now and then lets go of those that are too old.
+func (r *rule) keep(own published) {
+	all := &r.record
+	before := len(all.witnesses)
+	all.witnesses = append(slices.DeleteFunc(all.witnesses, func(w published) bool { return w.cited == own.cited }), own)
+	if n := len(all.witnesses); n == before || n%(mostPublished/2) != 0 || n <= mostPublished {
+		return
+	}
+	var owing uint64
+	for _, m := range r.roll.seats {
+		if r.mayBeJudgedAgain(m) {
+			owing |= 1 << (hashOf(r.Members[m].Track.Name) % 64)
+		}
+	}
+	first, late, owed := len(all.witnesses), 0, 0
+	for age, w := range slices.Backward(all.witnesses) {
+		switch {
+		case len(all.witnesses)-age <= mostPublished:
+		case w.late && late < mostPublished:
+			late++
+		case !w.late && w.names&owing != 0 && owed < mostPublished:
+			owed++
+		default:
+			continue
+		}
+		first--
+		all.witnesses[first] = w
+	}
+	all.witnesses = slices.Delete(all.witnesses, 0, first)
+}
+
+// mayBeJudgedAgain reports whether the main pass has gone beyond a member's events, or a late pass has yet to pay for that.
+func (r *rule) mayBeJudgedAgain(m int32) bool {
+	return r.Marks[m].New < r.main.front.New || len(r.main.members[m].owed) > 0 ||
+		slices.ContainsFunc(r.debts, func(d debt) bool { return d.member == m }) ||
+		slices.ContainsFunc(r.late, func(p *pass) bool { return len(p.members[m].owed) > 0 })
+}
+
+// fellSilent reports whether the main pass has gone on without some member from a label.
+func (r *rule) fellSilent(label int64) bool {
+	return slices.ContainsFunc(r.roll.seats, func(m int32) bool {
+		owed := r.main.members[m].owed
+		return r.Marks[m].New == label && r.Members[m].Absent() == nil || kernel.Within(owed, label) && !kernel.Within(owed, label-1)
+	})
+}
+
+// hashOf is FNV-1a.
+func hashOf(name string) uint64 {
+	hash := uint64(0xcbf29ce484222325)
+	for _, b := range []byte(name) {
+		hash = (hash ^ uint64(b)) * 0x100000001b3
+	}
+	return mix(hash)
+}
+
+// mix lets each bit of a word change all the others.
+func mix(word uint64) uint64 {
+	word = (word ^ word>>32) * 0x9e3779b97f4a7c15
+	return word ^ word>>29
+}
+
+func (all *record) visit(c *serial.Codec) {
+	visit := func(w *published) {
+		serial.Ints(c, &w.Lo, &w.Hi)
+		serial.Ints(c, &w.cited)
+		c.Bools(&w.proven, &w.resumes, &w.late)
+		if c.Since(serial.Seventh) {
+			serial.Ints(c, &w.names)
+		}
+	}
+	if serial.Slice(c, &all.witnesses, visit); c.Since(serial.Seventh) {
+		serial.Ints(c, &all.standing)
+		return
+	}
+	// The sixth release had one more, and hashed them in another way.
+	visit(new(published))
+	all.witnesses = nil
+}
