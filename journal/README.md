@@ -30,6 +30,8 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [One way to publish what comes late](decisions/late-verdicts.md)
 - [One gap for time whose names are lost](decisions/lost-time.md)
 - [Members that come and go](decisions/membership.md)
+- [A change of members amends a rule in place](decisions/amending-a-rule.md)
+- [One record of a group's published witnesses](decisions/one-record-of-witnesses.md)
 - [Two live holders of one name](decisions/two-holders.md)
 - [One shard, two judges](decisions/one-shard-two-judges.md)
 - [Where to detect](decisions/where-to-detect.md)

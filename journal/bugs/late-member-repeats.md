@@ -1,6 +1,6 @@
-# Open: a count's violation is reported twice beside a late member
+# A count's violation was reported twice beside a late member
 
-**Found by** [100,000 fresh plays](../measurements/fresh-seeds.md), in seven. Four of those are mended. Each violation is true.
+**Found by** [100,000 fresh plays](../measurements/fresh-seeds.md), in seven. Each violation is true. All are now mended by [one record of witnesses](../decisions/one-record-of-witnesses.md). The rest of this entry is from before that.
 
 | Seeds | What is repeated | State |
 |---|---|---|
@@ -14,7 +14,7 @@
 **A cure for the second row, not tried.** Each late pass remembers its newest witness, as the main pass does. That changes the checkpoint.
 To keep a seam at the end of every run needs no such change, but a long pass would push the others out of the 64.
 
-**Tests.** `TestALateMemberRepeatsNoViolation` has the three open seeds, and `TestALateWitnessCountsOnceThroughAChangeOfMembers` the mended ones.
+**Tests.** `TestALateWitnessCountsOnceThroughAChangeOfMembers` has all seven seeds.
 
 **Two more** came from core's `TestLateMembersLoseNothing`, in the world `declared`: seeds 7400578 and 7402756, which `TestALateMembersOwnWitnessCountsOnce` has. In both, one member alone is the witness, and the rule's own name has it twice with no `gap` between.
 In the first, the late verdict for the time between had waited for a relay, and `joinSeams` never marks such a one. In the second, the main pass has the witness twice in a row, and the later has no mark: the first made a seam, but not one that `resumes`. Why it is found again is not traced.
