@@ -1,7 +1,7 @@
 package core
 
 import (
-	"hash/crc32"
+	"hash/fnv"
 	"slices"
 	"time"
 
@@ -168,7 +168,11 @@ func (j *Judge) noteTaken(r *rule, verdicts []verdict.Verdict) {
 // hashOfMembers does not depend on their order. If two sets have the same, a verdict is needlessly late.
 func hashOfMembers(processes []string) (hash uint32) {
 	for _, name := range processes {
-		hash += crc32.ChecksumIEEE([]byte(name)) * 0x9e3779b1 >> 1
+		h := fnv.New32a()
+		h.Write([]byte(name))
+		// Names that differ in one byte have hashes that differ alike, so those cannot just be added.
+		own := h.Sum32() * 0x9e3779b1
+		hash += own ^ own>>15
 	}
 	return hash
 }
