@@ -8,6 +8,7 @@ The index by time kept each pair until a sweep once a minute, and that spared th
 
 **Fix.** The table has [generations](../decisions/generations-of-the-table.md). Once many of its slots are idle it is sealed to disk, and the index writes its totals and drops its idle predicates at the same tick.
 The same script then ran 1,640,000 violations with nodes between 415 and 706 MB, and no trend, on a busy machine.
+A rolling upgrade from the sixth release in the middle of such a load, with a node killed later, left the same 540,000 violations on all three nodes, under the same cursors.
 
 **Tests.** `TestCheckpointsDoNotGrowWithThePairsThatWereOnceViolated`: without the fix its checkpoints grow from 6 to 55 MB, and with it they stay under 18 MB. `verdictlog/generation_test.go` has reads, restarts, previews and overruled judges across generations.
 

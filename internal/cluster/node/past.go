@@ -75,7 +75,7 @@ func (h *held) chunk(ctx context.Context, q lookback.ChunkQuery) (lookback.Chunk
 
 func (h *held) past() lookback.Replica {
 	return lookback.Replica{
-		Group: h.Group, Shard: h.shard, Cluster: pastCluster{readCluster{h.n}},
+		Group: h.Group, Shard: h.shard, Cluster: pastCluster{readCluster{h.n}}, History: h.n.History,
 		CatchUp: h.catchUp, AwaitVerdict: h.awaitVerdict, Homes: h.homes, NotServing: errNotServing,
 	}
 }

@@ -47,16 +47,21 @@ type Calls struct {
 type History struct {
 	cluster Cluster
 	calls   Calls
+	// passes has a token for each pass of a report that the node's replicas are making.
+	passes chan struct{}
 }
 
 // NewHistory returns one that keeps nothing between questions.
-func NewHistory(cluster Cluster, calls Calls) *History { return &History{cluster, calls} }
+func NewHistory(cluster Cluster, calls Calls) *History {
+	return &History{cluster, calls, make(chan struct{}, passesAtOnce())}
+}
 
 // Replica is one that runs on the node.
 type Replica struct {
 	*host.Group
 	Shard   int
 	Cluster Cluster
+	History *History
 	// CatchUp returns once it has all that was committed before the call, and AwaitVerdict once a verdict
 	// is saved. Both give up in time for another replica to be asked.
 	CatchUp      func(context.Context) error

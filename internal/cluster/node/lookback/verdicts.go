@@ -77,28 +77,41 @@ func (q *Query) wants(set *rules.Set) func(rule string, processes []string) bool
 }
 
 // byTime gives use a view, and another if expiry overtakes it. All of its verdicts are saved, except in a tie.
-func (h Replica) byTime(ctx context.Context, q *Query, summed past.Period, use func(*bytime.View) error) error {
+// It holds a place among turns meanwhile, unless that is nil.
+func (h Replica) byTime(ctx context.Context, q *Query, summed past.Period, turns chan struct{}, use func(*bytime.View) error) error {
 	for {
 		if err := h.CatchUp(ctx); err != nil {
 			return err
 		}
-		before, pace := h.checkShards(q.Shards), h.Cluster.Pace(ctx)
-		view, err := h.Machine.ByTime(q.wants(h.Machine.Rules().Set), h.lacked(q.Unkept), summed, pace)
-		if err := cmp.Or(before, err, h.checkShards(q.Shards)); err != nil {
+		if err := h.useView(ctx, q, summed, turns, use); !errors.Is(err, bytime.ErrOvertaken) {
 			return err
-		}
-		if !q.SuitsTie(h) {
-			if err := h.AwaitVerdict(ctx, view.Last); err != nil {
-				return err
-			}
-		}
-		if err := view.Complete(); err != nil {
-			return err
-		}
-		if err := use(view); !errors.Is(err, bytime.ErrOvertaken) {
-			return cmp.Or(err, pace())
 		}
 	}
+}
+
+func (h Replica) useView(ctx context.Context, q *Query, summed past.Period, turns chan struct{}, use func(*bytime.View) error) error {
+	if turns != nil {
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	before, pace := h.checkShards(q.Shards), h.Cluster.Pace(ctx)
+	view, err := h.Machine.ByTime(q.wants(h.Machine.Rules().Set), h.lacked(q.Unkept), summed, pace)
+	if err := cmp.Or(before, err, h.checkShards(q.Shards)); err != nil {
+		return err
+	}
+	if !q.SuitsTie(h) {
+		if err := h.AwaitVerdict(ctx, view.Last); err != nil {
+			return err
+		}
+	}
+	if err := view.Complete(); err != nil {
+		return err
+	}
+	return cmp.Or(use(view), pace())
 }
 
 func (hist *History) future(p past.Period) past.Holes {
@@ -117,7 +130,7 @@ type WindowReply struct {
 
 // Window is the shard's part of History.Window.
 func (h Replica) Window(ctx context.Context, q Query) (reply WindowReply, _ error) {
-	err := h.byTime(ctx, &q, past.Period{}, func(view *bytime.View) (err error) {
+	err := h.byTime(ctx, &q, past.Period{}, nil, func(view *bytime.View) (err error) {
 		reply.Last = view.Last
 		reply.Lasting, reply.Holes, err = view.Lasting(q.Period, q.Filter.Kind(verdict.Clear, false, verdict.Unrated))
 		if h.fillUnkept(q.Unkept, &reply.Holes); err == nil && q.SuitsTie(h) {
@@ -174,43 +187,6 @@ func (hist *History) window(ctx context.Context, filter api.Filter, p past.Perio
 	return w, holes, err
 }
 
-// Totals answers only with the period, if that must be rounded.
-func (h Replica) Totals(ctx context.Context, q Query) (report past.Report, _ error) {
-	err := h.byTime(ctx, &q, q.Period, func(view *bytime.View) (err error) {
-		report = past.Report{Period: bytime.Round(q.Period, view.Expired)}
-		if report.Period == q.Period {
-			report, err = view.Report(q.Period, h.Cluster.Present())
-			h.fillUnkept(q.Unkept, &report.Holes)
-		}
-		return err
-	})
-	if q.Top > 0 {
-		report.Rank(q.Top)
-	}
-	return report, err
-}
-
-// Report implements api.History. If any shard must round the period, all do.
-func (hist *History) Report(ctx context.Context, filter api.Filter, p past.Period, top int) (past.Report, error) {
-	for u := hist.findUnkept(ctx); ; {
-		parts, err := askAll(ctx, hist, func(shard, shards int) (past.Report, error) {
-			return hist.calls.Totals(ctx, shard, Query{Filter: filter, Period: p, Top: top, Shards: shards, Unkept: u.among(shards)})
-		})
-		whole := past.Report{Period: p, Holes: hist.future(p)}
-		for _, part := range parts {
-			whole.Period, whole.Totals = whole.Period.Join(part.Period), append(whole.Totals, part.Totals...)
-			whole.Holes.Include(part.Holes)
-		}
-		if err != nil || whole.Period == p {
-			pace := hist.cluster.Pace(ctx)
-			whole.Merge()
-			whole.Rank(top)
-			return whole, cmp.Or(err, pace())
-		}
-		p = whole.Period
-	}
-}
-
 // SpellsReply is a shard's spells, unless it has too many.
 type SpellsReply struct {
 	past.Spells
@@ -220,7 +196,7 @@ type SpellsReply struct {
 
 // Spells is the shard's part of History.Spells.
 func (h Replica) Spells(ctx context.Context, q Query) (reply SpellsReply, _ error) {
-	err := h.byTime(ctx, &q, past.Period{}, func(view *bytime.View) (err error) {
+	err := h.byTime(ctx, &q, past.Period{}, nil, func(view *bytime.View) (err error) {
 		reply.Spells, err = view.Spells(q.Period)
 		if reply.TooMany = errors.Is(err, bytime.ErrManySpells); reply.TooMany {
 			return nil

@@ -1,6 +1,7 @@
 package bytime
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -49,4 +50,13 @@ func parseKey(key string) (rule string, processes []string) {
 		processes = append(processes, r.Text())
 	}
 	return rule, processes
+}
+
+// cutName takes the rule, or the next process, off the front of a key. It copies nothing.
+func cutName(key string) (name, rest string) {
+	size, start := binary.Uvarint([]byte(key[:min(len(key), binary.MaxVarintLen64)]))
+	if start <= 0 || size > uint64(len(key)-start) {
+		return key, ""
+	}
+	return key[start:][:size], key[start:][size:]
 }

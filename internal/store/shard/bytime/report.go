@@ -2,6 +2,7 @@ package bytime
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -23,8 +24,13 @@ func Round(p, expired past.Period) past.Period {
 // Report sums up a period, in no order: its whole slots from the totals, and the rest from the verdicts.
 // It lists each predicate that runs, or that was violated or uncertain.
 func (v *View) Report(p past.Period, present int64) (past.Report, error) {
-	r := reporter{View: v, lines: map[identity]*past.Total{}}
-	slewed, err := v.inSlews(p)
+	return v.ReportPart(p, present, &Part{most: math.MaxInt})
+}
+
+// ReportPart is Report for the predicates that are in a part once it returns. The holes are those of all.
+func (v *View) ReportPart(p past.Period, present int64, part *Part) (past.Report, error) {
+	r := reporter{View: v, part: part, lines: map[identity]*past.Total{}}
+	slewed, err := v.inSlews(p, part)
 	if err := cmp.Or(err, r.add(p)); err != nil {
 		return past.Report{}, err
 	}
@@ -49,14 +55,17 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 		}
 	}
 	for id, line := range r.lines {
+		if r.paceName(); !part.has(string(id)) {
+			continue
+		}
 		for _, c := range []past.Column{past.ViolatedMost, past.Violated, past.ViolatedLeast, past.Uncertain} {
 			line.Sums[c] = min(line.Sums[c], p.Length())
 		}
 		// The estimate is placed less exactly than the bounds are.
 		line.Sums[past.Violated] = min(max(line.Sums[past.Violated], line.Sums[past.ViolatedLeast]), line.Sums[past.ViolatedMost])
-		if part := slewed[id]; part != nil {
+		if slow := slewed[id]; slow != nil {
 			// That time truly took longer, if its processes were dated by the cluster's.
-			line.Sums[past.ViolatedMost] += min(part.Sums[past.ViolatedMost], line.Sums[past.ViolatedMost]) / (event.SlewParts - 1)
+			line.Sums[past.ViolatedMost] += min(slow.Sums[past.ViolatedMost], line.Sums[past.ViolatedMost]) / (event.SlewParts - 1)
 		}
 		if !running[line] {
 			line.Undecided = members.ofPair(line)
@@ -69,8 +78,8 @@ func (v *View) Report(p past.Period, present int64) (past.Report, error) {
 }
 
 // inSlews sums up the parts of a period in which the cluster's time ran slow.
-func (v *View) inSlews(p past.Period) (map[identity]*past.Total, error) {
-	r := reporter{View: v, lines: map[identity]*past.Total{}}
+func (v *View) inSlews(p past.Period, of *Part) (map[identity]*past.Total, error) {
+	r := reporter{View: v, part: of, lines: map[identity]*past.Total{}}
 	for _, slew := range v.Slews {
 		if part := Round(past.Between(slew.Lo, slew.Hi), v.Expired).Clip(p); !part.Empty() {
 			if err := r.add(part); err != nil {
@@ -99,28 +108,52 @@ func (m undecidedMembers) ofPair(line *past.Total) int64 {
 
 type reporter struct {
 	*View
+	part  *Part
 	lines map[identity]*past.Total
+	// names counts those that it has looked at.
+	names int
 }
 
+// paceName ends a spell of work every so many names, since a page of them takes far longer than the pacer can charge for.
+func (r *reporter) paceName() {
+	const spellNames = 1024
+	if r.names++; r.names%spellNames == 0 {
+		_ = r.Pace() // It fails again before the next page, or at the end.
+	}
+}
+
+// line returns one that is not kept, if the key is of another part.
 func (r *reporter) line(key string) *past.Total {
+	r.paceName()
 	// Most keys are their own identities.
 	line := r.lines[identity(key)]
 	if line != nil {
 		return line
+	}
+	if !r.part.has(key) {
+		return new(past.Total)
 	}
 	id := identityOf(key)
 	if line = r.lines[id]; line == nil {
 		line = new(past.Total)
 		line.Rule, line.Processes = parseKey(key)
 		r.lines[id] = line
+		fit(r.part, r.lines)
 	}
 	return line
 }
 
 func (r *reporter) sumsOf(n name) *past.Sums {
+	if r.paceName(); !r.part.has(n.key) {
+		return nil
+	}
 	// Each founding shard labels its totals as shard 0's until it first splits, but has inherited none.
-	if line := r.line(n.key); r.Counts(line.Rule, line.Processes, r.Inherited > 0 && n.shard != r.index.shard) {
+	inherited := r.Inherited > 0 && n.shard != r.index.shard
+	if line := r.lines[identity(n.key)]; line != nil && r.Counts(line.Rule, line.Processes, inherited) {
 		return &line.Sums
+	}
+	if rule, processes := parseKey(n.key); r.Counts(rule, processes, inherited) {
+		return &r.line(n.key).Sums
 	}
 	return nil
 }
@@ -167,18 +200,20 @@ func (r *reporter) addVerdicts(p past.Period) error {
 	if p.Empty() {
 		return nil
 	}
-	byKey, err := r.replay(p, func(string, stretch) {}, nil)
+	byKey, err := r.replay(p, r.part, func(string, stretch) {}, nil)
 	if err != nil {
 		return err
 	}
 	err = r.eachLong(p, func(key string, s stretch) {
+		if !r.part.has(key) || !r.counts(key, s.ordinal) {
+			return
+		}
 		id := identityOf(key)
 		if byKey[id] == nil {
 			byKey[id] = &replayed{key: key, within: p}
 		}
-		if r.counts(key, s.ordinal) {
-			s.count(byKey[id])
-		}
+		s.count(byKey[id])
+		fit(r.part, byKey)
 	})
 	for _, each := range byKey {
 		each.sums[past.ViolatedMost] = each.most.length()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"strings"
+	"unique"
 
 	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -18,18 +19,15 @@ var ErrManySpells = errors.New("the range has too many spells of violation; ask 
 // Spells returns the times in a period at which any predicate of a rule was violated. It reads all the period's verdicts.
 func (v *View) Spells(p past.Period) (past.Spells, error) {
 	all := past.Spells{Holes: v.holes(p, false)}
-	rules, full := map[string]string{}, false
+	full := false
 	add := func(key string, during past.Period, proven, ongoing bool) {
 		// Intervals that may have overlapped, though their labels do not, take an instant.
 		if during = during.Join(past.Instant(during.From)).Clip(p); during.Empty() || full {
 			return
 		}
-		rule, known := rules[key]
-		if !known {
-			rule, _ = parseKey(key)
-			rule, _, _ = strings.Cut(rule, verdict.Via)
-			rules[key] = rule
-		}
+		rule, _ := cutName(key)
+		rule, _, _ = strings.Cut(rule, verdict.Via)
+		rule = unique.Make(rule).Value()
 		if all.List = append(all.List, past.Spell{Rule: rule, Period: during, Proven: proven, Ongoing: ongoing && during.To < p.To}); len(all.List) >= 2*MostSpells {
 			all.Merge()
 			full = len(all.List) > MostSpells
@@ -42,7 +40,7 @@ func (v *View) Spells(p past.Period) (past.Spells, error) {
 	}
 	ended := func(key string, s stretch) { addStretch(key, s, false) }
 	v.eachOpen(addStretch)
-	_, err := v.replay(p, ended, func(key string, next *verdict.Verdict) {
+	_, err := v.replay(p, nil, ended, func(key string, next *verdict.Verdict) {
 		if next.Status == verdict.Violated && past.Late(next) && ofGroup(next) {
 			// Its stretches have only the time that no other verdict has covered, and not its certainty.
 			add(key, past.Period{From: next.From, To: past.Extent(next).To}, next.Proven, false)

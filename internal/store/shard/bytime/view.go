@@ -3,6 +3,7 @@ package bytime
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
@@ -178,31 +179,57 @@ func (r *replayed) cover(c past.Column, p past.Period) {
 	r.sums[c] += p.Length() - r.counted.within(c, p)
 }
 
+// replays holds the predicates of one replay.
+type replays struct {
+	*View
+	within past.Period
+	part   *Part
+	byKey  map[identity]*replayed
+	// byAddress spares most verdicts the making of a key.
+	byAddress map[*verdict.Predicate]*replayed
+}
+
+// find returns nil for a predicate that is not wanted.
+func (all *replays) find(of *verdict.Predicate) *replayed {
+	r, known := all.byAddress[of]
+	if known {
+		return r
+	}
+	if len(all.byAddress) == mostRecent {
+		if clear(all.byAddress); all.part == nil {
+			maps.DeleteFunc(all.byKey, func(_ identity, r *replayed) bool { return r.open.ordinal == 0 })
+		}
+	}
+	id := identity(appendIdentity(nil, of.Rule, of.Processes))
+	if r = all.byKey[id]; r == nil && all.part.has(string(id)) {
+		key := string(appendKey(nil, of.Rule, of.Processes))
+		if own, inherited := all.counts(key, all.Inherited+1), all.counts(key, 0); own || inherited {
+			r = &replayed{key: key, within: all.within, own: own, inherited: inherited}
+			if all.byKey[id] = r; all.part != nil {
+				fit(all.part, all.byKey)
+			}
+		}
+	}
+	all.byAddress[of] = r
+	return r
+}
+
 // replay reads the verdicts around a period again. It sums up all in that period but the listed and the open
 // stretches, and passes on the others. Spans count in full, even where they repeat others.
-// Each, unless it is nil, gets the verdicts that count.
-func (v *View) replay(p past.Period, short func(key string, s stretch), each func(key string, next *verdict.Verdict)) (map[identity]*replayed, error) {
+// Each, unless it is nil, gets the verdicts that count. It takes only the predicates of a part. With none it takes all, and keeps no sums.
+func (v *View) replay(p past.Period, part *Part, short func(key string, s stretch), each func(key string, next *verdict.Verdict)) (map[identity]*replayed, error) {
 	around := past.Between(p.From-longStretch, p.To+longStretch)
-	byKey, byAddress := map[identity]*replayed{}, map[*verdict.Predicate]*replayed{}
-	find := func(of *verdict.Predicate) *replayed {
-		if known := byAddress[of]; known != nil {
-			return known
-		}
-		id := identity(appendIdentity(nil, of.Rule, of.Processes))
-		if byKey[id] == nil {
-			key := string(appendKey(nil, of.Rule, of.Processes))
-			byKey[id] = &replayed{key: key, within: p, own: v.counts(key, v.Inherited+1), inherited: v.counts(key, 0)}
-		}
-		byAddress[of] = byKey[id]
-		return byKey[id]
-	}
+	all := replays{View: v, within: p, part: part, byKey: map[identity]*replayed{}, byAddress: map[*verdict.Predicate]*replayed{}}
 	counts := func(r *replayed, ordinal uint64) bool { return r.own && ordinal > v.Inherited || r.inherited }
-	return byKey, v.read(around, func(next *verdict.Verdict, ordinal uint64) {
+	return all.byKey, v.read(around, func(next *verdict.Verdict, ordinal uint64) {
 		// A stretch whose next verdict is not read comes out long, and so is passed over.
 		if next.From >= around.To || next.From < around.From && !past.Extent(next).Meets(around) {
 			return
 		}
-		r, late := find(next.Predicate), past.Late(next)
+		r, late := all.find(next.Predicate), past.Late(next)
+		if r == nil {
+			return
+		}
 		if counts(r, ordinal) {
 			count(r, next, late, &r.open)
 			r.cover(spanOf(next, late))
@@ -284,7 +311,7 @@ func (v *View) Lasting(p past.Period, wantsClear bool) (ordinals []uint64, holes
 		takeIfCounted(key, s)
 	})
 	if err = v.eachLong(past.Instant(p.From), takeIfCounted); err == nil {
-		_, err = v.replay(past.Instant(p.From), func(_ string, s stretch) { take(s) }, nil)
+		_, err = v.replay(past.Instant(p.From), nil, func(_ string, s stretch) { take(s) }, nil)
 	}
 	slices.Sort(ordinals)
 	return slices.Compact(ordinals), holes, err
