@@ -265,6 +265,7 @@ func (n *Node) settleDoubts(ctx context.Context) {
 		}
 		n.doubted.CompareAndSwap(newer, nil)
 		n.mixed.Store(nil)
+		n.pledged.Store(0)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/cluster/placement"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 )
 
@@ -41,7 +42,9 @@ func (n *Node) ruleAtRest(ctx context.Context, v *view, newer *placement.Roster)
 	}
 	for _, shard := range parents {
 		// One that has not heard would go on passing events to the leader.
-		if err := n.offerRoster(ctx, v, shard, newer); err != nil && slices.Contains(older, shard) {
+		if !slices.Contains(older, shard) {
+			_ = n.offerRoster(ctx, tellRoster, v, shard, newer) // A shard that merely lags has no other history to go on with.
+		} else if n.offerRoster(ctx, askPledge, v, shard, newer) != nil {
 			return putOff
 		}
 		if h := v.replica(shard); h != nil {
@@ -83,13 +86,25 @@ func (h *held) flushLog(ctx context.Context) {
 	_, _ = h.commitControl(ctx, func(*entry.Builder) {})
 }
 
+const askPledge = transport.Method[*placement.Roster, none]("pledge")
+
+// pledge hears of a roster, and acknowledges nothing more until it has ruled on that, even if it cannot reach those who would show how.
+func (n *Node) pledge(ctx context.Context, roster *placement.Roster) (none, error) {
+	if roster != nil {
+		n.pledged.Store(roster.Version)
+	}
+	done, err := n.hearRoster(ctx, roster)
+	n.view.Load().stopAcknowledging()
+	return done, err
+}
+
 // offerRoster tells a shard's other holders. It fails if one that is still a member is away.
-func (n *Node) offerRoster(ctx context.Context, v *view, shard int, roster *placement.Roster) error {
+func (n *Node) offerRoster(ctx context.Context, call transport.Method[*placement.Roster, none], v *view, shard int, roster *placement.Roster) error {
 	ctx, cancel := context.WithTimeout(ctx, canvassWait/4)
 	defer cancel()
 	addresses := v.roster.Addresses(slices.DeleteFunc(slices.Clone(v.roster.Shards[shard].Holders), func(id uint64) bool { return id == v.id }))
 	return cmp.Or(inParallel(len(addresses), func(i int) error {
-		if _, err := tellRoster.Call(ctx, n.calls, addresses[i], roster); roster.ID(addresses[i]) != 0 {
+		if _, err := call.Call(ctx, n.calls, addresses[i], roster); roster.ID(addresses[i]) != 0 {
 			return err
 		}
 		return nil

@@ -222,6 +222,7 @@ type none bool
 func (n *Node) handleCalls() {
 	askNews.Handle(n.calls, n.answerNews)
 	tellRoster.Handle(n.calls, n.hearRoster)
+	askPledge.Handle(n.calls, n.pledge)
 	askHealth.Handle(n.calls, n.tellHealth)
 	askDigest.Handle(n.calls, n.tellDigest)
 	askStanding.Handle(n.calls, n.tellStanding)

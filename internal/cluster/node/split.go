@@ -134,7 +134,7 @@ func (h *held) mayLackSplit(m *shard.Machine) bool {
 	// The doubt ends after the view has changed, so it is read first.
 	newer := h.n.doubted.Load()
 	own := h.n.view.Load().roster
-	mayTake := newer != nil && newer.Version > own.Version && !h.n.deferred.Load()
+	mayTake := newer != nil && newer.Version > own.Version && (!h.n.deferred.Load() || h.n.pledged.Load() > own.Version)
 	return h.lacksSplitIn(m, own) || mayTake && h.lacksSplitIn(m, newer)
 }
 
