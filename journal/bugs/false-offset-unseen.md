@@ -8,4 +8,16 @@ A message between a and b themselves also goes unseen, if it contradicts the off
 
 **Cause.** A clock is made from its own process's events, and neither a's nor b's show anything. [What a receiver can see](../decisions/what-mends-an-offset.md) is used.
 
+Nor is a sender remembered once four others have been further ahead.
+
+**Weighed: a mark on the sender's run.** Any message that contradicts two offsets would end its sender's proofs from then on. It was not built into the judge. It was applied to the verdicts of 200 generated stories with one false offset, as if every mark came at once:
+
+| Proofs | Today | The mark would withhold |
+|---|---|---|
+| False | 147 | 38 |
+| True | 2,617 | 898, of which 277 involve no false offset |
+
+The other 109 false proofs come before any mark. A message does not say which of its two offsets is false, so a slow liar marks all who write to it.
+The mark would also have to reach every shard that judges the sender, by a new kind of entry, and certainty would depend on when it did.
+
 **Test.** `TestAFalseOffsetThatOnlyAThirdProcessShowsProvesNothing` is expected to fail.

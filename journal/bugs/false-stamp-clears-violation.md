@@ -21,6 +21,8 @@ The short cuts use a stamp only if their view has the event (`View.BearsOut`), a
 **Cost.** A chain whose last event is lost in a crash used to refute, and now leaves the pair `uncertain`, as the contract says. On several shards, a chain that ends at a later event of the member than its state's end takes one more round trip, to that member's home.
 A relay's home is told only the newest stamp of the relay that has no reading. If that event is lost, an older one's chain is not followed there, and the pair is `uncertain`.
 
+The judge's benchmark, three times each on a crowded machine, gave 691 to 714 ns of CPU for an event at the model load, against 584 to 871 before. After an outage it gave 391 to 521, against 284 to 432, so that may be up to a quarter slower.
+
 **Left.** Another shard's leg of a walk does not know the receiver's HLC. So a false stamp with no reading is believed there, if its event is saved within the 5 s.
 
 **Test.** `TestAFalseStampClearsNoTrueOverlap`: 49 of its 60 cases failed.

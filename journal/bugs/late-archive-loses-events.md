@@ -7,6 +7,6 @@ If that was before gossip reached it, and before the parent had parted again, th
 
 **Fix.** [Such archives are refused](../decisions/archives-of-different-moments.md) unless the disks are trusted. Even then the roster is taken only once every holder that is still a member has been told, and so has stopped.
 
-**What is left.** Under `trust-disk`, a holder that was told and cannot reach the newer nodes goes on saving, until it sees that a fellow has taken the roster. That needs a one-sided cut within about a second.
+**What was left.** Under `trust-disk`, a holder that was told and could not reach the newer nodes went on saving. That is [mended too](cut-holder-acknowledges-lost-events.md).
 
 **Tests.** `TestArchivesFromEitherSideOfASplitAreRefusedUntilTheyAreTrusted` and `TestTheNewerRosterWaitsForEveryHolderOfARestoredParent`.
