@@ -27,7 +27,7 @@
 | Give a count's late member a task | The fence would compare all verdicts since then one by one, between judges that cite different witnesses. |
 
 **The price.** A takeover from the fifth release judges up to two million events again, which takes about a second.
-A shard at the model load reaches only a few seconds back. Beyond that, a newcomer is still refused or gives lost time, and a candidate that needs a relay is still `uncertain`.
+A shard at the model load reaches only a few seconds back. Beyond that, a newcomer is still refused or gives lost time, and a candidate that needs a relay is [still `uncertain`](busy-upgrade-forgets-relays.md).
 None of this concerns the sixth release, whose checkpoint the new judge reads as it is.
 
 **Tests.** Those in `inherit_backlog_test.go`, and `TestAShardPaysOnlyTheSpansOfItsOwnPredicates`.

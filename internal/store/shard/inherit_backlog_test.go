@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -122,6 +123,22 @@ func TestANewcomersBacklogIsJudgedAcrossAnUpgradeFromTheFifthRelease(t *testing.
 
 func TestARelayIsStillKnownAfterAnUpgradeFromTheFifthRelease(t *testing.T) {
 	t.Parallel()
+	expectViolationsAt(t, upgradeBesideARelay(t, 0), 2)
+}
+
+func TestARelayIsStillKnownAfterAnUpgradeOfABusyShard(t *testing.T) {
+	if testing.Short() {
+		t.Skip("two releases judge millions of events")
+	}
+	t.Parallel()
+	bug := knownbug.Open(t, "busy-upgrade-forgets-relays")
+	if all := upgradeBesideARelay(t, mostRejudged); !slices.ContainsFunc(all, func(v verdict.Verdict) bool { return violated(&v) }) {
+		bug.Shows("the violation is never reported")
+	}
+}
+
+// upgradeBesideARelay has a violation that waits for a silent member, while another process saves some events.
+func upgradeBesideARelay(t *testing.T, others uint64) []verdict.Verdict {
 	s := newBacklogStory(t, "1h", "{name: r, over: pairs, processes: [a, b], when: a.channel == 1 && b.channel == 1}, {name: idle, over: pairs, processes: [x*], when: 'false'}")
 	for _, process := range []string{"a", "b", "relay", "x1", "x2"} {
 		s.set(process, 0)
@@ -141,10 +158,18 @@ func TestARelayIsStillKnownAfterAnUpgradeFromTheFifthRelease(t *testing.T) {
 	s.set("b", 1)
 	s.last["b"].Received = []event.Stamp{{Stream: relay.Stream, Seq: relay.Seq, Full: true, Time: relay.Time, HLC: relay.HLC}}
 	s.pass(time.Minute)
+	var encoder event.Encoder
+	for seq := range others {
+		encoder.Add(&event.Event{Stream: event.Stream{Process: "busy", Incarnation: 1}, Seq: seq + 1, Time: s.now + int64(seq)})
+		if seq%128 == 127 {
+			s.frame(encoder.Cut(nil))
+		}
+	}
+	s.pass(time.Second)
 	killed := len(s.acts)
 	clear(s.cutOff)
 	s.pass(8 * time.Second)
-	expectViolationsAt(t, s.upgraded(t, killed, killed), 2)
+	return s.upgraded(t, killed, killed)
 }
 
 func TestASecondHolderPutsTimeBeforeAnUpgradeInDoubt(t *testing.T) {

@@ -76,6 +76,11 @@ func (m *member) all() (all []verdict.Verdict) {
 	return all
 }
 
+func baseRuleOf(v *verdict.Verdict) string {
+	rule, _, _ := strings.Cut(v.Rule, verdict.Via)
+	return rule
+}
+
 // reports counts how often each violation is published, under any name and group.
 type reports map[string]struct {
 	times, proofs int
@@ -88,8 +93,7 @@ func reportsIn(all []verdict.Verdict) reports {
 		if v.Status != verdict.Violated || v.Extends() {
 			continue
 		}
-		rule, _, _ := strings.Cut(v.Rule, verdict.Via)
-		cited := []string{rule}
+		cited := []string{baseRuleOf(&v)}
 		for _, in := range v.Intervals {
 			cited = append(cited, fmt.Sprint(in.Process, "/", in.Incarnation, "/", in.Seq))
 		}
@@ -129,20 +133,21 @@ func (got reports) differences(old, next reports, covered func(*verdict.Verdict)
 	return faults
 }
 
-// coveredBy selects the witnesses of a count that are only possible, or whose time is violated in some verdicts.
-// A judge that steps at other moments finds other members late, and so cites others.
-func coveredBy(all []verdict.Verdict) func(*verdict.Verdict) bool {
+// coveredBy selects the witnesses whose time is violated in some verdicts, and a count's that are only possible.
+// A judge that steps at other moments finds other members late, and so cites other witnesses of a count or a stretch.
+func (s seededStory) coveredBy(all []verdict.Verdict) func(*verdict.Verdict) bool {
 	return func(v *verdict.Verdict) bool {
 		middle, stands := v.From+(past.CitedEnd(v)-v.From)/2, false
 		for i := range all {
 			switch o := &all[i]; {
+			case !slices.Equal(o.Processes, v.Processes) || baseRuleOf(o) != baseRuleOf(v):
 			case o.Late() && o.Status == verdict.Violated && past.Extent(o).Meets(past.Instant(middle)):
 				return true
 			case !o.Late() && o.From <= middle:
 				stands = o.Status == verdict.Violated
 			}
 		}
-		return stands || !v.Proven
+		return stands || s.counts && !v.Proven
 	}
 }
 
@@ -153,10 +158,10 @@ var storyKinds = []string{"plain", "count", "for", "count for", "troubled"}
 // seededStory is an execution under one kind of rule, with the check of its verdicts against true time.
 type seededStory struct {
 	*oracle.Execution
-	seed   uint64
-	counts bool
-	source string
-	audit  func([]verdict.Verdict) []oracle.Finding
+	seed          uint64
+	counts, lasts bool
+	source        string
+	audit         func([]verdict.Verdict) []oracle.Finding
 }
 
 func newSeededStory(kind string, seed uint64) seededStory {
@@ -167,14 +172,14 @@ func newSeededStory(kind string, seed uint64) seededStory {
 	}
 	x := oracle.Generate(seed, f).Run()
 	x.Sealed, x.Doubting = true, true
-	s := seededStory{x, seed, strings.HasPrefix(kind, "count"), string(x.Rules()), func(all []verdict.Verdict) []oracle.Finding { return x.Audit(all, true) }}
+	s := seededStory{x, seed, strings.HasPrefix(kind, "count"), strings.HasSuffix(kind, "for"), string(x.Rules()), func(all []verdict.Verdict) []oracle.Finding { return x.Audit(all, true) }}
 	var count *oracle.Count
 	if s.counts {
 		count = oracle.DrawCount(seed, x.Processes)
 		count.Pattern, count.Sized = false, false
 		s.source, s.audit = string(count.RulesOf(x, x.Eras[0])), func(all []verdict.Verdict) []oracle.Finding { return count.Audit(x, all, true) }
 	}
-	if strings.HasSuffix(kind, "for") {
+	if s.lasts {
 		lasting := &oracle.Lasting{For: []int64{0, 1, 3, 6, 9}[seed%5] * 1e6, Count: count}
 		s.source, s.audit = string(lasting.Rewrite([]byte(s.source))), func(all []verdict.Verdict) []oracle.Finding { return lasting.Audit(x, all, true) }
 	}
@@ -193,8 +198,8 @@ func stayPut(*office, uint64) {}
 func (s seededStory) expectJoined(t *testing.T, got, old, next []verdict.Verdict) {
 	t.Helper()
 	covered := neverCovered
-	if s.counts {
-		covered = coveredBy(got)
+	if s.counts || s.lasts {
+		covered = s.coveredBy(got)
 	}
 	faults, alone := reportsIn(got).differences(reportsIn(old), reportsIn(next), covered), slices.Concat(s.audit(old), s.audit(next))
 	for _, f := range s.audit(got) {
