@@ -167,6 +167,9 @@ func (c *chain) until(t *Turn, p *column.Point) (int64, clock.Basis) {
 func (k *tip[W]) measure(t *Turn, c Court[W], reached int64) {
 	s, end := k.stretch, min(k.end, reached)
 	s.end, s.reach = max(s.end, end), max(s.reach, t.Reach)
+	if k.fresh {
+		s.freshTo = max(s.freshTo, end)
+	}
 	if end-k.chain.from > s.sure.Width() {
 		s.sure = event.Range{Lo: k.chain.from, Hi: end}
 	}

@@ -157,7 +157,7 @@ func (l *Line[W]) showStretches(t *Turn) int64 {
 			l.confirm(t, s)
 		}
 		if !s.open {
-			l.tellRest(t, s, s.end)
+			l.tellRest(t, s, s.toldTo())
 		}
 		if s.open {
 			limit = min(limit, s.end)
@@ -176,7 +176,7 @@ func (l *Line[W]) publish(t *Turn, c Court[W], e *entry[W]) bool {
 	for _, s := range l.lasting.stretches {
 		if e.ends || e.verdict != nil {
 			// The line's verdicts are in order.
-			l.tellRest(t, s, min(s.end, e.from))
+			l.tellRest(t, s, min(s.toldTo(), e.from))
 		}
 	}
 	if e.ends {
@@ -255,10 +255,9 @@ func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
 	}
 	v := certain.complete(t, e.verdict, e.from)
 	if t.Late {
-		// That includes any time for which it needed no late member. The predicate's own line may have had too little of that to go by.
-		v.Until = cmp.Or(e.to, s.end)
+		v.Until = cmp.Or(e.to, s.freshTo)
 	}
-	if s.told = nil; t.Late && s.open && e.to == 0 {
+	if s.told, s.toldEnd = nil, 0; t.Late && s.open && e.to == 0 {
 		s.told = v
 	}
 	if since := max(s.from, s.since); t.Late && (s.shown == layers || s.unshown) && since < e.from {
@@ -276,6 +275,9 @@ func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
 		s.unproven = v
 	}
 }
+
+// toldTo returns how far the late verdict that is out may be extended.
+func (s *stretch) toldTo() int64 { return cmp.Or(s.toldEnd, s.freshTo) }
 
 // tellRest extends a late stretch's verdict by the time that it has gained since, up to a label.
 func (l *Line[W]) tellRest(t *Turn, s *stretch, to int64) {

@@ -30,11 +30,12 @@ type lasting[W any] struct {
 const mostTips = 4
 
 type tip[W any] struct {
-	witness      W
-	end          int64
-	grows, spare bool
-	stretch      *stretch
-	chain        chain
+	witness W
+	end     int64
+	// fresh says that a late verdict may cover it.
+	grows, fresh, spare bool
+	stretch             *stretch
+	chain               chain
 	// renamed says that the group's members have changed since it was found, and broken that the condition has surely failed.
 	renamed, broken bool
 	// tried says that it has ended, and given no proof. Wide bounds keep hundreds of such tips.
@@ -50,8 +51,9 @@ type stretch struct {
 	clocks *clock.Hull
 	// reach is the greatest of its windows'.
 	reach int64
-	// open says that it has tips.
-	open bool
+	// open says that it has tips. freshTo is how far a late verdict may cover it under its present members, or Dawn.
+	open    bool
+	freshTo int64
 	// dated is the From of its first entry, or Dusk.
 	dated int64
 	// long says that it may have lasted long enough. Its proof is awaited until due, and rests on basis.
@@ -77,7 +79,9 @@ type stretch struct {
 	// unproven is its verdict, if that was published without a proof.
 	unproven *verdict.Verdict
 	// told is its verdict, if that is late and was due before the stretch had ended.
-	told *verdict.Verdict
+	// toldEnd, unless it is 0, is where freshTo was when that verdict's members changed.
+	told    *verdict.Verdict
+	toldEnd int64
 	// relay is the one that its verdict names, if it lacks any. partial says that some of its witnesses are not kept for that.
 	relay   string
 	partial bool
@@ -154,6 +158,10 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		s.lengthen(f.due)
 		s.proven = s.proven || f.wait.Kind == trial.Proven && !f.Known
 	}
+	// The predicate's own line may have had too little of a Known witness to go by. After a break, it may have called that clear.
+	if next.fresh = !f.Known || f.From <= s.freshTo; next.fresh {
+		s.freshTo = max(s.freshTo, f.From+1)
+	}
 	g.cite(t, c, s, f, intervals)
 	g.keep(t, c, next)
 	return trial.Result{}
@@ -191,7 +199,7 @@ func (g *lasting[W]) absorb(s, later *stretch) {
 
 // begin returns a new stretch.
 func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stretch {
-	s := &stretch{from: f.From, starts: []start{own}, open: true, dated: column.Dusk, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
+	s := &stretch{from: f.From, starts: []start{own}, open: true, freshTo: column.Dawn, dated: column.Dusk, origin: f.From, basis: clock.ByBounds, excuse: layers, cites: layers, shown: layers}
 	if t.Terms.Form == Count {
 		s.clocks = new(c.(Counter[W]).Clocks(f.From))
 	}
@@ -424,14 +432,17 @@ func (g *lasting[W]) stop(t *Turn, c Court[W], goesOn bool) {
 func (g *lasting[W]) rename(t *Turn, at int64) {
 	for i := range g.tips {
 		k := &g.tips[i]
-		k.end, k.grows, k.renamed = min(k.end, at), false, true
+		k.end, k.grows, k.fresh, k.renamed = min(k.end, at), false, false, true
 	}
 	for _, s := range g.stretches {
 		i := g.newest(s)
-		if i >= 0 && g.pending[i].to == 0 {
-			g.pending[i].to = s.end
+		if i >= 0 && s.freshTo > column.Dawn {
+			g.pending[i].to = s.freshTo
 		}
-		s.cites, s.partial = layers, true
+		if s.told != nil && s.toldEnd == 0 {
+			s.toldEnd = s.freshTo
+		}
+		s.cites, s.freshTo, s.partial = layers, column.Dawn, true
 		if !s.proven {
 			// A proof that comes from here on is of other members.
 			s.unproven = nil
