@@ -18,7 +18,7 @@ func TestAChangeOfTheRulesDisturbsOnlyWhatItTouches(t *testing.T) {
 	}
 	faults := map[string][]uint64{}
 	// These seeds once showed rare faults.
-	for p := range truetime.AmendedPlays(count, 1222, 1767, 1827, 3789, 3907) {
+	for p := range truetime.AmendedPlays(count, 1222, 1767, 1827, 3789, 3907, 10096, 12292) {
 		err := p.Perform(t).Fault()
 		if err == nil || errors.Is(err, truetime.ErrPartlyInDoubt) {
 			continue

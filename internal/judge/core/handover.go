@@ -36,7 +36,8 @@ func (j *Judge) predecessors(r *rule) (earlier []*rule) {
 		if old == r {
 			break
 		}
-		fixed := len(old.Patterns)+len(r.Patterns) == 0
+		// One that was amended may have had other members in the time that it has yet to publish.
+		fixed := len(old.Patterns)+len(r.Patterns) == 0 && old.amendedAt == column.Dawn
 		if old.Name != r.Name || (old.Over == rules.All) != (r.Over == rules.All) || old.overtaken {
 			continue
 		}
