@@ -7,9 +7,9 @@ Nodes passed a cap of 1,000 MB after 600,000 to 720,000 violations, all of them 
 The index by time kept each pair until a sweep once a minute, and that spared those of the current minute. Both were in each checkpoint. Restarts and new names filled the table in the same way, only more slowly.
 
 **Fix.** The table has [generations](../decisions/generations-of-the-table.md). Once many of its slots are idle it is sealed to disk, and the index writes its totals and drops its idle predicates at the same tick.
-The same script then ran 1,640,000 violations with nodes between 415 and 706 MB, and no trend, on a busy machine.
+The same script then ran all 1,980,000 violations with no node over 715 MB, on a busy machine.
 A rolling upgrade from the sixth release in the middle of such a load, with a node killed later, left the same 540,000 violations on all three nodes, under the same cursors.
 
-**Tests.** `TestCheckpointsDoNotGrowWithThePairsThatWereOnceViolated`: without the fix its checkpoints grow from 6 to 55 MB, and with it they stay under 18 MB. `verdictlog/generation_test.go` has reads, restarts, previews and overruled judges across generations.
+**Tests.** `TestCheckpointsDoNotGrowWithThePairsThatWereOnceViolated`: without the fix its checkpoints grow from 6 to 55 MB, and with it they stay under 18 MB. `TestALateViolationCountsOnceThoughPairsWereShed` covers the reports. `verdictlog/generation_test.go` has reads, restarts, previews and overruled judges across generations.
 
 **A wrong guess.** That test's first form still grew with the fix. It moved the log's time by 2 s a round and the events' by 20 ms, so the pairs' violations were all still open.

@@ -25,5 +25,6 @@ A rehearsal never seals by itself. A log of an earlier release is one first gene
 - Each seal spells the running predicates once more, about 50 bytes each, and writes a page of totals early.
 - Memory still follows the rate: up to 4 to 6 s of new pairs are held.
 - A search for the last verdict of a rare predicate looked at one table. It now reads each sealed one on its way back, and may run out of time, which it says.
-- The index forgets idle pairs within seconds and not a minute, and a late violation in forgotten time adds only to a report's most, not to its estimate. So in that sweep it keeps up to 64 MB of the pairs that had doubt or late verdicts, which are those that may get more.
+- The index forgets idle pairs within seconds and not a minute, and a late violation in forgotten time adds only to a report's most, not to its estimate. In the first version that held for every pair, so after a seal a late violation of any other pair had no time.
+  Now the index keeps a Bloom filter of 1 MB of the pairs that it shed, for each of the last two minutes, and only those are affected. It also keeps up to 64 MB of the pairs that had doubt or late verdicts, which are those that may get more.
 - The checkpoint and the batches have new fields, which only this release's judge writes.

@@ -46,6 +46,8 @@ type Index struct {
 	// forgottenPairs says how far the violations reach of the pairs that were dropped.
 	forgottenPairs violatedEnds
 	dropped        dropped
+	// shed has the pairs that Shed has dropped since the last sweep of Tick, and since the one before. They are not yet among those.
+	shed [2]shedPairs
 	// shard is the one that counts from now on.
 	shard int
 }
@@ -150,6 +152,10 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 			x.dropped.sweeps = readTree(r)
 			continue
 		}
+		if key == shedKey {
+			x.readShed(r)
+			continue
+		}
 		twin := x.byKey[identityOf(key)]
 		p := x.enter(key)
 		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
@@ -178,8 +184,8 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 func (x *Index) Checkpoint(b []byte) []byte {
 	b = varint.AppendUints(appendPeriod(x.runs.append(b), x.open.Period), x.open.After, x.open.Last, uint64(x.verdicts))
 	b = x.forgottenPairs.append(appendPeriod(x.repeats.append(x.long.append(b)), x.forgotten))
-	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(1+len(x.predicates)))
-	b = x.dropped.sweeps.append(varint.AppendBytes(b, droppedKey))
+	b = varint.AppendUints(appendNodes(appendPeriod(b, x.covered), x.marks), uint64(2+len(x.predicates)))
+	b = x.appendShed(x.dropped.sweeps.append(varint.AppendBytes(b, droppedKey)))
 	for _, p := range x.predicates {
 		b = appendSums(appendPeriod(p.open.append(varint.AppendBytes(b, p.key)), p.newest.Period), &p.newest.Sums)
 		b = p.most.append(p.pair.append(p.spans.append(p.coverage.append(b))))
@@ -190,7 +196,7 @@ func (x *Index) Checkpoint(b []byte) []byte {
 
 func (x *Index) enter(key string) *predicate {
 	p := &predicate{key: key, id: identityOf(key), rows: [tiers]rows{{grain: grains[minutes]}, {grain: grains[fine]}}}
-	p.pair = pairMemory{unjudgedTo: past.Latest, forgotten: x.forgottenPairs}
+	p.pair = pairMemory{unjudgedTo: past.Latest, forgotten: x.forgottenOf(p.id)}
 	x.predicates, x.byKey[p.id] = append(x.predicates, p), p
 	return p
 }
@@ -368,18 +374,8 @@ func (x *Index) Divide(shard int, leaves func(rule string, processes []string) b
 // Idle groups may take idleCoverageBytes to remember what they have counted, and idle pairs as much. Each takes about predicateBytes besides.
 const idleCoverageBytes, predicateBytes = 1 << 20, 512
 
-// shedCoverageBytes takes its place in Shed, which comes sooner, while more late verdicts are still to be expected.
-const shedCoverageBytes = 64 << 20
-
-// Shed writes all the totals and drops the idle predicates, for when many have come and gone since Tick last did.
-func (x *Index) Shed() {
-	x.write(minutes, past.Period{})
-	x.write(fine, past.Period{})
-	x.forgetIdle(shedCoverageBytes)
-}
-
-// forgetIdle drops the idle predicates for which there is no need or no room.
-func (x *Index) forgetIdle(room int) {
+// forgetIdle drops the idle predicates for which there is no need or no room, and shows each to forget.
+func (x *Index) forgetIdle(room int, forget func(*predicate)) {
 	expired, _ := x.log.Bounds()
 	groupRoom, pairRoom := room, room
 	var unexpired []*predicate
@@ -401,7 +397,7 @@ func (x *Index) forgetIdle(room int) {
 				continue
 			}
 		}
-		x.forgottenPairs = x.forgottenPairs.join(p.pair.counted)
+		forget(p)
 		if gone[p] = true; x.byKey[p.id] == p {
 			delete(x.byKey, p.id)
 		}

@@ -65,7 +65,8 @@ func (x *Index) Tick(now time.Duration, present int64, limits Limits) {
 		t.roll(limits)
 		x.write(minutes, unsettled)
 		x.write(fine, unsettled)
-		x.forgetIdle(idleCoverageBytes)
+		x.ageShed()
+		x.forgetIdle(idleCoverageBytes, func(p *predicate) { x.forgottenPairs = x.forgottenPairs.join(p.pair.counted) })
 	}
 	if now-x.totals[fine].wrote >= writeFineEvery && x.totals[fine].unwritten > 0 {
 		x.totals[fine].wrote = now

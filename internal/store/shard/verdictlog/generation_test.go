@@ -75,6 +75,9 @@ func TestPredicatesThatRunKeepTheirSlots(t *testing.T) {
 }
 
 func TestSealedGenerationsAreReadAsBefore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it reads a million verdicts")
+	}
 	t.Parallel()
 	l, whole, list := newBriefLog(t), newLog(t), passing(120_000)
 	if sealed := appendAging(l, list, 1500); sealed < 30 {
@@ -159,7 +162,11 @@ func TestARuleIsKeptUntilItsSealedVerdictsExpire(t *testing.T) {
 func TestSavedStretchesPrevailAcrossGenerations(t *testing.T) {
 	t.Parallel()
 	list := passing(12_000)
-	for seed := range uint64(24) {
+	seeds := uint64(24)
+	if testing.Short() {
+		seeds = 4
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playTwoJudges(t, list, seed) })
 	}
 }
