@@ -103,7 +103,7 @@ func TestSlowAnswersChangeNone(t *testing.T) {
 			for _, s := range w.senders {
 				s.cut, s.returns, s.restarts = int64(never), 0, false
 			}
-			w.prompt, w.episodes, w.roundTrip = true, 100, 200*time.Millisecond
+			w.prompt, w.episodes, w.roundTrip = true, 100, 450*time.Millisecond
 			w.check(t, never)
 		})
 	}
