@@ -86,7 +86,7 @@ func outcomesOf(t *testing.T, verdicts []verdict.Verdict) map[episodeOfRule]outc
 // Relays are late, dead, restarted, slow and fast. One judge, three that ask each other, and one that has the whole trace are held
 // to true time, to the saved chains, and to each other.
 func TestRelaysAndShardsChangeNoAnswer(t *testing.T) {
-	for seed := range truetime.Seeds(24, 56, 85, 1541, 2798) {
+	for seed := range truetime.Seeds(24, 56, 85, 1237, 1541, 2798, 104392, 107602) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			drawWorld(seed).check(t, []time.Duration{never, 2975 * time.Millisecond}[seed%2])

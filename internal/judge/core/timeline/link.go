@@ -163,8 +163,7 @@ func compare(t *Turn, earlier, later []Part, intervals []*column.Interval) (resu
 			if x.Track == later[i].Track {
 				continue
 			}
-			t.Judge.Reader.Interval(x.Track, x.Last, &o.interval)
-			r := t.Judge.Lasted(&o.interval, intervals[i], true)
+			r := lasted(t, x, intervals[i])
 			if r.Kind == trial.Refuted {
 				return r, false
 			}
@@ -174,6 +173,23 @@ func compare(t *Turn, earlier, later []Part, intervals []*column.Interval) (resu
 		}
 	}
 	return result, follows
+}
+
+// lasted tests whether a part lasted until an interval began. How many of its member's spells a count's part has depends on
+// where a window ended, so the next few count too if they are the same to the rule.
+func lasted(t *Turn, x Part, later *column.Interval) trial.Result {
+	const few = 8
+	o, r := t.Out, t.Judge.Reader
+	for spell := x.Last; ; spell++ {
+		r.Interval(x.Track, spell, &o.interval)
+		result, cited := t.Judge.Lasted(&o.interval, later, true), o.interval.State
+		if result.Kind == trial.Proven || t.Terms.Form != Count || !o.interval.Closed || spell == x.Last+few {
+			return result
+		}
+		if next, known := r.State(x.Track, spell+1); !known || !t.Terms.Serves(r, next, cited) {
+			return result
+		}
+	}
 }
 
 // alike reports whether all of a track's spells from a part's first to a later one are the same to the rule.
