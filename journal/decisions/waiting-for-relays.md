@@ -17,7 +17,7 @@ So reviews and checkpoints take time for each block, and a silent relay's home i
 ## One answer on any number of shards
 
 `TestRelaysAndShardsChangeNoAnswer` draws three members and five relays that are late, dead, restarted, slow or fast. It judges seven kinds of rule on one shard, on three, and as a trace, and holds them to true time and to each other.
-Its first 100 seeds found [differences](../bugs/proof-lost-on-several-shards.md) in six. It allows these, which follow from the 5 s that a verdict may wait:
+Its first 100 seeds found [differences](../bugs/proof-lost-on-several-shards.md) in six. Of 10,000 fresh ones, four then showed [one more](../bugs/count-stretch-proof-by-batches.md). It allows these, which follow from the 5 s that a verdict may wait:
 
 - A proof whose relay comes later is not made.
 - A stretch is measured without such a relay.
