@@ -165,6 +165,11 @@ func (r *rule) keep(own published) {
 	all.witnesses = slices.Delete(all.witnesses, 0, first)
 }
 
+// expire lets go of the witnesses that ended with their members before a label, since no pass goes back so far.
+func (all *record) expire(before int64) {
+	all.witnesses = slices.DeleteFunc(all.witnesses, func(w published) bool { return !w.resumes && w.Hi < before && w.cited != all.standing })
+}
+
 // mayBeJudgedAgain reports whether the main pass has gone beyond a member's events, or a late pass has yet to pay for that.
 func (r *rule) mayBeJudgedAgain(m int32) bool {
 	return r.Marks[m].New < r.main.front.New || len(r.main.members[m].owed) > 0 ||
