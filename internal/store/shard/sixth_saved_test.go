@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/skewmon/skewmon/internal/model/verdict"
-	"github.com/skewmon/skewmon/internal/testbed/oracle"
 )
 
 // testdata/sixth has folders that the sixth release left when it was killed, so these tests need no history of the repository.
@@ -31,7 +30,10 @@ type savedStory struct {
 func digestOf(all []verdict.Verdict) string {
 	h := sha256.New()
 	for _, v := range all {
-		fmt.Fprintln(h, oracle.Describe(v), v.Ended, v.Overlap, v.Message)
+		fmt.Fprintln(h, v.Rule, v.Processes, v.Status, v.Reason, v.From, v.To, v.Until, v.Proven, v.Measured, v.Ended, v.Overlap, v.Message)
+		for _, in := range v.Intervals {
+			fmt.Fprintln(h, in.Process, in.Incarnation, in.Seq, in.Start, in.End, in.Open)
+		}
 	}
 	return fmt.Sprintf("%x", h.Sum(nil))
 }
