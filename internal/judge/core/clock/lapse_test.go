@@ -190,3 +190,14 @@ func TestOffsetsThatAChainMayHaveContradictedProveOnlyWhatEpsilonWould(t *testin
 	l.ahead = 0
 	l.recovers(16_000)
 }
+
+// b's clock is the wrong one, and four others are further ahead of it than a, which its list then has no room for.
+func TestAContradictionIsNotForgottenBehindGreaterOnes(t *testing.T) {
+	l := newLiar(t, 3, 400)
+	for i := range int64(4) {
+		l.receive(l.put(fmt.Sprint("n", i), 54+i, 1, live), "b", 50+i, 0, live)
+	}
+	l.receive(l.a(100, 0, 500), "b", 101, 0, live)
+	l.rounds(1000, 25_000, func(at int64) int64 { return at + 400 })
+	l.check(1000, 25_000)
+}
