@@ -7,6 +7,7 @@ We allowed no retries and no longer waits. [Earlier causes](tests-that-failed-by
 
 - [One missed survey made a running judge count as gone](../bugs/one-missed-survey.md): 7 of 11 runs.
 - [A batch whose commit was slow was stored again](../bugs/slow-batch-stored-again.md): 6 of 8.
+- [A chunk that expired during its second read gave a raw error](../bugs/expiry-under-second-read.md): seen once.
 
 ## Premises that were raced for
 
@@ -49,6 +50,19 @@ Readers wait for that lock within their 90 s, which would explain CI's "no node 
 
 **`TestOnlyTheProcessesOfARuleThatIsFarBehind...`** fails when the whole judge falls 1.5 s behind. Each step of its costly rule is bounded, at 21 ms of counted work. But that takes 60 to 120 ms, so its condition, which builds and matches a string, is charged a quarter of its cost.
 A few such steps follow each other at the start, which is too long only on a sixth of a core. The charges were left alone, since they are part of the judge's version. The test runs beside no other.
+
+## Afterwards
+
+| Disturbed runs | Failed |
+|---|---|
+| 15 of the node's tests that had failed, four times each | 0 of 60 |
+| The two that had failed in CI, with stops of up to 600 ms about every 40 ms | 0 of 12 |
+| The four end-to-end tests, two to a core | 0 of 24 |
+| Each of the node's 377 tests, once | 4 |
+
+One of those four is the costly rule's. The other three ran out of time while they used their whole third of a core: `TestAClusterThatGrowsOnVolumes...`, `TestNestedSplitsHideNoViolation...` and `TestAClusterKilledOnAnEarlierRelease...`.
+
+In one whole run on 32 busy cores, no test failed by chance. The tests took about 18 minutes and the race step 18, so the aim of 20 for all of CI was missed there. It was not timed on an idle machine.
 
 ## Not done
 
