@@ -16,4 +16,4 @@
 
 **Plain use met it too,** as a test of rules and alerts found. A shard asks who owns a rule only when its events reach that version, which may be after the rule is gone.
 So no shard judged a rule that came and went while its shard's senders were cut off, and an idle shard 0 judged a removed one again.
-`TestAnAllRuleThatCameAndWentIsJudgedInTheBacklogOfItsShard` and `TestAnIdleShard0DoesNotJudgeARemovedAllRuleAgain` fail without the fix.
+`TestAnIdleShard0DoesNotJudgeARemovedAllRuleAgain` fails without the fix. `TestAnAllRuleThatCameAndWentIsJudgedInTheBacklogOfItsShard` plays the other story, but passes without it too.

@@ -321,11 +321,11 @@ func (a *lastingAudit) checkLengths() {
 			continue
 		}
 		blur := blur
-		if a.citesVoidOffsets(&v) {
-			blur = max(blur, 2*a.epsilon)
-		}
 		from, to, rest := int64(math.MaxInt64), int64(0), slices.Clone(witnesses)
 		for reached := []*candidate{a.judge(a.cited(&v))}; len(reached) > 0 && to-from+blur < a.For; reached = reached[1:] {
+			if a.hasVoidOffsets(reached[0]) {
+				blur = max(blur, 2*a.epsilon)
+			}
 			from, to = min(from, reached[0].trueFrom), max(to, reached[0].trueTo)
 			rest = slices.DeleteFunc(rest, func(c *candidate) bool {
 				if !a.adjoin(c, reached[0]) {
@@ -341,10 +341,11 @@ func (a *lastingAudit) checkLengths() {
 	}
 }
 
-func (a *lastingAudit) citesVoidOffsets(v *verdict.Verdict) bool {
+// hasVoidOffsets reports whether a message contradicts those at a witness's ends, so that only epsilon dates it.
+func (a *lastingAudit) hasVoidOffsets(c *candidate) bool {
 	var ends []*Event
-	for _, cited := range a.cited(v) {
-		ends = append(ends, cited.open(), cited.close())
+	for _, v := range c.intervals {
+		ends = append(ends, v.open(), v.close())
 	}
 	return a.Bounds == Offsets && slices.ContainsFunc(ends, func(e *Event) bool {
 		return slices.ContainsFunc(ends, func(o *Event) bool { return !a.offsetsStand(e, o) })
