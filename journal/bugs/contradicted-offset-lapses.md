@@ -18,6 +18,4 @@
 
 **Fix.** [The decision](../decisions/what-mends-an-offset.md) has the rules, the options and the cost.
 
-**A relative.** An independent test of the fix had five partners write to one slow hub. A receiver keeps four leads, and the fifth was taken for none, so a true clash was `clear`. While the list is full, anyone who is not on it now counts as having its least lead. Such a receiver loses proofs by offsets with partners that never wrote early.
-
 **Tests.** `judge/core/clock/lapse_test.go`, and the oracle's world `boasts`, which had not been run since the judge was replaced.

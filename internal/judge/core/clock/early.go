@@ -27,7 +27,8 @@ func bitOf(process string) uint64 { return 1 << (NameOf(process) % 64) }
 // While the list is full, anyone may have been pushed out of it.
 func (c *Clock) heardEarly(other *Clock, epsilon int64) bool {
 	if c.Is(Claims) {
-		return c.leadOf(other) > max(epsilon+c.Offset.Lo, 1)
+		allowed := max(epsilon+c.Offset.Lo, 1)
+		return c.leadOf(other) > allowed || !slices.ContainsFunc(c.Early[:], func(entry Name) bool { return leadIn(entry) <= allowed })
 	}
 	return c.Early[len(c.Early)-1] != 0 || other.Name != 0 && slices.Contains(c.Early[:], other.Name)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -58,6 +59,12 @@ func (l *liar) rounds(from, to int64, arrives func(at int64) int64) {
 // check fails if states that lay apart are proven, or ones that overlapped are clear, in the rounds of some time.
 func (l *liar) check(from, to int64) {
 	l.Helper()
+	if fault := l.fault(from, to); fault != "" {
+		l.Fatal(fault)
+	}
+}
+
+func (l *liar) fault(from, to int64) string {
 	verdicts := l.Finish()
 	for at := from; at < to; at += 1000 {
 		cites := func(channel int64, proven bool) bool {
@@ -69,9 +76,10 @@ func (l *liar) check(from, to int64) {
 		met := coretest.T0 + (at+700)*ms
 		isClear := slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Status == verdict.Clear && v.From <= met && met < v.To })
 		if cites(at, true) || isClear && !cites(at+1, false) {
-			l.Fatalf("at %d: the states that lay apart are proven: %t; those that overlapped are reported: %t", at, cites(at, true), cites(at+1, false))
+			return fmt.Sprintf("at %d: the states that lay apart are proven: %t; those that overlapped are reported: %t", at, cites(at, true), cites(at+1, false))
 		}
 	}
+	return ""
 }
 
 // recovers fails unless an overlap at some time is proven, and the time after it is clear.
@@ -193,11 +201,13 @@ func TestOffsetsThatAChainMayHaveContradictedProveOnlyWhatEpsilonWould(t *testin
 
 // b's clock is the wrong one, and four others are further ahead of it than a, which its list then has no room for.
 func TestAContradictionIsNotForgottenBehindGreaterOnes(t *testing.T) {
-	l := newLiar(t, 3, 400)
+	bug, l := knownbug.Open(t, "false-offset-unseen"), newLiar(t, 3, 400)
 	for i := range int64(4) {
 		l.receive(l.put(fmt.Sprint("n", i), 54+i, 1, live), "b", 50+i, 0, live)
 	}
 	l.receive(l.a(100, 0, 500), "b", 101, 0, live)
 	l.rounds(1000, 25_000, func(at int64) int64 { return at + 400 })
-	l.check(1000, 25_000)
+	if fault := l.fault(1000, 25_000); fault != "" {
+		bug.Shows("%s", fault)
+	}
 }

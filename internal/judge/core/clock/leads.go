@@ -45,19 +45,12 @@ func (f *Follower) noteLead(sender Name, lead int64) {
 // belies reports whether a message from the other's process has contradicted the two offsets.
 func (c *Clock) belies(other *Clock) bool { return c.leadOf(other) > max(other.Offset.Hi, 0) }
 
-// leadOf returns that of the other's process, for a clock that Claims, or 0 if it has none.
-// A full list may have pushed it out, and then gives the most that it can have been.
+// leadOf returns that of the other's process, for a clock that Claims, or 0 if it is not among the greatest.
 func (c *Clock) leadOf(other *Clock) int64 {
-	least := int64(event.MaxTime)
 	for _, entry := range c.Early {
-		switch {
-		case entry == 0:
-			least = 0
-		case entry&^leadBits == other.Name&^leadBits:
+		if entry != 0 && entry&^leadBits == other.Name&^leadBits {
 			return leadIn(entry)
-		default:
-			least = min(least, leadIn(entry))
 		}
 	}
-	return least
+	return 0
 }
