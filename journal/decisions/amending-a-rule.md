@@ -41,3 +41,6 @@ Each predicate is held to true time by its own members and terms, so no second r
 - A member that left and was then dropped had one absence, of the first kind, so its next run could be matched for half a second. The absence now has the date of the change.
 - A member that left after the date, but before the rule took the change up, was dated at the change.
 - In a large group, a late witness could outlast a change of members that kept the group's name.
+
+An independent test then found a fifth. A listed process closed during a violation, and the list became a pattern. The pair gets no last span until that process returns or is given up on, so alerts go by its wait in the status.
+The status took the pair for over, since no later version had it, and the alert fired on. It is shown again (`TestAnEndedMemberThatOnlyAPatternNamesNowIsShownAsAwaited`).

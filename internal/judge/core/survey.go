@@ -158,7 +158,10 @@ func (j *Judge) isOver(r *rule, e *kernel.Entry) bool {
 		// A rule over all goes on without one that a change has taken out.
 		member := &r.Members[m]
 		if dropped := r.Over == rules.All && member.NamingAt(column.Dusk).Roles == 0; !dropped && j.watermarks[member.Process] < e.Until {
-			behind, absent = true, absent && (member.Track.Ended() || member.Track.Newest() == nil)
+			// One that ended while it was listed, and that only a pattern names now, makes the same pair again if it returns.
+			away := member.Absent()
+			mayReturn := away != nil && away.Unlisted && member.NamingAt(column.Dusk).Roles != 0
+			behind, absent = true, absent && !mayReturn && (member.Track.Ended() || member.Track.Newest() == nil)
 		}
 	}
 	return behind && absent && !j.mayGoOn(r, e)
