@@ -20,6 +20,8 @@ type closure struct {
 	changes []change
 	// names and patterns have the labels up to which it is closed for the members.
 	names, patterns map[string]int64
+	// unlisted is the date of the last change that the sixth release took, or Dawn. It listed none, so their time closes for every name.
+	unlisted int64
 }
 
 // change is two versions in a row.
@@ -29,7 +31,7 @@ type change struct{ was, next *version }
 const mostClosed, mostClosedPatterns = 1 << 16, 1 << 10
 
 func newClosure() closure {
-	return closure{label: column.Dawn, names: map[string]int64{}, patterns: map[string]int64{}}
+	return closure{label: column.Dawn, unlisted: column.Dawn, names: map[string]int64{}, patterns: map[string]int64{}}
 }
 
 // ended lists the rules that it ends.
@@ -59,6 +61,9 @@ func (j *Judge) noteChange(next *version) {
 func (j *Judge) Close(label int64) {
 	closed := &j.closed
 	closed.label = max(closed.label, label)
+	if until := min(label, closed.unlisted); until > column.Dawn {
+		closeTo(closed.patterns, "*", until)
+	}
 	closed.changes = slices.DeleteFunc(closed.changes, func(c change) bool {
 		if label <= c.was.from {
 			return false
@@ -145,7 +150,7 @@ func (c *closure) to(name string) int64 {
 
 func (j *Judge) visitClosed(c *serial.Codec) {
 	closed := &j.closed
-	serial.Ints(c, &closed.label)
+	serial.Ints(c, &closed.label, &closed.unlisted)
 	serial.Slice(c, &closed.changes, func(each *change) {
 		j.visitVersion(c, &each.was)
 		j.visitVersion(c, &each.next)

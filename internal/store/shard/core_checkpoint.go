@@ -69,6 +69,8 @@ func (j *coreJudge) restore(config core.Config, checkpoint []byte) (err error) {
 		}
 		config.Versions[v.number], j.versions[v.number] = set, ruleVersion{slices.Clone(v.source), set}
 	}
-	j.engine, err = core.Restore(config, engine)
+	if j.engine, err = core.Restore(config, engine); err == nil && j.closed != 0 && checkpoint[0] < serial.Seventh {
+		j.engine.Close(j.closed)
+	}
 	return err
 }

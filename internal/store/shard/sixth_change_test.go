@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
+	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/testbed/released"
 )
 
@@ -47,5 +49,55 @@ func TestAViolationStandsThroughAReorderingOfItsGroupJustBeforeAnUpgrade(t *test
 	const rule = "{name: r, over: all, when: p.channel > 0, processes: "
 	if last := lastAfterChange(t, rule+"[a, b]}", rule+"[b, a]}"); !violated(&last) {
 		bug.Shows("the last verdict is %v of %v, and ended is %t", last.Status, last.Processes, last.Ended)
+	}
+}
+
+// Another shard has dropped a rule that ended with the change, and z may have been its member.
+func TestTimeThatAChangeOnTheSixthReleaseEndedIsClosedAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	const rule = "{name: r, over: pairs, processes: [a, b], when: a.channel == b.channel}"
+	for _, droppedFirst := range []bool{false, true} {
+		s := newBacklogStory(t, "1h", rule)
+		s.set("a", 1)
+		s.set("b", 2)
+		s.pass(2 * time.Second)
+		changed := s.now
+		s.rules(t, 2, "{epsilon: 1ms, max_silence: 2h, rules: ["+rule+"]}", changed)
+		s.pass(2 * time.Second)
+		drop := func(b *entry.Builder) { b.Standing(&entry.Standing{Until: changed}) }
+		if droppedFirst {
+			s.write(drop)
+		}
+		killed := len(s.acts)
+		if !droppedFirst {
+			s.write(drop)
+		}
+		m := s.onRelease(t, released.Sixth, killed, killed, func(*verdict.Verdict) {})
+		s.lead(m, killed, nil)
+		s.send("z", 1, storyStart+int64(time.Second), 0)
+		if got := m.propose(s.acts[len(s.acts)-1].fill).Results; got[0].Status == admission.Saved {
+			t.Errorf("dropped first (%t), a backlog that nothing will judge is saved", droppedFirst)
+		}
+	}
+}
+
+func TestACountsWitnessFromTheSixthReleaseIsNotRepeatedForALateMember(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "upgrade-repeats-late-witness")
+	s := newBacklogStory(t, "1h", "{name: r, over: all, processes: [a, b, c], at_least: 2, when: p.channel == 1}")
+	s.set("a", 1)
+	s.set("b", 1)
+	s.set("c", 0)
+	s.pass(2 * time.Second)
+	s.cutOff["b"] = true
+	s.pass(10 * time.Second)
+	killed := len(s.acts)
+	s.pass(time.Second)
+	clear(s.cutOff)
+	s.pass(8 * time.Second)
+	m := s.onRelease(t, released.Sixth, killed, killed, func(*verdict.Verdict) {})
+	s.lead(m, killed, func(*verdict.Verdict) {})
+	if faults := reportsIn(m.all()).differences(nil, nil, neverCovered); len(faults) > 0 {
+		bug.Shows("%q", faults)
 	}
 }
