@@ -83,7 +83,6 @@ func TestTimeThatAChangeOnTheSixthReleaseEndedIsClosedAfterAnUpgrade(t *testing.
 
 func TestACountsWitnessFromTheSixthReleaseIsNotRepeatedForALateMember(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "upgrade-repeats-late-witness")
 	s := newBacklogStory(t, "1h", "{name: r, over: all, processes: [a, b, c], at_least: 2, when: p.channel == 1}")
 	s.set("a", 1)
 	s.set("b", 1)
@@ -98,6 +97,6 @@ func TestACountsWitnessFromTheSixthReleaseIsNotRepeatedForALateMember(t *testing
 	m := s.onRelease(t, released.Sixth, killed, killed, func(*verdict.Verdict) {})
 	s.lead(m, killed, func(*verdict.Verdict) {})
 	if faults := reportsIn(m.all()).differences(nil, nil, neverCovered); len(faults) > 0 {
-		bug.Shows("%q", faults)
+		t.Errorf("%q", faults)
 	}
 }

@@ -37,6 +37,9 @@ const mostPublished = 64
 
 // note takes a pass's new verdicts.
 func (r *rule) note(p *pass, verdicts []verdict.Verdict) {
+	for i := range verdicts {
+		r.record.rehash(&verdicts[i])
+	}
 	// Those that have waited for a relay come last in a run, but are of earlier time than the pass's own.
 	for i := range verdicts {
 		if v := &verdicts[i]; v.Rule != p.name && v.Status == verdict.Violated && v.Until != 0 {
@@ -213,7 +216,38 @@ func (all *record) visit(c *serial.Codec) {
 		serial.Ints(c, &all.standing)
 		return
 	}
-	// The sixth release had one more, and hashed them in another way.
-	visit(new(published))
-	all.witnesses = nil
+	// The sixth release kept the newest apart. It had no names, which marks a witness for rehash.
+	var newest published
+	if visit(&newest); newest.cited != 0 {
+		all.witnesses, all.standing = append(all.witnesses, newest), newest.cited
+	}
+	for i := range all.witnesses {
+		// It did not note what ended one. A resumed verdict is published all the same, and only not counted again.
+		all.witnesses[i].resumes = true
+	}
+}
+
+// rehash lets find see a violation that the sixth release has published, and hashed in its own way.
+func (all *record) rehash(v *verdict.Verdict) {
+	if v.Status != verdict.Violated || !slices.ContainsFunc(all.witnesses, func(w published) bool { return w.names == 0 }) {
+		return
+	}
+	var old uint64
+	add := func(word uint64) { old = (old ^ word) * 0x100000001b3 }
+	for _, x := range v.Intervals {
+		for _, b := range []byte(x.Process) {
+			add(uint64(b))
+		}
+		add(x.Incarnation)
+		add(x.Seq)
+	}
+	own := publishedOf(v, v.Proven)
+	for i := range all.witnesses {
+		if w := &all.witnesses[i]; w.names == 0 && w.cited == old {
+			w.cited, w.names = own.cited, own.names
+		}
+	}
+	if all.standing == old {
+		all.standing = own.cited
+	}
 }
