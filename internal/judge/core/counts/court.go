@@ -110,7 +110,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 			choice, result = c.seek(&s, items, c.need(f), f)
 		}
 		if choice == nil && s.least == trial.Possible && w.anchored && !c.rule.Counts() && !p.late {
-			choice, result = c.seekWithoutJoiners(&s, items, f)
+			choice, result = c.seekWithoutJoiners(&s, c.withoutOwed(items, f.From), f)
 		}
 		if choice != nil {
 			return c.accept(f, choice, result, patient)

@@ -169,7 +169,7 @@ func (c *court) seekWithoutJoiners(s *search, items []*item, f *finding) ([]*ite
 		label += max(c.rule.Length-c.rule.Drift, 0)
 	}
 	for _, m := range c.near {
-		if stay, belongs := c.rule.stayAt(m, f.From); belongs && stay.Lo >= label-c.reach && c.justJoined(m, stay, f.From) {
+		if stay, belongs := c.rule.stayAt(m, f.From); belongs && !c.overlooked(m, f.From) && stay.Lo >= label-c.reach && c.justJoined(m, stay, f.From) {
 			joiners[m] = stay
 		}
 	}
@@ -216,6 +216,10 @@ func (c *court) tryLastMember(f *finding, patient bool) (trial.Result, []*column
 			c.Reader.Interval(c.rule.Members[m].Track, spell, &x.interval)
 			items = append(items, x)
 		}
+	}
+	if !c.pass.late {
+		// The predicate of that time was named without them.
+		items = c.withoutOwed(items, f.From)
 	}
 	for _, x := range items {
 		if stay, _ := c.rule.stayAt(x.member, f.From); stay.Hi != f.From+1 {
