@@ -229,7 +229,7 @@ func (a *audit) checkDisputes() {
 }
 
 // checkBoasts requires that offsets neither prove nor refute, once a message has contradicted them.
-// It checks only pairs, and messages that come early by the readings. The rest is a known issue: journal/bugs/false-offset-unseen.md.
+// It counts only messages that come early by the readings. The rest is a known issue: journal/bugs/false-offset-unseen.md.
 func (a *audit) checkBoasts(candidates []*candidate) {
 	since := int64(math.MaxInt64)
 	a.eachMessage(func(sent, received *Event, stamp event.Stamp) {
@@ -243,10 +243,9 @@ func (a *audit) checkBoasts(candidates []*candidate) {
 		}
 		i := slices.IndexFunc(a.verdicts, func(v verdict.Verdict) bool { return v.Status == verdict.Violated && Cited(v) == c.key() })
 		switch {
-		case a.wide():
 		case i >= 0 && a.verdicts[i].Proven && !c.happened():
 			a.failf("proven but did not happen", "%s", Describe(a.verdicts[i]))
-		case i < 0 && c.happened():
+		case i < 0 && c.happened() && !a.wide():
 			a.failf("missed", "%s", c.key())
 		}
 	}

@@ -314,14 +314,16 @@ func (a *audit) checkRepeats() {
 			starts = append(starts, cited.Start)
 		}
 		key := fmt.Sprint(v.Rule, v.Processes, Cited(v), starts)
-		if v.Status == verdict.Violated && reported[key] && v.Rule == a.rule && !v.Extends() {
+		// An extension may cite a witness again, but only with another date.
+		dated := fmt.Sprint(key, " from ", v.From)
+		if v.Status == verdict.Violated && v.Rule == a.rule && (reported[dated] || reported[key] && !v.Extends()) {
 			a.failf("repeated", "%s", Describe(v))
 		}
 		if a.Doubting && v.Rule == a.rule {
 			// A reader takes a violation to last until the next verdict, so one that outlasts another is reported again.
 			clear(reported)
 		}
-		reported[key] = true
+		reported[key], reported[dated] = true, true
 	}
 }
 

@@ -323,7 +323,7 @@ func (a *lastingAudit) checkLengths() {
 		blur := blur
 		from, to, rest := int64(math.MaxInt64), int64(0), slices.Clone(witnesses)
 		for reached := []*candidate{a.judge(a.cited(&v))}; len(reached) > 0 && to-from+blur < a.For; reached = reached[1:] {
-			if a.hasVoidOffsets(reached[0]) {
+			if !v.Proven && a.hasVoidOffsets(reached[0]) {
 				blur = max(blur, 2*a.epsilon)
 			}
 			from, to = min(from, reached[0].trueFrom), max(to, reached[0].trueTo)

@@ -13,12 +13,16 @@ import (
 
 // Fault returns the first way in which the verdicts differ from what happened.
 func (s *Tight) Fault() error {
-	held, mayHaveHeld := s.held(0), s.held(s.leeway())
+	held, mayHaveHeld := s.held(0), s.held(s.blur)
 	for _, v := range s.Verdicts {
 		if v.Status != verdict.Violated {
 			continue
 		}
-		err := cmp.Or(s.faultOfAlarm(v, held, mayHaveHeld), s.faultOfTerms(v))
+		allowed := mayHaveHeld
+		if leeway := s.leeway(v); leeway > s.blur {
+			allowed = s.held(leeway)
+		}
+		err := cmp.Or(s.faultOfAlarm(v, held, allowed), s.faultOfTerms(v))
 		if err != nil {
 			return fmt.Errorf("%w at %v", err, time.Duration(v.From-t0))
 		}
@@ -32,9 +36,14 @@ func (s *Tight) Fault() error {
 	return cmp.Or(s.faultOfCoverage(), s.faultOfProofs(fineOffsets), s.faultOfProofs(fineBounds))
 }
 
-// leeway is how far a possible violation may move events. Once a member with an offset has had an early message, a group is searched by epsilon.
-func (s *Tight) leeway() int64 {
+// leeway is how far a violation may move events. Once a member with an offset has had an early message, a group is searched by epsilon.
+// That excuses no proof, and no violation that was complete before the message.
+func (s *Tight) leeway(v *verdict.Verdict) int64 {
+	complete := v.From - t0 + max(s.lasts, 0) + 5*ms + s.blur
 	for _, m := range s.moments {
+		if v.Proven || m.at > complete {
+			break
+		}
 		if m.gauge == fineOffsets && slices.ContainsFunc(m.Received, func(sent event.Stamp) bool { return sent.Full && sent.Time-m.Time > event.HLCGrain }) {
 			return max(s.blur, 5*ms+2*m.width)
 		}
