@@ -267,6 +267,7 @@ That judge has been deleted. These entries still say what was tried, and what it
 - [The two judges on the old tests' stories](measurements/two-judges-compared.md)
 - [A second reading of the tests that changed with the judge](measurements/tests-changed-at-the-switch.md)
 - [Tests that changed with the speed work](measurements/tests-changed-with-the-speed-work.md)
+- [Tests that changed with the seventh release](measurements/tests-changed-with-the-seventh-release.md)
 
 ### The lab
 

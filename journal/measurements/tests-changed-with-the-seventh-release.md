@@ -19,6 +19,8 @@ These are the rulings of a second reader, who wrote none of the changes after 0e
 | The stories of changes | Licensed | "One that is untouched goes on", and "A group's violation or stretch that still holds goes on when members join or leave." A dropped silent member leaves a `gap`, and its violations come late: "Every wait ends". |
 | Three stories and a test of `check` forbid a false proof. No cap on candidates. A late contest names each predicate. `mayStayUncertain` and two marks of a known bug are gone. | Stricter | Each had expected or excused a bug. |
 | Forced premises: checkpoints, disks, roles, set-back clocks, stated dates, processes that outlast the history, a body in the probe for 429, the fifth release's fence and floor | As strict | The assertions stand, or follow the premise. `crowdOut` no longer retires processes, so it does not show that retiring frees history. |
+| The upgrade from the sixth release lets a stretch cite another witness | **Looser**, slightly | Only if its time is reported as violated. The digest of that release's verdicts now has more fields. |
+| `TestAContradictionIsNotForgottenBehindGreaterOnes` is expected to fail | An open bug | Its fix failed the oracle and was undone. The test's check is the same. |
 | `promises.md` on `reported` | Stronger | Its exception is narrower. `limits.md` changed only a link. |
 
-The reading also played more seeds of the new world `boasts`. In 9 of 700, first 116, the batching of events changes a violation or its certainty.
+The reading also played 1,500 seeds of the new world `boasts`, which has one false offset. 3 have a false proof, 8 a missed violation (first 436), and in 17 the batching of events changes a violation or its certainty (first 116).
