@@ -12,7 +12,7 @@ A message between a and b themselves also goes unseen, if it contradicts the off
 
 - A sender is not remembered once four others have been further ahead. With five partners of one slow hub, a true clash of 1 ms was `clear`, and a miss of 1 ms `proven` (`TestAContradictionIsNotForgottenBehindGreaterOnes`).
   A fix took every partner for early while the list was full. It mended both, and was undone: honest clocks that are ahead fill the list too, so true offsets stopped refuting and proving in five of the oracle's worlds. The list needs room for every sender, which is a new form of memo.
-- The third process may be a member of the same group (the world `boasts`, seed 593). Whether such a violation is reported can also depend on batching (seed 116).
+- The third process may be a member of the same group (the world `boasts`, seed 593). Of 1,500 seeds of that world, 3 have a false proof, 8 miss a violation (436), and in 17 a verdict depends on batching (116).
 - The first fix has a cost of its own. A true offset of a clock that has wandered since an early message counts as contradicted, so states that it would refute are `possible` (6 of 1,229 tight stories).
 
 **Weighed: a mark on the sender's run.** Any message that contradicts two offsets would end its sender's proofs from then on. It was not built into the judge. It was applied to the verdicts of 200 generated stories with one false offset, as if every mark came at once:

@@ -38,7 +38,12 @@ func (n *Node) checkUpgraded(ctx context.Context, feature string) error {
 
 // checkNewcomersRelease keeps out a node that checkUpgraded would have waited for, since the cluster may use by now what it cannot read.
 func (n *Node) checkNewcomersRelease(ctx context.Context, address string) error {
-	if _, err := askSixth.Call(ctx, n.calls, address, false); err != nil {
+	_, err := askSixth.Call(ctx, n.calls, address, false)
+	if err != nil {
+		// An empty node drops its connections once, as it learns its cluster. This call dials anew.
+		_, err = askSixth.Call(ctx, n.calls, address, false)
+	}
+	if err != nil {
 		return api.Errorf(api.CodeConflict, "%s runs an earlier release, or does not answer; upgrade it before you add it", address)
 	}
 	return nil
