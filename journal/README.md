@@ -268,6 +268,7 @@ That judge has been deleted. These entries still say what was tried, and what it
 - [A second reading of the tests that changed with the judge](measurements/tests-changed-at-the-switch.md)
 - [Tests that changed with the speed work](measurements/tests-changed-with-the-speed-work.md)
 - [Tests that changed with the seventh release](measurements/tests-changed-with-the-seventh-release.md)
+- [The model load after the fixes to changes, waits and the handover](measurements/after-the-first-fixes.md)
 
 ### The lab
 

@@ -1,0 +1,30 @@
+# Faults that were seen or suspected, and have no test yet
+
+Each came from an independent test or from reading, while the sixth release's bugs were being fixed. Move one to its own file once it is traced.
+
+## Wrong answers and losses
+
+| What | Evidence |
+|---|---|
+| A late witness overlaps 1 ms of `clear`; a verdict comes behind a frontier. | Seed 1065 of `TestEachNameHasAnOrderAndNothingContradictsClear`, and 1246 of `TestNoVerdictComesBehindAFrontier`. Not tried on the sixth release. |
+| Reported violations also lie inside `clear` spans, while two shards are cut apart on starved cores. | 167 in one run of an outside checker, where the sixth release had 1. A lighter run had none. |
+| Good clocks get needless `skew` on starved cores, after a power cut and as a sender starts, which can hide a violation. | Two hidden in one run with 320 senders |
+| A count's witness that outlasts a member's `gap` is published again, marked as still standing. | 1 of 129. Totals and alerts count it once. Without it, the newest verdict would be that `gap`. |
+| A false stamp from the Go SDK can be believed in another shard's part of a walk. | Read |
+| `check` calls a count's stretch `clear` if a cut stream ends it short of its `for` just as another holder closes. | One generated trace |
+| A plain `all` rule's time has no verdict if a listed member is unlisted before its late first events come. | One story |
+| A pair gets no `ended` for a dropped name that has closed or died, until `max_silence`. Its alert does resolve. | Repeats |
+| The third release's Python client drops its unsaved events after an expired resend. | Repeats |
+| A sum's violation came twice in an upgrade. | 1 of 46 stories, and not when that was run again |
+| The sixth release's early senders are read from a checkpoint as if they had leads. | Read |
+
+## Time and memory
+
+| What | Evidence |
+|---|---|
+| A storm stops folding once it is behind, since only a rule's newest second is counted. | 430,000 unfolded violations for one second, in the sixth release too |
+| Candidates that wait for a relay take under 20 bytes each, with no bound before `max_silence`. | By design so far |
+| A report with no `top` holds its whole answer in memory. | Read |
+| `verify --upgrade-from` had verdicts over 10 s late, on three shards. | 2 of 3 runs on an overloaded machine |
+| Reading 3M keys of long lists for the first time holds up a shard on one core for about 20 s. | [One run](idle-lists-stop-shard.md) on a busy machine |
+| A read that stops waiting for verdicts after 3 s does not say so. | [Documented](../decisions/steady-ci.md) |
