@@ -197,11 +197,16 @@ func (r *rule) outdated(w *worker, p *pass, from, to int64) int64 {
 // rename gives a pass the predicate of the members at a label. That of a large group lasts for a moment if it can:
 // it has those that are about to join, and keeps those that leave. Otherwise churn would cost as the square of the group.
 func (r *rule) rename(w *worker, findings []finding, p *pass, at int64) []finding {
+	// A member that was not known in time may have made a stretch begin earlier. Under a plain `all` rule it can only do so alone.
+	joined, mayLengthen := at, r.Lasts && !p.late && (r.Counts() || p.vacant)
 	within := func(last int64) (members []int32) {
 		for _, m := range w.seats {
 			for stay := range r.namedStays(w, p, m, at, at) {
 				if stay.Lo <= last {
 					members = append(members, m)
+				}
+				if mayLengthen && !p.members[m].named {
+					joined = min(joined, max(stay.Lo, r.Marks[m].Begin))
 				}
 				break
 			}
@@ -241,5 +246,5 @@ func (r *rule) rename(w *worker, findings []finding, p *pass, at int64) []findin
 		}
 		return findings
 	}
-	return append(findings, finding{From: at, Rename: p.predicate})
+	return append(findings, finding{From: at, Rename: p.predicate, Slack: at - joined})
 }

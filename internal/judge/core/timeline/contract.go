@@ -52,6 +52,7 @@ type Finding[W any] struct {
 	Spare bool
 	// Slack is by how much the labels at which its witness begins and ends may be wrong, if those are not its own events'.
 	// A proof of a length must allow for that. With Unprovable, the witness is part of none.
+	// That of a Rename is how long before it a new member had joined, which may have made the condition hold meanwhile.
 	Slack int64
 	// Known says that the candidate of a late line is one that the predicate's own line could find. It is not reported
 	// again, but may be part of a stretch that is.
