@@ -30,7 +30,7 @@ func (w *Walker) past(tie Tie, old *column.Point, events []*column.Point, reache
 		}
 		for _, s := range w.queue[first:] {
 			if m := &w.marks[s.ID]; !m.belied {
-				reached(i, s, m.want)
+				reached(i, column.Sender{Stream: s.Stream, ID: s.ID}, m.want)
 			}
 		}
 		if w.missing.Stream == nil {

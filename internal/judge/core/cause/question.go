@@ -353,7 +353,7 @@ func (w *Walker) Take(leg *Leg) (t Trail) {
 			if !s.Full {
 				full = nil
 			}
-			if w.arrive(column.Sender{Stream: stream, ID: stream.ID}, s.Seq, full, &e) {
+			if w.arrive(stream, s.Seq, full, &e) {
 				return true
 			}
 		}

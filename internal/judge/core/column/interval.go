@@ -161,7 +161,15 @@ func (r *Reader) PageOf(s *Stream, seq uint64) *Page {
 	if s.open != nil && seq >= s.open.Seq {
 		return s.open
 	}
-	if n := Search(s.seqs, int64(seq)+1); n > 0 && seq < s.slots[n-1].Seq+uint64(s.slots[n-1].count) {
+	return r.closedPageOf(s, seq)
+}
+
+func (r *Reader) closedPageOf(s *Stream, seq uint64) *Page {
+	n := len(s.seqs) - 1
+	if n < 1 || seq < uint64(s.seqs[n-1]) || seq >= uint64(s.seqs[n]) {
+		n = Search(s.seqs, int64(seq)+1)
+	}
+	if n > 0 && seq < s.slots[n-1].Seq+uint64(s.slots[n-1].count) {
 		return s.slots[n-1].holding(r, seq).load(r)
 	}
 	return nil
