@@ -36,8 +36,9 @@ type ClockState struct {
 	// Draggers has a bit for the hash of each sender whose newest message was early, if an offset stood then.
 	Draggers uint64 `json:"draggers,omitempty,string"`
 	// Early has the senders whose own stamps have lately shown them to be over epsilon ahead, the newest first.
-	// While an offset stands, it has those that have ever been furthest ahead, and the low half of each name says how far.
+	// While an offset stands, Leads takes its place.
 	Early [MostEarly]EarlySender `json:"early,omitzero"`
+	Leads Leads                  `json:"leads,omitempty"`
 }
 
 // MostEarly is how many early senders a clock names.

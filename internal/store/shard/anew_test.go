@@ -41,7 +41,7 @@ func TestACopyJudgesEachRunOfEventsUnderTheSameNumbers(t *testing.T) {
 		home.send("a", 1, now, "other")
 		chunk, err := home.Chunk("a", 0)
 		home.must(err)
-		memo, err := home.MemoAt(&chunk, 0)
+		memo, err := home.MemoAt(&chunk, 0, true)
 		home.must(err)
 		for _, want := range []admission.Status{admission.Saved, admission.Duplicate} {
 			got := both(func(b *entry.Builder) { b.Frame(&chunk.Frames[0], 0, MemoAnew(MemoSince(memo, now), now)) })

@@ -66,13 +66,16 @@ func (m *Machine) After(process string, last *copying.Print) (pos uint64, label 
 	return pos, label
 }
 
-// MemoAt returns the memo with which a copy can go on at one of a chunk's key frames.
-func (m *Machine) MemoAt(chunk *history.Chunk, frame int) ([]byte, error) {
+// MemoAt returns the memo with which a copy can go on at one of a chunk's key frames. It has leads only if the copy's judge can read those.
+func (m *Machine) MemoAt(chunk *history.Chunk, frame int, leads bool) ([]byte, error) {
 	memo, err := memos.Current(chunk.Memo, &chunk.Frames[0], int64(m.Rules().Set.Epsilon), nil)
 	if err != nil {
 		return nil, err
 	}
-	return column.MemoAfter(memo, chunk.Frames[:frame])
+	if memo, err = column.MemoAfter(memo, chunk.Frames[:frame]); err != nil || leads {
+		return memo, err
+	}
+	return column.WithoutLeads(memo)
 }
 
 // RanSince returns a label before which a process had begun no incarnation after the given one, or 0 if it has no events.

@@ -42,6 +42,8 @@ type backlog struct {
 	anew int64
 	// need is the importer's, unless the process is a relay.
 	need *copying.Need
+	// leads is the request's.
+	leads bool
 
 	// frames have been read, and are in no entry yet. more says that others follow.
 	frames []pastFrame
@@ -62,7 +64,7 @@ type pastFrame struct {
 }
 
 func (b *backlog) seek(from Place, undecided Undecided) {
-	if b.waits {
+	if b.leads = from.leads; b.waits {
 		return
 	}
 	if b.last, b.need = from.Last, from.Need; b.anew != 0 {
@@ -152,7 +154,7 @@ func (b *backlog) takeFrames(chunk *history.Chunk) (size int) {
 
 // memoAt returns that with which the copy goes on at one of a chunk's frames. The time that it misses is a gap, as far as it is needed.
 func (b *backlog) memoAt(chunk *history.Chunk, frame int) ([]byte, error) {
-	memo, err := b.machine.MemoAt(chunk, frame)
+	memo, err := b.machine.MemoAt(chunk, frame, b.leads)
 	f := &chunk.Frames[frame]
 	if b.need == nil && f.Incarnation != b.last.Incarnation {
 		return memo, err

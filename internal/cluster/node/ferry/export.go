@@ -81,6 +81,8 @@ type Request struct {
 	Stop []string
 	// Uncopied is how long ago the importer last had all that it needs.
 	Uncopied time.Duration
+	// Leads says that its judge reads the memos that have a clock's leads, as the sixth release's does not.
+	Leads bool
 
 	// rules is the version that the last reply went by, and call the last that the session has carried.
 	rules, call uint64
@@ -110,6 +112,8 @@ type Place struct {
 	// Print, if set, is that of Last. follows says that it need not be, since this session has brought Last.
 	Print   *copying.Print
 	follows bool
+	// leads is the request's.
+	leads bool
 }
 
 // Mark names one event of a process, or none.
@@ -286,8 +290,9 @@ func (e *Exporter) reply(m *shard.Machine, t *tap, q Request, behind map[string]
 	} else if t.frames > 0 {
 		reply.Entries = append(reply.Entries, t.builder.Bytes())
 	}
-	for process := range behind {
-		t.live[process] = false
+	for process, place := range behind {
+		place.leads = q.Leads
+		behind[process], t.live[process] = place, false
 		delete(t.awaited, process)
 	}
 	past.behind, t.stirred = t.stirred, nil

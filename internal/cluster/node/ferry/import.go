@@ -175,7 +175,7 @@ func (im *Importer) round(ctx context.Context, home int, q *Request) error {
 		return err
 	}
 	layout, _ := im.Layout()
-	q.Shards = layout.Shards
+	q.Shards, q.Leads = layout.Shards, im.Group.Machine.Succession().Role == shard.Judging
 	im.locate(q)
 	began := time.Now()
 	room := im.pace.room(home)

@@ -161,7 +161,7 @@ func claim(a, b *Clock, bounds event.Range, epsilon int64) (claimed event.Range,
 	if !stands || a.Drag|b.Drag == 0 || a.Name == b.Name {
 		return claimed, stands
 	}
-	stands = !a.belies(b) && !b.belies(a)
+	stands = !a.Belies(b) && !b.Belies(a)
 	if b.Drag > max(claimed.Hi, 0) {
 		claimed.Hi = max(claimed.Hi, epsilon)
 	}

@@ -24,11 +24,10 @@ func NameOf(process string) Name {
 func bitOf(process string) uint64 { return 1 << (NameOf(process) % 64) }
 
 // heardEarly reports whether a message from the other's process has come over epsilon before it was sent: lately, unless it Claims.
-// While the list is full, anyone may have been pushed out of it.
+// While the list of names is full, anyone may have been pushed out of it.
 func (c *Clock) heardEarly(other *Clock, epsilon int64) bool {
-	if c.Is(Claims) {
-		allowed := max(epsilon+c.Offset.Lo, 1)
-		return c.leadOf(other) > allowed || !slices.ContainsFunc(c.Early[:], func(entry Name) bool { return leadIn(entry) <= allowed })
+	if c.Is(Led) {
+		return c.Leads.Of(other.Name) > max(epsilon+c.Offset.Lo, 1)
 	}
 	return c.Early[len(c.Early)-1] != 0 || other.Name != 0 && slices.Contains(c.Early[:], other.Name)
 }

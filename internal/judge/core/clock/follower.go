@@ -67,10 +67,16 @@ func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 	label := first.Time - c.Shift
 	f.hear(e, max(label, e.Watermark), epsilon)
 	c.Drag = f.Drag
-	if f.Early[0].Name != 0 {
+	if f.Claims {
+		if f.Early[0].Name != 0 {
+			f.inheritLeads()
+		}
+		c.Leads = f.Leads
+		c.set(Claims, true)
+		c.set(Led, f.Leads != "")
+	} else if f.Early[0].Name != 0 {
 		f.nameEarly(max(label, e.Watermark), c)
 	}
-	c.set(Claims, f.Claims)
 	c.set(History, m.History || m.N > 0 && m.Arrived == 0)
 	c.set(Dragged, max(label, e.Watermark) < f.DraggedUntil && f.DraggedUntil != 0)
 	c.set(Unanswered, f.Draggers != 0)
@@ -131,6 +137,10 @@ func (f *Follower) takeStep(e *Events, epsilon int64) (jump int64) {
 func (f *Follower) takeOffset(n *event.Note) {
 	old := f.offset()
 	if n.HasOffset {
+		if !f.Claims {
+			// Nothing says where the clock stood when those came.
+			clear(f.Early[:])
+		}
 		f.Claims, f.OffsetLo, f.OffsetHi = true, n.Offset.Lo, n.Offset.Hi
 	}
 	moved := minus(f.offset(), old)
@@ -321,7 +331,7 @@ func (f *Follower) hear(e *Events, label, epsilon int64) {
 			by = max(min(rose, sent.HLC.L-rec.Time), sent.Time-rec.Time)
 			switch by := limit(sent.Time - rec.Time); {
 			case f.Claims && min(by, by+f.OffsetLo) > event.HLCGrain:
-				f.noteLead(NameOf(e.Table.Peers[link.Peer].Process), by+f.OffsetLo)
+				f.Leads = f.Leads.With(NameOf(e.Table.Peers[link.Peer].Process), by+f.OffsetLo)
 			case !f.Claims && by > max(epsilon, event.HLCGrain):
 				f.noteEarly(NameOf(e.Table.Peers[link.Peer].Process), label)
 			}

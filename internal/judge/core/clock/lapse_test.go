@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -199,15 +198,13 @@ func TestOffsetsThatAChainMayHaveContradictedProveOnlyWhatEpsilonWould(t *testin
 	l.recovers(16_000)
 }
 
-// b's clock is the wrong one, and four others are further ahead of it than a, which its list then has no room for.
+// b's clock is the wrong one, and four others are further ahead of it than a, which once filled its list.
 func TestAContradictionIsNotForgottenBehindGreaterOnes(t *testing.T) {
-	bug, l := knownbug.Open(t, "false-offset-unseen"), newLiar(t, 3, 400)
+	l := newLiar(t, 3, 400)
 	for i := range int64(4) {
 		l.receive(l.put(fmt.Sprint("n", i), 54+i, 1, live), "b", 50+i, 0, live)
 	}
 	l.receive(l.a(100, 0, 500), "b", 101, 0, live)
 	l.rounds(1000, 25_000, func(at int64) int64 { return at + 400 })
-	if fault := l.fault(1000, 25_000); fault != "" {
-		bug.Shows("%s", fault)
-	}
+	l.check(1000, 25_000)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/model/event"
 )
 
@@ -11,7 +12,8 @@ import (
 // read with their labels, clocks and states by any goroutine, and without the judge.
 
 // memoVersion is above those of the earlier judge's memos, which begin with theirs too.
-const memoVersion = 64
+// A memo that has leads is marked as ledMemo, since the sixth release cannot read those.
+const memoVersion, ledMemo = 64, serial.Seventh
 
 // Memo returns the form that ReadPage reads. The caller must not change it.
 func (h *Head) Memo() []byte {
@@ -19,9 +21,26 @@ func (h *Head) Memo() []byte {
 		return h.memo
 	}
 	const usual = 640
-	c := serial.Writer(memoVersion, make([]byte, 0, usual+len(h.State.Values)))
+	version := byte(memoVersion)
+	if led := func(c *clock.Clock) bool { return c != nil && c.Is(clock.Led) }; h.Follower.Leads != "" || led(h.Last.Clock) || led(h.Opener.Clock) {
+		version = ledMemo
+	}
+	c := serial.Writer(version, make([]byte, 0, usual+len(h.State.Values)))
 	(*Reader).visitHead(nil, c, h)
 	return c.Bytes()
+}
+
+// WithoutLeads returns a memo in the form that the sixth release reads. Its drag still limits what offsets prove.
+func WithoutLeads(memo []byte) ([]byte, error) {
+	if len(memo) == 0 || memo[0] != ledMemo {
+		return memo, nil
+	}
+	h, err := ReadHead(memo)
+	if err != nil {
+		return nil, err
+	}
+	h.Follower.Leads, h.Last.Clock, h.Opener.Clock = "", h.Last.Clock.WithoutLeads(), h.Opener.Clock.WithoutLeads()
+	return h.Memo(), nil
 }
 
 // IsMemo reports whether a chunk's memo is a Head's.
@@ -83,7 +102,7 @@ func ReadHead(memo []byte) (*Head, error) { return NewStore(Config{}).NewReader(
 
 func (r *Reader) readMemo(memo []byte) (*Head, error) {
 	var head Head
-	c := serial.Reader(memoVersion, memoVersion, memo)
+	c := serial.Reader(memoVersion, ledMemo, memo)
 	r.visitHead(c, &head)
 	if err := c.Close(); err != nil {
 		return nil, fmt.Errorf("reading a memo: %w", err)

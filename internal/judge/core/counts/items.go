@@ -25,6 +25,10 @@ type worker struct {
 	hull  clock.Hull
 	// sharp is the reach by those clocks alone, whoever is missing.
 	reach, sharp int64
+	// routes, once it is routed, has those of the viewed window whose messages may contradict offsets.
+	viewed sheet
+	routes []route
+	routed bool
 
 	// These are the sieve's.
 	findings       []finding
@@ -113,6 +117,7 @@ func (r *rule) turnTo(w *worker, s sheet) {
 func (r *rule) itemsAt(w *worker, p *pass, f *finding) []*item {
 	candidate, label := &f.Witness, f.From
 	r.advance(w, label)
+	r.noteBelied(w, label)
 	w.items, w.chosenIn = w.items[:0], grown(w.chosenIn, len(r.members))
 	counts := func(x *item) bool {
 		return w.aboveFloor(&x.term) && p.counts(&x.term, label) && (r.Counts() || r.belongs(x.member, label, label))

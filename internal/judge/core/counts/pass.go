@@ -105,6 +105,7 @@ func (p *pass) commit(seats []int32, reach int64) {
 // run judges a pass's window. No span goes beyond the limit.
 func (r *rule) run(w *worker, p *pass, limit int64) {
 	w.sheet, w.seats, w.floors = sheet{}, r.seats(p), w.floors[:0]
+	defer func() { w.Trial.Belied = w.Trial.Belied[:0] }()
 	var findings []finding
 	if p.front.Old < p.front.New {
 		findings = r.find(w, p, p.front.Old, p.front.New)
@@ -151,6 +152,8 @@ func (r *rule) search(w *worker, p *pass, from, to int64) []finding {
 	for _, m := range w.near {
 		w.Reader.Matcher(r.Index).Charge(&w.views[m], from, to)
 	}
+	// A stretch may be measured here before any candidate is tried.
+	r.noteBelied(w, from)
 	w.doubts = w.doubts[:0]
 	skews := r.findSkews(w, p, from, to)
 	r.shortenReach(w, p, from, to)
@@ -212,6 +215,7 @@ func (r *rule) view(w *worker, from, to int64) {
 	}
 	w.hull, w.reach = r.ViewAll(w.Worker, w.near, w.views, from-least, to)
 	w.reach, w.sharp = max(w.reach, least), w.reach
+	w.viewed, w.routed = sheet{from, to}, false
 }
 
 // gather lists the terms of a part of the viewed window, member by member.

@@ -67,7 +67,7 @@ func detach(p column.Point) column.Point {
 // elapsed bounds the time from one event to another but for drift, and says on what the low end rests.
 // Epsilon counts even between two events of one process, since a clock that nothing measures may wander that far.
 func elapsed(t *Turn, from, to *column.Point) (event.Range, clock.Basis) {
-	skew, basis := clock.Difference(to.Clock, from.Clock, t.Judge.Epsilon)
+	skew, basis := t.Judge.Difference(to.Clock, from.Clock)
 	lead := to.Time - from.Time
 	return event.Range{Lo: max(lead-skew.Hi, column.Dawn), Hi: min(lead-skew.Lo, -column.Dawn)}, basis
 }

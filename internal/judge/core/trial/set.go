@@ -61,7 +61,7 @@ func (s *Set) refuteByClocks() (fails bool) {
 		s.latest = s.starts.AppendLatest(s.latest[:0], x.Close.Clock)
 		for _, latest := range s.latest {
 			start := &s.intervals[latest].Open
-			order, _ := clock.Compare(x.Close.Clock, start.Clock, x.Close.Time-start.Time, s.Epsilon)
+			order, _ := s.compare(x.Close.Clock, start.Clock, x.Close.Time-start.Time)
 			if (start.Time-x.End > s.Epsilon || order == clock.Before && s.Refute) && s.test(i, latest) {
 				fails = true
 				break
@@ -81,7 +81,7 @@ func (s *Set) refuteByMessages() (fails bool, missing cause.Need, hangs Pair) {
 	for i, x := range s.intervals {
 		s.points = append(s.points, &x.Open)
 		basis := s.starts.Precede(x.Close.Time, x.Close.Clock, s.Epsilon)
-		if basis == clock.None {
+		if basis == clock.None || basis == clock.ByOffsets && len(s.Belied) > 0 {
 			s.unsure = append(s.unsure, i)
 		}
 		switch {
