@@ -1,10 +1,6 @@
 package jsonl
 
-import (
-	"strconv"
-
-	"github.com/skewmon/skewmon/internal/model/event"
-)
+import "github.com/skewmon/skewmon/internal/model/event"
 
 // maxExact is the greatest integer that survives a reader that uses doubles.
 const maxExact = 1<<53 - 1
@@ -107,14 +103,14 @@ func appendTimeField(b []byte, prefix string, ns int64) []byte {
 	return append(AppendTime(append(b, prefix...), ns), '"')
 }
 
-func appendInt(b []byte, prefix string, n int64) []byte {
-	if n >= 0 {
-		return appendUint(b, prefix, uint64(n))
+func appendInt(b []byte, prefix string, n int64) []byte { return appendExact(append(b, prefix...), n) }
+
+// appendExact quotes a number that a double would round.
+func appendExact(b []byte, n int64) []byte {
+	if -maxExact <= n && n <= maxExact {
+		return appendSigned(b, n)
 	}
-	if b = append(b, prefix...); -maxExact <= n {
-		return strconv.AppendInt(b, n, 10)
-	}
-	return append(strconv.AppendInt(append(b, '"'), n, 10), '"')
+	return append(appendSigned(append(b, '"'), n), '"')
 }
 
 func appendUint(b []byte, prefix string, n uint64) []byte {

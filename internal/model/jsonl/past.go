@@ -61,10 +61,7 @@ func AppendStateAt(b []byte, s *past.State) []byte {
 		b = appendKnown(b, `,"basis":"`, basis(s.Measured, s.Reported))
 	}
 	b = append(appendWord(b, `,"reason":`, string(s.Doubt)), `,"intervals":[`...)
-	for i := range s.Intervals {
-		b = appendInterval(comma(b), &s.Intervals[i])
-	}
-	return append(b, "]}\n"...)
+	return append(new(Lines).appendIntervals(b, s.Intervals), "]}\n"...)
 }
 
 // SumNames are the fields of a report's line, by past.Column.

@@ -2,6 +2,7 @@ package jsonl
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -146,8 +147,12 @@ func AppendState(b []byte, s event.State) []byte {
 	b = append(b, '{')
 	values := s.Values
 	for i, c := range known.columns {
+		if b = append(b, known.keys[i]...); c.Kind == event.Int {
+			x, n := binary.Varint(values)
+			b, values = appendSigned(b, x), values[n:]
+			continue
+		}
 		n := event.ValueSize(c.Kind, values)
-		b = append(b, known.keys[i]...)
 		b, values = appendValue(b, event.ReadValue(c.Kind, values[:n])), values[n:]
 	}
 	return append(b, '}')
@@ -166,7 +171,7 @@ func appendValue(b []byte, v event.Value) []byte {
 	case event.Bool:
 		return strconv.AppendBool(b, v.Bits != 0)
 	case event.Int:
-		return strconv.AppendInt(b, int64(v.Bits), 10)
+		return appendSigned(b, int64(v.Bits))
 	case event.Float:
 		return appendFloat(b, math.Float64frombits(v.Bits))
 	case event.String:
@@ -203,11 +208,13 @@ var unusual = func() (marked [256]bool) {
 }()
 
 // AppendString appends s as a JSON string.
-func AppendString(b []byte, s string) []byte {
+func AppendString(b []byte, s string) []byte { return appendString(b, s) }
+
+func appendString[T string | []byte](b []byte, s T) []byte {
 	for i := range len(s) {
 		if unusual[s[i]] {
 			// The copy lets the usual s stay on its caller's stack.
-			quoted, _ := json.Marshal(strings.Clone(s)) // a string always marshals
+			quoted, _ := json.Marshal(strings.Clone(string(s))) // a string always marshals
 			return append(b, quoted...)
 		}
 	}

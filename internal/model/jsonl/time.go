@@ -18,8 +18,9 @@ import (
 
 // The product writes every time in one form, of a fixed length.
 const (
-	dateLayout = "2006-01-02T"
-	timeLength = len(dateLayout + "15:04:05.000000000Z")
+	dateLayout   = "2006-01-02T"
+	timeLength   = len(dateLayout + "15:04:05.000000000Z")
+	secondLength = len(dateLayout + "15:04:05.")
 	// These are the texts 00000000 and 00:00:00.
 	zeros, zeroClock = 0x3030303030303030, 0x30303a30303a3030
 )
@@ -53,9 +54,15 @@ func AppendTime(b []byte, ns int64) []byte {
 	*(*[len(dateLayout)]byte)(text[:]) = d.text
 	clock := uint64(seconds/3600) | uint64(seconds/60%60)<<24 | uint64(seconds%60)<<48
 	binary.LittleEndian.PutUint64(text[11:], splitTens(clock, 0x000f00000f00000f)|zeroClock)
-	text[19], text[20], text[29] = '.', byte('0'+nanos/1e8), 'Z'
-	binary.LittleEndian.PutUint64(text[21:], eightDigits(nanos%1e8))
+	text[19] = '.'
+	putNanos(text, nanos)
 	return b
+}
+
+// putNanos writes what follows the point.
+func putNanos(text *[timeLength]byte, nanos uint32) {
+	text[20], text[29] = byte('0'+nanos/1e8), 'Z'
+	binary.LittleEndian.PutUint64(text[21:], eightDigits(nanos%1e8))
 }
 
 // splitTens turns each number below 100, in the bytes that lanes marks, into two digits.
@@ -80,6 +87,13 @@ func appendDigits(b []byte, n uint64) []byte {
 	leading := min(bits.TrailingZeros64(digits^zeros)/8, 7)
 	b = binary.LittleEndian.AppendUint64(b, digits>>(8*leading))
 	return b[:len(b)-leading]
+}
+
+// appendSigned is strconv.AppendInt.
+func appendSigned(b []byte, n int64) []byte {
+	// A branch on the sign would be mispredicted.
+	b = append(b, '-')
+	return appendDigits(b[:len(b)-1-int(n>>63)], uint64(n^n>>63-n>>63))
 }
 
 // FormatTime is AppendTime as a string.

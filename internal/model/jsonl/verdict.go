@@ -37,52 +37,6 @@ func basis(measured, byOffsets bool) string {
 	return Basis(measured)
 }
 
-// AppendVerdict appends v as one line, with its newline. An empty cursor is
-// left out.
-func AppendVerdict(b []byte, v *verdict.Verdict, cursor string) []byte {
-	b = append(AppendString(append(b, `{"rule":`...), v.Rule), `,"processes":[`...)
-	for _, name := range v.Processes {
-		b = AppendString(comma(b), name)
-	}
-	b = appendKnown(b, `],"status":"`, v.Status.String())
-	if v.Status == verdict.Violated {
-		b = appendKnown(b, `,"certainty":"`, Certainty(v.Proven))
-	}
-	if v.Estimated {
-		b = strconv.AppendBool(append(b, `,"likely":`...), v.Likelihood() == verdict.Likely)
-		b = appendInt(b, `,"overlap_ns":`, v.Overlap)
-	}
-	if v.Status != verdict.Uncertain {
-		b = appendKnown(b, `,"basis":"`, BasisOf(v))
-	}
-	b = appendWord(appendWord(b, `,"reason":`, v.Reason.String()), `,"message":`, v.Message)
-	b = appendTimeField(b, `,"from":"`, v.From)
-	if v.Status != verdict.Violated || v.Folded {
-		b = appendTimeField(b, `,"to":"`, v.To)
-	}
-	if v.Total != 0 {
-		b = AppendSum(append(b, `,"total":`...), v.Total)
-	}
-	if v.Folded {
-		b = append(b, `,"folded":true`...)
-	}
-	if v.Late() {
-		b = append(b, `,"late":true`...)
-	}
-	if v.Ended {
-		b = append(b, `,"ended":true`...)
-	}
-	b = appendKnown(b, `,"epsilon":"`, v.Epsilon.String())
-	if b = appendWord(b, `,"cursor":`, cursor); len(v.Intervals) > 0 {
-		b = append(b, `,"intervals":[`...)
-		for i := range v.Intervals {
-			b = appendInterval(comma(b), &v.Intervals[i])
-		}
-		b = append(b, ']')
-	}
-	return append(b, "}\n"...)
-}
-
 // AppendSum appends the total of a sum, with the 15 digits to which its terms count.
 func AppendSum(b []byte, total float64) []byte { return strconv.AppendFloat(b, total, 'g', 15, 64) }
 
@@ -97,18 +51,6 @@ func appendWord(b []byte, prefix, word string) []byte {
 		return b
 	}
 	return AppendString(append(b, prefix...), word)
-}
-
-func appendInterval(b []byte, in *verdict.Interval) []byte {
-	b = AppendString(append(b, `{"process":`...), in.Process)
-	b = appendDigits(append(b, `,"incarnation":`...), in.Incarnation)
-	b = appendDigits(append(b, `,"seq":`...), in.Seq)
-	if b = appendTimeField(b, `,"start":"`, in.Start); in.Open {
-		b = append(b, `,"end":null`...)
-	} else {
-		b = appendTimeField(b, `,"end":"`, in.End)
-	}
-	return append(AppendState(append(b, `,"state":`...), in.State), '}')
 }
 
 // ParseVerdict reads what AppendVerdict writes, but for the predicate's ID. It

@@ -117,6 +117,7 @@ type Subscription interface {
 	// Cursor resumes after the verdict being emitted, or, outside emit, after
 	// all that Read has moved over.
 	Cursor() string
+	AppendCursor([]byte) []byte
 	// Placed reports whether it will give just what a new subscription from its cursor would.
 	Placed() bool
 	// Apart returns the number of shards, if each could be read from its cursor on as a Strand. Otherwise it is 0.

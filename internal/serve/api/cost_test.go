@@ -13,6 +13,7 @@ import (
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/topology"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/serve/api/snappy"
 	"github.com/skewmon/skewmon/internal/store/replica"
 	"github.com/skewmon/skewmon/internal/store/shard/spool"
 	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
@@ -71,7 +72,8 @@ func BenchmarkDelivery(b *testing.B) {
 	if err := errors.Join(blocksErr, namesErr, log.Open(blocks, names, new(varint.Reader))); err != nil {
 		b.Fatal(err)
 	}
-	var text, packed []byte
+	var packed []byte
+	lines, cursor := jsonl.Lines{Marked: true}, []byte("k3fz.1a2b3~9xk2")
 	next, other, times := flushes(), make([]byte, 4<<20), map[string][]time.Duration{}
 	decoder, encoder := log.NewReader(0, Filter{}.WithoutClear(), nil), log.NewReader(0, Filter{}.WithoutClear(), nil)
 	narrow := log.NewReader(0, Filter{Processes: topology.Hexagonal(600).Names[:3]}.WithoutClear(), nil)
@@ -98,11 +100,11 @@ func BenchmarkDelivery(b *testing.B) {
 		})
 		timed("decode", true, func() { drain(decoder, func(*verdict.Verdict) {}) })
 		timed("pass-over", false, func() { drain(narrow, func(*verdict.Verdict) {}) })
-		text = text[:0]
+		lines.Reset(lines.Text)
 		timed("decode+json", true, func() {
-			drain(encoder, func(v *verdict.Verdict) { text = jsonl.AppendVerdict(text, v, "k3fz.1a2b3~9xk2") })
+			drain(encoder, func(v *verdict.Verdict) { lines.Add(v, cursor) })
 		})
-		timed("snappy", false, func() { packed = appendSnappy(text, packed[:0]) })
+		timed("snappy", false, func() { packed = snappy.Append(packed[:0], lines.Text, lines.Marks) })
 	}
 	for stage, list := range times {
 		slices.Sort(list)

@@ -46,10 +46,11 @@ type feeds struct {
 }
 
 type feed struct {
-	// The reader that has put a token in turn may use subscription and text.
+	// The reader that has put a token in turn may use subscription, lines and lineCursor.
 	turn         chan struct{}
 	subscription Subscription
-	text         []byte
+	lines        jsonl.Lines
+	lineCursor   []byte
 	// level is when it last had all that was decided.
 	level time.Time
 
@@ -114,7 +115,7 @@ func (t *ticket) startFeed() error {
 	}
 	t.cursor = subscription.Cursor()
 	at := place{sha256.Sum256(fmt.Appendf(nil, "%#v", t.selection)), t.cursor}
-	t.moveTo(&feed{turn: make(chan struct{}, 1), subscription: subscription, place: at, more: true, grown: make(chan struct{})})
+	t.moveTo(&feed{turn: make(chan struct{}, 1), subscription: subscription, lines: jsonl.Lines{Marked: t.coding == Snappy}, place: at, more: true, grown: make(chan struct{})})
 	return nil
 }
 
@@ -273,7 +274,8 @@ func (t *ticket) extend(due context.Context) {
 		f.level = time.Now()
 	}
 	emit := func(v *verdict.Verdict) {
-		f.text = jsonl.AppendVerdict(f.text, v, f.subscription.Cursor())
+		f.lineCursor = f.subscription.AppendCursor(f.lineCursor[:0])
+		f.lines.Add(v, f.lineCursor)
 		b.verdicts++
 	}
 	var more bool
@@ -282,11 +284,11 @@ func (t *ticket) extend(due context.Context) {
 		endTurn, began := t.awaitCatchUp(), time.Now()
 		for again && time.Since(began) < catchUpTurn {
 			more, err = f.subscription.Read(emit)
-			again = more && err == nil && len(f.text) < writeSize && due.Err() == nil
+			again = more && err == nil && len(f.lines.Text) < writeSize && due.Err() == nil
 		}
 		endTurn()
 	}
-	b.cursor, b.slight = f.subscription.Cursor(), len(f.text) < busyWrite && !more
+	b.cursor, b.slight = f.subscription.Cursor(), len(f.lines.Text) < busyWrite && !more
 	if b.apart = f.subscription.Apart(); b.verdicts > 0 {
 		b.data = t.encode()
 	}
@@ -312,7 +314,7 @@ func (t *ticket) awaitCatchUp() (endTurn func()) {
 	case t.catchingUp <- struct{}{}:
 	default:
 		t.mu.Lock()
-		f.text, f.spare = append([]byte(nil), f.text...), nil
+		f.lines.Text, f.lines.Marks, f.spare = append([]byte(nil), f.lines.Text...), append([]jsonl.Mark(nil), f.lines.Marks...), nil
 		t.mu.Unlock()
 		t.catchingUp <- struct{}{}
 	}
@@ -327,9 +329,10 @@ func (t *ticket) encode() (data []byte) {
 	f.spare = nil
 	t.mu.Unlock()
 	if t.coding == "" {
-		data, f.text = f.text, spare
+		data = f.lines.Text
 	} else {
-		data, f.text = compressors[t.coding](f.text, spare), f.text[:0]
+		data, spare = compressors[t.coding](spare, f.lines.Text, f.lines.Marks), f.lines.Text
 	}
+	f.lines.Reset(spare)
 	return data
 }

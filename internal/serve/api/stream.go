@@ -70,7 +70,7 @@ func (out *lineStream) full() bool { return len(out.pending) >= writeSize }
 func (out *lineStream) flush() error {
 	data := out.pending
 	if out.coding != "" {
-		out.frame = compressors[out.coding](data, out.frame[:0])
+		out.frame = compressors[out.coding](out.frame[:0], data, nil)
 		data = out.frame
 	}
 	out.pending = out.pending[:0]

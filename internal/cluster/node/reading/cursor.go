@@ -80,9 +80,8 @@ func (d *Desk) ParseCursor(ctx context.Context, cursor string) (ordinals []int64
 // that the work for each does not grow with the number of shards.
 type frame struct{ head, tail string }
 
-func (f frame) around(ordinal int64, eras shard.Eras) string {
-	var place [32]byte
-	return f.head + string(appendPlace(place[:0], ordinal, eras)) + f.tail
+func (f frame) around(b []byte, ordinal int64, eras shard.Eras) []byte {
+	return append(appendPlace(append(b, f.head...), ordinal, eras), f.tail...)
 }
 
 func (s *subscription) frameOf(shard int) frame {
@@ -102,18 +101,21 @@ func (s *subscription) frameOf(shard int) frame {
 }
 
 // Cursor implements api.Subscription.
-func (s *subscription) Cursor() string {
+func (s *subscription) Cursor() string { return string(s.AppendCursor(make([]byte, 0, 64))) }
+
+// AppendCursor implements api.Subscription.
+func (s *subscription) AppendCursor(b []byte) []byte {
 	if s.strand.Of > 0 {
 		f := &s.feeds[s.strand.Shard]
-		return frame{}.around(f.after, f.eras)
+		return frame{}.around(b, f.after, f.eras)
 	}
 	if s.reading == nil {
-		return s.frameOf(0).around(s.feeds[0].after, s.feeds[0].eras)
+		return s.frameOf(0).around(b, s.feeds[0].after, s.feeds[0].eras)
 	}
 	if s.frame.head == "" {
 		s.frame = s.frameOf(s.reading.shard)
 	}
-	return s.frame.around(s.reading.after, s.reading.eras)
+	return s.frame.around(b, s.reading.after, s.reading.eras)
 }
 
 // ShardIn returns the shard of the verdict that came with a valid cursor.

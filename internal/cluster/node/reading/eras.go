@@ -16,11 +16,25 @@ var errCursorLost = api.Errorf(api.CodeConflict,
 
 // appendPlace writes one shard's part of a cursor.
 func appendPlace(b []byte, ordinal int64, eras shard.Eras) []byte {
-	b = strconv.AppendInt(b, ordinal, 36)
+	if ordinal < 0 {
+		b = append(b, '-')
+	}
+	b = appendBase36(b, uint64(max(ordinal, -ordinal)))
 	if era := eras.Of(uint64(max(ordinal, 0))); era != 0 {
-		b = strconv.AppendUint(append(b, eraMark...), uint64(era), 36)
+		b = appendBase36(append(b, eraMark...), uint64(era))
 	}
 	return b
+}
+
+// appendBase36 is strconv.AppendUint, which would divide by a variable for each digit of each verdict's cursor.
+func appendBase36(b []byte, n uint64) []byte {
+	var digits [13]byte
+	first := len(digits)
+	for more := true; more; more = n > 0 {
+		first--
+		digits[first], n = "0123456789abcdefghijklmnopqrstuvwxyz"[n%36], n/36
+	}
+	return append(b, digits[first:]...)
 }
 
 // cutPlace reads what appendPlace wrote. The era is 0 if there is none.

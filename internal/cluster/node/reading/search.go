@@ -94,7 +94,7 @@ func (d *Desk) Newest(ctx context.Context, search api.Search) (found api.Found, 
 	for shard, reply := range replies {
 		found.Cut = found.Cut || reply.Cut
 		for _, f := range reply.Found {
-			found.Verdicts = append(found.Verdicts, api.FoundVerdict{Verdict: f.Verdict, Cursor: at.frameOf(shard).around(int64(f.Ordinal), reply.Eras)})
+			found.Verdicts = append(found.Verdicts, api.FoundVerdict{Verdict: f.Verdict, Cursor: string(at.frameOf(shard).around(nil, int64(f.Ordinal), reply.Eras))})
 		}
 	}
 	slices.SortStableFunc(found.Verdicts, func(a, b api.FoundVerdict) int { return cmp.Compare(b.From, a.From) })

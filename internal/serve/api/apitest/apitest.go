@@ -273,6 +273,8 @@ func (s *subscription) Wait(ctx context.Context) error {
 func (s *subscription) BoundToSaved()  { s.Bound() }
 func (s *subscription) Bound()         { s.end = len(s.backend.State().Verdicts) }
 func (s *subscription) Cursor() string { return strconv.Itoa(s.next) }
-func (*subscription) Placed() bool     { return true }
-func (*subscription) Apart() int       { return 0 }
-func (s *subscription) Close()         { s.backend.Update(func(s *State) { s.Open-- }) }
+
+func (s *subscription) AppendCursor(b []byte) []byte { return append(b, s.Cursor()...) }
+func (*subscription) Placed() bool                   { return true }
+func (*subscription) Apart() int                     { return 0 }
+func (s *subscription) Close()                       { s.backend.Update(func(s *State) { s.Open-- }) }
