@@ -22,7 +22,6 @@ Each came from an independent test or from reading, while the sixth release's bu
 
 | What | Evidence |
 |---|---|
-| A storm stops folding once it is behind, since only a rule's newest second is counted. | 430,000 unfolded violations for one second, in the sixth release too |
 | Candidates that wait for a relay take under 20 bytes each, with no bound before `max_silence`. | By design so far |
 | A report with no `top` holds its whole answer in memory. | Read |
 | `verify --upgrade-from` had verdicts over 10 s late, on three shards. | 2 of 3 runs on an overloaded machine |

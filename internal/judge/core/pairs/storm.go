@@ -21,7 +21,7 @@ const firstSlice = int64(500 * time.Microsecond)
 // inStorm reports whether an edge's next violations may fold, and it has no end in sight.
 func (r *rule) inStorm(e *edge) bool {
 	l := e.line
-	return r.Storm.Lo < r.Storm.Hi && l != nil && !l.Yielded() && r.Storm.Lo <= l.seen && l.seen < r.Storm.Hi && !r.Stretches && r.unbroken(e, l.seen) &&
+	return len(r.Storm) > 0 && l != nil && r.Storm.Has(l.seen) && !l.Yielded() && !r.Stretches && r.unbroken(e, l.seen) &&
 		l.tail == nil && !r.hasTail(e.owner, e.partner)
 }
 

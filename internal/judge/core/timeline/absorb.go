@@ -11,10 +11,10 @@ import (
 // Of such violations the line needs only the last, once it has been told to Absorb the rest.
 func (l *Line[W]) Absorbs(terms *Terms) int64 {
 	doubts := slices.ContainsFunc(l.standing, func(s standing[W]) bool { return s.layer != violated })
-	if l.fold == nil || !l.fold.kept.Proven || !within(terms.Storm, l.fold.kept.From) || len(l.queue) > 0 || doubts {
+	if l.fold == nil || !l.fold.kept.Proven || !terms.Storm.Has(l.fold.kept.From) || len(l.queue) > 0 || doubts {
 		return column.Dawn
 	}
-	return min(l.fold.until, terms.Storm.Hi)
+	return min(l.fold.until, terms.Storm.End(l.fold.kept.From))
 }
 
 // Absorb has the fold stand for all violations before a label, which Absorbs must allow.
@@ -27,7 +27,7 @@ func (l *Line[W]) Absorb(label int64) {
 // needsNoProof reports whether a violation that may yet be proven is taken as it is, since its pair is in a storm.
 // To wait would hold up thousands, which must then all be kept and tried. Its fold cites a proof if any of those has one.
 func (l *Line[W]) needsNoProof(t *Turn, f *Finding[W]) bool {
-	storms := t.Terms.Form == Pair && !t.Terms.Stretches && within(t.Terms.Storm, f.From)
+	storms := t.Terms.Form == Pair && !t.Terms.Stretches && t.Terms.Storm.Has(f.From)
 	return storms && f.wait.Kind == trial.Unproven && l.fold != nil && f.From < l.fold.until
 }
 

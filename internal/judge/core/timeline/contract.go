@@ -174,7 +174,7 @@ type Terms struct {
 	// HeldSince, if set, returns the label from which an earlier judge had a stretch that is found at another, or else the same.
 	HeldSince func(p *verdict.Predicate, label int64) int64
 	// Violations that begin within Storm may fold. So may unlikely ones within Drizzle.
-	Storm, Drizzle event.Range
+	Storm, Drizzle Times
 	// Newest is the greatest label that is saved.
 	Newest int64
 	// Stretches says that the rule has `for`. Its condition must hold for Length, which clocks may mistake by Drift.
