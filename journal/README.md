@@ -210,6 +210,7 @@ That judge has been deleted. These entries still say what was tried, and what it
 ### Where the time goes
 
 - [Where the time goes](measurements/where-the-time-goes.md)
+- [The model load with slow messages](measurements/slow-messages.md)
 - [One shard at its limits](measurements/one-shard-at-its-limits.md)
 - [Where a cluster of many shards spends its time](measurements/where-many-shards-spend-time.md)
 - [The final figures between machines](measurements/final-curve.md)
