@@ -207,6 +207,19 @@ func (x *Index) verdictSpool() *spool.Spool { return x.totals[fine].spool }
 // Last is the ordinal up to which it has followed the log.
 func (x *Index) Last() uint64 { return x.open.Last }
 
+// Standing returns the violation that is a predicate's newest verdict so far, unless there is none, or it is folded or has expired.
+func (x *Index) Standing(of *verdict.Predicate) (stands *verdict.Verdict, err error) {
+	p := x.byKey[identity(appendIdentity(nil, of.Rule, of.Processes))]
+	if expired, _ := x.log.Bounds(); p != nil && p.open.ordinal > expired {
+		err = x.log.Each(p.open.ordinal-1, p.open.ordinal, func(v *verdict.Verdict) {
+			if !v.Folded {
+				stands = v.Clone()
+			}
+		}, nil)
+	}
+	return stands, err
+}
+
 // Follow takes in the log's verdicts up to an ordinal.
 func (x *Index) Follow(upTo uint64) (err error) {
 	for more := true; more; {
@@ -257,9 +270,9 @@ func (x *Index) add(v *verdict.Verdict) {
 	}
 	if v.Folded {
 		cited := citedByFold(v)
-		count(x.counter.tallyFor(&stretch{Period: cited, possible: cited, resumed: past.Began(v) < v.From}, pair, late), v, late, &p.open)
+		count(x.counter.tallyFor(&stretch{Period: cited, possible: cited, resumed: past.Began(v) < v.From}, pair, late), v, late)
 	} else {
-		count(&x.counter, v, late, &p.open)
+		count(&x.counter, v, late)
 	}
 }
 

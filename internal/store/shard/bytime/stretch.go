@@ -190,12 +190,12 @@ func citedByFold(v *verdict.Verdict) past.Period {
 	return past.Between(v.From, min(v.To, past.CitedEnd(v)))
 }
 
-// count adds what a verdict shows by itself, but for its span. open is its predicate's stretch.
-func count(t tally, v *verdict.Verdict, late bool, open *stretch) {
+// count adds what a verdict shows by itself, but for its span.
+func count(t tally, v *verdict.Verdict, late bool) {
 	if v.Status != verdict.Violated || v.Extends() {
 		return
 	}
-	if !late || !open.confirmedBy(v) {
+	if !past.Confirms(v) {
 		t.add(past.Violations, v.From, 1)
 	}
 	if v.Proven {

@@ -231,7 +231,7 @@ func (v *View) replay(p past.Period, part *Part, short func(key string, s stretc
 			return
 		}
 		if counts(r, ordinal) {
-			count(r, next, late, &r.open)
+			count(r, next, late)
 			r.cover(spanOf(next, late))
 			if each != nil {
 				each(r.key, next)
