@@ -85,6 +85,7 @@ func (g *graph) Visit(c *serial.Codec) {
 	serial.Ints(c, &at, &g.rewiredAt, (*int64)(&g.tidyAt))
 	c.Bools(&g.untidy)
 	serial.Ints(c, &steps)
+	g.rounds.visit(c)
 	if !c.Reading() || slices.ContainsFunc(g.edges, func(e edge) bool { return e.terms == nil }) {
 		return
 	}
