@@ -73,6 +73,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Taking parts out of the node](decisions/parts-of-the-node.md)
 - [Acknowledging before judging](decisions/early-acknowledgement.md)
 - [A pacer that finds its interval soon](decisions/pacer.md)
+- [The node around the judge](decisions/the-node-around-the-judge.md)
 - [Nodes take turns to have their clients flush](decisions/taking-turns.md)
 - [Neighbours send to one node](decisions/regions.md)
 - [Verdicts are saved in the log, once two replicas have reached them](decisions/saved-verdicts.md)

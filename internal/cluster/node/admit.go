@@ -57,7 +57,7 @@ func (h *held) admitLate(ctx context.Context) {
 			return
 		}
 		for h.late.Step(h.Replica.Unapplied(), h.JudgeLag(), socktime.Now()) && ctxtime.Sleep(ctx, host.BatchEvery) {
-			if now := socktime.Now(); now-toldAt >= int64(tellEvery) && !h.outpaced.Load() {
+			if now := socktime.Now(); now-toldAt >= int64(tellEvery) && !h.last.Load() {
 				h.tellPeers(ctx, now)
 				toldAt = now
 			}

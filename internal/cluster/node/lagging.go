@@ -2,15 +2,20 @@ package node
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/node/lag"
+	"github.com/skewmon/skewmon/internal/cluster/transport"
 )
 
 // A replica may fall behind in its judge, its disk or its link, and only the others can show it all three.
 // Its readers are then served from another. If it falls further, its senders are turned away too:
 // they would hold up their neighbours' predicates. See journal/measurements/worst-verdict-at-a-fault.md.
+//
+// Only the last of the three does that, though. Verdicts wait for the second anyway, and with all the senders the first would soon be the slower.
 //
 // One that is only slow gives the other two its lead, its senders and the calls that verdicts wait for. See journal/decisions/slow-machine.md.
 
@@ -18,6 +23,8 @@ const (
 	// A replica trails if it has not released the verdicts that another had trailsAfter ago,
 	// and is outpaced if it has not applied the entries that another had outpacedAfter ago.
 	trailsAfter, outpacedAfter = 75 * time.Millisecond, 300 * time.Millisecond
+	// A judge that lags by hopelessAfter is about to have frames refused, so its senders leave however the others do.
+	hopelessAfter = time.Second
 	// A busy replica asks the others how far they are every compareEvery. One with little
 	// load asks only when in doubt, and every doubtEvery, as its link may be what is slow.
 	compareEvery, doubtEvery = 40 * time.Millisecond, 150 * time.Millisecond
@@ -38,7 +45,12 @@ func (h *held) progress(context.Context, none) (progress, error) {
 	if !h.Ready() {
 		return progress{}, errNotServing
 	}
-	return progress{h.Replica.Status().Applied, h.Saved(), h.keepsPace() && !h.Leads(), h.delay.Load()}, nil
+	delay := h.delay.Load()
+	if h.last.Load() {
+		// It has forgotten its mean, and the others must not take it for one that could stand in for them.
+		delay = &lag.Standing{Slow: true}
+	}
+	return progress{h.Replica.Status().Applied, h.Saved(), h.keepsPace() && !h.Leads(), delay}, nil
 }
 
 // slow reports whether the shard does better with its other replicas alone.
@@ -54,6 +66,8 @@ type lagWatch struct {
 	delays            lag.Delay
 	// told has the newest answer of each peer that gave one when last asked.
 	told map[*peer]*lag.Standing
+	// worse has the peers which then said that they were not ready, slow, or behind this replica.
+	worse map[*peer]bool
 	// Each peer is asked by itself, so that a frozen one hides nothing. asked has those that have yet to answer.
 	asked   map[*peer]bool
 	askedAt time.Time
@@ -66,13 +80,14 @@ type lagWatch struct {
 type peerProgress struct {
 	from *peer
 	progress
+	unready bool
 }
 
-// watchLag keeps trails and outpaced up to date.
+// watchLag keeps trails, outpaced and last up to date.
 func (h *held) watchLag(ctx context.Context) {
 	w := lagWatch{
 		held: h, entries: lag.Gauge{Limit: outpacedAfter}, verdicts: lag.Gauge{Limit: trailsAfter},
-		asked: map[*peer]bool{}, told: map[*peer]*lag.Standing{}, answers: make(chan peerProgress),
+		asked: map[*peer]bool{}, told: map[*peer]*lag.Standing{}, worse: map[*peer]bool{}, answers: make(chan peerProgress),
 	}
 	for checks := time.Tick(compareEvery); ; {
 		select {
@@ -104,9 +119,9 @@ func (w *lagWatch) ask(ctx context.Context) {
 		}
 		w.asked[p] = true
 		w.n.tasks.Go(func() {
-			out, _ := progressCall.askAt(ctx, w.n, p, addressed[none]{Shard: w.shard}) // No answer counts as no progress.
+			out, err := progressCall.askAt(ctx, w.n, p, addressed[none]{Shard: w.shard}) // No answer counts as no progress.
 			select {
-			case w.answers <- peerProgress{p, out.Reply}:
+			case w.answers <- peerProgress{p, out.Reply, errors.As(err, new(transport.RemoteError))}:
 			case <-ctx.Done():
 			}
 		})
@@ -116,6 +131,7 @@ func (w *lagWatch) ask(ctx context.Context) {
 func (w *lagWatch) hear(answer peerProgress, now time.Time) {
 	delete(w.asked, answer.from)
 	w.told[answer.from] = answer.Delay
+	w.worse[answer.from] = answer.unready || answer.Delay != nil && (answer.Delay.Slow || answer.Applied < w.Replica.Status().Applied)
 	life := 2*outpacedAfter + w.roundTrip()
 	w.entries.Hear(answer.Applied, now, life)
 	w.verdicts.Hear(answer.Saved, now, life)
@@ -132,11 +148,19 @@ func (w *lagWatch) compare(now time.Time) {
 		w.outpacedAt.Store(socktime.Now())
 	}
 	w.outpaced.Store(outpaced)
+	w.last.Store(outpaced && (w.JudgeLag() > hopelessAfter || !w.anotherIsWorse()))
 	trails := w.verdicts.Behind(w.Saved(), now)
 	w.trails.Store(trails)
 	w.late.SetTrailing(trails)
 	// A head start that nobody takes only lengthens an election.
 	w.Replica.SetReluctant(outpaced || !w.keepsPace() && now.Before(w.candidateUntil))
+}
+
+func (w *lagWatch) anotherIsWorse() bool {
+	v := w.n.view.Load()
+	return slices.ContainsFunc(w.seats(v).Holders, func(id uint64) bool {
+		return w.worse[v.peers[id]] && v.peers[id].link.State().Lively
+	})
 }
 
 // weigh keeps slow up to date. Under a light load nobody is asked, and nobody is slow.
@@ -148,6 +172,7 @@ func (w *lagWatch) weigh(overslept time.Duration, now time.Time) {
 		clear(w.told)
 	}
 	was := w.slow()
+	w.delays.Worked(lag.Work{Entries: w.Replica.Status().Applied, Busy: w.Replica.Busy(), At: now})
 	// A machine that stands still for a moment sees no other get ahead, but its timers are late.
 	w.delays.Look(max(overslept, w.entries.Late(now)), w.others(), now)
 	w.delay.Store(new(w.delays.Standing))

@@ -84,7 +84,7 @@ func (s sink) Status() ingest.Status {
 	for _, h := range v.held {
 		if h != nil {
 			h.cutOff() // This keeps its answer current, for a probe of the node that comes only now and then.
-			status.Ready = status.Ready && (!h.Serving() || !h.outpaced.Load())
+			status.Ready = status.Ready && (!h.Serving() || !h.last.Load())
 			// An outdated replica sends its clients on. If its node lagged too, those of a shard that it still judges would stay with an heir.
 			status.Lags = status.Lags || h.Machine.Succession().Role == shard.Rehearsing || h.Serving() && h.Replica.Lags()
 			status.Backlog = status.Backlog || h.Machine.Backlog()

@@ -44,7 +44,7 @@ func (h *held) gatherWishes(ctx context.Context) {
 }
 
 func (h *held) wish(context.Context, none) (time.Duration, error) {
-	if h.slow() {
+	if h.slow() || h.last.Load() {
 		// No verdict needs it, and all would wait for its flush.
 		return 0, nil
 	}

@@ -9,6 +9,9 @@ const (
 	// A replica is slow once its mean is over slowFrom, and slowFactor times that of each other.
 	slowFrom   = 6 * time.Millisecond
 	slowFactor = 3
+	// All apply the same entries. One that takes starvedFactor times as long over each as both others, and so works for
+	// over starvedShare of the time, is slow as soon as it is late. That cost still shows once it is spared, and on time.
+	starvedFactor, starvedShare = 1.5, 0.5
 	// It stays so for slowFor, since it has less to do meanwhile, and would seem to have recovered.
 	slowFor = 10 * time.Second
 	// recoveryTail is how long it may take over the last of its backlog after a fault.
@@ -19,6 +22,15 @@ const (
 type Standing struct {
 	Mean time.Duration
 	Slow bool
+	// Cost is how long an entry has lately taken to apply. It is 0 from the sixth release.
+	Cost time.Duration
+}
+
+// Work is how far a replica had got at some time, and how long that had taken it.
+type Work struct {
+	Entries uint64
+	Busy    time.Duration
+	At      time.Time
 }
 
 // Delay singles out a replica that is often a little late, as on a machine that is short of CPU. Such a one
@@ -26,6 +38,26 @@ type Standing struct {
 type Delay struct {
 	Standing
 	until, excusedUntil time.Time
+	// works are those of the last lookMemory looks.
+	works []Work
+}
+
+// Worked takes the replica's totals before each Look.
+func (d *Delay) Worked(w Work) {
+	if n := len(d.works); n > 0 && w.Entries < d.works[n-1].Entries {
+		d.works = nil
+	}
+	d.works = append(d.works[max(len(d.works)+1-lookMemory, 0):], w)
+	d.Cost = (w.Busy - d.works[0].Busy) / time.Duration(max(w.Entries-d.works[0].Entries, 1))
+}
+
+// busy reports whether the replica has worked for much of the time that it remembers.
+func (d *Delay) busy() bool {
+	if len(d.works) < lookMemory {
+		return false
+	}
+	first, last := d.works[0], d.works[lookMemory-1]
+	return float64(last.Busy-first.Busy) > starvedShare*float64(last.At.Sub(first.At))
 }
 
 // Excuse is for a replica that has been left, since it is down or far behind. A fault must not keep it out
@@ -33,6 +65,9 @@ type Delay struct {
 func (d *Delay) Excuse(down bool, now time.Time) {
 	if down || now.Before(d.excusedUntil) {
 		d.excusedUntil = now.Add(recoveryTail)
+	}
+	if down {
+		d.works = nil
 	}
 	if !d.Slow {
 		d.Mean = 0
@@ -45,15 +80,16 @@ func (d *Delay) Look(late time.Duration, others []Standing, now time.Time) {
 	if !now.Before(d.excusedUntil) {
 		d.Mean += (min(late, longestLook) - d.Mean) / lookMemory
 	}
-	worst, spared := d.Mean > slowFrom, len(others) > 1
+	worst, starved, spared := d.Mean > slowFrom, (d.Slow || late > slowFrom) && d.busy(), len(others) > 1
 	for _, other := range others {
 		worst = worst && d.Mean > slowFactor*other.Mean
+		starved = starved && other.Cost > 0 && float64(d.Cost) > starvedFactor*float64(other.Cost)
 		spared = spared && !other.Slow && other.Mean <= max(slowFrom, slowFactor*d.Mean)
 	}
 	switch {
 	case !spared:
 		d.until = now
-	case worst:
+	case worst || starved:
 		d.until = now.Add(slowFor)
 	}
 	d.Slow = now.Before(d.until)
