@@ -19,7 +19,14 @@ const (
 )
 
 // Skewed reports whether two clocks must be taken to differ by more than epsilon.
-func Skewed(a, b *Clock, epsilon int64) bool { return Agree(a, b, epsilon) == Skew }
+func Skewed(a, b *Clock, epsilon int64) bool {
+	// Measured clocks that seem to agree are the most common, and their bounds need not be read.
+	measured := (a.Traits & b.Traits).Is(Measured) && !(a.Traits | b.Traits).Is(Adrift)
+	if measured && max(abs(a.Estimate-b.Estimate), abs(a.Shift-b.Shift), apart(a.Offset, b.Offset), a.Span.Lo-b.Span.Hi, b.Span.Lo-a.Span.Hi) <= epsilon {
+		return false
+	}
+	return Agree(a, b, epsilon) == Skew
+}
 
 // Agree judges two clocks. Troubled and Calm must allow for every way in which it gives more than Declare.
 func Agree(a, b *Clock, epsilon int64) Agreement {

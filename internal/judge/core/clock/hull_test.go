@@ -52,6 +52,8 @@ func TestAHullStandsForAllItsClocks(t *testing.T) {
 				switch {
 				case agreement != Agree(&y, &x, epsilon):
 					fault = "is not symmetric"
+				case Skewed(&x, &y, epsilon) != (agreement == Skew):
+					fault = "differs from Skewed"
 				case agreement >= Unbounded && !searched && !Troubled(&a, &b, epsilon):
 					fault = "is not troubled"
 				case agreement > Declare && Calm(&a, &b, epsilon):
