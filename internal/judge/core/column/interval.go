@@ -6,6 +6,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
 // Interval is a spell whose state is known.
@@ -35,6 +36,12 @@ func (r *Reader) End(t *Track, spell int64) (label int64, closed bool) {
 	return p.Starts[i+1], i+1 < len(p.opens)
 }
 
+// Class returns that of a track's spell under the rule of a slot, which must not put off its classes.
+func (r *Reader) Class(t *Track, slot int, spell int64) rules.Class {
+	p, i := r.pageOfSpell(t, spell)
+	return p.Classes[slot].Of[i]
+}
+
 // Interval sets v to a track's spell, which must not be a gap.
 func (r *Reader) Interval(t *Track, spell int64, v *Interval) {
 	p, i := r.pageOfSpell(t, spell)
@@ -45,7 +52,8 @@ func (r *Reader) Interval(t *Track, spell int64, v *Interval) {
 	}
 	p.point(from, &v.Open)
 	p.point(to, &v.Close)
-	v.Seq, v.End, v.State = v.Open.Seq, p.ending(p.peak(from, to), v.Close.Time), p.state(i)
+	v.Seq, v.End = v.Open.Seq, p.ending(p.peak(from, to), v.Close.Time)
+	p.stateAt(from, &v.State)
 }
 
 // Around yields an interval's last event before a range of labels, if it has one, and then those up to its first

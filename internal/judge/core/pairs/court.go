@@ -20,13 +20,15 @@ type court struct {
 	rule      *rule
 	terms     *terms
 	a, b      *column.Track
+	slots     [2]int
 	flipped   bool
 	intervals [2]column.Interval
 	cited     [2]*column.Interval
 }
 
 func (r *rule) courtOf(w *worker, e *edge) *court {
-	w.court.a, w.court.b, w.court.flipped = r.Members[e.owner].Track, r.Members[e.partner].Track, e.flipped
+	a, b := &r.Members[e.owner], &r.Members[e.partner]
+	w.court.a, w.court.b, w.court.slots, w.court.flipped = a.Track, b.Track, [2]int{a.Slot, b.Slot}, e.flipped
 	w.court.rule, w.court.terms = r, e.terms
 	return &w.court
 }

@@ -152,7 +152,7 @@ func (c *court) overtakes(w *witness, own, other *int64, first int64, opener *co
 
 // holds reports whether two spells match at a label.
 func (c *court) holds(w witness, label int64) bool {
-	if !c.known(w) {
+	if c.differ(w) || !c.known(w) {
 		return false
 	}
 	var link *rules.Link
@@ -165,6 +165,15 @@ func (c *court) holds(w witness, label int64) bool {
 	y, _ := c.Reader.State(c.b, w.b)
 	holds, _ := c.rule.holds(c.Reader, link, x, y)
 	return holds
+}
+
+// differ reports whether two spells' classes rule out a match. Those are at hand since the join, and their states are not.
+func (c *court) differ(w witness) bool {
+	if !c.rule.equates || !c.Reader.Keeps(c.a, w.a) || !c.Reader.Keeps(c.b, w.b) {
+		return false
+	}
+	a, b := c.Reader.Class(c.a, c.slots[0], w.a), c.Reader.Class(c.b, c.slots[1], w.b)
+	return a != b && a != rules.Wild && b != rules.Wild
 }
 
 // known reports whether two spells are kept, and neither is a gap.
