@@ -73,7 +73,9 @@ func (r *Reader) State(t *Track, spell int64) (s event.State, known bool) {
 func (r *Reader) VisitPoint(c *serial.Codec, p *Point) { r.visitPoint(c, p) }
 
 // Keeps reports whether a track's spell can still be read.
-func (*Reader) Keeps(t *Track, spell int64) bool { return spell >= t.page.Spell || spell >= t.spells[0] }
+func (*Reader) Keeps(t *Track, spell int64) bool {
+	return spell >= t.page.Spell || spell >= t.spells[0]
+}
 
 // Reached returns the label of the newest event, which a seal leaves below the watermark. The track must have begun.
 func (t *Track) Reached() int64 { return t.page.reached() }

@@ -56,7 +56,7 @@ func (p *Page) EndAt(seq uint64, row int) int64 {
 
 // ending chooses between an interval's greatest reading and its last.
 func (p *Page) ending(peak, last int64) int64 {
-	if peak-last > p.head.Epsilon {
+	if peak > last && peak-last > p.head.Epsilon {
 		// The clock has stepped back since, and a reading from a bad clock is never an endpoint.
 		return last
 	}
