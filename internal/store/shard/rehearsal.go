@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
 	"github.com/skewmon/skewmon/internal/store/shard/fence"
 )
@@ -142,7 +143,11 @@ func (m *Machine) rehearseEntry(e heldEntry) error {
 	if err := m.apply(e.index, e.data); err != nil {
 		return err
 	}
-	if err := cmp.Or(m.notePace(e.index), m.fenceUpTo(m.batches.saved)); err != nil {
+	// The index must have all the checkpoint's own verdicts, and no later one, to say which violations stood then.
+	m.mu.Lock()
+	err := m.indexUpTo(min(m.rehearsal.fenced, m.batches.saved))
+	m.mu.Unlock()
+	if err := cmp.Or(err, m.notePace(e.index), m.fenceUpTo(m.batches.saved)); err != nil {
 		return err
 	}
 	m.rehearsal.found.Sift(m.rehearsal.fence)
@@ -153,7 +158,15 @@ func (m *Machine) fenceUpTo(ordinal uint64) error {
 	r := m.rehearsal
 	after := r.fenced
 	r.fenced = max(after, ordinal)
-	return m.verdicts.Each(after, ordinal, r.fence.Saved, r.fence.SavedGroup)
+	var unread error
+	r.fence.Stood = func(p *verdict.Predicate) *verdict.Verdict {
+		stood, err := m.times.Standing(p)
+		unread = cmp.Or(unread, err)
+		return stood
+	}
+	err := m.verdicts.Each(after, ordinal, r.fence.Saved, r.fence.SavedGroup)
+	r.fence.Stood = nil
+	return cmp.Or(err, unread)
 }
 
 // wasRefused reports whether the judge in charge refused a frame of the entry that is being rehearsed.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/admission"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/shard/entry"
@@ -45,10 +44,9 @@ func TestAViolationStandsThroughAChangeOfItsRuleJustBeforeAnUpgrade(t *testing.T
 
 func TestAViolationStandsThroughAReorderingOfItsGroupJustBeforeAnUpgrade(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "upgrade-ends-reordered-group")
 	const rule = "{name: r, over: all, when: p.channel > 0, processes: "
 	if last := lastAfterChange(t, rule+"[a, b]}", rule+"[b, a]}"); !violated(&last) {
-		bug.Shows("the last verdict is %v of %v, and ended is %t", last.Status, last.Processes, last.Ended)
+		t.Errorf("the last verdict is %v of %v, and ended is %t", last.Status, last.Processes, last.Ended)
 	}
 }
 

@@ -151,6 +151,7 @@ func (f *Fence) Pay(emit func(*verdict.Verdict)) {
 		}
 	}
 	f.owed = nil
+	f.payRegained(emit)
 }
 
 func (f *Fence) visitDone(c *serial.Codec) {

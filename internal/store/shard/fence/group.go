@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -13,16 +14,16 @@ import (
 // A group may stand for millions of pairs, so it is clipped by its members. The few pairs
 // for which that gives another span than clipping their own are taken out, and go one by one.
 
-// group finds a GroupClear's members by name.
+// group finds a GroupClear's members by name. One whose roles have changed is there once for each.
 type group struct {
 	*verdict.GroupClear
-	index map[string]int32
+	index map[string][]int32
 }
 
 func indexed(g *verdict.GroupClear) group {
-	index := make(map[string]int32, len(g.Members))
-	for i := range g.Members {
-		index[g.Members[i].Name] = int32(i)
+	index := make(map[string][]int32, len(g.Members))
+	for i, m := range g.Members {
+		index[m.Name] = append(index[m.Name], int32(i))
 	}
 	return group{g, index}
 }
@@ -54,11 +55,17 @@ func (g *group) visit(c *serial.Codec) {
 	*g = indexed(read)
 }
 
-// pairOf reports whether both processes are members.
-func (g group) pairOf(names [2]string) ([2]int32, bool) {
-	a, hasA := g.index[names[0]]
-	b, hasB := g.index[names[1]]
-	return topology.Key(a, b), hasA && hasB
+// pairsOf yields the indexes under which it has two processes.
+func (g group) pairsOf(names [2]string) iter.Seq[[2]int32] {
+	return func(yield func([2]int32) bool) {
+		for _, a := range g.index[names[0]] {
+			for _, b := range g.index[names[1]] {
+				if !yield(topology.Key(a, b)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (g group) namesOf(two [2]int32) [2]string {
@@ -87,7 +94,10 @@ func (g group) eachSpan(of *verdict.Predicate, visit func(*verdict.Verdict)) {
 	if g.Rule != of.Rule || len(of.Processes) != 2 {
 		return
 	}
-	if two, both := g.pairOf([2]string(of.Processes)); both && !g.leavesOut(two) {
+	for two := range g.pairsOf([2]string(of.Processes)) {
+		if g.leavesOut(two) {
+			continue
+		}
 		for _, v := range spansOf(g.GroupClear, two) {
 			visit(&v)
 		}
@@ -108,7 +118,8 @@ func (f *Fence) trim(whole *verdict.GroupClear) (rest *verdict.GroupClear, spans
 	g, rest := indexed(whole), clone(whole)
 	saved := f.savedTo(g)
 	for i := range rest.Members {
-		rest.Members[i].From = max(rest.Members[i].From, saved[i])
+		m := &rest.Members[i]
+		m.From, m.GoesOn = max(m.From, saved[i]), m.GoesOn || f.hasGoneOn(g.Rule, m)
 	}
 	apart := map[[2]int32]bool{}
 	for _, two := range f.suspects(g, saved) {
@@ -155,7 +166,7 @@ func (f *Fence) savedTo(g group) []int64 {
 	}
 	for _, s := range f.groups {
 		for j := range s.Members {
-			if i, reached, shared := g.stint(s, j); shared {
+			for i, reached := range g.sharing(s, j) {
 				to[i] = max(to[i], reached)
 			}
 		}
@@ -163,25 +174,42 @@ func (f *Fence) savedTo(g group) []int64 {
 	return to
 }
 
-// stint finds another group's member, if the two groups are about the same time of it. It returns how far the other has taken it.
-func (g group) stint(other group, member int) (index int32, reached int64, shared bool) {
-	m := &other.Members[member]
-	index, found := g.index[m.Name]
-	if !found || g.Rule != other.Rule {
-		return 0, 0, false
+// hasGoneOn reports whether a member has no end, or the saved groups have it beyond that, as at a change of rules that only the new judge marks so.
+func (f *Fence) hasGoneOn(rule string, m *verdict.Member) bool {
+	return m.Settled == math.MaxInt64 || slices.ContainsFunc(f.groups, func(s group) bool {
+		return s.Rule == rule && slices.ContainsFunc(s.index[m.Name], func(i int32) bool {
+			return m.End < min(s.Members[i].To, s.Members[i].End)
+		})
+	})
+}
+
+// sharing yields where it has another group's member for any of the same time, and how far the other has taken that one.
+func (g group) sharing(other group, member int) iter.Seq2[int32, int64] {
+	return func(yield func(int32, int64) bool) {
+		m := &other.Members[member]
+		for _, i := range g.index[m.Name] {
+			own := &g.Members[i]
+			if g.Rule == other.Rule && m.Stint(0).Since < own.End && own.Stint(0).Since < m.End && !yield(i, takenTo(own, m)) {
+				return
+			}
+		}
 	}
-	own, reached := &g.Members[index], m.To
-	if own.Stint(0).End > m.Settled {
+}
+
+// takenTo returns how far a member is published, going by a saved account of it.
+func takenTo(own, saved *verdict.Member) int64 {
+	reached := saved.To
+	if own.Stint(0).End > saved.Settled {
 		// One that has left counts as published for all time. This one goes on, and may have forgotten that it was away.
-		reached = min(reached, m.End)
+		reached = min(reached, saved.End)
 	}
 	for i := 1; i < own.Stints(); i++ {
 		// The other has not heard of that return.
-		if back := own.Stint(i).Since; back >= m.End {
+		if back := own.Stint(i).Since; back >= saved.End {
 			reached = min(reached, back)
 		}
 	}
-	return index, reached, m.Stint(0).Since < own.End && own.Stint(0).Since < m.End
+	return reached
 }
 
 // suspects lists the pairs that may not be clipped rightly by their members.
@@ -190,8 +218,8 @@ func (f *Fence) suspects(g group, saved []int64) (pairs [][2]int32) {
 		return g.Pairs
 	}
 	add := func(rule string, names [2]string) {
-		if two, both := g.pairOf(names); both && rule == g.Rule {
-			pairs = append(pairs, two)
+		if rule == g.Rule {
+			pairs = slices.AppendSeq(pairs, g.pairsOf(names))
 		}
 	}
 	for _, p := range f.posts {
@@ -280,7 +308,11 @@ func (f *Fence) overtake(newest *verdict.GroupClear) {
 	}
 	f.groups = slices.DeleteFunc(f.groups, func(s group) bool {
 		for j := range s.Members {
-			if i, reached, shared := g.stint(s, j); !shared || g.Members[i].To < reached {
+			passed := false
+			for i, reached := range g.sharing(s, j) {
+				passed = g.Members[i].To >= reached
+			}
+			if !passed {
 				return false
 			}
 		}

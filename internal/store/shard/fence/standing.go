@@ -67,10 +67,13 @@ func (f *Fence) follow(p post, v *verdict.Verdict) {
 		// A violation that outlasts the fold comes after it, and is dated within it.
 		to = v.From + 1
 	}
-	if v.From > p.published() || to < p.judged || baseRule(v) != v.Rule {
+	if to < p.judged || baseRule(v) != v.Rule {
 		return
 	}
 	name := f.nameOf(v.Rule, v.Processes)
+	if f.regain(name, p.standing, v.From, v.Held); v.From > p.published() {
+		return
+	}
 	stands := v.Status == verdict.Violated && !v.Folded && v.From < p.reached
 	if _, known := f.posts[name]; !known && !stands {
 		return
@@ -86,6 +89,7 @@ func (f *Fence) restate(p *post, emit func(*verdict.Verdict)) {
 	v := *p.standing
 	// Margins are counted from a verdict's start.
 	v.Predicate, v.From, v.Margins, v.Restated = f.named(v.Rule, v.Predicate), p.published(), verdict.Margins{}, true
+	v.Since, v.Until, v.Message = 0, 0, verdict.Resumed
 	emit(&v)
 	p.extend(&v)
 }
@@ -148,8 +152,8 @@ func (f *Fence) Awaits(frontiers []standing.Frontier) bool {
 
 // Unsettled reports whether Settle may have something to publish.
 func (f *Fence) Unsettled() bool {
-	for _, p := range f.posts {
-		if p.unsaid() || p.ending != nil {
+	for name, p := range f.posts {
+		if p.unsaid() || p.ending != nil || p.standing != nil && len(f.gaps[name]) > 0 {
 			return true
 		}
 	}
@@ -160,9 +164,10 @@ func (f *Fence) Unsettled() bool {
 // verdicts, or that a group which only the old judge had is over.
 // decided has how far each rule is, even one that has no frontier yet.
 func (f *Fence) Settle(frontiers []standing.Frontier, decided map[string]int64, emit func(*verdict.Verdict)) {
-	violatedTo, rulesReach := map[uint64]int64{}, maps.Clone(decided)
-	for _, at := range frontiers {
-		violatedTo[f.nameOf(at.Rule, at.Processes)] = at.ViolatedTo
+	running, rulesReach := map[uint64]*standing.Frontier{}, maps.Clone(decided)
+	for i := range frontiers {
+		at := &frontiers[i]
+		running[f.nameOf(at.Rule, at.Processes)] = at
 		if reach, known := rulesReach[at.Rule]; !known || at.Unpublished.From < reach {
 			rulesReach[at.Rule] = at.Unpublished.From
 		}
@@ -172,7 +177,14 @@ func (f *Fence) Settle(frontiers []standing.Frontier, decided map[string]int64, 
 		if p.standing != nil {
 			p = f.postOf(p.standing.Predicate)
 		}
-		to, runs := violatedTo[name]
+		var to int64
+		at, runs := running[name]
+		if runs {
+			to = at.ViolatedTo
+		}
+		if gaps := f.gaps[name]; runs && p.standing != nil && len(gaps) > 0 && gaps[0].Hi <= to {
+			f.regain(name, p.standing, to, at.Held)
+		}
 		reach, ruleRuns := rulesReach[p.rule]
 		end := p.published()
 		if p.ending != nil {
