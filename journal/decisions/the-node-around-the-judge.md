@@ -32,6 +32,20 @@ The pacer now looks at the rate of changes every 10 ms. If that is four times wh
 
 The pacer also took only nine tenths of the cores' time to be needed. But a node that is behind uses only 1.75 to 1.85 of its two cores, so that share was the wrong way round: it chose 20 ms at 1.7 cores, and each collection then left a queue. It now counts all the time.
 
+## In step while the judge is busy
+
+A busy rule is judged once a flush, when nearly all its members' frames have come. If the nodes [take turns](taking-turns.md), the first node's frames then wait two thirds of a flush for the third's.
+So they now flush in step for as long as the judge is busy, which all replicas see at the same entry. Variants took turns every 600 ms within a run on the network, under [the trace](../../experiments/latency-trace).
+
+| p50, and the usual p99, in ms | Taking turns | In step |
+|---|---|---|
+| 320 towers, messages of 2 ms, a flush of 40 ms | 86, 120 | **66, 96** |
+| The same at 25 ms | 65, 90 | **52, 78** |
+| 360 towers, messages of 0.2 ms, so not busy, at 30 ms | **43, 58** | 42, 63 |
+| The same at 15 ms | **31, 41** | 32, 45 |
+
+Two spare threads at 40 ms, which shorter intervals have, gave 68 and 99 in step, for 0.07 cores more. They stay off.
+
 ## One node with half its cores
 
 A busy loop shared each core of the leader, at the model load with messages of 0.2 ms. p99 was 1,350 ms. We had expected the slow node to hold things up, but it lost its lead and its senders within a second. The harm came from the other two.

@@ -101,11 +101,16 @@ func (s sink) Status() ingest.Status {
 	return status
 }
 
-// phase has the holders of the node's first shard take turns with their clients' flushes.
+// phase has the holders of the node's first shard take turns with their clients' flushes. But a busy judge
+// waits for all their frames, so the first would only wait for the last. See journal/decisions/the-node-around-the-judge.md.
 func (v *view) phase() wire.Phase {
-	for shard := range v.held {
+	for shard, h := range v.held {
 		holders := v.roster.Shards[shard].Holders
-		if i := slices.Index(holders, v.id); i >= 0 {
+		switch i := slices.Index(holders, v.id); {
+		case i < 0:
+		case h != nil && h.Machine.Busy():
+			return 0
+		default:
 			return wire.PhaseOf(i, len(holders))
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // Nodes take turns to have their senders flush. So marks that follow each entry visit most edges twice in a flush,
 // fetch every member's pages three times, and try candidates whose relays have yet to come.
 // While violations are very many, they instead move together, once a flush, to the label that nearly all members have saved.
-// That delays verdicts by up to two thirds of a flush. See journal/decisions/finding-candidates.md.
+// The nodes then flush in step, so that this delays little. See journal/decisions/finding-candidates.md.
 
 const (
 	// There are no rounds unless nearly all members are within mostHeld of the newest.
