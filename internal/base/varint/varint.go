@@ -61,6 +61,9 @@ func NewReader(b []byte) Reader { return Reader{b: b} }
 // Len is the number of bytes left.
 func (r *Reader) Len() int { return len(r.b) - r.at }
 
+// Rest returns those bytes, and does not read them.
+func (r *Reader) Rest() []byte { return r.b[r.at:] }
+
 // Fail marks the data as malformed.
 func (r *Reader) Fail() { *r = Reader{bad: true} }
 

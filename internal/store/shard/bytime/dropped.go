@@ -62,6 +62,9 @@ func (d *dropped) add(s *spool.Spool, predicates []*predicate) {
 
 // around returns some periods, and those that touch p of what a key had counted in a column whenever it was dropped.
 func (d *dropped) around(s *spool.Spool, key string, c past.Column, counted periods, p past.Period) periods {
+	if len(d.sweeps.levels) == 0 {
+		return counted
+	}
 	// If the spool has failed, it says so itself.
 	_ = walk(s, d.sweeps.roots(), p, func(n *node) (deeper bool, _ error) {
 		if !n.leaf() {

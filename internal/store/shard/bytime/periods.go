@@ -16,6 +16,13 @@ type periods []past.Period
 
 // touching returns the range of those that meet or adjoin p.
 func (all periods) touching(p past.Period) (first, end int) {
+	// Most come in order.
+	switch last := len(all) - 1; {
+	case last < 0 || all[last].To < p.From && all[last].From <= p.To:
+		return last + 1, last + 1
+	case all[last].From <= min(p.From, p.To):
+		return last, last + 1
+	}
 	return sort.Search(len(all), func(i int) bool { return all[i].To >= p.From }),
 		sort.Search(len(all), func(i int) bool { return all[i].From > p.To })
 }
@@ -26,8 +33,20 @@ func (all periods) with(p past.Period) periods {
 		return all
 	}
 	first, end := all.touching(p)
+	return all.joined(first, end, p)
+}
+
+// joined is with, given the range that p is touching.
+func (all periods) joined(first, end int, p past.Period) periods {
+	if first == len(all) {
+		return append(all, p)
+	}
 	if first < end {
 		p = p.Join(all[first]).Join(all[end-1])
+	}
+	if first+1 == end {
+		all[first] = p
+		return all
 	}
 	return slices.Replace(all, first, end, p)
 }

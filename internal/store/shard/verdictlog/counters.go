@@ -27,6 +27,27 @@ type tally [len(kinds)]atomic.Uint64
 type counters struct {
 	mu    sync.Mutex
 	rules map[string]*tally
+	// pending has yet to be added to one of those. An atomic sum for each verdict would wait for all the writer's stores.
+	pending    [len(kinds)]uint64
+	pendingFor *tally
+}
+
+// count takes effect at the next addUp. Only the writer may call either.
+func (c *counters) count(t *tally, k kind) {
+	if t != c.pendingFor {
+		c.addUp()
+		c.pendingFor = t
+	}
+	c.pending[k]++
+}
+
+func (c *counters) addUp() {
+	for k, n := range &c.pending {
+		if n > 0 {
+			c.pendingFor[k].Add(n)
+			c.pending[k] = 0
+		}
+	}
 }
 
 func countedAs(rule string) string {
@@ -67,6 +88,7 @@ func (l *Log) Counts() (counts []Count) {
 
 // ResetCounts starts them again from zero.
 func (l *Log) ResetCounts() {
+	l.table.addUp()
 	l.table.each(func(rule string, k kind, _ uint64) { l.table.rules[rule][k].Store(0) })
 }
 

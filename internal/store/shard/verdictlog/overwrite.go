@@ -170,7 +170,8 @@ func (l *Log) appendAgain(p *ownPiece) {
 	var v verdict.Verdict
 	in := varint.NewReader(p.records)
 	for _, s := range p.slots {
-		_ = readRecord(&in).decode(&v, s, base) // Append wrote it.
+		rec := readRecord(&in)
+		_ = rec.decode(&v, s, base) // Append wrote it.
 		l.Append(&v)
 	}
 }

@@ -85,10 +85,11 @@ func (l *Log) newPreview(after uint64, from piece, spelt map[uint32]*slot, gener
 	}
 	p.base, _ = binary.Varint(from.base)
 	p.slots = make([]*slot, len(p.labels))
+	spellings := l.spellings(spelt, generation)
 	for i, v := range p.labels {
-		s := spelt[v.slot]
-		for k := len(l.previews) - 1; k >= 0 && s == nil && l.previews[k].generation == generation; k-- {
-			s = l.previews[k].spelt[v.slot]
+		var s *slot
+		for k := 0; k < len(spellings) && s == nil; k++ {
+			s = spellings[k][v.slot]
 		}
 		if s != nil {
 			p.labels[i].slot = unnumbered
@@ -100,6 +101,15 @@ func (l *Log) newPreview(after uint64, from piece, spelt map[uint32]*slot, gener
 		}
 	}
 	return p
+}
+
+// spellings needs the lock. It lists what a new stretch and the previews before it spell, newest first. Most spell nothing.
+func (l *Log) spellings(newest map[uint32]*slot, generation uint64) []map[uint32]*slot {
+	all := []map[uint32]*slot{newest}
+	for k := len(l.previews) - 1; k >= 0 && l.previews[k].generation == generation; k-- {
+		all = append(all, l.previews[k].spelt)
+	}
+	return slices.DeleteFunc(all, func(spelt map[uint32]*slot) bool { return len(spelt) == 0 })
 }
 
 // dropPreviews needs the lock.

@@ -90,11 +90,13 @@ const reportedMark = totalFollows - 1
 type record struct {
 	head byte
 	slot uint64
-	body []byte
+	// rest begins with the body, of so many bytes. A varint is read sooner if there are other bytes after it.
+	rest []byte
+	size int
 }
 
 // kind may be past the end of kinds, if the record is malformed.
-func (rec record) kind() kind {
+func (rec *record) kind() kind {
 	if rec.head&headEstimated != 0 {
 		return firstEstimated + kind(rec.head&headKind&^headMargins)
 	}
@@ -105,19 +107,17 @@ func (rec record) kind() kind {
 func appendRecord(b []byte, v *verdict.Verdict, k kind, number int, s *slot, base int64) []byte {
 	head := byte(k&headKind) | varint.Bit(k >= firstEstimated, headEstimated) | varint.Bit(hasMargins(v, k), headMargins) |
 		varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
-		varint.Bit(v.To != 0, headTo) | varint.Bit(hasMessage(v), headMessage)
+		varint.Bit(v.To != 0, headTo) | varint.Bit(v.Message != "" || hiddenTimes(v) != event.Range{}, headMessage)
 	// One byte nearly always holds the body's length.
 	b = append(varint.Put(append(b, head), uint64(number)), 0)
 	start := len(b)
-	b = appendBody(b, v, k, s, base)
+	b = appendBody(b, v, head, s, base)
 	if size := len(b) - start; size > math.MaxInt8 {
 		return slices.Replace(b, start-1, start, binary.AppendUvarint(nil, uint64(size))...)
 	}
 	b[start-1] = byte(len(b) - start)
 	return b
 }
-
-func hasMessage(v *verdict.Verdict) bool { return v.Message != "" || hiddenTimes(v) != event.Range{} }
 
 // hiddenTimes returns Until and Since, or else Held. Those two make a range that is the wrong way round, which Held never is.
 func hiddenTimes(v *verdict.Verdict) event.Range {
@@ -162,21 +162,21 @@ func hasMargins(v *verdict.Verdict, k kind) bool {
 	return k >= firstEstimated && v.Margins.Known
 }
 
-func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byte {
+func appendBody(b []byte, v *verdict.Verdict, head byte, s *slot, base int64) []byte {
 	b = varint.PutInt(b, v.From-base)
-	if v.To != 0 {
+	if head&headTo != 0 {
 		b = varint.PutInt(b, v.To-v.From)
 	}
-	if times := hiddenTimes(v); times != (event.Range{}) {
-		b = appendHiddenTimes(varint.AppendBytes(b, ""), v, times)
-	}
-	if hasMessage(v) {
+	if head&headMessage != 0 {
+		if times := hiddenTimes(v); times != (event.Range{}) {
+			b = appendHiddenTimes(varint.AppendBytes(b, ""), v, times)
+		}
 		b = varint.AppendBytes(b, v.Message)
 	}
-	if k >= firstEstimated {
+	if head&headEstimated != 0 {
 		b = varint.PutInt(b, v.Overlap)
 	}
-	if hasMargins(v, k) {
+	if head&(headEstimated|headMargins) == headEstimated|headMargins {
 		g := &v.Margins.Grains
 		b = varint.PutInt(varint.PutInt(varint.PutInt(b, int64(g[0])), int64(g[1])), int64(g[2]))
 		b = varint.PutInt(b, int64(g[3])<<1|int64(varint.Bit(v.Margins.Whole, 1)))
@@ -211,28 +211,48 @@ func appendBody(b []byte, v *verdict.Verdict, k kind, s *slot, base int64) []byt
 	return b
 }
 
-func readRecord(r *varint.Reader) record { return record{r.Byte(), r.Uint(), r.Bytes()} }
+func readRecord(r *varint.Reader) (rec record) {
+	if b := r.Rest(); len(b) >= 4 {
+		// Nearly always the slot takes one or two bytes, and the length one.
+		long := int(b[1] >> 7)
+		if size := int(b[2+long]); b[1]&b[2]|b[2+long] < 0x80 && 3+long+size <= len(b) {
+			r.Take(uint64(3 + long + size))
+			return record{b[0], uint64(b[1]&0x7f) | uint64(int(b[2])&-long)<<7, b[3+long:], size}
+		}
+	}
+	rec.head, rec.slot, rec.size = r.Byte(), r.Uint(), r.Count()
+	rec.rest = r.Rest()
+	r.Take(uint64(rec.size))
+	return rec
+}
 
-// citesSome looks ahead at a record's intervals, and reports whether they leave out any process.
-func citesSome(r varint.Reader) bool { return r.Uint() == ownerFollows }
+// follows looks ahead for one of the marks that take the place of an interval's flags, among so many bytes.
+func follows(r *varint.Reader, left int, mark uint64) bool {
+	const markBytes = 5
+	if left < markBytes || r.Rest()[0] < 0x80 {
+		return false
+	}
+	ahead := *r
+	return ahead.Uint() == mark
+}
 
 // decode fills v, reusing its intervals. The states share the record's memory.
-func (rec record) decode(v *verdict.Verdict, s *slot, base int64) error {
+func (rec *record) decode(v *verdict.Verdict, s *slot, base int64) error {
 	return rec.decodeSome(v, s, base, false)
 }
 
 // decodeSome is decode, but if brief it gives no intervals beside an estimate, unless they are of one process of two.
-func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool) error {
-	if int(rec.kind()) >= len(kinds) {
+func (rec *record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool) error {
+	k := rec.kind()
+	if int(k) >= len(kinds) {
 		return varint.ErrMalformed
 	}
-	r, k := varint.NewReader(rec.body), kinds[rec.kind()]
-	*v = verdict.Verdict{
-		Predicate: s.predicate, Status: k.status, Proven: k.proven, Reason: k.reason, From: base + r.Int(),
-		Measured: rec.head&headMeasured != 0, Intervals: v.Intervals[:0],
-	}
+	r, beyond, intervals := varint.NewReader(rec.rest), len(rec.rest)-rec.size, v.Intervals[:0]
+	*v = verdict.Verdict{}
+	v.Predicate, v.Status, v.Proven, v.Reason = s.predicate, kinds[k].status, kinds[k].proven, kinds[k].reason
+	v.From, v.Measured, v.Intervals = base+r.Int(), rec.head&headMeasured != 0, intervals
 	if rec.head&headFolded != 0 {
-		v.Folded, v.Ended = k.status == verdict.Violated, k.status != verdict.Violated
+		v.Folded, v.Ended = v.Status == verdict.Violated, v.Status != verdict.Violated
 	}
 	if rec.head&headTo != 0 {
 		v.To = v.From + r.Int()
@@ -248,45 +268,53 @@ func (rec record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief bool
 		v.Estimated, v.Overlap = true, r.Int()
 	}
 	if v.Estimated && rec.head&headMargins != 0 {
-		g := [4]int64{r.Int(), r.Int(), r.Int(), r.Int()}
-		v.Margins = verdict.Margins{Grains: [4]int32{int32(g[0]), int32(g[1]), int32(g[2]), int32(g[3] >> 1)}, Known: true, Whole: g[3]&1 != 0}
+		m := &v.Margins
+		m.Grains[0], m.Grains[1], m.Grains[2] = int32(r.Int()), int32(r.Int()), int32(r.Int())
+		last := r.Int()
+		m.Grains[3], m.Known, m.Whole = int32(last>>1), true, last&1 != 0
 	}
-	if ahead := r; ahead.Uint() == reportedMark {
-		v.Reported, r = true, ahead
+	if follows(&r, r.Len()-beyond, reportedMark) {
+		r.Uint()
+		v.Reported = true
 	}
-	if ahead := r; ahead.Uint() == totalFollows {
-		v.Total = math.Float64frombits(ahead.Uint())
-		r = ahead
+	if follows(&r, r.Len()-beyond, totalFollows) {
+		r.Uint()
+		v.Total = math.Float64frombits(r.Uint())
 	}
-	if brief && v.Estimated && (len(v.Processes) != 2 || !citesSome(r)) {
-		return r.Err()
+	if !brief || !v.Estimated || follows(&r, r.Len()-beyond, ownerFollows) && len(v.Processes) == 2 {
+		for r.Len() > beyond {
+			readInterval(&r, v, s)
+		}
 	}
-	for i := 0; r.Len() > 0; i++ {
-		if i >= len(s.parties) || i >= len(v.Processes) {
-			return varint.ErrMalformed
-		}
-		flags, owner := r.Uint(), event.Stream{Process: v.Processes[i], Incarnation: s.parties[i].incarnation}
-		if flags == ownerFollows {
-			process := r.Uint()
-			if process >= uint64(len(v.Processes)) {
-				return varint.ErrMalformed
-			}
-			owner, flags = event.Stream{Process: v.Processes[process], Incarnation: r.Uint()}, r.Uint()
-		}
-		in := verdict.Interval{
-			Stream: owner,
-			Seq:    r.Uint(),
-			State:  event.State{Shape: s.parties[i].shape, Values: r.Take(flags >> intervalBits)},
-			Start:  v.From + r.Int(),
-			Open:   flags&intervalOpen != 0,
-		}
-		if !in.Open {
-			in.End = in.Start + r.Int()
-		}
-		if flags&intervalShape != 0 {
-			in.State.Shape = r.Text()
-		}
-		v.Intervals = append(v.Intervals, in)
+	if r.Len() < beyond {
+		r.Fail()
 	}
 	return r.Err()
+}
+
+// readInterval adds one to v.
+func readInterval(r *varint.Reader, v *verdict.Verdict, s *slot) {
+	i := len(v.Intervals)
+	if i >= len(s.parties) || i >= len(v.Processes) {
+		r.Fail()
+		return
+	}
+	v.Intervals = slices.Grow(v.Intervals, 1)[:i+1]
+	in, flags := &v.Intervals[i], r.Uint()
+	in.Process, in.Incarnation, in.State.Shape = v.Processes[i], s.parties[i].incarnation, s.parties[i].shape
+	if flags == ownerFollows {
+		process := r.Uint()
+		if process >= uint64(len(v.Processes)) {
+			r.Fail()
+			return
+		}
+		in.Process, in.Incarnation, flags = v.Processes[process], r.Uint(), r.Uint()
+	}
+	in.Seq, in.State.Values = r.Uint(), r.Take(flags>>intervalBits)
+	if in.Start, in.End, in.Open = v.From+r.Int(), 0, flags&intervalOpen != 0; !in.Open {
+		in.End = in.Start + r.Int()
+	}
+	if flags&intervalShape != 0 {
+		in.State.Shape = r.Text()
+	}
 }

@@ -25,9 +25,9 @@ type slot struct {
 // pairSlot is a slot that cites two intervals, with what it points to, so that a reader fetches it in one piece.
 type pairSlot struct {
 	slot
+	parties   [2]party
 	predicate verdict.Predicate
 	processes [2]string
-	parties   [2]party
 }
 
 type party struct {
@@ -134,40 +134,22 @@ type table struct {
 	// free lists the numbers of the nil slots in rising order, if the table recycles them.
 	free     []int
 	recycles bool
-	// current is by predicate ID.
-	current map[uint32]usage
-	// recent has copies of those, by the low bits of the ID.
-	recent []usage
+	current usages
 	// stored holds the number and form of every slot.
 	stored  *spool.Blob
 	encoded []byte
 	counters
 }
 
-// The length of table.recent follows that of the slots, between these.
-const leastRecent, mostRecent = 1 << 6, 1 << 16
-
-// usage is a predicate's newest slot.
-type usage struct {
-	// predicate is the detector's own pointer, which is quick to compare.
-	predicate *verdict.Predicate
-	slot      *slot
-	counts    *tally
-	number    int
-}
-
 // use finds or makes the slot for a verdict.
 func (t *table) use(v *verdict.Verdict, ordinal uint64) (u *usage, isNew bool) {
-	if u = t.recentAt(v.ID); u.predicate != v.Predicate {
-		*u = t.current[v.ID]
-		isNew = u.slot == nil || !samePredicate(u.predicate, v.Predicate)
-		u.predicate = v.Predicate
-	}
-	isNew = isNew || len(v.Intervals) > 0 && !u.slot.cites(v.Intervals)
-	if isNew {
+	u = t.current.find(v.ID)
+	if isNew = u.slot == nil || !samePredicate(u.predicate, v.Predicate) || len(v.Intervals) > 0 && !u.slot.cites(v.Intervals); isNew {
 		t.add(t.takeNumber(), newSlot(v))
-		u = t.recentAt(v.ID)
-		*u = t.current[v.ID]
+		u = t.current.find(v.ID)
+	}
+	if u.predicate != v.Predicate {
+		u.predicate = v.Predicate
 	}
 	if isNew || t.lastUsed[u.number] <= t.marked {
 		u.slot.since.Store(ordinal)
@@ -179,17 +161,18 @@ func (t *table) use(v *verdict.Verdict, ordinal uint64) (u *usage, isNew bool) {
 // Foresee fetches what Append will need for some predicates, by their IDs.
 func (l *Log) Foresee(ids []uint32) {
 	t := &l.table
-	for _, id := range ids {
-		prefetch.Object(t.recentAt(id))
+	for i, id := range ids {
+		if i == 0 || id != ids[i-1] {
+			prefetch.Object(&t.current.places[t.current.home(id)])
+		}
 	}
-	for _, id := range ids {
-		u := t.recentAt(id)
-		prefetch.Within[pairSlot](u.slot)
-		prefetch.Lines(prefetch.Item(t.lastUsed, u.number), 0, 0, 0, 0, 0)
+	for i, id := range ids {
+		if i == 0 || id != ids[i-1] {
+			u := t.current.find(id)
+			prefetch.Lines(prefetch.Item(t.lastUsed, int(u.number)), prefetch.Of(u.slot), prefetch.Of(u.slot)+64, 0, 0, 0)
+		}
 	}
 }
-
-func (t *table) recentAt(id uint32) *usage { return &t.recent[id&uint32(len(t.recent)-1)] }
 
 func (t *table) takeNumber() (number int) {
 	if len(t.free) > 0 {
@@ -225,14 +208,10 @@ func (t *table) add(number int, s *slot) {
 
 func (t *table) set(number int, s *slot) {
 	if old := t.slots[number]; old != nil {
-		delete(t.current, old.predicate.ID)
-		*t.recentAt(old.predicate.ID) = usage{}
+		t.current.find(old.predicate.ID).slot = nil
 	}
-	if len(t.recent) < min(len(t.slots), mostRecent) {
-		t.recent = make([]usage, 2*len(t.recent))
-	}
-	*t.recentAt(s.predicate.ID) = usage{}
-	t.slots[number], t.current[s.predicate.ID] = s, usage{s.predicate, s, t.tally(s.predicate.Rule), number}
+	t.slots[number] = s
+	t.current.put(usage{s.predicate, s, t.tally(s.predicate.Rule), s.predicate.ID, int32(number)})
 }
 
 // expire drops the slots that only verdicts up to that ordinal use.
@@ -251,9 +230,8 @@ func (t *table) expire(ordinal uint64) {
 
 // restart replaces all the slots.
 func (t *table) restart(slots []*slot, lastUsed []uint64) {
-	t.slots, t.lastUsed, t.current = make([]*slot, len(slots)), lastUsed, map[uint32]usage{}
+	t.slots, t.lastUsed, t.current = make([]*slot, len(slots)), lastUsed, newUsages()
 	t.stored.Reset()
-	clear(t.recent)
 	for number, s := range slots {
 		if s != nil {
 			t.add(number, s)
@@ -272,8 +250,7 @@ func (t *table) append(b []byte, last uint64) []byte {
 
 func (t *table) read(s *spool.Spool, r *varint.Reader, last uint64) (err error) {
 	n := r.Count()
-	t.slots, t.lastUsed, t.current = make([]*slot, n), make([]uint64, n), map[uint32]usage{}
-	t.recent = make([]usage, leastRecent)
+	t.slots, t.lastUsed, t.current = make([]*slot, n), make([]uint64, n), newUsages()
 	for i := range n {
 		t.lastUsed[i] = last - r.Uint()
 	}
