@@ -37,7 +37,8 @@ func (a *archive) spill(s *spool.Spool, all periods, most int) (*archive, period
 // around returns those of some periods, and of the archive's, that touch p. expired spans any that can no longer be read.
 func (a *archive) around(s *spool.Spool, recent periods, p past.Period) (found periods, expired past.Period) {
 	first, end := recent.touching(p)
-	if found = recent[first:end]; !a.span().Meets(p) {
+	// The newest is never archived.
+	if found = recent[first:end]; len(recent) > 0 && p.From >= recent[len(recent)-1].To || !a.span().Meets(p) {
 		return found, expired
 	}
 	found = slices.Clone(found)

@@ -37,7 +37,7 @@ type Index struct {
 	predicates []*predicate
 	byKey      map[identity]*predicate
 	key        []byte
-	// recent spares most verdicts the making of a key.
+	// recent is by the log's slots. It spares most verdicts the making of a key.
 	recent  []named
 	counter counter
 	totals  [tiers]totals
@@ -58,22 +58,29 @@ const mostRecent = 1 << 16
 type named struct {
 	name *verdict.Predicate
 	*predicate
+	late bool
 }
 
 type predicate struct {
+	active
 	key  string
 	id   identity
+	rows [tiers]rows
+}
+
+// active is the part of a predicate that most verdicts touch.
+type active struct {
 	open stretch
-	// most is the newest time that counts as that.
-	most periods
-	// newest is the fine slot that was last counted in, and is in neither tier yet. Most verdicts touch no other memory.
+	// most is the newest time that counts as that. A pair's is in mostRoom.
+	most     periods
+	mostRoom [pairsMostPeriods + 1]past.Period
+	// newest is the fine slot that was last counted in, and is in neither tier yet.
 	newest row
 	// coverage is nil unless it is a group's.
 	coverage *coverage
 	// spans is nil until it has counted time that may come again.
 	spans *spans
 	pair  pairMemory
-	rows  [tiers]rows
 }
 
 // counter is the tally of one predicate.
@@ -160,7 +167,7 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 		p := x.enter(key)
 		p.open, p.newest = readStretch(r), row{readPeriod(r), readSums(r, r.Byte())}
 		p.coverage, p.spans, p.pair = readCoverage(r), readSpans(r), readPairMemory(r)
-		p.most = readPeriods(r)
+		p.most = append(p.most, readPeriods(r)...)
 		for tier := range tiers {
 			p.rows[tier].read(r, 0)
 			x.totals[tier].unwritten += len(p.rows[tier].list)
@@ -176,7 +183,7 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 	x.totals[minutes].read(totals, r)
 	x.totals[fine].read(verdicts, r)
 	x.reader = log.NewReader(x.open.Last, nil, nil)
-	x.reader.Foresee = func(p *verdict.Predicate) { prefetch.Object(x.recentAt(p.ID).predicate) }
+	x.reader.Foresee = x.foresee
 	return x
 }
 
@@ -196,7 +203,7 @@ func (x *Index) Checkpoint(b []byte) []byte {
 
 func (x *Index) enter(key string) *predicate {
 	p := &predicate{key: key, id: identityOf(key), rows: [tiers]rows{{grain: grains[minutes]}, {grain: grains[fine]}}}
-	p.pair = pairMemory{unjudgedTo: past.Latest, forgotten: x.forgottenOf(p.id)}
+	p.most, p.pair = p.mostRoom[:0], pairMemory{unjudgedTo: past.Latest, forgotten: x.forgottenOf(p.id)}
 	x.predicates, x.byKey[p.id] = append(x.predicates, p), p
 	return p
 }
@@ -235,18 +242,20 @@ func (x *Index) Follow(upTo uint64) (err error) {
 
 func (x *Index) add(v *verdict.Verdict) {
 	x.extend(past.Extent(v), 1)
-	p := x.find(v)
+	p, late := x.find(v)
 	if p == nil {
 		return
 	}
-	x.counter = counter{x, p}
-	late := past.Late(v)
+	if x.counter.predicate != p {
+		x.counter = counter{x, p}
+	}
 	if v.Until != 0 {
 		if s := p.open.relievedBy(v, late); s.ordinal != 0 && s.long() {
 			x.long.add(x.spool, p.key, s.extent(), s.append)
 		}
 	}
-	ended := p.open.follow(v, x.open.Last, late)
+	var ended stretch
+	p.open.follow(v, x.open.Last, late, &ended)
 	if p.coverage == nil && ofGroup(v) {
 		p.coverage = &coverage{forgotten: x.forgotten, pending: past.Always}
 	}
@@ -305,29 +314,38 @@ func (x *Index) addStart(p *predicate, v *verdict.Verdict) {
 	x.long.add(x.spool, p.key, s.extent(), s.append)
 }
 
-func (x *Index) recentAt(id uint32) *named {
+func (x *Index) recentAt(slot uint32) *named {
 	if len(x.recent) <= min(2*len(x.predicates), mostRecent-1) {
 		x.recent = make([]named, max(2*len(x.recent), 1))
 	}
-	return &x.recent[id&uint32(len(x.recent)-1)]
+	return &x.recent[slot&uint32(len(x.recent)-1)]
 }
 
-// find returns a verdict's predicate, or nil if the verdict is clear and nothing is remembered of it.
-func (x *Index) find(v *verdict.Verdict) *predicate {
-	recent := x.recentAt(v.ID)
+// foresee has the coming verdicts wait for memory together.
+func (x *Index) foresee(slots []uint32) {
+	for _, slot := range slots {
+		if p := x.recentAt(slot).predicate; p != nil {
+			prefetch.Object(&p.active)
+		}
+	}
+}
+
+// find returns a verdict's predicate, or nil if the verdict is clear and nothing is remembered of it. It also says whether that is late.
+func (x *Index) find(v *verdict.Verdict) (_ *predicate, late bool) {
+	recent := x.recentAt(x.reader.Slot())
 	if recent.name == v.Predicate {
-		return recent.predicate
+		return recent.predicate, recent.late
 	}
 	x.key = appendIdentity(x.key[:0], v.Rule, v.Processes)
 	p := x.byKey[identity(x.key)]
 	if p == nil && v.Status == verdict.Clear {
-		return nil
+		return nil, false
 	}
 	if p == nil {
 		p = x.enter(string(appendKey(x.key[:0], v.Rule, v.Processes)))
 	}
-	recent.name, recent.predicate = v.Predicate, p
-	return p
+	*recent = named{v.Predicate, p, past.Late(v)}
+	return p, recent.late
 }
 
 // addGroup takes the spans of quiet pairs. They follow only clear spans, and so end no stretch.

@@ -53,22 +53,26 @@ func (s *stretch) confirmedBy(v *verdict.Verdict) bool {
 	return s.ordinal != 0 && (s.From == v.From || s.From == v.From+1) && past.Confirms(v)
 }
 
-// follow takes the predicate's next verdict, and returns the stretch that this ends, if any.
-func (s *stretch) follow(v *verdict.Verdict, ordinal uint64, late bool) (ended stretch) {
+// follow takes the predicate's next verdict. If that ends a stretch, it fills ended, which must be zero.
+func (s *stretch) follow(v *verdict.Verdict, ordinal uint64, late bool, ended *stretch) {
 	switch {
 	case late && v.Status == verdict.Violated:
 		if s.confirmedBy(v) {
 			s.proof = ordinal
 		}
 		ended.include(v, ordinal)
+		var held event.Range
 		if v.Proven && !v.Folded {
-			ended = ended.heldFor(v.Held)
+			held = v.Held
 		}
-		return ended.until(past.Extent(v).To)
+		ended.end(past.Extent(v).To, held)
+		return
 	case late:
-		return ended
+		return
 	case s.ordinal != 0 && past.Ends(v, s.From):
-		ended, *s = s.until(v.From).heldFor(v.Held), stretch{}
+		*ended = *s
+		*s = stretch{}
+		ended.end(v.From, v.Held)
 		if v.Status == verdict.Violated && v.Overlap == ended.reach.Overlap {
 			// It is reported again, as at a change of rules, and the rest of its overlap counts there.
 			ended.best = min(ended.best, ended.Length())
@@ -77,7 +81,6 @@ func (s *stretch) follow(v *verdict.Verdict, ordinal uint64, late bool) (ended s
 	if v.Status == verdict.Violated {
 		s.include(v, ordinal)
 	}
-	return ended
 }
 
 func (s *stretch) include(v *verdict.Verdict, ordinal uint64) {
@@ -111,21 +114,15 @@ func (s *stretch) include(v *verdict.Verdict, ordinal uint64) {
 // mostBlur is more than margins can hold, and keeps sums of times from overflowing.
 const mostBlur = int64(time.Hour)
 
-// until returns the stretch, ended at a time. Intervals that do not overlap are given one nanosecond, which is no violated time.
-func (s stretch) until(end int64) stretch {
+// end takes a time, and a verdict.Verdict.Held that may be unset. Intervals that do not overlap are given one nanosecond, which is no violated time.
+func (s *stretch) end(at int64, held event.Range) {
 	s.To = s.From
-	if end > s.From+1 {
-		s.To = end
+	if at > s.From+1 {
+		s.To = at
 	}
-	return s
-}
-
-// heldFor returns the stretch with a verdict.Verdict.Held, if that is set.
-func (s stretch) heldFor(held event.Range) stretch {
 	if held != (event.Range{}) {
 		s.certain, s.broken = past.Period{From: held.Lo, To: held.Hi}, true
 	}
-	return s
 }
 
 // most returns the time that an ended stretch can have taken.
@@ -182,7 +179,9 @@ func (s *stretch) count(t tally) {
 	t.cover(past.Violated, past.Period{From: from, To: from + fits})
 	t.add(past.Violated, s.From, best-fits)
 	t.cover(past.ViolatedMost, s.most())
-	t.cover(past.ViolatedLeast, s.least())
+	if least := s.least(); !least.Empty() {
+		t.cover(past.ViolatedLeast, least)
+	}
 }
 
 // citedByFold is the part of a fold that counts as violated.
@@ -195,7 +194,7 @@ func count(t tally, v *verdict.Verdict, late bool) {
 	if v.Status != verdict.Violated || v.Extends() {
 		return
 	}
-	if !past.Confirms(v) {
+	if !late || !past.Confirms(v) {
 		t.add(past.Violations, v.From, 1)
 	}
 	if v.Proven {

@@ -86,7 +86,7 @@ func (t *counter) tallyOf(s *stretch, late bool) tally {
 // countedOf returns the time that an open stretch would leave out if it ended now.
 func (x *Index) countedOf(key string, open *stretch) *spans {
 	p := x.byKey[identityOf(key)]
-	t := counter{x, &predicate{pair: p.pair, spans: p.spans.clone(), coverage: p.coverage}}
+	t := counter{x, &predicate{active: active{pair: p.pair, spans: p.spans.clone(), coverage: p.coverage}}}
 	_, repeats := t.tallyFor(open, true, false).(once)
 	if repeats {
 		return t.spans

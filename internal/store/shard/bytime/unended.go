@@ -31,7 +31,7 @@ func (v *View) Unended(saved uint64, at int64) (ordinals []uint64, err error) {
 	err = cmp.Or(err, v.eachLong(doubted, begin), v.read(doubted, func(next *verdict.Verdict, ordinal uint64) {
 		id := identity(appendIdentity(nil, next.Rule, next.Processes))
 		if s := open[id]; s.ordinal < ordinal && ordinal <= saved {
-			s.follow(next, ordinal, past.Late(next))
+			s.follow(next, ordinal, past.Late(next), new(stretch))
 			open[id] = s
 		}
 	}))

@@ -136,7 +136,8 @@ func (v *View) eachOpen(visit func(key string, s stretch, ongoing bool)) {
 		if p := v.index.byKey[identity(id)]; p != nil && p.open.ordinal != 0 && !seen[p] {
 			seen[p] = true
 			s := p.open
-			visit(p.key, s.until(f.ViolatedTo).heldFor(f.Held), f.Ongoing)
+			s.end(f.ViolatedTo, f.Held)
+			visit(p.key, s, f.Ongoing)
 		}
 	}
 }
@@ -240,7 +241,8 @@ func (v *View) replay(p past.Period, part *Part, short func(key string, s stretc
 		if s := r.open.relievedBy(next, late); s.ordinal != 0 && !s.long() && counts(r, s.ordinal) {
 			short(r.key, s)
 		}
-		ended := r.open.follow(next, ordinal, late)
+		var ended stretch
+		r.open.follow(next, ordinal, late, &ended)
 		if ended.ordinal != 0 && !ended.long() && (!late || !ofGroup(next)) && counts(r, ended.ordinal) {
 			ended.count(r)
 			short(r.key, ended)

@@ -80,7 +80,8 @@ func ReadBatch(data []byte, emit func(ordinal uint64, v *verdict.Verdict)) error
 	)
 	for r.Len() > 0 {
 		ordinal += r.Uint()
-		rec := readRecord(&r)
+		var rec record
+		rec.read(&r)
 		if rec.slot == uint64(len(slots)) {
 			slots = append(slots, readSlot(&r))
 		}

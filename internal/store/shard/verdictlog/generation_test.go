@@ -56,7 +56,7 @@ func TestMemoryAndCheckpointsDoNotGrowWithPastPairs(t *testing.T) {
 		appendAging(l, some, 500)
 		drain(t, follower, list)
 		l.Mark()
-		most = max(most, len(l.table.slots), len(l.table.current), len(follower.answers), len(l.Checkpoint(nil))/50)
+		most = max(most, len(l.table.slots), l.table.current.taken, len(follower.answers), len(l.Checkpoint(nil))/50)
 	}
 	if most > 1500 {
 		t.Errorf("%d slots were held at once, of which under 400 were in use", most)

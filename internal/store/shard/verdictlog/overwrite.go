@@ -170,7 +170,8 @@ func (l *Log) appendAgain(p *ownPiece) {
 	var v verdict.Verdict
 	in := varint.NewReader(p.records)
 	for _, s := range p.slots {
-		rec := readRecord(&in)
+		var rec record
+		rec.read(&in)
 		_ = rec.decode(&v, s, base) // Append wrote it.
 		l.Append(&v)
 	}

@@ -166,7 +166,8 @@ func (r *Reader) scanPreview(p *preview, emit func(*verdict.Verdict)) error {
 		if i > 0 {
 			in = varint.NewReader(p.data[p.labels[i-1].end:])
 		}
-		rec := readRecord(&in)
+		var rec record
+		rec.read(&in)
 		if err := rec.decode(&r.verdict, p.slots[i], p.base); err != nil {
 			return err
 		}

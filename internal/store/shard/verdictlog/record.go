@@ -211,19 +211,19 @@ func appendBody(b []byte, v *verdict.Verdict, head byte, s *slot, base int64) []
 	return b
 }
 
-func readRecord(r *varint.Reader) (rec record) {
+func (rec *record) read(r *varint.Reader) {
 	if b := r.Rest(); len(b) >= 4 {
 		// Nearly always the slot takes one or two bytes, and the length one.
 		long := int(b[1] >> 7)
 		if size := int(b[2+long]); b[1]&b[2]|b[2+long] < 0x80 && 3+long+size <= len(b) {
 			r.Take(uint64(3 + long + size))
-			return record{b[0], uint64(b[1]&0x7f) | uint64(int(b[2])&-long)<<7, b[3+long:], size}
+			rec.head, rec.slot, rec.rest, rec.size = b[0], uint64(b[1]&0x7f)|uint64(int(b[2])&-long)<<7, b[3+long:], size
+			return
 		}
 	}
 	rec.head, rec.slot, rec.size = r.Byte(), r.Uint(), r.Count()
 	rec.rest = r.Rest()
 	r.Take(uint64(rec.size))
-	return rec
 }
 
 // follows looks ahead for one of the marks that take the place of an interval's flags, among so many bytes.

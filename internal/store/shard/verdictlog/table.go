@@ -134,7 +134,7 @@ type table struct {
 	// free lists the numbers of the nil slots in rising order, if the table recycles them.
 	free     []int
 	recycles bool
-	current usages
+	current  usages
 	// stored holds the number and form of every slot.
 	stored  *spool.Blob
 	encoded []byte

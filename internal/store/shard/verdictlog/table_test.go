@@ -9,7 +9,7 @@ import (
 
 func TestPredicatesWhoseIDsEndAlikeKeepTheirOwnSlots(t *testing.T) {
 	var slots [2]int
-	for i, spacing := range []uint32{1, mostRecent} {
+	for i, spacing := range []uint32{1, 1 << 16} {
 		list, spaced := generate(20_000), map[*verdict.Predicate]bool{}
 		for _, v := range list {
 			if !spaced[v.Predicate] {
