@@ -146,6 +146,9 @@ func (c *Client) exchange(ctx context.Context, node, method, path string, body [
 	if id := c.cluster.ID(); id != 0 {
 		request.Header.Set(api.ClusterHeader, id.String())
 	}
+	if strings.HasPrefix(path, verdictsPath) {
+		request.Header.Set(api.MovesHeader, "true")
+	}
 	if c.spreads.Load() && strings.HasPrefix(path, verdictsPath) {
 		request.Header.Set(api.ShardsHeader, "true")
 	}

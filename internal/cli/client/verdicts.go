@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -29,12 +30,15 @@ const (
 	// A node that was followed for steadyFor patiences shows that the patience was enough.
 	steadyFor       = 16
 	maxVerdictBytes = 256 << 20
+	// A follower that is back at a slow node within slowStay has found none better, and stays.
+	slowStay = time.Minute
 )
 
 var (
 	progressPrefix    = []byte(`{"cursor":"`)
 	provisionalSuffix = []byte(`,"provisional":true}`)
 	endSuffix         = []byte(`","end":true}`)
+	slowSuffix        = []byte(`","slow":true}`)
 	shardsKey         = []byte(`","shards":`)
 	errorPrefix       = []byte(`{"code":"`)
 	// cursorKey first occurs at the top level: in a text its quotes would be
@@ -98,11 +102,13 @@ func (s *subscriber) readFrom(ctx context.Context, known func() []string, index 
 	}
 	failures, setbacks := 0, 0
 	var others strangers
+	leftAsSlow := map[string]time.Time{}
 	for ; ; index++ {
 		nodes := known()
 		index, others.nodes = index%len(nodes), len(nodes)
 		rounds, began := min(failures/len(nodes), 8), time.Now()
 		allowed := max(patience, min(patience<<min(max(rounds, setbacks-1), 8), longestPatience))
+		s.moves = len(nodes) > 1 && time.Since(leftAsSlow[nodes[index]]) > slowStay
 		err := others.count(s.read(ctx, nodes[index], allowed))
 		switch {
 		case s.stopped != nil:
@@ -111,6 +117,11 @@ func (s *subscriber) readFrom(ctx context.Context, known func() []string, index 
 			return ctx.Err()
 		case err == nil || Final(err):
 			return err
+		case errors.Is(err, errSlow):
+			// The node's followers spread over the others.
+			leftAsSlow[nodes[index]], failures = time.Now(), 0
+			index += rand.IntN(len(nodes) - 1)
+			continue
 		case s.heard:
 			failures = 0
 		}
@@ -149,6 +160,8 @@ type subscriber struct {
 	stopped error
 	// ended says that the node has marked the end of its answer, as a proxy would not.
 	ended bool
+	// moves says that it leaves the node if that says that it is slow.
+	moves bool
 	// strand is nil unless it reads one shard.
 	strand *strand
 	// apart is how many shards can be read apart from the cursor on, as far as the node has said.
@@ -240,6 +253,8 @@ func (s *subscriber) take(line []byte) error {
 	} else if _, shards, found := bytes.Cut(line, shardsKey); found {
 		count, _ := strconv.Atoi(string(bytes.TrimSuffix(shards, []byte("}")))) // 0 keeps it to this stream.
 		s.apart.Store(int64(count))
+	} else if s.moves && bytes.HasSuffix(line, slowSuffix) {
+		return errSlow
 	} else {
 		s.ended = bytes.HasSuffix(line, endSuffix)
 	}
@@ -251,7 +266,10 @@ func (s *subscriber) deliver(line []byte) {
 	s.stopped = s.handle(line)
 }
 
-var errCutOff = errors.New("the answer was cut off")
+var (
+	errCutOff = errors.New("the answer was cut off")
+	errSlow   = errors.New("the node is slower than the others")
+)
 
 // wholeLines splits at newlines, and fails at the half line that a dying node leaves.
 func wholeLines(data []byte, atEnd bool) (int, []byte, error) {

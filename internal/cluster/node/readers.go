@@ -55,6 +55,25 @@ func (n *Node) Newest(ctx context.Context, search api.Search) (api.Found, error)
 	return n.readers.Newest(ctx, search)
 }
 
+// sluggishFrom is the mean lateness from which a slow replica's followers are better off elsewhere. Below that, it may be slow
+// only because of them, and they would make the next one so.
+const sluggishFrom = 12 * time.Millisecond
+
+// Sluggish implements api.Backend.
+func (n *Node) Sluggish() bool {
+	sluggish := false
+	for _, h := range n.view.Load().held {
+		if h == nil {
+			continue
+		}
+		own := h.delay.Load()
+		if sluggish = h.outpaced.Load() || own != nil && own.Slow && (h.trails.Load() || own.Mean > sluggishFrom); !sluggish {
+			break
+		}
+	}
+	return sluggish
+}
+
 // getShards needs no quorum: a reader that goes by an old roster still gets all its verdicts.
 func (n *Node) getShards(w http.ResponseWriter, r *http.Request) error {
 	v, err := n.routable(r.Context())

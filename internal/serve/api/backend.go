@@ -23,6 +23,8 @@ type Backend interface {
 	Ready() error
 	// Stranded reports whether another node can reach a shard that this one cannot. It must not block.
 	Stranded() bool
+	// Sluggish reports whether a follower would get its verdicts much sooner from another node. It must not block.
+	Sluggish() bool
 
 	// Save returns nil once every frame is saved, or is an identical resend.
 	// Each stream's frames are in order and start with a key frame. Save owns

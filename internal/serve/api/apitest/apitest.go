@@ -30,6 +30,7 @@ type State struct {
 	Nodes   []string
 	// NotReady is the answer of Ready, and Refusal that of Save.
 	NotReady, Refusal error
+	Sluggish          bool
 	// Read counts the verdicts that subscriptions have moved over, and Open the
 	// subscriptions that are not closed.
 	Read, Open int
@@ -86,6 +87,9 @@ func Violation(rule, a, b string, from int64, proven bool) verdict.Verdict {
 
 // Stranded implements api.Backend.
 func (*Backend) Stranded() bool { return false }
+
+// Sluggish implements api.Backend.
+func (b *Backend) Sluggish() bool { return b.State().Sluggish }
 
 // Ready implements api.Backend.
 func (b *Backend) Ready() error { return b.State().NotReady }
