@@ -84,17 +84,17 @@ func TestAnOffsetThatAMessageToAThirdMemberContradictedProvesAndRefutesNothing(t
 // Both are 3 ms slow, and only a says so. b's state begins as it hears from a, whose own has ended, and the event that sent this is saved last.
 func TestOffsetsProveNothingAgainstAStampWhoseEventIsYetToBeSaved(t *testing.T) {
 	l := newLiar(t, 0, 1)
-	l.a(1000, 7, 1001, offset(-3))
-	l.a(1200, -1, 1201)
+	l.a(1000, 7, 1010, offset(-3))
+	l.a(1200, -1, 1210)
 	sent := l.Draft("a", 1200, 0)
-	live(sent)
+	arrived(1210)(sent)
 	opening := l.Draft("b", 1201, 7, sent)
 	live(opening)
 	l.Put(coretest.FrameOf(opening))
 	l.put("b", 1400, -2, live)
 	l.Settle()
 	l.Put(coretest.FrameOf(sent))
-	l.a(1400, 0, 1401)
+	l.a(1400, 0, 1410)
 	if i := slices.IndexFunc(l.Finish(), func(v verdict.Verdict) bool { return v.Status == verdict.Violated }); i >= 0 {
 		t.Errorf("a message parts the states of %s", coretest.Tell(l.Finish()[i]))
 	}
