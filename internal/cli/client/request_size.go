@@ -41,7 +41,10 @@ func (r *RequestSize) Halve(lines []byte, err error) bool {
 
 // Adapt learns from the outcome of a request with events.
 func (r *RequestSize) Adapt(size int, took time.Duration, err error) {
-	if refusal, answered := errors.AsType[*api.Error](err); err != nil && (!answered || refusal.Code == api.CodeIncomplete) {
+	if refusal, answered := errors.AsType[*api.Error](err); answered && refusal.OverRate {
+		// Its teammates must wait until each request is paid for.
+		r.Limit = min(r.Limit, max(size/2, leastRequest))
+	} else if err != nil && (!answered || refusal.Code == api.CodeIncomplete) {
 		r.Limit, r.quickest = min(r.Limit, max(size/8, leastRequest)), 0
 	} else if err == nil || refusal.Expired > 0 {
 		if r.quickest = min(cmp.Or(r.quickest, took), took); took-r.quickest < quickRequest {

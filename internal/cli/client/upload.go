@@ -22,7 +22,7 @@ type Upload struct {
 	Seal map[int]bool
 	// Sequels, if set, tell each request what follows it in the trace. See ReadSequels.
 	Sequels Sequels
-	// Timeout is how long one request is resent before the upload fails.
+	// Timeout is how long one request is resent before the upload fails. Time over the token's rate does not count.
 	Timeout time.Duration
 	// Expired, if set, counts the events that were passed over because those saved under their numbers have expired.
 	Expired *int
@@ -135,8 +135,10 @@ type uploader struct {
 
 // sendSome sends the first of some lines, which have the given numbers in their trace.
 func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (sent []byte, saved int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, u.timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	alarm := time.AfterFunc(u.timeout, func() { cancel(context.DeadlineExceeded) })
+	defer alarm.Stop()
 	saved, err = u.client.save(ctx, func(node string) (io.ReadCloser, error) {
 		last := min(u.size.Limit, len(lines)) - 1
 		sent = lines[:last+bytes.IndexByte(lines[last:], '\n')+1]
@@ -144,6 +146,10 @@ func (u *uploader) sendSome(ctx context.Context, lines []byte, numbers []int) (s
 		began := time.Now()
 		answer, err := u.client.post(ctx, node, u.path, body)
 		u.size.Adapt(len(sent), time.Since(began), err)
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.OverRate {
+			// The cluster is well, and the debt is being paid.
+			alarm.Reset(u.timeout + longestPause)
+		}
 		return answer, err
 	})
 	count := max(bytes.Count(sent, newline), 1)

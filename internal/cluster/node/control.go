@@ -127,7 +127,8 @@ func (n *Node) planChange(ctx context.Context, set *rules.Set, without []int) (r
 		return rulesChange{}, err
 	}
 	// Once the cluster has such rules, all its nodes have read them.
-	if current, _ := n.Rules(); set.NeedsSixthRelease() && (current == nil || !current.NeedsSixthRelease()) {
+	current, _ := n.Rules()
+	if set.NeedsSixthRelease() && (current == nil || !current.NeedsSixthRelease()) {
 		if err := n.checkUpgraded(ctx, "sets of rules, labels or annotations"); err != nil {
 			return rulesChange{}, err
 		}
@@ -158,7 +159,7 @@ func (n *Node) planChange(ctx context.Context, set *rules.Set, without []int) (r
 					"leave it out with --without-shard %[1]d (over HTTP, without_shard=%[1]d)", shard)}
 		}
 	}
-	if err := set.CheckSize(members); err != nil {
+	if err := set.CheckSize(members, current); err != nil {
 		return change, api.Errorf(api.CodeBadInput, "%v", err)
 	}
 	return change, nil

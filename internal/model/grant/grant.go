@@ -26,7 +26,7 @@ type Terms struct {
 	Processes []string `json:"processes,omitempty"`
 	// Set is the set of rules that it may change. With one it may also read.
 	Set string `json:"set,omitempty"`
-	// Rate is how many bytes of events it may send in a second, or 0 for any number.
+	// Rate is how many bytes it may send or have stored in a second, or 0 for any number.
 	Rate int64 `json:"rate,omitempty"`
 }
 
@@ -76,6 +76,7 @@ type Grant struct {
 	paidAt time.Time
 	// unshared is what this node has taken, and not yet told the others of.
 	unshared int64
+	turns    turns
 }
 
 // New takes terms that were checked.
@@ -107,16 +108,16 @@ const burst = time.Second
 // longestDebt keeps one charge from overflowing. It is more than the largest request costs at the least rate.
 const longestDebt = 24 * time.Hour
 
-// Take charges for some bytes, unless the token is in debt. It may then owe for them: otherwise
-// a request of more than a second's worth could never pass, and clients resend theirs whole.
-func (g *Grant) Take(bytes int64, now func() time.Time) error {
+// Take charges for some bytes of a process, unless the token is in debt and it is not that one's turn. It may then owe for them:
+// otherwise a request of more than a second's worth could never pass, and clients resend theirs whole. A process with no name has no turns.
+func (g *Grant) Take(process string, bytes int64, now func() time.Time) error {
 	if g == nil || g.Rate == 0 {
 		return nil
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	at := now()
-	if g.paidAt.After(at) {
+	if !g.turns.admits(process, g.paidAt, at) {
 		return fmt.Errorf("the token %s is over its rate of %d bytes a second", g.Name, g.Rate)
 	}
 	g.charge(bytes, at)

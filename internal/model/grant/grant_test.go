@@ -14,7 +14,7 @@ func TestNodesThatShareWhatTheyTakeKeepToOneRate(t *testing.T) {
 		for ms := range seconds * 1000 {
 			now = now.Add(time.Millisecond)
 			for i, g := range nodes {
-				if g.Take(size, func() time.Time { return now }) == nil {
+				if g.Take("p", size, func() time.Time { return now }) == nil {
 					taken += size
 				}
 				if ms%200 == 60*i {

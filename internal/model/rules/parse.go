@@ -84,7 +84,7 @@ func parse(src []byte, p parser) (*Set, error) {
 	if err := p.Err(); err != nil {
 		return nil, err
 	}
-	if err := set.CheckSize(nil); err != nil {
+	if err := set.CheckSize(nil, nil); err != nil {
 		return nil, err
 	}
 	return set, nil

@@ -25,10 +25,10 @@ func TestRulesThatMakeTooManyPredicatesAreRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := set.CheckSize(append([]string{"web"}, names[1:]...)); err != nil {
+	if err := set.CheckSize(append([]string{"web"}, names[1:]...), nil); err != nil {
 		t.Errorf("a full group: %v", err)
 	}
-	if err := set.CheckSize(names); err == nil {
+	if err := set.CheckSize(names, nil); err == nil {
 		t.Error("a pattern took a group past the limit")
 	}
 }

@@ -98,7 +98,7 @@ func TestSizeLimits(t *testing.T) {
 func TestUploadsPastTheBudgetAreRefusedUntilOthersEnd(t *testing.T) {
 	h := api.New(new(apitest.Backend), api.Options{})
 	var writers []*io.PipeWriter
-	answers := make(chan int, 8)
+	answers, whole := make(chan int, 8), []byte(strings.Repeat(strings.Repeat(" ", 1<<16-1)+"\n", api.MaxBodyBytes>>16))
 	for range cap(answers) {
 		body, writer := io.Pipe()
 		r, w := httptest.NewRequest(http.MethodPost, "http://localhost/v1/events", body), httptest.NewRecorder()
@@ -107,7 +107,8 @@ func TestUploadsPastTheBudgetAreRefusedUntilOthersEnd(t *testing.T) {
 			h.ServeHTTP(w, r)
 			answers <- w.Code
 		}()
-		_, _ = writer.Write([]byte("\n")) // Returns once the request is admitted and reading.
+		_, _ = writer.Write(whole)
+		_, _ = writer.Write(nil) // Returns once all of that is charged.
 		writers = append(writers, writer)
 	}
 	refusal(t, ask(h, "POST /v1/events", strings.NewReader(line("a", 1))), http.StatusTooManyRequests)

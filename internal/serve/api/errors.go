@@ -107,6 +107,8 @@ type Error struct {
 	HeldFor int64 `json:"held_for_ns,omitempty"`
 	// TooOldBy is how much later than the event at fault an incarnation's first must be, in nanoseconds.
 	TooOldBy int64 `json:"too_old_by_ns,omitempty"`
+	// OverRate says that only the token's rate is in the way, so the request will pass in time.
+	OverRate bool `json:"over_rate,omitempty"`
 	// GivenUp says that that incarnation is sealed, and is not known to have ended by itself.
 	GivenUp bool   `json:"given_up,omitempty"`
 	Holder  Holder `json:"-"`

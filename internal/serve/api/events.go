@@ -13,72 +13,13 @@ import (
 	"github.com/skewmon/skewmon/internal/clock/refclock"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/model/event"
-	"github.com/skewmon/skewmon/internal/model/grant"
 	"github.com/skewmon/skewmon/internal/model/jsonl"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
-const (
-	// MaxBodyBytes is the largest request body.
-	MaxBodyBytes = 32 << 20
-	// uploadBudget bounds the bodies in progress. Each counts as at least
-	// leastUpload, for its buffers.
-	uploadBudget = 8 * MaxBodyBytes
-	leastUpload  = 128 << 10
-	// uploadTimeout is how long a body may take to arrive.
-	uploadTimeout = time.Minute
-	// A refusal waits positionWait for its positions to be confirmed, since a sender cannot
-	// go on without them. One that asks only for a resend waits briefPositionWait.
-	positionWait, briefPositionWait = 2 * time.Second, 250 * time.Millisecond
-)
-
-// upload gives use the request's body, within the limits on size. A
-// body of unknown length is charged to the budget as it arrives.
-func (s *server) upload(w http.ResponseWriter, r *http.Request, use func(io.Reader) error) error {
-	if r.ContentLength > MaxBodyBytes {
-		return &http.MaxBytesError{Limit: MaxBodyBytes}
-	}
-	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return Errorf(CodeBadInput, "the body is encoded as %q; send it uncompressed", encoding)
-	}
-	body := &meteredBody{server: s, body: http.MaxBytesReader(w, r.Body, MaxBodyBytes)}
-	defer body.release()
-	if err := body.charge(max(r.ContentLength, leastUpload)); err != nil {
-		return err
-	}
-	return use(body)
-}
-
-// meteredBody holds a share of the upload budget for the bytes read through it.
-type meteredBody struct {
-	*server
-	body       io.Reader
-	read, held int64
-}
-
-func (b *meteredBody) charge(bytes int64) error {
-	if !b.uploads.TryAcquire(bytes) {
-		return Errorf(CodeOverloaded, "this node is receiving too much at once")
-	}
-	b.held += bytes
-	b.uploadBytes.Add(float64(bytes))
-	return nil
-}
-
-func (b *meteredBody) release() {
-	b.uploads.Release(b.held)
-	b.uploadBytes.Sub(float64(b.held))
-}
-
-func (b *meteredBody) Read(p []byte) (int, error) {
-	n, err := b.body.Read(p)
-	if b.read += int64(n); b.read > b.held {
-		if err := b.charge(b.read - b.held); err != nil {
-			return 0, err
-		}
-	}
-	return n, err
-}
+// A refusal waits positionWait for its positions to be confirmed, since a sender cannot
+// go on without them. One that asks only for a resend waits briefPositionWait.
+const positionWait, briefPositionWait = 2 * time.Second, 250 * time.Millisecond
 
 // badBody turns a failure to read or parse a body into a refusal.
 func badBody(err error) error {
@@ -102,21 +43,14 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return s.explainRefusal(r.Context(), classify(err), nil)
 	}
-	team := grantOf(r)
-	// One that is too large is refused unread, and costs nothing. An empty one is how a client greets a node, before it names its process.
-	if r.ContentLength != 0 && r.ContentLength <= MaxBodyBytes {
-		if err := team.Take(max(r.ContentLength, 0), time.Now); err != nil {
-			s.holdUp(w, r, meter)
-			return &Error{Code: CodeOverloaded, Outcome: Refused, Message: err.Error()}
-		}
-	}
 	var frames []jsonl.Frame
 	count := 0
-	err = s.upload(w, r, func(body io.Reader) (err error) {
-		if r.ContentLength < 0 {
-			body = chargedBody{body, team}
+	err = s.upload(w, r, func(body io.Reader) error {
+		charged, err := s.admit(w, r, body)
+		if err != nil {
+			return err
 		}
-		frames, count, err = readFrames(body, meter)
+		frames, count, err = readFrames(charged, meter)
 		for _, f := range frames {
 			if err := CheckSender(r, f.Process); err != nil {
 				// A refusal would otherwise tell where the others' processes stand.
@@ -127,6 +61,7 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return badBody(err)
 		}
+		charged.store(frames)
 		return s.save(r.Context(), frames, meter)
 	})
 	if err != nil {
@@ -137,34 +72,6 @@ func (s *server) postEvents(w http.ResponseWriter, r *http.Request) error {
 	meter.answer(w.Header())
 	WriteJSON(w, Saved{count})
 	return nil
-}
-
-// holdUp tells the shards who sent a request that is over its rate. It reads only the start, so that a flood stays cheap to refuse.
-func (s *server) holdUp(w http.ResponseWriter, r *http.Request, meter *meter) {
-	const mostRead = 1 << 20
-	if !s.uploads.TryAcquire(mostRead) {
-		return
-	}
-	defer s.uploads.Release(mostRead)
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardWait)) // Not every writer has deadlines.
-	frames, _, _ := readFrames(io.LimitReader(r.Body, mostRead), meter)            // Its faults are told once it is let in.
-	for _, f := range frames {
-		if CheckSender(r, f.Process) == nil {
-			s.backend.HeldUp(f.Frame)
-		}
-	}
-}
-
-// chargedBody charges a token for a body of unknown length as that arrives.
-type chargedBody struct {
-	io.Reader
-	team *grant.Grant
-}
-
-func (b chargedBody) Read(p []byte) (int, error) {
-	n, err := b.Reader.Read(p)
-	b.team.Owe(int64(n), time.Now())
-	return n, err
 }
 
 // readFrames also returns, with an error, the frames of the lines before it.

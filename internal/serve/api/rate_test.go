@@ -39,7 +39,7 @@ func TestARequestThatIsTooLargeIsNotChargedToItsToken(t *testing.T) {
 			// A node of an earlier release passes such a claim on.
 			team.Owe(5000, time.Now())
 			team.Hear(claimed, time.Now())
-			if team.Take(1, time.Now) == nil {
+			if team.Take("p", 1, time.Now) == nil {
 				t.Errorf("a claim of %d bytes paid the token's debt", claimed)
 			}
 		})

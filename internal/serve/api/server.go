@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
@@ -65,8 +64,7 @@ type server struct {
 	backend Backend
 	options Options
 	mux     *http.ServeMux
-	// uploads bounds the request bodies in progress, in bytes.
-	uploads *semaphore.Weighted
+	uploads uploads
 	// streams counts the answers of events or verdicts in progress.
 	streams atomic.Int64
 
@@ -93,7 +91,7 @@ func New(backend Backend, options Options) http.Handler {
 	if options.Cluster == nil {
 		options.Cluster = func() clusterid.ID { return 0 }
 	}
-	s := &server{backend: backend, options: options, mux: http.NewServeMux(), uploads: semaphore.NewWeighted(uploadBudget)}
+	s := &server{backend: backend, options: options, mux: http.NewServeMux(), uploads: uploads{byTeam: map[*grant.Grant]int64{}}}
 	s.feeds = newFeeds(backend)
 	s.registerMetrics(promauto.With(options.Registry))
 	metrics := promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{})

@@ -62,7 +62,12 @@ func (m *Machine) setRules(item *entry.Rules) error {
 		if m.judge != nil {
 			members = m.senders.Members()
 		}
-		err = set.CheckSize(members)
+		excused := before.Set
+		if m.rehearsal != nil {
+			// The judge in charge excuses none.
+			excused = nil
+		}
+		err = set.CheckSize(members, excused)
 	}
 	if err != nil {
 		return err

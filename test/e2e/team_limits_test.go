@@ -8,12 +8,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/await"
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/secure"
 	"github.com/skewmon/skewmon/sdk"
@@ -21,7 +19,7 @@ import (
 
 func TestOneSetsLargeGroupsBlockNoOtherSetsChange(t *testing.T) {
 	t.Parallel()
-	bug, s := knownbug.Open(t, "one-team-blocks-another"), startSecured(t, local.Config{Nodes: 1})
+	s := startSecured(t, local.Config{Nodes: 1})
 	rules, events := "rules:\n", ""
 	for i := range 5 {
 		rules += fmt.Sprintf("- {name: r%d, over: pairs, processes: [db-*], when: a.k == b.k}\n", i)
@@ -34,11 +32,12 @@ func TestOneSetsLargeGroupsBlockNoOtherSetsChange(t *testing.T) {
 			t.Fatal(refusal)
 		}
 	}
-	switch status, refusal := s.ask("admin", 0, "PUT /v1/rules?set=radio", "rules: [{name: two, over: pairs, processes: [a, b], when: a.k == b.k}]"); {
-	case status == http.StatusBadRequest && strings.Contains(refusal.Message, "predicates"):
-		bug.Shows("%v", refusal)
-	case refusal != nil:
+	if _, refusal := s.ask("admin", 0, "PUT /v1/rules?set=radio", "rules: [{name: two, over: pairs, processes: [a, b], when: a.k == b.k}]"); refusal != nil {
 		t.Fatal(refusal)
+	}
+	more := rules + "- {name: more, over: pairs, processes: [db-*], when: a.k == b.k}\n"
+	if status, _ := s.ask("admin", 0, "PUT /v1/rules?set=db", more); status != http.StatusBadRequest {
+		t.Errorf("the large set grows further, with status %d", status)
 	}
 }
 
@@ -60,7 +59,7 @@ func (s secured) fleet(rate string, size int) (towers []*sdk.Process) {
 
 func TestUnderARateEachTowerGetsItsTurn(t *testing.T) {
 	t.Parallel()
-	bug, towers := knownbug.Sometimes(t, "rate-harms-its-team"), startSecured(t, local.Config{Nodes: 1}).fleet("20kB", 100)
+	towers := startSecured(t, local.Config{Nodes: 1}).fleet("20kB", 100)
 	await.Until(t, "their heartbeats have used up the rate", func() bool { return towers[len(towers)-1].Status().Refusals > 0 || towers[0].Status().Seq > 500 })
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
@@ -69,7 +68,7 @@ func TestUnderARateEachTowerGetsItsTurn(t *testing.T) {
 	}
 	for _, p := range towers {
 		if err := p.Flush(ctx); err != nil {
-			bug.Shows("%v", err)
+			t.Fatal(err)
 		}
 	}
 }
@@ -77,13 +76,13 @@ func TestUnderARateEachTowerGetsItsTurn(t *testing.T) {
 func TestARateBoundsTheHistoryOfItsToken(t *testing.T) {
 	t.Parallel()
 	const rate = 30_000
-	bug, s := knownbug.Sometimes(t, "rate-does-not-bound-history"), startSecured(t, local.Config{Nodes: 1})
+	s := startSecured(t, local.Config{Nodes: 1})
 	before, began := s.historyBytes(), time.Now()
 	towers := s.fleet(fmt.Sprint(rate), 50)
 	await.Until(t, "the towers have sent heartbeats for a while", func() bool { return towers[0].Status().Seq > 200 || time.Since(began) > 5*time.Second })
 	// An idle token has saved up a second's worth.
 	if grown, allowed := s.historyBytes()-before, rate*(time.Since(began).Seconds()+1); grown > 2*allowed {
-		bug.Shows("the history grew by %.0f bytes, where the rate allows %.0f", grown, allowed)
+		t.Errorf("the history grew by %.0f bytes, where the rate allows %.0f", grown, allowed)
 	}
 }
 
@@ -110,13 +109,12 @@ func (s secured) historyBytes() (bytes float64) {
 
 func TestSendWaitsOutItsTokensRate(t *testing.T) {
 	t.Parallel()
-	bug, s := knownbug.Sometimes(t, "rate-harms-its-team"), startSecured(t, local.Config{Nodes: 1})
+	s := startSecured(t, local.Config{Nodes: 1})
 	s.as("admin", 0, "token", "add", "radio", "--processes", "t-*", "--rate", "100kB")
 	// Requests grow until one takes longer to pay for than the timeout. The whole file needs 15 s.
 	trace := writeFile(t, "trace.jsonl", clashes(&tower{name: "t-1"}, &tower{name: "t-2"}, 0, 5000))
 	out, err := command(t, s.Cluster, "send", trace, "--timeout", "2s", "--credentials", filepath.Join(s.keys, "radio")).CombinedOutput()
-	if err != nil && strings.Contains(string(out), "over its rate") {
-		bug.Shows("%s", out)
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
 	}
-	must(t, err)
 }
