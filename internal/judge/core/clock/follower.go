@@ -47,6 +47,9 @@ func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 		f.Place = min(e.Earlier.Place, 0)
 	}
 	claimed, wasAhead := f.offset(), f.Place > f.OffsetHi
+	if e.Note.HasOffset {
+		f.noteOwnLead(e)
+	}
 	jump := f.takeStep(e, epsilon)
 	f.takeOffset(&e.Note)
 	if wasAhead && f.Place <= f.OffsetHi {

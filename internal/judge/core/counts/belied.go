@@ -9,6 +9,7 @@ import (
 )
 
 // A message that contradicts two members' offsets does not say which is false. So neither counts against any other member either.
+// That is too dear for a sender that may only have been set right since, so the lead must be more than it has ever allowed.
 
 // route is the way of messages from one member to another.
 type route struct{ sender, receiver int32 }
@@ -28,7 +29,7 @@ func (r *rule) noteBelied(w *worker, label int64) {
 	w.Work.Hits += testHits * len(w.routes)
 	for _, route := range w.routes {
 		sender, receiver := w.Reader.ClockAt(r.Members[route.sender].Track, label), w.Reader.ClockAt(r.Members[route.receiver].Track, label)
-		if sender != nil && receiver != nil && receiver.Belies(sender) {
+		if sender != nil && receiver != nil && sender.Is(clock.Claims) && receiver.Leads.Of(sender.Name) > max(sender.MostAhead(), 0) {
 			w.Trial.Belied = append(w.Trial.Belied, sender.Name, receiver.Name)
 		}
 	}
@@ -46,8 +47,8 @@ func (r *rule) findRoutes(w *worker) {
 	claims, leads := map[clock.Name]claim{}, make([][]event.Leads, len(w.near))
 	for i, m := range w.near {
 		for _, c := range r.clocksOf(w, m) {
-			if least, known := claims[c.Name]; c.Is(clock.Claims) && (!known || c.Offset.Hi < least.ahead) {
-				claims[c.Name] = claim{m, c.Offset.Hi}
+			if least, known := claims[c.Name]; c.Is(clock.Claims) && (!known || c.MostAhead() < least.ahead) {
+				claims[c.Name] = claim{m, c.MostAhead()}
 			}
 			leads[i] = append(leads[i], c.Leads)
 		}
@@ -65,7 +66,7 @@ func (r *rule) findRoutes(w *worker) {
 // addRoutes adds those to one receiver.
 func (w *worker) addRoutes(receiver int32, leads event.Leads, claims map[clock.Name]claim) {
 	note := func(sender claim, lead int64) {
-		if lead > sender.ahead {
+		if lead > sender.ahead && sender.member != receiver {
 			w.routes = append(w.routes, route{sender.member, receiver})
 		}
 	}
