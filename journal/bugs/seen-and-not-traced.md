@@ -16,7 +16,6 @@ Each came from an independent test or from reading, while the sixth release's bu
 | A pair gets no `ended` for a dropped name that has closed or died, until `max_silence`. Its alert does resolve. | Repeats |
 | The third release's Python client drops its unsaved events after an expired resend. | Repeats |
 | A sum's violation came twice in an upgrade. | 1 of 46 stories, and not when that was run again |
-| The sixth release's early senders are read from a checkpoint as if they had leads. | Read |
 
 ## Time and memory
 

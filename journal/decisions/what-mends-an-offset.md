@@ -23,12 +23,12 @@ The clock's record keeps the error that was shown. The offset is believed again 
 
 ## Messages
 
-A receiver with an offset keeps, for the four senders that were furthest ahead, how far an early message has shown each to be past true time. Its drag is the most by which any reading has reached it early, by any chain.
+A receiver with an offset keeps, for each sender, how far an early message has shown it to be past true time. Its drag is the most by which any reading has reached it early, by any chain.
 
 - If a partner's lead is more than that one's offset allows, the two offsets prove and refute nothing, until the receiver restarts. Over epsilon, the pair is in doubt for as long.
 - If only the drag is more than the two offsets allow, it may be a third clock's. They still refute, but prove only what epsilon would.
 
-No format changed. The leads take the places of the early senders' names, each as half a name and a float of 16 bits, since an earlier release must read the memos during an upgrade.
+At first four leads were packed into the early senders' names, so that no format changed. [That forgot a fifth partner](../bugs/forgotten-contradiction.md), and they now have a field of their own.
 
 | 200 generated stories of pairs | Proofs with true offsets | False proofs beside one false offset |
 |---|---|---|
