@@ -65,7 +65,7 @@ func (j *Judge) report(q *Query) standing.Report {
 		}
 		if role == runs {
 			p.count(index, r, e)
-		} else if line := &p.Rules[index]; role == over {
+		} else if line := &p.Rules[index]; role != queued {
 			// Its last span may not be published yet.
 			line.Untroubled = max(line.Untroubled, timeOf(min(e.Troubled, e.Until)))
 		}

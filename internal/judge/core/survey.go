@@ -107,6 +107,8 @@ const (
 	runs role = iota
 	// over is that of one which has ended, or waits only for processes that may never come.
 	over
+	// overtaken is that of one which has time left to judge, while a later version runs in its place.
+	overtaken
 	// queued is that of one whose earlier version runs.
 	queued
 )
@@ -132,6 +134,8 @@ func (j *Judge) walk(silent kernel.Set, visit func(*rule, *kernel.Entry, role)) 
 				visit(r, e, over)
 			case r.follows && running[identify(e)]:
 				visit(r, e, queued)
+			case r.overtaken:
+				visit(r, e, overtaken)
 			default:
 				if r.next != nil {
 					running[identify(e)] = true
@@ -150,11 +154,14 @@ func (j *Judge) walk(silent kernel.Set, visit func(*rule, *kernel.Entry, role)) 
 
 // isOver takes an entry that has an end. One that a later version goes on with is undecided for as long as anyone may report.
 func (j *Judge) isOver(r *rule, e *kernel.Entry) bool {
-	if r.overtaken || e.Decided >= e.Until {
+	if e.Decided >= e.Until {
 		return true
 	}
 	behind, absent := false, true
+	// It can be judged until it lacks a member, or a count until it lacks them all.
+	least, most := int64(column.Dusk), int64(column.Dawn)
 	for _, m := range e.Members {
+		most = max(most, j.watermarks[r.Members[m].Process])
 		// A rule over all goes on without one that a change has taken out.
 		member := &r.Members[m]
 		if dropped := r.Over == rules.All && member.NamingAt(column.Dusk).Roles == 0; !dropped && j.watermarks[member.Process] < e.Until {
@@ -162,9 +169,16 @@ func (j *Judge) isOver(r *rule, e *kernel.Entry) bool {
 			away := member.Absent()
 			mayReturn := away != nil && away.Unlisted && member.NamingAt(column.Dusk).Roles != 0
 			behind, absent = true, absent && !mayReturn && (member.Track.Ended() || member.Track.Newest() == nil)
+			lacked := member.PresentFrom(j.watermarks[member.Process])
+			if passedOver := member.Track.Newest() != nil && lacked+kernel.Overlap(r.Env.Rules.Epsilon) < e.Reached; !passedOver {
+				least = min(least, lacked)
+			}
 		}
 	}
-	return behind && absent && !j.mayGoOn(r, e)
+	if r.Counts() {
+		least = most
+	}
+	return behind && absent && e.Reached >= least && !j.mayGoOn(r, e)
 }
 
 // mayGoOn reports whether a later version of an entry's rule has all its members.
@@ -173,6 +187,10 @@ func (j *Judge) mayGoOn(r *rule, e *kernel.Entry) bool {
 		lacks := func(m int32) bool { return j.processes[r.Members[m].Process].seatIn(later) == nil }
 		return later.Name == r.Name && !slices.ContainsFunc(e.Members, lacks)
 	})
+}
+
+func (j *Judge) isFollowed(r *rule) bool {
+	return slices.ContainsFunc(j.rules[slices.Index(j.rules, r)+1:], func(later *rule) bool { return later.Name == r.Name })
 }
 
 func (r *rule) namesOf(e *kernel.Entry) []string {
@@ -194,10 +212,13 @@ func (j *Judge) frontiers() []standing.Frontier {
 			return
 		}
 		f := standing.Frontier{Rule: r.Name, Processes: r.namesOf(e), Group: e.Crowd, ViolatedTo: e.Published, Held: e.Held}
-		if role == over {
+		if role != runs {
 			f.Lingers = true
-			if e.Decided >= e.Until {
-				f.Unpublished = past.Between(e.Published, e.Until)
+			if role == overtaken {
+				f.Undecided = past.Between(timeOf(e.Decided), e.Until)
+			}
+			if role == overtaken || e.Decided >= e.Until {
+				f.Unpublished = past.Between(timeOf(e.Published), e.Until)
 			}
 			if e.Published < e.Until {
 				all = append(all, f)
@@ -207,7 +228,8 @@ func (j *Judge) frontiers() []standing.Frontier {
 			return
 		}
 		until := e.Until
-		if r.next != nil && until == r.Until && j.mayGoOn(r, e) {
+		if r.next != nil && until == r.Until && (j.mayGoOn(r, e) || r.Over == rules.All && j.isFollowed(r)) {
+			// The later version is queued, and has no frontier of its own.
 			until = column.Dusk
 		}
 		f.Undecided, f.Unpublished, f.Ongoing = past.Between(timeOf(e.Decided), until), past.Between(timeOf(e.Published), until), e.Ongoing

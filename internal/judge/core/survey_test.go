@@ -125,38 +125,52 @@ func TestALargeGroupIsCountedAsASmallOneIs(t *testing.T) {
 
 // What a frontier calls decided or published must get no more verdicts, but for late ones.
 func TestNoVerdictComesBehindAFrontier(t *testing.T) {
-	coretest.ForSeeds(t, func(t *testing.T, seed uint64) {
-		source, calls, _ := randomCalls(t, seed)
-		r := coretest.NewRig(t, source, core.Config{PageEvents: 3})
-		frontiers := map[string]standing.Frontier{}
-		newest := map[string]verdict.Verdict{}
-		key := func(rule string, processes []string) string { return rule + " " + strings.Join(processes, " ") }
-		before := func(v verdict.Verdict, p past.Period) bool { return !p.Empty() && v.From < p.From }
-		for i, c := range calls {
-			c(r)
-			for _, v := range r.Verdicts {
-				f, known := frontiers[key(v.Rule, v.Processes)]
-				last := newest[key(v.Rule, v.Processes)]
-				// A group's frontier has only the name that it goes by now.
-				known = known && (!f.Lingers || len(v.Processes) == 2)
-				if newest[key(v.Rule, v.Processes)] = v; known && last.Status == verdict.Violated && last.From < v.From && v.From < f.ViolatedTo {
-					t.Fatalf("call %d ends a violation of %s %v by %s after %+v", i, v.Rule, v.Processes, coretest.Tell(v), f)
-				}
-				if v.Status == verdict.Violated && before(v, f.Undecided) || v.From < v.To && before(v, f.Unpublished) {
-					t.Fatalf("call %d gives %s %v %s after %+v", i, v.Rule, v.Processes, coretest.Tell(v), f)
-				}
+	coretest.ForSeeds(t, checkFrontiers)
+	// These once showed rare faults.
+	for _, seed := range []uint64{1246, 2476, 2634, 3294, 4949, 6970} {
+		checkFrontiers(t, seed)
+	}
+}
+
+func checkFrontiers(t *testing.T, seed uint64) {
+	source, calls, _ := randomCalls(t, seed)
+	r := coretest.NewRig(t, source, core.Config{PageEvents: 3})
+	frontiers := map[string]standing.Frontier{}
+	newest := map[string]verdict.Verdict{}
+	key := func(rule string, processes []string) string { return rule + " " + strings.Join(processes, " ") }
+	// A group's frontier has only the name that it goes by now, and its time is that of the names to come too.
+	timeKey := func(rule string, processes []string) string {
+		if rule == "every" || rule == "count" {
+			return rule
+		}
+		return key(rule, processes)
+	}
+	before := func(v verdict.Verdict, p past.Period) bool { return !p.Empty() && v.From < p.From }
+	times := map[string]standing.Frontier{}
+	for i, c := range calls {
+		c(r)
+		for _, v := range r.Verdicts {
+			f, known := frontiers[key(v.Rule, v.Processes)]
+			last := newest[key(v.Rule, v.Processes)]
+			known = known && (!f.Lingers || len(v.Processes) == 2)
+			if newest[key(v.Rule, v.Processes)] = v; known && last.Status == verdict.Violated && last.From < v.From && v.From < f.ViolatedTo {
+				t.Fatalf("seed %d: call %d ends a violation of %s %v by %s after %+v", seed, i, v.Rule, v.Processes, coretest.Tell(v), f)
 			}
-			r.Verdicts = nil
-			clear(frontiers)
-			for _, f := range r.Survey(core.Query{Frontiers: true}).Frontiers {
-				if running, known := frontiers[key(f.Rule, f.Processes)]; known {
-					running.Undecided, running.Unpublished = f.Undecided.Join(running.Undecided), f.Unpublished.Join(running.Unpublished)
-					f = running
-				}
-				frontiers[key(f.Rule, f.Processes)] = f
+			if f = times[timeKey(v.Rule, v.Processes)]; v.Status == verdict.Violated && before(v, f.Undecided) || v.From < v.To && before(v, f.Unpublished) {
+				t.Fatalf("seed %d: call %d gives %s %v %s after %+v", seed, i, v.Rule, v.Processes, coretest.Tell(v), f)
 			}
 		}
-	})
+		r.Verdicts = nil
+		clear(frontiers)
+		clear(times)
+		for _, f := range r.Survey(core.Query{Frontiers: true}).Frontiers {
+			if _, known := frontiers[key(f.Rule, f.Processes)]; !known {
+				frontiers[key(f.Rule, f.Processes)] = f
+			}
+			all := times[timeKey(f.Rule, f.Processes)]
+			times[timeKey(f.Rule, f.Processes)] = standing.Frontier{Undecided: f.Undecided.Join(all.Undecided), Unpublished: f.Unpublished.Join(all.Unpublished)}
+		}
+	}
 }
 
 func TestSendersThatFallSilentGetTheirLastSpan(t *testing.T) {

@@ -11,7 +11,7 @@ type Frontier struct {
 	Processes []string
 	// Group says that it stands for all the quiet pairs of one process.
 	Group bool
-	// Lingers says that its rule has ended, so that it only tells how far its last violation went.
+	// Lingers says that its rule has ended and no longer counts as running. It tells how far its last violation went, and what a late member leaves undecided.
 	Lingers bool
 	// Undecided is the time that it has yet to judge. Unpublished adds a clear span that is still growing.
 	Undecided, Unpublished past.Period

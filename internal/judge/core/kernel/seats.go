@@ -53,6 +53,17 @@ func (m *Member) Absent() *Absence {
 	return &m.Away[last]
 }
 
+// PresentFrom returns the first label, from a given one on, at which it is a member.
+func (m *Member) PresentFrom(label int64) int64 {
+	label = max(label, m.Since)
+	for _, away := range m.Away {
+		if away.Lo <= label && label < away.Hi {
+			label = away.Hi
+		}
+	}
+	return label
+}
+
 // Passing is how far past its end a process's watermark moves once it has been waited for, so that its rules look at it again.
 const Passing = 2
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
@@ -54,9 +55,22 @@ func (r *rule) describeEdge(entry *kernel.Entry, e *edge) bool {
 		if e.line.turn > 0 {
 			entry.StopAt(e.line.seen)
 		}
-		return true
 	}
-	return entry.Published < entry.Until
+	if entry.Begun && r.parting(e) {
+		entry.StopAt(entry.Until - 1)
+	}
+	return entry.Begun && e.line != nil || entry.Published < entry.Until
+}
+
+// parting reports whether a member has left, and saved states that may match its last one have yet to be judged.
+func (r *rule) parting(e *edge) bool {
+	left := min(r.leftAt(e.owner), r.leftAt(e.partner))
+	if left >= min(r.limit(e), e.terms.last().Hi) {
+		return false
+	}
+	saved := func(m int32) int64 { return r.beyond(m, min(r.Env.Watermark(r.Members[m].Process), r.Until)) }
+	_, searched := r.windowWithTail(e.owner, e.partner)
+	return searched < min(saved(e.owner), saved(e.partner), left+clock.MostReach(r.epsilon)) || e.line != nil && e.line.Blocked()
 }
 
 func (r *rule) holdsAt(e *edge, label int64) bool {

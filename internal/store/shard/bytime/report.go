@@ -45,7 +45,7 @@ func (v *View) ReportPart(p past.Period, present int64, part *Part) (past.Report
 		if f.Group {
 			members[[2]string{f.Rule, f.Processes[0]}] = undecided.Clip(sinceFirst).Length()
 		}
-		if f.Lingers || !v.Counts(f.Rule, f.Processes, false) {
+		if f.Lingers && undecided.Empty() || !v.Counts(f.Rule, f.Processes, false) {
 			continue
 		}
 		report.Holes.Await(undecided)
