@@ -131,18 +131,52 @@ func appendMeeting(found []*life, filed map[rules.Class][]*life, class, reach ru
 
 // hidesFromAll reports whether a member enters a state after another's stream has stopped,
 // with which the newest state of each would violate an `all` rule, a count or a sum.
+// It also does if that stream cuts short a stretch which has no spans, since it began after a listed member had closed.
 func (t tails) hidesFromAll(r *rules.Rule, members []member) bool {
-	type turn struct {
-		label int64
-		// adds is by how much the total weight changes. The weights of a large group could overflow an integer.
-		adds float64
-	}
-	weigh, stop := weigher(r), int64(math.MaxInt64)
-	var turns []turn
+	weigh, stop, judged := weigher(r), int64(math.MaxInt64), int64(math.MaxInt64)
 	for _, m := range members {
 		if !m.ended {
 			stop = min(stop, m.last)
 		}
+		if !m.leaves {
+			judged = min(judged, m.last)
+		}
+	}
+	for label, total := range t.totals(members, weigh) {
+		if total >= float64(r.Need()) && label > stop {
+			return true
+		}
+	}
+	if !r.Counts() {
+		return false
+	}
+	known := func(change column.Change) float64 {
+		if !change.Known {
+			return 0
+		}
+		return weigh(change)
+	}
+	since := int64(math.MaxInt64)
+	for label, total := range t.totals(members, known) {
+		switch {
+		case label > stop:
+		case total < float64(r.Need()):
+			since = math.MaxInt64
+		default:
+			since = min(since, label)
+		}
+	}
+	return judged <= since && since < math.MaxInt64 && stop-since < int64(r.For)
+}
+
+// totals yields each label at which a member's state changes, and the group's weight from then. That of a large group could overflow an integer.
+func (t tails) totals(members []member, weigh func(column.Change) float64) iter.Seq2[int64, float64] {
+	type turn struct {
+		label int64
+		adds  float64
+	}
+	var turns []turn
+	for _, m := range members {
 		before := 0.0
 		for _, change := range t[m.name] {
 			now := weigh(change)
@@ -153,13 +187,14 @@ func (t tails) hidesFromAll(r *rules.Rule, members []member) bool {
 		}
 	}
 	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.label, b.label) })
-	total := 0.0
-	for i, each := range turns {
-		if total += each.adds; total >= float64(r.Need()) && each.label > stop && (i == len(turns)-1 || turns[i+1].label > each.label) {
-			return true
+	return func(yield func(int64, float64) bool) {
+		total := 0.0
+		for i, each := range turns {
+			if total += each.adds; (i == len(turns)-1 || turns[i+1].label > each.label) && !yield(each.label, total) {
+				return
+			}
 		}
 	}
-	return false
 }
 
 // weigher gives what a state adds towards the rule's Need, or the most that it could if that is not known.

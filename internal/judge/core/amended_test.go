@@ -1,11 +1,9 @@
 package core_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/testbed/truetime"
 )
 
@@ -20,7 +18,7 @@ func TestAChangeOfTheRulesDisturbsOnlyWhatItTouches(t *testing.T) {
 	// These seeds once showed rare faults.
 	for p := range truetime.AmendedPlays(count, 1222, 1767, 1827, 3789, 3907, 10096, 12292) {
 		err := p.Perform(t).Fault()
-		if err == nil || errors.Is(err, truetime.ErrPartlyInDoubt) {
+		if err == nil {
 			continue
 		}
 		kind, _, _ := strings.Cut(err.Error(), " at ")
@@ -36,10 +34,7 @@ func TestAChangeOfTheRulesDisturbsOnlyWhatItTouches(t *testing.T) {
 
 // Two members make up a sum for half a second. Then a change replaces one of them with another, which is late, and the sum holds on.
 func TestALateStretchIsViolatedUnderAllItsMembers(t *testing.T) {
-	bug := knownbug.Open(t, "late-stretch-under-other-members")
-	if err := truetime.DrawAmended(239).Perform(t).Fault(); errors.Is(err, truetime.ErrPartlyInDoubt) {
-		bug.Shows("%v", err)
-	} else if err != nil {
+	if err := truetime.DrawAmended(239).Perform(t).Fault(); err != nil {
 		t.Error(err)
 	}
 }

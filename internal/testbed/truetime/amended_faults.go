@@ -2,7 +2,6 @@ package truetime
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -276,7 +275,7 @@ func (p *Amended) faultOfLine(key string, line []*verdict.Verdict, instants []sn
 }
 
 // faultOfSpells holds a group's verdicts to true time, whichever members they name.
-func (p *Amended) faultOfSpells(instants []snapshot) (partly error) {
+func (p *Amended) faultOfSpells(instants []snapshot) error {
 	if !p.wide() {
 		return nil
 	}
@@ -292,8 +291,6 @@ func (p *Amended) faultOfSpells(instants []snapshot) (partly error) {
 			switch {
 			case violated && is[verdict.Clear]:
 				return fmt.Errorf("false clear of a group at %d", now.at)
-			case violated && !is[verdict.Violated] && p.lateUnderOthers(key, spell):
-				partly = ErrPartlyInDoubt
 			case violated && !is[verdict.Violated]:
 				return fmt.Errorf("a group's violation is only a doubt at %d", now.at)
 			case is[verdict.Violated] && (!f.holds || spell.Width() < p.lasts-2*actorSlot):
@@ -301,15 +298,5 @@ func (p *Amended) faultOfSpells(instants []snapshot) (partly error) {
 			}
 		}
 	}
-	return partly
-}
-
-// ErrPartlyInDoubt is the fault of a stretch that has a late verdict, but only for some of the sets of members that it lasted through.
-var ErrPartlyInDoubt = errors.New("part of a late stretch is only a doubt")
-
-// lateUnderOthers reports whether a stretch has a late verdict for another set of members.
-func (p *Amended) lateUnderOthers(key string, spell event.Range) bool {
-	return p.lasts > 0 && slices.ContainsFunc(p.Verdicts, func(v *verdict.Verdict) bool {
-		return v.Status == verdict.Violated && past.Late(v) && past.Extent(v).Meets(periodOf(spell)) && keyOf(v.Processes) != key
-	})
+	return nil
 }

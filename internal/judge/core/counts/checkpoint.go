@@ -12,6 +12,7 @@ func (r *rule) Visit(c *serial.Codec) {
 	if c.Since(serial.Seventh) {
 		r.visitLineups(c)
 		r.roll.visit(c)
+		r.unsettled.visit(c)
 	}
 	for m := range r.members {
 		serial.Ints(c, &r.members[m].watermark, (*int64)(&r.members[m].currentAt))

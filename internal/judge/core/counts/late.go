@@ -26,6 +26,8 @@ type arrears struct {
 	opened int
 	since  time.Duration
 	record record
+	// unsettled adds to the record what the main pass has left in doubt.
+	unsettled unsettled
 }
 
 type debt struct {

@@ -60,6 +60,9 @@ func (r *rule) note(p *pass, verdicts []verdict.Verdict) {
 
 // noteOwn takes a verdict of the main pass.
 func (r *rule) noteOwn(v *verdict.Verdict) {
+	if r.For > 0 {
+		r.unsettled.note(v)
+	}
 	all := &r.record
 	if last := all.find(all.standing); last != nil {
 		last.Hi = max(last.Hi, v.From)
@@ -84,10 +87,11 @@ func (r *rule) noteOwn(v *verdict.Verdict) {
 
 // noteLate takes a late violation, and whether a later proof of it would be no news.
 func (r *rule) noteLate(v *verdict.Verdict, final bool) {
-	if v.Folded {
+	own := publishedOf(v, final)
+	if v.Folded || v.Extends() && r.record.find(own.cited) == nil {
+		// An extension reports no witness, so the main pass may yet do that.
 		return
 	}
-	own := publishedOf(v, final)
 	if known := r.record.find(own.cited); known.covers(v) {
 		if message := known.extend(own.Range); !v.Extends() {
 			v.Message = message

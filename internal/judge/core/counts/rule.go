@@ -175,6 +175,7 @@ func (r *rule) release(before int64) {
 	}
 	r.released, r.lineups = before, r.lineupsFrom(before)
 	r.record.expire(before)
+	r.unsettled.expire(before)
 	for m := range r.Everyone {
 		if left, gone := r.left(m); gone && left < before && !r.named(m) {
 			r.Release(m)

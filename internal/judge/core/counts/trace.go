@@ -61,3 +61,31 @@ func (r *rule) presence(seats []int32) iter.Seq2[int32, event.Range] {
 		}
 	}
 }
+
+// CutOff implements timeline.Group.
+func (c *court) CutOff(label int64) bool {
+	r, v, lacking, cut := c.rule, &c.view, c.rule.need, false
+	for _, m := range c.seats {
+		track := r.Members[m].Track
+		at := min(label, track.Reached())
+		if r.Marks[m].Begin > at || !r.belongs(m, label, label) {
+			continue
+		}
+		c.Reader.View(track, r.Members[m].Slot, at, at+1, v)
+		spell := v.At(at)
+		_, known := v.State(spell)
+		stopped := track.Reached() <= label+c.pass.reach
+		if !known && spell > 0 && stopped {
+			// The gap after its final event is the trace's end.
+			spell--
+			_, known = v.State(spell)
+			known = known && c.Reader.Unfinished(track, v.First+int64(spell))
+		}
+		if known {
+			weight, _ := r.weigh(c.worker, v, spell)
+			lacking -= min(weight, lacking)
+			cut = cut || weight > 0 && stopped && c.Reader.Unfinished(track, v.First+int64(spell))
+		}
+	}
+	return cut && lacking == 0
+}

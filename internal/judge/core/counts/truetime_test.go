@@ -2,13 +2,10 @@ package counts_test
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
@@ -88,14 +85,9 @@ func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 // Some members may have been alone for a few milliseconds, as others joined or left. That is less than the rule's `for`.
 func TestAChangeOfMembersMakesNoStretchLong(t *testing.T) {
 	for _, seed := range []uint64{400051353, 400060815, 400071504} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			bug := knownbug.Open(t, "turnover-lengthens-stretch")
-			if err := truetime.DrawTight(seed).Perform(t).Fault(); err != nil && strings.HasPrefix(err.Error(), "false alarm") {
-				bug.Shows("%v", err)
-			} else if err != nil {
-				t.Error(err)
-			}
-		})
+		if err := truetime.DrawTight(seed).Perform(t).Fault(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
 

@@ -216,9 +216,11 @@ func (k *tip[W]) mayHaveLasted(t *Turn, c Court[W], reached int64) bool {
 			s.excuse = doubted
 		}
 		return byBounds && lacks <= byReadings
+	case t.Terms.Form == All && byLabels && k.chain.slack > 0:
+		return !k.confined(t, c, reached, need)
 	case t.Terms.Form == Count, len(s.starts) == mostStarts:
 		return byLabels
-	case t.Terms.Form == All && (!byLabels || k.chain.slack > 0), t.Terms.Form == Pair && k.renamed:
+	case t.Terms.Form == All && !byLabels, t.Terms.Form == Pair && k.renamed:
 		// At a change of members, the stretch may begin or end elsewhere than its witnesses' intervals do.
 		return byLabels
 	}

@@ -45,6 +45,7 @@ func (g *lasting[W]) cite(t *Turn, c Court[W], s *stretch, f *Finding[W], interv
 	case f.Known:
 		// Known time may have been published as clear, so a late verdict is dated by the first witness that is not, and cites that.
 		s.partial = true
+		g.citeKnown(t, c, s, f, intervals)
 		return
 	case s.cites == relayed && e.layer == relayed:
 		g.keepUndecided(s, f)
@@ -58,6 +59,7 @@ func (g *lasting[W]) cite(t *Turn, c Court[W], s *stretch, f *Finding[W], interv
 		describe(t, c, t.Out.add(nil, verdict.Violated, f.From, 0), f, intervals)
 		e.verdict = t.Out.takeBack()
 	}
+	g.dropExtension(s)
 	i := g.newest(s)
 	if s.cites == relayed && i >= 0 {
 		e.from = g.pending[i].from
@@ -204,6 +206,9 @@ func (l *Line[W]) publish(t *Turn, c Court[W], e *entry[W]) bool {
 	by, known := s.outcome(t)
 	if known = known || e.fixed; !known && (len(l.lasting.pending) <= 2*mostPending || s.open && &l.lasting.pending[l.lasting.newest(s)] == e) {
 		return false
+	}
+	if e.needless(c) {
+		return true
 	}
 	if by == violated && e.layer == violated && !s.open && !s.proven && !t.Late && l.fold == nil && l.until[violated] > s.end {
 		// It lies within a stretch that goes on, and a reader takes the newest verdict of a name for the one that stands.

@@ -158,11 +158,11 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 		s.lengthen(f.due)
 		s.proven = s.proven || f.wait.Kind == trial.Proven && !f.Known
 	}
+	g.cite(t, c, s, f, intervals)
 	// The predicate's own line may have had too little of a Known witness to go by. After a break, it may have called that clear.
 	if next.fresh = !f.Known || f.From <= s.freshTo; next.fresh {
 		s.freshTo = max(s.freshTo, f.From+1)
 	}
-	g.cite(t, c, s, f, intervals)
 	g.keep(t, c, next)
 	return trial.Result{}
 }
@@ -349,8 +349,11 @@ func (g *lasting[W]) retire(t *Turn, c Court[W], k *tip[W]) {
 	}
 }
 
-// unfinished reports whether a witness ends only because a trace does.
+// unfinished reports whether a tip's stretch ends only because a trace does.
 func unfinished[W any](t *Turn, c Court[W], k *tip[W]) bool {
+	if t.Terms.Form == Count && k.stretch.from < t.Limit && t.Limit <= k.end+t.Reach && c.(Group[W]).CutOff(k.end) {
+		return true
+	}
 	t.Out.parts = c.Parts(&k.witness, t.Out.parts[:0])
 	return slices.ContainsFunc(t.Out.parts, func(p Part) bool {
 		end, _ := t.Judge.Reader.End(p.Track, p.Last)

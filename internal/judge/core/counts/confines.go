@@ -1,0 +1,79 @@
+package counts
+
+import (
+	"slices"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/rules"
+)
+
+// Confines implements timeline.Group. The rule fails while any member does, so each one's nearest failing spells confine a stretch.
+// A member that the witness leaves out counts only if it must have been yet to join, or must have left.
+func (c *court) Confines(w *witness, reached int64) (starts, ends []column.Point) {
+	r, reach := c.rule, max(c.pass.reach, 2*c.Trial.Epsilon)
+	from, to := w.from-reach, min(w.from+reach, reached)
+	if r.large(c.pass) || c.pass.late || to <= w.from {
+		// Such a witness may stand for others.
+		return nil, nil
+	}
+	var x column.Interval
+	for _, m := range c.seats {
+		if r.Marks[m].Begin >= to || !r.belongs(m, from, to-1) {
+			continue
+		}
+		track, v := r.Members[m].Track, &c.view
+		c.Reader.View(track, r.Members[m].Slot, from, to, v)
+		first, end := v.Between(from, to)
+		fails := func(spell int) bool {
+			_, known := v.State(spell)
+			return known && v.Classes[spell] == rules.Never && r.belongsThroughout(m, max(v.Starts[spell], from), min(v.Starts[spell+1], to))
+		}
+		// The spells before `before` precede the witness, and those from `after` on follow it.
+		before, after := first, end
+		i := slices.IndexFunc(w.cut, func(y run) bool { return y.member == m })
+		switch stay, belongs := r.stayAt(m, w.from); {
+		case i >= 0:
+			before, after = min(int(w.cut[i].spell-v.First), end), max(int(w.cut[i].last-v.First)+1, first)
+		case !belongs:
+			before = v.At(w.from)
+			after = before + 1
+		case stay.Lo >= from && stay.Hi > to && to == w.from+reach:
+			after = max(v.At(stay.Lo), first)
+		case stay.Lo < from && stay.Hi <= to:
+			before = min(v.At(stay.Hi), end)
+		}
+		for spell := before - 1; spell >= first; spell-- {
+			if fails(spell) {
+				c.Reader.Interval(track, v.First+int64(spell), &x)
+				starts = append(starts, x.Close)
+				break
+			}
+		}
+		for spell := after; spell < end; spell++ {
+			if fails(spell) {
+				c.Reader.Interval(track, v.First+int64(spell), &x)
+				ends = append(ends, x.Open)
+				break
+			}
+		}
+	}
+	if leaving, known := c.lastLeaving(w); known {
+		ends = append(ends, leaving.Close)
+	}
+	return starts, ends
+}
+
+// lastLeaving returns that of a witness's only member, if the witness is of its outlasting all the others. Any that leaves later has its own.
+func (c *court) lastLeaving(w *witness) (leaving column.Interval, known bool) {
+	if !w.outlasts {
+		return leaving, false
+	}
+	m := w.cut[0].member
+	for _, other := range c.seats {
+		if stay, belongs := c.rule.stayAt(other, w.from); belongs && other != m && stay.Hi == w.from+1 {
+			return leaving, false
+		}
+	}
+	stay, _ := c.rule.stayAt(m, w.from)
+	return c.rule.absence(c.worker, m, stay, false)
+}
