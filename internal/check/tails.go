@@ -147,7 +147,7 @@ func (t tails) hidesFromAll(r *rules.Rule, members []member) bool {
 			return true
 		}
 	}
-	if !r.Counts() {
+	if !r.Counts() || judged >= stop {
 		return false
 	}
 	known := func(change column.Change) float64 {

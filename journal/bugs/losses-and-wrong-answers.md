@@ -40,7 +40,7 @@ A limit needs two executions that leave the same evidence and need different ans
 | Fixed | stall-repeats-witness | The verdict at the end of the `gap` is marked, and counts only as time. |
 | Fixed | two-relays-repeat-witness | |
 | Fixed | clear-across-handover, return-ends-gap-early, late-witness-in-clear-time; a short `clear` inside a violation | [Holes between violations](../decisions/holes-between-violations.md) |
-| Open, more than was due | turnover-lengthens-stretch | It came with the new judge. |
+| Fixed | turnover-lengthens-stretch | It came with the new judge. |
 | Open, less than was known | early-seal-loses-mark | It came with the new judge. |
 | Open, in the bridge | old-clear-stands, upgrade-repeats-witness, change-date-moves, false-start-keeps-restore-mark | The bridge is the fifth release, and keeps its faults. |
 | A limit | old-clients-and-expiry | It lies in old clients. |

@@ -1,4 +1,4 @@
-# Open: a change of members makes a short stretch `possible`
+# Fixed: a change of members made a short stretch `possible`
 
 **Found by** [100,000 fresh tight stories](../measurements/fresh-seeds.md), in three: 400051353, 400060815 and 400071504. dd2160c0 fails the first two alike.
 
@@ -13,5 +13,11 @@ But those labels have used up the uncertainty already, and for mixed clocks the 
 | Add no reach to such a witness | A stretch may have only such witnesses, and would then be too short. That gives a false `clear`, which is worse. |
 | Measure it between the joining or leaving and the member's own events | Exact, but the timeline is not told of those events. Not built. |
 | Measure it by its member's own events alone, as `mayHaveLasted` does where members are fixed | By reading only. A stretch can begin when a member that fails the rule leaves, and end when one joins, and the witness cites neither event. So those events still need their clocks carried into the timeline, and into its checkpoint. |
+
+**Fix.** Nothing need be carried. The rule fails while any member does, so when such a stretch is about to be called long enough, the court is asked for each member's nearest failing states on both sides of the witness.
+If the clocks leave too little time between the end of one and the start of another, it is short. A member that the witness leaves out counts only if it must have been yet to join, or must have left.
+The leaving of a last member is such an end too. That mended the first seed alone until the question was also asked where a group ends, before the findings are a reach past the witness.
+
+A group of over 64 and a late pass still go by labels, since their witnesses stand for others.
 
 **Test.** `TestAChangeOfMembersMakesNoStretchLong`.
