@@ -86,7 +86,8 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 		// Whatever it finds is proven if it can be.
 		levels = levels[1:]
 	}
-	owes := p.late && p.owes(f.From)
+	skipped := c.Turn.Skipped.Lo <= f.From && f.From < c.Turn.Skipped.Hi
+	owes := p.late && p.owes(f.From) || skipped
 	if p.late && !owes && !c.rule.Lasts {
 		return trial.Result{}, nil
 	}
@@ -102,7 +103,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 		}
 		var choice []*item
 		var result trial.Result
-		if w.known = true; !owes || !c.passedOver(f.From) {
+		if w.known = true; !owes || !skipped && !c.passedOver(f.From) {
 			choice, result = c.seek(&s, c.withoutOwed(items, f.From), c.need(f), f)
 		}
 		if choice == nil && owes {

@@ -83,7 +83,7 @@ func (r *rule) owe(m int32, from, to int64) {
 	var v column.View
 	r.Env.Reader().View(r.Members[m].Track, r.Members[m].Slot, to-1, to, &v)
 	if last := v.At(to - 1); v.Classes[last] == rules.Never && (r.Counts() || r.belongs(m, to-1, to-1) || to > r.members[m].lacked.Hi+r.mostReach()) {
-		to = min(to, v.Starts[last]+r.mostReach())
+		to = min(to, max(v.Starts[last]+r.mostReach(), r.skippedUntil(m)))
 	}
 	if from >= to {
 		return
@@ -94,6 +94,31 @@ func (r *rule) owe(m int32, from, to int64) {
 	} else {
 		r.debts = append(r.debts, debt{event.Range{Lo: from, Hi: to}, m, r.Env.Now()})
 	}
+}
+
+// A group has no spans before its listed members have begun. If a change takes out one that has not, the main pass starts from there.
+// That member may still report that it had, so the late passes publish the spans of that time.
+
+// skippedUntil returns the end of that time if a member is such a one, or else Dawn.
+func (r *rule) skippedUntil(m int32) int64 {
+	if member := &r.Members[m]; member.ListedSince() == column.Dawn && len(member.Away) > 0 && member.Away[0].Unlisted {
+		return min(member.Away[0].Lo, r.begin)
+	}
+	return column.Dawn
+}
+
+// skipped returns the part of that time which a pass has taken on.
+func (r *rule) skipped(p *pass) (time event.Range) {
+	if !p.late || p.span.Lo >= r.begin {
+		return time
+	}
+	time = event.Range{Lo: p.span.Lo, Hi: column.Dawn}
+	for m := range r.Everyone {
+		if r.Members[m].ListedSince() == column.Dawn {
+			time = event.Range{Lo: max(time.Lo, r.Marks[m].Begin), Hi: max(time.Hi, min(r.skippedUntil(m), p.span.Hi))}
+		}
+	}
+	return time
 }
 
 func (p *pass) owe(m int32, owed event.Range) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // A relay's events may refute any of a stretch's witnesses, and leave no stretch, a shorter one or several.
@@ -89,6 +90,7 @@ func (l *Line[W]) runLateStretches(t *Turn, c Court[W], late *lateLine[W], ready
 		late.stretches.Reset(ready[0].From)
 	}
 	turn := *t
+	turn.Skipped = event.Range{}
 	turn.Predicate, turn.Late, turn.retries, turn.Reach = late.predicate, true, true, late.reach
 	turn.Limit, turn.Rest, turn.Searched, turn.Owes, turn.Paused = column.Dusk, column.Dusk, column.Dawn, false, false
 	switch {
