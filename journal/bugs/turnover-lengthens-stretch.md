@@ -18,6 +18,7 @@ But those labels have used up the uncertainty already, and for mixed clocks the 
 If the clocks leave too little time between the end of one and the start of another, it is short. A member that the witness leaves out counts only if it must have been yet to join, or must have left.
 The leaving of a last member is such an end too. That mended the first seed alone until the question was also asked where a group ends, before the findings are a reach past the witness.
 
-A group of over 64 and a late pass still go by labels, since their witnesses stand for others.
+30,000 fresh stories then showed five more. In three, a group's first member had begun the stretch alone, which now counts as its start. Two were of large groups, which had been left out.
+A late pass still goes by labels, and so does a witness that leaves out members of a group of over 64, since those stand for others.
 
 **Test.** `TestAChangeOfMembersMakesNoStretchLong`.

@@ -1,6 +1,7 @@
 package counts
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
@@ -12,11 +13,16 @@ import (
 func (c *court) Confines(w *witness, reached int64) (starts, ends []column.Point) {
 	r, reach := c.rule, max(c.pass.reach, 2*c.Trial.Epsilon)
 	from, to := w.from-reach, min(w.from+reach, reached)
-	if r.large(c.pass) || c.pass.late || to <= w.from {
+	if r.large(c.pass) && w.until == w.from || c.pass.late || to <= w.from {
 		// Such a witness may stand for others.
 		return nil, nil
 	}
 	var x column.Interval
+	runs := make(map[int32]run, len(w.cut))
+	for _, y := range w.cut {
+		runs[y.member] = y
+	}
+	c.Work.Hits += testHits * len(c.seats)
 	for _, m := range c.seats {
 		if r.Marks[m].Begin >= to || !r.belongs(m, from, to-1) {
 			continue
@@ -30,10 +36,10 @@ func (c *court) Confines(w *witness, reached int64) (starts, ends []column.Point
 		}
 		// The spells before `before` precede the witness, and those from `after` on follow it.
 		before, after := first, end
-		i := slices.IndexFunc(w.cut, func(y run) bool { return y.member == m })
+		y, cited := runs[m]
 		switch stay, belongs := r.stayAt(m, w.from); {
-		case i >= 0:
-			before, after = min(int(w.cut[i].spell-v.First), end), max(int(w.cut[i].last-v.First)+1, first)
+		case cited:
+			before, after = min(int(y.spell-v.First), end), max(int(y.last-v.First)+1, first)
 		case !belongs:
 			before = v.At(w.from)
 			after = before + 1
@@ -60,7 +66,12 @@ func (c *court) Confines(w *witness, reached int64) (starts, ends []column.Point
 	if leaving, known := c.lastLeaving(w); known {
 		ends = append(ends, leaving.Close)
 	}
-	return starts, ends
+	// Each is tested against each, so only the nearest are kept.
+	const most = 8
+	for _, points := range [][]column.Point{starts, ends} {
+		slices.SortStableFunc(points, func(a, b column.Point) int { return cmp.Compare(a.Label(), b.Label()) })
+	}
+	return starts[max(len(starts)-most, 0):], ends[:min(len(ends), most)]
 }
 
 // lastLeaving returns that of a witness's only member, if the witness is of its outlasting all the others. Any that leaves later has its own.

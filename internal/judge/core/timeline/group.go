@@ -23,6 +23,11 @@ type Group[W any] interface {
 // Near a joining or leaving its labels do not show that, since they have used up the clocks' uncertainty already.
 func (k *tip[W]) confined(t *Turn, c Court[W], reached, need int64) bool {
 	starts, ends := c.(Group[W]).Confines(&k.witness, reached)
+	s := k.stretch
+	if t.Out.parts = c.Parts(&k.witness, t.Out.parts[:0]); len(t.Out.parts) == 1 && k.chain.from == s.from && len(s.starts) == 1 && len(s.starts[0].points) == 1 {
+		// One member has begun it alone, perhaps by joining. Any other that did so sooner has a witness too.
+		starts = append(starts, s.starts[0].points[0])
+	}
 	return !(&start{points: starts}).mayPrecede(t, ends, need)
 }
 
