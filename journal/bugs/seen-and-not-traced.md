@@ -6,14 +6,8 @@ Each came from an independent test or from reading, while the sixth release's bu
 
 | What | Evidence |
 |---|---|
-| A late witness overlaps 1 ms of `clear`; a verdict comes behind a frontier. | Seed 1065 of `TestEachNameHasAnOrderAndNothingContradictsClear`, and 1246 of `TestNoVerdictComesBehindAFrontier`. Not tried on the sixth release. |
-| Reported violations also lie inside `clear` spans, while two shards are cut apart on starved cores. | 167 in one run of an outside checker, where the sixth release had 1. A lighter run had none. |
 | Good clocks get needless `skew` on starved cores, after a power cut and as a sender starts, which can hide a violation. | Two hidden in one run with 320 senders |
-| A count's witness that outlasts a member's `gap` is published again, marked as still standing. | 1 of 129. Totals and alerts count it once. Without it, the newest verdict would be that `gap`. |
 | A false stamp from the Go SDK can be believed in another shard's part of a walk. | Read |
-| `check` calls a count's stretch `clear` if a cut stream ends it short of its `for` just as another holder closes. | One generated trace |
-| A plain `all` rule's time has no verdict if a listed member is unlisted before its late first events come. | One story |
-| A pair gets no `ended` for a dropped name that has closed or died, until `max_silence`. Its alert does resolve. | Repeats |
 | The third release's Python client drops its unsaved events after an expired resend. | Repeats |
 | A sum's violation came twice in an upgrade. | 1 of 46 stories, and not when that was run again |
 
