@@ -142,7 +142,7 @@ type Turn struct {
 	// It has spans only in the part that was Skipped, which has none yet.
 	Late    bool
 	Skipped event.Range
-	Now  time.Duration
+	Now     time.Duration
 	// A run yields once the Meter has advanced by the Allowance, unless that is 0, and keeps the rest of its findings.
 	Meter     Meter
 	Allowance int64
