@@ -86,8 +86,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 		// Whatever it finds is proven if it can be.
 		levels = levels[1:]
 	}
-	skipped := c.Turn.Skipped.Lo <= f.From && f.From < c.Turn.Skipped.Hi
-	owes := p.late && p.owes(f.From) || skipped
+	owes := c.owes(f.From)
 	if p.late && !owes && !c.rule.Lasts {
 		return trial.Result{}, nil
 	}
@@ -103,7 +102,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 		}
 		var choice []*item
 		var result trial.Result
-		if w.known = true; !owes || !skipped && !c.passedOver(f.From) {
+		if w.known = true; !owes || !c.passedOver(f.From) {
 			choice, result = c.seek(&s, c.withoutOwed(items, f.From), c.need(f), f)
 		}
 		if choice == nil && owes {
@@ -191,9 +190,18 @@ func (c *court) overlooked(m int32, label int64) bool {
 	return kernel.Within(c.pass.members[m].owed, label) && !c.rule.Members[m].NamingAt(label).Listed
 }
 
-// passedOver reports whether the main pass of a plain `all` rule could have no witness at a label, for want of a member that is owed.
+// owes reports whether a late pass may find a witness at a label that the main pass could not.
+func (c *court) owes(label int64) bool {
+	return c.pass.late && (c.pass.owes(label) || c.skips(label))
+}
+
+func (c *court) skips(label int64) bool {
+	return c.Turn.Skipped.Lo <= label && label < c.Turn.Skipped.Hi
+}
+
+// passedOver reports whether the main pass could have no witness at a label: it skipped that, or a plain `all` rule lacked a member that is owed.
 func (c *court) passedOver(label int64) bool {
-	return slices.ContainsFunc(c.seats, func(m int32) bool {
+	return c.skips(label) || slices.ContainsFunc(c.seats, func(m int32) bool {
 		lacked := c.rule.members[m].lacked
 		return lacked.Lo <= label && label < lacked.Hi && kernel.Within(c.pass.members[m].owed, label)
 	})

@@ -207,15 +207,21 @@ func (l *Line[W]) publish(t *Turn, c Court[W], e *entry[W]) bool {
 	if known = known || e.fixed; !known && (len(l.lasting.pending) <= 2*mostPending || s.open && &l.lasting.pending[l.lasting.newest(s)] == e) {
 		return false
 	}
-	if e.needless(c) {
-		return true
+	if !e.needless(c) {
+		l.publishAs(t, c, e, by)
 	}
+	return true
+}
+
+// publishAs publishes the entry of a stretch whose outcome is a layer.
+func (l *Line[W]) publishAs(t *Turn, c Court[W], e *entry[W], by layer) {
+	s := e.stretch
 	if by == violated && e.layer == violated && !s.open && !s.proven && !t.Late && l.fold == nil && l.until[violated] > s.end {
 		// It lies within a stretch that goes on, and a reader takes the newest verdict of a name for the one that stands.
 		own, v := l.predicate(t.Predicate), t.Out.add(nil, verdict.Violated, 0, 0)
 		*v = *s.complete(t, e.verdict, e.from)
 		v.Predicate, v.Until = Named(t.Terms.Via(own.Rule, withinAnother), own.Processes, own.Epsilon), s.end
-		return true
+		return
 	}
 	if by == violated {
 		l.showCarried(t, s, e.from)
@@ -243,7 +249,6 @@ func (l *Line[W]) publish(t *Turn, c Court[W], e *entry[W]) bool {
 	l.cover(t, by, message, e.from, s.end)
 	s.shown, s.since, s.unshown, s.deadline = by, e.from, false, 0
 	l.holdUndecided(t, c, e)
-	return true
 }
 
 // showCarried doubts the time for which a violation went on under a new name, before any witness of that did.
