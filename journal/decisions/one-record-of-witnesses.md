@@ -9,7 +9,7 @@ A design review ran the oracle with no excuse for late names, and found 112 repe
 | Keep each witness until one of its spells has ended before all time that can be judged again | Not built. It is exact, but needs every cited spell, which is thousands for a large group, and reads pages back to prune. |
 | **Record every witness by a hash, and choose only what to forget** | Chosen. |
 
-The record keeps the newest 64 witnesses, 64 more that are late, and 64 more that cite a member whose time has yet to be judged again. Only such a member can bring an old witness back, so a storm during its silence pushes out nothing that matters.
+The record keeps the newest 64 witnesses, 64 more that are late, and 64 more that cite a member, and began in time of its own that has yet to be judged again. Only those can come back, so a storm during its silence, [or after it](../bugs/flood-hides-owed-witness.md), pushes out nothing that matters.
 Every verdict of every pass goes through it. One whose witness is there, and no less certain, becomes an extension.
 
 Pairs need no record: each window is searched once, and a rule that changes ends its predicates. The handover's fence keeps its own, since it must be built from verdicts that an earlier release saved.

@@ -1,11 +1,14 @@
 package counts
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
 
@@ -24,15 +27,17 @@ type published struct {
 	event.Range
 	// cited is a hash of its intervals, and names has a bit for each of their processes.
 	cited, names uint64
-	proven       bool
+	// began is when those intervals first held together, which may be before its verdict's date.
+	began  int64
+	proven bool
 	// resumes says that the main pass may take it up again. After a skew window or a change of members it reports it anew.
 	resumes bool
 	// late says that its newest verdict is.
 	late bool
 }
 
-// The record keeps so many of the newest witnesses. It keeps as many again that are late, and as many that cite a member
-// whose time has yet to be judged again, however many others follow. So it does not grow in a storm or a silence.
+// The record keeps so many of the newest witnesses. It keeps as many again that are late, and as many that began in
+// time of a member's which has yet to be judged again, however many others follow. So it does not grow in a storm or a silence.
 const mostPublished = 64
 
 // note takes a pass's new verdicts.
@@ -106,7 +111,7 @@ func (r *rule) noteLate(v *verdict.Verdict, final bool) {
 }
 
 func publishedOf(v *verdict.Verdict, proven bool) published {
-	own := published{Range: event.Range{Lo: v.From, Hi: max(v.From, v.Until)}, proven: proven}
+	own := published{Range: event.Range{Lo: v.From, Hi: max(v.From, v.Until)}, began: past.Began(v), proven: proven}
 	for i := range v.Intervals {
 		x := &v.Intervals[i]
 		name := hashOf(x.Process)
@@ -149,11 +154,22 @@ func (r *rule) keep(own published) {
 	if n := len(all.witnesses); n == before || n%(mostPublished/2) != 0 || n <= mostPublished {
 		return
 	}
+	// By the bits of names, a witness that began up to there may be found again.
 	var owing uint64
+	var owedTo [64]int64
 	for _, m := range r.roll.seats {
-		if r.mayBeJudgedAgain(m) {
-			owing |= 1 << (hashOf(r.Members[m].Track.Name) % 64)
+		if to := r.judgedAgainTo(m); to > column.Dawn {
+			bit := hashOf(r.Members[m].Track.Name) % 64
+			owing, owedTo[bit] = owing|1<<bit, max(owedTo[bit], to+r.margin()+r.mostReach())
 		}
+	}
+	mayReturn := func(w *published) bool {
+		for names := w.names & owing; names != 0; names &= names - 1 {
+			if w.began <= owedTo[bits.TrailingZeros64(names)] {
+				return true
+			}
+		}
+		return false
 	}
 	first, late, owed := len(all.witnesses), 0, 0
 	for age, w := range slices.Backward(all.witnesses) {
@@ -161,7 +177,7 @@ func (r *rule) keep(own published) {
 		case len(all.witnesses)-age <= mostPublished:
 		case w.late && late < mostPublished:
 			late++
-		case !w.late && w.names&owing != 0 && owed < mostPublished:
+		case !w.late && owed < mostPublished && mayReturn(&w):
 			owed++
 		default:
 			continue
@@ -177,11 +193,23 @@ func (all *record) expire(before int64) {
 	all.witnesses = slices.DeleteFunc(all.witnesses, func(w published) bool { return !w.resumes && w.Hi < before && w.cited != all.standing })
 }
 
-// mayBeJudgedAgain reports whether the main pass has gone beyond a member's events, or a late pass has yet to pay for that.
-func (r *rule) mayBeJudgedAgain(m int32) bool {
-	return r.Marks[m].New < r.main.front.New || len(r.main.members[m].owed) > 0 ||
-		slices.ContainsFunc(r.debts, func(d debt) bool { return d.member == m }) ||
-		slices.ContainsFunc(r.late, func(p *pass) bool { return len(p.members[m].owed) > 0 })
+// judgedAgainTo returns how far the main pass has gone beyond a member's events, unless late passes have paid for that. It is then Dawn.
+func (r *rule) judgedAgainTo(m int32) int64 {
+	if r.Marks[m].New < r.main.front.New {
+		return r.main.front.New
+	}
+	to := int64(column.Dawn)
+	for _, d := range r.debts {
+		if d.member == m {
+			to = max(to, d.Hi)
+		}
+	}
+	for _, p := range append([]*pass{r.main}, r.late...) {
+		for _, owed := range p.members[m].owed {
+			to = max(to, owed.Hi)
+		}
+	}
+	return to
 }
 
 // fellSilent reports whether the main pass has gone on without some member from a label.
@@ -214,6 +242,7 @@ func (all *record) visit(c *serial.Codec) {
 		c.Bools(&w.proven, &w.resumes, &w.late)
 		if c.Since(serial.Seventh) {
 			serial.Ints(c, &w.names)
+			serial.Ints(c, &w.began)
 		}
 	}
 	if serial.Slice(c, &all.witnesses, visit); c.Since(serial.Seventh) {
