@@ -3,20 +3,45 @@ package varint
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
-// Put is binary.AppendUvarint with no branch on the length, for numbers whose size is
-// hard to predict. It may overwrite seven bytes of b's capacity beyond the result.
-func Put(b []byte, x uint64) []byte {
-	if x >= 1<<56 {
-		return binary.AppendUvarint(b, x)
+// Put is AppendUints with no branch on the lengths, for numbers whose size is hard to predict.
+// It may overwrite seven bytes of b's capacity beyond the result. One call for several costs much less than one for each.
+func Put(b []byte, xs ...uint64) []byte {
+	n := len(b)
+	b = slices.Grow(b, len(xs)*binary.MaxVarintLen64)
+	b = b[:cap(b)]
+	for _, x := range xs {
+		if x >= 1<<56 {
+			n += binary.PutUvarint(b[n:], x)
+			continue
+		}
+		s := &sizes[bits.Len64(x|1)&63]
+		// Each step moves the upper half of every field up, which leaves a bit free after each seven.
+		x += x &^ 0x0fffffff * 15
+		x += x & 0x0fffc0000fffc000 * 3
+		x += x & 0x3f803f803f803f80
+		binary.LittleEndian.PutUint64(b[n:n+8], x|s.continued)
+		n += s.bytes
 	}
-	extra := uint(bits.Len64(x|1)-1) / 7
-	x = x&0x000000000fffffff | x<<4&0x0fffffff00000000
-	x = x&0x00003fff00003fff | x<<2&0x3fff00003fff0000
-	x = x&0x007f007f007f007f | x<<1&0x7f007f007f007f00
-	return binary.LittleEndian.AppendUint64(b, x|0x8080808080808080&(1<<(8*extra)-1))[:len(b)+int(extra)+1]
+	return b[:n]
 }
 
+// sizes describes the varint of a number with so many bits.
+var sizes = func() (all [64]struct {
+	bytes     int
+	continued uint64
+}) {
+	for i := range all {
+		all[i].bytes = (i + 6) / 7
+		all[i].continued = 0x8080808080808080 & (1<<(8*max(all[i].bytes-1, 0)) - 1)
+	}
+	return all
+}()
+
+// Zigzag returns the bits of a signed number's varint.
+func Zigzag(x int64) uint64 { return uint64(x<<1 ^ x>>63) }
+
 // PutInt is Put for binary.AppendVarint.
-func PutInt(b []byte, x int64) []byte { return Put(b, uint64(x<<1^x>>63)) }
+func PutInt(b []byte, x int64) []byte { return Put(b, Zigzag(x)) }

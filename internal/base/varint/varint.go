@@ -92,10 +92,7 @@ func (r *Reader) Uint() uint64 {
 		word := binary.LittleEndian.Uint64(r.b[at : at+8])
 		if ends := ^word & 0x8080808080808080; ends != 0 {
 			r.at = at + bits.TrailingZeros64(ends)/8 + 1
-			x := word & (ends ^ (ends - 1)) & 0x7f7f7f7f7f7f7f7f
-			x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
-			x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
-			return x&0x000000000fffffff | x&0x0fffffff00000000>>4
+			return gather(word, ends)
 		}
 	}
 	x, n := binary.Uvarint(r.b[r.at:])
@@ -105,6 +102,32 @@ func (r *Reader) Uint() uint64 {
 	}
 	r.at += n
 	return x
+}
+
+// Uints fills a list with varints, for less than a call of Uint for each.
+func (r *Reader) Uints(xs []uint64) {
+	b, at := r.b, r.at
+	for i := range xs {
+		if at+8 <= len(b) {
+			word := binary.LittleEndian.Uint64(b[at : at+8])
+			if ends := ^word & 0x8080808080808080; ends != 0 {
+				xs[i], at = gather(word, ends), at+bits.TrailingZeros64(ends)/8+1
+				continue
+			}
+		}
+		r.at = at
+		xs[i] = r.Uint()
+		b, at = r.b, r.at
+	}
+	r.at = at
+}
+
+// gather returns the varint that begins a word, given the top bits that are not set in that.
+func gather(word, ends uint64) uint64 {
+	x := word & (ends ^ (ends - 1)) & 0x7f7f7f7f7f7f7f7f
+	x -= x & 0x7f007f007f007f00 >> 1
+	x -= x & 0x3fff00003fff0000 >> 2 * 3
+	return uint64(uint32(x)) | x>>32<<28
 }
 
 // Int reads a signed varint.

@@ -42,8 +42,8 @@ var (
 	shardsKey         = []byte(`","shards":`)
 	errorPrefix       = []byte(`{"code":"`)
 	// cursorKey first occurs at the top level: in a text its quotes would be
-	// escaped, and cited states come after it.
-	cursorKey = []byte(`"cursor":"`)
+	// escaped, and cited states come after it. A search is quickest for a first letter that is rare.
+	cursorKey = []byte(`ursor":"`)
 )
 
 // Query selects verdicts. The zero value is all violated and uncertain ones

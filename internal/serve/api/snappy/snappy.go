@@ -3,8 +3,11 @@ package snappy
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
+	"sort"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -24,79 +27,91 @@ const (
 // A copy takes three bytes, and makes the next literal need a tag. A literal of up to shortLiteral is moved in one piece.
 const leastCopy, shortLiteral = 5, 16
 
+// A block's marks must leave no more than a third of it, beside about a line, since the first has nothing to copy.
+const unrepeated = 512
+
+// encoder has room beyond any 16-bit offset, so that its loop needs no checks of bounds.
+type encoder struct {
+	block, out [blockSize + longestCopy]byte
+	// last has the offset of each kind's newest mark.
+	last [math.MaxUint8 + 1]uint16
+}
+
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
+
 // Append appends a whole stream. Any marks give the same text back, and good ones give it sooner.
 func Append(to, text []byte, marks []jsonl.Mark) []byte {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
 	to = append(to, streamStart...)
 	for start := 0; start < len(text); start += blockSize {
-		block := text[start:min(start+blockSize, len(text))]
-		to = slices.Grow(to, chunkHead+s2.MaxEncodedLen(len(block))+len(block)/2+2*shortLiteral)
-		chunk, own := to[len(to):cap(to)], 0
-		for own < len(marks) && int(marks[own].At) < start+len(block) {
-			own++
-		}
-		size := copyAtMarks(chunk[chunkHead:], block, marks[:own], start)
-		if marks = marks[own:]; size > unrepeated+len(block)/3 {
+		block, head := text[start:min(start+blockSize, len(text))], len(to)
+		own := sort.Search(len(marks), func(i int) bool { return int(marks[i].At) >= start+len(block) })
+		to = append(to, make([]byte, chunkHead)...)
+		size, written := e.copyAtMarks(block, marks[:own])
+		if marks = marks[own:]; size+len(block)-written <= unrepeated+len(block)/3 {
+			to = appendLiteral(append(binary.AppendUvarint(to, uint64(len(block))), e.out[:size]...), block[written:])
+		} else {
 			// Most of it is in long states or lists of names, which have no marks.
-			size = len(s2.EncodeSnappy(chunk[chunkHead:], block))
+			to = slices.Grow(to, s2.MaxEncodedLen(len(block)))
+			to = to[:len(to)+len(s2.EncodeSnappy(to[len(to):cap(to)], block))]
 		}
-		binary.LittleEndian.PutUint32(chunk, uint32(size+4)<<8)
-		binary.LittleEndian.PutUint32(chunk[4:], bits.RotateLeft32(varint.Sum(0, block), -15)+sumDelta)
-		to = to[:len(to)+chunkHead+size]
+		binary.LittleEndian.PutUint32(to[head:], uint32(len(to)-head-4)<<8)
+		binary.LittleEndian.PutUint32(to[head+4:], bits.RotateLeft32(varint.Sum(0, block), -15)+sumDelta)
 	}
 	return to
 }
 
-// unrepeated is about a line, since a block's first has nothing to copy.
-const unrepeated = 512
-
-// copyAtMarks writes the block that begins at an offset of the marked text, and returns its size. It looks
-// only at the marks, and copies for as long as the text goes on as it did at the last of the same kind.
-func copyAtMarks(out, block []byte, marks []jsonl.Mark, offset int) (size int) {
-	size = binary.PutUvarint(out, uint64(len(block)))
-	// last is one more than each kind's offset. The block from written on is not in out.
-	var last [jsonl.MarkKinds]int32
-	written, limit := 0, len(block)-longestCopy
+// copyAtMarks fills out with the start of a block, and says how much of each that is. It looks only
+// at the marks, and copies for as long as the text goes on as it did at the last of the same kind.
+func (e *encoder) copyAtMarks(block []byte, marks []jsonl.Mark) (size, written int) {
+	copy(e.block[:], block)
+	clear(e.last[:jsonl.MarkKinds])
+	limit := len(block) - longestCopy
 	for _, m := range marks {
-		at := int(m.At) - offset
-		from := int(last[m.Kind]) - 1
-		if last[m.Kind] = int32(at + 1); from < 0 || from >= at {
-			continue
-		}
+		// Blocks begin at multiples of their size.
+		mark := int(uint16(m.At))
+		back := mark - int(e.last[m.Kind])
+		e.last[m.Kind] = uint16(mark)
 		// The last copy may have run past the mark, and ended where this kind differs from others.
-		passed := max(written-at, 0)
-		from, at = from+passed, at+passed
-		for same := longestCopy; same == longestCopy && at <= limit; from, at = from+same, at+same {
-			if same = commonPrefix((*[longestCopy]byte)(block[from:]), (*[longestCopy]byte)(block[at:])); same < leastCopy {
+		for at := max(mark, written); back > 0 && at <= limit; at = written {
+			same := commonPrefix((*[longestCopy]byte)(e.block[uint16(at-back):]), (*[longestCopy]byte)(e.block[uint16(at):]))
+			if same < leastCopy {
 				break
 			}
-			if n := at - written; n <= shortLiteral {
-				out[size], *(*[shortLiteral]byte)(out[size+1:]) = byte(n-1)<<2, [shortLiteral]byte(block[written:])
-				size += n + min(n, 1)
-			} else {
-				size += putLiteral(out[size:], block[written:at])
+			n := at - written
+			if size+n > blockSize/2 {
+				return size, written
 			}
-			binary.LittleEndian.PutUint32(out[size:], uint32(at-from)<<8|uint32(same-1)<<2|copyTag)
-			size, written = size+3, at+same
+			if n <= shortLiteral {
+				out := (*[1 + shortLiteral]byte)(e.out[uint16(size):])
+				out[0], *(*[shortLiteral]byte)(out[1:]) = byte(n-1)<<2, [shortLiteral]byte(e.block[uint16(written):])
+				size += n - int(-int64(n)>>63) // An empty one has no tag.
+			} else {
+				size = len(appendLiteral(e.out[:size], e.block[written:at]))
+			}
+			binary.LittleEndian.PutUint32(e.out[uint16(size):], uint32(back<<8|(same-1)<<2|copyTag))
+			if size, written = size+3, at+same; same < longestCopy {
+				break
+			}
 		}
 	}
-	return size + putLiteral(out[size:], block[written:])
+	return size, written
 }
 
 // commonPrefix counts the bytes that both begin with.
 func commonPrefix(a, b *[longestCopy]byte) int {
 	for n := 0; n <= longestCopy-8; n += 8 {
 		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {
-			return n + bits.TrailingZeros64(differ)/8
+			return n + bits.TrailingZeros64(differ)>>3
 		}
 	}
 	return longestCopy
 }
 
-func putLiteral(out, text []byte) (size int) {
+func appendLiteral(b, text []byte) []byte {
 	if len(text) == 0 {
-		return 0
+		return b
 	}
-	out[0] = longLiteralTag
-	binary.LittleEndian.PutUint16(out[1:], uint16(len(text)-1))
-	return 3 + copy(out[3:], text)
+	return append(binary.LittleEndian.AppendUint16(append(b, longLiteralTag), uint16(len(text)-1)), text...)
 }

@@ -109,7 +109,12 @@ func appendRecord(b []byte, v *verdict.Verdict, k kind, number int, s *slot, bas
 		varint.Bit(v.Measured, headMeasured) | varint.Bit(v.Folded || v.Ended, headFolded) |
 		varint.Bit(v.To != 0, headTo) | varint.Bit(v.Message != "" || hiddenTimes(v) != event.Range{}, headMessage)
 	// One byte nearly always holds the body's length.
-	b = append(varint.Put(append(b, head), uint64(number)), 0)
+	if b = append(b, head); number < 1<<14 {
+		long := min(number>>7, 1)
+		b = append(b, byte(number&0x7f|long<<7), byte(number>>7), 0)[:len(b)+2+long]
+	} else {
+		b = append(varint.Put(b, uint64(number)), 0)
+	}
 	start := len(b)
 	b = appendBody(b, v, head, s, base)
 	if size := len(b) - start; size > math.MaxInt8 {
@@ -162,25 +167,29 @@ func hasMargins(v *verdict.Verdict, k kind) bool {
 	return k >= firstEstimated && v.Margins.Known
 }
 
+// numbersIn counts those of a body's times, and of its estimate.
+func numbersIn(head byte) (times, estimate int) {
+	margins := head&(headEstimated|headMargins) == headEstimated|headMargins
+	return 1 + int(varint.Bit(head&headTo != 0, 1)), int(varint.Bit(head&headEstimated != 0, 1) + varint.Bit(margins, 4))
+}
+
 func appendBody(b []byte, v *verdict.Verdict, head byte, s *slot, base int64) []byte {
-	b = varint.PutInt(b, v.From-base)
-	if head&headTo != 0 {
-		b = varint.PutInt(b, v.To-v.From)
+	var numbers [7]uint64
+	times, estimated := numbersIn(head)
+	numbers[0], numbers[1] = varint.Zigzag(v.From-base), varint.Zigzag(v.To-v.From)
+	if e, g := (*[5]uint64)(numbers[times:]), &v.Margins.Grains; estimated > 0 {
+		e[0], e[1], e[2], e[3] = varint.Zigzag(v.Overlap), varint.Zigzag(int64(g[0])), varint.Zigzag(int64(g[1])), varint.Zigzag(int64(g[2]))
+		e[4] = varint.Zigzag(int64(g[3])<<1 | int64(varint.Bit(v.Margins.Whole, 1)))
 	}
+	rest := numbers[:times+estimated]
 	if head&headMessage != 0 {
-		if times := hiddenTimes(v); times != (event.Range{}) {
-			b = appendHiddenTimes(varint.AppendBytes(b, ""), v, times)
+		b, rest = varint.Put(b, rest[:times]...), rest[times:]
+		if hidden := hiddenTimes(v); hidden != (event.Range{}) {
+			b = appendHiddenTimes(varint.AppendBytes(b, ""), v, hidden)
 		}
 		b = varint.AppendBytes(b, v.Message)
 	}
-	if head&headEstimated != 0 {
-		b = varint.PutInt(b, v.Overlap)
-	}
-	if head&(headEstimated|headMargins) == headEstimated|headMargins {
-		g := &v.Margins.Grains
-		b = varint.PutInt(varint.PutInt(varint.PutInt(b, int64(g[0])), int64(g[1])), int64(g[2]))
-		b = varint.PutInt(b, int64(g[3])<<1|int64(varint.Bit(v.Margins.Whole, 1)))
-	}
+	b = varint.Put(b, rest...)
 	if v.Reported {
 		b = varint.AppendUints(b, reportedMark)
 	}
@@ -199,11 +208,9 @@ func appendBody(b []byte, v *verdict.Verdict, head byte, s *slot, base int64) []
 			b = varint.AppendUints(b, ownerFollows, uint64(process), in.Incarnation)
 		}
 		flags := varint.Bit(in.Open, intervalOpen) | varint.Bit(in.State.Shape != s.parties[i].shape, intervalShape)
-		b = varint.Put(binary.AppendUvarint(b, uint64(len(in.State.Values))<<intervalBits|uint64(flags)), in.Seq)
-		b = varint.PutInt(append(b, in.State.Values...), in.Start-v.From)
-		if !in.Open {
-			b = varint.PutInt(b, in.End-in.Start)
-		}
+		b = append(varint.Put(b, uint64(len(in.State.Values))<<intervalBits|uint64(flags), in.Seq), in.State.Values...)
+		ends := [2]uint64{varint.Zigzag(in.Start - v.From), varint.Zigzag(in.End - in.Start)}
+		b = varint.Put(b, ends[:2-varint.Bit(in.Open, 1)]...)
 		if flags&intervalShape != 0 {
 			b = varint.AppendBytes(b, in.State.Shape)
 		}
@@ -250,28 +257,33 @@ func (rec *record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief boo
 	r, beyond, intervals := varint.NewReader(rec.rest), len(rec.rest)-rec.size, v.Intervals[:0]
 	*v = verdict.Verdict{}
 	v.Predicate, v.Status, v.Proven, v.Reason = s.predicate, kinds[k].status, kinds[k].proven, kinds[k].reason
-	v.From, v.Measured, v.Intervals = base+r.Int(), rec.head&headMeasured != 0, intervals
+	var numbers [7]uint64
+	times, estimated := numbersIn(rec.head)
+	hasMessage := rec.head&headMessage != 0
+	if hasMessage {
+		r.Uints(numbers[:times])
+	} else {
+		r.Uints(numbers[:times+estimated])
+	}
+	v.From, v.Measured, v.Intervals = base+varint.Unzigzag(numbers[0]), rec.head&headMeasured != 0, intervals
 	if rec.head&headFolded != 0 {
 		v.Folded, v.Ended = v.Status == verdict.Violated, v.Status != verdict.Violated
 	}
 	if rec.head&headTo != 0 {
-		v.To = v.From + r.Int()
+		v.To = v.From + varint.Unzigzag(numbers[1])
 	}
-	if rec.head&headMessage != 0 {
-		v.Message = r.Text()
-		if v.Message == "" {
+	if hasMessage {
+		if v.Message = r.Text(); v.Message == "" {
 			readHiddenTimes(&r, v)
 			v.Message = r.Text()
 		}
+		r.Uints(numbers[times:][:estimated])
 	}
-	if rec.head&headEstimated != 0 {
-		v.Estimated, v.Overlap = true, r.Int()
-	}
-	if v.Estimated && rec.head&headMargins != 0 {
-		m := &v.Margins
-		m.Grains[0], m.Grains[1], m.Grains[2] = int32(r.Int()), int32(r.Int()), int32(r.Int())
-		last := r.Int()
-		m.Grains[3], m.Known, m.Whole = int32(last>>1), true, last&1 != 0
+	if e, m := (*[5]uint64)(numbers[times:]), &v.Margins; estimated > 0 {
+		v.Estimated, v.Overlap = true, varint.Unzigzag(e[0])
+		m.Grains[0], m.Grains[1], m.Grains[2] = int32(varint.Unzigzag(e[1])), int32(varint.Unzigzag(e[2])), int32(varint.Unzigzag(e[3]))
+		last := varint.Unzigzag(e[4])
+		m.Grains[3], m.Known, m.Whole = int32(last>>1), estimated > 1, last&1 != 0
 	}
 	if follows(&r, r.Len()-beyond, reportedMark) {
 		r.Uint()
