@@ -7,6 +7,7 @@ package event
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"unicode/utf8"
 )
@@ -33,6 +34,13 @@ type HLC struct {
 
 // Less reports whether h orders strictly before o.
 func (h HLC) Less(o HLC) bool { return h.L < o.L || h.L == o.L && h.C < o.C }
+
+// Precedes is Less as 1 or 0, for loops that must not branch on it.
+func (h HLC) Precedes(o HLC) int {
+	_, borrow := bits.Sub64(h.C, o.C, 0)
+	_, less := bits.Sub64(uint64(h.L)^1<<63, uint64(o.L)^1<<63, borrow)
+	return int(less)
+}
 
 // IsZero reports whether no stamp was given.
 func (h HLC) IsZero() bool { return h == HLC{} }

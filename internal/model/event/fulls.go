@@ -2,7 +2,6 @@ package event
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -100,8 +99,6 @@ func readFulls(section []byte, t *Table, records []Record, next uint32) int {
 // receive notes a full stamp, and reports whether its reading is one that the event can have received.
 func (r *Record) receive(sent *Reading) bool {
 	r.Facts |= HasFull
-	// This is HLC.Less without its branch, since about every other stamp has the event's L.
-	_, borrow := bits.Sub64(sent.HLC.C, r.HLC.C, 0)
-	_, less := bits.Sub64(uint64(sent.HLC.L)^1<<63, uint64(r.HLC.L)^1<<63, borrow)
-	return uint64(sent.Time) <= MaxTime && less != 0
+	// About every other stamp has the event's L.
+	return uint64(sent.Time) <= MaxTime && sent.HLC.Precedes(r.HLC) != 0
 }

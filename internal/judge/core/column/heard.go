@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Dialogue is what some spells of one process tell of its messages with another. A spell ended before one of the other's
@@ -98,7 +100,7 @@ func (d *Dialogue) Hear(other *Dialogue) bool {
 		from -= min(from, heardStamps)
 		// newest has what was heard before each stamp, and after the last.
 		d.newest = slices.Grow(d.newest[:0], int(to-from)+1)[:to-from+1]
-		newest, ends, peer := d.newest, t.Ends, p.peerOf(other.stream)
+		newest, peer := d.newest, p.peerOf(other.stream)
 		if newest[0] = d.Heard[len(d.Heard)-1]; peer < 0 {
 			return false
 		}
@@ -108,10 +110,7 @@ func (d *Dialogue) Hear(other *Dialogue) bool {
 			}
 		}
 		t.Newest(newest[1:], uint32(peer), from, to, other.origin, newest[0])
-		for k, o := range opens {
-			heard[k] = newest[ends[o.row()].Links-from]
-		}
-		if !other.bearsOut(heard, p, opens) {
+		if !other.bearsOut(heard, p, opens, newest, from) {
 			return false
 		}
 		d.Heard, spell = d.Heard[:len(d.Heard)+n], spell+n
@@ -123,22 +122,43 @@ func (d *Dialogue) Hear(other *Dialogue) bool {
 	return true
 }
 
-// bearsOut reports whether its view has the events that some spells of a page had heard of, and those can have come first.
-func (d *Dialogue) bearsOut(heard []int16, receiver *Page, opens []opening) bool {
-	pages, checked := d.view.pages, int16(0)
-	for k, count := range heard {
-		if count == checked {
+// bearsOut sets what some spells of a page had heard of its events, given what was before each link from one on.
+// It reports whether its view has those events, and they can have come first.
+func (d *Dialogue) bearsOut(heard []int16, receiver *Page, opens []opening, newest []int16, from uint32) bool {
+	k, ends := 0, receiver.Table.Ends
+	for ; k < len(opens) && newest[ends[opens[k].row()].Links-from] == 0; k++ {
+		heard[k] = 0
+	}
+	for _, p := range d.view.pages {
+		if p.stream != d.stream {
 			continue
 		}
-		stamp := Mention{Seq: d.origin + uint64(count), heardBy: receiver.Records[opens[k].row()].HLC}
-		for len(pages) > 0 && (pages[0].stream != d.stream || pages[0].Seq+uint64(len(pages[0].Records)) <= stamp.Seq) {
-			pages = pages[1:]
-		}
-		if checked = count; len(pages) == 0 || !pages[0].bearsOut(&stamp) {
+		n, belied := hearOf(heard[k:], opens[k:], ends, receiver.Records, newest, from, p.Records, int(d.origin-p.Seq))
+		if k += n; belied {
 			return false
 		}
 	}
-	return true
+	return k == len(opens)
+}
+
+// hearOf is bearsOut for as long as the events are among some records, from which they lie a shift away. It counts those spells.
+// Whether a spell has heard news comes at random, so each is checked, and nothing branches.
+//
+//go:noinline
+func hearOf(heard []int16, opens []opening, ends []event.Ends, own []event.Record, newest []int16, from uint32, sent []event.Record, shift int) (n int, belied bool) {
+	heard, own = heard[:len(opens)], own[:len(ends)]
+	early := 0
+	for ; n < len(opens); n++ {
+		row := opens[n].row()
+		count := newest[ends[row].Links-from]
+		named := uint(int(count) + shift)
+		if named >= uint(len(sent)) {
+			break
+		}
+		heard[n] = count
+		early |= own[row].HLC.Precedes(sent[named].HLC)
+	}
+	return n, early != 0
 }
 
 // mostSenders bounds a search among a page's.

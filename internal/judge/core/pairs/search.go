@@ -36,10 +36,11 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	if w.absorbs > window.Lo && turn.Hi == 0 && calm {
 		span.From = r.leap(w, e, link, span)
 	}
+	sifted := turn.Hi == 0 && calm && r.joinByMessages(w, span)
 	switch {
 	case turn.Hi > 0:
 		r.joinTurn(w, e, span, turn)
-	case !calm || !r.joinByMessages(w, span):
+	case !sifted:
 		r.join(w, e, span)
 	}
 	if len(w.hits) == 0 && !begins && calm {
@@ -49,7 +50,9 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 		window.Hi = w.dropLatest(r.mostHits, window.Hi)
 	}
 	w.fetchHits(e, window)
-	w.dropParted()
+	if !sifted {
+		w.dropParted()
+	}
 	if begins {
 		w.hitInForce(window.Lo)
 	}
