@@ -39,20 +39,26 @@ func (d *Dialogue) Set(v *View, first, end int) bool {
 		if p.Seq+uint64(p.opens[i+n-1].row())-d.origin >= Unclosed {
 			return false
 		}
-		shift, opens := int(p.Seq-d.origin), p.opens[i:][:n]
-		if spell += n; opens[n-1].row()-opens[0].row() == n-1 {
-			// Each event has opened one, as is usual for a busy process.
-			d.Closes = append(d.Closes, counting()[opens[0].row()+shift:][:n]...)
-			continue
-		}
-		for _, o := range opens {
-			d.Closes = append(d.Closes, int16(o.row()+shift))
-		}
+		closes := d.Closes[len(d.Closes):][:n]
+		setCloses(closes, p.opens[i:][:n], int(p.Seq-d.origin))
+		d.Closes, spell = d.Closes[:len(d.Closes)+n], spell+n
 	}
 	if len(d.Closes) < end-first {
 		d.Closes = append(d.Closes, Unclosed)
 	}
 	return d.stream != nil
+}
+
+//go:noinline
+func setCloses(closes []int16, opens []opening, shift int) {
+	if n := len(opens); opens[n-1].row()-opens[0].row() == n-1 {
+		// Each event has opened one, as is usual in a backlog.
+		copy(closes, counting()[opens[0].row()+shift:])
+		return
+	}
+	for k, o := range opens[:len(closes)] {
+		closes[k] = int16(o.row() + shift)
+	}
 }
 
 var counting = sync.OnceValue(func() []int16 {
@@ -72,14 +78,17 @@ func (d *Dialogue) Ended() []int16 {
 	if int(closes[len(closes)-1]) == len(closes) {
 		return counting()[:len(closes)+1]
 	}
-	d.ended = d.ended[:0]
-	for spell, closed := range closes {
-		for len(d.ended) < int(closed) {
-			d.ended = append(d.ended, int16(spell))
-		}
+	events := int(closes[len(closes)-1]) + 1
+	ended, most := append(d.ended[:0], make([]int16, events)...), int16(0)
+	for spell, count := range closes {
+		ended[count] = int16(spell + 1)
 	}
-	d.ended = append(d.ended, int16(len(closes)))
-	return d.ended
+	for count, spells := range ended {
+		most = max(most, spells)
+		ended[count] = most
+	}
+	d.ended = ended
+	return ended
 }
 
 // opened returns the first of the view's pages that has a spell, the spell's index there, and how many it has from there up to end.

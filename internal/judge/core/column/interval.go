@@ -173,12 +173,17 @@ func (r *Reader) PageOf(s *Stream, seq uint64) *Page {
 }
 
 func (r *Reader) closedPageOf(s *Stream, seq uint64) *Page {
+	if p := r.shortcuts.find(s.ID, seq); p != nil {
+		return p
+	}
 	n := len(s.seqs) - 1
 	if n < 1 || seq < uint64(s.seqs[n-1]) || seq >= uint64(s.seqs[n]) {
 		n = Search(s.seqs, int64(seq)+1)
 	}
 	if n > 0 && seq < s.slots[n-1].Seq+uint64(s.slots[n-1].count) {
-		return s.slots[n-1].holding(r, seq).load(r)
+		p := s.slots[n-1].holding(r, seq).load(r)
+		r.shortcuts.note(s.ID, p)
+		return p
 	}
 	return nil
 }

@@ -101,13 +101,20 @@ func DoubtBefore(memo []byte, frames []event.Frame, row int) (*event.Doubt, erro
 func ReadHead(memo []byte) (*Head, error) { return NewStore(Config{}).NewReader().readMemo(memo) }
 
 func (r *Reader) readMemo(memo []byte) (*Head, error) {
-	var head Head
-	c := serial.Reader(memoVersion, ledMemo, memo)
-	r.visitHead(c, &head)
-	if err := c.Close(); err != nil {
-		return nil, fmt.Errorf("reading a memo: %w", err)
+	head := new(Head)
+	if err := r.readMemoInto(head, memo); err != nil {
+		return nil, err
 	}
-	return &head, nil
+	return head, nil
+}
+
+func (r *Reader) readMemoInto(head *Head, memo []byte) error {
+	c := serial.Reader(memoVersion, ledMemo, memo)
+	r.visitHead(c, head)
+	if err := c.Close(); err != nil {
+		return fmt.Errorf("reading a memo: %w", err)
+	}
+	return nil
 }
 
 func (r *Reader) readPage(head *Head, frames []event.Frame) (b builder, _ error) {

@@ -35,9 +35,10 @@ type volume struct {
 	needed place
 }
 
+// leaf is a volume's page, which lies from one place up to the next. All that a search reads of it comes first.
 type leaf struct {
+	first, next place
 	slot
-	next place
 }
 
 // place is where a page begins. All three rise from page to page, though only the seq must.
@@ -130,7 +131,7 @@ func (s *slot) holding(r *Reader, seq uint64) *slot {
 	if s.volume == nil {
 		return s
 	}
-	if l := s.volume.recent.Load(); l != nil && seq-l.Seq < uint64(l.count) && l.page.Load() != nil {
+	if l := s.volume.recent.Load(); l != nil && l.first.seq <= seq && seq < l.next.seq && l.page.Load() != nil {
 		return &l.slot
 	}
 	return s.findNear(r, func(p place) bool { return p.seq > seq }, max(seq, 1))
@@ -142,10 +143,13 @@ func (s *slot) findNear(r *Reader, beyond func(place) bool, seq uint64) *slot {
 	if v == nil {
 		return s
 	}
+	if l := v.recent.Load(); l != nil && !beyond(l.first) && beyond(l.next) && l.page.Load() != nil {
+		return &l.slot
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	lo, hi := s.Seq, s.Seq+uint64(s.count)
-	i := sort.Search(len(v.leaves), func(i int) bool { return v.leaves[i].Seq > s.Seq && beyond(v.leaves[i].place()) })
+	i := sort.Search(len(v.leaves), func(i int) bool { return v.leaves[i].first.seq > s.Seq && beyond(v.leaves[i].first) })
 	if i > 0 {
 		before := v.leaves[i-1]
 		if before.next.seq == hi || beyond(before.next) {
@@ -153,13 +157,13 @@ func (s *slot) findNear(r *Reader, beyond func(place) bool, seq uint64) *slot {
 			return &before.slot
 		}
 		lo = before.next.seq
-		if seq == 0 && beyond(before.next.past(before.place())) {
+		if seq == 0 && beyond(before.next.past(before.first)) {
 			// Most readers go on with the next page, and that is likely to be as long.
 			seq = lo
 		}
 	}
 	if i < len(v.leaves) {
-		hi = v.leaves[i].Seq
+		hi = v.leaves[i].first.seq
 	}
 	var l *leaf
 	if seq > 0 {
@@ -171,6 +175,7 @@ func (s *slot) findNear(r *Reader, beyond func(place) bool, seq uint64) *slot {
 	}
 	v.leaves = slices.Insert(v.leaves, i, l)
 	v.tidy()
+	v.recent.Store(l)
 	return &l.slot
 }
 
@@ -225,29 +230,35 @@ func (r *Reader) bisect(stream *Stream, lo, hi uint64, beyond func(place) bool) 
 
 // headOf reads that of the page which has an event.
 func (r *Reader) headOf(stream *Stream, seq uint64) *Head {
-	var h *Head
+	h := new(Head)
 	memo, err := r.store.config.Archive.Memo(stream.Stream, seq+stream.shift)
 	if err == nil {
-		h, err = r.readMemo(memo)
+		err = r.readMemoOf(stream, memo, h)
 	}
 	if err != nil {
 		panic(LoadError{fmt.Errorf("finding seq %d of %s: %w", seq, stream.Process, err)})
 	}
-	h.rename(stream)
 	return h
+}
+
+// readMemoOf sets h to the head of one of a stream's pages.
+func (r *Reader) readMemoOf(stream *Stream, memo []byte, h *Head) error {
+	r.likeliest = stream
+	err := r.readMemoInto(h, memo)
+	r.likeliest = nil
+	h.rename(stream)
+	return err
 }
 
 // readLeaf decodes the one of a volume's pages that has an event.
 func (s *slot) readLeaf(seq uint64, r *Reader) *leaf {
 	l := &leaf{slot: slot{track: s.track}}
-	h, b := &l.Head, builder{}
+	h, b := &l.Head, s.track.successor()
 	err := r.store.config.Archive.Page(s.Stream.Stream, seq+s.Stream.shift, func(memo []byte, frames []event.Frame) error {
-		read, err := r.readMemo(memo)
+		err := r.readMemoOf(s.Stream, memo, h)
 		if err != nil {
 			return err
 		}
-		read.rename(s.Stream)
-		*h = *read
 		b.start(s.track, h, r.store.spares.get(cmp.Or(s.volume.usual, s.track.usual)), r)
 		for i := 0; i < len(frames) && err == nil; i++ {
 			err = b.add(s.track, &frames[i], r)
@@ -259,7 +270,7 @@ func (s *slot) readLeaf(seq uint64, r *Reader) *leaf {
 	}
 	p := b.page
 	l.count, l.end, s.volume.usual = len(p.Records), p.End(), p.used()
-	l.next = place{h.Seq + uint64(l.count), l.end, p.Spell + int64(len(p.opens)) - 1}
+	l.first, l.next = h.place(), place{h.Seq + uint64(l.count), l.end, p.Spell + int64(len(p.opens)) - 1}
 	r.Loads++
 	l.page.Store(p)
 	r.store.lease(&l.slot)

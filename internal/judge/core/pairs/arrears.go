@@ -84,35 +84,25 @@ func (r *rule) joinTurn(w *worker, e *edge, span join.Window, turn event.Range) 
 
 // cut returns the label of about the first spell that would make too many meetings, unless that begins the window. Otherwise it returns the window's end.
 func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
+	firstA, endA := a.Between(window.Lo-reach, window.Hi)
+	firstB, endB := b.Between(window.Lo-reach, window.Hi)
+	x, y := a.Starts[firstA:endA], b.Starts[firstB:endB]
+	if len(x) > len(y) {
+		x, y = y, x
+	}
+	if len(x)*len(y) <= most || fewMeet(x, y, reach, most) {
+		return window.Hi
+	}
 	// Each side's spells from first on are within reach, and those before next have begun.
 	type side struct {
 		starts      []int64
 		first, next int
-		// stride is how many it takes at once. A backlog's windows are long, and seldom need a cut.
+		// stride is how many it takes at once.
 		stride int
 	}
 	var sides [2]side
-	for i, v := range [...]*column.View{a, b} {
-		first, end := v.Between(window.Lo-reach, window.Hi)
-		starts := v.Starts[first:end]
+	for i, starts := range [...][]int64{a.Starts[firstA:endA], b.Starts[firstB:endB]} {
 		sides[i] = side{starts, 0, sort.Search(len(starts), func(n int) bool { return starts[n] >= window.Lo }), min(1+len(starts)/128, 8)}
-	}
-	x, y := sides[0].starts, sides[1].starts
-	if len(x)*len(y) <= most {
-		return window.Hi
-	}
-	// A backlog's windows are long, but each spell meets few.
-	if each := most / (len(x) + len(y)); sparse(x, reach, each) && sparse(y, reach, each) {
-		return window.Hi
-	}
-	// A hub has many within any reach, but its partner has few to meet them.
-	if few, many := x, y; len(x)+len(y) < most/3 {
-		if len(x) > len(y) {
-			few, many = y, x
-		}
-		if sparse(many, reach, most/3/len(few)) {
-			return window.Hi
-		}
 	}
 	for meetings := 0; ; {
 		own, other := &sides[0], &sides[1]
@@ -134,15 +124,25 @@ func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 	}
 }
 
-// sparse reports whether it is plain that fewer than so many spells begin within any reach.
-func sparse(starts []int64, reach int64, count int) bool {
-	stride := count / 2
-	for i := stride; i < len(starts); i += stride {
-		if starts[i]-reach <= starts[i-stride] {
-			return false
+// fewMeet reports whether it is plain from a few labels that at most so many pairs of spells are within reach.
+// A backlog's windows are long, but each spell meets few. A hub has many within any reach, but its partner has few to meet them.
+func fewMeet(few, many []int64, reach int64, most int) bool {
+	const parts = 8
+	step, stride, first, end := len(few)/parts+1, len(many)/(4*parts)+1, 0, 0
+	for i := 0; i < len(few) && most >= 0; i += step {
+		from, to := few[i]-reach, int64(column.Dusk)
+		if i+step < len(few) {
+			to = few[i+step] + reach
 		}
+		for first+stride < len(many) && many[first+stride] < from {
+			first += stride
+		}
+		for end < len(many) && many[end] <= to {
+			end += stride
+		}
+		most -= min(step, len(few)-i) * (min(end, len(many)) - first)
 	}
-	return true
+	return most >= 0
 }
 
 // dropLatest keeps about so many of the hits, and all of the earliest label. It returns where the window then ends.

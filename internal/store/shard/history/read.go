@@ -216,21 +216,23 @@ type templateCache [1 << 13]atomic.Pointer[cachedTemplate]
 type cachedTemplate struct {
 	index  uint64
 	offset int
-	*entry.Template
+	entry.Template
 }
 
 // template returns the one at an offset before a frame, or nil.
 func (s Source) template(frame place, offset int) (*entry.Template, error) {
 	line := &s.templates[(frame.index+uint64(offset)*0x9e3779b1)%uint64(len(s.templates))]
 	if t := line.Load(); t != nil && t.index == frame.index && t.offset == offset {
-		return t.Template, nil
+		return &t.Template, nil
 	}
 	b := make([]byte, max(0, min(frame.offset-offset, entry.MaxTemplateBytes)))
 	if err := s.Log.ReadAt(b, frame.index, offset); err != nil {
 		return nil, err
 	}
 	t := entry.ReadTemplate(b)
-	line.Store(&cachedTemplate{frame.index, offset, t})
+	if t != nil {
+		line.Store(&cachedTemplate{frame.index, offset, *t})
+	}
 	return t, nil
 }
 
