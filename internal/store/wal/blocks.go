@@ -9,7 +9,7 @@ import (
 
 const (
 	// A page is some blocks of one entry. To read them together costs little more than to read one.
-	pageBlocks = 4
+	pageBlocks = 16
 	pageBytes  = pageBlocks * blockBytes
 	// smallRead is the most bytes that a read may have to use the cache.
 	smallRead = pageBytes / 2

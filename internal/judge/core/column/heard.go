@@ -79,7 +79,8 @@ func (d *Dialogue) Ended() []int16 {
 		return counting()[:len(closes)+1]
 	}
 	events := int(closes[len(closes)-1]) + 1
-	ended, most := append(d.ended[:0], make([]int16, events)...), int16(0)
+	d.ended = append(d.ended[:0], make([]int16, events)...)
+	ended, most := d.ended, int16(0)
 	for spell, count := range closes {
 		ended[count] = int16(spell + 1)
 	}
@@ -87,7 +88,6 @@ func (d *Dialogue) Ended() []int16 {
 		most = max(most, spells)
 		ended[count] = most
 	}
-	d.ended = ended
 	return ended
 }
 

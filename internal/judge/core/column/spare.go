@@ -20,6 +20,15 @@ func (p *Page) used() room {
 	return room{int32(len(p.Records)), int32(len(p.Table.Links)), int32(len(p.Table.Values)), int32(len(p.Table.Fulls)), int32(len(p.Runs))}
 }
 
+// scaled returns the room for so many events and frames, if they are like those that used this.
+func (r room) scaled(events, frames int) room {
+	if r.events == 0 {
+		return r
+	}
+	times := func(n int32) int32 { return int32(min(int64(n)*int64(events)/int64(r.events), 1<<largestSpare)) }
+	return room{times(r.events), times(r.stamps), times(r.values), times(r.fulls), max(r.runs, int32(frames))}
+}
+
 func (r room) size() int {
 	const event, stamp, full, run = 56, 4, 24, 256
 	return bits.Len(uint(int(r.events)*event + int(r.stamps)*stamp + int(r.values) + int(r.fulls)*full + int(r.runs)*run))

@@ -255,15 +255,10 @@ func (s *slot) readLeaf(seq uint64, r *Reader) *leaf {
 	l := &leaf{slot: slot{track: s.track}}
 	h, b := &l.Head, s.track.successor()
 	err := r.store.config.Archive.Page(s.Stream.Stream, seq+s.Stream.shift, func(memo []byte, frames []event.Frame) error {
-		err := r.readMemoOf(s.Stream, memo, h)
-		if err != nil {
+		if err := r.readMemoOf(s.Stream, memo, h); err != nil {
 			return err
 		}
-		b.start(s.track, h, r.store.spares.get(cmp.Or(s.volume.usual, s.track.usual)), r)
-		for i := 0; i < len(frames) && err == nil; i++ {
-			err = b.add(s.track, &frames[i], r)
-		}
-		return err
+		return b.rebuild(s.track, h, frames, cmp.Or(s.volume.usual, s.track.usual), r)
 	})
 	if err != nil {
 		panic(LoadError{fmt.Errorf("reading %s at seq %d: %w", s.track.Name, seq, err)})
