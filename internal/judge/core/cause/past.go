@@ -28,9 +28,9 @@ func (w *Walker) past(tie Tie, old *column.Point, events []*column.Point, reache
 		if w.walk(old, f); w.cut != nil && tie != dated {
 			w.giveUp(old, w.cut)
 		}
-		for _, s := range w.queue[first:] {
-			if m := &w.marks[s.ID]; !m.belied {
-				reached(i, column.Sender{Stream: s.Stream, ID: s.ID}, m.want)
+		for place := first; place < len(w.queue); place++ {
+			if l := w.reached(place); !w.notes[l.stream.ID].belied {
+				reached(i, column.Sender{Stream: l.stream, ID: l.stream.ID}, l.seq)
 			}
 		}
 		if w.missing.Stream == nil {

@@ -343,7 +343,8 @@ func (w *Walker) Take(leg *Leg) (t Trail) {
 	w.Epsilon, w.since, w.tie = leg.Epsilon, leg.Since, leg.Tie
 	var short []string
 	t.Yes = w.search(&e, func() bool {
-		w.start, short = event.HLC{}, nil
+		w.aim(&e, event.HLC{})
+		short = nil
 		for _, s := range leg.Stamps {
 			if isAnyChain(s.Stream) {
 				short = append(short, s.Process)
@@ -359,7 +360,7 @@ func (w *Walker) Take(leg *Leg) (t Trail) {
 		}
 		yes := w.drain(0, &e)
 		for i := 0; e.Stream == nil && i < len(w.queue); i++ {
-			t.Reached = append(t.Reached, event.Stamp{Stream: w.queue[i].Stream.Stream, Seq: w.marks[w.queue[i].ID].want})
+			t.Reached = append(t.Reached, w.reached(i).stamp())
 		}
 		return yes
 	})

@@ -30,7 +30,7 @@ func (r room) scaled(events, frames int) room {
 }
 
 func (r room) size() int {
-	const event, stamp, full, run = 56, 4, 24, 256
+	const event, stamp, full, run = 64, 4, 24, 256
 	return bits.Len(uint(int(r.events)*event + int(r.stamps)*stamp + int(r.values) + int(r.fulls)*full + int(r.runs)*run))
 }
 
@@ -56,7 +56,7 @@ func (s *spares) get(like room) *Page {
 	more := func(n int32) int { return int(n + n/8) }
 	p, events := &Page{}, more(like.events)
 	p.Records, p.Starts, p.opens = make([]event.Record, 0, events), make([]int64, 0, events), make([]opening, 0, events)
-	p.Runs = make([]Run, 0, more(like.runs))
+	p.Runs, p.Receipts.Of = make([]Run, 0, more(like.runs)), make([]Receipt, 0, events)
 	p.Table.Reserve(events, more(like.stamps), more(like.values), more(like.fulls))
 	return p
 }
