@@ -1,13 +1,23 @@
-# Open: under `for`, a burst of changes stalls the rule
+# Under `for`, a burst of changes stalled the rule
 
-**Found** by two independent tests, of the judge and of the system's limits, in the sixth release. It is a regression.
+**Found** by two independent tests, of the judge and of the system's limits, in the sixth release. It was a regression.
 
-**How it shows.** Two processes each change 250 times within one epsilon, once. Neither their next violation nor another pair's is reported for over 20 s, and the senders get 429. `check` takes 0.1, 0.7 and 10.6 s for 50, 100 and 200 changes, which is the fourth power. The fifth release takes 0.4 s for 200.
-With 100 towers at 2,000 changes a second, 0.3 s on one channel under `for: 100ms` made later violations over 60 s late, and another rule's events waited 2 to 13 s to be saved. Without `for` nothing is late.
+**How it showed.** Two processes each change 250 times within one epsilon, once. Neither their next violation nor another pair's was reported for over 20 s, and the senders got 429. `check` took 0.1, 0.7 and 10.6 s for 50, 100 and 200 changes, which is the fourth power. The fifth release took 0.4 s for 200.
+With 100 towers at 2,000 changes a second, 0.3 s on one channel under `for: 100ms` made later violations over 60 s late. Without `for` nothing was late.
 
-**Cause.** A pair's stretch keeps every witness that it could go on from (`timeline/stretch.go`), and links and weighs each new witness against them all, even once it is proven. A count bounds that list, and a pair does not. Rules with `for` also do not fold in a storm.
-The allowance of work is for each edge, so one step can take that many times as long.
+**Cause.** n changes on each side make up to n² witnesses. A pair's stretch kept each as a tip for two epsilons, and linked and measured each new one against them all.
 
-**Not yet tried:** to drop the witnesses that another outlasts with as good a proof, and to stop weighing once the stretch is proven.
+**Fix.** `timeline/crowded.go` takes over once a pair has more than eight tips.
 
-**Test.** `TestABurstUnderForCostsNoMoreThanItsWitnesses` is expected to fail: twice the changes cost 16 times the counted work.
+- A tip gives way to a later witness of the same two runs of like states, and that one then stands for the runs. One channel leaves two tips.
+- A witness is linked only with the tips whose spells lie in its own runs or just before. The tips are in the order of time, so most are not looked at.
+- Tips are measured four times in an epsilon, and not before each finding. Those that retire are removed in one pass.
+
+250 changes on each side now take 0.4 to 1.5 s, by the pattern of channels. The 100 towers took 791 µs an event in [the model](../../experiments/slow-messages), and take 95.
+What is left is the witnesses themselves, 18 for each event there. Each is still tried, since a rule with `for` does not fold.
+
+**Wrong guess.** To stop weighing once a stretch is proven would not have helped: the burst is over long before `for` is.
+Nor can a tip be dropped just because another outlasts it. A witness with one older spell could then find nothing to follow, and a stretch would be cut into two that are `clear`.
+
+**Tests.** `TestABurstUnderForCostsNoMoreThanItsWitnesses` had 16 times the counted work for twice the changes. `TestStretchesOfDenseChangesAgreeWithTrueTime` checks crowded pairs against true time.
+On 80 of its seeds the violations were the same as with none of this, field for field. The other tests of stretches pass on 200 seeds with the limit of eight set to none.

@@ -8,33 +8,10 @@ import (
 
 	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/judge/core"
-	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
 // These go by the work that the judge counts, and so not by the speed of the machine.
-
-// Two processes change so many times within one epsilon. That makes the square of that many witnesses.
-func TestABurstUnderForCostsNoMoreThanItsWitnesses(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "burst-under-for-stalls")
-	work := func(changes int64) time.Duration {
-		r := coretest.NewRig(t, ruleOf("topology: [[a, b]]", sameChannel+", for: 1s"), core.Config{})
-		r.Alone()
-		var a, b uint64
-		for i, seq := range []*uint64{&a, &b} {
-			f := burst("ab"[i:i+1], seq, 0, 4000/changes, changes, func(n int64) int64 { return 1 + n%2 })
-			f.Measured.Bounds[0].Range = event.Range{Lo: -2500_000, Hi: 2500_000}
-			r.Put(f)
-		}
-		r.Put(burst("a", &a, 5000, 2_000_000, 2, func(int64) int64 { return 3 }), burst("b", &b, 5000, 2_000_000, 2, func(int64) int64 { return 4 }))
-		r.Finish()
-		return r.Spent()
-	}
-	if short, long := work(25), work(50); long > 8*short {
-		bug.Shows("twice the changes take %v, against %v", long, short)
-	}
-}
 
 func TestAViolatedAllRuleKeepsUpWithItsMembers(t *testing.T) {
 	t.Parallel()

@@ -1,7 +1,9 @@
 package rules
 
 import (
+	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"github.com/skewmon/skewmon/internal/model/event"
 )
@@ -13,16 +15,57 @@ func (r *Rule) Alike() func(a, b event.State) bool {
 	if c == nil || r.Sum != "" || l.readsWhole(c.tree) {
 		return event.State.Equal
 	}
-	read := func(s event.State, fields []event.Field) []event.Field {
-		for f := range s.Fields() {
-			if slices.Contains(l.fields, f.Name) {
-				fields = append(fields, f)
-			}
+	return (&likeness{fields: l.fields}).alike
+}
+
+// likeness compares states by some of their fields.
+type likeness struct {
+	fields []string
+	// newest is the last shape that two states had in common.
+	newest atomic.Pointer[readShape]
+}
+
+// readShape says which of a shape's columns are read.
+type readShape struct {
+	shape   string
+	columns []event.Column
+	read    []bool
+}
+
+func (l *likeness) alike(a, b event.State) bool {
+	if a.Shape != b.Shape {
+		return slices.Equal(l.fieldsOf(a), l.fieldsOf(b))
+	}
+	// Equal values have equal bytes.
+	s, x, y := l.shapeOf(a.Shape), a.Values, b.Values
+	for i, c := range s.columns {
+		m, n := event.ValueSize(c.Kind, x), event.ValueSize(c.Kind, y)
+		if m < 0 || n < 0 || s.read[i] && !bytes.Equal(x[:m], y[:n]) {
+			return false
 		}
-		return fields
+		x, y = x[m:], y[n:]
 	}
-	return func(a, b event.State) bool {
-		var x, y [4]event.Field
-		return a.Equal(b) || slices.Equal(read(a, x[:0]), read(b, y[:0]))
+	return true
+}
+
+func (l *likeness) shapeOf(shape string) *readShape {
+	s := l.newest.Load()
+	if s == nil || s.shape != shape {
+		s = &readShape{shape: shape}
+		s.columns, _ = event.Columns(shape)
+		for _, c := range s.columns {
+			s.read = append(s.read, slices.Contains(l.fields, c.Name))
+		}
+		l.newest.Store(s)
 	}
+	return s
+}
+
+func (l *likeness) fieldsOf(s event.State) (fields []event.Field) {
+	for f := range s.Fields() {
+		if slices.Contains(l.fields, f.Name) {
+			fields = append(fields, f)
+		}
+	}
+	return fields
 }

@@ -13,6 +13,8 @@ type link struct {
 	tip int
 	// sure says that it did, and follows that none of the new witness's spells is older than the tip's.
 	sure, follows bool
+	// within says that it follows, and that no member's state has changed for the rule.
+	within bool
 }
 
 // mostTests bounds the comparisons of two witnesses. Beyond it they are taken to be linked, but not surely.
@@ -22,9 +24,14 @@ const mostTests = 1 << 16
 func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*column.Interval) (links []link, wait trial.Result) {
 	o := t.Out
 	o.later, o.links = c.Parts(&f.Witness, o.later[:0]), o.links[:0]
-	covered := g.covered()
-	for i := range g.tips {
-		o.parts = c.Parts(&g.tips[i].witness, o.parts[:0])
+	near, covered := g.vicinityOf(t, o.later, f.From), int64(column.Dusk)
+	if f.Adjoins {
+		covered = g.covered()
+	}
+	for i := near.first; i < len(g.tips); i++ {
+		if o.parts = c.Parts(&g.tips[i].witness, o.parts[:0]); !near.has(o.parts) {
+			continue
+		}
 		apart := g.tips[i].endsBefore(t, f.From)
 		// Only the last to end can adjoin it. Another may be from before a lapse.
 		adjoins := f.Adjoins && g.tips[i].end >= covered
@@ -32,12 +39,12 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 			continue
 		}
 		apart = apart || g.tips[i].failsAt(t, f.From)
-		result, follows := compare(t, o.parts, o.later, intervals)
+		result, follows := compare(t, o.parts, o.later, intervals, g.tips[i].merged)
 		// Some member that neither cites may have stood in for one of a count's.
 		if result.Kind == trial.Refuted && t.Terms.Form != Count && !adjoins {
 			continue
 		}
-		o.links = append(o.links, link{i, result.Kind == trial.Proven && !apart, follows})
+		o.links = append(o.links, link{i, result.Kind == trial.Proven && !apart, follows, follows && len(o.changed) == 0})
 		// A stretch that is proven need only know whether it goes on.
 		if (wait.Need.Met() || result.Need.Unanswered()) && (result.Kind <= trial.Possible || !g.tips[i].stretch.proven) {
 			wait = result
@@ -134,7 +141,8 @@ func (k *tip[W]) failsAt(t *Turn, label int64) bool {
 //
 // Spells that follow each other and are alike to the rule count as one. So only the members whose states have changed
 // for the rule need be tested, and a condition is proven to last however often other fields change.
-func compare(t *Turn, earlier, later []Part, intervals []*column.Interval) (result trial.Result, follows bool) {
+// If the earlier is merged, each of its parts stands for its whole run of such spells.
+func compare(t *Turn, earlier, later []Part, intervals []*column.Interval, merged bool) (result trial.Result, follows bool) {
 	o, places := t.Out, places{parts: earlier}
 	result, follows, o.changed = trial.Result{Kind: trial.Proven}, true, o.changed[:0]
 	for i, y := range later {
@@ -142,6 +150,8 @@ func compare(t *Turn, earlier, later []Part, intervals []*column.Interval) (resu
 		switch {
 		case x == nil:
 			o.changed = append(o.changed, i)
+		case y.First < x.First && merged && alike(t, &y, x.First):
+			follows = false
 		case y.First < x.First && t.Terms.Form == Pair:
 			// A pair's witnesses come in order, so its other spell is newer than the tip's, and no timing has both.
 			return trial.Result{Kind: trial.Refuted}, false
@@ -151,6 +161,8 @@ func compare(t *Turn, earlier, later []Part, intervals []*column.Interval) (resu
 			x.Last = max(x.Last, y.Last)
 		case y.First <= x.Last+1:
 			o.changed = append(o.changed, i)
+		case merged && same(t, y.Track, y.First-2) && alike(t, x, y.First-1):
+			x.Last, o.changed = y.First-1, append(o.changed, i)
 		default:
 			return trial.Result{Kind: trial.Refuted}, false
 		}

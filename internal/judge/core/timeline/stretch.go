@@ -31,7 +31,8 @@ const mostTips = 4
 
 type tip[W any] struct {
 	witness W
-	end     int64
+	// from is where it was found, or later if that keeps the tips in order.
+	from, end int64
 	// fresh says that a late verdict may cover it.
 	grows, fresh, spare bool
 	stretch             *stretch
@@ -40,6 +41,8 @@ type tip[W any] struct {
 	renamed, broken bool
 	// tried says that it has ended, and given no proof. Wide bounds keep hundreds of such tips.
 	tried bool
+	// merged says that it stands for earlier witnesses of the same runs of like spells.
+	merged bool
 }
 
 // stretch is a run of time in which the condition may have held.
@@ -109,7 +112,10 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	g := l.stage()
 	// End extends a witness's runs, so the tip takes its copy afterwards.
 	end, grows := c.End(&f.Witness)
-	next := tip[W]{witness: f.Witness, spare: f.Spare, end: end, grows: grows}
+	next := tip[W]{witness: f.Witness, spare: f.Spare, from: f.From, end: end, grows: grows}
+	if n := len(g.tips); n > 0 {
+		next.from = max(f.From, g.tips[n-1].from)
+	}
 	links, wait := g.link(t, c, f, intervals)
 	if t.awaits(wait, f.due) {
 		return wait
@@ -163,6 +169,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	if next.fresh = !f.Known || f.From <= s.freshTo; next.fresh {
 		s.freshTo = max(s.freshTo, f.From+1)
 	}
+	g.supersede(t, c, &next, links)
 	g.keep(t, c, next)
 	return trial.Result{}
 }
@@ -184,7 +191,7 @@ func (g *lasting[W]) absorb(s, later *stretch) {
 		s.excuse, s.message = later.excuse, later.message
 	}
 	s.end, s.origin, s.linked = max(s.end, later.end), min(s.origin, later.origin), s.linked || later.linked
-	for i := range g.tips {
+	for i := len(g.tips) - 1; i >= 0 && g.tips[i].from >= later.from; i-- {
 		if g.tips[i].stretch == later {
 			g.tips[i].stretch = s
 		}
@@ -225,6 +232,10 @@ func (g *lasting[W]) begin(t *Turn, c Court[W], f *Finding[W], own start) *stret
 
 // keep adds a tip. If a group has too many, it drops the first to end of those whose stretches have another.
 func (g *lasting[W]) keep(t *Turn, c Court[W], next tip[W]) {
+	if t.Terms.Form == Pair {
+		g.tips = append(g.tips, next)
+		return
+	}
 	// A spare that stands is not sought again, so it has a place of its own.
 	stands, most := func(k tip[W]) bool { return k.spare && (k.grows || k.end > g.reached) }, mostTips
 	if next.spare {
@@ -233,7 +244,7 @@ func (g *lasting[W]) keep(t *Turn, c Court[W], next tip[W]) {
 	if g.tips = append(g.tips, next); slices.ContainsFunc(g.tips, stands) {
 		most++
 	}
-	if t.Terms.Form == Pair || len(g.tips) <= most {
+	if len(g.tips) <= most {
 		return
 	}
 	first := -1
@@ -296,6 +307,7 @@ func (g *lasting[W]) measure(t *Turn, c Court[W], reached int64) {
 }
 
 func (g *lasting[W]) measureTips(t *Turn, c Court[W]) {
+	gone := false
 	for i := 0; i < len(g.tips); {
 		k := &g.tips[i]
 		k.measure(t, c, g.reached)
@@ -303,8 +315,11 @@ func (g *lasting[W]) measureTips(t *Turn, c Court[W]) {
 		if k.grows || g.reached <= k.end+max(t.Reach, 2*t.Judge.Epsilon) {
 			i++
 		} else if g.retire(t, c, k); !g.passOn(t, c, k) {
-			g.tips = slices.Delete(g.tips, i, i+1)
+			k.stretch, gone, i = nil, true, i+1
 		}
+	}
+	if gone {
+		g.tips = slices.DeleteFunc(g.tips, func(k tip[W]) bool { return k.stretch == nil })
 	}
 }
 

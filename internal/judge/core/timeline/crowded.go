@@ -1,0 +1,110 @@
+package timeline
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/skewmon/skewmon/internal/judge/core/column"
+	"github.com/skewmon/skewmon/internal/model/event"
+	"github.com/skewmon/skewmon/internal/model/verdict"
+)
+
+// If both of a pair change n times within an epsilon, they can have n² witnesses, and each is a tip. So once a pair is crowded
+// with tips, no finding goes through them all. A witness is linked only with the tips whose spells are next to its own, a tip
+// gives way to a later one of the same two runs of like spells, and the tips are measured a few times in an epsilon.
+
+// fewTips is how many a pair has before it is crowded.
+const fewTips = 8
+
+func (g *lasting[W]) crowded(t *Turn) bool { return t.Terms.Form == Pair && len(g.tips) > fewTips }
+
+// putsOff reports whether the stretches need not be measured before a finding. It then notes how far the findings have come.
+func (g *lasting[W]) putsOff(t *Turn, f *Finding[W]) bool {
+	grain := max(t.Judge.Epsilon/4, 1)
+	candidate := f.Reason == verdict.None && !f.Away && !f.Overrides && !f.Ends && f.Rename == nil
+	if !g.crowded(t) || !candidate || f.From/grain > g.reached/grain {
+		return false
+	}
+	g.reached = max(g.reached, f.From)
+	return true
+}
+
+// vicinity says which tips a witness may continue: those from an index on, whose members' spells lie within ranges that include their ends.
+type vicinity struct {
+	first  int
+	spells []event.Range
+}
+
+func (v *vicinity) has(parts []Part) bool {
+	for i, r := range v.spells {
+		if parts[i].First < r.Lo || parts[i].First > r.Hi {
+			return false
+		}
+	}
+	return true
+}
+
+// vicinityOf returns that of a witness which is found at a label. Each of its spells continues those of its own run,
+// and if it begins that, those of the run before.
+func (g *lasting[W]) vicinityOf(t *Turn, parts []Part, label int64) (v vicinity) {
+	// To find the runs costs more than to try some tips.
+	if !g.crowded(t) || len(g.tips) <= 4*fewTips {
+		return v
+	}
+	r, oldest, since := t.Judge.Reader, g.tips[0].from, int64(column.Dawn)
+	v.spells = t.Out.vicinity[:len(parts)]
+	for i, part := range parts {
+		first, begins := firstOfRun(t, part.Track, part.First, oldest)
+		if first == part.First {
+			first, begins = firstOfRun(t, part.Track, first-1, oldest)
+		}
+		last := part.First
+		for end, closed := r.End(part.Track, last); closed && end <= label && same(t, part.Track, last); end, closed = r.End(part.Track, last) {
+			last++
+		}
+		v.spells[i], since = event.Range{Lo: first, Hi: last}, max(since, begins)
+		t.charge(int(last - part.First))
+	}
+	// No witness is found before its spells begin.
+	v.first = sort.Search(len(g.tips), func(i int) bool { return g.tips[i].from >= since })
+	t.charge((len(g.tips) - v.first) / 2)
+	return v
+}
+
+// firstOfRun returns the first spell of the run that has another, and its start. If that is before a label, it returns the least of each.
+func firstOfRun(t *Turn, track *column.Track, spell, since int64) (first, begins int64) {
+	for r := t.Judge.Reader; r.Keeps(track, spell-1); spell-- {
+		t.charge(1)
+		if begins, _ = r.End(track, spell-1); begins < since {
+			break
+		}
+		if !same(t, track, spell-1) {
+			return spell, begins
+		}
+	}
+	return math.MinInt64, column.Dawn
+}
+
+// same reports whether a spell and the next are the same to the rule.
+func same(t *Turn, track *column.Track, spell int64) bool {
+	r := t.Judge.Reader
+	if !r.Keeps(track, spell) {
+		return false
+	}
+	state, known := r.State(track, spell)
+	next, alsoKnown := r.State(track, spell+1)
+	return known && alsoKnown && t.Terms.Serves(r, state, next)
+}
+
+// supersede drops the tips that a new one follows within the same two runs. It lasts as long, has their chains, and stands for them in links.
+func (g *lasting[W]) supersede(t *Turn, c Court[W], next *tip[W], links []link) {
+	crowded := g.crowded(t)
+	for _, l := range slices.Backward(links) {
+		if k := &g.tips[l.tip]; l.within && (crowded || k.merged) && k.stretch == next.stretch && !k.renamed && !k.grows && k.end <= min(next.end, g.reached) {
+			// Its own events may have the narrower bounds.
+			k.measure(t, c, g.reached)
+			g.tips, next.merged = slices.Delete(g.tips, l.tip, l.tip+1), true
+		}
+	}
+}
