@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -87,4 +88,20 @@ func (c *court) lastLeaving(w *witness) (leaving column.Interval, known bool) {
 	}
 	stay, _ := c.rule.stayAt(m, w.from)
 	return c.rule.absence(c.worker, m, stay, false)
+}
+
+// ReachIn implements timeline.Group. A window's goes by whole pages, and so by clocks that came later.
+func (c *court) ReachIn(from, to int64) int64 {
+	var hull clock.Hull
+	for _, m := range c.seats {
+		if member := &c.rule.Members[m]; c.rule.Marks[m].Begin < to && c.rule.belongs(m, from, to) {
+			c.Reader.View(member.Track, member.Slot, from, to, &c.view)
+			c.covers = c.view.Covers(c.covers[:0], from, to)
+			for _, cover := range c.covers {
+				hull.Add(cover.Clock, c.view.Hull.Slop())
+			}
+		}
+	}
+	c.Work.Hits += len(c.seats)
+	return clock.Reach(&hull, &hull, c.Trial.Epsilon, c.Trial.Refute)
 }

@@ -94,7 +94,7 @@ func (c *court) Try(f *finding, patient bool) (trial.Result, []*column.Interval)
 	if w.anchored && !w.departs && !c.rule.Counts() && !c.rule.mayAnchor(c.worker, p, f.From) {
 		return trial.Result{}, nil
 	}
-	items := c.rule.itemsAt(c.worker, p, f)
+	items := c.outlastingLeavers(c.rule.itemsAt(c.worker, p, f), f)
 	for _, s.least = range levels {
 		if s.least < trial.Possible && s.below&(1<<trial.Possible-1)>>s.least == 0 {
 			// No pair that was kept apart would pass now.

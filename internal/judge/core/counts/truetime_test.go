@@ -70,7 +70,7 @@ func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 	seeds := []uint64{
 		816, 4120, 17331, 1025680, 1040271, 1069116, 2020219, 2024898, 2044326, 2053167, 4004198, 60004688, 60021952, 60056214, 60060416,
 		60074829, 60088501, 80013062, 80025657, 80032283, 80092275, 300000754, 300030682, 300153400, 300167823,
-		320099414, 320128518, 320294841, 340099383,
+		320099414, 320128518, 320294841, 340099383, 710000517,
 	}
 	for s := range truetime.TightPlays(1200, seeds...) {
 		if err := s.Perform(t).Fault(); err != nil {
@@ -84,7 +84,7 @@ func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 
 // Some members may have been alone for a few milliseconds, as others joined or left. That is less than the rule's `for`.
 func TestAChangeOfMembersMakesNoStretchLong(t *testing.T) {
-	for _, seed := range []uint64{400051353, 400060815, 400071504, 700003488, 700006452, 700007268} {
+	for _, seed := range []uint64{400051353, 400060815, 400071504, 700003488, 700006452, 700007268, 710002173, 710015115} {
 		if err := truetime.DrawTight(seed).Perform(t).Fault(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

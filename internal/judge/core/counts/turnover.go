@@ -202,6 +202,25 @@ func (c *court) seekWithoutJoiners(s *search, items []*item, f *finding) ([]*ite
 	return nil, trial.Result{}
 }
 
+// outlastingLeavers leaves out the items that had surely ended while a member which departs at a candidate still failed the rule.
+func (c *court) outlastingLeavers(items []*item, f *finding) []*item {
+	if !f.Witness.departs || !slices.ContainsFunc(items, func(x *item) bool { return x.end <= f.From }) {
+		return items
+	}
+	for _, m := range c.near {
+		stay, belongs := c.rule.stayAt(m, f.From-1)
+		if v := &c.views[m]; !belongs || stay.Hi != f.From || v.Classes[v.At(f.From-1)] != rules.Never || c.rule.Members[m].RenamedAt(f.From) {
+			continue
+		}
+		if leaving, known := c.rule.absence(c.worker, m, stay, false); known && !c.justJoined(m, stay, f.From) {
+			items = slices.DeleteFunc(slices.Clone(items), func(x *item) bool {
+				return x.end <= f.From && c.Trial.Lasted(&x.interval, &leaving, false).Kind == trial.Refuted
+			})
+		}
+	}
+	return items
+}
+
 // tryLastMember seeks a spell of a member that is about to leave, and may have outlasted all the others.
 // If one that stays beyond them satisfied the rule too, the last of their departures has the witness.
 func (c *court) tryLastMember(f *finding, patient bool) (trial.Result, []*column.Interval) {

@@ -3,6 +3,7 @@ package timeline
 import (
 	"slices"
 
+	"github.com/skewmon/skewmon/internal/judge/core/clock"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -13,6 +14,8 @@ type Group[W any] interface {
 	// Confines returns events after which a plain `all` rule can have begun to hold by a witness, and events by which
 	// it had ceased to. It reads only what is saved before a label.
 	Confines(w *W, reached int64) (starts, ends []column.Point)
+	// ReachIn returns the reach by the clocks that its members had in some recent time, which may be less than a window's.
+	ReachIn(from, to int64) int64
 	// CutOff reports whether a count would hold at a label near the end of a trace, if the streams that have stopped went on as they were.
 	CutOff(label int64) bool
 	// Unsettled reports whether the predicate's own line has left a label near a change of members in doubt, or has yet to publish it.
@@ -22,8 +25,11 @@ type Group[W any] interface {
 // confined reports whether the members that fail a plain `all` rule leave too little time around a tip.
 // Near a joining or leaving its labels do not show that, since they have used up the clocks' uncertainty already.
 func (k *tip[W]) confined(t *Turn, c Court[W], reached, need int64) bool {
-	starts, ends := c.(Group[W]).Confines(&k.witness, reached)
-	s := k.stretch
+	s, group := k.stretch, c.(Group[W])
+	if length := k.end - s.from; length < clock.MostReach(t.Judge.Epsilon)/2 && length+group.ReachIn(s.from-s.reach, k.end+1) < need {
+		return true
+	}
+	starts, ends := group.Confines(&k.witness, reached)
 	if t.Out.parts = c.Parts(&k.witness, t.Out.parts[:0]); len(t.Out.parts) == 1 && k.chain.from == s.from && len(s.starts) == 1 && len(s.starts[0].points) == 1 {
 		// One member has begun it alone, perhaps by joining. Any other that did so sooner has a witness too.
 		starts = append(starts, s.starts[0].points[0])
