@@ -11,6 +11,7 @@ Before that label a newcomer visits every partner, since the index is a cache th
 **Fix.** The rule also keeps the label that is not clamped. Before it, a member visits those partners whose history begins ahead of the present, and finds the `gap`.
 To visit everyone up to there would have cost a large group the square of its size in each step, for as long as the labels were ahead.
 
-**What remains.** Such a clash is not reported, as [the promises](../../docs/promises.md#where-p3-is-missed) say of history that is not kept. In a count it has no `gap` either, since a late pass has no spans. Counts' replicas agreed.
+**What remains.** Such a clash is not reported, as [the promises](../../docs/promises.md#where-p3-is-missed) say of history that is not kept. Counts' replicas agreed.
+A count had no `gap` there either, since a late pass had no spans. It now publishes its gaps where history is lost (`TestACountsNewcomerMeetsAGapWhereHistoryAheadOfThePresentHasExpired`).
 
 **Test.** `TestANewcomerMeetsAGapWhereHistoryAheadOfThePresentHasExpired`.

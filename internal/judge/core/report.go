@@ -68,6 +68,10 @@ func (j *Judge) report(q *Query) standing.Report {
 		} else if line := &p.Rules[index]; role != queued {
 			// Its last span may not be published yet.
 			line.Untroubled = max(line.Untroubled, timeOf(min(e.Troubled, e.Until)))
+			if e.Decided < e.Until {
+				// It waits for a process that may never come, and is not clear meanwhile.
+				line.Untroubled = max(line.Untroubled, timeOf(e.Until))
+			}
 		}
 	})
 	for i := range p.Rules {

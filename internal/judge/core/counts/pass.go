@@ -115,6 +115,7 @@ func (r *rule) run(w *worker, p *pass, limit int64) {
 	t := &w.Turn
 	t.Predicate, t.To, t.Limit, t.Late, t.Now = p.first, p.front.New, limit, p.late, r.Env.Now()
 	t.Paused, t.Skipped = r.paused && !p.late, r.skipped(p)
+	t.Lost = event.Range{Lo: max(p.span.Lo, r.Env.Expired()), Hi: min(p.span.Hi, r.Env.Lost())}
 	t.Reach, t.Declared, t.Reported = p.blur, p.declared, p.reported
 	t.Rest, t.Searched, t.Allowance = column.Dusk, column.Dawn, kernel.Allowance
 	for _, m := range r.roll.seats {

@@ -139,10 +139,10 @@ type Turn struct {
 	// Paused says that a member has fallen silent at To, so that the spans should not wait for a whole second.
 	Paused bool
 	// Late says that the line judges time which is published. Limit is the end of that time.
-	// It has spans only in the part that was Skipped, which has none yet.
-	Late    bool
-	Skipped event.Range
-	Now     time.Duration
+	// It has spans only in the part that was Skipped, which has none yet, and gaps where history is Lost.
+	Late          bool
+	Skipped, Lost event.Range
+	Now           time.Duration
 	// A run yields once the Meter has advanced by the Allowance, unless that is 0, and keeps the rest of its findings.
 	Meter     Meter
 	Allowance int64

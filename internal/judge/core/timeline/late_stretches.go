@@ -90,7 +90,7 @@ func (l *Line[W]) runLateStretches(t *Turn, c Court[W], late *lateLine[W], ready
 		late.stretches.Reset(ready[0].From)
 	}
 	turn := *t
-	turn.Skipped = event.Range{}
+	turn.Skipped, turn.Lost = event.Range{}, event.Range{}
 	turn.Predicate, turn.Late, turn.retries, turn.Reach = late.predicate, true, true, late.reach
 	turn.Limit, turn.Rest, turn.Searched, turn.Owes, turn.Paused = column.Dusk, column.Dusk, column.Dawn, false, false
 	switch {
