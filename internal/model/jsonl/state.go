@@ -208,13 +208,11 @@ var unusual = func() (marked [256]bool) {
 }()
 
 // AppendString appends s as a JSON string.
-func AppendString(b []byte, s string) []byte { return appendString(b, s) }
-
-func appendString[T string | []byte](b []byte, s T) []byte {
+func AppendString(b []byte, s string) []byte {
 	for i := range len(s) {
 		if unusual[s[i]] {
 			// The copy lets the usual s stay on its caller's stack.
-			quoted, _ := json.Marshal(strings.Clone(string(s))) // a string always marshals
+			quoted, _ := json.Marshal(strings.Clone(s)) // a string always marshals
 			return append(b, quoted...)
 		}
 	}

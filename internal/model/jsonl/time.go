@@ -80,6 +80,10 @@ func eightDigits(n uint32) uint64 {
 
 // appendDigits is strconv.AppendUint, eight digits at a time.
 func appendDigits(b []byte, n uint64) []byte {
+	if n < 100 {
+		tens := min(n/10, 1)
+		return binary.LittleEndian.AppendUint16(b, uint16((splitTens(n, 0xf)|zeros)>>(8-8*tens)))[:len(b)+1+int(tens)]
+	}
 	if n >= 1e8 {
 		return binary.LittleEndian.AppendUint64(appendDigits(b, n/1e8), eightDigits(uint32(n%1e8)))
 	}
