@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/serve/api"
+	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
 const (
 	// A filter that names over longFilter processes is sent to each node once, and not
-	// with every request for a page. It is kept there for keepFilter after its last use.
+	// with every request for a page. Any is kept there for keepFilter after its last use, with what it has answered.
 	longFilter = 16
 	keepFilter = 2 * time.Second
 )
@@ -19,28 +20,24 @@ const (
 // portableFilter is an api.Filter as it is sent to another node.
 type portableFilter struct {
 	api.Filter
-	// Key names a long filter. Brief says that all else is left out.
+	// Key names it, but an earlier release gives a short one none. Brief says that all else is left out.
 	Key   uint64
 	Brief bool
 }
 
 func portable(filter api.Filter) portableFilter {
-	p := portableFilter{Filter: filter}
-	if len(filter.Processes) > longFilter {
-		p.Key = rand.Uint64() | 1
-	}
-	return p
+	return portableFilter{Filter: filter, Key: rand.Uint64() | 1}
 }
 
 // brief returns what to send to a node that has been sent p.
 func (p portableFilter) brief() portableFilter {
-	if p.Key == 0 {
+	if len(p.Processes) <= longFilter {
 		return p
 	}
 	return portableFilter{Key: p.Key, Brief: true}
 }
 
-// filters keeps the long filters that were lately used. The zero value is ready.
+// filters keeps those that were lately used. The zero value is ready.
 type filters struct {
 	mu    sync.Mutex
 	kept  map[uint64]keptFilter
@@ -49,13 +46,14 @@ type filters struct {
 
 type keptFilter struct {
 	portableFilter
-	used time.Time
+	answers verdictlog.Answers
+	used    time.Time
 }
 
-// recall returns the whole of a filter, unless it is brief and has been forgotten.
-func (f *filters) recall(sent portableFilter, now time.Time) (_ portableFilter, known bool) {
+// recall returns the whole of a filter, unless it is brief and has been forgotten. It hands over the filter's answers.
+func (f *filters) recall(sent portableFilter, now time.Time) (_ keptFilter, known bool) {
 	if sent.Key == 0 {
-		return sent, true
+		return keptFilter{portableFilter: sent}, true
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -66,13 +64,22 @@ func (f *filters) recall(sent portableFilter, now time.Time) (_ portableFilter, 
 		f.swept = now
 		maps.DeleteFunc(f.kept, func(_ uint64, k keptFilter) bool { return now.Sub(k.used) > keepFilter })
 	}
-	if sent.Brief {
-		kept, found := f.kept[sent.Key]
-		if !found {
-			return sent, false
-		}
-		sent = kept.portableFilter
+	kept, found := f.kept[sent.Key]
+	if !found && sent.Brief {
+		return kept, false
+	} else if !found {
+		kept.portableFilter = sent
 	}
-	f.kept[sent.Key] = keptFilter{sent, now}
-	return sent, true
+	f.kept[sent.Key] = keptFilter{portableFilter: kept.portableFilter, used: now}
+	return kept, true
+}
+
+// remember spares the next page asking a filter about every predicate again.
+func (f *filters) remember(key uint64, answers verdictlog.Answers) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if kept, found := f.kept[key]; found {
+		kept.answers = answers
+		f.kept[key] = kept
+	}
 }

@@ -111,9 +111,13 @@ func (d *Desk) readPage(ctx context.Context, h Replica, q PageQuery) (Page, erro
 	defer cancel()
 	batch := verdictlog.Batch{Unmarked: !q.ReadsMarks}
 	wake, found := make(chan struct{}, 1), q.First
-	reader := h.NewReader(h.resume(q.After, q.SkipsExpired), filter, wake)
+	reader := h.NewReader(h.resume(q.After, q.SkipsExpired), filter.Filter, wake)
 	reader.window = filter.Window
-	defer reader.Close()
+	reader.log.Recall(filter.answers)
+	defer func() {
+		reader.Close()
+		d.filters.remember(filter.Key, reader.log.Answers())
+	}()
 	for len(batch.Bytes()) < pageBytes {
 		more, err := reader.Read(func(v *verdict.Verdict) {
 			batch.Add(uint64(reader.after), v)
@@ -148,16 +152,16 @@ func (d *Desk) askPage(ctx context.Context, shard int, q PageQuery) (Page, error
 
 // puller fetches one shard's pages, at most two ahead of its reader.
 type puller struct {
-	cluster Cluster
-	pages   chan Page
-	stop    context.CancelFunc
+	*Desk
+	pages chan Page
+	stop  context.CancelFunc
 	// behind is the reader's: it says that decided verdicts are still to come.
 	behind bool
 }
 
 func (d *Desk) pull(shard int, q PageQuery, wake chan<- struct{}) *puller {
 	ctx, stop := context.WithCancel(d.life)
-	p := &puller{cluster: d.cluster, pages: make(chan Page, 1), stop: stop, behind: true}
+	p := &puller{Desk: d, pages: make(chan Page, 1), stop: stop, behind: true}
 	go func() {
 		for whole := q.Filter; ; {
 			began := time.Now()

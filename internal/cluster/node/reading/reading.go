@@ -11,6 +11,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/placement"
 	"github.com/skewmon/skewmon/internal/model/clusterid"
 	"github.com/skewmon/skewmon/internal/model/verdict"
+	"github.com/skewmon/skewmon/internal/store/shard/verdictlog"
 )
 
 // Cluster is what reading needs of its node.
@@ -61,6 +62,8 @@ type Desk struct {
 	notServing error
 	// filters are those of other nodes' subscribers.
 	filters filters
+	// batches reads the pages of all this node's subscribers.
+	batches verdictlog.BatchReader
 }
 
 // NewDesk returns one whose work ends with life. Its subscriptions look for a moved shard at checkEvery,

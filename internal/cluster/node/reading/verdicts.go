@@ -315,7 +315,7 @@ func (f *feed) readRemote(bounded bool, emit func(*verdict.Verdict)) (more bool,
 	if f.skipsExpired, f.eras = false, p.Eras; bounded {
 		f.end = min(f.end, p.Last)
 	}
-	err = verdictlog.ReadBatch(p.Batch, func(ordinal uint64, v *verdict.Verdict) {
+	err = f.remote.batches.Read(p.Batch, func(ordinal uint64, v *verdict.Verdict) {
 		f.after = int64(ordinal)
 		emit(v)
 	})

@@ -3,6 +3,7 @@ package verdictlog
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -69,6 +70,42 @@ func (b *Batch) Bytes() []byte {
 
 // ReadBatch passes a batch's verdicts to emit. Each is valid during the call.
 func ReadBatch(data []byte, emit func(ordinal uint64, v *verdict.Verdict)) error {
+	return new(BatchReader).Read(data, emit)
+}
+
+// BatchReader reads batches that mostly spell the same slots. The zero value is ready, and safe for concurrent use.
+type BatchReader struct {
+	mu sync.Mutex
+	// known is by their spelling, and bytes its size.
+	known map[string]*slot
+	bytes int
+}
+
+// mostKnownBytes is about 25,000 pairs.
+const mostKnownBytes = 8 << 20
+
+func (b *BatchReader) readSlot(r *varint.Reader) *slot {
+	ahead := *r
+	skipSlot(&ahead)
+	spelling := r.Rest()[:r.Len()-ahead.Len()]
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if s := b.known[string(spelling)]; s != nil {
+		*r = ahead
+		return s
+	}
+	if b.known == nil || b.bytes > mostKnownBytes {
+		b.known, b.bytes = map[string]*slot{}, 0
+	}
+	s := readSlot(r)
+	if r.Err() == nil {
+		b.known[string(spelling)], b.bytes = s, b.bytes+s.bytes()
+	}
+	return s
+}
+
+// Read is ReadBatch.
+func (b *BatchReader) Read(data []byte, emit func(ordinal uint64, v *verdict.Verdict)) error {
 	r := varint.NewReader(data)
 	if version := r.Byte(); version != batchVersion {
 		return fmt.Errorf("the verdict batch has format %d, and this program reads format %d", version, batchVersion)
@@ -83,7 +120,7 @@ func ReadBatch(data []byte, emit func(ordinal uint64, v *verdict.Verdict)) error
 		var rec record
 		rec.read(&r)
 		if rec.slot == uint64(len(slots)) {
-			slots = append(slots, readSlot(&r))
+			slots = append(slots, b.readSlot(&r))
 		}
 		if r.Err() != nil || rec.slot >= uint64(len(slots)) {
 			return varint.ErrMalformed

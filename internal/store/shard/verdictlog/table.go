@@ -118,6 +118,17 @@ func readSlot(r *varint.Reader) *slot {
 	return s
 }
 
+// skipSlot passes over what readSlot would read.
+func skipSlot(r *varint.Reader) {
+	_, _, _ = r.Bytes(), r.Uint(), r.Uint()
+	for range r.Count() {
+		r.Bytes()
+	}
+	for range r.Count() {
+		_, _ = r.Uint(), r.Bytes()
+	}
+}
+
 // table numbers the slots of the newest generation. Only expiry frees a number, and makes a new slice
 // of slots. So a reader may keep the slice that it got with a block.
 type table struct {
