@@ -87,6 +87,8 @@ func TestVerdictsThatAreNotReleasedStayInMemory(t *testing.T) {
 	var l Log
 	open(t, &l, vfs.NewMem(1), nil, nil)
 	list := generate(1000)
+	appendAll(&l, list, 1000)
+	l.Release(1)
 	for l.open.first < 1000*tailBlocks*4 {
 		appendAll(&l, list, 1000)
 	}
