@@ -18,7 +18,7 @@ func TestARateBoundsTheVerdictsOfItsTokensSet(t *testing.T) {
 	var events strings.Builder
 	before, began := s.historyBytes(), time.Now()
 	for n := range 2000 {
-		fmt.Fprintf(&events, `{"process":"db-%d","seq":%d,"time":%d,"state":{"k":%d},"last":%t}`+"\n", n%40, n/40+1, began.Add(time.Duration(n)*time.Millisecond).UnixNano(), n, n >= 1960)
+		fmt.Fprintf(&events, `{"process":"db-%d","seq":%d,"time":%d,"state":{"k":%d},"last":%t}`+"\n", n%40, n/40+1, began.Add(time.Duration(n-5000)*time.Millisecond).UnixNano(), n, n >= 1960)
 	}
 	for _, request := range [][3]string{
 		{"radio", "PUT /v1/rules?set=radio", "rules: [{name: careless, over: pairs, processes: [db-*], when: a.k != b.k}]"},
