@@ -26,11 +26,11 @@ func answer(t *testing.T, homes map[byte]*coretest.Rig, leg cause.Leg) cause.Ans
 	t.Helper()
 	a := cause.Answer{Question: leg.Question}
 	for i, stamps := 0, slices.Clone(leg.Stamps); i < len(stamps) && !a.Yes; i++ {
-		trails, err := homes[stamps[i].Process[0]].Trace([]cause.Leg{{Question: leg.Question, Stamps: stamps[i : i+1]}})
+		trails, err := homes[stamps[i].Process[0]].Trace([]cause.Leg{{Question: leg.Question, Stamps: stamps[i : i+1], Start: leg.Start}})
 		if err != nil {
 			t.Fatal(err)
 		}
-		a.Yes, a.Reached = trails[0].Yes, append(a.Reached, trails[0].Reached...)
+		a.Yes, leg.Start, a.Reached = trails[0].Yes, trails[0].Start, append(a.Reached, trails[0].Reached...)
 		for _, s := range trails[0].Unsaved {
 			covers := func(c event.Stamp) bool { return c.Stream == s.Stream && c.Seq >= s.Seq && !s.Full }
 			if !slices.Contains(stamps, s) && !slices.ContainsFunc(leg.Covered, covers) {

@@ -30,6 +30,8 @@ type Leg struct {
 	Stamps []event.Stamp
 	// Covered, in the leg that a walk raises, has the events from which no other need set out. All that they lead to is among the Stamps.
 	Covered []event.Stamp
+	// Start is the HLC of To, unless that is not known. A stamp of any later event is false.
+	Start event.HLC
 }
 
 // Trail is where a leg has led.
@@ -39,6 +41,8 @@ type Trail struct {
 	Unsaved, Lost []event.Stamp
 	// Reached has the newest event of each stream on the way, if the question has no From.
 	Reached []event.Stamp
+	// Start is for the legs that follow.
+	Start event.HLC
 }
 
 // Answer is the outcome of all a question's legs.
@@ -301,7 +305,7 @@ func (w *Walker) ask(e, f *column.Point) Need {
 	if away < 0 {
 		return w.need(&q, w.missing.Stream, w.missing.Seq)
 	}
-	leg := Leg{Question: q, Stamps: []event.Stamp{q.To}}
+	leg := Leg{Question: q, Stamps: []event.Stamp{q.To}, Start: f.HLC}
 	// One of Past's walks passes over what the others have seen, so its leads are not all that the question has.
 	if e.Stream != nil {
 		leg.Stamps, leg.Covered = stampsOf(w.leads), stampsOf(w.covered)
@@ -334,6 +338,16 @@ func (l lead) stamp() event.Stamp {
 	return s
 }
 
+// startOf returns a leg's Start. One that lacks it sets out from To, in the judge that has asked.
+func (w *Walker) startOf(leg *Leg) event.HLC {
+	if leg.Start.IsZero() && slices.Contains(leg.Stamps, leg.To) {
+		if p := w.reader.PageOf(w.reader.Stream(leg.To.Stream), leg.To.Seq); p != nil {
+			return p.Records[leg.To.Seq-p.Seq].HLC
+		}
+	}
+	return leg.Start
+}
+
 // Take takes a leg of another judge's walk.
 func (w *Walker) Take(leg *Leg) (t Trail) {
 	e := column.Point{Seq: leg.From.Seq, Time: leg.From.Time, HLC: leg.From.HLC, Clock: &leg.Clock}
@@ -341,9 +355,10 @@ func (w *Walker) Take(leg *Leg) (t Trail) {
 		e.Stream = w.reader.Stream(leg.From.Stream)
 	}
 	w.Epsilon, w.since, w.tie = leg.Epsilon, leg.Since, leg.Tie
+	t.Start = w.startOf(leg)
 	var short []string
 	t.Yes = w.search(&e, func() bool {
-		w.aim(&e, event.HLC{})
+		w.aim(&e, t.Start)
 		short = nil
 		for _, s := range leg.Stamps {
 			if isAnyChain(s.Stream) {
@@ -360,7 +375,9 @@ func (w *Walker) Take(leg *Leg) (t Trail) {
 		}
 		yes := w.drain(0, &e)
 		for i := 0; e.Stream == nil && i < len(w.queue); i++ {
-			t.Reached = append(t.Reached, w.reached(i).stamp())
+			if l := w.reached(i); !w.notes[l.stream.ID].belied {
+				t.Reached = append(t.Reached, l.stamp())
+			}
 		}
 		return yes
 	})
