@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -53,6 +54,7 @@ func (j *coreJudge) inherit(config core.Config, part []byte) error {
 		return err
 	}
 	starts, cutAt := left.starts(r.sets), map[string]int64{}
+	j.addQuietRelays(starts, left)
 	for id, p := range old.Processes {
 		if cutAt[p.Name], err = r.replay(p, uint32(id), starts[p.Name]); err != nil {
 			return err
@@ -96,6 +98,29 @@ func (j *coreJudge) furthestBack(u *unfinished) (label int64) {
 		label = next
 	}
 	return label
+}
+
+// addQuietRelays is for a predicate that has waited since before that label, and may need anyone as a relay.
+// As many events again take the quietest processes back to there.
+func (j *coreJudge) addQuietRelays(starts earliest, u *unfinished) {
+	type extra struct {
+		name   string
+		events uint64
+	}
+	var extras []extra
+	goal := u.earliest() - 2*u.reach
+	for id, p := range u.Processes {
+		if kept := j.m.history.Snapshot(uint32(id)); goal < starts[p.Name] {
+			extras = append(extras, extra{p.Name, kept.Near(starts[p.Name], memos.LabelBefore) - kept.Near(goal, memos.LabelBefore)})
+		}
+	}
+	slices.SortStableFunc(extras, func(a, b extra) int { return cmp.Compare(a.events, b.events) })
+	var events uint64
+	for _, e := range extras {
+		if events += e.events; events <= mostRejudged {
+			starts[e.name] = goal
+		}
+	}
 }
 
 // newestLabels returns that of each process's last event, and the greatest.

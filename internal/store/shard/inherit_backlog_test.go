@@ -123,7 +123,7 @@ func TestANewcomersBacklogIsJudgedAcrossAnUpgradeFromTheFifthRelease(t *testing.
 
 func TestARelayIsStillKnownAfterAnUpgradeFromTheFifthRelease(t *testing.T) {
 	t.Parallel()
-	expectViolationsAt(t, upgradeBesideARelay(t, 0), 2)
+	expectViolationsAt(t, upgradeBesideARelay(t, "busy", 0), 2)
 }
 
 func TestARelayIsStillKnownAfterAnUpgradeOfABusyShard(t *testing.T) {
@@ -131,14 +131,22 @@ func TestARelayIsStillKnownAfterAnUpgradeOfABusyShard(t *testing.T) {
 		t.Skip("two releases judge millions of events")
 	}
 	t.Parallel()
+	expectViolationsAt(t, upgradeBesideARelay(t, "busy", mostRejudged+128), 2)
+}
+
+func TestABusyRelayIsStillKnownAfterAnUpgrade(t *testing.T) {
+	if testing.Short() {
+		t.Skip("two releases judge millions of events")
+	}
+	t.Parallel()
 	bug := knownbug.Open(t, "busy-upgrade-forgets-relays")
-	if all := upgradeBesideARelay(t, mostRejudged); !slices.ContainsFunc(all, func(v verdict.Verdict) bool { return violated(&v) }) {
+	if all := upgradeBesideARelay(t, "relay", 3*mostRejudged/2); !slices.ContainsFunc(all, func(v verdict.Verdict) bool { return violated(&v) }) {
 		bug.Shows("the violation is never reported")
 	}
 }
 
-// upgradeBesideARelay has a violation that waits for a silent member, while another process saves some events.
-func upgradeBesideARelay(t *testing.T, others uint64) []verdict.Verdict {
+// upgradeBesideARelay has a violation that waits for a silent member, while some process saves many events.
+func upgradeBesideARelay(t *testing.T, busy string, events uint64) []verdict.Verdict {
 	s := newBacklogStory(t, "1h", "{name: r, over: pairs, processes: [a, b], when: a.channel == 1 && b.channel == 1}, {name: idle, over: pairs, processes: [x*], when: 'false'}")
 	for _, process := range []string{"a", "b", "relay", "x1", "x2"} {
 		s.set(process, 0)
@@ -159,13 +167,16 @@ func upgradeBesideARelay(t *testing.T, others uint64) []verdict.Verdict {
 	s.last["b"].Received = []event.Stamp{{Stream: relay.Stream, Seq: relay.Seq, Full: true, Time: relay.Time, HLC: relay.HLC}}
 	s.pass(time.Minute)
 	var encoder event.Encoder
-	for seq := range others {
-		encoder.Add(&event.Event{Stream: event.Stream{Process: "busy", Incarnation: 1}, Seq: seq + 1, Time: s.now + int64(seq)})
-		if seq%128 == 127 {
+	s.set(busy, 0)
+	s.pass(storyBeat)
+	for ev, n := s.last[busy], uint64(1); n <= events; n++ {
+		ev.Seq, ev.Time = ev.Seq+1, ev.Time+1
+		ev.HLC = event.HLC{L: ev.Time}
+		if encoder.Add(ev); n%128 == 0 {
 			s.frame(encoder.Cut(nil))
 		}
 	}
-	s.pass(time.Second)
+	s.pass(5 * time.Second)
 	killed := len(s.acts)
 	clear(s.cutOff)
 	s.pass(8 * time.Second)

@@ -10,7 +10,7 @@ import (
 // of rules. The replica then goes back to its checkpoint, and this time the judge rests just before that change.
 // Rests follow from the checkpoint and the log alone, so that all heirs take the same.
 
-var errOverrun = errors.New("the rehearsal has gone on without a change of rules or a process that the judge in charge waited for, and will wait too the next time")
+var errOverrun = errors.New("the rehearsal has gone on without a change of rules, a process or a seal that the judge in charge had, and will allow for that the next time")
 
 // pace is how far a rehearsal had decided, about once a second.
 type pace struct {

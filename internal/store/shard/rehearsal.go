@@ -44,6 +44,7 @@ type rehearsal struct {
 	// lost has the times of the saved events that its judge cannot go back to.
 	lost []event.Range
 	pace
+	shownSeals
 }
 
 type heldEntry struct {
@@ -63,7 +64,7 @@ func (m *Machine) beginRehearsal() {
 	_, last := m.verdicts.Bounds()
 	m.rehearsal = &rehearsal{
 		refused: map[entry.Refusal]bool{}, dated: map[uint64]int64{}, newest: m.succession.From, began: m.retention.now, fence: m.newFence(), fenced: last,
-		sealed: map[uint64][]entry.Seal{}, gaveUp: map[event.Stream]bool{},
+		sealed: m.sealsAsPlanned(), gaveUp: map[event.Stream]bool{}, shownSeals: shownSeals{heard: map[string]hearing{}},
 	}
 	m.routeVerdicts()
 }
@@ -150,6 +151,9 @@ func (m *Machine) rehearseEntry(e heldEntry) error {
 	if err := cmp.Or(err, m.notePace(e.index), m.fenceUpTo(m.batches.saved)); err != nil {
 		return err
 	}
+	if m.planShownSeals(); m.rehearsal.overran {
+		return errOverrun
+	}
 	m.rehearsal.found.Sift(m.rehearsal.fence)
 	return m.indexSaved()
 }
@@ -164,7 +168,13 @@ func (m *Machine) fenceUpTo(ordinal uint64) error {
 		unread = cmp.Or(unread, err)
 		return stood
 	}
-	err := m.verdicts.Each(after, ordinal, r.fence.Saved, r.fence.SavedGroup)
+	err := m.verdicts.Each(after, ordinal, func(v *verdict.Verdict) {
+		r.fence.Saved(v)
+		r.noteEnd(v)
+	}, func(g *verdict.GroupClear) {
+		r.fence.SavedGroup(g)
+		r.noteEnds(g)
+	})
 	r.fence.Stood = nil
 	return cmp.Or(err, unread)
 }

@@ -8,7 +8,7 @@ import (
 
 // To give up on a member ends its groups, and begins others. A fence goes by those names, so a rehearsal must give up where the
 // judge in charge did. That follows from the log's ticks and max_silence, except in a full shard, which excuses some silences
-// and cuts others short. The ticks record the latter.
+// and cuts others short. The ticks record the latter, or see rehearsal_seals.go.
 // A rehearsal that finds it has been too quick goes back to its checkpoint, and then gives up on nobody.
 // All of this follows from the checkpoint and the log alone, so every heir does the same.
 
@@ -28,6 +28,7 @@ func (m *Machine) repeatSeals() {
 	if r == nil {
 		return
 	}
+	r.ticks = append(r.ticks, tickAt{m.outcome.Index, m.senders.Now()})
 	for _, seal := range r.sealed[m.outcome.Index] {
 		if s := m.senders.Find(seal.Process); s != nil {
 			m.judge.giveUpAt(s, seal.Until)

@@ -19,8 +19,6 @@ import (
 
 var saveSixth = flag.Bool("save-sixth", false, "make testdata/sixth again, with the sixth release's program")
 
-const sixthJudge = 7
-
 // savedStory is a whole log, with checkpoints after several of its entries, and a digest of that release's verdicts.
 type savedStory struct {
 	Kills  []replay
