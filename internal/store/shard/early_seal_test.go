@@ -63,7 +63,9 @@ func upgradeAfterEarlySeal(t *testing.T, rule, release string, returns bool) {
 	var all []verdict.Verdict
 	note := func(v *verdict.Verdict) { all = append(all, *v.Clone()) }
 	m := s.onRelease(t, release, checkpoint, killed, note)
-	left := slices.IndexFunc(all, func(v verdict.Verdict) bool { return v.Ended && v.To > storyStart+1e9 && slices.Contains(v.Processes, "p1") })
+	left := slices.IndexFunc(all, func(v verdict.Verdict) bool {
+		return v.Ended && v.To > storyStart+1e9 && slices.Contains(v.Processes, "p1")
+	})
 	if left < 0 {
 		t.Fatal("the old judge has not sealed p1")
 	}
