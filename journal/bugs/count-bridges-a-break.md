@@ -26,4 +26,12 @@ A stretch's greatest length now goes by the clocks of each member's events on bo
 
 **A wrong guess.** Members that counted already seemed not to matter as entries. But a new state of theirs makes a witness, which may lie before the break, and one stretch then had two verdicts (the oracle's seed 2).
 
-**What is left.** Where the labels show no lapse, nothing is asked. So a break that only a message shows, against the labels' order, is bridged.
+## Against the labels' order
+
+Where the labels showed no lapse, nothing was asked. So if a let go at 452 ms and told b, whose slow clock read 450 ms, their two short stretches were one `possible` violation.
+A story confirmed that reading: `TestAHandoverByMessageEndsACountsStretchAgainstTheLabelsOrder`.
+
+The group is now also asked when a new witness is found to have begun after the one before had ended. Spells that end between the two labels are then tested too.
+To ask at every rise near a witness's end was not built: a count near its limit would pay a walk and a wait for each, where this pays only after a message has parted two witnesses.
+
+**What is left.** A group of over 64 is not asked. Nor is any if the new witness is found before the label at which the old one ends.

@@ -21,6 +21,7 @@ The leaving of a last member is such an end too. That mended the first seed alon
 30,000 fresh stories then showed five more. In three, a group's first member had begun the stretch alone, which now counts as its start. Two were of large groups, which had been left out.
 40,000 more showed ten, all with true offsets and an early message well after the violation. A window's reach goes by whole pages, so that message had widened it.
 A stretch is now also measured by the clocks of its own time. A witness that rests on a leaver having gone is tested against that leaving, which only the reach had done before.
+One of the ten was worse: a member failed for 8 ms and left, and the next to join the empty group carried its stretch on. A witness that ended by a member's failing now adjoins nothing.
 A late pass still goes by labels, and so does a witness that leaves out members of a group of over 64, since those stand for others.
 
 **Test.** `TestAChangeOfMembersMakesNoStretchLong`.

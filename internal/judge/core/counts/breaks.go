@@ -43,6 +43,43 @@ func (c *court) Lapse(f *finding) trial.Result {
 	return c.sufficedUntilAny(items, c.seats, f.From)
 }
 
+// StoodIn implements timeline.Group. It is Lapse for a label that a witness lasts beyond. It leaves the worker's items as they are.
+func (c *court) StoodIn(label, ended int64) trial.Result {
+	result, lack := trial.Result{Kind: trial.Possible}, c.rule.need
+	if c.rule.large(c.pass) {
+		return result
+	}
+	risers, v := c.risers(c.seats, label), &c.view
+	for _, m := range c.near {
+		if c.rule.Marks[m].Begin >= label {
+			continue
+		}
+		track, heaviest := c.rule.Members[m].Track, int64(0)
+		c.Reader.View(track, c.rule.Members[m].Slot, label-c.sharp, ended+1, v)
+		first, end := v.Between(label-c.sharp, label)
+		for spell := first; spell < end; spell++ {
+			if v.Classes[spell] == rules.Never {
+				continue
+			}
+			weight, _ := c.rule.weigh(c.worker, v, spell)
+			x, lasted := item{term: term{cited: cited{m, v.First + int64(spell)}, end: v.Starts[spell+1]}}, result
+			// If its member's next spell counts too, that may be the rise.
+			if weight > heaviest && x.end <= ended && spell+1 < len(v.Classes) && (spell+1 < end || v.Classes[spell+1] == rules.Never) {
+				c.Reader.Interval(track, x.spell, &x.interval)
+				lasted = c.lastedUntilAny(&x, risers)
+			}
+			if lasted.Kind != trial.Refuted {
+				heaviest, result.Need = max(heaviest, weight), cmp.Or(result.Need, lasted.Need)
+			}
+		}
+		lack -= min(heaviest, lack)
+	}
+	if lack > 0 {
+		return trial.Result{Kind: trial.Refuted}
+	}
+	return result
+}
+
 // nextToRise returns the members of the sheet's first few terms from a label on. The terms must be sorted.
 func (c *court) nextToRise(label int64) (members []int32) {
 	const few = 8

@@ -84,7 +84,7 @@ func TestVerdictsOfCloseCallsAgreeWithTrueTime(t *testing.T) {
 
 // Some members may have been alone for a few milliseconds, as others joined or left. That is less than the rule's `for`.
 func TestAChangeOfMembersMakesNoStretchLong(t *testing.T) {
-	for _, seed := range []uint64{400051353, 400060815, 400071504, 700003488, 700006452, 700007268, 710002173, 710015115} {
+	for _, seed := range []uint64{400051353, 400060815, 400071504, 700003488, 700006452, 700007268, 710002173, 710015115, 710032062} {
 		if err := truetime.DrawTight(seed).Perform(t).Fault(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -16,6 +16,8 @@ type Group[W any] interface {
 	Confines(w *W, reached int64) (starts, ends []column.Point)
 	// ReachIn returns the reach by the clocks that its members had in some recent time, which may be less than a window's.
 	ReachIn(from, to int64) int64
+	// StoodIn tests whether a count may have held until the first rise from a label on, though some spells that end by a later label may have ended sooner.
+	StoodIn(label, ended int64) trial.Result
 	// CutOff reports whether a count would hold at a label near the end of a trace, if the streams that have stopped went on as they were.
 	CutOff(label int64) bool
 	// Unsettled reports whether the predicate's own line has left a label near a change of members in doubt, or has yet to publish it.
@@ -35,6 +37,21 @@ func (k *tip[W]) confined(t *Turn, c Court[W], reached, need int64) bool {
 		starts = append(starts, s.starts[0].points[0])
 	}
 	return !(&start{points: starts}).mayPrecede(t, ends, need)
+}
+
+// standIn tests whether other members may have kept a count up between a tip and a witness that surely began after it.
+// Where the labels show a lapse, that has been asked already. A message may show one against their order.
+func (k *tip[W]) standIn(c Court[W], f *Finding[W], intervals []*column.Interval) trial.Result {
+	began := int64(column.Dawn)
+	for _, x := range intervals {
+		began = max(began, x.Open.Label())
+	}
+	if began <= k.from || k.end < began || f.From < k.end {
+		return trial.Result{Kind: trial.Possible}
+	}
+	result := c.(Group[W]).StoodIn(began, f.From)
+	k.broken = result.Kind == trial.Refuted
+	return result
 }
 
 // A late stretch may last through a set of members in which it needs no late one. The predicate's own line has then

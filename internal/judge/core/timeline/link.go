@@ -34,14 +34,16 @@ func (g *lasting[W]) link(t *Turn, c Court[W], f *Finding[W], intervals []*colum
 		}
 		apart := g.tips[i].endsBefore(t, f.From)
 		// Only the last to end can adjoin it. Another may be from before a lapse.
-		adjoins := f.Adjoins && g.tips[i].end >= covered
+		adjoins := f.Adjoins && g.tips[i].end >= covered && !g.tips[i].failed(t)
 		if g.tips[i].broken || apart && !adjoins {
 			continue
 		}
 		apart = apart || g.tips[i].failsAt(t, f.From)
 		result, follows := compare(t, o.parts, o.later, intervals, g.tips[i].merged)
-		// Some member that neither cites may have stood in for one of a count's.
-		if result.Kind == trial.Refuted && t.Terms.Form != Count && !adjoins {
+		if result.Kind == trial.Refuted && t.Terms.Form == Count {
+			result = g.tips[i].standIn(c, f, intervals)
+		}
+		if result.Kind == trial.Refuted && !adjoins {
 			continue
 		}
 		o.links = append(o.links, link{i, result.Kind == trial.Proven && !apart, follows, follows && len(o.changed) == 0})
@@ -115,6 +117,18 @@ func heardAfter(t *Turn, member Part, p *column.Point, label int64) bool {
 func (k *tip[W]) regroups(t *Turn) bool {
 	sameTrack := func(x, y Part) bool { return x.Track == y.Track }
 	return t.Terms.Form == All && (k.renamed || !slices.EqualFunc(t.Out.parts, t.Out.later, sameTrack))
+}
+
+// failed reports whether a tip of a plain `all` rule ended since one of its members, which are in t.Out.parts, ceased to satisfy that.
+func (k *tip[W]) failed(t *Turn) bool {
+	r := t.Judge.Reader
+	return t.Terms.Form == All && slices.ContainsFunc(t.Out.parts, func(p Part) bool {
+		if end, closed := r.End(p.Track, p.Last); !closed || end != k.end {
+			return false
+		}
+		state, known := r.State(p.Track, p.Last+1)
+		return known && !t.Terms.Serves(r, state, state)
+	})
 }
 
 // failsAt is endsBefore for a member that failed the rule for so short a time that it has one label, with its leaving or joining.
