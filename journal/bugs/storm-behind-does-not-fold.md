@@ -11,6 +11,8 @@ The burst did pass the rate for one second, but only by what the second before h
 **Fix.** `core/storm.go` keeps the counts of the 16 seconds in which a rule last found violations, wherever those lie, and its last eight storms. A label may fold if some second that has it has passed the rate, as far as is counted.
 For likely violations, that second may exceed the rate by what each of the three before fell short, but by no more than each had. So a rule that breaks out of calm folds after 100,000 as before, and one that was at 90,000 after 130,000.
 
+A fold that cites a proof passes over most violations, and counted them by one sample. For a single busy pair each tenth of a second then counted double or not at all, so its storm lapsed by chance, and now took longer to begin again. `TestAStormTriesFewViolationsAndHidesNone` showed that. There is now a sample for each 1,024.
+
 | Not chosen | Why |
 |---|---|
 | That allowance for every second | A storm's own first tenths then excused its next second, and it stopped folding for 0.4 s. So one that is on gets none. |

@@ -107,10 +107,14 @@ func (r *rule) leap(w *worker, e *edge, link *rules.Link, span join.Window) (to 
 	if !found {
 		return span.From
 	}
-	// The storm's rate must count those that are passed over. One of them is tried for all, which is right on average.
+	// The storm's rate must count those that are passed over. One is tried for each so many, which is right on average.
+	// With one for them all, a single busy pair would seem to pass the rate or not by chance.
+	const sampled = 1024
 	w.hits = slices.DeleteFunc(w.hits, func(h join.Hit) bool { return h.From >= last.From })
-	if n := len(w.hits); n > 0 && r.violates(w, e, link, w.hits[n/2]) {
-		w.Turn.Out.Found = append(w.Turn.Out.Found, timeline.Found{From: w.hits[n/2].From, Count: int32(n), Unlikely: !w.isOverlap(w.hits[n/2])})
+	for some := range slices.Chunk(w.hits, sampled) {
+		if h := some[len(some)/2]; r.violates(w, e, link, h) {
+			w.Turn.Out.Found = append(w.Turn.Out.Found, timeline.Found{From: h.From, Count: int32(len(some)), Unlikely: !w.isOverlap(h)})
+		}
 	}
 	e.line.Absorb(last.From)
 	return last.From
