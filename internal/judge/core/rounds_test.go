@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +17,11 @@ import (
 
 // towersInTurns returns the rules and frames of towers whose nodes take turns, with violations at a rate that few channels raise.
 func towersInTurns(t *testing.T, channels int) (string, [][]event.Frame) {
-	set, batches, err := field.Slow{Towers: 24, Channels: channels, Delay: 2 * time.Millisecond, Bounds: 4 * time.Millisecond, Flush: 30 * time.Millisecond, Length: 600 * time.Millisecond, Seed: 1}.Make()
+	return towersInTurnsFor(t, channels, 600*time.Millisecond)
+}
+
+func towersInTurnsFor(t *testing.T, channels int, length time.Duration) (string, [][]event.Frame) {
+	set, batches, err := field.Slow{Towers: 24, Channels: channels, Delay: 2 * time.Millisecond, Bounds: 4 * time.Millisecond, Flush: 30 * time.Millisecond, Length: length, Seed: 1}.Make()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,5 +87,42 @@ func TestNoRoundsDelayAFewViolations(t *testing.T) {
 		if r.Save(batch...); i > 3 && heldFor(r) > 0 {
 			t.Fatalf("marks are held for %v", heldFor(r))
 		}
+	}
+}
+
+// In a storm, a third of the senders are saved 300 ms late.
+func TestRoundsWaitForALaggingMinorityOnlyInABacklog(t *testing.T) {
+	source, batches := towersInTurnsFor(t, 3, time.Second)
+	for _, c := range []struct {
+		name string
+		// lags has those of the three thirds, in flushes.
+		lags  [3]int
+		waits bool
+	}{{"alone", [3]int{0, 0, 10}, false}, {"in a backlog", [3]int{0, 5, 10}, true}} {
+		t.Run(c.name, func(t *testing.T) {
+			r, lags := coretest.NewRig(t, source, core.Config{}), map[string]int{}
+			for i, f := range slices.Concat(batches[:3]...) {
+				lags[f.Process] = c.lags[i%3]
+			}
+			// They fall behind once the storm has begun, and stay so until the others' frames end.
+			late := make([][]event.Frame, len(batches))
+			for i, batch := range batches {
+				for _, f := range batch {
+					if at := i + min(3*lags[f.Process], max(i-55, 0)*lags[f.Process]/2); at < len(late) {
+						late[at] = append(late[at], f)
+					}
+				}
+			}
+			for _, batch := range late {
+				r.Save(batch...)
+			}
+			saved, searched := int64(math.MaxInt64), r.Progress().Floor
+			for _, p := range r.Progress().Processes {
+				saved = min(saved, p.Watermark)
+			}
+			if ahead := time.Duration(searched - saved); (ahead < 100*time.Millisecond) != c.waits {
+				t.Errorf("marks are %v ahead of the slowest sender", ahead)
+			}
+		})
 	}
 }

@@ -40,8 +40,8 @@ type Roster struct {
 	Ready, Heard int64
 	// Pace is the longest window, if it is less than Slice. That keeps the steps of a costly rule short.
 	Pace int64
-	// Busy says that the newest time has very many violations.
-	Busy bool
+	// BusyUntil is the end of the newest time that has had very many violations, or Dawn.
+	BusyUntil int64
 	// Owes says that the last step left work which the marks do not show.
 	Owes bool
 	// free lists the seats that were released, and Released the processes that had them, until the judge has seen that.
