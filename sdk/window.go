@@ -6,6 +6,9 @@ const (
 	windowFrames = 64
 	windowBytes  = 1 << 20
 	leastReach   = int64(250 * time.Millisecond)
+	// A process that is less than nearlyCurrent behind sends all that it has. A cluster that lags by so
+	// little keeps that in its log, where all senders' frames are in order and cost the least to judge.
+	nearlyCurrent = int64(time.Second)
 	// quickAck is the delay under which the cluster plainly has room for more.
 	quickAck = int64(50 * time.Millisecond)
 	// catchUpSpeed is how many times faster than real time a slow cluster that has room is sent a backlog.
@@ -25,8 +28,10 @@ type window struct {
 
 // admits reports whether to send a frame that was cut ahead of the oldest unsaved one.
 func (w *window) admits(ahead int64) bool {
-	return w.frames < 2 || w.frames < windowFrames && w.bytes < windowBytes && ahead < leastReach+w.extra
+	return w.frames < 2 || w.hasRoom() && ahead < leastReach+w.extra
 }
+
+func (w *window) hasRoom() bool { return w.frames < windowFrames && w.bytes < windowBytes }
 
 // trip is what an acknowledgement shows of the way that its frame took.
 type trip struct {

@@ -58,4 +58,38 @@ A busy loop shared each core of the leader, at the model load with messages of 0
 
 Our first form of the second let a node keep its senders, but not tell the others how late their frames were. The nodes' senders then drifted 2 s apart, and a node took 1.2 GB.
 
+With those changes, healthy nodes that had little time to spare still called one another slow. There a difference of 5% makes a queue, and moving a node's senders only passed it on.
+So a busy replica no longer counts the wait for its own judge as lateness. Its cost for each entry decides.
+
 The slow node's memory stays near 450 MB. Its log waits on disk, and it copies a checkpoint whenever it is about 4 s behind.
+
+## A short backlog stays in the log
+
+The slow-message loads had two steady states. On time, nodes used 1.5 to 1.7 cores. Once behind, they never caught up, since each event then cost more.
+
+A node began to hold prompt frames when its judge was 150 ms behind, and any eight streams with frames over 200 ms old did the same. Held frames are acknowledged only once judged, so the senders' windows of 250 ms closed,
+the backlog moved into their buffers, and they drifted up to a second apart. The judge then had no rounds, and its walks met relays that were not yet saved.
+A collection, a cold start or some clients changing nodes was enough to begin it.
+
+| Where a backlog waits | Cost of an event | Kept |
+|---|---|---|
+| In the senders, admitted oldest first | Up to twice that on time, for walks | Past 0.75 s, as before |
+| In the log, in the order of arrival | The same as on time, since the judge sees the same entries | Up to 0.75 s |
+
+So frames are now held only once the judge or a sender is 0.75 s behind, or the outbox is nearly full. The SDK's window applies only to a process that is a second behind. Past 1.5 s frames are refused, as before.
+With 440 towers the judges then lagged by 300 ms for three seconds of a cold start, and caught up.
+
+## After an outage
+
+We had been told that catching up used one core of two. It uses 1.7 to 1.85. In a replay on one core, the judge takes about 400 ns an event throughout, but live nodes applied anything from 1.3 to 2.9M a second.
+
+| Seen, in `recovery --faults down` | Change |
+|---|---|
+| While all senders were on the first node to be ready, it ran at 2.5 to 2.9M a second, in 70 to 140 entries. Once they had gone home, that was 1.3 to 2.1M in 250 to 500 entries. Quick nodes ran dry, and fed the log six frames at a time. | A crowd's frames go to the log at most every 25 ms, and verdicts every 8. |
+| Each client that went home resent two frames of 0.5 s, and fell behind the others. | A node says that it is behind while any of the shard's has a crowd, so clients stay. |
+| The node with the senders sets the pace. If it also had the subscriber to everything, the other two were a quarter idle. | It gives way if an entry takes it 1.25 times as long as both others. |
+| Pings and their replies took about 0.15 cores there. | A client that waits its turn pings every 250 ms, not 100. It notices a frozen node that much later. |
+
+After an outage of 20 s the cluster had been current in 31 s, and after one of 15 s it then was in 16 and 25 s. The machine's speed varied too much to say more.
+
+Not built: acknowledging late frames before they are judged, so that the quicker two replicas set the pace. The slowest would be 32 MB behind within seconds, and then refuse to propose.

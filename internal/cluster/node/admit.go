@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/ingest"
 	"github.com/skewmon/skewmon/internal/ingest/wire"
@@ -56,13 +57,19 @@ func (h *held) admitLate(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for h.late.Step(h.Replica.Unapplied(), h.JudgeLag(), socktime.Now()) && ctxtime.Sleep(ctx, host.BatchEvery) {
+		for h.stepLate() && ctxtime.Sleep(ctx, h.late.Beat(socktime.Now())) {
 			if now := socktime.Now(); now-toldAt >= int64(tellEvery) && !h.last.Load() {
 				h.tellPeers(ctx, now)
 				toldAt = now
 			}
 		}
 	}
+}
+
+func (h *held) stepLate() (more bool) {
+	unanswered, _ := h.Queue()
+	h.late.SetFull(unanswered > outbox.Limit*3/4)
+	return h.late.Step(h.Replica.Unapplied(), h.JudgeLag(), socktime.Now())
 }
 
 func (h *held) tellPeers(ctx context.Context, now int64) {

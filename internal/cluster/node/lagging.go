@@ -172,7 +172,7 @@ func (w *lagWatch) weigh(overslept time.Duration, now time.Time) {
 		clear(w.told)
 	}
 	was := w.slow()
-	w.delays.Worked(lag.Work{Entries: w.Replica.Status().Applied, Busy: w.Replica.Busy(), At: now})
+	w.delays.Worked(lag.Work{Entries: w.Replica.Status().Applied, Busy: w.Replica.Busy(), At: now, Queued: w.JudgeLag(), Backlog: w.late.Crowded(socktime.Now())})
 	// A machine that stands still for a moment sees no other get ahead, but its timers are late.
 	w.delays.Look(max(overslept, w.entries.Late(now)), w.others(), now)
 	w.delay.Store(new(w.delays.Standing))

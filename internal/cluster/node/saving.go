@@ -87,6 +87,8 @@ func (s sink) Status() ingest.Status {
 			status.Ready = status.Ready && (!h.Serving() || !h.last.Load())
 			// An outdated replica sends its clients on. If its node lagged too, those of a shard that it still judges would stay with an heir.
 			status.Lags = status.Lags || h.Machine.Succession().Role == shard.Rehearsing || h.Serving() && h.Replica.Lags()
+			// A client that came now would resend what it has under way, and fall behind the others.
+			status.Lags = status.Lags || h.late.Crowded(socktime.Now())
 			status.Backlog = status.Backlog || h.Machine.Backlog()
 			status.Marks += h.Machine.NewestMark()
 			status.Queued = max(status.Queued, h.Queued())

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
+	"github.com/skewmon/skewmon/internal/clock/socktime"
 )
 
 const (
 	// wishEvery is how often a busy replica asks the others what flush interval they wish for.
 	wishEvery = 100 * time.Millisecond
 	// Among several shards, a flush has flushBeats of the host's beats. A verdict waits for up to three.
+	// A backlog has the longest, since its verdicts are late anyway.
 	flushBeats, longestBeat = 5, 8 * time.Millisecond
 )
 
@@ -37,8 +39,13 @@ func (h *held) gatherWishes(ctx context.Context) {
 			}
 		}
 		h.othersWish.Store(int64(longest))
-		if len(h.n.view.Load().held) > 1 {
+		switch {
+		case h.late.Crowded(socktime.Now()):
+			h.SetBeat(longestBeat)
+		case len(h.n.view.Load().held) > 1:
 			h.SetBeat(min(max(longest, time.Duration(h.ownWish.Load()))/flushBeats, longestBeat))
+		default:
+			h.SetBeat(0)
 		}
 	}
 }

@@ -12,6 +12,8 @@ const (
 	// All apply the same entries. One that takes starvedFactor times as long over each as both others, and so works for
 	// over starvedShare of the time, is slow as soon as it is late. That cost still shows once it is spared, and on time.
 	starvedFactor, starvedShare = 1.5, 0.5
+	// A backlog goes at the pace of the slowest replica that has senders, so there a smaller difference is worth their move.
+	backlogFactor = 1.25
 	// It stays so for slowFor, since it has less to do meanwhile, and would seem to have recovered.
 	slowFor = 10 * time.Second
 	// recoveryTail is how long it may take over the last of its backlog after a fault.
@@ -31,6 +33,10 @@ type Work struct {
 	Entries uint64
 	Busy    time.Duration
 	At      time.Time
+	// Queued is how long the oldest committed entry had waited to be applied.
+	Queued time.Duration
+	// Backlog says that the shard's senders were catching up.
+	Backlog bool
 }
 
 // Delay singles out a replica that is often a little late, as on a machine that is short of CPU. Such a one
@@ -49,6 +55,14 @@ func (d *Delay) Worked(w Work) {
 	}
 	d.works = append(d.works[max(len(d.works)+1-lookMemory, 0):], w)
 	d.Cost = (w.Busy - d.works[0].Busy) / time.Duration(max(w.Entries-d.works[0].Entries, 1))
+}
+
+func (d *Delay) costsMoreThan(other Standing) bool {
+	factor := starvedFactor
+	if d.works[len(d.works)-1].Backlog {
+		factor = backlogFactor
+	}
+	return other.Cost > 0 && float64(d.Cost) > factor*float64(other.Cost)
 }
 
 // busy reports whether the replica has worked for much of the time that it remembers.
@@ -77,13 +91,18 @@ func (d *Delay) Excuse(down bool, now time.Time) {
 // Look takes how late the replica is now, and the standings of all the shard's other replicas. It is given
 // none if any is in doubt, since the rest must then do what they can.
 func (d *Delay) Look(late time.Duration, others []Standing, now time.Time) {
+	starved := (d.Slow || late > slowFrom) && d.busy()
+	if d.busy() {
+		// With little time to spare, the slightest difference makes a queue. To move the senders for that would only pass it on.
+		late = max(late-d.works[lookMemory-1].Queued, 0)
+	}
 	if !now.Before(d.excusedUntil) {
 		d.Mean += (min(late, longestLook) - d.Mean) / lookMemory
 	}
-	worst, starved, spared := d.Mean > slowFrom, (d.Slow || late > slowFrom) && d.busy(), len(others) > 1
+	worst, spared := d.Mean > slowFrom, len(others) > 1
 	for _, other := range others {
 		worst = worst && d.Mean > slowFactor*other.Mean
-		starved = starved && other.Cost > 0 && float64(d.Cost) > starvedFactor*float64(other.Cost)
+		starved = starved && d.costsMoreThan(other)
 		spared = spared && !other.Slow && other.Mean <= max(slowFrom, slowFactor*d.Mean)
 	}
 	switch {

@@ -15,7 +15,7 @@ func TestAStarvedReplicaStaysSparedWhileItsEntriesCostMore(t *testing.T) {
 	run := func(length, cost, late time.Duration) (always, ever bool) {
 		always = true
 		for range length / look {
-			work = Work{work.Entries + entries, work.Busy + entries*cost, work.At.Add(look)}
+			work.Entries, work.Busy, work.At = work.Entries+entries, work.Busy+entries*cost, work.At.Add(look)
 			d.Worked(work)
 			d.Look(late, others, work.At)
 			always, ever = always && d.Slow, ever || d.Slow
@@ -36,5 +36,34 @@ func TestAStarvedReplicaStaysSparedWhileItsEntriesCostMore(t *testing.T) {
 	run(time.Minute, 3*time.Millisecond, 0)
 	if _, ever := run(look, 3*time.Millisecond, look); ever {
 		t.Error("it was weighed against a release that gives no cost")
+	}
+}
+
+func TestABusyReplicaIsNotSparedForItsQueueAlone(t *testing.T) {
+	t.Parallel()
+	const look = 40 * time.Millisecond
+	for name, c := range map[string]struct {
+		cost, queued  time.Duration
+		backlog, want bool
+	}{
+		"a little slower":               {cost: 39 * time.Millisecond, queued: 100 * time.Millisecond},
+		"the same, in a backlog":        {cost: 39 * time.Millisecond, queued: 100 * time.Millisecond, backlog: true, want: true},
+		"hardly slower, in a backlog":   {cost: 33 * time.Millisecond, queued: 100 * time.Millisecond, backlog: true},
+		"late for its disk or its link": {cost: 30 * time.Millisecond, want: true},
+	} {
+		var d Delay
+		work, other := Work{At: time.Unix(0, 0), Backlog: c.backlog}, Standing{Cost: 30 * time.Millisecond}
+		for i := range 4 * lookMemory {
+			var late time.Duration
+			if i > lookMemory {
+				late, work.Queued = 80*time.Millisecond, c.queued
+			}
+			work.Entries, work.Busy, work.At = work.Entries+1, work.Busy+c.cost, work.At.Add(look)
+			d.Worked(work)
+			d.Look(late, []Standing{other, other}, work.At)
+		}
+		if d.Slow != c.want {
+			t.Errorf("%s: slow is %v", name, d.Slow)
+		}
 	}
 }
