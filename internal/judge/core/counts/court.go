@@ -429,3 +429,6 @@ func (c *court) Complete(v *verdict.Verdict, w *witness) {
 		v.Intervals[place], v.Total = intervals[i], min(v.Total+terms[i], greatest)
 	}
 }
+
+// Fetch has nothing to do, since a witness is only sought in its trial.
+func (*court) Fetch(*witness) {}

@@ -55,6 +55,11 @@ func (c *court) Try(f *finding, _ bool) (trial.Result, []*column.Interval) {
 	return c.Trial.Resume(f.Last(), x, y), c.cited[:]
 }
 
+func (c *court) Fetch(w *witness) {
+	c.a.FetchSpell(w.a)
+	c.b.FetchSpell(w.b)
+}
+
 func (c *court) End(w *witness) (label int64, grows bool) {
 	a, aClosed := c.Reader.End(c.a, w.a)
 	b, bClosed := c.Reader.End(c.b, w.b)

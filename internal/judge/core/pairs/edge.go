@@ -161,7 +161,7 @@ func (r *rule) publish(w *worker, e *edge) {
 		return
 	}
 	for i := 1; i < len(w.findings); i++ {
-		if w.findings[i-1].From >= w.findings[i].From {
+		if x, y := &w.findings[i-1], &w.findings[i]; x.From >= y.From && compareFindings(*x, *y) > 0 {
 			slices.SortFunc(w.findings, compareFindings)
 			break
 		}

@@ -33,27 +33,31 @@ type Finding[W any] struct {
 	// To is 0 if the finding lasts as long as its witness.
 	From, To int64
 	Witness  W
-	// Reason makes the time uncertain, where no violation covers it.
-	Reason  verdict.Reason
+	// due is when a candidate's patience ends, and wait the result of its last trial if it waits.
+	due  time.Duration
+	wait trial.Result
+	// Rename is as Ends, and goes on as another predicate.
+	Rename *verdict.Predicate
+	// Slack is by how much the labels at which its witness begins and ends may be wrong, if those are not its own events'.
+	// A proof of a length must allow for that. With Unprovable, the witness is part of none.
+	// That of a Rename is how long before it a new member had joined, which may have made the condition hold meanwhile.
+	Slack int64
+	// Message goes with the Reason.
 	Message string
+	// Reason makes the time uncertain, where no violation covers it.
+	Reason verdict.Reason
 	// Overrides makes it uncertain even there, and cuts stretches. What is in force at To must be found again.
 	Overrides bool
 	// Away says that the predicate does not exist from From to To, and has no spans there.
 	Away bool
-	// Ends marks the span before From as the predicate's last. Rename does too, and goes on as another predicate.
-	// Both cut off what violations cover, so a witness that goes on must be found again.
-	Ends   bool
-	Rename *verdict.Predicate
+	// Ends marks the span before From as the predicate's last. It cuts off what violations cover, so a witness that goes on must be found again.
+	Ends bool
 	// Lapse says that a count may rise at From. Under `for`, if no witness lasts until then, its Court is asked whether it surely failed.
 	Lapse bool
 	// Adjoins says that the condition may have held since the witness before, though that has ended. With Ends, it may go on as another predicate.
 	Adjoins bool
 	// Spare says that its witness only helps to prove a length, since another covers its time. It replaces the spare before it.
 	Spare bool
-	// Slack is by how much the labels at which its witness begins and ends may be wrong, if those are not its own events'.
-	// A proof of a length must allow for that. With Unprovable, the witness is part of none.
-	// That of a Rename is how long before it a new member had joined, which may have made the condition hold meanwhile.
-	Slack int64
 	// Known says that the candidate of a late line is one that the predicate's own line could find. It is not reported
 	// again, but may be part of a stretch that is.
 	Known bool
@@ -63,9 +67,6 @@ type Finding[W any] struct {
 	Tentative bool
 	// partial says that it is of a stretch that was long enough, and of which not all witnesses are tried again.
 	partial bool
-	// due is when a candidate's patience ends, and wait the result of its last trial if it waits.
-	due  time.Duration
-	wait trial.Result
 	// foreseen says that it has been tried before its turn. If it is Late, it then lacked nothing.
 	foreseen bool
 }
@@ -79,6 +80,8 @@ type Court[W any] interface {
 	// The intervals are in the order of the predicate's processes, and are valid until the next call.
 	// One that has passed may have to wait for the witness before it, and is then tried again.
 	Try(f *Finding[W], patient bool) (trial.Result, []*column.Interval)
+	// Fetch asks for the memory that Try will read. It changes nothing.
+	Fetch(w *W)
 	// End returns the label at which the first of a witness's spells ends, and whether that may grow.
 	End(w *W) (label int64, grows bool)
 	// Parts appends the spells of a witness, in the order of Try's intervals.
