@@ -166,10 +166,17 @@ func (m *Machine) restore(state []byte) (err error) {
 	}
 	m.share = m.shareOf(newest.Set, newest.Placement)
 	m.control.setRules(newest)
-	if err = m.openJudge(&newest, judged); err == nil {
-		m.showLeastSilence()
+	if err := m.openJudge(&newest, judged); err != nil {
+		return err
 	}
-	return err
+	if m.showLeastSilence(); version > sixthState {
+		return nil
+	}
+	var changes []int64
+	for _, v := range newest.appliedFrom(0) {
+		changes = append(changes, v.Since)
+	}
+	return m.times.EndForsaken(changes)
 }
 
 // Close implements replica.Machine.

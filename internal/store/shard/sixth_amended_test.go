@@ -14,7 +14,7 @@ import (
 )
 
 // The sixth release began most rules anew when their members changed, and this one amends them. In these stories the
-// change comes after the last checkpoint, so that both judges take it up, each in its own way.
+// change mostly comes after the last checkpoint, so that both judges take it up, each in its own way.
 
 var amendedRules = map[string]string{
 	"pairs":      "over: pairs, when: a.channel > 0 && b.channel > 0",
@@ -68,6 +68,11 @@ func amendedStory(t *testing.T, kind string, seed uint64) (s *backlogStory, chec
 		play(10)
 	}
 	play(random.IntN(150))
+	if seed%4 == 3 {
+		// The old judge has taken the changes up for good, and left the totals to mend.
+		play(20)
+		checkpoint = len(s.acts)
+	}
 	killed = len(s.acts)
 	play(100)
 	for _, process := range numbered("p", 4) {
@@ -132,7 +137,12 @@ func upgradeAmended(t *testing.T, kind string, seed uint64) {
 			mostTime, mostCount = mostTime+past.Extent(&v).Length(), mostCount+1
 		}
 	}
-	if got[past.Violated] < want[past.Violated] || got[past.Violated] > mostTime || got[past.Violations] > mostCount {
+	leastTime := want[past.Violated]
+	if checkpoint == killed {
+		// The old judge's gaps are then final.
+		leastTime -= got[past.Uncertain]
+	}
+	if got[past.Violated] < leastTime || got[past.Violated] > mostTime || got[past.Violations] > mostCount {
 		faults = append(faults, fmt.Sprint("the totals are ", got, ", the old judge's ", was, " and the new one's ", want))
 	}
 	if len(faults) > 0 {

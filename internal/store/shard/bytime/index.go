@@ -48,6 +48,8 @@ type Index struct {
 	dropped        dropped
 	// shed has the pairs that Shed has dropped since the last sweep of Tick, and since the one before. They are not yet among those.
 	shed [2]shedPairs
+	// displaced is for EndForsaken.
+	displaced []forsaken
 	// shard is the one that counts from now on.
 	shard int
 }
@@ -174,9 +176,10 @@ func Open(log *verdictlog.Log, verdicts, totals *spool.Spool, r *varint.Reader) 
 		}
 		// Up to the sixth release, each order of the names had its own. The one with the newer violation goes on.
 		if twin != nil && twin.open.ordinal > p.open.ordinal {
-			x.byKey[p.id], p.open = twin, stretch{}
-		} else if twin != nil {
-			twin.open = stretch{}
+			x.byKey[p.id], twin = twin, p
+		}
+		if twin != nil && twin.open.ordinal != 0 {
+			x.displaced, twin.open = append(x.displaced, forsaken{of: twin, open: twin.open, outdated: true}), stretch{}
 		}
 	}
 	x.shard, x.totals[fine].tier = int(r.Uint()), fine
@@ -242,10 +245,12 @@ func (x *Index) Follow(upTo uint64) (err error) {
 
 func (x *Index) add(v *verdict.Verdict) {
 	x.extend(past.Extent(v), 1)
-	p, late := x.find(v)
-	if p == nil {
-		return
+	if p, late := x.find(v); p != nil {
+		x.addTo(p, v, late)
 	}
+}
+
+func (x *Index) addTo(p *predicate, v *verdict.Verdict, late bool) {
 	if x.counter.predicate != p {
 		x.counter = counter{x, p}
 	}
