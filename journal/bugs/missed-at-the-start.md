@@ -126,9 +126,11 @@ The recipe above, with nodes 22 ms slow, on a busy machine:
 | After | Without | 12 | 0 | 0 | 4 of 89,328 | 15 |
 
 Those 15 were at most 6 ms long, and were not traced. Near misses in doubted time still give spans of 1 ns, some hundreds in a run.
-**One guess remains:** once a clock has an estimate but only wide bounds, its record is still zero kept within those. That can be the second sign beside an estimate that a lopsided path has moved.
+**One guess remained:** once a clock has an estimate but only wide bounds, its record is still zero kept within those. That can be the second sign beside an estimate that a lopsided path has moved.
 A story later confirmed that. With the cluster's time 23 ms behind, bounds of 7 to 24 ms and an estimate 6 ms too low, two right clocks are `uncertain` for skew. With the cluster's time right, or the estimate, their violation is proven.
-It is not mended: the answer is safe, and the cure is the first option below, which would weaken the sign of a real step. The 15 live spans were not traced to it.
+That is mended since (`TestARefutedGuessIsNoSecondSignBesideAnEstimate`). The follower saves another flag, `supposed`, until a narrow measurement or a step sets its record.
+Such a record is no second sign if its bounds have refuted the guess, and allow the other's record. It is still a reason for doubt. To discount every guessed record would have weakened the sign of a real step, which this does only while the cluster's time is out.
+The 15 live spans were not traced to it, and the recipe was not run again.
 
 Six written stories give bounds and never an estimate, so their clocks are guessed throughout. They keep their events, and have new answers by the sentence above.
 

@@ -10,6 +10,8 @@ type ClockState struct {
 	Shift int64 `json:"shift,omitempty,string"`
 	// Placed says that an estimate, a narrow measurement or a step has told where the clock is. Until then both are a guess.
 	Placed bool `json:"placed,omitempty"`
+	// Supposed says that Place still rests on that guess, since only estimates have told.
+	Supposed bool `json:"supposed,omitempty"`
 	// High is the greatest reading, moved by the steps since, and HLC the greatest l.
 	High int64 `json:"high,omitempty,string"`
 	HLC  int64 `json:"hlc,omitempty,string"`

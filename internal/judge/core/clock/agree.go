@@ -65,20 +65,37 @@ func Agree(a, b *Clock, epsilon int64) Agreement {
 		// With no bounds to say otherwise, a message between the two shows where they stand.
 		seemApart = true
 	}
-	// A range that is narrow, or lies wholly past epsilon, does not leave the excess to the network.
-	tells := func(r event.Range) bool { return beyond(r, epsilon) || r.Width() <= epsilon && !within(r, epsilon) }
-	witnessed := both.Is(Measured) && tells(spans) || related && tells(skew) || abs(a.Place-b.Place) > epsilon || latelyA || latelyB
+	witnessed := both.Is(Measured) && tells(spans, epsilon) || related && tells(skew, epsilon) || latelyA || latelyB
 	switch {
-	case seemApart && witnessed:
+	case seemApart && (witnessed || recordsDiffer(a, b, epsilon)):
 		return Skew
 	case either.Is(Slewing) && both&(Measured|Credible) == 0:
 		// The cluster's time is all that relates them, and it may be passing a wrong clock.
-	case !differ && !witnessed && max(dragA, dragB, a.Late, b.Late) <= epsilon && abs(shifts) <= 2*epsilon:
+	case !differ && !witnessed && max(abs(a.Place-b.Place), dragA, dragB, a.Late, b.Late) <= epsilon && abs(shifts) <= 2*epsilon:
 		return Declare
 	case related && !beyond(skew, epsilon) && within(minus(skew, point(shifts)), MostReach(epsilon)-mostLift(epsilon)):
 		return Doubt
 	}
 	return Unbounded
+}
+
+// tells reports whether a range of skew is a sign of it. One that is narrow, or lies wholly past epsilon, does not leave the excess to the network.
+func tells(r event.Range, epsilon int64) bool {
+	return beyond(r, epsilon) || r.Width() <= epsilon && !within(r, epsilon)
+}
+
+// recordsDiffer reports whether they do so by evidence. Otherwise that is only a reason for doubt.
+func recordsDiffer(a, b *Clock, epsilon int64) bool {
+	return abs(a.Place-b.Place) > epsilon && !a.misplaced(b, epsilon) && !b.misplaced(a, epsilon)
+}
+
+// misplaced reports whether its record is only what its bounds have left of a wrong guess, while they allow it to agree with another's.
+func (c *Clock) misplaced(other *Clock, epsilon int64) bool {
+	record := point(other.Place)
+	if other.Is(Supposed) {
+		record = other.Span
+	}
+	return c.Is(Supposed) && c.Place != 0 && !beyond(minus(c.Span, record), epsilon)
 }
 
 // drag returns the Drag that counts against another clock. Between two credible offsets it only suggests that

@@ -126,7 +126,7 @@ func (f *Follower) takeStep(e *Events, epsilon int64) (jump int64) {
 	}
 	f.High = limit(reading - min(jump, 0))
 	if step != 0 {
-		f.Placed = f.Placed || abs(step) > epsilon
+		f.Placed, f.Supposed = f.Placed || abs(step) > epsilon, f.Supposed && abs(step) <= epsilon
 		f.Place, f.Shift = limit(f.Place+step), limit(f.Shift+step)
 		f.Lead, f.EarlierLead = limit(f.Lead+step), limit(f.EarlierLead+step)
 		if f.Claims {
@@ -208,7 +208,9 @@ func (f *Follower) measure(m *event.Measurement, jump, epsilon int64, c *Clock) 
 	if f.allows(clamp(f.Place, c.Span), 0) || m.Estimated && f.allows(c.Estimate, epsilon/2) {
 		f.BeliedUntil = 0
 	}
+	f.Supposed = (f.Supposed || !f.Placed) && !narrow
 	f.Placed = f.Placed || m.Estimated || narrow
+	c.set(Supposed, f.Supposed && f.Placed)
 	c.set(Measured, true)
 	c.set(Guessed, !f.Placed)
 	c.set(Carried, m.Carried())

@@ -59,3 +59,22 @@ func TestAGuessSparesNoClockThatIsShownToBeApart(t *testing.T) {
 		})
 	}
 }
+
+// A lopsided path puts b's first estimate 6 ms too low. Its record is still the guess, which its bounds have refuted.
+func TestARefutedGuessIsNoSecondSignBesideAnEstimate(t *testing.T) {
+	estimated := func(ev *event.Event) { ev.Measured.Estimate, ev.Measured.Estimated = 17*ms, true }
+	for _, step := range []int64{0, -7 * ms} {
+		s := newStory(t)
+		s.send("a", 0, 1, settled)
+		s.send("b", 0, 2, slowStart, estimated)
+		s.send("b", 100, 7, slowStart, estimated, func(ev *event.Event) { ev.Step = step })
+		s.send("a", 150, 7, settled)
+		s.send("a", 300, 0, settled)
+		s.send("b", 300, 0, slowStart, estimated)
+		s.Finish()
+		// A step is evidence, and so a second sign.
+		if proven := s.basisOfViolation() != ""; proven != (step == 0) {
+			t.Errorf("with a step of %d, the verdicts are %+v", step, s.Verdicts)
+		}
+	}
+}
