@@ -122,7 +122,14 @@ func Frames(set *rules.Set, frames []event.Frame, emit func(*verdict.Verdict)) e
 		return err
 	}
 	defer c.history.store.close()
-	if err := c.save(unlined(nil, frames)); err != nil {
+	list := unlined(nil, frames)
+	for i := range list {
+		if IsHistory(&list[i].Measured) {
+			// Only decoding tells whether its stamps breach epsilon.
+			list[i].lead = event.MaxTime
+		}
+	}
+	if err := c.save(list); err != nil {
 		return err
 	}
 	return c.judge.Finish()

@@ -18,7 +18,7 @@ import (
 
 func TestCheckProvesAsMuchOfAReplaysTraceAsItsRunDid(t *testing.T) {
 	t.Parallel()
-	bug, dir := knownbug.Open(t, "replayed-trace-proves-less"), t.TempDir()
+	dir := t.TempDir()
 	scenario := writeFile(t, "scenario.yaml", `{program: independent-set, topology: {kind: hexagonal, towers: 30}, towers_per_process: 1, trials: 1,
 duration: 150ms, hold: 30ms, network: {delay: 1ms}, clocks: {epsilon: 5ms, spread: 4ms, bounds: 0s},
 faults: [{kind: clock-step, by: -20ms, for: 10ms, rate: 20, until: 60ms}]}`)
@@ -37,7 +37,7 @@ faults: [{kind: clock-step, by: -20ms, for: 10ms, rate: 20, until: 60ms}]}`)
 	must(t, err)
 	// The trace runs a little longer, so it may have more.
 	if inTrace < inRun {
-		bug.Shows("the run proved %d violations, and its trace %d", inRun, inTrace)
+		t.Errorf("the run proved %d violations, and its trace %d", inRun, inTrace)
 	}
 }
 
