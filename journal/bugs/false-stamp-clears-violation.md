@@ -23,6 +23,7 @@ A relay's home is told only the newest stamp of the relay that has no reading. I
 
 The judge's benchmark, three times each on a crowded machine, gave 691 to 714 ns of CPU for an event at the model load, against 584 to 871 before. After an outage it gave 391 to 521, against 284 to 432, so that may be up to a quarter slower.
 
-**Left.** Another shard's leg of a walk does not know the receiver's HLC. So a false stamp with no reading is believed there, if its event is saved within the 5 s.
+**On several shards** it showed again, by reading and then in a test. Another shard's leg of a walk did not know the receiver's HLC, so it believed a false stamp with no reading.
+Legs now carry that, outside the question, so that no saved answer changes its form. A home of the sixth release ignores it. See `TestAFalseStampOfAnotherShardsRelayClearsNoTrueOverlap`.
 
 **Test.** `TestAFalseStampClearsNoTrueOverlap`: 49 of its 60 cases failed.

@@ -7,7 +7,6 @@ Each came from an independent test or from reading, while the sixth release's bu
 | What | Evidence |
 |---|---|
 | Good clocks get needless `skew` on starved cores, after a power cut and as a sender starts, which can hide a violation. | Two hidden in one run with 320 senders |
-| A false stamp from the Go SDK can be believed in another shard's part of a walk. | Read |
 | The third release's Python client drops its unsaved events after an expired resend. | Repeats |
 | A sum's violation came twice in an upgrade. | 1 of 46 stories, and not when that was run again |
 
