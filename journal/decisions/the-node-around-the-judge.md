@@ -30,6 +30,9 @@ The backlog then outlasted the warm-up: with messages of 0.2 ms on the network, 
 The pacer now looks at the rate of changes every 10 ms. If that is four times what has been usual, it takes an interval in proportion to it, up to 40 ms, and comes down from there by measurement.
 [An earlier try](pacer.md#what-failed) started every new load at an easy interval, and was kept there. This one counts as a guess, which is left after three windows. In the tests' model the backlog stays under 40 ms.
 
+**A cold start still costs 0.4 to 0.8 s of lag on this machine.** A node's first 220 MB took it 0.77 s of CPU in page faults, since the host supplies each page when it is first touched.
+We did not touch them ahead. That would take an idle node from 50 to 270 MB, for a cost that only such hosts have.
+
 The pacer also took only nine tenths of the cores' time to be needed. But a node that is behind uses only 1.75 to 1.85 of its two cores, so that share was the wrong way round: it chose 20 ms at 1.7 cores, and each collection then left a queue. It now counts all the time.
 
 ## In step while the judge is busy
@@ -44,7 +47,14 @@ So they now flush in step for as long as the judge is busy, which all replicas s
 | 360 towers, messages of 0.2 ms, so not busy, at 30 ms | **43, 58** | 42, 63 |
 | The same at 15 ms | **31, 41** | 32, 45 |
 
-Two spare threads at 40 ms, which shorter intervals have, gave 68 and 99 in step, for 0.07 cores more. They stay off.
+| Tried likewise, in step with 400 towers | p50, usual p99, cores | Kept |
+|---|---|---|
+| A flush of 40 ms | 76, 112, 1.16 | Yes |
+| 30 ms | 64, 102, 1.32 | When the cores allow |
+| 60 ms, which could work off a lag sooner | 92, 136, 1.09 | No. All nodes would have to agree that they lag, for 6%. |
+| Two spare threads at 40 ms, as shorter intervals have | 72, 102, 1.39, against 74, 108, 1.28 in that run | No |
+
+The median verdict at 40 ms waits 21 ms for its flush, 2 on the way, 6 for the end of the burst, 6 for the clock's probe and the measuring, 3 for the other nodes, 6 for the commit, 19 for the judge, 6 to be seconded and saved, and 7 to be delivered.
 
 ## One node with half its cores
 
@@ -88,6 +98,7 @@ We had been told that catching up used one core of two. It uses 1.7 to 1.85. In 
 | While all senders were on the first node to be ready, it ran at 2.5 to 2.9M a second, in 70 to 140 entries. Once they had gone home, that was 1.3 to 2.1M in 250 to 500 entries. Quick nodes ran dry, and fed the log six frames at a time. | A crowd's frames go to the log at most every 25 ms, and verdicts every 8. |
 | Each client that went home resent two frames of 0.5 s, and fell behind the others. | A node says that it is behind while any of the shard's has a crowd, so clients stay. |
 | The node with the senders sets the pace. If it also had the subscriber to everything, the other two were a quarter idle. | It gives way if an entry takes it 1.25 times as long as both others. |
+| A quick node filled its idle log with its own senders' frames, though it was ahead. The last node had to apply those too, so they drifted over a second apart, and an overloaded cluster applied 0.3 to 1.0M a second. | It leaves the log idle while the last node is busy. They then stayed within 0.3 s, at 0.7 to 1.2M, which is about what the same nodes applied from the log. |
 | Pings and their replies took about 0.15 cores there. | A client that waits its turn pings every 250 ms, not 100. It notices a frozen node that much later. |
 
 After an outage of 20 s the cluster had been current in 31 s, and after one of 15 s it then was in 16 and 25 s. The machine's speed varied too much to say more.

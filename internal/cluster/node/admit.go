@@ -7,6 +7,7 @@ import (
 	"github.com/skewmon/skewmon/internal/base/ctxtime"
 	"github.com/skewmon/skewmon/internal/clock/socktime"
 	"github.com/skewmon/skewmon/internal/cluster/node/host"
+	"github.com/skewmon/skewmon/internal/cluster/node/level"
 	"github.com/skewmon/skewmon/internal/cluster/node/outbox"
 	"github.com/skewmon/skewmon/internal/cluster/transport"
 	"github.com/skewmon/skewmon/internal/ingest"
@@ -19,11 +20,13 @@ const tellEvery = 20 * time.Millisecond
 
 var notCaughtUp = wire.Outcome{Code: wire.Unavailable, Message: "the node has not caught up"}
 
-// behind is the age of the oldest frame that a node holds for a shard.
+// behind is a node's level.Standing in a shard.
 type behind struct {
 	Shard int
 	Node  uint64
 	Age   time.Duration
+	// Busy is never set by the sixth release.
+	Busy bool
 }
 
 var tellBehind = transport.Method[behind, none]("behind")
@@ -73,14 +76,14 @@ func (h *held) stepLate() (more bool) {
 }
 
 func (h *held) tellPeers(ctx context.Context, now int64) {
-	age, crowded := h.late.Behind(now)
+	own, crowded := h.late.Behind(now)
 	v := h.n.view.Load()
 	for _, id := range v.roster.Shards[h.shard].All() {
 		if p := v.peers[id]; crowded && p != nil && p.link.State().Lively {
 			go func() {
 				ctx, cancel := h.n.briefly(ctx, quickWait)
 				defer cancel()
-				_, _ = tellBehind.Call(ctx, h.n.calls, p.address, behind{h.shard, h.id, age}) // The next will do as well.
+				_, _ = tellBehind.Call(ctx, h.n.calls, p.address, behind{h.shard, h.id, own.Age, own.Busy}) // The next will do as well.
 			}()
 		}
 	}
@@ -88,7 +91,7 @@ func (h *held) tellPeers(ctx context.Context, now int64) {
 
 func (n *Node) hearBehind(_ context.Context, b behind) (none, error) {
 	if h := n.view.Load().replica(b.Shard); h != nil {
-		h.late.Hear(b.Node, b.Age, socktime.Now())
+		h.late.Hear(b.Node, level.Standing{Age: b.Age, Busy: b.Busy}, socktime.Now())
 	}
 	return false, nil
 }

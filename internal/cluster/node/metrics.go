@@ -101,7 +101,7 @@ func collectSDK(s scrape, stats ingest.Stats) {
 func (h *held) collect(s scrape) {
 	raft, usage := h.Replica.Status(), h.Machine.Usage()
 	queued, rewinds := h.Queue()
-	age, _ := h.late.Behind(socktime.Now())
+	late, _ := h.late.Behind(socktime.Now())
 	put(s, "shard_ready", "1 while the replica has caught up and is in touch with a quorum.", oneIf(h.Ready()))
 	put(s, "shard_leader", "1 while the replica leads.", oneIf(h.Leads()))
 	put(s, "shard_rules_version", "Version of the rules that the replica has applied.", h.Machine.Rules().Version)
@@ -110,7 +110,7 @@ func (h *held) collect(s scrape) {
 	put(s, "shard_commit_index", "Newest entry known to be committed.", raft.Commit)
 	put(s, "shard_applied_index", "Newest entry applied.", raft.Applied)
 	put(s, "shard_late_bytes", "Bytes of late frames that wait for their turn.", h.late.Bytes())
-	put(s, "shard_late_seconds", "Age of the oldest of those frames.", age.Seconds())
+	put(s, "shard_late_seconds", "Age of the oldest of those frames.", late.Age.Seconds())
 	put(s, "shard_outbox_bytes", "Bytes of frames that wait for an answer.", queued)
 	put(s, "shard_outbox_rewinds_total", "Times that unanswered frames were proposed again.", rewinds)
 	put(s, "shard_backlog_bytes", "Bytes of entries that are not yet applied.", raft.BacklogBytes)

@@ -35,7 +35,29 @@ func TestOnlyACrowdThatIsFarBehindGoesInFewRounds(t *testing.T) {
 	if w.senders[crowd-1].send(10_000 * ms); q.Beat(w.now) != longestBeat || !q.Crowded(w.now) {
 		t.Errorf("a crowd has a beat of %v", q.Beat(w.now))
 	}
-	if peer.Hear(0, 10*time.Second, w.now); !peer.Crowded(w.now) {
+	if peer.Hear(0, Standing{Age: 10 * time.Second}, w.now); !peer.Crowded(w.now) {
 		t.Error("its peer would take clients meanwhile")
+	}
+}
+
+func TestANodeThatIsAheadLeavesALogIdleWhileTheLastIsBusy(t *testing.T) {
+	w := newWorld(t, 60_000*ms, 1, crowd)
+	quick, last := w.queues[0], w.queues[1]
+	for _, s := range w.senders[1:] {
+		for range 2 * leastWindow / bodyBytes / crowd {
+			s.send(10_000 * ms)
+		}
+	}
+	for i, unapplied := range []int64{idleBelow, 0} {
+		w.now += 2 * idleFor
+		last.Step(unapplied, time.Second, w.now)
+		standing, _ := last.Behind(w.now)
+		quick.Hear(1, standing, w.now)
+		if i == 0 {
+			w.senders[0].send(5000 * ms)
+		}
+		if held := quick.Step(0, 0, w.now); held != (unapplied > 0) {
+			t.Errorf("while the last node has %d bytes to apply, held is %v", unapplied, held)
+		}
 	}
 }

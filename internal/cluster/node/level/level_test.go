@@ -182,7 +182,7 @@ func TestAReplicaThatTrailsHoldsOnlyLateFrames(t *testing.T) {
 func TestAPeerThatFallsSilentHoldsNobodyBack(t *testing.T) {
 	w := newWorld(t, 60_000*ms, 1)
 	q := w.queues[0]
-	q.Hear(2, time.Minute, w.now)
+	q.Hear(2, Standing{Age: time.Minute}, w.now)
 	w.senders[0].send(0)
 	if !q.Step(idleBelow, time.Second, w.now+newsLasts) {
 		t.Fatal("a frame went ahead of a peer's older ones")
@@ -195,7 +195,7 @@ func TestAPeerThatFallsSilentHoldsNobodyBack(t *testing.T) {
 func TestANodeThatIsAheadFillsOnlyALogThatStaysIdle(t *testing.T) {
 	w := newWorld(t, 60_000*ms, 1)
 	q := w.queues[0]
-	q.Hear(2, time.Minute, w.now)
+	q.Hear(2, Standing{Age: time.Minute}, w.now)
 	w.senders[0].send(0)
 	if !q.Step(idleBelow, time.Second, w.now) || !q.Step(0, time.Second, w.now+idleFor) {
 		t.Fatal("a frame went ahead of a peer's older ones")

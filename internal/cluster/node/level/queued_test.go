@@ -16,7 +16,7 @@ func TestOnlyAFrameThatWaitedForItsTurnIsQueued(t *testing.T) {
 	w := newWorld(t, 60_000*ms, 1)
 	q := w.queues[0]
 	var ahead, last outcomes
-	q.Hear(2, 30*time.Second, w.now)
+	q.Hear(2, Standing{Age: 30 * time.Second}, w.now)
 	for r, age := range map[*outcomes]time.Duration{&ahead: time.Second, &last: time.Minute} {
 		q.Submit(&event.Frame{Seq: 1, Count: 1}, age, r, func() int64 { return w.now })
 	}
