@@ -24,6 +24,8 @@ type court struct {
 	flipped   bool
 	intervals [2]column.Interval
 	cited     [2]*column.Interval
+	// near is for the spells beside those.
+	near [2]column.Interval
 }
 
 func (r *rule) courtOf(w *worker, e *edge) *court {

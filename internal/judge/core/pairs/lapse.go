@@ -79,15 +79,15 @@ func (c *court) around(t *column.Track, spell, from, to int64) (first, last int6
 
 // met tests whether two spells may have coexisted, and seeks no proof.
 func (c *court) met(w witness) trial.Result {
-	var x, y column.Interval
-	c.Reader.Interval(c.a, w.a, &x)
-	c.Reader.Interval(c.b, w.b, &y)
+	x, y := &c.near[0], &c.near[1]
+	c.Reader.Interval(c.a, w.a, x)
+	c.Reader.Interval(c.b, w.b, y)
 	c.Work.Trials++
-	result := c.Trial.Lasted(&x, &y, false)
+	result := c.Trial.Lasted(x, y, false)
 	if result.Kind == trial.Refuted {
 		return result
 	}
-	if other := c.Trial.Lasted(&y, &x, false); other.Kind < result.Kind || other.Kind == result.Kind && result.Need.Met() {
+	if other := c.Trial.Lasted(y, x, false); other.Kind < result.Kind || other.Kind == result.Kind && result.Need.Met() {
 		return other
 	}
 	return result
@@ -106,21 +106,21 @@ func (c *court) crossed(f *finding) (result trial.Result) {
 	if *own--; !ended() || !c.holds(w, f.From) {
 		return result
 	}
-	var x, y column.Interval
-	c.Reader.Interval(opener, *own, &x)
+	x, y := &c.near[0], &c.near[1]
+	c.Reader.Interval(opener, *own, x)
 	for first := *other; ; *other++ {
 		if _, known := c.Reader.State(partner, *other); !known {
 			return result
 		}
-		c.Reader.Interval(partner, *other, &y)
-		switch tested := c.Trial.Lasted(&x, &y, false); {
+		c.Reader.Interval(partner, *other, y)
+		switch tested := c.Trial.Lasted(x, y, false); {
 		case tested.Kind == trial.Relayed:
 			return trial.Result{Need: tested.Need}
 		case tested.Kind == trial.Refuted:
 			if *other == first {
 				return result
 			}
-			return c.overtakes(&w, own, other, first, opener, &y, f.From)
+			return c.overtakes(&w, own, other, first, opener, y, f.From)
 		case !ended() || !c.holds(w, f.From):
 			return result
 		}
@@ -130,7 +130,7 @@ func (c *court) crossed(f *finding) (result trial.Result) {
 // overtakes goes on with crossed, once a spell of the opener has ended before the partner's spell y began. More of its
 // spells may have, and those never met y. Each must match the partner's from the first, and the one that did meet y must match that.
 func (c *court) overtakes(w *witness, own, other *int64, first int64, opener *column.Track, y *column.Interval, label int64) (result trial.Result) {
-	var x column.Interval
+	x := &c.near[0]
 	for last := *other; ; {
 		*own++
 		if *other = last; c.holds(*w, label) {
@@ -141,8 +141,8 @@ func (c *court) overtakes(w *witness, own, other *int64, first int64, opener *co
 				return result
 			}
 		}
-		c.Reader.Interval(opener, *own, &x)
-		if tested := c.Trial.Lasted(&x, y, false); tested.Kind == trial.TooShort || tested.Kind == trial.Relayed {
+		c.Reader.Interval(opener, *own, x)
+		if tested := c.Trial.Lasted(x, y, false); tested.Kind == trial.TooShort || tested.Kind == trial.Relayed {
 			return trial.Result{Need: tested.Need}
 		} else if tested.Kind != trial.Refuted {
 			return result

@@ -51,9 +51,10 @@ func newStart(t *Turn, points []column.Point) (s start) {
 		before, basis := least(t, &points[n+i], &points[0])
 		s.margin, s.vague = max(s.margin, -before), s.vague || basis == clock.None
 	}
-	s.points = make([]column.Point, n)
+	s.points = slices.Clone(points[:n])
+	clocks := make([]clock.Clock, n)
 	for i := range n {
-		s.points[i] = detach(points[i])
+		clocks[i], s.points[i].Clock = *points[i].Clock, &clocks[i]
 	}
 	return s
 }

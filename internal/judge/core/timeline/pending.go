@@ -219,7 +219,8 @@ func (l *Line[W]) publishAs(t *Turn, c Court[W], e *entry[W], by layer) {
 	if by == violated && e.layer == violated && !s.open && !s.proven && !t.Late && l.fold == nil && l.until[violated] > s.end {
 		// It lies within a stretch that goes on, and a reader takes the newest verdict of a name for the one that stands.
 		own, v := l.predicate(t.Predicate), t.Out.add(nil, verdict.Violated, 0, 0)
-		*v = *s.complete(t, e.verdict, e.from)
+		*v = *e.verdict
+		s.complete(t, v, e.from, s.proven)
 		v.Predicate, v.Until = Named(t.Terms.Via(own.Rule, withinAnother), own.Processes, own.Epsilon), s.end
 		return
 	}
@@ -259,11 +260,11 @@ func (l *Line[W]) showCarried(t *Turn, s *stretch, to int64) {
 }
 
 func (l *Line[W]) publishStretch(t *Turn, s *stretch, e *entry[W]) {
-	certain := *s
+	v, proven := e.verdict, s.proven
 	if e.fixed {
-		certain.proven = e.proven
+		proven = e.proven
 	}
-	v := certain.complete(t, e.verdict, e.from)
+	s.complete(t, v, e.from, proven)
 	if t.Late {
 		v.Until = cmp.Or(e.to, s.freshTo)
 	}
@@ -300,23 +301,22 @@ func (l *Line[W]) tellRest(t *Turn, s *stretch, to int64) {
 	l.put(t, s.told)
 }
 
-// complete returns the verdict of a stretch, given that of its first witness.
-func (s *stretch) complete(t *Turn, first *verdict.Verdict, from int64) *verdict.Verdict {
-	v, timing := new(*first), first.Timing()
-	v.From, v.Proven = from, s.proven
-	if s.proven && s.basis != clock.ByBounds {
+// complete makes the verdict of a stretch's first witness into that of the stretch.
+func (s *stretch) complete(t *Turn, v *verdict.Verdict, from int64, proven bool) {
+	timing := v.Timing()
+	v.From, v.Proven = from, proven
+	if proven && s.basis != clock.ByBounds {
 		v.Measured, v.Reported = false, s.basis == clock.ByOffsets
 	}
 	if v.Estimated && t.Terms.Length > 0 {
 		// How much more than that is known by now depends on the batches.
 		v.Overlap = min(s.end-s.from, t.Terms.Length)
 	}
-	if v.Estimated && s.proven {
+	if v.Estimated && proven {
 		v.Overlap = max(v.Overlap, t.Terms.Length, 1)
 	}
 	timing.End, timing.Whole = event.Range{Lo: from, Hi: event.MaxTime}, false
 	v.SetTiming(&timing)
-	return v
 }
 
 // confirm publishes a proof that has come after its stretch's verdict.
@@ -330,7 +330,8 @@ func (l *Line[W]) confirm(t *Turn, s *stretch) {
 	}
 	g.confirmed = max(g.confirmed, first.From)
 	v := t.Out.add(nil, verdict.Violated, 0, 0)
-	*v = *s.complete(t, first, first.From)
+	*v = *first
+	s.complete(t, v, first.From, s.proven)
 	v.Predicate = Named(name, own.Processes, own.Epsilon)
 }
 

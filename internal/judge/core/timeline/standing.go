@@ -161,9 +161,9 @@ type ended struct {
 }
 
 // noteEnd remembers a violation whose witness has stopped growing, since its end may lie beyond the windows so far.
-func (l *Line[W]) noteEnd(s *standing[W], end int64) {
-	if s.layer == violated && end >= l.longest.end {
-		l.longest = ended{claim{proven: s.proven, likelihood: s.likelihood}, end}
+func (l *Line[W]) noteEnd(by layer, said claim, end int64) {
+	if by == violated && end >= l.longest.end {
+		l.longest.proven, l.longest.likelihood, l.longest.end = said.proven, said.likelihood, end
 	}
 }
 

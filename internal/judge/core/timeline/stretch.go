@@ -102,7 +102,12 @@ type doubtRun struct {
 
 func (l *Line[W]) stage() *lasting[W] {
 	if l.lasting == nil {
-		l.lasting = &lasting[W]{reached: column.Dawn, confirmed: column.Dawn}
+		g := l.spare
+		if g == nil {
+			g = &lasting[W]{}
+		}
+		*g = lasting[W]{tips: g.tips[:0], stretches: g.stretches[:0], pending: g.pending[:0], reached: column.Dawn, confirmed: column.Dawn}
+		l.lasting, l.spare = g, nil
 	}
 	return l.lasting
 }
