@@ -145,7 +145,7 @@ func (r *rule) planLate() (moves bool) {
 	for _, p := range r.late {
 		goal := p.span.Hi
 		if !p.pays {
-			goal = min(goal+r.margin(), r.main.front.New)
+			goal = min(r.lateLimit(p), r.main.front.New)
 		}
 		if !r.done(p) && p.front.Old < goal {
 			p.front.New, moves = r.stride(p, goal), true
@@ -161,12 +161,15 @@ func (r *rule) paying() *pass {
 	return nil
 }
 
+// lateLimit is where a late pass's time ends. Its margin stops with this version of the rule, as the main pass does.
+func (r *rule) lateLimit(p *pass) int64 { return min(p.span.Hi+r.margin(), r.Until) }
+
 // done reports whether a late pass has no more windows to go.
 func (r *rule) done(p *pass) bool {
 	if p.pays {
 		return false
 	}
-	return p.front.Old >= p.span.Hi+r.margin() || p.front.Old >= p.span.Hi+r.mostReach() && !p.line.Busy()
+	return p.front.Old >= r.lateLimit(p) || p.front.Old >= p.span.Hi+r.mostReach() && !p.line.Busy()
 }
 
 // open begins a late pass at the oldest debt. It has a name of its own, since it may go back before any other.

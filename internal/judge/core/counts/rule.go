@@ -149,7 +149,7 @@ func (r *rule) Run(shared *kernel.Worker, _ int32) {
 		r.runScout(w)
 	}
 	for _, p := range r.late {
-		r.run(w, p, p.span.Hi+r.margin())
+		r.run(w, p, r.lateLimit(p))
 	}
 }
 

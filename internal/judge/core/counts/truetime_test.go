@@ -20,7 +20,7 @@ func TestVerdictsAgreeWithTrueTime(t *testing.T) {
 	// These once showed rare faults.
 	seeds := []uint64{
 		32, 271, 289, 391, 661, 788, 1187, 1246, 1996, 2003, 2231, 6349, 1004341, 1005010, 5001556, 5037232, 6012163, 6034826, 6044156, 7009600,
-		8103407, 8110238, 8111608, 8210282, 8213504, 8214049, 8219333, 20000653, 20003253, 20005719, 30010859,
+		8103407, 8110238, 8111608, 8210282, 8213504, 8214049, 8219333, 20000653, 20003253, 20005719, 30010859, 801373,
 	}
 	check := func(p *truetime.Play, largeGroup int) {
 		p.Core = &truetime.Core{Config: core.Config{PageEvents: 16, LargeGroup: largeGroup}}
