@@ -21,6 +21,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 
 - [A new judge](decisions/new-judge.md)
 - [Pairs in the new judge](decisions/pairs-in-the-new-judge.md)
+- [What a violation costs between the join and its verdict](decisions/cost-of-a-violation.md)
 - [`all` rules, counts and sums on the new judge](decisions/counts-on-the-new-judge.md)
 - [`for` as a stage of the timeline](decisions/stretches-on-the-timeline.md)
 - [Status and overload on the new judge](decisions/status-on-the-new-judge.md)
