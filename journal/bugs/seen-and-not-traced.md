@@ -6,7 +6,7 @@ Each came from an independent test or from reading, while the sixth release's bu
 
 | What | Evidence |
 |---|---|
-| Good clocks get needless `skew` on starved cores, after a power cut and as a sender starts, which can hide a violation. | Two hidden in one run with 320 senders |
+| Violations of good clocks lay in `skew` after power cuts and on starved cores. [One cause](queue-sets-clock-adrift.md) was found by simulation, and fixed. | The real runs did not repeat, so it may not be the only one. |
 | The third release's Python client drops its unsaved events after an expired resend. | Repeats |
 | A sum's violation came twice in an upgrade. | 1 of 46 stories, and not when that was run again |
 

@@ -8,4 +8,4 @@ The towers that I exported had four references before and after the cut, and dur
 Such a frame looks like a freeze, which is one sign of skew. Its violations are still reported, and its time is `clear` only by bounds that the two clocks share. Across the cut they share none.
 Each side's idea of the cluster's time could stand in for those, but nothing then checks one against the other. So I left it: the doubt is what the contract asks for.
 
-**Not traced.** One run with power cuts on real machines had 3,664 violations in `skew`. Its load machine ran up to 0.7 s late, and its data was not kept.
+A second run on two starved cores had 6,160 s of sampled pairs' time, of which 3,160 s were in doubt for that reason, and none was skewed so as to hide a violation. [That has another cause.](queue-sets-clock-adrift.md)

@@ -31,9 +31,11 @@ var Families = []Family{
 	{"no fault, loopback", Measured, "near", "none"},
 	{"no fault, network", Measured, "network", "none"},
 	{"no fault, any path", Measured, "", "none"},
+	{"no fault, queues", Measured, "queues", "none"},
 	{"no fault, unmeasured", Unmeasured, "", "none"},
 	{"measured, loopback", Measured, "near", ""},
 	{"measured, even paths", Measured, "even", ""},
+	{"measured, queues", Measured, "queues", ""},
 	{"measured, any path", Measured, "", ""},
 	{"unmeasured", Unmeasured, "", ""},
 	{"one measured", Mixed, "", ""},
@@ -185,6 +187,13 @@ func (p *process) drawPath(r *rand.Rand, kind string) {
 			from := t
 			t += spread(r, second, 100*second)
 			p.slowings = append(p.slowings, slowing{span{from, t}, slower(), slower()})
+		}
+	case "queues":
+		// As after the nodes restart, a new connection is slow in one direction until its backlog has gone, or the sender has.
+		for t := r.Int64N(2) * r.Int64N(10*second); t < 120*second; t += 13*second + r.Int64N(5*second) {
+			w := slowing{span: span{t, t + spread(r, 100*ms, 12*second)}}
+			*[]*int64{&w.up, &w.down}[r.IntN(2)] = spread(r, 5*ms, second)
+			p.slowings, p.reconnects = append(p.slowings, w), append(p.reconnects, []int64{t, w.to}[:1+r.IntN(2)]...)
 		}
 	case "cut":
 		from := 10*second + r.Int64N(60*second)

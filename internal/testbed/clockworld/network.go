@@ -23,6 +23,8 @@ type frame struct {
 	latest  reply
 	// sent is by the steady clock, arrived by the node's, and arrivedAt by true time.
 	sent, arrived, arrivedAt int64
+	// reconnects says that it is the first on a new connection.
+	reconnects bool
 }
 
 // Arrival is a frame, and the true time since the story began at which the node had it.
@@ -48,6 +50,9 @@ func (s *Story) Play() (arrivals []Arrival) {
 	for _, f := range frames {
 		i := f.events[0].process
 		l := &links[i]
+		if f.reconnects {
+			l.gauge, l.path = refclock.Gauge{}, refclock.Path{}
+		}
 		for _, e := range f.events {
 			l.encoder.Add(&e.Event)
 		}
@@ -91,7 +96,7 @@ func (l *link) measure(view *refclock.View, f *frame) event.Measurement {
 
 // send cuts a process's events into frames, and answers each batch.
 func (s *Story) send(p *process, r *rand.Rand) {
-	heardAt, arrivedAt := int64(-ms), int64(0)
+	heardAt, arrivedAt, greetedAt := int64(-ms), int64(0), int64(0)
 	replies := []reply{{s.clusterTime(-ms - p.down), p.steady(heardAt), 0}}
 	var batch []*frame
 	var f *frame
@@ -109,7 +114,15 @@ func (s *Story) send(p *process, r *rand.Rand) {
 			continue
 		}
 		f = nil
-		if wake(p.cuts, e.at) != e.at {
+		if len(p.reconnects) > 0 && p.reconnects[0] <= e.at {
+			// It sends nothing more until the new node has greeted it.
+			_, down := p.trips(e.at, r)
+			left := max(e.at, arrivedAt)
+			heardAt = max(heardAt+1, wake(p.freezes, left+down))
+			replies = append(replies, reply{s.clusterTime(left), p.steady(heardAt), replies[len(replies)-1].acked})
+			greetedAt, batch[0].reconnects, p.reconnects = heardAt, true, p.reconnects[1:]
+		}
+		if wake(p.cuts, e.at) != e.at || e.at < greetedAt {
 			continue
 		}
 		up, down := p.trips(e.at, r)

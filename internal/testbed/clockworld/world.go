@@ -66,6 +66,8 @@ type process struct {
 	// every is the time between its batches.
 	up, down, jitter, every int64
 	slowings                []slowing
+	// At each of these times it goes to a node that knows nothing of its path.
+	reconnects []int64
 
 	events []*happening
 	frames []*frame
