@@ -12,7 +12,8 @@ func (w *Walker) aim(e *column.Point, start event.HLC) {
 	if w.start = start; start.IsZero() {
 		start.L = event.MaxTime
 	}
-	w.oldest, w.newest, w.recent = column.RankOf(e.HLC), column.RankOf(start), max(w.since, e.Label()-2*w.Epsilon)
+	w.oldest, w.newest = column.RankOf(e.HLC), column.RankOf(start)
+	w.headroom.Set(e.Time, e.HLC, e.Clock, max(w.since, e.Label()-2*w.Epsilon))
 }
 
 // drain scans the streams in the queue from an index on.
@@ -39,9 +40,7 @@ func (w *Walker) scan(id int32, e *column.Point) bool {
 		}
 		r, top, least := &p.Receipts, int(upTo-p.Seq), int(max(after+1, p.Seq)-p.Seq)
 		of, row, full := r.Of, top, uint32(0)
-		// From this reading on, none of the page's clocks limits the walk.
-		sure := max(e.Time+r.Ceiling.Lead(e.Clock), w.recent+r.Ceiling.Shift)
-		if r.Base+int64(of[top].Rank) <= w.newest && e.HLC.L-r.Drag >= sure {
+		if w.headroom.Holds(&r.Ceiling) && r.Base+int64(of[top].Rank) <= w.newest {
 			for oldest := w.oldest - r.Base; row >= least && int64(of[row].Rank) > oldest; row-- {
 				full |= of[row].Full()
 			}
@@ -58,7 +57,10 @@ func (w *Walker) scan(id int32, e *column.Point) bool {
 		if row >= 0 {
 			from = of[row].End()
 		}
-		if w.follow(p, from, to, full == 0, e) {
+		if w.Stamps += 2 + int(to-from); full == 0 && to-from <= fewStamps {
+			to = from + w.enqueueAll(p.Table.Links[from:to], p.Senders, w.oldest)
+		}
+		if to > from && w.follow(p, from, to, full == 0, e) {
 			return true
 		}
 		if row >= least {
@@ -71,7 +73,7 @@ func (w *Walker) scan(id int32, e *column.Point) bool {
 
 // follow queues the senders of some stamps, newest first. They may be known to be plain.
 func (w *Walker) follow(p *column.Page, from, to uint32, plain bool, e *column.Point) bool {
-	if w.Stamps += 2 + int(to-from); to-from > fewStamps && e.Stream != nil && w.heardDirectly(p, from, to, e) {
+	if to-from > fewStamps && e.Stream != nil && w.heardDirectly(p, from, to, e) {
 		return true
 	}
 	since := to

@@ -11,10 +11,9 @@ import (
 // Receipts is all that most walks read of a page's events, in a fifth of the memory.
 type Receipts struct {
 	Of []Receipt
-	// Base is added to each Rank. Unless the ranks are Exact, that puts them above any HLC's.
+	// Base is added to each Rank. Unless the ranks are exact, that puts them above any HLC's.
 	Base int64
-	// Drag is the most by which an HLC is ahead of its reading, and Ceiling covers the clocks.
-	Drag    int64
+	// Ceiling is then lifted too.
 	Ceiling clock.Ceiling
 }
 
@@ -45,30 +44,31 @@ func RankOf(h event.HLC) int64 {
 	return h.L&-event.HLCGrain/(event.HLCGrain>>countBits) | int64(count)
 }
 
-// Exact reports whether each rank stands for one HLC, and all links are packed. That holds for a page of minutes, from an SDK that is not dragged far.
-func (r *Receipts) Exact() bool { return r.Base != inexact }
-
-// add enters a page's new events.
-func (r *Receipts) add(records []event.Record, t *event.Table) {
-	first := len(r.Of)
-	if first == len(records) {
+// addReceipts enters the page's new events. Their ranks are exact if each stands for one HLC, and all links are packed.
+// That holds for a page of minutes, from an SDK that is not dragged far.
+func (p *Page) addReceipts() {
+	r, first := &p.Receipts, len(p.Receipts.Of)
+	records := p.Records[first:]
+	if len(records) == 0 {
 		return
 	}
 	if first == 0 {
-		r.Base, r.Drag = RankOf(records[0].HLC), -event.MaxTime
+		r.Base, r.Ceiling = RankOf(records[0].HLC), clock.NoCeiling
 	}
-	r.Of = slices.Grow(r.Of, len(records)-first)[:len(records)]
-	records = records[first:]
-	of, ends, base, drag := r.Of[first:][:len(records)], t.Ends[first:][:len(records)], r.Base, r.Drag
-	var times, counts uint64
+	r.Of = slices.Grow(r.Of, len(records))[:len(p.Records)]
+	of, ends, base := r.Of[first:][:len(records)], p.Table.Ends[first:][:len(records)], uint32(r.Base)
+	times, counts, drag := uint64(0), uint64(0), int64(-event.MaxTime)
 	for i := range records {
 		rec := &records[i]
 		times, counts, drag = times|uint64(rec.HLC.L), counts|rec.HLC.C, max(drag, rec.HLC.L-rec.Time)
-		of[i] = Receipt{uint32(uint64(rec.HLC.L)/(event.HLCGrain>>countBits) + rec.HLC.C - uint64(base)), ends[i].Links<<1 | uint32(rec.Facts&event.HasFull/event.HasFull)}
+		of[i] = Receipt{uint32(uint64(rec.HLC.L)/(event.HLCGrain>>countBits)+rec.HLC.C) - base, ends[i].Links<<1 | uint32(rec.Facts&event.HasFull/event.HasFull)}
 	}
-	r.Drag = drag
-	if times%event.HLCGrain != 0 || counts>>countBits != 0 || (RankOf(records[len(records)-1].HLC)-base)>>32 != 0 || !t.AllPacked() {
+	for i := p.run(first); i < len(p.Runs); i++ {
+		r.Ceiling.Add(&p.Runs[i].Clock, drag)
+	}
+	if times%event.HLCGrain != 0 || counts>>countBits != 0 || (RankOf(records[len(records)-1].HLC)-r.Base)>>32 != 0 || !p.Table.AllPacked() {
 		r.Base = inexact
+		r.Ceiling.Lift()
 	}
 }
 
