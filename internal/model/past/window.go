@@ -91,7 +91,7 @@ func latestStart(v *verdict.Verdict) (start int64) {
 func Began(v *verdict.Verdict) int64 {
 	switch {
 	case v.Margins.Known:
-		if start := v.Timing().Start; start.Hi < v.From {
+		if start := v.StartRange(); start.Hi < v.From {
 			return start.Lo + (start.Hi-start.Lo)/2
 		}
 		return v.From

@@ -38,16 +38,26 @@ func (v *Verdict) SetTiming(t *Timing) {
 
 // Timing returns what SetTiming kept.
 func (v *Verdict) Timing() Timing {
-	around := func(at int64, below, above int32) event.Range {
-		r := event.Range{Lo: at + int64(below)<<marginShift, Hi: at - int64(above)<<marginShift}
-		if below == -math.MaxInt32 {
-			r.Lo = -event.MaxTime
-		}
-		if above == -math.MaxInt32 {
-			r.Hi = event.MaxTime
-		}
-		return r
+	return Timing{v.StartRange(), v.EndRange(), v.Margins.Known, v.Margins.Whole}
+}
+
+// StartRange is Timing's Start.
+func (v *Verdict) StartRange() event.Range {
+	return around(v.From, v.Margins.Grains[0], v.Margins.Grains[1])
+}
+
+// EndRange is Timing's End.
+func (v *Verdict) EndRange() event.Range {
+	return around(v.From+v.Overlap, v.Margins.Grains[2], v.Margins.Grains[3])
+}
+
+func around(at int64, below, above int32) event.Range {
+	lo, hi := at+int64(below)<<marginShift, at-int64(above)<<marginShift
+	if below == -math.MaxInt32 {
+		lo = -event.MaxTime
 	}
-	g := &v.Margins.Grains
-	return Timing{around(v.From, g[0], g[1]), around(v.From+v.Overlap, g[2], g[3]), v.Margins.Known, v.Margins.Whole}
+	if above == -math.MaxInt32 {
+		hi = event.MaxTime
+	}
+	return event.Range{Lo: lo, Hi: hi}
 }

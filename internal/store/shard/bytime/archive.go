@@ -29,7 +29,7 @@ func (a *archive) spill(s *spool.Spool, all periods, most int) (*archive, period
 	}
 	const leafPeriods = 256
 	for leaf := range slices.Chunk(old, leafPeriods) {
-		grown.addAmong(archiveFanOut, s, node{Period: leaf.span(), record: s.Append(leaf.append(nil))}, nil)
+		grown.addAmong(archiveFanOut, s, node{Period: leaf.span(), record: s.Append(leaf.append(make([]byte, 0, leaf.bytes())))}, nil)
 	}
 	return grown, all[len(old):]
 }

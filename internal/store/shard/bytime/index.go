@@ -327,10 +327,21 @@ func (x *Index) recentAt(slot uint32) *named {
 }
 
 // foresee has the coming verdicts wait for memory together.
-func (x *Index) foresee(slots []uint32) {
+func (x *Index) foresee(slots, folds []uint32) {
 	for _, slot := range slots {
 		if p := x.recentAt(slot).predicate; p != nil {
 			prefetch.Object(&p.active)
+		}
+	}
+	// Each loop follows pointers in what the one before has fetched.
+	for _, slot := range folds {
+		if p := x.recentAt(slot).predicate; p != nil && p.spans != nil {
+			prefetch.Lines(prefetch.Of(&p.spans.columns[past.Folded]), prefetch.Of(&p.spans.older[past.Folded]), prefetch.Of(&p.spans.ordinal), 0, 0, 0)
+		}
+	}
+	for _, slot := range folds {
+		if p := x.recentAt(slot).predicate; p != nil {
+			prefetch.Room(p.spans.in(past.Folded), 1)
 		}
 	}
 }

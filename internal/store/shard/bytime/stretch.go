@@ -88,7 +88,7 @@ func (s *stretch) include(v *verdict.Verdict, ordinal uint64) {
 	t := verdict.Timing{Start: event.Range{Lo: v.From - epsilon, Hi: v.From + epsilon}, End: event.Range{Lo: v.From, Hi: past.Latest}}
 	s.blur = max(s.blur, epsilon)
 	if v.Margins.Known {
-		t = v.Timing()
+		t.Start, t.End, t.Whole = v.StartRange(), v.EndRange(), v.Margins.Whole
 		s.blur = max(s.blur, min(t.Start.Hi/2-t.Start.Lo/2, mostBlur))
 	}
 	if len(v.Processes) != 2 {

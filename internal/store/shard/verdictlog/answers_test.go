@@ -3,6 +3,7 @@ package verdictlog
 import (
 	"testing"
 
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/store/vfs"
 )
@@ -99,5 +100,23 @@ func TestVerdictsThatAreNotReleasedStayInMemory(t *testing.T) {
 	l.Append(&list[0])
 	if l.Mark(); len(l.tail) > tailBlocks+2 {
 		t.Errorf("%d blocks stay once they are released", len(l.tail))
+	}
+}
+
+// A record is read with the bytes that follow it in view, and must take none of them for its own.
+func TestARecordThatIsCutShortIsMalformedWhateverFollows(t *testing.T) {
+	for _, v := range generate(300) {
+		s, decoded := newSlot(&v), verdict.Verdict{}
+		data := appendRecord(nil, &v, kindOf(&v), 300, s, v.From-1e6)
+		var whole record
+		whole.read(new(varint.NewReader(append(data, data...))))
+		for size := range whole.size + 1 {
+			alone, followed := whole, whole
+			alone.rest, alone.size, followed.size = whole.rest[:size], size, size
+			errAlone, err := alone.decode(new(verdict.Verdict), s, v.From-1e6), followed.decode(&decoded, s, v.From-1e6)
+			if (err == nil) != (errAlone == nil) || size == whole.size && (err != nil || !same(decoded, v)) {
+				t.Fatalf("%d of %d bytes gave %v, and %v alone: %+v", size, whole.size, err, errAlone, decoded)
+			}
+		}
 	}
 }

@@ -86,7 +86,13 @@ func (l *Log) newPreview(after uint64, from piece, spelt map[uint32]*slot, gener
 	p.base, _ = binary.Varint(from.base)
 	p.slots = make([]*slot, len(p.labels))
 	spellings := l.spellings(spelt, generation)
+	last := uint32(unnumbered)
 	for i, v := range p.labels {
+		if i > 0 && v.slot == last {
+			p.slots[i], p.labels[i].slot = p.slots[i-1], p.labels[i-1].slot
+			continue
+		}
+		last = v.slot
 		var s *slot
 		for k := 0; k < len(spellings) && s == nil; k++ {
 			s = spellings[k][v.slot]

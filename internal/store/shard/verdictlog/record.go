@@ -233,14 +233,10 @@ func (rec *record) read(r *varint.Reader) {
 	r.Take(uint64(rec.size))
 }
 
-// follows looks ahead for one of the marks that take the place of an interval's flags, among so many bytes.
-func follows(r *varint.Reader, left int, mark uint64) bool {
-	const markBytes = 5
-	if left < markBytes || r.Rest()[0] < 0x80 {
-		return false
-	}
+// follows looks ahead for one of the marks that take the place of an interval's flags, short of the bytes beyond a body.
+func follows(r *varint.Reader, beyond int, mark uint64) bool {
 	ahead := *r
-	return ahead.Uint() == mark
+	return ahead.Uint() == mark && ahead.Len() >= beyond
 }
 
 // decode fills v, reusing its intervals. The states share the record's memory.
@@ -285,15 +281,19 @@ func (rec *record) decodeSome(v *verdict.Verdict, s *slot, base int64, brief boo
 		last := varint.Unzigzag(e[4])
 		m.Grains[3], m.Known, m.Whole = int32(last>>1), estimated > 1, last&1 != 0
 	}
-	if follows(&r, r.Len()-beyond, reportedMark) {
-		r.Uint()
-		v.Reported = true
+	citesSome := false
+	// Flags seldom take more than a byte, and marks always do.
+	if r.Len() > beyond && r.Rest()[0] >= 0x80 {
+		if v.Reported = follows(&r, beyond, reportedMark); v.Reported {
+			r.Uint()
+		}
+		if follows(&r, beyond, totalFollows) {
+			r.Uint()
+			v.Total = math.Float64frombits(r.Uint())
+		}
+		citesSome = follows(&r, beyond, ownerFollows)
 	}
-	if follows(&r, r.Len()-beyond, totalFollows) {
-		r.Uint()
-		v.Total = math.Float64frombits(r.Uint())
-	}
-	if !brief || !v.Estimated || follows(&r, r.Len()-beyond, ownerFollows) && len(v.Processes) == 2 {
+	if !brief || !v.Estimated || citesSome && len(v.Processes) == 2 {
 		for r.Len() > beyond {
 			readInterval(&r, v, s)
 		}
