@@ -80,6 +80,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Verdicts are saved in the log, once two replicas have reached them](decisions/saved-verdicts.md)
 - [From the judge to the subscriber](decisions/verdict-path.md)
 - [What a verdict costs, again](decisions/verdict-cost.md)
+- [Serving 200,000 violations a second](decisions/serving-a-flood.md)
 - [Following verdicts over HTTP](decisions/following-verdicts.md)
 - [A profile-guided build](decisions/profile-guided-build.md)
 - [Refusing what a rule cannot judge in time](decisions/refusing-a-backlog.md)

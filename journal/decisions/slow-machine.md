@@ -26,7 +26,7 @@ Remembering who stood in also mends an old waste. After any failover, each round
 |---|---|
 | Lowering the 0.3 s | One checkpoint or collection would move every client, and a short freeze is not seen at all. |
 | Moving each shard's senders by `Moved` | They would never come home. |
-| Ending a slow node's HTTP streams | A reader with `curl` would lose its stream. Readers of [single shards](reading-shards-apart.md) go to the leader anyway. |
+| Ending a slow node's HTTP streams | A reader with `curl` would lose its stream. Readers of [single shards](reading-shards-apart.md) go to the leader anyway. Followers that can move are [now told to](serving-a-flood.md#readers-of-a-slow-node). |
 
 ## What it gained
 
