@@ -22,6 +22,17 @@ Runs are from a virtual machine of 32 Ice Lake cores at 2.8 GHz, whose other hal
 
 A flush costs a node about 8 ms of a core whatever it carries: half for its 200 batches, and half for its six rounds of the log. That is 0.2 cores at 40 ms, and 1.7 at 5.
 
+We left those parts as they are. None is over 5% of the budget, and a node that is full spends almost nothing on the monitor or on waking threads.
+
+| Not built | It could save, by the table |
+|---|---|
+| All periodic timers on one grid | 0.015 cores |
+| A timer slack of 1 ms for the monitor, which needs a privilege | 0.05 cores, and none on a full node |
+| No ledger while the judge is on time | 0.015 cores. But it takes a key frame to begin again, and is needed just when a lag begins. |
+| Indexing verdicts off the applier | It shares a file with the verdict log, whose size each entry reads, so nothing would overlap. The applier's serial work is about a fifth of the judge's. |
+
+What gained most was when the work is done, and where a backlog waits.
+
 ## A load that begins
 
 Clients that only send heartbeats flush every 3 to 5 ms. When their load began, the pacer took one to three windows of 100 ms to see it, and in those a node needed nearly three cores.
@@ -53,12 +64,13 @@ So they now flush in step for as long as the judge is busy, which all replicas s
 | 30 ms | 64, 102, 1.32 | When the cores allow |
 | 60 ms, which could work off a lag sooner | 92, 136, 1.09 | No. All nodes would have to agree that they lag, for 6%. |
 | Two spare threads at 40 ms, as shorter intervals have | 72, 102, 1.39, against 74, 108, 1.28 in that run | No |
+| [A few verdicts wait for the flush's thousands](../../experiments/around-the-judge), which spares two rounds of the log | 76, 109, 1.26, against 75, 112, 1.27 in that run | No |
 
 The median verdict at 40 ms waits 21 ms for its flush, 2 on the way, 6 for the end of the burst, 6 for the clock's probe and the measuring, 3 for the other nodes, 6 for the commit, 19 for the judge, 6 to be seconded and saved, and 7 to be delivered.
 
 ## One node with half its cores
 
-A busy loop shared each core of the leader, at the model load with messages of 0.2 ms. p99 was 1,350 ms. We had expected the slow node to hold things up, but it lost its lead and its senders within a second. The harm came from the other two.
+[A busy loop](../../experiments/around-the-judge) shared each core of the leader, at the model load with messages of 0.2 ms. p99 was 1,350 ms. We had expected the slow node to hold things up, but it lost its lead and its senders within a second. The harm came from the other two.
 
 | Seen | Cause | Change |
 |---|---|---|
