@@ -103,7 +103,7 @@ With 440 towers the judges then lagged by 300 ms for three seconds of a cold sta
 
 ## After an outage
 
-We had been told that catching up used one core of two. It uses 1.7 to 1.85. In a replay on one core, the judge takes about 400 ns an event throughout, but live nodes applied anything from 1.3 to 2.9M a second.
+An earlier look had found that catching up used one core of two. It uses 1.7 to 1.85. In a replay on one core, the judge takes about 400 ns an event throughout, but live nodes applied anything from 1.3 to 2.9M a second.
 
 | Seen, in `recovery --faults down` | Change |
 |---|---|
