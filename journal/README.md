@@ -86,6 +86,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [Refusing what a rule cannot judge in time](decisions/refusing-a-backlog.md)
 - [A backlog that waited for its own end](decisions/backlog-on-a-slow-network.md)
 - [A cheaper recovery](decisions/cheaper-recovery.md)
+- [Cheaper walks](decisions/cheaper-walks.md)
 - [Flushing in step, and a steadier pacer](decisions/flushing-in-step.md) (**superseded** by [taking-turns](decisions/taking-turns.md))
 
 ### Replication and recovery
