@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-
-	"github.com/skewmon/skewmon/internal/model/event"
 )
 
 // Dialogue is what some spells of one process tell of its messages with another. A spell ended before one of the other's
@@ -105,7 +103,7 @@ func (d *Dialogue) Hear(other *Dialogue) bool {
 	for spell := d.first + 1; spell < d.end; {
 		p, i, n := d.view.opened(spell, d.end)
 		t, opens, heard := &p.Table, p.opens[i:][:n], d.Heard[len(d.Heard):][:n]
-		from, to := t.Ends[opens[0].row()].Links, t.Ends[opens[n-1].row()].Links
+		from, to := p.Receipts.Of[opens[0].row()].End(), p.Receipts.Of[opens[n-1].row()].End()
 		from -= min(from, heardStamps)
 		// newest has what was heard before each stamp, and after the last.
 		d.newest = slices.Grow(d.newest[:0], int(to-from)+1)[:to-from+1]
@@ -134,40 +132,47 @@ func (d *Dialogue) Hear(other *Dialogue) bool {
 // bearsOut sets what some spells of a page had heard of its events, given what was before each link from one on.
 // It reports whether its view has those events, and they can have come first.
 func (d *Dialogue) bearsOut(heard []int16, receiver *Page, opens []opening, newest []int16, from uint32) bool {
-	k, ends := 0, receiver.Table.Ends
-	for ; k < len(opens) && newest[ends[opens[k].row()].Links-from] == 0; k++ {
+	k, own := 0, &receiver.Receipts
+	for ; k < len(opens) && newest[own.Of[opens[k].row()].End()-from] == 0; k++ {
 		heard[k] = 0
 	}
 	for _, p := range d.view.pages {
 		if p.stream != d.stream {
 			continue
 		}
-		n, belied := hearOf(heard[k:], opens[k:], ends, receiver.Records, newest, from, p.Records, int(d.origin-p.Seq))
-		if k += n; belied {
-			return false
+		shift := int(d.origin - p.Seq)
+		n, early := hearOf(heard[k:], opens[k:], own.Of, p.Receipts.Of, newest, from, shift, own.Base-p.Receipts.Base)
+		if exact := own.exact() && p.Receipts.exact(); early || !exact {
+			for i, count := range heard[k:][:n] {
+				if receiver.Records[opens[k+i].row()].HLC.Precedes(p.Records[int(count)+shift].HLC) != 0 {
+					return false
+				}
+			}
 		}
+		k += n
 	}
 	return k == len(opens)
 }
 
-// hearOf is bearsOut for as long as the events are among some records, from which they lie a shift away. It counts those spells.
+// hearOf sets what spells had heard for as long as the events are among those sent, from which they lie a shift away, and counts those spells.
+// It reports whether any ranks below what it had heard, given how far its base is above the sender's.
 // Whether a spell has heard news comes at random, so each is checked, and nothing branches.
 //
 //go:noinline
-func hearOf(heard []int16, opens []opening, ends []event.Ends, own []event.Record, newest []int16, from uint32, sent []event.Record, shift int) (n int, belied bool) {
-	heard, own = heard[:len(opens)], own[:len(ends)]
-	early := 0
+func hearOf(heard []int16, opens []opening, own, sent []Receipt, newest []int16, from uint32, shift int, above int64) (n int, early bool) {
+	heard = heard[:len(opens)]
+	leads := int64(0)
 	for ; n < len(opens); n++ {
-		row := opens[n].row()
-		count := newest[ends[row].Links-from]
+		receipt := own[opens[n].row()]
+		count := newest[receipt.End()-from]
 		named := uint(int(count) + shift)
 		if named >= uint(len(sent)) {
 			break
 		}
 		heard[n] = count
-		early |= own[row].HLC.Precedes(sent[named].HLC)
+		leads |= above + int64(receipt.Rank) - int64(sent[named].Rank)
 	}
-	return n, early != 0
+	return n, leads < 0
 }
 
 // mostSenders bounds a search among a page's.

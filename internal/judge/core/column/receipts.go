@@ -44,6 +44,8 @@ func RankOf(h event.HLC) int64 {
 	return h.L&-event.HLCGrain/(event.HLCGrain>>countBits) | int64(count)
 }
 
+func (r *Receipts) exact() bool { return r.Base != inexact }
+
 // addReceipts enters the page's new events. Their ranks are exact if each stands for one HLC, and all links are packed.
 // That holds for a page of minutes, from an SDK that is not dragged far.
 func (p *Page) addReceipts() {

@@ -2,8 +2,10 @@ package join
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/skewmon/skewmon/internal/base/simd"
+	"github.com/skewmon/skewmon/internal/base/varint"
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
@@ -14,6 +16,10 @@ type Talk struct {
 	a, b    column.Dialogue
 	classes []rules.Class
 	found   []simd.Found
+	// further has the probes that go on, and spells says whose each is. rows counts from 0.
+	probes, further simd.Probes[rules.Class]
+	spells          []uint16
+	rows            []int16
 }
 
 // Join appends those of Merge's hits that no direct message is seen to part, for views with no Wild class, where only equal classes meet.
@@ -37,31 +43,59 @@ func (t *Talk) Join(hits []Hit, a, b *column.View, w Window) (_ []Hit, done bool
 		t.classes, t.a.Heard = append(t.classes, rules.Never), append(t.a.Heard, column.Unclosed)
 	}
 	// Each of b's spells begins at the first of a's that it had not heard to end, and stops at one that had heard of its own end.
-	probes, gates := simd.Probes[rules.Class]{Keys: b.Classes[firstB:endB], Starts: t.b.Heard, Limits: t.b.Closes, Firsts: t.a.Ended()}, t.a.Heard
-	t.found = probes.Match(t.found, t.classes, gates)
-	before, spare := len(hits), simd.Lanes*m
-	meet := func(i, j int) {
-		i, j = firstA+i, firstB+j
-		if from := max(a.Starts[i], b.Starts[j]); w.From <= from && from < w.To && from <= min(a.Starts[i+1], b.Starts[j+1])+w.Reach {
-			hits = append(hits, Hit{from, int32(i), int32(j)})
+	t.probes.Keys, t.probes.Starts, t.probes.Limits, t.probes.Firsts = b.Classes[firstB:endB], t.b.Heard, t.b.Closes, t.a.Ended()
+	t.found = t.probes.Match(t.found, t.classes, t.a.Heard)
+	before, spare := len(hits), 2*m
+	for len(t.found) > 0 {
+		if spare -= t.probeFurther(n); spare < 0 {
+			// They have stopped talking.
+			return hits[:before], false
 		}
-	}
-	for _, f := range t.found {
-		j := int(f.Probe)
-		for rows := f.Rows; rows != 0; rows &= rows - 1 {
-			meet(int(f.First)+bits.TrailingZeros16(rows), j)
-		}
-		for i := int(f.First) + simd.Lanes; f.Further != 0 && gates[i] < probes.Limits[j]; i++ {
-			if spare--; spare < 0 {
-				// They have stopped talking.
-				return hits[:before], false
-			}
-			if t.classes[i] == probes.Keys[j] {
-				meet(i, j)
-			}
+		hits = meet(hits, t.found, a, b, firstA, firstB, w)
+		t.found = t.further.Match(t.found, t.classes, t.a.Heard)
+		for i := range t.found {
+			t.found[i].Probe = t.spells[t.found[i].Probe]
 		}
 	}
 	return hits, true
+}
+
+// probeFurther makes a probe for each that was found to go on past its rows, of which there are so many, and counts them.
+// It leaves in found only those that have met any. Slow messages make both kinds common, so it does not branch on them.
+func (t *Talk) probeFurther(rows int) (n int) {
+	for len(t.rows) <= rows {
+		t.rows = append(t.rows, int16(len(t.rows)))
+	}
+	most, p, met := len(t.found), &t.further, 0
+	keys, starts, limits, spells := room(p.Keys, most), room(p.Starts, most), room(p.Limits, most), room(t.spells, most)
+	for _, f := range t.found {
+		keys[n], starts[n], limits[n], spells[n] = t.probes.Keys[f.Probe], int16(f.First+simd.Lanes), t.probes.Limits[f.Probe], f.Probe
+		t.found[met] = f
+		n, met = n+int(varint.Bit(f.Further != 0, 1)), met+int(varint.Bit(f.Rows != 0, 1))
+	}
+	p.Keys, p.Starts, p.Limits, p.Firsts, t.spells, t.found = keys[:n], starts[:n], limits[:n], t.rows[:rows+1], spells[:n], t.found[:met]
+	return n
+}
+
+func room[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
+
+// meet appends those of the pairs found that belong to a window. Their rows and probes count from two spells. It spoils the list.
+func meet(hits []Hit, found []simd.Found, a, b *column.View, firstA, firstB int, w Window) []Hit {
+	for starts, others := a.Starts, b.Starts; len(found) > 0; {
+		n, left := len(hits), 0
+		hits = slices.Grow(hits, len(found))[:n+len(found)]
+		for _, f := range found {
+			i, j := firstA+int(f.First)+bits.TrailingZeros16(f.Rows), firstB+int(f.Probe)
+			from, to := max(starts[i], others[j]), min(starts[i+1], others[j+1])
+			hits[n] = Hit{from, int32(i), int32(j)}
+			n += 1 + int(w.misses(from, to)>>63)
+			f.Rows &= f.Rows - 1
+			found[left] = f
+			left += int(varint.Bit(f.Rows != 0, 1))
+		}
+		hits, found = hits[:n], found[:left]
+	}
+	return hits
 }
 
 // crowds reports whether many of a view's spells lie within a reach, on average.
@@ -78,8 +112,10 @@ func repeats(classes []rules.Class) bool {
 	count := uint64(0)
 	for _, class := range classes {
 		word := &seen[class/64%words]
-		count += *word >> (class % 64) & uint64(min(class, 1))
+		if count += *word >> (class % 64) & uint64(min(class, 1)); count == several {
+			return true
+		}
 		*word |= 1 << (class % 64)
 	}
-	return count >= several
+	return false
 }

@@ -46,7 +46,7 @@ func (r *rule) want(w *worker, e *edge) {
 	for _, m := range [...]int32{e.owner, e.partner} {
 		if member := &r.Members[m]; f.fetched.Add(m) {
 			f.all = append(f.all, m)
-			f.wanted = append(f.wanted, column.Fetch{Track: member.Track, Slot: member.Slot, From: from - r.epsilon, To: r.Marks[m].New})
+			f.wanted = append(f.wanted, column.Fetch{Track: member.Track, Slot: member.Slot, From: from - r.epsilon, To: r.Env.Watermark(member.Process)})
 		}
 	}
 }
@@ -70,7 +70,15 @@ func (f *fetcher) detail() column.Detail {
 	return column.Spells
 }
 
-// fetchHits fetches what their trials will read.
+// fetchSpells fetches what the trials of the hits will read.
+func (w *worker) fetchSpells() {
+	for _, h := range w.hits[:min(len(w.hits), mostFetched)] {
+		w.a.FetchSpell(int(h.A))
+		w.b.FetchSpell(int(h.B))
+	}
+}
+
+// fetchHits fetches what may part them.
 func (w *worker) fetchHits(e *edge, window event.Range) {
 	if len(w.hits) == 0 {
 		return
@@ -78,14 +86,7 @@ func (w *worker) fetchHits(e *edge, window event.Range) {
 	if e.line != nil {
 		prefetch.Object(e.line)
 	}
-	if w.withHits++; window.Width() >= kernel.Slice {
-		for _, h := range w.hits[:min(len(w.hits), mostFetched)] {
-			w.a.FetchSpell(int(h.A))
-			w.b.FetchSpell(int(h.B))
-		}
-		return
-	}
-	if w.detail() == column.Rows {
+	if w.withHits++; window.Width() >= kernel.Slice || w.detail() == column.Rows {
 		return
 	}
 	first, last := w.hits[0], w.hits[0]

@@ -53,6 +53,7 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 	if !sifted {
 		w.dropParted()
 	}
+	w.fetchSpells()
 	if begins {
 		w.hitInForce(window.Lo)
 	}
@@ -170,9 +171,9 @@ func (w *worker) dropParted() {
 		spells := [2]int{int(h.A), int(h.B)}
 		ends := [2]int64{w.a.Starts[h.A+1], w.b.Starts[h.B+1]}
 		first := varint.Bit(ends[1] < ends[0], 1) & 1
-		parted := ends[first] <= h.From && views[first^1].HeardOfEnd(spells[first^1], views[first], spells[first])
+		heard := views[first^1].HeardOfEnd(spells[first^1], views[first], spells[first])
 		w.hits[kept] = h
-		kept += int(varint.Bit(!parted, 1))
+		kept += int(1 ^ varint.Bit(heard, 1)&varint.Bit(ends[first] <= h.From, 1))
 	}
 	w.hits = w.hits[:kept]
 }
