@@ -7,6 +7,7 @@ import (
 
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/timeline"
+	"github.com/skewmon/skewmon/internal/model/past"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 )
@@ -176,6 +177,19 @@ func hashOfMembers(processes []string) (hash uint32) {
 		hash += own ^ own>>15
 	}
 	return hash
+}
+
+// resumeIfInherited is for a rule that the sixth release began anew, though only its members had changed.
+// A pair's violation that stands at that date has been reported by the version before.
+func (j *Judge) resumeIfInherited(r *rule, v *verdict.Verdict) {
+	if v.From != r.begins || v.Status != verdict.Violated || v.Folded || v.Late() || r.Over != rules.Pairs || r.Lasts || past.Began(v) >= r.begins {
+		return
+	}
+	if slices.ContainsFunc(j.rules, func(old *rule) bool {
+		return old.Name == r.Name && old.next != nil && old.Until == r.begins && old.version.agrees(old.next, r.Name) && mayHave(old.Rule, v.Predicate)
+	}) {
+		v.Message = verdict.Resumed
+	}
 }
 
 // renameIfOvertaken makes a verdict of an earlier version late if its members have later ones, or are about to.

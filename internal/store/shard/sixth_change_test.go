@@ -98,3 +98,26 @@ func TestACountsWitnessFromTheSixthReleaseIsNotRepeatedForALateMember(t *testing
 		t.Errorf("%q", faults)
 	}
 }
+
+// The sixth release has begun the rule anew for its other members, and both versions still wait for b.
+func TestAViolationCountsOnceIfAChangeOfMembersWaitsAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	const rule = "{name: r, over: pairs, when: a.channel == b.channel, processes: "
+	s := newBacklogStory(t, "1h", rule+"[a, b, p*]}")
+	for _, process := range []string{"a", "b", "c"} {
+		s.set(process, 1)
+	}
+	s.pass(2 * time.Second)
+	s.cutOff["b"] = true
+	s.pass(time.Second)
+	s.rules(t, 2, "{epsilon: 1ms, max_silence: 1h, rules: ["+rule+"[a, b, c, p*]}]}", s.now)
+	s.pass(3 * time.Second)
+	killed := len(s.acts)
+	clear(s.cutOff)
+	s.pass(8 * time.Second)
+	m := s.onRelease(t, released.Sixth, killed, killed, func(*verdict.Verdict) {})
+	s.lead(m, killed, func(*verdict.Verdict) {})
+	if counted := m.told(func(v *verdict.Verdict) bool { return violated(v) && !v.Extends() }); len(counted) != 3 {
+		t.Errorf("three pairs have the violations %q", counted)
+	}
+}
