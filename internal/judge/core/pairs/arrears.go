@@ -30,14 +30,21 @@ func (r *rule) affordable(w *worker, e *edge, window event.Range) (to int64, tur
 	if w.turn = 0; len(w.a.Classes)*len(w.b.Classes) <= most && !resumes {
 		return window.Hi, turn
 	}
-	firstA, endA := w.a.Between(window.Lo-w.reach, window.Lo+1)
-	firstB, endB := w.b.Between(window.Lo-w.reach, window.Lo+1)
+	firstA, endA := w.a.Between(window.Lo-w.reach, window.Hi)
+	firstB, endB := w.b.Between(window.Lo-w.reach, window.Hi)
+	x, y := w.a.Starts[firstA:endA], w.b.Starts[firstB:endB]
+	if !resumes && (len(x)*len(y) <= most || fewMeet(x, y, w.reach, most)) {
+		return window.Hi, turn
+	}
+	endA, endB = firstA+column.Search(x, window.Lo+1), firstB+column.Search(y, window.Lo+1)
 	oldA, oldB := column.Search(w.a.Starts[:endA], window.Lo)-firstA, column.Search(w.b.Starts[:endB], window.Lo)-firstB
 	if resumes {
 		firstA = max(firstA, int(e.line.turn-w.a.First))
 	} else if (endA-firstA)*(endB-firstB)-oldA*oldB <= max(most, endA-firstA+endB-firstB) {
-		if to = cut(&w.a, &w.b, window, w.reach, most); to < window.Hi && r.fewAlike(w, window, most) {
-			to = cut(&w.a, &w.b, window, w.reach, most*unlikeMeetings)
+		if to = cut(x, y, window, w.reach, most); to < window.Hi && r.fewAlike(w, window, most) {
+			if to = window.Hi; !fewMeet(x, y, w.reach, most*unlikeMeetings) {
+				to = cut(x, y, window, w.reach, most*unlikeMeetings)
+			}
 		}
 		return to, turn
 	}
@@ -82,17 +89,8 @@ func (r *rule) joinTurn(w *worker, e *edge, span join.Window, turn event.Range) 
 	}
 }
 
-// cut returns the label of about the first spell that would make too many meetings, unless that begins the window. Otherwise it returns the window's end.
-func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
-	firstA, endA := a.Between(window.Lo-reach, window.Hi)
-	firstB, endB := b.Between(window.Lo-reach, window.Hi)
-	x, y := a.Starts[firstA:endA], b.Starts[firstB:endB]
-	if len(x) > len(y) {
-		x, y = y, x
-	}
-	if len(x)*len(y) <= most || fewMeet(x, y, reach, most) {
-		return window.Hi
-	}
+// cut takes two sides' starts, and returns the label of about the first spell that would make too many meetings, unless that begins the window. Otherwise it returns the window's end.
+func cut(x, y []int64, window event.Range, reach int64, most int) int64 {
 	// Each side's spells from first on are within reach, and those before next have begun.
 	type side struct {
 		starts      []int64
@@ -101,7 +99,7 @@ func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 		stride int
 	}
 	var sides [2]side
-	for i, starts := range [...][]int64{a.Starts[firstA:endA], b.Starts[firstB:endB]} {
+	for i, starts := range [...][]int64{x, y} {
 		sides[i] = side{starts, 0, sort.Search(len(starts), func(n int) bool { return starts[n] >= window.Lo }), min(1+len(starts)/128, 8)}
 	}
 	for meetings := 0; ; {
@@ -128,6 +126,9 @@ func cut(a, b *column.View, window event.Range, reach int64, most int) int64 {
 // A backlog's windows are long, but each spell meets few. A hub has many within any reach, but its partner has few to meet them.
 func fewMeet(few, many []int64, reach int64, most int) bool {
 	const parts = 8
+	if len(few) > len(many) {
+		few, many = many, few
+	}
 	step, stride, first, end := len(few)/parts+1, len(many)/(4*parts)+1, 0, 0
 	for i := 0; i < len(few) && most >= 0; i += step {
 		from, to := few[i]-reach, int64(column.Dusk)
@@ -161,6 +162,9 @@ func (w *worker) dropLatest(most int, end int64) int64 {
 
 // holdBack takes out of Behind the members of the edges that owe, and returns them.
 func (r *rule) holdBack(waiting iter.Seq[*edge]) (held []int32) {
+	if r.solvent {
+		return nil
+	}
 	for e := range waiting {
 		for _, m := range [...]int32{e.owner, e.partner} {
 			if e.line.inArrears() && r.Behind.Has(m) {
@@ -181,6 +185,7 @@ func (r *rule) noteArrears(waiting iter.Seq[*edge]) {
 	for e := range waiting {
 		r.Owes = r.Owes || e.line.inArrears()
 	}
+	r.solvent = !r.Owes
 }
 
 // pendingArrears gives the members of the edges that owe, and from where.

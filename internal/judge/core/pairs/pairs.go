@@ -57,6 +57,8 @@ type rule struct {
 	steps int
 	// heldBack lists those that sit it out, since one of their edges owes.
 	heldBack []int32
+	// solvent says that the last step left no edge in arrears.
+	solvent bool
 
 	// quiet says that a pair with nothing to report has no timeline.
 	quiet bool
