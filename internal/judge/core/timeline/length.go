@@ -105,13 +105,7 @@ func (s *stretch) allowFor(t *Turn, other start) {
 	same := func(known start) bool {
 		return slices.EqualFunc(known.points, other.points, func(p, q column.Point) bool { return p.Stream == q.Stream && p.Seq == q.Seq })
 	}
-	// A pair's witness whose spells are no older than those of another began no sooner.
-	sooner := func(known start) bool {
-		return t.Terms.Form == Pair && !slices.ContainsFunc(known.points, func(p column.Point) bool {
-			return !slices.ContainsFunc(other.points, func(q column.Point) bool { return p.Stream == q.Stream && p.Seq <= q.Seq })
-		})
-	}
-	if len(s.starts) < mostStarts && most(t, &other.points[0], &s.starts[0].points[0]) > 0 && !slices.ContainsFunc(s.starts, same) && !slices.ContainsFunc(s.starts, sooner) {
+	if len(s.starts) < mostStarts && most(t, &other.points[0], &s.starts[0].points[0]) > 0 && !slices.ContainsFunc(s.starts, same) {
 		s.starts = append(s.starts, other)
 	}
 }

@@ -137,7 +137,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 			next.chain = before.chain
 			next.chain.slack = max(before.chain.slack, f.Slack)
 		}
-		follows = follows || k.follows
+		follows = follows || k.follows || before.merged && before.stretch.beganBy(own)
 	}
 	if next.stretch == nil {
 		next.stretch, follows = g.begin(t, c, f, own), true
