@@ -25,4 +25,4 @@
 **The format.** A memo that has leads has format 65, and all others stay as they were. A shard that copies another's process says whether its judge reads those, and the sixth release's gets the memo without them (`TestACopyThatBeginsMidwayGetsAClocksLeadsIfItsJudgeCanReadThem`).
 An export's `doubt` can have `leads`, which the sixth release's `check` refuses.
 
-**Cost.** A memo takes up to 36 bytes more for each early sender. An event with no offset pays nothing.
+**Cost.** A memo takes up to 36 bytes more for each early sender. A clock takes 16 bytes more, and now holds a pointer. Replaying a recorded log of the model load took 0 to 4% more CPU, 1.5% in the mean, in four runs beside the old judge on one core of a busy machine.
