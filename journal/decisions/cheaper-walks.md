@@ -75,7 +75,10 @@ But the patch is told the sites, and checks no stamp. A judge would have to find
 | Smaller tries | Outcome |
 |---|---|
 | Fetching the stamps of the next eight streams in the queue | The stamps' loop fell from 18 to 14% of a replay, and the fetch took 4%. |
-| Letting go of the pages every 120 walks, so that they are fetched again | The loop fell from 7 to 3.8%, and fetching and finding pages took that back. A tower is needed at three distant times of a step, and does not stay in the cache. |
+| Letting go of the pages every 120 walks, so that they are fetched again | The loop fell from 7 to 3.8%, and fetching and finding pages took that back. |
+| A sieve: in each step, the ranks that a block of 64 stamps names are looked up once, and walks pass over those that are too early | Walks rose from 17 to 23% at 2 ms, and from 26 to 30% with borders. The lookups wait for the same memory. |
+| Searching each walk's first stamps for a direct one, however few they are | No gain, even after an outage, where two walks in three end there |
+| Taking the grid's edges in strips of six towers, so that each tower is needed at one time | Nothing in five turns on each load, whose noise was 15% |
 | Finding the pages of all a scan's senders together | Nothing |
 | Signs and masks in place of the loop's comparisons | 53 instructions a stamp, not 55. Go spills five registers either way. |
 | Seeking first the half of a proof whose HLCs are closer | 1% fewer stamps |
@@ -84,7 +87,6 @@ These were counted, and not built:
 
 - **Resuming a walk that lacked a relay** would spare 8 to 14% of the stamps, and put each waiting walk in the checkpoint.
 - **Sharing along an edge.** An edge at a border walks every 2 ms, over 1.2 ms, so its walks seldom overlap. Those that do are of different edges, with different goals.
-- **Copying each step's stamps with their senders' HLCs** costs a lookup for each stamp, which is nearly what the walks cost at 2 ms.
 
 ## Wrong guesses
 
@@ -92,10 +94,16 @@ These were counted, and not built:
 - I then blamed the first touch of each page, and fetched whole windows. The same loads still waited. A core's cache holds much less than its size here, probably since it is shared, and huge pages gave no more reach.
 - The gain from sharing pages needs long steps. With quick messages a step has few walks for each stream, so finding its page costs what it did.
 
+## What stands in the way
+
+The stamps' loop is 40 to 50% of a walk, and over half of that is waiting for three loads: the link, its sender, and the sender's rank. Each design that moved those loads elsewhere paid for them there.
+Only reading fewer stamps would gain more, and the one design that does needs to know the sites. None of this was timed on a quiet machine, where instructions would count for more.
+
 ## Other loads
 
 | Load | Walks | What takes the time |
 |---|---|---|
+| The backlog of an outage | 13 to 17% of the judge, mostly for proofs | Finding candidates is 31%, and decoding 15%. |
 | A hub's return | 15% of the judge, from 23%, and 25% more in the pages that they read back | Of those pages, a third are read for the search too, a third for a relay's stamps, and a fifth only to find that an event is too early. |
 | `for`, with 2 ms messages | 18% | Joining and measuring stretches is 27%. |
 | A count of 600, with 2 ms messages | Under 7% | Reading every member's state for each trial is 30%, and their views 27%. |
