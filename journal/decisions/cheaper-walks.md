@@ -50,8 +50,9 @@ There is still one walk. Each row is on top of the last.
 | Where walks outnumber the streams, the first to need a page fetches 80 events of it | 1.15 | 1.1 | None |
 | A long run of stamps is searched for a direct one first | None | None | 1.2, with the column |
 | The page's bound has its references in order, so that it is five comparisons | Within the noise | 1.0 to 1.06 | Not alone |
+| The fetch before an edge's trials takes the column too | Walks fell from 18 to 16% | None | None |
 
-The rows were timed at different hours, and before and after marks moved in rounds, so they multiply to more than the whole. Part of the first one's gain may be misses that passed from the walks to the trials.
+The last row came after the tables above. The rows were timed at different hours, and before and after marks moved in rounds, so they multiply to more than the whole. Part of the first one's gain may be misses that passed from the walks to the trials.
 
 A rank is exact only if the page's HLCs are multiples of the SDK's grain, with counters under 256, within 275 s. Any other page is walked by its records and clocks, as before. So is one whose bounds are narrow enough to cut the walk short.
 Which page a stream holds changes no answer and no charge. `TestWalksAgreeWithVectorClocks` compares a walker that holds pages with one that does not, and both with vector clocks.
