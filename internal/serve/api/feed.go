@@ -46,11 +46,13 @@ type feeds struct {
 }
 
 type feed struct {
-	// The reader that has put a token in turn may use subscription, lines and lineCursor.
+	// The reader that has put a token in turn may use subscription, lines, lineCursor and packed.
 	turn         chan struct{}
 	subscription Subscription
 	lines        jsonl.Lines
 	lineCursor   []byte
+	// packed is the batch so far, if it is compressed. That is done in pieces, so that its text is never large.
+	packed []byte
 	// level is when it last had all that was decided.
 	level time.Time
 
@@ -284,11 +286,14 @@ func (t *ticket) extend(due context.Context) {
 		endTurn, began := t.awaitCatchUp(), time.Now()
 		for again && time.Since(began) < catchUpTurn {
 			more, err = f.subscription.Read(emit)
-			again = more && err == nil && len(f.lines.Text) < writeSize && due.Err() == nil
+			if t.coding != "" && len(f.lines.Text) >= writeSize {
+				t.pack()
+			}
+			again = more && err == nil && max(len(f.lines.Text), len(f.packed)) < writeSize && due.Err() == nil
 		}
 		endTurn()
 	}
-	b.cursor, b.slight = f.subscription.Cursor(), len(f.lines.Text) < busyWrite && !more
+	b.cursor, b.slight = f.subscription.Cursor(), len(f.lines.Text) < busyWrite && f.packed == nil && !more
 	if b.apart = f.subscription.Apart(); b.verdicts > 0 {
 		b.data = t.encode()
 	}
@@ -314,25 +319,43 @@ func (t *ticket) awaitCatchUp() (endTurn func()) {
 	case t.catchingUp <- struct{}{}:
 	default:
 		t.mu.Lock()
-		f.lines.Text, f.lines.Marks, f.spare = append([]byte(nil), f.lines.Text...), append([]jsonl.Mark(nil), f.lines.Marks...), nil
+		f.lines.Text, f.lines.Marks = append([]byte(nil), f.lines.Text...), append([]jsonl.Mark(nil), f.lines.Marks...)
+		f.packed, f.spare = append([]byte(nil), f.packed...), nil
 		t.mu.Unlock()
 		t.catchingUp <- struct{}{}
 	}
 	return func() { <-t.catchingUp }
 }
 
-// encode takes the feed's text, and returns it as it is sent.
+func (t *ticket) takeSpare() []byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	spare := t.feed.spare[:0]
+	t.feed.spare = nil
+	return spare
+}
+
+// pack compresses the feed's text.
+func (t *ticket) pack() {
+	f := t.feed
+	if f.packed == nil {
+		f.packed = t.takeSpare()
+	}
+	f.packed = compressors[t.coding](f.packed, f.lines.Text, f.lines.Marks)
+	f.lines.Reset(f.lines.Text)
+}
+
+// encode takes the feed's verdicts, and returns them as they are sent.
 func (t *ticket) encode() (data []byte) {
 	f := t.feed
-	t.mu.Lock()
-	spare := f.spare[:0]
-	f.spare = nil
-	t.mu.Unlock()
 	if t.coding == "" {
 		data = f.lines.Text
-	} else {
-		data, spare = compressors[t.coding](spare, f.lines.Text, f.lines.Marks), f.lines.Text
+		f.lines.Reset(t.takeSpare())
+		return data
 	}
-	f.lines.Reset(spare)
+	if len(f.lines.Text) > 0 {
+		t.pack()
+	}
+	data, f.packed = f.packed, nil
 	return data
 }
