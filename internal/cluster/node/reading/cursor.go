@@ -85,6 +85,9 @@ func (f frame) around(b []byte, ordinal int64, eras shard.Eras) []byte {
 }
 
 func (s *subscription) frameOf(shard int) frame {
+	if s.strand.Of > 0 {
+		return frame{}
+	}
 	head, tail := []byte(s.tag), []byte(nil)
 	for i := range s.feeds {
 		switch f := &s.feeds[i]; {
@@ -105,17 +108,30 @@ func (s *subscription) Cursor() string { return string(s.AppendCursor(make([]byt
 
 // AppendCursor implements api.Subscription.
 func (s *subscription) AppendCursor(b []byte) []byte {
-	if s.strand.Of > 0 {
-		f := &s.feeds[s.strand.Shard]
-		return frame{}.around(b, f.after, f.eras)
+	f, last := s.reading, &s.emitted
+	if f == nil {
+		f = &s.feeds[s.strand.Shard]
+		return s.frameOf(s.strand.Shard).around(b, f.after, f.eras)
 	}
-	if s.reading == nil {
-		return s.frameOf(0).around(b, s.feeds[0].after, s.feeds[0].eras)
+	if len(last.text) == 0 {
+		last.frame = s.frameOf(f.shard)
 	}
-	if s.frame.head == "" {
-		s.frame = s.frameOf(s.reading.shard)
+	if era := f.era(); len(last.text) == 0 || f.after/36 != last.higher || era != last.era {
+		last.text, last.higher, last.era = last.around(last.text[:0], f.after, f.eras), f.after/36, era
+		last.digit = len(last.head) + len(appendBase36(make([]byte, 0, 16), uint64(f.after))) - 1
 	}
-	return s.frame.around(b, s.reading.after, s.reading.eras)
+	last.text[last.digit] = base36[f.after%36]
+	return append(b, last.text...)
+}
+
+// emitted is the cursor of a run's last verdict, unless its text is empty. Most often the next differs in one digit.
+type emitted struct {
+	frame
+	text []byte
+	// digit is the offset of the ordinal's last, and higher is what the others stand for.
+	digit  int
+	higher int64
+	era    uint32
 }
 
 // ShardIn returns the shard of the verdict that came with a valid cursor.

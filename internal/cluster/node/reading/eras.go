@@ -26,13 +26,15 @@ func appendPlace(b []byte, ordinal int64, eras shard.Eras) []byte {
 	return b
 }
 
-// appendBase36 is strconv.AppendUint, which would divide by a variable for each digit of each verdict's cursor.
+const base36 = "0123456789abcdefghijklmnopqrstuvwxyz"
+
+// appendBase36 is strconv.AppendUint, which would divide by a variable for each digit.
 func appendBase36(b []byte, n uint64) []byte {
 	var digits [13]byte
 	first := len(digits)
 	for more := true; more; more = n > 0 {
 		first--
-		digits[first], n = "0123456789abcdefghijklmnopqrstuvwxyz"[n%36], n/36
+		digits[first], n = base36[n%36], n/36
 	}
 	return append(b, digits[first:]...)
 }

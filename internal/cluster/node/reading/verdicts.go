@@ -29,9 +29,9 @@ type subscription struct {
 	feeds  []feed
 	wake   chan struct{}
 	checks <-chan time.Time
-	// reading is the feed whose verdicts are being emitted, if any. frame is made at the first of them.
+	// reading is the feed whose verdicts are being emitted, if any.
 	reading *feed
-	frame   frame
+	emitted emitted
 	// bounded says that the reader wants only what was decided at Bound, and savedOnly that it cannot wait for that to be saved.
 	bounded, savedOnly bool
 }
@@ -239,7 +239,7 @@ func (s *subscription) Read(emit func(*verdict.Verdict)) (more bool, err error) 
 			continue
 		}
 		var again bool
-		s.reading, s.frame = f, frame{}
+		s.reading, s.emitted.text = f, s.emitted.text[:0]
 		if s.attach(f); f.local != nil {
 			again, err = f.readLocal(emit)
 			coming = coming || s.bounded && f.after < f.end

@@ -150,10 +150,19 @@ func (r *Reader) wantsAny(p *preview) bool {
 
 // nextWanted returns the index of the first label from one on that the filter accepts, or their number.
 func (r *Reader) nextWanted(p *preview, from int) int {
+	// A predicate's verdicts come in runs.
+	var refused *slot
 	for i, v := range p.labels[from:] {
-		rejects := r.kinds&(1<<v.kind) == 0 || uint64(v.slot) < uint64(len(r.answers)) && r.answers[v.slot] == rejected
-		if !rejects && (r.filter == nil || r.filter.Predicate(p.slots[from+i].predicate)) {
+		answer := uint8(unasked)
+		if uint64(v.slot) < uint64(len(r.answers)) {
+			answer = r.answers[v.slot]
+		}
+		switch {
+		case answer == rejected || r.kinds&(1<<v.kind) == 0 || p.slots[from+i] == refused:
+		case answer == accepted || r.filter == nil || r.filter.Predicate(p.slots[from+i].predicate):
 			return from + i
+		default:
+			refused = p.slots[from+i]
 		}
 	}
 	return len(p.labels)
