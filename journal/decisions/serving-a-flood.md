@@ -22,6 +22,8 @@ The aim was a third of each, with the same bytes on disk and the same JSON.
 | | Snappy works in arrays that need no checks of bounds | About 0.9 |
 | | A run of one predicate's verdicts shares the text of its names | 0.92 |
 | | Cursors are appended, with no allocation and no division by a variable | Not in that tool. They were 11% of a live follower. |
+| | A cursor is the last with one digit changed, and a preview's reader uses its filter's answers | Not measured. They were then 6% and 8% of making a live follower's batches. |
+| | A write has 64 KB once compressed, and not 64 KB of text | 0.92 of all followers, in one live run each |
 | Log | Slots are found in an open hash table, and counts are added up once an entry | 0.80 |
 | | A record's numbers are written and read several to a call | 0.92 |
 | | All of a step's verdicts are fetched ahead, and not its first 512 | 0.8, in a replay |
@@ -83,4 +85,6 @@ A quarter of the client's was its search for the cursor, whose key began with a 
 | Indexing from the judge's verdicts, with no decoding | Not built. A verdict that is not saved may be overruled, and the index cannot go back. A decoded copy would save about a quarter, for 40 bytes a verdict. |
 | Fetching every predicate's folds ahead | No gain: it cost what it saved. Only those whose records say so are fetched now. |
 | The leader passes a digest on as soon as both followers have it | Not built. It could save 3 ms at p99, but both would often propose the batch, and a busy leader delays the commit anyway. |
+| A leader that was 8 ms late with one burst passes the next digest on at once | [Built](../../experiments/serving/README.md). With no slow node, one traced run each showed no gain: seconding took 1.7 and 1.8 ms at the median. It risks a second copy of a batch just when commits are slow. So a leader that is late by less than a flush still delays its verdicts by up to about 20 ms. |
+| A table of three digits for the nanoseconds | No gain, for fewer than half the instructions. The text is probably bound by mispredicted branches. |
 | Cheaper alerts | Not tried. A receiver's tracker takes 170 ns a verdict besides decoding, on one node, and only if there is a receiver. |
