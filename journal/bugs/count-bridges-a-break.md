@@ -34,4 +34,6 @@ A story confirmed that reading: `TestAHandoverByMessageEndsACountsStretchAgainst
 The group is now also asked when a new witness is found to have begun after the one before had ended. Spells that end between the two labels are then tested too.
 To ask at every rise near a witness's end was not built: a count near its limit would pay a walk and a wait for each, where this pays only after a message has parted two witnesses.
 
+At first a silent member was not counted as one that may have stood in. Two witnesses at one label then had a verdict each, with no doubt between them (seed 366 of `TestLateEventsClearNoStretch`). The group is now asked only while all its members are known.
+
 **What is left.** A group of over 64 is not asked. Nor is any if the new witness is found before the label at which the old one ends.

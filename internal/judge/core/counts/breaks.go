@@ -9,6 +9,7 @@ import (
 	"github.com/skewmon/skewmon/internal/judge/core/column"
 	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/judge/core/trial"
+	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 )
 
@@ -46,7 +47,7 @@ func (c *court) Lapse(f *finding) trial.Result {
 // StoodIn implements timeline.Group. It is Lapse for a label that a witness lasts beyond. It leaves the worker's items as they are.
 func (c *court) StoodIn(label, ended int64) trial.Result {
 	result, lack := trial.Result{Kind: trial.Possible}, c.rule.need
-	if c.rule.large(c.pass) {
+	if c.rule.large(c.pass) || c.lacksMember(event.Range{Lo: label - c.sharp, Hi: ended + 1}) {
 		return result
 	}
 	risers, v := c.risers(c.seats, label), &c.view
@@ -78,6 +79,27 @@ func (c *court) StoodIn(label, ended int64) trial.Result {
 		return trial.Result{Kind: trial.Refuted}
 	}
 	return result
+}
+
+// lacksMember reports whether nothing is known of some member in a time. It may have stood in, and a break of no length would have no doubt to say so.
+func (c *court) lacksMember(during event.Range) bool {
+	present, v := 0, &c.view
+	meets := func(time event.Range) bool { return time.Lo < during.Hi && during.Lo < time.Hi }
+	for _, m := range c.seats {
+		if !c.rule.belongs(m, during.Lo, during.Hi-1) {
+			continue
+		}
+		if present++; c.rule.Marks[m].Begin >= during.Hi || slices.ContainsFunc(c.pass.members[m].excluded, meets) {
+			return true
+		}
+		c.Reader.View(c.rule.Members[m].Track, c.rule.Members[m].Slot, during.Lo, during.Hi, v)
+		for spell, end := v.Between(during.Lo, during.Hi); spell < end; spell++ {
+			if _, known := v.State(spell); !known && c.rule.belongs(m, v.Starts[spell], v.Starts[spell+1]-1) {
+				return true
+			}
+		}
+	}
+	return present < c.rule.lineupAt(during.Lo).size
 }
 
 // nextToRise returns the members of the sheet's first few terms from a label on. The terms must be sorted.
