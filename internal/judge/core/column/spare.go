@@ -20,6 +20,10 @@ func (p *Page) used() room {
 	return room{int32(len(p.Records)), int32(len(p.Table.Links)), int32(len(p.Table.Values)), int32(len(p.Table.Fulls)), int32(len(p.Runs))}
 }
 
+func (p *Page) held() room {
+	return room{int32(cap(p.Records)), int32(cap(p.Table.Links)), int32(cap(p.Table.Values)), int32(cap(p.Table.Fulls)), int32(cap(p.Runs))}
+}
+
 // scaled returns the room for so many events and frames, if they are like those that used this.
 func (r room) scaled(events, frames int) room {
 	if r.events == 0 {
@@ -29,15 +33,16 @@ func (r room) scaled(events, frames int) room {
 	return room{times(r.events), times(r.stamps), times(r.values), times(r.fulls), max(r.runs, int32(frames))}
 }
 
-func (r room) size() int {
+func (r room) size() int { return bits.Len(uint(r.bytes())) }
+
+func (r room) bytes() int {
 	const event, stamp, full, run = 64, 4, 24, 256
-	return bits.Len(uint(int(r.events)*event + int(r.stamps)*stamp + int(r.values) + int(r.fulls)*full + int(r.runs)*run))
+	return int(r.events)*event + int(r.stamps)*stamp + int(r.values) + int(r.fulls)*full + int(r.runs)*run
 }
 
 // put takes a page that nothing reads any longer.
 func (s *spares) put(p *Page) {
-	held := room{int32(cap(p.Records)), int32(cap(p.Table.Links)), int32(cap(p.Table.Values)), int32(cap(p.Table.Fulls)), int32(cap(p.Runs))}
-	if size := held.size(); size <= largestSpare {
+	if size := p.held().size(); size <= largestSpare {
 		s[size].Put(p)
 	}
 }

@@ -25,7 +25,7 @@ type Archive interface {
 // volume is a cache, so nothing in it changes a result.
 type volume struct {
 	mu sync.Mutex
-	// leaves has, in order, the pages that were read lately.
+	// leaves has, in order, the pages that were read lately, or are pinned.
 	leaves []*leaf
 	// recent is the one that was last found. A hub's walks ask each of its neighbours for the same page again and again.
 	recent atomic.Pointer[leaf]
@@ -38,7 +38,7 @@ type volume struct {
 // leaf is a volume's page, which lies from one place up to the next. All that a search reads of it comes first.
 type leaf struct {
 	first, next place
-	slot
+	*slot
 }
 
 // place is where a page begins. All three rise from page to page, though only the seq must.
@@ -50,6 +50,11 @@ type place struct {
 // past returns the place that lies as far beyond this one as another lies before it.
 func (p place) past(before place) place {
 	return place{2*p.seq - before.seq, p.label + min(p.label-before.label, Dusk-p.label), 2*p.spell - before.spell}
+}
+
+// following returns the place of the page that continues a closed one.
+func (p *Page) following() place {
+	return place{p.Seq + uint64(len(p.Records)), p.End(), p.Spell + int64(len(p.opens)) - 1}
 }
 
 func (h *Head) place() place { return place{h.Seq, h.Label, h.Spell} }
@@ -94,6 +99,11 @@ func (t *Track) bind(i, n int) {
 		all.count, all.end = all.count+s.count, s.end
 		all.hull.Include(&s.hull)
 	}
+	for _, s := range t.slots[i : i+n] {
+		if p := s.page.Load(); p != nil && s.pinned.Load() {
+			all.volume.leaves = append(all.volume.leaves, &leaf{s.place(), p.following(), s})
+		}
+	}
 	stream := all.Stream
 	j := Search(stream.seqs, int64(all.Seq))
 	stream.slots, stream.seqs = slices.Replace(stream.slots, j, j+n, all), slices.Delete(stream.seqs, j+1, j+n)
@@ -132,7 +142,7 @@ func (s *slot) holding(r *Reader, seq uint64) *slot {
 		return s
 	}
 	if l := s.volume.recent.Load(); l != nil && l.first.seq <= seq && seq < l.next.seq && l.page.Load() != nil {
-		return &l.slot
+		return l.slot
 	}
 	return s.findNear(r, func(p place) bool { return p.seq > seq }, max(seq, 1))
 }
@@ -144,7 +154,7 @@ func (s *slot) findNear(r *Reader, beyond func(place) bool, seq uint64) *slot {
 		return s
 	}
 	if l := v.recent.Load(); l != nil && !beyond(l.first) && beyond(l.next) && l.page.Load() != nil {
-		return &l.slot
+		return l.slot
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -154,7 +164,7 @@ func (s *slot) findNear(r *Reader, beyond func(place) bool, seq uint64) *slot {
 		before := v.leaves[i-1]
 		if before.next.seq == hi || beyond(before.next) {
 			v.recent.Store(before)
-			return &before.slot
+			return before.slot
 		}
 		lo = before.next.seq
 		if seq == 0 && beyond(before.next.past(before.first)) {
@@ -176,7 +186,7 @@ func (s *slot) findNear(r *Reader, beyond func(place) bool, seq uint64) *slot {
 	v.leaves = slices.Insert(v.leaves, i, l)
 	v.tidy()
 	v.recent.Store(l)
-	return &l.slot
+	return l.slot
 }
 
 // following returns the page of a volume that comes after one, or nil.
@@ -252,7 +262,7 @@ func (r *Reader) readMemoOf(stream *Stream, memo []byte, h *Head) error {
 
 // readLeaf decodes the one of a volume's pages that has an event.
 func (s *slot) readLeaf(seq uint64, r *Reader) *leaf {
-	l := &leaf{slot: slot{track: s.track}}
+	l := &leaf{slot: &slot{track: s.track}}
 	h, b := &l.Head, s.track.successor()
 	err := r.store.config.Archive.Page(s.Stream.Stream, seq+s.Stream.shift, func(memo []byte, frames []event.Frame) error {
 		if err := r.readMemoOf(s.Stream, memo, h); err != nil {
@@ -265,9 +275,9 @@ func (s *slot) readLeaf(seq uint64, r *Reader) *leaf {
 	}
 	p := b.page
 	l.count, l.end, s.volume.usual = len(p.Records), p.End(), p.used()
-	l.first, l.next = h.place(), place{h.Seq + uint64(l.count), l.end, p.Spell + int64(len(p.opens)) - 1}
+	l.first, l.next = h.place(), p.following()
 	r.Loads++
 	l.page.Store(p)
-	r.store.lease(&l.slot)
+	r.store.lease(l.slot)
 	return l
 }

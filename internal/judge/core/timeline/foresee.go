@@ -92,11 +92,15 @@ func (f *Finding[W]) tryAhead(t *Turn, c Court[W], patient bool) (result trial.R
 // A line that asked one at a time would fall behind wherever it has more candidates than round trips.
 // A pair does so too behind one that waits for a relay which is cut off, while their pages are in memory.
 func (l *Line[W]) foresee(t *Turn, c Court[W]) {
+	absent := t.Terms.Form == Pair && l.awaitsAbsent()
+	if absent {
+		l.queue[0].pin(c)
+	}
 	if len(l.queue) < 2 || l.yielded {
 		return
 	}
 	asks, pair := t.Judge.Walker.Elsewhere != nil, t.Terms.Form == Pair
-	if pair && !asks && !l.awaitsAbsent() || !pair && (!asks || l.queue[0].wait.Need.Asked == nil) {
+	if pair && !asks && !absent || !pair && (!asks || l.queue[0].wait.Need.Asked == nil) {
 		return
 	}
 	began := t.Meter.Spent()
@@ -109,12 +113,22 @@ func (l *Line[W]) foresee(t *Turn, c Court[W]) {
 		if need := f.wait.Need; f.foreseen && (need.Stream == nil || pair && need.Asked != nil && need.Asked.Elsewhere || !f.wait.Due()) {
 			continue
 		}
+		if absent {
+			f.pin(c)
+		}
 		if f.foreseen = true; f.Lapse {
 			// Whether it is asked at all shows only in its turn.
 			c.Lapse(f)
 		} else if f.wait = f.tryAhead(t, c, t.patient(f.due)); f.wait.Need.Met() && !f.wait.Firm {
 			f.wait = trial.Result{}
 		}
+	}
+}
+
+// pin keeps the pages of a pair's witness in memory.
+func (f *Finding[W]) pin(c Court[W]) {
+	for _, part := range c.Parts(&f.Witness, nil) {
+		part.Track.Pin(part.First)
 	}
 }
 
