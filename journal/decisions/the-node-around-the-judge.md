@@ -66,6 +66,18 @@ So they now flush in step for as long as the judge is busy, which all replicas s
 | Two spare threads at 40 ms, as shorter intervals have | 72, 102, 1.39, against 74, 108, 1.28 in that run | No |
 | [A few verdicts wait for the flush's thousands](../../experiments/around-the-judge), which spares two rounds of the log | 76, 109, 1.26, against 75, 112, 1.27 in that run | No |
 
+**One spare thread at 40 ms** did help the tail, and is kept. With none, a judge that overruns its flush holds up the node's reading, probes and messages, and every replica's next round waits for those frames. So p99 followed the slowest node.
+
+| p50, the usual p99, p99, cores | No spare thread | One | Two |
+|---|---|---|---|
+| 450 towers | 78, 108, 140, 1.31 | **73, 106, 121, 1.35** | 75, 108, 153, 1.39 |
+| 500 towers, with a long stall of the disk | 74, 108, 365, 1.33 | 75, 108, 245, 1.38 | |
+| `peak` at 2.8M a second | 45, 70, 134, 1.07 | 42, 69, 86, 1.12 | |
+| 480 towers on loopback at 15 ms | | 18, 31, 36, 1.25 | **17, 28, 34, 1.27** |
+| Millions of events a second in a backlog | 3.0 | 2.8 | 2.7, all within the noise |
+
+Replicas also took their checkpoints, of 13 ms, after the same amount of work, and so at first together. Each now counts a little differently. That was not timed alone.
+
 The median verdict at 40 ms waits 21 ms for its flush, 2 on the way, 6 for the end of the burst, 6 for the clock's probe and the measuring, 3 for the other nodes, 6 for the commit, 19 for the judge, 6 to be seconded and saved, and 7 to be delivered.
 
 ## One node with half its cores
@@ -114,5 +126,10 @@ An earlier look had found that catching up used one core of two. It uses 1.7 to 
 | Pings and their replies took about 0.15 cores there. | A client that waits its turn pings every 250 ms, not 100. It notices a frozen node that much later. |
 
 After an outage of 20 s the cluster had been current in 31 s, and after one of 15 s it then was in 16 and 25 s. The machine's speed varied too much to say more.
+
+A queue of 250 ms in the log, not 100, gave 2.5 to 2.9M a second, against 2.5 to 3.1M, and left senders further apart. It was not kept.
+
+**The promised 10 s after 30 s down is still missed on this machine.** A restart takes 1.5 to 2.5 s: 0.5 to listen for a newer roster, 0.35 to elect, and the rest to replay from the checkpoint in fresh memory. The other 8 s would need 4.5M events a second, and nodes apply 2.3 to 3.1M.
+Of a node's 1.75 cores the judge then takes 1.05, writing, indexing and serving verdicts 0.23, the log and the links 0.19, and collections, faults and waking threads 0.14.
 
 Not built: acknowledging late frames before they are judged, so that the quicker two replicas set the pace. The slowest would be 32 MB behind within seconds, and then refuse to propose.

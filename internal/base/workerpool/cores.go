@@ -23,22 +23,30 @@ func Cores() int {
 // OwnThreads lets LeaveRoom set the whole program's GOMAXPROCS.
 func OwnThreads() { owned.Store(int64(Cores())) }
 
-// LeaveRoom says whether to run a few more goroutines at once than there are cores.
-// Go looks at the network only when it has a thread to spare, so a pool on every core
-// holds up all messages until it is done. But a pool that is short of time should not
-// share its cores. A change stops the world for a moment.
-func LeaveRoom(room bool) {
+// Room is how many more goroutines run at once than there are cores.
+type Room int
+
+// Each spare thread costs a busy node about a twentieth of a core, in waking.
+const (
+	NoRoom     Room = 0
+	LittleRoom Room = 1
+	AmpleRoom  Room = spareThreads
+)
+
+// LeaveRoom sets the Room. Go looks at the network only when it has a thread to spare, so a pool on every core
+// holds up all messages until it is done. A change stops the world for a moment.
+func LeaveRoom(room Room) {
 	threads.Lock()
 	defer threads.Unlock()
 	threads.room = room
 	setThreads()
 }
 
-// HasRoom gives what LeaveRoom was last told, if that had any effect.
+// HasRoom reports whether there is AmpleRoom, which Collect takes away.
 func HasRoom() bool {
 	threads.Lock()
 	defer threads.Unlock()
-	return threads.room && owned.Load() > 0
+	return threads.room == AmpleRoom && owned.Load() > 0
 }
 
 // Collect collects garbage with no room left. The runtime would put every spare thread to that, and the
@@ -57,15 +65,16 @@ func Collect() {
 
 var threads struct {
 	sync.Mutex
-	room, collecting bool
+	room       Room
+	collecting bool
 }
 
 func setThreads() {
 	switch cores := int(owned.Load()); {
 	case cores == 0:
-	case threads.room && !threads.collecting:
-		runtime.GOMAXPROCS(cores + spareThreads)
-	default:
+	case threads.collecting:
 		runtime.GOMAXPROCS(cores)
+	default:
+		runtime.GOMAXPROCS(cores + int(threads.room))
 	}
 }
