@@ -59,7 +59,7 @@ A replica that is 75 ms behind has its followers served in pages, by another. Wi
 | **A filter's answers and the slots are kept from page to page** | Kept, for `curl` and for shards that a node does not hold. Asking afresh was over half of answering pages, and making slots 60% of reading them. The gain was not measured live. |
 | **Blocks that are not yet released stay in memory,** up to 16 MB | Kept from the study, where a node that was ahead once spent 0.58 cores on reading them from disk. The study saw no gain in the total. |
 
-With 360 towers and 2 ms messages, p99 was 121 ms when calm, and 118 ms with the subscriber's node at half its CPU. Those are single runs, in which the simulated network was 2 to 3 ms late,
+With 360 towers and 2 ms messages, p99 was 121 ms when calm, and 118 ms with the subscriber's node at half its CPU. A later pair of runs, on a busier machine, gave 122 and 162. In all four the simulated network was 2 to 3 ms late,
 and they include the changes for senders. With 450 towers and quick messages it was 102 ms with pages and 97 with moving, which is within the noise. So moving is shown only to relieve the slow node, and to save 0.1 cores in all.
 
 ## From the verdict to its reader
