@@ -111,6 +111,7 @@ A collection, a cold start or some clients changing nodes was enough to begin it
 | In the log, in the order of arrival | The same as on time, since the judge sees the same entries | Up to 0.75 s |
 
 So frames are now held only once the judge or a sender is 0.75 s behind, or the outbox is nearly full. The SDK's window applies only to a process that is a second behind. Past 1.5 s frames are refused, as before.
+A change of leader then showed as a jump of 5 MB in the backlog: each node proposed again all that it had yet to apply. It now leaves out what it has seen committed in order.
 With 440 towers the judges then lagged by 300 ms for three seconds of a cold start, and caught up.
 
 ## After an outage
