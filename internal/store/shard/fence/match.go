@@ -93,9 +93,12 @@ func (s finding) sharesTimeWith(v *verdict.Verdict) bool {
 func (f *Fence) repeats(p post, v *verdict.Verdict) bool {
 	base := f.nameOf(baseRule(v), v.Processes)
 	found := f.findings[base]
-	switch i := f.find(found, v); {
-	case i < 0:
+	i := f.find(found, v)
+	if i < 0 {
 		return false
+	}
+	f.regainRest(found[i], v)
+	switch {
 	case found[i].folded:
 		if found[i].to >= p.published() && found[i].cites == f.citesOf(v) {
 			f.noteSaid(base)

@@ -48,6 +48,16 @@ func (f *Fence) regain(name uint64, standing *verdict.Verdict, label int64, held
 	}
 }
 
+// regainRest is for a late violation that repeats a saved one. The old judge may have published only its first part.
+func (f *Fence) regainRest(saved finding, v *verdict.Verdict) {
+	if saved.late && v.Late() && !v.Folded && v.Until > max(saved.to, v.From)+int64(v.Epsilon) {
+		rest := v.Clone()
+		rest.Predicate, rest.From = f.named(baseRule(v), v.Predicate), max(saved.to, v.From)
+		rest.Since, rest.Margins = 0, verdict.Margins{}
+		f.regained = append(f.regained, *rest)
+	}
+}
+
 // isNews reports whether an extension has all of some time, or more of it than two judges may differ by in dating an end.
 func isNews(v *verdict.Verdict, of event.Range) bool {
 	return v.Until-v.From >= min(of.Width(), int64(v.Epsilon)+1)

@@ -35,6 +35,8 @@ func TestAStretchThatOnlyTheNewJudgeFollowsThroughAGapGainsThatTime(t *testing.T
 		"it begins there":           {false, list{lost, violation("for", 60, 1)}, list{of("for", span(20, 30)), violation("for", 30, 1), of("for", span(80, 90))}, 0, []string{"30-60"}},
 		"a part is saved":           {false, list{first, lost, late(30, 40)}, list{first, of("for", span(50, 70))}, 0, []string{"20-30", "40-50"}},
 		"all is saved":              {false, list{first, lost, late(21, 50)}, list{first, of("for", span(50, 70))}, 0, nil},
+		"a late one lasts longer":   {false, list{first, lost, late(20, 40)}, list{first, of("for", gap(20, 60)), late(20, 55)}, 0, []string{"40-55"}},
+		"it lasts as long":          {false, list{first, lost, late(20, 40)}, list{first, of("for", gap(20, 60)), late(20, 41)}, 0, nil},
 		"both judges have the gap":  {true, list{lost}, list{of("for", gap(21, 60))}, 0, nil},
 	} {
 		f := New(formOf)
