@@ -116,7 +116,7 @@ func (f *Fence) holdBack(p post, v *verdict.Verdict) {
 // precedesRepeat reports whether a short span would end a standing violation that the new judge may be about to find, with a later date.
 func (f *Fence) precedesRepeat(p post, v *verdict.Verdict) bool {
 	short := v.Status != verdict.Violated && len(v.Intervals) == 0 && !v.Ended && v.To <= p.reached+int64(v.Epsilon)
-	if !short || !p.violated {
+	if !short || !p.violated || !f.datesApart {
 		return false
 	}
 	saved := f.openFinding(f.nameOf(v.Rule, v.Processes), p)
