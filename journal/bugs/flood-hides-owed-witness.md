@@ -9,4 +9,7 @@ They pushed out the few that a late pass can find again.
 
 **Fix.** A witness takes one of those places only if it began in time that is to be judged again. Each has 8 bytes more in a checkpoint.
 
-**Test.** `TestAWitnessAtTheEndOfASilenceIsReportedOnceHoweverManyFollow`.
+**After an upgrade** one of 70 further stories still had a repeat, and no twin did. The sixth release had already forgotten that witness, since it kept only the 64 newest that adjoin any doubt.
+So when its checkpoint is opened, the witnesses that stood as each silent member fell silent are read from the saved verdicts, through the index by time (`shard/sixth_witnesses.go`). That is done for up to 64 members, and not for expired verdicts.
+
+**Tests.** `TestAWitnessAtTheEndOfASilenceIsReportedOnceHoweverManyFollow`, `TestAWitnessThatTheSixthReleaseHasForgottenIsNotRepeatedForALateMember`.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/skewmon/skewmon/internal/base/serial"
+	"github.com/skewmon/skewmon/internal/judge/core/kernel"
 	"github.com/skewmon/skewmon/internal/model/event"
 	"github.com/skewmon/skewmon/internal/model/rules"
 	"github.com/skewmon/skewmon/internal/model/verdict"
@@ -64,4 +65,13 @@ func (all earlierStretches) visit(c *serial.Codec) {
 		serial.Ints(c, &held.Lo, &held.Hi)
 		all[*key] = held
 	})
+}
+
+// Recall tells the judge of a saved verdict that an earlier release's checkpoint may have forgotten.
+func (j *Judge) Recall(v *verdict.Verdict) {
+	for _, r := range j.rules {
+		if recorder, records := r.kernel.(kernel.Recorder); records && r.Name == v.Rule {
+			recorder.Recall(v)
+		}
+	}
 }

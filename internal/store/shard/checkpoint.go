@@ -176,7 +176,10 @@ func (m *Machine) restore(state []byte) (err error) {
 	for _, v := range newest.appliedFrom(0) {
 		changes = append(changes, v.Since)
 	}
-	return m.times.EndForsaken(changes)
+	if err := m.times.EndForsaken(changes); err != nil || version < sixthState {
+		return err
+	}
+	return m.recallWitnesses(newest.Set)
 }
 
 // Close implements replica.Machine.

@@ -63,6 +63,18 @@ func (r *rule) note(p *pass, verdicts []verdict.Verdict) {
 	}
 }
 
+// Recall implements kernel.Recorder.
+func (r *rule) Recall(v *verdict.Verdict) {
+	if v.Status != verdict.Violated || v.Folded {
+		return
+	}
+	r.record.rehash(v)
+	if own := publishedOf(v, v.Proven); r.record.find(own.cited) == nil {
+		own.resumes = true
+		r.keep(own)
+	}
+}
+
 // noteOwn takes a verdict of the main pass.
 func (r *rule) noteOwn(v *verdict.Verdict) {
 	if r.For > 0 {

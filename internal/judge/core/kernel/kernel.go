@@ -54,6 +54,12 @@ type Keyed interface {
 	Rekey()
 }
 
+// Recorder is a kernel that remembers its violations, since it may find them again.
+type Recorder interface {
+	// Recall takes a verdict that was published under the rule's own name.
+	Recall(*verdict.Verdict)
+}
+
 // Debtor is a kernel whose marks may pass events that it has yet to search.
 type Debtor interface {
 	// Unpaid returns the least label of a member's, or Dusk.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/skewmon/skewmon/internal/base/knownbug"
 	"github.com/skewmon/skewmon/internal/model/verdict"
 	"github.com/skewmon/skewmon/internal/testbed/released"
 )
@@ -12,7 +11,6 @@ import (
 // A witness stands as b falls silent, and hundreds of others follow before the sixth release's last checkpoint.
 func TestAWitnessThatTheSixthReleaseHasForgottenIsNotRepeatedForALateMember(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "upgrade-repeats-witness")
 	s := newBacklogStory(t, "1h", "{name: r, over: all, processes: [a, b, c, d], at_least: 2, when: p.channel > 0}")
 	for process, channel := range map[string]uint64{"a": 1, "b": 1, "c": 0, "d": 0} {
 		s.set(process, channel)
@@ -33,6 +31,6 @@ func TestAWitnessThatTheSixthReleaseHasForgottenIsNotRepeatedForALateMember(t *t
 	m := s.onRelease(t, released.Sixth, killed, killed, func(*verdict.Verdict) {})
 	s.lead(m, killed, func(*verdict.Verdict) {})
 	if faults := reportsIn(m.all()).differences(nil, nil, neverCovered); len(faults) > 0 {
-		bug.Shows("%q", faults)
+		t.Errorf("%q", faults)
 	}
 }
