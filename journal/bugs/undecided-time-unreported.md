@@ -14,6 +14,8 @@
 **What remains, by design.** A version that waits only for processes which have ended, or never began, is not shown as undecided. Nor is a pair during the 5 s in which a leaver may return.
 A group's frontier names its present members, so a read for a process that joins later in the undecided time has no note.
 
+Such a waiting version may also publish its last `clear` span a second late, and a pattern's first member may come late. By those two the test still fails 4 of 1,200 fresh seeds (800051, 800158; 800097, 801132).
+
 **The test was too narrow.** It held a group's verdict only to a frontier with the same members. So it passed most of these, and failed only if a later version happened to have those members.
 It now holds every verdict of an `all` rule or count to all the frontiers of its rule.
 

@@ -7,6 +7,7 @@
 **Cause.** A group has no spans before its listed members have begun, so the main pass began at the change. Late passes had no spans at all.
 
 **Fix.** A late pass publishes the spans of that skipped time, under its own name.
+The first form went by the member's absence, and so missed one that a pattern still names. Running the tester's story again showed that.
 
 | Option | Why not |
 |---|---|

@@ -22,3 +22,23 @@ The tests are `TestVerdictsOfCloseCallsAgreeWithTrueTime`, `TestVerdictsAgreeWit
 They keep [the allowances](../decisions/checkers-excuses.md) that they had. They judge `all` rules, counts and sums. Only a quarter of the bad clocks' stories have a pair rule.
 
 Tight stories failed 11 times in 869,000, mostly where members join or leave. So more are to be expected.
+
+## After the seventh release's changes
+
+Each run is of the code of its hour, between 8a9fe7cf and 72a2ce2d unless it says otherwise. Every fault below that was tried on 68146b3b is there too.
+
+| Stories | Seeds | Failed |
+|---|---|---|
+| Random calls, at 68146b3b: nothing contradicts `clear` | 5,000 from 2000 | 6, [mended](../bugs/late-joiner-stretch-clear.md). Then 0 of 1,200. |
+| The same: no verdict behind a frontier | 5,000 from 2000 | 17, [mended](../bugs/undecided-time-unreported.md). A stricter test then failed 4 of 1,200, which that entry explains. |
+| Tight | 70,000 from 700000000 and 710000000 | 15 false `possible`s, of which [14 are mended](../bugs/turnover-lengthens-stretch.md). Seed 710002174 is **open**: a large count's 19 ms are `possible` under `for: 20ms`. |
+| Tight, after those fixes | 50,000 from 720000000 and 730000000 | 0 |
+| Plays | 3,000 from 800000 | 1, [mended](../bugs/late-stretch-at-versions-end.md) |
+| Bad clocks | 3,000 from 800000 | 0 |
+| Changing rules | 3,000 from 800000 | 5, below |
+| The oracle: agreement, late relays, shards, batching | 400 from 900000, in each world | 1, **not traced**: 900082 has 0.3 ms of needless `skew` after a group's witness. |
+| The oracle: stretches | 400 from 900000, in each world | 2. Seed 900262 is the checker's: it calls a proof too short, of a stretch that truly lasted 25.8 ms under `for: 25ms`. Seed 900000 is a lost proof after an early message, **not traced**. |
+| Weather `nodes` and `nodes-measured` | Days 1 to 200 | 0. Day 67, which once failed as `missed`, passes. |
+
+In three stories of changing rules (800020, 801755, 802673) a member closed while its events were held up, and a true violation of the others still named it. Nothing could have told the judge.
+In two (800093, 801591) a new condition listed the same members in another order, while the old version still waited for one. The group goes on under the new order with no `ended` between, as a predicate's identity allows.

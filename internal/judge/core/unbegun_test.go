@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,12 +10,13 @@ import (
 	"github.com/skewmon/skewmon/internal/testbed/coretest"
 )
 
-// A change at 5 s takes c off the list. Its first events, from 1 s on, come 10 s later. It violates the rule from 3 s to 4 s.
+// A change at 5 s takes c off the list, or leaves it to a pattern. Its first events, from 1 s on, come 10 s later. It violates the rule from 3 s to 4 s.
 func TestAGroupsTimeHasVerdictsIfAMemberBeginsLateAndIsUnlistedMeanwhile(t *testing.T) {
-	for _, form := range []string{"", "for: 500ms, ", "at_least: 3, ", "at_least: 3, for: 500ms, "} {
+	forms := []string{"", "for: 500ms, ", "at_least: 3, ", "at_least: 3, for: 500ms, "}
+	for i, form := range slices.Concat(forms, forms) {
 		rule := "over: all, " + form + "processes: [a, b, %s], when: p.ch == 1"
 		s := coretest.NewStory(t, ruleOf("", fmt.Sprintf(rule, "c")))
-		s.SetRules(ruleOf("", fmt.Sprintf(rule, "d")), label(5000))
+		s.SetRules(ruleOf("", fmt.Sprintf(rule, []string{"d", "'c*'"}[i/len(forms)])), label(5000))
 		for at := int64(0); at < 20_000; at += 1000 {
 			for _, name := range []string{"a", "b", "d"} {
 				s.Send(name, at, map[int64]int64{0: 2, 2000: 1, 4000: 2}[at])

@@ -101,8 +101,9 @@ func (r *rule) owe(m int32, from, to int64) {
 
 // skippedUntil returns the end of that time if a member is such a one, or else Dawn.
 func (r *rule) skippedUntil(m int32) int64 {
-	if member := &r.Members[m]; member.ListedSince() == column.Dawn && len(member.Away) > 0 && member.Away[0].Unlisted {
-		return min(member.Away[0].Lo, r.begin)
+	member := &r.Members[m]
+	if i := slices.IndexFunc(member.Namings, func(n kernel.Naming) bool { return !n.Listed }); i > 0 && member.ListedSince() == column.Dawn {
+		return min(member.Namings[i].From, r.begin)
 	}
 	return column.Dawn
 }
