@@ -96,7 +96,7 @@ A review of bc6d8532 found that the checkers had become stricter, but that some 
 I had expected `excessDrift` to go altogether, but it covers a limit. Take a clock that gains 0.2 ms too much between two replies, and a good one whose path is 0.2 ms slower for that frame. They leave the same bounds.
 P5 asks for `uncertain` only where *measured* skew is over epsilon, and `verify` knows only the true skew. With the narrower allowance that test passed three times, and so did drifts of 5 to 10 ms a second on paths of 1 and 2.5 ms, once.
 
-Day 67 of `nodes` failed as `missed`, a check that never had an excuse here. Two nodes are an hour slow in it. That is not traced.
+Day 67 of `nodes` failed as `missed`, a check that never had an excuse here. Two nodes are an hour slow in it. That was not traced, and [no longer shows](../measurements/fresh-seeds.md#after-the-seventh-releases-changes).
 
 ### Two checks of `test/blackbox` that were wrong
 

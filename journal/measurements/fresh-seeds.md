@@ -31,7 +31,7 @@ Each run is of the code of its hour, between 8a9fe7cf and 72a2ce2d unless it say
 |---|---|---|
 | Random calls, at 68146b3b: nothing contradicts `clear` | 5,000 from 2000 | 6, [mended](../bugs/late-joiner-stretch-clear.md). Then 0 of 1,200. |
 | The same: no verdict behind a frontier | 5,000 from 2000 | 17, [mended](../bugs/undecided-time-unreported.md). A stricter test then failed 4 of 1,200, which that entry explains. |
-| Tight | 70,000 from 700000000 and 710000000 | 15 false `possible`s, of which [14 are mended](../bugs/turnover-lengthens-stretch.md). Seed 710002174 is **open**: a large count's 19 ms are `possible` under `for: 20ms`. |
+| Tight | 70,000 from 700000000 and 710000000 | 15 false `possible`s, of which [14 are mended](../bugs/turnover-lengthens-stretch.md). In seed 710002174 a count's 19 ms stay `possible` under `for: 20ms`. By reading, a member's next event has an early message, so its true offset is not relied on. The checker allows that only for a message 3 ms sooner. |
 | Tight, after those fixes | 50,000 from 720000000 and 730000000 | 0 |
 | Plays | 3,000 from 800000 | 1, [mended](../bugs/late-stretch-at-versions-end.md) |
 | Bad clocks | 3,000 from 800000 | 0 |
