@@ -11,11 +11,11 @@ With 100 towers at 2,000 changes a second, 0.3 s on one channel under `for: 100m
 
 - A tip gives way to a later witness of the same two runs of like states, and that one then stands for the runs. One channel leaves two tips.
 - A witness is linked only with the tips whose spells lie in its own runs or just before. The tips are in the order of time, so most are not looked at.
-- Deep within two such runs a candidate is not tried, if the one with either member's next spell is among the findings.
+- Deep within two such runs a candidate is not tried, if the one with either member's next spell is among the findings (`timeline/deep.go`).
 - Tips are measured four times in an epsilon, and not before each finding. Those that retire are removed in one pass.
 
 250 changes on each side now take 0.4 to 1.5 s, by the pattern of channels. The 100 towers took 791 µs an event in [the model](../../experiments/slow-messages), and take about 20. Of the 18 candidates for each event there, two are tried.
-A rule with `for` still does not fold, so it cannot keep up with such a storm for long.
+On real nodes of one core each, the violations after that storm now wait 5 s, and those after the burst 1 s. A rule with `for` still does not fold, so it cannot keep up with such a storm for long.
 
 **Wrong guess.** To stop weighing once a stretch is proven would not have helped: the burst is over long before `for` is.
 Nor can a tip be dropped just because another outlasts it. A witness with one older spell could then find nothing to follow, and a stretch would be cut into two that are `clear`.

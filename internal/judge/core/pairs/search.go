@@ -71,7 +71,12 @@ func (r *rule) search(w *worker, e *edge, link *rules.Link, window event.Range, 
 		w.findings = append(w.findings, finding{From: gap.Lo, To: gap.Hi, Reason: verdict.Gap})
 	}
 	// Findings are far larger, and are then mostly in order already.
-	slices.SortFunc(w.hits, func(x, y join.Hit) int { return cmp.Compare(x.From, y.From) })
+	slices.SortFunc(w.hits, func(x, y join.Hit) int {
+		if x.From != y.From {
+			return cmp.Compare(x.From, y.From)
+		}
+		return cmp.Or(int(x.A-y.A), int(x.B-y.B))
+	})
 	for _, hit := range w.hits {
 		r.evaluate(w, link, hit)
 	}

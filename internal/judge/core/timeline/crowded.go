@@ -13,7 +13,6 @@ import (
 // If both of a pair change n times within an epsilon, they can have n² witnesses, and each is a tip. So once a pair is crowded
 // with tips, no finding goes through them all. A witness is linked only with the tips whose spells are next to its own, a tip
 // gives way to a later one of the same two runs of like spells, and the tips are measured a few times in an epsilon.
-// Deep within two such runs, most candidates are not even tried.
 
 // fewTips is how many a pair has before it is crowded.
 const fewTips = 8
@@ -24,50 +23,12 @@ func (f *Finding[W]) candidate() bool {
 	return f.Reason == verdict.None && !f.Away && !f.Overrides && !f.Ends && f.Rename == nil
 }
 
-// passesOver reports whether the first of some findings need not be tried, since it lies deep within the two runs of a merged tip.
-// If it is a witness, so is one that has the next spell of either member. That one is among the findings, and would supersede it.
-func (g *lasting[W]) passesOver(t *Turn, c Court[W], findings []Finding[W]) bool {
-	if len(g.tips) == 0 || t.Late || !findings[0].candidate() {
-		return false
-	}
-	f, k, o := &findings[0], &g.tips[len(g.tips)-1], t.Out
-	if !k.merged || k.renamed {
-		return false
-	}
-	// Only a stretch's first witnesses can date its start, and with no length any may be its proof.
-	s := k.stretch
-	if s.cites != violated || f.From-s.from <= max(t.Reach, 2*t.Judge.Epsilon) || t.Terms.Length == 0 && !s.proven {
-		return false
-	}
-	o.parts, o.later = c.Parts(&k.witness, o.parts[:0]), c.Parts(&f.Witness, o.later[:0])
-	next := f.From
-	for i, part := range o.later {
-		first, last := o.parts[i], part.First
-		if last < first.First {
-			first, last = part, first.First
-		}
-		end, closed := t.Judge.Reader.End(part.Track, part.First)
-		// The tip must stay until the next one is found.
-		if next = max(next, end); !closed || end > k.end+t.Judge.Epsilon || !same(t, part.Track, part.First) || !alike(t, &first, last) {
-			return false
-		}
-		if !s.proven && !oneClock(t, part.Track, part.First, part.First+1) {
-			return false
-		}
-	}
-	t.charge(tipHits)
-	for i := range findings {
-		if !findings[i].candidate() || findings[i].From > next {
-			return findings[i].From > next
-		}
-	}
-	return false
-}
-
 // putsOff reports whether the stretches need not be measured before a finding. It then notes how far the findings have come.
 func (g *lasting[W]) putsOff(t *Turn, f *Finding[W]) bool {
 	grain := max(t.Judge.Epsilon/4, 1)
-	if !g.crowded(t) || !f.candidate() || f.From/grain > g.reached/grain {
+	// After candidates that were passed over, the stretch's end is out of date until one has been tried.
+	lags := len(g.tips) > 0 && f.From <= g.tips[len(g.tips)-1].stays
+	if !f.candidate() || !lags && (!g.crowded(t) || f.From/grain > g.reached/grain) {
 		return false
 	}
 	g.reached = max(g.reached, f.From)
@@ -151,10 +112,16 @@ func (s *stretch) beganBy(other start) bool {
 
 // supersede drops the tips that a new one follows within the same two runs. It lasts as long, has their chains, and stands for them in links.
 func (g *lasting[W]) supersede(t *Turn, c Court[W], next *tip[W], links []link) {
-	crowded := g.crowded(t)
+	// When tips retire depends on the batches, so only those count that cannot have.
+	live := 0
+	for i := len(g.tips) - 1; g.crowded(t) && i >= 0 && live <= fewTips; i-- {
+		if k := &g.tips[i]; k.grows || k.end+2*t.Judge.Epsilon >= next.from {
+			live++
+		}
+	}
 	for _, l := range slices.Backward(links) {
 		k := &g.tips[l.tip]
-		if !l.within || !crowded && !k.merged || k.stretch != next.stretch || k.renamed || k.grows || k.end > min(next.end, g.reached) {
+		if !l.within || live <= fewTips && !k.merged || k.stretch != next.stretch || k.renamed || k.grows || k.end > min(next.end, g.reached) {
 			continue
 		}
 		if k.measure(t, c, g.reached); k.yieldsTo(t, c, next, g.reached) {
@@ -164,7 +131,6 @@ func (g *lasting[W]) supersede(t *Turn, c Court[W], next *tip[W], links []link) 
 }
 
 // yieldsTo reports whether it has no more to say of its stretch's length than a later tip. On other clocks it may, since their bounds differ.
-// Whether a pair is crowded depends on the batches, so that must not change the verdict.
 func (k *tip[W]) yieldsTo(t *Turn, c Court[W], next *tip[W], reached int64) bool {
 	o := t.Out
 	o.parts, o.later = c.Parts(&k.witness, o.parts[:0]), c.Parts(&next.witness, o.later[:0])

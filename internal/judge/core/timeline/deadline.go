@@ -71,7 +71,7 @@ func (g *lasting[W]) settleBefore(t *Turn, c Court[W], index int) {
 		return s != due.stretch && (i >= 0 && i < index || s.shown != layers && s.end < due.from)
 	}
 	g.tips = slices.DeleteFunc(g.tips, func(k tip[W]) bool {
-		ended := before(k.stretch) && !k.grows && k.end <= g.reached
+		ended := before(k.stretch) && !k.grows && k.end <= g.reached && k.stays <= k.end
 		if ended {
 			g.retire(t, c, &k)
 		}

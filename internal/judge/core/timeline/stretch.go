@@ -33,6 +33,8 @@ type tip[W any] struct {
 	witness W
 	// from is where it was found, or later if that keeps the tips in order.
 	from, end int64
+	// stays is how far the candidates last that were passed over after it, or Dawn.
+	stays int64
 	// fresh says that a late verdict may cover it.
 	grows, fresh, spare bool
 	stretch             *stretch
@@ -117,7 +119,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	g := l.stage()
 	// End extends a witness's runs, so the tip takes its copy afterwards.
 	end, grows := c.End(&f.Witness)
-	next := tip[W]{witness: f.Witness, spare: f.Spare, from: f.From, end: end, grows: grows}
+	next := tip[W]{witness: f.Witness, spare: f.Spare, from: f.From, end: end, stays: column.Dawn, grows: grows}
 	if n := len(g.tips); n > 0 {
 		next.from = max(f.From, g.tips[n-1].from)
 	}
@@ -317,7 +319,7 @@ func (g *lasting[W]) measureTips(t *Turn, c Court[W]) {
 		k := &g.tips[i]
 		k.measure(t, c, g.reached)
 		// Clocks that are yet to come may have wider bounds, so that only test 2 parts a witness from it.
-		if k.grows || g.reached <= k.end+max(t.Reach, 2*t.Judge.Epsilon) {
+		if k.grows || g.reached <= max(k.end, k.stays)+max(t.Reach, 2*t.Judge.Epsilon) {
 			i++
 		} else if g.retire(t, c, k); !g.passOn(t, c, k) {
 			k.stretch, gone, i = nil, true, i+1
