@@ -3,8 +3,9 @@ package sdk
 import "time"
 
 const (
-	windowFrames = 64
-	windowBytes  = 1 << 20
+	// A hub sends megabytes a second. It must gain on the others while a busy cluster takes half a second to answer.
+	windowFrames = 256
+	windowBytes  = 4 << 20
 	leastReach   = int64(250 * time.Millisecond)
 	// A process that is less than nearlyCurrent behind sends all that it has. A cluster that lags by so
 	// little keeps that in its log, where all senders' frames are in order and cost the least to judge.
