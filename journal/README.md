@@ -87,6 +87,7 @@ An entry describes the code of its day. [The manual](../README.md#documentation)
 - [A backlog that waited for its own end](decisions/backlog-on-a-slow-network.md)
 - [A cheaper recovery](decisions/cheaper-recovery.md)
 - [Cheaper walks](decisions/cheaper-walks.md)
+- [Finding candidates, and reading pages back](decisions/finding-candidates.md)
 - [Flushing in step, and a steadier pacer](decisions/flushing-in-step.md) (**superseded** by [taking-turns](decisions/taking-turns.md))
 
 ### Replication and recovery
