@@ -95,7 +95,13 @@ Our first form of the second let a node keep its senders, but not tell the other
 With those changes, healthy nodes that had little time to spare still called one another slow. There a difference of 5% makes a queue, and moving a node's senders only passed it on.
 So a busy replica no longer counts the wait for its own judge as lateness. Its cost for each entry decides.
 
-The slow node's memory stays near 450 MB. Its log waits on disk, and it copies a checkpoint whenever it is about 4 s behind.
+| 400 towers on the network with messages of 2 ms, in turn, for 20 s from 4 s after the loops began | p50, p99 ms |
+|---|---|
+| Calm | 52, 96; 49, 86 |
+| The leader has half its CPU | 55, 97 |
+| The node with the subscriber to everything has | 55, 120 |
+
+The full load was more than this machine held even when calm. The slow node's memory stays near 450 MB. Its log waits on disk, and it copies a checkpoint whenever it is about 4 s behind.
 
 ## A short backlog stays in the log
 

@@ -99,14 +99,15 @@ func (d *Delay) Look(late time.Duration, others []Standing, now time.Time) {
 	if !now.Before(d.excusedUntil) {
 		d.Mean += (min(late, longestLook) - d.Mean) / lookMemory
 	}
-	worst, spared := d.Mean > slowFrom, len(others) > 1
+	worst, outdone, spared := d.Mean > slowFrom, false, len(others) > 1
 	for _, other := range others {
 		worst = worst && d.Mean > slowFactor*other.Mean
 		starved = starved && d.costsMoreThan(other)
-		spared = spared && !other.Slow && other.Mean <= max(slowFrom, slowFactor*d.Mean)
+		outdone = outdone || other.Mean > max(slowFrom, slowFactor*d.Mean)
+		spared = spared && !other.Slow
 	}
 	switch {
-	case !spared:
+	case !spared || outdone && !starved:
 		d.until = now
 	case worst || starved:
 		d.until = now.Add(slowFor)

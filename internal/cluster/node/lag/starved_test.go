@@ -29,6 +29,11 @@ func TestAStarvedReplicaStaysSparedWhileItsEntriesCostMore(t *testing.T) {
 	if always, _ := run(time.Minute, 3*time.Millisecond, 0); !always {
 		t.Error("it took its senders back as soon as it was on time without them")
 	}
+	others[1].Mean = 2 * slowFrom
+	if always, _ := run(time.Second, 3*time.Millisecond, 0); !always {
+		t.Error("it took its senders back when a far quicker one was a little late")
+	}
+	others[1].Mean = 0
 	if run(slowFor+3*time.Second, 1300*time.Microsecond, 0); d.Slow {
 		t.Error("it is still spared, with its cores back")
 	}
