@@ -41,7 +41,7 @@ Now a round has no fixed length. It begins when nearly all members have passed t
 |---|---|
 | Rounds, on a log with borders | 19%, and 17% fewer stamps followed. p50 rose by 6.5 ms and p99 by 20, until the nodes [flushed in step](the-node-around-the-judge.md). |
 | On a log at 2 ms, much of it behind | 0 to 6% |
-| On the model at a flush of 40 ms | 6 to 27% in five of six runs, and −1% in the other |
+| On the model at a flush of 40 ms | 1 to 27% in six runs |
 | Keeping to the slowest in a backlog, at 2 ms | 1 and 15% in two turns, and 6% fewer walks |
 | The same with borders, or after an outage | None. A walk there floods whether or not it lacks a relay. |
 
@@ -67,7 +67,7 @@ At a flush of 40 ms most windows are joined by `Talk`, which was written for out
 | An index and the check of each hit, in place of `Talk` | The same at 2 ms, and half as dear again after an outage |
 | Not narrowing the reach by the window's own clocks | 3% slower |
 
-Go makes a branch of `min` or `max` where the result is an index, or a byte. Two loops that we took to have none spent most of their time there.
+Go makes a branch of `min` or `max` where the result is an index, or a byte. A loop that we took to have none spent most of its time there.
 
 ## A hub's return
 
@@ -80,7 +80,7 @@ Its pairs and their walks read every page of the cut back, since some walk passe
 | An old page is five loads from its stream | A reader notes the last of each stream for one step. | 428 and 266 ms of 8,800 |
 | Each page looked up its senders and shape anew | It borrows the track's. | About 150 ms |
 | Meetings were counted eight spells at a time | A few labels bound them first. | 199 and 111 ms |
-| Pages were written cold, and the log read by 4 KB | A frame's room is fetched ahead, and reads take 16 KB. | About 150 ms; 50 to 90 ms |
+| Pages were written cold, and the log read by 4 KB | A frame's room is fetched ahead, and reads take 16 KB. | About 100 ms; 50 to 90 ms |
 
 We found the first only after the rest. The nodes were at 1.8 cores, so we took the judge for the limit. It showed when slices of 24, 64 and 192 ms all left a replay decided to the same moment.
 We had also suspected two workers of waiting for each other's pages. A replay on two cores kept 1.84 of them busy.
