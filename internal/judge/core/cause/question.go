@@ -341,7 +341,9 @@ func (l lead) stamp() event.Stamp {
 // startOf returns a leg's Start. One that lacks it sets out from To, in the judge that has asked.
 func (w *Walker) startOf(leg *Leg) event.HLC {
 	if leg.Start.IsZero() && slices.Contains(leg.Stamps, leg.To) {
-		if p := w.reader.PageOf(w.reader.Stream(leg.To.Stream), leg.To.Seq); p != nil {
+		// This replica may be behind the one that asked.
+		stream := w.reader.Stream(leg.To.Stream)
+		if p := w.reader.PageOf(stream, leg.To.Seq); p != nil && leg.To.Seq <= stream.Saved {
 			return p.Records[leg.To.Seq-p.Seq].HLC
 		}
 	}
