@@ -68,3 +68,8 @@ We expected narrower clock bounds to cut hits, trials and violations at once. Th
 | 2.5 ms | 554 | 245 | 285 |
 
 Messages of 2 ms already refute what such bounds would. The study saw a gain of a third only at 1 ms, which is less than one round trip. So the clocks were left alone.
+
+## On separate machines
+
+**The question:** now that one machine holds both slow loads, do three nodes of four cores hold the towers of six machines, and how does NATS do there? One machine has neither real packets nor real delays between towers.
+The smallest cluster that answers it has those nine machines.
