@@ -275,6 +275,7 @@ That judge has been deleted. These entries still say what was tried, and what it
 - [Tests that changed with the speed work](measurements/tests-changed-with-the-speed-work.md)
 - [Tests that changed with the seventh release](measurements/tests-changed-with-the-seventh-release.md)
 - [The model load after the fixes to changes, waits and the handover](measurements/after-the-first-fixes.md)
+- [162 generated upgrades on real clusters](measurements/upgrade-stories.md)
 
 ### The lab
 

@@ -11,5 +11,7 @@ They pushed out the few that a late pass can find again.
 
 **After an upgrade** one of 70 further stories still had a repeat, and no twin did. The sixth release had already forgotten that witness, since it kept only the 64 newest that adjoin any doubt.
 So when its checkpoint is opened, the witnesses that stood as each silent member fell silent are read from the saved verdicts, through the index by time (`shard/sixth_witnesses.go`). That is done for up to 64 members, and not for expired verdicts.
+Another story still repeated one after that fix. Its checkpoint had the witness, but that release did not note whom one cites, so the next 64 pushed it out. Those now stay while any member is owed.
+Its test showed one more way: a busy member shared its bit of the names with a silent one, and its witnesses took the places. Now a silent member keeps only those that began before its silence.
 
 **Tests.** `TestAWitnessAtTheEndOfASilenceIsReportedOnceHoweverManyFollow`, `TestAWitnessThatTheSixthReleaseHasForgottenIsNotRepeatedForALateMember`.

@@ -30,3 +30,6 @@ The fourth release's client can still be taken for an older one, if a proxy pass
 
 **A second reader rules it a limit,** for both clients. The two runs leave the same evidence, and the first needs `saved` where the second forbids it. The contract's own answer for what "cannot be compared" is a 410, which these clients do not understand.
 The node cannot wait for better evidence, since the client sends no more until it is answered. Of the answers that they know only `sealed` is safe in both runs, and the client reports what it drops. The row is gone, and the test now demands that answer.
+
+**A third reading** agrees for today's stored format, and for data that has already expired. The old Python client moves on only at a 200 for its whole request, so no other answer lets it keep its buffer.
+But the two runs leave the same evidence only because expiry keeps no digests. Hashes of each sender's last request would settle future cases. They need a new stored format, and were not built.

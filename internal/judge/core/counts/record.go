@@ -181,7 +181,8 @@ func (r *rule) keep(own published) {
 				return true
 			}
 		}
-		return false
+		// The sixth release did not note whom one cites.
+		return w.names == 0 && owing != 0
 	}
 	first, late, owed := len(all.witnesses), 0, 0
 	for age, w := range slices.Backward(all.witnesses) {
@@ -205,12 +206,13 @@ func (all *record) expire(before int64) {
 	all.witnesses = slices.DeleteFunc(all.witnesses, func(w published) bool { return !w.resumes && w.Hi < before && w.cited != all.standing })
 }
 
-// judgedAgainTo returns how far the main pass has gone beyond a member's events, unless late passes have paid for that. It is then Dawn.
+// judgedAgainTo returns the label up to which a witness of a member may have begun, and yet be found again by a late pass, or Dawn.
 func (r *rule) judgedAgainTo(m int32) int64 {
-	if r.Marks[m].New < r.main.front.New {
-		return r.main.front.New
-	}
 	to := int64(column.Dawn)
+	if r.Marks[m].New < r.main.front.New {
+		// No later witness can cite it yet.
+		to = r.Marks[m].New
+	}
 	for _, d := range r.debts {
 		if d.member == m {
 			to = max(to, d.Hi)
