@@ -44,7 +44,8 @@ The pacer now looks at the rate of changes every 10 ms. If that is four times wh
 **A cold start still costs 0.4 to 0.8 s of lag on this machine.** A node's first 220 MB took it 0.77 s of CPU in page faults, since the host supplies each page when it is first touched.
 We did not touch them ahead. That would take an idle node from 50 to 270 MB, for a cost that only such hosts have.
 
-The pacer also took only nine tenths of the cores' time to be needed. But a node that is behind uses only 1.75 to 1.85 of its two cores, so that share was the wrong way round: it chose 20 ms at 1.7 cores, and each collection then left a queue. It now counts all the time.
+The pacer also took only nine tenths of the cores' time to be needed. But a node that is behind uses only 1.75 to 1.85 of its two cores, so it chose 20 ms at 1.7 cores, and each collection then left a queue. It now counts all the time before it takes up a shorter interval.
+At first it did so for leaving one too. With quick messages on loopback a busy spell then moved it from 15 to 20 ms, and p99 was 74 and 50 ms, against 47 and 42 for dd2160c0 in turn. Without that it was 52 and 54, against 62.
 
 ## In step while the judge is busy
 
@@ -140,3 +141,8 @@ A queue of 250 ms in the log, not 100, gave 2.5 to 2.9M a second, against 2.5 to
 Of a node's 1.75 cores the judge then takes 1.05, writing, indexing and serving verdicts 0.23, the log and the links 0.19, and collections, faults and waking threads 0.14.
 
 Not built: acknowledging late frames before they are judged, so that the quicker two replicas set the pace. The slowest would be 32 MB behind within seconds, and then refuse to propose.
+
+## Not measured
+
+All of this is from one machine. Deep walks on three shards with the towers on five machines, and the 4.9 s of a growth from three nodes to nine, need more, and were not run again.
+In one run of `failover` with 450 towers, the worst verdict took 83 to 102 ms when a node was killed, and 128 to 159 when the leader froze. The 494 ms of an earlier run did not come again.
