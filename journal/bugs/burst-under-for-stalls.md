@@ -20,8 +20,8 @@ On real nodes of one core each, the violations after that storm now wait 5 s, an
 **Wrong guess.** To stop weighing once a stretch is proven would not have helped: the burst is over long before `for` is.
 Nor can a tip be dropped just because another outlasts it. A witness with one older spell could then find nothing to follow, and a stretch would be cut into two that are `clear`.
 
-**What the first fix broke.** A tip that gave way was not weighed. But on wider bounds than its successor's it may make the stretch `possible`, and whether a pair is crowded depends on the batches. Seed 292 of `TestBatchingChangesNoStretch` showed that.
-A tip now gives way only on the same clocks, or if it can neither lengthen nor prove its stretch. `TestATipOnOtherClocksIsWeighedThoughAPairIsCrowded` has that seed.
+**What the first fix broke.** A tip that gave way was not weighed. But on wider bounds than its successor's it may make the stretch `possible`, and whether a pair is crowded depends on the batches. So may one whose clock then falls. Seeds 292 and 107 of `TestBatchingChangesNoStretch` showed that.
+A tip now gives way only on the same clocks with no fall, or if it can neither lengthen nor prove its stretch. `TestATipOnOtherClocksIsWeighedThoughAPairIsCrowded` has both seeds.
 
 **Tests.** `TestABurstUnderForCostsNoMoreThanItsWitnesses` had 16 times the counted work for twice the changes. `TestStretchesOfDenseChangesAgreeWithTrueTime` checks crowded pairs against true time.
 On 80 of its seeds the violations were the same as with none of this, field for field. The other tests of stretches pass on 200 seeds with the limit of eight set to none.

@@ -142,11 +142,11 @@ func (k *tip[W]) yieldsTo(t *Turn, c Court[W], next *tip[W], reached int64) bool
 	return even || !provable && (k.stretch.long || !k.mayHaveLasted(t, c, reached))
 }
 
-// oneClock reports whether all the events from one spell to a later one have the same.
+// oneClock reports whether all the events from one spell to the end of a later one have the same, and that end reads no earlier.
 func oneClock(t *Turn, track *column.Track, first, last int64) bool {
 	x := &t.Out.interval
 	t.Judge.Reader.Interval(track, first, x)
-	opening := x.Open.Clock
+	opening, end := x.Open.Clock, x.End
 	t.Judge.Reader.Interval(track, last, x)
-	return x.Close.Clock == opening
+	return x.Closed && x.Close.Clock == opening && x.Close.Time >= end
 }
