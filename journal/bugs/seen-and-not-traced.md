@@ -10,6 +10,7 @@ Each came from an independent test or from reading, while the sixth release's bu
 | The third release's Python client drops its unsaved events after an expired resend. | Repeats |
 | `skewmon_verdicts_total` was one too high after a split and an upgrade. | 1 of [162 stories](../measurements/upgrade-stories.md), and once before |
 | A stretch lacks its proof after an early message between true offsets. A group has 0.3 ms of needless `skew` after a witness. | Seed 900000 of `TestStretchesAgreeWithTrueTime/lists`, and 900082 of `TestAgreesWithOracle/everything` |
+| Violations between true offsets lack their proofs, and a count's report has fewer than the checker counts, perhaps by its extensions. | `test/blackbox -seed 7102 -shards 3 -rate 100`, once, on two starved cores. It also takes a reworded rule's empty `ended` span for `clear` time, which is its own fault. |
 
 ## Time and memory
 
