@@ -1,6 +1,7 @@
 # Verdicts are over 10 s late where load passes capacity (open)
 
 At the model load on two cores, the latest verdict comes 10.6 to 13.2 s after 30 s down, 7.1 to 15.3 s after a hub's cut, and 12.6 s after a surge. [A cheaper recovery](../decisions/cheaper-recovery.md) has the runs, and what stands in the way.
+A hub's return [has since been halved](../decisions/finding-candidates.md#a-hubs-return), from 24.0 to 12.5 s on a slower machine.
 
 On starved hosts the new judge was worse than bc6d8532.
 [Between machines](../measurements/where-the-time-goes.md#between-machines), with a node that lost 0.7 of its four cores, its p99 was 821, 1,139 and 1,010 ms, against 279, 343 and 378. Its applier was over 80% busy while half the cores were idle.

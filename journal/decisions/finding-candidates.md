@@ -82,7 +82,9 @@ Its pairs and their walks read every page of the cut back, since some walk passe
 | Meetings were counted eight spells at a time | A few labels bound them first. | 199 and 111 ms |
 | Pages were written cold, and the log read by 4 KB | A frame's room is fetched ahead, and reads take 16 KB. | About 100 ms; 50 to 90 ms |
 
-We found the first only after the rest. The nodes were at 1.8 cores, so we took the judge for the limit. It showed when slices of 24, 64 and 192 ms all left a replay decided to the same moment.
+**On this machine the promise is still missed.** With one seed and a cut of 30 s, the latest verdict came 24.0 s late at first, 15.7 s halfway, and 12.5 s at the end, in 1.2 GB. Each is one run, and includes others' changes. None had a missed or wrong verdict.
+
+We found the first cause only after the rest. The nodes were at 1.8 cores, so we took the judge for the limit. It showed when slices of 24, 64 and 192 ms all left a replay decided to the same moment.
 We had also suspected two workers of waiting for each other's pages. A replay on two cores kept 1.84 of them busy.
 
 **The costs.** A sender that is far behind may have four times as much under way, and send that again if its node fails. Senders of earlier releases keep the small window. A node takes up to 128 MB more while a relay is cut off. A read of one process's history takes 16 KB from the disk for each frame, and not 4.
