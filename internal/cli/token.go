@@ -51,7 +51,7 @@ type tokenAddCommand struct {
 	Name      string   `arg:"" help:"The token's name, such as the team's."`
 	Processes []string `placeholder:"GLOB" help:"Names and patterns that it may send as. Without any, it cannot send."`
 	Set       string   `placeholder:"SET" help:"The set of rules that it may change. With this it may also read everything."`
-	Rate      *string  `placeholder:"BYTES" help:"The most that it may send to the cluster in a second, such as 20MB."`
+	Rate      *string  `placeholder:"BYTES" help:"The most that it may send in a second, counting the verdicts of its set, such as 20MB."`
 	Dir       string   `placeholder:"DIR" help:"The folder to write. The default is NAME, beside the admin's."`
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/local"
 )
 
+// The rule reads what another token sends.
 func TestARateBoundsTheVerdictsOfItsTokensSet(t *testing.T) {
 	t.Parallel()
 	const rate = 1000

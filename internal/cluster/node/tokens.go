@@ -42,6 +42,8 @@ var (
 // spending gives the bytes that a node has taken, by the tokens' hashes.
 type spending struct {
 	Bytes map[string]int64
+	// Rules names the rule that stored most, if some of those bytes are verdicts.
+	Rules map[string]string
 	// At is the cluster's time, so that a node which wakes from a pause does not charge all that it missed at once.
 	At int64
 }
@@ -105,8 +107,9 @@ func (n *Node) followTokens(ctx context.Context) {
 }
 
 func (n *Node) shareSpending(ctx context.Context) {
+	var meter verdictMeter
 	for n.cfg.Credentials != nil && ctxtime.Sleep(ctx, spendingEvery) {
-		spent := spending{map[string]int64{}, n.now()}
+		spent := spending{Bytes: map[string]int64{}, Rules: n.chargeVerdicts(&meter), At: n.now()}
 		for hash, g := range n.keyring.Grants() {
 			if bytes := g.Share(); bytes > 0 {
 				spent.Bytes[hash] = bytes
@@ -126,10 +129,15 @@ func (n *Node) shareSpending(ctx context.Context) {
 }
 
 func (n *Node) hearSpending(_ context.Context, spent spending) (none, error) {
+	// A leader must charge for verdicts, even if no team has ever asked it anything.
+	if len(n.keyring.Grants()) == 0 {
+		_ = n.readTokens() // The next to tell has it try again.
+	}
 	grants, at := n.keyring.Grants(), time.Now().Add(-time.Duration(max(n.now()-spent.At, 0)))
 	for hash, bytes := range spent.Bytes {
 		if g := grants[hash]; g != nil {
 			g.Hear(bytes, at)
+			g.Blame(spent.Rules[hash], at)
 		}
 	}
 	return false, nil

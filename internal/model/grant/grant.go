@@ -26,7 +26,7 @@ type Terms struct {
 	Processes []string `json:"processes,omitempty"`
 	// Set is the set of rules that it may change. With one it may also read.
 	Set string `json:"set,omitempty"`
-	// Rate is how many bytes it may send or have stored in a second, or 0 for any number.
+	// Rate is how many bytes it may send or have stored in a second, with the verdicts of its set, or 0 for any number.
 	Rate int64 `json:"rate,omitempty"`
 }
 
@@ -77,6 +77,9 @@ type Grant struct {
 	// unshared is what this node has taken, and not yet told the others of.
 	unshared int64
 	turns    turns
+	// blamed is the rule whose verdicts last added to a debt, and blamedUntil when that is paid.
+	blamed      string
+	blamedUntil time.Time
 }
 
 // New takes terms that were checked.
@@ -118,7 +121,7 @@ func (g *Grant) Take(process string, bytes int64, now func() time.Time) error {
 	defer g.mu.Unlock()
 	at := now()
 	if !g.turns.admits(process, g.paidAt, at) {
-		return fmt.Errorf("the token %s is over its rate of %d bytes a second", g.Name, g.Rate)
+		return fmt.Errorf("the token %s is over its rate of %d bytes a second%s", g.Name, g.Rate, g.cause(at))
 	}
 	g.charge(bytes, at)
 	g.unshared += bytes

@@ -22,29 +22,40 @@ type Count struct {
 	N          uint64
 }
 
-type tally [len(kinds)]atomic.Uint64
+type tally struct {
+	of [len(kinds)]atomic.Uint64
+	// bytes is what the rule has stored since the last TakeSizes. It is no part of the state.
+	bytes atomic.Int64
+}
 
 type counters struct {
 	mu    sync.Mutex
 	rules map[string]*tally
 	// pending has yet to be added to one of those. An atomic sum for each verdict would wait for all the writer's stores.
-	pending    [len(kinds)]uint64
-	pendingFor *tally
+	pending      [len(kinds)]uint64
+	pendingBytes int
+	pendingFor   *tally
 }
 
-// count takes effect at the next addUp. Only the writer may call either.
-func (c *counters) count(t *tally, k kind) {
+// count takes effect at the next addUp. Only the writer may call either. A verdict that extends another adds only its bytes.
+func (c *counters) count(t *tally, k kind, extends bool, bytes int) {
 	if t != c.pendingFor {
 		c.addUp()
 		c.pendingFor = t
 	}
-	c.pending[k]++
+	if c.pendingBytes += bytes; !extends {
+		c.pending[k]++
+	}
 }
 
 func (c *counters) addUp() {
+	if c.pendingBytes > 0 {
+		c.pendingFor.bytes.Add(int64(c.pendingBytes))
+		c.pendingBytes = 0
+	}
 	for k, n := range &c.pending {
 		if n > 0 {
-			c.pendingFor[k].Add(n)
+			c.pendingFor.of[k].Add(n)
 			c.pending[k] = 0
 		}
 	}
@@ -70,7 +81,7 @@ func (c *counters) each(visit func(rule string, k kind, n uint64)) {
 	defer c.mu.Unlock()
 	for _, rule := range slices.Sorted(maps.Keys(c.rules)) {
 		for k := range kinds {
-			if n := c.rules[rule][k].Load(); n > 0 {
+			if n := c.rules[rule].of[k].Load(); n > 0 {
 				visit(rule, kind(k), n)
 			}
 		}
@@ -86,10 +97,22 @@ func (l *Log) Counts() (counts []Count) {
 	return counts
 }
 
+// TakeSizes adds to sizes the bytes that each rule has appended since the last call or Open. Any goroutine may call it.
+func (l *Log) TakeSizes(sizes map[string]int64) {
+	c := &l.table.counters
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for rule, t := range c.rules {
+		if bytes := t.bytes.Swap(0); bytes > 0 {
+			sizes[rule] += bytes
+		}
+	}
+}
+
 // ResetCounts starts them again from zero.
 func (l *Log) ResetCounts() {
 	l.table.addUp()
-	l.table.each(func(rule string, k kind, _ uint64) { l.table.rules[rule][k].Store(0) })
+	l.table.each(func(rule string, k kind, _ uint64) { l.table.rules[rule].of[k].Store(0) })
 }
 
 func (c *counters) append(b []byte) []byte {
@@ -105,6 +128,6 @@ func (c *counters) read(r *varint.Reader) {
 	c.rules = map[string]*tally{}
 	c.mu.Unlock()
 	for list := varint.NewReader(r.Bytes()); list.Len() > 0; {
-		c.tally(list.Text())[list.Uint()%uint64(len(kinds))].Store(list.Uint())
+		c.tally(list.Text()).of[list.Uint()%uint64(len(kinds))].Store(list.Uint())
 	}
 }

@@ -70,7 +70,9 @@ func (l *Log) appendGroupBlock(data []byte) {
 	count, rule := groupHead(data[len(groupMark):])
 	b, held := block{first: l.open.first, data: data}, groupKinds(data)
 	ref := l.spool.Append(b.data)
-	l.table.tally(rule)[clearKind].Add(1)
+	counts := l.table.tally(rule)
+	counts.of[clearKind].Add(1)
+	counts.bytes.Add(int64(len(data)))
 	l.appendedSum = varint.Sum(l.appendedSum, b.data)
 
 	l.mu.Lock()

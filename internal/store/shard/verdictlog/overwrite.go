@@ -152,7 +152,7 @@ func (l *Log) appendPiece(p *piece) {
 		v.end += uint32(len(l.open.data))
 		l.fresh = append(l.fresh, v)
 		l.table.lastUsed[v.slot] = l.head.ordinal + uint64(len(l.fresh))
-		l.table.tally(l.table.slots[v.slot].predicate.Rule)[v.kind].Add(1)
+		l.table.tally(l.table.slots[v.slot].predicate.Rule).of[v.kind].Add(1)
 	}
 	l.open.data = append(l.open.data, p.records...)
 	if len(l.open.data) >= blockBytes {
@@ -215,7 +215,7 @@ func (t *table) adopt(c *contents) {
 // uncount stops at zero, since the counts may have been reset.
 func (t *table) uncount(p *ownPiece) {
 	lower := func(rule string, k kind) {
-		n := &t.tally(rule)[k]
+		n := &t.tally(rule).of[k]
 		n.Store(max(n.Load(), 1) - 1)
 	}
 	if p.isGroup() {
