@@ -35,6 +35,7 @@ Now a round has no fixed length. It begins when nearly all members have passed t
 |---|---|
 | When? | While a rule has over 100,000 violations a second. That count is in the checkpoint already. Estimated work would do too, but changes whenever a charge does. |
 | What if frames stop? | The marks are released after 100 ms of log time, or as long as the members were apart. |
+| What does a read without `follow` wait for? | Until the level has passed the newest event that was saved when it came. At first it did not wait, and an independent test found a saved violation missing from a read just after a storm. |
 | What if some lag? | One in 32 is never waited for, and a minority only for 150 ms. Where most members are apart, as in a backlog, the marks keep to the slowest for up to 2 s. |
 
 | Each alone | Gain |

@@ -62,6 +62,20 @@ func (j *coreJudge) deciding() bool {
 	return !slices.ContainsFunc(all, core.Pace.Late) || slices.ContainsFunc(all, func(p core.Pace) bool { return !p.Late() && p.Lag > 0 })
 }
 
+// Withholding returns nil, unless some saved events are left for a later round. It then returns whether any of those still are.
+// In a storm newer ones always are, so a read must not wait for them.
+func (m *Machine) Withholding() (waits func() bool) {
+	m.lookAtCore(func(j *coreJudge) {
+		if withheld := j.engine.Withheld(); withheld.Lo < withheld.Hi {
+			waits = func() (still bool) {
+				m.lookAtCore(func(j *coreJudge) { still = j.engine.Withheld().Lo < withheld.Hi })
+				return still
+			}
+		}
+	})
+	return waits
+}
+
 // Closing returns nil, unless a listed member has just ended. It then returns whether its predicates still wait for its return.
 func (m *Machine) Closing() (waits func() bool) {
 	m.lookAtCore(func(j *coreJudge) {

@@ -66,6 +66,12 @@ type Debtor interface {
 	Unpaid(member int32) int64
 }
 
+// Leveled is a kernel whose marks may wait for each other.
+type Leveled interface {
+	// Level returns the label at which they do, or Dusk.
+	Level() int64
+}
+
 // Sparse is a kernel whose members may have no predicate in this judge, or none until a later change of the rules.
 type Sparse interface {
 	// PairedSince returns a label before which a member has none, or Dusk.

@@ -82,3 +82,6 @@ func (g *graph) spread() (least, median, most int64) {
 
 // goal returns how far a member's mark may go before more is saved, or time passes.
 func (g *graph) goal(m int32) int64 { return min(g.Watermark(m), g.rounds.level) }
+
+// Level implements kernel.Leveled.
+func (g *graph) Level() int64 { return g.rounds.level }
