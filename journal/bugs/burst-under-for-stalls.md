@@ -23,5 +23,7 @@ Nor can a tip be dropped just because another outlasts it. A witness with one ol
 **What the first fix broke.** A tip that gave way was not weighed. But on wider bounds than its successor's it may make the stretch `possible`, and whether a pair is crowded depends on the batches. So may one whose clock then falls. Seeds 292 and 107 of `TestBatchingChangesNoStretch` showed that.
 A tip now gives way only on the same clocks with no fall, or if it can neither lengthen nor prove its stretch. `TestATipOnOtherClocksIsWeighedThoughAPairIsCrowded` has both seeds.
 
+An independent test then found a stretch with two verdicts. Of two stretches of one label, the one with the earlier tip took in the other, and a proven one cannot be taken in. Tips that give way change that order. The stretch that was begun first now wins, which `TestOfTwoStretchesOfOneLabelTheFirstTakesInTheOther` checks.
+
 **Tests.** `TestABurstUnderForCostsNoMoreThanItsWitnesses` had 16 times the counted work for twice the changes. `TestStretchesOfDenseChangesAgreeWithTrueTime` checks crowded pairs against true time.
 On 80 of its seeds the violations were the same as with none of this, field for field. The other tests of stretches pass on 200 seeds with the limit of eight set to none.

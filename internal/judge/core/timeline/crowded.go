@@ -110,6 +110,11 @@ func (s *stretch) beganBy(other start) bool {
 	return slices.ContainsFunc(s.starts, func(known start) bool { return !slices.ContainsFunc(known.points, later) })
 }
 
+// wonTie reports whether a stretch was begun before another of the same label. The order of their tips does not show that.
+func (g *lasting[W]) wonTie(s, other *stretch) bool {
+	return s != other && s.from == other.from && slices.Index(g.stretches, s) < slices.Index(g.stretches, other)
+}
+
 // supersede drops the tips that a new one follows within the same two runs. It lasts as long, has their chains, and stands for them in links.
 func (g *lasting[W]) supersede(t *Turn, c Court[W], next *tip[W], links []link) {
 	// When tips retire depends on the batches, so only those count that cannot have.

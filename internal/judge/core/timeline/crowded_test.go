@@ -18,3 +18,21 @@ func TestATipOnOtherClocksIsWeighedThoughAPairIsCrowded(t *testing.T) {
 		}
 	}
 }
+
+// b's late change meets two of a's runs, which begin a stretch each at one label. The first is proven, and the witness that joins them meets a tip of the second first.
+func TestOfTwoStretchesOfOneLabelTheFirstTakesInTheOther(t *testing.T) {
+	s := coretest.NewStory(t, "epsilon: 50ms\ntopology: [[a, b]]\nrules:\n  - {name: r, over: neighbours, for: 0s, when: a.ch + b.ch >= 5}\n")
+	s.Send("a", 0, 1)
+	s.Send("b", 0, 1)
+	ofA, ofB := s.Draft("a", 1000, 3), s.Draft("b", 1020, 2)
+	s.Save(coretest.FrameOf(ofA), coretest.FrameOf(ofB))
+	s.Send("a", 1001, 3, ofB)
+	s.Send("a", 1012, 2)
+	s.Send("a", 1013, 3)
+	s.Send("b", 1021, 2, ofA)
+	s.Send("b", 1022, 3)
+	beat(s, 2000)
+	if got := coretest.PairViolations(s.Finish()); len(got) != 1 {
+		t.Errorf("%q", got)
+	}
+}

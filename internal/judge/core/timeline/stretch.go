@@ -132,7 +132,7 @@ func (l *Line[W]) join(t *Turn, c Court[W], f *Finding[W], intervals []*column.I
 	follows := false
 	for _, k := range links {
 		before := &g.tips[k.tip]
-		if next.stretch == nil || before.stretch.from < next.stretch.from {
+		if next.stretch == nil || before.stretch.from < next.stretch.from || t.Terms.Form == Pair && g.wonTie(before.stretch, next.stretch) {
 			next.stretch = before.stretch
 		}
 		if k.sure && max(before.chain.slack, f.Slack) < Unprovable && before.chain.outdoes(t, &next.chain, &own.points[0]) {
