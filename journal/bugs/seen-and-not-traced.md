@@ -6,7 +6,7 @@ Each came from an independent test or from reading, while the sixth release's bu
 
 | What | Evidence |
 |---|---|
-| Violations of good clocks lay in `skew` after power cuts and on starved cores. [One cause](queue-sets-clock-adrift.md) was found by simulation, and fixed. | The real runs did not repeat, so it may not be the only one. |
+| Violations of good clocks lay in `skew` after power cuts and on starved cores. [One cause](queue-sets-clock-adrift.md) was found by simulation, and is open. | The real runs did not repeat, so it may not be the only one. |
 | The third release's Python client drops its unsaved events after an expired resend. | Repeats |
 | `skewmon_verdicts_total` was one too high after a split and an upgrade. | 1 of [162 stories](../measurements/upgrade-stories.md), and once before |
 | A stretch lacks its proof after an early message between true offsets. A group has 0.3 ms of needless `skew` after a witness. | Seed 900000 of `TestStretchesAgreeWithTrueTime/lists`, and 900082 of `TestAgreesWithOracle/everything` |

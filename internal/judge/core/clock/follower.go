@@ -226,11 +226,6 @@ func (f *Follower) measure(m *event.Measurement, jump, epsilon int64, c *Clock) 
 	default:
 		f.Place = clamp(f.Place, c.Span)
 	}
-	if leeway := mostLift(epsilon) / 2; m.Estimated && !narrow && abs(f.Place) <= leeway {
-		// An estimate is out by half of what a queue adds to one direction. Labels never fall, so a good clock that it
-		// dated too far from its record would be Adrift as soon as the queue had gone, or had come.
-		c.Shift = clamp(c.Shift, event.Range{Lo: f.Place - leeway, Hi: f.Place + leeway})
-	}
 	if m.Carried() && m.Estimated && c.N > 0 {
 		// Only a lone node carries an estimate. Its one bound is on the same clock, and holds even if that has paused.
 		c.Span, c.Traits = cover(c.Span, minus(c.Bounds[0].Range, wall)), c.Traits&^Carried
