@@ -34,6 +34,6 @@ go test ./internal/judge/core/clock -v -run 'TestNothingIsFalse/pair/.*queues' -
 **What it broke.** Labels are not stored. They are worked out again whenever a page is read back, so the sixth release's frames got new dates, while the checkpoint still held the old ones. We knew that, and took it for a small cost.
 An independent test upgraded one shard with paths that were 400 ms slower in one direction. In 3 of 6 runs every replica hung for good. The other three each missed a true violation in `clear` time, and two repeated one. Three runs without the fix passed.
 
-**A fix must keep the dates of frames that an earlier release labelled.** So the new way of dating has to begin at a point that the log or a page's memo records.
+**A fix must keep the dates of frames that an earlier release labelled.** So the new way of dating has to begin at a point that the log or a page's memo records, as in [the same mistake elsewhere](old-frames-get-new-dates.md).
 
 **Test.** `TestQueuesOnNewConnectionsHideNoViolationOfGoodClocks` is expected to fail.

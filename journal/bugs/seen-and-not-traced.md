@@ -21,3 +21,6 @@ Each came from an independent test or from reading, while the sixth release's bu
 | `verify --upgrade-from` had verdicts over 10 s late, on three shards. | 2 of 3 runs on an overloaded machine |
 | Reading 3M keys of long lists for the first time holds up a shard on one core for about 20 s. | [One run](idle-lists-stop-shard.md) on a busy machine |
 | A read that stops waiting for verdicts after 3 s does not say so. | [Documented](../decisions/steady-ci.md) |
+| Under a token's rate, both Go clients left events unsaved for over 20 s. | 1 of 14 runs. Starved cores were not ruled out. |
+| With two shards, a storm and one kill, the last verdict came 37 s after sending had ended. | One run. Starved cores were not ruled out. |
+| With late senders, a storm's violations came unfolded. | Up to 530,000 of them |

@@ -29,6 +29,8 @@ type ClockState struct {
 	// contradicted the offset, and nothing has mended that. Earlier releases believe it again from that arrival on.
 	Unexplained int64 `json:"unexplained,omitempty,string"`
 	BeliedUntil int64 `json:"belied_until,omitempty,string"`
+	// Lapses says that an earlier release began to date the incarnation. Its dates follow that release's rule to the end.
+	Lapses bool `json:"lapses,omitempty"`
 	// Excused sums the steps that the offset was wide enough for, less what may have drifted, as of the reading ExcusedAt.
 	Excused   int64 `json:"excused,omitempty,string"`
 	ExcusedAt int64 `json:"excused_at,omitempty,string"`

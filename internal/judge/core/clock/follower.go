@@ -19,6 +19,7 @@ const (
 // Follower gives one incarnation's events their clocks. The zero value is ready for its first.
 //
 // It takes in one event at a time, so a clock does not depend on how events were cut into frames.
+// Labels are not stored, so it must date an earlier release's events as that release did: see Lapses.
 type Follower event.ClockState
 
 // Events are consecutive ones of a frame.
@@ -52,11 +53,12 @@ func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 	}
 	jump := f.takeStep(e, epsilon)
 	f.takeOffset(&e.Note)
-	if wasAhead && f.Place <= f.OffsetHi {
+	moved := beyond(minus(f.offset(), claimed), 0)
+	if f.Lapses && moved || !f.Lapses && wasAhead && f.Place <= f.OffsetHi {
 		// A step or an offset has made up for what contradicted it.
 		f.BeliedUntil = 0
 	}
-	if f.BeliedUntil == 0 && beyond(minus(f.offset(), claimed), 0) {
+	if f.BeliedUntil == 0 && moved {
 		// The clock has moved, so earlier arrivals no longer say where it is.
 		f.Period = 0
 	}
@@ -84,6 +86,10 @@ func (f *Follower) Next(e *Events, epsilon int64, c *Clock) int {
 	c.set(Dragged, max(label, e.Watermark) < f.DraggedUntil && f.DraggedUntil != 0)
 	c.set(Unanswered, f.Draggers != 0)
 	c.set(Adrift, label < e.earliest(c, epsilon))
+	if f.BeliedUntil != 0 {
+		// A contradiction that Lapses does so only for dates.
+		c.Traits &^= Credible
+	}
 	return f.extend(e, epsilon, c)
 }
 
@@ -117,10 +123,10 @@ func (f *Follower) takeStep(e *Events, epsilon int64) (jump int64) {
 			// If that time can be all that it is still ahead by, new arrivals must show the rest.
 			switch ahead, passed := limit(f.Place+step), limit(m.Arrived-e.Watermark); {
 			case ahead <= 0 || ahead > passed:
-			case f.Claims:
-				f.BeliedUntil = 0
-			default:
+			case !f.Claims:
 				step = -f.Place
+			case !f.Lapses:
+				f.BeliedUntil = 0
 			}
 		}
 	}
@@ -176,7 +182,7 @@ func (f *Follower) credible(contradicted bool, arrived int64) bool {
 	if f.Claims && contradicted {
 		f.BeliedUntil = limit(arrived + memory)
 	}
-	return f.Claims && f.Unexplained == 0 && f.BeliedUntil == 0
+	return f.Claims && f.Unexplained == 0 && (f.BeliedUntil == 0 || f.Lapses && arrived >= f.BeliedUntil)
 }
 
 // measure describes a clock by a measurement. One that is carried back dates events and shows skew, but gives no Bounds.
@@ -205,7 +211,7 @@ func (f *Follower) measure(m *event.Measurement, jump, epsilon int64, c *Clock) 
 	if narrow && !contradicted {
 		f.Unexplained, f.BeliedUntil = 0, 0
 	}
-	if f.allows(clamp(f.Place, c.Span), 0) || m.Estimated && f.allows(c.Estimate, epsilon/2) {
+	if !f.Lapses && (f.allows(clamp(f.Place, c.Span), 0) || m.Estimated && f.allows(c.Estimate, epsilon/2)) {
 		f.BeliedUntil = 0
 	}
 	f.Supposed = (f.Supposed || !f.Placed) && !narrow
@@ -251,11 +257,11 @@ func (f *Follower) infer(m *event.Measurement, reading, jump, epsilon int64, cla
 	lead = f.quickest(own, m.Arrived)
 	// A slight contradiction may have been the nodes' error. A new offset outweighs it, once prompt arrivals have agreed for a period.
 	confirmed := claimsAnew && f.allows(f.Place, epsilon) && lead <= offset.Hi && f.allows(own, epsilon) && f.allows(f.EarlierLead, epsilon)
-	if confirmed || f.allows(max(f.Place, lead), 0) {
+	if !f.Lapses && (confirmed || f.allows(max(f.Place, lead), 0)) {
 		f.BeliedUntil = 0
 	}
 	c.set(Credible, f.credible(own > offset.Hi, m.Arrived))
-	if f.Claims && f.BeliedUntil == 0 {
+	if f.Claims && (f.BeliedUntil == 0 || f.Lapses) {
 		if c.Is(Credible) && !f.vague(epsilon) {
 			lead = -event.MaxTime
 		} else if c.Is(Credible) {

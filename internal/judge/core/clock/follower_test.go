@@ -106,7 +106,10 @@ func (d draw) stamp(ev, last *event.Event) {
 
 // follow returns each event's clock and label. It offers the follower at most so many events at a time, and calls between after each run.
 func follow(t *testing.T, frames []event.Frame, most int, between func(*Follower)) (clocks []Clock, labels []int64) {
-	var f Follower
+	return followFrom(t, Follower{}, frames, most, between)
+}
+
+func followFrom(t *testing.T, f Follower, frames []event.Frame, most int, between func(*Follower)) (clocks []Clock, labels []int64) {
 	watermark := int64(leastLabel)
 	for i := range frames {
 		var table event.Table

@@ -35,7 +35,10 @@ func Current(memo []byte, first *event.Frame, epsilon int64, cast *event.Doubt) 
 	if err != nil {
 		return nil, err
 	}
-	return m.head(first, epsilon, cast).Memo(), nil
+	h := m.head(first, epsilon, cast)
+	// The sixth release has dated these frames, or would have.
+	h.Follower.Lapses = true
+	return h.Memo(), nil
 }
 
 func (m *released) head(first *event.Frame, epsilon int64, cast *event.Doubt) *column.Head {
