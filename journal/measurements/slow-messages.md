@@ -73,3 +73,62 @@ Messages of 2 ms already refute what such bounds would. The study saw a gain of 
 
 **The question:** now that one machine holds both slow loads, do three nodes of four cores hold the towers of six machines, and how does NATS do there? One machine has neither real packets nor real delays between towers.
 The smallest cluster that answers it has those nine machines.
+
+**The answer: yes in the two runs that count, with a p99 of 116 and 106 ms against the target of 200. A third had 802 ms,** and does not count, since one load machine ran late. NATS had 44 to 53 ms.
+**dd2160c0 did not fall behind here either,** with 98 to 208 ms. So these runs do not show that the study's collapse is cured: they did not meet its conditions.
+
+### Method
+
+This is commit 67c50121, on nine virtual machines of four EPYC cores each. `benchmarks/machines/run` ran `tidewell --spread 3ms` after 10 s of warm-up, with fresh nodes for each run.
+NATS JetStream ran on the same three machines, with [the settings in the manual](../../benchmarks/README.md#separate-machines). Its 600 publishers were all on one load machine, since its benchmark cannot spread them. It only stores and forwards.
+
+Traffic went through tunnels on the machines' own cores, so it was slower and dearer than on a real network. Speeds vary between runs, and such machines' processors can differ by a factor of two.
+
+The load machines share no true clock. For a pair that spans two of them, the benchmark cannot see a missed violation or a false `proven`, and the audit was not run.
+So "missed" and "wrong" cover 1.9M true violations in a run of 60 s, and about 40% of its 5.5 to 5.7M alarms were checked against true time.
+
+### Every run, in order
+
+| Program | Seconds | p50 ms | p99 ms | Worst | Events applied a second | Missed, wrong | Counts | Nodes' cores | The applier is judging | Most withheld from a node; a load machine |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 67c50121 | 60 | 48 | **116** | 194 | 1.2M | 0, 0 | Yes | 1.9, 2.0, 1.9 | 56 to 64% | 0.2%; 10% |
+| NATS | 30 | 23 | 49 | 95 | 1.2M delivered | | Yes | 1.1, 0.8, 0.7 | | 0.1%; 0.3% |
+| dd2160c0 | 30 | 60 | 208 | 335 | 1.2M | 0, 0 | Yes | 1.9, 2.3, 2.0 | 55 to 72% | 0.1%; 10% |
+| 67c50121 | 60 | 53 | **106** | 500 | 1.2M | 0, 0 | Yes | 2.0, 1.9, 1.8 | 60 to 62% | 1.0%; 11% |
+| NATS | 30 | 22 | 44 | 63 | 1.2M delivered | | Yes | 1.0, 0.8, 0.7 | | 0.7%; 0.1% |
+| dd2160c0 | 30 | 54 | 149 | 209 | 1.2M | 0, 0 | Yes | 2.0, 2.1, 2.0 | 62 to 68% | 0.8%; 6% |
+| 67c50121 | 60 | 60 | **802** | 1,373 | 1.2M | 0, 0 | No: towers 69 ms late at p99 | 2.1, 2.1, 1.8 | 60 to 70% | 0.3%; 22% |
+| NATS | 30 | 24 | 53 | 106 | 1.2M delivered | | Yes | 1.1, 0.8, 0.7 | | 0.4%; 0.1% |
+| dd2160c0 | 30 | 64 | 98 | 169 | 1.2M | 0, 0 | Yes | 2.1, 2.0, 2.0 | 61 to 64% | 0.4%; 10% |
+
+In the study, hosts withheld 10 to 35% from a node, and an event cost dd2160c0 2.1 to 3.9 µs. Here they withheld at most 1%, and it cost 1.6 to 1.7 µs on the median node, against 1.5, 1.6 and 1.7 for the new build.
+With three runs of each, the two builds' p99 cannot be told apart.
+
+### Where the time went
+
+This is the median node, by `benchmarks/machines/table.py`. Stages are means in ms. They overlap, so they do not add up to the delay.
+
+| | 67c50121 | dd2160c0 |
+|---|---|---|
+| From the change until a node has it (`flush`) | 33, 35, 40 | 46, 40, 47 |
+| Saving (`commit`) | 18, 18, 52 | 20, 23, 21 |
+| Judging (`detect`) | 5.5, 5.4, 5.8 | 6.5, 6.3, 7.7 |
+| Waiting for other towers (`wait`) | 10, 14, 25 | 11, 12, 14 |
+| Delivery | 7.3, 7.6, 17 | 9.0, 8.6, 9.0 |
+| The senders' interval, at the run's end | 30, 25, 25 | 40, 25, 40 |
+| Of four cores: computing | 40, 42, 46% | 44, 45, 46% |
+| System calls | 9, 7, 7% | 6, 7, 6% |
+| The rest of the machine, with the tunnels | 16, 16, 16% | 15, 15, 13% |
+| Waiting for the disk | 4, 4, 3% | 3, 3, 3% |
+| Idle | 31, 31, 27% | 32, 29, 31% |
+
+There is no tail among the load machines: their p99 was 111 to 122 ms in the first run, 100 to 120 in the second, and 785 to 812 in the third. In the first two, the highest was the machine whose host withheld most.
+
+By the profile of a follower in the second run, 20% of its CPU was causal walks (23% in dd2160c0's second run), 15% finding candidates, 8% adding events, 8% the worker pool's wait for work, 8% system calls and 5% serving subscribers.
+
+### What stands in the way
+
+- **Most of the delay comes before judging.** Sending and saving take over 50 ms, and the senders' interval stays at 25 to 30 ms, while the nodes are idle for nearly a third of the time. The p99 is about eight times the limit of 13 ms, and 2.4 times that of NATS.
+- **The applier has little to spare.** It judges for 56 to 70% of the time, so a host that withholds a third of a node would bring it to about its limit. That case, the study's, is still unmeasured for this build.
+- **The third run's 802 ms is not explained.** Towers that are 69 ms late do not account for it. Verdicts fell up to 1.4 s behind between the 5th and 10th measured second, and had caught up by the 30th. The lead moved three times, in the 5th, 7th and 18th second, and in no other run more than once.
+  A leader that does not keep pace hands over, so the nodes were probably outpaced, though their hosts withheld almost nothing. Whether the late towers caused that, and whether the handovers helped or hurt, was not traced.
