@@ -21,6 +21,8 @@ We allowed no retries and no longer waits. [Earlier causes](tests-that-failed-by
 | The examples' clean handovers | 5 of 10 | Slow round trips leave epsilon unconfirmed, which rightly gives `skew`. | That passes only where the saved bounds were so wide. |
 | `TestPythonBeginsAgainAfterASeal...` | 1 of 5 | The process closed before its state could clash. | It stays open. |
 
+`upgrade-all-at-once` counted the handovers in the nodes' logs as soon as they were ready, and once found none. A node logs one at its next survey, up to 50 ms later. The fault now counts them once the new judges have decided something, as a rolling upgrade does. The outage that it excuses ends where it did.
+
 ## Four tests that waited 30 s of their 60
 
 We first took this for a bug: a shard's horizon stayed before the last event of a process that had ended, so history expired only at `RelayPatience`.

@@ -79,7 +79,7 @@ func (in *injection) killWhileUpgrading() (string, error) {
 }
 
 func (in *injection) upgradeAllAtOnce() (_ string, err error) {
-	defer in.timeline.begin(unreachable, everyone)()
+	reachable := in.timeline.begin(unreachable, everyone)
 	for node := range in.members {
 		in.node(node).Kill()
 	}
@@ -89,6 +89,9 @@ func (in *injection) upgradeAllAtOnce() (_ string, err error) {
 		err = errors.Join(err, in.revive(node))
 	}
 	in.awaitNodes(in.ctx)
+	reachable()
+	// A node is ready a moment before it logs its handover.
+	in.settle(in.ctx, towers.Now())
 	return "all nodes were killed and replaced, and " + in.handovers(), err
 }
 
