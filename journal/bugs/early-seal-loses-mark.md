@@ -19,6 +19,6 @@ The rehearsal then goes back to its checkpoint, and seals the process at that ti
 
 **Cost.** Such a rehearsal replays its entries once more for each batch of verdicts that shows a seal.
 
-**What is left.** The fifth release ended a count's group a little after the member had left, by an amount that turns on the clocks. If only counts and sums name that member by a pattern, the date matches no tick, and a backtest has the needless `gap`. No violation was repeated there.
+**What is left.** The fifth release ended a count's group a little after the member had left, by an amount that turns on the clocks. If only counts and sums name that member by a pattern, the date matches no tick, and a backtest has the needless `gap`. That group's violations can also come twice: a second reader found 14 repeats in each of two cases, which the test's mark had skipped.
 
 **Test.** `TestAnEarlySealFromAfterTheLastOldCheckpointStaysInHistory`. Its counts on the fifth release are expected to fail.

@@ -90,4 +90,4 @@ A lone node's bounds widen with its delay, and wide bounds with late frames make
 
 ## For users
 
-The judge is short of cores. At the model load, nodes of 2 cores do not catch up in time after 30 s down or a fivefold surge, and not always after a hub is cut off as long. [Other loads](../../docs/performance.md#loads-that-are-not-held) have their own limits, as do fleets of mostly bad clocks, many senders that resume together on several shards or a full one, and hundreds of members that die or thousands that join at once in a group of 10,000. A lone node can fall behind on a busy count of 900, which the last release held. A slow rule's events are not refused if a count needs them. Verdicts are over 10 s late: 11 to 13 s after that outage or surge, up to 15 s after the hub, and more on slow hosts, networks or several shards. Between machines on shared hosts, p99 is [up to 1.6 s](../../docs/performance.md#between-machines), where the last release stayed under 0.4 s. None is lost.
+The judge is short of cores. At the model load, nodes of 2 cores do not catch up in time after 30 s down or a fivefold surge, and not always after a hub is cut off as long. [Other loads](../../docs/performance.md#loads-that-are-not-held) have their own limits, as do fleets of mostly bad clocks, many senders that resume together on several shards or a full one, and hundreds of members that die or thousands that join at once in a group of 10,000. A lone node can fall behind on a busy count of 900, which the last release held. A slow rule's events are not refused if a count needs them. [The manual](../../docs/performance.md#faults) says how late verdicts then are, and [another entry](../measurements/slow-messages.md#what-stands-in-the-way) what stands in the way. None is lost.

@@ -69,6 +69,58 @@ We expected narrower clock bounds to cut hits, trials and violations at once. Th
 
 Messages of 2 ms already refute what such bounds would. The study saw a gain of a third only at 1 ms, which is less than one round trip. So the clocks were left alone.
 
+## Where it goes now
+
+This is commit 67c50121, on a like machine, with one run of 12 s each. [The manual](../../docs/performance.md#the-model-load) has the runs of 60 s. Before those, 12 GB of the virtual machine's memory was touched once, since its first use of a page is slow.
+
+| Stage | 2 ms: typical | Slowest 1% | Six sites: typical | Slowest 1% | Limit |
+|---|---|---|---|---|---|
+| In the tower's buffer | 18.7 | 18.5 | 15.2 | 15.5 | 2.0 |
+| Until its node reads it | 1.4 | 4.4 | 1.4 | 1.4 | 3.9 |
+| The rest of the node's burst | 4.8 | 6.3 | 4.7 | 4.7 | 0.7 |
+| Measuring the clock | 4.0 | 10.7 | 3.7 | 3.8 | 1.3 |
+| Waiting for the partner's and relays' events | 2.6 | 26.2 | 2.6 | **139.4** | 0.0 |
+| Raft and fsync | 5.5 | 7.7 | 5.2 | 5.2 | 1.8 |
+| Waiting for the judge | 2.1 | 13.6 | 1.6 | 1.8 | 0.0 |
+| Judging | 16.4 | 24.7 | 13.8 | 15.5 | 0.1 |
+| A second replica | 1.3 | 3.9 | 1.1 | 1.1 | 0.7 |
+| Saving the verdict | 3.9 | 6.5 | 3.4 | 3.4 | 1.1 |
+| Delivery | 6.8 | 9.2 | 4.0 | 4.3 | 1.3 |
+| p50, p90, p99 | 68, 90, **121** | | 57, 75, **112** | | **13** |
+| Flush interval | 30 to 40 | | 25 to 40 | | 2 |
+| Cores in use | 1.47 to 1.57 | | 1.48 to 1.54 | | |
+| Share of the time applying; writing the log | 72 to 76%; 20% | | 70 to 76%; 21% | | |
+
+That is nine times the limit. Half of a typical delay is the long flush and the round of judging that follows it, and both are long because the nodes are busy.
+At 2 ms, 87% of the slowest met a collection, against 32% of all. With sites, the slowest lose nothing at any node. We guess that they are unlikely violations that waited in a fold, and did not check.
+
+Each part has its own record: [walks](../decisions/cheaper-walks.md), [candidates](../decisions/finding-candidates.md), [trials](../decisions/cost-of-a-violation.md), [serving](../decisions/serving-a-flood.md) and [the node](../decisions/the-node-around-the-judge.md).
+
+### Two steady states
+
+We expected a cheaper judge to be enough, and that was wrong. Halfway, the same build either kept up on 1.5 cores or stayed seconds behind on 1.8, by the luck of its first second. A late event cost more than a prompt one.
+
+| CPU seconds of 12, at fb0422c1 with 2 ms | On time | Behind, with fewer events applied |
+|---|---|---|
+| Walks | 2.4 | 4.7, 4.9 |
+| Allocating, growing slices and collecting | Under 0.6 | 2.9, 1.8 |
+
+The backlog sat in sockets and buffers, so the three nodes' senders were saved far apart, and walks lacked their relays. Recorded logs of a node that kept up could not show it. A short backlog now waits in the log, in order.
+
+| p99 ms, in runs of 15 to 30 s on different hosts | 2 ms | Six sites |
+|---|---|---|
+| d9cf0e2c: rounds, and cheaper trials and verdicts | 2,916, 1,971, 2,411 | 5,190, 192, 2,271 |
+| 766a5f11: a leaner walk and join | 4,293, 2,406, 205 | 175, 129, 1,336 |
+| 72a2ce2d: backlogs stay level | 4,518, 187, 199 | 1,858, 168, 174 |
+| e28e181a: a spare thread and cheaper sifting; the memory was touched first | 176, 109, 128 | 141, 125, 110 |
+
+### What stands in the way
+
+- **A quarter of the cores is spare, where we wanted a third.** On a host that withheld 97 s from a turn of 121 s, d4c65fd3 had a p99 of 6.7 s at 2 ms, and 516 ms with sites. Xeon cores of 2.8 GHz held neither load.
+- **A cold start.** A node spends 0.8 s on page faults as the load begins. On a virtual machine whose memory was untouched, the first run always fell behind.
+- **Recovery is bound by CPU.** After 30 s down, nodes apply 2.3 to 3.1M events a second, and the promised 10 s needs 4.5M.
+- **The profile is flat.** At 2 ms, finding candidates takes 0.26 cores, walks 0.17, the rest of trials and timelines 0.28, and the subscriber to all towers up to 0.2 (766a5f11).
+
 ## On separate machines
 
 **The question:** now that one machine holds both slow loads, do three nodes of four cores hold the towers of six machines, and how does NATS do there? One machine has neither real packets nor real delays between towers.
