@@ -19,6 +19,7 @@ import (
 	"github.com/skewmon/skewmon/internal/cluster/local"
 	"github.com/skewmon/skewmon/internal/cluster/node"
 	"github.com/skewmon/skewmon/internal/cluster/node/volume"
+	"github.com/skewmon/skewmon/internal/store/vfs"
 )
 
 const (
@@ -48,9 +49,13 @@ func (n *Node) Run(ctx context.Context) error {
 		if bridge == nil {
 			return err
 		}
+		// The bridge uses up an order of trust-disk, and may end before it has acted on that. To the operator, both are one start.
+		trusted, began := volume.HasTrust(vfs.OS{}, n.Config.Dir), time.Now()
 		if err := n.cross(ctx, bridge); err != nil {
 			return err
 		}
+		n.Config.TrustSpent = time.Since(began)
+		n.Config.TrustDisk = trusted && n.Config.TrustSpent < volume.TrustLasts
 	}
 	return nil
 }

@@ -27,3 +27,4 @@ Each came from an independent test or from reading, while the sixth release's bu
 | Under a token's rate, both Go clients left events unsaved for over 20 s. | 1 of 14 runs. Starved cores were not ruled out. |
 | With two shards, a storm and one kill, the last verdict came 37 s after sending had ended. | One run. Starved cores were not ruled out. |
 | With late senders, a storm's violations came unfolded. | Up to 530,000 of them |
+| Bridges ran on for a minute, since their calls to the nodes that had already taken over timed out. | Three tests of `second/across-split`, in one run on a busy machine. Starved cores were not ruled out. |

@@ -25,8 +25,11 @@ type folder struct {
 
 func openFolder(cfg *Config) (f folder, err error) {
 	trusted, err := volume.UseTrust(cfg.FS, cfg.Dir, cfg.Log)
-	if cfg.TrustDisk = cfg.TrustDisk || trusted; err != nil {
+	if err != nil {
 		return f, err
+	}
+	if trusted {
+		cfg.TrustDisk, cfg.TrustSpent = true, 0
 	}
 	if _, err := vfs.ReadFile(cfg.FS, path.Join(cfg.Dir, restoringFile)); err == nil {
 		return f, restoreCutOff(cfg.Dir)
@@ -57,7 +60,9 @@ func openFolder(cfg *Config) (f folder, err error) {
 }
 
 // trusts reports whether an order of this start still holds. The operator knew nothing of later faults.
-func (n *Node) trusts() bool { return n.cfg.TrustDisk && time.Since(n.began) < volume.TrustLasts }
+func (n *Node) trusts() bool {
+	return n.cfg.TrustDisk && n.cfg.TrustSpent+time.Since(n.began) < volume.TrustLasts
+}
 
 // readRoster writes nothing.
 func (f *folder) readRoster(cfg *Config) error {

@@ -43,15 +43,26 @@ func UseTrust(fsys vfs.FS, dir string, log *slog.Logger) (trusted bool, _ error)
 	} else if err != nil {
 		return false, fmt.Errorf("run `skewmon trust-disk` as the node's own user: %w", err)
 	}
-	var born, given int64
-	var boot uint64
-	_, err = fmt.Sscan(string(text), &born, &boot, &given)
-	age := time.Since(time.Unix(0, given))
-	if err == nil && born == vfs.Birth(fsys, name) && boot == refclock.Boot() && age.Abs() < TrustLasts {
+	if inForce(fsys, name, text) {
 		log.Warn("this start trusts the disk, as `skewmon trust-disk` asked")
 		trusted = true
 	} else {
 		log.Warn("an order of `skewmon trust-disk` has lapsed or is from a backup, and is ignored")
 	}
 	return trusted, errors.Join(fsys.Remove(name), fsys.SyncDir(dir))
+}
+
+// HasTrust reports whether an order of TrustOnce is in force, and leaves it for the start that uses it.
+func HasTrust(fsys vfs.FS, dir string) bool {
+	name := path.Join(dir, trustFile)
+	text, err := vfs.ReadFile(fsys, name)
+	return err == nil && inForce(fsys, name, text)
+}
+
+func inForce(fsys vfs.FS, name string, text []byte) bool {
+	var born, given int64
+	var boot uint64
+	_, err := fmt.Sscan(string(text), &born, &boot, &given)
+	age := time.Since(time.Unix(0, given))
+	return err == nil && born == vfs.Birth(fsys, name) && boot == refclock.Boot() && age.Abs() < TrustLasts
 }
